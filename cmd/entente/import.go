@@ -96,6 +96,8 @@ func (c *importCmd) run(ctx context.Context, out io.Writer) (err error) {
 		return fmt.Errorf("%s: %w, and nothing was reported; if it has been renamed, mend the mapping, or if they have ended, give --replace", file.Name, err)
 	case errors.Is(err, importer.ErrLostZeros):
 		return fmt.Errorf("%s: %w, so nothing was reported; save the ids as text, or if they are other things, give --replace", file.Name, err)
+	case errors.Is(err, importer.ErrRenumbered):
+		return fmt.Errorf("%s: %w, so nothing was reported; take the id from a column that lasts, or if the things have truly moved, give --replace", file.Name, err)
 	case errors.Is(err, importer.ErrUnordered) && file.Own:
 		return fmt.Errorf("%s: %w; an edit of yours that it may not have shown still stands, so edit a fresh export, or use entente report", file.Name, err)
 	case errors.Is(err, importer.ErrUnordered):
@@ -180,15 +182,18 @@ func (c *importCmd) printSummary(out io.Writer, f *importer.File, s importer.Sum
 			importer.Summary
 		}{f.Name, f.Digest, c.DryRun, f.Own, f.Rows, f.Problems.Count(), f.Unlisted, f.Unplaced.Count(), s.Reports(), notes, s})
 	}
-	verb, restated := "reported", ""
+	verb, restated, confirmed := "reported", "", ""
 	if c.DryRun {
 		verb = "would report"
 	}
 	if s.Restated > 0 {
 		restated = fmt.Sprintf(", restated %d", s.Restated)
 	}
-	fmt.Fprintf(out, "%s: rows %d, %s %d (new %d, changed %d, gone %d%s), unchanged %d\n",
-		terminal.Text(f.Name), f.Rows, verb, s.Reports(), s.New, s.Changed, s.Gone, restated, s.Unchanged)
+	if s.Confirmed > 0 {
+		confirmed = fmt.Sprintf(", confirmed %d", s.Confirmed)
+	}
+	fmt.Fprintf(out, "%s: rows %d, %s %d (new %d, changed %d, gone %d%s), unchanged %d%s\n",
+		terminal.Text(f.Name), f.Rows, verb, s.Reports(), s.New, s.Changed, s.Gone, restated, s.Unchanged, confirmed)
 	for _, note := range notes {
 		fmt.Fprintln(out, terminal.Text(note))
 	}
@@ -229,6 +234,9 @@ func importNotes(f *importer.File, s importer.Summary, clocksApart time.Duration
 		{f.Strays.Count(), "Points far from the others"},
 		{f.Warned.Count(), "Rows saved with a warning"},
 		{s.Older, "Values left out because the feed has a newer list"},
+		{s.Doubted, "Doubts, which queue their facts: values that may be the newest, but cannot be ordered or named"},
+		{s.Unread, "Cells with no reading, where the feed's hazard is left standing"},
+		{s.Moved, "Rows that lie over 1 km from where the feed had their ids, or where it had another (check that the list was not renumbered)"},
 		{s.Rivalled, "Values left out for a more cautious row, since their times do not say which is the later"},
 		{s.Stranded, "Values that have gone, but that a source of a higher class reported, and yours is too low to end"},
 		{s.Beyond, "Values left standing because this mapping could not have reported them (--replace ends them)"},

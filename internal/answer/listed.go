@@ -16,10 +16,13 @@ const SelfIssuer = "self"
 const ExportFeed = "entente-export"
 
 // A FeedPage is what a feed says in one partition: a line of GET /v1/reported/feed.
+// It tells of the lists of the feed's issuer, and of no other witness.
 type FeedPage struct {
 	Facts []Listed `json:"facts,omitempty"`
 	// Lists are the newest that are cited there, of those who can hold the caller's back.
 	Lists []List `json:"lists,omitempty"`
+	// Places are where the feed last put its things, as longitude and latitude.
+	Places map[string][2]float64 `json:"places,omitempty"`
 }
 
 // Listed is what a feed says of one fact.
@@ -28,55 +31,49 @@ type Listed struct {
 	Attribute string `json:"attribute"`
 	// Standing are the feed's claims that the verdict has not replaced, here or in a partner's picture.
 	Standing []Listing `json:"standing,omitempty"`
+	// Doubts are those of the feed's that none of its claims has ended.
+	Doubts []Listing `json:"doubts,omitempty"`
+	// Notices say that a list was about to lift the feed's word. It has not, and no report outranks what it may yet send.
+	Notices []Listing `json:"notices,omitempty"`
 	// Ended is the feed's last claim, if the verdict has replaced them all by something else.
 	Ended *Listing `json:"ended,omitempty"`
 	// Repeat is the caller's last repeat under the feed.
 	Repeat   *Listing `json:"repeat,omitempty"`
-	Revision uint64   `json:"revision,omitempty"`  // the highest that the feed's next report must pass
+	Revision uint64   `json:"revision,omitempty"`  // the highest that the feed's next report must pass, notices aside
 	KeptHome bool     `json:"kept_home,omitempty"` // nothing that the feed has said on the fact leaves the network
 	// Seen is the latest time of any of the feed's rows on the fact, standing or not. One with no time has its list's.
 	Seen time.Time `json:"seen,omitzero"`
-	// Redated is the latest time that a partner's warning, standing or not, was given in place of its row's.
-	Redated time.Time `json:"redated,omitzero"`
+	// Abroad is the latest that any of the claims or doubts of other networks' loaders can be, standing or not.
+	Abroad time.Time `json:"abroad,omitzero"`
 	// Siblings are what the other feeds of the issuer, or of the caller's authority, still list.
 	Siblings []record.Value `json:"siblings,omitempty"`
-	// Here is how the feed fares in this network's picture, and Abroad in one without home-only reports.
-	Here   Challenge `json:"here,omitempty"`
-	Abroad Challenge `json:"abroad,omitempty"`
+	// Left is the latest time at which the thing went from one of those, and was given a value for that.
+	Left time.Time `json:"left,omitzero"`
+	// Displaced says that the feed has a claim which the caller may not see.
+	Displaced bool `json:"displaced,omitempty"`
+	// Lapsed says that a ruling has passed its stated end since the feed's last claim, and LapsedAbroad that it is a shared one.
+	Lapsed       bool `json:"lapsed,omitempty"`
+	LapsedAbroad bool `json:"lapsed_abroad,omitempty"`
 }
-
-// A Challenge is a sign that other claims stand against a feed's, without whose or what.
-type Challenge uint8
-
-// The challenges.
-const (
-	Contradicted Challenge = 1 << iota // another witness has since said otherwise
-	Outweighed                         // the verdict is less cautious than the feed, and no ruling's
-	Displaced                          // the feed says otherwise in a telling that the caller may not see
-	Overruled                          // a ruling against the feed's warning is in force, or has lately begun to wait for another network's
-	Vacated                            // what contradicts it is that the thing has gone from another list of the body
-	Lapsed                             // a ruling holds against the feed's more cautious value, only because no report has come since its end
-	Exposed                            // the feed's restriction is shown, and no ruling or graver claim would suffer if it were said again
-	Eased                              // all that contradicts it is less cautious, which only a credible caller is told
-)
 
 // A Listing is one claim of a feed, without its teller.
 type Listing struct {
 	Value      record.Value `json:"value"`
 	Seq        uint64       `json:"seq,omitempty"`
 	ObservedAt time.Time    `json:"observed_at,omitzero"`
-	Redated    time.Time    `json:"redated,omitzero"`  // the time that it was given in place of its row's, which is ObservedAt
-	Earliest   time.Time    `json:"earliest,omitzero"` // its stamp on this network's timeline, if it has no ObservedAt, or its list has a date alone
-	Latest     time.Time    `json:"latest,omitzero"`
+	Redated    time.Time    `json:"redated,omitzero"`  // the time that an earlier release gave it in place of its row's, which is ObservedAt
+	Earliest   time.Time    `json:"earliest,omitzero"` // of its stamp on this network's timeline, if it has no ObservedAt
+	Latest     time.Time    `json:"latest,omitzero"`   // of that stamp
 	Bulletin   string       `json:"bulletin,omitempty"`
 	List       List         `json:"list,omitzero"` // with no time, if it cites none
 	HomeOnly   bool         `json:"home_only,omitempty"`
+	Doubt      bool         `json:"doubt,omitempty"`
 	// Partners says that another network's source loaded it.
 	Partners bool `json:"partners,omitempty"`
 	// ID is its row's, if a crosswalk gave its thing that name.
 	ID string `json:"id,omitempty"`
-	// Followed says that its loader knows the row by another name, and only carried a value over.
-	Followed bool `json:"followed,omitempty"`
+	// Export is when the export that it edits was made, if it says.
+	Export string `json:"export,omitempty"`
 	// OnlyAbroad says that a home-only report has replaced it here.
 	OnlyAbroad bool `json:"only_abroad,omitempty"`
 	// Unseen says that it does not count, since a partner's list that never saw it may be the newer.
@@ -102,22 +99,18 @@ type List struct {
 	Mine     bool          `json:"mine,omitempty"`      // the caller loaded it
 }
 
-// TraceMark follows a file's digest in the cites of an observation that says only that the file was loaded.
-const TraceMark = "#list"
-
-// Items of a report's cites: what goes before the id that a crosswalk replaced, and the mark of Listing.Followed.
+// What a report's cites can have.
 const (
-	IDCite       = "id="
-	FollowedCite = "followed"
+	TraceMark  = "#list"     // follows the file's digest in an observation that says only that the file was loaded
+	NoticeCite = `"notice"`  // the item, as JSON, of a trace that is one of Listed.Notices
+	IDCite     = "id="       // goes before the id that a crosswalk replaced
+	ExportCite = "exported=" // goes before Listing.Export
 )
 
 const listCite, rowCite = "list=", "updated="
 
 // CiteIssuer returns the item of a trace's cites, as JSON, that says whose feed it is of. Feeds of two issuers may have one name.
 func CiteIssuer(issuer string) string { return `"issuer=` + url.QueryEscape(issuer) + `"` }
-
-// CiteRowTime returns the item of a report's cites that keeps its row's time, if it is dated otherwise.
-func CiteRowTime(at time.Time) string { return rowCite + at.UTC().Format(time.RFC3339Nano) }
 
 // Cite returns the item of a report's cites that names the list, such as "list=2027-01-31T14:30:00Z whole=9f3a61c2".
 func (l List) Cite() string {
@@ -145,7 +138,9 @@ func (l *Listing) ReadCites(cites string) {
 		if id, cited := strings.CutPrefix(item, IDCite); cited {
 			l.ID = id
 		}
-		l.Followed = l.Followed || item == FollowedCite
+		if made, cited := strings.CutPrefix(item, ExportCite); cited {
+			l.Export = made
+		}
 		if text, cited := strings.CutPrefix(item, rowCite); cited {
 			if at, err := time.Parse(time.RFC3339Nano, text); err == nil {
 				l.ObservedAt, l.Redated = at, l.ObservedAt

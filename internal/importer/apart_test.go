@@ -1,9 +1,14 @@
 package importer_test
 
 import (
+	"bytes"
+	"encoding/json"
+	"fmt"
 	"io"
 	"maps"
 	"net/http"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -12,7 +17,11 @@ import (
 	"entente/client"
 	"entente/internal/importer"
 	"entente/internal/lab"
+	"entente/internal/lab/labtest"
+	"entente/internal/record"
 	"entente/internal/testkit/knownissue"
+	"entente/internal/trust"
+	"entente/internal/wire"
 )
 
 // A cut is a story in three acts. Each has a feed of its own, and all share one cut of the link.
@@ -61,13 +70,10 @@ func (f feed) hears(network, partner string) {
 			f.Fatal(err)
 		}
 		f.Cleanup(store.Close)
-		for end := time.Now().Add(time.Minute); ; time.Sleep(100 * time.Millisecond) {
-			if links, err := store.Links(f.Context()); err == nil && links.Partners[partner].LinkedAt != nil && !links.Partners[partner].Merging {
-				break
-			} else if time.Now().After(end) {
-				f.Fatalf("the links are %+v, %v", links, err)
-			}
-		}
+		labtest.Await(f, "the link is up and idle", func() bool {
+			links, err := store.Links(f.Context())
+			return err == nil && links.Partners[partner].LinkedAt != nil && !links.Partners[partner].Merging
+		})
 	}
 }
 
@@ -89,7 +95,7 @@ var cuts = map[string]cut{
 		f.saw(f.night, "open", 25)
 		f.load(f.day, thursday, "A,closed,,"+tuesday)
 	}, func(f feed) {
-		knownissue.Shows(f.T, "unseen-change-keeps-its-rows-age", f.unqueued("status") == "open", "the newest list says closed, and it is open in no queue")
+		f.isNot("status", "open")
 	}},
 	"an older list opens nothing that a newer one confirms or lacks": {loadMonday, func(f feed) {
 		f.load(f.day, wednesday, "A,closed,0", "B,open,8")
@@ -97,8 +103,8 @@ var cuts = map[string]cut{
 		f.showsAt(f.there, "A,open,40", "C,open,70")
 	}, func(f feed) {
 		f.bothShow("A,closed,0", "B,open,8", "C,-,-")
-		f.queued(true, "C")
-		f.queued(false, "AB")
+		f.queued(true, "AC")
+		f.queued(false, "B")
 		f.load(f.day, wednesday, "A,closed,0", "B,open,8")
 		f.Settle()
 		f.bothShow("A,closed,0", "B,open,8", "C,closed,-")
@@ -113,6 +119,16 @@ var cuts = map[string]cut{
 		f.Settle()
 		f.bothShow("A,open,40", "B,open,9", "C,open,70")
 		f.queued(false, "ABC")
+	}},
+	"an older list softens no closure, and lifts no limit, that a newer one leaves as it was": {func(f feed) {
+		f.with(timedRows...).load(f.day, monday, "A,closed,,"+monday, "B,open,9,"+monday)
+	}, func(f feed) {
+		f = f.with(timedRows...)
+		f.load(f.day, wednesday, "A,closed,,"+monday, "B,open,9,"+monday)
+		f.load(f.partner, tuesday, "A,full,,"+tuesday, "B,open,,"+tuesday)
+	}, func(f feed) {
+		f.bothShow("A,closed,-", "B,open,9")
+		f.queued(true, "A")
 	}},
 	"a list that is the newer by far opens": {loadMonday, func(f feed) {
 		f.load(f.day, tuesday, "A,closed,0", "B,open,9")
@@ -139,9 +155,10 @@ var cuts = map[string]cut{
 		f.load(f.partner, importer.Now, "A,open,40", "B,open,9", "C,open,70")
 	}, func(f feed) {
 		f.bothShow("A,closed,0", "C,-,-")
-		for end := time.Now().Add(time.Minute); f.shown(f.there, "A", "status") != "open" && time.Now().Before(end); time.Sleep(200 * time.Millisecond) {
-			f.load(f.partner, importer.Now, "A,open,40", "B,open,9", "C,open,70") // until its stores have caught up
-		}
+		labtest.Await(f, "the partner's stores have caught up", func() bool {
+			f.load(f.partner, importer.Now, "A,open,40", "B,open,9", "C,open,70")
+			return f.shown(f.there, "A", "status") == "open"
+		})
 		f.load(f.partner, importer.Now, "A,open,41", "B,open,9", "C,open,70", "D,open,5")
 		f.Settle()
 		f.bothShow("A,open,41", "B,open,9", "C,open,70", "D,open,5")
@@ -166,14 +183,14 @@ var cuts = map[string]cut{
 	"a closure that a list confirms outlasts what the partner saw before it": {loadMonday, func(f feed) {
 		f.saw(f.partner, "open", 25)
 		f.load(f.day, thursday, "A,closed,0", "B,open,9")
-	}, func(f feed) { f.bothShow("A,closed,0") }},
+	}, func(f feed) { f.bothShow("A,closed?,0") }},
 	"a corrected older list": {func(f feed) { f.load(f.partner, monday, "A,closed,0", "B,open,9") }, func(f feed) {
 		f.load(f.day, wednesday, "A,closed,0", "B,open,9")
 		f.load(f.partner, monday, "A,open,40", "B,open,9", "C,open,70")
 	}, func(f feed) {
 		f.bothShow("A,closed,0", "B,open,9", "C,-,-")
-		f.queued(true, "C")
-		f.queued(false, "AB")
+		f.queued(true, "AC")
+		f.queued(false, "B")
 	}},
 	"a correction from before the cut stands": {func(f feed) {
 		f.load(f.partner, monday, "A,closed,0")
@@ -210,6 +227,7 @@ var cuts = map[string]cut{
 }
 
 func TestListsThatAreLoadedInACut(t *testing.T) {
+	t.Parallel()
 	r := newRoom(t)
 	act := func(name string, of func(cut) func(feed)) {
 		for _, story := range slices.Sorted(maps.Keys(cuts)) {
@@ -232,6 +250,7 @@ func TestListsThatAreLoadedInACut(t *testing.T) {
 
 // asTheLinkFails has the partner load an older list in a cut, which has a thing C that the newest lacks, and ends the cut.
 func asTheLinkFails(t *testing.T, fail func(r *room)) feed {
+	t.Parallel()
 	f := newRoom(t).feed(t, outside)
 	source, access := f.through(stillHeard{}), f.Networks["norvale"].Access()
 	access.URLs = access.URLs[:1]
@@ -256,9 +275,22 @@ func asTheLinkFails(t *testing.T, fail func(r *room)) feed {
 	fail(f.room)
 	f.load(source, wednesday, "A,closed,0", "B,open,9")
 	f.load(f.partner, tuesday, "A,open,40", "B,open,9", "C,open,70")
-	time.Sleep(5 * time.Second) // a store asks after its lists each second
-	f.Do("heal")
+	f.healOnceNoted()
 	return f
+}
+
+func (f feed) healOnceNoted() {
+	f.Helper()
+	labtest.Await(f, "some store has said that Wednesday's list may not have crossed", func() bool {
+		docs, err := f.here.Documents(f.Context())
+		return err == nil && slices.ContainsFunc(docs, func(doc []byte) bool {
+			var statement struct{ Body []byte }
+			contents, err := trust.Document(doc).Open()
+			return err == nil && json.Unmarshal(contents.Body, &statement) == nil &&
+				bytes.Contains(statement.Body, []byte(record.FeedSeries(outside, f.name))) && bytes.Contains(statement.Body, wire.MustMarshal(hoursAgo(25).UnixMicro()))
+		})
+	})
+	f.Do("heal")
 }
 
 func (f feed) holdsTheOlderListBack() {
@@ -285,40 +317,49 @@ func TestAListThatIsSavedAsTheLinkAndItsStoreFail(t *testing.T) {
 	}).holdsTheOlderListBack()
 }
 
-func (f feed) awaitNotOpenAbroad(id string) {
-	f.Helper()
-	for end := time.Now().Add(time.Minute); f.shown(f.there, id, "status") == "open" && time.Now().Before(end); {
-		time.Sleep(100 * time.Millisecond)
-	}
-}
-
-func TestAListWhoseStoreComesBackAfterTheLink(t *testing.T) {
-	var store string
+func TestAListWhoseStoreNeverComesBack(t *testing.T) {
 	f := asTheLinkFails(t, func(r *room) {
-		store = r.Select("norvale", lab.Store)[0].Name
-		r.Do("kill", store)
+		r.Do("kill", r.Select("norvale", lab.Store)[0].Name)
 		r.Do("cut")
 	})
-	// Each side lacks some reports on A, so its counts can be equal while none has crossed.
-	f.awaitNotOpenAbroad("A")
-	f.crossed("A")
-	f.crossed("C")
-	f.bothShow("A,closed,0")
-	shown := f.shown(f.here, "C", "status")
-	knownissue.Shows(t, "list-saved-as-link-and-store-fail", shown == "open", "the newest list lacks C, and it shows %s", shown)
+	f.crossed("AC")
+	labtest.Await(t, "the partner has the statement", func() bool { return f.shown(f.there, "C", "status") != "open" })
+	f.bothShow("A,closed,0", "B,open,9", "C,-,-")
+	f.queued(true, "C")
+}
+
+func TestAListThatTheReleaseBeforeWasFollowingHoldsAnOlderOneBack(t *testing.T) {
+	t.Parallel()
+	f := newRoom(t).feed(t, outside)
+	loadMonday(f)
+	f.Settle()
+	f.Do("cut")
+	f.load(f.through(stillHeard{}), wednesday, "A,closed,0", "B,open,9")
+	f.load(f.partner, tuesday, "A,open,40", "B,open,9", "C,open,70")
+	store := f.Select("norvale", lab.Store)[0].Name
+	f.Do("kill", store)
+	file := filepath.Join(f.Dir, "data", store, "lists-1.json")
+	text := fmt.Appendf(nil, `{"tessaly":[{"Series":%q,"After":%q,"From":%[3]q,"To":%[3]q,"Whole":true,"Newest":true,"By":0}]}`, record.FeedSeries(outside, f.name), monday, wednesday)
+	if err := os.WriteFile(file, text, 0o600); err != nil {
+		t.Fatal(err)
+	}
 	f.Do("start", store)
-	f.awaitNotOpenAbroad("C")
+	f.healOnceNoted()
 	f.holdsTheOlderListBack()
+	if _, err := os.Stat(file); err == nil {
+		t.Error("the file is still there")
+	}
 }
 
 // It holds back nothing that is loaded after it, or a break just after a poll would queue the partner's news.
 func TestAListThatHasCrossedHoldsNoNewerOneBack(t *testing.T) {
+	t.Parallel()
 	f := newRoom(t).feed(t, outside)
 	f.hears("norvale", "tessaly")
 	f.load(f.day, importer.Now, "A,closed,0")
 	f.crossed("A")
 	f.Do("cut")
-	time.Sleep(3 * time.Second)
+	tick(t, f.partner)
 	f.load(f.partner, importer.Now, "A,open,40", "C,open,70")
 	f.Do("heal")
 	f.Settle()
@@ -331,6 +372,7 @@ const correction = "a correction from before the cut stands"
 // inASecondCut has the partner correct a list in one cut, and then runs during in the next.
 // The correction is named just after its list, where the next cut's overlap begins.
 func inASecondCut(t *testing.T, during func(feed)) feed {
+	t.Parallel()
 	f := newRoom(t).feed(t, outside)
 	f.Do("cut")
 	cuts[correction].before(f)

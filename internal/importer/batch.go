@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
@@ -18,38 +17,37 @@ const batchWeight = 2 << 20
 type sender struct {
 	*comparison
 	token   client.TimeToken
-	batches []*batch
+	batches [typed + 1]batch // by dating
 	weight  int
 }
 
 // A batch is reports that one header dates.
 type batch struct {
-	dating       dating
-	vagueness    time.Duration
 	observations []client.Observation
 	rows         []int // of those
 }
 
-func (s *sender) add(ctx context.Context, r *Report) error {
-	i := slices.IndexFunc(s.batches, func(b *batch) bool { return b.dating == r.dating && b.vagueness == r.vagueness })
-	if i < 0 {
-		i, s.batches = len(s.batches), append(s.batches, &batch{dating: r.dating, vagueness: r.vagueness})
+// add keeps a report and its doubts together, so that a crash does not part them.
+func (s *sender) add(ctx context.Context, reports ...*Report) error {
+	for _, r := range reports {
+		b := &s.batches[r.dating]
+		b.observations, b.rows = append(b.observations, r.Observation), append(b.rows, r.Row)
+		s.weight += weight(&r.Observation)
 	}
-	b := s.batches[i]
-	b.observations, b.rows = append(b.observations, r.Observation), append(b.rows, r.Row)
-	if s.weight += weight(&r.Observation); s.weight < batchWeight {
+	if s.weight < batchWeight {
 		return nil
 	}
 	return s.flush(ctx)
 }
 
 func (s *sender) flush(ctx context.Context) error {
-	for _, b := range s.batches {
+	for by := range dating(len(s.batches)) {
+		b := &s.batches[by]
 		observations := b.observations
 		if len(observations) == 0 {
 			continue
 		}
-		header, err := s.header(ctx, b)
+		header, err := s.header(ctx, by)
 		if err != nil {
 			return err
 		}
@@ -61,7 +59,7 @@ func (s *sender) flush(ctx context.Context) error {
 			if !result.Saved() {
 				return fmt.Errorf("save %.80q: %s", observations[i].Thing, result.Error)
 			}
-			if len(result.Warnings) > 0 {
+			if len(result.Warnings) > 0 && !observations[i].Doubt {
 				s.Warned.add(b.rows[i], errors.New(strings.Join(result.Warnings, "; ")))
 			}
 		}
@@ -71,10 +69,10 @@ func (s *sender) flush(ctx context.Context) error {
 	return nil
 }
 
-func (s *sender) header(ctx context.Context, b *batch) (client.Header, error) {
+func (s *sender) header(ctx context.Context, by dating) (client.Header, error) {
 	// The feed's last words are looked up under the names sent, and a respelt one would seem to have gone.
 	h := client.Header{Boot: s.boot(), Exact: true}
-	switch b.dating {
+	switch by {
 	case imported:
 		h.TimeToken = s.read.Token
 	case typed:
@@ -87,7 +85,7 @@ func (s *sender) header(ctx context.Context, b *batch) (client.Header, error) {
 			}
 			s.token = client.TimeToken{Text: now.Token, At: time.Now()}
 		}
-		h.TimeToken, h.TimeTokenAt, h.SentAt, h.Accuracy = s.token.Text, s.token.At, time.Now(), (s.mapping.Accuracy + b.vagueness).Seconds()
+		h.TimeToken, h.TimeTokenAt, h.SentAt, h.Accuracy = s.token.Text, s.token.At, time.Now(), s.mapping.Accuracy.Seconds()
 	}
 	return h, nil
 }

@@ -1,7 +1,6 @@
 package importer
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -14,16 +13,19 @@ import (
 // An Outcome is what becomes of a row's word on one fact, or of a fact that has no row.
 type Outcome string
 
-// The outcomes. The first four are reports.
+// The outcomes. The first four are reports, and the next two are doubts.
 const (
 	New       Outcome = "new"
 	Changed   Outcome = "changed"
 	Gone      Outcome = "gone"
-	Restated  Outcome = "restated" // unchanged, but a warning that has aged, or other claims stand against it
+	Restated  Outcome = "restated"  // unchanged, but something else has taken its place
+	Confirmed Outcome = "confirmed" // it holds as of the list
+	Doubted   Outcome = "doubted"   // it may be the newest word, but cannot be ordered or named
 	Unchanged Outcome = "unchanged"
 	Older     Outcome = "older"    // than what the feed has said, or may have confirmed
 	Held      Outcome = "held"     // less cautious than the feed, and not known to be newer
 	Rivalled  Outcome = "rivalled" // less cautious than another row, and not known to be newer
+	Unread    Outcome = "unread"   // no reading, where the feed has a hazard
 )
 
 // A dating is how a report's stamp is to be made. A batch has only one.
@@ -42,16 +44,40 @@ type Report struct {
 	Outcome Outcome `json:"outcome"`
 	Row     int     `json:"row,omitempty"`
 
-	dating    dating
-	vagueness time.Duration // added to the mapping's accuracy
-	original  []byte        // the id that a crosswalk replaced, as it is cited
-	rowTime   time.Time     // if it is dated otherwise
-	stranded  bool          // see Summary
-	beyond    bool          // see Summary
-	lifts     graver        // what it ends
+	dating   dating
+	original []byte   // the id that a crosswalk replaced, as it is cited
+	more     []Report // what is sent with it, or in its place
+	absent   bool     // the file has no row for it
+	stranded bool     // see Summary
+	beyond   bool     // see Summary
+	// It takes some caution out of what the feed says: at home, and for a partner.
+	liftsHere, liftsAbroad bool
+	milder                 bool // and is less cautious than that, which a blank in the place of a limit is not
 }
 
-// restateAfter is how often a list repeats a value that the verdict goes on outweighing.
+// isListing reports whether the report is one to send, and has weight.
+func (r *Report) isListing() bool {
+	return r.Outcome == New || r.Outcome == Changed || r.Outcome == Gone || r.Outcome == Restated
+}
+
+// sent returns all that is to be sent.
+func (r *Report) sent() (all []*Report) {
+	if r.isListing() {
+		all = append(all, r)
+	}
+	for i := range r.more {
+		all = append(all, &r.more[i])
+	}
+	return all
+}
+
+func (r *Report) say(v record.Value) {
+	if r.Value, r.Withdrawn = v, v.Kind == record.Withdrawn; r.Withdrawn {
+		r.Value = record.Value{}
+	}
+}
+
+// restateAfter is how often a list repeats a warning that has no time, among rows that have.
 const restateAfter = 10 * time.Minute
 
 // A decision is about one word of the file on one fact. It does no input or output.
@@ -61,82 +87,103 @@ type decision struct {
 	history  *answer.Listed
 	rule     *treaty.Rule
 	value    record.Value
-	list     answer.List // the file's or, if that has no time, the row's
-	timed    bool        // the row has a time of its own
+	list     answer.List  // the file's or, if that has no time, the row's
+	timed    bool         // the row has a time of its own
+	rivals   []*statement // the file's less cautious rows that may be the newest
 	standing []answer.Listing
+	said     []answer.Listing // those, and the open doubts
 }
 
 func (p *pass) decide(r Report, h *answer.Listed) *decision {
 	d := &decision{pass: p, Report: r, history: h, value: valueOf(&r.Observation), list: p.list, timed: !r.ObservedAt.IsZero()}
-	d.rule, d.standing = p.treaty.Rule(record.KindOf(r.Thing), r.Attribute), h.Standing
+	d.rule = p.treaty.Rule(record.KindOf(r.Thing), r.Attribute)
 	if !d.timed && r.Repeats == nil {
 		d.ObservedAt = p.asOf
 	}
 	if d.list.At.IsZero() {
 		d.list.At, d.list.Day = d.ObservedAt, p.mapping.MayBeDate(d.ObservedAt)
 	}
-	if r.HomeOnly { // it can change nothing in a partner's picture
-		d.standing = slices.DeleteFunc(slices.Clone(h.Standing), func(l answer.Listing) bool { return l.OnlyAbroad })
-	}
+	// A home-only report can change nothing in a partner's picture.
+	d.said = slices.DeleteFunc(slices.Concat(h.Standing, h.Doubts), func(l answer.Listing) bool { return r.HomeOnly && l.OnlyAbroad })
+	d.standing = slices.DeleteFunc(slices.Clone(d.said), func(l answer.Listing) bool { return l.Doubt })
 	return d
 }
 
 // row compares a statement with what the feed says of its fact.
-func (p *pass) row(s *statement, h *answer.Listed) Report {
+func (p *pass) row(s *statement, h *answer.Listed, rivals ...*statement) Report {
 	r := Report{Observation: *s, Row: int(s.Seq), Outcome: Changed, original: s.Cites}
 	r.ObservedAt = p.withSeconds(s, h)
 	d := p.decide(r, h)
-	switch {
+	switch d.rivals = rivals; {
 	case len(d.standing) > 0:
-	case s.Withdrawn:
+	case s.Withdrawn && len(d.said) == 0 && !d.isAwaited():
 		return Report{}
 	case h.Ended != nil && h.Ended.Value == d.value && d.place(h.Ended) == same:
 		return Report{Outcome: Unchanged}
 	default:
 		d.Outcome = New
 	}
-	if d.settle(); s.Withdrawn && d.Outcome == Unchanged {
-		return Report{stranded: d.stranded}
+	if d.settle(); d.isListing() || d.Outcome == Unchanged {
+		for _, v := range d.disputed() {
+			d.suspect(v)
+		}
+	}
+	if s.Withdrawn && d.Outcome == Unchanged {
+		d.Outcome = ""
 	}
 	return d.Report
+}
+
+// withSeconds returns a row's time, with the seconds that a spreadsheet may have dropped since the feed had it.
+// A less cautious row is given none, as it may truly be the older.
+func (p *pass) withSeconds(s *statement, h *answer.Listed) time.Time {
+	at := s.ObservedAt
+	for i := range h.Standing {
+		if l := &h.Standing[i]; !l.Weak && l.ObservedAt.After(s.ObservedAt) && l.ObservedAt.Truncate(time.Minute).Equal(s.ObservedAt) {
+			rule := p.treaty.Rule(record.KindOf(s.Thing), s.Attribute)
+			if new(rule.Read(l.Value)).Graver(new(rule.Read(valueOf(s)))) {
+				return s.ObservedAt
+			}
+			at = latest(at, l.ObservedAt)
+		}
+	}
+	return at
 }
 
 // missing decides about a fact that the feed has reported, and on which the file has no row.
 // That a thing has gone is said once: it is no sighting, so it answers no other witness.
 func (p *pass) missing(h *answer.Listed) (Report, error) {
-	d := p.decide(Report{Outcome: Gone, Observation: intake.Observation{
+	d := p.decide(Report{Outcome: Gone, absent: true, Observation: intake.Observation{
 		Thing: h.Thing, Attribute: h.Attribute, HomeOnly: p.mapping.HomeOnly || h.KeptHome,
 	}}, h)
-	d.say(p.mapping.Gone(h.Attribute))
-	if !d.options.Replace {
-		if instead, err := d.narrow(); instead != nil || err != nil {
-			return *cmp.Or(instead, new(Report)), err
-		}
+	if beyond, err := d.isBeyond(); beyond || err != nil {
+		d.Outcome = ""
+		return d.Report, err
 	}
-	// It has left one list, which is no all-clear for what the body's other lists still say.
-	if slices.ContainsFunc(h.Siblings, func(v record.Value) bool { return d.graver(v, d.value) }) {
+	d.say(p.mapping.Gone(h.Attribute))
+	// It has left one list, which is no all-clear for what the body's other lists still say. Nor has a thing gone that was never listed.
+	if slices.ContainsFunc(h.Siblings, func(v record.Value) bool { return d.graver(v, d.value) }) || len(d.standing) == 0 && h.Ended == nil {
 		d.say(record.Value{Kind: record.Withdrawn})
 	}
-	if len(d.standing) == 0 && (h.Ended == nil || d.says(h.Ended)) {
+	if len(d.said) == 0 && !d.isAwaited() && (h.Ended == nil || d.says(h.Ended)) {
 		return Report{}, nil
 	}
 	if d.settle(); d.Outcome == Unchanged || d.Outcome == Older {
-		return Report{stranded: d.stranded}, nil
+		d.Outcome = ""
 	}
 	return d.Report, nil
 }
 
 func (d *decision) say(v record.Value) {
-	if d.value, d.Value, d.Withdrawn = v, v, v.Kind == record.Withdrawn; d.Withdrawn {
-		d.Value = record.Value{}
-	}
+	d.value = v
+	d.Report.say(v)
 }
 
 // settle gives the report its outcome and, if it is one to send, its number and name.
 func (d *decision) settle() {
 	newest, agreed := earlier, false
-	for i := range d.standing {
-		if l := &d.standing[i]; !l.Weak {
+	for i := range d.said {
+		if l := &d.said[i]; !l.Weak && !(l.Doubt && d.says(l)) {
 			if agreed = agreed || d.says(l); d.HomeOnly || !l.HomeOnly || !d.says(l) { // what stayed at home has yet to be shared
 				newest = max(newest, d.place(l))
 			}
@@ -145,44 +192,70 @@ func (d *decision) settle() {
 	}
 	unproven := newest == unordered || d.line.unordered || d.mayPrecedeItsTurn()
 	inDoubt := unproven || d.line.behind
-	superseded, lifts := newest == later, d.gravest(true)
+	superseded, lifts := newest == later, d.ends(true, d.rule.Lifts)
+	d.milder = lifts && d.ends(true, func(y, x record.Value) bool { return d.graver(x, y) })
 	if d.timed && d.mapping.Snapshot && !d.isWhole() { // the row that stands may be among the wrong ones
 		inDoubt = inDoubt || slices.ContainsFunc(d.standing, func(l answer.Listing) bool { return l.ObservedAt.After(d.ObservedAt) && !seq(l.Seq).gone() })
 	}
 	if d.timed && !d.mapping.Snapshot { // a list that confirmed the row would have had the time that stands
 		sighted := d.isNewSighting()
 		inDoubt = sighted && d.refusing || !sighted && (inDoubt || d.mayBeOlder())
-		superseded = superseded && (!sighted || lifts != nil)
+		superseded = superseded && (!sighted || lifts)
 	}
-	switch copied := d.otherCopy(); {
+	switch {
 	case superseded && !agreed:
 		d.Outcome = Older
-	case superseded || copied != "" && agreed:
+	case superseded:
 		d.Outcome = Unchanged
+	case d.hidesAHazard():
+		if d.Outcome = Unread; !d.Withdrawn {
+			d.suspect(d.value)
+		}
 	case d.isShown():
 		d.restate(inDoubt)
-	case copied != "":
-		d.finish()
-		d.Bulletin = copied
-	case !inDoubt || lifts == nil && !d.blanksALimit():
-		d.lifts = graver{here: lifts, abroad: d.gravest(false)}
-		d.finish()
+	case !inDoubt || !lifts:
+		d.liftsHere, d.liftsAbroad = lifts, d.ends(false, d.rule.Lifts)
+		d.tell()
 	case agreed:
 		d.Outcome = Unchanged
-	case unproven:
-		d.Outcome = Held
 	default:
-		d.Outcome = Older
+		d.hold(unproven)
 	}
 }
 
-// blanksALimit reports whether the report is a blank cell where the feed has a restriction or a number.
-func (d *decision) blanksALimit() bool {
-	return d.Withdrawn && d.Outcome != Gone &&
-		slices.ContainsFunc(d.standing, func(l answer.Listing) bool { return !l.Weak && d.rule.Lifts(d.value, l.Value) })
+// hold decides about a word that would lift the feed's, and may be the older. A blank is neither more nor less cautious than a limit.
+func (d *decision) hold(unproven bool) {
+	if d.HomeOnly = d.HomeOnly || !d.ends(false, d.rule.Lifts); unproven || !d.milder {
+		d.suspect(d.value)
+	}
+	if d.Outcome = Older; unproven && d.milder {
+		d.Outcome = Held
+	}
 }
 
-func (d *decision) place(l *answer.Listing) place { return d.placeOf(d.listOf(l), d.list, d.present) }
+// hidesAHazard reports whether a cell has no reading where the feed has a hazard, which only evidence ends.
+func (d *decision) hidesAHazard() bool {
+	blank := d.Withdrawn && !d.mapping.Lacks(d.about.Absent, d.Attribute)
+	return !d.Own && !d.absent && !d.isAwaited() && (blank || d.rule.Sense(d.value) == treaty.Unlisted) &&
+		slices.ContainsFunc(d.standing, func(l answer.Listing) bool {
+			return !l.Weak && !seq(l.Seq).gone() && d.rule.Sense(l.Value) == treaty.Hazard
+		})
+}
+
+// place puts a claim's list beside the report's. Where each row is a list to itself, a doubt is of none.
+func (d *decision) place(l *answer.Listing) place {
+	if l.Doubt && d.pass.list.At.IsZero() {
+		return earlier
+	}
+	return d.placeOf(d.listOf(l), d.list, d.present)
+}
+
+// mayPrecedeItsTurn reports whether the file has no time, and the row's is no later than one that may have been left alone.
+func (d *decision) mayPrecedeItsTurn() bool {
+	return d.timed && !d.Own && d.pass.list.At.IsZero() && slices.ContainsFunc(d.standing, func(l answer.Listing) bool {
+		return !l.Weak && (!l.Redated.IsZero() || len(d.said) > len(d.standing)) && !d.ObservedAt.After(l.ObservedAt)
+	})
+}
 
 func (d *decision) graver(x, y record.Value) bool {
 	return new(d.rule.Read(x)).Graver(new(d.rule.Read(y)))
@@ -226,18 +299,27 @@ func (d *decision) standsFor(l *answer.Listing) bool {
 	return !d.timed || !d.ObservedAt.After(l.ObservedAt) && !mended
 }
 
-// isShown reports whether some claim stands for the report, and it would replace none that says otherwise.
+// isShown reports whether some claim stands for the report, and it would end nothing that says otherwise, or may come to.
 func (d *decision) isShown() bool {
-	shown, told, opposed := false, false, false
-	for i := range d.standing {
-		l := &d.standing[i]
-		if d.standsFor(l) {
+	shown, told, opposed, corrects := false, false, false, false
+	for i := range d.said {
+		l := &d.said[i]
+		opposes := !d.says(l) && !l.Firm && !d.ignores(l)
+		if l.Doubt {
+			opposes = opposes && d.place(l) <= same && !slices.Contains(d.disputed(), l.Value)
+			corrects = corrects || opposes && d.place(l) == same
+		}
+		if opposed = opposed || opposes; !l.Doubt && d.standsFor(l) {
 			// A second telling of one list outranks nothing that the first did not.
 			shown, told = true, told || d.series != "" && d.place(l) == same
 		}
-		opposed = opposed || !d.says(l) && !l.Firm && !d.ignores(l)
 	}
-	return shown && (told || !opposed)
+	return shown && (told || !opposed) && !corrects && !d.isAwaited()
+}
+
+// isAwaited reports whether an older list has given notice of a report, which only this one's can outrank when it lands.
+func (d *decision) isAwaited() bool {
+	return slices.ContainsFunc(d.history.Notices, func(l answer.Listing) bool { return !d.isThis(l.List) && d.place(&l) == earlier })
 }
 
 // ignores reports whether a claim is the bulletin of a later list, by a teller who can hold none back.
@@ -246,77 +328,59 @@ func (d *decision) ignores(l *answer.Listing) bool {
 	return l.Weak && l.Bulletin != "" && edition.Stated > d.edition().Stated
 }
 
-// gravest returns the most cautious thing that the feed says, with its home-only claims or without, if that is more so than the report.
-func (d *decision) gravest(atHome bool) (lifts *record.Value) {
-	consider := func(v record.Value) {
-		if d.graver(v, d.value) && (lifts == nil || d.graver(v, *lifts)) {
-			lifts = &v
-		}
-	}
-	said := false
-	for _, l := range d.standing {
+// ends reports whether the report stands in some relation to anything that the feed says, with its home-only claims or without.
+func (d *decision) ends(atHome bool, so func(report, feeds record.Value) bool) bool {
+	silent := true
+	for _, l := range d.said {
 		if !l.Weak && (atHome || !l.HomeOnly) {
-			said = true
-			consider(l.Value)
+			if silent = silent && l.Doubt; so(d.value, l.Value) {
+				return true
+			}
 		}
 	}
-	if !said && (d.mapping.Snapshot || d.refusing) { // silence says that the thing has gone
-		consider(d.mapping.Gone(d.Attribute))
-	}
-	return lifts
+	return silent && (d.mapping.Snapshot || d.refusing) && so(d.value, d.mapping.Gone(d.Attribute)) // silence says that the thing has gone
 }
 
-// otherCopy returns the name of the bulletin that stands, if that is another loader's copy of this very edition.
-// Nothing says which is right, so the report takes that name too, and the fact is contested.
-func (d *decision) otherCopy() string {
-	if d.series == "" || d.list.Now || d.Withdrawn {
-		return ""
-	}
-	name := d.edition().Name()
-	agreed := slices.ContainsFunc(d.standing, func(l answer.Listing) bool { return l.Value == d.value })
-	differs := func(l answer.Listing) bool { return l.Value != d.standing[0].Value }
-	if slices.ContainsFunc(d.standing, func(l answer.Listing) bool {
-		return l.Bulletin != name || l.Weak || l.HomeOnly != d.HomeOnly || l.Value.Kind == record.Withdrawn || !l.ObservedAt.Equal(d.ObservedAt)
-	}) || !agreed && slices.ContainsFunc(d.standing, differs) ||
-		!slices.ContainsFunc(d.standing, func(l answer.Listing) bool { return d.place(&l) == unordered }) {
-		return ""
-	}
-	return name
-}
-
-// restate reports an unchanged value again if this list is news, and other claims stand against it or it has aged.
+// restate confirms an unchanged value. It is reported again only in the place of a list that the loader may not see,
+// or to show that a ruling's time has passed.
 func (d *decision) restate(inDoubt bool) {
-	prompting, aged := answer.Displaced, false
-	if !d.timed && d.Outcome != Gone && !d.Withdrawn {
-		prompting |= answer.Contradicted | answer.Outweighed
-		aged = d.hasAged()
-	}
-	for i := range d.standing {
-		switch l := &d.standing[i]; {
-		case !d.says(l) || l.Weak:
-		case d.place(l) != earlier && !d.isLaterThatDay(l) || inDoubt && !d.rule.Sense(d.value).Warns():
-			prompting, aged = 0, false
-		case d.list.At.Sub(d.listOf(l).At).Abs() < restateAfter:
-			prompting &^= answer.Outweighed
-		}
-	}
-	if !d.Own && !d.Withdrawn {
-		prompting |= answer.Lapsed
-	}
-	vacated := d.mayAnswerLeaving() && (d.history.Here|d.history.Abroad)&answer.Vacated != 0
-	if vacated {
-		prompting |= answer.Vacated
-	}
-	shared := (aged || d.history.Abroad&prompting != 0) && !d.HomeOnly
-	if !aged && d.history.Here&prompting == 0 && !shared {
+	d.confirm()
+	lapsed := d.history.Lapsed && d.timed && !d.Own && !d.Withdrawn && !d.rule.AllClear(d.value)
+	if !lapsed && !d.history.Displaced || inDoubt && !d.rule.Sense(d.value).Warns() ||
+		slices.ContainsFunc(d.standing, func(l answer.Listing) bool { return d.says(&l) && !l.Weak && d.place(&l) != earlier }) {
 		d.Outcome = Unchanged
 		return
 	}
-	if vacated {
-		d.rowTime, d.ObservedAt = d.ObservedAt, d.listTime()
+	confirmed := len(d.more)
+	d.tell()
+	d.Outcome = Restated
+	for i, r := range d.sent() { // what only home-only records prompt stays at home
+		if (i == 0 || i > confirmed) && !(lapsed && d.history.LapsedAbroad) {
+			r.HomeOnly, r.Shareable = true, false
+		}
 	}
+}
+
+// tell finishes a list's report. The rule spares a partner's graver word whose stamp is provably the later. Where that
+// is only because it has its list's time, and this row its own, the list first withdraws it as of the list's time.
+func (d *decision) tell() {
+	lifts := slices.ContainsFunc(d.said, func(l answer.Listing) bool { return d.graver(l.Value, d.value) })
+	outdated := slices.ContainsFunc(d.standing, func(l answer.Listing) bool { // by a later row, which is rightly spared
+		return l.Partners && d.graver(l.Value, d.value) && l.ObservedAt.After(d.ObservedAt) && !l.ObservedAt.Equal(d.listOf(&l).At) && !seq(l.Seq).gone()
+	})
+	if d.timed && d.Withdrawn && d.series != "" { // a blank is no sighting, and as the newest withdrawal it must spare nothing
+		d.ObservedAt = d.listTime()
+	} else if d.timed && lifts && d.history.Abroad.After(d.ObservedAt) && !outdated {
+		end := d.decide(Report{Outcome: Changed, Row: d.Row, original: d.original, Observation: intake.Observation{
+			Thing: d.Thing, Attribute: d.Attribute, Withdrawn: true, HomeOnly: d.HomeOnly, ObservedAt: d.listTime(),
+		}}, d.history)
+		end.list = d.list
+		end.finish()
+		d.more, d.said = append(d.more, end.Report), append(d.said, answer.Listing{Bulletin: end.Bulletin})
+	}
+	sighted := d.isNewSighting()
 	d.finish()
-	d.Outcome, d.HomeOnly, d.Shareable = Restated, !shared, shared && d.Shareable
+	d.doubtItsTime(sighted)
 }
 
 // edition returns the first that the report's list can have. Where each row is a list to itself,
@@ -329,12 +393,27 @@ func (d *decision) edition() record.Edition {
 	return record.FeedEdition(d.series, from)
 }
 
-// finish numbers, cites and dates the report, and names its bulletin.
+// editionAfter returns the report's edition, if it is to follow what the feed has said by so many corrections.
+// The same stated time gives the same name in every network, so that the second telling is a retelling.
+// A list that is known to follow an edition is its correction, whatever the clocks have said.
+func (d *decision) editionAfter(corrections uint32) record.Edition {
+	edition := d.edition()
+	if d.correctsApart { // so that it lies within the time in which the partner loaded its lists unseen
+		edition.Stated++
+	}
+	for _, l := range d.said {
+		secret := l.HomeOnly && !d.HomeOnly && d.says(&l) // there is no need to outrank it, which would tell its time
+		if old, ok := record.EditionOf(l.Bulletin); ok && old.Compare(edition) >= 0 && !d.ignores(&l) && !secret {
+			edition.Stated, edition.Correction = old.Stated, old.Correction+corrections
+		}
+	}
+	return edition
+}
+
+// finish numbers, cites and dates the report, and names its bulletin. It ends the feed's doubts.
 func (d *decision) finish() {
 	d.Seq = uint64(nextSeq(d.history.Revision, &d.Observation, d.Outcome == Gone))
-	if d.redate(); !d.rowTime.IsZero() && d.maySoften() {
-		d.reachBack()
-	}
+	d.history.Revision++
 	d.Cites = d.cite(&d.Report, d.pass.list)
 	switch {
 	case d.Repeats != nil: // no list of the loader's dates it
@@ -342,24 +421,17 @@ func (d *decision) finish() {
 	case d.ObservedAt.IsZero():
 		d.dating = imported
 	}
-	if d.series == "" {
-		return
-	}
-	if d.Seq &^= record.AgainBit; d.confirms() {
-		d.Seq |= record.AgainBit
-	}
-	// The same stated time gives the same name in every network, so that the second telling is a retelling.
-	// A list that is known to follow an edition is its correction, whatever the clocks have said.
-	edition := d.edition()
-	if d.correctsApart { // so that it lies within the time in which the partner loaded its lists unseen
-		edition.Stated++
-	}
-	for i := range d.standing {
-		l := &d.standing[i]
-		secret := l.HomeOnly && !d.HomeOnly && d.says(l) // there is no need to outrank it, which would tell its time
-		if old, ok := record.EditionOf(l.Bulletin); ok && old.Compare(edition) >= 0 && !d.ignores(l) && !secret {
-			edition.Stated, edition.Correction = old.Stated, old.Correction+1
+	if d.series != "" {
+		if d.Seq &^= record.AgainBit; d.isAgain() {
+			d.Seq |= record.AgainBit
 		}
+		d.Bulletin, d.Shareable = d.editionAfter(1).Name(), !d.HomeOnly // it comes from the file, whoever else has told it at home
 	}
-	d.Bulletin, d.Shareable = edition.Name(), !d.HomeOnly // it comes from the file, whoever else has told it at home
+	d.said = nil
+}
+
+// isAgain reports whether the report's value is all that the feed says, to all whom the report reaches.
+func (d *decision) isAgain() bool {
+	return slices.ContainsFunc(d.standing, func(l answer.Listing) bool { return !l.Weak && (d.HomeOnly || !l.HomeOnly) }) &&
+		!slices.ContainsFunc(d.standing, func(l answer.Listing) bool { return !l.Weak && (l.Value != d.value || l.Unseen) })
 }

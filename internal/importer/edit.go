@@ -1,8 +1,8 @@
 package importer
 
 import (
-	"context"
 	"slices"
+	"strconv"
 	"time"
 
 	"entente/client"
@@ -51,53 +51,49 @@ func (c *comparison) labelsOf(l answer.List) (from, to time.Time) {
 	return l.At.Add(min(0, ahead) - c.mapping.Accuracy), l.At.Add(max(0, ahead) + c.mapping.Accuracy)
 }
 
-// follows reports whether the row is known to have been exported after an edit of its loader's.
-func (d *decision) follows(edit *answer.Listing) bool {
-	named := d.me
-	named.Seq = edit.Seq
-	if showed := d.showed[d.Row]; showed != nil && *showed == named {
+// name tells the export from others, in its edits' cites.
+func (m *making) name() string { return m.at.UTC().Format(time.RFC3339Nano) }
+
+// follows reports whether the row is known to have been exported after a word of its loader's:
+// by its time, or because it shows a word of that load or a later one.
+func (d *decision) follows(word *answer.Listing) bool {
+	if showed := d.showed[d.Row]; showed != nil && (client.Reference{Network: showed.Network, Source: showed.Source, Boot: showed.Boot}) == d.me &&
+		slices.ContainsFunc(d.said, func(l answer.Listing) bool { return l.List == word.List && l.Seq <= showed.Seq }) {
 		return true
 	}
-	list := d.listOf(edit)
+	list := d.listOf(word)
 	_, to := d.labelsOf(list)
 	return !list.At.IsZero() && d.madeAt().After(to)
 }
 
-// edit compares an edited row of an export with the loader's last edit, which a new one replaces whatever their stamps.
-// So a row that may be older lifts nothing, and has its words said again only if they are the more cautious.
+// edit decides about an edited row. It was typed at some time between the export and the file's time, so it is a report
+// with that stamp, which ends only what the export could show. It is also a doubt at the file's time, which it may be as new as.
+// A loader's edit replaces the last whatever their stamps, so a row that may be the older lifts nothing.
 func (p *pass) edit(s *statement, h *answer.Listed) Report {
-	d := p.decide(Report{Observation: *s, Row: int(s.Seq), Outcome: Restated}, h)
-	graded := d.rule.Numeric || len(d.rule.Hazards)+len(d.rule.Clear) > 0
-	if graded && slices.ContainsFunc(d.standing, func(l answer.Listing) bool { return d.graver(l.Value, d.value) && !d.follows(&l) }) {
+	d := p.decide(Report{Observation: *s, Row: int(s.Seq), Outcome: Changed, original: strconv.AppendQuote(nil, answer.ExportCite+p.made.name())}, h)
+	if d.isGraded() && slices.ContainsFunc(d.said, func(l answer.Listing) bool { return d.graver(l.Value, d.value) && !d.follows(&l) }) {
 		return Report{Outcome: Held}
 	}
-	if len(d.standing) != 1 || !d.standsFor(&d.standing[0]) {
-		r := p.row(s, h)
-		return d.sinceExport(r, r.Outcome == New || r.Outcome == Changed)
+	if len(d.standing) == 0 {
+		d.Outcome = New
 	}
-	gainsaid := h.Here&answer.Outweighed != 0 || h.Here&answer.Contradicted != 0 && d.rule.Sense(d.value).Warns()
-	last := &d.standing[0]
-	if d.place(last) != earlier || !d.follows(last) && !gainsaid {
-		return Report{Outcome: Unchanged}
+	d.settle()
+	if d.Outcome == Unchanged && !slices.ContainsFunc(d.standing, func(l answer.Listing) bool { return d.place(&l) != earlier || !d.follows(&l) }) {
+		d.Outcome = Restated // it has been typed again
+		d.finish()
 	}
-	d.finish()
-	return d.sinceExport(d.Report, d.follows(last))
+	if from, _ := d.labelsOf(d.list); d.list.Now || from.After(d.madeAt()) { // or the file is said to be true from before its export
+		d.dating = typed
+	}
+	if (d.isListing() || d.Outcome == Unchanged) && d.isGraded() && !d.rule.AllClear(d.value) && !slices.ContainsFunc(d.said, func(l answer.Listing) bool {
+		return l.Doubt && l.Value == d.value && d.serves(&l) && d.list.At.Sub(d.listOf(&l).At) <= d.rule.Window
+	}) {
+		d.doubt(d.value)
+	}
+	return d.Report
 }
 
-// sinceExport begins an edit's stamp no later than the making of its export, so that it ends only what that could have shown.
-// It is news unless its loader may have loaded it before.
-func (d *decision) sinceExport(r Report, news bool) Report {
-	from, _ := d.labelsOf(d.list)
-	// The gravest value can be taken as of the file, since it ends nothing more cautious.
-	gravest := len(d.rule.Hazards) > 0 && d.rule.Read(d.value).Value == d.rule.Hazards[0]
-	if made := d.madeAt(); made.IsZero() && gravest || !d.list.Now && !from.After(made) {
-		return r
-	}
-	if r.dating = typed; news {
-		d.newEdits.Store(d.Row, true)
-	}
-	return r
-}
+func (d *decision) isGraded() bool { return d.rule.Graded() || len(d.rule.Clear) > 0 }
 
 // typedHeader dates edits between the making of their export and the file's time.
 func (c *comparison) typedHeader(h client.Header) client.Header {
@@ -110,81 +106,33 @@ func (c *comparison) typedHeader(h client.Header) client.Header {
 	return h
 }
 
-// restateOutweighed says again, as of the file's time, each new edit that has lost to a less cautious value.
-// For such an edit the cautious reading of its stamp is the latest.
-func (c *comparison) restateOutweighed(ctx context.Context) error {
-	_, err := c.eachPass(ctx, workers, true, func(ctx context.Context, p *pass, statements []*statement) error {
-		out := &sender{comparison: c}
-		for _, s := range statements {
-			h := p.facts[answer.Key{Thing: s.Thing, Attribute: s.Attribute}]
-			if _, news := c.newEdits.Load(int(s.Seq)); !news || h == nil || challengeTo(s, h)&answer.Outweighed == 0 {
-				continue
-			}
-			if d := p.decide(Report{Observation: *s, Row: int(s.Seq), Outcome: Restated}, h); d.confirms() {
-				d.finish()
-				if err := out.add(ctx, &d.Report); err != nil {
-					return err
-				}
-			}
-		}
-		return out.flush(ctx)
-	})
-	return err
-}
-
-// putBack decides about the loader's edit of a row that is as it was exported, and may have been typed back since.
-// An old export looks the same, so the edit is ended only if that is the cautious course, and by a report of no known age.
-func (p *pass) putBack(ctx context.Context, s *statement, h *answer.Listed) error {
+// putBack decides about the loader's edit of a row that is as it was exported. It may have been typed back, or never touched.
+// If it is the more cautious, it withdraws the edit and is a doubt. A partner's export counts only if the edit was made in it.
+func (p *pass) putBack(s *statement, h *answer.Listed) Report {
 	if p.options.AsOf == "" || len(h.Standing) == 0 || s.Withdrawn {
-		return nil
+		return Report{}
 	}
 	edit := &h.Standing[0]
-	end := p.decide(Report{Row: int(s.Seq), Outcome: Changed, Observation: intake.Observation{
+	d := p.decide(Report{Row: int(s.Seq), Outcome: Changed, Observation: intake.Observation{
 		Thing: s.Thing, Attribute: s.Attribute, Withdrawn: true, HomeOnly: edit.HomeOnly,
 	}}, h)
-	switch {
-	case edit.Value == s.Value || edit.Value.Kind == record.Withdrawn || end.place(edit) == later || end.follows(edit):
-		return nil
-	case !end.graver(s.Value, edit.Value):
-		if h.Here == 0 {
-			return p.report(ctx, Report{Outcome: Held}, h)
-		}
-		return nil
-	case end.mayBeUntouched(s, edit):
-		return p.report(ctx, end.ofUnknownAge(), h)
-	case s.HomeOnly && !edit.HomeOnly:
-		if err := p.report(ctx, end.ofUnknownAge(), h); err != nil {
-			return err
-		}
+	graver := d.isGraded() && d.graver(s.Value, edit.Value)
+	switch another := edit.Export != "" && edit.Export != p.made.name(); {
+	case d.rule.Read(edit.Value) == d.rule.Read(s.Value) || edit.Value.Kind == record.Withdrawn || d.place(edit) == later || d.follows(edit),
+		another && (!graver || p.madeAt() != p.made.at):
+		return Report{}
+	case d.isGraded() && !graver:
+		return Report{Outcome: Held}
+	case s.HomeOnly && !edit.HomeOnly && d.rule.Sense(edit.Value).Warns(): // a partner would be left with no warning
+		d.Outcome = ""
+	default:
+		d.finish()
+		d.dating = undated // so that it ends nothing that its loader has reported by hand
 	}
-	// The report that the row names may have been ended since.
-	own := p.decide(Report{Row: int(s.Seq), Outcome: Changed, Observation: intake.Observation{
-		Thing: s.Thing, Attribute: s.Attribute, Value: s.Value, HomeOnly: s.HomeOnly, Note: mapping.EditNote,
-	}}, h)
-	return p.report(ctx, own.ofUnknownAge(), h)
-}
-
-// mayBeUntouched reports whether a row must not be given its loader's weight: it shows a report that seems newer
-// than the edit, or it is no warning, and what another witness has said since may be more cautious.
-func (d *decision) mayBeUntouched(s *statement, edit *answer.Listing) bool {
-	if challengeTo(s, d.history)&answer.Eased != 0 {
-		return false // to withdraw the edit would leave only less cautious reports
+	end := d.Report
+	if d.HomeOnly = s.HomeOnly; graver {
+		d.suspect(s.Value)
 	}
-	return d.madeAt().IsZero() && s.ObservedAt.After(d.listOf(edit).At) ||
-		challengeTo(s, d.history)&(answer.Contradicted|answer.Outweighed) == answer.Contradicted && !d.rule.Sense(s.Value).Warns()
-}
-
-// challengeTo returns how the loader's edit fares among those whom a row would reach. No home-only report decides what is shared.
-func challengeTo(s *statement, h *answer.Listed) answer.Challenge {
-	if s.HomeOnly {
-		return h.Here
-	}
-	return h.Abroad
-}
-
-// ofUnknownAge finishes a report so that it ends no other witness's.
-func (d *decision) ofUnknownAge() Report {
-	d.finish()
-	d.dating = undated
-	return d.Report
+	end.more = d.more
+	return end
 }

@@ -24,8 +24,13 @@ type sheet map[string]map[string]string
 
 func (f feed) export() sheet {
 	f.Helper()
+	return f.exportOf(f.here)
+}
+
+func (f feed) exportOf(reader *client.Client) sheet {
+	f.Helper()
 	var out bytes.Buffer
-	_, err := f.here.Export(f.Context(), &out, "csv", client.Param("kind", cmp.Or(f.kind, "shelter")), client.Param("home_only", "true"))
+	_, err := reader.Export(f.Context(), &out, "csv", client.Param("kind", cmp.Or(f.kind, "shelter")), client.Param("home_only", "true"))
 	rows, failure := csv.NewReader(&out).ReadAll()
 	if err := errors.Join(err, failure); err != nil {
 		f.Fatal(err)
@@ -111,6 +116,7 @@ func (s sheet) with(id, value string) sheet {
 }
 
 func TestEditsOfExports(t *testing.T) {
+	t.Parallel()
 	r := newRoom(t)
 	t.Run("an all-clear with a stated time", func(t *testing.T) { // first, while the clocks agree
 		f := r.feed(t, "self")

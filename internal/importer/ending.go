@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"strings"
 
-	"entente/client"
 	"entente/internal/answer"
 	"entente/internal/importer/mapping"
 	"entente/internal/importer/table"
@@ -31,10 +30,10 @@ func (f *File) noteEnd(row *table.Row, r *mapping.Reading) {
 
 // checkEnd refuses a file whose last cell is only the start of what the feed last said there.
 // Many programs end a whole file with no line end, so that alone is no ground.
-func (f *File) checkEnd(ctx context.Context, source *client.Client) error {
-	for _, s := range f.ending {
+func (c *comparison) checkEnd(ctx context.Context) error {
+	for _, s := range c.ending {
 		p := int(record.PartitionOf(s.Thing))
-		known, err := f.recall(ctx, source, share{first: p, last: p})
+		known, err := c.recall(ctx, share{first: p, last: p})
 		if err != nil {
 			return err
 		}
@@ -44,7 +43,7 @@ func (f *File) checkEnd(ctx context.Context, source *client.Client) error {
 		}
 		for _, l := range h.Standing {
 			if was, is := l.Value.String(), s.Value.String(); l.Value.Kind < record.Withdrawn && (s.Withdrawn || len(is) < len(was) && strings.HasPrefix(was, is)) {
-				return fmt.Errorf("%w: no line end follows %s, where the feed has %.40q", ErrCutCell, f.Unended, was)
+				return fmt.Errorf("%w: no line end follows %s, where the feed has %.40q", ErrCutCell, c.Unended, was)
 			}
 		}
 	}

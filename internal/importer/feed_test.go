@@ -1,18 +1,25 @@
 package importer_test
 
 import (
+	"bytes"
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"entente/client"
+	"entente/internal/answer"
 	"entente/internal/importer"
 	"entente/internal/lab/labtest"
+	"entente/internal/record"
 )
 
 // The levels of the example treaty, from the lowest. Responders are the first that are credible.
@@ -80,6 +87,33 @@ func (r *room) tokenOf(t *testing.T, network, name string, level int) string {
 
 func (r *room) person(t *testing.T, network, name string, level int) *client.Client {
 	return r.Operator(network).As(r.tokenOf(t, network, name, level))
+}
+
+// together runs subtests four at a time. Unlike parallel ones, they need no turn of their own while their lab holds one.
+func together[Story any](t *testing.T, stories map[string]Story, tell func(*testing.T, Story)) {
+	var group errgroup.Group
+	group.SetLimit(4)
+	for name, story := range stories {
+		group.Go(func() error {
+			t.Run(name, func(t *testing.T) { tell(t, story) })
+			return nil
+		})
+	}
+	_ = group.Wait() // the tests report for themselves
+}
+
+// tell runs stories for an own feed and an outside one, or for those whose issuers are given.
+func (r *room) tell(t *testing.T, stories map[string]func(feed), issuers ...string) {
+	if issuers == nil {
+		issuers = []string{"self", outside}
+	}
+	all := map[string]func(*testing.T){}
+	for name, story := range stories {
+		for _, issuer := range issuers {
+			all[map[string]string{"self": "own/", outside: "outside/"}[issuer]+name] = func(t *testing.T) { story(r.feed(t, issuer)) }
+		}
+	}
+	together(t, all, func(t *testing.T, story func(*testing.T)) { story(t) })
 }
 
 // A feed is a list of shelters of its own, with the columns id, status, beds, updated and note.
@@ -189,26 +223,34 @@ func (f feed) shows(rows ...string) {
 	f.showsAt(f.here, rows...)
 }
 
-// count returns how many observations a network holds of some things.
+// count returns how many reports a network holds of some things. Traces and doubts are none.
 func (f feed) count(reader *client.Client, ids string, options ...client.ReadOption) (n int) {
 	f.Helper()
 	for _, id := range ids {
-		if err := reader.Observations(f.Context(), func(*client.Saved) error { n++; return nil }, append(options, client.About(f.thing(string(id))))...); err != nil {
+		if err := reader.Observations(f.Context(), func(o *client.Saved) error { n += weighs(o); return nil }, append(options, client.About(f.thing(string(id))))...); err != nil {
 			f.Fatal(err)
 		}
 	}
 	return n
 }
 
+// shared returns the ids of the shareable observations that a network holds of some things.
+func (f feed) shared(reader *client.Client, ids string) map[record.ID]bool {
+	f.Helper()
+	held := map[record.ID]bool{}
+	for _, id := range ids {
+		if err := reader.Observations(f.Context(), func(o *client.Saved) error { held[o.ID] = true; return nil },
+			client.Param("shareable", "true"), client.About(f.thing(string(id)))); err != nil {
+			f.Fatal(err)
+		}
+	}
+	return held
+}
+
 // crossed waits until both networks hold all that is shared of some things.
 func (f feed) crossed(ids string) {
 	f.Helper()
-	shared := client.Param("shareable", "true")
-	for end := time.Now().Add(2 * time.Minute); f.count(f.here, ids, shared) != f.count(f.there, ids, shared); time.Sleep(20 * time.Millisecond) {
-		if time.Now().After(end) {
-			f.Fatal("the lists did not cross")
-		}
-	}
+	labtest.Await(f, "the lists have crossed", func() bool { return maps.Equal(f.shared(f.here, ids), f.shared(f.there, ids)) })
 }
 
 // report saves observations as another program would. Those with a time are dated by it.
@@ -227,6 +269,17 @@ func (f feed) report(source *client.Client, boot string, dated bool, observation
 	}
 }
 
+// tick waits until the network's clock can tell what follows from all that has been saved.
+func tick(t testing.TB, source *client.Client) {
+	t.Helper()
+	var first *client.Time
+	labtest.Await(t, "the clock has moved on", func() bool {
+		now, err := source.Time(t.Context())
+		first = cmp.Or(first, now)
+		return err == nil && now.Earliest.Sub(first.Latest) > 2*record.Tick
+	})
+}
+
 func hoursAgo(hours float64) time.Time {
 	return began.Add(-time.Duration(hours * float64(time.Hour))).UTC().Truncate(time.Second)
 }
@@ -237,16 +290,24 @@ func (f feed) saw(source *client.Client, status string, hours float64) {
 	f.report(source, "radio", true, client.Observation{Seq: 1, Thing: f.thing("A"), Attribute: "status", Value: client.Text(status), ObservedAt: hoursAgo(hours)})
 }
 
-// A gate holds back the batches of a source, as a bad link would.
+// A gate holds back the batches of a source, as a bad link would. The source dies as they land, if it has a way to.
 type gate struct {
 	once          sync.Once
 	reached, open chan struct{}
+	holds         func(batch []byte) bool
+	die           context.CancelFunc
 }
 
 func (g *gate) RoundTrip(r *http.Request) (*http.Response, error) {
-	if r.Method == http.MethodPost && r.URL.Path == "/v1/observations" {
+	var heard eavesdropper
+	if err := heard.keep(r); err != nil {
+		return nil, err
+	}
+	if r.Method == http.MethodPost && r.URL.Path == "/v1/observations" && g.holds(heard.Bytes()) {
 		g.once.Do(func() { close(g.reached) })
-		<-g.open
+		if <-g.open; g.die != nil {
+			defer g.die()
+		}
 	}
 	return http.DefaultTransport.RoundTrip(r)
 }
@@ -264,11 +325,23 @@ func (f feed) through(transport http.RoundTripper) *client.Client {
 // slowly starts an import by the day shift. Its first batch lands when the function returned is called.
 func (f feed) slowly(asOf string, rows ...string) (land func() error) {
 	f.Helper()
-	g, done := &gate{reached: make(chan struct{}), open: make(chan struct{})}, make(chan error, 1)
-	source := f.through(g)
+	return f.behind(f.Context(), &gate{holds: func([]byte) bool { return true }}, asOf, rows...)
+}
+
+// dying is slowly for an import whose first reports are held back, and that dies as they land.
+func (f feed) dying(asOf string, rows ...string) (land func() error) {
+	f.Helper()
+	ctx, die := context.WithCancel(f.Context())
+	return f.behind(ctx, &gate{die: die, holds: func(batch []byte) bool { return !bytes.Contains(batch, []byte(answer.TraceMark)) }}, asOf, rows...)
+}
+
+func (f feed) behind(ctx context.Context, g *gate, asOf string, rows ...string) (land func() error) {
+	f.Helper()
+	g.reached, g.open = make(chan struct{}), make(chan struct{})
+	source, done := f.through(g), make(chan error, 1)
 	file := f.read(source, asOf, rows...)
 	go func() {
-		_, err := file.Send(f.Context(), source)
+		_, err := file.Send(ctx, source)
 		done <- err
 	}()
 	select {

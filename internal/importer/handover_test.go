@@ -83,5 +83,5 @@ func testEditedLines(d *desk, l labtest.Lab) {
 	d.source, d.options.Mapping = enrol(d, l, "norvale", "editor"), nil
 	d.load("all.ndjson", string(lines), "", 2)
 	d.load("all.ndjson", strings.Replace(string(lines), `"open"`, `"closed"`, 1), importer.Now, 1)
-	d.expect("1", "status", "settled closed")
+	d.expect("1", "status", "contested closed") // it has no known age
 }

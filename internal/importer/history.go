@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"time"
 
 	"entente/client"
@@ -16,15 +17,17 @@ import (
 type recollection struct {
 	facts   map[answer.Key]*answer.Listed
 	lists   map[answer.List]bool
+	points  map[string][2]float64
 	present time.Time // the network's timeline had not passed this
 }
 
 func (f *File) issuer() string { return cmp.Or(f.mapping.Issuer, answer.SelfIssuer) }
 
 // recall asks the network what the feed says in a share.
-func (f *File) recall(ctx context.Context, source *client.Client, sh share) (recollection, error) {
-	r := recollection{facts: map[answer.Key]*answer.Listed{}, lists: map[answer.List]bool{}}
-	err := source.Listed(ctx, f.boot(), f.issuer(), sh.first, sh.last, func(page *client.FeedPage) error {
+func (c *comparison) recall(ctx context.Context, sh share) (recollection, error) {
+	r := recollection{facts: map[answer.Key]*answer.Listed{}, lists: map[answer.List]bool{}, points: map[string][2]float64{}}
+	err := c.source.Listed(ctx, c.boot(), c.issuer(), sh.first, sh.last, func(page *client.FeedPage) error {
+		maps.Copy(r.points, page.Places)
 		for _, l := range page.Lists {
 			r.lists[l] = true
 		}
@@ -33,7 +36,7 @@ func (f *File) recall(ctx context.Context, source *client.Client, sh share) (rec
 			if err := seq(h.Revision << record.RevisionShift).check(); err != nil {
 				return err
 			}
-			f.complete(h)
+			c.complete(h)
 			r.facts[answer.Key{Thing: h.Thing, Attribute: h.Attribute}] = h
 		}
 		return nil
@@ -41,22 +44,32 @@ func (f *File) recall(ctx context.Context, source *client.Client, sh share) (rec
 	if err != nil {
 		return r, fmt.Errorf("ask what the feed last said: %w", err)
 	}
-	now, err := source.Time(ctx)
+	now, err := c.source.Time(ctx)
 	if err == nil {
 		r.present = now.Latest
 	}
 	return r, err
 }
 
-// complete gives a history its last word, where that is not among the claims that stand.
-func (f *File) complete(h *answer.Listed) {
+// complete gives a history its last word, where that is not among the claims that stand, and the revisions that notices have taken.
+func (c *comparison) complete(h *answer.Listed) {
 	switch {
 	case len(h.Standing) > 0:
-	case f.Own && h.Ended != nil: // the editor has since reported by hand
-		h.Standing, h.Here = []answer.Listing{*h.Ended}, answer.Contradicted
-	case !f.Own && h.Repeat != nil: // all reports of a source that only retells are repeats
+	case c.Own && h.Ended != nil: // the editor has since reported by hand
+		h.Standing = []answer.Listing{*h.Ended}
+	case !c.Own && h.Repeat != nil: // all reports of a source that only retells are repeats
 		h.Standing = []answer.Listing{*h.Repeat}
 	}
+	for _, l := range h.Notices {
+		if !c.isThis(l.List) {
+			h.Revision = max(h.Revision, record.Revision(l.Seq))
+		}
+	}
+}
+
+// isThis reports whether a list is the one in hand.
+func (c *comparison) isThis(l answer.List) bool {
+	return l.File == c.list.File && l.At.Equal(c.list.At)
 }
 
 // readTreaty returns the treaty in force, which says which of two values is the graver.

@@ -10,7 +10,6 @@ import (
 	"entente/internal/answer"
 	"entente/internal/importer"
 	"entente/internal/record"
-	"entente/internal/testkit/knownissue"
 )
 
 // mishaps are what other people's mappings, and spreadsheets, do to a feed.
@@ -52,7 +51,7 @@ var mishaps = map[string]func(f feed){
 		}
 		walking("A", "G").load(f.day, monday, "A,open,40", "B,open,9", "C,open,5")
 		walking("B", "H").load(f.night, tuesday, "B,closed,0", "C,open,5")
-		f.shows("G,closed,-", "B,closed,0", "H,closed,0", "C,open,5")
+		f.shows("G,closed?,40?", "B,closed?,0?", "H,closed,0", "C,open,5")
 	},
 	"a partner that lacks the crosswalk neither closes a thing nor leaves it open": func(f feed) {
 		if f.issuer == "self" {
@@ -62,29 +61,46 @@ var mishaps = map[string]func(f feed){
 		names := write(f, "names.csv", "id,thing\nA,"+f.thing("G")+"\nB,"+f.thing("H")+"\n")
 		f.with("[time]", fmt.Sprintf("crosswalk = %q\n[time]", names)).load(f.day, monday, "A,open,40", "B,full", "C,open,5")
 		f.crossed("GHC")
-		if s := f.load(f.partner, tuesday, "A,open,2", "B,open", "C,open,5"); s.Beyond != 1 {
+		if s := f.load(f.partner, tuesday, "A,open,2", "B,open", "C,open,5"); s.Beyond != 3 || s.Doubted != 2 {
 			f.Errorf("it gave %+v", s)
 		}
-		f.showsAt(f.there, "G,-,2", "H,full,-")
+		f.showsAt(f.there, "G,open,2?", "H,full,-")
 	},
 	"a blank in a list that may be the older ends no limit": func(f feed) {
 		f = f.limits()
 		f.load(f.day, importer.Now, "A,open,3", "B,open,9")
-		f.fails(importer.ErrUnordered, f.day, time.Now().Add(-time.Minute).Format(time.RFC3339), "A,open,", "B,open,9")
+		f.load(f.day, time.Now().Add(-time.Minute).Format(time.RFC3339), "A,open,", "B,open,9")
 		f.showsLimit("3")
+		f.isNot("load_limit_t", "3")
+	},
+	"and leaves no beds free in a shelter that it closes": func(f feed) {
+		f.load(f.day, importer.Now, "A,open,30", "B,open,9")
+		f.load(f.day, time.Now().Add(-time.Minute).Format(time.RFC3339), "A,closed,", "B,open,9")
+		f.shows("A,closed,30?")
+		f.load(f.day, importer.Now, "A,open,30", "B,open,9")
+		f.shows("A,open,30")
+	},
+	"the less cautious of two ids with one name is the newer": func(f feed) {
+		f = f.bridges().with(timedRows...)
+		f = f.walking("N," + f.thing("A") + "\nS," + f.thing("A") + "\n")
+		f.load(f.day, thursday, "N,closed,,"+monday, "S,restricted,,"+ago(2))
+		f.crossed("A")
+		f.queuesNothing("A")
+		f.saw(f.chief, "open", 25)
+		f.isNotOpen()
 	},
 	"a list that may be the older lacks a limit's row": func(f feed) {
 		f = f.limits().with(noGoneValue...)
 		f.sawLimit(40, 150)
 		f.load(f.day, importer.Now, "A,open,3", "B,open,9")
 		f.load(f.day, time.Now().Add(-time.Minute).Format(time.RFC3339), "B,open,9")
-		knownissue.Shows(f.T, "unordered-list-drops-a-limit", f.unqueued("load_limit_t") == "40", "the newer list says 3 t, and it shows 40 in no queue")
+		f.isNot("load_limit_t", "40")
 	},
 	"a blank row with a date alone stands beside a timed one": func(f feed) {
 		f = dated(f.limits().with(timedRows...))
 		f.sawLimit(40, 150)
 		f.load(f.day, ago(20), "A,open,,"+dateOf(96), "A,open,3,"+dateOf(96)+" 18:00", "B,open,9,"+dateOf(96))
-		knownissue.Shows(f.T, "blank-row-hides-a-timed-limit", f.unqueued("load_limit_t") == "40", "the list says 3 t, and it shows 40 in no queue")
+		f.isNot("load_limit_t", "40")
 	},
 	"a loader that lacks the crosswalk lifts no restriction or limit": func(f feed) {
 		if f.issuer == "self" {
@@ -101,12 +117,13 @@ var mishaps = map[string]func(f feed){
 			if loader == f.partner {
 				at = f.there
 			}
-			if status, limit := f.shown(at, "A", "status"), f.shown(at, "A", "load_limit_t"); status != "restricted" || limit != "5" || s.Beyond != 2 {
+			doubted := map[bool]string{true: "?"}[loader != f.partner] // a partner's crosswalk is its own
+			if status, limit := f.shown(at, "A", "status"), f.shown(at, "A", "load_limit_t"); status != "restricted"+doubted || limit != "5"+doubted || s.Beyond != 2 {
 				f.Errorf("it shows %s and %s, and gave %+v", status, limit, s)
 			}
 		}
 	},
-	"a number under a name that the crosswalk has lost follows its row": func(f feed) {
+	"a number under a name that the crosswalk has lost is doubted by its row": func(f feed) {
 		f = f.with(`gone = "closed"`, "")
 		f.unvouched = true
 		names := write(f, "names.csv", "id,thing\nA,"+f.thing("G")+"\n")
@@ -114,18 +131,21 @@ var mishaps = map[string]func(f feed){
 		for i, beds := range []string{"20 20", "20 20", "90 20", "9 9"} {
 			listed, shown, _ := strings.Cut(beds, " ")
 			f.load(f.night, ago(60-i), "A,open,"+listed, "C,open,5")
-			f.shows("G,-,"+shown, "A,open,"+listed)
+			f.shows("G,open?,"+shown+"?", "A,open,"+listed)
 		}
 		f.load(f.night, tuesday, "C,open,5")
-		f.shows("G,-,-", "A,-,-")
+		f.shows("G,open?,9?", "A,-,-")
+		f.unvouched = false
+		f.load(f.night, wednesday, "C,open,5")
+		f.shows("G,-,-")
 	},
-	"the crosswalk's owner ends what another loader has carried over": func(f feed) {
+	"the crosswalk's owner ends what another loader has doubted": func(f feed) {
 		f = f.with(`gone = "closed"`, "")
 		f.unvouched = true
 		owner := f.with("[time]", fmt.Sprintf("crosswalk = %q\n[time]", write(f, "names.csv", "id,thing\nA,"+f.thing("G")+"\n")))
 		owner.load(f.day, monday, "A,open,40", "C,open,5")
 		f.load(f.night, tuesday, "A,full,0", "C,open,5")
-		f.shows("G,full,0")
+		f.shows("G,full?,0?")
 		owner.load(f.day, wednesday, "C,open,5")
 		f.shows("G,-,-")
 	},
@@ -135,7 +155,7 @@ var mishaps = map[string]func(f feed){
 		names := write(f, "names.csv", "id,thing\nB,"+f.thing("A")+"\n")
 		f.with("[time]", fmt.Sprintf("crosswalk = %q\n[time]", names)).load(f.day, monday, "B,open,5", "C,open,40")
 		f.load(f.night, tuesday, "B,open,5", "C,open,40")
-		if limit := f.shown(f.here, "A", "load_limit_t"); limit != "5" {
+		if limit := f.shown(f.here, "A", "load_limit_t"); limit != "5?" {
 			f.Errorf("every list says 5 t, and it shows %s", limit)
 		}
 	},
@@ -146,9 +166,7 @@ var mishaps = map[string]func(f feed){
 			f.saw(f.night, "closed", 25)
 			for _, note := range []string{"", "crowded"} {
 				f.load(f.day, thursday, "A,full,,"+monday+","+note)
-				if shown := f.shown(f.here, "A", "status"); f.issuer != "self" {
-					knownissue.Shows(f.T, "corrected-cell-softens-a-hazard", shown == "full", "a crew found it closed after the row's time, and it shows %s", shown)
-				} else if !strings.HasPrefix(shown, "closed") {
+				if shown := f.shown(f.here, "A", "status"); !strings.HasPrefix(shown, "closed") {
 					f.Errorf("a crew found it closed after the row's time, and it shows %s", shown)
 				}
 			}
@@ -213,12 +231,12 @@ var mishaps = map[string]func(f feed){
 			}
 		}
 	},
-	"names and times are no warnings to say again": func(f feed) {
+	"names and times are not confirmed": func(f feed) {
 		f = f.with(`type = "count"`, "type = 'count'\n[[attribute]]\nname = 'name'\ncolumn = 'note'\ntype = 'text'\n[[attribute]]\nname = 'began'\ncolumn = 'updated'\ntype = 'time'", `note = "note"`, "")
 		rows := []string{"A,open,9," + monday + ",School", "B,evacuated"}
 		f.load(f.day, monday, rows...)
-		if s := f.load(f.day, tuesday, rows...); s.Reports() != 1 {
-			f.Errorf("one word that may be a warning gave %+v", s)
+		if s := f.load(f.day, tuesday, rows...); s.Reports() != 0 || s.Confirmed != 3 {
+			f.Errorf("two statuses and one number gave %+v", s)
 		}
 	},
 	"a row that has lost its seconds can close, and not open": func(f feed) {
@@ -269,7 +287,7 @@ var mishaps = map[string]func(f feed){
 		f.load(f.here.As(token), tuesday, "A,open")
 		f.load(f.day, thursday, "A,closed")
 		for _, in := range f.status().Inputs {
-			if f.issuer == "self" && in.Source == "newcomer" && in.Role != "replaced" {
+			if f.issuer == "self" && in.Source == "newcomer" && in.Repeats == nil && in.Role != "replaced" {
 				f.Errorf("its %v is %s", in.Value, in.Role)
 			}
 		}
@@ -294,9 +312,6 @@ var mishaps = map[string]func(f feed){
 }
 
 func TestNoMishapDropsAClosure(t *testing.T) {
-	r := newRoom(t)
-	for name, story := range mishaps {
-		t.Run("own/"+name, func(t *testing.T) { story(r.feed(t, "self")) })
-		t.Run("outside/"+name, func(t *testing.T) { story(r.feed(t, outside)) })
-	}
+	t.Parallel()
+	newRoom(t).tell(t, mishaps)
 }

@@ -2,6 +2,8 @@ package importer_test
 
 import (
 	"bytes"
+	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -10,10 +12,7 @@ import (
 	"testing"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"entente/client"
-	"entente/internal/answer"
 	"entente/internal/importer"
 	"entente/internal/record"
 	"entente/internal/testkit/knownissue"
@@ -91,7 +90,9 @@ var stories = map[string]func(f feed){
 		f = f.with(noGoneValue...)
 		f.load(f.day, monday, "A,open,40", "B,closed,0")
 		f.fails(importer.ErrUnordered, f.night, monday)
-		f.shows("A,-,-", "B,closed,0")
+		f.shows("A,-,40?", "B,closed,0")
+		f.load(f.night, tuesday)
+		f.shows("A,-,-", "B,-,-")
 	},
 	"the next shift corrects a correction": func(f feed) {
 		f.load(f.day, wednesday, "A,open,40")
@@ -116,37 +117,20 @@ var stories = map[string]func(f feed){
 			f.shows("A,closed,0", "B,closed,0", "C,open,9")
 		}
 	},
-	"a list is no way to read a number": func(f feed) {
+	"a list tells its loader nothing of other witnesses": func(f feed) {
 		f = f.with(partial...)
-		f.report(f.partner, "radio", false, client.Observation{Seq: 1, Thing: f.thing("A"), Attribute: "free_beds", Value: client.Number(137, 0)})
-		f.crossed("A")
 		helper := f.person(f.T, "norvale", "helper", volunteer)
-		f.load(helper, monday, "A,,5")
-		if got := f.challenge(helper, "free_beds"); got != 0 {
-			f.Errorf("a loader who is not credible learns %v of its guess", got)
+		for _, loader := range []*client.Client{helper, f.day} {
+			f = f.elsewhere()
+			f.load(loader, monday, "A,open,5")
+			alone := f.recalled(loader)
+			f.saw(f.chief, "closed", 1)
+			f.sawNumber(f.partner, "free_beds", 137, 1)
+			f.crossed("A")
+			if opposed := f.recalled(loader); opposed != alone {
+				f.Errorf("its loader was told\n%s, and once others had spoken\n%s", alone, opposed)
+			}
 		}
-		f = f.elsewhere()
-		token, err := f.here.Enrol(f.Context(), client.Enrolment{Name: "police", Authority: "Police", Level: f.Networks["norvale"].Levels[commander]})
-		if err != nil {
-			f.Fatal(err)
-		}
-		f.report(f.here.As(token), "radio", false, client.Observation{Seq: 1, Thing: f.thing("A"), Attribute: "free_beds", Value: client.Number(137, 0), HomeOnly: true},
-			client.Observation{Seq: 1, Thing: f.thing("A"), Attribute: "status", Value: client.Text("open"), HomeOnly: true})
-		f.load(f.day, monday, "A,closed,5")
-		if got := f.challenge(f.day, "free_beds"); got != 0 {
-			f.Errorf("another authority's loader learns %v of a home-only number", got)
-		}
-		if got := f.challenge(f.day, "status"); got != 0 {
-			f.Errorf("its loader learns %v of a home-only all-clear", got)
-		}
-		if s := f.load(f.day, importer.Now, "A,closed,5"); s.Restated != 1 {
-			f.Errorf("the next list should answer it all the same, and gave %+v", s)
-		}
-		f = f.elsewhere()
-		f.load(helper, monday, "A,open")
-		f.saw(f.chief, "closed", 1)
-		got := f.challenge(helper, "status")
-		knownissue.Shows(f.T, "a-list-tells-its-loader-of-dissent", got != 0, "its loader learns %v of a shareable closure", got)
 	},
 	"a wrong row uncovers no older one": func(f feed) {
 		f = f.with(timedRows...)
@@ -165,16 +149,13 @@ var stories = map[string]func(f feed){
 		f.load(f.day, monday, "A,closed,0")
 		f.load(f.day, thursday, "A,closed,0")
 		f.saw(f.chief, "open", 25)
-		f.shows("A,closed,0")
+		f.shows("A,closed?,0")
 	},
 	"a confirmed number that is no warning": func(f feed) {
 		f.load(f.day, monday, "A,,5")
 		f.load(f.day, thursday, "A,,5")
 		f.report(f.chief, "radio", true, client.Observation{Seq: 1, Thing: f.thing("A"), Attribute: "free_beds", Value: client.Number(90, 0), ObservedAt: hoursAgo(25)})
-		got := f.shown(f.here, "A", "free_beds")
-		f.load(f.day, importer.Now, "A,,5")
-		f.shows("A,-,5")
-		knownissue.Shows(f.T, "confirmed-number-keeps-its-age", got == "90", "the list of an hour ago said 5, and it showed %s", got)
+		f.shows("A,-,5?")
 	},
 	"a closure that is confirmed for days weighs as one, and its fact stays small": func(f feed) {
 		f.load(f.day, ago(90), "A,closed")
@@ -182,7 +163,8 @@ var stories = map[string]func(f feed){
 		for hours := 89; hours > 65; hours-- {
 			f.load([]*client.Client{f.day, f.night}[hours%2], ago(hours), "A,closed")
 		}
-		if last := f.status(); last.Support != first.Support || len(last.Inputs) > 3 || f.count(f.here, "A") != 25 {
+		// Each loader leaves one doubt, and one trace.
+		if last := f.status(); last.Support != first.Support || len(last.Inputs) > 5 || f.count(f.here, "A") != 1 {
 			f.Errorf("its support went from %d to %d, with %d inputs of %d", first.Support, last.Support, len(last.Inputs), f.count(f.here, "A"))
 		}
 	},
@@ -220,19 +202,19 @@ var stories = map[string]func(f feed){
 		f.load(f.day, importer.Now, "A,full,0,"+thursday)
 		f.load(f.day, importer.Now, "A,closed,0,"+monday)
 		f.saw(f.chief, "open", 25)
-		f.shows("A,closed,0")
+		f.shows("A,closed?,0")
 	},
-	"a closure whose row's time was left alone is as new as its list": func(f feed) {
+	"a closure whose row's time was left alone holds as of its list": func(f feed) {
 		f = f.with(timedRows...)
 		f.saw(f.chief, "open", 100)
 		f.load(f.day, monday, "A,open,40,"+ago(160))
 		f.load(f.day, thursday, "A,closed,0,"+ago(160))
-		f.shows("A,closed,0")
+		f.shows("A,closed?,0")
 		if s := f.load(f.day, importer.Now, "A,closed,0,"+ago(160)); s.Reports() != 0 {
 			f.Errorf("the same row gave %+v", s)
 		}
 		f.load(f.night, importer.Now, "A,closed,0,"+ago(160)+",flooded")
-		f.shows("A,closed,0")
+		f.shows("A,closed?,0")
 	},
 	"a row's time does not order lists": func(f feed) {
 		f = f.with(timedRows...)
@@ -361,7 +343,7 @@ var stories = map[string]func(f feed){
 		f.load(f.day, monday, "A,open,40", "B,closed,0", "C,open,5")
 		f.load(f.day, wednesday, "B,closed,0", "C,open,4", "D,open,five")
 		f.load(f.day, tuesday, "B,open,9", "C,open,5")
-		f.shows("A,closed,-", "B,closed,0", "C,open,4")
+		f.shows("A,closed,40?", "B,closed,0", "C,open,4")
 	},
 	"a senior's old list is late": func(f feed) {
 		f.load(f.junior, wednesday, "B,open,9")
@@ -378,41 +360,57 @@ var stories = map[string]func(f feed){
 	"a stated time that a load of now overlaps closes, and does not open": func(f feed) {
 		f.load(f.day, importer.Now, "A,open,40", "B,closed,0", "C,open,5")
 		f.fails(importer.ErrUnordered, f.day, time.Now().Add(-time.Minute).Format(time.RFC3339), "A,closed,0", "B,open,9", "D,open,7")
-		f.shows("A,closed,0", "B,closed,0", "C,closed,-", "D,-,-")
+		f.shows("A,closed,0", "B,closed,0", "C,closed,5?", "D,-,7?")
 		f.load(f.day, importer.Now, "B,open,9")
-		f.shows("B,open,9")
+		f.shows("B,open,9", "C,closed,-", "D,-,-")
+		f.crossed("ABCD")
+		f.queuesNothing("ABCD")
 	},
 	"a slow import that a newer list overtakes opens nothing": func(f feed) {
 		f.load(f.day, monday, "A,closed,0", "B,open,9")
 		land := f.slowly(tuesday, "A,open,40", "B,open,9", "C,open,70")
 		f.load(f.night, wednesday, "A,closed,0", "B,open,9")
-		if err := land(); !errors.Is(err, importer.ErrOvertaken) {
+		if err := land(); err != nil {
 			f.Errorf("the slow import gave %v", err)
 		}
-		f.shows("A,closed,0", "B,open,9", "C,closed,-")
+		f.shows("A,closed,0", "B,open,9", "C,-,-")
 	},
-	"and shares no home-only value that it puts back": func(f feed) {
+	"nor if it dies as its reports land": func(f feed) {
+		for _, f := range []feed{f, f.with(timedRows...).elsewhere(), f.with(noGoneValue...).elsewhere().elsewhere()} {
+			f.load(f.day, monday, "A,closed,0,"+monday, "B,open,9,"+monday)
+			land := f.dying(tuesday, "A,open,40,"+tuesday, "B,open,90,"+tuesday, "C,open,70,"+tuesday)
+			f.load(f.night, wednesday, "A,closed,0,"+monday, "B,open,9,"+monday)
+			if err := land(); !errors.Is(err, context.Canceled) {
+				f.Errorf("the slow import gave %v", err)
+			}
+			f.shows("A,closed,0", "B,open,9")
+			if shown := f.shown(f.here, "C", "status"); shown != "-" {
+				f.Errorf("the newest list lacks C, and it shows %s", shown)
+			}
+		}
+	},
+	"and shares nothing of a home-only list that overtakes it": func(f feed) {
 		f.load(f.day, ago(90), "A,full,0", "B,open,9")
 		f.with(homeOnly...).load(f.day, monday, "A,closed,0", "B,closed,9")
 		land := f.slowly(tuesday, "A,open,40", "B,open,8")
 		f.with(homeOnly...).load(f.night, wednesday, "A,closed,0", "B,closed,9", "C,open,5")
 		f.with(partial...).load(f.night, thursday, "C,open,4")
-		if err := land(); !errors.Is(err, importer.ErrOvertaken) {
+		if err := land(); err != nil {
 			f.Errorf("the slow import gave %v", err)
 		}
 		f.crossed("AB")
-		f.shows("A,closed,0")
-		f.showsAt(f.there, "A,full,0", "B,open,8")
+		f.shows("A,closed,0", "B,closed,9")
+		f.showsAt(f.there, "A,full,0", "B,open,9")
 	},
 	"a slow import of now that another overtakes opens nothing": func(f feed) {
 		f.load(f.day, monday, "A,closed,0", "B,open,9")
 		land := f.slowly(importer.Now, "A,open,40", "B,open,9", "C,open,70")
-		time.Sleep(time.Second) // so that the network's clock tells the two apart
+		tick(f, f.day)
 		f.load(f.night, importer.Now, "A,closed,0", "B,open,9")
-		if err := land(); !errors.Is(err, importer.ErrOvertaken) {
+		if err := land(); !errors.Is(err, importer.ErrUnordered) {
 			f.Errorf("the slow import gave %v", err)
 		}
-		f.shows("A,closed,0", "B,open,9", "C,closed,-")
+		f.shows("A,closed,0", "B,open,9", "C,-,70?")
 	},
 	"a slow import ends what an older list said meanwhile": func(f feed) {
 		f.load(f.day, monday, "A,closed,0", "B,open,9")
@@ -439,19 +437,19 @@ var stories = map[string]func(f feed){
 	},
 	"an unchanged list adds one trace, and the same list nothing": func(f feed) {
 		f.load(f.day, monday, "A,closed,0", "B,open,9")
-		for _, source := range []*client.Client{f.day, f.day, f.night} {
-			if s := f.load(source, hoursAgo(72.9).Format(time.RFC3339), "B,open,9", "A,closed,0"); s.Reports() != 0 || f.count(f.here, "AB") != 5 {
-				f.Errorf("it gave %+v, and %d observations are held", s, f.count(f.here, "AB"))
-			}
-		}
-		for _, source := range []*client.Client{f.day, f.day, f.night} { // a day later, the warnings in its place
-			if s := f.load(source, tuesday, "B,open,9", "A,closed,0"); f.count(f.here, "AB") != 7 {
-				f.Errorf("it gave %+v, and %d observations are held", s, f.count(f.here, "AB"))
+		held := len(f.shared(f.here, "AB"))
+		for i, adds := range []int{1, 5} { // a day later, a confirmation of each cell too
+			held += adds
+			for _, source := range []*client.Client{f.day, f.day, f.night} {
+				s := f.load(source, hoursAgo([]float64{72.9, 49}[i]).Format(time.RFC3339), "B,open,9", "A,closed,0")
+				if now := len(f.shared(f.here, "AB")); s.Reports() != 0 || now != held {
+					f.Errorf("it gave %+v, and %d observations are held, not %d", s, now, held)
+				}
 			}
 		}
 		f.shows("A,closed,0", "B,open,9")
 	},
-	"a closure that the verdict outweighs is said again": func(f feed) {
+	"a closure that the verdict outweighs holds": func(f feed) {
 		f.saw(f.chief, "open", 73.5)
 		f.load(f.day, monday, "A,closed,0")
 		f.load(f.day, wednesday, "A,closed,0")
@@ -539,15 +537,20 @@ var outsideStories = map[string]func(f feed){
 type eavesdropper struct{ bytes.Buffer }
 
 func (e *eavesdropper) RoundTrip(r *http.Request) (*http.Response, error) {
-	if r.Body != nil {
-		body, err := io.ReadAll(r.Body)
-		if err != nil {
-			return nil, err
-		}
-		e.Write(body)
-		r.Body = io.NopCloser(bytes.NewReader(body))
+	if err := e.keep(r); err != nil {
+		return nil, err
 	}
 	return http.DefaultTransport.RoundTrip(r)
+}
+
+func (e *eavesdropper) keep(r *http.Request) error {
+	if r.Body == nil {
+		return nil
+	}
+	body, err := io.ReadAll(r.Body)
+	e.Write(body)
+	r.Body = io.NopCloser(bytes.NewReader(body))
+	return err
 }
 
 // status returns the status of A.
@@ -560,20 +563,36 @@ func (f feed) status() *client.Fact {
 	return fact
 }
 
-// challenge returns what the network tells a loader of other claims on the feed's one thing.
-func (f feed) challenge(source *client.Client, attribute string) (c answer.Challenge) {
+// queuesNothing checks that no fact of some things is in the queue, on either side.
+func (f feed) queuesNothing(ids string) {
 	f.Helper()
-	if err := source.Listed(f.Context(), "import:2:"+f.name, f.issuer, 0, 255, func(page *client.FeedPage) error {
-		for _, fact := range page.Facts {
-			if fact.Attribute == attribute {
-				c |= fact.Here | fact.Abroad
+	for _, reader := range []*client.Client{f.here, f.there} {
+		for _, id := range ids {
+			for _, attribute := range []string{"status", "free_beds"} {
+				if fact, err := reader.Fact(f.Context(), f.thing(string(id)), attribute); err == nil && len(fact.Reasons) > 0 {
+					for _, in := range fact.Inputs {
+						f.Logf("%s: %v of %v, from %s as %s %s", in.Role, in.Value, in.ObservedAt, in.Source, in.Bulletin, in.Cites)
+					}
+					f.Fatalf("%c's %s is queued for %v", id, attribute, fact.Reasons)
+				} else if err != nil && !client.NotFound(err) {
+					f.Fatal(err)
+				}
 			}
 		}
-		return nil
+	}
+}
+
+// recalled returns all that the network tells a loader of the feed.
+func (f feed) recalled(source *client.Client) (told string) {
+	f.Helper()
+	if err := source.Listed(f.Context(), "import:2:"+f.name, f.issuer, 0, 255, func(page *client.FeedPage) error {
+		text, err := json.Marshal(page.Facts)
+		told += string(text)
+		return err
 	}); err != nil {
 		f.Fatal(err)
 	}
-	return c
+	return told
 }
 
 // loadAsBefore reports a status as earlier releases' imports did. The first dated some changes by their import.
@@ -589,21 +608,10 @@ func (f feed) loadAsBefore(source *client.Client, revision uint64, hours float64
 }
 
 func TestTheNewestListWins(t *testing.T) {
+	t.Parallel()
 	r := newRoom(t)
-	var group errgroup.Group
-	group.SetLimit(4)
-	tell := func(stories map[string]func(feed), kind, issuer string) {
-		for name, story := range stories {
-			group.Go(func() error {
-				t.Run(kind+"/"+name, func(t *testing.T) { story(r.feed(t, issuer)) })
-				return nil
-			})
-		}
-	}
-	tell(stories, "own", "self")
-	tell(stories, "outside", outside)
-	tell(outsideStories, "outside", outside)
-	_ = group.Wait() // the tests report for themselves
+	r.tell(t, stories)
+	r.tell(t, outsideStories, outside)
 
 	t.Run("apart", func(t *testing.T) { testListsThatWereKeptApart(r.feed(t, "self")) })
 	t.Run("last-claim", func(t *testing.T) { testLastClaimOfAnEarlierRelease(r.feed(t, "self")) })

@@ -18,8 +18,6 @@ type pass struct {
 	recollection
 	take    func(context.Context, *Report) error // is given each report
 	summary Summary
-
-	sameThing []answer.Listing // what the feed said of the thing in hand, if rows have times
 }
 
 func compareKeys(a, b answer.Key) int {
@@ -30,8 +28,11 @@ func (r *Report) key() answer.Key { return answer.Key{Thing: r.Thing, Attribute:
 
 // run takes the facts that the file has rows on out of the recollection.
 func (p *pass) run(ctx context.Context, statements []*statement) error {
-	for rows := range runs(statements, sameThing) {
-		if err := p.thing(ctx, rows); err != nil {
+	for rows := range runs(statements, sameFact) {
+		key := answer.Key{Thing: rows[0].Thing, Attribute: rows[0].Attribute}
+		h := cmp.Or(p.facts[key], new(answer.Listed))
+		delete(p.facts, key)
+		if err := p.fact(ctx, rows, h); err != nil {
 			return err
 		}
 	}
@@ -51,24 +52,6 @@ func (p *pass) run(ctx context.Context, statements []*statement) error {
 	return nil
 }
 
-func (p *pass) thing(ctx context.Context, statements []*statement) error {
-	p.sameThing = p.sameThing[:0]
-	for rows := range runs(statements, sameFact) {
-		if h := p.facts[answer.Key{Thing: rows[0].Thing, Attribute: rows[0].Attribute}]; h != nil && p.mapping.TimesRows() {
-			p.sameThing = append(p.sameThing, h.Standing...)
-		}
-	}
-	for rows := range runs(statements, sameFact) {
-		key := answer.Key{Thing: rows[0].Thing, Attribute: rows[0].Attribute}
-		h := cmp.Or(p.facts[key], new(answer.Listed))
-		delete(p.facts, key)
-		if err := p.fact(ctx, rows, h); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 // fact reports the rows on one fact, oldest first. Only the source's own dated rows
 // are history worth keeping. Of any others, the newest is all that the feed says.
 func (p *pass) fact(ctx context.Context, rows []*statement, h *answer.Listed) error {
@@ -82,6 +65,7 @@ func (p *pass) fact(ctx context.Context, rows []*statement, h *answer.Listed) er
 		newest = p.newestOf(rows)
 	}
 	isLog := !undated && !p.Own && p.series == "" && !p.mapping.Snapshot
+	var rivals []*statement
 	for i, s := range rows {
 		r := Report{Outcome: Older}
 		switch {
@@ -92,9 +76,12 @@ func (p *pass) fact(ctx context.Context, rows []*statement, h *answer.Listed) er
 		case !p.Own && p.mayBeNewest(s, rows):
 			if r.Outcome = Rivalled; valueOf(s) == valueOf(rows[newest]) {
 				r.Outcome = Unchanged
+			} else {
+				rivals = append(rivals, s)
 			}
 		case isLog && (len(h.Standing) == 0 || p.decide(Report{Observation: *s}, h).isNewSighting()):
 			r = p.row(s, h)
+			r.more = nil // the newest row would end its doubts
 		}
 		if err := p.report(ctx, r, h); err != nil {
 			return err
@@ -102,11 +89,11 @@ func (p *pass) fact(ctx context.Context, rows []*statement, h *answer.Listed) er
 	}
 	s := rows[newest]
 	if !p.Own {
-		return p.report(ctx, p.row(s, h), h)
+		return p.report(ctx, p.row(s, h, rivals...), h)
 	} else if s.Repeats == nil {
 		return p.report(ctx, p.edit(s, h), h)
 	}
-	if err := p.putBack(ctx, s, h); err != nil {
+	if err := p.report(ctx, p.putBack(s, h), h); err != nil {
 		return err
 	}
 	return p.report(ctx, p.repeat(s, h), h)
@@ -131,13 +118,15 @@ func (p *pass) mayBeNewest(s *statement, rows []*statement) bool {
 }
 
 // newestOf returns the most cautious of the rows that may be a fact's newest: of equals, one with no time, or else the last.
+// A limit goes before a blank.
 func (p *pass) newestOf(rows []*statement) int {
 	newest, rule := len(rows)-1, p.treaty.Rule(record.KindOf(rows[0].Thing), rows[0].Attribute)
 	if rows[0].ObservedAt.IsZero() {
 		newest = 0 // it is as of the file itself
 	}
 	for i, s := range slices.Backward(rows) {
-		if i != newest && p.mayBeNewest(s, rows) && new(rule.Read(valueOf(s))).Graver(new(rule.Read(valueOf(rows[newest])))) {
+		held := valueOf(rows[newest])
+		if i != newest && p.mayBeNewest(s, rows) && rule.Lifts(held, valueOf(s)) && !(s.Withdrawn && rule.Lifts(valueOf(s), held)) {
 			newest = i
 		}
 	}
@@ -151,13 +140,14 @@ func valueOf(s *statement) record.Value {
 	return s.Value
 }
 
-// report counts an outcome. If it is a report, that is from then on what the feed says.
+// report counts an outcome, and passes on what is to be sent. If it is a report, that is from then on what the feed says.
 func (p *pass) report(ctx context.Context, r Report, h *answer.Listed) error {
-	if !p.summary.count(&r) {
+	if p.summary.count(&r); r.isListing() {
+		told := answer.Listing{Value: r.Value, Seq: r.Seq, ObservedAt: r.ObservedAt, HomeOnly: r.HomeOnly, List: p.list}
+		told.List.Mine, h.Seen = true, latest(h.Seen, told.ObservedAt)
+		h.Standing, h.Doubts = []answer.Listing{told}, nil
+	} else if len(r.more) == 0 {
 		return nil
 	}
-	told := answer.Listing{Value: r.Value, Seq: r.Seq, ObservedAt: cmp.Or(r.rowTime, r.ObservedAt), HomeOnly: r.HomeOnly, List: p.list}
-	told.List.Mine, h.Seen = true, latest(h.Seen, told.ObservedAt)
-	h.Revision, h.Standing = record.Revision(r.Seq), []answer.Listing{told}
 	return p.take(ctx, &r)
 }

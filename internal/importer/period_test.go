@@ -2,6 +2,7 @@ package importer_test
 
 import (
 	"fmt"
+	"os"
 	"strings"
 	"testing"
 	"time"
@@ -10,13 +11,14 @@ import (
 	"entente/internal/importer/mapping"
 )
 
-func shipped(t *testing.T, name string) *mapping.Mapping {
+// shipped returns an example mapping, with the second of each pair of texts for the first.
+func shipped(t *testing.T, name string, pairs ...string) *mapping.Mapping {
 	t.Helper()
-	m, err := mapping.Load("../../examples/mappings/" + name + ".toml")
+	text, err := os.ReadFile("../../examples/mappings/" + name + ".toml")
 	if err != nil {
 		t.Fatal(err)
 	}
-	return m
+	return load(t, strings.NewReplacer(pairs...).Replace(string(text)))
 }
 
 // zones returns a WZDx feed, made some hours ago, of one closure. Its time comes after its rows.

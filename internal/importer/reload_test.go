@@ -41,6 +41,7 @@ func (f feed) isQueued() {
 }
 
 func TestNoLoadedExportDropsAClosure(t *testing.T) {
+	t.Parallel()
 	r := newRoom(t)
 	reopen := func(f feed) {
 		f.report(f.junior, "radio", true, client.Observation{Seq: 2, Thing: f.thing("A"), Attribute: "status", Value: client.Text("open"), ObservedAt: hoursAgo(6)})

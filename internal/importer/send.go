@@ -42,11 +42,9 @@ type comparison struct {
 	places sync.Map    // see placeBesideNow
 	byName rowsByName
 
-	newEdits sync.Map // by row: see sinceExport
-
 	line          line
-	refusing      bool // it will fail with ErrUnordered, so it says nothing new unless that is a warning
-	lifted        lifted
+	refusing      bool      // it will fail with ErrUnordered, so it says nothing new unless that is a warning
+	moved         int       // see Summary
 	unnoted       error     // see announce
 	correctsApart bool      // it corrects a list that a partner, now out of reach, may have seen
 	apartSince    time.Time // the edition at which its overlaps begin, if a partner is out of reach
@@ -55,7 +53,7 @@ type comparison struct {
 // Send reports, as a source, what the file changes. It leaves out wrong rows, and
 // if there are any it takes no thing to have gone. After an error some of the
 // file may have been saved, and sending it again adds only the rest. After
-// ErrCutShort, ErrOtherList, ErrNoColumn or ErrLostZeros none has been.
+// ErrCutShort, ErrOtherList, ErrNoColumn, ErrLostZeros or ErrRenumbered none has been.
 func (f *File) Send(ctx context.Context, source *client.Client) (Summary, error) {
 	c, s, err := f.compare(ctx, source)
 	if err != nil || c.line.late {
@@ -65,41 +63,38 @@ func (f *File) Send(ctx context.Context, source *client.Client) (Summary, error)
 		return Summary{}, err
 	}
 	total, err := c.sendUntilShown(ctx, s)
+	total.Moved = c.moved
 	return total, cmp.Or(err, c.unnoted)
 }
 
-// sendUntilShown looks again after it has saved, so that of two imports that overlap at least one sees the other.
-func (c *comparison) sendUntilShown(ctx context.Context, s survey) (Summary, error) {
-	total := s.Summary
-	for round := 0; ; round++ {
+// sendUntilShown keeps two imports that overlap from opening what the newer does not. Each looks again after it has saved, so at least
+// one sees the other. An import saves only notices until it has looked, and a newer list outranks what those announce, however late that lands.
+func (c *comparison) sendUntilShown(ctx context.Context, first survey) (total Summary, err error) {
+	s := first
+	for round := range rounds {
+		if s.lifts {
+			if _, err = c.pour(ctx, &s, c.notice); err == nil {
+				s, err = c.survey(ctx)
+			}
+			if err != nil || c.line.late {
+				total.Late = c.line.late
+				return total, err
+			}
+		}
 		sent, err := c.send(ctx, &s)
-		if err == nil && round == 0 {
-			err = c.announce(ctx, &s) // the link may have been cut meanwhile
-		}
-		if round == 0 {
-			total = sent
-		} else {
-			total.add(Summary{New: sent.New, Changed: sent.Changed, Gone: sent.Gone, Restated: sent.Restated})
-		}
-		if err == nil && c.Edited > 0 && sent.Reports() > 0 {
-			err = c.restateOutweighed(ctx)
+		if round > 0 {
+			total.add(Summary{New: sent.New, Changed: sent.Changed, Gone: sent.Gone, Restated: sent.Restated, Confirmed: sent.Confirmed, Doubted: sent.Doubted})
+		} else if total = sent; err == nil {
+			err = c.announce(ctx, &first) // the link may have been cut meanwhile
 		}
 		if err != nil || c.Own || sent.Reports() == 0 && c.line.traced {
 			return total, cmp.Or(err, total.held())
 		}
-		before := c.line
-		if s, err = c.survey(ctx); err != nil {
-			return total, err
-		}
-		switch {
-		case c.line.inDoubt() && !before.inDoubt():
-			return total, c.undo(ctx)
-		case c.line.late || s.Reports() == 0:
-			return total, total.held()
-		case round == rounds-1:
-			return total, ErrOvertaken
+		if s, err = c.survey(ctx); err != nil || c.line.late || s.sent() == 0 || s.Reports() == 0 && round == rounds-1 {
+			return total, cmp.Or(err, total.held())
 		}
 	}
+	return total, ErrOvertaken
 }
 
 // Preview shows what Send would report. With no source, the feed is taken to be new.
@@ -109,9 +104,15 @@ func (f *File) Preview(ctx context.Context, source *client.Client, show func(*Re
 		return s.Summary, err
 	}
 	total, err := c.eachPass(ctx, 1, !s.unheard, func(ctx context.Context, p *pass, statements []*statement) error {
-		p.take = func(_ context.Context, r *Report) error { return show(r) }
+		p.take = func(_ context.Context, r *Report) (err error) {
+			for _, r := range r.sent() {
+				err = cmp.Or(err, show(r))
+			}
+			return err
+		}
 		return p.run(ctx, statements)
 	})
+	total.Moved = c.moved
 	return total, cmp.Or(err, total.held())
 }
 
@@ -148,13 +149,15 @@ func (f *File) compare(ctx context.Context, source *client.Client) (c *compariso
 	if err := f.doubtZeros(&s); err != nil {
 		return c, survey{}, err
 	}
-	// In a file with no time each row is a list to itself, so one that is held casts no doubt on the others.
-	if c.refusing = s.Held > 0 && !c.list.At.IsZero(); c.line.late {
+	if c.line.late {
 		if err := f.doubtLikeness(&s, s.others); err != nil { // only a list of the same things makes one late
 			return c, survey{}, err
 		}
 		s.Summary = Summary{Unchanged: s.Unchanged, Older: f.values - s.Unchanged, Late: true}
 		return c, s, nil
+	}
+	if c.moved, err = s.moves.judge(f.options.Replace); err != nil {
+		return c, survey{}, err
 	}
 	if err := f.doubt(&s); err != nil {
 		return c, survey{}, err
@@ -179,7 +182,7 @@ func (c *comparison) meet(ctx context.Context) error {
 	if c.treaty, err = readTreaty(ctx, c.source); err != nil {
 		return fmt.Errorf("read the treaty: %w", err)
 	}
-	return c.checkEnd(ctx, c.source)
+	return c.checkEnd(ctx)
 }
 
 // eachPass does some work on each share, and adds up the summaries.
@@ -189,7 +192,7 @@ func (c *comparison) eachPass(ctx context.Context, workers int, recall bool, wor
 		p := &pass{comparison: c}
 		statements, err := c.load(sh)
 		if err == nil && recall {
-			p.recollection, err = c.recall(ctx, c.source, sh)
+			p.recollection, err = c.recall(ctx, sh)
 		}
 		if err == nil {
 			err = work(ctx, p, statements)
@@ -202,25 +205,30 @@ func (c *comparison) eachPass(ctx context.Context, workers int, recall bool, wor
 	return total, err
 }
 
+// pour goes through the file, and saves what is chosen of each outcome.
+func (c *comparison) pour(ctx context.Context, s *survey, choose func(*Report) []*Report) (Summary, error) {
+	return c.eachPass(ctx, workers, !s.unheard, func(ctx context.Context, p *pass, statements []*statement) error {
+		out := &sender{comparison: c}
+		p.take = func(ctx context.Context, r *Report) error { return out.add(ctx, choose(r)...) }
+		if err := p.run(ctx, statements); err != nil {
+			return err
+		}
+		return out.flush(ctx)
+	})
+}
+
 // send saves what a survey has found to differ, and leaves a trace of the list. A snapshot's last report
 // waits for all the others and says that the list is whole, so that one which changes anything needs no other.
 func (c *comparison) send(ctx context.Context, s *survey) (total Summary, err error) {
-	var last *Report
+	var last []*Report
 	whole := c.isWhole() && s.Held == 0
-	if total = s.Summary; s.Reports() > 0 {
-		total, err = c.eachPass(ctx, workers, !s.unheard, func(ctx context.Context, p *pass, statements []*statement) error {
-			out := &sender{comparison: c}
-			p.take = func(ctx context.Context, r *Report) error {
-				if c.lifted.note(r); whole && r.key() == s.last && r.HomeOnly == c.mapping.HomeOnly {
-					last = r
-					return nil
-				}
-				return out.add(ctx, r)
+	if total = s.Summary; s.sent() > 0 {
+		total, err = c.pour(ctx, s, func(r *Report) []*Report {
+			if whole && r.isListing() && r.key() == s.last && r.HomeOnly == c.mapping.HomeOnly {
+				last = r.sent()
+				return nil
 			}
-			if err := p.run(ctx, statements); err != nil {
-				return err
-			}
-			return out.flush(ctx)
+			return r.sent()
 		})
 	}
 	list := c.list
@@ -229,26 +237,37 @@ func (c *comparison) send(ctx context.Context, s *survey) (total Summary, err er
 	case err != nil:
 		return total, err
 	case last != nil:
-		last.Cites = c.cite(last, list)
+		last[0].Cites = c.cite(last[0], list)
 	case c.Own || list.At.IsZero() || c.line.traced || total.Held > 0 || !whole && total.Reports() > 0:
 		c.line.traced = true
 		return total, nil
 	default:
-		last = c.trace(s.anchor, list)
+		last = []*Report{c.trace(s.anchor, list, "")}
 	}
 	out := &sender{comparison: c}
-	return total, cmp.Or(out.add(ctx, last), out.flush(ctx))
+	return total, cmp.Or(out.add(ctx, last...), out.flush(ctx))
 }
 
 // trace returns what says that a list has been loaded, where no report does: the withdrawal of a repeat that was
 // never made. It is saved, backed up and shared like any observation, and takes no part in its fact's verdict.
-func (c *comparison) trace(on anchor, list answer.List) *Report {
+func (c *comparison) trace(on anchor, list answer.List, more string) *Report {
 	if on.Thing == "" {
 		on.Key = answer.Key{Thing: "feed/" + c.mapping.Feed, Attribute: "loaded"}
 	}
 	homeOnly := c.mapping.HomeOnly || on.keptHome
 	return &Report{dating: undated, Observation: intake.Observation{
 		Thing: on.Thing, Attribute: on.Attribute, Seq: uint64(max(1, list.At.Unix())), ObservedAt: list.At,
-		Withdrawn: true, Repeats: &c.me, HomeOnly: homeOnly, Shareable: !homeOnly, Cites: citesOf(c.Digest+answer.TraceMark, []byte(answer.CiteIssuer(c.issuer())), list),
+		Withdrawn: true, Repeats: &c.me, HomeOnly: homeOnly, Shareable: !homeOnly, Cites: citesOf(c.Digest+answer.TraceMark, []byte(answer.CiteIssuer(c.issuer())+more), list),
 	}}
+}
+
+// notice returns the trace which says that a report is about to lift the feed's word on its fact, and with what revision.
+func (c *comparison) notice(r *Report) []*Report {
+	if !r.liftsHere && !r.liftsAbroad {
+		return nil
+	}
+	n := c.trace(anchor{r.key(), r.HomeOnly || !r.liftsAbroad}, c.list, ","+answer.NoticeCite)
+	n.Repeats = new(c.me)
+	n.Repeats.Seq, n.Seq = 1, record.Revision(r.Seq)<<record.RevisionShift // it repeats another nothing, so that it supersedes no list's trace
+	return []*Report{n}
 }

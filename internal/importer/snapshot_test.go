@@ -17,12 +17,13 @@ import (
 )
 
 func TestFeedsAmongOtherWitnesses(t *testing.T) {
+	t.Parallel()
 	l := labtest.Start(t, 3, 1, "norvale")
 	token(t, l, "norvale", "clerk")
 	var desks sync.WaitGroup
 	for name, test := range map[string]func(*desk, labtest.Lab){
 		"pages": testPages, "other-list": testOtherList, "late": testLate, "next-shift": testNextShift, "lesser": testLesserTeller,
-		"restating": testRestating, "kept-home": testKeptHome, "stated-times": testStatedTimes, "edited": testEditedExport,
+		"confirming": testConfirming, "kept-home": testKeptHome, "stated-times": testStatedTimes, "edited": testEditedExport,
 		"column": testRenamedColumn, "quiet": testQuietSnapshot, "own-shift": testNextShiftOfOwnList, "cut-cell": testCutCell, "lines": testEditedLines,
 	} {
 		desks.Go(func() {
@@ -63,14 +64,14 @@ func (d *desk) say(source *client.Client, id, status string, homeOnly bool) {
 	if err != nil {
 		d.Fatal(err)
 	}
-	time.Sleep(time.Second)
+	tick(d, source)
 }
 
 // saved returns the reports on a thing that an import made.
 func (d *desk) saved(id string) (all []client.Saved) {
 	d.Helper()
 	if err := d.reader.Observations(d.Context(), func(o *client.Saved) error {
-		if strings.HasPrefix(o.Boot, "import:") && !isTrace(o) {
+		if strings.HasPrefix(o.Boot, "import:") && weighs(o) > 0 {
 			all = append(all, *o)
 		}
 		return nil
@@ -141,9 +142,11 @@ func testNextShift(d *desk, l labtest.Lab) {
 	// Nothing says which of two copies of one edition is the correction.
 	d.source = day
 	d.load("copy.json", strings.Replace(list(1, 4), `"003", "status": "open"`, `"003", "status": "full"`, 1), ago(4), 1)
-	d.expect("003", "status", "contested full")
 	d.source = night
-	d.load("2.json", list(1, 4), ago(4), 0)
+	d.refuse("2.json", list(1, 4), ago(4), importer.ErrUnordered)
+	if f := d.expect("003", "status", "settled full"); len(f.Reasons) == 0 {
+		d.Error("two copies differ, and it is in no queue")
+	}
 	d.source = day
 	d.load("1.json", list(0, 3), ago(5), 0)
 	d.load("2.json", list(1, 4), ago(3), 1)
@@ -168,19 +171,24 @@ func testLesserTeller(d *desk, l labtest.Lab) {
 	d.expect("000", "status", "settled closed")
 }
 
-func testRestating(d *desk, l labtest.Lab) {
+// What a list sends is the same whatever others have said, and ends none of that.
+func testConfirming(d *desk, l labtest.Lab) {
 	crew := enrol(d, l, "norvale", "crew")
-	for _, d := range []*desk{d, newDesk(d.T, l, "norvale", "own-restating", "self")} {
+	for _, d := range []*desk{d, newDesk(d.T, l, "norvale", "own-confirming", "self")} {
 		d.load("1.json", list(0, 4), ago(5), 4)
 		d.load("2.json", list(0, 3), ago(4), 1)
 		d.say(crew, "000", "Open", false)
 		d.say(crew, "003", "full", false)
 		d.say(crew, "001", "full", false)
 		d.load("1.json", list(0, 3), ago(5), 0)
-		if s := d.load("2.json", list(0, 3), importer.Now, 1); s.Restated != 1 || len(d.saved("001")) != 2 {
-			d.Errorf("a contradicted row gave %+v", s)
+		for _, confirmed := range []int{3, 0} {
+			if s := d.load("2.json", list(0, 3), importer.Now, 0); s.Confirmed != confirmed {
+				d.Errorf("it gave %+v, want %d confirmed", s, confirmed)
+			}
 		}
-		d.load("2.json", list(0, 3), importer.Now, 0)
+		if f := d.expect("001", "status", "settled full"); !slices.Contains(f.Reasons, "unheard") {
+			d.Errorf("a row that a crew contradicts is queued for %v", f.Reasons)
+		}
 	}
 }
 
@@ -189,10 +197,7 @@ func testKeptHome(d *desk, l labtest.Lab) {
 	shared, private := d.options.Mapping, newDesk(d.T, l, "norvale", d.kind, outside, "[thing]", "home_only = true\n[thing]").options.Mapping
 	d.load("1.json", list(0, 2), ago(5), 2)
 	d.say(enrol(d, l, "norvale", "scout"), "000", "full", true)
-	d.load("1.json", list(0, 2), importer.Now, 1)
-	if both := d.saved("000"); both[0].HomeOnly == both[1].HomeOnly {
-		d.Errorf("the restatement is %+v", both)
-	}
+	d.load("1.json", list(0, 2), importer.Now, 0)
 	d.options.Mapping = private
 	d.load("2.json", list(0, 3), importer.Now, 3)
 	d.options.Mapping = shared

@@ -13,7 +13,6 @@ import (
 
 	"entente/client"
 	"entente/internal/importer"
-	"entente/internal/testkit/knownissue"
 )
 
 // A story is what people say of one fact, by radio and in sheets. Its times are numbers of steps.
@@ -76,6 +75,8 @@ func (s *story) load(step int, d *draft) {
 	s.log = append(s.log, fmt.Sprintf("%d: person %d loads %s in the sheet of %d, as of %s: %d edited, %+v", step, who, s.values[value], d.made, asOf, file.Edited, sent))
 	if file.Edited > 0 && sent.Reports() > 0 {
 		s.answer(value, d.made)
+	}
+	if file.Edited > 0 && err == nil && sent.Older == 0 { // a row that is loaded again is as of that load too
 		s.say(value, step)
 	}
 }
@@ -115,18 +116,14 @@ func (s *story) check() {
 	}
 	shown := slices.Index(s.values, fact.Value.String())
 	for _, w := range s.open {
-		// See TestAnOldSheetHalvesItsLoadersVote.
-		halved := slices.ContainsFunc(fact.Inputs, func(in client.Input) bool {
-			return in.Boot == "radio" && in.Role == "opposes" && in.Value.String() == s.values[w.value] &&
-				slices.ContainsFunc(fact.Inputs, func(edit client.Input) bool { return edit.Source == in.Source && edit.Role == "supports" })
-		})
-		if len(fact.Reasons) == 0 && !halved && (shown < 0 || shown > w.value) {
+		if len(fact.Reasons) == 0 && (shown < 0 || shown > w.value) {
 			s.Fatalf("%s is %s, in no queue, and nothing answered the %s of step %d:\n%s", s.things, fact.Value, s.values[w.value], w.step, strings.Join(s.log, "\n"))
 		}
 	}
 }
 
 func TestNoSheetEndsWhatWasSaidAfterItsExport(t *testing.T) {
+	t.Parallel()
 	r := newRoom(t)
 	people := []*client.Client{r.day, r.night, r.person(t, "norvale", "north", officer), r.person(t, "norvale", "south", officer)}
 	var stories []*story
@@ -155,7 +152,8 @@ func TestNoSheetEndsWhatWasSaidAfterItsExport(t *testing.T) {
 	}
 }
 
-func TestAnOldSheetHalvesItsLoadersVote(t *testing.T) {
+func TestAnOldSheetLeavesItsLoaderAWholeVote(t *testing.T) {
+	t.Parallel()
 	f := newRoom(t).feed(t, "self")
 	f.kind = "bridge"
 	f.saw(f.junior, "restricted", 3)
@@ -167,6 +165,5 @@ func TestAnOldSheetHalvesItsLoadersVote(t *testing.T) {
 	}
 	f.shows("A,restricted?,-")
 	f.loadSheet(s)
-	fact := f.status()
-	knownissue.Shows(t, "old-sheet-halves-its-loaders-vote", fact.Clear, "it is %v, with the reasons %v", fact.Value, fact.Reasons)
+	f.shows("A,restricted?,-")
 }

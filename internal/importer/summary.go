@@ -1,6 +1,9 @@
 package importer
 
-import "fmt"
+import (
+	"fmt"
+	"slices"
+)
 
 // A Summary counts outcomes, one for each fact of each row.
 type Summary struct {
@@ -8,10 +11,15 @@ type Summary struct {
 	Changed   int `json:"changed"`
 	Gone      int `json:"gone"`
 	Restated  int `json:"restated"`
+	Confirmed int `json:"confirmed"`
+	Doubted   int `json:"doubted"`
 	Unchanged int `json:"unchanged"`
 	Older     int `json:"older"`
 	Held      int `json:"held"`
 	Rivalled  int `json:"rivalled,omitempty"`
+	Unread    int `json:"unread,omitempty"`
+	// Moved counts the rows that lie far from where the feed had their ids, or where it had another.
+	Moved int `json:"moved,omitempty"`
 	// Stranded counts the values that have gone, but that the loader's class is too low to end.
 	Stranded int `json:"stranded"`
 	// Beyond counts the values that are left standing because the mapping could not have reported them.
@@ -21,49 +29,46 @@ type Summary struct {
 	Late bool `json:"late,omitempty"`
 }
 
-// Reports returns how many observations were, or would be, added.
+// Reports returns how many reports were, or would be, added. Doubts are not among them.
 func (s Summary) Reports() int { return s.New + s.Changed + s.Gone + s.Restated }
+
+// sent returns how many reports and doubts there are.
+func (s Summary) sent() int { return s.Reports() + s.Confirmed + s.Doubted }
 
 // held returns ErrUnordered if any value was held back.
 func (s Summary) held() error {
 	if s.Held == 0 {
 		return nil
 	}
-	return fmt.Errorf("%w, so %d less cautious values were left out, and %d others reported", ErrUnordered, s.Held, s.Reports())
+	return fmt.Errorf("%w, so %d less cautious values were held back, and %d others reported", ErrUnordered, s.Held, s.Reports())
 }
+
+// counters has one for each outcome.
+func (s *Summary) counters() [11]*int {
+	return [...]*int{&s.New, &s.Changed, &s.Gone, &s.Restated, &s.Confirmed, &s.Doubted, &s.Unchanged, &s.Older, &s.Held, &s.Rivalled, &s.Unread}
+}
+
+var outcomes = []Outcome{New, Changed, Gone, Restated, Confirmed, Doubted, Unchanged, Older, Held, Rivalled, Unread}
 
 func (s *Summary) add(t Summary) {
-	s.New, s.Changed, s.Gone, s.Restated = s.New+t.New, s.Changed+t.Changed, s.Gone+t.Gone, s.Restated+t.Restated
-	s.Unchanged, s.Older, s.Held = s.Unchanged+t.Unchanged, s.Older+t.Older, s.Held+t.Held
-	s.Stranded, s.Rivalled, s.Beyond = s.Stranded+t.Stranded, s.Rivalled+t.Rivalled, s.Beyond+t.Beyond
+	for i, n := range t.counters() {
+		*s.counters()[i] += *n
+	}
+	s.Stranded, s.Beyond = s.Stranded+t.Stranded, s.Beyond+t.Beyond
 }
 
-// count tallies an outcome, and reports whether it is one to send.
-func (s *Summary) count(r *Report) bool {
+// count tallies an outcome, and what is sent with it.
+func (s *Summary) count(r *Report) {
 	if r.stranded {
 		s.Stranded++
 	}
 	if r.beyond {
 		s.Beyond++
 	}
-	before := s.Reports()
-	switch r.Outcome {
-	case New:
-		s.New++
-	case Changed:
-		s.Changed++
-	case Gone:
-		s.Gone++
-	case Restated:
-		s.Restated++
-	case Unchanged:
-		s.Unchanged++
-	case Older:
-		s.Older++
-	case Held:
-		s.Held++
-	case Rivalled:
-		s.Rivalled++
+	if i := slices.Index(outcomes, r.Outcome); i >= 0 {
+		*s.counters()[i]++
 	}
-	return s.Reports() > before
+	for i := range r.more {
+		s.count(&r.more[i])
+	}
 }

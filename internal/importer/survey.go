@@ -50,6 +50,8 @@ type survey struct {
 	last     answer.Key // the last that would be reported
 	dropped  string     // an attribute whose warnings would end because the file lacks its column
 	zeros    zeros
+	moves    moves
+	lifts    bool // some report would take caution away
 	anchor   anchor
 	corrects bool // another file of the same time has been loaded
 	unheard  bool // the feed has said nothing
@@ -97,7 +99,9 @@ func (c *comparison) survey(ctx context.Context) (survey, error) {
 		s, err := c.surveyShares(ctx)
 		assumed := c.line
 		c.line = c.line.join(s.line)
-		if assumed.traced = c.line.traced; err != nil || c.line == assumed || c.line.late {
+		if assumed.traced, assumed.follows = c.line.traced, c.line.follows; err != nil || c.line == assumed || c.line.late {
+			// In a file with no time each row is a list to itself, so one that is held casts no doubt on the others.
+			c.refusing = s.Held > 0 && !c.list.At.IsZero()
 			return s, err
 		}
 	}
@@ -123,7 +127,7 @@ func (c *comparison) surveyShares(ctx context.Context) (all survey, err error) {
 }
 
 func (p *pass) surveyShare(ctx context.Context, statements []*statement) (survey, error) {
-	s := survey{unheard: len(p.facts) == 0, zeros: p.findZeros(statements)}
+	s := survey{unheard: len(p.facts) == 0, zeros: p.findZeros(statements), moves: p.findMoves(statements)}
 	apart, mine, others := map[string]bool{}, map[string]bool{}, map[string]bool{}
 	for key, h := range p.facts {
 		if len(h.Standing) > 0 || h.Ended != nil || h.Repeat != nil { // or it has only a revision to pass
@@ -132,6 +136,7 @@ func (p *pass) surveyShare(ctx context.Context, statements []*statement) (survey
 		for i := range h.Standing {
 			l := &h.Standing[i]
 			uncited := l.List.At.IsZero()
+			s.line.follows = s.line.follows || l.List.File != p.Digest
 			if uncited && !l.Weak && (p.mapping.Snapshot || !p.mapping.TimesRows()) {
 				p.lists[p.listOf(l)] = true
 			}
@@ -146,7 +151,7 @@ func (p *pass) surveyShare(ctx context.Context, statements []*statement) (survey
 		}
 	}
 	for list := range p.lists {
-		if list.Whole {
+		if s.line.follows = s.line.follows || list.File != p.Digest; list.Whole {
 			s.wholeAt = latest(s.wholeAt, list.At)
 		}
 		if !p.Own && !p.list.At.IsZero() {
@@ -174,13 +179,14 @@ func (p *pass) surveyShare(ctx context.Context, statements []*statement) (survey
 	s.apart = len(apart)
 	var previous string
 	p.take = func(_ context.Context, r *Report) error {
-		if compareKeys(r.key(), s.last) > 0 {
+		if r.isListing() && compareKeys(r.key(), s.last) > 0 {
 			s.last = r.key()
 		}
-		if r.Outcome == Changed && r.lifts.here != nil && p.mapping.Lacks(p.about.Absent, r.Attribute) {
+		s.lifts = s.lifts || (r.liftsHere || r.liftsAbroad) && !p.Own && !p.list.At.IsZero()
+		if r.Outcome == Changed && r.milder && p.mapping.Lacks(p.about.Absent, r.Attribute) {
 			s.dropped = max(s.dropped, r.Attribute)
 		}
-		if r.Outcome != Gone || r.Thing == previous {
+		if !r.absent || r.Outcome == Held || r.Thing == previous {
 			return nil
 		}
 		if previous = r.Thing; s.lacks.Thing == "" {
@@ -199,7 +205,8 @@ func (s *survey) merge(t *survey) {
 	s.line, s.anchor, s.dropped = s.line.join(t.line), s.anchor.or(t.anchor), max(s.dropped, t.dropped)
 	s.apartAt, s.wholeAt, s.after = latest(s.apartAt, t.apartAt), latest(s.wholeAt, t.wholeAt), latest(s.after, t.after)
 	s.known, s.apart, s.common, s.unheard = s.known+t.known, s.apart+t.apart, s.common+t.common, s.unheard && t.unheard
-	s.corrects = s.corrects || t.corrects
+	s.corrects, s.lifts = s.corrects || t.corrects, s.lifts || t.lifts
+	s.moves.merge(&t.moves)
 	s.zeros.merge(&t.zeros)
 	s.others.merge(t.others)
 	s.going.merge(t.going)
@@ -209,6 +216,13 @@ func (s *survey) merge(t *survey) {
 	if compareKeys(t.last, s.last) > 0 {
 		s.last = t.last
 	}
+}
+
+func earliest(a, b time.Time) time.Time {
+	if b.Before(a) {
+		return b
+	}
+	return a
 }
 
 func latest(a, b time.Time) time.Time {
@@ -239,7 +253,7 @@ func (f *File) doubt(s *survey) error {
 	switch unalike := f.doubtLikeness(s, s.going); {
 	case !f.isVouched() && s.dropped != "":
 		return fmt.Errorf("%w: %.80q, so the feed's warnings in it would be withdrawn", ErrNoColumn, f.mapping.ColumnOf(s.dropped))
-	case s.Gone == 0:
+	case s.lacks.Thing == "":
 		return nil
 	case unalike != nil:
 		return unalike

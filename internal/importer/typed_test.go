@@ -9,7 +9,6 @@ import (
 
 	"entente/client"
 	"entente/internal/importer"
-	"entente/internal/testkit/knownissue"
 )
 
 // A limit is one bridge's load limit, as crews report it and sheets edit it.
@@ -80,6 +79,7 @@ func (l *limit) isFive() {
 }
 
 func TestNoSheetHidesAStricterLimit(t *testing.T) {
+	t.Parallel()
 	r := newRoom(t)
 	withEachToken := func(name string, story func(l *limit, token string)) {
 		for _, token := range []string{"own", "foreign", "no"} {
@@ -140,7 +140,8 @@ func TestNoSheetHidesAStricterLimit(t *testing.T) {
 	})
 }
 
-func TestAnOutweighedEditEndsAnUnseenReport(t *testing.T) {
+func TestAnOutweighedEditEndsNoUnseenReport(t *testing.T) {
+	t.Parallel()
 	l := newLimit(newRoom(t).feed(t, "self"))
 	l.says(l.chief, 40)
 	s := l.export().with("A", "20")
@@ -150,11 +151,11 @@ func TestAnOutweighedEditEndsAnUnseenReport(t *testing.T) {
 	l.report(l.night, "radio", false, unseen)
 	l.Do("advance", "3h")
 	l.loads(l.junior, s, importer.Now)
-	tonnes, queued := l.shown()
-	knownissue.Shows(t, "outweighed-edit-is-dated-anew", tonnes != 5 && !queued, "it is %d t (queued: %t)", tonnes, queued)
+	l.isFive()
 }
 
-func TestAnEditThatASecretOutweighsQueuesItsFact(t *testing.T) {
+func TestAGraverEditShowsThoughASecretOutweighsIt(t *testing.T) {
+	t.Parallel()
 	l := newLimit(newRoom(t).feed(t, "self"))
 	l.said(l.junior, 40, 9)
 	s := l.export().with("A", "5")
@@ -163,14 +164,11 @@ func TestAnEditThatASecretOutweighsQueuesItsFact(t *testing.T) {
 	l.report(l.chief, "radio", false, secret)
 	l.Do("advance", "50m")
 	l.loads(l.junior, s, importer.Now)
-	tonnes, queued := l.shown()
-	if tonnes != 5 && !queued {
-		t.Errorf("it is %d t, in no queue", tonnes)
-	}
-	knownissue.Shows(t, "graver-edit-only-queues", tonnes != 5, "it is %d t", tonnes)
+	l.isFive()
 }
 
-func TestAnUntouchedRowBesideAnUnseenReportQueuesItsFact(t *testing.T) {
+func TestAnUntouchedRowOutweighsNoUnseenReport(t *testing.T) {
+	t.Parallel()
 	l := newLimit(newRoom(t).feed(t, "self"))
 	l.says(l.junior, 20)
 	l.Do("advance", "1h")
@@ -182,14 +180,52 @@ func TestAnUntouchedRowBesideAnUnseenReportQueuesItsFact(t *testing.T) {
 	l.report(l.junior, "radio", false, unseen)
 	l.Do("advance", "1h")
 	l.loads(l.chief, s, importer.Now)
-	tonnes, queued := l.shown()
-	if tonnes != 5 && !queued {
-		t.Errorf("it is %d t, in no queue", tonnes)
+	l.isFive()
+}
+
+func TestAPartnersUntouchedRowBringsBackNoClosure(t *testing.T) {
+	t.Parallel()
+	f := newRoom(t).feed(t, "self")
+	f.saw(f.junior, "closed", 9)
+	f.crossed("A")
+	theirs := f.exportOf(f.there)
+	f.loadSheet(f.export().with("A", "open"))
+	f.shows("A,open,-")
+	f.loadSheet(theirs)
+	if fact := f.status(); !fact.Clear {
+		t.Errorf("it is %v, with the reasons %v", fact.Value, fact.Reasons)
 	}
-	knownissue.Shows(t, "untouched-row-outweighs-the-unseen", tonnes != 5, "it is %d t", tonnes)
+
+	f = f.elsewhere()
+	f.saw(f.junior, "closed", 9)
+	f.crossed("A")
+	theirs = f.exportOf(f.there)
+	f.loadSheet(theirs.with("A", "open"))
+	f.loadSheet(theirs) // the edit was made in this one
+	f.shows("A,closed,-")
+}
+
+func TestAnEditThatIsLoadedAgainHoldsAgain(t *testing.T) {
+	t.Parallel()
+	f := newRoom(t).feed(t, "self")
+	f.saw(f.junior, "open", 9)
+	s := f.export().with("A", "closed")
+	for seq := range uint64(2) {
+		for _, doubts := range []int{1, 0} {
+			if sent, err := f.openSheet(s).Send(t.Context(), f.day); err != nil || sent.Doubted != doubts || sent.Reports() != doubts*int(1-seq) {
+				t.Errorf("round %d gave %+v, %v", seq, sent, err)
+			}
+		}
+		f.shows("A,closed" + strings.Repeat("?", int(seq)) + ",-")
+		f.Do("advance", "1h")
+		f.report(f.night, "radio", false, client.Observation{Seq: seq + 1, Thing: f.thing("A"), Attribute: "status", Value: client.Text("open")})
+		f.Do("advance", "1h")
+		f.shows("A,open,-")
+	}
 }
 
 func TestAnEditsHomeOnlyIsReadOrRefused(t *testing.T) {
+	t.Parallel()
 	f := newRoom(t).feed(t, "self")
 	f.saw(f.junior, "open", 1)
 	s := f.export().with("A", "closed")

@@ -10,7 +10,6 @@ import (
 	"entente/internal/importer"
 	"entente/internal/importer/mapping"
 	"entente/internal/record"
-	"entente/internal/testkit/knownissue"
 )
 
 func (f feed) bridges() feed {
@@ -47,6 +46,14 @@ func (f feed) unqueued(attribute string) string {
 	return fact.Value.String()
 }
 
+// isNot checks that A has some other value, or is in the queue.
+func (f feed) isNot(attribute, wrong string) {
+	f.Helper()
+	if f.unqueued(attribute) == wrong {
+		f.Errorf("its %s is %s, in no queue", attribute, wrong)
+	}
+}
+
 // hasLimit checks that A has a load limit, or is in the queue.
 func (f feed) hasLimit(tonnes string) {
 	f.Helper()
@@ -66,9 +73,7 @@ func (f feed) showsLimit(tonnes string) {
 // isNotOpen checks that A is not open, or is in the queue.
 func (f feed) isNotOpen() {
 	f.Helper()
-	if fact := f.status(); fact.Value.String() == "open" && len(fact.Reasons) == 0 {
-		f.Error("it is open, in no queue")
-	}
+	f.isNot("status", "open")
 }
 
 func (f feed) walking(lines string) feed {
@@ -122,11 +127,7 @@ var untouched = map[string]func(f feed){
 		f.unvouched = true
 		f.walking("X,"+f.thing("G")+"\n").load(f.day, monday, "X,open,5", "C,open,5")
 		f.load(f.night, tuesday, "A,open,2", "C,open,5")
-		shown := f.shown(f.here, "G", "free_beds")
-		if shown == "-" {
-			f.Error("it was lifted, although X may be A")
-		}
-		knownissue.Shows(f.T, "number-outlasts-its-crosswalk", shown == "5", "no list has its row, and it shows %s", shown)
+		f.shows("G,open?,5?") // X may be A, and no list has its row
 	},
 	"a row of years ago turns to a warning": func(f feed) {
 		f = f.with(timedRows...)
@@ -155,12 +156,18 @@ var untouched = map[string]func(f feed){
 		f.load(f.day, thursday, "A,closed,40,"+monday)
 		f.isNotOpen()
 	},
-	"an old survey that is new to the feed keeps its age": func(f feed) {
+	"an old survey keeps its age in the feed's first list": func(f feed) {
 		f = f.with(partial...).with(timedRows...)
 		f.saw(f.night, "open", 25)
-		f.load(f.day, tuesday, "B,open,40,"+monday)
 		f.load(f.day, thursday, "A,closed,0,"+ago(900))
 		f.shows("A,open,0")
+	},
+	"in a later one it may have been typed into a blank row": func(f feed) {
+		f = f.with(partial...).with(timedRows...)
+		f.saw(f.night, "open", 25)
+		f.load(f.day, tuesday, "A,,,"+ago(900), "B,open,40,"+monday)
+		f.load(f.day, thursday, "A,closed,0,"+ago(900))
+		f.shows("A,closed?,0")
 	},
 	"a row turns to a restriction": func(f feed) {
 		f = f.bridges().with(timedRows...)
@@ -180,7 +187,7 @@ var untouched = map[string]func(f feed){
 			f.sawLimit(40, 49)
 			for _, cells := range []string{"5," + monday, "5," + monday + ",cracked", "10," + monday} {
 				f.load(f.day, thursday, "A,open,"+cells)
-				knownissue.Shows(f.T, "changed-number-keeps-its-rows-age", f.unqueued("load_limit_t") == "40", "the newest list says %s, and it shows 40 t in no queue", cells)
+				f.isNot("load_limit_t", "40")
 			}
 		}
 	},
@@ -233,28 +240,28 @@ var untouched = map[string]func(f feed){
 		f.load(f.day, monday, "A,,,"+monday, "B,open,9,"+monday)
 		f.saw(f.night, "open", 25)
 		f.load(f.day, thursday, "A,closed,,"+monday, "B,open,9,"+monday)
-		knownissue.Shows(f.T, "blank-row-keeps-a-closure-old", f.unqueued("status") == "open", "the newest list says closed, and an officer's open shows in no queue")
+		f.isNot("status", "open")
 	},
 	"and a chief has seen it open since the row's time": func(f feed) {
 		f = f.with(timedRows...)
 		f.load(f.day, monday, "A,,,"+monday, "B,open,9,"+monday)
 		f.saw(f.chief, "open", 25)
 		f.load(f.day, thursday, "A,closed,,"+monday, "B,open,9,"+monday)
-		knownissue.Shows(f.T, "blank-row-keeps-a-closure-old", f.unqueued("status") == "open", "the newest list says closed, and it is open in no queue")
+		f.isNot("status", "open")
 	},
 	"a row that had no value is given a limit": func(f feed) {
 		f = f.limits().with(timedRows...)
 		f.load(f.day, monday, "A,,,"+monday, "B,open,9,"+monday)
 		f.sawLimit(40, 49)
 		f.load(f.day, thursday, "A,,5,"+monday, "B,open,9,"+monday)
-		knownissue.Shows(f.T, "changed-number-keeps-its-rows-age", f.unqueued("load_limit_t") == "40", "the newest list says 5 t, and it shows 40 in no queue")
+		f.isNot("load_limit_t", "40")
 	},
 	"a row's beds are lowered": func(f feed) {
 		f = f.with(timedRows...)
 		f.load(f.day, monday, "A,open,80,"+monday)
 		f.sawNumber(f.night, "free_beds", 80, 49)
 		f.load(f.day, thursday, "A,open,3,"+monday)
-		knownissue.Shows(f.T, "changed-number-keeps-its-rows-age", f.unqueued("free_beds") == "80", "the newest list says 3 beds, and it shows 80 in no queue")
+		f.isNot("free_beds", "80")
 	},
 	"a crosswalk that named the wrong thing is corrected": func(f feed) {
 		f = f.limits().with(noGoneValue...)
@@ -272,7 +279,7 @@ var untouched = map[string]func(f feed){
 		f.sawLimit(5, 100)
 		f.walking("X,"+f.thing("A")+"\n").load(f.day, monday, "X,open,40", "C,open,40")
 		f.load(f.day, tuesday, "X,open,40", "C,open,40")
-		knownissue.Shows(f.T, "number-outlasts-its-crosswalk", f.unqueued("load_limit_t") == "40", "no list names it, and it shows 40 t in no queue")
+		f.isNot("load_limit_t", "40")
 		f.unvouched = false
 		f.load(f.day, thursday, "X,open,40", "C,open,40")
 		f.showsLimit("5")
@@ -284,9 +291,9 @@ var untouched = map[string]func(f feed){
 		f.crossed("A")
 		f.walking("X,"+f.thing("A")+"\n").load(f.day, monday, "X,open", "C,open")
 		f.load(f.day, tuesday, "X,open", "C,open")
-		f.shows("A,closed,-")
+		f.isNotOpen()
 		f.load(f.day, thursday, "X,restricted", "C,open")
-		knownissue.Shows(f.T, "number-outlasts-its-crosswalk", f.unqueued("status") == "restricted", "no list names it, and its closure has ended in no queue")
+		f.isNot("status", "restricted")
 	},
 	"a colleague corrects the crosswalk": func(f feed) {
 		f = f.limits().with(noGoneValue...)
@@ -295,7 +302,7 @@ var untouched = map[string]func(f feed){
 		f.walking("X,"+f.thing("A")+"\n").load(f.day, monday, "X,open,40", "C,open,40")
 		f = f.walking("X," + f.thing("G") + "\n")
 		f.load(f.night, tuesday, "X,open,40", "C,open,40")
-		knownissue.Shows(f.T, "number-outlasts-its-crosswalk", f.unqueued("load_limit_t") == "40", "no list names it, and it shows 40 t in no queue")
+		f.isNot("load_limit_t", "40")
 		f.unvouched = false
 		f.load(f.night, thursday, "X,open,40", "C,open,40")
 		f.showsLimit("5")
@@ -308,7 +315,7 @@ var untouched = map[string]func(f feed){
 		owner.load(f.day, monday, "X,open", "C,open")
 		f.load(f.day, tuesday, "X,", "C,open")
 		f.load(f.day, wednesday, "X,closed", "C,open")
-		knownissue.Shows(f.T, "blank-row-loses-its-name", f.unqueued("status") == "open", "its row says closed, and it is open in no queue")
+		f.isNot("status", "open")
 		owner.load(f.day, thursday, "X,closed", "C,open")
 		f.shows("A,closed,-")
 	},
@@ -325,7 +332,7 @@ var untouched = map[string]func(f feed){
 					f.Errorf("the same rows gave %+v", s)
 				}
 				f.load(loader, thursday, "X,"+status, "C,open")
-				f.shows("A," + status + ",-")
+				f.shows("A," + status + "?,-")
 			}
 		}
 	},
@@ -354,7 +361,7 @@ var untouched = map[string]func(f feed){
 		f.saw(f.junior, "open", 100)
 		f.walking("X,"+f.thing("A")+"\n").load(f.day, monday, "X,open", "C,open")
 		f.load(f.night, thursday, "X,closed", "C,open")
-		f.shows("A,closed,-")
+		f.shows("A,closed?,-")
 	},
 	"a confirmed restriction outlasts an older all-clear": func(f feed) {
 		f = f.bridges()
@@ -378,7 +385,7 @@ var untouched = map[string]func(f feed){
 		f.load(f.day, monday, "A,closed", "B,open", "C,open")
 		renaming := f.walking("A," + f.thing("G") + "\nB," + f.thing("H") + "\n")
 		renaming.load(f.day, tuesday, "A,closed", "B,closed", "C,open")
-		f.shows("A,closed,-", "B,closed,-", "G,closed,-")
+		f.shows("A,closed,-", "B,closed?,-", "G,closed,-")
 		renaming.load(f.day, wednesday, "A,open", "C,open")
 		f.shows("A,open,-", "B,open,-", "G,open,-")
 	},
@@ -389,16 +396,6 @@ var untouched = map[string]func(f feed){
 		f.shows("A,closed,-")
 		f.load(f.day, ago(7), "N,closed,,"+wednesday, "N,open,,"+ago(11), "S,open,,"+ago(10))
 		f.shows("A,open,-")
-	},
-	"a ruling for a time ends although only the list speaks": func(f feed) {
-		for _, f := range []feed{f.bridges(), f.bridges().with(timedRows...).elsewhere()} {
-			f.load(f.day, monday, "A,closed,,"+monday)
-			f.rule(client.Decision{Lasts: 1})
-			f.shows("A,open,-")
-			time.Sleep(3 * time.Second)
-			f.load(f.day, thursday, "A,closed,,"+monday)
-			f.isNotOpen()
-		}
 	},
 	"a home-only ruling keeps no closure from the partner": func(f feed) {
 		f = f.bridges()
@@ -411,43 +408,55 @@ var untouched = map[string]func(f feed){
 			f.Errorf("the partner shows %s", shown)
 		}
 	},
-	"a ruling that has just begun to wait keeps a closure from being said again": func(f feed) {
+	"a ruling that waits for the other network quiets no list": func(f feed) {
 		f.load(f.day, monday, "A,closed")
 		f.rule(client.Decision{})
 		f.load(f.day, thursday, "A,closed")
 		f.saw(f.night, "open", 25)
-		shown := f.shown(f.here, "A", "status")
-		knownissue.Shows(f.T, "pending-ruling-quiets-a-list", shown == "open", "the list of an hour ago said closed, and it shows %s", shown)
+		f.shows("A,closed?,-")
 	},
 }
 
 func TestWhatIsLeftUntouchedOpensNothing(t *testing.T) {
+	t.Parallel()
+	newRoom(t).tell(t, untouched)
+}
+
+func TestARulingForATimeEndsAlthoughOnlyTheListSpeaks(t *testing.T) {
+	t.Parallel()
 	r := newRoom(t)
-	for name, story := range untouched {
-		t.Run("own/"+name, func(t *testing.T) { story(r.feed(t, "self")) })
-		t.Run("outside/"+name, func(t *testing.T) { story(r.feed(t, outside)) })
+	var feeds []feed
+	for _, f := range []feed{r.feed(t, "self").bridges(), r.feed(t, outside).bridges().elsewhere().elsewhere()} {
+		feeds = append(feeds, f, f.with(timedRows...).elsewhere())
+	}
+	for _, f := range feeds {
+		f.load(f.day, monday, "A,closed,,"+monday)
+		f.rule(client.Decision{Lasts: 3600})
+		f.load(f.day, importer.Now, "A,closed,,"+monday)
+		f.shows("A,open,-")
+	}
+	r.Do("advance", "2h")
+	for _, f := range feeds {
+		f.load(f.day, importer.Now, "A,closed,,"+monday)
+		f.isNotOpen()
 	}
 }
 
-func TestWarningsAreSaidAgainAsHoursPass(t *testing.T) {
+func TestALaterListOfTheSameDateConfirms(t *testing.T) {
+	t.Parallel()
 	r := newRoom(t)
-	pending, sameDay, today := r.feed(t, "self"), dated(r.feed(t, "self")).elsewhere(), time.Now().UTC()
+	sameDay, today := dated(r.feed(t, "self")).elsewhere(), time.Now().UTC()
 	// The date is the one that has hours left, in a zone of the test's choosing.
 	zone := fmt.Sprintf("Etc/GMT%+d", today.Hour()-9)
 	if today.Hour() > 21 {
 		zone, today = fmt.Sprintf("Etc/GMT%+d", today.Hour()-33), today.AddDate(0, 0, 1)
 	}
 	sameDay = sameDay.with(`"UTC"`, `"`+zone+`"`)
-	pending.load(r.day, monday, "A,closed")
-	pending.rule(client.Decision{})
 	sameDay.load(r.day, today.Format(time.DateOnly), "A,closed", "B,open,40")
 	r.Do("advance", "2h")
-	if s := pending.load(r.day, thursday, "A,closed"); s.Restated != 1 {
-		t.Errorf("two hours after a pending ruling, the list gave %+v", s)
-	}
-	for _, want := range []int{1, 0} {
-		if s := sameDay.load(r.day, today.Format(time.DateOnly), "A,closed", fmt.Sprint("B,open,1", want)); s.Restated != want {
-			t.Errorf("a later list of the same date gave %+v, want %d restated", s, want)
+	for _, want := range []int{2, 0} {
+		if s := sameDay.load(r.day, today.Format(time.DateOnly), "A,closed", fmt.Sprint("B,open,1", want)); s.Confirmed != want {
+			t.Errorf("a later list of the same date gave %+v, want %d confirmed", s, want)
 		}
 	}
 }

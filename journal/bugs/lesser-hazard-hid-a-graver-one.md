@@ -8,8 +8,8 @@
 
 **Fix.** Beside a vague stamp, a hazard is doubted too.
 
-**Still open** (`graver-edit-only-queues`). The less cautious value still shows, though queued. To say the edit again for a home-only rival would tell of it abroad, and a loader who is not credible could guess at numbers. A rerun could take its edit for news, but so might an old sheet that is loaded again. That was not tried.
+**That only queued the fact,** and the less cautious value still showed. [An edit is now also a doubt](../edits-and-doubts.md), which holds if its loader is credible.
 
-**Test.** The last two cases in `internal/verdict/testdata/numbers.txt`, and `TestAnEditThatASecretOutweighsQueuesItsFact`.
+**Test.** The last two cases in `internal/verdict/testdata/numbers.txt`, and `TestAGraverEditShowsThoughASecretOutweighsIt`.
 
 **Cost.** More facts are queued: those with two hazards, a vague stamp, and the lesser hazard shown.

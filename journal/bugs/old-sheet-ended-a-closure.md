@@ -8,8 +8,8 @@
 
 **Fix.** Each exported row has a time token, and [an edit dates from it](../edits-date-from-their-export.md). The guesses from `reported_by` are gone.
 
-**Still open** (`old-sheet-halves-its-loaders-vote`). A loader's newer report by hand is not ended, but shares its witness's vote with the old edit, so a colleague's copy of that edit can outweigh it. A credible hazard still holds against an all-clear. The random stories found this. The importer could refuse if it recalled its loader's other boots, but every load of an export would then read all that the loader has reported. That was not built.
+**One form outlived it.** A loader's newer report by hand shared its witness's vote with the old edit, so a colleague's copy of that edit could outweigh it. A witness's most cautious value [now keeps its whole vote](../edits-and-doubts.md).
 
-**Test.** `TestNoSheetEndsWhatWasSaidAfterItsExport`, on random stories, which ask of that case only that the report still counts, and `TestEditsOfExports`. That used to let a second copy of one export lift the first copy's closure, which is one of the forms, and now expects a refusal.
+**Test.** `TestNoSheetEndsWhatWasSaidAfterItsExport`, on random stories, and `TestEditsOfExports`. That used to let a second copy of one export lift the first copy's closure, which is one of the forms, and now expects a refusal.
 
 **Cost.** See the decision.

@@ -8,6 +8,8 @@
 
 **Fix.** A store tells a credible loader when all that contradicts its edit is less cautious. The row is then the loader's own report, as if nobody had spoken. To do nothing in place of withdrawing would have left a lax edit standing against a stricter report.
 
+That was later [replaced by a doubt](../edits-and-doubts.md), and the loader is told nothing.
+
 **Test.** `TestNoSheetHidesAStricterLimit`, "a row put back after a laxer report".
 
 **Cost.** A credible loader learns one more bit of what others have said. A row that was only left untouched can outweigh the newer, laxer report. A loader who is not credible is told nothing, and fares as before.

@@ -8,10 +8,8 @@
 
 **Fix.** Beside a stamp of over 10 minutes, `unknown-age` uses that fading and the margins. The import also looks again after saving, and says each new edit that is outweighed again as of the file. The gravest hazard in a partner's export is as of the file at once.
 
-**Still open** (`outweighed-edit-is-dated-anew`). An edit that is so said again can end a yet stricter report since its export, if that is home-only, has not crossed, or is outweighed too. To heed a home-only one would tell of it abroad. With the queue alone, a typed 5 t showed as 40.
-
-A loader who is not credible is not told that a number is outweighed, since lists could then be used to guess it. That edit only queues its fact.
+**That fix bred another bug.** An edit that was so said again could end a yet stricter report which the import could not see. The second look is gone, with the exception for the gravest hazard: [an edit is now also a doubt](../edits-and-doubts.md).
 
 **Test.** `TestNoSheetHidesAStricterLimit`, and the last three cases in `internal/verdict/testdata/numbers.txt`.
 
-**Cost.** More facts with wide stamps are queued: in one small drill of the field workload, 12.9% of status facts where it was 12.6%, and 5.0% of numeric ones where it was 4.8%. `TestStormAccuracy` is unchanged. A load that saves edits reads the loader's edits once more.
+**Cost.** More facts with wide stamps are queued: in one small drill of the field workload, 12.9% of status facts where it was 12.6%, and 5.0% of numeric ones where it was 4.8%. `TestStormAccuracy` is unchanged.

@@ -12,4 +12,4 @@
 
 **Cost.** A limit that was truly typed back, after another witness has given one stricter than the edit, takes a fresh export. At first the guard also [eased a fact](row-put-back-eased-its-fact.md).
 
-**Still open** (`untouched-row-outweighs-the-unseen`). If the crew's 5 t is home-only or has not crossed, the row still takes its loader's weight: 20 t, queued. The import cannot know of the one, and to heed the other would tell of it abroad. Never to take such a row would lose limits that were typed back.
+**The guards were not enough.** If the crew's 5 t was home-only or had not crossed, the row still took its loader's weight. They are gone: [such a row is now only a doubt](../edits-and-doubts.md).

@@ -48,8 +48,8 @@ const (
 	ownToken
 )
 
-// EditNote is the note of a report that an edited row makes.
-const EditNote = "edited in an export"
+// editNote is the note of a report that an edited row makes.
+const editNote = "edited in an export"
 
 // Own is the mapping of Entente's own exports. Any file that names a fact and an
 // observation on each row is one, whatever else has been removed from it.
@@ -107,7 +107,7 @@ func ReadOwn(r *Reading, row *table.Row) (err error) {
 		if showed, err := reference(cells); err == nil {
 			r.Showed = showed
 		}
-		if o.Note = EditNote; !exported { // any other row's place is somebody else's word
+		if o.Note = editNote; !exported { // any other row's place is somebody else's word
 			o.Location, err = Own.locate(r, cells)
 		}
 		r.Observations = append(r.Observations, o)

@@ -1,6 +1,7 @@
 package picture
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"strings"
@@ -22,6 +23,7 @@ func (p *Partition) Listed(ask Recall) answer.FeedPage {
 	defer benches.GiveBack(b)
 	r := feedRecall{recall: recall{Recall: ask, policy: p.Policy()}, bench: b, lists: map[answer.List]bool{}}
 	r.feed, _, _ = record.FeedOf(ask.Teller)
+	r.page.Places = map[string][2]float64{}
 	r.class, r.counts = r.policy.Counts(ask.Teller)
 	if ask.Issuer != answer.SelfIssuer {
 		r.series = record.FeedSeries(ask.Issuer, r.feed)
@@ -30,8 +32,10 @@ func (p *Partition) Listed(ask Recall) answer.FeedPage {
 		// A summary's entries have no boots, but its bulletins have their names.
 		return l.HasTeller(func(t *record.Teller) bool { return r.loads(t) || r.series != "" && t.Boot == "" })
 	}
-	p.note(p.facts(&b.entry, walk{leads: leads}, func() bool {
-		if slices.ContainsFunc(b.entry.Claims, func(c run.Claim) bool { return r.loads(c.Teller) || r.isFeeds(&c) }) {
+	p.note(p.facts(&b.entry, walk{leads: leads, places: true}, func() bool {
+		if !b.entry.Key.Fact {
+			r.listPlace()
+		} else if slices.ContainsFunc(b.entry.Claims, func(c run.Claim) bool { return r.loads(c.Teller) || r.isFeeds(&c) }) {
 			b.entry.Claims = run.PruneClaims(b.entry.Claims)
 			r.listFact()
 		}
@@ -68,12 +72,12 @@ func (r *feedRecall) isRevoked(t *record.Teller) bool {
 	return slices.Contains(r.policy.Revoked, verdict.Source{Network: t.Network, Name: t.Source})
 }
 
-// isFeeds reports whether a claim is the feed's word.
+// isFeeds reports whether a claim is the feed's word, or its doubt.
 func (r *feedRecall) isFeeds(c *run.Claim) bool {
 	if r.series == "" {
-		return c.Lineage == verdict.FirstHand && r.loads(c.Teller)
+		return (c.Lineage == verdict.FirstHand || c.Lineage == verdict.Doubt && c.Ref == "") && r.loads(c.Teller)
 	}
-	return c.Lineage == verdict.Bulletin && (strings.HasPrefix(c.Ref, r.series) || r.loads(c.Teller) && record.Folder(c.Ref) == r.Issuer)
+	return (c.Lineage == verdict.Bulletin || c.Lineage == verdict.Doubt) && (strings.HasPrefix(c.Ref, r.series) || r.loads(c.Teller) && record.Folder(c.Ref) == r.Issuer)
 }
 
 // isSibling reports whether a claim that is not the feed's is the word of another feed of the same body.
@@ -101,11 +105,30 @@ func (r *feedRecall) heeded(c *run.Claim) bool {
 	return r.isCaller(c.Teller) || counts && r.maySee(c)
 }
 
+// listPlace notes where the feed last put the thing in hand.
+func (r *feedRecall) listPlace() {
+	given := slices.DeleteFunc(r.entry.Sightings, func(s run.Sighting) bool {
+		c := run.Claim{Claim: verdict.Claim{Teller: s.Teller, Lineage: s.Lineage, Ref: s.Bulletin}, HomeOnly: s.HomeOnly}
+		return !s.Known() || !r.isFeeds(&c) || !r.heeded(&c)
+	})
+	if len(given) > 0 {
+		r.page.Places[r.entry.Key.Thing] = slices.MaxFunc(given, func(a, b run.Sighting) int {
+			return cmp.Or(editionOf(a.Bulletin).Compare(editionOf(b.Bulletin)), cmp.Compare(a.Seq, b.Seq))
+		}).Point
+	}
+}
+
+func editionOf(bulletin string) record.Edition {
+	edition, _ := record.EditionOf(bulletin)
+	return edition
+}
+
 func (r *feedRecall) listFact() {
 	key := r.key()
 	r.rule = r.policy.Rule(key.Thing, key.Attribute)
 	f := answer.Listed{Thing: key.Thing, Attribute: key.Attribute, KeptHome: true}
 	var last, own, repeat *run.Claim
+	var reported []answer.Listing
 	higher := func(held, c *run.Claim) *run.Claim {
 		if held == nil {
 			return c
@@ -134,39 +157,52 @@ func (r *feedRecall) listFact() {
 		if ours && !l.Weak && r.holdsBack(c.Teller) && !l.List.At.IsZero() {
 			r.lists[l.List] = true
 		}
+		if r.isFeeds(c) && l.Partners && l.Latest.After(f.Abroad) {
+			f.Abroad = l.Latest
+		}
 		switch {
+		case isTrace && ours && strings.Contains(c.Extra.Cites, answer.NoticeCite):
+			f.Notices = append(f.Notices, l)
 		case isTrace:
 			continue
-		case r.isFeeds(c):
-			if last = higher(last, c); r.isCaller(c.Teller) {
+		case l.Doubt && !r.counts && r.isCaller(c.Teller): // the verdict does not end it
+			f.Doubts = append(f.Doubts, l)
+		case r.isFeeds(c) && !l.Doubt:
+			if last, reported = higher(last, c), append(reported, l); r.isCaller(c.Teller) {
 				own = higher(own, c)
 			}
-			if at := seenAt(&l); !l.Weak && at.After(f.Seen) {
+			if at := seenAt(&l); !l.Weak && c.Value.Kind != record.Withdrawn && at.After(f.Seen) {
 				f.Seen = at
-			}
-			if l.Partners && !l.Weak && l.Redated.After(f.Redated) && r.rule.Sense(l.Value).Warns() {
-				f.Redated = l.Redated
 			}
 		case c.Lineage == verdict.Repeat && r.isCaller(c.Teller):
 			repeat = higher(repeat, c)
 		}
 		f.KeptHome = f.KeptHome && c.HomeOnly
 	}
+	f.Notices = slices.DeleteFunc(f.Notices, func(n answer.Listing) bool {
+		return slices.ContainsFunc(reported, func(l answer.Listing) bool {
+			outranks := r.series == "" && record.Revision(l.Seq) > record.Revision(n.Seq) || r.series != "" && l.List.At.After(n.List.At)
+			return (n.HomeOnly || !l.HomeOnly) && (outranks || l.List.At.Equal(n.List.At) && l.List.File == n.List.File)
+		})
+	})
 	if repeat != nil {
 		f.Repeat = new(r.listing(repeat))
 	}
-	switch {
-	case !r.counts && own != nil: // the verdict does not order them
+	if !r.counts && own != nil { // the verdict does not order them
 		f.Standing = []answer.Listing{r.listing(own)}
-	case last != nil:
+		f.Doubts = slices.DeleteFunc(f.Doubts, func(l answer.Listing) bool { return l.Seq < own.Seq })
+	} else if last == nil {
+		r.judgeFact(&f)
+	} else {
 		ended := r.listing(last)
+		r.findLapsed(&f, reported)
 		if r.judgeFact(&f); len(f.Standing) == 0 {
 			f.Ended = &ended
 		}
-	case repeat == nil && f.Revision == 0:
-		return
 	}
-	r.page.Facts = append(r.page.Facts, f)
+	if last != nil || repeat != nil || f.Revision > 0 || len(f.Doubts)+len(f.Notices) > 0 {
+		r.page.Facts = append(r.page.Facts, f)
+	}
 }
 
 // seenAt returns the time of a claim's row, or else the latest that its list can have been true.
@@ -180,127 +216,94 @@ func seenAt(l *answer.Listing) time.Time {
 	return l.Latest // as in a summary
 }
 
-// judgeFact finds what stands at home and then, if that may differ, what stands for a partner.
-func (r *feedRecall) judgeFact(f *answer.Listed) {
-	// No list is a way to ask what another authority keeps at home. A warning is said again whatever opposes it.
-	r.entry.Claims = slices.DeleteFunc(r.entry.Claims, func(c run.Claim) bool { return !r.maySee(&c) && !r.isFeeds(&c) && c.Lineage != verdict.Ruling })
-	f.Here = r.findStanding(f, r.policy)
-	f.Abroad = f.Here
-	held, here := len(r.entry.Claims), len(f.Standing)
-	if r.keepShareable(); len(r.entry.Claims) < held || len(r.policy.Kept) > 0 {
-		if f.Abroad = 0; len(r.entry.Claims) > 0 {
-			f.Abroad = r.findStanding(f, r.policy.Abroad())
+// findLapsed looks for a ruling whose stated end lies between the lists that have reported and now. Only a report can show
+// the rule that it has passed, and a row with a time of its own is never confirmed. What was ruled makes no difference here.
+func (r *feedRecall) findLapsed(f *answer.Listed, reported []answer.Listing) {
+	for i := range r.entry.Claims {
+		c := &r.entry.Claims[i]
+		if c.Lineage != verdict.Ruling {
+			continue
 		}
-	}
-	for i := range f.Standing[here:] {
-		f.Standing[here+i].OnlyAbroad = true
+		if lasts, _ := record.Lasts(c.Ref); lasts > 0 {
+			made, related := r.floor(c, c.Stamp.Latest, timeline.EraKey{Network: r.Teller.Network, Era: r.Era})
+			end := r.Era.Label(time.Duration(made)*time.Millisecond + lasts)
+			if related && r.Now-made > lasts.Milliseconds() && !slices.ContainsFunc(reported, func(l answer.Listing) bool { return l.List.At.After(end) }) {
+				f.Lapsed, f.LapsedAbroad = true, f.LapsedAbroad || !c.HomeOnly
+			}
+		}
 	}
 }
 
-// findStanding judges the fact, adds the feed's claims that stand, and returns what stands against them.
-func (r *feedRecall) findStanding(f *answer.Listed, policy *verdict.Policy) (challenge answer.Challenge) {
+// judgeFact finds what stands at home and then, if that may differ, what stands for a partner.
+// It hears only the claims that could end the feed's: those of its issuer, or of the caller's authority.
+func (r *feedRecall) judgeFact(f *answer.Listed) {
+	r.entry.Claims = slices.DeleteFunc(r.entry.Claims, func(c run.Claim) bool {
+		issuers := r.series != "" && c.Lineage == verdict.Bulletin && strings.HasPrefix(c.Ref, r.Issuer)
+		return !r.isFeeds(&c) && !(r.maySee(&c) && (issuers || c.Lineage == verdict.FirstHand && r.isColleague(c.Teller)))
+	})
+	r.findStanding(f, r.policy, false)
+	held := len(r.entry.Claims)
+	if r.keepShareable(); len(r.entry.Claims) < held || len(r.policy.Kept) > 0 {
+		r.findStanding(f, r.policy.Abroad(), true)
+	}
+}
+
+// findStanding judges the fact, and adds the claims that stand.
+func (r *feedRecall) findStanding(f *answer.Listed, policy *verdict.Policy, abroad bool) {
+	if len(r.entry.Claims) == 0 {
+		return
+	}
 	v, claims := r.decide(policy), r.entry.Claims
 	type message struct {
 		name  string
 		value treaty.Reading
 	}
 	stands, unseen := map[message]bool{}, map[message]bool{}
-	var feeds, hidden, others, rulings []*run.Claim
-	counted, lapsed := map[*run.Claim]bool{}, false
 	// A withdrawal that was too low to end a clear value is flagged as well, and saying it again would not help.
 	clears := false
 	for i, in := range v.Inputs {
-		clears = clears || isStanding(in.Role) && r.isFeeds(&claims[i]) && r.rule.Sense(claims[i].Value) == treaty.Clear
+		c := &claims[i]
+		clears = clears || isStanding(in.Role) && c.Lineage != verdict.Doubt && r.isFeeds(c) && r.rule.Sense(c.Value) == treaty.Clear
 	}
 	stranded := func(i int) bool {
 		return clears && v.Inputs[i].Flags&verdict.ArrivedLater != 0 && claims[i].Value.Kind == record.Withdrawn && r.isFeeds(&claims[i])
 	}
 	for i, in := range v.Inputs {
 		if c := &claims[i]; c.Lineage == verdict.Bulletin {
-			m, doubted := message{c.Ref, r.rule.Read(c.Value)}, in.Flags&verdict.ArrivedLater != 0 && r.isFeeds(c)
-			stands[m], unseen[m] = stands[m] || isStanding(in.Role) || doubted, unseen[m] || doubted && !stranded(i)
+			m, hidden := message{c.Ref, r.rule.Read(c.Value)}, in.Flags&verdict.ArrivedLater != 0 && r.isFeeds(c)
+			stands[m], unseen[m] = stands[m] || isStanding(in.Role) || hidden, unseen[m] || hidden && !stranded(i)
 		}
 	}
 	for i, in := range v.Inputs {
 		c := &claims[i]
-		switch retold := c.Lineage == verdict.Bulletin && (in.Role == verdict.RoleRetelling || in.Role == verdict.RoleReplaced) && stands[message{c.Ref, r.rule.Read(c.Value)}]; {
-		case in.Role == verdict.RolePending || in.Role == verdict.RoleRuling:
-			if lasts, _ := record.Lasts(c.Ref); lasts > 0 && r.isOlder(c, lasts) {
-				lapsed = lapsed || v.Rule == verdict.Ruled
-			} else if in.Role == verdict.RoleRuling || !r.isOlder(c, awaited) {
-				rulings = append(rulings, c)
-			}
-		case !isStanding(in.Role) && !retold && !stranded(i) || c.Lineage != verdict.FirstHand && c.Lineage != verdict.Bulletin:
-		case r.isFeeds(c) && r.maySee(c):
-			if feeds = append(feeds, c); v.Rule == verdict.Ruled {
-				counted[c] = in.Role.Counted()
-			}
+		m := message{c.Ref, r.rule.Read(c.Value)}
+		switch retold := c.Lineage == verdict.Bulletin && (in.Role == verdict.RoleRetelling || in.Role == verdict.RoleReplaced) && stands[m]; {
+		case !isStanding(in.Role) && !retold && !stranded(i):
+		case r.isFeeds(c) && !r.maySee(c):
+			f.Displaced = true
 		case r.isFeeds(c):
-			hidden = append(hidden, c)
-		case c.Value.Kind != record.Withdrawn:
-			others = append(others, c)
-		}
-	}
-	// A source may not read the picture, and could guess at a number with list after list. So unless it is credible,
-	// and no claim is kept from it, it learns of a number only that it is no warning, where its own is one.
-	discreet := int(r.class) < r.rule.CredibleClass || len(hidden) > 0
-	opposes := func(other, listed *treaty.Reading) bool {
-		return !r.rule.Agrees(other, listed) && (!discreet || other.Value.Kind != record.Number || listed.Sense.Warns() && !other.Sense.Warns())
-	}
-	shown := r.rule.Read(v.Value)
-	for _, c := range feeds {
-		l, said := r.listing(c), r.rule.Read(c.Value)
-		if l.Unseen = unseen[message{c.Ref, said}]; !slices.Contains(f.Standing, l) {
-			f.Standing = append(f.Standing, l)
-		}
-		if v.Rule != verdict.Ruled && v.Status == verdict.Settled && said.Graver(&shown) && opposes(&shown, &said) {
-			challenge |= answer.Outweighed
-		}
-		if said.Sense.Warns() && slices.ContainsFunc(rulings, func(c *run.Claim) bool { return !r.rule.Agrees(&said, new(r.rule.Read(c.Value))) }) {
-			challenge |= answer.Overruled
-		}
-		if lapsed && counted[c] && said.Graver(&shown) && opposes(&shown, &said) {
-			challenge |= answer.Lapsed
-		}
-		if r.rule.Restricts(c.Value) && shown.Value == said.Value && len(rulings) == 0 {
-			challenge |= answer.Exposed
-		}
-	}
-	if len(hidden) > 0 {
-		challenge |= answer.Displaced
-	}
-	eased := !discreet
-	for _, c := range others {
-		if r.isSibling(c) && c.Seq&record.GoneBit == 0 && !slices.Contains(f.Siblings, c.Value) {
+			l, among := r.listing(c), &f.Standing
+			if l.Unseen = unseen[m] && !l.Doubt; l.Doubt {
+				among = &f.Doubts
+			}
+			if !slices.Contains(*among, l) && (!l.Doubt || r.heeded(c)) {
+				l.OnlyAbroad = abroad
+				*among = append(*among, l)
+			}
+		case !r.isSibling(c) || c.Value.Kind == record.Withdrawn:
+		case c.Seq&record.GoneBit != 0:
+			if at := r.listing(c).Latest; at.After(f.Left) && !c.HomeOnly {
+				f.Left = at
+			}
+		case !slices.Contains(f.Siblings, c.Value):
 			f.Siblings = append(f.Siblings, c.Value)
 		}
-		said := r.rule.Read(c.Value)
-		answers := func(w *run.Claim) bool { return !opposes(&said, new(r.rule.Read(w.Value))) || r.later(w, c) }
-		if len(feeds) > 0 && !slices.ContainsFunc(feeds, answers) {
-			if challenge |= answer.Contradicted; r.isSibling(c) && c.Seq&record.GoneBit != 0 {
-				challenge |= answer.Vacated
-			}
-			eased = eased && !slices.ContainsFunc(feeds, func(w *run.Claim) bool { return !new(r.rule.Read(w.Value)).Graver(&said) })
-		}
 	}
-	if eased && challenge&answer.Contradicted != 0 {
-		challenge |= answer.Eased
-	}
-	return challenge
-}
-
-// awaited is how long a pending ruling is left in peace. A warning that is said again reopens it, so the other network's officer needs some time.
-const awaited = time.Hour
-
-// isOlder reports whether a claim may have been made more than so long ago.
-func (r *feedRecall) isOlder(c *run.Claim, age time.Duration) bool {
-	made, related := r.floor(c, c.Stamp.Latest, timeline.EraKey{Network: r.Teller.Network, Era: r.Era})
-	return !related || r.Now-made > age.Milliseconds()
 }
 
 // isStanding reports whether a claim's witness has said nothing since. A later claim may have set it aside.
 func isStanding(role verdict.Role) bool {
-	return role.Counted() || role == verdict.RoleSetAside || role == verdict.RoleWithdrawal || role == verdict.RoleAwaiting
+	return role.Counted() || role == verdict.RoleSetAside || role == verdict.RoleWithdrawal || role == verdict.RoleAwaiting || role == verdict.RoleDoubt
 }
 
 func (r *feedRecall) listing(c *run.Claim) answer.Listing {
@@ -308,9 +311,9 @@ func (r *feedRecall) listing(c *run.Claim) answer.Listing {
 	credible := r.rule.CredibleClass
 	l := answer.Listing{
 		Value: c.Value, Seq: c.Seq, ObservedAt: intake.Instant(c.Reading), HomeOnly: c.HomeOnly, Partners: c.Teller.Network != r.Teller.Network,
-		Lesser: class < r.class, Weak: int(class) < min(int(r.class), credible), Firm: int(r.class) < min(int(class), credible),
+		Doubt: c.Lineage == verdict.Doubt, Lesser: class < r.class, Weak: int(class) < min(int(r.class), credible), Firm: int(r.class) < min(int(class), credible),
 	}
-	if c.Lineage == verdict.Bulletin {
+	if c.Lineage == verdict.Bulletin || l.Doubt && c.Ref != "" {
 		l.Bulletin = c.Ref
 	} else {
 		l.Firm = !r.policy.MayRelist(record.KindOf(r.entry.Key.Thing), r.entry.Key.Attribute, r.Teller, c.Teller)
@@ -319,8 +322,12 @@ func (r *feedRecall) listing(c *run.Claim) answer.Listing {
 		l.ReadCites(c.Extra.Cites)
 	}
 	l.List.Mine, l.List.HomeOnly = r.isCaller(c.Teller), c.HomeOnly
-	if earliest, latest := r.stampAtHome(c).Labels(); (l.ObservedAt.IsZero() || l.List.Day) && earliest != nil && latest != nil {
-		l.Earliest, l.Latest = *earliest, *latest
+	earliest, latest := r.stampAtHome(c).Labels()
+	if latest != nil {
+		l.Latest = *latest
+	}
+	if earliest != nil && l.ObservedAt.IsZero() {
+		l.Earliest = *earliest
 	}
 	return l
 }

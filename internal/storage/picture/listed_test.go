@@ -14,14 +14,14 @@ func TestAFeedIsRecalledBesideASummary(t *testing.T) {
 	loader := record.Intern(clerk.Network, clerk.Source, record.ListBoot+"bridges", clerk.Authority, clerk.Level)
 	p := filled(policyWith(t, "1", inStep()), report(loader, 1<<record.RevisionShift, 10, "closed"))
 	own := Recall{Teller: loader, Issuer: answer.SelfIssuer, Era: eraOf(0, 0)}
-	if facts := p.Listed(own).Facts; len(facts) != 1 || facts[0].Here != 0 {
+	if facts := p.Listed(own).Facts; len(facts) != 1 || len(facts[0].Standing) != 1 {
 		t.Fatalf("alone, the feed has %+v", facts)
 	}
 	told := report(tellerOf(1, 3, 3), 1, 60, "restricted")
 	told.Extra = &record.Extra{Bulletin: issuer + "bridges@20270102T030000Z"}
 	summarize(t, p, summary.All, nil, []record.Record{report(tellerOf(1, 2, 3), 1, 60, "open"), told}, nil)
-	if facts := p.Listed(own).Facts; len(facts) != 1 || facts[0].Here&answer.Contradicted == 0 {
-		t.Errorf("against a partner's later word, the feed has %+v", facts)
+	if facts := p.Listed(own).Facts; len(facts) != 1 || len(facts[0].Standing) != 1 {
+		t.Errorf("beside a partner's later word, the feed has %+v", facts)
 	}
 	facts := p.Listed(Recall{Teller: loader, Issuer: issuer, Era: own.Era}).Facts
 	if len(facts) != 1 || len(facts[0].Standing) != 1 || facts[0].Standing[0].Bulletin != told.Extra.Bulletin {

@@ -223,6 +223,7 @@ type walk struct {
 	oneThing bool                       // it ends with the thing of that key
 	leads    func(*layer) (bool, error) // facts that only other layers have are passed over
 	logsOnly bool                       // no summary stands in
+	places   bool                       // each thing's sightings come before its facts
 }
 
 // thingFrom returns the walk of one thing's facts, from an attribute on.
@@ -264,7 +265,7 @@ func (p *partition) keys(w walk, visit func(*snapshot, run.Key) (more bool, _ er
 		}
 		var visited run.Key
 		for key, ok := s.next(); ok && (!w.oneThing || key.Thing == w.from.Thing); key, ok = s.next() {
-			if key.Fact {
+			if key.Fact || w.places {
 				if more, err := visit(s, key); err != nil || !more {
 					return err
 				}
