@@ -12,5 +12,6 @@
 The queue passes all, since a twin can queue a fact that looks harmless. Map layers cannot draw such a thing, so their first page warns, for one more scan.
 
 **Missed at first.** With unplaced closures in every answer, a box with its longitude and latitude swapped was no longer empty, and lost its warning. That now looks only at placed things.
+And a tile is a box too, so for a while unplaced hazards were drawn at 0, 0. Only the console's tests saw it.
 
 Webhooks and the change feed have no filter by place, and the importer's check for stray points drops no row.

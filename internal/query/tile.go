@@ -47,6 +47,7 @@ func (r *Reader) Tile(ctx context.Context, req TileRequest) (answer.Tile, error)
 	if err != nil {
 		return answer.Tile{}, err
 	}
+	filter.Unplaced = picture.NoUnplaced // nothing says where to draw them
 	ask := tileAsk{Filter: filter, Tile: maptile.New(uint32(req.X), uint32(req.Y), maptile.Zoom(req.Z))}
 	if ask.Raised, err = r.doubtsOfThings(ctx, req.Stale); err != nil {
 		return answer.Tile{}, err

@@ -42,6 +42,9 @@ func TestABoxKeepsTheDangersThatItCannotPlace(t *testing.T) {
 				n.Errorf("%s: %q, want %q", name, got, c.want)
 			}
 		}
+		if tile := must(r.Tile(n.Context(), query.TileRequest{}))(n); tile.Total != 2 {
+			n.Errorf("the world's tile has %d things, of which two have a place", tile.Total)
+		}
 
 		swapped := query.Filter{BBox: []float64{59, 9, 61, 11}}
 		_, exported := n.exportOf(swapped)
