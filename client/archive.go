@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"maps"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -35,22 +36,28 @@ func (c *Client) CarryOut(ctx context.Context, w io.Writer, partner string, all 
 // Restore adds a backup to what the network holds. After an error, Loaded says
 // how far it got, and calling again is harmless.
 func (c *Client) Restore(ctx context.Context, r io.Reader) (Loaded, error) {
-	return c.load(ctx, r, "/v1/restore")
+	return c.load(ctx, r, "/v1/restore", nil)
 }
 
 // CarryIn is Restore for an archive that a partner's CarryOut wrote.
 func (c *Client) CarryIn(ctx context.Context, r io.Reader) (Loaded, error) {
-	return c.load(ctx, r, "/v1/carry")
+	return c.load(ctx, r, "/v1/carry", nil)
+}
+
+// CarryInStolen is CarryIn for a network that has lost data. It also takes back the network's own records
+// that a stolen key sealed, and so any that the thief forged and the partner holds.
+func (c *Client) CarryInStolen(ctx context.Context, r io.Reader) (Loaded, error) {
+	return c.load(ctx, r, "/v1/carry", url.Values{"stolen": {"true"}})
 }
 
 // load sends an archive as many small ones, each of which any store can take.
-func (c *Client) load(ctx context.Context, r io.Reader, path string) (Loaded, error) {
+func (c *Client) load(ctx context.Context, r io.Reader, path string, query url.Values) (Loaded, error) {
 	const partBytes = 2 << 20
 	in, err := archive.NewReader(r)
 	if err != nil {
 		return Loaded{}, err
 	}
-	u := &upload{client: c, path: path, label: in.Label}
+	u := &upload{client: c, path: path, query: query, label: in.Label}
 	u.calls.SetLimit(4)
 	var blocks []archive.Frame
 	for start := in.Offset(); err == nil && !u.failed(); {
@@ -83,6 +90,7 @@ func (c *Client) load(ctx context.Context, r io.Reader, path string) (Loaded, er
 type upload struct {
 	client *Client
 	path   string
+	query  url.Values
 	label  archive.Label
 	calls  errgroup.Group
 
@@ -95,10 +103,11 @@ func (u *upload) send(ctx context.Context, entries ...archive.Frame) {
 	if len(entries) == 0 {
 		return
 	}
-	r := &request{method: http.MethodPost, path: u.path, contentType: archive.MediaType}
+	r := &request{method: http.MethodPost, path: u.path, query: url.Values{}, contentType: archive.MediaType}
+	maps.Copy(r.query, u.query)
 	u.mu.Lock()
 	if len(u.loaded.Refused) > 0 {
-		r.query = url.Values{"damaged": {"true"}}
+		r.query.Set("damaged", "true")
 	}
 	u.mu.Unlock()
 	u.calls.Go(func() error {

@@ -109,6 +109,9 @@ func (c *loadFlags) print(loaded client.Loaded) error {
 	t.Row("records added", loaded.Added)
 	t.Row("records held already", loaded.Held)
 	t.Row("documents added", loaded.Documents)
+	if loaded.Unvouched > 0 {
+		t.Row("LEFT OUT", fmt.Sprintf("%d records in this network's name, which a stolen key sealed; if it has lost data, see --trust-stolen-seals", loaded.Unvouched))
+	}
 	if loaded.Order != "" {
 		t.Row("order", loaded.Order)
 	}
@@ -150,6 +153,14 @@ func (c *carryExportCmd) Run(ctx context.Context) error {
 	return announceFile(c.File)
 }
 
-type carryImportCmd struct{ loadFlags }
+type carryImportCmd struct {
+	loadFlags
+	TrustStolenSeals bool `help:"After a loss, take back this network's own records though a stolen key sealed them. The thief's forgeries come too."`
+}
 
-func (c *carryImportCmd) Run(ctx context.Context) error { return c.load(ctx, (*client.Client).CarryIn) }
+func (c *carryImportCmd) Run(ctx context.Context) error {
+	if c.TrustStolenSeals {
+		return c.load(ctx, (*client.Client).CarryInStolen)
+	}
+	return c.load(ctx, (*client.Client).CarryIn)
+}

@@ -8,6 +8,7 @@ type Loaded struct {
 	Held      int64    `json:"held" doc:"Records that it had already."`
 	Documents int      `json:"documents" doc:"Documents that it lacked."`
 	Lacking   int64    `json:"lacking" doc:"Records that the archive's maker signed for, and that the network still lacks."`
+	Unvouched int64    `json:"unvouched,omitempty" doc:"Records in this network's name that it lacks, and that were left out because a stolen key sealed them."`
 	Refused   []string `json:"refused,omitempty" doc:"Why blocks or inventories were left out. The rest is loaded all the same."`
 	Order     string   `json:"order,omitempty" doc:"For a carried archive, how well the two networks' reports can be put in order."`
 }
@@ -27,7 +28,7 @@ func (l *Loaded) Shortfall() error {
 func (l *Loaded) Add(more Loaded) {
 	const mostReasons = 20
 	l.Added, l.Held, l.Lacking = l.Added+more.Added, l.Held+more.Held, l.Lacking+more.Lacking
-	l.Documents += more.Documents
+	l.Documents, l.Unvouched = l.Documents+more.Documents, l.Unvouched+more.Unvouched
 	l.Refused = append(l.Refused, more.Refused[:min(len(more.Refused), mostReasons-len(l.Refused))]...)
 	if more.Order != "" {
 		l.Order = more.Order

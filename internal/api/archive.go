@@ -9,6 +9,7 @@ import (
 
 	"entente/internal/answer"
 	"entente/internal/archive"
+	"entente/internal/store"
 )
 
 type carryQuery struct {
@@ -19,6 +20,7 @@ type carryQuery struct {
 // An upload is a request whose body is read as it comes.
 type upload struct {
 	Damaged bool `query:"damaged" doc:"This is a part of an archive, and some of an earlier part was left out. It then ends no loss, and moves no import point."`
+	Stolen  bool `query:"stolen" doc:"Take back this network's own records from a carried archive, though a key that was stolen sealed them. The thief's forgeries come too. It is refused unless the network has lost data."`
 	body    io.Reader
 }
 
@@ -44,7 +46,7 @@ func (s *Server) routeUpload(pattern, summary string, carried bool) {
 	op.Middlewares = s.guard(Operators)
 	op.RequestBody = &huma.RequestBody{Content: map[string]*huma.MediaType{archive.MediaType: binaryMedia()}}
 	huma.Register(s.api, op, func(ctx context.Context, in *upload) (*body[answer.Loaded], error) {
-		loaded, err := s.Store.Load(ctx, in.body, carried, in.Damaged)
+		loaded, err := s.Store.Load(ctx, in.body, store.Loading{Carried: carried, Damaged: in.Damaged, Stolen: in.Stolen})
 		if err != nil {
 			return nil, s.problemOf(err)
 		}

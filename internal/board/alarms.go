@@ -30,6 +30,11 @@ func (b *Board) watchState() {
 	b.c.Alarms.Watch(alarmOverdrawn, func() map[string]string {
 		state, troubles := b.State(), map[string]string{}
 		for _, network := range state.Overdrawn() {
+			if stores := state.Forkers(network); len(stores) > 0 {
+				troubles[network] = network + " has signed two histories of one log, so only its hazards count. " +
+					"That ends when its operator retires as stolen the key that sealed the false one, which is that of " + strings.Join(stores, " or ") + "."
+				continue
+			}
 			var kinds []string
 			for _, budget := range state.Budgets(network) {
 				if budget.Spent > budget.Limit {

@@ -76,10 +76,14 @@ func (s *State) over(anchor trust.Anchor, rank int) bool {
 	return s.spent[budgetKey{anchor, rank}] > s.budget(&kinds[rank])
 }
 
-// Overdrawn returns, sorted, the networks that are over their budget of credentials,
-// retirements, revocations or statements. Which of those documents are held depends
-// on the order in which they came, so none of their revocations or statements counts.
-func (s *State) Overdrawn() []string { return slices.Sorted(maps.Keys(s.overdrafts)) }
+// OverBudget reports whether a network is over its budget of credentials, retirements, revocations or statements.
+// Which of those documents are held depends on the order in which they came, so none of its revocations or statements counts.
+func (s *State) OverBudget(network string) bool { return s.overdrafts[network] }
+
+// Overdrawn returns, sorted, the networks of which only hazards count: those that are OverBudget or have Forkers.
+func (s *State) Overdrawn() []string {
+	return slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(slices.Collect(maps.Keys(s.forkers)), maps.Keys(s.overdrafts)))))
+}
 
 // KeysInDoubt reports whether a network is over its budget of credentials, so
 // that members may differ on which of its keys they know.

@@ -1,6 +1,9 @@
 package charter
 
-import "entente/internal/verdict"
+import (
+	"entente/internal/trust"
+	"entente/internal/verdict"
+)
 
 // OpenlyRevoked returns the names and aliases that one network has revoked and told its partners of.
 func (s *State) OpenlyRevoked(network string) (names []string) {
@@ -14,4 +17,14 @@ func (s *State) OpenlyRevoked(network string) (names []string) {
 		}
 	}
 	return names
+}
+
+// StolenKeys returns the keys that a network has retired as stolen, in no order.
+func (s *State) StolenKeys(network string) (keys []trust.PublicKey) {
+	for _, e := range s.byKind[kindRetirement] {
+		if r := e.body.(*retirement); r.Stolen && e.Anchor == s.members[network] {
+			keys = append(keys, r.Key)
+		}
+	}
+	return keys
 }

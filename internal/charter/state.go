@@ -39,6 +39,7 @@ type State struct {
 	losses
 	revocations
 	overdrafts map[string]bool
+	forkers    map[string][]string
 	controls   map[controlKey][]*control
 	statements map[string][]Statement
 	provoked   map[string]int
@@ -208,6 +209,7 @@ func (s *State) derive(changed func(kind string) bool) {
 	}
 	if overdrafts || changed(kindStatement) || changed(kindMemo) {
 		s.deriveStatements()
+		s.deriveForks()
 		s.deriveSpells()
 		s.deriveStatedMaps()
 	}

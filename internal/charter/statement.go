@@ -5,7 +5,9 @@ import (
 	"cmp"
 	"slices"
 	"strings"
+	"sync/atomic"
 
+	"entente/internal/block"
 	"entente/internal/trust"
 )
 
@@ -13,6 +15,8 @@ type statement struct {
 	Kind  string `json:"kind"`
 	Body  []byte `json:"body"`
 	About string `json:"about,omitempty"` // the network that made its author publish it
+
+	heads atomic.Pointer[[]block.Head] // see sealedHeads
 }
 
 func (*statement) check() error { return nil }
@@ -30,14 +34,14 @@ type Statement struct {
 // The body may be up to 700 KiB.
 func NewStatement(id *trust.Identity, kind string, body []byte, shared bool) Document {
 	if shared {
-		return id.Document(kindStatement, statement{Kind: kind, Body: body})
+		return id.Document(kindStatement, &statement{Kind: kind, Body: body})
 	}
-	return id.Document(kindMemo, statement{Kind: kind, Body: body})
+	return id.Document(kindMemo, &statement{Kind: kind, Body: body})
 }
 
 // NewStatementAbout returns a shared statement that counts toward what another network has Provoked.
 func NewStatementAbout(id *trust.Identity, kind string, body []byte, network string) Document {
-	return id.Document(kindStatement, statement{kind, body, network})
+	return id.Document(kindStatement, &statement{Kind: kind, Body: body, About: network})
 }
 
 func (s *State) deriveStatements() {
@@ -63,5 +67,5 @@ func (s *State) deriveStatements() {
 }
 
 // Statements returns those of one kind by the stores of home and of treaty members
-// that are not overdrawn, in order of network, node and body. The caller must not change them.
+// that are within their budgets, in order of network, node and body. The caller must not change them.
 func (s *State) Statements(kind string) []Statement { return s.statements[kind] }

@@ -7,7 +7,6 @@ import (
 	"entente/internal/block"
 	"entente/internal/charter"
 	"entente/internal/frontier"
-	"entente/internal/wire"
 )
 
 // checkHistory refuses a verified block that contradicts what is held of its log.
@@ -20,10 +19,6 @@ func (s *Store) checkHistory(b *block.Block) error {
 	return fmt.Errorf("%w: %s contradicts %s", errBadBlock, b.Span, held.Span)
 }
 
-// ForkStatement is the kind of the charter statement that keeps, as a CBOR list
-// of block.Head, the seals of an origin that signed two histories of one log.
-const ForkStatement = "fork"
-
 func (s *Store) forked(log frontier.Log) bool {
 	_, forked := s.activity.forks.Load(log)
 	return forked
@@ -33,15 +28,16 @@ func (s *Store) reportFork(heads ...block.Head) {
 	const mostReports = 64
 	log := heads[0].Span.Log
 	s.Alarms.Note(alarmFork, "fork "+log.Origin, "%s has signed two histories of log %s; the first is kept. Tell its operator: a key may be stolen.", log.Origin, log)
-	if _, seen := s.activity.forks.LoadOrStore(log, true); seen || s.activity.forkReports.Add(1) > mostReports {
-		return
-	}
-	if spent, limit := s.Board.State().Provoked(log.Origin); spent >= limit {
+	// A network cannot use up its share of home's statements first, and then fork unpunished.
+	state := s.Board.State()
+	convicts := state.Convicts(heads) && len(state.Forkers(log.Origin)) == 0
+	_, seen := s.activity.forks.LoadOrStore(log, true)
+	if spent, limit := state.Provoked(log.Origin); !convicts && (seen || s.activity.forkReports.Add(1) > mostReports || spent >= limit) {
 		return
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, callTimeout)
 	defer cancel()
-	if err := s.publishOwn(ctx, charter.NewStatementAbout(s.Identity, ForkStatement, wire.MustMarshal(heads), log.Origin)); err != nil {
+	if err := s.publishOwn(ctx, charter.NewFork(s.Identity, heads...)); err != nil {
 		s.activity.forks.Delete(log)
 		s.Log.Warn("keep the evidence of a fork", "log", log, "error", err)
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"entente/internal/block"
+	"entente/internal/memnet"
 	"entente/internal/rpc"
 	"entente/internal/store"
 )
@@ -47,4 +48,42 @@ func TestAReplicaRefusesASecondHistoryFromItsImporter(t *testing.T) {
 		}
 		w.must(victim.alarmed("two histories")())
 	})
+}
+
+// Neither holder can know what the other history says, so neither may show its all-clear, until the forker's operator disowns a key.
+func TestNetworksThatWereGivenTwoHistoriesBelieveOnlyTheirHazards(t *testing.T) {
+	for name, split := range map[string]bool{"of one span": false, "of spans that only overlap": true} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				a, forker, b := w.found("norvale", 1), w.found("tessaly", 1), w.found("aldmoor", 1)
+				w.link(a, b)
+				w.boot()
+				w.cut(a, b, memnet.Reset)
+				give := func(n *network, history block.Block) {
+					to := rpc.Endpoint{Transport: w.net.Start("", n.identity().Proof.Peer()), URL: "https://" + n.stores[0].name + ":1"}
+					_, err := store.CallPut.Call(w.Context(), to, store.NewPut(n.state().Map(n.name).ID, history))
+					w.must(err)
+				}
+				closed, open, depth := forker.report("crew", 2, thing, "closed"), forker.report("crew", 2, thing, "open"), forker.report("crew", 2, thing, "deep")
+				depth.Attribute = "water"
+				if give(a, forker.seal(1, 0, closed, depth)); split {
+					give(b, forker.seal(1, 0, open))
+					give(b, forker.seal(1, 1, depth))
+				} else {
+					give(b, forker.seal(1, 0, open, depth))
+				}
+				if !b.fact(thing).Clear {
+					w.Fatal("the false history gives no all-clear")
+				}
+				w.cut(a, b, memnet.Whole)
+				w.await(8*time.Minute, b.raised("partner_overdrawn", true))
+				w.await(8*time.Minute, a.raised("partner_overdrawn", true))
+				if ours, theirs := a.fact(thing), b.fact(thing); !ours.Hazard || theirs.Clear || theirs.Rank == 0 {
+					w.Errorf("one says %q, and the other %q", ours.Sentence, theirs.Sentence)
+				}
+				a.publish(forker.state().Retire(forker.operator.Root, forker.identity().PublicKey(), true))
+				w.await(time.Minute, b.raised("partner_overdrawn", false))
+			})
+		})
+	}
 }

@@ -192,7 +192,7 @@ func FuzzPartnerAnswers(f *testing.F) {
 			var file bytes.Buffer
 			w, _ := archive.NewWriter(&file, archive.Label{Network: "tessaly", For: t.home}, t.Identity, []trust.PublicKey{t.Identity.PublicKey()})
 			_, _ = w.Write(e), w.Close()
-			if _, err := t.Load(test.Context(), &file, true, false); err != nil {
+			if _, err := t.Load(test.Context(), &file, Loading{Carried: true}); err != nil {
 				test.Fatal(err)
 			}
 		}

@@ -155,7 +155,7 @@ func (s *Store) pursue(ctx context.Context, q inquiry, path []string) error {
 		}
 		switch {
 		case err == nil && v.LacksRevocations(s.Board.State()):
-			return errors.New("it came without a revocation that it names")
+			return inventory.ErrWithheld
 		case err == nil:
 			s.noteInventory(v)
 			return nil
@@ -245,7 +245,7 @@ func (s *Store) inventoryToTell(ctx context.Context, scope inventory.Scope) (*in
 			return nil, err
 		}
 	}
-	return inventory.Sign(s.Identity, v.Subject, v.Head.Era, v.Head.MS, append(v.Spans, inventory.Revocations(s.Board.State(), s.home)...)), nil
+	return inventory.Sign(s.Identity, v.Subject, v.Head.Era, v.Head.MS, append(v.Spans, inventory.Revocations(s.Board.State(), v.Subject)...)), nil
 }
 
 // takeInventory signs what this network holds now, and says which stores listed it.
@@ -282,7 +282,11 @@ func (s *Store) takeInventoryOf(ctx context.Context, scope inventory.Scope, part
 	for _, l := range listings {
 		spans = append(spans, l.Spans...)
 	}
-	return inventory.Sign(s.Identity, inventory.Subject{Network: s.home, Scope: scope}, now.Era, now.Earliest, spans), listings, nil
+	of := inventory.Subject{Network: s.home, Scope: scope}
+	if scope == inventory.Shared { // a relay's drive may carry it on, and it then gives an import point
+		spans = append(spans, inventory.Revocations(s.Board.State(), of)...)
+	}
+	return inventory.Sign(s.Identity, of, now.Era, now.Earliest, spans), listings, nil
 }
 
 // listAtMajorities adds listings of every log until a majority of each partition's replicas have given one, since the

@@ -36,6 +36,6 @@ func (s *Store) fetchLastReports(from rpc.Endpoint, leaver string) error {
 		return err
 	}
 	defer stream.Close()
-	loaded, err := s.Load(s.ctx, watchdog.watch(stream), true, false) // what came before a stall is kept
+	loaded, err := s.Load(s.ctx, watchdog.watch(stream), Loading{Carried: true}) // what came before a stall is kept
 	return cmp.Or(err, loaded.Shortfall())
 }

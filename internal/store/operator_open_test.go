@@ -2,11 +2,9 @@ package store_test
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
-	"entente/internal/archive"
 	"entente/internal/charter"
 	"entente/internal/control/account"
 	"entente/internal/testkit/knownissue"
@@ -50,34 +48,6 @@ func TestABudgetOfDocumentsIsRenewed(t *testing.T) {
 		time.Sleep(time.Minute)
 		err := n.state().MaySign(charter.NewRevocation(n.identity(), "thief"))
 		knownissue.Shows(w.T, "limits-last-a-lifetime", err != nil, "%v", err)
-	})
-}
-
-func TestAnEmptiedNetworkTakesBackWhatItsStolenKeyHonestlySealed(t *testing.T) {
-	inWorld(t, func(w *world) {
-		a, b := w.pair(1)
-		a.populate(5)
-		w.await(time.Minute, b.holds(counts{a.name: 5}))
-		a.loseKey()
-		a.loseEveryDisk()
-		time.Sleep(5 * time.Second)
-		w.must(a.api().AcceptLoss(w.Context()))
-		time.Sleep(2 * time.Minute)
-		err := a.holds(counts{a.name: 5})()
-		knownissue.Shows(w.T, "stolen-keys-seals", err != nil, "%v", err)
-	})
-}
-
-func TestAFileHandsBackNothingThatAStolenKeyHasForged(t *testing.T) {
-	inWorld(t, func(w *world) {
-		a, b := w.pair(1)
-		forged := a.seal(1, 0, a.report("chief", 4, thing, "open"))
-		a.loseKey()
-		w.await(time.Minute, b.imported(a, a.now()))
-		loaded := a.carryIn(rewrite(b, b.carryOut(a, false), func(all []archive.Entry) []archive.Entry {
-			return slices.Insert(all, 1, archive.Entry{Block: &forged})
-		}))
-		knownissue.Shows(w.T, "stolen-keys-seals", loaded.Added > 0, "the import gives %+v", loaded)
 	})
 }
 

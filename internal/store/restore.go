@@ -25,11 +25,21 @@ import (
 	"entente/internal/trust"
 )
 
-// Load adds an archive to the network: its own backup, or with carried what a
-// partner exported for it. It only ever adds, and loading again is harmless.
-// Every block goes through admit, as if it had come over a link. damaged is
-// for a part of an archive that follows one of which something was left out.
-func (s *Store) Load(ctx context.Context, r io.Reader, carried, damaged bool) (answer.Loaded, error) {
+// A Loading says what an archive is, and how far it is trusted.
+type Loading struct {
+	Carried bool // a partner exported it for this network; otherwise it is the network's own backup
+	Damaged bool // it is a part of an archive, and follows one of which something was left out
+	// Stolen has a carried archive bring home's own records under the seal of a stolen key. It is for a network that has lost data.
+	Stolen bool
+}
+
+// Load adds an archive to the network. It only ever adds, and loading again is harmless.
+// Every block goes through admit, as if it had come over a link.
+func (s *Store) Load(ctx context.Context, r io.Reader, how Loading) (answer.Loaded, error) {
+	carried := how.Carried
+	if how.Stolen && len(s.Board.State().Losses()) == 0 {
+		return answer.Loaded{}, errNothingLost
+	}
 	ctx = mending(ctx)
 	in, err := archive.NewReader(r)
 	if err != nil {
@@ -44,7 +54,7 @@ func (s *Store) Load(ctx context.Context, r io.Reader, carried, damaged bool) (a
 	if err := in.Unlock(func(key []byte) ([]byte, error) { return s.decrypt(ctx, key) }); err != nil {
 		return answer.Loaded{}, err
 	}
-	u := &unloader{store: s, maker: in.Label.Network, carried: carried, backup: !carried && !in.Label.Salvaged, damaged: damaged}
+	u := &unloader{store: s, maker: in.Label.Network, carried: carried, backup: !carried && !in.Label.Salvaged, damaged: how.Damaged, stolen: how.Stolen}
 	for {
 		e, err := in.Next()
 		switch {
@@ -77,6 +87,7 @@ type unloader struct {
 	carried bool
 	backup  bool
 	damaged bool
+	stolen  bool
 
 	waiting [record.Partitions][]block.Block
 	size    int
@@ -158,6 +169,10 @@ func (u *unloader) block(ctx context.Context, b *block.Block) error {
 		u.refuse(fmt.Errorf("%.120q is of no log that this archive may bring", b.Span))
 		return nil
 	}
+	if u.carried && !u.stolen && s.unvouchedAtHome(b) {
+		u.result.Unvouched += int64(frontier.Count(s.ledger.Lacks(b.Span)))
+		return nil
+	}
 	// A leaver's last reports may be coming over a thin link, urgent ones first.
 	const overhead, longestWait = 256, 2 * time.Second
 	if u.size == 0 {
@@ -204,7 +219,7 @@ type loadRequest struct {
 	Backup bool `cbor:",omitempty"`
 }
 
-// unlessCarriable says why a partner's file may not bring a block that a link could not. Home takes back its own whatever sealed them.
+// unlessCarriable says why a partner's file may not bring a block that a link could not. For home's own, see unvouchedAtHome.
 func (s *Store) unlessCarriable(maker string, b block.Block) error {
 	origin := b.Span.Log.Origin
 	switch {
@@ -282,6 +297,11 @@ func (u *unloader) inventory(ctx context.Context, v *inventory.Inventory) error 
 	}
 	// What was left out may have been a revocation.
 	req := tallyRequest{*v, u.carried, u.damaged || len(u.result.Refused) > 0}
+	if !req.Damaged && v.LacksRevocations(s.Board.State()) {
+		if req.Damaged = true; of.Network == u.maker {
+			u.refuse(fmt.Errorf("the inventory of %s: %w", of.Network, inventory.ErrWithheld))
+		}
+	}
 	lacking, err := s.tallyAt(ctx, 0, req, of.Network == u.maker)
 	if err != nil || of.Network != u.maker {
 		return err

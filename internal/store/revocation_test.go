@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"net/http"
@@ -16,7 +17,7 @@ import (
 	"entente/internal/memnet"
 	"entente/internal/route"
 	"entente/internal/rpc"
-	"entente/internal/testkit/knownissue"
+	"entente/internal/trust"
 )
 
 func isForDocuments(r *http.Request) bool { return strings.Contains(r.URL.Path, "/docs") }
@@ -209,20 +210,36 @@ func TestANameThatIsRevokedInSecretHoldsUpNoRelayedPoint(t *testing.T) {
 }
 
 func TestARelaysDriveCannotPassOnAPointWithoutItsRevocations(t *testing.T) {
-	inWorld(t, func(w *world) {
-		origin, relay, far := w.found("norvale", 1), w.found("tessaly", 1), w.found("ostia", 1)
-		w.link(origin, relay)
-		w.boot()
-		origin.opensABridge()
-		revoked := origin.revokesCrew()
-		time.Sleep(time.Second)
-		relay.carryIn(origin.carryOut(relay, true))
-		far.carryIn(rewrite(relay, relay.carryOut(far, true), func(all []archive.Entry) []archive.Entry {
-			return slices.DeleteFunc(all, func(e archive.Entry) bool { return e.Documents != nil })
-		}))
-		cleared := far.imported(origin, revoked)() == nil && far.fact("bridge/1").Clear
-		knownissue.Shows(w.T, "relay-withholds-a-revocation", cleared, "the bridge is clear under a point that is later than the revocation")
-	})
+	for name, revoke := range map[string]func(origin *network) time.Time{
+		"of a source": (*network).revokesCrew,
+		"of a stolen key": func(origin *network) time.Time {
+			thief, err := origin.operator.Root.Certify("thief", trust.RoleStore)
+			origin.must(err)
+			origin.publish(append(thief.Proof.Documents, origin.state().Retire(origin.operator.Root, thief.PublicKey(), true))...)
+			return origin.now()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				origin, relay, far := w.found("norvale", 1), w.found("tessaly", 1), w.found("ostia", 1)
+				w.link(origin, relay)
+				w.boot()
+				origin.opensABridge()
+				revoked := revoke(origin)
+				time.Sleep(time.Second)
+				relay.carryIn(origin.carryOut(relay, true))
+				file := relay.carryOut(far, true)
+				_, _ = far.api().CarryIn(w.Context(), bytes.NewReader(rewrite(relay, file, func(all []archive.Entry) []archive.Entry {
+					return slices.DeleteFunc(all, func(e archive.Entry) bool { return e.Documents != nil })
+				})))
+				if w.must(far.shows("bridge/1")()); far.imported(origin, revoked)() == nil {
+					w.Error("the point has passed a revocation that was withheld")
+				}
+				far.carryIn(file)
+				w.must(far.imported(origin, revoked)())
+			})
+		})
+	}
 }
 
 func TestManyRevocationsCrossAThinLinkThatKeepsBreaking(t *testing.T) {

@@ -12,6 +12,7 @@ import (
 
 	"entente/internal/block"
 	"entente/internal/frontier"
+	"entente/internal/rpc"
 )
 
 func (s *Store) byStolenKey(span frontier.Span, seal *block.Seal) bool {
@@ -74,10 +75,18 @@ func (s *Store) replaceStolenSeal(b *block.Block, seal *block.Seal) error {
 
 // vouchFor seals again a block of home's that a stolen key has sealed. Whoever loads a file cannot ask for that.
 func (s *Store) vouchFor(b *block.Block) {
-	if !s.isHome(b.Span.Log) || b.Seal == nil || !s.byStolenKey(b.Span, b.Seal) {
+	if !s.unvouchedAtHome(b) {
 		return
 	}
 	if seal, err := s.ledger.Seal(b.Span); err == nil && b.Has(seal.Digest) {
 		b.Seal = seal
 	}
+}
+
+var errNothingLost = fmt.Errorf("%w: this network has never lost data, so whatever it lacks under the seal of its stolen key is the thief's", rpc.ErrRefused)
+
+// unvouchedAtHome reports whether a block is of home's own logs, under a stolen key's seal. If home lacks it, it is either forged or
+// one that home has lost, and nothing tells which. So a partner's file brings it only on an operator's word, and a link never does.
+func (s *Store) unvouchedAtHome(b *block.Block) bool {
+	return s.isHome(b.Span.Log) && b.Seal != nil && s.byStolenKey(b.Span, b.Seal)
 }

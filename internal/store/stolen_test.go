@@ -1,10 +1,14 @@
 package store_test
 
 import (
+	"bytes"
+	"errors"
+	"net/http"
 	"slices"
 	"testing"
 	"time"
 
+	"entente/internal/archive"
 	"entente/internal/ledger"
 	"entente/internal/memnet"
 	"entente/internal/record"
@@ -83,5 +87,47 @@ func TestARestoredOriginStillVouchesForWhatItsStolenKeySealed(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		w.cut(relay, far, memnet.Whole)
 		w.await(2*time.Minute, far.holds(counts{a.name: 80}))
+	})
+}
+
+func TestAnEmptiedNetworkTakesBackWhatItsStolenKeySealedOnlyOnItsOperatorsWord(t *testing.T) {
+	inWorld(t, func(w *world) {
+		a, b := w.pair(1)
+		a.populate(5)
+		w.await(time.Minute, b.holds(counts{a.name: 5}))
+		a.loseKey()
+		a.loseEveryDisk()
+		w.await(time.Minute, func() error { return a.api().AcceptLoss(w.Context()) })
+		w.await(time.Minute, a.alarmed("stolen key"))
+		file := b.carryOut(a, true)
+		if loaded := a.carryIn(file); loaded.Added > 0 || loaded.Unvouched != 5 {
+			w.Errorf("with no flag, the import gives %+v", loaded)
+		}
+		_, err := a.api().CarryInStolen(w.Context(), bytes.NewReader(file))
+		w.must(err)
+		w.await(time.Minute, a.holds(counts{a.name: 5}))
+	})
+}
+
+func TestAFileHandsBackNothingThatAStolenKeyHasForged(t *testing.T) {
+	inWorld(t, func(w *world) {
+		a, b := w.pair(1)
+		forged := a.seal(1, 0, a.report("chief", 4, thing, "open"))
+		a.loseKey()
+		w.await(time.Minute, b.imported(a, a.now()))
+		w.cut(a, b, memnet.Reset)
+		b.populate(3)
+		saved := b.now()
+		time.Sleep(time.Second)
+		file := rewrite(b, b.carryOut(a, false), func(all []archive.Entry) []archive.Entry {
+			return slices.Insert(all, 1, archive.Entry{Block: &forged})
+		})
+		if loaded, err := a.api().CarryInStolen(w.Context(), bytes.NewReader(file)); !hasStatus(err, http.StatusBadRequest) {
+			w.Errorf("with the flag and no loss, the import gives %+v and %v", loaded, err)
+		}
+		if loaded := a.carryIn(file); loaded.Unvouched != 1 {
+			w.Errorf("the import gives %+v", loaded)
+		}
+		w.must(errors.Join(a.holds(counts{b.name: 3})(), a.imported(b, saved)()))
 	})
 }

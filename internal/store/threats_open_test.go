@@ -8,30 +8,8 @@ import (
 
 	"entente/internal/memnet"
 	"entente/internal/record"
-	"entente/internal/rpc"
-	"entente/internal/store"
 	"entente/internal/testkit/knownissue"
 )
-
-func TestNetworksThatWereGivenTwoHistoriesComeToAgree(t *testing.T) {
-	inWorld(t, func(w *world) {
-		a, forker, b := w.found("norvale", 1), w.found("tessaly", 1), w.found("aldmoor", 1)
-		w.link(a, b)
-		w.boot()
-		w.cut(a, b, memnet.Reset)
-		for i, n := range []*network{a, b} {
-			history := forker.seal(1, 0, forker.report("crew", 2, thing, []string{"closed", "open"}[i]))
-			to := rpc.Endpoint{Transport: w.net.Start("", n.identity().Proof.Peer()), URL: "https://" + n.stores[0].name + ":1"}
-			_, err := store.CallPut.Call(w.Context(), to, store.NewPut(n.state().Map(n.name).ID, history))
-			w.must(err)
-		}
-		w.cut(a, b, memnet.Whole)
-		w.await(8*time.Minute, b.alarmed("tessaly has signed two histories"))
-		time.Sleep(5 * time.Minute)
-		ours, theirs := a.fact(thing), b.fact(thing)
-		knownissue.Shows(w.T, "forks-are-kept", ours.Hazard != theirs.Hazard, "one says %q, and the other %q", ours.Sentence, theirs.Sentence)
-	})
-}
 
 func TestACopyThatComesFirstDoesNotShutOutTheRealNetwork(t *testing.T) {
 	inWorld(t, func(w *world) {

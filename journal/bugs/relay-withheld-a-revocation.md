@@ -15,8 +15,8 @@
 | One digest of them all | A reader that has a newer one cannot check it, so a run of revocations would starve the point |
 | **A span for each, under the present signature** | Chosen |
 
-**Still open** (`relay-withholds-a-revocation`). The inventories in a carried file have no such notes, since any release must be able to load one. Nor has any while a member has yet to say that it has upgraded. The retirement of a stolen key is not listed.
+**Drives** were [mended later](../hostile-holders-of-keys.md). On a link, the retirement of a stolen key is still not listed.
 
-**Test.** `TestARelayCannotPassOnAPointWithoutItsRevocations`, `TestANameThatIsRevokedInSecretHoldsUpNoRelayedPoint`. `TestARelaysDriveCannotPassOnAPointWithoutItsRevocations` is expected to fail.
+**Test.** `TestARelayCannotPassOnAPointWithoutItsRevocations`, `TestANameThatIsRevokedInSecretHoldsUpNoRelayedPoint`, `TestARelaysDriveCannotPassOnAPointWithoutItsRevocations`.
 
 **Cost.** After each revocation the whole list of hashes crosses each relayed link again. A member that runs commit `a542a6b`, which says `reads-marks` and knows no notes, has its relayed point stand still after a revocation, until it upgrades.
