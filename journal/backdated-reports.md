@@ -1,5 +1,7 @@
 # A backdated report is marked
 
+The mark stays. [One test of order](devices.md) has since replaced the widening of stamps, and the waiting for partners.
+
 **Problem.** The rule takes a boot's reports in the order of their numbers, which is the order of telling. That is the order of seeing too, unless a report gives its time by an age or a date.
 A closure stamped 0 to 60 and a higher-numbered "open" stamped 28 to 34 are either a closure that came late, or an all-clear that was seen first. The stamps cannot tell which. Four fixes each mended one route.
 

@@ -50,7 +50,7 @@ func ValueOf(v record.Value) *record.Value {
 
 // ProvenanceOf returns the provenance of r, whose ID is id.
 func ProvenanceOf(r *record.Record, id record.ID) Provenance {
-	t := r.Teller
+	r, t := r.AsTold(), r.Teller
 	p := Provenance{
 		ID: id, Network: t.Network, Authority: t.Authority, Source: t.Source, Level: t.Level, Boot: t.Boot, Seq: r.Seq,
 		Witness: t.WitnessName, Era: r.Stamp.Era.Name(), Confidence: record.Percent(r.Confidence), Withdrawn: r.Value.Kind == record.Withdrawn, HomeOnly: r.HomeOnly,

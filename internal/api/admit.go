@@ -7,34 +7,13 @@ import (
 	"entente/internal/query"
 	"entente/internal/record"
 	"entente/internal/timeline"
-	"entente/internal/verdict"
 )
 
 // hint says what else a store must know of an observation, to settle its record's lane and stamp.
 func (s *stamper) hint(r *record.Record, o *intake.Observation) query.Hint {
 	device := s.header.Times(o)
-	note, fickle := s.isNote(r, device), timeline.Fickle(s.token, device, r.Stamp) || s.backdates(device)
-	// The look costs a barrier, so one that needs none otherwise gets it only for a warning or a restriction.
-	mayRestart := s.mayRestart(r, device) && (fickle || s.withholds(r))
-	return query.Hint{
-		Vouched: o.Shareable, Fickle: fickle || mayRestart,
-		Unmarked: note && !record.IsBackdated(r.Confidence), Aged: note && device.Aged(), MayRestart: mayRestart,
-	}
-}
-
-// mayRestart reports whether a record is a plain report with a token, from a device that does not vouch for its clock.
-func (s *stamper) mayRestart(r *record.Record, device timeline.DeviceTimes) bool {
-	if device.Steady && !device.ObservedAt.IsZero() || device.Backdated() || r.Stamp.Earliest == record.NoEarliest {
-		return false
-	}
-	lineage, _ := verdict.LineageOf(r)
-	_, _, imported := record.FeedOf(s.teller)
-	return lineage == verdict.FirstHand && !imported
-}
-
-func (s *stamper) withholds(r *record.Record) bool {
-	rule := s.policy.Rule(r.Thing, r.Attribute)
-	return rule.Graded() && rule.Sense(r.Value).Warns() || rule.Restricts(r.Value)
+	fickle := timeline.Fickle(s.token, device, r.Stamp) || timeline.EndsLate(s.token, s.arrival, device)
+	return query.Hint{Vouched: o.Shareable, Fickle: fickle || s.backdates(device) || record.IsDoubt(r.Confidence)}
 }
 
 // commit is Store.Save for a draft's records, once their lanes and stamps are decided. The result

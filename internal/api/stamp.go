@@ -19,9 +19,6 @@ type stamper struct {
 	arrival timeline.Reading
 	teller  *record.Teller // of the next record
 
-	policy  *verdict.Policy
-	lagging bool // a partner may run a release that cannot read a marked report
-
 	unbounded []string // the warning for a stamp with no earliest
 }
 
@@ -44,7 +41,7 @@ func (s *Server) newStamper(ctx context.Context, h *intake.Header) (*stamper, er
 	if err != nil {
 		return nil, err
 	}
-	st := &stamper{header: h, arrival: arrival, policy: s.Store.Policy(), lagging: !s.Board.State().PartnersReadMarks()}
+	st := &stamper{header: h, arrival: arrival}
 	if h.TimeToken != "" {
 		const effect = ", so this report can be provably later than no other"
 		// A token that is damaged, foreign or too old to relate only fails to narrow the stamp.
@@ -75,23 +72,12 @@ func (s *stamper) backdates(device timeline.DeviceTimes) bool {
 	return !listing && device.Backdated()
 }
 
-// isNote reports whether a record is a first-hand report that is backdated.
-func (s *stamper) isNote(r *record.Record, device timeline.DeviceTimes) bool {
-	lineage, _ := verdict.LineageOf(r)
-	return lineage == verdict.FirstHand && s.backdates(device)
-}
-
-// mustBeRead reports whether a record is a warning that a mark would hide from a partner.
-func (s *stamper) mustBeRead(r *record.Record) bool {
-	return s.lagging && s.policy.Rule(r.Thing, r.Attribute).Sense(r.Value).Warns()
-}
-
 // stamp fills in the teller and stamp of an observation's record, and returns any warning.
 func (s *stamper) stamp(r *record.Record, o *intake.Observation) []string {
 	device := s.header.Times(o)
 	r.Teller, r.Stamp = s.teller, timeline.Bracket(s.token, s.arrival, device)
-	if s.isNote(r, device) && !s.mustBeRead(r) {
-		r.Confidence |= record.Backdated
+	if lineage, _ := verdict.LineageOf(r); lineage == verdict.FirstHand && s.backdates(device) {
+		r.Backdate(device.Aged())
 	}
 	if r.Stamp.Earliest == record.NoEarliest {
 		return s.unbounded

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"entente/internal/intake"
-	"entente/internal/testkit/knownissue"
 )
 
 // The device restarts with the time that it last saved, and keeps its token.
@@ -19,9 +18,11 @@ func TestARenumberedClosureWithAResetClockIsShownAndARetryIsNot(t *testing.T) {
 	row := func(thing, value string, d time.Duration) string {
 		return crew.row(thing, "status", fmt.Sprintf(`"value":%q,"observed_at":%q`, value, at(d)))
 	}
-	for n, header := range []string{token, token + fmt.Sprintf(`"time_token_at":%q,`, at(0))} {
+	timed := token + fmt.Sprintf(`"time_token_at":%q,`, at(0))
+	for n, header := range []string{token, timed, timed + `"steady":true,`, timed + fmt.Sprintf(`"steady":true,"sent_at":%q,`, at(2*time.Minute))} {
 		renumbered, retried := fmt.Sprint("bridge/renumbered-", n), fmt.Sprint("bridge/retried-", n)
 		unsent, retry := row(renumbered, "closed", time.Minute), row(retried, "closed", time.Minute)
+		l.Do("advance", "2m")
 		crew.batch(header, retry)
 		crew.batch(header, row(renumbered, "open", 2*time.Minute), row(retried, "open", 2*time.Minute))
 		l.Do("advance", "1h")
@@ -87,13 +88,29 @@ func note(value string, told time.Time) string {
 	return fmt.Sprintf(`"value":%s,"observed_at":%q,"age_seconds":600`, value, told.Format(time.RFC3339Nano))
 }
 
+func TestANoteIsReadAsItWasTold(t *testing.T) {
+	t.Parallel()
+	_, crew, token := loneCrew(t)
+	told := time.Date(2027, 1, 2, 3, 4, 5, 6000, time.UTC)
+	for thing, cites := range map[string]string{"bridge/1": "", "bridge/2": `["log 7"]`} {
+		fields := note(`"closed"`, told)
+		if cites != "" {
+			fields += `,"cites":` + cites
+		}
+		crew.batch(token, crew.row(thing, "status", fields))
+		if in := crew.shows(thing, "status", "closed").Inputs[0]; in.ObservedAt == nil || !in.ObservedAt.Equal(told) || string(in.Cites) != cites {
+			t.Errorf("%s was told at %v, and cites %s", thing, in.ObservedAt, in.Cites)
+		}
+	}
+}
+
 func TestAShareableStampShowsNoHomeOnlyReport(t *testing.T) {
 	t.Parallel()
 	const secret = `"home_only":true,`
 	l, crew, old := loneCrew(t)
 	renumbered := crew.row("bridge/1", "status", `"value":"closed","observed_at":"2001-01-01T00:00:00Z"`)
-	retried := crew.row("bridge/2", "status", `"value":"restricted"`)
-	first := crew.batch(old, retried)[0]
+	retried := []string{crew.row("bridge/2", "status", `"value":"restricted"`), crew.row("bridge/8", "status", `"value":"restricted"`)}
+	crew.batch(old, retried...)
 	l.Do("advance", "1h")
 	fresh, now := crew.tokenNow()
 	crew.batch(old, crew.row("bridge/1", "status", secret+`"value":"open","observed_at":"2002-01-01T00:00:00Z"`),
@@ -103,7 +120,7 @@ func TestAShareableStampShowsNoHomeOnlyReport(t *testing.T) {
 	l.Do("advance", "1m")
 	for name, pair := range map[string][]intake.ShownResult{
 		"a lower number": crew.batch(old, renumbered, crew.row("bridge/6", "status", `"value":"closed"`)),
-		"a retry":        {crew.batch(fresh, retried)[0], first},
+		"a retry":        crew.batch(fresh, retried...),
 		"a note":         crew.batch(fresh, crew.row("bridge/3", "status", note(`"open"`, now)), crew.row("bridge/7", "status", note(`"open"`, now))),
 		"a batch":        crew.batch(old, inBatch, alone, crew.row("bridge/4", "status", secret+`"value":"open"`)),
 	} {
@@ -111,15 +128,9 @@ func TestAShareableStampShowsNoHomeOnlyReport(t *testing.T) {
 			t.Errorf("%s starts at %v beside a home-only report, and otherwise at %v", name, got, want)
 		}
 	}
-	fact := func(thing string) (hidden bool, sentence string) {
-		f, err := crew.operator.Fact(t.Context(), thing, "status")
-		must(t, err)
-		return !f.Hazard && f.Rank == 0, f.Sentence
-	}
-	hidden, sentence := fact("bridge/1")
-	knownissue.Shows(t, "renumbered-closure-is-dropped", hidden, "after a home-only all-clear: %s", sentence)
-	hidden, sentence = fact("bridge/3")
-	knownissue.Shows(t, "held-all-clear-ends-an-aged-closure", hidden, "after a home-only closure: %s", sentence)
+	crew.shows("bridge/1", "status", "closed")
+	crew.shows("bridge/2", "status", "restricted")
+	crew.shows("bridge/3", "status", "closed")
 }
 
 func TestAVolunteersSecondNoteStillOutweighsAnOldReport(t *testing.T) {
@@ -139,12 +150,13 @@ func TestAVolunteersSecondNoteStillOutweighsAnOldReport(t *testing.T) {
 		volunteer.batch(old, volunteer.row("bridge/1", attribute, note(values[1], now)))
 		l.Do("advance", "1m")
 		volunteer.batch(fresh, volunteer.row("bridge/1", attribute, note(values[2], now.Add(time.Minute))))
-		f := volunteer.shows("bridge/1", attribute, strings.Trim(values[2], `"`))
-		knownissue.Shows(t, "held-all-clear-ends-an-aged-closure", f.Rank == 0, "the graver note is ended with no proof: %s", f.Sentence)
+		if f := volunteer.shows("bridge/1", attribute, strings.Trim(values[2], `"`)); f.Rank == 0 {
+			t.Errorf("the graver note is ended with no proof: %s", f.Sentence)
+		}
 	}
 }
 
-func TestAWidenedNoteEndsNoClosureWithNoToken(t *testing.T) {
+func TestANoteEndsNoClosureWithNoToken(t *testing.T) {
 	t.Parallel()
 	l, crew, token := loneCrew(t)
 	l.Do("advance", "1h")

@@ -6,18 +6,13 @@ import (
 	"entente/internal/trust"
 )
 
-// marksStatement is the kind of statement by which a network that has upgraded since it last
-// signed a treaty says that it reads the mark of a backdated report.
+// marksStatement is the kind of statement by which a network says that it reads the mark of a backdated report, if no signature
+// of its own on a treaty says so. A partner on release 0.2.0 marks none of its warnings until it has heard that.
 const marksStatement = "reads-marks"
 
 func (s *State) readsMarks(network string) bool {
 	return slices.ContainsFunc(s.byKind[kindSignature], func(e *entry) bool { return e.Anchor == s.members[network] && e.body.(*vote).Marks }) ||
 		slices.ContainsFunc(s.Statements(marksStatement), func(st Statement) bool { return st.Shared && st.Network == network })
-}
-
-// PartnersReadMarks reports whether every partner has said that it reads the mark of a backdated report.
-func (s *State) PartnersReadMarks() bool {
-	return !slices.ContainsFunc(s.partners, func(partner string) bool { return !s.readsMarks(partner) })
 }
 
 // OwesUpgrade reports whether partners have yet to be told that home reads those marks.

@@ -33,11 +33,15 @@ var errUnopposed = errors.New("it may be older than its topic's withdrawal, and 
 func (t *txn) enter(m Message, when timing, boot string) error {
 	fact, heard := factOf(&m.Observation), digestOf(m.Observation)
 	t.forget(doubtedTable, fact)
-	// A withdrawal contests nothing, so after one an all-clear in doubt would be settled.
-	if afterWithdrawal := len(t.get(heardTable, fact)) > len(heard); afterWithdrawal && boot != "" && t.isClear(&m.Observation) {
-		return errUnopposed
+	// A withdrawal contests nothing, so after one a clear value in a boot of its own would be settled. A limit goes as a doubt, which has no weight.
+	afterWithdrawal := len(t.get(heardTable, fact)) > len(heard)
+	if afterWithdrawal && boot != "" && t.isClear(&m.Observation) {
+		if !t.isLimit(&m.Observation) || m.Repeats != nil || m.Bulletin != "" {
+			return errUnopposed
+		}
+		m.Doubt, m.Confidence, boot = true, 0, ""
 	}
-	if m.Withdrawn {
+	if m.Withdrawn && !m.Doubt || m.Doubt && afterWithdrawal {
 		heard = append(heard, 0)
 	}
 	t.remember(heardTable, fact, heard)

@@ -4,8 +4,6 @@ import (
 	"crypto/sha256"
 	"testing"
 
-	"github.com/eclipse/paho.golang/paho"
-
 	"entente/internal/testkit/knownissue"
 )
 
@@ -62,15 +60,4 @@ func TestAFolderOfFormat1WhosePacketIDsFormat2HasAllUsedAgain(t *testing.T) {
 		t.Fatalf("a folder of format 2 sent %+v", all)
 	}
 	knownissue.Shows(t, "pooled-claims-after-format-2", len(all) == 1, "the topic's report came with %d withdrawals of the bare source's", len(all)-1)
-}
-
-// Nothing tells this from a bridge's replay, and the withdrawal would not contest a limit that is too high.
-func TestARetainedLimitThatReturnsAfterAWithdrawal(t *testing.T) {
-	sign := func(says string, id uint16, retain bool) paho.Publish {
-		return paho.Publish{Topic: "a", QoS: 1, PacketID: id, Retain: retain, Payload: []byte(`{"thing":"bridge/1","attribute":"load_limit_t",` + says + `}`)}
-	}
-	f := newFeed(t)
-	f.live(sign(`"value":3`, 1, true), sign(`"withdrawn":true`, 2, false), sign(`"value":3`, 3, true))
-	must(t, f.Send(t.Context()))
-	knownissue.Shows(t, "returning-limit-is-kept-aside", len(f.store.all()) == 2, "%d of 3 messages were sent", len(f.store.all()))
 }

@@ -168,7 +168,7 @@ func (t *txn) sparePool(fact []byte) {
 // stand notes a report that has been saved, and withdraws the words of other boots that it replaces.
 func (t *txn) stand(place uint64, e *client.Entry, r *client.Result) {
 	// Only the withdrawals that are made here have no reading.
-	if e.Repeats != nil || e.Ruling != nil || e.Bulletin != "" || e.ObservedAt.IsZero() {
+	if e.Doubt || e.Repeats != nil || e.Ruling != nil || e.Bulletin != "" || e.ObservedAt.IsZero() {
 		return
 	}
 	fact, next := factOf(&e.Observation), t.wordOf(place, e, r)

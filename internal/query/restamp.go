@@ -6,23 +6,18 @@ import (
 	"maps"
 	"slices"
 
-	"entente/internal/answer"
 	"entente/internal/record"
 	"entente/internal/rpc"
-	"entente/internal/storage/run"
 	"entente/internal/store"
 )
 
 // A Hint is what a request says of one record, and the record does not.
 type Hint struct {
-	Vouched    bool // its sender knows that what it speaks of is shareable
-	Fickle     bool // a new stamp could make it look newer than it did at an earlier try
-	Unmarked   bool // it is backdated, and so fickle, but has no mark of that
-	Aged       bool // it is backdated by an age
-	MayRestart bool // it is plain and fickle, and its device's clock may be reset with its numbering
+	Vouched bool // its sender knows that what it speaks of is shareable
+	Fickle  bool // a new stamp could make it look newer than it did at an earlier try
 }
 
-// restamp gives a fickle record that is already held the stamp that it has, and amends those that would hide a graver report, or be hidden.
+// restamp gives a fickle record that is already held the stamp that it has.
 func (r *Reader) restamp(ctx context.Context, records []record.Record, hints []Hint, admissions []Admission) {
 	ask := restampAskOf(records, hints, admissions)
 	if len(ask) == 0 {
@@ -36,8 +31,8 @@ func (r *Reader) restamp(ctx context.Context, records []record.Record, hints []H
 		for i, stamp := range reply.Stamps {
 			records[i].Stamp = stamp
 		}
-		for _, i := range reply.Marked {
-			records[i].Confidence |= record.Backdated
+		for _, i := range reply.AsTold {
+			records[i] = *records[i].AsTold()
 		}
 	}
 	for _, runs := range ask {
@@ -47,14 +42,13 @@ func (r *Reader) restamp(ctx context.Context, records []record.Record, hints []H
 	}
 }
 
-// A hintedRun is a batch's records of one thing, and their indexes in the batch.
-type hintedRun struct {
+// A fickleRun is a batch's fickle records of one thing, and their indexes in the batch.
+type fickleRun struct {
 	Run    packedRun
 	Places []int
-	Hints  []Hint
 }
 
-type restampAsk map[record.Partition][]hintedRun
+type restampAsk map[record.Partition][]fickleRun
 
 // Share keeps each store from being sent the records of all the others.
 func (ask restampAsk) Share(parts []record.Partition) restampAsk { return store.ShareOf(ask, parts) }
@@ -62,20 +56,15 @@ func (ask restampAsk) Share(parts []record.Partition) restampAsk { return store.
 func restampAskOf(records []record.Record, hints []Hint, admissions []Admission) restampAsk {
 	things := map[string][]int{}
 	for i, h := range hints {
-		if h.Unmarked || h.Fickle && records[i].Stamp.Earliest != record.NoEarliest {
-			things[records[i].Thing] = nil
-		}
-	}
-	for i := 0; i < len(records) && len(things) > 0; i++ {
-		if places, asked := things[records[i].Thing]; asked && admissions[i].Err == nil {
-			things[records[i].Thing] = append(places, i)
+		// Admit has looked for those with no earliest, in the form that they have now.
+		if r := &records[i]; h.Fickle && admissions[i].Err == nil && (r.Stamp.Earliest != record.NoEarliest || r.AsTold() != r) {
+			things[r.Thing] = append(things[r.Thing], i)
 		}
 	}
 	ask := restampAsk{}
 	for thing, places := range things {
-		if p := record.PartitionOf(thing); places != nil {
-			ask[p] = append(ask[p], hintedRun{pack(pick(records, places)), places, pick(hints, places)})
-		}
+		p := record.PartitionOf(thing)
+		ask[p] = append(ask[p], fickleRun{pack(pick(records, places)), places})
 	}
 	return ask
 }
@@ -83,7 +72,7 @@ func restampAskOf(records []record.Record, hints []Hint, admissions []Admission)
 type restampReply struct {
 	Partitions []record.Partition   // that it answers for
 	Stamps     map[int]record.Stamp // by index in the batch
-	Marked     []int                // the unmarked ones that must have the mark
+	AsTold     []int                // those that an earlier release has saved, and so under another id
 }
 
 var restampQuery = store.Query[restampAsk, restampReply]{
@@ -100,33 +89,27 @@ var restampQuery = store.Query[restampAsk, restampReply]{
 	},
 }
 
-func restampIn(shard store.Shard, runs []hintedRun, reply *restampReply) error {
-	var late []record.Record
-	sent, outnumbered := make([][]record.Record, len(runs)), make([][]int, len(runs))
-	for k, hinted := range runs {
-		run, err := hinted.Run.unpack()
+func restampIn(shard store.Shard, runs []fickleRun, reply *restampReply) error {
+	var late, sought []record.Record
+	var places []int
+	for _, fickle := range runs {
+		run, err := fickle.Run.unpack()
 		if err != nil {
 			return err
 		}
-		sent[k], outnumbered[k] = run, outnumberedAmong(shard, run, func(n int) bool { return hinted.Hints[n].Fickle })
-		late = append(late, pick(run, outnumbered[k])...)
-	}
-	stamps, err := shard.Stamps(late)
-	for k, hinted := range runs {
-		run, held := slices.Clone(sent[k]), map[int]bool{}
-		for _, n := range outnumbered[k] {
-			if stamp, ok := stamps[run[n].ID()]; ok {
-				run[n].Stamp, held[n] = stampOfCopy(shard, &run[n], stamp), true
+		for _, n := range outnumberedAmong(shard, run, func(int) bool { return true }) {
+			late, places, sought = append(late, run[n]), append(places, fickle.Places[n]), append(sought, run[n])
+			if told := run[n].AsTold(); told != &run[n] {
+				sought = append(sought, *told)
 			}
 		}
-		keepGraverHeard(shard, run, hinted.Hints, held)
-		for n, place := range hinted.Places {
-			if run[n].Stamp != sent[k][n].Stamp {
-				reply.Stamps[place] = run[n].Stamp
-			}
-			if run[n].Confidence != sent[k][n].Confidence {
-				reply.Marked = append(reply.Marked, place)
-			}
+	}
+	stamps, err := shard.Stamps(sought)
+	for i := range late {
+		if stamp, held := stamps[late[i].ID()]; held {
+			reply.Stamps[places[i]] = stampOfCopy(shard, &late[i], stamp)
+		} else if stamp, held := stamps[late[i].AsTold().ID()]; held {
+			reply.Stamps[places[i]], reply.AsTold = stamp, append(reply.AsTold, places[i])
 		}
 	}
 	return err
@@ -135,20 +118,14 @@ func restampIn(shard store.Shard, runs []hintedRun, reply *restampReply) error {
 // stampOfCopy returns the stamp for a record that is held under another. With no reading of its device's clock,
 // one that is provably later is either a retry under a newer token, or is said anew under an old number.
 func stampOfCopy(shard store.Shard, rec *record.Record, held record.Stamp) record.Stamp {
-	stamp := rec.Stamp
-	if rec.ObservedAt != record.NoReading || stamp.MayPrecedeItsEra() || stamp.Era == held.Era && stamp.Earliest <= held.Latest {
+	stamp, rule := rec.Stamp, shard.Picture.Policy().Rule(rec.Thing, rec.Attribute)
+	switch {
+	case record.IsDoubt(rec.Confidence), rec.AsTold().ObservedAt != record.NoReading, stamp.MayPrecedeItsEra(), stamp.Era == held.Era && stamp.Earliest <= held.Latest:
 		return held
-	}
-	rule := shard.Picture.Policy().Rule(rec.Thing, rec.Attribute)
-	said := rule.Read(rec.Value)
-	if said.Sense.Warns() {
+	case rule.Sense(rec.Value).Warns():
 		return stamp
-	}
-	told := shard.Picture.ClaimsOfSession(answer.Key{Thing: rec.Thing, Attribute: rec.Attribute}, rec.Teller)
-	if slices.ContainsFunc(told, func(c run.Claim) bool {
-		return c.Seq > rec.Seq && (!c.HomeOnly || rec.HomeOnly) && rule.Lifts(c.Value, rec.Value)
-	}) {
-		stamp.Earliest = record.NoEarliest // so it contests its fact, and answers no hazard
+	case rule.Lifts(record.Value{Kind: record.Withdrawn}, rec.Value):
+		stamp.Earliest = record.NoEarliest // true of both, so a restriction or limit is heard, and answers no hazard
 		return stamp
 	}
 	return held

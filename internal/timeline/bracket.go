@@ -34,7 +34,7 @@ type DeviceTimes struct {
 	Age time.Duration
 }
 
-// leastAge is twice the margin by which a verdict compares the middles of stamps.
+// leastAge is the slack with which a verdict compares the stamps of one boot.
 const leastAge = 10 * time.Second
 
 // Backdated reports whether the report says when its thing was seen, which may be long before it was told.
@@ -79,6 +79,17 @@ func Fickle(token *Reading, device DeviceTimes, stamp record.Stamp) bool {
 		return stamp.Earliest != record.NoEarliest
 	}
 	return Bracket(token, Reading{Era: token.Era, Earliest: token.Earliest, Latest: token.Earliest}, device).Earliest < stamp.Earliest
+}
+
+// EndsLate reports whether a report's stamp may end well after it was made, though its device has a clock. Beside a higher number,
+// a retry would then look like a report from after a restart. A steady clock is believed if it accounts for the time since the token.
+func EndsLate(token *Reading, arrival Reading, device DeviceTimes) bool {
+	until := device.ObservedAt
+	if device.Steady && !device.SentAt.IsZero() {
+		until = device.SentAt
+	}
+	counted, given := between(device.TokenAt, until)
+	return token != nil && (!given || arrival.Latest-token.Earliest > counted.most+counted.most*DevicePPM/1e6+leastAge.Milliseconds())
 }
 
 const unbounded = -MaxMS

@@ -93,29 +93,3 @@ func (c *Claim) confidence() uint8 {
 }
 
 func (c *Claim) backdated() bool { return record.IsBackdated(c.Confidence) }
-
-// start returns the claim's earliest or, if it has none, its latest: it may be as new as its arrival.
-func (c *Claim) start() int32 {
-	if c.Stamp.Earliest == record.NoEarliest {
-		return c.Stamp.Latest
-	}
-	return c.Stamp.Earliest
-}
-
-// reading orders claims by their devices' clocks. Those with none come first, by their latest bounds.
-func (c *Claim) reading() int64 {
-	const unread = 1 << 32
-	if c.Reading == record.NoReading {
-		return record.NoReading + unread + int64(c.Stamp.Latest)
-	}
-	return max(c.Reading, record.NoReading+2*unread)
-}
-
-// reach returns the greatest latest bound that a backdated claim can outdo, if it has an earliest.
-// With no reading it gave an age, and may end late merely because it was held back. So it takes proof.
-func (c *Claim) reach() int64 {
-	if c.Reading == record.NoReading {
-		return min(int64(c.Stamp.Earliest)-1, int64(c.Stamp.Latest))
-	}
-	return int64(c.Stamp.Latest)
-}

@@ -28,7 +28,6 @@ type Judge struct {
 	odd        []int32 // those that may not be reports that stand
 	told       []int32 // the inputs of the stream in hand
 	proofs     []int32 // those that are not outnumbered
-	doubted    []doubted
 	copies     []identified
 	search     search
 

@@ -52,10 +52,13 @@ func TestAnAgedAllClearThatWasHeldBackEndsNoAgedClosure(t *testing.T) {
 	if v := decide(new(verdict.Judge), p, records); !v.Hazard || v.Rank == 0 {
 		t.Errorf("it is %s, with the rank %d", gist(v), v.Rank)
 	}
-	// These are also the records of a sensor that dates its reports by a slow clock. Only overlapping requests leave them.
-	records[0].ObservedAt, records[1].ObservedAt = 60, 61
-	v := decide(new(verdict.Judge), p, records)
-	knownissue.Shows(t, "held-all-clear-ends-an-aged-closure", !v.Hazard && v.Rank == 0, "with readings it is %s, in no queue", gist(v))
+	for i := range records {
+		records[i].ObservedAt = 60 + int64(i)
+		records[i].Backdate(true)
+	}
+	if v := decide(new(verdict.Judge), p, records); !v.Hazard || v.Rank == 0 {
+		t.Errorf("with readings it is %s, with the rank %d", gist(v), v.Rank)
+	}
 }
 
 // These are also the records of a closure that came late, and of the report that ended it.
@@ -151,10 +154,10 @@ func TestADeviceThatRenumbersAndKeepsItsTokenHasItsClosureHeard(t *testing.T) {
 	if !v.Hazard || v.Rank == 0 {
 		t.Errorf("it is %s, with the rank %d", gist(v), v.Rank)
 	}
-	// A clock that was reset too makes them those of an agent's retry. A store widens the stamp, unless the clock is said to be steady.
-	records[0].ObservedAt, records[1].ObservedAt = 2, 1
-	v = decide(new(verdict.Judge), p, records)
-	knownissue.Shows(t, "renumbered-closure-is-dropped", !v.Hazard && v.Rank == 0, "with readings it is %s, in no queue", gist(v))
+	records[0].ObservedAt, records[1].ObservedAt = 2, 1 // its clock was reset too
+	if v = decide(new(verdict.Judge), p, records); !v.Hazard || v.Rank == 0 {
+		t.Errorf("with readings it is %s, with the rank %d", gist(v), v.Rank)
+	}
 }
 
 func TestAPasserBysBulletinSoftensNoCrewsHazard(t *testing.T) {

@@ -58,7 +58,7 @@ func (j *Judge) takeLatest() {
 func (j *Judge) takeLatestOf(stream []int32) {
 	lineage, standing, left := j.claims[stream[0]].Lineage, j.now.standings[stream[0]], stream[:0]
 	ordered := lineage != Bulletin && lineage != Unreadable && standing&isRevoked == 0
-	j.told, j.doubted = j.told[:0], j.doubted[:0]
+	j.told = j.told[:0]
 	var session []int32
 	for more := stream; len(more) > 0; {
 		if session, more = j.cut(more, sameSession); len(session) > 1 {
@@ -71,7 +71,6 @@ func (j *Judge) takeLatestOf(stream []int32) {
 			continue
 		}
 		if j.told = append(j.told, session...); ordered && len(session) > 1 {
-			j.doubt(session)
 			session = j.latestOfSession(session)
 		}
 		left = append(left, session...)
@@ -84,10 +83,8 @@ func (j *Judge) takeLatestOf(stream []int32) {
 	switch left = j.replaceEarlier(left, j.proofs); {
 	case lineage == Ruling:
 		j.keepRulings(standing)
-	case lineage == FirstHand && len(left) < len(j.told):
-		j.flagDoubted()
-		j.flagUndercut()
-		j.discountLate()
+	case lineage == FirstHand:
+		j.reviewReplaced()
 		j.keepRestated(left)
 	}
 }
@@ -171,7 +168,7 @@ func (f *fact) horizonOf(list []int32) *horizon {
 	return &f.later
 }
 
-// keepRestated is step 3.6: a replaced report stands again if its witness still
+// keepRestated is step 3.5: a replaced report stands again if its witness still
 // says the same, but less surely or with a looser stamp.
 func (j *Judge) keepRestated(left []int32) {
 	doubtful := j.told[:0]
@@ -206,15 +203,13 @@ func (j *Judge) addsTo(left, replaced int32) bool {
 	return j.entries[left].confidence < j.entries[replaced].confidence || !j.asLate(left, replaced)
 }
 
-// asLate reports whether one claim's stamp leaves another's nothing to add. A
-// lower number in a later era is a retry, or came late.
+// asLate reports whether one claim's stamp leaves another's nothing to add.
 func (j *Judge) asLate(later, earlier int32) bool {
-	y, x, a, b := &j.entries[later], &j.entries[earlier], &j.claims[later], &j.claims[earlier]
-	return y.era == x.era && y.earliest >= x.earliest && y.latest >= x.latest || j.eras.lead(&y.span, &x.span) > 0 ||
-		sameSession(a, b) && a.Seq > b.Seq && a.Stamp.Era < b.Stamp.Era
+	y, x := &j.entries[later], &j.entries[earlier]
+	return y.era == x.era && y.earliest >= x.earliest && y.latest >= x.latest || j.eras.lead(&y.span, &x.span) > 0
 }
 
-// keepRulings is step 3.7: a replaced ruling goes on to step 9, unless one in
+// keepRulings is step 3.6: a replaced ruling goes on to step 9, unless one in
 // format 1 has ended it by its number alone.
 func (j *Judge) keepRulings(s standing) {
 	var session []int32

@@ -29,7 +29,7 @@ func (j *Judge) isOwnDoubt(i int32) bool {
 	return j.now.standings[i]&isLister != 0 && c.Lineage == Doubt && c.Marks == 0 && c.edition().Series == ""
 }
 
-// replaceRelisted is step 3.8. It adds the claims that it looks at to the odd ones.
+// replaceRelisted is step 3.7. It adds the claims that it looks at to the odd ones.
 func (j *Judge) replaceRelisted() {
 	j.own = j.own[:0]
 	for n := range j.claims {

@@ -26,7 +26,7 @@ func TestARetryThatAddsNothingChangesNothing(t *testing.T) {
 			return nil
 		}
 		applied++
-		if retry.ObservedAt == record.NoReading && retry.Stamp.Latest != first.Latest {
+		if retry.Stamp.Latest != first.Latest {
 			// Stores keep this one's stamp too, but earlier releases did not. Their copies may move no weight.
 			want, got := w.decide(records), w.decide(append(records, retry))
 			if got.Support != want.Support || got.Opposition != want.Opposition {

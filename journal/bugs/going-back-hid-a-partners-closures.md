@@ -10,6 +10,4 @@
 That missed every store which the partner does not watch (two of three, if it has one store), and closures that were already sealed. It also [caused a worse bug](stale-watch-left-warnings-unmarked.md).
 Sharing what one store has seen with the others was not tried. Never marking a warning would make `unmarked-note-softens-a-hazard` everybody's.
 
-**Left.** `going-back-hides-a-closure`. Upgrading again shows the closures.
-
-**Test.** `TestAPartnerThatGoesBackAReleaseCanReadClosures`.
+**Since then** a partner on that release is refused, and every note is marked.

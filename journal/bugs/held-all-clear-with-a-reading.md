@@ -12,5 +12,4 @@
 
 **Cost.** Such a reopening is contested until a report that is provably later.
 
-**Still open.** `held-all-clear-ends-an-aged-closure`. Two requests that overlap do not see each other, and two stamps with no earliest cannot be widened. The rule could mend the first only by asking proof of every dated sensor, which would contest each reopening while its clock is slow.
-It could mend the second only by never ending, or pruning, such a device's closures.
+**Later.** That missed requests that overlap, stamps with no earliest, and the other lane. The widening is gone, and [the record now tells an age from a date](../devices.md#an-age-or-a-date).

@@ -6,6 +6,4 @@
 
 **Cause.** That release reads no note, so the agent's own withdrawal, which comes last, takes every place of its source.
 
-**Still open** until the partner upgrades. No fix was tried: without that withdrawal the dated report would stand.
-
-**Test.** The known issue `old-partner-loses-a-corrected-place` shows the order of the stamps. It runs no old release.
+**Since then** a partner on that release is refused.

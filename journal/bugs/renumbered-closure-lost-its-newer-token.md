@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Still open.** `renumbered-closure-is-dropped`. Under one token, a higher number that arrives after the closure has the record of a true reopening.
+**Later.** The store no longer touches the stamp: the rule has [one test of order](../devices.md). Under one token, a higher number that arrives after the closure has the record of a true reopening.

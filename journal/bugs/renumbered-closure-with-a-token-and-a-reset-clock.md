@@ -13,5 +13,4 @@
 **Cost.** A warning or restriction from a clock that is not `steady` now waits for a barrier and its partition's picture, as one with no `time_token_at` did. That was not measured.
 A closure that really comes late contests its fact until the device's next report, and so does such a retry that an earlier release stored.
 
-**Still open.** `renumbered-closure-is-dropped`. Within 10 s, the requests are those of a closure and its all-clear that overtook each other. A repeat of a weighed report has that report's id, so it is a retry.
-A `steady` device has promised that its clock never steps within a boot. Its late reports end later by 2% of their wait, so the same test would contest those of honest agents.
+**Later.** That missed steady clocks, the first 10 s and the other lane. The store no longer touches the stamp: the rule has [one test of order](../devices.md).

@@ -6,6 +6,8 @@
 
 **Cause.** Nothing tells the last message from a bridge's replay. A withdrawal contests nothing, so a replayed limit would be settled.
 
-**Still open**, by choice. The agent's status lists the message. A sensor avoids it by giving times, and retaining all of its messages or none.
+**Fix.** The agent sends it as a doubt, in its ordinary boot. The limit holds, and the fact is queued until the topic's next live message. The withdrawal stays the topic's last word that has weight, so a second replay is a doubt too.
 
-**Test.** The known issue `returning-limit-is-kept-aside`.
+**Test.** `field` `TestARetainedLimitThatReturnsAfterAWithdrawalIsADoubt`.
+
+**Cost.** A bridge that only replays the limit queues the fact.

@@ -10,5 +10,4 @@
 
 **Test.** `api` `TestAShareableStampShowsNoHomeOnlyReport`.
 
-**Cost.** At home, a shareable aged all-clear with a reading can end a home-only aged closure (`held-all-clear-ends-an-aged-closure`), and a home-only all-clear can hide a shareable renumbered report (`renumbered-closure-is-dropped`).
-A record has one stamp for both sides, so any stamp that mended those would show abroad.
+**Later.** That let one lane hide a report of the other. No stamp depends on another report any more: the rule has [one test of order](../devices.md).

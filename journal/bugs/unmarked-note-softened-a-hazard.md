@@ -12,5 +12,4 @@
 
 **Cost.** That partner does not weigh the note.
 
-**Still open.** `unmarked-note-softens-a-hazard`. A note that is saved first is held as a plain report, so the closure that follows it looks late. To mark every note would leave such a partner with no warning at all.
-Nor is a note marked for a home-only report, which the partner does not have.
+**Later.** A note that was saved first still slipped by. Every note is [now marked](../devices.md#partners), and that code is gone.

@@ -10,4 +10,4 @@
 
 **Test.** `api` `TestAVolunteersSecondNoteStillOutweighsAnOldReport`, `TestAWidenedNoteEndsNoClosureWithNoToken`.
 
-**Cost.** If a source is not credible, its aged number or restriction with a reading replaces its graver note with no proof (`held-all-clear-ends-an-aged-closure`).
+**Later.** No stamp is widened any more: the rule has [one test of order](../devices.md).

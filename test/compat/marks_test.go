@@ -4,13 +4,10 @@ import (
 	"fmt"
 	"strings"
 	"testing"
-
-	"entente/internal/lab/labtest"
-	"entente/internal/testkit/knownissue"
 )
 
-// Tessaly has signed nothing with this release until the link heals, so for all that Norvale knows it runs an earlier one.
-func TestAWarningIsMarkedOnlyOnceEveryPartnerCanReadIt(t *testing.T) {
+// Tessaly has signed nothing with this release, since the link is cut.
+func TestANoteIsMarkedWhateverAPartnerHasSigned(t *testing.T) {
 	eachRelease(t, "corpus", func(t *testing.T, s *site) {
 		s.start()
 		crew, seq := s.read("tokens/crew-7"), 0
@@ -33,8 +30,8 @@ func TestAWarningIsMarkedOnlyOnceEveryPartnerCanReadIt(t *testing.T) {
 		old := tokenNow()
 		check(t, s.lab.Fault(t.Context(), "advance", "1h"))
 		isMarked(old, "bridge/notes", "closed", 0)
-		if isMarked(tokenNow(), "bridge/notes", "closed", 2400) {
-			t.Error("a closure is marked, which an earlier release cannot read")
+		if !isMarked(tokenNow(), "bridge/notes", "closed", 2400) {
+			t.Error("a closure is not marked")
 		}
 		if !isMarked(tokenNow(), "bridge/notes", "open", 1200) {
 			t.Error("an all-clear is not marked")
@@ -59,10 +56,8 @@ func TestAWarningIsMarkedOnlyOnceEveryPartnerCanReadIt(t *testing.T) {
 		isMarked(tokenNow(), "road/overtaken", "flooded", 1200)
 		seq -= 2
 		isMarked(old, "road/overtaken", "closed", 0)
-		seq++
-		knownissue.Shows(t, "unmarked-note-softens-a-hazard", rankOf("road/overtaken") == 0, "a note that came first has replaced the closure")
-
-		check(t, s.lab.Fault(t.Context(), "heal"))
-		labtest.Await(t, "a marked closure", func() bool { return isMarked(tokenNow(), "bridge/later", "closed", 60) })
+		if rankOf("road/overtaken") == 0 {
+			t.Error("a note that came first has replaced the closure")
+		}
 	})
 }

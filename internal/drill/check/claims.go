@@ -216,11 +216,11 @@ func (m *Model) claims(held []Held, r rule) []*claim {
 				}
 				outnumbers := y.Seq > x.Seq && y.Stamp.Earliest >= x.Stamp.Earliest
 				endsNoEarlier := y.Stamp.Latest >= x.Stamp.Latest
-				follows := endsNoEarlier && (y.read() || !y.bounded() || y.Stamp.Earliest > x.Stamp.Latest)
-				outdoes := outnumbers && y.confidence >= x.confidence && (!y.Backdated || x.Backdated && follows)
+				kin := x.read() == y.read() && (y.read() || y.Value == x.Value)
+				postdates := x.Backdated && endsNoEarlier && (kin || y.Stamp.Earliest > x.Stamp.Latest)
+				outdoes := outnumbers && y.confidence >= x.confidence && (!y.Backdated || postdates)
 				x.outnumbered, x.outdone = x.outnumbered || outnumbers, x.outdone || outdoes
-				arrivedAfter := x.Stamp.Latest > y.Stamp.Earliest && (y.bounded() || x.Stamp.Latest > y.Stamp.Latest)
-				return k.lineage != "ruling" && outdoes && y.ObservedAt >= x.ObservedAt && (y.read() || endsNoEarlier) && (!y.Backdated || x.read() || !y.read()) && (x.bounded() || !arrivedAfter)
+				return k.lineage != "ruling" && outdoes && endsNoEarlier && y.ObservedAt >= x.ObservedAt
 			})
 		}))
 	}
@@ -248,11 +248,8 @@ func (m *Model) latestOfWitnesses(claims []*claim) {
 			latest := left(told)
 			for _, x := range where(told, func(x *claim) bool { return x.role == "replaced" }) {
 				x.outdone = x.outdone || slices.ContainsFunc(told, func(y *claim) bool {
-					return y.Boot == x.Boot && y.Seq > x.Seq && y.Stamp.Era < x.Stamp.Era && y.confidence >= x.confidence
+					return y.Boot == x.Boot && y.Seq > x.Seq && y.Stamp.Era < x.Stamp.Era
 				})
-				if x.flag == "arrived-later" && x.outdone && m.saidBefore(x, told) {
-					x.flag = "" // it is taken for a copy, as any replaced claim may be
-				}
 			}
 			give("", where(told, func(x *claim) bool { return x.role == "replaced" && m.restated(x, latest) }))
 		} else if isRuling(told[0]) {
@@ -264,95 +261,62 @@ func (m *Model) latestOfWitnesses(claims []*claim) {
 	give("unmapped", where(left(claims), func(c *claim) bool { return unmapped(c) && !withdrawn(c) }))
 }
 
-// flag is steps 3.4 and 3.5.
+// flag is step 3.4.
 func (m *Model) flag(told []*claim) {
-	lead := m.exact().leadOf(told)
+	lead, r := m.exact().leadOf(told), m.ruleFor(told[0].Thing, told[0].Attribute)
 	for _, x := range where(told, func(x *claim) bool { return x.role == "replaced" && lead(x) == 0 }) {
-		newest, cameLast := int64(record.NoReading), !x.bounded()
 		higher := where(told, func(y *claim) bool { return y.Boot == x.Boot && y.Seq > x.Seq })
-		for _, y := range higher {
-			newest = max(newest, y.ObservedAt)
-			cameLast = cameLast && (x.Stamp.Era > y.Stamp.Era || x.Stamp.Era == y.Stamp.Era && x.Stamp.Latest > y.Stamp.Latest)
+		if len(higher) == 0 {
+			continue
 		}
-		stampedLater := len(higher) > 0 && len(groupBy(higher, (*claim).era)) <= 4 &&
-			!slices.ContainsFunc(higher, func(y *claim) bool { return !m.stampedAfter(x, y) })
-		r := m.ruleFor(x.Thing, x.Attribute)
-		graver := slices.ContainsFunc(higher, func(y *claim) bool { return r.liftedBy(x, y) })
-		onlyTold := (!x.outdone || newest != record.NoReading) && !slices.ContainsFunc(higher, func(y *claim) bool { return !y.Backdated }) && graver
-		keptToken := graver && !x.read() && x.bounded() && !slices.ContainsFunc(higher, func(y *claim) bool { return y.Stamp.Earliest > x.Stamp.Earliest })
-		unseated := len(higher) > 0 && r.warning(x.value) && !slices.ContainsFunc(higher, func(y *claim) bool { return !y.Backdated }) && m.endsAfter(x, higher, true)
-		if newest != record.NoReading && x.ObservedAt > newest || stampedLater || onlyTold || unseated || cameLast && graver ||
-			cameLast && len(higher) > 0 && r.warning(x.value) && !slices.ContainsFunc(higher, (*claim).bounded) {
+		candidates := where(higher, func(y *claim) bool { return !y.Backdated })
+		if candidates == nil {
+			candidates = higher
+		}
+		successor := slices.MaxFunc(candidates, func(a, b *claim) int {
+			return cmp.Or(cmp.Compare(a.Stamp.Era, b.Stamp.Era), cmp.Compare(a.Stamp.Latest, b.Stamp.Latest),
+				cmp.Compare(a.Stamp.Earliest, b.Stamp.Earliest), cmp.Compare(a.ObservedAt, b.ObservedAt))
+		})
+		readsLater := x.read() && successor.read() && x.ObservedAt > successor.ObservedAt
+		unproven := successor.Backdated && slices.ContainsFunc(higher, func(y *claim) bool { return r.liftedBy(x, y) })
+		if readsLater || unproven || m.startsLater(x, successor) || m.endsLater(x, successor) {
 			x.flag = "reads-later"
-		} else if cameLast && len(higher) > 0 {
-			x.flag = "arrived-later"
-		} else if m.endsAfter(x, higher, keptToken) && x.bounded() {
-			x.flag = "reads-later"
-		} else if m.endsAfter(x, higher, false) {
-			x.flag = "arrived-later"
 		}
 	}
 	for _, x := range where(told, func(x *claim) bool { return x.role == "replaced" && !x.outnumbered }) {
 		if slices.ContainsFunc(told, func(y *claim) bool {
-			return y.role == "" && y.Boot == x.Boot && y.Seq < x.Seq && m.ruleFor(x.Thing, x.Attribute).liftedBy(x, y)
+			return y.role == "" && y.Boot == x.Boot && y.Seq < x.Seq && r.liftedBy(x, y)
 		}) {
 			x.flag = "reads-later"
+		}
+	}
+	for _, x := range where(left(told), withdrawn) {
+		if slices.ContainsFunc(left(told), func(y *claim) bool { return y.Boot == x.Boot && !withdrawn(y) }) {
+			x.role, x.flag = "replaced", "reads-later"
 		}
 	}
 }
 
 func (r rule) liftedBy(x, y *claim) bool { return r.saysWorse(x, y) || withdrawn(y) && r.eases(y, x) }
 
-// saidBefore reports whether a claim is an all-clear, as its session's highest number was in a lower era.
-func (m *Model) saidBefore(x *claim, told []*claim) bool {
-	r, session := m.ruleFor(x.Thing, x.Attribute), where(told, func(y *claim) bool { return y.Boot == x.Boot })
-	highest := slices.MaxFunc(session, func(a, b *claim) int { return cmp.Compare(a.Seq, b.Seq) }).Seq
-	return len(r.Clear) > 0 && x.value == r.Clear[len(r.Clear)-1] &&
-		slices.ContainsFunc(session, func(y *claim) bool { return y.Seq == highest && y.Stamp.Era < x.Stamp.Era && y.value == x.value })
+const slackMS = 10_000
+
+func (m *Model) startsLater(x, y *claim) bool {
+	start, related := m.Order.Floor(x.era(), int64(x.Stamp.Earliest)*tickMS, y.era())
+	return x.bounded() && y.bounded() && !y.Backdated && related && start > int64(y.Stamp.Earliest)*tickMS+slackMS
 }
 
-// stampedAfter reports whether, on the lower-numbered of their eras, a claim's stamp begins after another's, and has its middle over 5 s after.
-func (m *Model) stampedAfter(x, y *claim) bool {
-	whole := func(s record.Stamp) bool {
-		return s.Earliest != record.NoEarliest && s.Latest != record.NoLatest && s.Earliest <= s.Latest
+func (m *Model) endsLater(x, y *claim) bool {
+	end, itsEnd := int64(x.Stamp.Latest)*tickMS, int64(y.Stamp.Latest)*tickMS
+	if x.Stamp.Era > y.Stamp.Era || x.Stamp.Era < y.Stamp.Era && itsEnd >= -slackMS {
+		return x.Stamp.Era > y.Stamp.Era
 	}
-	middleMS := func(c *claim) int64 { return (int64(c.Stamp.Earliest) + int64(c.Stamp.Latest)) * tickMS / 2 }
-	lower := Era{Network: x.Network, ID: min(x.era().ID, y.era().ID)}
-	onLower := func(c *claim) (earliest, middle int64, related bool) {
-		if earliest, middle = int64(c.Stamp.Earliest)*tickMS, middleMS(c); c.era() == lower {
-			return earliest, middle, true
-		}
-		earliest, related = m.Order.Floor(c.era(), earliest, lower)
-		middle, _ = m.Order.Floor(c.era(), middle, lower)
-		return earliest, middle, related
-	}
-	if !whole(x.Stamp) || !whole(y.Stamp) {
-		return false
-	}
-	xEarliest, xMiddle, xRelated := onLower(x)
-	yEarliest, yMiddle, yRelated := onLower(y)
-	if !yRelated {
-		return middleMS(y) < -5000
-	}
-	return xRelated && xEarliest > yEarliest && xMiddle > yMiddle+5000
+	itsEnd, related := m.Order.Floor(y.era(), itsEnd, x.era())
+	overtaken := x.read() && y.read() && x.bounded() && y.bounded() && end-itsEnd+y.ObservedAt/1000-x.ObservedAt/1000 <= slackMS
+	return !related || end > itsEnd && !overtaken
 }
 
-// endsAfter reports whether a claim ends over 10 s after each higher number, of which one has no earliest or is of a later era,
-// unless it has kept their token.
-func (m *Model) endsAfter(x *claim, higher []*claim, keptToken bool) bool {
-	before := func(y *claim) bool {
-		end, itsEnd := int64(x.Stamp.Latest)*tickMS, int64(y.Stamp.Latest)*tickMS
-		if y.Stamp.Latest == record.NoLatest || y.Stamp.Era <= x.Stamp.Era {
-			return y.Stamp.Era == x.Stamp.Era && itsEnd < end-10_000
-		}
-		floor, related := m.Order.Floor(y.era(), itsEnd, x.era())
-		return itsEnd < -10_000 && (!related || floor < end-10_000)
-	}
-	return x.Stamp.Latest != record.NoLatest && len(where(higher, before)) == len(higher) && len(groupBy(higher, (*claim).era)) <= 4 &&
-		(keptToken || slices.ContainsFunc(higher, func(y *claim) bool { return y.Stamp.Earliest == record.NoEarliest || y.Stamp.Era > x.Stamp.Era }))
-}
-
-// restated is step 3.6.
+// restated is step 3.5.
 func (m *Model) restated(x *claim, latest []*claim) bool {
 	same := where(latest, func(y *claim) bool { return y.value == x.value })
 	if len(same) == 0 || x.outdone || withdrawn(x) {
@@ -368,8 +332,7 @@ func (m *Model) restated(x *claim, latest []*claim) bool {
 	xTo, xEnds := k.latest(x)
 	yTo, yEnds := k.latest(y)
 	noEarlier := y.era() == x.era() && (!xStarts || yStarts && yFrom >= xFrom) && (!yEnds || xEnds && yTo >= xTo)
-	cameLate := y.Boot == x.Boot && y.Seq > x.Seq && y.Stamp.Era < x.Stamp.Era
-	return y.confidence < x.confidence || !noEarlier && !cameLate && k.leadOf([]*claim{y})(x) == 0
+	return y.confidence < x.confidence || !noEarlier && k.leadOf([]*claim{y})(x) == 0
 }
 
 func withdrawn(c *claim) bool { return c.Value.Kind == record.Withdrawn }

@@ -25,7 +25,7 @@ func isOwnListing(c *claim) bool {
 	return listing
 }
 
-// latestOfFeeds is step 3.8.
+// latestOfFeeds is step 3.7.
 func (m *Model) latestOfFeeds(inputs []*claim, r rule) {
 	give("replaced", where(left(inputs), func(c *claim) bool { return isOwnListing(c) && c.outnumbered }))
 	listings := where(left(inputs), isOwnListing)

@@ -29,7 +29,7 @@ func (m *Model) likens(ruling, c *claim) bool {
 	})
 }
 
-// keepReplacedRulings is step 3.7, for one witness's rulings.
+// keepReplacedRulings is step 3.6, for one witness's rulings.
 func keepReplacedRulings(told []*claim) {
 	for _, x := range where(told, func(x *claim) bool { return x.role == "replaced" }) {
 		if !slices.ContainsFunc(told, func(y *claim) bool {

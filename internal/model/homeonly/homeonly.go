@@ -12,7 +12,7 @@ import (
 
 // Refers reports whether a shareable record speaks of others. Only those, and those that it Retells, can give one away.
 func Refers(r *record.Record) bool {
-	e := r.Extra
+	e := r.AsTold().Extra
 	return !r.HomeOnly && (r.Value.Kind == record.Withdrawn || mayHoldID(r.Value.Text) ||
 		e != nil && (e.Repeats != "" || e.Cites != "" || e.Ruling != "" || mayHoldID(e.Note) || mayHoldID(e.Bulletin)))
 }
@@ -40,7 +40,7 @@ func MayReveal(r *record.Record, sources map[string]bool) bool {
 func isUnnamed(ref record.Reference) bool { return ref.Network == record.Unnamed }
 
 func referencesOf(r *record.Record) []record.Reference {
-	if r.Extra == nil {
+	if r = r.AsTold(); r.Extra == nil {
 		return nil
 	}
 	return append(record.References(json.RawMessage(r.Extra.Repeats)), record.References(json.RawMessage(r.Extra.Cites))...)
