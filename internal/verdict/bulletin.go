@@ -29,15 +29,6 @@ type bulletin struct {
 
 func hasEdition(b bulletin) bool { return b.edition != record.Edition{} }
 
-// A loan says which bulletins with no credible teller keep their issuer's class.
-type loan uint8
-
-const (
-	toNone loan = iota
-	toWarnings
-	toAll
-)
-
 // countBulletins is step 4. It reads exact stamps.
 func (h *hearing) countBulletins(lends loan) {
 	slices.SortFunc(h.tellings, h.byTelling)
@@ -65,13 +56,7 @@ func (h *hearing) countBulletins(lends loan) {
 			issued = h.dropUnvouched(h.dropOutdated(issued))
 		}
 		for _, b := range issued {
-			switch in := &h.inputs[b.telling]; {
-			case int(b.teller) >= min(int(in.Class), h.rule.CredibleClass):
-			case h.warns(b) && lends != toNone:
-				h.lentToWarning = true
-			case h.warns(b), h.isUnvouched(b) && lends != toAll:
-				in.Class, h.lowered = b.teller, append(h.lowered, b.telling)
-			}
+			h.lend(b, lends)
 			h.stand(b, issuer)
 		}
 	}

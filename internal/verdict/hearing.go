@@ -39,6 +39,7 @@ type hearing struct {
 	weak         []int32 // the revoked reports and tellings of hazard that have no credible class
 	untold       []int32 // the revoked, mapped tellings of no hazard
 	lowered      []int32 // the bulletins that have lost their issuer's class
+	lent         []int32 // those that keep it, with no credible teller
 	disempowered []int32 // the rulings that only a change of treaty has ended
 
 	floors    []int64 // see row
@@ -53,11 +54,10 @@ type hearing struct {
 
 	undisputed horizon // see endInSeries
 
-	lentToWarning bool // a warning with no credible teller has a higher class than its teller's
-
 	shown    treaty.Reading
 	reasons  Reasons
 	danger   bool // something that queues the fact is a hazard
+	borrowed bool // only a lent weight has settled the fact
 	pending  bool // some ruling is
 	anyClear bool // step 8, or some ruling, gives a clear value
 	best     int8 // the highest class that supports the value shown
@@ -152,15 +152,7 @@ func (h *hearing) anyWarns() bool {
 
 // hear is steps 4 to 10, short of the rank.
 func (h *hearing) hear(v *Verdict) {
-	// Anyone can name an issuer, so its weight goes to a bulletin with no credible teller only in the cause of caution.
-	loan := toWarnings
-	if h.hearReports(v, loan); slices.ContainsFunc(h.lowered, h.restricts) {
-		loan = h.hearIfWarier(v, toAll, loan)
-	}
-	if h.lentToWarning && h.anyRestricts() {
-		h.hearIfWarier(v, toNone, loan)
-	}
-	if len(h.untold) > 0 {
+	if h.hearOnLoan(v); len(h.untold) > 0 {
 		h.doubtRetimed()
 	}
 	if len(h.rulings) > 0 {
@@ -174,30 +166,9 @@ func (h *hearing) hear(v *Verdict) {
 	h.queue(v)
 }
 
-// hearIfWarier hears the reports under another loan, and goes back to the last unless that shows a more cautious value.
-// It returns the one that stands.
-func (h *hearing) hearIfWarier(v *Verdict, other, last loan) loan {
-	before := h.shown
-	h.forget()
-	if h.hearReports(v, other); h.shown.Compare(&before) < 0 && !h.rule.Agrees(&h.shown, &before) {
-		return other
-	}
-	h.forget()
-	h.hearReports(v, last)
-	return last
-}
-
-// anyRestricts reports whether any live entry restricts the value shown.
-func (h *hearing) anyRestricts() bool {
-	return slices.ContainsFunc(h.live, func(i int32) bool {
-		h.readValue(i)
-		return h.restricts(i)
-	})
-}
-
 // hearReports is steps 4 to 8.
 func (h *hearing) hearReports(v *Verdict, lends loan) {
-	v.Rule, v.Support, v.Opposition, h.lowered, h.lentToWarning = NoEvidence, 0, 0, h.lowered[:0], false
+	v.Rule, v.Support, v.Opposition, h.lowered, h.lent = NoEvidence, 0, 0, h.lowered[:0], h.lent[:0]
 	h.sort()
 	if len(h.tellings) > 0 {
 		h.countBulletins(lends)

@@ -54,7 +54,7 @@ func TestOrderAndDuplicationChangeNothing(t *testing.T) {
 		doubled := append(w.shuffled(records)[:w.IntN(len(records))], records...)
 		return w.sameOutcome(records, w.policy, w.shuffled(doubled))
 	})
-	if reasons != 2*verdict.ReasonUnsureHazard-1-verdict.ReasonIncompleteSummary {
+	if reasons != 2*verdict.ReasonBorrowedWeight-1-verdict.ReasonIncompleteSummary-verdict.ReasonWithheld {
 		t.Errorf("random facts were queued only for %v", reasons.Names())
 	}
 	for rule := verdict.NoEvidence; rule <= verdict.Reopened; rule++ {

@@ -31,7 +31,7 @@ func (h *hearing) label(v *Verdict) {
 
 // queue is step 10: it finds the reasons for a person to look, under this treaty.
 func (h *hearing) queue(v *Verdict) {
-	h.reasons |= when(v.Status == Contested, ReasonContested)
+	h.reasons |= when(v.Status == Contested, ReasonContested) | when(h.borrowed && v.Rule != Ruled, ReasonBorrowedWeight)
 	lapsed := h.lapsedRulings()
 	for _, i := range h.others {
 		n := &h.notes[i]

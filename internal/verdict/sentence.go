@@ -67,4 +67,5 @@ var reasonClauses = [...]string{
 	"it rests on a summary, and more of the history could change it",
 	"a report of danger has a confidence of 1, which may have been meant as certainty, or the value does not fit and may be a danger misspelt",
 	"other networks are not told of its home-only reports, and show a less cautious value",
+	"it rests on an outside body's weight, and no credible source has passed that bulletin on",
 }

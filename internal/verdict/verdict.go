@@ -130,12 +130,13 @@ const (
 	ReasonIncompleteSummary         // it rests on a summary that lacks something that could change it
 	ReasonUnsureHazard              // a hazard has a confidence of 1, which may have been meant as certainty, or the value is a misfit
 	ReasonWithheld                  // other networks have a less cautious value, for lack of home-only reports; Decide never gives it
+	ReasonBorrowedWeight            // only an issuer's weight settles it, and no credible source has told that bulletin
 )
 
 // Names returns the reasons as the API spells them.
 func (r Reasons) Names() []string {
 	return namesOf(uint16(r), "contested", "pending-ruling", "unmapped", "unreadable", "unheard", "repeated-hazard",
-		"unlisted-issuer", "revoked", "overdrawn", "unknown-age", "earlier-treaty", "incomplete-summary", "unsure-hazard", "withheld")
+		"unlisted-issuer", "revoked", "overdrawn", "unknown-age", "earlier-treaty", "incomplete-summary", "unsure-hazard", "withheld", "borrowed-weight")
 }
 
 // A Role is what became of a claim.

@@ -299,16 +299,15 @@ func (m *Model) bulletinsOnce(tellings []*claim, r rule, lends string) {
 		m.latestLists(listings, left(issued), r)
 		rest := left(slices.Concat(listings, issued))
 		vouched := slices.ContainsFunc(rest, func(y *claim) bool { return warns(y) && y.teller >= r.CredibleClass })
-		for _, x := range where(rest, func(x *claim) bool { return !warns(x) && !withdrawn(x) && x.teller < r.CredibleClass }) {
-			if vouched {
+		for _, x := range where(rest, func(x *claim) bool { return !withdrawn(x) && x.teller < r.CredibleClass }) {
+			switch {
+			case vouched && !warns(x):
 				x.role, x.flag = "replaced", "arrived-later"
-			} else if lends != "to all" && x.teller < x.class {
+			case x.teller >= x.class:
+			case lends == "to all" || lends == "to warnings" && warns(x):
+				x.lent = true
+			default:
 				x.class, x.lowered = x.teller, true
-			}
-		}
-		for _, x := range where(rest, func(x *claim) bool { return warns(x) && x.teller < min(x.class, r.CredibleClass) }) {
-			if x.lent = lends != "to none"; !x.lent {
-				x.class = x.teller
 			}
 		}
 	}

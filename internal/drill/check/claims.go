@@ -52,7 +52,7 @@ type claim struct {
 	mayHold              bool // it is a telling that step 4 has flagged, and that can hold
 	unlistedIssuer       bool
 	lowered              bool // from its issuer's class
-	lent                 bool // it is a warning that has that class, and no credible teller
+	lent                 bool // it has that class, and no credible teller
 
 	weighed        []record.ID // by a ruling
 	markedReplaced bool

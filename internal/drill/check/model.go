@@ -24,6 +24,7 @@ type judgement struct {
 	Verdict
 	rule      rule
 	restores  bool // it counts the revoked hazards that have no credible class
+	borrowed  bool // only a lent weight has settled it
 	overtaken func(c *claim, class int) bool
 
 	counted, heard []*claim
@@ -61,6 +62,8 @@ func (m *Model) hear(held []Held, restores bool) (*judgement, []*claim) {
 	if slices.ContainsFunc(all, func(c *claim) bool { return c.lent }) {
 		if unlent, itsClaims := m.hearReports(held, restores, "to none"); j.rule.restricts(unlent.Value, j.Value) {
 			j, all = unlent, itsClaims
+		} else if j.Status == "settled" && slices.ContainsFunc(j.counted, func(c *claim) bool { return c.lent }) {
+			j.borrowed = unlent.Status != "settled" || !j.rule.agrees(unlent.Value, j.Value)
 		}
 	}
 	j.retimers = j.retiming()

@@ -65,7 +65,7 @@ func (j *judgement) rank(thing string, all []*claim, opened bool) {
 	stale := j.Rule == "margin" && j.mayBeStale(j.counted, r, j.Value) || slices.ContainsFunc(j.settling, j.mayBeOver) ||
 		j.showsMisfit(supporting) || opened
 	pending := j.awaited != nil && j.Rule != "reopened" && (j.Status != "settled" || !r.agrees(j.Value, *j.awaited))
-	inDoubt := contested || stale || pending
+	inDoubt := contested || stale || pending || j.borrowed && j.Rule != "ruled"
 	add := func(points int, earned bool) {
 		if earned {
 			j.Rank += points
