@@ -19,7 +19,7 @@ type (
 	Header = intake.Header
 	// An Observation is one report.
 	Observation = intake.Observation
-	// A Reference names an observation by network, source, boot and seq.
+	// A Reference names an observation by network, source, boot, seq and any witness.
 	Reference = intake.Reference
 	// A Ruling names the inputs that its author weighed.
 	Ruling = intake.Ruling

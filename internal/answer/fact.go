@@ -78,6 +78,7 @@ type Summary struct {
 	Network     string         `json:"network,omitempty" doc:"The origin of the leading input: the weightiest that reports the value."`
 	Authority   string         `json:"authority,omitempty" doc:"The authority of the leading input."`
 	Source      string         `json:"source,omitempty" doc:"The source of the leading input."`
+	Witness     string         `json:"witness,omitempty" doc:"The witness of the leading input, if it names one."`
 	Boot        string         `json:"boot,omitempty" doc:"The boot of the leading input."`
 	Seq         uint64         `json:"seq,omitempty" doc:"The seq of the leading input, unless that is 0."`
 	ReportedBy  *time.Time     `json:"reported_by,omitempty" doc:"The leading input was made no later than this, on its own network's timeline."`

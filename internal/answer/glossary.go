@@ -19,7 +19,7 @@ var Words = Glossary{
 		"unmapped":           "A report's level has no class",
 		"unreadable":         "A report is in a later format",
 		"unheard":            "A list, device or outside body disagrees, and nothing shows which is the newer",
-		"repeated-hazard":    "A warning was passed on, and its original has not arrived",
+		"repeated-hazard":    "A warning or a limit was passed on, and its original has not arrived or says otherwise",
 		"unlisted-issuer":    "An outside body that the treaty does not list disagrees",
 		"revoked":            "A source has been revoked",
 		"overdrawn":          "A source's network has signed more than its budget allows, or two histories of one log",

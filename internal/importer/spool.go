@@ -55,7 +55,7 @@ func weight(o *intake.Observation) int {
 	const fixed = 256
 	w := fixed + len(o.Thing) + len(o.Attribute) + len(o.Value.Text) + len(o.Note) + len(o.Location) + len(o.Cites) + len(o.Bulletin)
 	if r := o.Repeats; r != nil {
-		w += len(r.Network) + len(r.Source) + len(r.Boot)
+		w += len(r.Network) + len(r.Source) + len(r.Boot) + len(r.Witness)
 	}
 	return w
 }

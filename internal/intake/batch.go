@@ -73,6 +73,7 @@ type Reference struct {
 	Source  string `json:"source"`
 	Boot    string `json:"boot"`
 	Seq     uint64 `json:"seq"`
+	Witness string `json:"witness,omitzero" doc:"The witness that it named, if any."`
 }
 
 // A Ruling names the inputs that its author weighed.

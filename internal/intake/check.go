@@ -248,7 +248,7 @@ func (r *Reference) check(field string) error {
 			return err
 		}
 	}
-	return nil
+	return checkText(field+".witness", r.Witness, MaxName)
 }
 
 func checkCites(v jsontext.Value) error {

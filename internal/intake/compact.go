@@ -37,6 +37,7 @@ const (
 	hasAge
 	isShareable
 	isDoubt
+	hasOriginalsWitness
 	unknownFlag
 )
 
@@ -71,7 +72,7 @@ func (b *Batch) AppendCompact(dst []byte) []byte {
 			flag(len(o.Note)+len(o.Location)+len(o.Cites)+len(o.Bulletin) > 0, hasTexts) |
 			flag(o.Repeats != nil, hasRepeats) | flag(o.Ruling != nil, hasRuling) |
 			flag(o.Witness != "", hasWitness) | flag(o.Dated, isDated) | flag(o.Age != 0, hasAge) | flag(o.Shareable, isShareable) |
-			flag(o.Doubt, isDoubt)
+			flag(o.Doubt, isDoubt) | flag(o.Repeats != nil && o.Repeats.Witness != "", hasOriginalsWitness)
 		dst = binary.AppendVarint(binary.AppendUvarint(dst, flags), int64(o.Seq-seq))
 		seq = o.Seq
 		dst = append(appendText(appendText(dst, o.Thing), o.Attribute), byte(o.Value.Kind))
@@ -109,6 +110,9 @@ func (o *Observation) appendRare(dst []byte, flags uint64) []byte {
 	}
 	if flags&hasAge != 0 {
 		dst = binary.AppendUvarint(dst, math.Float64bits(o.Age))
+	}
+	if flags&hasOriginalsWitness != 0 {
+		dst = appendText(dst, o.Repeats.Witness)
 	}
 	return dst
 }
@@ -149,7 +153,7 @@ func Instant(reading int64) time.Time {
 
 func (c *cursor) observation(o *Observation) {
 	flags := c.uvarint()
-	c.bad = c.bad || flags >= unknownFlag
+	c.bad = c.bad || flags >= unknownFlag || flags&(hasRepeats|hasOriginalsWitness) == hasOriginalsWitness
 	c.seq += uint64(c.varint())
 	*o = Observation{Seq: c.seq, Withdrawn: flags&isWithdrawn != 0, HomeOnly: flags&isHomeOnly != 0, Dated: flags&isDated != 0}
 	o.Shareable, o.Doubt = flags&isShareable != 0, flags&isDoubt != 0
@@ -170,7 +174,7 @@ func (c *cursor) observation(o *Observation) {
 		o.Note, o.Location, o.Cites, o.Bulletin = c.text(), c.bytes(), c.bytes(), c.text()
 	}
 	if flags&hasRepeats != 0 {
-		o.Repeats = &Reference{c.text(), c.text(), c.text(), c.uvarint()}
+		o.Repeats = &Reference{Network: c.text(), Source: c.text(), Boot: c.text(), Seq: c.uvarint()}
 	}
 	if flags&hasRuling != 0 {
 		o.Ruling = &Ruling{make([]record.ID, c.count(len(record.ID{})))}
@@ -183,6 +187,9 @@ func (c *cursor) observation(o *Observation) {
 	}
 	if flags&hasAge != 0 {
 		o.Age = math.Float64frombits(c.uvarint())
+	}
+	if flags&hasOriginalsWitness != 0 && o.Repeats != nil {
+		o.Repeats.Witness = c.text()
 	}
 }
 

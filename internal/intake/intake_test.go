@@ -26,7 +26,7 @@ func fullBatch() *Batch {
 			{Seq: 3, Thing: " 七尾\t\u00a0e\u0301 ", Attribute: "beds", Value: record.NumberValue(-125, -2), Confidence: 100, HomeOnly: true},
 			{Seq: 1 << 63, Thing: "t", Attribute: "a", Value: record.BoolValue(false), ObservedAt: time.Unix(0, 0).UTC(), Note: "a\x00\r\nb"},
 			{Thing: "t", Attribute: "a", Withdrawn: true, Cites: []byte(`["x",{"network":"n","source":"s","boot":"b","seq":1}]`)},
-			{Thing: "t", Attribute: "a", Location: []byte(`{"type":"Point","coordinates":[10.750,59.91,3]}`), Bulletin: "nws:1", Repeats: &Reference{"n", "s", "b", 9}},
+			{Thing: "t", Attribute: "a", Location: []byte(`{"type":"Point","coordinates":[10.750,59.91,3]}`), Bulletin: "nws:1", Repeats: &Reference{"n", "s", "b", 9, "north"}},
 			{Thing: "t", Attribute: "a", Witness: "sensors/7", Dated: true, ObservedAt: noon, Age: 90.5},
 			{Thing: "t", Attribute: "a", Ruling: &Ruling{[]record.ID{{1}, {2}}}},
 		},

@@ -55,7 +55,7 @@ func Divide(batch *Reader, weight int64, save func(*Part) bool) error {
 func (o *Observation) weight() int32 {
 	n := RowWeight + len(o.Thing) + len(o.Attribute) + len(o.Value.Text) + len(o.Witness) + len(o.Note) + len(o.Location) + len(o.Cites) + len(o.Bulletin)
 	if o.Repeats != nil {
-		n += len(o.Repeats.Network) + len(o.Repeats.Source) + len(o.Repeats.Boot)
+		n += len(o.Repeats.Network) + len(o.Repeats.Source) + len(o.Repeats.Boot) + len(o.Repeats.Witness)
 	}
 	if o.Ruling != nil {
 		n += len(o.Ruling.Weighed) * len(record.ID{})

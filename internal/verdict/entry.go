@@ -17,7 +17,7 @@ type entry struct {
 
 	doubt    Flags // ReadsLater, ArrivedLater or neither
 	replaced bool  // a ruling whose author has ruled since
-	echo     bool  // a repeat that can queue nothing: its original is held, or it gives no warning
+	echo     bool  // a repeat that can queue nothing: its original accounts for it, or no value is less cautious
 	crowded  bool  // its witness has other claims of its lineage
 	followed bool  // by one of those, in the order of the claims
 	lasts    bool  // it is live, whatever the treaty in force says
@@ -116,7 +116,7 @@ func (j *Judge) findEntries() {
 		// What a telling, ruling or repeat means depends on other networks, so it never goes cold.
 		e.lasts = e.lasts || e.kind == repeat || e.kind != noEntry && (j.claims[i].Lineage == Ruling || j.claims[i].Lineage == Bulletin) ||
 			e.kind == weightless && j.claims[i].Ref != ""
-		e.echo = e.kind == repeat && (j.claims[i].Marks&isEcho != 0 || !j.rule.Sense(j.claims[i].Value).Warns())
+		e.echo = e.kind == repeat && (j.claims[i].Marks&isEcho != 0 || !j.mayQueue(j.claims[i].Value))
 		warned = warned || e.kind == repeat && !e.echo
 	}
 	if warned {

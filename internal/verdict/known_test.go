@@ -83,15 +83,6 @@ func TestAnAllClearThatIsRetriedUnderANewerTokenEndsNoClosure(t *testing.T) {
 	}
 }
 
-// A repeat names no witness, so these are also the claims of a sensor whose closure was repeated, and then superseded.
-func TestAnotherWitnessMakesNoEchoOfARepeatedClosure(t *testing.T) {
-	p := verdict.NewPolicy(verdict.Basis{Treaty: exampleTreaty(t), Order: stormOrder()})
-	north, south := timed("hub", 3, "closed", 1, nil), timed("hub", 3, "open", 2, nil)
-	south.Teller, south.Seq = record.Intern("norvale", "hub", record.JoinBoot("b", "south"), "test", "officer"), north.Seq+1
-	v := decide(new(verdict.Judge), p, []record.Record{south, timed("desk", 3, "closed", 3, repeatOf(&north))})
-	knownissue.Shows(t, "echo-of-another-witness", v.Rank == 0, "it is %s, in no queue", gist(v))
-}
-
 // timed returns a report of some grade of source, made in a minute.
 func timed(source string, grade int, value string, minute int32, extra *record.Extra) record.Record {
 	r := untimed(1, value, minute)

@@ -85,7 +85,7 @@ func (w *world) agreesWithTheModel(records []record.Record) error {
 			continue
 		}
 		o := check.Observation{Network: r.Teller.Network, Authority: r.Teller.Authority, Level: r.Teller.Level,
-			Source: r.Teller.Source, Boot: r.Teller.Boot, Seq: r.Seq,
+			Source: r.Teller.Source, Boot: r.Teller.JoinedBoot, Seq: r.Seq,
 			Thing: r.Thing, Attribute: r.Attribute, Value: r.Value, ObservedAt: r.ObservedAt, Confidence: record.Percent(r.Confidence)}
 		if r.Extra != nil {
 			o.Extra = *r.Extra

@@ -7,11 +7,11 @@ import (
 
 func FuzzAPlainReferenceIsReadAsJSONIs(f *testing.F) {
 	const plain = `{"network":"n","source":"山","boot":"b","seq":70}`
-	if o, ok := plainOriginal(plain); !ok || o != (original{boot{"n", "山", "b"}, 70}) {
+	if o, ok := plainOriginal(plain); !ok || o != (original{boot{"n", "山", "b"}, 70, ""}) {
 		f.Fatalf("read %v, %v", o, ok)
 	}
 	for _, ref := range []string{
-		plain, plain + "}", plain[:20], "",
+		plain[:len(plain)-1] + `,"witness":"north"}`, plain[:len(plain)-1] + `,"witness":"north"`, plain, plain + "}", plain[:20], "",
 		`{"network":"n","source":"s\u003c","boot":"b","seq":1}`,
 		`{"network":"n","source":"s\",\"boot\":\"b","seq":1}`,
 		`{"network":"n","source":"` + "\xff" + `","boot":"b","seq":1}`,

@@ -35,7 +35,8 @@ func (h *hearing) queue(v *Verdict) {
 	lapsed := h.lapsedRulings()
 	for _, i := range h.others {
 		n := &h.notes[i]
-		if n.reason&(ReasonUnmapped|ReasonRepeatedHazard) == 0 && !h.fresh(i) && !lapsed[i] {
+		lasts := n.reason == ReasonUnmapped || n.reason == ReasonRepeatedHazard && h.values[i].Sense.Warns() && h.entries[i].doubt == 0
+		if !lasts && !h.fresh(i) && !lapsed[i] {
 			n.reason = 0
 			continue
 		}
@@ -82,7 +83,7 @@ func (h *hearing) troubles(i int32) bool {
 	case ReasonUnheard, ReasonUnlistedIssuer:
 		return !h.agrees(i, &h.shown)
 	case ReasonRepeatedHazard:
-		return h.values[i].Sense == treaty.Hazard || h.shown.Sense == treaty.Clear
+		return h.values[i].Sense == treaty.Hazard || h.shown.Sense == treaty.Clear && (h.values[i].Sense.Warns() || h.restricts(i))
 	case ReasonRevoked, ReasonOverdrawn:
 		return h.shown.Sense != treaty.Hazard
 	}

@@ -25,7 +25,7 @@ const (
 	isEcho
 	// An answer stands in a row like an entry, but is no claim. Its Ref is what was asked.
 	answersNames
-	answersOriginal // with isEcho if the origin holds it
+	answersOriginal // with the marks and value of a holding
 
 	// A token is no claim either. It names an authority whose inputs the row has all left out. No entry has both flags.
 	isToken = didReadLater | didArriveLater
@@ -55,7 +55,7 @@ func (e *Entry) Sound() bool {
 	case e.Marks&IsEntry == 0 || e.Lineage > Doubt || !e.Value.Canonical():
 		return false
 	case m.IsAnswer():
-		return e.Lineage == Unreadable && (m == answersNames && len(e.Ref)%prefixSize == 0 || m&^isEcho == answersOriginal)
+		return e.Lineage == Unreadable && (m == answersNames && len(e.Ref)%prefixSize == 0 || m&^isEcho == answersOriginal || m == answersOriginal|didArriveLater)
 	case e.Lineage == Unreadable:
 		return m == 0 || m == isToken
 	case e.Value.Kind > record.Withdrawn || e.Confidence > 100 && e.Lineage != Doubt:
@@ -66,7 +66,7 @@ func (e *Entry) Sound() bool {
 	case e.Lineage == FirstHand:
 		return m&^(wasReplaced|didReadLater) == 0 || m&^wasReplaced == didArriveLater
 	default:
-		return m == 0 || e.Lineage == Repeat && (m == isEcho || m == wasReplaced)
+		return m == 0 || e.Lineage == Repeat && (m == isEcho || m == wasReplaced || m == didArriveLater)
 	}
 }
 
@@ -290,6 +290,7 @@ func (j *Judge) answer(q Question) {
 		originals[k], _ = parseOriginal(ref)
 	}
 	for k, held := range j.holds(originals) {
-		add(answersOriginal|when(held, isEcho), q.Originals[k])
+		add(answersOriginal|held.marks, q.Originals[k])
+		j.row.Entries[len(j.row.Entries)-1].Value = held.value
 	}
 }

@@ -58,7 +58,7 @@ var reasonClauses = [...]string{
 	"a report comes from a level that the treaty does not map",
 	"a report is in a format that this release cannot read",
 	"a list, device or outside body says otherwise, and may be the newer",
-	"a warning was passed on whose original has not arrived",
+	"a warning or a limit was passed on, and its original has not arrived or says otherwise",
 	"an outside body that the treaty does not list says otherwise",
 	"a source that spoke on it has been revoked",
 	"a credible source of an overdrawn network spoke on it",

@@ -31,7 +31,7 @@ func TiesOf(c *Claim) (t Ties) {
 		t.Has[0] = tieOf(aSource, source, 0)
 		if t.Needs[0] = t.Has[0]; c.Teller.WitnessName != "" {
 			t.Has[1] = tieOf(aWitness, uint64(c.Teller.Witness), 0)
-			t.Needs[0] = t.Has[1]
+			t.Needs[0], t.Needs[1] = t.Has[1], tieOf(aNumber, source, c.Seq) // a repeat that omits the witness is no echo once it is superseded
 		}
 	case Repeat:
 		// All repeats of one original have its number, and so has the original, unless it is first-hand.

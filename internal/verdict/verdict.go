@@ -121,7 +121,7 @@ const (
 	ReasonUnmapped                  // an input's level has no class
 	ReasonUnreadable                // an input is in a later format
 	ReasonUnheard                   // a doubt, or a replaced report, says otherwise and may be the newest
-	ReasonRepeatedHazard            // a warning was passed on, and its original has not arrived
+	ReasonRepeatedHazard            // a warning or a limit was passed on, and its original has not arrived or says otherwise
 	ReasonUnlistedIssuer            // a bulletin says otherwise, and the treaty does not list its issuer
 	ReasonRevoked                   // a source that spoke on it has been revoked
 	ReasonOverdrawn                 // a credible source of an overdrawn network spoke on it

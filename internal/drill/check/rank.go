@@ -10,7 +10,16 @@ import (
 func (j *judgement) causes() []*claim {
 	r := j.rule
 	repeatedHazard := func(c *claim) bool {
-		return c.role == "repeat" && (r.hazard(c.value) || r.unlisted(c.value) && r.clear(j.Value)) && !j.echoes(c)
+		if c.role != "repeat" || !r.hazard(c.value) && (!r.clear(j.Value) || !r.unlisted(c.value) && !r.restricts(c.value, j.Value)) {
+			return false
+		}
+		switch echo, passed := j.echoes(c); {
+		case echo:
+			return false
+		case passed:
+			return r.warning(c.value) && j.coarse().leadOf(j.counted)(c) <= r.Window.Milliseconds()
+		}
+		return r.warning(c.value) || !j.overtaken(c, max(c.class, 0))
 	}
 	revoked := func(c *claim) bool {
 		return c.role == "revoked" && c.lineage() != "repeat" && !r.hazard(j.Value) && c.class >= r.CredibleClass &&
@@ -40,18 +49,30 @@ func (j *judgement) showsMisfit(supporting []*claim) bool {
 
 func (j *judgement) disagrees(c *claim) bool { return !j.rule.agrees(c.value, j.Value) }
 
-// echoes reports whether a repeated warning's original, or a later report of its boot, is an input.
-func (j *judgement) echoes(repeat *claim) bool {
+// echoes reports whether a repeat's original accounts for it, and otherwise whether only some witness that it does not name has passed that.
+func (j *judgement) echoes(repeat *claim) (echo, passed bool) {
 	var original struct {
-		Network, Source, Boot string
-		Seq                   uint64
+		Network, Source, Boot, Witness string
+		Seq                            uint64
 	}
-	is := func(c *claim) bool {
+	ofItsBoot := func(c *claim) bool {
 		boot, _, _ := strings.Cut(c.Boot, "\xff")
-		return c.Network == original.Network && c.Source == original.Source && boot == original.Boot &&
-			(c.Seq == original.Seq && j.rule.warning(c.value) || c.Seq > original.Seq && (c.lineage() == "first-hand" || isListed(c) && strings.HasPrefix(c.Boot, "import:2:")))
+		return c.Network == original.Network && c.Source == original.Source && boot == original.Boot
 	}
-	return json.Unmarshal([]byte(repeat.Extra.Repeats), &original) == nil && !is(repeat) && slices.ContainsFunc(j.inputs, is)
+	if json.Unmarshal([]byte(repeat.Extra.Repeats), &original) != nil || ofItsBoot(repeat) && repeat.Seq == original.Seq {
+		return false, false
+	}
+	ofItsWitness := func(c *claim) bool { return voice(c)[2] == original.Witness }
+	inputs := where(j.inputs, func(c *claim) bool { return ofItsBoot(c) && (original.Witness == "" || ofItsWitness(c)) })
+	higher := where(inputs, func(c *claim) bool {
+		return c.Seq > original.Seq && (c.lineage() == "first-hand" || isListed(c) && strings.HasPrefix(c.Boot, "import:2:"))
+	})
+	if slices.ContainsFunc(higher, ofItsWitness) {
+		return true, false
+	} else if named := where(inputs, func(c *claim) bool { return c.Seq == original.Seq }); len(named) > 0 {
+		return j.rule.agrees(repeat.value, j.rule.values(named)[0]), false
+	}
+	return false, len(higher) > 0
 }
 
 // rank is step 10. The fact is opened if it would show a hazard, but for the revocation of weak sources.

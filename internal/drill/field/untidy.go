@@ -47,7 +47,7 @@ func (h *hearsay) hear(source *Source, e *client.Entry, id client.ID) {
 		}
 		copy(slot.ids[1:], slot.ids[:])
 		slot.ids[0], slot.value = id, e.Value
-		slot.last = client.Reference{Network: source.Network, Source: source.Name, Boot: e.Boot, Seq: e.Seq}
+		slot.last = client.Reference{Network: source.Network, Source: source.Name, Boot: e.Boot, Seq: e.Seq, Witness: e.Witness}
 	})
 }
 

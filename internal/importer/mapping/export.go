@@ -122,6 +122,9 @@ func ReadOwn(r *Reading, row *table.Row) (err error) {
 	}
 	o.Witness, o.Bulletin = cells[ownWitness].Text, cells[ownBulletin].Text
 	echo := cells[ownRepeats].Text != ""
+	if !echo {
+		o.Repeats.Witness = o.Witness
+	}
 	r.Unordered = echo || strings.Contains(cells[ownFlags].Text, answer.FlagBackdated)
 	if when := cmp.Or(cells[ownReportedBy], cells[ownLatest]); when.Text != "" && !echo {
 		if o.ObservedAt, _, err = Own.instant(when); err != nil {

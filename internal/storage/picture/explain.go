@@ -179,7 +179,7 @@ func summaryOf(key answer.Key, o *outcome) answer.Summary {
 	}
 	s.Value.Text = strings.Clone(s.Value.Text)
 	if t := o.lead; t != nil {
-		s.Network, s.Authority, s.Source, s.Boot, s.Seq = t.Network, t.Authority, t.Source, t.Boot, o.leadSeq
+		s.Network, s.Authority, s.Source, s.Witness, s.Boot, s.Seq = t.Network, t.Authority, t.Source, t.WitnessName, t.Boot, o.leadSeq
 	}
 	if o.rank > 0 {
 		s.Case, s.Reasons = key.CaseID().String(), o.reasons.Names()
