@@ -34,13 +34,14 @@ type cold struct {
 // sums are what some inputs add to a finding.
 type sums struct {
 	inputs, echoes uint32 // echoes are the repeats among them
-	sum, echoSum   uint64 // of their hashes
+	sum, echoSum   uint64 // of their hashes, and of what is no news in those
 }
 
 // add takes an input in, or for a sign of -1 out.
-func (s *sums) add(lineage verdict.Lineage, hash uint64, sign int) {
-	if s.inputs, s.sum = s.inputs+uint32(sign), s.sum+uint64(sign)*hash; lineage == verdict.Repeat {
-		s.echoes, s.echoSum = s.echoes+uint32(sign), s.echoSum+uint64(sign)*hash
+func (s *sums) add(lineage verdict.Lineage, role verdict.Role, hash uint64, sign int) {
+	s.inputs, s.sum, s.echoSum = s.inputs+uint32(sign), s.sum+uint64(sign)*hash, s.echoSum+uint64(sign)*noNews(lineage, role, hash)
+	if lineage == verdict.Repeat {
+		s.echoes += uint32(sign)
 	}
 }
 
@@ -119,7 +120,7 @@ func (c *cold) add(claim *run.Claim, in verdict.Input, hash uint64) {
 			cited = &citation{teller: t}
 			c.authorities[t.AuthorityIndex] = cited
 		}
-		c.sums.add(claim.Lineage, hash, +1)
+		c.sums.add(claim.Lineage, in.Role, hash, +1)
 		cited.inputs++
 	}
 }
@@ -145,7 +146,7 @@ func (c *cold) thaw(warm []run.Claim, tie verdict.Tie) []run.Claim {
 		}
 		w := c.unpack(i)
 		if warm, c.claims[i].role, c.left = append(warm, w.Claim), thawed, c.left-1; w.input.Role.IsInput() {
-			c.sums.add(w.Lineage, w.hash, -1)
+			c.sums.add(w.Lineage, w.input.Role, w.hash, -1)
 			c.authorities[w.Teller.AuthorityIndex].inputs--
 		}
 	})

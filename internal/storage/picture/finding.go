@@ -79,8 +79,8 @@ func (b *bench) find(policy *verdict.Policy, v verdict.Verdict) (f finding) {
 		if isInput || c.Marks.IsToken() {
 			b.authorities.addTeller(c.Teller)
 		}
-		if isInput && c.Lineage == verdict.Repeat {
-			echoes, echoSum = echoes+1, echoSum+details[i].hash
+		if isInput {
+			echoes, echoSum = echoes+uint64(mark(c.Lineage == verdict.Repeat, 1)), echoSum+noNews(c.Lineage, inputs[i].Role, details[i].hash)
 		}
 	}
 	for i := 0; i < len(claims) && len(policy.Kept) > 0; i++ {
@@ -111,7 +111,7 @@ func (b *bench) find(policy *verdict.Policy, v verdict.Verdict) (f finding) {
 		f.leadSeq, f.leadEra = claims[lead].Seq, claims[lead].Stamp.Era
 	}
 	f.hash = hashVerdict(key, &f.Verdict, sum)
-	if f.news = f.hash; echoes > 0 {
+	if f.news = f.hash; echoes > 0 || echoSum != 0 {
 		shown := 2 * min(echoes, countedEchoes)
 		f.untold = uint32(echoes - min(echoes, countedEchoes))
 		if f.reveals {
@@ -142,7 +142,7 @@ func addUp(inputs []verdict.Input, details []detail) (n uint32, sum, first uint6
 // nextToNote returns the first claim from one on that is more than a plain input of an authority that has one.
 func (b *bench) nextToNote(i int) int {
 	for claims := b.entry.Claims; uint(i) < uint(len(claims)); i++ {
-		if c := &claims[i]; c.HomeOnly || c.Marks != 0 || c.Lineage == verdict.Repeat || !b.authorities.has(c.Teller) {
+		if c := &claims[i]; c.HomeOnly || c.Marks != 0 || c.Lineage == verdict.Repeat || c.Lineage == verdict.Bulletin || !b.authorities.has(c.Teller) {
 			break
 		}
 	}
@@ -152,6 +152,18 @@ func (b *bench) nextToNote(i int) int {
 // countedEchoes is how many repeats of a fact the lists and the change feed count. Otherwise a
 // system that follows the feed, and writes back what it reads, would wake it for ever.
 const countedEchoes = 8
+
+// noNews returns how much of an input's hash the change feed leaves out. Of a retelling it keeps only a count of one,
+// since a source that polls a bulletin replaces its newest telling each time.
+func noNews(lineage verdict.Lineage, role verdict.Role, hash uint64) uint64 {
+	switch {
+	case lineage == verdict.Repeat:
+		return hash
+	case role == verdict.RoleRetelling:
+		return hash - 1<<32
+	}
+	return 0
+}
 
 // firstToSay returns the first input listed that says the value shown. That may
 // come from a ruling in dispute, or from a warning that holds without being counted.
