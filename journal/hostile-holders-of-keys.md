@@ -44,3 +44,10 @@ Replicas must agree on whether a fact is oversized, or their pictures differ and
 | All the fact's records | An honest gauge passes any limit in time, and would never be judged again |
 
 What is left is the size of the claims that stand. Finding that without holding them needs a merge that prunes one session at a time, in the reduction of an import, in upkeep and in judging, and summaries and histories would need the same.
+
+## Where no word can arrive
+
+A cut-off store used to show home-only facts to stale reads for ten minutes. Any grace longer than the lease lets a revoked token read a secret after the revocation was confirmed, so the grace is now the lease.
+The price is that a lone store refuses such facts ten minutes sooner. A store whose lease has only lapsed first tries to renew it, and a read with nothing home-only in it does not wait for that.
+
+A pause names the members that could not be told. An alarm was rejected: a member that is reached only through a relay never confirms, so it would stand for as long as the pause.

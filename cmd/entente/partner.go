@@ -82,7 +82,25 @@ type partnerPauseCmd struct{ onePartner }
 func (*partnerPauseCmd) Help() string { return "Examples:\n\n  entente partner pause norvale tessaly" }
 
 func (c *partnerPauseCmd) Run(ctx context.Context) error {
-	return c.control(ctx, func(n *found.Network) charter.Document { return n.State.NewPause(n.Root, c.Partner, true) })
+	if err := c.control(ctx, func(n *found.Network) charter.Document { return n.State.NewPause(n.Root, c.Partner, true) }); err != nil {
+		return err
+	}
+	if err := c.read(ctx, func(s *found.Session) error { return c.printUnheard(ctx, s) }); err != nil {
+		fmt.Fprintf(os.Stderr, "The pause stands, but it is not known which members have heard of it: %v\n", err)
+	}
+	return nil
+}
+
+// printUnheard names the members that may not know of a pause. Nothing is known of that offline.
+func (g *governed) printUnheard(ctx context.Context, s *found.Session) error {
+	if g.Offline || len(s.State.Pauses()) == 0 {
+		return nil
+	}
+	members, err := s.Unheard(ctx)
+	for _, member := range members {
+		fmt.Printf("%s is not known to have heard of the pause, and may go on relaying your reports until it does. Tell its operator.\n", member)
+	}
+	return err
 }
 
 type partnerResumeCmd struct{ onePartner }
@@ -158,6 +176,6 @@ func (c *partnerListCmd) Run(ctx context.Context) error {
 		for _, partner := range s.State.Partners() {
 			t.Row(partner, linkTerms(s.State, partner))
 		}
-		return t.Flush()
+		return errors.Join(t.Flush(), c.printUnheard(ctx, s))
 	})
 }

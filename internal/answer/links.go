@@ -21,5 +21,6 @@ type Partner struct {
 
 	LinkedAt *time.Time `json:"linked_at" doc:"When the link last came up, in the era of as_of. An answer whose import point is earlier may lack what was saved during the cut. Null while there is no link, or now is null."`
 	Merging  bool       `json:"merging" doc:"The link is up, and reports are still to come: as_of is before linked_at, or over 15 s old. The backlog can be 0 meanwhile, since it counts only what has been offered to this store so far."`
+	Unheard  bool       `json:"unheard,omitempty" doc:"This network has paused another member, and cannot confirm that this one has heard. It may go on relaying reports to the paused one."`
 	Stalls   []string   `json:"stalls" doc:"Where and why the backlog stands still, at this store and its peers, and why any link cannot be used. Empty when all is well."`
 }

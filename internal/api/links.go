@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"slices"
 	"strconv"
 	"time"
 
@@ -13,7 +14,14 @@ import (
 
 func (s *Server) routeLinks() {
 	route(s, "GET /v1/links", Readers, "Read how far behind each other network this store is",
-		func(context.Context, *struct{}) (answer.Links, error) { return s.Links(), nil })
+		func(ctx context.Context, _ *struct{}) (answer.Links, error) {
+			unheard, links := s.Store.Unheard(ctx), s.Links()
+			for network, p := range links.Partners {
+				p.Unheard = slices.Contains(unheard, network)
+				links.Partners[network] = p
+			}
+			return links, nil
+		})
 }
 
 // Links returns this store's Links.

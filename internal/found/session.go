@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -181,6 +182,18 @@ func (s *Session) Alarms(ctx context.Context) (raised []alarm.Alarm, err error) 
 		return err
 	})
 	return raised, err
+}
+
+// Unheard returns, sorted, the members that a store cannot confirm to have heard of the network's pauses. Call Fetch first.
+func (s *Session) Unheard(ctx context.Context) (members []string, err error) {
+	err = s.call(func(api *client.Client) error {
+		links, err := api.Links(ctx)
+		if err == nil {
+			members = slices.DeleteFunc(slices.Sorted(maps.Keys(links.Partners)), func(name string) bool { return !links.Partners[name].Unheard })
+		}
+		return err
+	})
+	return members, err
 }
 
 // Commit saves the folder. After Fetch, it then sees that a majority of the stores have all that the folder has decided.

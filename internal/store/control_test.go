@@ -141,7 +141,7 @@ func TestAStoreBackFromACutGivesARevokedReaderNothing(t *testing.T) {
 	}
 }
 
-func TestAStoreLongWithoutAMajorityRefusesOnlyWhatIsHomeOnly(t *testing.T) {
+func TestAStoreWithoutAMajorityRefusesOnlyWhatIsHomeOnly(t *testing.T) {
 	inWorld(t, func(w *world) {
 		n := w.found("norvale", 3)
 		w.boot()
@@ -151,13 +151,11 @@ func TestAStoreLongWithoutAMajorityRefusesOnlyWhatIsHomeOnly(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		n.isolate(n.stores[2], memnet.Reset)
 		alone := n.at(n.stores[2])
-		time.Sleep(9 * time.Minute)
-		if fact, err := alone.Fact(w.Context(), "bridge/1", "status", client.Stale()); err != nil || fact.Value.Text != "closed" {
-			w.Errorf("after 9 minutes: %+v, %v", fact, err)
-		}
-		time.Sleep(2 * time.Minute)
-		if _, err := alone.Fact(w.Context(), "bridge/1", "status", client.Stale()); !hasStatus(err, http.StatusServiceUnavailable) {
-			w.Errorf("after 11 minutes, a fact with a home-only input gave %v", err)
+		for _, wait := range []time.Duration{n.stores[2].Board.Lease(), 11 * time.Minute} {
+			time.Sleep(wait)
+			if _, err := alone.Fact(w.Context(), "bridge/1", "status", client.Stale()); !hasStatus(err, http.StatusServiceUnavailable) {
+				w.Errorf("after %s, a fact with a home-only input gave %v", wait, err)
+			}
 		}
 		_, factErr := alone.Fact(w.Context(), "bridge/1", "deck", client.Stale())
 		_, statusErr := alone.Status(w.Context(), client.Stale())

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"entente/internal/answer"
@@ -14,10 +15,6 @@ import (
 	"entente/internal/trust"
 )
 
-// homeOnlyGrace is how long a store that has no majority goes on showing what is
-// home-only to tokens that may since have been revoked.
-const homeOnlyGrace = 10 * time.Minute
-
 // unlessPaused fails if the link to a partner is paused. Its gateway enforces
 // that too, but may hear of it later than the records made since. So may the partner
 // hear that it is not to relay them, so it is told before it is sent anything more.
@@ -25,18 +22,41 @@ func (s *Store) unlessPaused(partner string) error {
 	if err := s.linkOpen(partner); err != nil {
 		return err
 	}
+	return s.tellPauses(s.ctx, partner)
+}
+
+// tellPauses returns once a partner has been given the pauses that stand, if it has not been already.
+func (s *Store) tellPauses(ctx context.Context, partner string) error {
 	pauses := s.Board.State().Pauses()
 	sum := sha256.Sum256(trust.Join(pauses))
 	if told, _ := s.governing.told.Load(partner); len(pauses) == 0 || told == sum {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(s.ctx, callTimeout)
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	if err := s.Board.Tell(ctx, partner, pauses); err != nil {
 		return fmt.Errorf("%w: tell %s whom not to relay to: %w", rpc.ErrUnavailable, partner, err)
 	}
 	s.governing.told.Store(partner, sum)
 	return nil
+}
+
+// Unheard returns the members that are not paused, and that this store cannot confirm to have heard of home's pauses. It first tries to tell them.
+func (s *Store) Unheard(ctx context.Context) (members []string) {
+	ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
+	defer cancel()
+	state := s.Board.State()
+	members = slices.DeleteFunc(slices.Clone(state.Partners()), state.Paused)
+	var wg sync.WaitGroup
+	for i, member := range members {
+		wg.Go(func() {
+			if s.tellPauses(ctx, member) == nil {
+				members[i] = ""
+			}
+		})
+	}
+	wg.Wait()
+	return slices.DeleteFunc(members, func(member string) bool { return member == "" })
 }
 
 // linkOpen does not rely on the gateway either to know who is still a member.
@@ -64,9 +84,11 @@ func ForReader(ctx context.Context, check func() error) context.Context {
 // taken to, if its partitions have a home-only record.
 type Discreet interface{ ShowsHomeOnly() bool }
 
-// withhold says why an answer without a majority may not be given.
+// withhold says why an answer without a majority may not be given. What is home-only is shown only within the lease,
+// which whoever revokes a token waits out.
 func (s *Store) withhold(response any, parts []record.Partition) error {
-	if s.currentSince(time.Now().Add(-homeOnlyGrace)) {
+	lease := s.Board.Lease()
+	if s.currentSince(time.Now().Add(-lease)) {
 		return nil
 	}
 	var shows bool
@@ -80,9 +102,11 @@ func (s *Store) withhold(response any, parts []record.Partition) error {
 			return len(s.frontier(p, func(log frontier.Log) bool { return log.Lane == frontier.Home })) > 0
 		})
 	}
-	if shows {
-		return fmt.Errorf("%w: the answer rests on a home-only report, and %s has not reached a majority for %s, so it cannot tell whether the token has been revoked",
-			rpc.ErrUnavailable, s.name, homeOnlyGrace)
+	ctx, cancel := context.WithTimeout(s.ctx, lease)
+	defer cancel()
+	if shows && s.Current(ctx) != nil {
+		return fmt.Errorf("%w: the answer rests on a home-only report, and %s reaches no majority, so it cannot tell whether the token has been revoked",
+			rpc.ErrUnavailable, s.name)
 	}
 	return nil
 }

@@ -4,10 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"entente/client"
-	"entente/internal/memnet"
 	"entente/internal/testkit/knownissue"
-	"entente/internal/trust"
 )
 
 func TestTwoBadStoresOfThreeStopNoReadOfAWholeThird(t *testing.T) {
@@ -22,23 +19,6 @@ func TestTwoBadStoresOfThreeStopNoReadOfAWholeThird(t *testing.T) {
 		n.restart(n.stores[2], emptied)
 		_, besideEmpty := n.api().Status(w.Context())
 		knownissue.Shows(w.T, "two-bad-of-three", besideDead != nil && besideEmpty != nil, "reads give %v, and then %v", besideDead, besideEmpty)
-	})
-}
-
-func TestAStoreThatIsCutOffGivesARevokedReaderNoStaleRead(t *testing.T) {
-	inWorld(t, func(w *world) {
-		n := w.found("norvale", 3)
-		w.boot()
-		secret := n.report("crew", 2, "refuge/1", "open")
-		secret.HomeOnly = true
-		n.save(secret)
-		token, err := n.api().Enrol(w.Context(), client.Enrolment{Name: "press", Role: trust.RoleReader})
-		w.must(err)
-		time.Sleep(time.Second)
-		n.isolate(n.stores[2], memnet.Reset)
-		w.must(n.client(n.operator.OperatorToken(), n.stores[0]).Revoke(w.Context(), "press"))
-		_, err = n.client(token, n.stores[2]).Fact(w.Context(), "refuge/1", "status", client.Stale())
-		knownissue.Shows(w.T, "stale-reads-outlive-a-revocation", err == nil, "a stale read of a home-only fact gives the error %v", err)
 	})
 }
 
