@@ -18,34 +18,34 @@ import (
 	"entente/internal/record"
 )
 
-// routes are the ways to read a thing's status, which the tests here make a rising number. Each gives 0 for none.
-var routes = map[string]func(w *world, c *client.Client, thing string) (n int, _ error){
-	"fact": func(w *world, c *client.Client, thing string) (int, error) {
+// routes are the ways to read the status of thing, which the tests here make a rising number. Each gives 0 for none.
+var routes = map[string]func(w *world, c *client.Client) (n int, _ error){
+	"fact": func(w *world, c *client.Client) (int, error) {
 		fact, err := c.Fact(w.Context(), thing, "status")
 		if err != nil {
 			return 0, err
 		}
 		return stepOf(fact.Value), nil
 	},
-	"list": func(w *world, c *client.Client, thing string) (n int, _ error) {
+	"list": func(w *world, c *client.Client) (n int, _ error) {
 		page, err := c.Facts(w.Context(), client.Param("thing", thing))
 		if err == nil && len(page.Facts) > 0 {
 			n = stepOf(page.Facts[0].Value)
 		}
 		return n, err
 	},
-	"feed": func(w *world, c *client.Client, _ string) (n int, _ error) {
+	"feed": func(w *world, c *client.Client) (n int, _ error) {
 		page, err := c.Changes(w.Context())
 		if err == nil && len(page.Facts) > 0 {
 			n = stepOf(page.Facts[0].Value)
 		}
 		return n, err
 	},
-	"history": func(w *world, c *client.Client, thing string) (n int, err error) {
+	"history": func(w *world, c *client.Client) (n int, err error) {
 		err = c.Observations(w.Context(), func(s *client.Saved) error { n = max(n, stepOf(*s.Value)); return nil }, client.About(thing))
 		return n, err
 	},
-	"status": func(w *world, c *client.Client, _ string) (int, error) {
+	"status": func(w *world, c *client.Client) (int, error) {
 		status, err := c.Status(w.Context())
 		if err != nil {
 			return 0, err
@@ -59,7 +59,7 @@ func stepOf(v client.Value) int {
 	return n
 }
 
-func (n *network) step(thing string, step int) {
+func (n *network) step(step int) {
 	n.save(n.report("crew", 4, thing, fmt.Sprint("step ", step)))
 }
 
@@ -107,13 +107,12 @@ func (w *world) hindered(stores int) (a, b *network, h *hindrance) {
 }
 
 func TestAnImportThatOneReadShowedIsInTheNextAtEveryStore(t *testing.T) {
-	const thing = "bridge/1"
 	for name, read := range routes {
 		for _, alone := range []bool{false, true} {
 			t.Run(fmt.Sprintf("%s/only one replica has it: %t", name, alone), func(t *testing.T) {
 				inWorld(t, func(w *world) {
 					a, b, h := w.hindered(3)
-					b.step(thing, 1)
+					b.step(1)
 					w.await(time.Minute, a.holds(counts{b.name: 1}))
 					replicas := a.writerOf(thing)
 					importer, first, last := replicas[0], replicas[1], replicas[2]
@@ -124,7 +123,7 @@ func TestAnImportThatOneReadShowedIsInTheNextAtEveryStore(t *testing.T) {
 						return 0
 					})
 					h.mute.Store(alone) // the importer keeps a block only once it has heard from another replica
-					b.step(thing, 2)
+					b.step(2)
 					for first.Store.Imported(thing) < 2 {
 						time.Sleep(100 * time.Microsecond)
 					}
@@ -132,7 +131,7 @@ func TestAnImportThatOneReadShowedIsInTheNextAtEveryStore(t *testing.T) {
 						w.Fatal("no replica lags")
 					}
 					for _, m := range []*machine{first, last, importer} {
-						if n, err := read(w, a.at(m), thing); n != 2 || err != nil {
+						if n, err := read(w, a.at(m)); n != 2 || err != nil {
 							w.Errorf("%s shows step %d of 2: %v", m.name, n, err)
 						}
 						if alone {
@@ -147,13 +146,13 @@ func TestAnImportThatOneReadShowedIsInTheNextAtEveryStore(t *testing.T) {
 
 // The model is one number: the highest step that a finished read has shown.
 func TestDefaultReadsNeverGoBack(t *testing.T) {
-	const thing, steps = "bridge/1", 25
+	const steps = 25
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			inWorld(t, func(w *world) {
 				a, b, h := w.hindered(3 + 2*int(seed%2))
-				b.step(thing, 1)
-				w.await(time.Minute, func() error { _, err := routes["fact"](w, a.api(), thing); return err })
+				b.step(1)
+				w.await(time.Minute, func() error { _, err := routes["fact"](w, a.api()); return err })
 				delays := rand.New(rand.NewPCG(seed, 0))
 				h.set(func(string) time.Duration { return time.Duration(delays.IntN(2)*delays.IntN(150)) * time.Millisecond })
 				var mu sync.Mutex
@@ -171,7 +170,7 @@ func TestDefaultReadsNeverGoBack(t *testing.T) {
 						for least := 0; least < steps && !w.Failed(); time.Sleep(time.Duration(rng.IntN(40)) * time.Millisecond) {
 							m := a.stores[rng.IntN(len(a.stores))]
 							least = highest(0)
-							n, err := read(w, a.at(m), thing)
+							n, err := read(w, a.at(m))
 							if highest(n); n < least || err != nil {
 								w.Errorf("the %s at %s shows step %d after %d: %v", name, m.name, n, least, err)
 							}
@@ -179,7 +178,7 @@ func TestDefaultReadsNeverGoBack(t *testing.T) {
 					})
 				}
 				for step := 2; step <= steps; step++ {
-					b.step(thing, step)
+					b.step(step)
 					time.Sleep(100 * time.Millisecond)
 				}
 				readers.Wait()
@@ -189,11 +188,10 @@ func TestDefaultReadsNeverGoBack(t *testing.T) {
 }
 
 func TestAReadOfImportsThatTheReplicasAgreeOnMakesNoFurtherCall(t *testing.T) {
-	const thing = "bridge/1"
 	inWorld(t, func(w *world) {
 		a, b, h := w.hindered(3)
 		for step := 1; step < 10; step++ {
-			b.step(thing, step)
+			b.step(step)
 			for _, m := range a.stores {
 				for m.Store.Imported(thing) < step {
 					time.Sleep(time.Millisecond)
@@ -201,7 +199,7 @@ func TestAReadOfImportsThatTheReplicasAgreeOnMakesNoFurtherCall(t *testing.T) {
 			}
 			h.set(h.delay)
 			for _, m := range a.stores {
-				_, err := routes["fact"](w, a.at(m), thing)
+				_, err := routes["fact"](w, a.at(m))
 				w.must(err)
 			}
 			h.mu.Lock()
