@@ -56,3 +56,19 @@ Places went by the ends of stamps, and within a boot by numbers. A dated report'
 An age gives no date. Such a place counts from the end of its stamp, as a plain one does, and such a withdrawal from the start, so that it takes no place which may be newer.
 
 **Cost.** A sensor whose clock is set back keeps its last place until its dates catch up. An aged withdrawal with no time token takes no place.
+
+## A clock that is set back
+
+Two eras then share some labels, and [no choice of skew by label](bugs/new-skew-moves-a-thing-back.md) serves both. A picture's sighting now has its era's zero, and takes that era's skew. An era that has met no partner takes the last one's, less what its own network's crossing shows.
+
+| For summaries | Result |
+| --- | --- |
+| Give each sighting its era, and send the best of each era | On paper. It needs a new format, which a partner on 0.2.0 would call malformed, and withdrawals across eras would all have to be sent. |
+| Never label a new era before a time that has been told | On paper. A clock that was once a year fast could never be put right. |
+| **Unfold the label** | Chosen. The origin adds what its home crossings show to have been set back, so each unfolded label lies in one era, and the importer finds the era from the same crossings. |
+
+I had taken it that a summary may use no crossing at all. Its basis covers the origin's home crossings, since cold entries need them.
+
+`TestAThingIsWhereItWasLastSeenWhateverTheClocks` restarts a partner with its clock up to 40 minutes off, and checks records and summaries against true time.
+
+**Cost.** Six bytes for each sighting in a picture. If no store's `time` file survived there is no home crossing, and only the summary can then misplace a thing, until the records come.

@@ -67,7 +67,7 @@ func NewOrder(e Evidence) *Order {
 		fmt.Fprintf(hash, "cap %q %d %d\n", era.Network, era.Era, o.caps[era])
 	}
 	hash.Sum(o.digest[:0])
-	o.skews = skewsOf(o.between)
+	o.skews = skewsOf(o.home, o.between)
 	return o
 }
 

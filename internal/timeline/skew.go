@@ -2,7 +2,6 @@ package timeline
 
 import (
 	"maps"
-	"math"
 	"slices"
 	"time"
 )
@@ -14,9 +13,14 @@ const skewGrain = 10 * time.Second
 // never were is left out. Unlike Floor they are estimates, and prove nothing.
 type Skews map[string][]Step
 
-// A Step is the skew of the labels from an era's zero to the next step, and of all earlier ones if it is the first.
-// Both are in milliseconds.
-type Step struct{ From, Ahead int64 }
+// A Step is the skew of an era and those that follow it, and of all earlier ones if it is the first. All are in milliseconds.
+type Step struct {
+	From  int64 // the label of the era's zero
+	Ahead int64
+	// Back is by how much the network's own crossings show its labels to have been set back, in all.
+	// With that added they never run twice through one stretch, and are said to be unfolded.
+	Back int64
+}
 
 // Skews returns those that each era's last crossings show. The caller must not change them.
 func (o *Order) Skews() Skews {
@@ -29,36 +33,79 @@ func (o *Order) Skews() Skews {
 // Equal reports whether two sets of skews are the same.
 func (s Skews) Equal(other Skews) bool { return maps.EqualFunc(s, other, slices.Equal) }
 
-// Correct returns a network's label, less its skew. It never falls as the label rises.
-func (s Skews) Correct(network string, label int64) int64 {
-	steps, most := s[network], int64(math.MaxInt64)
-	for i, step := range slices.Backward(steps) {
-		if label >= step.From || i == 0 {
-			return min(label-step.Ahead, most)
-		}
-		most = min(most, step.From-step.Ahead)
-	}
-	return label
+// Correct returns a label of the era whose zero is given, less its skew.
+func (s Skews) Correct(network string, zero, label int64) int64 {
+	return label - s.last(network, func(step Step) bool { return step.From <= zero }).Ahead
 }
 
-func skewsOf(between map[string]map[string][]Crossing) Skews {
-	last := lastCrossings(between)
-	skews, ahead := Skews{}, map[EraKey]int64{}
-	for _, era := range slices.SortedFunc(maps.Keys(last), EraKey.compare) {
-		steps, before := skews[era.Network], int64(0)
-		if steps != nil {
-			before = steps[len(steps)-1].Ahead
+// Unfold returns a label of the era whose zero is given in a form that needs no era. It depends on no other network's crossings.
+func (s Skews) Unfold(network string, zero, label int64) int64 {
+	return label + s.last(network, func(step Step) bool { return step.From <= zero }).Back
+}
+
+// CorrectUnfolded is Correct for what Unfold has returned.
+func (s Skews) CorrectUnfolded(network string, at int64) int64 {
+	step := s.last(network, func(step Step) bool { return step.From+step.Back <= at })
+	return at - step.Back - step.Ahead
+}
+
+func (s Skews) last(network string, begun func(Step) bool) Step {
+	for i, step := range slices.Backward(s[network]) {
+		if i == 0 || begun(step) {
+			return step
 		}
-		if _, reached := ahead[era]; !reached { // nothing says that its clock has been set
-			ahead[era] = before
+	}
+	return Step{}
+}
+
+func skewsOf(home map[EraKey][]Crossing, between map[string]map[string][]Crossing) Skews {
+	last := lastCrossings(between)
+	eras := slices.Compact(slices.SortedFunc(slices.Values(slices.AppendSeq(slices.Collect(maps.Keys(last)), maps.Keys(home))), EraKey.compare))
+	skews, ahead, back := Skews{}, map[EraKey]int64{}, setBacks(eras, home)
+	for i, era := range eras {
+		steps := skews[era.Network]
+		// An era that has met no other network goes by the one before it, or else by the first that has.
+		like := era
+		if steps != nil {
+			like = eras[i-1]
+		} else if k := slices.IndexFunc(eras[i:], func(e EraKey) bool { return e.Network == era.Network && last[e] != nil }); k >= 0 {
+			like = eras[i+k]
+		}
+		if _, reached := ahead[era]; !reached {
+			ahead[era] = ahead[like] + back[like] - back[era]
 			spread(last, ahead, era)
 		}
-		if steps == nil || ahead[era] != before {
-			skews[era.Network] = append(steps, Step{era.Era.Label(0).UnixMilli(), ahead[era]})
+		if steps == nil || ahead[era] != ahead[like] || back[era] != back[like] {
+			skews[era.Network] = append(steps, Step{era.Era.Label(0).UnixMilli(), ahead[era], back[era]})
 		}
 	}
 	maps.DeleteFunc(skews, func(_ string, steps []Step) bool { return len(steps) == 1 && steps[0].Ahead == 0 })
 	return skews
+}
+
+// setBacks returns the Back of each of some eras, which are in order.
+func setBacks(eras []EraKey, home map[EraKey][]Crossing) map[EraKey]int64 {
+	back := map[EraKey]int64{}
+	for i, era := range eras {
+		if i > 0 && eras[i-1].Network == era.Network {
+			back[era] = back[eras[i-1]]
+		}
+		for _, c := range home[era] {
+			if c.A == era && !c.OneWay {
+				c = c.reversed()
+			}
+			if c.A.Era < era.Era {
+				back[era] = max(back[era], back[c.A]+c.setBack())
+			}
+		}
+	}
+	return back
+}
+
+// setBack returns the least by which B's labels were behind A's, or zero.
+func (c Crossing) setBack() int64 {
+	least := max(0, c.A.Era.Label(0).UnixMilli()+c.Sent-c.B.Era.Label(0).UnixMilli()-c.Latest)
+	return least - least%skewGrain.Milliseconds()
 }
 
 // lastCrossings returns the last between each two eras, by A and then B.

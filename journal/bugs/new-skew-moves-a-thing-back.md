@@ -12,6 +12,8 @@
 
 **Cost.** None known.
 
-**Still open.** After a clock is set back, two eras share some labels, and the newer era's skew is taken for both: `clock-set-back-moves-a-thing`. Giving each location its era would not do: a summary keeps only the best of its network's locations, and must do so without the crossings between networks.
+**A clock that is set back.** After a clock is set back, two eras share some labels, and the newer era's skew was taken for both. Giving each location its era would not do: a summary keeps only the best of its network's locations, and must do so without the crossings between networks.
 
 A model then gave the repeated stretch the older era's skew. The test passed, and its mirror failed: a location of the new era lost to a partner's that was 40 minutes older. No other choice of skew can help: a kept location has a network and a label, and no era. A label in the repeated stretch stands for two true times, and another network's location between them needs opposite answers for the two. A fix needs the era in the picture's files and in summaries, and an order of a network's own eras that holds before any crossing.
+
+That is [now built](../places.md#a-clock-that-is-set-back), with no era in summaries.

@@ -32,7 +32,7 @@ type Sighting struct {
 	Teller    *record.Teller
 	Lineage   verdict.Lineage
 	Bulletin  string // if that is its lineage
-	At        int64  // the label of its stamp's end, in Unix milliseconds
+	At        int64  // the unfolded label of its time, in Unix milliseconds: see timeline.Step
 	Place     geometry.Place
 }
 

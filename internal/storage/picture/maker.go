@@ -202,6 +202,9 @@ func placing(policy *verdict.Policy, sightings []run.Sighting) (kept []summary.S
 		return nil, len(sightings) > 0
 	}
 	bids := bidsOf(policy, sightings)
+	for i, b := range bids { // a summary may depend on no other network's crossings
+		bids[i].at = moment{label: policy.Order.Skews().Unfold(b.Teller.Network, b.EraZero, b.At)}
+	}
 	stands := standsAmong(policy, bids)
 	slices.SortFunc(bids, func(a, b bid) int {
 		return cmp.Or(b.compare(a), record.CompareTellers(a.Teller, b.Teller), cmp.Compare(a.Attribute, b.Attribute), cmp.Compare(a.Lineage, b.Lineage), cmp.Compare(a.Bulletin, b.Bulletin))
@@ -211,7 +214,7 @@ func placing(policy *verdict.Policy, sightings []run.Sighting) (kept []summary.S
 		// Another network can take back a bulletin's place, or bring a point that lies on a shape.
 		bulletin := b.Lineage == verdict.Bulletin
 		if bulletin && !b.Known() || stands(b) && (!outbid || b.Shape != "" && !shapes[b.Shape]) {
-			kept = append(kept, summary.Sighting{Attribute: b.Attribute, Teller: b.Teller, Lineage: b.Lineage, Bulletin: b.Bulletin, At: b.At, Place: b.Place})
+			kept = append(kept, summary.Sighting{Attribute: b.Attribute, Teller: b.Teller, Lineage: b.Lineage, Bulletin: b.Bulletin, At: b.at.label, Place: b.Place})
 			outbid, shapes[b.Shape] = outbid || !bulletin, !bulletin
 		}
 	}

@@ -52,11 +52,14 @@ type bid struct {
 	at    moment
 }
 
-// A moment orders sightings. Those of one network go by their labels whatever its skews, as its summaries need.
+// A moment orders sightings.
 type moment struct{ corrected, label int64 }
 
 func timeOf(policy *verdict.Policy, s *run.Sighting) moment {
-	return moment{policy.Order.Skews().Correct(s.Teller.Network, s.At), s.At}
+	if s.EraZero == 0 {
+		return moment{policy.Order.Skews().CorrectUnfolded(s.Teller.Network, s.At), s.At}
+	}
+	return moment{policy.Order.Skews().Correct(s.Teller.Network, s.EraZero, s.At), s.At}
 }
 
 func (m moment) compare(other moment) int {

@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"entente/internal/answer"
+	"entente/internal/format/summary"
 	"entente/internal/model/geometry"
 	"entente/internal/record"
-	"entente/internal/testkit/knownissue"
 	"entente/internal/timeline"
 	"entente/internal/verdict"
 )
@@ -203,7 +203,49 @@ func TestAClockThatIsSetBackMovesNoThing(t *testing.T) {
 	older.Stamp, newer.Stamp.Latest = record.Stamp{Era: ahead.Era, Earliest: hour, Latest: hour}, hour+100
 	policy := policyWith(t, "1", timeline.Evidence{Crossings: []timeline.Crossing{{A: eraKey(0, 0), B: ahead}, {A: eraKey(0, 0), B: mended, Sent: sent, Back: sent}}})
 	got := look(filled(policy, older, newer)).Stored[bridge]
-	knownissue.Shows(t, "clock-set-back-moves-a-thing", got.Place() == geometry.PlaceOf(there), "it is drawn at %v", got.Position)
+	if got.Place() != geometry.PlaceOf(here) {
+		t.Errorf("it is drawn at %v", got.Position)
+	}
+}
+
+// A partner restarts now and then with its clock set either way, and both networks locate a thing as they go.
+func TestAThingIsWhereItWasLastSeenWhateverTheClocks(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(300) {
+		rng, linked := rand.New(rand.NewPCG(seed, 2)), seed%3 > 0
+		var evidence timeline.Evidence
+		var records []record.Record
+		var era timeline.EraKey
+		var zero, now time.Duration
+		var want string
+		for n := range 2 + rng.IntN(10) {
+			if now += time.Duration(1+rng.IntN(30)) * time.Minute; n == 0 || rng.IntN(3) == 0 {
+				label := epoch.Add(now + time.Duration(rng.IntN(81)-40)*time.Minute)
+				next := timeline.EraKey{Network: partner, Era: max(record.NewEra(label, 0), record.NewEra(era.Era.Label(time.Minute), 0))}
+				if n > 0 {
+					evidence.Crossings = append(evidence.Crossings, timeline.Crossing{A: era, B: next, Sent: (now - zero).Milliseconds(), OneWay: true})
+				}
+				if era, zero = next, now; linked {
+					evidence.Crossings = append(evidence.Crossings, timeline.Crossing{A: eraKey(0, 0), B: era, Sent: now.Milliseconds(), Back: now.Milliseconds()})
+				}
+			}
+			want = fmt.Sprintf(`{"type":"Point","coordinates":[%d,50]}`, 50-n)
+			r, since := said(tellerOf(1, n, 2), 1, 0, want), now+30*time.Second-zero
+			if r.Stamp.Era = era.Era; linked && rng.IntN(2) == 0 {
+				r.Teller, r.Stamp.Era, since = tellerOf(0, n, 2), eraOf(0, 0), since+zero
+			}
+			r.Stamp.Earliest, r.Stamp.Latest = int32(since/record.Tick), int32(since/record.Tick)
+			records = append(records, r)
+		}
+		policy := policyWith(t, "1", evidence)
+		early := filled(policy, slices.DeleteFunc(slices.Clone(records), func(r record.Record) bool { return r.Teller.Network == partner })...)
+		summarize(t, early, summary.All, nil, records, nil)
+		for from, p := range map[string]*Partition{"records": filled(policy, records...), "summary": early} {
+			if got := look(p).Stored[bridge]; got.Place() != geometry.PlaceOf(want) {
+				t.Fatalf("seed %d: from its %s it is drawn at %v, want %s", seed, from, got.Position, want)
+			}
+		}
+	}
 }
 
 func TestWhatIsShareableIsWhatAPartnerSees(t *testing.T) {

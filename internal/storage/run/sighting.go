@@ -20,6 +20,7 @@ type Sighting struct {
 	geometry.Place
 	Seq      uint64
 	At       int64  // see seenAt
+	EraZero  int64  // the label at which its era began; zero in a summary, where At is unfolded
 	Bulletin string // if that is its lineage
 }
 
@@ -76,7 +77,7 @@ func speaksOfPlace(r *record.Record) bool {
 // appendSighting takes a record that speaksOfPlace. A location that is nowhere says nothing.
 func (d *Reducer) appendSighting(all []Sighting, r *record.Record) []Sighting {
 	lineage, ref := verdict.LineageOf(r)
-	s := Sighting{Post: Post{r.Attribute, r.Teller, lineage, r.HomeOnly, record.IsBackdated(r.Confidence)}, Seq: r.Seq, At: seenAt(r)}
+	s := Sighting{Post: Post{r.Attribute, r.Teller, lineage, r.HomeOnly, record.IsBackdated(r.Confidence)}, Seq: r.Seq, At: seenAt(r), EraZero: LabelMS(record.Stamp{Era: r.Stamp.Era})}
 	if lineage == verdict.Bulletin {
 		s.Bulletin = ref
 	}
@@ -107,7 +108,7 @@ func PruneSightings(all []Sighting) []Sighting {
 		// Of two copies the earlier stands, so that a retry does not make a sighting newer.
 		return cmp.Or(strings.Compare(a.Attribute, b.Attribute),
 			cmp.Compare(a.marks(), b.marks()), cmp.Compare(b.turn(), a.turn()), cmp.Compare(b.Seq, a.Seq), cmp.Compare(bit(a.IsPoint(), 1), bit(b.IsPoint(), 1)),
-			cmp.Compare(a.At, b.At), ComparePlaces(a.Place, b.Place), strings.Compare(a.Bulletin, b.Bulletin))
+			cmp.Compare(a.EraZero, b.EraZero), cmp.Compare(a.At, b.At), ComparePlaces(a.Place, b.Place), strings.Compare(a.Bulletin, b.Bulletin))
 	})
 	kept := all[:0]
 	for _, s := range all {
@@ -160,6 +161,7 @@ func (w *Writer) Sightings(all []Sighting) {
 		w.Teller(s.Teller)
 		w.Number(s.Seq)
 		w.Number(uint64(s.At))
+		w.Number(uint64(s.EraZero))
 		if w.Place(s.Place); s.Lineage == verdict.Bulletin {
 			w.Text(s.Bulletin)
 		}
@@ -171,7 +173,7 @@ func (r *Reader) Sightings(all []Sighting) []Sighting {
 	for r.More() {
 		marks := r.Byte()
 		post := Post{r.Word(), r.Teller(), verdict.Lineage(marks &^ postBackdated >> 1), marks&postHomeOnly != 0, marks&postBackdated != 0}
-		s := Sighting{Post: post, Seq: r.Number(), At: int64(r.Number())}
+		s := Sighting{Post: post, Seq: r.Number(), At: int64(r.Number()), EraZero: int64(r.Number())}
 		if r.Place(&s.Place); s.Lineage == verdict.Bulletin {
 			s.Bulletin = r.Text()
 		}
