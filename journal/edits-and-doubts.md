@@ -20,7 +20,7 @@ In the rule, a witness's most cautious value keeps its whole vote, so that an ol
 - *An edit that is loaded again.* With saying again simply deleted, a closure that was reloaded after a crew's "open" left the road open, in no queue. So the doubt is sent again, at most once a window. That also completes an import that died between its two batches.
 - *A doubt is its loader's word too.* The loader's next report ends it whatever the stamps, so an old sheet must be held back by a doubt as it is by an edit.
 - *A home-only row that is put back* would have withdrawn a shared warning, and kept its own doubt at home. The warning now stands.
-- *A partner's export* cannot be ordered against the loader's edits, so its untouched row would still have brought back an ended closure. An edit now cites when its export was made, and only that export can put it back. An older export of the loader's own network still can, since loading one is a way to undo.
+- *A partner's export* cannot be ordered against the loader's edits, so its untouched row would still have brought back an ended closure. An edit now cites when its export was made, with the era (by the time alone, a test took two networks' exports of one tick for the same), and only that export can put it back. An older export of the loader's own network still can, since loading one is a way to undo.
 
 **Checked.** `TestNoSheetEndsWhatWasSaidAfterItsExport` lost its excuse for a halved vote, and now counts a reloaded edit as said at that load. 400 new stories of 14 steps passed. With the doubt taken out, its usual 24 fail.
 

@@ -51,8 +51,8 @@ func (c *comparison) labelsOf(l answer.List) (from, to time.Time) {
 	return l.At.Add(min(0, ahead) - c.mapping.Accuracy), l.At.Add(max(0, ahead) + c.mapping.Accuracy)
 }
 
-// name tells the export from others, in its edits' cites.
-func (m *making) name() string { return m.at.UTC().Format(time.RFC3339Nano) }
+// name tells the export from others, in its edits' cites. Two networks' times may read alike.
+func (m *making) name() string { return m.at.UTC().Format(time.RFC3339Nano) + " era=" + m.era.Name() }
 
 // follows reports whether the row is known to have been exported after a word of its loader's:
 // by its time, or because it shows a word of that load or a later one.

@@ -34,15 +34,6 @@ func (s Scope) Reads(name string) bool {
 	return slices.ContainsFunc(s.attributes, func(a attribute) bool { return a.name == name })
 }
 
-// Attributes returns the names of those that the mapping gives.
-func (s Scope) Attributes() []string {
-	names := make([]string, len(s.attributes))
-	for i := range s.attributes {
-		names[i] = s.attributes[i].name
-	}
-	return names
-}
-
 // Names reports whether the mapping could give a row the name that another did, with a crosswalk or without.
 func (s Scope) Names(thing string, byCrosswalk bool) bool {
 	id, prefixed := strings.CutPrefix(thing, s.prefix)
