@@ -66,7 +66,16 @@ Examples:
   entente restore last-year.entente --keys norvale`
 }
 
-func (c *restoreCmd) Run(ctx context.Context) error { return c.load(ctx, (*client.Client).Restore) }
+func (c *restoreCmd) Run(ctx context.Context) error {
+	if err := c.load(ctx, (*client.Client).Restore); err != nil {
+		return err
+	}
+	api, err := c.connect()
+	if err == nil {
+		listReadmitted(ctx, api, os.Stderr)
+	}
+	return err
+}
 
 func (c *loadFlags) load(ctx context.Context, load func(*client.Client, context.Context, io.Reader) (client.Loaded, error)) error {
 	f, err := os.Open(c.File)

@@ -79,3 +79,18 @@ func TestAnEarlierFileIsReplacedOnlyIfItsLabelShowsItNeedless(t *testing.T) {
 		})
 	}
 }
+
+func TestARestoreListsWhomItLetsIn(t *testing.T) {
+	t.Parallel()
+	l := labtest.Start(t, 1, 1, "norvale")
+	store := l.Select("norvale", lab.Store)[0]
+	operators, _ := newOperators(t, "norvale")
+	person := operators["norvale"]
+	person.env = append(person.env, "ENTENTE_URL="+store.URL, "ENTENTE_TOKEN="+l.Networks["norvale"].OperatorToken, "DATA="+store.Dir)
+	person.must(`for name in before since; do entente source enrol $name --authority Roads --level responder; done; entente source revoke before
+		entente backup nightly; entente restore nightly 2> said; ! test -s said`)
+	l.Do("kill", store.Name)
+	person.must(`rm $DATA/*`)
+	l.Do("start", store.Name)
+	person.must(`until entente status --stale; do sleep 0.2; done; entente restore nightly 2> said; grep '"since" (source)' said && ! grep '"before"' said`)
+}

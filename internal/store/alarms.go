@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"entente/internal/placement"
 	"entente/internal/platform/alarm"
 	"entente/internal/record"
 )
@@ -36,7 +37,11 @@ func (s *Store) notePartnerFault(partner string, err error) {
 // peersDown returns the stores that share a partition with this one, and do not answer.
 func (s *Store) peersDown(l layout) []string {
 	held := partitionsWhere(func(p record.Partition) bool { return l.holds(s.name, p) })
-	return slices.DeleteFunc(replicasOf(l, held), func(name string) bool { return !s.peer(name).dead() })
+	names := replicasOf(l, held)
+	for _, p := range s.unready(l) { // which may be waiting for the stores that it is leaving
+		names = append(names, slices.DeleteFunc(slices.Clone(l.holders(p)), func(name string) bool { return slices.Contains(names, name) })...)
+	}
+	return slices.DeleteFunc(names, func(name string) bool { return !s.peer(name).dead() })
 }
 
 // HasMajority reports whether, as far as this store knows, every partition has one.
@@ -56,10 +61,13 @@ func (s *Store) withoutMajority(l layout) (stuck []record.Partition, down []stri
 		return nil, nil
 	}
 	return partitionsWhere(func(p record.Partition) bool {
-		replicas := l.now.Replicas(p)
-		return len(slices.DeleteFunc(slices.Clone(replicas), func(name string) bool {
-			return slices.Contains(down, name) || !s.peer(name).counts(p)
-		})) < majority(replicas)
+		lacks := func(m *placement.Map) bool {
+			return len(slices.DeleteFunc(slices.Clone(m.Replicas(p)), func(name string) bool {
+				return slices.Contains(down, name) || !s.peer(name).counts(p)
+			})) < majority(m.Replicas(p))
+		}
+		// One that is still to be copied needs a majority of the map that it is leaving too.
+		return lacks(l.now) || slices.ContainsFunc(l.before, lacks) && l.holds(s.name, p) && !s.ready(l, p)
 	}), down
 }
 

@@ -7,21 +7,6 @@ import (
 	"entente/internal/testkit/knownissue"
 )
 
-func TestTwoBadStoresOfThreeStopNoReadOfAWholeThird(t *testing.T) {
-	inWorld(t, func(w *world) {
-		n := w.found("norvale", 3)
-		w.boot()
-		n.populate(20)
-		time.Sleep(3 * time.Second)
-		n.stores[2].stop()
-		n.restart(n.stores[1], emptied)
-		_, besideDead := n.api().Status(w.Context())
-		n.restart(n.stores[2], emptied)
-		_, besideEmpty := n.api().Status(w.Context())
-		knownissue.Shows(w.T, "two-bad-of-three", besideDead != nil && besideEmpty != nil, "reads give %v, and then %v", besideDead, besideEmpty)
-	})
-}
-
 func TestTheJournalOfArrivalsOutlastsACrash(t *testing.T) {
 	inWorld(t, func(w *world) {
 		a, b := w.pair(3)

@@ -1,7 +1,6 @@
 package store_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -9,19 +8,6 @@ import (
 	"entente/internal/control/account"
 	"entente/internal/testkit/knownissue"
 )
-
-func TestWhoeverWasRevokedSinceTheBackupStaysOutAfterARestore(t *testing.T) {
-	inWorld(t, func(w *world) {
-		n := w.found("norvale", 1)
-		w.boot()
-		file := n.backup()
-		dismissed := n.dismiss()
-		n.loseEveryDisk()
-		n.restore(file)
-		_, err := dismissed.Status(w.Context())
-		knownissue.Shows(w.T, "revocation-lost-with-every-disk", err == nil, "the revoked reader gets %v", err)
-	})
-}
 
 func TestAnHonestPartnerNeverStopsAtItsAccountsLimit(t *testing.T) {
 	inWorld(t, func(w *world) {
@@ -48,16 +34,5 @@ func TestABudgetOfDocumentsIsRenewed(t *testing.T) {
 		time.Sleep(time.Minute)
 		err := n.state().MaySign(charter.NewRevocation(n.identity(), "thief"))
 		knownissue.Shows(w.T, "limits-last-a-lifetime", err != nil, "%v", err)
-	})
-}
-
-func TestACodeIsNeverGrantedTwice(t *testing.T) {
-	inWorld(t, func(w *world) {
-		n := w.found("norvale", 3)
-		w.boot()
-		code := n.code(n.source("crew"))
-		var errs []error
-		n.twice(func(at *machine, turn int) { errs = append(errs, n.redeem(at, code, fmt.Sprint(turn))) })
-		knownissue.Shows(w.T, "code-granted-twice", errs[0] == nil && errs[1] == nil, "the two devices get %v", errs)
 	})
 }

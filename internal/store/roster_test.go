@@ -160,3 +160,16 @@ func TestACodeThatWasGrantedTwiceRaisesAnAlarm(t *testing.T) {
 		w.await(time.Minute, n.raised("enrolment_clash", false))
 	})
 }
+
+// With one holder of the grant rolled back and the other away, no store in reach knows that the code was used.
+func TestACodeThatIsGrantedTwiceRaisesAnAlarmThatNamesIt(t *testing.T) {
+	inWorld(t, func(w *world) {
+		n := w.found("norvale", 3)
+		w.boot()
+		code := n.code(n.source("crew"))
+		n.twice(func(at *machine, turn int) { w.must(n.redeem(at, code, fmt.Sprint(turn))) })
+		w.must(n.alarmed(`Two devices have redeemed the code of "crew"`)())
+		w.must(n.api().Revoke(w.Context(), "crew"))
+		w.await(time.Minute, n.raised("enrolment_clash", false))
+	})
+}
