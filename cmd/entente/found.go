@@ -107,6 +107,7 @@ type syncCmd struct {
 	Folder string   `arg:"" help:"The network's folder."`
 	URL    []string `help:"Call this store, in place of those in the map." placeholder:"URL" xor:"from"`
 	From   string   `help:"Call no store, and take in the file that 'entente publish --reply' wrote." placeholder:"FILE" xor:"from"`
+	takeOverFlag
 }
 
 func (*syncCmd) Help() string {
@@ -123,14 +124,20 @@ func (c *syncCmd) Run(ctx context.Context) error {
 		return err
 	}
 	defer s.Close()
-	if c.From != "" {
+	if c.From != "" && c.TakeOver {
+		return errors.New("--take-over needs a running store, so it cannot go with --from")
+	} else if c.From != "" {
 		return c.takeInFile(s)
 	}
-	if err = s.Fetch(ctx, c.URL, false); err == nil {
+	var said string
+	if err = s.Fetch(ctx, c.URL, false); err == nil && c.TakeOver {
+		said, err = takeOver(s.Network, "")
+	}
+	if err == nil {
 		err = s.Commit(ctx)
 	}
 	if err == nil {
-		fmt.Printf("The folder and the running network hold the same %d documents.\n", len(s.State.Held()))
+		fmt.Printf("The folder and the running network hold the same %d documents.%s\n", len(s.State.Held()), said)
 	}
 	return err
 }

@@ -16,8 +16,19 @@ type governed struct {
 	Offline bool     `help:"Call no store: the nodes have not started, or this machine cannot reach them."`
 	URL     []string `help:"Call this store, in place of those in the map." placeholder:"URL"`
 
-	voids bool // the command voids each of a key's documents that it has not seen
-	final bool // it cannot be undone, so it must know all that a majority knows
+	voids     bool // the command voids each of a key's documents that it has not seen
+	takesOver bool // see takeOverFlag
+	final     bool // it cannot be undone, so it must know all that a majority knows
+}
+
+type takeOverFlag struct {
+	TakeOver bool `help:"Make this folder's nodes the network's only site: every other machine that runs as this network stands down, and partners shut it out. Never in a rehearsal."`
+}
+
+// takeOver adds a line to what a command has said.
+func takeOver(n *found.Network, said string) (string, error) {
+	err := n.TakeOver()
+	return fmt.Sprintf("%s\nThese nodes are now site %d of %s. Any other machine stands down once this site or a partner reaches it.", said, n.State.Site(n.Name()), n.Name()), err
 }
 
 // change brings the folder up to date, runs act, then saves and publishes the
@@ -25,6 +36,9 @@ type governed struct {
 func (g *governed) change(ctx context.Context, act func(*found.Network) (string, error)) error {
 	return g.read(ctx, func(s *found.Session) error {
 		said, err := act(s.Network)
+		if err == nil && g.takesOver {
+			said, err = takeOver(s.Network, said)
+		}
 		if err != nil {
 			return err
 		}

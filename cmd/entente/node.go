@@ -136,6 +136,7 @@ type nodeDrainCmd struct {
 	governed
 	Names []string `arg:"" help:"The stores and gateways to take out."`
 	dryRunFlag
+	takeOverFlag
 }
 
 func (*nodeDrainCmd) Help() string {
@@ -143,6 +144,7 @@ func (*nodeDrainCmd) Help() string {
 }
 
 func (c *nodeDrainCmd) Run(ctx context.Context) error {
+	c.takesOver = c.TakeOver
 	return c.remap(ctx, c.DryRun, func(*found.Network) (found.Change, error) { return found.Change{Drain: c.Names}, nil })
 }
 

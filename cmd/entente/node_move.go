@@ -11,14 +11,16 @@ import (
 type nodeMoveCmd struct {
 	governed
 	Nodes string `arg:"" help:"A TOML file of [[store]] and [[gateway]] tables, with the nodes' present names and their new addresses."`
+	takeOverFlag
 }
 
 func (*nodeMoveCmd) Help() string {
 	return `The nodes keep their keys and their disks. If they have already left their old addresses, add --offline: they learn of the move from their folders.
+If the old machines may come back, add --take-over, unless this is a rehearsal.
 
 Examples:
 
-  entente node move norvale new-site.toml --offline`
+  entente node move norvale new-site.toml --offline --take-over`
 }
 
 func (c *nodeMoveCmd) Run(ctx context.Context) error {
@@ -26,6 +28,7 @@ func (c *nodeMoveCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	c.takesOver = c.TakeOver
 	return c.change(ctx, func(n *found.Network) (string, error) {
 		lines := []string{fmt.Sprintf("Nodes moved: %d. Do not provision them again.", len(specs))}
 		for _, s := range specs {
@@ -35,6 +38,9 @@ func (c *nodeMoveCmd) Run(ctx context.Context) error {
 				lines = append(lines, fmt.Sprintf("The folder of %s is not here. Copy %s/documents into it, put the new addresses in its node.toml, "+
 					"and restart it. Its api.pem names the old host.", s.Name, c.Folder))
 			}
+		}
+		if c.Offline && !c.TakeOver {
+			lines = append(lines, "Old machines that come back will serve clients until they are told. Unless this is a rehearsal, run this again with --take-over.")
 		}
 		return strings.Join(lines, "\n"), n.Move(specs...)
 	})

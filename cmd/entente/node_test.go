@@ -167,3 +167,27 @@ func TestMachinesWhoseKeysWereRetiredWhileTheyWereOffServeNothing(t *testing.T) 
 		t.Error("they confirm reports again")
 	}
 }
+
+func TestATakeoverStandsTheOldMachineDownUntilItIsAskedToHandOver(t *testing.T) {
+	t.Parallel()
+	l := labtest.Start(t, 1, 1, "norvale")
+	operators, _ := newOperators(t, "norvale")
+	person := operators["norvale"]
+	port, release, err := ports.Reserve(2)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer release()
+	url, old := fmt.Sprintf("http://127.0.0.1:%d", port+1), l.Select("norvale", lab.Store)[0]
+	person.env = append(person.env, "ENTENTE_URL="+url, "OLD="+old.URL, "ENTENTE_TOKEN="+l.Networks["norvale"].OperatorToken, "N="+l.Networks["norvale"].Folder)
+	person.must(`ENTENTE_URL=$OLD entente report bridge/1 status closed --token= --dir ` + l.Dir)
+	l.Do("kill", l.Select("norvale", lab.Gateway)[0].Name) // which would tell it of the move
+	person.must(fmt.Sprintf(`printf '[[store]]\nname="norvale-store-1"\naddress="127.0.0.1:%d"\nurl="%s"\ndata="data"\n' > site.toml
+		cp -r $N apart; entente node move apart site.toml --offline --take-over | grep "now site 1"
+		entente serve apart/nodes/norvale-store-1 2> new.log &
+		until entente accept-loss; do sleep 0.2; done
+		until entente status --stale --url $OLD 2>&1 | grep "another site has taken"; do sleep 0.2; done
+		! entente why bridge/1 | grep closed
+		entente sync apart --url $OLD
+		until entente why bridge/1 | grep closed; do sleep 0.2; done`, port, url))
+}

@@ -51,6 +51,8 @@ var errAwaited = problem(http.StatusServiceUnavailable, "this store is not yet p
 // lossRoutes are served by a store that has yet to join too, since all the others may be gone for good.
 var lossRoutes = map[string]bool{"POST /v1/restore": true, "POST /v1/loss/accept": true}
 
+var documentRoutes = map[string]bool{"GET /v1/documents": true, "POST /v1/documents": true}
+
 // Nor can a store judge one if it may have missed a revocation while it was down.
 var errStarting = problem(http.StatusServiceUnavailable, "this store is starting, and has yet to meet the others")
 
@@ -61,10 +63,12 @@ func (s *Server) authorize(r *http.Request, access Access) (trust.Claims, error)
 	} else if drained && !lossRoutes[r.Pattern] {
 		return trust.Claims{}, errAwaited
 	}
-	if err := s.Store.Moved(); err != nil {
+	// Documents are how a superseded store is told to hand over, or that its site is the network's again.
+	told := s.Board.State().Superseded() && documentRoutes[r.Pattern]
+	if err := s.Store.Moved(); err != nil && !told {
 		return trust.Claims{}, problem(http.StatusServiceUnavailable, "this process no longer serves its store: %v", err)
 	}
-	if !drained && !s.Store.Informed() {
+	if !drained && !told && !s.Store.Informed() {
 		return trust.Claims{}, errStarting
 	}
 	token, ok := bearerOf(r)

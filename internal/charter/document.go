@@ -25,6 +25,7 @@ const (
 	kindRoster           = "roster"
 	kindSettled          = "settled"
 	kindAddresses        = "addresses"
+	kindSite             = "site"
 	kindLoss             = "loss"
 	kindLossEnd          = "loss-end"
 	kindRevocation       = "revocation"
@@ -75,6 +76,7 @@ var kinds = []kind{
 	{name: kindRoster, newBody: fresh[layout], byRoot: true, places: true, budgetMiB: 8, vital: true},
 	{name: kindSettled, newBody: fresh[settled], byStore: true, budgetMiB: 4, vital: true},
 	{name: kindAddresses, newBody: fresh[addresses], byRoot: true, places: true, homeOnly: true},
+	{name: kindSite, newBody: fresh[site], byRoot: true, places: true, budgetMiB: 1, vital: true},
 	{name: kindLoss, newBody: fresh[Loss], byStore: true, homeOnly: true},
 	{name: kindLossEnd, newBody: fresh[lossEnd], byStore: true, homeOnly: true},
 	{name: kindHomeRevocation, newBody: fresh[homeRevocation], byRoot: true, byStore: true, homeOnly: true},

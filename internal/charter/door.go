@@ -81,7 +81,7 @@ func (s *State) undoneBy(next *State) error {
 
 func (s *State) dependsOn(e *entry) bool {
 	switch b := e.body.(type) {
-	case *layout, *addresses:
+	case *layout, *addresses, *site:
 		return true
 	case *credential:
 		key, _ := s.Key(s.Home(), b.Key.ID())

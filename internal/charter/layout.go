@@ -208,7 +208,7 @@ func (s *State) LatestMap() *placement.Map {
 
 // StartingDocuments returns those from which it follows where home's nodes are, and who is shut out.
 func (s *State) StartingDocuments() []Document {
-	kinds := append([]string{trust.KindRotation, trust.KindCredential, kindRetirement, kindMap, kindSettled, kindAddresses}, revocationKinds...)
+	kinds := append([]string{trust.KindRotation, trust.KindCredential, kindRetirement, kindMap, kindSettled, kindAddresses, kindSite}, revocationKinds...)
 	return s.documents(func(h Held) bool { return h.Anchor == s.home && slices.Contains(kinds, h.Kind) })
 }
 

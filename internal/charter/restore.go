@@ -55,7 +55,7 @@ func (s *State) Restore(by trust.Signer, docs ...Document) (*State, error) {
 	return next, errors.Join(refused, err)
 }
 
-// withoutOtherMachines drops new addresses, each map that does not follow on from those held or
+// withoutOtherMachines drops new addresses and their sites, each map that does not follow on from those held or
 // that moves a partition, a store or a gateway, and the word of a move that has not been made here.
 func (s *State) withoutOtherMachines(entries []*entry) []*entry {
 	var offered []*placement.Map
@@ -78,6 +78,8 @@ func (s *State) withoutOtherMachines(entries []*entry) []*entry {
 		switch b := e.body.(type) {
 		case *addresses:
 			return true
+		case *site:
+			return !s.Has(b.needs())
 		case *layout:
 			return !slices.ContainsFunc(kept, func(m *placement.Map) bool { return m.ID == b.m.ID })
 		case *settled:

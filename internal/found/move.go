@@ -69,3 +69,6 @@ func (n *Network) moveNode(spec Spec) (*Node, error) {
 	node.Identity, node.Debug, node.Seeds = old.Identity, old.Debug, old.Seeds
 	return node, node.check()
 }
+
+// TakeOver makes the nodes of the latest map, where they now are, the network's only site. Any other that hears of it stands down.
+func (n *Network) TakeOver() error { return n.Add(n.State.NewSite(n.Root)...) }

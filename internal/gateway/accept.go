@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"strings"
 	"sync"
@@ -53,9 +54,10 @@ func (g *Gateway) greet(ctx, proving context.Context, w *wire) bool {
 	socket.Tune(w.Conn)
 	stop := context.AfterFunc(proving, func() { _ = w.SetDeadline(time.Now()) })
 	defer stop()
-	config := g.tlsConfig()
+	config, site := g.tlsConfig(), uint64(0)
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		if theirs := hello.SupportedProtos; len(theirs) == 1 && theirs[0] != protocol && strings.HasPrefix(theirs[0], "entente/") {
+		site = siteOf(hello.SupportedProtos)
+		if theirs := hello.SupportedProtos; len(theirs) > 0 && theirs[0] != protocol && strings.HasPrefix(theirs[0], "entente/") {
 			g.note(Target{}, wrongVersion(fmt.Sprintf("%.16q", theirs[0])))
 		}
 		return nil, nil //nolint:nilnil // this keeps the config, which refuses such a caller
@@ -80,13 +82,21 @@ func (g *Gateway) greet(ctx, proving context.Context, w *wire) bool {
 		_, _ = secure.Write([]byte{byte(answer)}) // a courtesy
 		return false
 	}
+	if proof, err := g.unlessSuperseded(peer.Network, site); err != nil {
+		if g.note(Target{}, troubleOf(err)); h.Use == useControl {
+			_, _ = secure.Write(append([]byte{byte(signalFormerSite)}, proof...)) // it dials again
+			_ = secure.CloseWrite()
+			_, _ = io.Copy(io.Discard, secure) // or a reset could overtake the proof
+		}
+		return false
+	}
 	if h.Use == useControl && stop() {
-		if err := g.copies.admit(peer, h); err != nil {
+		if err := g.copies.admit(peer, h, site); err != nil {
 			g.note(Target{}, troubleOf(err))
 			return false
 		}
 		l := g.newLink(ctx, peer, certificate, Target{Network: peer.Network})
-		l.hello = h
+		l.hello, l.site = h, site
 		g.note(l.target, troubleOf(l.run(w, secure, false)))
 		return false
 	}

@@ -61,6 +61,8 @@ func (l *link) listen(control io.Reader, admitted func()) error {
 			l.proof.echoed.Store(int64(e.Sent))
 		case signalNotInTreaty:
 			return Trouble{NotInTreaty, "the treaty in force at the partner does not name this network"}
+		case signalFormerSite:
+			return l.hearSuperseded(in)
 		case signalWrongKey:
 			return Trouble{WrongKey, "the partner does not accept this gateway's key under the root key that its treaty pins"}
 		default:
@@ -194,6 +196,9 @@ func (l *link) acknowledged() (progress bool) {
 
 func (l *link) obey() error {
 	if _, err := l.g.admit(l.certificate); err != nil {
+		return err
+	}
+	if _, err := l.g.unlessSuperseded(l.peer.Network, l.site); err != nil && !l.dialler() {
 		return err
 	}
 	l.g.mu.Lock()

@@ -28,6 +28,7 @@ type copies struct {
 
 // callers is the processes that have dialled with one gateway's key.
 type callers struct {
+	site      uint64    // the latest that any has named
 	met       []process // the first first
 	last      process
 	returns   int // how often an earlier one has displaced a later
@@ -35,19 +36,19 @@ type callers struct {
 	refusedAt time.Time
 }
 
-// admit refuses a process that has been found to run beside an earlier one.
-func (c *copies) admit(peer rpc.Peer, h hello) error {
+// admit refuses a process that has been found to run beside an earlier one of its site, or one of a later site.
+func (c *copies) admit(peer rpc.Peer, h hello, site uint64) error {
 	const remembered = 16
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.callers == nil {
 		c.callers = map[rpc.Peer]*callers{}
 	}
-	if c.callers[peer] == nil {
-		c.callers[peer] = &callers{}
+	if c.callers[peer] == nil || c.callers[peer].site < site {
+		c.callers[peer] = &callers{site: site}
 	}
 	known, caller := c.callers[peer], process(h.Link[:len(process{})])
-	if slices.Contains(known.refused, caller) {
+	if site < known.site || slices.Contains(known.refused, caller) {
 		known.refusedAt = time.Now()
 		return Trouble{Refused, describeCopy(peer)}
 	}
@@ -66,7 +67,7 @@ func (c *copies) admit(peer rpc.Peer, h hello) error {
 
 func describeCopy(peer rpc.Peer) string {
 	return fmt.Sprintf("two processes have dialled as %s of %s, so a copy of that network is running, and the later is refused. "+
-		"Have its operator switch the copy off, and then restart the real gateway", peer.Node, peer.Network)
+		"Have its operator switch the copy off and restart the real gateway, or run 'entente sync --take-over' at the real site", peer.Node, peer.Network)
 }
 
 func (c *copies) alarms() map[string]string { return c.refusedWithin(alarm.Linger) }

@@ -189,6 +189,7 @@ func (g *Gateway) dial(ctx context.Context, target Target, segment int, connecte
 	socket.Tune(raw)
 	d.wire, d.address, d.segment = &wire{Conn: raw}, target.Address, segment
 	config := g.tlsConfig()
+	config.NextProtos = protocolsOf(g.currentTerms().Site)
 	config.VerifyConnection = func(state tls.ConnectionState) (err error) {
 		if d.peer, err = g.admit(state.PeerCertificates[0]); err == nil && d.peer.Network != target.Network {
 			return Trouble{WrongKey, fmt.Sprintf("the gateway at this address belongs to %q", d.peer.Network)}

@@ -45,7 +45,9 @@ type Config struct {
 	Pool int
 	// Transport reaches the home stores.
 	Transport http.RoundTripper
-	Log       *slog.Logger
+	// Superseded is given a partner's unchecked proof that another site has taken this network over. It may be nil.
+	Superseded func(proof []byte)
+	Log        *slog.Logger
 }
 
 // A Target is the host:port of a partner's gateway.
@@ -61,6 +63,8 @@ type Terms struct {
 	Stores map[string]string
 	// Address is the one at which they call this gateway. After a move it may lead to another process.
 	Address string
+	// Site is the number of home's.
+	Site uint64
 }
 
 // An Admission is what the home operator allows one partner.
@@ -68,6 +72,7 @@ type Admission struct {
 	Paused bool
 	// BytesPerSecond caps this gateway's calls with the partner, each way. Zero is no cap.
 	BytesPerSecond int64
+	Site           Site
 }
 
 // A Gateway admits nobody until it is given Terms.

@@ -57,6 +57,7 @@ const (
 	// The listener says why it refuses the link, and closes it.
 	signalNotInTreaty signal = 't'
 	signalWrongKey    signal = 'k'
+	signalFormerSite  signal = 'f' // followed by a Site's Proof
 )
 
 // tlsConfig serves both ends. Neither uses the web's chains of authority, names

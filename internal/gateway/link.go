@@ -25,7 +25,8 @@ type link struct {
 	target      Target // with no address at the listener's end
 	address     string // the one of the target's that answered; its others may lead to other gateways
 	hello       hello
-	segment     int // the index into segments with which the dialler connects
+	site        uint64 // its dialler's, at the listener
+	segment     int    // the index into segments with which the dialler connects
 
 	ctx       context.Context
 	end       context.CancelCauseFunc

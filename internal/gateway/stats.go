@@ -65,6 +65,7 @@ const (
 	WrongKey     Kind = "wrong key"     // one end does not accept the other's key
 	NotInTreaty  Kind = "not in treaty" // one end's treaty does not name the other
 	WrongVersion Kind = "wrong version" // one end's release is too old for the other
+	FormerSite   Kind = "former site"   // the dialler's network has been taken over by another site
 	SmallPackets Kind = "small packets" // only those cross
 	Paused       Kind = "paused"        // an operator has paused the link
 	Lost         Kind = "lost"          // a link ended, and the next is not up yet
@@ -72,7 +73,9 @@ const (
 )
 
 // refusal reports whether the gateways reached each other and one said no.
-func (k Kind) refusal() bool { return k == WrongKey || k == NotInTreaty || k == WrongVersion }
+func (k Kind) refusal() bool {
+	return k == WrongKey || k == NotInTreaty || k == WrongVersion || k == FormerSite
+}
 
 // noApplicationProtocol is how TLS refuses every protocol that a dialler names (RFC 7301).
 const noApplicationProtocol = tls.AlertError(120)

@@ -43,6 +43,7 @@ func (n *Node) openGateway(c Config) (err error) {
 		},
 		Listener: c.Listener, Targets: c.Targets, Dial: c.Dial, Resolve: c.Resolve, Pool: c.Pool,
 		Transport: c.Transport, Log: c.Log,
+		Superseded: func(proof []byte) { n.Board.HearOfSite(trust.Split(proof)) },
 	})
 	n.Gateway.WatchFaults(n.Alarms)
 	home := http.NewServeMux()
@@ -70,11 +71,15 @@ func (n *Node) openGateway(c Config) (err error) {
 	return nil
 }
 
-// refuseLateWatches keeps a store that missed this gateway's move from putting its old machine back in use, which would then dial.
+// refuseLateWatches keeps a store that missed this gateway's move from putting its old machine back in use, which would then dial. A superseded site does not dial either.
 func (n *Node) refuseLateWatches(name string, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Path == rpc.Version+string(route.Watch) && slices.Contains(n.Board.State().FormerAddresses(name), r.Host) {
 			rpc.WriteError(w, fmt.Errorf("%w: %s has been moved from %s", rpc.ErrOutdated, name, r.Host))
+			return
+		}
+		if r.URL.Path == rpc.Version+string(route.Watch) && n.Board.State().Superseded() {
+			rpc.WriteError(w, fmt.Errorf("%w: %w", rpc.ErrOutdated, charter.ErrSuperseded))
 			return
 		}
 		next.ServeHTTP(w, r)
@@ -111,18 +116,25 @@ func (n *Node) tellMoves(ctx context.Context) {
 func termsOf(s *charter.State) gateway.Terms {
 	terms := gateway.Terms{
 		TreatyDigest: s.TreatyDigest(),
+		Site:         s.Site(s.Home()),
 		Partners:     map[string]gateway.Admission{},
 		Stores:       addresses(s, func(m *placement.Map) []placement.Node { return m.Stores }),
 	}
 	if t := s.Treaty(); t != nil {
 		terms.TreatyVersion = t.Version
 	}
+	if s.Superseded() {
+		return terms
+	}
 	linked := slices.Clone(s.Partners())
 	for _, p := range s.Partings() {
 		linked = append(linked, p.With)
 	}
 	for _, name := range linked {
-		terms.Partners[name] = gateway.Admission{Paused: s.Paused(name), BytesPerSecond: (s.RateCap(name) + 7) / 8}
+		terms.Partners[name] = gateway.Admission{
+			Paused: s.Paused(name), BytesPerSecond: (s.RateCap(name) + 7) / 8,
+			Site: gateway.Site{Number: s.Site(name), Proof: trust.Join(s.SiteProof(name))},
+		}
 	}
 	return terms
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"entente/internal/block"
+	"entente/internal/charter"
 	"entente/internal/frontier"
 	"entente/internal/rpc"
 )
@@ -78,22 +79,24 @@ func (s *Store) standDownTo(replica rpc.Endpoint, spans []frontier.Span) error {
 	return err
 }
 
-// callLook asks which process runs at an address, and whether it still serves. That changes nothing
-// on either side, so it is harmless if one of the two is a copy in a test room.
-const callLook rpc.Method[struct{}, looked] = "store/look"
+// callLook asks which process runs at an address, and whether it still serves. It is given the proof of the caller's site, and stands down if
+// its own is earlier. Nothing else changes on either side, so it is harmless if one of the two is a copy in a test room.
+const callLook rpc.Method[[]charter.Document, looked] = "store/look"
 
 type looked struct {
-	Life     frontier.Life
-	Serving  bool    // it has not heard that it has left
-	Withheld *string `cbor:",omitempty"` // what it does not hand over, and why
+	Life       frontier.Life
+	Serving    bool    // it has not heard that it has left
+	Superseded bool    `cbor:",omitempty"` // it has heard only that, and so hands nothing over
+	Withheld   *string `cbor:",omitempty"` // what it does not hand over, and why
 }
 
-func (s *Store) serveLook(context.Context, struct{}) (looked, error) {
-	return looked{s.life, !s.isFormer(), s.withheld.Load()}, nil
+func (s *Store) serveLook(_ context.Context, site []charter.Document) (looked, error) {
+	s.Board.HearOfSite(site)
+	return looked{s.life, !s.isFormer(), s.Board.State().Superseded(), s.withheld.Load()}, nil
 }
 
 func (s *Store) whoRuns(name, address string) (looked, error) {
 	ctx, cancel := context.WithTimeout(s.ctx, callTimeout)
 	defer cancel()
-	return callLook.Call(ctx, rpc.At(s.Transport, name, address), struct{}{})
+	return callLook.Call(ctx, rpc.At(s.Transport, name, address), s.Board.State().SiteProof(s.home))
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"entente/internal/charter"
 	"entente/internal/rpc"
 )
 
@@ -15,8 +16,13 @@ import (
 // address returns where this process is known to be, or "" if its folder does not say.
 func (s *Store) address() string { return *s.at.Load() }
 
-// Moved fails if the store's address is no longer that of this process.
-func (s *Store) Moved() error { return s.checkAddress(s.name, s.address()) }
+// Moved fails if the store's address is no longer that of this process, or its site no longer the network's.
+func (s *Store) Moved() error {
+	if s.Board.State().Superseded() {
+		return fmt.Errorf("%w: %w", rpc.ErrOutdated, charter.ErrSuperseded)
+	}
+	return s.checkAddress(s.name, s.address())
+}
 
 // AtFormerAddress is like Moved, and holds also once the store has been drained.
 func (s *Store) AtFormerAddress() bool {
@@ -46,7 +52,7 @@ func (s *Store) checkEnds(ctx context.Context, from string) error {
 func (s *Store) runAddress() {
 	for handed := false; ; {
 		changed, wait := s.Board.Changed(), time.Hour
-		if to := s.layout().address(s.name); s.Moved() != nil {
+		if to := s.layout().address(s.name); s.checkAddress(s.name, s.address()) != nil {
 			there, err := s.whoRuns(s.name, to)
 			if err == nil && there.Life != s.life {
 				s.standing.forgetPeers()

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"entente/internal/block"
+	"entente/internal/charter"
 	"entente/internal/federation/attest"
 	"entente/internal/frontier"
 	"entente/internal/host"
@@ -40,6 +41,8 @@ type watchRequest struct {
 	// Shortfalls asks for a shortfall ahead of each bulletin for which it has changed. Release 1d8e3fed
 	// does not, and learns only that those partitions have no point.
 	Shortfalls bool `cbor:",omitempty"`
+	// Site is the latest of the sender's network that the watcher knows of. An earlier one gives it nothing.
+	Site uint64 `cbor:",omitempty"`
 }
 
 // A shortfall names the partitions of a watch that its store cannot serve now, because it
@@ -48,7 +51,7 @@ type shortfall struct{ Unserved []record.Partition }
 
 // attested returns what the answer to a watcher's request is bound to.
 func (req watchRequest) attested(watcher string) []byte {
-	req.Digests, req.Shortfalls = false, false // 1d8e3fed attests neither, and a watcher is safe without them
+	req.Digests, req.Shortfalls, req.Site = false, false, 0 // 1d8e3fed attests none of them, and a watcher is safe without
 	return wire.MustMarshal([]any{watcher, req})
 }
 
@@ -113,6 +116,9 @@ func (s *Store) serveWatch(ctx context.Context, req watchRequest, w io.Writer) e
 	}
 	if err := req.Holding.check(); err != nil {
 		return err
+	}
+	if state := s.Board.State(); state.Superseded() || req.Site > state.Site(s.home) {
+		return fmt.Errorf("%w: %w", rpc.ErrUnavailable, charter.ErrSuperseded)
 	}
 	w, err := attest.Answer(w, s.Identity, req.Challenge, req.attested(rpc.Caller(ctx).Network))
 	if err != nil {

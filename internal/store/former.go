@@ -9,13 +9,20 @@ import (
 	"time"
 
 	"entente/internal/charter"
+	"entente/internal/platform/alarm"
 )
 
 // A machine that a store has left, or a store that has left the map, may hold reports that the network lacks. Nobody
 // asks it for its alarms, and it may not know that it has left. So the network looks for those that still run.
-// It tells them nothing and takes nothing from them: either side may be a copy in a test room.
+// It takes nothing from them, and tells them only of a takeover: without one, either side may be a copy in a test room.
 
-const lookForFormerEvery = 20 * time.Second
+// After a takeover a former machine serves only until the next look, so every tick has one.
+const (
+	lookTick     = 2 * time.Second
+	ticksPerLook = 10
+)
+
+var alarmSuperseded = alarm.Declare("site_superseded", alarm.Page)
 
 // formerAlarms holds the messages that one look gives, by the store's name.
 type formerAlarms struct{ moved, serving map[string]string }
@@ -25,14 +32,24 @@ func (s *Store) runFormerAddresses() {
 	var last atomic.Pointer[formerAlarms]
 	last.Store(new(formerAlarms))
 	s.Alarms.Watch(alarmFormerServes, func() map[string]string { return last.Load().serving })
+	s.Alarms.Watch(alarmSuperseded, func() map[string]string {
+		if !s.Board.State().Superseded() {
+			return nil
+		}
+		return map[string]string{s.name: "This store serves nothing, as " + charter.ErrSuperseded.Error() + ". Keep its disk. With that site's folder, " +
+			"'entente sync FOLDER --url' and this store's URL has it hand over. If this site is the real one, run 'entente sync FOLDER --take-over' with its own."}
+	})
 	s.Alarms.Watch(alarmMoved, func() map[string]string {
-		if err := s.Moved(); err != nil {
+		if err := s.checkAddress(s.name, s.address()); err != nil {
 			return map[string]string{s.name: fmt.Sprintf("This process serves nothing (%v). Run the store there from its new folder. "+
 				"Keep this disk unless the log says that everything was handed over.", err)}
 		}
 		return last.Load().moved
 	})
-	for since := map[string]time.Time{}; pause(s.ctx, lookForFormerEvery, nil); {
+	for since, tick := map[string]time.Time{}, 1; pause(s.ctx, lookTick, nil); tick++ {
+		if tick%ticksPerLook != 0 && s.Board.State().Site(s.home) == 0 {
+			continue
+		}
 		found := formerAlarms{map[string]string{}, map[string]string{}}
 		s.lookAtFormerAddresses(found)
 		s.lookAtFormerStores(found, since)
@@ -95,6 +112,9 @@ func (s *Store) askAfter(name, address string) (remedy string, serving bool) {
 			"Stop it, run 'entente node salvage' there, and restore that file, unless the machine may have been in other hands.", true
 	case err != nil || reply.Life == s.life:
 		return "", false
+	case reply.Superseded:
+		return "It has heard of the takeover, and serves nothing. It may have confirmed reports before that. Unless they were an exercise, " +
+			"have it hand them over with 'entente sync FOLDER --url' and its URL.", true
 	case reply.Withheld != nil:
 		return "It has heard that it has left, and serves nothing. " + *reply.Withheld + ".", true
 	case !reply.Serving:

@@ -134,7 +134,7 @@ func FuzzPartnerCalls(f *testing.F) {
 	calls := []string{string(callWatch), string(callFetch), string(callSeal), string(callInventory), string(callFetchSummary)}
 	for _, span := range []frontier.Span{t.own, t.secret} {
 		for i, req := range []any{
-			watchRequest{t.holding([]record.Partition{span.Log.Partition}, isShared), []string{"ostia"}, mostRoom, attest.NewChallenge().Bytes(), true, true},
+			watchRequest{t.holding([]record.Partition{span.Log.Partition}, isShared), []string{"ostia"}, mostRoom, attest.NewChallenge().Bytes(), true, true, 0},
 			fetchRequest{Spans: []frontier.Span{span}, Resume: map[uint64]int{1: 1}},
 			sealRequest{[]frontier.Span{span}, 1},
 			inventoryRequest{Subject: inventory.Subject{Network: t.home, Scope: inventory.Scope(span.Log.Lane)}},

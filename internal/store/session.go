@@ -142,7 +142,7 @@ func (se *session) watch(gateway string) error {
 	im.mu.Unlock()
 	defer overdue.Stop()
 	challenge := attest.NewChallenge()
-	req := watchRequest{s.holding(se.plan.parts, isShared), se.plan.relay, se.room, challenge.Bytes(), true, true}
+	req := watchRequest{s.holding(se.plan.parts, isShared), se.plan.relay, se.room, challenge.Bytes(), true, true, s.Board.State().Site(im.partner)}
 	stream, err := callWatch.Open(ctx, from, req)
 	if err != nil {
 		return cmp.Or(context.Cause(ctx), err)

@@ -11,23 +11,6 @@ import (
 	"entente/internal/testkit/knownissue"
 )
 
-func TestACopyThatComesFirstDoesNotShutOutTheRealNetwork(t *testing.T) {
-	inWorld(t, func(w *world) {
-		a, b := w.pair(1)
-		a.gateway.stop()
-		twin := a.secondSite()
-		defer twin.halt()
-		time.Sleep(30 * time.Second)
-		a.launch(a.gateway, a.operator.State.Documents())
-		time.Sleep(30 * time.Second)
-		w.net.Cut(twin.gateway.name, a.stores[0].name, memnet.Reset) // a copy would have stores of its own
-		a.populate(5)
-		time.Sleep(time.Minute)
-		err := b.holds(counts{a.name: 5})()
-		knownissue.Shows(w.T, "first-copy-wins", err != nil, "%v", err)
-	})
-}
-
 func TestARelayThatHasNotHeardOfAPausePassesNothingOn(t *testing.T) {
 	inWorld(t, func(w *world) {
 		a, relay, paused := w.triangle()
