@@ -17,8 +17,11 @@ Summaries cover only what a watch has offered. So one place had to change: what 
 
 What is known to be saved had been the last frontier confirmed, which a slower caller could set back. A watch would then have offered a span twice, so it is now a union.
 
-The cost: a store that restarts with no majority in reach offers none of home's reports, where it used to offer all with no point. Keeping the saved frontier on disk
-would mend that, but its size follows what is held and not what changed. A report that crossed unsaved under an earlier release, and whose only disk was lost, is taken for a rollback if it returns only after the upgrade.
+At first a store that restarted with no majority in reach offered none of home's reports, where it used to offer all with no point. No test minded, but that is the last survivor of a flood.
+So what is known to be saved is kept in a file. Its size follows what is held, so a larger one is written less often, at 8 KiB a second at most. A hash of it would be small,
+but one later record would spoil the hash of the newest log, which is the one that matters.
+
+A report that crossed unsaved under an earlier release, and whose only disk was lost, is taken for a rollback if it returns only after the upgrade.
 
 ## A store that is away
 

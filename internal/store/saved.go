@@ -60,6 +60,7 @@ func (s *Store) noteSaved(spans []frontier.Span, but []record.Partition) {
 			s.saved[p].mu.Lock()
 			s.saved[p].Frontier = s.saved[p].Plus(some...)
 			s.saved[p].mu.Unlock()
+			s.savedMore.Store(true)
 		}
 	}
 }

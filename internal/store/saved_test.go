@@ -1,11 +1,18 @@
 package store_test
 
 import (
+	"bytes"
 	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"entente/client"
+	"entente/internal/found"
+	"entente/internal/memnet"
 	"entente/internal/record"
 )
 
@@ -72,5 +79,55 @@ func TestABackupOfFullDisksLeavesOutWhatNoMajorityTook(t *testing.T) {
 			lucky.disk.SetRoom(0)
 		}
 		n.backup()
+	})
+}
+
+func TestReplicasThatAgreeExportWithNoSecondRound(t *testing.T) {
+	for name, copies := range map[string]int{"three replicas": 3, "five": 5} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				a, b := w.found("norvale", copies), w.found("tessaly", 1)
+				var insisted, compared atomic.Int64
+				a.wrap = func(next http.Handler) http.Handler {
+					return http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
+						if strings.HasSuffix(r.URL.Path, "store/holds") {
+							body, _ := io.ReadAll(r.Body)
+							if r.Body = io.NopCloser(bytes.NewReader(body)); bytes.Contains(body, []byte("Fetch")) {
+								insisted.Add(1)
+							}
+						} else if strings.HasSuffix(r.URL.Path, "store/compare") {
+							compared.Add(1)
+						}
+						next.ServeHTTP(out, r)
+					})
+				}
+				w.must(a.operator.Change(found.Change{Copies: copies}))
+				w.link(a, b)
+				w.boot()
+				a.settle(2)
+				w.await(time.Minute, b.imported(a, a.now()))
+				time.Sleep(5 * time.Second)
+				insisted.Store(0)
+				a.populate(50)
+				w.await(time.Minute, b.holds(counts{a.name: 50}))
+				if insisted.Load() > 0 || compared.Load() == 0 {
+					w.Errorf("%d calls asked what is saved, beside %d comparisons", insisted.Load(), compared.Load())
+				}
+			})
+		})
+	}
+}
+
+func TestALoneSurvivorThatHasRestartedSendsWhatWasSaved(t *testing.T) {
+	inWorld(t, func(w *world) {
+		a, b := w.pair(3)
+		w.cut(a, b, memnet.Reset)
+		a.populate(5)
+		time.Sleep(5 * time.Second)
+		a.stores[1].stop()
+		a.stores[2].stop()
+		a.restart(a.stores[0], asItIs)
+		w.cut(a, b, memnet.Whole)
+		w.await(time.Minute, b.holds(counts{a.name: 5}))
 	})
 }

@@ -172,10 +172,7 @@ func TestAReportThatNoMajorityTookDoesNotCross(t *testing.T) {
 		a, b := w.pair(3)
 		a.populate(5)
 		w.await(time.Minute, b.holds(counts{a.name: 5}))
-		lucky := a.stores[slices.IndexFunc(a.stores, func(m *machine) bool {
-			return m.name == a.state().Map(a.name).Replicas(record.PartitionOf("bridge/77"))[0]
-		})]
-		a.failToSave(lucky, "bridge/77")
+		a.failToSave("bridge/77")
 		time.Sleep(30 * time.Second)
 		w.must(b.holds(counts{a.name: 5})())
 		if err := a.stores[0].Store.Carry(w.Context(), io.Discard, b.name, true); err == nil {
@@ -189,8 +186,10 @@ func TestAReportThatNoMajorityTookDoesNotCross(t *testing.T) {
 	})
 }
 
-// failToSave leaves a report on one disk, and every other full.
-func (n *network) failToSave(lucky *machine, thing string) {
+// failToSave leaves a report on the disk of the replica that partners watch, and every other full.
+func (n *network) failToSave(thing string) (lucky *machine) {
+	first := n.state().Map(n.name).Replicas(record.PartitionOf(thing))[0]
+	lucky = n.stores[slices.IndexFunc(n.stores, func(m *machine) bool { return m.name == first })]
 	r := n.report("unlucky", 2, thing, "closed")
 	for _, m := range n.stores {
 		if m != lucky {
@@ -200,6 +199,7 @@ func (n *network) failToSave(lucky *machine, thing string) {
 	if lucky.Store.Save(n.Context(), []record.Record{r}) == nil {
 		n.Fatal("one disk has saved a report")
 	}
+	return lucky
 }
 
 // The model: a loss is declared exactly when every disk has gone back past something of which a partner or a device is the witness.
@@ -230,8 +230,8 @@ func TestARollbackIsDeclaredIfAndOnlyIfThereWasOne(t *testing.T) {
 					func(m *machine) { m.Store.FindBadBlock(record.Partition(random.IntN(record.Partitions))) },
 					func(*machine) { past = a.snapshot() },
 					func(m *machine) { a.restart(m, backTo(past[slices.Index(a.stores, m)])) },
-					func(m *machine) {
-						a.failToSave(m, fmt.Sprint("bridge/", random.IntN(100)))
+					func(*machine) {
+						m := a.failToSave(fmt.Sprint("bridge/", random.IntN(100)))
 						time.Sleep(5 * time.Second)
 						m.stop()
 						for _, other := range a.stores {
