@@ -15,7 +15,9 @@ type index struct {
 func (f *fact) byID(list []int32) index {
 	x := index{byID: make(map[record.ID]int32, len(list))}
 	for _, i := range list {
-		x.byID[f.idOf(int(i))] = i
+		if f.entries[i].kind != weightless { // in a row it may have its listing's id; see markAnswered
+			x.byID[f.idOf(int(i))] = i
+		}
 		if c := &f.claims[i]; c.Lineage == FirstHand || c.Lineage == Bulletin || c.Lineage == Doubt {
 			if x.byLikeness == nil {
 				x.byLikeness = make(map[record.Likeness][]int32, len(list))
