@@ -1,0 +1,74 @@
+# Quick and steady tests
+
+CI took 14 to 21 minutes on 32 cores, and had failed by chance. A review blamed the simulation, whose tests ran in a row.
+I timed every package first, on four cores of a busy machine. Processor times are the figures to trust. Wall times are up to three times too long.
+
+| Package, at `1d8e3fed` | CPU seconds | Longest serial path, before | After |
+| --- | --- | --- | --- |
+| `store` | 1,526 | Its longest test, 55 s | The same; its worlds are skipped under `-short` |
+| `verdict` | 1,105 | **All of it: 872 s** | Its longest test, about 80 s |
+| `sim` | 506 (after) | All of it: 807 s in the review | Its longest story, 68 s |
+| `drill` | 288 | All of it: 191 s | Its longest test, 63 s |
+| `test/audit` | 191 | All of it: 116 s | The same |
+| `cmd/entente` | 175, and now 98 | All of it: 345 s | Its longest test, 39 s |
+| `api` | 127 | 93 s | Its longest test, 32 s |
+| `console` | 98 | Its longest test, 56 s | The same |
+| `query` | 57 | All of it: 68 s | Its longest test, 8 s |
+| `test/compat` | 50 | All of it: 69 s, and longer with each release | Its longest test, 22 s |
+
+So the longest path was in `verdict`, which nobody had timed. Its properties shared one global judge, on purpose, so that scratch left
+from one fact would show in the next. Now each test reuses a judge of its own, over some 16,000 facts.
+Two fifths of its time was the collector's. A sample took 40.2 and 38.7 CPU seconds with `GOGC=100`, 21.8 and 23.7 with 400, and 19.6 and 22.0 with 1000, which needs twice the memory. It uses 400.
+The same setting gained nothing in `store` (31 s against 34 s, one run each). Its time goes to idle stores that compare their partitions in simulated time.
+
+`go test -short` takes 584 CPU seconds, without linking. It draws a quarter of the verdict's facts. With a tenth, a property rightly complains that it never met its case.
+
+## Thresholds
+
+The simulation shrank thirteen constants by patching their text.
+
+| Option | Outcome |
+| --- | --- |
+| Fields of `store.Config`, like the picture's limits | Not built. `SmallBlock` alone is read in about 20 files, some of them with no store at hand, and tests build stores from zero values. A new use of the constant would silently not shrink |
+| Global variables | Not built. Parallel tests would race, and a node in service could be changed |
+| **One package of constants, and a build tag** | Chosen. One line changed in each file. It costs a second build, as the patches did |
+
+A mutation must stay a patch, or a node would carry a switch that turns a safeguard off. It no longer names a file, so moves and splits leave it alone. A rename still breaks it, and a short test says so.
+A marker comment beside each safeguard would survive renames. But four of the eleven change more than a condition, so it would need a language of its own.
+Each mutation used to build all four variants. Now the seeds of one variant come first, and `no-sync` and `no-drift` were each noticed within its first eleven seeds.
+
+## Stories in processes
+
+`cryptotest.SetGlobalRandom` forbids `t.Parallel`. Dropping it would take the keys out of a seed's control, so each story runs in a new process of the test binary.
+The parent demands the child's own line of success, since a pattern that matches no test also exits with 0.
+
+## Real deadlines
+
+`go test` runs a package on each core, and in each a test for each core. With every test parallel, that could be hundreds of clusters.
+
+| Option | Outcome |
+| --- | --- |
+| `-p` and `-parallel` in CI | Not built. The plain command would stay unsteady, and the tests that only compute would slow too |
+| Wait until the load is low | Not built. Another program's load would stop the tests |
+| **A lock on one of as many files as there are cores** | Chosen. It works across packages, and the kernel frees a dead process's |
+| **A lower priority for `store`, `verdict` and `sim`** | Chosen too. They fill every core, and keep no real deadline |
+
+Turns can deadlock in principle: a test holds one while its parallel subtests wait for places, and those are held by tests that wait for turns. So a test goes on without one after five minutes.
+CI's simulation first had the lowest priority. But a seed counts as stuck after five real minutes, and at nice 19 it may get a seventieth of a core. It has 10.
+
+Parallel tests bring a race of their own. Between fork and exec, a child has a copy of every descriptor of its parent. So a port that one test had probed and closed, or the lock of a lab
+that it had closed, could still be held while another test started a node. Listeners are now shut down, and locks released, before they are closed. I found this by reading, from a like bug in the simulated link.
+
+The old releases' ports are signed into their maps. Each such test now has a network namespace, and where the system refuses one they take turns as before.
+
+## CI
+
+`go build` links the program each time, for some seconds, and seventeen tests of the command each did so. `go run` keeps what it links, so `go run -exec cp` installs it.
+A clone in a new folder shared no compiled package with the last, since the folder is part of the cache's key. `-trimpath` takes it out.
+
+The review proposed to lint `journal/experiments` only when it has changed. But it imports about 25 of the product's packages, so almost any commit can break it, and a fresh clone does not know what passed last. It is always linted, beside the other quick checks.
+
+## Left as it was
+
+One test of the console sleeps for ten seconds, so that its reports are not sent as news. I found nothing to await that is sure to mean the same.
+The audit's four labs run in a row and take no turn, so that the audit shares no code with the product.
