@@ -51,6 +51,7 @@ func (w *world) unanswered(v verdict.Verdict, x *record.Record, records []record
 }
 
 func TestACredibleHazardHoldsUntilItIsAnswered(t *testing.T) {
+	t.Parallel()
 	eachClaim(t, func(w *world, v verdict.Verdict, i int, records []record.Record) (bool, bool) {
 		x := &records[i]
 		return w.sense(x) == treaty.Hazard && alone(x, records) && w.unanswered(v, x, records), v.Hazard
@@ -58,6 +59,7 @@ func TestACredibleHazardHoldsUntilItIsAnswered(t *testing.T) {
 }
 
 func TestAHazardOutlastsANextReportThatItsDeviceDatesEarlier(t *testing.T) {
+	t.Parallel()
 	eachClaim(t, func(w *world, _ verdict.Verdict, i int, records []record.Record) (bool, bool) {
 		if x := &records[i]; w.sense(x) != treaty.Hazard || !alone(x, records) || x.ObservedAt == record.NoReading || isListing(x) {
 			return false, false
@@ -71,6 +73,7 @@ func TestAHazardOutlastsANextReportThatItsDeviceDatesEarlier(t *testing.T) {
 }
 
 func TestAHazardOutlastsBackdatedReportsThatAreNotProvablyLater(t *testing.T) {
+	t.Parallel()
 	eachClaim(t, func(w *world, _ verdict.Verdict, i int, records []record.Record) (bool, bool) {
 		x := records[i]
 		if w.sense(&x) != treaty.Hazard || !alone(&records[i], records) || record.IsBackdated(x.Confidence) || isListing(&x) || x.Stamp.Earliest > x.Stamp.Latest {
@@ -93,6 +96,7 @@ func TestAHazardOutlastsBackdatedReportsThatAreNotProvablyLater(t *testing.T) {
 }
 
 func TestAnAllClearNeedsFourTimesTheHazards(t *testing.T) {
+	t.Parallel()
 	eachClaim(t, func(w *world, v verdict.Verdict, i int, records []record.Record) (bool, bool) {
 		in := v.Inputs[i]
 		return v.Status == verdict.Settled && v.Rule != verdict.Ruled && !v.Hazard && in.Role.Counted() && w.sense(&records[i]) == treaty.Hazard,
@@ -109,6 +113,7 @@ func (w *world) fullWeight(r *record.Record, in verdict.Input) int64 {
 }
 
 func TestANumberFadesFastBehindAMoreCautiousOne(t *testing.T) {
+	t.Parallel()
 	eachClaim(t, func(w *world, v verdict.Verdict, i int, records []record.Record) (bool, bool) {
 		var behind time.Duration
 		x := w.rule().Read(records[i].Value)
@@ -124,6 +129,7 @@ func TestANumberFadesFastBehindAMoreCautiousOne(t *testing.T) {
 }
 
 func TestAnUnlistedValueIsNoVoteForTheAllClear(t *testing.T) {
+	t.Parallel()
 	eachClaim(t, func(w *world, v verdict.Verdict, i int, records []record.Record) (bool, bool) {
 		x := &records[i]
 		return w.sense(x) == treaty.Unlisted && alone(x, records) && w.unanswered(v, x, records), w.rule().Sense(v.Value).Warns()
@@ -149,6 +155,7 @@ func TestSpellingChangesNothing(t *testing.T) {
 }
 
 func TestARulingOverrulesOnlyWhatItNames(t *testing.T) {
+	t.Parallel()
 	eachClaim(t, func(w *world, v verdict.Verdict, i int, records []record.Record) (bool, bool) {
 		role := v.Inputs[i].Role
 		if role == verdict.RoleOverruled {
@@ -176,6 +183,7 @@ func (w *world) standsUnder(t *treaty.Treaty, v verdict.Verdict, x *record.Recor
 }
 
 func TestARulingOfHazardStandsUntilItIsEnded(t *testing.T) {
+	t.Parallel()
 	eachClaim(t, func(w *world, v verdict.Verdict, i int, records []record.Record) (bool, bool) {
 		for _, terms := range append(slices.Clip(w.policy.Earlier), w.policy.Treaty) {
 			if w.standsUnder(terms, v, &records[i], records) {
@@ -187,6 +195,7 @@ func TestARulingOfHazardStandsUntilItIsEnded(t *testing.T) {
 }
 
 func TestARevocationOpensNothingInSilence(t *testing.T) {
+	t.Parallel()
 	eachClaim(t, func(w *world, v verdict.Verdict, i int, records []record.Record) (bool, bool) {
 		x := &records[i]
 		distrusted := w.revoked(x) || w.overdrawn(x) && v.Inputs[i].Role == verdict.RoleOverdrawn
@@ -196,6 +205,7 @@ func TestARevocationOpensNothingInSilence(t *testing.T) {
 }
 
 func TestUnknownAgeIsNotYouth(t *testing.T) {
+	t.Parallel()
 	eachClaim(t, func(w *world, v verdict.Verdict, i int, records []record.Record) (bool, bool) {
 		hazard := &records[i]
 		if w.eras > 4 || v.Rank > 0 || v.Hazard || v.Rule == verdict.Ruled || w.sense(hazard) != treaty.Hazard || v.Inputs[i].Weight == 0 {
@@ -248,6 +258,7 @@ func TestSayingItAgainChangesNothing(t *testing.T) {
 }
 
 func TestOnlyAsHighATellerReplacesABulletin(t *testing.T) {
+	t.Parallel()
 	eachClaim(t, func(w *world, v verdict.Verdict, i int, records []record.Record) (bool, bool) {
 		x := &records[i]
 		if lineage(x) != verdict.Bulletin || v.Inputs[i].Role != verdict.RoleReplaced {
@@ -409,6 +420,7 @@ func TestDeviceClocksChangeNoWeightAndOpenNothing(t *testing.T) {
 }
 
 func TestANewTreatyOpensNothingInSilence(t *testing.T) {
+	t.Parallel()
 	eachClaim(t, func(w *world, v verdict.Verdict, i int, records []record.Record) (bool, bool) {
 		if x := &records[i]; alone(x, records) && !ruledOn(v, x, records) {
 			for n, terms := range w.policy.Earlier {

@@ -40,6 +40,7 @@ func unsuperseded(records []record.Record) []record.Record {
 }
 
 func TestADoubtOnlyAddsCaution(t *testing.T) {
+	t.Parallel()
 	eachWorld(t, func(w *world, records []record.Record) error {
 		before := w.decide(records)
 		more := append(records, w.newDoubt(records))
@@ -53,6 +54,7 @@ func TestADoubtOnlyAddsCaution(t *testing.T) {
 }
 
 func TestADoubtOnlyAddsCautionThroughSummaries(t *testing.T) {
+	t.Parallel()
 	eachFederation(t, func(m *merge, records []record.Record) error {
 		early := func(records []record.Record) (v verdict.Verdict, err error) {
 			if clear(m.rows); m.fetch(records) != nil || m.ask(records) != nil {
@@ -81,6 +83,7 @@ func TestADoubtOnlyAddsCautionThroughSummaries(t *testing.T) {
 }
 
 func TestADoubtChangesNoWeight(t *testing.T) {
+	t.Parallel()
 	eachWorld(t, func(w *world, records []record.Record) error {
 		before := slices.Clone(w.decide(records).Inputs)
 		for i, in := range w.decide(append(records, w.newDoubt(records))).Inputs[:len(records)] {

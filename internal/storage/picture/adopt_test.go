@@ -74,6 +74,7 @@ func awaitingImport(t *testing.T) (r *replica, imported piece) {
 }
 
 func TestAWrongRunIsFoundOutAndRebuilt(t *testing.T) {
+	t.Parallel()
 	for name, falsify := range map[string]func([]record.Record) []record.Record{
 		"a value":     func(all []record.Record) []record.Record { all[len(all)-1].Value = record.TextValue("?"); return all },
 		"a lost fact": func(all []record.Record) []record.Record { return all[len(runs(all)[0]):] },

@@ -131,6 +131,7 @@ func sameGists(t *testing.T, when string, p *Partition, records []record.Record)
 }
 
 func TestSummaryStandsInUntilItIsRetired(t *testing.T) {
+	t.Parallel()
 	policy := policyWith(t, "v1", inStep(), verdict.Source{Network: partner, Name: "source-3"})
 	for seed := range uint64(150) {
 		rng := rand.New(rand.NewPCG(seed, 1))

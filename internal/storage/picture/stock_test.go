@@ -44,6 +44,7 @@ func bodyFrom(t *testing.T, s *Stock, cut Cut) []byte {
 }
 
 func TestABodyIsTheSameFromAnyLayers(t *testing.T) {
+	t.Parallel()
 	policy := policyWith(t, "1", timeline.Evidence{})
 	for seed := range uint64(300) {
 		rng := rand.New(rand.NewPCG(seed, 0))
