@@ -51,6 +51,13 @@ var shapes = []struct {
 		c.Lineage, c.Ref = verdict.Ruling, record.NewTimedRuling([]record.ID{largeID(0), largeID(i - 1)}, 0)
 	}, verdict.Ruled},
 	{"bulletins", func(i int, c *verdict.Claim) { c.Lineage, c.Ref = verdict.Bulletin, fmt.Sprint(i%1000, ":", i%3000) }, verdict.Unopposed},
+	{"serials", func(i int, c *verdict.Claim) {
+		c.Lineage, c.Ref, c.Stamp.Era = verdict.Bulletin, fmt.Sprint("urn:bulletin:a:", i), record.Era(i%1000)
+	}, verdict.Unopposed},
+	{"values of a name", func(i int, c *verdict.Claim) {
+		c.Teller, c.Seq, c.Lineage, c.Ref = largeTeller(i%1000, 0), uint64(i), verdict.Bulletin, "urn:bulletin:a:1"
+		c.Value.Text, c.Stamp.Era = fmt.Sprint(i%5003), record.Era(i%2000)
+	}, verdict.NoMargin},
 	{"rulings", func(i int, c *verdict.Claim) {
 		if i%2 == 0 {
 			c.Lineage, c.Ref = verdict.Ruling, record.NewRuling([]record.ID{largeID(i + 1)})

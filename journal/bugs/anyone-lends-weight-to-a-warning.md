@@ -12,4 +12,4 @@
 
 **Cost.** A true lesser warning that only a volunteer passes on weighs as that volunteer against a graver one. Such a fact is heard up to twice more.
 
-**Still open.** `anyone-lends-weight-to-a-warning`. Against an all-clear the warning keeps its issuer's weight. No issuer signs its bulletins, so a false one has the records of a true one that only a passer-by has heard. To weigh it as its teller would trade that hazard for an all-clear.
+**Left open, and [mended since](../ordering-bulletins.md).** `anyone-lends-weight-to-a-warning`. Against an all-clear the warning keeps its issuer's weight. No issuer signs its bulletins, so a false one has the records of a true one that only a passer-by has heard. To weigh it as its teller would trade that hazard for an all-clear.

@@ -14,5 +14,5 @@ The same cause let a ruling overrule a closure that was told again after it, and
 
 **Cost.** A true late echo of a name that has had two values queues its fact. A busy fact keeps more tellings warm. Neither was measured.
 
-**Still open.** `retold-closure-stays-ended`. From another source the value stays, or an echo would flip a fact, against promise 7. A network's row must be made from its own claims, so step 3 cannot see
+**Left open, and [mended since](../ordering-bulletins.md).** `retold-closure-stays-ended`. From another source the value stays, or an echo would flip a fact, against promise 7. A network's row must be made from its own claims, so step 3 cannot see
 that another network took the name back. Step 4 could, but a row leaves out retellings, and no network can know which of its own would matter. A telling at a new level cannot be flagged, since it may raise the bulletin's teller class.

@@ -12,5 +12,5 @@
 
 **Cost.** After a true reopening, such an echo brings the closure back, in the queue, until the all-clear is told anew.
 
-**Still open.** `two-echoes-end-a-retold-closure`. If the desk also passes on the first closure with its true age, that echo is the last telling of its value, and a store drops the second closure.
+**Left open, and [mended since](../ordering-bulletins.md).** `two-echoes-end-a-retold-closure`. If the desk also passes on the first closure with its true age, that echo is the last telling of its value, and a store drops the second closure.
 A rule that read it would answer differently before and after pruning. Keeping the newest telling too would change what every store holds and compares, so that was not tried.

@@ -12,4 +12,4 @@
 
 **Cost.** None that was measured.
 
-**Still open.** `retold-closure-outlasts-its-series`. If only another network tells the later bulletin, the closure holds until it is answered, as any credible hazard does. Step 3 reads one network's claims, and a row gives step 4 no name for a flagged telling.
+**Left open, and [mended since](../ordering-bulletins.md).** `retold-closure-outlasts-its-series`. If only another network tells the later bulletin, the closure holds until it is answered, as any credible hazard does. Step 3 reads one network's claims, and a row gives step 4 no name for a flagged telling.
