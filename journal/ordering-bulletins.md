@@ -39,7 +39,7 @@ In 38 of the 20,000, a fact that showed a graver value now shows the issuer's tr
 | --- | --- | --- |
 | Only a graver value that is told again need be kept in sight. | Open, closed, open under one name then shows closed for good, in no queue. | Any value is. It is also less code. |
 | The graver holds whenever one witness told both. | Reasoning: two desks pass on closed and open, the second a quarter of an hour late. The bridge would show closed. | It holds only if that witness has told nothing provably later. |
-| The telling that stands for a bulletin is its first. | Seed 410: the true first was in an era that nothing related, so an echo ended the other value. With the values swapped that is a silent all-clear, in version 4 too. | Under a name with several values, a bulletin starts no later than any telling may have ended. |
+| The telling that stands for a bulletin is its first. | Seed 410: the true first was in an era that nothing related, so an echo ended the other value. With the values swapped that is a silent all-clear, in version 4 too. | Under a name with several values, a bulletin starts no later than any telling may have ended. That first held in step 4 alone, until seed 511434 had the echo set a harmless depth aside in step 5. |
 | A flagged bulletin queues its fact. | Seed 87328: an old all-clear was told late, with a credible issuer's class, and so overtook the newer closure that had been flagged. | Its own issuer's bulletins do not overtake it. |
 | A word that a graver, later one replaces needs no flag. | Seed 46: the graver had the lower serial. | Any last word that loses its vote to an earlier name is flagged. |
 | That flag is needed only if the values differ. | A listing then replaced the earlier name, and the later had gone with it. | The test of values went. |
@@ -54,6 +54,8 @@ A copy of the old rule judged the random facts beside the new one. Of 45,741 wit
 - A lower teller's all-clear leaves a higher one's warning standing and queued. Before, the two shared the issuer's vote until the warning faded.
 - A poller's newest telling is an input. The change feed counts retellings and ignores which they are, or each poll would wake it.
 - An old message that is first told after a newer one of its name, with no age, looks like news. No record tells the two apart, so the model leaves such histories out: 1 in 600.
+- A teller who is not credible can pass on an old hazard late, and a credible issuer's class then sets a newer harmless reading aside, in no queue. That is the cautious mistake. It came once in 270,000 further seeds (772361).
+  Flagging each bulletin that stands beside an earlier name would end it, but would flag every bulletin of a sender with no time token.
 
 ## Borrowed weight
 

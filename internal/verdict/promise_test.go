@@ -112,6 +112,15 @@ func (w *world) fullWeight(r *record.Record, in verdict.Input) int64 {
 	return w.policy.Treaty.Classes[in.Class].Weight * confidence * 10
 }
 
+// mayBeOlder reports whether a telling's name has two values, and its own has been told in another era too. That may be the first.
+func (w *world) mayBeOlder(x *record.Record, records []record.Record) bool {
+	told := func(y *record.Record, same bool) bool {
+		return lineage(x) == verdict.Bulletin && lineage(y) == verdict.Bulletin && y.Extra.Bulletin == x.Extra.Bulletin && (y.Value == x.Value) == same
+	}
+	return some(records, func(y *record.Record) bool { return told(y, false) }) &&
+		some(records, func(y *record.Record) bool { return told(y, true) && eraOf(y) != eraOf(x) })
+}
+
 func TestANumberFadesFastBehindAMoreCautiousOne(t *testing.T) {
 	t.Parallel()
 	eachClaim(t, func(w *world, v verdict.Verdict, i int, records []record.Record) (bool, bool) {
@@ -119,7 +128,7 @@ func TestANumberFadesFastBehindAMoreCautiousOne(t *testing.T) {
 		x := w.rule().Read(records[i].Value)
 		for k := range records {
 			y := w.rule().Read(records[k].Value)
-			if v.Inputs[k].Role.Counted() && x.IsNumber() && y.IsNumber() && y.Compare(&x) < 0 && !w.rule().Agrees(&x, &y) {
+			if v.Inputs[k].Role.Counted() && x.IsNumber() && y.IsNumber() && y.Compare(&x) < 0 && !w.rule().Agrees(&x, &y) && !w.mayBeOlder(&records[k], records) {
 				behind = max(behind, w.lead(&records[k], &records[i]))
 			}
 		}

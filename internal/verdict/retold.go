@@ -77,6 +77,7 @@ func (h *hearing) addRetold(tellings []int32, from int) {
 		b, e := &h.bulletins[k], &h.entries[i]
 		if e.era != b.era && e.latest != noLatest {
 			b.earliest = min(b.earliest, h.eras.floor(e.era, e.latest, b.era))
+			h.notes[b.telling].earliest = roundDown(b.earliest, h.grain)
 		}
 	}
 	last := h.lastValue(tellings, h.bulletins[from:])

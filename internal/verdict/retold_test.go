@@ -221,11 +221,14 @@ func TestAnEchoAfterARestartEndsNoRetoldClosure(t *testing.T) {
 
 // The eras are not related, so nothing says that the partner's telling is not the first.
 func TestAnEchoEndsNothingIfItsFirstTellingMayBeOfAnotherEra(t *testing.T) {
-	p := verdict.NewPolicy(verdict.Basis{Treaty: exampleTreaty(t)})
+	p := verdict.NewPolicy(verdict.Basis{Treaty: exampleTreaty(t, amendments[1]...)})
 	records := inTurn("status", record.TextValue("open"), record.TextValue("closed"), record.TextValue("open"))
-	records[0].Teller = record.Intern("tessaly", "desk", "b", "test", "supervisor")
-	if v := decide(new(verdict.Judge), p, records); !v.Hazard || v.Rank == 0 {
-		t.Errorf("it is %s, with the rank %d", gist(v), v.Rank)
+	depths := inTurn("water_depth_cm", record.NumberValue(0, 0), record.NumberValue(20, 0), record.NumberValue(0, 0))
+	for _, records := range [][]record.Record{records, depths} {
+		records[0].Teller = record.Intern("tessaly", "desk", "b", "test", "supervisor")
+		if v := decide(new(verdict.Judge), p, records); v.Value != records[1].Value || v.Rank == 0 {
+			t.Errorf("it is %s, with the rank %d", gist(v), v.Rank)
+		}
 	}
 }
 

@@ -213,7 +213,7 @@ func (h *hearing) keepFlaggedFresh() {
 	for k, list := range [...][]int32{h.counted, h.others} {
 		for _, i := range list {
 			if n := &h.notes[i]; n.issuer > 0 && h.claims[i].feed() == "" && (k == 0 || n.reason == ReasonUnheard) {
-				h.bulletins = append(h.bulletins, bulletin{telling: i, span: h.entries[i].span, out: k > 0})
+				h.bulletins = append(h.bulletins, bulletin{telling: i, span: n.span, out: k > 0})
 			}
 		}
 	}

@@ -95,6 +95,7 @@ func (m *Model) wordsOf(named []*claim, r rule) (words []*word) {
 				if w.start = min(w.start, floor); !related {
 					w.start = math.MinInt64
 				}
+				c.start = &w.start
 			}
 		}
 		words = append(words, w)
@@ -266,7 +267,7 @@ func (m *Model) lastWords(issued []*word, r rule) {
 func (j *judgement) behindItsIssuer(x *claim) bool {
 	asIssuer := *x
 	j.giveToIssuer(&asIssuer)
-	return ofNoFeed(x) && j.exact().leadOf(where(j.counted, func(y *claim) bool { return y.witness == asIssuer.witness && ofNoFeed(y) }))(x) > 0
+	return ofNoFeed(x) && j.coarse().leadOf(where(j.counted, func(y *claim) bool { return y.witness == asIssuer.witness && ofNoFeed(y) }))(x) > 0
 }
 
 // bulletinsOnce is step 4.

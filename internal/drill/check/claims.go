@@ -2,6 +2,7 @@ package check
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"strings"
 
@@ -48,8 +49,9 @@ type claim struct {
 	outnumbered, outdone bool
 	flag                 string // reads-later or arrived-later
 	cold                 bool
-	teller               int  // the highest class that told a bulletin
-	mayHold              bool // it is a telling that step 4 has flagged, and that can hold
+	teller               int    // the highest class that told a bulletin
+	mayHold              bool   // it is a telling that step 4 has flagged, and that can hold
+	start                *int64 // a bulletin's from step 5 on, if step 4.2 has lowered it
 	unlistedIssuer       bool
 	lowered              bool // from its issuer's class
 	lent                 bool // it has that class, and no credible teller
@@ -129,8 +131,14 @@ func (k clock) bound(c *claim, ticks int32, sign int64) (int64, bool) {
 	return ms, ticks != record.NoEarliest && ticks != record.NoLatest && c.Stamp.Earliest <= c.Stamp.Latest
 }
 
-func (k clock) earliest(c *claim) (int64, bool) { return k.bound(c, c.Stamp.Earliest, 1) }
-func (k clock) latest(c *claim) (int64, bool)   { return k.bound(c, c.Stamp.Latest, -1) }
+func (k clock) earliest(c *claim) (int64, bool) {
+	if c.start != nil && k.grain > 1 {
+		return *c.start - (*c.start%k.grain+k.grain)%k.grain, *c.start != math.MinInt64
+	}
+	return k.bound(c, c.Stamp.Earliest, 1)
+}
+
+func (k clock) latest(c *claim) (int64, bool) { return k.bound(c, c.Stamp.Latest, -1) }
 
 // greatest returns the greatest of one bound in each era. Floor rises with time, so that stands for the era.
 func greatest(set []*claim, bound func(*claim) (int64, bool)) map[Era]int64 {
