@@ -179,7 +179,7 @@ func TestOnlyAFormerSiteStandsDownAndOnlyAfterATakeover(t *testing.T) {
 			inWorld(t, func(w *world) {
 				random := rand.New(rand.NewPCG(seed, 9))
 				heads := func() bool { return random.IntN(2) == 0 }
-				n, near, far := w.triangle3()
+				n, near, far := w.triangle()
 				n.populate(5)
 				w.await(time.Minute, far.holds(counts{n.name: 5}))
 				old, known := n.leaveSite()

@@ -208,7 +208,7 @@ func TestARollbackIsDeclaredIfAndOnlyIfThereWasOne(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			inWorld(t, func(w *world) {
 				random := rand.New(rand.NewPCG(seed, 8))
-				a, b, c := w.triangle3()
+				a, b, c := w.triangle()
 				device := a.newCrew()
 				cut := func(how memnet.Cut) { w.cut(a, b, how); w.cut(a, c, how) }
 				whole := func() {
@@ -275,14 +275,4 @@ func TestARollbackIsDeclaredIfAndOnlyIfThereWasOne(t *testing.T) {
 			})
 		})
 	}
-}
-
-// triangle3 boots three linked networks, of which the first has three stores.
-func (w *world) triangle3() (a, b, c *network) {
-	a, b, c = w.found("norvale", 3), w.found("tessaly", 1), w.found("aldmoor", 1)
-	w.link(a, b)
-	w.link(a, c)
-	w.link(b, c)
-	w.boot()
-	return a, b, c
 }
