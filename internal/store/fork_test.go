@@ -59,18 +59,13 @@ func TestNetworksThatWereGivenTwoHistoriesBelieveOnlyTheirHazards(t *testing.T) 
 				w.link(a, b)
 				w.boot()
 				w.cut(a, b, memnet.Reset)
-				give := func(n *network, history block.Block) {
-					to := rpc.Endpoint{Transport: w.net.Start("", n.identity().Proof.Peer()), URL: "https://" + n.stores[0].name + ":1"}
-					_, err := store.CallPut.Call(w.Context(), to, store.NewPut(n.state().Map(n.name).ID, history))
-					w.must(err)
-				}
 				closed, open, depth := forker.report("crew", 2, thing, "closed"), forker.report("crew", 2, thing, "open"), forker.report("crew", 2, thing, "deep")
 				depth.Attribute = "water"
-				if give(a, forker.seal(1, 0, closed, depth)); split {
-					give(b, forker.seal(1, 0, open))
-					give(b, forker.seal(1, 1, depth))
+				if a.plant(a.stores[0], forker.seal(1, 0, closed, depth)); split {
+					b.plant(b.stores[0], forker.seal(1, 0, open))
+					b.plant(b.stores[0], forker.seal(1, 1, depth))
 				} else {
-					give(b, forker.seal(1, 0, open, depth))
+					b.plant(b.stores[0], forker.seal(1, 0, open, depth))
 				}
 				if !b.fact(thing).Clear {
 					w.Fatal("the false history gives no all-clear")
@@ -86,4 +81,12 @@ func TestNetworksThatWereGivenTwoHistoriesBelieveOnlyTheirHazards(t *testing.T) 
 			})
 		})
 	}
+}
+
+// plant has one of the network's stores take a block, as from its importer.
+func (n *network) plant(m *machine, b block.Block) {
+	n.Helper()
+	to := rpc.Endpoint{Transport: n.net.Start("", n.identity().Proof.Peer()), URL: "https://" + m.name + ":1"}
+	_, err := store.CallPut.Call(n.Context(), to, store.NewPut(m.Board.State().Map(n.name).ID, b))
+	n.must(err)
 }

@@ -245,10 +245,7 @@ func TestHistoriesThatNeverMetAreFound(t *testing.T) {
 				w.boot()
 				w.cut(victim, third, memnet.Reset)
 				put := func(n *network, m *machine, value string) {
-					b := forker.seal(1, 0, forker.report("crew", 2, thing, value))
-					to := rpc.Endpoint{Transport: w.net.Start("", n.identity().Proof.Peer()), URL: "https://" + m.name + ":1"}
-					_, err := store.CallPut.Call(w.Context(), to, store.NewPut(m.Board.State().Map(n.name).ID, b))
-					w.must(err)
+					n.plant(m, forker.seal(1, 0, forker.report("crew", 2, thing, value)))
 				}
 				if put(victim, victim.stores[0], "closed"); holder == "a replica" {
 					put(victim, victim.stores[1], "open")
