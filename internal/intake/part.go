@@ -16,7 +16,7 @@ type Part struct {
 }
 
 // Divide reads a whole batch, and hands it to save in parts that weigh about so much, until that returns false.
-// The observations that are marked home-only come first, since others may speak of them. Otherwise they keep
+// A part has at least one observation. Those that are marked home-only come first, since others may speak of them. Otherwise they keep
 // their order. Nothing is handed over if the batch is malformed.
 func Divide(batch *Reader, weight int64, save func(*Part) bool) error {
 	weights, homeOnly := make([]int32, batch.Count), make([]bool, batch.Count)
@@ -31,7 +31,7 @@ func Divide(batch *Reader, weight int64, save func(*Part) bool) error {
 		batch.Rewind()
 		for next, read := 0, 0; next < batch.Count; {
 			part := &Part{Reader: *batch}
-			for sum := int64(0); next < batch.Count && sum < weight; next++ {
+			for sum := int64(0); next < batch.Count && sum < max(weight, 1); next++ {
 				if homeOnly[next] == wanted {
 					part.Places, sum = append(part.Places, int32(next)), sum+int64(weights[next])
 				}

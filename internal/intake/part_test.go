@@ -65,3 +65,15 @@ func TestNoPartOfABatchThatIsCutShortIsSaved(t *testing.T) {
 		t.Errorf("the error is %v", err)
 	}
 }
+
+func TestWithNoRoomEachObservationIsAPart(t *testing.T) {
+	t.Parallel()
+	reader, err := ReadCompact((&Batch{Observations: make([]Observation, 3)}).AppendCompact(nil))
+	if err != nil {
+		t.Fatal(err)
+	}
+	var counts []int
+	if err := Divide(reader, -1, func(part *Part) bool { counts = append(counts, part.Count); return true }); err != nil || !slices.Equal(counts, []int{1, 1, 1}) {
+		t.Errorf("the parts have %v observations, and the error is %v", counts, err)
+	}
+}

@@ -102,7 +102,7 @@ func (b *Budget) ForNames() (source, origin int64) {
 
 // ForBatch returns how much of one batch of observations may be worked on at once. That takes several
 // times as much, and the first 192 MiB are spoken for. From 1.5 GiB, every batch fits whole.
-func (b *Budget) ForBatch() int64 { return (b.Limit() - 192<<20) / 16 }
+func (b *Budget) ForBatch() int64 { return (max(b.Limit(), least) - 192<<20) / 16 }
 
 // Room fails with rpc.ErrOverloaded while the heap is so full that the collector has too little to work in.
 func (b *Budget) Room() error {
