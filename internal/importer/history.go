@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"slices"
 	"time"
 
 	"entente/client"
@@ -51,7 +52,7 @@ func (c *comparison) recall(ctx context.Context, sh share) (recollection, error)
 	return r, err
 }
 
-// complete gives a history its last word, where that is not among the claims that stand, and the revisions that notices have taken.
+// complete gives a history its last word, where that is not among the claims that stand, and what its doubts and notices add.
 func (c *comparison) complete(h *answer.Listed) {
 	switch {
 	case len(h.Standing) > 0:
@@ -59,6 +60,14 @@ func (c *comparison) complete(h *answer.Listed) {
 		h.Standing = []answer.Listing{*h.Ended}
 	case !c.Own && h.Repeat != nil: // all reports of a source that only retells are repeats
 		h.Standing = []answer.Listing{*h.Repeat}
+	}
+	// A cell with no time of its own is as new as its last confirmation.
+	if slices.ContainsFunc(h.Standing, func(l answer.Listing) bool { return l.ObservedAt.IsZero() || l.ObservedAt.Equal(l.List.At) }) {
+		for _, l := range h.Doubts {
+			if !l.Weak {
+				h.Seen = latest(h.Seen, l.List.At)
+			}
+		}
 	}
 	for _, l := range h.Notices {
 		if !c.isThis(l.List) {

@@ -3,7 +3,6 @@ package importer
 import (
 	"errors"
 	"fmt"
-	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -12,7 +11,6 @@ import (
 	"github.com/paulmach/orb/geo"
 
 	"entente/internal/model/geometry"
-	"entente/internal/record"
 )
 
 // ErrRenumbered means that ids of a file have taken over the places or names of others, so that what crews have reported under them
@@ -45,42 +43,38 @@ type moves struct {
 	came []move
 }
 
-// findMoves must come before the pass is run.
-func (p *pass) findMoves(statements []*statement) (m moves) {
-	if p.Own {
-		return m
-	}
+func (m *moves) find(p *pass, statements []*statement) {
 	places, names := map[string]orb.Point{}, map[string]string{} // the feed's, of things that it still lists
 	for key, h := range p.facts {
 		for _, l := range h.Standing {
 			if at, placed := p.points[key.Thing]; placed && !seq(l.Seq).gone() {
 				places[key.Thing] = at
 			}
-			if key.Attribute == "name" && l.Value.Kind == record.Text && !seq(l.Seq).gone() {
+			if key.Attribute == "name" && l.Value.Text != "" && !seq(l.Seq).gone() {
 				names[key.Thing] = l.Value.Text
 			}
 		}
 	}
-	m.left = map[mark]move{}
 	shift := func(thing string, from, to mark, known, far bool) {
 		if m.came = append(m.came, move{to, thing, known, far}); known {
-			m.left[from] = move{from, thing, true, far}
+			m.left[from] = move{thing: thing, changed: true}
 		}
 	}
 	for rows := range runs(statements, sameThing) {
-		thing, placed := rows[0].Thing, new(statement)
-		for rows := range runs(rows, sameFact) {
-			s := rows[len(rows)-1]
+		thing, name, location := rows[0].Thing, "", []byte(nil)
+		for _, s := range rows {
 			if len(s.Location) > 0 {
-				placed = s
+				location = s.Location
 			}
-			if was, known := names[thing]; s.Attribute == "name" && s.Value.Kind == record.Text && s.Value.Text != was {
-				shift(thing, mark{name: was}, mark{name: s.Value.Text}, known, false)
+			if s.Attribute == "name" {
+				name = s.Value.Text
 			}
 		}
-		if len(placed.Location) > 0 {
-			was, known := places[thing]
-			if is := geometry.PlaceOf(string(placed.Location)).Point; !known || geo.Distance(was, is) > nearMetres {
+		if was, known := names[thing]; name != "" && name != was {
+			shift(thing, mark{name: was}, mark{name: name}, known, false)
+		}
+		if was, known := places[thing]; location != nil {
+			if is := geometry.PlaceOf(string(location)).Point; !known || geo.Distance(was, is) > nearMetres {
 				shift(thing, markOf(was), markOf(is), known, known && geo.Distance(was, is) > farMetres)
 			}
 		}
@@ -93,15 +87,6 @@ func (p *pass) findMoves(statements []*statement) (m moves) {
 	for thing, name := range names {
 		m.left[mark{name: name}] = move{thing: thing}
 	}
-	return m
-}
-
-func (m *moves) merge(n *moves) {
-	if m.left == nil {
-		m.left = map[mark]move{}
-	}
-	maps.Copy(m.left, n.left)
-	m.came = append(m.came, n.came...)
 }
 
 // judge counts the things that seem to have moved. It fails if one has taken another's mark, unless most that move take nobody's, as vehicles do.

@@ -59,7 +59,7 @@ func (f *File) Send(ctx context.Context, source *client.Client) (Summary, error)
 	if err != nil || c.line.late {
 		return s.Summary, err
 	}
-	if err := c.announce(ctx, &s); err != nil {
+	if err := c.announce(ctx, s); err != nil {
 		return Summary{}, err
 	}
 	total, err := c.sendUntilShown(ctx, s)
@@ -69,11 +69,11 @@ func (f *File) Send(ctx context.Context, source *client.Client) (Summary, error)
 
 // sendUntilShown keeps two imports that overlap from opening what the newer does not. Each looks again after it has saved, so at least
 // one sees the other. An import saves only notices until it has looked, and a newer list outranks what those announce, however late that lands.
-func (c *comparison) sendUntilShown(ctx context.Context, first survey) (total Summary, err error) {
+func (c *comparison) sendUntilShown(ctx context.Context, first *survey) (total Summary, err error) {
 	s := first
 	for round := range rounds {
 		if s.lifts {
-			if _, err = c.pour(ctx, &s, c.notice); err == nil {
+			if _, err = c.pour(ctx, s, c.notice); err == nil {
 				s, err = c.survey(ctx)
 			}
 			if err != nil || c.line.late {
@@ -81,11 +81,11 @@ func (c *comparison) sendUntilShown(ctx context.Context, first survey) (total Su
 				return total, err
 			}
 		}
-		sent, err := c.send(ctx, &s)
+		sent, err := c.send(ctx, s)
 		if round > 0 {
 			total.add(Summary{New: sent.New, Changed: sent.Changed, Gone: sent.Gone, Restated: sent.Restated, Confirmed: sent.Confirmed, Doubted: sent.Doubted})
 		} else if total = sent; err == nil {
-			err = c.announce(ctx, &first) // the link may have been cut meanwhile
+			err = c.announce(ctx, first) // the link may have been cut meanwhile
 		}
 		if err != nil || c.Own || sent.Reports() == 0 && c.line.traced {
 			return total, cmp.Or(err, total.held())
@@ -127,42 +127,37 @@ func (f *File) boot() string {
 func (f *File) isWhole() bool { return f.mapping.Snapshot && f.Problems.Count() == 0 }
 
 // compare finds the file's place among its feed's lists, and what it would change.
-func (f *File) compare(ctx context.Context, source *client.Client) (c *comparison, s survey, err error) {
+func (f *File) compare(ctx context.Context, source *client.Client) (c *comparison, s *survey, err error) {
 	c = &comparison{File: f, source: source, treaty: new(treaty.Treaty), scope: f.mapping.Scope(), read: f.options.Clock.read}
 	if f.mapping.Issuer != "" {
 		c.series = record.FeedSeries(f.mapping.Issuer, f.mapping.Feed)
 	}
 	if source != nil {
 		if err := c.meet(ctx); err != nil {
-			return c, s, err
+			return c, new(survey), err
 		}
 	}
 	if c.list = (answer.List{File: f.Digest, At: f.asOf, Day: f.dateOnly}); f.options.AsOf == Now {
 		c.list.At, c.list.Now, c.list.Ahead = c.read.Earliest, true, f.options.Clock.ahead.Round(time.Second)
 	}
 	if source == nil {
-		return c, survey{unheard: true}, nil
+		return c, &survey{unheard: true}, nil
 	}
 	if s, err = c.survey(ctx); err != nil {
-		return c, s, err
+		return c, new(survey), err
 	}
-	if err := f.doubtZeros(&s); err != nil {
-		return c, survey{}, err
-	}
-	if c.line.late {
-		if err := f.doubtLikeness(&s, s.others); err != nil { // only a list of the same things makes one late
-			return c, survey{}, err
-		}
+	var renumbered error
+	c.moved, renumbered = s.moves.judge(f.options.Replace)
+	if c.line.late { // only a list of the same things makes one late
+		err = cmp.Or(f.doubtZeros(s), f.doubtLikeness(s, s.others))
 		s.Summary = Summary{Unchanged: s.Unchanged, Older: f.values - s.Unchanged, Late: true}
-		return c, s, nil
+	} else {
+		err = cmp.Or(f.doubtZeros(s), renumbered, f.doubt(s))
 	}
-	if c.moved, err = s.moves.judge(f.options.Replace); err != nil {
-		return c, survey{}, err
+	if s.zeros, s.moves = (zeros{}), (moves{}); err != nil {
+		s.Summary = Summary{}
 	}
-	if err := f.doubt(&s); err != nil {
-		return c, survey{}, err
-	}
-	return c, s, nil
+	return c, s, err
 }
 
 // meet asks the network what every pass needs.
@@ -208,7 +203,7 @@ func (c *comparison) eachPass(ctx context.Context, workers int, recall bool, wor
 // pour goes through the file, and saves what is chosen of each outcome.
 func (c *comparison) pour(ctx context.Context, s *survey, choose func(*Report) []*Report) (Summary, error) {
 	return c.eachPass(ctx, workers, !s.unheard, func(ctx context.Context, p *pass, statements []*statement) error {
-		out := &sender{comparison: c}
+		out := sender{comparison: c}
 		p.take = func(ctx context.Context, r *Report) error { return out.add(ctx, choose(r)...) }
 		if err := p.run(ctx, statements); err != nil {
 			return err
@@ -244,7 +239,7 @@ func (c *comparison) send(ctx context.Context, s *survey) (total Summary, err er
 	default:
 		last = []*Report{c.trace(s.anchor, list, "")}
 	}
-	out := &sender{comparison: c}
+	out := sender{comparison: c}
 	return total, cmp.Or(out.add(ctx, last...), out.flush(ctx))
 }
 

@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -37,6 +38,7 @@ const (
 // A survey is what a file would do to its feed. It counts things, not facts.
 type survey struct {
 	Summary
+	mu       sync.Mutex // all shares add to one
 	line     line
 	known    int        // in the file, that the feed has ever reported
 	others   lacking    // that the feed lists, and the file lacks
@@ -65,16 +67,8 @@ type lacking struct {
 }
 
 func (l *lacking) count(thing string, mine bool) {
-	if mine {
-		l.all++
-	} else {
-		l.merge(lacking{1, 1, thing})
-	}
-}
-
-func (l *lacking) merge(m lacking) {
-	if l.all, l.theirs = l.all+m.all, l.theirs+m.theirs; m.such != "" && (l.such == "" || m.such < l.such) {
-		l.such = m.such
+	if l.all++; !mine {
+		l.theirs, l.such = l.theirs+1, min(cmp.Or(l.such, thing), thing)
 	}
 }
 
@@ -94,9 +88,20 @@ func (a anchor) or(b anchor) anchor {
 
 // survey goes through the file without sending any of it. Any share may show that the list
 // is not the newest, and then all are compared again.
-func (c *comparison) survey(ctx context.Context) (survey, error) {
+func (c *comparison) survey(ctx context.Context) (s *survey, err error) {
 	for {
-		s, err := c.surveyShares(ctx)
+		s = &survey{unheard: true, zeros: zeros{padded: map[string]string{}}, moves: moves{left: map[mark]move{}}}
+		if c.mapping.Snapshot {
+			loaded, err := c.source.Loaded(ctx, client.Snapshot{Boot: record.ImportBoot + c.mapping.Feed, Issuer: c.issuer()})
+			if err != nil {
+				return s, fmt.Errorf("ask for the feed's newest snapshot: %w", err)
+			}
+			s.line = c.lineOf(answer.List{At: loaded.Feed, Day: c.mapping.MayBeDate(loaded.Feed), Whole: true, Mine: true}, c.read.Latest)
+		}
+		s.Summary, err = c.eachPass(ctx, workers, true, func(ctx context.Context, p *pass, statements []*statement) error {
+			p.take = s.watch(p, statements, s.compare(p, statements))
+			return p.run(ctx, statements)
+		})
 		assumed := c.line
 		c.line = c.line.join(s.line)
 		if assumed.traced, assumed.follows = c.line.traced, c.line.follows; err != nil || c.line == assumed || c.line.late {
@@ -107,27 +112,15 @@ func (c *comparison) survey(ctx context.Context) (survey, error) {
 	}
 }
 
-func (c *comparison) surveyShares(ctx context.Context) (all survey, err error) {
-	var mu sync.Mutex
-	if all.unheard = true; c.mapping.Snapshot {
-		loaded, err := c.source.Loaded(ctx, client.Snapshot{Boot: record.ImportBoot + c.mapping.Feed, Issuer: c.issuer()})
-		if err != nil {
-			return all, fmt.Errorf("ask for the feed's newest snapshot: %w", err)
-		}
-		all.line = c.lineOf(answer.List{At: loaded.Feed, Day: c.mapping.MayBeDate(loaded.Feed), Whole: true, Mine: true}, c.read.Latest)
+// compare takes in a share before its pass is run. It returns the things that the loader speaks for.
+func (s *survey) compare(p *pass, statements []*statement) map[string]bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.unheard = s.unheard && len(p.facts) == 0
+	if !p.Own {
+		s.zeros.find(p, statements)
+		s.moves.find(p, statements)
 	}
-	all.Summary, err = c.eachPass(ctx, workers, true, func(ctx context.Context, p *pass, statements []*statement) error {
-		s, err := p.surveyShare(ctx, statements)
-		mu.Lock()
-		defer mu.Unlock()
-		all.merge(&s)
-		return err
-	})
-	return all, err
-}
-
-func (p *pass) surveyShare(ctx context.Context, statements []*statement) (survey, error) {
-	s := survey{unheard: len(p.facts) == 0, zeros: p.findZeros(statements), moves: p.findMoves(statements)}
 	apart, mine, others := map[string]bool{}, map[string]bool{}, map[string]bool{}
 	for key, h := range p.facts {
 		if len(h.Standing) > 0 || h.Ended != nil || h.Repeat != nil { // or it has only a revision to pass
@@ -176,9 +169,16 @@ func (p *pass) surveyShare(ctx context.Context, statements []*statement) (survey
 	for thing := range others {
 		s.others.count(thing, mine[thing])
 	}
-	s.apart = len(apart)
+	s.apart += len(apart)
+	return mine
+}
+
+// watch returns what takes in a share's reports.
+func (s *survey) watch(p *pass, statements []*statement, mine map[string]bool) func(context.Context, *Report) error {
 	var previous string
-	p.take = func(_ context.Context, r *Report) error {
+	return func(_ context.Context, r *Report) error {
+		s.mu.Lock()
+		defer s.mu.Unlock()
 		if r.isListing() && compareKeys(r.key(), s.last) > 0 {
 			s.last = r.key()
 		}
@@ -189,32 +189,13 @@ func (p *pass) surveyShare(ctx context.Context, statements []*statement) (survey
 		if !r.absent || r.Outcome == Held || r.Thing == previous {
 			return nil
 		}
-		if previous = r.Thing; s.lacks.Thing == "" {
+		if previous = r.Thing; s.lacks.Thing == "" || r.Thing < s.lacks.Thing {
 			s.lacks = r.key()
 		}
 		if !lists(statements, r.Thing) {
 			s.going.count(r.Thing, mine[r.Thing])
 		}
 		return nil
-	}
-	err := p.run(ctx, statements)
-	return s, err
-}
-
-func (s *survey) merge(t *survey) {
-	s.line, s.anchor, s.dropped = s.line.join(t.line), s.anchor.or(t.anchor), max(s.dropped, t.dropped)
-	s.apartAt, s.wholeAt, s.after = latest(s.apartAt, t.apartAt), latest(s.wholeAt, t.wholeAt), latest(s.after, t.after)
-	s.known, s.apart, s.common, s.unheard = s.known+t.known, s.apart+t.apart, s.common+t.common, s.unheard && t.unheard
-	s.corrects, s.lifts = s.corrects || t.corrects, s.lifts || t.lifts
-	s.moves.merge(&t.moves)
-	s.zeros.merge(&t.zeros)
-	s.others.merge(t.others)
-	s.going.merge(t.going)
-	if t.lacks.Thing != "" && (s.lacks.Thing == "" || t.lacks.Thing < s.lacks.Thing) {
-		s.lacks = t.lacks
-	}
-	if compareKeys(t.last, s.last) > 0 {
-		s.last = t.last
 	}
 }
 

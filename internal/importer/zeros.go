@@ -3,7 +3,6 @@ package importer
 import (
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 )
 
@@ -18,9 +17,7 @@ type zeros struct {
 	named  []string          // those that one did
 }
 
-// findZeros must come before the pass is run.
-func (p *pass) findZeros(statements []*statement) (z zeros) {
-	z.padded = map[string]string{}
+func (z *zeros) find(p *pass, statements []*statement) {
 	known := map[string]bool{}
 	for key := range p.facts {
 		known[key.Thing] = true
@@ -35,20 +32,11 @@ func (p *pass) findZeros(statements []*statement) (z zeros) {
 			z.fresh = append(z.fresh, thing)
 		}
 	}
-	return z
-}
-
-func (z *zeros) merge(y *zeros) {
-	if z.padded == nil {
-		z.padded = map[string]string{}
-	}
-	maps.Copy(z.padded, y.padded)
-	z.fresh, z.named = append(z.fresh, y.fresh...), append(z.named, y.named...)
 }
 
 func (f *File) doubtZeros(s *survey) error {
 	z := s.zeros
-	if s.zeros = (zeros{}); len(z.fresh) == 0 || f.options.Replace || f.Own {
+	if len(z.fresh) == 0 || f.options.Replace {
 		return nil
 	}
 	slices.Sort(z.fresh)
