@@ -113,7 +113,7 @@ func (d *decision) say(v record.Value) {
 func (d *decision) settle() {
 	newest, agreed := earlier, false
 	for i := range d.said {
-		if l := &d.said[i]; !l.Weak && !(l.Doubt && d.says(l)) {
+		if l := &d.said[i]; !l.Weak && (!l.Doubt || !d.says(l)) {
 			if agreed = agreed || d.says(l); d.HomeOnly || !l.HomeOnly || !d.says(l) { // what stayed at home has yet to be shared
 				newest = max(newest, d.place(l))
 			}
@@ -243,8 +243,9 @@ func (d *decision) isShown() bool {
 }
 
 // isAwaited reports whether an older list has given notice of a report, which only this one's can outrank when it lands.
+// The list's own notice counts too, as it may have superseded that one.
 func (d *decision) isAwaited() bool {
-	return slices.ContainsFunc(d.history.Notices, func(l answer.Listing) bool { return !d.isThis(l.List) && d.place(&l) == earlier })
+	return slices.ContainsFunc(d.history.Notices, func(l answer.Listing) bool { return d.place(&l) <= same })
 }
 
 // ignores reports whether a claim is the bulletin of a later list, by a teller who can hold none back.
@@ -280,7 +281,7 @@ func (d *decision) restate(inDoubt bool) {
 	d.tell()
 	d.Outcome = Restated
 	for i, r := range d.sent() { // what only home-only records prompt stays at home
-		if (i == 0 || i > confirmed) && !(lapsed && d.history.LapsedAbroad) {
+		if (i == 0 || i > confirmed) && (!lapsed || !d.history.LapsedAbroad) {
 			r.HomeOnly, r.Shareable = true, false
 		}
 	}

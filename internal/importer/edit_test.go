@@ -254,7 +254,7 @@ func TestEditsOfExports(t *testing.T) {
 			f.saw(f.junior, "closed", 1)
 			s := f.export()
 			s["A"]["boot"], s["A"]["seq"] = "", "0"
-			if file := f.loadSheet(s); file.Unnamed != 1 || f.count(f.here, "A") != 1 {
+			if file := f.loadSheet(s); file.Unnamed != 1 || f.reports() != 1 {
 				f.Errorf("%d rows were passed over", file.Unnamed)
 			}
 		},

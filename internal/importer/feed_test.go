@@ -223,13 +223,11 @@ func (f feed) shows(rows ...string) {
 	f.showsAt(f.here, rows...)
 }
 
-// count returns how many reports a network holds of some things. Traces and doubts are none.
-func (f feed) count(reader *client.Client, ids string, options ...client.ReadOption) (n int) {
+// reports returns how many are held of A. Traces and doubts are none.
+func (f feed) reports() (n int) {
 	f.Helper()
-	for _, id := range ids {
-		if err := reader.Observations(f.Context(), func(o *client.Saved) error { n += weighs(o); return nil }, append(options, client.About(f.thing(string(id))))...); err != nil {
-			f.Fatal(err)
-		}
+	if err := f.here.Observations(f.Context(), func(o *client.Saved) error { n += weighs(o); return nil }, client.About(f.thing("A"))); err != nil {
+		f.Fatal(err)
 	}
 	return n
 }

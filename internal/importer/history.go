@@ -70,15 +70,12 @@ func (c *comparison) complete(h *answer.Listed) {
 		}
 	}
 	for _, l := range h.Notices {
-		if !c.isThis(l.List) {
-			h.Revision = max(h.Revision, record.Revision(l.Seq))
+		taken := record.Revision(l.Seq)
+		if l.List.File == c.list.File && l.List.At.Equal(c.list.At) { // it was taken for this list's report
+			taken = max(taken, 1) - 1
 		}
+		h.Revision = max(h.Revision, taken)
 	}
-}
-
-// isThis reports whether a list is the one in hand.
-func (c *comparison) isThis(l answer.List) bool {
-	return l.File == c.list.File && l.At.Equal(c.list.At)
 }
 
 // readTreaty returns the treaty in force, which says which of two values is the graver.

@@ -164,8 +164,8 @@ var stories = map[string]func(f feed){
 			f.load([]*client.Client{f.day, f.night}[hours%2], ago(hours), "A,closed")
 		}
 		// Each loader leaves one doubt, and one trace.
-		if last := f.status(); last.Support != first.Support || len(last.Inputs) > 5 || f.count(f.here, "A") != 1 {
-			f.Errorf("its support went from %d to %d, with %d inputs of %d", first.Support, last.Support, len(last.Inputs), f.count(f.here, "A"))
+		if last := f.status(); last.Support != first.Support || len(last.Inputs) > 5 || f.reports() != 1 {
+			f.Errorf("its support went from %d to %d, with %d inputs of %d", first.Support, last.Support, len(last.Inputs), f.reports())
 		}
 	},
 	"the repeat of a confirmation stays an echo": func(f feed) {
@@ -464,7 +464,7 @@ var stories = map[string]func(f feed){
 			f.Error(err)
 		}
 		f.shows("A,closed,-", "B,closed,-")
-		held := f.count(f.here, "A")
+		held := f.reports()
 		knownissue.Shows(f.T, "overlapping-imports-save-twins", held > 1, "one row is held as %d observations", held)
 	},
 	"a feed of an earlier release carries on": func(f feed) {
@@ -570,15 +570,19 @@ func (f feed) queuesNothing(ids string) {
 		for _, id := range ids {
 			for _, attribute := range []string{"status", "free_beds"} {
 				if fact, err := reader.Fact(f.Context(), f.thing(string(id)), attribute); err == nil && len(fact.Reasons) > 0 {
-					for _, in := range fact.Inputs {
-						f.Logf("%s: %v of %v, from %s as %s %s", in.Role, in.Value, in.ObservedAt, in.Source, in.Bulletin, in.Cites)
-					}
+					f.logInputs(fact)
 					f.Fatalf("%c's %s is queued for %v", id, attribute, fact.Reasons)
 				} else if err != nil && !client.NotFound(err) {
 					f.Fatal(err)
 				}
 			}
 		}
+	}
+}
+
+func (f feed) logInputs(fact *client.Fact) {
+	for _, in := range fact.Inputs {
+		f.Logf("%s: %v of %v, from %s as %d %s %s", in.Role, in.Value, in.ObservedAt, in.Source, record.Revision(in.Seq), in.Bulletin, in.Cites)
 	}
 }
 

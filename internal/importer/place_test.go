@@ -117,6 +117,7 @@ func TestStrayPoints(t *testing.T) {
 }
 
 func TestAThingThatGoesKeepsItsPlace(t *testing.T) {
+	t.Parallel()
 	// The first attribute is withdrawn when the thing goes.
 	f := newRoom(t).feed(t, outside).with(`note = "note"`, "", `gone = "closed"`, "", `type = "count"`, "type = 'count'\ngone = 0",
 		"[time]", "[location]\nlongitude = 'updated'\nlatitude = 'note'\n[time]")
