@@ -44,7 +44,7 @@ function Lost({ loss }: { loss: Loss }) {
   return (
     <div class={`partner ${loss.ended ? "" : "alarm hatched"}`} role={loss.ended ? undefined : "alert"}>
       <Icon name="stale" />
-      <b>This network {loss.rolled_back ? "was rolled back" : "lost its data"}, as found on {moment(loss.at)}</b>
+      <b>This network {loss.suspected ? "may have been rolled back" : loss.rolled_back ? "was rolled back" : "lost its data"}, as found on {moment(loss.at)}</b>
       <span>{loss.ended ? sequel[loss.ended] : "Any report from before then may be missing, closures too."}</span>
     </div>
   );

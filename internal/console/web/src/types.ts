@@ -24,7 +24,7 @@ export type Import = {
   history_to_come?: number;
 };
 export type Imports = Record<string, Import>;
-export type Loss = { at: string; rolled_back?: boolean; ended?: "restored" | "accepted" };
+export type Loss = { at: string; rolled_back?: boolean; suspected?: boolean; ended?: "restored" | "accepted" };
 export type Freshness = { imports: Imports; policy_version: string; stale?: boolean; loss?: Loss };
 export type Outcome = { status: Status; value: Value | null; hazard?: boolean; clear?: boolean; rule: string; rank?: number; queued?: boolean };
 export type Interval = { earliest: string | null; latest: string | null };
