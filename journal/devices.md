@@ -78,5 +78,6 @@ The model leaves these out: a device restarts only once its requests have landed
 | Lines of the rule's code for steps 1 to 3, for reports | 916 | 763 |
 | Lines of the stores' code that widened stamps | 198 | 0 |
 | The storm at 0.05, one seed: queued; settled but wrong; false all-clears | 11.77%; 2.49%; 0.295% | the same |
+| The drill at 0.004, seed 4177, every thing sampled, one run: the same three. Other changes of the rule are in it | 12.00%; 2.40%; 0.388% | 12.01%; 2.41%; 0.388% |
 | Judging one session of 500,000 reports whose readings run backward, one run | 0.7 µs a claim | 1.3 µs |
 

@@ -80,10 +80,10 @@ func (j *Judge) takeLatestOf(stream []int32) {
 	}
 	// One that a higher number has replaced still proves that its witness spoke again. One that is outnumbered adds nothing to that.
 	j.proofs = slices.DeleteFunc(append(j.proofs[:0], j.told...), func(i int32) bool { return j.entries[i].lag > 0 })
-	switch left = j.replaceEarlier(left, j.proofs); {
-	case lineage == Ruling:
+	switch left = j.replaceEarlier(left, j.proofs); lineage {
+	case Ruling:
 		j.keepRulings(standing)
-	case lineage == FirstHand:
+	case FirstHand:
 		j.reviewReplaced()
 		j.keepRestated(left)
 	}
