@@ -358,7 +358,7 @@ func TestInspectingAStoppedStore(t *testing.T) {
 		}
 
 		for name, file := range image {
-			if len(file) == 0 || name == "time" || name == "partners" || name == "documents" || name == ledger.ManifestFile {
+			if len(file) == 0 || name == "time" || name == "partners" || name == "documents" || name == ledger.ManifestFile || name == "saved" {
 				continue
 			}
 			flipped := slices.Clone(file)

@@ -29,7 +29,7 @@ func New(n *found.Network) (*Flooder, error) {
 
 // Kinds returns the kinds of document that have a budget.
 func Kinds() []string {
-	return []string{"statement", "revocation", "settled", "pause-2", "roster", "treaty", "treaty-signature", "treaty-refusal", "credential", "retirement"}
+	return []string{"statement", "revocation", "settled", "pause-2", "roster", "treaty", "treaty-signature", "treaty-refusal", "credential", "retirement", "site"}
 }
 
 // Credential returns the documents that certify the Flooder's store key.
@@ -47,6 +47,9 @@ func (f *Flooder) Document(kind string, i int) charter.Document {
 		body = map[string]any{"node": name, "role": trust.RoleGateway, "key": trust.PublicKey{1}}
 	case "treaty-signature", "treaty-refusal":
 		body["treaty"] = name
+	case "site":
+		held := state.GoverningDocuments(false)[0].ID() // every node has it, so none stands down
+		body = map[string]any{"number": 1, "addresses": held[:]}
 	case "treaty":
 		body["text"] = string(state.Draft(state.TreatyDigest()).Text)
 	case "roster":
