@@ -1,5 +1,7 @@
 # The newest list wins
 
+The order of lists is still as described here. [Doubts](lists-and-doubts.md) have since replaced saying values again, and undoing a slow import.
+
 ## The problem
 
 A model acting as tester found over thirty ways in which `entente import` left "open" or "has room" against the newest list. Its

@@ -19,7 +19,7 @@ var (
 )
 
 // A list confirms each cell once a window, so to poll it just after each is the costliest case. One shelter in fifty changes each time.
-// The full size, which takes a quarter of an hour, is
+// The full size, which takes over an hour on four busy cores, is
 //
 //	go test ./internal/importer -run PolledThroughACut -v -timeout 0 -cells 40000 -cut 36h
 func TestAListThatIsPolledThroughACutCostsTheLinkLittle(t *testing.T) {
@@ -69,7 +69,7 @@ func TestAListThatIsPolledThroughACutCostsTheLinkLittle(t *testing.T) {
 	}
 	each := float64(sent) / float64(confirmed)
 	t.Logf("%d confirmations merged in %s, and took %d bytes, or %.1f each with the changes", confirmed, time.Since(healed).Round(time.Second), sent, each)
-	// Short cuts make small blocks, which cost more for each record, so this errs on the high side.
+	// A confirmation costs more in a longer list or cut, so only the full size proves this. journal/lists-and-doubts.md has the sizes that were run.
 	if full := each * fullCells * float64(fullCut/every); full > mostBytes {
 		t.Errorf("at %.1f bytes a confirmation, %d cells take %.0f MB in %s", each, fullCells, full/1e6, fullCut)
 	}

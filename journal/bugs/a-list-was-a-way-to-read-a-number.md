@@ -11,3 +11,5 @@
 **Test.** The story "a list is no way to read a number" of `TestTheNewestListWins`.
 
 **Cost.** Such a loader's other unchanged numbers are not restated.
+
+**Since.** A loader is now told nothing of other witnesses. See [a list reports once, and doubts the rest](../lists-and-doubts.md).

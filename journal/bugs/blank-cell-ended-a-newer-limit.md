@@ -12,6 +12,8 @@
 
 **Cost.** Such an import can fail, and needs a later time. It keeps any number, free beds too.
 
-**Still open.** `unordered-list-drops-a-limit`: such a list still ends the limit of a row that it lacks. Holding those withdrawals back was tried, and left closed shelters their free beds.
+**Left open then.** `unordered-list-drops-a-limit`: such a list still ends the limit of a row that it lacks. Holding those withdrawals back was tried, and left closed shelters their free beds.
 
 `blank-row-hides-a-timed-limit`: of one list's rows, a blank that may be the later is still chosen. Choosing the value was rejected, since a restriction or 40 t could then end a crew's closure or 3 t, in no queue.
+
+**Since.** Both are mended: such a blank or missing row is a null doubt, which contests the limit. See [a list reports once, and doubts the rest](../lists-and-doubts.md).

@@ -9,3 +9,5 @@
 **Tried,** and undone: to stamp a snapshot's new warning from its row's time to its list's, if the row predates an earlier whole list. Nothing tells such a row from an old survey that has been added, which is the commoner. That one then [hid a graver hazard, or lost to an older all-clear](added-row-lost-its-own-time.md). A number or a restriction would do the same.
 
 **Test.** `blank-row-keeps-a-closure-old`, in "a row that had no value is closed" of `TestWhatIsLeftUntouchedOpensNothing`, and in the next story; `changed-number-keeps-its-rows-age` in the one after that.
+
+**Since.** Mended: each row that is new after the feed's first file is also a doubt at its list's time. See [a list reports once, and doubts the rest](../lists-and-doubts.md).

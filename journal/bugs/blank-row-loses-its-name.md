@@ -9,3 +9,5 @@
 **Tried,** and not kept: to cite the id whenever the crosswalk lacks it. The closure then followed. But [a wrong line that is taken out](corrected-crosswalk-kept-its-mistake.md) looks the same, and there the row's later `restricted` ended a crew's closure of the wrong bridge, in no queue.
 
 **Test.** `blank-row-loses-its-name`, in "a row is blank in the first list with no crosswalk" of `TestWhatIsLeftUntouchedOpensNothing`.
+
+**Since.** Mended: a name that a crosswalk has lost is doubted with its row's value. See [a list reports once, and doubts the rest](../lists-and-doubts.md).

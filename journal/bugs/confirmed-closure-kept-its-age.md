@@ -13,3 +13,5 @@
 **Test.** In `TestTheNewestListWins`, "a confirmed closure outlasts an older all-clear that comes late" and the stories after it. In `TestListsThatAreLoadedInACut`, "a closure that a list confirms outlasts what the partner saw before it".
 
 **Cost.** One observation for each warning and window, and a change to step 1 of the rule. Four checks that counted a later list's reports now count its warnings too. A number that is no warning still keeps its age until something opposes it.
+
+**Since.** Every graded cell is now confirmed, by a doubt. See [a list reports once, and doubts the rest](../lists-and-doubts.md).

@@ -16,3 +16,5 @@
 **Test.** In `TestNoMishapDropsAClosure`, "a cell that is corrected to a warning softens no graver one that is newer than its row".
 
 **Cost.** A report since the row's time that disagrees contests such a warning, so the fact is queued until the row's time moves on.
+
+**Since.** Mended for every issuer: the row keeps its own time, with a doubt at its list's. See [a list reports once, and doubts the rest](../lists-and-doubts.md).

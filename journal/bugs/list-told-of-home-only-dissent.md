@@ -14,3 +14,5 @@ Telling only credible loaders was built, and taken out again: a clerk's list the
 **Test.** "a list is no way to read a number", in `TestTheNewestListWins`. Its last part is expected to fail.
 
 **Cost.** Another authority's home-only hazard is no longer answered by a list that goes on saying "open".
+
+**Since.** Mended: a loader is told nothing of other witnesses. See [a list reports once, and doubts the rest](../lists-and-doubts.md).

@@ -17,3 +17,5 @@
 The last line trades a hazard for an all-clear. The loader cannot see which report is there, and it may come later.
 
 **Test.** `changed-number-keeps-its-rows-age`, in "a row's beds are lowered" of `TestWhatIsLeftUntouchedOpensNothing`.
+
+**Since.** Mended: the row keeps its own time, with a doubt at its list's. See [a list reports once, and doubts the rest](../lists-and-doubts.md).

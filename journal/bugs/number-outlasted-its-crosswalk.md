@@ -13,3 +13,5 @@
 **Test.** In `TestNoMishapDropsAClosure`, "a number under a name that the crosswalk has lost follows its row" and the two stories after it.
 
 **Cost.** The partitions of the file in which such rows lie are held in memory. A number that the list raises stays low under the other name, and the summary counts it.
+
+**Since.** Mended: no value follows its row, and one whose name no list gives is doubted. See [a list reports once, and doubts the rest](../lists-and-doubts.md).

@@ -11,3 +11,5 @@
 **Test.** In `TestNoMishapDropsAClosure`, "a partner's newer list ends a closure that was dated by its list, and no crew's".
 
 **Cost.** Until the row's time moves past the closure's, a more cautious report that is newer than the row can leave the fact contested or queued, where it would have settled it.
+
+**Since.** No row is redated now, and a withdrawal at the list's time ends those that were. See [a list reports once, and doubts the rest](../lists-and-doubts.md).

@@ -13,3 +13,5 @@
 **Test.** In `TestWhatIsLeftUntouchedOpensNothing`, "a ruling for a time ends although only the list speaks" and "a home-only ruling keeps no closure from the partner"; `TestWarningsAreSaidAgainAsHoursPass`.
 
 **Cost.** A shareable list reopens a home-only ruling against its warning, and a pending one after an hour.
+
+**Since.** No ruling quiets a list now. It covers the confirmations of the report that it names. See [a list reports once, and doubts the rest](../lists-and-doubts.md).

@@ -6,8 +6,10 @@
 
 **Cause.** Lateness was checked once, before sending.
 
-**Fix.** An import looks again after it has saved. The newer sends what now differs, and the older puts back what it lifted and fails. **Still open** if the older dies just then.
+**Fix.** An import looks again after it has saved. The newer sends what now differs, and the older puts back what it lifted and fails. **Left open then** if the older dies just then.
 
 **Test.** `TestTheNewestListWins` in `internal/importer`: `a slow import that a newer list overtakes opens nothing`, `a slow import ends what an older list said meanwhile`.
 
 **Cost.** Not measured by itself. See [the newest list wins](../newest-list-wins.md).
+
+**Since.** Mended for an import that dies too: it gives notice before it lifts anything, and nothing is put back. See [a list reports once, and doubts the rest](../lists-and-doubts.md).
