@@ -46,11 +46,11 @@ func (f feed) unqueued(attribute string) string {
 	return fact.Value.String()
 }
 
-// isNot checks that A has some other value, or is in the queue.
+// isNot checks that A is in the queue, or has some other value. To have none will not do.
 func (f feed) isNot(attribute, wrong string) {
 	f.Helper()
-	if f.unqueued(attribute) == wrong {
-		f.Errorf("its %s is %s, in no queue", attribute, wrong)
+	if shown := f.unqueued(attribute); shown == wrong || shown != "" && f.shown(f.here, "A", attribute) == "-" {
+		f.Errorf("its %s is %s, in no queue", attribute, shown)
 	}
 }
 
@@ -424,6 +424,13 @@ func TestWhatIsLeftUntouchedOpensNothing(t *testing.T) {
 
 func TestARulingForATimeEndsAlthoughOnlyTheListSpeaks(t *testing.T) {
 	t.Parallel()
+	t.Run("as of now", func(t *testing.T) { testARulingForATime(t, importer.Now, importer.Now) })
+	t.Run("as of before the ruling", func(t *testing.T) { testARulingForATime(t, wednesday, thursday) })
+}
+
+// testARulingForATime loads a list of one time while the ruling lasts, and of another after its end.
+func testARulingForATime(t *testing.T, during, after string) {
+	t.Parallel()
 	r := newRoom(t)
 	var feeds []feed
 	for _, f := range []feed{r.feed(t, "self").bridges(), r.feed(t, outside).bridges().elsewhere().elsewhere()} {
@@ -432,12 +439,12 @@ func TestARulingForATimeEndsAlthoughOnlyTheListSpeaks(t *testing.T) {
 	for _, f := range feeds {
 		f.load(f.day, monday, "A,closed,,"+monday)
 		f.rule(client.Decision{Lasts: 3600})
-		f.load(f.day, importer.Now, "A,closed,,"+monday)
+		f.load(f.day, during, "A,closed,,"+monday)
 		f.shows("A,open,-")
 	}
 	r.Do("advance", "2h")
 	for _, f := range feeds {
-		f.load(f.day, importer.Now, "A,closed,,"+monday)
+		f.load(f.day, after, "A,closed,,"+monday)
 		f.isNotOpen()
 	}
 }
