@@ -214,7 +214,7 @@ func (s *saga) listed(side, id, attribute string) (said account) {
 				said.to = last.to // that it has gone is said once
 			}
 		case !present:
-			said = account{value: "-"}
+			said = account{"-", list.at, list.at} // a row that comes back under an older time may have changed since
 		case !s.has["times"]:
 			said = account{value, list.at, list.at}
 		case value == last.value:

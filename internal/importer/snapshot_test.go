@@ -203,10 +203,13 @@ func testKeptHome(d *desk, l labtest.Lab) {
 	d.options.Mapping = shared
 	d.load("3.json", list(1, 2), importer.Now, 2)
 	for id, home := range map[string]bool{"000": false, "002": true} {
-		for _, o := range d.saved(id) {
-			if *o.Value == client.Text("closed") && o.HomeOnly != home {
+		if err := d.reader.Observations(d.Context(), func(o *client.Saved) error { // doubts and traces too
+			if o.Value != nil && *o.Value == client.Text("closed") && o.HomeOnly != home {
 				d.Errorf("%s went with home_only %v", id, o.HomeOnly)
 			}
+			return nil
+		}, client.About(d.kind+"/"+id)); err != nil {
+			d.Fatal(err)
 		}
 	}
 }

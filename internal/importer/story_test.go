@@ -76,7 +76,7 @@ func (s *story) load(step int, d *draft) {
 	if file.Edited > 0 && sent.Reports() > 0 {
 		s.answer(value, d.made)
 	}
-	if file.Edited > 0 && err == nil && sent.Older == 0 { // a row that is loaded again is as of that load too
+	if file.Edited > 0 && (sent.Reports() > 0 || err == nil && sent.Older == 0) { // a row that is loaded again is as of that load too
 		s.say(value, step)
 	}
 }

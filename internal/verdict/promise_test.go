@@ -248,7 +248,7 @@ func TestSayingItAgainChangesNothing(t *testing.T) {
 			if w.revoked(x) || !want.Inputs[slices.IndexFunc(records, func(r record.Record) bool { return r == *x })].Role.IsInput() {
 				return nil
 			}
-		case lineage(x) == verdict.Doubt && some(records, func(y *record.Record) bool { return y.Teller.Witness == x.Teller.Witness && lineage(y) == verdict.FirstHand }):
+		case lineage(x) == verdict.Doubt && want.Inputs[slices.IndexFunc(records, func(r record.Record) bool { return r == *x })].Role != verdict.RoleDoubt && some(records, func(y *record.Record) bool { return y.Teller.Witness == x.Teller.Witness && lineage(y) == verdict.FirstHand }):
 			return nil // after its witness's next word, the same doubt is news
 		case alone(x, records) && !isListing(x): // less surely, or without its token, or after a reboot
 			again.Teller = record.Intern(x.Teller.Network, x.Teller.Source, pick(w, x.Teller.Boot, "next"), "test", x.Teller.Level)
@@ -414,7 +414,11 @@ func TestDeviceClocksChangeNoWeightAndOpenNothing(t *testing.T) {
 		with := w.decide(records)
 		for clocks, got := range w.withoutReadings(records, with) {
 			sameWeight := func(a, b verdict.Input) bool { return a.Weight == b.Weight }
-			if !slices.EqualFunc(got.Inputs, with.Inputs, sameWeight) || with.Rank == 0 && got.Value != with.Value {
+			byItsDate := false // a backdated report counts that would not if it had only an age
+			for i, in := range with.Inputs {
+				byItsDate = byItsDate || clocks == "taken away" && record.IsBackdated(records[i].Confidence) && in.Role.Counted() && !got.Inputs[i].Role.Counted()
+			}
+			if !byItsDate && !slices.EqualFunc(got.Inputs, with.Inputs, sameWeight) || with.Rank == 0 && got.Value != with.Value {
 				return fmt.Errorf("with the clocks %s it is %+v", clocks, got)
 			}
 			if got.Rank == 0 && with.Rank > 0 {

@@ -27,9 +27,10 @@ func TestARetryThatAddsNothingChangesNothing(t *testing.T) {
 		}
 		applied++
 		if retry.Stamp.Latest != first.Latest {
-			// Stores keep this one's stamp too, but earlier releases did not. Their copies may move no weight.
+			// Stores keep this one's stamp too, but earlier releases did not. Their copies may move no weight, and open nothing in silence.
 			want, got := w.decide(records), w.decide(append(records, retry))
-			if got.Support != want.Support || got.Opposition != want.Opposition {
+			was, is := w.rule().Read(want.Value), w.rule().Read(got.Value)
+			if got.Support != want.Support || got.Opposition != want.Opposition || is.Compare(&was) > 0 && got.Rank == 0 {
 				return fmt.Errorf("%s became %s with %+v", gist(want), gist(got), retry)
 			}
 			retry.Stamp.Latest = first.Latest

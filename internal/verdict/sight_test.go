@@ -48,8 +48,7 @@ func (w *world) asStored(records []record.Record) []record.Record {
 }
 
 // withoutReadings returns the verdicts with every clock stopped, and with every clock taken away. It leaves out
-// the second where a report holds only for want of a clock, or where a backdated one counts in only one of the two:
-// without its reading, a report with a date is one with an age.
+// the second where a report holds or counts only for want of a clock: without its reading, a report with a date is one with an age.
 func (w *world) withoutReadings(records []record.Record, with verdict.Verdict) map[string]verdict.Verdict {
 	reading := func(at int64) verdict.Verdict {
 		claims, idOf := claimsOf(records)
@@ -62,7 +61,8 @@ func (w *world) withoutReadings(records []record.Record, with verdict.Verdict) m
 	}
 	stopped, gone := reading(0), reading(record.NoReading)
 	for i, in := range gone.Inputs {
-		standsAgain := record.IsBackdated(records[i].Confidence) && in.Role.Counted() != with.Inputs[i].Role.Counted()
+		role := with.Inputs[i].Role
+		standsAgain := record.IsBackdated(records[i].Confidence) && in.Role.Counted() && (role == verdict.RoleReplaced || role == verdict.RoleSuperseded)
 		if standsAgain || in.Flags&^with.Inputs[i].Flags&verdict.ReadsLater != 0 {
 			return map[string]verdict.Verdict{"stopped": stopped}
 		}
