@@ -189,7 +189,7 @@ func (s *Speller) readPage(caller context.Context, needed care) (more bool, _ ma
 	return more, imports, missed
 }
 
-// learn notes keys that are held. It looks for the plain forms of the odd ones that are unchecked, and returns those, and the forms that it did not find.
+// learn notes keys that are held. It looks for the plain forms of the odd ones that are unchecked, and returns those, and some forms that it did not find.
 // Any plain form that comes after that is found by oddQuery.
 func (s *Speller) learn(ctx context.Context, keys []answer.Key) (odd []answer.Key, lacking []finding, _ error) {
 	var asked []search
@@ -227,15 +227,19 @@ type finding struct {
 	Life  uint64 // as in that replica's bookmarks
 }
 
-// searchQuery looks for plain forms. The replica watches for those that it lacks from then on.
+// searchQuery looks for plain forms. The replica watches for those that it lacks from then on, and names only
+// one of them for each partition, so that its answer is small.
 func (s *Speller) searchQuery() store.Query[questions[search], found[finding]] {
 	return store.Query[questions[search], found[finding]]{
 		Name: "plain-forms",
 		Run: func(_ context.Context, shards []store.Shard, asked questions[search]) (findings found[finding], _ error) {
 			for _, shard := range shards {
+				lacked := false
 				for _, q := range asked[shard.Partition] {
 					s.names.note(q.Odd)
-					findings = append(findings, finding{q.Plain, shard.Picture.Holds(q.Plain), shard.Picture.Life()})
+					if held := shard.Picture.Holds(q.Plain); held || !lacked {
+						findings, lacked = append(findings, finding{q.Plain, held, shard.Picture.Life()}), lacked || !held
+					}
 				}
 			}
 			return findings, nil
