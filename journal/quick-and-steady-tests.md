@@ -6,7 +6,7 @@ I timed every package first, on four cores of a busy machine. Processor times ar
 | Package, at `1d8e3fed` | CPU seconds | Longest serial path, before | After |
 | --- | --- | --- | --- |
 | `store` | 1,526 | Its longest test, 55 s | The same; its worlds are skipped under `-short` |
-| `verdict` | 1,105 | **All of it: 872 s** | Its longest test, about 80 s |
+| `verdict` | 1,105 | **All of it: 872 s** | Its longest test, estimated at 60 s |
 | `sim` | 506 (after) | All of it: 807 s in the review | Its longest story, 68 s |
 | `drill` | 288 | All of it: 191 s | Its longest test, 63 s |
 | `test/audit` | 191 | All of it: 116 s | The same |
@@ -22,6 +22,8 @@ Two fifths of its time was the collector's. A sample took 40.2 and 38.7 CPU seco
 The same setting gained nothing in `store` (31 s against 34 s, one run each). Its time goes to idle stores that compare their partitions in simulated time.
 
 `go test -short` takes 584 CPU seconds, without linking. It draws a quarter of the verdict's facts. With a tenth, a property rightly complains that it never met its case.
+
+A seed of `sim/run` takes 14 CPU seconds (the mean of 24), and not the 3 that the docs said. All of CI comes to about 8,000, which is an estimate: five minutes on 32 cores, and seventy on two.
 
 ## Thresholds
 

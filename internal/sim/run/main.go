@@ -86,8 +86,8 @@ func run(ctx context.Context) error {
 	group.SetLimit(*jobs)
 	for _, seed := range inOrder(first, last) {
 		group.Go(func() error {
-			if going.Err() != nil || total.enough() {
-				return nil
+			if err := going.Err(); err != nil || total.enough() {
+				return err
 			}
 			binary, err := binaries[seed%len(variants)]()
 			if err != nil {
