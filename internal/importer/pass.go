@@ -126,7 +126,7 @@ func (p *pass) newestOf(rows []*statement) int {
 	}
 	for i, s := range slices.Backward(rows) {
 		held := valueOf(rows[newest])
-		if i != newest && p.mayBeNewest(s, rows) && rule.Lifts(held, valueOf(s)) && !(s.Withdrawn && rule.Lifts(valueOf(s), held)) {
+		if i != newest && p.mayBeNewest(s, rows) && rule.Lifts(held, valueOf(s)) && (!s.Withdrawn || !rule.Lifts(valueOf(s), held)) {
 			newest = i
 		}
 	}

@@ -248,7 +248,9 @@ func TestSayingItAgainChangesNothing(t *testing.T) {
 			if w.revoked(x) || !want.Inputs[slices.IndexFunc(records, func(r record.Record) bool { return r == *x })].Role.IsInput() {
 				return nil
 			}
-		case lineage(x) == verdict.Doubt && want.Inputs[slices.IndexFunc(records, func(r record.Record) bool { return r == *x })].Role != verdict.RoleDoubt && some(records, func(y *record.Record) bool { return y.Teller.Witness == x.Teller.Witness && lineage(y) == verdict.FirstHand }):
+		case lineage(x) == verdict.Doubt && want.Inputs[slices.IndexFunc(records, func(r record.Record) bool { return r == *x })].Role != verdict.RoleDoubt && some(records, func(y *record.Record) bool {
+			return y.Teller.Witness == x.Teller.Witness && lineage(y) == verdict.FirstHand
+		}):
 			return nil // after its witness's next word, the same doubt is news
 		case alone(x, records) && !isListing(x): // less surely, or without its token, or after a reboot
 			again.Teller = record.Intern(x.Teller.Network, x.Teller.Source, pick(w, x.Teller.Boot, "next"), "test", x.Teller.Level)

@@ -239,7 +239,8 @@ func (r *feedRecall) findLapsed(f *answer.Listed, reported []answer.Listing) {
 func (r *feedRecall) judgeFact(f *answer.Listed) {
 	r.entry.Claims = slices.DeleteFunc(r.entry.Claims, func(c run.Claim) bool {
 		issuers := r.series != "" && c.Lineage == verdict.Bulletin && strings.HasPrefix(c.Ref, r.Issuer)
-		return !r.isFeeds(&c) && !(r.maySee(&c) && (issuers || c.Lineage == verdict.FirstHand && r.isColleague(c.Teller)))
+		related := issuers || c.Lineage == verdict.FirstHand && r.isColleague(c.Teller)
+		return !r.isFeeds(&c) && (!related || !r.maySee(&c))
 	})
 	r.findStanding(f, r.policy, false)
 	held := len(r.entry.Claims)
