@@ -42,7 +42,7 @@ type act struct {
 	rows    map[string]cells // a list's
 	fact    [2]string        // another witness's id and attribute
 	account
-	late    bool // a newer list was loaded first
+	late    bool // its loader's network already knew of a newer list
 	knownTo map[string]bool
 }
 
@@ -129,8 +129,9 @@ func (s *saga) loadList(list act, now time.Time) {
 	_, err := s.attempt(loaders[name], list.at.Format(time.RFC3339), rows...)
 	s.note(now, "%s loads the list of %s, %v: %v", name, s.clock(list.at), rows[:len(rows)-1], err)
 	if err == nil {
-		list.knownTo = map[string]bool{sides[btoi(name == "partner")]: true}
-		list.late = slices.ContainsFunc(s.acts, func(a act) bool { return a.at.After(list.at) })
+		side := sides[btoi(name == "partner")]
+		list.knownTo = map[string]bool{side: true}
+		list.late = slices.ContainsFunc(s.acts, func(a act) bool { return a.at.After(list.at) && a.knownTo[side] })
 		s.acts = append(s.acts, list)
 	} else if !errors.Is(err, importer.ErrUnordered) || !s.has["late"] {
 		s.fail("the import failed")
