@@ -271,8 +271,8 @@ func (d *decision) ends(atHome bool, so func(report, feeds record.Value) bool) b
 // or to show that a ruling's time has passed.
 func (d *decision) restate(inDoubt bool) {
 	d.confirm()
-	// A ruling covers the confirmation of a list from before its end. An untimed value that is no warning is not told anew, as it could end one.
-	lapsed := d.history.Lapsed && (d.timed || d.rule.Sense(d.value).Warns()) && !d.Own && !d.Withdrawn && !d.rule.AllClear(d.value)
+	// A confirmation will not do, since a ruling covers that of a list from before its end.
+	lapsed := d.history.Lapsed && !d.Own && !d.Withdrawn && !d.rule.AllClear(d.value)
 	if !lapsed && !d.history.Displaced || inDoubt && !d.rule.Sense(d.value).Warns() ||
 		slices.ContainsFunc(d.standing, func(l answer.Listing) bool { return d.says(&l) && !l.Weak && d.place(&l) != earlier }) {
 		d.Outcome = Unchanged

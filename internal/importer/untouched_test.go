@@ -424,27 +424,29 @@ func TestWhatIsLeftUntouchedOpensNothing(t *testing.T) {
 
 func TestARulingForATimeEndsAlthoughOnlyTheListSpeaks(t *testing.T) {
 	t.Parallel()
-	t.Run("as of now", func(t *testing.T) { testARulingForATime(t, importer.Now, importer.Now) })
-	t.Run("as of before the ruling", func(t *testing.T) { testARulingForATime(t, wednesday, thursday) })
+	t.Run("as of now", func(t *testing.T) { testARulingForATime(t, "closed", importer.Now, importer.Now) })
+	t.Run("as of before the ruling", func(t *testing.T) { testARulingForATime(t, "closed", wednesday, thursday) })
+	t.Run("over a restriction", func(t *testing.T) { testARulingForATime(t, "restricted", wednesday, thursday) })
 }
 
 // testARulingForATime loads a list of one time while the ruling lasts, and of another after its end.
-func testARulingForATime(t *testing.T, during, after string) {
+func testARulingForATime(t *testing.T, status, during, after string) {
 	t.Parallel()
 	r := newRoom(t)
+	row := "A," + status + ",," + monday
 	var feeds []feed
 	for _, f := range []feed{r.feed(t, "self").bridges(), r.feed(t, outside).bridges().elsewhere().elsewhere()} {
 		feeds = append(feeds, f, f.with(timedRows...).elsewhere())
 	}
 	for _, f := range feeds {
-		f.load(f.day, monday, "A,closed,,"+monday)
+		f.load(f.day, monday, row)
 		f.rule(client.Decision{Lasts: 3600})
-		f.load(f.day, during, "A,closed,,"+monday)
+		f.load(f.day, during, row)
 		f.shows("A,open,-")
 	}
 	r.Do("advance", "2h")
 	for _, f := range feeds {
-		f.load(f.day, after, "A,closed,,"+monday)
+		f.load(f.day, after, row)
 		f.isNotOpen()
 	}
 }
