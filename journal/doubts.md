@@ -52,3 +52,22 @@ Other ways to cover confirmations that were weighed:
 - **A witness's most cautious value keeps its whole vote.** That is what keeps an old sheet from halving its loader's newer report. Alone, it also settled one witness's two unordered values, 5,000 against 2,500,
   where they had been contested. The model of devices found that. The whole vote now counts against a leader, and only an even share counts for it.
 - **A null doubt** only queued a clear value, which stayed `settled`. A blank row of a list that may be older now contests it.
+
+## What it cost, and what shows that it works
+
+`TestListsAndOtherWitnessesGiveNoWrongAnswerOutsideTheQueue` was written apart from the importer. Each story is a feed with up to four loaders on two networks, late lists, crews and
+edited exports, through nine watches in which the link comes and goes. An answer outside the queue is wrong if a more cautious word may be the latest.
+
+| Importer | Stories | Wrong | Answers queued |
+| --- | --- | --- | --- |
+| As in `1d8e3fed` | 100 | 5 | 1 to 1.5% in two of its four runs |
+| With doubts, first version | about 200 | 1: in a cut, an older list's "full" beat a closure | |
+| Final (`-first-season 1000 -seasons 80`) | 2,000 | 0 | 2.9% |
+
+The model accepts a value that is more cautious than every witness's, and has no limits or rulings. A reader who had written none of it found two holes in its oracle, and a
+ruling's end that a replaced test had stopped checking: an untimed list from before that end left the fact open.
+
+With all the changes to the rule, on 300,000 status facts of the storm (`-storm.scale 0.05`, the same seeds), 11.86% are queued against 11.84%. Settled but wrong stays at 2.57%, and false all-clears at 0.287%.
+
+A fifth of the storm (seed 71801) on `fibre` under traffic, from a snapshot, in turn with `1d8e3fed` on 32 idle cores, merged in 5.96, 5.61 and 5.78 s against 6.16, 5.80 and 6.54.
+The ranges overlap, so that shows no cost and claims no gain.
