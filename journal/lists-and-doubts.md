@@ -102,3 +102,8 @@ The importer pays too. A poll that lifts anything goes through the file five tim
 - A notice was taken for answered once a later list had reported. In an own feed the two reports can have one revision, and then both stand. It now takes a higher revision.
 - An import passed over its own notices. But they supersede its loader's earlier ones, so the older list's new shelters opened in 8 of 100 seeds of `TestAnOlderImportThatDiesAtAnyBatchOpensNothing`.
 - An overlap hid only values that are no warning. The model with cuts found a partner's older "full" ending "closed", which nothing confirms once a thing has gone. It now hides whatever takes caution away.
+
+## The full size
+
+One run of `-run PolledThroughACut -cells 40000 -cut 36h` made 8,486,725 confirmations. They took 79 MB, or 9.3 bytes each with the changes, and merged in 51 s on `satellite`, on eight cores of a busy machine.
+That was without the storm, whose history takes 217 s on that link by itself. The 215 polls took 34 minutes, or nearly 10 s each.

@@ -35,7 +35,8 @@ func TestASlowMergeAfterAShortCutIsShownAsOne(t *testing.T) {
 	}
 	patrol.Say(open...)
 	l.Settle()
-	if err := l.Rewire(t.Context(), linksim.Profile{Name: "thin", BitsPerSecond: 300_000}); err != nil {
+	// The merge must outlast a poll of the page on a crowded machine, and yet be too short for a summary.
+	if err := l.Rewire(t.Context(), linksim.Profile{Name: "thin", BitsPerSecond: 150_000}); err != nil {
 		t.Fatal(err)
 	}
 	b := signedIn(t, l, "norvale", l.Networks["norvale"].OperatorToken)
