@@ -1,4 +1,4 @@
-module entente
+module example.org/entente
 
 go 1.26.0
 

@@ -3,7 +3,7 @@ package client
 import (
 	"context"
 
-	"entente/internal/platform/alarm"
+	"example.org/entente/internal/platform/alarm"
 )
 
 // An Alarm is a node's trouble that needs a person.

@@ -12,8 +12,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"entente/internal/answer"
-	"entente/internal/archive"
+	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/format/archive"
 )
 
 // Loaded is what came of Restore or CarryIn.

@@ -5,7 +5,7 @@ import (
 	"net/url"
 	"time"
 
-	"entente/internal/answer"
+	"example.org/entente/internal/format/answer"
 )
 
 // Arrivals is a stretch of the journal of what came from other networks, when, and by which way.

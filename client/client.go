@@ -24,10 +24,10 @@ import (
 
 	fast "github.com/segmentio/encoding/json"
 
-	"entente/internal/answer"
-	"entente/internal/host"
-	"entente/internal/socket"
-	"entente/internal/trust"
+	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/platform/host"
+	"example.org/entente/internal/platform/socket"
+	"example.org/entente/internal/platform/trust"
 )
 
 // Config says which network to call, and as whom.

@@ -15,9 +15,9 @@ import (
 	"testing/synctest"
 	"time"
 
-	"entente/internal/answer"
-	"entente/internal/host"
-	"entente/internal/intake"
+	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/format/intake"
+	"example.org/entente/internal/platform/host"
 )
 
 // These tests run in a bubble's pretend time, so their durations are exact, not measured.

@@ -12,7 +12,7 @@ import (
 
 	"github.com/go-json-experiment/json/jsontext"
 
-	"entente/internal/answer"
+	"example.org/entente/internal/format/answer"
 )
 
 // WithHomeOnly puts home-only reports into an export, evidence or lineage.

@@ -11,8 +11,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"entente/internal/answer"
-	"entente/internal/archive"
+	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/format/archive"
 )
 
 // A beginning is a store that sends only so much, and then hangs up politely or falls silent.

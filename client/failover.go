@@ -10,7 +10,7 @@ import (
 	"slices"
 	"time"
 
-	"entente/internal/host"
+	"example.org/entente/internal/platform/host"
 )
 
 const (

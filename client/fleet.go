@@ -12,7 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"entente/internal/answer"
+	"example.org/entente/internal/format/answer"
 )
 
 // A fleet is what the clients of one process know about a network's stores.

@@ -10,8 +10,8 @@ import (
 	"slices"
 	"time"
 
-	"entente/internal/host"
-	"entente/internal/record"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/platform/host"
 )
 
 // Flush sends the outbox until it is empty. It calls settled, if not nil, for each

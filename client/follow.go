@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"entente/internal/host"
+	"example.org/entente/internal/platform/host"
 )
 
 // followEvery is how often Follow asks when nothing is waiting.

@@ -7,9 +7,9 @@ import (
 	"reflect"
 	"testing"
 
-	"entente/client"
-	"entente/internal/answer"
-	"entente/internal/lab/labtest"
+	"example.org/entente/client"
+	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/testkit/lab/labtest"
 )
 
 func TestAFollowerEndsEqualToAFreshQuery(t *testing.T) {

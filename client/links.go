@@ -3,7 +3,7 @@ package client
 import (
 	"context"
 
-	"entente/internal/answer"
+	"example.org/entente/internal/format/answer"
 )
 
 // Links is one store's view of the other networks.

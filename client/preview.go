@@ -5,7 +5,7 @@ import (
 	"encoding/json"
 	"net/http"
 
-	"entente/internal/answer"
+	"example.org/entente/internal/format/answer"
 )
 
 // A Preview says what a draft treaty would change.

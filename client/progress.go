@@ -11,7 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"entente/internal/socket"
+	"example.org/entente/internal/platform/socket"
 )
 
 const (

@@ -12,10 +12,10 @@ import (
 	"net/url"
 	"strconv"
 
-	"entente/internal/answer"
-	"entente/internal/intake"
-	"entente/internal/record"
-	"entente/internal/timeline"
+	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/format/intake"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/timeline"
 )
 
 // The answers to reads. docs/api.md describes each field.

@@ -6,9 +6,9 @@ import (
 	"net/http"
 	"time"
 
-	"entente/internal/host"
-	"entente/internal/intake"
-	"entente/internal/record"
+	"example.org/entente/internal/format/intake"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/platform/host"
 )
 
 // The parts of a report. docs/api.md describes each field.

@@ -5,7 +5,7 @@ import (
 	"net/url"
 	"strconv"
 
-	"entente/internal/answer"
+	"example.org/entente/internal/format/answer"
 )
 
 // Reported yields the calling source's highest-numbered report on each fact, under

@@ -3,7 +3,7 @@ package client
 import (
 	"context"
 
-	"entente/internal/record"
+	"example.org/entente/internal/model/record"
 )
 
 // A Decision asks for a ruling on a fact, or takes back the caller's rulings on it.

@@ -4,7 +4,7 @@ import (
 	"context"
 	"net/url"
 
-	"entente/internal/answer"
+	"example.org/entente/internal/format/answer"
 )
 
 // A LastReport is the one that stands in its boot, on a fact.

@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"entente/internal/answer"
+	"example.org/entente/internal/format/answer"
 )
 
 // afterMoving is how long a client goes on telling a new store what it saw at the last one.

@@ -6,7 +6,7 @@ import (
 	"crypto/rand"
 	"encoding/base64"
 
-	"entente/internal/answer"
+	"example.org/entente/internal/format/answer"
 )
 
 // An Escalation is the body of a webhook message.

@@ -5,8 +5,8 @@ import (
 	"errors"
 	"fmt"
 
-	"entente/client"
-	"entente/internal/terminal"
+	"example.org/entente/client"
+	"example.org/entente/internal/tool/terminal"
 )
 
 func init() {

@@ -4,7 +4,7 @@ import (
 	"strings"
 	"testing"
 
-	"entente/internal/lab/labtest"
+	"example.org/entente/internal/testkit/lab/labtest"
 )
 
 func TestAcknowledgingFromATerminal(t *testing.T) {

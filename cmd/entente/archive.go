@@ -7,12 +7,12 @@ import (
 	"io"
 	"os"
 
-	"entente/client"
-	"entente/internal/archive"
-	"entente/internal/found"
-	"entente/internal/host"
-	"entente/internal/terminal"
-	"entente/internal/trust"
+	"example.org/entente/client"
+	"example.org/entente/internal/format/archive"
+	"example.org/entente/internal/platform/host"
+	"example.org/entente/internal/platform/trust"
+	"example.org/entente/internal/tool/admin"
+	"example.org/entente/internal/tool/terminal"
 )
 
 func init() {
@@ -38,7 +38,7 @@ func (k *keysFlag) keyring() (trust.Keyring, []trust.PublicKey, error) {
 	if k.Keys == "" {
 		return nil, nil, nil
 	}
-	n, err := found.Load(k.Keys)
+	n, err := admin.Load(k.Keys)
 	if err != nil {
 		return nil, nil, err
 	}

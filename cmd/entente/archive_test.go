@@ -4,8 +4,8 @@ import (
 	"strings"
 	"testing"
 
-	"entente/internal/lab"
-	"entente/internal/lab/labtest"
+	"example.org/entente/internal/testkit/lab"
+	"example.org/entente/internal/testkit/lab/labtest"
 )
 
 func TestBackupCarryAndVerifyFromATerminal(t *testing.T) {

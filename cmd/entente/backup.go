@@ -10,7 +10,7 @@ import (
 	"path/filepath"
 	"time"
 
-	"entente/internal/archive"
+	"example.org/entente/internal/format/archive"
 )
 
 func init() {

@@ -7,12 +7,12 @@ import (
 	"slices"
 	"testing"
 
-	"entente/internal/archive"
-	"entente/internal/found"
-	"entente/internal/frontier"
-	"entente/internal/lab"
-	"entente/internal/lab/labtest"
-	"entente/internal/trust"
+	"example.org/entente/internal/format/archive"
+	"example.org/entente/internal/model/frontier"
+	"example.org/entente/internal/platform/trust"
+	"example.org/entente/internal/testkit/lab"
+	"example.org/entente/internal/testkit/lab/labtest"
+	"example.org/entente/internal/tool/admin"
 )
 
 func TestNoBackupFromBeforeALossIsOverwritten(t *testing.T) {
@@ -35,7 +35,7 @@ func TestNoBackupFromBeforeALossIsOverwritten(t *testing.T) {
 
 func TestAnEarlierFileIsReplacedOnlyIfItsLabelShowsItNeedless(t *testing.T) {
 	t.Parallel()
-	network, err := found.New("norvale", 3, found.Spec{Name: "store", Role: trust.RoleStore, Address: "store:1"})
+	network, err := admin.New("norvale", 3, admin.Spec{Name: "store", Role: trust.RoleStore, Address: "store:1"})
 	if err != nil {
 		t.Fatal(err)
 	}

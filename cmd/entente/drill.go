@@ -5,7 +5,7 @@ import (
 	"encoding/json"
 	"os"
 
-	"entente/internal/drill"
+	"example.org/entente/internal/testkit/drill"
 )
 
 func init() {

@@ -11,8 +11,8 @@ import (
 	"strings"
 	"unicode"
 
-	"entente/client"
-	"entente/internal/terminal"
+	"example.org/entente/client"
+	"example.org/entente/internal/tool/terminal"
 )
 
 func init() {

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"entente/internal/lab/labtest"
+	"example.org/entente/internal/testkit/lab/labtest"
 )
 
 func TestTakingDataOutFromATerminal(t *testing.T) {

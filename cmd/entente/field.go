@@ -12,10 +12,10 @@ import (
 	"sync"
 	"time"
 
-	"entente/client"
-	"entente/internal/field"
-	"entente/internal/importer/mapping"
-	"entente/internal/terminal"
+	"example.org/entente/client"
+	"example.org/entente/internal/tool/fieldagent"
+	"example.org/entente/internal/tool/fileimport/mapping"
+	"example.org/entente/internal/tool/terminal"
 )
 
 func init() {
@@ -46,8 +46,8 @@ type agentFolder struct {
 	State string `help:"The agent's folder, on a disk that survives reboots." required:"" env:"ENTENTE_FIELD_STATE" placeholder:"DIR"`
 }
 
-func (f *agentFolder) with(do func(*field.Agent) error) error {
-	agent, err := field.Open(f.State, slog.New(slog.NewTextHandler(os.Stderr, nil)))
+func (f *agentFolder) with(do func(*fieldagent.Agent) error) error {
+	agent, err := fieldagent.Open(f.State, slog.New(slog.NewTextHandler(os.Stderr, nil)))
 	if err != nil {
 		return err
 	}
@@ -64,15 +64,17 @@ func brief(ctx context.Context, limit time.Duration, call func(context.Context) 
 }
 
 // refresh tries for a fresh time token. Without one, reports are only dated less closely.
-func refresh(ctx context.Context, agent *field.Agent) { _ = brief(ctx, 2*time.Second, agent.Refresh) }
+func refresh(ctx context.Context, agent *fieldagent.Agent) {
+	_ = brief(ctx, 2*time.Second, agent.Refresh)
+}
 
 // sendBefore tries to empty the outbox before the command ends. It fails only if waiting will not help.
-func sendBefore(ctx context.Context, limit time.Duration, agent *field.Agent) error {
+func sendBefore(ctx context.Context, limit time.Duration, agent *fieldagent.Agent) error {
 	err := brief(ctx, limit, agent.Send)
 	switch own := agent.Refused(); {
 	case own != nil:
 		return own
-	case errors.Is(err, field.ErrRefused):
+	case errors.Is(err, fieldagent.ErrRefused):
 		return err
 	case client.Refused(err):
 		return fmt.Errorf("the network refuses this device, so its reports stay in the outbox: %w", err)
@@ -96,12 +98,12 @@ func (c *fieldEnrolCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	source, err := field.Enrol(ctx, c.State, config, c.Code)
+	source, err := fieldagent.Enrol(ctx, c.State, config, c.Code)
 	if err != nil {
 		return err
 	}
 	fmt.Println("enrolled as", terminal.Text(source))
-	return c.with(func(agent *field.Agent) error {
+	return c.with(func(agent *fieldagent.Agent) error {
 		refresh(ctx, agent)
 		return nil
 	})
@@ -119,12 +121,12 @@ func (c *fieldReportCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return c.with(func(agent *field.Agent) error {
+	return c.with(func(agent *fieldagent.Agent) error {
 		accepted, err := agent.AcceptAfter(func() {
 			if c.Wait > 0 {
 				refresh(ctx, agent)
 			}
-		}, field.Message{Observation: o, Key: c.Key, Accuracy: wristwatch, Vouched: true})
+		}, fieldagent.Message{Observation: o, Key: c.Key, Accuracy: wristwatch, Vouched: true})
 		if err != nil {
 			return err
 		}
@@ -139,7 +141,7 @@ func (c *fieldReportCmd) Run(ctx context.Context) error {
 }
 
 // sending runs feed while the agent sends in the background.
-func sending(ctx context.Context, agent *field.Agent, feed func() error) error {
+func sending(ctx context.Context, agent *fieldagent.Agent, feed func() error) error {
 	ctx, stop := context.WithCancel(ctx)
 	var sender sync.WaitGroup
 	sender.Go(func() { agent.Run(ctx) })
@@ -163,10 +165,10 @@ Example:
 }
 
 func (c *fieldPipeCmd) Run(ctx context.Context) error {
-	return c.with(func(agent *field.Agent) error {
+	return c.with(func(agent *fieldagent.Agent) error {
 		refused := 0
 		err := sending(ctx, agent, func() error {
-			return agent.ReadLines(ctx, os.Stdin, func(ack field.Ack) error {
+			return agent.ReadLines(ctx, os.Stdin, func(ack fieldagent.Ack) error {
 				if ack.Error != "" {
 					refused++
 				}
@@ -193,9 +195,9 @@ type fieldRunCmd struct {
 	CA       []byte   `name:"mqtt-ca" type:"filecontent" placeholder:"FILE" help:"The broker's CA certificate."`
 }
 
-func (c *fieldRunCmd) topics() (all []field.Topic, _ error) {
+func (c *fieldRunCmd) topics() (all []fieldagent.Topic, _ error) {
 	for _, filter := range c.Topic {
-		all = append(all, field.Topic{Filter: filter})
+		all = append(all, fieldagent.Topic{Filter: filter})
 	}
 	for _, flag := range c.Mapping {
 		filter, file, ok := strings.Cut(flag, "=")
@@ -206,13 +208,13 @@ func (c *fieldRunCmd) topics() (all []field.Topic, _ error) {
 		if err != nil {
 			return nil, err
 		}
-		all = append(all, field.Topic{Filter: filter, Mapping: m})
+		all = append(all, fieldagent.Topic{Filter: filter, Mapping: m})
 	}
 	return all, nil
 }
 
 func (c *fieldRunCmd) Run(ctx context.Context) error {
-	return c.with(func(agent *field.Agent) error {
+	return c.with(func(agent *fieldagent.Agent) error {
 		if (c.MQTT == nil) != (len(c.Topic)+len(c.Mapping) == 0) {
 			return errors.New("--mqtt goes together with --topic or --mapping")
 		} else if c.MQTT == nil {
@@ -223,13 +225,13 @@ func (c *fieldRunCmd) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		broker := field.Broker{URL: c.MQTT, Topics: topics, Username: c.Username, Password: c.Password}
+		broker := fieldagent.Broker{URL: c.MQTT, Topics: topics, Username: c.Username, Password: c.Password}
 		if len(c.CA) > 0 {
 			authority := x509.NewCertPool()
 			if !authority.AppendCertsFromPEM(c.CA) || c.MQTT.Scheme != "mqtts" {
 				return errors.New("--mqtt-ca: needs a PEM certificate, and an mqtts:// broker")
 			}
-			broker.TLS = field.PinnedTLS(authority, c.MQTT.Hostname(), agent.NetworkDate)
+			broker.TLS = fieldagent.PinnedTLS(authority, c.MQTT.Hostname(), agent.NetworkDate)
 		}
 		return sending(ctx, agent, func() error { return agent.Listen(ctx, broker) })
 	})
@@ -241,7 +243,7 @@ type fieldStatusCmd struct {
 }
 
 func (c *fieldStatusCmd) Run() error {
-	return c.with(func(agent *field.Agent) error {
+	return c.with(func(agent *fieldagent.Agent) error {
 		status, err := agent.Status()
 		if err != nil {
 			return err

@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"os"
 
-	"entente/client"
-	"entente/internal/field"
-	"entente/internal/terminal"
+	"example.org/entente/client"
+	"example.org/entente/internal/tool/fieldagent"
+	"example.org/entente/internal/tool/terminal"
 )
 
 type fieldCodesCmd struct {
@@ -27,7 +27,7 @@ Example:
 func (c *fieldCodesCmd) Run(ctx context.Context) error {
 	return c.operate(func(operator *client.Client) error {
 		defer c.File.Close()
-		enrolments, err := field.ReadEnrolments(c.File)
+		enrolments, err := fieldagent.ReadEnrolments(c.File)
 		if err != nil {
 			return fmt.Errorf("read %s: %w", c.File.Name(), err)
 		}

@@ -2,7 +2,7 @@
 
 package main
 
-import "entente/internal/field"
+import "example.org/entente/internal/tool/fieldagent"
 
 // suspendBetween has nothing to do where a terminal suspends no process.
-func suspendBetween(*field.Agent) (stop func()) { return func() {} }
+func suspendBetween(*fieldagent.Agent) (stop func()) { return func() {} }

@@ -8,11 +8,11 @@ import (
 	"syscall"
 	"time"
 
-	"entente/internal/field"
+	"example.org/entente/internal/tool/fieldagent"
 )
 
 // suspendBetween makes Ctrl-Z wait for the transaction in hand, which other processes on the folder would wait for too.
-func suspendBetween(agent *field.Agent) (stop func()) {
+func suspendBetween(agent *fieldagent.Agent) (stop func()) {
 	asked := make(chan os.Signal, 1)
 	signal.Notify(asked, syscall.SIGTSTP)
 	go func() {

@@ -8,7 +8,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"entente/internal/host"
+	"example.org/entente/internal/platform/host"
 )
 
 // writeWhole replaces a file only once write has succeeded, and never a backup.

@@ -10,9 +10,9 @@ import (
 	"path/filepath"
 	"slices"
 
-	"entente/internal/charter"
-	"entente/internal/found"
-	"entente/internal/trust"
+	"example.org/entente/internal/cluster/metadata"
+	"example.org/entente/internal/platform/trust"
+	"example.org/entente/internal/tool/admin"
 )
 
 func init() {
@@ -62,7 +62,7 @@ func (c *foundCmd) Run() error {
 	if c.Name == "" {
 		c.Name = filepath.Base(c.Folder)
 	}
-	n, err := found.New(c.Name, c.Replicas, specs...)
+	n, err := admin.New(c.Name, c.Replicas, specs...)
 	if err != nil {
 		return err
 	}
@@ -70,16 +70,16 @@ func (c *foundCmd) Run() error {
 		return err
 	}
 	fmt.Printf("Founded %s. Its public key, in %s, is\n\n  %s\n\n%s\n",
-		n.Name(), filepath.Join(c.Folder, found.PublicKeyFile), n.Root.Anchor(), startHint(c.Folder, specs))
+		n.Name(), filepath.Join(c.Folder, admin.PublicKeyFile), n.Root.Anchor(), startHint(c.Folder, specs))
 	return nil
 }
 
-func readSpecs(path string) ([]found.Spec, error) {
+func readSpecs(path string) ([]admin.Spec, error) {
 	text, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
-	specs, err := found.ParseSpecs(text)
+	specs, err := admin.ParseSpecs(text)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
@@ -91,10 +91,10 @@ func readSpecs(path string) ([]found.Spec, error) {
 	return specs, nil
 }
 
-func startHint(folder string, specs []found.Spec) string {
+func startHint(folder string, specs []admin.Spec) string {
 	hint := "Copy each node's folder to its machine, and there run:\n"
 	for _, s := range specs {
-		node := found.NodeFolder(folder, s.Name)
+		node := admin.NodeFolder(folder, s.Name)
 		if hint += "\n  "; s.Role == trust.RoleStore {
 			hint += "entente provision " + node + " && "
 		}
@@ -119,7 +119,7 @@ Examples:
 }
 
 func (c *syncCmd) Run(ctx context.Context) error {
-	s, err := found.Begin(ctx, c.Folder)
+	s, err := admin.Begin(ctx, c.Folder)
 	if err != nil {
 		return err
 	}
@@ -142,12 +142,12 @@ func (c *syncCmd) Run(ctx context.Context) error {
 	return err
 }
 
-func (c *syncCmd) takeInFile(s *found.Session) error {
+func (c *syncCmd) takeInFile(s *admin.Session) error {
 	docs, err := readDocuments(c.From)
 	if err != nil {
 		return err
 	}
-	if owner, _ := charter.OwnerOf(docs); owner != s.State.Anchor() {
+	if owner, _ := metadata.OwnerOf(docs); owner != s.State.Anchor() {
 		return fmt.Errorf("%s was not written from a store of this network", c.From)
 	}
 	if err = s.TakeIn(docs); err == nil {
@@ -177,7 +177,7 @@ func (c *publishCmd) Run(ctx context.Context) error {
 	}
 	api, err := c.connect()
 	if err == nil {
-		err = found.Publish(ctx, api, docs)
+		err = admin.Publish(ctx, api, docs)
 	}
 	if err != nil {
 		return err
@@ -207,7 +207,7 @@ Examples:
 
 func (c *rotateCmd) Run(ctx context.Context) error {
 	c.voids = true
-	return c.change(ctx, func(n *found.Network) (string, error) {
-		return fmt.Sprintf("Rotated the root of %s. Back up %s again; its %s is new.", n.Name(), c.Folder, found.TokenFile), n.RotateRoot()
+	return c.change(ctx, func(n *admin.Network) (string, error) {
+		return fmt.Sprintf("Rotated the root of %s. Back up %s again; its %s is new.", n.Name(), c.Folder, admin.TokenFile), n.RotateRoot()
 	})
 }

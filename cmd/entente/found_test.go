@@ -3,8 +3,8 @@ package main
 import (
 	"testing"
 
-	"entente/internal/lab"
-	"entente/internal/lab/labtest"
+	"example.org/entente/internal/testkit/lab"
+	"example.org/entente/internal/testkit/lab/labtest"
 )
 
 func TestPublishingARotationSucceedsThoughItEndsTheCallersToken(t *testing.T) {

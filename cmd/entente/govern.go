@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"os"
 
-	"entente/internal/found"
-	"entente/internal/trust"
+	"example.org/entente/internal/platform/trust"
+	"example.org/entente/internal/tool/admin"
 )
 
 // governed is the first argument and the flags of every command that uses a
@@ -26,15 +26,15 @@ type takeOverFlag struct {
 }
 
 // takeOver adds a line to what a command has said.
-func takeOver(n *found.Network, said string) (string, error) {
+func takeOver(n *admin.Network, said string) (string, error) {
 	err := n.TakeOver()
 	return fmt.Sprintf("%s\nThese nodes are now site %d of %s. Any other machine stands down once this site or a partner reaches it.", said, n.State.Site(n.Name()), n.Name()), err
 }
 
 // change brings the folder up to date, runs act, then saves and publishes the
 // result. What act returns is printed only once all of that has worked.
-func (g *governed) change(ctx context.Context, act func(*found.Network) (string, error)) error {
-	return g.read(ctx, func(s *found.Session) error {
+func (g *governed) change(ctx context.Context, act func(*admin.Network) (string, error)) error {
+	return g.read(ctx, func(s *admin.Session) error {
 		said, err := act(s.Network)
 		if err == nil && g.takesOver {
 			said, err = takeOver(s.Network, said)
@@ -54,8 +54,8 @@ func (g *governed) change(ctx context.Context, act func(*found.Network) (string,
 }
 
 // read is change for a command that alters nothing.
-func (g *governed) read(ctx context.Context, look func(*found.Session) error) error {
-	s, err := found.Begin(ctx, g.Folder)
+func (g *governed) read(ctx context.Context, look func(*admin.Session) error) error {
+	s, err := admin.Begin(ctx, g.Folder)
 	if err != nil {
 		return err
 	}

@@ -13,8 +13,8 @@ import (
 	"testing"
 	"time"
 
-	"entente/internal/lab/labtest"
-	"entente/internal/lab/ports"
+	"example.org/entente/internal/testkit/lab/labtest"
+	"example.org/entente/internal/testkit/lab/ports"
 )
 
 // An operator has a directory of its own, and shares only the mail.

@@ -6,8 +6,8 @@ import (
 	"os"
 	"slices"
 
-	"entente/client"
-	"entente/internal/terminal"
+	"example.org/entente/client"
+	"example.org/entente/internal/tool/terminal"
 )
 
 func init() {

@@ -10,11 +10,11 @@ import (
 	"os"
 	"time"
 
-	"entente/client"
-	"entente/internal/export"
-	"entente/internal/importer"
-	"entente/internal/importer/mapping"
-	"entente/internal/terminal"
+	"example.org/entente/client"
+	"example.org/entente/internal/format/tabular"
+	"example.org/entente/internal/tool/fileimport"
+	"example.org/entente/internal/tool/fileimport/mapping"
+	"example.org/entente/internal/tool/terminal"
 )
 
 func init() {
@@ -53,7 +53,7 @@ func (c *importCmd) Run(ctx context.Context) error {
 }
 
 func (c *importCmd) run(ctx context.Context, out io.Writer) (err error) {
-	options := importer.Options{AsOf: c.AsOf, Whole: c.Whole, Replace: c.Replace}
+	options := fileimport.Options{AsOf: c.AsOf, Whole: c.Whole, Replace: c.Replace}
 	if c.Mapping != "" {
 		if options.Mapping, err = mapping.Load(c.Mapping); err != nil {
 			return err
@@ -67,11 +67,11 @@ func (c *importCmd) run(ctx context.Context, out io.Writer) (err error) {
 		if source, err = c.source(ctx, source, c.Level); err != nil {
 			return err
 		}
-		if options.Clock, err = importer.ReadClock(ctx, source); err != nil {
+		if options.Clock, err = fileimport.ReadClock(ctx, source); err != nil {
 			return err
 		}
 	}
-	file, err := importer.Open(ctx, c.File, options)
+	file, err := fileimport.Open(ctx, c.File, options)
 	if err != nil {
 		return err
 	}
@@ -79,30 +79,30 @@ func (c *importCmd) run(ctx context.Context, out io.Writer) (err error) {
 	if err := c.printProblems(out, file); err != nil {
 		return err
 	}
-	var summary importer.Summary
+	var summary fileimport.Summary
 	if c.DryRun {
-		summary, err = file.Preview(ctx, source, func(r *importer.Report) error { return c.printReport(out, r) })
+		summary, err = file.Preview(ctx, source, func(r *fileimport.Report) error { return c.printReport(out, r) })
 	} else {
 		summary, err = file.Send(ctx, source)
 	}
 	switch {
-	case errors.Is(err, importer.ErrCutShort):
+	case errors.Is(err, fileimport.ErrCutShort):
 		return fmt.Errorf("%s: %w, so nothing was reported; if the file is complete, --whole takes what it lacks to have gone", file.Name, err)
-	case errors.Is(err, importer.ErrCutCell):
+	case errors.Is(err, fileimport.ErrCutCell):
 		return fmt.Errorf("%s: %w, so nothing was reported; if the file is complete, give --whole", file.Name, err)
-	case errors.Is(err, importer.ErrOtherList):
+	case errors.Is(err, fileimport.ErrOtherList):
 		return fmt.Errorf("%s: %w, so nothing was reported; give another list a feed of its own, or if this is the same one, give --replace", file.Name, err)
-	case errors.Is(err, importer.ErrNoColumn):
+	case errors.Is(err, fileimport.ErrNoColumn):
 		return fmt.Errorf("%s: %w, and nothing was reported; if it has been renamed, mend the mapping, or if they have ended, give --replace", file.Name, err)
-	case errors.Is(err, importer.ErrLostZeros):
+	case errors.Is(err, fileimport.ErrLostZeros):
 		return fmt.Errorf("%s: %w, so nothing was reported; save the ids as text, or if they are other things, give --replace", file.Name, err)
-	case errors.Is(err, importer.ErrRenumbered):
+	case errors.Is(err, fileimport.ErrRenumbered):
 		return fmt.Errorf("%s: %w, so nothing was reported; take the id from a column that lasts, or if the things have truly moved, give --replace", file.Name, err)
-	case errors.Is(err, importer.ErrUnordered) && file.Own:
+	case errors.Is(err, fileimport.ErrUnordered) && file.Own:
 		return fmt.Errorf("%s: %w; an edit of yours that it may not have shown still stands, so edit a fresh export, or use entente report", file.Name, err)
-	case errors.Is(err, importer.ErrUnordered):
+	case errors.Is(err, fileimport.ErrUnordered):
 		return fmt.Errorf("%s: %w; if it is the newest list, give a later --as-of, or --as-of now", file.Name, err)
-	case errors.Is(err, importer.ErrOvertaken):
+	case errors.Is(err, fileimport.ErrOvertaken):
 		return fmt.Errorf("%s: %w; load the newest list again", file.Name, err)
 	case err != nil && !c.DryRun:
 		return fmt.Errorf("%s: %w; importing it again adds only what was not saved", file.Name, err)
@@ -113,7 +113,7 @@ func (c *importCmd) run(ctx context.Context, out io.Writer) (err error) {
 }
 
 // printRows lists what is amiss with some rows.
-func (c *importCmd) printRows(out io.Writer, f *importer.File, rows *importer.Problems, outcome string) error {
+func (c *importCmd) printRows(out io.Writer, f *fileimport.File, rows *fileimport.Problems, outcome string) error {
 	for _, p := range rows.First {
 		if p.Error += outcome; !c.JSON {
 			fmt.Fprintln(os.Stderr, terminal.Text(fmt.Sprintf("%s row %d: %s", f.Name, p.Row, p.Error)))
@@ -125,7 +125,7 @@ func (c *importCmd) printRows(out io.Writer, f *importer.File, rows *importer.Pr
 }
 
 // printProblems lists the wrong rows, and fails if they are to stop the import.
-func (c *importCmd) printProblems(out io.Writer, f *importer.File) error {
+func (c *importCmd) printProblems(out io.Writer, f *fileimport.File) error {
 	if err := cmp.Or(c.printRows(out, f, &f.Unplaced, "; its location is left out"), c.printRows(out, f, &f.Strays, ""), c.printRows(out, f, &f.Problems, "")); err != nil {
 		return err
 	}
@@ -141,7 +141,7 @@ func (c *importCmd) printProblems(out io.Writer, f *importer.File) error {
 	return fmt.Errorf("%s row %d: %s (wrong rows: %d of %d, so nothing was reported%s)", f.Name, first.Row, first.Error, wrong, f.Rows, advice)
 }
 
-func (c *importCmd) printReport(out io.Writer, r *importer.Report) error {
+func (c *importCmd) printReport(out io.Writer, r *fileimport.Report) error {
 	if c.JSON {
 		return terminal.JSON(out, r)
 	}
@@ -165,7 +165,7 @@ func (c *importCmd) printReport(out io.Writer, r *importer.Report) error {
 	return err
 }
 
-func (c *importCmd) printSummary(out io.Writer, f *importer.File, s importer.Summary, clocksApart time.Duration) error {
+func (c *importCmd) printSummary(out io.Writer, f *fileimport.File, s fileimport.Summary, clocksApart time.Duration) error {
 	notes := importNotes(f, s, clocksApart)
 	if c.JSON {
 		return terminal.JSON(out, struct {
@@ -179,7 +179,7 @@ func (c *importCmd) printSummary(out io.Writer, f *importer.File, s importer.Sum
 			Unplaced int      `json:"unplaced_rows"`
 			Reports  int      `json:"reports"`
 			Notes    []string `json:"notes,omitempty"`
-			importer.Summary
+			fileimport.Summary
 		}{f.Name, f.Digest, c.DryRun, f.Own, f.Rows, f.Problems.Count(), f.Unlisted, f.Unplaced.Count(), s.Reports(), notes, s})
 	}
 	verb, restated, confirmed := "reported", "", ""
@@ -201,12 +201,12 @@ func (c *importCmd) printSummary(out io.Writer, f *importer.File, s importer.Sum
 }
 
 // importNotes says what the counts of reports do not.
-func importNotes(f *importer.File, s importer.Summary, clocksApart time.Duration) (notes []string) {
+func importNotes(f *fileimport.File, s fileimport.Summary, clocksApart time.Duration) (notes []string) {
 	if f.Own {
 		notes = append(notes, "This is Entente's own export, so its unedited rows are repeats: they add no weight, and stay in this network.")
 	}
 	if f.HasAgelessEdits() {
-		notes = append(notes, "Its "+export.TokenColumn+" column does not say when it was exported, so its edits have no known age and end no hazard or limit.")
+		notes = append(notes, "Its "+tabular.TokenColumn+" column does not say when it was exported, so its edits have no known age and end no hazard or limit.")
 	}
 	if s.Late {
 		notes = append(notes, "A newer snapshot of this feed has been loaded, so this one changes nothing.")
@@ -226,7 +226,7 @@ func importNotes(f *importer.File, s importer.Summary, clocksApart time.Duration
 	}{
 		{f.Edited, "Edited rows, taken as your own word"},
 		{f.AtHome, "Of those, saved as home-only, which no partner will see (to share one, make its home_only false)"},
-		{f.Unproven, "Rows with no " + export.CheckColumn + ", in which an edit would not count (report it with entente report)"},
+		{f.Unproven, "Rows with no " + tabular.CheckColumn + ", in which an edit would not count (report it with entente report)"},
 		{f.Problems.Count(), "Wrong rows skipped"},
 		{f.Asides, "Totals and remarks passed over"},
 		{f.Lapsed, "Rows that are not in force, by their own dates or status"},

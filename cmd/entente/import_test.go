@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"entente/internal/lab/labtest"
+	"example.org/entente/internal/testkit/lab/labtest"
 )
 
 func TestImportingFromATerminal(t *testing.T) {

@@ -9,11 +9,11 @@ import (
 	"sync"
 	"time"
 
-	"entente/internal/found"
-	"entente/internal/gateway"
-	"entente/internal/node"
-	"entente/internal/rpc"
-	"entente/internal/terminal"
+	"example.org/entente/internal/federation/gateway"
+	"example.org/entente/internal/platform/rpc"
+	"example.org/entente/internal/server/node"
+	"example.org/entente/internal/tool/admin"
+	"example.org/entente/internal/tool/terminal"
 )
 
 func init() { register("link", groupOperate, "Look at the links to other networks.", &linkCmd{}) }
@@ -43,7 +43,7 @@ type gatewayReport struct {
 }
 
 func (c *linkTestCmd) Run(ctx context.Context) error {
-	setup, err := found.LoadNode(c.Folder)
+	setup, err := admin.LoadNode(c.Folder)
 	if err != nil {
 		return err
 	}

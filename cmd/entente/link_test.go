@@ -4,7 +4,7 @@ import (
 	"strings"
 	"testing"
 
-	"entente/internal/gateway"
+	"example.org/entente/internal/federation/gateway"
 )
 
 func TestLinkTestSaysWhatIsWrong(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 	"strings"
 	"syscall"
 
-	"entente/internal/terminal"
+	"example.org/entente/internal/tool/terminal"
 
 	"github.com/alecthomas/kong"
 )

@@ -9,14 +9,14 @@ import (
 	"strconv"
 	"strings"
 
-	"entente/internal/charter"
-	"entente/internal/found"
-	"entente/internal/placement"
-	"entente/internal/platform/alarm"
-	"entente/internal/record"
-	"entente/internal/store"
-	"entente/internal/terminal"
-	"entente/internal/trust"
+	"example.org/entente/internal/cluster/metadata"
+	"example.org/entente/internal/cluster/store"
+	"example.org/entente/internal/model/placement"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/platform/alarm"
+	"example.org/entente/internal/platform/trust"
+	"example.org/entente/internal/tool/admin"
+	"example.org/entente/internal/tool/terminal"
 )
 
 func init() {
@@ -47,10 +47,10 @@ Examples:
 }
 
 // remap signs and publishes the next map, and says what it moves.
-func (g *governed) remap(ctx context.Context, dryRun bool, plan func(*found.Network) (found.Change, error)) error {
+func (g *governed) remap(ctx context.Context, dryRun bool, plan func(*admin.Network) (admin.Change, error)) error {
 	var alarms []alarm.Alarm
 	if !g.Offline {
-		if err := g.read(ctx, func(s *found.Session) (err error) {
+		if err := g.read(ctx, func(s *admin.Session) (err error) {
 			alarms, err = s.Alarms(ctx)
 			return err
 		}); err != nil {
@@ -66,7 +66,7 @@ func (g *governed) remap(ctx context.Context, dryRun bool, plan func(*found.Netw
 			return fmt.Errorf("nothing was changed, as the move could never finish: %s", a.Message)
 		}
 	}
-	act := func(n *found.Network) (string, error) {
+	act := func(n *admin.Network) (string, error) {
 		before := n.State.LatestMap()
 		// Replicas that a waiting map only promises can be given up. Offline, it may have begun unseen.
 		held := len(before.Replicas(0))
@@ -101,7 +101,7 @@ func (g *governed) remap(ctx context.Context, dryRun bool, plan func(*found.Netw
 	if !dryRun {
 		return g.change(ctx, act)
 	}
-	return g.read(ctx, func(s *found.Session) error {
+	return g.read(ctx, func(s *admin.Session) error {
 		said, err := act(s.Network)
 		if err == nil {
 			fmt.Println(said, "Nothing was changed.")
@@ -129,7 +129,7 @@ func (c *nodeAddCmd) addAndDrain(ctx context.Context, drain ...string) error {
 	if err != nil {
 		return err
 	}
-	return c.remap(ctx, c.DryRun, func(*found.Network) (found.Change, error) { return found.Change{Add: specs, Drain: drain}, nil })
+	return c.remap(ctx, c.DryRun, func(*admin.Network) (admin.Change, error) { return admin.Change{Add: specs, Drain: drain}, nil })
 }
 
 type nodeDrainCmd struct {
@@ -145,7 +145,7 @@ func (*nodeDrainCmd) Help() string {
 
 func (c *nodeDrainCmd) Run(ctx context.Context) error {
 	c.takesOver = c.TakeOver
-	return c.remap(ctx, c.DryRun, func(*found.Network) (found.Change, error) { return found.Change{Drain: c.Names}, nil })
+	return c.remap(ctx, c.DryRun, func(*admin.Network) (admin.Change, error) { return admin.Change{Drain: c.Names}, nil })
 }
 
 type nodeReplaceCmd struct {
@@ -179,7 +179,7 @@ func (*nodeRebalanceCmd) Help() string {
 }
 
 func (c *nodeRebalanceCmd) Run(ctx context.Context) error {
-	return c.remap(ctx, c.DryRun, func(*found.Network) (change found.Change, err error) {
+	return c.remap(ctx, c.DryRun, func(*admin.Network) (change admin.Change, err error) {
 		if change.Copies = c.Replicas; c.Weights != "" {
 			change.Weights, err = readWeights(c.Weights)
 		} else if c.Replicas == 0 {
@@ -216,9 +216,9 @@ type nodeRekeyCmd struct {
 func (*nodeRekeyCmd) Help() string { return "Examples:\n\n  entente node rekey norvale store-1" }
 
 func (c *nodeRekeyCmd) Run(ctx context.Context) error {
-	return c.change(ctx, func(n *found.Network) (string, error) {
+	return c.change(ctx, func(n *admin.Network) (string, error) {
 		return fmt.Sprintf("Copy %s to its machine and restart the node. Then: entente node retire %s %s",
-			found.NodeFolder(c.Folder, c.Name), c.Folder, c.Name), n.Rekey(c.Name)
+			admin.NodeFolder(c.Folder, c.Name), c.Folder, c.Name), n.Rekey(c.Name)
 	})
 }
 
@@ -241,8 +241,8 @@ Examples:
 
 func (c *nodeRetireCmd) Run(ctx context.Context) error {
 	c.voids, c.final = c.Stolen, true
-	return c.change(ctx, func(n *found.Network) (string, error) {
-		if !c.Stolen && !c.Abandon && !n.InUse(c.Name) && slices.ContainsFunc(n.State.Keys(), func(key charter.Key) bool {
+	return c.change(ctx, func(n *admin.Network) (string, error) {
+		if !c.Stolen && !c.Abandon && !n.InUse(c.Name) && slices.ContainsFunc(n.State.Keys(), func(key metadata.Key) bool {
 			return key.Node == c.Name && mustHandOver(n, key)
 		}) {
 			return "", fmt.Errorf("%s has not handed over, and may have the only copy of some reports. Start it, and wait until 'entente node list' "+
@@ -256,7 +256,7 @@ func (c *nodeRetireCmd) Run(ctx context.Context) error {
 	})
 }
 
-func mustHandOver(n *found.Network, key charter.Key) bool {
+func mustHandOver(n *admin.Network, key metadata.Key) bool {
 	return key.Role == trust.RoleStore && !key.Retired && !store.HasHandedOver(n.State, key.Node)
 }
 
@@ -265,7 +265,7 @@ type nodeListCmd struct{ governed }
 func (*nodeListCmd) Help() string { return "Examples:\n\n  entente node list norvale" }
 
 func (c *nodeListCmd) Run(ctx context.Context) error {
-	return c.read(ctx, func(s *found.Session) error {
+	return c.read(ctx, func(s *admin.Session) error {
 		now, previous, latest := s.State.Map(s.Name()), s.State.PreviousMap(), s.State.LatestMap()
 		var alarms []alarm.Alarm
 		unasked := errors.New("--offline")

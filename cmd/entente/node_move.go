@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"strings"
 
-	"entente/internal/found"
+	"example.org/entente/internal/tool/admin"
 )
 
 type nodeMoveCmd struct {
@@ -29,11 +29,11 @@ func (c *nodeMoveCmd) Run(ctx context.Context) error {
 		return err
 	}
 	c.takesOver = c.TakeOver
-	return c.change(ctx, func(n *found.Network) (string, error) {
+	return c.change(ctx, func(n *admin.Network) (string, error) {
 		lines := []string{fmt.Sprintf("Nodes moved: %d. Do not provision them again.", len(specs))}
 		for _, s := range specs {
 			if n.Nodes[s.Name] != nil {
-				lines = append(lines, fmt.Sprintf("Copy the files of %s over those on its machine, and restart it.", found.NodeFolder(c.Folder, s.Name)))
+				lines = append(lines, fmt.Sprintf("Copy the files of %s over those on its machine, and restart it.", admin.NodeFolder(c.Folder, s.Name)))
 			} else {
 				lines = append(lines, fmt.Sprintf("The folder of %s is not here. Copy %s/documents into it, put the new addresses in its node.toml, "+
 					"and restart it. Its api.pem names the old host.", s.Name, c.Folder))

@@ -5,9 +5,9 @@ import (
 	"strings"
 	"testing"
 
-	"entente/internal/lab/labtest"
-	"entente/internal/lab/ports"
-	"entente/internal/testkit/knownissue"
+	"example.org/entente/internal/testkit/knownissue"
+	"example.org/entente/internal/testkit/lab/labtest"
+	"example.org/entente/internal/testkit/lab/ports"
 )
 
 func TestAMachineThatHasHandedOverPagesNobodyOnceItsKeyIsRetired(t *testing.T) {

@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"io"
 
-	"entente/internal/host"
-	"entente/internal/inspect"
-	"entente/internal/node"
+	"example.org/entente/internal/platform/host"
+	"example.org/entente/internal/server/node"
+	"example.org/entente/internal/tool/inspect"
 )
 
 type nodeSalvageCmd struct {

@@ -8,10 +8,10 @@ import (
 	"testing"
 	"time"
 
-	"entente/client"
-	"entente/internal/lab"
-	"entente/internal/lab/labtest"
-	"entente/internal/lab/ports"
+	"example.org/entente/client"
+	"example.org/entente/internal/testkit/lab"
+	"example.org/entente/internal/testkit/lab/labtest"
+	"example.org/entente/internal/testkit/lab/ports"
 )
 
 func TestMovingReplacingAndSalvagingStores(t *testing.T) {

@@ -9,9 +9,9 @@ import (
 	"os"
 	"slices"
 
-	"entente/internal/charter"
-	"entente/internal/found"
-	"entente/internal/terminal"
+	"example.org/entente/internal/cluster/metadata"
+	"example.org/entente/internal/tool/admin"
+	"example.org/entente/internal/tool/terminal"
 )
 
 func init() {
@@ -41,8 +41,8 @@ type onePartner struct {
 	Partner string `arg:"" help:"The other network."`
 }
 
-func (c *onePartner) control(ctx context.Context, sign func(*found.Network) charter.Document) error {
-	return c.change(ctx, func(n *found.Network) (string, error) {
+func (c *onePartner) control(ctx context.Context, sign func(*admin.Network) metadata.Document) error {
+	return c.change(ctx, func(n *admin.Network) (string, error) {
 		if !slices.Contains(n.State.Others(), c.Partner) {
 			return "", fmt.Errorf("%s has no partner %q, only %v", n.Name(), c.Partner, n.State.Others())
 		}
@@ -51,7 +51,7 @@ func (c *onePartner) control(ctx context.Context, sign func(*found.Network) char
 	})
 }
 
-func linkTerms(state *charter.State, partner string) string {
+func linkTerms(state *metadata.State, partner string) string {
 	terms := "open"
 	if state.Paused(partner) {
 		terms = "paused"
@@ -82,17 +82,17 @@ type partnerPauseCmd struct{ onePartner }
 func (*partnerPauseCmd) Help() string { return "Examples:\n\n  entente partner pause norvale tessaly" }
 
 func (c *partnerPauseCmd) Run(ctx context.Context) error {
-	if err := c.control(ctx, func(n *found.Network) charter.Document { return n.State.NewPause(n.Root, c.Partner, true) }); err != nil {
+	if err := c.control(ctx, func(n *admin.Network) metadata.Document { return n.State.NewPause(n.Root, c.Partner, true) }); err != nil {
 		return err
 	}
-	if err := c.read(ctx, func(s *found.Session) error { return c.printUnheard(ctx, s) }); err != nil {
+	if err := c.read(ctx, func(s *admin.Session) error { return c.printUnheard(ctx, s) }); err != nil {
 		fmt.Fprintf(os.Stderr, "The pause stands, but it is not known which members have heard of it: %v\n", err)
 	}
 	return nil
 }
 
 // printUnheard names the members that may not know of a pause. Nothing is known of that offline.
-func (g *governed) printUnheard(ctx context.Context, s *found.Session) error {
+func (g *governed) printUnheard(ctx context.Context, s *admin.Session) error {
 	if g.Offline || len(s.State.Pauses()) == 0 {
 		return nil
 	}
@@ -110,7 +110,7 @@ func (*partnerResumeCmd) Help() string {
 }
 
 func (c *partnerResumeCmd) Run(ctx context.Context) error {
-	return c.control(ctx, func(n *found.Network) charter.Document { return n.State.NewPause(n.Root, c.Partner, false) })
+	return c.control(ctx, func(n *admin.Network) metadata.Document { return n.State.NewPause(n.Root, c.Partner, false) })
 }
 
 type partnerCapCmd struct {
@@ -127,7 +127,7 @@ func (c *partnerCapCmd) Run(ctx context.Context) error {
 	if c.Rate != 0 && (math.IsNaN(c.Rate) || c.Rate < least || c.Rate > most) {
 		return fmt.Errorf("a cap is 0, or from %v to %.0f Mbit/s; to stop a link, pause it", least, most)
 	}
-	return c.control(ctx, func(n *found.Network) charter.Document {
+	return c.control(ctx, func(n *admin.Network) metadata.Document {
 		return n.State.NewRateCap(n.Root, c.Partner, int64(math.Round(c.Rate*1e6)))
 	})
 }
@@ -155,7 +155,7 @@ func (c *partnerLimitCmd) Run(ctx context.Context) error {
 	case c.GiB != nil && !(*c.GiB >= 0 && *c.GiB <= mostGiB), c.Sources != nil && *c.Sources < 0, c.Eras != nil && *c.Eras < 0:
 		return errors.New("a limit is a positive number, or 0 for the default")
 	}
-	return c.control(ctx, func(n *found.Network) charter.Document {
+	return c.control(ctx, func(n *admin.Network) metadata.Document {
 		limits := n.State.Limits(c.Partner)
 		if c.GiB != nil {
 			limits.Bytes = int64(math.Ceil(*c.GiB * (1 << 30)))
@@ -170,7 +170,7 @@ type partnerListCmd struct{ governed }
 func (*partnerListCmd) Help() string { return "Examples:\n\n  entente partner list norvale" }
 
 func (c *partnerListCmd) Run(ctx context.Context) error {
-	return c.read(ctx, func(s *found.Session) error {
+	return c.read(ctx, func(s *admin.Session) error {
 		t := terminal.NewTable(os.Stdout)
 		t.Row("PARTNER", "TERMS")
 		for _, partner := range s.State.Partners() {

@@ -4,11 +4,11 @@ import (
 	"fmt"
 	"slices"
 
-	"entente/internal/found"
-	"entente/internal/host"
-	"entente/internal/node"
-	"entente/internal/store"
-	"entente/internal/trust"
+	"example.org/entente/internal/cluster/store"
+	"example.org/entente/internal/platform/host"
+	"example.org/entente/internal/platform/trust"
+	"example.org/entente/internal/server/node"
+	"example.org/entente/internal/tool/admin"
 )
 
 func init() {
@@ -27,8 +27,8 @@ Examples:
   entente provision /etc/entente/store-1`
 }
 
-func loadStore(folder string) (*found.Node, error) {
-	setup, err := found.LoadNode(folder)
+func loadStore(folder string) (*admin.Node, error) {
+	setup, err := admin.LoadNode(folder)
 	if err == nil && setup.Role != trust.RoleStore {
 		err = fmt.Errorf("%s is a %s, which keeps no data", setup.Node, setup.Role)
 	}

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"strings"
 
-	"entente/client"
+	"example.org/entente/client"
 )
 
 // listReadmitted says whose tokens work after a loss. A revocation that was lost with the disks left no trace, so only the operator can repeat it.

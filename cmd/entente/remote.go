@@ -8,8 +8,8 @@ import (
 	"slices"
 	"strings"
 
-	"entente/client"
-	"entente/internal/lab"
+	"example.org/entente/client"
+	"example.org/entente/internal/testkit/lab"
 )
 
 // remote is the flags of every command that calls a network's API.

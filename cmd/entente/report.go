@@ -7,9 +7,9 @@ import (
 	"os"
 	"time"
 
-	"entente/client"
-	"entente/internal/terminal"
-	"entente/internal/uptime"
+	"example.org/entente/client"
+	"example.org/entente/internal/platform/uptime"
+	"example.org/entente/internal/tool/terminal"
 )
 
 func init() { register("report", groupUse, "Report one observation.", &reportCmd{}) }

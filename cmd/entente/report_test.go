@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"entente/internal/intake"
+	"example.org/entente/internal/format/intake"
 )
 
 func TestAReportThatWaitedForItsTokenIsOlderThanIt(t *testing.T) {

@@ -8,8 +8,8 @@ import (
 	"os"
 	"time"
 
-	"entente/client"
-	"entente/internal/terminal"
+	"example.org/entente/client"
+	"example.org/entente/internal/tool/terminal"
 )
 
 func init() { register("rule", groupUse, "Settle a fact by decision, with a reason.", &ruleCmd{}) }

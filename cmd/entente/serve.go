@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"os"
 
-	"entente/internal/node"
-	"entente/internal/platform/budget"
+	"example.org/entente/internal/platform/budget"
+	"example.org/entente/internal/server/node"
 )
 
 func init() {

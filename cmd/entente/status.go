@@ -10,9 +10,9 @@ import (
 	"slices"
 	"time"
 
-	"entente/client"
-	"entente/internal/answer"
-	"entente/internal/terminal"
+	"example.org/entente/client"
+	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/tool/terminal"
 )
 
 func init() {

@@ -4,9 +4,9 @@ import (
 	"context"
 	"fmt"
 
-	"entente/internal/charter"
-	"entente/internal/found"
-	"entente/internal/trust"
+	"example.org/entente/internal/cluster/metadata"
+	"example.org/entente/internal/platform/trust"
+	"example.org/entente/internal/tool/admin"
 )
 
 func init() {
@@ -36,7 +36,7 @@ type tokenMintCmd struct {
 func (*tokenMintCmd) Help() string { return "Examples:\n\n  entente token mint norvale wall-screen" }
 
 func (c *tokenMintCmd) Run(ctx context.Context) error {
-	return c.read(ctx, func(s *found.Session) error {
+	return c.read(ctx, func(s *admin.Session) error {
 		claims := trust.Claims{Role: c.Role, Name: c.Name}
 		if s.State.TokenRevoked(claims) {
 			return fmt.Errorf("the name %q has been revoked; choose another", c.Name)
@@ -59,7 +59,7 @@ func (*tokenRevokeCmd) Help() string {
 }
 
 func (c *tokenRevokeCmd) Run(ctx context.Context) error {
-	return c.change(ctx, func(n *found.Network) (string, error) {
-		return fmt.Sprintf("Revoked every operator's and reader's token named %q.", c.Name), n.Add(charter.NewTokenRevocation(n.Root, c.Name))
+	return c.change(ctx, func(n *admin.Network) (string, error) {
+		return fmt.Sprintf("Revoked every operator's and reader's token named %q.", c.Name), n.Add(metadata.NewTokenRevocation(n.Root, c.Name))
 	})
 }

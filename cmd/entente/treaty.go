@@ -12,10 +12,10 @@ import (
 	"strconv"
 	"strings"
 
-	"entente/internal/charter"
-	"entente/internal/found"
-	"entente/internal/terminal"
-	"entente/internal/treaty"
+	"example.org/entente/internal/cluster/metadata"
+	"example.org/entente/internal/model/treaty"
+	"example.org/entente/internal/tool/admin"
+	"example.org/entente/internal/tool/terminal"
 )
 
 func init() {
@@ -54,10 +54,10 @@ func (*treatyDraftCmd) Help() string {
 }
 
 func (c *treatyDraftCmd) Run(ctx context.Context) error {
-	return c.read(ctx, func(s *found.Session) error {
+	return c.read(ctx, func(s *admin.Session) error {
 		var joiners []treaty.Member
 		for _, path := range c.Joiners {
-			anchor, err := found.ReadAnchor(path)
+			anchor, err := admin.ReadAnchor(path)
 			if err != nil {
 				return err
 			}
@@ -85,7 +85,7 @@ func (c *treatyCheckCmd) Run() error {
 	if err != nil {
 		return err
 	}
-	parsed, err := charter.ParseTreaty(text)
+	parsed, err := metadata.ParseTreaty(text)
 	if err = cmp.Or(err, treaty.Check(text)); err != nil {
 		return fmt.Errorf("%s: %w", c.File, err)
 	}
@@ -116,12 +116,12 @@ Examples:
 }
 
 func (c *treatySignCmd) Run(ctx context.Context) error {
-	return c.vote(ctx, c.File, func(n *found.Network, text []byte) error {
+	return c.vote(ctx, c.File, func(n *admin.Network, text []byte) error {
 		docs, err := readDocuments(c.With...)
 		if err != nil {
 			return err
 		}
-		if err := n.Adopt(docs...); err != nil && !errors.Is(err, charter.ErrUnknownKey) {
+		if err := n.Adopt(docs...); err != nil && !errors.Is(err, metadata.ErrUnknownKey) {
 			return err
 		}
 		if err := n.Sign(text, c.Without...); err != nil {
@@ -132,13 +132,13 @@ func (c *treatySignCmd) Run(ctx context.Context) error {
 }
 
 // vote signs or refuses a file, and says where the draft then stands.
-func (g *governed) vote(ctx context.Context, path string, act func(n *found.Network, text []byte) error) error {
+func (g *governed) vote(ctx context.Context, path string, act func(n *admin.Network, text []byte) error) error {
 	text, err := os.ReadFile(path)
 	if err != nil {
 		return err
 	}
 	g.final = true
-	return g.change(ctx, func(n *found.Network) (string, error) {
+	return g.change(ctx, func(n *admin.Network) (string, error) {
 		if err := act(n, text); err != nil {
 			return "", err
 		}
@@ -147,12 +147,12 @@ func (g *governed) vote(ctx context.Context, path string, act func(n *found.Netw
 	})
 }
 
-func standing(d *charter.Draft) string {
+func standing(d *metadata.Draft) string {
 	status := d.Status
 	switch unsigned := strings.Join(d.Unsigned, ", "); d.Status {
-	case charter.Waiting:
+	case metadata.Waiting:
 		status += " for " + unsigned
-	case charter.Withdrawn:
+	case metadata.Withdrawn:
 		status += ", but no signature can be taken back, so it comes into force if signed already by " + unsigned
 	}
 	if len(d.Without) > 0 {
@@ -180,7 +180,7 @@ Examples:
 }
 
 func (c *treatyRefuseCmd) Run(ctx context.Context) error {
-	return c.vote(ctx, c.File, func(n *found.Network, text []byte) error { return n.Refuse(text, c.Reason) })
+	return c.vote(ctx, c.File, func(n *admin.Network, text []byte) error { return n.Refuse(text, c.Reason) })
 }
 
 type treatyAdoptCmd struct {
@@ -193,14 +193,14 @@ func (*treatyAdoptCmd) Help() string {
 }
 
 func (c *treatyAdoptCmd) Run(ctx context.Context) error {
-	return c.change(ctx, func(n *found.Network) (string, error) {
+	return c.change(ctx, func(n *admin.Network) (string, error) {
 		docs, err := readDocuments(c.Files...)
 		if err != nil {
 			return "", err
 		}
 		// A partner's file may also speak of a joiner whose draft is not signed here yet.
 		err = n.Adopt(docs...)
-		if err != nil && (!errors.Is(err, charter.ErrUnknownKey) || !n.HoldsAnyForeign(docs)) {
+		if err != nil && (!errors.Is(err, metadata.ErrUnknownKey) || !n.HoldsAnyForeign(docs)) {
 			return "", err
 		}
 		return treatyStatus(n.State), nil
@@ -212,13 +212,13 @@ type treatyStatusCmd struct{ governed }
 func (*treatyStatusCmd) Help() string { return "Examples:\n\n  entente treaty status norvale" }
 
 func (c *treatyStatusCmd) Run(ctx context.Context) error {
-	return c.read(ctx, func(s *found.Session) error {
+	return c.read(ctx, func(s *admin.Session) error {
 		fmt.Println(treatyStatus(s.State))
 		return nil
 	})
 }
 
-func treatyStatus(state *charter.State) string {
+func treatyStatus(state *metadata.State) string {
 	var lines []string
 	if state.Treaty() == nil {
 		lines = append(lines, "No treaty is in force.")
@@ -242,11 +242,11 @@ func (*treatyShowCmd) Help() string {
 }
 
 func (c *treatyShowCmd) Run(ctx context.Context) error {
-	return c.read(ctx, func(s *found.Session) error {
+	return c.read(ctx, func(s *admin.Session) error {
 		const shortestDigest = 6
-		var matches []*charter.Draft
+		var matches []*metadata.Draft
 		for _, d := range s.State.Drafts() {
-			if c.Which == "" && d.Status == charter.InForce ||
+			if c.Which == "" && d.Status == metadata.InForce ||
 				c.Which == strconv.Itoa(d.Treaty.Version) && d == s.State.TreatyVersion(d.Treaty.Version) ||
 				len(c.Which) >= shortestDigest && strings.HasPrefix(d.Digest, c.Which) {
 				matches = append(matches, d)

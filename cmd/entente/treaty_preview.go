@@ -5,11 +5,11 @@ import (
 	"fmt"
 	"os"
 
-	"entente/client"
-	"entente/internal/answer"
-	"entente/internal/charter"
-	"entente/internal/terminal"
-	"entente/internal/verdict"
+	"example.org/entente/client"
+	"example.org/entente/internal/cluster/metadata"
+	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/model/verdict"
+	"example.org/entente/internal/tool/terminal"
 )
 
 type treatyPreviewCmd struct {
@@ -33,7 +33,7 @@ func (c *treatyPreviewCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if _, err := charter.ParseTreaty(text); err != nil {
+	if _, err := metadata.ParseTreaty(text); err != nil {
 		return fmt.Errorf("%s: %w", c.File, err)
 	}
 	operator, err := c.connect()

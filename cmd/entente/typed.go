@@ -15,8 +15,8 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"entente/client"
-	"entente/internal/record"
+	"example.org/entente/client"
+	"example.org/entente/internal/model/record"
 )
 
 // observationArgs is an observation, as a person types it.

@@ -7,12 +7,12 @@ import (
 	"strings"
 	"time"
 
-	"entente/internal/federation/summary"
-	"entente/internal/host"
-	"entente/internal/lab"
-	"entente/internal/lab/machine"
-	"entente/internal/lab/sample"
-	"entente/internal/linksim"
+	"example.org/entente/internal/federation/summarysync"
+	"example.org/entente/internal/platform/host"
+	"example.org/entente/internal/testkit/lab"
+	"example.org/entente/internal/testkit/lab/machine"
+	"example.org/entente/internal/testkit/lab/sample"
+	"example.org/entente/internal/testkit/linksim"
 )
 
 func init() {
@@ -46,7 +46,7 @@ func (c *upCmd) Run(ctx context.Context) error {
 		return err
 	}
 	if c.AsNode != "" {
-		return lab.ServeNode(ctx, c.Dir, c.AsNode, summary.Limits{})
+		return lab.ServeNode(ctx, c.Dir, c.AsNode, summarysync.Limits{})
 	}
 	profile, err := linksim.Named(c.Link)
 	if err != nil {

@@ -4,11 +4,11 @@ import (
 	"fmt"
 	"os"
 
-	"entente/internal/answer"
-	"entente/internal/evidence"
-	"entente/internal/terminal"
-	"entente/internal/trust"
-	"entente/internal/verdict"
+	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/model/verdict"
+	"example.org/entente/internal/platform/trust"
+	"example.org/entente/internal/service/evidence"
+	"example.org/entente/internal/tool/terminal"
 )
 
 func init() {

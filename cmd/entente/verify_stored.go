@@ -6,12 +6,12 @@ import (
 	"os"
 	"slices"
 
-	"entente/internal/archive"
-	"entente/internal/host"
-	"entente/internal/inspect"
-	"entente/internal/node"
-	"entente/internal/terminal"
-	"entente/internal/trust"
+	"example.org/entente/internal/format/archive"
+	"example.org/entente/internal/platform/host"
+	"example.org/entente/internal/platform/trust"
+	"example.org/entente/internal/server/node"
+	"example.org/entente/internal/tool/inspect"
+	"example.org/entente/internal/tool/terminal"
 )
 
 // inspect checks a store's directory or an archive. It returns nil for any other file.

@@ -8,8 +8,8 @@ import (
 	"slices"
 	"time"
 
-	"entente/client"
-	"entente/internal/terminal"
+	"example.org/entente/client"
+	"example.org/entente/internal/tool/terminal"
 )
 
 func init() {

@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"os"
 
-	"entente/client"
-	"entente/internal/answer"
-	"entente/internal/terminal"
+	"example.org/entente/client"
+	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/tool/terminal"
 )
 
 func init() {

@@ -8,9 +8,9 @@ import (
 	"strings"
 	"time"
 
-	"entente/internal/answer"
-	"entente/internal/terminal"
-	"entente/internal/verdict"
+	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/model/verdict"
+	"example.org/entente/internal/tool/terminal"
 )
 
 func headline(value, status, rule string) string {

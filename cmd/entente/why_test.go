@@ -5,8 +5,8 @@ import (
 	"slices"
 	"testing"
 
-	"entente/internal/lab/labtest"
-	"entente/internal/timeline"
+	"example.org/entente/internal/model/timeline"
+	"example.org/entente/internal/testkit/lab/labtest"
 )
 
 func TestWhyAndVerifyShowTheProvenOrder(t *testing.T) {

@@ -1,9 +1,9 @@
-module entente/journal/experiments
+module example.org/entente/journal/experiments
 
 go 1.26.0
 
 require (
-	entente v0.0.0
+	example.org/entente v0.0.0
 	github.com/cockroachdb/pebble/v2 v2.1.7
 	github.com/klauspost/compress v1.20.5
 	github.com/parquet-go/parquet-go v0.32.1
@@ -75,4 +75,4 @@ require (
 	google.golang.org/protobuf v1.36.12 // indirect
 )
 
-replace entente => ../..
+replace example.org/entente => ../..

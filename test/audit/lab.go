@@ -53,7 +53,7 @@ type lab struct {
 
 func build(dir string) (string, error) {
 	binary := filepath.Join(dir, "entente")
-	if out, err := exec.Command("go", "build", "-o", binary, "entente/cmd/entente").CombinedOutput(); err != nil {
+	if out, err := exec.Command("go", "build", "-o", binary, "example.org/entente/cmd/entente").CombinedOutput(); err != nil {
 		return "", fmt.Errorf("build entente: %w\n%s", err, out)
 	}
 	return binary, nil

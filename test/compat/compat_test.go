@@ -20,12 +20,12 @@ import (
 	"reflect"
 	"testing"
 
-	"entente/client"
-	"entente/internal/found"
-	"entente/internal/host"
-	"entente/internal/inspect"
-	"entente/internal/lab/labtest"
-	"entente/internal/node"
+	"example.org/entente/client"
+	"example.org/entente/internal/platform/host"
+	"example.org/entente/internal/server/node"
+	"example.org/entente/internal/testkit/lab/labtest"
+	"example.org/entente/internal/tool/admin"
+	"example.org/entente/internal/tool/inspect"
 )
 
 var add = flag.String("add", "", "write testdata/`VERSION` with this build")
@@ -81,7 +81,7 @@ func (noNetwork) RoundTrip(*http.Request) (*http.Response, error) {
 
 // serve runs a release's store by itself, and returns an operator's client.
 func serve(t *testing.T, dir string) *client.Client {
-	setup := must(found.LoadNode(filepath.Join(dir, "node")))(t)
+	setup := must(admin.LoadNode(filepath.Join(dir, "node")))(t)
 	n := must(node.New(node.Config{
 		Identity: setup.Identity, Documents: setup.Documents, Transport: noNetwork{},
 		Clock: host.SystemClock(), Disk: host.Dir(filepath.Join(dir, "data")), Log: slog.New(slog.DiscardHandler),

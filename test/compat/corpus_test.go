@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"entente/internal/lab"
+	"example.org/entente/internal/testkit/lab"
 )
 
 func TestUpgradedNetworksGoOnWhereTheyStopped(t *testing.T) {

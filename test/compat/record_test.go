@@ -6,9 +6,9 @@ import (
 	"path/filepath"
 	"testing"
 
-	"entente/client"
-	"entente/internal/found"
-	"entente/internal/lab/labtest"
+	"example.org/entente/client"
+	"example.org/entente/internal/testkit/lab/labtest"
+	"example.org/entente/internal/tool/admin"
 )
 
 // record lets two networks live through a cut, kills Norvale's one store, and copies
@@ -46,7 +46,7 @@ func record(t *testing.T, dir string) {
 	l.Do("kill", store)
 
 	check(t, os.CopyFS(filepath.Join(dir, "data"), os.DirFS(filepath.Join(l.Dir, "data", store))))
-	setup := must(found.LoadNode(found.NodeFolder(filepath.Join(l.Dir, "networks", "norvale"), store)))(t)
+	setup := must(admin.LoadNode(admin.NodeFolder(filepath.Join(l.Dir, "networks", "norvale"), store)))(t)
 	setup.Data = "../data"
 	check(t, setup.Save(filepath.Join(dir, "node")))
 	check(t, os.WriteFile(filepath.Join(dir, "token"), []byte(l.Networks["norvale"].Access().Token), 0o600))

@@ -16,9 +16,9 @@ import (
 	"testing"
 	"time"
 
-	"entente/internal/lab"
-	"entente/internal/lab/labtest"
-	"entente/internal/testkit/ownprocess"
+	"example.org/entente/internal/testkit/lab"
+	"example.org/entente/internal/testkit/lab/labtest"
+	"example.org/entente/internal/testkit/ownprocess"
 )
 
 // desk is where the corpus's webhook posts. The networks' addresses are signed into their maps,

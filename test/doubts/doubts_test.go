@@ -14,12 +14,12 @@ import (
 	"strings"
 	"testing"
 
-	"entente/client"
-	"entente/internal/answer"
-	"entente/internal/evidence"
-	"entente/internal/lab"
-	"entente/internal/lab/labtest"
-	"entente/internal/query"
+	"example.org/entente/client"
+	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/service/evidence"
+	"example.org/entente/internal/service/query"
+	"example.org/entente/internal/testkit/lab"
+	"example.org/entente/internal/testkit/lab/labtest"
 )
 
 // A way is one call of a route. THING stands for the thing that is read.

@@ -4,7 +4,7 @@ import (
 	"net/http"
 	"testing"
 
-	"entente/internal/lab/labtest"
+	"example.org/entente/internal/testkit/lab/labtest"
 )
 
 // The label is there with no home-only report too, or it would give one away.

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"time"
 
-	"entente/client"
+	"example.org/entente/client"
 )
 
 // webhook is the route of the way in which a store does the calling.

@@ -4,9 +4,9 @@ import (
 	"strings"
 	"testing"
 
-	"entente/client"
-	"entente/internal/lab/labtest"
-	"entente/internal/testkit/knownissue"
+	"example.org/entente/client"
+	"example.org/entente/internal/testkit/knownissue"
+	"example.org/entente/internal/testkit/lab/labtest"
 )
 
 func TestAnEarlierTreatyGivesWhatWasShownThen(t *testing.T) {

@@ -6,9 +6,9 @@ import (
 	"strings"
 	"testing"
 
-	"entente/client"
-	"entente/internal/lab/labtest"
-	"entente/internal/record"
+	"example.org/entente/client"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/testkit/lab/labtest"
 )
 
 // summarised has Tessaly's reports reach Norvale only as a summary, and then cuts the link.

@@ -3,8 +3,8 @@ package doubts_test
 import (
 	"testing"
 
-	"entente/client"
-	"entente/internal/lab/labtest"
+	"example.org/entente/client"
+	"example.org/entente/internal/testkit/lab/labtest"
 )
 
 func TestOnlyARulingThatWeighsATwinEndsItsDoubt(t *testing.T) {

@@ -9,11 +9,11 @@ import (
 )
 
 // deciding are the packages whose answers must depend on their arguments alone.
-var deciding = []string{"verdict", "treaty", "timeline", "placement", "frontier", "record", "column"}
+var deciding = []string{"model/verdict", "model/treaty", "model/timeline", "model/placement", "model/frontier", "model/record", "format/column"}
 
 func TestDecidingCodeImportsNoNetworkOrDisk(t *testing.T) {
 	for _, name := range deciding {
-		path := "entente/internal/" + name
+		path := "example.org/entente/internal/" + name
 		out, err := exec.CommandContext(t.Context(), "go", "list", "-deps", "-f", `{{.ImportPath}} {{join .Imports " "}}`, path).Output()
 		if err != nil || !strings.Contains(string(out), path) {
 			t.Fatalf("go list %s printed %q: %v", path, out, err)
@@ -22,7 +22,7 @@ func TestDecidingCodeImportsNoNetworkOrDisk(t *testing.T) {
 			names := strings.Fields(line)
 			banned := []string{"net", "net/http", "os/exec"}
 			if strings.HasPrefix(names[0], "entente/") {
-				banned = append(banned, "os", "io/fs", "syscall", "math/rand", "math/rand/v2", "entente/internal/host")
+				banned = append(banned, "os", "io/fs", "syscall", "math/rand", "math/rand/v2", "example.org/entente/internal/platform/host")
 			}
 			for _, imported := range names[1:] {
 				if slices.Contains(banned, imported) {

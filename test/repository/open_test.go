@@ -7,7 +7,7 @@ import (
 	"golang.org/x/mod/modfile"
 	"golang.org/x/mod/module"
 
-	"entente/internal/testkit/knownissue"
+	"example.org/entente/internal/testkit/knownissue"
 )
 
 func TestGoCanFetchTheModuleByItsPath(t *testing.T) {

@@ -21,7 +21,7 @@ import (
 	"io"
 	"slices"
 
-	"entente/internal/trust"
+	"example.org/entente/internal/platform/trust"
 )
 
 const (

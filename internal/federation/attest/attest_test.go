@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"entente/internal/trust"
+	"example.org/entente/internal/platform/trust"
 )
 
 func TestOnlyTheStoresOwnAnswerIsRead(t *testing.T) {

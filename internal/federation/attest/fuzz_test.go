@@ -5,7 +5,7 @@ import (
 	"io"
 	"testing"
 
-	"entente/internal/trust"
+	"example.org/entente/internal/platform/trust"
 )
 
 // FuzzStream has any bytes follow a store's own greeting and first frame.

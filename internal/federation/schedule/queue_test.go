@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"entente/internal/frontier"
-	"entente/internal/record"
+	"example.org/entente/internal/model/frontier"
+	"example.org/entente/internal/model/record"
 )
 
 func want(p record.Partition, lane frontier.Lane, records uint64, bytes int64) Want {

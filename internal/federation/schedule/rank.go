@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"entente/internal/frontier"
-	"entente/internal/record"
+	"example.org/entente/internal/model/frontier"
+	"example.org/entente/internal/model/record"
 )
 
 // A Kind says what a want is for.

@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"entente/internal/frontier"
-	"entente/internal/record"
+	"example.org/entente/internal/model/frontier"
+	"example.org/entente/internal/model/record"
 )
 
 const (

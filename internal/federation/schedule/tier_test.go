@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"entente/internal/frontier"
-	"entente/internal/record"
+	"example.org/entente/internal/model/frontier"
+	"example.org/entente/internal/model/record"
 )
 
 // commission wants a piece of each of 85 partitions.

@@ -8,10 +8,10 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"entente/internal/block"
-	"entente/internal/format/recode"
-	"entente/internal/frontier"
-	"entente/internal/record"
+	"example.org/entente/internal/format/block"
+	"example.org/entente/internal/format/recode"
+	"example.org/entente/internal/model/frontier"
+	"example.org/entente/internal/model/record"
 )
 
 // ErrNoGain means that a table would save too few bytes to pay for its own.

@@ -8,9 +8,9 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"entente/internal/block"
-	"entente/internal/column"
-	"entente/internal/format/recode"
+	"example.org/entente/internal/format/block"
+	"example.org/entente/internal/format/column"
+	"example.org/entente/internal/format/recode"
 )
 
 // A Name tells tables apart, and says where to get one. The zero Name is that of none.

@@ -7,11 +7,11 @@ import (
 	"testing/synctest"
 	"time"
 
-	"entente/internal/block"
-	"entente/internal/format/recode"
-	"entente/internal/frontier"
-	"entente/internal/record"
-	"entente/internal/storm"
+	"example.org/entente/internal/format/block"
+	"example.org/entente/internal/format/recode"
+	"example.org/entente/internal/model/frontier"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/testkit/storm"
 )
 
 const plenty = 1 << 30

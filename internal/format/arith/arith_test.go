@@ -5,7 +5,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"entente/internal/format/arith"
+	"example.org/entente/internal/format/arith"
 )
 
 // mixture codes values of every kind, and returns their sum.

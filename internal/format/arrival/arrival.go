@@ -9,11 +9,11 @@ import (
 	"slices"
 	"time"
 
-	"entente/internal/block"
-	"entente/internal/frontier"
-	"entente/internal/record"
-	"entente/internal/trust"
-	"entente/internal/wire"
+	"example.org/entente/internal/base/wire"
+	"example.org/entente/internal/format/block"
+	"example.org/entente/internal/model/frontier"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/platform/trust"
 )
 
 // attribute names the format of an entry's value.

@@ -3,7 +3,7 @@ package recode
 import (
 	"testing"
 
-	"entente/internal/storm"
+	"example.org/entente/internal/testkit/storm"
 )
 
 func BenchmarkRecoding(b *testing.B) {

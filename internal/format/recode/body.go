@@ -8,9 +8,9 @@ import (
 	"math/bits"
 	"slices"
 
-	"entente/internal/column"
-	"entente/internal/format/arith"
-	"entente/internal/record"
+	"example.org/entente/internal/format/arith"
+	"example.org/entente/internal/format/column"
+	"example.org/entente/internal/model/record"
 )
 
 // format is the first byte of a recoded body, which no stored body has.

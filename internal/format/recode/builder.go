@@ -10,8 +10,8 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"entente/internal/format/arith"
-	"entente/internal/record"
+	"example.org/entente/internal/format/arith"
+	"example.org/entente/internal/model/record"
 )
 
 const (

@@ -3,7 +3,7 @@ package recode
 import (
 	"math/bits"
 
-	"entente/internal/record"
+	"example.org/entente/internal/model/record"
 )
 
 var powersOfTen = func() (p [record.MaxDigits + 1]int64) {

@@ -13,8 +13,8 @@ import (
 	"errors"
 	"fmt"
 
-	"entente/internal/column"
-	"entente/internal/format/arith"
+	"example.org/entente/internal/format/arith"
+	"example.org/entente/internal/format/column"
 )
 
 // ErrMalformed means that bytes are not a table, or not a body coded against this one.

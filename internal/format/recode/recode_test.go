@@ -10,9 +10,9 @@ import (
 	"strings"
 	"testing"
 
-	"entente/internal/column"
-	"entente/internal/record"
-	"entente/internal/storm"
+	"example.org/entente/internal/format/column"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/testkit/storm"
 )
 
 const plenty = 1 << 30

@@ -1,6 +1,6 @@
 package recode
 
-import "entente/internal/record"
+import "example.org/entente/internal/model/record"
 
 // A segment is an upload as far as a Builder has seen it. Records come in no useful
 // order, so it keeps every way to describe them that is still open.

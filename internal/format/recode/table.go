@@ -4,7 +4,7 @@ import (
 	"math/bits"
 	"sort"
 
-	"entente/internal/record"
+	"example.org/entente/internal/model/record"
 )
 
 // A Table describes the sources of one network's backlog. It never changes, and is safe for concurrent use.

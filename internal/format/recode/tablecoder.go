@@ -5,9 +5,9 @@ import (
 	"math"
 	"math/bits"
 
-	"entente/internal/column"
-	"entente/internal/format/arith"
-	"entente/internal/record"
+	"example.org/entente/internal/format/arith"
+	"example.org/entente/internal/format/column"
+	"example.org/entente/internal/model/record"
 )
 
 // version is the first byte of a table. It also stands for the bodies coded against it.

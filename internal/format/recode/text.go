@@ -3,8 +3,8 @@ package recode
 import (
 	"strings"
 
-	"entente/internal/format/arith"
-	"entente/internal/record"
+	"example.org/entente/internal/format/arith"
+	"example.org/entente/internal/model/record"
 )
 
 type letter = [256]arith.Bit

@@ -3,8 +3,8 @@ package recode
 import (
 	"slices"
 
-	"entente/internal/format/arith"
-	"entente/internal/record"
+	"example.org/entente/internal/format/arith"
+	"example.org/entente/internal/model/record"
 )
 
 type timeModel struct {

@@ -4,8 +4,8 @@ import (
 	"encoding/hex"
 	"testing"
 
-	"entente/internal/format/summary"
-	"entente/internal/storm"
+	"example.org/entente/internal/format/summary"
+	"example.org/entente/internal/testkit/storm"
 )
 
 func TestRowsOfAnotherRuleDoNotSuffice(t *testing.T) {

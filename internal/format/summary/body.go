@@ -6,9 +6,9 @@ import (
 	"slices"
 	"strings"
 
-	"entente/internal/format/arith"
-	"entente/internal/record"
-	"entente/internal/verdict"
+	"example.org/entente/internal/format/arith"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/verdict"
 )
 
 // The limits of a body, in plain bytes: the length of each text every time that it is used, and

@@ -14,13 +14,13 @@ import (
 	"strings"
 	"testing"
 
-	"entente/internal/block"
-	"entente/internal/format/summary"
-	"entente/internal/model/geometry"
-	"entente/internal/record"
-	"entente/internal/storm"
-	"entente/internal/timeline"
-	"entente/internal/verdict"
+	"example.org/entente/internal/format/block"
+	"example.org/entente/internal/format/summary"
+	"example.org/entente/internal/model/geometry"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/timeline"
+	"example.org/entente/internal/model/verdict"
+	"example.org/entente/internal/testkit/storm"
 )
 
 const origin = "norvale"

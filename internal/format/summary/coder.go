@@ -1,7 +1,7 @@
 package summary
 
 import (
-	"entente/internal/format/arith"
+	"example.org/entente/internal/format/arith"
 )
 
 // A coder's methods work both ways: an encoder writes the value given, a decoder ignores it, and

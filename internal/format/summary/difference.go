@@ -7,8 +7,8 @@ import (
 	"slices"
 	"strings"
 
-	"entente/internal/record"
-	"entente/internal/verdict"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/verdict"
 )
 
 // A Difference is a fact, or with no Attribute a thing's place, on which a summary and the records disagree.

@@ -4,10 +4,10 @@ import (
 	"math/bits"
 	"slices"
 
-	"entente/internal/format/arith"
-	"entente/internal/record"
-	"entente/internal/treaty"
-	"entente/internal/verdict"
+	"example.org/entente/internal/format/arith"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/treaty"
+	"example.org/entente/internal/model/verdict"
 )
 
 // A form is the parts of an entry that take few values together, and which others follow.

@@ -7,8 +7,8 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"entente/internal/record"
-	"entente/internal/verdict"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/verdict"
 )
 
 // A Patch changes a row that the importer holds. Its places count entries, and no answers.

@@ -3,9 +3,9 @@ package summary
 import (
 	"strings"
 
-	"entente/internal/format/arith"
-	"entente/internal/record"
-	"entente/internal/verdict"
+	"example.org/entente/internal/format/arith"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/verdict"
 )
 
 // A referenceModel is for what entries refer to: ids, bulletins and originals.

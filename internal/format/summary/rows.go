@@ -7,10 +7,10 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"entente/internal/block"
-	"entente/internal/format/arith"
-	"entente/internal/record"
-	"entente/internal/verdict"
+	"example.org/entente/internal/format/arith"
+	"example.org/entente/internal/format/block"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/verdict"
 )
 
 // Rows are a body, of one origin and partition. They are decoded whenever they are read.

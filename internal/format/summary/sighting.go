@@ -4,10 +4,10 @@ import (
 	"math"
 	"strings"
 
-	"entente/internal/format/arith"
-	"entente/internal/model/geometry"
-	"entente/internal/record"
-	"entente/internal/verdict"
+	"example.org/entente/internal/format/arith"
+	"example.org/entente/internal/model/geometry"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/verdict"
 )
 
 type sightingModel struct {

@@ -3,8 +3,8 @@ package summary
 import (
 	"slices"
 
-	"entente/internal/format/arith"
-	"entente/internal/record"
+	"example.org/entente/internal/format/arith"
+	"example.org/entente/internal/model/record"
 )
 
 // A source is a teller without its boot, which no step after the third reads.

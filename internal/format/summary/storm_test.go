@@ -11,16 +11,16 @@ import (
 	"testing"
 	"time"
 
-	"entente/internal/answer"
-	"entente/internal/format/summary"
-	"entente/internal/record"
-	"entente/internal/storage/picture"
-	"entente/internal/storage/run"
-	"entente/internal/storm"
-	"entente/internal/timeline"
-	"entente/internal/treaty"
-	"entente/internal/verdict"
-	"entente/internal/wire"
+	"example.org/entente/internal/base/wire"
+	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/format/summary"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/timeline"
+	"example.org/entente/internal/model/treaty"
+	"example.org/entente/internal/model/verdict"
+	"example.org/entente/internal/storage/picture"
+	"example.org/entente/internal/storage/run"
+	"example.org/entente/internal/testkit/storm"
 )
 
 var (

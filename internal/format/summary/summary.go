@@ -8,10 +8,10 @@ import (
 	"slices"
 	"strings"
 
-	"entente/internal/model/geometry"
-	"entente/internal/record"
-	"entente/internal/verdict"
-	"entente/internal/wire"
+	"example.org/entente/internal/base/wire"
+	"example.org/entente/internal/model/geometry"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/verdict"
 )
 
 // Format is the first byte of a body.

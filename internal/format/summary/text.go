@@ -4,7 +4,7 @@ import (
 	"slices"
 	"strings"
 
-	"entente/internal/format/arith"
+	"example.org/entente/internal/format/arith"
 )
 
 // A speller codes texts of one sort, such as the names of things. Most are a pattern that has come

@@ -3,8 +3,8 @@ package summary
 import (
 	"math/bits"
 
-	"entente/internal/format/arith"
-	"entente/internal/record"
+	"example.org/entente/internal/format/arith"
+	"example.org/entente/internal/model/record"
 )
 
 type valueModel struct {

@@ -5,7 +5,7 @@ import (
 	"regexp"
 	"slices"
 
-	"entente/internal/record"
+	"example.org/entente/internal/model/record"
 )
 
 // A Citation names home-only reports of the citing record's own network: one by its id, one by its

@@ -7,7 +7,7 @@ import (
 	"encoding/json"
 	"slices"
 
-	"entente/internal/record"
+	"example.org/entente/internal/model/record"
 )
 
 // Refers reports whether a shareable record speaks of others. Only those, and those that it Retells, can give one away.

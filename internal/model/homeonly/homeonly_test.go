@@ -3,10 +3,10 @@ package homeonly_test
 import (
 	"testing"
 
-	"entente/internal/model/homeonly"
-	"entente/internal/record"
-	"entente/internal/treaty"
-	"entente/internal/verdict"
+	"example.org/entente/internal/model/homeonly"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/treaty"
+	"example.org/entente/internal/model/verdict"
 )
 
 func TestAReportSentAgainKeepsItsID(t *testing.T) {

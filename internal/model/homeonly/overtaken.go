@@ -4,9 +4,9 @@ import (
 	"hash/fnv"
 	"slices"
 
-	"entente/internal/record"
-	"entente/internal/treaty"
-	"entente/internal/verdict"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/treaty"
+	"example.org/entente/internal/model/verdict"
 )
 
 // An all-clear must not stand abroad while the withdrawal that takes it back stays at home.

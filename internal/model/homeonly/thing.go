@@ -5,9 +5,9 @@ import (
 	"encoding/json"
 	"slices"
 
-	"entente/internal/record"
-	"entente/internal/treaty"
-	"entente/internal/verdict"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/treaty"
+	"example.org/entente/internal/model/verdict"
 )
 
 // A presence says in which lanes something occurs.

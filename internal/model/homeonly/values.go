@@ -3,8 +3,8 @@ package homeonly
 import (
 	"slices"
 
-	"entente/internal/record"
-	"entente/internal/treaty"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/treaty"
 )
 
 // Values are those reported on one fact. The zero value, and nil, have none.

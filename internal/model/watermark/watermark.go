@@ -10,8 +10,8 @@ import (
 	"strconv"
 	"time"
 
-	"entente/internal/record"
-	"entente/internal/timeline"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/timeline"
 )
 
 // A Point is an instant on an origin's timeline. It speaks of every shareable

@@ -13,7 +13,7 @@ import (
 	"sync"
 	"time"
 
-	"entente/internal/host"
+	"example.org/entente/internal/platform/host"
 )
 
 // A Severity says how soon somebody has to look.

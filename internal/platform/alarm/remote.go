@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"entente/internal/rpc"
+	"example.org/entente/internal/platform/rpc"
 )
 
 // NodeSilent stands in for the alarms of a node that Gather could not ask.

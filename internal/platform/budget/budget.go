@@ -11,7 +11,7 @@ import (
 	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/dustin/go-humanize"
 
-	"entente/internal/rpc"
+	"example.org/entente/internal/platform/rpc"
 )
 
 // Variable is the environment variable that stands in for the flag --memory.

@@ -7,7 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"entente/internal/rpc"
+	"example.org/entente/internal/platform/rpc"
 )
 
 func TestSizes(t *testing.T) {

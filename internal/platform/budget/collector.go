@@ -8,8 +8,8 @@ import (
 	"runtime/metrics"
 	"time"
 
-	"entente/internal/host"
-	"entente/internal/spare"
+	"example.org/entente/internal/base/freelist"
+	"example.org/entente/internal/platform/host"
 )
 
 // gcPercent returns the GOGC for a live heap of this size. A store's large heap
@@ -70,7 +70,7 @@ func (b *Budget) pace(ctx context.Context) {
 	b.used.Store(live + stacks)
 	b.reserved.changed.Raise()
 	if live+stacks > b.share(scratchMark) {
-		spare.Shed()
+		freelist.Shed()
 	}
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent(live) * 100 / earlyMark)

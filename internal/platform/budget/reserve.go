@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"entente/internal/host"
+	"example.org/entente/internal/platform/host"
 )
 
 // stuck is how long work waits while no other begins or ends. What is under way may be waiting for it.

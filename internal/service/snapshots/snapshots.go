@@ -13,11 +13,11 @@ import (
 	"sync"
 	"time"
 
-	"entente/internal/host"
-	"entente/internal/record"
-	"entente/internal/rpc"
-	"entente/internal/store"
-	"entente/internal/trust"
+	"example.org/entente/internal/cluster/store"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/platform/host"
+	"example.org/entente/internal/platform/rpc"
+	"example.org/entente/internal/platform/trust"
 )
 
 const (

@@ -6,11 +6,11 @@ import (
 	"sync"
 	"time"
 
-	"entente/internal/answer"
-	"entente/internal/host"
-	"entente/internal/record"
-	"entente/internal/rpc"
-	"entente/internal/trust"
+	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/platform/host"
+	"example.org/entente/internal/platform/rpc"
+	"example.org/entente/internal/platform/trust"
 )
 
 const (

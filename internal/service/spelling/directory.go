@@ -9,8 +9,8 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"entente/internal/answer"
-	"entente/internal/record"
+	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/model/record"
 )
 
 // mostSpellings bounds the spellings that a write looks for, and so the work that one name can cause.

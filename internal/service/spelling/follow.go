@@ -6,12 +6,12 @@ import (
 	"maps"
 	"time"
 
-	"entente/internal/answer"
-	"entente/internal/host"
-	"entente/internal/record"
-	"entente/internal/rpc"
-	"entente/internal/storage/picture"
-	"entente/internal/store"
+	"example.org/entente/internal/cluster/store"
+	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/platform/host"
+	"example.org/entente/internal/platform/rpc"
+	"example.org/entente/internal/storage/picture"
 )
 
 const (

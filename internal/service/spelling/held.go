@@ -5,9 +5,9 @@ import (
 	"maps"
 	"slices"
 
-	"entente/internal/answer"
-	"entente/internal/record"
-	"entente/internal/store"
+	"example.org/entente/internal/cluster/store"
+	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/model/record"
 )
 
 // questions are sorted by the partition that can answer them.

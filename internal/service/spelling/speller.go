@@ -17,11 +17,11 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"entente/internal/answer"
-	"entente/internal/intake"
-	"entente/internal/record"
-	"entente/internal/store"
-	"entente/internal/treaty"
+	"example.org/entente/internal/cluster/store"
+	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/format/intake"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/treaty"
 )
 
 // A Speller finds the names under which a network holds things. It is safe for concurrent use.

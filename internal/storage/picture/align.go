@@ -1,9 +1,9 @@
 package picture
 
 import (
-	"entente/internal/answer"
-	"entente/internal/record"
-	"entente/internal/timeline"
+	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/timeline"
 )
 
 // Aligned returns when a record was made on the timeline of a fact's first input,

@@ -9,10 +9,10 @@ import (
 	"sync"
 	"testing"
 
-	"entente/internal/answer"
-	"entente/internal/record"
-	"entente/internal/storage/run"
-	"entente/internal/verdict"
+	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/verdict"
+	"example.org/entente/internal/storage/run"
 )
 
 // eachTangle runs a property on many small cases, and on a few whose facts are crowded.

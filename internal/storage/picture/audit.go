@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"slices"
 
-	"entente/internal/frontier"
-	"entente/internal/storage/run"
+	"example.org/entente/internal/model/frontier"
+	"example.org/entente/internal/storage/run"
 )
 
 // Unchecked reports whether the partition has a layer that is due an audit.

@@ -1,6 +1,6 @@
 package picture
 
-import "entente/internal/record"
+import "example.org/entente/internal/model/record"
 
 // authorities is a set that is filled and cleared for each fact.
 type authorities struct {

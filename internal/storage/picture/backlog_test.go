@@ -5,8 +5,8 @@ import (
 	"reflect"
 	"testing"
 
-	"entente/internal/record"
-	"entente/internal/verdict"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/verdict"
 )
 
 // backlogs are ways for one session to send reports of which none supersedes another.

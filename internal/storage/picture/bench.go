@@ -3,10 +3,10 @@ package picture
 import (
 	"slices"
 
-	"entente/internal/answer"
-	"entente/internal/record"
-	"entente/internal/storage/run"
-	"entente/internal/verdict"
+	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/verdict"
+	"example.org/entente/internal/storage/run"
 )
 
 // A bench is where one fact at a time is judged.

@@ -5,12 +5,12 @@ import (
 	"sync"
 	"testing"
 
-	"entente/internal/column"
-	"entente/internal/frontier"
-	"entente/internal/record"
-	"entente/internal/storage/run"
-	"entente/internal/storm"
-	"entente/internal/treaty"
+	"example.org/entente/internal/format/column"
+	"example.org/entente/internal/model/frontier"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/treaty"
+	"example.org/entente/internal/storage/run"
+	"example.org/entente/internal/testkit/storm"
 )
 
 // The benchmarks deal a thirty-second of the storm into a thirty-second of the

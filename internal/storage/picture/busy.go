@@ -3,8 +3,8 @@ package picture
 import (
 	"slices"
 
-	"entente/internal/storage/run"
-	"entente/internal/verdict"
+	"example.org/entente/internal/model/verdict"
+	"example.org/entente/internal/storage/run"
 )
 
 // A busy key, of a fact or of a thing's place, is kept in memory. Each use then costs what has

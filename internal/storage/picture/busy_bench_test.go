@@ -4,11 +4,11 @@ import (
 	"fmt"
 	"testing"
 
-	"entente/internal/answer"
-	"entente/internal/frontier"
-	"entente/internal/record"
-	"entente/internal/storage/run"
-	"entente/internal/storm"
+	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/model/frontier"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/storage/run"
+	"example.org/entente/internal/testkit/storm"
 )
 
 // BenchmarkBusiest times a write and a read of the storm's busiest thing, which has a place, at a hundredth of its size, a tenth and all.

@@ -6,10 +6,10 @@ import (
 	"strings"
 	"unsafe"
 
-	"entente/internal/least"
-	"entente/internal/record"
-	"entente/internal/storage/run"
-	"entente/internal/verdict"
+	"example.org/entente/internal/base/topn"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/verdict"
+	"example.org/entente/internal/storage/run"
 )
 
 // cold is a fact's frozen claims, packed with no pointers, and what they add to each finding.
@@ -177,7 +177,7 @@ func (c *cold) rank(n int) []int32 {
 		keep, c.first, c.ranked = n+n/2+len(c.claims)/64, nil, 0
 	}
 	if c.ranked < len(c.claims) {
-		first := least.New(keep, c.compare)
+		first := topn.New(keep, c.compare)
 		for _, i := range c.first {
 			first.Add(i)
 		}

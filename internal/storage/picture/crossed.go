@@ -4,10 +4,10 @@ import (
 	"encoding/json"
 	"slices"
 
-	"entente/internal/answer"
-	"entente/internal/record"
-	"entente/internal/storage/run"
-	"entente/internal/verdict"
+	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/verdict"
+	"example.org/entente/internal/storage/run"
 )
 
 // Betrayed reports whether a shareable claim on its fact has already told what a home-only report says: its network's repeat of it, or an earlier try.

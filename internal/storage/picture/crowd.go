@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"entente/internal/storage/run"
+	"example.org/entente/internal/storage/run"
 )
 
 // A crowd is a picture's busy facts, up to a number of bytes.

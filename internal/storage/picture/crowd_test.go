@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"testing"
 
-	"entente/internal/storage/run"
+	"example.org/entente/internal/storage/run"
 )
 
 func TestTheLargestFactsKeepTheRoom(t *testing.T) {

@@ -3,9 +3,9 @@ package picture
 import (
 	"iter"
 
-	"entente/internal/answer"
-	"entente/internal/storage/run"
-	"entente/internal/verdict"
+	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/model/verdict"
+	"example.org/entente/internal/storage/run"
 )
 
 // Unsafe reports whether the fact leaves room for danger, so that its thing is not clear.

@@ -8,10 +8,10 @@ import (
 	"sync"
 	"testing"
 
-	"entente/internal/answer"
-	"entente/internal/frontier"
-	"entente/internal/record"
-	"entente/internal/verdict"
+	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/model/frontier"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/verdict"
 )
 
 func TestNoRestartOrDamageChangesAnAnswer(t *testing.T) {

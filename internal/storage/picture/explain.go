@@ -7,11 +7,11 @@ import (
 	"strings"
 	"time"
 
-	"entente/internal/answer"
-	"entente/internal/least"
-	"entente/internal/storage/run"
-	"entente/internal/treaty"
-	"entente/internal/verdict"
+	"example.org/entente/internal/base/topn"
+	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/model/treaty"
+	"example.org/entente/internal/model/verdict"
+	"example.org/entente/internal/storage/run"
 )
 
 // A Span chooses a page of a list. Limit is at least 1.
@@ -149,7 +149,7 @@ func (b *bench) present(policy *verdict.Policy, f *finding, span Span) answer.Ve
 		b.details, f.Inputs = append(b.details, x.detail), append(f.Inputs, x.input)
 	}
 	// Backward, since claims tend to be held oldest first and are listed newest first.
-	page := least.New(end, listing.compare)
+	page := topn.New(end, listing.compare)
 	for i := len(b.claims) - 1; i >= 0; i-- {
 		if bound := page.Bound(); f.Inputs[i].Role.IsInput() && (bound == nil || b.details[i].billing <= bound.billing) {
 			page.Add(b.listing(i))

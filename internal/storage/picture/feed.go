@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"slices"
 
-	"entente/internal/answer"
-	"entente/internal/least"
-	"entente/internal/storage/run"
+	"example.org/entente/internal/base/topn"
+	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/storage/run"
 )
 
 // A Mark is how far a follower has read one partition's changes. The zero Mark
@@ -64,7 +64,7 @@ func (v View) changes(after Mark, limit int) (facts []answer.Summary, next Mark,
 		key   run.Key
 		count uint64
 	}
-	page := least.New(limit+1, func(a, b change) int { return cmp.Compare(a.count, b.count) })
+	page := topn.New(limit+1, func(a, b change) int { return cmp.Compare(a.count, b.count) })
 	cursors := cursorsOf(slices.DeleteFunc(slices.Clone(v.docket.sheets), func(s *sheet) bool { return s.Changes <= after.Count }))
 	cursors.Seek(run.Key{})
 	r := listed{view: v}

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"testing"
 
-	"entente/internal/answer"
-	"entente/internal/format/summary"
-	"entente/internal/record"
+	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/format/summary"
+	"example.org/entente/internal/model/record"
 )
 
 func TestAnInventedFactIsTakenBackOnlyFromThoseWhoMayHoldIt(t *testing.T) {

@@ -4,10 +4,10 @@ import (
 	"slices"
 	"strings"
 
-	"entente/internal/answer"
-	"entente/internal/model/geometry"
-	"entente/internal/record"
-	"entente/internal/verdict"
+	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/model/geometry"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/verdict"
 )
 
 // A Filter chooses facts. A fact must pass every field that is set. Thing, Kind,

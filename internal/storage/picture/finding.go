@@ -5,10 +5,10 @@ import (
 	"math"
 	"slices"
 
-	"entente/internal/record"
-	"entente/internal/storage/run"
-	"entente/internal/treaty"
-	"entente/internal/verdict"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/treaty"
+	"example.org/entente/internal/model/verdict"
+	"example.org/entente/internal/storage/run"
 )
 
 // A finding is a verdict, and what the picture notes about its inputs.

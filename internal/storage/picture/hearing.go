@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"entente/internal/storage/run"
+	"example.org/entente/internal/storage/run"
 )
 
 // A hearing goes once through the keys whose rows may be out of date, and writes a sheet of those that are.

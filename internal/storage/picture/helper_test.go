@@ -9,11 +9,11 @@ import (
 	"testing"
 	"time"
 
-	"entente/internal/answer"
-	"entente/internal/record"
-	"entente/internal/timeline"
-	"entente/internal/treaty"
-	"entente/internal/verdict"
+	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/timeline"
+	"example.org/entente/internal/model/treaty"
+	"example.org/entente/internal/model/verdict"
 )
 
 var (

@@ -3,8 +3,8 @@ package picture
 import (
 	"slices"
 
-	"entente/internal/frontier"
-	"entente/internal/storage/run"
+	"example.org/entente/internal/model/frontier"
+	"example.org/entente/internal/storage/run"
 )
 
 // HomeOnlySources returns the names of the sources that have made a home-only

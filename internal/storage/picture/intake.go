@@ -6,10 +6,10 @@ import (
 	"slices"
 	"strings"
 
-	"entente/internal/column"
-	"entente/internal/frontier"
-	"entente/internal/record"
-	"entente/internal/storage/run"
+	"example.org/entente/internal/format/column"
+	"example.org/entente/internal/model/frontier"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/storage/run"
 )
 
 // Note takes all the records of a span that is about to be held, in canonical order. It

@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"entente/internal/record"
-	"entente/internal/verdict"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/verdict"
 )
 
 var keptSeeds = flag.Uint64("kept-seeds", 60, "how many histories of kills and policies to try")

@@ -1,8 +1,8 @@
 package picture
 
 import (
-	"entente/internal/format/summary"
-	"entente/internal/record"
+	"example.org/entente/internal/format/summary"
+	"example.org/entente/internal/model/record"
 )
 
 // LayOut decodes a body that patches nothing. It returns a run of the rows, for Expect.

@@ -4,8 +4,8 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"entente/internal/format/summary"
-	"entente/internal/record"
+	"example.org/entente/internal/format/summary"
+	"example.org/entente/internal/model/record"
 )
 
 // standLaidOut has a replica take the rows of some records, with the run that it has laid out of them.

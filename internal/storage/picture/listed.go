@@ -7,13 +7,13 @@ import (
 	"strings"
 	"time"
 
-	"entente/internal/answer"
-	"entente/internal/intake"
-	"entente/internal/record"
-	"entente/internal/storage/run"
-	"entente/internal/timeline"
-	"entente/internal/treaty"
-	"entente/internal/verdict"
+	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/format/intake"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/timeline"
+	"example.org/entente/internal/model/treaty"
+	"example.org/entente/internal/model/verdict"
+	"example.org/entente/internal/storage/run"
 )
 
 // Listed returns what a feed says in the partition. The recall's teller has the boot under which it would import.

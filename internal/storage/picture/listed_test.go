@@ -3,9 +3,9 @@ package picture
 import (
 	"testing"
 
-	"entente/internal/answer"
-	"entente/internal/format/summary"
-	"entente/internal/record"
+	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/format/summary"
+	"example.org/entente/internal/model/record"
 )
 
 func TestAFeedIsRecalledBesideASummary(t *testing.T) {

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"unsafe"
 
-	"entente/internal/storage/run"
-	"entente/internal/verdict"
+	"example.org/entente/internal/model/verdict"
+	"example.org/entente/internal/storage/run"
 )
 
 // A liveFact is a fact's claims, with those that are frozen set apart. Judging it costs only the warm ones.

@@ -5,10 +5,10 @@ import (
 	"strings"
 	"unsafe"
 
-	"entente/internal/least"
-	"entente/internal/record"
-	"entente/internal/storage/run"
-	"entente/internal/verdict"
+	"example.org/entente/internal/base/topn"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/verdict"
+	"example.org/entente/internal/storage/run"
 )
 
 // A livePlace is those of a thing's sightings that may place it, and as much of the rest as shows that they do not.
@@ -75,7 +75,7 @@ func (p *livePlace) shrink(policy *verdict.Policy, all []run.Sighting) (kept []r
 	all = run.PruneSightings(all)
 	bids := slices.DeleteFunc(bidsOf(policy, all), func(b bid) bool { return b.HomeOnly })
 	stands := standsAmong(policy, bids)
-	first := least.New(few, func(a, b bid) int { return b.compare(a) })
+	first := topn.New(few, func(a, b bid) int { return b.compare(a) })
 	for _, b := range bids {
 		if b.Known() && stands(b) {
 			first.Add(b)

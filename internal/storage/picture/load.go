@@ -4,9 +4,9 @@ import (
 	"context"
 	"slices"
 
-	"entente/internal/answer"
-	"entente/internal/record"
-	"entente/internal/storage/run"
+	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/storage/run"
 )
 
 // MostLoad bounds the long texts and shapes that one source has standing on one thing, which is judged and

@@ -9,7 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"entente/internal/record"
+	"example.org/entente/internal/model/record"
 )
 
 func TestReadsOfBulkyThingsTakeTurns(t *testing.T) {

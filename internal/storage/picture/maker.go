@@ -5,11 +5,11 @@ import (
 	"slices"
 	"strings"
 
-	"entente/internal/format/summary"
-	"entente/internal/model/geometry"
-	"entente/internal/record"
-	"entente/internal/storage/run"
-	"entente/internal/verdict"
+	"example.org/entente/internal/format/summary"
+	"example.org/entente/internal/model/geometry"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/verdict"
+	"example.org/entente/internal/storage/run"
 )
 
 // CutRuns are runs of one origin's claims, for the lists of a Cut. Their home-only claims do not count.

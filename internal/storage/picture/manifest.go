@@ -11,11 +11,11 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"entente/internal/frontier"
-	"entente/internal/host"
-	"entente/internal/record"
-	"entente/internal/storage/run"
-	"entente/internal/wire"
+	"example.org/entente/internal/base/wire"
+	"example.org/entente/internal/model/frontier"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/platform/host"
+	"example.org/entente/internal/storage/run"
 )
 
 // FilePrefix starts the name of each of a picture's files. None needs a backup.

@@ -6,8 +6,8 @@ import (
 	"strings"
 	"testing"
 
-	"entente/internal/record"
-	"entente/internal/testkit/knownissue"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/testkit/knownissue"
 )
 
 func TestAHeavyFactIsJudgedWithinThePicturesLimits(t *testing.T) {

@@ -3,7 +3,7 @@ package picture
 import (
 	"slices"
 
-	"entente/internal/storage/run"
+	"example.org/entente/internal/storage/run"
 )
 
 // An overlay is a layer that belongs to an origin's summary. It is in no checkpoint.

@@ -6,9 +6,9 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"entente/internal/frontier"
-	"entente/internal/record"
-	"entente/internal/storage/run"
+	"example.org/entente/internal/model/frontier"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/storage/run"
 )
 
 // A turn is a lock that may be held across a call to the disk.

@@ -18,12 +18,12 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"entente/internal/frontier"
-	"entente/internal/host"
-	"entente/internal/record"
-	"entente/internal/spare"
-	"entente/internal/storage/run"
-	"entente/internal/verdict"
+	"example.org/entente/internal/base/freelist"
+	"example.org/entente/internal/model/frontier"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/verdict"
+	"example.org/entente/internal/platform/host"
+	"example.org/entente/internal/storage/run"
 )
 
 // Things yields some records a thing at a time, in order of name.
@@ -93,9 +93,9 @@ type Picture struct {
 }
 
 var (
-	benches  spare.List[bench]
-	builders spare.List[run.Builder]
-	writers  spare.List[run.Writer]
+	benches  freelist.List[bench]
+	builders freelist.List[run.Builder]
+	writers  freelist.List[run.Writer]
 )
 
 // New returns an empty picture in memory.

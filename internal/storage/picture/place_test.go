@@ -8,12 +8,12 @@ import (
 	"testing"
 	"time"
 
-	"entente/internal/answer"
-	"entente/internal/format/summary"
-	"entente/internal/model/geometry"
-	"entente/internal/record"
-	"entente/internal/timeline"
-	"entente/internal/verdict"
+	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/format/summary"
+	"example.org/entente/internal/model/geometry"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/timeline"
+	"example.org/entente/internal/model/verdict"
 )
 
 const (

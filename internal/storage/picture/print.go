@@ -7,7 +7,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"entente/internal/wire"
+	"example.org/entente/internal/base/wire"
 )
 
 // A Print is hashes of a partition's verdicts, and of all that they follow from. Two sound pictures

@@ -7,10 +7,10 @@ import (
 	"slices"
 	"testing"
 
-	"entente/internal/answer"
-	"entente/internal/record"
-	"entente/internal/timeline"
-	"entente/internal/verdict"
+	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/timeline"
+	"example.org/entente/internal/model/verdict"
 )
 
 func policies(t *testing.T) []*verdict.Policy {

@@ -7,11 +7,11 @@ import (
 	"sync"
 	"testing"
 
-	"entente/internal/frontier"
-	"entente/internal/memdisk"
-	"entente/internal/record"
-	"entente/internal/storage/run"
-	"entente/internal/verdict"
+	"example.org/entente/internal/model/frontier"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/verdict"
+	"example.org/entente/internal/storage/run"
+	"example.org/entente/internal/testkit/memdisk"
 )
 
 // A piece is a block of one log, in canonical order.

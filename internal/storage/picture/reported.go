@@ -4,11 +4,11 @@ import (
 	"cmp"
 	"strings"
 
-	"entente/internal/answer"
-	"entente/internal/record"
-	"entente/internal/storage/run"
-	"entente/internal/timeline"
-	"entente/internal/verdict"
+	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/timeline"
+	"example.org/entente/internal/model/verdict"
+	"example.org/entente/internal/storage/run"
 )
 
 // A Recall asks what a feed has said.

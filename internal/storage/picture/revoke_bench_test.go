@@ -4,9 +4,9 @@ import (
 	"fmt"
 	"testing"
 
-	"entente/internal/frontier"
-	"entente/internal/storm"
-	"entente/internal/verdict"
+	"example.org/entente/internal/model/frontier"
+	"example.org/entente/internal/model/verdict"
+	"example.org/entente/internal/testkit/storm"
 )
 
 // BenchmarkIdleRevocation times one partition's part in revoking a source that never reported.

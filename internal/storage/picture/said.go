@@ -6,11 +6,11 @@ import (
 	"slices"
 	"strings"
 
-	"entente/internal/answer"
-	"entente/internal/record"
-	"entente/internal/storage/run"
-	"entente/internal/treaty"
-	"entente/internal/verdict"
+	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/treaty"
+	"example.org/entente/internal/model/verdict"
+	"example.org/entente/internal/storage/run"
 )
 
 // Said returns what each of a witness's boots says of a fact, when judged alone. That need not be its last report, which may have been seen before another.

@@ -3,9 +3,9 @@ package picture
 import (
 	"weak"
 
-	"entente/internal/answer"
-	"entente/internal/record"
-	"entente/internal/storage/run"
+	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/storage/run"
 )
 
 // sessions are a fact's claims, by who made them.

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"entente/internal/storage/run"
+	"example.org/entente/internal/storage/run"
 )
 
 // Settle brings up to date every verdict that was out of date when it was called.

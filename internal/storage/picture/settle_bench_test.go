@@ -5,12 +5,12 @@ import (
 	"sync"
 	"testing"
 
-	"entente/internal/frontier"
-	"entente/internal/record"
-	"entente/internal/storage/run"
-	"entente/internal/storm"
-	"entente/internal/treaty"
-	"entente/internal/verdict"
+	"example.org/entente/internal/model/frontier"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/treaty"
+	"example.org/entente/internal/model/verdict"
+	"example.org/entente/internal/storage/run"
+	"example.org/entente/internal/testkit/storm"
 )
 
 // A storyteller makes one network's records of a storm, as its devices and its write path would.

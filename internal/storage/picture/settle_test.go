@@ -5,9 +5,9 @@ import (
 	"slices"
 	"testing"
 
-	"entente/internal/answer"
-	"entente/internal/frontier"
-	"entente/internal/record"
+	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/model/frontier"
+	"example.org/entente/internal/model/record"
 )
 
 func TestTotalsAreOfTheMomentOfStillness(t *testing.T) {

@@ -3,9 +3,9 @@ package picture
 import (
 	"slices"
 
-	"entente/internal/answer"
-	"entente/internal/record"
-	"entente/internal/verdict"
+	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/verdict"
 )
 
 // Shared reports whether the row rests on no home-only report, for its verdict or its place.

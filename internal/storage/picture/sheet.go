@@ -3,9 +3,9 @@ package picture
 import (
 	"slices"
 
-	"entente/internal/record"
-	"entente/internal/storage/run"
-	"entente/internal/verdict"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/verdict"
+	"example.org/entente/internal/storage/run"
 )
 
 // sheetFormat is the version of a sheet's rows. It rises with any change to them, or

@@ -6,8 +6,8 @@ import (
 	"sync"
 	"time"
 
-	"entente/internal/answer"
-	"entente/internal/verdict"
+	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/model/verdict"
 )
 
 // sittings keeps readers of facts with many live claims from taking over a store's cores and memory.

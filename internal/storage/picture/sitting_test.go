@@ -7,7 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"entente/internal/answer"
+	"example.org/entente/internal/format/answer"
 )
 
 func TestReadersShareOnlyJudgementsThatBeganAfterTheyAsked(t *testing.T) {

@@ -4,7 +4,7 @@ import (
 	"iter"
 	"slices"
 
-	"entente/internal/storage/run"
+	"example.org/entente/internal/storage/run"
 )
 
 // A snapshot reads a partition's claims as they were at one instant, in order of key.

@@ -4,9 +4,9 @@ import (
 	"errors"
 	"strings"
 
-	"entente/internal/answer"
-	"entente/internal/record"
-	"entente/internal/storage/run"
+	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/storage/run"
 )
 
 // A Bookmark says how far OddNames has read a partition. Its zero value is the start.

@@ -5,11 +5,11 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"entente/internal/record"
-	"entente/internal/storage/run"
-	"entente/internal/timeline"
-	"entente/internal/verdict"
-	"entente/internal/wire"
+	"example.org/entente/internal/base/wire"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/timeline"
+	"example.org/entente/internal/model/verdict"
+	"example.org/entente/internal/storage/run"
 )
 
 // An edition is a policy that has been in force. Later ones have higher numbers.

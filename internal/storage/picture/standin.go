@@ -3,9 +3,9 @@ package picture
 import (
 	"slices"
 
-	"entente/internal/format/summary"
-	"entente/internal/record"
-	"entente/internal/storage/run"
+	"example.org/entente/internal/format/summary"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/storage/run"
 )
 
 // A standIn is all that an origin's overlays are made from. They are made again if the partition is reset.

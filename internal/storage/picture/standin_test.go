@@ -9,11 +9,11 @@ import (
 	"slices"
 	"testing"
 
-	"entente/internal/answer"
-	"entente/internal/format/summary"
-	"entente/internal/record"
-	"entente/internal/storage/run"
-	"entente/internal/verdict"
+	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/format/summary"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/verdict"
+	"example.org/entente/internal/storage/run"
 )
 
 const partner = "tessaly"

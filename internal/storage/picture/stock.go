@@ -5,11 +5,11 @@ import (
 	"errors"
 	"slices"
 
-	"entente/internal/format/summary"
-	"entente/internal/frontier"
-	"entente/internal/record"
-	"entente/internal/storage/run"
-	"entente/internal/verdict"
+	"example.org/entente/internal/format/summary"
+	"example.org/entente/internal/model/frontier"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/verdict"
+	"example.org/entente/internal/storage/run"
 )
 
 var (

@@ -6,10 +6,10 @@ import (
 	"slices"
 	"testing"
 
-	"entente/internal/format/summary"
-	"entente/internal/frontier"
-	"entente/internal/record"
-	"entente/internal/timeline"
+	"example.org/entente/internal/format/summary"
+	"example.org/entente/internal/model/frontier"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/timeline"
 )
 
 // lanesOf deals the partner's records into blocks of a shared log and of a home one.

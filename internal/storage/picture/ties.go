@@ -5,7 +5,7 @@ import (
 	"slices"
 	"unsafe"
 
-	"entente/internal/verdict"
+	"example.org/entente/internal/model/verdict"
 )
 
 // A tieIndex finds frozen claims by their ties. It is a chained hash table, in under half the room of a map of lists.

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"testing"
 
-	"entente/internal/record"
+	"example.org/entente/internal/model/record"
 )
 
 func TestARepeatThawsWhenItsUnreadableOriginalIsSuperseded(t *testing.T) {

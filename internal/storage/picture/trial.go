@@ -1,10 +1,10 @@
 package picture
 
 import (
-	"entente/internal/answer"
-	"entente/internal/record"
-	"entente/internal/storage/run"
-	"entente/internal/verdict"
+	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/verdict"
+	"example.org/entente/internal/storage/run"
 )
 
 // Trial is Fact as it would be with some more records of that fact, from a network that has no summary here. It keeps nothing.

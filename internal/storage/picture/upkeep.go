@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"entente/internal/frontier"
+	"example.org/entente/internal/model/frontier"
 )
 
 // manyRuns are merged even in a rush.

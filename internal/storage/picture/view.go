@@ -4,10 +4,10 @@ import (
 	"iter"
 	"strings"
 
-	"entente/internal/answer"
-	"entente/internal/model/geometry"
-	"entente/internal/storage/run"
-	"entente/internal/verdict"
+	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/model/geometry"
+	"example.org/entente/internal/model/verdict"
+	"example.org/entente/internal/storage/run"
 )
 
 // A View is a partition's verdicts under the policy of a read. It holds up nothing.

@@ -4,9 +4,9 @@ import (
 	"slices"
 	"strings"
 
-	"entente/internal/format/summary"
-	"entente/internal/storage/run"
-	"entente/internal/verdict"
+	"example.org/entente/internal/format/summary"
+	"example.org/entente/internal/model/verdict"
+	"example.org/entente/internal/storage/run"
 )
 
 // Wanting returns what must be asked of an origin, in order of thing, because rulings and repeats that

@@ -4,10 +4,10 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 
-	"entente/internal/record"
-	"entente/internal/storage/run"
-	"entente/internal/verdict"
-	"entente/internal/wire"
+	"example.org/entente/internal/base/wire"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/verdict"
+	"example.org/entente/internal/storage/run"
 )
 
 // Other networks never hear a home-only report, and no store may speak for its source. So while they are left with a less

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"testing"
 
-	"entente/internal/answer"
-	"entente/internal/record"
-	"entente/internal/treaty"
+	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/treaty"
 )
 
 func isWithheld(s answer.Summary) bool { return slices.Contains(s.Reasons, "withheld") }

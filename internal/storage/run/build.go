@@ -3,8 +3,8 @@ package run
 import (
 	"hash/maphash"
 
-	"entente/internal/column"
-	"entente/internal/record"
+	"example.org/entente/internal/format/column"
+	"example.org/entente/internal/model/record"
 )
 
 // An Entry is what some records say of one fact, or of one thing's place.

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"entente/internal/record"
+	"example.org/entente/internal/model/record"
 )
 
 // A body of claims is groups. Within one, each field is as wide as its widest claim needs, so reading takes no branch.

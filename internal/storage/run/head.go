@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"entente/internal/record"
+	"example.org/entente/internal/model/record"
 )
 
 // A head is a run's index of pages, and the tables that its entries refer to.

@@ -3,7 +3,7 @@ package run
 import (
 	"sort"
 
-	"entente/internal/record"
+	"example.org/entente/internal/model/record"
 )
 
 // shortTexts is how many bytes of text a report may keep and be no load: a claim takes about as many itself.

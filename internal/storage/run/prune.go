@@ -7,8 +7,8 @@ import (
 	"strings"
 	"sync"
 
-	"entente/internal/record"
-	"entente/internal/verdict"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/verdict"
 )
 
 // PruneClaims leaves, in place, each of a fact's claims that can still matter,

@@ -6,7 +6,7 @@ import (
 	"math/bits"
 	"unsafe"
 
-	"entente/internal/record"
+	"example.org/entente/internal/model/record"
 )
 
 var errMalformed = errors.New("malformed")

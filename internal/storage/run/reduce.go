@@ -4,9 +4,9 @@ import (
 	"slices"
 	"strings"
 
-	"entente/internal/model/geometry"
-	"entente/internal/record"
-	"entente/internal/verdict"
+	"example.org/entente/internal/model/geometry"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/verdict"
 )
 
 // A Reducer turns records into entries, in buffers that it reuses.

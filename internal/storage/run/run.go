@@ -11,7 +11,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"entente/internal/host"
+	"example.org/entente/internal/platform/host"
 )
 
 // ErrDamaged means that a run cannot be read as it was written. Drop it, and build another.

@@ -13,9 +13,9 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"entente/internal/memdisk"
-	"entente/internal/record"
-	"entente/internal/verdict"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/verdict"
+	"example.org/entente/internal/testkit/memdisk"
 )
 
 func pickOf[T any](rng *rand.Rand, items ...T) T { return items[rng.IntN(len(items))] }

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"strings"
 
-	"entente/internal/record"
-	"entente/internal/verdict"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/verdict"
 )
 
 // A shape is what many claims of a run have in common. A claim names its shape, and adds only numbers.

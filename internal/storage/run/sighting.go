@@ -7,9 +7,9 @@ import (
 	"strings"
 	"time"
 
-	"entente/internal/model/geometry"
-	"entente/internal/record"
-	"entente/internal/verdict"
+	"example.org/entente/internal/model/geometry"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/verdict"
 )
 
 // A Sighting is one teller's word, in its reports on one fact, on where the thing

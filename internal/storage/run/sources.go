@@ -6,7 +6,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"entente/internal/record"
+	"example.org/entente/internal/model/record"
 )
 
 // A Source stands for one source of one network, in any process.

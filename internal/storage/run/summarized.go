@@ -1,8 +1,8 @@
 package run
 
 import (
-	"entente/internal/record"
-	"entente/internal/verdict"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/verdict"
 )
 
 // What follows a stored entry, above its lineage.

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"sync"
 
-	"entente/internal/record"
+	"example.org/entente/internal/model/record"
 )
 
 // A Table is entries in memory, which take records in any order. It is not safe for

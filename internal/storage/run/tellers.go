@@ -8,7 +8,7 @@ import (
 	"github.com/klauspost/compress/s2"
 	"github.com/zeebo/xxh3"
 
-	"entente/internal/record"
+	"example.org/entente/internal/model/record"
 )
 
 // chunkTellers is how many tellers are spelt together. A read of one fact looks up only the chunks that it meets.

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"unsafe"
 
-	"entente/internal/record"
+	"example.org/entente/internal/model/record"
 )
 
 // A group is read in three short loops that call nothing, so that their variables stay in registers. The first

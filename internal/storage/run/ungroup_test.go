@@ -6,7 +6,7 @@ import (
 	"reflect"
 	"testing"
 
-	"entente/internal/record"
+	"example.org/entente/internal/model/record"
 )
 
 // Extreme records make nearly every group wide. These have each field at a width of its own.

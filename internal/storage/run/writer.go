@@ -7,7 +7,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"entente/internal/record"
+	"example.org/entente/internal/model/record"
 )
 
 // Format is the version of a run's bytes. It rises with any change to them, to a

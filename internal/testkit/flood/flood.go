@@ -7,9 +7,9 @@ import (
 
 	"strings"
 
-	"entente/internal/charter"
-	"entente/internal/found"
-	"entente/internal/trust"
+	"example.org/entente/internal/cluster/metadata"
+	"example.org/entente/internal/platform/trust"
+	"example.org/entente/internal/tool/admin"
 )
 
 // size is that of each document, nearly. It is a little under the largest.
@@ -17,12 +17,12 @@ const size = 1_000_000
 
 // A Flooder signs large documents that say nothing, in a network's name.
 type Flooder struct {
-	network found.Network
+	network admin.Network
 	store   *trust.Identity // which no node has
 }
 
 // New returns a Flooder of a network, as its operator holds it now.
-func New(n *found.Network) (*Flooder, error) {
+func New(n *admin.Network) (*Flooder, error) {
 	store, err := n.Root.Certify("flooder", trust.RoleStore)
 	return &Flooder{*n, store}, err
 }
@@ -33,10 +33,10 @@ func Kinds() []string {
 }
 
 // Credential returns the documents that certify the Flooder's store key.
-func (f *Flooder) Credential() []charter.Document { return f.store.Proof.Documents }
+func (f *Flooder) Credential() []metadata.Document { return f.store.Proof.Documents }
 
 // Document returns a different document of a kind for each i.
-func (f *Flooder) Document(kind string, i int) charter.Document {
+func (f *Flooder) Document(kind string, i int) metadata.Document {
 	name, state := fmt.Sprint("flood-", i), f.network.State
 	var signer trust.Signer = f.network.Root
 	body := map[string]any{}
@@ -53,7 +53,7 @@ func (f *Flooder) Document(kind string, i int) charter.Document {
 	case "treaty":
 		body["text"] = string(state.Draft(state.TreatyDigest()).Text)
 	case "roster":
-		roster, _ := charter.NewMap(f.network.Root, state.LatestMap())[1].Open() // it has just been signed
+		roster, _ := metadata.NewMap(f.network.Root, state.LatestMap())[1].Open() // it has just been signed
 		_ = json.Unmarshal(roster.Body, &body)
 	}
 	body["padding"] = name + strings.Repeat("x", size-len(fmt.Sprint(body)))
@@ -62,7 +62,7 @@ func (f *Flooder) Document(kind string, i int) charter.Document {
 
 // Fill returns documents that take the network past its budget of a kind, each in a batch of its own
 // after the Credential. If it is to recover, those of credentials and retirements stop just short: nothing voids them.
-func (f *Flooder) Fill(kind string, toRecover bool) (batches [][]charter.Document) {
+func (f *Flooder) Fill(kind string, toRecover bool) (batches [][]metadata.Document) {
 	batches = append(batches, f.Credential())
 	for _, budget := range f.network.State.Budgets(f.network.Name()) {
 		count := budget.Limit/size + 3
@@ -70,14 +70,14 @@ func (f *Flooder) Fill(kind string, toRecover bool) (batches [][]charter.Documen
 			count = budget.Limit / size
 		}
 		for i := 0; budget.Kind == kind && i < count; i++ {
-			batches = append(batches, []charter.Document{f.Document(kind, i)})
+			batches = append(batches, []metadata.Document{f.Document(kind, i)})
 		}
 	}
 	return batches
 }
 
 // Retirement returns the document that voids all that the Flooder's store key has signed.
-func (f *Flooder) Retirement() charter.Document {
-	unaware, _ := charter.Build(f.network.Root.Anchor()) // with no documents, it cannot fail
+func (f *Flooder) Retirement() metadata.Document {
+	unaware, _ := metadata.Build(f.network.Root.Anchor()) // with no documents, it cannot fail
 	return unaware.Retire(f.network.Root, f.store.PublicKey(), true)
 }

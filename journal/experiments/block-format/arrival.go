@@ -7,8 +7,8 @@ import (
 
 	"github.com/klauspost/compress/fse"
 
-	"entente/internal/record"
-	"entente/journal/experiments/trial"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/journal/experiments/trial"
 )
 
 // Columns in arrival order. Each field is predicted from earlier records, with

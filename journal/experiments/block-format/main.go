@@ -10,10 +10,10 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
-	"entente/internal/column"
-	"entente/internal/record"
-	"entente/internal/storm"
-	"entente/journal/experiments/trial"
+	"example.org/entente/internal/format/column"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/testkit/storm"
+	"example.org/entente/journal/experiments/trial"
 )
 
 type candidate struct {

@@ -11,8 +11,8 @@ import (
 	"github.com/parquet-go/parquet-go/compress/zstd"
 	"github.com/parquet-go/parquet-go/encoding"
 
-	"entente/internal/record"
-	"entente/journal/experiments/trial"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/journal/experiments/trial"
 )
 
 // A row has the fields that the storm fills. A number is in Double, or in Mant and Exp.

@@ -15,10 +15,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"entente/client"
-	"entente/internal/drill/field"
-	"entente/internal/intake"
-	"entente/internal/lab"
+	"example.org/entente/client"
+	"example.org/entente/internal/format/intake"
+	"example.org/entente/internal/testkit/drill/fleet"
+	"example.org/entente/internal/testkit/lab"
 )
 
 // flood finds the first store's best rate of one kind of call, and then offers it ten times that,
@@ -70,7 +70,7 @@ func (b *bench) pin() {
 func (b *bench) calls(kind string) func(caller int) []byte {
 	var all []client.Enrolment
 	for i := range 299 {
-		e := field.Enrolment(b.Order[0], fmt.Sprint("flooder", i), 1)
+		e := fleet.Enrolment(b.Order[0], fmt.Sprint("flooder", i), 1)
 		if e.Role = "officer"; kind != "reads" && kind != "searches" || i < 30 {
 			all = append(all, e)
 		}

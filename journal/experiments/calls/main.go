@@ -23,10 +23,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"entente/client"
-	"entente/internal/drill/field"
-	"entente/internal/lab"
-	"entente/internal/lab/machine"
+	"example.org/entente/client"
+	"example.org/entente/internal/testkit/drill/fleet"
+	"example.org/entente/internal/testkit/lab"
+	"example.org/entente/internal/testkit/lab/machine"
 )
 
 var (
@@ -106,13 +106,13 @@ func start() (b *bench, stop func()) {
 
 func enrolments(network, prefix string, n int) (all []client.Enrolment) {
 	for i := range n {
-		all = append(all, field.Enrolment(network, fmt.Sprint(prefix, i), 1))
+		all = append(all, fleet.Enrolment(network, fmt.Sprint(prefix, i), 1))
 	}
 	return all
 }
 
-func (b *bench) enrol(prefix string, n int) []field.Source {
-	return must(field.Enrol(context.Background(), must(client.New(b.network.Access())), b.Order[0], enrolments(b.Order[0], prefix, n)))
+func (b *bench) enrol(prefix string, n int) []fleet.Source {
+	return must(fleet.Enrol(context.Background(), must(client.New(b.network.Access())), b.Order[0], enrolments(b.Order[0], prefix, n)))
 }
 
 func fetch(r *http.Request) []byte {
@@ -197,13 +197,13 @@ func paced(rate float64, span time.Duration, call func(i int, due time.Time)) {
 }
 
 // single makes single writes, each under the time token that its source last got.
-func single(writers []field.Source, rate float64, span time.Duration) *latencies {
+func single(writers []fleet.Source, rate float64, span time.Duration) *latencies {
 	took, tokens := new(latencies), make([]atomic.Value, len(writers))
 	paced(rate, span, func(i int, due time.Time) {
 		i %= len(writers)
 		token, _ := tokens[i].Load().(string)
 		receipt, err := writers[i].Report(context.Background(), batch(1, token))
-		if took.add(due, err == nil && field.Unsaved(receipt) == nil); err == nil {
+		if took.add(due, err == nil && fleet.Unsaved(receipt) == nil); err == nil {
 			tokens[i].Store(receipt.TimeToken)
 		}
 	})

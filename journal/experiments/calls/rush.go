@@ -8,8 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"entente/client"
-	"entente/internal/drill/field"
+	"example.org/entente/client"
+	field "example.org/entente/internal/testkit/drill/fleet"
 )
 
 // rush has 8,000 devices empty their outboxes, so many at a time, while their network imports

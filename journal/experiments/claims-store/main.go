@@ -14,13 +14,13 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"entente/internal/answer"
-	"entente/internal/block"
-	"entente/internal/record"
-	"entente/internal/storage/picture"
-	"entente/internal/storm"
-	"entente/internal/verdict"
-	"entente/journal/experiments/trial"
+	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/format/block"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/verdict"
+	"example.org/entente/internal/storage/picture"
+	"example.org/entente/internal/testkit/storm"
+	"example.org/entente/journal/experiments/trial"
 )
 
 const partitions = 8

@@ -21,12 +21,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"entente/internal/column"
-	"entente/internal/record"
-	"entente/internal/storage/picture"
-	"entente/internal/storm"
-	"entente/internal/treaty"
-	"entente/internal/verdict"
+	"example.org/entente/internal/format/column"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/treaty"
+	"example.org/entente/internal/model/verdict"
+	"example.org/entente/internal/storage/picture"
+	"example.org/entente/internal/testkit/storm"
 )
 
 type block struct {

@@ -11,11 +11,11 @@ import (
 	"slices"
 	"time"
 
-	"entente/internal/frontier"
-	"entente/internal/record"
-	"entente/internal/storm"
-	"entente/internal/wire"
-	"entente/journal/experiments/trial"
+	"example.org/entente/internal/base/wire"
+	"example.org/entente/internal/model/frontier"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/testkit/storm"
+	"example.org/entente/journal/experiments/trial"
 )
 
 // An item is a record as the set-based methods see it.

@@ -10,11 +10,11 @@ import (
 
 	"golang.org/x/mod/sumdb/tlog"
 
-	"entente/internal/block"
-	"entente/internal/column"
-	"entente/internal/record"
-	"entente/internal/storm"
-	"entente/journal/experiments/trial"
+	"example.org/entente/internal/format/block"
+	"example.org/entente/internal/format/column"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/testkit/storm"
+	"example.org/entente/journal/experiments/trial"
 )
 
 // A cut divides a block into leaves.

@@ -7,10 +7,10 @@ import (
 	"fmt"
 	"slices"
 
-	"entente/internal/column"
-	"entente/internal/record"
-	"entente/internal/storm"
-	"entente/journal/experiments/trial"
+	"example.org/entente/internal/format/column"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/testkit/storm"
+	"example.org/entente/journal/experiments/trial"
 )
 
 func main() {

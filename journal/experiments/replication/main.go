@@ -15,9 +15,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"entente/internal/record"
-	"entente/internal/storm"
-	"entente/journal/experiments/trial"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/testkit/storm"
+	"example.org/entente/journal/experiments/trial"
 )
 
 const (

@@ -10,8 +10,8 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"entente/internal/record"
-	"entente/journal/experiments/trial"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/journal/experiments/trial"
 )
 
 // A raftNode runs one Raft group for each partition. The groups share one file

@@ -10,7 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"entente/journal/experiments/trial"
+	"example.org/entente/journal/experiments/trial"
 )
 
 // around runs a command, such as a drill, in a site where 10.0.0.2 is that site itself at

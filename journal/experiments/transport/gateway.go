@@ -11,12 +11,12 @@ import (
 	"net/http"
 	"time"
 
-	"entente/internal/gateway"
-	"entente/internal/memnet"
-	"entente/internal/route"
-	"entente/internal/rpc"
-	"entente/internal/trust"
-	"entente/journal/experiments/trial"
+	"example.org/entente/internal/cluster/route"
+	"example.org/entente/internal/federation/gateway"
+	"example.org/entente/internal/platform/rpc"
+	"example.org/entente/internal/platform/trust"
+	"example.org/entente/internal/testkit/memnet"
+	"example.org/entente/journal/experiments/trial"
 )
 
 // gatewayCalls names the trickle's call. Gateways are blind to one whose name they do not know.

@@ -25,8 +25,8 @@ import (
 
 	"github.com/quic-go/quic-go"
 
-	"entente/internal/linksim"
-	"entente/journal/experiments/trial"
+	"example.org/entente/internal/testkit/linksim"
+	"example.org/entente/journal/experiments/trial"
 )
 
 var (

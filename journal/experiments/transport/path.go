@@ -14,8 +14,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"entente/internal/linksim"
-	"entente/journal/experiments/trial"
+	"example.org/entente/internal/testkit/linksim"
+	"example.org/entente/journal/experiments/trial"
 )
 
 const mtu = 1500

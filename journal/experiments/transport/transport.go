@@ -16,7 +16,7 @@ import (
 	"github.com/quic-go/quic-go"
 	"golang.org/x/sys/unix"
 
-	"entente/journal/experiments/trial"
+	"example.org/entente/journal/experiments/trial"
 )
 
 // A transport joins two sites, and returns what opens one stream and gives both its ends.

@@ -12,7 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"entente/journal/experiments/trial"
+	"example.org/entente/journal/experiments/trial"
 )
 
 // rules say, from the first live stream, whether the backlog should wait.

@@ -7,9 +7,9 @@ import (
 	"syscall"
 	"time"
 
-	"entente/internal/column"
-	"entente/internal/record"
-	"entente/internal/storm"
+	"example.org/entente/internal/format/column"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/testkit/storm"
 )
 
 // Networks names the storm's two networks.

@@ -1,0 +1,115 @@
+package metadata
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"example.org/entente/internal/model/placement"
+	"example.org/entente/internal/platform/trust"
+)
+
+// addresses says where some nodes now are, in every map that names them. It is no
+// new map, which would have to wait until the stores had met under the last.
+type addresses struct {
+	Number int              `json:"number"` // the highest counts
+	Nodes  []placement.Node `json:"nodes"`
+}
+
+func (a *addresses) check() error {
+	if len(a.Nodes) > 2*placement.MaxNodes {
+		return errors.New("it names too many nodes")
+	}
+	return nil
+}
+
+// NewAddresses returns the document that gives some nodes a new Address and URL.
+func (s *State) NewAddresses(root *trust.Root, nodes []placement.Node) Document {
+	next := addresses{Number: 1, Nodes: nodes}
+	for _, e := range s.byKind[kindAddresses] {
+		next.Number = max(next.Number, e.body.(*addresses).Number+1)
+	}
+	return root.Document(kindAddresses, next)
+}
+
+// FormerAddresses returns those that a home node has had before its last.
+func (s *State) FormerAddresses(name string) (former []string) {
+	if len(s.byKind[kindAddresses]) == 0 {
+		return nil
+	}
+	var nodes []placement.Node
+	for _, e := range s.byKind[kindAddresses] {
+		nodes = append(nodes, e.body.(*addresses).Nodes...)
+	}
+	for _, e := range s.byKind[kindMap] {
+		nodes = append(append(nodes, e.body.(*layout).Stores...), e.body.(*layout).Gateways...)
+	}
+	var now placement.Node
+	for _, m := range s.signed {
+		if node, named := m.Node(name); named {
+			now = node
+		}
+	}
+	for _, node := range nodes {
+		if node.Name == name && now.Address != "" && node.Address != now.Address && !slices.Contains(former, node.Address) {
+			former = append(former, node.Address)
+		}
+	}
+	return former
+}
+
+// FormerStores returns the addresses, by name, of the stores that settled maps have left out.
+func (s *State) FormerStores() map[string]string {
+	former := map[string]string{}
+	for _, m := range s.signed {
+		for _, node := range m.Stores {
+			former[node.Name] = node.Address
+		}
+	}
+	for _, m := range s.MapsAhead() {
+		for _, node := range m.Stores {
+			delete(former, node.Name)
+		}
+	}
+	return former
+}
+
+// readdress replaces home's maps with copies that have the nodes' present addresses.
+func (s *State) readdress(maps []*placement.Map) {
+	moved := map[string]placement.Node{}
+	for _, e := range slices.SortedFunc(slices.Values(s.byKind[kindAddresses]), func(a, b *entry) int {
+		return cmp.Or(cmp.Compare(a.body.(*addresses).Number, b.body.(*addresses).Number), compareEntries(a, b))
+	}) {
+		for _, node := range e.body.(*addresses).Nodes {
+			moved[node.Name] = node
+		}
+	}
+	if len(moved) == 0 {
+		return
+	}
+	move := func(nodes []placement.Node) []placement.Node {
+		nodes = slices.Clone(nodes)
+		for i := range nodes {
+			if to, ok := moved[nodes[i].Name]; ok {
+				nodes[i].Address, nodes[i].URL = to.Address, to.URL
+			}
+		}
+		return nodes
+	}
+	for i := range maps {
+		m := *maps[i]
+		m.Stores, m.Gateways = move(m.Stores), move(m.Gateways)
+		maps[i] = &m
+	}
+}
+
+// Moves counts the times that nodes have been given new addresses.
+func (s *State) Moves() int { return len(s.byKind[kindAddresses]) }
+
+// MoveDocuments returns the document of each.
+func (s *State) MoveDocuments() (docs []Document) {
+	for _, e := range s.byKind[kindAddresses] {
+		docs = append(docs, e.Document)
+	}
+	return docs
+}

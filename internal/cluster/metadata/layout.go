@@ -1,0 +1,267 @@
+package metadata
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"reflect"
+	"slices"
+
+	"example.org/entente/internal/model/placement"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/platform/trust"
+)
+
+// A layout is a placement.Map as a document spells it. A map document holds all
+// of it and stays home; a roster is the names alone, for partners.
+type layout struct {
+	Version    int              `json:"version"`
+	Copies     int              `json:"copies"`
+	Waits      bool             `json:"waits,omitempty"`
+	Stores     []placement.Node `json:"stores"`
+	Gateways   []placement.Node `json:"gateways,omitempty"`
+	Weights    []int            `json:"weights,omitempty"`
+	Partitions [][]int          `json:"partitions,omitempty"` // places in Stores
+	// Planned is given in place of Partitions by a map that waits, so that a store of an earlier release refuses it, and does not begin it unsaid.
+	Planned [][]int `json:"planned,omitempty"`
+
+	m *placement.Map
+}
+
+func (l *layout) check() error {
+	l.m = &placement.Map{Version: l.Version, Copies: l.Copies, Waits: l.Waits, Stores: l.Stores, Gateways: l.Gateways, Weights: l.Weights}
+	l.Partitions, l.Planned = append(l.Partitions, l.Planned...), nil
+	if len(l.Partitions) != record.Partitions {
+		return fmt.Errorf("it places %d partitions, not %d", len(l.Partitions), record.Partitions)
+	}
+	for p, stores := range l.Partitions {
+		for _, s := range stores {
+			if s < 0 || s >= len(l.Stores) {
+				return fmt.Errorf("partition %d is on a store that it does not list", p)
+			}
+			l.m.Partitions[p] = append(l.m.Partitions[p], l.Stores[s].Name)
+		}
+	}
+	for _, n := range slices.Concat(l.Stores, l.Gateways) {
+		if err := trust.CheckName(n.Name); err != nil {
+			return err
+		}
+	}
+	l.m.Identify()
+	return l.m.Check()
+}
+
+// NewMap returns the two documents that publish a map.
+func NewMap(root *trust.Root, m *placement.Map) []Document {
+	roster := layout{Version: m.Version, Copies: m.Copies, Waits: m.Waits}
+	for _, store := range m.Stores {
+		roster.Stores = append(roster.Stores, placement.Node{Name: store.Name})
+	}
+	for _, names := range m.Partitions {
+		var places []int
+		for _, name := range names {
+			places = append(places, slices.Index(roster.Stores, placement.Node{Name: name}))
+		}
+		roster.Partitions = append(roster.Partitions, places)
+	}
+	whole := roster
+	whole.Stores, whole.Gateways, whole.Weights = m.Stores, m.Gateways, m.Weights
+	if m.Waits {
+		whole.Partitions, whole.Planned = nil, roster.Partitions
+	}
+	return []Document{root.Document(kindMap, whole), root.Document(kindRoster, roster)}
+}
+
+type settled struct {
+	Map int `json:"map"`
+	// Begun is given in place of Map, for one that has only taken effect. Earlier releases pass over that.
+	Begun int `json:"begun,omitempty"`
+	// Digest tells rivals apart. Release 0.1.0 gave none, which is read as the lowest
+	// map of that version: a store then copies from too many, never from too few.
+	Digest string `json:"digest,omitempty"`
+}
+
+func (*settled) check() error { return nil }
+
+// NewSettled returns a store's word that every partition has moved to where a map puts it.
+func NewSettled(id *trust.Identity, m placement.ID) Document {
+	return id.Document(kindSettled, settled{Map: m.Version(), Digest: m.Digest()})
+}
+
+// NewBegun returns a store's word that a map which waits can be served, and so takes effect.
+func NewBegun(id *trust.Identity, m placement.ID) Document {
+	return id.Document(kindSettled, settled{Begun: m.Version(), Digest: m.Digest()})
+}
+
+// bearsOut reports whether a word from home's past is about one of some maps, and would skip no move here.
+func (s *State) bearsOut(word *settled, maps []*placement.Map) bool {
+	return len(s.inUse) > 0 && slices.ContainsFunc(maps, func(m *placement.Map) bool {
+		if m.Version != max(word.Map, word.Begun) || word.Digest != "" && word.Digest != m.ID.Digest() {
+			return false
+		}
+		moves := func(from *placement.Map) bool { return !reflect.DeepEqual(from.Partitions, m.Partitions) }
+		return m.ID <= s.inUse[0].ID || word.Map == 0 && slices.Contains(s.inUse, m) || !slices.ContainsFunc(s.inUse, moves)
+	})
+}
+
+type layouts struct {
+	maps    map[string]*placement.Map   // in force
+	signed  []*placement.Map            // home's, by ID
+	inUse   []*placement.Map            // part of signed
+	rosters map[string][]*placement.Map // of the other networks
+}
+
+func (s *State) deriveLayouts() {
+	signed, done := map[string][]*placement.Map{}, map[string][]settled{}
+	for _, e := range slices.SortedFunc(slices.Values(slices.Concat(s.byKind[kindMap], s.byKind[kindRoster], s.byKind[kindSettled])), compareEntries) {
+		if !s.counts(e) || e.Kind == kindRoster && e.Anchor == s.home {
+			continue
+		}
+		switch network := e.Anchor.Network; b := e.body.(type) {
+		case *layout:
+			signed[network] = append(signed[network], b.m)
+		case *settled:
+			done[network] = append(done[network], *b)
+		}
+	}
+	s.layouts = layouts{maps: map[string]*placement.Map{}, rosters: map[string][]*placement.Map{}}
+	for network, all := range signed {
+		slices.SortStableFunc(all, func(a, b *placement.Map) int { return cmp.Compare(a.ID, b.ID) })
+		if network == s.Home() {
+			s.readdress(all)
+		}
+		inUse := mapsInUse(all, done[network])
+		if len(inUse) > 0 {
+			s.maps[network] = inUse[len(inUse)-1]
+		}
+		if network == s.Home() {
+			s.signed, s.inUse = all, inUse
+		} else {
+			s.rosters[network] = all
+		}
+	}
+}
+
+// mapsInUse returns the part of a network's maps, which are sorted by ID, that are in use: the highest
+// that is settled, and the later ones that have begun. One that does not wait begins when one of the version before is settled.
+func mapsInUse(all []*placement.Map, done []settled) []*placement.Map {
+	for i, m := range slices.Backward(all) {
+		lowest := i == 0 || all[i-1].Version < m.Version
+		// The first map had nothing to move.
+		if m.Version == 1 || slices.Contains(done, settled{Map: m.Version, Digest: m.ID.Digest()}) || lowest && slices.Contains(done, settled{Map: m.Version}) {
+			inUse := []*placement.Map{m}
+			for _, later := range all[i+1:] {
+				if !later.Waits && later.Version <= m.Version+1 || slices.Contains(done, settled{Begun: later.Version, Digest: later.ID.Digest()}) {
+					inUse = append(inUse, later)
+				}
+			}
+			return slices.Clip(inUse)
+		}
+	}
+	return nil
+}
+
+// Map returns the map that is in force in a network, or nil if none is known. A partner's has no addresses.
+func (s *State) Map(network string) *placement.Map {
+	return cmp.Or(s.statedMap(network), s.maps[network])
+}
+
+// MapsInUse returns the last home map that was settled, then any rivals under which
+// something may have been saved since, and last the one in force. The caller must not change the slice.
+func (s *State) MapsInUse() []*placement.Map { return s.inUse }
+
+// MapsAhead is MapsInUse, with those that wait for their turn.
+func (s *State) MapsAhead() []*placement.Map {
+	if len(s.inUse) == 0 {
+		return nil
+	}
+	return s.signed[slices.Index(s.signed, s.inUse[0]):]
+}
+
+// MapsDue returns the home maps that may begin now, lowest first. While partitions move, only a rival may.
+func (s *State) MapsDue() (due []*placement.Map) {
+	now := s.Map(s.Home())
+	for _, m := range s.MapsAhead() {
+		if m.ID > now.ID && (len(s.inUse) == 1 || m.Version == now.Version) {
+			due = append(due, m)
+		}
+	}
+	return due
+}
+
+// PreviousMap returns the last home map that was settled while partitions are moving, or else nil.
+func (s *State) PreviousMap() *placement.Map {
+	if len(s.inUse) < 2 {
+		return nil
+	}
+	return s.inUse[0]
+}
+
+// LatestMap returns the highest home map that was signed, which may still be
+// waiting for its turn. The next is planned from it.
+func (s *State) LatestMap() *placement.Map {
+	if len(s.signed) == 0 {
+		return nil
+	}
+	return s.signed[len(s.signed)-1]
+}
+
+// StartingDocuments returns those from which it follows where home's nodes are, and who is shut out.
+func (s *State) StartingDocuments() []Document {
+	kinds := append([]string{trust.KindRotation, trust.KindCredential, kindRetirement, kindMap, kindSettled, kindAddresses, kindSite}, revocationKinds...)
+	return s.documents(func(h Held) bool { return h.Anchor == s.home && slices.Contains(kinds, h.Kind) })
+}
+
+// EverHeld returns the stores to which any home map has given a partition, by name.
+func (s *State) EverHeld(p record.Partition) []string {
+	names, _ := s.HeldUntil(p, math.MaxUint64)
+	return names
+}
+
+// HeldUntil is EverHeld of the maps up to one. It also returns the partition's replicas in the last of those.
+func (s *State) HeldUntil(p record.Partition, last placement.ID) (names, replicas []string) {
+	for _, m := range s.signed {
+		if m.ID <= last {
+			replicas = m.Replicas(p)
+			names = append(names, replicas...)
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names), replicas
+}
+
+// OwnerOf returns the network whose own node held docs, which only a map shows.
+func OwnerOf(docs []Document) (trust.Anchor, bool) {
+	for _, doc := range docs {
+		if c, err := doc.Open(); err == nil && c.Kind == kindMap {
+			return c.Anchor, true
+		}
+	}
+	return trust.Anchor{}, false
+}
+
+// Rivals returns those of docs that publish another home map under a version that is
+// already held, and the later maps that came with it.
+func (s *State) Rivals(docs []Document) (rivals []Document) {
+	var offered []*entry
+	first := placement.MaxVersion + 1
+	for _, doc := range docs {
+		if s.Has(doc.ID()) {
+			continue
+		}
+		e, err := open(doc)
+		if err != nil || e.Anchor != s.home || e.Kind != kindMap && e.Kind != kindRoster {
+			continue
+		}
+		offered = append(offered, e)
+		if v := e.body.(*layout).Version; e.Kind == kindMap && slices.ContainsFunc(s.signed, func(m *placement.Map) bool { return m.Version == v }) {
+			first = min(first, v)
+		}
+	}
+	for _, e := range offered {
+		if e.body.(*layout).Version >= first {
+			rivals = append(rivals, e.Document)
+		}
+	}
+	return rivals
+}

@@ -1,0 +1,161 @@
+package metadata
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"example.org/entente/internal/model/frontier"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/platform/trust"
+)
+
+// A Loss is a store's word that its network may no longer hold all that it saved.
+// It is open until a restore, or an operator's acceptance, has named each of its disks.
+type Loss struct {
+	// Disks names the incarnations of the stores' disks that lack the data. Several
+	// stores may each declare one loss, and a late word of it must open nothing anew.
+	Disks      []string           `json:"disks"`
+	Partitions []record.Partition `json:"partitions"`
+	Documents  bool               `json:"documents,omitempty"` // revocations may be gone too
+	RolledBack bool               `json:"rolled_back,omitempty"`
+	Life       uint64             `json:"life"` // that of the store which declared it, or a later one that it took
+	At         time.Time          `json:"at"`   // by that store's wall clock
+	Suspicion  *Suspicion         `json:"suspicion,omitempty"`
+
+	Ended string `json:"-"` // how, or empty while it is open
+}
+
+// A Suspicion makes a Loss one that may not have happened. It stops no read. It
+// ends as any loss does, and then counts as one, unless it is first allayed.
+type Suspicion struct {
+	Awaited []string `json:"awaited,omitempty"` // the stores that are away, and may have what the others lack
+	Clue    []byte   `json:"clue"`              // what that is, in the stores' own terms
+}
+
+// Date returns a time after which no life began that the loss took anything from, if the wall clocks are right.
+func (l *Loss) Date() time.Time {
+	if began := frontier.Life(l.Life).Began(); began.After(l.At) {
+		return began
+	}
+	return l.At
+}
+
+// Allay returns the document by which an awaited store says that it has the clue of a suspicion.
+func (l *Loss) Allay(id *trust.Identity) Document {
+	return id.Document(kindLossEnd, lossEnd{Disks: l.Disks, How: allayed})
+}
+
+// The ways in which a Loss ends.
+const (
+	Restored = "restored"
+	Accepted = "accepted"
+	allayed  = "allayed"
+)
+
+func (l *Loss) check() error {
+	if len(l.Disks) == 0 {
+		return errors.New("it names no disk")
+	}
+	return nil
+}
+
+type lossEnd struct {
+	Disks []string `json:"disks"`
+	How   string   `json:"how"`
+}
+
+func (e *lossEnd) check() error {
+	if e.How != Restored && e.How != Accepted && e.How != allayed {
+		return errors.New("it does not say how the loss ended")
+	}
+	return nil
+}
+
+// NewLoss returns the document that declares a loss.
+func NewLoss(id *trust.Identity, l Loss) Document { return id.Document(kindLoss, l) }
+
+// EndLosses returns the document that ends every open loss and suspicion, or nothing if there is none.
+func (s *State) EndLosses(id *trust.Identity, how string) []Document {
+	end := lossEnd{How: how}
+	for _, l := range slices.Concat(s.openLosses, s.suspicions) {
+		end.Disks = append(end.Disks, l.Disks...)
+	}
+	if slices.Sort(end.Disks); end.Disks == nil {
+		return nil
+	}
+	end.Disks = slices.Compact(end.Disks)
+	return []Document{id.Document(kindLossEnd, end)}
+}
+
+// OfLoss reports whether the document declares or ends a loss.
+func (h Held) OfLoss() bool { return h.Kind == kindLoss || h.Kind == kindLossEnd }
+
+// WithoutLosses returns the documents that do neither.
+func WithoutLosses(docs []Document) []Document {
+	return slices.DeleteFunc(slices.Clone(docs), func(doc Document) bool {
+		e, err := open(doc)
+		return err == nil && e.OfLoss()
+	})
+}
+
+type losses struct {
+	allLosses, openLosses, suspicions []Loss
+	lastLoss                          time.Time
+}
+
+func (s *State) deriveLosses() {
+	ended := map[string]string{}
+	for _, e := range s.byKind[kindLossEnd] {
+		for _, disk := range e.body.(*lossEnd).Disks {
+			ended[disk] = max(ended[disk], e.body.(*lossEnd).How)
+		}
+	}
+	s.losses = losses{}
+	for _, e := range slices.SortedFunc(slices.Values(s.byKind[kindLoss]), compareEntries) {
+		l := *e.body.(*Loss)
+		l.Ended = Restored
+		for _, disk := range l.Disks {
+			l.Ended = min(l.Ended, ended[disk])
+		}
+		if l.Date().After(s.lastLoss) {
+			s.lastLoss = l.Date()
+		}
+		switch {
+		case l.Suspicion != nil && l.Ended == allayed:
+		case l.Suspicion != nil && l.Ended == "":
+			s.suspicions = append(s.suspicions, l)
+		case l.Ended == "":
+			s.allLosses, s.openLosses = append(s.allLosses, l), append(s.openLosses, l)
+		default:
+			s.allLosses = append(s.allLosses, l)
+		}
+	}
+}
+
+// Suspicions returns the suspected losses that have not ended. They are not among Losses.
+func (s *State) Suspicions() []Loss { return s.suspicions }
+
+// LastLoss returns the latest Date of any loss or suspicion, or the zero time.
+func (s *State) LastLoss() time.Time { return s.lastLoss }
+
+// Losses returns all that home has declared. The caller must not change them.
+func (s *State) Losses() []Loss { return s.allLosses }
+
+// LossMark differs after each loss and during each suspicion, and is empty before any.
+func (s *State) LossMark() string {
+	var disks []string
+	for _, l := range slices.Concat(s.allLosses, s.suspicions) {
+		disks = append(disks, l.Disks...)
+	}
+	if slices.Sort(disks); disks == nil {
+		return ""
+	}
+	return fmt.Sprintf("%.8x", sha256.Sum256([]byte(strings.Join(slices.Compact(disks), " "))))
+}
+
+// OpenLosses returns those of Losses that have not ended.
+func (s *State) OpenLosses() []Loss { return s.openLosses }

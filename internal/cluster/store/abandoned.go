@@ -1,0 +1,102 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"example.org/entente/internal/cluster/metadata"
+	"example.org/entente/internal/format/block"
+	"example.org/entente/internal/model/frontier"
+	"example.org/entente/internal/platform/rpc"
+)
+
+// Machines that stores have left may come back together, and save reports before they hear of the move.
+
+// callTakeOver gives a replica blocks that such a machine holds, and asks what it still lacks of some spans.
+const callTakeOver rpc.Method[takeOverRequest, []frontier.Span] = "store/take-over"
+
+type takeOverRequest struct {
+	Spans  []frontier.Span // of one partition
+	Blocks []block.Block
+}
+
+func (s *Store) serveTakeOver(ctx context.Context, req takeOverRequest) ([]frontier.Span, error) {
+	if err := s.Moved(); err != nil {
+		return nil, err
+	}
+	if len(req.Spans) == 0 || !s.ready(s.layout(), req.Spans[0].Log.Partition) {
+		return nil, errNotReady(s.name)
+	}
+	s.saveDocuments(ctx)
+	err := s.admit("", rpc.Endpoint{Node: s.home}, req.Blocks, func() {})
+	return s.ledger.Lacks(req.Spans...), err
+}
+
+// standDown gives the replicas all of home's reports that this process holds. It keeps its own copies.
+func (s *Store) standDown() (withheld error) {
+	l := s.layout()
+	if err := s.swapDocuments(l); err != nil {
+		return err
+	}
+	for _, p := range allPartitions() {
+		spans := s.frontier(p, s.isHome).Minus(nil)
+		if len(spans) == 0 {
+			continue
+		}
+		var err error
+		for _, name := range l.now.Replicas(p) {
+			if err = s.standDownTo(rpc.At(s.Transport, name, l.address(name)), spans); err == nil {
+				break
+			}
+		}
+		if errors.Is(err, errSuspect) {
+			withheld = err
+		} else if err != nil {
+			return fmt.Errorf("partition %d: %w", p, err)
+		}
+	}
+	return withheld
+}
+
+func (s *Store) standDownTo(replica rpc.Endpoint, spans []frontier.Span) error {
+	call := func(blocks ...block.Block) ([]frontier.Span, error) {
+		ctx, cancel := context.WithTimeout(s.ctx, callTimeout)
+		defer cancel()
+		return callTakeOver.Call(ctx, replica, takeOverRequest{spans, blocks})
+	}
+	lacking, err := call()
+	if err != nil {
+		return err
+	}
+	err = s.sendLacking(lacking, s.ledger.ServeSealed, func(b block.Block) (err error) {
+		lacking, err = call(b)
+		return err
+	})
+	if err == nil && len(lacking) > 0 {
+		return errors.New(replica.Node + " does not hold all that it was sent")
+	}
+	return err
+}
+
+// callLook asks which process runs at an address, and whether it still serves. It is given the proof of the caller's site, and stands down if
+// its own is earlier. Nothing else changes on either side, so it is harmless if one of the two is a copy in a test room.
+const callLook rpc.Method[[]metadata.Document, looked] = "store/look"
+
+type looked struct {
+	Life       frontier.Life
+	Serving    bool    // it has not heard that it has left
+	Superseded bool    `cbor:",omitempty"` // it has heard only that, and so hands nothing over
+	Withheld   *string `cbor:",omitempty"` // what it does not hand over, and why
+}
+
+func (s *Store) serveLook(_ context.Context, site []metadata.Document) (looked, error) {
+	s.Board.HearOfSite(site)
+	return looked{s.life, !s.isFormer(), s.Board.State().Superseded(), s.withheld.Load()}, nil
+}
+
+func (s *Store) whoRuns(name, address string) (looked, error) {
+	ctx, cancel := context.WithTimeout(s.ctx, callTimeout)
+	defer cancel()
+	return callLook.Call(ctx, rpc.At(s.Transport, name, address), s.Board.State().SiteProof(s.home))
+}

@@ -1,0 +1,68 @@
+package store_test
+
+import (
+	"reflect"
+	"testing"
+	"time"
+
+	"example.org/entente/client"
+	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/testkit/memdisk"
+	"example.org/entente/internal/testkit/memnet"
+)
+
+func TestTheJournalSaysWhenAndHowEverythingCame(t *testing.T) {
+	inWorld(t, func(w *world) {
+		a, b := w.pair(3)
+		began := a.now()
+		time.Sleep(time.Minute)
+		w.cut(a, b, memnet.Silent)
+		b.populate(300)
+		b.dismiss()
+		_, err := b.api().Enrol(w.Context(), client.Enrolment{Name: "crew", Authority: "Roads", Level: b.report("crew", 2, thing, "").Teller.Level})
+		w.must(err)
+		w.must(b.api().Revoke(w.Context(), "crew"))
+		time.Sleep(3 * time.Minute)
+		healed := a.now()
+		w.cut(a, b, memnet.Whole)
+		w.await(2*time.Minute, a.holds(counts{b.name: 300}))
+		merged := a.now()
+		time.Sleep(30 * time.Second)
+
+		read := func() []answer.Arrival {
+			journal, err := a.api().Arrivals(w.Context(), began)
+			w.must(err)
+			return journal.Arrivals
+		}
+		entries, records, documents := read(), int64(0), 0
+		for _, e := range entries {
+			if e.Network != b.name || e.Gateway != a.gateway.name {
+				w.Errorf("%+v names the wrong way", e)
+			}
+			if e.Latest.After(healed) {
+				documents += len(e.Documents)
+			}
+			if records += e.Records[b.name]; len(e.Records) > 0 && (e.Latest.Before(healed) || e.Earliest.After(merged) || e.Latest.Sub(*e.Earliest) > 15*time.Second) {
+				w.Errorf("%+v is not within the merge, from %s to %s", e, healed, merged)
+			}
+		}
+		if records != 300 || documents == 0 {
+			w.Errorf("the journal has %d of 300 records, and %d documents since the cut", records, documents)
+		}
+
+		// It is replicated, and it stays at home.
+		a.halt()
+		a.stores[0].disk = memdisk.New(3, time.Millisecond)
+		a.start()
+		if again := read(); len(again) < len(entries) || !reflect.DeepEqual(again[:len(entries)], entries) {
+			w.Errorf("after a lost disk the journal is %+v, and it was %+v", again, entries)
+		}
+		theirs, err := b.api().Arrivals(w.Context(), began)
+		w.must(err)
+		for _, e := range theirs.Arrivals {
+			if len(e.Records) > 0 {
+				w.Errorf("the partner took %+v, though nothing was reported", e)
+			}
+		}
+	})
+}

@@ -1,0 +1,174 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.org/entente/internal/format/block"
+	"example.org/entente/internal/model/frontier"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/platform/rpc"
+)
+
+// barrier returns once this store, which is ready for the partitions, holds all
+// that was saved at home in them before the call. Every saved record is on a
+// majority, so it is enough to catch up with any majority, unless that has lost its disks.
+func (s *Store) barrier(ctx context.Context, l layout, parts []record.Partition) error {
+	if err := s.catchUp(ctx, l, parts, nil); err != nil {
+		return err
+	}
+	return s.unlessWhole(parts)
+}
+
+// catchUp meets a majority of each partition, and notes in gaps how their imports differ.
+func (s *Store) catchUp(ctx context.Context, l layout, parts []record.Partition, gaps *importGaps) error {
+	if len(parts) == 1 {
+		return s.meetMajority(ctx, l, parts, gaps)
+	}
+	groups := map[string][]record.Partition{}
+	for _, p := range parts {
+		key := strings.Join(slices.Sorted(slices.Values(l.now.Replicas(p))), " ")
+		groups[key] = append(groups[key], p)
+	}
+	var g errgroup.Group
+	for _, group := range groups {
+		g.Go(func() error { return s.meetMajority(ctx, l, group, gaps) })
+	}
+	return g.Wait()
+}
+
+// meetMajority is catchUp for partitions that have the same replicas.
+func (s *Store) meetMajority(ctx context.Context, l layout, parts []record.Partition, gaps *importGaps) error {
+	replicas := l.now.Replicas(parts[0])
+	need := majority(replicas)
+	var healthy, slow, doubtful []*peer
+	for _, name := range replicas {
+		switch p := s.peer(name); {
+		case p.self():
+			need--
+		case !p.suspect() && p.lagging():
+			slow = append(slow, p)
+		case !p.suspect():
+			healthy = append(healthy, p)
+		case !p.stalled():
+			doubtful = append(doubtful, p)
+		}
+	}
+	others := slices.Concat(healthy, slow, doubtful)
+	outcomes := make(chan error, len(others))
+	why := errNoMajority
+	for pending := 0; need > 0; pending-- {
+		for ; pending < need && len(others) > 0; pending++ {
+			p, giveUp := others[0], (*peer).suspect
+			if others = others[1:]; len(others) == 0 || others[0].suspect() {
+				giveUp = (*peer).stalled
+			}
+			meet := func() {
+				_, err := attend(ctx, p, giveUp, func(ctx context.Context) (struct{}, error) { return struct{}{}, s.meet(ctx, l, p, parts, gaps) })
+				outcomes <- err
+			}
+			if need == 1 {
+				meet()
+			} else {
+				go meet()
+			}
+		}
+		if pending < need {
+			return why
+		}
+		if err := <-outcomes; err == nil {
+			need--
+		} else if errors.Is(err, errCannotKeep) {
+			why = err
+		}
+	}
+	return nil
+}
+
+var errCannotKeep = fmt.Errorf("%w: its disk cannot take reports that another replica has, so it gives only stale answers", rpc.ErrUnavailable)
+
+var errStuck = errors.New("a write has yet to finish")
+
+// patienceKey holds how long a barrier waits for one write, if that is less than usual.
+type patienceKey struct{}
+
+// keepUnlessStuck is keep for a caller that another replica could serve. A disk counts
+// as hung only after longer than a client waits, and a write may be waiting for this read.
+func (s *Store) keepUnlessStuck(ctx context.Context, l layout, blocks []block.Block) error {
+	patience, _ := ctx.Value(patienceKey{}).(time.Duration)
+	stuck := func() error {
+		if s.ledger.Stuck(cmp.Or(patience, 2*time.Second)) && s.othersKeep(l, blocks[0].Span.Log.Partition) {
+			return errStuck
+		}
+		return nil
+	}
+	if err := stuck(); err != nil {
+		return err
+	}
+	_, err := unlessStuck(stuck, func() (none struct{}, err error) {
+		if err = s.keep(blocks); err != nil {
+			s.noteRefusal(err)
+		}
+		return none, err
+	})
+	return err
+}
+
+// meet catches up with one replica's home logs.
+func (s *Store) meet(ctx context.Context, l layout, p *peer, parts []record.Partition, gaps *importGaps) error {
+	m, err := p.compare(ctx, parts)
+	if err != nil {
+		return err
+	}
+	reply := &m.reply
+	if err := s.learnFrom(ctx, p, reply.Governance); err != nil {
+		return err
+	}
+	if reply.Map != l.id() {
+		s.catchUpMap(ctx, p.name)
+		return errOtherMap(p.name, reply.Map, l.id())
+	}
+	mine := setOf(parts)
+	if slices.ContainsFunc(reply.Uncounted, func(p record.Partition) bool { return mine[p] }) {
+		return errNotReady(p.name)
+	}
+	gaps.note(p, m, mine)
+	return s.pull(ctx, l, p, slices.DeleteFunc(s.ledger.Lacks(reply.Offers...), func(span frontier.Span) bool { return !mine[span.Log.Partition] }))
+}
+
+// pull fetches from a replica some spans for which a read is waiting.
+func (s *Store) pull(ctx context.Context, l layout, p *peer, lacking []frontier.Span) error {
+	if len(lacking) == 0 {
+		return nil
+	}
+	// Readers of a busy partition lack the same records, so one fetches them while the rest wait.
+	turn := p.meetings.turnToFetch(lacking[0].Log.Partition)
+	select {
+	case turn <- struct{}{}:
+		defer func() { <-turn }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	if lacking = s.ledger.Lacks(lacking...); len(lacking) == 0 {
+		return nil
+	}
+	if err := s.fetch(ctx, p.endpoint(), lacking, func(blocks []block.Block) error {
+		if err := s.keepUnlessStuck(ctx, l, blocks); err != nil {
+			return fmt.Errorf("%s: %w: %w", s.name, errCannotKeep, err)
+		}
+		return nil
+	}); err != nil {
+		return err
+	}
+	if len(s.ledger.Lacks(lacking...)) > 0 {
+		return errors.New("the peer did not send all that it offered")
+	}
+	return nil
+}

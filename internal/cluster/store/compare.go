@@ -1,0 +1,147 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+
+	"example.org/entente/internal/federation/summarysync"
+	"example.org/entente/internal/model/frontier"
+	"example.org/entente/internal/model/placement"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/platform/rpc"
+)
+
+// A holding summarises what the sender holds of some partitions. Every exchange,
+// at home or with another network, starts with one.
+type holding struct {
+	Partitions []record.Partition
+	Summaries  []frontier.Summary
+}
+
+func (s *Store) holding(parts []record.Partition, scope func(frontier.Log) bool) holding {
+	h := holding{parts, make([]frontier.Summary, len(parts))}
+	for i, p := range parts {
+		h.Summaries[i] = s.frontier(p, scope).Summary()
+	}
+	return h
+}
+
+func (h holding) check() error {
+	if len(h.Partitions) != len(h.Summaries) || len(h.Partitions) > record.Partitions {
+		return fmt.Errorf("%w: malformed summaries", rpc.ErrRefused)
+	}
+	return nil
+}
+
+// frontier returns the logs of a partition that are in scope; nil means all.
+func (s *Store) frontier(p record.Partition, scope func(frontier.Log) bool) frontier.Frontier {
+	if scope == nil {
+		return s.ledger.Frontier(p)
+	}
+	return s.ledger.Frontier(p).Only(scope)
+}
+
+func (s *Store) isHome(log frontier.Log) bool { return log.Origin == s.home }
+
+func isShared(log frontier.Log) bool { return log.Lane.Shared() }
+
+type compareRequest struct {
+	From     string // see checkEnds
+	Holding  holding
+	Imported holding // a barrier's, of other networks' logs
+	// Repair asks about every log and about standing. Without it, the comparison
+	// is a read barrier, whose Holding covers only what was written at home.
+	Repair      bool
+	Memory      memory       // what the caller remembers of the callee
+	Poke        bool         // the caller has news, so the callee should compare too
+	Incarnation incarnation  // the caller's, for repair
+	Question    holdsRequest `cbor:",omitzero"` // a barrier's; see word.go
+}
+
+type compareReply struct {
+	Map        placement.ID
+	Offers     []frontier.Span // includes all that the callee has and the caller lacks
+	Uncounted  []record.Partition
+	Governance uint64      // the board's digest
+	Doubted    bool        `cbor:",omitempty"`
+	Answer     *holdsReply `cbor:",omitempty"`
+
+	OtherImports []otherImports `cbor:",omitempty"`
+
+	// The rest is for repair. Slices run parallel to the partitions asked about.
+	Life        frontier.Life `cbor:",omitempty"`
+	Mark        mark
+	Starting    bool `cbor:",omitempty"` // or dropping strays: it is uncounted, but has lost nothing
+	Incarnation incarnation
+	Memory      memory
+	Unready     []record.Partition
+	Failing     bool `cbor:",omitempty"` // the callee's disk takes no writes
+	MapUnsaved  bool `cbor:",omitempty"` // a restart would take it back to an earlier map
+	Copied      []placement.ID
+	Imports     map[string][]point
+	Left        map[string][]point `cbor:",omitempty"` // see standing.Left
+
+	Importers map[string]importReport `cbor:",omitempty"` // by partner
+	Summaries []summarysync.Tip       `cbor:",omitempty"`
+	Sightings []string                `cbor:",omitempty"` // their keys
+}
+
+const callCompare rpc.Method[compareRequest, compareReply] = "store/compare"
+
+func (s *Store) serveCompare(ctx context.Context, req compareRequest) (compareReply, error) {
+	if err := cmp.Or(req.Holding.check(), req.Imported.check(), s.checkEnds(ctx, req.From)); err != nil {
+		return compareReply{}, err
+	}
+	parts, scope := req.Holding.Partitions, s.isHome
+	if req.Repair {
+		scope = nil
+		s.confront(rpc.Caller(ctx).Node, req.Memory)
+		s.standing.met(rpc.Caller(ctx).Node, req.Incarnation, false)
+	}
+	// Every claim about this store is read before the frontier that must bear it out.
+	l, starting := s.layout(), !s.Informed() || s.standing.isDropping(parts)
+	reply := compareReply{Map: l.id(), Starting: starting, Uncounted: s.standing.uncounted(parts)}
+	reply.Doubted, reply.Answer = s.doubted(), s.answer(req.Question)
+	losses := s.standing.lossCounts()
+	if req.Repair {
+		caller := rpc.Caller(ctx).Node
+		reply.Mark, reply.Memory, reply.Unready = s.mark(), s.standing.memoryOf(caller), s.unready(l)
+		reply.Life, reply.Sightings = s.life, s.sightings()
+		reply.Incarnation, _ = s.standing.incarnations()
+		reply.Failing, reply.Importers = s.failing(), s.importReports()
+		reply.Summaries, reply.MapUnsaved = s.summaries.Tips(), !s.hasSaved(l)
+		reply.Copied, reply.Imports, reply.Left = s.standing.report(parts)
+		if req.Poke {
+			s.peer(caller).poked.Raise()
+		}
+	}
+	for i, p := range parts {
+		reply.Offers = append(reply.Offers, s.frontier(p, scope).Beyond(req.Holding.Summaries[i])...)
+	}
+	if req.Repair {
+		reply.Offers = s.ledger.Split(reply.Offers)
+	}
+	reply.OtherImports = s.importsOtherThan(req.Imported)
+	reply.Governance = s.Board.Governance() // last, so that it covers what came with the offers and points
+	if s.standing.lossCounts() != losses {
+		return compareReply{}, errNotReady(s.name)
+	}
+	return reply, nil
+}
+
+func (st *standing) report(parts []record.Partition) (copied []placement.ID, imports, left map[string][]point) {
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	imports, left = map[string][]point{}, map[string][]point{}
+	for _, p := range parts {
+		copied = append(copied, st.Copied[p])
+		for origin, points := range st.Imports {
+			imports[origin] = append(imports[origin], points[p])
+		}
+		for origin, points := range st.Left {
+			left[origin] = append(left[origin], points[p])
+		}
+	}
+	return copied, imports, left
+}

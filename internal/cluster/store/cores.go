@@ -1,0 +1,86 @@
+package store
+
+import (
+	"cmp"
+	"runtime"
+	"sync"
+
+	"example.org/entente/internal/model/frontier"
+	"example.org/entente/internal/storage/logstore"
+)
+
+// bulkCores leaves a share of the store's cores to writes and reads.
+func (c Config) bulkCores() int { return (3*cmp.Or(c.Cores, runtime.GOMAXPROCS(0)) + 1) / 4 }
+
+// packCores is lower still, as joining blocks takes some 100 MB a core.
+func (c Config) packCores() int { return min(c.bulkCores(), 6) }
+
+// A precedence orders the work that waits for a core.
+type precedence int
+
+const (
+	urgentWork precedence = iota
+	// Verdicts go before the rest of an import. Readers wait for them.
+	verdictWork
+	bulkWork
+	precedences
+)
+
+// A corePool hands out the cores that bulk work may use: by precedence, and then in order of asking.
+type corePool struct {
+	reserve func() (release func()) // of memory, for the work on one core
+
+	mu      sync.Mutex
+	free    int
+	waiting [precedences][]chan struct{}
+}
+
+func (c *corePool) take(lane frontier.Lane) (done func()) {
+	if lane == frontier.Urgent {
+		return c.takeFor(urgentWork)
+	}
+	return c.takeFor(bulkWork)
+}
+
+func (c *corePool) takeFor(work precedence) (done func()) {
+	c.await(work)
+	release := c.reserve()
+	return func() { release(); c.giveBack() }
+}
+
+func (c *corePool) await(work precedence) {
+	c.mu.Lock()
+	if c.free > 0 {
+		c.free--
+		c.mu.Unlock()
+		return
+	}
+	turn := make(chan struct{})
+	c.waiting[work] = append(c.waiting[work], turn)
+	c.mu.Unlock()
+	<-turn
+}
+
+func (c *corePool) giveBack() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for work, queue := range c.waiting {
+		if len(queue) > 0 {
+			close(queue[0])
+			c.waiting[work] = queue[1:]
+			return
+		}
+	}
+	c.free++
+}
+
+// busy waits for a core for work that has no lane.
+func (s *Store) busy() (done func()) { return s.cores.take(frontier.Bulk) }
+
+// busyWith is busy for work on a span. Small work does not queue behind large.
+func (s *Store) busyWith(span frontier.Span) (done func()) {
+	if span.Len() < logstore.SmallBlock {
+		return func() {}
+	}
+	return s.cores.take(span.Log.Lane)
+}

@@ -1,0 +1,68 @@
+package store
+
+import (
+	"slices"
+
+	"example.org/entente/internal/model/frontier"
+	"example.org/entente/internal/model/record"
+)
+
+// A debt is what stands between a partition and its next import points.
+type debt struct {
+	lacking []frontier.Span
+	// The oldest goal is kept until it is met, so that a flood of newer ones cannot starve it.
+	oldest, newest goal
+}
+
+type goal struct {
+	at    point
+	needs []frontier.Span
+}
+
+// settle strikes what is now held from a debt. Its last arguments are those of Store.advance.
+func (s *Store) settle(d *debt, origin string, p record.Partition, losses int, fresh bool) {
+	d.lacking = s.ledger.Lacks(d.lacking...)
+	for _, g := range []*goal{&d.oldest, &d.newest} {
+		if g.needs = s.ledger.Lacks(g.needs...); len(g.needs) == 0 {
+			if !s.mayHaveTwoSites(origin) {
+				s.advance(origin, p, losses, g.at, fresh)
+			}
+			*g = goal{}
+		}
+	}
+	if d.oldest.at == (point{}) {
+		d.oldest, d.newest = d.newest, goal{}
+	}
+}
+
+// advance moves the import point of each partition whose goal is met. The caller holds im.mu.
+func (im *importer) advance(parts []record.Partition) {
+	for _, p := range parts {
+		sh := &im.shares[p]
+		im.forgetUnowed(sh)
+		im.store.settle(&sh.debt, im.partner, p, sh.losses, true)
+	}
+}
+
+// owed returns the partner's own spans that have been offered and are not yet held.
+func (im *importer) owed() (spans []frontier.Span) {
+	im.mu.Lock()
+	for p := range im.shares {
+		spans = append(spans, im.shares[p].debt.lacking...)
+	}
+	im.mu.Unlock()
+	return im.store.ledger.Lacks(spans...) // some may have come another way
+}
+
+// toCome returns how many of a partition's records that an origin has offered to this store are not yet held.
+func (s *Store) toCome(origin string, p record.Partition) int {
+	v, ok := s.importers.Load(origin)
+	if !ok {
+		return 0
+	}
+	im := v.(*importer)
+	im.mu.Lock()
+	lacking := slices.Clone(im.shares[p].debt.lacking)
+	im.mu.Unlock()
+	return frontier.Count(frontier.Union(s.ledger.Lacks(lacking...)))
+}

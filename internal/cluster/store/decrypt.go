@@ -1,0 +1,38 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"example.org/entente/internal/platform/rpc"
+	"example.org/entente/internal/platform/trust"
+)
+
+// callDecrypt answers with nothing if the store is no recipient.
+const callDecrypt rpc.Method[[]byte, []byte] = "decrypt"
+
+func (s *Store) serveDecrypt(_ context.Context, encrypted []byte) ([]byte, error) {
+	message, err := s.Identity.Keyring().Decrypt(encrypted)
+	if err != nil && !errors.Is(err, trust.ErrNotRecipient) {
+		return nil, fmt.Errorf("%w: %w", rpc.ErrRefused, err)
+	}
+	return message, nil
+}
+
+// decrypt returns an archive's key. A store that is newer than the archive asks the others.
+func (s *Store) decrypt(ctx context.Context, encrypted []byte) ([]byte, error) {
+	if key, err := s.serveDecrypt(ctx, encrypted); err != nil || len(key) > 0 {
+		return key, err
+	}
+	m := s.layout().now
+	if m == nil {
+		return nil, errNotReady(s.name)
+	}
+	for _, node := range m.Stores {
+		if key, _ := ask(ctx, s.peer(node.Name), (*peer).dead, callDecrypt, s.serveDecrypt, encrypted); len(key) > 0 {
+			return key, nil
+		}
+	}
+	return nil, fmt.Errorf("%w: no store in reach has a key to it; load it with 'entente restore' or 'entente carry import', and give the network's folder with --keys", rpc.ErrRefused)
+}

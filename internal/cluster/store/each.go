@@ -1,0 +1,30 @@
+package store
+
+import (
+	"context"
+	"slices"
+
+	"example.org/entente/internal/model/record"
+)
+
+// AskEach is Ask for a write, whose partitions succeed or fail apart. With an error it still
+// returns the responses of those that were answered. An open loss does not stop it: see Lost.
+func (q Query[Req, Resp]) AskEach(ctx context.Context, s *Store, parts []record.Partition, req Req) ([]Resp, error) {
+	replies, _, err := q.gather(ctx, s, s.quickHolder, queryRequest[Req]{Partitions: parts, Request: req})
+	responses := make([]Resp, len(replies))
+	for i := range replies {
+		responses[i] = replies[i].Response
+	}
+	return responses, err
+}
+
+// quickHolder returns the replica that a write had best ask: this store, unless it is none or is being passed over.
+func (s *Store) quickHolder(p record.Partition) string {
+	if slices.Contains(s.layout().now.Replicas(p), s.name) && !s.PassedOver() {
+		return s.name
+	}
+	return s.quickWriter(p)
+}
+
+// Lost fails while a partition may lack something that was saved.
+func (s *Store) Lost(p record.Partition) error { return s.unlessWhole([]record.Partition{p}) }

@@ -1,0 +1,93 @@
+package store
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	"example.org/entente/internal/cluster/metadata"
+	"example.org/entente/internal/storage/logstore"
+)
+
+// governing is what a store keeps in order to obey its network's documents.
+type governing struct {
+	meter     *logstore.Meter
+	usage     atomic.Pointer[map[string]logstore.Usage]
+	diskBytes atomic.Int64
+
+	mu      sync.Mutex
+	lessons map[string]lesson         // the latest from each store
+	current atomic.Pointer[time.Time] // the latest time for which currentSince has held
+	heeding singleflight.Group
+	leaving leaving
+	told    sync.Map // partner -> a digest of the pauses that it has been sent
+}
+
+// openGoverning follows the opening of the ledger.
+func (s *Store) openGoverning() {
+	s.governing.meter, s.governing.lessons = s.ledger.NewMeter(), map[string]lesson{}
+	s.governing.usage.Store(new(map[string]logstore.Usage))
+	s.watchAccounts()
+	s.watchLeaving()
+}
+
+// runGoverning does what the documents leave for any store to do.
+func (s *Store) runGoverning() {
+	damaged, changed := s.Board.Damage() != "", s.ledger.Changed()
+	s.measure() // not in Open, as the first reads every survey
+	for turn := 0; pause(s.ctx, time.Second, nil); turn++ {
+		const diskEvery = 60
+		select {
+		case <-changed:
+			changed = s.ledger.Changed()
+			s.measure()
+		default:
+			// Packing changes the pieces too, and an operator the disk.
+			if turn%diskEvery == 0 {
+				s.measure()
+			}
+		}
+		if !s.Ready() || s.doubted() {
+			continue
+		}
+		damaged = damaged && s.Board.Mended() != nil
+		// Stores take turns, so that they seldom sign the same thing twice.
+		if l := s.layout(); turn%len(l.now.Stores) == s.index(l) {
+			s.signOwed()
+		}
+	}
+}
+
+func (s *Store) signOwed() {
+	ctx, cancel := context.WithTimeout(s.ctx, callTimeout)
+	defer cancel()
+	// A store that was away may hold a pause or a map that has ended since.
+	state := s.Board.State()
+	mayShare := (len(state.SharePauses(s.Identity)) > 0 || state.OwesMap() || state.OwesUpgrade()) && s.GatherDocuments(ctx) == nil
+	state = s.Board.State()
+	var docs []metadata.Document
+	if mayShare {
+		docs = slices.Concat(state.SharePauses(s.Identity), state.StateMap(s.Identity), state.StateUpgrade(s.Identity))
+	}
+	for _, name := range state.Undisclosed() {
+		docs = append(docs, state.Disclosure(s.Identity, name, s.governing.meter.Shares(name))...)
+	}
+	for _, doc := range docs {
+		if err := s.publishOwn(ctx, doc); err != nil {
+			s.Log.Debug("publish what partners have yet to be told", "error", err)
+			return
+		}
+	}
+}
+
+// publishOwn publishes a document that this store has signed, if its budget has room.
+func (s *Store) publishOwn(ctx context.Context, doc metadata.Document) error {
+	if err := s.Board.State().MaySign(doc); err != nil {
+		return err
+	}
+	return s.Board.Publish(ctx, doc)
+}

@@ -1,0 +1,99 @@
+package store
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.org/entente/internal/federation/summarysync"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/platform/rpc"
+)
+
+// callHasten has a replica, or a relay, put a partition's history first. It answers once no summary stands there.
+const callHasten rpc.Method[record.Partition, bool] = "store/hasten"
+
+const (
+	// longestHaste is about what a partition's history takes on a link of 1 Mbit/s, and is within a client's patience.
+	longestHaste = 20 * time.Second
+	// hasteLasts leaves the fetch going for whoever asks again.
+	hasteLasts = time.Minute
+)
+
+// AwaitRecords fetches the records that a summary stands in for, of a thing's partition, ahead of
+// all other history. It returns when they have come, or when they cannot be had in good time.
+func (s *Store) AwaitRecords(ctx context.Context, thing string) {
+	s.awaitRecords(ctx, record.PartitionOf(thing))
+}
+
+func (s *Store) awaitRecords(ctx context.Context, p record.Partition) {
+	var replicas errgroup.Group
+	for _, name := range s.layout().now.Replicas(p) {
+		replicas.Go(func() error {
+			_, err := ask(ctx, s.peer(name), (*peer).stalled, callHasten, s.serveHasten, p)
+			return err
+		})
+	}
+	_ = replicas.Wait() // the answer says what it rests on
+}
+
+func (s *Store) servePartnerHasten(ctx context.Context, p record.Partition) (bool, error) {
+	if err := s.linkOpen(rpc.Caller(ctx).Network); err != nil {
+		return false, err
+	}
+	s.awaitRecords(ctx, p)
+	return true, nil
+}
+
+func (s *Store) serveHasten(ctx context.Context, p record.Partition) (done bool, _ error) {
+	const poll = 100 * time.Millisecond
+	for start := time.Now(); ; {
+		done = true
+		for origin := range s.summaries.Origins {
+			if key := (summarysync.Key{Origin: origin, Partition: p}); s.summaries.Chain(key) != nil && s.hasten(key) {
+				done = false
+			}
+		}
+		if done || time.Since(start) > longestHaste || !pause(ctx, poll, nil) {
+			return done, nil
+		}
+	}
+}
+
+// hasten puts a partition first on each link that can bring an origin's records, and reports whether any can.
+func (s *Store) hasten(key summarysync.Key) (can bool) {
+	relayed := slices.Contains(s.relayed(), key.Origin)
+	s.importers.Range(func(partner, v any) bool {
+		if im := v.(*importer); (relayed || partner == key.Origin) && len(s.Routes.Gateways(im.partner)) > 0 {
+			// The relay may lack them too. It is asked once, so that relays do not ask each other for ever.
+			if can = true; im.hasten(key.Partition) && relayed {
+				go s.hastenRelay(summarysync.Key{Origin: im.partner, Partition: key.Partition})
+			}
+		}
+		return true
+	})
+	return can
+}
+
+func (s *Store) hastenRelay(at summarysync.Key) {
+	ctx, cancel := context.WithTimeout(s.ctx, 2*longestHaste)
+	defer cancel()
+	if next, ok := s.wayTo(at, nil, s.index(s.layout())); ok {
+		_, _ = callHasten.Call(ctx, s.endpointOf(next), at.Partition) // each replica asks
+	}
+}
+
+// hasten reports whether the partition was not hastened already.
+func (im *importer) hasten(p record.Partition) (anew bool) {
+	im.mu.Lock()
+	defer im.mu.Unlock()
+	now := time.Now()
+	if anew = now.After(im.shares[p].hastened); anew {
+		im.shares[p].hastened = now.Add(hasteLasts)
+		im.summarise()
+		im.wake.Raise()
+	}
+	return anew
+}

@@ -1,0 +1,30 @@
+package store
+
+import (
+	"example.org/entente/internal/model/frontier"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/storage/logstore"
+)
+
+// HomeOnlyBeyond yields the partition's home-only records that lie beyond a frontier, in no
+// order and perhaps more than once. It returns the frontier that the caller has then read.
+func (s Shard) HomeOnlyBeyond(read frontier.Frontier, yield func(run []record.Record)) (frontier.Frontier, error) {
+	return s.beyond(frontier.Home, read, yield)
+}
+
+// PrivateBeyond is HomeOnlyBeyond for the partition's private records.
+func (s Shard) PrivateBeyond(read frontier.Frontier, yield func(run []record.Record)) (frontier.Frontier, error) {
+	return s.beyond(frontier.Private, read, yield)
+}
+
+func (s Shard) beyond(lane frontier.Lane, read frontier.Frontier, yield func(run []record.Record)) (frontier.Frontier, error) {
+	held := s.ledger.Frontier(s.Partition).Only(func(log frontier.Log) bool { return log.Lane == lane })
+	for _, span := range held.Minus(read) {
+		if err := s.ledger.Replay(span, func(_ frontier.Span, things logstore.Things) error {
+			return things(func(run []record.Record) bool { yield(run); return true })
+		}); err != nil {
+			return read, err
+		}
+	}
+	return held, nil
+}

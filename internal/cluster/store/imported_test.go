@@ -1,0 +1,212 @@
+package store_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"example.org/entente/client"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/platform/host"
+	"example.org/entente/internal/testkit/memnet"
+)
+
+// routes are the ways to read the status of thing, which the tests here make a rising number. Each gives 0 for none.
+var routes = map[string]func(w *world, c *client.Client) (n int, _ error){
+	"fact": func(w *world, c *client.Client) (int, error) {
+		fact, err := c.Fact(w.Context(), thing, "status")
+		if err != nil {
+			return 0, err
+		}
+		return stepOf(fact.Value), nil
+	},
+	"list": func(w *world, c *client.Client) (n int, _ error) {
+		page, err := c.Facts(w.Context(), client.Param("thing", thing))
+		if err == nil && len(page.Facts) > 0 {
+			n = stepOf(page.Facts[0].Value)
+		}
+		return n, err
+	},
+	"feed": func(w *world, c *client.Client) (n int, _ error) {
+		page, err := c.Changes(w.Context())
+		if err == nil && len(page.Facts) > 0 {
+			n = stepOf(page.Facts[0].Value)
+		}
+		return n, err
+	},
+	"history": func(w *world, c *client.Client) (n int, err error) {
+		err = c.Observations(w.Context(), func(s *client.Saved) error { n = max(n, stepOf(*s.Value)); return nil }, client.About(thing))
+		return n, err
+	},
+	"status": func(w *world, c *client.Client) (int, error) {
+		status, err := c.Status(w.Context())
+		if err != nil {
+			return 0, err
+		}
+		return int(status.Observations["tessaly"]), nil
+	},
+}
+
+func stepOf(v client.Value) int {
+	n, _ := strconv.Atoi(strings.TrimPrefix(v.Text, "step "))
+	return n
+}
+
+func (n *network) step(step int) {
+	n.save(n.report("crew", 4, thing, fmt.Sprint("step ", step)))
+}
+
+// A hindrance holds back the calls by which one store hands imports to others, and counts the rest.
+type hindrance struct {
+	mu    sync.Mutex
+	delay func(to string) time.Duration
+	calls map[string]int
+	mute  atomic.Bool // such a call is not answered
+}
+
+func (h *hindrance) set(delay func(to string) time.Duration) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.delay, h.calls = delay, map[string]int{}
+}
+
+// hindered boots a pair, the first of which gets its imports under a hindrance.
+func (w *world) hindered(stores int) (a, b *network, h *hindrance) {
+	a, b, h = w.found("norvale", stores), w.found("tessaly", 3), new(hindrance)
+	h.set(func(string) time.Duration { return 0 })
+	var launched atomic.Int32
+	a.wrap = func(honest http.Handler) http.Handler {
+		to := a.stores[launched.Add(1)-1].name
+		return http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
+			var delay time.Duration
+			_, call, _ := strings.Cut(r.URL.Path, "store/")
+			h.mu.Lock()
+			if h.calls[call]++; call == "put" {
+				delay = h.delay(to)
+			}
+			h.mu.Unlock()
+			host.Sleep(r.Context(), delay)
+			if call == "put" && h.mute.Load() {
+				honest.ServeHTTP(httptest.NewRecorder(), r)
+				<-r.Context().Done()
+				return
+			}
+			honest.ServeHTTP(out, r)
+		})
+	}
+	w.link(a, b)
+	w.boot()
+	return a, b, h
+}
+
+func TestAnImportThatOneReadShowedIsInTheNextAtEveryStore(t *testing.T) {
+	for name, read := range routes {
+		for _, alone := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s/only one replica has it: %t", name, alone), func(t *testing.T) {
+				inWorld(t, func(w *world) {
+					a, b, h := w.hindered(3)
+					b.step(1)
+					w.await(time.Minute, a.holds(counts{b.name: 1}))
+					replicas := a.writerOf(thing)
+					importer, first, last := replicas[0], replicas[1], replicas[2]
+					h.set(func(to string) time.Duration {
+						if to == last.name {
+							return 5 * time.Second
+						}
+						return 0
+					})
+					h.mute.Store(alone) // the importer keeps a block only once it has heard from another replica
+					b.step(2)
+					for first.Store.Imported(thing) < 2 {
+						time.Sleep(100 * time.Microsecond)
+					}
+					if last.Store.Imported(thing) == 2 || alone && importer.Store.Imported(thing) == 2 {
+						w.Fatal("no replica lags")
+					}
+					for _, m := range []*machine{first, last, importer} {
+						if n, err := read(w, a.at(m)); n != 2 || err != nil {
+							w.Errorf("%s shows step %d of 2: %v", m.name, n, err)
+						}
+						if alone {
+							a.isolate(first, memnet.Reset)
+						}
+					}
+				})
+			})
+		}
+	}
+}
+
+// The model is one number: the highest step that a finished read has shown.
+func TestDefaultReadsNeverGoBack(t *testing.T) {
+	const steps = 25
+	for seed := range uint64(4) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				a, b, h := w.hindered(3 + 2*int(seed%2))
+				b.step(1)
+				w.await(time.Minute, func() error { _, err := routes["fact"](w, a.api()); return err })
+				delays := rand.New(rand.NewPCG(seed, 0))
+				h.set(func(string) time.Duration { return time.Duration(delays.IntN(2)*delays.IntN(150)) * time.Millisecond })
+				var mu sync.Mutex
+				var shown int
+				highest := func(n int) int {
+					mu.Lock()
+					defer mu.Unlock()
+					shown = max(shown, n)
+					return shown
+				}
+				var readers sync.WaitGroup
+				for name, read := range routes {
+					readers.Go(func() {
+						rng := rand.New(rand.NewPCG(seed, uint64(record.PartitionOf(name))))
+						for least := 0; least < steps && !w.Failed(); time.Sleep(time.Duration(rng.IntN(40)) * time.Millisecond) {
+							m := a.stores[rng.IntN(len(a.stores))]
+							least = highest(0)
+							n, err := read(w, a.at(m))
+							if highest(n); n < least || err != nil {
+								w.Errorf("the %s at %s shows step %d after %d: %v", name, m.name, n, least, err)
+							}
+						}
+					})
+				}
+				for step := 2; step <= steps; step++ {
+					b.step(step)
+					time.Sleep(100 * time.Millisecond)
+				}
+				readers.Wait()
+			})
+		})
+	}
+}
+
+func TestAReadOfImportsThatTheReplicasAgreeOnMakesNoFurtherCall(t *testing.T) {
+	inWorld(t, func(w *world) {
+		a, b, h := w.hindered(3)
+		for step := 1; step < 10; step++ {
+			b.step(step)
+			for _, m := range a.stores {
+				for m.Store.Imported(thing) < step {
+					time.Sleep(time.Millisecond)
+				}
+			}
+			h.set(h.delay)
+			for _, m := range a.stores {
+				_, err := routes["fact"](w, a.at(m))
+				w.must(err)
+			}
+			h.mu.Lock()
+			if h.calls["compare"] == 0 || h.calls["holds"]+h.calls["fetch"]+h.calls["imported"] > 0 {
+				w.Errorf("the calls were %v", h.calls)
+			}
+			h.mu.Unlock()
+		}
+	})
+}

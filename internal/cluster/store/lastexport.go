@@ -1,0 +1,99 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+
+	"example.org/entente/internal/cluster/metadata"
+	"example.org/entente/internal/format/archive"
+	"example.org/entente/internal/format/inventory"
+	"example.org/entente/internal/model/frontier"
+	"example.org/entente/internal/platform/rpc"
+)
+
+const (
+	// callLastReports is given what the caller holds of the leaver's logs.
+	callLastReports rpc.Stream[[]frontier.Span]    = "store/last-reports"
+	callParted      rpc.Method[struct{}, struct{}] = "store/parted"
+)
+
+// ForPartners wraps the calls that are offered to other networks. A former member gets only those of a parting.
+func (s *Store) ForPartners(calls http.Handler) http.Handler {
+	parting := http.NewServeMux()
+	callLastReports.Handle(parting, rationed(s, s.serveLastReports))
+	callParted.Handle(parting, s.serveParted)
+	parting.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
+		rpc.WriteError(w, fmt.Errorf("%w: %s has no treaty in force with %.70q", rpc.ErrForbidden, s.home, rpc.Caller(r.Context()).Network))
+	})
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if s.hasLeft(rpc.Caller(r.Context()).Network) {
+			parting.ServeHTTP(w, r)
+		} else {
+			calls.ServeHTTP(w, r)
+		}
+	})
+}
+
+// leftBehind returns the parting in which home has left a caller.
+func (s *Store) leftBehind(ctx context.Context) (metadata.Parting, error) {
+	caller, state := rpc.Caller(ctx).Network, s.Board.State()
+	p, open := state.PartingWith(caller)
+	if !open || !p.Leaving || state.Paused(caller) {
+		return p, fmt.Errorf("%w: %s has no last reports for %.70q", rpc.ErrForbidden, s.home, caller)
+	}
+	return p, nil
+}
+
+func (s *Store) serveLastReports(ctx context.Context, held []frontier.Span, w io.Writer) error {
+	p, err := s.leftBehind(ctx)
+	if err != nil {
+		return err
+	}
+	if slices.ContainsFunc(held, func(span frontier.Span) bool { return !span.Valid() }) {
+		return fmt.Errorf("%w: malformed spans", rpc.ErrRefused)
+	}
+	remaining, _, err := s.takeInventory(ctx, inventory.Own)
+	if err != nil {
+		return err
+	}
+	v := s.lastInventory(p.Treaty)
+	if v == nil {
+		return errNotReady(s.name)
+	}
+	state, theirs, ours, noted := s.Board.State(), inventory.Held{}, inventory.Held{}, inventory.Held{}
+	theirs.Add(held...)
+	ours.Add(remaining.Spans...)
+	noted.Add(v.Spans...)
+	lost := ours.Lacks(theirs.Lacks(v.Spans))
+	theirs.Add(lost...)
+	out := &archiver{store: s, only: noted, takes: func(h metadata.Held) bool { return h.Shared && h.Anchor == state.Anchor() && !h.OfTreaty() }}
+	if out.Writer, err = archive.NewWriter(w, archive.Label{Network: s.home, For: p.With}, s.Identity, state.Recipients(p.With)); err != nil {
+		return err
+	}
+	for _, urgent := range []bool{true, false} {
+		lane := slices.DeleteFunc(theirs.Lacks(v.Spans), func(span frontier.Span) bool { return (span.Log.Lane == frontier.Urgent) != urgent })
+		for _, spans := range inventory.ByPartition(lane) {
+			if err := out.blocks(ctx, "", spans); err != nil {
+				return err
+			}
+		}
+	}
+	// The inventory gives an import point, so it goes only with all that was saved.
+	if len(lost) > 0 || out.withheld || timeOf(v.Head) == (point{}) {
+		s.Log.Warn("some last reports may not cross by link; 'entente carry export' gives a former partner all that there are", "partner", p.With)
+		return errors.Join(out.documents(), out.Close())
+	}
+	return errors.Join(out.documents(), out.Write(archive.Entry{Inventory: v}), out.Close())
+}
+
+func (s *Store) serveParted(ctx context.Context, _ struct{}) (struct{}, error) {
+	p, err := s.leftBehind(ctx)
+	if err == nil {
+		err = s.Board.Publish(s.ctx, p.End(s.Identity))
+	}
+	return struct{}{}, err
+}

@@ -1,0 +1,41 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"example.org/entente/internal/cluster/metadata"
+	"example.org/entente/internal/format/inventory"
+	"example.org/entente/internal/model/frontier"
+	"example.org/entente/internal/platform/rpc"
+)
+
+// takeLeave ends a parting at a member that stayed, once it has the leaver's last reports.
+func (s *Store) takeLeave(p metadata.Parting, leaver rpc.Endpoint) error {
+	if err := s.fetchLastReports(leaver, p.With); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, callTimeout)
+	defer cancel()
+	_, _ = callParted.Call(ctx, leaver, struct{}{}) // it closes the link, perhaps before it has answered
+	return s.Board.Publish(s.ctx, p.End(s.Identity))
+}
+
+// fetchLastReports returns nil once home holds all that a leaver has to hand over.
+func (s *Store) fetchLastReports(from rpc.Endpoint, leaver string) error {
+	ctx, watchdog := newWatchdog(s.ctx, time.Minute)
+	defer watchdog.stop()
+	v, _, err := s.takeInventory(ctx, inventory.Shared)
+	if err != nil {
+		return err
+	}
+	stream, err := callLastReports.Open(ctx, from, slices.DeleteFunc(v.Spans, func(span frontier.Span) bool { return span.Log.Origin != leaver }))
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	loaded, err := s.Load(s.ctx, watchdog.watch(stream), Loading{Carried: true}) // what came before a stall is kept
+	return cmp.Or(err, loaded.Shortfall())
+}

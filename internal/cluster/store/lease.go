@@ -1,0 +1,197 @@
+package store
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"example.org/entente/internal/platform/rpc"
+)
+
+// An upload waits for the slowest of its writers. So a writer that is far slower
+// than the others is passed over for a lease: records that have not yet been sent
+// to it go to the next replica. Those that have are left with it, so none is doubled.
+const (
+	leaseTime  = 5 * time.Second // after the last sign of slowness
+	checkEvery = time.Second     // of a writer that is passed over
+	lagMargin  = 50 * time.Millisecond
+	// lagLasts is longer than a hiccup. Each change of writer spreads a partition over more logs, which a merge pays for.
+	lagLasts = time.Second
+	// A store that is short of processor time seems well while it is spared. So one that is slow
+	// again within relapse of a lease's end is passed over at once, and for four times as long.
+	relapse, longestLease = 15 * time.Second, 80 * time.Second
+)
+
+var errPassedOver = fmt.Errorf("%w: the writer is far slower than the others", rpc.ErrUnavailable)
+
+// A lease is what a store knows of one writer's speed.
+type lease struct {
+	writes timing
+
+	mu        sync.Mutex
+	slow      bool      // the last call
+	ended     time.Time // likewise
+	slowSince time.Time
+	until     time.Time
+	lasts     time.Duration // after the last sign of slowness
+	checked   time.Time
+	checking  bool
+	told      time.Time // when the peer last said that it passes over this store
+}
+
+// speeds is what a store knows of its own speed, and of the writers' as a whole.
+type speeds struct {
+	appends timing
+
+	mu         sync.Mutex
+	at         time.Time
+	usual      time.Duration // of the median writer; zero if too few are known
+	passedOver bool          // this store, by many
+}
+
+func (s *Store) compareWriters() (usual time.Duration, passedOver bool) {
+	fresh := 100*time.Millisecond + 2*s.slack() // it looks at every store
+	sp := &s.speeds
+	sp.mu.Lock()
+	defer sp.mu.Unlock()
+	if time.Since(sp.at) > fresh {
+		var means []time.Duration
+		stores, telling := s.layout().now.Stores, 0
+		for _, node := range stores {
+			l := &s.peer(node.Name).lease
+			if mean := l.writes.recent(); mean > 0 {
+				means = append(means, mean)
+			}
+			l.mu.Lock()
+			if time.Since(l.told) < 3*checkEvery {
+				telling++
+			}
+			l.mu.Unlock()
+		}
+		slices.Sort(means)
+		sp.at, sp.usual, sp.passedOver = time.Now(), 0, telling >= max(2, len(stores)/4)
+		if len(means) >= 2 {
+			sp.usual = means[(len(means)-1)/2]
+		}
+	}
+	return sp.usual, sp.passedOver
+}
+
+// PassedOver reports whether many of this store's peers find it far slower than the rest.
+func (s *Store) PassedOver() bool {
+	_, passedOver := s.compareWriters()
+	return passedOver
+}
+
+// timeWrite times one call to the writer, which need not end to count against it.
+func (p *peer) timeWrite() (done func(ok bool)) {
+	start, times := time.Now(), time.Duration(2)
+	// Among few writers the median is a poor yardstick, and a change splits the logs of many partitions.
+	if len(p.store.layout().now.Stores) <= fewStores {
+		times = 5
+	}
+	slow := func(took time.Duration) bool {
+		usual, _ := p.store.compareWriters()
+		return usual > 0 && took > times*usual+lagMargin
+	}
+	usual, _ := p.store.compareWriters()
+	lasts := p.lease.patience()
+	late := time.AfterFunc(max(lasts, 2*lagMargin)+4*usual, func() {
+		if slow(time.Since(start)) {
+			p.passOver()
+		}
+	})
+	return func(ok bool) {
+		if late.Stop(); !ok {
+			return
+		}
+		took := time.Since(start)
+		p.lease.writes.add(took)
+		if wasSlow := slow(took); p.lease.slowFor(wasSlow) >= lasts && wasSlow {
+			p.passOver()
+		}
+	}
+}
+
+// patience returns how long the writer has to be slow.
+func (l *lease) patience() time.Duration {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if time.Since(l.until) < relapse {
+		return 0
+	}
+	return lagLasts
+}
+
+// slowFor notes the end of a call, and returns for how long all have been slow.
+func (l *lease) slowFor(slow bool) time.Duration {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	now := time.Now()
+	if !l.slow || now.Sub(l.ended) > leaseTime {
+		l.slowSince = now
+	}
+	if l.slow, l.ended = slow, now; !slow {
+		return 0
+	}
+	return now.Sub(l.slowSince)
+}
+
+func (p *peer) passOver() {
+	l := &p.lease
+	l.mu.Lock()
+	if since := time.Since(l.until); since >= relapse {
+		l.lasts = leaseTime
+	} else if since > 0 {
+		l.lasts = min(4*l.lasts, longestLease)
+	}
+	l.until = time.Now().Add(l.lasts)
+	l.mu.Unlock()
+	p.writes.withdraw()
+	p.briefs.withdraw()
+}
+
+// lagging reports whether new records should go to another writer. While they
+// do, it checks on this one with calls that no upload waits for.
+func (p *peer) lagging() bool {
+	if p.self() && p.store.PassedOver() {
+		return true
+	}
+	l := &p.lease
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if time.Now().After(l.until) {
+		return false
+	}
+	if !p.self() && !l.checking && time.Since(l.checked) > checkEvery {
+		l.checking, l.checked = true, time.Now()
+		go p.checkLag()
+	}
+	return true
+}
+
+// callLag tells a store that it is being passed over, and asks how long its appends take.
+const callLag rpc.Method[struct{}, time.Duration] = "store/lag"
+
+func (p *peer) checkLag() {
+	ctx, cancel := context.WithTimeout(p.store.ctx, leaseTime/2)
+	defer cancel()
+	start := time.Now()
+	appends, err := callLag.Call(ctx, p.endpoint(), struct{}{})
+	if usual, _ := p.store.compareWriters(); ctx.Err() != nil || err == nil && time.Since(start)+appends > usual+lagMargin {
+		p.passOver()
+	}
+	p.lease.mu.Lock()
+	defer p.lease.mu.Unlock()
+	p.lease.checking = false
+}
+
+func (s *Store) serveLag(ctx context.Context, _ struct{}) (time.Duration, error) {
+	l := &s.peer(rpc.Caller(ctx).Node).lease
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.told = time.Now()
+	return s.speeds.appends.recent(), nil
+}

@@ -1,0 +1,30 @@
+package store
+
+import (
+	"example.org/entente/internal/cluster/route"
+	"example.org/entente/internal/storage/logstore"
+	"example.org/entente/internal/storage/picture"
+)
+
+// Merging reports whether large blocks are moving through this store, or much
+// is waiting to, so that work which can wait should.
+func (s *Store) Merging() bool {
+	for partner, records := range s.Stats().Backlog {
+		if records >= logstore.SmallBlock && s.Routes.Link(partner) == route.Up {
+			return true
+		}
+	}
+	return s.activity.merging()
+}
+
+// Totals sums up the verdicts of this store's own partitions as they were last
+// judged. It asks no other store and judges nothing.
+func (s *Store) Totals() (sum picture.Totals) {
+	l := s.layout()
+	for _, p := range allPartitions() {
+		if l.holds(s.name, p) {
+			sum = sum.Plus(s.picture.Partition(p).LastTotals())
+		}
+	}
+	return sum
+}

@@ -1,0 +1,116 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"example.org/entente/internal/model/frontier"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/platform/host"
+)
+
+// meetingGap spaces the barrier's calls to one peer during a merge, so that each
+// serves several reads and leaves the processor to the merge.
+const meetingGap = 8 * time.Millisecond
+
+// meetings gathers the barriers that wait for one peer into few calls.
+type meetings struct {
+	calls chan struct{} // in flight; more would each cost a handshake
+
+	mu       sync.Mutex
+	next     *meeting
+	began    time.Time // the last one
+	fetching map[record.Partition]chan struct{}
+}
+
+// turnToFetch returns what a barrier holds while it fetches some of a partition from the peer.
+func (all *meetings) turnToFetch(p record.Partition) chan struct{} {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if all.fetching == nil {
+		all.fetching = map[record.Partition]chan struct{}{}
+	}
+	if all.fetching[p] == nil {
+		all.fetching[p] = make(chan struct{}, 1)
+	}
+	return all.fetching[p]
+}
+
+// A meeting is one comparison of logs, which begins after all who share it have asked.
+type meeting struct {
+	parts partitionSet
+	done  chan struct{}
+	// imported is what this store held of other networks' logs when it asked.
+	imported map[record.Partition]frontier.Frontier
+	reply    compareReply
+	err      error
+}
+
+// compare returns a comparison with the peer that began after this call, and
+// that covers at least the partitions. Others may be reading the same reply.
+func (p *peer) compare(ctx context.Context, parts []record.Partition) (*meeting, error) {
+	for {
+		m, first := p.meetings.join(parts)
+		if first {
+			p.hold(ctx, m)
+			return m, m.err
+		}
+		select {
+		case <-m.done:
+			// Whoever held it may have given up for a reason of its own.
+			if !errors.Is(m.err, errLeft) {
+				return m, m.err
+			}
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+var errLeft = errors.New("the comparison was broken off")
+
+func (all *meetings) join(parts []record.Partition) (_ *meeting, first bool) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if first = all.next == nil; first {
+		all.next = &meeting{done: make(chan struct{})}
+	}
+	for _, p := range parts {
+		all.next.parts[p] = true
+	}
+	return all.next, first
+}
+
+// hold waits for the meeting's turn, closes it to newcomers, and makes its call.
+func (p *peer) hold(ctx context.Context, m *meeting) {
+	s, all := p.store, &p.meetings
+	defer close(m.done)
+	all.mu.Lock()
+	rest := meetingGap - time.Since(all.began)
+	all.mu.Unlock()
+	if rest > 0 && s.activity.merging() {
+		host.Sleep(ctx, rest)
+	}
+	select {
+	case all.calls <- struct{}{}:
+		defer func() { <-all.calls }()
+	case <-ctx.Done():
+	}
+	all.mu.Lock()
+	all.next, all.began = nil, time.Now()
+	all.mu.Unlock()
+	parts := partitionsWhere(func(p record.Partition) bool { return m.parts[p] })
+	req := compareRequest{From: s.address(), Holding: s.holding(parts, s.isHome), Imported: holding{Partitions: parts}, Question: s.question(parts)}
+	m.imported = s.importsOf(parts)
+	for _, p := range parts {
+		req.Imported.Summaries = append(req.Imported.Summaries, m.imported[p].Summary())
+	}
+	asked := time.Now()
+	if m.reply, m.err = call(ctx, p, callCompare, req); m.err == nil {
+		p.hearAnswer(asked, req.Question, m.reply.Answer)
+	} else if ctx.Err() != nil {
+		m.err = errLeft
+	}
+}

@@ -1,0 +1,34 @@
+package store
+
+import (
+	"context"
+	"time"
+
+	"example.org/entente/internal/model/frontier"
+	"example.org/entente/internal/model/record"
+)
+
+// Nothing of home's leaves the network before it is saved, so a report that comes back and that no store has is a loss. A partner fetches,
+// and asks for summaries of, only what a watch or an inventory has offered. Inventories and archives are default reads, which show nothing unsaved.
+
+// offerable returns what a watch may offer of each of some partitions. It also returns those of which it left something out,
+// for which the watch can give no import point: what a majority does not confirm now may have been saved all the same.
+func (s *Store) offerable(ctx context.Context, l layout, parts []record.Partition) (offers map[record.Partition]frontier.Frontier, unsaved []record.Partition) {
+	const patience = time.Second // for which one partition may hold up the others
+	offers, own := map[record.Partition]frontier.Frontier{}, shown{}
+	for _, p := range parts {
+		offers[p] = s.frontier(p, isShared)
+		own[p] = offers[p].Only(s.isHome)
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	if s.ensureSaved(ctx, l, own, true) == nil {
+		return offers, nil
+	}
+	for _, p := range parts {
+		if left := own[p].Minus(s.savedOf(p)); len(left) > 0 {
+			offers[p], unsaved = frontier.Of(offers[p].Minus(frontier.Of(left))), append(unsaved, p)
+		}
+	}
+	return offers, unsaved
+}

@@ -1,0 +1,66 @@
+package store
+
+import (
+	"time"
+
+	"example.org/entente/internal/platform/schedlag"
+)
+
+// fewStores is the size of network up to which writes arrive in few, large calls.
+const fewStores = 5
+
+// A pace bounds the calls to one writer. Whatever has to wait goes together.
+//
+// Left alone, the calls of a rush would grow only once their fixed costs had used up
+// every store's processor, and the busiest store would have no time left for records.
+type pace struct {
+	inFlight int
+	rush     int           // once this many records have gone in a beat, the rest wait for the next
+	beat     time.Duration // zero for none
+}
+
+func (o *outbox) pace(to *peer) pace {
+	p := to.pace()
+	// A slow store can afford fewer calls, and each record takes it longer anyway.
+	if !o.brief && schedlag.High() {
+		p.beat += 10 * schedlag.Late()
+	}
+	return p
+}
+
+func (p *peer) pace() pace {
+	stores := len(p.store.layout().now.Stores)
+	switch {
+	case stores <= fewStores && p.store.bulkCores() > 1:
+		return pace{inFlight: 3}
+	case stores <= fewStores:
+		return pace{3, 256, 60 * time.Millisecond}
+	case p.self():
+		// Each costs a call to, and a sync by, every other replica of the partitions that this store writes.
+		return pace{2, 256, time.Duration(min(stores-1, 1+512/stores)) * 20 * time.Millisecond}
+	default:
+		// A batch is split over every writer, so each store calls them all.
+		return pace{1, 16, time.Duration(stores) * 7 * time.Millisecond}
+	}
+}
+
+// A beat counts the records that have gone to a writer since it began.
+type beat struct {
+	began   time.Time
+	records int
+}
+
+func (b *beat) add(p pace, records int) {
+	if time.Since(b.began) >= p.beat {
+		*b = beat{began: time.Now()}
+	}
+	b.records += records
+}
+
+// wait returns how long the next call must wait, which may be less than nothing.
+func (b *beat) wait(p pace) time.Duration {
+	if b.records < p.rush {
+		return 0
+	}
+	return p.beat - time.Since(b.began)
+}

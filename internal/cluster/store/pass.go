@@ -1,0 +1,155 @@
+package store
+
+import (
+	"errors"
+	"slices"
+	"sync"
+
+	"example.org/entente/internal/format/block"
+	"example.org/entente/internal/format/column"
+	"example.org/entente/internal/model/frontier"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/platform/rpc"
+	"example.org/entente/internal/storage/logstore"
+)
+
+// A pass is blocks of one partition, origin and lane that are verified, counted and reduced together.
+// One begins when the last has been stored, so that its tally covers that too. Until then, and
+// until it has a core, it takes in whatever else arrives for the partition.
+type pass struct {
+	blocks []block.Block
+	begun  bool
+
+	stored chan struct{}
+	err    error          // set before stored closes
+	users  sync.WaitGroup // see put
+}
+
+// A passKey names the partner too, since checking blocks can wait for whoever sent
+// them; and the lane, since an urgent block must not wait for a bulk one's core.
+type passKey struct {
+	partner, origin string
+	partition       record.Partition
+	lane            frontier.Lane
+}
+
+// passes has the latest pass of each key, until it has been stored.
+type passes struct {
+	mu     sync.Mutex
+	latest map[passKey]*pass
+}
+
+// The limits of a pass bound the memory for its decoders and imprints.
+const (
+	passBlocks  = 64
+	passRecords = 3 * column.MaxRecords
+)
+
+func (p *pass) hasRoom(blocks []block.Block) bool {
+	return !p.begun && len(p.blocks)+len(blocks) <= passBlocks && countOf(p.blocks)+countOf(blocks) <= passRecords
+}
+
+func countOf(blocks []block.Block) int { return frontier.Count(spansOf(blocks)) }
+
+// divideIntoPasses returns the blocks that are worth a pass, in groups that fit one, and the rest.
+func divideIntoPasses(blocks []block.Block) (groups [][]block.Block, rest []block.Block) {
+	var all []*pass
+	open := map[passKey]*pass{}
+	for i, b := range blocks {
+		if !b.Span.Valid() || !isShared(b.Span.Log) || b.Span.Len() > column.MaxRecords {
+			rest = append(rest, b)
+			continue
+		}
+		key := keyOf("", b)
+		if open[key] == nil || !open[key].hasRoom(blocks[i:i+1]) {
+			open[key] = new(pass)
+			all = append(all, open[key])
+		}
+		open[key].blocks = append(open[key].blocks, b)
+	}
+	for _, p := range all {
+		if countOf(p.blocks) >= logstore.ManyRecords {
+			groups = append(groups, p.blocks)
+		} else {
+			rest = append(rest, p.blocks...)
+		}
+	}
+	return groups, rest
+}
+
+func keyOf(partner string, b block.Block) passKey {
+	return passKey{partner, b.Span.Log.Origin, b.Span.Log.Partition, b.Span.Log.Lane}
+}
+
+// join adds blocks to the pass that has yet to begin. If it has to make one, the caller leads it, after before.
+func (all *passes) join(key passKey, blocks []block.Block) (p, before *pass, leads bool) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if before = all.latest[key]; before != nil && before.hasRoom(blocks) {
+		before.blocks = append(before.blocks, blocks...)
+		return before, nil, false
+	}
+	if all.latest == nil {
+		all.latest = map[passKey]*pass{}
+	}
+	all.latest[key] = &pass{blocks: slices.Clone(blocks), stored: make(chan struct{})}
+	return all.latest[key], before, true
+}
+
+func (all *passes) begin(p *pass) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	p.begun = true
+}
+
+func (all *passes) end(key passKey, p *pass) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if close(p.stored); all.latest[key] == p {
+		delete(all.latest, key)
+	}
+}
+
+// admitInPass is admit for a group from divideIntoPasses. It returns the pass that stored it.
+func (s *Store) admitInPass(partner string, from rpc.Endpoint, blocks []block.Block) *pass {
+	key := keyOf(partner, blocks[0])
+	p, before, leads := s.passes.join(key, blocks)
+	if !leads {
+		<-p.stored
+		return p
+	}
+	defer s.passes.end(key, p)
+	// Its verdicts wait, or they would be judged again for each pass.
+	defer s.judging.arriving(blocks[0].Span)()
+	if before != nil {
+		<-before.stored
+	}
+	done := s.cores.take(blocks[0].Span.Log.Lane)
+	s.passes.begin(p)
+	checks := checksOf(p.blocks)
+	reduction, _ := s.ledger.Reduce(checks) // with none, each block is verified by itself, which says what is wrong
+	done()
+	p.err = s.admitChecked(partner, from, checks, reduction, &p.users)
+	return p
+}
+
+// admitInPasses is admitInPass for several groups at once. It adds their puts to users.
+func (s *Store) admitInPasses(partner string, from rpc.Endpoint, groups [][]block.Block, users *sync.WaitGroup) (wait func() error) {
+	var storing sync.WaitGroup
+	errs := make([]error, len(groups))
+	for i, group := range groups {
+		storing.Go(func() {
+			p := s.admitInPass(partner, from, group)
+			errs[i] = p.err
+			users.Go(p.users.Wait)
+		})
+	}
+	return func() error { storing.Wait(); return errors.Join(errs...) }
+}
+
+// reduce makes this replica's own reduction of the blocks of another's pass. With none, they are unpacked one by one.
+func (s *Store) reduce(blocks []block.Block) *logstore.Reduction {
+	defer s.cores.take(blocks[0].Span.Log.Lane)()
+	reduction, _ := s.ledger.Reduce(checksOf(blocks))
+	return reduction
+}

@@ -1,0 +1,150 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"example.org/entente/internal/format/block"
+	"example.org/entente/internal/model/frontier"
+	"example.org/entente/internal/model/placement"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/platform/rpc"
+	"example.org/entente/internal/storage/logstore"
+)
+
+// A consignment is good blocks that are stored together.
+type consignment struct {
+	blocks     []block.Block
+	reduction  *logstore.Reduction // of exactly those blocks, which are then of one partition; or nil
+	unfinished bool                // the importer has many more records of that partition to fetch
+}
+
+// put stores good blocks on a majority of replicas, this one last. So whatever an
+// importer holds is saved, and its frontier is the only cursor. The slowest replica
+// may still be busy with the blocks when it returns, and is among users until then.
+func (s *Store) put(c consignment, users *sync.WaitGroup) error {
+	if len(c.blocks) == 0 {
+		return nil
+	}
+	if c.reduction != nil {
+		log := c.blocks[0].Span.Log
+		c.unfinished = s.toCome(log.Origin, log.Partition)-countOf(c.blocks) >= logstore.SmallBlock
+	}
+	s.judging.expect(c)
+	// What is held here is not fetched again, so a majority that fails at the last is tried for anew.
+	const tries = 5
+	for try, kept := 1, false; ; try++ {
+		err := s.putOnce(c, users, func() error { kept = true; return s.unload(c) })
+		if err == nil {
+			s.activity.imported.Add(int64(countOf(c.blocks)))
+		}
+		if err == nil || !kept || try == tries || s.failing() || !pause(s.ctx, 100*time.Millisecond, nil) {
+			return err
+		}
+	}
+}
+
+func (s *Store) putOnce(c consignment, users *sync.WaitGroup, keep func() error) error {
+	l, spans := s.layout(), spansOf(c.blocks)
+	for _, name := range replicasOf(l, partitionsOf(spans)) {
+		if name != s.name {
+			users.Add(1)
+		}
+	}
+	_, err := s.quorum(l, spans, keep, func(ctx context.Context, to *peer, share []int) (receipt, error) {
+		defer users.Done()
+		req := putRequest{Map: l.id(), Pass: c.reduction != nil, Unfinished: c.unfinished}
+		for _, i := range share {
+			req.add(c.blocks[i])
+		}
+		return to.put(ctx, req)
+	})
+	return err
+}
+
+func (p *peer) put(ctx context.Context, req putRequest) (receipt, error) {
+	if p.storesNothing() {
+		return receipt{}, errNoMajority
+	}
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Minute)
+	defer cancel()
+	req.From, req.Governance = p.store.address(), p.store.Board.Governance()
+	return ask(ctx, p, (*peer).storesNothing, callPut, nil, req)
+}
+
+func spansOf(blocks []block.Block) []frontier.Span {
+	spans := make([]frontier.Span, len(blocks))
+	for i := range blocks {
+		spans[i] = blocks[i].Span
+	}
+	return spans
+}
+
+// callPut gives a replica blocks that a home store has verified. It does not verify them again.
+const callPut rpc.Method[putRequest, receipt] = "store/put"
+
+type putRequest struct {
+	rpc.Cargo  `cbor:"-"` // each parcel's body
+	From       string     // see checkEnds
+	Map        placement.ID
+	Governance uint64 // the importer's
+	Parcels    []parcel
+	Pass       bool `cbor:",omitempty"` // the blocks are those of one pass
+	Unfinished bool `cbor:",omitempty"`
+}
+
+// A parcel is a block without its body.
+type parcel struct {
+	_      struct{} `cbor:",toarray"`
+	Block  block.Block
+	Agreed record.Sum
+	Body   int // its size
+}
+
+func (req *putRequest) add(b block.Block) {
+	req.Load(b.Body)
+	p := parcel{Block: b, Agreed: b.Agreed, Body: len(b.Body)}
+	p.Block.Body = nil
+	req.Parcels = append(req.Parcels, p)
+}
+
+func (req *putRequest) consignment() (c consignment, _ error) {
+	c.unfinished = req.Unfinished
+	for _, p := range req.Parcels {
+		body, whole := req.Unload(p.Body)
+		if !whole {
+			return c, fmt.Errorf("%w: a put is cut short", rpc.ErrRefused)
+		}
+		p.Block.Body, p.Block.Agreed = body, p.Agreed
+		c.blocks = append(c.blocks, p.Block)
+	}
+	return c, nil
+}
+
+func (s *Store) servePut(ctx context.Context, req putRequest) (receipt, error) {
+	c, err := req.consignment()
+	if err = cmp.Or(err, s.checkEnds(ctx, req.From)); err != nil {
+		return receipt{}, err
+	}
+	if err := s.heedImporter(ctx, req.Governance); err != nil {
+		return receipt{}, err
+	}
+	if req.Map > s.layout().id() {
+		s.catchUpMap(ctx, rpc.Caller(ctx).Node)
+	}
+	for i := range c.blocks {
+		// The importer may lack a history that a majority holds.
+		if err := s.checkHistory(&c.blocks[i]); err != nil {
+			return receipt{}, fmt.Errorf("%w: %w", rpc.ErrRefused, err)
+		}
+	}
+	if req.Pass && len(s.ledger.Lacks(spansOf(c.blocks)...)) > 0 {
+		defer s.judging.arriving(c.blocks[0].Span)()
+		c.reduction = s.reduce(c.blocks)
+	}
+	s.judging.expect(c)
+	return s.accept(req.Map, spansOf(c.blocks), func() error { return s.unload(c) })
+}

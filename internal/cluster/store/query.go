@@ -1,0 +1,368 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/format/block"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/watermark"
+	"example.org/entente/internal/platform/budget"
+	"example.org/entente/internal/platform/host"
+	"example.org/entente/internal/platform/rpc"
+	"example.org/entente/internal/storage/logstore"
+	"example.org/entente/internal/storage/picture"
+)
+
+// A Shard is one partition as one store holds it, after a barrier.
+type Shard struct {
+	Store     string
+	Partition record.Partition
+	Picture   *picture.Partition
+	ledger    *logstore.Ledger
+	census    *census
+	counted   uint64 // the counts that had begun when the read did, and are too early for it
+	windows   chan struct{}
+	budget    *budget.Budget
+}
+
+func (s *Store) shard(p record.Partition) Shard {
+	return Shard{s.name, p, s.picture.Partition(p), s.ledger, &s.censuses[p], s.censuses[p].begun.Load(), s.windows, s.Budget}
+}
+
+// History returns each observation of a thing once, under its narrowest stamp.
+func (s Shard) History(thing string) ([]record.Record, error) { return s.ledger.History(thing) }
+
+// Histories is History for many things, all private or none, given in order and once each.
+func (s Shard) Histories(things []string) (map[string][]record.Record, error) {
+	return s.ledger.Histories(things)
+}
+
+// Scan yields the History of each thing whose name sorts after after, in order.
+func (s Shard) Scan(after string, yield func(run []record.Record) bool) error {
+	return s.ledger.Scan(s.Partition, after, yield)
+}
+
+// Window yields about limit records of History, of one thing or of all, after those
+// that passed accepts. It reports whether any may be left. A window on all things
+// takes hundreds of megabytes, so it waits for one of the store's few turns.
+func (s Shard) Window(ctx context.Context, thing string, passed func(*record.Record) bool, limit int,
+	yield func(run []record.Record) bool,
+) (bool, error) {
+	if thing == "" {
+		select {
+		case s.windows <- struct{}{}:
+			defer func() { <-s.windows }()
+		case <-ctx.Done():
+			return false, ctx.Err()
+		}
+	}
+	return s.ledger.Window(s.Partition, thing, passed, int(s.budget.Trim(int64(limit))), yield)
+}
+
+// Receipts gives take signed proofs of all of a thing's records, until it fails.
+func (s Shard) Receipts(thing string, take func(block.Receipt) error) error {
+	return s.ledger.Receipts(thing, take)
+}
+
+// Memory returns the budget of the store that holds the shard, in bytes.
+func (s Shard) Memory() int64 { return s.budget.Limit() }
+
+// Freshness says how current an answer is.
+type Freshness = answer.Freshness
+
+// Import is the last import point of another network.
+type Import = answer.Import
+
+// A Query is a read that runs where the data is. Run gets all the shards that
+// one store answers for. It may be run more than once, and an error that wraps
+// rpc.ErrRefused is not tried elsewhere.
+type Query[Req, Resp any] struct {
+	Name string
+	Run  func(ctx context.Context, shards []Shard, req Req) (Resp, error)
+}
+
+// A divisible request is not sent whole to each store, but only its Share for that store's partitions.
+type divisible[Req any] interface {
+	Share(parts []record.Partition) Req
+}
+
+// ShareOf returns the entries of some partitions, for a request's Share.
+func ShareOf[M ~map[record.Partition]V, V any](all M, parts []record.Partition) M {
+	share := make(M, len(parts))
+	for _, p := range parts {
+		share[p] = all[p]
+	}
+	return share
+}
+
+type queryRequest[Req any] struct {
+	Partitions []record.Partition
+	Stale      bool
+	Insist     bool                         `cbor:",omitempty"` // the callee has passed this read on before, and no other replica has answered
+	Least      map[string]point             `cbor:",omitempty"` // import points that the answer must bear out
+	Pictured   map[string]watermark.Picture `cbor:",omitempty"` // and its picture points
+	Seen       *reach                       `cbor:",omitempty"` // see HavingSeen
+	Policy     string                       `cbor:",omitempty"` // the version under which an answer began
+	Request    Req
+}
+
+type queryReply[Resp any] struct {
+	Unready    []record.Partition // left out of the answer
+	Response   Resp
+	Reach      reach
+	Policy     string
+	Governance uint64 // the board's digest, after the barrier
+}
+
+func (q Query[Req, Resp]) method() rpc.Method[queryRequest[Req], queryReply[Resp]] {
+	return rpc.Method[queryRequest[Req], queryReply[Resp]]("query/" + q.Name)
+}
+
+// Register lets other stores ask this one.
+func (q Query[Req, Resp]) Register(s *Store, home *http.ServeMux) {
+	serve := q.server(s)
+	q.method().Handle(home, fromStore(func(ctx context.Context, req queryRequest[Req]) (queryReply[Resp], error) {
+		// Each store admits its own readers, but a busy partition's replica gets those of them all.
+		defer s.queries.Add(-1)
+		if s.queries.Add(1) > mostQueries {
+			return queryReply[Resp]{}, fmt.Errorf("%w: %s is answering all the reads that it can", rpc.ErrOverloaded, s.name)
+		}
+		return serve(ctx, req)
+	}))
+}
+
+// mostQueries is how many reads a store works on for others at once. Every store may be asking for the status.
+const mostQueries = 1024
+
+// A store whose appends take over slowAppend leaves reads to other replicas.
+const slowAppend = 500 * time.Millisecond
+
+// server is answerer, which a disk that has hung leaves to the other replicas.
+func (q Query[Req, Resp]) server(s *Store) func(context.Context, queryRequest[Req]) (queryReply[Resp], error) {
+	serve := q.answerer(s)
+	return func(ctx context.Context, req queryRequest[Req]) (queryReply[Resp], error) {
+		hung := func() error {
+			if s.Disk.Hung() && (ctx.Err() != nil || slices.ContainsFunc(req.Partitions, func(p record.Partition) bool { return s.othersKeep(s.layout(), p) })) {
+				return fmt.Errorf("%w: the disk of %s does not answer", rpc.ErrUnavailable, s.name)
+			}
+			return nil
+		}
+		if err := hung(); err != nil {
+			return queryReply[Resp]{}, err
+		}
+		return unlessStuck(hung, func() (queryReply[Resp], error) { return serve(ctx, req) })
+	}
+}
+
+func (q Query[Req, Resp]) answerer(s *Store) func(context.Context, queryRequest[Req]) (queryReply[Resp], error) {
+	return func(ctx context.Context, req queryRequest[Req]) (reply queryReply[Resp], err error) {
+		// A barrier may have to write, and would then wait for the disk.
+		if !req.Stale && !req.Insist && s.speeds.appends.recent() > slowAppend {
+			return reply, fmt.Errorf("%w: %s is slow to write", rpc.ErrUnavailable, s.name)
+		}
+		if !req.Insist {
+			ctx = context.WithValue(ctx, patienceKey{}, slowAppend) // as it may turn out to be
+		}
+		// One that is short of memory refuses appends, so each of its barriers would have to fetch.
+		if !req.Stale && !req.Insist && s.Budget.Room() != nil {
+			return reply, fmt.Errorf("%w: %s is short of memory", rpc.ErrUnavailable, s.name)
+		}
+		l, losses := s.layout(), s.standing.lossCounts()
+		var parts []record.Partition
+		var shards []Shard
+		for _, p := range req.Partitions {
+			if req.Stale && s.wasReady(l, p) || s.ready(l, p) && !s.leavesToOthers(l, p) {
+				parts, shards = append(parts, p), append(shards, s.shard(p))
+			} else {
+				reply.Unready = append(reply.Unready, p)
+			}
+		}
+		if len(parts) == 0 {
+			return reply, errNotReady(s.name)
+		}
+		var gaps *importGaps
+		if !req.Stale {
+			if gaps, err = s.beginRead(ctx, l, parts, req.Seen, req.Insist); err != nil {
+				return reply, err
+			}
+		}
+		// The import points are read first, so that the answer reflects at least them.
+		var turns int
+		if reply.Reach, turns = s.reachOf(parts, s.summaries.Look); !s.reaches(reply.Reach, req.Pictured) {
+			return reply, errNotReady(s.name)
+		}
+		for origin, least := range req.Least {
+			if !s.bearsOut(origin, parts, least) {
+				return reply, errNotReady(s.name)
+			}
+		}
+		reply.Policy = s.pin(req.Policy, shards).Version
+		reply.Response, err = q.Run(ctx, shards, req.Request)
+		for _, shard := range shards {
+			if why := shard.Picture.Err(); why != nil {
+				err = fmt.Errorf("%w: %s: %w", rpc.ErrUnavailable, s.name, why)
+			}
+		}
+		if !req.Stale && err == nil {
+			if err = s.ensureSaved(ctx, l, s.shown(parts), true); err == nil {
+				s.shareImports(ctx, l, gaps)
+			}
+		}
+		if reply.Governance = s.Board.Governance(); req.Stale && err == nil {
+			err = s.withhold(reply.Response, parts)
+		}
+		// A store whose documents are behind may hold a network that it cannot yet name.
+		for _, p := range parts {
+			for _, e := range s.ledger.Frontier(p) {
+				if _, named := reply.Reach.Imports[e.Log.Origin]; !named && !s.isHome(e.Log) {
+					reply.Reach.Imports[e.Log.Origin] = point{}
+				}
+			}
+		}
+		if !s.throughout(&reply.Reach, turns, parts) {
+			err = errNotReady(s.name)
+		}
+		if now := s.standing.lossCounts(); slices.ContainsFunc(parts, func(p record.Partition) bool { return now[p] != losses[p] }) {
+			err = errNotReady(s.name)
+		}
+		return reply, err
+	}
+}
+
+// Ask runs the query on one replica of each partition, or of all if parts is nil.
+// The answers reflect everything that was saved at home or shown by a read before the call, and nothing of home's that is not saved. With
+// stale, a partition that has no majority is answered anyway, and so labelled.
+func (q Query[Req, Resp]) Ask(ctx context.Context, s *Store, parts []record.Partition, stale bool, req Req) ([]Resp, Freshness, error) {
+	return q.AskAt(ctx, s, nil, parts, stale, req)
+}
+
+// Continue is Ask for a further part of an answer that has given its Freshness
+// already. Only a replica that has reached those import points may answer, and it
+// does so under the same policy if it remembers that.
+func (q Query[Req, Resp]) Continue(ctx context.Context, s *Store, began Freshness, parts []record.Partition, req Req) ([]Resp, Freshness, error) {
+	least, err := reachShown(began.Imports)
+	if err != nil {
+		return nil, Freshness{}, err
+	}
+	return q.ask(ctx, s, nil, queryRequest[Req]{Partitions: parts, Stale: began.Stale, Least: least.Imports, Pictured: least.Pictures, Policy: began.PolicyVersion, Request: req})
+}
+
+// Sweep is Ask of every partition, for a caller that can use a part. It returns what each partition could
+// answer, with or without a majority, and an error unless all had one and have lost nothing.
+func (q Query[Req, Resp]) Sweep(ctx context.Context, s *Store, req Req) ([]Resp, map[string]Import, error) {
+	all := allPartitions()
+	replies, whyStale, err := q.gather(ctx, s, func(record.Partition) string { return s.name }, queryRequest[Req]{Partitions: all, Stale: true, Request: req})
+	responses, imports := q.join(s, replies)
+	return responses, imports, cmp.Or(err, whyStale, s.unlessWhole(all))
+}
+
+// join returns the responses in some replies, and the import points that they all bear out.
+func (Query[Req, Resp]) join(s *Store, replies []queryReply[Resp]) (responses []Resp, _ map[string]Import) {
+	var oldest reach
+	for i, r := range replies {
+		if responses = append(responses, r.Response); i > 0 {
+			r.Reach = s.together(oldest, r.Reach)
+		}
+		oldest = r.Reach
+	}
+	return responses, s.imports(oldest)
+}
+
+// AskAt is Ask, trying first the store that prefer names for each partition, if any.
+func (q Query[Req, Resp]) AskAt(ctx context.Context, s *Store, prefer func(record.Partition) string,
+	parts []record.Partition, stale bool, req Req,
+) ([]Resp, Freshness, error) {
+	return q.ask(ctx, s, prefer, queryRequest[Req]{Partitions: parts, Stale: stale, Request: req})
+}
+
+func (q Query[Req, Resp]) ask(ctx context.Context, s *Store, prefer func(record.Partition) string, req queryRequest[Req]) ([]Resp, Freshness, error) {
+	if req.Partitions == nil {
+		req.Partitions = allPartitions()
+	}
+	if err := s.unlessStranded(); err != nil && ctx.Value(mendingKey{}) != nil {
+		s.standing.trustMap()
+	} else if err != nil && !req.Stale {
+		return nil, Freshness{}, err
+	}
+	first := func(p record.Partition) string {
+		if prefer != nil {
+			if name := prefer(p); name != "" {
+				return name
+			}
+		}
+		return s.name
+	}
+	for tries := 0; ; tries++ {
+		replies, whyStale, err := q.gather(ctx, s, first, req)
+		wasStale := whyStale != nil
+		if check, ok := ctx.Value(readerKey{}).(func() error); ok {
+			err = cmp.Or(check(), err)
+		}
+		if err != nil {
+			return nil, Freshness{}, err
+		}
+		if err := s.unlessWhole(req.Partitions); err != nil && ctx.Value(mendingKey{}) == nil {
+			if wasStale = true; !req.Stale {
+				return nil, Freshness{}, err
+			}
+		}
+		if len(replies) == 0 {
+			return nil, Freshness{Imports: s.imports(reach{}), PolicyVersion: s.Policy().Version}, nil
+		}
+		// A new policy reaches the stores within moments, and one answer must not mix two.
+		if slices.ContainsFunc(replies, func(r queryReply[Resp]) bool { return r.Policy != replies[0].Policy }) {
+			if tries == 20 || !host.Sleep(ctx, 50*time.Millisecond) {
+				return nil, Freshness{}, fmt.Errorf("%w: the stores do not yet agree on the policy", rpc.ErrUnavailable)
+			}
+			continue
+		}
+		responses, imports := q.join(s, replies)
+		return responses, Freshness{Imports: imports, PolicyVersion: replies[0].Policy, Stale: wasStale, Loss: s.lastLoss()}, nil
+	}
+}
+
+func (q Query[Req, Resp]) gather(ctx context.Context, s *Store, prefer func(record.Partition) string,
+	req queryRequest[Req],
+) (replies []queryReply[Resp], whyStale, err error) {
+	parts, allowStale := req.Partitions, req.Stale
+	var mu sync.Mutex
+	var failed sync.Map // the peers that have, in this read
+	sc := scatter{store: s, prefer: prefer, patience: 2 * time.Second,
+		try: func(ctx context.Context, to *peer, giveUp func(*peer) bool, some []record.Partition) ([]record.Partition, error) {
+			share := req.Request
+			if whole, ok := any(share).(divisible[Req]); ok {
+				share = whole.Share(some)
+			}
+			_, insist := failed.Load(to)
+			reply, err := ask(ctx, to, giveUp, q.method(), q.server(s), queryRequest[Req]{some, whyStale != nil, insist, req.Least, req.Pictured, seenBy(ctx), req.Policy, share})
+			if err == nil && ctx.Value(readerKey{}) != nil {
+				err = s.learnFrom(ctx, to, reply.Governance)
+			}
+			if err != nil {
+				failed.Store(to, true)
+				return some, err
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			if replies = append(replies, reply); len(reply.Unready) > 0 {
+				err = errNotReady(to.name)
+			}
+			return reply.Unready, err
+		},
+	}
+	if allowStale {
+		sc.patience = 100 * time.Millisecond
+	}
+	if parts, err = sc.run(ctx, parts); err != nil && allowStale && !final(err) {
+		whyStale = err
+		_, err = sc.run(ctx, parts)
+	}
+	return replies, whyStale, err
+}

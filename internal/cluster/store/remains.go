@@ -1,0 +1,133 @@
+package store
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"example.org/entente/internal/cluster/metadata"
+	"example.org/entente/internal/model/frontier"
+	"example.org/entente/internal/model/placement"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/platform/host"
+	"example.org/entente/internal/platform/rpc"
+)
+
+// A network that has lost its disks starts from its folder, which may have as unfinished a move that ended long ago.
+// The stores that it drained are gone, and the others would wait for them for ever.
+
+// callRemains asks what is left of a store.
+const callRemains rpc.Method[struct{}, remains] = "store/remains"
+
+type remains struct {
+	Life    frontier.Life
+	Emptied bool         // it has lost its disk, and no peer has made that good
+	Clean   placement.ID // its map, if it has handed over all that is not its own under that
+}
+
+func (s *Store) serveRemains(context.Context, struct{}) (remains, error) {
+	own, _ := s.standing.incarnations()
+	l, disk := s.layout(), diskName(s.name, own)
+	r := remains{Life: s.life, Emptied: !s.standing.refilled() || s.unlessLost(func(loss metadata.Loss) bool { return slices.Contains(loss.Disks, disk) }) != nil}
+	if l.settled() && !slices.ContainsFunc(s.strays(l), func(p record.Partition) bool { return !s.hasHanded(l, p) }) {
+		r.Clean = l.id()
+	}
+	return r, s.Moved()
+}
+
+// askRemains returns what is left of each store of some maps that answers.
+func (s *Store) askRemains(ctx context.Context, of []*placement.Map) map[string]remains {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	found, asked := map[string]remains{}, map[string]bool{}
+	var mu sync.Mutex
+	var wg sync.WaitGroup
+	for _, m := range of {
+		for _, node := range m.Stores {
+			if asked[node.Name] {
+				continue
+			}
+			asked[node.Name] = true
+			wg.Go(func() {
+				if r, err := ask(ctx, s.peer(node.Name), (*peer).dead, callRemains, s.serveRemains, struct{}{}); err == nil {
+					mu.Lock()
+					defer mu.Unlock()
+					found[node.Name] = r
+				}
+			})
+		}
+	}
+	wg.Wait()
+	return found
+}
+
+// Awaited reports whether this store is in a map that is in use, or has yet to begin.
+func (s *Store) Awaited() bool {
+	return slices.ContainsFunc(s.Board.State().MapsAhead(), func(m *placement.Map) bool {
+		_, named := m.Store(s.name)
+		return named
+	})
+}
+
+// goOnWithWhatRemains is for an operator who is ending a loss. If stores are gone that a later map does without, and the network
+// cannot be whole again by waiting, it settles that map. That may leave saved reports behind, so it declares a loss.
+// past is the state that a backup shows, if there is one.
+func (s *Store) goOnWithWhatRemains(ctx context.Context, past *metadata.State) error {
+	ahead := s.Board.State().MapsAhead()
+	if len(ahead) < 2 {
+		return nil
+	}
+	found := s.askRemains(ctx, ahead)
+	next, err := mapForRemains(ahead, found, past)
+	if next == nil || next.ID < s.layout().id() {
+		return err
+	}
+	loss := metadata.Loss{Partitions: allPartitions(), Documents: true}
+	for _, name := range slices.Sorted(maps.Keys(found)) {
+		loss.Disks = append(loss.Disks, diskName(name, incarnation{Disk: found[name].Life}))
+	}
+	s.Log.Warn("going on without stores that a later map drains", "map", next.Version)
+	if err := s.Board.Publish(ctx, s.newLoss(loss), metadata.NewSettled(s.Identity, next.ID)); err != nil {
+		return err
+	}
+	// What was saved since the loss must be on its new replicas before the loss ends.
+	for slices.ContainsFunc(slices.Collect(maps.Values(found)), func(r remains) bool { return r.Clean < next.ID }) {
+		if !host.Sleep(ctx, 250*time.Millisecond) {
+			return fmt.Errorf("%w: stores are still handing over to map %d: %w", rpc.ErrUnavailable, next.Version, ctx.Err())
+		}
+		found = s.askRemains(ctx, ahead)
+	}
+	return nil
+}
+
+// mapForRemains returns the first map all of whose stores were found, if stores that were not hold up the move to it for good.
+// They do if no earlier store was found with its disk; or if they are a majority somewhere, and the move is known to have ended.
+// If it is not, they may only be down, and the error says how an operator shows that they are gone.
+func mapForRemains(ahead []*placement.Map, found map[string]remains, past *metadata.State) (*placement.Map, error) {
+	gone := func(m *placement.Map) (names []string) {
+		for _, node := range m.Stores {
+			if _, ok := found[node.Name]; !ok {
+				names = append(names, node.Name)
+			}
+		}
+		return names
+	}
+	i := slices.IndexFunc(ahead, func(m *placement.Map) bool { return len(gone(m)) == 0 })
+	if i <= 0 {
+		return nil, nil
+	}
+	kept := slices.ContainsFunc(ahead[0].Stores, func(node placement.Node) bool { r, ok := found[node.Name]; return ok && !r.Emptied })
+	ended := past != nil && len(past.MapsInUse()) > 0 && past.MapsInUse()[0].ID >= ahead[i].ID
+	switch stuck := ahead[0].WithoutMajority(gone(ahead[0])) > 0; {
+	case !kept || ended && stuck:
+		return ahead[i], nil
+	case stuck:
+		return nil, fmt.Errorf("%w: some partitions have no majority without %.200s. Start them, on empty directories if need be; "+
+			"if their machines are gone, 'entente node move --offline' gives them others. Empty no disk that is intact", rpc.ErrUnavailable, strings.Join(gone(ahead[0]), ", "))
+	}
+	return nil, nil
+}

@@ -1,0 +1,113 @@
+package store
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"example.org/entente/internal/cluster/metadata"
+	"example.org/entente/internal/model/placement"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/platform/rpc"
+)
+
+// callMoved asks which partitions a store has all of under a map.
+const callMoved rpc.Method[placement.ID, []record.Partition] = "store/moved"
+
+func (s *Store) serveMoved(_ context.Context, id placement.ID) ([]record.Partition, error) {
+	// Such a store may never finish copying, so it holds up a map no more than a dead one.
+	if s.failing() {
+		return nil, fmt.Errorf("%w: the disk of %s takes no writes", rpc.ErrUnavailable, s.name)
+	}
+	l := s.layout()
+	if l.id() == id {
+		return partitionsWhere(func(p record.Partition) bool { return s.ready(l, p) }), nil
+	}
+	// Once a map names it, its empty disk would pass for a lost one. Until then runAbsolution can clear it.
+	if !l.names(s.name) && !s.standing.refilled() {
+		return nil, errNotReady(s.name)
+	}
+	return nil, s.Moved()
+}
+
+// runMaps has the first live store begin each new map once its stores can serve it, and declare it settled once
+// they have copied their partitions. Only then are old copies handed over and deleted, and only then may another map follow.
+func (s *Store) runMaps() {
+	for wait := time.Duration(0); ; {
+		changed := s.Board.Changed()
+		l, due := s.layout(), s.Board.State().MapsDue()
+		if wait = time.Minute; !l.settled() || len(due) > 0 {
+			wait = 250 * time.Millisecond
+			first := slices.IndexFunc(l.now.Stores, func(n placement.Node) bool { return !s.peer(n.Name).dead() })
+			if first >= 0 && l.now.Stores[first].Name != s.name {
+				s.peer(l.now.Stores[first].Name).probe()
+			} else if step := s.nextStep(l, due); step != nil {
+				if err := s.Board.Publish(s.ctx, step); err != nil {
+					s.Log.Warn("declare a map begun or settled", "error", err)
+				}
+			}
+		}
+		if !pause(s.ctx, wait, changed) {
+			return
+		}
+	}
+}
+
+// nextStep returns the document that begins or settles a map, if it is time for one.
+func (s *Store) nextStep(l layout, due []*placement.Map) metadata.Document {
+	for _, next := range due {
+		if s.canServe(next) && s.canServe(l.maps()[0]) {
+			return metadata.NewBegun(s.Identity, next.ID)
+		}
+	}
+	if !l.settled() && s.moved(l.now) {
+		return metadata.NewSettled(s.Identity, l.id())
+	}
+	return nil
+}
+
+// askMoved returns the partitions that each of a map's stores has all of under it. Those that do not answer, or cannot write, are left out.
+func (s *Store) askMoved(m *placement.Map) map[string]*partitionSet {
+	ctx, cancel := context.WithTimeout(s.ctx, callTimeout)
+	defer cancel()
+	answers := map[string]*partitionSet{}
+	var mu sync.Mutex
+	var wg sync.WaitGroup
+	for _, node := range m.Stores {
+		wg.Go(func() {
+			if parts, err := ask(ctx, s.peer(node.Name), (*peer).dead, callMoved, s.serveMoved, m.ID); err == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				answers[node.Name] = new(setOf(parts))
+			}
+		})
+	}
+	wg.Wait()
+	return answers
+}
+
+func (s *Store) canServe(m *placement.Map) bool { return everyMajority(m, s.askMoved(m)) }
+
+func everyMajority(m *placement.Map, answers map[string]*partitionSet) bool {
+	var out []string
+	for _, node := range m.Stores {
+		if answers[node.Name] == nil {
+			out = append(out, node.Name)
+		}
+	}
+	return m.WithoutMajority(out) == 0
+}
+
+// moved reports whether each partition is whole on a majority of its new
+// replicas, and on every one of them that answers.
+func (s *Store) moved(m *placement.Map) bool {
+	answers := s.askMoved(m)
+	for name, whole := range answers {
+		if slices.ContainsFunc(allPartitions(), func(p record.Partition) bool { return m.Holds(name, p) && !whole[p] }) {
+			return false
+		}
+	}
+	return everyMajority(m, answers)
+}

@@ -1,0 +1,312 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.org/entente/internal/federation/summarysync"
+	"example.org/entente/internal/model/frontier"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/watermark"
+	"example.org/entente/internal/platform/rpc"
+	"example.org/entente/internal/storage/logstore"
+)
+
+// runRepair keeps one repairer going for each store that shares a partition with this one.
+func (s *Store) runRepair() {
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	running := map[string]*repairer{}
+	for {
+		boardChanged, standingChanged := s.Board.Changed(), s.standing.changed.Wait()
+		l := s.layout()
+		sharers := map[string]bool{}
+		losses := s.standing.lossCounts()
+		for _, p := range partitionsWhere(func(p record.Partition) bool { return l.holds(s.name, p) }) {
+			for _, name := range l.holders(p) {
+				sharers[name] = true
+			}
+			s.hear(l, p, losses[p], "", witness{})
+		}
+		delete(sharers, s.name)
+		// One that waits to enter the map has yet to meet anybody.
+		checked, caughtUp := l.names(s.name), l.names(s.name)
+		for name := range sharers {
+			if running[name] == nil {
+				ctx, stop := context.WithCancel(s.ctx)
+				r := &repairer{store: s, peer: s.peer(name), stop: stop}
+				running[name] = r
+				wg.Go(func() { r.run(ctx) })
+			}
+			checked, caughtUp = checked && running[name].checked.Load(), caughtUp && running[name].caughtUp.Load()
+		}
+		for name, r := range running {
+			if !sharers[name] {
+				r.stop()
+				delete(running, name)
+			}
+		}
+		s.standing.start(checked, caughtUp)
+		var again <-chan time.Time // what was heard may count only once the documents are on disk
+		if len(s.unready(l)) > 0 {
+			again = time.After(100 * time.Millisecond)
+		}
+		select {
+		case <-again:
+		case <-boardChanged:
+			for _, r := range running {
+				r.peer.poked.Raise()
+			}
+		case <-standingChanged:
+		case <-s.ctx.Done():
+			return
+		}
+	}
+}
+
+func (st *standing) start(checked, caughtUp bool) {
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	if checked && !st.checked || caughtUp && !st.caughtUp {
+		st.checked, st.caughtUp = st.checked || checked, st.caughtUp || caughtUp
+		st.changed.Raise()
+	}
+}
+
+// A repairer pulls from one peer whatever this store lacks.
+type repairer struct {
+	store *Store
+	peer  *peer
+	stop  context.CancelFunc
+
+	checked, caughtUp atomic.Bool                   // each is also set if the peer is out of reach
+	copying, gaining  atomic.Bool                   // each is set while a copy runs aside; see repair
+	waiting           *round                        // an earlier round that left something lacking
+	lacked            map[summarysync.Key]time.Time // since when the peer has had each better chain
+}
+
+// A round is one comparison with the peer.
+type round struct {
+	at      time.Time
+	layout  layout
+	parts   []record.Partition
+	losses  [record.Partitions]int
+	reply   compareReply
+	lacking []frontier.Span
+}
+
+func (r *repairer) run(ctx context.Context) {
+	s := r.store
+	var copies sync.WaitGroup
+	defer copies.Wait()
+	told := s.activity.news.Load()
+	for {
+		poked := r.peer.poked.Wait()
+		news := s.activity.news.Load()
+		err := r.repair(ctx, &copies, news != told)
+		if told = news; err != nil {
+			s.Log.Debug("repair", "peer", r.peer.name, "error", err)
+			if r.peer.down() || r.peer.stalled() {
+				r.reach(&r.checked, &r.caughtUp)
+			}
+		}
+		l := s.layout()
+		// A store has few peers in a small network, and up to dozens in a large one.
+		gap := min(time.Duration(len(l.now.Stores))*100*time.Millisecond, 2*time.Second)
+		if len(s.unready(l)) > 0 {
+			gap /= 6
+		}
+		if !pause(ctx, gap, poked) {
+			return
+		}
+	}
+}
+
+func (r *repairer) reach(milestones ...*atomic.Bool) {
+	for _, m := range milestones {
+		if !m.Swap(true) {
+			r.store.standing.changed.Raise()
+		}
+	}
+}
+
+func (r *repairer) repair(ctx context.Context, copies *sync.WaitGroup, poke bool) error {
+	s := r.store
+	now, err := r.compare(ctx, poke)
+	if err != nil {
+		return err
+	}
+	r.hearSummaries(ctx, copies.Go, now.reply.Summaries)
+	// What a store in good standing lacks is usually on its way, so it is fetched
+	// only if it stays lacking.
+	const onItsWay = time.Second
+	unready := setOf(s.unready(now.layout))
+	wanted := slices.DeleteFunc(slices.Clone(now.lacking), func(span frontier.Span) bool { return !unready[span.Log.Partition] })
+	aged := r.waiting
+	if aged != nil && time.Since(aged.at) < onItsWay {
+		aged = nil
+	} else if r.waiting = now; len(now.lacking) == 0 {
+		r.waiting = nil
+	}
+	if aged != nil {
+		for _, span := range s.ledger.Lacks(aged.lacking...) {
+			if !unready[span.Log.Partition] {
+				wanted = append(wanted, span)
+			}
+		}
+	}
+	// A long copy runs aside, so that it keeps no other partition waiting. So do the partitions that
+	// a new map brings, however small: all the others need a round or two under that map to be ready again.
+	gained := s.gained(now.layout)
+	isGained := func(span frontier.Span) bool { return gained[span.Log.Partition] }
+	little, much := bySize(wanted)
+	urgent := slices.DeleteFunc(slices.Clone(little), isGained)
+	r.copyAside(ctx, copies, &r.copying, much, now)
+	r.copyAside(ctx, copies, &r.gaining, slices.DeleteFunc(little, func(span frontier.Span) bool { return !isGained(span) }), now)
+	if len(urgent) > 0 {
+		r.conclude(now)
+		_, err = attend(ctx, r.peer, (*peer).dead, func(ctx context.Context) (struct{}, error) {
+			return struct{}{}, s.fetch(ctx, r.peer.endpoint(), urgent, s.keep)
+		})
+	}
+	if aged != nil {
+		r.conclude(aged)
+	}
+	r.conclude(now)
+	// With a failed fetch, as onto a full disk, reads still have their barrier. A gained partition waits for its own copy.
+	if len(slices.DeleteFunc(slices.Clone(much), isGained)) == 0 {
+		r.reach(&r.caughtUp)
+	}
+	return err
+}
+
+// gained returns the partitions that the map in force has brought to this store, and that it has yet to copy.
+func (s *Store) gained(l layout) (set partitionSet) {
+	s.standing.mu.Lock()
+	defer s.standing.mu.Unlock()
+	for _, p := range allPartitions() {
+		set[p] = !l.settled() && !l.before[0].Holds(s.name, p) && !hasCopied(s.standing.Copied[p], l.now)
+	}
+	return set
+}
+
+// copyAside begins to copy some of what a round found lacking, unless the last copy of that kind is still busy.
+func (r *repairer) copyAside(ctx context.Context, copies *sync.WaitGroup, busy *atomic.Bool, spans []frontier.Span, of *round) {
+	if len(spans) > 0 && !busy.Swap(true) {
+		copies.Go(func() {
+			defer r.peer.poked.Raise()
+			defer busy.Store(false)
+			r.store.copyFrom(ctx, r.peer, spans)
+			r.conclude(of)
+		})
+	}
+}
+
+// bySize separates the spans of partitions that lack little from the rest.
+func bySize(spans []frontier.Span) (little, much []frontier.Span) {
+	var size [record.Partitions]int
+	for _, span := range spans {
+		size[span.Log.Partition] += span.Len()
+	}
+	for _, span := range spans {
+		if size[span.Log.Partition] < 2*logstore.SmallBlock {
+			little = append(little, span)
+		} else {
+			much = append(much, span)
+		}
+	}
+	return little, much
+}
+
+func (r *repairer) compare(ctx context.Context, poke bool) (*round, error) {
+	s, name := r.store, r.peer.name
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	l := s.layout()
+	now := &round{at: time.Now(), layout: l, losses: s.standing.lossCounts()}
+	now.parts = partitionsWhere(func(p record.Partition) bool { return l.holds(s.name, p) && l.holds(name, p) })
+	memory := s.standing.memoryOf(name)
+	own, _ := s.standing.incarnations()
+	req := compareRequest{From: s.address(), Incarnation: own, Holding: s.holding(now.parts, nil), Repair: true, Memory: memory, Poke: poke}
+	reply, err := ask(ctx, r.peer, (*peer).stalled, callCompare, nil, req)
+	if err != nil {
+		if errors.Is(err, rpc.ErrOutdated) {
+			s.catchUpMap(ctx, name)
+		}
+		return nil, err
+	}
+	r.peer.hear(&reply)
+	s.hearSightings(reply.Sightings)
+	s.confront(name, reply.Memory)
+	s.standing.met(name, reply.Incarnation, true)
+	s.standing.confronted(name, memory, reply.Mark)
+	if err := s.takeLesson(ctx, r.peer, now.at, &reply); err != nil {
+		return nil, err
+	}
+	if reply.Map != l.id() {
+		s.catchUpMap(ctx, name)
+		return nil, errOtherMap(name, reply.Map, l.id())
+	}
+	r.reach(&r.checked)
+	s.hearImports(name, reply.Importers)
+	now.reply, now.lacking = reply, s.ledger.Lacks(reply.Offers...)
+	return now, nil
+}
+
+// conclude draws what follows for each partition of which the round's offers are now held.
+func (r *repairer) conclude(of *round) {
+	s := r.store
+	type share struct {
+		origin    string
+		partition record.Partition
+	}
+	var behind partitionSet
+	behindOn := map[share]bool{}
+	for _, span := range s.ledger.Lacks(of.lacking...) {
+		behind[span.Log.Partition], behindOn[share{span.Log.Origin, span.Log.Partition}] = true, true
+	}
+	old := setOf(of.reply.Uncounted)
+	for i, p := range of.parts {
+		for origin, points := range of.reply.Imports {
+			if !behindOn[share{origin, p}] {
+				s.advance(origin, p, of.losses[p], points[i], false)
+				if left := of.reply.Left[origin]; i < len(left) {
+					s.standing.adoptLeft(origin, p, of.losses[p], watermark.Course{At: points[i], Left: left[i]})
+				}
+			}
+		}
+		// A peer that is only starting counts nowhere yet, but has not lost its disk.
+		if !behind[p] && !of.reply.Starting {
+			s.hear(of.layout, p, of.losses[p], r.peer.name, witness{of.reply.Map, old[p], of.reply.Copied[i], of.reply.Incarnation, of.reply.MapUnsaved})
+		}
+	}
+}
+
+// copyFrom fetches large spans from a peer, leaving to other peers what they have begun.
+func (s *Store) copyFrom(ctx context.Context, from *peer, spans []frontier.Span) {
+	var b backlog
+	b.add(from.name, spans)
+	var wg sync.WaitGroup
+	for range min(s.bulkCores()+1, 8) {
+		wg.Go(func() {
+			for job := s.take(&b); job != nil; job = s.take(&b) {
+				_, err := attend(ctx, from, (*peer).dead, func(ctx context.Context) (struct{}, error) {
+					return struct{}{}, s.fetch(ctx, from.endpoint(), job.Spans(), s.keep)
+				})
+				s.claims.release(job.Spans())
+				if err != nil {
+					s.Log.Warn("copy from a peer", "peer", from.name, "error", err)
+					pause(ctx, time.Second, nil)
+					return
+				}
+			}
+		})
+	}
+	wg.Wait()
+	// Whatever is left is being fetched from another peer.
+	pause(ctx, 50*time.Millisecond, nil)
+}

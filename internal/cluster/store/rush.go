@@ -1,0 +1,50 @@
+package store
+
+import (
+	"sync"
+	"time"
+
+	"example.org/entente/internal/base/threshold"
+	"example.org/entente/internal/storage/logstore"
+)
+
+const (
+	// rushFades is how long after a large block has come or gone the store still counts as merging.
+	rushFades = threshold.RushFades
+	// longestRush is the most that other work waits. A merge that takes longer waits for its
+	// link and not for a processor, and a partner could otherwise fetch one block for ever.
+	longestRush = 10 * time.Minute
+	// rushEnds is the calm after which large blocks begin a new rush.
+	rushEnds = time.Minute
+)
+
+// A rush is a spell of large blocks, or of writes to a store that is short of processor time.
+// Its times are compared by the monotonic clock.
+type rush struct {
+	mu          sync.Mutex
+	began, last time.Time
+}
+
+// bulk notes a block that has come or gone.
+func (r *rush) bulk(records int) {
+	if records >= logstore.SmallBlock {
+		r.prolong()
+	}
+}
+
+func (r *rush) prolong() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	now := time.Now()
+	if now.Sub(r.last) > rushEnds {
+		r.began = now
+	}
+	r.last = now
+}
+
+// merging reports whether there is a rush, so that work which can wait should.
+func (r *rush) merging() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return time.Since(r.last) < rushFades && time.Since(r.began) < longestRush
+}

@@ -1,0 +1,85 @@
+package store
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/model/frontier"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/platform/alarm"
+)
+
+// activity is what this life of the store has been doing.
+type activity struct {
+	rush
+	appended, imported     atomic.Int64 // records
+	packTime               atomic.Int64 // nanoseconds, summed over workers
+	news                   atomic.Int64 // rises when the peers should hear of new import points
+	summaryBytes, compared atomic.Int64
+	recoded                atomic.Int64
+	sealCalls              atomic.Int64
+	forkReports            atomic.Int64
+
+	forks sync.Map // frontier.Log -> true
+}
+
+func (a *activity) packing() (done func()) {
+	start := time.Now()
+	return func() { a.packTime.Add(int64(time.Since(start))) }
+}
+
+// Stats describes one store, without asking any other.
+type Stats struct {
+	Name              string                   `json:"name"`
+	MapVersion        int                      `json:"map_version"`
+	MapSettled        bool                     `json:"map_settled"`
+	Partitions        int                      `json:"partitions" doc:"How many this store holds."`
+	NotReady          int                      `json:"not_ready" doc:"Of those, how many it is still catching up on."`
+	Appended          int64                    `json:"appended" doc:"Home records received since this store started."`
+	Imported          int64                    `json:"imported" doc:"Records that this store has fetched from other networks since it started."`
+	Recoded           int64                    `json:"recoded" doc:"Of those, how many crossed in fewer bytes, against a table of sources."`
+	SummaryBytes      int64                    `json:"summary_bytes" doc:"Bytes of other networks' summaries that this store has fetched since it started."`
+	SummariesCompared int64                    `json:"summaries_compared" doc:"Partitions whose summary it has since compared with their records."`
+	Unpacked          int64                    `json:"unpacked" doc:"Records that packing has yet to deal with."`
+	PackCPU           time.Duration            `json:"pack_ns" doc:"Time spent packing, summed over workers, waits for the disk included."`
+	DiskBytes         int64                    `json:"disk_bytes"`
+	DiskFailing       bool                     `json:"disk_failing" doc:"The disk has hung, or has just refused a write."`
+	Backlog           map[string]int64         `json:"backlog" doc:"Records that each partner has offered this store and that it does not yet hold."`
+	UrgentBacklog     map[string]int64         `json:"urgent_backlog" doc:"The part of backlog that is about urgent things."`
+	Imports           map[string]answer.Import `json:"imports" doc:"The oldest import point over this store's partitions."`
+	PolicyVersion     string                   `json:"policy_version"`
+	PeersDown         []string                 `json:"peers_down"`
+	Alarms            []alarm.Alarm            `json:"alarms"`
+}
+
+// Stats returns the store's present Stats.
+func (s *Store) Stats() Stats {
+	l := s.layout()
+	held := partitionsWhere(func(p record.Partition) bool { return l.holds(s.name, p) })
+	tail, _ := s.ledger.Tail()
+	reached, _ := s.reachOf(held, s.summaries.Glance)
+	st := Stats{
+		Name: s.name, MapVersion: l.now.Version, MapSettled: l.settled(),
+		Partitions: len(held), NotReady: len(s.unready(l)),
+		Appended: s.activity.appended.Load(), Imported: s.activity.imported.Load(), Recoded: s.activity.recoded.Load(),
+		Unpacked:     tail + int64(s.uncounted()) + int64(frontier.Count(s.ledger.Joins(atLeisure, noJoins))),
+		SummaryBytes: s.activity.summaryBytes.Load(), SummariesCompared: s.activity.compared.Load(),
+		PackCPU: time.Duration(s.activity.packTime.Load()), DiskBytes: s.ledger.DiskBytes() + s.picture.DiskBytes(), DiskFailing: s.failing(),
+		Backlog: map[string]int64{}, UrgentBacklog: map[string]int64{},
+		Imports: s.imports(reached), PolicyVersion: s.Policy().Version, Alarms: s.Alarms.List(),
+	}
+	s.importers.Range(func(partner, im any) bool {
+		var all, urgent int64
+		for _, span := range im.(*importer).owed() {
+			if all += int64(span.Len()); span.Log.Lane == frontier.Urgent {
+				urgent += int64(span.Len())
+			}
+		}
+		st.Backlog[partner.(string)], st.UrgentBacklog[partner.(string)] = all, urgent
+		return true
+	})
+	st.PeersDown = s.peersDown(l)
+	return st
+}

@@ -1,0 +1,256 @@
+// Package store is one store's part in its network: it saves writes on a
+// majority, answers reads after a majority barrier, repairs itself from its
+// peers, and imports from other networks by that same exchange.
+//
+// There is no leader. A write goes forward through save.go, outbox.go, write.go and
+// the ledger. It leaves through export.go, and arrives through session.go, flight.go,
+// admit.go, pass.go and put.go. A read goes through query.go and barrier.go. standing.go says
+// when a store may be believed.
+package store
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.org/entente/internal/base/wire"
+	"example.org/entente/internal/cluster/gossip"
+	"example.org/entente/internal/cluster/route"
+	"example.org/entente/internal/cluster/timekeeper"
+	"example.org/entente/internal/federation/summarysync"
+	"example.org/entente/internal/format/block"
+	"example.org/entente/internal/model/frontier"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/platform/alarm"
+	"example.org/entente/internal/platform/budget"
+	"example.org/entente/internal/platform/host"
+	"example.org/entente/internal/platform/rpc"
+	"example.org/entente/internal/platform/trust"
+	"example.org/entente/internal/storage/logstore"
+	"example.org/entente/internal/storage/picture"
+)
+
+// PrivatePrefix starts the things that are the network's own records. They are
+// replicated like the rest, but never exported, counted or pictured.
+const PrivatePrefix = block.PrivatePrefix
+
+// Config is what a store needs from its node.
+type Config struct {
+	Identity  *trust.Identity
+	Address   string // its own, as its folder has it
+	Disk      *host.WatchedDisk
+	Transport http.RoundTripper // to home nodes
+	Board     *gossip.Board
+	Keeper    *timekeeper.Keeper
+	Routes    *route.Table
+	Log       *slog.Logger
+	Alarms    *alarm.Set
+	Budget    *budget.Budget
+	Cores     int // this store's share of the machine; 0 for all of it
+	// Capacity returns the size of the disk in bytes, or 0 if it is not known. It may be nil.
+	Capacity  func() int64
+	Summaries summarysync.Limits
+	// PictureLimits are the thresholds of the picture on disk.
+	PictureLimits picture.Limits
+}
+
+// A Store is safe for concurrent use.
+type Store struct {
+	Config
+	home, name string
+	life       frontier.Life          // of this process; see writingLife
+	at         atomic.Pointer[string] // see address
+	started    atomic.Pointer[point]  // a time by which this life had begun; nil until one is known
+
+	ledger  *logstore.Ledger
+	picture *picture.Picture
+
+	ctx   context.Context // ends when the store stops
+	stop  context.CancelFunc
+	cores corePool
+
+	standing  standing
+	peers     sync.Map // name -> *peer
+	positions positions
+	declaring chan struct{} // held while a rollback is declared or suspected
+	retries   retries
+	arrivals  arrivals
+	speeds    speeds
+	claims    claims
+	admitting claims // what is between being checked and being held
+	passes    passes
+	partials  partials
+	recoding  recoding
+	earlier   earlier
+	judging   judging
+	governing governing
+	activity  activity
+	saved     [record.Partitions]saved
+	savedMore atomic.Bool // than the savedFile may say
+	censuses  [record.Partitions]census
+	windows   chan struct{} // one for each Shard.Window under way
+	queries   atomic.Int32  // that other stores are waiting for
+	importers sync.Map      // partner -> *importer
+	borrowers sync.Map      // origin -> *borrower
+	rations   sync.Map      // partner -> *ration
+
+	handed [record.Partitions]atomic.Uint64 // the ID of the map under which each stray was handed over
+	// withheld says what this machine has kept back from a hand-over, if anything.
+	withheld atomic.Pointer[string]
+
+	author        *summarysync.Author
+	summaries     *summarysync.Holder
+	copyingPieces atomic.Bool
+
+	inventories inventories
+	successions sync.Map // origin -> *succession
+	wentBack    sync.Map // origin -> setback
+	sighted     sync.Map // sighting -> when it last stood
+}
+
+// Provision marks a new store's empty directory as complete. Any other empty
+// directory is taken to have been wiped, and is refilled before it is believed.
+func Provision(d host.Disk) error {
+	return logstore.Create(d, wire.MustMarshal(notes{}))
+}
+
+// Open loads the store's directory.
+func Open(c Config) (*Store, error) {
+	s := &Store{
+		Config: c, home: c.Identity.Network, name: c.Identity.Node,
+		life: newLife(c.Board.State()),
+	}
+	s.positions.life = s.life
+	s.at.Store(&c.Address)
+	s.ctx, s.stop = context.WithCancel(context.Background())
+	s.cores = corePool{free: c.bulkCores(), reserve: func() func() { return s.reserve(streamBytes) }}
+	s.windows = make(chan struct{}, (s.packCores()+1)/2)
+	s.declaring = make(chan struct{}, 1)
+	for p := range s.censuses {
+		s.censuses[p].turn = make(chan struct{}, 1)
+	}
+	s.recoding.cache.Limit = int(c.Budget.Scale(tableMemory))
+	s.partials.limit = int(c.Budget.Trim(partialBytes))
+	s.openPicture()
+	var found logstore.Found
+	var err error
+	s.ledger, found, err = logstore.Open(logstore.Config{
+		Home: s.home, Life: s.life, Disk: c.Disk, Signer: c.Identity, Picture: s.picture,
+		Workers: c.packCores(), Busy: s.cores.take, Lost: s.lose,
+	})
+	if err != nil {
+		return nil, fmt.Errorf("open store %s: %w", s.name, err)
+	}
+	if damage := c.Board.Damage(); damage != "" {
+		found.Damage = append(found.Damage, damage)
+	}
+	if err := s.standing.load(found); err != nil {
+		s.ledger.Close()
+		return nil, fmt.Errorf("open store %s: %w", s.name, err)
+	}
+	if err := s.openSummaries(); err != nil {
+		s.ledger.Close()
+		return nil, fmt.Errorf("open store %s: %w", s.name, err)
+	}
+	s.standing.Founding, s.standing.Owner = c.Identity.Anchor().String(), s.name
+	s.standing.upgrade(s.layout())
+	if len(found.Damage) > 0 {
+		s.standing.doubtDisk(s.life)
+		s.standing.Blank = s.standing.Blank || found.Notes == nil || c.Board.Damage() != ""
+	}
+	s.Board.TellArrivals(s.documentsArrived)
+	s.loadInventories()
+	s.loadSaved()
+	s.openGoverning()
+	s.openTwoSites()
+	s.watchSuspicions()
+	s.Alarms.Watch(alarmDataLost, s.lossAlarms)
+	s.Alarms.Watch(alarmDiskHangs, s.hangAlarms)
+	s.Alarms.Watch(AlarmNoMajority, s.majorityAlarms)
+	for _, damage := range found.Damage {
+		s.noteDamage(damage)
+	}
+	return s, nil
+}
+
+// Register adds the calls that home nodes and other networks may make.
+func (s *Store) Register(home, partner *http.ServeMux) {
+	rpc.RefuseOtherVersions(home, s.watchReleases())
+	callPing.Handle(home, func(context.Context, struct{}) (struct{}, error) { return struct{}{}, nil })
+	callWrite.Handle(home, fromStore(s.serveWrite))
+	callLag.Handle(home, fromStore(s.serveLag))
+	callAppend.Handle(home, fromStore(s.serveAppend))
+	callCompare.Handle(home, fromStore(s.serveCompare))
+	callPut.Handle(home, fromStore(s.servePut))
+	callKeepPieces.Handle(home, fromStore(s.serveKeepPieces))
+	callPieces.Handle(home, fromStore(s.servePiecesAfter))
+	callHasten.Handle(home, fromStore(s.serveHasten))
+	callCompared.Handle(home, fromStore(s.serveCompared))
+	callImported.Handle(home, fromStore(s.serveImported))
+	callLook.Handle(home, fromStore(s.serveLook))
+	callTakeOver.Handle(home, fromStore(s.serveTakeOver))
+	callRemains.Handle(home, fromStore(s.serveRemains))
+	callMoved.Handle(home, fromStore(s.serveMoved))
+	callTable.Handle(home, s.serveTable)
+	callCopyTable.Handle(home, fromStore(s.serveCopyTable))
+	callNeedTable.Handle(home, fromStore(s.serveNeedTable))
+	callUntabled.Handle(home, fromStore(s.serveUntabled))
+	callRecall.Handle(home, fromStore(s.serveRecall))
+	callHolds.Handle(home, fromStore(s.serveHolds))
+	callFetch.Handle(home, s.serveHomeFetch)
+	callFingerprints.Handle(home, fromStore(s.serveFingerprints))
+	callPrints.Handle(home, fromStore(s.servePrints))
+	callInventory.Handle(home, fromStore(s.serveInventory))
+	callDecrypt.Handle(home, fromStore(s.serveDecrypt))
+	s.listQuery().Register(s, home)
+	s.pageQuery().Register(s, home)
+	s.loadQuery().Register(s, home)
+	readyQuery.Register(s, home)
+	s.tallyQuery().Register(s, home)
+	s.sharesQuery().Register(s, home)
+
+	callWatch.Handle(partner, rationed(s, s.serveWatch))
+	callFetch.Handle(partner, rationed(s, s.servePartnerFetch))
+	callFetchUrgent.Handle(partner, rationed(s, s.servePartnerFetch))
+	callFetchSummary.Handle(partner, rationed(s, s.servePartnerFetch))
+	callMakeTable.Handle(partner, rationed(s, s.serveMakeTable))
+	callLendable.Handle(partner, s.serveLendable)
+	callHasten.Handle(partner, s.servePartnerHasten)
+	callReceived.Handle(partner, s.serveReceived)
+	callSeal.Handle(partner, s.serveSeal)
+	callFingerprints.Handle(partner, s.serveFingerprints)
+	callInventory.Handle(partner, s.serveInventory)
+}
+
+// Run does the store's background work until ctx ends, then closes its files.
+func (s *Store) Run(ctx context.Context) error {
+	defer context.AfterFunc(ctx, s.stop)()
+	// Only so many lives are kept, so a start that fails before it can meet a peer leaves none. A full
+	// disk must not stop reads. Until a save succeeds, a restart finds this life missing, which is safe.
+	s.saveNotes()
+	var wg sync.WaitGroup
+	for _, loop := range []func(){s.runRepair, s.runImports, s.runJudging, s.runUpkeep, s.runJoinImports, s.runMaps, s.runNotes, s.runAbsolution, s.runHandOver, s.runLosses, s.runRelayed, s.runKnown, s.runCrossChecks, s.runGoverning, s.runRecent, s.runTables, s.runSummaries, s.runComparisons, s.runArrivals, s.runAddress, s.runFormerAddresses, s.runTwoSites, s.runSightings, s.runSaved, s.runSavedFile, s.runPartings, s.runWitnesses, s.noteStart} {
+		wg.Go(loop)
+	}
+	wg.Wait()
+	s.saveNotes()
+	s.picture.Close()
+	s.ledger.Close()
+	return nil
+}
+
+// pause waits for d or for wake, and reports whether the store is still running.
+func pause(ctx context.Context, d time.Duration, wake <-chan struct{}) bool {
+	t := time.NewTimer(d)
+	defer t.Stop()
+	select {
+	case <-t.C:
+	case <-wake:
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}

@@ -1,0 +1,241 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"example.org/entente/internal/cluster/metadata"
+	"example.org/entente/internal/format/block"
+	"example.org/entente/internal/model/frontier"
+	"example.org/entente/internal/model/placement"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/platform/alarm"
+	"example.org/entente/internal/platform/rpc"
+)
+
+// HasHandedOver reports whether a drained store may be retired with no loss.
+func HasHandedOver(state *metadata.State, name string) bool {
+	return slices.ContainsFunc(state.Statements(metadata.HandedOver), func(s metadata.Statement) bool { return s.Network == state.Home() && s.Node == name })
+}
+
+var alarmNotHandedOver = alarm.Declare("not_handed_over", alarm.Ticket)
+
+const handOverPatience = 5 * time.Minute
+
+// strays returns the partitions that a settled map has taken from this store, and of which it still has a copy.
+func (s *Store) strays(l layout) []record.Partition {
+	return partitionsWhere(func(p record.Partition) bool {
+		return l.id() > 0 && !l.holds(s.name, p) && len(s.ledger.Frontier(p)) > 0
+	})
+}
+
+func (s *Store) hasHanded(l layout, p record.Partition) bool {
+	return s.handed[p].Load() == uint64(l.id())
+}
+
+// runHandOver makes sure that no stray is the only copy of anything. A map can settle
+// while this store is away, on the word of a peer that does not know that it was rolled back.
+func (s *Store) runHandOver() {
+	var swapped placement.ID
+	for progressed, said := time.Now(), false; ; {
+		changed, l := s.Board.Changed(), s.layout()
+		var why error
+		left := !l.names(s.name) && (s.drained(l) || len(s.strays(l)) > 0)
+		if left && swapped != l.id() {
+			if why = s.swapDocuments(l); why == nil {
+				swapped = l.id()
+			}
+		}
+		for _, p := range s.strays(l) {
+			if left && swapped != l.id() || s.hasHanded(l, p) || s.ctx.Err() != nil {
+				continue
+			}
+			if err := s.handOver(l, p); err == nil {
+				s.handed[p].Store(uint64(l.id()))
+				progressed = time.Now()
+			} else if why == nil || !errors.Is(err, errSuspect) {
+				why = fmt.Errorf("partition %d: %w", p, err)
+			}
+		}
+		if left {
+			s.noteWithheld(why)
+		}
+		if why == nil && !said && s.ctx.Err() == nil && s.drained(l) && len(s.dueComparisons()) == 0 {
+			// A machine that the store had left before cannot speak for its last one.
+			if !s.AtFormerAddress() {
+				why = s.Board.Publish(s.ctx, metadata.NewStatement(s.Identity, metadata.HandedOver, nil, false))
+			}
+			if said = why == nil; said {
+				s.Log.Info("handed everything over; this store may be switched off and retired")
+			}
+		}
+		if why == nil {
+			progressed = time.Now()
+			s.Alarms.Clear(alarmNotHandedOver, s.name)
+		} else if time.Since(progressed) > handOverPatience {
+			s.Alarms.Raise(alarmNotHandedOver, s.name, "%s cannot hand over %v. Keep its disk, and check those replicas.", s.name, why)
+		}
+		if !pause(s.ctx, time.Second, changed) {
+			return
+		}
+	}
+}
+
+// drained reports whether this store has left the map for good, and is not still to enter it.
+func (s *Store) drained(l layout) bool {
+	_, named := l.now.Store(s.name)
+	return !named && l.id() > 0 && l.settled() && l.id() == s.Board.State().LatestMap().ID
+}
+
+// handOver returns once a majority of a partition's replicas have all that this store has of it.
+func (s *Store) handOver(l layout, p record.Partition) error {
+	req := holdsRequest{Map: l.id(), Spans: s.ledger.Frontier(p).Minus(nil)}
+	_, err := s.quorum(l, req.Spans, nil, func(ctx context.Context, to *peer, _ []int) (receipt, error) {
+		reply, err := to.holds(ctx, req)
+		if err != nil || len(reply.Lacking) == 0 {
+			return reply.Receipt, err
+		}
+		serve := func(span frontier.Span) ([]block.Block, error) { return s.ledger.Serve(span, false) }
+		if err := s.sendLacking(reply.Lacking, serve, func(b block.Block) error {
+			put := putRequest{Map: req.Map}
+			put.add(b)
+			_, err := to.put(ctx, put)
+			return err
+		}); err != nil {
+			return receipt{}, err
+		}
+		s.Log.Info("handed over what a replica lacked", "peer", to.name, "partition", p, "records", frontier.Count(reply.Lacking))
+		if reply, err = to.holds(ctx, req); err == nil && len(reply.Lacking) > 0 {
+			err = errors.New(to.name + " does not hold all that it was sent")
+		}
+		return reply.Receipt, err
+	})
+	return err
+}
+
+// callHolds asks a replica what it lacks of some spans. The receipt is for the rest.
+const callHolds rpc.Method[holdsRequest, holdsReply] = "store/holds"
+
+type holdsRequest struct {
+	From       string // see checkEnds
+	Map        placement.ID
+	Spans      []frontier.Span
+	Fetch      bool   `cbor:",omitempty"` // what it lacks, from the caller
+	Governance uint64 `cbor:",omitempty"` // the caller's, which comes before what is fetched
+}
+
+type holdsReply struct {
+	Lacking []frontier.Span
+	Receipt receipt
+}
+
+func (p *peer) holds(ctx context.Context, req holdsRequest) (holdsReply, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	req.From = p.store.address()
+	return ask(ctx, p, (*peer).dead, callHolds, p.store.serveHolds, req)
+}
+
+func (s *Store) serveHolds(ctx context.Context, req holdsRequest) (reply holdsReply, err error) {
+	if err := s.checkEnds(ctx, req.From); err != nil {
+		return reply, err
+	}
+	if req.Fetch && s.heedImporter(ctx, req.Governance) == nil {
+		_ = s.obtain(ctx, s.peer(rpc.Caller(ctx).Node), req.Spans) // what is still lacking shows below
+	}
+	return s.lookUp(req)
+}
+
+func (s *Store) lookUp(req holdsRequest) (reply holdsReply, err error) {
+	reply.Receipt, err = s.accept(req.Map, req.Spans, func() error {
+		reply.Lacking = s.ledger.Lacks(req.Spans...)
+		return nil
+	})
+	return reply, err
+}
+
+// counted returns the receipt, void for each partition of which something is lacking.
+func (r holdsReply) counted() receipt {
+	r.Receipt.Uncounted = slices.Concat(r.Receipt.Uncounted, partitionsOf(r.Lacking))
+	return r.Receipt
+}
+
+// dropStrays forgets the strays that have been handed over. A summary that has been retired goes to no new replica, so it is compared first.
+func (s *Store) dropStrays() {
+	l := s.layout()
+	strays := slices.DeleteFunc(s.strays(l), func(p record.Partition) bool { return !s.hasHanded(l, p) })
+	if len(strays) == 0 {
+		return
+	}
+	for _, c := range s.dueComparisons() {
+		strays = slices.DeleteFunc(strays, func(p record.Partition) bool { return p == c.Opening.Key.Partition })
+	}
+	s.drop(l, strays)
+}
+
+func (s *Store) drop(l layout, strays []record.Partition) {
+	if len(strays) == 0 || !s.beginDrop(l, strays) {
+		return
+	}
+	s.saveNotes()
+	for _, p := range strays {
+		s.ledger.Drop(p)
+		s.handed[p].Store(0)
+	}
+	s.standing.endDrop(strays)
+}
+
+// beginDrop makes strays old until endDrop, unless the layout has changed. So if the next map brings
+// one back meanwhile, this store acknowledges nothing of it, and has then lost nothing that it did.
+func (s *Store) beginDrop(l layout, strays []record.Partition) bool {
+	st := &s.standing
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	if !l.same(s.layout()) {
+		return false
+	}
+	st.makeOld(strays)
+	st.Dropping = setOf(strays)
+	return true
+}
+
+func (st *standing) endDrop(strays []record.Partition) {
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	for _, p := range strays {
+		st.Old[p], st.Dropping[p] = false, false
+		st.forget(p)
+	}
+}
+
+func (st *standing) isDropping(parts []record.Partition) bool {
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	return slices.ContainsFunc(parts, func(p record.Partition) bool { return st.Dropping[p] })
+}
+
+// runAbsolution lifts the doubt that a lost disk casts on partitions which are not
+// this store's. No refill would, and a later map may bring them here. It first makes
+// sure of the map, as an empty disk may have started with an old one.
+func (s *Store) runAbsolution() {
+	st := &s.standing
+	for pause(s.ctx, time.Second, st.changed.Wait()) {
+		l := s.layout()
+		st.mu.Lock()
+		others := partitionsWhere(func(p record.Partition) bool { return st.Old[p] && !l.holds(s.name, p) })
+		st.mu.Unlock()
+		others = slices.DeleteFunc(others, func(p record.Partition) bool { return len(s.ledger.Frontier(p)) > 0 }) // see dropStrays
+		if len(others) == 0 || len(s.unready(l)) > 0 || s.GatherDocuments(s.ctx) != nil || s.layout().id() != l.id() {
+			continue
+		}
+		st.mu.Lock()
+		for _, p := range others {
+			st.Old[p] = false
+			st.forget(p)
+		}
+		st.mu.Unlock()
+	}
+}

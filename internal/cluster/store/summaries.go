@@ -1,0 +1,201 @@
+package store
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.org/entente/internal/federation/summarysync"
+	"example.org/entente/internal/model/frontier"
+	"example.org/entente/internal/model/placement"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/platform/rpc"
+	"example.org/entente/internal/platform/trust"
+)
+
+func (s *Store) openSummaries() (err error) {
+	s.author = &summarysync.Author{Picture: s.picture, Signer: s.Identity}
+	s.summaries, err = summarysync.Open(summarysync.Config{Disk: s.Disk, Logs: s.ledger, Picture: s.picture, Policy: s.Policy, Later: s.later, Stolen: s.isStolen, Left: s.hasLeft})
+	return err
+}
+
+func (s *Store) isStolen(origin string, id trust.KeyID) bool {
+	key, _ := s.Board.State().Key(origin, id)
+	return key.Stolen
+}
+
+func (s *Store) hasLeft(origin string) bool {
+	state := s.Board.State()
+	return slices.Contains(state.Others(), origin) && !slices.Contains(state.Partners(), origin)
+}
+
+// lookAt brings a partition's picture up to date with its summaries.
+func (s *Store) lookAt(p record.Partition) {
+	for origin := range s.summaries.Origins {
+		s.look(summarysync.Key{Origin: origin, Partition: p})
+	}
+}
+
+// callKeepPieces gives a replica pieces that a home store has checked.
+const callKeepPieces rpc.Method[piecesRequest, receipt] = "store/keep-pieces"
+
+type piecesRequest struct {
+	Map        placement.ID
+	Governance uint64 // the importer's
+	Pieces     []*summarysync.Piece
+	runs       [][]byte // see laidOut; they are not sent
+}
+
+// A laidOut is a piece with a run of its rows, unless it is a patch. So its importer decodes it only once.
+type laidOut struct {
+	*summarysync.Piece
+	run []byte
+}
+
+func (r *piecesRequest) add(p laidOut) {
+	r.Pieces, r.runs = append(r.Pieces, p.Piece), append(r.runs, p.run)
+}
+
+// namesOf returns a span of each piece's partition.
+func namesOf(pieces []*summarysync.Piece) (spans []frontier.Span) {
+	for _, p := range pieces {
+		spans = append(spans, frontier.Span{Log: frontier.Log{Partition: p.Scope.Key.Partition}})
+	}
+	return spans
+}
+
+// putPieces stores pieces on a majority of replicas, this one last.
+func (s *Store) putPieces(all piecesRequest) error {
+	if len(all.Pieces) == 0 {
+		return nil
+	}
+	l := s.layout()
+	_, err := s.quorum(l, namesOf(all.Pieces), func() error { return s.keepLaidOut(all) }, func(ctx context.Context, to *peer, share []int) (receipt, error) {
+		req := piecesRequest{Map: l.id(), Governance: s.Board.Governance()}
+		for _, i := range share {
+			req.Pieces = append(req.Pieces, all.Pieces[i])
+		}
+		if to.storesNothing() {
+			return receipt{}, errNoMajority
+		}
+		ctx, cancel := context.WithTimeout(ctx, time.Minute)
+		defer cancel()
+		return ask(ctx, to, (*peer).storesNothing, callKeepPieces, nil, req)
+	})
+	return err
+}
+
+func (s *Store) serveKeepPieces(ctx context.Context, req piecesRequest) (receipt, error) {
+	if err := s.heedImporter(ctx, req.Governance); err != nil {
+		return receipt{}, err
+	}
+	for _, p := range req.Pieces {
+		s.successionOf(p.Scope.Key.Origin).hear(p.At, true)
+	}
+	return s.accept(req.Map, namesOf(req.Pieces), func() error { return s.keepPieces(req.Pieces) })
+}
+
+// keepLaidOut is keepPieces at their importer.
+func (s *Store) keepLaidOut(req piecesRequest) error {
+	for i, p := range req.Pieces {
+		if rows, err := p.Rows(); err == nil && len(req.runs[i]) > 0 {
+			key := p.Scope.Key
+			defer s.picture.Partition(key.Partition).Expect(key.Origin, rows, req.runs[i])()
+		}
+	}
+	return s.keepPieces(req.Pieces)
+}
+
+func (s *Store) keepPieces(pieces []*summarysync.Piece) error {
+	for _, p := range pieces {
+		s.activity.bulk(frontier.Count(p.Scope.New))
+	}
+	err := s.summaries.Keep(pieces)
+	for _, p := range pieces {
+		s.look(p.Scope.Key)
+		s.judging.deferred[p.Scope.Key.Partition].Store(nil)
+		s.judging.due[p.Scope.Key.Partition].Store(true)
+	}
+	s.judging.wake.Raise()
+	return err
+}
+
+// callPieces asks a replica for what a store with some tip lacks of its chain.
+const callPieces rpc.Method[summarysync.Tip, []*summarysync.Piece] = "store/pieces"
+
+func (s *Store) servePiecesAfter(_ context.Context, tip summarysync.Tip) ([]*summarysync.Piece, error) {
+	return s.summaries.After(tip)
+}
+
+// hearSummaries copies the chains that a peer has and that are better than this store's. Those of partitions
+// that are about to become ready are copied first, as their records are. The others may be on their way, so they wait, and go aside.
+func (r *repairer) hearSummaries(ctx context.Context, aside func(func()), tips []summarysync.Tip) {
+	const onItsWay = time.Second
+	s, l := r.store, r.store.layout()
+	var first, wanted []summarysync.Tip
+	lacked := map[summarysync.Key]time.Time{}
+	for _, theirs := range tips {
+		if !l.holds(s.name, theirs.Key.Partition) {
+			continue
+		}
+		s.successionOf(theirs.Key.Origin).hear(theirs.At, false)
+		own, better := s.summaries.Hear(theirs, s.importPoint(theirs.Key).Imported)
+		if better && !s.ready(l, theirs.Key.Partition) {
+			first = append(first, own)
+		} else if better {
+			since, known := r.lacked[own.Key]
+			if !known {
+				since = time.Now()
+			}
+			if lacked[own.Key] = since; time.Since(since) > onItsWay {
+				wanted = append(wanted, own)
+			}
+		}
+	}
+	r.copyPieces(ctx, first)
+	if r.lacked = lacked; len(wanted) == 0 || s.copyingPieces.Swap(true) {
+		return
+	}
+	r.lacked = nil
+	aside(func() {
+		defer s.copyingPieces.Store(false)
+		r.copyPieces(ctx, wanted)
+	})
+}
+
+// copyPieces takes from the peer what comes after some tips.
+func (r *repairer) copyPieces(ctx context.Context, tips []summarysync.Tip) {
+	const atOnce = 4
+	var g errgroup.Group
+	g.SetLimit(atOnce)
+	for _, own := range tips {
+		g.Go(func() error {
+			ctx, cancel := context.WithTimeout(ctx, time.Minute)
+			defer cancel()
+			pieces, err := ask(ctx, r.peer, (*peer).dead, callPieces, nil, own)
+			if err != nil {
+				return err
+			}
+			return r.store.keepPieces(pieces)
+		})
+	}
+	if err := g.Wait(); err != nil {
+		r.store.Log.Debug("copy a summary", "peer", r.peer.name, "error", err)
+	}
+}
+
+// runSummaries keeps the picture up with the chains, so that reads have little to do.
+func (s *Store) runSummaries() {
+	for pause(s.ctx, 500*time.Millisecond, nil) {
+		l := s.layout()
+		s.summaries.Forget(func(p record.Partition) bool { return !l.holds(s.name, p) && len(s.ledger.Frontier(p)) == 0 })
+		for _, tip := range s.summaries.Tips() {
+			if p := tip.Key.Partition; !s.look(tip.Key).Summary {
+				s.judging.due[p].Store(true)
+				s.judging.wake.Raise()
+			}
+		}
+	}
+}

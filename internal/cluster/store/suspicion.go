@@ -1,0 +1,63 @@
+package store
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"example.org/entente/internal/base/wire"
+	"example.org/entente/internal/cluster/metadata"
+	"example.org/entente/internal/platform/host"
+)
+
+// A store that is away may never return, so the network cannot wait for its word on a clue. It pages, labels
+// every answer, and goes on. If that store comes back with the clue, only a minority of the disks was old.
+
+// suspect publishes a suspicion, unless one stands. It then fails, so that the clue is stored only after one more
+// search: an awaited store that returns meanwhile must not take it from its peers, and then vouch for it.
+func (s *Store) suspect(q *search) error {
+	s.declaring <- struct{}{}
+	defer func() { <-s.declaring }()
+	slices.Sort(q.away)
+	if slices.ContainsFunc(s.Board.State().Suspicions(), func(l metadata.Loss) bool { return slices.Equal(l.Suspicion.Awaited, q.away) }) {
+		return nil
+	}
+	loss := s.rollbackOf(q)
+	// It has a name of its own, so that its end ends nothing else.
+	loss.Disks = []string{fmt.Sprintf("%s/suspicion/%016x", s.name, rand.Uint64())}
+	loss.Suspicion = &metadata.Suspicion{Awaited: q.away, Clue: wire.MustMarshal(q.clue)}
+	s.declare(loss)
+	return errUnexplained
+}
+
+// watchSuspicions answers each that awaits this store as it arrives, which is before a repair can bring the clue.
+func (s *Store) watchSuspicions() {
+	s.Board.BeforeChange(func(was, next *metadata.State) {
+		for _, loss := range next.Suspicions() {
+			var c clue
+			known := slices.ContainsFunc(was.Suspicions(), func(l metadata.Loss) bool { return slices.Equal(l.Disks, loss.Disks) })
+			if !known && slices.Contains(loss.Suspicion.Awaited, s.name) && wire.Unmarshal(loss.Suspicion.Clue, &c) == nil && s.recalls(c) {
+				go s.allay(loss)
+			}
+		}
+	})
+}
+
+// allay ends a suspicion once the peers that this store has shown to be old have had time to hear so.
+func (s *Store) allay(loss metadata.Loss) {
+	for host.Sleep(s.ctx, time.Second) {
+		if s.Informed() && s.Board.Publish(s.ctx, loss.Allay(s.Identity)) == nil {
+			return
+		}
+	}
+}
+
+func describeSuspicion(home string, loss metadata.Loss) string {
+	why := "a device holds a time token that none of its stores recalls, and that is dated after they started. It came from a copy or a former site, or else the stores' clocks are slow"
+	if awaited := loss.Suspicion.Awaited; len(awaited) > 0 {
+		why = fmt.Sprintf("a partner or a device holds something of its own that no store in reach has. If %.200s comes back with it, this ends by itself", strings.Join(awaited, " or "))
+	}
+	return fmt.Sprintf("%s may have been rolled back, and its answers say so: %s. Otherwise: %s", home, why, lossWayOut)
+}

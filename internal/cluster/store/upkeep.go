@@ -1,0 +1,227 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.org/entente/internal/base/threshold"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/platform/rpc"
+	"example.org/entente/internal/storage/logstore"
+)
+
+// The tail is measured in column.Size, which is close to what it takes of memory.
+const (
+	flushTail       = 96 << 20
+	writerTailLimit = 4 * flushTail
+)
+
+func (s *Store) checkTail(limit int64) error {
+	if _, size := s.ledger.Tail(); size > s.Budget.Scale(limit) {
+		return fmt.Errorf("%w: %s takes writes faster than it can pack them", rpc.ErrOverloaded, s.name)
+	}
+	return s.Budget.Room()
+}
+
+// brake delays a write by more the further packing has fallen behind. Senders then
+// slow to this store's pace, and none has to be turned away and send again.
+func (s *Store) brake() {
+	const most = 3 * time.Second
+	from, limit := s.Budget.Scale(3*flushTail/2), s.Budget.Scale(writerTailLimit)
+	if _, size := s.ledger.Tail(); size > from && size <= limit {
+		share := float64(size-from) / float64(limit-from)
+		pause(s.ctx, time.Duration(share*share*float64(most)), nil)
+	}
+}
+
+var (
+	// With time to spare, a log is kept close to its best packing, so that it is
+	// ready whenever the link returns. In a rush each record is repacked few times.
+	atLeisure = logstore.Thrift{Growth: 1.125, Pieces: 2, Drafts: true}
+	inARush   = logstore.Thrift{Growth: 10, Pieces: 2}
+	noJoins   = logstore.Thrift{Pieces: math.MaxInt32}
+)
+
+// upkeep packs, joins, collects, counts, lists and scrubs the ledger, in the gaps of other work.
+type upkeep struct {
+	store *Store
+
+	appended, imported       int64 // at the last look
+	looked, written, arrived time.Time
+	flushed, rushed          time.Time
+	counted, listed          time.Time
+	tidy                     int64 // the ledger's Edits when it last had nothing to join or collect
+	scrubbed                 time.Time
+	scrubs                   int
+	links                    map[string]linkWatch // by partner
+}
+
+func (s *Store) runUpkeep() {
+	now := time.Now()
+	u := upkeep{store: s, looked: now, flushed: now, counted: now, listed: now, scrubbed: now, tidy: -1, links: map[string]linkWatch{}}
+	for wait := time.Duration(0); pause(s.ctx, wait, nil); {
+		worked, err := u.step()
+		switch {
+		case err != nil:
+			s.noteRefusal(err)
+			wait = 2 * time.Second
+		case worked:
+			wait = 0
+		default:
+			wait = 200 * time.Millisecond
+		}
+	}
+	if s.ledger.Unlisted() > 0 && !s.failing() {
+		_ = s.ledger.Checkpoint() // the next start is only slower
+	}
+}
+
+const (
+	quiet      = 2 * time.Second
+	flushEvery = threshold.FlushEvery
+)
+
+func (u *upkeep) look(now time.Time) {
+	const rushRate = 2_000 // records a second; leisure at that rate takes a few percent of a core
+	s := u.store
+	if appended := s.activity.appended.Load(); appended != u.appended {
+		if float64(appended-u.appended) > rushRate*now.Sub(u.looked).Seconds() {
+			u.rushed = now
+		}
+		u.appended, u.written, u.arrived = appended, now, now
+	}
+	if imported := s.activity.imported.Load(); imported != u.imported {
+		u.imported, u.arrived = imported, now
+	}
+	u.looked = now
+}
+
+func (u *upkeep) step() (worked bool, err error) {
+	s, now := u.store, time.Now()
+	u.look(now)
+	u.tendFences(now)
+	if err := s.ledger.Mend(); err != nil {
+		return false, err
+	}
+	s.dropStrays()
+
+	records, size := s.ledger.Tail()
+	merging := s.activity.merging()
+	if size > s.Budget.Scale(flushTail) || records > 0 && !merging && (now.Sub(u.written) > quiet || now.Sub(u.flushed) > flushEvery) {
+		defer s.activity.packing()()
+		flush := s.ledger.Flush
+		if u.flushed = now; now.Sub(u.rushed) < quiet {
+			flush = s.ledger.FlushInHaste
+		}
+		return true, errors.Join(flush(), u.list(now, false))
+	}
+	// Collect may be what makes room for a manifest, so a failure here stops nothing.
+	listErr := u.list(now, !merging && now.Sub(u.arrived) > quiet)
+	if !merging {
+		worked, err = u.atEase(now)
+	}
+	return worked, errors.Join(err, listErr)
+}
+
+// list writes the manifest before a start could have much to do without it.
+func (u *upkeep) list(now time.Time, idle bool) error {
+	const little, much = threshold.LittleUnlisted, threshold.MuchUnlisted
+	if n := u.store.ledger.Unlisted(); n > much || n > little && idle || n > 0 && now.Sub(u.listed) > flushEvery {
+		u.listed = now
+		return u.store.ledger.Checkpoint()
+	}
+	return nil
+}
+
+// atEase does one piece of the work that can wait.
+func (u *upkeep) atEase(now time.Time) (worked bool, err error) {
+	s, rushed := u.store, now.Sub(u.rushed) < quiet
+	thrift, minLive := atLeisure, 0.85
+	if rushed {
+		thrift, minLive = inARush, 0.4
+	}
+	// A status waits for the count, and nobody for the joins.
+	if since := now.Sub(u.counted); !rushed && (since > quiet && now.Sub(u.arrived) > quiet || since > flushEvery) {
+		u.counted = now
+		if err := u.count(); err != nil {
+			return false, err
+		}
+	}
+	if edits := s.ledger.Edits(); edits != u.tidy {
+		if worked, err = u.join(thrift); worked || err != nil {
+			return worked, err
+		}
+		done := s.activity.packing()
+		worked, err = s.ledger.Collect(minLive)
+		if done(); worked || err != nil {
+			return worked, err
+		}
+		if !rushed {
+			u.tidy = edits
+		}
+	}
+	return u.scrub(now)
+}
+
+func (s *Store) uncounted() (n int) {
+	for _, p := range allPartitions() {
+		n += s.ledger.Uncounted(p)
+	}
+	return n
+}
+
+// count brings the tallies up to date, so that a status has little to do.
+func (u *upkeep) count() error {
+	s := u.store
+	var g errgroup.Group
+	g.SetLimit(s.packCores())
+	for _, p := range allPartitions() {
+		if s.ledger.Uncounted(p) > 0 && s.ctx.Err() == nil && !s.activity.merging() {
+			g.Go(func() error {
+				defer s.reserve(streamBytes)()
+				defer s.activity.packing()()
+				_, _, err := s.ledger.Tally(p)
+				return err
+			})
+		}
+	}
+	return g.Wait()
+}
+
+// scrub checks the next partition, if that is due. A start reads no pack, so the first round does not wait.
+func (u *upkeep) scrub(now time.Time) (worked bool, err error) {
+	const scrubEvery = threshold.ScrubEvery // one partition, so all in about an hour
+	first, p := u.scrubs < record.Partitions, record.Partition(u.scrubs)
+	if !first && now.Sub(u.scrubbed) <= scrubEvery {
+		return false, nil
+	}
+	u.scrubbed, u.scrubs = now, u.scrubs+1
+	if u.store.ledger.Scrub(p); first {
+		return true, nil
+	}
+	return false, u.store.ledger.Audit(p)
+}
+
+// join joins home logs until something more pressing comes up.
+func (u *upkeep) join(thrift logstore.Thrift) (bool, error) {
+	s := u.store
+	spans := s.ledger.Joins(thrift, noJoins)
+	var g errgroup.Group
+	g.SetLimit(s.packCores())
+	for i, span := range spans {
+		// A share is done whatever happens, or a long rush would leave nothing but small blocks.
+		if _, size := s.ledger.Tail(); s.ctx.Err() != nil || s.activity.merging() || size > s.Budget.Scale(flushTail) && i > len(spans)/4 {
+			break
+		}
+		g.Go(func() error {
+			defer s.reserve(joinBytes)()
+			defer s.activity.packing()()
+			return s.ledger.Join(span, nil)
+		})
+	}
+	return len(spans) > 0, g.Wait()
+}

@@ -1,0 +1,67 @@
+package store
+
+import (
+	"slices"
+	"time"
+
+	"example.org/entente/internal/cluster/metadata"
+	"example.org/entente/internal/cluster/timekeeper"
+)
+
+// A device holds the time token of its last receipt, and shows it with its next report. So it is a witness of how far the network's disks had got.
+
+// runWitnesses looks into each token that the keeper has been shown and does not recall.
+func (s *Store) runWitnesses() {
+	const again = time.Second
+	open := map[string]timekeeper.Moment{} // by signer
+	for {
+		wake, wait := s.Keeper.Surprised(), time.Hour
+		for signer, m := range s.Keeper.Surprises() {
+			if m.Label().After(open[signer].Label()) {
+				open[signer] = m
+			}
+		}
+		for signer, m := range open {
+			if s.checkToken(signer, m) == nil {
+				delete(open, signer)
+			} else {
+				wait = again
+			}
+		}
+		if !pause(s.ctx, wait, wake) {
+			return
+		}
+	}
+}
+
+// checkToken fails if the token must be looked into again.
+func (s *Store) checkToken(signer string, m timekeeper.Moment) error {
+	state, l := s.Board.State(), s.layout()
+	if !l.names(signer) || slices.ContainsFunc(state.Losses(), func(loss metadata.Loss) bool { return loss.Documents && !m.Label().After(loss.At) }) {
+		return nil
+	}
+	// As a rule the signer recalls it, and nobody else need be asked.
+	q := &search{clue: clue{Moment: &m}, layout: l, signer: signer}
+	if s.carryOut(q, []string{signer}) || len(q.away) == 0 && !q.lacking[signer].Liable || len(state.OpenLosses()) > 0 {
+		return nil
+	}
+	var names []string
+	for _, node := range l.now.Stores {
+		names = append(names, node.Name)
+	}
+	if q.replicas, q.away = [][]string{names}, nil; s.carryOut(q, names) {
+		return nil
+	}
+	// A majority confirmed the moment, but only the signer is sure to have saved it, and new disks know nothing of it.
+	if _, answered := q.lacking[signer]; !answered && !q.byMost(func(r recollection) bool { return r.Liable }) {
+		return errUnexplained
+	}
+	// A copy of the network founds an era of its own. So do stores that are restarted, and then rolled back to before that.
+	if q.lackedByMost() && s.Keeper.Recalls(m) != timekeeper.CutShort && q.startedBy(func(start point) bool {
+		return m.Label().After(timekeeper.Moment{Era: start.Era, MS: start.MS}.Label())
+	}) {
+		_ = s.suspect(q) // there is nothing to store
+		return nil
+	}
+	return s.conclude(q)
+}

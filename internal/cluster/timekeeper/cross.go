@@ -1,0 +1,179 @@
+package timekeeper
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"example.org/entente/internal/base/wire"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/platform/rpc"
+)
+
+const (
+	// crossPeriod is how often the first live member checks the cone of each
+	// partner. The other members do so a tenth as often, in case it cannot.
+	crossPeriod = 30 * time.Second
+	// crossTimeout allows for a thin link with a long queue.
+	crossTimeout = time.Minute
+	// yield is how long the network with the greater name leaves the crossing at
+	// link-up to the other, so that there is usually only one.
+	yield = time.Second
+)
+
+const crossCall rpc.Method[challenge, signedReading] = "time/cross"
+
+// A challenge is what a partner's reading must name, to show when it was taken.
+type challenge struct {
+	_       struct{} `cbor:",toarray"`
+	Nonce   [16]byte
+	Exhibit []byte // the SHA-256 of a meeting's exhibit, or empty
+}
+
+// serveCross signs this network's time. It vouches for nothing in the challenge.
+func (k *Keeper) serveCross(ctx context.Context, c challenge) (signedReading, error) {
+	if len(c.Exhibit) > sha256.Size {
+		return signedReading{}, fmt.Errorf("%w: exhibit hash has %d bytes", rpc.ErrRefused, len(c.Exhibit))
+	}
+	now, err := k.Now(ctx)
+	if err != nil {
+		return signedReading{}, err
+	}
+	body := wire.MustMarshal(reading{
+		Format: format, Asker: rpc.Caller(ctx).Network, Challenge: c,
+		Era: now.Era, Earliest: now.Earliest, Latest: now.Latest,
+	})
+	return signedReading{Body: body, Key: k.c.Identity.KeyID(), Signature: k.c.Identity.Sign(readingPurpose, body)}, nil
+}
+
+// cross makes a round trip to a partner, through the gateway whose turn it is,
+// and records it if it is worth recording. The exhibit may be nil.
+func (k *Keeper) cross(ctx context.Context, partner string, turn int, exhibit []byte) error {
+	gateways := k.c.Routes.Gateways(partner)
+	if len(gateways) == 0 {
+		return fmt.Errorf("%w: no link", rpc.ErrUnavailable)
+	}
+	var c challenge
+	rand.Read(c.Nonce[:])
+	if exhibit != nil {
+		hash := sha256.Sum256(exhibit)
+		c.Exhibit = hash[:]
+	}
+
+	start := time.Now()
+	before, err := k.Now(ctx)
+	if err != nil {
+		return err
+	}
+	call, cancel := context.WithTimeout(ctx, crossTimeout)
+	defer cancel()
+	signed, err := crossCall.Call(call, k.c.Routes.Endpoint(gateways[turn%len(gateways)], partner, ""), c)
+	if err != nil {
+		return err
+	}
+	after, err := k.Now(ctx)
+	if err != nil {
+		return err
+	}
+	if after.Era != before.Era || after.Latest-before.Earliest > (time.Since(start)+time.Second).Milliseconds() {
+		return errors.New("the era changed, or time jumped, during the round trip")
+	}
+
+	state := k.c.Board.State()
+	m := &meeting{Partner: partner, Sent: before.Earliest, Back: after.Latest, Reading: signed, Exhibit: exhibit}
+	r, err := m.reading(state, k.c.Identity.Network)
+	if err != nil {
+		return err
+	}
+	if r.Challenge.Nonce != c.Nonce || !bytes.Equal(r.Challenge.Exhibit, c.Exhibit) {
+		return errors.New("reading answers another challenge")
+	}
+	if exhibit != nil && m.convicts(state, r) != nil {
+		m.Exhibit = nil
+	}
+	e, err := m.open(state, k.key(before.Era))
+	if err != nil {
+		return err
+	}
+	order := k.Order()
+	if _, capped := order.Cap(e.Crossings[0].B); capped {
+		m.Exhibit = nil
+	}
+	if m.Exhibit == nil && !order.Wants(e.Crossings[0]) || state.KeysInDoubt(partner) {
+		return nil
+	}
+	return k.publishAbout(ctx, partner, false, statement{Format: format, Era: before.Era, Meeting: m})
+}
+
+// meetPartners keeps one loop for each network that is or was a partner.
+func (k *Keeper) meetPartners(ctx context.Context) {
+	var loops sync.WaitGroup
+	defer loops.Wait()
+	known := map[string]bool{}
+	for {
+		changed := k.c.Board.Changed()
+		for _, partner := range k.c.Board.State().Partners() {
+			if !known[partner] {
+				known[partner] = true
+				loops.Go(func() { k.keepMeeting(ctx, partner) })
+			}
+		}
+		if !await(ctx, 0, changed, nil) {
+			return
+		}
+	}
+}
+
+// keepMeeting crosses when the link comes up, when the era changes, and now and
+// then. Only members do, each after those before it have had their turn.
+func (k *Keeper) keepMeeting(ctx context.Context, partner string) {
+	var (
+		met      record.Era    // in which this store last crossed over the present link
+		metAt    time.Duration // by its counter, which sees time jump as timers do not
+		owed     time.Time     // since when a crossing has been due
+		failures int
+	)
+	for {
+		routes, tended := k.c.Routes.Changed(), k.tended.Wait()
+		e, _ := k.currentEra()
+		k.mu.Lock()
+		rank := k.rank
+		k.mu.Unlock()
+		period, delay := crossPeriod, time.Duration(rank)*dutyTurn
+		if rank > 0 {
+			period *= 10
+		}
+		if k.c.Identity.Network > partner {
+			delay += yield
+		}
+
+		var wait time.Duration
+		if rank < 0 || len(k.c.Routes.Gateways(partner)) == 0 {
+			met, owed, failures = 0, time.Time{}, 0
+		} else if met != e.ID || k.c.Clock.Mono()-metAt > period {
+			if owed.IsZero() {
+				owed = time.Now()
+			}
+			if failures > 0 {
+				delay += min(pollGap<<min(failures, 16), period)
+			}
+			if wait = delay - time.Since(owed); wait <= 0 {
+				if err := k.cross(ctx, partner, failures, nil); err != nil {
+					k.c.Log.Debug("cross", "partner", partner, "error", err)
+					owed, wait = time.Now(), pollGap
+					failures++
+				} else {
+					met, metAt, owed, failures = e.ID, k.c.Clock.Mono(), time.Time{}, 0
+				}
+			}
+		}
+		if !await(ctx, wait, routes, tended) {
+			return
+		}
+	}
+}

@@ -1,0 +1,114 @@
+package timekeeper
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"maps"
+	"time"
+
+	"example.org/entente/internal/base/wire"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/platform/host"
+)
+
+// FileName is the keeper's one file: a memory in CBOR, then its CRC-32. No clock
+// outlives its process, so the file holds only what stays true for ever.
+const FileName = "time"
+
+// format is the version of the file, of statements and of signed readings.
+const format = 1
+
+const (
+	// saveGap is the least time between saves. After a power cut, the old era's
+	// last reports, this many, are not provably earlier than the new era's first.
+	saveGap = time.Second
+	// idleSaveGap is how far an era may run on unsaved while nothing is stamped. With a poll's period it is within tokenLead.
+	idleSaveGap = 4 * time.Second
+)
+
+type memory struct {
+	Format int
+	Era    *era
+	Floor  *time.Duration
+	Claims map[string]map[record.Era]int32
+	// Reached has the floors of the last eras, by which a store knows its own tokens.
+	Reached map[record.Era]time.Duration `cbor:",omitempty"`
+}
+
+func withChecksum(b []byte) []byte { return binary.BigEndian.AppendUint32(b, crc32.ChecksumIEEE(b)) }
+
+func (k *Keeper) recall() error {
+	b, err := host.ReadFile(k.c.Disk, FileName)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	n := len(b) - crc32.Size
+	if n < 0 || crc32.ChecksumIEEE(b[:n]) != binary.BigEndian.Uint32(b[n:]) {
+		k.c.Log.Warn("the time file is damaged; the other stores hold what it held")
+		return nil
+	}
+	var m memory
+	if err := wire.Unmarshal(b[:n], &m); m.Format != format {
+		return fmt.Errorf("it has format %d, and this program reads %d", m.Format, format)
+	} else if err != nil {
+		return err
+	}
+	if m.Claims != nil {
+		k.claims = m.Claims
+	}
+	maps.Copy(k.reached, m.Reached)
+	if m.Era != nil {
+		k.current = k.trackOf(*m.Era)
+		if m.Floor != nil {
+			k.current.raiseFloor(*m.Floor)
+			k.noteFloor()
+			k.recalled = append(k.recalled, mark{m.Era.ID, *m.Floor})
+		}
+		k.recalled = append(k.recalled, m.Era.After...)
+	}
+	return nil
+}
+
+// remember saves in the background, so that a slow or full disk delays no stamp.
+func (k *Keeper) remember(ctx context.Context) {
+	var saved time.Duration
+	for running := true; running; {
+		running = await(ctx, 0, k.wantSave, k.tended.Wait())
+		k.mu.Lock()
+		k.noteFloor()
+		m, floor := memory{Format: format, Claims: k.claims, Reached: k.reached}, saved
+		if t := k.current; t != nil {
+			m.Era = new(t.era)
+			if t.hasFloor {
+				floor = t.floor
+				m.Floor = &floor
+			}
+		}
+		var b []byte
+		if k.unsaved || floor-saved > idleSaveGap || !running && floor != saved {
+			b, k.unsaved = wire.MustMarshal(m), false
+		}
+		k.mu.Unlock()
+		if b == nil {
+			continue
+		}
+		gap := saveGap
+		err := host.WriteFile(k.c.Disk, FileName, withChecksum(b))
+		k.mu.Lock()
+		if err != nil {
+			k.c.Log.Warn("save the time file", "error", err)
+			k.unsaved, gap = true, 10*saveGap
+		} else if m.Floor != nil {
+			k.onDisk = mark{m.Era.ID, floor}
+		}
+		k.mu.Unlock()
+		saved = floor
+		host.Sleep(ctx, gap)
+	}
+}

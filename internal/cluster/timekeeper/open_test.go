@@ -1,0 +1,49 @@
+package timekeeper
+
+import (
+	"testing"
+	"time"
+
+	"example.org/entente/internal/testkit/knownissue"
+)
+
+func TestASoleStoreThatFrozeInACutGivesNoFalseOrder(t *testing.T) {
+	t.Parallel()
+	simulate(t, 1, []int{1, 1}, func(w *world) {
+		ours, theirs := w.sites[0].stores[0], w.sites[1].stores[0]
+		ours.now()
+		theirs.now()
+		w.link(ours.site, theirs.site, true)
+		time.Sleep(10 * time.Second)
+		w.link(ours.site, theirs.site, false)
+		theirs.setRate(0)
+		w.advance(time.Hour)
+		theirs.setRate(1)
+		first := ours.now()
+		time.Sleep(time.Minute)
+		second := theirs.now()
+		floor, related := w.order().Floor(first.era, first.Earliest, second.era)
+		knownissue.Shows(w.t, "faulty-clock-bends-an-era", related && floor > second.Latest, "the earlier reading is provably later, by %d ms", floor-second.Latest)
+		w.locked(func() { w.seen = nil }) // checkOrder would find the same
+	})
+}
+
+// The healthy clocks drift apart between polls, and the faulty one passes from behind both to ahead of both.
+func TestOneFaultyClockOfThreeStretchesNoGap(t *testing.T) {
+	t.Parallel()
+	simulate(t, 1, []int{3}, func(w *world) {
+		stores := w.sites[0].stores
+		stores[0].now()
+		time.Sleep(10 * time.Second)
+		stores[0].setRate(0.99991)
+		stores[1].setRate(1.00009)
+		stores[2].setRate(0.99991)
+		w.advance(time.Hour)
+		first := stores[0].now()
+		w.locked(func() { stores[2].count += stores[1].countLocked() - stores[0].countLocked() })
+		second := stores[1].now()
+		gap, truth := time.Duration(second.Earliest-first.Latest)*time.Millisecond, second.returned-first.called
+		knownissue.Shows(w.t, "faulty-clock-bends-an-era", first.era == second.era && gap > 2*truth, "a gap of at most %v is called at least %v", truth, gap)
+		w.locked(func() { w.seen = nil }) // checkOrder would find the same
+	})
+}

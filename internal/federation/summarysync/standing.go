@@ -1,0 +1,221 @@
+package summarysync
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	format "example.org/entente/internal/format/summary"
+	"example.org/entente/internal/model/frontier"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/verdict"
+	"example.org/entente/internal/model/watermark"
+	"example.org/entente/internal/platform/trust"
+)
+
+// standing is what the picture has been told of a slot's chain.
+type standing struct {
+	losses  int
+	reached watermark.Point // by the records alone, as a retired chain showed
+
+	inPicture bool
+	began     watermark.Point   // the import point when it first stood
+	outdated  bool              // its rows are marked as made under a treaty that set more aside
+	links     int               // of the chain, that have been stood in
+	beside    frontier.Frontier // the chain's cut, and what has been put beside it
+	noted     frontier.Frontier // some records that wait beside it
+	notedAt   time.Time         // since when, or when they were last called overdue
+	called    int               // how many have been called so
+	policy    *verdict.Policy   // one under which the chain was made, if any has been in force here
+	turns     int
+}
+
+// A Standing is what a store knows of a partition by itself.
+type Standing struct {
+	Imported watermark.Point // read before the call
+	Losses   int             // rises whenever the logs may have shrunk
+}
+
+// mostBeside bounds the records that wait for a patch, in one partition.
+const mostBeside = 1 << 16
+
+// Look brings the picture of a partition up to date with its chain and its logs, and says how far it then reflects
+// the origin. Turns rises when rows are taken away with no records to replace them, which spoils any read under way.
+func (h *Holder) Look(key Key, st Standing) (_ watermark.Picture, turns int) {
+	s := h.slot(key)
+	if s == nil {
+		return watermark.Imported(st.Imported), 0
+	}
+	defer s.take()()
+	p := h.look(key, s, st)
+	s.last.Store(&sight{p, st.Losses})
+	return p, s.turns
+}
+
+// Glance is what Look last said, or the import point if that says more. It never waits, and is for reports that show no verdict.
+func (h *Holder) Glance(key Key, st Standing) (watermark.Picture, int) {
+	if s := h.slot(key); s != nil {
+		if last := s.last.Load(); last != nil && last.losses == st.Losses && (last.Summary || h.Later(key.Origin, last.All, st.Imported)) {
+			return last.Picture, 0
+		}
+	}
+	return watermark.Imported(st.Imported), 0
+}
+
+func (h *Holder) look(key Key, s *slot, st Standing) watermark.Picture {
+	if st.Losses > s.losses {
+		s.losses, s.reached, s.links = st.Losses, watermark.Point{}, 0
+		s.ended.Store(nil)
+	}
+	floor := func() watermark.Point {
+		if h.Later(key.Origin, s.reached, st.Imported) {
+			return s.reached
+		}
+		return st.Imported
+	}
+	c := s.chain.Load()
+	if c == nil {
+		return watermark.Imported(floor())
+	}
+	held, now := h.Logs.Frontier(key.Partition).Only(key.Owns), h.basis(key.Origin)
+	lacking := c.cut.Minus(held)
+	if c.Basis == now.basis {
+		s.policy = now.policy
+	}
+	stolen := slices.ContainsFunc(c.signers, func(signer trust.KeyID) bool { return h.Stolen(key.Origin, signer) })
+	if s.links == 0 {
+		s.began = floor()
+	}
+	if outdated := slices.ContainsFunc(c.links, func(l link) bool { return !now.suffices(l.basis) }); outdated != s.outdated {
+		s.outdated, s.links = outdated, 0
+	}
+	pointless := c.At == watermark.Point{}
+	passed := pointless && floor() != s.began || !pointless && !h.Later(key.Origin, c.At, floor())
+	switch {
+	case len(lacking) == 0:
+		if st.Losses == s.losses && h.Later(key.Origin, c.At, s.reached) {
+			s.reached = c.At
+		}
+	// An origin that has lost records, or has left, will never send all of the cut.
+	case stolen || passed || h.Left(key.Origin) || h.stand(key, s, c, held) != nil:
+		s.turns++
+	default:
+		h.review(key, s, c)
+		p := watermark.Imported(floor())
+		if c.Basis != now.basis || pointless {
+			p = watermark.Picture{}
+		} else if len(held.Lacks(c.Opening.Base...)) == 0 && c.Tiers&Urgent != 0 {
+			if p.Urgent = c.At; c.Tiers == All {
+				_, p.All = c.reach()
+			}
+		}
+		p.Summary, p.ToCome = true, int64(frontier.Count(lacking))
+		return p
+	}
+	h.Picture.Partition(key.Partition).Retire(key.Origin)
+	s.inPicture = false
+	s.ended.Store(c)
+	h.setAside(s)
+	return watermark.Imported(floor())
+}
+
+var errCrowded = errors.New("too many records lie beyond the cut")
+
+// stand tells the picture of the pieces and records that are new to it.
+func (h *Holder) stand(key Key, s *slot, c *Chain, held frontier.Frontier) error {
+	part := h.Picture.Partition(key.Partition)
+	if s.links == 0 && s.inPicture {
+		part.Retire(key.Origin)
+		s.turns++
+	}
+	if frontier.Count(held.Minus(c.cut)) > mostBeside {
+		return errCrowded
+	}
+	anew := s.links < len(c.links)
+	if anew {
+		s.beside, _ = c.reach()
+		s.called = 0
+	}
+	spans := held.Minus(s.beside)
+	if !anew && len(spans) == 0 {
+		return nil
+	}
+	beside, err := h.recordsOf(spans)
+	if err != nil {
+		return err
+	}
+	if s.beside, s.inPicture = frontier.Of(s.beside.Spans(), spans), true; !anew {
+		return part.StandIn(key.Origin, nil, beside, false)
+	}
+	for ; s.links < len(c.links); s.links++ {
+		var rows *format.Rows
+		p, err := h.files.read(c.links[s.links].place)
+		if err == nil {
+			rows, err = p.Rows()
+		}
+		if err == nil && s.outdated {
+			rows = rows.Outdated()
+		}
+		if err == nil {
+			err = part.StandIn(key.Origin, rows, beside, true)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// review tells the picture once some record has lain beside the rows for longer than any round of patches takes.
+func (h *Holder) review(key Key, s *slot, c *Chain) {
+	cut, _ := c.reach()
+	beside := s.beside.Minus(cut)
+	if len(s.noted.Minus(cut)) == 0 {
+		s.noted, s.notedAt = frontier.Of(beside), time.Now()
+	}
+	// Each call reads all that waits, and leaves a layer until the next patch.
+	n := frontier.Count(beside)
+	if n > s.called && time.Since(s.notedAt) > latestPatch && h.Picture.Partition(key.Partition).Overdue(key.Origin) == nil {
+		s.called, s.notedAt = n, time.Now()
+	}
+}
+
+// recordsOf returns the records of some spans, and any others of their blocks. One of the cut can only queue its fact.
+func (h *Holder) recordsOf(spans []frontier.Span) (records []record.Record, err error) {
+	for _, span := range spans {
+		err = cmp.Or(err, h.Logs.Replay(span, func(got frontier.Span, things func(func([]record.Record) bool) error) error {
+			if got.Len() > mostBeside {
+				return errCrowded
+			}
+			return things(func(run []record.Record) bool { records = append(records, run...); return true })
+		}))
+	}
+	return records, err
+}
+
+// Forget gives up the chains of the partitions that the store no longer holds.
+func (h *Holder) Forget(gone func(record.Partition) bool) {
+	for key, s := range h.slots {
+		if !h.InUse(key) || !gone(key.Partition) {
+			continue
+		}
+		release := s.take()
+		h.Picture.Partition(key.Partition).Retire(key.Origin)
+		s.inPicture, s.turns = false, s.turns+1
+		s.last.Store(nil)
+		for h.setAside(s); len(s.due) > 0; {
+			h.release(s, 0)
+		}
+		release()
+	}
+}
+
+// setAside ends a slot's chain, and leaves it to be compared with the records.
+func (h *Holder) setAside(s *slot) {
+	if c := s.chain.Swap(nil); c != nil {
+		s.due = append(s.due, Due{Chain: c, policy: s.policy, since: time.Now()})
+	}
+	s.waiting.Store(int32(len(s.due)))
+	s.links, s.policy = 0, nil
+}

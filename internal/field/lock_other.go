@@ -1,8 +1,0 @@
-//go:build !unix
-
-package field
-
-import "os"
-
-// releaseLock is not needed where closing a file ends its lock.
-func releaseLock(*os.File) {}

@@ -1,0 +1,90 @@
+package block
+
+import (
+	"fmt"
+	"math/bits"
+
+	"golang.org/x/mod/sumdb/tlog"
+
+	"example.org/entente/internal/format/column"
+	"example.org/entente/internal/platform/trust"
+)
+
+// A Joint places a block among several that one signature covers, which is over the root of a
+// Merkle tree of their checkpoints. New reports cross a few to a block, and a signature for
+// each would be three quarters of their bytes. The receiver works out every block's Joint, so
+// none crosses that link, and each block can still be relayed or shown as evidence alone.
+type Joint struct {
+	_             struct{} `cbor:",toarray"`
+	Place, Blocks int64
+	Root          tlog.Hash
+	Proof         []tlog.Hash
+}
+
+// text returns what is signed: the origin, the number of blocks and the root in base64, each on its own line.
+func (j *Joint) text(origin string) []byte {
+	return fmt.Appendf(nil, "%s\n%d\n%s\n", origin, j.Blocks, j.Root)
+}
+
+func (j *Joint) check(checkpoint []byte) error {
+	return checkLeaf(j.Proof, j.Blocks, j.Root, j.Place, checkpoint)
+}
+
+// checkLeaf checks an audit path. It bounds the count of leaves, since tlog never returns from one over 2^62.
+func checkLeaf(proof []tlog.Hash, leaves int64, root tlog.Hash, place int64, leaf []byte) error {
+	if leaves > column.MaxRecords {
+		return fmt.Errorf("no tree has %d leaves", leaves)
+	}
+	return tlog.CheckRecord(proof, leaves, root, place, tlog.RecordHash(leaf))
+}
+
+// A JointSeal is what the seals of a bundle's blocks have in common.
+type JointSeal struct {
+	_         struct{} `cbor:",toarray"`
+	Key       trust.KeyID
+	Signature []byte
+}
+
+// checkpoints returns the digests of some sets, and the leaves of their joint tree.
+func checkpoints(sets []Set) (digests []Digest, leaves []tlog.Hash) {
+	for _, s := range sets {
+		d := s.Digest()
+		digests, leaves = append(digests, d), append(leaves, tlog.RecordHash(d.Checkpoint(s.Span)))
+	}
+	return digests, leaves
+}
+
+func signJointly(sets []Set, by Signer) *JointSeal {
+	_, leaves := checkpoints(sets)
+	all := Joint{Blocks: int64(len(sets)), Root: rootOf(leaves)}
+	return &JointSeal{Key: by.KeyID(), Signature: by.Sign(jointPurpose, all.text(sets[0].Span.Log.Origin))}
+}
+
+// divide returns a seal for each of the sets that were signed.
+func (j *JointSeal) divide(sets []Set) []*Seal {
+	digests, leaves := checkpoints(sets)
+	joints, seals := make([]Joint, len(sets)), make([]*Seal, len(sets))
+	root := proveAll(leaves, joints)
+	for i := range joints {
+		joints[i].Place, joints[i].Blocks, joints[i].Root = int64(i), int64(len(sets)), root
+		seals[i] = &Seal{Digest: digests[i], Key: j.Key, Signature: j.Signature, Joint: &joints[i]}
+	}
+	return seals
+}
+
+// proveAll is rootOf, and gives each leaf its audit path on the way.
+func proveAll(leaves []tlog.Hash, joints []Joint) tlog.Hash {
+	if len(leaves) == 1 {
+		return leaves[0]
+	}
+	n := 1 << (bits.Len(uint(len(leaves)-1)) - 1)
+	left, right := proveAll(leaves[:n], joints[:n]), proveAll(leaves[n:], joints[n:])
+	for i := range joints {
+		sibling := right
+		if i >= n {
+			sibling = left
+		}
+		joints[i].Proof = append(joints[i].Proof, sibling)
+	}
+	return tlog.NodeHash(left, right)
+}

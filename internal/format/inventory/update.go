@@ -1,0 +1,76 @@
+package inventory
+
+import (
+	"bytes"
+	"compress/flate"
+	"fmt"
+	"io"
+	"slices"
+
+	"example.org/entente/internal/base/wire"
+	"example.org/entente/internal/model/frontier"
+)
+
+// maxPlain bounds an update's spans once expanded. That is about a million.
+const maxPlain = 32 << 20
+
+// An Update is an inventory, for someone who holds an earlier one. It lists
+// only the lives that may have changed, so that of an idle network is its head.
+type Update struct {
+	_     struct{} `cbor:",toarray"`
+	Head  Head
+	Spans []byte // CBOR, deflated
+}
+
+func (v *Inventory) frontier() frontier.Frontier {
+	f := make(frontier.Frontier, len(v.Spans))
+	for i, s := range v.Spans {
+		f[i] = frontier.NewEntry(s.Log, frontier.Ranges{s.Range})
+	}
+	return f
+}
+
+// Summary describes the inventory's spans to someone who may have a later one.
+func (v *Inventory) Summary() frontier.Summary { return v.frontier().Summary() }
+
+// Beyond returns the update for the holder of a Summary.
+func (v *Inventory) Beyond(theirs frontier.Summary) *Update {
+	u := &Update{Head: v.Head}
+	if spans := v.frontier().Beyond(theirs); len(spans) > 0 {
+		var packed bytes.Buffer
+		w, _ := flate.NewWriter(&packed, flate.DefaultCompression) // the level is valid, and a buffer cannot fail
+		_, _ = w.Write(wire.MustMarshal(spans))
+		_ = w.Close()
+		u.Spans = packed.Bytes()
+	}
+	return u
+}
+
+// Apply returns the updated inventory, which is still to be verified. That fails
+// if the network has since lost a whole life; ask again with no summary.
+func (v *Inventory) Apply(u *Update) (*Inventory, error) {
+	next := &Inventory{Subject: v.Subject, Head: u.Head, Spans: v.Spans}
+	if len(u.Spans) == 0 {
+		return next, nil
+	}
+	var spans []frontier.Span
+	plain, err := io.ReadAll(io.LimitReader(flate.NewReader(bytes.NewReader(u.Spans)), maxPlain))
+	if err == nil {
+		err = wire.Unmarshal(plain, &spans)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read an inventory of at most %d MiB: %w", maxPlain>>20, err)
+	}
+	changed := map[frontier.Life]bool{}
+	for _, s := range spans {
+		changed[s.Log.Life] = true
+	}
+	for _, s := range v.Spans {
+		if !changed[s.Log.Life] {
+			spans = append(spans, s)
+		}
+	}
+	slices.SortFunc(spans, compareSpans)
+	next.Spans = spans
+	return next, nil
+}

@@ -1,0 +1,171 @@
+package verdict
+
+import (
+	"slices"
+
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/treaty"
+)
+
+// A Judge holds the scratch space for deciding facts, so that a verdict on an
+// ordinary fact allocates nothing. The zero value is ready. A Judge is not safe
+// for concurrent use, and keeps room for the largest fact it has seen.
+type Judge struct {
+	// SameID, if set, spares the ids of retries. It takes two claims of one session and
+	// sequence number, and may report that they have one id only if they do.
+	SameID func(i, k int) bool
+
+	fact
+	now, then hearing // under the treaty in force, and under an earlier one
+	inputs    []Input // by claim; those of now
+
+	// For steps 1 to 3.
+	rule       *treaty.Rule
+	seen       []slot
+	claimsSeen uint32  // see slot
+	crowd      []int32 // the claims whose witness has more than one of their lineage
+	own        []int32 // those of the witness in hand
+	odd        []int32 // those that may not be reports that stand
+	told       []int32 // the inputs of the stream in hand
+	proofs     []int32 // those that are not outnumbered
+	copies     []identified
+	search     search
+
+	summarized []int32 // the entries and answers of rows
+	row        Row
+	besideRows
+}
+
+// A fact is what every stage reads. Lists name its claims and entries by index.
+type fact struct {
+	policy          *Policy
+	kind, attribute string
+	claims          []Claim
+	idOf            func(i int) record.ID
+	entries         []entry // by claim
+	live            []int32
+	eras            eras
+	later           horizon // for whichever set is in hand
+}
+
+// Decide returns the verdict on a fact. Claims may come in any order, and any
+// number of times. idOf returns the ID of claims[i]; it is called only where
+// sequence numbers tie, and for facts that have rulings. The entries of a Row may
+// stand in for a network's claims; idOf then returns the ID of the Entry.
+func (j *Judge) Decide(p *Policy, thing, attribute string, claims []Claim, idOf func(i int) record.ID) Verdict {
+	j.begin(p, thing, attribute, claims, idOf)
+	j.findEntries()
+	j.findLive()
+	v := j.decideLive()
+	if len(j.summarized) > 0 {
+		v = j.weighBeside(thing, v)
+	}
+	j.claims, j.idOf = nil, nil
+	return v
+}
+
+// Eras returns the number of eras in which the claims of the last fact lay.
+func (j *Judge) Eras() int { return len(j.eras.here) }
+
+func (j *Judge) begin(p *Policy, thing, attribute string, claims []Claim, idOf func(i int) record.ID) {
+	if p != j.policy {
+		j.policy = p
+		j.eras.reset(p.Order)
+	}
+	j.kind, j.attribute, j.claims, j.idOf = record.KindOf(thing), attribute, claims, idOf
+	j.now.begin(&j.fact, p.terms)
+	j.rule, j.inputs = j.now.rule, j.now.inputs
+	j.read()
+}
+
+// findLive drops the entries that are cold under every treaty that has been in force.
+func (j *Judge) findLive() {
+	for _, t := range j.policy.past {
+		j.then.begin(&j.fact, t)
+		j.then.findLive()
+		for _, i := range j.live {
+			j.entries[i].lasts = true
+		}
+	}
+	j.now.findLive()
+}
+
+// decideLive is steps 4 to 10.
+func (j *Judge) decideLive() Verdict {
+	v := Verdict{Inputs: j.inputs}
+	j.now.hear(&v)
+	for _, t := range j.policy.past {
+		if j.then.begin(&j.fact, t); j.then.anyWarns() {
+			j.hearAgain(false)
+			j.now.heed(&j.then, &v)
+		}
+	}
+	if len(j.now.weak) > 0 && j.now.showsNoHazard(&v) {
+		j.then.begin(&j.fact, j.policy.terms)
+		j.hearAgain(true)
+		j.now.heedRestored(&j.then)
+	}
+	j.now.conclude(&v, len(j.summarized) > 0 && j.incomplete(&v))
+	return v
+}
+
+// hearAgain takes the live entries through a second hearing, which has begun.
+func (j *Judge) hearAgain(restores bool) {
+	j.then.forget()
+	j.then.restores = restores
+	j.then.hear(new(Verdict))
+}
+
+// conclude gives a verdict its rank and concern. It may be called again, to say that it is incomplete.
+func (h *hearing) conclude(v *Verdict, incomplete bool) {
+	h.reasons |= when(incomplete, ReasonIncompleteSummary)
+	h.rank(v)
+	v.Concern = h.concern(v)
+}
+
+// resize gives a slice a length, with whatever it held before or else zeros. Unless it grows, it writes no pointer.
+func resize[T any](s *[]T, n int) {
+	if n > cap(*s) {
+		*s = make([]T, n, n+n/4)
+	}
+	*s = (*s)[:n]
+}
+
+// count is 1 for true, and compiles without a branch.
+func count(b bool) int {
+	if b {
+		return 1
+	}
+	return 0
+}
+
+// either chooses between two numbers, and compiles without a branch.
+func either(first bool, a, b int64) int64 {
+	if first {
+		b = a
+	}
+	return b
+}
+
+// cutFunc splits a sorted list after its first run of members that are alike.
+func cutFunc[T any](list []T, alike func(a, b T) bool) (run, rest []T) {
+	n := 1
+	for n < len(list) && alike(list[0], list[n]) {
+		n++
+	}
+	return list[:n], list[n:]
+}
+
+// cut is cutFunc for a list of claims.
+func (f *fact) cut(list []int32, alike func(a, b *Claim) bool) (run, rest []int32) {
+	return cutFunc(list, func(a, b int32) bool { return alike(&f.claims[a], &f.claims[b]) })
+}
+
+// keepOrAll drops members from a list, in place and in order, unless that would
+// leave none. Only crossings that contradict each other make every claim the earlier.
+func keepOrAll[T any](list []T, drop func(T) bool) []T {
+	if !slices.ContainsFunc(list, func(x T) bool { return !drop(x) }) {
+		return list
+	}
+	return slices.DeleteFunc(list, drop)
+}

@@ -1,0 +1,230 @@
+package verdict
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/treaty"
+)
+
+// Only names show which of an issuer's bulletins is the newer, since an old one can be told at any time.
+// So each series is first brought down to its last words. The time of telling then orders those, and lifts none.
+
+// A place is where its name puts a bulletin: in which series, and how far along it.
+type place struct {
+	series  string
+	form    uint8
+	loaded  bool // an earlier importer named it as it told it, so it comes after its folder's editions
+	edition record.Edition
+	serial  uint64
+}
+
+// The forms of a series.
+const (
+	oneName = iota
+	bySerial
+	byEdition
+)
+
+func placeOf(name string) place {
+	if record.IsLoaded(name) && !strings.Contains(name[len(record.Folder(name)):], "@") {
+		return place{series: record.Folder(name), form: byEdition, loaded: true}
+	} else if edition, dated := record.EditionOf(name); dated {
+		return place{series: edition.Series, form: byEdition, edition: edition}
+	} else if series, serial, numbered := record.SerialOf(name); numbered {
+		return place{series: series, form: bySerial, serial: serial}
+	}
+	return place{series: name}
+}
+
+func sameSeries(a, b bulletin) bool { return a.series == b.series && a.form == b.form }
+func samePlace(a, b bulletin) bool  { return a.place == b.place }
+
+// byPlace sorts by series, then from the newest name down, and then from the least cautious value up.
+func (h *hearing) byPlace(a, b bulletin) int {
+	return cmp.Or(strings.Compare(a.series, b.series), cmp.Compare(a.form, b.form), count(b.loaded)-count(a.loaded),
+		b.edition.Compare(a.edition), cmp.Compare(b.serial, a.serial), h.values[b.telling].Compare(&h.values[a.telling]), h.byMessage(a.telling, b.telling))
+}
+
+// lastWords is steps 4.3 and 4.4, for one issuer's bulletins that are no listings, and what has been retold of them.
+func (h *hearing) lastWords(issued []bulletin) []bulletin {
+	slices.SortFunc(issued, h.byPlace)
+	words := issued[:0]
+	var series []bulletin
+	for rest := issued; len(rest) > 0; {
+		series, rest = cutFunc(rest, sameSeries)
+		for class := 0; class < len(h.terms.Classes) && len(series) > 1; class++ {
+			h.endInSeries(series, int8(class))
+		}
+		for _, b := range series {
+			if b.retold && !b.ended {
+				h.setOutOfTurn(b)
+			}
+		}
+		words = append(words, keepOrAll(slices.DeleteFunc(series, func(b bulletin) bool { return b.retold }), func(b bulletin) bool { return b.ended })...)
+	}
+	for class := range h.rule.CredibleClass + 1 {
+		h.findLifters(words, class)
+	}
+	h.endEarlier(words)
+	h.flagNewerNames(words)
+	return slices.DeleteFunc(words, isOut)
+}
+
+func isOut(b bulletin) bool { return b.out }
+
+// endInSeries is step 4.3, for those of a sorted series that have one teller class.
+func (h *hearing) endInSeries(series []bulletin, class int8) {
+	all, undisputed, newest := &h.later, &h.undisputed, (*bulletin)(nil)
+	all.reset()
+	undisputed.reset()
+	var peers []bulletin
+	for rest := series; len(rest) > 0; {
+		peers, rest = cutFunc(rest, samePlace)
+		for k, y := range peers {
+			if y.teller < class || y.retold {
+				continue
+			}
+			if all.add(y.era, y.earliest); y.disputed {
+				continue
+			}
+			if undisputed.add(y.era, y.earliest); newest == nil && hasEdition(y) {
+				newest = &peers[k]
+			}
+		}
+		for k, x := range peers {
+			switch {
+			case x.teller != class:
+			case x.retold:
+				peers[k].ended = h.leads(all, x)
+			default:
+				// An all-clear that is dated far ahead must not silence its issuer.
+				revised := newest != nil && newest.edition != x.edition && (!h.warns(x) || h.warns(*newest) || h.eras.lead(&h.entries[x.telling].span, &newest.span) == 0)
+				peers[k].ended = revised || h.leads(undisputed, x)
+			}
+		}
+	}
+}
+
+// findLifters begins step 4.4, for the last words that have one teller class, or any credible one.
+func (h *hearing) findLifters(words []bulletin, class int) {
+	guards := func(x bulletin) bool { return int(x.teller) >= class && h.withholds(x) }
+	var gravest *bulletin
+	for k, x := range words {
+		if guards(x) && (gravest == nil || h.values[x.telling].Compare(&h.values[gravest.telling]) < 0) {
+			gravest = &words[k]
+		}
+	}
+	if gravest == nil {
+		return
+	}
+	later := h.horizonWhere(words, func(x bulletin) bool { return guards(x) && !h.lifts(x, *gravest) })
+	for k, y := range words {
+		if min(int(y.teller), h.rule.CredibleClass) == class && h.lifts(y, *gravest) {
+			if words[k].out = true; !h.leads(later, y) {
+				h.setOutOfTurn(y)
+			}
+		}
+	}
+}
+
+// endEarlier goes on with it.
+func (h *hearing) endEarlier(words []bulletin) {
+	for class := range int8(len(h.terms.Classes)) {
+		later := h.horizonWhere(words, func(y bulletin) bool { return y.teller >= class && !y.out })
+		for k, x := range words {
+			if x.teller == class {
+				words[k].ended = h.leads(later, x)
+			}
+		}
+	}
+	if slices.ContainsFunc(words, func(b bulletin) bool { return !b.ended && !b.out }) { // see keepOrAll
+		for k, x := range words {
+			words[k].out = x.out || x.ended
+		}
+	}
+}
+
+// flagNewerNames ends it, for sorted words. One that has no vote stays in sight if its name puts it after one that has.
+func (h *hearing) flagNewerNames(words []bulletin) {
+	var series []bulletin
+	for rest := words; len(rest) > 0; {
+		series, rest = cutFunc(rest, sameSeries)
+		oldest, valued := 0, 0 // the last that is left, and the last such that is not null
+		for k, b := range series {
+			oldest, valued = max(oldest, when(!b.out, k)), max(valued, when(!b.out && !h.withdraws(b), k))
+		}
+		for k, b := range series {
+			if !b.loaded && (b.out && k < oldest && !samePlace(b, series[oldest]) || !b.out && h.withdraws(b) && k < valued) {
+				h.setOutOfTurn(b)
+			}
+		}
+	}
+}
+
+// horizonWhere returns the horizon of some of a list. It lasts until the fact's horizon is next used.
+func (h *hearing) horizonWhere(list []bulletin, member func(bulletin) bool) *horizon {
+	h.later.reset()
+	for _, b := range list {
+		if member(b) {
+			h.later.add(b.era, b.earliest)
+		}
+	}
+	return &h.later
+}
+
+// leads reports whether a set, which may have grown since it was last asked, is provably later than a bulletin.
+func (h *hearing) leads(set *horizon, x bulletin) bool {
+	return past(set.ask(&h.eras, x.era), &x.span) > 0
+}
+
+func (h *hearing) warns(b bulletin) bool { return h.values[b.telling].Sense.Warns() }
+
+func (h *hearing) withdraws(b bulletin) bool { return h.values[b.telling].Sense == treaty.NoValue }
+
+// withholds reports whether a bulletin is a warning, a listed value short of the all-clear, or a limit: a number of an attribute with no hazard_at.
+func (h *hearing) withholds(b bulletin) bool {
+	v := &h.values[b.telling]
+	if v.Sense == treaty.Clear && v.IsNumber() {
+		return h.rule.Numeric && h.rule.HazardAt == nil
+	}
+	return v.Sense != treaty.NoValue && !h.rule.AllClear(v.Value)
+}
+
+// lifts reports whether y, which is no warning, would take away what x withholds.
+func (h *hearing) lifts(y, x bulletin) bool {
+	return !h.warns(y) && h.withholds(x) && h.values[x.telling].Compare(&h.values[y.telling]) < 0 && !h.agrees(x.telling, &h.values[y.telling])
+}
+
+// setOutOfTurn keeps in sight a telling that has no vote, and may yet be its issuer's newest word.
+func (h *hearing) setOutOfTurn(b bulletin) {
+	in, n := &h.inputs[b.telling], &h.notes[b.telling]
+	in.Role, in.Flags = RoleReplaced, in.Flags|cmp.Or(when(b.insisted, ReadsLater), ArrivedLater)
+	n.confidence, n.mayHold = 100, b.insisted || !b.retold && !isListed(b)
+	h.speakAs(n, b.teller)
+	h.doubt(b.telling, ReasonUnheard)
+}
+
+// keepFlaggedFresh ends step 5. An old bulletin that was told late must not set aside what its issuer may have said since.
+func (h *hearing) keepFlaggedFresh() {
+	h.bulletins = h.bulletins[:0]
+	for k, list := range [...][]int32{h.counted, h.others} {
+		for _, i := range list {
+			if n := &h.notes[i]; n.issuer > 0 && h.claims[i].feed() == "" && (k == 0 || n.reason == ReasonUnheard) {
+				h.bulletins = append(h.bulletins, bulletin{telling: i, span: n.span, out: k > 0})
+			}
+		}
+	}
+	issuerOf := func(b bulletin) int32 { return h.notes[b.telling].issuer }
+	slices.SortFunc(h.bulletins, func(a, b bulletin) int { return cmp.Compare(issuerOf(a), issuerOf(b)) })
+	var issued []bulletin
+	for rest := h.bulletins; len(rest) > 0; {
+		issued, rest = cutFunc(rest, func(a, b bulletin) bool { return issuerOf(a) == issuerOf(b) })
+		later := h.horizonWhere(issued, func(b bulletin) bool { return !b.out })
+		for _, b := range issued {
+			h.notes[b.telling].retimes = b.out && h.leads(later, b)
+		}
+	}
+}

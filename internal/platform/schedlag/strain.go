@@ -1,0 +1,40 @@
+// Package schedlag measures how long the machine keeps this process from running, as a crowded host or
+// a cgroup's quota does. The process's own work hardly shows, since Go runs a woken goroutine first.
+// What its own delay explains is no fault of its peers', so timeouts stretch with it.
+package schedlag
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"example.org/entente/internal/platform/host"
+)
+
+// late is global because the scheduler is.
+var late atomic.Int64
+
+// Late returns how late a timer has lately fired, on average. It is zero unless Watch is running.
+func Late() time.Duration { return time.Duration(late.Load()) }
+
+// High reports whether the process is so late that work which can wait should.
+func High() bool { return Late() > 30*time.Millisecond }
+
+// Watch measures until ctx ends.
+func Watch(ctx context.Context) {
+	defer late.Store(0)
+	for {
+		// A fixed wait would fall into step with a cgroup's quota, and always end on time.
+		wait, start := 50*time.Millisecond+rand.N(100*time.Millisecond), time.Now()
+		if !host.Sleep(ctx, wait) {
+			return
+		}
+		note(time.Since(start) - wait)
+	}
+}
+
+func note(lateness time.Duration) {
+	const most = 200 * time.Millisecond // one long pause says nothing of the next
+	late.Add(int64(min(lateness, most)-Late()) / 8)
+}

@@ -1,0 +1,22 @@
+package schedlag
+
+import (
+	"testing"
+	"time"
+)
+
+func TestLastingDelayIsStrainAndOnePauseIsNot(t *testing.T) {
+	defer late.Store(0)
+	for _, step := range []struct {
+		lateness time.Duration
+		times    int
+		want     bool
+	}{{time.Minute, 1, false}, {time.Millisecond, 30, false}, {45 * time.Millisecond, 20, true}, {0, 1, true}, {0, 10, false}} {
+		for range step.times {
+			note(step.lateness)
+		}
+		if High() != step.want {
+			t.Errorf("after %d timers that were %v late, the mean is %v", step.times, step.lateness, Late())
+		}
+	}
+}

@@ -1,0 +1,109 @@
+// Package console serves the command center: a web page that reads and rules
+// through the store's own API. Its source is in web, and `npm run build` there
+// writes the bundle that is compiled into the program.
+package console
+
+import (
+	"context"
+	"crypto/sha256"
+	"embed"
+	"encoding/json"
+	"fmt"
+	"io/fs"
+	"net/http"
+	"os"
+	"strings"
+	"sync"
+
+	"github.com/klauspost/compress/gzhttp"
+
+	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/server/httpapi"
+)
+
+//go:embed bundle
+var bundle embed.FS
+
+// BasemapFile is the name of the PMTiles archive that a store looks for in its node folder.
+const BasemapFile = "basemap.pmtiles"
+
+// policy lets the page load and call nothing but the store that served it.
+const policy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self' blob:; connect-src 'self'; " +
+	"worker-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
+
+// Config is what a store's console has besides the API. The zero value has nothing.
+type Config struct {
+	// Basemap is the path of a PMTiles archive, which may come, change or go at any time.
+	Basemap string
+	// SetLinks cuts or heals the links between networks. Only a lab has it.
+	SetLinks func(ctx context.Context, up bool) error
+}
+
+// Mount adds the console to a store's API. The page itself needs no token.
+func Mount(s *httpapi.Server, c Config) {
+	s.Mux.Handle("GET /{$}", file("index.html"))
+	entries, _ := bundle.ReadDir("bundle") // compiled in
+	for _, e := range entries {
+		if e.Name() != "index.html" {
+			s.Mux.Handle("GET /console/"+e.Name(), file(e.Name()))
+		}
+	}
+	s.Mux.Handle("GET /console/features", s.Guard(httpapi.Readers, http.HandlerFunc(c.features)))
+	s.Mux.Handle("GET /console/glossary", s.Guard(httpapi.Readers, http.HandlerFunc(glossary)))
+	s.Mux.Handle("GET /console/"+BasemapFile, s.Guard(httpapi.Readers, http.HandlerFunc(c.basemap)))
+	if c.SetLinks == nil {
+		return
+	}
+	for path, up := range map[string]bool{"cut": false, "heal": true} {
+		s.Mux.Handle("POST /console/"+path, s.Guard(httpapi.Operators, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if err := c.SetLinks(r.Context(), up); err != nil {
+				http.Error(w, err.Error(), http.StatusBadGateway)
+			}
+		})))
+	}
+}
+
+// file serves one file of the bundle. Browsers revalidate it, so an upgrade shows at the next load.
+func file(name string) http.Handler {
+	path := "bundle/" + name
+	tag := sync.OnceValue(func() string {
+		b, _ := fs.ReadFile(bundle, path) // compiled in
+		return fmt.Sprintf(`W/"%.12x"`, sha256.Sum256(b))
+	})
+	return gzhttp.GzipHandler(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		h := w.Header()
+		h.Set("Content-Security-Policy", policy)
+		h.Set("Referrer-Policy", "no-referrer")
+		h.Set("Cache-Control", "no-cache")
+		h.Set("ETag", tag())
+		// Some systems' tables of types are wrong about scripts, which browsers then refuse.
+		if strings.HasSuffix(name, ".js") {
+			h.Set("Content-Type", "text/javascript; charset=utf-8")
+		}
+		http.ServeFileFS(w, r, bundle, path)
+	}))
+}
+
+func (c Config) features(w http.ResponseWriter, _ *http.Request) {
+	_, err := os.Stat(c.Basemap)
+	w.Header().Set("Content-Type", "application/json")
+	fmt.Fprintf(w, `{"basemap":%t,"lab":%t}`, err == nil, c.SetLinks != nil)
+}
+
+func glossary(w http.ResponseWriter, _ *http.Request) {
+	w.Header().Set("Content-Type", "application/json")
+	_ = json.NewEncoder(w).Encode(answer.Words) // fails only if the client has gone
+}
+
+func (c Config) basemap(w http.ResponseWriter, r *http.Request) {
+	info, err := os.Stat(c.Basemap)
+	if err != nil || !info.Mode().IsRegular() {
+		http.Error(w, "this store's node folder has no "+BasemapFile, http.StatusNotFound)
+		return
+	}
+	// The page reads ranges, and learns from the tag that the file was replaced between two of them.
+	w.Header().Set("ETag", fmt.Sprintf(`"%x-%x"`, info.ModTime().UnixNano(), info.Size()))
+	w.Header().Set("Cache-Control", "private, no-cache")
+	w.Header().Set("Content-Type", "application/vnd.pmtiles")
+	http.ServeFile(w, r, c.Basemap)
+}

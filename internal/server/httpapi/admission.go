@@ -1,0 +1,112 @@
+package httpapi
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"runtime"
+	"strings"
+	"time"
+
+	"example.org/entente/internal/format/intake"
+	"example.org/entente/internal/platform/admission"
+	"example.org/entente/internal/platform/budget"
+	"example.org/entente/internal/platform/trust"
+)
+
+// briefWrite is the largest batch that waits for no upload.
+const briefWrite = 1 << 10
+
+// pools keep each kind of work from crowding out the others, and each source from crowding out the rest.
+type pools struct {
+	writes   *admission.Brisk // of brief batches
+	calls    *admission.Brisk // reads of one thing, and all else that is brief
+	uploads  *gate            // by bytes
+	readers  chan struct{}    // one for each upload that is being checked and stamped
+	bodies   *admission.Pool  // by bytes: large requests that are arriving, or waiting at the gate
+	receipts *admission.Pool  // by bytes: the results of large batches, until they have been sent
+	scans    *admission.Pool  // by number: reads of many things
+	answers  answers
+	streams  *admission.Pool // by number
+	codes    *admission.Pool // by number, and shared between addresses: one-time codes that are being tried
+}
+
+func newPools(b *budget.Budget, share int) pools {
+	cores := int64(cmp.Or(share, runtime.GOMAXPROCS(0)))
+	return pools{
+		// Writes spend most of their time waiting for the beat of the network, and for its disks.
+		writes:   admission.NewBrisk(128*cores, 2048, 200*time.Millisecond),
+		calls:    admission.NewBrisk(16*cores, 2048, 50*time.Millisecond),
+		uploads:  newGate(b.Scale(maxWindow)),
+		readers:  make(chan struct{}, max(1, cores/2)),
+		bodies:   admission.New(max(b.Scale(256<<20), 2*intake.MaxBody)), // one source gets half
+		receipts: admission.New(b.Scale(256 << 20)),
+		scans:    admission.New(max(4, min(cores/2, b.Scale(16)))),
+		answers:  answers{admission.New(b.Scale(128 << 20)), admission.New(b.Scale(384 << 20))},
+		streams:  admission.New(b.Scale(64)),
+		codes:    admission.New(64),
+	}
+}
+
+// scanRoutes are those whose work grows with the picture, or with a thing's history.
+var scanRoutes = map[string]bool{
+	"GET /v1/facts": true, "GET /v1/things": true, "GET /v1/contested": true, "GET /v1/changes": true, "GET /v1/tile": true,
+	"GET /v1/history": true, "GET /v1/sources": true, "POST /v1/preview": true,
+}
+
+// An entrance waits for room for a source's request.
+type entrance func(ctx context.Context, source string) (leave func(), _ error)
+
+func oneOf(pool *admission.Pool) entrance {
+	return func(ctx context.Context, source string) (func(), error) {
+		pass, err := pool.Enter(ctx, source, 1)
+		return pass.Leave, err
+	}
+}
+
+// entranceOf returns that of a route whose answer is JSON.
+func (s *Server) entranceOf(pattern string) entrance {
+	switch {
+	case scanRoutes[pattern]:
+		return s.reading(oneOf(s.pools.scans))
+	case strings.HasPrefix(pattern, http.MethodGet):
+		return s.reading(s.pools.calls.Enter)
+	}
+	return s.pools.calls.Enter
+}
+
+// reading is the entrance of a request that changes nothing, so that it may still be refused once its answer is known.
+func (s *Server) reading(next entrance) entrance {
+	return func(ctx context.Context, source string) (func(), error) {
+		s.pools.answers.count(ctx, source, s.WriteError)
+		return next(ctx, source)
+	}
+}
+
+// AdmitScan waits for a turn to read many things, for a request that has passed Guard.
+func (s *Server) AdmitScan(ctx context.Context) (leave func(), _ error) {
+	return admit(ctx, s.reading(oneOf(s.pools.scans)))
+}
+
+// admit waits for room for a request. One that needs no token, such as a probe, waits for nothing.
+func admit(ctx context.Context, enter entrance) (leave func(), _ error) {
+	claims, known := ctx.Value(claimsKey{}).(trust.Claims)
+	if !known {
+		return func() {}, nil
+	}
+	return enter(ctx, claims.Name)
+}
+
+// admitWrite waits for room for a source's batch of so many bytes.
+func (s *Server) admitWrite(ctx context.Context, source string, bytes int) (leave func(), _ error) {
+	if err := s.Store.Budget.Room(); err != nil {
+		return nil, err
+	}
+	if bytes <= briefWrite {
+		return s.pools.writes.Enter(ctx, source)
+	}
+	if m := s.Board.State().Map(s.Identity.Network); m != nil {
+		s.pools.uploads.fit(len(m.Stores))
+	}
+	return s.pools.uploads.enter(ctx, source, int64(bytes))
+}

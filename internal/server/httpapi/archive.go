@@ -1,0 +1,60 @@
+package httpapi
+
+import (
+	"context"
+	"io"
+	"net/http"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"example.org/entente/internal/cluster/store"
+	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/format/archive"
+)
+
+type carryQuery struct {
+	Partner string `query:"partner" required:"true" doc:"The network that will import it."`
+	All     bool   `query:"all" doc:"Leave nothing out, whatever the partner was last known to hold."`
+}
+
+// An upload is a request whose body is read as it comes.
+type upload struct {
+	Damaged bool `query:"damaged" doc:"This is a part of an archive, and some of an earlier part was left out. It then ends no loss, and moves no import point."`
+	Stolen  bool `query:"stolen" doc:"Take back this network's own records from a carried archive, though a key that was stolen sealed them. The thief's forgeries come too. It is refused unless the network has lost data."`
+	body    io.Reader
+}
+
+// Resolve implements huma.Resolver.
+func (u *upload) Resolve(ctx huma.Context) []error {
+	u.body = ctx.BodyReader()
+	return nil
+}
+
+func (s *Server) routeArchives() {
+	routeStream(s, "GET /v1/backup", Operators, "Stream a backup of the whole network",
+		func(ctx context.Context, out *stream, _ *struct{}) error { return s.Store.Backup(ctx, out) }, archive.MediaType)
+	routeStream(s, "GET /v1/carry", Operators, "Stream what a partner was last known to lack",
+		func(ctx context.Context, out *stream, in *carryQuery) error {
+			return s.Store.Carry(ctx, out, in.Partner, in.All)
+		}, archive.MediaType)
+	s.routeUpload("POST /v1/restore", "Add a backup to what the network holds", false)
+	s.routeUpload("POST /v1/carry", "Import what a partner has exported for this network", true)
+}
+
+func (s *Server) routeUpload(pattern, summary string, carried bool) {
+	op := operation(pattern, Operators, summary)
+	op.Middlewares = s.guard(Operators)
+	op.RequestBody = &huma.RequestBody{Content: map[string]*huma.MediaType{archive.MediaType: binaryMedia()}}
+	huma.Register(s.api, op, func(ctx context.Context, in *upload) (*body[answer.Loaded], error) {
+		loaded, err := s.Store.Load(ctx, in.body, store.Loading{Carried: carried, Damaged: in.Damaged, Stolen: in.Stolen})
+		if err != nil {
+			return nil, s.problemOf(err)
+		}
+		if shortfall := loaded.Shortfall(); shortfall != nil {
+			p := problem(http.StatusUnprocessableEntity, "archive: %v", shortfall)
+			p.Loaded = &loaded
+			return nil, p
+		}
+		return &body[answer.Loaded]{loaded}, nil
+	})
+}

@@ -1,0 +1,125 @@
+package httpapi
+
+import (
+	fifo "container/list"
+	"context"
+	"crypto/tls"
+	"maps"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.org/entente/internal/platform/budget"
+	"example.org/entente/internal/platform/trust"
+)
+
+// connections are the clients' open connections. Past the most that it may have, a store
+// hangs up on the one that has been idle longest. That costs a device only a handshake.
+type connections struct {
+	most int
+
+	mu   sync.Mutex
+	open map[net.Conn]*connection
+	// These are of net.Conn, longest first. Those that wait are in the middle of a request with a good token.
+	idle, waiting fifo.List
+}
+
+type connection struct {
+	conn  net.Conn
+	last  atomic.Pointer[string] // the token that was last used on it
+	line  *fifo.List             // idle, waiting or nil
+	place *fifo.Element
+	since time.Time
+}
+
+type connectionKey struct{}
+
+// stateWaiting is that of a connection whose request waits for the client to send or to take some bytes.
+// One with a good token counts as idle only once it has stalled, or a rush of slow uploads would cut each other off.
+const (
+	stateWaiting http.ConnState = -1
+	stalled                     = 3 * time.Second
+)
+
+// connectionSize is about what an idle one takes, in buffers and stack.
+const connectionSize = 32 << 10
+
+// newConnections leaves half of a process's files, or 8,192 if that is fewer, to its disk and its peers. It takes a sixth of its memory.
+func newConnections(files int, b *budget.Budget) *connections {
+	most := min(int64(files-min(files/2, 8192)), b.Limit()/6/connectionSize)
+	return &connections{most: int(most), open: map[net.Conn]*connection{}}
+}
+
+func (cs *connections) opened(ctx context.Context, conn net.Conn) context.Context {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	c := &connection{conn: conn}
+	cs.open[conn] = c
+	c.join(&cs.idle)
+	if len(cs.open) > cs.most {
+		idlest := cs.idle.Front().Value.(net.Conn) // the newcomer itself, if all others are at work
+		if first := cs.waiting.Front(); first != nil {
+			if w := cs.open[first.Value.(net.Conn)]; time.Since(w.since) > stalled && w.since.Before(cs.open[idlest].since) {
+				idlest = w.conn
+			}
+		}
+		cs.forget(idlest)
+		cut(idlest)
+	}
+	return context.WithValue(ctx, connectionKey{}, c)
+}
+
+func (cs *connections) changed(conn net.Conn, state http.ConnState) {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	switch c := cs.open[conn]; {
+	case c == nil || state == http.StateNew:
+	case state == http.StateActive:
+		c.join(nil)
+	case state == stateWaiting && c.last.Load() != nil:
+		c.join(&cs.waiting)
+	case state == http.StateIdle || state == stateWaiting:
+		c.join(&cs.idle)
+	default:
+		cs.forget(conn)
+	}
+}
+
+// join puts a connection at the back of a line, or with nil in none.
+func (c *connection) join(line *fifo.List) {
+	if c.line != nil {
+		c.line.Remove(c.place)
+	}
+	if c.line = line; line != nil {
+		c.place, c.since = line.PushBack(c.conn), time.Now()
+	}
+}
+
+func (cs *connections) forget(conn net.Conn) {
+	cs.open[conn].join(nil)
+	delete(cs.open, conn)
+}
+
+// cut closes a connection. Closing TLS politely would wait for a peer that has stopped reading.
+func cut(conn net.Conn) {
+	if secure, ok := conn.(*tls.Conn); ok {
+		conn = secure.NetConn()
+	}
+	conn.Close()
+}
+
+// end closes the connections whose token is no longer good, with any stream on them.
+func (cs *connections) end(check func(token string) (trust.Claims, error)) {
+	cs.mu.Lock()
+	open := maps.Clone(cs.open)
+	cs.mu.Unlock()
+	for conn, c := range open {
+		if token := c.last.Load(); token != nil {
+			if _, err := check(*token); err != nil {
+				cut(conn)
+			}
+		}
+	}
+}

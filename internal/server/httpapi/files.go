@@ -1,0 +1,140 @@
+package httpapi
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/format/intake"
+	"example.org/entente/internal/format/tabular"
+	"example.org/entente/internal/platform/rpc"
+	"example.org/entente/internal/service/evidence"
+	"example.org/entente/internal/service/query"
+)
+
+// The most records of one thing that go into a bundle, and into a PROV document.
+const (
+	maxEvidence = 4_000_000
+	maxProv     = 50_000
+)
+
+func (s *Server) routeFiles() {
+	described := routeStream(s, "GET /v1/export", Readers, "Stream every fact as CSV or GeoJSON", s.exportFacts, tabular.CSVType, tabular.GeoJSONType)
+	described.Headers = map[string]*huma.Param{answer.FreshnessHeader: freshnessHeader, answer.WarningHeader: {
+		Description: "One for each part of the filter that no fact passes, and for what is left out as home-only.", Schema: &huma.Schema{Type: "string"},
+	}}
+	routeStream(s, "GET /v1/evidence", Readers, "Get a thing's signed evidence bundle", s.evidence, jsonType)
+	routeStream(s, "GET /v1/prov", Readers, "Get a thing's lineage as W3C PROV-JSON", s.prov, jsonType)
+}
+
+type factsFileQuery struct {
+	Format    string `query:"format" enum:"csv,geojson" default:"csv"`
+	HomeOnly  bool   `query:"home_only" doc:"Include what rests on home-only reports, marked. The file must then stay in this network."`
+	Shareable bool   `query:"shareable" doc:"The file is for another network, so it may lack home-only hazards. With neither this nor home_only, a file that would lack one is a 409."`
+	FilterParams
+	StaleParam
+}
+
+func (s *Server) exportFacts(ctx context.Context, out *stream, in *factsFileQuery) error {
+	start := tabular.NewCSV
+	if in.Format == "geojson" {
+		start = tabular.NewGeoJSON
+		out.w.Header().Set("Content-Type", tabular.GeoJSONType)
+	} else {
+		out.markEnd()
+	}
+	var file tabular.Writer
+	token := s.ExportToken(ctx, in.Stale)
+	err := s.reader.Export(ctx, query.ExportRequest{Filter: query.Filter(in.FilterParams), HomeOnly: in.HomeOnly, Shareable: in.Shareable, Stale: in.Stale},
+		func(f answer.Freshness, warnings []string) {
+			out.label(f)
+			out.w.Header()[answer.WarningHeader], file = warnings, start(out, f, token)
+		},
+		func(facts []answer.Summary) error { return file.Write(facts) })
+	if err != nil {
+		return err
+	}
+	return file.Close()
+}
+
+// ExportToken returns the time token of rows that are about to be read, or "" if this store has never known the time.
+// An older one only makes their edits count as older, so a read that may be stale waits for no majority, and no other for long.
+func (s *Server) ExportToken(ctx context.Context, stale bool) string {
+	if !stale {
+		ctx, cancel := context.WithTimeout(ctx, time.Second)
+		defer cancel()
+		_, _ = s.Keeper.Now(ctx)
+	}
+	return s.Keeper.Token()
+}
+
+type caseQuery struct {
+	Thing    string `query:"thing" required:"true"`
+	HomeOnly bool   `query:"home_only" doc:"Include home-only reports. Without them, the verdicts are those that a partner reaches."`
+	StaleParam
+}
+
+// renderCase judges a thing from its receipts, so that verdicts and records agree
+// whatever is written meanwhile. A busy thing takes much memory, so cases take turns.
+func (s *Server) renderCase(ctx context.Context, out io.Writer, in *caseQuery, most int, render func(*evidence.Case) ([]byte, error)) error {
+	if err := intake.CheckThing(in.Thing); err != nil {
+		return err
+	}
+	s.Store.AwaitRecords(ctx, in.Thing)
+	file, err := func() ([]byte, error) {
+		if err := s.cases.Acquire(ctx, 1); err != nil {
+			return nil, err
+		}
+		defer s.cases.Release(1)
+		proofs, fresh, err := s.reader.Receipts(ctx, query.ReceiptsRequest{Thing: in.Thing, Most: most, Stale: in.Stale})
+		if fresh = fresh.Unpictured(); err != nil {
+			return nil, missing(err, fresh)
+		}
+		c, err := evidence.Judge(s.Board.State(), in.Thing, true, proofs.Receipts)
+		if err == nil && c.PolicyVersion != fresh.PolicyVersion {
+			err = errors.New("the stores do not yet agree on the policy")
+		}
+		if err != nil {
+			// The replica that answered may have documents that this store has yet to.
+			return nil, fmt.Errorf("%w: %w", rpc.ErrUnavailable, err)
+		}
+		if c.Freshness = fresh; !in.HomeOnly {
+			if c, err = c.Shareable(); err != nil {
+				return nil, err
+			}
+		}
+		if c.Receipts() == 0 {
+			return nil, missing(fmt.Errorf("%w on %.100q but home-only reports, which home_only=true includes", query.ErrNotFound, in.Thing), fresh)
+		}
+		doubts, err := s.reader.Doubts(ctx, c.Verdicts, !in.HomeOnly, in.Stale, &fresh)
+		if err != nil {
+			return nil, err
+		}
+		for _, attribute := range proofs.Summarised {
+			if twin, ok := doubts[attribute]; !ok || twin.HomeOnly && !in.HomeOnly {
+				doubts[attribute] = s.reader.DoubtOfSummary(in.Thing)
+			}
+		}
+		c.Freshness = fresh.Unpictured()
+		c.Doubt(doubts)
+		return render(c)
+	}()
+	if err == nil {
+		_, err = out.Write(file)
+	}
+	return err
+}
+
+func (s *Server) evidence(ctx context.Context, out *stream, in *caseQuery) error {
+	return s.renderCase(ctx, out, in, maxEvidence, func(c *evidence.Case) ([]byte, error) { return c.Bundle(s.Identity) })
+}
+
+func (s *Server) prov(ctx context.Context, out *stream, in *caseQuery) error {
+	return s.renderCase(ctx, out, in, maxProv, func(c *evidence.Case) ([]byte, error) { return json.Marshal(c.Prov()) })
+}

@@ -1,0 +1,59 @@
+package httpapi
+
+import (
+	"context"
+	"errors"
+
+	"example.org/entente/client"
+	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/model/record"
+)
+
+func (s *Server) routeHeldBack() {
+	route(s, "GET /v1/held-back", Operators, "List the home-only repeats and withdrawals that could cross", s.heldBack)
+	route(s, "POST /v1/held-back/release", Operators, "Let some of those cross", s.release)
+}
+
+// eachHeldBack visits them a partition at a time.
+func (s *Server) eachHeldBack(ctx context.Context, visit func([]record.Record) error) error {
+	for p := range record.Partitions {
+		held, err := s.reader.HeldBack(ctx, record.Partition(p))
+		if err == nil {
+			err = visit(held)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Server) heldBack(ctx context.Context, _ *struct{}) (client.HeldBack, error) {
+	all := client.HeldBack{Observations: []client.Saved{}}
+	err := s.eachHeldBack(ctx, func(held []record.Record) error {
+		for i := range held {
+			all.Observations = append(all.Observations, answer.ObservationOf(&held[i]))
+		}
+		return nil
+	})
+	return all, err
+}
+
+// release saves a shareable twin of each, with the same teller, number and stamp. Sending it again adds nothing.
+func (s *Server) release(ctx context.Context, in *body[client.Release]) (client.Release, error) {
+	wanted, released := map[record.ID]bool{}, client.Release{IDs: []client.ID{}}
+	for _, id := range in.Body.IDs {
+		wanted[id] = true
+	}
+	err := s.eachHeldBack(ctx, func(held []record.Record) error {
+		var twins []record.Record
+		for _, r := range held {
+			if id := r.ID(); wanted[id] {
+				r.HomeOnly = false
+				twins, released.IDs = append(twins, r), append(released.IDs, id)
+			}
+		}
+		return errors.Join(s.Store.Save(ctx, twins)...)
+	})
+	return released, err
+}

@@ -1,0 +1,143 @@
+package httpapi
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"runtime"
+	"runtime/metrics"
+	"slices"
+
+	"example.org/entente/client"
+	"example.org/entente/internal/cluster/metadata"
+	"example.org/entente/internal/cluster/store"
+	"example.org/entente/internal/cluster/timekeeper"
+	"example.org/entente/internal/model/timeline"
+	"example.org/entente/internal/platform/alarm"
+)
+
+func (s *Server) routeNetwork() {
+	route(s, "GET /v1/stores", Members, "List the stores' URLs", s.stores)
+	route(s, "GET /v1/node", Operators, "Read this store's own figures", s.node)
+	route(s, "GET /v1/alarms", Readers, "List the alarms of every node, with or without a majority", s.alarms)
+	route(s, "GET /v1/documents", Operators, "List the signed governance documents", s.documents)
+	route(s, "POST /v1/documents", Operators, "Publish signed governance documents", s.publish)
+	route(s, "POST /v1/loss/accept", Operators, "Go on without the data that the network has lost", s.acceptLoss)
+	route(s, "GET /v1/arrivals", Readers, "List what came from other networks, when, and by which way", s.arrivals)
+	route(s, "GET /v1/crossings", Readers, "Read the evidence that relates eras",
+		func(context.Context, *struct{}) (timeline.Evidence, error) { return s.Keeper.Evidence(), nil })
+	route(s, "GET /healthz", nil, "Succeed while the process runs",
+		func(context.Context, *struct{}) (Health, error) { return Health{true}, nil })
+	route(s, "GET /readyz", nil, "Succeed while this store has caught up and reaches a majority", s.ready)
+}
+
+// Health is the answer of a store that is well.
+type Health struct {
+	OK bool `json:"ok"`
+}
+
+func (s *Server) ready(ctx context.Context, _ *struct{}) (Health, error) {
+	if s.Board.Drained() {
+		return Health{}, errDrained
+	}
+	if !s.Store.Ready() {
+		return Health{}, problem(http.StatusServiceUnavailable, "this store is catching up")
+	}
+	if !s.Store.HasAnyMajority() {
+		return Health{}, problem(http.StatusServiceUnavailable, "none of this store's partitions has a majority")
+	}
+	// Telling the time takes a majority. So to a client's probe, a store that is cut
+	// off from its peers is as silent as a paused one, and is passed over as soon.
+	_, err := s.Keeper.Now(ctx)
+	return Health{true}, err
+}
+
+func (s *Server) stores(context.Context, *struct{}) (client.Stores, error) {
+	out := client.Stores{Network: s.Identity.Network, URLs: []string{}}
+	if m := s.Board.State().Map(out.Network); m != nil {
+		for _, node := range m.Stores {
+			out.URLs = append(out.URLs, node.URL)
+		}
+	}
+	return out, nil
+}
+
+func (s *Server) alarms(ctx context.Context, _ *struct{}) (client.Alarms, error) {
+	nodes := map[string]string{}
+	for _, m := range s.Board.State().MapsInUse() {
+		for _, node := range slices.Concat(m.Stores, m.Gateways) {
+			nodes[node.Name] = node.Address
+		}
+	}
+	return client.Alarms{Alarms: alarm.Gather(ctx, s.Store.Transport, nodes)}, nil
+}
+
+// A Node is one store's account of itself.
+type Node struct {
+	Node          string           `json:"node"`
+	Network       string           `json:"network"`
+	Ready         bool             `json:"ready"`
+	PolicyVersion string           `json:"policy_version"`
+	Store         store.Stats      `json:"store"`
+	Time          timekeeper.Stats `json:"time"`
+	Memory        Memory           `json:"memory"`
+}
+
+// Memory is what a store's process uses.
+type Memory struct {
+	LiveBytes  uint64 `json:"live_bytes" doc:"The heap that was reachable at the last collection."`
+	HeldBytes  uint64 `json:"held_bytes" doc:"All that the Go runtime holds of the system's."`
+	Goroutines int    `json:"goroutines"`
+}
+
+func (s *Server) node(context.Context, *struct{}) (Node, error) {
+	samples := []metrics.Sample{
+		{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"},
+	}
+	metrics.Read(samples)
+	return Node{
+		Node: s.Identity.Node, Network: s.Identity.Network, Ready: s.Store.Ready(), PolicyVersion: s.Store.Policy().Version,
+		Store: s.Store.Stats(), Time: s.Keeper.Stats(),
+		Memory: Memory{samples[0].Value.Uint64(), samples[1].Value.Uint64() - samples[2].Value.Uint64(), runtime.NumGoroutine()},
+	}, nil
+}
+
+func (s *Server) documents(ctx context.Context, in *StaleParam) (out client.Documents, _ error) {
+	if !in.Stale {
+		if err := s.Store.GatherDocuments(ctx); err != nil {
+			return out, err
+		}
+	}
+	for _, d := range s.Board.State().Documents() {
+		out.Documents = append(out.Documents, d)
+	}
+	return out, nil
+}
+
+func (s *Server) publish(ctx context.Context, in *body[client.Documents]) (client.Published, error) {
+	if len(in.Body.Documents) == 0 {
+		return client.Published{}, problem(http.StatusBadRequest, "documents: is required")
+	}
+	var documents []metadata.Document
+	for _, d := range in.Body.Documents {
+		documents = append(documents, d)
+	}
+	// What cannot be undone is weighed against all that the network holds, and not only what this store has heard.
+	if s.Board.State().NeedsMajority(documents, s.Store.Emptied()) {
+		if err := s.Store.GatherDocuments(ctx); err != nil {
+			return client.Published{}, fmt.Errorf("documents: %w", err)
+		}
+	}
+	if len(s.Board.State().Rivals(documents)) > 0 {
+		return client.Published{}, problem(http.StatusConflict,
+			"documents: another copy of the network's folder has published a map of the same version; run 'entente sync' on this one, and make the change again")
+	}
+	// They may end the caller's own token, as a rotation does. If it were cut off for that, it could never learn that they took effect.
+	if c, ok := ctx.Value(connectionKey{}).(*connection); ok {
+		c.last.Store(nil)
+	}
+	if err := s.Board.Publish(ctx, documents...); err != nil {
+		return client.Published{}, fmt.Errorf("documents: %w", err)
+	}
+	return client.Published{PolicyVersion: s.Board.State().PolicyVersion(s.Keeper.Order())}, nil
+}

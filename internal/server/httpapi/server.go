@@ -1,0 +1,144 @@
+// Package httpapi is a store's public HTTP API. Every route is declared together with
+// its types, and the OpenAPI description is made from those declarations.
+package httpapi
+
+import (
+	"context"
+	"log/slog"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
+	"golang.org/x/time/rate"
+
+	"example.org/entente/internal/cluster/gossip"
+	"example.org/entente/internal/cluster/store"
+	"example.org/entente/internal/cluster/timekeeper"
+	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/platform/host"
+	"example.org/entente/internal/platform/trust"
+	"example.org/entente/internal/service/enrolment"
+	"example.org/entente/internal/service/fairshare"
+	"example.org/entente/internal/service/query"
+	"example.org/entente/internal/service/snapshots"
+	"example.org/entente/internal/service/spelling"
+	"example.org/entente/internal/service/webhook"
+)
+
+// Config is the parts of the store that the API fronts.
+type Config struct {
+	Store    *store.Store
+	Keeper   *timekeeper.Keeper
+	Board    *gossip.Board
+	Identity *trust.Identity
+	Reader   *query.Reader
+	Webhooks *webhook.Service
+	Log      *slog.Logger
+}
+
+// A Server is the API of one store, as an http.Handler.
+type Server struct {
+	// Mux takes further routes. Wrap them in Guard.
+	Mux *http.ServeMux
+
+	Config
+	api     huma.API
+	reader  *query.Reader
+	roster  *enrolment.Roster
+	speller *spelling.Speller
+	loads   *snapshots.Memory
+	disks   *fairshare.Disks
+
+	connections *connections
+	pools       pools
+	redemptions *rate.Limiter
+	gathering   singleflight.Group
+	gatherings  *rate.Limiter
+	cases       *semaphore.Weighted // evidence that is being put together
+	meters      meters
+	growth      growth
+	overdue     sync.Map // by partner: whether it answers, and has long lacked a list
+}
+
+// New returns the API of a store.
+func New(c Config) *Server {
+	s := &Server{
+		Mux: http.NewServeMux(), Config: c,
+		reader: c.Reader, roster: enrolment.New(c.Store, c.Identity.Network),
+		speller: c.Reader.Speller, loads: snapshots.New(c.Store), disks: fairshare.NewDisks(c.Store),
+		connections: newConnections(host.OpenFiles(), c.Store.Budget), pools: newPools(c.Store.Budget, c.Store.Cores), gatherings: rate.NewLimiter(4, 1),
+		redemptions: rate.NewLimiter(redemptionRate, redemptionRate),
+		cases:       semaphore.NewWeighted(1), meters: newMeters(),
+	}
+	s.api = describe(s.Mux)
+	s.routeWrites()
+	s.routeReads()
+	s.routeExport()
+	s.routeReported()
+	s.routeSaid()
+	s.routeSources()
+	s.routeCodes()
+	s.routeNetwork()
+	s.routeRulings()
+	s.routeHistory()
+	s.routeLinks()
+	s.routeTreaties()
+	s.routeArchives()
+	s.routeFiles()
+	s.routeWebhooks()
+	s.routeHeldBack()
+	return s
+}
+
+// Register adds the calls that other stores make on the API's behalf.
+func (s *Server) Register(home *http.ServeMux) {
+	s.roster.Register(home)
+	s.loads.Register(home)
+	s.disks.Register(home)
+}
+
+// Attach makes h serve the API, with its limits and its watch on connections.
+func (s *Server) Attach(h *http.Server) {
+	h.Handler, h.ConnContext, h.ConnState = s, s.connections.opened, s.connections.changed
+	h.MaxHeaderBytes, h.ReadHeaderTimeout = 16<<10, 30*time.Second
+	// A device that reports rarely should not pay for a handshake each time.
+	h.IdleTimeout = time.Hour
+}
+
+// Run ends the connections of sources as they are revoked, looks for clashes,
+// and follows the network's names and the disks' room, until ctx ends.
+func (s *Server) Run(ctx context.Context) {
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	tasks.Go(func() { s.roster.Run(ctx) })
+	tasks.Go(func() { s.speller.Run(ctx) })
+	tasks.Go(func() { s.disks.Run(ctx) })
+	tasks.Go(func() { s.followLists(ctx) })
+	for {
+		changed := s.Board.Changed()
+		s.connections.end(s.Board.CheckToken)
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+var noSniff = []string{"nosniff"}
+
+// ServeHTTP implements http.Handler.
+func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	w.Header()["X-Content-Type-Options"] = noSniff
+	if s.Store.PassedOver() {
+		w.Header().Set(answer.SlowHeader, "1")
+	}
+	start := time.Now()
+	x, r := s.connections.exchange(w, r)
+	defer x.end()
+	s.Mux.ServeHTTP(x, r)
+	s.meters.answered(r.Pattern, start)
+}

@@ -1,0 +1,53 @@
+package httpapi
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"example.org/entente/internal/format/intake"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/treaty"
+	"example.org/entente/internal/service/query"
+)
+
+// isSlip reports whether a record is a ruling whose value does not fit, and is no hazard. One that the treaty
+// does not empower hides nothing, and its sender must not learn from a refusal what the fact is.
+func isSlip(terms *treaty.Treaty, r *record.Record) bool {
+	if r.Extra == nil || r.Extra.Ruling == "" || !terms.MayRule(record.KindOf(r.Thing), r.Teller.Network, r.Teller.Level) {
+		return false
+	}
+	rule := terms.Rule(record.KindOf(r.Thing), r.Attribute)
+	return rule.Misfit(r.Value) != nil && rule.Sense(r.Value) != treaty.Hazard
+}
+
+// refuseSlips refuses each such ruling that is new and would overrule a hazard, which would
+// then be neither shown nor queued. On any other fact it is a warning, and is saved.
+func (d *draft) refuseSlips(ctx context.Context) {
+	for _, at := range d.slips {
+		r := &d.records[at.record]
+		if r.Teller == nil {
+			continue
+		}
+		if hides, err := d.hidesHazard(ctx, r); err != nil {
+			d.putOff([]place{at}, err)
+		} else if hides {
+			misfit := d.terms.Rule(record.KindOf(r.Thing), r.Attribute).Misfit(r.Value)
+			d.results[at.result] = intake.Result{Error: fmt.Sprintf("value: %v, or this ruling would hide a hazard; if it is meant, use /v1/rulings with allow_unlisted", misfit)}
+			r.Teller = nil
+		}
+	}
+}
+
+func (d *draft) hidesHazard(ctx context.Context, r *record.Record) (bool, error) {
+	fact, err := d.reader.Fact(ctx, query.FactRequest{Thing: r.Thing, Attribute: r.Attribute, Limit: 1, Alone: true})
+	if errors.Is(err, query.ErrNotFound) {
+		return false, nil
+	} else if err != nil || !fact.Hazard {
+		return false, err
+	}
+	kept := *r
+	kept.HomeOnly = true
+	saved, err := d.speller.Saved(ctx, []record.Record{*r, kept})
+	return len(saved) == 0, err
+}

@@ -1,0 +1,209 @@
+package httpapi
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"net/http"
+	"strings"
+
+	"example.org/entente/client"
+	"example.org/entente/internal/cluster/metadata"
+	"example.org/entente/internal/format/intake"
+	"example.org/entente/internal/platform/rpc"
+	"example.org/entente/internal/platform/trust"
+	"example.org/entente/internal/service/enrolment"
+)
+
+func (s *Server) routeSources() {
+	route(s, "POST /v1/sources", Operators, "Enrol a source or reader", s.enrolOne)
+	route(s, "POST /v1/sources/bulk", Operators, "Enrol many", s.enrolMany)
+	route(s, "GET /v1/sources", Operators, "List enrolments", s.listSources)
+	route(s, "POST /v1/revocations", Operators, "Revoke a source or reader", s.revoke)
+	route(s, "POST /v1/retirements", Operators, "End a name's tokens, and keep its reports", s.retire)
+	route(s, "GET /v1/accounts", Operators, "Read what each other network uses of this store", s.accounts)
+	route(s, "GET /v1/me", Members, "Read what the token says of its holder", func(ctx context.Context, _ *struct{}) (client.Member, error) {
+		return client.Member{Network: s.Identity.Network, Source: s.sourceOf(ctx.Value(claimsKey{}).(trust.Claims))}, nil
+	})
+}
+
+// ended returns "revoked", "retired" or "".
+func (s *Server) ended(c trust.Claims) string {
+	switch state := s.Board.State(); {
+	case state.TokenRevoked(c):
+		return "revoked"
+	case state.TokenRetired(c):
+		return "retired"
+	}
+	return ""
+}
+
+// claimsOf returns what an enrolment's token will say, or why it cannot have one.
+func (s *Server) claimsOf(e client.Enrolment) (trust.Claims, error) {
+	c := trust.Claims{Role: cmp.Or(e.Role, trust.RoleSource), Name: e.Name, Authority: e.Authority, Level: e.Level}
+	if !c.Reports() && c.Role != trust.RoleReader {
+		return c, problem(http.StatusBadRequest, "role: must be source, officer, relay or reader; only the root key makes operators")
+	}
+	if err := c.Check(); err != nil {
+		return c, problem(http.StatusBadRequest, "%v", err)
+	}
+	if ended := s.ended(c); ended != "" {
+		return c, problem(http.StatusConflict, "name: %q has been %s; enrol under a new name", c.Name, ended)
+	}
+	state := s.Board.State()
+	// Before any treaty there is nothing to check a level against.
+	if t := state.Treaty(); t != nil && c.Reports() && !e.Unmapped {
+		if member := t.Member(state.Home()); member != nil {
+			if _, mapped := member.Class(c.Level); !mapped {
+				return c, problem(http.StatusBadRequest,
+					`level: the treaty does not map %q, so its reports would weigh nothing; use one of %s, or set "allow_unmapped": true`,
+					c.Level, strings.Join(member.LevelNames(), ", "))
+			}
+		}
+	}
+	return c, nil
+}
+
+// enrol returns the claims of the enrolments that now stand, in order, and for every enrolment nil or why
+// it was refused. The caller is to give their tokens, or with later, codes. request is the same in a retry.
+func (s *Server) enrol(ctx context.Context, all []client.Enrolment, request string, later bool) (enrolled []trust.Claims, refusals []error, err error) {
+	if len(all) == 0 {
+		return nil, nil, &intake.FieldError{Field: "sources", Problem: "is required"}
+	}
+	if len(all) > client.MaxEnrolments {
+		return nil, nil, problem(http.StatusRequestEntityTooLarge, "sources: more than %d in one request", client.MaxEnrolments)
+	}
+	claims, refusals := make([]trust.Claims, len(all)), make([]error, len(all))
+	for i, e := range all {
+		if claims[i], refusals[i] = s.claimsOf(e); refusals[i] == nil {
+			refusals[i] = checkDeputy(ctx, claims[i])
+		}
+	}
+	if err := screenOfficers(ctx, claims, refusals, request, s.roster.Unborne); err != nil {
+		return nil, nil, err
+	}
+	valid, places := unrefused(claims, refusals)
+	conflicts, err := s.roster.Enrol(ctx, valid)
+	for i, conflict := range conflicts {
+		if conflict != nil {
+			refusals[places[i]] = problem(http.StatusConflict, "%v", conflict)
+		}
+	}
+	if err == nil && !later {
+		err = screenOfficers(ctx, claims, refusals, request, s.roster.Bear)
+	}
+	enrolled, _ = unrefused(claims, refusals)
+	return enrolled, refusals, err
+}
+
+func unrefused(all []trust.Claims, refusals []error) (some []trust.Claims, places []int) {
+	for i, c := range all {
+		if refusals[i] == nil {
+			some, places = append(some, c), append(places, i)
+		}
+	}
+	return some, places
+}
+
+func (s *Server) tokenFor(c trust.Claims) (client.Enrolled, error) {
+	token, err := s.Identity.Token(c)
+	return client.Enrolled{Name: c.Name, Token: token}, err
+}
+
+func (s *Server) enrolOne(ctx context.Context, in *body[client.Enrolling]) (client.Enrolled, error) {
+	enrolled, refusals, err := s.enrol(ctx, []client.Enrolment{in.Body.Enrolment}, in.Body.Request, false)
+	if err != nil || refusals[0] != nil {
+		return client.Enrolled{}, cmp.Or(err, cmp.Or(refusals...))
+	}
+	return s.tokenFor(enrolled[0])
+}
+
+func (s *Server) enrolMany(ctx context.Context, in *body[client.Enrolments]) (out client.EnrolledList, err error) {
+	enrolled, refusals, err := s.enrol(ctx, in.Body.Sources, in.Body.Request, false)
+	if err != nil {
+		return out, err
+	}
+	out.Results = make([]client.Enrolled, len(refusals))
+	for i, refusal := range refusals {
+		if refusal != nil {
+			out.Results[i] = client.Enrolled{Name: in.Body.Sources[i].Name, Error: refusal.Error()}
+			continue
+		}
+		if out.Results[i], err = s.tokenFor(enrolled[0]); err != nil {
+			return out, err
+		}
+		enrolled = enrolled[1:]
+	}
+	return out, nil
+}
+
+type sourcesQuery struct {
+	After string `query:"after" doc:"The next of the page before."`
+	Limit int    `query:"limit" default:"1000" minimum:"1" maximum:"10000"`
+}
+
+func (s *Server) listSources(ctx context.Context, in *sourcesQuery) (client.SourcePage, error) {
+	page := client.SourcePage{Sources: []client.Source{}}
+	found, err := s.roster.List(ctx, in.After, in.Limit+1)
+	if len(found) > in.Limit {
+		found, page.Next = found[:in.Limit], found[in.Limit-1].Name
+	}
+	for _, e := range found {
+		for _, c := range e.Standings {
+			source := s.sourceOf(c)
+			source.Clash = len(e.Standings) > 1
+			page.Sources = append(page.Sources, source)
+		}
+	}
+	return page, err
+}
+
+func (s *Server) sourceOf(c trust.Claims) client.Source {
+	state := s.Board.State()
+	return client.Source{Name: c.Name, Role: c.Role, Authority: c.Authority, Level: c.Level, Revoked: state.TokenRevoked(c), Retired: state.TokenRetired(c)}
+}
+
+// end does something to an enrolled name, and returns it as it then stands. A token outlives
+// the loss of its enrolment, so after a loss any name will do, and one not found has no role.
+func (s *Server) end(ctx context.Context, name string, act func(enrolment.Enrolment) error) (client.Source, error) {
+	if err := intake.CheckName("name", name, intake.MaxName); err != nil {
+		return client.Source{}, err
+	}
+	e, found, err := s.roster.Find(ctx, name)
+	switch lost := len(s.Board.State().Losses()) > 0; {
+	case found:
+	case lost && (err == nil || errors.Is(err, rpc.ErrUnavailable)):
+		e = enrolment.Enrolment{Name: name, Standings: []trust.Claims{{Name: name}}, Reports: true}
+	case err != nil:
+		return client.Source{}, err
+	default:
+		return client.Source{}, problem(http.StatusNotFound, "name: %q is not enrolled", name)
+	}
+	err = act(e)
+	return s.sourceOf(e.Standings[0]), err
+}
+
+func (s *Server) revoke(ctx context.Context, in *body[client.Revocation]) (client.Source, error) {
+	return s.end(ctx, in.Body.Name, func(e enrolment.Enrolment) error {
+		err := s.Store.Revoke(ctx, e.Name, e.Reports, in.Body.Disclose)
+		if errors.Is(err, metadata.ErrBudget) {
+			return problem(http.StatusConflict, "name: the tokens of %q have ended, but its reports keep their weight until there is room: %v", e.Name, err)
+		}
+		return err
+	})
+}
+
+func (s *Server) retire(ctx context.Context, in *body[client.Retirement]) (client.Source, error) {
+	return s.end(ctx, in.Body.Name, func(e enrolment.Enrolment) error {
+		return s.Board.Publish(ctx, metadata.NewSourceRetirement(s.Identity, e.Name))
+	})
+}
+
+func (s *Server) accounts(context.Context, *struct{}) (client.Accounts, error) {
+	out := client.Accounts{Store: s.Identity.Node, Accounts: map[string]client.Account{}}
+	for _, origin := range s.Board.State().Others() {
+		a := s.Store.Account(origin)
+		out.Accounts[origin] = client.Account{Used: client.Amount(a.Used), Limits: client.Amount(a.Limits), Full: a.Check() != nil}
+	}
+	return out, nil
+}

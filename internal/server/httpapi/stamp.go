@@ -1,0 +1,86 @@
+package httpapi
+
+import (
+	"context"
+	"net/http"
+
+	"example.org/entente/internal/format/intake"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/timeline"
+	"example.org/entente/internal/model/verdict"
+	"example.org/entente/internal/platform/trust"
+	"example.org/entente/internal/service/fairshare"
+)
+
+// A stamper says who told the records of one batch, and when they can have been made.
+type stamper struct {
+	header  *intake.Header
+	token   *timeline.Reading // nil if the batch has none that proves anything
+	arrival timeline.Reading
+	teller  *record.Teller // of the next record
+
+	unbounded []string // the warning for a stamp with no earliest
+}
+
+var errTooManyNames = problem(http.StatusTooManyRequests,
+	"boot: this source's boots and witnesses take their share of this store's memory; use earlier ones, or have the store started with more --memory")
+
+// tellerOf returns the teller of a caller's joined boot, or else errTooManyNames. It is for a report, or for a read if that is nil.
+func (s *Server) tellerOf(source trust.Claims, boot string, r *record.Record) (*record.Teller, error) {
+	room := func() bool {
+		return fairshare.RoomForName(s.Store.Budget, s.Identity.Network, source.Name) || r != nil && s.reader.Graces(source.Name, r)
+	}
+	if t := record.InternIf(room, s.Identity.Network, source.Name, boot, source.Authority, source.Level); t != nil {
+		return t, nil
+	}
+	return nil, errTooManyNames
+}
+
+func (s *Server) newStamper(ctx context.Context, h *intake.Header) (*stamper, error) {
+	arrival, err := s.Keeper.Now(ctx)
+	if err != nil {
+		return nil, err
+	}
+	st := &stamper{header: h, arrival: arrival}
+	if h.TimeToken != "" {
+		const effect = ", so this report can be provably later than no other"
+		// A token that is damaged, foreign or too old to relate only fails to narrow the stamp.
+		if st.token, err = s.Keeper.ReadToken(h.TimeToken, arrival.Era); err != nil {
+			st.unbounded = []string{"time_token: " + err.Error() + effect}
+		} else {
+			st.unbounded = []string{"observed_at: does not fit the time token" + effect}
+		}
+	}
+	return st, nil
+}
+
+// turnTo gives the stamper the teller of one of its source's witnesses.
+func (s *Server) turnTo(st *stamper, source trust.Claims, witness string, r *record.Record) error {
+	if st.teller != nil && st.teller.WitnessName == witness {
+		return nil
+	}
+	teller, err := s.tellerOf(source, record.JoinBoot(st.header.Boot, witness), r)
+	if err == nil {
+		st.teller = teller
+	}
+	return err
+}
+
+// backdates leaves out an imported list's rows, which their feed's numbering orders.
+func (s *stamper) backdates(device timeline.DeviceTimes) bool {
+	_, listing, _ := record.FeedOf(s.teller)
+	return !listing && device.Backdated()
+}
+
+// stamp fills in the teller and stamp of an observation's record, and returns any warning.
+func (s *stamper) stamp(r *record.Record, o *intake.Observation) []string {
+	device := s.header.Times(o)
+	r.Teller, r.Stamp = s.teller, timeline.Bracket(s.token, s.arrival, device)
+	if lineage, _ := verdict.LineageOf(r); lineage == verdict.FirstHand && s.backdates(device) {
+		r.Backdate(device.Aged())
+	}
+	if r.Stamp.Earliest == record.NoEarliest {
+		return s.unbounded
+	}
+	return nil
+}

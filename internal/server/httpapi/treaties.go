@@ -1,0 +1,137 @@
+package httpapi
+
+import (
+	"context"
+	"net/http"
+
+	"example.org/entente/client"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/treaty"
+)
+
+func (s *Server) routeTreaties() {
+	route(s, "GET /v1/treaties", Readers, "List the treaty's versions and drafts", s.treaties)
+	route(s, "GET /v1/treaty", Readers, "Read a treaty", s.terms)
+	route(s, "GET /v1/vocabulary", Members, "Read the treaty in force, as a device needs it", s.vocabulary)
+}
+
+type vocabularyQuery struct {
+	Held string `query:"held" doc:"The digest of the treaty that the caller has."`
+}
+
+func (s *Server) vocabulary(_ context.Context, in *vocabularyQuery) (client.Vocabulary, error) {
+	state := s.Board.State()
+	out := client.Vocabulary{Digest: state.TreatyDigest()}
+	if d := state.Draft(out.Digest); d != nil && out.Digest != in.Held {
+		out.Treaty = string(d.Text)
+	}
+	return out, nil
+}
+
+// Treaties is every treaty text that a network holds, by version.
+type Treaties struct {
+	InForce  string           `json:"in_force" doc:"The digest of the treaty in force. Empty before there is one."`
+	Treaties []TreatyStanding `json:"treaties"`
+}
+
+// A TreatyStanding says where one treaty text stands.
+type TreatyStanding struct {
+	Digest   string            `json:"digest" doc:"Pass it as treaty to read a fact under this text."`
+	Version  int               `json:"version"`
+	Status   string            `json:"status"`
+	Signed   []string          `json:"signed,omitempty"`
+	Unsigned []string          `json:"unsigned,omitempty"`
+	Refusals map[string]string `json:"refusals,omitempty" doc:"The reason of each network that refused."`
+}
+
+func (s *Server) treaties(context.Context, *struct{}) (Treaties, error) {
+	state := s.Board.State()
+	out := Treaties{InForce: state.TreatyDigest(), Treaties: []TreatyStanding{}}
+	for _, d := range state.Drafts() {
+		out.Treaties = append(out.Treaties, TreatyStanding{d.Digest, d.Treaty.Version, d.Status, d.Signed, d.Unsigned, d.Refusals})
+	}
+	return out, nil
+}
+
+// Terms is a treaty's text, and what a display needs of it. A class is an index into Classes.
+type Terms struct {
+	Digest   string             `json:"digest"`
+	Version  int                `json:"version"`
+	Text     string             `json:"text"`
+	Urgent   []string           `json:"urgent,omitempty" doc:"The kinds of thing that cross first."`
+	Classes  []Class            `json:"classes" doc:"Lowest first."`
+	Levels   map[string][]Level `json:"levels" doc:"Each member's levels, lowest first."`
+	Mandates []Mandate          `json:"mandates,omitempty"`
+	Default  Scale              `json:"default"`
+	Scales   map[string][]Scale `json:"scales" doc:"By attribute."`
+}
+
+// A Class is a degree of trust that all members share.
+type Class struct {
+	Name   string `json:"name"`
+	Weight int64  `json:"weight"`
+}
+
+// A Level is one of a member's own authority levels.
+type Level struct {
+	Name  string `json:"name"`
+	Class int    `json:"class"`
+}
+
+// A Mandate says who may rule on some kinds of thing.
+type Mandate struct {
+	Kinds    []string `json:"kinds,omitempty" doc:"None means all that no other mandate lists."`
+	By       []string `json:"by"`
+	Together bool     `json:"together" doc:"Every network in by must rule alike."`
+	Class    int      `json:"class" doc:"The least class that may rule."`
+}
+
+// A Scale says which values of an attribute mean danger, and which mean none.
+type Scale struct {
+	Kinds         []string       `json:"kinds,omitempty" doc:"None means all that no other scale of the attribute lists."`
+	Hazards       []record.Value `json:"hazards,omitempty"`
+	Clear         []record.Value `json:"clear,omitempty"`
+	HazardAt      *record.Value  `json:"hazard_at,omitempty"`
+	LowIsCautious bool           `json:"low_is_cautious"`
+}
+
+func scaleOf(r *treaty.Rule) Scale {
+	return Scale{r.Kinds, r.Hazards, r.Clear, r.HazardAt, r.LowIsCautious}
+}
+
+type termsQuery struct {
+	Digest string `query:"digest" doc:"The default is the treaty in force."`
+}
+
+func (s *Server) terms(_ context.Context, in *termsQuery) (Terms, error) {
+	state := s.Board.State()
+	if in.Digest == "" {
+		in.Digest = state.TreatyDigest()
+	}
+	d := state.Draft(in.Digest)
+	if d == nil {
+		return Terms{}, problem(http.StatusNotFound, "digest: this network holds no such treaty")
+	}
+	t := d.Treaty
+	out := Terms{
+		Digest: d.Digest, Version: t.Version, Text: string(d.Text), Urgent: t.UrgentKinds,
+		Levels: map[string][]Level{}, Default: scaleOf(&t.Default), Scales: map[string][]Scale{},
+	}
+	for _, c := range t.Classes {
+		out.Classes = append(out.Classes, Class(c))
+	}
+	for _, m := range t.Members {
+		for _, l := range m.Levels {
+			out.Levels[m.Name] = append(out.Levels[m.Name], Level(l))
+		}
+	}
+	for _, m := range t.Mandates {
+		out.Mandates = append(out.Mandates, Mandate(m))
+	}
+	for attribute, rules := range t.Rules {
+		for i := range rules {
+			out.Scales[attribute] = append(out.Scales[attribute], scaleOf(&rules[i]))
+		}
+	}
+	return out, nil
+}

@@ -1,0 +1,50 @@
+package node
+
+import (
+	"bytes"
+	"errors"
+	"io/fs"
+	"slices"
+
+	"example.org/entente/internal/cluster/metadata"
+	"example.org/entente/internal/platform/host"
+	"example.org/entente/internal/platform/trust"
+)
+
+// MapsFile is the file in a store's folder that holds the latest maps and revocations of which it has heard. The folder's own documents
+// are as old as its last copying. Emptied stores that started from those would find each other under a map that is long past.
+const MapsFile = "maps"
+
+// notedMaps returns the documents of a folder's MapsFile.
+func (c Config) notedMaps() []metadata.Document {
+	if c.Folder == nil {
+		return nil
+	}
+	text, err := host.ReadFile(c.Folder, MapsFile)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		c.Log.Warn("cannot read the maps that the folder has noted", "error", err)
+	}
+	return trust.Split(text)
+}
+
+// noteMaps keeps a folder's MapsFile up to date.
+func (n *Node) noteMaps(c Config) {
+	if c.Folder == nil {
+		return
+	}
+	// A folder that knows as much already may well be read-only.
+	known, _ := metadata.Build(c.Identity.Anchor(), slices.Concat(c.Documents, c.notedMaps())...)
+	noted := trust.Join(known.StartingDocuments())
+	n.follow(func() {
+		text := trust.Join(n.Board.State().StartingDocuments())
+		if bytes.Equal(text, noted) {
+			return
+		}
+		if err := host.WriteFile(c.Folder, MapsFile, text); err != nil {
+			n.Alarms.Raise(alarmFolderRefuses, "folder", "The store cannot note maps and revocations in its folder (%v). Let it write there: on an empty disk it would start without them.", err)
+			return
+		}
+		n.Alarms.Clear(alarmFolderRefuses, "folder")
+		noted = text
+	})
+}

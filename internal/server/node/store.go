@@ -1,0 +1,130 @@
+package node
+
+import (
+	"fmt"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+
+	"example.org/entente/internal/cluster/gossip"
+	"example.org/entente/internal/cluster/metadata"
+	"example.org/entente/internal/cluster/route"
+	"example.org/entente/internal/cluster/store"
+	"example.org/entente/internal/cluster/timekeeper"
+	"example.org/entente/internal/model/placement"
+	"example.org/entente/internal/platform/alarm"
+	"example.org/entente/internal/platform/host"
+	"example.org/entente/internal/platform/rpc"
+	"example.org/entente/internal/platform/trust"
+	"example.org/entente/internal/server/console"
+	"example.org/entente/internal/server/httpapi"
+	"example.org/entente/internal/server/metrics"
+	"example.org/entente/internal/server/ogc"
+	"example.org/entente/internal/service/query"
+	"example.org/entente/internal/service/webhook"
+)
+
+var (
+	alarmRivalTreaties = alarm.Declare("rival_treaties", alarm.Ticket)
+	alarmFolderRefuses = alarm.Declare("folder_refuses", alarm.Ticket)
+	alarmMemoryShort   = alarm.Declare("memory_short", alarm.Page)
+)
+
+func (n *Node) treatyAlarms() map[string]string {
+	if found := n.Board.State().Alarms(); len(found) > 0 {
+		return map[string]string{"treaty": strings.Join(found, "; ") + ". Ask its operator why: its root key may be stolen."}
+	}
+	return nil
+}
+
+func (n *Node) openStore(c Config) (err error) {
+	if err := store.CheckOwner(c.Disk, c.Identity); err != nil {
+		return err
+	}
+	disk := host.Watch(c.Disk)
+	routes := route.New(c.Transport, c.Log)
+	if n.Board, err = gossip.Open(gossip.Config{
+		Identity: c.Identity, Documents: slices.Concat(c.Documents, c.notedMaps()), Disk: disk,
+		Transport: c.Transport, Routes: routes, Seeds: c.Seeds, Log: c.Log, Alarms: n.Alarms,
+	}); err != nil {
+		return err
+	}
+	if n.Keeper, err = timekeeper.New(timekeeper.Config{
+		Identity: c.Identity, Clock: c.Clock, Disk: disk,
+		Transport: c.Transport, Board: n.Board, Routes: routes, Log: c.Log,
+	}); err != nil {
+		return err
+	}
+	if n.Store, err = store.Open(store.Config{
+		Identity: c.Identity, Address: c.address(), Disk: disk,
+		Transport: c.Transport, Board: n.Board, Keeper: n.Keeper, Routes: routes, Log: c.Log, Alarms: n.Alarms, Cores: c.Cores, Budget: c.Budget,
+		Summaries: c.Summaries, PictureLimits: c.PictureLimits,
+		Capacity: func() int64 { _, size := host.Dir(c.DataDir).Space(); return size },
+	}); err != nil {
+		return err
+	}
+	n.Board.GatherWith(n.Store.GatherDocuments)
+	n.Board.HasLeftIf(n.Store.AtFormerAddress)
+	reader := query.New(n.Store)
+	hooks := webhook.New(n.Store, reader, c.Outside)
+	n.API = httpapi.New(httpapi.Config{Store: n.Store, Keeper: n.Keeper, Board: n.Board, Identity: c.Identity, Reader: reader, Webhooks: hooks, Log: c.Log})
+	console.Mount(n.API, c.Console)
+	ogc.Mount(n.API)
+	metrics.Mount(n.API, c.DataDir)
+
+	home, partner := http.NewServeMux(), http.NewServeMux()
+	n.Alarms.Watch(alarmRivalTreaties, n.treatyAlarms)
+	n.Alarms.Watch(alarmMemoryShort, func() map[string]string {
+		if err := c.Budget.Room(); err != nil {
+			return map[string]string{"memory": fmt.Sprintf("this store takes no writes or imports (%v). If that lasts, raise --memory or add stores.", err)}
+		}
+		return nil
+	})
+	n.Alarms.Register(home)
+	n.Board.Register(home, partner)
+	n.Keeper.Register(home, partner)
+	n.Store.Register(home, partner)
+	reader.Register(home)
+	n.API.Register(home)
+	hooks.Register(home)
+	n.Home = divide(home, n.Store.ForPartners(partner))
+
+	n.follow(func() {
+		routes.SetGateways(addresses(n.Board.State(), func(m *placement.Map) []placement.Node { return m.Gateways }))
+	})
+	n.noteMaps(c)
+	n.run(routes.Run, n.Board.Run, n.Keeper.Run, n.API.Run, reader.SendDebts, hooks.Run)
+	n.tasks = append(n.tasks, n.Store.Run)
+	return nil
+}
+
+// address returns the node's own, by the documents that it starts from.
+func (c Config) address() string {
+	state, _ := metadata.Build(c.Identity.Anchor(), c.Documents...) // the board reports those that are left out
+	for _, m := range state.MapsAhead() {
+		if node, ok := m.Node(c.Identity.Node); ok {
+			return node.Address
+		}
+	}
+	return ""
+}
+
+// divide gives the calls that a gateway makes for a partner to the partner mux,
+// with that partner as their caller, and all others to the home mux.
+func divide(home, partner http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		named, forwarded := r.Header[route.CallerHeader]
+		if !forwarded {
+			home.ServeHTTP(w, r)
+			return
+		}
+		gateway := rpc.Caller(r.Context())
+		network, err := url.PathUnescape(named[0])
+		if err != nil || gateway.Role != trust.RoleGateway || network == "" || network == gateway.Network {
+			rpc.WriteError(w, fmt.Errorf("%w: only a gateway calls for another network", rpc.ErrForbidden))
+			return
+		}
+		partner.ServeHTTP(w, r.WithContext(rpc.WithCaller(r.Context(), rpc.Peer{Network: network, Gateway: gateway.Node})))
+	})
+}

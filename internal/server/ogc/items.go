@@ -1,0 +1,109 @@
+package ogc
+
+import (
+	"encoding/json"
+	"fmt"
+	"strings"
+
+	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/format/tabular"
+	"example.org/entente/internal/platform/rpc"
+	"example.org/entente/internal/service/query"
+)
+
+var world = []float64{-180, -90, 180, 90}
+
+type featureCollection struct {
+	Type           string            `json:"type"`
+	NumberMatched  int64             `json:"numberMatched"`
+	NumberReturned int               `json:"numberReturned"`
+	Links          []link            `json:"links"`
+	Freshness      answer.Freshness  `json:"entente"`
+	Warnings       []string          `json:"warnings,omitempty"`
+	Features       []json.RawMessage `json:"features"`
+}
+
+// idOf leaves the attribute out of a thing's id, which must not change when
+// another of its facts comes to need attention.
+func (c collection) idOf(k answer.Key) string {
+	if c.perThing {
+		k.Attribute = ""
+	}
+	return tabular.FeatureID(k)
+}
+
+// fromQGIS reports whether the caller draws only the type of geometry that it meets first, and nothing if that is null.
+// It gets every feature of a mixed layer as a point.
+func (c call) fromQGIS() bool { return strings.Contains(c.UserAgent(), "QGIS") }
+
+func (c call) features(fresh answer.Freshness, token string) *tabular.Features {
+	f := tabular.NewFeatures(fresh, token)
+	f.EmptyPoints = c.fromQGIS()
+	return f
+}
+
+func (c call) read(req query.ListRequest) (answer.Page, error) {
+	req.Mapped = !req.Unplaced
+	req.Shapes = req.Shapes && (req.Sort != 0 || !c.fromQGIS())
+	list := c.reader.Facts
+	if c.collection.perThing {
+		// GDAL hands a filter on a column to the parameter of that name, so it must change no feature.
+		list, req.Chosen = c.reader.Things, true
+	}
+	page, err := list(c.Context(), req)
+	for i := 0; i < len(page.Facts) && req.Sort != 0; i++ {
+		page.Facts[i].Geometry = page.Facts[i].Geometry.Only(req.Sort)
+	}
+	return page, err
+}
+
+func items(c call) (any, error) {
+	req, err := listRequest(c.collection.asks, c.URL.Query())
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", rpc.ErrRefused, err)
+	}
+	token := c.timeToken(c.Context(), req.Stale)
+	page, err := c.read(req)
+	if err != nil {
+		return nil, err
+	}
+	out := featureCollection{
+		Type: "FeatureCollection", NumberMatched: page.Total, NumberReturned: len(page.Facts), Freshness: page.Freshness, Warnings: page.Warnings,
+		Links: []link{{origin(c.Request) + c.URL.RequestURI(), "self", tabular.GeoJSONType}}, Features: []json.RawMessage{},
+	}
+	if q := c.URL.Query(); page.Next != "" {
+		q.Set("cursor", page.Next)
+		out.Links = append(out.Links, link{c.urlOf(c.collection) + "/items?" + q.Encode(), "next", tabular.GeoJSONType})
+	}
+	features := c.features(page.Freshness, token)
+	for i, f := range page.Facts {
+		out.Features = append(out.Features, features.Append(nil, c.collection.idOf(f.Key), &page.Facts[i], nil))
+	}
+	return out, nil
+}
+
+func item(c call) (any, error) {
+	req, err := listRequest(c.collection.asks, c.URL.Query())
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", rpc.ErrRefused, err)
+	}
+	id := c.PathValue("featureId")
+	key, ok := tabular.ParseFeatureID(id)
+	if !ok || key.Thing == "" {
+		return nil, notFound("feature", id)
+	}
+	req.Key, req.Limit = key, 1
+	token := c.timeToken(c.Context(), req.Stale)
+	page, err := c.read(req)
+	if err != nil {
+		return nil, err
+	}
+	if len(page.Facts) == 0 || c.collection.idOf(page.Facts[0].Key) != id {
+		missing := notFound("feature", id)
+		missing.Freshness = &page.Freshness
+		return nil, missing
+	}
+	parent := c.urlOf(c.collection)
+	links, err := json.Marshal([]link{{parent + "/items/" + id, "self", tabular.GeoJSONType}, {parent, "collection", jsonType}})
+	return json.RawMessage(c.features(page.Freshness, token).Append(nil, id, &page.Facts[0], links)), err
+}

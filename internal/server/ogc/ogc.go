@@ -1,0 +1,211 @@
+// Package ogc serves the picture as OGC API - Features - Part 1: Core
+// (OGC 17-069r4), in GeoJSON, so that a GIS program can open it as a layer.
+package ogc
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"slices"
+
+	"example.org/entente/internal/format/tabular"
+	"example.org/entente/internal/model/geometry"
+	"example.org/entente/internal/platform/rpc"
+	"example.org/entente/internal/server/httpapi"
+	"example.org/entente/internal/service/query"
+)
+
+const (
+	root        = "/ogc"
+	jsonType    = "application/json"
+	schemaType  = "application/schema+json"
+	openAPIType = "application/vnd.oai.openapi+json;version=3.0"
+	crs84       = "http://www.opengis.net/def/crs/OGC/1.3/CRS84"
+)
+
+// A collection is one layer.
+type collection struct {
+	id, title, description string
+	perThing               bool              // it has one feature for each thing, not for each fact
+	asks                   query.ListRequest // what it adds to every request
+}
+
+// QGIS takes a layer's type of geometry, and of each field, from its first few features,
+// and draws no other type. So after the two that are whole come layers of one type each.
+var collections = []collection{
+	{"facts", "Facts", "Every attribute of every thing, with its verdict. A thing with no place has no geometry.",
+		false, query.ListRequest{Shapes: true, Unplaced: true}}, // the standard has bbox match a feature with no geometry
+	{"things", "Things", "Each thing that has a place, in its own shape, with the fact that tells most of danger.",
+		true, query.ListRequest{Shapes: true}},
+	{"markers", "Things as points", "Things, each as one point.", true, query.ListRequest{}},
+	{"lines", "Lines", "The things that are lines, such as roads.", true, query.ListRequest{Shapes: true, Sort: geometry.Lines}},
+	{"areas", "Areas", "The things that are areas.", true, query.ListRequest{Shapes: true, Sort: geometry.Areas}},
+	{"numbers", "Numbers", "Each fact whose value is a number, as a point on its thing.", false, query.ListRequest{Numbers: true}},
+}
+
+type link struct {
+	Href string `json:"href"`
+	Rel  string `json:"rel"`
+	Type string `json:"type"`
+}
+
+// A call is a request, with what its path names.
+type call struct {
+	*http.Request
+	reader     *query.Reader
+	timeToken  func(ctx context.Context, stale bool) string
+	base       string // the landing page's URL
+	collection collection
+}
+
+// A resource is one path, the query parameters that it takes, and its answer.
+type resource struct {
+	path, summary, mediaType string
+	parameters               []parameter
+	get                      func(call) (any, error)
+}
+
+func resources() []resource {
+	return []resource{
+		{"", "The landing page", jsonType, nil, landing},
+		{"/api", "This description", openAPIType, nil, definition},
+		{"/conformance", "The conformance classes", jsonType, nil, conformance},
+		{"/collections", "The collections", jsonType, nil, allCollections},
+		{"/collections/{collectionId}", "One collection", jsonType, nil, func(c call) (any, error) { return c.describe(c.collection), nil }},
+		{"/collections/{collectionId}/schema", "The types of a feature's properties", schemaType, nil, schema},
+		{"/collections/{collectionId}/items", "A page of features", tabular.GeoJSONType, itemParameters, items},
+		{"/collections/{collectionId}/items/{featureId}", "One feature", tabular.GeoJSONType, staleParameters, item},
+	}
+}
+
+// Mount adds /ogc to a store's API, for readers.
+func Mount(s *httpapi.Server) {
+	for _, res := range resources() {
+		h := tokenAsPassword(s.Guard(httpapi.Readers, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			body, err := func() (any, error) {
+				leave, err := s.AdmitScan(r.Context())
+				if err != nil {
+					return nil, err
+				}
+				defer leave()
+				return res.answer(call{Request: r, reader: s.Reader, timeToken: s.ExportToken, base: origin(r) + root})
+			}()
+			if err != nil {
+				s.WriteError(w, err)
+				return
+			}
+			w.Header().Set("Content-Type", res.mediaType)
+			w.Header().Add("Vary", "User-Agent")
+			out := json.NewEncoder(w)
+			out.SetEscapeHTML(false)
+			_ = out.Encode(body) // fails only if the client has gone
+		})))
+		s.Mux.Handle("GET "+root+res.path, h)
+		if res.path == "" {
+			s.Mux.Handle("GET "+root+"/{$}", h)
+		}
+	}
+}
+
+// tokenAsPassword takes the token from Basic authentication too, which is all
+// that some GIS programs offer.
+func tokenAsPassword(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if _, token, ok := r.BasicAuth(); ok {
+			r.Header.Set("Authorization", "Bearer "+token)
+		}
+		next.ServeHTTP(challenger{w}, r)
+	})
+}
+
+// A challenger offers Basic authentication, since some programs send a password only when asked.
+type challenger struct{ http.ResponseWriter }
+
+func (c challenger) WriteHeader(status int) {
+	if status == http.StatusUnauthorized {
+		c.Header().Add("Www-Authenticate", `Basic realm="Entente"`)
+	}
+	c.ResponseWriter.WriteHeader(status)
+}
+
+// origin is where the client found this store. Links are absolute, as GDAL needs.
+func origin(r *http.Request) string {
+	if r.TLS != nil || r.Header.Get("X-Forwarded-Proto") == "https" {
+		return "https://" + r.Host
+	}
+	return "http://" + r.Host
+}
+
+func (res resource) answer(c call) (any, error) {
+	if id := c.PathValue("collectionId"); id != "" {
+		i := slices.IndexFunc(collections, func(c collection) bool { return c.id == id })
+		if i < 0 {
+			return nil, notFound("collection", id)
+		}
+		c.collection = collections[i]
+	}
+	if err := checkQuery(c.URL.RawQuery, res.parameters); err != nil {
+		return nil, fmt.Errorf("%w: %w", rpc.ErrRefused, err)
+	}
+	return res.get(c)
+}
+
+func notFound(what, id string) *httpapi.Problem {
+	return &httpapi.Problem{Status: http.StatusNotFound, Title: "Not Found", Detail: fmt.Sprintf("there is no %s %.100q", what, id)}
+}
+
+func landing(c call) (any, error) {
+	return map[string]any{
+		"title": "Entente", "description": "The merged picture, with each fact's status, authority and import points.",
+		"links": []link{
+			{c.base, "self", jsonType},
+			{c.base + "/api", "service-desc", openAPIType},
+			{c.base + "/conformance", "conformance", jsonType},
+			{c.base + "/collections", "data", jsonType},
+		},
+	}, nil
+}
+
+func conformance(call) (any, error) {
+	const classes = "http://www.opengis.net/spec/ogcapi-features-1/1.0/conf/"
+	return map[string]any{"conformsTo": []string{classes + "core", classes + "geojson"}}, nil
+}
+
+func allCollections(c call) (any, error) {
+	var all []any
+	for _, each := range collections {
+		all = append(all, c.describe(each))
+	}
+	return map[string]any{"links": []link{{c.base + "/collections", "self", jsonType}}, "collections": all}, nil
+}
+
+func (c call) urlOf(of collection) string { return c.base + "/collections/" + of.id }
+
+func (c call) describe(of collection) any {
+	return map[string]any{
+		"id": of.id, "title": of.title, "description": of.description, "itemType": "feature", "crs": []string{crs84},
+		// A report may come from anywhere next. With no extent, clients read every feature to find one.
+		"extent": map[string]any{"spatial": map[string]any{"bbox": [][]float64{world}, "crs": crs84}},
+		"links": []link{
+			{c.urlOf(of), "self", jsonType}, {c.urlOf(of) + "/items", "items", tabular.GeoJSONType},
+			// Relations ignore letter case, but GDAL 3.6 knows only the second spelling.
+			{c.urlOf(of) + "/schema", "describedby", schemaType}, {c.urlOf(of) + "/schema", "describedBy", schemaType},
+		},
+	}
+}
+
+// schema describes a feature. Without it GDAL types each field by the first page,
+// and takes number for text if that page has none.
+func schema(call) (any, error) {
+	properties := []byte("{") // not a map, since this is also the order of the fields
+	for name, jsonType := range tabular.Properties {
+		properties = fmt.Appendf(properties, `%q:{"type":%q},`, name, jsonType)
+	}
+	properties[len(properties)-1] = '}'
+	return object{
+		"$schema": "https://json-schema.org/draft/2020-12/schema", "type": "object",
+		"description": "The type of each property, where it is not null.",
+		"properties":  object{"properties": object{"type": "object", "properties": json.RawMessage(properties)}},
+	}, nil
+}

@@ -1,0 +1,198 @@
+package evidence
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+
+	"example.org/entente/internal/cluster/metadata"
+	"example.org/entente/internal/cluster/timekeeper"
+	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/format/block"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/treaty"
+	"example.org/entente/internal/model/verdict"
+	"example.org/entente/internal/platform/trust"
+	"example.org/entente/internal/storage/picture"
+)
+
+// A Case is one thing's proven records, and the verdicts that follow from them.
+type Case struct {
+	Thing    string
+	HomeOnly bool                    // home-only reports are included
+	Store    string                  // that signed the bundle, if the case came from one
+	Omission *Omission               // nil if the bundle is too old to say
+	Doubts   map[string]answer.Doubt // that twins and summaries cast on the verdicts, by attribute; nil if that is not known
+	answer.Freshness
+	Verdicts []answer.Verdict // each with all its inputs
+	Recorded *Recorded        // if the bundle states verdicts that are not by today's rule
+
+	policy   *verdict.Policy
+	state    *metadata.State
+	receipts []block.Receipt
+	records  []record.Record // as proven: a retry may be there twice
+}
+
+// Judge checks a thing's receipts, and judges its facts just as a store does,
+// under the policy that the documents of state give.
+func Judge(state *metadata.State, thing string, homeOnly bool, receipts []block.Receipt) (*Case, error) {
+	policy := state.Policy(timekeeper.OrderOf(state))
+	if !homeOnly {
+		policy = policy.Abroad()
+	}
+	c := &Case{Thing: thing, HomeOnly: homeOnly, Omission: new(Omission), policy: policy, state: state, receipts: receipts}
+	c.PolicyVersion = policy.Version
+	claims := picture.New(policy).Partition(record.PartitionOf(thing))
+	for i := range receipts {
+		run, err := receipts[i].Verify(state)
+		if err != nil {
+			return nil, err
+		}
+		if slices.ContainsFunc(run, func(r record.Record) bool { return r.Thing != thing || r.HomeOnly && !homeOnly }) {
+			return nil, fmt.Errorf("receipt for %s: its records do not belong in this bundle", receipts[i].Span)
+		}
+		claims.Apply(run)
+		c.records = append(c.records, run...)
+	}
+	c.Verdicts = claims.Thing(policy, thing, "", len(c.records)+1, picture.Span{Limit: math.MaxInt32})
+	return c, nil
+}
+
+// An Omission says what a case lacks of all that its network holds on the thing. It
+// gives no home-only value, source or attribute away.
+type Omission struct {
+	HomeOnly bool `json:"home_only"` // there are home-only reports, and they are left out
+	// ShownOtherwise lists the attributes whose verdicts at home, where those
+	// reports count, have another status or value, or only there are queued or not.
+	ShownOtherwise []string `json:"shown_otherwise,omitempty"`
+}
+
+// Shareable returns the case without its home-only reports, noting what that changes.
+func (c *Case) Shareable() (*Case, error) {
+	receipts := slices.DeleteFunc(slices.Clone(c.receipts), func(r block.Receipt) bool { return !r.Span.Log.Lane.Shared() })
+	omits := len(receipts) < len(c.receipts)
+	if !omits && len(c.policy.Kept) == 0 {
+		whole := *c
+		whole.HomeOnly = false
+		return &whole, nil
+	}
+	shared, err := Judge(c.state, c.Thing, false, receipts)
+	if err != nil {
+		return nil, err
+	}
+	shared.Freshness, shared.Omission.HomeOnly = c.Freshness, omits
+	atHome := map[string]*answer.Verdict{}
+	for i := range c.Verdicts {
+		atHome[c.Verdicts[i].Attribute] = &c.Verdicts[i]
+	}
+	for _, v := range shared.Verdicts {
+		if v.Outcome().Differs(atHome[v.Attribute].Outcome()) {
+			shared.Omission.ShownOtherwise = append(shared.Omission.ShownOtherwise, spelt(v.Attribute))
+		}
+	}
+	return shared, nil
+}
+
+// Doubt queues the verdicts that are in doubt, as every other read does. Of a doubt
+// that rests on home-only reports, a case without those says only that it is left out.
+func (c *Case) Doubt(all map[string]answer.Doubt) {
+	shown := map[string]answer.Doubt{}
+	for _, v := range c.Verdicts {
+		d, doubted := all[v.Attribute]
+		switch attribute := spelt(v.Attribute); {
+		case !doubted:
+		case c.HomeOnly || !d.HomeOnly:
+			d.Twin = answer.Key{Thing: spelt(d.Twin.Thing), Attribute: spelt(d.Twin.Attribute)}
+			shown[attribute] = d
+		case v.Rank == 0 && !slices.Contains(c.Omission.ShownOtherwise, attribute):
+			c.Omission.HomeOnly, c.Omission.ShownOtherwise = true, append(c.Omission.ShownOtherwise, attribute)
+		}
+	}
+	c.heed(shown)
+}
+
+func (c *Case) heed(doubts map[string]answer.Doubt) {
+	c.Doubts = doubts
+	for i := range c.Verdicts {
+		if d, ok := doubts[spelt(c.Verdicts[i].Attribute)]; ok {
+			d.Explain(&c.Verdicts[i])
+		}
+	}
+}
+
+// spelt returns a name as JSON will spell it.
+func spelt(name string) string { return string([]rune(name)) }
+
+// Superseded returns, by attribute, the reports of a hazard that are no longer inputs,
+// since their sources have spoken again. They are aligned as the inputs are.
+func (c *Case) Superseded() map[string][]answer.Input {
+	records, inputs, firsts := record.Distinct(c.records), map[record.ID]bool{}, map[string]*record.Record{}
+	byID := make(map[record.ID]*record.Record, len(records))
+	for i := range records {
+		byID[records[i].ID()] = &records[i]
+	}
+	for _, v := range c.Verdicts {
+		firsts[v.Attribute] = byID[v.Inputs[0].ID]
+		for _, in := range v.Inputs {
+			inputs[in.ID] = true
+		}
+	}
+	hazards := map[string][]answer.Input{}
+	for _, r := range slices.Backward(records) {
+		if c.policy.Rule(r.Thing, r.Attribute).Sense(r.Value) == treaty.Hazard && !inputs[r.ID()] {
+			hazards[r.Attribute] = append(hazards[r.Attribute], answer.Input{
+				Provenance: answer.ProvenanceOf(&r, r.ID()), Value: &r.Value, Hazard: true,
+				Role: verdict.RoleSuperseded.String(), Aligned: picture.Aligned(c.policy.Order, &r, firsts[r.Attribute]),
+			})
+		}
+	}
+	return hazards
+}
+
+// Receipts returns how many receipts the case rests on.
+func (c *Case) Receipts() int { return len(c.receipts) }
+
+// Treaty returns the version of the treaty in force, or 0 before any.
+func (c *Case) Treaty() int {
+	if t := c.state.Treaty(); t != nil {
+		return t.Version
+	}
+	return 0
+}
+
+// Observations returns each observation once, under its narrowest stamp.
+func (c *Case) Observations() []answer.Observation {
+	distinct := record.Distinct(c.records)
+	all := make([]answer.Observation, len(distinct))
+	for i := range distinct {
+		all[i] = answer.ObservationOf(&distinct[i])
+	}
+	return all
+}
+
+// Network returns the network that judged the case.
+func (c *Case) Network() string { return c.state.Home() }
+
+// Anchors returns the first root keys that the case rests on, by network: the
+// exporter's, the treaty members', and those of the records' origins.
+func (c *Case) Anchors() []trust.Anchor {
+	names := append(slices.Clone(c.state.Partners()), c.state.Home())
+	for _, r := range c.receipts {
+		names = append(names, r.Span.Log.Origin)
+	}
+	anchors := slices.DeleteFunc(slices.Clone(c.state.Networks()), func(a trust.Anchor) bool { return !slices.Contains(names, a.Network) })
+	slices.SortFunc(anchors, func(a, b trust.Anchor) int { return strings.Compare(a.String(), b.String()) })
+	return anchors
+}
+
+// Pin says which of the Anchors is not among the trusted keys. All must be,
+// because an exporter could found a partner of any name and sign a treaty with it.
+func (c *Case) Pin(trusted []trust.Anchor) error {
+	for _, a := range c.Anchors() {
+		if !slices.Contains(trusted, a) {
+			return fmt.Errorf("the bundle rests on a root key of %s that is not among those given: %s", a.Network, a)
+		}
+	}
+	return nil
+}

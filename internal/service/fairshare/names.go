@@ -1,0 +1,15 @@
+package fairshare
+
+import (
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/platform/budget"
+)
+
+// RoomForName reports whether a source of home may bring a new boot or witness. One that has many may not take
+// its network's names to where a partner with the same budget would stop importing, nor take the last of that room.
+func RoomForName(b *budget.Budget, network, source string) bool {
+	const timesWhatIsLeft = 8
+	most, partner := b.ForNames()
+	own, left := record.Footprint(network, source), partner/10*9-record.Footprint(network, "")
+	return own < leastShare || own < most && own/timesWhatIsLeft < left
+}

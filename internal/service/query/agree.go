@@ -1,0 +1,62 @@
+package query
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"time"
+
+	"example.org/entente/internal/cluster/store"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/platform/host"
+)
+
+// givingWay lets one of two rivals get ahead, who could otherwise keep in step for ever.
+const givingWay = 10 * time.Millisecond
+
+// Agree returns the same one of their proposals to all who put one question about a thing, at any store and at any time.
+// A proposal may win though its own call has failed.
+//
+// Each round saves a private ballot, and then reads them all. A caller takes up a ballot that the next round already has.
+// It has won if the round before its own has no rival: one that comes there later will find its ballot, and take that up.
+func (r *Reader) Agree(ctx context.Context, thing string, by *record.Teller, question []byte, proposal string) (string, error) {
+	digest := sha256.Sum256(question)
+	ballot := record.Record{
+		Thing: beside(thing, fmt.Sprintf("%sballots/%x/", store.PrivatePrefix, digest[:16])), Attribute: "proposes",
+		Teller: by, ObservedAt: record.NoReading, HomeOnly: true,
+	}
+	for round := uint64(1); ; round++ {
+		ballot.Seq, ballot.Value = round, record.TextValue(proposal)
+		if err := cmp.Or(r.store.Save(ctx, []record.Record{ballot})...); err != nil {
+			return "", err
+		}
+		replies, _, err := ballotsQuery.Ask(ctx, r.store, []record.Partition{record.PartitionOf(thing)}, false, ballot.Thing)
+		if err != nil {
+			return "", err
+		}
+		rounds := replies[0]
+		if round > 1 && !slices.ContainsFunc(rounds[round-1], func(other string) bool { return other != proposal }) {
+			return proposal, nil
+		}
+		if next := rounds[round+1]; next != nil {
+			proposal = next[0]
+		} else if slices.ContainsFunc(rounds[round], func(other string) bool { return other < proposal }) && !host.Sleep(ctx, time.Duration(round)*givingWay) {
+			return "", ctx.Err()
+		}
+	}
+}
+
+// ballotsQuery returns a question's proposals, by round.
+var ballotsQuery = store.Query[string, map[uint64][]string]{
+	Name: "ballots",
+	Run: func(_ context.Context, shards []store.Shard, name string) (map[uint64][]string, error) {
+		ballots, err := shards[0].History(name)
+		rounds := map[uint64][]string{}
+		for i := range ballots {
+			rounds[ballots[i].Seq] = append(rounds[ballots[i].Seq], ballots[i].Value.Text)
+		}
+		return rounds, err
+	},
+}

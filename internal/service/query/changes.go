@@ -1,0 +1,222 @@
+package query
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/zeebo/xxh3"
+
+	"example.org/entente/internal/cluster/store"
+	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/storage/picture"
+)
+
+// A ChangesRequest asks for the next stretch of the change feed.
+type ChangesRequest struct {
+	Cursor string // from the answer before, a few kilobytes long; empty to be sent every fact
+	// FromNow asks for no facts, only a cursor from which later changes follow.
+	// Beside a Cursor it means nothing, so a follower may send it at every poll.
+	// To follow a list, take that cursor first and read the list afterwards.
+	FromNow bool
+	Limit   int // MaxLimit if zero
+	Stale   bool
+}
+
+// Changes returns facts whose verdict, inputs or position changed since the cursor,
+// for any reason: a report, an import or a new policy. A client that stores each fact
+// it is sent, and asks until More is false, then holds what Export would give it.
+//
+// A cursor names the replica that counted each partition's changes, and asks that
+// one again. If it is gone or has restarted, another carries on where it can prove
+// that the client lacks nothing, and otherwise sends the partition again. Changes
+// does not wait for news: poll it.
+func (r *Reader) Changes(ctx context.Context, req ChangesRequest) (changes answer.Changes, err error) {
+	req.FromNow = req.FromNow && req.Cursor == ""
+	ask := changesAsk{FromNow: req.FromNow}
+	if ask.Limit, err = pageSize(req.Limit, MaxLimit); err != nil {
+		return changes, err
+	}
+	cursor, losses, _ := strings.Cut(req.Cursor, lossMark)
+	cursor, doubted, _ := strings.Cut(cursor, doubtMark)
+	if ask.feed, err = decodeFeed(cursor); err != nil {
+		return changes, err
+	}
+	var held doubtDigests
+	if digests, err := decodeCursor[doubtDigests](changesCursor, doubted); err != nil {
+		return changes, err
+	} else if digests != nil {
+		held = *digests
+	}
+	began := r.Losses()
+	prefer := func(p record.Partition) string { return ask.Stores[p] }
+	parts, fresh, err := changesQuery.AskAt(ctx, r.store, prefer, nil, req.Stale, ask)
+	if err != nil {
+		return changes, err
+	}
+	stretches := slices.Concat(parts...)
+	// A summary that its records bear out has no fact that they lack, so a follower needs no word of what went with it.
+	unsure := slices.Contains(ask.OnTrust[:], true) || slices.ContainsFunc(stretches, func(s stretch) bool { return s.Broken })
+	if cursor != "" && losses != r.Losses() || unsure && r.store.SomeSummaryFailed() {
+		return changes, ErrStartAgain
+	}
+	slices.SortFunc(stretches, func(a, b stretch) int { return ask.inTurn(a.Partition, b.Partition) })
+	changes = answer.Changes{Facts: []answer.Summary{}, More: len(stretches) < record.Partitions, Freshness: fresh}
+	next, bytes := ask.feed, maxPageBytes
+	for _, s := range stretches {
+		if len(changes.Facts)+len(s.Facts) > ask.Limit || bytes <= 0 {
+			changes.More = true
+			break
+		}
+		_, bytes = fitting(s.Facts, bytes, summarySize)
+		changes.Facts, changes.More = append(changes.Facts, s.Facts...), changes.More || s.More
+		next.Marks[s.Partition], next.Stores[s.Partition] = s.Mark, s.Store
+		next.OnTrust[s.Partition] = next.OnTrust[s.Partition] || s.Broken
+		if len(s.Facts) > 0 {
+			next.Turn = s.Partition + 1
+		}
+	}
+	held, err = r.withTwins(ctx, &changes, &next, held, req)
+	if changes.Cursor = next.encode(); len(held) > 0 {
+		changes.Cursor += doubtMark + encodeCursor(changesCursor, held)
+	}
+	if began != "" {
+		changes.Cursor += lossMark + began
+	}
+	return changes, err
+}
+
+// ErrStartAgain means that a follower may hold facts that the network no longer has.
+var ErrStartAgain = errors.New("cursor: the network has lost data since it was given, or cannot tell which facts went with a summary that ended false or unproven; forget every fact, and start again without one")
+
+// lossMark parts a cursor from the digest of the losses that came before it, if any did.
+const lossMark = "."
+
+// doubtMark parts it from the digests of its follower's doubts, if there are any.
+const doubtMark = "~"
+
+// Losses returns a digest of the times that the network has lost data, or "" if it never has.
+func (r *Reader) Losses() string {
+	var disks []string
+	for _, loss := range r.store.Board.State().Losses() {
+		disks = append(disks, loss.Disks...)
+	}
+	if slices.Sort(disks); disks == nil {
+		return ""
+	}
+	return strconv.FormatUint(xxh3.HashString(strings.Join(slices.Compact(disks), " ")), 36)
+}
+
+// A feed is how far a client has read.
+type feed struct {
+	Marks  [record.Partitions]picture.Mark
+	Stores [record.Partitions]string // that made the marks
+	// OnTrust marks where it has gone on with a picture that could not say which facts went with a summary.
+	OnTrust [record.Partitions]bool
+	Turn    record.Partition // is read first, so that a busy partition starves no other
+}
+
+func (f *feed) inTurn(a, b record.Partition) int { return cmp.Compare(a-f.Turn, b-f.Turn) }
+
+// A packedFeed names each store once, to keep a cursor short enough for a URL.
+type packedFeed struct {
+	_        struct{} `cbor:",toarray"`
+	Counters []counter
+	Marks    [][4]uint64 // an index of Counters, plus the flags below, and the rest of the Mark
+	Turn     record.Partition
+}
+
+// These flags are above any index of a cursor's counters.
+const onSummary, onTrust = record.Partitions, 2 * record.Partitions
+
+type counter struct {
+	_     struct{} `cbor:",toarray"`
+	Store string
+	Life  uint64
+}
+
+func (f *feed) encode() string {
+	packed := packedFeed{Turn: f.Turn}
+	for p, m := range f.Marks {
+		c := counter{Store: f.Stores[p], Life: m.Life}
+		if !slices.Contains(packed.Counters, c) {
+			packed.Counters = append(packed.Counters, c)
+		}
+		index := slices.Index(packed.Counters, c)
+		if m.OnSummary {
+			index += onSummary
+		}
+		if f.OnTrust[p] {
+			index += onTrust
+		}
+		packed.Marks = append(packed.Marks, [4]uint64{uint64(index), m.Count, m.State, m.Began})
+	}
+	return encodeCursor(changesCursor, packed)
+}
+
+func decodeFeed(cursor string) (f feed, err error) {
+	packed, err := decodeCursor[packedFeed](changesCursor, cursor)
+	if packed == nil {
+		return f, err
+	}
+	if len(packed.Marks) != record.Partitions {
+		return f, errBadCursor
+	}
+	for p, m := range packed.Marks {
+		if m[0]%onSummary >= uint64(len(packed.Counters)) {
+			return f, errBadCursor
+		}
+		c := packed.Counters[m[0]%onSummary]
+		f.Marks[p], f.Stores[p] = picture.Mark{Life: c.Life, Count: m[1], State: m[2], Began: m[3], OnSummary: m[0]&onSummary != 0}, c.Store
+		f.OnTrust[p] = m[0]&onTrust != 0
+	}
+	f.Turn = packed.Turn
+	return f, nil
+}
+
+type changesAsk struct {
+	feed
+	FromNow bool
+	Limit   int
+}
+
+// A stretch is one partition's changes.
+type stretch struct {
+	Partition record.Partition
+	Store     string
+	Facts     []answer.Summary
+	Mark      picture.Mark
+	More      bool
+	Broken    bool // see picture.View.Continues
+}
+
+// changesQuery reads partitions in turn, and leaves out those past the limit.
+var changesQuery = store.Query[changesAsk, []stretch]{
+	Name: "changes",
+	Run: func(ctx context.Context, shards []store.Shard, ask changesAsk) ([]stretch, error) {
+		var stretches []stretch
+		room, bytes := ask.Limit, maxPageBytes
+		for _, shard := range slices.SortedFunc(slices.Values(shards), func(a, b store.Shard) int { return ask.inTurn(a.Partition, b.Partition) }) {
+			if room == 0 || bytes <= 0 || ctx.Err() != nil {
+				break
+			}
+			s := stretch{Partition: shard.Partition, Store: shard.Store}
+			shard.Picture.Read(func(v picture.View) {
+				if s.Mark = v.Now(); !ask.FromNow {
+					s.Broken = !v.Continues(ask.Marks[s.Partition])
+					s.Facts, s.Mark, s.More = v.Changes(ask.Marks[s.Partition], room)
+				}
+				var n int
+				if n, bytes = fitting(s.Facts, bytes, summarySize); n < len(s.Facts) {
+					s.Facts, s.Mark, s.More = v.Changes(ask.Marks[s.Partition], n)
+				}
+			})
+			stretches, room = append(stretches, s), room-len(s.Facts)
+		}
+		return stretches, ctx.Err()
+	},
+}

@@ -1,0 +1,85 @@
+package query_test
+
+import (
+	"bytes"
+	"fmt"
+	"reflect"
+	"testing"
+
+	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/service/query"
+	"example.org/entente/internal/testkit/knownissue"
+)
+
+func (n *network) poll(req query.ChangesRequest) answer.Changes {
+	return must(n.stores[0].API.Reader.Changes(n.Context(), req))(n)
+}
+
+func TestATreatyThatOnlyMakesAValueAHazardIsNews(t *testing.T) {
+	withNetwork(t, func(n *network) {
+		depth := n.report("crew", 2, "road/4", "")
+		depth.Attribute, depth.Value = "water_depth_cm", must(record.ParseNumber("25"))(n)
+		n.save(depth)
+		before := n.poll(query.ChangesRequest{})
+		n.adopt(bytes.Replace(must(n.founded.Draft())(n), []byte("hazard_at = 30"), []byte("hazard_at = 20"), 1))
+		if sent := n.poll(query.ChangesRequest{Cursor: before.Cursor}).Facts; before.Facts[0].Hazard || len(sent) != 1 || !sent[0].Hazard {
+			n.Errorf("after %+v it was sent %+v", before.Facts, sent)
+		}
+	})
+}
+
+func TestFromNowBesideACursorSkipsNothing(t *testing.T) {
+	withNetwork(t, func(n *network) {
+		req := query.ChangesRequest{FromNow: true}
+		req.Cursor = n.poll(req).Cursor
+		n.save(n.report("crew", 2, "road/1", "closed"))
+		if sent := n.poll(req).Facts; len(sent) != 1 {
+			n.Errorf("it was sent %+v", sent)
+		}
+	})
+}
+
+func TestAListCountsRepeatsAsTheFeedDoes(t *testing.T) {
+	withNetwork(t, func(n *network) {
+		var held answer.Summary
+		var req query.ChangesRequest
+		for i := range 11 {
+			r := n.report(fmt.Sprint("relay-", i), 2, "road/1", "closed")
+			if i > 0 {
+				r.Extra = &record.Extra{Repeats: `{"network":"norvale","source":"relay-0","boot":"b1","seq":1}`}
+			}
+			n.save(r)
+			changes := n.poll(req)
+			if req.Cursor = changes.Cursor; len(changes.Facts) > 0 {
+				held = changes.Facts[0]
+			}
+		}
+		listed := must(n.reader(0).Facts(n.Context(), query.ListRequest{}))(n).Facts[0]
+		whole := must(n.reader(0).Fact(n.Context(), query.FactRequest{Thing: listed.Thing, Attribute: listed.Attribute}))(n)
+		if !reflect.DeepEqual(held, listed) || listed.InputCount != 9 || whole.InputCount != 11 || len(whole.Inputs) != 11 {
+			n.Errorf("a follower counts %d inputs, a list %d, and the fact %d", held.InputCount, listed.InputCount, whole.InputCount)
+		}
+	})
+}
+
+func TestAFollowerHasTheRepeatThatLeadsAHearsayFact(t *testing.T) {
+	withNetwork(t, func(n *network) {
+		var held answer.Summary
+		var req query.ChangesRequest
+		for range 2 {
+			r := n.report("relay", 2, "road/1", "closed")
+			r.Extra = &record.Extra{Repeats: `{"network":"norvale","source":"crew","boot":"b1","seq":1}`}
+			n.save(r)
+			changes := n.poll(req)
+			if req.Cursor = changes.Cursor; len(changes.Facts) > 0 {
+				held = changes.Facts[0]
+			}
+		}
+		listed := must(n.reader(0).Facts(n.Context(), query.ListRequest{}))(n).Facts[0]
+		if held.Status != "hearsay" || held.Value != listed.Value {
+			n.Fatalf("a follower holds %+v, and a list %+v", held, listed)
+		}
+		knownissue.Shows(n, "feed-lags-on-repeats", held.Seq != listed.Seq, "a follower has report %d, and a list %d", held.Seq, listed.Seq)
+	})
+}

@@ -1,0 +1,208 @@
+package query
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.org/entente/internal/cluster/store"
+	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/platform/rpc"
+	"example.org/entente/internal/storage/picture"
+)
+
+// maxWarnings bounds those on the filter of an export. Each is a header, and a proxy refuses an answer with very many.
+const maxWarnings = 10
+
+// An ExportRequest asks for every fact that passes a filter.
+type ExportRequest struct {
+	Filter
+	Partitions []record.Partition // all if empty
+	HomeOnly   bool               // include what rests on home-only reports
+	Shareable  bool               // the file is known to be for another network
+	Stale      bool
+}
+
+// ErrWhoseFile means that an export cannot be made without knowing who will read it.
+var ErrWhoseFile = errors.New("a file for your own crews needs them, so ask for home_only (--home-only); one for another network must lack them, so ask for shareable (--shareable)")
+
+// Export streams facts in bounded memory, by partition and then by name, which is
+// far cheaper than paging through Facts. It calls begin once, before any yield,
+// and stops at yield's first error. It finishes under the policy that it began with. If that
+// has changed and a store has forgotten it, it fails with rpc.ErrOutdated, rather than mix two.
+//
+// Without HomeOnly the facts are fit for another network. Each is as it would be
+// without home-only reports, and the filter is applied to that. It is left out
+// if that is no hazard, and not what readers here see.
+// The warnings say so, and are not for the other network. Only under Shareable is a hazard left out.
+func (r *Reader) Export(ctx context.Context, req ExportRequest, begin func(f answer.Freshness, warnings []string), yield func([]answer.Summary) error) error {
+	filter, err := req.check()
+	if err != nil {
+		return err
+	}
+	if req.HomeOnly && req.Shareable {
+		return fmt.Errorf("%w: shareable: give either it or home_only", rpc.ErrRefused)
+	}
+	parts := eachPartition(req.Partitions)
+	first := listAsk{Filter: filter, Limit: 2 * MaxLimit, Shapes: true, Shareable: !req.HomeOnly}
+	first.Filter.Shareable = first.Shareable
+	k, twins, err := r.allKin(ctx, req.Stale)
+	if err != nil {
+		return err
+	}
+	if first.Doubts = k.doubts; first.Shareable {
+		first.Doubts = r.doubtsAbroad(k)
+	}
+	count, began, err := leftOutQuery.ask(ctx, r, parts, req.Stale, first)
+	if err == nil {
+		began, err = r.heed(began, twins)
+	}
+	if err != nil {
+		return err
+	}
+	if count.Hazards > 0 && !req.Shareable {
+		return fmt.Errorf("hazards that rest on home-only reports: %d; %w", count.Hazards, ErrWhoseFile)
+	}
+	warnings, err := r.warnings(ctx, filter, count.Facts > 0 && filter.Box == nil, req.Stale)
+	if err != nil {
+		return err
+	}
+	if more := len(warnings) - maxWarnings; more > 0 {
+		warnings = append(warnings[:maxWarnings], fmt.Sprintf("and no fact passes %d more parts of the filter", more))
+	}
+	if count.LeftOut > 0 {
+		warnings = append(warnings, fmt.Sprintf("left out for resting on home-only reports: %d of %d facts, %d of them hazards; ask for home-only data to include them", count.LeftOut, count.Facts, count.Hazards))
+	}
+	if count.Moved > 0 {
+		warnings = append(warnings, fmt.Sprintf("given without their home-only places: %d of %d facts", count.Moved, count.Facts))
+	}
+	if count.Otherwise > 0 {
+		warnings = append(warnings, fmt.Sprintf("given as hazards, though home-only reports give them another verdict here: %d of %d facts", count.Otherwise, count.Facts))
+	}
+	began.Shareable = first.Shareable
+	begin(began, warnings)
+	return ahead(ctx, parts, yield, func(ctx context.Context, p record.Partition, emit func([]answer.Summary) error) error {
+		for ask := first; ; {
+			pages, fresh, err := listQuery.Continue(ctx, r.store, began, []record.Partition{p}, ask)
+			if err != nil {
+				return err
+			}
+			if fresh.PolicyVersion != began.PolicyVersion {
+				return fmt.Errorf("%w: the policy changed during the export; start it again", rpc.ErrOutdated)
+			}
+			part := listQuery.join(ask, pages)
+			ask.After = part.End
+			if err := emit(part.Facts); err != nil || ask.After == nil {
+				return err
+			}
+		}
+	})
+}
+
+// A census counts the facts of an export, and those that home-only reports change.
+type census struct{ Facts, LeftOut, Hazards, Moved, Otherwise, HomeOnly int64 }
+
+var leftOutQuery = newSurvey("left-out",
+	func(ask listAsk, shards iter.Seq[store.Shard]) (n census, _ error) {
+		for shard := range shards {
+			shard.Picture.Read(func(v picture.View) {
+				for row := range v.Facts(ask.Filter) {
+					if row.Shared() && !ask.Doubts[row.Key()].HomeOnly {
+						n.Facts++
+						continue
+					}
+					s, kept := ask.summary(row)
+					if !kept && !row.Passes() {
+						continue
+					}
+					switch n.Facts++; {
+					case !ask.Shareable:
+						n.HomeOnly++
+					case !kept && row.Hazard():
+						n.LeftOut, n.Hazards = n.LeftOut+1, n.Hazards+1
+					case !kept:
+						n.LeftOut++
+					case s.Hazard && (s.Status != row.Status().String() || s.Value != row.Summary().Value || (s.Rank > 0) != (row.Rank() > 0)):
+						n.Otherwise++
+					case s.Place() != row.Place():
+						n.Moved++
+					}
+				}
+			})
+		}
+		return n, nil
+	},
+	func(_ listAsk, parts []census) (n census) {
+		for _, p := range parts {
+			n = census{n.Facts + p.Facts, n.LeftOut + p.LeftOut, n.Hazards + p.Hazards, n.Moved + p.Moved, n.Otherwise + p.Otherwise, n.HomeOnly + p.HomeOnly}
+		}
+		return n
+	})
+
+// ahead yields the pages of each partition in turn, while it fetches a page of
+// the next few.
+func ahead[Page any](ctx context.Context, parts []record.Partition, yield func(Page) error,
+	fetch func(ctx context.Context, p record.Partition, emit func(Page) error) error,
+) (err error) {
+	const lookahead = 2
+	ended := false // by a fetch that failed, or by the caller's context
+	ctx, cancel := context.WithCancel(ctx)
+	group, ctx := errgroup.WithContext(ctx)
+	queue := make(chan chan Page, lookahead)
+	group.Go(func() error {
+		defer close(queue)
+		for _, p := range parts {
+			pages := make(chan Page)
+			if err := send(ctx, queue, pages); err != nil {
+				return err
+			}
+			group.Go(func() error {
+				err := fetch(ctx, p, func(page Page) error { return send(ctx, pages, page) })
+				if err == nil {
+					close(pages) // only then, so that nothing is yielded past a gap
+				}
+				return err
+			})
+		}
+		return nil
+	})
+	// yield runs on the caller's goroutine, where an HTTP handler may panic to abort.
+	defer func() {
+		cancel()
+		if cause := group.Wait(); ended {
+			err = cmp.Or(cause, err)
+		}
+	}()
+	for pages := range queue {
+		for open := true; open; {
+			var page Page
+			select {
+			case <-ctx.Done():
+			case page, open = <-pages:
+			}
+			if ended = ctx.Err() != nil; ended {
+				return ctx.Err()
+			}
+			if open {
+				if err := yield(page); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return group.Wait()
+}
+
+func send[T any](ctx context.Context, to chan<- T, v T) error {
+	select {
+	case to <- v:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

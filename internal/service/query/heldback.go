@@ -1,0 +1,147 @@
+package query
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"example.org/entente/internal/cluster/store"
+	"example.org/entente/internal/model/homeonly"
+	"example.org/entente/internal/model/record"
+)
+
+// HeldBack returns the home-only repeats and withdrawals of one partition that would cross if they were sent now, unmarked,
+// and the reports that would but for the id of one that has been released.
+// An earlier release kept such reports at home on suspicion. Nothing tells them from those that their senders marked.
+func (r *Reader) HeldBack(ctx context.Context, p record.Partition) ([]record.Record, error) {
+	replies, _, err := heldBackQuery.Ask(ctx, r.store, []record.Partition{p}, false, struct{}{})
+	if err != nil {
+		return nil, err
+	}
+	var cited []homeonly.Citation
+	for _, h := range replies[0] {
+		cited = append(cited, h.Elsewhere...)
+	}
+	home, err := r.CitedAtHome(ctx, cited)
+	if err != nil {
+		return nil, err
+	}
+	released := map[homeonly.Citation]bool{}
+	if slices.ContainsFunc(cited, func(c homeonly.Citation) bool { return home[c] && c.ID != record.ID{} }) {
+		ids, _, err := releasedQuery.Ask(ctx, r.store, nil, false, struct{}{})
+		if err != nil {
+			return nil, err
+		}
+		for _, id := range slices.Concat(ids...) {
+			released[homeonly.Citation{ID: id}] = true
+		}
+	}
+	var all []record.Record
+	for _, h := range replies[0] {
+		one, err := h.Record.unpack()
+		if err != nil {
+			return nil, err
+		}
+		secret := slices.ContainsFunc(h.Elsewhere, func(c homeonly.Citation) bool { return home[c] && !released[c] })
+		if !secret && (slices.ContainsFunc(one, mayBeHeldBack) || slices.ContainsFunc(h.Elsewhere, func(c homeonly.Citation) bool { return released[c] })) {
+			all = append(all, one...)
+		}
+	}
+	return all, nil
+}
+
+// A heldRecord is one that its own thing gives no cause to keep at home.
+type heldRecord struct {
+	Record    packedRun
+	Elsewhere []homeonly.Citation
+}
+
+func mayBeHeldBack(r record.Record) bool {
+	return r.HomeOnly && (r.Extra == nil || r.Extra.Ruling == "") && (r.Value.Kind == record.Withdrawn || r.Extra != nil && r.Extra.Repeats != "")
+}
+
+// mayFollowHeldBack reports whether a first-hand report may have been kept at home for an id that it mentions.
+func mayFollowHeldBack(r record.Record) bool {
+	return r.HomeOnly && !mayBeHeldBack(r) && (r.Extra == nil || r.Extra.Ruling == "") &&
+		slices.ContainsFunc(homeonly.Citations(&r, true), func(c homeonly.Citation) bool { return c.ID != record.ID{} })
+}
+
+// eachHeldThing visits the history of each thing that has a report which may have been held back.
+func eachHeldThing(shard store.Shard, visit func([]record.Record)) error {
+	things := map[string]bool{}
+	if _, err := shard.HomeOnlyBeyond(nil, func(run []record.Record) {
+		if slices.ContainsFunc(run, mayBeHeldBack) || slices.ContainsFunc(run, mayFollowHeldBack) {
+			things[run[0].Thing] = true
+		}
+	}); err != nil {
+		return err
+	}
+	names := slices.Sorted(maps.Keys(things))
+	histories, err := shard.Histories(names)
+	for _, name := range names {
+		visit(histories[name])
+	}
+	return err
+}
+
+var heldBackQuery = store.Query[struct{}, []heldRecord]{
+	Name: "held-back",
+	Run: func(_ context.Context, shards []store.Shard, _ struct{}) (all []heldRecord, _ error) {
+		err := eachHeldThing(shards[0], func(history []record.Record) {
+			for _, which := range []func(record.Record) bool{mayBeHeldBack, mayFollowHeldBack} {
+				all = append(all, heldBackOf(shards[0], history, which)...)
+			}
+		})
+		return all, err
+	},
+}
+
+// releasedQuery returns the ids that released reports had at home.
+var releasedQuery = store.Query[struct{}, []record.ID]{
+	Name: "released",
+	Run: func(_ context.Context, shards []store.Shard, _ struct{}) (ids []record.ID, _ error) {
+		for _, shard := range shards {
+			if err := eachHeldThing(shard, func(history []record.Record) {
+				shared := map[record.ID]bool{}
+				for _, r := range history {
+					shared[r.ID()] = !r.HomeOnly
+				}
+				for _, r := range history {
+					if r.HomeOnly && shared[unmarkedID(r)] {
+						ids = append(ids, r.ID())
+					}
+				}
+			}); err != nil {
+				return nil, err
+			}
+		}
+		return ids, nil
+	},
+}
+
+// unmarkedID is the id that a report has, or would have, as a shareable one.
+func unmarkedID(r record.Record) record.ID {
+	r.HomeOnly = false
+	return r.ID()
+}
+
+// heldBackOf admits some of a thing's home-only reports again, unmarked, after all its other records.
+func heldBackOf(shard store.Shard, history []record.Record, which func(record.Record) bool) (all []heldRecord) {
+	var held, unmarked, others []record.Record
+	shared := map[record.ID]bool{}
+	for _, r := range history {
+		if !which(r) {
+			others, shared[r.ID()] = append(others, r), !r.HomeOnly
+			continue
+		}
+		held = append(held, r)
+		r.HomeOnly = false
+		unmarked = append(unmarked, r)
+	}
+	for i, a := range homeonly.NewThing(shard.Picture.Policy(), others).Admit(unmarked, make([]bool, len(unmarked))) {
+		if !a.Kept && !shared[unmarked[i].ID()] {
+			all = append(all, heldRecord{pack(held[i : i+1]), a.Elsewhere})
+		}
+	}
+	return all
+}

@@ -1,0 +1,301 @@
+package query
+
+import (
+	"cmp"
+	"context"
+	"iter"
+	"slices"
+	"strconv"
+	"strings"
+
+	"example.org/entente/internal/base/topn"
+	"example.org/entente/internal/cluster/store"
+	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/model/geometry"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/storage/picture"
+)
+
+// A ListRequest asks for a page of facts or things.
+type ListRequest struct {
+	Filter
+	Key        answer.Key         // if given, exactly this thing, or this fact
+	Shapes     bool               // give each fact its thing's Geometry; a page may then end before Limit
+	Unplaced   bool               // every fact of a thing with no place passes BBox
+	Mapped     bool               // no thing with no place is listed; a warning tells of those that BBox would pass
+	Sort       geometry.Sort      // if given, only things whose shapes have such parts
+	Chosen     bool               // a thing passes only if the fact that stands for it with no filter does
+	Numbers    bool               // only facts whose value is a number
+	Partitions []record.Partition // all if empty
+	Cursor     string             // the Next of the page before, under the same filter
+	Limit      int                // DefaultLimit if zero
+	Stale      bool
+}
+
+// Facts lists facts in byte order of thing and attribute. A cursor holds the last
+// name listed, so a fact that passes the filter throughout is on exactly one
+// page, whatever is written meanwhile.
+func (r *Reader) Facts(ctx context.Context, req ListRequest) (answer.Page, error) {
+	return r.list(ctx, listOfFacts, req)
+}
+
+// Things is Facts with one entry for each thing: of its facts that pass the
+// filter, the one most in need of attention.
+func (r *Reader) Things(ctx context.Context, req ListRequest) (answer.Page, error) {
+	return r.list(ctx, listOfThings, req)
+}
+
+// Escalated lists the escalated facts, most urgent first and then by name. Every
+// contested fact comes before those that are escalated for another
+// reason. A fact whose rank changes between pages may be passed
+// over or listed twice; the change feed misses nothing.
+func (r *Reader) Escalated(ctx context.Context, req ListRequest) (answer.Page, error) {
+	return r.list(ctx, listOfEscalated, req)
+}
+
+type listKind uint8
+
+const (
+	listOfFacts listKind = iota
+	listOfThings
+	listOfEscalated
+)
+
+// A position is a place in a list.
+type position struct {
+	_                struct{} `cbor:",toarray"`
+	Rank             int
+	Thing, Attribute string
+}
+
+// position keeps only what orders this kind of list.
+func (k listKind) position(rank int, key answer.Key) position {
+	switch k {
+	case listOfThings:
+		return position{Thing: key.Thing}
+	case listOfFacts:
+		rank = 0
+	}
+	return position{Rank: rank, Thing: key.Thing, Attribute: key.Attribute}
+}
+
+func (p position) compare(q position) int {
+	if p.Rank != q.Rank {
+		return cmp.Compare(q.Rank, p.Rank)
+	}
+	return compareKeys(answer.Key{Thing: p.Thing, Attribute: p.Attribute}, answer.Key{Thing: q.Thing, Attribute: q.Attribute})
+}
+
+type listAsk struct {
+	Kind      listKind
+	Filter    picture.Filter
+	After     *position
+	Limit     int
+	Counted   bool // the total is known, so a list by name need read only this page's rows
+	Shapes    bool
+	Shareable bool   // see picture.Row.Shareable
+	Doubts    doubts // flag the facts
+	Raised    doubts // only choose the fact of a thing
+}
+
+type listPart struct {
+	Facts []answer.Summary // the first, in order
+	End   *position        // of Facts, if more follow
+	Total int64
+}
+
+// totalMark parts a cursor from the total of its list's first page. To count again for each would make a walk quadratic.
+const totalMark = "."
+
+func (r *Reader) list(ctx context.Context, kind listKind, req ListRequest) (page answer.Page, err error) {
+	ask, format := listAsk{Kind: kind, Shapes: req.Shapes}, byte(nameCursor)
+	if kind == listOfEscalated {
+		format = rankCursor
+	}
+	if ask.Filter, err = req.check(); err != nil {
+		return page, err
+	}
+	ask.Filter.Sort, ask.Filter.Numbers, ask.Filter.Chosen = req.Sort, req.Numbers, req.Chosen
+	// An empty part of the network says nothing of a filter.
+	doubt := req.Cursor == "" && len(req.Partitions) == 0 && req.Key == answer.Key{}
+	switch {
+	case req.Mapped:
+		if ask.Filter.Unplaced = picture.NoUnplaced; ask.Filter.Box == nil {
+			ask.Filter.Box, _ = geometry.NewBox(-180, -90, 180, 90) // it is on the globe
+		}
+	case req.Unplaced || kind == listOfEscalated: // a twin may queue a fact that looks harmless
+		ask.Filter.Unplaced = picture.AllUnplaced
+	}
+	if ask.Filter.Key = req.Key; req.Key.Thing != "" {
+		req.Partitions = []record.Partition{record.PartitionOf(req.Key.Thing)}
+	} else if req.Thing != "" && len(req.Partitions) == 0 {
+		for _, thing := range append(picture.Items(req.Thing), req.Thing) {
+			req.Partitions = append(req.Partitions, record.PartitionOf(thing))
+		}
+	}
+	if ask.Limit, err = pageSize(req.Limit, DefaultLimit); err != nil {
+		return page, err
+	}
+	cursor, counted, _ := strings.Cut(req.Cursor, totalMark)
+	if ask.After, err = decodeCursor[position](format, cursor); err != nil {
+		return page, err
+	}
+	total, err := strconv.ParseUint(counted, 10, 63)
+	if ask.Counted = err == nil && ask.After != nil && kind != listOfEscalated; !ask.Counted && cursor != req.Cursor {
+		return page, errBadCursor
+	}
+	part, fresh, err := r.listFlagged(ctx, req, ask)
+	if ask.Counted {
+		part.Total = int64(total)
+	}
+	page = answer.Page{Facts: filled(part.Facts), Total: part.Total, Freshness: fresh}
+	if part.End != nil {
+		page.Next = encodeCursor(format, part.End)
+		if kind != listOfEscalated {
+			page.Next += totalMark + strconv.FormatInt(page.Total, 10)
+		}
+	}
+	if err == nil && doubt {
+		found := slices.ContainsFunc(page.Facts, func(s answer.Summary) bool { return ask.Filter.Box == nil || s.Position != nil })
+		page.Warnings, err = r.warnings(ctx, ask.Filter, found, req.Stale)
+	}
+	if err == nil && doubt && req.Mapped {
+		err = r.warnOfUnmapped(ctx, &page, ask.Filter, req.Stale)
+	}
+	return page, err
+}
+
+// warnOfUnmapped says if a map lacks what could be anywhere on it.
+func (r *Reader) warnOfUnmapped(ctx context.Context, page *answer.Page, f picture.Filter, stale bool) error {
+	f.Unplaced, f.Sort = picture.OnlyWaryUnplaced, 0
+	matched, _, err := matchedQuery.ask(ctx, r, nil, stale, []term{{Filter: f}})
+	if err == nil && matched[0] != unmatched {
+		page.Warnings = append(page.Warnings, "this layer lacks things that have no place, and some are not known to be safe: the layer facts has them")
+	}
+	return err
+}
+
+// listFlagged reads a page with the doubts that twins cast. The queue and the choice of a thing's fact must know of them all beforehand.
+func (r *Reader) listFlagged(ctx context.Context, req ListRequest, ask listAsk) (part listPart, fresh answer.Freshness, err error) {
+	var twins answer.Freshness
+	switch ask.Kind {
+	case listOfEscalated:
+		ask.Doubts, twins, err = r.allDoubts(ctx, req.Stale)
+	case listOfThings:
+		ask.Raised, err = r.doubtsOfThings(ctx, req.Stale)
+	}
+	if err != nil {
+		return part, fresh, err
+	}
+	if part, fresh, err = listQuery.ask(ctx, r, req.Partitions, req.Stale, ask); err != nil {
+		return part, fresh, err
+	}
+	if ask.Kind == listOfEscalated {
+		fresh, err = r.heed(fresh, twins)
+	} else {
+		err = r.flagTwins(ctx, part.Facts, ask.Kind == listOfThings, req.Stale, &fresh)
+	}
+	return part, fresh, err
+}
+
+func (ask listAsk) positionOf(s *answer.Summary) position { return ask.Kind.position(s.Rank, s.Key) }
+
+func (ask listAsk) newPage() *topn.Set[*answer.Summary] {
+	return topn.New(ask.Limit+1, func(a, b *answer.Summary) int { return ask.positionOf(a).compare(ask.positionOf(b)) }).Within(maxPageBytes, summarySize)
+}
+
+// partOf cuts facts to a page. If end is not nil, facts after it may be missing.
+func (ask listAsk) partOf(page *topn.Set[*answer.Summary], end *position, total int64) listPart {
+	sorted := page.Sorted()
+	part, size := listPart{Facts: make([]answer.Summary, 0, len(sorted)), End: end, Total: total}, 0
+	for i, s := range sorted {
+		if i == ask.Limit || size >= maxPageBytes || end != nil && ask.positionOf(s).compare(*end) > 0 {
+			part.End = new(ask.positionOf(sorted[i-1]))
+			break
+		}
+		part.Facts, size = append(part.Facts, *s), size+summarySize(s)
+	}
+	return part
+}
+
+// summary returns false for a row that is left out for resting on home-only reports.
+func (ask listAsk) summary(row picture.Row) (s answer.Summary, kept bool) {
+	if ask.Shareable && !row.Shared() {
+		var alike bool
+		// A file lacks no hazard that a partner may be told of. A case is another matter: it may not be one to them.
+		s, kept, alike = row.Shareable()
+		kept = kept && (alike || s.Hazard && ask.Filter.Shareable)
+	} else if s, kept = row.Summary(), true; ask.Shapes {
+		s.Geometry = row.Place().Shape
+	}
+	if !ask.Shareable && row.OnlyLoadedBack() { // or an edit of the row would stay at home
+		s.HomeOnly = false
+	}
+	if queuedAlike := ask.Shareable && s.Rank > 0 && ask.Doubts[s.Key].HomeOnly; !queuedAlike {
+		ask.Doubts.flag(&s)
+	}
+	return s, kept && (!ask.Shareable || !s.HomeOnly)
+}
+
+// rows yields a shard's rows of the list, each with its rank if that orders the list.
+func (ask listAsk) rows(shard store.Shard, v picture.View) iter.Seq2[picture.Row, int] {
+	rows := v.Facts(ask.Filter)
+	switch ask.Kind {
+	case listOfEscalated:
+		return ask.Doubts.queue(shard, v, ask.Filter)
+	case listOfThings:
+		rows = v.ThingsInDoubt(ask.Filter, ask.Raised)
+	}
+	return func(yield func(picture.Row, int) bool) {
+		rows(func(row picture.Row) bool { return yield(row, 0) })
+	}
+}
+
+var listQuery = newSurvey("list",
+	func(ask listAsk, shards iter.Seq[store.Shard]) (listPart, error) {
+		page, total := ask.newPage(), int64(0)
+		if ask.Counted {
+			ask.Filter.From = ask.After.Thing
+		}
+		for shard := range shards {
+			shard.Picture.Read(func(v picture.View) {
+				past := false // the page, for good: the rest are only counted
+				for row, rank := range ask.rows(shard, v) {
+					if total++; past {
+						continue
+					}
+					at := ask.Kind.position(rank, row.Key())
+					if bound := page.Bound(); bound != nil && at.compare(ask.positionOf(*bound)) > 0 {
+						if ask.Counted {
+							break
+						}
+						past = ask.Kind != listOfEscalated
+						continue
+					}
+					if ask.After != nil && at.compare(*ask.After) <= 0 {
+						continue
+					}
+					if s, ok := ask.summary(row); ok {
+						page.Add(&s)
+					}
+				}
+			})
+		}
+		return ask.partOf(page, nil, total), nil
+	},
+	func(ask listAsk, parts []listPart) listPart {
+		if len(parts) == 1 {
+			return parts[0]
+		}
+		page, total := ask.newPage(), int64(0)
+		var end *position
+		for _, part := range parts {
+			if total += part.Total; part.End != nil && (end == nil || part.End.compare(*end) < 0) {
+				end = part.End
+			}
+			for i := range part.Facts {
+				page.Add(&part.Facts[i])
+			}
+		}
+		return ask.partOf(page, end, total)
+	})

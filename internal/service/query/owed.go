@@ -1,0 +1,106 @@
+package query
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"strings"
+	"time"
+
+	"example.org/entente/internal/cluster/store"
+	"example.org/entente/internal/model/frontier"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/platform/host"
+)
+
+const debtsEvery = 30 * time.Second
+
+// SendDebts takes the second look of writes whose stores died before it, until ctx ends. Their senders may never try again.
+func (r *Reader) SendDebts(ctx context.Context) {
+	var books [record.Partitions]debtBook
+	for host.Sleep(ctx, debtsEvery) {
+		for shard := range r.store.Held() {
+			// What fails is found again next time.
+			things, _ := books[shard.Partition].owing(shard, r.store.Identity.Network)
+			if r.sendOwed(ctx, nil, things); ctx.Err() != nil {
+				return
+			}
+		}
+	}
+}
+
+// A debtBook has those of a partition's things that have a note of keeping, and how each stood when it last owed nothing.
+type debtBook struct {
+	private, home frontier.Frontier // what has been read of each lane
+	things        map[string]*debt  // by stemOfKeepings
+}
+
+type debt struct {
+	thing string // empty until a home-only record of it is found, since a note has only its digest
+	paid  debtMark
+}
+
+type debtMark struct {
+	label  uint64
+	policy string
+}
+
+// owing returns the things on which home's own all-clears seem to be owed a withdrawal.
+// A partner's do not count, or it could ask for one by telling a bulletin.
+func (b *debtBook) owing(shard store.Shard, home string) (map[string][]int, error) {
+	if err := b.catchUp(shard); err != nil {
+		return nil, err
+	}
+	owing := map[string][]int{}
+	for _, d := range b.things {
+		if d.thing == "" {
+			continue
+		}
+		now := debtMark{shard.Picture.Label(d.thing), shard.Picture.Policy().Version}
+		if now == d.paid {
+			continue
+		}
+		twins, err := owedOn(shard, d.thing, home)
+		if err != nil {
+			return owing, err
+		}
+		if twins != nil {
+			owing[d.thing] = nil
+		} else {
+			d.paid = now
+		}
+	}
+	return owing, nil
+}
+
+// catchUp takes in the new notes, and finds their things.
+func (b *debtBook) catchUp(shard store.Shard) (err error) {
+	if b.things == nil {
+		b.things = map[string]*debt{}
+	}
+	var noted []*debt
+	b.private, err = shard.PrivateBeyond(b.private, func(run []record.Record) {
+		if name := run[0].Thing; strings.HasPrefix(name, keepingsPrefix) {
+			stem := strings.Clone(name[:strings.LastIndexByte(name, '/')+1])
+			d := cmp.Or(b.things[stem], new(debt))
+			b.things[stem], d.paid, noted = d, debtMark{}, append(noted, d)
+		}
+	})
+	if err != nil || len(b.things) == 0 {
+		return err
+	}
+	name := func(run []record.Record) {
+		if d := b.things[stemOfKeepings(run[0].Thing)]; d != nil && d.thing == "" {
+			d.thing = strings.Clone(run[0].Thing)
+		}
+	}
+	b.home, err = shard.HomeOnlyBeyond(b.home, name)
+	if err == nil && slices.ContainsFunc(noted, func(d *debt) bool { return d.thing == "" }) {
+		// A record can come before its note, and may have been passed.
+		b.home, err = shard.HomeOnlyBeyond(nil, name)
+	}
+	if err != nil {
+		b.home = nil
+	}
+	return err
+}

@@ -1,0 +1,149 @@
+// Package query answers reads for a whole network. A Reader sends each read to
+// one up-to-date replica of every partition concerned, and joins their parts.
+//
+// Every answer carries its answer.Freshness and is wholly under the policy that
+// it names. A read reflects everything saved at home before it began; without a
+// majority it fails with rpc.ErrUnavailable, unless its request sets Stale and
+// so accepts an answer labelled stale. An error that wraps rpc.ErrRefused names
+// the field of the request that is wrong. Cursors are opaque, safe in a URL, and
+// good on any store of the network.
+package query
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"iter"
+	"net/http"
+	"runtime"
+	"slices"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"example.org/entente/internal/cluster/store"
+	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/model/homeonly"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/service/fairshare"
+	"example.org/entente/internal/service/spelling"
+)
+
+// Sizes of pages. A Limit of zero in a request means the default.
+const (
+	MaxLimit      = 10_000
+	DefaultLimit  = 100 // facts
+	DefaultInputs = 100 // inputs of a fact
+)
+
+// ErrNotFound means that nothing was reported on a thing or fact. The answer
+// that comes with it still has its Freshness.
+var ErrNotFound = errors.New("nothing has been reported")
+
+// A Reader reads through one store. It is safe for concurrent use.
+type Reader struct {
+	Speller     *spelling.Speller // knows which names have twins
+	store       *store.Store
+	homeIndexes [record.Partitions]homeIndex
+	grace       fairshare.Grace
+}
+
+// New returns a Reader. Every store of the network must have had its own Reader's Register called.
+func New(s *store.Store) *Reader {
+	r := &Reader{Speller: spelling.New(s), store: s}
+	for p := range r.homeIndexes {
+		r.homeIndexes[p] = homeIndex{turn: semaphore.NewWeighted(1), names: homeonly.Index{}}
+	}
+	return r
+}
+
+// Register lets other stores ask this one for its parts of answers.
+func (r *Reader) Register(home *http.ServeMux) {
+	r.Speller.Register(home)
+	pileQuery.Register(r.store, home)
+	for _, q := range []interface {
+		Register(*store.Store, *http.ServeMux)
+	}{
+		factQuery, statusQuery, listQuery, tileQuery, previewQuery, changesQuery, historyQuery, newestQuery, reportedQuery, saidQuery, listedQuery, pingQuery,
+		receiptsQuery, arrivalsQuery, openCasesQuery, casesQuery, r.admitQuery(), heldBackQuery, releasedQuery, r.citedQuery(), trialQuery, matchedQuery, leftOutQuery, kinQuery,
+		r.withdrawalsQuery(), owedQuery, restampQuery, ballotsQuery, closedQuery, namesQuery, betrayedQuery,
+	} {
+		q.Register(r.store, home)
+	}
+}
+
+// A survey is a read of many partitions. Workers each scan some partitions, and
+// one function joins the parts, first of a store's workers and then of the stores.
+type survey[Req, Part any] struct {
+	store.Query[Req, Part]
+	join func(Req, []Part) Part
+}
+
+// surveyors counts the workers of all surveys. While they are too many, each survey keeps only its first.
+// That one never waits for memory.
+var surveyors atomic.Int64
+
+func newSurvey[Req, Part any](name string, scan func(Req, iter.Seq[store.Shard]) (Part, error), join func(Req, []Part) Part) survey[Req, Part] {
+	run := func(ctx context.Context, shards []store.Shard, req Req) (Part, error) {
+		var taken atomic.Int64
+		unfinished, finish := context.WithCancel(ctx)
+		defer finish()
+		// Half the cores, and no more than 8, so that writes and short reads go on.
+		cores := max(1, min(runtime.GOMAXPROCS(0)/2, 8))
+		parts := make([]Part, max(1, min(cores, len(shards))))
+		var workers errgroup.Group
+		for worker := range parts {
+			untaken := func(yield func(store.Shard) bool) {
+				for more := len(shards) > 0; more && (worker == 0 || surveyors.Load() <= int64(cores)); {
+					release := func() {}
+					if worker > 0 {
+						release = shards[0].Reserve(unfinished)
+					}
+					i := taken.Add(1)
+					more = i <= int64(len(shards)) && ctx.Err() == nil && yield(shards[i-1])
+					if release(); !more {
+						finish()
+					}
+				}
+			}
+			workers.Go(func() (err error) {
+				surveyors.Add(1)
+				defer surveyors.Add(-1)
+				parts[worker], err = scan(req, untaken)
+				return err
+			})
+		}
+		err := cmp.Or(workers.Wait(), ctx.Err())
+		return join(req, parts), err
+	}
+	return survey[Req, Part]{store.Query[Req, Part]{Name: name, Run: run}, join}
+}
+
+func (s survey[Req, Part]) ask(ctx context.Context, r *Reader, parts []record.Partition, stale bool, req Req) (Part, answer.Freshness, error) {
+	replies, fresh, err := s.Ask(ctx, r.store, distinct(parts), stale, req)
+	return s.join(req, replies), fresh, err
+}
+
+// distinct returns partitions in order and once each, or nil, meaning all, for none.
+func distinct(parts []record.Partition) []record.Partition {
+	return slices.Compact(slices.Sorted(slices.Values(parts)))
+}
+
+// eachPartition returns the partitions that a request names, which is all of them if it names none.
+func eachPartition(parts []record.Partition) []record.Partition {
+	if len(parts) > 0 {
+		return distinct(parts)
+	}
+	all := make([]record.Partition, record.Partitions)
+	for i := range all {
+		all[i] = record.Partition(i)
+	}
+	return all
+}
+
+// pingQuery asks nothing, for the sake of the Freshness with which an export begins.
+var pingQuery = store.Query[struct{}, struct{}]{
+	Name: "ping",
+	Run:  func(context.Context, []store.Shard, struct{}) (struct{}, error) { return struct{}{}, nil },
+}

@@ -1,0 +1,91 @@
+package query
+
+import (
+	"context"
+	"fmt"
+
+	"example.org/entente/internal/cluster/store"
+	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/format/block"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/platform/budget"
+	"example.org/entente/internal/platform/rpc"
+	"example.org/entente/internal/storage/picture"
+)
+
+// A ReceiptsRequest asks for the proofs of one thing's records, home-only ones included.
+type ReceiptsRequest struct {
+	Thing string
+	Most  int // records; a thing with more is refused
+	Stale bool
+}
+
+// Proofs is a receipt from every block that mentions a thing, and what those leave out.
+type Proofs struct {
+	Receipts   []block.Receipt
+	Summarised []string // the attributes on which a partner's summary stands in for its records
+}
+
+// Receipts returns a thing's proofs, or ErrNotFound.
+func (r *Reader) Receipts(ctx context.Context, req ReceiptsRequest) (Proofs, answer.Freshness, error) {
+	parts, fresh, err := receiptsQuery.Ask(ctx, r.store, []record.Partition{record.PartitionOf(req.Thing)}, req.Stale, receiptsAsk{req, r.store.Budget.Limit()})
+	if err != nil {
+		return Proofs{}, fresh, err
+	}
+	if len(parts[0].Receipts) == 0 {
+		return Proofs{}, fresh, fmt.Errorf("%w on %.100q", ErrNotFound, req.Thing)
+	}
+	return parts[0], fresh, nil
+}
+
+// DoubtOfSummary returns the doubt about a verdict on the records of a thing, where a summary has more.
+func (r *Reader) DoubtOfSummary(thing string) answer.Doubt {
+	return answer.Doubt{Summary: true, Rank: r.rankOfTwins(thing)}
+}
+
+// mostRowBytes leaves room in one message for the seals and proofs.
+const mostRowBytes = rpc.MaxMessage - 8<<20
+
+// What it takes to judge a thing from its receipts and write its bundle, and how much of a budget may go to that.
+const (
+	memoryPerRowByte = 8
+	memoryPerRecord  = 250
+	casesPerBudget   = 2
+)
+
+type receiptsAsk struct {
+	ReceiptsRequest
+	Memory int64 // the asking store's budget
+}
+
+// receiptsQuery refuses as soon as it has read too much.
+var receiptsQuery = store.Query[receiptsAsk, Proofs]{
+	Name: "receipts",
+	Run: func(_ context.Context, shards []store.Shard, ask receiptsAsk) (proofs Proofs, _ error) {
+		// This comes first, since a summary is retired once its records are held.
+		shards[0].Picture.Read(func(v picture.View) {
+			for row := range v.Facts(picture.Filter{Key: answer.Key{Thing: ask.Thing}}) {
+				if s := row.Summary(); s.FromSummary {
+					proofs.Summarised = append(proofs.Summarised, s.Attribute)
+				}
+			}
+		})
+		records, size, memory := 0, int64(0), min(ask.Memory, shards[0].Memory())
+		err := shards[0].Receipts(ask.Thing, func(r block.Receipt) error {
+			proofs.Receipts, records, size = append(proofs.Receipts, r), records+r.Count, size+int64(len(r.Rows)+len(r.Body))
+			switch {
+			case records > ask.Most || size > mostRowBytes:
+				return fmt.Errorf("%w: thing: is past the limits here, of %d records and %d MiB; stream its observations instead",
+					rpc.ErrRefused, ask.Most, mostRowBytes>>20)
+			case size*memoryPerRowByte+int64(records)*memoryPerRecord > memory/casesPerBudget:
+				return fmt.Errorf("%w: thing: has more than a store with %s of memory can put together; raise --memory, or stream its observations instead",
+					rpc.ErrRefused, budget.Size(memory))
+			}
+			return nil
+		})
+		if err != nil {
+			return Proofs{}, err
+		}
+		return proofs, nil
+	},
+}

@@ -1,0 +1,76 @@
+package query
+
+import (
+	"context"
+	"errors"
+
+	"example.org/entente/internal/cluster/store"
+	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/storage/picture"
+)
+
+// ErrRelisted means that a feed has been loaded by a later release, whose reports replace all that the caller could make.
+var ErrRelisted = errors.New("this feed has been loaded by a newer entente import: upgrade this one")
+
+// Reported streams what a boot last said on each fact of some partitions. It reads
+// the picture, not the logs.
+func (r *Reader) Reported(ctx context.Context, recall picture.Recall, parts []record.Partition, yield func([]record.Record) error) error {
+	return recallEach(ctx, r, reportedQuery, recall, parts, func(page reportedPage) error {
+		if page.Relisted {
+			return ErrRelisted
+		}
+		records, err := page.Run.unpack()
+		if err != nil {
+			return err
+		}
+		return yield(records)
+	})
+}
+
+// Listed streams what a feed says in each of some partitions.
+func (r *Reader) Listed(ctx context.Context, recall picture.Recall, parts []record.Partition, yield func(answer.FeedPage) error) error {
+	return recallEach(ctx, r, listedQuery, recall, parts, yield)
+}
+
+func recallEach[Page any](ctx context.Context, r *Reader, q store.Query[recallAsk, Page], recall picture.Recall, parts []record.Partition, yield func(Page) error) error {
+	teller := recall.Teller
+	ask := recallAsk{teller.Network, teller.Source, teller.JoinedBoot, teller.Authority, teller.Level, recall.Issuer, recall.Era, recall.Now}
+	return ahead(ctx, eachPartition(parts), yield, func(ctx context.Context, p record.Partition, emit func(Page) error) error {
+		pages, _, err := q.Ask(ctx, r.store, []record.Partition{p}, false, ask)
+		if err != nil {
+			return err
+		}
+		return emit(pages[0])
+	})
+}
+
+type recallAsk struct {
+	Network, Source, Boot, Authority, Level, Issuer string
+	Era                                             record.Era
+	Now                                             int64
+}
+
+func (ask recallAsk) recall() picture.Recall {
+	return picture.Recall{Teller: record.Intern(ask.Network, ask.Source, ask.Boot, ask.Authority, ask.Level), Issuer: ask.Issuer, Era: ask.Era, Now: ask.Now}
+}
+
+type reportedPage struct {
+	Run      packedRun
+	Relisted bool
+}
+
+var reportedQuery = store.Query[recallAsk, reportedPage]{
+	Name: "last-reported",
+	Run: func(_ context.Context, shards []store.Shard, ask recallAsk) (reportedPage, error) {
+		records, relisted := shards[0].Picture.Reported(ask.recall())
+		return reportedPage{packedRun{Network: ask.Network, Count: len(records), Rows: record.AppendRows(nil, records)}, relisted}, nil
+	},
+}
+
+var listedQuery = store.Query[recallAsk, answer.FeedPage]{
+	Name: "listed",
+	Run: func(_ context.Context, shards []store.Shard, ask recallAsk) (answer.FeedPage, error) {
+		return shards[0].Picture.Listed(ask.recall()), nil
+	},
+}

@@ -1,0 +1,103 @@
+package query
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+
+	"example.org/entente/internal/cluster/store"
+	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/service/spelling"
+	"example.org/entente/internal/storage/picture"
+)
+
+// A StatusRequest asks for the network's counts and digests.
+type StatusRequest struct{ Stale bool }
+
+// Status returns the counts and digests. The picture digest reflects exactly the
+// observations that are counted, so Status first judges any facts that the
+// background work has not reached. Otherwise it only adds up 256 totals, and reads the twins.
+func (r *Reader) Status(ctx context.Context, req StatusRequest) (answer.Status, error) {
+	t, fresh, err := statusQuery.ask(ctx, r, nil, req.Stale, struct{}{})
+	if err != nil {
+		return answer.Status{}, err
+	}
+	// Like the digest, the count is of what a partner sees too.
+	catchUp := r.Speller.CatchUp
+	if req.Stale {
+		catchUp = r.Speller.CatchUpUnlessBehind
+	}
+	_, missed := catchUp(ctx, req.Stale)
+	unread := errors.Is(missed, spelling.ErrBehind) && !fresh.Stale
+	if excuse(missed, req.Stale, &fresh) != nil {
+		return answer.Status{}, missed
+	}
+	k, err := r.readAllKin(ctx, nil, req.Stale, &fresh, nil)
+	if err = excuse(err, req.Stale, &fresh); err != nil {
+		return answer.Status{}, err
+	}
+	r.eachDoubt(k, true, func(s, _ *answer.Summary) {
+		if s.Rank == 0 {
+			t.Picture.Contested++
+		}
+	})
+	if terms := r.store.Policy().Treaty; terms != nil {
+		for _, m := range terms.Members {
+			t.Observations[m.Name] += 0 // listed even if nothing has come from it
+		}
+	}
+	return answer.Status{
+		Observations: t.Observations, HoldingsDigest: t.Holdings.String(), PictureDigest: t.Picture.Digest.String(),
+		Facts: t.Picture.Facts, Contested: t.Picture.Contested, TwinsUnread: unread, Freshness: fresh,
+	}, nil
+}
+
+type tally struct {
+	Observations map[string]int64
+	Holdings     record.Sum
+	Picture      picture.Totals
+}
+
+func (t *tally) add(u tally) {
+	for origin, n := range u.Observations {
+		t.Observations[origin] += n
+	}
+	t.Holdings, t.Picture = t.Holdings.Plus(u.Holdings), t.Picture.Plus(u.Picture)
+}
+
+// inAnyOrder has each call of a survey take the partitions in an order of its own. Calls that share
+// the work on each partition then divide that work, where in one order they would wait for each other.
+func inAnyOrder[Req, Part any](s survey[Req, Part]) survey[Req, Part] {
+	run := s.Run
+	s.Run = func(ctx context.Context, shards []store.Shard, req Req) (Part, error) {
+		shards = slices.Clone(shards)
+		rand.Shuffle(len(shards), reflect.Swapper(shards))
+		return run(ctx, shards, req)
+	}
+	return s
+}
+
+var statusQuery = inAnyOrder(newSurvey("status",
+	func(_ struct{}, shards iter.Seq[store.Shard]) (tally, error) {
+		sum := tally{Observations: map[string]int64{}}
+		for shard := range shards {
+			var t tally
+			var err error
+			if t.Observations, t.Holdings, t.Picture, err = shard.Totals(); err != nil {
+				return sum, err
+			}
+			sum.add(t)
+		}
+		return sum, nil
+	},
+	func(_ struct{}, parts []tally) tally {
+		sum := tally{Observations: map[string]int64{}}
+		for _, t := range parts {
+			sum.add(t)
+		}
+		return sum
+	}))

@@ -1,0 +1,92 @@
+// Package webhook tells other systems of escalated facts.
+//
+// A message is the difference between the contested queue and what the receiver
+// has been told, so however much changes, a hook gets one message an interval.
+// Hooks, and what each has been told, are private records of the network, so any
+// store can carry on where another stopped.
+package webhook
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"net/url"
+	"strings"
+
+	"example.org/entente/client"
+	"example.org/entente/internal/cluster/store"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/platform/host"
+)
+
+// Limits on hooks.
+const (
+	MaxHooks     = 16
+	DefaultEvery = 30 // seconds
+	maxEvery     = 24 * 60 * 60
+)
+
+// A hook is a client.Webhook as it is stored. One with no URL has been removed.
+type hook struct {
+	Name         string `json:"name"`
+	URL          string `json:"url"`
+	Secret       string `json:"secret"`
+	EverySeconds int    `json:"every_seconds,omitempty"`
+	HomeOnly     bool   `json:"home_only,omitempty"`
+
+	// These last for as long as it has the same URL and is not removed.
+	Account string `json:"account,omitempty"` // its id
+	Losses  string `json:"losses,omitempty"`  // those that came before it was added
+}
+
+// id names the record of what a receiver was told. A hook that is stored with none has that of its settings.
+func (h hook) id() string {
+	if h.Account != "" {
+		return h.Account
+	}
+	text := h.Name + "\n" + h.URL
+	if h.HomeOnly {
+		text += "\nhome-only"
+	}
+	return fmt.Sprintf("%.12x", sha256.Sum256([]byte(text)))
+}
+
+func (h hook) check() error {
+	u, err := url.Parse(h.URL)
+	if err != nil || len(h.URL) > 2048 || u.Hostname() == "" ||
+		u.Scheme != "https" && (u.Scheme != "http" || !host.IsLoopback(u.Hostname())) {
+		return errors.New("url: want https://HOST/PATH, or http to a loopback address, in at most 2,048 bytes")
+	}
+	encoded, prefixed := strings.CutPrefix(h.Secret, client.SecretPrefix)
+	if key, err := base64.StdEncoding.DecodeString(encoded); !prefixed || err != nil || len(key) < 24 || len(key) > 64 {
+		return fmt.Errorf("secret: want %s and then 24 to 64 random bytes in base64", client.SecretPrefix)
+	}
+	if h.EverySeconds < 1 || h.EverySeconds > maxEvery {
+		return fmt.Errorf("every_seconds: must be from 1 to %d", maxEvery)
+	}
+	return nil
+}
+
+// askAbout runs a query where a private thing is.
+func askAbout[Req, Resp any](ctx context.Context, s *store.Store, q store.Query[Req, Resp], thing string, req Req) (resp Resp, err error) {
+	parts, _, err := q.Ask(ctx, s, []record.Partition{record.PartitionOf(thing)}, false, req)
+	if err != nil {
+		return resp, err
+	}
+	return parts[0], nil
+}
+
+// save stores values of a private thing's attribute, all under one number.
+func (s *Service) save(ctx context.Context, thing, attribute string, number uint64, values ...[]byte) error {
+	records := make([]record.Record, len(values))
+	for i, v := range values {
+		records[i] = record.Record{
+			Thing: thing, Attribute: attribute, Seq: number, Value: record.TextValue(string(v)),
+			Teller: record.Intern(s.store.Identity.Network, "webhook", "1", "", ""), ObservedAt: record.NoReading, HomeOnly: true,
+		}
+	}
+	return cmp.Or(s.store.Save(ctx, records)...)
+}

@@ -1,0 +1,142 @@
+package webhook
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"time"
+
+	standardwebhooks "github.com/standard-webhooks/standard-webhooks/libraries/go"
+
+	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/service/query"
+)
+
+const (
+	postTimeout = 15 * time.Second
+	// maxValue cuts a long text value, so that a receiver's limit on bodies is not met.
+	maxValue = 200
+)
+
+// A message is sent as it is until it is delivered.
+type message struct {
+	number    uint64
+	says      answer.Escalation
+	losses    string // the network's, when it was composed
+	id        string // a digest, so that one id has one body
+	body      []byte
+	draft     draft
+	changes   []change
+	delivered bool
+}
+
+// compose returns the account's next message, to be sealed, or nil if the news has passed.
+func (s *Service) compose(ctx context.Context, h hook, a *account, n news, losses string) (*message, error) {
+	facts, fresh, err := s.reader.Cases(ctx, query.CasesRequest{Open: n.describe, Closed: n.resolve, HomeOnly: h.HomeOnly})
+	if err != nil {
+		return nil, err
+	}
+	if n.describedAs(facts); len(n.changes) == 0 && a.heard[losses] {
+		return nil, nil
+	}
+	e := answer.Escalation{
+		Type: answer.EscalationType, Network: s.store.Identity.Network, Hook: h.Name, Number: a.sent + 1,
+		Open: n.open, Raised: n.raised, Closed: n.closed, Withheld: n.withheld, AfterLoss: !a.heard[losses],
+		Cases: []answer.Summary{}, ClosedCases: n.closedIDs, Resolved: []answer.Resolution{},
+	}
+	harmless := map[bool]int{false: 1}
+	slices.SortFunc(facts, func(a, b answer.Summary) int {
+		return cmp.Or(b.Rank-a.Rank, harmless[a.Hazard]-harmless[b.Hazard], cmp.Compare(a.Thing, b.Thing), cmp.Compare(a.Attribute, b.Attribute))
+	})
+	for _, f := range facts {
+		if len(f.Value.Text) > maxValue && f.Value.Kind == record.Text {
+			f.Value = record.TextValue(fmt.Sprintf("%.*s…", maxValue/4, f.Value.Text))
+		}
+		id := f.CaseID()
+		if n.describe[id] {
+			e.Cases = append(e.Cases, f)
+		} else {
+			e.Resolved = append(e.Resolved, answer.Resolution{
+				Case: id.String(), Key: f.Key, Status: f.Status, Value: f.Value, Hazard: f.Hazard, HomeOnly: f.HomeOnly, FromSummary: f.FromSummary,
+			})
+		}
+	}
+	e.Text = textOf(&e)
+	said, err := json.Marshal(e)
+	digest := sha256.Sum256(append(said, pack(n.changes)...))
+	d := a.draft(draft{Digest: [16]byte(digest[:]), Made: time.Now().UnixMilli(), Freshness: fresh})
+	return &message{number: e.Number, says: e, losses: losses, draft: d, changes: n.changes}, err
+}
+
+// seal gives a message its body and id, which are those of any store that had the same news first.
+func (m *message) seal(a *account) (err error) {
+	m.says.Freshness = a.first(m.draft).Freshness
+	m.body, err = json.Marshal(m.says)
+	m.id = fmt.Sprintf("msg_%.16x", sha256.Sum256(fmt.Appendf(nil, "%s\n%s\n%d\n%x\n%s", a.hook, m.losses, m.draft.Round, m.draft.Digest, m.body)))
+	return err
+}
+
+var errTooLarge = errors.New("the receiver answered 413 Request Entity Too Large")
+
+// post makes one attempt, signed as the Standard Webhooks specification says. It
+// follows no redirect. With an error it returns how long the receiver asked for.
+func post(ctx context.Context, transport http.RoundTripper, h hook, m *message) (retryAfter time.Duration, err error) {
+	signer, err := standardwebhooks.NewWebhook(h.Secret)
+	if err != nil {
+		return 0, err
+	}
+	now := time.Now()
+	signature, err := signer.Sign(m.id, now, m.body)
+	if err != nil {
+		return 0, err
+	}
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, h.URL, bytes.NewReader(m.body))
+	if err != nil {
+		return 0, err
+	}
+	req.Close = true // a retry must not wait on the connection that may have swallowed the last attempt
+	req.Header.Set("Content-Type", "application/json")
+	req.Header.Set("User-Agent", "entente")
+	req.Header.Set(standardwebhooks.HeaderWebhookID, m.id)
+	req.Header.Set(standardwebhooks.HeaderWebhookTimestamp, strconv.FormatInt(now.Unix(), 10))
+	req.Header.Set(standardwebhooks.HeaderWebhookSignature, signature)
+	caller := http.Client{
+		Transport: transport, Timeout: postTimeout,
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+	}
+	resp, err := caller.Do(req)
+	if failed, ok := errors.AsType[*url.Error](err); ok {
+		return 0, failed.Err // the URL may hold a secret, and this is logged
+	} else if err != nil {
+		return 0, err
+	}
+	defer resp.Body.Close()
+	if resp.StatusCode == http.StatusRequestEntityTooLarge {
+		return waitAskedIn(resp.Header, now), errTooLarge
+	} else if resp.StatusCode/100 != 2 {
+		return waitAskedIn(resp.Header, now), fmt.Errorf("the receiver answered %d %s", resp.StatusCode, http.StatusText(resp.StatusCode))
+	}
+	return 0, nil
+}
+
+// waitAskedIn reads Retry-After (RFC 9110, section 10.2.3). A date is by the
+// receiver's clock, if it shows that.
+func waitAskedIn(header http.Header, now time.Time) time.Duration {
+	if until, err := http.ParseTime(header.Get("Retry-After")); err == nil {
+		if theirs, err := http.ParseTime(header.Get("Date")); err == nil {
+			now = theirs
+		}
+		return max(0, until.Sub(now))
+	}
+	seconds, _ := strconv.ParseUint(header.Get("Retry-After"), 10, 16) // none is no wait
+	return time.Duration(seconds) * time.Second
+}

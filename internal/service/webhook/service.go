@@ -1,0 +1,168 @@
+package webhook
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"example.org/entente/client"
+	"example.org/entente/internal/cluster/store"
+	"example.org/entente/internal/model/placement"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/platform/host"
+	"example.org/entente/internal/platform/rpc"
+	"example.org/entente/internal/platform/trust"
+	"example.org/entente/internal/service/query"
+)
+
+const (
+	lookEvery = 2 * time.Second
+	// askTimeout is how long a silent store keeps the next from taking its turn.
+	askTimeout = 3 * time.Second
+)
+
+// callSenders asks a store how each hook that it knows of is going, by id.
+const callSenders rpc.Method[struct{}, map[string]client.WebhookSender] = "webhook/senders"
+
+// A Service keeps a network's hooks through one store, and sends their messages.
+//
+// The stores that hold the hooks are the candidates to send, in the map's order.
+// Each sends unless an earlier one says that it is doing so. There is no lease, so
+// two may send at once for a moment; the same news then has the same message id.
+type Service struct {
+	store   *store.Store
+	reader  *query.Reader
+	outside http.RoundTripper
+
+	mu      sync.Mutex
+	senders map[hook]*sender
+}
+
+// New returns a store's Service. Without a transport to the outside it sends nothing.
+func New(s *store.Store, reader *query.Reader, outside http.RoundTripper) *Service {
+	return &Service{store: s, reader: reader, outside: outside, senders: map[hook]*sender{}}
+}
+
+// Register adds the calls that other stores make.
+func (s *Service) Register(home *http.ServeMux) {
+	hooksQuery.Register(s.store, home)
+	pageQuery.Register(s.store, home)
+	callSenders.Handle(home, func(ctx context.Context, _ struct{}) (map[string]client.WebhookSender, error) {
+		if rpc.Caller(ctx).Role != trust.RoleStore {
+			return nil, fmt.Errorf("%w: only a store may ask about webhooks", rpc.ErrForbidden)
+		}
+		return s.statuses(hook.id), nil
+	})
+}
+
+// Senders returns how this store is doing with each hook, by name.
+func (s *Service) Senders() map[string]client.WebhookSender {
+	return s.statuses(func(h hook) string { return h.Name })
+}
+
+func (s *Service) statuses(key func(hook) string) map[string]client.WebhookSender {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	all := map[string]client.WebhookSender{}
+	for h, sender := range s.senders {
+		all[key(h)] = sender.status()
+	}
+	return all
+}
+
+// Run keeps a sender for each hook while this store is a candidate, until ctx ends.
+func (s *Service) Run(ctx context.Context) {
+	var running sync.WaitGroup
+	defer running.Wait()
+	for s.outside != nil && host.Sleep(ctx, lookEvery) {
+		var c catalogue
+		if slices.ContainsFunc(s.candidates(), s.isSelf) {
+			var err error
+			if c, err = s.hooks(ctx); err != nil {
+				continue // the senders meet the same trouble, and tell of it
+			}
+		}
+		s.mu.Lock()
+		for h, old := range s.senders {
+			if c.Hooks[h.Name] != h {
+				old.stop()
+				delete(s.senders, h)
+			}
+		}
+		for _, h := range c.Hooks {
+			if s.senders[h] == nil {
+				life, stop := context.WithCancel(ctx)
+				fresh := &sender{service: s, hook: h, stop: stop, account: newAccount(h)}
+				s.senders[h] = fresh
+				running.Go(func() { fresh.run(life) })
+			}
+		}
+		s.mu.Unlock()
+	}
+}
+
+func (s *Service) isSelf(n placement.Node) bool { return n.Name == s.store.Identity.Node }
+
+func (s *Service) candidates() (nodes []placement.Node) {
+	if m := s.store.Board.State().Map(s.store.Identity.Network); m != nil {
+		for _, name := range m.Replicas(record.PartitionOf(hooksThing)) {
+			node, _ := m.Store(name) // a map's replicas are its own stores
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
+}
+
+func (s *Service) ask(ctx context.Context, n placement.Node) (map[string]client.WebhookSender, error) {
+	if s.isSelf(n) {
+		return s.statuses(hook.id), nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	return callSenders.Call(ctx, rpc.At(s.store.Transport, n.Name, n.Address), struct{}{})
+}
+
+// coveredEarlier reports whether a candidate before this store is seeing to a hook.
+// One that answers but has not heard of the hook gets a moment to.
+func (s *Service) coveredEarlier(ctx context.Context, id string) bool {
+	for _, n := range s.candidates() {
+		if s.isSelf(n) {
+			break
+		}
+		senders, err := s.ask(ctx, n)
+		if _, knows := senders[id]; err == nil && !knows && host.Sleep(ctx, 2*lookEvery) {
+			senders, _ = s.ask(ctx, n) // silence is no cover
+		}
+		if status, knows := senders[id]; knows && time.Duration(status.FailingSeconds)*time.Second < giveWay {
+			return true
+		}
+	}
+	return false
+}
+
+// List returns the hooks, each with the state of the stores that may send it.
+func (s *Service) List(ctx context.Context) ([]client.WebhookState, error) {
+	c, err := s.hooks(ctx)
+	if err != nil {
+		return nil, err
+	}
+	hooks := c.sorted()
+	states := make([]client.WebhookState, len(hooks))
+	for i, h := range hooks {
+		states[i] = client.WebhookState{Name: h.Name, URL: h.URL, EverySeconds: h.EverySeconds, HomeOnly: h.HomeOnly, Senders: []client.WebhookSender{}}
+	}
+	for _, n := range s.candidates() {
+		senders, err := s.ask(ctx, n)
+		for i, h := range hooks {
+			status := senders[h.id()]
+			if status.Store = n.Name; err != nil {
+				status.Error = "the store does not answer"
+			}
+			states[i].Senders = append(states[i].Senders, status)
+		}
+	}
+	return states, nil
+}

@@ -1,0 +1,127 @@
+package logstore
+
+import (
+	"slices"
+	"sort"
+	"strings"
+
+	"example.org/entente/internal/format/block"
+	"example.org/entente/internal/model/frontier"
+	"example.org/entente/internal/model/record"
+)
+
+// History returns each observation of a thing once, under its narrowest stamp.
+func (l *Ledger) History(thing string) ([]record.Record, error) {
+	all, err := l.Histories([]string{thing})
+	return all[thing], err
+}
+
+// Histories is History for things of one partition, all private or none, given in
+// order and once each. It reads each block once, however many they are.
+func (l *Ledger) Histories(things []string) (map[string][]record.Record, error) {
+	if len(things) == 0 {
+		return nil, nil
+	}
+	defer l.readers.enter()()
+	pieces, tail := l.contents(record.PartitionOf(things[0]), lanesOf(things[0]))
+	all := make(map[string][]record.Record, len(things))
+	take := func(run []record.Record) bool {
+		if i, wanted := slices.BinarySearch(things, run[0].Thing); wanted {
+			all[things[i]] = append(all[things[i]], run...)
+		}
+		return true
+	}
+	for _, p := range pieces {
+		b, err := l.read(p)
+		if err == nil {
+			err = b.Select(things, take)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	for _, s := range tail {
+		if len(s.Records) < 8*len(things) {
+			s.Each(take)
+			continue
+		}
+		for _, thing := range things {
+			if run := about(s, thing); len(run) > 0 {
+				take(run)
+			}
+		}
+	}
+	for thing, records := range all {
+		all[thing] = record.Distinct(records)
+	}
+	return all, nil
+}
+
+// lanesOf accepts the logs in which a thing can be.
+func lanesOf(thing string) func(frontier.Log) bool {
+	private := strings.HasPrefix(thing, block.PrivatePrefix)
+	return func(l frontier.Log) bool { return private == (l.Lane == frontier.Private) }
+}
+
+func about(s *block.Set, thing string) []record.Record {
+	from := sort.Search(len(s.Records), func(i int) bool { return s.Records[i].Thing >= thing })
+	to := sort.Search(len(s.Records), func(i int) bool { return s.Records[i].Thing > thing })
+	return s.Records[from:to]
+}
+
+// Scan yields the History of each thing of a partition whose name sorts after
+// after, in order of name. It yields only private things if after is one, and
+// otherwise none.
+func (l *Ledger) Scan(p record.Partition, after string, yield func(run []record.Record) bool) error {
+	leave := l.readers.enter()
+	part := &l.partitions[p]
+	part.mu.Lock()
+	parts := part.partsWhere(lanesOf(after))
+	part.mu.Unlock()
+	feeds, err := l.feedsOf(parts)
+	if leave(); err != nil {
+		return err
+	}
+	return eachThing(feeds, after, func(run []record.Record) bool { return yield(record.Distinct(run)) })
+}
+
+// Receipts gives take a receipt from every block that mentions a thing, until it fails. It holds one block at a time.
+func (l *Ledger) Receipts(thing string, take func(block.Receipt) error) error {
+	defer l.readers.enter()()
+	pieces, tail := l.contents(record.PartitionOf(thing), lanesOf(thing))
+	prove := func(b *block.Block) error {
+		r, err := b.Receipt(thing)
+		if err != nil || r == nil {
+			return err
+		}
+		return take(*r)
+	}
+	for _, p := range pieces {
+		b, err := l.read(p)
+		if err == nil {
+			err = prove(b)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	for _, s := range tail {
+		if len(about(s, thing)) > 0 {
+			if err := prove(l.sealed(*s)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (l *Ledger) sealed(s block.Set) *block.Block {
+	b := s.Pack()
+	// Covering the packing too costs a link 70 bytes, which a small block does not earn back.
+	if len(s.Records) >= ManyRecords {
+		b.Seal = s.SignPacked(l.Signer, b.Body)
+	} else {
+		b.Seal = s.Sign(l.Signer)
+	}
+	return &b
+}

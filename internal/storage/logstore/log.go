@@ -1,0 +1,149 @@
+package logstore
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"example.org/entente/internal/base/wire"
+	"example.org/entente/internal/format/block"
+	"example.org/entente/internal/format/column"
+	"example.org/entente/internal/model/frontier"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/storage/segfile"
+)
+
+// A log is what is held of one frontier.Log. Its partition's mutex guards it.
+type log struct {
+	frontier.Entry
+	pieces []*piece     // by first position; none contains another
+	tail   []*block.Set // in order of arrival
+}
+
+// A piece is a block on the pack shelf.
+type piece struct {
+	span     frontier.Span
+	place    atomic.Pointer[segfile.Place] // Collect moves it
+	cuttable bool                          // the block has positions
+	draft    bool                          // see column.Draft
+	plain    int                           // the sum of column.Size
+	kinds    kinds
+	fences   fences                     // its partition's mutex guards it
+	survey   atomic.Pointer[keptSurvey] // nil only while Open has yet to describe it
+}
+
+func newPiece(b *block.Block, at segfile.Place) *piece {
+	p := &piece{span: b.Span, cuttable: b.Positions != nil, draft: b.Positions != nil && column.IsDraft(b.Body, b.Span.Len())}
+	p.place.Store(&at)
+	return p
+}
+
+// describe gives a new piece its outline.
+func (l *Ledger) describe(p *piece, o Outline) {
+	p.plain, p.kinds = o.Plain, o.Kinds
+	l.keepSurvey(p, o.Survey)
+	l.unlisted.Add(int64(p.place.Load().Size))
+}
+
+func (p *partition) search(id frontier.Log) (int, bool) {
+	return slices.BinarySearchFunc(p.logs, id, func(l *log, id frontier.Log) int { return frontier.CompareLogs(l.Log, id) })
+}
+
+var noLog log
+
+// peek returns a log for reading, which is empty if nothing of it is held.
+func (p *partition) peek(id frontier.Log) *log {
+	if i, ok := p.search(id); ok {
+		return p.logs[i]
+	}
+	return &noLog
+}
+
+// hold adds a span to the frontier, and returns its log.
+func (p *partition) hold(s frontier.Span) *log {
+	i, ok := p.search(s.Log)
+	if !ok {
+		p.logs = slices.Insert(p.logs, i, &log{})
+	}
+	l := p.logs[i]
+	if s.Log.Lane.Shared() {
+		r := p.reckoning(s.Log.Origin)
+		for _, lacking := range l.Held.Lacks(s.Range) {
+			r.held += lacking.Len()
+		}
+	}
+	l.Entry, p.frontier = frontier.NewEntry(s.Log, l.Held.Plus(s.Range)), nil
+	return l
+}
+
+// shelve adds a piece in place of the pieces and tail that it contains.
+func (l *Ledger) shelve(into *log, p *piece) {
+	into.pieces = slices.DeleteFunc(into.pieces, func(q *piece) bool {
+		if q.span.Range.To == p.span.Range.To {
+			p.fences |= q.fences
+		}
+		return p.span.Range.Contains(q.span.Range)
+	})
+	i, _ := slices.BinarySearchFunc(into.pieces, p, byPosition)
+	l.edits.Add(1)
+	into.pieces = slices.Insert(into.pieces, i, p)
+	into.tail = slices.DeleteFunc(into.tail, func(s *block.Set) bool {
+		packed := p.span.Range.Contains(s.Span.Range)
+		if packed {
+			l.weighTail(-1, s)
+		}
+		return packed
+	})
+}
+
+func byPosition(a, b *piece) int { return frontier.CompareSpans(a.span, b.span) }
+
+func (l *Ledger) weighTail(sign int64, sets ...*block.Set) {
+	for _, s := range sets {
+		l.tailRecords.Add(sign * int64(len(s.Records)))
+		l.tailBytes.Add(sign * int64(plainSize(s.Records)))
+	}
+}
+
+// contents returns the pieces and tails of the logs that keep accepts. The
+// caller has entered l.readers if it means to read the pieces.
+func (l *Ledger) contents(p record.Partition, keep func(frontier.Log) bool) (pieces []*piece, tail []*block.Set) {
+	part := &l.partitions[p]
+	part.mu.Lock()
+	defer part.mu.Unlock()
+	for _, log := range part.logs {
+		if keep(log.Log) {
+			pieces, tail = append(pieces, log.pieces...), append(tail, log.tail...)
+		}
+	}
+	return pieces, tail
+}
+
+func every(frontier.Log) bool { return true }
+
+// payload returns a piece's bytes. The caller has entered l.readers, or is upkeep.
+func (l *Ledger) payload(p *piece) ([]byte, error) {
+	payload, err := l.packs.Read(*p.place.Load())
+	if errors.Is(err, segfile.ErrDamaged) {
+		part := &l.partitions[p.span.Log.Partition]
+		part.mu.Lock()
+		part.broken = true
+		part.mu.Unlock()
+		l.edits.Add(1)
+		l.Lost(p.span.Log.Partition, err)
+	}
+	return payload, err
+}
+
+func (l *Ledger) read(p *piece) (*block.Block, error) {
+	b := new(block.Block)
+	payload, err := l.payload(p)
+	if err == nil {
+		err = wire.Unmarshal(payload, b)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read %s: %w", p.span, err)
+	}
+	return b, nil
+}

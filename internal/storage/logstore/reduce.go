@@ -1,0 +1,69 @@
+package logstore
+
+import (
+	"example.org/entente/internal/base/freelist"
+	"example.org/entente/internal/base/threshold"
+	"example.org/entente/internal/format/block"
+	"example.org/entente/internal/format/column"
+	"example.org/entente/internal/model/frontier"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/storage/run"
+)
+
+// ManyRecords is the number from which some blocks of one partition and origin are worth a Reduction.
+const ManyRecords = threshold.ManyRecords
+
+// A Reduction is all that a replica needs of some blocks besides their bytes. Each makes its own,
+// and their importer does so while it verifies them. See journal/one-pass.md.
+type Reduction struct {
+	Outlines []Outline // one for each block
+	Tally    Tally     // of the blocks, and of all that was held of their origin
+	Run      []byte    // for the picture
+
+	tellers []uint32 // see run.Dir.Load
+}
+
+var builders freelist.List[run.Builder]
+
+// Reduce goes once through some blocks of one origin's shared logs in one partition, by way of
+// their checks. The result is worth nothing unless every one of those then passes.
+func (l *Ledger) Reduce(checks []*block.Check) (*Reduction, error) {
+	defer l.readers.enter()()
+	log := checks[0].Block.Span.Log
+	held, counted, err := l.count(log.Partition, log.Origin, trustAny)
+	if err != nil {
+		return nil, err
+	}
+	r := &Reduction{Outlines: make([]Outline, len(checks))}
+	feeds, spans := make([]*column.Feed, len(checks)), make([]frontier.Span, len(checks))
+	overlaps := make([]*overlap, len(checks))
+	for i, c := range checks {
+		if overlaps[i], err = l.overlapOf(c.Block); err != nil {
+			return nil, err
+		} else if overlaps[i] != nil {
+			defer overlaps[i].numbers.end()
+		}
+		if feeds[i], err = c.Feed(); err != nil {
+			return nil, err
+		}
+		r.Outlines[i].Survey, spans[i] = surveyFeed(feeds[i]), c.Block.Span
+	}
+	builder := builders.Take()
+	defer builders.GiveBack(builder)
+	r.Tally, err = l.extend(held, counted, spans, feeds, func(p *column.Part, kind kinds, sum record.Sum) {
+		r.Outlines[p.Feed].Kinds |= kind
+		if builder.AddPart(p.Records, sum); overlaps[p.Feed] != nil {
+			overlaps[p.Feed].take(p.Records)
+		}
+	})
+	if r.tellers, r.Run = builder.Tellers(), builder.Close(); err != nil {
+		return nil, err
+	}
+	for i, f := range feeds {
+		// If there is a contradiction, Contradiction finds it again. If not, it need not unpack the block.
+		if r.Outlines[i].Plain = f.Size(); overlaps[i] != nil {
+			overlaps[i].contradiction()
+		}
+	}
+	return r, nil
+}

@@ -1,0 +1,163 @@
+package drill
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.org/entente/client"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/timeline"
+	"example.org/entente/internal/testkit/drill/check"
+	"example.org/entente/internal/testkit/drill/fleet"
+	"example.org/entente/internal/testkit/drill/part"
+	"example.org/entente/internal/testkit/lab"
+)
+
+// audit checks every promise that the networks' final state can show.
+func (d *drill) audit(ctx context.Context, m *Merge, sittings [][]fleet.Sitting) error {
+	d.say("checking")
+	start := time.Now()
+	broke := func(promise string, problems ...string) {
+		for _, p := range problems {
+			d.report.Problems = append(d.report.Problems, promise+": "+p)
+		}
+	}
+	if d.chaos != nil {
+		told, summary, problems, err := d.chaos.Finish(ctx)
+		if err != nil {
+			return err
+		}
+		d.told.Merge(told)
+		d.report.Faults, d.report.Problems = summary, append(d.report.Problems, problems...)
+	}
+	if m.Seconds > promised.Seconds() {
+		broke("P2", fmt.Sprintf("the merge took %.0f s, and the promise is %.0f", m.Seconds, promised.Seconds()))
+	}
+	// The last writes have a moment's journey left. If the stores never agree, the exports say why.
+	patient, cancel := context.WithTimeout(ctx, time.Minute+d.Soak)
+	defer cancel()
+	status, err := d.lab.Agreement(patient, d.lab.Select("", lab.Store))
+	if ctx.Err() != nil {
+		return ctx.Err()
+	} else if err != nil {
+		broke("P4", err.Error())
+	} else {
+		m.Check.Facts, m.Check.PictureDigest = status.Facts, status.PictureDigest
+	}
+	for _, network := range d.lab.Order {
+		told := d.told.Count(network)
+		if m.Check.Observations += told; status != nil && status.Observations[network] != told {
+			broke("P3", fmt.Sprintf("status counts %d observations of %s, whose clients saved %d", status.Observations[network], network, told))
+		}
+	}
+	if status != nil && !d.Faults && !d.KillStore && d.History == 0 && d.Soak == 0 && len(d.Resize) == 0 {
+		if err := d.countFetched(ctx, &m.Check); err != nil {
+			return err
+		}
+	}
+	findings, orders := make([]*check.Findings, len(d.lab.Order)), make([]fleet.Order, len(d.lab.Order))
+	if err := each(d.lab.Order, func(i int, _ string) (err error) {
+		findings[i], orders[i], err = d.examine(ctx, i, sittings[i])
+		return err
+	}); err != nil {
+		return err
+	}
+	for i, found := range findings {
+		in := " in " + d.lab.Order[i]
+		broke("P1-P3"+in, check.Compare(d.told, found.Held)...)
+		broke("P4, P6"+in, found.Problems...)
+		broke("picture time"+in, found.Premature...)
+		m.Check.Glimpsed.Add(found.Glimpsed)
+		tested, wrong := found.Envelope.Misorders(orders[i], d.tolerance().Milliseconds())
+		broke("P7"+in, wrong[:min(len(wrong), 5)]...)
+		m.Check.Modelled += found.Modelled
+		m.Check.OrderClaims += tested
+		m.Check.Eras = len(found.Envelope)
+	}
+	m.Check.take(&findings[0].Figures)
+	m.Check.Seconds = time.Since(start).Seconds()
+	return nil
+}
+
+// tolerance is how well true time is known. Devices' times are recovered to 2 ms. Across machines their clocks part too.
+func (d *drill) tolerance() time.Duration {
+	slack := 2*d.slack + 5*time.Millisecond
+	if len(d.sites) > 0 {
+		slack += time.Since(d.clock.Zero) / 10_000
+	}
+	return slack
+}
+
+// countFetched sets what the stores have fetched against what their networks lacked.
+func (d *drill) countFetched(ctx context.Context, c *Check) error {
+	var fetched atomic.Int64
+	err := within(ctx, func(ctx context.Context) error {
+		return d.follow(ctx, d.lab.Select("", lab.Store), func(_ int, s *storeState) bool {
+			fetched.Add(s.Store.Imported)
+			return true
+		})
+	})
+	c.Fetched = fetched.Load()
+	c.Redundant = c.Fetched - c.Observations*int64(len(d.lab.Order)-1)
+	return err
+}
+
+// examine has a network's swarms export all that it holds, each a share.
+func (d *drill) examine(ctx context.Context, network int, sittings []fleet.Sitting) (*check.Findings, fleet.Order, error) {
+	operator, err := client.New(d.world.Networks[network].Access)
+	if err != nil {
+		return nil, fleet.Order{}, err
+	}
+	defer operator.Close()
+	evidence, err := operator.Crossings(ctx)
+	if err != nil {
+		return nil, fleet.Order{}, fmt.Errorf("read crossings: %w", err)
+	}
+	rules, err := d.lab.Treaty()
+	if err != nil {
+		return nil, fleet.Order{}, err
+	}
+	var mu sync.Mutex
+	found, finished := check.NewFindings(), 0
+	err = each(d.swarms, func(_ int, s swarm) error {
+		if s.Network != network || s.Index >= record.Partitions {
+			return nil
+		}
+		// A checker needs nothing that its swarm held, so one that has been restarted will do.
+		var share *check.Findings
+		if err := fleet.Persist(ctx, func() (err error) {
+			share, err = part.Audit.Call(ctx, s.Endpoint, fleet.Assignment{
+				Share: s.Share, World: &d.world, Treaty: rules, Evidence: *evidence, Sample: d.Sample, Sittings: sittingsOf(s.Share, sittings),
+			})
+			if err != nil && ctx.Err() == nil {
+				d.say("checker %s: %v", s.Address, err)
+			}
+			return err
+		}); err != nil {
+			return fmt.Errorf("checker %s: %w", s.Address, err)
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		found.Merge(share)
+		if finished++; len(d.Hosts) > 0 {
+			d.say("check: %d of %d shares of %s", finished, min(s.Count, record.Partitions), d.lab.Order[network])
+		}
+		return nil
+	})
+	return found, fleet.Order{Of: timeline.NewOrder(*evidence)}, err
+}
+
+// sittingsOf keeps the glimpses that one swarm checks. To send all to each would grow with the square of a drill.
+func sittingsOf(share fleet.Share, all []fleet.Sitting) (own []fleet.Sitting) {
+	for _, sitting := range all {
+		sitting.Glimpses = slices.DeleteFunc(slices.Clone(sitting.Glimpses), func(g check.Glimpse) bool {
+			return int(record.PartitionOf(g.Thing))%share.Count != share.Index
+		})
+		own = append(own, sitting)
+	}
+	return own
+}

@@ -1,0 +1,169 @@
+package drill
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"example.org/entente/internal/cluster/store"
+	"example.org/entente/internal/platform/host"
+	"example.org/entente/internal/testkit/lab"
+	"example.org/entente/internal/testkit/lab/machine"
+)
+
+// storeState is what a store says of itself.
+type storeState struct {
+	Store store.Stats
+}
+
+// follow asks each store for its own figures, over and over, until done accepts them.
+func (d *drill) follow(ctx context.Context, stores []lab.Node, done func(i int, s *storeState) bool) error {
+	return each(stores, func(i int, n lab.Node) error {
+		return d.followOne(ctx, n, func(s *storeState) bool { return s != nil && done(i, s) })
+	})
+}
+
+// followOne passes done nil when the store does not answer.
+func (d *drill) followOne(ctx context.Context, n lab.Node, done func(*storeState) bool) error {
+	c, err := d.lab.Client(n)
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	for {
+		state := new(storeState)
+		if err = c.Node(ctx, state); err != nil {
+			state = nil
+		}
+		if done(state) {
+			return nil
+		}
+		if !host.Sleep(ctx, 50*time.Millisecond+time.Duration(len(d.lab.Nodes))*time.Millisecond) {
+			return fmt.Errorf("%s last said %+v (%v): %w", n.Name, state, err, ctx.Err()) //nolint:errorlint // err may be nil
+		}
+	}
+}
+
+func sum(byPartner map[string]int64) (n int64) {
+	for _, count := range byPartner {
+		n += count
+	}
+	return n
+}
+
+// A course is one store's way through a merge.
+type course struct {
+	importedBefore, imported, backlog int64
+	summaryBytes                      int64
+	urgentOwed                        bool
+	claimed                           [stages]bool
+	policy                            string
+}
+
+// followStore returns once a store's own import points have passed link-up, or it has been taken out.
+func (m *merge) followStore(ctx context.Context, n lab.Node) error {
+	// New urgent reports keep coming, so a few seconds' worth are always on their way.
+	inPassing := int64(m.Writes / 5)
+	c := m.courses[n.Name]
+	asking, stop := context.WithCancel(ctx)
+	defer stop()
+	m.mu.Lock()
+	m.onStrike = append(m.onStrike, func() {
+		if m.isDown(n) {
+			stop()
+		}
+	})
+	m.mu.Unlock()
+	err := m.followOne(asking, n, func(s *storeState) bool {
+		if s == nil {
+			return m.isDown(n)
+		}
+		var claimed [stages]bool
+		for at := range stages {
+			claimed[at] = m.reached(at, n.Network, s.Store.Imports)
+		}
+		done, urgent := claimed[wholeHistory], sum(s.Store.UrgentBacklog)
+		m.mu.Lock()
+		c.claimed, c.policy = claimed, s.Store.PolicyVersion
+		if c.importedBefore < 0 {
+			c.importedBefore, c.summaryBytes = s.Store.Imported, s.Store.SummaryBytes
+		}
+		m.SummaryBytes, c.summaryBytes = m.SummaryBytes+max(0, s.Store.SummaryBytes-c.summaryBytes), s.Store.SummaryBytes
+		c.imported, c.backlog = max(0, s.Store.Imported-c.importedBefore), sum(s.Store.Backlog)
+		if c.urgentOwed {
+			m.UrgentSeconds = time.Since(m.linkUp).Seconds()
+		}
+		// Until it has heard what there is to fetch, a store owes nothing only in its own eyes.
+		c.urgentOwed = urgent > inPassing || c.imported+c.backlog == 0
+		m.mu.Unlock()
+		if imported, _ := m.tally(); done || 2*imported >= m.owed() {
+			m.halfway.Do(func() { m.strike(ctx) })
+		}
+		return done
+	})
+	if m.isDown(n) {
+		return nil
+	}
+	return err
+}
+
+// owed is how many observations the networks have to import, between them.
+func (m *merge) owed() int64 { return m.report.Storm.DuringCut * int64(len(m.lab.Order)-1) }
+
+func (m *merge) tally() (imported, backlog int64) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, c := range m.courses {
+		imported, backlog = imported+c.imported, backlog+c.backlog
+	}
+	return imported, backlog
+}
+
+// strike does the harm that was asked for at the height of the merge.
+func (m *merge) strike(ctx context.Context) {
+	for _, blow := range []struct {
+		wanted bool
+		role   string
+		verb   machine.Verb
+	}{{m.KillGateway, lab.Gateway, machine.Kill}, {m.KillStore, lab.Store, machine.Kill}, {m.PauseStore, lab.Store, machine.Pause}} {
+		if !blow.wanted {
+			continue
+		}
+		if !m.troubled {
+			m.trouble.Lock()
+			m.troubled = true
+		}
+		victim := m.lab.Select(m.lab.Order[0], blow.role)[0]
+		what := fmt.Sprintf("%s %s at %.1f s", blow.verb, victim.Name, time.Since(m.linkUp).Seconds())
+		if err := m.lab.On(ctx, machine.Task{Verb: blow.verb}, victim); err != nil {
+			what = "could not " + err.Error()
+		}
+		m.say("%s", what)
+		m.mu.Lock()
+		m.down, m.Trouble = append(m.down, victim), append(m.Trouble, what)
+		waiting := slices.Clone(m.onStrike)
+		m.mu.Unlock()
+		for _, tell := range waiting {
+			tell()
+		}
+	}
+}
+
+func (m *merge) isDown(n lab.Node) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return slices.Contains(m.down, n)
+}
+
+func (m *merge) show(during context.Context) {
+	for m.chaos == nil && host.Sleep(during, 5*time.Second) {
+		imported, backlog := m.tally()
+		bytes, _ := m.linkBytes(during) // a machine that is away is left out
+		m.mu.Lock()
+		summaries := m.SummaryBytes
+		m.mu.Unlock()
+		m.say("merge: %s of %s observations imported; stores know of %s more copies to fetch; %s link bytes, %s of summaries",
+			count(imported), count(m.owed()), count(backlog), count(bytes), count(summaries))
+	}
+}

@@ -1,0 +1,64 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"strings"
+)
+
+// A mutation takes one safeguard out of the product, to show that the checks can fail. It
+// names no file, so that code can move. Its old text must occur just once in all that a node runs.
+type mutation struct{ old, new string }
+
+var mutations = map[string]mutation{
+	// "Saved" is said before the bytes are synced.
+	"no-sync": {"err = seg.file.Sync()", "err = nil"},
+	// A retry that lands in a second log counts again.
+	"no-dedup": {"if c.endFact(); len(c.things) == 0 {", "if c.endFact(); true {"},
+	// A store answers without first catching up with a majority.
+	"no-catch-up": {"if !req.Stale {", "if gaps = new(importGaps); false {"},
+	// A default read shows what one replica holds.
+	"no-ensure": {"if !req.Stale && err == nil {", "if false {"},
+	// A store answers the calls that are meant for another.
+	"no-names": {`to != "" && to != name {`, `false && to != name {`},
+	// An import point moves when records are offered, not when they are held.
+	"early-import": {"len(g.needs) == 0 {", "true {"},
+	// picture_as_of moves when a summary's first piece has come, not its last.
+	"early-picture": {"c.Tiers == All {", "true {"},
+	// A receipt counts though its disk has been lost.
+	"no-void": {"if v.Incarnation.endedBy(by.Seen[v.from]) {", "if false {"},
+	// A store deletes a partition without asking whether its replicas have all of it.
+	"no-hand-over": {"err := s.handOver(l, p); err == nil", "err := error(nil); err == nil"},
+	// A store copies from the last settled map, and not from its rivals.
+	"no-rivals": {"maps[:len(maps)-1]}", "maps[:min(1, len(maps)-1)]}"},
+	// A device's clock is trusted not to drift.
+	"no-drift": {"(1e6 + DevicePPM)", "1e6"},
+}
+
+// locate returns the patch that makes a mutation.
+func (m mutation) locate(ctx context.Context) (patch, error) {
+	const files = `{{if and .Module .Module.Main}}{{range .GoFiles}}{{printf "%s/%s %s/%s\n" $.ImportPath . $.Dir .}}{{end}}{{end}}`
+	out, err := exec.CommandContext(ctx, "go", "list", "-deps", "-f", files, "example.org/entente/internal/server/node").Output()
+	if err != nil {
+		return patch{}, fmt.Errorf("list a node's source: %w", err)
+	}
+	p := patch{old: m.old, new: m.new}
+	old := p.pattern()
+	var found []string
+	for line := range strings.Lines(string(out)) {
+		name, source, _ := strings.Cut(strings.TrimSpace(line), " ")
+		text, err := os.ReadFile(source)
+		if err != nil {
+			return patch{}, err
+		} else if old.Match(text) {
+			found = append(found, name)
+		}
+	}
+	if len(found) != 1 {
+		return patch{}, fmt.Errorf("a mutation's text %q must be in one file, and is in %v", m.old, found)
+	}
+	p.file = found[0]
+	return p, nil
+}

@@ -1,0 +1,178 @@
+package admin
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"example.org/entente/internal/cluster/metadata"
+	"example.org/entente/internal/platform/host"
+	"example.org/entente/internal/platform/trust"
+)
+
+// The files of a network's folder that others are told about.
+const (
+	PublicKeyFile = "root.pub"       // the anchor, for partners
+	CAFile        = "ca.pem"         // for clients
+	TokenFile     = "operator.token" // OperatorToken
+)
+
+const (
+	caKeyFile = "ca.key"
+	nodesDir  = "nodes"
+)
+
+// rootKeyFile differs for each root, so that a crash during a rotation leaves
+// the key that the documents call for, whichever that is. Former roots sign nothing,
+// and stay to decrypt the archives of their time.
+func rootKeyFile(rotations int) string { return fmt.Sprintf("root-%d.key", rotations+1) }
+
+// PublicFile returns the name of the file that holds the Public documents.
+func (n *Network) PublicFile() string { return n.Name() + ".public" }
+
+// NodeFolder returns where Save puts a node's folder.
+func NodeFolder(dir, name string) string { return filepath.Join(dir, nodesDir, name) }
+
+// Save writes the network's folder, and in it the folder of each node. Wherever it is cut short, every
+// key is on disk before a document needs it, and no node's folder has a document that the network's lacks.
+func (n *Network) Save(dir string) error {
+	if err := n.saveRootKey(dir); err != nil {
+		return err
+	}
+	if err := writeFiles(dir, file{caKeyFile, n.CA.Private}, file{CAFile, n.CA.Public}); err != nil {
+		return err
+	}
+	for name, node := range n.Nodes {
+		if err := node.saveKeys(NodeFolder(dir, name)); err != nil {
+			return err
+		}
+	}
+	err := writeFiles(dir,
+		file{documentsFile, trust.Join(n.State.Documents())},
+		file{n.PublicFile(), trust.Join(n.Public())},
+		file{TokenFile, []byte(n.OperatorToken() + "\n")},
+		file{PublicKeyFile, []byte(n.Root.Anchor().String() + "\n")})
+	if err != nil {
+		return err
+	}
+	for name, node := range n.Nodes {
+		err = errors.Join(err, node.saveDocuments(NodeFolder(dir, name)))
+	}
+	return err
+}
+
+// saveRootKey keeps under another name any key that it replaces. That one's rotation never reached
+// this folder's documents, or was taken out of them, but may have reached a node.
+func (n *Network) saveRootKey(dir string) error {
+	files := []file{{rootKeyFile(len(n.State.Rotations())), n.Root.PrivatePEM()}}
+	old, err := os.ReadFile(filepath.Join(dir, files[0].name))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err == nil && !bytes.Equal(old, files[0].bytes) {
+		files = []file{{fmt.Sprintf("root-unused-%.8x.key", sha256.Sum256(old)), old}, files[0]}
+	}
+	return writeFiles(dir, files...)
+}
+
+// Load reads what Save wrote.
+func Load(dir string) (*Network, error) {
+	n, err := load(dir)
+	if err != nil {
+		return nil, fmt.Errorf("network folder %s: %w", dir, err)
+	}
+	return n, nil
+}
+
+func load(dir string) (*Network, error) {
+	anchor, err := ReadAnchor(filepath.Join(dir, PublicKeyFile))
+	if err != nil {
+		return nil, err
+	}
+	files, err := readFiles(dir, documentsFile, CAFile, caKeyFile)
+	if err != nil {
+		return nil, err
+	}
+	n := &Network{CA: trust.Certificate{Public: files[CAFile], Private: files[caKeyFile]}, Nodes: map[string]*Node{}}
+	// A rotation voids what this file lacks, so damage must not pass unseen.
+	if n.State, err = metadata.Build(anchor, trust.Split(files[documentsFile])...); err != nil {
+		return nil, fmt.Errorf("%s is damaged; any store's data directory has a copy: %w", documentsFile, err)
+	}
+	if n.State.LatestMap() == nil {
+		return nil, fmt.Errorf("%s holds no map; any store's data directory has a copy", documentsFile)
+	}
+	keyFile := rootKeyFile(len(n.State.Rotations()))
+	if files, err = readFiles(dir, keyFile); err != nil {
+		return nil, err
+	}
+	if n.Root, err = trust.LoadRoot(anchor, files[keyFile], n.State.Rotations()); err != nil {
+		return nil, fmt.Errorf("%s: %w", keyFile, err)
+	}
+	for _, key := range n.State.Keys() {
+		folder := NodeFolder(dir, key.Node)
+		if _, err := os.Stat(folder); !key.Retired && n.Nodes[key.Node] == nil && !errors.Is(err, fs.ErrNotExist) {
+			if n.Nodes[key.Node], err = LoadNode(folder); err != nil {
+				return nil, err
+			}
+		}
+	}
+	// A crash may have come between saving a node's new key and saving its credential here.
+	var proofs []metadata.Document
+	for _, node := range n.Nodes {
+		proofs = append(proofs, node.Identity.Proof.Documents...)
+	}
+	return n, n.Add(proofs...)
+}
+
+// ReadAnchor reads a network's root.pub.
+func ReadAnchor(path string) (trust.Anchor, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return trust.Anchor{}, err
+	}
+	if bytes.Contains(text, []byte("PRIVATE KEY")) {
+		return trust.Anchor{}, fmt.Errorf("%s is a private key, which must stay with its owner; give %s", path, PublicKeyFile)
+	}
+	anchor, err := trust.ParseKey(strings.TrimSpace(string(text)))
+	if err != nil {
+		return anchor, fmt.Errorf("%s: %w", path, err)
+	}
+	return anchor, nil
+}
+
+type file struct {
+	name  string
+	bytes []byte
+}
+
+// writeFiles replaces, in order, those files that differ. Only their owner can read them.
+func writeFiles(dir string, files ...file) error {
+	if err := host.Dir(dir).Make(); err != nil {
+		return err
+	}
+	for _, f := range files {
+		if old, err := host.ReadFile(host.Dir(dir), f.name); err == nil && bytes.Equal(old, f.bytes) {
+			continue
+		}
+		if err := host.WriteFile(host.Dir(dir), f.name, f.bytes); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func readFiles(dir string, names ...string) (map[string][]byte, error) {
+	files := map[string][]byte{}
+	for _, name := range names {
+		var err error
+		if files[name], err = os.ReadFile(filepath.Join(dir, name)); err != nil {
+			return nil, err
+		}
+	}
+	return files, nil
+}

@@ -1,0 +1,81 @@
+package admin
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"example.org/entente/internal/testkit/knownissue"
+)
+
+func TestARotationThatIsCutShortReachesNoNodeAndLosesNoKey(t *testing.T) {
+	dir, n := t.TempDir(), must(newFrom(someNodes))
+	check(n.Save(dir))
+	check(n.RotateRoot())
+	obstacle := filepath.Join(dir, documentsFile+".new")
+	check(os.MkdirAll(filepath.Join(obstacle, "full"), 0o700))
+	if n.Save(dir) == nil {
+		t.Fatal("the folder's documents were saved")
+	}
+	check(os.RemoveAll(obstacle))
+	again := must(Load(dir))
+	if again.State.Rotates(must(LoadNode(NodeFolder(dir, "store-1"))).Documents) {
+		t.Error("a node's folder has a rotation that the network's lacks")
+	}
+	check(again.RotateRoot())
+	check(again.Save(dir))
+	holdsFirst := func(path string) bool { return bytes.Equal(must(os.ReadFile(path)), n.Root.PrivatePEM()) }
+	if !slices.ContainsFunc(must(filepath.Glob(filepath.Join(dir, "root-*.key"))), holdsFirst) {
+		t.Error("the second rotation overwrote the first one's key")
+	}
+}
+
+func TestOnlyTheFolderWithANodesNewestKeyRetiresTheOthers(t *testing.T) {
+	dir, n := t.TempDir(), must(newFrom(someNodes))
+	for range 2 {
+		check(n.Save(dir))
+		copied := must(Load(dir))
+		check(n.Rekey("store-1"))
+		check(copied.Add(n.State.Documents()...))
+		if _, err := copied.Retire("store-1", true); err == nil || !strings.Contains(err.Error(), "may be newer") {
+			t.Errorf("from a copy that is older than the key: %v", err)
+		}
+	}
+	check(n.Save(dir))
+	if keys := must(must(Load(dir)).Retire("store-1", true)); keys != 2 {
+		t.Errorf("%d keys were retired", keys)
+	}
+}
+
+func TestARekeyByAnEarlierReleaseCanBeFinished(t *testing.T) {
+	dir, n := t.TempDir(), must(newFrom(someNodes))
+	check(n.Rekey("store-1"))
+	check(n.Save(dir))
+	check(os.Remove(filepath.Join(NodeFolder(dir, "store-1"), replacesFile)))
+	n = must(Load(dir))
+	_, err := n.Retire("store-1", true)
+	knownissue.Shows(t, "rekey-before-the-upgrade", err != nil, "retiring gives %v", err)
+	check(n.Rekey("store-1"))
+	if keys := must(n.Retire("store-1", true)); keys != 2 {
+		t.Errorf("after another rekey, %d keys were retired", keys)
+	}
+}
+
+func TestARotationTakesBackWhatAnUnpublishedOneLeftOut(t *testing.T) {
+	dir, n := t.TempDir(), must(newFrom(someNodes))
+	check(n.Save(dir))
+	copied := must(Load(dir))
+	check(copied.RotateRoot())
+	check(n.Rekey("store-1"))
+	check(n.Add(n.State.NewRateCap(n.Root, "tessaly", 1000)))
+	copied.running = n.State.Documents()
+	check(copied.RotateRoot())
+	check(copied.Save(dir))
+	copied = must(Load(dir))
+	if stores := must(n.State.Admit(copied.State.Documents()...)); len(stores.Held()) != len(copied.State.Held()) || len(n.State.Voided(stores)) > 0 {
+		t.Error("the folder and the stores differ, or something was voided")
+	}
+}

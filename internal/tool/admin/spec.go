@@ -1,0 +1,99 @@
+package admin
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net"
+	"net/url"
+	"strings"
+
+	"example.org/entente/internal/model/placement"
+	"example.org/entente/internal/platform/trust"
+)
+
+// A Spec describes a node that is to be made.
+type Spec struct {
+	Name    string `toml:"name"`
+	Role    string `toml:"-"` // trust.RoleStore or trust.RoleGateway
+	Zone    string `toml:"zone"`
+	Address string `toml:"address"` // host:port at which its own network reaches it
+
+	URL  string `toml:"url"`  // a store's public API: https, or http on loopback
+	Data string `toml:"data"` // a store's data directory; "data" in its folder by default
+
+	Link     string    `toml:"link"`    // where a gateway listens for partners, if it does
+	Partners []Partner `toml:"partner"` // whom a gateway dials
+}
+
+// ParseSpecs reads a file of [[store]] and [[gateway]] tables.
+func ParseSpecs(text []byte) ([]Spec, error) {
+	var file struct {
+		Stores   []Spec `toml:"store"`
+		Gateways []Spec `toml:"gateway"`
+	}
+	if err := decodeTOML(text, &file); err != nil {
+		return nil, err
+	}
+	specs := append(file.Stores, file.Gateways...)
+	if len(specs) == 0 {
+		return nil, errors.New("it has no [[store]] and no [[gateway]]")
+	}
+	for i := range specs {
+		if specs[i].Role = trust.RoleGateway; i < len(file.Stores) {
+			specs[i].Role = trust.RoleStore
+		}
+	}
+	return specs, nil
+}
+
+func (s Spec) placed() placement.Node {
+	return placement.Node{Name: s.Name, Zone: s.Zone, Address: s.Address, URL: strings.TrimSuffix(s.URL, "/")}
+}
+
+// newNode makes a node's keys and configuration.
+func (n *Network) newNode(s Spec) (*Node, error) {
+	node, err := n.configure(s)
+	if err != nil {
+		return nil, err
+	}
+	if node.Identity, err = n.Root.Certify(s.Name, s.Role); err != nil {
+		return nil, err
+	}
+	return node, node.check()
+}
+
+// configure makes all of a node but its identity.
+func (n *Network) configure(s Spec) (*Node, error) {
+	if err := checkAddress("address", s.Address); err != nil {
+		return nil, err
+	}
+	if host, _, _ := net.SplitHostPort(s.Address); host == "" || net.ParseIP(host).IsUnspecified() {
+		return nil, fmt.Errorf("address: other nodes cannot dial %q; name the host", s.Address)
+	}
+	node := &Node{Config: Config{
+		Format: Format, Network: n.Name(), Node: s.Name, Role: s.Role,
+		Listen: s.Address, Link: s.Link, Data: s.Data, Partners: s.Partners,
+	}}
+	if s.Role == trust.RoleStore {
+		node.Data = cmp.Or(s.Data, "data")
+	}
+	if s.URL != "" {
+		u, err := url.Parse(s.placed().URL)
+		if err != nil || u.Hostname() == "" || u.Scheme != "https" && u.Scheme != "http" || u.String() != u.Scheme+"://"+u.Host {
+			return nil, fmt.Errorf("url: %.100q is not https://HOST:PORT", s.URL)
+		}
+		node.API = u.Host
+		if u.Port() == "" {
+			node.API = net.JoinHostPort(u.Hostname(), map[string]string{"http": "80", "https": "443"}[u.Scheme])
+		}
+		if u.Scheme == "https" {
+			certificate, err := n.CA.Issue(u.Hostname())
+			if err != nil {
+				return nil, err
+			}
+			node.Certificate = &certificate
+		}
+	}
+	return node, nil
+}

@@ -1,0 +1,27 @@
+package fileimport
+
+import (
+	"strconv"
+
+	"example.org/entente/internal/format/answer"
+)
+
+// cite names a report's place in the file, after the manner of RFC 7111, the id that a crosswalk replaced, and the list.
+func (f *File) cite(r *Report, list answer.List) []byte {
+	if r.Row == 0 {
+		return citesOf(f.Digest+"#missing", r.original, list)
+	}
+	return citesOf(f.Digest+"#row="+strconv.Itoa(r.Row), r.original, list)
+}
+
+// citesOf takes a place that needs no escapes, and any further items as JSON.
+func citesOf(place string, items []byte, list answer.List) []byte {
+	b := append(append(append(make([]byte, 0, 80), `["`...), place...), '"')
+	if len(items) > 0 {
+		b = append(append(b, ','), items...)
+	}
+	if !list.At.IsZero() {
+		b = append(append(append(b, `,"`...), list.Cite()...), '"')
+	}
+	return append(b, ']')
+}

@@ -1,0 +1,111 @@
+package fileimport
+
+import (
+	"slices"
+	"time"
+
+	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/format/intake"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/treaty"
+)
+
+// A list reports a value once, at the time that it gives for it. Whatever else may be so is a doubt at the list's time:
+// that the value still holds, that its row's time was left alone, or that a rival is the newer. The rule weighs the rest.
+
+// doubt adds a doubt to the report. It follows the report's number, so that only the feed's next word ends it.
+func (d *decision) doubt(v record.Value) {
+	r := Report{Outcome: Doubted, Row: d.Row, Observation: intake.Observation{
+		Thing: d.Thing, Attribute: d.Attribute, Doubt: true, HomeOnly: d.HomeOnly, ObservedAt: d.asOf, Bulletin: d.Bulletin,
+	}}
+	if r.say(v); d.timed && !d.Own { // so that one batch saves both
+		r.ObservedAt = d.listTime()
+	} else if r.ObservedAt.IsZero() {
+		r.dating = imported
+	}
+	if d.series != "" && r.Bulletin == "" {
+		r.Bulletin = d.editionAfter(0).Name()
+	}
+	d.history.Revision++
+	r.Seq, r.Cites, r.Shareable = d.history.Revision<<record.RevisionShift, d.cite(&r, d.pass.list), r.Bulletin != "" && !r.HomeOnly
+	d.more, d.said = append(d.more, r), append(d.said, answer.Listing{Value: v, Doubt: true, HomeOnly: r.HomeOnly, Bulletin: r.Bulletin})
+}
+
+// suspect adds a doubt, unless the feed has it open.
+func (d *decision) suspect(v record.Value) {
+	if !slices.ContainsFunc(d.said, func(l answer.Listing) bool { return l.Doubt && l.Value == v && d.serves(&l) }) {
+		d.doubt(v)
+	}
+}
+
+// serves reports whether a claim reaches as far as the report would, and is of as high a class.
+func (d *decision) serves(l *answer.Listing) bool { return !l.Lesser && (d.HomeOnly || !l.HomeOnly) }
+
+// listTime returns the list's time by the loader's clock. Of a file that has none, all that is known is that it has been written by now.
+func (d *decision) listTime() time.Time {
+	if d.pass.list.At.IsZero() {
+		return d.read.Earliest.Add(-d.options.Clock.ahead)
+	}
+	return d.list.At.Add(-d.list.Ahead)
+}
+
+// holdsUntil returns the latest time at which the file's word may have been true, or zero if only its row's time counts.
+func (d *decision) holdsUntil(timeLeftAlone bool) (until time.Time) {
+	describes := d.rule.Type == treaty.TypeTime || d.rule.Type == treaty.TypeText && len(d.rule.Hazards) == 0
+	if d.Own || d.Withdrawn || d.Outcome == Gone || describes && len(d.rule.Clear) == 0 || d.timed && d.rule.AllClear(d.value) {
+		return until
+	}
+	if until = d.read.Earliest; !d.asOf.IsZero() {
+		until = earliest(until, d.asOf.Add(d.mapping.Accuracy))
+	}
+	if !d.timed || timeLeftAlone {
+		return until
+	}
+	// It outranks less cautious rows, and the thing's leaving another list, so it must be as new as they are.
+	rivalled := d.history.Left
+	for _, s := range d.rivals {
+		if s.ObservedAt.IsZero() {
+			return until
+		}
+		rivalled = latest(rivalled, s.ObservedAt)
+	}
+	return earliest(until, rivalled)
+}
+
+// confirm says that an unchanged value still holds, if a report from before the list could set the feed's last word aside.
+func (d *decision) confirm() {
+	var last time.Time
+	for i := range d.said {
+		if l := &d.said[i]; l.Value == d.value && d.serves(l) {
+			// A date alone is shared by all of that day's files.
+			if d.listOf(l).At.Equal(d.list.At) && !d.timed && (!d.list.Day || l.List.File == d.list.File) {
+				return
+			} else if l.Latest.Sub(d.present) <= d.rule.Window { // or the clocks have been set back
+				last = latest(last, l.Latest)
+			}
+		}
+	}
+	if until := d.holdsUntil(false); !until.IsZero() && until.Sub(last) > d.rule.Window {
+		d.doubt(d.value)
+		d.more[len(d.more)-1].Outcome = Confirmed
+	}
+}
+
+// doubtItsTime covers a row that has changed while its time was left alone. That may be so of any that follows
+// another file, since the last may have had it blank, or not have crossed. Only a file with no time is taken at its rows' word.
+func (d *decision) doubtItsTime(sighted bool) {
+	if d.timed && d.holdsUntil(d.line.follows && (!sighted || !d.pass.list.At.IsZero())).Sub(d.ObservedAt) > d.rule.Window {
+		d.doubt(d.value)
+		d.more[len(d.more)-1].Outcome = Confirmed
+	}
+}
+
+// disputed returns the other values that rows of the same id give, at times which nothing orders.
+func (d *decision) disputed() (values []record.Value) {
+	for _, s := range d.rivals {
+		if string(s.Cites) == string(d.original) {
+			values = append(values, valueOf(s))
+		}
+	}
+	return values
+}

@@ -1,0 +1,210 @@
+package mapping
+
+import (
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+	"unicode"
+
+	"github.com/paulmach/orb"
+
+	"example.org/entente/internal/format/intake"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/tool/fileimport/table"
+)
+
+// A Reading is what one row says.
+type Reading struct {
+	// Observations have no seq or lineage yet. In a snapshot a blank cell is a
+	// withdrawal; elsewhere it is left out.
+	Observations []intake.Observation
+	Original     string // the row's own id, if a crosswalk gave the thing another name
+	Unlisted     bool   // there is a crosswalk, and the id is not in it
+	Lapsed       bool   // it is outside its period, so some of its values are left out
+	Unplaced     error  // why its location was left out
+	Point        orb.Point
+	Pointed      bool              // its location is that one point
+	MaybeTotal   bool              // it has no place or state, and is named as a row of totals might be
+	MaybeThing   bool              // but so might a thing be, and sums do not settle it
+	Edited       bool              // it is a row of an export that somebody has changed
+	Unproven     bool              // it is a row of an export that has no checksum
+	Unnamed      bool              // it is a row of an export that rests on a summary, and so names no observation
+	Unordered    bool              // it is an export's echo or backdated report, which may be older than its witness's other rows
+	Added        bool              // it is a row that somebody has added to an export
+	Token        string            // the time token of an export's row
+	Showed       *intake.Reference // the report that an edited row showed, if the row says
+}
+
+// ErrTotal means that a row is one of totals, and is to be passed over.
+var ErrTotal = errors.New("it is a row of totals")
+
+// Read fills in what a row of the mapping's shape says, reusing r's memory.
+func (m *Mapping) Read(r *Reading, cells []table.Cell, now time.Time) (err error) {
+	*r = Reading{Observations: r.Observations[:0]}
+	for i := range cells {
+		if cells[i], err = m.tidy(cells[i]); err != nil {
+			return m.inColumn(i, err)
+		}
+	}
+	id, err := m.readID(cells)
+	if errors.Is(err, ErrTotal) && (at(cells, m.place.geometry).Text+at(cells, m.place.latitude).Text != "" || m.hasState(cells)) {
+		return errors.New("it is named like a row of totals, but has a place or a state: remove it, or if it is a thing, let pattern under [thing] fit its id")
+	} else if err != nil {
+		return err
+	}
+	o := intake.Observation{Thing: m.prefix + id, HomeOnly: m.HomeOnly}
+	if shared, ok := m.crosswalk[id]; ok {
+		o.Thing, r.Original = shared, id
+	} else {
+		r.Unlisted = m.crosswalk != nil
+	}
+	if c := at(cells, m.time); c.Text != "" {
+		if o.ObservedAt, err = m.When(c, now); err != nil {
+			return m.inColumn(m.time, err)
+		}
+	}
+	phase, err := m.phaseOf(cells, now)
+	if err != nil {
+		return err
+	}
+	for i := range m.attributes {
+		if a := &m.attributes[i]; a.periodic && phase != current && cells[a.column].Text != "" {
+			cells[a.column], r.Lapsed = table.Cell{}, true
+		}
+	}
+	location, err := m.locate(r, cells)
+	if r.Unplaced = err; err != nil && !m.place.lenient {
+		return err
+	}
+	// One report is enough to place a thing, and a road's line can be long. A withdrawal takes its
+	// place away, so it goes with a value that the thing's going replaces, if there is one.
+	placed := slices.IndexFunc(m.attributes, func(a attribute) bool { return a.gone != withdrawn && cells[a.column].Text != "" })
+	note := at(cells, m.note).Text
+	for i := range m.attributes {
+		a, o := &m.attributes[i], o
+		if o.Attribute, o.Withdrawn = a.name, cells[a.column].Text == ""; !o.Withdrawn {
+			if o.Value, err = m.value(a, cells[a.column]); err != nil {
+				return m.inColumn(a.column, err)
+			}
+			if o.Note, note = note, ""; i >= placed {
+				o.Location, location = location, nil
+			}
+		}
+		if !o.Withdrawn || m.Snapshot && (!a.periodic || phase != outside) {
+			r.Observations = append(r.Observations, o)
+		}
+	}
+	if location == nil && r.Original == "" && m.idPattern == nil && strings.ContainsAny(id, "lLwW") && !m.hasState(cells) {
+		r.MaybeTotal = totalLike.MatchString(id)
+		// Zeros are the sum of any other zeros, which says nothing of a name like Total Fitness.
+		if !r.MaybeTotal && totalWord.MatchString(id) && slices.ContainsFunc(r.Observations, func(o intake.Observation) bool {
+			return o.Value.Kind == record.Number && o.Value.Mant != 0
+		}) {
+			r.MaybeTotal, r.MaybeThing = true, true
+		}
+	}
+	return nil
+}
+
+// hasState reports whether a row says what no total does, such as closed.
+func (m *Mapping) hasState(cells []table.Cell) bool {
+	for i := range m.attributes {
+		a, c := &m.attributes[i], cells[m.attributes[i].column]
+		if a.words != nil && c.Text != "" && m.fits(a, c) || a.kind == "text" && strings.ContainsFunc(c.Text, unicode.IsLetter) && !totals.MatchString(c.Text) && !totalLike.MatchString(c.Text) {
+			return true
+		}
+	}
+	return false
+}
+
+func (m *Mapping) inColumn(column int, err error) error {
+	return fmt.Errorf("%s: %w", m.Shape[column].Name, err)
+}
+
+// spreadsheetError matches #REF!, #N/A and their like, in any language, and a cell that was too narrow for its number.
+var spreadsheetError = regexp.MustCompile(`^(#¡?¿?\p{Lu}[\p{Lu}0-9/_. ]*[!?]|#\p{Lu}/\p{Lu}|#NV|#{3,}|Err:\d{3})$`)
+
+func (m *Mapping) tidy(c table.Cell) (table.Cell, error) {
+	if q := m.quote; q != "" && len(c.Text) >= 2*len(q) && strings.HasPrefix(c.Text, q) && strings.HasSuffix(c.Text, q) {
+		c.Text = strings.TrimSpace(c.Text[len(q) : len(c.Text)-len(q)])
+	}
+	if slices.ContainsFunc(m.blanks, func(blank string) bool { return strings.EqualFold(blank, c.Text) }) || m.isBlankNumber(c) {
+		return table.Cell{}, nil
+	}
+	if (strings.HasPrefix(c.Text, "#") || strings.HasPrefix(c.Text, "Err:")) && spreadsheetError.MatchString(c.Text) {
+		return c, fmt.Errorf("%s is a spreadsheet's error, not a value", c.Text)
+	}
+	return c, nil
+}
+
+// isBlankNumber reports whether a cell has a number that means blank, however it is spelt: -9999.0 is -9999.
+func (m *Mapping) isBlankNumber(c table.Cell) bool {
+	if len(m.blankNumbers) == 0 {
+		return false
+	}
+	n, err := m.value(&attribute{kind: "number"}, c)
+	return err == nil && slices.Contains(m.blankNumbers, n)
+}
+
+// month matches the short names of months in the larger languages that have Latin letters.
+const month = `((?i:jan|janv|ene|gen|feb|f[eé]vr?|mar|mars|mär|mrz|mrt|apr|avr|abr|may|ma[ij]|mag|mei|jun|juin|giu|jul|juil|lug|aug|août|ago|sept?|set|o[ck]t|ott|out|nov|d[eé][czs]|dic)\.?)`
+
+var (
+	// rewritten matches what spreadsheets make of an id that they take for a number.
+	rewritten = regexp.MustCompile(`^(\d+\.0+|\d([.,]\d+[eE]\+?|[eE]\+)\d+|[1-9]\d{0,2}(,\d{3})+)$`)
+	totals    = regexp.MustCompile(`(?i)^((grand |sub[- ]?)?totals?|sum|summe|gesamt|totale|totaal|合計|合计|総計|小計):?$`)
+	totalWord = regexp.MustCompile(`(?i)\b(sub)?totals?\b`)
+	totalLike = regexp.MustCompile(`(?i)\b(sub)?totals?\b[^\pL]*(\(.*\))?$|^((state|nation|system)-?wide|overall|all( (site|shelter|centre|center|facilitie|location|` +
+		`countie|citie|town|municipalitie|parishe|district|region|area|zone|state|province|utilitie|customer|outage|road|bridge|station|hospital|school)s)?)$`)
+	// dated matches what spreadsheets make of an id like 3-12. Only English puts the month first: GEN-01 is an id.
+	dated = regexp.MustCompile(`^(\d\d?(-|\. )` + month + `([- ]\d\d)?|(Jan|Feb|Mar|Apr|May|Jun|Jul|Aug|Sep|Oct|Nov|Dec)-\d\d|\d\d?[./]\d\d?[./](19|20)\d\d)$`)
+)
+
+func (m *Mapping) readID(cells []table.Cell) (id string, err error) {
+	for i, column := range m.id {
+		part := plain(cells[column])
+		switch {
+		case part == "" && slices.ContainsFunc(cells, func(c table.Cell) bool { return totals.MatchString(c.Text) }):
+			return "", ErrTotal
+		case part == "":
+			err = errors.New("it is blank, so the row names no thing")
+		case showsAnother(cells[column]):
+			err = fmt.Errorf("it shows %.40q, but holds %s: give the column the Text format, and check its ids", part, cells[column].Number)
+		case m.idPattern != nil:
+		case !cells[column].Date.IsZero() || strings.ContainsAny(part, "-./") && dated.MatchString(part):
+			err = fmt.Errorf("%.40q looks like an id that a spreadsheet has rewritten as a date; if it is right, set pattern under [thing]", part)
+		case strings.ContainsAny(part, ".,+") && rewritten.MatchString(part):
+			err = fmt.Errorf("%.40q looks like an id that a spreadsheet has rewritten as a number; if it is right, set pattern under [thing]", part)
+		case part[0] > '9' && totals.MatchString(part):
+			return "", ErrTotal
+		}
+		if err != nil {
+			return "", m.inColumn(column, err)
+		}
+		if i > 0 {
+			id += "/"
+		}
+		id += part
+	}
+	if m.idPattern != nil && !m.idPattern.MatchString(id) {
+		if totals.MatchString(id) {
+			return "", ErrTotal
+		}
+		return "", fmt.Errorf("the id %.40q does not fit the pattern %s", id, m.idPattern)
+	}
+	return id, nil
+}
+
+// showsAnother reports whether a cell shows another number than it holds.
+func showsAnother(c table.Cell) bool {
+	if c.Number == "" || c.Number == c.Text {
+		return false
+	}
+	shown, err := strconv.ParseFloat(c.Text, 64)
+	held, _ := strconv.ParseFloat(c.Number, 64)
+	return err == nil && shown != held
+}

@@ -1,0 +1,112 @@
+package fileimport
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/paulmach/orb"
+	"github.com/paulmach/orb/geo"
+
+	"example.org/entente/internal/model/geometry"
+)
+
+// ErrRenumbered means that ids of a file have taken over the places or names of others, so that what crews have reported under them
+// would move to other things. Nothing of it is sent. Options.Replace answers it.
+var ErrRenumbered = errors.New("its ids seem to have moved to other things")
+
+// A thing that is put right moves a few metres, and seldom a kilometre.
+const nearMetres, farMetres = 25, 1000
+
+// A mark tells one thing from another without its id: its place, to about ten metres, or else its name.
+type mark struct {
+	lon, lat int32
+	name     string
+}
+
+func markOf(p orb.Point) mark {
+	return mark{lon: int32(math.Round(p.Lon() * 1e4)), lat: int32(math.Round(p.Lat() * 1e4))}
+}
+
+// A move is a thing's leaving a mark, or coming to one.
+type move struct {
+	mark
+	thing        string
+	changed, far bool // both the feed and the file have the thing; and their places are far apart
+}
+
+// moves are what could show that a list has been renumbered. The two ends of one may be in different shares.
+type moves struct {
+	left map[mark]move
+	came []move
+}
+
+func (m *moves) find(p *pass, statements []*statement) {
+	places, names := map[string]orb.Point{}, map[string]string{} // the feed's, of things that it still lists
+	for key, h := range p.facts {
+		for _, l := range h.Standing {
+			if at, placed := p.points[key.Thing]; placed && !seq(l.Seq).gone() {
+				places[key.Thing] = at
+			}
+			if key.Attribute == "name" && l.Value.Text != "" && !seq(l.Seq).gone() {
+				names[key.Thing] = l.Value.Text
+			}
+		}
+	}
+	shift := func(thing string, from, to mark, known, far bool) {
+		if m.came = append(m.came, move{to, thing, known, far}); known {
+			m.left[from] = move{thing: thing, changed: true}
+		}
+	}
+	for rows := range runs(statements, sameThing) {
+		thing, name, location := rows[0].Thing, "", []byte(nil)
+		for _, s := range rows {
+			if len(s.Location) > 0 {
+				location = s.Location
+			}
+			if s.Attribute == "name" {
+				name = s.Value.Text
+			}
+		}
+		if was, known := names[thing]; name != "" && name != was {
+			shift(thing, mark{name: was}, mark{name: name}, known, false)
+		}
+		if was, known := places[thing]; location != nil {
+			if is := geometry.PlaceOf(string(location)).Point; !known || geo.Distance(was, is) > nearMetres {
+				shift(thing, markOf(was), markOf(is), known, known && geo.Distance(was, is) > farMetres)
+			}
+		}
+		delete(places, thing)
+		delete(names, thing)
+	}
+	for thing, at := range places {
+		m.left[markOf(at)] = move{thing: thing}
+	}
+	for thing, name := range names {
+		m.left[mark{name: name}] = move{thing: thing}
+	}
+}
+
+// judge counts the things that seem to have moved. It fails if one has taken another's mark, unless most that move take nobody's, as vehicles do.
+// A new id in the place of one that has gone is only counted, since lists of events have those all day.
+func (m *moves) judge(vouched bool) (int, error) {
+	slices.SortFunc(m.came, func(a, b move) int { return strings.Compare(a.thing, b.thing) })
+	moved, wandered, taken := map[string]bool{}, 0, []error{}
+	for _, to := range m.came {
+		from, vacated := m.left[to.mark]
+		if vacated && (to.changed || from.changed) {
+			taken = append(taken, fmt.Errorf("%w: %.80q has the place or name that the feed gave to %.80q", ErrRenumbered, to.thing, from.thing))
+		} else if to.changed && to.name == "" {
+			wandered++
+		}
+		if to.far || vacated && (to.changed || to.name == "") {
+			moved[to.thing] = true
+		}
+	}
+	if len(taken) > 0 && len(taken) >= wandered && !vouched {
+		return 0, taken[0]
+	}
+	return len(moved), nil
+}

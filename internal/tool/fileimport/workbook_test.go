@@ -1,0 +1,209 @@
+package fileimport_test
+
+import (
+	"archive/zip"
+	"fmt"
+	"html"
+	"runtime"
+	"strings"
+	"testing"
+)
+
+// workbookOf returns a workbook whose style 1 has a number format, with a visible sheet and then hidden ones.
+func workbookOf(t *testing.T, format string, sheets ...string) string {
+	t.Helper()
+	return respeltWorkbookOf(t, nil, format, sheets...)
+}
+
+// respeltWorkbookOf takes pairs of texts, and writes the second of each for the first.
+func respeltWorkbookOf(t *testing.T, pairs []string, format string, sheets ...string) string {
+	t.Helper()
+	const base, kinds = "http://schemas.openxmlformats.org/", "http://schemas.openxmlformats.org/officeDocument/2006/relationships"
+	const main = `xmlns="` + base + `spreadsheetml/2006/main"`
+	links := func(all string) string {
+		return `<Relationships xmlns="` + base + `package/2006/relationships">` + all + `</Relationships>`
+	}
+	parts := map[string]string{
+		"_rels/.rels": links(`<Relationship Id="r" Type="` + kinds + `/officeDocument" Target="xl/workbook.xml"/>`),
+		"xl/styles.xml": `<styleSheet ` + main + `><numFmts><numFmt numFmtId="164" formatCode="` + html.EscapeString(format) +
+			`"/></numFmts><cellXfs><xf numFmtId="0"/><xf numFmtId="164"/></cellXfs></styleSheet>`,
+	}
+	listed, linked, state := "", "", "visible"
+	for i, sheet := range sheets {
+		parts[fmt.Sprintf("xl/worksheets/sheet%d.xml", i+1)] = `<worksheet ` + main + `>` + sheet + `</worksheet>`
+		listed += fmt.Sprintf(`<sheet name="S%[1]d" sheetId="%[1]d" r:id="r%[1]d" state=%q/>`, i+1, state)
+		linked += fmt.Sprintf(`<Relationship Id="r%[1]d" Type="%s/worksheet" Target="worksheets/sheet%[1]d.xml"/>`, i+1, kinds)
+		state = "hidden"
+	}
+	parts["xl/workbook.xml"], parts["xl/_rels/workbook.xml.rels"] = `<workbook `+main+` xmlns:r="`+kinds+`"><sheets>`+listed+`</sheets></workbook>`, links(linked)
+	var zipped strings.Builder
+	w := zip.NewWriter(&zipped)
+	for name, text := range parts {
+		part, err := w.Create(name)
+		if err == nil {
+			_, err = part.Write([]byte(strings.NewReplacer(pairs...).Replace(text)))
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	if err := w.Close(); err != nil {
+		t.Fatal(err)
+	}
+	return zipped.String()
+}
+
+// sheetOf takes rows of cells with bars between. A cell is XML, a number in style 1 after =, or text.
+func sheetOf(rows ...string) string {
+	var b strings.Builder
+	for i, row := range rows {
+		fmt.Fprintf(&b, `<row r="%d">`, i+1)
+		for cell := range strings.SplitSeq(row, "|") {
+			if number, ok := strings.CutPrefix(cell, "="); ok {
+				cell = `<c s="1"><v>` + number + `</v></c>`
+			} else if !strings.HasPrefix(cell, "<") {
+				cell = `<c t="inlineStr"><is><t>` + cell + `</t></is></c>`
+			}
+			b.WriteString(cell)
+		}
+		b.WriteString("</row>")
+	}
+	return "<sheetData>" + b.String() + "</sheetData>"
+}
+
+const sheetHead = "id|status|beds"
+
+func TestAWorkbookIsReadAsItIsSeen(t *testing.T) {
+	t.Parallel()
+	const never = "<c><f>B9</f><v/></c>"
+	for name, c := range map[string]struct{ format, sheet, want string }{
+		"a section for zero":   {`"open";;"closed"`, sheetOf(sheetHead, "a|=1", "b|=0"), "a status=open|b status=closed"},
+		"conditions":           {`[=1]"open";[Red][>=2]"closed";General`, sheetOf(sheetHead, "a|=1", "b|=2"), "a status=open|b status=closed"},
+		"hidden zeros":         {`[=0]"";0`, sheetOf(sheetHead, "a||=3", "b||=0"), "a beds=3|b beds=0"},
+		"a dash for zero":      {`_(* #,##0_);_(* \(#,##0\);_(* "-"_);_(@_)`, sheetOf(sheetHead, "a||=-3", "b||=0"), "a beds=-3|b beds=0"},
+		"all is hidden":        {`;;;`, sheetOf(sheetHead, "a||=0", "b||=40"), "row 3: beds: its number format hides what it holds"},
+		"words for a number":   {`0;-0;"no data"`, sheetOf(sheetHead, "a||=0"), "row 2: beds: no data is not a number"},
+		"a column of no width": {`0`, `<cols><col min="2" max="2" width="0"/></cols>` + sheetOf(sheetHead, "a|open"), "list: the column status is hidden"},
+		"a percentage":         {`0%`, sheetOf(sheetHead, "a||=0.95"), "row 2: beds: 95% is not a number"},
+		"a time of day":        {`h:mm`, sheetOf(sheetHead, "a||=0.5"), "row 2: beds: 12:00 is not a number"},
+		"an id as a date":      {`d\.m\.`, sheetOf(sheetHead, "=46093|closed"), "row 2: id: 12.3. looks like an id that a spreadsheet has rewritten as a date"},
+		"a rounded id":         {`0`, sheetOf(sheetHead, "=101.25|closed"), "row 2: id: it shows 101, but holds 101.25"},
+		"above the header":     {`0`, sheetOf("a|closed", sheetHead, "b|open"), "row 1: it reads as a row of data"},
+		"hashtags":             {`0`, sheetOf(sheetHead, "#loc|#status", "b|open"), "b status=open"},
+		"only formulas":        {`0`, sheetOf(sheetHead, "a|open", never+"|"+never), "row 3: status: its formula has never been worked out"},
+		"cut short":            {`0`, strings.TrimSuffix(sheetOf(sheetHead, "a|open"), "</sheetData>"), "list: sheet S1 cannot be read"},
+		"a hidden column":      {`0`, `<cols><col min="2" max="2" hidden="1"/></cols>` + sheetOf(sheetHead+"|status now", "a|open||closed"), "list: the column status is hidden"},
+		"a hidden id":          {`0`, `<cols><col min="1" max="1" hidden="true"/></cols>` + sheetOf(sheetHead, "a|open"), "a status=open"},
+		"under a merged cell": {`0`, sheetOf(sheetHead, "a|closed", "b|open", "c|open") + `<mergeCells><mergeCell ref="B2:B3"/></mergeCells>`,
+			"a status=closed|b status=closed|c status=open"},
+	} {
+		if got := reading(t, statusMapping, workbookOf(t, c.format, c.sheet)); !strings.HasPrefix(got, c.want) {
+			t.Errorf("%s gave %q, want %q", name, got, c.want)
+		}
+	}
+}
+
+func TestAFormatCountsWhateverItsNumber(t *testing.T) {
+	t.Parallel()
+	for id := range 170 {
+		pairs := []string{`numFmtId="164"`, fmt.Sprintf(`numFmtId="%d"`, id)}
+		if got := reading(t, statusMapping, respeltWorkbookOf(t, pairs, `"open";;"closed"`, sheetOf(sheetHead, "a|=1", "b|=0"))); got != "a status=open|b status=closed" {
+			t.Errorf("words under %d gave %q", id, got)
+		}
+		if got := reading(t, statusMapping, respeltWorkbookOf(t, pairs, `0.0%`, sheetOf(sheetHead, "a||=0.95"))); !strings.Contains(got, "95.0% is not a number") {
+			t.Errorf("a percentage under %d gave %q", id, got)
+		}
+	}
+	for _, id := range []int{9, 20, 32, 46, 67, 71, 75, 81} {
+		pairs := []string{`<xf numFmtId="164"`, fmt.Sprintf(`<xf numFmtId="%d"`, id)}
+		if got := reading(t, statusMapping, respeltWorkbookOf(t, pairs, "0", sheetOf(sheetHead, "a||=2"))); !strings.Contains(got, "not a number") {
+			t.Errorf("the built-in format %d gave %q", id, got)
+		}
+	}
+	first := respeltWorkbookOf(t, []string{`<xf numFmtId="0"/>`, `<xf numFmtId="164"/>`}, `"closed";;"open"`, sheetOf(sheetHead, "a|<c><v>1</v></c>"))
+	if got := reading(t, statusMapping, first); got != "a status=closed" {
+		t.Errorf("in the first style it gave %q", got)
+	}
+}
+
+func TestANumberThatARuleMayRewordIsRefused(t *testing.T) {
+	t.Parallel()
+	styles := []string{"</styleSheet>", `<dxfs><dxf><font><b/></font></dxf><dxf><numFmt numFmtId="165" formatCode="&quot;full&quot;"/></dxf></dxfs></styleSheet>`}
+	for rule, want := range map[string]string{
+		`sqref="C2:C9"><cfRule dxfId="0"/>`:    "a beds=9",
+		`sqref="C3:C9"><cfRule dxfId="1"/>`:    "a beds=9",
+		`sqref="A1 C2:C9"><cfRule dxfId="1"/>`: "row 2: beds: conditional formatting",
+		`sqref="C:C"><cfRule dxfId="1"/>`:      "row 2: beds: conditional formatting",
+	} {
+		book := respeltWorkbookOf(t, styles, "0", sheetOf(sheetHead, "a||=9")+"<conditionalFormatting "+rule+"</conditionalFormatting>")
+		if got := reading(t, statusMapping, book); !strings.HasPrefix(got, want) {
+			t.Errorf("%s gave %q, want %q", rule, got, want)
+		}
+	}
+}
+
+func TestAResultThatMayBeStaleIsRefused(t *testing.T) {
+	t.Parallel()
+	inBook := func(flags string) []string { return []string{"</sheets>", "</sheets><calcPr " + flags + "/>"} }
+	for _, c := range []struct {
+		pairs []string
+		stale bool
+	}{
+		{inBook(`calcId="191029"`), false},
+		{inBook(`fullCalcOnLoad="0" calcMode="auto"`), false},
+		{inBook(`fullCalcOnLoad="1"`), true},
+		{inBook(`forceFullCalc="true"`), true},
+		{inBook(`calcCompleted="0"`), true},
+		{inBook(`calcMode="manual" calcOnSave="0"`), true},
+		{[]string{"</sheetData>", `</sheetData><sheetCalcPr fullCalcOnLoad="1"/>`}, true},
+	} {
+		for _, row := range []string{
+			`a|<c t="str"><f>IF(D2>199,"closed","open")</f><v>open</v></c>`,
+			`a|<c t="inlineStr"><f>D2</f><is><t>open</t></is></c>`,
+			`a|open|<c><f t="shared" si="0"/><v>80</v></c>`,
+		} {
+			got := reading(t, statusMapping, respeltWorkbookOf(t, c.pairs, "0", sheetOf(sheetHead, row)))
+			if strings.Contains(got, "may be out of date") != c.stale || strings.Contains(got, "status=open") == c.stale {
+				t.Errorf("with %s, %s gave %q", c.pairs[1], row, got)
+			}
+		}
+		spilt := sheetOf("sum|"+sheetHead, `<c><f t="array" ref="A2:C2">F2:H2</f><v>1</v></c>|a|open`)
+		if got := reading(t, statusMapping, respeltWorkbookOf(t, c.pairs, "0", spilt)); strings.Contains(got, "may be out of date") != c.stale {
+			t.Errorf("with %s, a row that one formula fills gave %q", c.pairs[1], got)
+		}
+		unread := sheetOf(sheetHead+"|sum", `a|open||<c><f>C2</f><v>1</v></c>`)
+		if got := reading(t, statusMapping, respeltWorkbookOf(t, c.pairs, "0", unread)); got != "a status=open" {
+			t.Errorf("with %s, a formula that is not read gave %q", c.pairs[1], got)
+		}
+	}
+}
+
+func TestAHiddenSheetIsReadOnlyByName(t *testing.T) {
+	book := workbookOf(t, "0", sheetOf("id|state|beds", "a|closed"), sheetOf(sheetHead, "a|open"))
+	if got := reading(t, statusMapping, book); !strings.Contains(got, "has [status]") {
+		t.Errorf("a visible sheet that lacks a column gave %q", got)
+	}
+	if got := reading(t, statusMapping+"[file]\nsheet = 'S2'\n", book); got != "a status=open" {
+		t.Errorf("by name: %q", got)
+	}
+}
+
+func TestAWorkbookCostsNoMoreThanItsCells(t *testing.T) {
+	for name, last := range map[string]string{
+		"a far cell":     `=5|<c r="XFD%d" s="1"/>`,
+		"blank formulas": `<c t="str"><f>IF(COUNTIF(A:A,A%d)=1,"",0)</f><v></v></c>`,
+	} {
+		rows := []string{sheetHead}
+		for row := 2; row <= 1000; row++ {
+			rows = append(rows, fmt.Sprintf("site-%d|closed|"+last, row, row))
+		}
+		book := workbookOf(t, "0", sheetOf(rows...))
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		got := reading(t, statusMapping, book)
+		runtime.ReadMemStats(&after)
+		if used := (after.TotalAlloc - before.TotalAlloc) >> 20; used > 100 || strings.Count(got, "status=closed") != len(rows)-1 {
+			t.Errorf("%s took %d MiB, and gave %.100q", name, used, got)
+		}
+	}
+}
