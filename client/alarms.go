@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 
+	"example.org/entente/internal/format/apitypes"
 	"example.org/entente/internal/platform/alarm"
 )
 
@@ -10,9 +11,7 @@ import (
 type Alarm = alarm.Alarm
 
 // Alarms is the alarms of all of a network's nodes, the pages first.
-type Alarms struct {
-	Alarms []Alarm `json:"alarms"`
-}
+type Alarms = apitypes.Alarms
 
 // Alarms asks every node for its alarms. It needs no majority.
 func (c *Client) Alarms(ctx context.Context) (*Alarms, error) {

@@ -7,48 +7,32 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+
+	"example.org/entente/internal/format/apitypes"
 )
 
 // MaxEnrolments is the most enrolments that one request may hold.
-const MaxEnrolments = 10_000
+const MaxEnrolments = apitypes.MaxEnrolments
 
 // An Enrolment is a source or reader, and the standing that its network gives it.
-type Enrolment struct {
-	Name      string `json:"name"`
-	Authority string `json:"authority,omitempty" doc:"Whom a source reports for. Required for a source."`
-	Level     string `json:"level,omitempty" doc:"One of the network's own levels. Required for a source."`
-	Role      string `json:"role,omitempty" enum:"source,officer,relay,reader" doc:"The default is source. An officer is a source that may also read. A relay reads, and only retells."`
-	Unmapped  bool   `json:"allow_unmapped,omitempty" doc:"The level is meant, although the treaty does not map it. Its reports weigh nothing until a treaty does."`
-}
+type Enrolment = apitypes.Enrolment
 
 // Enrolling is a request to enrol one.
-type Enrolling struct {
-	Enrolment
-	Request string `json:"request,omitempty" doc:"Any random text, the same in each retry. An officer's token is given again only for the same text."`
-}
+type Enrolling = apitypes.Enrolling
 
 // Enrolments is a request to enrol many at once.
-type Enrolments struct {
-	Sources []Enrolment `json:"sources"`
-	Request string      `json:"request,omitempty" doc:"Any random text, the same in each retry, so that an officer's token is given again, and a slow first try does not void the codes of the second."`
-}
+type Enrolments = apitypes.Enrolments
 
 // Enrolled is the answer to one enrolment: a token or an error.
-type Enrolled struct {
-	Name  string `json:"name"`
-	Token string `json:"token,omitempty"`
-	Error string `json:"error,omitempty"`
-}
+type Enrolled = apitypes.Enrolled
 
 // EnrolledList is the answer to Enrolments.
-type EnrolledList struct {
-	Results []Enrolled `json:"results" doc:"One for each enrolment, in order."`
-}
+type EnrolledList = apitypes.EnrolledList
 
 // Enrol enrols a source or reader, and returns its token. Enrolling the same name
 // with the same standing again returns a token again, unless it is an officer's.
 func (c *Client) Enrol(ctx context.Context, e Enrolment) (token string, err error) {
-	enrolled, err := post[Enrolled](ctx, c, "/v1/sources", Enrolling{e, rand.Text()})
+	enrolled, err := post[Enrolled](ctx, c, "/v1/sources", Enrolling{Enrolment: e, Request: rand.Text()})
 	if err != nil {
 		return "", err
 	}
@@ -58,7 +42,7 @@ func (c *Client) Enrol(ctx context.Context, e Enrolment) (token string, err erro
 // EnrolEach enrols any number, and returns a token or an error for each.
 func (c *Client) EnrolEach(ctx context.Context, all []Enrolment) (results []Enrolled, err error) {
 	for some := range slices.Chunk(all, MaxEnrolments) {
-		list, err := post[EnrolledList](ctx, c, "/v1/sources/bulk", Enrolments{some, rand.Text()})
+		list, err := post[EnrolledList](ctx, c, "/v1/sources/bulk", Enrolments{Sources: some, Request: rand.Text()})
 		if err != nil {
 			return results, err
 		}
@@ -83,21 +67,10 @@ func (c *Client) EnrolAll(ctx context.Context, all []Enrolment) (tokens []string
 }
 
 // A Source is an enrolment as the network holds it.
-type Source struct {
-	Name      string `json:"name"`
-	Role      string `json:"role" doc:"Empty for a name that was revoked or retired after a loss of data, and whose enrolment was not found."`
-	Authority string `json:"authority,omitempty"`
-	Level     string `json:"level,omitempty"`
-	Revoked   bool   `json:"revoked,omitempty"`
-	Retired   bool   `json:"retired,omitempty" doc:"Its tokens have ended, and its reports keep their weight."`
-	Clash     bool   `json:"clash,omitempty" doc:"The name has several standings, each of which is listed. Enrol it again, or revoke it."`
-}
+type Source = apitypes.Source
 
 // A SourcePage is some of a network's sources, in order of name.
-type SourcePage struct {
-	Sources []Source `json:"sources"`
-	Next    string   `json:"next,omitempty" doc:"Pass it as after for the next page. Absent on the last."`
-}
+type SourcePage = apitypes.SourcePage
 
 // Sources returns every source and reader that the network has enrolled.
 func (c *Client) Sources(ctx context.Context) (all []Source, err error) {
@@ -113,10 +86,7 @@ func (c *Client) Sources(ctx context.Context) (all []Source, err error) {
 }
 
 // A Revocation names the source or reader to revoke.
-type Revocation struct {
-	Name     string `json:"name"`
-	Disclose bool   `json:"disclose,omitempty" doc:"Tell partners the name although this network holds no shareable report of it, as when a stolen key has forged some."`
-}
+type Revocation = apitypes.Revocation
 
 // Revoke refuses a name's tokens for good, and takes the weight from its reports.
 func (c *Client) Revoke(ctx context.Context, name string) error {
@@ -130,36 +100,21 @@ func (c *Client) RevokeAs(ctx context.Context, r Revocation) (*Source, error) {
 }
 
 // A Retirement names the source or reader to retire.
-type Retirement struct {
-	Name string `json:"name"`
-}
+type Retirement = apitypes.Retirement
 
 // Retire refuses a name's tokens for good. What it has reported keeps its weight.
 func (c *Client) Retire(ctx context.Context, name string) (*Source, error) {
-	return post[Source](ctx, c, "/v1/retirements", Retirement{name})
+	return post[Source](ctx, c, "/v1/retirements", Retirement{Name: name})
 }
 
 // Accounts is what each other network uses of one store.
-type Accounts struct {
-	Store    string             `json:"store"`
-	Accounts map[string]Account `json:"accounts" doc:"By origin, whoever relayed its records."`
-}
+type Accounts = apitypes.Accounts
 
 // An Account is what one network uses, and its limits.
-type Account struct {
-	Used   Amount `json:"used"`
-	Limits Amount `json:"limits"`
-	Full   bool   `json:"full" doc:"A limit has been reached, so its imports wait."`
-}
+type Account = apitypes.Account
 
 // An Amount is one side of an Account.
-type Amount struct {
-	Bytes      int64 `json:"bytes" doc:"Of its blocks on the store's disk."`
-	Sources    int64 `json:"sources" doc:"Each boot of each source counts."`
-	Eras       int64 `json:"eras"`
-	Statements int64 `json:"statement_bytes" doc:"Of this network's statements about it."`
-	Names      int64 `json:"name_bytes" doc:"Of the store's memory, for the names of its sources' boots."`
-}
+type Amount = apitypes.Amount
 
 // Accounts returns those of whichever store answers.
 func (c *Client) Accounts(ctx context.Context) (*Accounts, error) {
@@ -167,18 +122,14 @@ func (c *Client) Accounts(ctx context.Context) (*Accounts, error) {
 }
 
 // Documents are signed governance documents: credentials, maps, treaties and the like.
-type Documents struct {
-	Documents [][]byte `json:"documents"`
-}
+type Documents = apitypes.Documents
 
 // Published is the answer to Documents.
-type Published struct {
-	PolicyVersion string `json:"policy_version"`
-}
+type Published = apitypes.Published
 
 // Publish hands documents to the network, and returns once they are durable.
 func (c *Client) Publish(ctx context.Context, documents ...[]byte) error {
-	_, err := post[Published](ctx, c, "/v1/documents", Documents{documents})
+	_, err := post[Published](ctx, c, "/v1/documents", Documents{Documents: documents})
 	return err
 }
 
@@ -192,10 +143,7 @@ func (c *Client) Documents(ctx context.Context, options ...ReadOption) ([][]byte
 }
 
 // Stores is where a network's stores take calls.
-type Stores struct {
-	Network string   `json:"network"`
-	URLs    []string `json:"urls"`
-}
+type Stores = apitypes.Stores
 
 // Stores returns the network's name and its stores' URLs.
 func (c *Client) Stores(ctx context.Context) (*Stores, error) {
@@ -215,31 +163,22 @@ func (c *Client) Discover(ctx context.Context) ([]string, error) {
 }
 
 // A Member is the holder of a token.
-type Member struct {
-	Network string `json:"network"`
-	Source
-}
+type Member = apitypes.Member
 
 // Me returns what the network takes the client's token to be.
 func (c *Client) Me(ctx context.Context) (*Member, error) { return get[Member](ctx, c, "/v1/me", nil) }
 
 // A Code is the answer to one enrolment by code: a one-time code or an error.
-type Code struct {
-	Name  string `json:"name"`
-	Code  string `json:"code,omitempty"`
-	Error string `json:"error,omitempty"`
-}
+type Code = apitypes.Code
 
 // Codes is the answer to Enrolments, when devices are to fetch their own tokens.
-type Codes struct {
-	Results []Code `json:"results" doc:"One for each enrolment, in order."`
-}
+type Codes = apitypes.Codes
 
 // Codes enrols any number, and returns a one-time code or an error for each.
 // Each code voids the older ones of its name.
 func (c *Client) Codes(ctx context.Context, all []Enrolment) (results []Code, err error) {
 	for some := range slices.Chunk(all, MaxEnrolments) {
-		list, err := post[Codes](ctx, c, "/v1/codes", Enrolments{some, rand.Text()})
+		list, err := post[Codes](ctx, c, "/v1/codes", Enrolments{Sources: some, Request: rand.Text()})
 		if err != nil {
 			return results, err
 		}
@@ -249,10 +188,7 @@ func (c *Client) Codes(ctx context.Context, all []Enrolment) (results []Code, er
 }
 
 // A Redemption trades a one-time code for a token.
-type Redemption struct {
-	Code   string `json:"code"`
-	Secret string `json:"secret" doc:"At least 16 random characters that the device chose and kept. With the same secret it may ask again, should the answer be lost."`
-}
+type Redemption = apitypes.Redemption
 
 // Redeem uses up a code. The client needs no token.
 func (c *Client) Redeem(ctx context.Context, r Redemption) (*Enrolled, error) {

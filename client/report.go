@@ -4,8 +4,8 @@ import (
 	"context"
 	"fmt"
 	"net/http"
-	"time"
 
+	"example.org/entente/internal/format/apitypes"
 	"example.org/entente/internal/format/intake"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/host"
@@ -49,12 +49,7 @@ func Number(mantissa int64, exponent int16) Value { return record.NumberValue(ma
 func ParseNumber(s string) (Value, error) { return record.ParseNumber(s) }
 
 // Time is a reading of a network's own timeline.
-type Time struct {
-	Token    string    `json:"token" doc:"Send it as time_token with observations made after it arrived."`
-	Earliest time.Time `json:"earliest"`
-	Latest   time.Time `json:"latest"`
-	Era      string    `json:"era" doc:"The era of earliest and latest. Compare times only within one era of one network."`
-}
+type Time = apitypes.Time
 
 // Time returns the network's time, and a token that proves it has passed.
 func (c *Client) Time(ctx context.Context) (*Time, error) { return get[Time](ctx, c, "/v1/time", nil) }

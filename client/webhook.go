@@ -7,51 +7,29 @@ import (
 	"encoding/base64"
 
 	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/format/apitypes"
 )
 
 // An Escalation is the body of a webhook message.
 type Escalation = answer.Escalation
 
 // SecretPrefix starts a webhook's secret.
-const SecretPrefix = "whsec_"
+const SecretPrefix = apitypes.SecretPrefix
 
 // A Webhook is where a network sends news of escalated facts.
-type Webhook struct {
-	Name         string `json:"name"`
-	URL          string `json:"url" doc:"https, or http to a loopback address."`
-	Secret       string `json:"secret" doc:"whsec_ and then 24 to 64 random bytes in base64. It signs messages, and is never shown again."`
-	EverySeconds int    `json:"every_seconds,omitempty" doc:"The least time between messages. The default is 30."`
-	HomeOnly     bool   `json:"home_only,omitempty" doc:"Name cases that rest on home-only reports too. The receiver must then be inside this network."`
-	Nonce        string `json:"nonce,omitempty" doc:"Any fresh text. A call that is repeated with it, however late, takes effect once."`
-}
+type Webhook = apitypes.Webhook
 
 // A WebhookName names a webhook to remove.
-type WebhookName struct {
-	Name  string `json:"name"`
-	Nonce string `json:"nonce,omitempty" doc:"As in a webhook."`
-}
+type WebhookName = apitypes.WebhookName
 
 // A WebhookState is a webhook without its secret, and how sending is going.
-type WebhookState struct {
-	Name         string          `json:"name"`
-	URL          string          `json:"url"`
-	EverySeconds int             `json:"every_seconds"`
-	HomeOnly     bool            `json:"home_only,omitempty"`
-	Senders      []WebhookSender `json:"senders" doc:"The stores that may send. The first in good health does."`
-}
+type WebhookState = apitypes.WebhookState
 
 // A WebhookSender is one store's account of one webhook.
-type WebhookSender struct {
-	Store          string `json:"store"`
-	Sent           uint64 `json:"sent" doc:"Messages delivered by any store, when this one last had the turn."`
-	FailingSeconds int    `json:"failing_seconds,omitempty"`
-	Error          string `json:"error,omitempty"`
-}
+type WebhookSender = apitypes.WebhookSender
 
 // Webhooks is a network's webhooks, by name.
-type Webhooks struct {
-	Webhooks []WebhookState `json:"webhooks"`
-}
+type Webhooks = apitypes.Webhooks
 
 // NewSecret returns a fresh secret for a Webhook.
 func NewSecret() string {
@@ -69,7 +47,7 @@ func (c *Client) SetWebhook(ctx context.Context, w Webhook) error {
 
 // RemoveWebhook ends the webhook with this name, if there is one.
 func (c *Client) RemoveWebhook(ctx context.Context, name string) error {
-	_, err := post[WebhookName](ctx, c, "/v1/webhooks/remove", WebhookName{name, rand.Text()})
+	_, err := post[WebhookName](ctx, c, "/v1/webhooks/remove", WebhookName{Name: name, Nonce: rand.Text()})
 	return err
 }
 

@@ -9,10 +9,10 @@ import (
 	"sync"
 	"time"
 
+	"example.org/entente/internal/cluster/nodefolder"
 	"example.org/entente/internal/federation/gateway"
 	"example.org/entente/internal/platform/rpc"
 	"example.org/entente/internal/server/node"
-	"example.org/entente/internal/tool/admin"
 	"example.org/entente/internal/tool/terminal"
 )
 
@@ -43,7 +43,7 @@ type gatewayReport struct {
 }
 
 func (c *linkTestCmd) Run(ctx context.Context) error {
-	setup, err := admin.LoadNode(c.Folder)
+	setup, err := nodefolder.LoadNode(c.Folder)
 	if err != nil {
 		return err
 	}

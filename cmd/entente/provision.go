@@ -4,11 +4,11 @@ import (
 	"fmt"
 	"slices"
 
+	"example.org/entente/internal/cluster/nodefolder"
 	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/platform/trust"
 	"example.org/entente/internal/server/node"
-	"example.org/entente/internal/tool/admin"
 )
 
 func init() {
@@ -27,8 +27,8 @@ Examples:
   entente provision /etc/entente/store-1`
 }
 
-func loadStore(folder string) (*admin.Node, error) {
-	setup, err := admin.LoadNode(folder)
+func loadStore(folder string) (*nodefolder.Node, error) {
+	setup, err := nodefolder.LoadNode(folder)
 	if err == nil && setup.Role != trust.RoleStore {
 		err = fmt.Errorf("%s is a %s, which keeps no data", setup.Node, setup.Role)
 	}

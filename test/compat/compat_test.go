@@ -21,10 +21,10 @@ import (
 	"testing"
 
 	"example.org/entente/client"
+	"example.org/entente/internal/cluster/nodefolder"
 	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/server/node"
 	"example.org/entente/internal/testkit/lab/labtest"
-	"example.org/entente/internal/tool/admin"
 	"example.org/entente/internal/tool/inspect"
 )
 
@@ -81,7 +81,7 @@ func (noNetwork) RoundTrip(*http.Request) (*http.Response, error) {
 
 // serve runs a release's store by itself, and returns an operator's client.
 func serve(t *testing.T, dir string) *client.Client {
-	setup := must(admin.LoadNode(filepath.Join(dir, "node")))(t)
+	setup := must(nodefolder.LoadNode(filepath.Join(dir, "node")))(t)
 	n := must(node.New(node.Config{
 		Identity: setup.Identity, Documents: setup.Documents, Transport: noNetwork{},
 		Clock: host.SystemClock(), Disk: host.Dir(filepath.Join(dir, "data")), Log: slog.New(slog.DiscardHandler),

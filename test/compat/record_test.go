@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"example.org/entente/client"
+	"example.org/entente/internal/cluster/nodefolder"
 	"example.org/entente/internal/testkit/lab/labtest"
 	"example.org/entente/internal/tool/admin"
 )
@@ -46,7 +47,7 @@ func record(t *testing.T, dir string) {
 	l.Do("kill", store)
 
 	check(t, os.CopyFS(filepath.Join(dir, "data"), os.DirFS(filepath.Join(l.Dir, "data", store))))
-	setup := must(admin.LoadNode(admin.NodeFolder(filepath.Join(l.Dir, "networks", "norvale"), store)))(t)
+	setup := must(nodefolder.LoadNode(admin.NodeFolder(filepath.Join(l.Dir, "networks", "norvale"), store)))(t)
 	setup.Data = "../data"
 	check(t, setup.Save(filepath.Join(dir, "node")))
 	check(t, os.WriteFile(filepath.Join(dir, "token"), []byte(l.Networks["norvale"].Access().Token), 0o600))

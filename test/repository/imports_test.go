@@ -21,7 +21,7 @@ func TestDecidingCodeImportsNoNetworkOrDisk(t *testing.T) {
 		for line := range strings.Lines(string(out)) {
 			names := strings.Fields(line)
 			banned := []string{"net", "net/http", "os/exec"}
-			if strings.HasPrefix(names[0], "entente/") {
+			if strings.HasPrefix(names[0], modulePath) {
 				banned = append(banned, "os", "io/fs", "syscall", "math/rand", "math/rand/v2", "example.org/entente/internal/platform/host")
 			}
 			for _, imported := range names[1:] {

@@ -308,6 +308,12 @@ func (s *State) Key(network string, id trust.KeyID) (Key, bool) {
 	return Key{}, false
 }
 
+// StolenFrom returns the node whose key this is, and whether it was retired as stolen.
+func (s *State) StolenFrom(network string, id trust.KeyID) (node string, stolen bool) {
+	key, _ := s.Key(network, id)
+	return key.Node, key.Stolen
+}
+
 // Keys lists the home network's node keys, by node.
 func (s *State) Keys() []Key {
 	var keys []Key

@@ -9,6 +9,7 @@ import (
 
 	"example.org/entente/internal/base/wire"
 	"example.org/entente/internal/cluster/metadata"
+	"example.org/entente/internal/cluster/nodefolder"
 	"example.org/entente/internal/cluster/route"
 	"example.org/entente/internal/model/mvregister"
 	"example.org/entente/internal/model/placement"
@@ -74,7 +75,7 @@ func TestNoPointMovesWhileANetworkMayHaveTwoSites(t *testing.T) {
 // secondSite starts another gateway that dials as this network.
 func (n *network) secondSite() *network {
 	second := &network{world: n.world, name: n.name, gateway: &machine{name: "second-gateway", targets: n.gateway.targets}}
-	second.operator = &admin.Network{Nodes: map[string]*admin.Node{second.gateway.name: n.operator.Nodes[n.gateway.name]}}
+	second.operator = &admin.Network{Nodes: map[string]*nodefolder.Node{second.gateway.name: n.operator.Nodes[n.gateway.name]}}
 	second.launch(second.gateway, n.operator.State.Documents())
 	// This stands for the site's own stores.
 	h := n.net.Start("second-store", n.identity().Proof.Peer())

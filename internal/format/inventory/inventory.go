@@ -9,7 +9,6 @@ import (
 	"slices"
 
 	"example.org/entente/internal/base/wire"
-	"example.org/entente/internal/cluster/metadata"
 	"example.org/entente/internal/format/block"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
@@ -83,13 +82,23 @@ func (v *Inventory) text() []byte {
 	return fmt.Appendf(nil, "%s\n%d\n%016x %d\n%x\n", v.Subject.Network, v.Subject.Scope, uint64(v.Head.Era), v.Head.MS, h.Sum(nil))
 }
 
+// Documents is what a node's documents say of each network's keys and revocations.
+type Documents interface {
+	Home() string
+	Verify(network string, key trust.KeyID, purpose string, msg, sig []byte) error
+	StolenFrom(network string, key trust.KeyID) (node string, stolen bool)
+	StolenKeys(network string) []trust.PublicKey
+	OpenlyRevoked(network string) []string
+	OverBudget(network string) bool
+}
+
 // Verify checks that a store of the network signed exactly this. Unlike a seal,
 // an inventory can be made again, so one by a stolen key is refused. That of home's own backup cannot.
-func (v *Inventory) Verify(keys *metadata.State) error {
+func (v *Inventory) Verify(keys Documents) error {
 	of := v.Subject
 	err := keys.Verify(of.Network, v.Head.Key, purpose, v.text(), v.Head.Signature)
-	if key, _ := keys.Key(of.Network, v.Head.Key); err == nil && key.Stolen && (of.Scope != Whole || of.Network != keys.Home()) {
-		err = fmt.Errorf("the key of %s was stolen", key.Node)
+	if node, stolen := keys.StolenFrom(of.Network, v.Head.Key); err == nil && stolen && (of.Scope != Whole || of.Network != keys.Home()) {
+		err = fmt.Errorf("the key of %s was stolen", node)
 	}
 	for i := 0; err == nil && i < len(v.Spans); i++ {
 		if s := v.Spans[i]; !s.Valid() || !of.Scope.Has(of.Network, s.Log) || i > 0 && compareSpans(v.Spans[i-1], s) >= 0 {

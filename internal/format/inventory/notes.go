@@ -6,7 +6,6 @@ import (
 	"errors"
 	"slices"
 
-	"example.org/entente/internal/cluster/metadata"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
 )
@@ -31,7 +30,7 @@ func Silence(network string, p record.Partition) frontier.Span {
 
 // Revocations returns the notes that bind an inventory to its network's revocations: one for each name that it has revoked in the open
 // and, in the Shared scope, for each key that it has retired as stolen. A note's position is 47 bits of the SHA-256 of the name or key.
-func Revocations(state *metadata.State, of Subject) (notes []frontier.Span) {
+func Revocations(state Documents, of Subject) (notes []frontier.Span) {
 	note := func(log frontier.Log, what []byte) {
 		sum := sha256.Sum256(what)
 		at := binary.BigEndian.Uint64(sum[:]) >> 17
@@ -52,7 +51,7 @@ func Revocations(state *metadata.State, of Subject) (notes []frontier.Span) {
 }
 
 // LacksRevocations reports whether the inventory notes one that state does not hold. Those of a network that is over its budget do not count.
-func (v *Inventory) LacksRevocations(state *metadata.State) bool {
+func (v *Inventory) LacksRevocations(state Documents) bool {
 	held := Revocations(state, v.Subject)
 	return !state.OverBudget(v.Subject.Network) && slices.ContainsFunc(v.Spans, func(s frontier.Span) bool {
 		if s.Log.Origin != notesOrigin && (s.Log.Life != revocationLife || v.Subject.Scope != Own) {

@@ -6,8 +6,8 @@ import (
 	"encoding/json"
 	"net/http"
 
-	"example.org/entente/client"
 	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/format/apitypes"
 	"example.org/entente/internal/format/intake"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/treaty"
@@ -16,7 +16,7 @@ import (
 )
 
 // acknowledge needs no mandate, since it changes no value, and an officer may have to answer for a thing that only a partner rules on.
-func (s *Server) acknowledge(ctx context.Context, in *body[client.Acknowledgement]) (out answer.Fact, _ error) {
+func (s *Server) acknowledge(ctx context.Context, in *body[apitypes.Acknowledgement]) (out answer.Fact, _ error) {
 	a, author := &in.Body, ctx.Value(claimsKey{}).(trust.Claims)
 	if treaty.Fold(a.Reason) == "" {
 		return out, problem(http.StatusBadRequest, "reason: is required")

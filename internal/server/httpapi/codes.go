@@ -9,7 +9,7 @@ import (
 
 	"github.com/danielgtaylor/huma/v2"
 
-	"example.org/entente/client"
+	"example.org/entente/internal/format/apitypes"
 	"example.org/entente/internal/platform/trust"
 	"example.org/entente/internal/service/enrolment"
 )
@@ -22,7 +22,7 @@ func (s *Server) routeCodes() {
 	route(s, "POST /v1/codes/redeem", nil, "Trade a one-time code for a token", s.redeem)
 }
 
-func (s *Server) issueCodes(ctx context.Context, in *body[client.Enrolments]) (out client.Codes, err error) {
+func (s *Server) issueCodes(ctx context.Context, in *body[apitypes.Enrolments]) (out apitypes.Codes, err error) {
 	enrolled, refusals, err := s.enrol(ctx, in.Body.Sources, "", true)
 	if err != nil {
 		return out, err
@@ -32,7 +32,7 @@ func (s *Server) issueCodes(ctx context.Context, in *body[client.Enrolments]) (o
 		return out, err
 	}
 	for i, refusal := range refusals {
-		result := client.Code{Name: in.Body.Sources[i].Name}
+		result := apitypes.Code{Name: in.Body.Sources[i].Name}
 		if refusal != nil {
 			result.Error = refusal.Error()
 		} else {
@@ -45,7 +45,7 @@ func (s *Server) issueCodes(ctx context.Context, in *body[client.Enrolments]) (o
 
 // A redemption has no token yet, so its share is that of its address. Callers with one address take turns.
 type redemption struct {
-	Body    client.Redemption
+	Body    apitypes.Redemption
 	address string
 }
 
@@ -55,7 +55,7 @@ func (r *redemption) Resolve(ctx huma.Context) []error {
 	return nil
 }
 
-func (s *Server) redeem(ctx context.Context, in *redemption) (none client.Enrolled, _ error) {
+func (s *Server) redeem(ctx context.Context, in *redemption) (none apitypes.Enrolled, _ error) {
 	const shortestSecret = 16
 	if len(in.Body.Secret) < shortestSecret {
 		return none, problem(http.StatusBadRequest, "secret: must be at least %d random characters", shortestSecret)

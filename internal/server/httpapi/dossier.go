@@ -5,8 +5,8 @@ import (
 	"net/http"
 	"slices"
 
-	"example.org/entente/client"
 	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/format/apitypes"
 	"example.org/entente/internal/format/intake"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/treaty"
@@ -17,7 +17,7 @@ import (
 
 // A dossier is a decision, and the present inputs of its fact.
 type dossier struct {
-	*client.Decision
+	*apitypes.Decision
 	network string
 	author  trust.Claims
 	terms   *treaty.Treaty
@@ -38,7 +38,7 @@ type dossier struct {
 	stamp       record.Stamp // of the decision
 }
 
-func (s *Server) dossier(ctx context.Context, d *client.Decision, author trust.Claims) (*dossier, error) {
+func (s *Server) dossier(ctx context.Context, d *apitypes.Decision, author trust.Claims) (*dossier, error) {
 	policy := s.Store.Policy()
 	f := &dossier{Decision: d, network: s.Identity.Network, author: author, terms: policy.Treaty, rule: policy.Rule(d.Thing, d.Attribute)}
 	if f.value = f.rule.Read(record.Value{Kind: record.Withdrawn}); d.Value != nil {

@@ -4,8 +4,8 @@ import (
 	"context"
 	"errors"
 
-	"example.org/entente/client"
 	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/format/apitypes"
 	"example.org/entente/internal/model/record"
 )
 
@@ -28,8 +28,8 @@ func (s *Server) eachHeldBack(ctx context.Context, visit func([]record.Record) e
 	return nil
 }
 
-func (s *Server) heldBack(ctx context.Context, _ *struct{}) (client.HeldBack, error) {
-	all := client.HeldBack{Observations: []client.Saved{}}
+func (s *Server) heldBack(ctx context.Context, _ *struct{}) (apitypes.HeldBack, error) {
+	all := apitypes.HeldBack{Observations: []answer.Observation{}}
 	err := s.eachHeldBack(ctx, func(held []record.Record) error {
 		for i := range held {
 			all.Observations = append(all.Observations, answer.ObservationOf(&held[i]))
@@ -40,8 +40,8 @@ func (s *Server) heldBack(ctx context.Context, _ *struct{}) (client.HeldBack, er
 }
 
 // release saves a shareable twin of each, with the same teller, number and stamp. Sending it again adds nothing.
-func (s *Server) release(ctx context.Context, in *body[client.Release]) (client.Release, error) {
-	wanted, released := map[record.ID]bool{}, client.Release{IDs: []client.ID{}}
+func (s *Server) release(ctx context.Context, in *body[apitypes.Release]) (apitypes.Release, error) {
+	wanted, released := map[record.ID]bool{}, apitypes.Release{IDs: []record.ID{}}
 	for _, id := range in.Body.IDs {
 		wanted[id] = true
 	}

@@ -8,10 +8,10 @@ import (
 	"runtime/metrics"
 	"slices"
 
-	"example.org/entente/client"
 	"example.org/entente/internal/cluster/metadata"
 	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/cluster/timekeeper"
+	"example.org/entente/internal/format/apitypes"
 	"example.org/entente/internal/model/timeline"
 	"example.org/entente/internal/platform/alarm"
 )
@@ -52,8 +52,8 @@ func (s *Server) ready(ctx context.Context, _ *struct{}) (Health, error) {
 	return Health{true}, err
 }
 
-func (s *Server) stores(context.Context, *struct{}) (client.Stores, error) {
-	out := client.Stores{Network: s.Identity.Network, URLs: []string{}}
+func (s *Server) stores(context.Context, *struct{}) (apitypes.Stores, error) {
+	out := apitypes.Stores{Network: s.Identity.Network, URLs: []string{}}
 	if m := s.Board.State().Map(out.Network); m != nil {
 		for _, node := range m.Stores {
 			out.URLs = append(out.URLs, node.URL)
@@ -62,14 +62,14 @@ func (s *Server) stores(context.Context, *struct{}) (client.Stores, error) {
 	return out, nil
 }
 
-func (s *Server) alarms(ctx context.Context, _ *struct{}) (client.Alarms, error) {
+func (s *Server) alarms(ctx context.Context, _ *struct{}) (apitypes.Alarms, error) {
 	nodes := map[string]string{}
 	for _, m := range s.Board.State().MapsInUse() {
 		for _, node := range slices.Concat(m.Stores, m.Gateways) {
 			nodes[node.Name] = node.Address
 		}
 	}
-	return client.Alarms{Alarms: alarm.Gather(ctx, s.Store.Transport, nodes)}, nil
+	return apitypes.Alarms{Alarms: alarm.Gather(ctx, s.Store.Transport, nodes)}, nil
 }
 
 // A Node is one store's account of itself.
@@ -102,7 +102,7 @@ func (s *Server) node(context.Context, *struct{}) (Node, error) {
 	}, nil
 }
 
-func (s *Server) documents(ctx context.Context, in *StaleParam) (out client.Documents, _ error) {
+func (s *Server) documents(ctx context.Context, in *StaleParam) (out apitypes.Documents, _ error) {
 	if !in.Stale {
 		if err := s.Store.GatherDocuments(ctx); err != nil {
 			return out, err
@@ -114,9 +114,9 @@ func (s *Server) documents(ctx context.Context, in *StaleParam) (out client.Docu
 	return out, nil
 }
 
-func (s *Server) publish(ctx context.Context, in *body[client.Documents]) (client.Published, error) {
+func (s *Server) publish(ctx context.Context, in *body[apitypes.Documents]) (apitypes.Published, error) {
 	if len(in.Body.Documents) == 0 {
-		return client.Published{}, problem(http.StatusBadRequest, "documents: is required")
+		return apitypes.Published{}, problem(http.StatusBadRequest, "documents: is required")
 	}
 	var documents []metadata.Document
 	for _, d := range in.Body.Documents {
@@ -125,11 +125,11 @@ func (s *Server) publish(ctx context.Context, in *body[client.Documents]) (clien
 	// What cannot be undone is weighed against all that the network holds, and not only what this store has heard.
 	if s.Board.State().NeedsMajority(documents, s.Store.Emptied()) {
 		if err := s.Store.GatherDocuments(ctx); err != nil {
-			return client.Published{}, fmt.Errorf("documents: %w", err)
+			return apitypes.Published{}, fmt.Errorf("documents: %w", err)
 		}
 	}
 	if len(s.Board.State().Rivals(documents)) > 0 {
-		return client.Published{}, problem(http.StatusConflict,
+		return apitypes.Published{}, problem(http.StatusConflict,
 			"documents: another copy of the network's folder has published a map of the same version; run 'entente sync' on this one, and make the change again")
 	}
 	// They may end the caller's own token, as a rotation does. If it were cut off for that, it could never learn that they took effect.
@@ -137,7 +137,7 @@ func (s *Server) publish(ctx context.Context, in *body[client.Documents]) (clien
 		c.last.Store(nil)
 	}
 	if err := s.Board.Publish(ctx, documents...); err != nil {
-		return client.Published{}, fmt.Errorf("documents: %w", err)
+		return apitypes.Published{}, fmt.Errorf("documents: %w", err)
 	}
-	return client.Published{PolicyVersion: s.Board.State().PolicyVersion(s.Keeper.Order())}, nil
+	return apitypes.Published{PolicyVersion: s.Board.State().PolicyVersion(s.Keeper.Order())}, nil
 }

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"example.org/entente/client"
 	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/format/apitypes"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/verdict"
 	"example.org/entente/internal/model/watermark"
@@ -40,7 +40,7 @@ func unnamed(in answer.Input) bool { return in.ID == record.ID{} }
 
 // recordedDossier is dossier, from records if they can be had. A ruling that named only
 // what a summary showed would be reopened by the records behind it.
-func (s *Server) recordedDossier(ctx context.Context, d *client.Decision, author trust.Claims) (_ *dossier, warning string, _ error) {
+func (s *Server) recordedDossier(ctx context.Context, d *apitypes.Decision, author trust.Claims) (_ *dossier, warning string, _ error) {
 	shown, err := s.dossier(ctx, d, author)
 	if errors.Is(err, query.ErrNotFound) && (d.Seen != "" || len(d.Weighed) > 0) {
 		return nil, "", problem(http.StatusConflict, "%v here. A partner's report can reach another store first, so check the name and read it again", err)

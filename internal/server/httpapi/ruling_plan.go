@@ -9,8 +9,8 @@ import (
 	"slices"
 	"time"
 
-	"example.org/entente/client"
 	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/format/apitypes"
 	"example.org/entente/internal/model/homeonly"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/treaty"
@@ -61,10 +61,10 @@ func (f *dossier) plan() (p plan, _ error) {
 		return p, nil
 	}
 	if first := f.savedWhole(weighed); first != nil {
-		return plan{id: first.ID, shares: client.SharesAll}, nil
+		return plan{id: first.ID, shares: apitypes.SharesAll}, nil
 	}
 	if first := f.savedAtHome(parts); first != nil {
-		return plan{id: first.ID, shares: client.SharesNothing}, nil
+		return plan{id: first.ID, shares: apitypes.SharesNothing}, nil
 	}
 	p.after = slices.DeleteFunc(idsOf(f.own, true), func(id record.ID) bool { return len(saved) > 0 && id == saved[0].ID })
 	for _, part := range parts[len(saved):] {
@@ -104,20 +104,20 @@ func (f *dossier) parts(weighed []answer.Input) (parts []part, shares string) {
 	case f.Withdrawn && len(f.own) == 0:
 		return nil, ""
 	case f.Withdrawn && !ruledAbroad:
-		return []part{home}, client.SharesNothing
+		return []part{home}, apitypes.SharesNothing
 	case f.staysHome():
 		if givenUp := f.givenUp(); givenUp != nil {
 			parts = []part{{value: record.Value{Kind: record.Withdrawn}, own: givenUp}}
 		}
-		return append(parts, home), client.SharesNothing
+		return append(parts, home), apitypes.SharesNothing
 	case asked && *f.HomeOnly: // a withdrawal, of which only the reason can stay
 	case !slices.ContainsFunc(slices.Concat(f.others, f.own, f.former), isHomeOnly):
-		return []part{abroad}, client.SharesAll
+		return []part{abroad}, apitypes.SharesAll
 	case asked:
-		return []part{abroad, home}, client.SharesAll
+		return []part{abroad, home}, apitypes.SharesAll
 	}
 	abroad.note = ""
-	return []part{abroad, home}, client.SharesValue
+	return []part{abroad, home}, apitypes.SharesValue
 }
 
 // staysHome reports whether the decision is a ruling that shares nothing.

@@ -10,8 +10,8 @@ import (
 	"strings"
 	"time"
 
-	"example.org/entente/client"
 	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/format/apitypes"
 	"example.org/entente/internal/format/intake"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/treaty"
@@ -25,7 +25,7 @@ func (s *Server) routeRulings() {
 	route(s, "POST /v1/acknowledgements", Access{trust.RoleOfficer}, "Accept that other networks show a less cautious value", s.acknowledge)
 }
 
-func (s *Server) rule(ctx context.Context, in *body[client.Decision]) (out client.Ruled, err error) {
+func (s *Server) rule(ctx context.Context, in *body[apitypes.Decision]) (out apitypes.Ruled, err error) {
 	d, author := &in.Body, ctx.Value(claimsKey{}).(trust.Claims)
 	if err := checkDecision(d, author); err != nil {
 		return out, err
@@ -66,7 +66,7 @@ func (s *Server) rule(ctx context.Context, in *body[client.Decision]) (out clien
 	if err != nil {
 		return out, err
 	}
-	out = client.Ruled{ID: plan.id, Shares: plan.shares, Warning: warning}
+	out = apitypes.Ruled{ID: plan.id, Shares: plan.shares, Warning: warning}
 	if d.Withdrawn && !mayRead(author) {
 		return out, cmp.Or(s.Store.Save(ctx, plan.records)...)
 	}
@@ -85,7 +85,7 @@ func mayRead(caller trust.Claims) bool { return slices.Contains(Readers, caller.
 
 // dossierFor is recordedDossier for those whom the treaty empowers. Anyone may take back a ruling of
 // their own, but if they may not read either, no answer depends on what others have said of the fact.
-func (s *Server) dossierFor(ctx context.Context, d *client.Decision, author trust.Claims) (_ *dossier, warning string, _ error) {
+func (s *Server) dossierFor(ctx context.Context, d *apitypes.Decision, author trust.Claims) (_ *dossier, warning string, _ error) {
 	powerless := mayRule(s.Board.State().Treaty(), record.KindOf(d.Thing), s.Identity.Network, author.Level)
 	switch {
 	case powerless == nil || d.Withdrawn && mayRead(author):
@@ -109,7 +109,7 @@ func (s *Server) dossierFor(ctx context.Context, d *client.Decision, author trus
 }
 
 // carryOut saves a decision's records, unless it is a dry run, and returns the verdict with them.
-func (s *Server) carryOut(ctx context.Context, d *client.Decision, records []record.Record) (answer.Verdict, error) {
+func (s *Server) carryOut(ctx context.Context, d *apitypes.Decision, records []record.Record) (answer.Verdict, error) {
 	if d.DryRun && len(records) > 0 {
 		return s.reader.Trial(ctx, records)
 	}
@@ -121,7 +121,7 @@ func (s *Server) carryOut(ctx context.Context, d *client.Decision, records []rec
 }
 
 // checkDecision says what is wrong with a decision, whatever its fact's inputs are.
-func checkDecision(d *client.Decision, author trust.Claims) error {
+func checkDecision(d *apitypes.Decision, author trust.Claims) error {
 	switch {
 	case d.Withdrawn != (d.Value == nil):
 		return problem(http.StatusBadRequest, `value: give either a string, number or boolean, or "withdrawn": true`)

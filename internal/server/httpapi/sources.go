@@ -7,8 +7,8 @@ import (
 	"net/http"
 	"strings"
 
-	"example.org/entente/client"
 	"example.org/entente/internal/cluster/metadata"
+	"example.org/entente/internal/format/apitypes"
 	"example.org/entente/internal/format/intake"
 	"example.org/entente/internal/platform/rpc"
 	"example.org/entente/internal/platform/trust"
@@ -22,8 +22,8 @@ func (s *Server) routeSources() {
 	route(s, "POST /v1/revocations", Operators, "Revoke a source or reader", s.revoke)
 	route(s, "POST /v1/retirements", Operators, "End a name's tokens, and keep its reports", s.retire)
 	route(s, "GET /v1/accounts", Operators, "Read what each other network uses of this store", s.accounts)
-	route(s, "GET /v1/me", Members, "Read what the token says of its holder", func(ctx context.Context, _ *struct{}) (client.Member, error) {
-		return client.Member{Network: s.Identity.Network, Source: s.sourceOf(ctx.Value(claimsKey{}).(trust.Claims))}, nil
+	route(s, "GET /v1/me", Members, "Read what the token says of its holder", func(ctx context.Context, _ *struct{}) (apitypes.Member, error) {
+		return apitypes.Member{Network: s.Identity.Network, Source: s.sourceOf(ctx.Value(claimsKey{}).(trust.Claims))}, nil
 	})
 }
 
@@ -39,7 +39,7 @@ func (s *Server) ended(c trust.Claims) string {
 }
 
 // claimsOf returns what an enrolment's token will say, or why it cannot have one.
-func (s *Server) claimsOf(e client.Enrolment) (trust.Claims, error) {
+func (s *Server) claimsOf(e apitypes.Enrolment) (trust.Claims, error) {
 	c := trust.Claims{Role: cmp.Or(e.Role, trust.RoleSource), Name: e.Name, Authority: e.Authority, Level: e.Level}
 	if !c.Reports() && c.Role != trust.RoleReader {
 		return c, problem(http.StatusBadRequest, "role: must be source, officer, relay or reader; only the root key makes operators")
@@ -66,12 +66,12 @@ func (s *Server) claimsOf(e client.Enrolment) (trust.Claims, error) {
 
 // enrol returns the claims of the enrolments that now stand, in order, and for every enrolment nil or why
 // it was refused. The caller is to give their tokens, or with later, codes. request is the same in a retry.
-func (s *Server) enrol(ctx context.Context, all []client.Enrolment, request string, later bool) (enrolled []trust.Claims, refusals []error, err error) {
+func (s *Server) enrol(ctx context.Context, all []apitypes.Enrolment, request string, later bool) (enrolled []trust.Claims, refusals []error, err error) {
 	if len(all) == 0 {
 		return nil, nil, &intake.FieldError{Field: "sources", Problem: "is required"}
 	}
-	if len(all) > client.MaxEnrolments {
-		return nil, nil, problem(http.StatusRequestEntityTooLarge, "sources: more than %d in one request", client.MaxEnrolments)
+	if len(all) > apitypes.MaxEnrolments {
+		return nil, nil, problem(http.StatusRequestEntityTooLarge, "sources: more than %d in one request", apitypes.MaxEnrolments)
 	}
 	claims, refusals := make([]trust.Claims, len(all)), make([]error, len(all))
 	for i, e := range all {
@@ -105,28 +105,28 @@ func unrefused(all []trust.Claims, refusals []error) (some []trust.Claims, place
 	return some, places
 }
 
-func (s *Server) tokenFor(c trust.Claims) (client.Enrolled, error) {
+func (s *Server) tokenFor(c trust.Claims) (apitypes.Enrolled, error) {
 	token, err := s.Identity.Token(c)
-	return client.Enrolled{Name: c.Name, Token: token}, err
+	return apitypes.Enrolled{Name: c.Name, Token: token}, err
 }
 
-func (s *Server) enrolOne(ctx context.Context, in *body[client.Enrolling]) (client.Enrolled, error) {
-	enrolled, refusals, err := s.enrol(ctx, []client.Enrolment{in.Body.Enrolment}, in.Body.Request, false)
+func (s *Server) enrolOne(ctx context.Context, in *body[apitypes.Enrolling]) (apitypes.Enrolled, error) {
+	enrolled, refusals, err := s.enrol(ctx, []apitypes.Enrolment{in.Body.Enrolment}, in.Body.Request, false)
 	if err != nil || refusals[0] != nil {
-		return client.Enrolled{}, cmp.Or(err, cmp.Or(refusals...))
+		return apitypes.Enrolled{}, cmp.Or(err, cmp.Or(refusals...))
 	}
 	return s.tokenFor(enrolled[0])
 }
 
-func (s *Server) enrolMany(ctx context.Context, in *body[client.Enrolments]) (out client.EnrolledList, err error) {
+func (s *Server) enrolMany(ctx context.Context, in *body[apitypes.Enrolments]) (out apitypes.EnrolledList, err error) {
 	enrolled, refusals, err := s.enrol(ctx, in.Body.Sources, in.Body.Request, false)
 	if err != nil {
 		return out, err
 	}
-	out.Results = make([]client.Enrolled, len(refusals))
+	out.Results = make([]apitypes.Enrolled, len(refusals))
 	for i, refusal := range refusals {
 		if refusal != nil {
-			out.Results[i] = client.Enrolled{Name: in.Body.Sources[i].Name, Error: refusal.Error()}
+			out.Results[i] = apitypes.Enrolled{Name: in.Body.Sources[i].Name, Error: refusal.Error()}
 			continue
 		}
 		if out.Results[i], err = s.tokenFor(enrolled[0]); err != nil {
@@ -142,8 +142,8 @@ type sourcesQuery struct {
 	Limit int    `query:"limit" default:"1000" minimum:"1" maximum:"10000"`
 }
 
-func (s *Server) listSources(ctx context.Context, in *sourcesQuery) (client.SourcePage, error) {
-	page := client.SourcePage{Sources: []client.Source{}}
+func (s *Server) listSources(ctx context.Context, in *sourcesQuery) (apitypes.SourcePage, error) {
+	page := apitypes.SourcePage{Sources: []apitypes.Source{}}
 	found, err := s.roster.List(ctx, in.After, in.Limit+1)
 	if len(found) > in.Limit {
 		found, page.Next = found[:in.Limit], found[in.Limit-1].Name
@@ -158,16 +158,16 @@ func (s *Server) listSources(ctx context.Context, in *sourcesQuery) (client.Sour
 	return page, err
 }
 
-func (s *Server) sourceOf(c trust.Claims) client.Source {
+func (s *Server) sourceOf(c trust.Claims) apitypes.Source {
 	state := s.Board.State()
-	return client.Source{Name: c.Name, Role: c.Role, Authority: c.Authority, Level: c.Level, Revoked: state.TokenRevoked(c), Retired: state.TokenRetired(c)}
+	return apitypes.Source{Name: c.Name, Role: c.Role, Authority: c.Authority, Level: c.Level, Revoked: state.TokenRevoked(c), Retired: state.TokenRetired(c)}
 }
 
 // end does something to an enrolled name, and returns it as it then stands. A token outlives
 // the loss of its enrolment, so after a loss any name will do, and one not found has no role.
-func (s *Server) end(ctx context.Context, name string, act func(enrolment.Enrolment) error) (client.Source, error) {
+func (s *Server) end(ctx context.Context, name string, act func(enrolment.Enrolment) error) (apitypes.Source, error) {
 	if err := intake.CheckName("name", name, intake.MaxName); err != nil {
-		return client.Source{}, err
+		return apitypes.Source{}, err
 	}
 	e, found, err := s.roster.Find(ctx, name)
 	switch lost := len(s.Board.State().Losses()) > 0; {
@@ -175,15 +175,15 @@ func (s *Server) end(ctx context.Context, name string, act func(enrolment.Enrolm
 	case lost && (err == nil || errors.Is(err, rpc.ErrUnavailable)):
 		e = enrolment.Enrolment{Name: name, Standings: []trust.Claims{{Name: name}}, Reports: true}
 	case err != nil:
-		return client.Source{}, err
+		return apitypes.Source{}, err
 	default:
-		return client.Source{}, problem(http.StatusNotFound, "name: %q is not enrolled", name)
+		return apitypes.Source{}, problem(http.StatusNotFound, "name: %q is not enrolled", name)
 	}
 	err = act(e)
 	return s.sourceOf(e.Standings[0]), err
 }
 
-func (s *Server) revoke(ctx context.Context, in *body[client.Revocation]) (client.Source, error) {
+func (s *Server) revoke(ctx context.Context, in *body[apitypes.Revocation]) (apitypes.Source, error) {
 	return s.end(ctx, in.Body.Name, func(e enrolment.Enrolment) error {
 		err := s.Store.Revoke(ctx, e.Name, e.Reports, in.Body.Disclose)
 		if errors.Is(err, metadata.ErrBudget) {
@@ -193,17 +193,17 @@ func (s *Server) revoke(ctx context.Context, in *body[client.Revocation]) (clien
 	})
 }
 
-func (s *Server) retire(ctx context.Context, in *body[client.Retirement]) (client.Source, error) {
+func (s *Server) retire(ctx context.Context, in *body[apitypes.Retirement]) (apitypes.Source, error) {
 	return s.end(ctx, in.Body.Name, func(e enrolment.Enrolment) error {
 		return s.Board.Publish(ctx, metadata.NewSourceRetirement(s.Identity, e.Name))
 	})
 }
 
-func (s *Server) accounts(context.Context, *struct{}) (client.Accounts, error) {
-	out := client.Accounts{Store: s.Identity.Node, Accounts: map[string]client.Account{}}
+func (s *Server) accounts(context.Context, *struct{}) (apitypes.Accounts, error) {
+	out := apitypes.Accounts{Store: s.Identity.Node, Accounts: map[string]apitypes.Account{}}
 	for _, origin := range s.Board.State().Others() {
 		a := s.Store.Account(origin)
-		out.Accounts[origin] = client.Account{Used: client.Amount(a.Used), Limits: client.Amount(a.Limits), Full: a.Check() != nil}
+		out.Accounts[origin] = apitypes.Account{Used: apitypes.Amount(a.Used), Limits: apitypes.Amount(a.Limits), Full: a.Check() != nil}
 	}
 	return out, nil
 }

@@ -4,7 +4,7 @@ import (
 	"context"
 	"net/http"
 
-	"example.org/entente/client"
+	"example.org/entente/internal/format/apitypes"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/treaty"
 )
@@ -19,9 +19,9 @@ type vocabularyQuery struct {
 	Held string `query:"held" doc:"The digest of the treaty that the caller has."`
 }
 
-func (s *Server) vocabulary(_ context.Context, in *vocabularyQuery) (client.Vocabulary, error) {
+func (s *Server) vocabulary(_ context.Context, in *vocabularyQuery) (apitypes.Vocabulary, error) {
 	state := s.Board.State()
-	out := client.Vocabulary{Digest: state.TreatyDigest()}
+	out := apitypes.Vocabulary{Digest: state.TreatyDigest()}
 	if d := state.Draft(out.Digest); d != nil && out.Digest != in.Held {
 		out.Treaty = string(d.Text)
 	}

@@ -3,21 +3,21 @@ package httpapi
 import (
 	"context"
 
-	"example.org/entente/client"
+	"example.org/entente/internal/format/apitypes"
 )
 
 func (s *Server) routeWebhooks() {
 	route(s, "GET /v1/webhooks", Operators, "List the webhooks, and how sending is going",
-		func(ctx context.Context, _ *struct{}) (client.Webhooks, error) {
+		func(ctx context.Context, _ *struct{}) (apitypes.Webhooks, error) {
 			hooks, err := s.Webhooks.List(ctx)
-			return client.Webhooks{Webhooks: hooks}, err
+			return apitypes.Webhooks{Webhooks: hooks}, err
 		})
 	route(s, "POST /v1/webhooks", Operators, "Send news of escalated facts to a URL",
-		func(ctx context.Context, in *body[client.Webhook]) (client.WebhookName, error) {
-			return client.WebhookName{Name: in.Body.Name}, s.Webhooks.Set(ctx, in.Body)
+		func(ctx context.Context, in *body[apitypes.Webhook]) (apitypes.WebhookName, error) {
+			return apitypes.WebhookName{Name: in.Body.Name}, s.Webhooks.Set(ctx, in.Body)
 		})
 	route(s, "POST /v1/webhooks/remove", Operators, "Remove a webhook",
-		func(ctx context.Context, in *body[client.WebhookName]) (client.WebhookName, error) {
+		func(ctx context.Context, in *body[apitypes.WebhookName]) (apitypes.WebhookName, error) {
 			return in.Body, s.Webhooks.Remove(ctx, in.Body)
 		})
 }

@@ -9,7 +9,7 @@ import (
 
 	"github.com/danielgtaylor/huma/v2"
 
-	"example.org/entente/client"
+	"example.org/entente/internal/format/apitypes"
 	"example.org/entente/internal/format/intake"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/rpc"
@@ -44,17 +44,17 @@ func (s *Server) routeWrites() {
 	})
 }
 
-func (s *Server) time(ctx context.Context, in *struct{}) (client.Time, error) {
+func (s *Server) time(ctx context.Context, in *struct{}) (apitypes.Time, error) {
 	now, err := s.Keeper.Now(ctx)
 	if err != nil {
-		return client.Time{}, err
+		return apitypes.Time{}, err
 	}
 	token := s.Keeper.Token()
 	if floor, ok := s.Keeper.Floor(); ok && floor.Era != now.Era {
 		return s.time(ctx, in) // the store has just changed era, and the token must be of the time shown
 	}
 	label := func(ms int64) time.Time { return now.Era.Label(time.Duration(ms) * time.Millisecond) }
-	return client.Time{Token: token, Earliest: label(now.Earliest), Latest: label(now.Latest), Era: now.Era.Name()}, nil
+	return apitypes.Time{Token: token, Earliest: label(now.Earliest), Latest: label(now.Latest), Era: now.Era.Name()}, nil
 }
 
 func (s *Server) write(w http.ResponseWriter, r *http.Request) error {

@@ -18,6 +18,7 @@ import (
 
 	"example.org/entente/internal/cluster/gossip"
 	"example.org/entente/internal/cluster/metadata"
+	"example.org/entente/internal/cluster/nodefolder"
 	"example.org/entente/internal/federation/gateway"
 	"example.org/entente/internal/federation/summarysync"
 	"example.org/entente/internal/platform/budget"
@@ -29,7 +30,6 @@ import (
 	"example.org/entente/internal/platform/trust"
 	"example.org/entente/internal/platform/uptime"
 	"example.org/entente/internal/server/console"
-	"example.org/entente/internal/tool/admin"
 )
 
 // drainTime is how long clients' requests get to finish when a store is stopped.
@@ -50,7 +50,7 @@ type Hooks struct {
 
 // Serve runs the node that a folder describes until ctx ends, within an amount of memory. It logs to standard error.
 func Serve(ctx context.Context, folder string, memory budget.Size, hooks Hooks) error {
-	setup, err := admin.LoadNode(folder)
+	setup, err := nodefolder.LoadNode(folder)
 	if err != nil {
 		return err
 	}
@@ -128,7 +128,7 @@ func addSpareThreads(cores int) {
 	}
 }
 
-func (n *Node) serve(ctx context.Context, folder string, setup *admin.Node, gate *trust.Gate, log *slog.Logger) error {
+func (n *Node) serve(ctx context.Context, folder string, setup *nodefolder.Node, gate *trust.Gate, log *slog.Logger) error {
 	handshakes, err := trust.NewGate(setup.Identity, n.Board.MayAsk)
 	if err != nil {
 		return err
@@ -185,7 +185,7 @@ func (n *Node) serve(ctx context.Context, folder string, setup *admin.Node, gate
 }
 
 // listenForClients returns nil for a node with no public API.
-func listenForClients(ctx context.Context, setup *admin.Node) (net.Listener, error) {
+func listenForClients(ctx context.Context, setup *nodefolder.Node) (net.Listener, error) {
 	config, err := setup.APITLS()
 	if err != nil || setup.API == "" {
 		return nil, err
@@ -201,7 +201,7 @@ func listenForClients(ctx context.Context, setup *admin.Node) (net.Listener, err
 
 // Connect returns a transport with a node's identity, for a command that calls
 // the running nodes of its network, and the charter as the node's folder has it.
-func Connect(setup *admin.Node) (http.RoundTripper, *metadata.State, error) {
+func Connect(setup *nodefolder.Node) (http.RoundTripper, *metadata.State, error) {
 	state, err := metadata.Build(setup.Identity.Anchor(), setup.Documents...)
 	if err != nil {
 		return nil, nil, err

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"example.org/entente/client"
+	"example.org/entente/internal/cluster/nodefolder"
 	"example.org/entente/internal/cluster/route"
 	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/federation/gateway"
@@ -51,7 +52,7 @@ func TestAReportCrossesRealSockets(t *testing.T) {
 		admin.Spec{Name: "a-gateway", Role: trust.RoleGateway, Address: at[2], Link: at[3]}))
 	b := must(admin.New("b", 3,
 		admin.Spec{Name: "b-store", Role: trust.RoleStore, Address: at[4], URL: "http://" + at[5]},
-		admin.Spec{Name: "b-gateway", Role: trust.RoleGateway, Address: at[6], Partners: []admin.Partner{{Network: "a", Address: at[3]}}}))
+		admin.Spec{Name: "b-gateway", Role: trust.RoleGateway, Address: at[6], Partners: []nodefolder.Partner{{Network: "a", Address: at[3]}}}))
 	if err := admin.Agree(nil, a, b); err != nil {
 		t.Fatal(err)
 	}

@@ -16,6 +16,7 @@ import (
 
 	"example.org/entente/client"
 	"example.org/entente/internal/base/wire"
+	"example.org/entente/internal/cluster/nodefolder"
 	"example.org/entente/internal/format/block"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/trust"
@@ -144,7 +145,7 @@ func TestEvidence(t *testing.T) {
 		}
 	})
 	t.Run("tampering", func(t *testing.T) {
-		store, err := admin.LoadNode(admin.NodeFolder(l.Networks["norvale"].Folder, "norvale-store-1"))
+		store, err := nodefolder.LoadNode(admin.NodeFolder(l.Networks["norvale"].Folder, "norvale-store-1"))
 		must(t, err)
 		tamper(t, shared.Bytes(), store.Identity)
 	})

@@ -10,9 +10,9 @@ import (
 	"strings"
 	"time"
 
-	"example.org/entente/client"
 	"example.org/entente/internal/base/wire"
 	"example.org/entente/internal/cluster/store"
+	"example.org/entente/internal/format/apitypes"
 	"example.org/entente/internal/model/mvregister"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/rpc"
@@ -109,7 +109,7 @@ func (s *Service) hooks(ctx context.Context) (catalogue, error) {
 }
 
 // Set adds a hook, in place of any with its name.
-func (s *Service) Set(ctx context.Context, w client.Webhook) error {
+func (s *Service) Set(ctx context.Context, w apitypes.Webhook) error {
 	h := hook{Name: w.Name, URL: w.URL, Secret: w.Secret, EverySeconds: cmp.Or(w.EverySeconds, DefaultEvery), HomeOnly: w.HomeOnly}
 	if err := h.check(); err != nil {
 		return fmt.Errorf("%w: %w", rpc.ErrRefused, err)
@@ -119,7 +119,7 @@ func (s *Service) Set(ctx context.Context, w client.Webhook) error {
 
 // Remove ends the hook with this name. It is recorded even if there is none, so
 // that it also ends one that is on its way.
-func (s *Service) Remove(ctx context.Context, w client.WebhookName) error {
+func (s *Service) Remove(ctx context.Context, w apitypes.WebhookName) error {
 	return s.change(ctx, hook{Name: w.Name}, w.Nonce)
 }
 

@@ -16,8 +16,8 @@ import (
 	"net/url"
 	"strings"
 
-	"example.org/entente/client"
 	"example.org/entente/internal/cluster/store"
+	"example.org/entente/internal/format/apitypes"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/host"
 )
@@ -29,7 +29,7 @@ const (
 	maxEvery     = 24 * 60 * 60
 )
 
-// A hook is a client.Webhook as it is stored. One with no URL has been removed.
+// A hook is a apitypes.Webhook as it is stored. One with no URL has been removed.
 type hook struct {
 	Name         string `json:"name"`
 	URL          string `json:"url"`
@@ -60,9 +60,9 @@ func (h hook) check() error {
 		u.Scheme != "https" && (u.Scheme != "http" || !host.IsLoopback(u.Hostname())) {
 		return errors.New("url: want https://HOST/PATH, or http to a loopback address, in at most 2,048 bytes")
 	}
-	encoded, prefixed := strings.CutPrefix(h.Secret, client.SecretPrefix)
+	encoded, prefixed := strings.CutPrefix(h.Secret, apitypes.SecretPrefix)
 	if key, err := base64.StdEncoding.DecodeString(encoded); !prefixed || err != nil || len(key) < 24 || len(key) > 64 {
-		return fmt.Errorf("secret: want %s and then 24 to 64 random bytes in base64", client.SecretPrefix)
+		return fmt.Errorf("secret: want %s and then 24 to 64 random bytes in base64", apitypes.SecretPrefix)
 	}
 	if h.EverySeconds < 1 || h.EverySeconds > maxEvery {
 		return fmt.Errorf("every_seconds: must be from 1 to %d", maxEvery)

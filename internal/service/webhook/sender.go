@@ -7,8 +7,8 @@ import (
 	"sync"
 	"time"
 
-	"example.org/entente/client"
 	"example.org/entente/internal/base/wire"
+	"example.org/entente/internal/format/apitypes"
 	"example.org/entente/internal/platform/host"
 )
 
@@ -40,10 +40,10 @@ type sender struct {
 	trouble  string
 }
 
-func (s *sender) status() client.WebhookSender {
+func (s *sender) status() apitypes.WebhookSender {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	status := client.WebhookSender{Store: s.service.store.Identity.Node, Sent: s.sent, Error: s.trouble}
+	status := apitypes.WebhookSender{Store: s.service.store.Identity.Node, Sent: s.sent, Error: s.trouble}
 	if s.failures > 0 {
 		status.FailingSeconds = int(time.Since(s.since)/time.Second) + 1
 	}

@@ -8,8 +8,8 @@ import (
 	"sync"
 	"time"
 
-	"example.org/entente/client"
 	"example.org/entente/internal/cluster/store"
+	"example.org/entente/internal/format/apitypes"
 	"example.org/entente/internal/model/placement"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/host"
@@ -25,7 +25,7 @@ const (
 )
 
 // callSenders asks a store how each hook that it knows of is going, by id.
-const callSenders rpc.Method[struct{}, map[string]client.WebhookSender] = "webhook/senders"
+const callSenders rpc.Method[struct{}, map[string]apitypes.WebhookSender] = "webhook/senders"
 
 // A Service keeps a network's hooks through one store, and sends their messages.
 //
@@ -50,7 +50,7 @@ func New(s *store.Store, reader *query.Reader, outside http.RoundTripper) *Servi
 func (s *Service) Register(home *http.ServeMux) {
 	hooksQuery.Register(s.store, home)
 	pageQuery.Register(s.store, home)
-	callSenders.Handle(home, func(ctx context.Context, _ struct{}) (map[string]client.WebhookSender, error) {
+	callSenders.Handle(home, func(ctx context.Context, _ struct{}) (map[string]apitypes.WebhookSender, error) {
 		if rpc.Caller(ctx).Role != trust.RoleStore {
 			return nil, fmt.Errorf("%w: only a store may ask about webhooks", rpc.ErrForbidden)
 		}
@@ -59,14 +59,14 @@ func (s *Service) Register(home *http.ServeMux) {
 }
 
 // Senders returns how this store is doing with each hook, by name.
-func (s *Service) Senders() map[string]client.WebhookSender {
+func (s *Service) Senders() map[string]apitypes.WebhookSender {
 	return s.statuses(func(h hook) string { return h.Name })
 }
 
-func (s *Service) statuses(key func(hook) string) map[string]client.WebhookSender {
+func (s *Service) statuses(key func(hook) string) map[string]apitypes.WebhookSender {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	all := map[string]client.WebhookSender{}
+	all := map[string]apitypes.WebhookSender{}
 	for h, sender := range s.senders {
 		all[key(h)] = sender.status()
 	}
@@ -116,7 +116,7 @@ func (s *Service) candidates() (nodes []placement.Node) {
 	return nodes
 }
 
-func (s *Service) ask(ctx context.Context, n placement.Node) (map[string]client.WebhookSender, error) {
+func (s *Service) ask(ctx context.Context, n placement.Node) (map[string]apitypes.WebhookSender, error) {
 	if s.isSelf(n) {
 		return s.statuses(hook.id), nil
 	}
@@ -144,15 +144,15 @@ func (s *Service) coveredEarlier(ctx context.Context, id string) bool {
 }
 
 // List returns the hooks, each with the state of the stores that may send it.
-func (s *Service) List(ctx context.Context) ([]client.WebhookState, error) {
+func (s *Service) List(ctx context.Context) ([]apitypes.WebhookState, error) {
 	c, err := s.hooks(ctx)
 	if err != nil {
 		return nil, err
 	}
 	hooks := c.sorted()
-	states := make([]client.WebhookState, len(hooks))
+	states := make([]apitypes.WebhookState, len(hooks))
 	for i, h := range hooks {
-		states[i] = client.WebhookState{Name: h.Name, URL: h.URL, EverySeconds: h.EverySeconds, HomeOnly: h.HomeOnly, Senders: []client.WebhookSender{}}
+		states[i] = apitypes.WebhookState{Name: h.Name, URL: h.URL, EverySeconds: h.EverySeconds, HomeOnly: h.HomeOnly, Senders: []apitypes.WebhookSender{}}
 	}
 	for _, n := range s.candidates() {
 		senders, err := s.ask(ctx, n)

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"example.org/entente/internal/cluster/nodefolder"
 	"example.org/entente/internal/model/treaty"
 	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/testkit/lab/machine"
@@ -57,7 +58,7 @@ func (l *Lab) spec(n *Node) admin.Spec {
 		s.Link = n.Outward
 		for _, link := range l.Links {
 			if link.Gateways[0] == n.Name {
-				s.Partners = append(s.Partners, admin.Partner{Network: link.Networks[1], Address: link.Entrance})
+				s.Partners = append(s.Partners, nodefolder.Partner{Network: link.Networks[1], Address: link.Entrance})
 			}
 		}
 		return s

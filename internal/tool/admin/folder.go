@@ -11,7 +11,7 @@ import (
 	"strings"
 
 	"example.org/entente/internal/cluster/metadata"
-	"example.org/entente/internal/platform/host"
+	"example.org/entente/internal/cluster/nodefolder"
 	"example.org/entente/internal/platform/trust"
 )
 
@@ -44,24 +44,24 @@ func (n *Network) Save(dir string) error {
 	if err := n.saveRootKey(dir); err != nil {
 		return err
 	}
-	if err := writeFiles(dir, file{caKeyFile, n.CA.Private}, file{CAFile, n.CA.Public}); err != nil {
+	if err := nodefolder.WriteFiles(dir, nodefolder.File{Name: caKeyFile, Bytes: n.CA.Private}, nodefolder.File{Name: CAFile, Bytes: n.CA.Public}); err != nil {
 		return err
 	}
 	for name, node := range n.Nodes {
-		if err := node.saveKeys(NodeFolder(dir, name)); err != nil {
+		if err := node.SaveKeys(NodeFolder(dir, name)); err != nil {
 			return err
 		}
 	}
-	err := writeFiles(dir,
-		file{documentsFile, trust.Join(n.State.Documents())},
-		file{n.PublicFile(), trust.Join(n.Public())},
-		file{TokenFile, []byte(n.OperatorToken() + "\n")},
-		file{PublicKeyFile, []byte(n.Root.Anchor().String() + "\n")})
+	err := nodefolder.WriteFiles(dir,
+		nodefolder.File{Name: nodefolder.DocumentsFile, Bytes: trust.Join(n.State.Documents())},
+		nodefolder.File{Name: n.PublicFile(), Bytes: trust.Join(n.Public())},
+		nodefolder.File{Name: TokenFile, Bytes: []byte(n.OperatorToken() + "\n")},
+		nodefolder.File{Name: PublicKeyFile, Bytes: []byte(n.Root.Anchor().String() + "\n")})
 	if err != nil {
 		return err
 	}
 	for name, node := range n.Nodes {
-		err = errors.Join(err, node.saveDocuments(NodeFolder(dir, name)))
+		err = errors.Join(err, node.SaveDocuments(NodeFolder(dir, name)))
 	}
 	return err
 }
@@ -69,15 +69,15 @@ func (n *Network) Save(dir string) error {
 // saveRootKey keeps under another name any key that it replaces. That one's rotation never reached
 // this folder's documents, or was taken out of them, but may have reached a node.
 func (n *Network) saveRootKey(dir string) error {
-	files := []file{{rootKeyFile(len(n.State.Rotations())), n.Root.PrivatePEM()}}
-	old, err := os.ReadFile(filepath.Join(dir, files[0].name))
+	files := []nodefolder.File{{Name: rootKeyFile(len(n.State.Rotations())), Bytes: n.Root.PrivatePEM()}}
+	old, err := os.ReadFile(filepath.Join(dir, files[0].Name))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	if err == nil && !bytes.Equal(old, files[0].bytes) {
-		files = []file{{fmt.Sprintf("root-unused-%.8x.key", sha256.Sum256(old)), old}, files[0]}
+	if err == nil && !bytes.Equal(old, files[0].Bytes) {
+		files = []nodefolder.File{{Name: fmt.Sprintf("root-unused-%.8x.key", sha256.Sum256(old)), Bytes: old}, files[0]}
 	}
-	return writeFiles(dir, files...)
+	return nodefolder.WriteFiles(dir, files...)
 }
 
 // Load reads what Save wrote.
@@ -94,20 +94,20 @@ func load(dir string) (*Network, error) {
 	if err != nil {
 		return nil, err
 	}
-	files, err := readFiles(dir, documentsFile, CAFile, caKeyFile)
+	files, err := nodefolder.ReadFiles(dir, nodefolder.DocumentsFile, CAFile, caKeyFile)
 	if err != nil {
 		return nil, err
 	}
-	n := &Network{CA: trust.Certificate{Public: files[CAFile], Private: files[caKeyFile]}, Nodes: map[string]*Node{}}
+	n := &Network{CA: trust.Certificate{Public: files[CAFile], Private: files[caKeyFile]}, Nodes: map[string]*nodefolder.Node{}}
 	// A rotation voids what this file lacks, so damage must not pass unseen.
-	if n.State, err = metadata.Build(anchor, trust.Split(files[documentsFile])...); err != nil {
-		return nil, fmt.Errorf("%s is damaged; any store's data directory has a copy: %w", documentsFile, err)
+	if n.State, err = metadata.Build(anchor, trust.Split(files[nodefolder.DocumentsFile])...); err != nil {
+		return nil, fmt.Errorf("%s is damaged; any store's data directory has a copy: %w", nodefolder.DocumentsFile, err)
 	}
 	if n.State.LatestMap() == nil {
-		return nil, fmt.Errorf("%s holds no map; any store's data directory has a copy", documentsFile)
+		return nil, fmt.Errorf("%s holds no map; any store's data directory has a copy", nodefolder.DocumentsFile)
 	}
 	keyFile := rootKeyFile(len(n.State.Rotations()))
-	if files, err = readFiles(dir, keyFile); err != nil {
+	if files, err = nodefolder.ReadFiles(dir, keyFile); err != nil {
 		return nil, err
 	}
 	if n.Root, err = trust.LoadRoot(anchor, files[keyFile], n.State.Rotations()); err != nil {
@@ -116,7 +116,7 @@ func load(dir string) (*Network, error) {
 	for _, key := range n.State.Keys() {
 		folder := NodeFolder(dir, key.Node)
 		if _, err := os.Stat(folder); !key.Retired && n.Nodes[key.Node] == nil && !errors.Is(err, fs.ErrNotExist) {
-			if n.Nodes[key.Node], err = LoadNode(folder); err != nil {
+			if n.Nodes[key.Node], err = nodefolder.LoadNode(folder); err != nil {
 				return nil, err
 			}
 		}
@@ -143,36 +143,4 @@ func ReadAnchor(path string) (trust.Anchor, error) {
 		return anchor, fmt.Errorf("%s: %w", path, err)
 	}
 	return anchor, nil
-}
-
-type file struct {
-	name  string
-	bytes []byte
-}
-
-// writeFiles replaces, in order, those files that differ. Only their owner can read them.
-func writeFiles(dir string, files ...file) error {
-	if err := host.Dir(dir).Make(); err != nil {
-		return err
-	}
-	for _, f := range files {
-		if old, err := host.ReadFile(host.Dir(dir), f.name); err == nil && bytes.Equal(old, f.bytes) {
-			continue
-		}
-		if err := host.WriteFile(host.Dir(dir), f.name, f.bytes); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func readFiles(dir string, names ...string) (map[string][]byte, error) {
-	files := map[string][]byte{}
-	for _, name := range names {
-		var err error
-		if files[name], err = os.ReadFile(filepath.Join(dir, name)); err != nil {
-			return nil, err
-		}
-	}
-	return files, nil
 }

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"example.org/entente/internal/cluster/nodefolder"
 	"example.org/entente/internal/testkit/knownissue"
 )
 
@@ -15,14 +16,14 @@ func TestARotationThatIsCutShortReachesNoNodeAndLosesNoKey(t *testing.T) {
 	dir, n := t.TempDir(), must(newFrom(someNodes))
 	check(n.Save(dir))
 	check(n.RotateRoot())
-	obstacle := filepath.Join(dir, documentsFile+".new")
+	obstacle := filepath.Join(dir, nodefolder.DocumentsFile+".new")
 	check(os.MkdirAll(filepath.Join(obstacle, "full"), 0o700))
 	if n.Save(dir) == nil {
 		t.Fatal("the folder's documents were saved")
 	}
 	check(os.RemoveAll(obstacle))
 	again := must(Load(dir))
-	if again.State.Rotates(must(LoadNode(NodeFolder(dir, "store-1"))).Documents) {
+	if again.State.Rotates(must(nodefolder.LoadNode(NodeFolder(dir, "store-1"))).Documents) {
 		t.Error("a node's folder has a rotation that the network's lacks")
 	}
 	check(again.RotateRoot())
@@ -54,7 +55,7 @@ func TestARekeyByAnEarlierReleaseCanBeFinished(t *testing.T) {
 	dir, n := t.TempDir(), must(newFrom(someNodes))
 	check(n.Rekey("store-1"))
 	check(n.Save(dir))
-	check(os.Remove(filepath.Join(NodeFolder(dir, "store-1"), replacesFile)))
+	check(os.Remove(filepath.Join(NodeFolder(dir, "store-1"), nodefolder.ReplacesFile)))
 	n = must(Load(dir))
 	_, err := n.Retire("store-1", true)
 	knownissue.Shows(t, "rekey-before-the-upgrade", err != nil, "retiring gives %v", err)

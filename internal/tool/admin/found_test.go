@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"example.org/entente/internal/cluster/nodefolder"
 	"example.org/entente/internal/platform/trust"
 )
 
@@ -49,7 +50,7 @@ func newFrom(nodes string) (*Network, error) {
 func TestFolderSurvivesSavingAndRotation(t *testing.T) {
 	dir, n := t.TempDir(), must(newFrom(someNodes))
 	check(n.Save(dir))
-	config := filepath.Join(NodeFolder(dir, "store-1"), configFile)
+	config := filepath.Join(NodeFolder(dir, "store-1"), nodefolder.ConfigFile)
 	edited := append([]byte("# ask before changing\n"), must(os.ReadFile(config))...)
 	check(os.WriteFile(config, edited, 0o600))
 	oldKey, oldToken := n.Root.PrivatePEM(), n.OperatorToken()
@@ -67,7 +68,7 @@ func TestFolderSurvivesSavingAndRotation(t *testing.T) {
 		t.Error("the folder can no longer decrypt an archive from before the rotation")
 	}
 	for name, node := range n.Nodes {
-		loaded := must(LoadNode(NodeFolder(dir, name)))
+		loaded := must(nodefolder.LoadNode(NodeFolder(dir, name)))
 		if !reflect.DeepEqual(loaded, node) {
 			t.Errorf("%s came back changed", name)
 		}
@@ -94,7 +95,7 @@ func TestFolderSurvivesSavingAndRotation(t *testing.T) {
 func TestDamagedFolderIsRefused(t *testing.T) {
 	dir := t.TempDir()
 	check(must(newFrom(someNodes)).Save(dir))
-	path := filepath.Join(dir, documentsFile)
+	path := filepath.Join(dir, nodefolder.DocumentsFile)
 	check(os.WriteFile(path, must(os.ReadFile(path))[1:], 0o600))
 	if _, err := Load(dir); err == nil || !strings.Contains(err.Error(), "damaged") {
 		t.Errorf("got %v", err)

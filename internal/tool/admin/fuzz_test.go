@@ -3,6 +3,7 @@ package admin
 import (
 	"testing"
 
+	"example.org/entente/internal/cluster/nodefolder"
 	"example.org/entente/internal/platform/trust"
 )
 
@@ -12,7 +13,7 @@ func FuzzSettings(f *testing.F) {
 	f.Add([]byte("listen = \":1\"\n[[partner]]\nnetwork = \"tessaly\"\naddress = \"g:3\"\n"))
 	f.Fuzz(func(_ *testing.T, text []byte) {
 		_, _ = ParseSpecs(text)
-		_, _ = ParseConfig(text)
+		_, _ = nodefolder.ParseConfig(text)
 		_, _ = trust.ParseKey(string(text))
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"example.org/entente/internal/cluster/nodefolder"
 	"example.org/entente/internal/model/placement"
 	"example.org/entente/internal/platform/trust"
 )
@@ -14,7 +15,7 @@ import (
 // their keys, their data and their partitions, so it needs no majority.
 func (n *Network) Move(specs ...Spec) error {
 	var placed []placement.Node
-	moved := map[string]*Node{}
+	moved := map[string]*nodefolder.Node{}
 	for _, spec := range specs {
 		if slices.ContainsFunc(placed, func(p placement.Node) bool { return p.Name == spec.Name || p.Address == spec.Address }) {
 			return fmt.Errorf("node %.70q: its name or its address is given twice", spec.Name)
@@ -33,7 +34,7 @@ func (n *Network) Move(specs ...Spec) error {
 	return n.Add(n.State.NewAddresses(n.Root, placed))
 }
 
-func (n *Network) moveNode(spec Spec) (*Node, error) {
+func (n *Network) moveNode(spec Spec) (*nodefolder.Node, error) {
 	known := false
 	for _, m := range n.State.MapsAhead() {
 		find := m.Gateway
@@ -67,7 +68,7 @@ func (n *Network) moveNode(spec Spec) (*Node, error) {
 		return nil, err
 	}
 	node.Identity, node.Debug, node.Seeds = old.Identity, old.Debug, old.Seeds
-	return node, node.check()
+	return node, node.Validate()
 }
 
 // TakeOver makes the nodes of the latest map, where they now are, the network's only site. Any other that hears of it stands down.

@@ -14,6 +14,7 @@ import (
 	"slices"
 
 	"example.org/entente/internal/cluster/metadata"
+	"example.org/entente/internal/cluster/nodefolder"
 	"example.org/entente/internal/model/placement"
 	"example.org/entente/internal/model/treaty"
 	"example.org/entente/internal/platform/trust"
@@ -26,7 +27,7 @@ type Network struct {
 	State *metadata.State
 	// Nodes holds, by name, the nodes whose folders are still here. Their
 	// Documents follow State.
-	Nodes map[string]*Node
+	Nodes map[string]*nodefolder.Node
 
 	running []metadata.Document // what the stores hold, if they have been asked
 }
@@ -37,7 +38,7 @@ func New(name string, copies int, specs ...Spec) (*Network, error) {
 	if err != nil {
 		return nil, err
 	}
-	n := &Network{Root: root, Nodes: map[string]*Node{}}
+	n := &Network{Root: root, Nodes: map[string]*nodefolder.Node{}}
 	if n.CA, err = trust.NewCA(name); err != nil {
 		return nil, err
 	}
@@ -112,7 +113,7 @@ func (n *Network) Change(c Change) error {
 	want.Stores, want.Gateways = slices.DeleteFunc(slices.Clone(want.Stores), drained), slices.DeleteFunc(slices.Clone(want.Gateways), drained)
 
 	var docs []metadata.Document
-	added := map[string]*Node{}
+	added := map[string]*nodefolder.Node{}
 	for _, spec := range c.Add {
 		node, err := n.newNode(spec)
 		if err == nil {
@@ -184,10 +185,10 @@ func (n *Network) Rekey(name string) error {
 	if err != nil {
 		return err
 	}
-	node.Identity, node.replaces = id, nil
+	node.Identity, node.Replaces = id, nil
 	for _, key := range n.State.Keys() {
 		if key.Node == name {
-			node.replaces = append(node.replaces, key.Key.ID().String())
+			node.Replaces = append(node.Replaces, key.Key.ID().String())
 		}
 	}
 	return n.Add(id.Proof.Documents...)
@@ -207,7 +208,7 @@ func (n *Network) Retire(name string, stolen bool) (int, error) {
 		if key.Node != name || sparing && node.Identity.PublicKey() == key.Key || key.Retired && (!stolen || key.Stolen) {
 			continue
 		}
-		if sparing && !key.Retired && !slices.Contains(node.replaces, key.Key.ID().String()) {
+		if sparing && !key.Retired && !slices.Contains(node.Replaces, key.Key.ID().String()) {
 			return 0, fmt.Errorf("%s has the key %s, which may be newer than the one in this folder: retire from the folder that made it, "+
 				"or rekey the node from this one first", name, key.Key.ID())
 		}

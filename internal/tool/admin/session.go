@@ -17,6 +17,7 @@ import (
 
 	"example.org/entente/client"
 	"example.org/entente/internal/cluster/metadata"
+	"example.org/entente/internal/cluster/nodefolder"
 	"example.org/entente/internal/platform/alarm"
 	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/platform/trust"
@@ -200,7 +201,7 @@ func (s *Session) Unheard(ctx context.Context) (members []string, err error) {
 func (s *Session) Commit(ctx context.Context) error {
 	if s.Root != s.first {
 		tokens := strings.Join(append(s.formerTokens(), commandToken(s.first)), "\n")
-		if err := writeFiles(s.dir, file{formerTokensFile, []byte(tokens + "\n")}); err != nil {
+		if err := nodefolder.WriteFiles(s.dir, nodefolder.File{Name: formerTokensFile, Bytes: []byte(tokens + "\n")}); err != nil {
 			return err
 		}
 	}

@@ -6,6 +6,7 @@ import (
 
 	"example.org/entente/client"
 	"example.org/entente/internal/cluster/metadata"
+	"example.org/entente/internal/cluster/nodefolder"
 	"example.org/entente/internal/platform/trust"
 )
 
@@ -15,7 +16,7 @@ func TestATokenIsTriedAgainWhileARotationSpreads(t *testing.T) {
 		t.Fatal(err)
 	}
 	s := &Session{Network: n, dir: t.TempDir(), urls: n.URLs()}
-	if err := writeFiles(s.dir, file{formerTokensFile, []byte(commandToken(n.Root))}); err != nil {
+	if err := nodefolder.WriteFiles(s.dir, nodefolder.File{Name: formerTokensFile, Bytes: []byte(commandToken(n.Root))}); err != nil {
 		t.Fatal(err)
 	}
 	// The old token meets a store that has the rotation, and the new one a store that lacks it.

@@ -8,6 +8,7 @@ import (
 	"net/url"
 	"strings"
 
+	"example.org/entente/internal/cluster/nodefolder"
 	"example.org/entente/internal/model/placement"
 	"example.org/entente/internal/platform/trust"
 )
@@ -22,8 +23,8 @@ type Spec struct {
 	URL  string `toml:"url"`  // a store's public API: https, or http on loopback
 	Data string `toml:"data"` // a store's data directory; "data" in its folder by default
 
-	Link     string    `toml:"link"`    // where a gateway listens for partners, if it does
-	Partners []Partner `toml:"partner"` // whom a gateway dials
+	Link     string               `toml:"link"`    // where a gateway listens for partners, if it does
+	Partners []nodefolder.Partner `toml:"partner"` // whom a gateway dials
 }
 
 // ParseSpecs reads a file of [[store]] and [[gateway]] tables.
@@ -32,7 +33,7 @@ func ParseSpecs(text []byte) ([]Spec, error) {
 		Stores   []Spec `toml:"store"`
 		Gateways []Spec `toml:"gateway"`
 	}
-	if err := decodeTOML(text, &file); err != nil {
+	if err := nodefolder.DecodeTOML(text, &file); err != nil {
 		return nil, err
 	}
 	specs := append(file.Stores, file.Gateways...)
@@ -52,7 +53,7 @@ func (s Spec) placed() placement.Node {
 }
 
 // newNode makes a node's keys and configuration.
-func (n *Network) newNode(s Spec) (*Node, error) {
+func (n *Network) newNode(s Spec) (*nodefolder.Node, error) {
 	node, err := n.configure(s)
 	if err != nil {
 		return nil, err
@@ -60,19 +61,19 @@ func (n *Network) newNode(s Spec) (*Node, error) {
 	if node.Identity, err = n.Root.Certify(s.Name, s.Role); err != nil {
 		return nil, err
 	}
-	return node, node.check()
+	return node, node.Validate()
 }
 
 // configure makes all of a node but its identity.
-func (n *Network) configure(s Spec) (*Node, error) {
-	if err := checkAddress("address", s.Address); err != nil {
+func (n *Network) configure(s Spec) (*nodefolder.Node, error) {
+	if err := nodefolder.CheckAddress("address", s.Address); err != nil {
 		return nil, err
 	}
 	if host, _, _ := net.SplitHostPort(s.Address); host == "" || net.ParseIP(host).IsUnspecified() {
 		return nil, fmt.Errorf("address: other nodes cannot dial %q; name the host", s.Address)
 	}
-	node := &Node{Config: Config{
-		Format: Format, Network: n.Name(), Node: s.Name, Role: s.Role,
+	node := &nodefolder.Node{Config: nodefolder.Config{
+		Format: nodefolder.Format, Network: n.Name(), Node: s.Name, Role: s.Role,
 		Listen: s.Address, Link: s.Link, Data: s.Data, Partners: s.Partners,
 	}}
 	if s.Role == trust.RoleStore {

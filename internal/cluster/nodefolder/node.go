@@ -1,4 +1,5 @@
-package admin
+// Package nodefolder reads and writes the folder that a store or gateway starts from: its node.toml, its keys and its first documents.
+package nodefolder
 
 import (
 	"crypto/tls"
@@ -20,10 +21,10 @@ import (
 
 // The files of a node's folder.
 const (
-	configFile    = "node.toml"
+	ConfigFile    = "node.toml"
 	nodeKeyFile   = "node.key" // the private key and then its proof, so that both change at once
-	documentsFile = "documents"
-	replacesFile  = "replaces" // Node.replaces, one to a line
+	DocumentsFile = "documents"
+	ReplacesFile  = "replaces" // Node.Replaces, one to a line
 	apiCertFile   = "api.pem"
 	apiKeyFile    = "api.key"
 )
@@ -35,15 +36,16 @@ type Node struct {
 	Documents   []metadata.Document // the first ones; the rest come from peers
 	Certificate *trust.Certificate  // of the public API; nil for plain HTTP on loopback
 
-	replaces []string // the IDs of the keys that the node had when Rekey made this one
+	Replaces []string // the IDs of the keys that the node had when Rekey made this one
 }
 
-func (n *Node) check() error {
+// Validate says what is wrong with the configuration, or with the keys for it.
+func (n *Node) Validate() error {
 	if err := n.Check(); err != nil {
 		return err
 	}
 	if id := n.Identity; id.Network != n.Network || id.Node != n.Node || id.Role != n.Role {
-		return fmt.Errorf("the key is that of the %s %s of %s, which %s does not describe", id.Role, id.Node, id.Network, configFile)
+		return fmt.Errorf("the key is that of the %s %s of %s, which %s does not describe", id.Role, id.Node, id.Network, ConfigFile)
 	}
 	if n.API != "" && n.Certificate == nil && !isLoopback(n.API) {
 		return fmt.Errorf("the API at %s would send tokens in the clear: only a loopback address may go without https", n.API)
@@ -81,60 +83,61 @@ func LoadNode(folder string) (*Node, error) {
 }
 
 func loadNode(folder string) (*Node, error) {
-	files, err := readFiles(folder, configFile, nodeKeyFile, documentsFile)
+	files, err := ReadFiles(folder, ConfigFile, nodeKeyFile, DocumentsFile)
 	if err != nil {
 		return nil, err
 	}
-	n := &Node{Documents: trust.Split(files[documentsFile])}
-	if n.Config, err = ParseConfig(files[configFile]); err != nil {
-		return nil, fmt.Errorf("%s: %w", configFile, err)
+	n := &Node{Documents: trust.Split(files[DocumentsFile])}
+	if n.Config, err = ParseConfig(files[ConfigFile]); err != nil {
+		return nil, fmt.Errorf("%s: %w", ConfigFile, err)
 	}
 	_, proof := pem.Decode(files[nodeKeyFile])
 	if n.Identity, err = trust.LoadIdentity(files[nodeKeyFile], trust.Split(proof)); err != nil {
 		return nil, fmt.Errorf("%s: %w", nodeKeyFile, err)
 	}
-	replaces, _ := os.ReadFile(filepath.Join(folder, replacesFile)) // without it, Retire refuses
-	n.replaces = append(n.replaces, strings.Fields(string(replaces))...)
+	replaces, _ := os.ReadFile(filepath.Join(folder, ReplacesFile)) // without it, Retire refuses
+	n.Replaces = append(n.Replaces, strings.Fields(string(replaces))...)
 	if _, err := os.Stat(filepath.Join(folder, apiCertFile)); !errors.Is(err, fs.ErrNotExist) {
-		if files, err = readFiles(folder, apiCertFile, apiKeyFile); err != nil {
+		if files, err = ReadFiles(folder, apiCertFile, apiKeyFile); err != nil {
 			return nil, err
 		}
 		n.Certificate = &trust.Certificate{Public: files[apiCertFile], Private: files[apiKeyFile]}
 	}
-	return n, n.check()
+	return n, n.Validate()
 }
 
 // Save writes the node's folder.
 func (n *Node) Save(folder string) error {
-	if err := n.saveKeys(folder); err != nil {
+	if err := n.SaveKeys(folder); err != nil {
 		return err
 	}
-	return n.saveDocuments(folder)
+	return n.SaveDocuments(folder)
 }
 
-func (n *Node) saveDocuments(folder string) error {
-	return writeFiles(folder, file{documentsFile, trust.Join(n.Documents)})
+// SaveDocuments writes only the documents.
+func (n *Node) SaveDocuments(folder string) error {
+	return WriteFiles(folder, File{Name: DocumentsFile, Bytes: trust.Join(n.Documents)})
 }
 
-// saveKeys writes all but the documents. It leaves alone a node.toml that already says
+// SaveKeys writes all but the documents. It leaves alone a node.toml that already says
 // the same, which keeps an operator's comments.
-func (n *Node) saveKeys(folder string) error {
-	if err := n.check(); err != nil {
+func (n *Node) SaveKeys(folder string) error {
+	if err := n.Validate(); err != nil {
 		return fmt.Errorf("node %s: %w", n.Node, err)
 	}
-	files := []file{{nodeKeyFile, append(n.Identity.PrivatePEM(), trust.Join(n.Identity.Proof.Documents)...)}}
+	files := []File{{nodeKeyFile, append(n.Identity.PrivatePEM(), trust.Join(n.Identity.Proof.Documents)...)}}
 	// It follows the key, or it would have the old key spared and a newer one retired.
-	if len(n.replaces) > 0 {
-		files = append(files, file{replacesFile, []byte(strings.Join(n.replaces, "\n") + "\n")})
+	if len(n.Replaces) > 0 {
+		files = append(files, File{Name: ReplacesFile, Bytes: []byte(strings.Join(n.Replaces, "\n") + "\n")})
 	}
 	if n.Certificate != nil {
-		files = append(files, file{apiKeyFile, n.Certificate.Private}, file{apiCertFile, n.Certificate.Public})
+		files = append(files, File{Name: apiKeyFile, Bytes: n.Certificate.Private}, File{Name: apiCertFile, Bytes: n.Certificate.Public})
 	}
-	text, _ := host.ReadFile(host.Dir(folder), configFile) // a missing file differs like any other
+	text, _ := host.ReadFile(host.Dir(folder), ConfigFile) // a missing file differs like any other
 	if old, err := ParseConfig(text); err != nil || !reflect.DeepEqual(old, n.Config) {
 		if text, err = toml.Marshal(n.Config); err != nil {
 			return err
 		}
 	}
-	return writeFiles(folder, append(files, file{configFile, text})...)
+	return WriteFiles(folder, append(files, File{Name: ConfigFile, Bytes: text})...)
 }

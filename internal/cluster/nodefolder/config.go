@@ -1,4 +1,4 @@
-package admin
+package nodefolder
 
 import (
 	"bytes"
@@ -43,14 +43,14 @@ type Partner struct {
 
 // ParseConfig reads a node.toml.
 func ParseConfig(text []byte) (c Config, err error) {
-	if err := decodeTOML(text, &c); err != nil {
+	if err := DecodeTOML(text, &c); err != nil {
 		return c, err
 	}
 	return c, c.Check()
 }
 
-// decodeTOML refuses unknown keys, which are nearly always misspellings.
-func decodeTOML(text []byte, into any) error {
+// DecodeTOML refuses unknown keys, which are nearly always misspellings.
+func DecodeTOML(text []byte, into any) error {
 	err := toml.NewDecoder(bytes.NewReader(bytes.TrimPrefix(text, []byte("\uFEFF")))).DisallowUnknownFields().Decode(into)
 	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
 		line, _ := unknown.Errors[0].Position()
@@ -81,22 +81,23 @@ func (c *Config) Check() error {
 	case c.Debug != "" && !isLoopback(c.Debug):
 		return fmt.Errorf("debug: %q is not a loopback address", c.Debug)
 	}
-	problems := []error{checkAddress("listen", c.Listen)}
+	problems := []error{CheckAddress("listen", c.Listen)}
 	for _, optional := range [][2]string{{"api", c.API}, {"link", c.Link}, {"debug", c.Debug}} {
 		if optional[1] != "" {
-			problems = append(problems, checkAddress(optional[0], optional[1]))
+			problems = append(problems, CheckAddress(optional[0], optional[1]))
 		}
 	}
 	for _, seed := range c.Seeds {
-		problems = append(problems, checkAddress("seeds", seed))
+		problems = append(problems, CheckAddress("seeds", seed))
 	}
 	for _, p := range c.Partners {
-		problems = append(problems, trust.CheckName(p.Network), checkAddress("partner "+p.Network, p.Address))
+		problems = append(problems, trust.CheckName(p.Network), CheckAddress("partner "+p.Network, p.Address))
 	}
 	return errors.Join(problems...)
 }
 
-func checkAddress(key, address string) error {
+// CheckAddress refuses an address that is not HOST:PORT, naming the key that gave it.
+func CheckAddress(key, address string) error {
 	_, port, err := net.SplitHostPort(address)
 	if n, _ := strconv.Atoi(port); err != nil || n < 1 || n > 65535 {
 		return fmt.Errorf("%s: %.100q is not HOST:PORT", key, address)

@@ -1,0 +1,42 @@
+package apitypes
+
+// SecretPrefix starts a webhook's secret.
+const SecretPrefix = "whsec_"
+
+// A Webhook is where a network sends news of escalated facts.
+type Webhook struct {
+	Name         string `json:"name"`
+	URL          string `json:"url" doc:"https, or http to a loopback address."`
+	Secret       string `json:"secret" doc:"whsec_ and then 24 to 64 random bytes in base64. It signs messages, and is never shown again."`
+	EverySeconds int    `json:"every_seconds,omitempty" doc:"The least time between messages. The default is 30."`
+	HomeOnly     bool   `json:"home_only,omitempty" doc:"Name cases that rest on home-only reports too. The receiver must then be inside this network."`
+	Nonce        string `json:"nonce,omitempty" doc:"Any fresh text. A call that is repeated with it, however late, takes effect once."`
+}
+
+// A WebhookName names a webhook to remove.
+type WebhookName struct {
+	Name  string `json:"name"`
+	Nonce string `json:"nonce,omitempty" doc:"As in a webhook."`
+}
+
+// A WebhookState is a webhook without its secret, and how sending is going.
+type WebhookState struct {
+	Name         string          `json:"name"`
+	URL          string          `json:"url"`
+	EverySeconds int             `json:"every_seconds"`
+	HomeOnly     bool            `json:"home_only,omitempty"`
+	Senders      []WebhookSender `json:"senders" doc:"The stores that may send. The first in good health does."`
+}
+
+// A WebhookSender is one store's account of one webhook.
+type WebhookSender struct {
+	Store          string `json:"store"`
+	Sent           uint64 `json:"sent" doc:"Messages delivered by any store, when this one last had the turn."`
+	FailingSeconds int    `json:"failing_seconds,omitempty"`
+	Error          string `json:"error,omitempty"`
+}
+
+// Webhooks is a network's webhooks, by name.
+type Webhooks struct {
+	Webhooks []WebhookState `json:"webhooks"`
+}
