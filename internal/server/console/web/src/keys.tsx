@@ -1,10 +1,10 @@
 import { useLayoutEffect } from "preact/hooks";
 import { closeDialog, Dialog } from "./dialog";
+import { pages } from "./pages";
 
 const shortcuts = [
   ["/", "Search"],
   ["j k", "Next and previous row; Enter opens it"],
-  ["p c t", "Picture, contested queue, treaty"],
   ["r", "Rule on the fact that is open"],
   ["← → + −", "Move the map, while it has focus"],
   ["?", "This list"],
@@ -41,6 +41,7 @@ export function Help({ closed }: { closed: () => void }) {
   return (
     <Dialog title="Keyboard" closed={closed}>
       <dl class="roles">
+        {pages.map(({ link }) => link && <><dt><kbd>{link[1]}</kbd></dt><dd>{link[0]}</dd></>)}
         {shortcuts.map(([keys, what]) => <><dt>{keys.split(" ").map((k) => <kbd key={k}>{k}</kbd>)}</dt><dd>{what}</dd></>)}
       </dl>
       <footer>

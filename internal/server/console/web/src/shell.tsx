@@ -3,16 +3,11 @@ import { Banner } from "./banner";
 import { count } from "./format";
 import { Help, useShortcuts } from "./keys";
 import { Name } from "./marks";
-import { Picture } from "./picture";
-import { Queue } from "./queue";
+import { pageNamed, pages } from "./pages";
 import { adjust, href, useRoute, type Route } from "./route";
 import { SituationContext, useLiveSituation } from "./situation";
 import { toggleTheme } from "./theme";
-import { Treaty } from "./treaty";
 import type { Member } from "./types";
-import { Why } from "./why/page";
-
-const pages = [["", "Picture", "p"], ["contested", "Contested", "c"], ["treaty", "Treaty", "t"]] as const;
 
 /** The frame around every page of someone who has signed in. */
 export function Shell({ me, signOut }: { me: Member; signOut: () => void }) {
@@ -22,7 +17,8 @@ export function Shell({ me, signOut }: { me: Member; signOut: () => void }) {
   const [help, setHelp] = useState(false);
   const main = useRef<HTMLElement>(null);
   const { contested, twins_unread: uncounted } = situation.overview.data ?? {};
-  const title = params.thing ?? pages.find(([name]) => name === page)?.[1] ?? "Picture";
+  const { View, link } = pageNamed(page);
+  const title = params.thing ?? link?.[0] ?? page;
   useShortcuts();
   useEffect(() => {
     document.title = `${title} · ${me.network} · Entente`;
@@ -35,9 +31,9 @@ export function Shell({ me, signOut }: { me: Member; signOut: () => void }) {
       <header class="top">
         <a class="brand" href={href("")}><img src="/console/icon.svg" alt="Entente" /><b>{me.network}</b></a>
         <nav aria-label="Pages">
-          {pages.map(([name, label, key]) => (
-            <a key={name} href={href(name)} data-key={key} aria-current={name === page ? "page" : undefined}>
-              {label}{name === "contested" && (!!contested || uncounted) && <span class="badge">{uncounted ? "counting…" : count(contested ?? 0)}</span>}
+          {pages.map(({ name, link }) => link && (
+            <a key={name} href={href(name)} data-key={link[1]} aria-current={name === page ? "page" : undefined}>
+              {link[0]}{name === "contested" && (!!contested || uncounted) && <span class="badge">{uncounted ? "counting…" : count(contested ?? 0)}</span>}
             </a>
           ))}
         </nav>
@@ -51,10 +47,7 @@ export function Shell({ me, signOut }: { me: Member; signOut: () => void }) {
       </header>
       <Banner />
       <main ref={main} tabIndex={-1}>
-        {page === "why" ? <Why key={params.thing} params={params} />
-          : page === "contested" ? <Queue params={params} />
-          : page === "treaty" ? <Treaty />
-          : <Picture params={params} />}
+        <View key={params.thing} params={params} />
       </main>
       {help && <Help closed={() => setHelp(false)} />}
     </SituationContext.Provider>
@@ -65,7 +58,7 @@ export function Shell({ me, signOut }: { me: Member; signOut: () => void }) {
 function Search({ route: { page, params } }: { route: Route }) {
   const input = useRef<HTMLInputElement>(null);
   const timer = useRef<number | undefined>(undefined);
-  const listing = page === "" || page === "contested";
+  const listing = pageNamed(page).searched;
   useLayoutEffect(() => {
     if (input.current && timer.current === undefined) input.current.value = params.text ?? "";
   }, [page, params.text]);

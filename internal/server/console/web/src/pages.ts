@@ -1,0 +1,28 @@
+import type { ComponentType } from "preact";
+import { Picture } from "./picture";
+import { Queue } from "./queue";
+import type { Route } from "./route";
+import { Treaty } from "./treaty";
+import { Why } from "./why/page";
+
+/** A page of the console, at the address `#/NAME`. */
+export type Page = {
+  name: string;
+  View: ComponentType<{ params: Route["params"] }>;
+  /** Its link in the top bar, and the key that follows the link. A page with none is reached from other pages. */
+  link?: [label: string, key: string];
+  /** The search box narrows it, through the parameter `text`. */
+  searched?: boolean;
+};
+
+const picture: Page = { name: "", View: Picture, link: ["Picture", "p"], searched: true };
+
+/** Every page, in the order of the top bar. */
+export const pages: Page[] = [
+  picture,
+  { name: "contested", View: Queue, link: ["Contested", "c"], searched: true },
+  { name: "treaty", View: Treaty, link: ["Treaty", "t"] },
+  { name: "why", View: Why },
+];
+
+export const pageNamed = (name: string) => pages.find((page) => page.name === name) ?? picture;
