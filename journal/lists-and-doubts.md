@@ -31,8 +31,8 @@ The importer reads only its issuer's lists. A value is reported once, at the tim
 | From one to the other | 638 | 34% |
 | **At its own, with a doubt at its list's** | 0 | 51% |
 
-Nothing tells such a row from one that is new, since a blank row leaves no record, and a partner's list may not have crossed. So every row that is reported after the feed's first file gets the doubt.
-The price is that an old survey which joins a feed contests a crew's later word. The all-clear gets none: at worst its fact stays too cautious. Nor does a row with a later time in a file that has no time, or each hourly log of a gauge would queue against the live one.
+Nothing tells such a row from one that is new, since a blank row leaves no record, and a partner's list may not have crossed. So every row gets the doubt. The feed's first file was spared at first, for the sake of old surveys, but its rows change under their times like any others: a closure typed in yesterday lost, unqueued, to a crew's all-clear of the day before.
+The price is that an old survey which joins a feed contests a crew's later word, unless its list is dated as old as it is. The all-clear gets none: at worst its fact stays too cautious. Nor does a row with a later time in a file that has no time, or each hourly log of a gauge would queue against the live one.
 
 **Confirmations.** The plan was to keep a warning's weight. But a weighted one supersedes the report that a ruling named, and an own feed had no free bit to mark it with: stored reports have a hash there.
 With doubts alone the first report stays, and a ruling covers what confirms it. A confirmed closure beside an older all-clear is now contested, where it was settled. A partner on the release before reads the doubt as
@@ -63,7 +63,13 @@ unreadable, so it shows that all-clear, queued.
 That costs one record for each lifting, and two more passes over a file that has any. A snapshot's first load lifts nearly every cell, as silence says that the thing has gone.
 
 **Ids that move.** A known id on the place or name that another has left is refused. To doubt the facts would leave the closure drawn in the wrong place. A new id on a vacated place is only counted, since lists of road events have those all day.
-The distances, 25 m and 1 km, are judgement. A list with neither places nor a `name` cannot show it.
+The distances, 25 m and 1 km, are judgement.
+
+**Ids that move, in a list with neither places nor names.** No importer can tell that from a change. Let the feed hold `A closed, B open`, and the next file say `A open, B closed`.
+In one world the two things kept their ids, and one opened as the other closed. In another nothing changed, and they swapped ids. The files, the mapping and all that the network holds are the same bytes in both,
+so any importer does the same in both. To refuse or queue would be to do so for every reopening in such a list, though nobody contradicts it.
+What a file can show is that its ids are of the kind that exports give out afresh: they count its rows. Such a file is refused if it would lift any caution from a thing with no mark, and some other thing differs too, until the mapping says that the ids last.
+To refuse only when the number of rows changes, or a lifted value turns up under another id, would spare some honest lists, but lets through a deletion beside an insertion.
 
 ## What still looks beyond the feed
 

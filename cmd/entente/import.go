@@ -96,6 +96,8 @@ func (c *importCmd) run(ctx context.Context, out io.Writer) (err error) {
 		return fmt.Errorf("%s: %w, and nothing was reported; if it has been renamed, mend the mapping, or if they have ended, give --replace", file.Name, err)
 	case errors.Is(err, fileimport.ErrLostZeros):
 		return fmt.Errorf("%s: %w, so nothing was reported; save the ids as text, or if they are other things, give --replace", file.Name, err)
+	case errors.Is(err, fileimport.ErrRowNumbers):
+		return fmt.Errorf("%s: %w, so nothing was reported; if an id is never given to another thing, set lasting = true under [thing], or give --replace this once", file.Name, err)
 	case errors.Is(err, fileimport.ErrRenumbered):
 		return fmt.Errorf("%s: %w, so nothing was reported; take the id from a column that lasts, or if the things have truly moved, give --replace", file.Name, err)
 	case errors.Is(err, fileimport.ErrUnordered) && file.Own:

@@ -91,10 +91,10 @@ func (d *decision) confirm() {
 	}
 }
 
-// doubtItsTime covers a row that has changed while its time was left alone. That may be so of any that follows
-// another file, since the last may have had it blank, or not have crossed. Only a file with no time is taken at its rows' word.
+// doubtItsTime covers a row that has changed while its time was left alone. That may be so of any row,
+// except one whose time has moved on, in a file that has no time of its own.
 func (d *decision) doubtItsTime(sighted bool) {
-	if d.timed && d.holdsUntil(d.line.follows && (!sighted || !d.pass.list.At.IsZero())).Sub(d.ObservedAt) > d.rule.Window {
+	if d.timed && d.holdsUntil(!sighted || !d.pass.list.At.IsZero()).Sub(d.ObservedAt) > d.rule.Window {
 		d.doubt(d.value)
 		d.more[len(d.more)-1].Outcome = Confirmed
 	}

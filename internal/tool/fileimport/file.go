@@ -66,6 +66,7 @@ type File struct {
 	totals  totals
 	ending  []statement // those that Unended may have given
 
+	numbering numbering
 	made      making
 	showed    map[int]*intake.Reference // by row: see mapping.Reading
 	unordered rowSet                    // likewise
@@ -220,6 +221,7 @@ func (f *File) readOwn(r *mapping.Reading, row *table.Row) error {
 }
 
 func (f *File) keep(row int, r *mapping.Reading) error {
+	f.numbering.add(r.ID)
 	if r.Unlisted {
 		f.Unlisted++
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/paulmach/orb"
@@ -16,6 +17,10 @@ import (
 // ErrRenumbered means that ids of a file have taken over the places or names of others, so that what crews have reported under them
 // would move to other things. Nothing of it is sent. Options.Replace answers it.
 var ErrRenumbered = errors.New("its ids seem to have moved to other things")
+
+// ErrRowNumbers means that a file would lift caution from a thing which only its row's number identifies.
+// Nothing of it is sent. Options.Replace answers it, as does a mapping whose ids are lasting.
+var ErrRowNumbers = errors.New("its ids only count its rows, with no place or name to show that they mean the same things as before")
 
 // A thing that is put right moves a few metres, and seldom a kilometre.
 const nearMetres, farMetres = 25, 1000
@@ -41,11 +46,50 @@ type move struct {
 type moves struct {
 	left map[mark]move
 	came []move
+
+	unproven  string // the first thing that is known only by a row number, and whose caution would be lifted
+	differing int    // how many things are new, changed or gone: what moves from one id turns up at another
+}
+
+// A numbering finds out whether a file's ids just count its rows, in any order. Each export may give such ids out afresh.
+type numbering struct {
+	seen        rowSet
+	count, last int
+	broken      bool
+}
+
+const maxRowNumber = 1 << 27
+
+func (n *numbering) add(id string) {
+	if n.broken {
+		return
+	}
+	i, err := strconv.Atoi(id)
+	if n.broken = err != nil || i < 0 || i > maxRowNumber || strconv.Itoa(i) != id || n.seen.has(i); !n.broken {
+		n.seen.add(i)
+		n.count, n.last = n.count+1, max(n.last, i)
+	}
+}
+
+// countsRows reports whether the ids run from 0, 1 or, as under a sheet's header, 2, with no more gaps than there are unread rows.
+func (n *numbering) countsRows(unread int) bool {
+	first := 2
+	for i := range 2 {
+		if n.seen.has(i) {
+			first = min(first, i)
+		}
+	}
+	return !n.broken && n.last-first < n.count+unread
 }
 
 func (m *moves) find(p *pass, statements []*statement) {
 	places, names := map[string]orb.Point{}, map[string]string{} // the feed's, of things that it still lists
+	listed, counted := map[string]bool{}, !p.mapping.LastingIDs && p.numbering.countsRows(p.Problems.Count())
+	p.unmarked = map[string]bool{}
 	for key, h := range p.facts {
+		if counted && len(h.Standing) > 0 {
+			listed[key.Thing] = true
+		}
 		for _, l := range h.Standing {
 			if at, placed := p.points[key.Thing]; placed && !seq(l.Seq).gone() {
 				places[key.Thing] = at
@@ -69,6 +113,9 @@ func (m *moves) find(p *pass, statements []*statement) {
 			if s.Attribute == "name" {
 				name = s.Value.Text
 			}
+		}
+		if _, placed := places[thing]; listed[thing] && (name == "" || names[thing] == "") && (location == nil || !placed) {
+			p.unmarked[thing] = true
 		}
 		if was, known := names[thing]; name != "" && name != was {
 			shift(thing, mark{name: was}, mark{name: name}, known, false)
@@ -107,6 +154,9 @@ func (m *moves) judge(vouched bool) (int, error) {
 	}
 	if len(taken) > 0 && len(taken) >= wandered && !vouched {
 		return 0, taken[0]
+	}
+	if m.unproven != "" && m.differing > 1 && !vouched {
+		return 0, fmt.Errorf("%w, and it is less cautious about %.80q", ErrRowNumbers, m.unproven)
 	}
 	return len(moved), nil
 }

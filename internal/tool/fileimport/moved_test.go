@@ -61,3 +61,42 @@ func TestAListWhoseIDsHaveMovedIsRefused(t *testing.T) {
 	}
 	newRoom(t).tell(t, stories)
 }
+
+func TestIDsThatOnlyCountTheRowsLiftNothing(t *testing.T) {
+	t.Parallel()
+	stories := map[string]func(feed){}
+	lasting := []string{`id = "id"`, "id = 'id'\nlasting = true"}
+	named := []string{`note = "note"`, "", `type = "count"`, "type = 'count'\n[[attribute]]\nname = 'name'\ncolumn = 'note'\ntype = 'text'"}
+	const first = "1,open 2,closed,,,Gym 3,open"
+	for name, c := range map[string]struct {
+		edits   []string
+		next    string
+		refused bool
+	}{
+		"a row deleted":          {nil, "1,closed 2,open", true},
+		"a row inserted":         {nil, "1,open 2,open 3,closed 4,open", true},
+		"swapped, then sorted":   {nil, "3,open 2,open 1,closed", true},
+		"a part numbered afresh": {partial, "1,closed 2,open", true},
+		"its name is left out":   {named, "1,closed 2,open 3,open", true},
+		"a gap stays":            {nil, "2,open 5,closed", false},
+		"they are said to last":  {lasting, "1,closed 2,open 3,open", false},
+		"its name stays":         {named, "1,closed 2,open,,,Gym 3,open", false},
+		"nothing else differs":   {nil, "1,open 2,open 3,open", false},
+		"only caution is added":  {nil, "1,closed 2,closed 3,open 4,open", false},
+	} {
+		stories[name] = func(f feed) {
+			f = f.with(c.edits...)
+			f.unvouched = true
+			f.load(f.day, monday, strings.Fields(first)...)
+			if c.refused {
+				f.fails(fileimport.ErrRowNumbers, f.night, tuesday, strings.Fields(c.next)...)
+				f.shows("1,open,-", "2,closed,-")
+				f.unvouched = false
+			}
+			if f.load(f.night, tuesday, strings.Fields(c.next)...); strings.Contains(c.next, "2,open") {
+				f.shows("2,open,-")
+			}
+		}
+	}
+	newRoom(t).tell(t, stories)
+}

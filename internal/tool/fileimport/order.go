@@ -23,13 +23,12 @@ type line struct {
 	behind    bool // a newer list may have confirmed any value, and left no report of that
 	unordered bool // and so may one that is not known to be older
 	traced    bool // the feed already shows that a list of this time has been loaded
-	follows   bool // another file has been loaded
 }
 
 func (l line) inDoubt() bool { return l.behind || l.unordered }
 
 func (l line) join(m line) line {
-	return line{l.late || m.late, l.behind || m.behind, l.unordered || m.unordered, l.traced || m.traced, l.follows || m.follows}
+	return line{l.late || m.late, l.behind || m.behind, l.unordered || m.unordered, l.traced || m.traced}
 }
 
 // atOnce is how soon after a list of now the next may leave no trace of its own.

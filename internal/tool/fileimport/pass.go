@@ -18,6 +18,8 @@ type pass struct {
 	recollection
 	take    func(context.Context, *Report) error // is given each report
 	summary Summary
+
+	unmarked map[string]bool // the feed's things that the file knows only by a row number
 }
 
 func compareKeys(a, b answer.Key) int {

@@ -53,7 +53,7 @@ type comparison struct {
 // Send reports, as a source, what the file changes. It leaves out wrong rows, and
 // if there are any it takes no thing to have gone. After an error some of the
 // file may have been saved, and sending it again adds only the rest. After
-// ErrCutShort, ErrOtherList, ErrNoColumn, ErrLostZeros or ErrRenumbered none has been.
+// ErrCutShort, ErrOtherList, ErrNoColumn, ErrLostZeros, ErrRenumbered or ErrRowNumbers none has been.
 func (f *File) Send(ctx context.Context, source *client.Client) (Summary, error) {
 	c, s, err := f.compare(ctx, source)
 	if err != nil || c.line.late {

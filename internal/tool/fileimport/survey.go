@@ -104,7 +104,7 @@ func (c *comparison) survey(ctx context.Context) (s *survey, err error) {
 		})
 		assumed := c.line
 		c.line = c.line.join(s.line)
-		if assumed.traced, assumed.follows = c.line.traced, c.line.follows; err != nil || c.line == assumed || c.line.late {
+		if assumed.traced = c.line.traced; err != nil || c.line == assumed || c.line.late {
 			// In a file with no time each row is a list to itself, so one that is held casts no doubt on the others.
 			c.refusing = s.Held > 0 && !c.list.At.IsZero()
 			return s, err
@@ -129,7 +129,6 @@ func (s *survey) compare(p *pass, statements []*statement) map[string]bool {
 		for i := range h.Standing {
 			l := &h.Standing[i]
 			uncited := l.List.At.IsZero()
-			s.line.follows = s.line.follows || l.List.File != p.Digest
 			if uncited && !l.Weak && (p.mapping.Snapshot || !p.mapping.TimesRows()) {
 				p.lists[p.listOf(l)] = true
 			}
@@ -144,7 +143,7 @@ func (s *survey) compare(p *pass, statements []*statement) map[string]bool {
 		}
 	}
 	for list := range p.lists {
-		if s.line.follows = s.line.follows || list.File != p.Digest; list.Whole {
+		if list.Whole {
 			s.wholeAt = latest(s.wholeAt, list.At)
 		}
 		if !p.Own && !p.list.At.IsZero() {
@@ -175,7 +174,7 @@ func (s *survey) compare(p *pass, statements []*statement) map[string]bool {
 
 // watch returns what takes in a share's reports.
 func (s *survey) watch(p *pass, statements []*statement, mine map[string]bool) func(context.Context, *Report) error {
-	var previous string
+	var previous, differs string
 	return func(_ context.Context, r *Report) error {
 		s.mu.Lock()
 		defer s.mu.Unlock()
@@ -183,6 +182,13 @@ func (s *survey) watch(p *pass, statements []*statement, mine map[string]bool) f
 			s.last = r.key()
 		}
 		s.lifts = s.lifts || (r.liftsHere || r.liftsAbroad) && !p.Own && !p.list.At.IsZero()
+		if r.isListing() && r.Outcome != Restated && r.Thing != differs {
+			differs = r.Thing
+			s.moves.differing++
+		}
+		if (r.liftsHere || r.liftsAbroad) && p.unmarked[r.Thing] {
+			s.moves.unproven = min(cmp.Or(s.moves.unproven, r.Thing), r.Thing)
+		}
 		if r.Outcome == Changed && r.milder && p.mapping.Lacks(p.about.Absent, r.Attribute) {
 			s.dropped = max(s.dropped, r.Attribute)
 		}

@@ -156,10 +156,19 @@ var untouched = map[string]func(f feed){
 		f.load(f.day, thursday, "A,closed,40,"+monday)
 		f.isNotOpen()
 	},
-	"an old survey keeps its age in the feed's first list": func(f feed) {
+	"a row of the feed's first file may have changed under its time": func(f feed) {
+		f = f.with(partial...).with(timedRows...)
+		for _, asOf := range []string{thursday, fileimport.Now, ""} {
+			f = f.elsewhere()
+			f.saw(f.night, "open", 25)
+			f.load(f.day, asOf, "A,closed,0,"+ago(900))
+			f.shows("A,closed?,0")
+		}
+	},
+	"an old survey keeps its age if its list is as old": func(f feed) {
 		f = f.with(partial...).with(timedRows...)
 		f.saw(f.night, "open", 25)
-		f.load(f.day, thursday, "A,closed,0,"+ago(900))
+		f.load(f.day, ago(900), "A,closed,0,"+ago(900))
 		f.shows("A,open,0")
 	},
 	"in a later one it may have been typed into a blank row": func(f feed) {

@@ -39,6 +39,8 @@ type Mapping struct {
 	File     table.Options
 	Shape    table.Shape
 
+	LastingIDs bool // no id is ever given to another thing, even if the ids look like row numbers
+
 	prefix    string
 	id        []int // columns, as are the other ints
 	idPattern *regexp.Regexp
@@ -74,7 +76,7 @@ func read(top tomlfile.Setting, folder string) *Mapping {
 	m := &Mapping{Feed: name(top.Get("feed"), intake.MaxName/2), HomeOnly: top.Get("home_only").Flag()}
 	m.readIssuer(top.Get("issuer"))
 	m.Snapshot = top.Get("missing").Choice("unchanged", "gone") == 1
-	m.readThing(top.Get("thing").Table("prefix", "id", "pattern", "crosswalk"), folder)
+	m.readThing(top.Get("thing").Table("prefix", "id", "lasting", "pattern", "crosswalk"), folder)
 	m.readTime(top.Get("time").Table("zone", "accuracy", "column", "field", "dates"))
 	if s := top.Get("file"); s.Present() {
 		m.readFile(s.Table("rows", "sheet", "encoding", "decimal", "quote", "blank"))
@@ -136,7 +138,7 @@ func (m *Mapping) readIssuer(s tomlfile.Setting) {
 }
 
 func (m *Mapping) readThing(s tomlfile.Setting, folder string) {
-	m.prefix = optional(s.Get("prefix"))
+	m.prefix, m.LastingIDs = optional(s.Get("prefix")), s.Get("lasting").Flag()
 	ids := []tomlfile.Setting{s.Get("id")}
 	if _, several := ids[0].Value.([]any); several {
 		ids = ids[0].List(1, 10)

@@ -22,6 +22,7 @@ type Reading struct {
 	// Observations have no seq or lineage yet. In a snapshot a blank cell is a
 	// withdrawal; elsewhere it is left out.
 	Observations []intake.Observation
+	ID           string // as the file has it
 	Original     string // the row's own id, if a crosswalk gave the thing another name
 	Unlisted     bool   // there is a crosswalk, and the id is not in it
 	Lapsed       bool   // it is outside its period, so some of its values are left out
@@ -57,6 +58,7 @@ func (m *Mapping) Read(r *Reading, cells []table.Cell, now time.Time) (err error
 		return err
 	}
 	o := intake.Observation{Thing: m.prefix + id, HomeOnly: m.HomeOnly}
+	r.ID = id
 	if shared, ok := m.crosswalk[id]; ok {
 		o.Thing, r.Original = shared, id
 	} else {
