@@ -45,8 +45,8 @@ func (s *Store) standDown() (withheld error) {
 			continue
 		}
 		var err error
-		for _, name := range l.now.Replicas(p) {
-			if err = s.standDownTo(rpc.At(s.Transport, name, l.address(name)), spans); err == nil {
+		for _, name := range l.Now.Replicas(p) {
+			if err = s.standDownTo(rpc.At(s.Transport, name, l.Address(name)), spans); err == nil {
 				break
 			}
 		}

@@ -30,7 +30,7 @@ func (s *Store) AtFormerAddress() bool {
 }
 
 func (s *Store) checkAddress(name, address string) error {
-	if now := s.layout().address(name); now != address && now != "" && address != "" {
+	if now := s.layout().Address(name); now != address && now != "" && address != "" {
 		return fmt.Errorf("%w: %s has been moved from %s to %s", rpc.ErrOutdated, name, address, now)
 	}
 	return nil
@@ -52,7 +52,7 @@ func (s *Store) checkEnds(ctx context.Context, from string) error {
 func (s *Store) runAddress() {
 	for handed := false; ; {
 		changed, wait := s.Board.Changed(), time.Hour
-		if to := s.layout().address(s.name); s.checkAddress(s.name, s.address()) != nil {
+		if to := s.layout().Address(s.name); s.checkAddress(s.name, s.address()) != nil {
 			there, err := s.whoRuns(s.name, to)
 			if err == nil && there.Life != s.life {
 				s.standing.forgetPeers()

@@ -36,12 +36,12 @@ func (s *Store) notePartnerFault(partner string, err error) {
 
 // peersDown returns the stores that share a partition with this one, and do not answer.
 func (s *Store) peersDown(l layout) []string {
-	held := partitionsWhere(func(p record.Partition) bool { return l.holds(s.name, p) })
+	held := partitionsWhere(func(p record.Partition) bool { return l.Holds(s.name, p) })
 	names := replicasOf(l, held)
 	for _, p := range s.unready(l) { // which may be waiting for the stores that it is leaving
-		names = append(names, slices.DeleteFunc(slices.Clone(l.holders(p)), func(name string) bool { return slices.Contains(names, name) })...)
+		names = append(names, slices.DeleteFunc(slices.Clone(l.Holders(p)), func(name string) bool { return slices.Contains(names, name) })...)
 	}
-	return slices.DeleteFunc(names, func(name string) bool { return !s.peer(name).dead() })
+	return slices.DeleteFunc(names, func(name string) bool { return !s.peer(name).Dead() })
 }
 
 // HasMajority reports whether, as far as this store knows, every partition has one.
@@ -52,7 +52,7 @@ func (s *Store) HasAnyMajority() bool {
 	l := s.layout()
 	stuck, _ := s.withoutMajority(l)
 	set := setOf(stuck)
-	return len(stuck) == 0 || slices.ContainsFunc(allPartitions(), func(p record.Partition) bool { return l.holds(s.name, p) && !set[p] })
+	return len(stuck) == 0 || slices.ContainsFunc(allPartitions(), func(p record.Partition) bool { return l.Holds(s.name, p) && !set[p] })
 }
 
 // withoutMajority returns the partitions that have none while some peers are down.
@@ -67,7 +67,7 @@ func (s *Store) withoutMajority(l layout) (stuck []record.Partition, down []stri
 			})) < majority(m.Replicas(p))
 		}
 		// One that is still to be copied needs a majority of the map that it is leaving too.
-		return lacks(l.now) || slices.ContainsFunc(l.before, lacks) && l.holds(s.name, p) && !s.ready(l, p)
+		return lacks(l.Now) || slices.ContainsFunc(l.Before, lacks) && l.Holds(s.name, p) && !s.ready(l, p)
 	}), down
 }
 
@@ -83,7 +83,7 @@ func (s *Store) majorityAlarms() map[string]string {
 
 // counts reports whether the peer is believed to count toward a partition's majority, if it is up.
 func (p *peer) counts(part record.Partition) bool {
-	if p.self() {
+	if p.Self() {
 		return len(p.store.standing.uncounted([]record.Partition{part})) == 0
 	}
 	p.mu.Lock()

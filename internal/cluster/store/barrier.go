@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"example.org/entente/internal/cluster/peers"
 	"example.org/entente/internal/format/block"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
@@ -34,7 +35,7 @@ func (s *Store) catchUp(ctx context.Context, l layout, parts []record.Partition,
 	}
 	groups := map[string][]record.Partition{}
 	for _, p := range parts {
-		key := strings.Join(slices.Sorted(slices.Values(l.now.Replicas(p))), " ")
+		key := strings.Join(slices.Sorted(slices.Values(l.Now.Replicas(p))), " ")
 		groups[key] = append(groups[key], p)
 	}
 	var g errgroup.Group
@@ -46,18 +47,18 @@ func (s *Store) catchUp(ctx context.Context, l layout, parts []record.Partition,
 
 // meetMajority is catchUp for partitions that have the same replicas.
 func (s *Store) meetMajority(ctx context.Context, l layout, parts []record.Partition, gaps *importGaps) error {
-	replicas := l.now.Replicas(parts[0])
+	replicas := l.Now.Replicas(parts[0])
 	need := majority(replicas)
 	var healthy, slow, doubtful []*peer
 	for _, name := range replicas {
 		switch p := s.peer(name); {
-		case p.self():
+		case p.Self():
 			need--
-		case !p.suspect() && p.lagging():
+		case !p.Suspect() && p.Lagging():
 			slow = append(slow, p)
-		case !p.suspect():
+		case !p.Suspect():
 			healthy = append(healthy, p)
-		case !p.stalled():
+		case !p.Stalled():
 			doubtful = append(doubtful, p)
 		}
 	}
@@ -66,12 +67,12 @@ func (s *Store) meetMajority(ctx context.Context, l layout, parts []record.Parti
 	why := errNoMajority
 	for pending := 0; need > 0; pending-- {
 		for ; pending < need && len(others) > 0; pending++ {
-			p, giveUp := others[0], (*peer).suspect
-			if others = others[1:]; len(others) == 0 || others[0].suspect() {
-				giveUp = (*peer).stalled
+			p, giveUp := others[0], (*peers.Peer).Suspect
+			if others = others[1:]; len(others) == 0 || others[0].Suspect() {
+				giveUp = (*peers.Peer).Stalled
 			}
 			meet := func() {
-				_, err := attend(ctx, p, giveUp, func(ctx context.Context) (struct{}, error) { return struct{}{}, s.meet(ctx, l, p, parts, gaps) })
+				_, err := peers.Attend(ctx, p.Peer, giveUp, func(ctx context.Context) (struct{}, error) { return struct{}{}, s.meet(ctx, l, p, parts, gaps) })
 				outcomes <- err
 			}
 			if need == 1 {
@@ -131,13 +132,13 @@ func (s *Store) meet(ctx context.Context, l layout, p *peer, parts []record.Part
 	if err := s.learnFrom(ctx, p, reply.Governance); err != nil {
 		return err
 	}
-	if reply.Map != l.id() {
-		s.catchUpMap(ctx, p.name)
-		return errOtherMap(p.name, reply.Map, l.id())
+	if reply.Map != l.ID() {
+		s.catchUpMap(ctx, p.Name)
+		return errOtherMap(p.Name, reply.Map, l.ID())
 	}
 	mine := setOf(parts)
 	if slices.ContainsFunc(reply.Uncounted, func(p record.Partition) bool { return mine[p] }) {
-		return errNotReady(p.name)
+		return errNotReady(p.Name)
 	}
 	gaps.note(p, m, mine)
 	return s.pull(ctx, l, p, slices.DeleteFunc(s.ledger.Lacks(reply.Offers...), func(span frontier.Span) bool { return !mine[span.Log.Partition] }))
@@ -159,7 +160,7 @@ func (s *Store) pull(ctx context.Context, l layout, p *peer, lacking []frontier.
 	if lacking = s.ledger.Lacks(lacking...); len(lacking) == 0 {
 		return nil
 	}
-	if err := s.fetch(ctx, p.endpoint(), lacking, func(blocks []block.Block) error {
+	if err := s.fetch(ctx, p.Endpoint(), lacking, func(blocks []block.Block) error {
 		if err := s.keepUnlessStuck(ctx, l, blocks); err != nil {
 			return fmt.Errorf("%s: %w: %w", s.name, errCannotKeep, err)
 		}

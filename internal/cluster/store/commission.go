@@ -70,7 +70,7 @@ func (im *importer) summarise() {
 	s, now := im.store, time.Now()
 	im.scheduler.Age(now)
 	backlogs := im.scheduler.Backlogs()
-	forecast := summarysync.Forecast{Stores: max(1, len(s.layout().now.Stores))}
+	forecast := summarysync.Forecast{Stores: max(1, len(s.layout().Now.Stores))}
 	var awaited summarysync.Tiers
 	for p := range im.shares {
 		forecast.Bytes, forecast.Urgent = forecast.Bytes+backlogs[p].All, forecast.Urgent+backlogs[p].Urgent

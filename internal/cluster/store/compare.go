@@ -101,7 +101,7 @@ func (s *Store) serveCompare(ctx context.Context, req compareRequest) (compareRe
 	}
 	// Every claim about this store is read before the frontier that must bear it out.
 	l, starting := s.layout(), !s.Informed() || s.standing.isDropping(parts)
-	reply := compareReply{Map: l.id(), Starting: starting, Uncounted: s.standing.uncounted(parts)}
+	reply := compareReply{Map: l.ID(), Starting: starting, Uncounted: s.standing.uncounted(parts)}
 	reply.Doubted, reply.Answer = s.doubted(), s.answer(req.Question)
 	losses := s.standing.lossCounts()
 	if req.Repair {

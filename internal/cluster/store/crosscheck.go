@@ -56,13 +56,13 @@ func (s *Store) runCrossChecks() {
 	var examined, rebuilt [record.Partitions]time.Time
 	for turn := 0; pause(s.ctx, every, nil); turn++ {
 		state, l := s.Board.State(), s.layout()
-		held := partitionsWhere(func(p record.Partition) bool { return l.holds(s.name, p) })
+		held := partitionsWhere(func(p record.Partition) bool { return l.Holds(s.name, p) })
 		peers := slices.DeleteFunc(replicasOf(l, held), func(name string) bool { return name == s.name })
 		if len(peers) > 0 {
 			peer := s.peer(peers[turn%len(peers)])
-			both := slices.DeleteFunc(held, func(p record.Partition) bool { return !l.holds(peer.name, p) })
+			both := slices.DeleteFunc(held, func(p record.Partition) bool { return !l.Holds(peer.Name, p) })
 			if s.checkPictures(peer, both, &rebuilt); len(state.Others()) > 0 {
-				s.crossCheck(peer.endpoint(), both, &examined)
+				s.crossCheck(peer.Endpoint(), both, &examined)
 			}
 		}
 		for _, partner := range state.Partners() {

@@ -115,8 +115,8 @@ func (s *Store) withhold(response any, parts []record.Partition) error {
 func (s *Store) LedShards() (shards []Shard) {
 	l := s.layout()
 	for _, p := range allPartitions() {
-		replicas := l.now.Replicas(p)
-		if first := slices.IndexFunc(replicas, func(name string) bool { return !s.peer(name).dead() }); s.ready(l, p) && first >= 0 && replicas[first] == s.name {
+		replicas := l.Now.Replicas(p)
+		if first := slices.IndexFunc(replicas, func(name string) bool { return !s.peer(name).Dead() }); s.ready(l, p) && first >= 0 && replicas[first] == s.name {
 			shards = append(shards, s.shard(p))
 		}
 	}

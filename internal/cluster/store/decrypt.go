@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"example.org/entente/internal/cluster/peers"
 	"example.org/entente/internal/platform/rpc"
 	"example.org/entente/internal/platform/trust"
 )
@@ -25,12 +26,12 @@ func (s *Store) decrypt(ctx context.Context, encrypted []byte) ([]byte, error) {
 	if key, err := s.serveDecrypt(ctx, encrypted); err != nil || len(key) > 0 {
 		return key, err
 	}
-	m := s.layout().now
+	m := s.layout().Now
 	if m == nil {
 		return nil, errNotReady(s.name)
 	}
 	for _, node := range m.Stores {
-		if key, _ := ask(ctx, s.peer(node.Name), (*peer).dead, callDecrypt, s.serveDecrypt, encrypted); len(key) > 0 {
+		if key, _ := peers.Ask(ctx, s.peers.Get(node.Name), (*peers.Peer).Dead, callDecrypt, s.serveDecrypt, encrypted); len(key) > 0 {
 			return key, nil
 		}
 	}

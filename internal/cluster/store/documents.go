@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"example.org/entente/internal/cluster/peers"
 	"example.org/entente/internal/model/placement"
 	"example.org/entente/internal/platform/rpc"
 )
@@ -14,7 +15,7 @@ import (
 // there is nothing new. A store that was away then obeys a revocation or a treaty
 // before it answers, and not only once gossip has reached it.
 func (s *Store) learnFrom(ctx context.Context, p *peer, governance uint64) error {
-	if p.self() {
+	if p.Self() {
 		return nil
 	}
 	known := func() bool { return governance == s.Board.Governance() || governance == p.taught.Load() }
@@ -32,8 +33,8 @@ func (s *Store) learnFrom(ctx context.Context, p *peer, governance uint64) error
 	if known() {
 		return nil
 	}
-	if err := cmp.Or(s.Board.TakeFrom(ctx, p.endpoint()), ctx.Err()); err != nil {
-		return fmt.Errorf("take documents from %s: %w", p.name, err)
+	if err := cmp.Or(s.Board.TakeFrom(ctx, p.Endpoint()), ctx.Err()); err != nil {
+		return fmt.Errorf("take documents from %s: %w", p.Name, err)
 	}
 	p.taught.Store(governance)
 	return nil
@@ -75,15 +76,15 @@ func (s *Store) GatherDocuments(ctx context.Context) error {
 	defer cancel()
 	for {
 		l := s.layout()
-		if l.id() == 0 {
+		if l.ID() == 0 {
 			return errNotReady(s.name)
 		}
-		for _, m := range l.maps() {
+		for _, m := range l.Maps() {
 			if !s.meetMost(ctx, m) {
 				return fmt.Errorf("%w: a majority of the stores of map %d cannot be reached, or is still catching up", rpc.ErrUnavailable, m.Version)
 			}
 		}
-		if s.layout().same(l) {
+		if s.layout().Same(l) {
 			return nil
 		}
 	}
@@ -99,10 +100,10 @@ func (s *Store) meetMost(ctx context.Context, m *placement.Map) bool {
 	for _, node := range stores {
 		go func() {
 			p := s.peer(node.Name)
-			reply, err := ask(ctx, p, (*peer).dead, callCompare, s.serveCompare, compareRequest{From: s.address()})
-			if err == nil && !p.self() {
+			reply, err := peers.Ask(ctx, p.Peer, (*peers.Peer).Dead, callCompare, s.serveCompare, compareRequest{From: s.address()})
+			if err == nil && !p.Self() {
 				// The digest of governance leaves out statements, so it is no shortcut here.
-				err = cmp.Or(s.Board.TakeFrom(ctx, p.endpoint()), ctx.Err())
+				err = cmp.Or(s.Board.TakeFrom(ctx, p.Endpoint()), ctx.Err())
 			}
 			outcomes <- outcome{node.Name, err == nil, err == nil && !reply.Doubted}
 		}()

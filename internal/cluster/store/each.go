@@ -20,7 +20,7 @@ func (q Query[Req, Resp]) AskEach(ctx context.Context, s *Store, parts []record.
 
 // quickHolder returns the replica that a write had best ask: this store, unless it is none or is being passed over.
 func (s *Store) quickHolder(p record.Partition) string {
-	if slices.Contains(s.layout().now.Replicas(p), s.name) && !s.PassedOver() {
+	if slices.Contains(s.layout().Now.Replicas(p), s.name) && !s.PassedOver() {
 		return s.name
 	}
 	return s.quickWriter(p)

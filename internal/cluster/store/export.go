@@ -15,6 +15,7 @@ import (
 	"example.org/entente/internal/base/threshold"
 	"example.org/entente/internal/base/wire"
 	"example.org/entente/internal/cluster/metadata"
+	"example.org/entente/internal/cluster/peers"
 	"example.org/entente/internal/cluster/route"
 	"example.org/entente/internal/federation/attest"
 	"example.org/entente/internal/format/block"
@@ -164,7 +165,7 @@ func (s *Store) serveWatch(ctx context.Context, req watchRequest, w io.Writer) e
 		limit := heartbeat
 		if n == 0 || b.At == (point{}) {
 			limit = 200 * time.Millisecond
-		} else if stores := len(s.layout().now.Stores); stores > fewStores {
+		} else if stores := len(s.layout().Now.Stores); stores > peers.FewStores {
 			// A large network has so many watches that each report would get a
 			// bulletin, and so a barrier and three syncs, of its own.
 			gap = max(gap, min(time.Duration(stores)*60*time.Millisecond, 2*longestGap))
@@ -320,7 +321,7 @@ func (s *Store) confirm(ctx context.Context, l layout, parts []record.Partition)
 // withMajority returns those of some partitions of which most replicas are believed to be at work.
 func (s *Store) withMajority(l layout, parts []record.Partition) []record.Partition {
 	return slices.DeleteFunc(slices.Clone(parts), func(p record.Partition) bool {
-		return !s.hasMajority(l, p, func(peer *peer) bool { return !s.keeps(l, peer.name, p) })
+		return !s.hasMajority(l, p, func(peer *peers.Peer) bool { return !s.keeps(l, peer.Name, p) })
 	})
 }
 

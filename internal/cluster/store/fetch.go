@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"example.org/entente/internal/cluster/peers"
 	"example.org/entente/internal/cluster/route"
 	"example.org/entente/internal/federation/summarysync"
 	"example.org/entente/internal/federation/tables"
@@ -53,7 +54,7 @@ type fetchHeader struct {
 }
 
 func (s *Store) serveHomeFetch(ctx context.Context, req fetchRequest, w io.Writer) error {
-	if err := requireStore(ctx); err != nil {
+	if err := peers.RequireStore(ctx); err != nil {
 		return err
 	}
 	return s.serveFetch(ctx, req, w, false)

@@ -35,7 +35,7 @@ func (im *importer) step(ctx context.Context) {
 	im.mu.Lock()
 	defer im.mu.Unlock()
 	await, idle := im.awaitSummary()
-	streams := max(2, streamsPerLink*len(gateways)/max(1, len(l.now.Stores)-idle))
+	streams := max(2, streamsPerLink*len(gateways)/max(1, len(l.Now.Stores)-idle))
 	first := s.index(l) * streams % max(1, len(gateways))
 	limits := schedule.Limits{Links: slices.Concat(gateways[first:], gateways[:first]), Streams: streams, Records: largestJob}
 	limits.AwaitSummary = await

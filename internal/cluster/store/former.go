@@ -63,7 +63,7 @@ func (s *Store) lookAtFormerAddresses(found formerAlarms) {
 	}
 	state := s.Board.State()
 	names := []string{s.name}
-	if s.layout().holds(s.name, 0) { // for the stores that have since been drained
+	if s.layout().Holds(s.name, 0) { // for the stores that have since been drained
 		names = slices.AppendSeq(names, maps.Keys(state.FormerStores()))
 	}
 	for _, name := range names {
@@ -82,7 +82,7 @@ func (s *Store) lookAtFormerAddresses(found formerAlarms) {
 func (s *Store) lookAtFormerStores(found formerAlarms, since map[string]time.Time) {
 	state, running := s.Board.State(), map[string]bool{}
 	for name, address := range state.FormerStores() {
-		if HasHandedOver(state, name) || !s.layout().holds(s.name, 0) {
+		if HasHandedOver(state, name) || !s.layout().Holds(s.name, 0) {
 			continue
 		}
 		remedy, serving := s.askAfter(name, address)

@@ -74,7 +74,7 @@ func (s *Store) hearImports(peer string, reports map[string]importReport) {
 func (im *importer) heard() map[string]importReport {
 	reports := map[string]importReport{}
 	im.peers.Range(func(name, v any) bool {
-		if h := v.(hearsay); h.at.Sub(im.flipped) > linkSpread && time.Since(h.at) < hearsayLasts && !im.store.peer(name.(string)).dead() {
+		if h := v.(hearsay); h.at.Sub(im.flipped) > linkSpread && time.Since(h.at) < hearsayLasts && !im.store.peer(name.(string)).Dead() {
 			reports[name.(string)] = h.importReport
 		}
 		return true
@@ -92,9 +92,9 @@ func (im *importer) fitness() map[string]fitness {
 	for name, report := range im.heard() {
 		all[name] = report.Fitness
 	}
-	im.store.peers.Range(func(_, v any) bool {
+	im.store.replicas.Range(func(_, v any) bool {
 		if p := v.(*peer); p.restless() {
-			all[p.name] = max(all[p.name], aside)
+			all[p.Name] = max(all[p.Name], aside)
 		}
 		return true
 	})
@@ -114,14 +114,14 @@ func (s *Store) linked(store, partner string) bool {
 // envoy returns the store that asks other networks about an origin: the first live one of those with the best link.
 func (s *Store) envoy(origin string) (best string) {
 	partners, bestRank := s.Board.State().Partners(), 0
-	for _, node := range s.layout().now.Stores {
+	for _, node := range s.layout().Now.Stores {
 		rank := 1
 		if origin == s.home || s.linked(node.Name, origin) {
 			rank = 3
 		} else if slices.ContainsFunc(partners, func(partner string) bool { return s.linked(node.Name, partner) }) {
 			rank = 2
 		}
-		if p := s.peer(node.Name); rank > bestRank && !p.down() && !p.dead() {
+		if p := s.peer(node.Name); rank > bestRank && !p.Down() && !p.Dead() {
 			best, bestRank = node.Name, rank
 		}
 	}
@@ -176,10 +176,10 @@ func (s *Store) LinkedFor(partner string) (_ time.Duration, up bool) {
 // leaderOf returns the replica that is to import a partition: the first of
 // the fittest among those that keep it. It is empty if none does.
 func (s *Store) leaderOf(l layout, p record.Partition, fitness map[string]fitness) (best string) {
-	if !l.holds(s.name, p) {
+	if !l.Holds(s.name, p) {
 		return ""
 	}
-	for _, name := range l.holders(p) {
+	for _, name := range l.Holders(p) {
 		if (best == "" || fitness[name] < fitness[best]) && s.keeps(l, name, p) {
 			best = name
 		}
@@ -206,17 +206,17 @@ func (s *Store) leavesToOthers(l layout, p record.Partition) bool {
 }
 
 func (s *Store) othersKeep(l layout, p record.Partition) bool {
-	return slices.ContainsFunc(l.now.Replicas(p), func(name string) bool { return name != s.name && s.keeps(l, name, p) })
+	return slices.ContainsFunc(l.Now.Replicas(p), func(name string) bool { return name != s.name && s.keeps(l, name, p) })
 }
 
 // keeps reports whether a replica is live, has caught up with a partition, and can write.
 func (s *Store) keeps(l layout, name string, p record.Partition) bool {
 	peer := s.peer(name)
-	if peer.self() {
+	if peer.Self() {
 		return s.ready(l, p) && !s.failing()
 	}
 	peer.mu.Lock()
 	unready := peer.unready[p]
 	peer.mu.Unlock()
-	return !unready && !peer.storesNothing()
+	return !unready && !peer.StoresNothing()
 }

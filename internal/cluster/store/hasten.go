@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"example.org/entente/internal/cluster/peers"
 	"example.org/entente/internal/federation/summarysync"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/rpc"
@@ -30,9 +31,9 @@ func (s *Store) AwaitRecords(ctx context.Context, thing string) {
 
 func (s *Store) awaitRecords(ctx context.Context, p record.Partition) {
 	var replicas errgroup.Group
-	for _, name := range s.layout().now.Replicas(p) {
+	for _, name := range s.layout().Now.Replicas(p) {
 		replicas.Go(func() error {
-			_, err := ask(ctx, s.peer(name), (*peer).stalled, callHasten, s.serveHasten, p)
+			_, err := peers.Ask(ctx, s.peers.Get(name), (*peers.Peer).Stalled, callHasten, s.serveHasten, p)
 			return err
 		})
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"example.org/entente/internal/cluster/peers"
 	"example.org/entente/internal/model/placement"
 	"example.org/entente/internal/platform/rpc"
 )
@@ -28,8 +29,8 @@ func (s *Store) takeLesson(ctx context.Context, p *peer, began time.Time, reply 
 	g := &s.governing
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if began.After(g.lessons[p.name].began) {
-		g.lessons[p.name] = lesson{began, reply.Doubted}
+	if began.After(g.lessons[p.Name].began) {
+		g.lessons[p.Name] = lesson{began, reply.Doubted}
 	}
 	return nil
 }
@@ -44,7 +45,7 @@ func (s *Store) currentSince(t time.Time) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.lessons[s.name] = lesson{at, own}
-	for _, m := range s.layout().maps() {
+	for _, m := range s.layout().Maps() {
 		if since := g.quorumSince(m); since.Before(at) {
 			at = since
 		}
@@ -103,7 +104,7 @@ func (s *Store) heed(since time.Time) bool {
 	asked, done := map[string]bool{s.name: true}, make(chan struct{})
 	ended := make(chan struct{})
 	defer close(ended)
-	for _, m := range s.layout().maps() {
+	for _, m := range s.layout().Maps() {
 		for _, node := range m.Stores {
 			if asked[node.Name] {
 				continue
@@ -113,7 +114,7 @@ func (s *Store) heed(since time.Time) bool {
 				ctx, cancel := context.WithTimeout(s.ctx, callTimeout)
 				defer cancel()
 				p, began := s.peer(node.Name), time.Now()
-				if reply, err := ask(ctx, p, (*peer).stalled, callCompare, nil, compareRequest{From: s.address()}); err == nil {
+				if reply, err := peers.Ask(ctx, p.Peer, (*peers.Peer).Stalled, callCompare, nil, compareRequest{From: s.address()}); err == nil {
 					_ = s.takeLesson(ctx, p, began, &reply) // one that fails is still out of reach
 				}
 				select {

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"example.org/entente/internal/cluster/peers"
 	"example.org/entente/internal/federation/schedule"
 	"example.org/entente/internal/model/placement"
 	"example.org/entente/internal/model/record"
@@ -131,7 +132,7 @@ func (im *importer) arrange(ctx context.Context) (again time.Duration) {
 	for _, p := range allPartitions() {
 		sh, from := &im.shares[p], ""
 		led := theirs != nil && !paused && len(theirs.Replicas(p)) > 0 && s.leaderOf(l, p, fitness) == s.name
-		if led && s.hasMajority(l, p, (*peer).storesNothing) {
+		if led && s.hasMajority(l, p, (*peers.Peer).StoresNothing) {
 			from = sh.choose(theirs.Replicas(p), distance)
 			plan := plans[from]
 			plan.parts, plan.losses, plan.relay, plan.paused = append(plan.parts, p), append(plan.losses, losses[p]), relay, shut
@@ -190,15 +191,15 @@ func (s *Store) distances(l layout, theirs *placement.Map) map[string]int {
 
 // index returns this store's place in the map.
 func (s *Store) index(l layout) int {
-	return max(0, slices.IndexFunc(l.now.Stores, func(n placement.Node) bool { return n.Name == s.name }))
+	return max(0, slices.IndexFunc(l.Now.Stores, func(n placement.Node) bool { return n.Name == s.name }))
 }
 
 // hasMajority reports whether a majority of a partition's replicas are not believed to be out.
-func (s *Store) hasMajority(l layout, p record.Partition, out func(*peer) bool) bool {
-	replicas := l.now.Replicas(p)
+func (s *Store) hasMajority(l layout, p record.Partition, out peers.GiveUp) bool {
+	replicas := l.Now.Replicas(p)
 	need := majority(replicas)
 	for _, name := range replicas {
-		if name == s.name || !out(s.peer(name)) {
+		if name == s.name || !out(s.peers.Get(name)) {
 			need--
 		}
 	}
@@ -207,5 +208,5 @@ func (s *Store) hasMajority(l layout, p record.Partition, out func(*peer) bool) 
 
 func (s *Store) spreadNews() {
 	s.activity.news.Add(1)
-	s.peers.Range(func(_, p any) bool { p.(*peer).poked.Raise(); return true })
+	s.replicas.Range(func(_, p any) bool { p.(*peer).poked.Raise(); return true })
 }

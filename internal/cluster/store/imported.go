@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"example.org/entente/internal/cluster/peers"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/storage/logstore"
@@ -151,6 +152,6 @@ func (s *Store) shareImports(ctx context.Context, l layout, gaps *importGaps) {
 	if len(spans) > 0 {
 		ctx, cancel := context.WithTimeout(ctx, importPatience)
 		defer cancel()
-		_, _ = s.unconfirmed(ctx, l, spans, (*peer).suspect, true) // a closure is better shown than held back
+		_, _ = s.unconfirmed(ctx, l, spans, (*peers.Peer).Suspect, true) // a closure is better shown than held back
 	}
 }

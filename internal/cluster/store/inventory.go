@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.org/entente/internal/cluster/metadata"
+	"example.org/entente/internal/cluster/peers"
 	"example.org/entente/internal/format/inventory"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
@@ -173,8 +174,8 @@ func (s *Store) pursue(ctx context.Context, q inquiry, path []string) error {
 // askInventory returns an update only with the documents of the store that gave it, since its time may become an import point.
 func (s *Store) askInventory(ctx context.Context, q inquiry, req inventoryRequest) (update *inventory.Update, err error) {
 	if q.network == s.home {
-		if update, err = ask(ctx, s.peer(q.store), (*peer).dead, callInventory, nil, req); update != nil && err == nil {
-			err = s.Board.TakeFrom(ctx, s.peer(q.store).endpoint())
+		if update, err = peers.Ask(ctx, s.peers.Get(q.store), (*peers.Peer).Dead, callInventory, nil, req); update != nil && err == nil {
+			err = s.Board.TakeFrom(ctx, s.peer(q.store).Endpoint())
 			s.saveDocuments(ctx)
 		}
 		return update, err
@@ -297,7 +298,7 @@ func (s *Store) listAtMajorities(ctx context.Context, listings []listing) ([]lis
 		l := s.layout()
 		var silent [record.Partitions][]string
 		for p := range silent {
-			silent[p] = slices.Clone(l.now.Replicas(record.Partition(p)))
+			silent[p] = slices.Clone(l.Now.Replicas(record.Partition(p)))
 		}
 		for _, heard := range listings {
 			for _, p := range heard.Partitions {
@@ -305,7 +306,7 @@ func (s *Store) listAtMajorities(ctx context.Context, listings []listing) ([]lis
 			}
 		}
 		short := partitionsWhere(func(p record.Partition) bool {
-			return len(l.now.Replicas(p))-len(silent[p]) < majority(l.now.Replicas(p))
+			return len(l.Now.Replicas(p))-len(silent[p]) < majority(l.Now.Replicas(p))
 		})
 		if len(short) == 0 {
 			break
@@ -321,7 +322,7 @@ func (s *Store) listAtMajorities(ctx context.Context, listings []listing) ([]lis
 		for name, parts := range shares {
 			// With no barrier, which a full disk could not pass.
 			req := queryRequest[inventory.Scope]{Partitions: parts, Stale: true, Request: inventory.Whole}
-			if reply, err := ask(ctx, s.peer(name), (*peer).stalled, q.method(), q.server(s), req); err == nil {
+			if reply, err := peers.Ask(ctx, s.peers.Get(name), (*peers.Peer).Stalled, q.method(), q.server(s), req); err == nil {
 				// The first listings have all that is saved at home, and this one may have what never will be.
 				reply.Response.Spans = slices.DeleteFunc(reply.Response.Spans, func(span frontier.Span) bool { return s.isHome(span.Log) })
 				listings = append(listings, reply.Response)

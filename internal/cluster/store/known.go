@@ -93,7 +93,7 @@ func (s *Store) saveInventories() {
 // does not come back. Once that is all this store could give it, nothing is asked.
 func (s *Store) runKnown() {
 	// All ask the same store, so in a large network each asks less often.
-	every := func() time.Duration { return 30 * time.Second * time.Duration(1+len(s.layout().now.Stores)/16) }
+	every := func() time.Duration { return 30 * time.Second * time.Duration(1+len(s.layout().Now.Stores)/16) }
 	for pause(s.ctx, every(), nil) {
 		for _, partner := range s.Board.State().Partners() {
 			reachable := len(s.Routes.Gateways(partner)) > 0 || slices.Contains(s.relayed(), partner)

@@ -103,7 +103,7 @@ func (s *Store) noteAppend() {
 // listAsMember lists the reports that this store can tell were saved before a leaving that it is about to hear of.
 func (s *Store) listAsMember() lastList {
 	l := &s.governing.leaving
-	list, ready := lastList{taken: time.Now(), under: s.layout().id()}, s.Ready()
+	list, ready := lastList{taken: time.Now(), under: s.layout().ID()}, s.Ready()
 	list.spans = s.ownShared()
 	// One that was paused or cut off may have been given later reports first.
 	if last := l.appended.Load(); last != nil && !s.currentSince(last.Add(-heardWithin)) || s.Board.Damage() != "" && !ready {
@@ -202,8 +202,8 @@ func (s *Store) lastLists(treaty string) map[string][]*inventory.Inventory {
 // It has a time only if most of the replicas of every partition gave one.
 func (s *Store) lastInventory(treaty string) *inventory.Inventory {
 	state, l, lists := s.Board.State(), s.layout(), s.lastLists(treaty)
-	for _, node := range l.now.Stores {
-		if p := s.peer(node.Name); lists[node.Name] == nil && !p.down() && !p.dead() {
+	for _, node := range l.Now.Stores {
+		if p := s.peer(node.Name); lists[node.Name] == nil && !p.Down() && !p.Dead() {
 			return nil
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.org/entente/internal/cluster/metadata"
+	"example.org/entente/internal/cluster/peers"
 	"example.org/entente/internal/federation/summarysync"
 	"example.org/entente/internal/platform/alarm"
 	"example.org/entente/internal/platform/rpc"
@@ -61,7 +62,7 @@ func (s *Store) dueComparisons() (due []comparison) {
 	l, losses := s.layout(), s.standing.lossCounts()
 	unready, doubted := setOf(s.unready(l)), setOf(s.standing.uncounted(allPartitions()))
 	for _, d := range s.summaries.Due(func(key summarysync.Key) point { return s.importPoint(key).Imported }) {
-		if p := d.Opening.Key.Partition; !unready[p] && !doubted[p] && (!d.Lost || l.holds(s.name, p)) {
+		if p := d.Opening.Key.Partition; !unready[p] && !doubted[p] && (!d.Lost || l.Holds(s.name, p)) {
 			due = append(due, comparison{d, losses[p]})
 		}
 	}
@@ -96,7 +97,7 @@ func (s *Store) awaitComparisons(by string, due []comparison) {
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, callTimeout)
 	defer cancel()
-	progress, _ := ask(ctx, s.peer(by), (*peer).dead, callCompared, nil, tips) // it is asked again
+	progress, _ := peers.Ask(ctx, s.peers.Get(by), (*peers.Peer).Dead, callCompared, nil, tips) // it is asked again
 	for i, p := range progress[:min(len(progress), len(due))] {
 		switch p {
 		case summarysync.Compared:

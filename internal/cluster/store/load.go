@@ -22,7 +22,7 @@ func (s *Store) Merging() bool {
 func (s *Store) Totals() (sum picture.Totals) {
 	l := s.layout()
 	for _, p := range allPartitions() {
-		if l.holds(s.name, p) {
+		if l.Holds(s.name, p) {
 			sum = sum.Plus(s.picture.Partition(p).LastTotals())
 		}
 	}

@@ -137,7 +137,7 @@ func (s *Store) unlessStranded() error {
 	return nil
 }
 
-func (st *standing) stranded(l layout) bool { return st.Blank && l.settled() && len(l.now.Stores) == 1 }
+func (st *standing) stranded(l layout) bool { return st.Blank && l.Settled() && len(l.Now.Stores) == 1 }
 
 // trustMap takes an operator's attempt to end a loss as word that the map in force here is the network's.
 func (st *standing) trustMap() {

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"example.org/entente/internal/cluster/peers"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/host"
@@ -108,7 +109,7 @@ func (p *peer) hold(ctx context.Context, m *meeting) {
 		req.Imported.Summaries = append(req.Imported.Summaries, m.imported[p].Summary())
 	}
 	asked := time.Now()
-	if m.reply, m.err = call(ctx, p, callCompare, req); m.err == nil {
+	if m.reply, m.err = peers.Call(ctx, p.Peer, callCompare, req); m.err == nil {
 		p.hearAnswer(asked, req.Question, m.reply.Answer)
 	} else if ctx.Err() != nil {
 		m.err = errLeft

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.org/entente/internal/cluster/peers"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/platform/rpc"
@@ -19,6 +20,8 @@ const (
 	crowdLife   = 250 * time.Millisecond
 	fullCall    = 256 // records; a call this large gains little by waiting for more
 )
+
+var errPassedOver = fmt.Errorf("%w: the writer is far slower than the others", rpc.ErrUnavailable)
 
 // An outbox gathers the records that wait for one writer into few calls.
 type outbox struct {
@@ -61,9 +64,9 @@ func (e *errand) quit(why error) {
 }
 
 // await waits for the errand's outcome from a writer, until giveUp says not to.
-func (e *errand) await(ctx context.Context, writer *peer, giveUp func(*peer) bool) writeOutcome {
-	if !writer.self() {
-		defer writer.unwatch(writer.watch(giveUp, e.quit))
+func (e *errand) await(ctx context.Context, writer *peer, giveUp peers.GiveUp) writeOutcome {
+	if !writer.Self() {
+		defer writer.Unwatch(writer.Watch(giveUp, e.quit))
 	}
 	select {
 	case outcome := <-e.done:
@@ -93,7 +96,7 @@ func (o *outbox) send(to *peer, e *errand) error {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if int64(o.size) > to.store.Budget.Scale(outboxBytes) {
-		return fmt.Errorf("%w: too many writes are waiting for %s", rpc.ErrOverloaded, to.name)
+		return fmt.Errorf("%w: too many writes are waiting for %s", rpc.ErrOverloaded, to.Name)
 	}
 	e.queued = time.Now()
 	o.queue, o.size, o.records = append(o.queue, e), o.size+e.size, o.records+len(e.records)
@@ -124,7 +127,7 @@ func (o *outbox) drain(to *peer) {
 		}
 		timed := func(bool) {}
 		if !o.brief { // they would make a writer with many uploads seem slow beside one with none
-			timed = to.timeWrite()
+			timed = to.TimeWrite()
 		}
 		left, err := to.write(records, parts, o.brief)
 		timed(err == nil)
@@ -209,9 +212,9 @@ func (o *outbox) withdraw() {
 // stamped come together, and every store's rounds keep one beat, so it need not be long.
 func (p *peer) linger() time.Duration {
 	switch {
-	case p.self():
+	case p.Self():
 		return 4 * time.Millisecond
-	case len(p.store.layout().now.Stores) > fewStores:
+	case len(p.store.layout().Now.Stores) > peers.FewStores:
 		return 0 // they have few writers in common
 	default:
 		return time.Millisecond

@@ -3,11 +3,9 @@ package store
 import (
 	"time"
 
+	"example.org/entente/internal/cluster/peers"
 	"example.org/entente/internal/platform/schedlag"
 )
-
-// fewStores is the size of network up to which writes arrive in few, large calls.
-const fewStores = 5
 
 // A pace bounds the calls to one writer. Whatever has to wait goes together.
 //
@@ -29,13 +27,13 @@ func (o *outbox) pace(to *peer) pace {
 }
 
 func (p *peer) pace() pace {
-	stores := len(p.store.layout().now.Stores)
+	stores := len(p.store.layout().Now.Stores)
 	switch {
-	case stores <= fewStores && p.store.bulkCores() > 1:
+	case stores <= peers.FewStores && p.store.bulkCores() > 1:
 		return pace{inFlight: 3}
-	case stores <= fewStores:
+	case stores <= peers.FewStores:
 		return pace{3, 256, 60 * time.Millisecond}
-	case p.self():
+	case p.Self():
 		// Each costs a call to, and a sync by, every other replica of the partitions that this store writes.
 		return pace{2, 256, time.Duration(min(stores-1, 1+512/stores)) * 20 * time.Millisecond}
 	default:

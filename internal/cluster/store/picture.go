@@ -99,7 +99,7 @@ func (s *Store) auditPicture() {
 	// A store of a large network has few, and would otherwise check them all while the others still merge.
 	every := func() time.Duration {
 		l := s.layout()
-		held := len(partitionsWhere(func(p record.Partition) bool { return l.holds(s.name, p) }))
+		held := len(partitionsWhere(func(p record.Partition) bool { return l.Holds(s.name, p) }))
 		return auditEvery * time.Duration(record.Partitions/cmp.Or(held, record.Partitions))
 	}
 	for next := record.Partition(0); pause(s.ctx, every(), nil); {

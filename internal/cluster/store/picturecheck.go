@@ -64,7 +64,7 @@ func (s *Store) prints(with *peer, req printsRequest) (theirs, ours []picturePri
 		all, _ := s.servePrints(ctx, printsRequest{Partitions: req.Partitions, Settle: req.Settle})
 		own <- all
 	}()
-	theirs, err := callPrints.Call(ctx, with.endpoint(), req)
+	theirs, err := callPrints.Call(ctx, with.Endpoint(), req)
 	if ours = <-own; err != nil || len(theirs) != len(ours) {
 		return nil, nil // the next turn asks again
 	}
@@ -88,7 +88,7 @@ func (s *Store) checkPictures(with *peer, parts []record.Partition, rebuilt *[re
 		}
 		if (differ || !alike && busy <= mostBusy) && s.lastsDiffering(with, parts[i]) {
 			rebuilt[parts[i]] = time.Now()
-			s.discardPicture(parts[i], with.name)
+			s.discardPicture(parts[i], with.Name)
 			if s.picturesDiffer(with, parts[i]) {
 				s.prints(with, printsRequest{Partitions: parts[i : i+1], Disputed: true})
 			}

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"example.org/entente/internal/cluster/peers"
 	"example.org/entente/internal/format/block"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/placement"
@@ -56,7 +57,7 @@ func (s *Store) putOnce(c consignment, users *sync.WaitGroup, keep func() error)
 	}
 	_, err := s.quorum(l, spans, keep, func(ctx context.Context, to *peer, share []int) (receipt, error) {
 		defer users.Done()
-		req := putRequest{Map: l.id(), Pass: c.reduction != nil, Unfinished: c.unfinished}
+		req := putRequest{Map: l.ID(), Pass: c.reduction != nil, Unfinished: c.unfinished}
 		for _, i := range share {
 			req.add(c.blocks[i])
 		}
@@ -66,13 +67,13 @@ func (s *Store) putOnce(c consignment, users *sync.WaitGroup, keep func() error)
 }
 
 func (p *peer) put(ctx context.Context, req putRequest) (receipt, error) {
-	if p.storesNothing() {
+	if p.StoresNothing() {
 		return receipt{}, errNoMajority
 	}
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Minute)
 	defer cancel()
 	req.From, req.Governance = p.store.address(), p.store.Board.Governance()
-	return ask(ctx, p, (*peer).storesNothing, callPut, nil, req)
+	return peers.Ask(ctx, p.Peer, (*peers.Peer).StoresNothing, callPut, nil, req)
 }
 
 func spansOf(blocks []block.Block) []frontier.Span {
@@ -132,7 +133,7 @@ func (s *Store) servePut(ctx context.Context, req putRequest) (receipt, error) {
 	if err := s.heedImporter(ctx, req.Governance); err != nil {
 		return receipt{}, err
 	}
-	if req.Map > s.layout().id() {
+	if req.Map > s.layout().ID() {
 		s.catchUpMap(ctx, rpc.Caller(ctx).Node)
 	}
 	for i := range c.blocks {

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"example.org/entente/internal/cluster/peers"
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/format/block"
 	"example.org/entente/internal/model/record"
@@ -164,7 +165,7 @@ func (q Query[Req, Resp]) server(s *Store) func(context.Context, queryRequest[Re
 func (q Query[Req, Resp]) answerer(s *Store) func(context.Context, queryRequest[Req]) (queryReply[Resp], error) {
 	return func(ctx context.Context, req queryRequest[Req]) (reply queryReply[Resp], err error) {
 		// A barrier may have to write, and would then wait for the disk.
-		if !req.Stale && !req.Insist && s.speeds.appends.recent() > slowAppend {
+		if !req.Stale && !req.Insist && s.peers.Appends.Recent() > slowAppend {
 			return reply, fmt.Errorf("%w: %s is slow to write", rpc.ErrUnavailable, s.name)
 		}
 		if !req.Insist {
@@ -334,16 +335,16 @@ func (q Query[Req, Resp]) gather(ctx context.Context, s *Store, prefer func(reco
 	parts, allowStale := req.Partitions, req.Stale
 	var mu sync.Mutex
 	var failed sync.Map // the peers that have, in this read
-	sc := scatter{store: s, prefer: prefer, patience: 2 * time.Second,
-		try: func(ctx context.Context, to *peer, giveUp func(*peer) bool, some []record.Partition) ([]record.Partition, error) {
+	sc := peers.Scatter{Peers: s.peers, Prefer: prefer, Patience: 2 * time.Second,
+		Try: func(ctx context.Context, to *peers.Peer, giveUp peers.GiveUp, some []record.Partition) ([]record.Partition, error) {
 			share := req.Request
 			if whole, ok := any(share).(divisible[Req]); ok {
 				share = whole.Share(some)
 			}
 			_, insist := failed.Load(to)
-			reply, err := ask(ctx, to, giveUp, q.method(), q.server(s), queryRequest[Req]{some, whyStale != nil, insist, req.Least, req.Pictured, seenBy(ctx), req.Policy, share})
+			reply, err := peers.Ask(ctx, to, giveUp, q.method(), q.server(s), queryRequest[Req]{some, whyStale != nil, insist, req.Least, req.Pictured, seenBy(ctx), req.Policy, share})
 			if err == nil && ctx.Value(readerKey{}) != nil {
-				err = s.learnFrom(ctx, to, reply.Governance)
+				err = s.learnFrom(ctx, s.peer(to.Name), reply.Governance)
 			}
 			if err != nil {
 				failed.Store(to, true)
@@ -352,17 +353,17 @@ func (q Query[Req, Resp]) gather(ctx context.Context, s *Store, prefer func(reco
 			mu.Lock()
 			defer mu.Unlock()
 			if replies = append(replies, reply); len(reply.Unready) > 0 {
-				err = errNotReady(to.name)
+				err = errNotReady(to.Name)
 			}
 			return reply.Unready, err
 		},
 	}
 	if allowStale {
-		sc.patience = 100 * time.Millisecond
+		sc.Patience = 100 * time.Millisecond
 	}
-	if parts, err = sc.run(ctx, parts); err != nil && allowStale && !final(err) {
+	if parts, err = sc.Run(ctx, parts); err != nil && allowStale && !peers.Final(err) {
 		whyStale = err
-		_, err = sc.run(ctx, parts)
+		_, err = sc.Run(ctx, parts)
 	}
 	return replies, whyStale, err
 }

@@ -30,7 +30,7 @@ func (s *Store) accept(under placement.ID, spans []frontier.Span, keep func() er
 	if err := s.Moved(); err != nil {
 		return receipt{}, err
 	}
-	parts, first := partitionsOf(spans), s.layout().id()
+	parts, first := partitionsOf(spans), s.layout().ID()
 	own, _ := s.standing.incarnations()
 	before := s.standing.uncounted(parts)
 	if err := keep(); err != nil {
@@ -39,7 +39,7 @@ func (s *Store) accept(under placement.ID, spans []frontier.Span, keep func() er
 	}
 	// The map is checked last. Whoever copies this store under a newer one has
 	// then either seen these spans, or they are refused here.
-	if now := s.layout().id(); now != under {
+	if now := s.layout().ID(); now != under {
 		return receipt{}, errOtherMap(s.name, now, under)
 	}
 	if first != under { // under which they may have been dropped as strays
@@ -125,7 +125,7 @@ func (s *Store) quorum(l layout, spans []frontier.Span, last func() error,
 	shares := map[string][]int{}
 	var names []string
 	for i, span := range spans {
-		replicas := l.now.Replicas(span.Log.Partition)
+		replicas := l.Now.Replicas(span.Log.Partition)
 		b.needs[span.Log.Partition] = majority(replicas)
 		for _, name := range replicas {
 			if shares[name] == nil && (last == nil || name != s.name) {
@@ -158,7 +158,7 @@ func (s *Store) quorum(l layout, spans []frontier.Span, last func() error,
 	for pending := len(names); ; pending-- {
 		if last != nil && b.won() {
 			var err error
-			if own.receipt, err = s.accept(l.id(), spans, last); err != nil {
+			if own.receipt, err = s.accept(l.ID(), spans, last); err != nil {
 				return partitionsOf(spans), err
 			}
 			b.void(&b.votes[0])

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"example.org/entente/internal/cluster/metadata"
+	"example.org/entente/internal/cluster/peers"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/placement"
 	"example.org/entente/internal/model/record"
@@ -33,8 +34,8 @@ func (s *Store) serveRemains(context.Context, struct{}) (remains, error) {
 	own, _ := s.standing.incarnations()
 	l, disk := s.layout(), diskName(s.name, own)
 	r := remains{Life: s.life, Emptied: !s.standing.refilled() || s.unlessLost(func(loss metadata.Loss) bool { return slices.Contains(loss.Disks, disk) }) != nil}
-	if l.settled() && !slices.ContainsFunc(s.strays(l), func(p record.Partition) bool { return !s.hasHanded(l, p) }) {
-		r.Clean = l.id()
+	if l.Settled() && !slices.ContainsFunc(s.strays(l), func(p record.Partition) bool { return !s.hasHanded(l, p) }) {
+		r.Clean = l.ID()
 	}
 	return r, s.Moved()
 }
@@ -53,7 +54,7 @@ func (s *Store) askRemains(ctx context.Context, of []*placement.Map) map[string]
 			}
 			asked[node.Name] = true
 			wg.Go(func() {
-				if r, err := ask(ctx, s.peer(node.Name), (*peer).dead, callRemains, s.serveRemains, struct{}{}); err == nil {
+				if r, err := peers.Ask(ctx, s.peers.Get(node.Name), (*peers.Peer).Dead, callRemains, s.serveRemains, struct{}{}); err == nil {
 					mu.Lock()
 					defer mu.Unlock()
 					found[node.Name] = r
@@ -83,7 +84,7 @@ func (s *Store) goOnWithWhatRemains(ctx context.Context, past *metadata.State) e
 	}
 	found := s.askRemains(ctx, ahead)
 	next, err := mapForRemains(ahead, found, past)
-	if next == nil || next.ID < s.layout().id() {
+	if next == nil || next.ID < s.layout().ID() {
 		return err
 	}
 	loss := metadata.Loss{Partitions: allPartitions(), Documents: true}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.org/entente/internal/cluster/metadata"
+	"example.org/entente/internal/cluster/peers"
 	"example.org/entente/internal/model/placement"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/rpc"
@@ -22,11 +23,11 @@ func (s *Store) serveMoved(_ context.Context, id placement.ID) ([]record.Partiti
 		return nil, fmt.Errorf("%w: the disk of %s takes no writes", rpc.ErrUnavailable, s.name)
 	}
 	l := s.layout()
-	if l.id() == id {
+	if l.ID() == id {
 		return partitionsWhere(func(p record.Partition) bool { return s.ready(l, p) }), nil
 	}
 	// Once a map names it, its empty disk would pass for a lost one. Until then runAbsolution can clear it.
-	if !l.names(s.name) && !s.standing.refilled() {
+	if !l.Names(s.name) && !s.standing.refilled() {
 		return nil, errNotReady(s.name)
 	}
 	return nil, s.Moved()
@@ -38,11 +39,11 @@ func (s *Store) runMaps() {
 	for wait := time.Duration(0); ; {
 		changed := s.Board.Changed()
 		l, due := s.layout(), s.Board.State().MapsDue()
-		if wait = time.Minute; !l.settled() || len(due) > 0 {
+		if wait = time.Minute; !l.Settled() || len(due) > 0 {
 			wait = 250 * time.Millisecond
-			first := slices.IndexFunc(l.now.Stores, func(n placement.Node) bool { return !s.peer(n.Name).dead() })
-			if first >= 0 && l.now.Stores[first].Name != s.name {
-				s.peer(l.now.Stores[first].Name).probe()
+			first := slices.IndexFunc(l.Now.Stores, func(n placement.Node) bool { return !s.peer(n.Name).Dead() })
+			if first >= 0 && l.Now.Stores[first].Name != s.name {
+				s.peer(l.Now.Stores[first].Name).Probe()
 			} else if step := s.nextStep(l, due); step != nil {
 				if err := s.Board.Publish(s.ctx, step); err != nil {
 					s.Log.Warn("declare a map begun or settled", "error", err)
@@ -58,12 +59,12 @@ func (s *Store) runMaps() {
 // nextStep returns the document that begins or settles a map, if it is time for one.
 func (s *Store) nextStep(l layout, due []*placement.Map) metadata.Document {
 	for _, next := range due {
-		if s.canServe(next) && s.canServe(l.maps()[0]) {
+		if s.canServe(next) && s.canServe(l.Maps()[0]) {
 			return metadata.NewBegun(s.Identity, next.ID)
 		}
 	}
-	if !l.settled() && s.moved(l.now) {
-		return metadata.NewSettled(s.Identity, l.id())
+	if !l.Settled() && s.moved(l.Now) {
+		return metadata.NewSettled(s.Identity, l.ID())
 	}
 	return nil
 }
@@ -77,7 +78,7 @@ func (s *Store) askMoved(m *placement.Map) map[string]*partitionSet {
 	var wg sync.WaitGroup
 	for _, node := range m.Stores {
 		wg.Go(func() {
-			if parts, err := ask(ctx, s.peer(node.Name), (*peer).dead, callMoved, s.serveMoved, m.ID); err == nil {
+			if parts, err := peers.Ask(ctx, s.peers.Get(node.Name), (*peers.Peer).Dead, callMoved, s.serveMoved, m.ID); err == nil {
 				mu.Lock()
 				defer mu.Unlock()
 				answers[node.Name] = new(setOf(parts))

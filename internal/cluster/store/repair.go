@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.org/entente/internal/cluster/peers"
 	"example.org/entente/internal/federation/summarysync"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
@@ -26,15 +27,15 @@ func (s *Store) runRepair() {
 		l := s.layout()
 		sharers := map[string]bool{}
 		losses := s.standing.lossCounts()
-		for _, p := range partitionsWhere(func(p record.Partition) bool { return l.holds(s.name, p) }) {
-			for _, name := range l.holders(p) {
+		for _, p := range partitionsWhere(func(p record.Partition) bool { return l.Holds(s.name, p) }) {
+			for _, name := range l.Holders(p) {
 				sharers[name] = true
 			}
 			s.hear(l, p, losses[p], "", witness{})
 		}
 		delete(sharers, s.name)
 		// One that waits to enter the map has yet to meet anybody.
-		checked, caughtUp := l.names(s.name), l.names(s.name)
+		checked, caughtUp := l.Names(s.name), l.Names(s.name)
 		for name := range sharers {
 			if running[name] == nil {
 				ctx, stop := context.WithCancel(s.ctx)
@@ -109,14 +110,14 @@ func (r *repairer) run(ctx context.Context) {
 		news := s.activity.news.Load()
 		err := r.repair(ctx, &copies, news != told)
 		if told = news; err != nil {
-			s.Log.Debug("repair", "peer", r.peer.name, "error", err)
-			if r.peer.down() || r.peer.stalled() {
+			s.Log.Debug("repair", "peer", r.peer.Name, "error", err)
+			if r.peer.Down() || r.peer.Stalled() {
 				r.reach(&r.checked, &r.caughtUp)
 			}
 		}
 		l := s.layout()
 		// A store has few peers in a small network, and up to dozens in a large one.
-		gap := min(time.Duration(len(l.now.Stores))*100*time.Millisecond, 2*time.Second)
+		gap := min(time.Duration(len(l.Now.Stores))*100*time.Millisecond, 2*time.Second)
 		if len(s.unready(l)) > 0 {
 			gap /= 6
 		}
@@ -169,8 +170,8 @@ func (r *repairer) repair(ctx context.Context, copies *sync.WaitGroup, poke bool
 	r.copyAside(ctx, copies, &r.gaining, slices.DeleteFunc(little, func(span frontier.Span) bool { return !isGained(span) }), now)
 	if len(urgent) > 0 {
 		r.conclude(now)
-		_, err = attend(ctx, r.peer, (*peer).dead, func(ctx context.Context) (struct{}, error) {
-			return struct{}{}, s.fetch(ctx, r.peer.endpoint(), urgent, s.keep)
+		_, err = peers.Attend(ctx, r.peer.Peer, (*peers.Peer).Dead, func(ctx context.Context) (struct{}, error) {
+			return struct{}{}, s.fetch(ctx, r.peer.Endpoint(), urgent, s.keep)
 		})
 	}
 	if aged != nil {
@@ -189,7 +190,7 @@ func (s *Store) gained(l layout) (set partitionSet) {
 	s.standing.mu.Lock()
 	defer s.standing.mu.Unlock()
 	for _, p := range allPartitions() {
-		set[p] = !l.settled() && !l.before[0].Holds(s.name, p) && !hasCopied(s.standing.Copied[p], l.now)
+		set[p] = !l.Settled() && !l.Before[0].Holds(s.name, p) && !hasCopied(s.standing.Copied[p], l.Now)
 	}
 	return set
 }
@@ -223,16 +224,16 @@ func bySize(spans []frontier.Span) (little, much []frontier.Span) {
 }
 
 func (r *repairer) compare(ctx context.Context, poke bool) (*round, error) {
-	s, name := r.store, r.peer.name
+	s, name := r.store, r.peer.Name
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	l := s.layout()
 	now := &round{at: time.Now(), layout: l, losses: s.standing.lossCounts()}
-	now.parts = partitionsWhere(func(p record.Partition) bool { return l.holds(s.name, p) && l.holds(name, p) })
+	now.parts = partitionsWhere(func(p record.Partition) bool { return l.Holds(s.name, p) && l.Holds(name, p) })
 	memory := s.standing.memoryOf(name)
 	own, _ := s.standing.incarnations()
 	req := compareRequest{From: s.address(), Incarnation: own, Holding: s.holding(now.parts, nil), Repair: true, Memory: memory, Poke: poke}
-	reply, err := ask(ctx, r.peer, (*peer).stalled, callCompare, nil, req)
+	reply, err := peers.Ask(ctx, r.peer.Peer, (*peers.Peer).Stalled, callCompare, nil, req)
 	if err != nil {
 		if errors.Is(err, rpc.ErrOutdated) {
 			s.catchUpMap(ctx, name)
@@ -247,9 +248,9 @@ func (r *repairer) compare(ctx context.Context, poke bool) (*round, error) {
 	if err := s.takeLesson(ctx, r.peer, now.at, &reply); err != nil {
 		return nil, err
 	}
-	if reply.Map != l.id() {
+	if reply.Map != l.ID() {
 		s.catchUpMap(ctx, name)
-		return nil, errOtherMap(name, reply.Map, l.id())
+		return nil, errOtherMap(name, reply.Map, l.ID())
 	}
 	r.reach(&r.checked)
 	s.hearImports(name, reply.Importers)
@@ -281,7 +282,7 @@ func (r *repairer) conclude(of *round) {
 		}
 		// A peer that is only starting counts nowhere yet, but has not lost its disk.
 		if !behind[p] && !of.reply.Starting {
-			s.hear(of.layout, p, of.losses[p], r.peer.name, witness{of.reply.Map, old[p], of.reply.Copied[i], of.reply.Incarnation, of.reply.MapUnsaved})
+			s.hear(of.layout, p, of.losses[p], r.peer.Name, witness{of.reply.Map, old[p], of.reply.Copied[i], of.reply.Incarnation, of.reply.MapUnsaved})
 		}
 	}
 }
@@ -289,17 +290,17 @@ func (r *repairer) conclude(of *round) {
 // copyFrom fetches large spans from a peer, leaving to other peers what they have begun.
 func (s *Store) copyFrom(ctx context.Context, from *peer, spans []frontier.Span) {
 	var b backlog
-	b.add(from.name, spans)
+	b.add(from.Name, spans)
 	var wg sync.WaitGroup
 	for range min(s.bulkCores()+1, 8) {
 		wg.Go(func() {
 			for job := s.take(&b); job != nil; job = s.take(&b) {
-				_, err := attend(ctx, from, (*peer).dead, func(ctx context.Context) (struct{}, error) {
-					return struct{}{}, s.fetch(ctx, from.endpoint(), job.Spans(), s.keep)
+				_, err := peers.Attend(ctx, from.Peer, (*peers.Peer).Dead, func(ctx context.Context) (struct{}, error) {
+					return struct{}{}, s.fetch(ctx, from.Endpoint(), job.Spans(), s.keep)
 				})
 				s.claims.release(job.Spans())
 				if err != nil {
-					s.Log.Warn("copy from a peer", "peer", from.name, "error", err)
+					s.Log.Warn("copy from a peer", "peer", from.Name, "error", err)
 					pause(ctx, time.Second, nil)
 					return
 				}

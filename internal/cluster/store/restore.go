@@ -145,9 +145,9 @@ func (s *Store) unlessShutOut(now, restored *metadata.State, refused error) erro
 		}
 	}
 	var out []string
-	m := s.layout().now
+	m := s.layout().Now
 	for i, node := range slices.Concat(m.Stores, m.Gateways) {
-		if keeps, has := live[node.Name]; has && !keeps && (i >= len(m.Stores) || !s.peer(node.Name).dead()) {
+		if keeps, has := live[node.Name]; has && !keeps && (i >= len(m.Stores) || !s.peer(node.Name).Dead()) {
 			out = append(out, node.Name)
 		}
 	}
@@ -187,7 +187,7 @@ func (u *unloader) block(ctx context.Context, b *block.Block) error {
 
 // importerOf is the store to which a partition's blocks go first, so that it is
 // also the one that finds the inventory after them all held.
-func (s *Store) importerOf(p record.Partition) string { return cmp.Or(s.layout().now.Replicas(p)...) }
+func (s *Store) importerOf(p record.Partition) string { return cmp.Or(s.layout().Now.Replicas(p)...) }
 
 func (u *unloader) flush(ctx context.Context) error {
 	const atOnce = 8
@@ -307,7 +307,7 @@ func (u *unloader) inventory(ctx context.Context, v *inventory.Inventory) error 
 		return err
 	}
 	// No link will bring a carried import point again, so every replica in reach saves it before the caller is told.
-	for replica := 1; u.carried && lacking == 0 && replica < len(s.layout().now.Replicas(0)); replica++ {
+	for replica := 1; u.carried && lacking == 0 && replica < len(s.layout().Now.Replicas(0)); replica++ {
 		if _, err := s.tallyAt(ctx, replica, req, true); err != nil {
 			return err
 		}
@@ -328,7 +328,7 @@ func (u *unloader) inventory(ctx context.Context, v *inventory.Inventory) error 
 func (s *Store) tallyAt(ctx context.Context, replica int, req tallyRequest, patient bool) (lacking int64, _ error) {
 	const patience = 3 * time.Second
 	prefer := func(p record.Partition) string {
-		replicas := s.layout().now.Replicas(p)
+		replicas := s.layout().Now.Replicas(p)
 		return cmp.Or(replicas[min(replica, len(replicas)):]...)
 	}
 	for start := time.Now(); ; lacking = 0 {

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"example.org/entente/internal/cluster/peers"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/schedlag"
@@ -147,7 +148,7 @@ func (s *Store) savedBefore(l layout, records []record.Record, parts []record.Pa
 		}
 	}
 	// An old receipt would not do: that disk may have been lost since, or the partition have moved.
-	unconfirmed, _ := s.unconfirmed(s.ctx, l, frontier.Union(copies), (*peer).suspect, false)
+	unconfirmed, _ := s.unconfirmed(s.ctx, l, frontier.Union(copies), (*peers.Peer).Suspect, false)
 	short := setOf(unconfirmed)
 	for i, p := range parts {
 		saved[i] = saved[i] && !short[p]

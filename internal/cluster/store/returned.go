@@ -65,21 +65,21 @@ func (s *Store) searchFor(b *block.Block) *search {
 	}
 	key, _ := state.Key(s.home, b.Seal.Key)
 	q := &search{clue: clue{Span: &b.Span}, layout: l, signer: key.Node}
-	for _, m := range l.maps() {
+	for _, m := range l.Maps() {
 		q.replicas = append(q.replicas, m.Replicas(log.Partition))
 	}
 	// Former replicas come first, since copies move from them to the present ones.
 	var former []string
 	for _, name := range state.EverHeld(log.Partition) {
 		switch {
-		case l.holds(name, log.Partition):
-		case l.address(name) != "":
+		case l.Holds(name, log.Partition):
+		case l.Address(name) != "":
 			former = append(former, name)
 		case !HasHandedOver(state, name) && slices.ContainsFunc(state.Keys(), func(k metadata.Key) bool { return k.Node == name && !k.Retired }):
 			q.away = append(q.away, name)
 		}
 	}
-	if s.carryOut(q, slices.Concat(former, l.holders(log.Partition))) {
+	if s.carryOut(q, slices.Concat(former, l.Holders(log.Partition))) {
 		return nil
 	}
 	return q

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"example.org/entente/internal/cluster/peers"
 	"example.org/entente/internal/format/column"
 	"example.org/entente/internal/model/record"
 )
@@ -51,19 +52,19 @@ func (s *Store) Save(ctx context.Context, records []record.Record) (errs []error
 func (s *Store) save(ctx context.Context, records []record.Record, parts []record.Partition) ([]record.Partition, error) {
 	upload := len(records) > hurriedSave
 	groups := groupByPartition(parts)
-	return scatter{store: s, patience: savePatience, loyal: upload, prefer: s.quickWriter,
-		try: func(ctx context.Context, writer *peer, giveUp func(*peer) bool, some []record.Partition) ([]record.Partition, error) {
-			e := groups.errand(records, some)
+	return peers.Scatter{Peers: s.peers, Patience: savePatience, Loyal: upload, Prefer: s.quickWriter,
+		Try: func(ctx context.Context, to *peers.Peer, giveUp peers.GiveUp, some []record.Partition) ([]record.Partition, error) {
+			writer, e := s.peer(to.Name), groups.errand(records, some)
 			e.movable = !slices.ContainsFunc(some, func(p record.Partition) bool { return !s.hasOtherWriter(p, writer) })
 			if err := writer.outbox(len(records) <= briefSave).send(writer, e); err != nil {
 				return some, err
 			}
 			if upload {
-				giveUp = (*peer).dead
+				giveUp = (*peers.Peer).Dead
 			}
 			return e.await(ctx, writer, giveUp).among(some)
 		},
-	}.run(ctx, groups.parts)
+	}.Run(ctx, groups.parts)
 }
 
 // A grouping is the indexes of some records by partition, so that each of hundreds of writers can pick its own.
@@ -114,8 +115,8 @@ func (g grouping) errand(records []record.Record, some []record.Partition) *erra
 
 // quickWriter returns a partition's first replica that is not being passed over, if any.
 func (s *Store) quickWriter(p record.Partition) string {
-	for _, name := range s.layout().now.Replicas(p) {
-		if !s.peer(name).lagging() {
+	for _, name := range s.layout().Now.Replicas(p) {
+		if !s.peer(name).Lagging() {
 			return name
 		}
 	}
@@ -123,8 +124,8 @@ func (s *Store) quickWriter(p record.Partition) string {
 }
 
 func (s *Store) hasOtherWriter(p record.Partition, but *peer) bool {
-	return slices.ContainsFunc(s.layout().now.Replicas(p), func(name string) bool {
+	return slices.ContainsFunc(s.layout().Now.Replicas(p), func(name string) bool {
 		other := s.peer(name)
-		return other != but && !other.lagging() && !other.suspect()
+		return other != but && !other.Lagging() && !other.Suspect()
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"example.org/entente/internal/cluster/peers"
 	"example.org/entente/internal/format/inventory"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
@@ -74,7 +75,7 @@ func (s *Store) ensureSaved(ctx context.Context, l layout, all shown, insist boo
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	short, why := s.unconfirmed(ctx, l, spans, (*peer).stalled, insist)
+	short, why := s.unconfirmed(ctx, l, spans, (*peers.Peer).Stalled, insist)
 	s.noteSaved(spans, short)
 	if len(short) > 0 {
 		return fmt.Errorf("%s: %w (%v)", s.name, errUnsaved, why) //nolint:errorlint // a peer's kind of error is not the reader's
@@ -83,11 +84,11 @@ func (s *Store) ensureSaved(ctx context.Context, l layout, all shown, insist boo
 }
 
 // unconfirmed returns the partitions in which no majority gives a receipt for some spans now.
-func (s *Store) unconfirmed(ctx context.Context, l layout, spans []frontier.Span, giveUp func(*peer) bool, fetch bool) ([]record.Partition, error) {
+func (s *Store) unconfirmed(ctx context.Context, l layout, spans []frontier.Span, giveUp peers.GiveUp, fetch bool) ([]record.Partition, error) {
 	return s.quorum(l, spans, nil, func(_ context.Context, to *peer, share []int) (receipt, error) {
-		req := holdsRequest{From: s.address(), Map: l.id(), Spans: pick(spans, share), Fetch: fetch && !to.self(), Governance: s.Board.Governance()}
+		req := holdsRequest{From: s.address(), Map: l.ID(), Spans: pick(spans, share), Fetch: fetch && !to.Self(), Governance: s.Board.Governance()}
 		reply, err := promptly(ctx, func(ctx context.Context) (holdsReply, error) {
-			return ask(ctx, to, giveUp, callHolds, s.serveHolds, req)
+			return peers.Ask(ctx, to.Peer, giveUp, callHolds, s.serveHolds, req)
 		})
 		return reply.counted(), err
 	})
@@ -110,9 +111,9 @@ func (s *Store) obtain(ctx context.Context, from *peer, spans []frontier.Span) e
 // runSaved learns what is saved as it goes, so that no read waits for a replica that has come back to catch up on it.
 func (s *Store) runSaved() {
 	var before shown
-	for pause(s.ctx, time.Second+4*s.slack(), nil) {
+	for pause(s.ctx, time.Second+4*s.peers.Slack(), nil) {
 		l := s.layout()
 		_ = s.ensureSaved(s.ctx, l, before, false) // the next round or read asks again
-		before = s.shown(partitionsWhere(func(p record.Partition) bool { return l.holds(s.name, p) }))
+		before = s.shown(partitionsWhere(func(p record.Partition) bool { return l.Holds(s.name, p) }))
 	}
 }

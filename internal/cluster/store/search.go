@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.org/entente/internal/cluster/metadata"
+	"example.org/entente/internal/cluster/peers"
 	"example.org/entente/internal/cluster/timekeeper"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/placement"
@@ -45,7 +46,7 @@ type search struct {
 func (s *Store) carryOut(q *search, names []string) (found bool) {
 	q.lacking = map[string]recollection{}
 	for _, name := range names {
-		switch reply, err := s.peer(name).recall(recallRequest{Map: q.layout.id(), Clue: q.clue}); {
+		switch reply, err := s.peer(name).recall(recallRequest{Map: q.layout.ID(), Clue: q.clue}); {
 		case err != nil:
 			q.away = append(q.away, name)
 		case reply.Found:
@@ -91,7 +92,7 @@ func (s *Store) conclude(q *search) error {
 		s.declareRollback(q)
 		return nil
 	case answered && signer.Liable && !signer.Caught:
-		_, err := s.peer(q.signer).recall(recallRequest{Map: q.layout.id(), Clue: q.clue, Signed: true})
+		_, err := s.peer(q.signer).recall(recallRequest{Map: q.layout.ID(), Clue: q.clue, Signed: true})
 		return cmp.Or(err, errUnexplained)
 	case signer.Caught && signer.Refilling, !q.lackedByMost():
 		return errUnexplained
@@ -147,7 +148,7 @@ func (p *peer) recall(req recallRequest) (recollection, error) {
 	ctx, cancel := context.WithTimeout(p.store.ctx, callTimeout)
 	defer cancel()
 	req.From = p.store.address()
-	return ask(ctx, p, (*peer).dead, callRecall, p.store.serveRecall, req)
+	return peers.Ask(ctx, p.Peer, (*peers.Peer).Dead, callRecall, p.store.serveRecall, req)
 }
 
 func (s *Store) serveRecall(ctx context.Context, req recallRequest) (recollection, error) {
@@ -158,11 +159,11 @@ func (s *Store) serveRecall(ctx context.Context, req recallRequest) (recollectio
 	r := recollection{Found: s.recalls(req.Clue), Life: s.life, Started: s.started.Load()}
 	if span := req.Clue.Span; span != nil {
 		parts = []record.Partition{span.Log.Partition}
-		r.Liable = l.settled() && s.ready(l, parts[0])
+		r.Liable = l.Settled() && s.ready(l, parts[0])
 	} else if req.Clue.Moment != nil {
 		r.Liable = s.Keeper.Recalls(*req.Clue.Moment) != timekeeper.TooEarly
 	}
-	if now := s.layout().id(); now != req.Map {
+	if now := s.layout().ID(); now != req.Map {
 		return recollection{}, errOtherMap(s.name, now, req.Map)
 	}
 	r.Caught, r.Lately = s.caughtOut(req.Signed && r.Liable && !r.Found)

@@ -59,7 +59,7 @@ func (s *Store) hearSightings(keys []string) {
 }
 
 func (s *Store) sightingStands(seen sighting) bool {
-	_, named := s.layout().now.Node(seen.gateway)
+	_, named := s.layout().Now.Node(seen.gateway)
 	return named && s.member(seen.origin) && !slices.Contains(s.Routes.NotRefusing(seen.origin), seen.gateway)
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"example.org/entente/internal/cluster/peers"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/rpc"
@@ -45,8 +46,8 @@ func (s *Store) catchUpWithBacklog(ctx context.Context, l layout, parts []record
 	defer cancel()
 	var others errgroup.Group
 	for _, name := range replicasOf(l, parts) {
-		shared := slices.DeleteFunc(slices.Clone(parts), func(p record.Partition) bool { return !slices.Contains(l.now.Replicas(p), name) })
-		if p := s.peer(name); !p.self() && !p.suspect() && len(shared) > 0 {
+		shared := slices.DeleteFunc(slices.Clone(parts), func(p record.Partition) bool { return !slices.Contains(l.Now.Replicas(p), name) })
+		if p := s.peer(name); !p.Self() && !p.Suspect() && len(shared) > 0 {
 			others.Go(func() error { return s.meetOverImports(ctx, l, p, shared, seen) })
 		}
 	}
@@ -55,7 +56,7 @@ func (s *Store) catchUpWithBacklog(ctx context.Context, l layout, parts []record
 
 // meetOverImports fails only if the peer should answer in this store's place.
 func (s *Store) meetOverImports(ctx context.Context, l layout, p *peer, parts []record.Partition, seen *reach) error {
-	reply, err := ask(ctx, p, (*peer).suspect, callImported, nil, s.holding(parts, s.isImported))
+	reply, err := peers.Ask(ctx, p.Peer, (*peers.Peer).Suspect, callImported, nil, s.holding(parts, s.isImported))
 	if err != nil {
 		return nil //nolint:nilerr // what it alone holds was never on a majority
 	}

@@ -17,7 +17,7 @@ func (s *Store) Held() iter.Seq[Shard] {
 	return func(yield func(Shard) bool) {
 		l := s.layout()
 		for _, p := range allPartitions() {
-			if l.holds(s.name, p) && !yield(s.shard(p)) {
+			if l.Holds(s.name, p) && !yield(s.shard(p)) {
 				return
 			}
 		}

@@ -119,7 +119,7 @@ func (st *standing) refilled() bool {
 // upgrade gives the IDs of maps to notes that release 0.1.0 wrote, which has their versions.
 func (st *standing) upgrade(l layout) {
 	for p, copied := range st.Copied {
-		for _, m := range l.maps() {
+		for _, m := range l.Maps() {
 			if copied == placement.ID(m.Version) {
 				st.Copied[p] = m.ID
 			}
@@ -199,7 +199,7 @@ func (s *Store) ready(l layout, p record.Partition) bool {
 	st := &s.standing
 	st.mu.Lock()
 	defer st.mu.Unlock()
-	return st.caughtUp && st.whole(l, p) && l.holds(s.name, p)
+	return st.caughtUp && st.whole(l, p) && l.Holds(s.name, p)
 }
 
 // wasReady reports whether this store may give stale answers for a partition. A move that
@@ -208,13 +208,13 @@ func (s *Store) wasReady(l layout, p record.Partition) bool {
 	st := &s.standing
 	st.mu.Lock()
 	defer st.mu.Unlock()
-	return st.caughtUp && (!st.Old[p] || st.stranded(l)) && slices.ContainsFunc(l.maps(), func(m *placement.Map) bool {
+	return st.caughtUp && (!st.Old[p] || st.stranded(l)) && slices.ContainsFunc(l.Maps(), func(m *placement.Map) bool {
 		return m.Holds(s.name, p) && hasCopied(st.Copied[p], m)
 	})
 }
 
 func (st *standing) whole(l layout, p record.Partition) bool {
-	return !st.Old[p] && hasCopied(st.Copied[p], l.now)
+	return !st.Old[p] && hasCopied(st.Copied[p], l.Now)
 }
 
 func hasCopied(copied placement.ID, m *placement.Map) bool { return m.Version <= 1 || copied >= m.ID }
@@ -225,7 +225,7 @@ func errNotReady(name string) error {
 
 // Ready reports whether this store answers for all of its partitions, and would not have to refill after a restart.
 func (s *Store) Ready() bool {
-	if s.layout().id() == 0 || s.Moved() != nil || len(s.unready(s.layout())) > 0 {
+	if s.layout().ID() == 0 || s.Moved() != nil || len(s.unready(s.layout())) > 0 {
 		return false
 	}
 	s.standing.mu.Lock()
@@ -234,7 +234,7 @@ func (s *Store) Ready() bool {
 }
 
 func (s *Store) unready(l layout) []record.Partition {
-	return partitionsWhere(func(p record.Partition) bool { return l.holds(s.name, p) && !s.ready(l, p) })
+	return partitionsWhere(func(p record.Partition) bool { return l.Holds(s.name, p) && !s.ready(l, p) })
 }
 
 // hear records a witness for a partition, if given, and draws the conclusions.
@@ -244,7 +244,7 @@ func (s *Store) hear(l layout, p record.Partition, losses int, name string, w wi
 	st.mu.Lock()
 	defer st.mu.Unlock()
 	// A witness may have brought word of a rival map, under which more was saved.
-	if st.whole(l, p) || st.losses[p] != losses || broken || st.Dropping[p] || !l.same(s.layout()) {
+	if st.whole(l, p) || st.losses[p] != losses || broken || st.Dropping[p] || !l.Same(s.layout()) {
 		return
 	}
 	if st.heard[p] == nil {
@@ -264,8 +264,8 @@ func (s *Store) hear(l layout, p record.Partition, losses int, name string, w wi
 			st.undeclared[p] = h.lossOf(st.Incarnation)
 		}
 	}
-	if h.coversEarlierMaps(witness{l.id(), st.Old[p], st.Copied[p], st.Incarnation, !s.hasSaved(l)}) {
-		st.Copied[p], st.dirty = l.id(), true
+	if h.coversEarlierMaps(witness{l.ID(), st.Old[p], st.Copied[p], st.Incarnation, !s.hasSaved(l)}) {
+		st.Copied[p], st.dirty = l.ID(), true
 	}
 	if st.whole(l, p) {
 		st.heard[p] = nil
@@ -290,7 +290,7 @@ func (h hearing) count(names []string) (heard, sound, others int) {
 			continue
 		}
 		others++
-		if w, ok := h.heard[name]; ok && w.under == h.id() {
+		if w, ok := h.heard[name]; ok && w.under == h.ID() {
 			if heard++; !w.old {
 				sound++
 			}
@@ -303,7 +303,7 @@ func (h hearing) count(names []string) (heard, sound, others int) {
 // member among the witnesses; and if not, whether there is anybody left to ask.
 func (h hearing) ownMajorities() (covered, exhausted bool) {
 	covered, exhausted = true, true
-	for _, m := range h.maps() {
+	for _, m := range h.Maps() {
 		replicas := m.Replicas(h.partition)
 		if heard, sound, others := h.count(replicas); slices.Contains(replicas, h.self) && sound <= len(replicas)-majority(replicas) {
 			covered, exhausted = false, exhausted && heard == others
@@ -316,21 +316,21 @@ func (h hearing) ownMajorities() (covered, exhausted bool) {
 // that was saved under earlier maps, and no more can be.
 func (h hearing) coversEarlierMaps(self witness) bool {
 	for _, w := range h.heard {
-		if w.under == h.id() && !w.old && hasCopied(w.copied, h.now) {
+		if w.under == h.ID() && !w.old && hasCopied(w.copied, h.Now) {
 			return true
 		}
 	}
-	_, sound, others := h.count(h.holders(h.partition))
+	_, sound, others := h.count(h.Holders(h.partition))
 	complete := sound == others && !self.old
-	for _, m := range h.before {
+	for _, m := range h.Before {
 		replicas, fenced := m.Replicas(h.partition), 0
 		for _, name := range replicas {
 			w := h.heard[name]
 			if name == h.self {
 				w = self
 			}
-			if w.under == h.id() && !w.old && !w.mapUnsaved {
-				fenced, complete = fenced+1, complete || hasCopied(w.copied, h.before[0])
+			if w.under == h.ID() && !w.old && !w.mapUnsaved {
+				fenced, complete = fenced+1, complete || hasCopied(w.copied, h.Before[0])
 			}
 		}
 		if fenced < majority(replicas) {

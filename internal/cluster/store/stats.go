@@ -57,11 +57,11 @@ type Stats struct {
 // Stats returns the store's present Stats.
 func (s *Store) Stats() Stats {
 	l := s.layout()
-	held := partitionsWhere(func(p record.Partition) bool { return l.holds(s.name, p) })
+	held := partitionsWhere(func(p record.Partition) bool { return l.Holds(s.name, p) })
 	tail, _ := s.ledger.Tail()
 	reached, _ := s.reachOf(held, s.summaries.Glance)
 	st := Stats{
-		Name: s.name, MapVersion: l.now.Version, MapSettled: l.settled(),
+		Name: s.name, MapVersion: l.Now.Version, MapSettled: l.Settled(),
 		Partitions: len(held), NotReady: len(s.unready(l)),
 		Appended: s.activity.appended.Load(), Imported: s.activity.imported.Load(), Recoded: s.activity.recoded.Load(),
 		Unpacked:     tail + int64(s.uncounted()) + int64(frontier.Count(s.ledger.Joins(atLeisure, noJoins))),

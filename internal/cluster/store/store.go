@@ -19,6 +19,7 @@ import (
 
 	"example.org/entente/internal/base/wire"
 	"example.org/entente/internal/cluster/gossip"
+	"example.org/entente/internal/cluster/peers"
 	"example.org/entente/internal/cluster/route"
 	"example.org/entente/internal/cluster/timekeeper"
 	"example.org/entente/internal/federation/summarysync"
@@ -74,12 +75,12 @@ type Store struct {
 	cores corePool
 
 	standing  standing
-	peers     sync.Map // name -> *peer
+	peers     *peers.Table
+	replicas  sync.Map // name -> *peer
 	positions positions
 	declaring chan struct{} // held while a rollback is declared or suspected
 	retries   retries
 	arrivals  arrivals
-	speeds    speeds
 	claims    claims
 	admitting claims // what is between being checked and being held
 	passes    passes
@@ -127,6 +128,7 @@ func Open(c Config) (*Store, error) {
 	s.positions.life = s.life
 	s.at.Store(&c.Address)
 	s.ctx, s.stop = context.WithCancel(context.Background())
+	s.peers = newPeers(s)
 	s.cores = corePool{free: c.bulkCores(), reserve: func() func() { return s.reserve(streamBytes) }}
 	s.windows = make(chan struct{}, (s.packCores()+1)/2)
 	s.declaring = make(chan struct{}, 1)
@@ -180,9 +182,8 @@ func Open(c Config) (*Store, error) {
 // Register adds the calls that home nodes and other networks may make.
 func (s *Store) Register(home, partner *http.ServeMux) {
 	rpc.RefuseOtherVersions(home, s.watchReleases())
-	callPing.Handle(home, func(context.Context, struct{}) (struct{}, error) { return struct{}{}, nil })
+	s.peers.Register(home)
 	callWrite.Handle(home, fromStore(s.serveWrite))
-	callLag.Handle(home, fromStore(s.serveLag))
 	callAppend.Handle(home, fromStore(s.serveAppend))
 	callCompare.Handle(home, fromStore(s.serveCompare))
 	callPut.Handle(home, fromStore(s.servePut))

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.org/entente/internal/cluster/metadata"
+	"example.org/entente/internal/cluster/peers"
 	"example.org/entente/internal/format/block"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/placement"
@@ -28,12 +29,12 @@ const handOverPatience = 5 * time.Minute
 // strays returns the partitions that a settled map has taken from this store, and of which it still has a copy.
 func (s *Store) strays(l layout) []record.Partition {
 	return partitionsWhere(func(p record.Partition) bool {
-		return l.id() > 0 && !l.holds(s.name, p) && len(s.ledger.Frontier(p)) > 0
+		return l.ID() > 0 && !l.Holds(s.name, p) && len(s.ledger.Frontier(p)) > 0
 	})
 }
 
 func (s *Store) hasHanded(l layout, p record.Partition) bool {
-	return s.handed[p].Load() == uint64(l.id())
+	return s.handed[p].Load() == uint64(l.ID())
 }
 
 // runHandOver makes sure that no stray is the only copy of anything. A map can settle
@@ -43,18 +44,18 @@ func (s *Store) runHandOver() {
 	for progressed, said := time.Now(), false; ; {
 		changed, l := s.Board.Changed(), s.layout()
 		var why error
-		left := !l.names(s.name) && (s.drained(l) || len(s.strays(l)) > 0)
-		if left && swapped != l.id() {
+		left := !l.Names(s.name) && (s.drained(l) || len(s.strays(l)) > 0)
+		if left && swapped != l.ID() {
 			if why = s.swapDocuments(l); why == nil {
-				swapped = l.id()
+				swapped = l.ID()
 			}
 		}
 		for _, p := range s.strays(l) {
-			if left && swapped != l.id() || s.hasHanded(l, p) || s.ctx.Err() != nil {
+			if left && swapped != l.ID() || s.hasHanded(l, p) || s.ctx.Err() != nil {
 				continue
 			}
 			if err := s.handOver(l, p); err == nil {
-				s.handed[p].Store(uint64(l.id()))
+				s.handed[p].Store(uint64(l.ID()))
 				progressed = time.Now()
 			} else if why == nil || !errors.Is(err, errSuspect) {
 				why = fmt.Errorf("partition %d: %w", p, err)
@@ -86,13 +87,13 @@ func (s *Store) runHandOver() {
 
 // drained reports whether this store has left the map for good, and is not still to enter it.
 func (s *Store) drained(l layout) bool {
-	_, named := l.now.Store(s.name)
-	return !named && l.id() > 0 && l.settled() && l.id() == s.Board.State().LatestMap().ID
+	_, named := l.Now.Store(s.name)
+	return !named && l.ID() > 0 && l.Settled() && l.ID() == s.Board.State().LatestMap().ID
 }
 
 // handOver returns once a majority of a partition's replicas have all that this store has of it.
 func (s *Store) handOver(l layout, p record.Partition) error {
-	req := holdsRequest{Map: l.id(), Spans: s.ledger.Frontier(p).Minus(nil)}
+	req := holdsRequest{Map: l.ID(), Spans: s.ledger.Frontier(p).Minus(nil)}
 	_, err := s.quorum(l, req.Spans, nil, func(ctx context.Context, to *peer, _ []int) (receipt, error) {
 		reply, err := to.holds(ctx, req)
 		if err != nil || len(reply.Lacking) == 0 {
@@ -107,9 +108,9 @@ func (s *Store) handOver(l layout, p record.Partition) error {
 		}); err != nil {
 			return receipt{}, err
 		}
-		s.Log.Info("handed over what a replica lacked", "peer", to.name, "partition", p, "records", frontier.Count(reply.Lacking))
+		s.Log.Info("handed over what a replica lacked", "peer", to.Name, "partition", p, "records", frontier.Count(reply.Lacking))
 		if reply, err = to.holds(ctx, req); err == nil && len(reply.Lacking) > 0 {
-			err = errors.New(to.name + " does not hold all that it was sent")
+			err = errors.New(to.Name + " does not hold all that it was sent")
 		}
 		return reply.Receipt, err
 	})
@@ -136,7 +137,7 @@ func (p *peer) holds(ctx context.Context, req holdsRequest) (holdsReply, error) 
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	req.From = p.store.address()
-	return ask(ctx, p, (*peer).dead, callHolds, p.store.serveHolds, req)
+	return peers.Ask(ctx, p.Peer, (*peers.Peer).Dead, callHolds, p.store.serveHolds, req)
 }
 
 func (s *Store) serveHolds(ctx context.Context, req holdsRequest) (reply holdsReply, err error) {
@@ -194,7 +195,7 @@ func (s *Store) beginDrop(l layout, strays []record.Partition) bool {
 	st := &s.standing
 	st.mu.Lock()
 	defer st.mu.Unlock()
-	if !l.same(s.layout()) {
+	if !l.Same(s.layout()) {
 		return false
 	}
 	st.makeOld(strays)
@@ -225,10 +226,10 @@ func (s *Store) runAbsolution() {
 	for pause(s.ctx, time.Second, st.changed.Wait()) {
 		l := s.layout()
 		st.mu.Lock()
-		others := partitionsWhere(func(p record.Partition) bool { return st.Old[p] && !l.holds(s.name, p) })
+		others := partitionsWhere(func(p record.Partition) bool { return st.Old[p] && !l.Holds(s.name, p) })
 		st.mu.Unlock()
 		others = slices.DeleteFunc(others, func(p record.Partition) bool { return len(s.ledger.Frontier(p)) > 0 }) // see dropStrays
-		if len(others) == 0 || len(s.unready(l)) > 0 || s.GatherDocuments(s.ctx) != nil || s.layout().id() != l.id() {
+		if len(others) == 0 || len(s.unready(l)) > 0 || s.GatherDocuments(s.ctx) != nil || s.layout().ID() != l.ID() {
 			continue
 		}
 		st.mu.Lock()

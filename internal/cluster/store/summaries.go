@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"example.org/entente/internal/cluster/peers"
 	"example.org/entente/internal/federation/summarysync"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/placement"
@@ -73,16 +74,16 @@ func (s *Store) putPieces(all piecesRequest) error {
 	}
 	l := s.layout()
 	_, err := s.quorum(l, namesOf(all.Pieces), func() error { return s.keepLaidOut(all) }, func(ctx context.Context, to *peer, share []int) (receipt, error) {
-		req := piecesRequest{Map: l.id(), Governance: s.Board.Governance()}
+		req := piecesRequest{Map: l.ID(), Governance: s.Board.Governance()}
 		for _, i := range share {
 			req.Pieces = append(req.Pieces, all.Pieces[i])
 		}
-		if to.storesNothing() {
+		if to.StoresNothing() {
 			return receipt{}, errNoMajority
 		}
 		ctx, cancel := context.WithTimeout(ctx, time.Minute)
 		defer cancel()
-		return ask(ctx, to, (*peer).storesNothing, callKeepPieces, nil, req)
+		return peers.Ask(ctx, to.Peer, (*peers.Peer).StoresNothing, callKeepPieces, nil, req)
 	})
 	return err
 }
@@ -137,7 +138,7 @@ func (r *repairer) hearSummaries(ctx context.Context, aside func(func()), tips [
 	var first, wanted []summarysync.Tip
 	lacked := map[summarysync.Key]time.Time{}
 	for _, theirs := range tips {
-		if !l.holds(s.name, theirs.Key.Partition) {
+		if !l.Holds(s.name, theirs.Key.Partition) {
 			continue
 		}
 		s.successionOf(theirs.Key.Origin).hear(theirs.At, false)
@@ -174,7 +175,7 @@ func (r *repairer) copyPieces(ctx context.Context, tips []summarysync.Tip) {
 		g.Go(func() error {
 			ctx, cancel := context.WithTimeout(ctx, time.Minute)
 			defer cancel()
-			pieces, err := ask(ctx, r.peer, (*peer).dead, callPieces, nil, own)
+			pieces, err := peers.Ask(ctx, r.peer.Peer, (*peers.Peer).Dead, callPieces, nil, own)
 			if err != nil {
 				return err
 			}
@@ -182,7 +183,7 @@ func (r *repairer) copyPieces(ctx context.Context, tips []summarysync.Tip) {
 		})
 	}
 	if err := g.Wait(); err != nil {
-		r.store.Log.Debug("copy a summary", "peer", r.peer.name, "error", err)
+		r.store.Log.Debug("copy a summary", "peer", r.peer.Name, "error", err)
 	}
 }
 
@@ -190,7 +191,7 @@ func (r *repairer) copyPieces(ctx context.Context, tips []summarysync.Tip) {
 func (s *Store) runSummaries() {
 	for pause(s.ctx, 500*time.Millisecond, nil) {
 		l := s.layout()
-		s.summaries.Forget(func(p record.Partition) bool { return !l.holds(s.name, p) && len(s.ledger.Frontier(p)) == 0 })
+		s.summaries.Forget(func(p record.Partition) bool { return !l.Holds(s.name, p) && len(s.ledger.Frontier(p)) == 0 })
 		for _, tip := range s.summaries.Tips() {
 			if p := tip.Key.Partition; !s.look(tip.Key).Summary {
 				s.judging.due[p].Store(true)

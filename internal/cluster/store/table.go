@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
+	"example.org/entente/internal/cluster/peers"
 	"example.org/entente/internal/federation/tables"
 	"example.org/entente/internal/platform/rpc"
 )
@@ -35,7 +36,7 @@ const callTable rpc.Stream[tables.Key] = "store/table"
 var errNoTable = fmt.Errorf("%w: no such table of sources is held", rpc.ErrRefused)
 
 func (s *Store) serveTable(ctx context.Context, key tables.Key, w io.Writer) error {
-	if err := requireStore(ctx); err != nil {
+	if err := peers.RequireStore(ctx); err != nil {
 		return err
 	}
 	t := s.recoding.cache.Get(key)
@@ -54,11 +55,11 @@ func (s *Store) table(key tables.Key, holder string) (*tables.Table, error) {
 	}
 	t, err, _ := s.recoding.copying.Do(fmt.Sprint(key), func() (any, error) {
 		l, names := s.layout(), []string{holder}
-		for _, node := range l.now.Stores[:min(others, len(l.now.Stores))] {
+		for _, node := range l.Now.Stores[:min(others, len(l.Now.Stores))] {
 			names = append(names, node.Name)
 		}
 		for _, name := range names {
-			if name == s.name || l.address(name) == "" || s.peer(name).dead() {
+			if name == s.name || l.Address(name) == "" || s.peer(name).Dead() {
 				continue
 			}
 			if packed, err := s.copyTable(key, s.peer(name)); err == nil {
@@ -77,7 +78,7 @@ func (s *Store) table(key tables.Key, holder string) (*tables.Table, error) {
 func (s *Store) copyTable(key tables.Key, from *peer) ([]byte, error) {
 	ctx, watchdog := newWatchdog(s.ctx, callTimeout/2)
 	defer watchdog.stop()
-	stream, err := callTable.Open(ctx, from.endpoint(), key)
+	stream, err := callTable.Open(ctx, from.Endpoint(), key)
 	if err != nil {
 		return nil, err
 	}
@@ -106,11 +107,11 @@ func (s *Store) serveCopyTable(_ context.Context, key tables.Key) (struct{}, err
 }
 
 func (s *Store) announceTable(key tables.Key) {
-	for _, node := range s.layout().now.Stores {
+	for _, node := range s.layout().Now.Stores {
 		go func() {
 			ctx, cancel := context.WithTimeout(s.ctx, callTimeout)
 			defer cancel()
-			_, _ = ask(ctx, s.peer(node.Name), (*peer).dead, callCopyTable, s.serveCopyTable, key) // or its first fetch will
+			_, _ = peers.Ask(ctx, s.peers.Get(node.Name), (*peers.Peer).Dead, callCopyTable, s.serveCopyTable, key) // or its first fetch will
 		}()
 	}
 }

@@ -154,11 +154,11 @@ func (s *Store) makeTable(req tableRequest) (_ *tables.Table, paysFrom int, _ er
 func (s *Store) teach(ctx context.Context, l layout, maker *tables.Maker, spans []frontier.Span, work precedence) (err error) {
 	p := spans[0].Log.Partition
 	if !s.ready(l, p) {
-		for _, name := range l.now.Replicas(p) {
-			if name == s.name || s.peer(name).dead() {
+		for _, name := range l.Now.Replicas(p) {
+			if name == s.name || s.peer(name).Dead() {
 				continue
 			}
-			if err = s.fetch(ctx, s.peer(name).endpoint(), spans, func(blocks []block.Block) (err error) {
+			if err = s.fetch(ctx, s.peer(name).Endpoint(), spans, func(blocks []block.Block) (err error) {
 				defer s.cores.takeFor(work)()
 				for _, b := range blocks {
 					err = errors.Join(err, maker.Add(b))

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"example.org/entente/internal/cluster/peers"
 	"example.org/entente/internal/federation/schedule"
 	"example.org/entente/internal/federation/tables"
 	"example.org/entente/internal/format/block"
@@ -89,7 +90,7 @@ func (im *importer) waitsForWire() bool {
 	// Among many stores some always measure a low rate, and one small store would have to read its whole
 	// network's records for the table. So it takes links that have been found to need a summary.
 	const manyStores = 32
-	if len(im.store.layout().now.Stores) >= manyStores && im.began.IsZero() {
+	if len(im.store.layout().Now.Stores) >= manyStores && im.began.IsZero() {
 		return false
 	}
 	half := im.store.importRoom() / 2
@@ -103,14 +104,14 @@ func (im *importer) waitsForWire() bool {
 // seekTable asks the first store that is up. Nothing rests on its being the only one asked.
 func (im *importer) seekTable(ctx context.Context, need tableNeed) tableProgress {
 	s := im.store
-	stores := s.layout().now.Stores
-	i := slices.IndexFunc(stores, func(n placement.Node) bool { return !s.peer(n.Name).dead() })
+	stores := s.layout().Now.Stores
+	i := slices.IndexFunc(stores, func(n placement.Node) bool { return !s.peer(n.Name).Dead() })
 	if i < 0 {
 		return tableProgress{}
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	progress, err := ask(ctx, s.peer(stores[i].Name), (*peer).dead, callNeedTable, s.serveNeedTable, need)
+	progress, err := peers.Ask(ctx, s.peers.Get(stores[i].Name), (*peers.Peer).Dead, callNeedTable, s.serveNeedTable, need)
 	if err == nil && progress.Name != (tables.Name{}) {
 		_, err = s.table(im.tableKey(progress.Name), stores[i].Name)
 	}

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"example.org/entente/internal/cluster/peers"
 	"example.org/entente/internal/federation/schedule"
 	"example.org/entente/internal/federation/tables"
 	"example.org/entente/internal/model/frontier"
@@ -144,12 +145,12 @@ func (im *importer) fill(ctx context.Context, o *order) error {
 func (s *Store) survey(ctx context.Context, partner string) []frontier.Span {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	stores := s.layout().now.Stores
+	stores := s.layout().Now.Stores
 	lists := make([][]frontier.Span, len(stores))
 	var wg sync.WaitGroup
 	for i, node := range stores {
 		wg.Go(func() {
-			lists[i], _ = ask(ctx, s.peer(node.Name), (*peer).dead, callUntabled, s.serveUntabled, partner)
+			lists[i], _ = peers.Ask(ctx, s.peers.Get(node.Name), (*peers.Peer).Dead, callUntabled, s.serveUntabled, partner)
 		})
 	}
 	wg.Wait()

@@ -13,7 +13,7 @@ func TestNotesThatNameMapsByVersionKeepWhatWasCopied(t *testing.T) {
 	before, now := &placement.Map{Version: 2}, &placement.Map{Version: 3}
 	before.Identify()
 	now.Identify()
-	l := layout{now, []*placement.Map{before}}
+	l := layout{Now: now, Before: []*placement.Map{before}}
 	var st standing
 	if err := st.load(logstore.Found{Notes: wire.MustMarshal(struct{ Copied [record.Partitions]int }{[record.Partitions]int{3, 2, 1}})}); err != nil {
 		t.Fatal(err)

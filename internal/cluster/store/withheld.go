@@ -42,7 +42,7 @@ func (s *Store) unlessSuspect(b *block.Block) error {
 	return err
 }
 
-func (s *Store) isFormer() bool { return s.Moved() != nil || !s.layout().names(s.name) }
+func (s *Store) isFormer() bool { return s.Moved() != nil || !s.layout().Names(s.name) }
 
 // sendLacking sends a replica the blocks of some spans. It goes on past those that are withheld, and then fails with errSuspect.
 func (s *Store) sendLacking(spans []frontier.Span, serve func(frontier.Span) ([]block.Block, error), send func(block.Block) error) (withheld error) {
@@ -80,13 +80,13 @@ func (s *Store) swapDocuments(l layout) (err error) {
 		store string
 		err   error
 	}
-	outcomes, poll := make(chan outcome, len(l.now.Stores)), l.now.Poll()
-	for _, node := range l.now.Stores {
+	outcomes, poll := make(chan outcome, len(l.Now.Stores)), l.Now.Poll()
+	for _, node := range l.Now.Stores {
 		go func() {
 			outcomes <- outcome{node.Name, s.Board.SyncWith(ctx, rpc.At(s.Transport, node.Name, node.Address))}
 		}()
 	}
-	for range l.now.Stores {
+	for range l.Now.Stores {
 		if o := <-outcomes; o.err != nil {
 			err = o.err
 		} else if poll.Count(o.store) {

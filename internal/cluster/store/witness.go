@@ -37,7 +37,7 @@ func (s *Store) runWitnesses() {
 // checkToken fails if the token must be looked into again.
 func (s *Store) checkToken(signer string, m timekeeper.Moment) error {
 	state, l := s.Board.State(), s.layout()
-	if !l.names(signer) || slices.ContainsFunc(state.Losses(), func(loss metadata.Loss) bool { return loss.Documents && !m.Label().After(loss.At) }) {
+	if !l.Names(signer) || slices.ContainsFunc(state.Losses(), func(loss metadata.Loss) bool { return loss.Documents && !m.Label().After(loss.At) }) {
 		return nil
 	}
 	// As a rule the signer recalls it, and nobody else need be asked.
@@ -46,7 +46,7 @@ func (s *Store) checkToken(signer string, m timekeeper.Moment) error {
 		return nil
 	}
 	var names []string
-	for _, node := range l.now.Stores {
+	for _, node := range l.Now.Stores {
 		names = append(names, node.Name)
 	}
 	if q.replicas, q.away = [][]string{names}, nil; s.carryOut(q, names) {

@@ -30,7 +30,7 @@ func (s *Store) question(parts []record.Partition) holdsRequest {
 	for _, p := range parts {
 		held[p] = s.frontier(p, s.isHome)
 	}
-	return holdsRequest{Map: s.layout().id(), Spans: s.unsaved(held)}
+	return holdsRequest{Map: s.layout().ID(), Spans: s.unsaved(held)}
 }
 
 // answer returns nil if there is no question, or this store can give no receipt.
@@ -54,8 +54,8 @@ func (p *peer) hearAnswer(asked time.Time, question holdsRequest, answer *holdsR
 	p.word.Store(&word{asked, question.Map, question.Spans, answer.counted()})
 	short, _ := s.quorum(l, question.Spans, nil, func(_ context.Context, to *peer, share []int) (receipt, error) {
 		spans := pick(question.Spans, share)
-		if to.self() {
-			reply, err := s.lookUp(holdsRequest{Map: l.id(), Spans: spans})
+		if to.Self() {
+			reply, err := s.lookUp(holdsRequest{Map: l.ID(), Spans: spans})
 			return reply.counted(), err
 		}
 		return to.word.Load().receiptFor(l, spans)
@@ -65,7 +65,7 @@ func (p *peer) hearAnswer(asked time.Time, question holdsRequest, answer *holdsR
 
 // receiptFor counts only for the partitions in which the word covers all of some spans. Like any receipt, it is worth nothing if it is read late.
 func (w *word) receiptFor(l layout, spans []frontier.Span) (receipt, error) {
-	if w == nil || w.under != l.id() || time.Since(w.asked) > callTimeout {
+	if w == nil || w.under != l.ID() || time.Since(w.asked) > callTimeout {
 		return receipt{}, errNoWord
 	}
 	held := inventory.Held{}

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"example.org/entente/internal/cluster/peers"
 	"example.org/entente/internal/format/column"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/placement"
@@ -41,7 +42,7 @@ const writeTimeout = 25 * time.Second
 // whose records may not have been saved, and why.
 func (p *peer) write(records []record.Record, parts []record.Partition, brief bool) ([]record.Partition, error) {
 	s := p.store
-	if p.self() {
+	if p.Self() {
 		if !brief {
 			s.brake()
 		}
@@ -51,7 +52,7 @@ func (p *peer) write(records []record.Record, parts []record.Partition, brief bo
 	defer cancel()
 	const usualRow = 80
 	rows := record.AppendRows(make([]byte, 0, usualRow*len(records)), records)
-	reply, err := ask(ctx, p, (*peer).dead, callWrite, nil, writeRequest{parts, rows, brief})
+	reply, err := peers.Ask(ctx, p.Peer, (*peers.Peer).Dead, callWrite, nil, writeRequest{parts, rows, brief})
 	switch {
 	case err != nil:
 		return parts, err
@@ -60,7 +61,7 @@ func (p *peer) write(records []record.Record, parts []record.Partition, brief bo
 	case reply.Overloaded:
 		return reply.Failed, fmt.Errorf("%w: %s", rpc.ErrOverloaded, reply.Why)
 	default:
-		return reply.Failed, fmt.Errorf("%s: %s", p.name, reply.Why)
+		return reply.Failed, fmt.Errorf("%s: %s", p.Name, reply.Why)
 	}
 }
 
@@ -131,17 +132,17 @@ func (s *Store) canWrite(l layout, p record.Partition, hopeless map[string]bool)
 		return errNotReady(s.name)
 	}
 	alive := 0
-	for _, name := range l.now.Replicas(p) {
+	for _, name := range l.Now.Replicas(p) {
 		gone, known := hopeless[name]
 		if !known {
-			gone = s.peer(name).down() || s.peer(name).stalled()
+			gone = s.peer(name).Down() || s.peer(name).Stalled()
 			hopeless[name] = gone
 		}
 		if !gone {
 			alive++
 		}
 	}
-	if alive < majority(l.now.Replicas(p)) {
+	if alive < majority(l.Now.Replicas(p)) {
 		return errNoMajority
 	}
 	return nil
@@ -238,17 +239,17 @@ const callAppend rpc.Method[appendRequest, receipt] = "store/append"
 
 func (p *peer) append(ctx context.Context, l layout, batch logstore.Batch) (receipt, error) {
 	s := p.store
-	if p.self() {
-		return s.acceptBatch(l.id(), batch)
+	if p.Self() {
+		return s.acceptBatch(l.ID(), batch)
 	}
 	// Calls to a peer that has stopped would pile up. It repairs itself when it is back.
 	const pileLimit = 32
 	defer p.appends.Add(-1)
-	if n := p.appends.Add(1); p.stalled() || n > pileLimit && p.suspect() {
+	if n := p.appends.Add(1); p.Stalled() || n > pileLimit && p.Suspect() {
 		return receipt{}, errNoMajority
 	}
 	return promptly(ctx, func(ctx context.Context) (receipt, error) {
-		return ask(ctx, p, (*peer).dead, callAppend, nil, appendRequest{s.address(), l.id(), s.mark(), batch.Bytes})
+		return peers.Ask(ctx, p.Peer, (*peers.Peer).Dead, callAppend, nil, appendRequest{s.address(), l.ID(), s.mark(), batch.Bytes})
 	})
 }
 
@@ -262,7 +263,7 @@ func (s *Store) serveAppend(ctx context.Context, req appendRequest) (receipt, er
 	}
 	caller := rpc.Caller(ctx).Node
 	s.standing.remember(caller, req.Mark)
-	if req.Map > s.layout().id() {
+	if req.Map > s.layout().ID() {
 		s.catchUpMap(ctx, caller)
 	}
 	return s.acceptBatch(req.Map, batch)
@@ -277,6 +278,6 @@ func (s *Store) acceptBatch(under placement.ID, batch logstore.Batch) (receipt, 
 	if schedlag.High() {
 		s.activity.prolong()
 	}
-	defer s.speeds.appends.begin()()
+	defer s.peers.Appends.Begin()()
 	return s.accept(under, batch.Spans, func() error { return s.ledger.Append(batch) })
 }

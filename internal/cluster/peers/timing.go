@@ -1,12 +1,12 @@
-package store
+package peers
 
 import (
 	"sync"
 	"time"
 )
 
-// A timing is a running mean of how long something takes.
-type timing struct {
+// A Timing is a running mean of how long something takes.
+type Timing struct {
 	mu       sync.Mutex
 	mean     time.Duration
 	at       time.Time // of the last sample
@@ -17,7 +17,7 @@ type timing struct {
 // timingLasts is how long a mean speaks for the present.
 const timingLasts = 5 * time.Second
 
-func (t *timing) add(took time.Duration) {
+func (t *Timing) add(took time.Duration) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if time.Since(t.at) > timingLasts+took {
@@ -26,8 +26,8 @@ func (t *timing) add(took time.Duration) {
 	t.mean, t.at = t.mean+(took-t.mean)/4, time.Now()
 }
 
-// begin times one more, which counts in recent even before it is done.
-func (t *timing) begin() (done func()) {
+// Begin times one more, which counts in recent even before it is done.
+func (t *Timing) Begin() (done func()) {
 	start := time.Now()
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -42,8 +42,8 @@ func (t *timing) begin() (done func()) {
 	}
 }
 
-// recent returns the mean, or zero if it is out of date. It is at least the time for which work has stood still.
-func (t *timing) recent() (took time.Duration) {
+// Recent returns the mean, or zero if it is out of date. It is at least the time for which work has stood still.
+func (t *Timing) Recent() (took time.Duration) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if time.Since(t.at) <= timingLasts+t.mean {

@@ -1,8 +1,7 @@
-package store
+package peers
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -11,24 +10,22 @@ import (
 )
 
 // An upload waits for the slowest of its writers. So a writer that is far slower
-// than the others is passed over for a lease: records that have not yet been sent
+// than the others is ejected, or passed over, for a while: records that have not yet been sent
 // to it go to the next replica. Those that have are left with it, so none is doubled.
 const (
-	leaseTime  = 5 * time.Second // after the last sign of slowness
-	checkEvery = time.Second     // of a writer that is passed over
-	lagMargin  = 50 * time.Millisecond
+	ejectionTime = 5 * time.Second // after the last sign of slowness
+	checkEvery   = time.Second     // of a writer that is passed over
+	lagMargin    = 50 * time.Millisecond
 	// lagLasts is longer than a hiccup. Each change of writer spreads a partition over more logs, which a merge pays for.
 	lagLasts = time.Second
 	// A store that is short of processor time seems well while it is spared. So one that is slow
-	// again within relapse of a lease's end is passed over at once, and for four times as long.
-	relapse, longestLease = 15 * time.Second, 80 * time.Second
+	// again within relapse of an ejection's end is passed over at once, and for four times as long.
+	relapse, longestEjection = 15 * time.Second, 80 * time.Second
 )
 
-var errPassedOver = fmt.Errorf("%w: the writer is far slower than the others", rpc.ErrUnavailable)
-
-// A lease is what a store knows of one writer's speed.
-type lease struct {
-	writes timing
+// A speed is what a store knows of one writer's speed.
+type speed struct {
+	writes Timing
 
 	mu        sync.Mutex
 	slow      bool      // the last call
@@ -41,27 +38,25 @@ type lease struct {
 	told      time.Time // when the peer last said that it passes over this store
 }
 
-// speeds is what a store knows of its own speed, and of the writers' as a whole.
+// speeds is what a store knows of the writers as a whole.
 type speeds struct {
-	appends timing
-
 	mu         sync.Mutex
 	at         time.Time
 	usual      time.Duration // of the median writer; zero if too few are known
 	passedOver bool          // this store, by many
 }
 
-func (s *Store) compareWriters() (usual time.Duration, passedOver bool) {
-	fresh := 100*time.Millisecond + 2*s.slack() // it looks at every store
-	sp := &s.speeds
+func (t *Table) compareWriters() (usual time.Duration, passedOver bool) {
+	fresh := 100*time.Millisecond + 2*t.Slack() // it looks at every store
+	sp := &t.speeds
 	sp.mu.Lock()
 	defer sp.mu.Unlock()
 	if time.Since(sp.at) > fresh {
 		var means []time.Duration
-		stores, telling := s.layout().now.Stores, 0
+		stores, telling := t.Layout().Now.Stores, 0
 		for _, node := range stores {
-			l := &s.peer(node.Name).lease
-			if mean := l.writes.recent(); mean > 0 {
+			l := &t.Get(node.Name).speed
+			if mean := l.writes.Recent(); mean > 0 {
 				means = append(means, mean)
 			}
 			l.mu.Lock()
@@ -80,24 +75,24 @@ func (s *Store) compareWriters() (usual time.Duration, passedOver bool) {
 }
 
 // PassedOver reports whether many of this store's peers find it far slower than the rest.
-func (s *Store) PassedOver() bool {
-	_, passedOver := s.compareWriters()
+func (t *Table) PassedOver() bool {
+	_, passedOver := t.compareWriters()
 	return passedOver
 }
 
-// timeWrite times one call to the writer, which need not end to count against it.
-func (p *peer) timeWrite() (done func(ok bool)) {
+// TimeWrite times one call to the writer, which need not end to count against it.
+func (p *Peer) TimeWrite() (done func(ok bool)) {
 	start, times := time.Now(), time.Duration(2)
 	// Among few writers the median is a poor yardstick, and a change splits the logs of many partitions.
-	if len(p.store.layout().now.Stores) <= fewStores {
+	if len(p.table.Layout().Now.Stores) <= FewStores {
 		times = 5
 	}
 	slow := func(took time.Duration) bool {
-		usual, _ := p.store.compareWriters()
+		usual, _ := p.table.compareWriters()
 		return usual > 0 && took > times*usual+lagMargin
 	}
-	usual, _ := p.store.compareWriters()
-	lasts := p.lease.patience()
+	usual, _ := p.table.compareWriters()
+	lasts := p.speed.patience()
 	late := time.AfterFunc(max(lasts, 2*lagMargin)+4*usual, func() {
 		if slow(time.Since(start)) {
 			p.passOver()
@@ -108,15 +103,15 @@ func (p *peer) timeWrite() (done func(ok bool)) {
 			return
 		}
 		took := time.Since(start)
-		p.lease.writes.add(took)
-		if wasSlow := slow(took); p.lease.slowFor(wasSlow) >= lasts && wasSlow {
+		p.speed.writes.add(took)
+		if wasSlow := slow(took); p.speed.slowFor(wasSlow) >= lasts && wasSlow {
 			p.passOver()
 		}
 	}
 }
 
 // patience returns how long the writer has to be slow.
-func (l *lease) patience() time.Duration {
+func (l *speed) patience() time.Duration {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if time.Since(l.until) < relapse {
@@ -126,11 +121,11 @@ func (l *lease) patience() time.Duration {
 }
 
 // slowFor notes the end of a call, and returns for how long all have been slow.
-func (l *lease) slowFor(slow bool) time.Duration {
+func (l *speed) slowFor(slow bool) time.Duration {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	now := time.Now()
-	if !l.slow || now.Sub(l.ended) > leaseTime {
+	if !l.slow || now.Sub(l.ended) > ejectionTime {
 		l.slowSince = now
 	}
 	if l.slow, l.ended = slow, now; !slow {
@@ -139,33 +134,32 @@ func (l *lease) slowFor(slow bool) time.Duration {
 	return now.Sub(l.slowSince)
 }
 
-func (p *peer) passOver() {
-	l := &p.lease
+func (p *Peer) passOver() {
+	l := &p.speed
 	l.mu.Lock()
 	if since := time.Since(l.until); since >= relapse {
-		l.lasts = leaseTime
+		l.lasts = ejectionTime
 	} else if since > 0 {
-		l.lasts = min(4*l.lasts, longestLease)
+		l.lasts = min(4*l.lasts, longestEjection)
 	}
 	l.until = time.Now().Add(l.lasts)
 	l.mu.Unlock()
-	p.writes.withdraw()
-	p.briefs.withdraw()
+	p.table.Ejected(p)
 }
 
-// lagging reports whether new records should go to another writer. While they
+// Lagging reports whether new records should go to another writer. While they
 // do, it checks on this one with calls that no upload waits for.
-func (p *peer) lagging() bool {
-	if p.self() && p.store.PassedOver() {
+func (p *Peer) Lagging() bool {
+	if p.Self() && p.table.PassedOver() {
 		return true
 	}
-	l := &p.lease
+	l := &p.speed
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if time.Now().After(l.until) {
 		return false
 	}
-	if !p.self() && !l.checking && time.Since(l.checked) > checkEvery {
+	if !p.Self() && !l.checking && time.Since(l.checked) > checkEvery {
 		l.checking, l.checked = true, time.Now()
 		go p.checkLag()
 	}
@@ -175,23 +169,23 @@ func (p *peer) lagging() bool {
 // callLag tells a store that it is being passed over, and asks how long its appends take.
 const callLag rpc.Method[struct{}, time.Duration] = "store/lag"
 
-func (p *peer) checkLag() {
-	ctx, cancel := context.WithTimeout(p.store.ctx, leaseTime/2)
+func (p *Peer) checkLag() {
+	ctx, cancel := context.WithTimeout(p.table.Context, ejectionTime/2)
 	defer cancel()
 	start := time.Now()
-	appends, err := callLag.Call(ctx, p.endpoint(), struct{}{})
-	if usual, _ := p.store.compareWriters(); ctx.Err() != nil || err == nil && time.Since(start)+appends > usual+lagMargin {
+	appends, err := callLag.Call(ctx, p.Endpoint(), struct{}{})
+	if usual, _ := p.table.compareWriters(); ctx.Err() != nil || err == nil && time.Since(start)+appends > usual+lagMargin {
 		p.passOver()
 	}
-	p.lease.mu.Lock()
-	defer p.lease.mu.Unlock()
-	p.lease.checking = false
+	p.speed.mu.Lock()
+	defer p.speed.mu.Unlock()
+	p.speed.checking = false
 }
 
-func (s *Store) serveLag(ctx context.Context, _ struct{}) (time.Duration, error) {
-	l := &s.peer(rpc.Caller(ctx).Node).lease
+func (t *Table) serveLag(ctx context.Context, _ struct{}) (time.Duration, error) {
+	l := &t.Get(rpc.Caller(ctx).Node).speed
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.told = time.Now()
-	return s.speeds.appends.recent(), nil
+	return t.Appends.Recent(), nil
 }

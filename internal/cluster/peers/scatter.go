@@ -1,4 +1,4 @@
-package store
+package peers
 
 import (
 	"context"
@@ -13,31 +13,31 @@ import (
 	"example.org/entente/internal/platform/rpc"
 )
 
-// A scatter gets something done for each of some partitions by one of its
+// A Scatter gets something done for each of some partitions by one of its
 // holders, trying the next whenever one fails or goes quiet.
-type scatter struct {
-	store    *Store
-	prefer   func(record.Partition) string // a holder to try first; may be nil
-	patience time.Duration                 // how long to keep starting over
-	loyal    bool                          // pass over only a holder that has failed, and not one that is slow
+type Scatter struct {
+	Peers    *Table
+	Prefer   func(record.Partition) string // a holder to try first; may be nil
+	Patience time.Duration                 // how long to keep starting over
+	Loyal    bool                          // pass over only a holder that has failed, and not one that is slow
 
-	// try returns the partitions that the peer did not do, and why.
-	try func(ctx context.Context, to *peer, giveUp func(*peer) bool, parts []record.Partition) ([]record.Partition, error)
+	// Try returns the partitions that the peer did not do, and why.
+	Try func(ctx context.Context, to *Peer, giveUp GiveUp, parts []record.Partition) ([]record.Partition, error)
 }
 
 var errNoReplica = fmt.Errorf("%w: no store holds this partition", rpc.ErrUnavailable)
 
-// run returns the partitions that no holder did, and the last reason.
-func (sc scatter) run(ctx context.Context, parts []record.Partition) (left []record.Partition, err error) {
+// Run returns the partitions that no holder did, and the last reason.
+func (sc Scatter) Run(ctx context.Context, parts []record.Partition) (left []record.Partition, err error) {
 	start := time.Now()
 	for wait := 5 * time.Millisecond; ; wait = min(2*wait, 400*time.Millisecond) {
-		if parts, err = sc.pass(ctx, sc.store.layout(), parts, nil); len(parts) == 0 {
+		if parts, err = sc.pass(ctx, sc.Peers.Layout(), parts, nil); len(parts) == 0 {
 			return nil, nil
 		}
-		if final(err) {
+		if Final(err) {
 			return parts, err
 		}
-		if time.Since(start)+wait > sc.patience || !host.Sleep(ctx, wait) {
+		if time.Since(start)+wait > sc.Patience || !host.Sleep(ctx, wait) {
 			if !errors.Is(err, rpc.ErrUnavailable) && !errors.Is(err, rpc.ErrOverloaded) {
 				err = fmt.Errorf("%w: %w", rpc.ErrUnavailable, err)
 			}
@@ -46,8 +46,8 @@ func (sc scatter) run(ctx context.Context, parts []record.Partition) (left []rec
 	}
 }
 
-// final reports whether every holder would give the same error.
-func final(err error) bool { return errors.Is(err, rpc.ErrRefused) }
+// Final reports whether every holder would give the same error.
+func Final(err error) bool { return errors.Is(err, rpc.ErrRefused) }
 
 // An assignment is the partitions that one holder is to do.
 type assignment struct {
@@ -55,11 +55,11 @@ type assignment struct {
 	last  bool // some partition has no other holder in good health
 }
 
-func (sc scatter) pass(ctx context.Context, l layout, parts []record.Partition, tried []string) (left []record.Partition, err error) {
+func (sc Scatter) pass(ctx context.Context, l Layout, parts []record.Partition, tried []string) (left []record.Partition, err error) {
 	if len(parts) != 1 {
 		return sc.divide(ctx, l, parts, tried)
 	}
-	name, last := sc.choose(l, parts[0], tried, func(name string) bool { return sc.avoids(sc.store.peer(name)) })
+	name, last := sc.choose(l, parts[0], tried, func(name string) bool { return sc.avoids(sc.Peers.Get(name)) })
 	if name == "" {
 		return parts, errNoReplica
 	}
@@ -67,12 +67,12 @@ func (sc scatter) pass(ctx context.Context, l layout, parts []record.Partition, 
 }
 
 // divide is a pass over many partitions, whose holders work at once.
-func (sc scatter) divide(ctx context.Context, l layout, parts []record.Partition, tried []string) (left []record.Partition, err error) {
+func (sc Scatter) divide(ctx context.Context, l Layout, parts []record.Partition, tried []string) (left []record.Partition, err error) {
 	var names []string
 	groups, suspects := map[string]assignment{}, map[string]bool{}
 	suspect := func(name string) bool {
 		if _, known := suspects[name]; !known {
-			suspects[name] = sc.avoids(sc.store.peer(name))
+			suspects[name] = sc.avoids(sc.Peers.Get(name))
 		}
 		return suspects[name]
 	}
@@ -108,39 +108,39 @@ func (sc scatter) divide(ctx context.Context, l layout, parts []record.Partition
 }
 
 // assign tries one holder, and then the others for what that leaves undone.
-func (sc scatter) assign(ctx context.Context, l layout, name string, a assignment, tried []string) ([]record.Partition, error) {
-	giveUp := (*peer).suspect
+func (sc Scatter) assign(ctx context.Context, l Layout, name string, a assignment, tried []string) ([]record.Partition, error) {
+	giveUp := (*Peer).Suspect
 	if a.last {
-		giveUp = (*peer).stalled
-	} else if sc.loyal {
-		giveUp = (*peer).out
+		giveUp = (*Peer).Stalled
+	} else if sc.Loyal {
+		giveUp = (*Peer).Out
 	}
-	undone, why := sc.try(ctx, sc.store.peer(name), giveUp, a.parts)
-	if len(undone) > 0 && ctx.Err() == nil && !final(why) {
+	undone, why := sc.Try(ctx, sc.Peers.Get(name), giveUp, a.parts)
+	if len(undone) > 0 && ctx.Err() == nil && !Final(why) {
 		var next error
-		if undone, next = sc.pass(ctx, l, undone, append(slices.Clip(tried), name)); final(next) {
+		if undone, next = sc.pass(ctx, l, undone, append(slices.Clip(tried), name)); Final(next) {
 			why = next
 		}
 	}
 	return undone, why
 }
 
-func (sc scatter) avoids(p *peer) bool {
-	if sc.loyal {
-		return p.out()
+func (sc Scatter) avoids(p *Peer) bool {
+	if sc.Loyal {
+		return p.Out()
 	}
-	return p.suspect()
+	return p.Suspect()
 }
 
 // choose returns the first untried holder in good health, or else any that is
 // not known to be useless.
-func (sc scatter) choose(l layout, p record.Partition, tried []string, suspect func(name string) bool) (best string, last bool) {
+func (sc Scatter) choose(l Layout, p record.Partition, tried []string, suspect func(name string) bool) (best string, last bool) {
 	preferred := ""
-	if sc.prefer != nil {
-		preferred = sc.prefer(p)
+	if sc.Prefer != nil {
+		preferred = sc.Prefer(p)
 	}
 	healthy, fallback := 0, ""
-	for _, name := range l.holders(p) {
+	for _, name := range l.Holders(p) {
 		if slices.Contains(tried, name) {
 			continue
 		}
@@ -148,7 +148,7 @@ func (sc scatter) choose(l layout, p record.Partition, tried []string, suspect f
 			if healthy++; best == "" || name == preferred {
 				best = name
 			}
-		} else if fallback == "" && !sc.store.peer(name).stalled() {
+		} else if fallback == "" && !sc.Peers.Get(name).Stalled() {
 			fallback = name
 		}
 	}

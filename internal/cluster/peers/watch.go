@@ -1,4 +1,4 @@
-package store
+package peers
 
 import (
 	"container/list"
@@ -6,9 +6,9 @@ import (
 	"time"
 )
 
-// A lookout watches one peer for all who wait for it. An upload waits for every
+// watchers are all who wait for one peer, and share a timer. An upload waits for every
 // store at once, so a timer for each wait would keep a large network's stores busy looking.
-type lookout struct {
+type watchers struct {
 	mu    sync.Mutex
 	waits list.List // of *watcher
 	timer *time.Timer
@@ -17,21 +17,22 @@ type lookout struct {
 
 type watcher struct {
 	began  time.Time
-	giveUp func(*peer) bool
+	giveUp GiveUp
 	quit   func(why error) // may be called more than once
 }
 
-// watch calls quit when giveUp says that the peer is not worth waiting for, until unwatch.
-func (p *peer) watch(giveUp func(*peer) bool, quit func(why error)) *list.Element {
-	l, now, slack := &p.lookout, time.Now(), p.store.slack()
+// Watch calls quit when giveUp says that the peer is not worth waiting for, until Unwatch.
+func (p *Peer) Watch(giveUp GiveUp, quit func(why error)) *list.Element {
+	l, now, slack := &p.watchers, time.Now(), p.table.Slack()
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	p.lookAt(now.Add(firstLook + slack))
 	return l.waits.PushBack(&watcher{now, giveUp, quit})
 }
 
-func (p *peer) unwatch(place *list.Element) {
-	l := &p.lookout
+// Unwatch ends a Watch.
+func (p *Peer) Unwatch(place *list.Element) {
+	l := &p.watchers
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.waits.Remove(place); l.waits.Len() == 0 && l.timer.Stop() {
@@ -39,9 +40,9 @@ func (p *peer) unwatch(place *list.Element) {
 	}
 }
 
-// lookAt sets the timer, unless it fires sooner. The caller holds the lookout's lock.
-func (p *peer) lookAt(t time.Time) {
-	switch l := &p.lookout; {
+// lookAt sets the timer, unless it fires sooner. The caller holds the watchers' lock.
+func (p *Peer) lookAt(t time.Time) {
+	switch l := &p.watchers; {
 	case l.timer == nil:
 		l.timer, l.next = time.AfterFunc(time.Until(t), p.look), t
 	case l.next.IsZero() || t.Before(l.next):
@@ -51,9 +52,9 @@ func (p *peer) lookAt(t time.Time) {
 }
 
 // look asks each watcher that has waited for long enough whether to give up. Once all have waited long, it looks seldom.
-func (p *peer) look() {
+func (p *Peer) look() {
 	const eagerLooks = 16
-	l, now, slack := &p.lookout, time.Now(), p.store.slack()
+	l, now, slack := &p.watchers, time.Now(), p.table.Slack()
 	var due []*watcher
 	l.mu.Lock()
 	l.next = time.Time{}
@@ -74,11 +75,11 @@ func (p *peer) look() {
 	}
 	l.mu.Unlock()
 	if len(due) > 0 {
-		p.probe()
+		p.Probe()
 	}
 	for _, w := range due {
 		if w.giveUp(p) {
-			w.quit(gaveUp(p.name))
+			w.quit(gaveUp(p.Name))
 		}
 	}
 }
