@@ -6,16 +6,15 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
-	"sync"
 	"time"
 
+	"example.org/entente/internal/cluster/coordinator"
 	"example.org/entente/internal/cluster/peers"
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/format/block"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/watermark"
 	"example.org/entente/internal/platform/budget"
-	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/platform/rpc"
 	"example.org/entente/internal/storage/logstore"
 	"example.org/entente/internal/storage/picture"
@@ -121,6 +120,9 @@ type queryReply[Resp any] struct {
 	Policy     string
 	Governance uint64 // the board's digest, after the barrier
 }
+
+func (r queryReply[Resp]) Omitted() []record.Partition { return r.Unready }
+func (r queryReply[Resp]) PolicyVersion() string       { return r.Policy }
 
 func (q Query[Req, Resp]) method() rpc.Method[queryRequest[Req], queryReply[Resp]] {
 	return rpc.Method[queryRequest[Req], queryReply[Resp]]("query/" + q.Name)
@@ -300,70 +302,48 @@ func (q Query[Req, Resp]) ask(ctx context.Context, s *Store, prefer func(record.
 		}
 		return s.name
 	}
-	for tries := 0; ; tries++ {
+	var wasStale bool
+	replies, err := coordinator.UnderOnePolicy(ctx, func() ([]queryReply[Resp], error) {
 		replies, whyStale, err := q.gather(ctx, s, first, req)
-		wasStale := whyStale != nil
+		wasStale = whyStale != nil
 		if check, ok := ctx.Value(readerKey{}).(func() error); ok {
 			err = cmp.Or(check(), err)
 		}
 		if err != nil {
-			return nil, Freshness{}, err
+			return nil, err
 		}
 		if err := s.unlessWhole(req.Partitions); err != nil && ctx.Value(mendingKey{}) == nil {
 			if wasStale = true; !req.Stale {
-				return nil, Freshness{}, err
+				return nil, err
 			}
 		}
-		if len(replies) == 0 {
-			return nil, Freshness{Imports: s.imports(reach{}), PolicyVersion: s.Policy().Version}, nil
-		}
-		// A new policy reaches the stores within moments, and one answer must not mix two.
-		if slices.ContainsFunc(replies, func(r queryReply[Resp]) bool { return r.Policy != replies[0].Policy }) {
-			if tries == 20 || !host.Sleep(ctx, 50*time.Millisecond) {
-				return nil, Freshness{}, fmt.Errorf("%w: the stores do not yet agree on the policy", rpc.ErrUnavailable)
-			}
-			continue
-		}
-		responses, imports := q.join(s, replies)
-		return responses, Freshness{Imports: imports, PolicyVersion: replies[0].Policy, Stale: wasStale, Loss: s.lastLoss()}, nil
+		return replies, nil
+	})
+	if err != nil {
+		return nil, Freshness{}, err
 	}
+	if len(replies) == 0 {
+		return nil, Freshness{Imports: s.imports(reach{}), PolicyVersion: s.Policy().Version}, nil
+	}
+	responses, imports := q.join(s, replies)
+	return responses, Freshness{Imports: imports, PolicyVersion: replies[0].Policy, Stale: wasStale, Loss: s.lastLoss()}, nil
 }
 
 func (q Query[Req, Resp]) gather(ctx context.Context, s *Store, prefer func(record.Partition) string,
 	req queryRequest[Req],
 ) (replies []queryReply[Resp], whyStale, err error) {
-	parts, allowStale := req.Partitions, req.Stale
-	var mu sync.Mutex
-	var failed sync.Map // the peers that have, in this read
-	sc := peers.Scatter{Peers: s.peers, Prefer: prefer, Patience: 2 * time.Second,
-		Try: func(ctx context.Context, to *peers.Peer, giveUp peers.GiveUp, some []record.Partition) ([]record.Partition, error) {
-			share := req.Request
-			if whole, ok := any(share).(divisible[Req]); ok {
-				share = whole.Share(some)
+	return coordinator.Read[queryReply[Resp]]{Peers: s.peers, Prefer: prefer, AllowStale: req.Stale, NotReady: errNotReady,
+		Ask: func(ctx context.Context, a coordinator.Attempt) (queryReply[Resp], error) {
+			share := req
+			share.Partitions, share.Stale, share.Insist, share.Seen = a.Partitions, a.Stale, a.Insist, seenBy(ctx)
+			if whole, ok := any(req.Request).(divisible[Req]); ok {
+				share.Request = whole.Share(a.Partitions)
 			}
-			_, insist := failed.Load(to)
-			reply, err := peers.Ask(ctx, to, giveUp, q.method(), q.server(s), queryRequest[Req]{some, whyStale != nil, insist, req.Least, req.Pictured, seenBy(ctx), req.Policy, share})
+			reply, err := peers.Ask(ctx, a.To, a.GiveUp, q.method(), q.server(s), share)
 			if err == nil && ctx.Value(readerKey{}) != nil {
-				err = s.learnFrom(ctx, s.peer(to.Name), reply.Governance)
+				err = s.learnFrom(ctx, s.peer(a.To.Name), reply.Governance)
 			}
-			if err != nil {
-				failed.Store(to, true)
-				return some, err
-			}
-			mu.Lock()
-			defer mu.Unlock()
-			if replies = append(replies, reply); len(reply.Unready) > 0 {
-				err = errNotReady(to.Name)
-			}
-			return reply.Unready, err
+			return reply, err
 		},
-	}
-	if allowStale {
-		sc.Patience = 100 * time.Millisecond
-	}
-	if parts, err = sc.Run(ctx, parts); err != nil && allowStale && !peers.Final(err) {
-		whyStale = err
-		_, err = sc.Run(ctx, parts)
-	}
-	return replies, whyStale, err
+	}.Gather(ctx, req.Partitions)
 }
