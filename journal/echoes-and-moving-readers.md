@@ -12,7 +12,7 @@ Counting every repeat was tried later. A follower's count was then right, and a 
 `Device` does in each process, was still writing when the test stopped it at 200. An exact count and a quiet feed exclude each other while each echo is an input, and a count of inputs that weigh nothing
 is the smaller harm. The count cannot leave repeats out either: the console's rulings rest on it. What would do is a rule that folds one witness's repeats of one original across its boots.
 
-Lists now count as the feed does, so the two agree, and only a verdict that lists its inputs counts every repeat. The repeat that leads a hearsay fact can still be an earlier one of the same value:
+Lists now count as the feed does, so the two agree, and only a verdict that lists its inputs counts every repeat. The repeat that led a hearsay fact could still be an earlier one of the same value, until [the second of these became possible](bugs/feed-lags-on-repeats.md):
 
 | Option | Why not |
 | --- | --- |

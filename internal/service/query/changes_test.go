@@ -9,7 +9,6 @@ import (
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/service/query"
-	"example.org/entente/internal/testkit/knownissue"
 )
 
 func (n *network) poll(req query.ChangesRequest) answer.Changes {
@@ -77,9 +76,9 @@ func TestAFollowerHasTheRepeatThatLeadsAHearsayFact(t *testing.T) {
 			}
 		}
 		listed := must(n.reader(0).Facts(n.Context(), query.ListRequest{}))(n).Facts[0]
-		if held.Status != "hearsay" || held.Value != listed.Value {
-			n.Fatalf("a follower holds %+v, and a list %+v", held, listed)
+		whole := must(n.reader(0).Fact(n.Context(), query.FactRequest{Thing: listed.Thing, Attribute: listed.Attribute}))(n)
+		if held.Status != "hearsay" || held.Seq != whole.Seq || !reflect.DeepEqual(held, listed) {
+			n.Errorf("a follower holds %+v, a list %+v, and the fact %+v", held, listed, whole.Summary)
 		}
-		knownissue.Shows(n, "feed-lags-on-repeats", held.Seq != listed.Seq, "a follower has report %d, and a list %d", held.Seq, listed.Seq)
 	})
 }

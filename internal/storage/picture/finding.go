@@ -15,7 +15,7 @@ import (
 type finding struct {
 	verdict.Verdict
 	hash       uint64 // of the fact, the verdict and its inputs; zero with no claims
-	news       uint64 // like hash, but blind to what is only said again, and not to a summary
+	news       uint64 // like hash, but blind to what is only said again and does not lead, and not to a summary
 	inputs     uint32
 	untold     uint32         // the repeats among them that no list counts
 	lead       *record.Teller // or nil
@@ -106,7 +106,11 @@ func (b *bench) find(policy *verdict.Policy, v verdict.Verdict) (f finding) {
 		!inputs[lead].Role.Counted() && f.Status == verdict.Contested {
 		lead = b.firstToSay(policy.Rule(key.Thing, key.Attribute), &f)
 	}
+	if inputs[lead].Role == verdict.RoleRepeat && f.Status != verdict.Unknown {
+		lead = b.oldestRepeat(policy.Rule(key.Thing, key.Attribute), &f, lead)
+	}
 	if f.leadClaim = lead; f.Status != verdict.Unknown {
+		echoSum -= noNews(claims[lead].Lineage, inputs[lead].Role, details[lead].hash) // a follower is told which input leads
 		f.lead, f.reportedBy = claims[lead].Teller, uint32((run.LabelMS(claims[lead].Stamp)+999)/1000)
 		f.leadSeq, f.leadEra = claims[lead].Seq, claims[lead].Stamp.Era
 	}
@@ -176,6 +180,23 @@ func (b *bench) firstToSay(rule *treaty.Rule, f *finding) (first int) {
 		}
 	}
 	return first
+}
+
+// oldestRepeat returns the oldest repeat of the value shown, or else the claim given. A new lead is news, so
+// if the newest led, a system that writes back what it reads would wake the feed for ever.
+func (b *bench) oldestRepeat(rule *treaty.Rule, f *finding, oldest int) int {
+	byAge := func(i, k int) int {
+		x, y := &b.claims[i], &b.claims[k]
+		return cmp.Or(cmp.Compare(x.Stamp.Era, y.Stamp.Era), cmp.Compare(x.Stamp.Latest, y.Stamp.Latest), cmp.Compare(x.Seq, y.Seq),
+			cmp.Compare(b.details[i].hash, b.details[k].hash))
+	}
+	found := false
+	for i, in := range f.Inputs {
+		if in.Role == verdict.RoleRepeat && rule.Read(b.claims[i].Value).Value == f.Value && (!found || byAge(i, oldest) < 0) {
+			oldest, found = i, true
+		}
+	}
+	return oldest
 }
 
 // billing ranks roles for display: what decided the fact, then what was weighed,

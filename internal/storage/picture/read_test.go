@@ -91,7 +91,7 @@ func TestAFollowerEndsEqualToAFreshRead(t *testing.T) {
 			for more := true; more; {
 				more = poll(p)
 			}
-			if want := look(p).Stored; !reflect.DeepEqual(withoutRetellers(held), withoutRetellers(want)) {
+			if want := look(p).Stored; !reflect.DeepEqual(held, want) {
 				t.Errorf("follower holds %+v\nwant %+v", held, want)
 			}
 		}
@@ -101,18 +101,6 @@ func TestAFollowerEndsEqualToAFreshRead(t *testing.T) {
 			}
 		})
 	})
-}
-
-// withoutRetellers blanks what the feed does not tell: which repeat leads.
-func withoutRetellers(facts map[answer.Key]answer.Summary) map[answer.Key]answer.Summary {
-	out := map[answer.Key]answer.Summary{}
-	for key, s := range facts {
-		if s.Status == "hearsay" {
-			s.Network, s.Authority, s.Source, s.Boot, s.Seq, s.ReportedBy = "", "", "", "", 0, nil
-		}
-		out[key] = s
-	}
-	return out
 }
 
 func TestPagesOfInputsMakeUpTheWholeList(t *testing.T) {
