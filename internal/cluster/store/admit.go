@@ -91,6 +91,9 @@ func (s *Store) admitChecked(partner string, from rpc.Endpoint, checks []*block.
 	})
 	return errors.Join(err, s.apart(vetted, func(some []*block.Check) error {
 		good, err := sift(s, partner, some, func(c *block.Check) error { return s.checkHistory(c.Block) })
+		if why := pointBlocks(s.ctx, s.Spellings, good); why != nil {
+			return errors.Join(err, why)
+		}
 		c := consignment{blocks: blocksOf(good)}
 		if len(good) == len(checks) {
 			c.reduction = r

@@ -387,7 +387,7 @@ func (s *Store) vetPiece(from rpc.Endpoint, p *laidOut) error {
 	if len(p.Signed.Body) > lightPiece {
 		done = s.coreFor(&p.Scope)
 	}
-	run, newest, err := p.Check()
+	run, contents, err := p.Check()
 	if len(run) <= importRoom { // or else each replica makes its own
 		p.run = run
 	}
@@ -396,5 +396,8 @@ func (s *Store) vetPiece(from rpc.Endpoint, p *laidOut) error {
 		return err
 	}
 	// With no records to show, a stamp that is ahead gets a ceiling.
-	return s.Keeper.Admit(ctx, &block.Block{Span: frontier.Span{Log: frontier.Log{Origin: origin}}}, newest)
+	if err := s.Keeper.Admit(ctx, &block.Block{Span: frontier.Span{Log: frontier.Log{Origin: origin}}}, contents.Newest); err != nil {
+		return err
+	}
+	return pointAll(ctx, s.Spellings, contents.Odd)
 }

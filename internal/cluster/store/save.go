@@ -23,7 +23,11 @@ const (
 // Save returns once stamped records are synced on a majority of their replicas.
 // It returns nil if all are, and otherwise an entry for each record. A record
 // with an error may still turn out to be held; saving it again is harmless.
-func (s *Store) Save(ctx context.Context, records []record.Record) (errs []error) {
+func (s *Store) Save(ctx context.Context, records []record.Record) []error {
+	return savePointed(ctx, s.Spellings, records, s.saveInParts)
+}
+
+func (s *Store) saveInParts(ctx context.Context, records []record.Record) (errs []error) {
 	for start := 0; start < len(records); {
 		end, size := start, 0
 		for ; end < len(records) && size < writeBytes; end++ {

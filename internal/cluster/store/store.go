@@ -62,6 +62,9 @@ type Config struct {
 // A Store is safe for concurrent use.
 type Store struct {
 	Config
+	// Spellings must be set before the store runs.
+	Spellings Spellings
+
 	home, name string
 	life       frontier.Life          // of this process; see writingLife
 	at         atomic.Pointer[string] // see address

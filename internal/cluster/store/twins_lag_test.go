@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"example.org/entente/internal/model/record"
@@ -16,11 +17,12 @@ func TestAReplicaThatLagsHidesNoTwinThatAnotherHasPassed(t *testing.T) {
 		n := w.found("norvale", 5)
 		replicas := n.operator.State.LatestMap().Replicas(record.PartitionOf(plain))
 		launched := 0
+		var busy atomic.Bool
 		n.wrap = func(honest http.Handler) http.Handler {
 			ahead := n.stores[launched].name == replicas[0]
 			launched++
 			return http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
-				if ahead && strings.HasSuffix(r.URL.Path, "query/plain-forms") {
+				if ahead && busy.Load() && strings.HasSuffix(r.URL.Path, "query/twinned") {
 					http.Error(out, "busy", http.StatusServiceUnavailable)
 				} else {
 					honest.ServeHTTP(out, r)
@@ -33,7 +35,11 @@ func TestAReplicaThatLagsHidesNoTwinThatAnotherHasPassed(t *testing.T) {
 		_, err := reader.Status(w.Context())
 		w.must(err)
 
+		busy.Store(true) // so the odd name's plain form is first looked for at a replica that lacks it
 		n.save(n.report("crew", 4, odd, "open"))
+		_, err = reader.Contested(w.Context())
+		w.must(err)
+		busy.Store(false)
 		queue, err := reader.Contested(w.Context())
 		if w.must(err); len(queue.Facts) != 1 || queue.Facts[0].Thing != odd {
 			w.Errorf("beside a closed twin, the queue is %+v", queue.Facts)

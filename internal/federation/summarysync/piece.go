@@ -164,14 +164,13 @@ func (p *Piece) Rows() (*format.Rows, error) {
 	return format.Open(p.Scope.Key.Origin, p.Scope.Key.Partition, p.Signed.Body)
 }
 
-// Check reads all the rows. It returns a run of them, unless they are a patch's, and the greatest lower bound that any claims in each era.
-func (p *Piece) Check() (run []byte, newest map[record.Era]int32, err error) {
-	var contents format.Contents
+// Check reads all the rows. It returns a run of them, unless they are a patch's, and what they hold.
+func (p *Piece) Check() (run []byte, contents format.Contents, err error) {
 	rows, err := p.Rows()
 	if err == nil && p.Scope.IsPatch() {
 		contents, err = rows.Check()
 	} else if err == nil {
 		run, contents, err = picture.LayOut(rows)
 	}
-	return run, contents.Newest, err
+	return run, contents, err
 }

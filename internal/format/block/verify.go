@@ -22,6 +22,7 @@ func (b *Block) Verify(keys Verifier) (newest map[record.Era]int32, err error) {
 // A Check is Verify for a caller that has another use for the records, so that they are unpacked once.
 type Check struct {
 	Block *Block
+	Odd   []string // the things so far whose names record.IsOdd, but for private ones
 
 	feed   *column.Feed
 	tree   *tree // nil if the seal covers the packed bytes
@@ -86,8 +87,11 @@ func (c *Check) take(part []record.Record) error {
 	if (!c.begun || thing != c.thing) && record.PartitionOf(thing) != log.Partition {
 		return fmt.Errorf("%.80q is not in this partition", thing)
 	}
-	c.thing, c.begun = thing, true
 	private := strings.HasPrefix(thing, PrivatePrefix)
+	if thing != c.thing && !private && record.IsOdd(thing) {
+		c.Odd = append(c.Odd, strings.Clone(thing))
+	}
+	c.thing, c.begun = thing, true
 	for i := range part {
 		r := &part[i]
 		if r.Stamp.Era != c.era {

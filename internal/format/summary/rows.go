@@ -71,7 +71,9 @@ func (r *Reader) Next() *Thing {
 		r.done = true
 		return nil
 	}
-	r.read.Things++
+	if r.read.Things++; record.IsOdd(b.thing.Name) {
+		r.read.Odd = append(r.read.Odd, strings.Clone(b.thing.Name))
+	}
 	for _, row := range b.thing.Rows {
 		r.read.add(row.Entries)
 	}
@@ -87,6 +89,7 @@ func (r *Reader) Err() error { return r.body.err }
 // Contents tell what a body holds.
 type Contents struct {
 	Things, Entries int
+	Odd             []string // the things whose names record.IsOdd
 	// Newest is the greatest lower bound that any entry claims in each era.
 	Newest map[record.Era]int32
 }

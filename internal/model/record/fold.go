@@ -41,6 +41,9 @@ func FoldThing(name string) string {
 	return name
 }
 
+// IsOdd reports whether the name of a thing differs from its folded form.
+func IsOdd(thing string) bool { return thing != FoldThing(thing) }
+
 var typeset = strings.NewReplacer("\u2010", "-", "\u2012", "-", "\u2013", "-", "\u2014", "-", "\u2212", "-", "\u2018", "'", "\u2019", "'", "\u02bc", "'")
 
 func isFolded(s string) bool {

@@ -94,7 +94,6 @@ func (d *draft) land(ctx context.Context) error {
 	for i, at := range d.doubtful {
 		records[i] = &d.records[at.record]
 		keys[i] = keyOf(records[i])
-		d.speller.Expect(d.terms, keys[i])
 	}
 	landings, err := d.speller.Land(ctx, d.terms, keys, d.exact)
 	if err != nil {
@@ -104,7 +103,6 @@ func (d *draft) land(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	d.speller.Announce(ctx, landings)
 	for i, at := range d.doubtful {
 		l, r := placed[i], records[i]
 		r.Thing, r.Attribute = l.Thing, l.Attribute

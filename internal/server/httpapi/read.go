@@ -99,18 +99,18 @@ func (s *Server) fact(ctx context.Context, in *factQuery) (answer.Fact, error) {
 		return answer.Fact{}, err
 	}
 	var fact answer.Fact
-	twins, err := s.readLanded(ctx, answer.Key{Thing: in.Thing, Attribute: in.Attribute}, in.Exact, in.Stale, func(at answer.Key) (err error) {
+	err = s.readLanded(ctx, answer.Key{Thing: in.Thing, Attribute: in.Attribute}, in.Exact, in.Stale, func(at answer.Key) (err error) {
 		s.awaitRecords(ctx, in.RecordsParam, at.Thing)
 		fact, err = s.reader.Fact(ctx, query.FactRequest{
 			Thing: at.Thing, Attribute: at.Attribute, Offset: in.Offset, Limit: in.Limit, Treaty: text, Stale: in.Stale,
 		})
 		return err
 	})
-	if fact.Twins = twins; text != nil || awaitsHistory(fact.Verdict) {
+	if text != nil || awaitsHistory(fact.Verdict) {
 		fact.Freshness = fact.Unpictured()
 	}
 	s.mark(ctx, &fact.Verdict, fact.Freshness)
-	tellOfTwins(&fact.Verdict, twins)
+	tellOfTwins(&fact.Verdict, fact.Twins)
 	return fact, missing(err, fact.Freshness)
 }
 
@@ -130,17 +130,17 @@ func (s *Server) thing(ctx context.Context, in *thingQuery) (answer.Thing, error
 		return answer.Thing{}, err
 	}
 	var thing answer.Thing
-	twins, err := s.readLanded(ctx, answer.Key{Thing: in.Thing}, in.Exact, in.Stale, func(at answer.Key) (err error) {
+	err = s.readLanded(ctx, answer.Key{Thing: in.Thing}, in.Exact, in.Stale, func(at answer.Key) (err error) {
 		s.awaitRecords(ctx, in.RecordsParam, at.Thing)
 		thing, err = s.reader.Thing(ctx, query.ThingRequest{Thing: at.Thing, After: in.After, Limit: in.Limit, Treaty: text, Stale: in.Stale})
 		return err
 	})
-	if thing.Twins = twins; text != nil || slices.ContainsFunc(thing.Facts, awaitsHistory) {
+	if text != nil || slices.ContainsFunc(thing.Facts, awaitsHistory) {
 		thing.Freshness = thing.Unpictured()
 	}
 	for i := range thing.Facts {
 		s.mark(ctx, &thing.Facts[i], thing.Freshness)
-		tellOfTwins(&thing.Facts[i], twins)
+		tellOfTwins(&thing.Facts[i], thing.Twins)
 	}
 	return thing, missing(err, thing.Freshness)
 }

@@ -17,31 +17,25 @@ type ExactParam struct {
 
 // landing returns where a report on a key would be saved, so that a reader finds it there.
 func (s *Server) landing(ctx context.Context, key answer.Key, exact bool) (spelling.Landing, error) {
-	terms := s.Board.State().Treaty()
-	if screen := s.speller.Screen(ctx, terms); !screen.Doubtful(key) {
-		return spelling.Landing{Key: key}, nil
-	}
-	landings, err := s.speller.Land(ctx, terms, []answer.Key{key}, exact)
+	landings, err := s.speller.Land(ctx, s.Board.State().Treaty(), []answer.Key{key}, exact)
 	if err != nil {
 		return spelling.Landing{Key: key}, err
 	}
 	return landings[key], nil
 }
 
-// readLanded reads a key where it has landed, and returns its twins. It says that nothing
-// has been reported only once it has looked for every spelling, and then names those that are held.
-func (s *Server) readLanded(ctx context.Context, key answer.Key, exact, stale bool, read func(answer.Key) error) ([]answer.Key, error) {
-	at, _ := s.landing(ctx, key, exact) // if the key is held as it is, it landed there
-	err := read(at.Key)
+// readLanded reads a key where it has landed. It says that nothing has been
+// reported only once it has looked for every spelling, and then names those that are held.
+func (s *Server) readLanded(ctx context.Context, key answer.Key, exact, stale bool, read func(answer.Key) error) error {
+	err := read(key) // if the key is held as it is, it landed there
 	if !errors.Is(err, query.ErrNotFound) {
-		return at.Twins, err
+		return err
 	}
-	_, _ = s.speller.CatchUp(ctx, true) // "not found" is no all-clear, so it does not wait for every partition
 	now, unknown := s.landing(ctx, key, exact)
 	if unknown != nil {
-		return nil, unknown
+		return unknown
 	}
-	if now.Key != at.Key {
+	if now.Key != key {
 		err = read(now.Key)
 	}
 	for _, twin := range now.Twins {
@@ -50,11 +44,11 @@ func (s *Server) readLanded(ctx context.Context, key answer.Key, exact, stale bo
 		}
 		// A store that may not show the twin may not name it either.
 		if _, withheld := s.reader.Thing(ctx, query.ThingRequest{Thing: twin.Thing, Limit: 1, Stale: stale}); withheld != nil && !errors.Is(withheld, query.ErrNotFound) {
-			return nil, withheld
+			return withheld
 		}
 		err = fmt.Errorf("%w; also read %+.200q, which differs only in spelling", err, nameOfTwin(twin, now.Thing))
 	}
-	return now.Twins, err
+	return err
 }
 
 // nameOfTwin returns the part of a twin's key that differs from that of a thing's fact.

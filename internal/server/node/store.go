@@ -67,6 +67,7 @@ func (n *Node) openStore(c Config) (err error) {
 	n.Board.GatherWith(n.Store.GatherDocuments)
 	n.Board.HasLeftIf(n.Store.AtFormerAddress)
 	reader := query.New(n.Store)
+	n.Store.Spellings = reader.Speller
 	hooks := webhook.New(n.Store, reader, c.Outside)
 	n.API = httpapi.New(httpapi.Config{Store: n.Store, Keeper: n.Keeper, Board: n.Board, Identity: c.Identity, Reader: reader, Webhooks: hooks, Log: c.Log})
 	console.Mount(n.API, c.Console)

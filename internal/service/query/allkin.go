@@ -13,11 +13,11 @@ import (
 // thingsAtOnce is how many twins are worth a read of their own.
 const thingsAtOnce = 2048
 
-// readAllKin reads every fact that has a twin, a few whole buckets at a time and in their order, so that twins which agree take no memory.
+// readAllKin reads the facts of all twins, a few whole buckets at a time and in their order, so that twins which agree take no memory.
 // It returns all the doubts, and the shared facts among which there is any. Of the other facts it has those that thin leaves in each part, or none.
-func (r *Reader) readAllKin(ctx context.Context, prefer func(record.Partition) string, stale bool, fresh *answer.Freshness, thin func(part kin)) (kin, error) {
+func (r *Reader) readAllKin(ctx context.Context, twins []string, prefer func(record.Partition) string, stale bool, fresh *answer.Freshness, thin func(part kin)) (kin, error) {
 	var byBucket [buckets][]string
-	for _, thing := range r.Speller.AllKin() {
+	for _, thing := range twins {
 		b := bucketOf(answer.Key{Thing: thing})
 		byBucket[b] = append(byBucket[b], thing)
 	}

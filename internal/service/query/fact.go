@@ -3,6 +3,7 @@ package query
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/format/answer"
@@ -37,7 +38,7 @@ func (r *Reader) Fact(ctx context.Context, req FactRequest) (answer.Fact, error)
 	if req.Offset < 0 {
 		return answer.Fact{}, fmt.Errorf("%w: offset: must not be negative", rpc.ErrRefused)
 	}
-	verdicts, fresh, err := r.verdicts(ctx, req.Stale, factAsk{
+	verdicts, twins, fresh, err := r.verdicts(ctx, req.Stale, factAsk{
 		Key: answer.Key{Thing: req.Thing, Attribute: req.Attribute}, Inputs: picture.Span{Offset: req.Offset, Limit: limit}, Treaty: req.Treaty, alone: req.Alone,
 	})
 	if err == nil && len(verdicts) == 0 {
@@ -46,7 +47,7 @@ func (r *Reader) Fact(ctx context.Context, req FactRequest) (answer.Fact, error)
 	if err != nil {
 		return answer.Fact{Freshness: fresh}, err
 	}
-	return answer.Fact{Verdict: verdicts[0], Freshness: fresh}, nil
+	return answer.Fact{Verdict: verdicts[0], Twins: twins, Freshness: fresh}, nil
 }
 
 // A ThingRequest asks for a page of a thing's facts.
@@ -66,10 +67,10 @@ func (r *Reader) Thing(ctx context.Context, req ThingRequest) (answer.Thing, err
 		return answer.Thing{}, err
 	}
 	n := min(DefaultLimit, 10*MaxLimit/limit)
-	verdicts, fresh, err := r.verdicts(ctx, req.Stale, factAsk{
+	verdicts, twins, fresh, err := r.verdicts(ctx, req.Stale, factAsk{
 		Key: answer.Key{Thing: req.Thing, Attribute: req.After}, Following: n + 1, Inputs: picture.Span{Limit: limit}, Treaty: req.Treaty,
 	})
-	thing := answer.Thing{Thing: req.Thing, Facts: filled(verdicts), Freshness: fresh}
+	thing := answer.Thing{Thing: req.Thing, Facts: filled(verdicts), Twins: twins, Freshness: fresh}
 	switch {
 	case err != nil:
 		return thing, err
@@ -92,34 +93,61 @@ type factAsk struct {
 	alone     bool
 }
 
-func (r *Reader) verdicts(ctx context.Context, stale bool, ask factAsk) ([]answer.Verdict, answer.Freshness, error) {
-	parts, fresh, err := factQuery.Ask(ctx, r.store, []record.Partition{record.PartitionOf(ask.Key.Thing)}, stale, ask)
+func (r *Reader) verdicts(ctx context.Context, stale bool, ask factAsk) (_ []answer.Verdict, twins []answer.Key, _ answer.Freshness, _ error) {
+	p := record.PartitionOf(ask.Key.Thing)
+	// A new twin has no pointer until it has crossed, and may be bound for any partition. This store knows how far its own have come.
+	indexed, crossed := r.Speller.Indexed(p), answer.Freshness{Imports: store.HeldImports(r.store)}
+	replies, fresh, err := r.factQuery().Ask(ctx, r.store, []record.Partition{p}, stale, ask)
 	if err != nil {
-		return nil, fresh, err
+		return nil, nil, fresh, err
 	}
-	fresh.PolicyVersion = versionUnder(fresh.PolicyVersion, ask.Treaty)
-	if !ask.alone {
-		err = r.flagVerdicts(ctx, parts[0], stale, &fresh)
+	verdicts := replies[0].Verdicts
+	if fresh.PolicyVersion = versionUnder(fresh.PolicyVersion, ask.Treaty); ask.alone || len(verdicts) == 0 {
+		return verdicts, nil, fresh, nil
 	}
-	return parts[0], fresh, err
+	if slices.ContainsFunc(verdicts, func(v answer.Verdict) bool { return r.mayClear(v.Summary) }) {
+		fresh, err = r.heed(fresh, crossed)
+	}
+	if err != nil || indexed && replies[0].Alone {
+		return verdicts, nil, fresh, err
+	}
+	key := ask.Key
+	if ask.Following > 0 {
+		key.Attribute = ""
+	}
+	landings, _ := r.Speller.Land(ctx, nil, []answer.Key{key}, true) // a hazard is shown even if its twins cannot be named
+	err = r.flagVerdicts(ctx, verdicts, stale, &fresh)
+	return verdicts, landings[key].Twins, fresh, err
 }
 
-var factQuery = store.Query[factAsk, []answer.Verdict]{
-	Name: "fact",
-	Run: func(_ context.Context, shards []store.Shard, ask factAsk) ([]answer.Verdict, error) {
-		p := shards[0].Picture
-		policy, err := under(p.Policy(), ask.Treaty)
-		if err != nil {
-			return nil, err
-		}
-		if ask.Following > 0 {
-			return cutInputs(p.Thing(policy, ask.Key.Thing, ask.Key.Attribute, ask.Following, ask.Inputs), 0), nil
-		}
-		if v, ok := p.Fact(policy, ask.Key, ask.Inputs); ok {
-			return cutInputs([]answer.Verdict{v}, ask.Inputs.Offset), nil
-		}
-		return nil, nil
-	},
+type factReply struct {
+	Verdicts []answer.Verdict
+	Alone    bool // see spelling.Speller.Alone
+}
+
+// ShowsHomeOnly implements store.Discreet.
+func (reply factReply) ShowsHomeOnly() bool {
+	return slices.ContainsFunc(reply.Verdicts, func(v answer.Verdict) bool { return v.HomeOnly })
+}
+
+func (r *Reader) factQuery() store.Query[factAsk, factReply] {
+	return store.Query[factAsk, factReply]{
+		Name: "fact",
+		Run: func(ctx context.Context, shards []store.Shard, ask factAsk) (reply factReply, _ error) {
+			p := shards[0].Picture
+			policy, err := under(p.Policy(), ask.Treaty)
+			if err != nil {
+				return reply, err
+			}
+			if ask.Following > 0 {
+				reply.Verdicts = cutInputs(p.Thing(policy, ask.Key.Thing, ask.Key.Attribute, ask.Following, ask.Inputs), 0)
+			} else if v, ok := p.Fact(policy, ask.Key, ask.Inputs); ok {
+				reply.Verdicts = cutInputs([]answer.Verdict{v}, ask.Inputs.Offset)
+			}
+			reply.Alone = r.Speller.Alone(ctx, shards[0], ask.Key.Thing)
+			return reply, nil
+		},
+	}
 }
 
 func versionUnder(version string, text []byte) string {

@@ -65,7 +65,7 @@ func (r *Reader) Register(home *http.ServeMux) {
 	for _, q := range []interface {
 		Register(*store.Store, *http.ServeMux)
 	}{
-		factQuery, statusQuery, listQuery, tileQuery, previewQuery, changesQuery, historyQuery, newestQuery, reportedQuery, saidQuery, listedQuery, pingQuery,
+		r.factQuery(), statusQuery, listQuery, tileQuery, previewQuery, changesQuery, historyQuery, newestQuery, reportedQuery, saidQuery, listedQuery, pingQuery,
 		receiptsQuery, arrivalsQuery, openCasesQuery, casesQuery, r.admitQuery(), heldBackQuery, releasedQuery, r.citedQuery(), trialQuery, matchedQuery, leftOutQuery, kinQuery,
 		r.withdrawalsQuery(), owedQuery, restampQuery, ballotsQuery, closedQuery, namesQuery, betrayedQuery,
 	} {

@@ -27,16 +27,13 @@ func (r *Reader) Status(ctx context.Context, req StatusRequest) (answer.Status, 
 		return answer.Status{}, err
 	}
 	// Like the digest, the count is of what a partner sees too.
-	catchUp := r.Speller.CatchUp
-	if req.Stale {
-		catchUp = r.Speller.CatchUpUnlessBehind
-	}
-	_, missed := catchUp(ctx, req.Stale)
+	twins, theirs, missed := r.Speller.AllKin(ctx, req.Stale)
+	fresh.Stale = fresh.Stale || theirs.Stale
 	unread := errors.Is(missed, spelling.ErrBehind) && !fresh.Stale
 	if excuse(missed, req.Stale, &fresh) != nil {
 		return answer.Status{}, missed
 	}
-	k, err := r.readAllKin(ctx, nil, req.Stale, &fresh, nil)
+	k, err := r.readAllKin(ctx, twins, nil, req.Stale, &fresh, nil)
 	if err = excuse(err, req.Stale, &fresh); err != nil {
 		return answer.Status{}, err
 	}

@@ -40,18 +40,8 @@ func (all doubts) digests() doubtDigests {
 // also has the twins whose doubts the follower lacks. They are read where the feed has counted their changes. Any other replica
 // may be behind the follower, who is then sent that partition again.
 func (r *Reader) withTwins(ctx context.Context, changes *answer.Changes, next *feed, held doubtDigests, req ChangesRequest) (doubtDigests, error) {
-	things, err := r.spellingsOf(ctx, changes.Facts, req.Stale, &changes.Freshness)
-	if err != nil {
-		return nil, err
-	}
 	last := !changes.More
-	prefer := func(p record.Partition) string { return next.Stores[p] }
-	var k kin
-	if last {
-		k, err = r.readAllKin(ctx, prefer, req.Stale, &changes.Freshness, thinnerFor(changes.Facts, held, req))
-	} else {
-		k, err = r.readKin(ctx, things, prefer, req.Stale, &changes.Freshness)
-	}
+	k, err := r.kinOfChanges(ctx, changes, func(p record.Partition) string { return next.Stores[p] }, held, req)
 	if err != nil {
 		return nil, err
 	}
@@ -99,6 +89,22 @@ func (r *Reader) withTwins(ctx context.Context, changes *answer.Changes, next *f
 		}
 	}
 	return now, nil
+}
+
+// kinOfChanges reads the twins of a stretch's facts, and for the last stretch all twins.
+func (r *Reader) kinOfChanges(ctx context.Context, changes *answer.Changes, prefer func(record.Partition) string, held doubtDigests, req ChangesRequest) (kin, error) {
+	if changes.More {
+		things, err := r.spellingsOf(ctx, changes.Facts, req.Stale, &changes.Freshness)
+		if err != nil {
+			return kin{}, err
+		}
+		return r.readKin(ctx, things, prefer, req.Stale, &changes.Freshness)
+	}
+	things, theirs, err := r.Speller.AllKin(ctx, req.Stale)
+	if changes.Stale = changes.Stale || theirs.Stale; excuse(err, req.Stale, &changes.Freshness) != nil {
+		return kin{}, err
+	}
+	return r.readAllKin(ctx, things, prefer, req.Stale, &changes.Freshness, thinnerFor(changes.Facts, held, req))
 }
 
 // thinnerFor returns what leaves, of all twins, those that the last stretch can send: the twins of its facts, and the

@@ -1,7 +1,6 @@
 package query
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"iter"
@@ -128,20 +127,20 @@ func excuse(err error, stale bool, fresh *answer.Freshness) error {
 }
 
 // spellingsOf returns the names under which the twins of some facts, which have just been read, may be held.
-// Those may still be crossing, so it lowers the points in fresh to what every partition bears out.
-func (r *Reader) spellingsOf(ctx context.Context, facts []answer.Summary, stale bool, fresh *answer.Freshness) (_ []string, err error) {
-	everywhere, missed := r.Speller.CatchUp(ctx, stale)
-	if missed == nil && slices.ContainsFunc(facts, r.mayClear) {
-		if fresh.Imports, err = r.store.NoLaterThan(fresh.Imports, everywhere); err != nil {
-			return nil, err
-		}
-	}
-	keys := make([]answer.Key, len(facts))
+// It lowers the points in fresh to those of the partitions that it reads.
+func (r *Reader) spellingsOf(ctx context.Context, facts []answer.Summary, stale bool, fresh *answer.Freshness) ([]string, error) {
+	names := make([]string, len(facts))
 	for i := range facts {
-		keys[i] = facts[i].Key
+		names[i] = facts[i].Thing
 	}
-	things, err := r.Speller.Kin(ctx, keys)
-	return things, excuse(cmp.Or(missed, err), stale, fresh)
+	things, theirs, err := r.Speller.Kin(ctx, names, stale)
+	if !slices.ContainsFunc(facts, r.mayClear) {
+		theirs.Imports = nil
+	}
+	if err == nil {
+		*fresh, err = r.heed(*fresh, theirs)
+	}
+	return things, excuse(err, stale, fresh)
 }
 
 // kinOf reads the twins of some facts, which have just been read.
@@ -161,13 +160,11 @@ func (r *Reader) allDoubts(ctx context.Context, stale bool) (doubts, answer.Fres
 
 // allKin is readAllKin, once the names are known.
 func (r *Reader) allKin(ctx context.Context, stale bool) (k kin, fresh answer.Freshness, err error) {
-	everywhere, missed := r.Speller.CatchUp(ctx, stale)
-	if missed == nil {
-		fresh.Imports = everywhere
-	} else if excuse(missed, stale, &fresh) != nil {
+	things, theirs, missed := r.Speller.AllKin(ctx, stale)
+	if fresh.Imports, fresh.Stale = theirs.Imports, theirs.Stale; excuse(missed, stale, &fresh) != nil {
 		return k, fresh, missed
 	}
-	k, err = r.readAllKin(ctx, nil, stale, &fresh, nil)
+	k, err = r.readAllKin(ctx, things, nil, stale, &fresh, nil)
 	return k, fresh, err
 }
 
@@ -200,7 +197,9 @@ func (r *Reader) readKin(ctx context.Context, things []string, prefer func(recor
 		ask[p] = append(ask[p], thing)
 	}
 	parts, theirs, err := kinQuery.AskAt(ctx, r.store, prefer, slices.Sorted(maps.Keys(ask)), stale, ask)
-	fresh.Stale = fresh.Stale || theirs.Stale
+	if fresh.Stale = fresh.Stale || theirs.Stale; err == nil && fresh.Imports != nil {
+		*fresh, err = r.heed(*fresh, theirs)
+	}
 	k := kin{doubts: doubts{}, marks: map[record.Partition]picture.Mark{}, dangers: map[string][]answer.Summary{}}
 	var all, shared []answer.Summary
 	for _, part := range parts {

@@ -2,6 +2,7 @@ package query_test
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -14,7 +15,6 @@ import (
 	"example.org/entente/internal/platform/rpc"
 	"example.org/entente/internal/service/query"
 	"example.org/entente/internal/service/spelling"
-	"example.org/entente/internal/testkit/knownissue"
 	"example.org/entente/internal/testkit/memnet"
 )
 
@@ -131,35 +131,95 @@ func (n *network) replicas(thing string) []string {
 	return state.Map(state.Home()).Replicas(record.PartitionOf(thing))
 }
 
-// Any partition may hold a twin. The thing's own has a majority throughout.
+// survives reports whether a thing's partition has a majority without the last two stores.
+func (n *network) survives(thing string) bool {
+	return !slices.Contains(n.replicas(thing), storeName(3)) || !slices.Contains(n.replicas(thing), storeName(4))
+}
+
+// twinsWhere returns a plain name and an odd spelling of it, each of which survives or not.
+func (n *network) twinsWhere(stem string, plainSurvives, oddSurvives bool) (plain, odd string) {
+	for i := 0; ; i++ {
+		plain, odd = fmt.Sprint("road/", stem, i), fmt.Sprint("road/", strings.ToUpper(stem), i)
+		if n.survives(plain) == plainSurvives && n.survives(odd) == oddSurvives {
+			return plain, odd
+		}
+	}
+}
+
+// Each thing's own partition has a majority throughout.
 func TestNoAllClearIsGivenWhileATwinCouldNotBeSeen(t *testing.T) {
 	withNetwork(t, func(n *network) {
-		var open, closed string
-		for i := 0; closed == ""; i++ {
-			if thing := fmt.Sprint("road/", i); slices.Contains(n.replicas(thing), storeName(0)) && slices.Contains(n.replicas(thing), storeName(1)) {
-				open, closed = thing, open
-			}
+		lone, _ := n.twinsWhere("a", true, false)
+		_, loneOdd := n.twinsWhere("b", true, true)
+		twinned, hidden := n.twinsWhere("c", true, false)
+		_, unindexed := n.twinsWhere("d", false, true)
+		_, closed := n.twinsWhere("e", false, true)
+		_, unheard := n.twinsWhere("f", false, true)
+		for _, thing := range []string{lone, loneOdd, twinned, hidden, unindexed, closed} {
+			n.save(n.report("crew", 2, thing, "open"))
 		}
-		n.save(n.report("office", 2, open, "open"), n.report("crew", 2, closed, "closed"))
-		read := func(thing string) answer.Fact {
-			return must(n.stores[0].API.Reader.Fact(n.Context(), query.FactRequest{Thing: thing, Attribute: "status"}))(n)
+		time.Sleep(5 * time.Second)
+		read := func(thing string, stale bool) (answer.Fact, error) {
+			return n.stores[0].API.Reader.Fact(n.Context(), query.FactRequest{Thing: thing, Attribute: "status", Stale: stale})
 		}
+		n.stores[0].stop()
+		n.start(0)
+		n.awaitReady()
 		n.stores[3].stop()
-		if f := read(open); !f.Clear {
+		if f := must(read(twinned, false))(n); !f.Clear {
 			n.Errorf("with one store down it shows %+v", f.Summary)
 		}
 		n.stores[4].stop()
-		ask := query.FactRequest{Thing: open, Attribute: "status"}
-		f, err := n.stores[0].API.Reader.Fact(n.Context(), ask)
-		if err == nil && f.Clear {
-			n.Errorf("while some partitions have no majority it shows %+v", f)
+		for _, thing := range []string{lone, loneOdd} {
+			if f := must(read(thing, false))(n); !f.Clear || f.Stale {
+				n.Errorf("a thing with no twin shows %+v", f)
+			}
 		}
-		knownissue.Shows(n, "all-clears-need-every-partition", errors.Is(err, rpc.ErrUnavailable), "the read gave %v", err)
-		if ask.Stale = true; !must(n.stores[0].API.Reader.Fact(n.Context(), ask))(n).Stale {
-			n.Error("an answer that may lack a twin is not marked stale")
+		for _, thing := range []string{twinned, unindexed} {
+			if f, err := read(thing, false); !errors.Is(err, rpc.ErrUnavailable) {
+				n.Errorf("while a twin could not be seen it shows %+v, %v", f, err)
+			}
+			if !must(read(thing, true))(n).Stale {
+				n.Error("an answer that may lack a twin is not marked stale")
+			}
 		}
-		if f := read(closed); !f.Hazard || f.Rank != 0 {
+		n.save(n.report("crew", 2, closed, "closed"))
+		if f := must(read(closed, false))(n); !f.Hazard || f.Rank != 0 {
 			n.Errorf("a closure shows %+v", f.Summary)
+		}
+		errs := n.stores[0].Store.Save(n.Context(), []record.Record{n.report("crew", 2, unheard, "closed"), n.report("crew", 2, lone, "closed")})
+		if len(errs) != 2 || !errors.Is(errs[0], rpc.ErrUnavailable) || errs[1] != nil {
+			n.Errorf("a name that can have no pointer, and another, give %v", errs)
+		}
+	})
+}
+
+type noIndex struct{}
+
+func (noIndex) Point(context.Context, []string) map[string]error { return nil }
+
+// saveAsAnEarlierRelease saves records with no pointers, and restarts the stores as an upgrade does.
+func (n *network) saveAsAnEarlierRelease(records ...record.Record) {
+	time.Sleep(5 * time.Second)
+	n.stores[0].Store.Spellings = noIndex{}
+	n.save(records...)
+	for i := range n.stores {
+		n.check(n.stores[i].Store.Disk.Remove("spellings"))
+		n.stores[i].stop()
+	}
+	for i := range n.stores {
+		n.start(i)
+	}
+	n.awaitReady()
+}
+
+func TestNamesFromBeforeAnUpgradeHideNoTwin(t *testing.T) {
+	withNetwork(t, func(n *network) {
+		n.saveAsAnEarlierRelease(n.report("office", 2, "road/a1", "open"), n.report("crew", 2, "road/A1", "closed"))
+		for i := range n.stores {
+			if f := must(n.stores[i].API.Reader.Fact(n.Context(), query.FactRequest{Thing: "road/a1", Attribute: "status"}))(n); f.Clear {
+				n.Errorf("store %d gives an all-clear", i)
+			}
 		}
 	})
 }
@@ -410,7 +470,7 @@ func TestAFilterFindsAClosureWhoseNameHasAStraySpace(t *testing.T) {
 	})
 }
 
-// Slow paths stand for a directory that is too large to be read in the time that a write waits.
+// Slow paths stand for a backfill that is too large for the time that a write waits.
 func TestAStoreThatHasYetToReadTheNamesChoosesNoSecondSpelling(t *testing.T) {
 	withNetwork(t, func(n *network) {
 		var records []record.Record
@@ -422,7 +482,8 @@ func TestAStoreThatHasYetToReadTheNamesChoosesNoSecondSpelling(t *testing.T) {
 		for i := range 10_000 {
 			records = append(records, n.report("crew", 2, fmt.Sprint("road/A", i), "closed"))
 		}
-		n.save(records...)
+		n.saveAsAnEarlierRelease(records...)
+		n.slowPaths()
 		terms := n.founded.State.Treaty()
 		land := func(s *spelling.Speller) error {
 			landings, err := s.Land(n.Context(), terms, sent, false)
@@ -433,8 +494,6 @@ func TestAStoreThatHasYetToReadTheNamesChoosesNoSecondSpelling(t *testing.T) {
 			}
 			return err
 		}
-		n.check(land(spelling.New(n.stores[0].Store)))
-		n.slowPathsTo(0)
 		started := spelling.New(n.stores[0].Store)
 		if err := land(started); !errors.Is(err, rpc.ErrUnavailable) {
 			n.Errorf("before the names are read it gives %v", err)
@@ -443,17 +502,16 @@ func TestAStoreThatHasYetToReadTheNamesChoosesNoSecondSpelling(t *testing.T) {
 			n.Error("a plain name is taken for the only spelling")
 		}
 		must(started.Land(n.Context(), terms, []answer.Key{{Thing: "road/B1", Attribute: "status"}}, false))(n)
-		for err := spelling.ErrBehind; err != nil; {
-			_, err = started.CatchUp(n.Context(), true)
-		}
+		_, _, err := started.AllKin(n.Context(), false)
+		n.check(err)
 		n.check(land(started))
 	})
 }
 
-func (n *network) slowPathsTo(store int) {
+func (n *network) slowPaths() {
 	for i := range n.stores {
-		if i != store {
-			n.net.Set(storeName(i), storeName(store), memnet.Path{Delay: time.Millisecond, BytesPerSecond: 10_000, Fair: true})
+		for k := range n.stores {
+			n.net.Set(storeName(i), storeName(k), memnet.Path{Delay: 100 * time.Millisecond})
 		}
 	}
 }
@@ -466,12 +524,8 @@ func TestOnlyAStaleStatusDoesNotWaitForManyNames(t *testing.T) {
 				records = append(records, n.report("crew", 2, thing, "closed"))
 			}
 		}
-		n.save(records...)
-		for i := range n.stores {
-			for k := range n.stores {
-				n.net.Set(storeName(i), storeName(k), memnet.Path{Delay: 100 * time.Millisecond})
-			}
-		}
+		n.saveAsAnEarlierRelease(records...)
+		n.slowPaths()
 		started := query.New(n.stores[0].Store)
 		if status := must(started.Status(n.Context(), query.StatusRequest{Stale: true}))(n); !status.TwinsUnread || !status.Stale {
 			n.Errorf("a stale read gives %+v", status)

@@ -16,6 +16,15 @@ type questions[T any] map[record.Partition][]T
 // Share keeps a request to one store's partitions.
 func (q questions[T]) Share(parts []record.Partition) questions[T] { return store.ShareOf(q, parts) }
 
+func sorted[T any](all []T, thingOf func(T) string) questions[T] {
+	asked := questions[T]{}
+	for _, q := range all {
+		p := record.PartitionOf(thingOf(q))
+		asked[p] = append(asked[p], q)
+	}
+	return asked
+}
+
 // found is the answers to some questions.
 type found[T any] []T
 
@@ -27,12 +36,8 @@ func ask[T, Found any](ctx context.Context, s *store.Store, query store.Query[qu
 	if len(all) == 0 {
 		return nil, nil
 	}
-	sorted := questions[T]{}
-	for _, q := range all {
-		p := record.PartitionOf(thingOf(q))
-		sorted[p] = append(sorted[p], q)
-	}
-	replies, _, err := query.Ask(ctx, s, slices.Sorted(maps.Keys(sorted)), true, sorted)
+	asked := sorted(all, thingOf)
+	replies, _, err := query.Ask(ctx, s, slices.Sorted(maps.Keys(asked)), true, asked)
 	return slices.Concat(replies...), err
 }
 

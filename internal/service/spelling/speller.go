@@ -5,6 +5,13 @@
 // differs only invisibly. Other things that are spelt almost alike are never joined, since some
 // registers tell things apart by capitals: they are twins, and writers and readers are told of
 // them. journal/spelling.md has the reasons.
+//
+// Twins hash to different partitions, so they are found through a secondary index. A name is odd if
+// it differs from its folded form. Its pointer is a private record in the partition of that form.
+//
+// The invariant is that a name's pointer is saved before any record or summary's row under that name
+// (pointers.go). A backfill establishes it for older names (backfill.go). So one partition knows
+// every spelling of a name. Its replicas cache that (index.go) for reads (kin.go) and writes (screen.go, and Land).
 package spelling
 
 import (
@@ -13,43 +20,61 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
-
-	"golang.org/x/sync/semaphore"
+	"time"
 
 	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/format/intake"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/treaty"
+	"example.org/entente/internal/platform/host"
 )
 
 // A Speller finds the names under which a network holds things. It is safe for concurrent use.
 type Speller struct {
-	store *store.Store
-	names *directory
+	store    *store.Store
+	indexes  [record.Partitions]index
+	pointed  pointedCache
+	backfill backfill
 
-	turn  *semaphore.Weighted // is held for a round
-	begun atomic.Uint64       // rounds
-	last  atomic.Pointer[round]
-	read  bookmarks
-
-	whole  atomic.Bool // some round has missed nothing
-	behind atomic.Bool // the last page left more to read
+	plainUntil [record.Partitions]atomic.Pointer[time.Time] // see notePlain
+	sent       sentAttributes
 }
+
+// mostSpellings bounds the spellings that a write looks for, and so the work that one name can cause.
+const mostSpellings = 8
 
 // New returns the Speller of a store.
 func New(s *store.Store) *Speller {
-	speller := &Speller{store: s, names: newDirectory(), turn: semaphore.NewWeighted(1), read: bookmarks{}}
-	speller.last.Store(new(round))
+	speller := &Speller{store: s}
+	for p := range speller.indexes {
+		speller.indexes[p].updating, speller.indexes[p].names = make(chan struct{}, 1), newNames()
+	}
+	speller.backfill.open(s.Disk)
 	return speller
+}
+
+// Run keeps this store's own indexes up to date for Screen, until ctx ends. It calls other stores only for a backfill.
+func (s *Speller) Run(ctx context.Context) {
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	tasks.Go(func() { s.keepIndexed(ctx) })
+	for host.Sleep(ctx, time.Second) {
+		for shard := range s.store.Held() {
+			_ = s.indexes[shard.Partition].update(ctx, shard) // a write then asks a replica
+		}
+	}
 }
 
 // Register lets other stores ask this one.
 func (s *Speller) Register(home *http.ServeMux) {
-	s.oddQuery().Register(s.store, home)
-	s.searchQuery().Register(s.store, home)
-	callAnnounce.Handle(home, s.serveAnnounce)
+	s.kinQuery().Register(s.store, home)
+	s.spellingsQuery().Register(s.store, home)
+	s.unpointedQuery().Register(s.store, home)
+	s.unindexedQuery().Register(s.store, home)
+	s.backfillQuery().Register(s.store, home)
 	holdsQuery.Register(s.store, home)
 	savedQuery.Register(s.store, home)
 	spokenQuery.Register(s.store, home)
@@ -59,40 +84,7 @@ func (s *Speller) Register(home *http.ServeMux) {
 type Landing struct {
 	answer.Key
 	Twins   []answer.Key // other held things, and other facts of this one, that are spelt almost alike
-	fresh   bool         // it is odd or has twins, and may not be held yet
 	earlier []answer.Key // where else it may have landed, when fewer names were held
-}
-
-// A Screen picks out the keys that need Land. It asks no other store, and is for one batch.
-type Screen struct {
-	speller *Speller
-	terms   *treaty.Treaty
-	unread  bool        // any name may be held in another spelling
-	plain   [][2]string // kinds and attributes that need no Land, of which a batch has few
-}
-
-// Screen returns a Screen under a treaty, which may be nil.
-func (s *Speller) Screen(ctx context.Context, terms *treaty.Treaty) Screen {
-	return Screen{speller: s, terms: terms, unread: s.refresh(ctx)}
-}
-
-// Doubtful reports whether a key needs Land.
-func (s *Screen) Doubtful(key answer.Key) bool {
-	const remembered = 16
-	if s.unread || !s.speller.names.lone(key.Thing) {
-		return true
-	}
-	pair := [2]string{record.KindOf(key.Thing), key.Attribute}
-	if slices.Contains(s.plain, pair) {
-		return false
-	}
-	if _, odd := s.speller.names.odd(key); key.Attribute != record.Fold(key.Attribute) || odd != nil || spell(s.terms, key) != key {
-		return true
-	}
-	if len(s.plain) < remembered {
-		s.plain = append(s.plain, pair)
-	}
-	return false
 }
 
 // spell returns a key with its kind and attribute as the treaty, which may be nil, has them.
@@ -108,68 +100,39 @@ func spell(terms *treaty.Treaty, key answer.Key) answer.Key {
 	return key
 }
 
-// Expect tells the speller of a key that is about to be saved, sooner than Run would.
-func (s *Speller) Expect(terms *treaty.Treaty, key answer.Key) {
-	s.names.note(spell(terms, key))
-}
-
 // Land returns a Landing for each key, which may have no attribute. With exact, every key stays as it is.
-// It fails if a store that it has to ask is down, or if a key is new and the store has yet to read the names.
+// It fails if a store that it has to ask is down, or if a key is new and the first backfill is under way.
 func (s *Speller) Land(ctx context.Context, terms *treaty.Treaty, keys []answer.Key, exact bool) (map[answer.Key]Landing, error) {
-	unread := s.learnWhatItCan(ctx)
-	things, attributes := map[string]*choice{}, map[string]*choice{}
-	var asked []answer.Key
-	for _, key := range keys {
-		own, folded := spell(terms, key), Folded(key)
-		oddThings, oddAttributes := s.names.odd(folded)
-		if things[key.Thing] == nil {
-			things[key.Thing] = choiceOf(folded.Thing, key.Thing, own.Thing, oddThings)
-			for _, thing := range things[key.Thing].spellings {
-				asked = append(asked, answer.Key{Thing: thing})
-			}
-		}
-		if attributes[key.Attribute] == nil {
-			attributes[key.Attribute] = choiceOf(folded.Attribute, key.Attribute, own.Attribute, oddAttributes)
-		}
-	}
-	held := map[answer.Key]bool{}
-	if err := s.findHeld(ctx, asked, held); err != nil {
+	unread := s.unread(ctx)
+	h, err := s.holdingsNear(ctx, terms, keys)
+	if err != nil {
 		return nil, err
 	}
-	landings, asked := map[answer.Key]Landing{}, nil
+	landings := map[answer.Key]Landing{}
 	for _, key := range keys {
-		thing, twins := things[key.Thing].choose(exact, func(a, b string) bool { return looksSame(terms, a, b) },
-			func(thing string) bool { return held[answer.Key{Thing: thing}] })
-		l := Landing{Key: answer.Key{Thing: thing}, fresh: !held[answer.Key{Thing: thing}] && (len(twins) > 0 || thing != record.FoldThing(thing))}
+		own, folded := spell(terms, key), Folded(key)
+		things := choiceOf(folded.Thing, key.Thing, own.Thing, h.things[folded.Thing])
+		thing, twins := things.choose(exact, func(a, b string) bool { return looksSame(terms, a, b) },
+			func(thing string) bool { return h.held[answer.Key{Thing: thing}] })
+		l := Landing{Key: answer.Key{Thing: thing}}
 		for _, twin := range twins {
 			l.Twins = append(l.Twins, answer.Key{Thing: twin, Attribute: key.Attribute})
 		}
-		// What follows in the same batch is to find it.
-		held[answer.Key{Thing: l.Thing}], landings[key] = true, l
-		if spellings := attributes[key.Attribute].spellings; len(spellings) > 1 {
-			for _, attribute := range spellings {
-				asked = append(asked, answer.Key{Thing: l.Thing, Attribute: attribute})
-			}
-		}
-	}
-	if err := s.findHeld(ctx, asked, held); err != nil {
-		return nil, err
-	}
-	for key, l := range landings {
-		var twins []string
-		l.Attribute, twins = attributes[key.Attribute].choose(exact, func(_, _ string) bool { return true },
-			func(attribute string) bool { return held[answer.Key{Thing: l.Thing, Attribute: attribute}] })
+		h.addThing(thing) // what follows in the same batch is to find it
+		attributes := choiceOf(folded.Attribute, key.Attribute, own.Attribute, h.attributes[folded])
+		l.Attribute, twins = attributes.choose(exact, func(_, _ string) bool { return true },
+			func(attribute string) bool { return h.held[answer.Key{Thing: thing, Attribute: attribute}] })
 		for _, twin := range twins {
-			l.Twins = append(l.Twins, answer.Key{Thing: l.Thing, Attribute: twin})
+			l.Twins = append(l.Twins, answer.Key{Thing: thing, Attribute: twin})
 		}
-		l.fresh = l.fresh || len(twins) > 0 && !held[l.Key]
 		if !exact {
-			l.earlier = alternatives(terms, key, l, attributes[key.Attribute].spellings, len(twins) > 0)
+			l.earlier = alternatives(terms, key, l, attributes.spellings, len(twins) > 0)
 		}
-		if landings[key] = l; len(l.Twins) > 0 {
-			for _, twin := range append(slices.Clip(l.Twins), l.Key) {
-				s.names.note(twin)
-			}
+		if landings[key] = l; l.Attribute != folded.Attribute {
+			s.sent.add(strings.Clone(folded.Attribute))
+		}
+		if thing != folded.Thing {
+			s.notePlain(record.PartitionOf(folded.Thing), false)
 		}
 	}
 	if unread && !exact {
@@ -197,6 +160,12 @@ func (s *Speller) requireHeld(ctx context.Context, landings map[answer.Key]Landi
 type choice struct {
 	sent, own string
 	spellings []string
+}
+
+func choiceOf(folded, sent, own string, odd []string) *choice {
+	spellings := append([]string{folded, sent, own}, odd[:min(len(odd), mostSpellings)]...)
+	slices.Sort(spellings)
+	return &choice{sent, own, slices.Compact(spellings)}
 }
 
 // choose returns the name to use, and the other spellings that are held.

@@ -1,0 +1,85 @@
+package store
+
+import (
+	"context"
+	"strings"
+	"time"
+
+	"example.org/entente/internal/format/block"
+	"example.org/entente/internal/model/record"
+)
+
+// Spellings is the index by which names that are spelt alike find each other. A name
+// that record.IsOdd must be in it before any record or summary's row under that name is stored.
+type Spellings interface {
+	// Point saves some odd names in the index, and returns an error for each that it could not.
+	Point(ctx context.Context, odd []string) map[string]error
+}
+
+// savePointed has save store those of some records whose names are plain, or are in the index by then.
+func savePointed(ctx context.Context, index Spellings, records []record.Record, save func(context.Context, []record.Record) []error) []error {
+	var odd []string
+	for i := range records {
+		if thing := records[i].Thing; !strings.HasPrefix(thing, PrivatePrefix) && record.IsOdd(thing) {
+			odd = append(odd, thing)
+		}
+	}
+	var failed map[string]error
+	if odd != nil {
+		failed = index.Point(ctx, odd)
+	}
+	if len(failed) == 0 {
+		return save(ctx, records)
+	}
+	errs := make([]error, len(records))
+	var rest []int
+	for i := range records {
+		if errs[i] = failed[records[i].Thing]; errs[i] == nil {
+			rest = append(rest, i)
+		}
+	}
+	for n, err := range save(ctx, pick(records, rest)) {
+		errs[rest[n]] = err
+	}
+	return errs
+}
+
+// pointBlocks saves the odd names of some verified blocks in the index.
+func pointBlocks(ctx context.Context, index Spellings, checks []*block.Check) error {
+	var odd []string
+	for _, c := range checks {
+		odd = append(odd, c.Odd...)
+	}
+	return pointAll(ctx, index, odd)
+}
+
+func pointAll(ctx context.Context, index Spellings, odd []string) error {
+	if len(odd) == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	for _, err := range index.Point(ctx, odd) {
+		return err
+	}
+	return nil
+}
+
+// HeldShard returns one of a store's own partitions with no barrier, or false if the store cannot answer for it.
+func HeldShard(s *Store, p record.Partition) (Shard, bool) {
+	if !s.ready(s.layout(), p) {
+		return Shard{}, false
+	}
+	return s.shard(p), true
+}
+
+// HeldImports returns the import points that all of a store's own partitions have reached, or nil if it answers for none. It makes no call.
+func HeldImports(s *Store) map[string]Import {
+	l := s.layout()
+	held := partitionsWhere(func(p record.Partition) bool { return l.Holds(s.name, p) && s.ready(l, p) })
+	if len(held) == 0 {
+		return nil
+	}
+	reached, _ := s.reachOf(held, s.summaries.Glance)
+	return s.imports(reached)
+}

@@ -1,0 +1,179 @@
+package spelling
+
+import (
+	"context"
+	"hash/maphash"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+
+	"example.org/entente/internal/cluster/store"
+	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/model/frontier"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/storage/picture"
+)
+
+// An index is one replica's cache of a partition's pointers, and of the odd attributes of its things.
+type index struct {
+	updating chan struct{} // held across calls to the disk; guards the next two
+	read     frontier.Frontier
+	bookmark picture.Bookmark
+
+	mu      sync.RWMutex
+	updated bool
+	private int // the private records that had been read then
+	names
+}
+
+type names struct {
+	spellings  map[string][]string     // the odd ones, by folded name
+	listed     map[uint64]bool         // the hash of each of those
+	attributes map[answer.Key][]string // the odd ones, by thing and folded attribute
+	// twinned has each folded name with several spellings, and each thing with several of one attribute.
+	twinned map[string]bool
+}
+
+func newNames() names {
+	return names{map[string][]string{}, map[uint64]bool{}, map[answer.Key][]string{}, map[string]bool{}}
+}
+
+var seed = maphash.MakeSeed()
+
+func hash(name string) uint64 { return maphash.String(seed, name) }
+
+// Folded returns what a key shares with its twins.
+func Folded(key answer.Key) answer.Key {
+	return answer.Key{Thing: record.FoldThing(key.Thing), Attribute: record.Fold(key.Attribute)}
+}
+
+// indexOf returns a shard's index, once that reflects all that the shard holds.
+func (s *Speller) indexOf(ctx context.Context, shard store.Shard) (*index, error) {
+	shard.Picture.Pull()
+	x := &s.indexes[shard.Partition]
+	return x, x.update(ctx, shard)
+}
+
+// update reads the new pointers, and the new keys that the picture has pulled.
+func (x *index) update(ctx context.Context, shard store.Shard) error {
+	select {
+	case x.updating <- struct{}{}:
+		defer func() { <-x.updating }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	private := shard.PrivateRecords()
+	if len(x.read.Minus(shard.Private())) > 0 { // the partition was dropped
+		x.reset()
+	}
+	var err error
+	x.read, err = shard.PrivateBeyond(x.read, func(run []record.Record) {
+		for i := 0; i < len(run) && run[i].Thing == pointerThings()[shard.Partition]; i++ {
+			x.addSpelling(shard, strings.Clone(run[i].Value.Text))
+		}
+	})
+	for more := err == nil; more; more = x.bookmark.Thing != "" && shard.Picture.Err() == nil {
+		var keys []answer.Key
+		keys, x.bookmark = shard.Picture.OddNames(x.bookmark, x.watch())
+		for _, key := range keys {
+			x.addKey(shard, key)
+		}
+	}
+	if err == nil {
+		err = shard.Picture.Err()
+	}
+	if err != nil {
+		x.reset()
+		return err
+	}
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	x.updated, x.private = true, private
+	return nil
+}
+
+func (x *index) reset() {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	x.read, x.bookmark, x.updated, x.names = nil, picture.Bookmark{}, false, newNames()
+}
+
+// watch returns a test for the plain keys that would be twins of odd ones, or nil if none would.
+// Like the two methods below, it is for update, which is the only writer and so reads with no lock.
+func (x *index) watch() func(answer.Key) bool {
+	if len(x.spellings)+len(x.attributes) == 0 {
+		return nil
+	}
+	return func(key answer.Key) bool { return x.spellings[key.Thing] != nil || x.attributes[key] != nil }
+}
+
+func (x *index) addSpelling(shard store.Shard, odd string) {
+	if x.listed[hash(odd)] {
+		return
+	}
+	folded := record.FoldThing(odd)
+	twinned := x.spellings[folded] != nil || shard.Picture.Holds(answer.Key{Thing: folded})
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	if x.listed[hash(odd)], x.spellings[folded] = true, append(x.spellings[folded], odd); twinned {
+		x.twinned[folded] = true
+	}
+}
+
+func (x *index) addKey(shard store.Shard, key answer.Key) {
+	plain := answer.Key{Thing: key.Thing, Attribute: record.Fold(key.Attribute)}
+	others := x.attributes[plain]
+	fresh := !slices.Contains(others, key.Attribute)
+	twinned := x.spellings[key.Thing] != nil || fresh && (others != nil || key != plain && shard.Picture.Holds(plain))
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	if twinned {
+		x.twinned[key.Thing] = true
+	}
+	if fresh && key != plain && len(others) < mostSpellings {
+		x.attributes[plain] = append(others, key.Attribute)
+	}
+}
+
+// kin returns, of some things, those that may have twins or twin attributes, with their odd spellings. For nil it does so of all.
+func (x *index) kin(things []string) (kin []string) {
+	x.mu.RLock()
+	defer x.mu.RUnlock()
+	if things == nil {
+		things = slices.Collect(maps.Keys(x.twinned))
+	}
+	for _, thing := range things {
+		if x.twinned[thing] {
+			kin = append(append(kin, thing), x.spellings[thing]...)
+		}
+	}
+	return kin
+}
+
+// odd returns the odd spellings of a folded name, and of a folded attribute on that very thing.
+func (x *index) odd(key answer.Key) (things, attributes []string) {
+	x.mu.RLock()
+	defer x.mu.RUnlock()
+	return x.spellings[key.Thing], x.attributes[key]
+}
+
+func (x *index) lists(odd string) bool {
+	x.mu.RLock()
+	defer x.mu.RUnlock()
+	return x.listed[hash(odd)]
+}
+
+func (x *index) empty() bool {
+	x.mu.RLock()
+	defer x.mu.RUnlock()
+	return len(x.spellings)+len(x.attributes) == 0
+}
+
+// hasAllPointers reports whether the index has read all that a shard holds. It touches no disk.
+func (x *index) hasAllPointers(shard store.Shard) bool {
+	private := shard.PrivateRecords()
+	x.mu.RLock()
+	defer x.mu.RUnlock()
+	return x.updated && x.private == private
+}

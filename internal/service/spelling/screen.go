@@ -1,0 +1,137 @@
+package spelling
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"example.org/entente/internal/cluster/store"
+	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/treaty"
+)
+
+// writePatience is how long a write waits for the first backfill.
+const writePatience = 2 * time.Second
+
+// A Screen picks out the keys that need Land. It touches no disk and no other store, and is for one batch.
+//
+// A key that it lets by is saved as it was sent. If that makes a twin, its sender gets no warning, but every read still finds it.
+type Screen struct {
+	speller *Speller
+	terms   *treaty.Treaty
+	unread  bool        // any name may be held in another spelling
+	plain   [][2]string // kinds and attributes that need no Land, of which a batch has few
+	parts   [record.Partitions]knowledge
+}
+
+// A knowledge is what a store knows of the odd names in a partition.
+type knowledge uint8
+
+const (
+	unasked  knowledge = iota
+	unknown            // it may have any
+	allPlain           // it has none
+	indexed            // this store's index has them
+)
+
+// Screen returns a Screen under a treaty, which may be nil.
+func (s *Speller) Screen(ctx context.Context, terms *treaty.Treaty) Screen {
+	return Screen{speller: s, terms: terms, unread: s.unread(ctx)}
+}
+
+// unread reports whether the first backfill is still under way. One that fails for want of a partition stops no write.
+func (s *Speller) unread(ctx context.Context) bool {
+	return !s.backfill.tried.Load() && errors.Is(s.awaitIndexed(ctx, nil, writePatience), ErrBehind)
+}
+
+// Doubtful reports whether a key needs Land.
+func (s *Screen) Doubtful(key answer.Key) bool {
+	if s.unread || !s.isPlain(key) {
+		return true
+	}
+	folded := record.FoldThing(key.Thing)
+	things, attributes, known := s.odd(key)
+	if !known || attributes != nil || folded == key.Thing {
+		return !known || attributes != nil || things != nil
+	}
+	// An odd name that is the only one of its kind stays as it is.
+	things, _, _ = s.odd(answer.Key{Thing: folded})
+	return len(things) != 1 || things[0] != key.Thing || key.Thing != record.Tidy(key.Thing) ||
+		s.speller.indexes[record.PartitionOf(folded)].kin([]string{folded}) != nil
+}
+
+// isPlain reports whether a key's kind is spelt as the treaty has it, and its attribute is in its folded form.
+func (s *Screen) isPlain(key answer.Key) bool {
+	const remembered = 16
+	pair := [2]string{record.KindOf(key.Thing), key.Attribute}
+	if slices.Contains(s.plain, pair) {
+		return true
+	}
+	if key.Attribute != record.Fold(key.Attribute) || s.speller.sent.has(key.Attribute) || spell(s.terms, key) != key {
+		return false
+	}
+	if len(s.plain) < remembered {
+		s.plain = append(s.plain, pair)
+	}
+	return true
+}
+
+// odd is index.odd, if this store knows the answer.
+func (s *Screen) odd(key answer.Key) (things, attributes []string, known bool) {
+	p := record.PartitionOf(key.Thing)
+	if s.parts[p] == unasked {
+		s.parts[p] = s.speller.knowledgeOf(p)
+	}
+	if s.parts[p] == indexed {
+		things, attributes = s.speller.indexes[p].odd(key)
+	}
+	return things, attributes, s.parts[p] != unknown
+}
+
+func (s *Speller) knowledgeOf(p record.Partition) knowledge {
+	shard, held := store.HeldShard(s.store, p)
+	switch x, until := &s.indexes[p], s.plainUntil[p].Load(); {
+	case !held && until != nil && time.Now().Before(*until):
+		return allPlain
+	case !held || !x.hasAllPointers(shard):
+		return unknown
+	case x.empty():
+		return allPlain
+	}
+	return indexed
+}
+
+// notePlain takes a replica's word on whether a partition has any odd name. It lasts longer
+// in a larger network, so that the calls which each replica gets for it do not grow.
+func (s *Speller) notePlain(p record.Partition, plain bool) {
+	const forEachStore = 300 * time.Millisecond
+	var until *time.Time
+	if state := s.store.Board.State(); plain {
+		until = new(time.Now().Add(time.Duration(len(state.Map(state.Home()).Stores)) * forEachStore))
+	}
+	s.plainUntil[p].Store(until)
+}
+
+// sentAttributes has the folded forms of the last odd attributes that this store has landed, which its indexes may have yet to see.
+type sentAttributes struct {
+	mu     sync.Mutex
+	folded []string
+}
+
+func (a *sentAttributes) add(folded string) {
+	const most = 256
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if !slices.Contains(a.folded, folded) {
+		a.folded = append(a.folded[max(len(a.folded)-most, 0):], folded)
+	}
+}
+
+func (a *sentAttributes) has(folded string) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return slices.Contains(a.folded, folded)
+}
