@@ -1,6 +1,8 @@
 package store
 
 import (
+	"strconv"
+
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/storage/logstore"
@@ -27,4 +29,14 @@ func (s Shard) beyond(lane frontier.Lane, read frontier.Frontier, yield func(run
 		}
 	}
 	return held, nil
+}
+
+// Beside ends a stem with the first number that puts it in a thing's partition, so that a write needs no other.
+func Beside(thing, stem string) string {
+	p := record.PartitionOf(thing)
+	for n := 0; ; n++ {
+		if name := stem + strconv.Itoa(n); record.PartitionOf(name) == p {
+			return name
+		}
+	}
 }

@@ -8,8 +8,8 @@ import (
 	"example.org/entente/internal/model/record"
 )
 
-// A Citation names home-only reports of the citing record's own network: one by its id, one by its
-// source, boot and seq, the tellings of a bulletin on a thing, or the withdrawals on a fact.
+// A Citation names home-only reports of the citing record's own network: one by its id, one by its source, boot and seq,
+// all on a thing, one source's on a thing, the tellings of a bulletin on a thing, or the withdrawals on a fact.
 type Citation struct {
 	ID              record.ID
 	Source, Boot    string
@@ -86,34 +86,37 @@ func Citations(r *record.Record, vouched bool) (all []Citation) {
 	return all
 }
 
-// An Index has a hash of every Citation of some home-only records. Make it before use.
-type Index map[uint64]struct{}
+// An Index has a hash of every Citation of some home-only records. The zero value is empty.
+type Index struct{ hashes map[uint64]struct{} }
 
 var seed = maphash.MakeSeed()
 
-// Add takes in those of some records that are home-only.
-func (x Index) Add(records []record.Record) {
-	for i := range records {
-		r := &records[i]
-		if !r.HomeOnly {
-			continue
-		}
-		names := []Citation{{ID: r.ID()}, {Source: r.Teller.Source, Boot: r.Teller.Boot, Seq: r.Seq}}
-		if isTelling(r) {
-			names = append(names, TellingsOf(r))
-		}
-		if Withdraws(r) {
-			names = append(names, Citation{Withdrawals: WithdrawalsOf(r)})
-		}
-		for _, name := range names {
-			x[maphash.Comparable(seed, name)] = struct{}{}
-		}
+// Add takes in a record, if it is home-only.
+func (x *Index) Add(r *record.Record) {
+	if !r.HomeOnly {
+		return
+	}
+	names := []Citation{{ID: r.ID()}, {Source: r.Teller.Source, Boot: r.Teller.Boot, Seq: r.Seq}, {Thing: r.Thing}, {Thing: r.Thing, Source: r.Teller.Source}}
+	if isTelling(r) {
+		names = append(names, TellingsOf(r))
+	}
+	if Withdraws(r) {
+		names = append(names, Citation{Withdrawals: WithdrawalsOf(r)})
+	}
+	if x.Empty() {
+		x.hashes = map[uint64]struct{}{}
+	}
+	for _, name := range names {
+		x.hashes[maphash.Comparable(seed, name)] = struct{}{}
 	}
 }
 
+// Empty reports whether the index has no record.
+func (x *Index) Empty() bool { return x.hashes == nil }
+
 // Has reports whether a citation names one of the records.
-func (x Index) Has(c Citation) bool {
-	_, has := x[maphash.Comparable(seed, c)]
+func (x *Index) Has(c Citation) bool {
+	_, has := x.hashes[maphash.Comparable(seed, c)]
 	return has
 }
 

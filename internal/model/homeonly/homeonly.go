@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/verdict"
 )
 
 // Refers reports whether a shareable record speaks of others. Only those, and those that it Retells, can give one away.
@@ -25,16 +26,20 @@ func isTelling(r *record.Record) bool { return r.Extra != nil && r.Extra.Bulleti
 // NeedsCheck reports whether a record could give a home-only report away, and so must not be saved unchecked.
 func NeedsCheck(r *record.Record) bool { return Refers(r) || Retells(r) }
 
-// MayReveal reports whether a record that Refers could give away a report of one
-// of some sources. It spares most records a look at their thing's history.
-func MayReveal(r *record.Record, sources map[string]bool) bool {
-	if len(sources) == 0 {
+// MayKeep reports whether Thing.Admit could keep a record at home, given which citations
+// name a home-only record. It spares most records a look at their thing's history.
+func MayKeep(r *record.Record, policy *verdict.Policy, atHome func(Citation) bool) bool {
+	if r.HomeOnly || !atHome(Citation{Thing: r.Thing}) {
 		return false
 	}
-	return sources[r.Teller.Source] || r.Extra != nil && (r.Extra.Ruling != "" || r.Extra.Bulletin != "") ||
+	if Retells(r) && atHome(TellingsOf(r)) || Reassures(r, policy) && atHome(Citation{Withdrawals: WithdrawalsOf(r)}) {
+		return true
+	}
+	hasSecrets := func(source string) bool { return atHome(Citation{Thing: r.Thing, Source: source}) }
+	return Refers(r) && (hasSecrets(r.Teller.Source) || r.Extra != nil && (r.Extra.Ruling != "" || r.Extra.Bulletin != "") ||
 		slices.ContainsFunc(referencesOf(r), func(ref record.Reference) bool {
-			return isUnnamed(ref) || ref.ID != record.ID{} || ref.Network == r.Teller.Network && sources[ref.Source]
-		})
+			return isUnnamed(ref) || ref.ID != record.ID{} || ref.Network == r.Teller.Network && hasSecrets(ref.Source)
+		}))
 }
 
 func isUnnamed(ref record.Reference) bool { return ref.Network == record.Unnamed }

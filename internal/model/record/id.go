@@ -53,6 +53,13 @@ func (e *Extra) Digest() ExtraDigest {
 // ID returns the observation's ID.
 func (r *Record) ID() ID { return r.IDWith(r.Extra.Digest()) }
 
+// ShareableID returns the ID that the observation has, or would have, if it were not home-only.
+func (r *Record) ShareableID() ID {
+	shareable := *r
+	shareable.HomeOnly = false
+	return shareable.ID()
+}
+
 // IDWith returns the ID for a caller that kept only the digest of the Extra. It
 // is the first half of the SHA-256 of "entente id 1\n", network, source, joined boot,
 // thing, attribute, seq, value, reading, confidence, home-only and that digest.

@@ -1,8 +1,7 @@
 package httpapi
 
 import (
-	"cmp"
-	"context"
+	"errors"
 	"slices"
 
 	"example.org/entente/internal/format/answer"
@@ -10,113 +9,150 @@ import (
 	"example.org/entente/internal/model/geometry"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/treaty"
-	"example.org/entente/internal/service/query"
+	"example.org/entente/internal/platform/rpc"
+	"example.org/entente/internal/platform/trust"
+	"example.org/entente/internal/service/fairshare"
+	"example.org/entente/internal/service/ingest"
 	"example.org/entente/internal/service/spelling"
 )
 
-// A draft is a batch on its way from observations to records.
+// A draft is a batch on its way from observations to saved records.
 type draft struct {
 	*Server
-	terms   *treaty.Treaty // nil before the first
-	exact   bool
-	screen  spelling.Screen
-	results []intake.Result // one for each observation
-	records []record.Record // one for each result that has no error
-	hints   []query.Hint    // one for each result
+	terms  *treaty.Treaty // nil before the first
+	exact  bool
+	screen spelling.Screen
+	rows   []ingest.Row // one for each observation
 
-	doubtful []place // the reports whose names may be misspelt
-	slips    []place // the rulings whose values may be
-	respelt  []place // the reports that have a verbatim record
-	verbatim []record.Record
+	doubtful []*ingest.Row // the reports whose names may be misspelt
+	slips    []*ingest.Row // the rulings whose values may be
+	respelt  []respelt
 }
 
-type place struct{ result, record int }
+// A rejection is the Err of a row that is turned away before any store is asked to save it.
+type rejection struct {
+	why   string
+	retry bool
+}
+
+func (r rejection) Error() string { return r.why }
 
 func keyOf(r *record.Record) answer.Key { return answer.Key{Thing: r.Thing, Attribute: r.Attribute} }
 
-func (d *draft) warn(result int, warnings ...string) {
+func warn(row *ingest.Row, warnings ...string) {
 	if len(warnings) > 0 {
-		d.results[result].Warnings = slices.Concat(d.results[result].Warnings, warnings)
+		row.Warnings = slices.Concat(row.Warnings, warnings)
 	}
 }
 
-// review looks over the newest record, which was made of o.
-func (d *draft) review(result int, o *intake.Observation, st *stamper) {
-	at := place{result, len(d.records) - 1}
-	r := &d.records[at.record]
-	d.warn(result, o.Warnings()...)
+// read checks and stamps each observation. Large batches take turns at it: all that are
+// runnable at once stand between a single write and the processor, at each of its steps.
+func (d *draft) read(batch *intake.Reader, stamper *stamper, source trust.Claims) error {
+	const few = 16
+	if batch.Count > few {
+		d.pools.readers <- struct{}{}
+		defer func() { <-d.pools.readers }()
+	}
+	var o intake.Observation
+	for i := range d.rows {
+		row, r := &d.rows[i], &d.rows[i].Record
+		err := batch.Next(&o)
+		if err == nil && source.Role == trust.RoleRelay {
+			err = o.Retell()
+		}
+		if err == nil {
+			err = o.Record(r)
+		}
+		if err == nil {
+			err = d.turnTo(stamper, source, o.Witness, r)
+		}
+		if err == nil && !d.disks.Take(source.Name, r) && !d.ingest.Graces(source.Name, r) {
+			err = fairshare.ErrDiskShare
+		}
+		if err == nil {
+			row.Warnings = stamper.stamp(r, &o)
+			row.Flags = stamper.flags(r, &o)
+			d.inspect(row, &o)
+		} else if _, ok := errors.AsType[*intake.FieldError](err); ok {
+			row.Err = rejection{why: err.Error()}
+		} else if errors.Is(err, errTooManyNames) || errors.Is(err, fairshare.ErrDiskShare) {
+			row.Err = rejection{why: err.Error(), retry: true}
+		} else {
+			return malformed(err)
+		}
+	}
+	return nil
+}
+
+// inspect looks over a row that has just been made of o.
+func (d *draft) inspect(row *ingest.Row, o *intake.Observation) {
+	r := &row.Record
+	warn(row, o.Warnings()...)
 	if d.terms != nil {
 		if warning := d.terms.Warning(record.KindOf(r.Thing), r.Attribute, r.Value); warning != "" {
-			if d.warn(result, warning); isSlip(d.terms, r) {
-				d.slips = append(d.slips, at)
+			if warn(row, warning); isSlip(d.terms, r) {
+				d.slips = append(d.slips, row)
 			}
 		}
 	}
 	if r.Extra != nil && r.Extra.Location != "" && !geometry.PlaceOf(r.Extra.Location).Known() {
-		d.warn(result, "location: is empty or 0,0, so it does not place the thing")
+		warn(row, "location: is empty or 0,0, so it does not place the thing")
 	}
-	d.hints[result] = st.hint(r, o)
-	if d.screen.Doubtful(keyOf(r)) {
-		d.doubtful = append(d.doubtful, at)
-	}
-	if verbatim, differs := o.Verbatim(r); differs {
-		d.respelt, d.verbatim = append(d.respelt, at), append(d.verbatim, verbatim)
+	d.noteSpelling(row, o)
+}
+
+// putOff leaves a row for its sender to send again, unless err is nil.
+func (d *draft) putOff(row *ingest.Row, err error) {
+	if err != nil {
+		row.Err = rejection{why: d.problemOf(err).Detail, retry: true}
 	}
 }
 
-// respell settles each spelling that hangs on what the network holds. A report for
-// which that cannot be found out just now is left for its sender to send again.
-func (d *draft) respell(ctx context.Context) error {
-	saved, savedErr := d.speller.Saved(ctx, d.verbatim)
-	for i, at := range d.respelt {
-		if saved[d.verbatim[i].ID()] {
-			d.records[at.record] = d.verbatim[i]
+// firstPending returns the first row that has not been rejected, or nil.
+func (d *draft) firstPending() *ingest.Row {
+	for i := range d.rows {
+		if d.rows[i].Err == nil {
+			return &d.rows[i]
 		}
 	}
-	landErr := d.land(ctx)
-	if savedErr == nil && landErr == nil && d.slips == nil {
-		return nil
-	}
-	d.putOff(d.respelt, savedErr)
-	d.putOff(d.doubtful, landErr)
-	d.refuseSlips(ctx)
-	if d.records = slices.DeleteFunc(d.records, func(r record.Record) bool { return r.Teller == nil }); len(d.records) == 0 {
-		return cmp.Or(savedErr, landErr)
-	}
 	return nil
 }
 
-func (d *draft) land(ctx context.Context) error {
-	if len(d.doubtful) == 0 {
-		return nil
+// results says what became of each row. If the stores settled none of those that
+// they were asked to save, the whole request fails, so that clients move on.
+func (d *draft) results() ([]intake.Result, error) {
+	results, settled := make([]intake.Result, len(d.rows)), false
+	var last error
+	var text string
+	for i := range d.rows {
+		row := &d.rows[i]
+		if row.Err == nil {
+			results[i], settled = savedResult(row), true
+		} else if r, ok := errors.AsType[rejection](row.Err); ok {
+			results[i] = intake.Result{Error: r.why, Retry: r.retry}
+		} else {
+			if !errors.Is(row.Err, last) {
+				last, text = row.Err, d.problemOf(row.Err).Detail
+			}
+			results[i] = intake.Result{Error: text, Retry: !errors.Is(last, rpc.ErrRefused)}
+			settled = settled || !results[i].Retry
+		}
 	}
-	keys, records := make([]answer.Key, len(d.doubtful)), make([]*record.Record, len(d.doubtful))
-	for i, at := range d.doubtful {
-		records[i] = &d.records[at.record]
-		keys[i] = keyOf(records[i])
+	if !settled && last != nil {
+		return nil, last
 	}
-	landings, err := d.speller.Land(ctx, d.terms, keys, d.exact)
-	if err != nil {
-		return err
-	}
-	placed, err := d.speller.Place(ctx, records, landings)
-	if err != nil {
-		return err
-	}
-	for i, at := range d.doubtful {
-		l, r := placed[i], records[i]
-		r.Thing, r.Attribute = l.Thing, l.Attribute
-		d.warn(at.result, l.Warnings(keys[i])...)
-	}
-	return nil
+	return results, nil
 }
 
-func (d *draft) putOff(places []place, err error) {
-	if err == nil {
-		return
+func savedResult(row *ingest.Row) intake.Result {
+	if row.Kept {
+		warn(row, intake.KeptHome)
 	}
-	result := intake.Result{Error: d.problemOf(err).Detail, Retry: true}
-	for _, at := range places {
-		d.results[at.result], d.records[at.record].Teller = result, nil
+	if row.Unplaced {
+		warn(row, "location: the report is saved without it, since the thing has as many long values and shapes as the stores can judge")
 	}
+	if row.Exposed {
+		warn(row, intake.AlreadyShared)
+	}
+	return intake.Result{ID: row.ID(), Stamp: row.Stamp, Warnings: row.Warnings}
 }

@@ -3,17 +3,15 @@ package httpapi
 import (
 	"context"
 	"hash/maphash"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"example.org/entente/internal/format/answer"
-	"example.org/entente/internal/format/intake"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/verdict"
-	"example.org/entente/internal/service/query"
+	"example.org/entente/internal/service/ingest"
 )
 
 // growth keeps sources from piling more claims on a fact than a store can judge. Asking a replica
@@ -27,7 +25,7 @@ type growth struct {
 // A pile is what a replica said of a fact, and what this store has added since.
 type pile struct {
 	mu sync.Mutex
-	query.Pile
+	ingest.Pile
 }
 
 const (
@@ -80,8 +78,8 @@ func (g *growth) take(r *record.Record) bool {
 // putOffOvergrown leaves the reports of such sources for their sender to send again.
 func (d *draft) putOffOvergrown(ctx context.Context) {
 	g, due, piled := &d.growth, map[answer.Key]bool{}, d.growth.piled.Load() > 0
-	for i := range d.records {
-		if r := &d.records[i]; (!piled || !g.full(r)) && g.count(keyOf(r)).Add(1) > reportsBetweenLooks {
+	for i := range d.rows {
+		if r := &d.rows[i].Record; d.rows[i].Err == nil && (!piled || !g.full(r)) && g.count(keyOf(r)).Add(1) > reportsBetweenLooks {
 			due[keyOf(r)] = true
 		}
 	}
@@ -91,20 +89,15 @@ func (d *draft) putOffOvergrown(ctx context.Context) {
 	if len(due) == 0 && !piled {
 		return
 	}
-	next := 0
-	for i := range d.results {
-		if d.results[i].Error != "" {
-			continue
-		}
-		r := &d.records[next]
-		if !g.take(r) && !d.reader.Graces(r.Teller.Source, r) {
-			d.results[i], r.Teller = intake.Result{Error: tooManyClaims, Retry: true}, nil
-		} else if due[keyOf(r)] {
+	for i := range d.rows {
+		switch row, r := &d.rows[i], &d.rows[i].Record; {
+		case row.Err != nil:
+		case !g.take(r) && !d.ingest.Graces(r.Teller.Source, r):
+			row.Err = rejection{why: tooManyClaims, retry: true}
+		case due[keyOf(r)]:
 			g.count(keyOf(r)).Add(1) // the look has not seen it
 		}
-		next++
 	}
-	d.records = slices.DeleteFunc(d.records, func(r record.Record) bool { return r.Teller == nil })
 }
 
 const tooManyClaims = "attribute: this source has as many reports standing on this fact as the stores can judge; they need more --memory"
@@ -113,7 +106,7 @@ const tooManyClaims = "attribute: this source has as many reports standing on th
 func (s *Server) lookAtPile(ctx context.Context, key answer.Key) {
 	g, count := &s.growth, s.growth.count(key)
 	count.Store(0)
-	said, err := s.reader.Pile(ctx, key)
+	said, err := s.ingest.Pile(ctx, key)
 	if err != nil {
 		count.Store(reportsBetweenLooks)
 		return

@@ -17,7 +17,7 @@ func (s *Server) routeHeldBack() {
 // eachHeldBack visits them a partition at a time.
 func (s *Server) eachHeldBack(ctx context.Context, visit func([]record.Record) error) error {
 	for p := range record.Partitions {
-		held, err := s.reader.HeldBack(ctx, record.Partition(p))
+		held, err := s.ingest.HeldBack(ctx, record.Partition(p))
 		if err == nil {
 			err = visit(held)
 		}

@@ -58,17 +58,9 @@ func (s *Server) saveInParts(ctx context.Context, source trust.Claims, batch *in
 // putOffCitations leaves the reports that speak of others for their sender to send again.
 func (d *draft) putOffCitations() {
 	const why = "observation: speaks of another report, and an earlier part of its batch has to be sent again first"
-	all, next := d.records, 0
-	d.records = d.records[:0]
-	for i := range d.results {
-		if d.results[i].Error != "" {
-			continue
+	for i := range d.rows {
+		if row := &d.rows[i]; row.Err == nil && homeonly.NeedsCheck(&row.Record) {
+			row.Err = rejection{why: why, retry: true}
 		}
-		if homeonly.NeedsCheck(&all[next]) {
-			d.results[i] = intake.Result{Error: why, Retry: true}
-		} else {
-			d.records = append(d.records, all[next])
-		}
-		next++
 	}
 }

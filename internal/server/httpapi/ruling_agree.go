@@ -26,7 +26,7 @@ func (s *Server) agreeOn(ctx context.Context, f *dossier, own plan) (plan, error
 		return own, err
 	}
 	proposed, _ := json.Marshal(proposal{own.shares, len(own.records), record.AppendRows(nil, stampedAs(own.records, record.Stamp{}))}) // it holds only text and numbers
-	agreed, err := s.reader.Agree(ctx, f.Thing, own.records[0].Teller, question, string(proposed))
+	agreed, err := s.ingest.Agree(ctx, f.Thing, own.records[0].Teller, question, string(proposed))
 	if err != nil || agreed == string(proposed) {
 		return own, err
 	}

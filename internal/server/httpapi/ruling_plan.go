@@ -150,7 +150,7 @@ func (s *Server) checkWords(ctx context.Context, records []record.Record) error 
 			continue
 		}
 		for _, words := range [][2]string{{"reason", r.Extra.Note}, {"value", r.Value.Text}} {
-			if cited, err := s.reader.CitedAtHome(ctx, homeonly.IDsIn(words[1])); err != nil {
+			if cited, err := s.ingest.CitedAtHome(ctx, homeonly.IDsIn(words[1])); err != nil {
 				return err
 			} else if len(cited) > 0 {
 				return problem(http.StatusBadRequest, "%s: has the id of a home-only report, which must not leave this network; leave it out, or set home_only", words[0])

@@ -22,6 +22,7 @@ import (
 	"example.org/entente/internal/platform/trust"
 	"example.org/entente/internal/service/enrolment"
 	"example.org/entente/internal/service/fairshare"
+	"example.org/entente/internal/service/ingest"
 	"example.org/entente/internal/service/query"
 	"example.org/entente/internal/service/snapshots"
 	"example.org/entente/internal/service/spelling"
@@ -47,6 +48,7 @@ type Server struct {
 	Config
 	api     huma.API
 	reader  *query.Reader
+	ingest  *ingest.Service
 	roster  *enrolment.Roster
 	speller *spelling.Speller
 	loads   *snapshots.Memory
@@ -67,7 +69,7 @@ type Server struct {
 func New(c Config) *Server {
 	s := &Server{
 		Mux: http.NewServeMux(), Config: c,
-		reader: c.Reader, roster: enrolment.New(c.Store, c.Identity.Network),
+		reader: c.Reader, ingest: ingest.New(c.Store), roster: enrolment.New(c.Store, c.Identity.Network),
 		speller: c.Reader.Speller, loads: snapshots.New(c.Store), disks: fairshare.NewDisks(c.Store),
 		connections: newConnections(host.OpenFiles(), c.Store.Budget), pools: newPools(c.Store.Budget, c.Store.Cores), gatherings: rate.NewLimiter(4, 1),
 		redemptions: rate.NewLimiter(redemptionRate, redemptionRate),
@@ -95,6 +97,7 @@ func New(c Config) *Server {
 
 // Register adds the calls that other stores make on the API's behalf.
 func (s *Server) Register(home *http.ServeMux) {
+	s.ingest.Register(home)
 	s.roster.Register(home)
 	s.loads.Register(home)
 	s.disks.Register(home)
@@ -113,6 +116,7 @@ func (s *Server) Attach(h *http.Server) {
 func (s *Server) Run(ctx context.Context) {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
+	tasks.Go(func() { s.ingest.SendDebts(ctx) })
 	tasks.Go(func() { s.roster.Run(ctx) })
 	tasks.Go(func() { s.speller.Run(ctx) })
 	tasks.Go(func() { s.disks.Run(ctx) })

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 
-	"example.org/entente/internal/format/intake"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/treaty"
 	"example.org/entente/internal/service/query"
@@ -24,17 +23,15 @@ func isSlip(terms *treaty.Treaty, r *record.Record) bool {
 // refuseSlips refuses each such ruling that is new and would overrule a hazard, which would
 // then be neither shown nor queued. On any other fact it is a warning, and is saved.
 func (d *draft) refuseSlips(ctx context.Context) {
-	for _, at := range d.slips {
-		r := &d.records[at.record]
-		if r.Teller == nil {
+	for _, row := range d.slips {
+		if row.Err != nil {
 			continue
 		}
-		if hides, err := d.hidesHazard(ctx, r); err != nil {
-			d.putOff([]place{at}, err)
+		if hides, err := d.hidesHazard(ctx, &row.Record); err != nil {
+			d.putOff(row, err)
 		} else if hides {
-			misfit := d.terms.Rule(record.KindOf(r.Thing), r.Attribute).Misfit(r.Value)
-			d.results[at.result] = intake.Result{Error: fmt.Sprintf("value: %v, or this ruling would hide a hazard; if it is meant, use /v1/rulings with allow_unlisted", misfit)}
-			r.Teller = nil
+			misfit := d.terms.Rule(record.KindOf(row.Thing), row.Attribute).Misfit(row.Value)
+			row.Err = rejection{why: fmt.Sprintf("value: %v, or this ruling would hide a hazard; if it is meant, use /v1/rulings with allow_unlisted", misfit)}
 		}
 	}
 }

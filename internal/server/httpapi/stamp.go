@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 
+	"example.org/entente/internal/cluster/writes"
 	"example.org/entente/internal/format/intake"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/timeline"
@@ -28,7 +29,7 @@ var errTooManyNames = problem(http.StatusTooManyRequests,
 // tellerOf returns the teller of a caller's joined boot, or else errTooManyNames. It is for a report, or for a read if that is nil.
 func (s *Server) tellerOf(source trust.Claims, boot string, r *record.Record) (*record.Teller, error) {
 	room := func() bool {
-		return fairshare.RoomForName(s.Store.Budget, s.Identity.Network, source.Name) || r != nil && s.reader.Graces(source.Name, r)
+		return fairshare.RoomForName(s.Store.Budget, s.Identity.Network, source.Name) || r != nil && s.ingest.Graces(source.Name, r)
 	}
 	if t := record.InternIf(room, s.Identity.Network, source.Name, boot, source.Authority, source.Level); t != nil {
 		return t, nil
@@ -83,4 +84,16 @@ func (s *stamper) stamp(r *record.Record, o *intake.Observation) []string {
 		return s.unbounded
 	}
 	return nil
+}
+
+// flags say what else a store must know of an observation, to settle its record's lane and stamp.
+func (s *stamper) flags(r *record.Record, o *intake.Observation) (flags writes.Flags) {
+	if o.Shareable {
+		flags = writes.Vouched
+	}
+	device := s.header.Times(o)
+	if timeline.Fickle(s.token, device, r.Stamp) || timeline.EndsLate(s.token, s.arrival, device) || s.backdates(device) || record.IsDoubt(r.Confidence) {
+		flags |= writes.UnstableStamp
+	}
+	return flags
 }

@@ -11,11 +11,8 @@ import (
 
 	"example.org/entente/internal/format/apitypes"
 	"example.org/entente/internal/format/intake"
-	"example.org/entente/internal/model/record"
-	"example.org/entente/internal/platform/rpc"
 	"example.org/entente/internal/platform/trust"
-	"example.org/entente/internal/service/fairshare"
-	"example.org/entente/internal/service/query"
+	"example.org/entente/internal/service/ingest"
 )
 
 func (s *Server) routeWrites() {
@@ -109,10 +106,7 @@ func malformed(err error) error {
 
 // save checks, stamps and saves a batch, or a part of one. See saveInParts for afterGap.
 func (s *Server) save(ctx context.Context, source trust.Claims, stamper *stamper, batch *intake.Reader, afterGap bool) ([]intake.Result, error) {
-	d := draft{
-		Server: s, terms: s.Board.State().Treaty(), exact: batch.Exact, hints: make([]query.Hint, batch.Count),
-		results: make([]intake.Result, batch.Count), records: make([]record.Record, 0, batch.Count),
-	}
+	d := draft{Server: s, terms: s.Board.State().Treaty(), exact: batch.Exact, rows: make([]ingest.Row, batch.Count)}
 	s.disks.Watch()
 	d.screen = s.speller.Screen(ctx, d.terms)
 	if err := d.read(batch, stamper, source); err != nil {
@@ -121,81 +115,14 @@ func (s *Server) save(ctx context.Context, source trust.Claims, stamper *stamper
 	if err := d.respell(ctx); err != nil {
 		return nil, err
 	}
+	d.refuseSlips(ctx)
 	if afterGap {
 		d.putOffCitations()
 	}
-	if d.putOffOvergrown(ctx); len(d.records) > 0 {
-		s.meters.stamped(d.records[0].Stamp)
-		if err := s.settle(d.results, d.records, d.commit(ctx)); err != nil {
-			return nil, err
-		}
+	d.putOffOvergrown(ctx)
+	if first := d.firstPending(); first != nil {
+		s.meters.stamped(first.Stamp)
+		s.ingest.Write(ctx, d.rows)
 	}
-	return d.results, nil
-}
-
-// read checks and stamps each observation. Large batches take turns at it: all that are
-// runnable at once stand between a single write and the processor, at each of its steps.
-func (d *draft) read(batch *intake.Reader, stamper *stamper, source trust.Claims) error {
-	const few = 16
-	if batch.Count > few {
-		d.pools.readers <- struct{}{}
-		defer func() { <-d.pools.readers }()
-	}
-	var o intake.Observation
-	for i := range d.results {
-		r := &d.records[:cap(d.records)][len(d.records)]
-		err := batch.Next(&o)
-		if err == nil && source.Role == trust.RoleRelay {
-			err = o.Retell()
-		}
-		if err == nil {
-			err = o.Record(r)
-		}
-		if err == nil {
-			err = d.turnTo(stamper, source, o.Witness, r)
-		}
-		if err == nil && !d.disks.Take(source.Name, r) && !d.reader.Graces(source.Name, r) {
-			err = fairshare.ErrDiskShare
-		}
-		if err == nil {
-			d.records, d.results[i].Warnings = d.records[:len(d.records)+1], stamper.stamp(r, &o)
-			d.review(i, &o, stamper)
-		} else if _, ok := errors.AsType[*intake.FieldError](err); ok {
-			d.results[i].Error = err.Error()
-		} else if errors.Is(err, errTooManyNames) || errors.Is(err, fairshare.ErrDiskShare) {
-			d.results[i] = intake.Result{Error: err.Error(), Retry: true}
-		} else {
-			return malformed(err)
-		}
-	}
-	return nil
-}
-
-// settle fills in the results that are still blank, from what Save said of their
-// records. If none was saved, the whole request fails, so that clients move on.
-func (s *Server) settle(results []intake.Result, records []record.Record, failures []error) error {
-	var last error
-	var text string
-	next, settled := 0, 0
-	for i := range results {
-		if results[i].Error != "" {
-			continue
-		}
-		if failures == nil || failures[next] == nil {
-			results[i].ID, results[i].Stamp = records[next].ID(), records[next].Stamp
-			settled++
-		} else {
-			if !errors.Is(failures[next], last) {
-				last, text = failures[next], s.problemOf(failures[next]).Detail
-			}
-			if results[i] = (intake.Result{Error: text, Retry: !errors.Is(last, rpc.ErrRefused)}); !results[i].Retry {
-				settled++
-			}
-		}
-		next++
-	}
-	if settled == 0 {
-		return last
-	}
-	return nil
+	return d.results()
 }

@@ -95,7 +95,7 @@ func (n *Node) openStore(c Config) (err error) {
 		routes.SetGateways(addresses(n.Board.State(), func(m *placement.Map) []placement.Node { return m.Gateways }))
 	})
 	n.noteMaps(c)
-	n.run(routes.Run, n.Board.Run, n.Keeper.Run, n.API.Run, reader.SendDebts, hooks.Run)
+	n.run(routes.Run, n.Board.Run, n.Keeper.Run, n.API.Run, hooks.Run)
 	n.tasks = append(n.tasks, n.Store.Run)
 	return nil
 }

@@ -27,7 +27,7 @@ func EachObservation(run []record.Record, yield func(*answer.Observation) error)
 		// A report that was kept at home and then released is still one report.
 		if i == end {
 			for end, differ = i+1, false; end < len(run) && twins(&run[i], &run[end]); end++ {
-				differ = differ || unmarkedID(run[i]) != unmarkedID(run[end])
+				differ = differ || run[i].ShareableID() != run[end].ShareableID()
 			}
 		}
 		if o = answer.ObservationOf(&run[i]); differ {
@@ -54,7 +54,7 @@ func (r *Reader) Records(ctx context.Context, req ObservationsRequest, begin fun
 		return err
 	}
 	begin(began)
-	return ahead(ctx, parts, func(page []packedRun) error {
+	return ahead(ctx, parts, func(page []record.Packed) error {
 		for _, packed := range page {
 			run, err := record.ReadRows(packed.Network, packed.Rows, packed.Count)
 			if err != nil {
@@ -65,7 +65,7 @@ func (r *Reader) Records(ctx context.Context, req ObservationsRequest, begin fun
 			}
 		}
 		return nil
-	}, func(ctx context.Context, p record.Partition, emit func([]packedRun) error) error {
+	}, func(ctx context.Context, p record.Partition, emit func([]record.Packed) error) error {
 		for ask := (historyAsk{Thing: req.Thing}); ; {
 			pages, _, err := historyQuery.Continue(ctx, r.store, began, []record.Partition{p}, ask)
 			if err != nil {
@@ -118,15 +118,8 @@ func (b *bookmark) passed(r *record.Record) bool {
 		cmp.Compare(b.Source, c.Source), cmp.Compare(b.Boot, c.Boot), cmp.Compare(b.Seq, c.Seq)) >= 0
 }
 
-type packedRun struct {
-	_       struct{} `cbor:",toarray"`
-	Network string
-	Count   int
-	Rows    []byte
-}
-
 type historyPage struct {
-	Runs []packedRun
+	Runs []record.Packed
 	Last bookmark
 	More bool
 
@@ -148,7 +141,7 @@ func (h *historyPage) add(records []record.Record, most int) bool {
 			}
 			h.buf = record.AppendRow(h.buf, &records[n-1], &records[n])
 		}
-		h.Runs = append(h.Runs, packedRun{Network: network, Count: n, Rows: slices.Clone(h.buf)})
+		h.Runs = append(h.Runs, record.Packed{Network: network, Count: n, Rows: slices.Clone(h.buf)})
 		h.Last, h.size, records = bookmarkOf(&records[n-1]), h.size+len(h.buf), records[n:]
 	}
 	return true

@@ -20,13 +20,10 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 
 	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/format/answer"
-	"example.org/entente/internal/model/homeonly"
 	"example.org/entente/internal/model/record"
-	"example.org/entente/internal/service/fairshare"
 	"example.org/entente/internal/service/spelling"
 )
 
@@ -43,31 +40,24 @@ var ErrNotFound = errors.New("nothing has been reported")
 
 // A Reader reads through one store. It is safe for concurrent use.
 type Reader struct {
-	Speller     *spelling.Speller // knows which names have twins
-	store       *store.Store
-	homeIndexes [record.Partitions]homeIndex
-	grace       fairshare.Grace
+	Speller *spelling.Speller // knows which names have twins
+	store   *store.Store
 }
 
 // New returns a Reader. Every store of the network must have had its own Reader's Register called.
 func New(s *store.Store) *Reader {
-	r := &Reader{Speller: spelling.New(s), store: s}
-	for p := range r.homeIndexes {
-		r.homeIndexes[p] = homeIndex{turn: semaphore.NewWeighted(1), names: homeonly.Index{}}
-	}
-	return r
+	return &Reader{Speller: spelling.New(s), store: s}
 }
 
 // Register lets other stores ask this one for its parts of answers.
 func (r *Reader) Register(home *http.ServeMux) {
 	r.Speller.Register(home)
-	pileQuery.Register(r.store, home)
 	for _, q := range []interface {
 		Register(*store.Store, *http.ServeMux)
 	}{
 		r.factQuery(), statusQuery, listQuery, tileQuery, previewQuery, changesQuery, historyQuery, newestQuery, reportedQuery, saidQuery, listedQuery, pingQuery,
-		receiptsQuery, arrivalsQuery, openCasesQuery, casesQuery, r.admitQuery(), heldBackQuery, releasedQuery, r.citedQuery(), trialQuery, matchedQuery, leftOutQuery, kinQuery,
-		r.withdrawalsQuery(), owedQuery, restampQuery, ballotsQuery, closedQuery, namesQuery, betrayedQuery,
+		receiptsQuery, arrivalsQuery, openCasesQuery, casesQuery, trialQuery, matchedQuery, leftOutQuery, kinQuery,
+		closedQuery, namesQuery,
 	} {
 		q.Register(r.store, home)
 	}

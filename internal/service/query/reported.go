@@ -20,7 +20,7 @@ func (r *Reader) Reported(ctx context.Context, recall picture.Recall, parts []re
 		if page.Relisted {
 			return ErrRelisted
 		}
-		records, err := page.Run.unpack()
+		records, err := page.Run.Unpack()
 		if err != nil {
 			return err
 		}
@@ -56,7 +56,7 @@ func (ask recallAsk) recall() picture.Recall {
 }
 
 type reportedPage struct {
-	Run      packedRun
+	Run      record.Packed
 	Relisted bool
 }
 
@@ -64,7 +64,7 @@ var reportedQuery = store.Query[recallAsk, reportedPage]{
 	Name: "last-reported",
 	Run: func(_ context.Context, shards []store.Shard, ask recallAsk) (reportedPage, error) {
 		records, relisted := shards[0].Picture.Reported(ask.recall())
-		return reportedPage{packedRun{Network: ask.Network, Count: len(records), Rows: record.AppendRows(nil, records)}, relisted}, nil
+		return reportedPage{record.Packed{Network: ask.Network, Count: len(records), Rows: record.AppendRows(nil, records)}, relisted}, nil
 	},
 }
 

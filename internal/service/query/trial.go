@@ -12,7 +12,7 @@ import (
 // Trial returns the verdict that a fact would have if some stamped records of it,
 // all from one network, were saved. It saves nothing.
 func (r *Reader) Trial(ctx context.Context, records []record.Record) (answer.Verdict, error) {
-	parts, fresh, err := trialQuery.Ask(ctx, r.store, []record.Partition{record.PartitionOf(records[0].Thing)}, false, trialAsk{pack(records), false})
+	parts, fresh, err := trialQuery.Ask(ctx, r.store, []record.Partition{record.PartitionOf(records[0].Thing)}, false, trialAsk{record.Pack(records), false})
 	if err != nil {
 		return answer.Verdict{}, err
 	}
@@ -22,7 +22,7 @@ func (r *Reader) Trial(ctx context.Context, records []record.Record) (answer.Ver
 
 // TrialAbroad is Trial of shareable records, on the shareable claims alone, and with no regard to twins.
 func (r *Reader) TrialAbroad(ctx context.Context, records []record.Record) (answer.Verdict, error) {
-	parts, _, err := trialQuery.Ask(ctx, r.store, []record.Partition{record.PartitionOf(records[0].Thing)}, false, trialAsk{pack(records), true})
+	parts, _, err := trialQuery.Ask(ctx, r.store, []record.Partition{record.PartitionOf(records[0].Thing)}, false, trialAsk{record.Pack(records), true})
 	if err != nil {
 		return answer.Verdict{}, err
 	}
@@ -30,22 +30,14 @@ func (r *Reader) TrialAbroad(ctx context.Context, records []record.Record) (answ
 }
 
 type trialAsk struct {
-	Added  packedRun
+	Added  record.Packed
 	Abroad bool
-}
-
-func pack(run []record.Record) packedRun {
-	return packedRun{Network: run[0].Teller.Network, Count: len(run), Rows: record.AppendRows(nil, run)}
-}
-
-func (p packedRun) unpack() ([]record.Record, error) {
-	return record.ReadRows(p.Network, p.Rows, p.Count)
 }
 
 var trialQuery = store.Query[trialAsk, answer.Verdict]{
 	Name: "trial",
 	Run: func(_ context.Context, shards []store.Shard, ask trialAsk) (v answer.Verdict, _ error) {
-		added, err := ask.Added.unpack()
+		added, err := ask.Added.Unpack()
 		if err != nil {
 			return v, err
 		}

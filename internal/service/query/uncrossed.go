@@ -36,7 +36,7 @@ func (r *Reader) noteOf(list Uncrossed, attribute string) record.Record {
 	text, _ := json.Marshal(list) // its times were read from JSON
 	digest, me := sha256.Sum256(text), r.store.Identity
 	note := record.Record{
-		Thing: beside(uncrossedPrefix, fmt.Sprintf("%s%x/", uncrossedPrefix, digest[:12])), Attribute: attribute, Value: record.TextValue(attribute),
+		Thing: store.Beside(uncrossedPrefix, fmt.Sprintf("%s%x/", uncrossedPrefix, digest[:12])), Attribute: attribute, Value: record.TextValue(attribute),
 		Teller: record.Intern(me.Network, me.Node, "uncrossed", "", ""), ObservedAt: record.NoReading, HomeOnly: true,
 	}
 	if attribute == openAttribute {

@@ -1,4 +1,4 @@
-package query
+package ingest
 
 import (
 	"cmp"
@@ -16,13 +16,13 @@ import (
 const debtsEvery = 30 * time.Second
 
 // SendDebts takes the second look of writes whose stores died before it, until ctx ends. Their senders may never try again.
-func (r *Reader) SendDebts(ctx context.Context) {
+func (s *Service) SendDebts(ctx context.Context) {
 	var books [record.Partitions]debtBook
 	for host.Sleep(ctx, debtsEvery) {
-		for shard := range r.store.Held() {
+		for shard := range s.store.Held() {
 			// What fails is found again next time.
-			things, _ := books[shard.Partition].owing(shard, r.store.Identity.Network)
-			if r.sendOwed(ctx, nil, things); ctx.Err() != nil {
+			things, _ := books[shard.Partition].owing(shard, s.home)
+			if _ = s.sendOwed(ctx, things); ctx.Err() != nil {
 				return
 			}
 		}
@@ -47,11 +47,11 @@ type debtMark struct {
 
 // owing returns the things on which home's own all-clears seem to be owed a withdrawal.
 // A partner's do not count, or it could ask for one by telling a bulletin.
-func (b *debtBook) owing(shard store.Shard, home string) (map[string][]int, error) {
+func (b *debtBook) owing(shard store.Shard, home string) ([]string, error) {
 	if err := b.catchUp(shard); err != nil {
 		return nil, err
 	}
-	owing := map[string][]int{}
+	var owing []string
 	for _, d := range b.things {
 		if d.thing == "" {
 			continue
@@ -65,7 +65,7 @@ func (b *debtBook) owing(shard store.Shard, home string) (map[string][]int, erro
 			return owing, err
 		}
 		if twins != nil {
-			owing[d.thing] = nil
+			owing = append(owing, d.thing)
 		} else {
 			d.paid = now
 		}

@@ -1,4 +1,4 @@
-package query_test
+package ingest_test
 
 import (
 	"context"
@@ -16,7 +16,7 @@ func TestAllWhoPutOneQuestionGetOneAnswer(t *testing.T) {
 		for i := range 100 {
 			thing, answers := fmt.Sprint("bridge/", i), [4]string{}
 			ask := func(ctx context.Context, store int, proposal string) (string, error) {
-				return n.reader(store).Agree(ctx, thing, by, []byte(thing), proposal)
+				return n.at(store).Agree(ctx, thing, by, []byte(thing), proposal)
 			}
 			var all sync.WaitGroup
 			for store := range 4 {
@@ -36,10 +36,11 @@ func TestAllWhoPutOneQuestionGetOneAnswer(t *testing.T) {
 			}
 			if i == 50 {
 				time.Sleep(3 * time.Millisecond)
-				n.stores[4].stop()
+				n.Stores[4].Stop()
 			}
 			all.Wait()
-			last := must(ask(n.Context(), i%4, "of a latecomer"))(n)
+			last, err := ask(n.Context(), i%4, "of a latecomer")
+			n.Check(err)
 			for _, answer := range answers {
 				if answer != "" && answer != last {
 					n.Errorf("of %s, callers were told %q, and a later one %q", thing, answers, last)

@@ -1,4 +1,4 @@
-package query
+package ingest
 
 import (
 	"cmp"
@@ -21,18 +21,18 @@ const givingWay = 10 * time.Millisecond
 //
 // Each round saves a private ballot, and then reads them all. A caller takes up a ballot that the next round already has.
 // It has won if the round before its own has no rival: one that comes there later will find its ballot, and take that up.
-func (r *Reader) Agree(ctx context.Context, thing string, by *record.Teller, question []byte, proposal string) (string, error) {
+func (s *Service) Agree(ctx context.Context, thing string, by *record.Teller, question []byte, proposal string) (string, error) {
 	digest := sha256.Sum256(question)
 	ballot := record.Record{
-		Thing: beside(thing, fmt.Sprintf("%sballots/%x/", store.PrivatePrefix, digest[:16])), Attribute: "proposes",
+		Thing: store.Beside(thing, fmt.Sprintf("%sballots/%x/", store.PrivatePrefix, digest[:16])), Attribute: "proposes",
 		Teller: by, ObservedAt: record.NoReading, HomeOnly: true,
 	}
 	for round := uint64(1); ; round++ {
 		ballot.Seq, ballot.Value = round, record.TextValue(proposal)
-		if err := cmp.Or(r.store.Save(ctx, []record.Record{ballot})...); err != nil {
+		if err := cmp.Or(s.store.Save(ctx, []record.Record{ballot})...); err != nil {
 			return "", err
 		}
-		replies, _, err := ballotsQuery.Ask(ctx, r.store, []record.Partition{record.PartitionOf(thing)}, false, ballot.Thing)
+		replies, _, err := ballotsQuery.Ask(ctx, s.store, []record.Partition{record.PartitionOf(thing)}, false, ballot.Thing)
 		if err != nil {
 			return "", err
 		}

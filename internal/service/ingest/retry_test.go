@@ -1,10 +1,10 @@
-package query_test
+package ingest_test
 
 import (
 	"testing"
 
+	"example.org/entente/internal/cluster/writes"
 	"example.org/entente/internal/model/record"
-	"example.org/entente/internal/service/query"
 )
 
 // That release kept the reading of a report with an age where any other has it, and so gave it another id.
@@ -13,13 +13,15 @@ func TestANoteThatAnEarlierReleaseSavedCountsOnce(t *testing.T) {
 		for thing, earliest := range map[string]int32{"bridge/1": 1, "bridge/2": record.NoEarliest} {
 			first := n.report("crew", 2, thing, "closed")
 			first.ObservedAt, first.Stamp.Earliest, first.Stamp.Latest = 7, earliest, 10
-			retry := []record.Record{first}
+			retry := rowsOf(first)
 			first.Confidence |= record.Backdated
 			n.save(first)
 			retry[0].Backdate(true)
 			retry[0].Stamp.Latest += 1000
-			n.check(n.reader(1).Write(n.Context(), retry, []query.Hint{{Fickle: true}})[0].Err)
-			for _, r := range append(n.abroad(thing), retry...) {
+			retry[0].Flags = writes.UnstableStamp
+			n.at(1).Write(n.Context(), retry)
+			n.Check(retry[0].Err)
+			for _, r := range append(n.abroad(thing), retry[0].Record) {
 				if r.ID() != first.ID() || r.Stamp != first.Stamp {
 					t.Errorf("%+v is held as %+v", first, r)
 				}

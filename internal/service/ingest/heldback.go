@@ -1,4 +1,4 @@
-package query
+package ingest
 
 import (
 	"context"
@@ -13,8 +13,8 @@ import (
 // HeldBack returns the home-only repeats and withdrawals of one partition that would cross if they were sent now, unmarked,
 // and the reports that would but for the id of one that has been released.
 // An earlier release kept such reports at home on suspicion. Nothing tells them from those that their senders marked.
-func (r *Reader) HeldBack(ctx context.Context, p record.Partition) ([]record.Record, error) {
-	replies, _, err := heldBackQuery.Ask(ctx, r.store, []record.Partition{p}, false, struct{}{})
+func (s *Service) HeldBack(ctx context.Context, p record.Partition) ([]record.Record, error) {
+	replies, _, err := heldBackQuery.Ask(ctx, s.store, []record.Partition{p}, false, struct{}{})
 	if err != nil {
 		return nil, err
 	}
@@ -22,13 +22,13 @@ func (r *Reader) HeldBack(ctx context.Context, p record.Partition) ([]record.Rec
 	for _, h := range replies[0] {
 		cited = append(cited, h.Elsewhere...)
 	}
-	home, err := r.CitedAtHome(ctx, cited)
+	home, err := s.CitedAtHome(ctx, cited)
 	if err != nil {
 		return nil, err
 	}
 	released := map[homeonly.Citation]bool{}
 	if slices.ContainsFunc(cited, func(c homeonly.Citation) bool { return home[c] && c.ID != record.ID{} }) {
-		ids, _, err := releasedQuery.Ask(ctx, r.store, nil, false, struct{}{})
+		ids, _, err := releasedQuery.Ask(ctx, s.store, nil, false, struct{}{})
 		if err != nil {
 			return nil, err
 		}
@@ -38,7 +38,7 @@ func (r *Reader) HeldBack(ctx context.Context, p record.Partition) ([]record.Rec
 	}
 	var all []record.Record
 	for _, h := range replies[0] {
-		one, err := h.Record.unpack()
+		one, err := h.Record.Unpack()
 		if err != nil {
 			return nil, err
 		}
@@ -52,7 +52,7 @@ func (r *Reader) HeldBack(ctx context.Context, p record.Partition) ([]record.Rec
 
 // A heldRecord is one that its own thing gives no cause to keep at home.
 type heldRecord struct {
-	Record    packedRun
+	Record    record.Packed
 	Elsewhere []homeonly.Citation
 }
 
@@ -107,7 +107,7 @@ var releasedQuery = store.Query[struct{}, []record.ID]{
 					shared[r.ID()] = !r.HomeOnly
 				}
 				for _, r := range history {
-					if r.HomeOnly && shared[unmarkedID(r)] {
+					if r.HomeOnly && shared[r.ShareableID()] {
 						ids = append(ids, r.ID())
 					}
 				}
@@ -117,12 +117,6 @@ var releasedQuery = store.Query[struct{}, []record.ID]{
 		}
 		return ids, nil
 	},
-}
-
-// unmarkedID is the id that a report has, or would have, as a shareable one.
-func unmarkedID(r record.Record) record.ID {
-	r.HomeOnly = false
-	return r.ID()
 }
 
 // heldBackOf admits some of a thing's home-only reports again, unmarked, after all its other records.
@@ -140,7 +134,7 @@ func heldBackOf(shard store.Shard, history []record.Record, which func(record.Re
 	}
 	for i, a := range homeonly.NewThing(shard.Picture.Policy(), others).Admit(unmarked, make([]bool, len(unmarked))) {
 		if !a.Kept && !shared[unmarked[i].ID()] {
-			all = append(all, heldRecord{pack(held[i : i+1]), a.Elsewhere})
+			all = append(all, heldRecord{record.Pack(held[i : i+1]), a.Elsewhere})
 		}
 	}
 	return all

@@ -1,4 +1,4 @@
-package query_test
+package ingest_test
 
 import (
 	"fmt"
@@ -9,6 +9,7 @@ import (
 
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/service/ingest"
 	"example.org/entente/internal/service/query"
 )
 
@@ -24,14 +25,15 @@ func (n *network) overtaking(thing string) (allClear, withdrawal record.Record) 
 }
 
 func (n *network) write(store int, r record.Record) {
-	if err := n.reader(store).Write(n.Context(), []record.Record{r}, make([]query.Hint, 1))[0].Err; err != nil {
-		n.Error(err)
+	rows := rowsOf(r)
+	if n.at(store).Write(n.Context(), rows); rows[0].Err != nil {
+		n.Error(rows[0].Err)
 	}
 }
 
 // abroad returns the shareable records of a thing.
 func (n *network) abroad(thing string) (all []record.Record) {
-	n.check(n.reader(0).Records(n.Context(), query.ObservationsRequest{Thing: thing}, func(answer.Freshness) {}, func(run []record.Record) error {
+	n.Check(query.New(n.Stores[0].Store).Records(n.Context(), query.ObservationsRequest{Thing: thing}, func(answer.Freshness) {}, func(run []record.Record) error {
 		all = append(all, run...)
 		return nil
 	}))
@@ -93,7 +95,7 @@ func TestAWithdrawalFollowsAnAllClearWhoseStoreDied(t *testing.T) {
 			}
 			n.save(allClear)
 		}
-		n.stores[4].stop()
+		n.Stores[4].Stop()
 		time.Sleep(time.Minute)
 		for marked, allClear := range late {
 			shared := n.abroad(allClear.Thing)
@@ -117,7 +119,7 @@ func TestATwinFollowsAKeptWithdrawalWhoseStoreDied(t *testing.T) {
 			allClear, first := n.overtaking(thing)
 			n.write(1, allClear)
 			first.HomeOnly = true
-			second := query.NoteOfKeeping(&first)
+			second := ingest.NoteOfKeeping(&first)
 			if noteFirst {
 				first, second = second, first
 			}

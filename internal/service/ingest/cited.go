@@ -1,0 +1,102 @@
+package ingest
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"example.org/entente/internal/cluster/store"
+	"example.org/entente/internal/model/homeonly"
+)
+
+// CitedAtHome returns those of some citations that name a home-only report. A citation
+// does not name the thing, so every partition is asked.
+func (s *Service) CitedAtHome(ctx context.Context, cited []homeonly.Citation) (map[homeonly.Citation]bool, error) {
+	if len(cited) == 0 {
+		return nil, nil
+	}
+	home := map[homeonly.Citation]bool{}
+	for _, c := range cited {
+		home[c] = false
+	}
+	found, _, err := s.citedQuery().Ask(ctx, s.store, nil, false, slices.Collect(maps.Keys(home)))
+	clear(home)
+	for _, c := range slices.Concat(found...) {
+		home[c] = true
+	}
+	return home, err
+}
+
+// A citing is a row, and what it names outside its thing.
+type citing struct {
+	*Row
+	cited []homeonly.Citation
+}
+
+// followCitations finds the rows whose citations name a home-only report, of their batch or held. If their things have
+// been decided thoroughly, it keeps them at home. It reports whether the unsaved rows need another look.
+func (s *Service) followCitations(ctx context.Context, batch, unsaved rows, citations []citing, thorough bool) (again bool) {
+	if len(citations) == 0 {
+		return false
+	}
+	var cited []homeonly.Citation
+	for _, c := range citations {
+		cited = append(cited, c.cited...)
+	}
+	home, err := s.CitedAtHome(ctx, cited)
+	if err != nil {
+		putOff(unsaved, citations, err)
+		return false
+	}
+	var marked homeonly.Index
+	for _, row := range batch {
+		marked.Add(&row.Record)
+	}
+	for _, c := range citations {
+		if !slices.ContainsFunc(c.cited, func(name homeonly.Citation) bool { return home[name] || marked.Has(name) }) {
+			continue
+		}
+		if !thorough {
+			return true // it may be held as shareable already
+		}
+		c.HomeOnly, c.Kept, again = true, true, true // its id has changed, and its thing's other rows may speak of it
+		marked.Add(&c.Record)
+	}
+	return again
+}
+
+// putOff fails some unchecked rows, and those that follow one on its thing and may speak of it.
+func putOff(unsaved rows, unchecked []citing, err error) {
+	first, reached := map[*Row]bool{}, map[string]bool{}
+	for _, c := range unchecked {
+		first[c.Row] = true
+	}
+	for _, row := range unsaved {
+		if first[row] {
+			reached[row.Thing] = true
+		}
+		if reached[row.Thing] && needsCheck(row) {
+			row.Err = err
+		}
+	}
+}
+
+func (s *Service) citedQuery() store.Query[[]homeonly.Citation, []homeonly.Citation] {
+	return store.Query[[]homeonly.Citation, []homeonly.Citation]{
+		Name: "cited-home",
+		Run: func(ctx context.Context, shards []store.Shard, cited []homeonly.Citation) (found []homeonly.Citation, _ error) {
+			for _, shard := range shards {
+				held, err := s.replica(ctx, shard)
+				if err != nil {
+					return nil, err
+				}
+				for i := 0; i < len(cited) && held.used.Load(); i++ {
+					if held.homeOnly(cited[i]) {
+						found = append(found, cited[i])
+					}
+				}
+			}
+			return found, nil
+		},
+	}
+}

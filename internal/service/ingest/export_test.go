@@ -1,0 +1,17 @@
+package ingest
+
+import "context"
+
+var NoteOfKeeping = noteOfKeeping
+
+// Review decides rows behind a barrier, and saves none.
+func (s *Service) Review(ctx context.Context, batch []Row) []Row {
+	s.review(ctx, pending(batch), pending(batch))
+	return batch
+}
+
+// FindExposed is the last step of Write.
+func (s *Service) FindExposed(ctx context.Context, saved []Row) []Row {
+	s.findExposed(ctx, pending(saved))
+	return saved
+}

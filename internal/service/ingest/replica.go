@@ -1,0 +1,112 @@
+package ingest
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
+
+	"example.org/entente/internal/cluster/store"
+	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/model/frontier"
+	"example.org/entente/internal/model/homeonly"
+	"example.org/entente/internal/model/record"
+)
+
+// A homeIndex names the home-only records of one partition. It is made on first use, and then kept up.
+type homeIndex struct {
+	turn *semaphore.Weighted // held while the logs are read
+	read frontier.Frontier
+
+	used  atomic.Bool // most partitions have no such record
+	mu    sync.RWMutex
+	names homeonly.Index
+}
+
+func newHomeIndex() *homeIndex { return &homeIndex{turn: semaphore.NewWeighted(1)} }
+
+func (x *homeIndex) catchUp(ctx context.Context, shard store.Shard) (err error) {
+	if err := x.turn.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer x.turn.Release(1)
+	x.read, err = shard.HomeOnlyBeyond(x.read, func(run []record.Record) {
+		x.mu.Lock()
+		defer x.mu.Unlock()
+		x.used.Store(true)
+		for i := range run {
+			x.names.Add(&run[i])
+		}
+	})
+	return err
+}
+
+func (x *homeIndex) homeOnly(c homeonly.Citation) bool {
+	if !x.used.Load() {
+		return false
+	}
+	x.mu.RLock()
+	defer x.mu.RUnlock()
+	return x.names.Has(c)
+}
+
+// A replica is the holdings of a shard, for the length of one call.
+type replica struct {
+	*homeIndex
+	ctx   context.Context
+	shard store.Shard
+}
+
+func (s *Service) replica(ctx context.Context, shard store.Shard) (replica, error) {
+	x := s.homeIndexes[shard.Partition]
+	return replica{x, ctx, shard}, x.catchUp(ctx, shard)
+}
+
+// withRoom waits for the memory to read any one of some things.
+func withRoom[T any](r replica, things []string, read func() (T, error)) (found T, _ error) {
+	release, err := r.shard.Picture.RoomFor(r.ctx, things)
+	if err != nil {
+		return found, err
+	}
+	defer release()
+	return read()
+}
+
+func (r replica) histories(things []string) (map[string][]record.Record, error) {
+	return withRoom(r, things, func() (map[string][]record.Record, error) { return r.shard.Histories(things) })
+}
+
+func (r replica) overloads(records []record.Record) (bool, error) {
+	return withRoom(r, []string{records[0].Thing}, func() (bool, error) { return r.shard.Picture.Overloads(records), nil })
+}
+
+// stamps spares the logs: a record that is numbered above its session's claims on its fact is new.
+func (r replica) stamps(records []record.Record) (map[record.ID]record.Stamp, error) {
+	type stream struct {
+		fact    answer.Key
+		session uint32
+	}
+	type highest struct {
+		seq      uint64
+		reported bool
+	}
+	things := make([]string, len(records))
+	for i := range records {
+		things[i] = records[i].Thing
+	}
+	slices.Sort(things)
+	return withRoom(r, slices.Compact(things), func() (map[record.ID]record.Stamp, error) {
+		known := map[stream]highest{}
+		return r.shard.Stamps(slices.DeleteFunc(slices.Clone(records), func(rec record.Record) bool {
+			s := stream{answer.Key{Thing: rec.Thing, Attribute: rec.Attribute}, rec.Teller.Session}
+			h, asked := known[s]
+			if !asked {
+				h.seq, h.reported = r.shard.Picture.HighestSeq(s.fact, rec.Teller)
+				known[s] = h
+			}
+			return !h.reported || rec.Seq > h.seq
+		}))
+	})
+}

@@ -1,0 +1,75 @@
+package ingest
+
+import (
+	"context"
+	"fmt"
+
+	"example.org/entente/internal/cluster/store"
+	"example.org/entente/internal/cluster/writes"
+	"example.org/entente/internal/model/homeonly"
+	"example.org/entente/internal/platform/rpc"
+)
+
+// mostRounds bounds the looks at one batch, in which a row that is kept at home may keep another there.
+const mostRounds = 5
+
+var errTangled = fmt.Errorf("%w: the batch's reports speak of each other's home-only ones, and are checked a part at a time", rpc.ErrUnavailable)
+
+// review has some of a batch's rows decided behind a read barrier, and saves nothing.
+func (s *Service) review(ctx context.Context, batch, some rows) {
+	policy := s.store.Policy()
+	for round := range mostRounds {
+		asked, thorough := some.ofThingsWhere(func(row *Row) bool { return needsDecision(&row.Row, policy) }), round > 0
+		decided, unanswered, why := s.reviewQuery().ask(ctx, s.store, asked, thorough)
+		unanswered.where(func(row *Row) bool { return needsDecision(&row.Row, policy) }).fail(why)
+		var citations []citing
+		unplaced := false
+		for _, row := range asked {
+			if d := decided[row]; d != nil {
+				if s.carryOut(d, row); d.Cites != nil {
+					citations = append(citations, citing{row, d.Cites})
+				}
+				unplaced = unplaced || d.Unplaced
+			}
+			// What was lost may have been home-only. It may have been a plain report's first copy too, but no loss stops those.
+			if row.Err == nil && needsCheck(row) {
+				row.Err = s.store.Lost(row.Partition)
+			}
+		}
+		if !s.followCitations(ctx, batch, some, citations, thorough) && !unplaced {
+			return
+		}
+	}
+	// Those that are kept get saved, so the rest have less to wait for when they come again.
+	some.where(needsCheck).fail(errTangled)
+}
+
+func needsCheck(row *Row) bool { return homeonly.NeedsCheck(&row.Record) }
+
+func (s *Service) carryOut(d *decision, row *Row) {
+	if d.Kept {
+		row.HomeOnly, row.Kept = true, true
+	}
+	if d.Stamp != nil {
+		row.Stamp = *d.Stamp
+	}
+	if d.AsTold {
+		row.Record = *row.AsTold()
+	}
+	if d.Overloads {
+		s.refuse(row)
+	}
+	if d.Unplaced {
+		row.Record, row.Unplaced = withoutLocation(row.Record), true
+	}
+}
+
+func (s *Service) reviewQuery() rowQuery[*decision] {
+	return newRowQuery("review", s.home, func(ctx context.Context, shard store.Shard, rows []writes.Row, thorough bool) (map[int]*decision, error) {
+		held, err := s.replica(ctx, shard)
+		if err != nil {
+			return nil, err
+		}
+		return decide(held, rows, shard.Picture.Policy(), thorough)
+	})
+}

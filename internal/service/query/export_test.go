@@ -1,3 +1,0 @@
-package query
-
-var NoteOfKeeping = noteOfKeeping

@@ -1,0 +1,111 @@
+// Package memcluster runs one network's stores in a test, on simulated time, disks and connections.
+package memcluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"example.org/entente/internal/cluster/store"
+	"example.org/entente/internal/platform/host"
+	"example.org/entente/internal/platform/trust"
+	"example.org/entente/internal/server/node"
+	"example.org/entente/internal/testkit/memdisk"
+	"example.org/entente/internal/testkit/memnet"
+	"example.org/entente/internal/tool/admin"
+)
+
+// A Cluster is the network "norvale", under the example treaty, with three replicas of each partition.
+type Cluster struct {
+	*testing.T
+	Founded *admin.Network
+	Net     *memnet.Net
+	Stores  []*Machine
+}
+
+// A Machine is one store. Its Node is that of its latest start.
+type Machine struct {
+	*node.Node
+	Name string
+	Disk *memdisk.Disk
+	Host *memnet.Host
+	Stop func() // kills it; nil while it is down
+}
+
+// Run starts some stores, and calls test once they are ready. It runs in parallel with other tests.
+func Run(t *testing.T, stores int, test func(*Cluster)) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := &Cluster{T: t, Net: memnet.New(1, func(string, string) memnet.Path { return memnet.Path{Delay: 200 * time.Microsecond} })}
+		var specs []admin.Spec
+		for i := range stores {
+			name := fmt.Sprint("store-", i)
+			specs = append(specs, admin.Spec{Name: name, Role: trust.RoleStore, Address: name + ":1", URL: "https://" + name + ":2"})
+			c.Stores = append(c.Stores, &Machine{Name: name, Disk: memdisk.New(1, time.Millisecond)})
+		}
+		var err error
+		c.Founded, err = admin.New("norvale", 3, specs...)
+		c.Check(err)
+		c.Check(admin.Agree(nil, c.Founded))
+		defer func() {
+			for _, m := range c.Stores {
+				if m.Stop != nil {
+					m.Stop()
+				}
+			}
+			c.Net.Wait()
+			time.Sleep(time.Minute) // for calls that outlive their callers
+		}()
+		for _, m := range c.Stores {
+			c.Check(store.Provision(m.Disk.Mount()))
+			c.Start(m)
+		}
+		c.AwaitReady()
+		test(c)
+	})
+}
+
+// Start starts a store that is down.
+func (c *Cluster) Start(m *Machine) {
+	files := c.Founded.Nodes[m.Name]
+	h := c.Net.Start(m.Name, files.Identity.Proof.Peer())
+	running, err := node.New(node.Config{
+		Identity: files.Identity, Documents: files.Documents, Transport: h, Log: slog.New(slog.DiscardHandler),
+		Clock: host.SystemClock(), Disk: m.Disk.Mount(),
+	})
+	c.Check(err)
+	h.Serve("1", running.Home)
+	ctx, cancel := context.WithCancel(c.Context())
+	ended := make(chan error, 1)
+	go func() { ended <- running.Run(ctx) }()
+	m.Node, m.Host, m.Stop = running, h, func() {
+		h.Kill()
+		cancel()
+		if err := <-ended; err != nil && !errors.Is(err, context.Canceled) {
+			c.Errorf("%s ended with %v", m.Name, err)
+		}
+		m.Disk.Unmount()
+		m.Stop = nil
+	}
+}
+
+// AwaitReady waits until every store is ready.
+func (c *Cluster) AwaitReady() {
+	for began := time.Now(); slices.ContainsFunc(c.Stores, func(m *Machine) bool { return !m.Store.Ready() }); time.Sleep(100 * time.Millisecond) {
+		if time.Since(began) > time.Minute {
+			c.Fatal("the stores are not ready")
+		}
+	}
+}
+
+// Check ends the test if err is not nil.
+func (c *Cluster) Check(err error) {
+	if c.Helper(); err != nil {
+		c.Fatal(err)
+	}
+}
