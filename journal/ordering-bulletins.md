@@ -43,6 +43,7 @@ In 38 of the 20,000, a fact that showed a graver value now shows the issuer's tr
 | A flagged bulletin queues its fact. | Seed 87328: an old all-clear was told late, with a credible issuer's class, and so overtook the newer closure that had been flagged. | Its own issuer's bulletins do not overtake it. |
 | A word that a graver, later one replaces needs no flag. | Seed 46: the graver had the lower serial. | Any last word that loses its vote to an earlier name is flagged. |
 | That flag is needed only if the values differ. | A listing then replaced the earlier name, and the later had gone with it. | The test of values went. |
+| A last word that keeps its vote needs no flag. | Seed 772361, one of 270,000: a lower teller passed on an old flood late. It could not replace the newer reading in step 4, but had the issuer's class in step 5, and set it aside in no queue. | A last word is flagged if an earlier name is provably told later. Flagging all that stand beside an earlier name would have flagged every bulletin of a sender with no time token. |
 | A milder warning should be taken out, as an all-clear is. | Reasoning: a volunteer's fresh "flooded" would lose its vote to a stale "closed", and the fact would show a crew's "open". | Warnings of different series are still taken in the order of telling. |
 | A row can keep each witness's newest telling. | Reasoning: a thousand tellers of one bulletin would make a thousand entries. | Only a witness that has told two values has its own. |
 
@@ -54,8 +55,6 @@ A copy of the old rule judged the random facts beside the new one. Of 45,741 wit
 - A lower teller's all-clear leaves a higher one's warning standing and queued. Before, the two shared the issuer's vote until the warning faded.
 - A poller's newest telling is an input. The change feed counts retellings and ignores which they are, or each poll would wake it.
 - An old message that is first told after a newer one of its name, with no age, looks like news. No record tells the two apart, so the model leaves such histories out: 1 in 600.
-- A teller who is not credible can pass on an old hazard late, and a credible issuer's class then sets a newer harmless reading aside, in no queue. That is the cautious mistake. It came once in 270,000 further seeds (772361).
-  Flagging each bulletin that stands beside an earlier name would end it, but would flag every bulletin of a sender with no time token.
 
 ## Borrowed weight
 
@@ -73,5 +72,5 @@ For a reference that names none, there were three choices:
 | Choice | Result |
 | --- | --- |
 | Any witness's higher number ends it, as before | The bug stays for every program that is not changed. |
-| Only a report with no witness does | A system that writes back a sensor's closure queues the fact for good once the sensor reopens, as pruning leaves no sign of whose the number was. |
-| It queues the fact until any counted claim is later by more than the window | Chosen. Neither a silent loss at once nor a lasting queue. After that window an original that never came is still forgotten. |
+| Only a report with no witness does | Chosen in the end, and the least code. A system that writes back a sensor's closure without its witness queues the fact until it is ruled, once the sensor reopens, as pruning leaves no sign of whose the number was. |
+| It queues the fact until any counted claim is later by more than the window | Built first, and taken out. After that window anyone's report made the fact forget a closure that never came, and a repeated limit was forgotten at once. |

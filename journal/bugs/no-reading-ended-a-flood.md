@@ -12,3 +12,6 @@ leaves the feed's hazard standing. A message's blank was already left out. What 
 **Test.** `TestNoReadingEndsNoHazard`, `TestANumberThatMeansBlankDoesSoInAnySpelling`, and the last case in `internal/verdict/testdata/numbers.txt`.
 
 **Cost.** A full shelter whose beds go blank shows none free until a number comes, or its row goes. Anyone's unreadable depth or count of beds is queued, if it is all that the fact has.
+
+**A second kind.** A word that the treaty lists as neither hazard nor clear, such as `unknown`, fits its attribute, so a source that sent it through the API ended its own closure in no queue. So did a misspelling from a source that is not credible.
+Both are now queued. A list's `unknown` is not: road-work feeds give it in many rows, and the importer already leaves the hazard standing. A row of a summary marks its listings for that.

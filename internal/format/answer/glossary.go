@@ -26,7 +26,7 @@ var Words = Glossary{
 		"unknown-age":        "It may be much older than a more cautious report, or its ruling may have run out",
 		"earlier-treaty":     "An earlier treaty would not have let it pass",
 		"incomplete-summary": "It rests on a summary, and more of the history could change it",
-		"unsure-hazard":      "A report of danger has a confidence of 1, which may have been meant as certainty; or the value does not fit, and may be a danger misspelt",
+		"unsure-hazard":      "A report of danger has a confidence of 1, which may have been meant as certainty; or the value is neither a hazard nor clear, and may hide a danger",
 		"withheld":           "Other networks are not told of its home-only reports, and show a less cautious value",
 		"borrowed-weight":    "Only an outside body's weight settles it, and no credible source has passed that bulletin on",
 		ReasonTwin:           "A name that differs only in spelling shows more danger",

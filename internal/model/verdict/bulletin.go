@@ -24,6 +24,7 @@ type bulletin struct {
 	insisted bool // by a witness that has told another value too, and none since
 	disputed bool // it would lift a bulletin of its name that its teller cannot take back
 	ended    bool // by a later one, in the step in hand
+	outrun   bool // an earlier name of its series is left too, and was provably told later
 	out      bool // it is a last word of its series, and has lost its vote
 }
 
@@ -193,5 +194,8 @@ func (h *hearing) stand(b bulletin, issuer int32) {
 	if !b.listed {
 		n.voice = b.teller
 		h.doubt(i, ReasonUnlistedIssuer)
+	} else if b.outrun {
+		h.inputs[i].Flags |= ArrivedLater
+		h.doubt(i, ReasonUnheard)
 	}
 }

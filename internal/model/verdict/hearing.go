@@ -247,7 +247,6 @@ func (h *hearing) sortOdd(i int32) {
 	case e.kind == ruling:
 		h.rulings = append(h.rulings, i)
 	case e.kind == repeat:
-		n.tier = uint8(either(e.doubt != 0, int64(h.tiers), int64(n.tier))) // its original may be superseded, so any counted claim can overtake it
 		h.doubt(i, when(!e.echo, ReasonRepeatedHazard))
 	case e.kind == unheard:
 		h.doubt(i, when(n.voice != NoClass, ReasonUnheard))

@@ -18,6 +18,12 @@ func (j *Judge) isOwnListing(i int32) bool {
 	return j.isImported(i) && j.now.standings[i]&isLister != 0
 }
 
+// isListing reports whether a claim or an entry is a listing, of an own feed or an outside one.
+func (h *hearing) isListing(i int32) bool {
+	c := &h.claims[i]
+	return c.feed() != "" || c.Lineage == FirstHand && (h.standings[i]&isLister != 0 || c.Marks&wasListed != 0)
+}
+
 // isImported is isOwnListing, but is also true of what earlier releases imported.
 func (j *Judge) isImported(i int32) bool {
 	return j.now.standings[i]&isImporter != 0 && j.claims[i].Lineage == FirstHand && j.claims[i].Marks == 0

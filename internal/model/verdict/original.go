@@ -61,7 +61,7 @@ func plainOriginal(ref string) (o original, ok bool) {
 // A holding is what the claims of an original's network show of it.
 type holding struct {
 	value record.Value // the most cautious of the inputs that have its name, or null
-	marks Marks        // isEcho if its witness has a higher number; or else didArriveLater, if it names no witness and any has
+	marks Marks        // isEcho if its witness has a higher number
 }
 
 // A search is the scratch space for finding originals.
@@ -114,13 +114,10 @@ func (j *Judge) findOriginals() {
 }
 
 // account compares a repeat with what is held of its original. One that says something else was edited or misnumbered.
-// Another witness's higher number is no sign that the original has come, but it is all that is left of one that was superseded.
+// Another witness's higher number is no sign that the original has come, even if the repeat names no witness.
 func (j *Judge) account(i int32, held holding) {
 	e, said, original := &j.entries[i], j.rule.Read(j.claims[i].Value), j.rule.Read(held.value)
-	passed := held.marks&didArriveLater != 0
-	e.echo = e.echo || held.marks&isEcho != 0 || j.rule.Agrees(&said, &original) || passed && !said.Sense.Warns()
-	e.doubt = when(!e.echo && (passed || e.doubt != 0), ArrivedLater)
-	j.inputs[i].Flags = j.inputs[i].Flags&Twin | e.doubt
+	e.echo = e.echo || held.marks&isEcho != 0 || j.rule.Agrees(&said, &original)
 }
 
 // holds returns what the inputs show of each original. Only a first-hand report or a listing
@@ -136,7 +133,7 @@ func (j *Judge) holds(originals []original) []holding {
 	for i := range s.sessions { // by itself, so that the cache misses overlap
 		s.sessions[i] = j.claims[i].Teller.SessionKey
 	}
-	values, highest, highestOfAny := map[original]treaty.Reading{}, map[original]uint64{}, map[boot]uint64{}
+	values, highest := map[original]treaty.Reading{}, map[original]uint64{}
 	for i, session := range s.sessions {
 		c, key := &j.claims[i], session>>record.BootKeyBits<<record.BootKeyBits
 		if _, named := slices.BinarySearch(s.sought, key); !named || j.inputs[i].Role == RoleSuperseded || c.Marks != 0 || c.Lineage == Doubt {
@@ -149,7 +146,7 @@ func (j *Judge) holds(originals []original) []holding {
 			}
 		}
 		if name.Seq = 0; c.Lineage == FirstHand || c.feed() != "" && strings.HasPrefix(c.Teller.Boot, record.ListBoot) {
-			highest[name], highestOfAny[name.boot] = max(highest[name], c.Seq), max(highestOfAny[name.boot], c.Seq)
+			highest[name] = max(highest[name], c.Seq)
 		}
 	}
 	for _, o := range originals {
@@ -158,8 +155,6 @@ func (j *Judge) holds(originals []original) []holding {
 			held.marks = isEcho
 		} else if known {
 			held.value = said.Value
-		} else if o.Witness == "" && highestOfAny[o.boot] > o.Seq {
-			held.marks = didArriveLater
 		}
 		s.held = append(s.held, held)
 	}

@@ -35,7 +35,7 @@ func (h *hearing) queue(v *Verdict) {
 	lapsed := h.lapsedRulings()
 	for _, i := range h.others {
 		n := &h.notes[i]
-		lasts := n.reason == ReasonUnmapped || n.reason == ReasonRepeatedHazard && h.values[i].Sense.Warns() && h.entries[i].doubt == 0
+		lasts := n.reason == ReasonUnmapped || n.reason == ReasonRepeatedHazard && h.values[i].Sense.Warns()
 		if !lasts && !h.fresh(i) && !lapsed[i] {
 			n.reason = 0
 			continue
@@ -46,7 +46,7 @@ func (h *hearing) queue(v *Verdict) {
 			h.danger = h.danger || h.values[i].Sense == treaty.Hazard
 		}
 	}
-	if !v.Hazard && v.Rule != Ruled && (slices.ContainsFunc(h.ballots, h.mayBeSure) || v.Status == Settled && h.showsMisfit()) {
+	if !v.Hazard && v.Rule != Ruled && (slices.ContainsFunc(h.ballots, h.mayBeSure) || v.Status == Settled && h.showsNoReading()) {
 		h.reasons, h.danger = h.reasons|ReasonUnsureHazard, true
 	}
 	if v.Rule == Ruled {
@@ -63,13 +63,15 @@ func (h *hearing) mayBeSure(b ballot) bool {
 	return b.isHazard() && n.confidence == 1 && int(n.voice) >= h.least && !h.answeredByAnyClass(n)
 }
 
-// showsMisfit reports whether a credible claim has the value shown, which does not fit an attribute that has hazards.
-// It may be a hazard misspelt, or an error code, and may have set a hazard aside. On a scale of numbers any claim counts,
-// since a sensor's mark for no reading replaces its own flood, whatever its class.
-func (h *hearing) showsMisfit() bool {
-	return h.shown.Sense == treaty.Unlisted && (len(h.rule.Hazards) > 0 || h.rule.HazardAt != nil) &&
-		(h.rule.HazardAt != nil || slices.ContainsFunc(h.ballots, func(b ballot) bool { return h.notes[b.claim].credible && h.agrees(b.claim, &h.shown) })) &&
-		h.rule.Misfit(h.shown.Value) != nil
+// showsNoReading reports whether an attribute that has hazards shows a value that does not fit it, or that the treaty lists as
+// neither hazard nor clear. That may be a hazard misspelt, or a mark for no reading, and has replaced its own witness's hazard
+// whatever its class. A list's word for no reading is left out, since the importer ends no hazard by one.
+func (h *hearing) showsNoReading() bool {
+	if h.shown.Sense != treaty.Unlisted || len(h.rule.Hazards) == 0 && h.rule.HazardAt == nil {
+		return false
+	}
+	return h.rule.Misfit(h.shown.Value) != nil || slices.Contains(h.rule.Values, h.shown.Value) &&
+		slices.ContainsFunc(h.ballots, func(b ballot) bool { return !h.isListing(b.claim) && h.agrees(b.claim, &h.shown) })
 }
 
 func (h *hearing) flagUnanswered(i int32) {

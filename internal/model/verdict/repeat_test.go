@@ -80,7 +80,7 @@ func TestOnlyItsOwnWitnessMakesAnEchoOfARepeatedClosure(t *testing.T) {
 		queuesForARepeat(t, "another witness", true, named, says("south", "open", 2, minute))
 		queuesForARepeat(t, "its own witness", false, named, says("north", "open", 2, minute))
 		// These are also the claims of a sensor whose closure was repeated, and then superseded.
-		queuesForARepeat(t, "no witness named", minute == 2, unnamed, says("south", "open", 2, minute))
+		queuesForARepeat(t, "no witness named", true, unnamed, says("south", "open", 2, minute))
 	}
 	queuesForARepeat(t, "another witness's closure of that number", true, named, says("south", "closed", 1, 1))
 	queuesForARepeat(t, "its original, though it names no witness", false, unnamed, closure)

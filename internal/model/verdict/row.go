@@ -27,6 +27,9 @@ const (
 	answersNames
 	answersOriginal // with the marks and value of a holding
 
+	// Only a repeat is an echo. On a report, that mark says that it is a listing.
+	wasListed = isEcho
+
 	// A token is no claim either. It names an authority whose inputs the row has all left out. No entry has both flags.
 	isToken = didReadLater | didArriveLater
 )
@@ -55,7 +58,7 @@ func (e *Entry) Sound() bool {
 	case e.Marks&IsEntry == 0 || e.Lineage > Doubt || !e.Value.Canonical():
 		return false
 	case m.IsAnswer():
-		return e.Lineage == Unreadable && (m == answersNames && len(e.Ref)%prefixSize == 0 || m&^isEcho == answersOriginal || m == answersOriginal|didArriveLater)
+		return e.Lineage == Unreadable && (m == answersNames && len(e.Ref)%prefixSize == 0 || m&^isEcho == answersOriginal)
 	case e.Lineage == Unreadable:
 		return m == 0 || m == isToken
 	case e.Value.Kind > record.Withdrawn || e.Confidence > 100 && e.Lineage != Doubt:
@@ -64,9 +67,9 @@ func (e *Entry) Sound() bool {
 		_, readable := record.Weighed(e.Ref)
 		return readable && m&^wasReplaced == 0
 	case e.Lineage == FirstHand:
-		return m&^(wasReplaced|didReadLater) == 0 || m&^wasReplaced == didArriveLater
+		return m&^(wasReplaced|wasListed|didReadLater) == 0 || m&^(wasReplaced|wasListed) == didArriveLater
 	default:
-		return m == 0 || e.Lineage == Repeat && (m == isEcho || m == wasReplaced || m == didArriveLater)
+		return m == 0 || e.Lineage == Repeat && (m == isEcho || m == wasReplaced)
 	}
 }
 
@@ -217,7 +220,8 @@ func (j *Judge) middleTellings(live []int32) map[int32]bool {
 func (j *Judge) entryOf(i int32) Claim {
 	c, e := j.claims[i], &j.entries[i]
 	c.Marks = IsEntry | when(e.kind == unheard || e.replaced || e.kind == noEntry && j.inputs[i].Role == RoleReplaced, wasReplaced) | when(e.doubt == ReadsLater, didReadLater) |
-		when(e.doubt == ArrivedLater, didArriveLater) | when(j.now.standings[i]&isRevoked != 0, wasRevoked) | when(e.echo, isEcho)
+		when(e.doubt == ArrivedLater, didArriveLater) | when(j.now.standings[i]&isRevoked != 0, wasRevoked) | when(e.echo, isEcho) |
+		when(c.Lineage == FirstHand && j.now.isListing(i), wasListed)
 	if e.kind == unheard {
 		c.Stamp = j.claims[j.narrowest(i)].Stamp
 	}

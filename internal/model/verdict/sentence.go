@@ -65,7 +65,7 @@ var reasonClauses = [...]string{
 	"it may be much older than a more cautious report, or its ruling may have run out",
 	"an earlier treaty would not have let it pass",
 	"it rests on a summary, and more of the history could change it",
-	"a report of danger has a confidence of 1, which may have been meant as certainty, or the value does not fit and may be a danger misspelt",
+	"a report of danger has a confidence of 1, which may have been meant as certainty, or the value is neither a hazard nor clear and may hide a danger",
 	"other networks are not told of its home-only reports, and show a less cautious value",
 	"it rests on an outside body's weight, and no credible source has passed that bulletin on",
 }

@@ -148,6 +148,7 @@ func (h *hearing) endEarlier(words []bulletin) {
 }
 
 // flagNewerNames ends it, for sorted words. One that has no vote stays in sight if its name puts it after one that has.
+// So does one that such an earlier name was told after, since step 5 may set it aside for that.
 func (h *hearing) flagNewerNames(words []bulletin) {
 	var series []bulletin
 	for rest := words; len(rest) > 0; {
@@ -160,6 +161,15 @@ func (h *hearing) flagNewerNames(words []bulletin) {
 			if !b.loaded && (b.out && k < oldest && !samePlace(b, series[oldest]) || !b.out && h.withdraws(b) && k < valued) {
 				h.setOutOfTurn(b)
 			}
+		}
+		h.later.reset()
+		for k, earlier := oldest-1, oldest; k >= 0; k-- {
+			for ; !samePlace(series[earlier], series[k]); earlier-- {
+				if y := series[earlier]; !y.out {
+					h.later.add(y.era, y.earliest)
+				}
+			}
+			series[k].outrun = !series[k].loaded && h.leads(&h.later, series[k])
 		}
 	}
 }

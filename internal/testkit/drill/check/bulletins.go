@@ -259,6 +259,8 @@ func (m *Model) lastWords(issued []*word, r rule) {
 			x.flagged()
 		case isLeft(x) && withdrawn(x.claim) && slices.ContainsFunc(ofItsSeries(x, rest, -1, 0), func(y *word) bool { return !withdrawn(y.claim) }):
 			x.flagged()
+		case isLeft(x):
+			x.outrun = !x.unlistedIssuer && m.later(ofItsSeries(x, rest, -1), x.claim)
 		}
 	}
 }

@@ -123,6 +123,7 @@ func (j *judgement) count(lends string) {
 		where(j.inputs, func(c *claim) bool {
 			return c.flag != "" && isTelling(c) && !unmapped(c) && (!j.overtaken(c, c.teller) || j.behindItsIssuer(c))
 		}),
+		where(standing, func(c *claim) bool { return c.outrun && (!j.overtaken(c, c.class) || j.behindItsIssuer(c)) }),
 		where(standing, func(c *claim) bool { return c.unlistedIssuer && !j.overtaken(c, c.teller) }))
 }
 

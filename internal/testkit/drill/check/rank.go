@@ -13,13 +13,7 @@ func (j *judgement) causes() []*claim {
 		if c.role != "repeat" || !r.hazard(c.value) && (!r.clear(j.Value) || !r.unlisted(c.value) && !r.restricts(c.value, j.Value)) {
 			return false
 		}
-		switch echo, passed := j.echoes(c); {
-		case echo:
-			return false
-		case passed:
-			return r.warning(c.value) && j.coarse().leadOf(j.counted)(c) <= r.Window.Milliseconds()
-		}
-		return r.warning(c.value) || !j.overtaken(c, max(c.class, 0))
+		return !j.echoes(c) && (r.warning(c.value) || !j.overtaken(c, max(c.class, 0)))
 	}
 	revoked := func(c *claim) bool {
 		return c.role == "revoked" && c.lineage() != "repeat" && !r.hazard(j.Value) && c.class >= r.CredibleClass &&
@@ -40,17 +34,17 @@ func (j *judgement) causes() []*claim {
 	})
 }
 
-// showsMisfit is the second half of the reason unsure-hazard.
-func (j *judgement) showsMisfit(supporting []*claim) bool {
+// showsNoReading is the second half of the reason unsure-hazard.
+func (j *judgement) showsNoReading(supporting []*claim) bool {
 	r := j.rule
-	return j.Status == "settled" && j.Rule != "ruled" && (len(r.Hazards) > 0 || r.HazardAt != nil) && r.unlisted(j.Value) && r.Misfit(j.Value) != nil &&
-		(r.HazardAt != nil || slices.ContainsFunc(supporting, func(c *claim) bool { return j.credible(c, r) || c.unlistedIssuer && c.teller >= r.CredibleClass }))
+	return j.Status == "settled" && j.Rule != "ruled" && (len(r.Hazards) > 0 || r.HazardAt != nil) && r.unlisted(j.Value) &&
+		(r.Misfit(j.Value) != nil || slices.Contains(r.Values, j.Value) && slices.ContainsFunc(supporting, func(c *claim) bool { return !isOwnListing(c) && (c.lineage() != "bulletin" || ofNoFeed(c)) }))
 }
 
 func (j *judgement) disagrees(c *claim) bool { return !j.rule.agrees(c.value, j.Value) }
 
-// echoes reports whether a repeat's original accounts for it, and otherwise whether only some witness that it does not name has passed that.
-func (j *judgement) echoes(repeat *claim) (echo, passed bool) {
+// echoes reports whether a repeat's original accounts for it.
+func (j *judgement) echoes(repeat *claim) bool {
 	var original struct {
 		Network, Source, Boot, Witness string
 		Seq                            uint64
@@ -60,19 +54,15 @@ func (j *judgement) echoes(repeat *claim) (echo, passed bool) {
 		return c.Network == original.Network && c.Source == original.Source && boot == original.Boot
 	}
 	if json.Unmarshal([]byte(repeat.Extra.Repeats), &original) != nil || ofItsBoot(repeat) && repeat.Seq == original.Seq {
-		return false, false
+		return false
 	}
 	ofItsWitness := func(c *claim) bool { return voice(c)[2] == original.Witness }
 	inputs := where(j.inputs, func(c *claim) bool { return ofItsBoot(c) && (original.Witness == "" || ofItsWitness(c)) })
 	higher := where(inputs, func(c *claim) bool {
 		return c.Seq > original.Seq && (c.lineage() == "first-hand" || isListed(c) && strings.HasPrefix(c.Boot, "import:2:"))
 	})
-	if slices.ContainsFunc(higher, ofItsWitness) {
-		return true, false
-	} else if named := where(inputs, func(c *claim) bool { return c.Seq == original.Seq }); len(named) > 0 {
-		return j.rule.agrees(repeat.value, j.rule.values(named)[0]), false
-	}
-	return false, len(higher) > 0
+	named := where(inputs, func(c *claim) bool { return c.Seq == original.Seq })
+	return slices.ContainsFunc(higher, ofItsWitness) || len(named) > 0 && j.rule.agrees(repeat.value, j.rule.values(named)[0])
 }
 
 // rank is step 10. The fact is opened if it would show a hazard, but for the revocation of weak sources.
@@ -84,7 +74,7 @@ func (j *judgement) rank(thing string, all []*claim, opened bool) {
 
 	causes, contested := append(j.causes(), j.doubting...), j.Status == "contested"
 	stale := j.Rule == "margin" && j.mayBeStale(j.counted, r, j.Value) || slices.ContainsFunc(j.settling, j.mayBeOver) ||
-		j.showsMisfit(supporting) || opened
+		j.showsNoReading(supporting) || opened
 	pending := j.awaited != nil && j.Rule != "reopened" && (j.Status != "settled" || !r.agrees(j.Value, *j.awaited))
 	inDoubt := contested || stale || pending || j.borrowed && j.Rule != "ruled"
 	add := func(points int, earned bool) {
