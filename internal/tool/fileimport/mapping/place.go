@@ -12,6 +12,7 @@ import (
 	"github.com/go-json-experiment/json"
 	"github.com/paulmach/orb"
 
+	"example.org/entente/internal/format/crs"
 	"example.org/entente/internal/model/geometry"
 	"example.org/entente/internal/model/tomlfile"
 	"example.org/entente/internal/tool/fileimport/cell"
@@ -21,9 +22,9 @@ import (
 // A place is the columns that may say where a thing is. The first that a row fills counts.
 type place struct {
 	geometry, longitude, latitude, box int
-	packed                             string // the hemispheres of unsigned, packed coordinates
-	lenient                            bool   // a wrong location is left out, and does not make its row wrong
-	shapes, pairs                      crs    // of geometries and boxes; of longitude and latitude
+	packed                             string     // the hemispheres of unsigned, packed coordinates
+	lenient                            bool       // a wrong location is left out, and does not make its row wrong
+	shapes, pairs                      crs.System // of geometries and boxes; of longitude and latitude
 }
 
 func (m *Mapping) readPlace(s tomlfile.Setting) {
@@ -37,7 +38,7 @@ func (m *Mapping) readPlace(s tomlfile.Setting) {
 		}
 		return column
 	}
-	system := crsNamed(optional(s.Get("crs")))
+	system := crs.Named(optional(s.Get("crs")))
 	m.place = place{
 		sparse("geometry"), sparse("longitude"), sparse("latitude"), m.column(s.Get("bbox"), true),
 		choice(s.Get("packed"), "NE", "NW", "SE", "SW"), choice(s.Get("wrong"), "refuse", "omit") == "omit", system, system,
@@ -45,7 +46,7 @@ func (m *Mapping) readPlace(s tomlfile.Setting) {
 	if (m.place.longitude == none) != (m.place.latitude == none) {
 		s.Fail("needs both longitude and latitude, or neither")
 	}
-	if system.name != "" && system.transform == nil {
+	if !system.Convertible() {
 		s.Get("crs").Want(`a coordinate system that this program can convert, such as "EPSG:3857" or "EPSG:32617"`)
 	}
 }
@@ -53,8 +54,8 @@ func (m *Mapping) readPlace(s tomlfile.Setting) {
 // Reproject returns the mapping for a file that names its coordinate system, which is m
 // itself if that changes nothing. The name covers geometries, and no other properties.
 func (m *Mapping) Reproject(name string) *Mapping {
-	system := crsNamed(name)
-	if name == "" || system.name == m.place.shapes.name {
+	system := crs.Named(name)
+	if name == "" || system.Name == m.place.shapes.Name {
 		return m
 	}
 	other := *m
@@ -99,7 +100,7 @@ func (m *Mapping) pair(lon, lat table.Cell) (at orb.Point, err error) {
 			if at[axis], err = cell.PackedDegrees(text, axis); strings.ContainsRune(p.packed, rune("WS"[axis])) {
 				at[axis] = -at[axis]
 			}
-		case p.pairs.name != "":
+		case p.pairs.Name != "":
 			at[axis], err = cell.Coordinate(text)
 		default:
 			at[axis], err = cell.Degrees(text, axis)
@@ -108,20 +109,20 @@ func (m *Mapping) pair(lon, lat table.Cell) (at orb.Point, err error) {
 			return at, m.inColumn([2]int{p.longitude, p.latitude}[axis], err)
 		}
 	}
-	at[0], at[1], err = p.pairs.degrees(at[0], at[1])
+	at[0], at[1], err = p.pairs.Degrees(at[0], at[1])
 	return at, err
 }
 
 // centre returns the middle of a box as RFC 7946, section 5, spells it: heights may
 // follow each latitude, and west is above east across the antimeridian.
-func centre(box string, system crs) (orb.Point, error) {
+func centre(box string, system crs.System) (orb.Point, error) {
 	var b []float64
 	err := json.Unmarshal([]byte("["+box+"]"), &b)
 	if len(b) == 6 {
 		b = []float64{b[0], b[1], b[3], b[4]}
 	}
 	for i := 0; i < len(b) && len(b) == 4 && err == nil; i += 2 {
-		if b[i], b[i+1], err = system.degrees(b[i], b[i+1]); err != nil {
+		if b[i], b[i+1], err = system.Degrees(b[i], b[i+1]); err != nil {
 			return orb.Point{}, err
 		}
 	}
@@ -150,20 +151,6 @@ func Point(p orb.Point) []byte {
 	return append(strconv.AppendFloat(b, p.Lat(), 'f', -1, 64), "]}"...)
 }
 
-type shape struct {
-	Type        string  `json:"type"`
-	Coordinates any     `json:"coordinates,omitzero"`
-	Geometries  []shape `json:"geometries,omitzero"`
-}
-
-func (s *shape) convert(system crs) error {
-	err := system.convert(s.Coordinates)
-	for i := 0; i < len(s.Geometries) && err == nil; i++ {
-		err = s.Geometries[i].convert(system)
-	}
-	return err
-}
-
 // strays reports whether a line or a ring has a vertex at 0, 0, which stands for no fix, and another that is far from it.
 func strays(g orb.Geometry) bool {
 	switch g := g.(type) {
@@ -190,16 +177,16 @@ func anyStrays[Part orb.Geometry](parts []Part) bool {
 // shape respells a geometry, so that other spacing or another order of keys is no change.
 // It returns nil for one that is empty.
 func (p *place) shape(r *Reading, text string) ([]byte, error) {
-	var s shape
+	var s crs.Geometry
 	if json.Unmarshal([]byte(text), &s) != nil || s.Type == "" && text != "{}" {
 		return nil, errors.New("location: it is not a GeoJSON geometry")
 	}
 	system := p.shapes
 	if strings.Contains(text, `"crs"`) {
-		system = crsNamed(cmp.Or(table.CRSOf([]byte(text)), system.name))
+		system = crs.Named(cmp.Or(crs.NameIn([]byte(text)), system.Name))
 	}
-	if system.name != "" {
-		if err := s.convert(system); err != nil {
+	if system.Name != "" {
+		if err := s.Convert(system); err != nil {
 			return nil, fmt.Errorf("location: %w", err)
 		}
 	}

@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/paulmach/orb"
+
+	"example.org/entente/internal/format/crs"
 )
 
 func TestCentreOfABox(t *testing.T) {
@@ -17,7 +19,7 @@ func TestCentreOfABox(t *testing.T) {
 		"500, 27, 600, 28":        {},
 		"-82, 27, -81":            {},
 	} {
-		if got, err := centre(box, crs{}); got != want || (err == nil) != (want != orb.Point{}) {
+		if got, err := centre(box, crs.System{}); got != want || (err == nil) != (want != orb.Point{}) {
 			t.Errorf("%s: got %v, %v; want %v", box, got, err, want)
 		}
 	}

@@ -8,19 +8,6 @@ import (
 	"github.com/tidwall/gjson"
 )
 
-// CRSOf returns the coordinate system that a JSON object names, as GeoJSON of 2008,
-// JSON-FG or ArcGIS does, or "".
-func CRSOf(object []byte) string {
-	for _, v := range gjson.GetManyBytes(object,
-		"crs.properties.name", "crs.properties.code", "crs.properties.href", "spatialReference.latestWkid", "spatialReference.wkid", "spatialReference.wkt", "crs",
-	) {
-		if v.String() != "" {
-			return v.String()
-		}
-	}
-	return ""
-}
-
 // What services call the members that show a list to be one page of several, in lower case and with only their
 // letters. No list of whole names is complete, and a doubt costs less than rows that are taken to have gone.
 var (

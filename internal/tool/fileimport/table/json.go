@@ -11,6 +11,8 @@ import (
 
 	"github.com/go-json-experiment/json/jsontext"
 	"github.com/tidwall/gjson"
+
+	"example.org/entente/internal/format/crs"
 )
 
 // A document is one pass over a JSON file. Only one row is in memory at a time.
@@ -74,7 +76,7 @@ func (d *document) read() (err error) {
 				err = d.emit(rest)
 			} else if err == nil {
 				d.about.Page = cmp.Or(d.about.Page, pageMark(gjson.ParseBytes(rest), d.row.Number, 0))
-				d.about.CRS = cmp.Or(d.about.CRS, CRSOf(rest))
+				d.about.CRS = cmp.Or(d.about.CRS, crs.NameIn(rest))
 			}
 		default:
 			if _, err = d.in.ReadToken(); err == nil {

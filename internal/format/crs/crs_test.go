@@ -1,4 +1,4 @@
-package mapping
+package crs
 
 import (
 	"testing"
@@ -28,7 +28,7 @@ func TestGridsAreConvertedAtTheirEdgesToo(t *testing.T) {
 		{"EPSG:3035", 5152827.25, 4188383.61, orb.Point{25, 60}},
 		{"EPSG:3857", -9183857.99, 3186080.23, orb.Point{-82.5, 27.5}},
 	} {
-		lon, lat, err := crsNamed(c.system).degrees(c.x, c.y)
+		lon, lat, err := Named(c.system).Degrees(c.x, c.y)
 		if off := geo.Distance(orb.Point{lon, lat}, c.want); err != nil || off > 1.5 {
 			t.Errorf("%v in %s is %.1f m off (%v)", c.want, c.system, off, err)
 		}

@@ -1,4 +1,5 @@
-package mapping
+// Package crs converts a file's coordinates from the reference system that it names to WGS 84.
+package crs
 
 import (
 	"fmt"
@@ -7,12 +8,13 @@ import (
 	"strconv"
 	"sync"
 
+	"github.com/tidwall/gjson"
 	"github.com/wroge/wgs84"
 )
 
-// A crs is the coordinate system that a file's places are in. The zero crs is WGS 84.
-type crs struct {
-	name      string
+// A System is the coordinate system that a file's places are in. The zero System is WGS 84.
+type System struct {
+	Name      string
 	transform wgs84.Func // nil if the system is not known
 }
 
@@ -33,20 +35,24 @@ var systems = sync.OnceValue(func() *wgs84.Repository {
 	return all
 })
 
-func crsNamed(name string) crs {
+// Named returns the system of a name, however a file spells that.
+func Named(name string) System {
 	if name == "" || alikeWGS84.MatchString(name) {
-		return crs{}
+		return System{}
 	}
-	c := crs{name: name}
+	c := System{Name: name}
 	if m := epsgCode.FindStringSubmatch(name); m != nil {
 		const geocentric, californiaAlbers = 4978, 6414 // the one needs heights; the library gives no number for the other
 		code, _ := strconv.Atoi(m[1])
-		if c.name = "EPSG:" + m[1]; code != geocentric && code != californiaAlbers && systems().Code(code) != nil {
+		if c.Name = "EPSG:" + m[1]; code != geocentric && code != californiaAlbers && systems().Code(code) != nil {
 			c.transform = inverse(systems().Code(code))
 		}
 	}
 	return c
 }
+
+// Convertible reports whether this program knows the system.
+func (c System) Convertible() bool { return c.Name == "" || c.transform != nil }
 
 // inverse returns the conversion from a system to WGS 84. The library's own is tens of metres out far from a transverse
 // Mercator's meridian, while that to the system is right. So its miss is measured by the way back, and allowed for.
@@ -58,33 +64,62 @@ func inverse(system wgs84.CoordinateReferenceSystem) wgs84.Func {
 	}
 }
 
-// degrees returns a position's longitude and latitude. 0, 0 stays as it is: it is no place in any system.
-func (c crs) degrees(x, y float64) (lon, lat float64, err error) {
-	if c.name == "" || x == 0 && y == 0 {
+// Degrees returns a position's longitude and latitude. 0, 0 stays as it is: it is no place in any system.
+func (c System) Degrees(x, y float64) (lon, lat float64, err error) {
+	if c.Name == "" || x == 0 && y == 0 {
 		return x, y, nil
 	}
 	if c.transform == nil {
-		return 0, 0, fmt.Errorf("the coordinates are in %.80s, which this program cannot convert: save the file in WGS 84, as ogr2ogr -t_srs EPSG:4326 does", c.name)
+		return 0, 0, fmt.Errorf("the coordinates are in %.80s, which this program cannot convert: save the file in WGS 84, as ogr2ogr -t_srs EPSG:4326 does", c.Name)
 	}
 	lon, lat, _ = c.transform(x, y, 0)
 	if !(math.Abs(lon) <= 180 && math.Abs(lat) <= 90) {
-		return 0, 0, fmt.Errorf("%v, %v is no place in %s", x, y, c.name)
+		return 0, 0, fmt.Errorf("%v, %v is no place in %s", x, y, c.Name)
 	}
 	return math.Round(lon*1e6) / 1e6, math.Round(lat*1e6) / 1e6, nil
 }
 
 // convert rewrites a geometry's coordinates, however deeply they are nested.
-func (c crs) convert(coordinates any) (err error) {
+func (c System) convert(coordinates any) (err error) {
 	list, _ := coordinates.([]any)
 	if len(list) >= 2 {
 		x, hasX := list[0].(float64)
 		if y, hasY := list[1].(float64); hasX && hasY {
-			list[0], list[1], err = c.degrees(x, y)
+			list[0], list[1], err = c.Degrees(x, y)
 			return err
 		}
 	}
 	for i := 0; i < len(list) && err == nil; i++ {
 		err = c.convert(list[i])
+	}
+	return err
+}
+
+// NameIn returns the coordinate system that a JSON object names, as GeoJSON of 2008,
+// JSON-FG or ArcGIS does, or "".
+func NameIn(object []byte) string {
+	for _, v := range gjson.GetManyBytes(object,
+		"crs.properties.name", "crs.properties.code", "crs.properties.href", "spatialReference.latestWkid", "spatialReference.wkid", "spatialReference.wkt", "crs",
+	) {
+		if v.String() != "" {
+			return v.String()
+		}
+	}
+	return ""
+}
+
+// A Geometry is a GeoJSON geometry in any system.
+type Geometry struct {
+	Type        string     `json:"type"`
+	Coordinates any        `json:"coordinates,omitzero"`
+	Geometries  []Geometry `json:"geometries,omitzero"`
+}
+
+// Convert rewrites its coordinates from a system to WGS 84.
+func (s *Geometry) Convert(system System) error {
+	err := system.convert(s.Coordinates)
+	for i := 0; i < len(s.Geometries) && err == nil; i++ {
+		err = s.Geometries[i].Convert(system)
 	}
 	return err
 }
