@@ -208,9 +208,10 @@ func (c *Client) send(ctx context.Context, s *store, r *request) (reply, error) 
 		return reply{}, fmt.Errorf("reach %s: %w", s.url, err)
 	}
 	s.note(resp)
-	// No call is answered with a page, but a parked address or a captive portal sends one.
-	ok := resp.StatusCode/100 == 2 && !strings.HasPrefix(resp.Header.Get("Content-Type"), "text/html")
-	if ok && r.streamed && resp.Header.Get(answer.StreamHeader) != "" {
+	// Only a stream can be a page, but a parked address or a captive portal sends one.
+	stream := r.streamed && resp.Header.Get(answer.StreamHeader) != ""
+	ok := resp.StatusCode/100 == 2 && (stream || !strings.HasPrefix(resp.Header.Get("Content-Type"), "text/html"))
+	if ok && stream {
 		return reply{stream: resp.Body, header: resp.Header}, nil
 	}
 	defer resp.Body.Close()

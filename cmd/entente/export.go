@@ -71,16 +71,10 @@ func (e *escaper) Close() (err error) {
 }
 
 type exportCmd struct {
-	Format    string   `help:"csv or geojson. The default follows the name of --out, and is csv if that has no extension." enum:"csv,geojson," default:""`
-	Thing     []string `help:"Only these things." sep:"none"`
-	Kind      []string `help:"Only things of these kinds, such as road,bridge." sep:"none"`
-	Attribute []string `help:"Only these attributes." sep:"none"`
-	Value     []string `help:"Only these values, such as closed,flooded." sep:"none"`
-	Status    []string `help:"Only these: settled, contested, hearsay, unknown." sep:"none"`
-	Authority []string `help:"Only facts with an input from these authorities." sep:"none"`
-	BBox      string   `help:"Only things that touch this box, in degrees, and the hazards and limits of those with no place." name:"bbox" placeholder:"WEST,SOUTH,EAST,NORTH"`
-	HomeOnly  bool     `help:"Include what rests on home-only reports. The file must then stay in your network."`
-	Shareable bool     `help:"The file is for another network, so it may lack home-only hazards."`
+	Format string `help:"csv or geojson. The default follows the name of --out, and is csv if that has no extension." enum:"csv,geojson," default:""`
+	filterFlags
+	HomeOnly  bool `help:"Include what rests on home-only reports. The file must then stay in your network."`
+	Shareable bool `help:"The file is for another network, so it may lack home-only hazards."`
 	fileFlags
 }
 
@@ -114,14 +108,7 @@ func (c *exportCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	var filter []client.ReadOption
-	for name, list := range map[string][]string{
-		"thing": c.Thing, "kind": c.Kind, "attribute": c.Attribute, "value": c.Value, "status": c.Status, "authority": c.Authority, "bbox": {c.BBox},
-	} {
-		if value := strings.Join(list, ","); value != "" {
-			filter = append(filter, client.Param(name, value))
-		}
-	}
+	filter := c.filter()
 	if c.HomeOnly {
 		filter = append(filter, client.WithHomeOnly())
 	}
@@ -137,9 +124,7 @@ func (c *exportCmd) Run(ctx context.Context) error {
 			printFreshness(t, exported.Freshness)
 			err = t.Flush()
 		}
-		for _, warning := range exported.Warnings {
-			fmt.Fprintln(os.Stderr, "warning:", terminal.Text(warning))
-		}
+		printWarnings(exported.Warnings)
 		return err
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.org/entente/client"
+	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/tool/terminal"
 )
 
@@ -157,7 +158,9 @@ func (c *ruleCmd) explain(ctx context.Context, reader *client.Client, refusal er
 		}
 		t := terminal.NewTable(os.Stderr)
 		printVerdict(t, &fact.Verdict)
-		return errors.Join(t.Flush(), fmt.Errorf("not saved: it would overrule what you may not have seen. Read the inputs above, and if you still mean it, give --seen %s", fact.InputsDigest))
+		noted, unread := readNotes(ctx, reader, []answer.Verdict{fact.Verdict})
+		noted.print(t, &fact.Verdict)
+		return errors.Join(t.Flush(), unread, fmt.Errorf("not saved: it would overrule what you may not have seen. Read the inputs above, and if you still mean it, give --seen %s", fact.InputsDigest))
 	}
 	return refusal
 }

@@ -41,8 +41,15 @@ func (c *whyCmd) Run(ctx context.Context) error {
 	} else if err != nil {
 		return err
 	}
+	noted, unread := readNotes(ctx, reader, thing.Facts, c.options()...)
+	if unread != nil {
+		printWarnings([]string{unread.Error()})
+	}
 	if c.JSON {
-		return terminal.JSON(os.Stdout, thing)
+		return terminal.JSON(os.Stdout, struct {
+			*client.Thing
+			Notes notes `json:"notes"`
+		}{thing, noted})
 	}
 	t := terminal.NewTable(os.Stdout)
 	if c.Treaty != "" {
@@ -51,6 +58,7 @@ func (c *whyCmd) Run(ctx context.Context) error {
 	}
 	for i := range thing.Facts {
 		printVerdict(t, &thing.Facts[i])
+		noted.print(t, &thing.Facts[i])
 		// A ruling overrules only what its author saw, so the mark comes only with every input.
 		if v := &thing.Facts[i]; c.Treaty == "" && v.NextOffset == 0 {
 			t.Row(fmt.Sprintf("  To rule on these inputs, give 'entente rule' --seen %s", v.InputsDigest))

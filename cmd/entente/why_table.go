@@ -53,10 +53,6 @@ func printInputs(t terminal.Table, inputs []answer.Input) {
 	t.Row("", "#", "VALUE", "ROLE", "WEIGHT", "NETWORK", "AUTHORITY", "SOURCE", "LEVEL", "CLASS", "MADE ("+inputs[0].Network+"'s time)", "PROVABLY AFTER")
 	order, meanings := provenOrder(inputs), map[string]string{}
 	for i, in := range inputs {
-		said := "-"
-		if in.Value != nil {
-			said = fmt.Sprintf("%.40s%s", in.Value, marked(in.Hazard, " (hazard)"))
-		}
 		role := slices.Concat([]string{in.Role}, in.Flags)
 		if in.HomeOnly {
 			role = append(role, "home-only")
@@ -68,7 +64,7 @@ func printInputs(t terminal.Table, inputs []answer.Input) {
 		if in.Role == verdict.RoleSuperseded.String() {
 			class = "-"
 		}
-		t.Row("", i+1, said, strings.Join(role, ", "), in.Weight, in.Network, in.Authority, in.Source+marked(in.Witness != "", ", witness "+in.Witness),
+		t.Row("", i+1, saidText(&in), strings.Join(role, ", "), in.Weight, in.Network, in.Authority, in.Source+marked(in.Witness != "", ", witness "+in.Witness),
 			in.Level, class, intervalText(made(&in)), order[i])
 		if in.Role != verdict.RoleSupports.String() && in.Role != verdict.RoleOpposes.String() {
 			meanings[in.Role] = answer.Words.Roles[in.Role]
@@ -80,6 +76,13 @@ func printInputs(t terminal.Table, inputs []answer.Input) {
 	for _, name := range slices.Sorted(maps.Keys(meanings)) {
 		t.Row("  " + name + ": " + meanings[name])
 	}
+}
+
+func saidText(in *answer.Input) string {
+	if in.Value == nil {
+		return "-"
+	}
+	return fmt.Sprintf("%.40s%s", in.Value, marked(in.Hazard, " (hazard)"))
 }
 
 // made returns when an input was made, on the timeline of its fact's first.

@@ -67,6 +67,7 @@ const ReasonTwin = "twin"
 // A Summary is a fact's verdict without its inputs.
 type Summary struct {
 	Key
+	Name        string         `json:"name,omitempty" doc:"The value of the thing's attribute name. Only in the queue, in a search, and in a list or tile that asks for names."`
 	Status      string         `json:"status" doc:"settled, contested, hearsay or unknown."`
 	Value       record.Value   `json:"value" doc:"For a contested fact, its most cautious value. Null when there is none."`
 	Hazard      bool           `json:"hazard,omitempty" doc:"The treaty counts the value as a danger."`

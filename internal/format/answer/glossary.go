@@ -15,7 +15,7 @@ var Words = Glossary{
 		"strong-dissent":     "Many lower sources disagree",
 		"opposing-rulings":   "Rulings oppose each other",
 		"reopened":           "New evidence since a ruling",
-		"pending-ruling":     "A ruling awaits the other networks",
+		"pending-ruling":     "One network has ruled, and another has yet to",
 		"unmapped":           "A report's level has no class",
 		"unreadable":         "A report is in a later format",
 		"unheard":            "A list, device or outside body disagrees, and nothing shows which is the newer",

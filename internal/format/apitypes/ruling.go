@@ -45,6 +45,7 @@ type Ruled struct {
 	Value    record.Value `json:"value,omitzero"`
 	Hazard   bool         `json:"hazard,omitempty"`
 	Clear    bool         `json:"clear,omitempty"`
+	Queued   bool         `json:"queued,omitempty" doc:"The fact still needs a decision."`
 	Rule     string       `json:"rule,omitempty"`
 	Sentence string       `json:"sentence,omitempty" doc:"What the fact now is and why, in plain words."`
 	Shares   string       `json:"shares" enum:"all,value,nothing" doc:"What other networks learn: all of the ruling, its value without its reason, or nothing."`

@@ -9,3 +9,6 @@ func RankOfDanger(terms *treaty.Treaty, kind string) int {
 	}
 	return int(1 + rankHazard)
 }
+
+// RanksRulings reports whether a rank is raised for a ruling that is pending, opposed or reopened.
+func RanksRulings(rank int) bool { return rank/int(rankRulings)%2 == 1 }

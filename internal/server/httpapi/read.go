@@ -47,7 +47,7 @@ func (p PartitionParam) partitions() (parts []record.Partition, err error) {
 
 // FilterParams choose facts. A fact must pass all that are given.
 type FilterParams struct {
-	Text      string    `query:"text" doc:"Occurs in the thing's name, in any letter case."`
+	Text      string    `query:"text" doc:"Each of these words occurs in the thing's id, or in its attribute name, whatever the capitals and accents."`
 	Thing     string    `query:"thing" doc:"Any of these things, with commas between."`
 	Kind      string    `query:"kind" doc:"Any of these kinds, with commas between. A kind is the part of a thing's name before its first slash."`
 	Attribute string    `query:"attribute" doc:"Any of these attributes, with commas between."`
@@ -55,6 +55,13 @@ type FilterParams struct {
 	Authority string    `query:"authority" doc:"An input from any of these authorities, with commas between."`
 	Status    string    `query:"status" doc:"Any of settled, contested, hearsay and unknown, with commas between."`
 	BBox      []float64 `query:"bbox" doc:"West, south, east and north, in degrees. It touches the thing's shape. A thing with no place may be in it, so its facts pass unless they are known to be harmless."`
+	Area      string    `query:"area" doc:"Any of these of the network's areas, with commas between. They pass things as bbox does."`
+	Hazard    bool      `query:"hazard" doc:"Only facts whose value is a danger."`
+}
+
+// NamesParam labels the facts of a list.
+type NamesParam struct {
+	Names bool `query:"names" doc:"Give each fact the name of its thing."`
 }
 
 // TreatyParam replays a verdict.
@@ -155,6 +162,7 @@ type PageParams struct {
 // ListParams ask for one page of a list of facts.
 type ListParams struct {
 	FilterParams
+	NamesParam
 	PartitionParam
 	PageParams
 }
@@ -166,7 +174,7 @@ func list(read func(context.Context, query.ListRequest) (answer.Page, error)) fu
 			return answer.Page{}, err
 		}
 		return read(ctx, query.ListRequest{
-			Filter: query.Filter(in.FilterParams), Partitions: parts, Cursor: in.Cursor, Limit: in.Limit, Stale: in.Stale,
+			Filter: query.Filter(in.FilterParams), Names: in.Names, Partitions: parts, Cursor: in.Cursor, Limit: in.Limit, Stale: in.Stale,
 		})
 	}
 }
@@ -194,11 +202,12 @@ type tileQuery struct {
 	X int `query:"x" required:"true"`
 	Y int `query:"y" required:"true"`
 	FilterParams
+	NamesParam
 	StaleParam
 }
 
 func (s *Server) tile(ctx context.Context, in *tileQuery) (answer.Tile, error) {
-	return s.reader.Tile(ctx, query.TileRequest{Filter: query.Filter(in.FilterParams), Z: in.Z, X: in.X, Y: in.Y, Stale: in.Stale})
+	return s.reader.Tile(ctx, query.TileRequest{Filter: query.Filter(in.FilterParams), Names: in.Names, Z: in.Z, X: in.X, Y: in.Y, Stale: in.Stale})
 }
 
 func (s *Server) status(ctx context.Context, in *StaleParam) (answer.Status, error) {

@@ -76,7 +76,7 @@ func (s *Server) rule(ctx context.Context, in *body[apitypes.Decision]) (out api
 		out.Value, out.Hazard, out.Clear = v.Value, v.Hazard, v.Clear
 	}
 	if mayRead(author) {
-		out.Sentence = v.Sentence
+		out.Sentence, out.Queued = v.Sentence, v.Rank > 0
 	}
 	return out, err
 }

@@ -41,7 +41,7 @@ var ErrWhoseFile = errors.New("a file for your own crews needs them, so ask for 
 // if that is no hazard, and not what readers here see.
 // The warnings say so, and are not for the other network. Only under Shareable is a hazard left out.
 func (r *Reader) Export(ctx context.Context, req ExportRequest, begin func(f answer.Freshness, warnings []string), yield func([]answer.Summary) error) error {
-	filter, err := req.check()
+	filter, err := r.compile(ctx, req.Filter, req.Stale)
 	if err != nil {
 		return err
 	}

@@ -1,23 +1,27 @@
 package query
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
 
+	"example.org/entente/internal/base/search"
+	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/model/geometry"
 	"example.org/entente/internal/model/verdict"
 	"example.org/entente/internal/platform/rpc"
+	"example.org/entente/internal/service/areas"
 	"example.org/entente/internal/storage/picture"
 )
 
 // maxItems is the most that one list of a Filter may have.
 const maxItems = 100
 
-// A Filter chooses facts. A fact must pass every field that is set. All but Text
-// and BBox are lists with commas between, as picture.Items reads them.
+// A Filter chooses facts. A fact must pass every field that is set. All but Text,
+// Hazard and BBox are lists with commas between, as picture.Items reads them.
 type Filter struct {
-	Text      string // occurs in the thing's name, in any letter case
+	Text      string // each of its words occurs in the thing's id or name
 	Thing     string // the thing's whole name, in its own letter case
 	Kind      string // the part of the thing's name before its first slash
 	Attribute string // the fact's attribute
@@ -27,7 +31,9 @@ type Filter struct {
 	// BBox is west, south, east and north in degrees, and touches the thing's shape.
 	// West is above east across the antimeridian. A thing with no place may be in any box, so
 	// its facts pass unless they are known to be harmless.
-	BBox []float64
+	BBox   []float64
+	Area   string // some of the network's areas, which pass things as BBox does
+	Hazard bool   // the verdict's value is a danger
 }
 
 var statuses = []verdict.Status{verdict.Settled, verdict.Contested, verdict.Hearsay, verdict.Unknown}
@@ -46,8 +52,12 @@ var fields = []field{
 	{"authority", "no input is from the authority", func(f *picture.Filter) *string { return &f.Authority }},
 }
 
-func (f Filter) check() (out picture.Filter, err error) {
-	out = picture.Filter{Text: f.Text, Thing: f.Thing, Kind: f.Kind, Attribute: f.Attribute, Value: f.Value, Authority: f.Authority, Unplaced: picture.WaryUnplaced}
+// compile checks a filter, and finds its areas. Register a query that takes it with withAreas.
+func (r *Reader) compile(ctx context.Context, f Filter, stale bool) (out picture.Filter, err error) {
+	out = picture.Filter{Text: strings.TrimSpace(f.Text), Hazard: f.Hazard, Thing: f.Thing, Kind: f.Kind, Attribute: f.Attribute, Value: f.Value, Authority: f.Authority, Unplaced: picture.WaryUnplaced}
+	if len(search.Split(f.Text)) > search.MaxWords {
+		return out, fmt.Errorf("%w: text: may have %d words", rpc.ErrRefused, search.MaxWords)
+	}
 	for _, field := range fields {
 		if len(picture.Items(*field.of(&out))) > maxItems {
 			return out, fmt.Errorf("%w: %s: a list may have %d items", rpc.ErrRefused, field.name, maxItems)
@@ -69,5 +79,31 @@ func (f Filter) check() (out picture.Filter, err error) {
 	} else if len(b) > 0 {
 		return out, fmt.Errorf("%w: bbox: want four numbers: west,south,east,north", rpc.ErrRefused)
 	}
-	return out, nil
+	if f.Area != "" {
+		var chosen areas.Selection
+		chosen, err = r.Areas.Select(ctx, f.Area, stale)
+		out.Area = chosen.Atlas
+	}
+	return out, err
 }
+
+// withAreas returns a query as it is served to other stores, whose requests have only the ids of areas.
+func withAreas[Req interface{ atlases() []*geometry.Atlas }, Part any](r *Reader, s survey[Req, Part]) store.Query[Req, Part] {
+	q := s.Query
+	q.Run = func(ctx context.Context, shards []store.Shard, req Req) (part Part, _ error) {
+		for _, atlas := range req.atlases() {
+			if atlas == nil {
+				continue
+			}
+			if err := r.Areas.Index(ctx, atlas); err != nil {
+				return part, err
+			}
+		}
+		return s.Run(ctx, shards, req)
+	}
+	return q
+}
+
+func (ask listAsk) atlases() []*geometry.Atlas { return []*geometry.Atlas{ask.Filter.Area} }
+
+func (ask tileAsk) atlases() []*geometry.Atlas { return []*geometry.Atlas{ask.Filter.Area} }

@@ -26,6 +26,7 @@ type ListRequest struct {
 	Sort       geometry.Sort      // if given, only things whose shapes have such parts
 	Chosen     bool               // a thing passes only if the fact that stands for it with no filter does
 	Numbers    bool               // only facts whose value is a number
+	Names      bool               // give each fact its thing's Name, as a search does anyway
 	Partitions []record.Partition // all if empty
 	Cursor     string             // the Next of the page before, under the same filter
 	Limit      int                // DefaultLimit if zero
@@ -36,13 +37,13 @@ type ListRequest struct {
 // name listed, so a fact that passes the filter throughout is on exactly one
 // page, whatever is written meanwhile.
 func (r *Reader) Facts(ctx context.Context, req ListRequest) (answer.Page, error) {
-	return r.list(ctx, listOfFacts, req)
+	return r.list(ctx, listOfFacts, req, listQuery.ask)
 }
 
 // Things is Facts with one entry for each thing: of its facts that pass the
 // filter, the one most in need of attention.
 func (r *Reader) Things(ctx context.Context, req ListRequest) (answer.Page, error) {
-	return r.list(ctx, listOfThings, req)
+	return r.list(ctx, listOfThings, req, listQuery.ask)
 }
 
 // Escalated lists the escalated facts, most urgent first and then by name. Every
@@ -50,7 +51,7 @@ func (r *Reader) Things(ctx context.Context, req ListRequest) (answer.Page, erro
 // reason. A fact whose rank changes between pages may be passed
 // over or listed twice; the change feed misses nothing.
 func (r *Reader) Escalated(ctx context.Context, req ListRequest) (answer.Page, error) {
-	return r.list(ctx, listOfEscalated, req)
+	return r.list(ctx, listOfEscalated, req, listQuery.ask)
 }
 
 type listKind uint8
@@ -93,6 +94,7 @@ type listAsk struct {
 	Limit     int
 	Counted   bool // the total is known, so a list by name need read only this page's rows
 	Shapes    bool
+	Names     bool
 	Shareable bool   // see picture.Row.Shareable
 	Doubts    doubts // flag the facts
 	Raised    doubts // only choose the fact of a thing
@@ -107,15 +109,19 @@ type listPart struct {
 // totalMark parts a cursor from the total of its list's first page. To count again for each would make a walk quadratic.
 const totalMark = "."
 
-func (r *Reader) list(ctx context.Context, kind listKind, req ListRequest) (page answer.Page, err error) {
+// A fetch reads a page's parts from the stores, and joins them.
+type fetch func(ctx context.Context, r *Reader, parts []record.Partition, stale bool, ask listAsk) (listPart, answer.Freshness, error)
+
+func (r *Reader) list(ctx context.Context, kind listKind, req ListRequest, read fetch) (page answer.Page, err error) {
 	ask, format := listAsk{Kind: kind, Shapes: req.Shapes}, byte(nameCursor)
 	if kind == listOfEscalated {
 		format = rankCursor
 	}
-	if ask.Filter, err = req.check(); err != nil {
+	if ask.Filter, err = r.compile(ctx, req.Filter, req.Stale); err != nil {
 		return page, err
 	}
 	ask.Filter.Sort, ask.Filter.Numbers, ask.Filter.Chosen = req.Sort, req.Numbers, req.Chosen
+	ask.Names = req.Names || ask.Filter.Text != ""
 	// An empty part of the network says nothing of a filter.
 	doubt := req.Cursor == "" && len(req.Partitions) == 0 && req.Key == answer.Key{}
 	switch {
@@ -144,7 +150,7 @@ func (r *Reader) list(ctx context.Context, kind listKind, req ListRequest) (page
 	if ask.Counted = err == nil && ask.After != nil && kind != listOfEscalated; !ask.Counted && cursor != req.Cursor {
 		return page, errBadCursor
 	}
-	part, fresh, err := r.listFlagged(ctx, req, ask)
+	part, fresh, err := r.listFlagged(ctx, req, ask, read)
 	if ask.Counted {
 		part.Total = int64(total)
 	}
@@ -176,7 +182,7 @@ func (r *Reader) warnOfUnmapped(ctx context.Context, page *answer.Page, f pictur
 }
 
 // listFlagged reads a page with the doubts that twins cast. The queue and the choice of a thing's fact must know of them all beforehand.
-func (r *Reader) listFlagged(ctx context.Context, req ListRequest, ask listAsk) (part listPart, fresh answer.Freshness, err error) {
+func (r *Reader) listFlagged(ctx context.Context, req ListRequest, ask listAsk, read fetch) (part listPart, fresh answer.Freshness, err error) {
 	var twins answer.Freshness
 	switch ask.Kind {
 	case listOfEscalated:
@@ -187,7 +193,7 @@ func (r *Reader) listFlagged(ctx context.Context, req ListRequest, ask listAsk) 
 	if err != nil {
 		return part, fresh, err
 	}
-	if part, fresh, err = listQuery.ask(ctx, r, req.Partitions, req.Stale, ask); err != nil {
+	if part, fresh, err = read(ctx, r, req.Partitions, req.Stale, ask); err != nil {
 		return part, fresh, err
 	}
 	if ask.Kind == listOfEscalated {
@@ -239,6 +245,9 @@ func (ask listAsk) summary(row picture.Row) (s answer.Summary, kept bool) {
 
 // rows yields a shard's rows of the list, each with its rank if that orders the list.
 func (ask listAsk) rows(shard store.Shard, v picture.View) iter.Seq2[picture.Row, int] {
+	if ask.Counted {
+		ask.Filter.From = ask.After.Thing
+	}
 	rows := v.Facts(ask.Filter)
 	switch ask.Kind {
 	case listOfEscalated:
@@ -251,51 +260,68 @@ func (ask listAsk) rows(shard store.Shard, v picture.View) iter.Seq2[picture.Row
 	}
 }
 
+// labeller returns a function that gives facts the names of their things, if those are wanted.
+func labeller(v picture.View, wanted bool) func(*answer.Summary) {
+	nameOf := v.Names()
+	return func(s *answer.Summary) {
+		if wanted {
+			name := nameOf(s.Thing)
+			s.Name, s.HomeOnly = name.Text, s.HomeOnly || name.HomeOnly
+		}
+	}
+}
+
 var listQuery = newSurvey("list",
 	func(ask listAsk, shards iter.Seq[store.Shard]) (listPart, error) {
-		page, total := ask.newPage(), int64(0)
-		if ask.Counted {
-			ask.Filter.From = ask.After.Thing
-		}
-		for shard := range shards {
-			shard.Picture.Read(func(v picture.View) {
-				past := false // the page, for good: the rest are only counted
-				for row, rank := range ask.rows(shard, v) {
-					if total++; past {
-						continue
-					}
-					at := ask.Kind.position(rank, row.Key())
-					if bound := page.Bound(); bound != nil && at.compare(ask.positionOf(*bound)) > 0 {
-						if ask.Counted {
-							break
-						}
-						past = ask.Kind != listOfEscalated
-						continue
-					}
-					if ask.After != nil && at.compare(*ask.After) <= 0 {
-						continue
-					}
-					if s, ok := ask.summary(row); ok {
-						page.Add(&s)
-					}
-				}
-			})
-		}
-		return ask.partOf(page, nil, total), nil
+		return ask.scan(shards, ask.rows), nil
 	},
-	func(ask listAsk, parts []listPart) listPart {
-		if len(parts) == 1 {
-			return parts[0]
-		}
-		page, total := ask.newPage(), int64(0)
-		var end *position
-		for _, part := range parts {
-			if total += part.Total; part.End != nil && (end == nil || part.End.compare(*end) < 0) {
-				end = part.End
+	listAsk.join)
+
+// scan picks a page from the rows of some shards, and counts them.
+func (ask listAsk) scan(shards iter.Seq[store.Shard], rows func(store.Shard, picture.View) iter.Seq2[picture.Row, int]) listPart {
+	page, total := ask.newPage(), int64(0)
+	for shard := range shards {
+		shard.Picture.Read(func(v picture.View) {
+			label := labeller(v, ask.Names)
+			past := false // the page, for good: the rest are only counted
+			for row, rank := range rows(shard, v) {
+				if total++; past {
+					continue
+				}
+				at := ask.Kind.position(rank, row.Key())
+				if bound := page.Bound(); bound != nil && at.compare(ask.positionOf(*bound)) > 0 {
+					if ask.Counted {
+						break
+					}
+					past = ask.Kind != listOfEscalated
+					continue
+				}
+				if ask.After != nil && at.compare(*ask.After) <= 0 {
+					continue
+				}
+				if s, ok := ask.summary(row); ok {
+					label(&s)
+					page.Add(&s)
+				}
 			}
-			for i := range part.Facts {
-				page.Add(&part.Facts[i])
-			}
+		})
+	}
+	return ask.partOf(page, nil, total)
+}
+
+func (ask listAsk) join(parts []listPart) listPart {
+	if len(parts) == 1 {
+		return parts[0]
+	}
+	page, total := ask.newPage(), int64(0)
+	var end *position
+	for _, part := range parts {
+		if total += part.Total; part.End != nil && (end == nil || part.End.compare(*end) < 0) {
+			end = part.End
 		}
-		return ask.partOf(page, end, total)
-	})
+		for i := range part.Facts {
+			page.Add(&part.Facts[i])
+		}
+	}
+	return ask.partOf(page, end, total)
+}

@@ -24,6 +24,8 @@ import (
 	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/service/areas"
+	"example.org/entente/internal/service/assignments"
 	"example.org/entente/internal/service/spelling"
 )
 
@@ -40,23 +42,28 @@ var ErrNotFound = errors.New("nothing has been reported")
 
 // A Reader reads through one store. It is safe for concurrent use.
 type Reader struct {
-	Speller *spelling.Speller // knows which names have twins
-	store   *store.Store
+	Speller     *spelling.Speller // knows which names have twins
+	Areas       *areas.Service
+	Assignments *assignments.Service
+	store       *store.Store
 }
 
 // New returns a Reader. Every store of the network must have had its own Reader's Register called.
 func New(s *store.Store) *Reader {
-	return &Reader{Speller: spelling.New(s), store: s}
+	return &Reader{Speller: spelling.New(s), Areas: areas.New(s), Assignments: assignments.New(s), store: s}
 }
 
 // Register lets other stores ask this one for its parts of answers.
 func (r *Reader) Register(home *http.ServeMux) {
 	r.Speller.Register(home)
+	r.Areas.Register(home)
+	r.Assignments.Register(home)
 	for _, q := range []interface {
 		Register(*store.Store, *http.ServeMux)
 	}{
-		r.factQuery(), statusQuery, listQuery, tileQuery, previewQuery, changesQuery, historyQuery, newestQuery, reportedQuery, saidQuery, listedQuery, pingQuery,
-		receiptsQuery, arrivalsQuery, openCasesQuery, casesQuery, trialQuery, matchedQuery, leftOutQuery, kinQuery,
+		withAreas(r, listQuery), withAreas(r, tileQuery), withAreas(r, leftOutQuery), withAreas(r, queueQuery), withAreas(r, totalsQuery),
+		r.factQuery(), statusQuery, previewQuery, changesQuery, historyQuery, newestQuery, reportedQuery, saidQuery, listedQuery, pingQuery,
+		receiptsQuery, arrivalsQuery, openCasesQuery, casesQuery, trialQuery, matchedQuery, kinQuery,
 		closedQuery, namesQuery,
 	} {
 		q.Register(r.store, home)

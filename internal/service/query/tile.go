@@ -31,6 +31,7 @@ const (
 type TileRequest struct {
 	Filter
 	Z, X, Y int
+	Names   bool // as in ListRequest
 	Stale   bool
 }
 
@@ -43,12 +44,12 @@ func (r *Reader) Tile(ctx context.Context, req TileRequest) (answer.Tile, error)
 	if req.Z < 0 || req.Z > MaxZoom || min(req.X, req.Y) < 0 || max(req.X, req.Y) >= 1<<req.Z {
 		return answer.Tile{}, fmt.Errorf("%w: tile: z must be from 0 to %d, and x and y from 0 to below 2^z", rpc.ErrRefused, MaxZoom)
 	}
-	filter, err := req.check()
+	filter, err := r.compile(ctx, req.Filter, req.Stale)
 	if err != nil {
 		return answer.Tile{}, err
 	}
 	filter.Unplaced = picture.NoUnplaced // nothing says where to draw them
-	ask := tileAsk{Filter: filter, Tile: maptile.New(uint32(req.X), uint32(req.Y), maptile.Zoom(req.Z))}
+	ask := tileAsk{Filter: filter, Names: req.Names || filter.Text != "", Tile: maptile.New(uint32(req.X), uint32(req.Y), maptile.Zoom(req.Z))}
 	if ask.Raised, err = r.doubtsOfThings(ctx, req.Stale); err != nil {
 		return answer.Tile{}, err
 	}
@@ -78,6 +79,7 @@ type tileAsk struct {
 	Filter picture.Filter
 	Tile   maptile.Tile
 	Raised doubts
+	Names  bool
 }
 
 type tilePart struct {
@@ -178,6 +180,7 @@ var tileQuery = newSurvey("tile",
 		ask.Filter.Box = geometry.Box{bound}
 		for shard := range shards {
 			shard.Picture.Read(func(v picture.View) {
+				label := labeller(v, ask.Names)
 				for row := range v.ThingsInDoubt(ask.Filter, ask.Raised) {
 					within, _ := row.Place().Within(bound)
 					p := answer.Point{Lon: within.Lon(), Lat: within.Lat()}
@@ -192,7 +195,8 @@ var tileQuery = newSurvey("tile",
 					}
 					if g.add(c); g.Total <= MaxTileThings {
 						s := row.Summary()
-						s.Position = new(p)
+						label(&s)
+						s.Position, g.HomeOnly = new(p), g.HomeOnly || s.HomeOnly
 						g.Things = append(g.Things, s)
 					}
 				}

@@ -16,24 +16,29 @@ type Filter struct {
 	Key       answer.Key       // exactly this thing and, if it is given, this attribute
 	Thing     string           // the thing's whole name, in its own letter case
 	From      string           // the thing's name is this or later, in byte order
-	Text      string           // occurs in the thing's name, in any letter case
+	Text      string           // each of its words occurs in the thing's id or Name
 	Kind      string           // the thing's kind; see record.KindOf
 	Attribute string           // the fact's attribute
 	Value     string           // the verdict's value, as a string, number or boolean is written
 	Authority string           // the authority of some input
 	Statuses  []verdict.Status // any of these
 	Box       geometry.Box     // touches the thing's place
+	Area      *geometry.Atlas  // some region touches it
+	Hazard    bool             // the verdict's value is one
 	Sort      geometry.Sort    // the thing's shape has such parts
 	Numbers   bool             // the verdict's value is a number
 	Whole     bool             // each list is only one word, commas and all
-	Unplaced  Unplaced         // which facts of a thing with no place pass Box
+	Unplaced  Unplaced         // which facts of a thing with no place pass Box and Area
 	// Shareable also yields the rows that may pass only without their home-only reports. See Row.Shareable.
 	Shareable bool
 	// Chosen has View.Things choose among all of a thing's facts, and only then apply the filter.
 	Chosen bool
 }
 
-// Unplaced says what a box makes of a thing with no place, which could be anywhere.
+// Bounded reports whether the filter asks where a thing is.
+func (f *Filter) Bounded() bool { return f.Box != nil || f.Area != nil }
+
+// Unplaced says what a box or area makes of a thing with no place, which could be anywhere.
 type Unplaced uint8
 
 // The choices.
@@ -96,7 +101,6 @@ func sieveOf(f Filter) *sieve {
 		Filter: f, things: f.listOf(f.Thing), kinds: f.listOf(f.Kind), attributes: f.listOf(f.Attribute),
 		values: f.listOf(f.Value), authorities: f.listOf(f.Authority),
 	}
-	s.Text = strings.ToLower(f.Text)
 	for _, text := range s.values {
 		if v := ValueOf(text); v.Kind != record.Text {
 			s.scalars = append(s.scalars, v)
@@ -116,11 +120,11 @@ func ValueOf(item string) record.Value {
 	return record.TextValue(item)
 }
 
+// thing leaves Text to a searcher.
 func (s *sieve) thing(name string, place *choice) bool {
 	return (s.Key.Thing == "" || name == s.Key.Thing) &&
 		(s.things == nil || slices.Contains(s.things, name)) &&
 		(s.kinds == nil || s.kinds.hasName(record.KindOf(name))) &&
-		(s.Text == "" || strings.Contains(strings.ToLower(name), s.Text)) &&
 		(s.placed(place.shown) || s.Shareable && place.shared != place.shown && s.placed(place.shared))
 }
 
@@ -128,12 +132,12 @@ func (s *sieve) placed(place geometry.Place) bool {
 	switch {
 	case s.Sort != 0 && !place.Shape.Has(s.Sort):
 		return false
-	case s.Box == nil:
+	case !s.Bounded():
 		return true
 	case !place.Known():
 		return s.Unplaced != NoUnplaced
 	}
-	return s.Unplaced != OnlyWaryUnplaced && s.Box.Touches(place)
+	return s.Unplaced != OnlyWaryUnplaced && (s.Box == nil || s.Box.Touches(place)) && (s.Area == nil || s.Area.Touches(place))
 }
 
 func (s *sieve) fact(r *listed) bool {
@@ -144,7 +148,7 @@ func (s *sieve) fact(r *listed) bool {
 
 // verdictAt tests the verdict of a thing whose place has passed.
 func (s *sieve) verdictAt(r *listed, place geometry.Place) bool {
-	return s.verdict(r) && (s.Box == nil || s.Unplaced < WaryUnplaced || place.Known() || !r.harmless())
+	return s.verdict(r) && (!s.Bounded() || s.Unplaced < WaryUnplaced || place.Known() || !r.harmless())
 }
 
 // harmless reports whether a verdict is an all-clear, a number short of its hazard or a description, in no queue. Any other number may be a limit.
@@ -154,6 +158,7 @@ func (r *listed) harmless() bool {
 
 func (s *sieve) verdict(r *listed) bool {
 	return (len(s.Statuses) == 0 || slices.Contains(s.Statuses, r.rule.Status())) &&
+		(!s.Hazard || Row{r}.Hazard()) &&
 		(!s.Numbers || r.value.Kind == record.Number) &&
 		(s.values == nil || s.hasValue(r.value)) &&
 		(s.authorities == nil || slices.ContainsFunc(r.whole().authorities, s.authorities.has))

@@ -6,6 +6,7 @@ import (
 
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/geometry"
+	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/verdict"
 	"example.org/entente/internal/storage/run"
 )
@@ -105,6 +106,15 @@ func (r Row) Status() verdict.Status { return r.rule.Status() }
 // Rank returns the verdict's rank.
 func (r Row) Rank() int { return int(r.rank) }
 
+// Value returns the verdict's value.
+func (r Row) Value() record.Value { return r.value }
+
+// Rule returns the rule that decided.
+func (r Row) Rule() verdict.Rule { return r.rule }
+
+// Reasons returns why the verdict is in the queue.
+func (r Row) Reasons() verdict.Reasons { return r.reasons }
+
 // Hazard reports whether the verdict's value is a danger.
 func (r Row) Hazard() bool { return r.marks&showsHazard != 0 }
 
@@ -159,17 +169,22 @@ func (v View) scan(s *sieve, marks uint8, r *listed, yield func(*listed) bool) e
 	for _, c := range cursors {
 		c.LoadTellers()
 	}
+	searcher := v.searcher(&s.Filter)
 	var thing string
 	r.place = choice{}
 	sifted, passes := false, false
 	cursors.Seek(run.Key{Thing: after.Thing})
 	for c := cursors.Least(); c != nil && cursors.Err() == nil; c = cursors.After(c) {
-		key := &c.Key
-		if key.Thing != thing {
-			if thing, r.place, sifted = key.Thing, (choice{}), false; s.Key.Thing != "" && thing != s.Key.Thing {
+		if c.Key.Thing != thing {
+			if searcher != nil {
+				c = searcher.skip(cursors, c)
+			}
+			if c == nil || s.Key.Thing != "" && c.Key.Thing != s.Key.Thing {
 				break
 			}
+			thing, r.place, sifted = c.Key.Thing, choice{}, false
 		}
+		key := &c.Key
 		switch {
 		case c.Size() == 0:
 		case !key.Fact:
@@ -193,6 +208,9 @@ func (v View) scan(s *sieve, marks uint8, r *listed, yield func(*listed) bool) e
 		} else if marks != 0 && c == cursors[0] { // a later sheet's row may hide one that has the marks
 			c.Overlook(marks)
 		}
+	}
+	if searcher != nil && cursors.Err() == nil {
+		return searcher.cursors.Err()
 	}
 	return cursors.Err()
 }

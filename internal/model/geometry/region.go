@@ -1,0 +1,137 @@
+package geometry
+
+import (
+	"math"
+	"slices"
+
+	"github.com/paulmach/orb"
+	"github.com/paulmach/orb/planar"
+)
+
+// A Region is an area with its boundary, indexed so that testing a point reads only a few of its edges.
+type Region []slabs
+
+// NewRegion indexes some polygons, which may overlap.
+func NewRegion(polygons orb.MultiPolygon) (r Region) {
+	for _, p := range polygons {
+		r = append(r, slabsOf(p))
+	}
+	return r
+}
+
+// PolygonsOf returns the areas among the parts of a geometry that Parse gave.
+func PolygonsOf(g orb.Geometry) orb.MultiPolygon { return partsOf(g).areas }
+
+// slabs are a polygon's edges, sorted into bands of latitude of equal height.
+type slabs struct {
+	bound     orb.Bound
+	points    []orb.Point // of every ring
+	perDegree float64
+	buckets   // of edges, each named by the point at which it ends
+}
+
+func slabsOf(p orb.Polygon) slabs {
+	s := slabs{bound: p.Bound()}
+	var edges []int32
+	climb := 0.0
+	for _, ring := range p {
+		for i := 1; i < len(ring); i++ {
+			edges, climb = append(edges, int32(len(s.points)+i)), climb+math.Abs(ring[i].Lat()-ring[i-1].Lat())
+		}
+		s.points = append(s.points, ring...)
+	}
+	// A band is as high as the mean edge, so there are at most three entries for each edge, whatever the shape.
+	if s.perDegree = float64(len(edges)) / climb; math.IsInf(s.perDegree, 0) {
+		s.perDegree = 0
+	}
+	s.buckets = bucketsOf(s.band(s.bound.Top())+1, func(put func(int, int32)) {
+		for _, e := range edges {
+			for band, last := s.bands(s.points[e-1], s.points[e]); band <= last; band++ {
+				put(band, e)
+			}
+		}
+	})
+	return s
+}
+
+func (s *slabs) band(lat float64) int {
+	return int((min(max(lat, s.bound.Min[1]), s.bound.Max[1]) - s.bound.Min[1]) * s.perDegree)
+}
+
+func (s *slabs) bands(a, b orb.Point) (first, last int) {
+	return s.band(min(a[1], b[1])), s.band(max(a[1], b[1]))
+}
+
+// contains counts the edges that a ray to the east crosses.
+func (s *slabs) contains(p orb.Point) (inside bool) {
+	if !s.bound.Contains(p) {
+		return false
+	}
+	for _, e := range s.at(s.band(p[1])) {
+		a, b := s.points[e-1], s.points[e]
+		if a[1] > b[1] { // so that two neighbours round their shared edge alike, and leave no gap
+			a, b = b, a
+		}
+		if p[1] < a[1] || p[1] > b[1] {
+			continue
+		}
+		switch turn := side(a, b, p); {
+		case turn == 0 && min(a[0], b[0]) <= p[0] && p[0] <= max(a[0], b[0]):
+			return true
+		case turn > 0 && p[1] < b[1]:
+			inside = !inside
+		}
+	}
+	return inside
+}
+
+// side is positive if p is left of the line from a to b, and zero if it is on it.
+// The conversions forbid a fused multiply and add, so that every processor gives the same.
+func side(a, b, p orb.Point) float64 {
+	return float64((b[0]-a[0])*(p[1]-a[1])) - float64((b[1]-a[1])*(p[0]-a[0]))
+}
+
+// meets reports whether a path begins in the polygon or reaches its boundary.
+func (s *slabs) meets(path []orb.Point) bool {
+	for i := 1; i < len(path); i++ {
+		p, q := path[i-1], path[i]
+		box := p.Bound().Extend(q)
+		for band, last := s.bands(p, q); band <= last && box.Intersects(s.bound); band++ {
+			for _, e := range s.at(band) {
+				a, b := s.points[e-1], s.points[e]
+				if side(a, b, p)*side(a, b, q) <= 0 && side(p, q, a)*side(p, q, b) <= 0 && box.Intersects(a.Bound().Extend(b)) {
+					return true
+				}
+			}
+		}
+	}
+	return s.contains(path[0])
+}
+
+func (s *slabs) touches(shape *parts) bool {
+	return slices.ContainsFunc(shape.points, s.contains) ||
+		slices.ContainsFunc(shape.lines, func(l orb.LineString) bool { return s.meets(l) }) ||
+		slices.ContainsFunc(shape.areas, func(p orb.Polygon) bool {
+			return slices.ContainsFunc(p, func(r orb.Ring) bool { return s.meets(r) }) || planar.PolygonContains(p, s.points[0])
+		})
+}
+
+// buckets are numbered lists that lie end to end.
+type buckets struct{ starts, items []int32 }
+
+// bucketsOf calls fill twice: to count, and then to place.
+func bucketsOf(n int, fill func(put func(bucket int, item int32))) buckets {
+	b := buckets{starts: make([]int32, n+1)}
+	fill(func(bucket int, _ int32) { b.starts[bucket]++ })
+	for i := range n {
+		b.starts[i+1] += b.starts[i]
+	}
+	b.items = make([]int32, b.starts[n])
+	fill(func(bucket int, item int32) {
+		b.starts[bucket]--
+		b.items[b.starts[bucket]] = item
+	})
+	return b
+}
+
+func (b *buckets) at(bucket int) []int32 { return b.items[b.starts[bucket]:b.starts[bucket+1]] }

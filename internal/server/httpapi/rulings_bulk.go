@@ -1,0 +1,195 @@
+package httpapi
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"net/http"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/format/apitypes"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/treaty"
+	"example.org/entente/internal/model/verdict"
+	"example.org/entente/internal/platform/trust"
+	"example.org/entente/internal/service/query"
+)
+
+const (
+	// bulkWorkers rulings are under way at once, and share their stores' calls and syncs.
+	bulkWorkers = 32
+	// A preview lists up to previewedInputs, and more only if they are more cautious than the ruling.
+	previewedInputs, mostGraver = 12, 50
+	maxBulkReason               = 2000
+)
+
+// ruleBulk sends each entry the way of a single ruling.
+func (s *Server) ruleBulk(ctx context.Context, in *body[apitypes.Bulk]) (out apitypes.BulkRuled, _ error) {
+	b := &in.Body
+	switch {
+	case len(b.Rulings) == 0 || len(b.Rulings) > apitypes.MaxBulk:
+		return out, problem(http.StatusBadRequest, "rulings: give from 1 to %d", apitypes.MaxBulk)
+	case treaty.Fold(b.Reason) == "" && !b.DryRun || len(b.Reason) > maxBulkReason:
+		return out, problem(http.StatusBadRequest, "reason: is required, and may have %d bytes", maxBulkReason)
+	}
+	out.Results = make([]apitypes.BulkResult, len(b.Rulings))
+	var workers errgroup.Group
+	workers.SetLimit(bulkWorkers)
+	given := map[answer.Key]bool{}
+	for i, entry := range b.Rulings {
+		key, result := answer.Key{Thing: entry.Thing, Attribute: entry.Attribute}, &out.Results[i]
+		if result.BulkEntry = entry; given[key] {
+			result.Error = "an earlier entry has the same fact"
+			continue
+		}
+		given[key] = true
+		workers.Go(func() error {
+			if err := s.ruleEntry(ctx, b, result); err != nil {
+				p := s.problemOf(err)
+				result.Error, result.Retry = p.Detail, p.Status >= http.StatusTooManyRequests
+			}
+			return nil
+		})
+	}
+	return out, workers.Wait()
+}
+
+func (s *Server) ruleEntry(ctx context.Context, b *apitypes.Bulk, result *apitypes.BulkResult) (err error) {
+	d := apitypes.Decision{Reason: cmp.Or(b.Reason, "preview"), DryRun: b.DryRun}
+	switch {
+	case (b.Undo || !b.DryRun) && result.Seen == "":
+		err = problem(http.StatusBadRequest, "seen: is required; a dry run gives it")
+	case b.Undo:
+		d.Withdrawn = true
+		d.Weighed, err = s.toUndo(ctx, result)
+	case b.DryRun:
+		err = s.previewEntry(ctx, result)
+	case result.Value == nil:
+		err = problem(http.StatusBadRequest, "value: is required; a dry run proposes one")
+	}
+	if !b.DryRun {
+		result.Before = nil
+	}
+	if err != nil || result.After != nil {
+		return err
+	}
+	if d.Thing, d.Attribute = result.Thing, result.Attribute; !b.Undo {
+		d.Value, d.Seen, d.Lasts = result.Value, result.Seen, b.Lasts
+	}
+	ruled, err := s.rule(ctx, &body[apitypes.Decision]{d})
+	if err == nil {
+		result.After = &ruled
+	}
+	return err
+}
+
+// readEntry gives a result its fact, with no inputs, and returns those.
+func (s *Server) readEntry(ctx context.Context, result *apitypes.BulkResult) ([]answer.Input, error) {
+	fact, err := s.fact(ctx, &factQuery{Thing: result.Thing, Attribute: result.Attribute, Limit: query.MaxLimit})
+	if err != nil {
+		return nil, err
+	}
+	inputs := fact.Inputs
+	fact.Inputs, result.Before, result.Thing, result.Attribute = []answer.Input{}, &fact.Verdict, fact.Thing, fact.Attribute
+	if fact.NextOffset > 0 {
+		return nil, byItself("it has too many inputs to preview")
+	}
+	return inputs, nil
+}
+
+func byItself(why string) error {
+	return problem(http.StatusConflict, "%s, so open it and decide it by itself", why)
+}
+
+// previewEntry completes an entry, and lists the inputs that its author must see.
+func (s *Server) previewEntry(ctx context.Context, result *apitypes.BulkResult) error {
+	inputs, err := s.readEntry(ctx, result)
+	if err != nil {
+		return err
+	}
+	fact, rule := result.Before, s.Store.Policy().Rule(result.Thing, result.Attribute)
+	if result.Value == nil {
+		if result.Value, err = mostCautious(rule, fact.Value, inputs); err != nil {
+			return err
+		}
+	}
+	ruled := rule.Read(*result.Value)
+	var graver, others []answer.Input
+	var ids []string
+	for _, in := range inputs {
+		if in.Value != nil && in.Role != verdict.RoleReplaced.String() && new(rule.Read(*in.Value)).Compare(&ruled) < 0 && (mayPress(&in) || ruled.Sense != treaty.Hazard && in.Hazard) {
+			graver, ids = append(graver, in), append(ids, in.ID.String())
+		} else if mayPress(&in) {
+			others = append(others, in)
+		}
+	}
+	if len(graver) > mostGraver {
+		return byItself("it has too many more cautious inputs to preview")
+	}
+	result.Seen, fact.Inputs = cmp.Or(result.Seen, fact.InputsDigest), append(append(fact.Inputs, graver...), others[:min(len(others), previewedInputs)]...)
+	if ids != nil {
+		var history answer.History
+		history, err = s.reader.Newest(ctx, query.NewestRequest{Key: fact.Key, Limit: 1, NotesOf: ids})
+		result.Notes = history.Notes
+	}
+	return err
+}
+
+// mostCautious never proposes an all-clear, nor a harmless value beside a report that cannot be read.
+func mostCautious(rule *treaty.Rule, shown record.Value, inputs []answer.Input) (*record.Value, error) {
+	best, hidden := rule.Read(shown), false
+	for _, in := range inputs {
+		if in.Value == nil {
+			hidden = hidden || in.Role == verdict.RoleUnreadable.String()
+		} else if said := rule.Read(*in.Value); mayPress(&in) && said.Compare(&best) < 0 {
+			best = said
+		}
+	}
+	switch {
+	case !rule.Graded():
+		return nil, byItself("the treaty takes none of its values for more cautious than another")
+	case best.Sense == treaty.Hazard:
+	case best.Sense != treaty.Clear || hidden:
+		return nil, byItself("the treaty cannot read what may be its most cautious value")
+	case rule.AllClear(best.Value):
+		return nil, byItself("its most cautious value is an all-clear")
+	}
+	return &best.Value, nil
+}
+
+// toUndo returns the caller's rulings on an entry's fact, if the last was made with the entry. If that is withdrawn already, it completes the result.
+func (s *Server) toUndo(ctx context.Context, result *apitypes.BulkResult) ([]record.ID, error) {
+	inputs, err := s.readEntry(ctx, result)
+	if err != nil {
+		return nil, err
+	}
+	author, fact := ctx.Value(claimsKey{}).(trust.Claims), result.Before
+	own := slices.DeleteFunc(inputs, func(in answer.Input) bool {
+		return in.Ruling == nil || in.Network != s.Identity.Network || in.Source != author.Name || in.Witness != ""
+	})
+	last := (&dossier{own: own}).lastWords()
+	if len(last) == 1 && last[0].Withdrawn {
+		result.After = &apitypes.Ruled{
+			ID: last[0].ID, Status: fact.Status, Value: fact.Value, Hazard: fact.Hazard, Clear: fact.Clear, Queued: fact.Rank > 0,
+			Rule: fact.Rule, Sentence: fact.Sentence, Shares: apitypes.SharesNothing,
+		}
+		return nil, nil
+	}
+	var made basis
+	if len(last) != 1 || json.Unmarshal(last[0].Cites, &made) != nil || made.Seen != result.Seen {
+		return nil, problem(http.StatusConflict, "your last word on it is not a ruling that this entry made")
+	}
+	ids := idsOf(own, true)
+	if len(slices.DeleteFunc(own, func(in answer.Input) bool { return in.Withdrawn })) == 1 {
+		return ids, nil
+	}
+	// A withdrawal takes its author's earlier rulings too, and one of those may be all that holds a closure.
+	after, err := s.rule(ctx, &body[apitypes.Decision]{apitypes.Decision{Thing: fact.Thing, Attribute: fact.Attribute, Withdrawn: true, Weighed: ids, Reason: "preview", DryRun: true}})
+	if err == nil && !after.Hazard && !after.Queued {
+		err = byItself("that would take back your earlier ruling too, and leave it in no queue")
+	}
+	return ids, err
+}

@@ -1,0 +1,94 @@
+package httpapi_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"example.org/entente/client"
+	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/testkit/lab/labtest"
+)
+
+func TestBulkRulings(t *testing.T) {
+	t.Parallel()
+	l := labtest.Start(t, 1, 1, "norvale", "tessaly", "ostia")
+	c := court{Lab: l, home: l.Reporter("norvale", "crew", "Roads"), abroad: l.Reporter("tessaly", "patrol", "Police")}
+	c.chief = c.member(t, "chief", 0)
+	say := func(r *labtest.Reporter, value string, things ...string) {
+		for _, thing := range things {
+			r.Say(client.Observation{Thing: thing, Value: client.Text(value), Note: "it is " + value, HomeOnly: thing == "bridge/secret" && r == c.home})
+		}
+	}
+	things := []string{"bridge/1", "bridge/changes", "bridge/secret", "shelter/1", "line/1"}
+	say(c.home, "closed", things[:4]...)
+	say(c.abroad, "open", things[:4]...)
+	say(c.home, "down", "line/1")
+	say(c.abroad, "de-energized", "line/1")
+	say(c.abroad, "open", "bridge/open", "bridge/ruled")
+	l.Settle()
+
+	// send checks that each result begins as wanted, and returns the entries of those with no error.
+	send := func(b client.Bulk, wants ...string) (entries []client.BulkEntry, results []client.BulkResult) {
+		t.Helper()
+		b.Reason = "until inspected"
+		results, err := c.chief.RuleBulk(t.Context(), b)
+		must(t, err)
+		for i, r := range results {
+			got := r.Error
+			if r.After != nil {
+				entries, got = append(entries, r.BulkEntry), fmt.Sprint(r.After.Value, " ", r.After.Status)
+			}
+			if !strings.HasPrefix(got, wants[i]) {
+				t.Errorf("%s gives %q, want %q", r.Thing, got, wants[i])
+			}
+		}
+		return entries, results
+	}
+	entries := func(value *client.Value, things ...string) (all []client.BulkEntry) {
+		for _, thing := range things {
+			all = append(all, client.BulkEntry{Thing: thing, Attribute: "status", Value: value})
+		}
+		return all
+	}
+	const settled, contested = "closed settled", "closed contested"
+	send(client.Bulk{Rulings: entries(new(client.Text("open")), "bridge/1")}, "seen: is required")
+	_, shown := send(client.Bulk{Rulings: entries(new(client.Text("open")), "bridge/1"), DryRun: true}, "open settled")
+	if first := shown[0].Before.Inputs[0]; shown[0].Notes[first.ID.String()] != "it is closed" {
+		t.Errorf("the preview of an all-clear begins with %+v, and has the notes %v", first, shown[0].Notes)
+	}
+	plan, _ := send(client.Bulk{Rulings: entries(nil, append(things, "bridge/open", "bridge/404", "bridge/1")...), DryRun: true},
+		settled, settled, settled, contested, "the treaty lets only tessaly", "its most cautious value is an all-clear", "nothing has been reported", "an earlier entry")
+
+	say(c.home, "restricted", "bridge/changes")
+	_, first := send(client.Bulk{Rulings: plan}, settled, "seen: the fact's inputs have changed", settled, contested)
+	if _, again := send(client.Bulk{Rulings: plan}, settled, "seen: ", settled, contested); again[0].After.ID != first[0].After.ID {
+		t.Error("a retry made another ruling")
+	}
+	l.Settle()
+	mine := func(reader *client.Client) *client.Queue {
+		q, err := reader.Queue(t.Context(), client.Param("mine", "true"), client.Param("kind", "shelter,line"))
+		must(t, err)
+		return q
+	}
+	if q := mine(c.chief); q.Total != 0 || q.Hidden != (answer.Hidden{NoMandate: 1, Awaiting: 1}) {
+		t.Errorf("Norvale's queue is %+v", q)
+	}
+	if q := mine(l.Operator("ostia")); q.Total != 1 || fmt.Sprint(q.Facts[0].Pending) != "ruled closed by norvale, and awaits tessaly and ostia" || q.Reasons["pending-ruling"] != 1 {
+		t.Errorf("Ostia's queue is %+v", q)
+	}
+	for range 2 {
+		send(client.Bulk{Rulings: plan, Undo: true}, contested, "your last word", contested, contested)
+	}
+	l.Settle()
+	if fact, err := l.Operator("ostia").Fact(t.Context(), "bridge/1", "status"); err != nil || fact.Status != "contested" || slices.ContainsFunc(fact.Inputs, func(in client.Input) bool { return in.Seq > 2 && in.Ruling != nil }) {
+		t.Errorf("after the undoing, Ostia has %+v, %v", fact, err)
+	}
+
+	_, err := c.chief.Rule(t.Context(), client.Decision{Thing: "bridge/ruled", Attribute: "status", Value: new(client.Text("closed")), Reason: "scour"})
+	must(t, err)
+	plan, _ = send(client.Bulk{Rulings: entries(nil, "bridge/ruled"), DryRun: true}, settled)
+	send(client.Bulk{Rulings: plan}, settled)
+	send(client.Bulk{Rulings: plan, Undo: true}, "that would take back your earlier ruling too")
+}

@@ -1,0 +1,189 @@
+// Package areas keeps a network's named areas, such as its counties.
+//
+// A load first saves each boundary under its digest, and then points the names at those in a table of registers.
+// So a name never leads to a boundary that is not saved. Reads pass only digests between stores, and each store
+// fetches and indexes a boundary once. Nothing about an area is stored with a thing, so a merge does no work for areas.
+package areas
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+	"sync/atomic"
+
+	"example.org/entente/internal/base/wire"
+	"example.org/entente/internal/cluster/store"
+	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/format/areafile"
+	"example.org/entente/internal/model/geometry"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/platform/rpc"
+	"example.org/entente/internal/service/registers"
+	"example.org/entente/internal/storage/picture"
+)
+
+// An area is the value of a register, whose key is its folded name.
+type area struct {
+	answer.Area
+	Digest string `json:"digest"` // of its boundary
+}
+
+// A catalogue is the areas by key.
+type catalogue struct {
+	*registers.Contents
+	areas map[string]area
+}
+
+// A Service is one store's way to its network's areas. It is safe for concurrent use.
+type Service struct {
+	table      *registers.Table
+	boundaries *boundaries
+	last       atomic.Pointer[catalogue]
+}
+
+// New returns a store's Service.
+func New(s *store.Store) *Service {
+	return &Service{table: registers.New(s, "areas"), boundaries: newBoundaries(s)}
+}
+
+// Register adds the calls that other stores make.
+func (s *Service) Register(home *http.ServeMux) {
+	s.table.Register(home)
+	boundariesQuery.Register(s.boundaries.store, home)
+}
+
+func (s *Service) read(ctx context.Context, stale bool) (*catalogue, error) {
+	contents, err := s.table.Read(ctx, stale)
+	if last := s.last.Load(); err != nil || last != nil && last.Contents == contents {
+		return last, err
+	}
+	c := &catalogue{contents, map[string]area{}}
+	for key, e := range contents.Entries {
+		var a area
+		if err := wire.Unmarshal(e.Value, &a); err != nil {
+			return nil, fmt.Errorf("read area %q: %w", key, err)
+		}
+		c.areas[key] = a
+	}
+	s.last.Store(c)
+	return c, nil
+}
+
+// List returns the areas in order of name.
+func (s *Service) List(ctx context.Context, stale bool) ([]answer.Area, error) {
+	c, err := s.read(ctx, stale)
+	if err != nil {
+		return nil, err
+	}
+	all := []answer.Area{}
+	for _, key := range slices.Sorted(maps.Keys(c.areas)) {
+		all = append(all, c.areas[key].Area)
+	}
+	return all, nil
+}
+
+// Load adds areas, each in place of any whose name is spelt alike. With replace, it removes all others.
+func (s *Service) Load(ctx context.Context, loaded []areafile.Area, replace bool) error {
+	c, err := s.read(ctx, false)
+	if err != nil {
+		return err
+	}
+	var entries []registers.Entry
+	var records []record.Record
+	others, count, vertices := maps.Clone(c.areas), len(loaded), 0
+	for _, a := range loaded {
+		key := record.Fold(a.Name)
+		digest, pieces := s.boundaries.pack(a.Polygons)
+		if c.areas[key].Digest != digest {
+			records = append(records, pieces...)
+		}
+		entries, vertices = append(entries, c.Set(key, wire.MustMarshal(area{a.Area, digest}))), vertices+a.Vertices
+		delete(others, key)
+	}
+	for key, a := range others {
+		if replace {
+			entries = append(entries, c.Remove(key))
+		} else {
+			count, vertices = count+1, vertices+a.Vertices
+		}
+	}
+	if err := areafile.CheckSize(count, vertices); err != nil {
+		return fmt.Errorf("%w: with those that it has, %w", rpc.ErrRefused, err)
+	}
+	if err := cmp.Or(s.boundaries.store.Save(ctx, records)...); err != nil {
+		return err
+	}
+	return s.table.Write(ctx, entries)
+}
+
+// Remove ends the areas of some names. It returns those that no area has.
+func (s *Service) Remove(ctx context.Context, names []string) (unknown []string, _ error) {
+	c, err := s.read(ctx, false)
+	if err != nil {
+		return nil, err
+	}
+	entries := map[string]registers.Entry{}
+	for _, name := range names {
+		if key := record.Fold(name); c.areas[key].Digest == "" {
+			unknown = append(unknown, name)
+		} else {
+			entries[key] = c.Remove(key)
+		}
+	}
+	return unknown, s.table.Write(ctx, slices.Collect(maps.Values(entries)))
+}
+
+// A Selection is some areas. The Atlas has their regions in the order of their Names.
+type Selection struct {
+	Names []string
+	Atlas *geometry.Atlas
+}
+
+// Select returns the areas in a list with commas between, or all of them for an empty list.
+// A name that no area has is refused, so that a slip is not taken for a quiet county.
+func (s *Service) Select(ctx context.Context, list string, stale bool) (Selection, error) {
+	c, err := s.read(ctx, stale)
+	if err != nil {
+		return Selection{}, err
+	}
+	keys, err := c.keysIn(list)
+	if err != nil {
+		return Selection{}, err
+	}
+	chosen := Selection{Atlas: new(geometry.Atlas)}
+	for _, key := range keys {
+		chosen.Names, chosen.Atlas.IDs = append(chosen.Names, c.areas[key].Name), append(chosen.Atlas.IDs, c.areas[key].Digest)
+	}
+	return chosen, s.Index(ctx, chosen.Atlas)
+}
+
+func (c *catalogue) keysIn(list string) (keys []string, _ error) {
+	if list == "" {
+		return slices.Sorted(maps.Keys(c.areas)), nil
+	}
+	names := picture.Items(list)
+	if _, whole := c.areas[record.Fold(list)]; whole || len(names) == 0 {
+		names = []string{list}
+	}
+	for _, name := range names {
+		key := record.Fold(name)
+		if _, held := c.areas[key]; !held {
+			return nil, fmt.Errorf("%w: area: none of this network's %d areas is named %+.100q", rpc.ErrRefused, len(c.areas), name)
+		}
+		keys = append(keys, key)
+	}
+	slices.Sort(keys)
+	return slices.Compact(keys), nil
+}
+
+// Index makes an atlas that came from another store ready for use.
+func (s *Service) Index(ctx context.Context, atlas *geometry.Atlas) error {
+	regions, err := s.boundaries.regions(ctx, atlas.IDs)
+	if err == nil {
+		atlas.Index(regions)
+	}
+	return err
+}

@@ -1,0 +1,254 @@
+package query
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"iter"
+	"maps"
+	"slices"
+	"strings"
+
+	"example.org/entente/internal/cluster/store"
+	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/model/geometry"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/totals"
+	"example.org/entente/internal/model/verdict"
+	"example.org/entente/internal/platform/rpc"
+	"example.org/entente/internal/service/areas"
+	"example.org/entente/internal/storage/picture"
+)
+
+// maxGroups bounds an answer, since any prefix is a kind.
+const maxGroups = 50_000
+
+// A TotalsRequest asks for counts of things. Its lists have commas between.
+type TotalsRequest struct {
+	Kind  string // as in Filter
+	Area  string // likewise; things with no place are then a group of their own
+	Sum   string // an attribute
+	Where string // a list of attribute:value
+	By    string // a list of area and kind
+	Stale bool
+}
+
+type totalsAsk struct {
+	totals.Question
+	Filter         picture.Filter
+	Areas          *geometry.Atlas // or nil if places make no difference
+	Within         bool            // things that are in none of them are left out
+	ByArea, ByKind bool
+	// SummedKinds keeps only the kinds of which some thing has the attribute to sum, so that an open road is no shelter with unknown beds.
+	SummedKinds bool
+	Doubts      doubts
+}
+
+func (ask totalsAsk) atlases() []*geometry.Atlas { return []*geometry.Atlas{ask.Areas} }
+
+// A groupKey names a group. Its Place is the number of an area, or one of those below.
+type groupKey struct {
+	_     struct{} `cbor:",toarray"`
+	Place int
+	Kind  string
+}
+
+const (
+	anyPlace = iota + 1<<30
+	outsideAreas
+	noPlace
+	everywhere // each thing once
+)
+
+type totalsPart struct {
+	Summed   map[string]bool // kinds
+	Groups   map[groupKey]*totals.Group
+	HomeOnly bool
+}
+
+// ShowsHomeOnly implements store.Discreet.
+func (p totalsPart) ShowsHomeOnly() bool { return p.HomeOnly }
+
+func newTotalsPart() totalsPart {
+	return totalsPart{Summed: map[string]bool{}, Groups: map[groupKey]*totals.Group{}}
+}
+
+func (p totalsPart) group(key groupKey) *totals.Group {
+	g := p.Groups[key]
+	if g == nil {
+		if g, key.Kind = new(totals.Group), strings.Clone(key.Kind); len(p.Groups) <= maxGroups {
+			p.Groups[key] = g
+		}
+	}
+	return g
+}
+
+// Totals counts things, and sums one attribute. It keeps apart whatever cannot be relied on: see package totals.
+func (r *Reader) Totals(ctx context.Context, req TotalsRequest) (t answer.Totals, err error) {
+	ask := totalsAsk{Within: req.Area != "", SummedKinds: req.Sum != "" && req.Kind == ""}
+	if ask.Question, err = totals.NewQuestion(req.Sum, picture.Items(req.Where)); err != nil {
+		return t, fmt.Errorf("%w: %w", rpc.ErrRefused, err)
+	}
+	for _, by := range picture.Items(strings.ToLower(req.By)) {
+		if ask.ByArea, ask.ByKind = ask.ByArea || by == "area", ask.ByKind || by == "kind"; by != "area" && by != "kind" {
+			return t, fmt.Errorf("%w: by: %.40q is neither area nor kind", rpc.ErrRefused, by)
+		}
+	}
+	if ask.Filter, err = r.compile(ctx, Filter{Kind: req.Kind}, req.Stale); err != nil {
+		return t, err
+	}
+	var chosen areas.Selection
+	if ask.Within || ask.ByArea {
+		if chosen, err = r.Areas.Select(ctx, req.Area, req.Stale); err != nil {
+			return t, err
+		}
+	}
+	var twins answer.Freshness
+	if ask.Doubts, twins, err = r.allDoubts(ctx, req.Stale); err != nil {
+		return t, err
+	}
+	ask.Areas = chosen.Atlas
+	whole, fresh, err := totalsQuery.ask(ctx, r, nil, req.Stale, ask)
+	if err != nil {
+		return t, err
+	} else if max(len(whole.Groups), len(whole.Summed)) > maxGroups {
+		return t, fmt.Errorf("%w: by: that makes over %d groups; give a kind or an area", rpc.ErrRefused, maxGroups)
+	}
+	t = ask.present(whole, chosen.Names)
+	if t.Freshness, err = r.heed(fresh, twins); err != nil {
+		return t, err
+	}
+	doubted := picture.Filter{Kind: req.Kind, Attribute: strings.Join(ask.Attributes(), ",")}
+	if t.All.Settled.Things == 0 {
+		doubted.Value = strings.Join(ask.Values(), ",")
+	}
+	t.Warnings, err = r.warnings(ctx, doubted, false, req.Stale)
+	return t, err
+}
+
+func (ask *totalsAsk) present(counted totalsPart, names []string) answer.Totals {
+	whole, all := newTotalsPart(), new(totals.Group)
+	for key, g := range counted.Groups {
+		switch {
+		case ask.SummedKinds && !counted.Summed[key.Kind]:
+		case key.Place == everywhere:
+			all.Add(g)
+		case ask.ByKind:
+			whole.group(key).Add(g)
+		case ask.Areas != nil:
+			whole.group(groupKey{Place: key.Place}).Add(g)
+		}
+	}
+	t := answer.Totals{All: shownGroup(all), Groups: []answer.Group{}, HomeOnly: counted.HomeOnly}
+	for area := 0; area < len(names) && ask.ByArea && !ask.ByKind; area++ {
+		whole.group(groupKey{Place: area}) // an area with nothing is news too
+	}
+	for _, key := range slices.SortedFunc(maps.Keys(whole.Groups), func(a, b groupKey) int { return cmp.Or(a.Place-b.Place, strings.Compare(a.Kind, b.Kind)) }) {
+		g := shownGroup(whole.Groups[key])
+		switch g.Kind = key.Kind; key.Place {
+		case anyPlace:
+		case outsideAreas:
+			g.Place = answer.PlaceOutside
+		case noPlace:
+			g.Place = answer.PlaceUnplaced
+		default:
+			g.Area = names[key.Place]
+		}
+		t.Groups = append(t.Groups, g)
+	}
+	return t
+}
+
+func shownGroup(g *totals.Group) answer.Group {
+	shown := func(class totals.Class) answer.Tally {
+		return answer.Tally{Things: g[class].Things, Hazards: g[class].Hazards, Sum: g[class].Sum()}
+	}
+	return answer.Group{Settled: shown(totals.Settled), Contested: shown(totals.Contested), Overdue: shown(totals.Overdue), Unknown: shown(totals.Unknown)}
+}
+
+// placesOf returns the places of the groups that a thing is in, or none if it is left out. It reuses room.
+func (ask *totalsAsk) placesOf(place geometry.Place, room []int) []int {
+	if ask.Areas == nil {
+		return append(room[:0], anyPlace)
+	}
+	switch found := ask.Areas.Find(place, room); {
+	case !place.Known():
+		return append(found, noPlace)
+	case len(found) == 0 && !ask.Within:
+		return append(found, outsideAreas)
+	case len(found) > 0 && !ask.ByArea:
+		return append(found[:0], anyPlace)
+	default:
+		return found
+	}
+}
+
+func (ask *totalsAsk) classOf(row picture.Row) totals.Class {
+	_, doubted := ask.Doubts[row.Key()]
+	switch {
+	case row.Rank() > 0 || doubted && !row.Hazard():
+		return totals.Contested
+	case row.Status() != verdict.Settled:
+		return totals.Unknown
+	}
+	return totals.Settled
+}
+
+// count adds one partition's things to a part.
+func (ask *totalsAsk) count(v picture.View, policy *verdict.Policy, part *totalsPart) {
+	thing := totals.NewThing(ask.Question, policy.Rule)
+	var place geometry.Place
+	var places []int
+	homeOnly := false
+	end := func() {
+		kind := ""
+		if ask.ByKind || ask.SummedKinds {
+			kind = record.KindOf(thing.Name())
+		}
+		if thing.HasSummed() && !part.Summed[kind] && len(part.Summed) <= maxGroups {
+			part.Summed[strings.Clone(kind)] = true
+		}
+		if !thing.Counts() {
+			return
+		}
+		if places = ask.placesOf(place, places); len(places) > 0 && (!ask.Within || place.Known()) {
+			places = append(places, everywhere)
+		}
+		for _, at := range places {
+			part.HomeOnly = part.HomeOnly || homeOnly
+			part.group(groupKey{Place: at, Kind: kind}).Count(thing)
+		}
+	}
+	for row := range v.Facts(ask.Filter) {
+		key := row.Key()
+		if key.Thing != thing.Name() {
+			end()
+			thing.Begin(key.Thing)
+			place, homeOnly = row.Place(), false
+		}
+		if thing.Add(totals.Fact{Attribute: key.Attribute, Value: row.Value(), Hazard: row.Hazard(), Class: ask.classOf(row)}) {
+			homeOnly = homeOnly || !row.Shared()
+		}
+	}
+	end()
+}
+
+var totalsQuery = newSurvey("totals",
+	func(ask totalsAsk, shards iter.Seq[store.Shard]) (totalsPart, error) {
+		part := newTotalsPart()
+		for shard := range shards {
+			shard.Picture.Read(func(v picture.View) { ask.count(v, shard.Picture.Policy(), &part) })
+		}
+		return part, nil
+	},
+	func(_ totalsAsk, parts []totalsPart) totalsPart {
+		whole := newTotalsPart()
+		for _, p := range parts {
+			maps.Copy(whole.Summed, p.Summed)
+			for key, g := range p.Groups {
+				whole.group(key).Add(g)
+			}
+			whole.HomeOnly = whole.HomeOnly || p.HomeOnly
+		}
+		return whole
+	})

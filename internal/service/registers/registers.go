@@ -1,0 +1,174 @@
+// Package registers keeps a small table of a network's own settings in its private lane,
+// so that it is replicated, backed up, and never sent to a partner.
+//
+// A writer reads the table, and saves one record for each key that it changes. The record with the highest
+// version stands, and of equal versions the greater value, so the order of arrival makes no difference. A value gets a version
+// above all that its writer saw, and a removal one just above the value that it saw. So a write
+// replaces all that were saved before it began, and one that comes late undoes no removal of itself.
+package registers
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"net/http"
+	"sync"
+	"sync/atomic"
+
+	"github.com/zeebo/xxh3"
+
+	"example.org/entente/internal/base/wire"
+	"example.org/entente/internal/cluster/store"
+	"example.org/entente/internal/model/frontier"
+	"example.org/entente/internal/model/record"
+)
+
+// attribute carries the version of the records' format.
+const attribute = "register 1"
+
+// An Entry is one version of a key's value. One with no value is a removal.
+type Entry struct {
+	_       struct{} `cbor:",toarray"`
+	Key     string
+	Version uint64
+	Value   []byte
+}
+
+// Contents are a table as one read found it. They are shared, and must not be changed.
+type Contents struct {
+	Entries map[string]Entry // without removals
+	Highest uint64           // of all versions
+	Digest  uint64           // of all that stands
+}
+
+// ShowsHomeOnly implements store.Discreet.
+func (Contents) ShowsHomeOnly() bool { return false }
+
+// Set returns the entry that gives a key a value.
+func (c *Contents) Set(key string, value []byte) Entry {
+	return Entry{Key: key, Version: c.Highest + 1, Value: value}
+}
+
+// Remove returns the entry that ends a key's present value.
+func (c *Contents) Remove(key string) Entry {
+	return Entry{Key: key, Version: c.Entries[key].Version + 1}
+}
+
+// A fold is the entries that stand among some records.
+type fold struct {
+	entries         map[string]Entry
+	highest, digest uint64
+}
+
+func (f *fold) add(e Entry) {
+	hash := func(e Entry) uint64 { return xxh3.HashSeed(e.Value, xxh3.HashStringSeed(e.Key, e.Version)) }
+	if old, held := f.entries[e.Key]; held {
+		if cmp.Or(cmp.Compare(e.Version, old.Version), bytes.Compare(e.Value, old.Value)) <= 0 {
+			return
+		}
+		f.digest -= hash(old)
+	} else if f.entries == nil {
+		f.entries = map[string]Entry{}
+	}
+	f.entries[e.Key], f.highest, f.digest = e, max(f.highest, e.Version), f.digest+hash(e)
+}
+
+func (f *fold) contents() Contents {
+	c := Contents{Entries: map[string]Entry{}, Highest: f.highest, Digest: f.digest}
+	for key, e := range f.entries {
+		if len(e.Value) > 0 {
+			c.Entries[key] = e
+		}
+	}
+	return c
+}
+
+// A Table is one store's way to a table. It is safe for concurrent use.
+type Table struct {
+	store *store.Store
+	name  string
+	last  atomic.Pointer[Contents] // so that a table that has not changed is not sent again
+
+	mu   sync.Mutex // of what this store knows as a replica
+	read frontier.Frontier
+	fold fold
+}
+
+// New returns the table of a name. Every store must Register it.
+func New(s *store.Store, name string) *Table {
+	t := &Table{store: s, name: name}
+	t.last.Store(new(Contents))
+	return t
+}
+
+// Register lets other stores read the table from this one.
+func (t *Table) Register(home *http.ServeMux) { t.query().Register(t.store, home) }
+
+func (t *Table) thing() string { return store.PrivatePrefix + t.name }
+
+// Read returns all that was saved before the call. With stale it needs no majority.
+func (t *Table) Read(ctx context.Context, stale bool) (*Contents, error) {
+	last := t.last.Load()
+	parts, _, err := t.query().Ask(ctx, t.store, []record.Partition{record.PartitionOf(t.thing())}, stale, last.Digest)
+	if err != nil {
+		return nil, err
+	}
+	if parts[0].Digest == last.Digest {
+		return last, nil
+	}
+	t.last.Store(&parts[0])
+	return &parts[0], nil
+}
+
+// query leaves the entries out for an asker who has their digest.
+func (t *Table) query() store.Query[uint64, Contents] {
+	return store.Query[uint64, Contents]{Name: "registers/" + t.name, Run: func(_ context.Context, shards []store.Shard, held uint64) (Contents, error) {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		if err := t.catchUp(shards[0]); err != nil || t.fold.digest == held {
+			return Contents{Digest: held}, err
+		}
+		return t.fold.contents(), nil
+	}}
+}
+
+// catchUp reads only the records that have come since it last did, unless the replica has lost some.
+func (t *Table) catchUp(shard store.Shard) (unreadable error) {
+	if len(t.read.Minus(shard.Private())) > 0 {
+		t.read, t.fold = nil, fold{}
+	}
+	read, err := shard.PrivateBeyond(t.read, func(run []record.Record) {
+		for i := range run {
+			var e Entry
+			if r := &run[i]; r.Thing != t.thing() {
+				continue
+			} else if r.Attribute != attribute || wire.Unmarshal([]byte(r.Value.Text), &e) != nil {
+				unreadable = fmt.Errorf("the %s are stored as %.20q, and this program reads %q", t.name, r.Attribute, attribute)
+				continue
+			}
+			t.fold.add(e)
+		}
+	})
+	if err = cmp.Or(err, unreadable); err == nil {
+		t.read = read
+	}
+	return err
+}
+
+// Write returns once some entries are saved.
+func (t *Table) Write(ctx context.Context, entries []Entry) error {
+	records := make([]record.Record, len(entries))
+	for i, e := range entries {
+		records[i] = Private(t.store, t.thing(), attribute, e.Version, wire.MustMarshal(e))
+	}
+	return cmp.Or(t.store.Save(ctx, records)...)
+}
+
+// Private returns a record of a thing that begins with store.PrivatePrefix.
+func Private(s *store.Store, thing, attribute string, seq uint64, value []byte) record.Record {
+	return record.Record{
+		Thing: thing, Attribute: attribute, Seq: seq, Value: record.TextValue(string(value)),
+		Teller: record.Intern(s.Identity.Network, "settings", "1", "", ""), ObservedAt: record.NoReading, HomeOnly: true,
+	}
+}

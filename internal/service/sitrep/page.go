@@ -1,0 +1,55 @@
+package sitrep
+
+import (
+	_ "embed" // the page
+	"fmt"
+	"html/template"
+	"io"
+	"strings"
+	"time"
+	"unicode"
+
+	"github.com/dustin/go-humanize"
+
+	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/model/verdict"
+)
+
+//go:embed page.html
+var source string
+
+var page = template.Must(template.New("page").Funcs(template.FuncMap{
+	"count": humanize.Comma, "sum": humanize.Commaf, "plain": plain, "reasons": reasons,
+	"time": func(t time.Time) string { return t.UTC().Format("2 Jan 2006 15:04") },
+}).Parse(source))
+
+// WriteHTML writes the report as a page that needs no other file, and has no script.
+func (r *Report) WriteHTML(w io.Writer) error { return page.Execute(w, r) }
+
+// plain cuts a long text, and shows the marks that reorder text as their numbers.
+func plain(v any) string {
+	const longest = 120
+	var b strings.Builder
+	for i, r := range []rune(fmt.Sprintf("%.*s", longest+1, v)) {
+		switch {
+		case i == longest:
+			b.WriteRune('…')
+		case unicode.Is(unicode.Bidi_Control, r):
+			fmt.Fprintf(&b, "‹%U›", r)
+		default:
+			b.WriteRune(r)
+		}
+	}
+	return b.String()
+}
+
+func reasons(s answer.Summary) string {
+	var all []string
+	for _, reason := range s.Reasons {
+		if reason == verdict.Contested.String() {
+			reason = s.Rule
+		}
+		all = append(all, answer.Words.Reasons[reason])
+	}
+	return strings.Join(all, ". ")
+}

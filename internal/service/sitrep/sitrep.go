@@ -1,0 +1,111 @@
+// Package sitrep makes the situation report: one page of totals, hazards and open decisions, fit to print.
+// Its parts are read one after another, and it bears the freshness of the first, which none is older than.
+package sitrep
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/model/treaty"
+	"example.org/entente/internal/service/query"
+)
+
+const defaultHazards, listedDecisions = 200, 25
+
+// A Request asks for a report. Kind and Area are as in query.Filter.
+type Request struct {
+	Kind, Area string
+	Sum, Where string // one figure, in place of the usual ones
+	Limit      int    // hazards to list
+	Stale      bool
+}
+
+// A Figure is one sum, by area.
+type Figure struct {
+	Title, Sum, Where string
+	answer.Totals
+}
+
+// usual are the figures of a report, as far as the treaty names their attributes and somebody has reported on them.
+var usual = []Figure{
+	{Title: "Free beds in open shelters", Sum: "free_beds", Where: "status:open"},
+	{Title: "Population", Sum: "population"},
+	{Title: "Customers without supply", Sum: "customers_out"},
+}
+
+// A Report is all that the page shows.
+type Report struct {
+	Request
+	Network, Author string
+	Made            *time.Time // on the network's timeline
+	answer.Freshness
+
+	Kinds, Areas answer.Totals
+	Figures      []Figure
+	Hazards      answer.Page
+	Queue        answer.Queue
+	HomeOnly     bool
+	Warnings     []string
+}
+
+// Read fills in all but a report's Network, Author and Made.
+func Read(ctx context.Context, reader *query.Reader, terms *treaty.Treaty, req Request) (r Report, err error) {
+	r.Request = req
+	count := func(into *answer.Totals, ask query.TotalsRequest) {
+		if ask.Kind, ask.Area, ask.Stale = req.Kind, req.Area, req.Stale; err == nil {
+			*into, err = reader.Totals(ctx, ask)
+			r.note(into.Freshness, into.HomeOnly)
+		}
+	}
+	areas, err := reader.Areas.List(ctx, req.Stale)
+	count(&r.Kinds, query.TotalsRequest{By: "kind"})
+	by := ""
+	if len(areas) > 0 {
+		by = "area"
+		count(&r.Areas, query.TotalsRequest{By: by})
+	}
+	for _, f := range req.figures(terms) {
+		if count(&f.Totals, query.TotalsRequest{Sum: f.Sum, Where: f.Where, By: by}); f.All.Things() > 0 || slices.ContainsFunc(f.Groups, hasThings) || req.Sum != "" {
+			r.Figures = append(r.Figures, f)
+		}
+	}
+	if err != nil {
+		return r, err
+	}
+	if r.Warnings = r.Kinds.Warnings; req.Sum != "" {
+		r.Warnings = r.Figures[0].Warnings
+	}
+	err = r.readLists(ctx, reader)
+	return r, err
+}
+
+func hasThings(g answer.Group) bool { return g.Things() > 0 }
+
+func (req Request) figures(terms *treaty.Treaty) []Figure {
+	if req.Sum != "" {
+		return []Figure{{Title: req.Sum, Sum: req.Sum, Where: req.Where}}
+	}
+	return slices.DeleteFunc(slices.Clone(usual), func(f Figure) bool { return terms == nil || terms.Rules[f.Sum] == nil })
+}
+
+func (r *Report) readLists(ctx context.Context, reader *query.Reader) (err error) {
+	list := query.ListRequest{Filter: query.Filter{Kind: r.Kind, Area: r.Area}, Names: true, Limit: listedDecisions, Stale: r.Request.Stale}
+	if r.Queue, err = reader.Queue(ctx, query.QueueRequest{ListRequest: list, Show: query.ShowAll}); err != nil {
+		return err
+	}
+	r.note(r.Queue.Freshness, slices.ContainsFunc(r.Queue.Facts, func(e answer.QueueEntry) bool { return e.HomeOnly }))
+	list.Hazard, list.Limit = true, cmp.Or(r.Limit, defaultHazards)
+	r.Hazards, err = reader.Facts(ctx, list)
+	r.note(r.Hazards.Freshness, slices.ContainsFunc(r.Hazards.Facts, func(s answer.Summary) bool { return s.HomeOnly }))
+	return err
+}
+
+func (r *Report) note(fresh answer.Freshness, homeOnly bool) {
+	if r.PolicyVersion == "" {
+		r.Freshness = fresh
+	}
+	r.Freshness.Stale, r.HomeOnly = r.Freshness.Stale || fresh.Stale, r.HomeOnly || homeOnly
+}
