@@ -29,7 +29,7 @@ type nodeCmd struct {
 	Drain     nodeDrainCmd     `cmd:"" help:"Publish a map without some nodes."`
 	Replace   nodeReplaceCmd   `cmd:"" help:"Drain one node and add others, in one map."`
 	Move      nodeMoveCmd      `cmd:"" help:"Give nodes new addresses, with their disks."`
-	Rebalance nodeRebalanceCmd `cmd:"" help:"Place partitions by how busy they are, or change the number of replicas."`
+	Rebalance nodeRebalanceCmd `cmd:"" help:"Even out the stores' shares of the partitions, or change the number of replicas."`
 	Rekey     nodeRekeyCmd     `cmd:"" help:"Give a node a new key."`
 	Retire    nodeRetireCmd    `cmd:"" help:"Shut out a drained node, or the old keys of a rekeyed one."`
 	Salvage   nodeSalvageCmd   `cmd:"" help:"Write all that a stopped store holds to a file, for 'entente restore'."`
@@ -74,6 +74,10 @@ func (g *governed) remap(ctx context.Context, dryRun bool, plan func(*admin.Netw
 			held = min(held, len(n.State.Map(n.State.Home()).Replicas(0)))
 		}
 		change, err := plan(n)
+		// Offline, a store that self-repair has emptied is taken to be dead still, until a rebalancing.
+		if change.Down = down; g.Offline && len(change.Add)+len(change.Drain) > 0 {
+			change.Down = before.Unused()
+		}
 		if err == nil {
 			err = n.Change(change)
 		}
@@ -175,15 +179,13 @@ type nodeRebalanceCmd struct {
 }
 
 func (*nodeRebalanceCmd) Help() string {
-	return "Examples:\n\n  entente node rebalance norvale --weights counts.txt\n  entente node rebalance norvale --replicas 5"
+	return "Examples:\n\n  entente node rebalance norvale\n  entente node rebalance norvale --weights counts.txt\n  entente node rebalance norvale --replicas 5"
 }
 
 func (c *nodeRebalanceCmd) Run(ctx context.Context) error {
 	return c.remap(ctx, c.DryRun, func(*admin.Network) (change admin.Change, err error) {
 		if change.Copies = c.Replicas; c.Weights != "" {
 			change.Weights, err = readWeights(c.Weights)
-		} else if c.Replicas == 0 {
-			err = fmt.Errorf("give --weights or --replicas")
 		}
 		return change, err
 	})

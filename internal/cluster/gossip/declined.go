@@ -5,8 +5,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"example.org/entente/internal/cluster/metadata"
-	"example.org/entente/internal/model/placement"
 	"example.org/entente/internal/platform/trust"
 )
 
@@ -42,14 +43,14 @@ type terms struct {
 	// A rotation may keep what an earlier one left out.
 	rotations int
 	// A roster that was past its budget is wanted once its map has been named.
-	rosters placement.ID
+	rosters uint64
 }
 
 func termsOf(state *metadata.State) terms {
 	t := terms{treaty: state.TreatyDigest(), rotations: state.RotationsHeld()}
 	for _, lacking := range state.RefusedRosters() {
 		for _, id := range lacking {
-			t.rosters ^= id
+			t.rosters ^= xxh3.HashString(string(id))
 		}
 	}
 	for _, d := range state.Drafts() {

@@ -42,7 +42,7 @@ func (b *Board) mapInForce() placement.ID {
 	if m := state.Map(state.Home()); m != nil {
 		return m.ID
 	}
-	return 0
+	return ""
 }
 
 func (b *Board) endpoint(n placement.Node) rpc.Endpoint {

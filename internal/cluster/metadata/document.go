@@ -24,6 +24,8 @@ const (
 	kindMap              = "map"
 	kindRoster           = "roster"
 	kindSettled          = "settled"
+	kindRepair           = "repair"
+	kindRepairStep       = "repair-step"
 	kindAddresses        = "addresses"
 	kindSite             = "site"
 	kindLoss             = "loss"
@@ -75,6 +77,8 @@ var kinds = []kind{
 	{name: kindMap, newBody: fresh[layout], byRoot: true, places: true, homeOnly: true},
 	{name: kindRoster, newBody: fresh[layout], byRoot: true, places: true, budgetMiB: 8, vital: true},
 	{name: kindSettled, newBody: fresh[settled], byStore: true, budgetMiB: 4, vital: true},
+	{name: kindRepair, newBody: fresh[repair], byStore: true, homeOnly: true},
+	{name: kindRepairStep, newBody: fresh[repairStep], byStore: true, homeOnly: true},
 	{name: kindAddresses, newBody: fresh[addresses], byRoot: true, places: true, homeOnly: true},
 	{name: kindSite, newBody: fresh[site], byRoot: true, places: true, budgetMiB: 1, vital: true},
 	{name: kindLoss, newBody: fresh[Loss], byStore: true, homeOnly: true},

@@ -48,7 +48,7 @@ func (s *State) OwesMap() bool {
 		return false
 	}
 	if stated := s.statedMaps[s.Home()]; len(stated) > 0 {
-		return slices.ContainsFunc(stated, func(m mapInForce) bool { return m.Map != now.ID })
+		return slices.ContainsFunc(stated, func(m mapInForce) bool { return m.Map != now.ID.Root() })
 	}
 	return len(s.allLosses) > 0 || len(s.Statements(leftOut)) > 0 || slices.ContainsFunc(s.byKind[kindRoster], func(e *entry) bool {
 		return e.Anchor == s.home && !slices.ContainsFunc(s.signed, func(m *placement.Map) bool { return m.ID == e.body.(*layout).m.ID })
@@ -60,6 +60,6 @@ func (s *State) StateMap(id *trust.Identity) []Document {
 	if !s.OwesMap() {
 		return nil
 	}
-	body := mapInForce{mvregister.Replace(s.statedMaps[s.Home()]), s.Map(s.Home()).ID}
+	body := mapInForce{mvregister.Replace(s.statedMaps[s.Home()]), s.Map(s.Home()).ID.Root()}
 	return []Document{NewStatement(id, inForceStatement, wire.MustMarshal(body), true)}
 }

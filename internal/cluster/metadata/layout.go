@@ -3,7 +3,6 @@ package metadata
 import (
 	"cmp"
 	"fmt"
-	"math"
 	"reflect"
 	"slices"
 
@@ -85,11 +84,17 @@ func (*settled) check() error { return nil }
 
 // NewSettled returns a store's word that every partition has moved to where a map puts it.
 func NewSettled(id *trust.Identity, m placement.ID) Document {
+	if m.Repair() > 0 {
+		return id.Document(kindRepairStep, repairStep{Map: m, Settled: true})
+	}
 	return id.Document(kindSettled, settled{Map: m.Version(), Digest: m.Digest()})
 }
 
 // NewBegun returns a store's word that a map which waits can be served, and so takes effect.
 func NewBegun(id *trust.Identity, m placement.ID) Document {
+	if m.Repair() > 0 {
+		return id.Document(kindRepairStep, repairStep{Map: m})
+	}
 	return id.Document(kindSettled, settled{Begun: m.Version(), Digest: m.Digest()})
 }
 
@@ -106,7 +111,7 @@ func (s *State) bearsOut(word *settled, maps []*placement.Map) bool {
 
 type layouts struct {
 	maps    map[string]*placement.Map   // in force
-	signed  []*placement.Map            // home's, by ID
+	signed  []*placement.Map            // home's, by ID: the root's, and the repairs that have begun
 	inUse   []*placement.Map            // part of signed
 	rosters map[string][]*placement.Map // of the other networks
 }
@@ -126,11 +131,13 @@ func (s *State) deriveLayouts() {
 	}
 	s.layouts = layouts{maps: map[string]*placement.Map{}, rosters: map[string][]*placement.Map{}}
 	for network, all := range signed {
-		slices.SortStableFunc(all, func(a, b *placement.Map) int { return cmp.Compare(a.ID, b.ID) })
+		slices.SortStableFunc(all, compareMaps)
+		steps := progressOf(all, done[network])
 		if network == s.Home() {
 			s.readdress(all)
+			all = s.withRepairs(all, steps)
 		}
-		inUse := mapsInUse(all, done[network])
+		inUse := mapsInUse(all, steps)
 		if len(inUse) > 0 {
 			s.maps[network] = inUse[len(inUse)-1]
 		}
@@ -142,16 +149,36 @@ func (s *State) deriveLayouts() {
 	}
 }
 
+func compareMaps(a, b *placement.Map) int { return cmp.Compare(a.ID, b.ID) }
+
+// progress is what a network's stores have said of its maps. A map that is settled has begun.
+type progress struct{ begun, settled map[placement.ID]bool }
+
+func (p *progress) note(id placement.ID, settled bool) {
+	p.begun[id], p.settled[id] = true, p.settled[id] || settled
+}
+
+// progressOf reads the words about the root's maps, which are sorted by ID.
+func progressOf(all []*placement.Map, words []settled) *progress {
+	p := &progress{map[placement.ID]bool{}, map[placement.ID]bool{}}
+	for _, word := range words {
+		if id, ok := placement.MakeID(max(word.Map, word.Begun), word.Digest); ok {
+			p.note(id, word.Begun == 0)
+		} else if lowest := slices.IndexFunc(all, func(m *placement.Map) bool { return word == settled{Map: m.Version} }); lowest >= 0 {
+			p.note(all[lowest].ID, true)
+		}
+	}
+	return p
+}
+
 // mapsInUse returns the part of a network's maps, which are sorted by ID, that are in use: the highest
 // that is settled, and the later ones that have begun. One that does not wait begins when one of the version before is settled.
-func mapsInUse(all []*placement.Map, done []settled) []*placement.Map {
+func mapsInUse(all []*placement.Map, done *progress) []*placement.Map {
 	for i, m := range slices.Backward(all) {
-		lowest := i == 0 || all[i-1].Version < m.Version
-		// The first map had nothing to move.
-		if m.Version == 1 || slices.Contains(done, settled{Map: m.Version, Digest: m.ID.Digest()}) || lowest && slices.Contains(done, settled{Map: m.Version}) {
+		if m.First() || done.settled[m.ID] {
 			inUse := []*placement.Map{m}
 			for _, later := range all[i+1:] {
-				if !later.Waits && later.Version <= m.Version+1 || slices.Contains(done, settled{Begun: later.Version, Digest: later.ID.Digest()}) {
+				if !later.Waits && later.Version <= m.Version+1 || done.begun[later.ID] {
 					inUse = append(inUse, later)
 				}
 			}
@@ -178,11 +205,12 @@ func (s *State) MapsAhead() []*placement.Map {
 	return s.signed[slices.Index(s.signed, s.inUse[0]):]
 }
 
-// MapsDue returns the home maps that may begin now, lowest first. While partitions move, only a rival may.
+// MapsDue returns the home maps that may begin now, lowest first. While partitions move, only a rival may,
+// but the root's maps do not wait for a repair.
 func (s *State) MapsDue() (due []*placement.Map) {
 	now := s.Map(s.Home())
 	for _, m := range s.MapsAhead() {
-		if m.ID > now.ID && (len(s.inUse) == 1 || m.Version == now.Version) {
+		if m.ID > now.ID && (len(s.inUse) == 1 || now.Repaired() || m.Version == now.Version) {
 			due = append(due, m)
 		}
 	}
@@ -208,13 +236,16 @@ func (s *State) LatestMap() *placement.Map {
 
 // StartingDocuments returns those from which it follows where home's nodes are, and who is shut out.
 func (s *State) StartingDocuments() []Document {
-	kinds := append([]string{trust.KindRotation, trust.KindCredential, kindRetirement, kindMap, kindSettled, kindAddresses, kindSite}, revocationKinds...)
+	kinds := append([]string{trust.KindRotation, trust.KindCredential, kindRetirement, kindMap, kindSettled, kindRepair, kindRepairStep, kindAddresses, kindSite}, revocationKinds...)
 	return s.documents(func(h Held) bool { return h.Anchor == s.home && slices.Contains(kinds, h.Kind) })
 }
 
 // EverHeld returns the stores to which any home map has given a partition, by name.
 func (s *State) EverHeld(p record.Partition) []string {
-	names, _ := s.HeldUntil(p, math.MaxUint64)
+	if len(s.signed) == 0 {
+		return nil
+	}
+	names, _ := s.HeldUntil(p, s.LatestMap().ID)
 	return names
 }
 

@@ -51,7 +51,7 @@ func history(random *rand.Rand) (home *admin.Network, docs []metadata.Document) 
 			}
 		case 8:
 			check(n.Change(admin.Change{Add: []admin.Spec{storeSpec(name)}}))
-			signed = append(signed, metadata.NewSettled(store(n), 2))
+			signed = append(signed, metadata.NewSettled(store(n), n.State.LatestMap().ID))
 		case 9:
 			text := draft(n, name)
 			for _, member := range []*admin.Network{a, b, c}[:1+random.IntN(3)] {

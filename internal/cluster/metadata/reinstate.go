@@ -16,6 +16,7 @@ import (
 // and limits. A root that was offline cannot have known of them. Nothing that
 // allows more is signed again, so a thief gains nothing by this but what it had already.
 // A map that was settled stays so, since old copies have been deleted on that word.
+// A repair stands too, since reports have been saved under it.
 // A loss stays declared, and one that had ended stays ended.
 func (s *State) Reinstate(by trust.Signer, once []Document) (docs []Document) {
 	var controls []*entry
@@ -37,7 +38,7 @@ func (s *State) Reinstate(by trust.Signer, once []Document) (docs []Document) {
 					names[e.Kind] = append(names[e.Kind], name)
 				}
 			}
-		case *settled, *homeRevocation, *Loss, *lossEnd:
+		case *settled, *repair, *repairStep, *homeRevocation, *Loss, *lossEnd:
 			if !slices.ContainsFunc(s.byKind[e.Kind], func(o *entry) bool { return o.Anchor == s.home && reflect.DeepEqual(o.body, b) }) {
 				docs = append(docs, by.Document(e.Kind, b))
 			}

@@ -55,7 +55,7 @@ func (s *State) Restore(by trust.Signer, docs ...Document) (*State, error) {
 	return next, errors.Join(refused, err)
 }
 
-// withoutOtherMachines drops new addresses and their sites, each map that does not follow on from those held or
+// withoutOtherMachines drops repairs, new addresses and their sites, each map that does not follow on from those held or
 // that moves a partition, a store or a gateway, and the word of a move that has not been made here.
 func (s *State) withoutOtherMachines(entries []*entry) []*entry {
 	var offered []*placement.Map
@@ -76,7 +76,7 @@ func (s *State) withoutOtherMachines(entries []*entry) []*entry {
 	}
 	return slices.DeleteFunc(entries, func(e *entry) bool {
 		switch b := e.body.(type) {
-		case *addresses:
+		case *addresses, *repair, *repairStep:
 			return true
 		case *site:
 			return !s.Has(b.needs())

@@ -194,7 +194,7 @@ func (s *State) judge(e *entry) error {
 }
 
 func (s *State) derive(changed func(kind string) bool) {
-	if changed(kindMap) || changed(kindRoster) || changed(kindSettled) || changed(kindAddresses) {
+	if changed(kindMap) || changed(kindRoster) || changed(kindSettled) || changed(kindRepair) || changed(kindRepairStep) || changed(kindAddresses) {
 		s.deriveLayouts()
 	}
 	if changed(kindLoss) || changed(kindLossEnd) {

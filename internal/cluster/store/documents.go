@@ -76,7 +76,7 @@ func (s *Store) GatherDocuments(ctx context.Context) error {
 	defer cancel()
 	for {
 		l := s.layout()
-		if l.ID() == 0 {
+		if l.ID() == "" {
 			return errNotReady(s.name)
 		}
 		for _, m := range l.Maps() {

@@ -292,7 +292,11 @@ func (s *Store) copyFrom(ctx context.Context, from *peer, spans []frontier.Span)
 	var b backlog
 	b.add(from.Name, spans)
 	var wg sync.WaitGroup
-	for range min(s.bulkCores()+1, 8) {
+	streams := min(s.bulkCores()+1, 8)
+	if l := s.layout(); l.Now.Repaired() && !l.Settled() {
+		streams = 1 // nobody chose the moment, so the copy must leave room for a merge
+	}
+	for range streams {
 		wg.Go(func() {
 			for job := s.take(&b); job != nil; job = s.take(&b) {
 				_, err := peers.Attend(ctx, from.Peer, (*peers.Peer).Dead, func(ctx context.Context) (struct{}, error) {

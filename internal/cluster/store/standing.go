@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.org/entente/internal/base/wire"
+	"example.org/entente/internal/cluster/condition"
 	"example.org/entente/internal/cluster/metadata"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/placement"
@@ -69,6 +70,8 @@ type standing struct {
 
 	caughtAt time.Time // when a clue showed the disk to be old, until a peer too has noticed
 
+	handed [record.Partitions]placement.ID // the map under which each unowned replica was handed over
+
 	seen       incarnations
 	undeclared [record.Partitions]*metadata.Loss // all that keeps a partition old
 }
@@ -120,7 +123,7 @@ func (st *standing) refilled() bool {
 func (st *standing) upgrade(l layout) {
 	for p, copied := range st.Copied {
 		for _, m := range l.Maps() {
-			if copied == placement.ID(m.Version) {
+			if copied == placement.IDFromWord(uint64(m.Version)) {
 				st.Copied[p] = m.ID
 			}
 		}
@@ -148,7 +151,7 @@ func (st *standing) makeOld(parts []record.Partition) {
 }
 
 func (st *standing) forget(p record.Partition) {
-	st.Copied[p], st.heard[p], st.undeclared[p], st.dirty = 0, nil, nil, true
+	st.Copied[p], st.heard[p], st.undeclared[p], st.dirty = "", nil, nil, true
 	st.losses[p]++
 	for _, points := range st.Imports {
 		points[p] = point{}
@@ -196,10 +199,21 @@ func (s *Store) Informed() bool {
 
 // ready reports whether this store may write and answer for a partition.
 func (s *Store) ready(l layout, p record.Partition) bool {
-	st := &s.standing
+	return s.standing.state(l, p) == condition.Ready && l.Holds(s.name, p)
+}
+
+func (st *standing) state(l layout, p record.Partition) condition.State {
 	st.mu.Lock()
 	defer st.mu.Unlock()
-	return st.caughtUp && st.whole(l, p) && l.Holds(s.name, p)
+	switch {
+	case st.Old[p]:
+		return condition.Recovering
+	case !st.caughtUp:
+		return condition.Starting
+	case !hasCopied(st.Copied[p], l.Now):
+		return condition.Copying
+	}
+	return condition.Ready
 }
 
 // wasReady reports whether this store may give stale answers for a partition. A move that
@@ -217,7 +231,7 @@ func (st *standing) whole(l layout, p record.Partition) bool {
 	return !st.Old[p] && hasCopied(st.Copied[p], l.Now)
 }
 
-func hasCopied(copied placement.ID, m *placement.Map) bool { return m.Version <= 1 || copied >= m.ID }
+func hasCopied(copied placement.ID, m *placement.Map) bool { return m.First() || copied >= m.ID }
 
 func errNotReady(name string) error {
 	return fmt.Errorf("%w: %s is still catching up", rpc.ErrUnavailable, name)
@@ -225,7 +239,7 @@ func errNotReady(name string) error {
 
 // Ready reports whether this store answers for all of its partitions, and would not have to refill after a restart.
 func (s *Store) Ready() bool {
-	if s.layout().ID() == 0 || s.Moved() != nil || len(s.unready(s.layout())) > 0 {
+	if s.layout().ID() == "" || s.Moved() != nil || len(s.unready(s.layout())) > 0 {
 		return false
 	}
 	s.standing.mu.Lock()

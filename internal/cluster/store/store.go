@@ -102,7 +102,6 @@ type Store struct {
 	borrowers sync.Map      // origin -> *borrower
 	rations   sync.Map      // partner -> *ration
 
-	handed [record.Partitions]atomic.Uint64 // the ID of the map under which each stray was handed over
 	// withheld says what this machine has kept back from a hand-over, if anything.
 	withheld atomic.Pointer[string]
 

@@ -29,12 +29,20 @@ const handOverPatience = 5 * time.Minute
 // strays returns the partitions that a settled map has taken from this store, and of which it still has a copy.
 func (s *Store) strays(l layout) []record.Partition {
 	return partitionsWhere(func(p record.Partition) bool {
-		return l.ID() > 0 && !l.Holds(s.name, p) && len(s.ledger.Frontier(p)) > 0
+		return l.ID() != "" && !l.Holds(s.name, p) && len(s.ledger.Frontier(p)) > 0
 	})
 }
 
 func (s *Store) hasHanded(l layout, p record.Partition) bool {
-	return s.handed[p].Load() == uint64(l.ID())
+	s.standing.mu.Lock()
+	defer s.standing.mu.Unlock()
+	return s.standing.handed[p] == l.ID()
+}
+
+func (st *standing) handedOver(p record.Partition, under placement.ID) {
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	st.handed[p] = under
 }
 
 // runHandOver makes sure that no stray is the only copy of anything. A map can settle
@@ -55,7 +63,7 @@ func (s *Store) runHandOver() {
 				continue
 			}
 			if err := s.handOver(l, p); err == nil {
-				s.handed[p].Store(uint64(l.ID()))
+				s.standing.handedOver(p, l.ID())
 				progressed = time.Now()
 			} else if why == nil || !errors.Is(err, errSuspect) {
 				why = fmt.Errorf("partition %d: %w", p, err)
@@ -88,7 +96,7 @@ func (s *Store) runHandOver() {
 // drained reports whether this store has left the map for good, and is not still to enter it.
 func (s *Store) drained(l layout) bool {
 	_, named := l.Now.Store(s.name)
-	return !named && l.ID() > 0 && l.Settled() && l.ID() == s.Board.State().LatestMap().ID
+	return !named && l.ID() != "" && l.Settled() && l.ID() == s.Board.State().LatestMap().ID
 }
 
 // handOver returns once a majority of a partition's replicas have all that this store has of it.
@@ -168,7 +176,8 @@ func (r holdsReply) counted() receipt {
 func (s *Store) dropStrays() {
 	l := s.layout()
 	strays := slices.DeleteFunc(s.strays(l), func(p record.Partition) bool { return !s.hasHanded(l, p) })
-	if len(strays) == 0 {
+	// Stores may move replicas, but only the root can have one deleted.
+	if len(strays) == 0 || l.Now.Repaired() {
 		return
 	}
 	for _, c := range s.dueComparisons() {
@@ -184,7 +193,7 @@ func (s *Store) drop(l layout, strays []record.Partition) {
 	s.saveNotes()
 	for _, p := range strays {
 		s.ledger.Drop(p)
-		s.handed[p].Store(0)
+		s.standing.handedOver(p, "")
 	}
 	s.standing.endDrop(strays)
 }
@@ -228,7 +237,10 @@ func (s *Store) runAbsolution() {
 		st.mu.Lock()
 		others := partitionsWhere(func(p record.Partition) bool { return st.Old[p] && !l.Holds(s.name, p) })
 		st.mu.Unlock()
-		others = slices.DeleteFunc(others, func(p record.Partition) bool { return len(s.ledger.Frontier(p)) > 0 }) // see dropStrays
+		others = slices.DeleteFunc(others, func(p record.Partition) bool {
+			kept := l.Now.Repaired() && s.hasHanded(l, p)
+			return len(s.ledger.Frontier(p)) > 0 && !kept // see dropStrays
+		})
 		if len(others) == 0 || len(s.unready(l)) > 0 || s.GatherDocuments(s.ctx) != nil || s.layout().ID() != l.ID() {
 			continue
 		}

@@ -61,6 +61,8 @@ type Terms struct {
 	Partners map[string]Admission
 	// Stores gives the host:port of each home store.
 	Stores map[string]string
+	// StandIns lists, for a store that a partner may call, those that can answer in its name. The first live one does.
+	StandIns map[string][]string
 	// Address is the one at which they call this gateway. After a move it may lead to another process.
 	Address string
 	// Site is the number of home's.
@@ -121,7 +123,7 @@ func (g *Gateway) SetTerms(t Terms) {
 		}
 	}
 	g.terms = t
-	g.stores.expect(t.Stores, t.Address)
+	g.stores.expect(t.Stores, t.StandIns, t.Address)
 	g.changed.Raise()
 }
 

@@ -17,6 +17,7 @@ import (
 type presence struct {
 	mu        sync.Mutex
 	addresses map[string]string
+	standIns  map[string][]string // see Terms
 	visits    map[string]*visit
 	turn      int
 	closed    bool
@@ -36,7 +37,7 @@ type visit struct {
 }
 
 // expect sets the stores, and the address that they call. One that is new is presumed alive until it has had time to call.
-func (p *presence) expect(addresses map[string]string, own string) {
+func (p *presence) expect(addresses map[string]string, standIns map[string][]string, own string) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.own != "" && p.own != own {
@@ -47,7 +48,7 @@ func (p *presence) expect(addresses map[string]string, own string) {
 			p.extend(name)
 		}
 	}
-	p.addresses, p.own = addresses, own
+	p.addresses, p.standIns, p.own = addresses, standIns, own
 }
 
 func (p *presence) heard(store string) {
@@ -108,18 +109,24 @@ func errSilent(store string) error {
 	return fmt.Errorf("%w: store %.64q does not answer its gateway", rpc.ErrUnavailable, store)
 }
 
-// find returns a live store's address, and a context that ends when it falls silent.
+// find returns the address of a live store or of its stand-in, and a context that ends when it falls silent.
 func (p *presence) find(store string) (string, context.Context, error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if store == route.AnyStore {
 		store = p.choose()
+	} else if i := slices.IndexFunc(p.standIns[store], p.live); i >= 0 {
+		store = p.standIns[store][i]
 	}
-	v := p.visits[store]
-	if p.addresses[store] == "" || v == nil || v.ctx.Err() != nil {
+	if !p.live(store) {
 		return "", nil, errSilent(store)
 	}
-	return p.addresses[store], v.ctx, nil
+	return p.addresses[store], p.visits[store].ctx, nil
+}
+
+func (p *presence) live(store string) bool {
+	v := p.visits[store]
+	return p.addresses[store] != "" && v != nil && v.ctx.Err() == nil
 }
 
 // choose takes the live stores in turn, and a presumed one only for want of any.

@@ -24,7 +24,7 @@ type Node struct {
 
 // A Map is one version of a network's layout. It is never changed once made.
 type Map struct {
-	Version          int // 1 for the first, and one more for each change
+	Version          int // 1 for the first, and one more for each that the root signs
 	ID               ID  // see Identify
 	Stores, Gateways []Node
 	// Waits means that the map takes effect only once a store has found that its stores can serve it.
@@ -35,6 +35,8 @@ type Map struct {
 	Weights []int
 	// Partitions names each partition's stores, the preferred writer first.
 	Partitions [record.Partitions][]string
+
+	root *Map // see Root; nil unless this is a Repair's map
 }
 
 // Replicas returns the stores that hold a partition, the preferred writer first.
@@ -46,6 +48,27 @@ func (m *Map) Holds(store string, p record.Partition) bool {
 	return slices.Contains(m.Partitions[p], store)
 }
 
+// Held returns the partitions of which a store is a replica.
+func (m *Map) Held(store string) (held []record.Partition) {
+	for p, stores := range m.Partitions {
+		if slices.Contains(stores, store) {
+			held = append(held, record.Partition(p))
+		}
+	}
+	return held
+}
+
+// Weight returns how busy a partition is.
+func (m *Map) Weight(p record.Partition) int {
+	if m.Weights == nil {
+		return 1
+	}
+	return m.Weights[p]
+}
+
+// Majority returns how many of a partition's replicas are a majority.
+func (m *Map) Majority(p record.Partition) int { return len(m.Partitions[p])/2 + 1 }
+
 // WithoutMajority counts the partitions that have no majority while some stores are down.
 func (m *Map) WithoutMajority(down []string) (n int) {
 	for _, stores := range m.Partitions {
@@ -54,6 +77,16 @@ func (m *Map) WithoutMajority(down []string) (n int) {
 		}
 	}
 	return n
+}
+
+// Unused returns the stores that hold no partition.
+func (m *Map) Unused() (names []string) {
+	for _, store := range m.Stores {
+		if len(m.Held(store.Name)) == 0 {
+			names = append(names, store.Name)
+		}
+	}
+	return names
 }
 
 // Store finds a store by name.

@@ -13,8 +13,8 @@ import (
 // Plan places the partitions on want's stores, by its Copies and Weights, and
 // returns the map that follows previous (nil for a network's first). A replica
 // stays where it was unless its store is gone, its zone holds too many, or
-// moving it evens the load.
-func Plan(previous *Map, want Map) (*Map, error) {
+// moving it evens the load. A store that is down gets no new replica that another can take.
+func Plan(previous *Map, want Map, down ...string) (*Map, error) {
 	byName := func(a, b Node) int { return strings.Compare(a.Name, b.Name) }
 	m := &Map{
 		Version: 1, Copies: want.Copies, Weights: slices.Clone(want.Weights),
@@ -29,6 +29,9 @@ func Plan(previous *Map, want Map) (*Map, error) {
 		return nil, err
 	}
 	pl := newPlanner(m, previous)
+	for _, store := range m.Stores {
+		pl.down = append(pl.down, slices.Contains(down, store.Name))
+	}
 	pl.fill()
 	for pl.evenReplicas() {
 	}
@@ -50,6 +53,7 @@ type planner struct {
 	perZone int           // the most replicas of one partition in one zone
 	zone    []int         // of each store
 	load    []int         // of each store: the weight of its replicas
+	down    []bool        // of each store
 	shared  []map[int]int // for each two stores, the partitions that both hold
 	order   []int         // the partitions, heaviest first
 
@@ -91,12 +95,7 @@ func newPlanner(m, previous *Map) *planner {
 	return pl
 }
 
-func (pl *planner) weight(p int) int {
-	if pl.m.Weights == nil {
-		return 1
-	}
-	return pl.m.Weights[p]
-}
+func (pl *planner) weight(p int) int { return pl.m.Weight(record.Partition(p)) }
 
 // fits reports whether store s may take partition p once store leaving has given it up.
 func (pl *planner) fits(p, s, leaving int) bool {
@@ -147,6 +146,13 @@ func (pl *planner) affinity(p, s int) uint64 {
 	return xxh3.HashStringSeed(pl.m.Stores[s].Name, uint64(p))
 }
 
+func (pl *planner) outage(s int) int {
+	if pl.down[s] {
+		return 1
+	}
+	return 0
+}
+
 func (pl *planner) fill() {
 	for _, p := range pl.order {
 		for len(pl.holders[p]) < pl.copies {
@@ -154,6 +160,7 @@ func (pl *planner) fill() {
 			for s := range pl.load {
 				if pl.fits(p, s, -1) && (best < 0 || cmp.Or(
 					pl.inZone(p, s, -1)-pl.inZone(p, best, -1),
+					pl.outage(s)-pl.outage(best),
 					pl.load[s]-pl.load[best],
 					pl.company(p, best, -1)-pl.company(p, s, -1),
 					cmp.Compare(pl.affinity(p, s), pl.affinity(p, best))) < 0) {
@@ -176,6 +183,8 @@ func (pl *planner) evenReplicas() bool {
 				gap := pl.load[from] - pl.load[to]
 				if gap < 2 {
 					break
+				} else if pl.down[to] {
+					continue
 				}
 				if p := pl.bestMove(from, to, gap, freeOnly); p >= 0 {
 					pl.remove(p, from)

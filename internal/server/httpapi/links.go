@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"time"
 
+	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/timeline"
@@ -27,6 +28,13 @@ func (s *Server) routeLinks() {
 // Links returns this store's Links.
 func (s *Server) Links() answer.Links {
 	stats, order := s.Store.Stats(), s.Keeper.Order()
+	if stats.Partitions == 0 {
+		ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+		defer cancel()
+		if imports, err := store.FormerImports(ctx, s.Store); err == nil {
+			stats.Imports = imports
+		}
+	}
 	label := func(era record.Era, ms int64) *time.Time { return new(era.Label(time.Duration(ms) * time.Millisecond)) }
 	out := answer.Links{Store: s.Identity.Node, Partners: map[string]answer.Partner{}}
 	now, timed := s.Keeper.Floor()

@@ -120,6 +120,9 @@ func termsOf(s *metadata.State) gateway.Terms {
 		Partners:     map[string]gateway.Admission{},
 		Stores:       addresses(s, func(m *placement.Map) []placement.Node { return m.Stores }),
 	}
+	if m := s.Map(s.Home()); m != nil && m.Repaired() {
+		terms.StandIns = m.StandIns()
+	}
 	if t := s.Treaty(); t != nil {
 		terms.TreatyVersion = t.Version
 	}

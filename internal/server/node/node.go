@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -46,6 +47,8 @@ type Config struct {
 	Console console.Config
 	DataDir string            // where Disk is, if on a file system
 	Outside http.RoundTripper // to the receivers of webhooks; nil sends none
+	// RepairAfter is how long another store may be dead before its partitions are given to others; 0 is the default.
+	RepairAfter time.Duration
 	// These let tests bring about at a small size what a storm does.
 	Summaries     summarysync.Limits
 	PictureLimits picture.Limits

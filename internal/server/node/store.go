@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -10,6 +11,7 @@ import (
 	"example.org/entente/internal/cluster/gossip"
 	"example.org/entente/internal/cluster/metadata"
 	"example.org/entente/internal/cluster/route"
+	"example.org/entente/internal/cluster/selfrepair"
 	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/cluster/timekeeper"
 	"example.org/entente/internal/model/placement"
@@ -66,6 +68,10 @@ func (n *Node) openStore(c Config) (err error) {
 	}
 	n.Board.GatherWith(n.Store.GatherDocuments)
 	n.Board.HasLeftIf(n.Store.AtFormerAddress)
+	monitor := store.NewMonitor(n.Store)
+	repairer := &selfrepair.Repairer{
+		Identity: c.Identity, Board: n.Board, Monitor: monitor, Alarms: n.Alarms, Log: c.Log, After: cmp.Or(c.RepairAfter, selfrepair.DefaultAfter),
+	}
 	reader := query.New(n.Store)
 	n.Store.Spellings = reader.Speller
 	hooks := webhook.New(n.Store, reader, c.Outside)
@@ -86,6 +92,7 @@ func (n *Node) openStore(c Config) (err error) {
 	n.Board.Register(home, partner)
 	n.Keeper.Register(home, partner)
 	n.Store.Register(home, partner)
+	monitor.Register(home)
 	reader.Register(home)
 	n.API.Register(home)
 	hooks.Register(home)
@@ -96,6 +103,7 @@ func (n *Node) openStore(c Config) (err error) {
 	})
 	n.noteMaps(c)
 	n.run(routes.Run, n.Board.Run, n.Keeper.Run, n.API.Run, hooks.Run)
+	n.run(monitor.Run, repairer.Run)
 	n.tasks = append(n.tasks, n.Store.Run)
 	return nil
 }

@@ -101,8 +101,8 @@ func (w *world) imported() error {
 			if running == nil {
 				return fmt.Errorf("%s is not running", m.name)
 			}
-			for origin, point := range running.Store.Stats().Imports {
-				if !w.history.savedAllBefore(origin, point) {
+			for origin, point := range running.API.Links().Partners {
+				if !w.history.savedAllBefore(origin, point.Import) {
 					return fmt.Errorf("the import point of %s at %s is still %v", origin, m.name, point.AsOf)
 				}
 			}

@@ -79,7 +79,7 @@ type history struct {
 // A tally says how much a run put to the test.
 type tally struct {
 	Saved, Reads, Refusals, Faults, ImportPoints, OrderedPairs int
-	Summarised, SummariesCompared, FilesSpoiled                int
+	Summarised, SummariesCompared, FilesSpoiled, Repairs       int
 }
 
 func newHistory(w *world) *history {

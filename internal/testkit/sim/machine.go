@@ -60,7 +60,7 @@ func (m *machine) start() {
 		Identity: m.identity, Documents: m.documents, Transport: h, Log: slog.New(whileAlive{alarmWatch{m.w.log.Handler(), m}, ctx}).With("node", m.name),
 		Clock: lifeClock{m.clock, m.clock.Mono()}, Disk: m.disk.Mount(),
 		Dial: h.Dial, Targets: m.targets, Pool: m.w.pool,
-		PictureLimits: m.w.runs, Summaries: m.w.summaries,
+		PictureLimits: m.w.runs, Summaries: m.w.summaries, RepairAfter: m.w.repairAfter,
 	}
 	if m.identity.Role == trust.RoleGateway {
 		c.Listener = h.Listen()

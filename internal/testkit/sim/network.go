@@ -78,7 +78,11 @@ func (w *world) found(name string, stores, copies, gateways int) *network {
 func (n *network) nextStore() admin.Spec {
 	n.made++
 	name := fmt.Sprintf("%s-store-%d", n.name, n.made)
-	return admin.Spec{Name: name, Role: trust.RoleStore, Address: name + ":" + homePort, URL: "https://" + name + ":" + apiPort}
+	spec := admin.Spec{Name: name, Role: trust.RoleStore, Address: name + ":" + homePort, URL: "https://" + name + ":" + apiPort}
+	if n.w.zones > 0 {
+		spec.Zone = fmt.Sprint("zone-", n.made%n.w.zones)
+	}
+	return spec
 }
 
 // install makes the machine of a node that the operator has added. It is down until started.

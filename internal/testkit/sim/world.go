@@ -45,6 +45,9 @@ type world struct {
 	networks []*network
 	links    []link
 
+	zones       int           // over which each network's stores are dealt; 0 gives each store its own
+	repairAfter time.Duration // 0 is the product's
+
 	// Stores' thresholds, which a story sets before it builds.
 	runs      picture.Limits
 	summaries summarysync.Limits

@@ -88,6 +88,7 @@ type Change struct {
 	Drain   []string // stores and gateways to take out of the map
 	Copies  int      // 0 leaves it as it is
 	Weights []int    // one for each partition; nil leaves them as they are
+	Down    []string // stores that stay in the map, and are spared new replicas
 }
 
 // Change makes the new nodes and signs the next map. A drained store must keep
@@ -129,7 +130,7 @@ func (n *Network) Change(c Change) error {
 			want.Gateways = append(want.Gateways, spec.placed())
 		}
 	}
-	next, err := placement.Plan(previous, want)
+	next, err := placement.Plan(previous, want, c.Down...)
 	if err != nil {
 		return err
 	}

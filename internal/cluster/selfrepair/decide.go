@@ -1,0 +1,113 @@
+package selfrepair
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"example.org/entente/internal/cluster/condition"
+	"example.org/entente/internal/model/placement"
+	"example.org/entente/internal/model/record"
+)
+
+// An Obstacle is why no repair may begin now.
+type Obstacle int
+
+// The obstacles, in the order in which they are looked for.
+const (
+	None Obstacle = iota
+	// NoMajority means that some partition has no majority of replicas that answer and are ready. So it is on the
+	// minority's side of a cut. No map can settle then, and one that had begun would hold up the operator's.
+	NoMajority
+	// Moving means that partitions are moving already, or that the stores have yet to agree on a map.
+	Moving
+	// Merging means that a merge is under way, which a change of map would interrupt.
+	Merging
+)
+
+// A Decision is what follows from one poll.
+type Decision struct {
+	// Overdue lists the stores that hold partitions, and have been dead for the stated time.
+	Overdue  []string
+	Obstacle Obstacle
+	// Repair is nil if there is an Obstacle, or nothing can be moved.
+	Repair *placement.Repair
+	// Unplaced counts the overdue stores' replicas that no store can take, for want of a free zone or of room.
+	Unplaced int
+}
+
+// Decide says what to do about the stores that have been dead for a time. maps are those in use, and the last is in force. It is pure.
+func Decide(maps []*placement.Map, reports condition.Reports, after time.Duration) (d Decision) {
+	m := maps[len(maps)-1]
+	var longest time.Duration
+	for store, silence := range reports.Dead(m) {
+		if longest = max(longest, silence); silence >= after {
+			d.Overdue = append(d.Overdue, store)
+		}
+	}
+	slices.Sort(d.Overdue)
+	moving, merging, last := len(maps) > 1, false, m.ID.Repair()
+	for _, r := range reports {
+		moving, merging, last = moving || r.Map != m.ID, merging || r.Merging, max(last, r.LastRepair)
+	}
+	switch {
+	case !everyMajority(m, reports):
+		d.Obstacle = NoMajority
+	case moving:
+		d.Obstacle = Moving
+	case merging && longest < 2*after: // a merge over a thin link can last for hours
+		d.Obstacle = Merging
+	case len(d.Overdue) > 0:
+		var moves []placement.Move
+		if moves, d.Unplaced = Plan(m, d.Overdue, roomOf(m, reports)); len(moves) > 0 {
+			d.Repair = &placement.Repair{Parent: m.ID, Number: last + 1, Moves: moves}
+		}
+	}
+	return d
+}
+
+func everyMajority(m *placement.Map, reports condition.Reports) bool {
+	for i, replicas := range m.Partitions {
+		p, serving := record.Partition(i), 0
+		for _, store := range replicas {
+			if reports.Serves(store, p) {
+				serving++
+			}
+		}
+		if serving < m.Majority(p) {
+			return false
+		}
+	}
+	return true
+}
+
+// roomOf returns how many more replicas each store can take, at their mean size, with a tenth of its disk to spare.
+// A store that is in trouble, or that some other cannot reach, takes none.
+func roomOf(m *placement.Map, reports condition.Reports) map[string]int {
+	var held, replicas int64
+	for _, stores := range m.Partitions {
+		for _, store := range stores {
+			if reports[store] != nil {
+				replicas++
+			}
+		}
+	}
+	unreached := map[string]bool{}
+	for _, r := range reports {
+		held += r.HeldBytes
+		for store := range r.Silent {
+			unreached[store] = true
+		}
+	}
+	room := map[string]int{}
+	for store, r := range reports {
+		switch {
+		case !r.Sound || r.Failing || len(r.Unready) > 0 || unreached[store]:
+		case r.DiskBytes == 0:
+			room[store] = math.MaxInt
+		default:
+			room[store] = int(min(max(r.FreeBytes-r.DiskBytes/10, 0)/(held/max(replicas, 1)+1), record.Partitions))
+		}
+	}
+	return room
+}

@@ -1,0 +1,49 @@
+package store
+
+import (
+	"context"
+
+	"example.org/entente/internal/cluster/condition"
+	"example.org/entente/internal/model/record"
+)
+
+// NewMonitor returns the monitor through which a store tells the others how it is.
+func NewMonitor(s *Store) *condition.Monitor {
+	return &condition.Monitor{
+		Transport: s.Transport,
+		Local:     func() condition.Report { return conditionOf(s) },
+		Down:      func() []string { return s.peersDown(s.layout()) },
+	}
+}
+
+func conditionOf(s *Store) condition.Report {
+	l, stats, moved := s.layout(), s.Stats(), s.Moved() != nil
+	r := condition.Report{
+		Map: l.ID(), LastRepair: s.Board.State().LastRepair(), Unready: map[record.Partition]condition.State{},
+		Sound: !moved && !s.doubted(), Failing: stats.DiskFailing, Merging: s.Merging(),
+		HeldBytes: stats.DiskBytes, Backlogs: map[string]condition.Backlog{}, Alarms: stats.Alarms,
+	}
+	r.FreeBytes, r.DiskBytes = s.Disk.Space()
+	for _, p := range partitionsWhere(func(p record.Partition) bool { return l.Holds(s.name, p) }) {
+		if moved {
+			r.Unready[p] = condition.Moved
+		} else if state := s.standing.state(l, p); state != condition.Ready {
+			r.Unready[p] = state
+		}
+	}
+	for partner, report := range s.importReports() {
+		r.Backlogs[partner] = condition.Backlog{Records: stats.Backlog[partner], Urgent: stats.UrgentBacklog[partner], Linked: report.Fitness != unlinked, Stall: report.Stall}
+	}
+	return r
+}
+
+// FormerImports stands in for Stats.Imports at a store that holds no partition, and so has no import point of its own.
+// It asks for those of the partitions that the root's map gave it, or else of the first.
+func FormerImports(ctx context.Context, s *Store) (map[string]Import, error) {
+	parts := s.layout().Now.Root().Held(s.name)
+	if len(parts) == 0 {
+		parts = []record.Partition{0}
+	}
+	_, freshness, err := readyQuery.Ask(ctx, s, parts, true, struct{}{})
+	return freshness.Imports, err
+}
