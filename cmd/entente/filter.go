@@ -27,6 +27,7 @@ type filterFlags struct {
 	Attribute []string `help:"Only these attributes." sep:"none"`
 	Value     []string `help:"Only these values, such as closed,flooded." sep:"none"`
 	Status    []string `help:"Only these: settled, contested, hearsay, unknown." sep:"none"`
+	Overdue   bool     `help:"Only facts that are past their due time."`
 	Authority []string `help:"Only facts with an input from these authorities." sep:"none"`
 	Hazard    bool     `help:"Only facts that show a hazard."`
 	BBox      string   `help:"Only things that touch this box, in degrees, and the hazards and limits of those with no place." name:"bbox" placeholder:"WEST,SOUTH,EAST,NORTH"`
@@ -35,7 +36,7 @@ type filterFlags struct {
 func (f *filterFlags) filter() []client.ReadOption {
 	return append(f.scope(), params(map[string][]string{
 		"thing": f.Thing, "text": {f.Search}, "attribute": f.Attribute, "value": f.Value, "status": f.Status, "authority": f.Authority,
-		"hazard": {marked(f.Hazard, "true")}, "bbox": {f.BBox},
+		"hazard": {marked(f.Hazard, "true")}, "bbox": {f.BBox}, "overdue": {marked(f.Overdue, "true")},
 	})...)
 }
 

@@ -67,7 +67,7 @@ func TestNetworksThatWereGivenTwoHistoriesBelieveOnlyTheirHazards(t *testing.T) 
 				} else {
 					b.plant(b.stores[0], forker.seal(1, 0, open, depth))
 				}
-				if !b.fact(thing).Clear {
+				if f := b.fact(thing); f.Status != "settled" || f.Value.Text != "open" || f.Rank > 0 { // with no link to the forker, its age is unknown
 					w.Fatal("the false history gives no all-clear")
 				}
 				w.cut(a, b, memnet.Whole)

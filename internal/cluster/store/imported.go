@@ -97,6 +97,7 @@ func (s *Store) beginRead(ctx context.Context, l layout, parts []record.Partitio
 	if err := s.Current(ctx); err != nil {
 		return nil, err
 	}
+	s.Keeper.AwaitEstimate(ctx)
 	gaps := &importGaps{before: s.importsOf(parts), offers: map[*peer][]frontier.Span{}}
 	if err := s.catchUp(ctx, l, parts, gaps); err != nil {
 		return nil, err

@@ -10,6 +10,7 @@ import (
 	"example.org/entente/internal/base/threshold"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/timeline"
 	"example.org/entente/internal/platform/alarm"
 	"example.org/entente/internal/storage/logstore"
 	"example.org/entente/internal/storage/picture"
@@ -23,6 +24,7 @@ func (s *Store) openPicture() {
 	}
 	s.picture = picture.Open(picture.Config{
 		Disk: s.Disk, Logs: pictureLogs{s}, Spoiled: s.noteSpoiled, Limits: s.PictureLimits.Scaled(s.Budget.Scale),
+		Now: func() timeline.Instant { now, _ := s.Keeper.Estimate(); return now },
 	}, s.Board.State().Policy(s.Keeper.Order()))
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"example.org/entente/internal/model/geometry"
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/timeline"
 )
 
 // An Import is the last import point of another network.
@@ -71,7 +72,10 @@ type Summary struct {
 	Status      string         `json:"status" doc:"settled, contested, hearsay or unknown."`
 	Value       record.Value   `json:"value" doc:"For a contested fact, its most cautious value. Null when there is none."`
 	Hazard      bool           `json:"hazard,omitempty" doc:"The treaty counts the value as a danger."`
-	Clear       bool           `json:"clear,omitempty" doc:"The fact is settled on its all-clear value, such as open, and is in no queue."`
+	Clear       bool           `json:"clear,omitempty" doc:"The fact is settled on its all-clear value, such as open, is in no queue, and is not overdue."`
+	Due         *time.Time     `json:"due,omitempty" doc:"When the value needs a new report, or was said to end, on the timeline of the network that reported it. Absent if it never does."`
+	Overdue     bool           `json:"overdue,omitempty" doc:"That time has passed, or no clock can tell that it has not. The value stands, but is not clear."`
+	WasClear    bool           `json:"-" cbor:"was_clear,omitempty"` // see ClearButForAge
 	Rule        string         `json:"rule" doc:"The rule that decided."`
 	Rank        int            `json:"rank,omitempty" doc:"How urgently an escalated fact needs a decision. Higher is more urgent."`
 	Reasons     []string       `json:"reasons,omitempty" doc:"Why the fact is in the queue: contested, pending-ruling, unmapped, unreadable, unheard, repeated-hazard, unlisted-issuer, revoked, overdrawn, unknown-age, earlier-treaty, incomplete-summary, unsure-hazard, borrowed-weight, withheld or twin."`
@@ -103,6 +107,8 @@ type Verdict struct {
 	NextOffset   int     `json:"next_offset,omitempty" doc:"The offset of the next page of inputs. Absent on the last."`
 
 	Withheld *Withheld `json:"withheld,omitempty" doc:"Present while the fact is queued as withheld."`
+
+	DueAt timeline.Instant `json:"-"` // Due, until the picture has compared it with the time of the read
 }
 
 // Withheld says what other networks make of a fact, for lack of its home-only reports.
@@ -143,6 +149,7 @@ type Provenance struct {
 	Earliest   *time.Time      `json:"earliest" doc:"On the origin network's timeline. Null when unbounded."`
 	Latest     *time.Time      `json:"latest" doc:"On the origin network's timeline. Null when unbounded."`
 	Era        string          `json:"era" doc:"The era of earliest and latest. Compare times only within one era of one network."`
+	Until      *time.Time      `json:"until,omitempty" doc:"The end that the report states for its value."`
 	Confidence uint8           `json:"confidence,omitempty"`
 	Doubt      bool            `json:"doubt,omitempty" doc:"Its sender could not tell whether this is the newest word, so it has no weight."`
 	Withdrawn  bool            `json:"withdrawn,omitempty"`

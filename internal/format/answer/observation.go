@@ -64,7 +64,8 @@ func ProvenanceOf(r *record.Record, id record.ID) Provenance {
 		p.ObservedAt = &at
 	}
 	if e := r.Extra; e != nil {
-		p.Repeats, p.Cites, p.Bulletin = rawJSON(e.Repeats), rawJSON(e.Cites), e.Bulletin
+		until, cites := record.CutUntil(e.Cites)
+		p.Repeats, p.Cites, p.Until, p.Bulletin = rawJSON(e.Repeats), rawJSON(cites), until.Time(), e.Bulletin
 		if weighed, ok := record.Weighed(e.Ruling); ok {
 			lasts, _ := record.Lasts(e.Ruling)
 			p.Ruling = &Ruling{Weighed: weighed, Lasts: int64(lasts / time.Second), Treaty: record.MadeUnder(e.Ruling)}

@@ -44,6 +44,7 @@ type Cell struct {
 	Position Point `json:"position" doc:"The mean position of the cell's things."`
 	Counts
 	Hazards int64 `json:"hazards" doc:"How many of them show a hazard, whatever its status."`
+	Overdue int64 `json:"overdue" doc:"How many of them show a fact that is overdue, and is no hazard."`
 }
 
 // A Tile is what one square of the map shows: single things if it has few

@@ -49,6 +49,7 @@ type Observation struct {
 	ObservedAt time.Time       `json:"observed_at,omitzero" doc:"The device's clock when it made the observation."`
 	Dated      bool            `json:"dated,omitzero" doc:"observed_at is a date from some other clock than the sender's. It can only make the report older than it would be without one."`
 	Age        float64         `json:"age_seconds,omitzero" minimum:"0" doc:"The thing was seen this long before the observation was made, to within a tenth: as for a radio message that is typed in late."`
+	Until      time.Time       `json:"until,omitzero" doc:"When the value is expected to end, by the network's clock. The fact is overdue from then, and no longer clear. A hazard stands all the same."`
 	Witness    string          `json:"witness,omitzero" doc:"Who or what, behind this source, saw it: such as one sensor. One witness's report never replaces another's."`
 	Confidence int             `json:"confidence,omitzero" minimum:"1" maximum:"100" doc:"In percent. A number with a decimal point, up to 1.0, is read as a fraction."`
 	Doubt      bool            `json:"doubt,omitzero" doc:"The sender cannot tell whether this is the newest word. It has no weight and ends nothing, and queues the fact if that shows otherwise."`

@@ -141,7 +141,7 @@ func (o *Observation) value() (record.Value, error) {
 var errValue = bad("value", `must be a string, number or boolean (to take a claim back, send "withdrawn": true)`)
 
 func (o *Observation) hasExtra() bool {
-	return o.Note != "" || len(o.Location) > 0 || len(o.Cites) > 0 || o.Bulletin != "" || o.Repeats != nil || o.Ruling != nil
+	return o.Note != "" || len(o.Location) > 0 || len(o.Cites) > 0 || o.Bulletin != "" || o.Repeats != nil || o.Ruling != nil || !o.Until.IsZero()
 }
 
 func (o *Observation) extra() (_ *record.Extra, err error) {
@@ -165,6 +165,11 @@ func (o *Observation) extra() (_ *record.Extra, err error) {
 		e.Cites = string(o.Cites)
 	} else if e.Cites, err = compactJSON("cites", o.Cites, MaxText, checkCites); err != nil {
 		return nil, err
+	}
+	if until, fits := record.UntilOf(o.Until); fits {
+		e.Cites = until.AddTo(e.Cites)
+	} else if !o.Until.IsZero() {
+		return nil, bad("until", "must be in the years 1970 to 2105; leave it out if there is no end")
 	}
 	if o.Repeats != nil {
 		if err = o.Repeats.check("repeats"); err != nil {

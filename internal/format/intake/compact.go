@@ -38,6 +38,7 @@ const (
 	isShareable
 	isDoubt
 	hasOriginalsWitness
+	hasUntil
 	unknownFlag
 )
 
@@ -72,7 +73,7 @@ func (b *Batch) AppendCompact(dst []byte) []byte {
 			flag(len(o.Note)+len(o.Location)+len(o.Cites)+len(o.Bulletin) > 0, hasTexts) |
 			flag(o.Repeats != nil, hasRepeats) | flag(o.Ruling != nil, hasRuling) |
 			flag(o.Witness != "", hasWitness) | flag(o.Dated, isDated) | flag(o.Age != 0, hasAge) | flag(o.Shareable, isShareable) |
-			flag(o.Doubt, isDoubt) | flag(o.Repeats != nil && o.Repeats.Witness != "", hasOriginalsWitness)
+			flag(o.Doubt, isDoubt) | flag(o.Repeats != nil && o.Repeats.Witness != "", hasOriginalsWitness) | flag(!o.Until.IsZero(), hasUntil)
 		dst = binary.AppendVarint(binary.AppendUvarint(dst, flags), int64(o.Seq-seq))
 		seq = o.Seq
 		dst = append(appendText(appendText(dst, o.Thing), o.Attribute), byte(o.Value.Kind))
@@ -113,6 +114,9 @@ func (o *Observation) appendRare(dst []byte, flags uint64) []byte {
 	}
 	if flags&hasOriginalsWitness != 0 {
 		dst = appendText(dst, o.Repeats.Witness)
+	}
+	if flags&hasUntil != 0 {
+		dst = binary.AppendVarint(dst, Reading(o.Until))
 	}
 	return dst
 }
@@ -190,6 +194,9 @@ func (c *cursor) observation(o *Observation) {
 	}
 	if flags&hasOriginalsWitness != 0 && o.Repeats != nil {
 		o.Repeats.Witness = c.text()
+	}
+	if flags&hasUntil != 0 {
+		o.Until = Instant(c.varint())
 	}
 }
 

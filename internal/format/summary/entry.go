@@ -26,6 +26,9 @@ const (
 	formBits = iota + 19
 )
 
+// hasUntil stands in the place of a lineage. The true one follows, and then the end that the entry states.
+const hasUntil form = 7 << 8
+
 func (f form) lineage() verdict.Lineage { return verdict.Lineage(f >> 8 & 7) }
 func (f form) kind() record.Kind        { return record.Kind(f >> 11) }
 
@@ -107,6 +110,7 @@ func (b *body) formOf(e *verdict.Entry, c *course) form {
 	f := form(e.Marks) | form(e.Lineage)<<8 | form(e.Value.Kind)<<11 | hasConfidence.where(e.Confidence != 0) | hasID.where(e.ID != record.ID{}) |
 		hasRef.where(e.Ref != "") | noEarliest.where(s.Earliest == record.NoEarliest) | noLatest.where(s.Latest == record.NoLatest)
 	f |= offGrain.where(f&noEarliest == 0 && int64(s.Earliest)%b.grain != 0 || f&noLatest == 0 && int64(s.Latest)%b.grain != 0 || e.Lineage == verdict.Bulletin)
+	f |= hasUntil.where(e.Until != 0)
 	from := c.at
 	if len(b.eras) == 0 || s.Era != b.eras[b.era].Era {
 		f, from = f|otherEra, at(b.eras, b.eraAt[s.Era]-1).newest
@@ -129,7 +133,11 @@ func (b *body) entry(e *verdict.Entry, rule *rule, c *course, v *lastValue, plac
 	} else {
 		f = b.unusual(f, c.recent)
 	}
-	e.Marks, e.Lineage, e.Value.Kind = verdict.Marks(f), f.lineage(), f.kind()
+	if e.Marks, e.Value.Kind = verdict.Marks(f), f.kind(); f&hasUntil != hasUntil {
+		e.Lineage = f.lineage()
+	} else if e.Lineage, e.Until = verdict.Lineage(b.raw(uint64(e.Lineage), 3)), record.Until(b.raw(uint64(e.Until), 32)); b.decoding && e.Until == 0 {
+		b.fail("an entry makes no sense")
+	}
 	isReport := e.Marks == verdict.IsEntry && e.Lineage == verdict.FirstHand && e.Value.Kind != record.Withdrawn
 	if c.recent = one(!isReport) << one(e.Lineage != verdict.Bulletin); isReport && f < hasConfidence {
 		rule.usual = f

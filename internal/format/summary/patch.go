@@ -49,6 +49,9 @@ func appendEntry(b []byte, e *verdict.Entry) []byte {
 	for _, n := range [...]int64{int64(e.Stamp.Era), int64(e.Stamp.Earliest), int64(e.Stamp.Latest), e.Value.Mant, int64(e.Value.Exp)} {
 		b = binary.AppendVarint(b, n)
 	}
+	if e.Until != 0 {
+		b = binary.BigEndian.AppendUint32(b, uint32(e.Until))
+	}
 	return append(b, byte(e.Value.Kind), e.Confidence, byte(e.Lineage), byte(e.Marks))
 }
 

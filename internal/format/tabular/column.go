@@ -108,6 +108,8 @@ var columns = []column{
 	{"omits", label, func(r *row) string { return r.omits }},
 	{TokenColumn, label, func(r *row) string { return r.token }},
 	{"reasons", label, func(r *row) string { return strings.Join(r.Reasons, " ") }},
+	{"due", label, func(r *row) string { return instant(r.Due, "") }},
+	{"overdue", boolean, func(r *row) string { return strconv.FormatBool(r.Overdue) }},
 }
 
 // jsonTypes are the kinds that are not strings in JSON. A cell of one is spelt as JSON spells it.

@@ -176,7 +176,7 @@ func (t *Treaty) readMandates(s tomlfile.Setting, words speller) {
 }
 
 var ruleKeys = []string{"window", "half_life", "margin", "cap", "dissent", "credible_class", "any_class_answers",
-	"hazards", "clear", "tolerance", "tolerance_percent", "cautious", "hazard_at"}
+	"hazards", "clear", "tolerance", "tolerance_percent", "cautious", "hazard_at", "fresh_for"}
 
 func (t *Treaty) readRules(top tomlfile.Setting, words speller) {
 	t.Default = t.readRule(top.Get("default").Table(ruleKeys...), nil, words)
@@ -232,6 +232,7 @@ func (t *Treaty) readRule(table tomlfile.Setting, base *Rule, words speller) Rul
 	r.Numeric = r.HazardAt != nil || states("tolerance") || states("tolerance_percent") || states("cautious")
 	r.Worded = !r.Numeric && states("clear") && len(r.Clear) > 0
 	r.readVocabulary(table, words)
+	r.readFreshness(table)
 	r.prepare()
 	for _, v := range r.Clear {
 		if slices.Contains(r.Hazards, v) {

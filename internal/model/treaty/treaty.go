@@ -86,9 +86,10 @@ type Rule struct {
 
 	Window   time.Duration // how much later a report must be to set another aside
 	HalfLife time.Duration
-	Margin   Hundredths // how many times its opposition the leader must weigh
-	Cap      Hundredths // one network's class weighs at most this many times its heaviest report
-	Dissent  Hundredths // lower classes contest at this many times the leader's weight, both uncapped
+	FreshFor time.Duration // as stated, or zero: see Freshness
+	Margin   Hundredths    // how many times its opposition the leader must weigh
+	Cap      Hundredths    // one network's class weighs at most this many times its heaviest report
+	Dissent  Hundredths    // lower classes contest at this many times the leader's weight, both uncapped
 
 	CredibleClass   int  // the treaty's, unless the attribute states its own
 	AnyClassAnswers bool // a credible report of any class can end a hazard's hold

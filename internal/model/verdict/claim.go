@@ -45,14 +45,15 @@ type Claim struct {
 	Reading    int64 // the device's own clock, or record.NoReading; it reaches no weight
 	Confidence uint8 // as in a record
 	Lineage    Lineage
-	Marks      Marks  // none unless it is an entry of a summary
+	Marks      Marks // none unless it is an entry of a summary
+	Until      record.Until
 	Ref        string // Extra.Repeats, Bulletin or Ruling, for those lineages; a doubt's Bulletin
 }
 
 // ClaimOf returns the claim that a record makes. It shares the record's strings.
 func ClaimOf(r *record.Record) Claim {
 	lineage, ref := LineageOf(r)
-	return Claim{r.Teller, r.Seq, r.Value, r.Stamp, r.ObservedAt, r.Confidence, lineage, 0, ref}
+	return Claim{r.Teller, r.Seq, r.Value, r.Stamp, r.ObservedAt, r.Confidence, lineage, 0, r.Extra.Until(), ref}
 }
 
 // LineageOf returns the Lineage and Ref of a record's claim.

@@ -43,6 +43,7 @@ type hearing struct {
 	disempowered []int32 // the rulings that only a change of treaty has ended
 
 	floors    []int64 // see row
+	deadlines []int64 // see due
 	bulletins []bulletin
 	ballots   []ballot
 	alike     bool // the ballots all have one value

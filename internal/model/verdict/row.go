@@ -69,7 +69,7 @@ func (e *Entry) Sound() bool {
 	case e.Lineage == FirstHand:
 		return m&^(wasReplaced|wasListed|didReadLater) == 0 || m&^(wasReplaced|wasListed) == didArriveLater
 	default:
-		return m == 0 || e.Lineage == Repeat && (m == isEcho || m == wasReplaced)
+		return m == 0 || e.Lineage == Doubt && m == wasListed || e.Lineage == Repeat && (m == isEcho || m == wasReplaced)
 	}
 }
 
@@ -221,7 +221,7 @@ func (j *Judge) entryOf(i int32) Claim {
 	c, e := j.claims[i], &j.entries[i]
 	c.Marks = IsEntry | when(e.kind == unheard || e.replaced || e.kind == noEntry && j.inputs[i].Role == RoleReplaced, wasReplaced) | when(e.doubt == ReadsLater, didReadLater) |
 		when(e.doubt == ArrivedLater, didArriveLater) | when(j.now.standings[i]&isRevoked != 0, wasRevoked) | when(e.echo, isEcho) |
-		when(c.Lineage == FirstHand && j.now.isListing(i), wasListed)
+		when(c.Lineage == FirstHand && j.now.isListing(i) || e.toListing != 0, wasListed)
 	if e.kind == unheard {
 		c.Stamp = j.claims[j.narrowest(i)].Stamp
 	}
@@ -237,6 +237,7 @@ func (j *Judge) entryOf(i int32) Claim {
 		}
 	}
 	c.Seq, c.Reading, c.Confidence = 0, record.NoReading, record.Percent(c.Confidence)
+	c.Until = when(c.Lineage != Unreadable && c.Lineage != Repeat, c.Until)
 	return c
 }
 

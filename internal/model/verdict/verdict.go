@@ -1,6 +1,9 @@
 package verdict
 
-import "example.org/entente/internal/model/record"
+import (
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/timeline"
+)
 
 // A Verdict is what a fact is taken to be, and why.
 type Verdict struct {
@@ -19,6 +22,8 @@ type Verdict struct {
 	// Support and Opposition are the capped weights for and against the leading
 	// value, which a contested or ruled fact need not show.
 	Support, Opposition int64
+	// Due is when the value needs a new report, or zero if it never does.
+	Due timeline.Instant
 	// Inputs[i] is the part that claims[i] played. It is valid until the Judge's next Decide.
 	Inputs []Input
 }

@@ -96,7 +96,8 @@ func (s *Server) renderCase(ctx context.Context, out io.Writer, in *caseQuery, m
 		if fresh = fresh.Unpictured(); err != nil {
 			return nil, missing(err, fresh)
 		}
-		c, err := evidence.Judge(s.Board.State(), in.Thing, true, proofs.Receipts)
+		now, _ := s.Keeper.Estimate()
+		c, err := evidence.Judge(s.Board.State(), now, in.Thing, true, proofs.Receipts)
 		if err == nil && c.PolicyVersion != fresh.PolicyVersion {
 			err = errors.New("the stores do not yet agree on the policy")
 		}

@@ -54,6 +54,7 @@ type FilterParams struct {
 	Value     string    `query:"value" doc:"Any of these values of the verdict, with commas between."`
 	Authority string    `query:"authority" doc:"An input from any of these authorities, with commas between."`
 	Status    string    `query:"status" doc:"Any of settled, contested, hearsay and unknown, with commas between."`
+	Overdue   string    `query:"overdue" enum:"true,false" doc:"Only the facts that are overdue, or only those that are not."`
 	BBox      []float64 `query:"bbox" doc:"West, south, east and north, in degrees. It touches the thing's shape. A thing with no place may be in it, so its facts pass unless they are known to be harmless."`
 	Area      string    `query:"area" doc:"Any of these of the network's areas, with commas between. They pass things as bbox does."`
 	Hazard    bool      `query:"hazard" doc:"Only facts whose value is a danger."`

@@ -21,6 +21,7 @@ import (
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/format/block"
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/timeline"
 	"example.org/entente/internal/model/verdict"
 	"example.org/entente/internal/platform/trust"
 )
@@ -48,6 +49,8 @@ type bundle struct {
 type Contents struct {
 	Thing    string `json:"thing"`
 	Exporter string `json:"exporter"` // the network's anchor
+	// At is the time by which verdicts were overdue, on the exporter's timeline.
+	At timeline.Instant `json:"at,omitzero"`
 	// HomeOnly says that home-only reports are included. Without them, the verdicts
 	// are those that a partner reaches.
 	HomeOnly bool      `json:"home_only"`
@@ -106,7 +109,7 @@ func (c *Case) Findings() (all []Finding) {
 // Bundle returns the case as a bundle, signed by a store of the network that judged it.
 func (c *Case) Bundle(by block.Signer) ([]byte, error) {
 	contents := Contents{
-		Thing: c.Thing, Exporter: c.state.Anchor().String(), HomeOnly: c.HomeOnly, Omission: c.Omission, Doubts: c.Doubts, Freshness: c.Freshness,
+		Thing: c.Thing, At: c.At, Exporter: c.state.Anchor().String(), HomeOnly: c.HomeOnly, Omission: c.Omission, Doubts: c.Doubts, Freshness: c.Freshness,
 		RuleVersion: verdict.RuleVersion, Verdicts: c.Findings(), Treaty: treatyText(c.state),
 	}
 	for _, d := range c.state.GoverningDocuments(c.HomeOnly) {
@@ -159,7 +162,7 @@ func Verify(text []byte) (*Case, error) {
 			return nil, fmt.Errorf("read receipt %d: %w", i+1, err)
 		}
 	}
-	c, err := Judge(state, contents.Thing, contents.HomeOnly, receipts)
+	c, err := Judge(state, contents.At, contents.Thing, contents.HomeOnly, receipts)
 	switch {
 	case err != nil:
 		return nil, err

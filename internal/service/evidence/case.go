@@ -11,6 +11,7 @@ import (
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/format/block"
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/timeline"
 	"example.org/entente/internal/model/treaty"
 	"example.org/entente/internal/model/verdict"
 	"example.org/entente/internal/platform/trust"
@@ -20,6 +21,7 @@ import (
 // A Case is one thing's proven records, and the verdicts that follow from them.
 type Case struct {
 	Thing    string
+	At       timeline.Instant        // by which verdicts are overdue; zero if the bundle is too old to say
 	HomeOnly bool                    // home-only reports are included
 	Store    string                  // that signed the bundle, if the case came from one
 	Omission *Omission               // nil if the bundle is too old to say
@@ -35,15 +37,15 @@ type Case struct {
 }
 
 // Judge checks a thing's receipts, and judges its facts just as a store does,
-// under the policy that the documents of state give.
-func Judge(state *metadata.State, thing string, homeOnly bool, receipts []block.Receipt) (*Case, error) {
+// under the policy that the documents of state give, and at a time.
+func Judge(state *metadata.State, at timeline.Instant, thing string, homeOnly bool, receipts []block.Receipt) (*Case, error) {
 	policy := state.Policy(timekeeper.OrderOf(state))
 	if !homeOnly {
 		policy = policy.Abroad()
 	}
-	c := &Case{Thing: thing, HomeOnly: homeOnly, Omission: new(Omission), policy: policy, state: state, receipts: receipts}
+	c := &Case{Thing: thing, At: at, HomeOnly: homeOnly, Omission: new(Omission), policy: policy, state: state, receipts: receipts}
 	c.PolicyVersion = policy.Version
-	claims := picture.New(policy).Partition(record.PartitionOf(thing))
+	claims := picture.New(policy).Partition(record.PartitionOf(thing)).At(at)
 	for i := range receipts {
 		run, err := receipts[i].Verify(state)
 		if err != nil {
@@ -77,7 +79,7 @@ func (c *Case) Shareable() (*Case, error) {
 		whole.HomeOnly = false
 		return &whole, nil
 	}
-	shared, err := Judge(c.state, c.Thing, false, receipts)
+	shared, err := Judge(c.state, c.At, c.Thing, false, receipts)
 	if err != nil {
 		return nil, err
 	}

@@ -184,6 +184,9 @@ func (d Document) verdict(c *Case, v *answer.Verdict, policy string) {
 		"entente:thing": v.Thing, "entente:attribute": v.Attribute, "entente:status": v.Status, "entente:rule": v.Rule,
 		"entente:hazard": v.Hazard, "entente:clear": v.Clear, "entente:home_only": v.HomeOnly,
 	}
+	if v.Due != nil {
+		a["entente:due"], a["entente:overdue"] = v.Due, v.Overdue
+	}
 	if v.Rank > 0 {
 		a["entente:rank"], a["entente:reasons"] = v.Rank, v.Reasons
 	}

@@ -122,62 +122,6 @@ type feed struct {
 
 func (f *feed) inTurn(a, b record.Partition) int { return cmp.Compare(a-f.Turn, b-f.Turn) }
 
-// A packedFeed names each store once, to keep a cursor short enough for a URL.
-type packedFeed struct {
-	_        struct{} `cbor:",toarray"`
-	Counters []counter
-	Marks    [][4]uint64 // an index of Counters, plus the flags below, and the rest of the Mark
-	Turn     record.Partition
-}
-
-// These flags are above any index of a cursor's counters.
-const onSummary, onTrust = record.Partitions, 2 * record.Partitions
-
-type counter struct {
-	_     struct{} `cbor:",toarray"`
-	Store string
-	Life  uint64
-}
-
-func (f *feed) encode() string {
-	packed := packedFeed{Turn: f.Turn}
-	for p, m := range f.Marks {
-		c := counter{Store: f.Stores[p], Life: m.Life}
-		if !slices.Contains(packed.Counters, c) {
-			packed.Counters = append(packed.Counters, c)
-		}
-		index := slices.Index(packed.Counters, c)
-		if m.OnSummary {
-			index += onSummary
-		}
-		if f.OnTrust[p] {
-			index += onTrust
-		}
-		packed.Marks = append(packed.Marks, [4]uint64{uint64(index), m.Count, m.State, m.Began})
-	}
-	return encodeCursor(changesCursor, packed)
-}
-
-func decodeFeed(cursor string) (f feed, err error) {
-	packed, err := decodeCursor[packedFeed](changesCursor, cursor)
-	if packed == nil {
-		return f, err
-	}
-	if len(packed.Marks) != record.Partitions {
-		return f, errBadCursor
-	}
-	for p, m := range packed.Marks {
-		if m[0]%onSummary >= uint64(len(packed.Counters)) {
-			return f, errBadCursor
-		}
-		c := packed.Counters[m[0]%onSummary]
-		f.Marks[p], f.Stores[p] = picture.Mark{Life: c.Life, Count: m[1], State: m[2], Began: m[3], OnSummary: m[0]&onSummary != 0}, c.Store
-		f.OnTrust[p] = m[0]&onTrust != 0
-	}
-	f.Turn = packed.Turn
-	return f, nil
-}
-
 type changesAsk struct {
 	feed
 	FromNow bool

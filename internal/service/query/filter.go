@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 
 	"example.org/entente/internal/base/search"
@@ -28,6 +29,7 @@ type Filter struct {
 	Value     string // the verdict's value: a string, or a number or boolean as JSON writes it
 	Authority string // the authority of any input
 	Status    string // settled, contested, hearsay or unknown
+	Overdue   string // true or false
 	// BBox is west, south, east and north in degrees, and touches the thing's shape.
 	// West is above east across the antimeridian. A thing with no place may be in any box, so
 	// its facts pass unless they are known to be harmless.
@@ -71,6 +73,13 @@ func (r *Reader) compile(ctx context.Context, f Filter, stale bool) (out picture
 		if !slices.Contains(out.Statuses, statuses[i]) {
 			out.Statuses = append(out.Statuses, statuses[i])
 		}
+	}
+	if f.Overdue != "" {
+		overdue, err := strconv.ParseBool(f.Overdue)
+		if err != nil {
+			return out, fmt.Errorf("%w: overdue: %.40q is neither true nor false", rpc.ErrRefused, f.Overdue)
+		}
+		out.Overdue = &overdue
 	}
 	if b := f.BBox; len(b) == 4 {
 		if out.Box, err = geometry.NewBox(b[0], b[1], b[2], b[3]); err != nil {

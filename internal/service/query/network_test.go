@@ -31,6 +31,7 @@ type network struct {
 	net     *memnet.Net
 	stores  [5]machine
 	seq     uint64
+	era     record.Era // the first
 }
 
 type machine struct {
@@ -66,6 +67,7 @@ func withNetwork(t *testing.T, test func(n *network)) {
 			n.start(i)
 		}
 		n.awaitReady()
+		n.era = must(n.stores[0].Store.Keeper.Now(t.Context()))(n).Era
 		test(n)
 	})
 }
@@ -122,7 +124,7 @@ func (n *network) report(source string, grade int, thing, value string) record.R
 	return record.Record{
 		Thing: thing, Attribute: "status", Seq: n.seq, Value: record.TextValue(value), ObservedAt: record.NoReading,
 		Teller: record.Intern("norvale", source, "b1", source+"-authority", treaty.ExampleLevel("norvale", grade)),
-		Stamp:  record.Stamp{Era: 1, Latest: 4},
+		Stamp:  record.Stamp{Era: n.era, Latest: 4},
 	}
 }
 

@@ -231,14 +231,14 @@ func (r *Reader) against(folded answer.Key, twins []answer.Summary) func(*answer
 	rule := r.store.Policy().Rule(folded.Thing, folded.Attribute)
 	hazard := warningAmong(twins, func(s *answer.Summary) bool { return s.Hazard })
 	unclear := warningAmong(twins, func(s *answer.Summary) bool {
-		return s.Rank > 0 || !s.Clear && s.Status == verdict.Settled.String()
+		return s.Rank > 0 || !s.ClearButForAge() && s.Status == verdict.Settled.String()
 	})
 	uncertain := warningAmong(twins, func(s *answer.Summary) bool { return s.Rank > 0 || rule.Sense(s.Value).Warns() })
 	return func(s *answer.Summary) (twin *answer.Summary) {
 		switch {
 		case s.Hazard:
 			return nil
-		case s.Clear:
+		case s.ClearButForAge():
 			twin = unclear
 		case s.Rank == 0 && rule.Sense(s.Value) == treaty.Clear:
 			twin = uncertain

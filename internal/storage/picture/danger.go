@@ -9,7 +9,7 @@ import (
 )
 
 // Unsafe reports whether the fact leaves room for danger, so that its thing is not clear.
-func (r Row) Unsafe() bool { return r.concern == verdict.Unread || r.concern > verdict.AllClear }
+func (r Row) Unsafe() bool { return r.concern == verdict.Unread || r.concernNow() > verdict.AllClear }
 
 // Things yields, for each thing that has facts which pass the filter, the one of
 // them that tells most of danger. Its summary is clear only if no fact of the thing,
@@ -37,7 +37,7 @@ func (v View) ThingsInDoubt(filter Filter, doubts map[answer.Key]answer.Doubt) i
 			if rank == 0 && len(doubts) > 0 {
 				rank = doubts[Row{r}.Key()].Rank
 			}
-			if n := attention(r.concern, rank > 0); n < most || n == most && (rank < bestRank || rank == bestRank && !r.before(&best)) {
+			if n := attention((Row{r}).concernNow(), rank > 0); n < most || n == most && (rank < bestRank || rank == bestRank && !r.before(&best)) {
 				continue
 			} else if ok := s.fact(r); ok || s.Chosen {
 				best, most, bestRank, passes = *r, n, rank, ok

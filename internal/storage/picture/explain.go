@@ -32,7 +32,7 @@ func (p *Partition) Fact(policy *verdict.Policy, key answer.Key, inputs Span) (a
 	if p.note(err); len(verdicts) == 0 {
 		return answer.Verdict{}, false
 	}
-	return verdicts[0], true
+	return p.age(policy, verdicts[0]), true
 }
 
 // A fact with so many times the claims of a busy one, and those not frozen, takes over a millisecond.
@@ -83,7 +83,7 @@ func (p *Partition) Thing(policy *verdict.Policy, name, after string, n int, inp
 		call := summons{key: key, policy: policy, listed: inputs.end(), admit: true}
 		err := p.busy(s, call).seat(b, s, call, func() { v = b.explain(policy, inputs) })
 		if err == nil {
-			verdicts = append(verdicts, v)
+			verdicts = append(verdicts, p.age(policy, v))
 		}
 		return len(verdicts) < n, err
 	})
@@ -125,7 +125,7 @@ func (b *bench) present(policy *verdict.Policy, f *finding, span Span) answer.Ve
 	v := answer.Verdict{
 		Summary:  summaryOf(key, new(f.outcome())),
 		Sentence: f.Sentence(), Support: f.Support, Opposition: f.Opposition,
-		InputsDigest: fmt.Sprintf("%016x", f.hash), Inputs: []answer.Input{},
+		InputsDigest: fmt.Sprintf("%016x", f.hash), Inputs: []answer.Input{}, DueAt: f.Due,
 	}
 	scale := policy.Rule(key.Thing, key.Attribute)
 	if span.Limit > 0 { // otherwise it is for a list, which counts few repeats
@@ -165,6 +165,7 @@ func (b *bench) present(policy *verdict.Policy, f *finding, span Span) answer.Ve
 			Provenance: answer.ProvenanceOf(&r, id), Value: answer.ValueOf(r.Value), Hazard: scale.Sense(r.Value) == treaty.Hazard,
 			Class: policy.ClassName(in.Class), Weight: in.Weight, Role: in.Role.String(), Aligned: Aligned(policy.Order, &r, &first),
 		}
+		v.Inputs[n].Until = b.claims[listed.claim].Until.Time() // a summary's entry has no citations
 		v.Inputs[n].Flags, v.Inputs[n].FromSummary = in.Flags.Names(), b.claims[listed.claim].Marks != 0
 	}
 	return v
@@ -183,6 +184,9 @@ func summaryOf(key answer.Key, o *outcome) answer.Summary {
 	}
 	if o.rank > 0 {
 		s.Case, s.Reasons = key.CaseID().String(), o.reasons.Names()
+	}
+	if !o.due.IsZero() {
+		s.Due = new(o.due.Label())
 	}
 	if o.reportedBy != 0 {
 		s.ReportedBy, s.ReportedEra = new(time.Unix(int64(o.reportedBy), 0).UTC()), o.leadEra.Name()

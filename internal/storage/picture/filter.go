@@ -27,6 +27,7 @@ type Filter struct {
 	Hazard    bool             // the verdict's value is one
 	Sort      geometry.Sort    // the thing's shape has such parts
 	Numbers   bool             // the verdict's value is a number
+	Overdue   *bool            // the fact is past its due time, or is not
 	Whole     bool             // each list is only one word, commas and all
 	Unplaced  Unplaced         // which facts of a thing with no place pass Box and Area
 	// Shareable also yields the rows that may pass only without their home-only reports. See Row.Shareable.
@@ -159,6 +160,7 @@ func (r *listed) harmless() bool {
 func (s *sieve) verdict(r *listed) bool {
 	return (len(s.Statuses) == 0 || slices.Contains(s.Statuses, r.rule.Status())) &&
 		(!s.Hazard || Row{r}.Hazard()) &&
+		(s.Overdue == nil || *s.Overdue == Row{r}.Overdue()) &&
 		(!s.Numbers || r.value.Kind == record.Number) &&
 		(s.values == nil || s.hasValue(r.value)) &&
 		(s.authorities == nil || slices.ContainsFunc(r.whole().authorities, s.authorities.has))

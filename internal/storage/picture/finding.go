@@ -34,7 +34,7 @@ type finding struct {
 func (f *finding) outcome() outcome {
 	return outcome{
 		value: f.Value, lead: f.lead, leadSeq: f.leadSeq, leadEra: f.leadEra, hash: f.hash, news: f.news, reportedBy: f.reportedBy,
-		inputs: f.inputs - f.untold, rank: f.Rank, reasons: f.Reasons, rule: f.Rule, concern: f.Concern,
+		inputs: f.inputs - f.untold, rank: f.Rank, reasons: f.Reasons, rule: f.Rule, concern: f.Concern, due: f.Due,
 		marks: mark(f.Rank > 0, isEscalated) | mark(f.spansEras, spansEras) | mark(f.Hazard, showsHazard) | mark(f.reveals, revealsHome) |
 			mark(f.summarized, restsOnSummary) | mark(f.Concern == verdict.AllClear, showsClear),
 	}

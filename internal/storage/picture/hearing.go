@@ -185,10 +185,10 @@ func (h *hearing) hearFact(key run.Key, old *run.Cursor, label uint64) error {
 
 // replace puts h.now in the place of h.was in the standing, and reports whether that is news.
 func (h *hearing) replace() bool {
-	h.Totals, h.News = h.Totals.minus(h.was.totals()).Plus(h.now.totals()), h.News+h.now.news-h.was.news
+	h.Totals, h.News = h.Totals.minus(h.was.totals()).Plus(h.now.totals()), h.News+h.now.told()-h.was.told()
 	h.Spanning += int64(h.now.marks&spansEras)/spansEras - int64(h.was.marks&spansEras)/spansEras
 	h.now.changed = h.was.changed
-	return h.now.news != h.was.news
+	return h.now.told() != h.was.told()
 }
 
 // summon returns the busy key to use, or nil.

@@ -36,8 +36,9 @@ type partition struct {
 	overlaid   atomic.Uint64 // the last generation to have been given its overlays
 	drops      atomic.Uint64
 	opened     atomic.Bool
-	remembers  atomic.Uint64 // the first change since the last reset, or zero
-	wary       atomic.Bool   // a run was damaged, so new ones stay in memory until a checkpoint
+	remembers  atomic.Uint64        // the first change since the last reset, or zero
+	lull       atomic.Pointer[lull] // the last that the change feed found
+	wary       atomic.Bool          // a run was damaged, so new ones stay in memory until a checkpoint
 
 	// mu guards the rest. It is never held across a call to the disk, or while a fact is judged.
 	mu       sync.Mutex

@@ -21,6 +21,7 @@ import (
 	"example.org/entente/internal/base/freelist"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/timeline"
 	"example.org/entente/internal/model/verdict"
 	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/storage/run"
@@ -40,6 +41,9 @@ type Logs interface {
 type Config struct {
 	Disk host.Disk
 	Logs Logs
+
+	// Now gives each read its time. Without it, nothing is overdue.
+	Now func() timeline.Instant
 
 	// Spoiled is told why a partition is being rebuilt: run.ErrDamaged or ErrWrong.
 	Spoiled func(record.Partition, error)
@@ -167,6 +171,7 @@ func (p *Picture) Drop(n record.Partition) {
 type Partition struct {
 	*partition
 	pinned      *edition
+	now         atomic.Pointer[timeline.Instant] // see present
 	dropsBefore uint64
 	failure     atomic.Pointer[error]
 	sessions    sync.Map // see sessionsOf

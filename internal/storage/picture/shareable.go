@@ -56,9 +56,9 @@ func (r Row) Shareable() (s answer.Summary, passes, alike bool) {
 		}
 		f := b.weigh(policy.Abroad())
 		alike = f.Status == r.Status() && f.Value == s.Value && (f.Rank > 0) == (s.Rank > 0)
-		shared = new(listed)
+		shared = &listed{view: r.view}
 		shared.outcome, shared.authorities = f.outcome(), slices.Clone(b.authorities.names)
-		s = b.present(policy, &f, Span{Offset: int(f.inputs)}).Summary
+		s = r.view.read.age(policy, b.present(policy, &f, Span{Offset: int(f.inputs)})).Summary
 	}
 	place := detached(r.place.shared)
 	s.Position, s.Geometry, s.HomeOnly = nil, place.Shape, false
@@ -78,5 +78,5 @@ func (r Row) Verdict(shareable bool, inputs int) (_ answer.Verdict, exists bool)
 		return answer.Verdict{}, false
 	}
 	f := b.weigh(policy)
-	return b.present(policy, &f, Span{Limit: inputs}), true
+	return r.view.read.age(policy, b.present(policy, &f, Span{Limit: inputs})), true
 }

@@ -4,13 +4,14 @@ import (
 	"slices"
 
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/timeline"
 	"example.org/entente/internal/model/verdict"
 	"example.org/entente/internal/storage/run"
 )
 
 // sheetFormat is the version of a sheet's rows. It rises with any change to them, or
 // to what a finding makes of a verdict. Sheets of another are judged again.
-const sheetFormat = 6
+const sheetFormat = 7
 
 // A sheet is a run of verdicts and places. A row's label is that of the claims that it was judged on.
 type sheet struct {
@@ -70,6 +71,7 @@ type outcome struct {
 	lead       *record.Teller // of the leading input, or nil
 	leadSeq    uint64
 	leadEra    record.Era
+	due        timeline.Instant
 	hash       uint64 // of the verdict without home-only claims; zero if that leaves none
 	news       uint64 // see finding
 	reportedBy uint32 // the leading input's Latest in Unix seconds, or zero
@@ -106,6 +108,7 @@ func (r *row) write(w *run.Writer) {
 	if w.Bits(r.hash); r.marks&hasOwnNews != 0 {
 		w.Bits(r.news)
 	}
+	writeDue(w, r.due)
 	w.Byte(uint8(r.rule)<<3 | uint8(r.concern))
 	if w.Value(r.value); r.marks&isEscalated != 0 {
 		w.Number(uint64(r.rank))
@@ -128,6 +131,7 @@ func (r *row) glance(c *run.Cursor) (rest run.Reader) {
 	if r.news = r.hash; r.marks&hasOwnNews != 0 {
 		r.news = in.Bits()
 	}
+	r.due = readDue(&in)
 	return in
 }
 

@@ -41,6 +41,8 @@ func storyOf(rng *rand.Rand) []record.Record {
 			r.Extra = &record.Extra{Location: fmt.Sprintf(`{"type":"LineString","coordinates":[[0,50],[%d.5,50]]}`, rng.IntN(100))}
 		case 2:
 			r.Extra = &record.Extra{Location: `{"type":"Point","coordinates":[7.25,50.000001]}`, Bulletin: "urn:bulletin:1"}
+		case 3, 4, 5, 6:
+			*r = until(*r, i)
 		}
 	}
 	return records
@@ -109,7 +111,7 @@ func gists(t *testing.T, p *Partition) map[answer.Key]string {
 		if stored := s.Stored[key]; stored.Rule != v.Rule || stored.Rank != v.Rank || stored.FromSummary != v.FromSummary || !reflect.DeepEqual(stored.Position, v.Position) {
 			t.Fatalf("%v is stored as %+v, and judged as %+v", key, stored, v.Summary)
 		}
-		all[key] = fmt.Sprint(v.Rule, v.Value, v.Rank, v.Reasons, v.Support, v.Opposition, v.Position, string(v.Geometry))
+		all[key] = fmt.Sprint(v.Rule, v.Value, v.Rank, v.Reasons, v.Support, v.Opposition, v.Position, string(v.Geometry), v.Due)
 		if len(v.Inputs) > 0 && v.Inputs[0].Weight > 0 && v.Inputs[0].Role == "supports" {
 			all[key] += fmt.Sprint(" by ", v.Network, " ", v.Source)
 		}

@@ -40,5 +40,5 @@ func (p *Partition) Trial(policy *verdict.Policy, added []record.Record, inputs 
 	if p.note(err); err != nil {
 		return answer.Verdict{}
 	}
-	return verdicts[0]
+	return p.age(policy, verdicts[0])
 }

@@ -7,6 +7,7 @@ import (
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/geometry"
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/timeline"
 	"example.org/entente/internal/model/verdict"
 	"example.org/entente/internal/storage/run"
 )
@@ -20,6 +21,7 @@ type view struct {
 	generation uint64
 	docket     *docket
 	feed       standing // of the partition's own docket, which may be under a later policy
+	present    timeline.Present
 	reopened   int
 	onSummary  bool // some of its verdicts may rest on one
 }
@@ -27,6 +29,7 @@ type view struct {
 // Read settles the partition and shows it to look. The view is valid only until look returns.
 func (p *Partition) Read(look func(View)) {
 	v := &view{read: p, edition: p.edition()}
+	v.present = p.present(v.edition.policy)
 	v.open()
 	defer func() { release(v.docket.sheets) }()
 	look(View{v})
@@ -130,6 +133,9 @@ func detached(p geometry.Place) geometry.Place {
 func (r Row) Summary() answer.Summary {
 	s := summaryOf(r.Key(), &r.whole().outcome)
 	s.HomeOnly, s.Hazard, s.Clear = r.marks&revealsHome != 0, r.Hazard(), r.marks&showsClear != 0 && !r.unsafe
+	if r.Overdue() {
+		s.MarkOverdue()
+	}
 	r.place.situate(&s)
 	return s
 }

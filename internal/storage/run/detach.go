@@ -3,6 +3,8 @@ package run
 import (
 	"encoding/binary"
 	"strings"
+
+	"example.org/entente/internal/model/record"
 )
 
 // Detach makes claims no part of what a cursor has read, so that keeping them keeps nothing else.
@@ -32,5 +34,7 @@ func (c *Claim) UnpackExtra(b []byte) {
 		size, n := binary.Uvarint(b)
 		*text, b = string(b[n:][:size]), b[n:][size:]
 	}
-	c.Ref = c.Extra.ref(c.Lineage)
+	if c.Ref = c.Extra.ref(c.Lineage); c.Marks == 0 {
+		c.Until = record.UntilIn(c.Extra.Cites)
+	}
 }

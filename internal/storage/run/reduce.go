@@ -72,7 +72,7 @@ func (d *Reducer) addPart(records []record.Record, total record.Sum) {
 		c.Teller, c.Seq, c.Value, c.Stamp, c.Reading, c.Confidence = r.Teller, r.Seq, r.Value, r.Stamp, r.ObservedAt, r.Confidence
 		c.Lineage, c.Ref = verdict.LineageOf(r)
 		if c.Marks, c.HomeOnly = 0, r.HomeOnly; !isSpent(c, claims[session:]) {
-			c.Extra, claims = extraOf(r.Extra), claims[:n+1]
+			c.Extra, c.Until, claims = extraOf(r.Extra), r.Extra.Until(), claims[:n+1]
 		}
 	}
 	d.claims = claims

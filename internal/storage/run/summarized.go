@@ -6,7 +6,7 @@ import (
 )
 
 // What follows a stored entry, above its lineage.
-const hasID, hasRef = 1 << 4, 1 << 5
+const hasID, hasRef, hasUntil = 1 << 4, 1 << 5, 1 << 6
 
 // Entries writes a body of a summary's entries, which keep their order.
 func (w *Writer) Entries(entries []verdict.Entry) {
@@ -14,7 +14,7 @@ func (w *Writer) Entries(entries []verdict.Entry) {
 	for i := range entries {
 		e := &entries[i]
 		named := e.ID != record.ID{}
-		w.body = append(w.body, uint8(e.Marks), uint8(e.Lineage)|bit(named, hasID)|bit(e.Ref != "", hasRef), e.Confidence)
+		w.body = append(w.body, uint8(e.Marks), uint8(e.Lineage)|bit(named, hasID)|bit(e.Ref != "", hasRef)|bit(e.Until != 0, hasUntil), e.Confidence)
 		w.Teller(e.Teller)
 		w.Value(e.Value)
 		w.Era(e.Stamp.Era)
@@ -25,6 +25,9 @@ func (w *Writer) Entries(entries []verdict.Entry) {
 		}
 		if e.Ref != "" {
 			w.Text(e.Ref)
+		}
+		if e.Until != 0 {
+			w.Number(uint64(e.Until))
 		}
 	}
 }
@@ -49,6 +52,9 @@ func (r *Reader) Entries(claims []Claim) []Claim {
 			if at := c.Extra.refOf(c.Lineage); at != nil {
 				*at = c.Ref
 			}
+		}
+		if parts&hasUntil != 0 {
+			c.Until = record.Until(r.Number())
 		}
 		if c.Teller == nil {
 			r.fail()

@@ -172,8 +172,8 @@ func fill(moulds []mould, claims []Claim, marks *[groupClaims]uint16) (all uint1
 		c.Lineage = m.lineage
 		c.Marks = 0
 		c.HomeOnly = m.marks&isHomeOnly != 0
-		if c.Extra != nil || c.Ref != "" { // a pointer is dear to write during a collection
-			c.Extra, c.Ref = nil, ""
+		if c.Extra != nil || c.Ref != "" || c.Until != 0 { // a pointer is dear to write during a collection
+			c.Extra, c.Ref, c.Until = nil, "", 0
 		}
 	}
 	return all

@@ -18,6 +18,9 @@ func (d *decision) doubt(v record.Value) {
 	r := Report{Outcome: Doubted, Row: d.Row, Observation: intake.Observation{
 		Thing: d.Thing, Attribute: d.Attribute, Doubt: true, HomeOnly: d.HomeOnly, ObservedAt: d.asOf, Bulletin: d.Bulletin,
 	}}
+	if v == d.value {
+		r.Until = d.Until
+	}
 	if r.say(v); d.timed && !d.Own { // so that one batch saves both
 		r.ObservedAt = d.listTime()
 	} else if r.ObservedAt.IsZero() {

@@ -157,6 +157,8 @@ func TestImportsIntoTwoNetworks(t *testing.T) {
 		}
 	}
 	desks.Wait()
+	t.Run("own-until", func(t *testing.T) { testUntil(t, l, "own-until", "self") })
+	t.Run("outside-until", func(t *testing.T) { testUntil(t, l, "outside-until", outside) })
 	t.Run("row-times", func(t *testing.T) { testRowTimes(t, l) })
 	t.Run("both-sides", func(t *testing.T) { testBothSides(t, l) })
 	t.Run("exports", func(t *testing.T) { testExports(t, l) })
@@ -374,5 +376,24 @@ func testExports(t *testing.T, l labtest.Lab) {
 	l.Settle()
 	if _, err := l.Operator("tessaly").Fact(t.Context(), "echo/b", "people"); !client.NotFound(err) {
 		t.Errorf("a home-only fact went abroad as a repeat: %v", err)
+	}
+}
+
+func testUntil(t *testing.T, l labtest.Lab, kind, issuer string) {
+	d := newDesk(t, l, "norvale", kind, issuer, `gone = "closed"`, `until = "to"`)
+	soon, later := ago(-3), ago(-9)
+	for i, list := range []struct {
+		until string
+		adds  int
+	}{{soon, 2}, {soon, 0}, {later, 1}} {
+		d.options.Whole = true
+		d.load("list.csv", "id,status,to\na,closed,"+list.until+"\nb,open,\n", ago(400-200*i), list.adds)
+		if f := d.expect("a", "status", "settled closed"); f.Overdue || f.Due.Format(time.RFC3339) != list.until {
+			t.Errorf("list %d: the closure is due at %v, want %s", i, f.Due, list.until)
+		}
+		// Only the last list is under a week old.
+		if f := d.expect("b", "status", "settled open"); f.Clear != (i == 2) || f.Overdue == f.Clear {
+			t.Errorf("list %d: the all-clear is %+v", i, f.Summary)
+		}
 	}
 }

@@ -14,7 +14,7 @@ import (
 //
 //	bits 60-63   the format, 0
 //	bits 32-59   its revision: one more than the highest of the feed's earlier reports on this fact
-//	bits 1-31    a hash of the fact's name, the location, the note and home_only;
+//	bits 1-31    a hash of the fact's name, the location, the note, the stated end and home_only;
 //	             but in an outside feed, bit 1 is set if the report is a confirmation
 //	bit 0        set if the report says that the thing has gone from the feed
 //
@@ -28,7 +28,7 @@ const (
 
 func (s seq) gone() bool { return s&record.GoneBit != 0 }
 
-// describes reports whether the report with this seq had an observation's location and note.
+// describes reports whether the report with this seq had an observation's location, note and stated end.
 func (s seq) describes(o *intake.Observation) bool {
 	return (uint32(s)^fingerprint(o))&^record.AgainBit == 0
 }
@@ -51,6 +51,9 @@ func (s seq) check() error {
 
 func fingerprint(o *intake.Observation) uint32 {
 	h := xxh3.HashSeed(o.Location, xxh3.HashStringSeed(o.Note, xxh3.HashStringSeed(o.Attribute, xxh3.HashString(o.Thing))))
+	if until, stated := record.UntilOf(o.Until); stated {
+		h = xxh3.HashStringSeed(until.Cite(), h)
+	}
 	if o.HomeOnly {
 		h = ^h
 	}

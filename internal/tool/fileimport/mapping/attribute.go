@@ -19,6 +19,7 @@ import (
 type attribute struct {
 	name   string
 	column int
+	until  int // the column of its stated end
 	kind   string
 	words  map[string]record.Value // by folded text; when set, nothing else is allowed
 	ranked []string                // the folded words, most cautious first, if the mapping orders them
@@ -28,12 +29,13 @@ type attribute struct {
 }
 
 func (m *Mapping) readAttribute(s tomlfile.Setting, seen map[string]bool) {
-	s.Table("name", "column", "type", "values", "gone", "optional")
+	s.Table("name", "column", "type", "values", "gone", "optional", "until")
 	s.Get("name").Unique(seen)
 	a := attribute{name: name(s.Get("name"), intake.MaxName), gone: withdrawn}
 	if a.column = m.column(s.Get("column"), s.Get("optional").Flag()); a.column == none {
 		s.Get("column").Want("the name of a column")
 	}
+	a.until = m.column(s.Get("until"), true)
 	if values := s.Get("values"); values.Present() {
 		a.words, a.ranked = readWords(values)
 		if s.Get("type").Present() {

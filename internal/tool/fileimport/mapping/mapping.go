@@ -219,7 +219,7 @@ func (m *Mapping) TimesRows() bool { return m.time != none }
 // Missed names those of the absent columns whose loss the mapping does not foresee.
 func (m *Mapping) Missed(absent []int) (names []string) {
 	for _, column := range absent {
-		if column == m.note || m.Shape[column].Sparse {
+		if column == m.note || m.Shape[column].Sparse || slices.ContainsFunc(m.attributes, func(a attribute) bool { return a.until == column }) {
 			names = append(names, m.Shape[column].Name)
 		}
 	}

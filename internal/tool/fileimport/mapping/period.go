@@ -127,3 +127,18 @@ func (m *Mapping) span(times []table.Cell) (first, last time.Time, _ error) {
 	}
 	return first, last, nil
 }
+
+// until reads the end that a row states for a value. A date alone means the start of that day, and one like 9999-12-31 means no end.
+func (m *Mapping) until(c table.Cell) (time.Time, error) {
+	if c.Text == "" {
+		return time.Time{}, nil
+	}
+	t, dateOnly, err := m.instant(c)
+	if year, month, day := t.In(m.Calendar.Zone).Date(); dateOnly {
+		t = time.Date(year, month, day, 0, 0, 0, 0, m.Calendar.Zone)
+	}
+	if _, fits := record.UntilOf(t); !fits {
+		t = time.Time{}
+	}
+	return t, err
+}

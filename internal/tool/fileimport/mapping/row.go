@@ -92,6 +92,9 @@ func (m *Mapping) Read(r *Reading, cells []table.Cell, now time.Time) (err error
 			if o.Value, err = m.value(a, cells[a.column]); err != nil {
 				return m.inColumn(a.column, err)
 			}
+			if o.Until, err = m.until(at(cells, a.until)); err != nil {
+				return m.inColumn(a.until, err)
+			}
 			if o.Note, note = note, ""; i >= placed {
 				o.Location, location = location, nil
 			}

@@ -1,0 +1,32 @@
+package timekeeper
+
+import (
+	"context"
+
+	"example.org/entente/internal/model/timeline"
+)
+
+// Estimate returns the latest that the era can read by this store's own clock, rounded up to a second. It
+// takes no round trip, and goes on without a majority, so that reports age in stale reads too. If the store has not
+// heard the time since it started, it reports false, with an instant of an era that is related to no other.
+func (k *Keeper) Estimate() (timeline.Instant, bool) {
+	now := timeline.Instant{EraKey: timeline.EraKey{Network: k.c.Identity.Network}}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	t := k.current
+	if t == nil || !t.anchored {
+		if t = k.former; t == nil || !t.anchored {
+			return now, false
+		}
+	}
+	const second = 1000
+	now.Era, now.MS = t.era.ID, (max(t.tracked(k.c.Clock.Mono()).Hi, t.floor).Milliseconds()/second+1)*second
+	return now, true
+}
+
+// AwaitEstimate waits for a round of time if the store has had none, but no longer than Now does.
+func (k *Keeper) AwaitEstimate(ctx context.Context) {
+	if _, known := k.Estimate(); !known {
+		_, _ = k.Now(ctx) // without one, every report is taken to be overdue
+	}
+}

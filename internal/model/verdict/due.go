@@ -1,0 +1,119 @@
+package verdict
+
+import (
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/timeline"
+)
+
+// A deadline is when one claim stops vouching for its value, in an era of the fact in hand.
+type deadline struct {
+	ms  int64
+	era int32
+}
+
+// due is step 11. It reads only what a summary's row has of each entry, so rows and records give one time.
+func (h *hearing) due(v *Verdict) timeline.Instant {
+	// By era, the latest of the supporters that are not credible, and after those of the ones that are.
+	eras := len(h.eras.here)
+	resize(&h.deadlines, 2*eras)
+	for i := range h.deadlines {
+		h.deadlines[i] = noEarliest
+	}
+	fresh, credible := h.rule.Freshness().Milliseconds(), false
+	vouch := func(i int32, ms int64, counts bool) {
+		at := &h.deadlines[int(h.notes[i].era)+eras*count(counts)]
+		*at, credible = max(*at, ms), credible || counts
+	}
+	for _, i := range h.counted {
+		if h.inputs[i].Role == RoleSupports {
+			vouch(i, h.deadlineOf(i, fresh, h.statedEnd(i)), h.notes[i].credible)
+		}
+	}
+	var ends []deadline
+	for _, i := range h.rulings {
+		if h.inputs[i].Role == RoleRuling && h.agrees(i, &h.shown) {
+			end := h.statedEnd(i)
+			if vouch(i, h.deadlineOf(i, fresh, end), true); end != noLatest && v.Rule == Ruled && !h.shown.Sense.Warns() {
+				ends = append(ends, deadline{end, h.notes[i].era}) // what it overrules may count again then
+			}
+		}
+	}
+	for _, i := range h.doubts {
+		if n := &h.notes[i]; h.inputs[i].Role == RoleDoubt && (n.confirms != i || h.claims[i].Marks&wasListed != 0) && h.barred(i) == undecided && h.agrees(i, &h.shown) {
+			vouch(i, h.deadlineOf(i, fresh, h.statedEnd(i)), n.credible && (h.claims[i].Ref == "" || h.notes[n.confirms].credible))
+		}
+	}
+	last := h.lastOf(h.deadlines[eras*count(credible):][:eras])
+	for _, end := range ends {
+		if h.comesAfter(last, end) {
+			last = end
+		}
+	}
+	if last.ms == noEarliest || last.ms == noLatest {
+		return timeline.Instant{}
+	}
+	return timeline.Instant{EraKey: h.eras.at(last.era).EraKey, MS: last.ms}
+}
+
+// deadlineOf returns when a supporter falls due, or noLatest if it never does.
+func (h *hearing) deadlineOf(i int32, fresh, stated int64) int64 {
+	if fresh == 0 || stated != noLatest && h.shown.Sense.Warns() {
+		return stated
+	}
+	return min(h.madeFrom(i)+fresh, stated, timeline.MaxMS)
+}
+
+// madeFrom returns the time from which a claim's age counts.
+func (h *hearing) madeFrom(i int32) int64 {
+	switch n := &h.notes[i]; {
+	case n.earliest != noEarliest:
+		return n.earliest
+	case n.latest != noLatest:
+		return n.latest - h.grain
+	}
+	return -timeline.MaxMS
+}
+
+// statedEnd returns the end that a claim states, or noLatest. A date is placed by its label in the claim's own era.
+func (h *hearing) statedEnd(i int32) int64 {
+	c, end := &h.claims[i], int64(noLatest)
+	if c.Until != 0 {
+		end = min(max(1000*int64(c.Until)-c.Stamp.Era.Label(0).UnixMilli(), -timeline.MaxMS), timeline.MaxMS)
+	}
+	if c.Lineage == Ruling {
+		if lasts, _ := record.Lasts(c.Ref); lasts > 0 {
+			end = min(end, h.madeFrom(i)+lasts.Milliseconds())
+		}
+	}
+	return end
+}
+
+// lastOf returns the last of one deadline in each era.
+func (h *hearing) lastOf(byEra []int64) deadline {
+	last := deadline{ms: noEarliest}
+	for era, ms := range byEra {
+		if d := (deadline{ms, int32(era)}); ms != noEarliest && (last.ms == noEarliest || h.comesAfter(d, last)) {
+			last = d
+		}
+	}
+	return last
+}
+
+// comesAfter is a total order of deadlines, by an estimate of their true times. Each is
+// sound by itself, so a wrong estimate can only make a fact fall due a little early.
+func (h *hearing) comesAfter(y, x deadline) bool {
+	if y.era == x.era || y.ms == noLatest || x.ms == noLatest {
+		return y.ms > x.ms
+	}
+	a, b := h.eras.at(y.era), h.eras.at(x.era)
+	if later := y.ms + h.eras.zeroOf(a) - x.ms - h.eras.zeroOf(b); later != 0 {
+		return later > 0
+	}
+	return a.Network > b.Network || a.Network == b.Network && a.Era > b.Era
+}
+
+// zeroOf estimates when an era began, on a clock that is common to all networks.
+func (e *eras) zeroOf(era *era) int64 {
+	label := era.Era.Label(0).UnixMilli()
+	return e.order.Skews().Correct(era.Network, label, label)
+}

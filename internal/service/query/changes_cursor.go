@@ -1,0 +1,148 @@
+package query
+
+import (
+	"slices"
+
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/storage/picture"
+)
+
+// A packedFeed names each store and each time once, to keep a cursor short enough for a URL.
+type packedFeed struct {
+	_        struct{} `cbor:",toarray"`
+	Counters []counter
+	Marks    [][]uint64 // see the fields below; zeros at the end are left out
+	Turn     record.Partition
+	Clocks   []packedClock
+}
+
+// A releasedFeed is the packedFeed of releases up to 0.2.0.
+type releasedFeed struct {
+	_        struct{} `cbor:",toarray"`
+	Counters []counter
+	Marks    [][]uint64
+	Turn     record.Partition
+}
+
+// The fields of a packed mark.
+const (
+	atCounter = iota // an index of Counters, plus the flags below
+	atCount
+	atState
+	atBegan
+	atAged // see packedFeed.pack
+	atDone
+	atPassBegan
+	markFields
+)
+
+// These flags are above any index of a cursor's counters.
+const onSummary, onTrust = record.Partitions, 2 * record.Partitions
+
+type counter struct {
+	_     struct{} `cbor:",toarray"`
+	Store string
+	Life  uint64
+}
+
+// A packedClock is the earliest clock of its frame.
+type packedClock struct {
+	_     struct{} `cbor:",toarray"`
+	Era   record.Era
+	Order uint32
+	MS    int64
+}
+
+func (c packedClock) frame() picture.Frame { return picture.Frame{Era: c.Era, Order: c.Order} }
+
+func (p *packedFeed) frameOf(c picture.Clock) int {
+	return slices.IndexFunc(p.Clocks, func(first packedClock) bool { return first.frame() == c.Frame })
+}
+
+func (p *packedFeed) note(c picture.Clock) {
+	if i := p.frameOf(c); i >= 0 {
+		p.Clocks[i].MS = min(p.Clocks[i].MS, c.MS)
+	} else if c != (picture.Clock{}) {
+		p.Clocks = append(p.Clocks, packedClock{Era: c.Era, Order: c.Order, MS: c.MS})
+	}
+}
+
+// clockStep is the milliseconds to which a store rounds the time of a read.
+const clockStep = 1000
+
+// pack returns one number for a clock that has been noted: its frame, and its steps from that frame's earliest.
+func (p *packedFeed) pack(c picture.Clock) uint64 {
+	i := p.frameOf(c)
+	if i < 0 {
+		return 0
+	}
+	return uint64(1+i) + uint64(len(p.Clocks))*uint64((c.MS-p.Clocks[i].MS)/clockStep)
+}
+
+func (p *packedFeed) unpack(n uint64) picture.Clock {
+	frames := uint64(len(p.Clocks))
+	if n == 0 || frames == 0 {
+		return picture.Clock{}
+	}
+	first := p.Clocks[(n-1)%frames]
+	return picture.Clock{Frame: first.frame(), MS: first.MS + int64((n-1)/frames)*clockStep}
+}
+
+func (f *feed) encode() string {
+	packed := packedFeed{Turn: f.Turn}
+	for _, m := range f.Marks {
+		packed.note(m.Aged)
+		packed.note(m.Pass.Began)
+	}
+	for p, m := range f.Marks {
+		c := counter{Store: f.Stores[p], Life: m.Life}
+		if !slices.Contains(packed.Counters, c) {
+			packed.Counters = append(packed.Counters, c)
+		}
+		index := slices.Index(packed.Counters, c)
+		if m.OnSummary {
+			index += onSummary
+		}
+		if f.OnTrust[p] {
+			index += onTrust
+		}
+		fields := []uint64{
+			atCounter: uint64(index), atCount: m.Count, atState: m.State, atBegan: m.Began,
+			atAged: packed.pack(m.Aged), atDone: m.Pass.Done, atPassBegan: packed.pack(m.Pass.Began),
+		}
+		for len(fields) > 0 && fields[len(fields)-1] == 0 {
+			fields = fields[:len(fields)-1]
+		}
+		packed.Marks = append(packed.Marks, fields)
+	}
+	return encodeCursor(changesCursor, packed)
+}
+
+func decodeFeed(cursor string) (f feed, err error) {
+	packed, err := decodeCursor[packedFeed](changesCursor, cursor)
+	if err != nil {
+		if old, _ := decodeCursor[releasedFeed](changesCursor, cursor); old != nil {
+			packed = &packedFeed{Counters: old.Counters, Marks: old.Marks, Turn: old.Turn}
+		}
+	}
+	if packed == nil {
+		return f, err
+	}
+	if len(packed.Marks) != record.Partitions {
+		return f, errBadCursor
+	}
+	for p, fields := range packed.Marks {
+		var m [markFields]uint64
+		if copy(m[:], fields); m[atCounter]%onSummary >= uint64(len(packed.Counters)) {
+			return f, errBadCursor
+		}
+		c := packed.Counters[m[atCounter]%onSummary]
+		f.Marks[p] = picture.Mark{
+			Life: c.Life, Count: m[atCount], State: m[atState], Began: m[atBegan], OnSummary: m[atCounter]&onSummary != 0,
+			Aged: packed.unpack(m[atAged]), Pass: picture.Pass{Done: m[atDone], Began: packed.unpack(m[atPassBegan])},
+		}
+		f.Stores[p], f.OnTrust[p] = c.Store, m[atCounter]&onTrust != 0
+	}
+	f.Turn = packed.Turn
+	return f, nil
+}
