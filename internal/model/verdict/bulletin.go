@@ -195,7 +195,7 @@ func (h *hearing) stand(b bulletin, issuer int32) {
 		n.voice = b.teller
 		h.doubt(i, ReasonUnlistedIssuer)
 	} else if b.outrun {
-		h.inputs[i].Flags |= ArrivedLater
+		h.inputs[i].Flags, n.mayHold = h.inputs[i].Flags|ArrivedLater, h.warns(b)
 		h.doubt(i, ReasonUnheard)
 	}
 }
