@@ -67,7 +67,7 @@ func (b *tab) load() {
 }
 
 func (b *tab) checkTroubles() {
-	if troubles := b.run(`troubles.concat(performance.getEntriesByType("resource").map((r) => r.name).filter((n) => !n.startsWith(origin))).join("\n")`); troubles != "" {
+	if troubles := b.run(`troubles.concat(performance.getEntriesByType("resource").map((r) => r.name).filter((n) => !n.replace(/^blob:/, "").startsWith(origin) && !window.standbys?.some((s) => n.startsWith(s + "/")))).join("\n")`); troubles != "" {
 		b.t.Errorf("errors, policy violations or requests elsewhere:\n%s", troubles)
 	}
 }

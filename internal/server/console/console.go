@@ -19,6 +19,7 @@ import (
 
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/server/httpapi"
+	"example.org/entente/internal/service/sitrep"
 )
 
 //go:embed bundle
@@ -27,9 +28,10 @@ var bundle embed.FS
 // BasemapFile is the name of the PMTiles archive that a store looks for in its node folder.
 const BasemapFile = "basemap.pmtiles"
 
-// policy lets the page load and call nothing but the store that served it.
-const policy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self' blob:; connect-src 'self'; " +
-	"worker-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
+// policy lets the page load and call nothing but the store that served it, and call the standbys that are added to its end.
+// A frame with the situation report inherits it.
+var policy = "default-src 'none'; script-src 'self'; style-src 'self' " + sitrep.StyleSource() + "; img-src 'self' blob:; frame-src blob:; " +
+	"worker-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; connect-src 'self'"
 
 // Config is what a store's console has besides the API. The zero value has nothing.
 type Config struct {
@@ -41,14 +43,14 @@ type Config struct {
 
 // Mount adds the console to a store's API. The page itself needs no token.
 func Mount(s *httpapi.Server, c Config) {
-	s.Mux.Handle("GET /{$}", file("index.html"))
+	s.Mux.Handle("GET /{$}", page(s))
 	entries, _ := bundle.ReadDir("bundle") // compiled in
 	for _, e := range entries {
 		if e.Name() != "index.html" {
 			s.Mux.Handle("GET /console/"+e.Name(), file(e.Name()))
 		}
 	}
-	s.Mux.Handle("GET /console/features", s.Guard(httpapi.Readers, http.HandlerFunc(c.features)))
+	s.Mux.Handle("GET /console/features", s.Guard(httpapi.Readers, c.features(s)))
 	s.Mux.Handle("GET /console/glossary", s.Guard(httpapi.Readers, http.HandlerFunc(glossary)))
 	s.Mux.Handle("GET /console/"+BasemapFile, s.Guard(httpapi.Readers, http.HandlerFunc(c.basemap)))
 	if c.SetLinks == nil {
@@ -63,6 +65,27 @@ func Mount(s *httpapi.Server, c Config) {
 	}
 }
 
+// stores returns the origins that a page from this store may call: its own, and a few that are spread over the map.
+func stores(s *httpapi.Server) (some []string) {
+	const most = 5
+	all := s.Origins()
+	for i, n := 0, min(most, len(all)); i < n; i++ {
+		some = append(some, all[i*len(all)/n])
+	}
+	return some
+}
+
+// page is never cached, since its policy follows the map.
+func page(s *httpapi.Server) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		h := w.Header()
+		h.Set("Content-Security-Policy", strings.Join(append([]string{policy}, stores(s)...), " "))
+		h.Set("Referrer-Policy", "no-referrer")
+		h.Set("Cache-Control", "no-cache")
+		http.ServeFileFS(w, r, bundle, "bundle/index.html")
+	}
+}
+
 // file serves one file of the bundle. Browsers revalidate it, so an upgrade shows at the next load.
 func file(name string) http.Handler {
 	path := "bundle/" + name
@@ -73,7 +96,6 @@ func file(name string) http.Handler {
 	return gzhttp.GzipHandler(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		h := w.Header()
 		h.Set("Content-Security-Policy", policy)
-		h.Set("Referrer-Policy", "no-referrer")
 		h.Set("Cache-Control", "no-cache")
 		h.Set("ETag", tag())
 		// Some systems' tables of types are wrong about scripts, which browsers then refuse.
@@ -84,15 +106,18 @@ func file(name string) http.Handler {
 	}))
 }
 
-func (c Config) features(w http.ResponseWriter, _ *http.Request) {
-	_, err := os.Stat(c.Basemap)
-	w.Header().Set("Content-Type", "application/json")
-	fmt.Fprintf(w, `{"basemap":%t,"lab":%t}`, err == nil, c.SetLinks != nil)
+func (c Config) features(s *httpapi.Server) http.HandlerFunc {
+	return func(w http.ResponseWriter, _ *http.Request) {
+		_, err := os.Stat(c.Basemap)
+		writeJSON(w, map[string]any{"basemap": err == nil, "lab": c.SetLinks != nil, "stores": stores(s)})
+	}
 }
 
-func glossary(w http.ResponseWriter, _ *http.Request) {
+func glossary(w http.ResponseWriter, _ *http.Request) { writeJSON(w, answer.Words) }
+
+func writeJSON(w http.ResponseWriter, v any) {
 	w.Header().Set("Content-Type", "application/json")
-	_ = json.NewEncoder(w).Encode(answer.Words) // fails only if the client has gone
+	_ = json.NewEncoder(w).Encode(v) // fails only if the client has gone
 }
 
 func (c Config) basemap(w http.ResponseWriter, r *http.Request) {

@@ -36,6 +36,20 @@ func TestARulingWeighsOnlyWhatWasShown(t *testing.T) {
 		thaw()
 		b.see(".verdict", "Contested", "the ruling did not weigh")
 	})
+	b.step("a closure that the treaty sets aside must be read first", func() {
+		report(b.t, l, "norvale", "chief", 0, status("bridge/9", "open"))
+		b.why("bridge/9", "status")
+		b.choose("open")
+		b.fill("[name=reason]", "Walked it")
+		late := status("bridge/9", "closed")
+		late.Age, late.Note = 1200, "scour at the east pier"
+		report(b.t, l, "norvale", "lineworker", 2, late)
+		b.see("dialog .news", "lineworker", "set aside", late.Note)
+		b.see("dialog button.primary:disabled", "Save")
+		b.click("dialog .news button:enabled", "I have weighed")
+		b.save("Walked the east pier too")
+		b.see(".inputs", "A ruling that weighed 2 inputs")
+	})
 	b.step("a twin's doubt ends only for the reports that the dialog showed", func() {
 		report(b.t, l, "norvale", "crew-4", 1, status("road/a1", "open"))
 		report(b.t, l, "norvale", "crew-5", 1, status("road/A1", "closed"))
@@ -86,6 +100,7 @@ func TestARulingWeighsOnlyWhatWasShown(t *testing.T) {
 		b.save("Scour")
 		b.see("dialog", "no majority", "may yet take effect")
 		b.see(".verdict", "by a ruling")
+		b.until(`!/Working out|weighed/.test(document.querySelector("dialog .result").textContent)`)
 		mend()
 		b.click("dialog button.primary:enabled", "Save")
 		b.gone("dialog")

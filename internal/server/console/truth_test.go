@@ -78,6 +78,14 @@ func TestListsSayWhatIsTrue(t *testing.T) {
 			b.t.Errorf("the address %s became %s", address, now)
 		}
 	})
+	b.step("the map follows an address that is pasted", func() {
+		const pasted = "#/?area=10.9999,59.9999,11.0001,60.0001"
+		b.run(`location.hash = %s`, pasted)
+		b.see(".pager", "1 fact")
+		b.hoverOverTheMap()
+		b.see(".hover", "bridge/1100", "crew-2, for Roads, in norvale")
+		b.until(`location.hash === %s`, pasted)
+	})
 }
 
 func TestANumberIsShownBesideTheAuthorityThatReportedIt(t *testing.T) {

@@ -22,6 +22,7 @@ func (s *Server) routeReads() {
 	route(s, "GET /v1/changes", Readers, "Follow changes to facts", s.changes)
 	route(s, "GET /v1/tile", Readers, "Read one square of the map", s.tile)
 	route(s, "GET /v1/status", Readers, "Read counts, digests and import points", s.status)
+	route(s, "GET /v1/clocks", Readers, "Read how late it is, at least, in some eras", s.clocks)
 	route(s, "POST /v1/preview", Operators, "See what a draft treaty would change", s.preview)
 }
 

@@ -143,6 +143,9 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if s.Store.PassedOver() {
 		w.Header().Set(answer.SlowHeader, "1")
 	}
+	if s.allowOwnConsoles(w, r) {
+		return
+	}
 	start := time.Now()
 	x, r := s.connections.exchange(w, r)
 	defer x.end()

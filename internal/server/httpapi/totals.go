@@ -43,12 +43,12 @@ func (s *Server) sitrep(ctx context.Context, out *stream, in *sitrepQuery) error
 	if err != nil {
 		return err
 	}
-	made := s.Links().Now
+	links := s.Links()
 	report, err := sitrep.Read(ctx, s.reader, s.Board.State().Treaty(), sitrep.Request{Kind: in.Kind, Area: in.Area, Sum: in.Sum, Where: in.Where, Limit: in.Limit, Stale: in.Stale})
 	if leave(); err != nil {
 		return err
 	}
-	report.Network, report.Author, report.Made = s.Identity.Network, ctx.Value(claimsKey{}).(trust.Claims).Name, made
+	report.Network, report.Author, report.Made, report.Partners = s.Identity.Network, ctx.Value(claimsKey{}).(trust.Claims).Name, links.Now, links.Partners
 	out.label(report.Freshness)
 	out.markEnd()
 	return report.WriteHTML(out)

@@ -1,7 +1,9 @@
 package sitrep
 
 import (
+	"crypto/sha256"
 	_ "embed" // the page
+	"encoding/base64"
 	"fmt"
 	"html/template"
 	"io"
@@ -25,6 +27,14 @@ var page = template.Must(template.New("page").Funcs(template.FuncMap{
 
 // WriteHTML writes the report as a page that needs no other file, and has no script.
 func (r *Report) WriteHTML(w io.Writer) error { return page.Execute(w, r) }
+
+// StyleSource returns what a Content-Security-Policy needs to allow the page's styles.
+func StyleSource() string {
+	_, style, _ := strings.Cut(source, "<style>")
+	style, _, _ = strings.Cut(style, "</style>")
+	sum := sha256.Sum256([]byte(style))
+	return "'sha256-" + base64.StdEncoding.EncodeToString(sum[:]) + "'"
+}
 
 // plain cuts a long text, and shows the marks that reorder text as their numbers.
 func plain(v any) string {

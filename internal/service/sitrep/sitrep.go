@@ -41,6 +41,7 @@ type Report struct {
 	Request
 	Network, Author string
 	Made            *time.Time // on the network's timeline
+	Partners        map[string]answer.Partner
 	answer.Freshness
 
 	Kinds, Areas answer.Totals
@@ -51,7 +52,7 @@ type Report struct {
 	Warnings     []string
 }
 
-// Read fills in all but a report's Network, Author and Made.
+// Read fills in all but a report's Network, Author, Made and Partners.
 func Read(ctx context.Context, reader *query.Reader, terms *treaty.Treaty, req Request) (r Report, err error) {
 	r.Request = req
 	count := func(into *answer.Totals, ask query.TotalsRequest) {

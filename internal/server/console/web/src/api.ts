@@ -1,7 +1,8 @@
-import { Decimal } from "./types";
+import { leaveStore, storeInUse } from "./stores";
+import { Decimal, type Value } from "./types";
 
 export type Params = Record<string, string | number | boolean | undefined>;
-type Options = { params?: Params; signal?: AbortSignal; body?: string; token?: string; patience?: number };
+type Options = { params?: Params; signal?: AbortSignal; body?: string | Blob; token?: string; patience?: number };
 
 /** A call that failed. Its status is 0 if the store did not answer. */
 export class Failure extends Error {
@@ -9,6 +10,15 @@ export class Failure extends Error {
     super(message);
   }
 }
+
+/** Reports whether a call may succeed if it is made again, and so may have taken effect. */
+export const mayPass = (error: unknown) => error instanceof Failure && (error.status === 0 || error.status >= 429);
+
+/** Spells a value as JSON, in which a number keeps its digits. */
+export const json = (v: Value) => (v instanceof Decimal ? v.digits : JSON.stringify(v));
+
+/** Spells an object that has other members as JSON, with a value if one is given. */
+export const withValue = (others: object, value?: Value) => (value === undefined ? JSON.stringify(others) : `{"value":${json(value)},${JSON.stringify(others).slice(1)}`);
 
 export const messageOf = (err: unknown) => (err instanceof Error ? err.message : String(err));
 
@@ -35,9 +45,10 @@ function keepDigits(key: string, value: unknown, context?: { source: string }) {
 async function send(path: string, { params, signal, body, token, patience = 15_000 }: Options) {
   // A paused store accepts a connection and says nothing, which must not pass for no news.
   const timeout = AbortSignal.timeout(patience);
+  const store = storeInUse();
   let response: Response, content: Blob;
   try {
-    response = await fetch(withParams(path, params), {
+    response = await fetch(store + withParams(path, params), {
       method: body === undefined ? "GET" : "POST",
       headers: authorization(token),
       cache: "no-store",
@@ -46,6 +57,7 @@ async function send(path: string, { params, signal, body, token, patience = 15_0
     });
     content = await response.blob();
   } catch {
+    if (!signal?.aborted) leaveStore(store);
     throw new Failure(0, "The store did not answer.");
   }
   if (response.ok) return { content, headers: response.headers };
@@ -63,9 +75,11 @@ export async function call<T>(path: string, options: Options = {}): Promise<T> {
   return JSON.parse(text || "null", keepDigits) as T;
 }
 
+export const fetchFile = (path: string, params: Params, signal?: AbortSignal) => send(path, { params, signal, patience: 600_000 });
+
 /** Saves an answer as a file, and returns what the store says that it leaves out. A plain link could not carry the token. */
 export async function download(name: string, path: string, params: Params) {
-  const { content, headers } = await send(path, { params, patience: 600_000 });
+  const { content, headers } = await fetchFile(path, params);
   saveAs(name, content);
   return headers.get("Entente-Warning") ?? undefined;
 }

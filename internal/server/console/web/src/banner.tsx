@@ -5,6 +5,7 @@ import { refresh, useAction, useLive } from "./live";
 import { Icon, Problem } from "./marks";
 import { own } from "./meaning";
 import { ageOn, isAlone, isBehind, useSituation } from "./situation";
+import { hasStandby, leaveStore, storeInUse } from "./stores";
 import type { Alarm, Import, Loss, Partner } from "./types";
 
 /** Says on every page how far the picture can be trusted to be current. */
@@ -26,8 +27,11 @@ export function Banner() {
             <Icon name="stale" />
             <b>{silent ? "No contact with this store" : `This store cannot reach a majority of ${me.network}'s stores`}</b>
             <span>{silent ? `Nothing here has been updated${links.at ? ` since ${clock(links.at)}` : ""}.` : "Reports may be missing, and rulings cannot be saved."}</span>
-            {others.length > 0 && <span>Try {others.map((url) => <a key={url} href={`${url}/${location.hash}`}>{new URL(url).host}</a>)}</span>}
+            {hasStandby() ? <button onClick={() => (leaveStore(storeInUse()), refresh())}>Try another store</button> : others.length > 0 && <span>Try {others.map((url) => <a key={url} href={`${url}/${location.hash}`}>{new URL(url).host}</a>)}</span>}
           </div>
+        )}
+        {!silent && storeInUse() !== location.origin && (
+          <div class="partner standby"><span>This page has moved to {links.data?.store}. If it will not reload, sign in at<a href={`${storeInUse()}/${location.hash}`}>{new URL(storeInUse()).host}</a></span></div>
         )}
         {loss && <Lost loss={loss} />}
         {!silent && <Alarms />}

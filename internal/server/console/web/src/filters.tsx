@@ -1,56 +1,81 @@
 import type { ComponentChildren } from "preact";
-import { useLayoutEffect, useRef } from "preact/hooks";
-import { kindOf } from "./meaning";
+import { useLayoutEffect, useRef, useState } from "preact/hooks";
+import { count, plain } from "./format";
+import { kindOf, kindsIn, own } from "./meaning";
 import { adjust, type Route } from "./route";
 import { useSituation } from "./situation";
 import type { Summary } from "./types";
 
-const fields = ["text", "kind", "attribute", "value", "status", "authority"];
+// In an address, a named area is `in`, since `area` is the map's box.
+const fields = ["text", "kind", "attribute", "value", "status", "authority", "hazard", "in"];
 
-/** Returns the parameters of a page that choose facts. */
-export const filterOf = (params: Route["params"]) => Object.fromEntries(Object.entries(params).filter(([name]) => fields.includes(name)));
+/** Returns the parameters of a page that choose facts, as the API takes them. */
+export const filterOf = (params: Route["params"]): Record<string, string> =>
+  Object.fromEntries(Object.entries(params).filter(([name]) => fields.includes(name)).map(([name, value]) => [name === "in" ? "area" : name, value]));
 
-export function setFilter(filter: Record<string, string>) {
-  adjust({ ...Object.fromEntries(fields.map((name) => [name, filter[name]])), cursor: undefined });
+export function setFilter(filter: Record<string, string | undefined>) {
+  adjust({ ...Object.fromEntries(fields.map((name) => [name, filter[name]])), reason: undefined, cursor: undefined });
 }
 
-type Props = { params: Route["params"]; rows: Summary[] | undefined; children?: ComponentChildren };
+const set = (name: string, value: string) => adjust({ [name]: value, cursor: undefined });
+
+type Counts = Record<string, number>;
+type Props = { params: Route["params"]; rows: Summary[] | undefined; counts?: { kinds: Counts; areas: Counts }; children?: ComponentChildren };
 
 /** The filter bar. It suggests what the treaty names and what is on the page, and takes anything. */
-export function Filters({ params, rows = [], children }: Props) {
+export function Filters({ params, rows = [], counts, children }: Props) {
   const { terms } = useSituation();
-  const scales = Object.values(terms?.scales ?? {}).flat();
-  const filter = filterOf(params);
+  const [unfolded, setUnfolded] = useState(false);
+  const inUse = Object.keys(filterOf(params)).length + Number(!!params.reason);
   const suggestions = {
-    kind: [...(terms?.urgent ?? []), ...scales.flatMap((s) => s.kinds ?? []), ...rows.map((r) => kindOf(r.thing))],
+    kind: [...kindsIn(terms), ...rows.map((r) => kindOf(r.thing)), ...Object.keys(counts?.kinds ?? {})],
     attribute: [...Object.keys(terms?.scales ?? {}), ...rows.map((r) => r.attribute)],
-    value: scales.flatMap((s) => [...(s.hazards ?? []), ...(s.clear ?? [])]).map(String),
+    value: Object.values(terms?.scales ?? {}).flat().flatMap((s) => [...(s.hazards ?? []), ...(s.clear ?? [])]).map(String),
     authority: rows.map((r) => r.authority ?? ""),
   };
-  const set = (name: string, value: string) => setFilter({ ...filter, [name]: value });
   return (
     <div class="filters" role="group" aria-label="Filters">
-      {Object.entries(suggestions).map(([name, options]) => <Choice key={name} name={name} value={params[name] ?? ""} options={options} set={set} />)}
-      <label>status
-        <select value={params.status ?? ""} onChange={(e) => set("status", e.currentTarget.value)}>
-          <option value="">any</option>
-          {["contested", "settled", "hearsay", "unknown"].map((s) => <option key={s}>{s}</option>)}
-        </select>
-      </label>
-      {Object.keys(filter).length > 0 && <button class="plain" onClick={() => setFilter({})}>Clear</button>}
+      <button class="more" aria-expanded={unfolded} onClick={() => setUnfolded(!unfolded)}>Filters{inUse > 0 && `: ${inUse} in use`}</button>
+      <AreaChoice value={params.in} counts={counts?.areas} />
+      {Object.entries(suggestions).map(([name, options]) => <Choice key={name} name={name} value={params[name]} options={options} counts={name === "kind" ? counts?.kinds : undefined} />)}
+      <Select name="status" value={params.status} options={["contested", "settled", "hearsay", "unknown"]} />
+      {params.hazard && <button aria-pressed onClick={() => set("hazard", "")}>Only hazards</button>}
       {children}
+      {inUse > 0 && <button class="plain" onClick={() => setFilter({})}>Clear</button>}
     </div>
   );
 }
 
-function Choice({ name, value, options, set }: { name: string; value: string; options: string[]; set: (name: string, value: string) => void }) {
+type Field = { name: string; value?: string; options: string[]; counts?: Counts };
+
+/** A parameter of the page that takes any text. */
+export function Choice({ name, value = "", options, counts, none = "any" }: Field & { none?: string }) {
   const input = useRef<HTMLInputElement>(null);
   // Only a change of filter may overwrite the box: the page redraws while someone is typing.
   useLayoutEffect(() => void (input.current && (input.current.value = value)), [value]);
   return (
     <label>{name}
-      <input ref={input} name={name} list={`all-${name}`} placeholder="any" autocomplete="off" onChange={(e) => set(name, e.currentTarget.value)} />
-      <datalist id={`all-${name}`}>{[...new Set(options)].filter(Boolean).sort().map((o) => <option key={o} value={o} />)}</datalist>
+      <input ref={input} name={name} list={`all-${name}`} placeholder={none} autocomplete="off" onChange={(e) => set(name, e.currentTarget.value)} />
+      <datalist id={`all-${name}`}>{[...new Set(options)].filter(Boolean).sort().map((o) => <option key={o} value={o}>{counts && !value && counted(o, own(counts, o))}</option>)}</datalist>
     </label>
   );
+}
+
+const counted = (text: string, n = 0) => `${text} (${count(n)})`;
+
+/** A parameter of the page that takes one of some values. */
+export function Select({ name, label = name, value = "", options, counts, say = plain, required }: Field & { label?: string; say?: (option: string) => string; required?: boolean }) {
+  return (
+    <label>{label}
+      <select name={`filter-${name}`} value={value} onChange={(e) => set(name, e.currentTarget.value)}>
+        {!required && <option value="">any</option>}
+        {[...new Set([...options, value])].filter(Boolean).map((o) => <option key={o} value={o}>{counts && !value ? counted(say(o), own(counts, o)) : say(o)}</option>)}
+      </select>
+    </label>
+  );
+}
+
+export function AreaChoice({ value, counts }: Pick<Field, "value" | "counts">) {
+  const { areas = [] } = useSituation();
+  return areas.length > 0 || value ? <Select name="in" label="area" value={value} options={areas.map((a) => a.name)} counts={counts} /> : null;
 }

@@ -5,14 +5,15 @@ import { pages } from "./pages";
 const shortcuts = [
   ["/", "Search"],
   ["j k", "Next and previous row; Enter opens it"],
-  ["r", "Rule on the fact that is open"],
+  ["x", "Select a row of the queue"],
+  ["r", "Rule on the fact that is open, or on the selection"],
   ["← → + −", "Move the map, while it has focus"],
   ["?", "This list"],
 ] as const;
 
 function step(by: number) {
   const rows = [...document.querySelectorAll<HTMLElement>("[data-row]")];
-  const at = rows.indexOf(document.activeElement as HTMLElement);
+  const at = rows.findIndex((row) => (row.closest("tr") ?? row).contains(document.activeElement));
   rows[at < 0 ? 0 : at + by]?.focus();
 }
 
@@ -27,6 +28,7 @@ export function useShortcuts() {
       const control = document.querySelector<HTMLElement>(`[data-key="${CSS.escape(e.key)}"]`);
       if (e.key === "j" || (e.key === "ArrowDown" && from.matches("[data-row]"))) step(1);
       else if (e.key === "k" || (e.key === "ArrowUp" && from.matches("[data-row]"))) step(-1);
+      else if (e.key === "x") from.closest("tr")?.querySelector<HTMLElement>(".pick input")?.click();
       else if (control instanceof HTMLInputElement) control.select();
       else if (control) control.click();
       else return;

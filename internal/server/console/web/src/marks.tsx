@@ -3,7 +3,7 @@ import { messageOf } from "./api";
 import { clock, plain } from "./format";
 import type { Live } from "./live";
 import { markNames, markOf, type Mark } from "./meaning";
-import type { Outcome, Value } from "./types";
+import type { Outcome, Summary, Value } from "./types";
 
 export type Sign = Mark | "stale";
 
@@ -68,6 +68,11 @@ export function Shown({ outcome }: { outcome: Outcome }) {
       {outcome.status !== "contested" && !!(outcome.queued ?? outcome.rank) && <span class="status contested">queued</span>}
     </span>
   );
+}
+
+/** Who gave a fact's leading input. Where there is too little room, it is never the network that is cut off. */
+export function Origin({ of: { source, authority, network } }: { of: Summary }) {
+  return authority ? <span class="origin" title={plain(`${source}, for ${authority}, in ${network}`)}><Name of={authority} /> <span class="quiet small">{network}</span></span> : null;
 }
 
 export function Problem({ error }: { error: unknown }) {

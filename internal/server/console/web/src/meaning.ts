@@ -19,6 +19,9 @@ export const own = <T>(table: Record<string, T> | undefined, name: string) => (t
 
 export const kindOf = (thing: string) => (thing.includes("/") ? thing.slice(0, thing.indexOf("/")) : "");
 
+/** Returns the kinds that a treaty names. */
+export const kindsIn = (terms: Terms | undefined) => [...(terms?.urgent ?? []), ...Object.values(terms?.scales ?? {}).flat().flatMap((s) => s.kinds ?? [])];
+
 function covering<T extends { kinds?: string[] }>(entries: T[] | undefined, thing: string) {
   return entries?.find((e) => e.kinds?.includes(kindOf(thing))) ?? entries?.find((e) => !e.kinds);
 }
@@ -42,6 +45,6 @@ export function rulingLevels(terms: Terms | undefined, network: string, thing: s
   return m?.by.includes(network) ? (own(terms?.levels, network) ?? []).filter((l) => l.class >= m.class).map((l) => l.name) : [];
 }
 
-/** Says why a fact is in the queue. */
-export const reasonsOf = (glossary: Glossary | undefined, { reasons = [], rule }: Summary) =>
-  reasons.map((reason) => (reason === "contested" ? rule : reason)).map((name) => own(glossary?.reasons, name) ?? name);
+/** Says why a fact is in the queue. Where a pending ruling is told in full, that reason is left out. */
+export const reasonsOf = (glossary: Glossary | undefined, { reasons = [], rule }: Summary, pendingTold = false) =>
+  reasons.filter((reason) => !pendingTold || reason !== "pending-ruling").map((reason) => (reason === "contested" ? rule : reason)).map((name) => own(glossary?.reasons, name) ?? name);

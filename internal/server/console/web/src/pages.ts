@@ -1,7 +1,9 @@
 import type { ComponentType } from "preact";
 import { Picture } from "./picture";
-import { Queue } from "./queue";
+import { Queue } from "./queue/page";
 import type { Route } from "./route";
+import { Totals } from "./totals/page";
+import { Sitrep } from "./totals/sitrep";
 import { Treaty } from "./treaty";
 import { Why } from "./why/page";
 
@@ -13,6 +15,8 @@ export type Page = {
   link?: [label: string, key: string];
   /** The search box narrows it, through the parameter `text`. */
   searched?: boolean;
+  /** Its link leads back to the filter and page that it was left at. */
+  resumed?: boolean;
 };
 
 const picture: Page = { name: "", View: Picture, link: ["Picture", "p"], searched: true };
@@ -20,9 +24,11 @@ const picture: Page = { name: "", View: Picture, link: ["Picture", "p"], searche
 /** Every page, in the order of the top bar. */
 export const pages: Page[] = [
   picture,
-  { name: "contested", View: Queue, link: ["Contested", "c"], searched: true },
+  { name: "contested", View: Queue, link: ["Contested", "c"], searched: true, resumed: true },
+  { name: "totals", View: Totals, link: ["Totals", "s"] },
   { name: "treaty", View: Treaty, link: ["Treaty", "t"] },
   { name: "why", View: Why },
+  { name: "sitrep", View: Sitrep },
 ];
 
 export const pageNamed = (name: string) => pages.find((page) => page.name === name) ?? picture;

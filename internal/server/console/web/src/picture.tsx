@@ -19,19 +19,19 @@ function questions(terms: Terms | undefined) {
 
 /** The map, and the table of facts beside it. */
 export function Picture({ params }: { params: Route["params"] }) {
-  const { terms } = useSituation();
-  const view = useRef<{ bbox: string; camera: string } | undefined>(undefined);
+  const { terms, areas } = useSituation();
+  const view = useRef<string | undefined>(undefined);
   const [pointed, setPointed] = useState<Summary>();
   const filter = filterOf(params);
   // The area is in the address, so that it gives the same rows in any window. Only moving the map changes it.
   const area = params.area?.includes(",") ? params.area : undefined;
   const inView = params.area !== undefined;
-  const moved = useCallback((bbox: string, camera: string) => {
+  const moved = useCallback((bbox: string, byHand: boolean) => {
     const asked = current().params.area;
-    if (asked && (view.current ? view.current.camera !== camera : !asked.includes(","))) adjust({ area: bbox });
-    view.current = { bbox, camera };
+    if (asked && (byHand || !asked.includes(","))) adjust({ area: bbox });
+    view.current = bbox;
   }, []);
-  const query = { ...filter, cursor: params.cursor, limit: pageSize, stale: true };
+  const query = { ...filter, cursor: params.cursor, limit: pageSize, names: true, stale: true };
   const live = useLive<Page>("/v1/facts", { ...query, bbox: area }, 3000, JSON.stringify(query));
   const saving = useAction();
   const [omitted, setOmitted] = useState<string>();
@@ -47,17 +47,17 @@ export function Picture({ params }: { params: Route["params"] }) {
         <span class="questions">
           {questions(terms).map((q) => {
             const on = params.kind === q.kind && params.attribute === q.attribute && params.value === q.value;
-            return <button key={q.kind + q.attribute} aria-pressed={on} onClick={() => setFilter(on ? {} : q)}><Icon name="hazard" />{q.kind} {q.value}</button>;
+            return <button key={q.kind + q.attribute} aria-pressed={on} onClick={() => setFilter({ ...(on ? {} : q), in: params.in })}><Icon name="hazard" />{q.kind} {q.value}</button>;
           })}
         </span>
       </Filters>
-      <MapPanel filter={filter} pointed={pointed?.position} area={area} moved={moved} />
+      <MapPanel filter={filter} pointed={pointed?.position} area={area ?? areas?.find((a) => a.name === params.in)?.bbox.join()} moved={moved} />
       <FactTable
         live={live} cursor={params.cursor} noun="fact" pointed={setPointed}
         empty={narrowed ? "No fact passes these filters. That is not an all-clear: a thing that nobody has reported on is not listed." : "Nothing has been reported yet."}
       >
         <label class="check">
-          <input type="checkbox" checked={inView} onChange={() => adjust({ area: inView ? undefined : (view.current?.bbox ?? "map"), cursor: undefined })} /> Only what the map shows
+          <input type="checkbox" checked={inView} onChange={() => adjust({ area: inView ? undefined : (view.current ?? "map"), cursor: undefined })} /> Only what the map shows
         </label>
         <button class="plain" title="Save all these facts for a spreadsheet" disabled={saving.busy} onClick={() => save()}>CSV</button>
         {saving.error instanceof Failure && saving.error.status === 409 ? (

@@ -1,6 +1,7 @@
 import { useEffect, useLayoutEffect, useRef, useState } from "preact/hooks";
 import { Banner } from "./banner";
 import { count } from "./format";
+import { keep, recall } from "./kept";
 import { Help, useShortcuts } from "./keys";
 import { Name } from "./marks";
 import { pageNamed, pages } from "./pages";
@@ -17,7 +18,8 @@ export function Shell({ me, signOut }: { me: Member; signOut: () => void }) {
   const [help, setHelp] = useState(false);
   const main = useRef<HTMLElement>(null);
   const { contested, twins_unread: uncounted } = situation.overview.data ?? {};
-  const { View, link } = pageNamed(page);
+  const { View, link, resumed } = pageNamed(page);
+  if (resumed) keep(`left.${page}`, params);
   const title = params.thing ?? link?.[0] ?? page;
   useShortcuts();
   useEffect(() => {
@@ -32,7 +34,7 @@ export function Shell({ me, signOut }: { me: Member; signOut: () => void }) {
         <a class="brand" href={href("")}><img src="/console/icon.svg" alt="Entente" /><b>{me.network}</b></a>
         <nav aria-label="Pages">
           {pages.map(({ name, link }) => link && (
-            <a key={name} href={href(name)} data-key={link[1]} aria-current={name === page ? "page" : undefined}>
+            <a key={name} href={href(name, recall(`left.${name}`))} data-key={link[1]} aria-current={name === page ? "page" : undefined}>
               {link[0]}{name === "contested" && (!!contested || uncounted) && <span class="badge">{uncounted ? "counting…" : count(contested ?? 0)}</span>}
             </a>
           ))}

@@ -2,10 +2,11 @@ import { createContext } from "preact";
 import { useContext } from "preact/hooks";
 import { useLive, type Live } from "./live";
 import { own } from "./meaning";
-import type { Features, Glossary, Import, Imports, Links, Member, Overview, Partner, Terms } from "./types";
+import { learnStores } from "./stores";
+import type { Areas, Features, Glossary, Import, Imports, Links, Member, Overview, Partner, Terms } from "./types";
 
 /** What every page knows: who is signed in, and how the network stands. */
-export type Situation = { me: Member; links: Live<Links>; overview: Live<Overview>; terms?: Terms; features?: Features; glossary?: Glossary };
+export type Situation = { me: Member; links: Live<Links>; overview: Live<Overview>; terms?: Terms; features?: Features; glossary?: Glossary; areas?: Areas["areas"] };
 
 export const SituationContext = createContext<Situation>(undefined as never);
 
@@ -18,7 +19,9 @@ export function useLiveSituation(me: Member): Situation {
   const terms = useLive<Terms>(`/v1/treaty#${overview.data?.policy_version}`, {}, Infinity, "in force").data;
   const features = useLive<Features>("/console/features", {}, Infinity).data;
   const glossary = useLive<Glossary>("/console/glossary", {}, Infinity).data;
-  return { me, links, overview, terms, features, glossary };
+  const areas = useLive<Areas>("/v1/areas", { stale: true }, 60_000).data?.areas;
+  learnStores(features?.stores);
+  return { me, links, overview, terms, features, glossary, areas };
 }
 
 /** Reports whether the store lacks a majority of its network. */

@@ -30,6 +30,7 @@ export type Outcome = { status: Status; value: Value | null; hazard?: boolean; c
 export type Interval = { earliest: string | null; latest: string | null };
 
 export type Summary = Key & Outcome & {
+  name?: string;
   reasons?: string[];
   home_only?: boolean;
   network?: string;
@@ -67,7 +68,7 @@ export type Report = Interval & {
 export type Input = Report & { class: string; weight: number; role: string; aligned?: Interval; from_summary?: boolean };
 export type Verdict = Summary & { sentence: string; support: number; opposition: number; inputs: Input[]; inputs_digest: string; next_offset?: number; withheld?: { abroad: Value }; twins?: Key[] };
 export type Thing = Freshness & { thing: string; facts: Verdict[]; next?: string };
-export type Page = Freshness & { facts: Summary[]; total: number; next?: string; warnings?: string[] };
+export type Page<T = Summary> = Freshness & { facts: T[]; total: number; next?: string; warnings?: string[] };
 export type History = Freshness & { observations: Report[]; total: number; notes: Record<string, string> };
 export type Cell = Record<Status, number> & { position: Point; hazards: number };
 export type Tile = Freshness & { things: Summary[]; cells: Cell[]; total: number };
@@ -78,7 +79,8 @@ export type Member = { network: string; name: string; role: "source" | "officer"
 export type Alarm = { node: string; kind: string; severity: "page" | "ticket"; subject: string; message: string };
 export type Glossary = Record<"reasons" | "roles" | "flags", Record<string, string>>;
 export type Ruled = Outcome & { id: string; sentence: string; shares: "all" | "value" | "nothing"; warning?: string };
-export type Features = { basemap: boolean; lab: boolean };
+export type Features = { basemap: boolean; lab: boolean; stores?: string[] };
+export type Areas = { areas: { name: string; bbox: number[] }[]; warnings?: string[] };
 
 export type Standing = { digest: string; version: number; status: string; signed?: string[]; unsigned?: string[]; refusals?: Record<string, string> };
 export type Treaties = { in_force: string; treaties: Standing[] };

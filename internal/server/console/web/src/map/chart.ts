@@ -12,7 +12,8 @@ import { cover, extent, project, read, unproject, type Contents } from "./tiles"
 
 export type Hover = { x: number; y: number; fact?: Summary; stale?: boolean; text?: string };
 type Listener = {
-  moved: (bbox: string, camera: string) => void;
+  /** The view is this box. It is by hand unless the map only began there, was resized, or followed the address. */
+  moved: (bbox: string, byHand: boolean) => void;
   hovered: (h?: Hover) => void;
   notice: (text: string) => void;
   /** Returns the networks whose reports may be missing from a tile with these import points. */
@@ -34,19 +35,17 @@ export class Chart {
   private contents = nothing;
   private stale: string[] = [];
   private basemap?: Basemap;
+  private view?: { bbox: string; camera: string };
   private stopReading?: () => void;
 
-  constructor(private readonly container: HTMLElement, private readonly listener: Listener, area?: string) {
+  constructor(private readonly container: HTMLElement, private readonly listener: Listener) {
     const camera = JSON.parse(sessionStorage.getItem(cameraKey) ?? "null") as { center: [number, number]; zoom: number } | null;
     const source = () => ({ type: "geojson", data: collection([]) }) as const;
     const map = (this.map = new Map({
       container, zoom: 1, ...camera, attributionControl: false, dragRotate: false, maxPitch: 0, fadeDuration: 0,
       style: { version: 8, sources: { grid: source(), picture: source(), pointed: source() }, layers: [] },
     }));
-    const [west = NaN, south = NaN, east = NaN, north = NaN] = area?.split(",").map(Number) ?? [];
-    const boxed = Number.isFinite(west + east) && Math.abs(south) <= 90 && Math.abs(north) <= 90;
-    if (boxed) map.fitBounds([west, south, east < west ? east + 360 : east, north], { animate: false });
-    this.placed = boxed || camera !== null;
+    this.placed = camera !== null;
     map.on("styleimagemissing", ({ id }: { id: string }) => id.startsWith(labelMark) && map.addImage(id, label(id.slice(labelMark.length)), { pixelRatio }));
     map.touchZoomRotate.disableRotation();
     map.keyboard.disableRotation();
@@ -79,6 +78,14 @@ export class Chart {
       this.draw();
       this.watch();
     });
+  }
+
+  /** Shows a box, unless that is the one which the map itself last gave. */
+  goTo(area?: string) {
+    const [west = NaN, south = NaN, east = NaN, north = NaN] = area?.split(",").map(Number) ?? [];
+    if (area === this.view?.bbox || !(Number.isFinite(west + east) && Math.abs(south) <= 90 && Math.abs(north) <= 90)) return;
+    [this.placed, this.view] = [true, undefined];
+    this.map.fitBounds([west, south, east < west ? east + 360 : east, north], { animate: false });
   }
 
   /** Marks again which things are stale. */
@@ -174,11 +181,13 @@ export class Chart {
     const wrap = (lon: number) => ((((lon + 180) % 360) + 360) % 360) - 180;
     const [from, to] = east - west >= 360 ? [-180, 180] : [wrap(west), wrap(east)];
     const camera = JSON.stringify({ center: this.map.getCenter().toArray(), zoom: this.map.getZoom() });
-    this.listener.moved([from, south, to, north].map((degrees) => degrees.toFixed(6)).join(), camera);
+    const byHand = !!this.view && this.view.camera !== camera;
+    this.view = { bbox: [from, south, to, north].map((degrees) => degrees.toFixed(6)).join(), camera };
+    this.listener.moved(this.view.bbox, byHand);
     sessionStorage.setItem(cameraKey, camera);
     const [a, b] = [project(west, north), project(east, south)];
     // At this zoom a cell is 45 to 90 pixels wide, which leaves room for its counts.
-    const contents = await read(cover({ left: a.x, top: a.y, right: b.x, bottom: b.y }, this.map.getZoom() - 1.5), this.filter, signal);
+    const contents = await read(cover({ left: a.x, top: a.y, right: b.x, bottom: b.y }, this.map.getZoom() - 1.5), { ...this.filter, names: "true" }, signal);
     if (signal.aborted) return;
     this.contents = contents;
     this.draw();

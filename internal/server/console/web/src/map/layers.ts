@@ -67,7 +67,7 @@ export function features({ things, cells }: Contents, isStale: (network?: string
     ...things.flatMap((f, index) => {
       const mark = markOf(f);
       const image = isStale(f.network) ? `${mark}-stale` : mark;
-      const name = plain(f.thing.slice(0, 40));
+      const name = plain((f.name ?? f.thing).slice(0, 40));
       return f.position ? [pointFeature(f.position, { index, image, order: stacking.indexOf(mark), ...(rightToLeft.test(name) ? { label: labelMark + name } : { name }) })] : [];
     }),
     ...cells.map((c, index) => pointFeature(c.position, {

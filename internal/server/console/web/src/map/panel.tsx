@@ -6,7 +6,7 @@ import { staleNetworks, useSituation } from "../situation";
 import type { Imports, Point } from "../types";
 import type { Chart, Hover } from "./chart";
 
-type Props = { filter: Record<string, string>; pointed?: Point; area?: string; moved: (bbox: string, camera: string) => void };
+type Props = { filter: Record<string, string>; pointed?: Point; area?: string; moved: (bbox: string, byHand: boolean) => void };
 
 /** The map with its controls. Its code loads after the table, which never waits for it. */
 export function MapPanel({ filter, pointed, area, moved }: Props) {
@@ -20,7 +20,6 @@ export function MapPanel({ filter, pointed, area, moved }: Props) {
   const stale = staleNetworks(situation).join(" ");
   const latest = useRef(situation);
   latest.current = situation;
-  const first = useRef(area);
   const wanted = JSON.stringify(filter);
 
   useEffect(() => {
@@ -28,13 +27,14 @@ export function MapPanel({ filter, pointed, area, moved }: Props) {
     let gone = false;
     import("./chart").then(({ Chart }) => {
       const listener = { moved, hovered: setHover, notice: setNotice, stale: (imports: Imports) => staleNetworks(latest.current, imports) };
-      if (!gone && frame.current) setChart((made = new Chart(frame.current, listener, first.current)));
+      if (!gone && frame.current) setChart((made = new Chart(frame.current, listener)));
     }).catch(() => setNotice("The map could not start; it needs a browser with WebGL. The table lists everything."));
     return () => {
       gone = true;
       made?.remove();
     };
   }, [moved]);
+  useEffect(() => chart?.goTo(area), [chart, area]);
   useEffect(() => chart?.follow(JSON.parse(wanted) as Props["filter"]), [chart, wanted]);
   useEffect(() => chart?.redraw(), [chart, stale]);
   useEffect(() => chart?.point(pointed), [chart, pointed]);
@@ -58,8 +58,10 @@ export function MapPanel({ filter, pointed, area, moved }: Props) {
         <div class={`hover ${hover.x > (frame.current?.clientWidth ?? 0) / 2 ? "left" : ""}`} style={{ left: `${hover.x}px`, top: `${hover.y}px` }}>
           {hover.fact ? (
             <>
+              {hover.fact.name && <div><b><Name of={hover.fact.name} /></b></div>}
               <b><Name of={hover.fact.thing} /></b> <Name class="quiet" of={hover.fact.attribute} />
               <div><Shown outcome={hover.fact} /> {hover.stale && <Tag name="stale" />}</div>
+              {hover.fact.source && <div class="quiet small"><Name of={hover.fact.source} />, for <Name of={hover.fact.authority ?? ""} />, in {hover.fact.network}</div>}
             </>
           ) : hover.text}
         </div>

@@ -1,10 +1,11 @@
 import { useState } from "preact/hooks";
 import { call } from "../api";
+import type { Author } from "../author";
 import { closeDialog, Dialog } from "../dialog";
 import { refresh, useAction } from "../live";
 import { Name, Problem, Said } from "../marks";
+import { Reason } from "../terms";
 import type { Verdict } from "../types";
-import type { Author } from "./ruling";
 
 /** Accepts that other networks go on showing a less cautious value. */
 export function Acknowledge({ seen, author, closed }: { seen: Verdict; author: Author; closed: () => void }) {
@@ -22,9 +23,7 @@ export function Acknowledge({ seen, author, closed }: { seen: Verdict; author: A
     <Dialog title={<>Leave other networks untold of <Name of={seen.thing} /></>} closed={closed} locked={action.busy}>
       <form onSubmit={submit} inert={action.busy}>
         <p class="notice">They will go on showing <Said value={seen.withheld?.abroad} />, and may send crews on that. To tell them, rule and share the value instead.</p>
-        <label class="field">Reason
-          <textarea name="reason" rows={2} required value={reason} onInput={(e) => setReason(e.currentTarget.value)} />
-        </label>
+        <Reason value={reason} set={setReason} />
         <p class="quiet small">You acknowledge this as <Name of={author.name} />. It stays in this network. The fact is queued again if its leading report ends, or their value changes.</p>
         <Problem error={action.error} />
         <footer>

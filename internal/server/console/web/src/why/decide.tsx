@@ -1,23 +1,15 @@
 import { useState } from "preact/hooks";
 import { call } from "../api";
+import { authorFor, levelFor, type Author } from "../author";
 import { refresh, useAction } from "../live";
 import { Problem } from "../marks";
-import { describeMandate, mandateOf, own, rulingLevels } from "../meaning";
+import { describeMandate, mandateOf, own } from "../meaning";
+import { Assign, mayAssign } from "../queue/assign";
+import type { Entry } from "../queue/types";
 import { useSituation } from "../situation";
 import type { Freshness, Key, Member, Verdict } from "../types";
 import { Acknowledge } from "./acknowledge";
-import { Ruling, type Author } from "./ruling";
-
-/**
- * Every ruling has an author with a level, which an operator's token lacks. So an operator rules as an officer
- * whose name is made from the operator's own, and never typed: nobody can be ruled for.
- */
-async function authorFor(me: Member, level: string): Promise<Author> {
-  if (me.role !== "operator") return { name: me.name };
-  const name = `${me.name} (operator, as ${level})`;
-  const { token } = await call<{ token: string }>("/v1/sources", { body: JSON.stringify({ name, authority: me.network, level, role: "officer" }) });
-  return { name, token };
-}
+import { Ruling } from "./ruling";
 
 /**
  * Returns the fact as a ruling may claim to have weighed it. The page has only some of a long list of inputs, and no ids for
@@ -44,15 +36,14 @@ async function twinsOf(fact: Verdict): Promise<Verdict[]> {
 }
 
 /** Offers a ruling to those whom the treaty empowers, and tells others who may rule. */
-export function Decide({ fact }: { fact: Verdict & Freshness }) {
+export function Decide({ fact, entry }: { fact: Verdict & Freshness; entry?: Entry }) {
   const { me, terms } = useSituation();
   // The dialog keeps the inputs as they were when it opened: a ruling must not claim to have weighed what came after.
   const [opened, setOpened] = useState<{ seen: Verdict; twins: Verdict[]; author: Author }>();
   const [accepting, setAccepting] = useState<{ seen: Verdict; author: Author }>();
   const action = useAction();
   const mandate = mandateOf(terms, fact.thing);
-  const levels = rulingLevels(terms, me.network, fact.thing);
-  const level = me.role === "operator" ? levels[0] : me.role === "officer" ? levels.find((l) => l === me.level) : undefined;
+  const level = levelFor(me, terms, [fact.thing]);
   const open = (at: string) => action.run(async () => {
     const author = await authorFor(me, at);
     const [seen, twins] = await Promise.all([asSeen(fact, me, author), twinsOf(fact)]);
@@ -65,6 +56,7 @@ export function Decide({ fact }: { fact: Verdict & Freshness }) {
     <div class="decide">
       {level && <button class={fact.rank ? "primary" : ""} data-key="r" onClick={() => open(level)}>{action.busy ? "Fetching its reports…" : "Rule on this…"}</button>}
       {fact.withheld && anyLevel && <button onClick={() => accept(anyLevel)}>Acknowledge…</button>}
+      {entry && mayAssign(me) && <div class="actions"><Assign entries={[entry]} /></div>}
       <p class="quiet small">{mandate ? `Who may rule: ${describeMandate(terms, mandate)}.` : "The treaty lets nobody rule on this."}</p>
       <Problem error={action.error} />
       {opened && <Ruling {...opened} now={fact} closed={() => setOpened(undefined)} />}

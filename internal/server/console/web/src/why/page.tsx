@@ -3,6 +3,8 @@ import { count, listed, moment } from "../format";
 import { useLive } from "../live";
 import { Caveat, Icon, Name, Said, Shown, Tag } from "../marks";
 import { markOf, own, reasonsOf } from "../meaning";
+import { Progress } from "../queue/assign";
+import type { QueuePage } from "../queue/types";
 import { adjust, whyHref, type Route } from "../route";
 import { staleNetworks, useSituation } from "../situation";
 import type { Freshness, History as Past, Thing, Treaties, Verdict } from "../types";
@@ -14,11 +16,12 @@ import { Share } from "./share";
 /** One fact: what it is, why, and all that was ever said of it. */
 export function Why({ params: { thing = "", attribute, treaty, offset } }: { params: Route["params"] }) {
   const live = useLive<Thing>("/v1/thing", { thing, treaty, limit: 1, stale: true }, 3000, thing);
+  const name = live.data?.facts.find((f) => f.attribute === "name")?.value;
   const open = attribute ?? live.data?.facts[0]?.attribute;
   return (
     <article class="page">
       <header>
-        <h1><Name of={thing} /></h1>
+        <h1>{name != null && <><Said value={name} /> </>}<Name class={name != null ? "quiet" : ""} of={thing} /></h1>
         <Share thing={thing} known={live.data} />
       </header>
       <nav class="tabs" aria-label="Attributes">
@@ -40,6 +43,8 @@ function Fact({ thing, attribute, treaty, offset }: { thing: string; attribute: 
   const key = { thing, attribute, stale: true };
   const live = useLive<Verdict & Freshness>("/v1/fact", { ...key, treaty, offset, limit: inputsPerPage }, 2000, `under ${treaty}`);
   const fact = live.data;
+  const queued = useLive<QueuePage>(fact?.rank && !treaty ? "/v1/queue" : undefined, { ...key, thing: fact?.thing, show: "all" }, 2000).data;
+  const entry = queued?.facts.find((e) => e.thing === fact?.thing && e.attribute === fact.attribute);
   // History is read from disk, so it is asked for again only when the inputs change, and then not often if it is long.
   const [asked, setAsked] = useState<{ ids: string; at: number }>();
   const past = useLive<Past>(asked && "/v1/history", { ...key, limit: shown, notes_of: asked?.ids }, 60_000, "history", 120_000);
@@ -68,11 +73,12 @@ function Fact({ thing, attribute, treaty, offset }: { thing: string; attribute: 
             <div>
               <p class="sentence" role="status">{fact.sentence}</p>
               {fact.status === "contested" && fact.opposition > 0 && <p class="quiet">After the treaty's caps, the best-supported value weighs {count(fact.support)}, and the rest together {count(fact.opposition)}.</p>}
-              {fact.status === "contested" && reasonsOf(situation.glossary, fact).slice(1).map((reason) => <p key={reason}><b>Also:</b> {reason}.</p>)}
+              {fact.status === "contested" && reasonsOf(situation.glossary, fact, !!entry?.pending).slice(1).map((reason) => <p key={reason}><b>Also:</b> {reason}.</p>)}
+              {entry && <Progress entry={entry} />}
               {fact.withheld && <p><b>Other networks show <Said value={fact.withheld.abroad} />.</b> Share a ruling, or acknowledge that.</p>}
               <Gaps imports={fact.imports} />
             </div>
-            {!treaty && <Decide fact={fact} />}
+            {!treaty && <Decide fact={fact} entry={entry} />}
           </section>
           <Inputs fact={fact} offset={offset} notes={past.data?.notes} />
           <History live={past} more={shown < 10_000 ? () => setShown(Math.min(10_000, 4 * shown)) : undefined} />

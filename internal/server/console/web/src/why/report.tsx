@@ -1,4 +1,4 @@
-import { moment, plain, plural, span } from "../format";
+import { interval, moment, plain, plural, span } from "../format";
 import { Icon, Name, Said } from "../marks";
 import { own } from "../meaning";
 import { useSituation } from "../situation";
@@ -54,4 +54,15 @@ export function Remarks({ report, note = report.note }: { report: Report; note?:
 /** A report's source, with the witness behind it if it names one. */
 export function Teller({ report }: { report: Report }) {
   return <><Name of={report.source} />{report.witness && <div class="small">witness <Name of={report.witness} /></div>}</>;
+}
+
+/** A report as an item of a list, for a dialog. */
+export function Brief({ report: r, role, note }: { report: Report; role?: string; note?: string }) {
+  return (
+    <li>
+      <Says report={r} />{" "}
+      <span class="quiet small"><Teller report={r} />, <Name of={r.authority} />, {r.network}, {interval(r)}{r.home_only && ", home only"}{role && !["supports", "opposes"].includes(role) && ` (${role.replace("-", " ")})`}</span>
+      {note && <blockquote dir="auto">{plain(note)}</blockquote>}
+    </li>
+  );
 }

@@ -1,18 +1,16 @@
 import { useEffect, useState } from "preact/hooks";
-import { call, Failure } from "../api";
+import { call, Failure, json, mayPass } from "../api";
+import type { Author } from "../author";
 import { closeDialog, Dialog } from "../dialog";
-import { interval, listed, plural, span } from "../format";
+import { listed, plural } from "../format";
 import { refresh, repeat, useAction } from "../live";
 import { Icon, Name, Problem, Said, Shown, Tag } from "../marks";
 import { mandateOf, scaleOf } from "../meaning";
 import { staleNetworks, useSituation } from "../situation";
+import { Lasts, Reason } from "../terms";
 import { Decimal, type Input, type Ruled, type Value, type Verdict } from "../types";
-import { Says, Teller } from "./report";
-
-/** Who rules. With no token, it is whoever is signed in. */
-export type Author = { name: string; token?: string };
-
-const json = (v: Value) => (v instanceof Decimal ? v.digits : JSON.stringify(v));
+import { isSilent, newInputs, News } from "./news";
+import { Brief } from "./report";
 
 /** Reads a typed value as `entente rule` does. */
 function typed(text: string): Value {
@@ -40,8 +38,6 @@ function send(what: string, rest: object, token?: string, signal?: AbortSignal) 
   return call<Ruled>("/v1/rulings", { body: `{${what},${JSON.stringify(rest).slice(1)}`, token, signal, patience: 60_000 });
 }
 
-const mayPass = (error: unknown) => error instanceof Failure && (error.status === 0 || error.status >= 429);
-
 /** Asks what a decision would do, and again whenever the fact's inputs change, or the store could not say. */
 function useTrial(what: string | undefined, terms: string, token: string | undefined, digest: string) {
   const about = `${what} ${terms}`;
@@ -64,7 +60,6 @@ function useTrial(what: string | undefined, terms: string, token: string | undef
 }
 
 const sharing = { all: "Every network will see the ruling and its reason.", value: "Other networks will see the value, but not the reason.", nothing: "Other networks will not be told." };
-const hours = [1, 6, 12, 24, 72];
 
 /** Whether a ruling can name all of a fact's inputs. */
 const isNamed = (fact: Verdict) => !fact.next_offset && fact.inputs.every((i) => i.id);
@@ -74,18 +69,25 @@ function Twin({ fact }: { fact: Verdict }) {
   return (
     <div>
       <p><Name of={fact.thing} /> <Name class="quiet" of={fact.attribute} /> <Shown outcome={fact} /></p>
-      <ul>
-        {fact.inputs.map((i, n) => (
-          <li key={n}><Says report={i} /> <span class="quiet small"><Teller report={i} />, <Name of={i.authority} />, {i.network}, {interval(i)}{i.home_only && ", home only"}</span></li>
-        ))}
-      </ul>
+      <ul>{fact.inputs.map((i, n) => <Brief key={n} report={i} />)}</ul>
     </div>
   );
 }
 
-export function Ruling({ seen, twins, author, now, closed }: { seen: Verdict; twins: Verdict[]; author: Author; now: Verdict; closed: () => void }) {
+const readWhole = (thing: string, attribute: string, signal?: AbortSignal) => call<Verdict>("/v1/fact", { params: { thing, attribute, limit: 10_000, stale: true }, signal });
+
+export function Ruling({ seen: first, twins, author, now, closed }: { seen: Verdict; twins: Verdict[]; author: Author; now: Verdict; closed: () => void }) {
   const situation = useSituation();
   const { me, terms } = situation;
+  const [seen, setSeen] = useState(first);
+  // The page has only some of the inputs, and those that are set aside come last.
+  const [latest, setLatest] = useState(first);
+  useEffect(() => {
+    const attempt = new AbortController();
+    // If this fails, saving reads the fact again.
+    if (now.inputs_digest !== first.inputs_digest) readWhole(first.thing, first.attribute, attempt.signal).then(setLatest, () => {});
+    return () => attempt.abort();
+  }, [first, now.inputs_digest]);
   const [choice, setChoice] = useState("");
   const [other, setOther] = useState("");
   const [meant, setMeant] = useState<string>();
@@ -116,13 +118,23 @@ export function Ruling({ seen, twins, author, now, closed }: { seen: Verdict; tw
   // If the first try was saved after all, a trial is refused, and only the same request is answered.
   const [tried, setTried] = useState<string>();
   const asked = JSON.stringify([what, request, reason]);
-  const ready = !!trial?.ruled || (unsure && tried === asked);
+  const again = unsure && tried === asked;
+  const newsIn = (fact: Verdict) => newInputs(seen, fact).filter((i) => !i.ruling || i.network !== me.network || i.source !== author.name);
+  // Nothing would bring these back to anyone's notice, so they must be read first.
+  const wouldBury = (fact: Verdict) => !trial?.ruled?.hazard && newsIn(fact).some((i) => isSilent(i) && json(i.value ?? "") !== value);
+  const news = newsIn(latest);
+  const ready = again || (!!trial?.ruled && !wouldBury(latest));
 
   const submit = (e: Event) => {
     e.preventDefault();
     if (!what || !ready) return;
-    setTried(asked);
     action.run(async () => {
+      if (!again) {
+        const fact = await readWhole(seen.thing, seen.attribute);
+        setLatest(fact);
+        if (wouldBury(fact)) return;
+      }
+      setTried(asked);
       await send(what, { ...request, reason }, author.token);
       closed();
       refresh();
@@ -160,12 +172,7 @@ export function Ruling({ seen, twins, author, now, closed }: { seen: Verdict; tw
           </fieldset>
         )}
         <div class="terms">
-          <label class="field">Lasts
-            <select name="lasts" disabled={withdrawn} value={lasts} onChange={(e) => setLasts(e.currentTarget.value)}>
-              <option value="">until it is replaced</option>
-              {hours.map((h) => <option key={h} value={3600 * h}>{span(3_600_000 * h)}, and until the next report</option>)}
-            </select>
-          </label>
+          <Lasts value={lasts} set={setLasts} disabled={withdrawn} />
           {seen.inputs.some((i) => i.home_only) && (
             <label class="field">Other networks learn
               <select name="sharing" value={homeOnly} onChange={(e) => setHomeOnly(e.currentTarget.value)}>
@@ -184,18 +191,14 @@ export function Ruling({ seen, twins, author, now, closed }: { seen: Verdict; tw
               <span>The treaty does not list this value, so it would be shown as neither a hazard nor all clear. Is it spelt as you mean?</span>
               <label class="check"><input type="checkbox" name="meant" checked={false} onChange={() => setMeant(value)} /> Yes, I mean this value</label>
             </>
-          ) : <Problem error={trial?.error} />}
+          ) : again && trial?.error ? <span>Your first try seems to have been saved. Save again to be sure.</span> : <Problem error={trial?.error} />}
         </div>
-        <label class="field">Reason
-          <textarea name="reason" rows={2} required value={reason} onInput={(e) => setReason(e.currentTarget.value)} />
-        </label>
+        <Reason value={reason} set={setReason} />
         <p class="quiet small">
-          You rule as <Name of={author.name} />. The ruling weighs {plural(seen.input_count + weighed.length - seen.inputs.length, "input")} and changes none. Later evidence against it reopens the fact.
+          You rule as <Name of={author.name} />. The ruling weighs {plural(seen.input_count + weighed.length - seen.inputs.length, "input")} and changes none. A later report that counts against it reopens the fact.
           {awaited.length > 0 && ` It takes effect once ${listed(awaited)} has ruled alike.`}
         </p>
-        {now.inputs_digest !== seen.inputs_digest && !action.busy && !unsure && (
-          <p class="notice" role="alert">The inputs have changed since you opened this. Any new one that disagrees will reopen your ruling at once.</p>
-        )}
+        {news.length > 0 && <News fact={seen} inputs={news} weigh={() => setSeen(latest)} />}
         {cutOff.length > 0 && <p class="notice hatched"><Tag name="stale" /> You may lack reports and rulings from {listed(cutOff)}. Yours crosses when the link allows.</p>}
         <Problem error={action.error} />
         {unsure && <p class="notice">The ruling may yet take effect. Saving it again makes no second one.</p>}
