@@ -193,8 +193,15 @@ func TestNamesAreasTotalsAndTheReport(t *testing.T) {
 		b.click("button", "Print")
 		b.until("window.printed")
 	})
-	b.step("stale rows fit too", func() {
+	b.step("what is overdue is counted apart, and is not clear", func() {
 		l.Do("cut")
+		l.Do("advance", "200h")
+		b.press("s")
+		b.click(".tabs a", "Free beds")
+		b.see(".all .is-settled", "–")
+		b.click(".all .is-overdue a", "163")
+		b.see(".rows tr:has(.icon.overdue)", "Primary School 0")
+		b.gone(".rows .icon.clear")
 		b.press("p")
 		b.see(".rows .tag.stale", "")
 		b.until(`Number(document.querySelector(".frame")?.dataset.drawn) > 0`)

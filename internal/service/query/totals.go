@@ -190,6 +190,8 @@ func (ask *totalsAsk) classOf(row picture.Row) totals.Class {
 		return totals.Contested
 	case row.Status() != verdict.Settled:
 		return totals.Unknown
+	case row.Overdue():
+		return totals.Overdue
 	}
 	return totals.Settled
 }

@@ -1,13 +1,14 @@
 import type { ComponentChildren } from "preact";
 import { useLayoutEffect, useRef, useState } from "preact/hooks";
 import { count, plain } from "./format";
-import { kindOf, kindsIn, own } from "./meaning";
+import { Icon } from "./marks";
+import { kindOf, kindsIn, markNames, own } from "./meaning";
 import { adjust, type Route } from "./route";
 import { useSituation } from "./situation";
 import type { Summary } from "./types";
 
 // In an address, a named area is `in`, since `area` is the map's box.
-const fields = ["text", "kind", "attribute", "value", "status", "authority", "hazard", "in"];
+const fields = ["text", "kind", "attribute", "value", "status", "authority", "hazard", "overdue", "in"];
 
 /** Returns the parameters of a page that choose facts, as the API takes them. */
 export const filterOf = (params: Route["params"]): Record<string, string> =>
@@ -39,7 +40,9 @@ export function Filters({ params, rows = [], counts, children }: Props) {
       <AreaChoice value={params.in} counts={counts?.areas} />
       {Object.entries(suggestions).map(([name, options]) => <Choice key={name} name={name} value={params[name]} options={options} counts={name === "kind" ? counts?.kinds : undefined} />)}
       <Select name="status" value={params.status} options={["contested", "settled", "hearsay", "unknown"]} />
-      {params.hazard && <button aria-pressed onClick={() => set("hazard", "")}>Only hazards</button>}
+      {(["hazard", "overdue"] as const).map((name) => (
+        <button key={name} aria-pressed={!!params[name]} onClick={() => set(name, params[name] ? "" : "true")}><Icon name={name} />{markNames[name]}</button>
+      ))}
       {children}
       {inUse > 0 && <button class="plain" onClick={() => setFilter({})}>Clear</button>}
     </div>

@@ -14,6 +14,7 @@ export const symbols: Record<Sign, { body: string; inner: string; solid?: boolea
   contested: { body: "M8 .8 15.2 8 8 15.2.8 8z", inner: "M8 4.6v4M8 11.2v.1", solid: true },
   hazard: { body: "M2.2 2.2h11.6v11.6H2.2z", inner: "M5.5 5.5l5 5m0-5-5 5", solid: true },
   clear: { body: ring(6), inner: "M5.3 8.2l1.9 1.9 3.5-4" },
+  overdue: { body: ring(6), inner: "M8 4.5V8h3" },
   other: { body: ring(3), inner: "", solid: true },
   hearsay: { body: "M1.5 2.5h13v9H7.5l-3 3v-3h-3z", inner: "M5 7h.1M8 7h.1M11 7h.1" },
   unknown: { body: "M1.5 1.5h13v13h-13z", inner: "M6 6.3a2 2 0 1 1 3 1.7c-.7.4-1 .7-1 1.3M8 11.7v.1", dashed: true },
@@ -64,6 +65,7 @@ export function Shown({ outcome }: { outcome: Outcome }) {
       <Icon name={mark} />
       {mark !== "unknown" && <Said value={outcome.value} />}
       {outcome.status !== "settled" && <span class="status">{outcome.status}</span>}
+      {outcome.overdue && <span class="status overdue" title={outcome.due && `A new report was due by ${moment(outcome.due)}. The value stands until one comes.`}>overdue</span>}
       {outcome.rule === "ruled" && <span class="status">by ruling</span>}
       {outcome.status !== "contested" && !!(outcome.queued ?? outcome.rank) && <span class="status contested">queued</span>}
     </span>

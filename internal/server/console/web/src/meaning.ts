@@ -3,12 +3,13 @@ import { listed } from "./format";
 import type { Glossary, Key, Mandate, Outcome, Scale, Summary, Terms } from "./types";
 
 /** The shape that stands for a verdict. Only a settled all-clear is ever "clear". */
-export type Mark = "contested" | "unknown" | "hearsay" | "hazard" | "clear" | "other";
+export type Mark = "contested" | "unknown" | "hearsay" | "hazard" | "overdue" | "clear" | "other";
 
 export const markNames: Record<Mark, string> = {
   contested: "Contested",
   hazard: "Hazard",
   clear: "All clear",
+  overdue: "Overdue",
   other: "Other value",
   hearsay: "Hearsay",
   unknown: "Unknown",
@@ -31,8 +32,8 @@ export const scaleOf = (terms: Terms | undefined, key: Key): Scale | undefined =
 
 export const mandateOf = (terms: Terms | undefined, thing: string) => covering(terms?.mandates, thing);
 
-/** Only the store says what is a hazard, or all clear. */
-export const markOf = ({ status, hazard, clear }: Outcome): Mark => (status !== "settled" ? status : hazard ? "hazard" : clear ? "clear" : "other");
+/** Only the store says what is a hazard, overdue or all clear. */
+export const markOf = ({ status, hazard, overdue, clear }: Outcome): Mark => (status !== "settled" ? status : hazard ? "hazard" : overdue ? "overdue" : clear ? "clear" : "other");
 
 export function describeMandate(terms: Terms, m: Mandate) {
   const who = m.by.length === 1 ? `only ${m.by[0]}` : m.together ? `${listed(m.by)} together` : listed(m.by, "disjunction");

@@ -58,7 +58,7 @@ export function label(name: string) {
 }
 
 /** Marks that need attention are drawn over the others. */
-const stacking: Mark[] = ["other", "clear", "hearsay", "unknown", "hazard", "contested"];
+const stacking: Mark[] = ["other", "clear", "overdue", "hearsay", "unknown", "hazard", "contested"];
 
 export function features({ things, cells }: Contents, isStale: (network?: string) => boolean) {
   const sizes = cells.map((c) => c.settled + c.contested + c.hearsay + c.unknown);

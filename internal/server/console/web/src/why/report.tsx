@@ -28,6 +28,7 @@ export function lineage(r: Report, glossary?: Glossary) {
   const lines = [];
   if (r.ruling && !r.withdrawn) lines.push(`A ruling that weighed ${plural(r.ruling.weighed.length, "input")}`);
   if (r.ruling?.lasts_seconds) lines.push(`It ends ${span(1000 * r.ruling.lasts_seconds)} after it was made, once a later report comes`);
+  if (r.until) lines.push(`It was said to hold until ${moment(r.until)}`);
   if (r.repeats) lines.push(`Repeats ${reference(r.repeats)}`);
   if (r.bulletin) lines.push(`Retells the bulletin ${r.bulletin}`);
   if (r.cites) lines.push(`Cites ${reference(r.cites)}`);
