@@ -1,6 +1,6 @@
 // Each state has a shape of its own, so that none depends on colour.
 import { messageOf } from "./api";
-import { clock, plain } from "./format";
+import { clock, moment, plain } from "./format";
 import type { Live } from "./live";
 import { markNames, markOf, type Mark } from "./meaning";
 import type { Outcome, Summary, Value } from "./types";
