@@ -24,3 +24,6 @@ func (s State) String() string {
 	}
 	return names[s]
 }
+
+// Counts reports whether a replica is part of majorities, or is about to be.
+func (s State) Counts() bool { return s < Recovering }
