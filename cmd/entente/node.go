@@ -179,16 +179,25 @@ type nodeRebalanceCmd struct {
 }
 
 func (*nodeRebalanceCmd) Help() string {
-	return "Examples:\n\n  entente node rebalance norvale\n  entente node rebalance norvale --weights counts.txt\n  entente node rebalance norvale --replicas 5"
+	return "With neither --weights nor --replicas, it weighs each partition by the records that the running network has in it.\n\n" +
+		"Examples:\n\n  entente node rebalance norvale\n  entente node rebalance norvale --weights counts.txt\n  entente node rebalance norvale --replicas 5"
 }
 
 func (c *nodeRebalanceCmd) Run(ctx context.Context) error {
-	return c.remap(ctx, c.DryRun, func(*admin.Network) (change admin.Change, err error) {
-		if change.Copies = c.Replicas; c.Weights != "" {
-			change.Weights, err = readWeights(c.Weights)
-		}
-		return change, err
-	})
+	change := admin.Change{Copies: c.Replicas}
+	var err error
+	if c.Weights != "" {
+		change.Weights, err = readWeights(c.Weights)
+	} else if c.Replicas == 0 && !c.Offline {
+		err = c.read(ctx, func(s *admin.Session) (err error) {
+			change.Weights, err = s.MeasureWeights(ctx)
+			return err
+		})
+	}
+	if err != nil {
+		return err
+	}
+	return c.remap(ctx, c.DryRun, func(*admin.Network) (admin.Change, error) { return change, nil })
 }
 
 func readWeights(path string) ([]int, error) {

@@ -25,6 +25,7 @@ type upCmd struct {
 	Networks []string `default:"norvale,tessaly" help:"The networks' names."`
 	Stores   int      `default:"3" help:"Stores in each network."`
 	Gateways int      `default:"3" help:"Gateways in each network."`
+	Zones    int      `placeholder:"N" help:"Deal each network's nodes to this many zones. By default each has its own."`
 	Port     uint16   `placeholder:"FIRST" help:"The first of a row of loopback ports. The default is any that are free."`
 	Link     string   `default:"open" enum:"open,fibre,storm,satellite,thin" help:"The quality of each link: ${enum}."`
 	Empty    bool     `help:"No sample data or traffic."`
@@ -55,7 +56,7 @@ func (c *upCmd) Run(ctx context.Context) error {
 	starting, cancel := context.WithTimeout(ctx, 5*time.Minute)
 	defer cancel()
 	l, err := lab.Open(starting, lab.Config{
-		Layout: lab.Layout{Networks: c.Networks, Stores: c.Stores, Gateways: c.Gateways},
+		Layout: lab.Layout{Networks: c.Networks, Stores: c.Stores, Gateways: c.Gateways, Zones: c.Zones},
 		Dir:    c.Dir, Port: int(c.Port), Link: profile,
 	})
 	if err != nil {

@@ -16,8 +16,8 @@ import (
 const (
 	callReport rpc.Method[struct{}, Report] = "store/condition"
 
-	// pollTimeout is how long a store has to answer a poll.
-	pollTimeout = 2 * time.Second
+	// PollTimeout is how long a store has to answer a poll.
+	PollTimeout = 2 * time.Second
 	sampleEvery = time.Second
 )
 
@@ -68,7 +68,7 @@ func (m *Monitor) Silent() map[string]time.Duration {
 
 // Poll asks each store of some maps for its Report, this one too.
 func (m *Monitor) Poll(ctx context.Context, maps ...*placement.Map) Reports {
-	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	ctx, cancel := context.WithTimeout(ctx, PollTimeout)
 	defer cancel()
 	addresses := map[string]string{}
 	for _, of := range maps {

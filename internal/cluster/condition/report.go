@@ -25,6 +25,7 @@ type Report struct {
 	Failing bool // its disk takes no writes
 	Merging bool // large blocks are moving through it, or waiting to
 
+	Records              map[record.Partition]int64 // how many each of its replicas has
 	HeldBytes, FreeBytes int64
 	DiskBytes            int64 // the size of its disk, or 0 if that is not known
 

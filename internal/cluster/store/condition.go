@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"example.org/entente/internal/cluster/condition"
+	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
 )
 
@@ -21,11 +22,11 @@ func conditionOf(s *Store) condition.Report {
 	r := condition.Report{
 		Map: l.ID(), LastRepair: s.Board.State().LastRepair(), Unready: map[record.Partition]condition.State{},
 		Sound: !moved && !s.doubted(), Failing: stats.DiskFailing, Merging: s.Merging(),
-		HeldBytes: stats.DiskBytes, Backlogs: map[string]condition.Backlog{}, Alarms: stats.Alarms,
+		Records: map[record.Partition]int64{}, HeldBytes: stats.DiskBytes, Backlogs: map[string]condition.Backlog{}, Alarms: stats.Alarms,
 	}
 	r.FreeBytes, r.DiskBytes = s.Disk.Space()
 	for _, p := range partitionsWhere(func(p record.Partition) bool { return l.Holds(s.name, p) }) {
-		if moved {
+		if r.Records[p] = int64(frontier.Count(s.ledger.Frontier(p).Minus(nil))); moved {
 			r.Unready[p] = condition.Moved
 		} else if state := s.standing.state(l, p); state != condition.Ready {
 			r.Unready[p] = state

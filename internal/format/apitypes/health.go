@@ -64,6 +64,7 @@ type PartitionsHealth struct {
 	AtRisk      int              `json:"at_risk" doc:"They work, with fewer copies than they should have."`
 	Unavailable int              `json:"unavailable"`
 	Groups      []PartitionGroup `json:"groups" doc:"Those that are not whole, by the replicas that they lack, the unavailable first."`
+	Records     []uint64         `json:"records" doc:"How many records each of the 256 has, on its fullest replica that answered."`
 }
 
 // A PartitionGroup is the partitions that lack the same replicas.

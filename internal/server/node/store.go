@@ -2,6 +2,7 @@ package node
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -23,6 +24,7 @@ import (
 	"example.org/entente/internal/server/httpapi"
 	"example.org/entente/internal/server/metrics"
 	"example.org/entente/internal/server/ogc"
+	"example.org/entente/internal/service/health"
 	"example.org/entente/internal/service/query"
 	"example.org/entente/internal/service/webhook"
 )
@@ -76,6 +78,13 @@ func (n *Node) openStore(c Config) (err error) {
 	n.Store.Spellings = reader.Speller
 	hooks := webhook.New(n.Store, reader, c.Outside)
 	n.API = httpapi.New(httpapi.Config{Store: n.Store, Keeper: n.Keeper, Board: n.Board, Identity: c.Identity, Reader: reader, Webhooks: hooks, Log: c.Log})
+	n.API.RouteHealth(&health.Checker{
+		Store: c.Identity.Node, State: n.Board.State, Links: n.API.Links, Monitor: monitor, Transport: c.Transport, RepairAfter: repairer.After,
+		CanWrite: func(ctx context.Context) error {
+			_, err := n.Keeper.Now(ctx)
+			return cmp.Or(n.Store.Current(ctx), err)
+		},
+	})
 	console.Mount(n.API, c.Console)
 	ogc.Mount(n.API)
 	metrics.Mount(n.API, c.DataDir)

@@ -25,6 +25,7 @@ type Findings struct {
 	Reports        condition.Reports
 	GatewayAlarms  []alarm.Alarm
 	Partners       map[string]answer.Partner // as this store sees them
+	Refusal        error                     // why this store takes no write in any partition, or nil
 	RepairAfter    time.Duration
 }
 
@@ -42,7 +43,7 @@ func Assess(f Findings) apitypes.NetworkHealth {
 		h.Backlogs = append(h.Backlogs, f.backlog(partner))
 	}
 	h.Steps = f.steps(&h)
-	if h.Partitions.Unavailable > 0 {
+	if h.Partitions.Unavailable > 0 || f.Refusal != nil {
 		h.Status = apitypes.HealthUnavailable
 	} else if len(h.Steps) > 0 && h.Steps[0].Severity == alarm.Page {
 		h.Status = apitypes.HealthDegraded
@@ -121,7 +122,7 @@ func (f Findings) works(p record.Partition) bool {
 }
 
 func (f Findings) partitions() apitypes.PartitionsHealth {
-	out, place := apitypes.PartitionsHealth{Groups: []apitypes.PartitionGroup{}}, map[string]int{}
+	out, place := apitypes.PartitionsHealth{Groups: []apitypes.PartitionGroup{}, Records: f.records()}, map[string]int{}
 	for i, replicas := range f.inForce().Partitions {
 		p := record.Partition(i)
 		missing := slices.DeleteFunc(slices.Sorted(slices.Values(replicas)), func(store string) bool { return f.Reports.Serves(store, p) })
@@ -149,6 +150,16 @@ func (f Findings) partitions() apitypes.PartitionsHealth {
 	}
 	slices.SortStableFunc(out.Groups, func(a, b apitypes.PartitionGroup) int { return worstFirst(a) - worstFirst(b) })
 	return out
+}
+
+func (f Findings) records() []uint64 {
+	most := make([]uint64, record.Partitions)
+	for _, r := range f.Reports {
+		for p, records := range r.Records {
+			most[p] = max(most[p], uint64(records))
+		}
+	}
+	return most
 }
 
 // stopped counts the partitions that take no writes.

@@ -27,6 +27,7 @@ type Checker struct {
 	Store       string
 	State       func() *metadata.State
 	Links       func() answer.Links
+	CanWrite    func(context.Context) error // fails while the store has no lease, or cannot tell the time
 	Monitor     *condition.Monitor
 	Transport   http.RoundTripper // to the gateways
 	RepairAfter time.Duration
@@ -65,6 +66,11 @@ func (c *Checker) survey(ctx context.Context) Findings {
 	asking.Go(func() { f.Reports = c.Monitor.Poll(ctx, f.Maps...) })
 	asking.Go(func() { f.GatewayAlarms = alarm.Gather(ctx, c.Transport, gateways) })
 	asking.Go(func() { f.Partners = c.Links().Partners })
+	asking.Go(func() {
+		ctx, cancel := context.WithTimeout(ctx, condition.PollTimeout)
+		defer cancel()
+		f.Refusal = c.CanWrite(ctx)
+	})
 	asking.Wait()
 	return f
 }

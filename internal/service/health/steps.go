@@ -35,6 +35,9 @@ func (f Findings) steps(h *apitypes.NetworkHealth) []apitypes.Step {
 	if stopped := f.stopped(); stopped > 0 {
 		add(alarm.Page, fmt.Sprintf("Writes and default reads fail in %s, for want of a majority.", plural(stopped, "partition")), f.majorityAdvice())
 	}
+	if f.Refusal != nil {
+		add(alarm.Page, fmt.Sprintf("%s takes no writes at all (%v).", f.Store, f.Refusal), "It needs most of the other stores, to agree on the time and on revocations. Bring them back, or mend its way to them.")
+	}
 	if len(in(trust.RoleStore, apitypes.NodeDown)) > 0 {
 		about(trust.RoleStore, apitypes.NodeDown, alarm.Page, "Down", "Start each again, and read its log. "+f.repairOutlook())
 	}
@@ -44,7 +47,7 @@ func (f Findings) steps(h *apitypes.NetworkHealth) []apitypes.Step {
 	about(trust.RoleStore, apitypes.NodeMoved, alarm.Page, "Running at an address or site that is no longer theirs", "Start each from a fresh copy of its folder.")
 	about(trust.RoleGateway, apitypes.NodeDown, alarm.Page, "Gateways that are down", "Start each again, and read its log.")
 	for _, b := range h.Backlogs {
-		problem := fmt.Sprintf("Reports from %s are waiting. %s", b.Network, b.Detail)
+		problem := fmt.Sprintf("Reports from %s are held up. %s", b.Network, b.Detail)
 		switch b.WaitsFor {
 		case waitsForLink, waitsForStall:
 			add(alarm.Page, problem, "Run 'entente link test' on a store's machine, and tell the partner's operator.")

@@ -40,7 +40,7 @@ func (d *drill) audit(ctx context.Context, m *Merge, sittings [][]fleet.Sitting)
 	// The last writes have a moment's journey left. If the stores never agree, the exports say why.
 	patient, cancel := context.WithTimeout(ctx, time.Minute+d.Soak)
 	defer cancel()
-	status, err := d.lab.Agreement(patient, d.lab.Select("", lab.Store))
+	status, err := d.lab.Agreement(patient, d.surviving(d.lab.Select("", lab.Store)))
 	if ctx.Err() != nil {
 		return ctx.Err()
 	} else if err != nil {
@@ -54,7 +54,7 @@ func (d *drill) audit(ctx context.Context, m *Merge, sittings [][]fleet.Sitting)
 			broke("P3", fmt.Sprintf("status counts %d observations of %s, whose clients saved %d", status.Observations[network], network, told))
 		}
 	}
-	if status != nil && !d.Faults && !d.KillStore && d.History == 0 && d.Soak == 0 && len(d.Resize) == 0 {
+	if status != nil && !d.Faults && !d.KillStore && !d.KillZone && d.History == 0 && d.Soak == 0 && len(d.Resize) == 0 {
 		if err := d.countFetched(ctx, &m.Check); err != nil {
 			return err
 		}

@@ -91,6 +91,8 @@ func (d *drill) run(ctx context.Context, abort func(error), dir string) (err err
 	defer d.lab.Close()
 	if d.lab.Resumed != d.Again {
 		return errors.New("--again needs the --dir of an earlier drill, and any other drill needs a new one")
+	} else if d.KillZone && d.lab.Nodes[0].Zone == "" {
+		return errors.New("--kill-zone needs networks that were founded with --zones")
 	}
 	watching, stop := context.WithCancel(ctx)
 	var watchers sync.WaitGroup

@@ -9,7 +9,6 @@ import (
 	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/testkit/lab"
-	"example.org/entente/internal/testkit/lab/machine"
 )
 
 // storeState is what a store says of itself.
@@ -59,6 +58,8 @@ type course struct {
 	urgentOwed                        bool
 	claimed                           [stages]bool
 	policy                            string
+	partitions                        int
+	seconds                           float64 // from link-up until it last answered
 }
 
 // followStore returns once a store's own import points have passed link-up, or it has been taken out.
@@ -86,6 +87,7 @@ func (m *merge) followStore(ctx context.Context, n lab.Node) error {
 		done, urgent := claimed[wholeHistory], sum(s.Store.UrgentBacklog)
 		m.mu.Lock()
 		c.claimed, c.policy = claimed, s.Store.PolicyVersion
+		c.partitions, c.seconds = s.Store.Partitions, time.Since(m.linkUp).Seconds()
 		if c.importedBefore < 0 {
 			c.importedBefore, c.summaryBytes = s.Store.Imported, s.Store.SummaryBytes
 		}
@@ -120,36 +122,6 @@ func (m *merge) tally() (imported, backlog int64) {
 	return imported, backlog
 }
 
-// strike does the harm that was asked for at the height of the merge.
-func (m *merge) strike(ctx context.Context) {
-	for _, blow := range []struct {
-		wanted bool
-		role   string
-		verb   machine.Verb
-	}{{m.KillGateway, lab.Gateway, machine.Kill}, {m.KillStore, lab.Store, machine.Kill}, {m.PauseStore, lab.Store, machine.Pause}} {
-		if !blow.wanted {
-			continue
-		}
-		if !m.troubled {
-			m.trouble.Lock()
-			m.troubled = true
-		}
-		victim := m.lab.Select(m.lab.Order[0], blow.role)[0]
-		what := fmt.Sprintf("%s %s at %.1f s", blow.verb, victim.Name, time.Since(m.linkUp).Seconds())
-		if err := m.lab.On(ctx, machine.Task{Verb: blow.verb}, victim); err != nil {
-			what = "could not " + err.Error()
-		}
-		m.say("%s", what)
-		m.mu.Lock()
-		m.down, m.Trouble = append(m.down, victim), append(m.Trouble, what)
-		waiting := slices.Clone(m.onStrike)
-		m.mu.Unlock()
-		for _, tell := range waiting {
-			tell()
-		}
-	}
-}
-
 func (m *merge) isDown(n lab.Node) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -165,5 +137,6 @@ func (m *merge) show(during context.Context) {
 		m.mu.Unlock()
 		m.say("merge: %s of %s observations imported; stores know of %s more copies to fetch; %s link bytes, %s of summaries",
 			count(imported), count(m.owed()), count(backlog), count(bytes), count(summaries))
+		m.say("merge: %s", m.awaited())
 	}
 }

@@ -38,6 +38,9 @@ func (d *drill) merges(ctx context.Context) error {
 		if err := d.audit(ctx, m.Merge, m.sittings); err != nil {
 			return err
 		}
+		if err := within(ctx, func(ctx context.Context) error { return d.lab.Start(ctx, d.doomedZone()...) }); err != nil {
+			return err
+		}
 	}
 	return d.afterwards(ctx)
 }
@@ -152,10 +155,10 @@ func (m *merge) run(ctx context.Context) (err error) {
 	helpers.Wait()
 	m.Crossing = latencyOf(probes.took)
 	m.told.Merge(probes.told)
-	if err := errors.Join(probes.err, m.lab.On(ctx, machine.Task{Verb: machine.Resume}, m.down...)); err != nil {
+	if err := errors.Join(probes.err, m.lab.On(ctx, machine.Task{Verb: machine.Resume}, m.surviving(m.down)...)); err != nil {
 		return err
 	}
-	if err := within(ctx, func(ctx context.Context) error { return m.lab.Start(ctx, m.down...) }); err != nil {
+	if err := within(ctx, func(ctx context.Context) error { return m.lab.Start(ctx, m.surviving(m.down)...) }); err != nil {
 		return err
 	}
 	m.endTrouble()
@@ -259,6 +262,8 @@ func (m *merge) await(ctx context.Context, things [wholeHistory][]string, pictur
 // meter fills in what the links carried and the nodes used.
 func (m *merge) meter(before, after machine.Meter) {
 	m.LinkBytes, m.WireSeconds = m.carried(after)
+	cpuSeconds := map[string]float64{}
+	defer m.rank(cpuSeconds)
 	for _, n := range m.lab.Nodes {
 		used := after.Nodes[n.Name]
 		cpu := max(0, used.CPU-before.Nodes[n.Name].CPU).Seconds()
@@ -266,7 +271,7 @@ func (m *merge) meter(before, after machine.Meter) {
 			m.GatewayCPUSeconds, m.GatewayPeakMemory = m.GatewayCPUSeconds+cpu, max(m.GatewayPeakMemory, used.PeakMemory)
 			continue
 		}
-		m.StoreCPUSeconds += cpu
+		m.StoreCPUSeconds, cpuSeconds[n.Name] = m.StoreCPUSeconds+cpu, cpu
 		m.StoreMemory, m.StorePeakMemory, m.StoreDisk = max(m.StoreMemory, used.Memory), max(m.StorePeakMemory, used.PeakMemory), max(m.StoreDisk, used.Disk)
 	}
 }

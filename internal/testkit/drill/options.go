@@ -24,11 +24,13 @@ type Options struct {
 	Step     time.Duration `default:"5m" group:"The storm:" help:"How much time passes between uploads."`
 	History  int           `group:"The storm:" placeholder:"DAYS" help:"Spread the storm over this many days with the link up and daily restarts, then cut only its last 12 minutes."`
 
-	Networks []string `default:"norvale,tessaly" group:"The networks:" help:"The networks' names."`
-	Stores   int      `default:"3" group:"The networks:" help:"Stores in each network."`
-	Gateways int      `default:"3" group:"The networks:" help:"Gateways in each network."`
-	Link     []string `default:"open" enum:"open,fibre,storm,satellite,thin" group:"The networks:" help:"The quality of each link: ${enum}. A list times one merge for each, from one storm."`
-	Links    int      `group:"The networks:" placeholder:"N" help:"How many of the gateways' links come back. The default is all."`
+	Networks  []string `default:"norvale,tessaly" group:"The networks:" help:"The networks' names."`
+	Stores    int      `default:"3" group:"The networks:" help:"Stores in each network."`
+	Gateways  int      `default:"3" group:"The networks:" help:"Gateways in each network."`
+	Zones     int      `group:"The networks:" placeholder:"N" help:"Deal each network's stores and gateways to this many zones. By default each has its own."`
+	Rebalance bool     `group:"The networks:" help:"Before link-up, have each network place its partitions by how many records it holds in each."`
+	Link      []string `default:"open" enum:"open,fibre,storm,satellite,thin" group:"The networks:" help:"The quality of each link: ${enum}. A list times one merge for each, from one storm."`
+	Links     int      `group:"The networks:" placeholder:"N" help:"How many of the gateways' links come back. The default is all."`
 
 	Until       string        `default:"history" enum:"history,picture" group:"During the merge:" help:"What to time. After the picture, the history crosses on open links, for the check."`
 	Writes      float64       `default:"-1" group:"During the merge:" placeholder:"N" help:"Writes a second in each network. The default is 5,000, or fewer below a scale of 0.1."`
@@ -36,6 +38,7 @@ type Options struct {
 	KillGateway bool          `group:"During the merge:" help:"Kill a gateway for good, halfway."`
 	KillStore   bool          `group:"During the merge:" xor:"store" help:"Kill a store at the peak."`
 	PauseStore  bool          `group:"During the merge:" xor:"store" help:"Pause a store from the peak to the end."`
+	KillZone    bool          `group:"During the merge:" xor:"store" help:"Kill one zone of the first network at the peak, for good. Needs --zones."`
 	DropEvery   time.Duration `group:"During the merge:" placeholder:"20s" help:"Break every link this often."`
 	DropFor     time.Duration `default:"100ms" group:"During the merge:" help:"How long each of those breaks lasts."`
 	PauseEvery  time.Duration `group:"During the merge:" placeholder:"10s" help:"Pause some node for a second, this often, during the storm too."`
@@ -91,6 +94,12 @@ func (o *Options) complete() error {
 		return errors.New("--faults runs one storm and one merge, and chooses its own faults")
 	case (o.Faults || o.KillStore || o.PauseStore) && o.Stores < 3:
 		return errors.New("a network needs three stores to lose one")
+	case o.KillZone && (o.Zones < 3 || cmp.Or(o.Links, o.Gateways) < 2):
+		return errors.New("a network needs --zones of at least 3, and two gateways with links, to lose a zone")
+	case o.KillZone && (o.Faults || o.Storms > 1 || len(o.Resize) > 0):
+		return errors.New("--kill-zone goes with none of --faults, --storms and --resize")
+	case o.Rebalance && (o.Faults || o.Again):
+		return errors.New("--rebalance goes with neither --faults nor --again")
 	case len(o.Resize) > 0 && (len(o.Hosts) > 0 || len(o.Link) > 1 || o.Faults || o.Again || o.Stores < 3):
 		return errors.New("--resize runs on one machine after one fresh merge, from at least three stores, without --faults")
 	case len(o.Resize) > 0 && (slices.Min(o.Resize) < o.Stores || slices.Max(o.Resize) > 40 || o.Resize[len(o.Resize)-1] != o.Stores):
@@ -130,7 +139,7 @@ func (o *Options) complete() error {
 }
 
 func (o *Options) layout() lab.Layout {
-	return lab.Layout{Networks: o.Networks, Stores: o.Stores, Gateways: o.Gateways}
+	return lab.Layout{Networks: o.Networks, Stores: o.Stores, Gateways: o.Gateways, Zones: o.Zones}
 }
 
 func (o *Options) workload(network int) storm.Workload {

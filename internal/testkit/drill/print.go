@@ -24,6 +24,9 @@ func (r *Report) Print(w io.Writer) {
 		line("saved during the cut", "%s", count(r.Storm.DuringCut))
 	}
 	line("ingest", "%.1f s, then %.1f s until packed; packing took %.1f core-seconds", r.Storm.IngestSeconds, r.Storm.PackWaitSeconds, r.Storm.PackCPUSeconds)
+	if r.Storm.RebalanceSeconds > 0 {
+		line("rebalanced", "in %.1f s, before link-up", r.Storm.RebalanceSeconds)
+	}
 	for _, m := range r.Merges {
 		if m.PictureSeconds > 0 {
 			fmt.Fprintf(w, "\nThe merge (%s)\n", strings.Join(append([]string{fmt.Sprintf("%d x %s", m.LinksUp, m.Link)}, m.Trouble...), "; "))
@@ -75,6 +78,12 @@ func (r *Report) printMerge(m *Merge, line lineFunc) {
 	if m.Seconds > 0 {
 		line("merge time", "%.2f s (imported by %.2f s, half the stores by %.2f s, urgent records by %.2f s)",
 			m.Seconds, m.ImportSeconds, m.MedianSeconds, m.UrgentSeconds)
+		for _, last := range m.LastStores {
+			line("among the last stores", "%v", last)
+		}
+		if m.MedianStore != nil {
+			line("the median store", "%v", m.MedianStore)
+		}
 		bytes("link bytes", m.LinkBytes, m.WireSeconds, m.Seconds)
 	}
 	if m.SummaryBytes > 0 {

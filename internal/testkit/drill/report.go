@@ -61,6 +61,8 @@ type Storm struct {
 	IngestSeconds   float64 `json:"ingest_seconds"`
 	PackWaitSeconds float64 `json:"pack_wait_seconds"`
 	PackCPUSeconds  float64 `json:"pack_cpu_seconds"`
+
+	RebalanceSeconds float64 `json:"rebalance_seconds,omitempty"`
 }
 
 // A Merge is one timed merge and its check. Memory and disk are the largest of any node, in bytes.
@@ -81,6 +83,9 @@ type Merge struct {
 	SummaryBytes         int64   `json:"summary_bytes"`        // the part that stores fetched as summaries and patches
 	LastThing            string  `json:"last_thing,omitempty"` // whose answer held a picture's time back
 	PictureWireSeconds   float64 `json:"picture_wire_seconds,omitempty"`
+
+	LastStores  []Finisher `json:"last_stores,omitempty"` // to finish importing, the last first
+	MedianStore *Finisher  `json:"median_store,omitempty"`
 
 	Write     Latency  `json:"write"`
 	Read      Latency  `json:"read"`

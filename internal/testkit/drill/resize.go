@@ -70,3 +70,16 @@ func (m *merge) move(ctx context.Context, guests []lab.Node, wanted int, victim 
 	}
 	return append(guests, added...), m.lab.On(ctx, machine.Task{Verb: machine.Kill}, drained...)
 }
+
+// rebalance has each network place its partitions by what it holds of each. Nothing of a partner's storm goes into that.
+func (d *drill) rebalance(ctx context.Context) error {
+	if !d.Rebalance {
+		return nil
+	}
+	d.say("rebalancing")
+	start := time.Now()
+	defer func() { d.report.Storm.RebalanceSeconds = time.Since(start).Seconds() }()
+	return each(d.lab.Order, func(_ int, network string) error {
+		return within(ctx, func(ctx context.Context) error { return d.lab.Rebalance(ctx, network) })
+	})
+}

@@ -71,6 +71,9 @@ func (d *drill) storm(ctx context.Context) error {
 	if d.chaos != nil {
 		return nil // the faults go on, so nothing comes to rest
 	}
+	if err := d.rebalance(ctx); err != nil {
+		return err
+	}
 	if err := d.awaitPacking(ctx); err != nil || len(d.Link) == 1 && d.Dir == "" {
 		return err
 	}

@@ -55,6 +55,7 @@ type Node struct {
 	Name    string `json:"name"`
 	Network string `json:"network"`
 	Role    string `json:"role"`
+	Zone    string `json:"zone,omitempty"`
 	Dir     string `json:"dir"`           // its data
 	URL     string `json:"url,omitempty"` // a store's API
 	Address string `json:"address"`       // for calls from its own network

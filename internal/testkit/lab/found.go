@@ -1,6 +1,7 @@
 package lab
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net"
@@ -53,7 +54,7 @@ func (l *Lab) found() error {
 
 // spec describes a node to its founder, and gives a store its URL.
 func (l *Lab) spec(n *Node) admin.Spec {
-	s := admin.Spec{Name: n.Name, Role: n.Role, Zone: n.Name, Address: n.Address}
+	s := admin.Spec{Name: n.Name, Role: n.Role, Zone: cmp.Or(n.Zone, n.Name), Address: n.Address}
 	if n.Role == Gateway {
 		s.Link = n.Outward
 		for _, link := range l.Links {

@@ -15,6 +15,7 @@ import (
 type Layout struct {
 	Networks         []string
 	Stores, Gateways int // in each network
+	Zones            int // to which those are dealt; 0 gives each its own
 }
 
 // Check says why no lab can have this layout.
@@ -27,6 +28,8 @@ func (l Layout) Check() error {
 		return errors.New("two networks have the same name")
 	case l.Stores < 1 || l.Gateways < 1:
 		return errors.New("a network needs at least one store and one gateway")
+	case l.Zones < 0 || l.Zones > l.Stores:
+		return errors.New("each zone needs a store")
 	case l.Stores > maxNodes || l.Gateways > maxNodes || l.nodes() > 2*maxNodes:
 		return fmt.Errorf("a lab runs at most %d nodes", 2*maxNodes)
 	}
@@ -59,9 +62,12 @@ func (l Layout) place(sites []Site) *Cluster {
 	address := func(site int) string { return net.JoinHostPort(sites[site].Hostname, port(site)) }
 	for _, network := range l.Networks {
 		for i := range l.Stores + l.Gateways {
-			n := Node{Name: fmt.Sprintf("%s-%s-%d", network, Store, i+1), Network: network, Role: Store, Site: len(c.Nodes) % len(sites)}
+			n := Node{Network: network, Role: Store, Site: len(c.Nodes) % len(sites)}
 			if i >= l.Stores {
-				n.Name, n.Role = fmt.Sprintf("%s-%s-%d", network, Gateway, i+1-l.Stores), Gateway
+				n.Role, i = Gateway, i-l.Stores
+			}
+			if n.Name = fmt.Sprintf("%s-%s-%d", network, n.Role, i+1); l.Zones > 0 {
+				n.Zone = fmt.Sprint("zone-", i%l.Zones+1)
 			}
 			n.Outward = address(n.Site)
 			c.Nodes = append(c.Nodes, n)

@@ -61,6 +61,23 @@ func (l *Lab) Drain(ctx context.Context, network string, stores ...Node) error {
 	return l.changeMap(ctx, network, change)
 }
 
+// Rebalance places a network's partitions by how many records each has, and waits until they have moved.
+func (l *Lab) Rebalance(ctx context.Context, network string) error {
+	var change admin.Change
+	if err := l.govern(ctx, network, func(_ *admin.Network, operator *client.Client) error {
+		return keepTrying(ctx, func() (err error) {
+			change.Weights, err = admin.MeasureWeights(ctx, operator)
+			return err
+		})
+	}); err != nil {
+		return err
+	}
+	if err := l.changeMap(ctx, network, change); err != nil {
+		return err
+	}
+	return l.AwaitMap(ctx, network)
+}
+
 func (l *Lab) changeMap(ctx context.Context, network string, change admin.Change) error {
 	return l.govern(ctx, network, func(n *admin.Network, operator *client.Client) error {
 		before := n.State

@@ -1,4 +1,5 @@
 import type { ComponentType } from "preact";
+import { Health } from "./health/page";
 import { Picture } from "./picture";
 import { Queue } from "./queue/page";
 import type { Route } from "./route";
@@ -27,6 +28,7 @@ export const pages: Page[] = [
   { name: "contested", View: Queue, link: ["Contested", "c"], searched: true, resumed: true },
   { name: "totals", View: Totals, link: ["Totals", "s"] },
   { name: "treaty", View: Treaty, link: ["Treaty", "t"] },
+  { name: "health", View: Health, link: ["Health", "h"] },
   { name: "why", View: Why },
   { name: "sitrep", View: Sitrep },
 ];

@@ -91,7 +91,7 @@ function Partitions({ of: { whole, at_risk, unavailable, groups } }: { of: Repor
         <div class="cells" aria-hidden="true">
           {Array.from({ length: whole + at_risk + unavailable }, (_, p) => <i key={p} class={tones.get(p) ?? "well"} title={`Partition ${p}`} />)}
         </div>
-        <ul class="rows">
+        <ul class="lines">
           {groups.slice(0, most).map((g) => (
             <li key={g.partitions[0]}>
               <State is={g.unavailable ? ["Unavailable", "ill"] : ["At risk", "wary"]} />
@@ -109,7 +109,7 @@ function Backlogs({ of }: { of: Backlog[] }) {
   return (
     <section>
       <h2>Reports from partners</h2>
-      <ul class="card rows">
+      <ul class="card lines">
         {of.map((b) => (
           <li key={b.network} data-backlog={b.network}>
             <State is={waits[b.waits_for]} />
