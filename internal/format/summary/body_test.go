@@ -52,8 +52,8 @@ func oddEntry(rng *rand.Rand) (e verdict.Entry) {
 		return pick(rng, 0, 256*rng.Int32N(2000), 256*rng.Int32N(20), rng.Int32(), -rng.Int32(), math.MinInt32, math.MinInt32+1, math.MaxInt32, math.MaxInt32-1)
 	}
 	id := func() record.ID { return record.ID{0: byte(rng.IntN(4)), 15: byte(rng.IntN(2))} }
-	const arrivedLater = 8 // the pinned body was drawn with no such repeat; the verdict's tests take one through the codec
-	for !e.Sound() || !e.Marks.IsClaim() || e.Stamp.Earliest > e.Stamp.Latest || e.Lineage == verdict.Repeat && e.Marks&arrivedLater != 0 {
+	const listed = 32 // the pinned body was drawn with no such report; the verdict's tests take one through the codec
+	for !e.Sound() || !e.Marks.IsClaim() || e.Stamp.Earliest > e.Stamp.Latest || e.Lineage == verdict.FirstHand && e.Marks&listed != 0 {
 		e = verdict.Entry{ID: id(), Claim: verdict.Claim{
 			Teller: oddTeller(rng), Reading: record.NoReading, Marks: verdict.IsEntry | pick(rng, 0, verdict.Marks(rng.IntN(64))),
 			Lineage: pick(rng, 0, verdict.Lineage(rng.IntN(5))), Confidence: pick(rng, 0, uint8(rng.IntN(256))),
