@@ -18,6 +18,7 @@ type entry struct {
 	doubt    Flags // ReadsLater, ArrivedLater or neither
 	replaced bool  // a ruling whose author has ruled since
 	echo     bool  // a repeat that can queue nothing: its original accounts for it, or no value is less cautious
+	frail    bool  // the original that accounts for it can be superseded, and then no longer does
 	crowded  bool  // its witness has other claims of its lineage
 	followed bool  // by one of those, in the order of the claims
 	lasts    bool  // it is live, whatever the treaty in force says

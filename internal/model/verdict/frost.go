@@ -2,6 +2,7 @@ package verdict
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 
 	"example.org/entente/internal/model/record"
@@ -12,17 +13,23 @@ import (
 // arrives or the frost recedes. So a busy fact can be judged without such claims. They are:
 //
 //   - a first-hand claim in no doubt and of no feed, far behind the credible reports of its own era;
-//   - an echo, while its era has a credible report;
-//   - a retelling of no feed, if its name has one value, and an earlier telling and one of as high a class are left in its era.
+//   - an echo that is not frail, while its era has a credible report;
+//   - a retelling of no feed, if its name has one value, and an earlier telling and one of as high a class are left in its era;
+//   - a retelling of no feed whose name has several values, if it is at neither end of its strand.
+//
+// Its role does not depend on the crossings, unless it is Straddling.
 
-// A Frost is how new a fact's credible reports are, or need to be: the greatest earliest
-// bound among those of each era and tier, under each treaty of a policy.
-type Frost map[FrostCell]int64
+// FrostVersion rises with any change to ties, or to what is frozen and what that needs.
+const FrostVersion = 1
 
-// A FrostCell is one tier of one era, under one treaty.
-type FrostCell struct {
-	treaty, tier int
-	era          timeline.EraKey
+// A Frost is how new a fact's credible reports need to be, for some claims to stay frozen.
+type Frost []Need
+
+// A Need is that for a credible report of an era and tier, under one treaty of a policy, whose earliest bound is at least MS.
+type Need struct {
+	Treaty, Tier int
+	Era          timeline.EraKey
+	MS           int64
 }
 
 // eachHearing visits the claims that were decided last, under each treaty.
@@ -37,7 +44,9 @@ func (j *Judge) eachHearing(claims []Claim, visit func(*hearing)) {
 }
 
 // Frozen reports of each of the claims that were decided last whether it is frozen.
-func (j *Judge) Frozen(claims []Claim) []bool {
+func (j *Judge) Frozen(claims []Claim, idOf func(i int) record.ID) []bool {
+	j.idOf = idOf
+	defer func() { j.idOf = nil }()
 	frozen := make([]bool, len(claims))
 	for i := range frozen {
 		e := &j.entries[i]
@@ -58,7 +67,7 @@ func (j *Judge) Frozen(claims []Claim) []bool {
 	// A copy of a repeat or telling makes no entry, and is tied to the one that does.
 	for i := range frozen {
 		if e, lineage := &j.entries[i], claims[i].Lineage; lineage == Repeat || lineage == Bulletin {
-			frozen[i] = (e.kind == noEntry || e.kind == repeat && e.echo || e.kind == telling) && claims[i].feed() == "" && !disputed[claims[i].Ref]
+			frozen[i] = (e.kind == noEntry || e.kind == repeat && e.echo && !e.frail || e.kind == telling) && claims[i].feed() == ""
 		}
 	}
 	j.eachHearing(claims, func(h *hearing) {
@@ -73,7 +82,9 @@ func (j *Judge) Frozen(claims []Claim) []bool {
 				frozen[i] = need == noEarliest || newest[cell] != noEarliest && newest[cell]-h.window/4 >= need
 			}
 		}
-		h.keepTellings(frozen)
+		if len(told) > 0 {
+			h.keepTellings(frozen, disputed)
+		}
 	})
 	return frozen
 }
@@ -87,43 +98,75 @@ func (j *Judge) Spent(claims []Claim) []bool {
 	return spent
 }
 
+// Straddling reports of each of the claims that were decided last whether its witness's
+// claims of that lineage lie in several eras. A crossing can then change which of those is replaced.
+func (j *Judge) Straddling() []bool {
+	straddling := make([]bool, len(j.entries))
+	for _, last := range j.crowd {
+		if j.entries[last].followed {
+			continue
+		}
+		several := false
+		for i := last; i >= 0; i = j.entries[i].before - 1 {
+			several = several || j.entries[i].era != j.entries[last].era
+		}
+		for i := last; i >= 0 && several; i = j.entries[i].before - 1 {
+			straddling[i] = true
+		}
+	}
+	return straddling
+}
+
 // Chill raises a frost to what some frozen claims need, of those that were decided last.
-func (j *Judge) Chill(f Frost, claims []Claim, frozen []bool) {
+func (j *Judge) Chill(f Frost, claims []Claim, frozen []int32) Frost {
 	j.eachHearing(claims, func(h *hearing) {
 		needs := h.noFrost()
-		for i := range frozen {
-			if frozen[i] {
-				cell, need := h.need(i)
-				needs[cell] = max(needs[cell], need)
+		for _, i := range frozen {
+			cell, need := h.need(int(i))
+			needs[cell] = max(needs[cell], need)
+		}
+		for k := range f {
+			if cell, here := h.cellOfNeed(&f[k]); here && f[k].Treaty == h.terms.place {
+				f[k].MS, needs[cell] = max(f[k].MS, needs[cell]), noEarliest
 			}
 		}
-		for at, need := range needs {
-			if held, ok := f[h.cellAt(at)]; need != noEarliest && (!ok || held < need) {
-				f[h.cellAt(at)] = need
+		for cell, ms := range needs {
+			if eras := len(h.eras.here); ms != noEarliest {
+				f = append(f, Need{h.terms.place, cell / eras, h.eras.at(int32(cell % eras)).EraKey, ms})
 			}
 		}
 	})
+	return f
 }
 
-// Bears reports whether the claims that were decided last have so much frost.
-func (j *Judge) Bears(f Frost, claims []Claim) bool {
-	met := 0
+// Bears reports whether the claims that were decided last meet all the needs of some frosts.
+func (j *Judge) Bears(claims []Claim, frosts iter.Seq[Frost]) bool {
+	met := true
 	j.eachHearing(claims, func(h *hearing) {
-		for at, ms := range h.newest() {
-			need, ok := f[h.cellAt(at)]
-			met += count(ok && ms >= need)
+		newest := h.newest()
+		for f := range frosts {
+			for k := range f {
+				if need := &f[k]; need.Treaty == h.terms.place {
+					cell, here := h.cellOfNeed(need)
+					met = met && here && newest[cell] >= need.MS
+				}
+			}
 		}
 	})
-	return met == len(f)
+	return met
 }
 
+// noFrost returns the tiers' rows, empty. They last until the hearing next uses its floors.
 func (h *hearing) noFrost() []int64 {
-	return slices.Repeat([]int64{noEarliest}, h.tiers*len(h.eras.here))
+	h.clearFloors()
+	return h.floors[:h.tiers*len(h.eras.here)]
 }
 
-func (h *hearing) cellAt(at int) FrostCell {
-	eras := len(h.eras.here)
-	return FrostCell{h.terms.place, at / eras, h.eras.at(int32(at % eras)).EraKey}
+// cellOfNeed also reports whether the fact has the need's era.
+func (h *hearing) cellOfNeed(need *Need) (cell int, here bool) {
+	i, known := h.eras.byKey[need.Era]
+	place := h.eras.all[i].place
+	return need.Tier*len(h.eras.here) + int(place), known && place != nowhere
 }
 
 func (h *hearing) cellOf(i int) int {
@@ -132,16 +175,13 @@ func (h *hearing) cellOf(i int) int {
 
 // newest returns the frost that there is, by cell.
 func (h *hearing) newest() []int64 {
-	newest, eras := h.noFrost(), len(h.eras.here)
+	newest := h.noFrost()
 	for i := range h.entries {
 		if e, s := &h.entries[i], h.standings[i]; e.kind == report && s&(isUnmapped|isOverdrawn) == 0 && h.isCredible(s.class(), e.confidence) {
 			newest[h.cellOf(i)] = max(newest[h.cellOf(i)], e.earliest)
 		}
 	}
-	for cell := len(newest) - eras - 1; cell >= 0; cell-- {
-		newest[cell] = max(newest[cell], newest[cell+eras])
-	}
-	return newest
+	return h.carryDown()
 }
 
 // need returns the least frost that would freeze a claim, or noEarliest if it needs none.
@@ -158,9 +198,9 @@ func (h *hearing) need(i int) (cell int, ms int64) {
 	}
 }
 
-// keepTellings leaves unfrozen all that step 4.1 could use: of the tellings of one name and
-// value in one era, the earliest and one of the highest class.
-func (h *hearing) keepTellings(frozen []bool) {
+// keepTellings leaves unfrozen all that step 4 could use. Of the tellings of one name and value in one
+// era, that is the earliest and one of the highest class. Of a disputed name, it is also each strand's ends.
+func (h *hearing) keepTellings(frozen []bool, disputed map[string]bool) {
 	type message struct {
 		name  string
 		value record.Value
@@ -193,4 +233,5 @@ func (h *hearing) keepTellings(frozen []bool) {
 		k := all[messageOf(i)]
 		frozen[i] = frozen[i] && byTime(i, k.first) > 0 && (i != k.highest || h.standings[i].class() == h.standings[k.first].class())
 	}
+	h.eachEnd(slices.DeleteFunc(tellings, func(i int32) bool { return !disputed[h.claims[i].Ref] }), func(i int32, _, _ bool) { frozen[i] = false })
 }

@@ -1,11 +1,15 @@
 package verdict
 
 import (
+	"cmp"
 	"encoding/json"
 	"slices"
+	"sort"
 	"strconv"
 	"strings"
 	"unicode/utf8"
+
+	"github.com/zeebo/xxh3"
 
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/treaty"
@@ -62,15 +66,45 @@ func plainOriginal(ref string) (o original, ok bool) {
 type holding struct {
 	value record.Value // the most cautious of the inputs that have its name, or null
 	marks Marks        // isEcho if its witness has a higher number
+	frail bool         // one of those inputs can be superseded, and leave no higher number
 }
 
 // A search is the scratch space for finding originals.
 type search struct {
 	repeats   []int32
 	originals []original // of those
-	sought    []uint64   // the SourceKey of each, sorted
-	sessions  []uint64   // the SessionKey of each claim
+	sought    []sought   // each of them once, in order
 	held      []holding
+}
+
+// A sought original has what has been found of it.
+type sought struct {
+	*original
+	key uint64 // see keyOfBoot
+	holding
+}
+
+func keyOfBoot(source, boot string) uint64 { return xxh3.HashString(source) + 3*xxh3.HashString(boot) }
+
+func (x *sought) compareWitness(key uint64, o *original) int {
+	if x.key != key {
+		return cmp.Compare(x.key, key)
+	} else if x.boot != o.boot {
+		return cmp.Or(strings.Compare(x.Network, o.Network), strings.Compare(x.Source, o.Source), strings.Compare(x.Boot, o.Boot))
+	}
+	return strings.Compare(x.Witness, o.Witness)
+}
+
+func (x *sought) compare(key uint64, o *original) int {
+	if c := x.compareWitness(key, o); c != 0 {
+		return c
+	}
+	return cmp.Compare(x.Seq, o.Seq)
+}
+
+// find returns the place that an original has among those sought, or would have.
+func (s *search) find(key uint64, o *original) (at int, found bool) {
+	return sort.Find(len(s.sought), func(k int) int { return -s.sought[k].compare(key, o) })
 }
 
 // mayQueue reports whether a repeat's value could give the fact a reason: it is a warning, or some other value can be less cautious.
@@ -101,7 +135,7 @@ func (j *Judge) findOriginals() {
 		// A network can vouch only for its own reports.
 		if c := &j.claims[i]; c.Marks&answersOriginal != 0 {
 			if o, _ := parseOriginal(c.Ref); o.Network == c.Teller.Network {
-				answers[c.Ref] = holding{c.Value, c.Marks}
+				answers[c.Ref] = holding{value: c.Value, marks: c.Marks}
 			}
 		}
 	}
@@ -117,48 +151,66 @@ func (j *Judge) findOriginals() {
 // Another witness's higher number is no sign that the original has come, even if the repeat names no witness.
 func (j *Judge) account(i int32, held holding) {
 	e, said, original := &j.entries[i], j.rule.Read(j.claims[i].Value), j.rule.Read(held.value)
-	e.echo = e.echo || held.marks&isEcho != 0 || j.rule.Agrees(&said, &original)
+	e.echo, e.frail = e.echo || held.marks&isEcho != 0 || j.rule.Agrees(&said, &original), held.frail
 }
 
 // holds returns what the inputs show of each original. Only a first-hand report or a listing
 // counts as a higher number, since only so is the answer the same after pruning.
 func (j *Judge) holds(originals []original) []holding {
-	s := &j.search
+	s, null := &j.search, record.Value{Kind: record.Withdrawn}
 	s.sought, s.held = s.sought[:0], s.held[:0]
+	var keys uint64 // a bit for each
 	for k := range originals {
-		s.sought = append(s.sought, record.SourceKey(originals[k].Source))
+		key := keyOfBoot(originals[k].Source, originals[k].Boot)
+		s.sought, keys = append(s.sought, sought{&originals[k], key, holding{value: null}}), keys|1<<(key%64)
 	}
-	slices.Sort(s.sought)
-	resize(&s.sessions, len(j.claims))
-	for i := range s.sessions { // by itself, so that the cache misses overlap
-		s.sessions[i] = j.claims[i].Teller.SessionKey
-	}
-	values, highest := map[original]treaty.Reading{}, map[original]uint64{}
-	for i, session := range s.sessions {
-		c, key := &j.claims[i], session>>record.BootKeyBits<<record.BootKeyBits
-		if _, named := slices.BinarySearch(s.sought, key); !named || j.inputs[i].Role == RoleSuperseded || c.Marks != 0 || c.Lineage == Doubt {
-			continue
-		}
-		name, said := j.nameOf(int32(i)), j.rule.Read(c.Value)
-		for _, as := range [...]original{name, {boot: name.boot, Seq: name.Seq}} {
-			if held, known := values[as]; !known || said.Compare(&held) < 0 {
-				values[as] = said
-			}
-		}
-		if name.Seq = 0; c.Lineage == FirstHand || c.feed() != "" && strings.HasPrefix(c.Teller.Boot, record.ListBoot) {
-			highest[name] = max(highest[name], c.Seq)
+	slices.SortFunc(s.sought, func(x, y sought) int { return x.compare(y.key, y.original) })
+	s.sought = slices.CompactFunc(s.sought, func(x, y sought) bool { return x.compare(y.key, y.original) == 0 })
+	for i := 0; i < len(j.claims) && keys != 0; i++ {
+		c := &j.claims[i]
+		if key := keyOfBoot(c.Teller.Source, c.Teller.Boot); keys>>(key%64)&1 != 0 && j.inputs[i].Role != RoleSuperseded && c.Marks == 0 && c.Lineage != Doubt {
+			j.noteHeld(int32(i), key)
 		}
 	}
-	for _, o := range originals {
-		held := holding{value: record.Value{Kind: record.Withdrawn}}
-		if said, known := values[o]; highest[original{boot: o.boot, Witness: o.Witness}] > o.Seq {
-			held.marks = isEcho
-		} else if known {
-			held.value = said.Value
+	for k := len(s.sought) - 1; k > 0; k-- {
+		if x := &s.sought[k]; x.marks == isEcho && s.sought[k-1].compareWitness(x.key, x.original) == 0 {
+			s.sought[k-1].marks = isEcho
+		}
+	}
+	for k := range originals {
+		at, _ := s.find(keyOfBoot(originals[k].Source, originals[k].Boot), &originals[k])
+		held := s.sought[at].holding
+		if held.marks == isEcho {
+			held = holding{value: null, marks: isEcho}
 		}
 		s.held = append(s.held, held)
 	}
 	return s.held
+}
+
+// noteHeld enters a claim at the originals that have its name, and at the last of its witness that has a lower number.
+func (j *Judge) noteHeld(i int32, key uint64) {
+	s, c, name := &j.search, &j.claims[i], j.nameOf(i)
+	enter := func(x *sought) {
+		if x.value.Kind == record.Withdrawn || new(j.rule.Read(c.Value)).Compare(new(j.rule.Read(x.value))) < 0 {
+			x.value = j.rule.Read(c.Value).Value
+		}
+		x.frail = x.frail || c.Lineage != FirstHand || x.Witness != c.Teller.WitnessName
+	}
+	at, found := s.find(key, &name)
+	if found {
+		enter(&s.sought[at])
+	}
+	if at > 0 && s.sought[at-1].compareWitness(key, &name) == 0 && (c.Lineage == FirstHand || c.feed() != "" && strings.HasPrefix(name.Boot, record.ListBoot)) {
+		s.sought[at-1].marks = isEcho
+	}
+	if name.Witness == "" {
+		return
+	}
+	name.Witness = ""
+	if at, found := s.find(key, &name); found {
+		enter(&s.sought[at])
+	}
 }
 
 func (j *Judge) nameOf(i int32) original {

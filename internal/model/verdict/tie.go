@@ -1,13 +1,16 @@
 package verdict
 
 import (
-	"hash/maphash"
+	"math/bits"
+
+	"github.com/zeebo/xxh3"
 
 	"example.org/entente/internal/model/record"
 )
 
 // A Tie is a hash of something that claims can have in common, through which one can change
 // another's role. Claims with no tie meet only as live entries. Zero is no tie.
+// Ties are stored, so a change to them needs another FrostVersion.
 type Tie uint32
 
 // Ties say which frozen claims cannot be left out beside a claim.
@@ -17,34 +20,44 @@ type Ties struct {
 	Unseats Tie    // and when it arrives, with those that have this
 }
 
-var tieSeed = maphash.MakeSeed()
+// The sorts of tie.
+const aSource, aWitness, aNumber, aBulletin, aTelling = 1, 2, 3, 4, 5
 
-// tieOf takes a word that says what sort of tie it is.
-func tieOf(sort, a, b uint64) Tie { return Tie(maphash.Comparable(tieSeed, [3]uint64{sort, a, b})) | 1 }
+func tieOf(sort, a, b uint64) Tie {
+	high, low := bits.Mul64((a+sort)*0x9e3779b97f4a7c15^b, 0xbf58476d1ce4e5b9)
+	return Tie((high^low)>>32) | 1
+}
 
-// TiesOf returns a claim's ties. They mean something only within this process.
+// sourceOf takes a record.SourceKey, or a key of one of that source's sessions.
+func sourceOf(network string, key uint64) uint64 {
+	return xxh3.HashString(network) + key>>record.BootKeyBits<<record.BootKeyBits
+}
+
+// Tie returns the tie that all of a source's first-hand claims have.
+func (s Source) Tie() Tie { return tieOf(aSource, sourceOf(s.Network, record.SourceKey(s.Name)), 0) }
+
+// TiesOf returns a claim's ties.
 func TiesOf(c *Claim) (t Ties) {
-	const aSource, aWitness, aNumber, aBulletin, aTelling = 0, 1, 2, 3, 4
-	source := c.Teller.SessionKey >> record.BootKeyBits
+	source := sourceOf(c.Teller.Network, c.Teller.SessionKey)
 	switch c.Lineage {
 	case FirstHand, Doubt:
-		t.Has[0] = tieOf(aSource, source, 0)
+		t.Has[0], t.Unseats = tieOf(aSource, source, 0), tieOf(aNumber, source, c.Seq) // a twin can give an original another value
 		if t.Needs[0] = t.Has[0]; c.Teller.WitnessName != "" {
-			t.Has[1] = tieOf(aWitness, uint64(c.Teller.Witness), 0)
-			t.Needs[0], t.Needs[1] = t.Has[1], tieOf(aNumber, source, c.Seq) // a repeat that omits the witness is no echo once it is superseded
+			t.Has[1] = tieOf(aWitness, source, xxh3.HashString(c.Teller.WitnessName))
+			t.Needs[0] = t.Has[1]
 		}
 	case Repeat:
 		// All repeats of one original have its number, and so has the original, unless it is first-hand.
 		o, _ := parseOriginal(c.Ref)
-		original := record.SourceKey(o.Source) >> record.BootKeyBits
+		original := sourceOf(o.Network, record.SourceKey(o.Source))
 		t.Has = [3]Tie{tieOf(aNumber, source, c.Seq), tieOf(aNumber, original, o.Seq)}
 		t.Needs = [3]Tie{t.Has[0], t.Has[1], tieOf(aSource, original, 0)}
 	case Bulletin:
-		name := maphash.String(tieSeed, c.Ref)
-		t.Has = [3]Tie{tieOf(aNumber, source, c.Seq), tieOf(aBulletin, name, 0), tieOf(aTelling, name, uint64(c.Teller.Session))}
+		name := xxh3.HashString(c.Ref)
+		t.Has = [3]Tie{tieOf(aNumber, source, c.Seq), tieOf(aBulletin, name, 0), tieOf(aTelling, name, source+c.Teller.SessionKey)}
 		t.Needs[0], t.Needs[1], t.Unseats = t.Has[0], t.Has[2], t.Has[1]
 	default:
-		t.Needs[0] = tieOf(aNumber, source, c.Seq) // a repeat of it is no echo once it is superseded
+		t.Unseats = tieOf(aNumber, source, c.Seq)
 	}
 	return t
 }

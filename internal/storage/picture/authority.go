@@ -33,3 +33,33 @@ func (a *authorities) addTeller(t *record.Teller) {
 		known.round, a.names = a.round, append(a.names, known.name)
 	}
 }
+
+// A citation counts the inputs of one authority, and has a teller of it.
+type citation struct {
+	teller *record.Teller
+	inputs int
+}
+
+// citations count the inputs of each authority.
+type citations struct {
+	all    []citation
+	places []int32 // by AuthorityIndex: one more than its place among those, or 0
+}
+
+func (c *citations) add(t *record.Teller, inputs int) {
+	if missing := int(t.AuthorityIndex) + 1 - len(c.places); missing > 0 {
+		c.places = append(c.places, make([]int32, missing)...)
+	}
+	if c.places[t.AuthorityIndex] == 0 {
+		c.all = append(c.all, citation{teller: t})
+		c.places[t.AuthorityIndex] = int32(len(c.all))
+	}
+	c.all[c.places[t.AuthorityIndex]-1].inputs += inputs
+}
+
+func (c *citations) clear() {
+	for _, cited := range c.all {
+		c.places[cited.teller.AuthorityIndex] = 0
+	}
+	c.all = c.all[:0]
+}

@@ -20,7 +20,7 @@ type bench struct {
 	details []detail
 	inputs  []verdict.Input
 
-	cold    remainder // what the entry leaves out, if the fact is busy
+	cold    remainder // what the entry leaves out
 	receded bool      // some of that may not be frozen, so what was found does not count
 
 	authorities authorities // of the last finding

@@ -2,46 +2,40 @@ package picture
 
 import (
 	"slices"
+	"sync/atomic"
 
 	"example.org/entente/internal/model/verdict"
 	"example.org/entente/internal/storage/run"
 )
 
-// A busy key, of a fact or of a thing's place, is kept in memory. Each use then costs what has
-// come since the last, and what is still live, however long its history.
-//
-// It holds nothing of an origin for which a summary's row stands in. That row, and the
-// claims beside it, are its guests: they are read for each use.
+// A busy key, of a fact or of a thing's place, has what is known of it kept in memory. Each use
+// then costs what has come lately and what is still live, without waiting for the cold index.
 type busy struct {
-	turn turn // guards memory, and is not held while a fact is judged
-	memory
+	turn  turn // to make a fact's maps, or to use the place
+	maps  atomic.Pointer[busyMaps]
+	place placeMemory
 	berth // guarded by the crowd
 }
 
-// A memory is all of a key up to a serial, of a generation.
-type memory struct {
-	policy             *verdict.Policy
+// busyMaps are a fact's cold maps, and the snapshot that they were made from.
+type busyMaps struct {
+	all                []coldMap
 	generation, serial uint64
-	replaced           []string       // the origins that it leaves out
-	taken              map[uint64]int // how much of each recent row, by its birth
-
-	fact  liveFact
-	place livePlace
 }
 
 // A summons calls a key to a bench.
 type summons struct {
 	key    run.Key
 	policy *verdict.Policy
-	listed int  // how many of a fact's first inputs will be shown
 	exact  bool // nothing may count that came after the snapshot
 	admit  bool // it may become busy
+	whole  bool // every claim is to be judged
 }
 
 // busy returns the busy key that can answer a summons, or nil.
 func (p *partition) busy(s *snapshot, call summons) *busy {
 	size := s.size(call.key)
-	if size < p.picture.BusyClaims || call.policy != p.picture.Policy() {
+	if size < p.picture.BusyClaims || call.whole || call.policy != p.picture.Policy() {
 		return nil
 	}
 	return p.picture.crowd.find(call.key, size, call.admit)
@@ -55,123 +49,143 @@ func (s *snapshot) ownLayer(c *run.Cursor) *layer {
 	return nil
 }
 
-// catchUp takes in what a snapshot has, which is no older.
-func (m *memory) catchUp(b *bench, s *snapshot, call summons) error {
-	var old, fresh int // bytes
-	rows := s.parts(call.key, func(c *run.Cursor, _ bool) {
-		if l := s.ownLayer(c); l != nil && l.Serial > m.serial {
-			fresh += c.Size()
-		} else if l != nil {
-			old += c.Size()
+// work is about how many of the claims in a fact's layers must be judged.
+type work struct{ live, unmapped int }
+
+func (w work) total() int { return w.live + w.unmapped }
+
+// workOf takes a map for none if a change of policy has thawed some of its claims.
+func (s *snapshot) workOf(key run.Key, e *edition, maps []coldMap) (w work) {
+	s.parts(key, func(c *run.Cursor, _ bool) {
+		l := s.ownLayer(c)
+		if l == nil {
+			return
 		}
-	})
-	// A merged layer is fresh, and would bring a copy of everything.
-	if m.policy != call.policy || m.generation != s.generation || !slices.Equal(m.replaced, s.replaced) || fresh > old || m.fact.wasteful() {
-		*m = memory{policy: call.policy, generation: s.generation, replaced: slices.Clone(s.replaced)}
-	}
-	e, taken := &b.entry, make(map[uint64]int, len(rows))
-	e.Reset(call.key)
-	s.parts(call.key, func(c *run.Cursor, _ bool) {
-		if l := s.ownLayer(c); l != nil && l.Serial > m.serial {
-			e.Gather(run.Cursors{c})
-		}
-	})
-	for i := range rows {
-		row := &rows[i]
-		if from := m.taken[row.Born]; call.key.Fact {
-			e.Claims = append(e.Claims, row.Claims[from:]...)
+		m, now := mapOf(maps, l, e), e.basisOf(l.Origin)
+		if m == nil || m.revoked != now.revoked || m.order != now.order && slices.ContainsFunc(m.kinds, func(k coldKind) bool { return k.straddles }) {
+			w.unmapped += claimsAt(c)
 		} else {
-			e.Sightings = append(e.Sightings, row.Sightings[from:]...)
+			w.live += m.live
 		}
-		taken[row.Born] = len(row.Claims) + len(row.Sightings)
+	})
+	return w
+}
+
+// A plan says how a fact of a snapshot is to be judged. The zero plan judges every claim.
+type plan struct {
+	edition *edition
+	busy    *busy // or nil
+	maps    []coldMap
+	work
+}
+
+func (p *partition) plan(b *bench, s *snapshot, call summons) plan {
+	e, size := p.picture.edition.Load(), s.size(call.key)
+	if size < p.picture.mappedClaims() || call.whole || call.policy != e.policy {
+		return plan{work: work{unmapped: size}}
 	}
-	if err := s.cursors.Err(); err != nil {
+	best := plan{edition: e, busy: p.busy(s, call)}
+	if best.takeBusy(s, call.key); best.unmapped > 0 {
+		best.consider(s, call.key, b.storedMaps(s, call.key))
+	}
+	return best
+}
+
+// takeBusy takes the maps that are in memory, or none.
+func (p *plan) takeBusy(s *snapshot, key run.Key) {
+	if p.maps = nil; p.busy != nil {
+		if held := p.busy.maps.Load(); held != nil && held.generation == s.generation && held.serial <= s.serial {
+			p.maps = held.all
+		}
+	}
+	p.work = s.workOf(key, p.edition, p.maps)
+}
+
+func (p *plan) consider(s *snapshot, key run.Key, maps []coldMap) {
+	if w := s.workOf(key, p.edition, maps); len(maps) > 0 && (p.maps == nil || w.total() < p.total()) {
+		p.maps, p.work = maps, w
+	}
+}
+
+// refresh gives a busy fact new maps, if many of its claims have none.
+func (p *plan) refresh(b *bench, s *snapshot, key run.Key, slack int) error {
+	due := func() bool { return p.unmapped > slack+p.live/4 }
+	if !due() {
+		return nil
+	}
+	defer p.busy.turn.take()()
+	before := p.maps
+	p.takeBusy(s, key) // another reader may just have made them
+	if p.consider(s, key, before); !due() {
+		return nil
+	}
+	return p.remake(b, s, key, p.maps)
+}
+
+// remake makes a busy fact's maps from some earlier ones. The caller has its turn.
+func (p *plan) remake(b *bench, s *snapshot, key run.Key, earlier []coldMap) (err error) {
+	if p.maps, err = b.freeze(s, key, p.edition, earlier); err != nil {
 		return err
 	}
-	if m.serial, m.taken = s.serial, taken; call.key.Fact {
-		m.fact.take(b, m.policy, fresh == 0, len(m.replaced) > 0)
-	} else if !m.place.take(m.policy, e.Sightings) {
-		*m = memory{} // which admits anything
-		return m.catchUp(b, s, call)
+	bytes := 0
+	for i := range p.maps {
+		bytes += p.maps[i].bytes()
 	}
+	p.busy.maps.Store(&busyMaps{p.maps, s.generation, s.serial})
+	p.busy.bytes.Store(int64(bytes))
 	return nil
 }
 
-// with brings the memory up to a snapshot, puts the key's guests on a bench, and calls use while it has the turn.
-// It reports whether it could, and use was content.
-func (f *busy) with(b *bench, s *snapshot, call summons, use func() bool) (bool, error) {
-	defer f.turn.take()()
-	defer func() {
-		f.bytes.Store(int64(f.fact.bytes() + f.place.bytes()))
-		f.warm.Store(int64(len(b.entry.Claims)))
-	}()
-	if f.generation < s.generation || f.generation == s.generation && f.serial <= s.serial {
-		if err := f.catchUp(b, s, call); err != nil {
-			return false, err
-		}
-	} else if call.exact || f.generation != s.generation || f.policy != call.policy {
-		return false, nil
-	}
-	b.entry.Reset(call.key)
-	s.parts(call.key, func(c *run.Cursor, isRow bool) {
-		if s.ownLayer(c) == nil {
-			gatherPart(&b.entry, c, isRow)
-		}
-	})
-	err := s.cursors.Err()
-	return err == nil && slices.Equal(f.replaced, s.replaced) && use(), err
-}
-
-func (f *busy) forget() {
-	defer f.turn.take()()
-	f.memory = memory{}
-}
-
-// seat puts a fact of a snapshot on a bench and calls use, perhaps twice. With a nil f that is the whole fact.
-func (f *busy) seat(b *bench, s *snapshot, call summons, use func()) error {
-	e := &b.entry
-	if f != nil {
-		seated, err := f.with(b, s, call, func() bool {
-			f.fact.meet(e.Claims)
-			e.Claims = append(e.Claims, f.fact.warm...)
-			// What a ruling names must be asked of a row's origin unless it is held, and it may be frozen or spent.
-			if len(f.replaced) > 0 && slices.ContainsFunc(e.Claims, func(c run.Claim) bool { return c.Lineage == verdict.Ruling }) {
-				return false
+// seat puts a fact of a snapshot on a bench and calls use. If the live claims turn out
+// not to keep the others frozen, it does so again with the whole fact.
+func (p *partition) seat(b *bench, s *snapshot, call summons, use func()) error {
+	if plan := p.plan(b, s, call); plan.edition != nil {
+		if plan.busy != nil && call.admit {
+			if err := plan.refresh(b, s, call.key, p.picture.BusyClaims/8); err != nil {
+				return err
 			}
-			f.fact.cold.sumUp(&b.cold, call.listed)
-			return true
-		})
-		if b.receded = false; seated {
-			use()
 		}
-		if b.cold.clear(); err != nil || seated && !b.receded {
-			return err
-		} else if seated {
-			f.forget()
+		if plan.maps != nil && plan.seatLive(b, s, call.key, use) {
+			return s.err()
 		}
 	}
-	_, err := s.gather(e, call.key)
+	_, err := s.gather(&b.entry, call.key)
 	if err == nil {
 		use()
 	}
 	return err
 }
 
-// choose returns where the thing of a snapshot is. With a nil f it weighs every sighting.
-func (f *busy) choose(b *bench, s *snapshot, call summons) (c choice, _ error) {
-	e := &b.entry
-	if f != nil {
-		chosen, err := f.with(b, s, call, func() (ok bool) {
-			if c, ok = f.place.choose(call.policy, e.Sightings); !ok {
-				f.memory = memory{}
-			}
-			return ok
-		})
-		if chosen || err != nil {
-			return c, err
+// flushIfCrowded makes layers of the recent claims if a fact has many, since only those of a layer can be frozen.
+func (p *partition) flushIfCrowded(key run.Key) {
+	most := p.picture.BusyClaims / 2
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, t := range p.recent {
+		if row := t.Get(key); row != nil {
+			most -= len(row.Claims)
 		}
 	}
-	_, err := s.gather(e, call.key)
-	c, _ = choose(call.policy, e.Sightings)
-	return c, err
+	if most < 0 {
+		p.flush()
+	}
+}
+
+// seatLive reports whether what use found counts.
+func (p *plan) seatLive(b *bench, s *snapshot, key run.Key, use func()) bool {
+	defer b.cold.clear()
+	summarized := b.gatherLive(s, key, p.edition, p.maps, true)
+	// What a ruling names must be asked of a row's origin unless it is held, and it may be frozen or spent.
+	if s.err() != nil || summarized && slices.ContainsFunc(b.entry.Claims, func(c run.Claim) bool { return c.Lineage == verdict.Ruling }) {
+		return false
+	}
+	b.receded = false
+	if use(); !b.receded {
+		return true
+	}
+	if p.busy != nil {
+		defer p.busy.turn.take()()
+		_ = p.remake(b, s, key, nil) // the snapshot keeps the error
+	}
+	return false
 }

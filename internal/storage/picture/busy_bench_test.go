@@ -2,6 +2,7 @@ package picture
 
 import (
 	"fmt"
+	"runtime"
 	"testing"
 
 	"example.org/entente/internal/format/answer"
@@ -35,15 +36,13 @@ func BenchmarkBusiest(b *testing.B) {
 					}
 				}
 				got, _ := p.Fact(p.Policy(), key, Span{Limit: 100})
+				runtime.GC()
 				for n := 0; b.Loop(); n++ {
 					p.Apply(later[n%len(later):][:1])
 					p.Fact(p.Policy(), key, Span{Limit: 100})
 				}
 				b.ReportMetric(float64(got.InputCount), "inputs")
-				if f := pic.crowd.facts[keyOf(key)]; f != nil {
-					b.ReportMetric(float64(len(f.fact.warm)), "warm")
-					b.ReportMetric(float64(f.fact.bytes())/float64(got.InputCount), "B/input")
-				}
+				b.ReportMetric(float64(liveClaims(b, p, key)), "live")
 			})
 		}
 	}

@@ -75,6 +75,26 @@ func history(rng *rand.Rand) []record.Record {
 	return records
 }
 
+// withLiveClaims shows a bench that has what a read of a fact would judge.
+func withLiveClaims(tb testing.TB, p *Partition, key answer.Key, use func(*bench, *snapshot)) {
+	tb.Helper()
+	b := takeBench()
+	defer benches.GiveBack(b)
+	s, err := p.at(keyOf(key))
+	if err == nil {
+		defer s.close()
+		err = p.seat(b, s, summons{key: keyOf(key), policy: p.Policy()}, func() { use(b, s) })
+	}
+	if err != nil {
+		tb.Fatal(err)
+	}
+}
+
+func liveClaims(tb testing.TB, p *Partition, key answer.Key) (n int) {
+	withLiveClaims(tb, p, key, func(b *bench, _ *snapshot) { n = len(b.entry.Claims) })
+	return n
+}
+
 func TestJudgingTheLiveClaimsEqualsJudgingAll(t *testing.T) {
 	t.Parallel()
 	all, frozen := policies(t), map[string]int{}
@@ -125,12 +145,24 @@ func TestJudgingTheLiveClaimsEqualsJudgingAll(t *testing.T) {
 			if stands && patch {
 				patched = i + 1
 			}
-			f := live.crowd.facts[keyOf(bridge)]
-			f.fact.freezeAt = min(f.fact.freezeAt, 1+1000*rng.IntN(2))
-			frozen["beside a summary"] += len(f.replaced) * f.fact.cold.left
-			for _, c := range f.fact.cold.claims {
-				frozen[f.fact.cold.molds[c.mold].lineage.String()] += int(mark(c.role != thawed, 1))
+			if rng.IntN(4) == 0 {
+				must(t, live.Partition(0).Tend(true))
 			}
+			if rng.IntN(10) == 0 { // so that the index is used
+				live.crowd.facts[keyOf(bridge)].maps.Store(nil)
+			}
+			withLiveClaims(t, live.Partition(0), bridge, func(b *bench, s *snapshot) {
+				for _, part := range b.cold.parts {
+					for g, group := range part.groups {
+						for n, kind := range group.kinds {
+							if kind > 0 && part.taken[g].read>>n&1 == 0 {
+								frozen[part.cold.kinds[kind-1].lineage.String()]++
+								frozen["beside a summary"] += len(s.replaced)
+							}
+						}
+					}
+				}
+			})
 			if at := live.crowd.facts[run.Key{Thing: bridge.Thing}]; at != nil {
 				at.place.shrinkAt *= rng.IntN(2)
 				frozen["sighting"] += int(mark(at.place.best.Sighting != nil, 1))
@@ -150,7 +182,7 @@ func TestAWriteToABusyFactCostsOnlyItsLiveClaims(t *testing.T) {
 	for i := range 2 * sources {
 		if p.Apply([]record.Record{report(tellerOf(i%2, i%sources, i%5), uint64(i), int32(10*i), "open")}); i >= sources && i%100 == 0 {
 			v, _ := p.Fact(p.Policy(), bridge, Span{Limit: 10})
-			if warm := len(p.picture.crowd.facts[keyOf(bridge)].fact.warm); warm > sources/10 || v.InputCount != sources {
+			if warm := liveClaims(t, p, bridge); warm > sources/10 || v.InputCount != sources {
 				t.Fatalf("%d claims were judged, for %d inputs", warm, v.InputCount)
 			}
 		}

@@ -1,34 +1,35 @@
 package picture
 
 import (
-	"maps"
-	"slices"
-	"strings"
+	"encoding/binary"
+	"math"
 	"unsafe"
 
-	"example.org/entente/internal/base/topn"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/verdict"
 	"example.org/entente/internal/storage/run"
 )
 
-// cold is a fact's frozen claims, packed with no pointers, and what they add to each finding.
-type cold struct {
-	frost verdict.Frost // what they need
-
-	claims  []frozen // with some that have thawed
-	molds   []mold
-	moldIDs map[mold]int32
-	extras  []byte
-	ties    tieIndex
-
-	// first is in the order of the fact's list. No other input among the claims before ranked precedes any of it.
-	first  []int32
-	ranked int
-
-	left int // the claims that have not thawed
+// A coldMap says which of one layer's claims on a fact are frozen, and what those add to each finding.
+// The claims themselves stay in the layer. It never changes, and holds for any snapshot that has the
+// layer and is no older than the one that it was made from. journal/cold-claims.md gives the reasons.
+type coldMap struct {
+	layer uint64 // its run's Sum
+	basis
 	sums
-	authorities map[uint32]*citation // by AuthorityIndex
+	live   int // the claims that are neither frozen nor spent
+	frost  verdict.Frost
+	cited  []citation
+	kinds  []coldKind
+	groups []byte // a coldGroup for each group of the layer's entry
+	ties   []byte // of a tieTable
+}
+
+// A basis is hashes of what the roles of one network's frozen claims depend on.
+type basis struct {
+	terms   uint64 // bear on all of them
+	revoked uint64 // the network's sources that are
+	order   uint64 // bears on those that straddle eras
 }
 
 // sums are what some inputs add to a finding.
@@ -45,174 +46,136 @@ func (s *sums) add(lineage verdict.Lineage, role verdict.Role, hash uint64, sign
 	}
 }
 
-// A frozen claim is shareable, and has no weight.
-type frozen struct {
-	seq              uint64
-	reading, mant    int64
-	earliest, latest int32
-	teller           uint32
-	mold             int32
-	extra            uint32 // one more than its place among the extras, or 0
-	confidence       uint8
-	role             verdict.Role
-	class            int8
-	flags            verdict.Flags
+func (s sums) plus(t sums) sums {
+	return sums{s.inputs + t.inputs, s.echoes + t.echoes, s.sum + t.sum, s.echoSum + t.echoSum}
 }
 
-// thawed is the role of a claim that is no longer frozen, and is no input's.
-const thawed verdict.Role = 0
-
-// A mold is the rest of a frozen claim, which most share with many others.
-type mold struct {
-	value   record.Value // without its mantissa
-	era     record.Era
-	lineage verdict.Lineage
+// A coldKind is the part that some frozen claims play, and which changes of policy they must be judged again for.
+type coldKind struct {
+	role      verdict.Role
+	class     int8
+	flags     verdict.Flags
+	lineage   verdict.Lineage
+	straddles bool // see verdict.Judge.Straddling
 }
 
-// A citation counts the inputs of one authority, and has a teller of it.
-type citation struct {
-	teller *record.Teller
-	inputs int
+func (k coldKind) input() verdict.Input {
+	return verdict.Input{Role: k.role, Class: k.class, Flags: k.flags}
 }
 
-// A weighed claim is an input, with the part that it played.
-type weighed struct {
-	run.Claim
-	input verdict.Input
-	detail
+// A coldGroup describes one group of claims. Its numbers are little-endian.
+type coldGroup struct {
+	offset [4]byte // in the entry's body
+	live   [2]byte // a bit for each claim
+	// None of its frozen inputs is listed before one with these.
+	rank   uint8 // see billing
+	era    [8]byte
+	latest [4]byte
+	kinds  [run.GroupClaims]uint8 // one more than the place of each claim's kind, or 0 if it is not frozen
 }
 
-func (c *cold) bytes() int {
-	const moldBytes = 160
-	return cap(c.claims)*int(unsafe.Sizeof(frozen{})) + cap(c.extras) + c.ties.bytes() + 4*cap(c.first) + moldBytes*len(c.molds)
+const coldGroupBytes = int(unsafe.Sizeof(coldGroup{}))
+
+// noRank is that of a group with no frozen input.
+const noRank = math.MaxUint8
+
+func (m *coldMap) groupList() []coldGroup {
+	return unsafe.Slice((*coldGroup)(unsafe.Pointer(unsafe.SliceData(m.groups))), len(m.groups)/coldGroupBytes)
 }
 
-// grow makes room for n more claims.
-func (c *cold) grow(n int) {
-	if c.claims = slices.Grow(c.claims, n); c.frost == nil {
-		c.frost, c.moldIDs, c.authorities = verdict.Frost{}, map[mold]int32{}, map[uint32]*citation{}
+// places returns how many claims its groups have room for.
+func (m *coldMap) places() int { return len(m.groups) / coldGroupBytes * run.GroupClaims }
+
+func (g *coldGroup) at() int            { return int(binary.LittleEndian.Uint32(g.offset[:])) }
+func (g *coldGroup) liveClaims() uint16 { return binary.LittleEndian.Uint16(g.live[:]) }
+
+func (g *coldGroup) bound() listing {
+	return listing{
+		billing: uint32(g.rank)*(heaviest+1) + heaviest,
+		era:     record.Era(binary.LittleEndian.Uint64(g.era[:])), latest: int32(binary.LittleEndian.Uint32(g.latest[:])),
 	}
-	c.ties.grow(n)
 }
 
-// add freezes a claim that has been weighed, and for which there is room.
-func (c *cold) add(claim *run.Claim, in verdict.Input, hash uint64) {
-	m := mold{claim.Value, claim.Stamp.Era, claim.Lineage}
-	m.value.Mant = 0
-	id, known := c.moldIDs[m]
-	if !known {
-		id, m.value.Text = int32(len(c.molds)), strings.Clone(m.value.Text)
-		c.molds, c.moldIDs[m] = append(c.molds, m), id
+// lowerBound has the bound cover one more frozen input.
+func (g *coldGroup) lowerBound(billing uint32, stamp record.Stamp) {
+	if (listing{billing: billing, era: stamp.Era, latest: stamp.Latest}).compare(g.bound()) < 0 {
+		g.rank = uint8(billing / (heaviest + 1))
+		binary.LittleEndian.PutUint64(g.era[:], uint64(stamp.Era))
+		binary.LittleEndian.PutUint32(g.latest[:], uint32(stamp.Latest))
 	}
-	t, extra := claim.Teller, uint32(0)
-	if claim.Extra != nil {
-		extra, c.extras = uint32(len(c.extras)+1), claim.Extra.Pack(c.extras)
-	}
-	for _, tie := range verdict.TiesOf(&claim.Claim).Has {
-		c.ties.add(tie, int32(len(c.claims)))
-	}
-	c.claims = append(c.claims, frozen{
-		claim.Seq, claim.Reading, claim.Value.Mant, claim.Stamp.Earliest, claim.Stamp.Latest, t.Index, id, extra, claim.Confidence, in.Role, in.Class, in.Flags,
-	})
-	if c.left++; in.Role.IsInput() {
-		cited := c.authorities[t.AuthorityIndex]
-		if cited == nil {
-			cited = &citation{teller: t}
-			c.authorities[t.AuthorityIndex] = cited
+}
+
+func (m *coldMap) bytes() int {
+	return int(unsafe.Sizeof(*m)) + cap(m.groups) + cap(m.ties) + cap(m.kinds)*int(unsafe.Sizeof(coldKind{})) +
+		cap(m.frost)*int(unsafe.Sizeof(verdict.Need{})) + cap(m.cited)*int(unsafe.Sizeof(citation{}))
+}
+
+// A coldWriter makes a run of cold maps.
+type coldWriter struct {
+	*run.Writer
+	spokesmen map[uint32]*record.Teller // one teller of each authority, so that the run names few
+}
+
+func (w *coldWriter) put(key run.Key, maps []coldMap) {
+	for i := range maps {
+		m := &maps[i]
+		for _, word := range [...]uint64{m.layer, m.terms, m.revoked, m.order, m.sum, m.echoSum} {
+			w.Bits(word)
 		}
-		c.sums.add(claim.Lineage, in.Role, hash, +1)
-		cited.inputs++
-	}
-}
-
-func (c *cold) unpack(i int32) (w weighed) {
-	f := &c.claims[i]
-	m := &c.molds[f.mold]
-	w.Teller, w.Seq, w.Reading, w.Confidence, w.Lineage = record.TellerAt(f.teller), f.seq, f.reading, f.confidence, m.lineage
-	w.Value, w.Stamp = m.value, record.Stamp{Era: m.era, Earliest: f.earliest, Latest: f.latest}
-	w.Value.Mant, w.input = f.mant, verdict.Input{Role: f.role, Class: f.class, Flags: f.flags}
-	if f.extra > 0 {
-		w.UnpackExtra(c.extras[f.extra-1:])
-	}
-	w.detail = detail{hashInput(&w.Claim, &w.input, new(textHash).of(w.Value.Text)), billingOf(&w.input)}
-	return w
-}
-
-// thaw moves to warm the claims that have a tie.
-func (c *cold) thaw(warm []run.Claim, tie verdict.Tie) []run.Claim {
-	c.ties.remove(tie, func(i int32) {
-		if c.claims[i].role == thawed {
-			return
+		for _, n := range [...]int{int(m.inputs), int(m.echoes), m.live, len(m.frost), len(m.cited), len(m.kinds)} {
+			w.Number(uint64(n))
 		}
-		w := c.unpack(i)
-		if warm, c.claims[i].role, c.left = append(warm, w.Claim), thawed, c.left-1; w.input.Role.IsInput() {
-			c.sums.add(w.Lineage, w.input.Role, w.hash, -1)
-			c.authorities[w.Teller.AuthorityIndex].inputs--
+		for _, need := range m.frost {
+			w.Number(uint64(need.Treaty))
+			w.Number(uint64(need.Tier))
+			w.Word(need.Era.Network)
+			w.Era(need.Era.Era)
+			w.Signed(need.MS)
 		}
-	})
-	return warm
-}
-
-// compare is listing.compare, and hashes only those that tie.
-func (c *cold) compare(i, k int32) int {
-	listingAt := func(at int32) listing {
-		f := &c.claims[at]
-		return listing{billing: billingOf(&verdict.Input{Role: f.role, Flags: f.flags}), latest: f.latest, era: c.molds[f.mold].era}
-	}
-	x, y := listingAt(i), listingAt(k)
-	if x == y {
-		x.hash, y.hash = c.unpack(i).hash, c.unpack(k).hash
-	}
-	return x.compare(y)
-}
-
-// rank returns the first n inputs of the list, or all. It looks at every claim only when many of those have thawed.
-func (c *cold) rank(n int) []int32 {
-	if n = min(n, int(c.inputs)); n == 0 {
-		return nil
-	}
-	c.first = slices.DeleteFunc(c.first, func(i int32) bool { return c.claims[i].role == thawed })
-	keep := len(c.first)
-	if keep < n {
-		keep, c.first, c.ranked = n+n/2+len(c.claims)/64, nil, 0
-	}
-	if c.ranked < len(c.claims) {
-		first := topn.New(keep, c.compare)
-		for _, i := range c.first {
-			first.Add(i)
+		for _, c := range m.cited {
+			if w.spokesmen[c.teller.AuthorityIndex] == nil {
+				w.spokesmen[c.teller.AuthorityIndex] = c.teller
+			}
+			w.Teller(w.spokesmen[c.teller.AuthorityIndex])
+			w.Number(uint64(c.inputs))
 		}
-		for i := len(c.claims) - 1; i >= c.ranked; i-- {
-			if c.claims[i].role.IsInput() {
-				first.Add(int32(i))
+		for _, k := range m.kinds {
+			for _, b := range [...]uint8{uint8(k.role), uint8(k.class), uint8(k.flags), uint8(k.lineage)<<1 | mark(k.straddles, 1)} {
+				w.Byte(b)
 			}
 		}
-		c.first, c.ranked = first.Sorted(), len(c.claims)
+		w.Bytes(m.groups)
+		w.Bytes(m.ties)
 	}
-	return c.first[:n]
+	w.End(key, 0)
 }
 
-// A remainder is what frozen claims add to one finding.
-type remainder struct {
-	frost verdict.Frost // nil if there are none
-	sums
-	authorities []*record.Teller // one of each
-	first       []weighed
-}
-
-func (r *remainder) clear() { *r = remainder{authorities: r.authorities[:0], first: r.first[:0]} }
-
-// sumUp fills an empty remainder, with so many of the first inputs.
-func (c *cold) sumUp(r *remainder, listed int) {
-	if c.left == 0 {
-		return
-	}
-	r.frost, r.sums = maps.Clone(c.frost), c.sums
-	for _, cited := range c.authorities {
-		if cited.inputs > 0 {
-			r.authorities = append(r.authorities, cited.teller)
+// readColdMaps reuses the room of some maps. Those that it returns are valid until the cursor moves.
+func readColdMaps(c *run.Cursor, maps []coldMap) []coldMap {
+	maps = maps[:0]
+	for in := c.Body(); in.More(); {
+		if len(maps) == cap(maps) {
+			maps = append(maps, coldMap{})[:len(maps)]
 		}
+		maps = maps[:len(maps)+1]
+		m := &maps[len(maps)-1]
+		m.layer, m.terms, m.revoked, m.order, m.sum, m.echoSum = in.Bits(), in.Bits(), in.Bits(), in.Bits(), in.Bits(), in.Bits()
+		m.inputs, m.echoes, m.live = uint32(in.Number()), uint32(in.Number()), int(in.Number())
+		needs, cited, kinds := in.Number(), in.Number(), in.Number()
+		m.frost, m.cited, m.kinds = m.frost[:0], m.cited[:0], m.kinds[:0]
+		for range needs {
+			need := verdict.Need{Treaty: int(in.Number()), Tier: int(in.Number())}
+			need.Era.Network, need.Era.Era, need.MS = in.Word(), in.Era(), in.Signed()
+			m.frost = append(m.frost, need)
+		}
+		for range cited {
+			m.cited = append(m.cited, citation{in.Teller(), int(in.Number())})
+		}
+		for range kinds {
+			role, class, flags, rest := in.Byte(), in.Byte(), in.Byte(), in.Byte()
+			m.kinds = append(m.kinds, coldKind{verdict.Role(role), int8(class), verdict.Flags(flags), verdict.Lineage(rest >> 1), rest&1 != 0})
+		}
+		m.groups, m.ties = in.Bytes(), in.Bytes()
 	}
-	for _, i := range c.rank(listed) {
-		r.first = append(r.first, c.unpack(i))
-	}
+	return maps
 }

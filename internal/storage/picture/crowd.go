@@ -21,7 +21,7 @@ type crowd struct {
 
 // A berth is what a crowd knows of a busy key.
 type berth struct {
-	bytes, warm atomic.Int64 // as its last user left it
+	bytes atomic.Int64 // as its last user left it
 
 	used         time.Time
 	claims, size int
@@ -29,7 +29,10 @@ type berth struct {
 
 // find returns the busy fact of a key, which has so many claims, or nil.
 func (c *crowd) find(key run.Key, claims int, admit bool) *busy {
-	const claimBytes = 72 // until it is known
+	claimBytes := 72 // until it is known
+	if key.Fact {
+		claimBytes = 8
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	f, now := c.facts[key], time.Now()
@@ -39,7 +42,6 @@ func (c *crowd) find(key run.Key, claims int, admit bool) *busy {
 		}
 		f = &busy{turn: make(turn, 1)}
 		f.bytes.Store(int64(claims * claimBytes))
-		f.warm.Store(int64(claims))
 		c.facts[run.Key{Thing: strings.Clone(key.Thing), Attribute: strings.Clone(key.Attribute), Fact: key.Fact}] = f
 		c.smallest = min(c.smallest, claims)
 	}

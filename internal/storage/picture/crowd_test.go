@@ -9,7 +9,7 @@ import (
 
 func TestTheLargestFactsKeepTheRoom(t *testing.T) {
 	c := crowd{facts: map[run.Key]*busy{}, limit: 1 << 20}
-	key := func(n int) run.Key { return run.Key{Thing: fmt.Sprint(n), Fact: true} }
+	key := func(n int) run.Key { return run.Key{Thing: fmt.Sprint(n)} }
 	admitted := 0
 	for n := range 100 {
 		if c.find(key(n), 600+n, true) != nil {

@@ -46,6 +46,10 @@ func (b *bench) hashInputs() {
 	}
 }
 
+func (b *bench) hashOf(c *run.Claim, in *verdict.Input) uint64 {
+	return hashInput(c, in, b.texts.near(c.Value.Text).of(c.Value.Text))
+}
+
 // mix takes a word into a hash, which fold must finish. Laying an input out as bytes for xxh3 took three times as long.
 func mix(h, word uint64) uint64 { return (bits.RotateLeft64(h, 29) ^ word) * 0x9e3779b97f4a7c15 }
 

@@ -23,6 +23,7 @@ func (s Span) end() int { return s.Offset + min(s.Limit, math.MaxInt-s.Offset) }
 // page of its inputs, or false if nothing was ever reported on it. It never
 // waits for Settle.
 func (p *Partition) Fact(policy *verdict.Policy, key answer.Key, inputs Span) (answer.Verdict, bool) {
+	p.flushIfCrowded(keyOf(key))
 	verdicts, err := p.fact(policy, key, inputs, false)
 	if errors.Is(err, errLarge) {
 		verdicts, err = p.picture.sittings.share(question{p.partition, policy, key, inputs}, func() ([]answer.Verdict, error) {
@@ -50,18 +51,14 @@ func (p *partition) fact(policy *verdict.Policy, key answer.Key, inputs Span, si
 			return err
 		}
 		defer s.close()
-		call := summons{key: keyOf(key), policy: policy, listed: inputs.end(), admit: true}
+		call := summons{key: keyOf(key), policy: policy, admit: true}
 		if verdicts = nil; s.label(call.key) == 0 {
 			return s.cursors.Err()
 		}
-		f, work := p.busy(s, call), s.size(call.key)
-		if f != nil {
-			work = int(f.warm.Load())
-		}
-		if !sitting && work >= longSitting*p.picture.BusyClaims {
+		if !sitting && p.plan(b, s, call).total() >= longSitting*p.picture.BusyClaims {
 			return errLarge
 		}
-		return f.seat(b, s, call, func() { verdicts = []answer.Verdict{b.explain(policy, inputs)} })
+		return p.seat(b, s, call, func() { verdicts = []answer.Verdict{b.explain(policy, inputs)} })
 	})
 	if err != nil || verdicts == nil {
 		return nil, err
@@ -80,8 +77,9 @@ func (p *Partition) Thing(policy *verdict.Policy, name, after string, n int, inp
 			return true, s.cursors.Err()
 		}
 		var v answer.Verdict
-		call := summons{key: key, policy: policy, listed: inputs.end(), admit: true}
-		err := p.busy(s, call).seat(b, s, call, func() { v = b.explain(policy, inputs) })
+		p.flushIfCrowded(key)
+		call := summons{key: key, policy: policy, admit: true}
+		err := p.seat(b, s, call, func() { v = b.explain(policy, inputs) })
 		if err == nil {
 			verdicts = append(verdicts, p.age(policy, v))
 		}
@@ -143,11 +141,6 @@ func (b *bench) present(policy *verdict.Policy, f *finding, span Span) answer.Ve
 	if end < v.InputCount {
 		v.NextOffset = end
 	}
-	for i := range b.cold.first {
-		x := &b.cold.first[i]
-		b.entry.Claims, b.claims = append(b.entry.Claims, x.Claim), append(b.claims, x.Claim.Claim)
-		b.details, f.Inputs = append(b.details, x.detail), append(f.Inputs, x.input)
-	}
 	// Backward, since claims tend to be held oldest first and are listed newest first.
 	page := topn.New(end, listing.compare)
 	for i := len(b.claims) - 1; i >= 0; i-- {
@@ -155,6 +148,7 @@ func (b *bench) present(policy *verdict.Policy, f *finding, span Span) answer.Ve
 			page.Add(b.listing(i))
 		}
 	}
+	b.listFrozen(page, f)
 	v.Inputs = make([]answer.Input, end-span.Offset)
 	listings := page.Sorted()
 	first := b.record(listings[0].claim)

@@ -45,7 +45,7 @@ func (b *bench) weigh(policy *verdict.Policy) (f finding) {
 	if len(b.entry.Claims) == 0 {
 		b.authorities.clear()
 		f.Value.Kind = record.Withdrawn
-		b.receded = b.receded || b.cold.frost != nil
+		b.receded = b.receded || b.cold.mapped
 		return f
 	}
 	if f = b.find(policy, b.decide(policy)); !f.homeOnly {
@@ -88,11 +88,13 @@ func (b *bench) find(policy *verdict.Policy, v verdict.Verdict) (f finding) {
 			f.homeOnly, f.reveals = true, true
 		}
 	}
-	if c := &b.cold; c.frost != nil {
-		b.receded = b.receded || !b.judge.Bears(c.frost, b.claims)
+	if c := &b.cold; c.mapped {
+		b.receded = b.receded || !c.borne(&b.judge, b.claims)
 		sum, f.inputs, echoes, echoSum = sum+c.sum, f.inputs+c.inputs, echoes+uint64(c.echoes), echoSum+c.echoSum
-		for _, teller := range c.authorities {
-			b.authorities.addTeller(teller)
+		for _, cited := range c.cited.all {
+			if cited.inputs > 0 {
+				b.authorities.addTeller(cited.teller)
+			}
 		}
 	}
 	lead := int(uint32(first))
@@ -190,8 +192,11 @@ func (b *bench) oldestRepeat(rule *treaty.Rule, f *finding, oldest int) int {
 		return cmp.Or(cmp.Compare(x.Stamp.Era, y.Stamp.Era), cmp.Compare(x.Stamp.Latest, y.Stamp.Latest), cmp.Compare(x.Seq, y.Seq),
 			cmp.Compare(b.details[i].hash, b.details[k].hash))
 	}
-	found := false
+	found, first := false, b.details[oldest].billing
 	for i, in := range f.Inputs {
+		if f.Status != verdict.Hearsay && b.details[i].billing != first {
+			continue // it may be an echo, and those can be frozen
+		}
 		if in.Role == verdict.RoleRepeat && rule.Read(b.claims[i].Value).Value == f.Value && (!found || byAge(i, oldest) < 0) {
 			oldest, found = i, true
 		}

@@ -166,7 +166,7 @@ func (h *hearing) hearFact(key run.Key, old *run.Cursor, label uint64) error {
 		}
 		return nil
 	}
-	if err = h.decide(key, !h.again); err != nil {
+	if err = h.decide(key); err != nil {
 		return err
 	}
 	same := old != nil && old.Label == label
@@ -191,25 +191,20 @@ func (h *hearing) replace() bool {
 	return h.now.told() != h.was.told()
 }
 
-// summon returns the busy key to use, or nil.
-func (h *hearing) summon(key run.Key, mayBeBusy bool) (f *busy, _ summons) {
+func (h *hearing) summon(key run.Key) summons {
 	// What single writes have changed will be written to again. What only a merge has changed need not be.
-	call := summons{key: key, policy: h.edition.policy, exact: true, admit: len(h.claims.leading) == 0 || len(h.claims.rowsAt(key)) > 0}
-	if mayBeBusy {
-		f = h.partition.busy(h.claims, call)
-	}
-	return f, call
+	admit := len(h.claims.leading) == 0 || len(h.claims.rowsAt(key)) > 0
+	return summons{key: key, policy: h.edition.policy, exact: true, admit: admit, whole: h.again}
 }
 
 // decide fills h.now from the claims.
-func (h *hearing) decide(key run.Key, mayBeBusy bool) error {
-	f, call := h.summon(key, mayBeBusy)
+func (h *hearing) decide(key run.Key) error {
 	h.judged++
-	return f.seat(h.bench, h.claims, call, func() {
+	return h.partition.seat(h.bench, h.claims, h.summon(key), func() {
 		if h.was.news != 0 {
 			h.rework += len(h.bench.entry.Claims)
 		}
-		h.bench.fill(&h.now, call.policy)
+		h.bench.fill(&h.now, h.edition.policy)
 	})
 }
 
@@ -228,8 +223,8 @@ func (h *hearing) hearPlace(key run.Key, old *run.Cursor, label uint64) error {
 		return err
 	}
 	was := choiceAt(old)
-	f, call := h.summon(key, !h.again)
-	now, err := f.choose(h.bench, h.claims, call)
+	call := h.summon(key)
+	now, err := h.partition.busy(h.claims, call).choose(h.bench, h.claims, call)
 	if err != nil {
 		return err
 	}

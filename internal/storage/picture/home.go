@@ -18,7 +18,7 @@ func (p *Partition) HomeOnlySources(name string) map[string]bool {
 	defer benches.GiveBack(b)
 	p.note(p.keys(thingFrom(name, ""), func(s *snapshot, key run.Key) (bool, error) {
 		call := summons{key: key, policy: p.Policy()}
-		return true, p.busy(s, call).seat(b, s, call, func() {
+		return true, p.seat(b, s, call, func() {
 			for i := range b.entry.Claims { // a home-only one is never frozen
 				if c := &b.entry.Claims[i]; c.HomeOnly {
 					sources[c.Teller.Source] = true

@@ -1,132 +1,270 @@
 package picture
 
 import (
+	"math/bits"
 	"slices"
-	"unsafe"
 
+	"example.org/entente/internal/base/topn"
 	"example.org/entente/internal/model/verdict"
 	"example.org/entente/internal/storage/run"
 )
 
-// A liveFact is a fact's claims, with those that are frozen set apart. Judging it costs only the warm ones.
-type liveFact struct {
-	warm     []run.Claim
-	freezeAt int // the number of warm claims at which it is worth freezing more
-	cold     cold
+// A remainder is the frozen claims of the fact on a bench, which have been left in their layers.
+type remainder struct {
+	mapped bool // some layer has a cold map; otherwise the bench has the whole fact
+	sums
+	cited citations
+
+	parts  []part
+	seats  []seat    // of the bench's claims that lie in those parts, which are its last
+	thawed []thaw    // those of them that were frozen
+	wanted []seat    // groups that have claims to be read, each by its place among groups
+	sought tieSet    // the ties that have led to many claims
+	stored []coldMap // room for those of the index
 }
 
-func (f *liveFact) bytes() int {
-	const textBytes = 64
-	return f.cold.bytes() + cap(f.warm)*(int(unsafe.Sizeof(run.Claim{}))+textBytes)
+// A part is one layer's claims on the fact.
+type part struct {
+	cursor *run.Cursor
+	layer  *layer
+	cold   *coldMap // or nil, if they are all on the bench
+	groups []coldGroup
+	ties   tieTable
+	taken  []takenClaims // by group
 }
 
-// wasteful reports whether beginning again would save most of its room.
-func (f *liveFact) wasteful() bool { return len(f.cold.claims) > 2*f.cold.left+len(f.warm) }
+// takenClaims has a bit for each claim of a group that is on the bench, and for each that is wanted there.
+type takenClaims struct{ read, wanted uint16 }
 
-// meet thaws all that some claims which arrive are tied to.
-func (f *liveFact) meet(claims []run.Claim) {
-	from := len(f.warm)
-	for i := 0; i < len(claims) && f.cold.left > 0; i++ {
-		ties := verdict.TiesOf(&claims[i].Claim)
-		f.warm = f.cold.thaw(f.warm, ties.Unseats)
-		f.thawNeeds(ties)
-	}
-	f.thawNeedsFrom(from)
+// A seat is a claim's place in a part.
+type seat struct{ part, place int32 }
+
+// A thaw is a claim on the bench, and what it added to its cold map.
+type thaw struct {
+	claim int
+	role  verdict.Role
+	hash  uint64
 }
 
-// thawNeedsFrom thaws what the warm claims need, from a place on, and what those need in turn.
-func (f *liveFact) thawNeedsFrom(from int) {
-	for i := from; i < len(f.warm) && f.cold.left > 0; i++ {
-		f.thawNeeds(verdict.TiesOf(&f.warm[i].Claim))
-	}
-}
+type tieSet map[verdict.Tie]bool
 
-func (f *liveFact) thawNeeds(ties verdict.Ties) {
-	for _, tie := range ties.Needs {
-		f.warm = f.cold.thaw(f.warm, tie)
-	}
-}
-
-// take adds the claims on a bench. It may hold some of them already, unless they are all recent.
-func (f *liveFact) take(b *bench, policy *verdict.Policy, recent, summarized bool) {
-	e := &b.entry
-	if f.freezeAt == 0 {
-		// Most are about to be frozen, so they go no further than the bench.
-		f.freeze(b, policy, summarized)
-		run.Detach(f.warm)
-		return
-	}
-	if !recent {
-		run.Detach(e.Claims)
-	}
-	f.meet(e.Claims)
-	if f.warm = append(f.warm, e.Claims...); !recent {
-		f.warm = run.PruneClaims(f.warm)
-	}
-	if len(f.warm) >= f.freezeAt {
-		e.Claims = append(e.Claims[:0], f.warm...)
-		f.freeze(b, policy, summarized)
+// search looks for a tie with find, unless that has been done and gave many claims.
+func (s *tieSet) search(tie verdict.Tie, find func() (found int)) {
+	const many = 8
+	if tie != 0 && !(*s)[tie] && find() >= many {
+		if *s == nil {
+			*s = tieSet{}
+		}
+		(*s)[tie] = true
 	}
 }
 
-// freeze takes the claims on a bench for the warm ones. It drops those that are spent,
-// and sets apart those that are frozen, both with home-only claims and without.
-func (f *liveFact) freeze(b *bench, policy *verdict.Policy, summarized bool) {
-	const slack = 64
-	frozen, spent := b.findFrozen(policy)
-	claims, n := b.entry.Claims, 0
-	for i := range claims {
-		// Beside a summary, any hazard in sight can queue a fact.
-		frozen[i] = frozen[i] && !spent[i] && (!summarized || claims[i].Lineage != verdict.Repeat)
-		n += int(mark(frozen[i], 1))
+func (r *remainder) clear() {
+	for i := range r.parts {
+		r.parts[i] = part{taken: r.parts[i].taken[:0]}
 	}
-	f.cold.grow(n)
-	if n > 0 {
-		b.judge.Chill(f.cold.frost, b.claims, frozen)
-	}
-	f.warm = make([]run.Claim, 0, len(claims)-n+slack)
-	for i := range claims {
-		if frozen[i] {
-			f.cold.add(&claims[i], b.inputs[i], b.details[i].hash)
-		} else if !spent[i] {
-			f.warm = append(f.warm, claims[i])
+	r.mapped, r.sums, r.parts, r.seats, r.thawed, r.wanted, r.sought = false, sums{}, r.parts[:0], r.seats[:0], r.thawed[:0], r.wanted[:0], nil
+	r.cited.clear()
+}
+
+// mapOf returns the one of some maps that holds for a layer under an edition, or nil.
+func mapOf(maps []coldMap, l *layer, e *edition) *coldMap {
+	for i := range maps {
+		m := &maps[i]
+		if m.layer != l.Sum() || m.terms != e.coldTerms {
+			continue
+		}
+		// Looking for many revoked sources would cost more than reading every claim.
+		if revoked := e.revoked[l.Origin]; m.revoked == revoked.hash || len(revoked.ties) <= m.places() {
+			return m
 		}
 	}
-	// A home-only telling is kept even if it is superseded, and then needs the one that supersedes it.
-	for _, c := range f.warm {
-		if c.HomeOnly {
-			f.warm = f.cold.thaw(f.warm, verdict.TiesOf(&c.Claim).Unseats)
-		}
-	}
-	f.thawNeedsFrom(0)
-	f.freezeAt = len(f.warm)*5/4 + slack
+	return nil
 }
 
-// findFrozen weighs the fact, and tells of each claim whether it is frozen and whether it is spent.
-func (b *bench) findFrozen(policy *verdict.Policy) (frozen, spent []bool) {
-	look := func() (frozen, spent []bool) {
-		if len(b.entry.Claims) == 0 {
-			return nil, nil
+// gatherLive puts a fact on the bench, but for the frozen claims that nothing is tied to. It takes the rows
+// of summaries, and the claims beside those, only with guests. It reports whether it took any.
+func (b *bench) gatherLive(s *snapshot, key run.Key, e *edition, maps []coldMap, guests bool) (summarized bool) {
+	r := &b.cold
+	r.clear()
+	b.entry.Reset(key)
+	rows := s.parts(key, func(c *run.Cursor, isRow bool) {
+		if l := s.ownLayer(c); l != nil {
+			r.addPart(c, l, mapOf(maps, l, e))
+		} else if summarized = guests; guests {
+			gatherPart(&b.entry, c, isRow)
 		}
-		b.weigh(policy)
-		return b.judge.Frozen(b.claims), b.judge.Spent(b.claims)
+	})
+	for i := range rows {
+		b.entry.Claims = append(b.entry.Claims, rows[i].Claims...)
 	}
-	if !slices.ContainsFunc(b.entry.Claims, func(c run.Claim) bool { return c.HomeOnly }) {
-		return look()
-	}
-	all := slices.Clone(b.entry.Claims)
-	b.keepShareable()
-	frozenToo, spentToo := look()
-	shared := slices.Clone(b.inputs[:len(frozenToo)])
-	b.entry.Claims = append(b.entry.Claims[:0], all...)
-	frozen, spent = look()
-	for i, k := 0, 0; i < len(all); i++ {
-		if all[i].HomeOnly {
-			frozen[i], spent[i] = false, false // see HomeOnlySources
-		} else {
-			frozen[i], spent[i] = frozen[i] && frozenToo[k] && shared[k] == b.inputs[i], spent[i] && spentToo[k]
-			k++
+	for n := range r.parts {
+		if p := &r.parts[n]; p.cold != nil {
+			r.open(n, e, summarized)
+			continue
+		}
+		from := len(b.entry.Claims)
+		b.entry.Claims = new(r.parts[n].cursor.Body()).Claims(b.entry.Claims)
+		for place := range len(b.entry.Claims) - from {
+			r.seats = append(r.seats, seat{int32(n), int32(place)})
 		}
 	}
-	return frozen, spent
+	// No map knows of the claims so far.
+	for i := 0; i < len(b.entry.Claims) && r.mapped; i++ {
+		ties := verdict.TiesOf(&b.entry.Claims[i].Claim)
+		r.wantTied(ties.Unseats)
+		r.wantTied(ties.Needs[:]...)
+	}
+	for k := 0; k < len(r.wanted); k++ {
+		b.takeWanted(r.wanted[k])
+	}
+	return summarized
+}
+
+func (r *remainder) addPart(c *run.Cursor, l *layer, m *coldMap) {
+	if slices.ContainsFunc(r.parts, func(p part) bool { return p.cold == m }) {
+		m = nil // two layers have the same bytes, so this one's claims are copies
+	}
+	r.parts = slices.Grow(r.parts, 1)[:len(r.parts)+1]
+	p := &r.parts[len(r.parts)-1]
+	p.cursor, p.layer, p.cold = c, l, m
+}
+
+// open counts a part's frozen claims. It wants the live ones, and those that may have another role by now.
+func (r *remainder) open(n int, e *edition, summarized bool) {
+	p := &r.parts[n]
+	m, now := p.cold, e.basisOf(p.layer.Origin)
+	p.groups, p.ties = m.groupList(), tieTableOf(m.ties, m.places())
+	p.taken = append(p.taken[:0], make([]takenClaims, len(p.groups))...)
+	r.mapped, r.sums = true, r.plus(m.sums)
+	for _, c := range m.cited {
+		r.cited.add(c.teller, c.inputs)
+	}
+	stale := func(k coldKind) bool {
+		// A retelling stands in for a revoked telling. Beside a summary, any hazard in sight can queue a fact.
+		return m.revoked != now.revoked && (k.role == verdict.RoleRevoked || k.lineage != verdict.FirstHand) ||
+			m.order != now.order && k.straddles || summarized && k.lineage == verdict.Repeat
+	}
+	anyStale := slices.ContainsFunc(m.kinds, stale)
+	for g := range p.groups {
+		claims := p.groups[g].liveClaims()
+		for i := 0; i < run.GroupClaims && anyStale; i++ {
+			if kind := p.groups[g].kinds[i]; kind > 0 && stale(m.kinds[kind-1]) {
+				claims |= 1 << i
+			}
+		}
+		r.want(n, g, claims)
+	}
+	if m.revoked != now.revoked {
+		for _, tie := range e.revoked[p.layer.Origin].ties {
+			r.wantTiedIn(n, tie)
+		}
+	}
+}
+
+func (r *remainder) want(part, group int, claims uint16) {
+	t := &r.parts[part].taken[group]
+	if claims &^= t.read; claims != 0 && t.wanted == 0 {
+		r.wanted = append(r.wanted, seat{int32(part), int32(group)})
+	}
+	t.wanted |= claims
+}
+
+func (r *remainder) wantTiedIn(part int, tie verdict.Tie) (found int) {
+	return r.parts[part].ties.find(tie, func(place int) { r.want(part, place/run.GroupClaims, 1<<(place%run.GroupClaims)) })
+}
+
+func (r *remainder) wantTied(ties ...verdict.Tie) {
+	for _, tie := range ties {
+		r.sought.search(tie, func() (found int) {
+			for n := range r.parts {
+				if r.parts[n].cold != nil {
+					found += r.wantTiedIn(n, tie)
+				}
+			}
+			return found
+		})
+	}
+}
+
+// takeWanted puts a group's wanted claims on the bench, and wants what the frozen ones among them need.
+func (b *bench) takeWanted(group seat) {
+	r := &b.cold
+	p := &r.parts[group.part]
+	t := &p.taken[group.place]
+	claims := t.wanted
+	t.read, t.wanted = t.read|claims, 0
+	b.pick(p, int(group.place), claims, func(i, place int, kind *coldKind) {
+		if r.seats = append(r.seats, seat{group.part, int32(place)}); kind == nil {
+			return
+		}
+		c := &b.entry.Claims[i]
+		if kind.role.IsInput() {
+			hash := b.hashOf(c, new(kind.input()))
+			r.thawed = append(r.thawed, thaw{i, kind.role, hash})
+			r.add(c.Lineage, kind.role, hash, -1)
+			r.cited.add(c.Teller, -1)
+		}
+		r.wantTied(new(verdict.TiesOf(&c.Claim)).Needs[:]...)
+	})
+}
+
+// pick adds some of a group's claims to the entry. It yields each one's place there and in its part, and its kind if it is frozen.
+func (b *bench) pick(p *part, group int, claims uint16, yield func(i, place int, kind *coldKind)) {
+	g, i := &p.groups[group], len(b.entry.Claims)
+	for b.entry.Claims = p.cursor.Pick(b.entry.Claims, g.at(), claims); i < len(b.entry.Claims); i, claims = i+1, claims&(claims-1) {
+		var kind *coldKind
+		n := bits.TrailingZeros16(claims)
+		if g.kinds[n] > 0 {
+			kind = &p.cold.kinds[g.kinds[n]-1]
+		}
+		yield(i, group*run.GroupClaims+n, kind)
+	}
+}
+
+// borne reports whether the claims that a judge has just decided keep the remainder frozen.
+func (r *remainder) borne(j *verdict.Judge, claims []verdict.Claim) bool {
+	return !r.mapped || j.Bears(claims, func(yield func(verdict.Frost) bool) {
+		for i := range r.parts {
+			if m := r.parts[i].cold; m != nil && !yield(m.frost) {
+				return
+			}
+		}
+	})
+}
+
+// listFrozen offers a page the frozen inputs that may belong on it, and puts those on the bench beside a finding's.
+func (b *bench) listFrozen(page *topn.Set[listing], f *finding) {
+	type candidate struct {
+		bound listing
+		part  *part
+		group int
+	}
+	page.Sorted()
+	beyond := func(x listing) bool { return page.Bound() != nil && page.Bound().compare(x) < 0 }
+	var candidates []candidate
+	for n := range b.cold.parts {
+		p := &b.cold.parts[n]
+		for g := range p.groups {
+			if p.groups[g].rank != noRank && !beyond(p.groups[g].bound()) {
+				candidates = append(candidates, candidate{p.groups[g].bound(), p, g})
+			}
+		}
+	}
+	slices.SortFunc(candidates, func(x, y candidate) int { return x.bound.compare(y.bound) })
+	for _, c := range candidates {
+		if beyond(c.bound) {
+			break
+		}
+		b.pick(c.part, c.group, ^c.part.taken[c.group].read, func(i, _ int, kind *coldKind) {
+			claim, in := &b.entry.Claims[i], verdict.Input{Role: verdict.RoleSuperseded}
+			if kind != nil {
+				in = kind.input()
+			}
+			b.claims, b.details, f.Inputs = append(b.claims, claim.Claim), append(b.details, detail{b.hashOf(claim, &in), billingOf(&in)}), append(f.Inputs, in)
+			if in.Role.IsInput() {
+				page.Add(b.listing(i))
+			}
+		})
+	}
 }

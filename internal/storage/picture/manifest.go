@@ -25,11 +25,13 @@ const manifestFormat = 1
 
 // A manifest is a partition as of a checkpoint. Its file is the manifest in CBOR, and a checksum.
 type manifest struct {
-	Formats [3]int
-	Seen    []frontier.Span // all that the verdicts may rest on, which the logs must still hold
-	Serial  uint64
-	Layers  []savedLayer
-	Sheets  []savedSheet
+	Formats   [3]int
+	Seen      []frontier.Span // all that the verdicts may rest on, which the logs must still hold
+	Serial    uint64
+	Layers    []savedLayer
+	Sheets    []savedSheet
+	Cold      []run.Ref
+	ColdScope coldScope
 	standing
 }
 
@@ -49,16 +51,18 @@ type savedSheet struct {
 type checkpoint struct {
 	layers []*layer
 	docket *docket
+	cold   coldIndex
 }
 
 func (c checkpoint) release() {
+	release(c.cold.runs)
 	if release(c.layers); c.docket != nil {
 		release(c.docket.sheets)
 	}
 }
 
 func (c checkpoint) runs() []*run.Run {
-	runs := runsOf(c.layers)
+	runs := append(runsOf(c.layers), c.cold.runs...)
 	for i := 0; c.docket != nil && i < len(c.docket.sheets); i++ {
 		runs = append(runs, c.docket.sheets[i].Run)
 	}
@@ -82,7 +86,7 @@ func (p *partition) checkpoint(always bool) error {
 		return nil
 	}
 	p.mu.Lock()
-	now := checkpoint{p.layers, p.docket}
+	now := checkpoint{layers: p.layers, docket: p.docket}
 	if !p.unsaved && (!always || len(now.layers) == 0 || now.docket == p.saved.docket) {
 		p.mu.Unlock()
 		return nil
@@ -90,6 +94,8 @@ func (p *partition) checkpoint(always bool) error {
 	if p.unsaved = false; len(now.layers) == 0 {
 		now.docket = nil
 	} else {
+		now.cold = *p.cold
+		hold(now.cold.runs)
 		hold(now.layers)
 		hold(now.docket.sheets)
 	}
@@ -121,7 +127,10 @@ func (p *partition) write(m manifest, c checkpoint) error {
 			return err
 		}
 	}
-	m.standing = c.docket.standing
+	m.standing, m.ColdScope = c.docket.standing, c.cold.coldScope
+	for _, r := range c.cold.runs {
+		m.Cold = append(m.Cold, r.Ref())
+	}
 	for _, l := range c.layers {
 		m.Layers = append(m.Layers, savedLayer{l.Ref(), l.contents})
 	}
@@ -146,6 +155,9 @@ func (p *partition) readManifest() (m manifest) {
 	if slices.ContainsFunc(m.Seen, func(s frontier.Span) bool { return len(held.Held(s.Log).Lacks(s.Range)) > 0 }) {
 		return manifest{}
 	}
+	if m.Formats != formats {
+		m.Cold, m.ColdScope = nil, coldScope{}
+	}
 	if m.Overlaid || m.Formats != formats {
 		m.Sheets, m.standing = nil, standing{Changes: m.Changes}
 	}
@@ -167,7 +179,10 @@ func (p *partition) open() {
 	if slices.Contains(names, manifestName(p.number)) {
 		m = p.readManifest()
 	}
-	c := checkpoint{docket: &docket{standing: m.standing}}
+	c := checkpoint{docket: &docket{standing: m.standing}, cold: coldIndex{coldScope: m.ColdScope}}
+	for _, ref := range m.Cold {
+		c.cold.runs = append(c.cold.runs, p.picture.dir.Find(ref))
+	}
 	for _, l := range m.Layers {
 		c.layers = append(c.layers, &layer{p.picture.dir.Find(l.Run), l.contents})
 	}
@@ -184,6 +199,7 @@ func (p *partition) open() {
 	defer p.mu.Unlock()
 	if p.saved = c; p.generation.Load() == generation {
 		hold(c.docket.sheets)
+		p.cold = &coldIndex{hold(c.cold.runs), c.cold.coldScope}
 		p.layers, p.docket, p.serial, p.seen = hold(c.layers), c.docket, m.Serial, coverageOf(c.layers)
 	}
 	p.opened.Store(true)

@@ -49,6 +49,7 @@ type partition struct {
 	caughtUp frontier.Frontier // the last that was found within seen
 	serial   uint64            // of the last layer or recent claim
 	docket   *docket
+	cold     *coldIndex
 	// The records seen since the last settle, and the claims that it judged again.
 	unjudged, rework int
 	unsaved          bool // the layers, or a large sheet, have changed since the last checkpoint
@@ -56,7 +57,7 @@ type partition struct {
 
 func newPartition(picture *Picture, n record.Partition) *partition {
 	p := &partition{
-		picture: picture, number: n, recent: map[string]*table{}, seen: coverage{}, docket: new(docket),
+		picture: picture, number: n, recent: map[string]*table{}, seen: coverage{}, docket: new(docket), cold: new(coldIndex),
 		tending: make(turn, 1), settling: make(turn, 1), pulling: make(turn, 1),
 		standing: make(turn, 1), standIns: map[string]standIn{},
 	}
@@ -151,14 +152,15 @@ func (p *partition) reset(generation uint64) bool {
 		p.mu.Unlock()
 		return false
 	}
-	layers, sheets := slices.Concat(p.layers, layersOf(p.overlays)), p.docket.sheets
+	layers, sheets, cold := slices.Concat(p.layers, layersOf(p.overlays)), p.docket.sheets, p.cold
 	p.layers, p.recent, p.seen, p.caughtUp = nil, map[string]*table{}, coverage{}, nil
-	p.unsaved, p.overlays = true, nil
+	p.unsaved, p.overlays, p.cold = true, nil, new(coldIndex)
 	p.remembers.Store(p.docket.Changes + 1)
 	p.docket = &docket{standing: standing{Changes: p.docket.Changes}} // so that no Mark is used twice
 	p.mu.Unlock()
 	release(layers)
 	release(sheets)
+	release(cold.runs)
 	return true
 }
 

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"sync"
 	"testing"
+	"time"
 
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
@@ -54,11 +55,18 @@ func (s *storyteller) record(o *storm.Observation) record.Record {
 }
 
 // stormRuns returns a network's runs of some full partitions, each dealt into so many.
-func stormRuns(w storm.Workload, partitions, each int) (runs [][]byte) {
-	s, logs := storyteller{w, map[run.Key][]record.Record{}}, make([][]record.Record, partitions*each)
+func stormRuns(w storm.Workload, partitions, each int) [][]byte {
+	return dealtRuns(w, partitions*each, func(o *storm.Observation, r *record.Record) int {
+		return int(record.PartitionOf(r.Thing))%partitions*each + o.Source%each
+	})
+}
+
+// dealtRuns returns n runs of a network's storms.
+func dealtRuns(w storm.Workload, n int, deal func(*storm.Observation, *record.Record) int) (runs [][]byte) {
+	s, logs := storyteller{w, map[run.Key][]record.Record{}}, make([][]record.Record, n)
 	for o := range w.Each {
 		r := s.record(o)
-		log := &logs[int(record.PartitionOf(r.Thing))%partitions*each+o.Source%each]
+		log := &logs[deal(o, &r)]
 		*log = append(*log, r)
 	}
 	var b run.Builder
@@ -131,5 +139,35 @@ func BenchmarkSettle(b *testing.B) {
 			b.ReportMetric(float64(b.Elapsed())/float64(b.N*claims), "ns/claim")
 			b.ReportMetric(float64(b.Elapsed())/float64(facts), "ns/fact")
 		})
+	}
+}
+
+// BenchmarkLaterStorms times the verdicts of the last of some merges, and the tidying that follows it, in one partition of a twentieth of the storm.
+func BenchmarkLaterStorms(b *testing.B) {
+	for _, v := range []storm.Variant{storm.Reference, storm.Field} {
+		for _, storms := range []int{1, 16, 243} {
+			b.Run(fmt.Sprint(v, "/", storms), func(b *testing.B) {
+				var runs [2][][]byte
+				for n := range runs {
+					c := storm.Config{Seed: 1, Network: n, Sources: 4000, Things: 400, Observations: 12_000, MoreStorms: storms - 1}
+					runs[n] = dealtRuns(c.With(v), storms, func(o *storm.Observation, _ *record.Record) int { return int(o.TrueMS / storm.Span) })
+				}
+				var judging, tidying time.Duration
+				for b.Loop() {
+					pic := New(policyWith(b, "1", inStep()))
+					for i := range 2 * storms {
+						log := frontier.Log{Origin: networks[i%2], Life: frontier.Life(i)}
+						pic.AddRun([]frontier.Span{{Log: log, Range: frontier.Range{To: 1}}}, runs[i%2][i/2])
+						start := time.Now()
+						pic.Partition(0).Settle()
+						judging = time.Since(start)
+						_ = pic.Partition(0).Tend(true)
+						tidying += time.Since(start) - judging
+					}
+				}
+				b.ReportMetric(judging.Seconds()*1000, "ms/last-merge")
+				b.ReportMetric(tidying.Seconds()*1000/float64(b.N*storms), "tidying-ms/storm")
+			})
+		}
 	}
 }

@@ -9,7 +9,7 @@ import (
 	"example.org/entente/internal/storage/run"
 )
 
-// sheetFormat is the version of a sheet's rows. It rises with any change to them, or
+// sheetFormat is the version of a sheet's rows, and of cold maps. It rises with any change to them, or
 // to what a finding makes of a verdict. Sheets of another are judged again.
 const sheetFormat = 7
 
@@ -229,18 +229,24 @@ func (p *partition) joinSheets(sheets []*sheet) (*sheet, error) {
 	return &sheet{p.spill(joined), extent{Serial: last.Serial, Changes: last.Changes}}, nil
 }
 
-// tidied returns the docket with its newest sheets joined while they are of about one size,
-// and together under some bytes. It takes over the hold on the docket's sheets, even if it fails.
-func (p *partition) tidied(d *docket, most int) (*docket, error) {
+// joinFrom returns from where on the newest of some runs are of about one size, and together under some bytes.
+func joinFrom[R interface{ Size() int }](runs []R, most int) int {
 	const ratio = 4
-	from, size := len(d.sheets), 0
+	from, size := len(runs), 0
 	for from > 0 {
-		next := d.sheets[from-1].Size()
+		next := runs[from-1].Size()
 		if size > 0 && next > max(ratio*size, most/256) || size+next > most {
 			break
 		}
 		from, size = from-1, size+next
 	}
+	return from
+}
+
+// tidied returns the docket with its newest sheets joined while they are of about one size,
+// and together under some bytes. It takes over the hold on the docket's sheets, even if it fails.
+func (p *partition) tidied(d *docket, most int) (*docket, error) {
+	from := joinFrom(d.sheets, most)
 	if from >= len(d.sheets)-1 {
 		return d, nil
 	}

@@ -20,6 +20,10 @@ type snapshot struct {
 
 	following run.Cursors // the cursors that do not lead
 
+	cold        *coldIndex
+	coldCursors run.Cursors // of its runs, once they are needed
+	cursor      func(*run.Run) *run.Cursor
+
 	key    run.Key // the last that next gave or that was sought
 	led    bool    // next gave it, so the leading cursors know whether they are at it
 	sought bool    // so do the others
@@ -42,7 +46,8 @@ func (p *partition) snapshotOf(generation uint64, cursor func(*run.Run) *run.Cur
 		p.mu.Unlock()
 		return nil, errReset
 	}
-	s := &snapshot{layers: hold(p.allLayers()), overlays: p.overlays, recent: choose(), serial: p.serial, generation: generation}
+	s := &snapshot{layers: hold(p.allLayers()), overlays: p.overlays, recent: choose(), serial: p.serial, generation: generation, cold: p.cold, cursor: cursor}
+	hold(s.cold.runs)
 	p.mu.Unlock()
 	slices.SortFunc(s.recent, func(a, b run.Row) int { return a.Key.Compare(b.Key) })
 	for _, l := range s.layers {
@@ -52,7 +57,10 @@ func (p *partition) snapshotOf(generation uint64, cursor func(*run.Run) *run.Cur
 	return s, nil
 }
 
-func (s *snapshot) close() { release(s.layers) }
+func (s *snapshot) close() {
+	release(s.layers)
+	release(s.cold.runs)
+}
 
 // recentWhere copies some recent rows. The caller holds the lock.
 func (p *partition) recentWhere(among func(*run.Table) iter.Seq[*run.Row], wanted func(*run.Row) bool) (rows []run.Row) {
@@ -150,7 +158,7 @@ func (s *snapshot) gather(e *run.Entry, key run.Key) (found bool, _ error) {
 	for _, row := range recent {
 		e.Label, e.Claims, e.Sightings, found = e.Label+row.Label, append(e.Claims, row.Claims...), append(e.Sightings, row.Sightings...), true
 	}
-	return found, s.cursors.Err()
+	return found, s.err()
 }
 
 func gatherPart(e *run.Entry, c *run.Cursor, isRow bool) {
@@ -167,14 +175,19 @@ func gatherPart(e *run.Entry, c *run.Cursor, isRow bool) {
 
 // size returns about how many claims a fact has.
 func (s *snapshot) size(key run.Key) (claims int) {
-	const claimBytes = 11
 	for _, i := range s.seek(key) {
-		claims += 1 + s.cursors[i].Size()/claimBytes
+		claims += claimsAt(s.cursors[i])
 	}
 	for _, row := range s.rowsAt(key) {
 		claims += len(row.Claims)
 	}
 	return claims
+}
+
+// claimsAt returns about how many claims an entry has.
+func claimsAt(c *run.Cursor) int {
+	const claimBytes = 11
+	return 1 + c.Size()/claimBytes
 }
 
 // pass ends the visit of the key that next gave, or of one before it.

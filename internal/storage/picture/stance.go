@@ -1,6 +1,7 @@
 package picture
 
 import (
+	"encoding/binary"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -17,6 +18,19 @@ type edition struct {
 	policy *verdict.Policy
 	number uint64
 	stance *stance
+
+	coldTerms uint64                 // see basis
+	revoked   map[string]revocations // by network
+}
+
+// revocations are the ties of one network's revoked sources, and a hash of them all.
+type revocations struct {
+	ties []verdict.Tie
+	hash uint64
+}
+
+func (e *edition) basisOf(network string) basis {
+	return basis{e.coldTerms, e.revoked[network].hash, binary.LittleEndian.Uint64(e.stance.Order[:])}
 }
 
 // A stance is as much of a policy as tells which verdicts another policy may change.
@@ -37,13 +51,15 @@ func newEdition(policy *verdict.Policy, number uint64) *edition {
 		terms = append(terms, policy.Overlaps, append([]verdict.Overlap{}, policy.Kept...))
 	}
 	s := &stance{Terms: xxh3.Hash(wire.MustMarshal(terms)), Order: policy.Order.Digest(), Caps: policy.Order.Caps(), Skews: policy.Order.Skews()}
+	revoked := map[string]revocations{}
 	for _, source := range policy.Revoked {
-		s.Revoked = append(s.Revoked, run.SourceOf(source.Network, source.Name))
+		hash, others := run.SourceOf(source.Network, source.Name), revoked[source.Network]
+		s.Revoked, revoked[source.Network] = append(s.Revoked, hash), revocations{append(others.ties, source.Tie()), others.hash + uint64(hash)}
 	}
 	slices.Sort(s.Revoked)
 	s.Revoked = slices.Compact(s.Revoked)
 	s.hash = xxh3.Hash(wire.MustMarshal(s))
-	return &edition{policy, number, s}
+	return &edition{policy, number, s, xxh3.Hash(wire.MustMarshal([]any{verdict.FrostVersion, s.Terms, s.Caps})), revoked}
 }
 
 // A shift is how two stances differ.

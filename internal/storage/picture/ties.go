@@ -1,59 +1,75 @@
 package picture
 
 import (
+	"encoding/binary"
 	"math/bits"
 	"slices"
-	"unsafe"
 
 	"example.org/entente/internal/model/verdict"
 )
 
-// A tieIndex finds frozen claims by their ties. It is a chained hash table, in under half the room of a map of lists.
-type tieIndex struct {
-	chains []int32 // one more than the place of each one's first link
-	links  []link
+// A tieTable finds claims by their ties. It is sorted numbers of one width, each the high bits of
+// a tie above a claim's place. The fewer the claims, the fewer bits are kept: a chance match only thaws a claim.
+type tieTable struct {
+	bytes            []byte // with room after the last for a whole word
+	width, placeBits int
 }
 
-type link struct {
-	tie         verdict.Tie // zero once it has been removed
-	claim, next int32
+const tieSlack = 7
+
+// tieTableOf takes the bytes of a table for so many claims.
+func tieTableOf(bytes []byte, claims int) tieTable {
+	const spareBits = 12 // so one search in 4,096 meets a chance match
+	placeBits := bits.Len(uint(claims - 1))
+	return tieTable{bytes, min(8, (placeBits+min(32, placeBits+spareBits)+7)/8), placeBits}
 }
 
-func (x *tieIndex) bytes() int { return 4*len(x.chains) + cap(x.links)*int(unsafe.Sizeof(link{})) }
+func (t *tieTable) len() int { return max(0, len(t.bytes)-tieSlack) / t.width }
 
-func (x *tieIndex) chain(tie verdict.Tie) *int32 { return &x.chains[int(tie>>1)&(len(x.chains)-1)] }
-
-// grow makes room for about n more claims.
-func (x *tieIndex) grow(n int) {
-	if x.links = slices.Grow(x.links, n); x.chains != nil && len(x.links)+n <= 2*len(x.chains) {
-		return
-	}
-	links := x.links
-	x.chains, x.links = make([]int32, 1<<bits.Len(uint(len(links)+n)/2)), links[:0]
-	for _, l := range links {
-		x.add(l.tie, l.claim)
-	}
+func (t *tieTable) at(n int) uint64 {
+	return binary.BigEndian.Uint64(t.bytes[n*t.width:]) >> (64 - 8*t.width)
 }
 
-func (x *tieIndex) add(tie verdict.Tie, claim int32) {
-	if tie != 0 {
-		first := x.chain(tie)
-		x.links = append(x.links, link{tie, claim, *first})
-		*first = int32(len(x.links))
-	}
+func (t *tieTable) link(tie verdict.Tie, place int) uint64 {
+	return uint64(tie)<<32>>(64-8*t.width+t.placeBits)<<t.placeBits | uint64(place)
 }
 
-// remove yields the claims that have a tie, which it then forgets.
-func (x *tieIndex) remove(tie verdict.Tie, yield func(claim int32)) {
-	if tie == 0 || x.chains == nil {
-		return
-	}
-	for at := x.chain(tie); *at > 0; {
-		if l := &x.links[*at-1]; l.tie == tie {
-			*at, l.tie = l.next, 0
-			yield(l.claim)
+func (t *tieTable) place(link uint64) int { return int(link & (1<<t.placeBits - 1)) }
+
+// find yields the places of the claims that may have a tie, and returns their number.
+func (t *tieTable) find(tie verdict.Tie, yield func(place int)) (found int) {
+	least, n := t.link(tie, 0), t.len()
+	from := 0
+	for to := n; from < to; {
+		if middle := (from + to) / 2; t.at(middle) < least {
+			from = middle + 1
 		} else {
-			at = &l.next
+			to = middle
 		}
 	}
+	for ; from+found < n && (t.at(from+found)^least)>>t.placeBits == 0; found++ {
+		yield(t.place(t.at(from + found)))
+	}
+	return found
+}
+
+// with returns the bytes of a table that has some more links, which it sorts, and those of the places that are kept.
+func (t *tieTable) with(links []uint64, kept func(place int) bool) []byte {
+	slices.Sort(links)
+	bytes := make([]byte, 0, (t.len()+len(links))*t.width+tieSlack)
+	add := func(link uint64) {
+		bytes = binary.BigEndian.AppendUint64(bytes, link<<(64-8*t.width))[:len(bytes)+t.width]
+	}
+	for n := range t.len() {
+		if old := t.at(n); kept(t.place(old)) {
+			for ; len(links) > 0 && links[0] < old; links = links[1:] {
+				add(links[0])
+			}
+			add(old)
+		}
+	}
+	for _, link := range links {
+		add(link)
+	}
+	return bytes[:len(bytes)+tieSlack]
 }

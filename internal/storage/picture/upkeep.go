@@ -14,7 +14,7 @@ const manyRuns = 6
 func (p *partition) mostMerged() int { return p.picture.CacheBytes / 2 }
 
 // Tend keeps a partition's runs few and its restart short. With tidy it spends more, for a
-// store that has time: it leaves nothing to replay or judge, and little on the disk that is spent.
+// store that has time: it leaves nothing to replay or judge and little on the disk that is spent, and maps the cold claims.
 func (p *Partition) Tend(tidy bool) error {
 	if p.open(); tidy || p.worthJudging() {
 		p.Settle()
@@ -32,6 +32,11 @@ func (p *Partition) Tend(tidy bool) error {
 		}
 		if err := cmp.Or(p.mergeLayers(generation, tidy), p.mergeSheets(generation, tidy)); err != nil {
 			return err
+		}
+		if tidy {
+			if err := p.mapCold(generation); err != nil {
+				return err
+			}
 		}
 		return p.checkpoint(tidy)
 	})

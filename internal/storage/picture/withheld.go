@@ -69,11 +69,11 @@ func (b *bench) valueAbroad(policy *verdict.Policy) record.Value {
 	other.entry.Reset(b.entry.Key)
 	other.entry.Claims = append(other.entry.Claims, b.entry.Claims...)
 	if other.keepShareable(); len(other.entry.Claims) == 0 {
-		b.receded = b.receded || b.cold.frost != nil
+		b.receded = b.receded || b.cold.mapped
 		return record.Value{Kind: record.Withdrawn}
 	}
 	v := other.decide(policy.Abroad())
-	b.receded = b.receded || b.cold.frost != nil && !other.judge.Bears(b.cold.frost, other.claims)
+	b.receded = b.receded || !b.cold.borne(&other.judge, other.claims)
 	return v.Value
 }
 

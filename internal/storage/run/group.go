@@ -11,8 +11,9 @@ import (
 
 // A body of claims is groups. Within one, each field is as wide as its widest claim needs, so reading takes no branch.
 const (
-	groupBits   = 4
-	groupClaims = 1 << groupBits
+	groupBits = 4
+	// GroupClaims is the most claims that a group has.
+	GroupClaims = 1 << groupBits
 	// A field is read with one load if it is no wider than this, and else with two.
 	narrow = 56
 
@@ -24,7 +25,7 @@ const tickMS = int64(record.Tick / time.Millisecond)
 
 // Claims writes a body of claims.
 func (w *Writer) Claims(claims []Claim) {
-	for group := range slices.Chunk(claims, groupClaims) {
+	for group := range slices.Chunk(claims, GroupClaims) {
 		w.group(group)
 	}
 }
@@ -48,7 +49,7 @@ func (w *Writer) group(claims []Claim) {
 
 	threes := l + l>>8 + l>>16
 	quick := uint8(threes>>(8*shapeField)) <= narrow && uint8(threes>>(8*latestField)) <= narrow
-	const mostBytes = 1 + groupClaims*fields*8 + slack
+	const mostBytes = 1 + GroupClaims*fields*8 + slack
 	at := len(w.body)
 	if cap(w.body)-at < mostBytes {
 		w.body = slices.Grow(w.body, mostBytes)

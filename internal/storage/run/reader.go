@@ -94,6 +94,9 @@ func (r *Reader) take(n uint64) []byte {
 	return r.cursor.buffer[r.at-int(n) : r.at]
 }
 
+// Bytes reads some bytes, which are valid until the cursor moves.
+func (r *Reader) Bytes() []byte { return r.take(r.Number()) }
+
 // Text reads a text that is rare.
 func (r *Reader) Text() string { return r.cursor.texts.join("", r.take(r.Number())) }
 

@@ -100,6 +100,9 @@ func (d *Dir) Find(ref Ref) *Run {
 // Size returns the run's length in bytes.
 func (r *Run) Size() int { return r.size }
 
+// Sum returns a checksum of all the run's bytes.
+func (r *Run) Sum() uint64 { return r.head.Sum }
+
 // Saved reports whether the run has a file.
 func (r *Run) Saved() bool { return r.name.Load() != nil }
 

@@ -20,10 +20,11 @@ type Table struct {
 	things   []uint32 // a hash of the thing of each of all
 }
 
-// A Row is an entry of a Table, with the serial numbers of its first and last change. Its claims only grow.
+// A Row is an entry of a Table, with the serial numbers of its first and last change. Its sightings only grow.
 type Row struct {
 	Entry
 	Born, Serial uint64
+	pruned       int // how many claims it had when it was last pruned
 }
 
 var reducers = sync.Pool{New: func() any { return new(Reducer) }}
@@ -68,6 +69,10 @@ func (t *Table) Add(records []record.Record, serial uint64) {
 			t.size += len(s.Shape)
 		}
 		row.Claims, row.Sightings = append(row.Claims, e.Claims...), append(row.Sightings, e.Sightings...)
+		if n := len(row.Claims); n > 2*row.pruned+fewClaims {
+			row.Claims = PruneClaims(slices.Clone(row.Claims))
+			row.pruned, t.size = len(row.Claims), t.size-claimBytes*(n-len(row.Claims))
+		}
 	})
 }
 

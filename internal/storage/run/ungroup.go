@@ -2,6 +2,7 @@ package run
 
 import (
 	"encoding/binary"
+	"math/bits"
 	"slices"
 	"unsafe"
 
@@ -14,44 +15,109 @@ import (
 // Claims appends a body of claims to some.
 func (r *Reader) Claims(claims []Claim) []Claim {
 	for r.More() {
-		l := layoutOf(uint32(r.fixed(4)))
-		from := len(claims)
-		n := int(r.cursor.buffer[r.at]%groupClaims) + 1
-		if claims = slices.Grow(claims, n)[:from+n]; !r.group(l, claims[from:]) {
-			r.fail()
-			return claims[:from]
-		}
+		claims = r.group(claims, allClaims)
 	}
 	return claims
 }
 
-func (r *Reader) group(l layout, claims []Claim) (ok bool) {
-	c := r.cursor
-	in, unpack := bitsOf(c.buffer[r.at:r.end+slack]), unpackWide
-	if l.isNarrow() {
-		unpack = unpackNarrow
+const allClaims = 1<<GroupClaims - 1
+
+// Groups returns where each group begins in the body of claims that the cursor is at. All but the last are full.
+func (c *Cursor) Groups() (offsets []int) {
+	var room [GroupClaims]Claim
+	for r := c.Body(); r.More(); r.group(room[:0], 0) {
+		offsets = append(offsets, r.at-c.body)
 	}
-	size := (unpack(in, l, c.head.moulds, claims) + 7) / 8
-	if size == 0 || size > in.last || !c.tellers(claims) {
-		return false
+	return offsets
+}
+
+// Pick appends some claims of the group at an offset, which have a bit each.
+func (c *Cursor) Pick(claims []Claim, offset int, wanted uint16) []Claim {
+	r := Reader{c, min(c.body+offset, c.next), c.next}
+	return r.group(claims, wanted)
+}
+
+// group appends the wanted claims of the next group to some.
+func (r *Reader) group(before []Claim, wanted uint16) []Claim {
+	c, l := r.cursor, layoutOf(uint32(r.fixed(4)))
+	n := int(c.buffer[r.at]%GroupClaims) + 1
+	all := slices.Grow(before, n)[:len(before)+n]
+	claims, in := all[len(before):], bitsOf(c.buffer[r.at:r.end+slack])
+	var end uint
+	if l.isNarrow() {
+		end = unpackNarrow(in, l, c.head.moulds, claims)
+	} else {
+		end = unpackWide(in, l, c.head.moulds, claims)
+	}
+	size := (end + 7) / 8
+	if size == 0 || size > in.last {
+		r.fail()
+		return before
 	}
 	r.at += int(size)
-	var marks [groupClaims]uint16
-	if fill(c.head.moulds, claims, &marks)&hasTail == 0 {
-		return true
+	var marks [GroupClaims]uint16
+	if wanted != allClaims {
+		claims = choose(c.head.moulds, claims, wanted, &marks)
 	}
+	if !c.tellers(claims) {
+		r.fail()
+		return before
+	}
+	if wanted != allClaims {
+		fill(c.head.moulds, claims, new([GroupClaims]uint16))
+		r.tails(claims, marks[:n], wanted)
+	} else if fill(c.head.moulds, claims, &marks)&hasTail != 0 {
+		r.tails(claims, marks[:n], wanted)
+	}
+	return all[:len(before)+len(claims)]
+}
+
+// choose leaves the wanted ones of some unpacked claims. It notes the marks of all.
+func choose(moulds []mould, claims []Claim, wanted uint16, marks *[GroupClaims]uint16) []Claim {
+	kept := 0
 	for i := range claims {
-		if marks[i]&hasLongMantissa != 0 {
-			claims[i].Value.Mant = r.Signed()
-		}
-		if marks[i]&hasOwnText != 0 {
-			claims[i].Value.Text = r.Text()
-		}
-		if marks[i]&hasExtra != 0 {
-			r.extra(&claims[i])
+		c := &claims[i]
+		if marks[i] = moulds[uint32(c.Stamp.Era)].marks; wanted>>i&1 != 0 {
+			to := &claims[kept]
+			to.Seq, to.Stamp, to.Reading, to.Value.Mant, to.Confidence = c.Seq, c.Stamp, c.Reading, c.Value.Mant, c.Confidence
+			kept++
 		}
 	}
-	return true
+	return claims[:kept]
+}
+
+// tails reads what follows a group's bits, by the marks of all its claims, and gives the wanted ones theirs.
+func (r *Reader) tails(claims []Claim, marks []uint16, wanted uint16) {
+	for i, m := range marks {
+		if m&hasTail == 0 {
+			continue
+		} else if wanted>>i&1 == 0 {
+			r.skipTail(m)
+			continue
+		}
+		c := &claims[bits.OnesCount16(wanted&(1<<i-1))]
+		if m&hasLongMantissa != 0 {
+			c.Value.Mant = r.Signed()
+		}
+		if m&hasOwnText != 0 {
+			c.Value.Text = r.Text()
+		}
+		if m&hasExtra != 0 {
+			r.extra(c)
+		}
+	}
+}
+
+func (r *Reader) skipTail(marks uint16) {
+	if marks&hasLongMantissa != 0 {
+		r.Number()
+	}
+	if marks&hasOwnText != 0 {
+		r.Bytes()
+	}
+	if marks&hasExtra != 0 {
+		r.skipExtra()
+	}
 }
 
 // packedBits are some bytes, of which any up to the last can begin a word.
@@ -154,11 +220,11 @@ func (all roll) give(claims []Claim) (rest []Claim) {
 }
 
 // fill turns unpacked numbers into what they stand for. It notes each claim's marks, and returns them together.
-func fill(moulds []mould, claims []Claim, marks *[groupClaims]uint16) (all uint16) {
+func fill(moulds []mould, claims []Claim, marks *[GroupClaims]uint16) (all uint16) {
 	for i := range claims {
 		c := &claims[i]
 		m := &moulds[uint32(c.Stamp.Era)]
-		marks[i&(groupClaims-1)] = m.marks
+		marks[i&(GroupClaims-1)] = m.marks
 		all |= m.marks
 		latest := m.latest + int32(unzigzag(uint64(uint32(c.Stamp.Latest))))
 		c.Stamp.Era = m.era

@@ -79,7 +79,7 @@ type Writer struct {
 	recentWords  [64]int32
 	recentShapes [256]recentShape
 
-	rows    [groupClaims]spelling
+	rows    [GroupClaims]spelling
 	samples [4]string // by field of an Extra; see likeText
 }
 
@@ -110,6 +110,9 @@ func (w *Writer) Word(text string) {
 		w.body = w.appendWord(w.body, text)
 	}
 }
+
+// Bytes writes some bytes, and how many they are.
+func (w *Writer) Bytes(b []byte) { w.body = append(binary.AppendUvarint(w.body, uint64(len(b))), b...) }
 
 // Text writes a text that is rare.
 func (w *Writer) Text(text string) { w.body = appendText(w.body, text) }
