@@ -21,7 +21,7 @@ const editionLayout = "20060102T150405.999999Z"
 
 // EditionOf returns the edition in a bulletin's name, if it has one.
 func EditionOf(bulletin string) (Edition, bool) {
-	cut := strings.LastIndexAny(bulletin, ":/@") + 1
+	cut := len(SeriesOf(bulletin))
 	stated, number, corrected := strings.Cut(bulletin[cut:], "-")
 	if !strings.HasSuffix(stated, "Z") {
 		return Edition{}, false
@@ -60,7 +60,7 @@ func (e Edition) Compare(other Edition) int {
 // A date just before the number is part of it, so that nws:2027-0103-1 follows nws:2027-0102-9.
 // It suggests an order and proves none, since a body may begin its numbering again.
 func SerialOf(bulletin string) (series string, number uint64, ok bool) {
-	series = strings.TrimRight(bulletin, "0123456789")
+	series = withoutLast(bulletin, isDigit)
 	if series == bulletin {
 		return "", 0, false
 	}
@@ -75,11 +75,13 @@ func SerialOf(bulletin string) (series string, number uint64, ok bool) {
 // cutDate takes from the end of a series a year of this century, with or without two digits each of month and day.
 // It returns that as YYYYMMDD, or 0.
 func cutDate(series string) (before string, date uint64) {
-	const digits, marks = "0123456789", "-./_"
-	tail := strings.TrimLeft(series[len(strings.TrimRight(series, digits+marks)):], marks)
+	tail := series[len(withoutLast(series, func(c byte) bool { return isDigit(c) || c == '-' || c == '.' || c == '/' || c == '_' })):]
+	for tail != "" && !isDigit(tail[0]) {
+		tail = tail[1:]
+	}
 	n := 0
 	for _, c := range []byte(tail) {
-		if '0' <= c && c <= '9' {
+		if isDigit(c) {
 			date, n = 10*date+uint64(c-'0'), n+1
 		}
 	}
@@ -89,4 +91,17 @@ func cutDate(series string) (before string, date uint64) {
 		date *= 10_000
 	}
 	return series[:len(series)-len(tail)], date
+}
+
+// SeriesOf returns a bulletin's name up to and including its last :, / or @.
+func SeriesOf(bulletin string) string {
+	return withoutLast(bulletin, func(c byte) bool { return c != ':' && c != '/' && c != '@' })
+}
+
+// withoutLast is strings.TrimRight, which makes its set of bytes anew for each call.
+func withoutLast(s string, drop func(byte) bool) string {
+	for s != "" && drop(s[len(s)-1]) {
+		s = s[:len(s)-1]
+	}
+	return s
 }

@@ -51,7 +51,9 @@ func FeedEdition(series string, at time.Time) Edition {
 func (e Edition) OfFeed() bool { return strings.HasSuffix(e.Series, "@") }
 
 // Folder returns a bulletin's name up to and including its last : or /.
-func Folder(bulletin string) string { return bulletin[:strings.LastIndexAny(bulletin, ":/")+1] }
+func Folder(bulletin string) string {
+	return withoutLast(bulletin, func(c byte) bool { return c != ':' && c != '/' })
+}
 
 // IsLoaded reports whether a bulletin has the name that earlier releases gave a row which they dated by its import.
 func IsLoaded(bulletin string) bool {

@@ -102,11 +102,9 @@ func (r *Rule) ReadInto(x *Reading, v *record.Value) {
 		r.placeNumber(x, v)
 		return
 	case v.Kind == record.Text:
-		for i := range r.texts {
-			if known := &r.texts[i]; known.Value.Text == v.Text {
-				*x = *known
-				return
-			}
+		if known := r.listedText(v.Text); known != nil {
+			*x = *known
+			return
 		}
 	}
 	*x = r.Read(*v)
@@ -119,12 +117,17 @@ func (r *Rule) Read(v record.Value) Reading {
 		return Reading{Value: record.Value{Kind: record.Withdrawn}, tier: tierNone}
 	case v.Kind == record.Number && !r.listsNumerals:
 		return r.readNumber(v)
+	case v.Kind == record.Text:
+		if known := r.listedText(v.Text); known != nil {
+			return *known
+		}
 	}
-	if i := slices.Index(r.Clear, v); i >= 0 {
-		return listed(v, Clear, i)
-	}
-	if i := slices.Index(r.Hazards, v); i >= 0 {
-		return listed(v, Hazard, i)
+	if v.Kind != record.Text {
+		if known, ok := r.readListed(v); ok {
+			return known
+		}
+	} else if !r.Numeric && r.isNoWord(v.Text) {
+		return Reading{Value: v, Sense: Unlisted, tier: tierUnlistedText}
 	}
 	word := Fold(v.String())
 	if known, ok := r.words[word]; ok {
@@ -142,6 +145,42 @@ func (r *Rule) Read(v record.Value) Reading {
 		}
 	}
 	return Reading{Value: v, Sense: Unlisted, tier: tierUnlistedText}
+}
+
+func (r *Rule) readListed(v record.Value) (Reading, bool) {
+	if i := slices.Index(r.Clear, v); i >= 0 {
+		return listed(v, Clear, i), true
+	}
+	i := slices.Index(r.Hazards, v)
+	return listed(v, Hazard, i), i >= 0
+}
+
+// listedText is readListed for a text, and returns nil for none.
+func (r *Rule) listedText(text string) *Reading {
+	for i := range r.texts {
+		if known := &r.texts[i]; known.Value.Text == text {
+			return known
+		}
+	}
+	return nil
+}
+
+// isNoWord spots most texts that fold to none of the rule's words. Folding keeps the length of one with only visible ASCII.
+func (r *Rule) isNoWord(text string) bool {
+	for i := range len(text) {
+		if text[i] <= ' ' || text[i] >= unicode.MaxASCII {
+			return false
+		}
+	}
+	return r.outlines&outlineOf(text) == 0
+}
+
+// outlineOf returns a bit for a text's length and its first letter, in either case.
+func outlineOf(text string) uint64 {
+	if text == "" {
+		return 1
+	}
+	return 1 << ((7*len(text) + int(text[0]|0x20)) % 64)
 }
 
 func listed(v record.Value, sense Sense, place int) Reading {
@@ -185,10 +224,13 @@ func (r *Rule) prepare() {
 		r.words[Fold(v.String())] = Reading{Value: v, Sense: Unlisted, tier: tierUnlistedText}
 	}
 	add(r.Hazards, Hazard)
-	r.texts = nil
+	r.texts, r.outlines = nil, 0
+	for word := range r.words {
+		r.outlines |= outlineOf(word)
+	}
 	for _, v := range slices.Concat(r.Clear, r.Hazards) {
-		if v.Kind == record.Text {
-			r.texts = append(r.texts, r.Read(v))
+		if known, _ := r.readListed(v); v.Kind == record.Text {
+			r.texts = append(r.texts, known)
 		}
 	}
 	r.gravest, r.mildest = magnitude{major: -farthest}, magnitude{major: farthest}

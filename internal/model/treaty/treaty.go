@@ -108,6 +108,7 @@ type Rule struct {
 
 	words            map[string]Reading // Hazards and Clear, by their folded spelling
 	texts            []Reading          // those of them that are texts
+	outlines         uint64             // of the words; see outlineOf
 	listsNumerals    bool               // some of those spell numbers
 	hazardFrom       magnitude          // of HazardAt
 	gravest, mildest magnitude          // of Min and Max

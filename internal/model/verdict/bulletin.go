@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/zeebo/xxh3"
+
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/treaty"
 )
@@ -13,12 +15,14 @@ import (
 // A bulletin is one name and value, however many have told it.
 type bulletin struct {
 	place
-	telling  int32 // the one that times it
-	span           // that telling's, but see addRetold
-	teller   int8  // the highest class that told it
-	issuer   treaty.Issuer
-	listed   bool
-	networks []string // that told it, if the policy has overlaps
+	seriesKey uint64 // a hash of its series
+	name      int32  // numbered within the fact
+	telling   int32  // the one that times it
+	span             // that telling's, but see addRetold
+	teller    int8   // the highest class that told it
+	issuer    treaty.Issuer
+	listed    bool
+	networks  []string // that told it, if the policy has overlaps
 
 	retold   bool // it is no bulletin, but a later telling of one that may have been taken back
 	insisted bool // by a witness that has told another value too, and none since
@@ -28,44 +32,74 @@ type bulletin struct {
 	out      bool // it is a last word of its series, and has lost its vote
 }
 
-func hasEdition(b bulletin) bool { return b.edition != record.Edition{} }
+func hasEdition(b *bulletin) bool { return b.edition != record.Edition{} }
 
-// countBulletins is step 4. It reads exact stamps.
-func (h *hearing) countBulletins(lends loan) {
-	slices.SortFunc(h.tellings, h.byTelling)
-	h.bulletins = h.bulletins[:0]
+// findBulletins is steps 4.1 to 4.6, which leave the bulletins that stand. They read exact stamps.
+func (h *hearing) findBulletins() {
+	h.sortTellings(h.tellings)
+	// Each telling makes a bulletin or is retold, so these never move.
+	h.bulletins, h.room = h.bulletins[:0], slices.Grow(h.room[:0], 2*len(h.tellings))
 	var named, same []int32
 	for rest := h.tellings; len(rest) > 0; {
-		named, rest = h.cut(rest, func(a, b *Claim) bool { return a.Ref == b.Ref })
+		named, rest = h.cut(rest, sameName)
 		from := len(h.bulletins)
 		for more := named; len(more) > 0; {
-			same, more = cutFunc(more, func(a, b int32) bool { return h.byMessage(a, b) == 0 })
-			h.bulletins = append(h.bulletins, h.bulletinOf(same))
+			same, more = cutFunc(more, h.sayTheSame)
+			b := h.addBulletin(same)
+			if b.name = int32(from); len(h.bulletins) == from+1 {
+				b.issuer, b.listed = h.terms.IssuerOf(h.claims[b.telling].Ref)
+			} else {
+				b.issuer, b.listed = h.bulletins[from].issuer, h.bulletins[from].listed
+			}
+			h.inputs[b.telling].Role, h.inputs[b.telling].Class = RoleReplaced, int8(b.issuer.Class)
 		}
 		if len(h.bulletins) > from+1 && h.claims[named[0]].feed() == "" {
 			h.addRetold(named, from)
 		}
 	}
-	slices.SortFunc(h.bulletins, func(a, b bulletin) int { return strings.Compare(a.issuer.Prefix, b.issuer.Prefix) })
-	var issued []bulletin
+	if len(h.bulletins) > 1 || len(h.policy.overlaps) > 0 {
+		h.placeAll()
+	}
+	slices.SortFunc(h.bulletins, func(a, b *bulletin) int { return strings.Compare(a.issuer.Prefix, b.issuer.Prefix) })
+	left := h.bulletins[:0]
+	var issued []*bulletin
 	for rest, issuer := h.bulletins, int32(1); len(rest) > 0; issuer++ {
-		issued, rest = cutFunc(rest, func(a, b bulletin) bool { return a.issuer.Prefix == b.issuer.Prefix })
+		issued, rest = cutFunc(rest, func(a, b *bulletin) bool { return a.issuer.Prefix == b.issuer.Prefix })
+		for _, b := range issued {
+			h.notes[b.telling].issuer = issuer
+		}
 		if len(issued) > 1 || len(h.policy.overlaps) > 0 {
-			for k, b := range issued {
-				issued[k].place, h.notes[b.telling].issuer = placeOf(h.claims[b.telling].Ref), issuer
-			}
 			issued = h.dropUnvouched(h.dropOutdated(issued))
 		}
-		for _, b := range issued {
-			h.lend(b, lends)
-			h.stand(b, issuer)
+		left = append(left, issued...)
+	}
+	h.bulletins = left
+}
+
+// placeAll gives each bulletin its place, while those of one name are together.
+func (h *hearing) placeAll() {
+	for k, b := range h.bulletins {
+		if first := h.bulletins[b.name]; int32(k) != b.name {
+			b.place, b.seriesKey = first.place, first.seriesKey
+		} else {
+			b.place = placeOf(h.claims[b.telling].Ref)
+			b.seriesKey = xxh3.HashString(b.series)
 		}
 	}
 }
 
+func sameName(a, b *Claim) bool { return a.Ref == b.Ref }
+
+func (h *hearing) sayTheSame(x, y int32) bool { return h.values[x].Compare(&h.values[y]) == 0 }
+
+func (f *fact) hashName(i int32) uint64 { return xxh3.HashString(f.claims[i].Ref) }
+
+// sortTellings brings those of each name together, by value and era, and then from the first.
+func (h *hearing) sortTellings(tellings []int32) { h.group(tellings, h.hashName, h.byTelling) }
+
 // dropOutdated is steps 4.3 to 4.6, for one issuer's bulletins.
-func (h *hearing) dropOutdated(issued []bulletin) []bulletin {
-	var listings []bulletin
+func (h *hearing) dropOutdated(issued []*bulletin) []*bulletin {
+	var listings []*bulletin
 	for _, b := range issued {
 		if isListed(b) {
 			listings = append(listings, b)
@@ -74,21 +108,21 @@ func (h *hearing) dropOutdated(issued []bulletin) []bulletin {
 	if issued = h.lastWords(slices.DeleteFunc(issued, isListed)); listings == nil {
 		return issued
 	}
-	slices.SortStableFunc(issued, func(a, b bulletin) int { return cmp.Compare(b.teller, a.teller) })
+	slices.SortStableFunc(issued, func(a, b *bulletin) int { return cmp.Compare(b.teller, a.teller) })
 	return h.dropRelisted(listings, issued)
 }
 
 // isUnvouched reports whether a bulletin gives no warning, and has no credible teller. Anyone can name an issuer.
-func (h *hearing) isUnvouched(b bulletin) bool {
+func (h *hearing) isUnvouched(b *bulletin) bool {
 	return h.values[b.telling].Sense == treaty.Clear && int(b.teller) < h.rule.CredibleClass
 }
 
 // dropUnvouched is step 4.7: such a bulletin casts no vote against a warning of its issuer that a credible teller has passed on.
-func (h *hearing) dropUnvouched(issued []bulletin) []bulletin {
-	if !slices.ContainsFunc(issued, func(b bulletin) bool { return h.warns(b) && int(b.teller) >= h.rule.CredibleClass }) {
+func (h *hearing) dropUnvouched(issued []*bulletin) []*bulletin {
+	if !slices.ContainsFunc(issued, func(b *bulletin) bool { return h.warns(b) && int(b.teller) >= h.rule.CredibleClass }) {
 		return issued
 	}
-	return slices.DeleteFunc(issued, func(b bulletin) bool {
+	return slices.DeleteFunc(issued, func(b *bulletin) bool {
 		if h.isUnvouched(b) {
 			h.setOutOfTurn(b)
 		}
@@ -106,10 +140,8 @@ func (h *hearing) byMessage(x, y int32) int {
 func (h *hearing) byTelling(x, y int32) int {
 	if c := h.byMessage(x, y); c != 0 {
 		return c
-	}
-	a, b := &h.claims[x], &h.claims[y]
-	if c := cmp.Or(cmp.Compare(a.Stamp.Era, b.Stamp.Era), strings.Compare(a.Teller.Network, b.Teller.Network)); c != 0 {
-		return c
+	} else if a, b := &h.claims[x], &h.claims[y]; h.entries[x].era != h.entries[y].era {
+		return cmp.Or(cmp.Compare(a.Stamp.Era, b.Stamp.Era), strings.Compare(h.eras.at(h.entries[x].era).Network, h.eras.at(h.entries[y].era).Network))
 	}
 	return h.byEnd(x, y, 1)
 }
@@ -127,22 +159,26 @@ func (f *fact) byName(x, y int32) int {
 	return bytes.Compare(idA[:], idB[:])
 }
 
-// bulletinOf is step 4.1, for the sorted tellings of one name and value.
-func (h *hearing) bulletinOf(tellings []int32) bulletin {
-	b := bulletin{telling: tellings[0]}
+func (h *hearing) newBulletin(telling int32) *bulletin {
+	h.room = append(h.room, bulletin{telling: telling, span: h.entries[telling].span})
+	h.bulletins = append(h.bulletins, &h.room[len(h.room)-1])
+	return &h.room[len(h.room)-1]
+}
+
+// addBulletin is step 4.1, for the sorted tellings of one name and value.
+func (h *hearing) addBulletin(tellings []int32) *bulletin {
+	b := h.newBulletin(tellings[0])
 	for _, i := range tellings {
 		held, x := &h.entries[b.telling], &h.entries[i]
 		if held.era != x.era && past(h.eras.floor(held.era, held.latest, x.era), &x.span) > 0 {
 			b.telling = i
 		}
 		b.teller = max(b.teller, h.inputs[i].Class)
-		if network := h.claims[i].Teller.Network; len(h.policy.overlaps) > 0 && !slices.Contains(b.networks, network) {
+		if network := h.eras.at(x.era).Network; len(h.policy.overlaps) > 0 && !slices.Contains(b.networks, network) {
 			b.networks = append(b.networks, network)
 		}
 	}
 	b.span = h.entries[b.telling].span
-	b.issuer, b.listed = h.terms.IssuerOf(h.claims[b.telling].Ref)
-	h.inputs[b.telling].Role, h.inputs[b.telling].Class = RoleReplaced, int8(b.issuer.Class)
 	return b
 }
 
@@ -179,14 +215,14 @@ func (h *hearing) doubtRetimed() {
 }
 
 // stand makes a bulletin its issuer's claim.
-func (h *hearing) stand(b bulletin, issuer int32) {
+func (h *hearing) stand(b *bulletin) {
 	i := b.telling
 	if h.values[i].Sense == treaty.NoValue {
 		h.inputs[i].Role = RoleWithdrawal
 		return
 	}
 	n := &h.notes[i]
-	n.issuer, n.member, n.confidence = issuer, 0, 100
+	n.member, n.confidence = 0, 100
 	h.speakAs(n, h.inputs[i].Class)
 	// Anyone can name an issuer, so it takes a credible teller to answer a hazard in that name.
 	n.credible = n.credible && (int(b.teller) >= h.rule.CredibleClass || h.values[i].Sense == treaty.Hazard)

@@ -12,10 +12,11 @@ import (
 
 // feed returns the series of a bulletin that is named as an outside feed's, or "".
 func (c *Claim) feed() string {
-	if cut := strings.LastIndexAny(c.Ref, ":/@"); c.Lineage == Bulletin && cut >= 0 && c.Ref[cut] == '@' {
-		return c.Ref[:cut+1]
+	if c.Lineage != Bulletin {
+		return ""
 	}
-	return ""
+	series := record.SeriesOf(c.Ref)
+	return when(strings.HasSuffix(series, "@"), series)
 }
 
 // Confirms reports whether a claim is a confirmation.
@@ -29,9 +30,9 @@ func reconfirms(y, x *Claim) bool {
 		y.Stamp.Era == x.Stamp.Era && y.Seq > x.Seq && y.Stamp.Earliest >= x.Stamp.Earliest
 }
 
-// byConfirmation puts confirmations after other tellings, and so that if any supersedes another, the last one kept does.
+// byConfirmation sorts confirmations so that if any supersedes another, the last one kept does.
 func byConfirmation(a, b *Claim) int {
-	return cmp.Or(count(a.Confirms())-count(b.Confirms()), cmp.Compare(a.Teller.Index, b.Teller.Index), strings.Compare(a.feed(), b.feed()),
+	return cmp.Or(cmp.Compare(a.Teller.Index, b.Teller.Index), strings.Compare(a.feed(), b.feed()),
 		byValueAndEra(a, b), cmp.Compare(b.Stamp.Earliest, a.Stamp.Earliest), cmp.Compare(b.Seq, a.Seq))
 }
 

@@ -55,19 +55,14 @@ func (j *Judge) Frozen(claims []Claim, idOf func(i int) record.ID) []bool {
 	for _, i := range j.live {
 		frozen[i] = false
 	}
-	told, disputed := map[string]record.Value{}, map[string]bool{} // step 4.2 reads the newest tellings of a name that has two values
-	for i := range claims {
-		if c := &claims[i]; c.Lineage == Bulletin {
-			if value, known := told[c.Ref]; known && value != c.Value {
-				disputed[c.Ref] = true
-			}
-			told[c.Ref] = c.Value
-		}
-	}
+	var tellings []int32
 	// A copy of a repeat or telling makes no entry, and is tied to the one that does.
 	for i := range frozen {
 		if e, lineage := &j.entries[i], claims[i].Lineage; lineage == Repeat || lineage == Bulletin {
 			frozen[i] = (e.kind == noEntry || e.kind == repeat && e.echo && !e.frail || e.kind == telling) && claims[i].feed() == ""
+		}
+		if claims[i].Lineage == Bulletin && claims[i].feed() == "" {
+			tellings = append(tellings, int32(i))
 		}
 	}
 	j.eachHearing(claims, func(h *hearing) {
@@ -82,9 +77,7 @@ func (j *Judge) Frozen(claims []Claim, idOf func(i int) record.ID) []bool {
 				frozen[i] = need == noEarliest || newest[cell] != noEarliest && newest[cell]-h.window/4 >= need
 			}
 		}
-		if len(told) > 0 {
-			h.keepTellings(frozen, disputed)
-		}
+		h.keepTellings(frozen, tellings)
 	})
 	return frozen
 }
@@ -200,38 +193,28 @@ func (h *hearing) need(i int) (cell int, ms int64) {
 
 // keepTellings leaves unfrozen all that step 4 could use. Of the tellings of one name and value in one
 // era, that is the earliest and one of the highest class. Of a disputed name, it is also each strand's ends.
-func (h *hearing) keepTellings(frozen []bool, disputed map[string]bool) {
-	type message struct {
-		name  string
-		value record.Value
-		era   int32
-	}
-	type kept struct{ first, highest int32 }
-	all := map[message]kept{}
-	messageOf := func(i int32) message { return message{h.claims[i].Ref, h.claims[i].Value, h.entries[i].era} }
-	byTime := func(x, y int32) int {
-		return cmp.Or(cmp.Compare(h.entries[x].latest, h.entries[y].latest), cmp.Compare(h.entries[y].earliest, h.entries[x].earliest))
-	}
-	var tellings []int32
-	for _, i := range h.live {
-		if h.entries[i].kind != telling {
-			continue
-		} else if h.standings[i]&(isUnmapped|isOverdrawn) != 0 {
-			frozen[i] = false
-			continue
-		}
-		k, known := all[messageOf(i)]
-		if !known || byTime(i, k.first) < 0 {
-			k.first = i
-		}
-		if !known || h.standings[i].class() > h.standings[k.highest].class() {
-			k.highest = i
-		}
-		all[messageOf(i)], tellings = k, append(tellings, i)
-	}
+func (h *hearing) keepTellings(frozen []bool, tellings []int32) {
 	for _, i := range tellings {
-		k := all[messageOf(i)]
-		frozen[i] = frozen[i] && byTime(i, k.first) > 0 && (i != k.highest || h.standings[i].class() == h.standings[k.first].class())
+		h.readValue(i)
 	}
-	h.eachEnd(slices.DeleteFunc(tellings, func(i int32) bool { return !disputed[h.claims[i].Ref] }), func(i int32, _, _ bool) { frozen[i] = false })
+	h.sortTellings(tellings)
+	var named, alike []int32
+	for rest := slices.Clone(tellings); len(rest) > 0; {
+		named, rest = h.cut(rest, sameName)
+		disputed := !h.sayTheSame(named[0], named[len(named)-1])
+		for _, i := range named {
+			frozen[i] = frozen[i] && (h.entries[i].kind != telling || h.isSoundTelling(i))
+		}
+		if named = slices.DeleteFunc(named, func(i int32) bool { return !h.isSoundTelling(i) }); disputed && len(named) > 0 {
+			h.findEnds(named)
+			for _, i := range named {
+				frozen[i] = frozen[i] && h.notes[i].end == 0
+			}
+		}
+		for len(named) > 0 {
+			alike, named = cutFunc(named, h.sayTheSameInOneEra)
+			highest := slices.MaxFunc(alike, func(x, y int32) int { return cmp.Compare(h.standings[x].class(), h.standings[y].class()) })
+			frozen[alike[0]], frozen[highest] = false, false
+		}
+	}
 }

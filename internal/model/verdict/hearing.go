@@ -13,6 +13,7 @@ type hearing struct {
 	*fact
 	terms *terms
 	rule  *treaty.Rule
+	rules recentRules
 
 	grain, window int64 // in milliseconds
 	tiers         int   // see row
@@ -42,9 +43,13 @@ type hearing struct {
 	lent         []int32 // those that keep it, with no credible teller
 	disempowered []int32 // the rulings that only a change of treaty has ended
 
-	floors    []int64 // see row
-	deadlines []int64 // see due
-	bulletins []bulletin
+	floors    []int64     // see row
+	deadlines []int64     // see due
+	bulletins []*bulletin // and after step 4.6 those that stand
+	room      []bulletin
+	reports   []int32 // the claims that stood before step 4.7, if there are bulletins
+	doubted   int     // how many others there were then
+	list      []int32 // for the step in hand
 	ballots   []ballot
 	alike     bool // the ballots all have one value
 	split     bool // some witness has voted for two values
@@ -78,11 +83,13 @@ type note struct {
 	mayHold    bool    // step 4 has flagged it, and it holds as if it read later
 	holds      bool    // it is among the holding
 	retimes    bool    // a bulletin may only seem to be the newer, so it counts as fresh
+	wavers     bool    // its witness has told its name with another value too
+	end        uint8   // which ends of its strand it is
 	named      bool    // by a ruling that settles the fact
 }
 
 func (h *hearing) begin(f *fact, t *terms) {
-	h.fact, h.terms, h.rule = f, t, t.Rule(f.kind, f.attribute)
+	h.fact, h.terms, h.rule = f, t, h.rules.of(t, f.kind, f.attribute)
 	h.grain, h.window = h.policy.terms.Grain.Milliseconds(), h.rule.Window.Milliseconds()
 	h.least, h.sure = h.rule.CredibleClass, t.CredibleConfidence
 	h.tiers = max(len(t.Classes)-h.least, 1)
@@ -167,12 +174,12 @@ func (h *hearing) hear(v *Verdict) {
 	h.queue(v)
 }
 
-// hearReports is steps 4 to 8.
+// hearReports is steps 4.7 to 8.
 func (h *hearing) hearReports(v *Verdict, lends loan) {
 	v.Rule, v.Support, v.Opposition, h.lowered, h.lent = NoEvidence, 0, 0, h.lowered[:0], h.lent[:0]
-	h.sort()
-	if len(h.tellings) > 0 {
-		h.countBulletins(lends)
+	for _, b := range h.bulletins {
+		h.lend(b, lends)
+		h.stand(b)
 	}
 	if h.setAside(); len(h.tellings) > 1 && len(h.others) > 0 {
 		h.keepFlaggedFresh()

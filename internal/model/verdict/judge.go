@@ -45,7 +45,8 @@ type fact struct {
 	entries         []entry // by claim
 	live            []int32
 	eras            eras
-	later           horizon // for whichever set is in hand
+	keys            []uint64 // for sorting
+	later           horizon  // for whichever set is in hand
 }
 
 // Decide returns the verdict on a fact. Claims may come in any order, and any
@@ -155,6 +156,28 @@ func cutFunc[T any](list []T, alike func(a, b T) bool) (run, rest []T) {
 		n++
 	}
 	return list[:n], list[n:]
+}
+
+// group sorts those claims of a list that have one hash, and brings them together. That is far quicker than to sort them all.
+func (f *fact) group(list []int32, hash func(int32) uint64, order func(x, y int32) int) {
+	const few = 4
+	if len(list) <= few {
+		slices.SortFunc(list, order)
+		return
+	}
+	resize(&f.keys, len(list))
+	for k, i := range list {
+		f.keys[k] = hash(i)<<32 | uint64(i)
+	}
+	slices.Sort(f.keys)
+	for from, k := 0, 0; k < len(list); k++ {
+		if list[k] = int32(f.keys[k]); k+1 == len(list) || f.keys[k+1]>>32 != f.keys[k]>>32 {
+			if k > from {
+				slices.SortFunc(list[from:k+1], order)
+			}
+			from = k + 1
+		}
+	}
 }
 
 // cut is cutFunc for a list of claims.

@@ -45,6 +45,7 @@ func (j *Judge) takeLatest() {
 			j.pruneDoubts(j.own)
 			continue
 		}
+		slices.Reverse(j.own) // claims are mostly held in this order
 		slices.SortFunc(j.own, j.byStream)
 		var stream []int32
 		for rest := j.own; len(rest) > 0; {

@@ -132,12 +132,12 @@ func (p *Policy) MayRelist(kind, attribute string, y, x *record.Teller) bool {
 	return !mayNot(p.terms) && !slices.ContainsFunc(p.past, mayNot)
 }
 
-func isListed(b bulletin) bool { return b.edition.OfFeed() }
+func isListed(b *bulletin) bool { return b.edition.OfFeed() }
 
 // dropRelisted is steps 4.5 and 4.6, for one issuer's listings, and those of its other bulletins that are left.
-func (h *hearing) dropRelisted(listings, others []bulletin) []bulletin {
-	isNull := func(b bulletin) bool { return h.values[b.telling].Sense == treaty.NoValue }
-	slices.SortFunc(listings, func(a, b bulletin) int {
+func (h *hearing) dropRelisted(listings, others []*bulletin) []*bulletin {
+	isNull := func(b *bulletin) bool { return h.values[b.telling].Sense == treaty.NoValue }
+	slices.SortFunc(listings, func(a, b *bulletin) int {
 		return cmp.Or(b.edition.Compare(a.edition), count(isNull(b))-count(isNull(a)), h.byMessage(a.telling, b.telling))
 	})
 	listings = h.dropUnseen(listings)
@@ -148,17 +148,17 @@ func (h *hearing) dropRelisted(listings, others []bulletin) []bulletin {
 		h.addEnder(newest, y)
 	}
 	// The stamps show that x, which is the graver, is also the later, whatever the names say.
-	spared := func(x, y bulletin) bool {
+	spared := func(x, y *bulletin) bool {
 		return h.values[x.telling].Graver(&h.values[y.telling]) && h.eras.lead(&h.entries[x.telling].span, &h.entries[y.telling].span) > 0
 	}
-	others = slices.DeleteFunc(others, func(x bulletin) bool {
+	others = slices.DeleteFunc(others, func(x *bulletin) bool {
 		name := h.claims[x.telling].Ref
 		y, found := newest.over(record.Folder(name), min(int(x.teller), h.rule.CredibleClass))
 		return found && (record.IsLoaded(name) || hasEdition(x) && y.edition.Compare(x.edition) >= 0) && !spared(x, y)
 	})
-	var kept, peers []bulletin
+	var kept, peers []*bulletin
 	for rest := others; len(rest) > 0; {
-		peers, rest = cutFunc(rest, func(a, b bulletin) bool { return a.teller == b.teller })
+		peers, rest = cutFunc(rest, func(a, b *bulletin) bool { return a.teller == b.teller })
 		h.later.reset()
 		for _, y := range listings {
 			if e := &h.entries[y.telling]; y.teller >= peers[0].teller && !isNull(y) {
@@ -186,14 +186,14 @@ func (h *hearing) dropRelisted(listings, others []bulletin) []bulletin {
 // Two more listings of a series are therefore asked: the newest of a claim's own network, and the newest withdrawal.
 
 // addEnder takes listings from the newest down.
-func (h *hearing) addEnder(enders leaders, y bulletin) {
+func (h *hearing) addEnder(enders leaders, y *bulletin) {
 	if enders.add(y.edition.Series+"\x00"+h.claims[y.telling].Teller.Network, y); h.values[y.telling].Sense == treaty.NoValue {
 		enders.add(y.edition.Series+"\x00", y)
 	}
 }
 
 // hasEnded reports whether one of those is a later edition than a listing or a doubt, and does not spare it.
-func (h *hearing) hasEnded(enders leaders, x bulletin, at *span) bool {
+func (h *hearing) hasEnded(enders leaders, x *bulletin, at *span) bool {
 	least := min(int(x.teller), h.rule.CredibleClass)
 	own, spoke := enders.over(x.edition.Series+"\x00"+h.claims[x.telling].Teller.Network, least)
 	null, withdrew := enders.over(x.edition.Series+"\x00", least)
@@ -202,8 +202,8 @@ func (h *hearing) hasEnded(enders leaders, x bulletin, at *span) bool {
 
 // dropStranded is the end of step 4.6, for the listings that are left from the newest down. A withdrawal
 // that has not ended a clear value of its feed, of its own edition or an earlier one, is kept in sight.
-func (h *hearing) dropStranded(kept []bulletin) []bulletin {
-	isNull := func(b bulletin) bool { return isListed(b) && h.values[b.telling].Sense == treaty.NoValue }
+func (h *hearing) dropStranded(kept []*bulletin) []*bulletin {
+	isNull := func(b *bulletin) bool { return isListed(b) && h.values[b.telling].Sense == treaty.NoValue }
 	if !slices.ContainsFunc(kept, isNull) {
 		return kept
 	}
@@ -213,7 +213,7 @@ func (h *hearing) dropStranded(kept []bulletin) []bulletin {
 			oldest[b.edition.Series] = b.edition
 		}
 	}
-	return slices.DeleteFunc(kept, func(b bulletin) bool {
+	return slices.DeleteFunc(kept, func(b *bulletin) bool {
 		stands, found := oldest[b.edition.Series]
 		stranded := found && isNull(b) && !stands.Revises(b.edition)
 		if stranded {
@@ -224,46 +224,46 @@ func (h *hearing) dropStranded(kept []bulletin) []bulletin {
 }
 
 // leaders are, for each series or folder, the listings that have a higher teller than all newer ones.
-type leaders map[string][]bulletin
+type leaders map[string][]*bulletin
 
 // add takes listings from the newest down.
-func (l leaders) add(key string, y bulletin) {
+func (l leaders) add(key string, y *bulletin) {
 	if all := l[key]; len(all) == 0 || y.teller > all[len(all)-1].teller {
 		l[key] = append(all, y)
 	}
 }
 
 // over returns the newest whose teller is of a class or higher.
-func (l leaders) over(key string, class int) (bulletin, bool) {
+func (l leaders) over(key string, class int) (*bulletin, bool) {
 	for _, y := range l[key] {
 		if int(y.teller) >= class {
 			return y, true
 		}
 	}
-	return bulletin{}, false
+	return nil, false
 }
 
 // standingListings returns, by series, the listings of outside feeds that step 4 has left, each with its teller class.
 // It also returns the enders among all their tellings.
-func (h *hearing) standingListings() (map[string][]bulletin, leaders) {
+func (h *hearing) standingListings() (map[string][]*bulletin, leaders) {
 	type message struct {
 		name  string
 		value record.Value
 	}
-	tellers, standing := map[message]int8{}, map[string][]bulletin{}
+	tellers, standing := map[message]int8{}, map[string][]*bulletin{}
 	for _, i := range h.live {
 		if h.entries[i].kind == telling && h.barred(i) == undecided {
 			m := message{h.claims[i].Ref, h.values[i].Value}
 			tellers[m] = max(tellers[m], h.standings[i].class())
 		}
 	}
-	var all []bulletin
+	var all []*bulletin
 	for _, i := range h.live {
 		if e := h.claims[i].edition(); e.Series != "" && h.entries[i].kind == telling && h.barred(i) == undecided {
-			all = append(all, bulletin{telling: i, place: place{edition: e}, teller: tellers[message{h.claims[i].Ref, h.values[i].Value}]})
+			all = append(all, &bulletin{telling: i, place: place{edition: e}, teller: tellers[message{h.claims[i].Ref, h.values[i].Value}]})
 		}
 	}
-	slices.SortFunc(all, func(a, b bulletin) int {
+	slices.SortFunc(all, func(a, b *bulletin) int {
 		return cmp.Or(b.edition.Compare(a.edition), cmp.Compare(b.teller, a.teller), h.byMessage(a.telling, b.telling))
 	})
 	enders := leaders{}
@@ -281,10 +281,10 @@ func (h *hearing) standingListings() (map[string][]bulletin, leaders) {
 
 // amongListings takes a doubt of an outside feed, and that feed's standing listings from the newest down.
 // It returns the one that the doubt confirms, or the doubt itself, and whether one has ended it as in step 4.6.
-func (h *hearing) amongListings(doubt int32, teller int8, listings []bulletin, enders leaders) (confirms int32, ended bool) {
+func (h *hearing) amongListings(doubt int32, teller int8, listings []*bulletin, enders leaders) (confirms int32, ended bool) {
 	const mostCompared = 64 // so that no list makes this quadratic; to read fewer only queues more
 	edition, said := h.claims[doubt].edition(), &h.values[doubt]
-	confirms, ended = doubt, h.hasEnded(enders, bulletin{telling: doubt, place: place{edition: edition}, teller: teller}, &h.notes[doubt].span)
+	confirms, ended = doubt, h.hasEnded(enders, &bulletin{telling: doubt, place: place{edition: edition}, teller: teller}, &h.notes[doubt].span)
 	for _, y := range slices.Backward(listings[:min(len(listings), mostCompared)]) {
 		if h.values[y.telling] == *said {
 			confirms = y.telling

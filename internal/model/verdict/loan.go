@@ -15,7 +15,7 @@ const (
 )
 
 // lend lists a bulletin that is left, if its issuer's class is more than its teller can vouch for.
-func (h *hearing) lend(b bulletin, lends loan) {
+func (h *hearing) lend(b *bulletin, lends loan) {
 	switch in := &h.inputs[b.telling]; {
 	case int(b.teller) >= min(int(in.Class), h.rule.CredibleClass) || h.withdraws(b):
 	case lends == toAll || lends == toWarnings && h.warns(b):
@@ -27,6 +27,11 @@ func (h *hearing) lend(b bulletin, lends loan) {
 
 // hearOnLoan is steps 4 to 8, under the loan that step 4.7 chooses.
 func (h *hearing) hearOnLoan(v *Verdict) {
+	h.sort()
+	if h.bulletins = h.bulletins[:0]; len(h.tellings) > 0 {
+		h.findBulletins()
+		h.reports, h.doubted = append(h.reports[:0], h.counted...), len(h.others)
+	}
 	loan := toWarnings
 	h.hearReports(v, loan)
 	if h.borrowed = false; slices.ContainsFunc(h.lowered, h.restricts) {
@@ -50,16 +55,30 @@ func (h *hearing) hearOnLoan(v *Verdict) {
 // It returns the one that stands, and whether the other settles the fact on a value that agrees with the last's.
 func (h *hearing) hearIfWarier(v *Verdict, other, last loan) (stands loan, alike bool) {
 	before := h.shown
-	h.forget()
+	h.unhear()
 	h.hearReports(v, other)
 	agrees := h.rule.Agrees(&h.shown, &before)
 	if h.shown.Compare(&before) < 0 && !agrees {
 		return other, false
 	}
 	alike = agrees && v.Rule.Status() == Settled
-	h.forget()
+	h.unhear()
 	h.hearReports(v, last)
 	return last, alike
+}
+
+// unhear takes back what hearReports has done.
+func (h *hearing) unhear() {
+	for _, i := range h.counted {
+		h.inputs[i].Weight = 0
+	}
+	for _, i := range h.holding {
+		h.notes[i].holds = false
+	}
+	for _, b := range h.bulletins {
+		h.inputs[b.telling].Class = int8(b.issuer.Class)
+	}
+	h.counted, h.others = append(h.counted[:0], h.reports...), h.others[:h.doubted]
 }
 
 // anyRestricts reports whether any live entry restricts the value shown.

@@ -3,8 +3,9 @@ package verdict
 import (
 	"cmp"
 	"slices"
+	"strings"
 
-	"example.org/entente/internal/model/record"
+	"github.com/zeebo/xxh3"
 )
 
 // A bulletin is as old as its first telling. Where one name has been told with two values, a later
@@ -12,49 +13,68 @@ import (
 
 // A strand is the tellings of one name, value as sent, era and level. A witness that has told the name with two values has strands
 // of its own. Step 4 reads only each strand's first telling and its newest, so a row needs no other.
-type strand struct {
-	name, network, level string
-	value                record.Value
-	era                  record.Era
-	witness              uint32
-	own                  bool // it is that witness's
+
+// The ends of a strand.
+const firstEnd, newestEnd = 1, 2
+
+// findEnds notes which of one name's sorted tellings are at the ends of their strands. Listings have no newest.
+func (h *hearing) findEnds(tellings []int32) {
+	listed := h.claims[tellings[0]].feed() != ""
+	h.findWavering(tellings, listed)
+	owner := func(i int32) int64 { return either(h.notes[i].wavers, int64(h.witnesses[i]), -1) }
+	byStrand := func(x, y int32) int {
+		a, b := &h.claims[x], &h.claims[y]
+		if c := cmp.Compare(owner(x), owner(y)); c != 0 {
+			return c
+		} else if a.Value != b.Value {
+			return byValueAndEra(a, b)
+		}
+		return strings.Compare(a.Teller.Level, b.Teller.Level)
+	}
+	hash := func(i int32) uint64 {
+		return xxh3.HashStringSeed(h.claims[i].Teller.Level, uint64(owner(i)))
+	}
+	var alike, strand []int32
+	for rest := tellings; len(rest) > 0; {
+		alike, rest = cutFunc(rest, h.sayTheSameInOneEra)
+		h.list = append(h.list[:0], alike...)
+		h.group(h.list, hash, byStrand)
+		for more := h.list; len(more) > 0; {
+			strand, more = cutFunc(more, func(x, y int32) bool { return byStrand(x, y) == 0 })
+			first, newest := strand[0], strand[0]
+			for _, i := range strand[1:] {
+				if h.byEnd(i, first, 1) < 0 {
+					first = i
+				}
+				if h.byEnd(i, newest, -1) < 0 {
+					newest = i
+				}
+			}
+			h.notes[first].end = firstEnd
+			h.notes[newest].end |= when[uint8](!listed, newestEnd)
+		}
+	}
 }
 
-// eachEnd visits, in order, those of some tellings that are the first or the newest of their strands. Listings have no newest.
-func (f *fact) eachEnd(tellings []int32, visit func(i int32, newest, own bool)) {
-	type voice struct {
-		name    string
-		witness uint32
-	}
-	said, wavers := map[voice]record.Value{}, map[voice]bool{}
+func (h *hearing) sayTheSameInOneEra(x, y int32) bool {
+	return h.entries[x].era == h.entries[y].era && h.sayTheSame(x, y)
+}
+
+// findWavering begins findEnds.
+func (h *hearing) findWavering(tellings []int32, listed bool) {
+	h.keys = h.keys[:0]
 	for _, i := range tellings {
-		c := &f.claims[i]
-		v := voice{c.Ref, c.Teller.Witness}
-		if value, told := said[v]; told && value != c.Value && c.feed() == "" {
-			wavers[v] = true
+		if h.notes[i].wavers, h.notes[i].end = false, 0; h.entries[i].crowded && !listed {
+			h.keys = append(h.keys, uint64(h.witnesses[i])<<32|uint64(i))
 		}
-		said[v] = c.Value
 	}
-	strandOf := func(i int32) strand {
-		c := &f.claims[i]
-		own := wavers[voice{c.Ref, c.Teller.Witness}]
-		return strand{c.Ref, c.Teller.Network, c.Teller.Level, c.Value, c.Stamp.Era, when(own, c.Teller.Witness), own}
-	}
-	ends := map[strand]struct{ first, newest int32 }{}
-	for _, i := range tellings {
-		e, known := ends[strandOf(i)]
-		if !known || f.byEnd(i, e.first, 1) < 0 {
-			e.first = i
-		}
-		if !known || f.byEnd(i, e.newest, -1) < 0 {
-			e.newest = i
-		}
-		ends[strandOf(i)] = e
-	}
-	for _, i := range tellings {
-		s := strandOf(i)
-		if newest := i == ends[s].newest && f.claims[i].feed() == ""; newest || i == ends[s].first {
-			visit(i, newest, s.own)
+	slices.Sort(h.keys)
+	var own []uint64
+	for rest := h.keys; len(rest) > 0; {
+		own, rest = cutFunc(rest, func(a, b uint64) bool { return a>>32 == b>>32 })
+		wavers := slices.ContainsFunc(own[1:], func(key uint64) bool { return h.claims[uint32(key)].Value != h.claims[uint32(own[0])].Value })
+		for _, key := range own {
+			h.notes[uint32(key)].wavers = wavers
 		}
 	}
 }
@@ -62,8 +82,10 @@ func (f *fact) eachEnd(tellings []int32, visit func(i int32, newest, own bool)) 
 // byEnd orders the tellings of one era by their latest bounds: upward for a direction of 1, and downward for -1.
 func (f *fact) byEnd(x, y int32, direction int) int {
 	a, b := &f.entries[x], &f.entries[y]
-	if c := cmp.Or(direction*cmp.Compare(a.latest, b.latest), cmp.Compare(b.earliest, a.earliest)); c != 0 {
-		return c
+	if a.latest != b.latest {
+		return direction * cmp.Compare(a.latest, b.latest)
+	} else if a.earliest != b.earliest {
+		return cmp.Compare(b.earliest, a.earliest)
 	}
 	return f.byName(x, y)
 }
@@ -73,48 +95,50 @@ func (h *hearing) addRetold(tellings []int32, from int) {
 	end, k := len(h.bulletins), from
 	for _, i := range tellings {
 		// A telling of another era may be the true first, if the eras are related loosely or not at all.
-		k += count(h.byMessage(i, h.bulletins[k].telling) != 0)
-		b, e := &h.bulletins[k], &h.entries[i]
+		k += count(!h.sayTheSame(i, h.bulletins[k].telling))
+		b, e := h.bulletins[k], &h.entries[i]
 		if e.era != b.era && e.latest != noLatest {
 			b.earliest = min(b.earliest, h.eras.floor(e.era, e.latest, b.era))
 			h.notes[b.telling].earliest = roundDown(b.earliest, h.grain)
 		}
 	}
 	last := h.lastValue(tellings, h.bulletins[from:])
-	h.eachEnd(tellings, func(i int32, newest, own bool) {
-		if newest {
-			b := h.bulletins[from]
-			b.telling, b.span, b.teller, b.retold, b.insisted = i, h.entries[i].span, h.standings[i].class(), true, own
-			h.bulletins = append(h.bulletins, b)
+	isRetold := func(i int32) bool { return h.inputs[i].Role == RoleRetelling && (last < 0 || !h.sayTheSame(i, last)) }
+	h.findEnds(tellings)
+	for _, i := range tellings {
+		// Only a witness that wavers can insist, which its own other tellings decide.
+		if n := &h.notes[i]; n.end&newestEnd != 0 && (n.wavers || isRetold(i)) {
+			b, first := h.newBulletin(i), h.bulletins[from]
+			b.name, b.issuer, b.teller, b.retold, b.insisted = first.name, first.issuer, h.standings[i].class(), true, n.wavers
 		}
-	})
-	witnessOf := func(b bulletin) uint32 { return h.claims[b.telling].Teller.Witness }
-	slices.SortFunc(h.bulletins[end:], func(a, b bulletin) int { return cmp.Compare(witnessOf(a), witnessOf(b)) })
-	var own []bulletin
+	}
+	witnessOf := func(b *bulletin) uint32 { return h.witnesses[b.telling] }
+	slices.SortFunc(h.bulletins[end:], func(a, b *bulletin) int { return cmp.Compare(witnessOf(a), witnessOf(b)) })
+	var own []*bulletin
 	for rest := h.bulletins[end:]; len(rest) > 0; {
-		own, rest = cutFunc(rest, func(a, b bulletin) bool { return witnessOf(a) == witnessOf(b) })
-		later := h.horizonWhere(own, func(bulletin) bool { return true })
+		if own, rest = cutFunc(rest, func(a, b *bulletin) bool { return witnessOf(a) == witnessOf(b) }); !own[0].insisted {
+			continue
+		}
+		later := h.horizonWhere(own, func(*bulletin) bool { return true })
 		for k, b := range own {
 			own[k].insisted = b.insisted && !h.leads(later, b)
 		}
 	}
-	h.bulletins = h.bulletins[:end+len(slices.DeleteFunc(h.bulletins[end:], func(b bulletin) bool {
-		return h.inputs[b.telling].Role != RoleRetelling || last >= 0 && h.byMessage(b.telling, last) == 0
-	}))]
+	h.bulletins = h.bulletins[:end+len(slices.DeleteFunc(h.bulletins[end:], func(b *bulletin) bool { return !isRetold(b.telling) }))]
 	h.findDisputed(h.bulletins[from:end], h.bulletins[end:])
 }
 
 // lastValue returns the telling of the bulletin that was first told provably after every telling of its name's other values, or -1.
-func (h *hearing) lastValue(tellings []int32, named []bulletin) int32 {
+func (h *hearing) lastValue(tellings []int32, named []*bulletin) int32 {
 	last := named[0]
-	isLater := func(b bulletin) bool { return h.eras.lead(&b.span, &last.span) > 0 }
+	isLater := func(b *bulletin) bool { return h.eras.lead(&b.span, &last.span) > 0 }
 	for _, b := range named {
 		if isLater(b) {
 			last = b
 		}
 	}
 	if slices.ContainsFunc(named, isLater) || slices.ContainsFunc(tellings, func(i int32) bool {
-		return h.byMessage(i, last.telling) != 0 && h.eras.lead(&last.span, &h.entries[i].span) == 0
+		return !h.sayTheSame(i, last.telling) && h.eras.lead(&last.span, &h.entries[i].span) == 0
 	}) {
 		return -1
 	}
@@ -122,8 +146,8 @@ func (h *hearing) lastValue(tellings []int32, named []bulletin) int32 {
 }
 
 // findDisputed takes a name's bulletins from the most cautious down. Under one name only its own teller takes a graver one back, unless it insists on that again.
-func (h *hearing) findDisputed(named, retold []bulletin) {
-	sourceOf := func(b bulletin) Source {
+func (h *hearing) findDisputed(named, retold []*bulletin) {
+	sourceOf := func(b *bulletin) Source {
 		return Source{h.claims[b.telling].Teller.Network, h.claims[b.telling].Teller.Source}
 	}
 	only, disputed, gravest := sourceOf(named[0]), false, int32(-1) // gravest is of what that source insists on

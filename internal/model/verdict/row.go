@@ -209,12 +209,19 @@ func (f *fact) newestFirst(x, y int32) int {
 // middleTellings returns those that are at neither end of a strand. Any other must cross however old
 // it is: a retelling elsewhere would revive its bulletin, or another network may have told another value.
 func (j *Judge) middleTellings(live []int32) map[int32]bool {
-	tellings := slices.DeleteFunc(slices.Clone(live), func(i int32) bool {
-		return j.entries[i].kind != telling || j.now.standings[i]&(isUnmapped|isOverdrawn) != 0
-	})
-	middle := setOf(tellings)
-	j.eachEnd(tellings, func(i int32, _, _ bool) { delete(middle, i) })
-	return middle
+	tellings := slices.DeleteFunc(slices.Clone(live), func(i int32) bool { return !j.now.isSoundTelling(i) })
+	j.now.sortTellings(tellings)
+	var named []int32
+	for rest := tellings; len(rest) > 0; {
+		named, rest = j.cut(rest, sameName)
+		j.now.findEnds(named)
+	}
+	return setOf(slices.DeleteFunc(tellings, func(i int32) bool { return j.now.notes[i].end != 0 }))
+}
+
+// isSoundTelling reports whether an entry is a telling whose teller is neither unmapped nor overdrawn.
+func (h *hearing) isSoundTelling(i int32) bool {
+	return h.entries[i].kind == telling && h.standings[i]&(isUnmapped|isOverdrawn) == 0
 }
 
 func (j *Judge) entryOf(i int32) Claim {

@@ -2,6 +2,7 @@ package verdict
 
 import (
 	"slices"
+	"sync"
 
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/treaty"
@@ -100,7 +101,7 @@ func (h *hearing) rulingsLeft() []int32 {
 		}
 	}
 	h.anyClear = h.shown.Sense == treaty.Clear || slices.ContainsFunc(given, func(i int32) bool { return h.values[i].Sense == treaty.Clear })
-	namers, counted := map[int32][]int32{}, h.byID(h.counted)
+	namers, counted := map[int32][]int32{}, sync.OnceValue(func() index { return h.byID(h.counted) })
 	over := h.over(h.rulings)
 	spent := h.spent()
 	speaks := map[uint32]bool{} // the authors whose last ruling is not spent
@@ -129,7 +130,7 @@ func (h *hearing) rulingsLeft() []int32 {
 			*role = RoleOverruled
 		case over[i]:
 			*role = RoleEnded
-		case !cautions && !h.fresh(i) && len(h.named(i, counted)) == 0:
+		case !cautions && !h.fresh(i) && len(h.named(i, counted())) == 0:
 			*role = RoleSetAside
 		default:
 			return false

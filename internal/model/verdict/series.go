@@ -2,6 +2,7 @@ package verdict
 
 import (
 	"cmp"
+	"math/bits"
 	"slices"
 	"strings"
 
@@ -39,31 +40,40 @@ func placeOf(name string) place {
 	return place{series: name}
 }
 
-func sameSeries(a, b bulletin) bool { return a.series == b.series && a.form == b.form }
-func samePlace(a, b bulletin) bool  { return a.place == b.place }
+func sameSeries(a, b *bulletin) bool {
+	return a.seriesKey == b.seriesKey && a.series == b.series && a.form == b.form
+}
+func samePlace(a, b *bulletin) bool { return a.place == b.place }
 
-// byPlace sorts by series, then from the newest name down, and then from the least cautious value up.
-func (h *hearing) byPlace(a, b bulletin) int {
-	return cmp.Or(strings.Compare(a.series, b.series), cmp.Compare(a.form, b.form), count(b.loaded)-count(a.loaded),
-		b.edition.Compare(a.edition), cmp.Compare(b.serial, a.serial), h.values[b.telling].Compare(&h.values[a.telling]), h.byMessage(a.telling, b.telling))
+// byPlace brings each series together, from the newest name down, and then from the least cautious value up.
+func (h *hearing) byPlace(a, b *bulletin) int {
+	if a.seriesKey != b.seriesKey {
+		return cmp.Compare(a.seriesKey, b.seriesKey)
+	} else if a.name != b.name && !samePlace(a, b) {
+		return cmp.Or(strings.Compare(a.series, b.series), cmp.Compare(a.form, b.form), count(b.loaded)-count(a.loaded),
+			b.edition.Compare(a.edition), cmp.Compare(b.serial, a.serial))
+	} else if c := h.values[b.telling].Compare(&h.values[a.telling]); c != 0 || a.name == b.name {
+		return c
+	}
+	return h.byMessage(a.telling, b.telling)
 }
 
 // lastWords is steps 4.3 and 4.4, for one issuer's bulletins that are no listings, and what has been retold of them.
-func (h *hearing) lastWords(issued []bulletin) []bulletin {
+func (h *hearing) lastWords(issued []*bulletin) []*bulletin {
 	slices.SortFunc(issued, h.byPlace)
 	words := issued[:0]
-	var series []bulletin
+	var series []*bulletin
 	for rest := issued; len(rest) > 0; {
 		series, rest = cutFunc(rest, sameSeries)
-		for class := 0; class < len(h.terms.Classes) && len(series) > 1; class++ {
-			h.endInSeries(series, int8(class))
+		for classes := tellerClasses(series); classes != 0 && len(series) > 1; classes &= classes - 1 {
+			h.endInSeries(series, int8(bits.TrailingZeros64(classes)))
 		}
 		for _, b := range series {
 			if b.retold && !b.ended {
 				h.setOutOfTurn(b)
 			}
 		}
-		words = append(words, keepOrAll(slices.DeleteFunc(series, func(b bulletin) bool { return b.retold }), func(b bulletin) bool { return b.ended })...)
+		words = append(words, keepOrAll(slices.DeleteFunc(series, func(b *bulletin) bool { return b.retold }), func(b *bulletin) bool { return b.ended })...)
 	}
 	for class := range h.rule.CredibleClass + 1 {
 		h.findLifters(words, class)
@@ -73,17 +83,25 @@ func (h *hearing) lastWords(issued []bulletin) []bulletin {
 	return slices.DeleteFunc(words, isOut)
 }
 
-func isOut(b bulletin) bool { return b.out }
+// tellerClasses returns a bit for each class that has told one of some bulletins.
+func tellerClasses(list []*bulletin) (classes uint64) {
+	for _, b := range list {
+		classes |= 1 << b.teller
+	}
+	return classes
+}
+
+func isOut(b *bulletin) bool { return b.out }
 
 // endInSeries is step 4.3, for those of a sorted series that have one teller class.
-func (h *hearing) endInSeries(series []bulletin, class int8) {
+func (h *hearing) endInSeries(series []*bulletin, class int8) {
 	all, undisputed, newest := &h.later, &h.undisputed, (*bulletin)(nil)
 	all.reset()
 	undisputed.reset()
-	var peers []bulletin
+	var peers []*bulletin
 	for rest := series; len(rest) > 0; {
 		peers, rest = cutFunc(rest, samePlace)
-		for k, y := range peers {
+		for _, y := range peers {
 			if y.teller < class || y.retold {
 				continue
 			}
@@ -91,7 +109,7 @@ func (h *hearing) endInSeries(series []bulletin, class int8) {
 				continue
 			}
 			if undisputed.add(y.era, y.earliest); newest == nil && hasEdition(y) {
-				newest = &peers[k]
+				newest = y
 			}
 		}
 		for k, x := range peers {
@@ -101,7 +119,7 @@ func (h *hearing) endInSeries(series []bulletin, class int8) {
 				peers[k].ended = h.leads(all, x)
 			default:
 				// An all-clear that is dated far ahead must not silence its issuer.
-				revised := newest != nil && newest.edition != x.edition && (!h.warns(x) || h.warns(*newest) || h.eras.lead(&h.entries[x.telling].span, &newest.span) == 0)
+				revised := newest != nil && newest.edition != x.edition && (!h.warns(x) || h.warns(newest) || h.eras.lead(&h.entries[x.telling].span, &newest.span) == 0)
 				peers[k].ended = revised || h.leads(undisputed, x)
 			}
 		}
@@ -109,21 +127,21 @@ func (h *hearing) endInSeries(series []bulletin, class int8) {
 }
 
 // findLifters begins step 4.4, for the last words that have one teller class, or any credible one.
-func (h *hearing) findLifters(words []bulletin, class int) {
-	guards := func(x bulletin) bool { return int(x.teller) >= class && h.withholds(x) }
+func (h *hearing) findLifters(words []*bulletin, class int) {
+	guards := func(x *bulletin) bool { return int(x.teller) >= class && h.withholds(x) }
 	var gravest *bulletin
-	for k, x := range words {
+	for _, x := range words {
 		if guards(x) && (gravest == nil || h.values[x.telling].Compare(&h.values[gravest.telling]) < 0) {
-			gravest = &words[k]
+			gravest = x
 		}
 	}
 	if gravest == nil {
 		return
 	}
-	later := h.horizonWhere(words, func(x bulletin) bool { return guards(x) && !h.lifts(x, *gravest) })
+	later := h.horizonWhere(words, func(x *bulletin) bool { return guards(x) && !h.lifts(x, gravest) })
 	for k, y := range words {
-		if min(int(y.teller), h.rule.CredibleClass) == class && h.lifts(y, *gravest) {
-			if words[k].out = true; !h.leads(later, y) {
+		if min(int(y.teller), h.rule.CredibleClass) == class && h.lifts(y, gravest) {
+			if words[k].out = true; later.lead(&h.eras, &y.span) == 0 {
 				h.setOutOfTurn(y)
 			}
 		}
@@ -131,16 +149,17 @@ func (h *hearing) findLifters(words []bulletin, class int) {
 }
 
 // endEarlier goes on with it.
-func (h *hearing) endEarlier(words []bulletin) {
-	for class := range int8(len(h.terms.Classes)) {
-		later := h.horizonWhere(words, func(y bulletin) bool { return y.teller >= class && !y.out })
+func (h *hearing) endEarlier(words []*bulletin) {
+	for classes := tellerClasses(words); classes != 0; classes &= classes - 1 {
+		class := int8(bits.TrailingZeros64(classes))
+		later := h.horizonWhere(words, func(y *bulletin) bool { return y.teller >= class && !y.out })
 		for k, x := range words {
 			if x.teller == class {
-				words[k].ended = h.leads(later, x)
+				words[k].ended = later.lead(&h.eras, &x.span) > 0
 			}
 		}
 	}
-	if slices.ContainsFunc(words, func(b bulletin) bool { return !b.ended && !b.out }) { // see keepOrAll
+	if slices.ContainsFunc(words, func(b *bulletin) bool { return !b.ended && !b.out }) { // see keepOrAll
 		for k, x := range words {
 			words[k].out = x.out || x.ended
 		}
@@ -149,10 +168,12 @@ func (h *hearing) endEarlier(words []bulletin) {
 
 // flagNewerNames ends it, for sorted words. One that has no vote stays in sight if its name puts it after one that has.
 // So does one that such an earlier name was told after, since step 5 may set it aside for that.
-func (h *hearing) flagNewerNames(words []bulletin) {
-	var series []bulletin
+func (h *hearing) flagNewerNames(words []*bulletin) {
+	var series []*bulletin
 	for rest := words; len(rest) > 0; {
-		series, rest = cutFunc(rest, sameSeries)
+		if series, rest = cutFunc(rest, sameSeries); len(series) == 1 {
+			continue
+		}
 		oldest, valued := 0, 0 // the last that is left, and the last such that is not null
 		for k, b := range series {
 			oldest, valued = max(oldest, when(!b.out, k)), max(valued, when(!b.out && !h.withdraws(b), k))
@@ -175,7 +196,7 @@ func (h *hearing) flagNewerNames(words []bulletin) {
 }
 
 // horizonWhere returns the horizon of some of a list. It lasts until the fact's horizon is next used.
-func (h *hearing) horizonWhere(list []bulletin, member func(bulletin) bool) *horizon {
+func (h *hearing) horizonWhere(list []*bulletin, member func(*bulletin) bool) *horizon {
 	h.later.reset()
 	for _, b := range list {
 		if member(b) {
@@ -186,16 +207,16 @@ func (h *hearing) horizonWhere(list []bulletin, member func(bulletin) bool) *hor
 }
 
 // leads reports whether a set, which may have grown since it was last asked, is provably later than a bulletin.
-func (h *hearing) leads(set *horizon, x bulletin) bool {
+func (h *hearing) leads(set *horizon, x *bulletin) bool {
 	return past(set.ask(&h.eras, x.era), &x.span) > 0
 }
 
-func (h *hearing) warns(b bulletin) bool { return h.values[b.telling].Sense.Warns() }
+func (h *hearing) warns(b *bulletin) bool { return h.values[b.telling].Sense.Warns() }
 
-func (h *hearing) withdraws(b bulletin) bool { return h.values[b.telling].Sense == treaty.NoValue }
+func (h *hearing) withdraws(b *bulletin) bool { return h.values[b.telling].Sense == treaty.NoValue }
 
 // withholds reports whether a bulletin is a warning, a listed value short of the all-clear, or a limit: a number of an attribute with no hazard_at.
-func (h *hearing) withholds(b bulletin) bool {
+func (h *hearing) withholds(b *bulletin) bool {
 	v := &h.values[b.telling]
 	if v.Sense == treaty.Clear && v.IsNumber() {
 		return h.rule.Numeric && h.rule.HazardAt == nil
@@ -204,12 +225,12 @@ func (h *hearing) withholds(b bulletin) bool {
 }
 
 // lifts reports whether y, which is no warning, would take away what x withholds.
-func (h *hearing) lifts(y, x bulletin) bool {
+func (h *hearing) lifts(y, x *bulletin) bool {
 	return !h.warns(y) && h.withholds(x) && h.values[x.telling].Compare(&h.values[y.telling]) < 0 && !h.agrees(x.telling, &h.values[y.telling])
 }
 
 // setOutOfTurn keeps in sight a telling that has no vote, and may yet be its issuer's newest word.
-func (h *hearing) setOutOfTurn(b bulletin) {
+func (h *hearing) setOutOfTurn(b *bulletin) {
 	in, n := &h.inputs[b.telling], &h.notes[b.telling]
 	in.Role, in.Flags = RoleReplaced, in.Flags|cmp.Or(when(b.insisted, ReadsLater), ArrivedLater)
 	n.confidence, n.mayHold = 100, b.insisted || !b.retold && !isListed(b)
@@ -219,22 +240,29 @@ func (h *hearing) setOutOfTurn(b bulletin) {
 
 // keepFlaggedFresh ends step 5. An old bulletin that was told late must not set aside what its issuer may have said since.
 func (h *hearing) keepFlaggedFresh() {
-	h.bulletins = h.bulletins[:0]
-	for k, list := range [...][]int32{h.counted, h.others} {
-		for _, i := range list {
-			if n := &h.notes[i]; n.issuer > 0 && h.claims[i].feed() == "" && (k == 0 || n.reason == ReasonUnheard) {
-				h.bulletins = append(h.bulletins, bulletin{telling: i, span: n.span, out: k > 0})
-			}
+	told := func(i int32) bool { return h.notes[i].issuer > 0 && h.claims[i].feed() == "" }
+	list := h.list[:0] // a flagged one is there as its complement
+	for _, i := range h.counted {
+		if told(i) {
+			list = append(list, i)
 		}
 	}
-	issuerOf := func(b bulletin) int32 { return h.notes[b.telling].issuer }
-	slices.SortFunc(h.bulletins, func(a, b bulletin) int { return cmp.Compare(issuerOf(a), issuerOf(b)) })
-	var issued []bulletin
-	for rest := h.bulletins; len(rest) > 0; {
-		issued, rest = cutFunc(rest, func(a, b bulletin) bool { return issuerOf(a) == issuerOf(b) })
-		later := h.horizonWhere(issued, func(b bulletin) bool { return !b.out })
-		for _, b := range issued {
-			h.notes[b.telling].retimes = b.out && h.leads(later, b)
+	for _, i := range h.others {
+		if h.notes[i].retimes = false; len(list) > 0 && h.notes[i].reason == ReasonUnheard && told(i) {
+			list = append(list, ^i)
 		}
 	}
+	issuerOf := func(i int32) int32 { return h.notes[max(i, ^i)].issuer }
+	slices.SortFunc(list, func(x, y int32) int { return cmp.Or(cmp.Compare(issuerOf(x), issuerOf(y)), count(x < 0)-count(y < 0)) })
+	for k, i := range list {
+		if k == 0 || issuerOf(list[k-1]) != issuerOf(i) {
+			h.later.reset()
+		}
+		if n := &h.notes[max(i, ^i)]; i >= 0 {
+			h.later.add(n.era, n.earliest)
+		} else {
+			n.retimes = h.later.lead(&h.eras, &n.span) > 0
+		}
+	}
+	h.list = list
 }

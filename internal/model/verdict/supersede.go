@@ -3,6 +3,7 @@ package verdict
 import (
 	"cmp"
 	"slices"
+	"strings"
 )
 
 // Supersedes reports whether y makes x irrelevant to their fact under every
@@ -56,20 +57,30 @@ func (j *Judge) dropSuperseded(session []int32) []int32 {
 
 // dropMiddleTellings leaves a session's first telling of each name and value, and its newest.
 func (j *Judge) dropMiddleTellings(session []int32) []int32 {
-	byMessage := func(a, b *Claim) int {
-		return cmp.Or(cmp.Compare(a.Teller.Index, b.Teller.Index), cmp.Compare(a.Ref, b.Ref), byValueAndEra(a, b))
+	sameMessage := func(a, b *Claim) bool {
+		return a.Teller == b.Teller && a.Ref == b.Ref && a.Value == b.Value && a.Stamp.Era == b.Stamp.Era
 	}
-	slices.SortFunc(session, func(x, y int32) int {
-		a, b := &j.claims[x], &j.claims[y]
-		if a.Confirms() || b.Confirms() {
-			return byConfirmation(a, b)
+	j.proofs = append(j.proofs[:0], session...)
+	told := 0 // the confirmations go after those
+	for k, i := range j.proofs {
+		if !j.claims[i].Confirms() {
+			j.proofs[k], j.proofs[told], told = j.proofs[told], i, told+1
 		}
-		return cmp.Or(byMessage(a, b), cmp.Compare(a.Stamp.Latest, b.Stamp.Latest), cmp.Compare(a.Seq, b.Seq))
+	}
+	tellings, rest := j.proofs[:when(told > 2, told)], j.proofs[told:]
+	j.group(tellings, j.hashName, func(x, y int32) int {
+		a, b := &j.claims[x], &j.claims[y]
+		if a.Ref != b.Ref {
+			return strings.Compare(a.Ref, b.Ref)
+		} else if !sameMessage(a, b) {
+			return cmp.Or(cmp.Compare(a.Teller.Index, b.Teller.Index), byValueAndEra(a, b))
+		}
+		return cmp.Or(cmp.Compare(a.Stamp.Latest, b.Stamp.Latest), cmp.Compare(a.Seq, b.Seq))
 	})
+	slices.SortFunc(rest, func(x, y int32) int { return byConfirmation(&j.claims[x], &j.claims[y]) })
 	var alike []int32
-	rest := session
-	for len(rest) > 0 && !j.claims[rest[0]].Confirms() {
-		alike, rest = j.cut(rest, func(a, b *Claim) bool { return !b.Confirms() && byMessage(a, b) == 0 })
+	for len(tellings) > 0 {
+		alike, tellings = j.cut(tellings, sameMessage)
 		j.dropBetween(alike)
 	}
 	for kept, k := 0, 1; k < len(rest); k++ {
@@ -79,9 +90,7 @@ func (j *Judge) dropMiddleTellings(session []int32) []int32 {
 			kept = k
 		}
 	}
-	session = j.open(session)
-	slices.SortFunc(session, j.byStream)
-	return session
+	return j.open(session)
 }
 
 // dropBetween takes a teller's tellings of one message and era, by latest bound and then number. A backdated one may end

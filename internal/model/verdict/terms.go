@@ -141,3 +141,22 @@ func when[T cmp.Ordered](condition bool, v T) (otherwise T) {
 	}
 	return otherwise
 }
+
+// recentRules spare most facts the search for their rule.
+type recentRules [16]struct {
+	terms           *terms
+	kind, attribute string
+	rule            *treaty.Rule
+}
+
+func (all *recentRules) of(t *terms, kind, attribute string) *treaty.Rule {
+	hint := len(attribute)
+	if kind != "" {
+		hint += 5 * int(kind[0])
+	}
+	r := &all[hint%len(all)]
+	if r.terms != t || r.kind != kind || r.attribute != attribute {
+		r.terms, r.kind, r.attribute, r.rule = t, kind, attribute, t.Rule(kind, attribute)
+	}
+	return r.rule
+}

@@ -17,10 +17,14 @@ const slackMS = 10_000
 
 // reviewReplaced is step 3.4, for the witness in hand. It also readies the others for step 3.5.
 func (j *Judge) reviewReplaced() {
-	proof := j.horizonOf(j.told)
+	var proof *horizon
 	var session []int32
 	for rest := j.told; len(rest) > 0; {
-		session, rest = j.cut(rest, sameSession)
+		if session, rest = j.cut(rest, sameSession); len(session) == 1 {
+			continue
+		} else if proof == nil {
+			proof = j.horizonOf(j.told)
+		}
 		j.flagUndercut(session)
 		j.flagUnordered(session, proof)
 		j.flagTwinnedWithdrawals(session)

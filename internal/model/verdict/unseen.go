@@ -16,16 +16,16 @@ type Overlap struct {
 }
 
 // hides reports whether a listing of the overlap's series was made where Other could not see it.
-func (o *Overlap) hides(b bulletin) bool {
+func (o *Overlap) hides(b *bulletin) bool {
 	return o.From < b.edition.Stated && b.edition.Stated < o.Until && slices.Contains(b.networks, o.Teller) && !slices.Contains(b.networks, o.Other)
 }
 
 // dropUnseen is the part of step 4.5 that reads overlaps. It takes one issuer's listings from the newest down.
-func (h *hearing) dropUnseen(listings []bulletin) []bulletin {
+func (h *hearing) dropUnseen(listings []*bulletin) []*bulletin {
 	if len(h.policy.overlaps) == 0 {
 		return listings
 	}
-	bySeries, unseen := map[string][]bulletin{}, map[int32]bool{}
+	bySeries, unseen := map[string][]*bulletin{}, map[int32]bool{}
 	for _, b := range listings {
 		bySeries[b.edition.Series] = append(bySeries[b.edition.Series], b)
 	}
@@ -53,7 +53,7 @@ func (h *hearing) dropUnseen(listings []bulletin) []bulletin {
 			}
 		}
 	}
-	return slices.DeleteFunc(listings, func(b bulletin) bool { return unseen[b.telling] })
+	return slices.DeleteFunc(listings, func(b *bulletin) bool { return unseen[b.telling] })
 }
 
 // Abroad returns the policy without what home-only lists have added, for judging a fact without its home-only claims.

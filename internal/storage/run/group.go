@@ -25,8 +25,8 @@ const tickMS = int64(record.Tick / time.Millisecond)
 
 // Claims writes a body of claims.
 func (w *Writer) Claims(claims []Claim) {
-	for group := range slices.Chunk(claims, GroupClaims) {
-		w.group(group)
+	for w.hasClaims = true; len(claims) > 0; claims = claims[min(len(claims), GroupClaims):] {
+		w.group(claims[:min(len(claims), GroupClaims)])
 	}
 }
 

@@ -10,6 +10,7 @@ const hasID, hasRef, hasUntil = 1 << 4, 1 << 5, 1 << 6
 
 // Entries writes a body of a summary's entries, which keep their order.
 func (w *Writer) Entries(entries []verdict.Entry) {
+	w.hasClaims = true
 	var latest int32
 	for i := range entries {
 		e := &entries[i]

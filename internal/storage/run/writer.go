@@ -65,6 +65,9 @@ type Writer struct {
 	traits    uint8
 	label     uint64
 
+	hasClaims  bool   // or entries; nobody asks about the names of another run
+	plainThing string // the last that was found not to be odd
+
 	words   []string
 	wordIDs map[string]int
 	eras    []era
@@ -193,7 +196,9 @@ func (w *Writer) eraID(e record.Era) int {
 
 // End makes an entry of what was written since the last. Its label loses its two low bytes.
 func (w *Writer) End(key Key, label uint64) {
-	w.traits |= bit(key.Fact && key.IsOdd(), hasOddNames)
+	if w.hasClaims && w.traits&hasOddNames == 0 && key.Fact {
+		w.noteNames(key)
+	}
 	if len(w.body) >= pageSize {
 		w.endPage() // so that its neighbours can be read without it
 	}
@@ -217,6 +222,16 @@ func (w *Writer) End(key Key, label uint64) {
 	if w.body = w.body[:0]; len(w.out)-w.page >= pageSize {
 		w.endPage()
 	}
+}
+
+// noteNames is Key.IsOdd, which it spares a thing's later facts.
+func (w *Writer) noteNames(key Key) {
+	if key.Thing == w.plainThing {
+		key.Thing = ""
+	} else {
+		w.plainThing = key.Thing
+	}
+	w.traits |= bit(key.IsOdd(), hasOddNames)
 }
 
 func sharedBytes(a, b string) (n int) {
