@@ -8,6 +8,7 @@ package condition
 import (
 	"time"
 
+	"example.org/entente/internal/cluster/replica"
 	"example.org/entente/internal/model/placement"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/alarm"
@@ -19,7 +20,7 @@ type Report struct {
 	LastRepair int          // see metadata.State.LastRepair
 
 	// Unready holds the State of each of its replicas that is not Ready.
-	Unready map[record.Partition]State
+	Unready map[record.Partition]replica.State
 	// Sound means that nothing puts the store as a whole in doubt, so that it could take more partitions.
 	Sound   bool
 	Failing bool // its disk takes no writes
@@ -48,7 +49,7 @@ type Reports map[string]*Report
 // Serves reports whether a store answered, can write, and is Ready for a partition that it holds.
 func (rs Reports) Serves(store string, p record.Partition) bool {
 	r := rs[store]
-	return r != nil && !r.Failing && r.Unready[p] == Ready
+	return r != nil && !r.Failing && r.Unready[p] == replica.Ready
 }
 
 // Dead returns for how long each dead store of a map has been so. A store is dead if it did not answer the poll, and

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.org/entente/internal/cluster/condition"
+	"example.org/entente/internal/cluster/replica"
 	"example.org/entente/internal/model/placement"
 	"example.org/entente/internal/model/record"
 )
@@ -41,7 +42,7 @@ func TestWhenARepairBegins(t *testing.T) {
 		"the only spare disk is full":   {change: func(r condition.Reports) { r[spare].FreeBytes, r[spare].DiskBytes = 9, 100 }, unplaced: true},
 		"the only spare is in doubt":    {change: func(r condition.Reports) { r[spare].Sound = false }, unplaced: true},
 		"a second replica has lost its disk": {obstacle: NoMajority, change: func(r condition.Reports) {
-			r[neighbour].Unready = map[record.Partition]condition.State{shared: condition.Recovering}
+			r[neighbour].Unready = map[record.Partition]replica.State{shared: replica.Recovering}
 		}},
 	} {
 		reports := condition.Reports{}

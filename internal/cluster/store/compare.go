@@ -135,7 +135,7 @@ func (st *standing) report(parts []record.Partition) (copied []placement.ID, imp
 	defer st.mu.Unlock()
 	imports, left = map[string][]point{}, map[string][]point{}
 	for _, p := range parts {
-		copied = append(copied, st.Copied[p])
+		copied = append(copied, st.replicas.Durable().Copied[p])
 		for origin, points := range st.Imports {
 			imports[origin] = append(imports[origin], points[p])
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"example.org/entente/internal/cluster/condition"
+	"example.org/entente/internal/cluster/replica"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
 )
@@ -20,15 +21,15 @@ func NewMonitor(s *Store) *condition.Monitor {
 func conditionOf(s *Store) condition.Report {
 	l, stats, moved := s.layout(), s.Stats(), s.Moved() != nil
 	r := condition.Report{
-		Map: l.ID(), LastRepair: s.Board.State().LastRepair(), Unready: map[record.Partition]condition.State{},
+		Map: l.ID(), LastRepair: s.Board.State().LastRepair(), Unready: map[record.Partition]replica.State{},
 		Sound: !moved && !s.doubted(), Failing: stats.DiskFailing, Merging: s.Merging(),
 		Records: map[record.Partition]int64{}, HeldBytes: stats.DiskBytes, Backlogs: map[string]condition.Backlog{}, Alarms: stats.Alarms,
 	}
 	r.FreeBytes, r.DiskBytes = s.Disk.Space()
 	for _, p := range partitionsWhere(func(p record.Partition) bool { return l.Holds(s.name, p) }) {
 		if r.Records[p] = int64(frontier.Count(s.ledger.Frontier(p).Minus(nil))); moved {
-			r.Unready[p] = condition.Moved
-		} else if state := s.standing.state(l, p); state != condition.Ready {
+			r.Unready[p] = replica.Moved
+		} else if state := s.standing.state(l, p); state != replica.Ready {
 			r.Unready[p] = state
 		}
 	}

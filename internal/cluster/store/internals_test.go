@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"example.org/entente/internal/cluster/replica"
 	"example.org/entente/internal/federation/attest"
 	"example.org/entente/internal/federation/summarysync"
 	"example.org/entente/internal/format/block"
@@ -61,17 +62,18 @@ func (s *Store) Advance(origin string, p record.Partition, to Point, fresh bool)
 // RefillAndPack ends a partition's refill, and has packing save the notes before their own loop does.
 func (s *Store) RefillAndPack(p record.Partition) error {
 	s.standing.mu.Lock()
-	s.standing.makeOld([]record.Partition{p})
+	s.standing.replicas.Suspect(p)
+	s.standing.forget(p)
 	s.standing.mu.Unlock()
 	s.saveNotes()
-	s.hear(s.layout(), p, s.standing.lossCounts()[p], "", witness{})
+	s.hear(s.layout(), p, s.standing.lossCounts()[p], "", replica.Source{})
 	return s.ledger.Flush()
 }
 
 // BeginDrop leaves the store as it is when a map brings back a stray that it is dropping.
 func (s *Store) BeginDrop(p record.Partition) (end func()) {
 	s.beginDrop(s.layout(), []record.Partition{p})
-	return func() { s.standing.endDrop([]record.Partition{p}) }
+	return func() { s.standing.release([]record.Partition{p}) }
 }
 
 // Label returns some points of an origin as an answer would show them.

@@ -25,17 +25,16 @@ func diskName(store string, i incarnation) string {
 	return fmt.Sprintf("%s/%016x/%d", store, uint64(i.Disk), i.Losses)
 }
 
-// lossOf returns the loss that an old store must declare before it counts again for a partition,
-// given that it has heard from every replica, and too few of them have kept their disks.
-func (h hearing) lossOf(own incarnation) *metadata.Loss {
-	loss := &metadata.Loss{Disks: []string{diskName(h.self, own)}, Documents: true}
-	for name, w := range h.heard {
-		if loss.Documents = loss.Documents && w.old; w.old {
-			loss.Disks = append(loss.Disks, diskName(name, w.incarnation))
-		}
+// lossOf returns the loss that a store must declare before it counts again for a partition whose
+// coverage is lost. It is nil while the map may be long past. The caller holds st.mu.
+func (st *standing) lossOf(self string, p record.Partition) *metadata.Loss {
+	if st.replicas.Durable().Blank {
+		return nil
 	}
-	slices.Sort(loss.Disks)
-	return loss
+	disks, all := st.replicas.LostDisks(p)
+	disks = append(disks, diskName(self, st.Incarnation))
+	slices.Sort(disks)
+	return &metadata.Loss{Disks: disks, Documents: all}
 }
 
 func declared(state *metadata.State, disk string, p record.Partition) bool {
@@ -137,14 +136,17 @@ func (s *Store) unlessStranded() error {
 	return nil
 }
 
-func (st *standing) stranded(l layout) bool { return st.Blank && l.Settled() && len(l.Now.Stores) == 1 }
+func (st *standing) stranded(l layout) bool {
+	return st.replicas.Durable().Blank && l.Settled() && len(l.Now.Stores) == 1
+}
 
 // trustMap takes an operator's attempt to end a loss as word that the map in force here is the network's.
 func (st *standing) trustMap() {
 	st.mu.Lock()
 	defer st.mu.Unlock()
-	if st.Blank {
-		st.Blank, st.dirty = false, true
+	if st.replicas.Durable().Blank {
+		st.replicas.SetBlank(false)
+		st.dirty = true
 		st.changed.Raise()
 	}
 }

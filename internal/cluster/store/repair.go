@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.org/entente/internal/cluster/peers"
+	"example.org/entente/internal/cluster/replica"
 	"example.org/entente/internal/federation/summarysync"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
@@ -31,7 +32,7 @@ func (s *Store) runRepair() {
 			for _, name := range l.Holders(p) {
 				sharers[name] = true
 			}
-			s.hear(l, p, losses[p], "", witness{})
+			s.hear(l, p, losses[p], "", replica.Source{})
 		}
 		delete(sharers, s.name)
 		// One that waits to enter the map has yet to meet anybody.
@@ -72,8 +73,7 @@ func (s *Store) runRepair() {
 func (st *standing) start(checked, caughtUp bool) {
 	st.mu.Lock()
 	defer st.mu.Unlock()
-	if checked && !st.checked || caughtUp && !st.caughtUp {
-		st.checked, st.caughtUp = st.checked || checked, st.caughtUp || caughtUp
+	if st.replicas.Start(checked, caughtUp) {
 		st.changed.Raise()
 	}
 }
@@ -190,7 +190,7 @@ func (s *Store) gained(l layout) (set partitionSet) {
 	s.standing.mu.Lock()
 	defer s.standing.mu.Unlock()
 	for _, p := range allPartitions() {
-		set[p] = !l.Settled() && !l.Before[0].Holds(s.name, p) && !hasCopied(s.standing.Copied[p], l.Now)
+		set[p] = !l.Settled() && !l.Before[0].Holds(s.name, p) && !s.standing.replicas.HasCopied(l.Now, p)
 	}
 	return set
 }
@@ -270,7 +270,7 @@ func (r *repairer) conclude(of *round) {
 	for _, span := range s.ledger.Lacks(of.lacking...) {
 		behind[span.Log.Partition], behindOn[share{span.Log.Origin, span.Log.Partition}] = true, true
 	}
-	old := setOf(of.reply.Uncounted)
+	recovering, disk := setOf(of.reply.Uncounted), diskName(r.peer.Name, of.reply.Incarnation)
 	for i, p := range of.parts {
 		for origin, points := range of.reply.Imports {
 			if !behindOn[share{origin, p}] {
@@ -282,7 +282,9 @@ func (r *repairer) conclude(of *round) {
 		}
 		// A peer that is only starting counts nowhere yet, but has not lost its disk.
 		if !behind[p] && !of.reply.Starting {
-			s.hear(of.layout, p, of.losses[p], r.peer.Name, witness{of.reply.Map, old[p], of.reply.Copied[i], of.reply.Incarnation, of.reply.MapUnsaved})
+			s.hear(of.layout, p, of.losses[p], r.peer.Name, replica.Source{
+				Map: of.reply.Map, MapUnsaved: of.reply.MapUnsaved, Recovering: recovering[p], Copied: of.reply.Copied[i], Disk: disk,
+			})
 		}
 	}
 }

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"example.org/entente/internal/base/wire"
-	"example.org/entente/internal/cluster/condition"
 	"example.org/entente/internal/cluster/metadata"
+	"example.org/entente/internal/cluster/replica"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/placement"
 	"example.org/entente/internal/model/record"
@@ -17,14 +17,8 @@ import (
 	"example.org/entente/internal/storage/logstore"
 )
 
-// notes is the part of a store's standing that survives a restart.
+// notes is the part of a store's standing that survives a restart, besides the state of its replicas.
 type notes struct {
-	// Old marks the partitions of which this store may lack something that it
-	// acknowledged. It then serves repair, but counts toward no majority.
-	Old partitionSet
-	// Copied is, for each partition, the newest map for which this store has
-	// everything that was saved under earlier ones. That is trivial for the first.
-	Copied [record.Partitions]placement.ID
 	// Peers and PeerDoubts hold the memory of each peer.
 	Peers      map[string][]logstore.Mark
 	PeerDoubts map[string]uint64
@@ -35,13 +29,7 @@ type notes struct {
 	// Sites holds a note on each other network, and on each sighting.
 	Sites map[string]siteNote `cbor:",omitempty"`
 	// Doubts rises whenever the whole disk is put in doubt, and then past any number that a peer remembers.
-	Doubts uint64
-	// Refilled means that there has been a time with no old partition since then. One that is old now has lost no documents.
-	Refilled bool
-	// Blank means that the disk has lost its documents, and has met no peer since. The map in its folder may be long past.
-	Blank bool
-	// Dropping marks the partitions that are old only while they are dropped; see beginDrop.
-	Dropping    partitionSet
+	Doubts      uint64
 	Incarnation incarnation
 	// Founding is the network's first root key.
 	Founding string
@@ -49,23 +37,21 @@ type notes struct {
 	Owner string
 }
 
-// standing is what decides whether this store may be believed about a partition.
+// standing joins the state of a store's replicas, which package replica decides, to what is lost with
+// a replica and saved with it: import points, incarnations, and the high-water marks of its peers.
 type standing struct {
-	mu sync.Mutex
+	mu       sync.Mutex
+	replicas replica.Set
 	notes
-	dirty bool
+	dirty bool // there is something to save
 	// mends counts the partitions that have become whole, and savedMends those of which a restart would know.
 	mends, savedMends int
 	savedDoubts       uint64
 	doubtedInLife     bool
 
-	checked  bool // every peer in reach has said what it remembers of this store
-	caughtUp bool // and has been caught up with
-
 	// losses counts the times that a partition's holdings were put in doubt.
 	// Whatever was concluded under an earlier count is void.
 	losses  [record.Partitions]int
-	heard   [record.Partitions]map[string]witness
 	changed host.Signal
 
 	caughtAt time.Time // when a clue showed the disk to be old, until a peer too has noticed
@@ -73,24 +59,23 @@ type standing struct {
 	handed [record.Partitions]placement.ID // the map under which each unowned replica was handed over
 
 	seen       incarnations
-	undeclared [record.Partitions]*metadata.Loss // all that keeps a partition old
+	undeclared [record.Partitions]*metadata.Loss // all that keeps a replica recovering
 }
 
-// A witness is a peer whose frontier this store has wholly caught up with.
-type witness struct {
-	under       placement.ID // its map, when it took that frontier
-	old         bool
-	copied      placement.ID
-	incarnation incarnation
-	mapUnsaved  bool // it may yet take writes under an earlier map
+// savedNotes is what is on disk. The fields of both parts lie side by side there.
+type savedNotes struct {
+	notes
+	replica.Durable
 }
 
 func (st *standing) load(found logstore.Found) error {
+	var saved savedNotes
 	if found.Notes != nil {
-		if err := wire.Unmarshal(found.Notes, &st.notes); err != nil {
+		if err := wire.Unmarshal(found.Notes, &saved); err != nil {
 			return err
 		}
 	}
+	st.notes, st.replicas = saved.notes, replica.Restart(saved.Durable)
 	if st.Peers == nil {
 		st.Peers = map[string][]logstore.Mark{}
 	}
@@ -103,55 +88,38 @@ func (st *standing) load(found logstore.Found) error {
 	if st.Left == nil {
 		st.Left = map[string]*[record.Partitions]point{}
 	}
-	st.endDrop(partitionsWhere(func(p record.Partition) bool { return st.Dropping[p] }))
 	st.savedDoubts = st.Doubts
 	st.refilled() // before any partition can be found damaged
 	return nil
 }
 
-// refilled brings Refilled up to date, and returns it.
+// refilled reports whether the disk has been whole at some time since it was last put in doubt.
 func (st *standing) refilled() bool {
 	st.mu.Lock()
 	defer st.mu.Unlock()
-	if !st.Refilled && !slices.Contains(st.Old[:], true) {
-		st.Refilled, st.dirty = true, true
-	}
-	return st.Refilled
+	st.dirty = st.replicas.NoteRefill() || st.dirty
+	return st.replicas.Durable().Refilled
 }
 
-// upgrade gives the IDs of maps to notes that release 0.1.0 wrote, which has their versions.
-func (st *standing) upgrade(l layout) {
-	for p, copied := range st.Copied {
-		for _, m := range l.Maps() {
-			if copied == placement.IDFromWord(uint64(m.Version)) {
-				st.Copied[p] = m.ID
-			}
-		}
-	}
-}
-
-// doubtDisk makes every partition old, and begins an incarnation unless one has only just begun. It is named
+// doubtDisk makes every replica recover, and begins an incarnation unless one has only just begun. It is named
 // for the present life if it can be: the disk was already in place for all of that.
 func (st *standing) doubtDisk(life frontier.Life) {
 	if !st.doubtedInLife {
 		st.Incarnation = incarnation{Disk: life}
-	} else if slices.Contains(st.Old[:], false) {
+	} else if slices.Contains(st.replicas.Durable().Recovering[:], false) {
 		st.Incarnation = freshIncarnation()
 	}
 	st.Doubts++
-	st.caughtAt, st.Refilled, st.doubtedInLife = time.Time{}, false, true
-	st.makeOld(allPartitions())
-}
-
-func (st *standing) makeOld(parts []record.Partition) {
-	for _, p := range parts {
-		st.Old[p] = true
+	st.caughtAt, st.doubtedInLife = time.Time{}, true
+	st.replicas.SuspectDisk()
+	for _, p := range allPartitions() {
 		st.forget(p)
 	}
 }
 
+// forget voids what rested on a replica's holdings.
 func (st *standing) forget(p record.Partition) {
-	st.Copied[p], st.heard[p], st.undeclared[p], st.dirty = "", nil, nil, true
+	st.undeclared[p], st.dirty = nil, true
 	st.losses[p]++
 	for _, points := range st.Imports {
 		points[p] = point{}
@@ -167,7 +135,8 @@ func (s *Store) lose(p record.Partition, err error) {
 	st := &s.standing
 	st.mu.Lock()
 	st.Incarnation.Losses++
-	st.makeOld([]record.Partition{p})
+	st.replicas.Suspect(p)
+	st.forget(p)
 	st.mu.Unlock()
 	s.noteDamage(fmt.Errorf("partition %d: %w", p, err))
 }
@@ -183,7 +152,7 @@ func (st *standing) uncounted(parts []record.Partition) (out []record.Partition)
 	st.mu.Lock()
 	defer st.mu.Unlock()
 	for _, p := range parts {
-		if !st.checked || st.Old[p] {
+		if !st.replicas.Counts(p) {
 			out = append(out, p)
 		}
 	}
@@ -194,26 +163,19 @@ func (st *standing) uncounted(parts []record.Partition) (out []record.Partition)
 func (s *Store) Informed() bool {
 	s.standing.mu.Lock()
 	defer s.standing.mu.Unlock()
-	return s.standing.checked
+	informed, _ := s.standing.replicas.Started()
+	return informed
 }
 
 // ready reports whether this store may write and answer for a partition.
 func (s *Store) ready(l layout, p record.Partition) bool {
-	return s.standing.state(l, p) == condition.Ready && l.Holds(s.name, p)
+	return s.standing.state(l, p) == replica.Ready && l.Holds(s.name, p)
 }
 
-func (st *standing) state(l layout, p record.Partition) condition.State {
+func (st *standing) state(l layout, p record.Partition) replica.State {
 	st.mu.Lock()
 	defer st.mu.Unlock()
-	switch {
-	case st.Old[p]:
-		return condition.Recovering
-	case !st.caughtUp:
-		return condition.Starting
-	case !hasCopied(st.Copied[p], l.Now):
-		return condition.Copying
-	}
-	return condition.Ready
+	return st.replicas.State(l.Now, p)
 }
 
 // wasReady reports whether this store may give stale answers for a partition. A move that
@@ -222,16 +184,11 @@ func (s *Store) wasReady(l layout, p record.Partition) bool {
 	st := &s.standing
 	st.mu.Lock()
 	defer st.mu.Unlock()
-	return st.caughtUp && (!st.Old[p] || st.stranded(l)) && slices.ContainsFunc(l.Maps(), func(m *placement.Map) bool {
-		return m.Holds(s.name, p) && hasCopied(st.Copied[p], m)
+	_, caughtUp := st.replicas.Started()
+	return caughtUp && (!st.replicas.Durable().Recovering[p] || st.stranded(l)) && slices.ContainsFunc(l.Maps(), func(m *placement.Map) bool {
+		return m.Holds(s.name, p) && st.replicas.HasCopied(m, p)
 	})
 }
-
-func (st *standing) whole(l layout, p record.Partition) bool {
-	return !st.Old[p] && hasCopied(st.Copied[p], l.Now)
-}
-
-func hasCopied(copied placement.ID, m *placement.Map) bool { return m.First() || copied >= m.ID }
 
 func errNotReady(name string) error {
 	return fmt.Errorf("%w: %s is still catching up", rpc.ErrUnavailable, name)
@@ -251,107 +208,38 @@ func (s *Store) unready(l layout) []record.Partition {
 	return partitionsWhere(func(p record.Partition) bool { return l.Holds(s.name, p) && !s.ready(l, p) })
 }
 
-// hear records a witness for a partition, if given, and draws the conclusions.
-func (s *Store) hear(l layout, p record.Partition, losses int, name string, w witness) {
+// hear notes a source for a partition, if one is named, and takes the replica as far toward ready as its sources allow.
+func (s *Store) hear(l layout, p record.Partition, losses int, name string, source replica.Source) {
 	broken := s.ledger.Broken(p)
-	st := &s.standing
+	st, replicas := &s.standing, &s.standing.replicas
 	st.mu.Lock()
 	defer st.mu.Unlock()
-	// A witness may have brought word of a rival map, under which more was saved.
-	if st.whole(l, p) || st.losses[p] != losses || broken || st.Dropping[p] || !l.Same(s.layout()) {
+	// A source may have brought word of a rival map, under which more was saved.
+	if replicas.Whole(l.Now, p) || st.losses[p] != losses || broken || replicas.Durable().Dropping[p] || !l.Same(s.layout()) {
 		return
 	}
-	if st.heard[p] == nil {
-		st.heard[p] = map[string]witness{}
-	}
 	if name != "" {
-		st.heard[p][name], st.Blank = w, false
+		replicas.AddSource(p, name, source)
 	}
-	st.undeclared[p] = nil
-	h := hearing{l, p, s.name, st.heard[p]}
-	if covered, exhausted := h.ownMajorities(); st.Old[p] && exhausted {
+	if st.undeclared[p] = nil; replicas.Durable().Recovering[p] {
 		// A loss is declared first, so that whoever takes this store's word learns of it.
 		// And the documents that it has been given must outlast a restart, as its word will.
-		if state := s.Board.State(); covered || declared(state, diskName(s.name, st.Incarnation), p) {
-			st.Old[p], st.dirty = state != s.Board.Saved(), true
-		} else if !st.Blank {
-			st.undeclared[p] = h.lossOf(st.Incarnation)
+		switch coverage, state := replicas.Coverage(l, s.name, p), s.Board.State(); {
+		case coverage == replica.Pending:
+		case coverage == replica.Lost && !declared(state, diskName(s.name, st.Incarnation), p):
+			st.undeclared[p] = st.lossOf(s.name, p)
+		case state == s.Board.Saved():
+			replicas.Recover(p)
+			st.dirty = true
 		}
 	}
-	if h.coversEarlierMaps(witness{l.ID(), st.Old[p], st.Copied[p], st.Incarnation, !s.hasSaved(l)}) {
-		st.Copied[p], st.dirty = l.ID(), true
+	if replicas.FinishCopy(l, s.name, p, s.hasSaved(l)) {
+		st.dirty = true
 	}
-	if st.whole(l, p) {
-		st.heard[p] = nil
+	if replicas.Whole(l.Now, p) {
 		st.mends++
 		st.changed.Raise()
 	}
-}
-
-// A hearing is the witnesses for one partition. Only those who knew the present map count.
-type hearing struct {
-	layout
-	partition record.Partition
-	self      string
-	heard     map[string]witness
-}
-
-// count returns how many of the others among names have been heard, how many of
-// those were not old, and how many others there are.
-func (h hearing) count(names []string) (heard, sound, others int) {
-	for _, name := range names {
-		if name == h.self {
-			continue
-		}
-		others++
-		if w, ok := h.heard[name]; ok && w.under == h.ID() {
-			if heard++; !w.old {
-				sound++
-			}
-		}
-	}
-	return heard, sound, others
-}
-
-// ownMajorities reports whether every majority that this store was part of has a sound
-// member among the witnesses; and if not, whether there is anybody left to ask.
-func (h hearing) ownMajorities() (covered, exhausted bool) {
-	covered, exhausted = true, true
-	for _, m := range h.Maps() {
-		replicas := m.Replicas(h.partition)
-		if heard, sound, others := h.count(replicas); slices.Contains(replicas, h.self) && sound <= len(replicas)-majority(replicas) {
-			covered, exhausted = false, exhausted && heard == others
-		}
-	}
-	return covered, exhausted
-}
-
-// coversEarlierMaps reports whether the witnesses, with this store, have all
-// that was saved under earlier maps, and no more can be.
-func (h hearing) coversEarlierMaps(self witness) bool {
-	for _, w := range h.heard {
-		if w.under == h.ID() && !w.old && hasCopied(w.copied, h.Now) {
-			return true
-		}
-	}
-	_, sound, others := h.count(h.Holders(h.partition))
-	complete := sound == others && !self.old
-	for _, m := range h.Before {
-		replicas, fenced := m.Replicas(h.partition), 0
-		for _, name := range replicas {
-			w := h.heard[name]
-			if name == h.self {
-				w = self
-			}
-			if w.under == h.ID() && !w.old && !w.mapUnsaved {
-				fenced, complete = fenced+1, complete || hasCopied(w.copied, h.Before[0])
-			}
-		}
-		if fenced < majority(replicas) {
-			return false
-		}
-	}
-	return complete
 }
 
 func (s *Store) saveNotes() {
@@ -362,7 +250,7 @@ func (s *Store) saveNotes() {
 		st.mu.Lock()
 		defer st.mu.Unlock()
 		st.dirty, mends, doubts = false, st.mends, st.Doubts
-		return wire.MustMarshal(&st.notes)
+		return wire.MustMarshal(&savedNotes{st.notes, *st.replicas.Durable()})
 	})
 	if err != nil {
 		s.noteRefusal(err)

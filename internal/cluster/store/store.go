@@ -118,7 +118,7 @@ type Store struct {
 // Provision marks a new store's empty directory as complete. Any other empty
 // directory is taken to have been wiped, and is refilled before it is believed.
 func Provision(d host.Disk) error {
-	return logstore.Create(d, wire.MustMarshal(notes{}))
+	return logstore.Create(d, wire.MustMarshal(savedNotes{}))
 }
 
 // Open loads the store's directory.
@@ -161,10 +161,12 @@ func Open(c Config) (*Store, error) {
 		return nil, fmt.Errorf("open store %s: %w", s.name, err)
 	}
 	s.standing.Founding, s.standing.Owner = c.Identity.Anchor().String(), s.name
-	s.standing.upgrade(s.layout())
+	s.standing.replicas.IdentifyMaps(s.layout().Maps())
 	if len(found.Damage) > 0 {
 		s.standing.doubtDisk(s.life)
-		s.standing.Blank = s.standing.Blank || found.Notes == nil || c.Board.Damage() != ""
+		if found.Notes == nil || c.Board.Damage() != "" {
+			s.standing.replicas.SetBlank(true)
+		}
 	}
 	s.Board.TellArrivals(s.documentsArrived)
 	s.loadInventories()

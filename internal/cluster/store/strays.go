@@ -195,11 +195,10 @@ func (s *Store) drop(l layout, strays []record.Partition) {
 		s.ledger.Drop(p)
 		s.standing.handedOver(p, "")
 	}
-	s.standing.endDrop(strays)
+	s.standing.release(strays)
 }
 
-// beginDrop makes strays old until endDrop, unless the layout has changed. So if the next map brings
-// one back meanwhile, this store acknowledges nothing of it, and has then lost nothing that it did.
+// beginDrop is replica.Set.BeginDrop, unless the layout has changed.
 func (s *Store) beginDrop(l layout, strays []record.Partition) bool {
 	st := &s.standing
 	st.mu.Lock()
@@ -207,16 +206,18 @@ func (s *Store) beginDrop(l layout, strays []record.Partition) bool {
 	if !l.Same(s.layout()) {
 		return false
 	}
-	st.makeOld(strays)
-	st.Dropping = setOf(strays)
+	for _, p := range strays {
+		st.replicas.BeginDrop(p)
+		st.forget(p)
+	}
 	return true
 }
 
-func (st *standing) endDrop(strays []record.Partition) {
+func (st *standing) release(parts []record.Partition) {
 	st.mu.Lock()
 	defer st.mu.Unlock()
-	for _, p := range strays {
-		st.Old[p], st.Dropping[p] = false, false
+	for _, p := range parts {
+		st.replicas.Release(p)
 		st.forget(p)
 	}
 }
@@ -224,7 +225,7 @@ func (st *standing) endDrop(strays []record.Partition) {
 func (st *standing) isDropping(parts []record.Partition) bool {
 	st.mu.Lock()
 	defer st.mu.Unlock()
-	return slices.ContainsFunc(parts, func(p record.Partition) bool { return st.Dropping[p] })
+	return slices.ContainsFunc(parts, func(p record.Partition) bool { return st.replicas.Durable().Dropping[p] })
 }
 
 // runAbsolution lifts the doubt that a lost disk casts on partitions which are not
@@ -235,7 +236,7 @@ func (s *Store) runAbsolution() {
 	for pause(s.ctx, time.Second, st.changed.Wait()) {
 		l := s.layout()
 		st.mu.Lock()
-		others := partitionsWhere(func(p record.Partition) bool { return st.Old[p] && !l.Holds(s.name, p) })
+		others := partitionsWhere(func(p record.Partition) bool { return st.replicas.Durable().Recovering[p] && !l.Holds(s.name, p) })
 		st.mu.Unlock()
 		others = slices.DeleteFunc(others, func(p record.Partition) bool {
 			kept := l.Now.Repaired() && s.hasHanded(l, p)
@@ -244,11 +245,6 @@ func (s *Store) runAbsolution() {
 		if len(others) == 0 || len(s.unready(l)) > 0 || s.GatherDocuments(s.ctx) != nil || s.layout().ID() != l.ID() {
 			continue
 		}
-		st.mu.Lock()
-		for _, p := range others {
-			st.Old[p] = false
-			st.forget(p)
-		}
-		st.mu.Unlock()
+		st.release(others)
 	}
 }

@@ -18,8 +18,9 @@ func TestNotesThatNameMapsByVersionKeepWhatWasCopied(t *testing.T) {
 	if err := st.load(logstore.Found{Notes: wire.MustMarshal(struct{ Copied [record.Partitions]int }{[record.Partitions]int{3, 2, 1}})}); err != nil {
 		t.Fatal(err)
 	}
-	st.upgrade(l)
-	if !st.whole(l, 0) || st.whole(l, 1) || !hasCopied(st.Copied[1], before) || hasCopied(st.Copied[2], before) {
-		t.Errorf("they were read as %v", st.Copied[:3])
+	r := &st.replicas
+	r.IdentifyMaps(l.Maps())
+	if !r.Whole(now, 0) || r.Whole(now, 1) || !r.HasCopied(before, 1) || r.HasCopied(before, 2) {
+		t.Errorf("they were read as %v", r.Durable().Copied[:3])
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.org/entente/internal/cluster/condition"
+	"example.org/entente/internal/cluster/replica"
 	"example.org/entente/internal/cluster/route"
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/format/apitypes"
@@ -83,7 +84,7 @@ func (f Findings) stores() (nodes []apitypes.NodeHealth) {
 
 func stateOf(r *condition.Report) string {
 	switch {
-	case slices.Contains(slices.Collect(maps.Values(r.Unready)), condition.Moved):
+	case slices.Contains(slices.Collect(maps.Values(r.Unready)), replica.Moved):
 		return apitypes.NodeMoved
 	case r.Failing:
 		return apitypes.NodeDiskFailing
@@ -115,7 +116,7 @@ func (f Findings) works(p record.Partition) bool {
 	m, counted, ready := f.inForce(), 0, false
 	for _, store := range m.Replicas(p) {
 		if r := f.Reports[store]; r != nil && !r.Failing && r.Unready[p].Counts() {
-			counted, ready = counted+1, ready || r.Unready[p] == condition.Ready
+			counted, ready = counted+1, ready || r.Unready[p] == replica.Ready
 		}
 	}
 	return ready && counted >= m.Majority(p)

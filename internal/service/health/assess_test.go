@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.org/entente/internal/cluster/condition"
+	"example.org/entente/internal/cluster/replica"
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/placement"
 	"example.org/entente/internal/model/record"
@@ -71,7 +72,7 @@ func TestEachTroubleHasItsNextStep(t *testing.T) {
 		"a dead store beside an emptied one": {func(f *Findings) {
 			replicas := f.inForce().Replicas(7)
 			f.kill(replicas[0])
-			f.Reports[replicas[1]].Unready = map[record.Partition]condition.State{7: condition.Recovering}
+			f.Reports[replicas[1]].Unready = map[record.Partition]replica.State{7: replica.Recovering}
 		}, 3, []string{"Status:unavailable", "Groups:[{Unavailable:true Partitions:[7] Copies:1", "Do not replace them"}},
 		"one alarm everywhere": {func(f *Findings) {
 			for store, r := range f.Reports {

@@ -1,0 +1,154 @@
+package replica
+
+import (
+	"slices"
+
+	"example.org/entente/internal/cluster/peers"
+	"example.org/entente/internal/model/placement"
+	"example.org/entente/internal/model/record"
+)
+
+// Durable is the part of a Set that a restart must not forget. Its zero value is that of a provisioned disk.
+type Durable struct {
+	// Recovering is set by Suspect and BeginDrop, and cleared only by Recover and Release.
+	Recovering [record.Partitions]bool `cbor:"Old"`
+	// Copied is the newest map for which each replica has copied. Only FinishCopy raises it, and it is empty after a Suspect.
+	Copied [record.Partitions]placement.ID
+	// Dropping marks the replicas that are being deleted. Each is Recovering too.
+	Dropping [record.Partitions]bool
+	// Refilled means that at some time since SuspectDisk no replica was Recovering. One that is now has lost no documents.
+	Refilled bool
+	// Blank means that the disk has lost its documents, and has had no Source since. The map in its folder may be long past.
+	Blank bool
+}
+
+// A Set is the replicas of one store. Its zero value has just started on a provisioned disk. It is not safe for concurrent use.
+type Set struct {
+	durable Durable
+	// informed means that every peer in reach has said what it remembers of this store, and
+	// caughtUp that each has been caught up with. Neither is cleared while the process lasts.
+	informed, caughtUp bool
+	// sources holds those of each replica that is not Whole, since it was last suspected.
+	sources [record.Partitions]map[string]Source
+}
+
+// Restart returns the Set of a process that starts from a disk. A drop that was under way is called off.
+func Restart(d Durable) Set {
+	s := Set{durable: d}
+	for p, dropping := range d.Dropping {
+		if dropping {
+			s.Release(record.Partition(p))
+		}
+	}
+	return s
+}
+
+// Durable returns what to save. The caller must not change it.
+func (s *Set) Durable() *Durable { return &s.durable }
+
+// State returns that of a replica under the map in force.
+func (s *Set) State(now *placement.Map, p record.Partition) State {
+	switch {
+	case s.durable.Recovering[p]:
+		return Recovering
+	case !s.caughtUp:
+		return Starting
+	case !s.HasCopied(now, p):
+		return Copying
+	}
+	return Ready
+}
+
+// Whole reports whether a replica is neither Recovering nor Copying.
+func (s *Set) Whole(now *placement.Map, p record.Partition) bool {
+	return !s.durable.Recovering[p] && s.HasCopied(now, p)
+}
+
+// HasCopied reports whether a replica has copied for a map, or for a later one.
+func (s *Set) HasCopied(m *placement.Map, p record.Partition) bool {
+	return hasCopied(s.durable.Copied[p], m)
+}
+
+func hasCopied(copied placement.ID, m *placement.Map) bool { return m.First() || copied >= m.ID }
+
+// Counts reports whether a replica is part of majorities. Until its peers have spoken, a rollback would look like a restart.
+func (s *Set) Counts(p record.Partition) bool { return s.informed && !s.durable.Recovering[p] }
+
+// Started reports whether the peers in reach have said what they remember of this store, and whether it has caught up with them.
+func (s *Set) Started() (informed, caughtUp bool) { return s.informed, s.caughtUp }
+
+// Start notes how far the start has got, and reports whether that is further than before. Catching up ends Starting.
+func (s *Set) Start(informed, caughtUp bool) (progress bool) {
+	progress = informed && !s.informed || caughtUp && !s.caughtUp
+	s.informed, s.caughtUp = s.informed || informed, s.caughtUp || caughtUp
+	return progress
+}
+
+// Suspect makes a replica Recovering. Whatever it had copied or heard is void.
+func (s *Set) Suspect(p record.Partition) {
+	s.durable.Recovering[p], s.durable.Copied[p], s.sources[p] = true, "", nil
+}
+
+// SuspectDisk is Suspect of every replica, and of the documents.
+func (s *Set) SuspectDisk() {
+	s.durable.Refilled = false
+	for p := range record.Partitions {
+		s.Suspect(record.Partition(p))
+	}
+}
+
+// NoteRefill brings Durable.Refilled up to date, and reports whether that changed it.
+func (s *Set) NoteRefill() bool {
+	news := !s.durable.Refilled && !slices.Contains(s.durable.Recovering[:], true)
+	s.durable.Refilled = s.durable.Refilled || news
+	return news
+}
+
+// SetBlank sets Durable.Blank when the documents are found lost, or clears it on an operator's word.
+func (s *Set) SetBlank(blank bool) { s.durable.Blank = blank }
+
+// AddSource notes that a replica now holds all that a peer had. The caller sees that no Suspect came between.
+func (s *Set) AddSource(p record.Partition, name string, source Source) {
+	if s.sources[p] == nil {
+		s.sources[p] = map[string]Source{}
+	}
+	s.sources[p][name], s.durable.Blank = source, false
+}
+
+// Recover ends Recovering. The caller has seen Coverage return Covered, or has declared the loss that it returned.
+func (s *Set) Recover(p record.Partition) { s.durable.Recovering[p] = false }
+
+// FinishCopy ends Copying if the sources allow it, and reports whether they do. mapSaved says whether this store has the map in force on disk.
+func (s *Set) FinishCopy(l peers.Layout, self string, p record.Partition, mapSaved bool) bool {
+	own := Source{Map: l.ID(), Recovering: s.durable.Recovering[p], Copied: s.durable.Copied[p], MapUnsaved: !mapSaved}
+	if !s.evidence(l, self, p).coversEarlierMaps(own) {
+		return false
+	}
+	if s.durable.Copied[p] = l.ID(); s.Whole(l.Now, p) {
+		s.sources[p] = nil
+	}
+	return true
+}
+
+// BeginDrop makes a replica that is to be deleted Recovering until Release. So if the next map brings
+// it back meanwhile, it acknowledges nothing, and has then lost nothing that it did.
+func (s *Set) BeginDrop(p record.Partition) {
+	s.Suspect(p)
+	s.durable.Dropping[p] = true
+}
+
+// Release makes a partition that is not this store's as if it had never been. A map that brings it here has it copied afresh.
+func (s *Set) Release(p record.Partition) {
+	s.durable.Recovering[p], s.durable.Dropping[p], s.durable.Copied[p], s.sources[p] = false, false, "", nil
+}
+
+// IdentifyMaps gives the IDs of maps to a disk of release 0.1.0, which has their versions.
+func (s *Set) IdentifyMaps(maps []*placement.Map) {
+	for p, copied := range s.durable.Copied {
+		for _, m := range maps {
+			if copied == placement.IDFromWord(uint64(m.Version)) {
+				s.durable.Copied[p] = m.ID
+			}
+		}
+	}
+}
