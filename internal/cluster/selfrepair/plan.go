@@ -13,21 +13,16 @@ import (
 // room says how many more each live store may have. It is pure.
 //
 // A dead store's replicas are spread over the least loaded stores, unless partners would then reach too few
-// replicas of some partition; see placement.Map.Callable. Then one store takes all of them, and stands in for the dead one.
+// replicas of some partition; see placement.Map.Callable. Then one heir takes the whole share that the root's map
+// gives to some name, and stands in for that.
 func Plan(m *placement.Map, dead []string, room map[string]int) (moves []placement.Move, unplaced int) {
 	pl := planner{m: m, zones: m.Zones(), dead: dead, room: maps.Clone(room)}
 	for _, store := range dead {
-		best := pl.draft(store, "")
-		for _, heir := range pl.lightestFirst(pl.loads()) {
-			if best.uncallable == 0 {
-				break
-			}
-			if d := pl.draft(store, heir); cmp.Or(d.unplaced-best.unplaced, d.uncallable-best.uncallable) < 0 {
-				best = d
-			}
+		for _, share := range pl.shares(store) {
+			best := pl.bestDraft(store, share)
+			pl.m, pl.room = best.m, best.room
+			moves, unplaced = append(moves, best.moves...), unplaced+best.unplaced
 		}
-		pl.m, pl.room = best.m, best.room
-		moves, unplaced = append(moves, best.moves...), unplaced+best.unplaced
 	}
 	return moves, unplaced
 }
@@ -40,7 +35,43 @@ type planner struct {
 	room  map[string]int
 }
 
-// A draft is one way to move the replicas of one store, with the map and the room that it leaves.
+// shares divides a store's partitions. Those of each name for which it stands in stay together, and the rest come last.
+func (pl *planner) shares(store string) (shares [][]record.Partition) {
+	rest, standIns := pl.m.Held(store), pl.m.StandIns()
+	for _, name := range slices.Sorted(maps.Keys(standIns)) {
+		if !slices.Contains(standIns[name], store) {
+			continue
+		}
+		share := pl.m.Root().Held(name)
+		within := func(p record.Partition) bool { return slices.Contains(share, p) }
+		var apart [][]record.Partition
+		for _, other := range shares {
+			if slices.ContainsFunc(other, within) {
+				share = append(share, slices.DeleteFunc(other, within)...)
+			} else {
+				apart = append(apart, other)
+			}
+		}
+		shares, rest = append(apart, share), slices.DeleteFunc(rest, within)
+	}
+	return append(shares, rest)
+}
+
+func (pl *planner) bestDraft(dead string, share []record.Partition) draft {
+	slices.SortStableFunc(share, func(p, q record.Partition) int { return pl.m.Weight(q) - pl.m.Weight(p) })
+	best := pl.draft(dead, share, "")
+	for _, heir := range pl.lightestFirst(pl.loads()) {
+		if best.uncallable == 0 || len(best.moves) == 0 {
+			break
+		}
+		if d := pl.draft(dead, share, heir); cmp.Or(d.unplaced-best.unplaced, d.uncallable-best.uncallable) < 0 {
+			best = d
+		}
+	}
+	return best
+}
+
+// A draft is one way to move one share, with the map and the room that it leaves.
 type draft struct {
 	moves    []placement.Move
 	m        *placement.Map
@@ -50,16 +81,14 @@ type draft struct {
 	uncallable int
 }
 
-// draft gives the heir, if there is one, what it needs to stand in for every name that the dead store answers to.
-func (pl *planner) draft(dead, heir string) draft {
-	d := draft{m: pl.m, room: maps.Clone(pl.room)}
-	held, load, standIns := pl.heaviestFirst(dead), pl.loads(), pl.m.StandIns()
-	for _, p := range held {
+// draft gives the heir, if there is one, all of a share that it can take, and spreads the rest.
+func (pl *planner) draft(dead string, share []record.Partition, heir string) draft {
+	d, load := draft{m: pl.m, room: maps.Clone(pl.room)}, pl.loads()
+	for _, p := range share {
 		others := slices.DeleteFunc(slices.Clone(pl.m.Replicas(p)), func(store string) bool { return store == dead })
 		fits := func(store string) bool { return d.room[store] > 0 && pl.zones.Admit(others, store) }
-		inherited := slices.ContainsFunc(pl.m.Root().Replicas(p), func(name string) bool { return slices.Contains(standIns[name], dead) })
 		to := heir
-		if !inherited || !fits(heir) {
+		if !fits(heir) {
 			to = pl.lightest(load, fits)
 		}
 		if to == "" {
@@ -75,20 +104,13 @@ func (pl *planner) draft(dead, heir string) draft {
 		d.m = next
 	}
 	callable := d.m.Callable()
-	for _, p := range held {
+	for _, p := range share {
 		live := len(slices.DeleteFunc(callable[p], func(store string) bool { return slices.Contains(pl.dead, store) }))
 		if d.uncallable += max(d.m.Majority(p)-live, 0); live == 0 {
 			d.uncallable += 2 * record.Partitions // worse than any number of partitions that partners still reach
 		}
 	}
 	return d
-}
-
-// heaviestFirst returns the partitions that a store holds.
-func (pl *planner) heaviestFirst(store string) []record.Partition {
-	held := pl.m.Held(store)
-	slices.SortStableFunc(held, func(p, q record.Partition) int { return pl.m.Weight(q) - pl.m.Weight(p) })
-	return held
 }
 
 // loads returns the weight of each store's replicas.
