@@ -88,7 +88,7 @@ type Discreet interface{ ShowsHomeOnly() bool }
 // which whoever revokes a token waits out.
 func (s *Store) withhold(response any, parts []record.Partition) error {
 	lease := s.Board.Lease()
-	if s.currentSince(time.Now().Add(-lease)) {
+	if s.lease.CurrentSince(time.Now().Add(-lease)) {
 		return nil
 	}
 	var shows bool

@@ -141,7 +141,7 @@ func (s *Store) serveWatch(ctx context.Context, req watchRequest, w io.Writer) e
 			return err
 		}
 		// A point vouches for the revocations that were made before it, too.
-		if !s.currentSince(made.Add(-s.Board.Lease())) {
+		if !s.lease.CurrentSince(made.Add(-s.Board.Lease())) {
 			b.At, b.Except = point{}, nil
 		}
 		if err := e.tellGovernance(ctx, out); err != nil {

@@ -7,8 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/singleflight"
-
 	"example.org/entente/internal/cluster/metadata"
 	"example.org/entente/internal/storage/logstore"
 )
@@ -19,17 +17,13 @@ type governing struct {
 	usage     atomic.Pointer[map[string]logstore.Usage]
 	diskBytes atomic.Int64
 
-	mu      sync.Mutex
-	lessons map[string]lesson         // the latest from each store
-	current atomic.Pointer[time.Time] // the latest time for which currentSince has held
-	heeding singleflight.Group
 	leaving leaving
 	told    sync.Map // partner -> a digest of the pauses that it has been sent
 }
 
 // openGoverning follows the opening of the ledger.
 func (s *Store) openGoverning() {
-	s.governing.meter, s.governing.lessons = s.ledger.NewMeter(), map[string]lesson{}
+	s.governing.meter = s.ledger.NewMeter()
 	s.governing.usage.Store(new(map[string]logstore.Usage))
 	s.watchAccounts()
 	s.watchLeaving()

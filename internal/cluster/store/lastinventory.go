@@ -95,8 +95,8 @@ func (s *Store) ownShared() (spans []frontier.Span) {
 func (s *Store) noteAppend() {
 	now := time.Now()
 	s.governing.leaving.appended.Store(&now)
-	if since := now.Add(-heardWithin / 2); len(s.Board.State().Partners()) > 0 && !s.currentSince(since) {
-		s.governing.heeding.DoChan("", func() (any, error) { return s.heed(since), nil })
+	if len(s.Board.State().Partners()) > 0 {
+		s.lease.Refresh(now.Add(-heardWithin / 2))
 	}
 }
 
@@ -106,7 +106,7 @@ func (s *Store) listAsMember() lastList {
 	list, ready := lastList{taken: time.Now(), under: s.layout().ID()}, s.Ready()
 	list.spans = s.ownShared()
 	// One that was paused or cut off may have been given later reports first.
-	if last := l.appended.Load(); last != nil && !s.currentSince(last.Add(-heardWithin)) || s.Board.Damage() != "" && !ready {
+	if last := l.appended.Load(); last != nil && !s.lease.CurrentSince(last.Add(-heardWithin)) || s.Board.Damage() != "" && !ready {
 		return lastList{spans: l.atStart, under: list.under}
 	}
 	if floor, ok := s.Keeper.Floor(); ok && ready {

@@ -428,7 +428,7 @@ func TestAGatewayMayNotDoAStoresWork(t *testing.T) {
 		to := rpc.Endpoint{Transport: gateway, URL: "https://" + n.stores[0].name + ":1"}
 		for _, name := range []string{
 			"store/write", "store/append", "store/lag", "store/put", "store/compare", "store/fetch", "store/inventory",
-			"query/inventory", "query/archive", "query/load", "query/tally", "time/join",
+			"query/inventory", "query/archive", "query/load", "query/tally", "time/join", "lease/digest", "lease/relay",
 		} {
 			if _, err := rpc.Method[any, any](name).Call(w.Context(), to, nil); !errors.Is(err, rpc.ErrForbidden) {
 				w.Errorf("%s gave %v", name, err)

@@ -245,9 +245,10 @@ func (r *repairer) compare(ctx context.Context, poke bool) (*round, error) {
 	s.confront(name, reply.Memory)
 	s.standing.met(name, reply.Incarnation, true)
 	s.standing.confronted(name, memory, reply.Mark)
-	if err := s.takeLesson(ctx, r.peer, now.at, &reply); err != nil {
+	if err := s.learnFrom(ctx, r.peer, reply.Governance); err != nil {
 		return nil, err
 	}
+	s.lease.Synced(name, now.at, reply.Doubted)
 	if reply.Map != l.ID() {
 		s.catchUpMap(ctx, name)
 		return nil, errOtherMap(name, reply.Map, l.ID())

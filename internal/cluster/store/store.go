@@ -19,6 +19,7 @@ import (
 
 	"example.org/entente/internal/base/wire"
 	"example.org/entente/internal/cluster/gossip"
+	"example.org/entente/internal/cluster/lease"
 	"example.org/entente/internal/cluster/peers"
 	"example.org/entente/internal/cluster/route"
 	"example.org/entente/internal/cluster/timekeeper"
@@ -79,6 +80,7 @@ type Store struct {
 
 	standing  standing
 	peers     *peers.Table
+	lease     *lease.Holder
 	replicas  sync.Map // name -> *peer
 	positions positions
 	declaring chan struct{} // held while a rollback is declared or suspected
@@ -131,6 +133,7 @@ func Open(c Config) (*Store, error) {
 	s.at.Store(&c.Address)
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	s.peers = newPeers(s)
+	s.lease = newLease(s)
 	s.cores = corePool{free: c.bulkCores(), reserve: func() func() { return s.reserve(streamBytes) }}
 	s.windows = make(chan struct{}, (s.packCores()+1)/2)
 	s.declaring = make(chan struct{}, 1)
@@ -187,6 +190,7 @@ func Open(c Config) (*Store, error) {
 func (s *Store) Register(home, partner *http.ServeMux) {
 	rpc.RefuseOtherVersions(home, s.watchReleases())
 	s.peers.Register(home)
+	s.lease.Register(home)
 	callWrite.Handle(home, fromStore(s.serveWrite))
 	callAppend.Handle(home, fromStore(s.serveAppend))
 	callCompare.Handle(home, fromStore(s.serveCompare))
@@ -238,6 +242,7 @@ func (s *Store) Run(ctx context.Context) error {
 	// disk must not stop reads. Until a save succeeds, a restart finds this life missing, which is safe.
 	s.saveNotes()
 	var wg sync.WaitGroup
+	wg.Go(s.lease.Run)
 	for _, loop := range []func(){s.runRepair, s.runImports, s.runJudging, s.runUpkeep, s.runJoinImports, s.runMaps, s.runNotes, s.runAbsolution, s.runHandOver, s.runLosses, s.runRelayed, s.runKnown, s.runCrossChecks, s.runGoverning, s.runRecent, s.runTables, s.runSummaries, s.runComparisons, s.runArrivals, s.runAddress, s.runFormerAddresses, s.runTwoSites, s.runSightings, s.runSaved, s.runSavedFile, s.runPartings, s.runWitnesses, s.noteStart} {
 		wg.Go(loop)
 	}

@@ -45,6 +45,7 @@ func outsideTransport() *http.Transport {
 // for, and those that a store makes of every other, which would each need a second connection.
 var briefCalls = []string{
 	"time/read", "store/ping", "store/write", "store/append", "store/compare", "query/fact",
+	"lease/digest", "lease/relay",
 	"store/lag", "store/holds", "store/imported", "store/put",
 	"query/status", "query/odd-names", "query/roster/look-up", "time/survey", "docs", "docs/push", "watch",
 }

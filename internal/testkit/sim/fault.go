@@ -72,6 +72,8 @@ var faults = []fault{
 	{"restart on spoiled runs", oneStore, restartOnSpoiled(picture.FilePrefix)},
 	{"restart on a spoiled summary", oneStore, restartOnSpoiled("summary")},
 	{"damaged documents", alone, damageDocuments},
+	{"revocation behind a cut", allStores, revokeBehindACut},
+	{"kill the relays", allStores, killRelays},
 	{"kill gateway", elsewhere, func(e episode) { e.restart(e.random.IntN(2) == 0, oneOf(e.random, e.network.gateways...)) }},
 	{"pause gateway", elsewhere, func(e episode) { e.pause(oneOf(e.random, e.network.gateways...)) }},
 	{"cut link", elsewhere, cutLink},

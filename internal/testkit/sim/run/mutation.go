@@ -33,6 +33,8 @@ var mutations = map[string]mutation{
 	"no-hand-over": {"err := s.handOver(l, p); err == nil", "err := error(nil); err == nil"},
 	// A store copies from the last settled map, and not from its rivals.
 	"no-rivals": {"maps[:len(maps)-1]}", "maps[:min(1, len(maps)-1)]}"},
+	// A relay gives a lease without having polled for it.
+	"no-poll": {"for !h.polled.reaches(arrived) {", "for false {"},
 	// A device's clock is trusted not to drift.
 	"no-drift": {"(1e6 + DevicePPM)", "1e6"},
 }

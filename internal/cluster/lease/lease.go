@@ -1,0 +1,150 @@
+// Package lease tells a store whether it has heard of every revocation.
+//
+// A governing document is published on a quorum of all the stores, which need not be among
+// the replicas that a read or a write meets. So a store acts only within a lease of a time
+// at which it was current: it holds every such document that was then on a quorum. Whoever
+// publishes one waits out that lease for each store that it could not tell.
+//
+// A store becomes current in one of two ways:
+//
+//   - It polls. It asks every store for a digest of its documents, and takes any that it lacks.
+//     Once a quorum has answered, it is current as of when it asked.
+//   - It asks a relay. In a network of many stores, three of them poll for all. A relay answers
+//     once it is current as of the request's arrival. The asker takes the relay's
+//     documents, and is then current as of when it asked.
+//
+// Invariants:
+//
+//   - A lease runs from before its request was sent, by the holder's own clock. No time
+//     crosses the network, so no delay and no other store's clock can extend one.
+//   - A relay passes on only what it has polled for itself.
+//   - A store that may have lost a document counts toward no quorum, unless every store answers.
+//   - No store is needed. One that gets nothing from any relay polls.
+package lease
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	"example.org/entente/internal/cluster/peers"
+	"example.org/entente/internal/platform/rpc"
+)
+
+// A Board holds a store's documents. Within one process it only gains them.
+type Board interface {
+	// Lease returns how long one lasts.
+	Lease() time.Duration
+	// Governance returns a digest of the governing documents.
+	Governance() uint64
+	// TakeFrom fetches the documents that another store has and this one lacks.
+	TakeFrom(context.Context, rpc.Endpoint) error
+}
+
+// Config is what a Holder needs from its store.
+type Config struct {
+	Peers *peers.Table
+	Board Board
+	// Doubted reports whether this store may lack a document that it acknowledged.
+	Doubted func() bool
+	// Address returns where this process runs, and Admit fails if it, or a caller that runs at from, is no longer its store.
+	Address func() string
+	Admit   func(ctx context.Context, from string) error
+}
+
+// A Holder keeps one store's lease. It is safe for concurrent use.
+type Holder struct {
+	Config
+	process uint64 // tells this one from any before or after it
+
+	current  latest      // as of when this store is current
+	polled   latest      // the same, leaving out what relays have told it
+	relayed  atomic.Bool // Run last got a lease
+	renewals singleflight.Group
+	polls    singleflight.Group
+
+	mu       sync.Mutex
+	syncs    map[string]synced // the latest with each store
+	lastPoll time.Time         // when it began
+}
+
+// New returns a holder that has no lease yet.
+func New(c Config) *Holder {
+	return &Holder{Config: c, process: rand.Uint64(), syncs: map[string]synced{}}
+}
+
+// Register adds the calls that other stores make.
+func (h *Holder) Register(home *http.ServeMux) {
+	callDigest.Handle(home, peers.FromStore(h.serveDigest))
+	callRelay.Handle(home, peers.FromStore(h.serveRelay))
+}
+
+// A latest is a time that only advances.
+type latest struct{ at atomic.Pointer[time.Time] }
+
+func (l *latest) reaches(t time.Time) bool {
+	at := l.at.Load()
+	return at != nil && !at.Before(t)
+}
+
+func (l *latest) advance(to time.Time) {
+	for at := l.at.Load(); (at == nil || at.Before(to)) && !l.at.CompareAndSwap(at, &to); {
+		at = l.at.Load()
+	}
+}
+
+// CurrentSince reports whether this store has every governing document that was on a quorum at a time. It makes no call.
+func (h *Holder) CurrentSince(t time.Time) bool { return h.current.reaches(t) || h.polledSince(t) }
+
+// Current returns once this store has every revocation, and whatever else governs, that was published before the call.
+func (h *Holder) Current(ctx context.Context) error {
+	now, lease := time.Now(), h.Board.Lease()
+	// A store that has just missed a relay's poll uses two thirds of its lease. To hurry the relay then would put others out of step.
+	if h.relayed.Load() && h.current.reaches(now.Add(-lease*7/8)) || h.CurrentSince(now.Add(-lease/2)) {
+		return nil
+	}
+	// The first renewal may have begun too long before the call. While the lease lasts, it is renewed aside.
+	for range 2 {
+		renewal := h.renew(time.Now().Add(-lease / 4))
+		if h.CurrentSince(now.Add(-lease)) {
+			return nil
+		}
+		select {
+		case r := <-renewal:
+			if h.CurrentSince(now.Add(-lease)) {
+				return nil
+			} else if r.Err != nil {
+				return r.Err
+			}
+		case <-ctx.Done():
+			return fmt.Errorf("%w: %w", h.errNoQuorum(), ctx.Err())
+		}
+	}
+	return h.errNoQuorum()
+}
+
+// Refresh begins to make this store current as of a time, unless it is. It does not wait.
+func (h *Holder) Refresh(since time.Time) {
+	if !h.CurrentSince(since) {
+		h.renew(since)
+	}
+}
+
+func (h *Holder) renew(since time.Time) <-chan singleflight.Result {
+	return h.renewals.DoChan("", func() (any, error) {
+		if h.askRelays() {
+			return nil, nil
+		}
+		return nil, (<-h.joinPoll(since)).Err
+	})
+}
+
+func (h *Holder) errNoQuorum() error {
+	return fmt.Errorf("%w: %s cannot reach a majority of its network's stores, so it may not know of a revocation", rpc.ErrUnavailable, h.Peers.Self)
+}

@@ -1,0 +1,131 @@
+package lease
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"example.org/entente/internal/cluster/peers"
+	"example.org/entente/internal/model/placement"
+	"example.org/entente/internal/platform/host"
+	"example.org/entente/internal/platform/rpc"
+)
+
+// The pace, in parts of a lease. A relay polls every third. Its answers go out together, so the
+// stores ask again together, just before the next poll, and no lease gets half used.
+const (
+	pollEvery       = 3
+	askAhead        = 16
+	urgentPollEvery = 32
+)
+
+// Relays returns the stores of a map that poll for the others, in the order in which they are
+// tried. They are in different zones if they can be, and hold partitions, which a store that has
+// been replaced does not. They come from the map's end, as other duties fall on its start.
+// A network of few stores has none.
+func Relays(m *placement.Map) (names []string) {
+	const wanted = 3
+	if len(m.Stores) <= peers.FewStores {
+		return nil
+	}
+	var zones []string
+	for _, anyZone := range []bool{false, true} {
+		for _, node := range slices.Backward(m.Stores) {
+			if len(names) == wanted {
+				return names
+			}
+			holds := func(replicas []string) bool { return slices.Contains(replicas, node.Name) }
+			if (anyZone || node.Zone == "" || !slices.Contains(zones, node.Zone)) && !slices.Contains(names, node.Name) && slices.ContainsFunc(m.Partitions[:], holds) {
+				names, zones = append(names, node.Name), append(zones, node.Zone)
+			}
+		}
+	}
+	return names
+}
+
+// Run keeps the lease of a store among many from running low, through the first relay
+// that will give one, until the peers' context ends. It never polls in a relay's place.
+func (h *Holder) Run() {
+	var of *placement.Map
+	var relays []string
+	rest := func() time.Duration { lease := h.Board.Lease(); return lease/pollEvery - lease/askAhead }
+	for host.Sleep(h.Peers.Context, rest()) {
+		if m := h.Peers.Layout().Now; m != of {
+			of, relays = m, Relays(m)
+		}
+		h.relayed.Store(slices.ContainsFunc(relays, func(name string) bool {
+			p := h.Peers.Get(name)
+			return !p.Out() && h.askRelay(p, false) == nil
+		}))
+	}
+}
+
+// askRelays asks all the relays at once, and reports whether any gave a lease. It waits
+// for one that is only slow: if every store of a busy network polled, they would sink it.
+func (h *Holder) askRelays() bool {
+	relays := Relays(h.Peers.Layout().Now)
+	outcomes := make(chan error, len(relays))
+	for _, name := range relays {
+		go func() { outcomes <- h.askRelay(h.Peers.Get(name), true) }()
+	}
+	for range relays {
+		if <-outcomes == nil {
+			return true
+		}
+	}
+	return false
+}
+
+const callRelay rpc.Method[request, digest] = "lease/relay"
+
+func (h *Holder) askRelay(p *peers.Peer, urgent bool) (err error) {
+	ctx, cancel := context.WithTimeout(h.Peers.Context, callTimeout)
+	defer cancel()
+	asked, req := time.Now(), request{h.Address(), urgent}
+	var theirs digest
+	if urgent || p.Self() {
+		theirs, err = peers.Ask(ctx, p, (*peers.Peer).Stalled, callRelay, h.serveRelay, req)
+	} else {
+		// A relay holds this call, so it is not watched: every store would be pinging it.
+		overdue := time.AfterFunc(h.Board.Lease()/pollEvery+h.Board.Lease()/askAhead, func() { p.Probe(); cancel() })
+		theirs, err = peers.Call(ctx, p, callRelay, req)
+		overdue.Stop()
+	}
+	if err == nil {
+		err = h.take(ctx, p, theirs)
+	}
+	if err == nil {
+		h.current.advance(asked)
+	}
+	return err
+}
+
+// serveRelay answers once this store has polled since the request came. Many requests share a poll.
+func (h *Holder) serveRelay(ctx context.Context, req request) (digest, error) {
+	arrived, gap := time.Now(), h.Board.Lease()/pollEvery
+	if req.Urgent {
+		gap = h.Board.Lease() / urgentPollEvery
+	}
+	if err := h.Admit(ctx, req.From); err != nil {
+		return digest{}, err
+	}
+	for !h.polled.reaches(arrived) {
+		h.mu.Lock()
+		due := h.lastPoll.Add(gap)
+		h.mu.Unlock()
+		if !host.Sleep(ctx, time.Until(due)) {
+			return digest{}, ctx.Err()
+		} else if h.polled.reaches(arrived) {
+			break
+		}
+		select {
+		case r := <-h.joinPoll(time.Now()):
+			if r.Err != nil {
+				return digest{}, r.Err
+			}
+		case <-ctx.Done():
+			return digest{}, ctx.Err()
+		}
+	}
+	return h.serveDigest(ctx, req)
+}

@@ -1,0 +1,14 @@
+package store
+
+import (
+	"context"
+
+	"example.org/entente/internal/cluster/lease"
+)
+
+func newLease(s *Store) *lease.Holder {
+	return lease.New(lease.Config{Peers: s.peers, Board: s.Board, Doubted: s.doubted, Address: s.address, Admit: s.checkEnds})
+}
+
+// Current returns once this store has every revocation, and whatever else governs, that was published before the call.
+func (s *Store) Current(ctx context.Context) error { return s.lease.Current(ctx) }
