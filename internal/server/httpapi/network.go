@@ -11,6 +11,7 @@ import (
 	"example.org/entente/internal/cluster/metadata"
 	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/cluster/timekeeper"
+	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/format/apitypes"
 	"example.org/entente/internal/model/timeline"
 	"example.org/entente/internal/platform/alarm"
@@ -19,6 +20,8 @@ import (
 func (s *Server) routeNetwork() {
 	route(s, "GET /v1/stores", Members, "List the stores' URLs", s.stores)
 	route(s, "GET /v1/node", Operators, "Read this store's own figures", s.node)
+	route(s, "GET /v1/node/replicas", Operators, "Read the counts and digests of this store's own partitions",
+		func(ctx context.Context, _ *struct{}) (answer.Replicas, error) { return s.reader.Replicas(ctx) })
 	route(s, "GET /v1/alarms", Readers, "List the alarms of every node, with or without a majority", s.alarms)
 	route(s, "GET /v1/documents", Operators, "List the signed governance documents", s.documents)
 	route(s, "POST /v1/documents", Operators, "Publish signed governance documents", s.publish)

@@ -62,7 +62,7 @@ func (r *Reader) Register(home *http.ServeMux) {
 		Register(*store.Store, *http.ServeMux)
 	}{
 		withAreas(r, listQuery), withAreas(r, tileQuery), withAreas(r, leftOutQuery), withAreas(r, queueQuery), withAreas(r, totalsQuery),
-		r.factQuery(), statusQuery, previewQuery, changesQuery, historyQuery, newestQuery, reportedQuery, saidQuery, listedQuery, pingQuery,
+		r.factQuery(), statusQuery, replicasQuery, previewQuery, changesQuery, historyQuery, newestQuery, reportedQuery, saidQuery, listedQuery, pingQuery,
 		receiptsQuery, arrivalsQuery, openCasesQuery, casesQuery, trialQuery, matchedQuery, kinQuery,
 		closedQuery, namesQuery,
 	} {

@@ -103,7 +103,7 @@ func (d *drill) timeTreaty(ctx context.Context) error {
 		return err
 	}
 	if err := within(ctx, func(ctx context.Context) error {
-		_, err := d.lab.Await(ctx, stores, func(_ []lab.Node, all []*client.Status) error {
+		_, err := d.lab.Await(ctx, stores, func(_ []lab.Node, all []lab.View) error {
 			for _, status := range all {
 				if status.PolicyVersion == old.PolicyVersion || status.PolicyVersion != all[0].PolicyVersion {
 					return errors.New("the new treaty is not in force everywhere")

@@ -135,7 +135,7 @@ func (m *merge) awaitStatus(ctx context.Context, at stage) error {
 		m.mu.Lock()
 		m.onStrike = append(m.onStrike, stop)
 		m.mu.Unlock()
-		_, err := m.lab.Await(asking, slices.DeleteFunc(m.lab.Select("", lab.Store), m.isDown), func(stores []lab.Node, all []*client.Status) error {
+		_, err := m.lab.Await(asking, slices.DeleteFunc(m.lab.Select("", lab.Store), m.isDown), func(stores []lab.Node, all []lab.View) error {
 			for i, status := range all {
 				if !m.reached(at, stores[i].Network, status.Imports) {
 					return fmt.Errorf("the %v of %s is from before link-up", at, stores[i].Name)
