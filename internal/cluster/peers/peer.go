@@ -27,10 +27,10 @@ const callPing rpc.Method[struct{}, struct{}] = "store/ping"
 type Peer struct {
 	Name string
 
-	table       *Table
-	speed       speed
-	watchers    watchers
-	diskFailing atomic.Bool // as it last said
+	table        *Table
+	speed        speed
+	prompt, bulk watchers
+	diskFailing  atomic.Bool // as it last said
 
 	mu      sync.Mutex
 	heard   time.Time
@@ -64,10 +64,11 @@ func (p *Peer) Note(err error) {
 }
 
 // Probe pings a peer that has not been heard just now.
-func (p *Peer) Probe() {
+func (p *Peer) Probe() { p.probe(p.table.Slack(), 0) }
+
+func (p *Peer) probe(slack, rest time.Duration) {
 	const gapWhenFailed = 100 * time.Millisecond
-	slack := p.table.Slack()
-	rest := p.table.WriteInterval(p) // a peer is not quiet for want of being called
+	most := p.table.Slack()
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	now := time.Now()
@@ -81,7 +82,7 @@ func (p *Peer) Probe() {
 		return
 	}
 	p.pinging, p.pinged = true, now
-	timeout := time.Second + 16*slack + 2*p.strain()
+	timeout := time.Second + 16*most + 2*p.strain()
 	go func() {
 		ctx, cancel := context.WithTimeout(p.table.Context, timeout)
 		defer cancel()
@@ -91,7 +92,8 @@ func (p *Peer) Probe() {
 		defer p.mu.Unlock()
 		if p.pinging = false; err == nil {
 			p.usual += (min(time.Since(now), time.Second) - p.usual) / 8
-			p.slowest, p.slowAt = max(p.pingTime(), min(time.Since(now), 400*time.Millisecond+4*slack)), time.Now()
+			p.slowest, p.slowAt = max(p.pingTime(), min(time.Since(now), 400*time.Millisecond+4*most)), time.Now()
+			p.table.pings.add(min(time.Since(now), most/4))
 		}
 	}()
 }
@@ -110,7 +112,7 @@ func (p *Peer) strain() time.Duration { return 12 * p.usual }
 // silentFor reports whether the peer has been silent for d more than its pings explain,
 // and with lenient, for its strain too.
 func (p *Peer) silentFor(d time.Duration, lenient bool) bool {
-	d += 4 * p.table.Slack()
+	d += 4 * p.table.slackNow()
 	p.mu.Lock()
 	if lenient {
 		d += p.strain()

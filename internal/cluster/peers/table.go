@@ -19,6 +19,7 @@ import (
 	"context"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.org/entente/internal/platform/rpc"
@@ -48,15 +49,19 @@ type Table struct {
 	// Appends times this store's own appends, which it tells a peer that has ejected it.
 	Appends Timing
 
-	peers  sync.Map // name -> *Peer
-	speeds speeds
+	peers   sync.Map // name -> *Peer
+	speeds  speeds
+	awaited atomic.Int32 // the peers that have a prompt watcher
+	pings   Timing       // of all peers
 }
 
 // Get returns the peer of a name.
 func (t *Table) Get(name string) *Peer {
 	p, ok := t.peers.Load(name)
 	if !ok {
-		p, _ = t.peers.LoadOrStore(name, &Peer{Name: name, table: t})
+		fresh := &Peer{Name: name, table: t}
+		fresh.prompt.peer, fresh.bulk.peer, fresh.bulk.bulk = fresh, fresh, true
+		p, _ = t.peers.LoadOrStore(name, fresh)
 	}
 	return p.(*Peer)
 }
@@ -67,8 +72,18 @@ func (t *Table) Register(home *http.ServeMux) {
 	callLag.Handle(home, FromStore(t.serveLag))
 }
 
-// Slack is added to the time between looks at a peer. A store may be waiting for
-// all of its peers at once, so at a fixed pace a large network would do little but ping.
-func (t *Table) Slack() time.Duration {
-	return time.Duration(max(0, len(t.Layout().Now.Stores)/4-1)) * lookEvery
+// Slack is added to the time between looks at a peer by whatever waits for all of
+// them at once. At a fixed pace a large network would then do little but ping.
+func (t *Table) Slack() time.Duration { return slackAmong(len(t.Layout().Now.Stores)) }
+
+func slackAmong(peers int) time.Duration { return time.Duration(max(0, peers/4-1)) * lookEvery }
+
+// slackNow is as much of the Slack as the load calls for. That is none while this store waits for
+// few peers and its pings come back at once, so size alone does not delay the notice of a silent peer.
+func (t *Table) slackNow() time.Duration {
+	most := t.Slack()
+	if most == 0 {
+		return 0
+	}
+	return min(most, slackAmong(int(t.awaited.Load()))+4*t.pings.Recent())
 }

@@ -6,9 +6,12 @@ import (
 	"time"
 )
 
-// watchers are all who wait for one peer, and share a timer. An upload waits for every
+// watchers are some who wait for one peer, and share a timer. An upload waits for every
 // store at once, so a timer for each wait would keep a large network's stores busy looking.
 type watchers struct {
+	peer *Peer
+	bulk bool
+
 	mu    sync.Mutex
 	waits list.List // of *watcher
 	timer *time.Timer
@@ -16,6 +19,7 @@ type watchers struct {
 }
 
 type watcher struct {
+	among  *watchers
 	began  time.Time
 	giveUp GiveUp
 	quit   func(why error) // may be called more than once
@@ -23,28 +27,54 @@ type watcher struct {
 
 // Watch calls quit when giveUp says that the peer is not worth waiting for, until Unwatch.
 func (p *Peer) Watch(giveUp GiveUp, quit func(why error)) *list.Element {
-	l, now, slack := &p.watchers, time.Now(), p.table.Slack()
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	p.lookAt(now.Add(firstLook + slack))
-	return l.waits.PushBack(&watcher{now, giveUp, quit})
+	return p.prompt.add(giveUp, quit)
 }
 
-// Unwatch ends a Watch.
+// WatchBulk is Watch for an upload, which waits for most stores at once, and may be queued for the
+// WriteInterval before it is sent. It looks less often in a large network, and slows no other watch.
+func (p *Peer) WatchBulk(giveUp GiveUp, quit func(why error)) *list.Element {
+	return p.bulk.add(giveUp, quit)
+}
+
+// Unwatch ends a watch.
 func (p *Peer) Unwatch(place *list.Element) {
-	l := &p.watchers
+	l := place.Value.(*watcher).among
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.waits.Remove(place); l.waits.Len() == 0 && l.timer.Stop() {
+	if l.waits.Remove(place); l.waits.Len() > 0 {
+		return
+	}
+	if !l.bulk {
+		p.table.awaited.Add(-1)
+	}
+	if l.timer.Stop() {
 		l.next = time.Time{}
 	}
 }
 
-// lookAt sets the timer, unless it fires sooner. The caller holds the watchers' lock.
-func (p *Peer) lookAt(t time.Time) {
-	switch l := &p.watchers; {
+func (l *watchers) add(giveUp GiveUp, quit func(why error)) *list.Element {
+	now, slack := time.Now(), l.slack()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.waits.Len() == 0 && !l.bulk {
+		l.peer.table.awaited.Add(1)
+	}
+	l.lookAt(now.Add(firstLook + slack))
+	return l.waits.PushBack(&watcher{l, now, giveUp, quit})
+}
+
+func (l *watchers) slack() time.Duration {
+	if l.bulk {
+		return l.peer.table.Slack()
+	}
+	return l.peer.table.slackNow()
+}
+
+// lookAt sets the timer, unless it fires sooner. The caller holds the lock.
+func (l *watchers) lookAt(t time.Time) {
+	switch {
 	case l.timer == nil:
-		l.timer, l.next = time.AfterFunc(time.Until(t), p.look), t
+		l.timer, l.next = time.AfterFunc(time.Until(t), l.look), t
 	case l.next.IsZero() || t.Before(l.next):
 		l.timer.Reset(time.Until(t))
 		l.next = t
@@ -52,16 +82,16 @@ func (p *Peer) lookAt(t time.Time) {
 }
 
 // look asks each watcher that has waited for long enough whether to give up. Once all have waited long, it looks seldom.
-func (p *Peer) look() {
+func (l *watchers) look() {
 	const eagerLooks = 16
-	l, now, slack := &p.watchers, time.Now(), p.table.Slack()
+	p, now, slack := l.peer, time.Now(), l.slack()
 	var due []*watcher
 	l.mu.Lock()
 	l.next = time.Time{}
 	for e := l.waits.Front(); e != nil; e = e.Next() {
 		w := e.Value.(*watcher)
 		if first := w.began.Add(firstLook + slack); first.After(now) {
-			p.lookAt(first)
+			l.lookAt(first)
 			break
 		}
 		due = append(due, w)
@@ -71,11 +101,13 @@ func (p *Peer) look() {
 		if now.Sub(due[len(due)-1].began) > eagerLooks*(lookEvery+slack) {
 			gap *= 10
 		}
-		p.lookAt(now.Add(gap + slack))
+		l.lookAt(now.Add(gap + slack))
 	}
 	l.mu.Unlock()
-	if len(due) > 0 {
-		p.Probe()
+	if len(due) > 0 && l.bulk {
+		p.probe(slack, p.table.WriteInterval(p)) // a peer is not quiet for want of being called
+	} else if len(due) > 0 {
+		p.probe(slack, 0)
 	}
 	for _, w := range due {
 		if w.giveUp(p) {
