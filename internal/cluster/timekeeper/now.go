@@ -121,7 +121,7 @@ func (k *Keeper) confirmBatches(ctx context.Context) {
 		}
 		beat.add(b.callers)
 		b.end(c.confirm(ctx))
-		if rest := roundGap*k.crowd() - time.Since(beat.last); rest > 0 && period == 0 && (b.callers > 1 || k.crowd() > 1) {
+		if rest := roundGap*c.load() - time.Since(beat.last); rest > 0 && period == 0 && (b.callers > 1 || k.crowd() > 1) {
 			host.Sleep(ctx, rest)
 		}
 	}
@@ -131,8 +131,12 @@ type confirmer struct {
 	k         *Keeper
 	of        *placement.Map
 	witnesses []string
-	shunned   time.Time // until
+	shunned   time.Time     // until
+	usual     time.Duration // the running mean of how long a confirmation takes
 }
+
+// load is as much of crowd as the recent rounds call for, so that size alone delays no write.
+func (c *confirmer) load() time.Duration { return min(c.k.crowd(), 1+c.usual/(2*time.Millisecond)) }
 
 func (c *confirmer) confirm(ctx context.Context) (timeline.Reading, bool) {
 	k := c.k
@@ -140,6 +144,7 @@ func (c *confirmer) confirm(ctx context.Context) (timeline.Reading, bool) {
 	if !ok {
 		return timeline.Reading{}, false
 	}
+	defer func(start time.Time) { c.usual += (time.Since(start) - c.usual) / 8 }(time.Now())
 	r, enough := c.byWitnesses(ctx, e), stretch(tight*k.crowd())
 	// A second try gets past time that jumped in mid-round.
 	for try := 0; try < 2 && (r == nil || r.ok() && r.agreed().width() > enough); try++ {
@@ -172,7 +177,7 @@ func (c *confirmer) byWitnesses(ctx context.Context, e era) *round {
 	}
 	// A bare majority will do as a rule, and costs a call less.
 	spares := len(c.witnesses) - majority(len(c.witnesses))
-	r := c.k.read(ctx, e.ID, c.witnesses, style{tracked: true, spares: spares, patience: straggle * c.k.crowd()})
+	r := c.k.read(ctx, e.ID, c.witnesses, style{tracked: true, spares: spares, patience: straggle * c.load()})
 	if r.ok() && r.agreed().width() <= tight {
 		return r
 	}
