@@ -50,6 +50,7 @@ type Client struct {
 	transport     http.RoundTripper
 	taste         uint64 // ranks the stores, differently for each client
 	seen          seen
+	rate          callRate
 }
 
 // New returns a client. It makes no call.
@@ -166,8 +167,9 @@ type request struct {
 	query        url.Values
 	contentType  string
 	body         []byte
-	streamed     bool // the caller reads the answer as it comes
-	once         bool // a round in which the stores say that they are unavailable is the last
+	route        *store // to try before the favourite; may be nil
+	streamed     bool   // the caller reads the answer as it comes
+	once         bool   // a round in which the stores say that they are unavailable is the last
 	// fits, if set, reports whether an answer is of the kind that a store gives.
 	fits     func(body []byte) bool
 	progress *progress
@@ -193,7 +195,7 @@ func (c *Client) send(ctx context.Context, s *store, r *request) (reply, error) 
 	defer done()
 	req := (&http.Request{Method: r.method, URL: &target, Host: target.Host, Header: header}).WithContext(ctx)
 	if r.method == http.MethodGet {
-		header[answer.SeenHeader] = c.seen.header(s)
+		header[answer.SeenHeader] = c.seen.header(c.standsFor(r, s))
 	}
 	if r.streamed {
 		header["Accept-Encoding"] = []string{"gzip"}
@@ -263,7 +265,7 @@ func callJSON[Out any](ctx context.Context, c *Client, r *request) (*Out, error)
 	if fresh, ok := any(out).(interface {
 		ImportPoints() map[string]answer.Import
 	}); ok {
-		c.seen.note(got.from, fresh.ImportPoints())
+		c.seen.note(c.standsFor(r, got.from), fresh.ImportPoints())
 	}
 	return out, nil
 }

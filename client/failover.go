@@ -102,7 +102,10 @@ func (c *Client) race(parent context.Context, r *request) (reply, error) {
 	next := func() {
 		stopWatching()
 		silence = nil
-		s := c.pick(tried)
+		s := r.route
+		if s == nil || len(tried) > 0 {
+			s = c.pick(tried)
+		}
 		if s == nil {
 			return
 		}
@@ -179,7 +182,9 @@ func (c *Client) attempt(parent, round context.Context, s *store, r *request, ou
 	}
 	switch o.reply, o.err = c.send(ctx, s, r); {
 	case o.err == nil || Refused(o.err) || overloaded(o.err):
-		s.succeeded(time.Since(start))
+		if s.succeeded(time.Since(start)); !r.progress.upload {
+			c.noteLatency(time.Since(start))
+		}
 	case ctx.Err() == nil:
 		s.shun()
 	default:
@@ -216,9 +221,13 @@ func (c *Client) watch(ctx context.Context, tried []*store, r *request) (<-chan 
 	s, start := tried[len(tried)-1], time.Now()
 	_, latency := s.pace()
 	trusted := !s.shunned.Load()
-	// A process hears from each store of a large network seldom, so silence says less.
+	// A process hears from each store of a large network seldom, so silence says less, unless all answer quickly.
 	crowd := time.Duration(max(1, len(*c.stores.Load())/10))
-	patience := min(max(2*latency, minPatience*crowd*crowd), maxPatience*crowd)
+	least := minPatience * crowd * crowd
+	if usual := time.Duration(c.latency.Load()); usual > 0 && !r.progress.upload {
+		least = min(least, minPatience+crowd*usual/2)
+	}
+	patience := min(max(2*latency, least), maxPatience*crowd)
 	signal := make(chan struct{})
 	timer := time.AfterFunc(patience, func() {
 		var passed time.Time // when it last passed a probe
@@ -256,7 +265,7 @@ func (c *Client) allowance(s *store, r *request) (slack, stuck time.Duration) {
 	switch {
 	case r.progress.upload:
 		slack, stuck = slack+uploadPatience+time.Duration(len(*c.stores.Load()))*eachStore, max(stuck, c.timeout*2/3)
-	case r.progress.hasDialled() && time.Since(answered) > coldAfter:
+	case s != r.route && r.progress.hasDialled() && time.Since(answered) > coldAfter:
 		slack += coldPatience
 	}
 	return slack, stuck

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"hash/maphash"
 	"io"
@@ -23,6 +24,8 @@ type fleet struct {
 
 	learning sync.Mutex
 	stores   atomic.Pointer[[]*store] // only ever grows
+	routes   routes
+	latency  atomic.Int64 // of brief calls to any store, smoothed; zero until there has been one
 }
 
 // A store is one store's address and health.
@@ -39,6 +42,12 @@ type store struct {
 	penalty  time.Duration // doubles while it passes probes but fails calls
 	until    time.Time     // when a shunned store is next probed
 	probing  *probe
+}
+
+// noteLatency takes the time of a brief call. Of two at once, one may be lost.
+func (f *fleet) noteLatency(took time.Duration) {
+	mean := cmp.Or(f.latency.Load(), int64(took))
+	f.latency.Store(mean + (int64(took)-mean)/8)
 }
 
 // A probe is one question to a store, shared by all who wait for it: are you ready?
@@ -60,6 +69,7 @@ func (p *probe) ended() bool {
 }
 
 const (
+	fewStores    = 5 // up to which each store holds most partitions
 	probeTimeout = 3 * time.Second
 	firstPenalty = 500 * time.Millisecond
 	maxPenalty   = 16 * time.Second
@@ -133,14 +143,13 @@ func (c *Client) pick(tried []*store) (best *store) {
 // mostlyDoubted reports whether so many stores of a large network seem bad that all must be busy.
 // To crowd onto the rest, over new connections, would only sink those too.
 func mostlyDoubted(stores []*store) bool {
-	const few = 5
 	doubted := 0
 	for _, s := range stores {
 		if s.shunned.Load() || s.slow.Load() {
 			doubted++
 		}
 	}
-	return doubted > max(few, len(stores)/2)
+	return doubted > max(fewStores, len(stores)/2)
 }
 
 // reconsider probes a shunned or slow store in the background, once it has served its time.

@@ -81,12 +81,12 @@ func NotFound(err error) bool {
 
 // Fact returns the verdict on one attribute of a thing.
 func (c *Client) Fact(ctx context.Context, thing, attribute string, options ...ReadOption) (*Fact, error) {
-	return get[Fact](ctx, c, "/v1/fact", query(options, About(thing), Param("attribute", attribute)))
+	return getAbout[Fact](ctx, c, "/v1/fact", query(options, About(thing), Param("attribute", attribute)))
 }
 
 // Thing returns the verdicts on all attributes of a thing.
 func (c *Client) Thing(ctx context.Context, thing string, options ...ReadOption) (*Thing, error) {
-	return get[Thing](ctx, c, "/v1/thing", query(options, About(thing)))
+	return getAbout[Thing](ctx, c, "/v1/thing", query(options, About(thing)))
 }
 
 // Facts returns a page of all facts.

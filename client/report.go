@@ -93,7 +93,7 @@ func (c *Client) report(ctx context.Context, b *Batch, once bool) (*Receipt, err
 		receipt, err := intake.ReadReceipt(answer)
 		return err == nil && len(receipt.Results) == len(b.Observations)
 	}
-	answer, err := c.call(ctx, &request{method: http.MethodPost, path: "/v1/observations", contentType: intake.CompactType, body: body, fits: fits, once: once})
+	answer, err := c.call(ctx, &request{method: http.MethodPost, path: "/v1/observations", contentType: intake.CompactType, body: body, fits: fits, once: once, route: c.routeBatch(b)})
 	if err != nil {
 		return nil, err
 	}

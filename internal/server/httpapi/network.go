@@ -19,6 +19,7 @@ import (
 
 func (s *Server) routeNetwork() {
 	route(s, "GET /v1/stores", Members, "List the stores' URLs", s.stores)
+	route(s, "GET /v1/partitions", Members, "List the stores of each partition", s.partitions)
 	route(s, "GET /v1/node", Operators, "Read this store's own figures", s.node)
 	route(s, "GET /v1/node/replicas", Operators, "Read the counts and digests of this store's own partitions",
 		func(ctx context.Context, _ *struct{}) (answer.Replicas, error) { return s.reader.Replicas(ctx) })
