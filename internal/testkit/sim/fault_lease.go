@@ -51,7 +51,8 @@ func killRelays(e episode) {
 	}
 }
 
-// revoke ends a token through some stores. Once that is confirmed, no store may have a lease and lack the revocation.
+// revoke ends a token through some stores. Once that is confirmed, no store may have a lease and lack
+// the revocation, unless it knows that it is out of the map, and so takes no token at all.
 func (n *network) revoke(name string, through []*machine) {
 	w, revocation := n.w, metadata.NewTokenRevocation(n.minter, name)
 	if n.client(trust.Claims{Role: trust.RoleOperator, Name: "operator"}, through...).Publish(w.ctx, revocation) != nil {
@@ -61,7 +62,7 @@ func (n *network) revoke(name string, through []*machine) {
 	defer all.Wait()
 	for _, m := range n.allStores() {
 		all.Go(func() {
-			if running := m.running(); running != nil && running.Store.Current(w.ctx) == nil && !running.Board.State().Has(revocation.ID()) {
+			if running := m.running(); running != nil && running.Store.Current(w.ctx) == nil && !running.Board.Drained() && !running.Board.State().Has(revocation.ID()) {
 				w.history.broke("revocation", "%s has a lease, and lacks a revocation that was confirmed", m.name)
 			}
 		})

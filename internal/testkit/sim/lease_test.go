@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"example.org/entente/internal/model/record"
 )
 
 func TestCallsGoOnWithoutRelays(t *testing.T) {
@@ -20,9 +22,12 @@ func TestCallsGoOnWithoutRelays(t *testing.T) {
 			m.stop(w.random.IntN(2) == 0)
 		}
 		w.sleep(recovery)
+		hasMajority := func(thing string) bool {
+			return len(slices.DeleteFunc(n.replicas(thing), func(m *machine) bool { return slices.Contains(relays, m) })) >= 2
+		}
 		for i, served := 0, 0; served < 10; i++ {
-			thing := fmt.Sprint("bridge/", i)
-			if len(slices.DeleteFunc(n.replicas(thing), func(m *machine) bool { return slices.Contains(relays, m) })) >= 2 {
+			thing := w.things[i%len(w.things)]
+			if hasMajority(thing) && hasMajority(record.FoldThing(thing)) { // which indexes an odd spelling
 				d.observe(status(thing, "open"))
 				w.must(d.flush())
 				n.fact(thing, "status")
