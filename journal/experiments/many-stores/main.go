@@ -59,7 +59,7 @@ func run(ctx context.Context) (err error) {
 	if t.dir, err = os.MkdirTemp("", "many-stores"); err != nil {
 		return err
 	}
-	defer os.RemoveAll(t.dir)
+	defer func() { err = errors.Join(err, os.RemoveAll(t.dir)) }()
 	up := exec.CommandContext(ctx, *program, "up", "--dir", t.dir, "--empty", "--gateways", "1", "--stores", fmt.Sprint(*stores), "--networks", *networks)
 	up.Env, up.Stderr = append(os.Environ(), "GOMAXPROCS=1", "COUNT_CALLS="+t.dir), os.Stderr
 	if err := up.Start(); err != nil {
