@@ -186,6 +186,7 @@ func (n *network) readFact(ctx context.Context, thing string, stores ...*machine
 	if len(fact.Inputs) > 0 {
 		h.glimpse(what, n, began, fact)
 		h.notSilentlyMerged(what, fact.Verdict)
+		fact.Verdict = h.ageless(what, n, began, fact.Verdict)
 	}
 	if len(inputs) > 0 && !fact.FromSummary {
 		slices.Sort(inputs)

@@ -1,0 +1,65 @@
+package sim
+
+import (
+	"regexp"
+	"strings"
+	"time"
+
+	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/treaty"
+)
+
+// ageSlack allows for the grain, and for how far two networks' clocks can be known to agree.
+const ageSlack = 5 * time.Minute
+
+// exampleTreaty has the values of every treaty in a story.
+var exampleTreaty, _ = treaty.Parse(treaty.Example([]treaty.Member{{Name: "norvale", RootKey: "a"}}))
+
+var ageSentence = regexp.MustCompile(` It (is overdue:|was due to end).*`)
+
+// ageless checks by true time whether a verdict should be overdue. It returns the verdict
+// as it would be if it were not, for comparing with others. The caller holds h.mu.
+func (h *history) ageless(what string, n *network, began time.Duration, v answer.Verdict) answer.Verdict {
+	freshFor := 7 * 24 * time.Hour // as in the example treaty
+	if strings.HasPrefix(v.Thing, "road/") {
+		freshFor = 12 * time.Hour
+	}
+	var supported, mayBeFresh, mayBeDue, mayBeUntimed bool
+	for _, in := range v.Inputs {
+		if in.Role != "supports" {
+			continue
+		}
+		made := h.w.now()
+		if r := h.byKey[key{in.Network, in.Source, in.Boot, in.Seq}]; r != nil && in.Earliest != nil {
+			made = r.made.to
+		} else if r != nil { // it counts from its arrival
+			made = min(made, r.saved)
+		}
+		supported, mayBeFresh = true, mayBeFresh || began < made+freshFor+ageSlack
+		if v.Due != nil {
+			notYet, known := h.surelyBefore(point{in.Network, in.Era, *v.Due}, h.w.now())
+			mayBeDue = mayBeDue || h.w.now()+ageSlack > freshFor && (!known || notYet < h.w.now()+ageSlack)
+		}
+		mayBeUntimed = mayBeUntimed || in.Network != n.name || h.erasOf(n.name) > 1
+	}
+	untimed := strings.Contains(v.Sentence, "no clock can tell")
+	if supported != (v.Due != nil) || v.Overdue && (v.Clear || untimed && !mayBeUntimed || !untimed && !mayBeDue) || !v.Overdue && supported && !mayBeFresh {
+		h.breach("P4", "%s: is due at %v, overdue %t and clear %t, which its inputs' true times do not bear out: %s", what, v.Due, v.Overdue, v.Clear, v.Sentence)
+	}
+	if v.Overdue {
+		v.Overdue, v.Sentence = false, ageSentence.ReplaceAllString(v.Sentence, "")
+		v.Clear = v.Status == "settled" && v.Rank == 0 && exampleTreaty.Rule(record.KindOf(v.Thing), v.Attribute).AllClear(v.Value)
+	}
+	return v
+}
+
+// erasOf returns how many eras a network has been seen in. The caller holds h.mu.
+func (h *history) erasOf(network string) (n int) {
+	for era := range h.eras {
+		if era.Network == network {
+			n++
+		}
+	}
+	return n
+}
