@@ -15,6 +15,7 @@ import (
 // besideRows is a Judge's scratch space for such claims.
 type besideRows struct {
 	withRows    []string // the networks
+	rowsUnder   []rowUnder
 	beside      []int32
 	others      []int32 // all the rest
 	otherClaims []Claim
@@ -26,7 +27,7 @@ func (j *Judge) weighBeside(thing string, all Verdict) Verdict {
 	b, origins := &j.besideRows, j.origins()
 	b.beside, b.others = b.beside[:0], b.others[:0]
 	for i := range j.claims {
-		if c := &j.claims[i]; c.Marks == 0 && slices.Contains(origins, c.Teller.Network) {
+		if c := &j.claims[i]; c.Marks == 0 && slices.Contains(origins, c.Teller.Network) && j.hasRowUnder(c) {
 			b.beside = append(b.beside, int32(i))
 		} else {
 			b.others = append(b.others, int32(i))
@@ -55,6 +56,16 @@ func (j *Judge) weighBeside(thing string, all Verdict) Verdict {
 	j.markCopies()
 	v.Inputs = j.inputs
 	return v
+}
+
+// hasRowUnder reports whether a claim's network has a row under the claim's id.
+func (j *Judge) hasRowUnder(c *Claim) bool {
+	return slices.Contains(j.rowsUnder, rowUnder{c.Teller.Network, c.Place()})
+}
+
+type rowUnder struct {
+	network string
+	under   uint8
 }
 
 // markCopies takes out of the inputs each claim beside a row that is listed as an entry too, unless it has been given the weight.

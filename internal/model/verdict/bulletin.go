@@ -60,11 +60,13 @@ func (h *hearing) findBulletins() {
 	if len(h.bulletins) > 1 || len(h.policy.overlaps) > 0 {
 		h.placeAll()
 	}
-	slices.SortFunc(h.bulletins, func(a, b *bulletin) int { return strings.Compare(a.issuer.Prefix, b.issuer.Prefix) })
+	slices.SortFunc(h.bulletins, h.byIssuer)
 	left := h.bulletins[:0]
 	var issued []*bulletin
-	for rest, issuer := h.bulletins, int32(1); len(rest) > 0; issuer++ {
-		issued, rest = cutFunc(rest, func(a, b *bulletin) bool { return a.issuer.Prefix == b.issuer.Prefix })
+	for rest, issuer, last := h.bulletins, int32(0), ""; len(rest) > 0; {
+		if issued, rest = cutFunc(rest, func(a, b *bulletin) bool { return h.byIssuer(a, b) == 0 }); issuer == 0 || issued[0].issuer.Prefix != last {
+			issuer, last = issuer+1, issued[0].issuer.Prefix
+		}
 		for _, b := range issued {
 			h.notes[b.telling].issuer = issuer
 		}
@@ -74,6 +76,14 @@ func (h *hearing) findBulletins() {
 		left = append(left, issued...)
 	}
 	h.bulletins = left
+}
+
+// byIssuer brings together the bulletins that can end each other.
+func (h *hearing) byIssuer(a, b *bulletin) int {
+	if c := strings.Compare(a.issuer.Prefix, b.issuer.Prefix); c != 0 {
+		return c
+	}
+	return cmp.Compare(h.claims[a.telling].scope(), h.claims[b.telling].scope())
 }
 
 // placeAll gives each bulletin its place, while those of one name are together.
@@ -88,7 +98,7 @@ func (h *hearing) placeAll() {
 	}
 }
 
-func sameName(a, b *Claim) bool { return a.Ref == b.Ref }
+func sameName(a, b *Claim) bool { return a.Ref == b.Ref && a.scope() == b.scope() }
 
 func (h *hearing) sayTheSame(x, y int32) bool { return h.values[x].Compare(&h.values[y]) == 0 }
 
@@ -133,6 +143,9 @@ func (h *hearing) dropUnvouched(issued []*bulletin) []*bulletin {
 func (h *hearing) byMessage(x, y int32) int {
 	if c := strings.Compare(h.claims[x].Ref, h.claims[y].Ref); c != 0 {
 		return c
+	}
+	if a, b := h.claims[x].scope(), h.claims[y].scope(); a != b {
+		return cmp.Compare(a, b)
 	}
 	return h.values[x].Compare(&h.values[y])
 }

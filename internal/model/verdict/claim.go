@@ -46,6 +46,7 @@ type Claim struct {
 	Confidence uint8 // as in a record
 	Lineage    Lineage
 	Marks      Marks // none unless it is an entry of a summary
+	Under      uint8 // which of a thing's linked ids it was reported under, or 0 in all that is stored. Read it with Place.
 	Until      record.Until
 	Ref        string // Extra.Repeats, Bulletin or Ruling, for those lineages; a doubt's Bulletin
 }
@@ -53,7 +54,7 @@ type Claim struct {
 // ClaimOf returns the claim that a record makes. It shares the record's strings.
 func ClaimOf(r *record.Record) Claim {
 	lineage, ref := LineageOf(r)
-	return Claim{r.Teller, r.Seq, r.Value, r.Stamp, r.ObservedAt, r.Confidence, lineage, 0, r.Extra.Until(), ref}
+	return Claim{r.Teller, r.Seq, r.Value, r.Stamp, r.ObservedAt, r.Confidence, lineage, 0, 0, r.Extra.Until(), ref}
 }
 
 // LineageOf returns the Lineage and Ref of a record's claim.

@@ -11,13 +11,21 @@ import (
 
 // sameStream takes claims of one witness and lineage. It keeps the repeats of different
 // originals apart: a desk that passes on one caller's word has not taken back another's.
-func sameStream(a, b *Claim) bool  { return a.Lineage != Repeat || a.Ref == b.Ref }
-func sameSession(a, b *Claim) bool { return a.Teller.Session == b.Teller.Session }
-func sameSeq(a, b *Claim) bool     { return a.Seq == b.Seq }
+func sameStream(a, b *Claim) bool {
+	return a.Place() == b.Place() && (a.Lineage != Repeat || a.Ref == b.Ref)
+}
+
+func sameSession(a, b *Claim) bool {
+	return a.Teller.Session == b.Teller.Session && a.Place() == b.Place()
+}
+
+func sameSeq(a, b *Claim) bool { return a.Seq == b.Seq }
 
 // byStream sorts the claims of one witness and lineage by stream and session, then from the highest sequence number down.
 func (j *Judge) byStream(x, y int32) int {
 	switch a, b := &j.claims[x], &j.claims[y]; {
+	case a.Place() != b.Place():
+		return cmp.Compare(a.Place(), b.Place())
 	case a.Lineage == Repeat && a.Ref != b.Ref:
 		return strings.Compare(a.Ref, b.Ref)
 	case !sameSession(a, b):

@@ -54,7 +54,8 @@ func (j *Judge) replaceRelisted() {
 		a, b := j.claims[x].Teller, j.claims[y].Teller
 		mine, _, _ := record.FeedOf(a)
 		theirs, _, _ := record.FeedOf(b)
-		return cmp.Or(strings.Compare(a.Network, b.Network), strings.Compare(a.Authority, b.Authority), strings.Compare(mine, theirs))
+		return cmp.Or(cmp.Compare(j.claims[x].Place(), j.claims[y].Place()),
+			strings.Compare(a.Network, b.Network), strings.Compare(a.Authority, b.Authority), strings.Compare(mine, theirs))
 	}
 	slices.SortFunc(j.own, func(x, y int32) int { return cmp.Or(byFeed(x, y), cmp.Compare(j.revision(y), j.revision(x))) })
 	var feed []int32
@@ -243,23 +244,23 @@ func (l leaders) over(key string, class int) (*bulletin, bool) {
 	return nil, false
 }
 
-// standingListings returns, by series, the listings of outside feeds that step 4 has left, each with its teller class.
+// standingListings returns, by series, the listings of outside feeds that step 4 has left in a scope, each with its teller class.
 // It also returns the enders among all their tellings.
-func (h *hearing) standingListings() (map[string][]*bulletin, leaders) {
+func (h *hearing) standingListings(scope uint8) (map[string][]*bulletin, leaders) {
 	type message struct {
 		name  string
 		value record.Value
 	}
 	tellers, standing := map[message]int8{}, map[string][]*bulletin{}
 	for _, i := range h.live {
-		if h.entries[i].kind == telling && h.barred(i) == undecided {
+		if h.entries[i].kind == telling && h.barred(i) == undecided && h.claims[i].scope() == scope {
 			m := message{h.claims[i].Ref, h.values[i].Value}
 			tellers[m] = max(tellers[m], h.standings[i].class())
 		}
 	}
 	var all []*bulletin
 	for _, i := range h.live {
-		if e := h.claims[i].edition(); e.Series != "" && h.entries[i].kind == telling && h.barred(i) == undecided {
+		if e := h.claims[i].edition(); e.Series != "" && h.entries[i].kind == telling && h.barred(i) == undecided && h.claims[i].scope() == scope {
 			all = append(all, &bulletin{telling: i, place: place{edition: e}, teller: tellers[message{h.claims[i].Ref, h.values[i].Value}]})
 		}
 	}

@@ -71,6 +71,7 @@ type holding struct {
 
 // A search is the scratch space for finding originals.
 type search struct {
+	place     uint8 // of the id whose repeats are in hand
 	repeats   []int32
 	originals []original // of those
 	sought    []sought   // each of them once, in order
@@ -125,12 +126,21 @@ func (j *Judge) originalOf(i int32) (o original, sought bool) {
 
 // findOriginals marks as echoes the repeats that their originals account for, here or by a row's word.
 func (j *Judge) findOriginals() {
+	for j.search.place = 0; j.findOriginalsUnder(j.search.place); j.search.place++ {
+		continue
+	}
+}
+
+// findOriginalsUnder takes the repeats under one of a thing's ids, and reports whether a later id may have any.
+func (j *Judge) findOriginalsUnder(place uint8) (more bool) {
 	s := &j.search
 	s.repeats, s.originals = s.repeats[:0], s.originals[:0]
 	answers := map[string]holding{}
 	for _, i := range j.odd {
-		if o, sought := j.originalOf(i); sought {
+		if o, sought := j.originalOf(i); sought && j.claims[i].Place() == place {
 			s.repeats, s.originals = append(s.repeats, i), append(s.originals, o)
+		} else if sought && j.claims[i].Place() > place {
+			more = true
 		}
 		// A network can vouch only for its own reports.
 		if c := &j.claims[i]; c.Marks&answersOriginal != 0 {
@@ -145,6 +155,7 @@ func (j *Judge) findOriginals() {
 			j.account(s.repeats[k], answer)
 		}
 	}
+	return more
 }
 
 // account compares a repeat with what is held of its original. One that says something else was edited or misnumbered.
@@ -191,6 +202,9 @@ func (j *Judge) holds(originals []original) []holding {
 // noteHeld enters a claim at the originals that have its name, and at the last of its witness that has a lower number.
 func (j *Judge) noteHeld(i int32, key uint64) {
 	s, c, name := &j.search, &j.claims[i], j.nameOf(i)
+	if c.Value.Kind == record.Withdrawn && c.Place() != s.place {
+		return
+	}
 	enter := func(x *sought) {
 		if x.value.Kind == record.Withdrawn || new(j.rule.Read(c.Value)).Compare(new(j.rule.Read(x.value))) < 0 {
 			x.value = j.rule.Read(c.Value).Value

@@ -44,8 +44,11 @@ func (n Notice) On(row []Entry) []Entry {
 
 // origins returns the networks that have a row.
 func (j *Judge) origins() []string {
-	j.withRows = j.withRows[:0]
+	j.withRows, j.rowsUnder = j.withRows[:0], j.rowsUnder[:0]
 	for _, i := range j.summarized {
+		if c := &j.claims[i]; !j.hasRowUnder(c) {
+			j.rowsUnder = append(j.rowsUnder, rowUnder{c.Teller.Network, c.Place()})
+		}
 		if network := j.claims[i].Teller.Network; !slices.Contains(j.withRows, network) {
 			j.withRows = append(j.withRows, network)
 		}

@@ -21,7 +21,7 @@ func outlasts(y, x *Claim) bool {
 
 // byDoubt brings together the doubts that say the same.
 func byDoubt(a, b *Claim) int {
-	return cmp.Or(cmp.Compare(a.Teller.Index, b.Teller.Index), strings.Compare(a.edition().Series, b.edition().Series), byValueAndEra(a, b))
+	return cmp.Or(cmp.Compare(a.Place(), b.Place()), cmp.Compare(a.Teller.Index, b.Teller.Index), strings.Compare(a.edition().Series, b.edition().Series), byValueAndEra(a, b))
 }
 
 func byTurn(a, b *Claim) int {
@@ -101,7 +101,7 @@ func (j *Judge) endDoubts() {
 		era     record.Era
 	}
 	for rest := list; len(rest) > 0; {
-		own, rest = j.cut(rest, func(a, b *Claim) bool { return a.Teller.Witness == b.Teller.Witness })
+		own, rest = j.cut(rest, func(a, b *Claim) bool { return a.Teller.Witness == b.Teller.Witness && a.Place() == b.Place() })
 		later := j.horizonOf(slices.DeleteFunc(slices.Clone(own), func(i int32) bool {
 			return j.claims[i].Lineage == Doubt || j.entries[i].lag > 0 || j.inputs[i].Role == RoleCopy
 		}))
@@ -132,9 +132,15 @@ func (f *fact) ruledAs(i int32) record.ID { return f.idOf(int(i + f.entries[i].t
 // weighDoubts is step 10, for the live doubts.
 func (h *hearing) weighDoubts(v *Verdict) {
 	shown, holding := h.shown, len(h.holding)
-	listings, enders := h.standingListings()
+	var scope uint8
+	listings, enders := h.standingListings(scope)
 	var open []int32
+	slices.SortStableFunc(h.doubts, func(x, y int32) int { return cmp.Compare(h.claims[x].scope(), h.claims[y].scope()) })
 	for _, i := range h.doubts {
+		if own := h.claims[i].scope(); own != scope {
+			listings, enders = h.standingListings(own)
+			scope = own
+		}
 		n, s, edition := &h.notes[i], h.standings[i], h.claims[i].edition()
 		teller, confirms := n.voice, i+h.entries[i].toListing
 		if edition.Series != "" && s&isUnmapped == 0 {
