@@ -1,5 +1,7 @@
 # A twin's closure queues the fact
 
+The sweep below has given way to [an index](spelling-index.md), and the join to [groups and mirrors](linked-ids.md).
+
 ## The problem
 
 A closure of `bridge/a7` left `bridge/A7` settled, clear and in no queue. The receipt and the fact's sentence named the twin, but a list, a map, an export

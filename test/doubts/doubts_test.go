@@ -64,6 +64,7 @@ var ways = []way{
 	{"/ogc/collections/areas/items", "", verdicts},
 	{"/ogc/collections/numbers/items", "", labels},
 	{"/v1/status", "", labels},
+	{"/v1/same", "", labels},
 	{"/v1/history", "thing=THING&attribute=status", labels},
 	{"/v1/observations", "thing=THING", labels},
 	{"/v1/arrivals", "from=2020-01-01T00:00:00Z", labels},

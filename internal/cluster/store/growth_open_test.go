@@ -16,7 +16,6 @@ import (
 	"example.org/entente/client"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/treaty"
-	"example.org/entente/internal/testkit/knownissue"
 )
 
 func TestOneSourceCannotFillTheDiskThatOthersNeed(t *testing.T) {
@@ -94,7 +93,7 @@ func TestAPageOfTheQueueDoesNotReadEveryPairOfTwins(t *testing.T) {
 		var sent atomic.Int64
 		n.wrap = func(next http.Handler) http.Handler {
 			return http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
-				if strings.HasSuffix(r.URL.Path, "query/kin") {
+				if asksAfterIDs(r) {
 					r.Body = countedBody{r.Body, &sent}
 				}
 				next.ServeHTTP(out, r)
@@ -108,6 +107,9 @@ func TestAPageOfTheQueueDoesNotReadEveryPairOfTwins(t *testing.T) {
 			}
 			n.save(records...)
 			time.Sleep(5 * time.Second)
+			_, err := n.at(n.stores[0]).Contested(w.Context(), client.Limit(1)) // which judges the new pairs
+			w.must(err)
+			n.save(n.report("crew", 2, "road/a0", "open"), n.report("crew", 2, "road/A0", "open"))
 			sent.Store(0)
 			page, err := n.at(n.stores[0]).Contested(w.Context(), client.Limit(1))
 			if w.must(err); page.Total != 0 {
@@ -116,7 +118,9 @@ func TestAPageOfTheQueueDoesNotReadEveryPairOfTwins(t *testing.T) {
 			return sent.Load()
 		}
 		few, many := cost(0, 20), cost(20, 400)
-		knownissue.Shows(w.T, "every-twin-is-read", many > 5*few, "an empty queue asks peers for %d bytes of names with 20 pairs, and %d with 400", few, many)
+		if many > 2*few {
+			w.Errorf("an empty queue asks peers for %d bytes of names with 20 pairs, and %d with 400", few, many)
+		}
 	})
 }
 
@@ -128,7 +132,7 @@ func TestManyTwinsAreReadAPartAtATime(t *testing.T) {
 		n.wrap = func(next http.Handler) http.Handler {
 			return http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
 				var sent atomic.Int64
-				if strings.HasSuffix(r.URL.Path, "query/kin") {
+				if asksAfterIDs(r) {
 					r.Body = countedBody{r.Body, &sent}
 				}
 				next.ServeHTTP(out, r)
@@ -151,6 +155,10 @@ func TestManyTwinsAreReadAPartAtATime(t *testing.T) {
 			w.Errorf("one call asks for %d of %d bytes of names", largest, all)
 		}
 	})
+}
+
+func asksAfterIDs(r *http.Request) bool {
+	return strings.HasSuffix(r.URL.Path, "query/members") || strings.HasSuffix(r.URL.Path, "query/stored")
 }
 
 type countedBody struct {

@@ -110,6 +110,7 @@ type queryRequest[Req any] struct {
 	Pictured   map[string]watermark.Picture `cbor:",omitempty"` // and its picture points
 	Seen       *reach                       `cbor:",omitempty"` // see HavingSeen
 	Policy     string                       `cbor:",omitempty"` // the version under which an answer began
+	Cut        []byte                       `cbor:",omitempty"` // see Mirroring
 	Request    Req
 }
 
@@ -207,7 +208,7 @@ func (q Query[Req, Resp]) answerer(s *Store) func(context.Context, queryRequest[
 			}
 		}
 		reply.Policy = s.pin(req.Policy, shards).Version
-		reply.Response, err = q.Run(ctx, shards, req.Request)
+		reply.Response, err = q.runMirrored(ctx, s.Mirrors, req.Cut, shards, req.Request)
 		for _, shard := range shards {
 			if why := shard.Picture.Err(); why != nil {
 				err = fmt.Errorf("%w: %s: %w", rpc.ErrUnavailable, s.name, why)
@@ -335,7 +336,7 @@ func (q Query[Req, Resp]) gather(ctx context.Context, s *Store, prefer func(reco
 	return coordinator.Read[queryReply[Resp]]{Peers: s.peers, Prefer: prefer, AllowStale: req.Stale, NotReady: errNotReady,
 		Ask: func(ctx context.Context, a coordinator.Attempt) (queryReply[Resp], error) {
 			share := req
-			share.Partitions, share.Stale, share.Insist, share.Seen = a.Partitions, a.Stale, a.Insist, seenBy(ctx)
+			share.Partitions, share.Stale, share.Insist, share.Seen, share.Cut = a.Partitions, a.Stale, a.Insist, seenBy(ctx), cutOf(ctx)
 			if whole, ok := any(req.Request).(divisible[Req]); ok {
 				share.Request = whole.Share(a.Partitions)
 			}

@@ -63,8 +63,9 @@ type Config struct {
 // A Store is safe for concurrent use.
 type Store struct {
 	Config
-	// Spellings must be set before the store runs.
+	// These must be set before the store runs.
 	Spellings Spellings
+	Mirrors   Mirrors
 
 	home, name string
 	life       frontier.Life          // of this process; see writingLife

@@ -22,7 +22,7 @@ func TestAReplicaThatLagsHidesNoTwinThatAnotherHasPassed(t *testing.T) {
 			ahead := n.stores[launched].name == replicas[0]
 			launched++
 			return http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
-				if ahead && busy.Load() && strings.HasSuffix(r.URL.Path, "query/twinned") {
+				if ahead && busy.Load() && strings.HasSuffix(r.URL.Path, "query/versions") {
 					http.Error(out, "busy", http.StatusServiceUnavailable)
 				} else {
 					honest.ServeHTTP(out, r)

@@ -7,12 +7,32 @@ import (
 
 const reasonIncompleteSummary = "incomplete-summary"
 
-// A Doubt is what a verdict does not know of, and what queues it: a twin or, if it is on records alone, a summary.
+// A Doubt is what a verdict does not know of, and what queues it: a twin, a link or, if it is on records alone, a summary.
 type Doubt struct {
-	Twin     Key  `json:"twin,omitzero"`    // that shows more danger
-	Summary  bool `json:"summary,omitzero"` // in place of a twin, a partner's summary has reports on the fact
-	Rank     int  `json:"rank"`
-	HomeOnly bool `json:"home_only,omitzero"` // only twins that rest on home-only reports do
+	Twin     Key    `json:"twin,omitzero"`    // that shows more danger
+	Summary  bool   `json:"summary,omitzero"` // in place of a twin, a partner's summary has reports on the fact
+	Link     string `json:"link,omitzero"`    // if it comes of a link, how: see LinkNotAgreed
+	Rank     int    `json:"rank"`
+	HomeOnly bool   `json:"home_only,omitzero"` // only twins that rest on home-only reports do
+}
+
+// The ways in which a link casts a doubt.
+const (
+	LinkNotAgreed = "not-agreed" // the Twin is a fact of an id that some network says is the same thing
+	LinkSplit     = "split"      // only a ruling on ids that are no longer judged as one makes the fact harmless
+	LinkTooMany   = "too-many"   // the id leads to more than are followed
+	LinkUnread    = "unread"     // it leads to one that cannot be read
+)
+
+// Reason returns that for which the doubt queues a fact.
+func (d Doubt) Reason() string {
+	switch {
+	case d.Summary:
+		return reasonIncompleteSummary
+	case d.Link != "":
+		return ReasonLink
+	}
+	return ReasonTwin
 }
 
 // Flag queues a fact, unless it shows a hazard itself.
@@ -23,11 +43,7 @@ func (d Doubt) Flag(s *Summary) {
 	if s.Rank == 0 {
 		s.Rank, s.Case = d.Rank, s.CaseID().String()
 	}
-	reason := ReasonTwin
-	if d.Summary {
-		reason = reasonIncompleteSummary
-	}
-	s.Clear, s.Reasons, s.HomeOnly = false, append(slices.Clip(s.Reasons), reason), s.HomeOnly || d.HomeOnly
+	s.Clear, s.Reasons, s.HomeOnly = false, append(slices.Clip(s.Reasons), d.Reason()), s.HomeOnly || d.HomeOnly
 }
 
 // Explain is Flag for a verdict, whose sentence then says why.
@@ -36,6 +52,14 @@ func (d Doubt) Explain(v *Verdict) {
 	case v.Hazard:
 	case d.Summary:
 		v.Sentence += " It is queued because a partner's summary has reports on it, whose records have not come."
+	case d.Link == LinkNotAgreed:
+		v.Sentence += fmt.Sprintf(" It is queued because %+.200q may be the same thing, and there is more danger if it is.", d.Twin.Thing)
+	case d.Link == LinkSplit:
+		v.Sentence += " It is queued because its ruling was made on it and another id together, and they are no longer agreed to be one thing."
+	case d.Link == LinkTooMany:
+		v.Sentence += " It is queued because its links and spellings lead to too many ids to judge."
+	case d.Link == LinkUnread:
+		v.Sentence += " It is queued because an id that may be the same thing cannot be read."
 	default:
 		v.Sentence += fmt.Sprintf(" It is queued while %+.200q of %+.200q shows more danger.", d.Twin.Attribute, d.Twin.Thing)
 	}

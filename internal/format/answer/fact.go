@@ -78,7 +78,7 @@ type Summary struct {
 	WasClear    bool           `json:"-" cbor:"was_clear,omitempty"` // see ClearButForAge
 	Rule        string         `json:"rule" doc:"The rule that decided."`
 	Rank        int            `json:"rank,omitempty" doc:"How urgently an escalated fact needs a decision. Higher is more urgent."`
-	Reasons     []string       `json:"reasons,omitempty" doc:"Why the fact is in the queue: contested, pending-ruling, unmapped, unreadable, unheard, repeated-hazard, unlisted-issuer, revoked, overdrawn, unknown-age, earlier-treaty, incomplete-summary, unsure-hazard, borrowed-weight, withheld or twin."`
+	Reasons     []string       `json:"reasons,omitempty" doc:"Why the fact is in the queue: contested, pending-ruling, unmapped, unreadable, unheard, repeated-hazard, unlisted-issuer, revoked, overdrawn, unknown-age, earlier-treaty, incomplete-summary, unsure-hazard, borrowed-weight, withheld, twin or link."`
 	Case        string         `json:"case,omitempty" doc:"Names an escalated fact, alike in every network."`
 	Network     string         `json:"network,omitempty" doc:"The origin of the leading input: the weightiest that reports the value."`
 	Authority   string         `json:"authority,omitempty" doc:"The authority of the leading input."`
@@ -90,6 +90,7 @@ type Summary struct {
 	ReportedEra string         `json:"reported_era,omitempty" doc:"The era of reported_by. Subtract it only from a time of that era: the gap between two eras may be of any length."`
 	FromSummary bool           `json:"from_summary,omitempty" doc:"A partner's summary stands in for its reports on the fact, which are still to come."`
 	InputCount  int            `json:"input_count" doc:"Lists and the change feed count at most eight repeats. A verdict that lists its inputs counts them all."`
+	SameAs      []string       `json:"same_as,omitempty" doc:"The thing's other ids, on which the networks agree. Their reports count here too."`
 	HomeOnly    bool           `json:"home_only,omitempty" doc:"An input or the position is home-only, so this may reveal it, and other networks may have another verdict."`
 	Position    *Point         `json:"position,omitempty" doc:"Where the thing is, or a point on its shape."`
 	Geometry    geometry.Shape `json:"geometry,omitempty" doc:"The thing's line, area or parts, as GeoJSON. Lists leave it out."`
@@ -120,7 +121,8 @@ type Withheld struct {
 // A Fact is the answer about one fact.
 type Fact struct {
 	Verdict
-	Twins []Key `json:"twins,omitempty" doc:"Other names that are held, and differ from this one only in spelling. Their reports do not count here."`
+	Twins []Key  `json:"twins,omitempty" doc:"Other names that are held, and differ from this one only in spelling. Their reports do not count here."`
+	Links []Pair `json:"links,omitempty" doc:"The other ids of which some network says that they are this thing, or are not."`
 	Freshness
 }
 
@@ -132,6 +134,7 @@ type Thing struct {
 	Facts    []Verdict      `json:"facts"`
 	Next     string         `json:"next,omitempty" doc:"The attribute after which more facts follow. Absent on the last page."`
 	Twins    []Key          `json:"twins,omitempty" doc:"Other names that are held, and differ from this one only in spelling. Their reports do not count here."`
+	Links    []Pair         `json:"links,omitempty" doc:"The other ids of which some network says that they are this thing, or are not."`
 	Freshness
 }
 
@@ -170,6 +173,7 @@ type Ruling struct {
 
 // An Input is a claim on a fact, and the part that it played in the verdict.
 type Input struct {
+	Thing string `json:"thing" doc:"The id under which it was reported."`
 	Provenance
 	Value  *record.Value `json:"value,omitempty"`
 	Hazard bool          `json:"hazard,omitempty" doc:"The treaty counts the value as a danger."`

@@ -29,6 +29,7 @@ var Words = Glossary{
 		"unsure-hazard":      "A report of danger has a confidence of 1, which may have been meant as certainty; or the value is neither a hazard nor clear, and may hide a danger",
 		"withheld":           "Other networks are not told of its home-only reports, and show a less cautious value",
 		"borrowed-weight":    "Only an outside body's weight settles it, and no credible source has passed that bulletin on",
+		ReasonLink:           "Another id may be the same thing, and there is more danger if it is",
 		ReasonTwin:           "A name that differs only in spelling shows more danger",
 	},
 	Roles: map[string]string{

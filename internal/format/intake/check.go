@@ -72,6 +72,9 @@ func (o *Observation) Record(r *record.Record) error {
 	if err := CheckName("attribute", o.Attribute, MaxName); err != nil {
 		return err
 	}
+	if record.IsLink(o.Attribute) {
+		return bad("attribute", "must not start with %q; to link ids, use /v1/same", record.LinkPrefix)
+	}
 	if o.Confidence < 0 || o.Confidence > 100 {
 		return errConfidence
 	}

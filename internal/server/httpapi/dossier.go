@@ -26,6 +26,7 @@ type dossier struct {
 	value   treaty.Reading // of the decision
 
 	lossMark string
+	sameAs   []string // the other ids that are judged as one with its thing
 	// See lookAbroad.
 	beneath, shownAbroad *treaty.Reading
 
@@ -53,7 +54,7 @@ func (s *Server) dossier(ctx context.Context, d *apitypes.Decision, author trust
 			return nil, err
 		}
 		f.changed = f.changed || d.Seen != "" && digestIn(d.Seen) != fact.InputsDigest
-		f.onSummary, f.imports = f.onSummary || fact.OnSummary(), fact.Imports
+		f.onSummary, f.imports, f.sameAs = f.onSummary || fact.OnSummary(), fact.Imports, fact.SameAs
 		for _, in := range fact.Inputs {
 			if in.Ruling != nil && in.Network == f.network && in.Source == author.Name && in.Witness == "" {
 				f.own = append(f.own, in)
@@ -62,10 +63,22 @@ func (s *Server) dossier(ctx context.Context, d *apitypes.Decision, author trust
 			}
 		}
 		if req.Offset = fact.NextOffset; req.Offset == 0 {
+			f.followOwn()
 			f.recall(s.grain())
 			return f, s.findFormer(ctx, f)
 		}
 	}
+}
+
+// followOwn moves a decision to the linked id under which its author has ruled before. A retry then meets
+// its first try, and a withdrawal still stands beside its ruling if the ids are parted.
+func (f *dossier) followOwn() {
+	if len(f.own) == 0 || slices.ContainsFunc(f.own, func(in answer.Input) bool { return in.Thing == f.Thing }) {
+		return
+	}
+	ids := slices.Sorted(slices.Values(append(slices.Clip(f.sameAs), f.Thing)))
+	f.Thing = f.own[0].Thing
+	f.sameAs = slices.DeleteFunc(ids, func(id string) bool { return id == f.Thing })
 }
 
 // findFormer looks in the fact's history for the weighed reports that have since been superseded. They are named
@@ -79,7 +92,7 @@ func (s *Server) findFormer(ctx context.Context, f *dossier) error {
 		return nil
 	}
 	// Twins that cannot be read now stay unnamed, and keep the fact in the queue.
-	twins, _ := s.reader.TwinInputs(ctx, answer.Key{Thing: f.Thing, Attribute: f.Attribute})
+	twins, _ := s.reader.RivalInputs(ctx, answer.Key{Thing: f.Thing, Attribute: f.Attribute})
 	for _, in := range twins {
 		if wanted[in.ID] && !unnamed(in) {
 			f.former = append(f.former, in)

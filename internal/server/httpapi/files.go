@@ -113,7 +113,7 @@ func (s *Server) renderCase(ctx context.Context, out io.Writer, in *caseQuery, m
 		if c.Receipts() == 0 {
 			return nil, missing(fmt.Errorf("%w on %.100q but home-only reports, which home_only=true includes", query.ErrNotFound, in.Thing), fresh)
 		}
-		doubts, err := s.reader.Doubts(ctx, c.Verdicts, !in.HomeOnly, in.Stale, &fresh)
+		doubts, err := s.reader.Doubts(ctx, in.Thing, c.Verdicts, !in.HomeOnly, in.Stale, &fresh)
 		if err != nil {
 			return nil, err
 		}

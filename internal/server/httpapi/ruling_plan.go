@@ -43,6 +43,7 @@ type basis struct {
 	Seen string `json:"seen,omitempty"` // the mark on which it was made
 	// AfterLoss keeps it apart from a ruling that the network has lost, and that a partner may hand back.
 	AfterLoss string `json:"after_loss,omitempty"`
+	answer.RuledWith
 }
 
 func (f *dossier) plan() (p plan, _ error) {
@@ -72,7 +73,7 @@ func (f *dossier) plan() (p plan, _ error) {
 		if len(p.records) > 0 {
 			named = append(named, p.id)
 		}
-		part.AfterLoss = f.lossMark
+		part.AfterLoss, part.SameAs = f.lossMark, f.sameAs
 		r := f.record(part, seq, named, f.versionFor(part))
 		p.id, p.records = r.ID(), append(p.records, r)
 	}
@@ -204,7 +205,7 @@ func (f *dossier) record(p part, seq uint64, named []record.ID, treaty int) reco
 		lasts = 0
 	}
 	var cites []byte
-	if p.basis != (basis{}) {
+	if p.Seen != "" || p.AfterLoss != "" || p.SameAs != nil {
 		cites, _ = json.Marshal(p.basis) // it holds only text
 	}
 	return record.Record{

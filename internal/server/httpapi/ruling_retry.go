@@ -52,7 +52,7 @@ func (f *dossier) savedAtHome(parts []part) *answer.Input {
 	if shared := f.last(false); shared != nil && named[shared.ID] && shared.Value != nil && f.rule.Read(*shared.Value) == f.value {
 		return nil // it may be the home part of a ruling that stands abroad
 	}
-	abroad.AfterLoss = f.lossMark
+	abroad.AfterLoss, abroad.SameAs = f.lossMark, f.sameAs
 	if withdrawal := f.record(abroad, f.nextSeq(false), idsOf(abroad.own, false), 0); named[withdrawal.ID()] {
 		return nil // it had a withdrawal to send, and only half of it was saved
 	}
@@ -71,7 +71,7 @@ func (f *dossier) isRetry(p part, own *answer.Input) bool {
 	}
 	var made basis
 	_ = json.Unmarshal(own.Cites, &made) // it may cite nothing
-	p.AfterLoss = made.AfterLoss
+	p.AfterLoss, p.SameAs = made.AfterLoss, made.SameAs
 	if again := f.record(p, own.Seq, own.Ruling.Weighed, own.Ruling.Treaty); again.ID() != own.ID {
 		return false
 	}

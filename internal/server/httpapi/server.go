@@ -95,6 +95,7 @@ func New(c Config) *Server {
 	s.routeFiles()
 	s.routeWebhooks()
 	s.routeHeldBack()
+	s.routeSame()
 	return s
 }
 

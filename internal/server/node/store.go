@@ -75,7 +75,7 @@ func (n *Node) openStore(c Config) (err error) {
 		Identity: c.Identity, Board: n.Board, Monitor: monitor, Alarms: n.Alarms, Log: c.Log, After: cmp.Or(c.RepairAfter, selfrepair.DefaultAfter),
 	}
 	reader := query.New(n.Store)
-	n.Store.Spellings = reader.Speller
+	n.Store.Spellings, n.Store.Mirrors = reader.Speller, reader.Links
 	hooks := webhook.New(n.Store, reader, c.Outside)
 	n.API = httpapi.New(httpapi.Config{Store: n.Store, Keeper: n.Keeper, Board: n.Board, Identity: c.Identity, Reader: reader, Webhooks: hooks, Log: c.Log})
 	n.API.RouteHealth(&health.Checker{

@@ -28,6 +28,7 @@ import (
 
 // A format names the layout of a bundle, and is the purpose of its signature.
 const (
+	linkedFormat = "entente evidence 4" // is written only if it has the records of linked ids
 	format       = "entente evidence 3"
 	secondFormat = "entente evidence 2" // has no doubts, and says nothing of twins
 	firstFormat  = "entente evidence 1" // has no rule_version, which is then 1, and no omission
@@ -47,8 +48,9 @@ type bundle struct {
 
 // Contents is what the exporting store signs.
 type Contents struct {
-	Thing    string `json:"thing"`
-	Exporter string `json:"exporter"` // the network's anchor
+	Thing    string   `json:"thing"`
+	Linked   []string `json:"linked,omitempty"` // the other ids whose records it has
+	Exporter string   `json:"exporter"`         // the network's anchor
 	// At is the time by which verdicts were overdue, on the exporter's timeline.
 	At timeline.Instant `json:"at,omitzero"`
 	// HomeOnly says that home-only reports are included. Without them, the verdicts
@@ -109,7 +111,7 @@ func (c *Case) Findings() (all []Finding) {
 // Bundle returns the case as a bundle, signed by a store of the network that judged it.
 func (c *Case) Bundle(by block.Signer) ([]byte, error) {
 	contents := Contents{
-		Thing: c.Thing, At: c.At, Exporter: c.state.Anchor().String(), HomeOnly: c.HomeOnly, Omission: c.Omission, Doubts: c.Doubts, Freshness: c.Freshness,
+		Thing: c.Thing, Linked: c.Linked, At: c.At, Exporter: c.state.Anchor().String(), HomeOnly: c.HomeOnly, Omission: c.Omission, Doubts: c.Doubts, Freshness: c.Freshness,
 		RuleVersion: verdict.RuleVersion, Verdicts: c.Findings(), Treaty: treatyText(c.state),
 	}
 	for _, d := range c.state.GoverningDocuments(c.HomeOnly) {
@@ -131,7 +133,10 @@ func (c *Contents) Sign(by block.Signer) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	key := by.KeyID()
+	key, format := by.KeyID(), format
+	if len(c.Linked) > 0 {
+		format = linkedFormat
+	}
 	out, err := json.Marshal(bundle{Format: format, Contents: text, Key: key[:], Signature: by.Sign(format, sum[:])}, jsontext.WithIndent(" "))
 	return append(out, '\n'), err
 }
@@ -184,8 +189,8 @@ func open(text []byte) (c Contents, state *metadata.State, store string, err err
 	if err := json.Unmarshal(text, &b); err != nil {
 		return c, nil, "", fmt.Errorf("not an evidence bundle: %w", err)
 	}
-	if b.Format != format && b.Format != secondFormat && b.Format != firstFormat {
-		return c, nil, "", fmt.Errorf("the file's format is %.40q, and this program reads up to %q", b.Format, format)
+	if !slices.Contains([]string{linkedFormat, format, secondFormat, firstFormat}, b.Format) {
+		return c, nil, "", fmt.Errorf("the file's format is %.40q, and this program reads up to %q", b.Format, linkedFormat)
 	}
 	if err := json.Unmarshal(text, new(bundle), json.RejectUnknownMembers(true)); err != nil {
 		return c, nil, "", fmt.Errorf("the bundle has a field that is not signed: %w", err)

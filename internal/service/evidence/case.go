@@ -21,11 +21,12 @@ import (
 // A Case is one thing's proven records, and the verdicts that follow from them.
 type Case struct {
 	Thing    string
+	Linked   []string                // the other ids whose records it has, since links lead to them
 	At       timeline.Instant        // by which verdicts are overdue; zero if the bundle is too old to say
 	HomeOnly bool                    // home-only reports are included
 	Store    string                  // that signed the bundle, if the case came from one
 	Omission *Omission               // nil if the bundle is too old to say
-	Doubts   map[string]answer.Doubt // that twins and summaries cast on the verdicts, by attribute; nil if that is not known
+	Doubts   map[string]answer.Doubt // that twins, links and summaries cast on the verdicts, by attribute; nil if that is not known
 	answer.Freshness
 	Verdicts []answer.Verdict // each with all its inputs
 	Recorded *Recorded        // if the bundle states verdicts that are not by today's rule
@@ -45,19 +46,31 @@ func Judge(state *metadata.State, at timeline.Instant, thing string, homeOnly bo
 	}
 	c := &Case{Thing: thing, At: at, HomeOnly: homeOnly, Omission: new(Omission), policy: policy, state: state, receipts: receipts}
 	c.PolicyVersion = policy.Version
-	claims := picture.New(policy).Partition(record.PartitionOf(thing)).At(at)
+	claims := picture.New(policy)
 	for i := range receipts {
 		run, err := receipts[i].Verify(state)
 		if err != nil {
 			return nil, err
 		}
-		if slices.ContainsFunc(run, func(r record.Record) bool { return r.Thing != thing || r.HomeOnly && !homeOnly }) {
+		if slices.ContainsFunc(run, func(r record.Record) bool { return r.Thing != run[0].Thing || r.HomeOnly && !homeOnly }) {
 			return nil, fmt.Errorf("receipt for %s: its records do not belong in this bundle", receipts[i].Span)
 		}
-		claims.Apply(run)
+		if len(run) > 0 {
+			claims.Partition(record.PartitionOf(run[0].Thing)).Apply(run)
+		}
 		c.records = append(c.records, run...)
 	}
-	c.Verdicts = claims.Thing(policy, thing, "", len(c.records)+1, picture.Span{Limit: math.MaxInt32})
+	members := claims.Gather(thing, at)
+	ids := members.Reach(thing, true)
+	for _, r := range c.records {
+		if !slices.Contains(ids, r.Thing) {
+			return nil, fmt.Errorf("the records of %.100q do not belong in this bundle", r.Thing)
+		} else if r.Thing != thing && !slices.Contains(c.Linked, r.Thing) {
+			c.Linked = append(c.Linked, r.Thing)
+		}
+	}
+	group := members.Group(thing, false)
+	c.Verdicts = group.Verdicts(group.Attributes(), picture.Span{Limit: math.MaxInt32})
 	return c, nil
 }
 
@@ -89,7 +102,7 @@ func (c *Case) Shareable() (*Case, error) {
 		atHome[c.Verdicts[i].Attribute] = &c.Verdicts[i]
 	}
 	for _, v := range shared.Verdicts {
-		if v.Outcome().Differs(atHome[v.Attribute].Outcome()) {
+		if home := atHome[v.Attribute]; home == nil || v.Outcome().Differs(home.Outcome()) {
 			shared.Omission.ShownOtherwise = append(shared.Omission.ShownOtherwise, spelt(v.Attribute))
 		}
 	}
@@ -142,7 +155,7 @@ func (c *Case) Superseded() map[string][]answer.Input {
 	}
 	hazards := map[string][]answer.Input{}
 	for _, r := range slices.Backward(records) {
-		if c.policy.Rule(r.Thing, r.Attribute).Sense(r.Value) == treaty.Hazard && !inputs[r.ID()] {
+		if c.policy.Rule(r.Thing, r.Attribute).Sense(r.Value) == treaty.Hazard && !inputs[r.ID()] && c.judges(r.Thing) {
 			hazards[r.Attribute] = append(hazards[r.Attribute], answer.Input{
 				Provenance: answer.ProvenanceOf(&r, r.ID()), Value: &r.Value, Hazard: true,
 				Role: verdict.RoleSuperseded.String(), Aligned: picture.Aligned(c.policy.Order, &r, firsts[r.Attribute]),
@@ -150,6 +163,11 @@ func (c *Case) Superseded() map[string][]answer.Input {
 		}
 	}
 	return hazards
+}
+
+// judges reports whether the reports under an id count in the case's verdicts.
+func (c *Case) judges(id string) bool {
+	return len(c.Verdicts) > 0 && (id == c.Thing || slices.Contains(c.Verdicts[0].SameAs, id))
 }
 
 // Receipts returns how many receipts the case rests on.

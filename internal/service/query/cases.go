@@ -21,11 +21,7 @@ type OpenCase struct {
 // OpenCases returns every escalated fact, in no order. Without homeOnly, each is
 // as picture.Row.Shareable gives it.
 func (r *Reader) OpenCases(ctx context.Context, homeOnly bool) ([]OpenCase, error) {
-	ask, _, err := r.queueAsk(ctx, homeOnly)
-	if err != nil {
-		return nil, err
-	}
-	parts, _, err := openCasesQuery.ask(ctx, r, nil, false, ask)
+	parts, _, err := openCasesQuery.ask(ctx, r, nil, false, listAsk{Kind: listOfEscalated, Shareable: !homeOnly})
 	return slices.Concat(parts...), err
 }
 
@@ -40,23 +36,11 @@ type CasesRequest struct {
 
 // Cases returns the facts of some cases, in no order.
 func (r *Reader) Cases(ctx context.Context, req CasesRequest) ([]answer.Summary, answer.Freshness, error) {
-	ask, twins, err := r.queueAsk(ctx, req.HomeOnly)
-	if err != nil {
-		return nil, answer.Freshness{}, err
-	}
+	ask := listAsk{Kind: listOfEscalated, Shareable: !req.HomeOnly}
 	if len(req.Closed) > 0 {
 		ask.Kind = listOfFacts
 	}
-	facts, fresh, err := casesQuery.ask(ctx, r, nil, false, casesAsk{req, ask})
-	if err == nil {
-		fresh, err = r.heed(fresh, twins)
-	}
-	return facts, fresh, err
-}
-
-func (r *Reader) queueAsk(ctx context.Context, homeOnly bool) (listAsk, answer.Freshness, error) {
-	doubts, fresh, err := r.allDoubts(ctx, false)
-	return listAsk{Kind: listOfEscalated, Shareable: !homeOnly, Doubts: doubts}, fresh, err
+	return casesQuery.ask(ctx, r, nil, false, casesAsk{req, ask})
 }
 
 type casesAsk struct {
@@ -82,7 +66,7 @@ var openCasesQuery = newSurvey("open-cases",
 		var open []OpenCase
 		ask.eachRow(shards, func(row picture.Row, rank int) {
 			c := OpenCase{ID: row.Key().CaseID(), Rank: rank}
-			if ask.Shareable && (!row.Shared() || ask.Doubts[row.Key()].HomeOnly) {
+			if ask.Shareable && !row.Shared() {
 				s, kept := ask.summary(row)
 				if c.Withheld = !kept; kept {
 					c.Rank = s.Rank
@@ -98,7 +82,7 @@ var casesQuery = newSurvey("cases",
 		req.List.eachRow(shards, func(row picture.Row, _ int) {
 			id := row.Key().CaseID()
 			named, closed := req.Closed[id]
-			if open := req.Open[id] && (row.Rank() > 0 || req.List.Doubts[row.Key()].Rank > 0); !open && !closed || !open && !named && !req.HomeOnly && !row.Shared() {
+			if open := req.Open[id] && row.Rank() > 0; !open && !closed || !open && !named && !req.HomeOnly && !row.Shared() {
 				return
 			}
 			if s, ok := req.List.summary(row); ok {

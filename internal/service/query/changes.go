@@ -42,19 +42,13 @@ func (r *Reader) Changes(ctx context.Context, req ChangesRequest) (changes answe
 		return changes, err
 	}
 	cursor, losses, _ := strings.Cut(req.Cursor, lossMark)
-	cursor, doubted, _ := strings.Cut(cursor, doubtMark)
+	cursor, _, _ = strings.Cut(cursor, doubtMark)
 	if ask.feed, err = decodeFeed(cursor); err != nil {
 		return changes, err
 	}
-	var held doubtDigests
-	if digests, err := decodeCursor[doubtDigests](changesCursor, doubted); err != nil {
-		return changes, err
-	} else if digests != nil {
-		held = *digests
-	}
 	began := r.Losses()
 	prefer := func(p record.Partition) string { return ask.Stores[p] }
-	parts, fresh, err := changesQuery.AskAt(ctx, r.store, prefer, nil, req.Stale, ask)
+	parts, fresh, err := askMirrored(ctx, r, changesQuery, prefer, nil, req.Stale, ask)
 	if err != nil {
 		return changes, err
 	}
@@ -80,11 +74,7 @@ func (r *Reader) Changes(ctx context.Context, req ChangesRequest) (changes answe
 			next.Turn = s.Partition + 1
 		}
 	}
-	held, err = r.withTwins(ctx, &changes, &next, held, req)
-	if changes.Cursor = next.encode(); len(held) > 0 {
-		changes.Cursor += doubtMark + encodeCursor(changesCursor, held)
-	}
-	if began != "" {
+	if changes.Cursor = next.encode(); began != "" {
 		changes.Cursor += lossMark + began
 	}
 	return changes, err
@@ -96,7 +86,7 @@ var ErrStartAgain = errors.New("cursor: the network has lost data since it was g
 // lossMark parts a cursor from the digest of the losses that came before it, if any did.
 const lossMark = "."
 
-// doubtMark parts it from the digests of its follower's doubts, if there are any.
+// doubtMark parts a cursor of release 0.2.0 from the digests of its follower's doubts.
 const doubtMark = "~"
 
 // Losses returns a digest of the times that the network has lost data, or "" if it never has.

@@ -27,6 +27,3 @@ func (m matches) ShowsHomeOnly() bool { return slices.Contains(m, matchedAtHome)
 
 // ShowsHomeOnly implements store.Discreet.
 func (n census) ShowsHomeOnly() bool { return n.LeftOut+n.Moved+n.Otherwise+n.HomeOnly > 0 }
-
-// ShowsHomeOnly implements store.Discreet.
-func (p kinPart) ShowsHomeOnly() bool { return anyHomeOnly(p.Facts) }

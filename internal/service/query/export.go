@@ -51,17 +51,10 @@ func (r *Reader) Export(ctx context.Context, req ExportRequest, begin func(f ans
 	parts := eachPartition(req.Partitions)
 	first := listAsk{Filter: filter, Limit: 2 * MaxLimit, Shapes: true, Shareable: !req.HomeOnly}
 	first.Filter.Shareable = first.Shareable
-	k, twins, err := r.allKin(ctx, req.Stale)
-	if err != nil {
+	if ctx, _, err = r.Links.Mirrored(ctx, parts, req.Stale); err != nil {
 		return err
 	}
-	if first.Doubts = k.doubts; first.Shareable {
-		first.Doubts = r.doubtsAbroad(k)
-	}
 	count, began, err := leftOutQuery.ask(ctx, r, parts, req.Stale, first)
-	if err == nil {
-		began, err = r.heed(began, twins)
-	}
 	if err != nil {
 		return err
 	}
@@ -112,7 +105,7 @@ var leftOutQuery = newSurvey("left-out",
 		for shard := range shards {
 			shard.Picture.Read(func(v picture.View) {
 				for row := range v.Facts(ask.Filter) {
-					if row.Shared() && !ask.Doubts[row.Key()].HomeOnly {
+					if row.Shared() {
 						n.Facts++
 						continue
 					}

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -8,6 +9,7 @@ import (
 	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/sameas"
 	"example.org/entente/internal/model/treaty"
 	"example.org/entente/internal/model/verdict"
 	"example.org/entente/internal/platform/rpc"
@@ -16,7 +18,7 @@ import (
 
 // A FactRequest asks for one fact and a page of its inputs.
 type FactRequest struct {
-	// Alone leaves out what its twins hold against it, for a caller that shows no verdict.
+	// Alone leaves out what twins and links hold against it, for a caller that shows no verdict.
 	Alone            bool
 	Thing, Attribute string
 	Offset           int // inputs to pass over
@@ -38,16 +40,16 @@ func (r *Reader) Fact(ctx context.Context, req FactRequest) (answer.Fact, error)
 	if req.Offset < 0 {
 		return answer.Fact{}, fmt.Errorf("%w: offset: must not be negative", rpc.ErrRefused)
 	}
-	verdicts, twins, fresh, err := r.verdicts(ctx, req.Stale, factAsk{
+	read, err := r.readThing(ctx, req.Stale, factAsk{
 		Key: answer.Key{Thing: req.Thing, Attribute: req.Attribute}, Inputs: picture.Span{Offset: req.Offset, Limit: limit}, Treaty: req.Treaty, alone: req.Alone,
 	})
-	if err == nil && len(verdicts) == 0 {
-		err = fmt.Errorf("%w on %.100q of %.100q", ErrNotFound, req.Attribute, req.Thing)
+	if err == nil && len(read.verdicts) == 0 {
+		err = read.notFound(fmt.Errorf("%w on %.100q of %.100q", ErrNotFound, req.Attribute, req.Thing))
 	}
 	if err != nil {
-		return answer.Fact{Freshness: fresh}, err
+		return answer.Fact{Freshness: read.Freshness}, err
 	}
-	return answer.Fact{Verdict: verdicts[0], Twins: twins, Freshness: fresh}, nil
+	return answer.Fact{Verdict: read.verdicts[0], Twins: read.twins, Links: read.links, Freshness: read.Freshness}, nil
 }
 
 // A ThingRequest asks for a page of a thing's facts.
@@ -67,17 +69,18 @@ func (r *Reader) Thing(ctx context.Context, req ThingRequest) (answer.Thing, err
 		return answer.Thing{}, err
 	}
 	n := min(DefaultLimit, 10*MaxLimit/limit)
-	verdicts, twins, fresh, err := r.verdicts(ctx, req.Stale, factAsk{
+	read, err := r.readThing(ctx, req.Stale, factAsk{
 		Key: answer.Key{Thing: req.Thing, Attribute: req.After}, Following: n + 1, Inputs: picture.Span{Limit: limit}, Treaty: req.Treaty,
 	})
-	thing := answer.Thing{Thing: req.Thing, Facts: filled(verdicts), Twins: twins, Freshness: fresh}
+	verdicts := read.verdicts
+	thing := answer.Thing{Thing: req.Thing, Facts: filled(verdicts), Twins: read.twins, Links: read.links, Freshness: read.Freshness}
 	switch {
 	case err != nil:
 		return thing, err
 	case len(verdicts) > 0:
 		thing.Position, thing.Geometry, verdicts[0].Geometry = verdicts[0].Position, verdicts[0].Geometry, ""
 	case req.After == "":
-		return thing, fmt.Errorf("%w on %.100q", ErrNotFound, req.Thing)
+		return thing, read.notFound(fmt.Errorf("%w on %.100q", ErrNotFound, req.Thing))
 	}
 	if len(verdicts) > n {
 		thing.Facts, thing.Next = verdicts[:n], verdicts[n-1].Attribute
@@ -93,41 +96,82 @@ type factAsk struct {
 	alone     bool
 }
 
-func (r *Reader) verdicts(ctx context.Context, stale bool, ask factAsk) (_ []answer.Verdict, twins []answer.Key, _ answer.Freshness, _ error) {
-	p := record.PartitionOf(ask.Key.Thing)
+func (ask factAsk) wanted() picture.Wanted {
+	if ask.Following > 0 {
+		return picture.Wanted{}
+	}
+	return picture.Wanted{Attribute: ask.Key.Attribute}
+}
+
+// A thingRead is some verdicts on one thing.
+type thingRead struct {
+	verdicts []answer.Verdict
+	twins    []answer.Key
+	links    []answer.Pair
+	answer.Freshness
+}
+
+// notFound adds to an error the ids under which the reader may find what it lacks.
+func (read *thingRead) notFound(err error) error {
+	for _, p := range read.links[:min(len(read.links), sameas.MaxIDs)] {
+		if p.State == sameas.Proposed.String() || p.State == sameas.Disputed.String() {
+			err = fmt.Errorf("%w; also read %+.200q, which may be the same thing", err, p.Things[1])
+		}
+	}
+	return err
+}
+
+// readThing takes one call for a thing with a plain name, no twins and no links.
+func (r *Reader) readThing(ctx context.Context, stale bool, ask factAsk) (thingRead, error) {
+	thing, p := ask.Key.Thing, record.PartitionOf(ask.Key.Thing)
 	// A new twin has no pointer until it has crossed, and may be bound for any partition. This store knows how far its own have come.
 	indexed, crossed := r.Speller.Indexed(p), answer.Freshness{Imports: store.HeldImports(r.store)}
 	replies, fresh, err := r.factQuery().Ask(ctx, r.store, []record.Partition{p}, stale, ask)
 	if err != nil {
-		return nil, nil, fresh, err
+		return thingRead{Freshness: fresh}, err
 	}
-	verdicts := replies[0].Verdicts
-	if fresh.PolicyVersion = versionUnder(fresh.PolicyVersion, ask.Treaty); ask.alone || len(verdicts) == 0 {
-		return verdicts, nil, fresh, nil
+	read, member := thingRead{verdicts: replies[0].Verdicts, Freshness: fresh}, replies[0].Member
+	read.PolicyVersion = versionUnder(fresh.PolicyVersion, ask.Treaty)
+	grouped := member != nil
+	if !grouped && !ask.alone && len(read.verdicts) > 0 && (!indexed || record.IsOdd(thing)) {
+		grouped, err = r.lookForTwins(ctx, thing, stale, &read)
 	}
-	if slices.ContainsFunc(verdicts, func(v answer.Verdict) bool { return r.mayClear(v.Summary) }) {
-		fresh, err = r.heed(fresh, crossed)
+	if !indexed {
+		member = nil // it may lack some twins
 	}
-	if err != nil || indexed && replies[0].Alone {
-		return verdicts, nil, fresh, err
+	if grouped && err == nil {
+		fresh.Stale = read.Stale
+		read, err = r.judgeGroup(ctx, ask, member, stale, fresh)
 	}
-	key := ask.Key
-	if ask.Following > 0 {
-		key.Attribute = ""
+	if err == nil && !ask.alone && slices.ContainsFunc(read.verdicts, r.mayClear) {
+		read.Freshness, err = r.Links.Heed(read.Freshness, crossed)
 	}
-	landings, _ := r.Speller.Land(ctx, nil, []answer.Key{key}, true) // a hazard is shown even if its twins cannot be named
-	err = r.flagVerdicts(ctx, verdicts, stale, &fresh)
-	return verdicts, landings[key].Twins, fresh, err
+	return read, err
 }
 
+// lookForTwins asks the partition of a thing's folded name. Hazards do not wait for that to have a majority.
+func (r *Reader) lookForTwins(ctx context.Context, thing string, stale bool, read *thingRead) (twinned bool, err error) {
+	hazards := !slices.ContainsFunc(read.verdicts, func(v answer.Verdict) bool { return !v.Hazard })
+	twinned, theirs, missed := r.Speller.Twinned(ctx, thing, stale || hazards)
+	switch {
+	case hazards:
+	case missed != nil:
+		err = r.excuse(missed, read.verdicts, stale, &read.Freshness)
+	default:
+		read.Freshness, err = r.Links.Heed(read.Freshness, theirs)
+	}
+	return twinned, err
+}
+
+// A factReply has the verdicts of a thing that its own partition knows to be alone, and otherwise its claims.
 type factReply struct {
 	Verdicts []answer.Verdict
-	Alone    bool // see spelling.Speller.Alone
+	Member   *picture.Member `cbor:",omitempty"`
 }
 
 // ShowsHomeOnly implements store.Discreet.
 func (reply factReply) ShowsHomeOnly() bool {
-	return slices.ContainsFunc(reply.Verdicts, func(v answer.Verdict) bool { return v.HomeOnly })
+	return reply.Member != nil && reply.Member.HomeOnly || slices.ContainsFunc(reply.Verdicts, func(v answer.Verdict) bool { return v.HomeOnly })
 }
 
 func (r *Reader) factQuery() store.Query[factAsk, factReply] {
@@ -139,12 +183,16 @@ func (r *Reader) factQuery() store.Query[factAsk, factReply] {
 			if err != nil {
 				return reply, err
 			}
+			twins, err := r.Speller.Twins(ctx, shards[0])
+			if _, twinned := twins.Of(ask.Key.Thing); err != nil || twinned || p.HasLinks(ask.Key.Thing) {
+				members, err := r.Links.Members(ctx, shards[0], []string{ask.Key.Thing}, ask.wanted(), 1)
+				return factReply{Member: cmp.Or(members...)}, err
+			}
 			if ask.Following > 0 {
 				reply.Verdicts = cutInputs(p.Thing(policy, ask.Key.Thing, ask.Key.Attribute, ask.Following, ask.Inputs), 0)
 			} else if v, ok := p.Fact(policy, ask.Key, ask.Inputs); ok {
 				reply.Verdicts = cutInputs([]answer.Verdict{v}, ask.Inputs.Offset)
 			}
-			reply.Alone = r.Speller.Alone(ctx, shards[0], ask.Key.Thing)
 			return reply, nil
 		},
 	}

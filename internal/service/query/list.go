@@ -95,9 +95,7 @@ type listAsk struct {
 	Counted   bool // the total is known, so a list by name need read only this page's rows
 	Shapes    bool
 	Names     bool
-	Shareable bool   // see picture.Row.Shareable
-	Doubts    doubts // flag the facts
-	Raised    doubts // only choose the fact of a thing
+	Shareable bool // see picture.Row.Shareable
 }
 
 type listPart struct {
@@ -150,7 +148,7 @@ func (r *Reader) list(ctx context.Context, kind listKind, req ListRequest, read 
 	if ask.Counted = err == nil && ask.After != nil && kind != listOfEscalated; !ask.Counted && cursor != req.Cursor {
 		return page, errBadCursor
 	}
-	part, fresh, err := r.listFlagged(ctx, req, ask, read)
+	part, fresh, err := read(ctx, r, req.Partitions, req.Stale, ask)
 	if ask.Counted {
 		part.Total = int64(total)
 	}
@@ -179,29 +177,6 @@ func (r *Reader) warnOfUnmapped(ctx context.Context, page *answer.Page, f pictur
 		page.Warnings = append(page.Warnings, "this layer lacks things that have no place, and some are not known to be safe: the layer facts has them")
 	}
 	return err
-}
-
-// listFlagged reads a page with the doubts that twins cast. The queue and the choice of a thing's fact must know of them all beforehand.
-func (r *Reader) listFlagged(ctx context.Context, req ListRequest, ask listAsk, read fetch) (part listPart, fresh answer.Freshness, err error) {
-	var twins answer.Freshness
-	switch ask.Kind {
-	case listOfEscalated:
-		ask.Doubts, twins, err = r.allDoubts(ctx, req.Stale)
-	case listOfThings:
-		ask.Raised, err = r.doubtsOfThings(ctx, req.Stale)
-	}
-	if err != nil {
-		return part, fresh, err
-	}
-	if part, fresh, err = read(ctx, r, req.Partitions, req.Stale, ask); err != nil {
-		return part, fresh, err
-	}
-	if ask.Kind == listOfEscalated {
-		fresh, err = r.heed(fresh, twins)
-	} else {
-		err = r.flagTwins(ctx, part.Facts, ask.Kind == listOfThings, req.Stale, &fresh)
-	}
-	return part, fresh, err
 }
 
 func (ask listAsk) positionOf(s *answer.Summary) position { return ask.Kind.position(s.Rank, s.Key) }
@@ -237,26 +212,34 @@ func (ask listAsk) summary(row picture.Row) (s answer.Summary, kept bool) {
 	if !ask.Shareable && row.OnlyLoadedBack() { // or an edit of the row would stay at home
 		s.HomeOnly = false
 	}
-	if queuedAlike := ask.Shareable && s.Rank > 0 && ask.Doubts[s.Key].HomeOnly; !queuedAlike {
-		ask.Doubts.flag(&s)
-	}
 	return s, kept && (!ask.Shareable || !s.HomeOnly)
 }
 
 // rows yields a shard's rows of the list, each with its rank if that orders the list.
-func (ask listAsk) rows(shard store.Shard, v picture.View) iter.Seq2[picture.Row, int] {
+func (ask listAsk) rows(_ store.Shard, v picture.View) iter.Seq2[picture.Row, int] {
 	if ask.Counted {
 		ask.Filter.From = ask.After.Thing
 	}
 	rows := v.Facts(ask.Filter)
 	switch ask.Kind {
 	case listOfEscalated:
-		return ask.Doubts.queue(shard, v, ask.Filter)
+		return queueOf(v, ask.Filter)
 	case listOfThings:
-		rows = v.ThingsInDoubt(ask.Filter, ask.Raised)
+		rows = v.Things(ask.Filter)
 	}
 	return func(yield func(picture.Row, int) bool) {
 		rows(func(row picture.Row) bool { return yield(row, 0) })
+	}
+}
+
+// queueOf yields the rows that pass a filter and are in the queue, each with its rank.
+func queueOf(v picture.View, filter picture.Filter) iter.Seq2[picture.Row, int] {
+	return func(yield func(picture.Row, int) bool) {
+		for row := range v.Escalated(filter) {
+			if !row.Secondary() && !yield(row, row.Rank()) {
+				return
+			}
+		}
 	}
 }
 

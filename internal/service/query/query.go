@@ -26,6 +26,7 @@ import (
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/service/areas"
 	"example.org/entente/internal/service/assignments"
+	"example.org/entente/internal/service/linking"
 	"example.org/entente/internal/service/spelling"
 )
 
@@ -43,6 +44,7 @@ var ErrNotFound = errors.New("nothing has been reported")
 // A Reader reads through one store. It is safe for concurrent use.
 type Reader struct {
 	Speller     *spelling.Speller // knows which names have twins
+	Links       *linking.Service
 	Areas       *areas.Service
 	Assignments *assignments.Service
 	store       *store.Store
@@ -50,12 +52,15 @@ type Reader struct {
 
 // New returns a Reader. Every store of the network must have had its own Reader's Register called.
 func New(s *store.Store) *Reader {
-	return &Reader{Speller: spelling.New(s), Areas: areas.New(s), Assignments: assignments.New(s), store: s}
+	r := &Reader{Speller: spelling.New(s), Areas: areas.New(s), Assignments: assignments.New(s), store: s}
+	r.Links = linking.New(s, r.Speller)
+	return r
 }
 
 // Register lets other stores ask this one for its parts of answers.
 func (r *Reader) Register(home *http.ServeMux) {
 	r.Speller.Register(home)
+	r.Links.Register(home)
 	r.Areas.Register(home)
 	r.Assignments.Register(home)
 	for _, q := range []interface {
@@ -63,8 +68,8 @@ func (r *Reader) Register(home *http.ServeMux) {
 	}{
 		withAreas(r, listQuery), withAreas(r, tileQuery), withAreas(r, leftOutQuery), withAreas(r, queueQuery), withAreas(r, totalsQuery),
 		r.factQuery(), statusQuery, replicasQuery, previewQuery, changesQuery, historyQuery, newestQuery, reportedQuery, saidQuery, listedQuery, pingQuery,
-		receiptsQuery, arrivalsQuery, openCasesQuery, casesQuery, trialQuery, matchedQuery, kinQuery,
-		closedQuery, namesQuery,
+		receiptsQuery, arrivalsQuery, openCasesQuery, casesQuery, matchedQuery, pairsQuery,
+		closedQuery,
 	} {
 		q.Register(r.store, home)
 	}
@@ -117,9 +122,25 @@ func newSurvey[Req, Part any](name string, scan func(Req, iter.Seq[store.Shard])
 	return survey[Req, Part]{store.Query[Req, Part]{Name: name, Run: run}, join}
 }
 
+// ask runs the survey on views that show linked ids and twins as reads of one thing do.
 func (s survey[Req, Part]) ask(ctx context.Context, r *Reader, parts []record.Partition, stale bool, req Req) (Part, answer.Freshness, error) {
-	replies, fresh, err := s.Ask(ctx, r.store, distinct(parts), stale, req)
+	replies, fresh, err := askMirrored(ctx, r, s.Query, nil, distinct(parts), stale, req)
 	return s.join(req, replies), fresh, err
+}
+
+// askMirrored is store.Query.AskAt on such views.
+func askMirrored[Req, Resp any](ctx context.Context, r *Reader, q store.Query[Req, Resp], prefer func(record.Partition) string,
+	parts []record.Partition, stale bool, req Req,
+) ([]Resp, answer.Freshness, error) {
+	ctx, before, err := r.Links.Mirrored(ctx, parts, stale)
+	if err != nil {
+		return nil, answer.Freshness{}, err
+	}
+	replies, fresh, err := q.AskAt(ctx, r.store, prefer, parts, stale, req)
+	if err == nil {
+		fresh, err = r.Links.Heed(fresh, before.Freshness)
+	}
+	return replies, fresh, err
 }
 
 // distinct returns partitions in order and once each, or nil, meaning all, for none.

@@ -220,16 +220,10 @@ type caused struct {
 }
 
 func (t *triage) causeOf(row picture.Row) *caused {
-	key := cause{reasons: row.Reasons(), rule: row.Rule()}
-	var doubts []string
-	if d, doubted := t.queueAsk.List.Doubts[row.Key()]; doubted {
-		s := answer.Summary{Key: row.Key(), Hazard: row.Hazard()}
-		d.Flag(&s)
-		doubts, key.doubt = s.Reasons, strings.Join(s.Reasons, ",")
-	}
+	key := cause{row.Reasons(), row.Rule(), row.Doubt()}
 	c := t.causes[key]
 	if c == nil {
-		c = &caused{reasons: slices.Concat(key.reasons.Names(), doubts)}
+		c = &caused{reasons: slices.Concat(key.reasons.Names(), strings.Fields(key.doubt))}
 		if c.names = slices.Clone(c.reasons); row.Status() == verdict.Contested {
 			c.names = append(c.names, key.rule.String())
 		}

@@ -8,6 +8,7 @@ import (
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/format/block"
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/verdict"
 	"example.org/entente/internal/platform/budget"
 	"example.org/entente/internal/platform/rpc"
 	"example.org/entente/internal/storage/picture"
@@ -23,24 +24,54 @@ type ReceiptsRequest struct {
 // Proofs is a receipt from every block that mentions a thing, and what those leave out.
 type Proofs struct {
 	Receipts   []block.Receipt
+	Linked     bool     // the thing has statements on links
 	Summarised []string // the attributes on which a partner's summary stands in for its records
 }
 
-// Receipts returns a thing's proofs, or ErrNotFound.
+// Receipts returns the proofs of a thing, and of each id that its links lead to, or ErrNotFound.
 func (r *Reader) Receipts(ctx context.Context, req ReceiptsRequest) (Proofs, answer.Freshness, error) {
+	all, fresh, err := r.receiptsUnder(ctx, req)
+	if err == nil && len(all.Receipts) == 0 {
+		err = fmt.Errorf("%w on %.100q", ErrNotFound, req.Thing)
+	}
+	if err != nil || !all.Linked {
+		return all, fresh, err
+	}
+	g := r.gathering("", req.Stale, fresh)
+	g.Wanted.None = true
+	_ = r.Links.Gather(ctx, g, req.Thing) // Doubts says what follows if some id cannot be read
+	for _, id := range g.Group(req.Thing, false).Linked() {
+		if id == req.Thing || g.Node(id).Unread {
+			continue
+		}
+		left := req.Most
+		for _, receipt := range all.Receipts {
+			left -= receipt.Count
+		}
+		r.store.AwaitRecords(ctx, id)
+		more, theirs, err := r.receiptsUnder(ctx, ReceiptsRequest{id, left, req.Stale})
+		if err == nil {
+			g.Fresh, err = r.Links.Heed(g.Fresh, theirs)
+		}
+		if err != nil {
+			return Proofs{}, fresh, err
+		}
+		all.Receipts, all.Summarised = append(all.Receipts, more.Receipts...), append(all.Summarised, more.Summarised...)
+	}
+	return all, g.Fresh, nil
+}
+
+func (r *Reader) receiptsUnder(ctx context.Context, req ReceiptsRequest) (Proofs, answer.Freshness, error) {
 	parts, fresh, err := receiptsQuery.Ask(ctx, r.store, []record.Partition{record.PartitionOf(req.Thing)}, req.Stale, receiptsAsk{req, r.store.Budget.Limit()})
 	if err != nil {
 		return Proofs{}, fresh, err
-	}
-	if len(parts[0].Receipts) == 0 {
-		return Proofs{}, fresh, fmt.Errorf("%w on %.100q", ErrNotFound, req.Thing)
 	}
 	return parts[0], fresh, nil
 }
 
 // DoubtOfSummary returns the doubt about a verdict on the records of a thing, where a summary has more.
 func (r *Reader) DoubtOfSummary(thing string) answer.Doubt {
-	return answer.Doubt{Summary: true, Rank: r.rankOfTwins(thing)}
+	return answer.Doubt{Summary: true, Rank: verdict.RankOfDanger(r.store.Policy().Treaty, record.KindOf(record.FoldThing(thing)))}
 }
 
 // mostRowBytes leaves room in one message for the seals and proofs.
@@ -70,6 +101,7 @@ var receiptsQuery = store.Query[receiptsAsk, Proofs]{
 				}
 			}
 		})
+		proofs.Linked = shards[0].Picture.HasLinks(ask.Thing)
 		records, size, memory := 0, int64(0), min(ask.Memory, shards[0].Memory())
 		err := shards[0].Receipts(ask.Thing, func(r block.Receipt) error {
 			proofs.Receipts, records, size = append(proofs.Receipts, r), records+r.Count, size+int64(len(r.Rows)+len(r.Body))

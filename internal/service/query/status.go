@@ -2,7 +2,6 @@ package query
 
 import (
 	"context"
-	"errors"
 	"iter"
 	"math/rand/v2"
 	"reflect"
@@ -11,7 +10,6 @@ import (
 	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/record"
-	"example.org/entente/internal/service/spelling"
 	"example.org/entente/internal/storage/picture"
 )
 
@@ -20,28 +18,16 @@ type StatusRequest struct{ Stale bool }
 
 // Status returns the counts and digests. The picture digest reflects exactly the
 // observations that are counted, so Status first judges any facts that the
-// background work has not reached. Otherwise it only adds up 256 totals, and reads the twins.
+// background work has not reached. Otherwise it only adds up 256 totals.
 func (r *Reader) Status(ctx context.Context, req StatusRequest) (answer.Status, error) {
+	ctx, before, err := r.Links.Mirrored(ctx, nil, req.Stale)
+	if err != nil {
+		return answer.Status{}, err
+	}
 	t, fresh, err := statusQuery.ask(ctx, r, nil, req.Stale, struct{}{})
 	if err != nil {
 		return answer.Status{}, err
 	}
-	// Like the digest, the count is of what a partner sees too.
-	twins, theirs, missed := r.Speller.AllKin(ctx, req.Stale)
-	fresh.Stale = fresh.Stale || theirs.Stale
-	unread := errors.Is(missed, spelling.ErrBehind) && !fresh.Stale
-	if excuse(missed, req.Stale, &fresh) != nil {
-		return answer.Status{}, missed
-	}
-	k, err := r.readAllKin(ctx, twins, nil, req.Stale, &fresh, nil)
-	if err = excuse(err, req.Stale, &fresh); err != nil {
-		return answer.Status{}, err
-	}
-	r.eachDoubt(k, true, func(s, _ *answer.Summary) {
-		if s.Rank == 0 {
-			t.Picture.Contested++
-		}
-	})
 	if terms := r.store.Policy().Treaty; terms != nil {
 		for _, m := range terms.Members {
 			t.Observations[m.Name] += 0 // listed even if nothing has come from it
@@ -49,7 +35,7 @@ func (r *Reader) Status(ctx context.Context, req StatusRequest) (answer.Status, 
 	}
 	return answer.Status{
 		Observations: t.Observations, HoldingsDigest: t.Holdings.String(), PictureDigest: t.Picture.Digest.String(),
-		Facts: t.Picture.Facts, Contested: t.Picture.Contested, TwinsUnread: unread, Freshness: fresh,
+		Facts: t.Picture.Facts, Contested: t.Picture.Contested, TwinsUnread: before.TwinsUnread, Freshness: fresh,
 	}, nil
 }
 
@@ -87,6 +73,7 @@ var statusQuery = inAnyOrder(newSurvey("status",
 			if t.Observations, t.Holdings, t.Picture, err = shard.Totals(); err != nil {
 				return sum, err
 			}
+			t.Picture = t.Picture.Plus(shard.Picture.MirrorTotals())
 			sum.add(t)
 		}
 		return sum, nil

@@ -50,17 +50,11 @@ func (r *Reader) Tile(ctx context.Context, req TileRequest) (answer.Tile, error)
 	}
 	filter.Unplaced = picture.NoUnplaced // nothing says where to draw them
 	ask := tileAsk{Filter: filter, Names: req.Names || filter.Text != "", Tile: maptile.New(uint32(req.X), uint32(req.Y), maptile.Zoom(req.Z))}
-	if ask.Raised, err = r.doubtsOfThings(ctx, req.Stale); err != nil {
-		return answer.Tile{}, err
-	}
 	part, fresh, err := tileQuery.ask(ctx, r, nil, req.Stale, ask)
 	tile := answer.Tile{Things: []answer.Summary{}, Cells: []answer.Cell{}, Total: part.Total, Freshness: fresh}
 	if part.Total <= MaxTileThings {
 		tile.Things = filled(part.Things)
 		slices.SortFunc(tile.Things, func(a, b answer.Summary) int { return compareKeys(a.Key, b.Key) })
-		if err == nil {
-			err = r.flagTwins(ctx, tile.Things, true, req.Stale, &tile.Freshness)
-		}
 		return tile, err
 	}
 	for _, c := range part.Cells {
@@ -78,7 +72,6 @@ func (r *Reader) Tile(ctx context.Context, req TileRequest) (answer.Tile, error)
 type tileAsk struct {
 	Filter picture.Filter
 	Tile   maptile.Tile
-	Raised doubts
 	Names  bool
 }
 
@@ -182,11 +175,11 @@ var tileQuery = newSurvey("tile",
 		for shard := range shards {
 			shard.Picture.Read(func(v picture.View) {
 				label := labeller(v, ask.Names)
-				for row := range v.ThingsInDoubt(ask.Filter, ask.Raised) {
+				for row := range v.Things(ask.Filter) {
 					within, _ := row.Place().Within(bound)
 					p := answer.Point{Lon: within.Lon(), Lat: within.Lat()}
 					at, inside := edges.cellAt(p)
-					if !inside || box != nil && !box.Touches(row.Place()) {
+					if !inside || row.Secondary() || box != nil && !box.Touches(row.Place()) {
 						continue
 					}
 					g.HomeOnly = g.HomeOnly || !row.Shared()

@@ -41,7 +41,6 @@ type totalsAsk struct {
 	ByArea, ByKind bool
 	// SummedKinds keeps only the kinds of which some thing has the attribute to sum, so that an open road is no shelter with unknown beds.
 	SummedKinds bool
-	Doubts      doubts
 }
 
 func (ask totalsAsk) atlases() []*geometry.Atlas { return []*geometry.Atlas{ask.Areas} }
@@ -103,10 +102,6 @@ func (r *Reader) Totals(ctx context.Context, req TotalsRequest) (t answer.Totals
 			return t, err
 		}
 	}
-	var twins answer.Freshness
-	if ask.Doubts, twins, err = r.allDoubts(ctx, req.Stale); err != nil {
-		return t, err
-	}
 	ask.Areas = chosen.Atlas
 	whole, fresh, err := totalsQuery.ask(ctx, r, nil, req.Stale, ask)
 	if err != nil {
@@ -115,9 +110,7 @@ func (r *Reader) Totals(ctx context.Context, req TotalsRequest) (t answer.Totals
 		return t, fmt.Errorf("%w: by: that makes over %d groups; give a kind or an area", rpc.ErrRefused, maxGroups)
 	}
 	t = ask.present(whole, chosen.Names)
-	if t.Freshness, err = r.heed(fresh, twins); err != nil {
-		return t, err
-	}
+	t.Freshness = fresh
 	doubted := picture.Filter{Kind: req.Kind, Attribute: strings.Join(ask.Attributes(), ",")}
 	if t.All.Settled.Things == 0 {
 		doubted.Value = strings.Join(ask.Values(), ",")
@@ -184,9 +177,8 @@ func (ask *totalsAsk) placesOf(place geometry.Place, room []int) []int {
 }
 
 func (ask *totalsAsk) classOf(row picture.Row) totals.Class {
-	_, doubted := ask.Doubts[row.Key()]
 	switch {
-	case row.Rank() > 0 || doubted && !row.Hazard():
+	case row.Rank() > 0:
 		return totals.Contested
 	case row.Status() != verdict.Settled:
 		return totals.Unknown
@@ -222,6 +214,9 @@ func (ask *totalsAsk) count(v picture.View, policy *verdict.Policy, part *totals
 		}
 	}
 	for row := range v.Facts(ask.Filter) {
+		if row.Secondary() {
+			continue
+		}
 		key := row.Key()
 		if key.Thing != thing.Name() {
 			end()

@@ -3,7 +3,6 @@ package query
 import (
 	"context"
 
-	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/storage/picture"
@@ -12,35 +11,33 @@ import (
 // Trial returns the verdict that a fact would have if some stamped records of it,
 // all from one network, were saved. It saves nothing.
 func (r *Reader) Trial(ctx context.Context, records []record.Record) (answer.Verdict, error) {
-	parts, fresh, err := trialQuery.Ask(ctx, r.store, []record.Partition{record.PartitionOf(records[0].Thing)}, false, trialAsk{record.Pack(records), false})
-	if err != nil {
-		return answer.Verdict{}, err
+	group, verdicts, missed := r.trial(ctx, records, false)
+	if len(verdicts) == 0 {
+		return answer.Verdict{}, missed
 	}
-	err = r.flagVerdicts(ctx, parts[:1], false, &fresh)
-	return parts[0], err
+	if d, doubted := group.Doubt(&verdicts[0]); doubted {
+		d.Explain(&verdicts[0])
+	}
+	return verdicts[0], r.excuse(missed, verdicts, false, new(answer.Freshness))
 }
 
-// TrialAbroad is Trial of shareable records, on the shareable claims alone, and with no regard to twins.
+// TrialAbroad is Trial of shareable records, on the shareable claims alone, and with no regard to doubts.
 func (r *Reader) TrialAbroad(ctx context.Context, records []record.Record) (answer.Verdict, error) {
-	parts, _, err := trialQuery.Ask(ctx, r.store, []record.Partition{record.PartitionOf(records[0].Thing)}, false, trialAsk{record.Pack(records), true})
-	if err != nil {
-		return answer.Verdict{}, err
+	_, verdicts, missed := r.trial(ctx, records, true)
+	if len(verdicts) == 0 {
+		return answer.Verdict{}, missed
 	}
-	return parts[0], nil
+	return verdicts[0], nil
 }
 
-type trialAsk struct {
-	Added  record.Packed
-	Abroad bool
-}
-
-var trialQuery = store.Query[trialAsk, answer.Verdict]{
-	Name: "trial",
-	Run: func(_ context.Context, shards []store.Shard, ask trialAsk) (v answer.Verdict, _ error) {
-		added, err := ask.Added.Unpack()
-		if err != nil {
-			return v, err
-		}
-		return shards[0].Picture.Trial(shards[0].Picture.Policy(), added, picture.Span{Limit: MaxLimit}, ask.Abroad), nil
-	},
+// trial returns one verdict, or none if the fact has no claims or its own partition cannot be read.
+func (r *Reader) trial(ctx context.Context, records []record.Record, abroad bool) (*picture.Group, []answer.Verdict, error) {
+	thing, attribute := records[0].Thing, records[0].Attribute
+	g := r.gathering(attribute, false, answer.Freshness{})
+	missed := r.Links.Gather(ctx, g, thing)
+	if g.Node(thing).Unread {
+		return nil, nil, missed
+	}
+	group := g.Supposing(records).Group(thing, abroad)
+	return group, group.Verdicts([]string{attribute}, picture.Span{Limit: MaxLimit}), missed
 }

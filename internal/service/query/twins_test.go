@@ -237,16 +237,17 @@ func TestAThingIsNotClearBesideATwinThatLeavesRoomForDanger(t *testing.T) {
 // The follower was sent both twins by stores that knew nothing of each other's.
 func TestAFollowerIsSentTheDoubtsThatItLacks(t *testing.T) {
 	withNetwork(t, func(n *network) {
-		n.save(n.report("office", 2, "road/A1", "open"), n.report("crew", 2, "road/a1", "closed"))
+		n.save(n.report("office", 2, "road/A1", "open"))
 		poll := func(i int, cursor string) answer.Changes {
 			return must(n.stores[i].API.Reader.Changes(n.Context(), query.ChangesRequest{Cursor: cursor}))(n)
 		}
+		unaware := poll(0, "").Cursor
+		n.save(n.report("crew", 2, "road/a1", "closed"))
 		whole := poll(0, "")
 		if again := poll(1, whole.Cursor); len(again.Facts) > 0 {
 			n.Errorf("with no news it was sent %+v", again.Facts)
 		}
-		unaware, _, _ := strings.Cut(whole.Cursor, "~")
-		if sent := poll(1, unaware).Facts; len(sent) != 2 || sent[0].Clear || sent[0].Rank == 0 {
+		if sent := poll(1, unaware).Facts; len(sent) != 2 || sent[0].Clear || sent[1].Clear || sent[0].Rank+sent[1].Rank == 0 {
 			n.Errorf("it was sent %+v", sent)
 		}
 	})
@@ -502,8 +503,7 @@ func TestAStoreThatHasYetToReadTheNamesChoosesNoSecondSpelling(t *testing.T) {
 			n.Error("a plain name is taken for the only spelling")
 		}
 		must(started.Land(n.Context(), terms, []answer.Key{{Thing: "road/B1", Attribute: "status"}}, false))(n)
-		_, _, err := started.AllKin(n.Context(), false)
-		n.check(err)
+		n.check(started.AwaitIndexed(n.Context(), nil, false))
 		n.check(land(started))
 	})
 }

@@ -72,8 +72,17 @@ func (s *Speller) Indexed(parts ...record.Partition) bool {
 	return covered != nil && !slices.ContainsFunc(s.lostDisks(parts), func(disk string) bool { return !slices.Contains(*covered, disk) })
 }
 
-// awaitIndexed returns once some partitions have every pointer, and says why if they may not. It waits for a
-// backfill for up to patience, or without limit if that is zero.
+// AwaitIndexed returns once some partitions, or for nil all, have every pointer, and says why if they may not.
+// For a read that accepts a stale answer, it soon fails with ErrBehind.
+func (s *Speller) AwaitIndexed(ctx context.Context, parts []record.Partition, stale bool) error {
+	var patience time.Duration
+	if stale {
+		patience = 500 * time.Millisecond
+	}
+	return s.awaitIndexed(ctx, parts, patience)
+}
+
+// awaitIndexed waits for a backfill for up to patience, or without limit if that is zero.
 func (s *Speller) awaitIndexed(ctx context.Context, parts []record.Partition, patience time.Duration) error {
 	if s.Indexed(parts...) {
 		return nil

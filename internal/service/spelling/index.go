@@ -3,10 +3,11 @@ package spelling
 import (
 	"context"
 	"hash/maphash"
-	"maps"
 	"slices"
 	"strings"
 	"sync"
+
+	"github.com/zeebo/xxh3"
 
 	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/format/answer"
@@ -32,11 +33,13 @@ type names struct {
 	listed     map[uint64]bool         // the hash of each of those
 	attributes map[answer.Key][]string // the odd ones, by thing and folded attribute
 	// twinned has each folded name with several spellings, and each thing with several of one attribute.
-	twinned map[string]bool
+	twinned  map[string]bool
+	digest   uint64 // of those, and of their spellings
+	holdsOdd bool   // some thing of the partition has an odd name
 }
 
 func newNames() names {
-	return names{map[string][]string{}, map[uint64]bool{}, map[answer.Key][]string{}, map[string]bool{}}
+	return names{spellings: map[string][]string{}, listed: map[uint64]bool{}, attributes: map[answer.Key][]string{}, twinned: map[string]bool{}}
 }
 
 var seed = maphash.MakeSeed()
@@ -116,8 +119,20 @@ func (x *index) addSpelling(shard store.Shard, odd string) {
 	twinned := x.spellings[folded] != nil || shard.Picture.Holds(answer.Key{Thing: folded})
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	if x.listed[hash(odd)], x.spellings[folded] = true, append(x.spellings[folded], odd); twinned {
-		x.twinned[folded] = true
+	if twinned {
+		x.twin(folded)
+		x.digest += xxh3.HashString(odd)
+	}
+	x.listed[hash(odd)], x.spellings[folded] = true, append(x.spellings[folded], odd)
+}
+
+func (n *names) twin(name string) {
+	if n.twinned[name] {
+		return
+	}
+	n.twinned[name], n.digest = true, n.digest+xxh3.HashString(name)
+	for _, odd := range n.spellings[name] {
+		n.digest += xxh3.HashString(odd)
 	}
 }
 
@@ -128,27 +143,12 @@ func (x *index) addKey(shard store.Shard, key answer.Key) {
 	twinned := x.spellings[key.Thing] != nil || fresh && (others != nil || key != plain && shard.Picture.Holds(plain))
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	if twinned {
-		x.twinned[key.Thing] = true
+	if x.holdsOdd = x.holdsOdd || record.IsOdd(key.Thing); twinned {
+		x.twin(key.Thing)
 	}
 	if fresh && key != plain && len(others) < mostSpellings {
 		x.attributes[plain] = append(others, key.Attribute)
 	}
-}
-
-// kin returns, of some things, those that may have twins or twin attributes, with their odd spellings. For nil it does so of all.
-func (x *index) kin(things []string) (kin []string) {
-	x.mu.RLock()
-	defer x.mu.RUnlock()
-	if things == nil {
-		things = slices.Collect(maps.Keys(x.twinned))
-	}
-	for _, thing := range things {
-		if x.twinned[thing] {
-			kin = append(append(kin, thing), x.spellings[thing]...)
-		}
-	}
-	return kin
 }
 
 // odd returns the odd spellings of a folded name, and of a folded attribute on that very thing.

@@ -3,61 +3,71 @@ package spelling
 import (
 	"cmp"
 	"context"
-	"maps"
 	"slices"
-	"time"
 
 	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/record"
 )
 
-// stalePatience is how long a read that accepts a stale answer waits for a backfill.
-const stalePatience = 500 * time.Millisecond
+// Twins are a partition's twinned names: the folded ones that have several spellings, and its things that have several of one attribute.
+type Twins struct{ *index }
 
-// Alone reports whether a thing's own shard shows that it has no twin and no twin attributes. That holds only if the partition was Indexed beforehand.
-func (s *Speller) Alone(ctx context.Context, shard store.Shard, thing string) bool {
-	if record.IsOdd(thing) {
-		return false
-	}
+// Twins returns those of a shard. They are all of them only if the partition was Indexed before the read began.
+func (s *Speller) Twins(ctx context.Context, shard store.Shard) (Twins, error) {
 	x, err := s.indexOf(ctx, shard)
-	return err == nil && x.kin([]string{thing}) == nil
+	return Twins{x}, err
 }
 
-// Kin returns every spelling of those of some things that may have twins, or twin attributes. It reads
-// the partitions of those things and of their folded names. With an error it returns those that it found.
-func (s *Speller) Kin(ctx context.Context, things []string, stale bool) ([]string, answer.Freshness, error) {
-	if len(things) == 0 {
-		return nil, answer.Freshness{}, nil
+// Of reports whether a name is twinned, and if so returns its odd spellings.
+func (t Twins) Of(name string) (odd []string, twinned bool) {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	if !t.twinned[name] {
+		return nil, false
 	}
-	names := slices.Clone(things)
-	for _, thing := range things {
-		names = append(names, record.FoldThing(thing))
+	return slices.Sorted(slices.Values(t.spellings[name])), true
+}
+
+// All returns each twinned name, with its odd spellings.
+func (t Twins) All() map[string][]string {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	all := make(map[string][]string, len(t.twinned))
+	for name := range t.twinned {
+		all[name] = t.spellings[name]
 	}
-	slices.Sort(names)
-	asked := sorted(slices.Compact(names), func(thing string) string { return thing })
-	return s.kin(ctx, slices.Sorted(maps.Keys(asked)), asked, stale)
+	return all
 }
 
-// AllKin is Kin of every thing.
-func (s *Speller) AllKin(ctx context.Context, stale bool) ([]string, answer.Freshness, error) {
-	return s.kin(ctx, nil, nil, stale)
+// Digest changes with All, and is the same on every replica that holds the same. It is zero for none.
+func (t Twins) Digest() uint64 {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return t.digest
 }
 
-func (s *Speller) kin(ctx context.Context, parts []record.Partition, asked questions[string], stale bool) ([]string, answer.Freshness, error) {
-	var patience time.Duration
-	if stale {
-		patience = stalePatience
-	}
-	unindexed := s.awaitIndexed(ctx, parts, patience)
-	replies, fresh, err := s.kinQuery().Ask(ctx, s.store, parts, stale, asked)
-	kin := slices.Concat(replies...)
-	slices.Sort(kin)
-	return slices.Compact(kin), fresh, cmp.Or(err, unindexed)
+// HoldsOddNames reports whether the partition has a thing whose twins another partition knows of.
+func (t Twins) HoldsOddNames() bool {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return t.holdsOdd
 }
 
-func (s *Speller) kinQuery() store.Query[questions[string], found[string]] {
-	return indexQuery(s, "twinned", func(_ store.Shard, x *index, things []string) []string { return x.kin(things) })
+// Twinned reports whether a thing's folded name is. It asks only that name's partition.
+func (s *Speller) Twinned(ctx context.Context, thing string, stale bool) (bool, answer.Freshness, error) {
+	folded := record.FoldThing(thing)
+	parts := []record.Partition{record.PartitionOf(folded)}
+	unindexed := s.AwaitIndexed(ctx, parts, stale)
+	replies, fresh, err := s.twinnedQuery().Ask(ctx, s.store, parts, stale, questions[string]{parts[0]: {folded}})
+	return err == nil && replies[0][0], fresh, cmp.Or(err, unindexed)
+}
+
+func (s *Speller) twinnedQuery() store.Query[questions[string], found[bool]] {
+	return indexQuery(s, "twinned", func(_ store.Shard, x *index, names []string) []bool {
+		_, twinned := Twins{x}.Of(names[0])
+		return []bool{twinned}
+	})
 }
 
 // indexQuery returns a query that puts each partition's questions to its index.

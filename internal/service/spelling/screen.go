@@ -22,6 +22,7 @@ const writePatience = 2 * time.Second
 type Screen struct {
 	speller *Speller
 	terms   *treaty.Treaty
+	began   time.Time
 	unread  bool        // any name may be held in another spelling
 	plain   [][2]string // kinds and attributes that need no Land, of which a batch has few
 	parts   [record.Partitions]knowledge
@@ -39,7 +40,7 @@ const (
 
 // Screen returns a Screen under a treaty, which may be nil.
 func (s *Speller) Screen(ctx context.Context, terms *treaty.Treaty) Screen {
-	return Screen{speller: s, terms: terms, unread: s.unread(ctx)}
+	return Screen{speller: s, terms: terms, unread: s.unread(ctx), began: time.Now()}
 }
 
 // unread reports whether the first backfill is still under way. One that fails for want of a partition stops no write.
@@ -59,8 +60,8 @@ func (s *Screen) Doubtful(key answer.Key) bool {
 	}
 	// An odd name that is the only one of its kind stays as it is.
 	things, _, _ = s.odd(answer.Key{Thing: folded})
-	return len(things) != 1 || things[0] != key.Thing || key.Thing != record.Tidy(key.Thing) ||
-		s.speller.indexes[record.PartitionOf(folded)].kin([]string{folded}) != nil
+	_, twinned := Twins{&s.speller.indexes[record.PartitionOf(folded)]}.Of(folded)
+	return len(things) != 1 || things[0] != key.Thing || key.Thing != record.Tidy(key.Thing) || twinned
 }
 
 // isPlain reports whether a key's kind is spelt as the treaty has it, and its attribute is in its folded form.
@@ -83,7 +84,7 @@ func (s *Screen) isPlain(key answer.Key) bool {
 func (s *Screen) odd(key answer.Key) (things, attributes []string, known bool) {
 	p := record.PartitionOf(key.Thing)
 	if s.parts[p] == unasked {
-		s.parts[p] = s.speller.knowledgeOf(p)
+		s.parts[p] = s.speller.knowledgeOf(p, s.began)
 	}
 	if s.parts[p] == indexed {
 		things, attributes = s.speller.indexes[p].odd(key)
@@ -91,14 +92,17 @@ func (s *Screen) odd(key answer.Key) (things, attributes []string, known bool) {
 	return things, attributes, s.parts[p] != unknown
 }
 
-func (s *Speller) knowledgeOf(p record.Partition) knowledge {
-	shard, held := store.HeldShard(s.store, p)
-	switch x, until := &s.indexes[p], s.plainUntil[p].Load(); {
-	case !held && until != nil && time.Now().Before(*until):
+func (s *Speller) knowledgeOf(p record.Partition, now time.Time) knowledge {
+	// A busy store would otherwise look at a partition's logs for nearly every report.
+	const ownLasts = 20 * time.Millisecond
+	if until := s.plainUntil[p].Load(); until != nil && now.Before(*until) {
 		return allPlain
-	case !held || !x.hasAllPointers(shard):
+	}
+	switch shard, held := store.HeldShard(s.store, p); {
+	case !held || !s.indexes[p].hasAllPointers(shard):
 		return unknown
-	case x.empty():
+	case s.indexes[p].empty():
+		s.plainUntil[p].Store(new(now.Add(ownLasts)))
 		return allPlain
 	}
 	return indexed

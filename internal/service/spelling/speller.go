@@ -70,7 +70,7 @@ func (s *Speller) Run(ctx context.Context) {
 
 // Register lets other stores ask this one.
 func (s *Speller) Register(home *http.ServeMux) {
-	s.kinQuery().Register(s.store, home)
+	s.twinnedQuery().Register(s.store, home)
 	s.spellingsQuery().Register(s.store, home)
 	s.unpointedQuery().Register(s.store, home)
 	s.unindexedQuery().Register(s.store, home)

@@ -31,7 +31,11 @@ func (p *Partition) present(policy *verdict.Policy) timeline.Present {
 
 // age marks a verdict that is overdue at the time of the read.
 func (p *Partition) age(policy *verdict.Policy, v answer.Verdict) answer.Verdict {
-	if now := p.present(policy); now.MayBePast(v.DueAt) {
+	return agedAt(p.present(policy), v)
+}
+
+func agedAt(now timeline.Present, v answer.Verdict) answer.Verdict {
+	if now.MayBePast(v.DueAt) {
 		v.MarkOverdue()
 		v.ExplainAge(now.Earliest(v.DueAt) != math.MinInt64)
 	}
@@ -42,7 +46,7 @@ func (p *Partition) age(policy *verdict.Policy, v answer.Verdict) answer.Verdict
 // Overdue reports whether the fact is past its due time.
 func (r Row) Overdue() bool { return r.view.present.MayBePast(r.due) }
 
-// Clear reports whether the fact is a settled all-clear that is in no queue of its own, and is not overdue.
+// Clear reports whether the fact is a settled all-clear that is in no queue, and is not overdue.
 func (r Row) Clear() bool { return r.marks&showsClear != 0 && !r.Overdue() }
 
 // concernNow is the verdict's concern, except that what is overdue is no longer known to be safe.

@@ -3,6 +3,7 @@ package picture
 import (
 	"slices"
 
+	"example.org/entente/internal/base/freelist"
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/verdict"
@@ -11,9 +12,10 @@ import (
 
 // A bench is where one fact at a time is judged.
 type bench struct {
-	entry run.Entry // the fact
-	judge verdict.Judge
-	idOf  func(i int) record.ID // made once, as it would be on the heap for each fact
+	entry  run.Entry // the fact
+	things []string  // if it pools the claims of several ids, those ids by each claim's Under
+	judge  verdict.Judge
+	idOf   func(i int) record.ID // made once, as it would be on the heap for each fact
 
 	// By claim of the entry, once it has been decided.
 	claims  []verdict.Claim
@@ -33,8 +35,10 @@ type detail struct {
 	billing uint32 // see billingOf
 }
 
-func takeBench() *bench {
-	b := benches.Take()
+func takeBench() *bench { return takeFrom(&benches) }
+
+func takeFrom(list *freelist.List[bench]) *bench {
+	b := list.Take()
 	if b.idOf == nil {
 		b.idOf, b.judge.SameID = b.id, b.sameID
 	}
@@ -58,6 +62,9 @@ func (b *bench) record(i int) record.Record {
 	r := record.Record{
 		Thing: b.entry.Key.Thing, Attribute: b.entry.Key.Attribute, Teller: c.Teller, Seq: c.Seq, Value: c.Value,
 		ObservedAt: c.Reading, Stamp: c.Stamp, Confidence: c.Confidence, HomeOnly: c.HomeOnly,
+	}
+	if b.things != nil {
+		r.Thing = b.things[c.Place()]
 	}
 	if c.Extra == nil {
 		return r

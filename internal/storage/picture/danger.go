@@ -3,21 +3,19 @@ package picture
 import (
 	"iter"
 
-	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/verdict"
 	"example.org/entente/internal/storage/run"
 )
 
 // Unsafe reports whether the fact leaves room for danger, so that its thing is not clear.
-func (r Row) Unsafe() bool { return r.concern == verdict.Unread || r.concernNow() > verdict.AllClear }
+func (r Row) Unsafe() bool { return leavesRoom(r.concernNow()) }
+
+func leavesRoom(c verdict.Concern) bool { return c == verdict.Unread || c > verdict.AllClear }
 
 // Things yields, for each thing that has facts which pass the filter, the one of
 // them that tells most of danger. Its summary is clear only if no fact of the thing,
 // whether it passes or not, leaves room for danger.
-func (v View) Things(filter Filter) iter.Seq[Row] { return v.ThingsInDoubt(filter, nil) }
-
-// ThingsInDoubt is Things, where a fact that is in doubt counts as queued.
-func (v View) ThingsInDoubt(filter Filter, doubts map[answer.Key]answer.Doubt) iter.Seq[Row] {
+func (v View) Things(filter Filter) iter.Seq[Row] {
 	return func(yield func(Row) bool) {
 		s := sieveOf(filter)
 		var best listed
@@ -25,7 +23,7 @@ func (v View) ThingsInDoubt(filter Filter, doubts map[answer.Key]answer.Doubt) i
 		thing, most, bestRank, passes, unsafe := "", -1, 0, false, false
 		end := func() bool {
 			found := most >= 0 && passes
-			most, best.unsafe, unsafe = -1, unsafe, false
+			most, best.ofThing, best.unsafe, unsafe = -1, true, unsafe, false
 			return !found || yield(Row{&best})
 		}
 		for r := range v.rows(s, 0) {
@@ -34,9 +32,6 @@ func (v View) ThingsInDoubt(filter Filter, doubts map[answer.Key]answer.Doubt) i
 			}
 			thing, unsafe = r.key.Thing, unsafe || Row{r}.Unsafe()
 			rank := int(r.rank)
-			if rank == 0 && len(doubts) > 0 {
-				rank = doubts[Row{r}.Key()].Rank
-			}
 			if n := attention((Row{r}).concernNow(), rank > 0); n < most || n == most && (rank < bestRank || rank == bestRank && !r.before(&best)) {
 				continue
 			} else if ok := s.fact(r); ok || s.Chosen {

@@ -9,6 +9,7 @@ import (
 
 	"example.org/entente/internal/base/topn"
 	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/treaty"
 	"example.org/entente/internal/model/verdict"
 	"example.org/entente/internal/storage/run"
@@ -156,7 +157,7 @@ func (b *bench) present(policy *verdict.Policy, f *finding, span Span) answer.Ve
 		r, id := b.record(listed.claim), b.idOf(listed.claim)
 		in := f.Inputs[listed.claim]
 		v.Inputs[n] = answer.Input{
-			Provenance: answer.ProvenanceOf(&r, id), Value: answer.ValueOf(r.Value), Hazard: scale.Sense(r.Value) == treaty.Hazard,
+			Thing: r.Thing, Provenance: answer.ProvenanceOf(&r, id), Value: answer.ValueOf(r.Value), Hazard: scale.Sense(r.Value) == treaty.Hazard,
 			Class: policy.ClassName(in.Class), Weight: in.Weight, Role: in.Role.String(), Aligned: Aligned(policy.Order, &r, &first),
 		}
 		v.Inputs[n].Until = b.claims[listed.claim].Until.Time() // a summary's entry has no citations
@@ -202,6 +203,9 @@ func (p *Partition) Compare(now, draft *verdict.Policy, differs func(answer.Diff
 	b := takeBench()
 	defer benches.GiveBack(b)
 	p.note(p.facts(&b.entry, walk{leads: everyLayer}, func() bool {
+		if record.IsLink(b.entry.Key.Attribute) {
+			return true
+		}
 		if x, y := b.outcome(now), b.outcome(draft); x.Differs(y) {
 			differs(answer.Difference{Key: b.key(), Now: x, Draft: y})
 		}

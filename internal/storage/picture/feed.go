@@ -6,6 +6,7 @@ import (
 
 	"example.org/entente/internal/base/topn"
 	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/storage/run"
 )
 
@@ -114,7 +115,7 @@ func (v View) lacking(m Mark, limit int) ([]counted, error) {
 	cursors.Seek(run.Key{})
 	r := listed{view: v}
 	for c := cursors.Least(); c != nil; c = cursors.After(c) {
-		if !c.Key.Fact || c.Size() == 0 {
+		if !c.Key.Fact || c.Size() == 0 || record.IsLink(c.Key.Attribute) {
 			continue
 		}
 		r.glance(c)

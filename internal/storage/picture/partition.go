@@ -50,6 +50,7 @@ type partition struct {
 	serial   uint64            // of the last layer or recent claim
 	docket   *docket
 	cold     *coldIndex
+	mirror   *mirror // or nil
 	// The records seen since the last settle, and the claims that it judged again.
 	unjudged, rework int
 	unsaved          bool // the layers, or a large sheet, have changed since the last checkpoint

@@ -172,6 +172,7 @@ type Partition struct {
 	*partition
 	pinned      *edition
 	now         atomic.Pointer[timeline.Instant] // see present
+	mirrored    bool
 	dropsBefore uint64
 	failure     atomic.Pointer[error]
 	sessions    sync.Map // see sessionsOf

@@ -9,7 +9,9 @@ import (
 )
 
 // Shared reports whether the row rests on no home-only report, for its verdict or its place.
-func (r Row) Shared() bool { return r.marks&revealsHome == 0 && r.place.shown == r.place.shared }
+func (r Row) Shared() bool {
+	return r.marks&revealsHome == 0 && r.place.shown == r.place.shared && r.memo().Abroad == nil
+}
 
 // Passes reports whether the row passes its filter as readers at home see it. Only under Filter.Shareable may it not.
 func (r Row) Passes() bool {
@@ -18,7 +20,7 @@ func (r Row) Passes() bool {
 
 // OnlyLoadedBack reports whether all that is home-only in the row is what an export said of it, and that changes nothing.
 func (r Row) OnlyLoadedBack() bool {
-	if r.Shared() || r.place.shown != r.place.shared {
+	if r.Shared() || r.place.shown != r.place.shared || r.Doubt() != "" || r.view.memoOf(r.key.Thing).SameAs != nil {
 		return false
 	}
 	b := takeBench()
@@ -46,7 +48,14 @@ func (r Row) OnlyLoadedBack() bool {
 func (r Row) Shareable() (s answer.Summary, passes, alike bool) {
 	s, alike = r.Summary(), true
 	shared := r.listed
-	if r.marks&revealsHome != 0 {
+	if abroad := r.memo().Abroad; abroad != nil {
+		if abroad.Summary == nil {
+			return answer.Summary{}, false, false
+		}
+		home := s
+		s, shared = abroad.of(r)
+		alike = s.Status == home.Status && s.Value == home.Value && ((s.Rank > 0) == (home.Rank > 0) || abroad.Doubted)
+	} else if r.marks&revealsHome != 0 {
 		b, policy := takeBench(), r.view.edition.policy
 		defer benches.GiveBack(b)
 		found, err := r.view.read.entry(&b.entry, r.key)

@@ -66,8 +66,11 @@ func (p *Partition) OddNames(from Bookmark, also func(answer.Key) bool) (keys []
 					return s.cursors.Err()
 				}
 			}
-			if first && last != record.FoldThing(last) || key.Attribute != record.Fold(key.Attribute) || also != nil && also(name) {
-				keys = append(keys, answer.Key{Thing: last, Attribute: strings.Clone(key.Attribute)})
+			if record.IsLink(key.Attribute) { // it spells another id, and has no twins
+				name.Attribute = ""
+			}
+			if first && record.IsOdd(last) || name.Attribute != record.Fold(name.Attribute) || also != nil && also(name) {
+				keys = append(keys, answer.Key{Thing: last, Attribute: strings.Clone(name.Attribute)})
 			}
 			s.pass(key)
 		}

@@ -23,6 +23,7 @@ type view struct {
 	feed       standing // of the partition's own docket, which may be under a later policy
 	present    timeline.Present
 	reopened   int
+	memos      memos
 	onSummary  bool // some of its verdicts may rest on one
 }
 
@@ -49,10 +50,13 @@ func (v *view) open() (ok bool) {
 		if v.feed = v.docket.standing; v.docket.edition > v.edition.number {
 			v.docket, err = p.judge(v.generation, v.docket, &hearing{edition: v.edition})
 		}
+		if err == nil && p.mirrored {
+			err = v.showMirror()
+		}
 		return err
 	})
 	if p.note(err); err != nil {
-		v.docket = new(docket)
+		v.docket, v.memos = new(docket), memos{}
 	}
 	return err == nil
 }
@@ -88,8 +92,8 @@ type listed struct {
 	place choice
 	row
 	unread run.Reader // its inputs, until whole is called
-	// unsafe says that the row stands for a thing, and some fact of it is no all-clear.
-	unsafe bool
+	// ofThing says that the row stands for a thing, and unsafe that some fact of that is no all-clear.
+	ofThing, unsafe bool
 }
 
 func (l *listed) whole() *row {
@@ -133,7 +137,7 @@ func detached(p geometry.Place) geometry.Place {
 func (r Row) Summary() answer.Summary {
 	s := summaryOf(r.Key(), &r.whole().outcome)
 	s.HomeOnly, s.Hazard, s.Clear = r.marks&revealsHome != 0, r.Hazard(), r.marks&showsClear != 0 && !r.unsafe
-	if r.Overdue() {
+	if r.annotate(&s); r.Overdue() {
 		s.MarkOverdue()
 	}
 	r.place.situate(&s)
@@ -192,7 +196,7 @@ func (v View) scan(s *sieve, marks uint8, r *listed, yield func(*listed) bool) e
 		}
 		key := &c.Key
 		switch {
-		case c.Size() == 0:
+		case c.Size() == 0, record.IsLink(key.Attribute):
 		case !key.Fact:
 			if r.place.read(c); marks == 0 {
 				sifted, passes = true, s.thing(thing, &r.place)

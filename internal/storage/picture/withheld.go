@@ -64,10 +64,14 @@ func (b *bench) hideAcknowledgements(inputs []verdict.Input) (some bool) {
 
 // valueAbroad judges the fact without its home-only claims, and leaves the bench as it is.
 func (b *bench) valueAbroad(policy *verdict.Policy) record.Value {
-	other := takeBench()
-	defer benches.GiveBack(other)
+	list := &benches
+	if b.things != nil {
+		list = &poolingBenches
+	}
+	other := takeFrom(list)
+	defer list.GiveBack(other)
 	other.entry.Reset(b.entry.Key)
-	other.entry.Claims = append(other.entry.Claims, b.entry.Claims...)
+	other.entry.Claims, other.things = append(other.entry.Claims, b.entry.Claims...), b.things
 	if other.keepShareable(); len(other.entry.Claims) == 0 {
 		b.receded = b.receded || b.cold.mapped
 		return record.Value{Kind: record.Withdrawn}

@@ -25,6 +25,7 @@ const (
 	hasOddNames = 1 << iota
 	refersToClaims
 	hasSieve
+	hasLinks
 )
 
 type era struct {
@@ -108,6 +109,12 @@ func (r *Run) Label() (uint64, error) {
 func (r *Run) HasEra(wanted func(record.Era) bool) (bool, error) {
 	h, err := r.readHead()
 	return err == nil && slices.ContainsFunc(h.eras, func(e era) bool { return wanted(e.Era) }), err
+}
+
+// HasLinks reports whether a run has a key whose attribute record.IsLink.
+func (r *Run) HasLinks() (bool, error) {
+	h, err := r.readHead()
+	return err == nil && h.traits&hasLinks != 0, err
 }
 
 // HasOddNames reports whether a run of claims has a key that IsOdd.

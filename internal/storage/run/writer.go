@@ -139,7 +139,7 @@ func (w *Writer) wordID(text string) int {
 	}
 	id, known := w.wordIDs[text]
 	if !known {
-		if len(w.words) == mostWords || len(text) > longestWord {
+		if len(w.words) == mostWords || len(text) > longestWord || record.IsLink(text) {
 			return -1
 		}
 		if w.wordIDs == nil {
@@ -196,6 +196,7 @@ func (w *Writer) eraID(e record.Era) int {
 
 // End makes an entry of what was written since the last. Its label loses its two low bytes.
 func (w *Writer) End(key Key, label uint64) {
+	w.traits |= bit(record.IsLink(key.Attribute), hasLinks)
 	if w.hasClaims && w.traits&hasOddNames == 0 && key.Fact {
 		w.noteNames(key)
 	}

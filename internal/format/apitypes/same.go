@@ -1,0 +1,27 @@
+package apitypes
+
+import "example.org/entente/internal/format/answer"
+
+// MaxPairs bounds those of one Statement.
+const MaxPairs = 10_000
+
+// A Statement is an officer's word, for their network, on whether each of some pairs of ids is one thing.
+type Statement struct {
+	Say    string     `json:"say" enum:"same,apart,undo" doc:"undo takes back what this network has said."`
+	Pairs  [][]string `json:"pairs" doc:"Up to 10,000 pairs of ids, each of one kind."`
+	DryRun bool       `json:"dry_run,omitempty" doc:"Save nothing, and list what would open."`
+}
+
+// Stated is the answer to a Statement.
+type Stated struct {
+	Results []PairResult `json:"results" doc:"One for each pair, in order."`
+}
+
+// A PairResult is what became of one pair, or would.
+type PairResult struct {
+	State    string              `json:"state,omitempty" doc:"agreed, proposed, disputed, apart or unlinked."`
+	Opens    []answer.Difference `json:"opens,omitempty" doc:"In a dry run, the facts that would show less danger."`
+	Warnings []string            `json:"warnings,omitempty"`
+	Error    string              `json:"error,omitempty"`
+	Retry    bool                `json:"retry,omitempty" doc:"The error may pass, so send the pair again."`
+}

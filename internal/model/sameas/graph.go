@@ -1,0 +1,239 @@
+package sameas
+
+import (
+	"iter"
+	"math/bits"
+	"slices"
+	"strings"
+)
+
+// MaxIDs is the most ids that are followed from one. With more, each is judged alone and none is clear.
+const MaxIDs = 16
+
+// A Node is what is known under one id.
+type Node struct {
+	Statements []Statement // in order of Other
+	Reporters  []string    // the members of the treaty that have reports under it
+	Twins      []string    // names that are spelt like it, or that lead to those
+	Unread     bool        // its partition could not be read, so it may have anything
+}
+
+// A Set is some of a Graph's ids, with a bit for the place of each.
+type Set uint16
+
+// Only returns the set of one place.
+func Only(place int) Set { return 1 << place }
+
+// Has reports whether a place is in the set.
+func (s Set) Has(place int) bool { return s&Only(place) != 0 }
+
+// First returns the least place in a set that is not empty.
+func (s Set) First() int { return bits.TrailingZeros16(uint16(s)) }
+
+// All yields the places in order.
+func (s Set) All(yield func(place int) bool) {
+	for ; s != 0 && yield(s.First()); s &= s - 1 {
+		continue
+	}
+}
+
+// Reach returns the ids that one leads to, itself first, and stops at one more than MaxIDs. It does not
+// go on from an id for which node gives nil. With former, it then fills up by links that no longer stand.
+func Reach(id string, former bool, node func(id string) *Node) []string {
+	ids := append(make([]string, 0, 4), id)
+	follow := func(says Say, most int) {
+		for i := 0; i < len(ids) && len(ids) < most; i++ {
+			for other := range node(ids[i]).neighbours(says) {
+				if len(ids) == most {
+					return
+				} else if !slices.Contains(ids, other) {
+					ids = append(ids, other)
+				}
+			}
+		}
+	}
+	if follow(Same|Lapsed, MaxIDs+1); former {
+		follow(^Say(0), 2*MaxIDs)
+	}
+	return ids
+}
+
+func (n *Node) neighbours(says Say) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		if n == nil {
+			return
+		}
+		for _, s := range n.Statements {
+			if s.Says&says != 0 && !yield(s.Other) {
+				return
+			}
+		}
+		slices.Values(n.Twins)(yield)
+	}
+}
+
+// Of returns a network's statement on the pair with another id, or the zero Statement.
+func (n *Node) Of(other, network string) Statement {
+	for _, s := range n.on(other) {
+		if s.Network == network {
+			return s
+		}
+	}
+	return Statement{}
+}
+
+func (n *Node) on(other string) []Statement {
+	from, _ := slices.BinarySearchFunc(n.Statements, other, func(s Statement, other string) int { return strings.Compare(s.Other, other) })
+	to := from
+	for to < len(n.Statements) && n.Statements[to].Other == other {
+		to++
+	}
+	return n.Statements[from:to]
+}
+
+// A Graph is the ids that one leads to, and which of them are agreed to be one thing.
+type Graph struct {
+	IDs      []string // in order
+	Oversize bool     // the id leads to more than MaxIDs, so it is the only one here
+	nodes    []*Node
+	joint    edges
+}
+
+// edges has, for each place, itself and its neighbours.
+type edges [MaxIDs]Set
+
+func (e *edges) join(a, b int) { e[a], e[b] = e[a]|Only(b), e[b]|Only(a) }
+
+func (e *edges) component(place int) Set {
+	for all, before := Only(place), Set(0); ; {
+		for i := range all.All {
+			all |= e[i]
+		}
+		if all == before {
+			return all
+		}
+		before = all
+	}
+}
+
+// NewGraph returns the graph of an id. node must know every id that it leads to.
+func NewGraph(id string, node func(id string) *Node) Graph {
+	g := Graph{IDs: Reach(id, false, node)}
+	if g.Oversize = len(g.IDs) > MaxIDs; g.Oversize {
+		g.IDs = g.IDs[:1]
+	}
+	slices.Sort(g.IDs)
+	g.nodes = make([]*Node, len(g.IDs))
+	for i, id := range g.IDs {
+		g.nodes[i] = node(id)
+	}
+	g.agree()
+	return g
+}
+
+func (g *Graph) pairs(yield func(a, b int) bool) {
+	for b := range g.IDs {
+		for a := range b {
+			if !yield(a, b) {
+				return
+			}
+		}
+	}
+}
+
+// agree keeps the pairs on which their own reporters agree. It then drops those on which the other reporters of their chain do not, until all that are left hold.
+func (g *Graph) agree() {
+	for a, b := range g.pairs {
+		if g.agreed(a, b, Only(a)|Only(b)) {
+			g.joint.join(a, b)
+		}
+	}
+	for before := (edges{}); len(g.IDs) > 2 && before != g.joint; {
+		before, g.joint = g.joint, edges{}
+		for a, b := range g.pairs {
+			if before[a].Has(b) && g.agreed(a, b, before.component(a)) {
+				g.joint.join(a, b)
+			}
+		}
+	}
+}
+
+// agreed reports whether a pair may be judged as one, within a chain.
+func (g *Graph) agreed(a, b int, chain Set) bool {
+	signed := func(network string) bool {
+		return g.nodes[a].Of(g.IDs[b], network).Says == Same && g.nodes[b].Of(g.IDs[a], network).Says == Same
+	}
+	for i := range chain.All {
+		if n := g.nodes[i]; n.Unread || slices.ContainsFunc(n.Reporters, func(network string) bool { return !signed(network) }) ||
+			slices.ContainsFunc(n.Statements, func(s Statement) bool { return s.Says&Apart != 0 && chain&g.setOf(s.Other) != 0 }) {
+			return false
+		}
+	}
+	// One network alone can join only ids that it has itself reported under. An id with no reports may be another's.
+	signatures := 0
+	for _, s := range g.nodes[a].Statements {
+		if s.Other == g.IDs[b] && signed(s.Network) {
+			if signatures++; slices.Contains(g.nodes[a].Reporters, s.Network) && slices.Contains(g.nodes[b].Reporters, s.Network) {
+				return true
+			}
+		}
+	}
+	return signatures > 1
+}
+
+func (g *Graph) setOf(id string) Set {
+	if place, found := slices.BinarySearch(g.IDs, id); found {
+		return Only(place)
+	}
+	return 0
+}
+
+// Joint returns the ids that are judged as one with that at a place, itself among them.
+func (g *Graph) Joint(place int) Set { return g.joint.component(place) }
+
+// Unread returns the ids that could not be read.
+func (g *Graph) Unread() (unread Set) {
+	for i, n := range g.nodes {
+		if n.Unread {
+			unread |= Only(i)
+		}
+	}
+	return unread
+}
+
+// linked returns the ids that one network's links lead to from a place, or for "" anyone's.
+func (g *Graph) linked(place int, network string) Set {
+	e := g.joint
+	for a, n := range g.nodes {
+		for _, s := range n.Statements {
+			if b := g.setOf(s.Other); b != 0 && s.Says&(Same|Lapsed) != 0 && (network == "" || s.Network == network) {
+				e.join(a, b.First())
+			}
+		}
+	}
+	return e.component(place)
+}
+
+// Linked returns the ids that links lead to from a place, agreed or not.
+func (g *Graph) Linked(place int) Set { return g.linked(place, "") }
+
+// Proposals returns the larger sets that the id at a place would be judged in, if links that are not
+// agreed were right: with each other thing, by each network's own links, and by everyone's.
+func (g *Graph) Proposals(place int) []Set {
+	own, all := g.Joint(place), g.Linked(place)
+	if own == all {
+		return nil
+	}
+	sets := []Set{all}
+	var networks []string
+	for i := range all.All {
+		sets = append(sets, own|g.Joint(i))
+		for _, s := range g.nodes[i].Statements {
+			if !slices.Contains(networks, s.Network) {
+				networks, sets = append(networks, s.Network), append(sets, g.linked(place, s.Network))
+			}
+		}
+	}
+	slices.Sort(sets)
+	return slices.DeleteFunc(slices.Compact(sets), func(s Set) bool { return s == own })
+}

@@ -1,0 +1,80 @@
+package sameas
+
+import (
+	"slices"
+)
+
+// A State says how a pair stands.
+type State uint8
+
+// The states.
+const (
+	Unlinked  State = iota // no statement stands
+	Proposed               // some say same, and others have yet to
+	Agreed                 // the ids are judged as one
+	Disputed               // some say same, and some apart
+	KeptApart              // some say apart, and none same
+)
+
+// String returns the state as the API spells it.
+func (s State) String() string {
+	return [...]string{"unlinked", "proposed", "agreed", "disputed", "apart"}[s]
+}
+
+// A Pair is what the networks say of one id and another.
+type Pair struct {
+	_           struct{} `cbor:",toarray"`
+	Other       string
+	State       State
+	Same, Apart []string // the networks that say so
+	// Listed means that a list of all pairs takes it from this id: the lesser, unless only the other has it.
+	Listed bool
+}
+
+// Pairs returns the pairs of one of the graph's ids on which a statement stands under it, in order. node is as for Reach.
+func (g *Graph) Pairs(place int, node func(id string) *Node) (pairs []Pair) {
+	id := g.IDs[place]
+	for other := range g.nodes[place].neighbours(^Undo) {
+		if n := len(pairs); n > 0 && pairs[n-1].Other >= other {
+			continue
+		}
+		pair := Pair{Other: other}
+		here, there := pair.take(g.nodes[place], other), pair.take(node(other), id)
+		switch says := here | there; {
+		case here == 0: // a twin
+			continue
+		case g.Joint(place)&g.setOf(other) != 0:
+			pair.State = Agreed
+		case says == Apart:
+			pair.State = KeptApart
+		case says&Apart != 0:
+			pair.State = Disputed
+		default:
+			pair.State = Proposed
+		}
+		pair.Listed = id < other || there == 0
+		pairs = append(pairs, pair)
+	}
+	return pairs
+}
+
+// take notes the statements under one end of the pair, and returns all that they say.
+func (p *Pair) take(n *Node, other string) (says Say) {
+	if n == nil {
+		return 0
+	}
+	add := func(networks *[]string, network string) {
+		if at, known := slices.BinarySearch(*networks, network); !known {
+			*networks = slices.Insert(*networks, at, network)
+		}
+	}
+	for _, s := range n.on(other) {
+		if says |= s.Says &^ Undo; s.Says&Same != 0 {
+			add(&p.Same, s.Network)
+		}
+		if s.Says&Apart != 0 {
+			add(&p.Apart, s.Network)
+		}
+	}
+	return says
+}

@@ -1,0 +1,147 @@
+// Package sameas decides which ids are one thing. It is pure. docs/same.md states the rules.
+//
+// A network says that two ids are the same or apart, or undoes that, in a record under each of
+// them. Its statement of the highest generation stands, so no clock matters. A Graph is the ids that
+// one id leads to, by anyone's "same" or by spelling. Those on which every reporting network agrees
+// are judged as one. The rest can only warn.
+package sameas
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/treaty"
+	"example.org/entente/internal/model/verdict"
+)
+
+// A Say is what a statement says of a pair of ids, or a set of such.
+type Say uint8
+
+// What can be said.
+const (
+	Same Say = 1 << iota
+	Apart
+	Undo
+	// Lapsed is any statement whose author has since been revoked or lost the class for it. It only warns.
+	Lapsed
+)
+
+var words = map[string]Say{"same": Same, "apart": Apart, "undo": Undo}
+
+// ParseSay returns the Say of a word, or false.
+func ParseSay(word string) (Say, bool) { return words[word], words[word] != 0 }
+
+// Boot is that of the records of statements. Each is numbered by its generation.
+const Boot = "entente:links"
+
+// MaxID bounds the bytes of a linked id after its kind, since it goes into an attribute.
+const MaxID = 256 - len(record.LinkPrefix)
+
+// A Statement is what stands of one network's word on a pair, under one of its ids.
+// Officers who did not hear of each other can leave several Says in one generation.
+type Statement struct {
+	Other      string // the pair's other id
+	Network    string
+	Says       Say
+	Generation uint32
+}
+
+// Next returns the generation that replaces a statement.
+func (s Statement) Next() uint32 { return min(s.Generation, math.MaxUint32-1) + 1 }
+
+func cutKind(thing string) (kindAndSlash, id string) {
+	n := strings.IndexByte(thing, '/') + 1
+	return thing[:n], thing[n:]
+}
+
+// Check says why two ids cannot be a pair.
+func Check(a, b string) error {
+	kindA, idA := cutKind(a)
+	kindB, idB := cutKind(b)
+	switch {
+	case a == b:
+		return fmt.Errorf("both ids are %.100q", a)
+	case kindA != kindB:
+		return fmt.Errorf("%.100q and %.100q are not of one kind", a, b)
+	case idA == "" || idB == "":
+		return fmt.Errorf("%.100q has no id after its kind", kindA)
+	case max(len(idA), len(idB)) > MaxID:
+		return fmt.Errorf("a linked id can have %d bytes after its kind", MaxID)
+	}
+	return nil
+}
+
+// Record returns the record of a statement under one id, without its teller and stamp. The word is one that ParseSay takes.
+func Record(thing, other, word string, generation uint32) record.Record {
+	if generation > 1 {
+		word += " " + strconv.FormatUint(uint64(generation), 10)
+	}
+	_, id := cutKind(other)
+	return record.Record{Thing: thing, Attribute: record.LinkPrefix + id, Seq: uint64(generation), Value: record.TextValue(word), ObservedAt: record.NoReading}
+}
+
+func parse(v record.Value) (say Say, generation uint32) {
+	word, number, numbered := strings.Cut(v.Text, " ")
+	if v.Kind != record.Text {
+		return 0, 0
+	} else if !numbered {
+		return words[word], 1
+	} else if n, err := strconv.ParseUint(number, 10, 32); err == nil {
+		return words[word], uint32(n)
+	}
+	return 0, 0
+}
+
+// LeastClass returns the class that may link things of a kind, in any member. That is the one that may rule on them.
+func LeastClass(t *treaty.Treaty, kind string) (class int, anyone bool) {
+	if t == nil {
+		return 0, false
+	}
+	kind, _ = t.SpellKind(kind)
+	if m := t.Mandate(kind); m != nil {
+		return m.Class, true
+	}
+	return 0, false
+}
+
+// Add takes a claim on a thing's link attribute into its statements. The claims of one attribute come together.
+func Add(statements []Statement, policy *verdict.Policy, thing, attribute string, c *verdict.Claim) []Statement {
+	kind, _ := cutKind(thing)
+	s := Statement{Other: kind + attribute[len(record.LinkPrefix):], Network: c.Teller.Network}
+	if s.Says, s.Generation = parse(c.Value); s.Says == 0 || c.Lineage != verdict.FirstHand || c.Marks != 0 && !c.Marks.IsClaim() || Check(thing, s.Other) != nil {
+		return statements
+	}
+	least, anyone := LeastClass(policy.Treaty, record.KindOf(thing))
+	if class, counts := policy.Counts(c.Teller); !counts || !anyone || int(class) < least {
+		if s.Says = Lapsed; !everEmpowered(policy, record.KindOf(thing), c.Teller) {
+			return statements
+		}
+	}
+	for i := len(statements) - 1; i >= 0 && statements[i].Other == s.Other; i-- {
+		if held := &statements[i]; held.Network == s.Network {
+			if held.Generation == s.Generation {
+				held.Says |= s.Says
+			} else if held.Generation < s.Generation {
+				*held = s
+			}
+			if held.Says != Lapsed {
+				held.Says &^= Lapsed // or the last generation of a thief's could never be replaced
+			}
+			return statements
+		}
+	}
+	return append(statements, s)
+}
+
+func everEmpowered(policy *verdict.Policy, kind string, teller *record.Teller) bool {
+	empowers := func(t *treaty.Treaty) bool {
+		least, anyone := LeastClass(t, kind)
+		class, mapped := t.Member(teller.Network).Class(teller.Level)
+		return anyone && mapped && class >= least
+	}
+	return empowers(policy.Treaty) || slices.ContainsFunc(policy.Earlier, empowers)
+}

@@ -1,0 +1,86 @@
+package linking
+
+import (
+	"context"
+	"maps"
+	"runtime"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.org/entente/internal/cluster/store"
+	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/model/record"
+)
+
+// byPartition is a question for each of some partitions, or their answers.
+type byPartition[T any] map[record.Partition]T
+
+// Share keeps a request to one store's partitions.
+func (all byPartition[T]) Share(parts []record.Partition) byPartition[T] {
+	return store.ShareOf(all, parts)
+}
+
+// ShowsHomeOnly implements store.Discreet. Answers that do not say only tell a store what to read next.
+func (all byPartition[T]) ShowsHomeOnly() bool {
+	for _, one := range all {
+		if d, says := any(one).(store.Discreet); says && d.ShowsHomeOnly() {
+			return true
+		}
+	}
+	return false
+}
+
+// workers is how many goroutines share one piece of work. Half the cores are left for writes and short reads.
+func workers() int { return max(1, runtime.GOMAXPROCS(0)/2) }
+
+// eachPartition returns a query that answers each partition's question by itself.
+func eachPartition[Q, A any](name string, answer func(context.Context, store.Shard, Q) (A, error)) store.Query[byPartition[Q], byPartition[A]] {
+	return store.Query[byPartition[Q], byPartition[A]]{
+		Name: name,
+		Run: func(ctx context.Context, shards []store.Shard, asked byPartition[Q]) (byPartition[A], error) {
+			var mu sync.Mutex
+			var g errgroup.Group
+			g.SetLimit(workers())
+			answers := make(byPartition[A], len(shards))
+			for _, shard := range shards {
+				g.Go(func() error {
+					a, err := answer(ctx, shard, asked[shard.Partition])
+					mu.Lock()
+					defer mu.Unlock()
+					answers[shard.Partition] = a
+					return err
+				})
+			}
+			return answers, g.Wait()
+		},
+	}
+}
+
+// ask puts a question to each of its partitions, at replicas that bear out the points with which a read began, if it has.
+func ask[Q, A any](ctx context.Context, s *store.Store, q store.Query[byPartition[Q], byPartition[A]], began answer.Freshness, asked byPartition[Q]) (byPartition[A], answer.Freshness, error) {
+	answers := byPartition[A]{}
+	if len(asked) == 0 {
+		return answers, answer.Freshness{}, nil
+	}
+	replies, fresh, err := q.Continue(ctx, s, began, slices.Sorted(maps.Keys(asked)), asked)
+	for _, reply := range replies {
+		maps.Copy(answers, reply)
+	}
+	return answers, fresh, err
+}
+
+// sorted returns some ids by partition, in order and once each.
+func sorted(ids []string) byPartition[[]string] {
+	all := byPartition[[]string]{}
+	for _, id := range ids {
+		p := record.PartitionOf(id)
+		all[p] = append(all[p], id)
+	}
+	for p, some := range all {
+		slices.Sort(some)
+		all[p] = slices.Compact(some)
+	}
+	return all
+}

@@ -1,0 +1,134 @@
+package linking
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+
+	"example.org/entente/internal/cluster/store"
+	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/verdict"
+	"example.org/entente/internal/storage/picture"
+)
+
+// roundBytes is about the most claims that one round of calls brings. Each partition gives at least one id's.
+const roundBytes = 48 << 20
+
+// A Gathering fetches all that some ids lead to.
+type Gathering struct {
+	*picture.Members
+	Wanted picture.Wanted
+	// Fresh begins as that of the read so far, if any, and is lowered to what every partition that was asked bears out.
+	Fresh answer.Freshness
+	Stale bool // an answer without a majority will do
+
+	mirror *answer.Freshness // that of the list, if it is for the mirror
+	from   func(record.Partition, picture.Watermark)
+}
+
+// NewMembers returns none, for a Gathering that is judged at the present time.
+func (s *Service) NewMembers(policy *verdict.Policy, room int) *picture.Members {
+	now, _ := s.store.Keeper.Estimate()
+	return picture.NewMembers(policy, now, room)
+}
+
+// Gather adds the members that are missing. Those that cannot be had are added as unread, and it returns why.
+func (s *Service) Gather(ctx context.Context, g *Gathering, ids ...string) (missed error) {
+	for {
+		missing := sorted(g.Missing(ids, g.mirror != nil))
+		if len(missing) == 0 {
+			return missed
+		}
+		if g.mirror == nil { // a list has seen to it
+			missed = cmp.Or(missed, s.speller.AwaitIndexed(ctx, slices.Sorted(maps.Keys(missing)), g.Stale))
+		}
+		if err := s.fetch(ctx, g, missing); err != nil {
+			for _, id := range g.Missing(ids, g.mirror != nil) {
+				g.AddUnread(id)
+			}
+			missed = err
+		}
+	}
+}
+
+func (s *Service) fetch(ctx context.Context, g *Gathering, ids byPartition[[]string]) error {
+	asked, began := byPartition[membersAsk]{}, answer.Freshness{Stale: g.Stale, PolicyVersion: g.Fresh.PolicyVersion}
+	if g.mirror != nil {
+		began = *g.mirror
+	}
+	for p, some := range ids {
+		asked[p] = membersAsk{some, g.Wanted, roundBytes / len(ids), g.mirror != nil}
+	}
+	replies, fresh, err := ask(ctx, s.store, s.membersQuery(), began, asked)
+	if err == nil {
+		g.Fresh, err = s.Heed(g.Fresh, fresh)
+	}
+	if err != nil {
+		return err
+	}
+	for p, reply := range replies {
+		for _, m := range reply.Members {
+			g.Add(m)
+		}
+		if g.from != nil {
+			g.from(p, reply.Mark)
+		}
+	}
+	return nil
+}
+
+// Heed returns the freshness of an answer that also rests on another read.
+func (s *Service) Heed(own, other answer.Freshness) (_ answer.Freshness, err error) {
+	if own.Stale = own.Stale || other.Stale; own.Imports != nil && other.Imports != nil {
+		own.Imports, err = s.store.NoLaterThan(own.Imports, other.Imports)
+	}
+	return own, err
+}
+
+type membersAsk struct {
+	IDs    []string
+	Wanted picture.Wanted
+	Room   int
+	Mirror bool
+}
+
+type membersReply struct {
+	Members []*picture.Member
+	Mark    picture.Watermark // from before they were read, if they are for a mirror
+}
+
+// ShowsHomeOnly implements store.Discreet. What a mirror takes in is shown only by a list, which says for itself.
+func (r membersReply) ShowsHomeOnly() bool {
+	return r.Mark == picture.Watermark{} && slices.ContainsFunc(r.Members, func(m *picture.Member) bool { return m.HomeOnly })
+}
+
+func (s *Service) membersQuery() store.Query[byPartition[membersAsk], byPartition[membersReply]] {
+	return eachPartition("members", func(ctx context.Context, shard store.Shard, ask membersAsk) (membersReply, error) {
+		// The labels come first, so that the claims are no older.
+		var stored []picture.Stored
+		var mark picture.Watermark
+		if ask.Mirror {
+			shard.Picture.Read(func(v picture.View) { stored, mark = v.Stored(ask.IDs), v.Watermark() })
+		}
+		members, err := s.Members(ctx, shard, ask.IDs, ask.Wanted, ask.Room)
+		for i := range min(len(stored), len(members)) {
+			members[i].Stored = stored[i]
+		}
+		return membersReply{members, mark}, err
+	})
+}
+
+// Members is picture.Partition.Members, with the twins of each.
+func (s *Service) Members(ctx context.Context, shard store.Shard, ids []string, wanted picture.Wanted, room int) ([]*picture.Member, error) {
+	twins, err := s.speller.Twins(ctx, shard)
+	if err != nil {
+		return nil, err
+	}
+	members := shard.Picture.Members(ids, wanted, room)
+	for _, m := range members {
+		m.Twins, _ = twins.Of(m.Thing)
+	}
+	return members, nil
+}

@@ -1,0 +1,39 @@
+// Package linking has ids that may be one thing judged together, though they lie in different
+// partitions. That goes for ids which networks have linked, and for names that are spelt alike.
+//
+//	gather.go  follows links and spellings from some ids, and fetches the claims under each
+//	mirror.go  keeps a store's rows of such ids up to date, for lists
+//	say.go     saves a network's statements
+//
+// A read of one thing gathers its group and judges that. A list first asks every partition for its
+// version. Each replica that answers then catches its mirror up with the partitions whose versions it has
+// not seen. So both reflect all that was saved before they began, and an idle store calls nobody.
+package linking
+
+import (
+	"net/http"
+
+	"example.org/entente/internal/cluster/store"
+	"example.org/entente/internal/service/spelling"
+)
+
+// A Service is one store's. It is safe for concurrent use.
+type Service struct {
+	store   *store.Store
+	speller *spelling.Speller
+	turn    chan struct{} // guards the follower
+	follower
+}
+
+// New returns the Service of a store.
+func New(s *store.Store, speller *spelling.Speller) *Service {
+	return &Service{store: s, speller: speller, turn: make(chan struct{}, 1)}
+}
+
+// Register lets other stores ask this one.
+func (s *Service) Register(home *http.ServeMux) {
+	s.membersQuery().Register(s.store, home)
+	s.versionsQuery().Register(s.store, home)
+	s.touchedQuery().Register(s.store, home)
+	storedQuery.Register(s.store, home)
+}

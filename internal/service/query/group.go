@@ -1,0 +1,96 @@
+package query
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/model/treaty"
+	"example.org/entente/internal/platform/rpc"
+	"example.org/entente/internal/service/linking"
+	"example.org/entente/internal/storage/picture"
+)
+
+// gathering returns one for a read of an attribute, or for "" of all, under the policy in force.
+func (r *Reader) gathering(attribute string, stale bool, fresh answer.Freshness) *linking.Gathering {
+	return &linking.Gathering{Members: r.Links.NewMembers(r.store.Policy(), 0), Wanted: picture.Wanted{Attribute: attribute}, Fresh: fresh, Stale: stale}
+}
+
+// judgeGroup answers a read of a thing that has links or twins. own is its member, if that has been read.
+func (r *Reader) judgeGroup(ctx context.Context, ask factAsk, own *picture.Member, stale bool, fresh answer.Freshness) (read thingRead, _ error) {
+	policy, err := under(r.store.Policy(), ask.Treaty)
+	if err != nil {
+		return read, err
+	}
+	attributes, g := []string{ask.Key.Attribute}, &linking.Gathering{Members: r.Links.NewMembers(policy, 0), Wanted: ask.wanted(), Fresh: fresh, Stale: stale}
+	if own != nil {
+		g.Add(own)
+	}
+	missed := r.Links.Gather(ctx, g, ask.Key.Thing)
+	group := g.Group(ask.Key.Thing, false)
+	if ask.Following > 0 {
+		attributes = slices.DeleteFunc(group.Attributes(), func(attribute string) bool { return attribute <= ask.Key.Attribute })
+		attributes = attributes[:min(len(attributes), ask.Following)]
+	}
+	read = thingRead{verdicts: cutInputs(group.Verdicts(attributes, ask.Inputs), ask.Inputs.Offset), twins: group.Twins(g.Wanted.Attribute), Freshness: g.Fresh}
+	for _, p := range group.Pairs() {
+		read.links = append(read.links, pairOf(ask.Key.Thing, p))
+	}
+	if read.PolicyVersion = policy.Version; len(read.verdicts) == 0 && len(group.Linked()) > 1 {
+		return read, missed
+	}
+	if ask.alone {
+		return read, nil
+	}
+	for i := range read.verdicts {
+		if d, doubted := group.Doubt(&read.verdicts[i]); doubted {
+			d.Explain(&read.verdicts[i])
+		}
+	}
+	return read, r.excuse(missed, read.verdicts, stale, &read.Freshness)
+}
+
+// excuse takes why some ids that may be the same thing could not be looked for, or read. That stops only an answer
+// that could be an all-clear, and not even that if stale allows. Then it says so in fresh.
+func (r *Reader) excuse(missed error, verdicts []answer.Verdict, stale bool, fresh *answer.Freshness) error {
+	if missed == nil || stale {
+		fresh.Stale = fresh.Stale || missed != nil
+		return nil
+	}
+	if errors.Is(missed, rpc.ErrUnavailable) && !slices.ContainsFunc(verdicts, r.mayClear) {
+		return nil
+	}
+	return missed
+}
+
+// mayClear reports whether a fact shows a value that the treaty takes for harmless.
+func (r *Reader) mayClear(v answer.Verdict) bool {
+	return !v.Hazard && r.store.Policy().Rule(v.Thing, v.Attribute).Sense(v.Value) == treaty.Clear
+}
+
+// Doubts returns, by attribute, what twins and links hold against some verdicts on a thing, which have just been
+// reached, and amends their freshness. Verdicts that are for abroad also get the doubts that a partner has, which come first.
+func (r *Reader) Doubts(ctx context.Context, thing string, verdicts []answer.Verdict, abroad, stale bool, fresh *answer.Freshness) (map[string]answer.Doubt, error) {
+	g := r.gathering("", stale, *fresh)
+	missed := r.Links.Gather(ctx, g, thing)
+	all, groups := map[string]answer.Doubt{}, []*picture.Group{g.Group(thing, false)}
+	if *fresh = g.Fresh; abroad {
+		groups = append(groups, g.Group(thing, true))
+	}
+	for _, group := range groups {
+		for i := range verdicts {
+			if d, doubted := group.Doubt(&verdicts[i]); doubted {
+				all[verdicts[i].Attribute] = d
+			}
+		}
+	}
+	return all, r.excuse(missed, verdicts, stale, fresh)
+}
+
+// RivalInputs returns the inputs of a fact's twins, and of ids whose links to it are not agreed, for a ruling to name.
+func (r *Reader) RivalInputs(ctx context.Context, of answer.Key) ([]answer.Input, error) {
+	g := r.gathering(of.Attribute, true, answer.Freshness{})
+	missed := r.Links.Gather(ctx, g, of.Thing)
+	return g.Group(of.Thing, false).RivalInputs(of.Attribute, MaxLimit), missed
+}

@@ -1,0 +1,231 @@
+package picture
+
+import (
+	"cmp"
+	"encoding/json"
+	"slices"
+	"strings"
+
+	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/sameas"
+	"example.org/entente/internal/model/treaty"
+	"example.org/entente/internal/model/verdict"
+	"example.org/entente/internal/storage/run"
+)
+
+// A fact's rivals are the other verdicts that may be the truth about it: that on each twin, on each id whose
+// link is not agreed, and on the ids together if such links were right. It is in doubt while one shows more danger.
+
+type rival struct {
+	ids       sameas.Set
+	attribute string
+	gist
+}
+
+// A gist is what a doubt needs of a verdict.
+type gist struct {
+	value                                    record.Value
+	hazard, clear, settled, queued, homeOnly bool
+	unsafe                                   bool // see Row.Unsafe
+	rulings                                  []settling
+}
+
+// A settling is a ruling that settles a fact.
+type settling struct {
+	weighed []record.ID
+	cites   string
+}
+
+func (b *bench) gist(f *finding) gist {
+	s := gist{
+		value: f.Value, hazard: f.Hazard, clear: f.Concern == verdict.AllClear, settled: f.Status == verdict.Settled, queued: f.Rank > 0,
+		homeOnly: f.reveals, unsafe: leavesRoom(f.Concern),
+	}
+	for i := 0; f.Rule == verdict.Ruled && i < len(b.entry.Claims); i++ {
+		if c := &b.entry.Claims[i]; f.Inputs[i].Role == verdict.RoleRuling {
+			weighed, _ := record.Weighed(c.Ref)
+			s.rulings = append(s.rulings, settling{weighed, c.Extra.Cites})
+		}
+	}
+	return s
+}
+
+// eachRival visits the ids and the attribute of each rival of a fact.
+func (g *Group) eachRival(attribute string, visit func(ids sameas.Set, attribute string)) {
+	folded := record.Fold(attribute)
+	for place, m := range g.members {
+		ids := g.graph.Joint(place)
+		if _, held := m.Facts.find(folded); held && (ids != g.joint || folded != attribute) {
+			visit(ids, folded)
+		}
+		for _, other := range m.oddAttributes[folded] {
+			if ids != g.joint || other != attribute {
+				visit(ids, other)
+			}
+		}
+	}
+}
+
+// rival judges some ids together on an attribute that one of them has.
+func (g *Group) rival(ids sameas.Set, attribute string) gist {
+	const remembered = 64
+	for _, r := range g.rivals {
+		if r.ids == ids && r.attribute == attribute {
+			return r.gist
+		}
+	}
+	b := takeFrom(&poolingBenches)
+	defer poolingBenches.GiveBack(b)
+	g.pool(b, ids, attribute)
+	s, place := b.gist(new(b.weigh(g.policy))), g.choice(ids)
+	if s.homeOnly = s.homeOnly || place.shown != place.shared; len(g.rivals) < remembered {
+		g.rivals = append(g.rivals, rival{ids, attribute, s})
+	}
+	return s
+}
+
+// weighed reports whether each ruling that settles a fact names every input of a rival. Their authors have then seen them.
+func (g *Group) weighed(own *gist, ids sameas.Set, attribute string) bool {
+	if len(own.rulings) == 0 {
+		return false
+	}
+	b := takeFrom(&poolingBenches)
+	defer poolingBenches.GiveBack(b)
+	g.pool(b, ids, attribute)
+	inputs := b.weigh(g.policy).Inputs
+	for _, ruling := range own.rulings {
+		named := make(map[record.ID]bool, len(ruling.weighed))
+		for _, id := range ruling.weighed {
+			named[id] = true
+		}
+		for i := range b.entry.Claims {
+			if inputs[i].Role.IsInput() && (b.entry.Claims[i].Marks != 0 || !named[b.id(i)]) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// threatens reports whether a rival shows more danger than a fact that shows no hazard.
+func threatens(rule *treaty.Rule, rival, own *gist) bool {
+	switch {
+	case rival.hazard:
+		return true
+	case own.clear:
+		return rival.queued || !rival.clear && rival.settled
+	}
+	return !own.queued && rule.Sense(own.value) == treaty.Clear && (rival.queued || rule.Sense(rival.value).Warns())
+}
+
+// doubt returns what the rest of the group holds against a verdict of this id's.
+func (g *Group) doubt(attribute string, own gist) (d answer.Doubt, doubted bool) {
+	if own.hazard {
+		return d, false
+	}
+	id := g.graph.IDs[g.place]
+	rule := func() *treaty.Rule { return g.policy.Rule(record.FoldThing(id), attribute) }
+	best := 0 // a shareable rival comes first, so that a partner is told of it, and then a hazard
+	consider := func(rival gist, doubt answer.Doubt) {
+		if n := 1 + int(mark(!rival.homeOnly, 2)|mark(rival.hazard, 1)); n > best && threatens(rule(), &rival, &own) {
+			best, d = n, doubt
+			d.HomeOnly = rival.homeOnly
+		}
+	}
+	var unweighed sameas.Set
+	g.eachRival(attribute, func(ids sameas.Set, other string) {
+		if !g.weighed(&own, ids, other) {
+			if consider(g.rival(ids, other), g.doubtOf(ids, other)); other == attribute {
+				unweighed |= ids
+			}
+		}
+	})
+	if unweighed != 0 {
+		for _, ids := range g.graph.Proposals(g.place) {
+			if ids &= unweighed; ids != 0 {
+				consider(g.rival(ids|g.joint, attribute), g.doubtOf(ids, attribute))
+			}
+		}
+	}
+	if without, split := g.withoutSplitRulings(attribute, &own); split {
+		consider(without, answer.Doubt{Link: answer.LinkSplit})
+	}
+	if g.graph.Oversize {
+		consider(gist{queued: true}, answer.Doubt{Link: answer.LinkTooMany})
+	} else if g.graph.Unread() != 0 {
+		consider(gist{queued: true}, answer.Doubt{Link: answer.LinkUnread})
+	}
+	if best > 0 {
+		d.Rank = verdict.RankOfDanger(g.policy.Treaty, record.KindOf(record.FoldThing(id)))
+	}
+	return d, best > 0
+}
+
+func (g *Group) doubtOf(ids sameas.Set, attribute string) (d answer.Doubt) {
+	if d.Twin = (answer.Key{Thing: g.graph.IDs[ids.First()], Attribute: attribute}); ids != g.joint && g.graph.Linked(g.place)&ids != 0 {
+		d.Link = answer.LinkNotAgreed
+	}
+	return d
+}
+
+// withoutSplitRulings judges a fact without the rulings that were made on it together with ids which it is no longer judged with.
+// It returns false if there are none, or if another ruling settles the fact.
+func (g *Group) withoutSplitRulings(attribute string, own *gist) (_ gist, split bool) {
+	isSplit := func(c run.Claim) bool {
+		return c.Lineage == verdict.Ruling && c.Value.Kind != record.Withdrawn && g.hasSplitSince(c.Extra.Cites)
+	}
+	for place := range g.joint.All {
+		facts := g.members[place].Facts
+		at, held := facts.find(attribute)
+		split = split || held && slices.ContainsFunc(facts[at].Claims, isSplit)
+	}
+	if !split || slices.ContainsFunc(own.rulings, func(r settling) bool { return !g.hasSplitSince(r.cites) }) {
+		return gist{}, false
+	}
+	b := takeFrom(&poolingBenches)
+	defer poolingBenches.GiveBack(b)
+	g.pool(b, g.joint, attribute)
+	b.entry.Claims = slices.DeleteFunc(b.entry.Claims, isSplit)
+	without := b.gist(new(b.weigh(g.policy)))
+	without.queued = without.queued || !without.settled
+	return without, true
+}
+
+// hasSplitSince reports whether a ruling that cites this was made on other ids than those that are now judged as one.
+func (g *Group) hasSplitSince(cites string) bool {
+	var made answer.RuledWith
+	if !strings.Contains(cites, "same_as") || json.Unmarshal([]byte(cites), &made) != nil {
+		return false
+	}
+	return slices.ContainsFunc(made.SameAs, func(id string) bool {
+		place, found := slices.BinarySearch(g.graph.IDs, id)
+		return !found || !g.joint.Has(place)
+	})
+}
+
+// Doubt returns what the rest of the group holds against a verdict on the id, which need not be the group's own.
+func (g *Group) Doubt(v *answer.Verdict) (answer.Doubt, bool) {
+	own := gist{value: v.Value, hazard: v.Hazard, clear: v.ClearButForAge(), queued: v.Rank > 0}
+	if v.Rule == verdict.Ruled.String() {
+		b := takeFrom(&poolingBenches)
+		defer poolingBenches.GiveBack(b)
+		g.pool(b, g.joint, v.Attribute)
+		own.rulings = b.gist(new(b.weigh(g.policy))).rulings
+	}
+	d, doubted := g.doubt(v.Attribute, own)
+	d.Twin = answer.Key{Thing: strings.Clone(d.Twin.Thing), Attribute: strings.Clone(d.Twin.Attribute)}
+	return d, doubted
+}
+
+// RivalInputs returns the inputs of a fact's twins and of the ids that may be its own, for a ruling to name.
+func (g *Group) RivalInputs(attribute string, most int) (inputs []answer.Input) {
+	b := takeFrom(&poolingBenches)
+	defer poolingBenches.GiveBack(b)
+	g.eachRival(attribute, func(ids sameas.Set, other string) {
+		g.pool(b, ids, other)
+		inputs = append(inputs, b.explain(g.policy, Span{Limit: most}).Inputs...)
+	})
+	slices.SortStableFunc(inputs, func(a, b answer.Input) int { return cmp.Compare(a.Thing, b.Thing) })
+	return inputs
+}

@@ -1,0 +1,40 @@
+# One thing under two ids
+
+## The problem
+
+Two agencies reported one bridge, with the same name and coordinates, under their own numbers. It was closed under one id and clear under the other, and nothing was queued.
+The ids hash to different partitions, and a verdict had always been a function of one.
+
+## Where a link lives
+
+| Option | Why not, or why |
+| --- | --- |
+| A signed table of pairs, as a document | It needs its own transport, about 400 MB on every store for two million pairs, and a new policy version for each change. |
+| Place a report by a canonical id | It cannot be undone, and a retry can count in two partitions. |
+| **A record under both ids** | Logs, seals, relays, summaries and backups carry it unchanged, and so does a partner on an older release. |
+
+A summary's entry has no sequence number, so the generation that orders a network's statements is in the value.
+
+A switch in the treaty was planned, so that no upgrade would open anything. It was not built. No link exists until the reporting networks sign it, which is the consent that the switch would have asked for.
+And an older partner cannot read a treaty with a new key, so the example treaty would have ended that link.
+
+The first rule let a network join any two ids on which no other had reported. That let a partner give an all-clear to an id of ours that had no reports yet. It must now have reported under both itself.
+
+## How lists follow
+
+| Option | Why not, or why |
+| --- | --- |
+| Join in each read, as twins were | Each page of the queue read every pair, at 47 µs each. |
+| Copy the other ids' claims into each partition's layers | About 730 MB a copy, by a model's count. Every part of judging, the checkpoints and the replicas' comparison of pictures would have had to know of them. Not built. |
+| **Keep only the group's rows, in sheets over the partition's own** | Judging and digests do not change. One function gives both a single read and a list's row. A change fetches the group's claims again. |
+
+A list first asks every partition for its version. Only where one differs from what it has seen does a replica ask which things changed, compare their labels, and judge their groups again.
+Without that first round every store would call every other for each page. A network with no links and no twins stops after it, and it replaces a round that lists made before.
+
+The change feed needed no new cursor: a mirrored row takes its count from the partition's own. That removed the digests of doubts from cursors, and the twins' own join from lists, tiles, exports, totals, webhooks and the status.
+
+## Bulletins
+
+Taking every step of the rule by id would have lost the point of linking, since each network tells an issuer's bulletins under its own id, and the newer must end the older.
+Taking them all together let a bulletin that was withdrawn under one id end the other's hazard. So an issuer is split by id only if it has a withdrawal, or one network has told it under two ids.
+Three properties hold on the rule's random facts: withdrawals under a second id end nothing, a fact repeated under two ids weighs the same, and with no withdrawals or rulings an id for each network changes no verdict.
