@@ -43,7 +43,7 @@ func (c *csvWriter) Write(facts []answer.Summary) error {
 		for _, column := range columns {
 			cell := column.cell(&c.row)
 			if column.kind == foreign || column.kind == value && facts[i].Value.Kind == record.Text {
-				cell = guard(cell)
+				cell = Guard(cell)
 			} else if len(cell) > LongestNumber && (column.kind == value || column.kind == digits) {
 				cell = "'" + cell
 			}
@@ -61,10 +61,10 @@ func (c *csvWriter) Close() error {
 	return c.out.Error()
 }
 
-// guard puts an apostrophe before text that a spreadsheet would run as a formula,
+// Guard puts an apostrophe before text that a spreadsheet would run as a formula,
 // trim, or turn into a number, date or boolean. Text that starts with one gets another,
 // so that Unguard is exact.
-func guard(text string) string {
+func Guard(text string) string {
 	if !utf8.ValidString(text) {
 		text = strings.ToValidUTF8(text, "\uFFFD")
 	}
@@ -94,7 +94,7 @@ func datelike(text string) bool {
 }
 
 // Guarded reports whether text is what a CSV file would have for something else.
-func Guarded(text string) bool { return text != Unguard(text) && guard(Unguard(text)) == text }
+func Guarded(text string) bool { return text != Unguard(text) && Guard(Unguard(text)) == text }
 
 // Unguard returns the text that a cell of an exported CSV file stands for.
 func Unguard(cell string) string { return strings.TrimPrefix(cell, "'") }

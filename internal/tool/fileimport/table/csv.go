@@ -40,7 +40,7 @@ func readCSV(text io.Reader, shapes []Shape, yield func(*Row) error) (about Abou
 	}
 	records, shape := newReader(in, separator), shapes[h.shape]
 	row := Row{Shape: h.shape, Cells: make([]Cell, len(shape))}
-	about.Absent = h.absent()
+	about.Absent, about.Header, about.HeaderRow = h.absent(), h.cleaned(), max(above, 1)
 	var ends rowEnds
 	for {
 		source.sinceRow = 0

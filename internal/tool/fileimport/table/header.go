@@ -42,6 +42,12 @@ func (s *search) try(row []string) (*header, error) {
 		var twice error
 		missing = nil
 		for _, column := range shape {
+			if place := column.Place - 1; place >= 0 {
+				if h.places = append(h.places, place); place >= len(row) || folded[place] == "" {
+					missing = append(missing, column.Name)
+				}
+				continue
+			}
 			prefix, open := strings.CutSuffix(record.Fold(column.Name), "*")
 			fits := func(name string) bool { return name == prefix || open && strings.HasPrefix(name, prefix) }
 			place := slices.IndexFunc(folded, fits)
@@ -170,6 +176,15 @@ func isHashtags(row []string) bool {
 		}
 	}
 	return tags >= 2
+}
+
+// cleaned returns the names as cells of a row would be read.
+func (h *header) cleaned() []string {
+	names := make([]string, h.width)
+	for i := range names {
+		names[i] = Clean(h.names[i])
+	}
+	return names
 }
 
 // absent returns the columns of the shape that the grid lacks.

@@ -37,6 +37,7 @@ type Options struct {
 // matter. In a header, a final * stands for any ending.
 type Column struct {
 	Name     string
+	Place    int // if not zero, a grid has it there, from 1, under any header
 	Optional bool
 	Sparse   bool // a grid must have it, but JSON rows may all leave it out
 	Verbatim bool // a program wrote it, so its spaces and accents are meant
@@ -95,12 +96,14 @@ type LastCell struct{ Name, Text string }
 
 // About is what a file says besides its rows.
 type About struct {
-	Field   Cell   // the one that Options.Field names
-	Ends    bool   // its format marks the end of its rows
-	Page    string // the member that shows it to be one page of a longer list
-	CRS     string // the coordinate system that it names
-	Absent  []int  // the columns of its shape that it lacks
-	Remarks int    // lines among its rows that are comments or footnotes
+	Field     Cell     // the one that Options.Field names
+	Ends      bool     // its format marks the end of its rows
+	Page      string   // the member that shows it to be one page of a longer list
+	CRS       string   // the coordinate system that it names
+	Absent    []int    // the columns of its shape that it lacks
+	Header    []string // of a grid
+	HeaderRow int
+	Remarks   int // lines among its rows that are comments or footnotes
 }
 
 // Read yields each row that is not empty, under the first of the shapes that the

@@ -81,7 +81,7 @@ type cover struct {
 
 func (s *sheet) readRows(yield func(*Row) error) (About, error) {
 	h := s.header
-	about, covers := About{Ends: true, Absent: h.absent()}, make([]cover, len(h.columns))
+	about, covers := About{Ends: true, Absent: h.absent(), Header: h.cleaned(), HeaderRow: s.headerRow}, make([]cover, len(h.columns))
 	row, formulas := Row{Shape: h.shape, Cells: make([]Cell, len(h.columns))}, map[int]bool{}
 	for at := range s.cells {
 		if s.checkFormula(at) != nil {

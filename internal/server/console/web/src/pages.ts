@@ -3,6 +3,7 @@ import { Health } from "./health/page";
 import { Picture } from "./picture";
 import { Queue } from "./queue/page";
 import type { Route } from "./route";
+import { Same } from "./same";
 import { Totals } from "./totals/page";
 import { Sitrep } from "./totals/sitrep";
 import { Treaty } from "./treaty";
@@ -27,6 +28,7 @@ export const pages: Page[] = [
   picture,
   { name: "contested", View: Queue, link: ["Contested", "c"], searched: true, resumed: true },
   { name: "totals", View: Totals, link: ["Totals", "s"] },
+  { name: "same", View: Same, link: ["Linked ids", "i"] },
   { name: "treaty", View: Treaty, link: ["Treaty", "t"] },
   { name: "health", View: Health, link: ["Health", "h"] },
   { name: "why", View: Why },

@@ -66,8 +66,11 @@ export type Report = Interval & {
   note?: string;
 };
 
-export type Input = Report & { class: string; weight: number; role: string; aligned?: Interval; from_summary?: boolean };
-export type Verdict = Summary & { sentence: string; support: number; opposition: number; inputs: Input[]; inputs_digest: string; next_offset?: number; withheld?: { abroad: Value }; twins?: Key[] };
+export type Input = Report & { thing: string; class: string; weight: number; role: string; aligned?: Interval; from_summary?: boolean };
+export type Verdict = Summary & { sentence: string; support: number; opposition: number; inputs: Input[]; inputs_digest: string; next_offset?: number; withheld?: { abroad: Value }; twins?: Key[]; links?: Pair[] };
+
+/** Two ids, and what the networks say of them. */
+export type Pair = { things: [string, string]; state: "agreed" | "proposed" | "disputed" | "apart"; same?: string[]; apart?: string[] };
 export type Thing = Freshness & { thing: string; facts: Verdict[]; next?: string };
 export type Page<T = Summary> = Freshness & { facts: T[]; total: number; next?: string; warnings?: string[] };
 export type History = Freshness & { observations: Report[]; total: number; notes: Record<string, string> };

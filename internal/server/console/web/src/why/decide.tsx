@@ -26,12 +26,13 @@ async function asSeen(shown: Verdict & Freshness, me: Member, author: Author): P
   return { ...shown, inputs: [...shown.inputs, ...own], input_count: ids.size + own.length, next_offset: undefined };
 }
 
-/** Returns the twins of a fact that is queued for one, for the dialog to show. */
+/** Returns the twins, and the ids whose links are not agreed, of a fact that is queued for one, for the dialog to show. */
 async function twinsOf(fact: Verdict): Promise<Verdict[]> {
   const read = ({ thing, attribute }: Key) =>
     call<Verdict>("/v1/fact", { params: { thing, attribute, exact_names: true, limit: 10_000, records: true }, patience: 40_000 });
+  const linked = (fact.links ?? []).filter((p) => p.state === "proposed" || p.state === "disputed").map((p) => ({ thing: p.things[1], attribute: fact.attribute }));
   // One that cannot be read is not weighed, and keeps the fact in the queue.
-  const all = await Promise.allSettled(fact.reasons?.includes("twin") ? (fact.twins ?? []).map(read) : []);
+  const all = await Promise.allSettled(fact.reasons?.some((reason) => reason === "twin" || reason === "link") ? [...(fact.twins ?? []), ...linked].map(read) : []);
   return all.flatMap((twin) => (twin.status === "fulfilled" ? [twin.value] : []));
 }
 

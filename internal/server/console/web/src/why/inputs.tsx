@@ -83,7 +83,7 @@ function Row({ fact, input: i, note, lane, heaviest }: { fact: Verdict; input: I
         <td><Says report={i} /></td>
         <td title={meaning}><span class="role">{i.role.replace("-", " ")}</span>{remark && <div class="quiet small">{remark}</div>}</td>
         <td class="weight">{i.weight > 0 ? <>{count(i.weight)}<b style={{ width: `${(100 * i.weight) / heaviest}%` }} /></> : <span class="quiet">none</span>}</td>
-        <td title={i.from_summary ? "From its network's summary" : `Report ${i.seq.digits} of boot ${i.boot}, id ${i.id}`}><Teller report={i} /><div class="quiet small"><Name of={i.authority} /></div></td>
+        <td title={i.from_summary ? "From its network's summary" : `Report ${i.seq.digits} of boot ${i.boot}, id ${i.id}`}><Teller report={i} /><div class="quiet small"><Name of={i.authority} /></div>{fact.links && <div class="quiet small">as <Name of={i.thing} /></div>}</td>
         <td><Name of={i.level} /><div class="quiet small">{i.class ? `counts as ${i.class}` : "has no class"}</div></td>
         <td>
           <Bar report={i} window={lane} />

@@ -6,6 +6,7 @@ import { markOf, own, reasonsOf } from "../meaning";
 import { Progress } from "../queue/assign";
 import type { QueuePage } from "../queue/types";
 import { adjust, whyHref, type Route } from "../route";
+import { OtherIDs } from "../same";
 import { staleNetworks, useSituation } from "../situation";
 import type { Freshness, History as Past, Thing, Treaties, Verdict } from "../types";
 import { History } from "./history";
@@ -72,6 +73,7 @@ function Fact({ thing, attribute, treaty, offset }: { thing: string; attribute: 
             <Icon name={markOf(fact)} />
             <div>
               <p class="sentence" role="status">{fact.sentence}</p>
+              <OtherIDs links={fact.links} />
               {fact.status === "contested" && fact.opposition > 0 && <p class="quiet">After the treaty's caps, the best-supported value weighs {count(fact.support)}, and the rest together {count(fact.opposition)}.</p>}
               {fact.status === "contested" && reasonsOf(situation.glossary, fact, !!entry?.pending).slice(1).map((reason) => <p key={reason}><b>Also:</b> {reason}.</p>)}
               {entry && <Progress entry={entry} />}

@@ -161,7 +161,7 @@ export function Ruling({ seen: first, twins, author, now, closed }: { seen: Verd
         </fieldset>
         {twins.length > 0 && !withdrawn && (
           <fieldset class="twins">
-            <legend>Spelt alike</legend>
+            <legend>{seen.reasons?.includes("link") ? "May be the same thing" : "Spelt alike"}</legend>
             {twins.map((twin) => <Twin key={JSON.stringify([twin.thing, twin.attribute])} fact={twin} />)}
             {[seen, ...twins].every(isNamed) ? (
               <label class="check">
