@@ -150,7 +150,10 @@ func (d *drill) prepare(ctx context.Context) error {
 		d.world.Steps = append(d.world.Steps, b.Step)
 	}
 	d.say("enrolling %s field nodes in %d swarms", count(int64(d.Sources*len(d.Networks))), len(d.swarms))
-	return d.muster(ctx, false)
+	if err := d.muster(ctx, false); err != nil {
+		return err
+	}
+	return d.linkIDs(ctx)
 }
 
 // watch ends the drill if a node exits by itself, and brings back the nodes of a

@@ -19,6 +19,7 @@ type Options struct {
 	Scale    float64       `default:"0.0005" group:"The storm:" help:"1 is 60 million observations a side, about 2 million things."`
 	Seed     uint64        `default:"1" group:"The storm:" help:"Chooses the storm, and any faults."`
 	Workload storm.Variant `default:"reference" group:"The storm:" help:"reference, uuid, floats, notes, lopsided, loud or field."`
+	Linked   float64       `group:"The storm:" placeholder:"SHARE" help:"This share of the things has another id in each network, linked and agreed before the cut."`
 	Storms   int           `default:"1" group:"The storm:" help:"How many storms, each with its merge, on the same stores. The figures are those of the last."`
 	Sources  int           `group:"The storm:" placeholder:"N" help:"Field nodes a side. The default is 4,000, or fewer below a scale of 0.01."`
 	Step     time.Duration `default:"5m" group:"The storm:" help:"How much time passes between uploads."`
@@ -78,6 +79,8 @@ func (o *Options) complete() error {
 		return errors.New("--scale must be from 0.00001 to 100")
 	case o.Step < time.Minute || o.Step > 36*time.Hour:
 		return errors.New("--step must be from 1m to 36h")
+	case !(o.Linked >= 0 && o.Linked <= 1):
+		return errors.New("--linked must be from 0 to 1")
 	case o.Storms < 1 || o.Storms > 16:
 		return errors.New("--storms must be from 1 to 16")
 	case o.Storms > 1 && (o.History > 0 || o.Faults):
@@ -144,7 +147,7 @@ func (o *Options) layout() lab.Layout {
 
 func (o *Options) workload(network int) storm.Workload {
 	return storm.Config{
-		Seed: o.Seed, Network: network, Sources: o.Sources, MoreStorms: o.Storms - 1,
+		Seed: o.Seed, Network: network, Sources: o.Sources, MoreStorms: o.Storms - 1, Linked: o.Linked,
 		Things: int(math.Round(fullThings * o.Scale)), Observations: int(math.Round(fullObservations * o.Scale)),
 	}.With(o.Workload)
 }

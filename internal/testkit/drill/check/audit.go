@@ -135,9 +135,36 @@ type reading struct{ trueMS, deviceUS int64 }
 
 // Take examines one exported observation. It asks for the id only of those in the sample.
 func (a *Audit) Take(h *Held, id func() record.ID) {
+	a.begin()
+	if record.IsLink(h.Attribute) { // it is no fact, and no device made it
+		a.findings.Held.Add(&h.Observation)
+		return
+	}
+	f, when := a.keep(h, id)
+	if era := (Era{h.Network, h.Stamp.Era}); era != a.era {
+		a.era, a.minutes = era, a.findings.Envelope.of(era)
+	}
+	a.findings.Held.of(h.Network)[f.partition].add(h.sum())
+	if addEdges(a.minutes, when.TrueMS/sliceMS, edgesOf(h.Stamp, when.TrueMS)); when.Storm && !a.NoFigures {
+		a.findings.addWidth(h.Stamp, when.Covered)
+	}
+}
+
+// Borrow gives the model an observation that was made under another id of its thing, and that another audit takes.
+func (a *Audit) Borrow(h *Held, id func() record.ID) {
+	if a.begin(); !record.IsLink(h.Attribute) {
+		a.keep(h, id)
+	}
+}
+
+func (a *Audit) begin() {
 	if a.findings == nil {
 		a.findings, a.facts = NewFindings(), map[answer.Key]*fact{}
 	}
+}
+
+// keep adds an observation to its fact.
+func (a *Audit) keep(h *Held, id func() record.ID) (*fact, Moment) {
 	if key := (answer.Key{Thing: h.Thing, Attribute: h.Attribute}); a.last == nil || a.last.Key != key {
 		if a.last = a.facts[key]; a.last == nil {
 			key = answer.Key{Thing: strings.Clone(h.Thing), Attribute: strings.Clone(h.Attribute)}
@@ -145,15 +172,9 @@ func (a *Audit) Take(h *Held, id func() record.ID) {
 			a.facts[key] = a.last
 		}
 	}
-	if era := (Era{h.Network, h.Stamp.Era}); era != a.era {
-		a.era, a.minutes = era, a.findings.Envelope.of(era)
-	}
 	f, when := a.last, a.Truth.When(&h.Observation)
-	a.findings.Held.of(h.Network)[f.partition].add(h.sum())
-	addEdges(a.minutes, when.TrueMS/sliceMS, edgesOf(h.Stamp, when.TrueMS))
 	if when.Storm && !a.NoFigures {
 		f.readings = append(f.readings, reading{when.TrueMS, h.ObservedAt})
-		a.findings.addWidth(h.Stamp, when.Covered)
 	}
 	if len(f.held) == maxModelled {
 		f.sample, f.held = Skipped, nil
@@ -161,6 +182,7 @@ func (a *Audit) Take(h *Held, id func() record.ID) {
 		h.ID, h.Revoked = id(), when.Revoked
 		f.held = append(f.held, *h)
 	}
+	return f, when
 }
 
 // Finish judges each fact, once the export has ended.

@@ -83,7 +83,7 @@ func (a Assignment) Audit(ctx context.Context) (*check.Findings, error) {
 	// A clock that steps between two deliveries gives their copies different lower bounds too.
 	model.ManyEras = model.ManyEras || network.Storm.Variant == storm.Field
 	var mu sync.Mutex
-	found, glimpses := check.NewFindings(), a.glimpses()
+	found, glimpses, others := check.NewFindings(), a.glimpses(), truth.otherIDs()
 	workers, ctx := errgroup.WithContext(ctx)
 	workers.SetLimit(max(3, runtime.GOMAXPROCS(0)/2))
 	for p := a.Index; p < record.Partitions; p += a.Count {
@@ -92,7 +92,7 @@ func (a Assignment) Audit(ctx context.Context) (*check.Findings, error) {
 			defer reader.Close()
 			var part *check.Findings
 			if err := Persist(ctx, func() (err error) {
-				part, err = export(ctx, reader, network.Name, p, check.Audit{Model: model, Truth: truth, NoFigures: a.Network > 0, Glimpses: glimpses[p]})
+				part, err = export(ctx, reader, network.Name, p, others[p], check.Audit{Model: model, Truth: truth, NoFigures: a.Network > 0, Glimpses: glimpses[p]})
 				return err
 			}); err != nil {
 				return fmt.Errorf("export partition %d of %s: %w", p, network.Name, err)
@@ -106,7 +106,7 @@ func (a Assignment) Audit(ctx context.Context) (*check.Findings, error) {
 	return found, workers.Wait()
 }
 
-func export(ctx context.Context, reader *client.Client, home string, partition int, audit check.Audit) (*check.Findings, error) {
+func export(ctx context.Context, reader *client.Client, home string, partition int, others map[string][]string, audit check.Audit) (*check.Findings, error) {
 	audit.Ask = func(ctx context.Context, thing, attribute string) (*answer.Fact, error) {
 		fact, err := reader.Fact(ctx, thing, attribute)
 		if err != nil {
@@ -125,6 +125,9 @@ func export(ctx context.Context, reader *client.Client, home string, partition i
 		}
 		return nil
 	}); err != nil {
+		return nil, err
+	}
+	if err := borrow(ctx, reader, others, &audit); err != nil {
 		return nil, err
 	}
 	return audit.Finish(ctx)

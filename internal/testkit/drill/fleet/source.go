@@ -76,7 +76,7 @@ func (s *Source) Told(boot string, o *client.Observation) check.Observation {
 func Report(w *storm.Workload, o *storm.Observation) (client.Observation, storm.Untidiness) {
 	u := w.Untidy(o)
 	return client.Observation{
-		Thing: w.ThingName(o.Thing), Attribute: o.Attribute, Value: w.Value(o),
+		Thing: w.IDIn(w.Network, w.ThingName(o.Thing)), Attribute: o.Attribute, Value: w.Value(o),
 		Confidence: o.Confidence, Note: o.Note, Bulletin: o.Bulletin, Location: []byte(u.Location),
 	}, u
 }
