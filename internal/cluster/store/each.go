@@ -23,7 +23,7 @@ func (s *Store) quickHolder(p record.Partition) string {
 	if slices.Contains(s.layout().Now.Replicas(p), s.name) && !s.PassedOver() {
 		return s.name
 	}
-	return s.quickWriter(p)
+	return s.router.Writer(p)
 }
 
 // Lost fails while a partition may lack something that was saved.

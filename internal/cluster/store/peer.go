@@ -19,8 +19,6 @@ type peer struct {
 	*peers.Peer
 	store *Store
 
-	writes   outbox
-	briefs   outbox // for saves of so few records that someone is waiting on each
 	meetings meetings
 	word     atomic.Pointer[word]
 	appends  atomic.Int32  // calls in flight
@@ -39,16 +37,9 @@ func (s *Store) peer(name string) *peer {
 	p, ok := s.replicas.Load(name)
 	if !ok {
 		calls := make(chan struct{}, max(4, 192/max(3, len(s.layout().Now.Stores))))
-		p, _ = s.replicas.LoadOrStore(name, &peer{Peer: s.peers.Get(name), store: s, briefs: outbox{brief: true}, meetings: meetings{calls: calls}, teaching: make(chan struct{}, 1)})
+		p, _ = s.replicas.LoadOrStore(name, &peer{Peer: s.peers.Get(name), store: s, meetings: meetings{calls: calls}, teaching: make(chan struct{}, 1)})
 	}
 	return p.(*peer)
-}
-
-func (p *peer) outbox(brief bool) *outbox {
-	if brief {
-		return &p.briefs
-	}
-	return &p.writes
 }
 
 func newPeers(s *Store) *peers.Table {
@@ -58,11 +49,8 @@ func newPeers(s *Store) *peers.Table {
 			ahead := layout{Now: s.layout().Now, Before: s.Board.State().MapsAhead()}
 			return rpc.At(s.Transport, name, ahead.Address(name))
 		},
-		WriteInterval: func(p *peers.Peer) time.Duration { return s.peer(p.Name).pace().beat },
-		Ejected: func(p *peers.Peer) {
-			s.peer(p.Name).writes.withdraw()
-			s.peer(p.Name).briefs.withdraw()
-		},
+		WriteInterval: func(p *peers.Peer) time.Duration { return s.router.Interval(p) },
+		Ejected:       func(p *peers.Peer) { s.router.Eject(p) },
 	}}
 }
 

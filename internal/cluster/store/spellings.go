@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"example.org/entente/internal/cluster/writes"
 	"example.org/entente/internal/format/block"
 	"example.org/entente/internal/model/record"
 )
@@ -17,7 +18,7 @@ type Spellings interface {
 }
 
 // savePointed has save store those of some records whose names are plain, or are in the index by then.
-func savePointed(ctx context.Context, index Spellings, records []record.Record, save func(context.Context, []record.Record) []error) []error {
+func savePointed(ctx context.Context, index Spellings, records []*writes.Row, save func(context.Context, []*writes.Row) []error) []error {
 	var odd []string
 	for i := range records {
 		if thing := records[i].Thing; !strings.HasPrefix(thing, PrivatePrefix) && record.IsOdd(thing) {

@@ -2,7 +2,7 @@
 // majority, answers reads after a majority barrier, repairs itself from its
 // peers, and imports from other networks by that same exchange.
 //
-// There is no leader. A write goes forward through save.go, outbox.go, write.go and
+// There is no leader. A write goes forward through save.go, package writes, write.go and
 // the ledger. It leaves through export.go, and arrives through session.go, flight.go,
 // admit.go, pass.go and put.go. A read goes through query.go and barrier.go. standing.go says
 // when a store may be believed.
@@ -23,6 +23,7 @@ import (
 	"example.org/entente/internal/cluster/peers"
 	"example.org/entente/internal/cluster/route"
 	"example.org/entente/internal/cluster/timekeeper"
+	"example.org/entente/internal/cluster/writes"
 	"example.org/entente/internal/federation/summarysync"
 	"example.org/entente/internal/format/block"
 	"example.org/entente/internal/model/frontier"
@@ -83,6 +84,7 @@ type Store struct {
 	peers     *peers.Table
 	lease     *lease.Holder
 	replicas  sync.Map // name -> *peer
+	router    *writes.Router
 	positions positions
 	declaring chan struct{} // held while a rollback is declared or suspected
 	retries   retries
@@ -135,6 +137,7 @@ func Open(c Config) (*Store, error) {
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	s.peers = newPeers(s)
 	s.lease = newLease(s)
+	s.router = newRouter(s)
 	s.cores = corePool{free: c.bulkCores(), reserve: func() func() { return s.reserve(streamBytes) }}
 	s.windows = make(chan struct{}, (s.packCores()+1)/2)
 	s.declaring = make(chan struct{}, 1)
@@ -192,7 +195,7 @@ func (s *Store) Register(home, partner *http.ServeMux) {
 	rpc.RefuseOtherVersions(home, s.watchReleases())
 	s.peers.Register(home)
 	s.lease.Register(home)
-	callWrite.Handle(home, fromStore(s.serveWrite))
+	s.router.Register(home)
 	callAppend.Handle(home, fromStore(s.serveAppend))
 	callCompare.Handle(home, fromStore(s.serveCompare))
 	callPut.Handle(home, fromStore(s.servePut))

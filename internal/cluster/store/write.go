@@ -3,15 +3,13 @@ package store
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"sync"
-	"time"
 
 	"example.org/entente/internal/cluster/peers"
-	"example.org/entente/internal/format/column"
+	"example.org/entente/internal/cluster/writes"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/placement"
 	"example.org/entente/internal/model/record"
@@ -20,83 +18,15 @@ import (
 	"example.org/entente/internal/storage/logstore"
 )
 
-type writeRequest struct {
-	Partitions []record.Partition // of each row
-	Rows       []byte
-	Brief      bool `cbor:",omitempty"` // from an outbox of brief saves
-}
-
-type writeReply struct {
-	Failed     []record.Partition
-	Why        string
-	Overloaded bool
-}
-
-const callWrite rpc.Method[writeRequest, writeReply] = "store/write"
-
-// writeTimeout is long, because a writer that answers pings is still at work on the
-// call. Another would append the same records to the same replicas a second time.
-const writeTimeout = 25 * time.Second
-
-// write has the peer append records to its own logs. It returns the partitions
-// whose records may not have been saved, and why.
-func (p *peer) write(records []record.Record, parts []record.Partition, brief bool) ([]record.Partition, error) {
-	s := p.store
-	if p.Self() {
-		if !brief {
-			s.brake()
-		}
-		return s.write(records, parts)
+// write appends rows to this store's logs, on a majority of their replicas.
+func (s *Store) write(rows []*writes.Row, brief bool) (failed []record.Partition, why error) {
+	if !brief {
+		s.brake()
 	}
-	ctx, cancel := context.WithTimeout(s.ctx, writeTimeout)
-	defer cancel()
-	const usualRow = 80
-	rows := record.AppendRows(make([]byte, 0, usualRow*len(records)), records)
-	reply, err := peers.Ask(ctx, p.Peer, (*peers.Peer).Dead, callWrite, nil, writeRequest{parts, rows, brief})
-	switch {
-	case err != nil:
-		return parts, err
-	case len(reply.Failed) == 0:
-		return nil, nil
-	case reply.Overloaded:
-		return reply.Failed, fmt.Errorf("%w: %s", rpc.ErrOverloaded, reply.Why)
-	default:
-		return reply.Failed, fmt.Errorf("%s: %s", p.Name, reply.Why)
+	records, parts := make([]record.Record, len(rows)), make([]record.Partition, len(rows))
+	for i, row := range rows {
+		records[i], parts[i] = row.Record, row.Partition
 	}
-}
-
-func (s *Store) serveWrite(_ context.Context, req writeRequest) (writeReply, error) {
-	records, err := record.ReadRows(s.home, req.Rows, len(req.Partitions))
-	if err != nil {
-		return writeReply{}, err
-	}
-	failed, err := s.writeTogether(records, req.Partitions, req.Brief)
-	if err != nil {
-		return writeReply{failed, err.Error(), errors.Is(err, rpc.ErrOverloaded)}, nil //nolint:nilerr // the reply carries it
-	}
-	return writeReply{}, nil
-}
-
-// writeTogether is write. It joins what other stores have sent, or
-// each of their small calls would cost a sync and a call to every replica.
-func (s *Store) writeTogether(records []record.Record, parts []record.Partition, brief bool) ([]record.Partition, error) {
-	self := s.peer(s.name)
-	outbox := self.outbox(brief)
-	if outbox.pace(self).beat == 0 && len(records) >= fullCall {
-		return self.write(records, parts, brief)
-	}
-	e := &errand{records: records, parts: parts, done: make(chan writeOutcome, 1)}
-	for i := range records {
-		e.size += column.Size(&records[i])
-	}
-	if err := outbox.send(self, e); err != nil {
-		return parts, err
-	}
-	return (<-e.done).among(parts)
-}
-
-// write appends records to this store's logs, on a majority of their replicas.
-func (s *Store) write(records []record.Record, parts []record.Partition) (failed []record.Partition, why error) {
 	l := s.layout()
 	present := setOf(parts)
 	if err := s.checkTail(writerTailLimit); err != nil {

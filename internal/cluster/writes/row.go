@@ -1,9 +1,21 @@
 // Package writes carries records to the store that appends them, which is their partition's writer.
+//
+// [Router.Send] takes these steps:
+//
+//  1. It divides the rows among their writers. A partition's is its first replica that is well and not slow.
+//  2. An outbox for each writer gathers the rows of many callers into one call.
+//  3. The writer gathers the calls of all stores likewise, and hands them to [Config.Write].
+//  4. What a writer fails, or does not answer for, goes to the next replica.
+//
+// Invariants:
+//
+//   - Any replica may act as the writer. No answer's correctness rests on there being one.
+//   - A row without an error is as the writer that answered for it left it. Any other is unchanged, and may yet be held.
+//   - One caller's rows of a partition reach a writer in the order in which they were given.
+//   - A few rows never wait for the call of an upload.
 package writes
 
 import (
-	"slices"
-
 	"example.org/entente/internal/model/record"
 )
 
@@ -36,12 +48,11 @@ type Packed struct {
 }
 
 // Pack encodes rows of one network.
-func Pack(rows []Row) Packed {
+func Pack(rows []*Row) Packed {
 	const usualRow = 80
 	p := Packed{Heads: make([]byte, 0, 2*len(rows)), Records: make([]byte, 0, usualRow*len(rows))}
 	var previous *record.Record
-	for i := range rows {
-		row := &rows[i]
+	for _, row := range rows {
 		p.Heads = append(p.Heads, byte(row.Partition), byte(row.Flags))
 		p.Records, previous = record.AppendRow(p.Records, previous, &row.Record), &row.Record
 	}
@@ -49,19 +60,77 @@ func Pack(rows []Row) Packed {
 }
 
 // Unpack decodes rows. Their strings are parts of p.Records, which must never change.
-func (p Packed) Unpack(network string) ([]Row, error) {
-	var rows []Row
-	var row Row
-	records := record.NewRowReader(network, p.Records)
-	rows = slices.Grow(rows, min(len(p.Heads)/2, len(p.Records)))
-	for heads := p.Heads; len(heads) >= 2; heads = heads[2:] {
-		if row.Partition, row.Flags = record.Partition(heads[0]), Flags(heads[1]); !records.Next(&row.Record) {
+func (p Packed) Unpack(network string) ([]*Row, error) {
+	if len(p.Heads) > len(p.Records) {
+		return nil, record.ErrBadRow
+	}
+	rows, records := make([]Row, len(p.Heads)/2), record.NewRowReader(network, p.Records)
+	for i := range rows {
+		row := &rows[i]
+		*row = Row{rows[max(i-1, 0)].Record, record.Partition(p.Heads[2*i]), Flags(p.Heads[2*i+1])}
+		if !records.Next(&row.Record) {
 			return nil, record.ErrBadRow
 		}
-		rows = append(rows, row)
 	}
 	if records.More() {
 		return nil, record.ErrBadRow
 	}
-	return rows, nil
+	return pointers(rows), nil
+}
+
+// RowsOf returns a row with no flags for each of some records.
+func RowsOf(records []record.Record) []*Row {
+	rows := make([]Row, len(records))
+	for i := range rows {
+		rows[i] = Row{Record: records[i], Partition: record.PartitionOf(records[i].Thing)}
+	}
+	return pointers(rows)
+}
+
+// Clone returns copies of some rows.
+func Clone(rows []*Row) []*Row {
+	copies := make([]Row, len(rows))
+	for i, row := range rows {
+		copies[i] = *row
+	}
+	return pointers(copies)
+}
+
+func pointers(rows []Row) []*Row {
+	all := make([]*Row, len(rows))
+	for i := range rows {
+		all[i] = &rows[i]
+	}
+	return all
+}
+
+// ByPartition groups rows, in order of partition. Each group keeps their order.
+func ByPartition(rows []*Row) [][]*Row {
+	if len(rows) == 1 {
+		return [][]*Row{{rows[0]}}
+	}
+	var counts, places [record.Partitions]int32
+	for _, row := range rows {
+		counts[row.Partition]++
+	}
+	groups, room := make([][]*Row, 0, min(len(rows), record.Partitions)), make([]*Row, len(rows))
+	for p, n := range &counts {
+		if n > 0 {
+			places[p], groups, room = int32(len(groups)), append(groups, room[:0:n]), room[n:]
+		}
+	}
+	for _, row := range rows {
+		group := &groups[places[row.Partition]]
+		*group = append(*group, row)
+	}
+	return groups
+}
+
+// Partitions returns that of each group.
+func Partitions(groups [][]*Row) []record.Partition {
+	parts := make([]record.Partition, len(groups))
+	for i, group := range groups {
+		parts[i] = group[0].Partition
+	}
+	return parts
 }

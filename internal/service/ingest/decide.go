@@ -53,7 +53,7 @@ func needsDecision(row *writes.Row, policy *verdict.Policy) bool {
 
 // decide settles the lane, the stamp and the load of some rows of one partition, as if each came by itself.
 // Few citations name a home-only report, so it reads no history for their sake unless it is thorough.
-func decide(held holdings, rows []writes.Row, policy *verdict.Policy, thorough bool) (decisions, error) {
+func decide(held holdings, rows []*writes.Row, policy *verdict.Policy, thorough bool) (decisions, error) {
 	var all decisions
 	rows, err := all.lanes(held, rows, policy, thorough)
 	if err == nil { // being home-only is part of an id, so the look for copies comes second
@@ -66,11 +66,10 @@ func decide(held holdings, rows []writes.Row, policy *verdict.Policy, thorough b
 }
 
 // lanes keeps at home the rows that would give away a report of their own thing, and returns the rows as they then are.
-func (all *decisions) lanes(held holdings, rows []writes.Row, policy *verdict.Policy, thorough bool) ([]writes.Row, error) {
+func (all *decisions) lanes(held holdings, rows []*writes.Row, policy *verdict.Policy, thorough bool) ([]*writes.Row, error) {
 	atHome := withMarked(held.homeOnly, rows)
 	doubtful := map[string][]int{} // the rows of each thing whose history has to be read
-	for i := range rows {
-		row := &rows[i]
+	for i, row := range rows {
 		var cited []homeonly.Citation
 		if homeonly.Refers(&row.Record) {
 			cited = homeonly.Citations(&row.Record, row.Flags.Has(writes.Vouched))
@@ -93,7 +92,7 @@ func (all *decisions) lanes(held holdings, rows []writes.Row, policy *verdict.Po
 			doubtful[rows[i].Thing] = append(some, i)
 		}
 	}
-	rows = slices.Clone(rows)
+	rows = writes.Clone(rows)
 	for thing, some := range doubtful {
 		vouched := make([]bool, len(some))
 		for n, i := range some {
@@ -111,7 +110,7 @@ func (all *decisions) lanes(held holdings, rows []writes.Row, policy *verdict.Po
 }
 
 // withMarked adds to the home-only records those rows that their sender marked.
-func withMarked(atHome func(homeonly.Citation) bool, rows []writes.Row) func(homeonly.Citation) bool {
+func withMarked(atHome func(homeonly.Citation) bool, rows []*writes.Row) func(homeonly.Citation) bool {
 	var marked homeonly.Index
 	for i := range rows {
 		marked.Add(&rows[i].Record)
@@ -122,7 +121,7 @@ func withMarked(atHome func(homeonly.Citation) bool, rows []writes.Row) func(hom
 	return func(c homeonly.Citation) bool { return marked.Has(c) || atHome(c) }
 }
 
-func recordsOf(rows []writes.Row, some []int) []record.Record {
+func recordsOf(rows []*writes.Row, some []int) []record.Record {
 	records := make([]record.Record, len(some))
 	for n, i := range some {
 		records[n] = rows[i].Record

@@ -26,7 +26,7 @@ func (s *Service) findExposed(ctx context.Context, saved rows) {
 }
 
 func (s *Service) exposedQuery() rowQuery[bool] {
-	return newRowQuery("exposed", s.home, func(_ context.Context, shard store.Shard, rows []writes.Row, _ bool) (map[int]bool, error) {
+	return newRowQuery("exposed", s.home, func(_ context.Context, shard store.Shard, rows []*writes.Row, _ bool) (map[int]bool, error) {
 		return indexesWhere(rows, shard.Picture.Betrayed), nil
 	})
 }

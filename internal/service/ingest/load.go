@@ -52,7 +52,7 @@ func withoutLocation(r record.Record) record.Record {
 }
 
 // loads looks at each thing on which a source has a long row.
-func (all *decisions) loads(held holdings, rows []writes.Row) error {
+func (all *decisions) loads(held holdings, rows []*writes.Row) error {
 	type share struct {
 		thing  string
 		source uint32

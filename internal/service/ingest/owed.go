@@ -34,7 +34,7 @@ func (s *Service) releaseWithdrawals(ctx context.Context, saved rows) {
 
 // withdrawnQuery finds the rows that a home-only withdrawal might take back.
 func (s *Service) withdrawnQuery() rowQuery[bool] {
-	return newRowQuery("withdrawn-at-home", s.home, func(ctx context.Context, shard store.Shard, rows []writes.Row, _ bool) (map[int]bool, error) {
+	return newRowQuery("withdrawn-at-home", s.home, func(ctx context.Context, shard store.Shard, rows []*writes.Row, _ bool) (map[int]bool, error) {
 		held, err := s.replica(ctx, shard)
 		return indexesWhere(rows, held.mayWithdraw), err
 	})
@@ -44,7 +44,7 @@ func (x *homeIndex) mayWithdraw(r *record.Record) bool {
 	return x.used.Load() && x.homeOnly(homeonly.Citation{Withdrawals: homeonly.WithdrawalsOf(r)})
 }
 
-func indexesWhere(rows []writes.Row, is func(*record.Record) bool) map[int]bool {
+func indexesWhere(rows []*writes.Row, is func(*record.Record) bool) map[int]bool {
 	found := map[int]bool{}
 	for i := range rows {
 		if is(&rows[i].Record) {

@@ -15,10 +15,10 @@ func needsFirstStamp(row *writes.Row) bool {
 }
 
 // stamps finds the retries among some rows.
-func (all *decisions) stamps(held holdings, rows []writes.Row, policy *verdict.Policy) error {
+func (all *decisions) stamps(held holdings, rows []*writes.Row, policy *verdict.Policy) error {
 	var sought []record.Record
 	for i := range rows {
-		if row := &rows[i]; needsFirstStamp(row) {
+		if row := rows[i]; needsFirstStamp(row) {
 			if sought = append(sought, row.Record); row.AsTold() != &row.Record {
 				sought = append(sought, *row.AsTold())
 			}
@@ -29,7 +29,7 @@ func (all *decisions) stamps(held holdings, rows []writes.Row, policy *verdict.P
 	}
 	stamps, err := held.stamps(sought)
 	for i := 0; i < len(rows) && len(stamps) > 0; i++ {
-		if row := &rows[i]; needsFirstStamp(row) {
+		if row := rows[i]; needsFirstStamp(row) {
 			stamp, found := stamps[row.ID()]
 			asTold := !found && row.AsTold() != &row.Record
 			if asTold {

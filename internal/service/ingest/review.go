@@ -65,7 +65,7 @@ func (s *Service) carryOut(d *decision, row *Row) {
 }
 
 func (s *Service) reviewQuery() rowQuery[*decision] {
-	return newRowQuery("review", s.home, func(ctx context.Context, shard store.Shard, rows []writes.Row, thorough bool) (map[int]*decision, error) {
+	return newRowQuery("review", s.home, func(ctx context.Context, shard store.Shard, rows []*writes.Row, thorough bool) (map[int]*decision, error) {
 		held, err := s.replica(ctx, shard)
 		if err != nil {
 			return nil, err

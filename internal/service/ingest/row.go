@@ -84,7 +84,7 @@ func (req rowRequest) Share(parts []record.Partition) rowRequest {
 }
 
 // newRowQuery takes a function that returns its findings for one partition, by the index of the row.
-func newRowQuery[T any](name, network string, find func(_ context.Context, _ store.Shard, _ []writes.Row, thorough bool) (map[int]T, error)) rowQuery[T] {
+func newRowQuery[T any](name, network string, find func(_ context.Context, _ store.Shard, _ []*writes.Row, thorough bool) (map[int]T, error)) rowQuery[T] {
 	run := func(ctx context.Context, shards []store.Shard, req rowRequest) (map[record.Partition]map[int]T, error) {
 		reply := map[record.Partition]map[int]T{}
 		for _, shard := range shards {
@@ -110,11 +110,11 @@ func (q rowQuery[T]) ask(ctx context.Context, st *store.Store, asked rows, thoro
 	for _, row := range asked {
 		byPartition[row.Partition] = append(byPartition[row.Partition], row)
 	}
-	var share []writes.Row
+	var share []*writes.Row
 	for p, some := range byPartition {
 		share = share[:0]
 		for _, row := range some {
-			share = append(share, row.Row)
+			share = append(share, &row.Row)
 		}
 		req.Rows[p] = writes.Pack(share)
 	}

@@ -1,4 +1,4 @@
-package store
+package writes
 
 import (
 	"time"
@@ -17,8 +17,8 @@ type pace struct {
 	beat     time.Duration // zero for none
 }
 
-func (o *outbox) pace(to *peer) pace {
-	p := to.pace()
+func (o *outbox) pace() pace {
+	p := o.router.pace(o.to)
 	// A slow store can afford fewer calls, and each record takes it longer anyway.
 	if !o.brief && schedlag.High() {
 		p.beat += 10 * schedlag.Late()
@@ -26,10 +26,13 @@ func (o *outbox) pace(to *peer) pace {
 	return p
 }
 
-func (p *peer) pace() pace {
-	stores := len(p.store.layout().Now.Stores)
+// Interval returns how long a writer may be left uncalled while there are rows for it.
+func (r *Router) Interval(writer *peers.Peer) time.Duration { return r.pace(writer).beat }
+
+func (r *Router) pace(p *peers.Peer) pace {
+	stores := len(r.Peers.Layout().Now.Stores)
 	switch {
-	case stores <= peers.FewStores && p.store.bulkCores() > 1:
+	case stores <= peers.FewStores && r.Cores > 1:
 		return pace{inFlight: 3}
 	case stores <= peers.FewStores:
 		return pace{3, 256, 60 * time.Millisecond}
