@@ -87,12 +87,7 @@ func (r *Rule) AllClear(v record.Value) bool {
 // Lifts reports whether y, in the place of x, would take caution away: x is graver, or is a restriction or limit that y withdraws.
 func (r *Rule) Lifts(y, x record.Value) bool {
 	said := r.Read(x)
-	return said.Graver(new(r.Read(y))) || y.Kind == record.Withdrawn && said.Sense == Clear && r.Graded() && !r.AllClear(x)
-}
-
-// Restricts reports whether a value is listed between the hazards and the all-clear, such as "restricted".
-func (r *Rule) Restricts(v record.Value) bool {
-	return len(r.Hazards) > 0 && slices.Contains(r.Clear, r.Read(v).Value) && !r.AllClear(v)
+	return said.Graver(new(r.Read(y))) || y.Kind == record.Withdrawn && r.Restricts(&said)
 }
 
 // ReadInto is Read for a verdict, which reads every live claim: it copies no value that it need not.

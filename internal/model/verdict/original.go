@@ -110,8 +110,8 @@ func (s *search) find(key uint64, o *original) (at int, found bool) {
 
 // mayQueue reports whether a repeat's value could give the fact a reason: it is a warning, or some other value can be less cautious.
 func (j *Judge) mayQueue(v record.Value) bool {
-	sense := j.rule.Sense(v)
-	return sense.Warns() || sense == treaty.Clear && j.rule.Graded() && !j.rule.AllClear(v)
+	said := j.rule.Read(v)
+	return said.Sense.Warns() || j.rule.Restricts(&said)
 }
 
 // originalOf returns the original of a repeat that is not known to be an echo, if it names one.

@@ -218,10 +218,7 @@ func (h *hearing) withdraws(b *bulletin) bool { return h.values[b.telling].Sense
 // withholds reports whether a bulletin is a warning, a listed value short of the all-clear, or a limit: a number of an attribute with no hazard_at.
 func (h *hearing) withholds(b *bulletin) bool {
 	v := &h.values[b.telling]
-	if v.Sense == treaty.Clear && v.IsNumber() {
-		return h.rule.Numeric && h.rule.HazardAt == nil
-	}
-	return v.Sense != treaty.NoValue && !h.rule.AllClear(v.Value)
+	return v.Sense.Warns() || h.rule.IsListedRestriction(v) || v.IsNumber() && h.rule.HasLimits()
 }
 
 // lifts reports whether y, which is no warning, would take away what x withholds.

@@ -53,7 +53,7 @@ func stampOfCopy(policy *verdict.Policy, rec *record.Record, held record.Stamp) 
 		return held
 	case rule.Sense(rec.Value).Warns():
 		return stamp
-	case rule.Lifts(record.Value{Kind: record.Withdrawn}, rec.Value):
+	case rule.Restricts(new(rule.Read(rec.Value))):
 		stamp.Earliest = record.NoEarliest // true of both, so a restriction or limit is heard, and answers no hazard
 		return stamp
 	}

@@ -2,7 +2,6 @@ package fieldagent
 
 import (
 	"context"
-	"slices"
 
 	"example.org/entente/client"
 	"example.org/entente/internal/model/record"
@@ -41,7 +40,7 @@ func (t *txn) isClear(o *client.Observation) bool {
 	}
 	rule := t.terms.Rule(record.KindOf(o.Thing), o.Attribute)
 	read := rule.Read(o.Value)
-	return !read.Sense.Warns() && (rule.AllClear(o.Value) || !slices.Contains(rule.Clear, read.Value))
+	return !read.Sense.Warns() && !rule.IsListedRestriction(&read)
 }
 
 // isLimit reports whether an all-clear is a number of an attribute with no hazard_at, such as a load limit. It may be a restriction.
@@ -50,5 +49,5 @@ func (t *txn) isLimit(o *client.Observation) bool {
 		return false
 	}
 	rule := t.terms.Rule(record.KindOf(o.Thing), o.Attribute)
-	return rule.Numeric && rule.HazardAt == nil
+	return rule.HasLimits()
 }
