@@ -73,10 +73,13 @@ func (w *pending) quit(why error) {
 	w.end(writeOutcome{err: fmt.Errorf("%w: %w", rpc.ErrUnavailable, why)})
 }
 
-// await waits for the write's outcome from a writer, until giveUp says not to.
-func (w *pending) await(ctx context.Context, writer *peers.Peer, giveUp peers.GiveUp) writeOutcome {
-	if !writer.Self() {
-		defer writer.Unwatch(writer.Watch(giveUp, w.quit))
+// await waits for a write's outcome, until giveUp says not to.
+func (o *outbox) await(ctx context.Context, w *pending, giveUp peers.GiveUp) writeOutcome {
+	if watch := o.to.WatchBulk; !o.to.Self() {
+		if o.brief {
+			watch = o.to.Watch
+		}
+		defer o.to.Unwatch(watch(giveUp, w.quit))
 	}
 	select {
 	case outcome := <-w.done:

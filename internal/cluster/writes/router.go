@@ -85,13 +85,14 @@ func (r *Router) send(ctx context.Context, rows []*Row) ([]record.Partition, err
 				share = append(share, groups[i]...)
 			}
 			w := newPending(Clone(share)) // a writer that has been given up on may still change its rows
-			if err := r.outbox(writer, len(rows) <= briefSave).send(w); err != nil {
+			outbox := r.outbox(writer, len(rows) <= briefSave)
+			if err := outbox.send(w); err != nil {
 				return some, err
 			}
 			if upload {
 				giveUp = (*peers.Peer).Dead
 			}
-			outcome := w.await(ctx, writer, giveUp)
+			outcome := outbox.await(ctx, w, giveUp)
 			for i, row := range share {
 				if !outcome.fails(row.Partition) {
 					row.Stamp, row.Flags = w.rows[i].Stamp, w.rows[i].Flags

@@ -12,7 +12,6 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"example.org/entente/internal/model/record"
-	"example.org/entente/internal/model/treaty"
 )
 
 // An original is how a repeat names the observation that it retells.

@@ -38,6 +38,8 @@ type drill struct {
 	began    time.Time
 	progress io.Writer
 	trouble  sync.Mutex // held while a node is out on purpose, or while none may be
+
+	saving cpuWatch // runs while storms are saved and packed
 }
 
 // Run conducts a drill. A broken promise is in the report; an error means that

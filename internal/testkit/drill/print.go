@@ -23,7 +23,8 @@ func (r *Report) Print(w io.Writer) {
 	if r.Storm.DuringCut != r.Observations {
 		line("saved during the cut", "%s", count(r.Storm.DuringCut))
 	}
-	line("ingest", "%.1f s, then %.1f s until packed; packing took %.1f core-seconds", r.Storm.IngestSeconds, r.Storm.PackWaitSeconds, r.Storm.PackCPUSeconds)
+	line("ingest", "%.1f s, then %.1f s until packed; the stores took %.1f core-seconds, or %.1f µs an observation",
+		r.Storm.IngestSeconds, r.Storm.PackWaitSeconds, r.Storm.StoreCPUSeconds, 1e6*r.Storm.StoreCPUSeconds/float64(max(r.Storm.Observations, 1)))
 	if r.Storm.RebalanceSeconds > 0 {
 		line("rebalanced", "in %.1f s, before link-up", r.Storm.RebalanceSeconds)
 	}

@@ -60,7 +60,7 @@ type Storm struct {
 	DuringCut       int64   `json:"during_cut"`
 	IngestSeconds   float64 `json:"ingest_seconds"`
 	PackWaitSeconds float64 `json:"pack_wait_seconds"`
-	PackCPUSeconds  float64 `json:"pack_cpu_seconds"`
+	StoreCPUSeconds float64 `json:"saving_cpu_seconds"` // of all stores, until all was packed
 
 	RebalanceSeconds float64 `json:"rebalance_seconds,omitempty"`
 }

@@ -26,6 +26,7 @@ func (d *drill) storm(ctx context.Context) error {
 	if err := d.profile(ctx, "storm"); err != nil {
 		return err
 	}
+	d.saving.start(ctx, d.lab)
 	start := time.Now()
 	during, end := context.WithCancel(ctx)
 	var showing sync.WaitGroup
@@ -85,6 +86,7 @@ func (d *drill) mergeBetweenStorms(ctx context.Context, step int) error {
 	if err := d.awaitPacking(ctx); err != nil {
 		return err
 	}
+	defer d.saving.start(ctx, d.lab)
 	m := d.newMerge(d.Link[0], len(d.Link)+step)
 	d.report.Earlier = append(d.report.Earlier, m.Merge)
 	return m.run(ctx)
@@ -133,6 +135,8 @@ func (d *drill) beforeStep(ctx context.Context, b beat) error {
 		}
 	}
 	if b.restart {
+		d.saving.stop(ctx, d.lab)
+		defer d.saving.start(ctx, d.lab)
 		// Stores restart in turn, as they would for an upgrade.
 		for i := range max(d.Stores, d.Gateways) {
 			var nodes []lab.Node
@@ -191,22 +195,16 @@ func (d *drill) settle(ctx context.Context) error {
 // awaitPacking stands in for the 36 hours in which stores would have packed at leisure.
 func (d *drill) awaitPacking(ctx context.Context) error {
 	start, stores := time.Now(), d.lab.Select("", lab.Store)
-	cpu := make([]time.Duration, len(stores))
-	err := within(ctx, func(ctx context.Context) error {
-		return d.follow(ctx, stores, func(i int, s *storeState) bool {
-			cpu[i] = s.Store.PackCPU
-			return s.Store.Unpacked == 0
-		})
-	})
+	err := within(ctx, func(ctx context.Context) error { return d.follow(ctx, stores, isPacked) })
 	if err != nil {
 		return fmt.Errorf("wait for packing: %w", err)
 	}
 	d.report.Storm.PackWaitSeconds = time.Since(start).Seconds()
-	for _, c := range cpu {
-		d.report.Storm.PackCPUSeconds += c.Seconds()
-	}
+	d.report.Storm.StoreCPUSeconds = d.saving.stop(ctx, d.lab).Seconds()
 	return nil
 }
+
+func isPacked(_ int, s *storeState) bool { return s.Store.Unpacked == 0 }
 
 // A memory is what a later drill needs, besides the nodes' snapshots, to merge again.
 type memory struct {
@@ -263,7 +261,7 @@ func (d *drill) rewind(ctx context.Context) error {
 	if err := d.restart(ctx, &machine.Task{Verb: machine.Rollback}, d.lab.Nodes...); err != nil {
 		return err
 	}
-	return d.follow(ctx, d.lab.Select("", lab.Store), func(_ int, s *storeState) bool { return s.Store.Unpacked == 0 })
+	return d.follow(ctx, d.lab.Select("", lab.Store), isPacked)
 }
 
 // recall takes up the storm of an earlier drill, in place of prepare and storm.
