@@ -19,8 +19,14 @@ const givingWay = 10 * time.Millisecond
 // Agree returns the same one of their proposals to all who put one question about a thing, at any store and at any time.
 // A proposal may win though its own call has failed.
 //
-// Each round saves a private ballot, and then reads them all. A caller takes up a ballot that the next round already has.
-// It has won if the round before its own has no rival: one that comes there later will find its ballot, and take that up.
+// This is the racing-counters protocol of lean consensus, on saved records. In round r a caller saves the ballot (r, v), and then
+// reads all ballots. It has won if round r-1 has only v. If not, it goes on with a value that round r+1 already has, or else with v.
+//
+// It is safe because a read shows every ballot that was saved before it began, and only saved ones. Say v wins in round r, and (r, u)
+// is the first ballot that anyone sends for that round with another value. Its sender did not take u from round r, so it saved (r-1, u) and
+// then found round r empty. The winner saved (r, v) and then did not find (r-1, u). One of those two reads began last, and missed a saved
+// ballot, which cannot be. So round r has only v, and so has each later round, whose values all come from the one before.
+// Nothing rests on time, or on a caller's finishing. A declared loss breaks the premise, so a question names the network's losses.
 func (s *Service) Agree(ctx context.Context, thing string, by *record.Teller, question []byte, proposal string) (string, error) {
 	digest := sha256.Sum256(question)
 	ballot := record.Record{
