@@ -2,158 +2,92 @@ package store
 
 import (
 	"context"
-	"encoding/binary"
 	"slices"
 	"sync"
 	"time"
 
-	"example.org/entente/internal/cluster/peers"
+	"example.org/entente/internal/cluster/writes"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/platform/budget"
 	"example.org/entente/internal/platform/schedlag"
 )
 
-// retries is what this process has lately written. A record that is sent again takes no second place in a
-// log if its first copy says all that it does, and a majority say that they hold that copy now.
-// Forgetting costs only a second copy. See journal/retries.md.
-type retries struct {
+// A record that is sent again takes no second place in a log if its first copy says all that it does, and a
+// majority say that they hold that copy now. Forgetting the first costs only a second. See journal/retries.md.
+
+func newRecent(b *budget.Budget) *writes.Recent {
+	const usual, most = 48 << 20, 512 << 20
+	return writes.NewRecent(int(b.Scale(usual)/writes.RecordBytes), int(min(b.Limit()/32, most)/writes.RecordBytes))
+}
+
+// attempts are the writes that have their positions, and have yet to end.
+type attempts struct {
 	mu       sync.Mutex
-	buckets  []bucket        // by id; their number is a power of two
-	lives    []frontier.Life // in which it has written
-	added    int
-	underWay map[*attempt]bool
+	underWay []*attempt
 }
 
-// A bucket has the newest first.
-type bucket [4]written
-
-type written struct {
-	id       record.ID
-	stamp    record.Stamp
-	position uint64
-	teller   uint32 // from its hash, since an id leaves out authority and level
-	life     uint16 // among lives
-	lane     frontier.Lane
-}
-
-// mostBuckets take 48 MiB, and hold the last million records. A small memory budget allows fewer.
-const mostBuckets = 1 << 18
-
-// An attempt is a write that has its positions, and has yet to end.
 type attempt struct {
-	partitions partitionSet
-	done       chan struct{}
+	spans []frontier.Span
+	done  chan struct{}
 }
 
-func (r *retries) bucket(id record.ID) *bucket {
-	return &r.buckets[binary.LittleEndian.Uint64(id[:])&uint64(len(r.buckets)-1)]
-}
-
-func (r *retries) add(w written) {
-	b := r.bucket(w.id)
-	copy(b[1:], b[:])
-	b[0] = w
-}
-
-// begin remembers records, given in the order of their spans, and notes that they are under way until end.
-func (r *retries) begin(spans []frontier.Span, records []record.Record, ids []record.ID, most int64) (end func()) {
-	a := &attempt{setOf(partitionsOf(spans)), make(chan struct{})}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.makeRoom(len(records), int(most))
-	i, life := 0, slices.Index(r.lives, spans[0].Log.Life)
-	if life < 0 {
-		life, r.lives = len(r.lives), append(r.lives, spans[0].Log.Life)
-	}
-	for _, span := range spans {
-		for at := span.Range.From; at < span.Range.To; at, i = at+1, i+1 {
-			r.add(written{ids[i], records[i].Stamp, at, uint32(records[i].Teller.Hash), uint16(life), span.Log.Lane})
-		}
-	}
-	r.underWay[a] = true
+func (all *attempts) begin(spans []frontier.Span) (end func()) {
+	a := &attempt{spans, make(chan struct{})}
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	all.underWay = append(all.underWay, a)
 	return func() {
-		r.mu.Lock()
-		defer r.mu.Unlock()
-		delete(r.underWay, a)
+		all.mu.Lock()
+		defer all.mu.Unlock()
+		all.underWay = slices.DeleteFunc(all.underWay, func(other *attempt) bool { return other == a })
 		close(a.done)
 	}
 }
 
-// makeRoom keeps a bucket for each record, so that hardly any is forgotten, up to a number of buckets.
-func (r *retries) makeRoom(records, most int) {
-	if r.underWay == nil {
-		r.underWay = map[*attempt]bool{}
-	}
-	size := max(len(r.buckets), 1)
-	for r.added += records; size < r.added && 2*size <= most; {
-		size *= 2
-	}
-	if size == len(r.buckets) {
-		return
-	}
-	old := r.buckets
-	r.buckets = make([]bucket, size)
-	for i := range old {
-		for _, w := range slices.Backward(old[i][:]) {
-			if w.id != (record.ID{}) {
-				r.add(w)
-			}
-		}
-	}
-}
-
-// find yields the first copy of each record that has one, and returns the writes that may still be saving those.
-func (r *retries) find(records []record.Record, parts []record.Partition, ids []record.ID, yield func(i int, first *written)) (pending []*attempt) {
-	var found []record.Partition
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	for i := 0; i < len(records) && r.buckets != nil; i++ {
-		b := r.bucket(ids[i])
-		for k := range b {
-			if w := &b[k]; w.id == ids[i] && w.teller == uint32(records[i].Teller.Hash) && records[i].Stamp.AddsNothingTo(w.stamp) {
-				found = append(found, parts[i])
-				yield(i, w)
-				break
-			}
-		}
-	}
-	for a := range r.underWay {
-		if slices.ContainsFunc(found, func(p record.Partition) bool { return a.partitions[p] }) {
-			pending = append(pending, a)
-		}
-	}
-	return pending
-}
-
-// savedBefore returns which of some records need not be written again, or nil if all do.
-func (s *Store) savedBefore(l layout, records []record.Record, parts []record.Partition, ids []record.ID) (saved []bool) {
-	var copies []frontier.Span
-	pending := s.retries.find(records, parts, ids, func(i int, first *written) {
-		if saved == nil {
-			saved = make([]bool, len(records))
-		}
-		log := frontier.Log{Origin: s.home, Life: s.retries.lives[first.life], Partition: parts[i], Lane: first.lane}
-		saved[i], copies = true, append(copies, frontier.Span{Log: log, Range: frontier.Range{From: first.position, To: first.position + 1}})
-	})
-	if saved == nil {
-		return nil
+// await waits for those that may still be saving some spans, which are in order.
+func (all *attempts) await(ctx context.Context, spans []frontier.Span) {
+	all.mu.Lock()
+	pending := slices.Clone(all.underWay)
+	all.mu.Unlock()
+	ends := make(map[frontier.Log]uint64, len(spans))
+	for _, span := range spans {
+		ends[span.Log] = span.Range.To
 	}
 	// An attempt that has lost one receipt waits for this store's own disk, which may have hung.
-	patience, cancel := context.WithTimeout(s.ctx, 2*time.Second+30*schedlag.Late())
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Second+30*schedlag.Late())
 	defer cancel()
 	for _, a := range pending {
-		select {
-		case <-a.done:
-		case <-patience.Done():
+		if slices.ContainsFunc(a.spans, func(span frontier.Span) bool { return span.Range.From < ends[span.Log] }) {
+			select {
+			case <-a.done:
+			case <-ctx.Done():
+			}
 		}
 	}
-	// An old receipt would not do: that disk may have been lost since, or the partition have moved.
-	unconfirmed, _ := s.unconfirmed(s.ctx, l, frontier.Union(copies), (*peers.Peer).Suspect, false)
-	short := setOf(unconfirmed)
-	for i, p := range parts {
-		saved[i] = saved[i] && !short[p]
+}
+
+// dropSaved returns the slots but for those that need not be written again.
+func (s *Store) dropSaved(l layout, slots []slot) []slot {
+	var copies []frontier.Span
+	for i := range slots {
+		at := &slots[i]
+		if first, found := s.recent.Redundant(&at.Record, at.id); found {
+			log := frontier.Log{Origin: s.home, Life: first.Life, Partition: at.Partition, Lane: first.Lane}
+			at.redundant, copies = true, append(copies, frontier.Span{Log: log, Range: frontier.Range{From: first.Position, To: first.Position + 1}})
+		}
 	}
-	return saved
+	if copies == nil {
+		return slots
+	}
+	copies = frontier.Union(copies)
+	s.attempts.await(s.ctx, copies)
+	// An old receipt would not do: that disk may have been lost since, or the partition have moved.
+	again := newCheck(s, l)
+	short := setOf(again.ask(copies))
+	saved := func(at slot) bool { return at.redundant && !short[at.Partition] }
+	again.after(slices.DeleteFunc(slices.Clone(slots), func(at slot) bool { return !saved(at) }))
+	return slices.DeleteFunc(slots, saved)
 }
 
 // Stamps returns the stamp of a held copy of each of some home records that has one, by id.

@@ -12,6 +12,7 @@ import (
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/rpc"
+	"example.org/entente/internal/storage/logstore"
 )
 
 // A replica holds a record before a majority does, and the write may then fail. Readers act on what they are
@@ -99,13 +100,21 @@ func (s *Store) obtain(ctx context.Context, from *peer, spans []frontier.Span) e
 	const onItsWay = 200 * time.Millisecond
 	uncounted := setOf(s.standing.uncounted(partitionsOf(spans)))
 	spans = slices.DeleteFunc(slices.Clone(spans), func(span frontier.Span) bool { return uncounted[span.Log.Partition] })
-	for until := time.Now().Add(onItsWay); time.Now().Before(until); {
-		changed := s.ledger.Changed()
-		if spans = s.ledger.Lacks(spans...); len(spans) == 0 || !pause(ctx, time.Until(until), changed) {
-			return ctx.Err()
-		}
+	if spans = awaitSpans(ctx, s.ledger, spans, onItsWay); ctx.Err() != nil {
+		return ctx.Err()
 	}
 	return s.pull(ctx, s.layout(), from, spans)
+}
+
+// awaitSpans waits a while for spans that are on their way, and returns what is then still lacking.
+func awaitSpans(ctx context.Context, ledger *logstore.Ledger, spans []frontier.Span, patience time.Duration) []frontier.Span {
+	for until := time.Now().Add(patience); len(spans) > 0; {
+		changed := ledger.Changed()
+		if spans = ledger.Lacks(spans...); len(spans) == 0 || !time.Now().Before(until) || !pause(ctx, time.Until(until), changed) {
+			break
+		}
+	}
+	return spans
 }
 
 // runSaved learns what is saved as it goes, so that no read waits for a replica that has come back to catch up on it.

@@ -87,7 +87,9 @@ type Store struct {
 	router    *writes.Router
 	positions positions
 	declaring chan struct{} // held while a rollback is declared or suspected
-	retries   retries
+	attempts  attempts
+	recent    *writes.Recent
+	checker   Checker
 	arrivals  arrivals
 	claims    claims
 	admitting claims // what is between being checked and being held
@@ -137,7 +139,7 @@ func Open(c Config) (*Store, error) {
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	s.peers = newPeers(s)
 	s.lease = newLease(s)
-	s.router = newRouter(s)
+	s.router, s.recent = newRouter(s), newRecent(c.Budget)
 	s.cores = corePool{free: c.bulkCores(), reserve: func() func() { return s.reserve(streamBytes) }}
 	s.windows = make(chan struct{}, (s.packCores()+1)/2)
 	s.declaring = make(chan struct{}, 1)
@@ -196,6 +198,7 @@ func (s *Store) Register(home, partner *http.ServeMux) {
 	s.peers.Register(home)
 	s.lease.Register(home)
 	s.router.Register(home)
+	callSums.Handle(home, fromStore(s.serveSums))
 	callAppend.Handle(home, fromStore(s.serveAppend))
 	callCompare.Handle(home, fromStore(s.serveCompare))
 	callPut.Handle(home, fromStore(s.servePut))

@@ -8,51 +8,62 @@ import (
 	"strings"
 	"sync"
 
+	"example.org/entente/internal/cluster/metadata"
 	"example.org/entente/internal/cluster/peers"
 	"example.org/entente/internal/cluster/writes"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/placement"
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/treaty"
 	"example.org/entente/internal/platform/rpc"
 	"example.org/entente/internal/platform/schedlag"
 	"example.org/entente/internal/storage/logstore"
 )
 
-// write appends rows to this store's logs, on a majority of their replicas.
+// write is the writer's one step for the rows that have been gathered for it:
+//
+//  1. It leaves out the partitions that cannot get a majority.
+//  2. It has the rows checked that ask for that, and refers back those that cannot be (check.go).
+//  3. It leaves out the retries whose first copies a majority holds (retries.go).
+//  4. It gives the rest their positions in its own logs, and remembers them.
+//  5. It appends them on every replica, and returns once a majority has synced.
+//  6. It looks again for the rows that ask for that, by the sums in the receipts.
+//
+// No position is given twice. A row has none until it is decided, since one replica that holds it will spread it.
 func (s *Store) write(rows []*writes.Row, brief bool) (failed []record.Partition, why error) {
 	if !brief {
 		s.brake()
 	}
-	records, parts := make([]record.Record, len(rows)), make([]record.Partition, len(rows))
-	for i, row := range rows {
-		records[i], parts[i] = row.Record, row.Partition
-	}
-	l := s.layout()
-	present := setOf(parts)
+	l, groups := s.layout(), writes.ByPartition(rows)
 	if err := s.checkTail(writerTailLimit); err != nil {
-		return partitionsWhere(func(p record.Partition) bool { return present[p] }), err
+		return writes.Partitions(groups), err
 	}
 	// Refusing here keeps a write that is bound to fail from filling the log with retries.
 	hopeless := map[string]bool{}
-	for _, p := range partitionsWhere(func(p record.Partition) bool { return present[p] }) {
-		if err := s.canWrite(l, p, hopeless); err != nil {
-			present[p], failed, why = false, append(failed, p), err
+	groups = slices.DeleteFunc(groups, func(group []*writes.Row) bool {
+		err := s.canWrite(l, group[0].Partition, hopeless)
+		if err != nil {
+			failed, why = append(failed, group[0].Partition), err
 		}
-	}
-	ids := make([]record.ID, len(records))
-	for i := range records {
-		ids[i] = records[i].ID()
-	}
-	saved := s.savedBefore(l, records, parts, ids)
-	spans, order := s.sequence(records, parts, func(i int) bool { return present[parts[i]] && (saved == nil || !saved[i]) })
-	if len(spans) == 0 {
+		return err != nil
+	})
+	newCheck(s, l).before(groups)
+	slots := s.dropSaved(l, slotsOf(groups, len(rows), s.Board.State().Treaty()))
+	if len(slots) == 0 {
 		return failed, why
 	}
-	sorted := pick(records, order)
-	defer s.retries.begin(spans, sorted, pick(ids, order), s.Budget.Scale(mostBuckets))()
-	if short, err := s.replicate(l, spans, sorted); len(short) > 0 {
+	records, ids := make([]record.Record, len(slots)), make([]record.ID, len(slots))
+	for i, at := range slots {
+		records[i], ids[i] = at.Record, at.id
+	}
+	spans, again := s.positions.take(s.Board.State(), slots), newCheck(s, l)
+	defer s.attempts.begin(spans)()
+	s.recent.Add(spans, records, ids)
+	short, err := s.replicate(l, spans, records, again)
+	if len(short) > 0 {
 		failed, why = append(failed, short...), err
 	}
+	again.after(slots)
 	return failed, why
 }
 
@@ -88,120 +99,137 @@ func pick[T any](all []T, indexes []int) []T {
 	return some
 }
 
-// sequence gives the wanted records their places in this life's logs, and returns their indexes in that order.
-func (s *Store) sequence(records []record.Record, parts []record.Partition, wanted func(i int) bool) (spans []frontier.Span, order []int) {
-	type slot struct {
-		partition record.Partition
-		lane      frontier.Lane
-		index     int32
+// A slot is a row that is to get a position.
+type slot struct {
+	*writes.Row
+	id        record.ID
+	lane      frontier.Lane
+	redundant bool
+}
+
+// slotsOf returns those of the rows that have not been referred, in the order of their logs and then in canonical order.
+func slotsOf(groups [][]*writes.Row, most int, terms *treaty.Treaty) []slot {
+	slots := make([]slot, 0, most)
+	for _, group := range groups {
+		start := len(slots)
+		for _, row := range group {
+			if !row.Flags.Has(writes.Referred) {
+				slots = append(slots, slot{Row: row, id: row.ID(), lane: laneOf(&row.Record, terms)})
+			}
+		}
+		slices.SortFunc(slots[start:], func(a, b slot) int {
+			if a.lane != b.lane {
+				return cmp.Compare(a.lane, b.lane)
+			}
+			return record.Compare(&a.Record, &b.Record)
+		})
 	}
-	treaty := s.Board.State().Treaty()
-	slots := make([]slot, 0, len(records))
-	for i, p := range parts {
-		if !wanted(i) {
-			continue
-		}
-		lane := frontier.Bulk
-		switch r := &records[i]; {
-		case strings.HasPrefix(r.Thing, PrivatePrefix):
-			lane = frontier.Private
-		case r.HomeOnly:
-			lane = frontier.Home
-		case treaty != nil && treaty.Urgent(record.KindOf(r.Thing)):
-			lane = frontier.Urgent
-		}
-		slots = append(slots, slot{p, lane, int32(i)})
+	return slots
+}
+
+func laneOf(r *record.Record, terms *treaty.Treaty) frontier.Lane {
+	switch {
+	case strings.HasPrefix(r.Thing, PrivatePrefix):
+		return frontier.Private
+	case r.HomeOnly:
+		return frontier.Home
+	case terms != nil && terms.Urgent(record.KindOf(r.Thing)):
+		return frontier.Urgent
 	}
-	slices.SortFunc(slots, func(a, b slot) int {
-		if a.partition != b.partition || a.lane != b.lane {
-			return cmp.Or(cmp.Compare(a.partition, b.partition), cmp.Compare(a.lane, b.lane))
-		}
-		return record.Compare(&records[a.index], &records[b.index])
-	})
-	order = make([]int, len(slots))
+	return frontier.Bulk
+}
+
+// take gives slots their places in this life's logs.
+func (at *positions) take(state *metadata.State, slots []slot) []frontier.Span {
+	spans := make([]frontier.Span, 0, min(len(slots), 2*record.Partitions))
+	at.mu.Lock()
+	defer at.mu.Unlock()
+	at.outlive(state)
 	for i, slot := range slots {
-		order[i] = int(slot.index)
-	}
-	s.positions.mu.Lock()
-	defer s.positions.mu.Unlock()
-	s.positions.outlive(s.Board.State())
-	for i, slot := range slots {
-		next := &s.positions.next[slot.partition][slot.lane]
-		if i == 0 || slot.partition != slots[i-1].partition || slot.lane != slots[i-1].lane {
-			log := frontier.Log{Origin: s.home, Life: s.positions.life, Partition: slot.partition, Lane: slot.lane}
+		next := &at.next[slot.Partition][slot.lane]
+		if i == 0 || slot.Partition != slots[i-1].Partition || slot.lane != slots[i-1].lane {
+			log := frontier.Log{Origin: state.Home(), Life: at.life, Partition: slot.Partition, Lane: slot.lane}
 			spans = append(spans, frontier.Span{Log: log, Range: frontier.Range{From: *next}})
 		}
 		*next++
 		spans[len(spans)-1].Range.To = *next
 	}
-	return spans, order
+	return spans
 }
 
 // replicate sends each replica its share, and returns once every partition has
 // a majority or cannot get one. The slower replicas still get theirs.
-func (s *Store) replicate(l layout, spans []frontier.Span, records []record.Record) ([]record.Partition, error) {
+func (s *Store) replicate(l layout, spans []frontier.Span, records []record.Record, c *check) ([]record.Partition, error) {
 	starts := make([]int, len(spans)+1)
 	for i, span := range spans {
 		starts[i+1] = starts[i] + span.Len()
 	}
 	whole := sync.OnceValue(func() logstore.Batch { return logstore.NewBatch(spans, records) })
-	return s.quorum(l, spans, nil, func(ctx context.Context, to *peer, share []int) (receipt, error) {
+	return c.quorum(spans, func(ctx context.Context, to *peer, share []int) (summedReceipt, error) {
 		if len(share) == len(spans) {
-			return to.append(ctx, l, whole())
+			return to.append(ctx, l, whole(), c.life)
 		}
 		var some []frontier.Span
 		var rows []record.Record
 		for _, i := range share {
 			some, rows = append(some, spans[i]), append(rows, records[starts[i]:starts[i+1]]...)
 		}
-		return to.append(ctx, l, logstore.NewBatch(some, rows))
+		return to.append(ctx, l, logstore.NewBatch(some, rows), c.life)
 	})
 }
 
 type appendRequest struct {
-	From  string // see checkEnds
-	Map   placement.ID
-	Mark  mark
-	Batch []byte
+	_      struct{} `cbor:",toarray"`
+	From   string   // see checkEnds
+	Map    placement.ID
+	Mark   mark
+	Batch  []byte
+	Writer frontier.Life // for which the receipt has sums
 }
 
-const callAppend rpc.Method[appendRequest, receipt] = "store/append"
+const callAppend rpc.Method[appendRequest, summedReceipt] = "store/append"
 
-func (p *peer) append(ctx context.Context, l layout, batch logstore.Batch) (receipt, error) {
+func (p *peer) append(ctx context.Context, l layout, batch logstore.Batch, writer frontier.Life) (summedReceipt, error) {
 	s := p.store
 	if p.Self() {
-		return s.acceptBatch(l.ID(), batch)
+		return s.acceptBatch(l.ID(), batch, writer)
 	}
-	// Calls to a peer that has stopped would pile up. It repairs itself when it is back.
-	const pileLimit = 32
+	return callReplica(ctx, p, (*peers.Peer).Dead, callAppend, nil, appendRequest{From: s.address(), Map: l.ID(), Mark: s.mark(), Batch: batch.Bytes, Writer: writer})
+}
+
+// callReplica asks for a receipt. Calls to a peer that has stopped would pile up, so it gets few. It repairs itself when it is back.
+func callReplica[Req any](ctx context.Context, p *peer, giveUp peers.GiveUp,
+	method rpc.Method[Req, summedReceipt], serve func(context.Context, Req) (summedReceipt, error), req Req,
+) (summedReceipt, error) {
+	const pileLimit = 64
 	defer p.appends.Add(-1)
 	if n := p.appends.Add(1); p.Stalled() || n > pileLimit && p.Suspect() {
-		return receipt{}, errNoMajority
+		return summedReceipt{}, errNoMajority
 	}
-	return promptly(ctx, func(ctx context.Context) (receipt, error) {
-		return peers.Ask(ctx, p.Peer, (*peers.Peer).Dead, callAppend, nil, appendRequest{s.address(), l.ID(), s.mark(), batch.Bytes})
+	return promptly(ctx, func(ctx context.Context) (summedReceipt, error) {
+		return peers.Ask(ctx, p.Peer, giveUp, method, serve, req)
 	})
 }
 
-func (s *Store) serveAppend(ctx context.Context, req appendRequest) (receipt, error) {
+func (s *Store) serveAppend(ctx context.Context, req appendRequest) (summedReceipt, error) {
 	batch, err := logstore.ReadBatch(s.home, req.Batch)
 	if err != nil {
-		return receipt{}, err
+		return summedReceipt{}, err
 	}
 	if err := s.checkEnds(ctx, req.From); err != nil {
-		return receipt{}, err
+		return summedReceipt{}, err
 	}
 	caller := rpc.Caller(ctx).Node
 	s.standing.remember(caller, req.Mark)
 	if req.Map > s.layout().ID() {
 		s.catchUpMap(ctx, caller)
 	}
-	return s.acceptBatch(req.Map, batch)
+	return s.acceptBatch(req.Map, batch, req.Writer)
 }
 
-func (s *Store) acceptBatch(under placement.ID, batch logstore.Batch) (receipt, error) {
+func (s *Store) acceptBatch(under placement.ID, batch logstore.Batch, writer frontier.Life) (summedReceipt, error) {
 	if err := s.checkTail(2 * writerTailLimit); err != nil {
-		return receipt{}, err
+		return summedReceipt{}, err
 	}
 	s.noteAppend()
 	s.activity.appended.Add(int64(len(batch.Records)))
@@ -209,5 +237,5 @@ func (s *Store) acceptBatch(under placement.ID, batch logstore.Batch) (receipt, 
 		s.activity.prolong()
 	}
 	defer s.peers.Appends.Begin()()
-	return s.accept(under, batch.Spans, func() error { return s.ledger.Append(batch) })
+	return acceptAndSum(s, under, batch.Spans, writer, func() error { return s.ledger.Append(batch) })
 }

@@ -26,7 +26,7 @@ type Row struct {
 	Flags     Flags
 }
 
-// Flags are what a request says of a record, and the record does not.
+// Flags are what a request says of a record that the record does not, and what is asked of its writer.
 type Flags uint8
 
 // The flags of a row.
@@ -35,6 +35,17 @@ const (
 	Vouched Flags = 1 << iota
 	// UnstableStamp means that its stamp could make it look newer than it did at an earlier try.
 	UnstableStamp
+
+	// Undecided means that its writer may refer it back, unsaved. It does if it refers any row of its thing and source.
+	Undecided
+	// CheckHomeOnly asks the writer to decide it against all the home-only records that are saved, or else to refer it.
+	CheckHomeOnly
+	// CheckAll is CheckHomeOnly for all of home's reports.
+	CheckAll
+	// CheckAgain asks for a look at the home-only records once it is saved. The writer clears it if that finds nothing.
+	CheckAgain
+	// Referred is set by a writer that has not saved it.
+	Referred
 )
 
 // Has reports whether any of some flags is set.
@@ -134,3 +145,28 @@ func Partitions(groups [][]*Row) []record.Partition {
 	}
 	return parts
 }
+
+// Refer marks as Referred some rows, and the other undecided ones of their things and sources, whose order may matter.
+func Refer(all, some []*Row) {
+	if len(some) == 0 {
+		return
+	}
+	referred := map[Share]bool{}
+	for _, row := range some {
+		referred[row.Share()] = true
+	}
+	for _, row := range all {
+		if row.Flags.Has(Undecided) && referred[row.Share()] {
+			row.Flags |= Referred
+		}
+	}
+}
+
+// A Share names one source's rows on one thing.
+type Share struct {
+	thing  string
+	source uint32
+}
+
+// Share returns that of the row.
+func (r *Row) Share() Share { return Share{r.Thing, r.Teller.SourceIndex} }

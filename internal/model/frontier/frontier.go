@@ -24,6 +24,9 @@ func NewEntry(log Log, held Ranges) Entry {
 	return Entry{log, held, xxh3.Hash(append(b, log.Origin...))}
 }
 
+// Hash covers the log, and what is held of it.
+func (e *Entry) Hash() uint64 { return e.hash }
+
 // A Frontier is what is held of one partition, in the order of CompareLogs. It
 // is never changed once built.
 type Frontier []Entry

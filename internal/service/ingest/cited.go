@@ -2,10 +2,15 @@ package ingest
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"maps"
 	"slices"
 
+	"example.org/entente/internal/platform/rpc"
+
 	"example.org/entente/internal/cluster/store"
+	"example.org/entente/internal/cluster/writes"
 	"example.org/entente/internal/model/homeonly"
 )
 
@@ -26,6 +31,8 @@ func (s *Service) CitedAtHome(ctx context.Context, cited []homeonly.Citation) (m
 	}
 	return home, err
 }
+
+var errCitesUnchecked = fmt.Errorf("%w: the report speaks of another in its batch, which has to be sent again first", rpc.ErrUnavailable)
 
 // A citing is a row, and what it names outside its thing.
 type citing struct {
@@ -48,12 +55,20 @@ func (s *Service) followCitations(ctx context.Context, batch, unsaved rows, cita
 		putOff(unsaved, citations, err)
 		return false
 	}
-	var marked homeonly.Index
+	var marked, unchecked homeonly.Index
 	for _, row := range batch {
-		marked.Add(&row.Record)
+		if marked.Add(&row.Record); row.Err != nil && !errors.Is(row.Err, rpc.ErrRefused) && row.Flags.Has(writes.CheckHomeOnly) {
+			kept := row.Record // as it may be when it comes again
+			kept.HomeOnly = true
+			unchecked.Add(&kept)
+		}
 	}
 	for _, c := range citations {
-		if !slices.ContainsFunc(c.cited, func(name homeonly.Citation) bool { return home[name] || marked.Has(name) }) {
+		if slices.ContainsFunc(c.cited, unchecked.Has) {
+			putOff(unsaved, []citing{c}, errCitesUnchecked)
+			again = true
+		}
+		if c.Err != nil || !slices.ContainsFunc(c.cited, func(name homeonly.Citation) bool { return home[name] || marked.Has(name) }) {
 			continue
 		}
 		if !thorough {

@@ -15,6 +15,8 @@ import (
 type holdings interface {
 	// homeOnly reports whether a citation names a home-only record.
 	homeOnly(homeonly.Citation) bool
+	// shareable reports whether a citation is known to name a shareable record of a thing.
+	shareable(thing string, c homeonly.Citation) bool
 	// histories returns the records of some things, which are in order.
 	histories(things []string) (map[string][]record.Record, error)
 	// stamps returns the stamp of a held copy of each of some records that has one.
@@ -46,9 +48,17 @@ func (all *decisions) of(row int) *decision {
 	return (*all)[row]
 }
 
-// needsDecision reports whether anything that is held could change how a row is saved.
-func needsDecision(row *writes.Row, policy *verdict.Policy) bool {
-	return needsFirstStamp(row) || homeonly.NeedsCheck(&row.Record) || run.IsLong(&row.Record) || homeonly.Reassures(&row.Record, policy)
+// checksOf says which of the held records could change how a row is saved.
+func checksOf(row *writes.Row, policy *verdict.Policy) (checks writes.Flags) {
+	if needsFirstStamp(row) || run.IsLong(&row.Record) {
+		checks = writes.CheckAll
+	}
+	if homeonly.Reassures(&row.Record, policy) {
+		return checks | writes.CheckHomeOnly | writes.CheckAgain
+	} else if homeonly.NeedsCheck(&row.Record) {
+		return checks | writes.CheckHomeOnly
+	}
+	return checks
 }
 
 // decide settles the lane, the stamp and the load of some rows of one partition, as if each came by itself.
@@ -72,11 +82,13 @@ func (all *decisions) lanes(held holdings, rows []*writes.Row, policy *verdict.P
 	for i, row := range rows {
 		var cited []homeonly.Citation
 		if homeonly.Refers(&row.Record) {
-			cited = homeonly.Citations(&row.Record, row.Flags.Has(writes.Vouched))
+			cited = slices.DeleteFunc(homeonly.Citations(&row.Record, row.Flags.Has(writes.Vouched)), func(c homeonly.Citation) bool {
+				return held.shareable(row.Thing, c) && !atHome(c)
+			})
 		}
-		if homeonly.MayKeep(&row.Record, policy, atHome) || thorough && cited != nil {
+		if homeonly.MayKeep(&row.Record, policy, atHome) || thorough && len(cited) > 0 {
 			doubtful[row.Thing] = nil
-		} else if cited != nil {
+		} else if len(cited) > 0 {
 			all.of(i).Cites = cited
 		}
 	}

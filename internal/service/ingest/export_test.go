@@ -15,3 +15,8 @@ func (s *Service) FindExposed(ctx context.Context, saved []Row) []Row {
 	s.findExposed(ctx, pending(saved))
 	return saved
 }
+
+// Submit is the first step of Write. It returns how many rows were referred.
+func (s *Service) Submit(ctx context.Context, batch []Row) int {
+	return len(s.submit(ctx, pending(batch)))
+}

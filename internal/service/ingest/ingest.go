@@ -4,7 +4,14 @@
 //   - the stamp: a retry keeps that of its first copy;
 //   - the load: a long report must leave its thing small enough to judge.
 //
-// All three are settled by decide, which is pure. Write reads forward through the steps round it.
+// All three are settled by decide, which is pure. [Service.Write] takes these steps round it:
+//
+//  1. submit sends the rows to their partitions' writers. Each decides them by what it holds (writer.go), and appends them.
+//     For nearly all rows, that is the end.
+//  2. review takes those that a writer referred back, because it might lack a record or found something. It has them decided
+//     behind a read barrier, and looks in every partition for what they cite. Then save sends them to their writers again.
+//  3. releaseWithdrawals looks again at kept withdrawals, and at the all-clears for which the writer's receipts did not suffice.
+//  4. findExposed tells the sender of a home-only report if it has crossed all the same.
 //
 // These hold whatever fails:
 //
@@ -16,8 +23,12 @@ package ingest
 import (
 	"context"
 	"net/http"
+	"slices"
+
+	"golang.org/x/sync/semaphore"
 
 	"example.org/entente/internal/cluster/store"
+	"example.org/entente/internal/cluster/writes"
 	"example.org/entente/internal/model/homeonly"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/service/fairshare"
@@ -27,7 +38,8 @@ import (
 type Service struct {
 	store       *store.Store
 	home        string
-	homeIndexes [record.Partitions]*homeIndex
+	homeIndexes [record.Partitions]homeIndex
+	highestSeqs [record.Partitions]cursor // see store.Writer.RaiseRecent
 	grace       fairshare.Grace
 }
 
@@ -35,13 +47,14 @@ type Service struct {
 func New(st *store.Store) *Service {
 	s := &Service{store: st, home: st.Identity.Network}
 	for p := range s.homeIndexes {
-		s.homeIndexes[p] = newHomeIndex()
+		s.homeIndexes[p].turn, s.highestSeqs[p].turn = semaphore.NewWeighted(1), semaphore.NewWeighted(1)
 	}
 	return s
 }
 
-// Register lets other stores ask this one about their rows.
+// Register has this Service decide the rows that its store writes, or is asked about.
 func (s *Service) Register(home *http.ServeMux) {
+	store.CheckWith(s.store, checker{s})
 	for _, q := range []interface {
 		Register(*store.Store, *http.ServeMux)
 	}{
@@ -55,25 +68,51 @@ func (s *Service) Register(home *http.ServeMux) {
 // A row that has an Err afterwards is not known to be saved.
 func (s *Service) Write(ctx context.Context, batch []Row) {
 	rows := pending(batch)
-	s.review(ctx, rows, rows)
-	s.save(ctx, rows)
+	if referred := s.submit(ctx, rows); referred != nil {
+		s.review(ctx, rows, referred)
+		s.save(ctx, referred)
+	}
 	s.releaseWithdrawals(ctx, rows)
 	s.findExposed(ctx, rows)
 }
 
-// save saves rows that have been decided. A withdrawal that was kept at home first gets a note, so that none is saved without one.
-func (s *Service) save(ctx context.Context, all rows) {
-	saveAs := func(some rows, as func(*Row) record.Record) {
-		records := make([]record.Record, len(some))
-		for i, row := range some {
-			records[i] = as(row)
-		}
-		for i, err := range s.store.Save(ctx, records) {
-			some[i].Err = err
-		}
+// submit has rows decided and saved by their writers, and returns those that were referred back.
+func (s *Service) submit(ctx context.Context, all rows) (referred rows) {
+	policy := s.store.Policy()
+	for _, row := range all {
+		row.Flags |= writes.Undecided | checksOf(&row.Row, policy)
 	}
-	saveAs(all.where((*Row).isKeptWithdrawal), func(row *Row) record.Record { return noteOfKeeping(&row.Record) })
-	saveAs(all.where(func(*Row) bool { return true }), func(row *Row) record.Record { return row.Record })
+	s.send(ctx, all)
+	return all.where(func(row *Row) bool { return row.Flags.Has(writes.Referred) })
+}
+
+// save saves rows that have been reviewed. A withdrawal that was kept at home first gets a note, so that none is saved without one.
+func (s *Service) save(ctx context.Context, reviewed rows) {
+	kept := reviewed.where((*Row).isKeptWithdrawal)
+	notes := make([]record.Record, len(kept))
+	for i, row := range kept {
+		notes[i] = noteOfKeeping(&row.Record)
+	}
+	for i, err := range s.store.Save(ctx, notes) {
+		kept[i].Err = err
+	}
+	for _, row := range reviewed {
+		row.Flags &^= writes.Undecided | writes.CheckHomeOnly | writes.CheckAll | writes.Referred
+	}
+	s.send(ctx, reviewed)
+}
+
+func (s *Service) send(ctx context.Context, all rows) {
+	if slices.ContainsFunc(all, func(row *Row) bool { return row.Err != nil }) {
+		all = all.where(func(*Row) bool { return true })
+	}
+	sent := make([]*writes.Row, len(all))
+	for i, row := range all {
+		sent[i] = &row.Row
+	}
+	for i, err := range s.store.Submit(ctx, sent) {
+		all[i].Err = err
+	}
 }
 
 func (r *Row) isKeptWithdrawal() bool { return r.Kept && homeonly.Withdraws(&r.Record) }

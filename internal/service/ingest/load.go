@@ -53,18 +53,14 @@ func withoutLocation(r record.Record) record.Record {
 
 // loads looks at each thing on which a source has a long row.
 func (all *decisions) loads(held holdings, rows []*writes.Row) error {
-	type share struct {
-		thing  string
-		source uint32
-	}
-	long := map[share][]int{}
+	long := map[writes.Share][]int{}
 	for i := range rows {
 		if run.IsLong(&rows[i].Record) {
-			long[share{rows[i].Thing, rows[i].Teller.SourceIndex}] = nil
+			long[rows[i].Share()] = nil
 		}
 	}
 	for i := 0; i < len(rows) && len(long) > 0; i++ {
-		of := share{rows[i].Thing, rows[i].Teller.SourceIndex}
+		of := rows[i].Share()
 		if some, is := long[of]; is {
 			long[of] = append(some, i)
 		}

@@ -16,11 +16,14 @@ import (
 
 // An all-clear must not stand abroad for want of a withdrawal that was kept at home. Each may be decided before
 // the other is saved. So both writes look again once they are saved, and at least one of them then sees the other.
+//
+// The all-clear's look is taken by each replica of its majority as it appends, which is before the all-clear is saved. So a read barrier
+// would not do for the withdrawal: it could meet a replica that has neither yet. Each replica of a majority takes the withdrawal, and
+// then looks. One of those is in the all-clear's majority, and whichever it took second finds the other.
 
 // releaseWithdrawals takes that second look for some saved rows. It fails those for which it cannot.
 func (s *Service) releaseWithdrawals(ctx context.Context, saved rows) {
-	policy := s.store.Policy()
-	allClears := saved.where(func(row *Row) bool { return homeonly.Reassures(&row.Record, policy) })
+	allClears := saved.where(func(row *Row) bool { return row.Flags.Has(writes.CheckAgain) && !row.HomeOnly })
 	withdrawn, unanswered, why := s.withdrawnQuery().ask(ctx, s.store, allClears, false)
 	unanswered.fail(why)
 	unsettled := saved.where(func(row *Row) bool { return withdrawn[row] || row.isKeptWithdrawal() })
@@ -64,13 +67,13 @@ func (s *Service) sendOwed(ctx context.Context, things []string) error {
 		p := record.PartitionOf(thing)
 		ask[p] = append(ask[p], thing)
 	}
-	replies, err := owedQuery.AskEach(ctx, s.store, slices.Sorted(maps.Keys(ask)), ask)
+	replies, err := owedQuery.AskMajority(ctx, s.store, slices.Sorted(maps.Keys(ask)), ask)
 	var owed []record.Record
 	for _, run := range slices.Concat(replies...) {
 		copies, why := run.Unpack()
 		owed, err = append(owed, copies...), cmp.Or(err, why)
 	}
-	return cmp.Or(err, cmp.Or(s.store.Save(ctx, owed)...))
+	return cmp.Or(err, cmp.Or(s.store.Save(ctx, record.Distinct(owed))...))
 }
 
 type owedAsk map[record.Partition][]string

@@ -11,6 +11,7 @@ import (
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/service/ingest"
 	"example.org/entente/internal/service/query"
+	"example.org/entente/internal/testkit/memcluster"
 )
 
 // overtaking saves a crew's home-only closure, and returns its all-clear and its withdrawal, unsaved. They have time tokens.
@@ -32,12 +33,18 @@ func (n *network) write(store int, r record.Record) {
 }
 
 // abroad returns the shareable records of a thing.
-func (n *network) abroad(thing string) (all []record.Record) {
-	n.Check(query.New(n.Stores[0].Store).Records(n.Context(), query.ObservationsRequest{Thing: thing}, func(answer.Freshness) {}, func(run []record.Record) error {
+func (n *network) abroad(thing string) []record.Record {
+	all, err := n.shareableAt(n.Stores[0], thing)
+	n.Check(err)
+	return all
+}
+
+func (n *network) shareableAt(m *memcluster.Machine, thing string) (all []record.Record, _ error) {
+	err := query.New(m.Store).Records(n.Context(), query.ObservationsRequest{Thing: thing}, func(answer.Freshness) {}, func(run []record.Record) error {
 		all = append(all, run...)
 		return nil
-	}))
-	return slices.DeleteFunc(all, func(r record.Record) bool { return r.HomeOnly })
+	})
+	return slices.DeleteFunc(all, func(r record.Record) bool { return r.HomeOnly }), err
 }
 
 func hasWithdrawal(records []record.Record) bool {

@@ -15,32 +15,51 @@ import (
 	"example.org/entente/internal/model/record"
 )
 
+// A cursor says how far something that is made from a partition's logs has read them.
+type cursor struct {
+	turn *semaphore.Weighted
+	read frontier.Frontier
+	sum  atomic.Uint64 // that the logs had before they were last read; see logstore.Sums
+}
+
+func (c *cursor) advance(ctx context.Context, read func(frontier.Frontier) (frontier.Frontier, error)) (err error) {
+	if err := c.turn.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer c.turn.Release(1)
+	c.read, err = read(c.read)
+	return err
+}
+
+// unlessAt calls advance, unless logs with this sum have been read.
+func (c *cursor) unlessAt(sum uint64, advance func() error) (err error) {
+	if c.sum.Load() != sum {
+		if err = advance(); err == nil {
+			c.sum.Store(sum)
+		}
+	}
+	return err
+}
+
 // A homeIndex names the home-only records of one partition. It is made on first use, and then kept up.
 type homeIndex struct {
-	turn *semaphore.Weighted // held while the logs are read
-	read frontier.Frontier
-
+	cursor
 	used  atomic.Bool // most partitions have no such record
 	mu    sync.RWMutex
 	names homeonly.Index
 }
 
-func newHomeIndex() *homeIndex { return &homeIndex{turn: semaphore.NewWeighted(1)} }
+func (x *homeIndex) catchUp(ctx context.Context, shard store.Shard) error {
+	return x.advance(ctx, func(read frontier.Frontier) (frontier.Frontier, error) { return shard.HomeOnlyBeyond(read, x.add) })
+}
 
-func (x *homeIndex) catchUp(ctx context.Context, shard store.Shard) (err error) {
-	if err := x.turn.Acquire(ctx, 1); err != nil {
-		return err
+func (x *homeIndex) add(run []record.Record) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	x.used.Store(true)
+	for i := range run {
+		x.names.Add(&run[i])
 	}
-	defer x.turn.Release(1)
-	x.read, err = shard.HomeOnlyBeyond(x.read, func(run []record.Record) {
-		x.mu.Lock()
-		defer x.mu.Unlock()
-		x.used.Store(true)
-		for i := range run {
-			x.names.Add(&run[i])
-		}
-	})
-	return err
 }
 
 func (x *homeIndex) homeOnly(c homeonly.Citation) bool {
@@ -60,7 +79,7 @@ type replica struct {
 }
 
 func (s *Service) replica(ctx context.Context, shard store.Shard) (replica, error) {
-	x := s.homeIndexes[shard.Partition]
+	x := &s.homeIndexes[shard.Partition]
 	return replica{x, ctx, shard}, x.catchUp(ctx, shard)
 }
 
@@ -73,6 +92,8 @@ func withRoom[T any](r replica, things []string, read func() (T, error)) (found 
 	defer release()
 	return read()
 }
+
+func (replica) shareable(string, homeonly.Citation) bool { return false }
 
 func (r replica) histories(things []string) (map[string][]record.Record, error) {
 	return withRoom(r, things, func() (map[string][]record.Record, error) { return r.shard.Histories(things) })

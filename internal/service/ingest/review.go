@@ -19,9 +19,9 @@ var errTangled = fmt.Errorf("%w: the batch's reports speak of each other's home-
 func (s *Service) review(ctx context.Context, batch, some rows) {
 	policy := s.store.Policy()
 	for round := range mostRounds {
-		asked, thorough := some.ofThingsWhere(func(row *Row) bool { return needsDecision(&row.Row, policy) }), round > 0
+		asked, thorough := some.ofThingsWhere(func(row *Row) bool { return checksOf(&row.Row, policy) != 0 }), round > 0
 		decided, unanswered, why := s.reviewQuery().ask(ctx, s.store, asked, thorough)
-		unanswered.where(func(row *Row) bool { return needsDecision(&row.Row, policy) }).fail(why)
+		unanswered.where(func(row *Row) bool { return checksOf(&row.Row, policy) != 0 }).fail(why)
 		var citations []citing
 		unplaced := false
 		for _, row := range asked {

@@ -34,15 +34,75 @@ func (l *Ledger) Stamps(records []record.Record) (map[record.ID]record.Stamp, er
 		if len(s.sought) == 0 {
 			break
 		}
-		b, err := l.read(p)
-		if err == nil {
-			err = b.Select(s.things(), s.take)
-		}
-		if err != nil {
+		if err := l.recallIn(p, s); err != nil {
 			return nil, err
 		}
 	}
 	return s.found, nil
+}
+
+// recallIn unpacks a piece only for the records that its survey does not rule out.
+func (l *Ledger) recallIn(p *piece, s *recall) error {
+	surveyed, err := l.surveyOf(p)
+	if err != nil {
+		return err
+	}
+	var things []string
+	rest := s.bySession
+	for session, numbers := range surveyed.all {
+		for len(rest) > 0 && rest[0].Teller.SessionKey < session {
+			rest = rest[1:]
+		}
+		for i := 0; i < len(rest) && rest[i].Teller.SessionKey == session; i++ { // two sessions may share a key
+			if r := rest[i]; numbers.has(seqOf(r)) && p.kinds&kindOf(r.Thing) != 0 && s.sought[r.Thing] != nil {
+				things = append(things, r.Thing)
+			}
+		}
+		if len(rest) == 0 {
+			break
+		}
+	}
+	if things == nil {
+		return nil
+	}
+	b, err := l.read(p)
+	if err != nil {
+		return err
+	}
+	slices.Sort(things)
+	return b.Select(slices.Compact(things), s.take)
+}
+
+// HighestSeqs yields bounds on the numbers that each session has in a partition's home logs, leaving out one life's, the private
+// lane, and what has been read before. It unpacks nothing, and returns the frontier that the caller has then read.
+func (l *Ledger) HighestSeqs(p record.Partition, but frontier.Life, read frontier.Frontier, yield func(session uint64, highest uint32)) (frontier.Frontier, error) {
+	wanted := func(log frontier.Log) bool {
+		return log.Origin == l.Home && log.Life != but && log.Lane != frontier.Private
+	}
+	isNew := func(span frontier.Span) bool { return len(read.Held(span.Log).Lacks(span.Range)) > 0 }
+	held := l.Frontier(p).Only(wanted)
+	defer l.readers.enter()()
+	pieces, tail := l.contents(p, wanted)
+	for _, set := range tail {
+		if isNew(set.Span) {
+			for i := range set.Records {
+				yield(set.Records[i].Teller.SessionKey, seqOf(&set.Records[i]))
+			}
+		}
+	}
+	for _, p := range pieces {
+		if !isNew(p.span) {
+			continue
+		}
+		surveyed, err := l.surveyOf(p)
+		if err != nil {
+			return read, err
+		}
+		for session, numbers := range surveyed.all {
+			yield(session, numbers.high)
+		}
+	}
+	return held, nil
 }
 
 // fromTheEnds takes pieces that are in order within each log, and sorts them by how far each is from its log's end.
@@ -62,6 +122,8 @@ type recall struct {
 	seqs   map[uint64]bool               // which spare most records an id
 	sorted []string                      // the things, with some that have been found
 	found  map[record.ID]record.Stamp
+
+	bySession []*record.Record // in the order of a survey
 }
 
 func newRecall(records []record.Record) *recall {
@@ -71,8 +133,9 @@ func newRecall(records []record.Record) *recall {
 		if s.sought[r.Thing] == nil {
 			s.sought[r.Thing], s.sorted = map[record.ID]bool{}, append(s.sorted, r.Thing)
 		}
-		s.sought[r.Thing][r.ID()], s.seqs[r.Seq] = true, true
+		s.sought[r.Thing][r.ID()], s.seqs[r.Seq], s.bySession = true, true, append(s.bySession, r)
 	}
+	slices.SortFunc(s.bySession, func(a, b *record.Record) int { return cmp.Compare(a.Teller.SessionKey, b.Teller.SessionKey) })
 	slices.Sort(s.sorted)
 	return s
 }
