@@ -3,6 +3,7 @@ package verdict
 import (
 	"cmp"
 	"math"
+	"math/bits"
 	"slices"
 	"strings"
 	"time"
@@ -48,7 +49,7 @@ type eras struct {
 	byKey  map[timeline.EraKey]int32
 	here   []int32   // by place, an index into all
 	recent [64]int32 // an index into all, by the low bits of the era; perhaps a wrong one
-	pairs  [256]pair // the relations last asked for
+	pairs  []pair    // the relations last asked for, with room for all if they are few
 	two    [2]pair   // from each place to the other, if the fact has two
 }
 
@@ -151,7 +152,12 @@ func (e *eras) floor(from int32, ms int64, to int32) int64 {
 // pair takes two places. What it returns is valid until the next call.
 func (e *eras) pair(from, to int32) *pair {
 	from, to = e.here[from], e.here[to]
-	p := &e.pairs[uint8(from<<4+to)]
+	const mostBits = 16
+	side := bits.Len(uint(len(e.all)))
+	if size := 1 << min(2*side, mostBits); len(e.pairs) < size {
+		e.pairs = make([]pair, size)
+	}
+	p := &e.pairs[int(from<<side+from+to)&(len(e.pairs)-1)]
 	if p.from != from || p.to != to {
 		*p = pair{from, to, e.order.Relation(e.all[from].EraKey, e.all[to].EraKey), noEarliest, noEarliest}
 	}

@@ -1,12 +1,17 @@
 package picture
 
-import "example.org/entente/internal/model/record"
+import (
+	"math/bits"
+
+	"example.org/entente/internal/model/record"
+)
 
 // authorities is a set that is filled and cleared for each fact.
 type authorities struct {
 	names []string // its members
 
 	known []authority // by AuthorityIndex
+	named uint64      // a bit for each of the first that has its name
 	round uint64      // from 1
 }
 
@@ -17,18 +22,25 @@ type authority struct {
 
 func (a *authorities) clear() { a.names, a.round = a.names[:0], a.round+1 }
 
-func (a *authorities) has(t *record.Teller) bool {
-	return uint(t.AuthorityIndex) < uint(len(a.known)) && a.known[t.AuthorityIndex].round == a.round
-}
-
 func (a *authorities) addTeller(t *record.Teller) {
 	if missing := int(t.AuthorityIndex) + 1 - len(a.known); missing > 0 {
 		a.known = append(a.known, make([]authority, missing)...)
 	}
 	known := &a.known[t.AuthorityIndex]
 	if known.round == 0 {
-		known.name = t.Authority
+		known.name, a.named = t.Authority, a.named|1<<t.AuthorityIndex
 	}
+	a.add(known)
+}
+
+// addKnown takes a bit for each of some that have their names.
+func (a *authorities) addKnown(some uint64) {
+	for ; some != 0; some &= some - 1 {
+		a.add(&a.known[bits.TrailingZeros64(some)])
+	}
+}
+
+func (a *authorities) add(known *authority) {
 	if known.round != a.round {
 		known.round, a.names = a.round, append(a.names, known.name)
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/verdict"
 	"example.org/entente/internal/storage/run"
 )
@@ -17,8 +18,12 @@ type textHash struct {
 	hash uint64
 }
 
+func (t *textHash) is(text string) bool {
+	return unsafe.StringData(text) == unsafe.StringData(t.text) && len(text) == len(t.text)
+}
+
 func (t *textHash) of(text string) uint64 {
-	if unsafe.StringData(text) != unsafe.StringData(t.text) || len(text) != len(t.text) {
+	if !t.is(text) {
 		t.set(text)
 	}
 	return t.hash
@@ -38,14 +43,6 @@ func (all *textHashes) near(text string) *textHash {
 	return &all[uint32(uintptr(unsafe.Pointer(unsafe.StringData(text))))*0x9e3779b1>>26]
 }
 
-// hashInputs notes the hash of each claim that has been decided.
-func (b *bench) hashInputs() {
-	for i := range b.entry.Claims {
-		c := &b.entry.Claims[i]
-		b.details[i].hash = hashInput(c, &b.inputs[i], b.texts.near(c.Value.Text).of(c.Value.Text))
-	}
-}
-
 func (b *bench) hashOf(c *run.Claim, in *verdict.Input) uint64 {
 	return hashInput(c, in, b.texts.near(c.Value.Text).of(c.Value.Text))
 }
@@ -63,12 +60,28 @@ func hashInput(c *run.Claim, in *verdict.Input, text uint64) uint64 {
 	if c.Extra != nil {
 		text = mix(text, hashExtra(c.Extra))
 	}
-	h := mix(mix(mix(c.Teller.Hash, c.Seq), uint64(c.Reading)), text^uint64(c.Value.Mant))
-	h = mix(mix(h, uint64(c.Stamp.Era)), uint64(uint32(c.Stamp.Earliest))|uint64(uint32(c.Stamp.Latest))<<32)
-	h = mix(h, uint64(uint16(c.Value.Exp))|uint64(c.Value.Kind)<<16|uint64(c.Confidence)<<24|uint64(in.Weight)<<32)
+	h := hashValue(hashStamp(hashTelling(c, text), &c.Stamp), c, in.Weight)
 	if c.HomeOnly || c.Marks != 0 {
 		h = mix(h, uint64(mark(c.HomeOnly, 1)|mark(c.Marks != 0, 2)))
 	}
+	return hashPart(h, in)
+}
+
+// These are the steps of hashInput, each small enough to be inlined.
+
+func hashTelling(c *run.Claim, text uint64) uint64 {
+	return mix(mix(mix(c.Teller.Hash, c.Seq), uint64(c.Reading)), text^uint64(c.Value.Mant))
+}
+
+func hashStamp(h uint64, s *record.Stamp) uint64 {
+	return mix(mix(h, uint64(s.Era)), uint64(uint32(s.Earliest))|uint64(uint32(s.Latest))<<32)
+}
+
+func hashValue(h uint64, c *run.Claim, weight int64) uint64 {
+	return mix(h, uint64(uint16(c.Value.Exp))|uint64(c.Value.Kind)<<16|uint64(c.Confidence)<<24|uint64(weight)<<32)
+}
+
+func hashPart(h uint64, in *verdict.Input) uint64 {
 	return fold(mix(h, uint64(in.Role)|uint64(uint8(in.Class))<<8|uint64(in.Flags)<<16))
 }
 

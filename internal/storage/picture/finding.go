@@ -70,10 +70,10 @@ func (b *bench) find(policy *verdict.Policy, v verdict.Verdict) (f finding) {
 	f.spansEras = b.judge.Eras() > 1
 	b.details = slices.Grow(b.details[:0], len(claims))[:len(claims)]
 	inputs, details := f.Inputs[:len(claims)], b.details
-	b.hashInputs()
-	var sum, first, echoes, echoSum uint64
-	f.inputs, sum, first = addUp(inputs, details)
-	for i := b.nextToNote(0); i < len(claims); i = b.nextToNote(i + 1) {
+	t := tally{first: math.MaxUint64}
+	var echoes, echoSum uint64
+	for i := b.addPlain(&t, 0); i < len(claims); i = b.addPlain(&t, i+1) {
+		t.add(&details[i], &inputs[i], i, b.hashOf(&claims[i], &inputs[i]))
 		c, isInput := &claims[i], inputs[i].Role.IsInput()
 		f.homeOnly, f.summarized, f.reveals = f.homeOnly || c.HomeOnly, f.summarized || c.Marks != 0, f.reveals || c.HomeOnly && isInput
 		if isInput || c.Marks.IsToken() {
@@ -83,6 +83,9 @@ func (b *bench) find(policy *verdict.Policy, v verdict.Verdict) (f finding) {
 			echoes, echoSum = echoes+uint64(mark(c.Lineage == verdict.Repeat, 1)), echoSum+noNews(c.Lineage, inputs[i].Role, details[i].hash)
 		}
 	}
+	sum := t.sum
+	f.inputs = t.inputs
+	b.authorities.addKnown(t.authorities)
 	for i := 0; i < len(claims) && len(policy.Kept) > 0; i++ {
 		if policy.KeptFrom(&claims[i].Claim, inputs[i].Role) {
 			f.homeOnly, f.reveals = true, true
@@ -97,7 +100,7 @@ func (b *bench) find(policy *verdict.Policy, v verdict.Verdict) (f finding) {
 			}
 		}
 	}
-	lead := int(uint32(first))
+	lead := int(uint32(t.first))
 	for i := lead + 1; i < len(claims); i++ {
 		if details[i].billing == details[lead].billing && b.listing(i).compare(b.listing(lead)) < 0 {
 			lead = i
@@ -131,27 +134,42 @@ func (b *bench) find(policy *verdict.Policy, v verdict.Verdict) (f finding) {
 	return f
 }
 
-// addUp gives the inputs their billings. It returns their number, the sum of their
-// hashes, and the least billing above the place of the first claim that has it.
-func addUp(inputs []verdict.Input, details []detail) (n uint32, sum, first uint64) {
-	details, first = details[:len(inputs)], math.MaxUint64
-	for i := range inputs {
-		in, d := &inputs[i], &details[i]
-		if d.billing = math.MaxUint32; in.Role.IsInput() {
-			d.billing = billingOf(in)
-			n, sum, first = n+1, sum+d.hash, min(first, uint64(d.billing)<<32|uint64(i))
-		}
-	}
-	return n, sum, first
+// A tally is what some inputs add up to.
+type tally struct {
+	inputs      uint32
+	sum         uint64 // of their hashes
+	first       uint64 // the least billing, above the place of the first claim that has it
+	authorities uint64 // a bit for each AuthorityIndex that addPlain has met
 }
 
-// nextToNote returns the first claim from one on that is more than a plain input of an authority that has one.
-func (b *bench) nextToNote(i int) int {
-	for claims := b.entry.Claims; uint(i) < uint(len(claims)); i++ {
-		if c := &claims[i]; c.HomeOnly || c.Marks != 0 || c.Lineage == verdict.Repeat || c.Lineage == verdict.Bulletin || !b.authorities.has(c.Teller) {
+// add takes claim i, and gives it its detail.
+func (t *tally) add(d *detail, in *verdict.Input, i int, hash uint64) {
+	if d.hash, d.billing = hash, math.MaxUint32; in.Role.IsInput() {
+		d.billing = billingOf(in)
+		t.inputs, t.sum, t.first = t.inputs+1, t.sum+hash, min(t.first, uint64(d.billing)<<32|uint64(i))
+	}
+}
+
+// addPlain tallies the claims from one on, and returns the first that is more than a plain input with a known text
+// and authority. It calls nothing, so that its variables stay in registers.
+func (b *bench) addPlain(t *tally, from int) int {
+	claims := b.entry.Claims
+	inputs, details := b.inputs[:len(claims)], b.details[:len(claims)]
+	i := from
+	for ; uint(i) < uint(len(claims)); i++ {
+		c, in := &claims[i], &inputs[i]
+		text, authority := b.texts.near(c.Value.Text), uint64(1)<<c.Teller.AuthorityIndex
+		if c.Extra != nil || mark(c.HomeOnly, 1)|uint8(c.Marks)|uint8(c.Lineage)|uint8(in.Flags) != 0 || !in.Role.IsInput() ||
+			authority&b.authorities.named == 0 || !text.is(c.Value.Text) {
 			break
 		}
+		hash, billing := hashPart(hashValue(hashStamp(hashTelling(c, text.hash), &c.Stamp), c, in.Weight), in), billingAs(in.Role, in.Weight)
+		details[i] = detail{hash, billing}
+		t.sum += hash
+		t.authorities |= authority
+		t.first = min(t.first, uint64(billing)<<32|uint64(i))
 	}
+	t.inputs += uint32(i - from)
 	return i
 }
 
@@ -229,7 +247,11 @@ func billingOf(in *verdict.Input) uint32 {
 	if in.Flags&(verdict.ReadsLater|verdict.ArrivedLater|verdict.Unanswered) != 0 && !role.Counted() {
 		role = verdict.RoleUnmapped
 	}
-	return uint32(billing[role])*(heaviest+1) + (heaviest - uint32(in.Weight))
+	return billingAs(role, in.Weight)
+}
+
+func billingAs(role verdict.Role, weight int64) uint32 {
+	return uint32(billing[role])*(heaviest+1) + (heaviest - uint32(weight))
 }
 
 // A listing is what places a weighed input in its fact's list. The order is the

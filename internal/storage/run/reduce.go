@@ -67,11 +67,13 @@ func (d *Reducer) addPart(records []record.Record, total record.Sum) {
 		}
 		if session < n && claims[session].Teller != r.Teller {
 			session = n
+		} else if session < n && claims[n-1].HomeOnly == r.HomeOnly && claims[n-1].PlainlySupersedes(r) {
+			continue
 		}
 		c := &claims[:n+1][n]
 		c.Teller, c.Seq, c.Value, c.Stamp, c.Reading, c.Confidence = r.Teller, r.Seq, r.Value, r.Stamp, r.ObservedAt, r.Confidence
 		c.Lineage, c.Ref = verdict.LineageOf(r)
-		if c.Marks, c.HomeOnly = 0, r.HomeOnly; !isSpent(c, claims[session:]) {
+		if c.Marks, c.HomeOnly = 0, r.HomeOnly; session == n || !isSpent(c, claims[session:]) {
 			c.Extra, c.Until, claims = extraOf(r.Extra), r.Extra.Until(), claims[:n+1]
 		}
 	}

@@ -21,16 +21,31 @@ func SourceOf(network, name string) Source {
 // About one source in fifty passes it falsely.
 type sieve []uint64
 
-func sieveOf(tellers []*record.Teller) sieve {
-	const sourcesPerWord = 6
-	// A source may have many tellers, whose names are dear to reach.
-	var sources []Source
-	met := make(map[uint32]struct{}, min(len(tellers), 1<<12))
-	for _, t := range tellers {
-		if _, ok := met[t.Witness]; !ok {
-			met[t.Witness], sources = struct{}{}, append(sources, SourceOf(t.Network, t.Source))
+// noteSources adds the sources of some tellers to the run's, unless they are there. It is the first to
+// read their names, so it does that in loops short enough for the cache misses to overlap.
+func (w *Writer) noteSources(tellers []*record.Teller) {
+	var names [chunkTellers]string
+	for i, t := range tellers {
+		names[i] = t.Source
+	}
+	for _, name := range names[:len(tellers)] {
+		if name != "" {
+			w.touched += name[0]
 		}
 	}
+	for i, t := range tellers {
+		word, bit := int(t.Witness/64), uint64(1)<<(t.Witness%64)
+		if word >= len(w.witnesses) {
+			w.witnesses = append(w.witnesses, make([]uint64, word+1-len(w.witnesses))...)
+		}
+		if w.witnesses[word]&bit == 0 && w.traits&hasSieve != 0 {
+			w.witnesses[word], w.sources = w.witnesses[word]|bit, append(w.sources, SourceOf(t.Network, names[i]))
+		}
+	}
+}
+
+func sieveOf(sources []Source) sieve {
+	const sourcesPerWord = 6
 	s := make(sieve, 1+len(sources)/sourcesPerWord)
 	for _, source := range sources {
 		word, mask := s.place(source)

@@ -40,6 +40,7 @@ func (w *Writer) tellerID(t *record.Teller) uint32 {
 func (w *Writer) appendTellers(dst []byte) []byte {
 	var plain, packed []byte
 	for rest := range slices.Chunk(w.tellers, chunkTellers) {
+		w.noteSources(rest)
 		for plain = plain[:0]; len(rest) > 0; {
 			n := 1
 			for n < len(rest) && rest[n].Network == rest[0].Network {

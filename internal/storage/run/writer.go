@@ -75,6 +75,10 @@ type Writer struct {
 	tellers []*record.Teller
 	numbers []uint32 // by a teller's Index: one more than its place among tellers, or 0
 
+	sources   []Source // of the tellers that have been spelt
+	witnesses []uint64 // a bit for each of theirs
+	touched   uint8    // see noteSources
+
 	shapes   []shape
 	shapeIDs map[shape]uint32
 
@@ -274,7 +278,7 @@ func (w *Writer) Close() []byte {
 	head = appendList(head, w.shapes, func(b []byte, s shape) []byte { return s.appendTo(b) })
 	var sources sieve
 	if w.traits&hasSieve != 0 {
-		sources = sieveOf(w.tellers)
+		sources = sieveOf(w.sources)
 	}
 	head = appendList(head, sources, binary.LittleEndian.AppendUint64)
 	head = append(binary.AppendUvarint(head, uint64(w.pages)), w.index...)
@@ -302,12 +306,15 @@ func (w *Writer) Finish(d *Dir) *Run {
 func (w *Writer) reset() {
 	const roomWorthKeeping = 4 << 20
 	for _, t := range w.tellers {
-		w.numbers[t.Index] = 0
+		w.numbers[t.Index], w.witnesses[t.Witness/64] = 0, 0
 	}
 	if cap(w.out) > roomWorthKeeping {
 		w.out, w.body = nil, nil
 	}
 	clear(w.wordIDs)
 	clear(w.shapeIDs)
-	*w = Writer{out: w.out[:0], body: w.body[:0], tellers: w.tellers[:0], numbers: w.numbers, wordIDs: w.wordIDs, shapeIDs: w.shapeIDs}
+	*w = Writer{
+		out: w.out[:0], body: w.body[:0], tellers: w.tellers[:0], numbers: w.numbers, wordIDs: w.wordIDs, shapeIDs: w.shapeIDs,
+		sources: w.sources[:0], witnesses: w.witnesses,
+	}
 }
