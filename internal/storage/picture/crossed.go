@@ -20,7 +20,7 @@ func (p *Partition) Betrayed(r *record.Record) bool {
 		return !c.HomeOnly && c.Teller.Network == t.Network && (c.Teller.Session == t.Session && c.Seq == r.Seq && c.Value == r.Value ||
 			c.Lineage == verdict.Repeat && slices.ContainsFunc(record.References(json.RawMessage(c.Ref)), names))
 	}
-	for _, claims := range p.sessionsOf(answer.Key{Thing: r.Thing, Attribute: r.Attribute}).claims {
+	for _, claims := range p.sessionsOf(answer.Key{Thing: r.Thing, Attribute: r.Attribute}, nil).claims {
 		if slices.ContainsFunc(claims, tells) {
 			return true
 		}

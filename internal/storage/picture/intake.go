@@ -145,9 +145,9 @@ func (p *partition) behind(held frontier.Frontier) (lacking []frontier.Span, gen
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if len(held) > 0 && (len(p.caughtUp) == 0 || &held[0] != &p.caughtUp[0]) {
-		for _, e := range held {
-			if e.Log.Lane != frontier.Private {
-				lacking = append(lacking, p.seen.lacks(e.Held.Spans(e.Log)...)...)
+		for _, span := range held.Minus(p.caughtUp) {
+			if span.Log.Lane != frontier.Private {
+				lacking = append(lacking, p.seen.lacks(span)...)
 			}
 		}
 		if len(lacking) == 0 {

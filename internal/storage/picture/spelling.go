@@ -106,12 +106,12 @@ func (p *Partition) Label(thing string) (label uint64) {
 
 // HasWitness reports whether a teller's witness has a claim on a fact, in any boot.
 func (p *Partition) HasWitness(key answer.Key, teller *record.Teller) bool {
-	return p.sessionsOf(key).witnesses[teller.Witness]
+	return p.sessionsOf(key, teller).witnesses[teller.Witness]
 }
 
 // HighestSeq returns the highest number under which a teller's session has reported on a fact.
 func (p *Partition) HighestSeq(key answer.Key, teller *record.Teller) (seq uint64, reported bool) {
-	for _, c := range p.sessionsOf(key).claims[teller.Session] {
+	for _, c := range p.sessionsOf(key, teller).claims[teller.Session] {
 		seq, reported = max(seq, c.Seq), true
 	}
 	return seq, reported

@@ -31,6 +31,14 @@ func (c *Cursor) Groups() (offsets []int) {
 	return offsets
 }
 
+// ClaimsOf appends those claims of the body that the cursor is at whose tellers are wanted. It spells out no other.
+func (c *Cursor) ClaimsOf(claims []Claim, wanted func(*record.Teller) bool) []Claim {
+	for r := c.Body(); r.More(); {
+		claims = r.groupOf(claims, allClaims, wanted)
+	}
+	return claims
+}
+
 // Pick appends some claims of the group at an offset, which have a bit each.
 func (c *Cursor) Pick(claims []Claim, offset int, wanted uint16) []Claim {
 	r := Reader{c, min(c.body+offset, c.next), c.next}
@@ -38,7 +46,10 @@ func (c *Cursor) Pick(claims []Claim, offset int, wanted uint16) []Claim {
 }
 
 // group appends the wanted claims of the next group to some.
-func (r *Reader) group(before []Claim, wanted uint16) []Claim {
+func (r *Reader) group(before []Claim, wanted uint16) []Claim { return r.groupOf(before, wanted, nil) }
+
+// groupOf is group, unless it is given a test of tellers to choose by.
+func (r *Reader) groupOf(before []Claim, wanted uint16, of func(*record.Teller) bool) []Claim {
 	c, l := r.cursor, layoutOf(uint32(r.fixed(4)))
 	n := int(c.buffer[r.at]%GroupClaims) + 1
 	all := slices.Grow(before, n)[:len(before)+n]
@@ -55,6 +66,11 @@ func (r *Reader) group(before []Claim, wanted uint16) []Claim {
 		return before
 	}
 	r.at += int(size)
+	for i := 0; i < n && of != nil; i++ {
+		if t := c.teller(uint64(claims[i].Stamp.Era >> 32)); t == nil || !of(t) {
+			wanted &^= 1 << i
+		}
+	}
 	var marks [GroupClaims]uint16
 	if wanted != allClaims {
 		claims = choose(c.head.moulds, claims, wanted, &marks)
