@@ -28,15 +28,16 @@ type Order struct {
 	skews    Skews
 
 	// Pairs are worked out when first asked for: most never are.
-	pairs, cones sync.Map // [2]EraKey to *Relation, with and without ceilings
-	shortests    sync.Map // likewise, with no way round
-	floors       sync.Map // EraKey to map[record.Era]point
+	eras    map[EraKey]*eraNode
+	detours sync.Map // [2]EraKey to *Relation, for those that may go round by other networks
+	limited sync.Map // likewise, for those that have ceilings
 }
 
 // NewOrder returns the Order that the evidence gives. The same set gives the
 // same Order, however it is listed. What fails its checks is left out.
 func NewOrder(e Evidence) *Order {
 	o := &Order{
+		eras:     map[EraKey]*eraNode{},
 		home:     map[EraKey][]Crossing{},
 		between:  map[string]map[string][]Crossing{},
 		caps:     map[EraKey]int64{},
@@ -67,6 +68,7 @@ func NewOrder(e Evidence) *Order {
 		fmt.Fprintf(hash, "cap %q %d %d\n", era.Network, era.Era, o.caps[era])
 	}
 	hash.Sum(o.digest[:0])
+	o.numberEras()
 	o.skews = skewsOf(o.home, o.between)
 	return o
 }
@@ -120,11 +122,11 @@ func (o *Order) Relation(from, to EraKey) *Relation {
 	if o == nil {
 		return nil
 	}
-	return memo(&o.pairs, [2]EraKey{from, to}, func() *Relation {
-		r := o.cone(from, to)
-		if r == nil || from.Network == to.Network || len(o.ceilings[from]) == 0 {
-			return r
-		}
+	r := o.cone(from, to)
+	if r == nil || from.Network == to.Network || len(o.ceilings[from]) == 0 {
+		return r
+	}
+	return memo(&o.limited, [2]EraKey{from, to}, func() *Relation {
 		limited := *r
 		for _, c := range o.ceilings[from] {
 			if at, ok := o.Floor(c.Witness, c.At, to); c.Witness.Network == to.Network && ok {

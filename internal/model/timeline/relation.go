@@ -39,6 +39,7 @@ type Relation struct {
 	knots    []knot         // by x; or none, and then:
 	routes   [][2]*Relation // to a third network and on from it; or none, for an era and itself
 	ceilings []point        // up to x, the floor is at most y
+	early    *earlyKnots    // nil unless some are left out before the first
 }
 
 var identity = &Relation{}
@@ -81,6 +82,9 @@ func (r *Relation) cone(t int64) int64 {
 	}
 	switch i {
 	case 0:
+		if r.early != nil {
+			return r.early.whole().cone(t)
+		}
 		return r.knots[0].floor(t)
 	case len(r.knots):
 		return r.knots[i-1].floor(t)
@@ -102,7 +106,7 @@ type sighting struct {
 	hasBelow, hasAbove bool
 }
 
-func (s sighting) at() point {
+func (s *sighting) at() point {
 	if s.hasBelow {
 		return s.below
 	}
@@ -119,14 +123,14 @@ type run struct {
 // ceiling follows the upper edge of the drift cone from the point to t.
 func (p point) ceiling(t int64) int64 { return 2*(p.y+t-p.x) - p.floor(t) }
 
-func (r *run) fits(s sighting) bool {
+func (r *run) fits(s *sighting) bool {
 	tooLow := s.hasAbove && len(r.knots) > 0 && r.knots[len(r.knots)-1].floor(s.above.x) > s.above.y
 	tooHigh := s.hasBelow && r.hasAbove && r.above.ceiling(s.below.x) < s.below.y
 	return !tooLow && !tooHigh
 }
 
 // add keeps only the knots that no other one makes redundant.
-func (r *run) add(s sighting) {
+func (r *run) add(s *sighting) {
 	if s.hasAbove && (!r.hasAbove || s.above.y < r.above.ceiling(s.above.x)) {
 		r.above, r.hasAbove = s.above, true
 	}
@@ -139,22 +143,28 @@ func (r *run) add(s sighting) {
 	r.knots = append(r.knots, knot{point: s.below})
 }
 
-// relate joins sightings into a Relation, or nil if none bounds from below. It
-// also counts how often they left the cone.
-func relate(sightings []sighting) (r *Relation, breaks int) {
-	slices.SortStableFunc(sightings, func(a, b sighting) int {
-		return cmp.Or(cmp.Compare(a.at().x, b.at().x), cmp.Compare(a.at().y, b.at().y))
-	})
-	var knots []knot
-	var current run
+// relate joins sightings into knots, which are none if no sighting bounds from below. It builds them in
+// an empty buffer. It also counts how often the sightings left the cone.
+func relate(knots []knot, sightings []sighting) (_ []knot, breaks int) {
+	for i := 1; i < len(sightings); i++ {
+		if sightings[i-1].at().x >= sightings[i].at().x {
+			slices.SortStableFunc(sightings, func(a, b sighting) int {
+				return cmp.Or(cmp.Compare(a.at().x, b.at().x), cmp.Compare(a.at().y, b.at().y))
+			})
+			break
+		}
+	}
+	knots = slices.Grow(knots, len(sightings))
+	current := run{knots: knots}
 	finish := func() {
 		if len(current.knots) > 0 {
 			current.knots[0].broke = true
-			knots = append(knots, current.knots...)
+			knots = knots[:len(knots)+len(current.knots)]
 		}
-		current = run{}
+		current = run{knots: knots[len(knots):]}
 	}
-	for _, s := range sightings {
+	for i := range sightings {
+		s := &sightings[i]
 		if !current.fits(s) {
 			breaks++
 			finish()
@@ -166,12 +176,9 @@ func relate(sightings []sighting) (r *Relation, breaks int) {
 		current.add(s)
 	}
 	finish()
-	if len(knots) == 0 {
-		return nil, breaks
-	}
 	// Only a lie makes an era run backward. Lowering a floor is always sound.
 	for i := len(knots) - 2; i >= 0; i-- {
 		knots[i].y = min(knots[i].y, knots[i+1].y)
 	}
-	return &Relation{knots: knots}, breaks
+	return knots, breaks
 }
