@@ -19,9 +19,10 @@ type eraNode struct {
 	network []*eraNode // in order
 	steps   []homeStep
 
-	floors    atomic.Pointer[[]point]                    // by rank
-	views     map[string]*atomic.Pointer[view]           // by the other network
-	relations atomic.Pointer[[]atomic.Pointer[Relation]] // by index
+	floors atomic.Pointer[[]point]          // by rank
+	views  map[string]*atomic.Pointer[view] // by the other network
+
+	cones, shortests relations
 }
 
 // A homeStep is a home crossing, as a point from one of its eras to the other.
@@ -187,27 +188,45 @@ func (o *Order) direct(from, to EraKey, more ...Crossing) (r *Relation, breaks i
 	return r, breaks
 }
 
-// abridged is direct, but leaves out until they are needed the knots from before the first era's zero.
-// There is one for each era that lies between the two, and only a backdated stamp reaches them.
+// abridged is direct, in one quick pass. Each era that lies between the two adds crossings that bound only from
+// below, at readings before the first era's zero. From the best of those on, the others change no floor.
+// So they are left out until a stamp that is backdated further needs them.
 func (o *Order) abridged(from, to *eraNode) *Relation {
+	ours, theirs := o.viewOf(from, to.Network).crossings, o.viewOf(to, from.Network).crossings
+	best, above, later := noPoint, false, false
+	bestHeight := int64(math.MinInt64)
 	j := joiners.Get().(*joiner)
 	defer joiners.Put(j)
-	if j.join(o, from, to); len(j.knots) == 0 {
+	j.sightings = j.sightings[:0]
+	for i, our := range ours {
+		their := theirs[i]
+		above = above || our.low != noBound && their.high != noBound
+		if p := (point{our.high, their.low}); p.x == noBound || p.y == noBound {
+			continue
+		} else if p.x > 0 {
+			later = true
+			j.sight(our, their)
+		} else if height := p.height(); height > bestHeight || height == bestHeight && p.x < best.x {
+			best, bestHeight = p, height
+		}
+	}
+	if best == noPoint && !later {
 		return nil
+	} else if best == noPoint || above {
+		r, _ := o.direct(from.EraKey, to.EraKey)
+		return r
 	}
-	first := len(j.knots) - 1
-	for first > 0 && j.knots[first].x > 0 {
-		first--
-	}
-	r := &Relation{knots: slices.Clone(j.knots[first:])}
-	if first > 0 {
-		r.early = &earlyKnots{order: o, from: from, to: to}
-	}
-	return r
+	j.sightings = append(j.sightings, sighting{below: best, hasBelow: true})
+	j.knots, _ = relate(j.knots[:0], j.sightings)
+	return &Relation{knots: slices.Clone(j.knots), early: &earlyKnots{before: best.x, order: o, from: from, to: to}}
 }
+
+// height orders points by their floors at any reading after both. Rounding never reverses that order.
+func (p point) height() int64 { return coneRatio*(p.y-p.x) + p.x }
 
 // earlyKnots finds the whole of an abridged Relation.
 type earlyKnots struct {
+	before   int64 // the reading below which it is needed
 	order    *Order
 	from, to *eraNode
 	found    atomic.Pointer[*Relation]

@@ -111,7 +111,7 @@ func TestRelationsAreThoseOfEachPairByItself(t *testing.T) {
 		rng := rand.New(rand.NewPCG(seed, 44))
 		_, crossings := newWorld(rng, 3, 1+rng.IntN(7), seed%4 > 0)
 		if seed%3 == 0 {
-			_, crossings = daily(rng, 12)
+			_, crossings = daily(rng, 12, 86_400_000>>rng.IntN(14))
 		}
 		for range rng.IntN(3) * rng.IntN(6) { // lies, and second ways from one era to another
 			c := crossings[rng.IntN(len(crossings))]
@@ -128,7 +128,7 @@ func TestRelationsAreThoseOfEachPairByItself(t *testing.T) {
 				}
 				relation := plain.relation(from, to)
 				for range 8 {
-					at := rng.Int64N(2<<30) >> rng.IntN(12) * (1 - 2*rng.Int64N(2))
+					at := rng.Int64N(2<<30) >> rng.IntN(24) * (1 - 2*rng.Int64N(2))
 					got, related := o.shortest(from, to).Floor(at)
 					if want, ok := relation.Floor(at); got != want || related != ok {
 						t.Fatalf("seed %d: %v at %d gives %v %d, %t; want %d, %t", seed, from, at, to, got, related, want, ok)
@@ -140,8 +140,7 @@ func TestRelationsAreThoseOfEachPairByItself(t *testing.T) {
 }
 
 // daily returns the eras and crossings of two networks that meet each day, and lose power each night.
-func daily(rng *rand.Rand, days int) (eras []EraKey, crossings []Crossing) {
-	const day = 86_400_000
+func daily(rng *rand.Rand, days int, day int64) (eras []EraKey, crossings []Crossing) {
 	for i := range days {
 		a, b := EraKey{"a", record.Era(i + 1)}, EraKey{"b", record.Era(i + 1)}
 		eras, crossings = append(eras, a, b), append(crossings, met(a, 1000+rng.Int64N(2000), b, 1000+rng.Int64N(2000)))
@@ -154,7 +153,7 @@ func daily(rng *rand.Rand, days int) (eras []EraKey, crossings []Crossing) {
 
 // BenchmarkEveryPairOfAYear is the most that a new crossing can cost after 365 nightly power cuts.
 func BenchmarkEveryPairOfAYear(b *testing.B) {
-	eras, crossings := daily(rand.New(rand.NewPCG(1, 1)), 365)
+	eras, crossings := daily(rand.New(rand.NewPCG(1, 1)), 365, 86_400_000)
 	b.ReportAllocs()
 	for b.Loop() {
 		o := orderOf(crossings...)

@@ -29,8 +29,7 @@ type Order struct {
 
 	// Pairs are worked out when first asked for: most never are.
 	eras    map[EraKey]*eraNode
-	detours sync.Map // [2]EraKey to *Relation, for those that may go round by other networks
-	limited sync.Map // likewise, for those that have ceilings
+	limited sync.Map // [2]EraKey to *Relation, for those that have ceilings
 }
 
 // NewOrder returns the Order that the evidence gives. The same set gives the

@@ -15,10 +15,10 @@ func (o *Order) cone(from, to EraKey) *Relation {
 	if a == nil || b == nil {
 		return nil
 	}
-	if from.Network == to.Network || o.viewOf(a, to.Network).met && o.viewOf(b, from.Network).met {
-		return o.shortest(from, to)
-	}
-	return memo(&o.detours, [2]EraKey{from, to}, func() *Relation {
+	return a.cones.get(o, b, func() *Relation {
+		if from.Network == to.Network || o.viewOf(a, to.Network).met && o.viewOf(b, from.Network).met {
+			return o.findShortest(a, b)
+		}
 		part := o.cone
 		if len(o.between[from.Network][to.Network]) > 0 {
 			part = o.shortest // a way round takes no further way round, which could lead back here
@@ -36,24 +36,35 @@ func (o *Order) shortest(from, to EraKey) *Relation {
 	if a == nil || b == nil {
 		return nil
 	}
-	known := &once(&a.relations, func() []atomic.Pointer[Relation] { return make([]atomic.Pointer[Relation], len(o.eras)) })[b.index]
-	r := known.Load()
-	if r == nil {
-		switch {
-		case from.Network == to.Network:
-			if p := a.homeFloors()[b.rank]; p != noPoint {
-				r = &Relation{knots: []knot{{point: p}}}
-			}
-		case len(o.between[from.Network][to.Network]) > 0:
-			r = o.abridged(a, b)
-		default:
-			r = o.relayed(from, to, o.shortest)
-		}
-		known.Store(cmp.Or(r, unrelated))
-	} else if r == unrelated {
-		return nil
+	return a.shortests.get(o, b, func() *Relation { return o.findShortest(a, b) })
+}
+
+func (o *Order) findShortest(from, to *eraNode) *Relation {
+	switch {
+	case len(o.between[from.Network][to.Network]) > 0:
+		return o.abridged(from, to)
+	case from.Network != to.Network:
+		return o.relayed(from.EraKey, to.EraKey, o.shortest)
+	case from.homeFloors()[to.rank] != noPoint:
+		return &Relation{knots: []knot{{point: from.homeFloors()[to.rank]}}}
 	}
-	return r
+	return nil
+}
+
+// relations are those from one era that have been asked for, by the other's index.
+type relations struct {
+	row atomic.Pointer[[]atomic.Pointer[Relation]]
+}
+
+func (all *relations) get(o *Order, to *eraNode, find func() *Relation) *Relation {
+	known := &once(&all.row, func() []atomic.Pointer[Relation] { return make([]atomic.Pointer[Relation], len(o.eras)) })[to.index]
+	if known.Load() == nil {
+		known.CompareAndSwap(nil, cmp.Or(find(), unrelated))
+	}
+	if r := known.Load(); r != unrelated {
+		return r
+	}
+	return nil
 }
 
 // unrelated is remembered in the place of nil.

@@ -72,6 +72,9 @@ func (r *Relation) cone(t int64) int64 {
 		}
 		return floor
 	}
+	if r.early != nil && t < r.early.before {
+		r = r.early.whole()
+	}
 	i, j := 0, len(r.knots)
 	for i < j {
 		if mid := (i + j) / 2; r.knots[mid].x <= t {
@@ -82,9 +85,6 @@ func (r *Relation) cone(t int64) int64 {
 	}
 	switch i {
 	case 0:
-		if r.early != nil {
-			return r.early.whole().cone(t)
-		}
 		return r.knots[0].floor(t)
 	case len(r.knots):
 		return r.knots[i-1].floor(t)
