@@ -19,10 +19,10 @@ type holding struct {
 	Summaries  []frontier.Summary
 }
 
-func (s *Store) holding(parts []record.Partition, scope func(frontier.Log) bool) holding {
+func (s *Store) holding(parts []record.Partition, scope frontier.Scope) holding {
 	h := holding{parts, make([]frontier.Summary, len(parts))}
 	for i, p := range parts {
-		h.Summaries[i] = s.frontier(p, scope).Summary()
+		h.Summaries[i] = s.ledger.View(p, scope).Summary
 	}
 	return h
 }
@@ -35,11 +35,8 @@ func (h holding) check() error {
 }
 
 // frontier returns the logs of a partition that are in scope; nil means all.
-func (s *Store) frontier(p record.Partition, scope func(frontier.Log) bool) frontier.Frontier {
-	if scope == nil {
-		return s.ledger.Frontier(p)
-	}
-	return s.ledger.Frontier(p).Only(scope)
+func (s *Store) frontier(p record.Partition, scope frontier.Scope) frontier.Frontier {
+	return s.ledger.View(p, scope).Frontier
 }
 
 func (s *Store) isHome(log frontier.Log) bool { return log.Origin == s.home }
@@ -117,7 +114,7 @@ func (s *Store) serveCompare(ctx context.Context, req compareRequest) (compareRe
 		}
 	}
 	for i, p := range parts {
-		reply.Offers = append(reply.Offers, s.frontier(p, scope).Beyond(req.Holding.Summaries[i])...)
+		reply.Offers = append(reply.Offers, s.ledger.View(p, scope).Beyond(req.Holding.Summaries[i])...)
 	}
 	if req.Repair {
 		reply.Offers = s.ledger.Split(reply.Offers)

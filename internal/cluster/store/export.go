@@ -98,7 +98,9 @@ type export struct {
 	// What the watcher has been told of, for each partition. Its own logs and
 	// those that it gets directly are only mentioned now and then, in case it has lost any.
 	prompt, rest []frontier.Frontier
+	looked       []frontier.Frontier // what was offerable when prompt was last drawn from it
 	room         *rate.Limiter
+	state        *metadata.State // then
 	restAt       time.Time
 	served       partitionSet    // those whose first offers have been drawn up
 	shortfall    shortfall       // as last told
@@ -206,7 +208,7 @@ func (e *export) waitForNews(ctx context.Context, gap, limit time.Duration) bool
 			return true
 		}
 		for i, p := range e.Holding.Partitions {
-			if e.served[p] && len(e.store.frontier(p, e.isPrompt).Minus(e.prompt[i])) > 0 {
+			if e.served[p] && !e.store.frontier(p, isShared).Is(e.looked[i]) && len(e.store.frontier(p, e.isPrompt).Minus(e.prompt[i])) > 0 {
 				return true
 			}
 		}
@@ -232,6 +234,7 @@ func (e *export) next(ctx context.Context) (b bulletin, err error) {
 	first := e.prompt == nil
 	if first {
 		e.prompt, e.rest = make([]frontier.Frontier, len(e.Holding.Partitions)), make([]frontier.Frontier, len(e.Holding.Partitions))
+		e.looked = make([]frontier.Frontier, len(e.Holding.Partitions))
 		s.freshenFloor(ctx)
 	} else {
 		// The first offers of those that join now follow this bulletin.
@@ -271,14 +274,19 @@ func (e *export) next(ctx context.Context) (b bulletin, err error) {
 func (e *export) look(offerable map[record.Partition]frontier.Frontier, watcher string) (opening, fresh, rest []frontier.Span) {
 	const restEvery = 10 * time.Second
 	state, tellRest := e.store.Board.State(), time.Since(e.restAt) > restEvery
+	if state != e.state { // it may withhold less
+		e.state = state
+		clear(e.looked)
+	}
 	if tellRest {
 		e.restAt = time.Now()
 	}
 	for i, p := range e.Holding.Partitions {
 		all, ready := offerable[p]
-		if !ready {
+		if !ready || e.served[p] && !tellRest && all.Is(e.looked[i]) {
 			continue
 		}
+		e.looked[i] = all
 		all = all.Only(func(log frontier.Log) bool { return !state.Withholds(log.Origin, watcher) })
 		prompt := all.Only(e.isPrompt)
 		if e.served[p] {

@@ -41,9 +41,8 @@ type otherImports struct {
 // importsOtherThan compares this store's imports with a caller's.
 func (s *Store) importsOtherThan(h holding) (others []otherImports) {
 	for i, p := range h.Partitions {
-		mine := s.frontier(p, s.isImported)
-		if summary := mine.Summary(); !slices.Equal(summary, h.Summaries[i]) {
-			others = append(others, otherImports{p, summary, mine.Beyond(h.Summaries[i])})
+		if mine := s.ledger.View(p, s.isImported); !slices.Equal(mine.Summary, h.Summaries[i]) {
+			others = append(others, otherImports{p, mine.Summary, mine.Beyond(h.Summaries[i])})
 		}
 	}
 	return others

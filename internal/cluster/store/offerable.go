@@ -18,7 +18,7 @@ func (s *Store) offerable(ctx context.Context, l layout, parts []record.Partitio
 	offers, own := map[record.Partition]frontier.Frontier{}, shown{}
 	for _, p := range parts {
 		offers[p] = s.frontier(p, isShared)
-		own[p] = offers[p].Only(s.isHome)
+		own[p] = s.frontier(p, func(log frontier.Log) bool { return isShared(log) && s.isHome(log) }) // second, so it has all that is offered
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()

@@ -2,14 +2,13 @@ package store
 
 import (
 	"iter"
-	"slices"
 
 	"example.org/entente/internal/model/frontier"
 )
 
 // Private returns what is held of the partition's private logs.
 func (s Shard) Private() frontier.Frontier {
-	return slices.DeleteFunc(slices.Clone(s.ledger.Frontier(s.Partition)), func(e frontier.Entry) bool { return e.Log.Lane != frontier.Private })
+	return s.ledger.View(s.Partition, func(log frontier.Log) bool { return log.Lane == frontier.Private }).Frontier
 }
 
 // Held yields this store's own partitions with no barrier. They may lack what is saved, and have what is not.

@@ -3,6 +3,7 @@ package frontier
 import (
 	"encoding/binary"
 	"slices"
+	"sort"
 
 	"github.com/zeebo/xxh3"
 )
@@ -33,8 +34,12 @@ type Frontier []Entry
 
 // Only returns the entries whose logs keep accepts.
 func (f Frontier) Only(keep func(Log) bool) Frontier {
-	out := make(Frontier, 0, len(f))
-	for _, e := range f {
+	first := slices.IndexFunc(f, func(e Entry) bool { return !keep(e.Log) })
+	if first < 0 {
+		return f
+	}
+	out := append(make(Frontier, 0, len(f)-1), f[:first]...)
+	for _, e := range f[first+1:] {
 		if keep(e.Log) {
 			out = append(out, e)
 		}
@@ -42,18 +47,38 @@ func (f Frontier) Only(keep func(Log) bool) Frontier {
 	return out
 }
 
+// Is reports whether two frontiers are the very same. Equal ones need not be.
+func (f Frontier) Is(g Frontier) bool { return len(f) == len(g) && (len(f) == 0 || &f[0] == &g[0]) }
+
 // Held returns what is held of a log.
 func (f Frontier) Held(log Log) Ranges {
-	if i, ok := slices.BinarySearchFunc(f, log, func(e Entry, l Log) int { return CompareLogs(e.Log, l) }); ok {
+	if i, ok := f.search(log); ok {
 		return f[i].Held
 	}
 	return nil
 }
 
+func (f Frontier) search(log Log) (int, bool) {
+	return sort.Find(len(f), func(i int) int { return CompareLogs(log, f[i].Log) })
+}
+
 // Minus returns the spans that f has and g lacks.
 func (f Frontier) Minus(g Frontier) (out []Span) {
-	for _, e := range f {
-		theirs := g.Held(e.Log)
+	if f.Is(g) {
+		return nil
+	}
+	for i := range f {
+		e := &f[i]
+		for len(g) > 0 && g[0].Log != e.Log && CompareLogs(g[0].Log, e.Log) < 0 {
+			g = g[1:]
+		}
+		var theirs Ranges
+		if len(g) > 0 && (g[0].Log == e.Log || CompareLogs(g[0].Log, e.Log) == 0) {
+			theirs, g = g[0].Held, g[1:]
+		}
+		if slices.Equal(e.Held, theirs) {
+			continue
+		}
 		for _, r := range e.Held {
 			out = append(out, theirs.Lacks(r).Spans(e.Log)...)
 		}

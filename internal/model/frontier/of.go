@@ -21,12 +21,18 @@ func Of(lists ...[]Span) (f Frontier) {
 func (f Frontier) Plus(spans ...Span) Frontier {
 	f = slices.Clone(f)
 	for _, span := range spans {
-		i, found := slices.BinarySearchFunc(f, span.Log, func(e Entry, log Log) int { return CompareLogs(e.Log, log) })
-		if !found {
-			f = slices.Insert(f, i, Entry{})
-		}
-		f[i] = NewEntry(span.Log, f[i].Held.Plus(span.Range))
+		f = f.with(span)
 	}
+	return f
+}
+
+// with adds a span in place.
+func (f Frontier) with(span Span) Frontier {
+	i, found := f.search(span.Log)
+	if !found {
+		f = slices.Insert(f, i, Entry{Log: span.Log})
+	}
+	f[i] = NewEntry(f[i].Log, f[i].Held.Plus(span.Range))
 	return f
 }
 

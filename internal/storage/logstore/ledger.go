@@ -78,8 +78,9 @@ type partition struct {
 	countTurn            chan struct{}
 
 	mu         sync.Mutex
-	logs       []*log                // in the order of frontier.CompareLogs
-	frontier   frontier.Frontier     // nil when out of date
+	logs       []*log // in the order of frontier.CompareLogs
+	frontier   frontier.Growing
+	shelved    uint64                // rises whenever its pieces change
 	reckonings map[string]*reckoning // by origin
 	broken     bool                  // a piece could not be read
 }
@@ -92,17 +93,14 @@ func (l *Ledger) turn(log frontier.Log) chan struct{} {
 }
 
 // Frontier returns what is held of a partition.
-func (l *Ledger) Frontier(p record.Partition) frontier.Frontier {
+func (l *Ledger) Frontier(p record.Partition) frontier.Frontier { return l.View(p, nil).Frontier }
+
+// View returns what is held of a partition's logs in a scope. It calls the scope with the partition locked.
+func (l *Ledger) View(p record.Partition, scope frontier.Scope) frontier.View {
 	part := &l.partitions[p]
 	part.mu.Lock()
 	defer part.mu.Unlock()
-	if part.frontier == nil {
-		part.frontier = make(frontier.Frontier, len(part.logs))
-		for i, log := range part.logs {
-			part.frontier[i] = log.Entry
-		}
-	}
-	return part.frontier
+	return part.frontier.View(scope)
 }
 
 // Shown returns what is held of a partition's home logs, with all that the picture has been offered of them.
@@ -118,7 +116,7 @@ func (l *Ledger) ShownImports(p record.Partition) frontier.Frontier {
 func (l *Ledger) shown(p record.Partition, turn chan struct{}) frontier.Frontier {
 	turn <- struct{}{}
 	<-turn
-	return l.Frontier(p).Only(func(log frontier.Log) bool { return l.turn(log) == turn })
+	return l.View(p, func(log frontier.Log) bool { return l.turn(log) == turn }).Frontier
 }
 
 // Lacks returns the parts of spans that are not held.
@@ -167,7 +165,8 @@ func (l *Ledger) clear(p record.Partition) []*log {
 	for _, log := range logs {
 		l.weighTail(-1, log.tail...)
 	}
-	part.logs, part.frontier, part.reckonings = nil, nil, map[string]*reckoning{}
+	part.logs, part.frontier, part.reckonings = nil, frontier.Growing{}, map[string]*reckoning{}
+	part.shelved++
 	part.mu.Unlock()
 	l.edits.Add(1)
 	l.unlisted.Add(1)

@@ -16,7 +16,8 @@ import (
 
 // A log is what is held of one frontier.Log. Its partition's mutex guards it.
 type log struct {
-	frontier.Entry
+	Log    frontier.Log
+	Held   frontier.Ranges
 	pieces []*piece     // by first position; none contains another
 	tail   []*block.Set // in order of arrival
 }
@@ -64,7 +65,8 @@ func (p *partition) peek(id frontier.Log) *log {
 func (p *partition) hold(s frontier.Span) *log {
 	i, ok := p.search(s.Log)
 	if !ok {
-		p.logs = slices.Insert(p.logs, i, &log{})
+		s.Log.Origin = p.shareOrigin(s.Log.Origin) // so that comparing two reads neither
+		p.logs = slices.Insert(p.logs, i, &log{Log: s.Log})
 	}
 	l := p.logs[i]
 	if s.Log.Lane.Shared() {
@@ -73,8 +75,17 @@ func (p *partition) hold(s frontier.Span) *log {
 			r.held += lacking.Len()
 		}
 	}
-	l.Entry, p.frontier = frontier.NewEntry(s.Log, l.Held.Plus(s.Range)), nil
+	l.Held = p.frontier.Add(frontier.Span{Log: l.Log, Range: s.Range})
 	return l
+}
+
+func (p *partition) shareOrigin(name string) string {
+	for _, l := range p.logs {
+		if l.Log.Origin == name {
+			return l.Log.Origin
+		}
+	}
+	return name
 }
 
 // shelve adds a piece in place of the pieces and tail that it contains.
@@ -87,6 +98,7 @@ func (l *Ledger) shelve(into *log, p *piece) {
 	})
 	i, _ := slices.BinarySearchFunc(into.pieces, p, byPosition)
 	l.edits.Add(1)
+	l.partitions[into.Log.Partition].shelved++
 	into.pieces = slices.Insert(into.pieces, i, p)
 	into.tail = slices.DeleteFunc(into.tail, func(s *block.Set) bool {
 		packed := p.span.Range.Contains(s.Span.Range)

@@ -79,7 +79,7 @@ func (l *Ledger) Checkpoint() error {
 
 func (l *Ledger) saveSurveys() error {
 	const atOnce = 256
-	unsaved := slices.DeleteFunc(l.allPieces(), func(p *piece) bool { return p.survey.Load().bytes == nil })
+	unsaved := slices.DeleteFunc(l.allPieces(), func(p *piece) bool { kept := p.survey.Load(); return kept.bytes == nil || kept.place.Size > 0 })
 	for some := range slices.Chunk(unsaved, atOnce) {
 		payloads := make([][]byte, len(some))
 		for i, p := range some {
@@ -148,6 +148,10 @@ type keptSurvey struct {
 	place segfile.Place
 }
 
+// tinySurvey is the size up to which one stays in memory once it has been read. Ended lives leave many
+// small pieces that nothing can join, and every count looks at all their surveys.
+const tinySurvey = 96
+
 // surveyOf returns a piece's survey. The caller has entered l.readers, or is upkeep.
 func (l *Ledger) surveyOf(p *piece) (survey, error) {
 	kept := p.survey.Load()
@@ -156,6 +160,9 @@ func (l *Ledger) surveyOf(p *piece) (survey, error) {
 	}
 	if kept.place.Size > 0 {
 		if payload, err := l.packs.Read(kept.place); err == nil {
+			if len(payload) <= tinySurvey {
+				p.survey.CompareAndSwap(kept, &keptSurvey{slices.Clone(payload[1:]), kept.place})
+			}
 			return payload[1:], nil
 		}
 	}

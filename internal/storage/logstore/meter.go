@@ -9,14 +9,15 @@ import (
 )
 
 // A Meter measures what each origin takes of a ledger. It goes through each piece's
-// survey once, so a look costs little more than listing the pieces. It is safe
+// survey once, and looks only at the partitions that have changed. It is safe
 // for concurrent use.
 type Meter struct {
 	ledger *Ledger
 
-	mu       sync.Mutex
-	read     map[*piece]bool
-	sessions map[string][]uint64 // by origin: the keys of those met in shared lanes, in order
+	mu         sync.Mutex
+	partitions [record.Partitions]measured
+	keys       []uint64            // of the survey in hand
+	sessions   map[string][]uint64 // by origin: the keys of those met in shared lanes, in order
 }
 
 // Usage is what one origin's shared logs take.
@@ -32,33 +33,57 @@ func (l *Ledger) NewMeter() *Meter { return &Meter{ledger: l, sessions: map[stri
 func (m *Meter) Measure() map[string]Usage {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	bytes, read := map[string]int64{}, make(map[*piece]bool, len(m.read))
-	var keys []uint64
-	for p := range record.Partitions {
-		leave := m.ledger.readers.enter()
-		pieces, _ := m.ledger.contents(record.Partition(p), sharedLog)
-		for _, piece := range pieces {
-			origin := piece.span.Log.Origin
-			if bytes[origin] += int64(piece.place.Load().Size); !m.read[piece] {
-				survey, err := m.ledger.surveyOf(piece)
-				if keys = keys[:0]; err != nil {
-					continue // it is fetched again, and measured then
-				}
-				for key := range survey.all {
-					keys = append(keys, key)
-				}
-				m.meet(origin, keys)
-			}
-			read[piece] = true
-		}
-		leave()
-	}
-	m.read = read
 	usage := map[string]Usage{}
-	for origin := range bytes {
-		usage[origin] = Usage{bytes[origin], int64(len(m.sessions[origin]))}
+	for p := range m.partitions {
+		m.measure(record.Partition(p))
+		for origin, bytes := range m.partitions[p].bytes {
+			usage[origin] = Usage{Bytes: usage[origin].Bytes + bytes}
+		}
+	}
+	for origin, u := range usage {
+		usage[origin] = Usage{u.Bytes, int64(len(m.sessions[origin]))}
 	}
 	return usage
+}
+
+// A measured partition is one as it was when its pieces had changed so many times.
+type measured struct {
+	shelved uint64
+	read    []*piece
+	bytes   map[string]int64 // by origin
+}
+
+func (m *Meter) measure(p record.Partition) {
+	part, was := &m.ledger.partitions[p], &m.partitions[p]
+	part.mu.Lock()
+	shelved := part.shelved
+	if part.mu.Unlock(); shelved == was.shelved {
+		return
+	}
+	defer m.ledger.readers.enter()()
+	read := make(map[*piece]bool, len(was.read))
+	for _, piece := range was.read {
+		read[piece] = true
+	}
+	pieces, _ := m.ledger.contents(p, sharedLog)
+	now := measured{shelved, pieces[:0], map[string]int64{}}
+	for _, piece := range pieces {
+		origin := piece.span.Log.Origin
+		if now.bytes[origin] += int64(piece.place.Load().Size); !read[piece] {
+			survey, err := m.ledger.surveyOf(piece)
+			if err != nil {
+				now.shelved = was.shelved // so that it is tried again
+				continue
+			}
+			m.keys = m.keys[:0]
+			for key := range survey.all {
+				m.keys = append(m.keys, key)
+			}
+			m.meet(origin, m.keys)
+		}
+		now.read = append(now.read, piece)
+	}
+	*was = now
 }
 
 func sharedLog(log frontier.Log) bool { return log.Lane.Shared() }

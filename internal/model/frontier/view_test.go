@@ -1,0 +1,37 @@
+package frontier
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+)
+
+func TestKeptViewsAreThoseMadeAfresh(t *testing.T) {
+	t.Parallel()
+	scopes := []Scope{nil, func(l Log) bool { return l.Lane.Shared() }, func(l Log) bool { return l.Origin == "a" }, func(l Log) bool { return l.Lane == Private }}
+	for seed := range uint64(50) {
+		rng := rand.New(rand.NewPCG(seed, 1))
+		var g Growing
+		var all []Span
+		var before Frontier
+		var beforeSpans []Span
+		for range 100 {
+			from := rng.Uint64N(20)
+			all = append(all, Span{Log: Log{Origin: string(rune('a' + rng.IntN(3))), Life: Life(rng.IntN(5)), Lane: Lane(rng.IntN(4))}, Range: Range{From: from, To: from + 1 + rng.Uint64N(5)}})
+			g.Add(all[len(all)-1])
+			scope := scopes[rng.IntN(len(scopes))]
+			got, want := g.View(scope), Of(slices.DeleteFunc(slices.Clone(all), func(s Span) bool { return scope != nil && !scope(s.Log) }))
+			switch {
+			case !slices.Equal(got.Frontier.Spans(), want.Spans()) || !slices.Equal(got.Summary, want.Summary()):
+				t.Fatalf("seed %d: the view is %v, want %v", seed, got.Frontier, want)
+			case !g.View(scope).Frontier.Is(got.Frontier):
+				t.Fatalf("seed %d: the view was not kept", seed)
+			case !slices.Equal(before.Spans(), beforeSpans):
+				t.Fatalf("seed %d: an earlier view has changed", seed)
+			case !slices.Equal(want.Minus(before), before.Lacks(want.Spans()...)):
+				t.Fatalf("seed %d: %v less %v is not %v", seed, want, before, want.Minus(before))
+			}
+			before, beforeSpans = got.Frontier, want.Spans()
+		}
+	}
+}
