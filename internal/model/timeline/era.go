@@ -1,9 +1,11 @@
 package timeline
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"slices"
+	"sort"
 	"sync"
 	"sync/atomic"
 )
@@ -118,6 +120,9 @@ func (from *eraNode) homeFloors() []point {
 // A view is when each crossing between two networks took place, by one era of either.
 type view struct {
 	crossings []bounds // as in Order.between
+	// readings has every bound in order, so that no pair need sort them: twice its crossing's place, and one more if it is high.
+	readings []int32
+	lastSeen int64
 	// met says that the era has crossed with the other network, or one has from which no gap of unknown length parts it.
 	met bool
 }
@@ -146,6 +151,14 @@ func (o *Order) viewOf(e *eraNode, partner string) view {
 			}
 			v.crossings[i], v.met = b, v.met || b.low != noBound && b.high != noBound
 		}
+		reading := func(i int32) int64 { return [...]int64{v.crossings[i/2].low, v.crossings[i/2].high}[i%2] }
+		for i := range int32(2 * len(crossings)) {
+			if reading(i) != noBound {
+				v.readings = append(v.readings, i)
+			}
+		}
+		slices.SortFunc(v.readings, func(a, b int32) int { return cmp.Or(cmp.Compare(reading(a), reading(b)), cmp.Compare(a, b)) })
+		v.lastSeen = o.lastSeen(e.EraKey)
 		return v
 	})
 }
@@ -158,21 +171,21 @@ type joiner struct {
 
 var joiners = sync.Pool{New: func() any { return new(joiner) }}
 
-func (j *joiner) sight(from, to bounds) {
-	if below, above := from.high != noBound && to.low != noBound, from.low != noBound && to.high != noBound; below || above {
-		j.sightings = append(j.sightings, sighting{point{from.high, to.low}, point{from.low, to.high}, below, above})
-	}
-}
-
 // join leaves in j.knots those that relate two eras by the crossings between their networks, and any more between themselves.
 func (j *joiner) join(o *Order, from, to *eraNode, more ...Crossing) (breaks int) {
-	j.sightings = j.sightings[:0]
-	theirs := o.viewOf(to, from.Network).crossings
-	for i, ours := range o.viewOf(from, to.Network).crossings {
-		j.sight(ours, theirs[i])
+	ours, theirs := o.viewOf(from, to.Network), o.viewOf(to, from.Network).crossings
+	all, n := slices.Grow(j.sightings[:0], len(theirs))[:len(theirs)], 0
+	for _, i := range ours.readings {
+		our, their := ours.crossings[i/2], theirs[i/2]
+		below, above := our.high != noBound && their.low != noBound, our.low != noBound && their.high != noBound
+		if below == (i%2 == 1) && (below || above) { // as in sighting.at
+			s := &all[n]
+			s.below, s.above, s.hasBelow, s.hasAbove, n = point{our.high, their.low}, point{our.low, their.high}, below, above, n+1
+		}
 	}
+	j.sightings = all[:n]
 	for _, c := range more {
-		j.sight(bounds{c.Sent, c.Back}, bounds{c.Earliest, c.Latest})
+		j.sightings = append(j.sightings, sighting{c.forward(), point{c.Sent, c.Latest}, true, true})
 	}
 	j.knots, breaks = relate(j.knots[:0], j.sightings)
 	return breaks
@@ -188,53 +201,35 @@ func (o *Order) direct(from, to EraKey, more ...Crossing) (r *Relation, breaks i
 	return r, breaks
 }
 
-// abridged is direct, in one quick pass. Each era that lies between the two adds crossings that bound only from
-// below, at readings before the first era's zero. From the best of those on, the others change no floor.
-// So they are left out until a stamp that is backdated further needs them.
+// abridged is direct, but keeps only the knots round the first era's own life. There are others for
+// each era that lies between the two, and only a stamp that is dated far back reaches them.
 func (o *Order) abridged(from, to *eraNode) *Relation {
-	ours, theirs := o.viewOf(from, to.Network).crossings, o.viewOf(to, from.Network).crossings
-	best, above, later := noPoint, false, false
-	bestHeight := int64(math.MinInt64)
+	const leeway = 3_600_000
 	j := joiners.Get().(*joiner)
 	defer joiners.Put(j)
-	j.sightings = j.sightings[:0]
-	for i, our := range ours {
-		their := theirs[i]
-		above = above || our.low != noBound && their.high != noBound
-		if p := (point{our.high, their.low}); p.x == noBound || p.y == noBound {
-			continue
-		} else if p.x > 0 {
-			later = true
-			j.sight(our, their)
-		} else if height := p.height(); height > bestHeight || height == bestHeight && p.x < best.x {
-			best, bestHeight = p, height
-		}
-	}
-	if best == noPoint && !later {
+	if j.join(o, from, to); len(j.knots) == 0 {
 		return nil
-	} else if best == noPoint || above {
-		r, _ := o.direct(from.EraKey, to.EraKey)
-		return r
 	}
-	j.sightings = append(j.sightings, sighting{below: best, hasBelow: true})
-	j.knots, _ = relate(j.knots[:0], j.sightings)
-	return &Relation{knots: slices.Clone(j.knots), early: &earlyKnots{before: best.x, order: o, from: from, to: to}}
+	past := func(x int64) int { return sort.Search(len(j.knots), func(i int) bool { return j.knots[i].x > x }) }
+	first, end := max(past(-leeway)-1, 0), min(past(o.viewOf(from, to.Network).lastSeen+leeway)+1, len(j.knots))
+	r := &Relation{knots: slices.Clone(j.knots[first:end])}
+	if len(r.knots) < len(j.knots) {
+		r.rest = &otherKnots{before: first > 0, after: end < len(j.knots), order: o, from: from, to: to}
+	}
+	return r
 }
 
-// height orders points by their floors at any reading after both. Rounding never reverses that order.
-func (p point) height() int64 { return coneRatio*(p.y-p.x) + p.x }
-
-// earlyKnots finds the whole of an abridged Relation.
-type earlyKnots struct {
-	before   int64 // the reading below which it is needed
-	order    *Order
-	from, to *eraNode
-	found    atomic.Pointer[*Relation]
+// otherKnots are those that an abridged Relation lacks.
+type otherKnots struct {
+	before, after bool // on which sides there are any
+	order         *Order
+	from, to      *eraNode
+	found         atomic.Pointer[*Relation]
 }
 
-func (e *earlyKnots) whole() *Relation {
-	return once(&e.found, func() *Relation {
-		r, _ := e.order.direct(e.from.EraKey, e.to.EraKey)
+func (k *otherKnots) whole() *Relation {
+	return once(&k.found, func() *Relation {
+		r, _ := k.order.direct(k.from.EraKey, k.to.EraKey)
 		return r
 	})
 }

@@ -139,19 +139,21 @@ func TestRelationsAreThoseOfEachPairByItself(t *testing.T) {
 	}
 }
 
-// daily returns the eras and crossings of two networks that meet each day, and lose power each night.
+// daily returns the eras and crossings of two networks that meet each day, restart each night, and sometimes lose power.
 func daily(rng *rand.Rand, days int, day int64) (eras []EraKey, crossings []Crossing) {
 	for i := range days {
 		a, b := EraKey{"a", record.Era(i + 1)}, EraKey{"b", record.Era(i + 1)}
 		eras, crossings = append(eras, a, b), append(crossings, met(a, 1000+rng.Int64N(2000), b, 1000+rng.Int64N(2000)))
 		for k := len(eras) - 2; i > 0 && k < len(eras); k++ {
-			crossings = append(crossings, Crossing{A: eras[k-2], B: eras[k], Sent: day + rng.Int64N(5000), Latest: rng.Int64N(100), OneWay: true})
+			c := met(eras[k-2], day+rng.Int64N(5000), eras[k], 1000)
+			c.OneWay = rng.IntN(10) == 0
+			crossings = append(crossings, c)
 		}
 	}
 	return eras, crossings
 }
 
-// BenchmarkEveryPairOfAYear is the most that a new crossing can cost after 365 nightly power cuts.
+// BenchmarkEveryPairOfAYear is the most that a new crossing can cost after 365 nightly restarts.
 func BenchmarkEveryPairOfAYear(b *testing.B) {
 	eras, crossings := daily(rand.New(rand.NewPCG(1, 1)), 365, 86_400_000)
 	b.ReportAllocs()

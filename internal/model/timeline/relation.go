@@ -39,7 +39,7 @@ type Relation struct {
 	knots    []knot         // by x; or none, and then:
 	routes   [][2]*Relation // to a third network and on from it; or none, for an era and itself
 	ceilings []point        // up to x, the floor is at most y
-	early    *earlyKnots    // nil unless some are left out before the first
+	rest     *otherKnots    // nil unless some are left out
 }
 
 var identity = &Relation{}
@@ -72,8 +72,8 @@ func (r *Relation) cone(t int64) int64 {
 		}
 		return floor
 	}
-	if r.early != nil && t < r.early.before {
-		r = r.early.whole()
+	if r.rest != nil && (r.rest.before && t < r.knots[0].x || r.rest.after && t >= r.knots[len(r.knots)-1].x) {
+		r = r.rest.whole()
 	}
 	i, j := 0, len(r.knots)
 	for i < j {
@@ -147,7 +147,7 @@ func (r *run) add(s *sighting) {
 // an empty buffer. It also counts how often the sightings left the cone.
 func relate(knots []knot, sightings []sighting) (_ []knot, breaks int) {
 	for i := 1; i < len(sightings); i++ {
-		if sightings[i-1].at().x >= sightings[i].at().x {
+		if a, b := sightings[i-1].at(), sightings[i].at(); a.x > b.x || a.x == b.x && a.y > b.y {
 			slices.SortStableFunc(sightings, func(a, b sighting) int {
 				return cmp.Or(cmp.Compare(a.at().x, b.at().x), cmp.Compare(a.at().y, b.at().y))
 			})
