@@ -150,6 +150,6 @@ func (s *Store) admitInPasses(partner string, from rpc.Endpoint, groups [][]bloc
 // reduce makes this replica's own reduction of the blocks of another's pass. With none, they are unpacked one by one.
 func (s *Store) reduce(blocks []block.Block) *logstore.Reduction {
 	defer s.cores.take(blocks[0].Span.Log.Lane)()
-	reduction, _ := s.ledger.Reduce(checksOf(blocks))
+	reduction, _ := s.ledger.ReduceVerified(blocks)
 	return reduction
 }

@@ -29,15 +29,10 @@ var builders freelist.List[run.Builder]
 // their checks. The result is worth nothing unless every one of those then passes.
 func (l *Ledger) Reduce(checks []*block.Check) (*Reduction, error) {
 	defer l.readers.enter()()
-	log := checks[0].Block.Span.Log
-	held, counted, err := l.count(log.Partition, log.Origin, trustAny)
-	if err != nil {
-		return nil, err
-	}
-	r := &Reduction{Outlines: make([]Outline, len(checks))}
 	feeds, spans := make([]*column.Feed, len(checks)), make([]frontier.Span, len(checks))
 	overlaps := make([]*overlap, len(checks))
 	for i, c := range checks {
+		var err error
 		if overlaps[i], err = l.overlapOf(c.Block); err != nil {
 			return nil, err
 		} else if overlaps[i] != nil {
@@ -46,24 +41,54 @@ func (l *Ledger) Reduce(checks []*block.Check) (*Reduction, error) {
 		if feeds[i], err = c.Feed(); err != nil {
 			return nil, err
 		}
-		r.Outlines[i].Survey, spans[i] = surveyFeed(feeds[i]), c.Block.Span
+		spans[i] = c.Block.Span
+	}
+	r, err := l.reduce(spans, feeds, func(p *column.Part) {
+		if overlaps[p.Feed] != nil {
+			overlaps[p.Feed].take(p.Records)
+		}
+	})
+	for _, o := range overlaps {
+		// If there is a contradiction, Contradiction finds it again. If not, it need not unpack the block.
+		if o != nil && err == nil {
+			o.contradiction()
+		}
+	}
+	return r, err
+}
+
+// ReduceVerified is Reduce for blocks that have passed their checks at another replica.
+func (l *Ledger) ReduceVerified(blocks []block.Block) (*Reduction, error) {
+	defer l.readers.enter()()
+	feeds, spans := make([]*column.Feed, len(blocks)), make([]frontier.Span, len(blocks))
+	for i := range blocks {
+		feeds[i], spans[i] = blocks[i].Feed(), blocks[i].Span
+	}
+	return l.reduce(spans, feeds, func(*column.Part) {})
+}
+
+// reduce shows each part to also. The caller has entered l.readers.
+func (l *Ledger) reduce(spans []frontier.Span, feeds []*column.Feed, also func(*column.Part)) (*Reduction, error) {
+	held, counted, err := l.count(spans[0].Log.Partition, spans[0].Log.Origin, trustAny)
+	if err != nil {
+		return nil, err
+	}
+	r := &Reduction{Outlines: make([]Outline, len(feeds))}
+	for i, f := range feeds {
+		r.Outlines[i].Survey = surveyFeed(f)
 	}
 	builder := builders.Take()
 	defer builders.GiveBack(builder)
 	r.Tally, err = l.extend(held, counted, spans, feeds, func(p *column.Part, kind kinds, sum record.Sum) {
 		r.Outlines[p.Feed].Kinds |= kind
-		if builder.AddPart(p.Records, sum); overlaps[p.Feed] != nil {
-			overlaps[p.Feed].take(p.Records)
-		}
+		builder.AddPart(p.Records, sum)
+		also(p)
 	})
 	if r.tellers, r.Run = builder.Tellers(), builder.Close(); err != nil {
 		return nil, err
 	}
 	for i, f := range feeds {
-		// If there is a contradiction, Contradiction finds it again. If not, it need not unpack the block.
-		if r.Outlines[i].Plain = f.Size(); overlaps[i] != nil {
-			overlaps[i].contradiction()
-		}
+		r.Outlines[i].Plain = f.Size()
 	}
 	return r, nil
 }
