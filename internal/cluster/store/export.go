@@ -363,7 +363,7 @@ func (e *export) enclose(b *bulletin, fresh []frontier.Span) (err error) {
 			b.Offers = append(b.Offers, span)
 			continue
 		}
-		blocks, err := e.store.ledger.Serve(span, true)
+		blocks, err := e.store.ledger.ServeToTie(span)
 		if err != nil {
 			return err
 		}

@@ -64,7 +64,7 @@ func (s *Store) Stats() Stats {
 		Name: s.name, MapVersion: l.Now.Version, MapSettled: l.Settled(),
 		Partitions: len(held), NotReady: len(s.unready(l)),
 		Appended: s.activity.appended.Load(), Imported: s.activity.imported.Load(), Recoded: s.activity.recoded.Load(),
-		Unpacked:     tail + int64(s.uncounted()) + int64(frontier.Count(s.ledger.Joins(atLeisure, noJoins))),
+		Unpacked:     tail + int64(s.uncounted()) + int64(s.ledger.Unjoined(atLeisure)),
 		SummaryBytes: s.activity.summaryBytes.Load(), SummariesCompared: s.activity.compared.Load(),
 		PackCPU: time.Duration(s.activity.packTime.Load()), DiskBytes: s.ledger.DiskBytes() + s.picture.DiskBytes(), DiskFailing: s.failing(),
 		Backlog: map[string]int64{}, UrgentBacklog: map[string]int64{},

@@ -27,22 +27,30 @@ var ErrBadBundle = errors.New("malformed bundle")
 
 // Tie bundles as many blocks as fit one body and have the first one's origin, and
 // returns the others as loose. With fewer than two to tie, the bundle is nil.
-// A store of that origin gives its key, and any other nil.
-func Tie(blocks []Block, origin Signer) (_ *Bundle, loose []Block, err error) {
+// A store of that origin gives its key, and any other nil. With the key, the blocks need have no seals.
+func Tie(blocks []Block, origin Signer) (bundle *Bundle, loose []Block, err error) {
 	var k knot
+	var looseSets []Set
 	for _, b := range blocks {
 		set, err := b.Open()
 		if err != nil {
 			return nil, nil, err
 		}
 		if b.Span.Log.Origin != blocks[0].Span.Log.Origin || !k.add(b, set) {
-			loose = append(loose, b)
+			loose, looseSets = append(loose, b), append(looseSets, set)
 		}
 	}
 	if len(k.blocks) < 2 {
-		return nil, blocks, nil
+		loose, looseSets = append(k.blocks, loose...), append(k.sets, looseSets...)
+	} else {
+		bundle = k.bundle(origin)
 	}
-	return k.bundle(origin), loose, nil
+	for i := range loose {
+		if loose[i].Seal == nil && origin != nil {
+			loose[i].Seal = looseSets[i].Sign(origin).Bare()
+		}
+	}
+	return bundle, loose, nil
 }
 
 // A knot is a bundle being made.

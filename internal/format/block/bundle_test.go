@@ -9,6 +9,7 @@ import (
 
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/platform/trust"
 )
 
 // smallBlocks returns sealed blocks of many partitions, and of up to three logs in each.
@@ -71,6 +72,46 @@ func TestMalformedBundlesAreRefused(t *testing.T) {
 		spoil(bundle)
 		if _, err := bundle.Untie(); !errors.Is(err, ErrBadBundle) {
 			t.Errorf("%s: error %v", name, err)
+		}
+	}
+}
+
+type countingKeys struct {
+	keyring
+	calls int
+}
+
+func (k *countingKeys) Verify(network string, key trust.KeyID, purpose string, msg, sig []byte) error {
+	k.calls++
+	return k.keyring.Verify(network, key, purpose, msg, sig)
+}
+
+func TestUnsealedBlocksCrossUnderOneSignatureThatIsCheckedOnce(t *testing.T) {
+	keys := newKeyring(t)
+	for _, n := range []int{1, 40} {
+		blocks := smallBlocks("norvale", keys["norvale"])[:n]
+		for i := range blocks {
+			blocks[i].Seal = nil
+		}
+		bundle, loose, err := Tie(blocks, keys["norvale"])
+		untied, errUntie := bundle.Untie()
+		if blocks = append(untied, loose...); err != nil || errUntie != nil || len(blocks) != n {
+			t.Fatalf("%d of %d blocks came back: %v, %v", len(blocks), n, err, errUntie)
+		}
+		v := &countingKeys{keyring: keys}
+		for i := range blocks {
+			if _, err := blocks[i].Verify(v); err != nil || v.calls != 1 {
+				t.Fatalf("block %d: error %v after %d checks", i, err, v.calls)
+			}
+		}
+		moved := blocks[0]
+		moved.Span.Log.Life++
+		if _, err := moved.Verify(v); err == nil {
+			t.Error("a block of another log passed under a signature that was known to be good")
+		}
+		v = &countingKeys{keyring: newKeyring(t)}
+		if _, err := blocks[0].Verify(v); err == nil {
+			t.Error("a signature outlived its key")
 		}
 	}
 }

@@ -3,6 +3,8 @@ package block
 import (
 	"fmt"
 	"math/bits"
+	"reflect"
+	"sync/atomic"
 
 	"golang.org/x/mod/sumdb/tlog"
 
@@ -19,6 +21,34 @@ type Joint struct {
 	Place, Blocks int64
 	Root          tlog.Hash
 	Proof         []tlog.Hash
+
+	good *atomic.Pointer[signature] // shared by the blocks of one bundle, so that its signature is checked once
+}
+
+// A signature is all that the outcome of checking one depends on.
+type signature struct {
+	keys                       Verifier
+	key                        trust.KeyID
+	network, purpose, msg, sig string
+}
+
+func (s *signature) verify() error {
+	return s.keys.Verify(s.network, s.key, s.purpose, []byte(s.msg), []byte(s.sig))
+}
+
+// verify checks a signature, unless another block of the bundle has passed with the very same keys.
+func (j *Joint) verify(s *signature) error {
+	if j == nil || j.good == nil || reflect.TypeOf(s.keys).Kind() != reflect.Pointer {
+		return s.verify()
+	}
+	if good := j.good.Load(); good != nil && *good == *s {
+		return nil
+	}
+	err := s.verify()
+	if err == nil {
+		j.good.Store(s)
+	}
+	return err
 }
 
 // text returns what is signed: the origin, the number of blocks and the root in base64, each on its own line.
@@ -64,9 +94,9 @@ func signJointly(sets []Set, by Signer) *JointSeal {
 func (j *JointSeal) divide(sets []Set) []*Seal {
 	digests, leaves := checkpoints(sets)
 	joints, seals := make([]Joint, len(sets)), make([]*Seal, len(sets))
-	root := proveAll(leaves, joints)
+	root, good := proveAll(leaves, joints), new(atomic.Pointer[signature])
 	for i := range joints {
-		joints[i].Place, joints[i].Blocks, joints[i].Root = int64(i), int64(len(sets)), root
+		joints[i].Place, joints[i].Blocks, joints[i].Root, joints[i].good = int64(i), int64(len(sets)), root, good
 		seals[i] = &Seal{Digest: digests[i], Key: j.Key, Signature: j.Signature, Joint: &joints[i]}
 	}
 	return seals

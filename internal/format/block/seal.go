@@ -67,7 +67,7 @@ func (s *Seal) UnmarshalCBOR(b []byte) error {
 
 // Bare returns the seal without what a receiver of its block will compute anyway.
 func (s *Seal) Bare() *Seal {
-	if len(s.Packed) > 0 {
+	if s == nil || len(s.Packed) > 0 {
 		return s
 	}
 	return &Seal{Key: s.Key, Signature: s.Signature, Joint: s.Joint}
@@ -123,7 +123,7 @@ func (s *Seal) Verify(span frontier.Span, keys Verifier) error {
 		return errors.New("the block is not among those that were signed together")
 	}
 	purpose, text := s.signed(span)
-	return keys.Verify(span.Log.Origin, s.Key, purpose, text, s.Signature)
+	return s.Joint.verify(&signature{keys, s.Key, span.Log.Origin, purpose, string(text), string(s.Signature)})
 }
 
 // signed returns what the signature is over. Version 2 adds a line, with Packed in base64.

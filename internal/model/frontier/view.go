@@ -63,7 +63,11 @@ func (g *Growing) View(scope Scope) View {
 			return g.views[i].View
 		}
 	}
-	places := make([]int32, 0, 1024)
+	return g.newView(scope, append([]bool(nil), chosen...))
+}
+
+func (g *Growing) newView(scope Scope, chosen []bool) View {
+	places := make([]int32, 0, 32) // a larger one would have a new goroutine's stack grown
 	for i, some := 0, slices.Contains(chosen, true); some && i < len(g.entries); i++ {
 		if scope == nil || scope(g.entries[i].Log) {
 			places = append(places, int32(i))
@@ -74,6 +78,6 @@ func (g *Growing) View(scope Scope) View {
 		f[i] = g.entries[at]
 	}
 	v := View{f, f.Summary()}
-	g.views = append(g.views, keptView{v, append([]bool(nil), chosen...)})
+	g.views = append(g.views, keptView{v, chosen})
 	return v
 }

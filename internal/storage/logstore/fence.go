@@ -23,6 +23,7 @@ func (l *Ledger) moveFence(fence fences, toEnd bool) {
 			for i, piece := range log.pieces {
 				if wanted := toEnd && i == len(log.pieces)-1 && log.Log.Origin == l.Home; wanted != (piece.fences&fence != 0) {
 					piece.fences ^= fence
+					part.shelved++
 					l.edits.Add(1)
 					l.unlisted.Add(1)
 				}

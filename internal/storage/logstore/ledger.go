@@ -80,7 +80,8 @@ type partition struct {
 	mu         sync.Mutex
 	logs       []*log // in the order of frontier.CompareLogs
 	frontier   frontier.Growing
-	shelved    uint64                // rises whenever its pieces change
+	shelved    uint64 // rises whenever its pieces or their fences change
+	unjoined   unjoined
 	reckonings map[string]*reckoning // by origin
 	broken     bool                  // a piece could not be read
 }

@@ -160,6 +160,10 @@ func (w *world) batch(n int) Batch {
 }
 
 func (w *world) check(f *fixture) {
+	thrift := Thrift{Growth: 1.125, Pieces: 2}
+	if got, want := f.Unjoined(thrift), frontier.Count(f.Joins(thrift, Thrift{Pieces: 1 << 30})); got != want {
+		f.must(fmt.Errorf("%d records are unjoined, want %d", got, want))
+	}
 	f.t.Helper()
 	ids, copies := map[record.ID]bool{}, map[record.Sum]bool{}
 	var want record.Sum

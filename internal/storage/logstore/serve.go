@@ -39,21 +39,32 @@ func (l *Ledger) Split(spans []frontier.Span) (out []frontier.Span) {
 // Serve returns blocks that cover what is held of a span. They may reach beyond
 // it. Those for export are all sealed, and have nothing that stays at home.
 func (l *Ledger) Serve(s frontier.Span, export bool) ([]block.Block, error) {
-	blocks, err := l.serve(s, export)
-	for i := 0; export && i < len(blocks); i++ {
+	if export {
+		return forExport(l.serve(s, true, true))
+	}
+	return l.serve(s, false, false)
+}
+
+// ServeToTie is Serve for export by way of block.Tie, which seals the small blocks that this leaves unsealed.
+func (l *Ledger) ServeToTie(s frontier.Span) ([]block.Block, error) {
+	return forExport(l.serve(s, true, false))
+}
+
+func forExport(blocks []block.Block, err error) ([]block.Block, error) {
+	for i := range blocks {
 		blocks[i].Positions, blocks[i].Treaty = nil, 0
 	}
 	return blocks, err
 }
 
 // ServeSealed is Serve for export to home itself, so the blocks keep their positions.
-func (l *Ledger) ServeSealed(s frontier.Span) ([]block.Block, error) { return l.serve(s, true) }
+func (l *Ledger) ServeSealed(s frontier.Span) ([]block.Block, error) { return l.serve(s, true, true) }
 
-func (l *Ledger) serve(s frontier.Span, export bool) ([]block.Block, error) {
+func (l *Ledger) serve(s frontier.Span, export, sealed bool) ([]block.Block, error) {
 	defer l.readers.enter()()
 	var out []block.Block
 	g := gatherer{emit: func(set block.Set) {
-		if export || len(set.Records) >= SmallBlock {
+		if sealed || len(set.Records) >= SmallBlock {
 			out = append(out, *l.sealed(set))
 		} else {
 			out = append(out, set.Pack())
