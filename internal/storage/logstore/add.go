@@ -58,18 +58,21 @@ func (l *Ledger) note(s block.Set) {
 // Put adds blocks that have been verified, or that come from a home replica. On
 // success all of them are durable and held. Blocks that are held are harmless.
 func (l *Ledger) Put(blocks ...block.Block) error {
-	var whole, loose []*block.Block
+	var whole, loose, partlyHeld []*block.Block
 	for i := range blocks {
 		b := &blocks[i]
 		switch lacking := l.Lacks(b.Span); {
 		case len(lacking) == 0:
 		case b.Positions != nil && (b.Seal == nil || lacking[0] != b.Span):
 			loose = append(loose, b)
+		case lacking[0] != b.Span && b.Span.Log.Lane.Shared():
+			whole, partlyHeld = append(whole, b), append(partlyHeld, b)
 		default:
 			whole = append(whole, b)
 		}
 	}
 	looseErr := l.appendLoose(loose)
+	l.countAhead(partlyHeld)
 	outlines, sets := make([]Outline, len(whole)), make([]block.Set, len(whole))
 	for i, b := range whole {
 		var err error

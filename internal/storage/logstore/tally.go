@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"example.org/entente/internal/format/block"
 	"example.org/entente/internal/format/column"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
@@ -185,6 +186,32 @@ func (l *Ledger) countStock(of *partition, s stock, trust func(Tally) bool) (t T
 	r.offers = slices.DeleteFunc(slices.Clone(r.offers), func(offer Tally) bool { return frontier.Count(offer.Spans) <= size })
 	l.unlisted.Add(int64(max(size-before, 1)))
 	return t, counted, nil
+}
+
+// countAhead offers tallies that cover some blocks which are partly held, before they replace the pieces that they contain.
+// Nothing could then tell which of their records had been counted, so their origin's whole history would be counted again.
+// That is also all that a failure here costs.
+func (l *Ledger) countAhead(blocks []*block.Block) {
+	for len(blocks) > 0 {
+		leave, log := l.readers.enter(), blocks[0].Span.Log
+		held, counted, err := l.count(log.Partition, log.Origin, trustAny)
+		var spans []frontier.Span
+		var feeds []*column.Feed
+		blocks = slices.DeleteFunc(blocks, func(b *block.Block) bool {
+			alike := b.Span.Log.Partition == log.Partition && b.Span.Log.Origin == log.Origin
+			if alike {
+				spans, feeds = append(spans, b.Span), append(feeds, b.Feed())
+			}
+			return alike
+		})
+		if t, failed := l.extend(held, counted, spans, feeds, func(*column.Part, kinds, record.Sum) {}); err == nil && failed == nil {
+			part := &l.partitions[log.Partition]
+			part.mu.Lock()
+			part.offer(t)
+			part.mu.Unlock()
+		}
+		leave()
+	}
 }
 
 // extend returns a tally with the records of some more spans. It shows each part to also, with its kind and the total of its Sums.
