@@ -42,14 +42,15 @@ func (l Log) class() Log {
 }
 
 // Add takes a span of the partition, and returns what is then held of its log.
-func (g *Growing) Add(span Span) Ranges {
+func (g *Growing) Add(span Span) Entry {
 	g.entries = g.entries.with(span)
 	if class := slices.Index(g.classes, span.Log.class()); class >= 0 {
 		g.views = slices.DeleteFunc(g.views, func(v keptView) bool { return v.classes[class] })
 	} else {
 		g.classes, g.views = append(g.classes, span.Log.class()), nil
 	}
-	return g.entries.Held(span.Log)
+	i, _ := g.entries.search(span.Log)
+	return g.entries[i]
 }
 
 // View returns what is held now in a scope.

@@ -16,8 +16,7 @@ import (
 
 // A log is what is held of one frontier.Log. Its partition's mutex guards it.
 type log struct {
-	Log    frontier.Log
-	Held   frontier.Ranges
+	frontier.Entry
 	pieces []*piece     // by first position; none contains another
 	tail   []*block.Set // in order of arrival
 }
@@ -66,7 +65,7 @@ func (p *partition) hold(s frontier.Span) *log {
 	i, ok := p.search(s.Log)
 	if !ok {
 		s.Log.Origin = p.shareOrigin(s.Log.Origin) // so that comparing two reads neither
-		p.logs = slices.Insert(p.logs, i, &log{Log: s.Log})
+		p.logs = slices.Insert(p.logs, i, &log{Entry: frontier.Entry{Log: s.Log}})
 	}
 	l := p.logs[i]
 	if s.Log.Lane.Shared() {
@@ -75,7 +74,7 @@ func (p *partition) hold(s frontier.Span) *log {
 			r.held += lacking.Len()
 		}
 	}
-	l.Held = p.frontier.Add(frontier.Span{Log: l.Log, Range: s.Range})
+	l.Entry = p.frontier.Add(frontier.Span{Log: l.Log, Range: s.Range})
 	return l
 }
 
