@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"example.org/entente/client"
-	"example.org/entente/internal/platform/trust"
 	"example.org/entente/internal/platform/uptime"
 	"example.org/entente/internal/tool/terminal"
 )
@@ -90,15 +89,6 @@ func printReceipt(r *client.Result) {
 
 // source returns the caller, or with just the operator token of `up`, a source enrolled for the purpose.
 func (r *remote) source(ctx context.Context, caller *client.Client, level string) (*client.Client, error) {
-	return r.enrolled(ctx, caller, client.Enrolment{Name: "terminal-"}, level)
-}
-
-// officer is source for one that may also read.
-func (r *remote) officer(ctx context.Context, caller *client.Client, level string) (*client.Client, error) {
-	return r.enrolled(ctx, caller, client.Enrolment{Name: "terminal-officer-", Role: trust.RoleOfficer}, level)
-}
-
-func (r *remote) enrolled(ctx context.Context, caller *client.Client, e client.Enrolment, level string) (*client.Client, error) {
 	if r.Token != "" {
 		if level != "" {
 			return nil, errors.New("--level: a token's level is set when its source is enrolled")
@@ -112,7 +102,6 @@ func (r *remote) enrolled(ctx context.Context, caller *client.Client, e client.E
 	if level == "" && len(n.Levels) > 0 {
 		level = n.Levels[len(n.Levels)-1]
 	}
-	e.Name, e.Authority, e.Level = e.Name+level, network, level
-	token, err := caller.Enrol(ctx, e)
+	token, err := caller.Enrol(ctx, client.Enrolment{Name: "terminal-" + level, Authority: network, Level: level})
 	return caller.As(token), err
 }

@@ -36,7 +36,7 @@ type sameCmd struct {
 // sayFlags is the flags of every command that makes statements.
 type sayFlags struct {
 	DryRun bool   `help:"Save nothing, and list the facts that would show less danger. It needs an officer's token."`
-	Level  string `help:"With --dir and no token: speak as an officer of this level. The default is the highest."`
+	Level  string `help:"With an operator's token: the level at which you speak. With --dir, the default is the highest."`
 	remote
 }
 
@@ -87,10 +87,7 @@ func (c *sameLoadCmd) Run(ctx context.Context) (err error) {
 }
 
 func (f *sayFlags) say(ctx context.Context, word string, rows []crosswalk.Row) error {
-	caller, err := f.connect()
-	if err == nil {
-		caller, err = f.officer(ctx, caller, f.Level)
-	}
+	caller, err := (&officerFlags{Level: f.Level, remote: f.remote}).officer(ctx)
 	if err != nil {
 		return err
 	}

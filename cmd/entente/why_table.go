@@ -34,8 +34,16 @@ func printVerdict(t terminal.Table, v *answer.Verdict, past ...answer.Input) {
 	if v.Withheld != nil {
 		t.Row(fmt.Sprintf("  OTHER NETWORKS SHOW %.40s. Tell them with 'entente rule --share', or accept that with 'entente acknowledge'.", v.Withheld.Abroad))
 	}
+	if len(v.SameAs) > 0 {
+		t.Row("  Also known as " + strings.Join(v.SameAs, ", ") + ".")
+	}
 	if len(v.Inputs) > 0 {
 		printInputs(t, slices.Concat(v.Inputs, past))
+	}
+	for i, in := range v.Inputs {
+		if slices.Contains(v.SameAs, in.Thing) {
+			t.Row(fmt.Sprintf("  #%d was reported as %s", i+1, in.Thing))
+		}
 	}
 	if more := v.InputCount - len(v.Inputs); more > 0 {
 		t.Row(fmt.Sprintf("  and %d more inputs; raise --inputs to see them", more))

@@ -1,0 +1,35 @@
+package main
+
+import (
+	"regexp"
+	"testing"
+
+	"example.org/entente/internal/testkit/lab/labtest"
+)
+
+func TestIDsAreLinkedFromATerminal(t *testing.T) {
+	t.Parallel()
+	l := labtest.Start(t, 1, 1, "norvale", "tessaly")
+	operators, _ := newOperators(t, "norvale")
+	person := operators["norvale"]
+	person.env = append(person.env, "ENTENTE_DIR="+l.Dir, "N=--network=norvale", "T=--network=tessaly")
+	person.must(`entente report $N bridge/nbi-1 status open --at 1.5,1.5; entente report $T bridge/tg-9 status closed --at 1.5001,1.5`)
+	for _, step := range [][2]string{
+		{`entente same suggest $N > pairs.csv && echo bridge/x,road/y,,, >> pairs.csv && cat pairs.csv`, `bridge/nbi-1,bridge/tg-9`},
+		{`! entente same load $N pairs.csv --dry-run 2>&1`, `(?s)line 3: .*Nothing was saved.*1 of 2 pairs failed`},
+		{`entente why $N bridge/nbi-1`, `status: open \(.*\)\n`},
+		{`! entente same load $N pairs.csv`, `proposed: 1`},
+		{`entente same list $T --awaiting`, `bridge/nbi-1 +bridge/tg-9 +proposed +norvale`},
+		{`entente why $T bridge/nbi-1`, `status: open .*QUEUED`},
+		{`entente same add $T bridge/tg-9 bridge/nbi-1`, `agreed: 1`},
+		{`entente why $N bridge/nbi-1`, `(?s)status: closed.*known as bridge/tg-9.*was reported as bridge/tg-9`},
+		{`entente same undo $N bridge/tg-9 bridge/nbi-1 && entente same apart $T bridge/tg-9 bridge/nbi-1`, `pairs: 1`},
+		{`entente why $N bridge/nbi-1`, `status: open \(.*\)\n`},
+		{`entente same suggest $N`, `with a place: 0\.`},
+	} {
+		l.Settle()
+		if out := person.must(step[0]); !regexp.MustCompile(step[1]).MatchString(out) {
+			t.Errorf("%s\nprinted %s\nwant a match for %s", step[0], out, step[1])
+		}
+	}
+}
