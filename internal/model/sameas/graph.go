@@ -1,7 +1,6 @@
 package sameas
 
 import (
-	"iter"
 	"math/bits"
 	"slices"
 	"strings"
@@ -40,35 +39,41 @@ func (s Set) All(yield func(place int) bool) {
 // Reach returns the ids that one leads to, itself first, and stops at one more than MaxIDs. It does not
 // go on from an id for which node gives nil. With former, it then fills up by links that no longer stand.
 func Reach(id string, former bool, node func(id string) *Node) []string {
-	ids := append(make([]string, 0, 4), id)
+	ids := append(make([]string, 0, 2), id)
+	var nodes [2 * MaxIDs]*Node
 	follow := func(says Say, most int) {
-		for i := 0; i < len(ids) && len(ids) < most; i++ {
-			for other := range node(ids[i]).neighbours(says) {
-				if len(ids) == most {
-					return
-				} else if !slices.Contains(ids, other) {
-					ids = append(ids, other)
-				}
+		add := func(other string) bool {
+			if len(ids) < most && !slices.Contains(ids, other) {
+				ids = append(ids, other)
 			}
+			return len(ids) < most
+		}
+		for i := 0; i < len(ids) && len(ids) < most; i++ {
+			if nodes[i] == nil {
+				nodes[i] = node(ids[i])
+			}
+			nodes[i].eachNeighbour(says, add)
 		}
 	}
 	if follow(Same|Lapsed, MaxIDs+1); former {
-		follow(^Say(0), 2*MaxIDs)
+		follow(^Say(0), len(nodes))
 	}
 	return ids
 }
 
-func (n *Node) neighbours(says Say) iter.Seq[string] {
-	return func(yield func(string) bool) {
-		if n == nil {
+func (n *Node) eachNeighbour(says Say, yield func(string) bool) {
+	if n == nil {
+		return
+	}
+	for _, s := range n.Statements {
+		if s.Says&says != 0 && !yield(s.Other) {
 			return
 		}
-		for _, s := range n.Statements {
-			if s.Says&says != 0 && !yield(s.Other) {
-				return
-			}
+	}
+	for _, twin := range n.Twins {
+		if !yield(twin) {
+			return
 		}
-		slices.Values(n.Twins)(yield)
 	}
 }
 

@@ -34,15 +34,14 @@ type Pair struct {
 // Pairs returns the pairs of one of the graph's ids on which a statement stands under it, in order. node is as for Reach.
 func (g *Graph) Pairs(place int, node func(id string) *Node) (pairs []Pair) {
 	id := g.IDs[place]
-	for other := range g.nodes[place].neighbours(^Undo) {
-		if n := len(pairs); n > 0 && pairs[n-1].Other >= other {
+	for _, s := range g.nodes[place].Statements {
+		other := s.Other
+		if n := len(pairs); s.Says == Undo || n > 0 && pairs[n-1].Other == other {
 			continue
 		}
 		pair := Pair{Other: other}
 		here, there := pair.take(g.nodes[place], other), pair.take(node(other), id)
 		switch says := here | there; {
-		case here == 0: // a twin
-			continue
 		case g.Joint(place)&g.setOf(other) != 0:
 			pair.State = Agreed
 		case says == Apart:

@@ -42,6 +42,9 @@ type watch struct {
 	dependents []string
 }
 
+// errFormerPolicy has a read begin again. Reads under two policies would otherwise take turns at remaking a large mirror.
+var errFormerPolicy = fmt.Errorf("%w: the policy has changed since the read began", rpc.ErrUnavailable)
+
 // CatchUp implements store.Mirrors.
 func (s *Service) CatchUp(ctx context.Context, shards []store.Shard, packed []byte) error {
 	var c cut
@@ -56,6 +59,9 @@ func (s *Service) CatchUp(ctx context.Context, shards []store.Shard, packed []by
 	}
 	held, policy := s.adopt(shards), shards[0].Picture.Policy()
 	if c.Began.PolicyVersion = policy.Version; policy != s.policy {
+		if s.watching() > idsAtOnce && policy != s.store.Policy() {
+			return errFormerPolicy
+		}
 		s.policy = policy
 		s.soilAll()
 	}
@@ -115,6 +121,13 @@ func (f *follower) soil(ids ...string) {
 	}
 }
 
+func (f *follower) watching() (ids int) {
+	for p := range f.parts {
+		ids += len(f.parts[p].watched)
+	}
+	return ids
+}
+
 func (f *follower) soilAll() {
 	for p := range f.parts {
 		for _, w := range f.parts[p].watched {
@@ -147,6 +160,9 @@ func (s *Service) amendDirty(ctx context.Context, c *cut, held map[record.Partit
 		}
 	}
 	for len(ids) > 0 {
+		if len(ids) > idsAtOnce && s.policy != s.store.Policy() {
+			return errFormerPolicy
+		}
 		var batch []string
 		for ; len(ids) > 0 && len(batch) < idsAtOnce; ids = ids[1:] {
 			if s.dirty[ids[0]] { // an id that is one with it may have come before
