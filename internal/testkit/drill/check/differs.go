@@ -47,7 +47,7 @@ func (v Verdict) differs(got *answer.Verdict) string {
 	}
 	for _, c := range v.inputs {
 		if spare[c.name()] == 0 || c.role != "replaced" && c.role != "retelling" {
-			lines[line{c.name(), c.role, c.weight, c.flag != ""}]++
+			lines[line{c.name(), c.role, c.weight, c.flag != "" || c.outrun && c.role != "replaced" && !withdrawn(c)}]++
 			sure++
 		}
 	}
