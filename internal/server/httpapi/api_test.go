@@ -114,9 +114,17 @@ func (s site) tour(t *testing.T) {
 func (s site) description(t *testing.T) {
 	_, text := s.call(t, "GET /v1/openapi.json", "", "")
 	var described struct {
-		Paths map[string]map[string]struct{ Security []any }
+		Paths      map[string]map[string]struct{ Security []any }
+		Components struct{ Schemas map[string]any }
 	}
 	must(t, json.Unmarshal([]byte(text), &described))
+	released, err := os.ReadFile("testdata/schema-names.txt") // generated clients name their types after these
+	must(t, err)
+	for name := range strings.FieldsSeq(string(released)) {
+		if described.Components.Schemas[name] == nil {
+			t.Errorf("the description has lost the schema %s", name)
+		}
+	}
 	var routes []string
 	for path, methods := range described.Paths {
 		for method, op := range methods {

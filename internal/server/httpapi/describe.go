@@ -34,7 +34,7 @@ func describe(mux *http.ServeMux) huma.API {
 		}
 		// Several packages have an Observation, a Ruling or Stats.
 		pkg := path.Base(t.PkgPath())
-		if pkg == "client" || pkg == "answer" || pkg == "api" || t.PkgPath() == "" {
+		if pkg == "apitypes" || pkg == "answer" || pkg == "httpapi" || t.PkgPath() == "" {
 			return name
 		}
 		return pkg + "." + name
