@@ -6,6 +6,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -13,6 +14,7 @@ import (
 	"time"
 
 	"github.com/paulmach/orb"
+	"github.com/paulmach/orb/geojson"
 	"github.com/paulmach/orb/maptile"
 	"golang.org/x/sync/errgroup"
 
@@ -30,6 +32,60 @@ var kinds = []struct{ name, gauge, clear, hazard string }{
 	{"bridge", "load_limit_t", "open", "closed"}, {"shelter", "free_beds", "open", "full"},
 }
 
+var towns = []string{"Anacostia", "Tromsø", "Saint-Étienne", "UPPER MARLBORO", "Kent Narrows"}
+
+// districts divides the region into 72 areas, each with a ragged boundary of 8,000 points.
+func districts() []byte {
+	all := geojson.NewFeatureCollection()
+	for n := range 72 {
+		var ring orb.Ring
+		for i := range 8000 {
+			sin, cos := math.Sincos(2 * math.Pi * float64(i) / 8000)
+			far := (0.25 + 0.01*math.Sin(float64(i)/20)) / max(math.Abs(sin), math.Abs(cos))
+			ring = append(ring, orb.Point{7.25 + float64(n%12)/2 + far*cos, 59.25 + float64(n/12)/2 + far*sin})
+		}
+		all.Append(&geojson.Feature{Geometry: orb.Round(orb.Polygon{append(ring, ring[0])}), Properties: geojson.Properties{"name": fmt.Sprint("d", n)}})
+	}
+	text, _ := all.MarshalJSON() // it has only numbers and text
+	return text
+}
+
+// thousandRulings times the preview, the making and the undoing of rulings on the first entries of a kind. It leaves the last round's standing.
+func thousandRulings(b *testing.B, officer *client.Client, kind string) {
+	q, err := officer.Queue(b.Context(), client.Param("kind", kind), client.Limit(client.MaxBulk))
+	if err != nil {
+		b.Fatal(err)
+	}
+	slowest := map[string]float64{}
+	send := func(step string, bulk client.Bulk) (entries []client.BulkEntry) {
+		began := time.Now()
+		bulk.Reason = "until inspected"
+		results, err := officer.RuleBulk(b.Context(), bulk)
+		if i := slices.IndexFunc(results, func(r client.BulkResult) bool { return r.Error != "" }); err != nil || i >= 0 {
+			b.Fatal(err, results[max(i, 0):i+1])
+		}
+		slowest[step] = max(slowest[step], 1e3*time.Since(began).Seconds())
+		for _, r := range results {
+			entries = append(entries, r.BulkEntry)
+		}
+		return entries
+	}
+	var facts, made []client.BulkEntry
+	for _, e := range q.Facts {
+		facts = append(facts, client.BulkEntry{Thing: e.Thing, Attribute: e.Attribute})
+	}
+	for range 3 {
+		if made != nil {
+			send("undo", client.Bulk{Rulings: made, Undo: true})
+		}
+		made = send("rule", client.Bulk{Rulings: send("preview", client.Bulk{Rulings: facts, DryRun: true})})
+	}
+	b.ReportMetric(float64(len(made)), "rulings")
+	for step, ms := range slowest {
+		b.ReportMetric(ms, step+"-ms")
+	}
+}
+
 // placeOf puts things in a region of 6 by 3 degrees, crowded toward its middle.
 func placeOf(thing int) orb.Point {
 	r := rand.New(rand.NewPCG(uint64(thing), 1))
@@ -37,7 +93,7 @@ func placeOf(thing int) orb.Point {
 }
 
 // share is one source's reports. Each side gives every thing's status, and they differ
-// on a quarter. The first also gives a gauge and a position. road/0 is as busy as the
+// on a quarter. The first also gives a gauge, a name and a position. road/0 is as busy as the
 // storm's busiest thing: it has 0.9 reports for each thing there is, from all sources.
 func share(side, source int) (all []client.Observation) {
 	for i := source; i < *things; i += sourcesASide {
@@ -50,6 +106,7 @@ func share(side, source int) (all []client.Observation) {
 			at := placeOf(i)
 			o.Location = fmt.Appendf(nil, `{"type":"Point","coordinates":[%.5f,%.5f]}`, at[0], at[1])
 			all = append(all, client.Observation{Thing: o.Thing, Attribute: k.gauge, Value: client.Number(int64(1+i%31), 0)})
+			all = append(all, client.Observation{Thing: o.Thing, Attribute: "name", Value: client.Text(fmt.Sprint(towns[i%len(towns)], " Crossing ", i%9973))})
 		}
 		all = append(all, o)
 	}
@@ -95,6 +152,16 @@ func BenchmarkPages(b *testing.B) {
 	s := l.Settle()
 	b.Logf("%s holds %d facts, %d contested, from %v observations", l.Dir, s.Facts, s.Contested, s.Observations)
 
+	file, began := districts(), time.Now()
+	if _, err := l.Operator("norvale").LoadAreas(b.Context(), file); err != nil {
+		b.Fatal(err)
+	}
+	b.Logf("%d MB of areas took %v to load", len(file)/1e6, time.Since(began))
+	officer := l.Operator("norvale").As(enrol(b, l, "norvale", "berg", "officer", 0))
+	for _, kind := range []string{"bridge", "shelter"} {
+		b.Run("rulings-"+kind, func(b *testing.B) { thousandRulings(b, officer, kind) })
+	}
+
 	fixed := func(path string) func() string { return func() string { return path } }
 	tile := func(z maptile.Zoom) func() string {
 		return func() string {
@@ -108,12 +175,20 @@ func BenchmarkPages(b *testing.B) {
 	}{
 		{"banner", fixed("/v1/links?")},
 		{"status", fixed("/v1/status?")},
-		{"table", fixed("/v1/facts?limit=100")},
+		{"table", fixed("/v1/facts?limit=100&names=true")},
 		{"filter", fixed("/v1/facts?limit=100&kind=bridge&attribute=status&value=closed")},
 		{"authority", fixed("/v1/facts?limit=100&authority=District+7")},
 		{"in-view", fixed("/v1/facts?limit=100&bbox=9,60,11,61")},
 		{"search", func() string { return fmt.Sprint("/v1/facts?limit=100&text=", rand.IntN(10_000)) }},
-		{"queue", fixed("/v1/contested?escalated=true&limit=100")},
+		{"search-name", func() string { return fmt.Sprint("/v1/facts?limit=100&text=tromso+", rand.IntN(10_000)) }},
+		{"search-broad", fixed("/v1/facts?limit=100&text=anacostia")},
+		{"search-nothing", fixed("/v1/facts?limit=100&text=atlantis")},
+		{"contested", fixed("/v1/contested?limit=100")},
+		{"queue", fixed("/v1/queue?mine=true&limit=100")},
+		{"queue-area", func() string { return fmt.Sprint("/v1/queue?mine=true&limit=100&area=d", rand.IntN(72)) }},
+		{"totals", fixed("/v1/totals?by=area,kind")},
+		{"totals-beds", fixed("/v1/totals?sum=free_beds&where=status:open&by=area")},
+		{"sitrep", fixed("/v1/sitrep?")},
 		{"tile-0", tile(0)},
 		{"tile-5", tile(5)},
 		{"tile-8", tile(8)},

@@ -17,8 +17,8 @@ import (
 	"example.org/entente/internal/testkit/storm"
 )
 
-// region returns a store's shards with 2 million located things of two facts
-// each. One status in five is contested.
+// region returns a store's shards with 2 million located things of three facts
+// each, one a name. One status in five is contested.
 func region(b *testing.B) (shards []store.Shard) {
 	terms, err := treaty.Parse(treaty.Example([]treaty.Member{{Name: "norvale", RootKey: "a"}}))
 	if err != nil {
@@ -31,7 +31,8 @@ func region(b *testing.B) (shards []store.Shard) {
 	}
 	for i := range 2_000_000 {
 		r := record.Record{Thing: storm.Config{Seed: 1}.ThingName(i), Attribute: "status", Teller: tellers[i%16], Value: record.TextValue("open")}
-		run := []record.Record{r, r, r}
+		run := []record.Record{r, r, r, r}
+		run[3].Attribute, run[3].Value = "name", record.TextValue(fmt.Sprint([]string{"Anacostia", "Tromsø", "UPPER MARLBORO"}[i%3], " Crossing ", i%9973))
 		run[0].Attribute, run[0].Value = "gauge", record.NumberValue(int64(i), 0)
 		run[1].Extra = &record.Extra{Location: fmt.Sprintf(`{"type":"Point","coordinates":[%.5f,%.5f]}`, 8+4*rng.Float64(), 58+3*rng.Float64())}
 		if run[2].Teller = tellers[(i+1)%16]; i%5 == 0 {
@@ -65,6 +66,9 @@ func BenchmarkReads(b *testing.B) {
 	list("longest page", listAsk{Limit: MaxLimit})
 	list("things", listAsk{Kind: listOfThings, Limit: DefaultLimit})
 	list("search", listAsk{Limit: DefaultLimit, Filter: picture.Filter{Text: "Road/12"}})
+	list("broad search", listAsk{Limit: DefaultLimit, Names: true, Filter: picture.Filter{Text: "anacostia"}})
+	measure(b, "queue", shards, queueQuery.Query, queueAsk{List: listAsk{Kind: listOfEscalated, Limit: DefaultLimit, Names: true}, Mine: true, Network: "norvale"})
+	measure(b, "totals", shards, totalsQuery.Query, totalsAsk{ByKind: true})
 	list("authority", listAsk{Limit: DefaultLimit, Filter: picture.Filter{Authority: "authority-3"}})
 	for _, z := range []maptile.Zoom{0, 7, 12} {
 		measure(b, fmt.Sprint("tile ", z), shards, tileQuery.Query, tileAsk{Tile: maptile.At(orb.Point{10, 59.5}, z)})
