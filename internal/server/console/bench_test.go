@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.org/entente/client"
+	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/server/httpapi"
 	"example.org/entente/internal/testkit/lab/labtest"
 )
@@ -141,6 +142,22 @@ func load(ctx context.Context, operator *client.Client, levels []string, side in
 	return errors.Join(err, group.Wait())
 }
 
+// awaitPacked waits until the stores have exchanged and packed all that was loaded, however long that takes.
+func awaitPacked(b *testing.B, l labtest.Lab) {
+	for _, network := range l.Networks {
+		for _, url := range network.URLs {
+			for ; ; time.Sleep(time.Second) {
+				var node struct{ Store store.Stats }
+				if _, body := fetch(b, "GET", url+"/v1/node", network.OperatorToken); json.Unmarshal(body, &node) != nil {
+					b.Fatalf("%s", body)
+				} else if node.Store.Unpacked == 0 && node.Store.Backlog["norvale"]+node.Store.Backlog["tessaly"] == 0 {
+					break
+				}
+			}
+		}
+	}
+}
+
 // BenchmarkPages times each call that the console makes, over HTTP, on three stores a side.
 func BenchmarkPages(b *testing.B) {
 	l := labtest.Start(b, 3, 1, "norvale", "tessaly")
@@ -149,6 +166,7 @@ func BenchmarkPages(b *testing.B) {
 			b.Fatal(err)
 		}
 	}
+	awaitPacked(b, l)
 	s := l.Settle()
 	b.Logf("%s holds %d facts, %d contested, from %v observations", l.Dir, s.Facts, s.Contested, s.Observations)
 

@@ -159,7 +159,11 @@ func (r *Reader) list(ctx context.Context, kind listKind, req ListRequest, read 
 			page.Next += totalMark + strconv.FormatInt(page.Total, 10)
 		}
 	}
-	if err == nil && doubt {
+	switch {
+	case err != nil || !doubt:
+	case page.Total == 0 && kind != listOfEscalated && onlySearches(ask.Filter): // no second scan is needed to tell why
+		page.Warnings = []string{termsOf(ask.Filter)[0].Warning}
+	default:
 		found := slices.ContainsFunc(page.Facts, func(s answer.Summary) bool { return ask.Filter.Box == nil || s.Position != nil })
 		page.Warnings, err = r.warnings(ctx, ask.Filter, found, req.Stale)
 	}

@@ -124,8 +124,28 @@ func newSurvey[Req, Part any](name string, scan func(Req, iter.Seq[store.Shard])
 
 // ask runs the survey on views that show linked ids and twins as reads of one thing do.
 func (s survey[Req, Part]) ask(ctx context.Context, r *Reader, parts []record.Partition, stale bool, req Req) (Part, answer.Freshness, error) {
-	replies, fresh, err := askMirrored(ctx, r, s.Query, nil, distinct(parts), stale, req)
+	var prefer func(record.Partition) string
+	if scan, ok := any(req).(spreadable); ok && scan.spreads() {
+		prefer = r.firstReplicas()
+	}
+	replies, fresh, err := askMirrored(ctx, r, s.Query, prefer, distinct(parts), stale, req)
 	return s.join(req, replies), fresh, err
+}
+
+// A spreadable request may be one that goes through every fact while a person waits. A store that
+// holds every partition would scan them all itself, and leave the other replicas' cores idle.
+type spreadable interface{ spreads() bool }
+
+func (queueAsk) spreads() bool    { return true }
+func (totalsAsk) spreads() bool   { return true }
+func (ask listAsk) spreads() bool { return ask.Filter.Text != "" }
+
+func (r *Reader) firstReplicas() func(record.Partition) string {
+	m := r.store.Board.State().Map(r.store.Identity.Network)
+	if m == nil {
+		return nil
+	}
+	return func(p record.Partition) string { return m.Replicas(p)[0] }
 }
 
 // askMirrored is store.Query.AskAt on such views.

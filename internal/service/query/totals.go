@@ -30,6 +30,7 @@ type TotalsRequest struct {
 	Sum   string // an attribute
 	Where string // a list of attribute:value
 	By    string // a list of area and kind
+	Quiet bool   // nobody typed the question, so it needs no warnings, which can take a scan for each of its words
 	Stale bool
 }
 
@@ -111,6 +112,9 @@ func (r *Reader) Totals(ctx context.Context, req TotalsRequest) (t answer.Totals
 	}
 	t = ask.present(whole, chosen.Names)
 	t.Freshness = fresh
+	if req.Quiet {
+		return t, nil
+	}
 	doubted := picture.Filter{Kind: req.Kind, Attribute: strings.Join(ask.Attributes(), ",")}
 	if t.All.Settled.Things == 0 {
 		doubted.Value = strings.Join(ask.Values(), ",")

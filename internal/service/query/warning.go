@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"reflect"
 	"slices"
 	"strings"
 
@@ -43,6 +44,10 @@ func termsOf(f picture.Filter) (terms []term) {
 		terms = append(terms, term{picture.Filter{Box: f.Box}, "bbox", "bbox: no thing is in this box; longitude comes before latitude"})
 	}
 	return terms
+}
+
+func onlySearches(f picture.Filter) bool {
+	return f.Text != "" && reflect.DeepEqual(f, picture.Filter{Text: f.Text, Unplaced: f.Unplaced})
 }
 
 // warnings names each part of a filter that no fact at all passes, such as a misspelt

@@ -66,10 +66,10 @@ func Read(ctx context.Context, reader *query.Reader, terms *treaty.Treaty, req R
 	by := ""
 	if len(areas) > 0 {
 		by = "area"
-		count(&r.Areas, query.TotalsRequest{By: by})
+		count(&r.Areas, query.TotalsRequest{By: by, Quiet: true})
 	}
 	for _, f := range req.figures(terms) {
-		if count(&f.Totals, query.TotalsRequest{Sum: f.Sum, Where: f.Where, By: by}); f.All.Things() > 0 || slices.ContainsFunc(f.Groups, hasThings) || req.Sum != "" {
+		if count(&f.Totals, query.TotalsRequest{Sum: f.Sum, Where: f.Where, By: by, Quiet: req.Sum == ""}); f.All.Things() > 0 || slices.ContainsFunc(f.Groups, hasThings) || req.Sum != "" {
 			r.Figures = append(r.Figures, f)
 		}
 	}
