@@ -60,7 +60,7 @@ func (c *totalsCmd) Run(ctx context.Context) error {
 	t := terminal.NewTable(os.Stdout)
 	t.Row("", "SETTLED", "CONTESTED", "OVERDUE", "UNKNOWN", "WITH A HAZARD")
 	row := func(name string, g answer.Group) {
-		t.Row(name, c.tally(g.Settled), c.tally(g.Contested), c.tally(g.Overdue), c.tally(g.Unknown), g.Hazards())
+		t.Row(name, c.tally(g.Settled), c.tally(g.Contested), c.tally(g.Overdue), c.unknown(g.Unknown), g.Hazards())
 	}
 	for _, g := range totals.Groups {
 		if name := strings.TrimSpace(g.Where() + " " + g.Kind); name != "" || len(c.By) > 0 {
@@ -80,6 +80,10 @@ func (c *totalsCmd) tally(t answer.Tally) string {
 		return fmt.Sprint(t.Things)
 	}
 	return fmt.Sprintf("%s at %d", strconv.FormatFloat(t.Sum, 'f', -1, 64), t.Things)
+}
+
+func (c *totalsCmd) unknown(t answer.Tally) string {
+	return fmt.Sprint(marked(c.Sum != "" && t.Things > 0, "? at "), t.Things)
 }
 
 type sitrepCmd struct {

@@ -228,7 +228,8 @@ func (r *reader) named(o Options) (areas []Area, warnings []string, err error) {
 	}
 	places, features := map[string]int{}, map[int]int{}
 	for _, f := range r.features {
-		name := record.Tidy(cmp.Or(o.Name, f.properties[o.Property]))
+		words := strings.FieldsFunc(cmp.Or(o.Name, f.properties[o.Property]), func(c rune) bool { return c <= ' ' })
+		name := record.Tidy(strings.Join(words, " "))
 		switch {
 		case record.Fold(name) == "":
 			return nil, nil, fmt.Errorf("feature %d has no %.40q", f.number, cmp.Or(o.Property, "name"))

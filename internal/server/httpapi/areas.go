@@ -44,6 +44,9 @@ func (s *Server) loadAreas(ctx context.Context, in *areasFile) (out answer.Areas
 		return out, err
 	}
 	defer leave()
+	if err := s.Store.Budget.Room(); err != nil {
+		return out, err
+	}
 	loaded, warnings, err := areafile.Read(in.RawBody, areafile.Options{Property: in.Property, Name: in.Name})
 	if out.Warnings = warnings; err != nil {
 		return out, problem(http.StatusBadRequest, "file: %v", err)

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"net/http"
 	"slices"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -24,6 +25,8 @@ const (
 	// A preview lists up to previewedInputs, and more only if they are more cautious than the ruling.
 	previewedInputs, mostGraver = 12, 50
 	maxBulkReason               = 2000
+	// maxPreviewed bounds the long parts of one result, so that a thousand fit in a store's memory.
+	maxPreviewed = 16 << 10
 )
 
 // ruleBulk sends each entry the way of a single ruling.
@@ -80,10 +83,14 @@ func (s *Server) ruleEntry(ctx context.Context, b *apitypes.Bulk, result *apityp
 		d.Value, d.Seen, d.Lasts = result.Value, result.Seen, b.Lasts
 	}
 	ruled, err := s.rule(ctx, &body[apitypes.Decision]{d})
-	if err == nil {
-		result.After = &ruled
+	if err != nil {
+		return err
 	}
-	return err
+	if m := s.Board.State().Treaty().Mandate(record.KindOf(d.Thing)); !b.Undo && m != nil && m.Together && ruled.Rule != verdict.Ruled.String() {
+		ruled.Warning = strings.TrimSpace(ruled.Warning + " It takes effect only once " + strings.Join(m.By, " and ") + " have ruled alike.")
+	}
+	result.After = &ruled
+	return nil
 }
 
 // readEntry gives a result its fact, with no inputs, and returns those.
@@ -93,12 +100,15 @@ func (s *Server) readEntry(ctx context.Context, result *apitypes.BulkResult) ([]
 		return nil, err
 	}
 	inputs := fact.Inputs
-	fact.Inputs, result.Before, result.Thing, result.Attribute = []answer.Input{}, &fact.Verdict, fact.Thing, fact.Attribute
-	if fact.NextOffset > 0 {
-		return nil, byItself("it has too many inputs to preview")
+	if fact.NextOffset > 0 || len(fact.Sentence) > maxPreviewed/4 {
+		return nil, errTooLong
 	}
+	fact.Inputs, fact.Geometry = []answer.Input{}, ""
+	result.Before, result.Thing, result.Attribute = &fact.Verdict, fact.Thing, fact.Attribute
 	return inputs, nil
 }
+
+var errTooLong = byItself("it has too much to preview")
 
 func byItself(why string) error {
 	return problem(http.StatusConflict, "%s, so open it and decide it by itself", why)
@@ -127,15 +137,31 @@ func (s *Server) previewEntry(ctx context.Context, result *apitypes.BulkResult) 
 		}
 	}
 	if len(graver) > mostGraver {
-		return byItself("it has too many more cautious inputs to preview")
+		return errTooLong
 	}
-	result.Seen, fact.Inputs = cmp.Or(result.Seen, fact.InputsDigest), append(append(fact.Inputs, graver...), others[:min(len(others), previewedInputs)]...)
+	var history answer.History
 	if ids != nil {
-		var history answer.History
 		history, err = s.reader.Newest(ctx, query.NewestRequest{Key: fact.Key, Limit: 1, NotesOf: ids})
-		result.Notes = history.Notes
 	}
-	return err
+	listed := append(graver, others[:min(len(others), previewedInputs)]...)
+	if err != nil || lengthOf(listed, history.Notes) > maxPreviewed {
+		return cmp.Or(err, errTooLong)
+	}
+	result.Seen, result.Notes, fact.Inputs = cmp.Or(result.Seen, fact.InputsDigest), history.Notes, append(fact.Inputs, listed...)
+	return nil
+}
+
+// lengthOf counts only the parts of some inputs that can be long.
+func lengthOf(inputs []answer.Input, notes map[string]string) (bytes int) {
+	for _, in := range inputs {
+		if bytes += len(in.Cites) + len(notes[in.ID.String()]); in.Value != nil {
+			bytes += len(in.Value.Text)
+		}
+		if in.Ruling != nil {
+			bytes += len(in.ID) * len(in.Ruling.Weighed)
+		}
+	}
+	return bytes
 }
 
 // mostCautious never proposes an all-clear, nor a harmless value beside a report that cannot be read.

@@ -91,4 +91,31 @@ func TestBulkRulings(t *testing.T) {
 	plan, _ = send(client.Bulk{Rulings: entries(nil, "bridge/ruled"), DryRun: true}, settled)
 	send(client.Bulk{Rulings: plan}, settled)
 	send(client.Bulk{Rulings: plan, Undo: true}, "that would take back your earlier ruling too")
+
+	say(c.home, "open", "bridge/one-a")
+	say(c.abroad, "closed", "bridge/one-b")
+	l.Settle()
+	token, err := l.Operator("tessaly").Enrol(t.Context(), client.Enrolment{Name: "duty", Role: "officer", Authority: "Grid", Level: l.Networks["tessaly"].Levels[len(l.Networks["tessaly"].Levels)-1]})
+	must(t, err)
+	for _, officer := range []*client.Client{c.chief, l.Operator("tessaly").As(token)} {
+		_, err := officer.Same(t.Context(), client.Statement{Say: "same", Pairs: [][]string{{"bridge/one-a", "bridge/one-b"}}})
+		must(t, err)
+	}
+	l.Settle()
+	for filter, want := range map[[2]string]int64{{"kind", "bridge"}: 4, {"thing", "bridge/one-a"}: 1, {"thing", "bridge/one-b"}: 1} {
+		if q, err := c.chief.Queue(t.Context(), client.Param(filter[0], filter[1])); err != nil || q.Total != want {
+			t.Errorf("with a linked pair, the queue of %v is %+v, %v", filter, q, err)
+		}
+	}
+	if totals, err := c.chief.Totals(t.Context(), client.Param("kind", "bridge")); err != nil || totals.All.Things() != 6 {
+		t.Errorf("five bridges and a linked pair make %+v, %v", totals, err)
+	}
+	for _, id := range []string{"bridge/one-a", "bridge/one-b"} {
+		plan, shown = send(client.Bulk{Rulings: entries(new(client.Text("open")), id), DryRun: true}, "open settled")
+		if note := shown[0].Notes[shown[0].Before.Inputs[0].ID.String()]; note != "it is closed" {
+			t.Errorf("under %s the closure has the note %q", id, note)
+		}
+		send(client.Bulk{Rulings: plan}, "open settled")
+		send(client.Bulk{Rulings: plan, Undo: true}, contested)
+	}
 }

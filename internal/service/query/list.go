@@ -237,10 +237,12 @@ func (ask listAsk) rows(_ store.Shard, v picture.View) iter.Seq2[picture.Row, in
 }
 
 // queueOf yields the rows that pass a filter and are in the queue, each with its rank.
+// Linked ids are listed under the first, unless the filter asks for an id, which may be the other.
 func queueOf(v picture.View, filter picture.Filter) iter.Seq2[picture.Row, int] {
+	byID := filter.Thing != "" || filter.Text != ""
 	return func(yield func(picture.Row, int) bool) {
 		for row := range v.Escalated(filter) {
-			if !row.Secondary() && !yield(row, row.Rank()) {
+			if (byID || !row.Secondary()) && !yield(row, row.Rank()) {
 				return
 			}
 		}

@@ -2,6 +2,7 @@ package query
 
 import (
 	"context"
+	"maps"
 
 	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/format/answer"
@@ -29,7 +30,24 @@ func (r *Reader) Newest(ctx context.Context, req NewestRequest) (h answer.Histor
 	}
 	h = parts[0]
 	h.Observations, h.Freshness = filled(h.Observations), fresh
-	return h, nil
+	if len(req.NotesOf) == 0 {
+		return h, nil
+	}
+	return h, r.addLinkedNotes(ctx, req, h.Notes)
+}
+
+// addLinkedNotes finds the notes of the inputs that a fact has by its thing's other ids.
+func (r *Reader) addLinkedNotes(ctx context.Context, req NewestRequest, notes map[string]string) error {
+	fact, _ := r.Fact(ctx, FactRequest{Thing: req.Thing, Attribute: req.Attribute, Limit: 1, Stale: req.Stale}) // one that cannot be read shows no inputs
+	for _, req.Thing = range fact.SameAs {
+		req.Limit = 1
+		parts, _, err := newestQuery.Ask(ctx, r.store, []record.Partition{record.PartitionOf(req.Thing)}, req.Stale, req)
+		if err != nil {
+			return err
+		}
+		maps.Copy(notes, parts[0].Notes)
+	}
+	return nil
 }
 
 var newestQuery = store.Query[NewestRequest, answer.History]{

@@ -5,10 +5,12 @@ package sitrep
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"time"
 
 	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/treaty"
 	"example.org/entente/internal/service/query"
 )
@@ -99,9 +101,40 @@ func (r *Report) readLists(ctx context.Context, reader *query.Reader) (err error
 	}
 	r.note(r.Queue.Freshness, slices.ContainsFunc(r.Queue.Facts, func(e answer.QueueEntry) bool { return e.HomeOnly }))
 	list.Hazard, list.Limit = true, cmp.Or(r.Limit, defaultHazards)
-	r.Hazards, err = reader.Facts(ctx, list)
+	if r.Hazards, err = reader.Facts(ctx, list); err == nil && r.Hazards.Next != "" {
+		err = r.shareAmongKinds(ctx, reader, list)
+	}
 	r.note(r.Hazards.Freshness, slices.ContainsFunc(r.Hazards.Facts, func(s answer.Summary) bool { return s.HomeOnly }))
 	return err
+}
+
+// shareAmongKinds gives each of the commonest kinds its part of a list that is too long, so that no one kind fills it.
+func (r *Report) shareAmongKinds(ctx context.Context, reader *query.Reader, list query.ListRequest) error {
+	const mostKinds = 8
+	hazards := map[string]int64{}
+	for _, g := range r.Kinds.Groups {
+		if g.Hazards() > 0 {
+			hazards[g.Kind] += g.Hazards()
+		}
+	}
+	kinds := slices.SortedFunc(maps.Keys(hazards), func(a, b string) int { return cmp.Or(cmp.Compare(hazards[b], hazards[a]), cmp.Compare(a, b)) })
+	kinds = kinds[:min(len(kinds), mostKinds, list.Limit)]
+	first, room := r.Hazards.Facts, list.Limit
+	r.Hazards.Facts = nil
+	for i, kind := range slices.Backward(kinds) { // what a rare kind does not need goes to the rest
+		facts := slices.Clone(first)
+		if list.Kind, list.Limit = kind, room/(i+1); kind != "" { // no filter chooses things of no kind
+			page, err := reader.Facts(ctx, list)
+			if facts = page.Facts; err != nil {
+				return err
+			}
+			r.note(page.Freshness, false)
+		}
+		facts = slices.DeleteFunc(facts, func(s answer.Summary) bool { return record.KindOf(s.Thing) != kind })
+		facts = facts[:min(len(facts), list.Limit)]
+		r.Hazards.Facts, room = append(r.Hazards.Facts, facts...), room-len(facts)
+	}
+	return nil
 }
 
 func (r *Report) note(fresh answer.Freshness, homeOnly bool) {

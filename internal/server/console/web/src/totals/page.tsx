@@ -79,12 +79,12 @@ function Row({ group: g, params, all }: { group: Group; params: Route["params"];
   const scope = { kind: g.kind ?? params.kind, in: g.area ?? params.in };
   const lists: Record<string, string> = { contested: href("contested", { ...scope, view: "all" }), overdue: href("", { ...scope, overdue: true }) };
   const hazards = classes.reduce((n, c) => n + g[c].hazards, 0);
-  const figure = ({ things, sum }: Tally) => (!things ? <span class="quiet">–</span> : params.sum ? <>{count(sum)} <span class="quiet small">at {plural(things, "site")}</span></> : count(things));
+  const figure = (c: (typeof classes)[number], { things, sum } = g[c]) => (!things ? <span class="quiet">–</span> : params.sum ? <>{c === "unknown" ? "?" : count(sum)} <span class="quiet small">at {plural(things, "site")}</span></> : count(things));
   return (
     <tr class={all ? "all" : ""}>
       <th scope="row">{all ? (params.in ? "All with a place there" : "All") : <>{g.place ? <i>{places[g.place]}</i> : <Name of={g.area ?? ""} />} <Name of={g.kind ?? (g.area ?? g.place ? "" : "(no kind)")} /></>}</th>
       {classes.map((c) => (
-        <td key={c} class={`number is-${c}`}>{lists[c] && g[c].things && !g.place ? <a href={lists[c]}>{figure(g[c])}</a> : figure(g[c])}</td>
+        <td key={c} class={`number is-${c}`}>{lists[c] && g[c].things && !g.place ? <a href={lists[c]}>{figure(c)}</a> : figure(c)}</td>
       ))}
       <td class="number">{hazards ? <a class="shown" href={g.place ? undefined : href("", { ...scope, hazard: true })}><Icon name="hazard" />{count(hazards)}</a> : <span class="quiet">–</span>}</td>
     </tr>
