@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"net/http"
 	"slices"
 	"strings"
 	"testing"
@@ -25,6 +26,8 @@ import (
 )
 
 var things = flag.Int("things", 20_000, "things in BenchmarkPages; the full storm has 2,000,000")
+
+var alone = flag.Bool("alone", false, "in BenchmarkPages, both sides report to one network, which halves the disk")
 
 const sourcesASide = 4000
 
@@ -123,7 +126,7 @@ func share(side, source int) (all []client.Observation) {
 func load(ctx context.Context, operator *client.Client, levels []string, side int) error {
 	var sources []client.Enrolment
 	for i := range sourcesASide {
-		sources = append(sources, client.Enrolment{Name: fmt.Sprint("crew-", i), Authority: fmt.Sprint("District ", i%20), Level: levels[len(levels)-1-i%3]})
+		sources = append(sources, client.Enrolment{Name: fmt.Sprint("crew-", side, "-", i), Authority: fmt.Sprint("District ", 20*side+i%20), Level: levels[len(levels)-1-i%3]})
 	}
 	tokens, err := operator.EnrolAll(ctx, sources)
 	var group errgroup.Group
@@ -132,11 +135,15 @@ func load(ctx context.Context, operator *client.Client, levels []string, side in
 		group.Go(func() error {
 			source := operator.As(token)
 			defer source.Close()
-			now, err := source.Time(ctx)
-			if err == nil {
-				_, err = source.Report(ctx, &client.Batch{Header: client.Header{Boot: "1", TimeToken: now.Token}, Observations: share(side, i)})
+			for ; ; time.Sleep(time.Second) {
+				now, err := source.Time(ctx)
+				if err == nil {
+					_, err = source.Report(ctx, &client.Batch{Header: client.Header{Boot: "1", TimeToken: now.Token}, Observations: share(side, i)})
+				}
+				if refusal, ok := errors.AsType[*client.Error](err); !ok || refusal.Status != http.StatusTooManyRequests {
+					return err
+				}
 			}
-			return err
 		})
 	}
 	return errors.Join(err, group.Wait())
@@ -160,8 +167,12 @@ func awaitPacked(b *testing.B, l labtest.Lab) {
 
 // BenchmarkPages times each call that the console makes, over HTTP, on three stores a side.
 func BenchmarkPages(b *testing.B) {
-	l := labtest.Start(b, 3, 1, "norvale", "tessaly")
-	for side, name := range l.Order {
+	sides := []string{"norvale", "tessaly"}
+	if *alone {
+		sides[1] = sides[0]
+	}
+	l := labtest.Start(b, 3, 1, slices.Compact(slices.Clone(sides))...)
+	for side, name := range sides {
 		if err := load(b.Context(), l.Operator(name), l.Networks[name].Levels, side); err != nil {
 			b.Fatal(err)
 		}
