@@ -141,7 +141,22 @@ func (s *Store) meet(ctx context.Context, l layout, p *peer, parts []record.Part
 		return errNotReady(p.Name)
 	}
 	gaps.note(p, m, mine)
-	return s.pull(ctx, l, p, slices.DeleteFunc(s.ledger.Lacks(reply.Offers...), func(span frontier.Span) bool { return !mine[span.Log.Partition] }))
+	lacking := s.ledger.Lacks(slices.DeleteFunc(slices.Clone(reply.Offers), func(span frontier.Span) bool { return !mine[span.Log.Partition] })...)
+	if !slices.ContainsFunc(lacking, func(span frontier.Span) bool { return !isOnItsWay(s, l, span) }) {
+		lacking = awaitSpans(ctx, s.ledger, lacking, appendPatience)
+	}
+	return s.pull(ctx, l, p, lacking)
+}
+
+// appendPatience is how long a barrier waits for an append that is on its way. To fetch the same records takes a seal, a call and another sync.
+const appendPatience = 50 * time.Millisecond
+
+// isOnItsWay reports whether a span is of a writer that is sending this store its appends just now.
+func isOnItsWay(s *Store, l layout, span frontier.Span) bool {
+	return slices.ContainsFunc(l.Now.Replicas(span.Log.Partition), func(name string) bool {
+		last := s.peer(name).meetings.lastAppend.Load()
+		return last != nil && last.life == span.Log.Life && time.Since(last.at) < appendPatience
+	})
 }
 
 // pull fetches from a replica some spans for which a read is waiting.

@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"example.org/entente/internal/model/frontier"
+	"example.org/entente/internal/platform/schedlag"
 	"example.org/entente/internal/storage/logstore"
 )
 
@@ -42,10 +43,12 @@ func (c *corePool) take(lane frontier.Lane) (done func()) {
 	return c.takeFor(bulkWork)
 }
 
+// takeFor waits for a core. The same goroutine must give it back.
 func (c *corePool) takeFor(work precedence) (done func()) {
 	c.await(work)
 	release := c.reserve()
-	return func() { release(); c.giveBack() }
+	end := schedlag.Bulk()
+	return func() { end(); release(); c.giveBack() }
 }
 
 func (c *corePool) await(work precedence) {

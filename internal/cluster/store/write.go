@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"example.org/entente/internal/cluster/metadata"
 	"example.org/entente/internal/cluster/peers"
@@ -187,11 +188,18 @@ type appendRequest struct {
 	Writer frontier.Life // for which the receipt has sums
 }
 
+// A lastAppend is when a writer last sent this store records.
+type lastAppend struct {
+	life frontier.Life
+	at   time.Time
+}
+
 const callAppend rpc.Method[appendRequest, summedReceipt] = "store/append"
 
 func (p *peer) append(ctx context.Context, l layout, batch logstore.Batch, writer frontier.Life) (summedReceipt, error) {
 	s := p.store
 	if p.Self() {
+		p.meetings.lastAppend.Store(&lastAppend{writer, time.Now()})
 		return s.acceptBatch(l.ID(), batch, writer)
 	}
 	return callReplica(ctx, p, (*peers.Peer).Dead, callAppend, nil, appendRequest{From: s.address(), Map: l.ID(), Mark: s.mark(), Batch: batch.Bytes, Writer: writer})
@@ -220,6 +228,7 @@ func (s *Store) serveAppend(ctx context.Context, req appendRequest) (summedRecei
 		return summedReceipt{}, err
 	}
 	caller := rpc.Caller(ctx).Node
+	s.peer(caller).meetings.lastAppend.Store(&lastAppend{req.Writer, time.Now()})
 	s.standing.remember(caller, req.Mark)
 	if req.Map > s.layout().ID() {
 		s.catchUpMap(ctx, caller)

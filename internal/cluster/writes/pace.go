@@ -23,6 +23,10 @@ func (o *outbox) pace() pace {
 	if !o.brief && schedlag.High() {
 		p.beat += 10 * schedlag.Late()
 	}
+	// A call that waits for a slow sync must not hold up the beats after it.
+	if o.brief && p.beat == 0 {
+		p.inFlight *= 3
+	}
 	return p
 }
 

@@ -15,6 +15,8 @@ import (
 // late is global because the scheduler is.
 var late atomic.Int64
 
+var watching atomic.Int32
+
 // Late returns how late a timer has lately fired, on average. It is zero unless Watch is running.
 func Late() time.Duration { return time.Duration(late.Load()) }
 
@@ -24,6 +26,8 @@ func High() bool { return Late() > 30*time.Millisecond }
 // Watch measures until ctx ends.
 func Watch(ctx context.Context) {
 	defer late.Store(0)
+	watching.Add(1)
+	defer watching.Add(-1)
 	for {
 		// A fixed wait would fall into step with a cgroup's quota, and always end on time.
 		wait, start := 50*time.Millisecond+rand.N(100*time.Millisecond), time.Now()

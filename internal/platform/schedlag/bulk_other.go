@@ -1,0 +1,6 @@
+//go:build !linux
+
+package schedlag
+
+// Bulk does nothing here.
+func Bulk() (done func()) { return func() {} }
