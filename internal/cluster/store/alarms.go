@@ -50,6 +50,13 @@ func (s *Store) HasMajority() bool { return len(s.majorityAlarms()) == 0 }
 // HasAnyMajority reports whether, as far as this store knows, some partition that it holds has one.
 func (s *Store) HasAnyMajority() bool {
 	l := s.layout()
+	// Thousands of devices probe a store just when it is slow, and one partition is as a rule enough to tell.
+	if p := record.Partition(slices.IndexFunc(allPartitions(), func(p record.Partition) bool { return l.Holds(s.name, p) })); l.Settled() {
+		replicas := l.Now.Replicas(p)
+		if len(slices.DeleteFunc(slices.Clone(replicas), func(name string) bool { return s.peer(name).Dead() || !s.peer(name).counts(p) })) >= majority(replicas) && l.Holds(s.name, p) {
+			return true
+		}
+	}
 	stuck, _ := s.withoutMajority(l)
 	set := setOf(stuck)
 	return len(stuck) == 0 || slices.ContainsFunc(allPartitions(), func(p record.Partition) bool { return l.Holds(s.name, p) && !set[p] })

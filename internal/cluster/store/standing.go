@@ -205,7 +205,11 @@ func (s *Store) Ready() bool {
 }
 
 func (s *Store) unready(l layout) []record.Partition {
-	return partitionsWhere(func(p record.Partition) bool { return l.Holds(s.name, p) && !s.ready(l, p) })
+	st := &s.standing
+	st.mu.Lock()
+	unready := partitionsWhere(func(p record.Partition) bool { return st.replicas.State(l.Now, p) != replica.Ready })
+	st.mu.Unlock()
+	return slices.DeleteFunc(unready, func(p record.Partition) bool { return !l.Holds(s.name, p) })
 }
 
 // hear notes a source for a partition, if one is named, and takes the replica as far toward ready as its sources allow.

@@ -20,8 +20,12 @@ func (l *Ledger) Stamps(records []record.Record) (map[record.ID]record.Stamp, er
 		return log.Origin == records[0].Teller.Network && log.Lane != frontier.Private
 	})
 	for _, set := range tail {
-		if len(set.Records) < 8*len(s.sought) {
-			set.Each(s.take)
+		if len(set.Records) < 32*len(s.sought) {
+			for i := range set.Records {
+				if s.mayHave(&set.Records[i]) {
+					s.take(set.Records[i : i+1])
+				}
+			}
 			continue
 		}
 		for _, thing := range s.things() {
@@ -118,22 +122,22 @@ func fromTheEnds(pieces []*piece) []*piece {
 
 // A recall is a search for some records.
 type recall struct {
-	sought map[string]map[record.ID]bool // by thing
-	seqs   map[uint64]bool               // which spare most records an id
-	sorted []string                      // the things, with some that have been found
-	found  map[record.ID]record.Stamp
+	sought  map[string]map[record.ID]bool // by thing
+	numbers [1024]bool                    // by numberOf; they spare most records an id
+	sorted  []string                      // the things, with some that have been found
+	found   map[record.ID]record.Stamp
 
 	bySession []*record.Record // in the order of a survey
 }
 
 func newRecall(records []record.Record) *recall {
-	s := &recall{sought: map[string]map[record.ID]bool{}, seqs: map[uint64]bool{}, found: map[record.ID]record.Stamp{}}
+	s := &recall{sought: map[string]map[record.ID]bool{}, found: map[record.ID]record.Stamp{}}
 	for i := range records {
 		r := &records[i]
 		if s.sought[r.Thing] == nil {
 			s.sought[r.Thing], s.sorted = map[record.ID]bool{}, append(s.sorted, r.Thing)
 		}
-		s.sought[r.Thing][r.ID()], s.seqs[r.Seq], s.bySession = true, true, append(s.bySession, r)
+		s.sought[r.Thing][r.ID()], s.numbers[s.numberOf(r)], s.bySession = true, true, append(s.bySession, r)
 	}
 	slices.SortFunc(s.bySession, func(a, b *record.Record) int { return cmp.Compare(a.Teller.SessionKey, b.Teller.SessionKey) })
 	slices.Sort(s.sorted)
@@ -151,7 +155,7 @@ func (s *recall) things() []string {
 func (s *recall) take(run []record.Record) bool {
 	ids := s.sought[run[0].Thing]
 	for i := 0; i < len(run) && len(ids) > 0; i++ {
-		if r := &run[i]; s.seqs[r.Seq] {
+		if r := &run[i]; s.mayHave(r) {
 			if id := r.ID(); ids[id] {
 				s.found[id] = r.Stamp
 				delete(ids, id)
@@ -163,3 +167,9 @@ func (s *recall) take(run []record.Record) bool {
 	}
 	return true
 }
+
+func (s *recall) numberOf(r *record.Record) uint64 {
+	return (r.Seq + 31*uint64(r.Teller.Session)) % uint64(len(s.numbers))
+}
+
+func (s *recall) mayHave(r *record.Record) bool { return s.numbers[s.numberOf(r)] }

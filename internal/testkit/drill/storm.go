@@ -66,16 +66,16 @@ func (d *drill) storm(ctx context.Context) error {
 	d.report.Storm = Storm{Observations: total, DuringCut: total - beforeCut, IngestSeconds: time.Since(start).Seconds()}
 	end()
 	d.say("storm: all %s observations saved, %s a second", count(total), count(int64(float64(total)/d.report.Storm.IngestSeconds)))
-	if err := errors.Join(d.profile(ctx, ""), d.collect(ctx)); err != nil {
+	if err := d.collect(ctx); err != nil {
 		return err
 	}
 	if d.chaos != nil {
-		return nil // the faults go on, so nothing comes to rest
+		return d.profile(ctx, "") // the faults go on, so nothing comes to rest
 	}
 	if err := d.rebalance(ctx); err != nil {
 		return err
 	}
-	if err := d.awaitPacking(ctx); err != nil || len(d.Link) == 1 && d.Dir == "" {
+	if err := errors.Join(d.awaitPacking(ctx), d.profile(ctx, "")); err != nil || len(d.Link) == 1 && d.Dir == "" {
 		return err
 	}
 	return d.snapshot(ctx)
