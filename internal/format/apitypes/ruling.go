@@ -25,6 +25,8 @@ type Decision struct {
 	Seen      string        `json:"seen,omitzero" doc:"In place of weighed: the inputs_digest of the fact as the caller read it. The ruling is refused if the inputs have changed."`
 	Lasts     int64         `json:"lasts_seconds,omitzero" doc:"The ruling ends this long after it is made, once a later report shows that time to have passed. The default is no end."`
 
+	RequestID string `json:"request_id,omitzero" doc:"Any text that the caller makes up for this decision, and sends with every try of it. A later try is then answered as the first was, and changes nothing."`
+
 	HomeOnly      *bool `json:"home_only,omitzero" doc:"True keeps the ruling in this network. False sends its value and reason abroad, though the fact has home-only reports. The default sends only what cannot give those away."`
 	AllowUnlisted bool  `json:"allow_unlisted,omitzero" doc:"The value is meant, though the treaty does not list it."`
 	DryRun        bool  `json:"dry_run,omitzero" doc:"Save nothing, and answer with what the fact would be. It needs an officer's token."`

@@ -40,13 +40,17 @@ type part struct {
 
 // A basis is what a ruling cites. It tells a retry from a new request in the same words.
 type basis struct {
-	Seen string `json:"seen,omitempty"` // the mark on which it was made
+	Seen    string `json:"seen,omitempty"`    // the mark on which it was made
+	Request string `json:"request,omitempty"` // see dossier.request
 	// AfterLoss keeps it apart from a ruling that the network has lost, and that a partner may hand back.
 	AfterLoss string `json:"after_loss,omitempty"`
 	answer.RuledWith
 }
 
 func (f *dossier) plan() (p plan, _ error) {
+	if first, err := f.firstTry(); first.shares != "" {
+		return first, err
+	}
 	weighed, err := f.weighed()
 	if err = cmp.Or(f.checkValue(), err); err != nil {
 		return p, err
@@ -55,7 +59,8 @@ func (f *dossier) plan() (p plan, _ error) {
 	if parts, p.shares = f.parts(weighed); len(parts) == 0 {
 		return p, errNoRuling
 	}
-	parts[len(parts)-1].Seen = f.Seen // the last part names all that the mark covers, so it gives nothing away
+	last := &parts[len(parts)-1]
+	last.Seen, last.Request = f.Seen, f.request(p.shares) // the last part names all that the mark covers, so it gives nothing away
 	saved := f.alreadySaved(parts)
 	if len(saved) == len(parts) {
 		p.id = saved[len(saved)-1].ID
@@ -205,7 +210,7 @@ func (f *dossier) record(p part, seq uint64, named []record.ID, treaty int) reco
 		lasts = 0
 	}
 	var cites []byte
-	if p.Seen != "" || p.AfterLoss != "" || p.SameAs != nil {
+	if p.Seen != "" || p.Request != "" || p.AfterLoss != "" || p.SameAs != nil {
 		cites, _ = json.Marshal(p.basis) // it holds only text
 	}
 	return record.Record{

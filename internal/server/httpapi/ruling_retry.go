@@ -1,18 +1,49 @@
 package httpapi
 
 import (
+	"crypto/sha256"
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/format/apitypes"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/verdict"
 )
 
-// A request can be sent again, or arrive after its author has moved on. So it is saved only if it
-// shows that its author knew of their own last word, and is answered as a retry only if it is that word.
+// A request can be sent again, or arrive after its author has moved on. So it is saved only if it shows that its author knew
+// of their own last word. It is a retry if a record carries its id. With no id, it is taken for one only if it is that last word.
+
+// request returns what the last record of a decision carries of its id: a digest, and what the decision was said to share.
+func (f *dossier) request(shares string) string {
+	if f.RequestID == "" {
+		return ""
+	}
+	return fmt.Sprintf("%.12x/%s", sha256.Sum256([]byte(f.RequestID)), shares)
+}
+
+// firstTry returns the answer to an earlier request with the same id, if there was one. It fails if that said something else.
+func (f *dossier) firstTry() (plan, error) {
+	for i := 0; i < len(f.own) && f.RequestID != ""; i++ {
+		own := &f.own[i]
+		p := part{homeOnly: own.HomeOnly, value: f.value.Value, note: f.Reason}
+		_ = json.Unmarshal(own.Cites, &p.basis) // it may cite nothing
+		shares, found := strings.CutPrefix(p.Request, f.request(""))
+		if !found {
+			continue
+		}
+		first, again := plan{id: own.ID, shares: shares}, f.record(p, own.Seq, own.Ruling.Weighed, own.Ruling.Treaty)
+		if again.ID() != own.ID {
+			return first, problem(http.StatusConflict, "request_id: is that of your %s %s, which says something else; make up a new one", kindOf(own), own.ID)
+		}
+		return first, nil
+	}
+	return plan{}, nil
+}
 
 // alreadySaved returns the author's records that are the first parts of this very request, while they hold.
 func (f *dossier) alreadySaved(parts []part) (saved []*answer.Input) {
@@ -32,7 +63,7 @@ func (f *dossier) alreadySaved(parts []part) (saved []*answer.Input) {
 // savedWhole returns a first try that came before the fact's first home-only input, or nil.
 func (f *dossier) savedWhole(weighed []answer.Input) *answer.Input {
 	listed := idSet(f.Weighed)
-	saved := f.alreadySaved([]part{{value: f.value.Value, note: f.Reason, weighed: weighed, basis: basis{Seen: f.Seen}}})
+	saved := f.alreadySaved([]part{{value: f.value.Value, note: f.Reason, weighed: weighed, basis: basis{Seen: f.Seen, Request: f.request(apitypes.SharesAll)}}})
 	if saved == nil || f.HomeOnly != nil || slices.ContainsFunc(slices.Concat(weighed, f.own), func(in answer.Input) bool { return in.HomeOnly && listed[in.ID] }) {
 		return nil
 	}

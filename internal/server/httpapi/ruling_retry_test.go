@@ -45,6 +45,24 @@ func (c court) lateRequests(t *testing.T) {
 	refused(t, c.chief, first, 409, "replace your ruling")
 }
 
+func (c court) requestsWithIDs(t *testing.T) {
+	for thing, secret := range map[string]bool{"bridge/id-1": false, "bridge/id-2": true} {
+		c.home.Say(client.Observation{Thing: thing, Value: client.Text("closed")}, client.Observation{Thing: thing, Value: client.Text("closed"), HomeOnly: secret})
+		closure := forAnHour(c.seen(t, thing, "closed"))
+		closure.RequestID = "first"
+		first := rule(t, c.chief, closure, "by a ruling")
+		rule(t, c.chief, c.seen(t, thing, "open"), `Settled as "open" by a ruling`)
+		if late := rule(t, c.chief, closure, `Settled as "open" by a ruling`); late.ID != first.ID || late.Shares != first.Shares {
+			t.Errorf("one request was answered with %+v and %+v", first, late)
+		}
+		other := forAnHour(c.seen(t, thing, "closed"))
+		other.RequestID, other.Reason = "first", "inspected again"
+		refused(t, c.chief, other, 409, "request_id")
+		other.RequestID = "second"
+		rule(t, c.chief, other, `Settled as "closed" by a ruling`)
+	}
+}
+
 func (c court) retries(t *testing.T) {
 	// A retry weighs nothing that came after the first try.
 	c.home.Say(client.Observation{Thing: "bridge/22", Value: client.Text("closed")})

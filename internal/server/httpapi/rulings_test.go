@@ -31,6 +31,7 @@ func TestRulings(t *testing.T) {
 		"a retry after a home-only input": court.retryAfterAHomeOnlyInput,
 		"the same words on a secret":      court.sameWordsOnASecret,
 		"a request after its refusal":     court.requestAfterItsRefusal,
+		"requests with ids":               court.requestsWithIDs,
 		"retries at home":                 court.retriesAtHome,
 		"what is eased abroad":            court.easedAbroad,
 	} {
