@@ -42,7 +42,7 @@ A retry with no time token is first [given the stamp that is held](retries-keep-
 The writer remembers only where it put each record, and nothing about receipts. For a retry it waits for the writes under way in that partition, and then **asks the
 replicas whether they hold that position**, with the call that a store makes before it deletes a partition. Their receipts go through the same ballot as an
 append's, with its maps, old disks and incarnations. If there is no majority the retry is appended. That costs a round of calls with no sync, and it
-answers the second, third and fourth attacks at once. Forgetting a record costs only a copy, so the table is a plain four-way cache of 48 bytes a record.
+answers the second, third and fourth attacks at once. Forgetting a record costs only a copy, so the table was at first a plain four-way cache of 48 bytes a record. It [now also finds stamps](ingest-at-the-writer.md#retries-without-blocks).
 
 The key is the SHA-256 id. The holdings hash is far cheaper, but is not proof against collisions, and here a collision would drop another source's report.
 

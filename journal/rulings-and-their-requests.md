@@ -1,0 +1,15 @@
+# A ruling and its request
+
+**Problem.** A store told a ruling's retry from a new request by its words, by what it named, and by how much of its time had run out. A retry that came after its author had ruled again was refused,
+so a program could not learn whether its first try had been saved. And overlapping tries agreed on one record through a protocol of ballots that had no written argument.
+
+| Option | Result |
+| --- | --- |
+| Require an id with each request, and delete the guesses and the ballots | It breaks every program that follows the released docs. |
+| Have the Go client make up an id | A program that calls `Rule` again after an error would then make a second ruling. |
+| **Take an id if there is one** | Chosen. The decision's last record carries a digest of it, and a later try is answered from that record. |
+
+**The ballots stay.** An id says that two tries are one request. It does not make them name the same inputs, and those are part of a ruling's id. A request with `seen` has always done without ballots.
+
+They turned out to be the racing counters of lean consensus, and the argument is now beside `Agree`. It needs only that a read shows all that was saved before it, and nothing unsaved. Like any such
+protocol it need not end, so rivals in step are parted by a wait that grows with the round.
