@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"errors"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -63,10 +65,23 @@ func (w Writer) RaiseRecent(read frontier.Frontier) (frontier.Frontier, error) {
 	return w.ledger.HighestSeqs(w.Partition, w.life, read, w.Recent.Raise)
 }
 
-// HoldsForgotten reports whether Shard has all that Recent has forgotten. This store's own disk may have refused what its peers saved.
-func (w Writer) HoldsForgotten() bool {
-	return len(w.ledger.Lacks(w.Recent.Forgotten(w.ledger.Home, w.Partition)...)) == 0
+// Stamps is Shard.Stamps, once RaiseRecent has read all of Sums. It reads the logs only for what Recent may have forgotten.
+func (w Writer) Stamps(records []record.Record) (map[record.ID]record.Stamp, error) {
+	stamps, unknown := w.Recent.Stamps(records)
+	if unknown == nil {
+		return stamps, nil
+	} else if len(w.ledger.Lacks(w.Recent.Forgotten(w.ledger.Home, w.Partition)...)) > 0 {
+		return nil, errLacksOwn
+	}
+	older, err := w.ledger.Stamps(unknown)
+	if w.Recent.Missed(len(older)); len(older) == 0 {
+		return stamps, err
+	}
+	maps.Copy(older, stamps)
+	return older, err
 }
+
+var errLacksOwn = errors.New("the writer's own disk has not taken all that its peers may have saved")
 
 // ownSync is how long a check waits for those of the writer's appends that a peer has synced first.
 const ownSync = 100 * time.Millisecond

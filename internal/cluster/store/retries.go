@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.org/entente/internal/cluster/writes"
+	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/budget"
@@ -91,8 +92,26 @@ func (s *Store) dropSaved(l layout, slots []slot) []slot {
 }
 
 // Stamps returns the stamp of a held copy of each of some home records that has one, by id.
+// It spares the logs: a record that is numbered above its session's claims on its fact is new.
 func (s Shard) Stamps(records []record.Record) (map[record.ID]record.Stamp, error) {
-	return s.ledger.Stamps(records)
+	type stream struct {
+		fact    answer.Key
+		session uint32
+	}
+	type highest struct {
+		seq      uint64
+		reported bool
+	}
+	known := map[stream]highest{}
+	return s.ledger.Stamps(slices.DeleteFunc(slices.Clone(records), func(r record.Record) bool {
+		of := stream{answer.Key{Thing: r.Thing, Attribute: r.Attribute}, r.Teller.Session}
+		h, asked := known[of]
+		if !asked {
+			h.seq, h.reported = s.Picture.HighestSeq(of.fact, r.Teller)
+			known[of] = h
+		}
+		return !h.reported || r.Seq > h.seq
+	}))
 }
 
 // promptly makes a call for a receipt, which is worth nothing if it is read late.

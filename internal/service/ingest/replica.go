@@ -9,7 +9,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"example.org/entente/internal/cluster/store"
-	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/homeonly"
 	"example.org/entente/internal/model/record"
@@ -103,31 +102,11 @@ func (r replica) overloads(records []record.Record) (bool, error) {
 	return withRoom(r, []string{records[0].Thing}, func() (bool, error) { return r.shard.Picture.Overloads(records), nil })
 }
 
-// stamps spares the logs: a record that is numbered above its session's claims on its fact is new.
 func (r replica) stamps(records []record.Record) (map[record.ID]record.Stamp, error) {
-	type stream struct {
-		fact    answer.Key
-		session uint32
-	}
-	type highest struct {
-		seq      uint64
-		reported bool
-	}
 	things := make([]string, len(records))
 	for i := range records {
 		things[i] = records[i].Thing
 	}
 	slices.Sort(things)
-	return withRoom(r, slices.Compact(things), func() (map[record.ID]record.Stamp, error) {
-		known := map[stream]highest{}
-		return r.shard.Stamps(slices.DeleteFunc(slices.Clone(records), func(rec record.Record) bool {
-			s := stream{answer.Key{Thing: rec.Thing, Attribute: rec.Attribute}, rec.Teller.Session}
-			h, asked := known[s]
-			if !asked {
-				h.seq, h.reported = r.shard.Picture.HighestSeq(s.fact, rec.Teller)
-				known[s] = h
-			}
-			return !h.reported || rec.Seq > h.seq
-		}))
-	})
+	return withRoom(r, slices.Compact(things), func() (map[record.ID]record.Stamp, error) { return r.shard.Stamps(records) })
 }

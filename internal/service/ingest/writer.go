@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"maps"
 	"slices"
 
 	"example.org/entente/internal/cluster/store"
@@ -83,16 +82,5 @@ func (w *writer) stamps(records []record.Record) (map[record.ID]record.Stamp, er
 	if err := w.highestSeqs.unlessAt(at.Generation+at.Sums.Shareable+at.Sums.HomeOnly, func() error { return w.highestSeqs.advance(w.ctx, at.RaiseRecent) }); err != nil {
 		return nil, err
 	}
-	stamps, unknown := at.Recent.Stamps(records)
-	if unknown == nil {
-		return stamps, nil
-	} else if !at.HoldsForgotten() {
-		return nil, errNeedsReview
-	}
-	older, err := at.Shard(at.Partition).Stamps(unknown)
-	if at.Recent.Missed(len(older)); len(older) == 0 {
-		return stamps, err
-	}
-	maps.Copy(older, stamps)
-	return older, err
+	return at.Stamps(records)
 }

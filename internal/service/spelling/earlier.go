@@ -73,20 +73,20 @@ func alternatives(terms *treaty.Treaty, sent answer.Key, l Landing, attributes [
 }
 
 // spokenQuery returns the ids of the reports whose witnesses already have a claim on their facts.
-var spokenQuery = store.Query[questions[report], found[record.ID]]{
-	Name: "spoken",
-	Run: func(_ context.Context, shards []store.Shard, reports questions[report]) (ids found[record.ID], _ error) {
-		for _, shard := range shards {
-			known := map[slot]bool{}
-			for _, r := range reports[shard.Partition] {
-				if _, ok := known[r.Slot]; !ok {
-					known[r.Slot] = shard.Picture.HasWitness(r.Slot.Key, r.Slot.teller())
-				}
-				if known[r.Slot] {
-					ids = append(ids, r.ID)
-				}
-			}
+var spokenQuery = newRecordQuery("spoken", func(shard store.Shard, records []record.Record) (ids []record.ID, _ error) {
+	type slot struct {
+		fact    answer.Key
+		witness uint32
+	}
+	known := map[slot]bool{}
+	for _, r := range records {
+		of := slot{answer.Key{Thing: r.Thing, Attribute: r.Attribute}, r.Teller.Witness}
+		if _, ok := known[of]; !ok {
+			known[of] = shard.Picture.HasWitness(of.fact, r.Teller)
 		}
-		return ids, nil
-	},
-}
+		if known[of] {
+			ids = append(ids, r.ID())
+		}
+	}
+	return ids, nil
+})

@@ -69,13 +69,12 @@ func (s *Speller) Saved(ctx context.Context, records []record.Record) (map[recor
 }
 
 // which returns the ids of those records that a query picks out.
-func (s *Speller) which(ctx context.Context, query store.Query[questions[report], found[record.ID]], records []record.Record) (map[record.ID]bool, error) {
+func (s *Speller) which(ctx context.Context, query recordQuery, records []record.Record) (map[record.ID]bool, error) {
 	reports := make([]report, len(records))
 	for i := range records {
-		r, t := &records[i], records[i].Teller
-		reports[i] = report{slot{answer.Key{Thing: r.Thing, Attribute: r.Attribute}, t.Network, t.Source, t.JoinedBoot, t.Authority, t.Level}, r.Seq, r.ID()}
+		reports[i] = report{records[i].Thing, record.Pack(records[i : i+1])}
 	}
-	ids, err := ask(ctx, s.store, query, reports, func(r report) string { return r.Slot.Key.Thing })
+	ids, err := ask(ctx, s.store, query, reports, func(r report) string { return r.thing })
 	picked := make(map[record.ID]bool, len(ids))
 	for _, id := range ids {
 		picked[id] = true
@@ -84,62 +83,35 @@ func (s *Speller) which(ctx context.Context, query store.Query[questions[report]
 }
 
 type report struct {
-	Slot slot
-	Seq  uint64
-	ID   record.ID
+	thing  string // for its partition; it is not sent
+	Record record.Packed
 }
 
-// A slot is a fact and a teller.
-type slot struct {
-	Key                                     answer.Key
-	Network, Source, Boot, Authority, Level string
-}
+// A recordQuery picks out some of the records that it is asked about.
+type recordQuery = store.Query[questions[report], found[record.ID]]
 
-func (s slot) teller() *record.Teller {
-	return record.Intern(s.Network, s.Source, s.Boot, s.Authority, s.Level)
-}
-
-var savedQuery = store.Query[questions[report], found[record.ID]]{
-	Name: "saved",
-	Run: func(_ context.Context, shards []store.Shard, reports questions[report]) (saved found[record.ID], _ error) {
+func newRecordQuery(name string, pick func(store.Shard, []record.Record) ([]record.ID, error)) recordQuery {
+	return recordQuery{Name: name, Run: func(_ context.Context, shards []store.Shard, reports questions[report]) (ids found[record.ID], _ error) {
 		for _, shard := range shards {
-			wanted, things := perhapsSaved(shard, reports[shard.Partition])
-			if len(things) == 0 {
-				continue
+			var records []record.Record
+			for _, r := range reports[shard.Partition] {
+				one, err := r.Record.Unpack()
+				if err != nil {
+					return nil, err
+				}
+				records = append(records, one...)
 			}
-			histories, err := shard.Histories(things)
+			picked, err := pick(shard, records)
 			if err != nil {
 				return nil, err
 			}
-			for _, history := range histories {
-				for i := range history {
-					if id := history[i].ID(); wanted[id] {
-						saved = append(saved, id)
-					}
-				}
-			}
+			ids = append(ids, picked...)
 		}
-		return saved, nil
-	},
+		return ids, nil
+	}}
 }
 
-// perhapsSaved spares the logs: a report that is numbered above its session's claims on its fact is new.
-func perhapsSaved(shard store.Shard, reports []report) (ids map[record.ID]bool, things []string) {
-	type highest struct {
-		seq      uint64
-		reported bool
-	}
-	ids, known := map[record.ID]bool{}, map[slot]highest{}
-	for _, r := range reports {
-		h, ok := known[r.Slot]
-		if s := r.Slot; !ok {
-			h.seq, h.reported = shard.Picture.HighestSeq(s.Key, s.teller())
-			known[s] = h
-		}
-		if h.reported && r.Seq <= h.seq {
-			ids[r.ID], things = true, append(things, r.Slot.Key.Thing)
-		}
-	}
-	slices.Sort(things)
-	return ids, slices.Compact(things)
-}
+var savedQuery = newRecordQuery("saved", func(shard store.Shard, records []record.Record) ([]record.ID, error) {
+	stamps, err := shard.Stamps(records)
+	return slices.Collect(maps.Keys(stamps)), err
+})
