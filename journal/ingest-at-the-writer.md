@@ -39,7 +39,7 @@ No test forces that order. `TestARowIsDecidedAgainstAllThatWasSavedBefore` only 
 
 The writer's table of recent records was a cache that could forget anything, so a miss proved nothing. It now forgets the oldest first, and keeps the highest number of each boot among what it has
 forgotten. The surveys of other lives' blocks raise the same bounds. A miss above the bound is certainly new. The table also finds a report by its source, boot and number, so a repeat of a recent report
-needs no search of every partition. That took it from 48 to 72 bytes a record, and from a million records to 700,000 in the same memory.
+needs no search of every partition. Any other citation is sought in every partition, by sums first, and behind a barrier only after a hit. The table went from 48 to 72 bytes a record, and from a million records to 700,000 in the same memory.
 
 A retry that is older than the table, or whose first copy another life wrote, still unpacks a block. Surveys now pick which. Each such retry makes the table larger, up to a thirty-second of the budget.
 An index of stamps on disk would avoid even that, at about half again the size of the logs, and was not built.

@@ -221,6 +221,21 @@ func (c *check) compare() {
 	}
 }
 
+// A homeOnlyScreen is a query's request that reads only the home-only lane, and may be shown what is not
+// saved. It takes a barrier only if the replicas' sums differ.
+type homeOnlyScreen interface{ ScreensHomeOnly() bool }
+
+// holdsAllHomeOnly reports whether a store has every home-only record that was saved in some partitions before the call.
+func holdsAllHomeOnly(ctx context.Context, s *Store, parts []record.Partition) bool {
+	c := newCheck(s, s.layout())
+	if s.Current(ctx) != nil || slices.ContainsFunc(parts, func(p record.Partition) bool { return !s.ready(c.layout, p) }) {
+		return false
+	}
+	c.ask(emptySpans(parts))
+	c.compare()
+	return !slices.ContainsFunc(parts, func(p record.Partition) bool { return !c.hasHomeOnly[p] })
+}
+
 // look runs the Checker, which may have to read the disk. What it finds counts only if it returns nil.
 func (c *check) look(groups [][]*writes.Row, each func(context.Context, Writer, []*writes.Row)) error {
 	s := c.store

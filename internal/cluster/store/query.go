@@ -161,6 +161,9 @@ func (q Query[Req, Resp]) server(s *Store) func(context.Context, queryRequest[Re
 		if err := hung(); err != nil {
 			return queryReply[Resp]{}, err
 		}
+		if screen, ok := any(req.Request).(homeOnlyScreen); ok && !req.Stale && screen.ScreensHomeOnly() {
+			req.Stale = holdsAllHomeOnly(ctx, s, req.Partitions)
+		}
 		return unlessStuck(hung, func() (queryReply[Resp], error) { return serve(ctx, req) })
 	}
 }

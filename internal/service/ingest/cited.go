@@ -24,7 +24,10 @@ func (s *Service) CitedAtHome(ctx context.Context, cited []homeonly.Citation) (m
 	for _, c := range cited {
 		home[c] = false
 	}
-	found, _, err := s.citedQuery().Ask(ctx, s.store, nil, false, slices.Collect(maps.Keys(home)))
+	found, _, err := s.citedQuery().Ask(ctx, s.store, nil, false, citedRequest{slices.Collect(maps.Keys(home)), true})
+	if held := slices.Concat(found...); err == nil && len(held) > 0 {
+		found, _, err = s.citedQuery().Ask(ctx, s.store, nil, false, citedRequest{held, false})
+	}
 	clear(home)
 	for _, c := range slices.Concat(found...) {
 		home[c] = true
@@ -96,10 +99,19 @@ func putOff(unsaved rows, unchecked []citing, err error) {
 	}
 }
 
-func (s *Service) citedQuery() store.Query[[]homeonly.Citation, []homeonly.Citation] {
-	return store.Query[[]homeonly.Citation, []homeonly.Citation]{
+type citedRequest struct {
+	Cited  []homeonly.Citation
+	Screen bool // costs far less. What it does not find is not saved, but what it finds may not be either
+}
+
+// ScreensHomeOnly lets a store answer with no barrier.
+func (req citedRequest) ScreensHomeOnly() bool { return req.Screen }
+
+func (s *Service) citedQuery() store.Query[citedRequest, []homeonly.Citation] {
+	return store.Query[citedRequest, []homeonly.Citation]{
 		Name: "cited-home",
-		Run: func(ctx context.Context, shards []store.Shard, cited []homeonly.Citation) (found []homeonly.Citation, _ error) {
+		Run: func(ctx context.Context, shards []store.Shard, req citedRequest) (found []homeonly.Citation, _ error) {
+			cited := req.Cited
 			for _, shard := range shards {
 				held, err := s.replica(ctx, shard)
 				if err != nil {
