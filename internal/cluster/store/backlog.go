@@ -13,9 +13,6 @@ import (
 // largestJob is the number of records past which no further span joins a fetch.
 const largestJob = threshold.LargestJob
 
-// usualBytes is what a span is taken to weigh when its holder has not said.
-func usualBytes(span frontier.Span) int64 { return 8 * int64(span.Len()) }
-
 // A backlog is what is to be copied from a peer, by several fetches at once.
 type backlog struct {
 	mu    sync.Mutex
@@ -26,7 +23,7 @@ func (b *backlog) add(from string, spans []frontier.Span) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for _, span := range spans {
-		b.queue.Put(schedule.Want{Span: span, From: from, Bytes: usualBytes(span), After: time.Now()})
+		b.queue.Put(schedule.Want{Span: span, From: from, Bytes: schedule.UsualBytes(span), After: time.Now()})
 	}
 }
 

@@ -43,7 +43,7 @@ type borrower struct {
 
 	// An inventory gives no sizes, so they are taken from the relays' offers, or else from what is held.
 	offered [record.Partitions]int64
-	scale   float64 // of usualBytes
+	scale   float64 // of schedule.UsualBytes
 
 	mu       sync.Mutex // guards the rest, during a round
 	bytes    int64      // of this round
@@ -219,7 +219,7 @@ func (b *borrower) forecast(led []record.Partition) (f summarysync.Forecast) {
 	if f.Partitions > 0 {
 		for _, p := range led {
 			for _, span := range s.frontier(p, summarysync.Key{Origin: b.origin, Partition: p}.Owns).Spans() {
-				held, weight = held+usualBytes(span), weight+s.ledger.Weigh(span)
+				held, weight = held+schedule.UsualBytes(span), weight+s.ledger.Weigh(span)
 			}
 		}
 		b.offered, b.scale = s.offeredBy(b.origin), max(1, float64(weight)/float64(max(held, 1)))
@@ -280,7 +280,7 @@ func (s *Store) offeredBy(origin string) (most [record.Partitions]int64) {
 
 func bytesOf(spans []frontier.Span) (bytes int64) {
 	for _, span := range spans {
-		bytes += usualBytes(span)
+		bytes += schedule.UsualBytes(span)
 	}
 	return bytes
 }

@@ -18,6 +18,7 @@ import (
 	"example.org/entente/internal/federation/attest"
 	"example.org/entente/internal/federation/schedule"
 	"example.org/entente/internal/federation/summarysync"
+	"example.org/entente/internal/federation/watch"
 	"example.org/entente/internal/format/archive"
 	"example.org/entente/internal/format/block"
 	"example.org/entente/internal/format/inventory"
@@ -134,7 +135,7 @@ func FuzzPartnerCalls(f *testing.F) {
 	calls := []string{string(callWatch), string(callFetch), string(callSeal), string(callInventory), string(callFetchSummary)}
 	for _, span := range []frontier.Span{t.own, t.secret} {
 		for i, req := range []any{
-			watchRequest{t.holding([]record.Partition{span.Log.Partition}, isShared), []string{"ostia"}, mostRoom, attest.NewChallenge().Bytes(), true, true, 0},
+			watch.Request{Holding: watch.Holding(t.holding([]record.Partition{span.Log.Partition}, isShared)), Relay: []string{"ostia"}, Room: watch.MostRoom, Challenge: attest.NewChallenge().Bytes(), Digests: true, Shortfalls: true},
 			fetchRequest{Spans: []frontier.Span{span}, Resume: map[uint64]int{1: 1}},
 			sealRequest{[]frontier.Span{span}, 1},
 			inventoryRequest{Subject: inventory.Subject{Network: t.home, Scope: inventory.Scope(span.Log.Lane)}},
@@ -171,16 +172,16 @@ func FuzzPartnerAnswers(f *testing.F) {
 	header.Block.Body = nil
 	_ = rpc.Send(&fetched, header)
 	f.Add(append(fetched.Bytes(), t.genuine.Body...))
-	f.Add(wire.MustMarshal(bulletin{Blocks: []block.Block{t.genuine}, Offers: []frontier.Span{t.own}, At: point{Era: 1, MS: 1}}))
+	f.Add(wire.MustMarshal(watch.Bulletin{Blocks: []block.Block{t.genuine}, Offers: []frontier.Span{t.own}, At: point{Era: 1, MS: 1}}))
 	bundle, _, _ := block.Tie([]block.Block{t.genuine, t.genuine}, t.Identity)
-	f.Add(wire.MustMarshal(bulletin{Bundle: bundle}))
+	f.Add(wire.MustMarshal(watch.Bulletin{Bundle: bundle}))
 	f.Add(wire.MustMarshal(archive.Entry{Block: &t.genuine}))
 	f.Add(wire.MustMarshal(archive.Entry{Inventory: inventory.Sign(t.Identity, sharedOf("tessaly"), 1, 1, []frontier.Span{t.own})}))
 	from := rpc.Endpoint{Transport: noNetwork{}, URL: "https://gateway"}
 	f.Fuzz(func(test *testing.T, message []byte) {
-		if b := (bulletin{}); wire.Unmarshal(message, &b) == nil {
+		if b := (watch.Bulletin{}); wire.Unmarshal(message, &b) == nil {
 			se := &session{importer: t.newImporter("tessaly"), plan: plan{parts: allPartitions()}, ctx: test.Context()}
-			d, _ := b.open()
+			d, _ := b.Open()
 			_ = se.receive(from, d, true)
 			se.importer.scheduler.Step(time.Now(), schedule.Limits{Links: []string{"gateway"}, Streams: 2, Records: largestJob}, se.importer.claim)
 			t.claims = claims{}

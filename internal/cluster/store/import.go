@@ -10,6 +10,7 @@ import (
 
 	"example.org/entente/internal/cluster/peers"
 	"example.org/entente/internal/federation/schedule"
+	"example.org/entente/internal/federation/watch"
 	"example.org/entente/internal/model/placement"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/host"
@@ -157,7 +158,7 @@ func (im *importer) arrange(ctx context.Context) (again time.Duration) {
 	}
 	for from, plan := range plans {
 		if im.sessions[from] == nil {
-			session := &session{importer: im, from: from, plan: plan, turn: s.index(l) + im.letDowns, room: mostRoom}
+			session := &session{importer: im, from: from, plan: plan, turn: s.index(l) + im.letDowns, room: watch.MostRoom}
 			session.ctx, session.stop = context.WithCancel(ctx)
 			im.sessions[from] = session
 			im.tasks.Go(session.run)

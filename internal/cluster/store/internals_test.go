@@ -9,6 +9,7 @@ import (
 	"example.org/entente/internal/cluster/replica"
 	"example.org/entente/internal/federation/attest"
 	"example.org/entente/internal/federation/summarysync"
+	"example.org/entente/internal/federation/watch"
 	"example.org/entente/internal/format/block"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/placement"
@@ -21,9 +22,9 @@ import (
 
 // The wire messages, for tests that play a partner. Those run whole nodes, and so are outside the package.
 type (
-	Bulletin         = bulletin
+	Bulletin         = watch.Bulletin
 	Point            = point
-	WatchRequest     = watchRequest
+	WatchRequest     = watch.Request
 	FetchRequest     = fetchRequest
 	FetchHeader      = fetchHeader
 	InventoryRequest = inventoryRequest
@@ -41,7 +42,7 @@ const (
 
 // Attest begins a store's answer to a watch.
 func (s *Store) Attest(ctx context.Context, req WatchRequest, w io.Writer) (io.Writer, error) {
-	return attest.Answer(w, s.Identity, req.Challenge, req.attested(rpc.Caller(ctx).Network))
+	return attest.Answer(w, s.Identity, req.Challenge, req.Attested(rpc.Caller(ctx).Network))
 }
 
 func NewPut(under placement.ID, b block.Block) putRequest { //nolint:revive // only tests see it

@@ -11,10 +11,11 @@ import (
 // Nothing of home's leaves the network before it is saved, so a report that comes back and that no store has is a loss. A partner fetches,
 // and asks for summaries of, only what a watch or an inventory has offered. Inventories and archives are default reads, which show nothing unsaved.
 
-// offerable returns what a watch may offer of each of some partitions. It also returns those of which it left something out,
+// Offerable returns what a watch may offer of each of some partitions. It also returns those of which it left something out,
 // for which the watch can give no import point: what a majority does not confirm now may have been saved all the same.
-func (s *Store) offerable(ctx context.Context, l layout, parts []record.Partition) (offers map[record.Partition]frontier.Frontier, unsaved []record.Partition) {
+func (r *exportRound) Offerable(ctx context.Context, parts []record.Partition) (offers map[record.Partition]frontier.Frontier, unsaved []record.Partition) {
 	const patience = time.Second // for which one partition may hold up the others
+	s, l := r.store, r.layout
 	offers, own := map[record.Partition]frontier.Frontier{}, shown{}
 	for _, p := range parts {
 		offers[p] = s.frontier(p, isShared)

@@ -30,8 +30,9 @@ func (s *Store) runRecent() {
 	}
 }
 
-// splitRecent divides spans into the rest and what was written at home in the last few seconds.
-func (s *Store) splitRecent(spans []frontier.Span) (rest, recent []frontier.Span) {
+// SplitRecent divides spans into the rest and what was written at home in the last few seconds.
+func (x exporter) SplitRecent(spans []frontier.Span) (rest, recent []frontier.Span) {
+	s := x.store
 	then := s.earlier.Load()
 	for _, span := range spans {
 		if then != nil && s.isHome(span.Log) {

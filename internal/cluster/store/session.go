@@ -8,12 +8,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/klauspost/compress/zstd"
-
 	"example.org/entente/internal/base/threshold"
 	"example.org/entente/internal/cluster/metadata"
 	"example.org/entente/internal/federation/attest"
 	"example.org/entente/internal/federation/schedule"
+	"example.org/entente/internal/federation/watch"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/platform/rpc"
@@ -41,18 +40,15 @@ type session struct {
 	stop     context.CancelFunc
 
 	turn       int   // of the gateways
-	room       int64 // see watchRequest; it shrinks when a watch falls behind
+	room       int64 // see watch.Request; it shrinks when a watch falls behind
 	slow       int   // watches in a row that the link was too slow for; each doubles the patience with the next
 	overflowed bool  // the present watch has offered more than could be queued, so it earns no import point
 	foretold   bool  // it has said what is coming
 }
 
 var (
-	errNoPoint  = errors.New("it cannot reach a majority of its replicas")
-	errUnserved = errors.New("it is copying or refilling some partition that was asked for, or does not hold it")
-	errLagging  = errors.New("its news comes too slowly")
-	errOverdue  = errors.New("another link would be faster")
-	errRenew    = errors.New("it is to be opened afresh")
+	errOverdue = errors.New("another link would be faster")
+	errRenew   = errors.New("it is to be opened afresh")
 )
 
 // run keeps the watch open, and gives up on the partner's store if that, and
@@ -66,7 +62,7 @@ func (se *session) run() {
 		gateways := im.scheduler.Fast(s.Routes.Gateways(im.partner))
 		im.mu.Unlock()
 		if len(gateways) == 0 {
-			failures, se.room, se.slow = 0, mostRoom, 0
+			failures, se.room, se.slow = 0, watch.MostRoom, 0
 			pause(se.ctx, time.Hour, changed)
 			continue
 		}
@@ -80,12 +76,12 @@ func (se *session) run() {
 			s.notePartnerFault(im.partner, fmt.Errorf("watching %s through %s: %w", se.from, gateway, err))
 		}
 		switch failures++; {
-		case errors.Is(err, errLagging):
+		case errors.Is(err, watch.ErrLagging):
 			failures, se.room = 0, se.room/roomStep
 		case errors.Is(err, errRenew):
-			se.room, se.slow, failures = min(se.room*roomStep, mostRoom), 0, 0
+			se.room, se.slow, failures = min(se.room*roomStep, watch.MostRoom), 0, 0
 			continue
-		case errors.Is(err, errNoPoint):
+		case errors.Is(err, watch.ErrNoPoint):
 			failures = 3
 		case errors.Is(err, errStalled), errors.Is(err, errOverdue):
 			se.slow++
@@ -142,7 +138,10 @@ func (se *session) watch(gateway string) error {
 	im.mu.Unlock()
 	defer overdue.Stop()
 	challenge := attest.NewChallenge()
-	req := watchRequest{s.holding(se.plan.parts, isShared), se.plan.relay, se.room, challenge.Bytes(), true, true, s.Board.State().Site(im.partner)}
+	req := watch.Request{
+		Holding: watch.Holding(s.holding(se.plan.parts, isShared)), Relay: se.plan.relay, Room: se.room,
+		Challenge: challenge.Bytes(), Digests: true, Shortfalls: true, Site: s.Board.State().Site(im.partner),
+	}
 	stream, err := callWatch.Open(ctx, from, req)
 	if err != nil {
 		return cmp.Or(context.Cause(ctx), err)
@@ -150,7 +149,7 @@ func (se *session) watch(gateway string) error {
 	defer stream.Close()
 	answered := time.Since(began)
 	var signer trust.KeyID
-	attested, err := challenge.Open(watchdog.watch(stream), req.attested(s.home), func(key trust.KeyID, purpose string, msg, sig []byte) error {
+	attested, err := challenge.Open(watchdog.watch(stream), req.Attested(s.home), func(key trust.KeyID, purpose string, msg, sig []byte) error {
 		signer = key
 		return s.verifyPartner(ctx, from, im.partner, key, purpose, msg, sig)
 	})
@@ -162,17 +161,13 @@ func (se *session) watch(gateway string) error {
 	im.mu.Lock()
 	im.far = far
 	im.mu.Unlock()
-	in, err := zstd.NewReader(attested, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(watchWindow), zstd.WithDecoderLowmem(true))
-	if err != nil {
-		return err
-	}
-	inbox, failure := readBulletins(ctx, in, se.room, patience, overdue)
+	inbox, failure := watch.Read(ctx, attested, se.room, patience, overdue)
 	for first := true; ; first = false {
 		d, ok := <-inbox
 		if !ok {
 			return cmp.Or(context.Cause(ctx), *failure)
 		}
-		if d.governance == 0 {
+		if d.Governance == 0 {
 			return rpc.ErrTooOld
 		}
 		if first && time.Since(began) > chokedAfter {
@@ -182,10 +177,10 @@ func (se *session) watch(gateway string) error {
 		}
 		// Storing has a fixed cost, so a busy store that took them one by one would fall ever further behind.
 		for range len(inbox) {
-			d.absorb(<-inbox)
+			d.Absorb(<-inbox)
 		}
 		// The watch may time out while many documents cross. They go on, for the next.
-		if err := s.heedPartner(se.ctx, from, d.governance); err != nil {
+		if err := s.heedPartner(se.ctx, from, d.Governance); err != nil {
 			return err
 		}
 		if key, _ := s.Board.State().Key(im.partner, signer); key.Stolen {
@@ -194,7 +189,7 @@ func (se *session) watch(gateway string) error {
 		if err := se.receive(from, d, first); err != nil {
 			return err
 		}
-		if se.room < mostRoom && time.Since(began) > crampedFor {
+		if se.room < watch.MostRoom && time.Since(began) > crampedFor {
 			return errRenew
 		}
 	}
@@ -217,19 +212,19 @@ func (s *Store) verifyPartner(ctx context.Context, from rpc.Endpoint, partner st
 const mostWants = threshold.MostWants
 
 // receive stores and queues what has come. The first delivery of a watch replaces the offers of the last, which it repeats.
-func (se *session) receive(from rpc.Endpoint, d delivery, first bool) error {
+func (se *session) receive(from rpc.Endpoint, d watch.Delivery, first bool) error {
 	im, s := se.importer, se.importer.store
 	watched := setOf(se.plan.parts)
-	for _, span := range append(schedule.Job(d.wants).Spans(), d.coming...) {
+	for _, span := range append(schedule.Job(d.Wants).Spans(), d.Coming...) {
 		if !span.Valid() || !isShared(span.Log) || !watched[span.Log.Partition] {
 			err := fmt.Errorf("%s offers %.120q, which is not what was asked for", se.from, span)
 			s.notePartnerFault(im.partner, err)
 			return err
 		}
 	}
-	if len(d.blocks) > 0 {
+	if len(d.Blocks) > 0 {
 		// Whatever fails here stays lacking, and joins the backlog below.
-		_ = s.admit(im.partner, from, d.blocks, func() {})
+		_ = s.admit(im.partner, from, d.Blocks, func() {})
 	}
 	im.mu.Lock()
 	defer im.mu.Unlock()
@@ -243,37 +238,37 @@ func (se *session) receive(from rpc.Endpoint, d delivery, first bool) error {
 		}
 		se.overflowed, se.foretold = false, false
 	}
-	lacking := se.queue(d.wants)
+	lacking := se.queue(d.Wants)
 	// It is said once in a watch, so it cannot pile up.
-	if len(d.coming) > 0 && !se.foretold {
+	if len(d.Coming) > 0 && !se.foretold {
 		se.foretold = true
-		for _, span := range s.ledger.Lacks(d.coming...) {
+		for _, span := range s.ledger.Lacks(d.Coming...) {
 			if debt := &im.shares[span.Log.Partition].debt; span.Log.Origin == im.partner {
 				debt.lacking = append(debt.lacking, span)
 			}
 		}
 	}
-	if d.at != (point{}) {
-		im.hearTime(d.at)
+	if d.At != (point{}) {
+		im.hearTime(d.At)
 	}
-	except, unserved := setOf(d.except), setOf(d.Unserved)
+	except, unserved := setOf(d.Except), setOf(d.Unserved)
 	for _, p := range se.plan.parts {
 		sh := &im.shares[p]
 		switch sh.unserved = unserved[p]; {
 		case sh.unserved:
-			sh.untold = fmt.Errorf("watching %s: %w", se.from, errUnserved)
-		case d.at == point{} && d.opening:
+			sh.untold = fmt.Errorf("watching %s: %w", se.from, watch.ErrUnserved)
+		case d.At == point{} && d.Opening:
 			sh.told = im.linkTime
-		case d.at == point{}:
+		case d.At == point{}:
 		case except[p]:
-			sh.untold = fmt.Errorf("watching %s: %w", se.from, errNoPoint)
+			sh.untold = fmt.Errorf("watching %s: %w", se.from, watch.ErrNoPoint)
 		default:
 			if sh.told, sh.untold, sh.tries = im.linkTime, nil, 0; !se.overflowed {
-				sh.debt.newest = goal{d.at, sh.debt.lacking}
+				sh.debt.newest = goal{d.At, sh.debt.lacking}
 			}
 		}
 	}
-	if d.at != (point{}) || len(d.blocks) > 0 {
+	if d.At != (point{}) || len(d.Blocks) > 0 {
 		im.advance(se.plan.parts)
 	}
 	if lacking || im.awaitsPoint {
@@ -304,7 +299,7 @@ func (se *session) queue(offers []schedule.Want) (lacking bool) {
 			w.From, w.After, lacking = se.from, now, true
 			// What was saved while the link was briefly down comes in one offer with the history before it.
 			if w.Old && im.afterSummary(span) {
-				w.Old, w.News = false, w.Bytes <= lightBytes
+				w.Old, w.News = false, w.Bytes <= watch.LightBytes
 			}
 			switch origin := span.Log.Origin; {
 			case origin == im.partner:

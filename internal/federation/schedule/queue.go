@@ -185,3 +185,6 @@ func (l *line) sort() {
 	})
 	l.sorted = true
 }
+
+// UsualBytes is what a span is taken to weigh when its holder has not said.
+func UsualBytes(span frontier.Span) int64 { return 8 * int64(span.Len()) }

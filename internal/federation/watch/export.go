@@ -1,0 +1,278 @@
+package watch
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/klauspost/compress/zstd"
+	"golang.org/x/time/rate"
+
+	"example.org/entente/internal/cluster/peers"
+	"example.org/entente/internal/federation/attest"
+	"example.org/entente/internal/format/block"
+	"example.org/entente/internal/model/frontier"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/watermark"
+	"example.org/entente/internal/platform/host"
+	"example.org/entente/internal/platform/rpc"
+	"example.org/entente/internal/storage/logstore"
+)
+
+// ErrUnserved means that another replica should be asked.
+var ErrUnserved = errors.New("it is copying or refilling some partition that was asked for, or does not hold it")
+
+func isShared(log frontier.Log) bool { return log.Lane.Shared() }
+
+// An export is the sending end of a watch.
+type export struct {
+	Exporter
+	watcher string
+	Request
+	// What the watcher has been told of, for each partition. Its own logs and
+	// those that it gets directly are only mentioned now and then, in case it has lost any.
+	prompt, rest []frontier.Frontier
+	looked       []frontier.Frontier // what was offerable when prompt was last drawn from it
+	room         *rate.Limiter
+	restAt       time.Time
+	served       [record.Partitions]bool // those whose first offers have been drawn up
+	shortfall    shortfall               // as last told
+	governance   uint64                  // as last told
+	opening      []frontier.Span         // the first offers, while they take more than one bulletin
+	recent       []frontier.Span         // left out of those, to be enclosed next
+}
+
+func (e *export) isPrompt(log frontier.Log) bool {
+	return isShared(log) && (log.Origin == e.Logs.Home || slices.Contains(e.Relay, log.Origin))
+}
+
+// Serve answers a watcher's request, whose Holding has been checked, until ctx ends or it fails.
+func (x Exporter) Serve(ctx context.Context, watcher string, req Request, w io.Writer) error {
+	w, err := attest.Answer(w, x.Identity, req.Challenge, req.Attested(watcher))
+	if err != nil {
+		return fmt.Errorf("%w: %w", rpc.ErrRefused, err)
+	}
+	out, err := zstd.NewWriter(w, zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(window), zstd.WithLowerEncoderMem(true), zstd.WithEncoderCRC(false))
+	if err != nil {
+		return err
+	}
+	room := min(max(req.Room, 0), MostRoom)
+	e := &export{Exporter: x, watcher: watcher, Request: req, room: rate.NewLimiter(rate.Limit(room), int(min(room, mostEnclosed)))}
+	for n, sent := 0, time.Now(); ; n++ {
+		b, err := e.next(ctx)
+		made := time.Now()
+		if err = cmp.Or(err, x.Replica.MayServe(watcher)); err != nil {
+			return err
+		}
+		// A point vouches for the revocations that were made before it, too.
+		if !x.Replica.HadLease(made) {
+			b.At, b.Except = watermark.Point{}, nil
+		}
+		if err := e.tellGovernance(out); err != nil {
+			return err
+		}
+		if err := e.tellShortfall(out); err != nil {
+			return err
+		}
+		b.GapMS, sent = uint32(time.Since(sent).Milliseconds()), time.Now()
+		if err := rpc.Send(out, b); err != nil {
+			return err
+		}
+		if err := out.Flush(); err != nil {
+			return err
+		}
+		if len(e.opening) > 0 {
+			continue
+		}
+		// Each block costs a span on the link and a place on disk, so a busy stream waits to make them larger.
+		gap := min(50*time.Millisecond+time.Duration(b.seals())*5*time.Millisecond, longestGap)
+		limit := Heartbeat
+		if n == 0 || b.At == (watermark.Point{}) {
+			limit = 200 * time.Millisecond
+		} else if stores := x.Replica.Stores(); stores > peers.FewStores {
+			// A large network has so many watches that each report would get a
+			// bulletin, and so a barrier and three syncs, of its own.
+			gap = max(gap, min(time.Duration(stores)*60*time.Millisecond, 2*longestGap))
+		}
+		if !e.waitForNews(ctx, gap, limit) {
+			return ctx.Err()
+		}
+	}
+}
+
+// tellGovernance sends the digest of this store's documents, at first and whenever it has changed, so that the watcher takes them before the next bulletin.
+func (e *export) tellGovernance(out io.Writer) error {
+	was := e.governance
+	if e.governance = e.Replica.Governance(e.watcher); e.governance == was {
+		return nil
+	}
+	return rpc.Send(out, e.governance)
+}
+
+func (e *export) tellShortfall(out io.Writer) error {
+	unserved := e.asked(func(p record.Partition) bool { return !e.served[p] })
+	if !e.Shortfalls || slices.Equal(unserved, e.shortfall.Unserved) {
+		return nil
+	}
+	e.shortfall = shortfall{unserved}
+	return rpc.Send(out, e.shortfall)
+}
+
+// asked returns those of the watch's partitions that pass a test.
+func (e *export) asked(test func(record.Partition) bool) []record.Partition {
+	return slices.DeleteFunc(slices.Clone(e.Holding.Partitions), func(p record.Partition) bool { return !test(p) })
+}
+
+func (e *export) waitForNews(ctx context.Context, gap, limit time.Duration) bool {
+	for start := time.Now(); host.Sleep(ctx, gap); gap = 50 * time.Millisecond {
+		changed := e.Logs.Changed()
+		if time.Since(start) >= limit {
+			return true
+		}
+		for i, p := range e.Holding.Partitions {
+			if e.served[p] && !e.Logs.View(p, isShared).Frontier.Is(e.looked[i]) && len(e.Logs.View(p, e.isPrompt).Frontier.Minus(e.prompt[i])) > 0 {
+				return true
+			}
+		}
+		select {
+		case <-changed:
+		case <-time.After(limit - time.Since(start)):
+		case <-ctx.Done():
+		}
+	}
+	return false
+}
+
+// next returns the next bulletin. A partition is served from the moment that this store is ready for it, and until then
+// holds up no other. If one ceases to be ready the watch ends, since what was offered of it may no longer be there.
+func (e *export) next(ctx context.Context) (b Bulletin, err error) {
+	round := e.Replica.Round()
+	ready := e.asked(round.Ready)
+	unready := e.asked(func(p record.Partition) bool { return !slices.Contains(ready, p) })
+	if len(ready) == 0 && len(unready) > 0 || slices.ContainsFunc(unready, func(p record.Partition) bool { return e.served[p] }) {
+		return b, fmt.Errorf("%w: %s: %w", rpc.ErrUnavailable, e.Name, ErrUnserved)
+	}
+	if len(e.opening) > 0 {
+		return e.openingPage(b), nil
+	}
+	first := e.prompt == nil
+	if first {
+		e.prompt, e.rest = make([]frontier.Frontier, len(e.Holding.Partitions)), make([]frontier.Frontier, len(e.Holding.Partitions))
+		e.looked = make([]frontier.Frontier, len(e.Holding.Partitions))
+		e.Replica.ConfirmTime(ctx)
+	} else {
+		// The first offers of those that join now follow this bulletin.
+		unready = e.asked(func(p record.Partition) bool { return !e.served[p] })
+	}
+	// The order is the proof: read the clock, then meet a majority, then look.
+	if now, ok := e.Replica.Floor(); ok {
+		if except, ok := round.Confirm(ctx, ready); ok {
+			b.At, b.Except = now, append(except, unready...)
+		}
+	}
+	offerable, unsaved := round.Offerable(ctx, ready)
+	if b.At != (watermark.Point{}) {
+		b.Except = append(b.Except, unsaved...)
+	}
+	opening, fresh, rest := e.look(offerable)
+	b.Offers = rest
+	if err := e.enclose(&b, append(e.recent, fresh...)); err != nil {
+		return b, err
+	}
+	if err := round.Intact(); err != nil {
+		return b, err
+	}
+	if e.recent = nil; first {
+		opening, e.recent = e.Replica.SplitRecent(opening)
+	}
+	e.opening = e.Logs.Split(opening)
+	slices.SortStableFunc(e.opening, byLane)
+	if first {
+		return e.openingPage(b), nil
+	}
+	return e.offer(b, e.Logs.Split(b.Offers)), nil
+}
+
+// look returns what the watcher has yet to be told of some partitions: the first offers of those that
+// have not been served before, and of the others what is new in the prompt logs and, now and then, in the rest.
+func (e *export) look(offerable map[record.Partition]frontier.Frontier) (opening, fresh, rest []frontier.Span) {
+	const restEvery = 10 * time.Second
+	tellRest := time.Since(e.restAt) > restEvery
+	withholds := e.Replica.Withholds(e.watcher)
+	if tellRest {
+		e.restAt = time.Now()
+	}
+	for i, p := range e.Holding.Partitions {
+		all, ready := offerable[p]
+		if !ready || e.served[p] && !tellRest && all.Is(e.looked[i]) {
+			continue
+		}
+		all = all.Only(func(log frontier.Log) bool { return !withholds(log.Origin) })
+		e.looked[i] = all // a copy if anything is withheld, so that is looked at again
+		prompt := all.Only(e.isPrompt)
+		if e.served[p] {
+			fresh = append(fresh, prompt.Minus(e.prompt[i])...)
+		} else {
+			opening = append(opening, all.Beyond(e.Holding.Summaries[i])...)
+		}
+		if tellRest || !e.served[p] {
+			others := all.Only(func(log frontier.Log) bool { return !e.isPrompt(log) })
+			if e.served[p] {
+				rest = append(rest, others.Minus(e.rest[i])...)
+			}
+			e.rest[i] = others
+		}
+		e.prompt[i], e.served[p] = prompt, true
+	}
+	return opening, fresh, rest
+}
+
+func byLane(x, y frontier.Span) int { return cmp.Compare(x.Log.Lane, y.Log.Lane) }
+
+// openingPage gives a bulletin the next of the first offers. It has a point only if nothing is left to tell.
+func (e *export) openingPage(b Bulletin) Bulletin {
+	n := min(len(e.opening), mostOffers)
+	b, e.opening = e.offer(b, e.opening[:n]), e.opening[n:]
+	if b.Opening = true; len(e.opening) > 0 {
+		b.At, b.Except = watermark.Point{}, nil
+	} else if b.At != (watermark.Point{}) {
+		b.Coming = e.recent
+	}
+	return b
+}
+
+func (e *export) offer(b Bulletin, spans []frontier.Span) Bulletin {
+	b.Offers = spans
+	for _, span := range spans {
+		b.Sizes = append(b.Sizes, uint32(min(e.Logs.Weigh(span)/sizeUnit+1, math.MaxUint32)))
+	}
+	return b
+}
+
+// enclose puts small home spans into a bulletin, urgent first, and offers the rest.
+func (e *export) enclose(b *Bulletin, fresh []frontier.Span) (err error) {
+	now := time.Now()
+	slices.SortStableFunc(fresh, byLane)
+	for _, span := range fresh {
+		size := e.Logs.Weigh(span)
+		if span.Log.Origin != e.Logs.Home || span.Len() >= logstore.SmallBlock || size > largestEnclosed || !e.room.AllowN(now, int(size)) {
+			b.Offers = append(b.Offers, span)
+			continue
+		}
+		blocks, err := e.Logs.ServeToTie(span)
+		if err != nil {
+			return err
+		}
+		for _, block := range blocks {
+			block.Seal = block.Seal.Bare()
+			b.Blocks = append(b.Blocks, block)
+		}
+	}
+	b.Bundle, b.Blocks, err = block.Tie(b.Blocks, e.Identity)
+	return err
+}
