@@ -1,0 +1,73 @@
+# A network mends itself
+
+## The problem
+
+Only the root key could sign a map, so a dead store's partitions stayed at two copies until an operator came. In sampled maps of 256 stores, five random deaths
+left some partition with no majority 9% of the time, and ten 31%. The root key is meant to be offline, and in a storm its holder has other work.
+
+The aim was to let stores sign a narrow kind of map, and to add no second protocol: it had to go through the rules for [rival maps](rival-maps.md).
+Three questions were hard: how such a map ranks, how a partner finds the moved partitions, and who decides.
+
+## How a repair ranks
+
+A map's id was one integer, of version and digest, and the highest is in force. These options were weighed by argument.
+
+| Option | Flaw |
+| --- | --- |
+| A repair takes the next version | After two repairs, the next map of an offline root is outranked. One stolen store key could take the last version there is |
+| A repair takes a lower digest within the next version | The same, from the second repair on |
+| Repairs take the integers just above their root's id | Number and digest must share about 26 bits. Two rivals then sometimes have one id, and pass each other's fence |
+| **The id gets a second word** | Chosen. It became an ordered string, so every comparison stayed as it was, and a root's id is still stored as an integer |
+
+A repair lists its moves and names its parent. I also considered naming only the dead store, and having every store derive the moves. That would make the planner part of the format, never to be improved.
+
+## How a partner finds the partitions
+
+A partner calls stores by the root's roster, and release `1d8e3fed` refuses a roster that a store has signed. I first thought that this hardly mattered, since a partner
+tries all three replicas and two are left. But the planner keeps stores in fixed triples, so after enough deaths a whole triple is gone, though every partition is whole. The partner would then stall for good.
+
+So repairs stay at home, and a gateway passes a call for a replaced store to any live store that holds all of that store's partitions. That needs no change in any partner, and spends none of
+its budgets. It does need such a store to exist. Three planners ran 200 histories each (`experiments/selfrepair/planners.patch`). A cell gives the histories in which a partner was cut off from some partition even after a repair;
+those in which it was at least until the next repair; and the median replicas of the fullest store at the end.
+
+| Stores, zones, deaths | Always spread | Always one heir | **Spread, unless partners would reach no majority** |
+| --- | --- | --- | --- |
+| 48, 3, 1 | 0; 0; 18 | 0; 0; 32 | 0; 0; 18 |
+| 48, 3, 10 | 21; 21; 24 | 0; 2; 32 | 0; 0; 34 |
+| 48, 3, 20 | 153; 153; 32 | 0; 20; 39 | 0; 0; 41 |
+| 8, none, 4 | 73; 116; 193 | 0; 10; 214 | 0; 3; 215 |
+
+The last won. Its price is a store with twice the usual load after a second death in one triple, until the operator signs a map. In the last row, three histories stall a partner for some partitions until the next repair.
+The fourth or an earlier death had there taken the only replica that held a whole share.
+
+The first version gave an heir's whole inheritance to its own heir, which made a store with 48 replicas on real processes. Each share now finds an heir of its own.
+
+## Who decides
+
+No store watches the whole network. Each times the silence of its neighbours, and one whose neighbour is overdue polls everybody once, after a random wait. Safety rests on neither the poll nor there being one author.
+
+A repair is first published with no effect, and only then begun. With one document, a store could sign a repair, die before it spread, and bring it back months later, above the one that replaced it.
+
+**My first version had duelling proposers.** A store called its repair off on seeing a higher proposal. With a zone dead, four stores outbid each other about once a second, and none began. The zone scenario showed it on its first run.
+Now a proposer never gives up for a mere proposal, and the others wait for it.
+
+## Trying to break it
+
+| Attack | Result |
+| --- | --- |
+| Stores begin repairs at will, with no poll, under any cuts, with one disk lost at a time | The model in `internal/cluster/replica` drives the product's own rules. No read lacked a saved record in 100,000 histories of 2,000 steps. Without the copying from rivals, history 176 fails. I wrote it after the first version ran, and not before |
+| The first map "has nothing to copy" | Found by reading. That was tested as `version <= 1`, which a repair of the first map also is, so its new replicas would have been ready and empty |
+| An offline root retires the author's key as stolen | Found by reading. The repair would be void, and the network back on a map that it had left. Stores now sign it again, as they do a settled map |
+| The operator's next map | Found by reading. The planner evened the load by giving the dead stores their partitions back. It now spares stores that are down |
+| A replaced store comes back | Found by the simulation. It holds no partition, so it had no import point, and its console would have shown a merge for ever. It now shows the points of its former partitions |
+| The same, on a rolled-back disk | Found by reading. Its suspicion ended only when the old copy was deleted, which a repair never does. It now ends with the hand-over |
+| A backup has a repair that the restored network lacks | It is left out, as a map that moves partitions is |
+
+@@RESULTS@@
+
+## What was left
+
+- **While any partition has no majority, no other is repaired.** A map is one for all partitions, and each replica must hear from a majority under it before it answers again. The stopped partition would need all three
+  of its stores back, and not two. Settling each partition by itself would mend that, and also the short stall of every map.
+- **A store that comes back gets no share by itself.** Moving partitions off a live store is not the repair of a dead one, and would need deletion.
+- **A former site that was never taken over can repair itself too,** and its repairs come with its hand-over. I reasoned that one step is harmless, since it keeps most replicas. After several, reads could lack reports until the former replicas have handed over. No test covers it.
