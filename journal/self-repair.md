@@ -38,7 +38,7 @@ those in which it was at least until the next repair; and the median replicas of
 | 8, none, 4 | 73; 116; 193 | 0; 10; 214 | 0; 3; 215 |
 
 The last won. Its price is a store with twice the usual load after a second death in one triple, until the operator signs a map. In the last row, three histories stall a partner for some partitions until the next repair.
-The fourth or an earlier death had there taken the only replica that held a whole share.
+Among so few stores, an heir may already be one of the replicas that partners reach, and then adds none.
 
 The first version gave an heir's whole inheritance to its own heir, which made a store with 48 replicas on real processes. Each share now finds an heir of its own.
 

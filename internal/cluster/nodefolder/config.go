@@ -33,29 +33,19 @@ type Config struct {
 	Data  string   `toml:"data,omitempty" comment:"The store's data directory. A relative path starts at this folder."`
 	Seeds []string `toml:"seeds,omitempty" comment:"Stores to ask for documents, besides those in the newest map that this node holds."`
 
-	RepairAfter Duration `toml:"repair_after,omitempty" comment:"How long another store may be dead before its partitions get new copies."`
+	RepairAfter string `toml:"repair_after,omitempty" comment:"How long another store may be dead before its partitions get new copies."`
 
 	Partners []Partner `toml:"partner,omitempty" comment:"Partners' gateways to dial. It is enough for one side to dial."`
 }
 
-// A Duration is written with its unit, such as "15m".
-type Duration time.Duration
-
-// MarshalText is time.Duration.String.
-func (d Duration) MarshalText() ([]byte, error) { return []byte(time.Duration(d).String()), nil }
-
-// UnmarshalText is time.ParseDuration, for a duration above zero.
-func (d *Duration) UnmarshalText(text []byte) error {
-	parsed, err := time.ParseDuration(string(text))
-	if err != nil || parsed <= 0 {
-		return fmt.Errorf(`%.40q is not a duration such as "15m" or "2h"`, text)
-	}
-	*d = Duration(parsed)
-	return nil
+// RepairTime returns the duration that RepairAfter spells, or 0 if it spells none.
+func (c *Config) RepairTime() time.Duration {
+	d, _ := time.ParseDuration(c.RepairAfter) // Check refuses one that is malformed
+	return d
 }
 
 // The bounds of RepairAfter. A restart must not pass for a death.
-const leastRepairAfter, mostRepairAfter = Duration(5 * time.Second), Duration(8760 * time.Hour)
+const leastRepairAfter, mostRepairAfter = 5 * time.Second, 8760 * time.Hour
 
 // A Partner is another network's gateway.
 type Partner struct {
@@ -100,8 +90,8 @@ func (c *Config) Check() error {
 		return errors.New("only a gateway has a link and partners")
 	case !store && (c.API != "" || c.Data != ""):
 		return errors.New("only a store has an API and data")
-	case c.RepairAfter != 0 && (!store || c.RepairAfter < leastRepairAfter || c.RepairAfter > mostRepairAfter):
-		return errors.New(`repair_after: only a store has one, from "5s" to "8760h"`)
+	case c.RepairAfter != "" && (!store || c.RepairTime() < leastRepairAfter || c.RepairTime() > mostRepairAfter):
+		return errors.New(`repair_after: a store may have a duration from "5s" to "8760h", such as "15m"`)
 	case c.Debug != "" && !isLoopback(c.Debug):
 		return fmt.Errorf("debug: %q is not a loopback address", c.Debug)
 	}

@@ -81,8 +81,8 @@ func everyMajority(m *placement.Map, reports condition.Reports) bool {
 	return true
 }
 
-// roomOf returns how many more replicas each store can take, at their mean size, with a tenth of its disk to spare.
-// A store that is in trouble, or that some other cannot reach, takes none.
+// roomOf returns how many more replicas each store can take, at their mean size, with a tenth of its disk to spare. If it has
+// less already, it gives a tenth of that. A store that is in trouble, or that some other cannot reach, takes none.
 func roomOf(m *placement.Map, reports condition.Reports) map[string]int {
 	var held, replicas int64
 	for _, stores := range m.Partitions {
@@ -106,7 +106,8 @@ func roomOf(m *placement.Map, reports condition.Reports) map[string]int {
 		case r.DiskBytes == 0:
 			room[store] = math.MaxInt
 		default:
-			room[store] = int(min(max(r.FreeBytes-r.DiskBytes/10, 0)/(held/max(replicas, 1)+1), record.Partitions))
+			usable := max(r.FreeBytes-r.DiskBytes/10, r.FreeBytes/10)
+			room[store] = int(min(usable/(held/max(replicas, 1)+1), record.Partitions))
 		}
 	}
 	return room

@@ -63,7 +63,7 @@ func Serve(ctx context.Context, folder string, memory budget.Size, hooks Hooks) 
 	transport, hangUp := nodeTransport(setup.Role, gate, hooks)
 	defer hangUp()
 	c := Config{
-		Identity: setup.Identity, Documents: setup.Documents, Seeds: setup.Seeds, RepairAfter: time.Duration(setup.RepairAfter),
+		Identity: setup.Identity, Documents: setup.Documents, Seeds: setup.Seeds, RepairAfter: setup.RepairTime(),
 		Transport: transport, Clock: hooks.Clock, Cores: hooks.Cores, Summaries: hooks.Summaries, Dial: gateway.DialTCP, Resolve: socket.Resolve,
 		Console: console.Config{Basemap: filepath.Join(folder, console.BasemapFile), SetLinks: hooks.SetLinks},
 		Log:     slog.New(slog.NewTextHandler(os.Stderr, nil)).With("node", setup.Node),
