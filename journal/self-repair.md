@@ -63,7 +63,11 @@ Now a proposer never gives up for a mere proposal, and the others wait for it.
 | The same, on a rolled-back disk | Found by reading. Its suspicion ended only when the old copy was deleted, which a repair never does. It now ends with the hand-over |
 | A backup has a repair that the restored network lacks | It is left out, as a map that moves partitions is |
 
-@@RESULTS@@
+## Results
+
+`experiments/selfrepair/deaths.py` ran 48 real stores in three zones on four cores, with `repair_after = "5s"`, linked to a partner on `1d8e3fed`. Both sides wrote and read throughout. Ten stores were killed in turn and their disks deleted,
+and the first three were all that the partner knew to hold one partition. Each partition had three copies again 10 to 13 s after each death. No call failed, and the slowest write took 0.64 s.
+Both sides ended with the same 207,383 observations, and the partner had no alarm.
 
 ## What was left
 
