@@ -63,11 +63,12 @@ type Holder struct {
 	Config
 	process uint64 // tells this one from any before or after it
 
-	current  latest      // as of when this store is current
-	polled   latest      // the same, leaving out what relays have told it
-	relayed  atomic.Bool // Run last got a lease
-	renewals singleflight.Group
-	polls    singleflight.Group
+	current      latest                    // as of when this store is current
+	polled       latest                    // the same, leaving out what relays have told it
+	relayed      atomic.Bool               // Run last got a lease
+	refusedSince atomic.Pointer[time.Time] // when a relay had no quorum, if none has given a lease since
+	renewals     singleflight.Group
+	polls        singleflight.Group
 
 	mu       sync.Mutex
 	syncs    map[string]synced // the latest with each store
@@ -100,7 +101,10 @@ func (l *latest) advance(to time.Time) {
 }
 
 // CurrentSince reports whether this store has every governing document that was on a quorum at a time. It makes no call.
-func (h *Holder) CurrentSince(t time.Time) bool { return h.current.reaches(t) || h.polledSince(t) }
+func (h *Holder) CurrentSince(t time.Time) bool {
+	// Among many stores, repair alone reaches no quorum.
+	return h.current.reaches(t) || len(h.Peers.Layout().Now.Stores) <= peers.FewStores && h.polledSince(t)
+}
 
 // Current returns once this store has every revocation, and whatever else governs, that was published before the call.
 func (h *Holder) Current(ctx context.Context) error {
@@ -138,10 +142,14 @@ func (h *Holder) Refresh(since time.Time) {
 
 func (h *Holder) renew(since time.Time) <-chan singleflight.Result {
 	return h.renewals.DoChan("", func() (any, error) {
-		if h.askRelays() {
+		switch h.askRelays() {
+		case granted:
 			return nil, nil
+		case withheld:
+			return nil, h.errNoQuorum()
+		default:
+			return nil, (<-h.joinPoll(since)).Err
 		}
-		return nil, (<-h.joinPoll(since)).Err
 	})
 }
 

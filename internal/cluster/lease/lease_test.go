@@ -115,7 +115,7 @@ func TestNoStoreHasALeaseAndLacksAConfirmedDocument(t *testing.T) {
 			r := rand.New(rand.NewPCG(seed, 0))
 			inNetwork(t, seed, 4+r.IntN(8), func(t *testing.T, n *network) {
 				var checks sync.WaitGroup
-				var granted atomic.Int64
+				var leases atomic.Int64
 				for i := range 12 {
 					document, quorum := uint64(1)<<i, n.Poll()
 					mend := n.harm(r)
@@ -132,7 +132,7 @@ func TestNoStoreHasALeaseAndLacksAConfirmedDocument(t *testing.T) {
 							if s.Current(t.Context()) != nil {
 								return
 							}
-							if granted.Add(1); ^s.documents.Load()&(2*document-1) != 0 {
+							if leases.Add(1); ^s.documents.Load()&(2*document-1) != 0 {
 								t.Errorf("%s has a lease with documents %b, and %d are confirmed", name, s.documents.Load(), i+1)
 							}
 						})
@@ -141,8 +141,8 @@ func TestNoStoreHasALeaseAndLacksAConfirmedDocument(t *testing.T) {
 					mend()
 					mendToo()
 				}
-				if checks.Wait(); granted.Load() < int64(3*len(n.Stores)) {
-					t.Errorf("only %d leases were granted", granted.Load())
+				if checks.Wait(); leases.Load() < int64(3*len(n.Stores)) {
+					t.Errorf("only %d leases were granted", leases.Load())
 				}
 			})
 		})
@@ -200,6 +200,24 @@ func TestOnlyAMinorityGoesWithoutLeases(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAStorePollsOnceItsRelaysHaveLongHadNoQuorum(t *testing.T) {
+	t.Parallel()
+	inNetwork(t, 1, 48, func(t *testing.T, n *network) {
+		for _, relay := range Relays(&n.Map) {
+			for _, node := range n.Stores[1:] {
+				n.Cut(relay, node.Name, memnet.Reset)
+			}
+		}
+		if n.running["s0"].Current(t.Context()) == nil {
+			t.Error("it polled at the first refusal")
+		}
+		time.Sleep(lease)
+		if err := n.running["s0"].Current(t.Context()); err != nil {
+			t.Error(err)
+		}
+	})
 }
 
 func TestLeasesCostAStoreNoMoreInALargeNetwork(t *testing.T) {

@@ -60,20 +60,36 @@ func (h *Holder) Run() {
 	}
 }
 
-// askRelays asks all the relays at once, and reports whether any gave a lease. It waits
-// for one that is only slow: if every store of a busy network polled, they would sink it.
-func (h *Holder) askRelays() bool {
+// An outcome is what came of asking the relays.
+type outcome int
+
+const (
+	granted  outcome = iota
+	withheld         // they have no quorum, and this store would most likely find none
+	unhelped         // this store should poll
+)
+
+// askRelays asks all the relays at once. If every store of a large network polled whenever that was
+// busy or starting, they would sink it. So this waits for a relay that is only slow, and for a
+// while takes the word of one that has no quorum.
+func (h *Holder) askRelays() outcome {
 	relays := Relays(h.Peers.Layout().Now)
-	outcomes := make(chan error, len(relays))
+	errs := make(chan error, len(relays))
 	for _, name := range relays {
-		go func() { outcomes <- h.askRelay(h.Peers.Get(name), true) }()
+		go func() { errs <- h.askRelay(h.Peers.Get(name), true) }()
 	}
+	answered := false
 	for range relays {
-		if <-outcomes == nil {
-			return true
+		err := <-errs
+		if err == nil {
+			return granted
 		}
+		answered = answered || rpc.Answered(err)
 	}
-	return false
+	if since := h.refusedSince.Load(); answered && since != nil && time.Since(*since) < 16*h.Peers.Slack() {
+		return withheld
+	}
+	return unhelped
 }
 
 const callRelay rpc.Method[request, digest] = "lease/relay"
@@ -96,6 +112,9 @@ func (h *Holder) askRelay(p *peers.Peer, urgent bool) (err error) {
 	}
 	if err == nil {
 		h.current.advance(asked)
+		h.refusedSince.Store(nil)
+	} else if rpc.Answered(err) {
+		h.refusedSince.CompareAndSwap(nil, &asked)
 	}
 	return err
 }

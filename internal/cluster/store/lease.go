@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"example.org/entente/internal/cluster/lease"
+	"example.org/entente/internal/cluster/peers"
 )
 
 func newLease(s *Store) *lease.Holder {
@@ -12,3 +13,6 @@ func newLease(s *Store) *lease.Holder {
 
 // Current returns once this store has every revocation, and whatever else governs, that was published before the call.
 func (s *Store) Current(ctx context.Context) error { return s.lease.Current(ctx) }
+
+// Peers returns what a store knows of the others.
+func Peers(s *Store) *peers.Table { return s.peers }

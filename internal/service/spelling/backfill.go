@@ -33,6 +33,7 @@ type backfill struct {
 	turn    chan struct{}
 	covered atomic.Pointer[[]string] // as in backfillFile; nil before the first
 	tried   atomic.Bool              // one has ended, well or not, since the store started
+	failed  failedSweep              // the last; turn guards it
 	parts   [record.Partitions]progress
 }
 
@@ -117,8 +118,8 @@ func (s *Speller) unindexedQuery() store.Query[struct{}, found[record.Partition]
 	}
 }
 
-func (s *Speller) runBackfill(ctx context.Context) error {
-	b := &s.backfill
+func (s *Speller) sweep(ctx context.Context) error {
+	b, asked := &s.backfill, time.Now()
 	select {
 	case b.turn <- struct{}{}:
 		defer func() { <-b.turn }()
@@ -127,14 +128,21 @@ func (s *Speller) runBackfill(ctx context.Context) error {
 	}
 	if s.Indexed() {
 		return nil
+	} else if b.failed.began.After(asked) {
+		return b.failed.why
 	}
-	lost := s.lostDisks(nil)
+	lost, began := s.lostDisks(nil), time.Now()
 	_, _, err := s.backfillQuery().Sweep(ctx, s.store, lost)
+	if err != nil {
+		err = fmt.Errorf("%w: names that are spelt alike could not be indexed: %s", rpc.ErrUnavailable, err.Error())
+	}
 	if ctx.Err() == nil {
-		b.tried.Store(true)
+		if b.tried.Store(true); err != nil {
+			b.failed = failedSweep{began, err}
+		}
 	}
 	if err != nil {
-		return fmt.Errorf("%w: names that are spelt alike could not be indexed: %s", rpc.ErrUnavailable, err.Error())
+		return err
 	}
 	b.covered.Store(&lost)
 	return nil

@@ -24,6 +24,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.org/entente/internal/cluster/peers"
 	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/format/intake"
@@ -70,6 +71,7 @@ func (s *Speller) Run(ctx context.Context) {
 
 // Register lets other stores ask this one.
 func (s *Speller) Register(home *http.ServeMux) {
+	callBackfill.Handle(home, peers.FromStore(s.serveBackfill))
 	s.twinnedQuery().Register(s.store, home)
 	s.spellingsQuery().Register(s.store, home)
 	s.unpointedQuery().Register(s.store, home)
