@@ -1,6 +1,7 @@
 package peers
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -66,7 +67,8 @@ func (t *Table) compareWriters() (usual time.Duration, passedOver bool) {
 			l.mu.Unlock()
 		}
 		slices.Sort(means)
-		sp.at, sp.usual, sp.passedOver = time.Now(), 0, telling >= max(2, len(stores)/4)
+		senders := cmp.Or(GridSide(len(stores)), len(stores)) // who time this store's uploads
+		sp.at, sp.usual, sp.passedOver = time.Now(), 0, telling >= max(2, senders/4)
 		if len(means) >= 2 {
 			sp.usual = means[(len(means)-1)/2]
 		}

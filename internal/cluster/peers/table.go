@@ -17,6 +17,7 @@ package peers
 
 import (
 	"context"
+	"math"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -27,6 +28,14 @@ import (
 
 // FewStores is the size of network up to which writes arrive in few, large calls.
 const FewStores = 5
+
+// GridSide is that of the square in which many stores forward uploads to each other, or 0 if they are too few to gain by it.
+func GridSide(stores int) int {
+	if stores < 32 {
+		return 0
+	}
+	return int(math.Ceil(math.Sqrt(float64(stores))))
+}
 
 // Config is what a Table needs from its store.
 type Config struct {

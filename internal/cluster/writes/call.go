@@ -14,9 +14,10 @@ import (
 )
 
 type writeRequest struct {
-	_     struct{} `cbor:",toarray"`
-	Rows  Packed
-	Brief bool
+	_      struct{} `cbor:",toarray"`
+	Rows   Packed
+	Brief  bool
+	Onward bool
 }
 
 type writeReply struct {
@@ -45,7 +46,7 @@ func (o *outbox) call(rows []*Row) writeOutcome {
 	}
 	ctx, cancel := context.WithTimeout(o.router.Peers.Context, writeTimeout)
 	defer cancel()
-	reply, err := peers.Ask(ctx, o.to, (*peers.Peer).Dead, callWrite, nil, writeRequest{Rows: Pack(rows), Brief: o.brief})
+	reply, err := peers.Ask(ctx, o.to, (*peers.Peer).Dead, callWrite, nil, writeRequest{Rows: Pack(rows), Brief: o.brief, Onward: o.onward})
 	if err != nil || len(reply.Flags) != len(rows) {
 		return writeOutcome{err: cmp.Or(err, record.ErrBadRow)}
 	}
@@ -65,7 +66,7 @@ func (o *outbox) call(rows []*Row) writeOutcome {
 	}
 }
 
-func (r *Router) serve(_ context.Context, req writeRequest) (writeReply, error) {
+func (r *Router) serve(ctx context.Context, req writeRequest) (writeReply, error) {
 	rows, err := req.Rows.Unpack(r.Home)
 	if err != nil {
 		return writeReply{}, err
@@ -74,7 +75,13 @@ func (r *Router) serve(_ context.Context, req writeRequest) (writeReply, error) 
 	for i, row := range rows {
 		sent[i] = row.Stamp
 	}
-	failed, why := r.writeTogether(rows, req.Brief).among(rows)
+	var failed []record.Partition
+	var why error
+	if req.Onward {
+		failed, why = r.sendOn(ctx, rows)
+	} else {
+		failed, why = r.writeTogether(rows, req.Brief).among(rows)
+	}
 	reply := writeReply{Flags: make([]byte, len(rows)), Stamps: map[int]record.Stamp{}, Failed: failed}
 	for i, row := range rows {
 		if reply.Flags[i] = byte(row.Flags); row.Stamp != sent[i] {

@@ -29,6 +29,7 @@ type outbox struct {
 	router *Router
 	to     *peers.Peer
 	brief  bool // it is for saves of so few records that someone is waiting on each
+	onward bool // its store is not their writer, and sends them on
 
 	mu      sync.Mutex
 	queue   []*pending
@@ -71,6 +72,21 @@ func (w *pending) end(outcome writeOutcome) {
 func (w *pending) quit(why error) {
 	w.abandoned.Store(true)
 	w.end(writeOutcome{err: fmt.Errorf("%w: %w", rpc.ErrUnavailable, why)})
+}
+
+// deliver has some rows written, and returns the partitions that failed.
+func (o *outbox) deliver(ctx context.Context, rows []*Row, giveUp peers.GiveUp) ([]record.Partition, error) {
+	w := newPending(Clone(rows)) // a writer that has been given up on may still change its rows
+	if err := o.send(w); err != nil {
+		return writeOutcome{err: err}.among(rows)
+	}
+	outcome := o.await(ctx, w, giveUp)
+	for i, row := range rows {
+		if !outcome.fails(row.Partition) {
+			row.Stamp, row.Flags = w.rows[i].Stamp, w.rows[i].Flags
+		}
+	}
+	return outcome.among(rows)
 }
 
 // await waits for a write's outcome, until giveUp says not to.
@@ -139,7 +155,7 @@ func (o *outbox) drain() {
 			rows = append(rows, w.rows...)
 		}
 		timed := func(bool) {}
-		if !o.brief { // they would make a writer with many uploads seem slow beside one with none
+		if !o.brief && !o.onward { // they would make a writer with many uploads seem slow beside one with none
 			timed = o.to.TimeWrite()
 		}
 		outcome := o.call(rows)

@@ -43,6 +43,9 @@ func (r *Router) pace(p *peers.Peer) pace {
 	case p.Self():
 		// Each costs a call to, and a sync by, every other replica of the partitions that this store writes.
 		return pace{2, 256, time.Duration(min(stores-1, 1+512/stores)) * 20 * time.Millisecond}
+	case peers.GridSide(stores) > 0:
+		// Each store calls its row and its column. A call to a forwarder lasts for that one's beat too.
+		return pace{2, 16, time.Duration(2*peers.GridSide(stores)) * 14 * time.Millisecond}
 	default:
 		// A batch is split over every writer, so each store calls them all.
 		return pace{1, 16, time.Duration(stores) * 7 * time.Millisecond}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.org/entente/internal/cluster/peers"
@@ -37,20 +38,25 @@ type Config struct {
 type Router struct {
 	Config
 	outboxes sync.Map // *peers.Peer -> *outboxes
+	grid     atomic.Pointer[grid]
 }
 
-// outboxes are those of one writer.
-type outboxes struct{ uploads, briefs outbox }
+// outboxes are those of one store.
+type outboxes struct{ uploads, briefs, forwards outbox }
 
-func (r *Router) outbox(to *peers.Peer, brief bool) *outbox {
+func (r *Router) outboxesOf(to *peers.Peer) *outboxes {
 	known, ok := r.outboxes.Load(to)
 	if !ok {
-		known, _ = r.outboxes.LoadOrStore(to, &outboxes{outbox{router: r, to: to}, outbox{router: r, to: to, brief: true}})
+		known, _ = r.outboxes.LoadOrStore(to, &outboxes{outbox{router: r, to: to}, outbox{router: r, to: to, brief: true}, outbox{router: r, to: to, onward: true}})
 	}
+	return known.(*outboxes)
+}
+
+func (r *Router) outbox(to *peers.Peer, brief bool) *outbox {
 	if brief {
-		return &known.(*outboxes).briefs
+		return &r.outboxesOf(to).briefs
 	}
-	return &known.(*outboxes).uploads
+	return &r.outboxesOf(to).uploads
 }
 
 // Send returns once the writers have dealt with some rows. It returns nil if all went well, and otherwise an entry for each row.
@@ -60,7 +66,7 @@ func (r *Router) Send(ctx context.Context, rows []*Row) (errs []error) {
 		for ; end < len(rows) && size < writeBytes; end++ {
 			size += column.Size(&rows[end].Record)
 		}
-		left, err := r.send(ctx, rows[start:end])
+		left, err := r.route(ctx, rows[start:end])
 		for i := start; i < end && len(left) > 0; i++ {
 			if errs == nil {
 				errs = make([]error, len(rows))
@@ -74,31 +80,20 @@ func (r *Router) Send(ctx context.Context, rows []*Row) (errs []error) {
 	return errs
 }
 
-func (r *Router) send(ctx context.Context, rows []*Row) ([]record.Partition, error) {
-	upload, groups := len(rows) > hurriedSave, ByPartition(rows)
-	parts := Partitions(groups)
+// send takes the rows of some partitions straight to their writers. They are part or all of a save of so many rows.
+func (r *Router) send(ctx context.Context, groups [][]*Row, whole int) ([]record.Partition, error) {
+	upload, parts := whole > hurriedSave, Partitions(groups)
 	return peers.Scatter{Peers: r.Peers, Patience: savePatience, Loyal: upload, Prefer: r.Writer,
 		Try: func(ctx context.Context, writer *peers.Peer, giveUp peers.GiveUp, some []record.Partition) ([]record.Partition, error) {
-			share := make([]*Row, 0, len(rows)*len(some)/len(parts)*5/4)
+			share := make([]*Row, 0, len(groups[0])*len(some)*5/4)
 			for _, p := range some {
 				i, _ := slices.BinarySearch(parts, p)
 				share = append(share, groups[i]...)
 			}
-			w := newPending(Clone(share)) // a writer that has been given up on may still change its rows
-			outbox := r.outbox(writer, len(rows) <= briefSave)
-			if err := outbox.send(w); err != nil {
-				return some, err
-			}
 			if upload {
 				giveUp = (*peers.Peer).Dead
 			}
-			outcome := outbox.await(ctx, w, giveUp)
-			for i, row := range share {
-				if !outcome.fails(row.Partition) {
-					row.Stamp, row.Flags = w.rows[i].Stamp, w.rows[i].Flags
-				}
-			}
-			return outcome.among(share)
+			return r.outbox(writer, whole <= briefSave).deliver(ctx, share, giveUp)
 		},
 	}.Run(ctx, parts)
 }

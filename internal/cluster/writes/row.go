@@ -7,6 +7,8 @@
 //  3. The writer gathers the calls of all stores likewise, and hands them to [Config.Write].
 //  4. What a writer fails, or does not answer for, goes to the next replica.
 //
+// Among many stores, an upload first goes to forwarders, which take those steps for it. See forward.go.
+//
 // Invariants:
 //
 //   - Any replica may act as the writer. No answer's correctness rests on there being one.
