@@ -44,7 +44,7 @@ func outsideTransport() *http.Transport {
 // briefCalls are the methods that go by trunk: those that single writes and reads wait
 // for, and those that a store makes of every other, which would each need a second connection.
 var briefCalls = []string{
-	"lease/digest", "lease/relay", "spelling/backfill",
+	"lease/digest", "lease/relay", "spelling/backfill", "spelling/plain", "query/plain", "query/spellings",
 	"time/read", "store/ping", "store/write", "store/sums", "store/append", "store/compare", "query/fact",
 	"store/lag", "store/holds", "store/imported", "store/put",
 	"query/status", "query/versions", "query/backfill", "query/roster/look-up", "time/survey", "docs", "docs/push", "watch",

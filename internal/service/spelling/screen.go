@@ -26,6 +26,8 @@ type Screen struct {
 	unread  bool        // any name may be held in another spelling
 	plain   [][2]string // kinds and attributes that need no Land, of which a batch has few
 	parts   [record.Partitions]knowledge
+	unknown int    // of those
+	learn   func() // about them all
 }
 
 // A knowledge is what a store knows of the odd names in a partition.
@@ -40,7 +42,7 @@ const (
 
 // Screen returns a Screen under a treaty, which may be nil.
 func (s *Speller) Screen(ctx context.Context, terms *treaty.Treaty) Screen {
-	return Screen{speller: s, terms: terms, unread: s.unread(ctx), began: time.Now()}
+	return Screen{speller: s, terms: terms, unread: s.unread(ctx), began: time.Now(), learn: func() { s.learnPlain(ctx) }}
 }
 
 // unread reports whether the first backfill is still under way. One that fails for want of a partition stops no write.
@@ -84,7 +86,13 @@ func (s *Screen) isPlain(key answer.Key) bool {
 func (s *Screen) odd(key answer.Key) (things, attributes []string, known bool) {
 	p := record.PartitionOf(key.Thing)
 	if s.parts[p] == unasked {
-		s.parts[p] = s.speller.knowledgeOf(p, s.began)
+		const many = 3
+		if s.parts[p] = s.speller.knowledgeOf(p, s.began); s.parts[p] == unknown {
+			if s.unknown++; s.unknown == many {
+				s.learn()
+				s.parts[p] = s.speller.knowledgeOf(p, s.began)
+			}
+		}
 	}
 	if s.parts[p] == indexed {
 		things, attributes = s.speller.indexes[p].odd(key)
@@ -111,12 +119,18 @@ func (s *Speller) knowledgeOf(p record.Partition, now time.Time) knowledge {
 // notePlain takes a replica's word on whether a partition has any odd name. It lasts longer
 // in a larger network, so that the calls which each replica gets for it do not grow.
 func (s *Speller) notePlain(p record.Partition, plain bool) {
-	const forEachStore = 300 * time.Millisecond
 	var until *time.Time
-	if state := s.store.Board.State(); plain {
-		until = new(time.Now().Add(time.Duration(len(state.Map(state.Home()).Stores)) * forEachStore))
+	if plain {
+		until = new(time.Now().Add(s.plainLasts()))
+	} else {
+		s.oddAt[p].Store(new(time.Now()))
 	}
 	s.plainUntil[p].Store(until)
+}
+
+func (s *Speller) plainLasts() time.Duration {
+	const forEachStore = 300 * time.Millisecond
+	return time.Duration(len(store.Peers(s.store).Layout().Now.Stores)) * forEachStore
 }
 
 // sentAttributes has the folded forms of the last odd attributes that this store has landed, which its indexes may have yet to see.

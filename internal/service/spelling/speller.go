@@ -40,8 +40,10 @@ type Speller struct {
 	pointed  pointedCache
 	backfill backfill
 
-	plainUntil [record.Partitions]atomic.Pointer[time.Time] // see notePlain
-	sent       sentAttributes
+	plainUntil              [record.Partitions]atomic.Pointer[time.Time] // see notePlain
+	oddAt                   [record.Partitions]atomic.Pointer[time.Time] // when that last heard of an odd name
+	sweptPlain, learntPlain refresher
+	sent                    sentAttributes
 }
 
 // mostSpellings bounds the spellings that a write looks for, and so the work that one name can cause.
@@ -72,6 +74,8 @@ func (s *Speller) Run(ctx context.Context) {
 // Register lets other stores ask this one.
 func (s *Speller) Register(home *http.ServeMux) {
 	callBackfill.Handle(home, peers.FromStore(s.serveBackfill))
+	callPlain.Handle(home, peers.FromStore(s.servePlain))
+	s.plainQuery().Register(s.store, home)
 	s.twinnedQuery().Register(s.store, home)
 	s.spellingsQuery().Register(s.store, home)
 	s.unpointedQuery().Register(s.store, home)
