@@ -25,15 +25,14 @@ func TestCallsGoOnWithoutRelays(t *testing.T) {
 		hasMajority := func(thing string) bool {
 			return len(slices.DeleteFunc(n.replicas(thing), func(m *machine) bool { return slices.Contains(relays, m) })) >= 2
 		}
-		for i, served := 0, 0; served < 10; i++ {
-			thing := w.things[i%len(w.things)]
-			if hasMajority(thing) && hasMajority(record.FoldThing(thing)) { // which indexes an odd spelling
-				d.observe(status(thing, "open"))
-				w.must(d.flush())
-				n.fact(thing, "status")
-				served++
-				w.sleep(500 * time.Millisecond)
-			}
+		served := slices.DeleteFunc(slices.Clone(w.things), func(thing string) bool {
+			return !hasMajority(thing) || !hasMajority(record.FoldThing(thing)) // which indexes an odd spelling
+		})
+		for i := range 10 {
+			d.observe(status(served[i%len(served)], "open"))
+			w.must(d.flush())
+			n.fact(served[i%len(served)], "status")
+			w.sleep(500 * time.Millisecond)
 		}
 		for _, m := range relays {
 			m.start()
