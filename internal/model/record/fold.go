@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"strings"
 	"unicode"
-	"unicode/utf8"
 
 	"golang.org/x/text/cases"
 	"golang.org/x/text/unicode/norm"
@@ -15,9 +14,15 @@ import (
 // Two texts that fold alike are one word to a person. It allocates nothing for
 // plain lower-case ASCII.
 func Fold(s string) string {
-	if isFolded(s) {
-		return s
+	if plain, capitals := scanASCII(s); !plain {
+		return foldUnicode(s)
+	} else if capitals {
+		return strings.ToLower(s)
 	}
+	return s
+}
+
+func foldUnicode(s string) string {
 	// Each of the two steps can undo the other; see D146 in the Unicode Standard, section 3.13.
 	s = norm.NFKC.String(cases.Fold().String(norm.NFKC.String(strings.Map(dropUnseen, s))))
 	return strings.Join(strings.Fields(s), " ")
@@ -27,8 +32,10 @@ func Fold(s string) string {
 // the dashes and apostrophes that phones and word processors put in for plain ones, and the
 // zeros that a spreadsheet would take from an id that is a number.
 func FoldThing(name string) string {
-	if !isFolded(name) {
-		name = typeset.Replace(Fold(name))
+	if plain, capitals := scanASCII(name); !plain {
+		name = typeset.Replace(foldUnicode(name))
+	} else if capitals {
+		name = strings.ToLower(name)
 	}
 	kind, id, _ := strings.Cut(name, "/")
 	bare := strings.TrimPrefix(id, " ")
@@ -46,16 +53,17 @@ func IsOdd(thing string) bool { return thing != FoldThing(thing) }
 
 var typeset = strings.NewReplacer("\u2010", "-", "\u2012", "-", "\u2013", "-", "\u2014", "-", "\u2212", "-", "\u2018", "'", "\u2019", "'", "\u02bc", "'")
 
-func isFolded(s string) bool {
+// scanASCII reports whether a text is printable ASCII with single spaces between its words, as nearly every name is.
+func scanASCII(s string) (plain, capitals bool) {
 	before := byte(' ')
 	for i := range len(s) {
 		c := s[i]
-		if c < ' ' || c >= utf8.RuneSelf-1 || 'A' <= c && c <= 'Z' || c == ' ' && before == ' ' {
-			return false
+		if c-'!' > '~'-'!' && (c != ' ' || before == ' ') {
+			return false, false
 		}
-		before = c
+		before, capitals = c, capitals || c-'A' <= 'Z'-'A'
 	}
-	return before != ' '
+	return before != ' ' || s == "", capitals
 }
 
 func dropUnseen(r rune) rune {
@@ -69,7 +77,7 @@ func dropUnseen(r rune) rune {
 // composed form, and has no spaces or format characters at its ends. Unlike Fold it
 // never joins two names that look different.
 func Tidy(s string) string {
-	if isFolded(s) {
+	if plain, _ := scanASCII(s); plain {
 		return s
 	}
 	return norm.NFC.String(strings.TrimFunc(s, func(r rune) bool { return unicode.IsSpace(r) || unicode.Is(unicode.Cf, r) }))
