@@ -17,8 +17,8 @@ import (
 // showed, a read treats imports as it does home's logs: it first takes what a majority has, and last sees that a majority
 // has what it showed. The barrier's own comparison tells of both, so replicas that agree make no further call.
 //
-// Neither step fails a read, since the origin still has the reports. Nor do they cover a backlog in a merge, whose
-// blocks are on their way to every replica. The import points say how far that has come; see HavingSeen.
+// Neither step fails a read, since the origin still has the reports. Nor do they cover a backlog whose
+// importer is still waiting for this replica's pass. The import points say how far that has come; see HavingSeen.
 
 const (
 	// importPatience is how long a read waits for imports to be copied.
@@ -112,7 +112,9 @@ func (s *Store) closeGaps(ctx context.Context, l layout, gaps *importGaps) bool 
 	for p, offers := range gaps.offers {
 		lacking := s.ledger.Lacks(offers...)
 		if s.activity.merging() {
-			lacking = slices.DeleteFunc(lacking, isBacklog)
+			lacking = slices.DeleteFunc(lacking, func(span frontier.Span) bool {
+				return isBacklog(span) && s.passes.underWay[span.Log.Partition].Load() > 0
+			})
 		}
 		if !s.takeImports(ctx, l, p, lacking) {
 			return false

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"example.org/entente/client"
+	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/testkit/memnet"
@@ -142,6 +143,33 @@ func TestAnImportThatOneReadShowedIsInTheNextAtEveryStore(t *testing.T) {
 			})
 		}
 	}
+}
+
+// A store that missed a merge is in a rush of its own while it copies that from its peers.
+func TestAStoreThatMissedABacklogDoesNotAnswerWithoutIt(t *testing.T) {
+	inWorld(t, func(w *world) {
+		const backlog = 5000
+		a, b, h := w.hindered(3)
+		b.step(1)
+		w.await(time.Minute, a.holds(counts{b.name: 1}))
+		replicas := a.writerOf(thing)
+		last := replicas[2]
+		h.set(func(to string) time.Duration { return map[string]time.Duration{last.name: time.Minute}[to] })
+		var reports []record.Record
+		for range backlog {
+			reports = append(reports, b.report("crew", 4, thing, "step 2"))
+		}
+		b.save(reports...)
+		for replicas[0].Store.Imported(thing) <= backlog {
+			time.Sleep(100 * time.Microsecond)
+		}
+		if store.BeginRush(last.Store); last.Store.Imported(thing) > 1 {
+			w.Fatal("no replica lags")
+		}
+		if n, err := routes["fact"](w, a.at(last)); n != 2 || err != nil {
+			w.Errorf("it shows step %d of 2: %v", n, err)
+		}
+	})
 }
 
 // The model is one number: the highest step that a finished read has shown.

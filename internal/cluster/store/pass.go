@@ -1,9 +1,11 @@
 package store
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"example.org/entente/internal/format/block"
 	"example.org/entente/internal/format/column"
@@ -37,6 +39,19 @@ type passKey struct {
 type passes struct {
 	mu     sync.Mutex
 	latest map[passKey]*pass
+
+	underWay [record.Partitions]atomic.Int32 // this store's own, and those that it makes for an importer
+}
+
+// track counts a pass as under way until it is done, or until ctx ends because its importer has given up on this store.
+func (all *passes) track(ctx context.Context, p record.Partition) (done func()) {
+	all.underWay[p].Add(1)
+	stop := context.AfterFunc(ctx, func() { all.underWay[p].Add(-1) })
+	return func() {
+		if stop() {
+			all.underWay[p].Add(-1)
+		}
+	}
 }
 
 // The limits of a pass bound the memory for its decoders and imprints.
@@ -119,6 +134,7 @@ func (s *Store) admitInPass(partner string, from rpc.Endpoint, blocks []block.Bl
 		return p
 	}
 	defer s.passes.end(key, p)
+	defer s.passes.track(s.ctx, key.partition)()
 	// Its verdicts wait, or they would be judged again for each pass.
 	defer s.judging.arriving(blocks[0].Span)()
 	if before != nil {

@@ -144,6 +144,7 @@ func (s *Store) servePut(ctx context.Context, req putRequest) (receipt, error) {
 	}
 	if req.Pass && len(s.ledger.Lacks(spansOf(c.blocks)...)) > 0 {
 		defer s.judging.arriving(c.blocks[0].Span)()
+		defer s.passes.track(ctx, c.blocks[0].Span.Log.Partition)()
 		c.reduction = s.reduce(c.blocks)
 	}
 	s.judging.expect(c)
