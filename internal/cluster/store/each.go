@@ -17,7 +17,7 @@ import (
 // AskEach is Ask for a write, whose partitions succeed or fail apart. With an error it still
 // returns the responses of those that were answered. An open loss does not stop it: see Lost.
 func (q Query[Req, Resp]) AskEach(ctx context.Context, s *Store, parts []record.Partition, req Req) ([]Resp, error) {
-	replies, _, err := q.gather(ctx, s, s.quickHolder, queryRequest[Req]{Partitions: parts, Request: req})
+	replies, _, err := q.gather(ctx, s, s.QuickHolder, queryRequest[Req]{Partitions: parts, Request: req})
 	responses := make([]Resp, len(replies))
 	for i := range replies {
 		responses[i] = replies[i].Response
@@ -61,8 +61,8 @@ func (q Query[Req, Resp]) askReplicas(ctx context.Context, s *Store, l layout, p
 	return slices.Clone(responses), why
 }
 
-// quickHolder returns the replica that a write had best ask: this store, unless it is none or is being passed over.
-func (s *Store) quickHolder(p record.Partition) string {
+// QuickHolder returns the replica that a write had best ask: this store, unless it is none or is being passed over.
+func (s *Store) QuickHolder(p record.Partition) string {
 	if slices.Contains(s.layout().Now.Replicas(p), s.name) && !s.PassedOver() {
 		return s.name
 	}
