@@ -360,6 +360,8 @@ func TestInspectingAStoppedStore(t *testing.T) {
 		for name, file := range image {
 			if len(file) == 0 || name == "time" || name == "partners" || name == "documents" || name == logstore.ManifestFile || name == "saved" {
 				continue
+			} else if name == "spellings" {
+				continue // without it a store only indexes the names again
 			}
 			flipped := slices.Clone(file)
 			flipped[len(file)/2] ^= 4

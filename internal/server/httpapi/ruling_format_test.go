@@ -12,7 +12,11 @@ import (
 // A partner on an earlier release cannot read a ruling that states a treaty's version.
 func TestAClosureStatesAVersionOnlyToOverruleARulingOfWarning(t *testing.T) {
 	open, closed, flooded := client.Text("open"), client.Text("closed"), client.Text("flooded")
-	rule := &treaty.Rule{Hazards: []record.Value{closed, flooded}, Clear: []record.Value{open}}
+	terms, err := treaty.Parse(treaty.Example([]treaty.Member{{Name: "norvale", RootKey: "a"}}))
+	if err != nil {
+		t.Fatal(err)
+	}
+	rule := terms.Rule("road", "status")
 	for _, c := range []struct {
 		value, ruled record.Value
 		want         int
