@@ -44,6 +44,7 @@ var ways = []way{
 	{"/v1/facts", "", verdicts},
 	{"/v1/things", "", verdicts},
 	{"/v1/contested", "", queue},
+	{"/v1/queue", "", queue},
 	{"/v1/changes", "", verdicts},
 	{"/v1/tile", "z=0&x=0&y=0", verdicts},
 	{"/v1/export", "format=csv&home_only=true", verdicts},
@@ -64,6 +65,8 @@ var ways = []way{
 	{"/ogc/collections/areas/items", "", verdicts},
 	{"/ogc/collections/numbers/items", "", labels},
 	{"/v1/status", "", labels},
+	{"/v1/totals", "", labels},
+	{"/v1/sitrep", "", labels},
 	{"/v1/same", "", labels},
 	{"/v1/history", "thing=THING&attribute=status", labels},
 	{"/v1/observations", "thing=THING", labels},
@@ -75,7 +78,10 @@ var ways = []way{
 }
 
 // These are open to readers, and say nothing of things.
-var factless = []string{"/v1/alarms", "/v1/crossings", "/v1/links", "/v1/me", "/v1/stores", "/v1/time", "/v1/treaties", "/v1/treaty", "/v1/vocabulary"}
+var factless = []string{
+	"/v1/alarms", "/v1/areas", "/v1/clocks", "/v1/crossings", "/v1/health", "/v1/links", "/v1/me", "/v1/partitions", "/v1/stores", "/v1/time",
+	"/v1/treaties", "/v1/treaty", "/v1/vocabulary",
+}
 
 type object = map[string]any
 
