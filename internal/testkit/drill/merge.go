@@ -59,6 +59,7 @@ type merge struct {
 
 	mu       sync.Mutex
 	marks    map[string]time.Time // marked, on each network's own timeline
+	markEras map[string]string    // of those
 	arrivals [stages]float64      // in seconds from link-up
 	sittings [][]fleet.Sitting    // by network
 	courses  map[string]*course
@@ -73,7 +74,8 @@ func (d *drill) newMerge(link string, round int) *merge {
 	quality, _ := linksim.Named(link) // complete has checked it
 	m := &merge{
 		drill: d, Merge: &Merge{Link: link, LinksUp: d.Links}, round: round, quality: quality,
-		marks: map[string]time.Time{}, courses: map[string]*course{}, sittings: make([][]fleet.Sitting, len(d.lab.Order)),
+		marks: map[string]time.Time{}, markEras: map[string]string{},
+		courses: map[string]*course{}, sittings: make([][]fleet.Sitting, len(d.lab.Order)),
 	}
 	for _, store := range d.lab.Select("", lab.Store) {
 		m.courses[store.Name] = &course{importedBefore: -1, urgentOwed: true}

@@ -1,6 +1,7 @@
 package drill
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -31,6 +32,13 @@ func (s stage) watermark(i answer.Import) *time.Time {
 	return [...]*time.Time{i.UrgentAsOf, i.PictureAsOf, i.AsOf}[s]
 }
 
+func (s stage) era(i answer.Import) string { return [...]string{i.PictureEra, i.PictureEra, i.Era}[s] }
+
+// precedes reports whether one era began before another. Its labels may still be the later, if the clocks were set back between them.
+func precedes(era, other string) bool {
+	return cmp.Or(len(era)-len(other), cmp.Compare(era, other)) < 0
+}
+
 // mark finds the latest that each network's timeline can have read at m.marked.
 func (m *merge) mark(ctx context.Context) error {
 	return each(m.world.Networks, func(_ int, n fleet.Network) error {
@@ -49,7 +57,7 @@ func (m *merge) mark(ctx context.Context) error {
 			defer m.mu.Unlock()
 			then := now.Latest.Add(-passed + passed*timeline.DriftPPM/1e6)
 			if old, ok := m.marks[n.Name]; !ok || then.Before(old) {
-				m.marks[n.Name] = then
+				m.marks[n.Name], m.markEras[n.Name] = then, now.Era
 			}
 			return nil
 		})
@@ -68,7 +76,7 @@ func (m *merge) reached(at stage, network string, imports map[string]answer.Impo
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for partner, mark := range m.marks {
-		if asOf := at.watermark(imports[partner]); partner != network && (asOf == nil || asOf.Before(mark)) {
+		if asOf := at.watermark(imports[partner]); partner != network && (asOf == nil || asOf.Before(mark) || precedes(at.era(imports[partner]), m.markEras[partner])) {
 			return false
 		}
 	}
