@@ -55,9 +55,19 @@ Two networks of three stores and the load generator shared four cores of a busy 
 
 The earlier field run shared its cores with a build and tests, so only its core-seconds mean much. Costs that come by the second shrink with the time, which flatters both rows.
 
+On a quiet machine of 32 cores, `1d8e3fed` and a later build ran in turn, on three new seeds at `--step 2h`. That build also has other work on judging and spelling. Its core-seconds
+run until all is packed, and the old ones stop when all is saved, so the gain is understated.
+
+| | `1d8e3fed`: s | Core-seconds | After: s | Core-seconds |
+| --- | --- | --- | --- | --- |
+| Reference, `--scale 0.02` | 15.8, 13.8, 13.4 | 346, 310, 300 | 5.7, 5.6, 5.6 | 140, 142, 140 |
+| Field, `--scale 0.004` | 9.0, 9.0, 8.7 | 169, 163, 159 | 4.4, 4.6, 4.5 | 56, 56, 56 |
+
+The kernel charged the stores 61 µs a reference report there. The full storm was not timed.
+
 ## What is left
 
-Until all is packed and judged, the reference storm at 0.02 takes 39 µs a report on that machine, ten times the floor. Its batches have 17 reports, and its blocks a few thousand.
+Until all is packed and judged, the reference storm at 0.02 takes 39 µs a report on the four cores, ten times the floor. Its batches have 17 reports, and its blocks a few thousand.
 
 | Stage | µs |
 | --- | --- |

@@ -9,6 +9,7 @@ import (
 // Bulk tells the kernel that this goroutine is at work for which nobody waits, until it calls done. Its share of the processor
 // is unchanged. But it takes no core from another thread when it wakes, and from Linux 6.12 on, one that wakes may take its
 // core at once, since that has the shorter slice. It does nothing unless Watch is running.
+// See journal/calls-ahead-of-bulk-work.md.
 func Bulk() (done func()) {
 	const longer = 3
 	if watching.Load() == 0 {
