@@ -40,7 +40,7 @@ func TestAnAtlasFindsWhatTestingEveryEdgeWould(t *testing.T) {
 		for i := range areas {
 			for range 1 + rng.IntN(3) {
 				middle, radius := anywhere(), 2*rng.Float64()
-				areas[i] = append(areas[i], orb.Polygon{star(rng, middle, radius, 8+rng.IntN(200)), star(rng, middle, radius/3, 9)})
+				areas[i] = append(areas[i], orb.Polygon{star(rng, middle, radius, 8+rng.IntN(400)), star(rng, middle, radius/3, 9)})
 			}
 		}
 		atlas := atlasOf(areas...)
@@ -85,5 +85,23 @@ func TestAPlaceIsInEveryAreaThatItTouches(t *testing.T) {
 		if got := atlas.Find(PlaceOf(`{"type":`+shape+`}`), nil); !slices.Equal(slices.Sorted(slices.Values(got)), want) {
 			t.Errorf("%s is in %v, want %v", shape, got, want)
 		}
+	}
+}
+
+// BenchmarkFind looks points up among 72 areas of 8,000 points each.
+func BenchmarkFind(b *testing.B) {
+	var areas []orb.MultiPolygon
+	for n := range 72 {
+		var ring orb.Ring
+		for i := range 8000 {
+			sin, cos := math.Sincos(2 * math.Pi * float64(i) / 8000)
+			far := 0.55 + 0.02*math.Sin(float64(i)/20)
+			ring = append(ring, orb.Point{float64(n%12) + 1.5 + far*cos, float64(n/12) + 1.5 + far*sin})
+		}
+		areas = append(areas, orb.MultiPolygon{{append(ring, ring[0])}})
+	}
+	atlas, rng, room := atlasOf(areas...), rand.New(rand.NewPCG(1, 1)), []int(nil)
+	for b.Loop() {
+		room = atlas.Find(Place{Point: orb.Point{1 + 12*rng.Float64(), 1 + 6*rng.Float64()}}, room)
 	}
 }

@@ -26,6 +26,7 @@ func PolygonsOf(g orb.Geometry) orb.MultiPolygon { return partsOf(g).areas }
 type slabs struct {
 	bound     orb.Bound
 	points    []orb.Point // of every ring
+	raster    *raster
 	perDegree float64
 	buckets   // of edges, each named by the point at which it ends
 }
@@ -51,6 +52,7 @@ func slabsOf(p orb.Polygon) slabs {
 			}
 		}
 	})
+	s.raster = rasterOf(&s, edges)
 	return s
 }
 
@@ -66,6 +68,9 @@ func (s *slabs) bands(a, b orb.Point) (first, last int) {
 func (s *slabs) contains(p orb.Point) (inside bool) {
 	if !s.bound.Contains(p) {
 		return false
+	}
+	if inside, known := s.raster.at(p); known {
+		return inside
 	}
 	for _, e := range s.at(s.band(p[1])) {
 		a, b := s.points[e-1], s.points[e]

@@ -78,11 +78,11 @@ func thousandRulings(b *testing.B, officer *client.Client, kind string) {
 	for _, e := range q.Facts {
 		facts = append(facts, client.BulkEntry{Thing: e.Thing, Attribute: e.Attribute})
 	}
-	for range 3 {
-		if made != nil {
-			send("undo", client.Bulk{Rulings: made, Undo: true})
-		}
+	rule := func() {
 		made = send("rule", client.Bulk{Rulings: send("preview", client.Bulk{Rulings: facts, DryRun: true})})
+	}
+	for rule(); b.Loop(); rule() {
+		send("undo", client.Bulk{Rulings: made, Undo: true})
 	}
 	b.ReportMetric(float64(len(made)), "rulings")
 	for step, ms := range slowest {

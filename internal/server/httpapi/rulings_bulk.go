@@ -67,7 +67,7 @@ func (s *Server) ruleEntry(ctx context.Context, b *apitypes.Bulk, result *apityp
 		err = problem(http.StatusBadRequest, "seen: is required; a dry run gives it")
 	case b.Undo:
 		d.Withdrawn = true
-		d.Weighed, err = s.toUndo(ctx, result)
+		d.Seen, err = s.toUndo(ctx, result)
 	case b.DryRun:
 		err = s.previewEntry(ctx, result)
 	case result.Value == nil:
@@ -186,11 +186,11 @@ func mostCautious(rule *treaty.Rule, shown record.Value, inputs []answer.Input) 
 	return &best.Value, nil
 }
 
-// toUndo returns the caller's rulings on an entry's fact, if the last was made with the entry. If that is withdrawn already, it completes the result.
-func (s *Server) toUndo(ctx context.Context, result *apitypes.BulkResult) ([]record.ID, error) {
+// toUndo returns the present mark of an entry's fact, if the caller's last ruling on it was made with the entry. If that is withdrawn already, it completes the result.
+func (s *Server) toUndo(ctx context.Context, result *apitypes.BulkResult) (seen string, _ error) {
 	inputs, err := s.readEntry(ctx, result)
 	if err != nil {
-		return nil, err
+		return "", err
 	}
 	author, fact := ctx.Value(claimsKey{}).(trust.Claims), result.Before
 	own := slices.DeleteFunc(inputs, func(in answer.Input) bool {
@@ -202,20 +202,19 @@ func (s *Server) toUndo(ctx context.Context, result *apitypes.BulkResult) ([]rec
 			ID: last[0].ID, Status: fact.Status, Value: fact.Value, Hazard: fact.Hazard, Clear: fact.Clear, Queued: fact.Rank > 0,
 			Rule: fact.Rule, Sentence: fact.Sentence, Shares: apitypes.SharesNothing,
 		}
-		return nil, nil
+		return "", nil
 	}
 	var made basis
 	if len(last) != 1 || json.Unmarshal(last[0].Cites, &made) != nil || made.Seen != result.Seen {
-		return nil, problem(http.StatusConflict, "your last word on it is not a ruling that this entry made")
+		return "", problem(http.StatusConflict, "your last word on it is not a ruling that this entry made")
 	}
-	ids := idsOf(own, true)
 	if len(slices.DeleteFunc(own, func(in answer.Input) bool { return in.Withdrawn })) == 1 {
-		return ids, nil
+		return fact.InputsDigest, nil
 	}
 	// A withdrawal takes its author's earlier rulings too, and one of those may be all that holds a closure.
-	after, err := s.rule(ctx, &body[apitypes.Decision]{apitypes.Decision{Thing: fact.Thing, Attribute: fact.Attribute, Withdrawn: true, Weighed: ids, Reason: "preview", DryRun: true}})
+	after, err := s.rule(ctx, &body[apitypes.Decision]{apitypes.Decision{Thing: fact.Thing, Attribute: fact.Attribute, Withdrawn: true, Seen: fact.InputsDigest, Reason: "preview", DryRun: true}})
 	if err == nil && !after.Hazard && !after.Queued {
 		err = byItself("that would take back your earlier ruling too, and leave it in no queue")
 	}
-	return ids, err
+	return fact.InputsDigest, err
 }
