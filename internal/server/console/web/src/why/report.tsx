@@ -31,7 +31,8 @@ export function lineage(r: Report, glossary?: Glossary) {
   if (r.until) lines.push(`It was said to hold until ${moment(r.until)}`);
   if (r.repeats) lines.push(`Repeats ${reference(r.repeats)}`);
   if (r.bulletin) lines.push(`Retells the bulletin ${r.bulletin}`);
-  if (r.cites) lines.push(`Cites ${reference(r.cites)}`);
+  // A store has a ruling cite only marks of its request, which tell a person nothing.
+  if (r.cites && !(r.ruling && r.boot.startsWith("rulings"))) lines.push(`Cites ${reference(r.cites)}`);
   if (r.home_only) lines.push("Home only: no other network sees it");
   if (r.observed_at) {
     const read = Date.parse(r.observed_at);

@@ -116,9 +116,9 @@ export function Ruling({ seen: first, twins, author, now, closed }: { seen: Verd
   const questioned = trial?.error instanceof Failure && trial.error.status === 422;
   const unsure = mayPass(action.error);
   // If the first try was saved after all, a trial is refused, and only the same request is answered.
-  const [tried, setTried] = useState<string>();
+  const [tried, setTried] = useState<{ asked: string; id: string }>();
   const asked = JSON.stringify([what, request, reason]);
-  const again = unsure && tried === asked;
+  const again = unsure && tried?.asked === asked;
   const newsIn = (fact: Verdict) => newInputs(seen, fact).filter((i) => !i.ruling || i.network !== me.network || i.source !== author.name);
   // Nothing would bring these back to anyone's notice, so they must be read first.
   const wouldBury = (fact: Verdict) => !trial?.ruled?.hazard && newsIn(fact).some((i) => isSilent(i) && json(i.value ?? "") !== value);
@@ -134,8 +134,9 @@ export function Ruling({ seen: first, twins, author, now, closed }: { seen: Verd
         setLatest(fact);
         if (wouldBury(fact)) return;
       }
-      setTried(asked);
-      await send(what, { ...request, reason }, author.token);
+      const id = again ? tried.id : crypto.getRandomValues(new Uint32Array(4)).join("-");
+      setTried({ asked, id });
+      await send(what, { ...request, reason, request_id: id }, author.token);
       closed();
       refresh();
     });
