@@ -10,7 +10,9 @@ import (
 
 	"example.org/entente/internal/cluster/selfrepair"
 	"example.org/entente/internal/model/placement"
+	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/alarm"
+	"example.org/entente/internal/platform/rpc"
 	"example.org/entente/internal/testkit/memnet"
 	"example.org/entente/internal/tool/admin"
 )
@@ -150,16 +152,23 @@ func TestAStoreThatComesBackKeepsItsCopyUntilTheRootSigns(t *testing.T) {
 		w.build(pair, shape{4, 3, 1})
 		a := w.networks[0]
 		a.enrol(true).report(2000)
-		back := a.replicas(w.things[0])[0]
+		back, peer := a.replicas(w.things[0])[0], a.replicas(w.things[0])[1]
 		w.sleep(10 * time.Second)
-		held := func() int64 { return back.running().Store.Stats().DiskBytes }
+		// The store is asked as a peer would ask it, since a deleted copy's bytes linger on its disk.
+		held := func() [2]uint64 {
+			const fingerprints rpc.Method[[]record.Partition, [][2]uint64] = "store/fingerprints"
+			to := rpc.At(peer.running().Store.Transport, back.name, back.name+":"+homePort)
+			prints, err := fingerprints.Call(w.ctx, to, []record.Partition{record.PartitionOf(w.things[0])})
+			w.must(err)
+			return prints[0]
+		}
 		before := held()
 		back.stop(false)
 		w.must(w.await(time.Minute, a.repaired))
 		back.start()
 		w.must(w.await(time.Minute, a.raises(selfrepair.AlarmStoreUnused)))
-		if w.sleep(time.Minute); held() < before/2 {
-			t.Errorf("it has deleted its copy: %d bytes are left of %d", held(), before)
+		if w.sleep(time.Minute); held() != before {
+			t.Error("it has deleted its copy")
 		}
 
 		// The operator's folder has not heard of the repair.
