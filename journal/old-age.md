@@ -55,7 +55,7 @@ One run each, merged directly after the storm:
 With `--again`, every store has only just started in a new era, and the merge after 365 days takes 6.7 to 7.9 s.
 
 - **A restart** spends 0.38 s verifying 1,442 documents on one core, and 0.25 s on the manifest. The other 1.8 s were not traced.
-- **The live heap** is 313 MB: about 160 for relations and views, and about 90 for copies of the list of logs. The rest of the memory is the collector's room.
+- **The live heap** is 313 MB: about 135 for relations and views, and about 90 for copies of the list of logs. The rest of the memory is the collector's room.
 
 One of those two cold merges failed its check, and the drill was at fault. It took an import point of the era before for a claim, since the clocks had been set back and that era's labels were the later. It now compares the eras too.
 

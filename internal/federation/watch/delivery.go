@@ -45,7 +45,10 @@ type notices struct {
 }
 
 // Up to these sizes a span is news: one that was written since the watch began, and any other.
-const freshBytes, LightBytes = 256 << 10, 64 << 10
+const (
+	freshBytes = 256 << 10
+	LightBytes = 64 << 10
+)
 
 // Open unpacks a bulletin.
 func (b *Bulletin) Open() (Delivery, error) {

@@ -96,7 +96,7 @@ func (r *replica) follow(t *testing.T, x Exporter, held frontier.Frontier, bulle
 	challenge := attest.NewChallenge()
 	req := Request{Holding: Holding{[]record.Partition{partition}, []frontier.Summary{held.Summary()}}, Room: MostRoom, Challenge: challenge.Bytes()}
 	in, out := io.Pipe()
-	defer in.Close()
+	defer func() { _ = in.Close() }()
 	go func() { out.CloseWithError(x.Serve(ctx, "b", req, out)) }()
 	stream, err := challenge.Open(in, req.Attested("b"), func(trust.KeyID, string, []byte, []byte) error { return nil })
 	if err != nil {
