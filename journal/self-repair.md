@@ -67,12 +67,12 @@ Now a proposer never gives up for a mere proposal, and the others wait for it.
 
 `experiments/selfrepair/deaths.py` ran 48 real stores in three zones on four cores, with `repair_after = "5s"`, linked to a partner on `1d8e3fed`. Both sides wrote and read throughout. Ten stores were killed in turn and their disks deleted,
 and the first three were all that the partner knew to hold one partition. Each partition had three copies again 10 to 13 s after each death. No call failed, and the slowest write took 0.64 s.
-Both sides ended with the same 207,383 observations, and the partner had no alarm.
+Both sides ended with the same 207,383 observations, and the partner had no alarm. A second run, with an heir for each share, took 9 to 12 s a death, and left 40 replicas on the fullest store in place of 48. Its later victims were others.
 
 A repair waits for a merge, but for no more than the stated time again, and then copies in one stream from each replica. To see what the late case costs, a store of six was killed in a merge over one thin link, at a scale of 0.016.
 With no repair, the merge took 62.2, 62.5 and 62.9 s. With `repair_after = "5s"`, so that a repair began before its end, it took 65.4, 63.9 and 65.1 s. No call failed, and every check passed. The single stream was not timed by itself, nor was a large copy.
 
-`TestSelfRepairUnderFaults` passed 320 seeds, with 2,686 faults and 1,772 repairs proposed. Without the gateways' stand-ins, `TestStoresDieOneAfterAnother` fails, as it should.
+`TestSelfRepairUnderFaults` passed 500 seeds, with 4,196 faults and 2,667 repairs proposed. Without the gateways' stand-ins, `TestStoresDieOneAfterAnother` fails, as it should.
 The test that a returning store keeps its copy passed at first with the safeguard taken out. It looked at the disk, where a deleted copy lingers, and now asks the store.
 
 ## What was left
