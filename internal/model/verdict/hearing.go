@@ -11,9 +11,10 @@ import (
 // A hearing takes a fact's entries through the steps that read one treaty.
 type hearing struct {
 	*fact
-	terms *terms
-	rule  *treaty.Rule
-	rules recentRules
+	terms    *terms
+	rule     *treaty.Rule
+	rules    recentRules
+	readings [128]recentReading
 
 	grain, window int64 // in milliseconds
 	tiers         int   // see row
@@ -108,7 +109,34 @@ func (h *hearing) begin(f *fact, t *terms) {
 	h.mayBar, h.mayList = some&(isUnmapped|isOverdrawn) != 0, some&isLister != 0
 }
 
-func (h *hearing) readValue(i int32) { h.rule.ReadInto(&h.values[i], &h.claims[i].Value) }
+func (h *hearing) readValue(i int32) {
+	if v := &h.claims[i].Value; v.Kind == record.Text {
+		h.values[i] = *h.read(v)
+	} else {
+		h.rule.ReadInto(&h.values[i], v)
+	}
+}
+
+// A recentReading is what a rule made of a value.
+type recentReading struct {
+	rule *treaty.Rule
+	of   record.Value
+	treaty.Reading
+}
+
+// read returns what the rule makes of a value, which lasts until the next call. Most claims have one of a few texts.
+func (h *hearing) read(v *record.Value) *treaty.Reading {
+	hint := len(v.Text)
+	if v.Text != "" {
+		hint += 8 * int(v.Text[0])
+	}
+	r := &h.readings[(hint+17*h.rules.last)%len(h.readings)]
+	if r.rule != h.rule || r.of != *v {
+		r.rule, r.of = h.rule, *v
+		h.rule.ReadInto(&r.Reading, v)
+	}
+	return &r.Reading
+}
 
 // idleRoles are the roles of entries to which no later step gives another.
 var idleRoles = [...]Role{

@@ -161,11 +161,19 @@ func (j *Judge) replaceEarlier(list, set []int32) []int32 {
 	if len(list) == 1 {
 		return list
 	}
-	later := j.horizonOf(set)
-	giveRole(j.inputs, list, RoleReplaced)
-	list = keepOrAll(list, func(i int32) bool { return later.lead(&j.eras, &j.entries[i].span) > 0 })
-	giveRole(j.inputs, list, undecided)
-	return list
+	later, left := j.horizonOf(set), list[:0]
+	for _, i := range list {
+		if later.lead(&j.eras, &j.entries[i].span) > 0 {
+			j.inputs[i].Role = RoleReplaced
+		} else {
+			left = append(left, i)
+		}
+	}
+	if len(left) == 0 { // see keepOrAll
+		left = list
+	}
+	giveRole(j.inputs, left, undecided)
+	return left
 }
 
 // horizonOf returns the horizon of some entries' exact stamps. It lasts until the next call.

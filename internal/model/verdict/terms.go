@@ -143,18 +143,22 @@ func when[T cmp.Ordered](condition bool, v T) (otherwise T) {
 }
 
 // recentRules spare most facts the search for their rule.
-type recentRules [16]struct {
-	terms           *terms
-	kind, attribute string
-	rule            *treaty.Rule
+type recentRules struct {
+	all [32]struct {
+		terms           *terms
+		kind, attribute string
+		rule            *treaty.Rule
+	}
+	last int // the place of the one that was last asked for
 }
 
-func (all *recentRules) of(t *terms, kind, attribute string) *treaty.Rule {
-	hint := len(attribute)
-	if kind != "" {
-		hint += 5 * int(kind[0])
+func (rules *recentRules) of(t *terms, kind, attribute string) *treaty.Rule {
+	rules.last = len(attribute)
+	if kind != "" && attribute != "" {
+		rules.last += 5*int(kind[0]) + int(attribute[0])
 	}
-	r := &all[hint%len(all)]
+	rules.last %= len(rules.all)
+	r := &rules.all[rules.last]
 	if r.terms != t || r.kind != kind || r.attribute != attribute {
 		r.terms, r.kind, r.attribute, r.rule = t, kind, attribute, t.Rule(kind, attribute)
 	}

@@ -15,7 +15,7 @@ func (h *hearing) takesAnyValue() bool {
 }
 
 func (h *hearing) hasListedValue(i int32) bool {
-	said := h.rule.Read(h.claims[i].Value)
+	said := h.read(&h.claims[i].Value)
 	return said.Sense == treaty.Hazard || said.Sense == treaty.Clear && !said.IsNumber()
 }
 

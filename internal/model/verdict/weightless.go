@@ -92,6 +92,9 @@ func (j *Judge) endDoubts() {
 			list = append(list, int32(i))
 		}
 	}
+	if list == nil {
+		return
+	}
 	// Each doubt comes after the higher numbers of its session, and before its own.
 	slices.SortFunc(list, func(x, y int32) int {
 		return cmp.Or(cmp.Compare(j.now.witnesses[x], j.now.witnesses[y]), j.byStream(x, y), cmp.Compare(j.claims[y].Lineage, j.claims[x].Lineage))

@@ -49,7 +49,7 @@ func (s *snapshot) ownLayer(c *run.Cursor) *layer {
 	return nil
 }
 
-// work is about how many of the claims in a fact's layers must be judged.
+// work is about how many of the claims in a fact's layers and overlays must be judged.
 type work struct{ live, unmapped int }
 
 func (w work) total() int { return w.live + w.unmapped }
@@ -59,6 +59,7 @@ func (s *snapshot) workOf(key run.Key, e *edition, maps []coldMap) (w work) {
 	s.parts(key, func(c *run.Cursor, _ bool) {
 		l := s.ownLayer(c)
 		if l == nil {
+			w.live += claimsAt(c)
 			return
 		}
 		m, now := mapOf(maps, l, e), e.basisOf(l.Origin)
@@ -145,7 +146,7 @@ func (p *partition) seat(b *bench, s *snapshot, call summons, use func()) error 
 				return err
 			}
 		}
-		if plan.maps != nil && plan.seatLive(b, s, call.key, use) {
+		if plan.maps != nil && plan.seatLive(b, s, call.key, use) || s.err() != nil {
 			return s.err()
 		}
 	}

@@ -158,7 +158,7 @@ func (s *snapshot) gather(e *run.Entry, key run.Key) (found bool, _ error) {
 	for _, row := range recent {
 		e.Label, e.Claims, e.Sightings, found = e.Label+row.Label, append(e.Claims, row.Claims...), append(e.Sightings, row.Sightings...), true
 	}
-	return found, s.err()
+	return found, s.cursors.Err()
 }
 
 func gatherPart(e *run.Entry, c *run.Cursor, isRow bool) {

@@ -49,14 +49,16 @@ func (r *Reader) Number() uint64 {
 }
 
 func (r *Reader) longNumber() uint64 {
-	// Nearly all fit four bytes, and a loop would guess wrong at how many.
+	// Nearly all fit eight bytes, and a loop would guess wrong at how many.
 	b := r.cursor.buffer
-	word := binary.LittleEndian.Uint32(b[r.at:])
-	size := bits.TrailingZeros32(^word&0x80808080)/8 + 1
-	if size <= 4 && size <= r.end-r.at {
-		word &= 1<<(8*size&63) - 1
+	word := binary.LittleEndian.Uint64(b[r.at:])
+	ends := ^word & 0x8080808080808080
+	if size := bits.TrailingZeros64(ends)/8 + 1; size <= 8 && size <= r.end-r.at {
 		r.at += size
-		return uint64(word&0x7f | word>>1&(0x7f<<7) | word>>2&(0x7f<<14) | word>>3&(0x7f<<21))
+		word &= ends ^ (ends - 1)
+		word = word&0x007f007f007f007f | word&0x7f007f007f007f00>>1
+		word = word&0x00003fff00003fff | word&0x3fff00003fff0000>>2
+		return word&0x0fffffff | word>>32<<28
 	}
 	n, size := binary.Uvarint(b[r.at:r.end])
 	if size <= 0 {

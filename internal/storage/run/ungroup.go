@@ -15,7 +15,7 @@ import (
 // Claims appends a body of claims to some.
 func (r *Reader) Claims(claims []Claim) []Claim {
 	for r.More() {
-		claims = r.group(claims, allClaims)
+		claims = r.group(claims, allClaims, nil)
 	}
 	return claims
 }
@@ -25,7 +25,7 @@ const allClaims = 1<<GroupClaims - 1
 // Groups returns where each group begins in the body of claims that the cursor is at. All but the last are full.
 func (c *Cursor) Groups() (offsets []int) {
 	var room [GroupClaims]Claim
-	for r := c.Body(); r.More(); r.group(room[:0], 0) {
+	for r := c.Body(); r.More(); r.group(room[:0], 0, nil) {
 		offsets = append(offsets, r.at-c.body)
 	}
 	return offsets
@@ -34,7 +34,7 @@ func (c *Cursor) Groups() (offsets []int) {
 // ClaimsOf appends those claims of the body that the cursor is at whose tellers are wanted. It spells out no other.
 func (c *Cursor) ClaimsOf(claims []Claim, wanted func(*record.Teller) bool) []Claim {
 	for r := c.Body(); r.More(); {
-		claims = r.groupOf(claims, allClaims, wanted)
+		claims = r.group(claims, allClaims, wanted)
 	}
 	return claims
 }
@@ -42,14 +42,11 @@ func (c *Cursor) ClaimsOf(claims []Claim, wanted func(*record.Teller) bool) []Cl
 // Pick appends some claims of the group at an offset, which have a bit each.
 func (c *Cursor) Pick(claims []Claim, offset int, wanted uint16) []Claim {
 	r := Reader{c, min(c.body+offset, c.next), c.next}
-	return r.group(claims, wanted)
+	return r.group(claims, wanted, nil)
 }
 
-// group appends the wanted claims of the next group to some.
-func (r *Reader) group(before []Claim, wanted uint16) []Claim { return r.groupOf(before, wanted, nil) }
-
-// groupOf is group, unless it is given a test of tellers to choose by.
-func (r *Reader) groupOf(before []Claim, wanted uint16, of func(*record.Teller) bool) []Claim {
+// group appends the wanted claims of the next group to some. If it has a test, their tellers must pass that too.
+func (r *Reader) group(before []Claim, wanted uint16, of func(*record.Teller) bool) []Claim {
 	c, l := r.cursor, layoutOf(uint32(r.fixed(4)))
 	n := int(c.buffer[r.at]%GroupClaims) + 1
 	all := slices.Grow(before, n)[:len(before)+n]
