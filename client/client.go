@@ -129,6 +129,8 @@ type Error struct {
 	RetryAfter time.Duration // how long the store asked to be left alone
 	// Freshness says how far "nothing has been reported" can be trusted. Other errors have none.
 	Freshness *answer.Freshness
+	// Progress is the share that is done of an answer which is still being worked out.
+	Progress *float64
 
 	foreign bool    // it came from something on the way, such as a proxy, so another store may do better
 	loaded  *Loaded // of an archive that was loaded in part
@@ -149,7 +151,8 @@ func Refused(err error) bool {
 func readError(resp *http.Response) error {
 	text, _ := io.ReadAll(io.LimitReader(resp.Body, 64<<10)) // the status alone is enough
 	var problem struct {
-		Detail string
+		Progress *float64
+		Detail   string
 		*Loaded
 		*answer.Freshness
 	}
@@ -158,7 +161,7 @@ func readError(resp *http.Response) error {
 		problem.Detail = fmt.Sprintf("%.200s", bytes.TrimSpace(text))
 	}
 	seconds, _ := strconv.ParseUint(resp.Header.Get("Retry-After"), 10, 16) // none is no wait
-	return &Error{resp.StatusCode, problem.Detail, time.Duration(seconds) * time.Second, problem.Freshness, foreign, problem.Loaded}
+	return &Error{resp.StatusCode, problem.Detail, time.Duration(seconds) * time.Second, problem.Freshness, problem.Progress, foreign, problem.Loaded}
 }
 
 // A request is a call, ready to go to any store.

@@ -48,7 +48,7 @@ func (c *Client) call(ctx context.Context, asked *request) (reply, error) {
 	r.progress = newProgress(r)
 	for round, failures := 0, 0; ; round++ {
 		answer, err := c.race(ctx, r)
-		if err == nil || Refused(err) || tooLarge(err) || ctx.Err() != nil {
+		if err == nil || isFinal(err) || tooLarge(err) || ctx.Err() != nil {
 			return answer, err
 		}
 		if !overloaded(err) {
@@ -70,6 +70,12 @@ func Backoff(failures int, err error) time.Duration {
 		pause = max(pause, min(e.RetryAfter, maxAsked))
 	}
 	return pause + rand.N(pause)
+}
+
+// isFinal reports whether another store would only say the same.
+func isFinal(err error) bool {
+	e, ok := errors.AsType[*Error](err)
+	return Refused(err) || ok && e.Progress != nil
 }
 
 func overloaded(err error) bool {
@@ -127,7 +133,7 @@ func (c *Client) race(parent context.Context, r *request) (reply, error) {
 		case o := <-outcomes:
 			running--
 			// Every write ends at the same replicas, so another store is no less full.
-			if o.err == nil || Refused(o.err) || overloaded(o.err) && running == 0 {
+			if o.err == nil || isFinal(o.err) || overloaded(o.err) && running == 0 {
 				return o.reply, o.err
 			} else if overloaded(o.err) {
 				// To hang up on an attempt that may be half saved would have that half saved twice.
@@ -181,7 +187,7 @@ func (c *Client) attempt(parent, round context.Context, s *store, r *request, ou
 		detach = context.AfterFunc(round, o.cancel)
 	}
 	switch o.reply, o.err = c.send(ctx, s, r); {
-	case o.err == nil || Refused(o.err) || overloaded(o.err):
+	case o.err == nil || isFinal(o.err) || overloaded(o.err):
 		if s.succeeded(time.Since(start)); !r.progress.upload {
 			c.noteLatency(time.Since(start))
 		}

@@ -75,6 +75,7 @@ type exportCmd struct {
 	filterFlags
 	HomeOnly  bool `help:"Include what rests on home-only reports. The file must then stay in your network."`
 	Shareable bool `help:"The file is for another network, so it may lack home-only hazards."`
+	knownAtFlag
 	fileFlags
 }
 
@@ -116,6 +117,10 @@ func (c *exportCmd) Run(ctx context.Context) error {
 		filter = append(filter, client.Shareable())
 	}
 	return c.fetch(filter, func(reader *client.Client, w io.Writer, options []client.ReadOption) error {
+		options, err := c.knownAt(ctx, reader, options...)
+		if err != nil {
+			return err
+		}
 		lines := &lineCounter{Writer: w}
 		exported, err := reader.ExportLabelled(ctx, lines, format, options...)
 		if err == nil && lines.n == 1 { // a CSV file's labels are in its rows
@@ -143,6 +148,7 @@ type evidenceCmd struct {
 	Thing    string `arg:"" help:"Such as bridge/1207."`
 	Prov     bool   `help:"Write the lineage as W3C PROV-JSON, in place of a bundle."`
 	HomeOnly bool   `help:"Include home-only reports. The file must then stay in your network."`
+	knownAtFlag
 	fileFlags
 }
 
@@ -160,6 +166,10 @@ func (c *evidenceCmd) Run(ctx context.Context) error {
 		scope = append(scope, client.WithHomeOnly())
 	}
 	return c.fetch(scope, func(reader *client.Client, w io.Writer, options []client.ReadOption) error {
+		options, err := c.knownAt(ctx, reader, options...)
+		if err != nil {
+			return err
+		}
 		if c.Prov {
 			return reader.Prov(ctx, w, c.Thing, options...)
 		}

@@ -73,6 +73,9 @@ func (c *statusCmd) Run(ctx context.Context) error {
 		if p := links.Partners[network]; p.AsOf != nil {
 			t.Row("age of "+network+"'s data", ageOf(&p))
 		}
+		if p := links.Partners[network]; p.ETA != nil && *p.ToCome > 0 {
+			t.Row("MERGING with "+network, fmt.Sprintf("%d records to come, in about %s", *p.ToCome, time.Duration(*p.ETA)*time.Second))
+		}
 	}
 	return t.Flush()
 }
@@ -110,6 +113,7 @@ func summaryOf(p *answer.Import) string {
 }
 
 func printFreshness(t terminal.Table, f answer.Freshness) {
+	printKnown(t, f.Known)
 	t.Row("policy version", f.PolicyVersion)
 	for _, network := range slices.Sorted(maps.Keys(f.Imports)) {
 		point := "nothing imported yet"

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"example.org/entente/client"
@@ -13,7 +14,7 @@ import (
 )
 
 func init() {
-	register("webhook", groupOperate, "Send news of contested facts to another system.", &webhookCmd{})
+	register("webhook", groupOperate, "Send news of contested facts, or of hazards, to another system.", &webhookCmd{})
 }
 
 type webhookCmd struct {
@@ -25,6 +26,9 @@ type webhookCmd struct {
 type webhookAddCmd struct {
 	Name     string        `arg:"" help:"Such as duty-desk."`
 	Receiver string        `arg:"" help:"The URL to POST to: https, or http to a loopback address."`
+	On       string        `help:"What to tell of: queue, hazard (those that begin or end) or overdue." default:"queue"`
+	Kind     []string      `help:"With --on hazard or overdue: only things of these kinds." sep:"none"`
+	Area     []string      `help:"With --on hazard or overdue: only things that touch these areas, or have no place." sep:"none"`
 	Every    time.Duration `help:"The least time between messages." default:"30s"`
 	Secret   string        `help:"The secret that signs messages. The default is a fresh one." env:"ENTENTE_WEBHOOK_SECRET"`
 	HomeOnly bool          `help:"Name cases that rest on home-only reports too. The receiver must then be inside your network."`
@@ -32,9 +36,10 @@ type webhookAddCmd struct {
 }
 
 func (*webhookAddCmd) Help() string {
-	return `Example:
+	return `Examples:
 
-  entente webhook add --dir demo duty-desk https://desk.example/entente`
+  entente webhook add --dir demo duty-desk https://desk.example/entente
+  entente webhook add --dir demo kent-lines https://desk.example/lines --on hazard --kind line --area Kent`
 }
 
 func (c *webhookAddCmd) Run(ctx context.Context) error {
@@ -46,6 +51,7 @@ func (c *webhookAddCmd) Run(ctx context.Context) error {
 		return err
 	}
 	hook := client.Webhook{Name: c.Name, URL: c.Receiver, Secret: cmp.Or(c.Secret, client.NewSecret()), EverySeconds: int(c.Every / time.Second), HomeOnly: c.HomeOnly}
+	hook.On, hook.Kind, hook.Area = c.On, strings.Join(c.Kind, ","), strings.Join(c.Area, ",")
 	if err := operator.SetWebhook(ctx, hook); err != nil {
 		return err
 	}
@@ -67,7 +73,7 @@ func (c *webhookListCmd) Run(ctx context.Context) error {
 		return terminal.JSON(os.Stdout, all)
 	}
 	t := terminal.NewTable(os.Stdout)
-	t.Row("NAME", "URL", "EVERY", "HOME-ONLY", "SENT", "TROUBLE")
+	t.Row("NAME", "URL", "ON", "EVERY", "HOME-ONLY", "SENT", "TROUBLE")
 	for _, h := range all.Webhooks {
 		sent, trouble := uint64(0), ""
 		for _, s := range h.Senders {
@@ -75,7 +81,7 @@ func (c *webhookListCmd) Run(ctx context.Context) error {
 				trouble += s.Store + ": " + s.Error + ". "
 			}
 		}
-		t.Row(h.Name, h.URL, time.Duration(h.EverySeconds)*time.Second, map[bool]string{true: "named", false: "counted"}[h.HomeOnly], sent, cmp.Or(trouble, "none"))
+		t.Row(h.Name, h.URL, h.On+marked(h.Kind != "", " of "+h.Kind)+marked(h.Area != "", " in "+h.Area), time.Duration(h.EverySeconds)*time.Second, map[bool]string{true: "named", false: "counted"}[h.HomeOnly], sent, cmp.Or(trouble, "none"))
 	}
 	return t.Flush()
 }

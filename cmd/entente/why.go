@@ -20,6 +20,7 @@ type whyCmd struct {
 	Attribute string `arg:"" optional:"" help:"Only this attribute."`
 	Inputs    int    `help:"The most inputs to show for a fact. Those that count come first." default:"20"`
 	Treaty    string `help:"Judge today's reports, with today's revocations, under the earlier or draft treaty with this digest, which 'entente treaty status' lists." placeholder:"DIGEST"`
+	knownAtFlag
 	readFlags
 }
 
@@ -27,6 +28,7 @@ func (*whyCmd) Help() string {
 	return `Examples:
 
   entente why --dir demo bridge/1207
+  entente why --dir demo bridge/1207 --at 03:10
   entente why --dir demo --network tessaly bridge/1207 status --json`
 }
 
@@ -52,15 +54,15 @@ func (c *whyCmd) Run(ctx context.Context) error {
 		}{thing, noted})
 	}
 	t := terminal.NewTable(os.Stdout)
-	if c.Treaty != "" {
-		t.Row("What this treaty makes of today's reports, revocations and crossings. It is not what was shown at the time: an evidence bundle from then has that.")
+	if c.Treaty != "" && c.At == "" {
+		t.Row("What this treaty makes of today's reports, revocations and crossings. It is not what was shown at the time: --at gives that.")
 		t.Row()
 	}
 	for i := range thing.Facts {
 		printVerdict(t, &thing.Facts[i])
 		noted.print(t, &thing.Facts[i])
 		// A ruling overrules only what its author saw, so the mark comes only with every input.
-		if v := &thing.Facts[i]; c.Treaty == "" && v.NextOffset == 0 {
+		if v := &thing.Facts[i]; c.Treaty+c.At == "" && v.NextOffset == 0 {
 			t.Row(fmt.Sprintf("  To rule on these inputs, give 'entente rule' --seen %s", v.InputsDigest))
 		}
 		t.Row()
@@ -89,7 +91,10 @@ func (c *whyCmd) printUnreported(f answer.Freshness) error {
 
 // read returns the one fact asked for, or every page of the thing's facts.
 func (c *whyCmd) read(ctx context.Context, reader *client.Client) (*client.Thing, error) {
-	options := c.options(client.Limit(c.Inputs), client.Under(c.Treaty))
+	options, err := c.knownAt(ctx, reader, c.options(client.Limit(c.Inputs), client.Under(c.Treaty))...)
+	if err != nil {
+		return nil, err
+	}
 	if c.Attribute != "" {
 		fact, err := reader.Fact(ctx, c.Thing, c.Attribute, options...)
 		if err != nil {

@@ -36,7 +36,7 @@ func (s *Store) admit(partner string, from rpc.Endpoint, blocks []block.Block, d
 	blocks, err := sift(s, partner, blocks, func(b block.Block) error { return s.screen(from, b) })
 	for i := range blocks {
 		// No seal covers them, so only home's own word on its own blocks will do.
-		if b := &blocks[i]; partner != "" || from.Node != s.home || !s.isHome(b.Span.Log) || !b.HasPositions() {
+		if b := &blocks[i]; partner != "" || from.Node != s.home || !b.HasSeams() && (!s.isHome(b.Span.Log) || !b.HasPositions()) {
 			b.Positions = nil
 		}
 	}

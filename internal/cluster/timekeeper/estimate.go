@@ -10,6 +10,14 @@ import (
 // takes no round trip, and goes on without a majority, so that reports age in stale reads too. If the store has not
 // heard the time since it started, it reports false, with an instant of an era that is related to no other.
 func (k *Keeper) Estimate() (timeline.Instant, bool) {
+	const second = 1000
+	now, known := k.ExactEstimate()
+	now.MS = (now.MS/second + 1) * second
+	return now, known
+}
+
+// ExactEstimate is Estimate, to the millisecond.
+func (k *Keeper) ExactEstimate() (timeline.Instant, bool) {
 	now := timeline.Instant{EraKey: timeline.EraKey{Network: k.c.Identity.Network}}
 	k.mu.Lock()
 	defer k.mu.Unlock()
@@ -19,8 +27,7 @@ func (k *Keeper) Estimate() (timeline.Instant, bool) {
 			return now, false
 		}
 	}
-	const second = 1000
-	now.Era, now.MS = t.era.ID, (max(t.tracked(k.c.Clock.Mono()).Hi, t.floor).Milliseconds()/second+1)*second
+	now.Era, now.MS = t.era.ID, max(t.tracked(k.c.Clock.Mono()).Hi, t.floor).Milliseconds()
 	return now, true
 }
 

@@ -2,10 +2,9 @@ package answer
 
 import "example.org/entente/internal/model/record"
 
-// An Escalation is the body of a webhook message: how the contested queue has
-// changed since the message before.
-type Escalation struct {
-	Type    string `json:"type"` // EscalationType
+// A Notice is what every webhook message begins with. For an Alert, the queue is the hazards or the overdue facts.
+type Notice struct {
+	Type    string `json:"type"` // EscalationType or AlertType
 	Network string `json:"network"`
 	Hook    string `json:"hook"`
 	Number  uint64 `json:"number"` // of this hook's messages, from 1
@@ -18,7 +17,24 @@ type Escalation struct {
 
 	// AfterLoss says that the network has lost data since the last message, and may have forgotten cases that it named.
 	AfterLoss bool `json:"after_loss,omitempty"`
+}
 
+// An Alert is the body of a webhook message on hazards, or on overdue facts: which have begun and ended since the message before.
+type Alert struct {
+	Notice
+	On    string    `json:"on"`
+	Began []Summary `json:"began"` // some of those raised
+	Ended []Summary `json:"ended"` // what some of those closed now say
+	Freshness
+}
+
+// AlertType names the format of an Alert.
+const AlertType = "entente.alert.v1"
+
+// An Escalation is the body of a webhook message: how the contested queue has
+// changed since the message before.
+type Escalation struct {
+	Notice
 	Cases       []Summary    `json:"cases"`        // the most urgent of those raised
 	ClosedCases []string     `json:"closed_cases"` // those closed that an earlier message had in Cases
 	Resolved    []Resolution `json:"resolved"`     // what became of closed cases, hazards first
@@ -32,6 +48,7 @@ type Resolution struct {
 	Status   string       `json:"status"`
 	Value    record.Value `json:"value"`
 	Hazard   bool         `json:"hazard,omitempty"`
+	Overdue  bool         `json:"overdue,omitempty"`
 	HomeOnly bool         `json:"home_only,omitempty"`
 
 	FromSummary bool `json:"from_summary,omitempty"`

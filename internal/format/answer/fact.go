@@ -47,6 +47,7 @@ type Freshness struct {
 	PolicyVersion string            `json:"policy_version" doc:"A digest of the treaty, revocations and crossings that the answer rests on."`
 	Stale         bool              `json:"stale,omitempty" doc:"No majority confirmed this answer, so it may lack saved observations."`
 	Loss          *Loss             `json:"loss,omitempty" doc:"The last time that this network lost data, if it ever has."`
+	Known         *Known            `json:"known,omitempty" doc:"Only in an answer from the past."`
 	Shareable     bool              `json:"shareable,omitempty" doc:"Only in an export: it is made for another network, so it may lack closures that are home-only."`
 }
 
@@ -92,6 +93,7 @@ type Summary struct {
 	InputCount  int            `json:"input_count" doc:"Lists and the change feed count at most eight repeats. A verdict that lists its inputs counts them all."`
 	SameAs      []string       `json:"same_as,omitempty" doc:"The thing's other ids, on which the networks agree. Their reports count here too."`
 	HomeOnly    bool           `json:"home_only,omitempty" doc:"An input or the position is home-only, so this may reveal it, and other networks may have another verdict."`
+	Before      *State         `json:"before,omitempty" doc:"Only in an alert: what the fact said until its hazard began or ended."`
 	Position    *Point         `json:"position,omitempty" doc:"Where the thing is, or a point on its shape."`
 	Geometry    geometry.Shape `json:"geometry,omitempty" doc:"The thing's line, area or parts, as GeoJSON. Lists leave it out."`
 }

@@ -2,8 +2,7 @@ package answer
 
 import "time"
 
-// Links is one store's view of the other networks. It asks no other store, so it
-// is there when no majority is.
+// Links is one store's view of the other networks. It is there even when no majority is.
 type Links struct {
 	Store    string             `json:"store"`
 	Now      *time.Time         `json:"now" doc:"This network's timeline has reached at least this. Null while the store has no time."`
@@ -21,6 +20,8 @@ type Partner struct {
 
 	LinkedAt *time.Time `json:"linked_at" doc:"When the link last came up, in the era of as_of. An answer whose import point is earlier may lack what was saved during the cut. Null while there is no link, or now is null."`
 	Merging  bool       `json:"merging" doc:"The link is up, and reports are still to come: as_of is before linked_at, or over 15 s old. The backlog can be 0 meanwhile, since it counts only what has been offered to this store so far."`
+	ToCome   *int64     `json:"to_come" doc:"Records that it has offered, and that the whole network has yet to fetch. Null while there is no link, or the stores cannot be asked."`
+	ETA      *float64   `json:"eta_seconds" doc:"The time that the merge still needs, at the rate of the last ten seconds. It is 0 when there is nothing to merge, and null while there is no link or nothing comes."`
 	Unheard  bool       `json:"unheard,omitempty" doc:"This network has paused another member, and cannot confirm that this one has heard. It may go on relaying reports to the paused one."`
 	Stalls   []string   `json:"stalls" doc:"Where and why the backlog stands still, at this store and its peers, and why any link cannot be used. Empty when all is well."`
 }

@@ -3,6 +3,13 @@ package apitypes
 // SecretPrefix starts a webhook's secret.
 const SecretPrefix = "whsec_"
 
+// What a webhook can tell of.
+const (
+	OnQueue   = "queue"
+	OnHazard  = "hazard"
+	OnOverdue = "overdue"
+)
+
 // A Webhook is where a network sends news of escalated facts.
 type Webhook struct {
 	Name         string `json:"name"`
@@ -10,6 +17,9 @@ type Webhook struct {
 	Secret       string `json:"secret" doc:"whsec_ and then 24 to 64 random bytes in base64. It signs messages, and is never shown again."`
 	EverySeconds int    `json:"every_seconds,omitempty" doc:"The least time between messages. The default is 30."`
 	HomeOnly     bool   `json:"home_only,omitempty" doc:"Name cases that rest on home-only reports too. The receiver must then be inside this network."`
+	On           string `json:"on,omitempty" doc:"queue, which is the default; hazard, for hazards that begin or end; or overdue."`
+	Kind         string `json:"kind,omitempty" doc:"With hazard or overdue: only things of these kinds, with commas between."`
+	Area         string `json:"area,omitempty" doc:"With hazard or overdue: only things that touch these areas, or have no place."`
 	Nonce        string `json:"nonce,omitempty" doc:"Any fresh text. A call that is repeated with it, however late, takes effect once."`
 }
 
@@ -25,6 +35,9 @@ type WebhookState struct {
 	URL          string          `json:"url"`
 	EverySeconds int             `json:"every_seconds"`
 	HomeOnly     bool            `json:"home_only,omitempty"`
+	On           string          `json:"on"`
+	Kind         string          `json:"kind,omitempty"`
+	Area         string          `json:"area,omitempty"`
 	Senders      []WebhookSender `json:"senders" doc:"The stores that may send. The first in good health does."`
 }
 

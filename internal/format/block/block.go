@@ -20,7 +20,7 @@ type Block struct {
 	Seal *Seal  // nil only between the origin's own stores
 
 	// Positions has the place in the span of each record of Body. With it, the origin's
-	// stores can cut out any smaller span. It never crosses a link.
+	// stores can cut out any smaller span. An imported block may have seams instead. It never crosses a link.
 	Positions []byte
 
 	// Treaty is the version under which this network imported the block, or 0.
@@ -61,7 +61,7 @@ func (b *Block) Open() (Set, error) {
 	if err != nil {
 		return s, fmt.Errorf("block %s: %w", b.Span, err)
 	}
-	if b.Positions != nil {
+	if b.Cuttable() {
 		s.Positions, err = unpackPositions(b.Positions, len(records))
 	}
 	return s, err

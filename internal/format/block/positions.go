@@ -15,21 +15,9 @@ func positionBits(records int) int { return bits.Len(uint(max(records, 1) - 1)) 
 // PositionBytes returns the size of the positions of so many records.
 func PositionBytes(records int) int { return 1 + (records*positionBits(records)+7)/8 }
 
-func packPositions(positions []uint32) []byte {
-	size, width := PositionBytes(len(positions)), positionBits(len(positions))
-	b := append(make([]byte, 0, size+4), positionsFormat)
-	held, count := uint64(0), 0
-	for _, at := range positions {
-		if held, count = held|uint64(at)<<count, count+width; count >= 32 {
-			b, held, count = binary.LittleEndian.AppendUint32(b, uint32(held)), held>>32, count-32
-		}
-	}
-	return binary.LittleEndian.AppendUint32(b, uint32(held))[:size]
-}
-
 func unpackPositions(b []byte, records int) ([]uint32, error) {
-	positions := make([]uint32, records)
 	if len(b) == 3*records {
+		positions := make([]uint32, records)
 		for i := range positions {
 			positions[i] = uint32(b[3*i])<<16 | uint32(b[3*i+1])<<8 | uint32(b[3*i+2])
 		}
@@ -38,12 +26,32 @@ func unpackPositions(b []byte, records int) ([]uint32, error) {
 	if len(b) != PositionBytes(records) || b[0] != positionsFormat {
 		return nil, errors.New("block has the wrong number of positions, or they are of a later format")
 	}
-	held, count, width := uint32(0), 0, positionBits(records)
-	for i := range positions {
-		for ; count < width; count += 8 {
-			held, b = held|uint32(b[1])<<count, b[1:]
+	return unpackBits(b[1:], records, positionBits(records)), nil
+}
+
+func packPositions(positions []uint32) []byte {
+	return appendBits(append(make([]byte, 0, PositionBytes(len(positions))+4), positionsFormat), positions, positionBits(len(positions)))
+}
+
+// appendBits packs numbers of one width, from the lowest bit up.
+func appendBits(b []byte, numbers []uint32, width int) []byte {
+	size, held, count := len(b)+(len(numbers)*width+7)/8, uint64(0), 0
+	for _, n := range numbers {
+		if held, count = held|uint64(n)<<count, count+width; count >= 32 {
+			b, held, count = binary.LittleEndian.AppendUint32(b, uint32(held)), held>>32, count-32
 		}
-		positions[i], held, count = held&(1<<width-1), held>>width, count-width
 	}
-	return positions, nil
+	return binary.LittleEndian.AppendUint32(b, uint32(held))[:size]
+}
+
+// unpackBits takes bytes that are enough for n numbers.
+func unpackBits(b []byte, n, width int) []uint32 {
+	numbers, held, count := make([]uint32, n), uint32(0), 0
+	for i := range numbers {
+		for ; count < width; count += 8 {
+			held, b = held|uint32(b[0])<<count, b[1:]
+		}
+		numbers[i], held, count = held&(1<<width-1), held>>width, count-width
+	}
+	return numbers
 }

@@ -50,7 +50,7 @@ const (
 // A row is a fact, and the cells that all rows of one answer share.
 type row struct {
 	*answer.Summary
-	imports, policy, stale, loss, omits, token string
+	imports, policy, stale, loss, omits, token, known string
 }
 
 var valueTypes = map[record.Kind]string{record.Text: "text", record.Number: "number", record.Bool: "boolean"}
@@ -110,6 +110,7 @@ var columns = []column{
 	{"reasons", label, func(r *row) string { return strings.Join(r.Reasons, " ") }},
 	{"due", label, func(r *row) string { return instant(r.Due, "") }},
 	{"overdue", boolean, func(r *row) string { return strconv.FormatBool(r.Overdue) }},
+	{"known_at", label, func(r *row) string { return r.known }},
 }
 
 // jsonTypes are the kinds that are not strings in JSON. A cell of one is spelt as JSON spells it.
@@ -175,8 +176,12 @@ func rowOf(f answer.Freshness, token string) row {
 	if f.Shareable { // whether or not there are any, which is itself a secret
 		omits = "any home-only reports: a fact that is missing may be a hazard"
 	}
+	known := ""
+	if f.Known != nil {
+		known = instant(&f.Known.At, "")
+	}
 	// A semicolon would split the cell in spreadsheets that take it for the separator.
-	return row{imports: strings.Join(points, " | "), policy: f.PolicyVersion, stale: strconv.FormatBool(f.Stale), loss: loss, omits: omits, token: token}
+	return row{imports: strings.Join(points, " | "), policy: f.PolicyVersion, stale: strconv.FormatBool(f.Stale), loss: loss, omits: omits, token: token, known: known}
 }
 
 func instant(t *time.Time, none string) string {

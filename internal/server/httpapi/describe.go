@@ -8,6 +8,7 @@ import (
 	"path"
 	"reflect"
 	"strings"
+	"time"
 
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
@@ -117,17 +118,24 @@ func route[In, Out any](s *Server, pattern string, access Access, summary string
 	op := operation(pattern, access, summary)
 	op.Middlewares = append(s.guard(access), s.counted)
 	enter := s.entranceOf(pattern)
-	huma.Register(s.api, op, func(ctx context.Context, in *In) (*body[Out], error) {
+	inTurn := func(ctx context.Context, in *In) (out Out, _ error) {
 		leave, err := admit(ctx, enter)
 		if err != nil {
-			return nil, s.problemOf(err)
+			return out, err
 		}
 		defer leave() // before the answer is sent, at its reader's pace
-		out, err := serve(ctx, in)
-		if err != nil {
-			return nil, s.problemOf(err)
+		return serve(ctx, in)
+	}
+	huma.Register(s.api, op, func(ctx context.Context, in *In) (*body[Out], error) {
+		for began := time.Now(); ; {
+			out, err := inTurn(ctx, in)
+			if err != nil {
+				return nil, s.problemOf(err)
+			}
+			if patient, is := any(in).(patientRequest[Out]); !is || !patient.await(ctx, began, out) {
+				return &body[Out]{out}, nil
+			}
 		}
-		return &body[Out]{out}, nil
 	})
 }
 

@@ -10,7 +10,9 @@ import (
 
 	"github.com/danielgtaylor/huma/v2"
 
+	"example.org/entente/internal/cluster/metadata"
 	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/format/block"
 	"example.org/entente/internal/format/intake"
 	"example.org/entente/internal/format/tabular"
 	"example.org/entente/internal/platform/rpc"
@@ -38,6 +40,7 @@ type factsFileQuery struct {
 	HomeOnly  bool   `query:"home_only" doc:"Include what rests on home-only reports, marked. The file must then stay in this network."`
 	Shareable bool   `query:"shareable" doc:"The file is for another network, so it may lack home-only hazards. With neither this nor home_only, a file that would lack one is a 409."`
 	FilterParams
+	KnownAtParam
 	StaleParam
 }
 
@@ -50,8 +53,11 @@ func (s *Server) exportFacts(ctx context.Context, out *stream, in *factsFileQuer
 		out.markEnd()
 	}
 	var file tabular.Writer
-	token := s.ExportToken(ctx, in.Stale)
-	err := s.reader.Export(ctx, query.ExportRequest{Filter: query.Filter(in.FilterParams), HomeOnly: in.HomeOnly, Shareable: in.Shareable, Stale: in.Stale},
+	var token string
+	if in.KnownAt.IsZero() { // an edit of a past row must not count as having seen the present
+		token = s.ExportToken(ctx, in.Stale)
+	}
+	err := s.reader.Export(ctx, query.ExportRequest{Filter: query.Filter(in.FilterParams), HomeOnly: in.HomeOnly, Shareable: in.Shareable, Stale: in.Stale, KnownAt: in.KnownAt},
 		func(f answer.Freshness, warnings []string) {
 			out.label(f)
 			out.w.Header()[answer.WarningHeader], file = warnings, start(out, f, token)
@@ -77,6 +83,7 @@ func (s *Server) ExportToken(ctx context.Context, stale bool) string {
 type caseQuery struct {
 	Thing    string `query:"thing" required:"true"`
 	HomeOnly bool   `query:"home_only" doc:"Include home-only reports. Without them, the verdicts are those that a partner reaches."`
+	KnownAtParam
 	StaleParam
 }
 
@@ -92,26 +99,21 @@ func (s *Server) renderCase(ctx context.Context, out io.Writer, in *caseQuery, m
 			return nil, err
 		}
 		defer s.cases.Release(1)
+		if !in.KnownAt.IsZero() {
+			c, err := s.caseKnownAt(ctx, in, most)
+			if err != nil {
+				return nil, err
+			}
+			return render(c)
+		}
 		proofs, fresh, err := s.reader.Receipts(ctx, query.ReceiptsRequest{Thing: in.Thing, Most: most, Stale: in.Stale})
 		if fresh = fresh.Unpictured(); err != nil {
 			return nil, missing(err, fresh)
 		}
 		now, _ := s.Keeper.Estimate()
-		c, err := evidence.Judge(s.Board.State(), now, in.Thing, true, proofs.Receipts)
-		if err == nil && c.PolicyVersion != fresh.PolicyVersion {
-			err = errors.New("the stores do not yet agree on the policy")
-		}
+		c, err := judgeCase(s.Board.State(), evidence.Moment{At: now}, in, proofs.Receipts, fresh)
 		if err != nil {
-			// The replica that answered may have documents that this store has yet to.
-			return nil, fmt.Errorf("%w: %w", rpc.ErrUnavailable, err)
-		}
-		if c.Freshness = fresh; !in.HomeOnly {
-			if c, err = c.Shareable(); err != nil {
-				return nil, err
-			}
-		}
-		if c.Receipts() == 0 {
-			return nil, missing(fmt.Errorf("%w on %.100q but home-only reports, which home_only=true includes", query.ErrNotFound, in.Thing), fresh)
+			return nil, err
 		}
 		doubts, err := s.reader.Doubts(ctx, in.Thing, c.Verdicts, !in.HomeOnly, in.Stale, &fresh)
 		if err != nil {
@@ -130,6 +132,27 @@ func (s *Server) renderCase(ctx context.Context, out io.Writer, in *caseQuery, m
 		_, err = out.Write(file)
 	}
 	return err
+}
+
+// judgeCase judges a thing from its receipts, and leaves out what the request has not asked to see.
+func judgeCase(state *metadata.State, at evidence.Moment, in *caseQuery, receipts []block.Receipt, fresh answer.Freshness) (*evidence.Case, error) {
+	c, err := evidence.Judge(state, at, in.Thing, true, receipts)
+	if err == nil && c.PolicyVersion != fresh.PolicyVersion {
+		err = errors.New("the stores do not yet agree on the policy")
+	}
+	if err != nil {
+		// The replica that answered may have documents that this store has yet to.
+		return nil, fmt.Errorf("%w: %w", rpc.ErrUnavailable, err)
+	}
+	if c.Freshness = fresh; !in.HomeOnly {
+		if c, err = c.Shareable(); err != nil {
+			return nil, err
+		}
+	}
+	if c.Receipts() == 0 {
+		return nil, missing(fmt.Errorf("%w on %.100q but home-only reports, which home_only=true includes", query.ErrNotFound, in.Thing), fresh)
+	}
+	return c, nil
 }
 
 func (s *Server) evidence(ctx context.Context, out *stream, in *caseQuery) error {

@@ -21,6 +21,7 @@ func (s *Server) routeLinks() {
 				p.Unheard = slices.Contains(unheard, network)
 				links.Partners[network] = p
 			}
+			s.addProgress(ctx, &links)
 			return links, nil
 		})
 }

@@ -28,6 +28,7 @@ type Problem struct {
 	*answer.Freshness
 	// An archive that could be loaded only in part says what came of the rest.
 	*answer.Loaded
+	Progress *float64 `json:"progress,omitempty" doc:"The answer is being worked out, and this share of that is done. Ask again."`
 
 	retryAfter time.Duration
 }

@@ -20,6 +20,8 @@ func (s *Server) routeReads() {
 	route(s, "GET /v1/things", Readers, "List things, each by its fact most in need of attention", list(s.reader.Things))
 	route(s, "GET /v1/contested", Readers, "List the facts that need a person's attention, most urgent first", s.contested)
 	route(s, "GET /v1/changes", Readers, "Follow changes to facts", s.changes)
+	route(s, "GET /v1/merges", Readers, "List the times that this network caught up with a partner", s.merges)
+	route(s, "GET /v1/merges/changes", Readers, "List what a merge changed, most dangerous first", s.mergeChanges)
 	route(s, "GET /v1/tile", Readers, "Read one square of the map", s.tile)
 	route(s, "GET /v1/status", Readers, "Read counts, digests and import points", s.status)
 	route(s, "GET /v1/clocks", Readers, "Read how late it is, at least, in some eras", s.clocks)
@@ -99,6 +101,7 @@ type factQuery struct {
 	ExactParam
 	RecordsParam
 	TreatyParam
+	KnownAtParam
 	StaleParam
 }
 
@@ -111,7 +114,7 @@ func (s *Server) fact(ctx context.Context, in *factQuery) (answer.Fact, error) {
 	err = s.readLanded(ctx, answer.Key{Thing: in.Thing, Attribute: in.Attribute}, in.Exact, in.Stale, func(at answer.Key) (err error) {
 		s.awaitRecords(ctx, in.RecordsParam, at.Thing)
 		fact, err = s.reader.Fact(ctx, query.FactRequest{
-			Thing: at.Thing, Attribute: at.Attribute, Offset: in.Offset, Limit: in.Limit, Treaty: text, Stale: in.Stale,
+			Thing: at.Thing, Attribute: at.Attribute, Offset: in.Offset, Limit: in.Limit, Treaty: text, Stale: in.Stale, KnownAt: in.KnownAt,
 		})
 		return err
 	})
@@ -130,6 +133,7 @@ type thingQuery struct {
 	ExactParam
 	RecordsParam
 	TreatyParam
+	KnownAtParam
 	StaleParam
 }
 
@@ -141,7 +145,7 @@ func (s *Server) thing(ctx context.Context, in *thingQuery) (answer.Thing, error
 	var thing answer.Thing
 	err = s.readLanded(ctx, answer.Key{Thing: in.Thing}, in.Exact, in.Stale, func(at answer.Key) (err error) {
 		s.awaitRecords(ctx, in.RecordsParam, at.Thing)
-		thing, err = s.reader.Thing(ctx, query.ThingRequest{Thing: at.Thing, After: in.After, Limit: in.Limit, Treaty: text, Stale: in.Stale})
+		thing, err = s.reader.Thing(ctx, query.ThingRequest{Thing: at.Thing, After: in.After, Limit: in.Limit, Treaty: text, Stale: in.Stale, KnownAt: in.KnownAt})
 		return err
 	})
 	if text != nil || slices.ContainsFunc(thing.Facts, awaitsHistory) {
@@ -188,15 +192,6 @@ type contestedQuery struct {
 
 func (s *Server) contested(ctx context.Context, in *contestedQuery) (answer.Page, error) {
 	return list(s.reader.Escalated)(ctx, &in.ListParams)
-}
-
-type changesQuery struct {
-	FromNow bool `query:"from_now" doc:"Send no facts, only a cursor from which later changes follow. Beside a cursor it is ignored."`
-	PageParams
-}
-
-func (s *Server) changes(ctx context.Context, in *changesQuery) (answer.Changes, error) {
-	return s.reader.Changes(ctx, query.ChangesRequest{Cursor: in.Cursor, FromNow: in.FromNow, Limit: in.Limit, Stale: in.Stale})
 }
 
 type tileQuery struct {

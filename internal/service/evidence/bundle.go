@@ -11,6 +11,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/go-json-experiment/json"
@@ -28,7 +29,7 @@ import (
 
 // A format names the layout of a bundle, and is the purpose of its signature.
 const (
-	linkedFormat = "entente evidence 4" // is written only if it has the records of linked ids
+	fourthFormat = "entente evidence 4" // is written only if it has the records of linked ids, or is of the past
 	format       = "entente evidence 3"
 	secondFormat = "entente evidence 2" // has no doubts, and says nothing of twins
 	firstFormat  = "entente evidence 1" // has no rule_version, which is then 1, and no omission
@@ -53,6 +54,9 @@ type Contents struct {
 	Exporter string   `json:"exporter"`         // the network's anchor
 	// At is the time by which verdicts were overdue, on the exporter's timeline.
 	At timeline.Instant `json:"at,omitzero"`
+	// In a bundle of the past, these came later and do not count: the sums of some records, and the places of some documents.
+	LaterRecords   []string `json:"later_records,omitempty"`
+	LaterDocuments []int    `json:"later_documents,omitempty"`
 	// HomeOnly says that home-only reports are included. Without them, the verdicts
 	// are those that a partner reaches.
 	HomeOnly bool      `json:"home_only"`
@@ -112,10 +116,13 @@ func (c *Case) Findings() (all []Finding) {
 func (c *Case) Bundle(by block.Signer) ([]byte, error) {
 	contents := Contents{
 		Thing: c.Thing, Linked: c.Linked, At: c.At, Exporter: c.state.Anchor().String(), HomeOnly: c.HomeOnly, Omission: c.Omission, Doubts: c.Doubts, Freshness: c.Freshness,
-		RuleVersion: verdict.RuleVersion, Verdicts: c.Findings(), Treaty: treatyText(c.state),
+		RuleVersion: verdict.RuleVersion, Verdicts: c.Findings(), Treaty: treatyText(cmp.Or(c.Documents, c.state)),
 	}
-	for _, d := range c.state.GoverningDocuments(c.HomeOnly) {
-		contents.Documents = append(contents.Documents, string(d))
+	contents.LaterRecords = slices.Sorted(maps.Keys(c.Lacked))
+	for i, d := range c.state.GoverningDocuments(c.HomeOnly) {
+		if contents.Documents = append(contents.Documents, string(d)); c.Documents != nil && !c.Documents.Has(d.ID()) {
+			contents.LaterDocuments = append(contents.LaterDocuments, i)
+		}
 	}
 	for i := range c.receipts {
 		contents.Receipts = append(contents.Receipts, wire.MustMarshal(&c.receipts[i]))
@@ -134,8 +141,8 @@ func (c *Contents) Sign(by block.Signer) ([]byte, error) {
 		return nil, err
 	}
 	key, format := by.KeyID(), format
-	if len(c.Linked) > 0 {
-		format = linkedFormat
+	if len(c.Linked) > 0 || c.Known != nil {
+		format = fourthFormat
 	}
 	out, err := json.Marshal(bundle{Format: format, Contents: text, Key: key[:], Signature: by.Sign(format, sum[:])}, jsontext.WithIndent(" "))
 	return append(out, '\n'), err
@@ -167,11 +174,13 @@ func Verify(text []byte) (*Case, error) {
 			return nil, fmt.Errorf("read receipt %d: %w", i+1, err)
 		}
 	}
-	c, err := Judge(state, contents.At, contents.Thing, contents.HomeOnly, receipts)
+	at := contents.moment(state)
+	then := cmp.Or(at.Documents, state)
+	c, err := Judge(state, at, contents.Thing, contents.HomeOnly, receipts)
 	switch {
 	case err != nil:
 		return nil, err
-	case state.PolicyVersionOf(contents.RuleVersion, c.policy.Order) != contents.PolicyVersion || treatyText(state) != contents.Treaty:
+	case then.PolicyVersionOf(contents.RuleVersion, c.policy.Order) != contents.PolicyVersion || treatyText(then) != contents.Treaty:
 		return nil, errors.New("the documents do not give the treaty, revocations and crossings that the bundle was judged under")
 	case contents.RuleVersion != verdict.RuleVersion:
 		c.Recorded = &Recorded{contents.RuleVersion, contents.Verdicts}
@@ -183,14 +192,33 @@ func Verify(text []byte) (*Case, error) {
 	return c, nil
 }
 
+// moment takes the state of all the bundle's documents.
+func (c *Contents) moment(all *metadata.State) Moment {
+	at := Moment{At: c.At, Lacked: map[string]bool{}}
+	if c.Known == nil {
+		return at
+	}
+	for _, sum := range c.LaterRecords {
+		at.Lacked[sum] = true
+	}
+	var earlier []metadata.Document
+	for i, d := range c.Documents {
+		if _, later := slices.BinarySearch(c.LaterDocuments, i); !later {
+			earlier = append(earlier, metadata.Document(d))
+		}
+	}
+	at.Documents, _ = metadata.Build(all.Anchor(), earlier...) // any that matters shows in the policy's version
+	return at
+}
+
 // open checks the exporting store's signature, and returns that store's name.
 func open(text []byte) (c Contents, state *metadata.State, store string, err error) {
 	var b bundle
 	if err := json.Unmarshal(text, &b); err != nil {
 		return c, nil, "", fmt.Errorf("not an evidence bundle: %w", err)
 	}
-	if !slices.Contains([]string{linkedFormat, format, secondFormat, firstFormat}, b.Format) {
-		return c, nil, "", fmt.Errorf("the file's format is %.40q, and this program reads up to %q", b.Format, linkedFormat)
+	if !slices.Contains([]string{fourthFormat, format, secondFormat, firstFormat}, b.Format) {
+		return c, nil, "", fmt.Errorf("the file's format is %.40q, and this program reads up to %q", b.Format, fourthFormat)
 	}
 	if err := json.Unmarshal(text, new(bundle), json.RejectUnknownMembers(true)); err != nil {
 		return c, nil, "", fmt.Errorf("the bundle has a field that is not signed: %w", err)

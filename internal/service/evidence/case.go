@@ -1,7 +1,10 @@
 package evidence
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -20,9 +23,9 @@ import (
 
 // A Case is one thing's proven records, and the verdicts that follow from them.
 type Case struct {
-	Thing    string
-	Linked   []string                // the other ids whose records it has, since links lead to them
-	At       timeline.Instant        // by which verdicts are overdue; zero if the bundle is too old to say
+	Thing  string
+	Linked []string // the other ids whose records it has, since links lead to them
+	Moment
 	HomeOnly bool                    // home-only reports are included
 	Store    string                  // that signed the bundle, if the case came from one
 	Omission *Omission               // nil if the bundle is too old to say
@@ -37,14 +40,61 @@ type Case struct {
 	records  []record.Record // as proven: a retry may be there twice
 }
 
+// A Moment is when a case is judged. One of the past also says what the network then lacked.
+type Moment struct {
+	At        timeline.Instant // by which verdicts are overdue; zero if a bundle is too old to say
+	Documents *metadata.State  // that were held then, or nil for all
+	// Lacked has the record.Sum of each record that came later. A receipt cannot leave out some of its block's records of a thing.
+	Lacked map[string]bool
+}
+
+// Before returns those of some receipts that have any record that was held, and the Lacked of the others in them.
+func Before(keys block.Verifier, receipts []block.Receipt, held []record.Sum) (kept []block.Receipt, lacked map[string]bool, _ error) {
+	wasHeld, lacked := make(map[record.Sum]bool, len(held)), map[string]bool{}
+	for _, sum := range held {
+		wasHeld[sum] = true
+	}
+	unproven := maps.Clone(wasHeld)
+	for _, receipt := range receipts {
+		run, err := receipt.Verify(keys)
+		if err != nil {
+			return nil, nil, err
+		}
+		if !slices.ContainsFunc(run, func(r record.Record) bool { return wasHeld[r.Sum()] }) {
+			continue
+		}
+		for kept = append(kept, receipt); len(run) > 0; run = run[1:] {
+			if sum := run[0].Sum(); wasHeld[sum] {
+				delete(unproven, sum)
+			} else {
+				lacked[sum.String()] = true
+			}
+		}
+	}
+	if len(unproven) > 0 {
+		return nil, nil, errors.New("some records of that time have no receipt")
+	}
+	return kept, lacked, nil
+}
+
+// leavesOut reports whether a record came after a moment, and notes it if so.
+func (c *Case) leavesOut(r *record.Record, at Moment) bool {
+	if len(at.Lacked) == 0 || !at.Lacked[r.Sum().String()] {
+		return false
+	}
+	c.Lacked[r.Sum().String()] = true
+	return true
+}
+
 // Judge checks a thing's receipts, and judges its facts just as a store does,
-// under the policy that the documents of state give, and at a time.
-func Judge(state *metadata.State, at timeline.Instant, thing string, homeOnly bool, receipts []block.Receipt) (*Case, error) {
-	policy := state.Policy(timekeeper.OrderOf(state))
+// under the policy that the documents of state give, and at a moment.
+func Judge(state *metadata.State, at Moment, thing string, homeOnly bool, receipts []block.Receipt) (*Case, error) {
+	then := cmp.Or(at.Documents, state)
+	policy := then.Policy(timekeeper.OrderOf(then))
 	if !homeOnly {
 		policy = policy.Abroad()
 	}
-	c := &Case{Thing: thing, At: at, HomeOnly: homeOnly, Omission: new(Omission), policy: policy, state: state, receipts: receipts}
+	c := &Case{Thing: thing, Moment: Moment{At: at.At, Documents: at.Documents, Lacked: map[string]bool{}}, HomeOnly: homeOnly, Omission: new(Omission), policy: policy, state: state, receipts: receipts}
 	c.PolicyVersion = policy.Version
 	claims := picture.New(policy)
 	for i := range receipts {
@@ -55,12 +105,12 @@ func Judge(state *metadata.State, at timeline.Instant, thing string, homeOnly bo
 		if slices.ContainsFunc(run, func(r record.Record) bool { return r.Thing != run[0].Thing || r.HomeOnly && !homeOnly }) {
 			return nil, fmt.Errorf("receipt for %s: its records do not belong in this bundle", receipts[i].Span)
 		}
-		if len(run) > 0 {
+		if run = slices.DeleteFunc(run, func(r record.Record) bool { return c.leavesOut(&r, at) }); len(run) > 0 {
 			claims.Partition(record.PartitionOf(run[0].Thing)).Apply(run)
 		}
 		c.records = append(c.records, run...)
 	}
-	members := claims.Gather(thing, at)
+	members := claims.Gather(thing, at.At)
 	ids := members.Reach(thing, true)
 	for _, r := range c.records {
 		if !slices.Contains(ids, r.Thing) {
@@ -92,7 +142,7 @@ func (c *Case) Shareable() (*Case, error) {
 		whole.HomeOnly = false
 		return &whole, nil
 	}
-	shared, err := Judge(c.state, c.At, c.Thing, false, receipts)
+	shared, err := Judge(c.state, c.Moment, c.Thing, false, receipts)
 	if err != nil {
 		return nil, err
 	}
@@ -133,6 +183,7 @@ func (c *Case) heed(doubts map[string]answer.Doubt) {
 		if d, ok := doubts[spelt(c.Verdicts[i].Attribute)]; ok {
 			d.Explain(&c.Verdicts[i])
 		}
+		c.Known.Explain(&c.Verdicts[i])
 	}
 }
 

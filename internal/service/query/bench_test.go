@@ -75,5 +75,9 @@ func BenchmarkReads(b *testing.B) {
 	}
 	measure(b, "export one partition", shards[:1], listQuery.Query, listAsk{Limit: 2 * MaxLimit})
 	measure(b, "a closed case", shards, casesQuery.Query, casesAsk{CasesRequest: CasesRequest{Closed: map[answer.CaseID]bool{1: true}}})
-	measure(b, "changes", shards, changesQuery, changesAsk{Limit: MaxLimit})
+	b.Run("changes", func(b *testing.B) {
+		for b.Loop() {
+			shards[0].Picture.Read(func(v picture.View) { v.Changes(picture.Mark{}, MaxLimit) })
+		}
+	})
 }

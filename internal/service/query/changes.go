@@ -4,15 +4,17 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/zeebo/xxh3"
 
-	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/platform/rpc"
+	"example.org/entente/internal/service/past"
 	"example.org/entente/internal/storage/picture"
 )
 
@@ -25,6 +27,11 @@ type ChangesRequest struct {
 	FromNow bool
 	Limit   int // MaxLimit if zero
 	Stale   bool
+
+	// Filter chooses among things and attributes. A fact's verdict plays no part in it, or the follower would never hear that one has ceased to pass.
+	Filter
+	// On is a list of hazard, cleared and overdue. With any, only the facts whose hazard has begun or ended, or that are overdue, are sent.
+	On string
 }
 
 // Changes returns facts whose verdict, inputs or position changed since the cursor,
@@ -32,13 +39,16 @@ type ChangesRequest struct {
 // it is sent, and asks until More is false, then holds what Export would give it.
 //
 // A cursor names the replica that counted each partition's changes, and asks that
-// one again. If it is gone or has restarted, another carries on where it can prove
-// that the client lacks nothing, and otherwise sends the partition again. Changes
+// one again. If it is gone or has restarted, another sends the things of the records
+// beyond the cursor's bookmark, or failing that the whole partition. Changes
 // does not wait for news: poll it.
 func (r *Reader) Changes(ctx context.Context, req ChangesRequest) (changes answer.Changes, err error) {
 	req.FromNow = req.FromNow && req.Cursor == ""
-	ask := changesAsk{FromNow: req.FromNow}
+	ask := changesAsk{FromNow: req.FromNow, Stale: req.Stale}
 	if ask.Limit, err = pageSize(req.Limit, MaxLimit); err != nil {
+		return changes, err
+	}
+	if ask.Interest, err = r.interest(ctx, req); err != nil {
 		return changes, err
 	}
 	cursor, losses, _ := strings.Cut(req.Cursor, lossMark)
@@ -48,7 +58,7 @@ func (r *Reader) Changes(ctx context.Context, req ChangesRequest) (changes answe
 	}
 	began := r.Losses()
 	prefer := func(p record.Partition) string { return ask.Stores[p] }
-	parts, fresh, err := askMirrored(ctx, r, changesQuery, prefer, nil, req.Stale, ask)
+	parts, fresh, err := askMirrored(ctx, r, r.changesQuery(), prefer, nil, req.Stale, ask)
 	if err != nil {
 		return changes, err
 	}
@@ -68,7 +78,7 @@ func (r *Reader) Changes(ctx context.Context, req ChangesRequest) (changes answe
 		}
 		_, bytes = fitting(s.Facts, bytes, summarySize)
 		changes.Facts, changes.More = append(changes.Facts, s.Facts...), changes.More || s.More
-		next.Marks[s.Partition], next.Stores[s.Partition] = s.Mark, s.Store
+		next.Marks[s.Partition], next.Bookmarks[s.Partition], next.Stores[s.Partition] = s.Mark, s.Bookmark, s.Store
 		next.OnTrust[s.Partition] = next.OnTrust[s.Partition] || s.Broken
 		if len(s.Facts) > 0 {
 			next.Turn = s.Partition + 1
@@ -103,8 +113,9 @@ func (r *Reader) Losses() string {
 
 // A feed is how far a client has read.
 type feed struct {
-	Marks  [record.Partitions]picture.Mark
-	Stores [record.Partitions]string // that made the marks
+	Marks     [record.Partitions]picture.Mark
+	Bookmarks [record.Partitions]past.Bookmark
+	Stores    [record.Partitions]string // that made the marks
 	// OnTrust marks where it has gone on with a picture that could not say which facts went with a summary.
 	OnTrust [record.Partitions]bool
 	Turn    record.Partition // is read first, so that a busy partition starves no other
@@ -112,45 +123,15 @@ type feed struct {
 
 func (f *feed) inTurn(a, b record.Partition) int { return cmp.Compare(a-f.Turn, b-f.Turn) }
 
-type changesAsk struct {
-	feed
-	FromNow bool
-	Limit   int
-}
-
-// A stretch is one partition's changes.
-type stretch struct {
-	Partition record.Partition
-	Store     string
-	Facts     []answer.Summary
-	Mark      picture.Mark
-	More      bool
-	Broken    bool // see picture.View.Continues
-}
-
-// changesQuery reads partitions in turn, and leaves out those past the limit.
-var changesQuery = store.Query[changesAsk, []stretch]{
-	Name: "changes",
-	Run: func(ctx context.Context, shards []store.Shard, ask changesAsk) ([]stretch, error) {
-		var stretches []stretch
-		room, bytes := ask.Limit, maxPageBytes
-		for _, shard := range slices.SortedFunc(slices.Values(shards), func(a, b store.Shard) int { return ask.inTurn(a.Partition, b.Partition) }) {
-			if room == 0 || bytes <= 0 || ctx.Err() != nil {
-				break
-			}
-			s := stretch{Partition: shard.Partition, Store: shard.Store}
-			shard.Picture.Read(func(v picture.View) {
-				if s.Mark = v.Now(); !ask.FromNow {
-					s.Broken = !v.Continues(ask.Marks[s.Partition])
-					s.Facts, s.Mark, s.More = v.Changes(ask.Marks[s.Partition], room)
-				}
-				var n int
-				if n, bytes = fitting(s.Facts, bytes, summarySize); n < len(s.Facts) {
-					s.Facts, s.Mark, s.More = v.Changes(ask.Marks[s.Partition], n)
-				}
-			})
-			stretches, room = append(stretches, s), room-len(s.Facts)
+// interest checks what a request wants.
+func (r *Reader) interest(ctx context.Context, req ChangesRequest) (in picture.Interest, err error) {
+	for _, item := range picture.Items(req.On) {
+		wanted := map[string]*bool{"hazard": &in.Began, "cleared": &in.Ended, "overdue": &in.FellDue}[strings.ToLower(item)]
+		if wanted == nil {
+			return in, fmt.Errorf("%w: on: %.40q is none of hazard, cleared and overdue", rpc.ErrRefused, item)
 		}
-		return stretches, ctx.Err()
-	},
+		*wanted = true
+	}
+	in.Filter, err = r.compile(ctx, req.Filter, req.Stale)
+	return in, err
 }

@@ -1,9 +1,13 @@
 package query
 
 import (
+	"bytes"
+	"encoding/binary"
 	"slices"
 
+	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/service/past"
 	"example.org/entente/internal/storage/picture"
 )
 
@@ -14,13 +18,15 @@ type packedFeed struct {
 	Marks    [][]uint64 // see the fields below; zeros at the end are left out
 	Turn     record.Partition
 	Clocks   []packedClock
+	Logs     []frontier.Log // with no partitions
+	Grown    []byte         // uvarints: for each growth of a bookmark its partition less the last one's, times the number of Logs, plus its log; and its records
 }
 
 // A releasedFeed is the packedFeed of releases up to 0.2.0.
 type releasedFeed struct {
 	_        struct{} `cbor:",toarray"`
 	Counters []counter
-	Marks    [][]uint64
+	Marks    [][4]uint64
 	Turn     record.Partition
 }
 
@@ -28,16 +34,17 @@ type releasedFeed struct {
 const (
 	atCounter = iota // an index of Counters, plus the flags below
 	atCount
-	atState
+	atState // and above it the bookmark's checkpoint
+	atAged  // see packedFeed.pack
 	atBegan
-	atAged // see packedFeed.pack
 	atDone
 	atPassBegan
+	atPassFrom
 	markFields
 )
 
 // These flags are above any index of a cursor's counters.
-const onSummary, onTrust = record.Partitions, 2 * record.Partitions
+const onSummary, onTrust, takenOver = record.Partitions, 2 * record.Partitions, 4 * record.Partitions
 
 type counter struct {
 	_     struct{} `cbor:",toarray"`
@@ -47,13 +54,13 @@ type counter struct {
 
 // A packedClock is the earliest clock of its frame.
 type packedClock struct {
-	_     struct{} `cbor:",toarray"`
-	Era   record.Era
-	Order uint32
-	MS    int64
+	_      struct{} `cbor:",toarray"`
+	Era    record.Era
+	Policy uint32
+	MS     int64
 }
 
-func (c packedClock) frame() picture.Frame { return picture.Frame{Era: c.Era, Order: c.Order} }
+func (c packedClock) frame() picture.Frame { return picture.Frame{Era: c.Era, Policy: c.Policy} }
 
 func (p *packedFeed) frameOf(c picture.Clock) int {
 	return slices.IndexFunc(p.Clocks, func(first packedClock) bool { return first.frame() == c.Frame })
@@ -63,7 +70,7 @@ func (p *packedFeed) note(c picture.Clock) {
 	if i := p.frameOf(c); i >= 0 {
 		p.Clocks[i].MS = min(p.Clocks[i].MS, c.MS)
 	} else if c != (picture.Clock{}) {
-		p.Clocks = append(p.Clocks, packedClock{Era: c.Era, Order: c.Order, MS: c.MS})
+		p.Clocks = append(p.Clocks, packedClock{Era: c.Era, Policy: c.Policy, MS: c.MS})
 	}
 }
 
@@ -106,23 +113,66 @@ func (f *feed) encode() string {
 		if f.OnTrust[p] {
 			index += onTrust
 		}
+		if m.Pass.TakenOver {
+			index += takenOver
+		}
 		fields := []uint64{
-			atCounter: uint64(index), atCount: m.Count, atState: m.State, atBegan: m.Began,
-			atAged: packed.pack(m.Aged), atDone: m.Pass.Done, atPassBegan: packed.pack(m.Pass.Began),
+			atCounter: uint64(index), atCount: m.Count, atState: m.State | uint64(f.Bookmarks[p].Checkpoint)<<picture.StateBits, atBegan: m.Began,
+			atAged: packed.pack(m.Aged), atDone: m.Pass.Done, atPassBegan: packed.pack(m.Pass.Began), atPassFrom: m.Pass.From,
 		}
 		for len(fields) > 0 && fields[len(fields)-1] == 0 {
 			fields = fields[:len(fields)-1]
 		}
 		packed.Marks = append(packed.Marks, fields)
 	}
+	packed.packGrowth(&f.Bookmarks)
 	return encodeCursor(changesCursor, packed)
+}
+
+func (p *packedFeed) packGrowth(bookmarks *[record.Partitions]past.Bookmark) {
+	places := map[frontier.Log]int{}
+	for _, b := range bookmarks {
+		for _, g := range b.Grown {
+			if g.Log.Partition = 0; places[g.Log] == 0 {
+				p.Logs = append(p.Logs, g.Log)
+				places[g.Log] = len(p.Logs)
+			}
+		}
+	}
+	last := 0
+	for partition, b := range bookmarks {
+		for _, g := range b.Grown {
+			g.Log.Partition = 0
+			p.Grown = binary.AppendUvarint(binary.AppendUvarint(p.Grown, uint64((partition-last)*len(p.Logs)+places[g.Log]-1)), g.Records)
+			last = partition
+		}
+	}
+}
+
+func (p *packedFeed) unpackGrowth(bookmarks *[record.Partitions]past.Bookmark) error {
+	logs, partition := uint64(len(p.Logs)), uint64(0)
+	for in := bytes.NewReader(p.Grown); in.Len() > 0; {
+		place, err := binary.ReadUvarint(in)
+		records, errRecords := binary.ReadUvarint(in)
+		if err != nil || errRecords != nil || logs == 0 || place/logs >= record.Partitions-partition {
+			return errBadCursor
+		}
+		partition += place / logs
+		log := p.Logs[place%logs]
+		log.Partition = record.Partition(partition)
+		bookmarks[partition].Grown = append(bookmarks[partition].Grown, past.Growth{Log: log, Records: records})
+	}
+	return nil
 }
 
 func decodeFeed(cursor string) (f feed, err error) {
 	packed, err := decodeCursor[packedFeed](changesCursor, cursor)
 	if err != nil {
 		if old, _ := decodeCursor[releasedFeed](changesCursor, cursor); old != nil {
-			packed = &packedFeed{Counters: old.Counters, Marks: old.Marks, Turn: old.Turn}
+			packed = &packedFeed{Counters: old.Counters, Turn: old.Turn}
+			for _, m := range old.Marks { // no picture of that release still counts
+				packed.Marks = append(packed.Marks, []uint64{atCounter: m[0], atCount: m[1]})
+			}
 		}
 	}
 	if packed == nil {
@@ -138,11 +188,12 @@ func decodeFeed(cursor string) (f feed, err error) {
 		}
 		c := packed.Counters[m[atCounter]%onSummary]
 		f.Marks[p] = picture.Mark{
-			Life: c.Life, Count: m[atCount], State: m[atState], Began: m[atBegan], OnSummary: m[atCounter]&onSummary != 0,
-			Aged: packed.unpack(m[atAged]), Pass: picture.Pass{Done: m[atDone], Began: packed.unpack(m[atPassBegan])},
+			Life: c.Life, Count: m[atCount], State: m[atState] % (1 << picture.StateBits), Began: m[atBegan], OnSummary: m[atCounter]&onSummary != 0,
+			Aged: packed.unpack(m[atAged]), Pass: picture.Pass{Done: m[atDone], Began: packed.unpack(m[atPassBegan]), From: m[atPassFrom], TakenOver: m[atCounter]&takenOver != 0},
 		}
+		f.Bookmarks[p].Checkpoint = uint32(m[atState] >> picture.StateBits)
 		f.Stores[p], f.OnTrust[p] = c.Store, m[atCounter]&onTrust != 0
 	}
 	f.Turn = packed.Turn
-	return f, nil
+	return f, packed.unpackGrowth(&f.Bookmarks)
 }

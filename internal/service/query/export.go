@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -26,6 +27,7 @@ type ExportRequest struct {
 	HomeOnly   bool               // include what rests on home-only reports
 	Shareable  bool               // the file is known to be for another network
 	Stale      bool
+	KnownAt    time.Time // as in FactRequest
 }
 
 // ErrWhoseFile means that an export cannot be made without knowing who will read it.
@@ -51,6 +53,9 @@ func (r *Reader) Export(ctx context.Context, req ExportRequest, begin func(f ans
 	parts := eachPartition(req.Partitions)
 	first := listAsk{Filter: filter, Limit: 2 * MaxLimit, Shapes: true, Shareable: !req.HomeOnly}
 	first.Filter.Shareable = first.Shareable
+	if !req.KnownAt.IsZero() {
+		return r.exportKnownAt(ctx, req, first, begin, yield)
+	}
 	if ctx, _, err = r.Links.Mirrored(ctx, parts, req.Stale); err != nil {
 		return err
 	}
@@ -58,8 +63,8 @@ func (r *Reader) Export(ctx context.Context, req ExportRequest, begin func(f ans
 	if err != nil {
 		return err
 	}
-	if count.Hazards > 0 && !req.Shareable {
-		return fmt.Errorf("hazards that rest on home-only reports: %d; %w", count.Hazards, ErrWhoseFile)
+	if err := count.refusal(req); err != nil {
+		return err
 	}
 	warnings, err := r.warnings(ctx, filter, count.Facts > 0 && filter.Box == nil, req.Stale)
 	if err != nil {
@@ -68,17 +73,8 @@ func (r *Reader) Export(ctx context.Context, req ExportRequest, begin func(f ans
 	if more := len(warnings) - maxWarnings; more > 0 {
 		warnings = append(warnings[:maxWarnings], fmt.Sprintf("and no fact passes %d more parts of the filter", more))
 	}
-	if count.LeftOut > 0 {
-		warnings = append(warnings, fmt.Sprintf("left out for resting on home-only reports: %d of %d facts, %d of them hazards; ask for home-only data to include them", count.LeftOut, count.Facts, count.Hazards))
-	}
-	if count.Moved > 0 {
-		warnings = append(warnings, fmt.Sprintf("given without their home-only places: %d of %d facts", count.Moved, count.Facts))
-	}
-	if count.Otherwise > 0 {
-		warnings = append(warnings, fmt.Sprintf("given as hazards, though home-only reports give them another verdict here: %d of %d facts", count.Otherwise, count.Facts))
-	}
 	began.Shareable = first.Shareable
-	begin(began, warnings)
+	begin(began, append(warnings, count.warnings()...))
 	return ahead(ctx, parts, yield, func(ctx context.Context, p record.Partition, emit func([]answer.Summary) error) error {
 		for ask := first; ; {
 			pages, fresh, err := listQuery.Continue(ctx, r.store, began, []record.Partition{p}, ask)
@@ -99,6 +95,26 @@ func (r *Reader) Export(ctx context.Context, req ExportRequest, begin func(f ans
 
 // A census counts the facts of an export, and those that home-only reports change.
 type census struct{ Facts, LeftOut, Hazards, Moved, Otherwise, HomeOnly int64 }
+
+func (n census) refusal(req ExportRequest) error {
+	if n.Hazards > 0 && !req.Shareable {
+		return fmt.Errorf("hazards that rest on home-only reports: %d; %w", n.Hazards, ErrWhoseFile)
+	}
+	return nil
+}
+
+func (n census) warnings() (warnings []string) {
+	if n.LeftOut > 0 {
+		warnings = append(warnings, fmt.Sprintf("left out for resting on home-only reports: %d of %d facts, %d of them hazards; ask for home-only data to include them", n.LeftOut, n.Facts, n.Hazards))
+	}
+	if n.Moved > 0 {
+		warnings = append(warnings, fmt.Sprintf("given without their home-only places: %d of %d facts", n.Moved, n.Facts))
+	}
+	if n.Otherwise > 0 {
+		warnings = append(warnings, fmt.Sprintf("given as hazards, though home-only reports give them another verdict here: %d of %d facts", n.Otherwise, n.Facts))
+	}
+	return warnings
+}
 
 var leftOutQuery = newSurvey("left-out",
 	func(ask listAsk, shards iter.Seq[store.Shard]) (n census, _ error) {

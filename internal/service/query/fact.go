@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/format/answer"
@@ -26,8 +27,9 @@ type FactRequest struct {
 	// Treaty, if given, is the text of an earlier or a draft treaty to judge under,
 	// with today's claims, revocations and crossings. The answer's PolicyVersion is
 	// then the one in force, a plus sign, and that treaty's digest.
-	Treaty []byte
-	Stale  bool
+	Treaty  []byte
+	Stale   bool
+	KnownAt time.Time // if given, the answer is from what the network held then
 }
 
 // Fact returns a verdict and its inputs, or ErrNotFound. Pages of inputs fit
@@ -41,7 +43,7 @@ func (r *Reader) Fact(ctx context.Context, req FactRequest) (answer.Fact, error)
 		return answer.Fact{}, fmt.Errorf("%w: offset: must not be negative", rpc.ErrRefused)
 	}
 	read, err := r.readThing(ctx, req.Stale, factAsk{
-		Key: answer.Key{Thing: req.Thing, Attribute: req.Attribute}, Inputs: picture.Span{Offset: req.Offset, Limit: limit}, Treaty: req.Treaty, alone: req.Alone,
+		Key: answer.Key{Thing: req.Thing, Attribute: req.Attribute}, Inputs: picture.Span{Offset: req.Offset, Limit: limit}, Treaty: req.Treaty, knownAt: req.KnownAt, alone: req.Alone,
 	})
 	if err == nil && len(read.verdicts) == 0 {
 		err = read.notFound(fmt.Errorf("%w on %.100q of %.100q", ErrNotFound, req.Attribute, req.Thing))
@@ -54,11 +56,12 @@ func (r *Reader) Fact(ctx context.Context, req FactRequest) (answer.Fact, error)
 
 // A ThingRequest asks for a page of a thing's facts.
 type ThingRequest struct {
-	Thing  string
-	After  string // an attribute: the Next of the page before
-	Limit  int    // inputs to return of each fact; DefaultInputs if zero
-	Treaty []byte // as in FactRequest
-	Stale  bool
+	Thing   string
+	After   string // an attribute: the Next of the page before
+	Limit   int    // inputs to return of each fact; DefaultInputs if zero
+	Treaty  []byte // as in FactRequest
+	Stale   bool
+	KnownAt time.Time // likewise
 }
 
 // Thing returns up to DefaultLimit of a thing's facts, each with its first page
@@ -70,7 +73,7 @@ func (r *Reader) Thing(ctx context.Context, req ThingRequest) (answer.Thing, err
 	}
 	n := min(DefaultLimit, 10*MaxLimit/limit)
 	read, err := r.readThing(ctx, req.Stale, factAsk{
-		Key: answer.Key{Thing: req.Thing, Attribute: req.After}, Following: n + 1, Inputs: picture.Span{Limit: limit}, Treaty: req.Treaty,
+		Key: answer.Key{Thing: req.Thing, Attribute: req.After}, Following: n + 1, Inputs: picture.Span{Limit: limit}, Treaty: req.Treaty, knownAt: req.KnownAt,
 	})
 	verdicts := read.verdicts
 	thing := answer.Thing{Thing: req.Thing, Facts: filled(verdicts), Twins: read.twins, Links: read.links, Freshness: read.Freshness}
@@ -94,6 +97,7 @@ type factAsk struct {
 	Inputs    picture.Span
 	Treaty    []byte
 	alone     bool
+	knownAt   time.Time
 }
 
 func (ask factAsk) wanted() picture.Wanted {
@@ -123,6 +127,9 @@ func (read *thingRead) notFound(err error) error {
 
 // readThing takes one call for a thing with a plain name, no twins and no links.
 func (r *Reader) readThing(ctx context.Context, stale bool, ask factAsk) (thingRead, error) {
+	if !ask.knownAt.IsZero() {
+		return r.readKnownAt(ctx, stale, ask)
+	}
 	thing, p := ask.Key.Thing, record.PartitionOf(ask.Key.Thing)
 	// A new twin has no pointer until it has crossed, and may be bound for any partition. This store knows how far its own have come.
 	indexed, crossed := r.Speller.Indexed(p), answer.Freshness{Imports: store.HeldImports(r.store)}

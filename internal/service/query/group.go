@@ -23,32 +23,39 @@ func (r *Reader) judgeGroup(ctx context.Context, ask factAsk, own *picture.Membe
 	if err != nil {
 		return read, err
 	}
-	attributes, g := []string{ask.Key.Attribute}, &linking.Gathering{Members: r.Links.NewMembers(policy, 0), Wanted: ask.wanted(), Fresh: fresh, Stale: stale}
+	g := &linking.Gathering{Members: r.Links.NewMembers(policy, 0), Wanted: ask.wanted(), Fresh: fresh, Stale: stale}
 	if own != nil {
 		g.Add(own)
 	}
 	missed := r.Links.Gather(ctx, g, ask.Key.Thing)
 	group := g.Group(ask.Key.Thing, false)
-	if ask.Following > 0 {
-		attributes = slices.DeleteFunc(group.Attributes(), func(attribute string) bool { return attribute <= ask.Key.Attribute })
-		attributes = attributes[:min(len(attributes), ask.Following)]
-	}
-	read = thingRead{verdicts: cutInputs(group.Verdicts(attributes, ask.Inputs), ask.Inputs.Offset), twins: group.Twins(g.Wanted.Attribute), Freshness: g.Fresh}
-	for _, p := range group.Pairs() {
-		read.links = append(read.links, pairOf(ask.Key.Thing, p))
-	}
+	read = ask.readFrom(group, g.Fresh)
 	if read.PolicyVersion = policy.Version; len(read.verdicts) == 0 && len(group.Linked()) > 1 {
 		return read, missed
 	}
 	if ask.alone {
 		return read, nil
 	}
-	for i := range read.verdicts {
+	return read, r.excuse(missed, read.verdicts, stale, &read.Freshness)
+}
+
+// readFrom answers a read from its thing's group.
+func (ask factAsk) readFrom(group *picture.Group, fresh answer.Freshness) thingRead {
+	attributes := []string{ask.Key.Attribute}
+	if ask.Following > 0 {
+		attributes = slices.DeleteFunc(group.Attributes(), func(attribute string) bool { return attribute <= ask.Key.Attribute })
+		attributes = attributes[:min(len(attributes), ask.Following)]
+	}
+	read := thingRead{verdicts: cutInputs(group.Verdicts(attributes, ask.Inputs), ask.Inputs.Offset), twins: group.Twins(ask.wanted().Attribute), Freshness: fresh}
+	for _, p := range group.Pairs() {
+		read.links = append(read.links, pairOf(ask.Key.Thing, p))
+	}
+	for i := 0; i < len(read.verdicts) && !ask.alone; i++ {
 		if d, doubted := group.Doubt(&read.verdicts[i]); doubted {
 			d.Explain(&read.verdicts[i])
 		}
 	}
-	return read, r.excuse(missed, read.verdicts, stale, &read.Freshness)
+	return read
 }
 
 // excuse takes why some ids that may be the same thing could not be looked for, or read. That stops only an answer
@@ -74,9 +81,14 @@ func (r *Reader) mayClear(v answer.Verdict) bool {
 func (r *Reader) Doubts(ctx context.Context, thing string, verdicts []answer.Verdict, abroad, stale bool, fresh *answer.Freshness) (map[string]answer.Doubt, error) {
 	g := r.gathering("", stale, *fresh)
 	missed := r.Links.Gather(ctx, g, thing)
-	all, groups := map[string]answer.Doubt{}, []*picture.Group{g.Group(thing, false)}
-	if *fresh = g.Fresh; abroad {
-		groups = append(groups, g.Group(thing, true))
+	*fresh = g.Fresh
+	return doubtsOf(g.Members, thing, verdicts, abroad), r.excuse(missed, verdicts, stale, fresh)
+}
+
+func doubtsOf(members *picture.Members, thing string, verdicts []answer.Verdict, abroad bool) map[string]answer.Doubt {
+	all, groups := map[string]answer.Doubt{}, []*picture.Group{members.Group(thing, false)}
+	if abroad {
+		groups = append(groups, members.Group(thing, true))
 	}
 	for _, group := range groups {
 		for i := range verdicts {
@@ -85,7 +97,7 @@ func (r *Reader) Doubts(ctx context.Context, thing string, verdicts []answer.Ver
 			}
 		}
 	}
-	return all, r.excuse(missed, verdicts, stale, fresh)
+	return all
 }
 
 // RivalInputs returns the inputs of a fact's twins, and of ids whose links to it are not agreed, for a ruling to name.

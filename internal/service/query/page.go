@@ -16,6 +16,7 @@ const (
 	nameCursor    = 1
 	rankCursor    = 2
 	changesCursor = 3
+	mergeCursor   = 8
 
 	maxCursor = 64 << 10
 )

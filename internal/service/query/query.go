@@ -27,6 +27,7 @@ import (
 	"example.org/entente/internal/service/areas"
 	"example.org/entente/internal/service/assignments"
 	"example.org/entente/internal/service/linking"
+	"example.org/entente/internal/service/past"
 	"example.org/entente/internal/service/spelling"
 )
 
@@ -47,6 +48,7 @@ type Reader struct {
 	Links       *linking.Service
 	Areas       *areas.Service
 	Assignments *assignments.Service
+	Past        *past.Service
 	store       *store.Store
 }
 
@@ -54,6 +56,7 @@ type Reader struct {
 func New(s *store.Store) *Reader {
 	r := &Reader{Speller: spelling.New(s), Areas: areas.New(s), Assignments: assignments.New(s), store: s}
 	r.Links = linking.New(s, r.Speller)
+	r.Past = past.New(s, r.Speller)
 	return r
 }
 
@@ -62,14 +65,15 @@ func (r *Reader) Register(home *http.ServeMux) {
 	r.Speller.Register(home)
 	r.Links.Register(home)
 	r.Areas.Register(home)
+	r.Past.Register(home)
 	r.Assignments.Register(home)
 	for _, q := range []interface {
 		Register(*store.Store, *http.ServeMux)
 	}{
 		withAreas(r, listQuery), withAreas(r, tileQuery), withAreas(r, leftOutQuery), withAreas(r, queueQuery), withAreas(r, totalsQuery),
-		r.factQuery(), statusQuery, replicasQuery, previewQuery, changesQuery, historyQuery, newestQuery, reportedQuery, saidQuery, listedQuery, pingQuery,
+		r.factQuery(), statusQuery, replicasQuery, previewQuery, r.changesQuery(), historyQuery, newestQuery, reportedQuery, saidQuery, listedQuery, pingQuery,
 		receiptsQuery, arrivalsQuery, openCasesQuery, casesQuery, matchedQuery, pairsQuery,
-		closedQuery,
+		closedQuery, r.pastListQuery(), r.pastLeftOutQuery(), r.pastRecordsQuery(), r.mergeQuery(), withAreas(r, watchedQuery), withAreas(r, watchedFactsQuery),
 	} {
 		q.Register(r.store, home)
 	}

@@ -57,8 +57,9 @@ type draft struct {
 	Round  uint64   // how many other versions came before it
 	Digest [16]byte // of its news
 	Made   int64    // in Unix milliseconds, by its store's clock
-	// Freshness is the one part of a body that changes while the news does not.
+	// Freshness and Earlier are the parts of a body that change while the news does not.
 	Freshness answer.Freshness
+	Earlier   map[answer.CaseID]answer.State `cbor:",omitempty"`
 }
 
 // draft returns the draft of a message with this news. It is the last one again if that

@@ -110,9 +110,17 @@ func (s *Service) hooks(ctx context.Context) (catalogue, error) {
 
 // Set adds a hook, in place of any with its name.
 func (s *Service) Set(ctx context.Context, w apitypes.Webhook) error {
-	h := hook{Name: w.Name, URL: w.URL, Secret: w.Secret, EverySeconds: cmp.Or(w.EverySeconds, DefaultEvery), HomeOnly: w.HomeOnly}
+	h := hook{Name: w.Name, URL: w.URL, Secret: w.Secret, EverySeconds: cmp.Or(w.EverySeconds, DefaultEvery), HomeOnly: w.HomeOnly, Kind: w.Kind, Area: w.Area}
+	if w.On != apitypes.OnQueue {
+		h.On = w.On
+	}
 	if err := h.check(); err != nil {
 		return fmt.Errorf("%w: %w", rpc.ErrRefused, err)
+	}
+	if watch, watches := h.watch(); watches {
+		if err := s.reader.CheckWatch(ctx, watch); err != nil {
+			return err
+		}
 	}
 	return s.change(ctx, h, w.Nonce)
 }
@@ -137,7 +145,7 @@ func (s *Service) change(ctx context.Context, h hook, nonce string) error {
 	edits := c.Edits[h.Name]
 	e := edit{h, mvregister.Replace(mvregister.Standing(edits)), time.Now().UnixMilli()}
 	e.Nonce = cmp.Or(nonce, e.Nonce)
-	if was := c.Hooks[h.Name]; h.URL != "" && was.URL == h.URL {
+	if was := c.Hooks[h.Name]; h.URL != "" && was.URL == h.URL && was.On == h.On && was.Kind == h.Kind && was.Area == h.Area {
 		e.Hook.Account, e.Hook.Losses = was.id(), was.Losses
 	} else if h.URL != "" {
 		e.Hook.Account, e.Hook.Losses = fmt.Sprintf("%.12x", sha256.Sum256([]byte(h.Name+"\n"+h.URL+"\n"+e.Nonce))), s.reader.Losses()

@@ -1,4 +1,4 @@
-// Package webhook tells other systems of escalated facts.
+// Package webhook tells other systems of escalated facts, of hazards and of overdue facts.
 //
 // A message is the difference between the contested queue and what the receiver
 // has been told, so however much changes, a hook gets one message an interval.
@@ -36,8 +36,11 @@ type hook struct {
 	Secret       string `json:"secret"`
 	EverySeconds int    `json:"every_seconds,omitempty"`
 	HomeOnly     bool   `json:"home_only,omitempty"`
+	On           string `json:"on,omitempty"` // empty for the queue
+	Kind         string `json:"kind,omitempty"`
+	Area         string `json:"area,omitempty"`
 
-	// These last for as long as it has the same URL and is not removed.
+	// These last for as long as it has the same URL and subject, and is not removed.
 	Account string `json:"account,omitempty"` // its id
 	Losses  string `json:"losses,omitempty"`  // those that came before it was added
 }
@@ -67,7 +70,7 @@ func (h hook) check() error {
 	if h.EverySeconds < 1 || h.EverySeconds > maxEvery {
 		return fmt.Errorf("every_seconds: must be from 1 to %d", maxEvery)
 	}
-	return nil
+	return h.checkWatch()
 }
 
 // askAbout runs a query where a private thing is.

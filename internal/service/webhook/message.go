@@ -30,57 +30,86 @@ const (
 // A message is sent as it is until it is delivered.
 type message struct {
 	number    uint64
-	says      answer.Escalation
-	losses    string // the network's, when it was composed
-	id        string // a digest, so that one id has one body
+	says      func(draft) any // gives its body
+	losses    string          // the network's, when it was composed
+	id        string          // a digest, so that one id has one body
 	body      []byte
 	draft     draft
 	changes   []change
+	looked    time.Time
 	delivered bool
 }
 
-// compose returns the account's next message, to be sealed, or nil if the news has passed.
-func (s *Service) compose(ctx context.Context, h hook, a *account, n news, losses string) (*message, error) {
+// compose returns the account's next message, to be sealed, or nil if the news has passed. There was none at the time quiet, unless that is zero.
+func (s *Service) compose(ctx context.Context, h hook, a *account, n news, losses string, quiet time.Time) (*message, error) {
+	head := answer.Notice{Network: s.store.Identity.Network, Hook: h.Name, Number: a.sent + 1, AfterLoss: !a.heard[losses]}
+	m := &message{number: head.Number, losses: losses}
+	if _, watches := h.watch(); watches {
+		alert, earlier, err := s.alert(ctx, h, &n, head, quiet)
+		if err != nil {
+			return nil, err
+		}
+		m.draft = draft{Freshness: alert.Freshness, Earlier: earlier}
+		m.says = func(d draft) any { alert.Freshness = d.Freshness; return withEarlier(*alert, d.Earlier) }
+	} else {
+		e, err := s.escalation(ctx, h, &n, head)
+		if err != nil {
+			return nil, err
+		}
+		m.draft, m.says = draft{Freshness: e.Freshness}, func(d draft) any { e.Freshness = d.Freshness; return e }
+	}
+	if len(n.changes) == 0 && a.heard[losses] {
+		return nil, nil
+	}
+	said, err := json.Marshal(m.says(draft{}))
+	digest := sha256.Sum256(append(said, pack(n.changes)...))
+	m.draft.Digest, m.draft.Made = [16]byte(digest[:]), time.Now().UnixMilli()
+	m.draft, m.changes = a.draft(m.draft), n.changes
+	return m, err
+}
+
+// escalation describes the news of the queue, and amends it by what it finds.
+func (s *Service) escalation(ctx context.Context, h hook, n *news, head answer.Notice) (*answer.Escalation, error) {
 	facts, fresh, err := s.reader.Cases(ctx, query.CasesRequest{Open: n.describe, Closed: n.resolve, HomeOnly: h.HomeOnly})
 	if err != nil {
 		return nil, err
 	}
-	if n.describedAs(facts); len(n.changes) == 0 && a.heard[losses] {
-		return nil, nil
-	}
-	e := answer.Escalation{
-		Type: answer.EscalationType, Network: s.store.Identity.Network, Hook: h.Name, Number: a.sent + 1,
-		Open: n.open, Raised: n.raised, Closed: n.closed, Withheld: n.withheld, AfterLoss: !a.heard[losses],
-		Cases: []answer.Summary{}, ClosedCases: n.closedIDs, Resolved: []answer.Resolution{},
-	}
+	n.describedAs(facts)
+	head.Type = answer.EscalationType
+	e := &answer.Escalation{Notice: n.counted(head), Cases: []answer.Summary{}, ClosedCases: n.closedIDs, Resolved: []answer.Resolution{}, Freshness: fresh}
 	harmless := map[bool]int{false: 1}
 	slices.SortFunc(facts, func(a, b answer.Summary) int {
 		return cmp.Or(b.Rank-a.Rank, harmless[a.Hazard]-harmless[b.Hazard], cmp.Compare(a.Thing, b.Thing), cmp.Compare(a.Attribute, b.Attribute))
 	})
 	for _, f := range facts {
-		if len(f.Value.Text) > maxValue && f.Value.Kind == record.Text {
-			f.Value = record.TextValue(fmt.Sprintf("%.*s…", maxValue/4, f.Value.Text))
-		}
-		id := f.CaseID()
-		if n.describe[id] {
+		f.Value = shortened(f.Value)
+		if id := f.CaseID(); n.describe[id] {
 			e.Cases = append(e.Cases, f)
 		} else {
 			e.Resolved = append(e.Resolved, answer.Resolution{
-				Case: id.String(), Key: f.Key, Status: f.Status, Value: f.Value, Hazard: f.Hazard, HomeOnly: f.HomeOnly, FromSummary: f.FromSummary,
+				Case: id.String(), Key: f.Key, Status: f.Status, Value: f.Value, Hazard: f.Hazard, Overdue: f.Overdue, HomeOnly: f.HomeOnly, FromSummary: f.FromSummary,
 			})
 		}
 	}
-	e.Text = textOf(&e)
-	said, err := json.Marshal(e)
-	digest := sha256.Sum256(append(said, pack(n.changes)...))
-	d := a.draft(draft{Digest: [16]byte(digest[:]), Made: time.Now().UnixMilli(), Freshness: fresh})
-	return &message{number: e.Number, says: e, losses: losses, draft: d, changes: n.changes}, err
+	e.Text = textOf(e)
+	return e, nil
+}
+
+func (n *news) counted(head answer.Notice) answer.Notice {
+	head.Open, head.Raised, head.Closed, head.Withheld = n.open, n.raised, n.closed, n.withheld
+	return head
+}
+
+func shortened(v record.Value) record.Value {
+	if len(v.Text) > maxValue && v.Kind == record.Text {
+		return record.TextValue(fmt.Sprintf("%.*s…", maxValue/4, v.Text))
+	}
+	return v
 }
 
 // seal gives a message its body and id, which are those of any store that had the same news first.
 func (m *message) seal(a *account) (err error) {
-	m.says.Freshness = a.first(m.draft).Freshness
-	m.body, err = json.Marshal(m.says)
+	m.body, err = json.Marshal(m.says(a.first(m.draft)))
 	m.id = fmt.Sprintf("msg_%.16x", sha256.Sum256(fmt.Appendf(nil, "%s\n%s\n%d\n%x\n%s", a.hook, m.losses, m.draft.Round, m.draft.Digest, m.body)))
 	return err
 }

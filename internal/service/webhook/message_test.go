@@ -25,7 +25,7 @@ func TestWhatASourceWroteIsNotMarkup(t *testing.T) {
 }
 
 func TestATextSaysWhyAnAllClearIsInDoubt(t *testing.T) {
-	got := textOf(&answer.Escalation{Network: "norvale", Open: 9, Raised: 3, Cases: []answer.Summary{
+	got := textOf(&answer.Escalation{Notice: answer.Notice{Network: "norvale", Open: 9, Raised: 3}, Cases: []answer.Summary{
 		{Key: answer.Key{Thing: "bridge/7", Attribute: "status"}, Status: "settled", Value: record.TextValue("open"), Reasons: []string{"revoked"}},
 	}})
 	if want := "Needs a decision: bridge/7 status is open (settled). In doubt: revoked.\nNot named here: 2. See the console."; !strings.HasSuffix(got, want) {

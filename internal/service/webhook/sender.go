@@ -1,6 +1,7 @@
 package webhook
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -31,7 +32,8 @@ type sender struct {
 
 	account  account
 	pending  *message
-	halvings int // of the cases that a message names, since the receiver found one too large
+	quiet    time.Time // of the last look whose news, if any, was delivered
+	halvings int       // of the cases that a message names, since the receiver found one too large
 
 	mu       sync.Mutex
 	sent     uint64
@@ -128,7 +130,7 @@ func (s *sender) step(ctx context.Context) (wait time.Duration, err error) {
 	if err := s.account.note(ctx, s.service, toldAttribute, pack(s.pending.changes)); err != nil {
 		return 0, err
 	}
-	s.pending = nil
+	s.pending, s.quiet = nil, s.pending.looked
 	return time.Duration(s.hook.EverySeconds) * time.Second, nil
 }
 
@@ -153,7 +155,8 @@ func (s *sender) catchUp(ctx context.Context) error {
 
 // look returns the next message, which it has recorded as meant, or nil if there is no news.
 func (s *sender) look(ctx context.Context) (*message, error) {
-	queue, err := s.service.reader.OpenCases(ctx, s.hook.HomeOnly)
+	began := time.Now()
+	queue, err := s.service.watched(ctx, s.hook)
 	if err != nil {
 		return nil, err
 	}
@@ -169,9 +172,10 @@ func (s *sender) look(ctx context.Context) (*message, error) {
 		}
 	}
 	if len(n.changes) == 0 && a.heard[losses] {
+		s.quiet = began
 		return nil, nil
 	}
-	m, err := s.service.compose(ctx, s.hook, a, n, losses)
+	m, err := s.service.compose(ctx, s.hook, a, n, losses, cmp.Or(s.quiet, a.last))
 	if m == nil || err != nil {
 		return nil, err
 	}
@@ -184,5 +188,6 @@ func (s *sender) look(ctx context.Context) (*message, error) {
 	if err != nil || a.sent != sent {
 		return nil, err
 	}
+	m.looked = began
 	return m, nil
 }

@@ -1,6 +1,7 @@
 package webhook
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -153,6 +154,7 @@ func (s *Service) List(ctx context.Context) ([]apitypes.WebhookState, error) {
 	states := make([]apitypes.WebhookState, len(hooks))
 	for i, h := range hooks {
 		states[i] = apitypes.WebhookState{Name: h.Name, URL: h.URL, EverySeconds: h.EverySeconds, HomeOnly: h.HomeOnly, Senders: []apitypes.WebhookSender{}}
+		states[i].On, states[i].Kind, states[i].Area = cmp.Or(h.On, apitypes.OnQueue), h.Kind, h.Area
 	}
 	for _, n := range s.candidates() {
 		senders, err := s.ask(ctx, n)

@@ -19,19 +19,24 @@ const (
 // textOf says what happened to which thing. It never calls a case closed, since
 // that is also what a bridge may be.
 func textOf(e *answer.Escalation) string {
-	lines := []string{fmt.Sprintf("Entente, %s: %d entered the queue or became more urgent, %d left it, %d awaiting a decision.", e.Network, e.Raised, e.Closed, e.Open)}
-	head := len(lines)
-	if e.AfterLoss {
-		lines, head = append(lines, "The network has lost data. Check any case that you still hold against the console."), head+1
-	}
+	var lines []string
 	for _, c := range e.Cases[:min(len(e.Cases), maxNamed)] {
-		lines = append(lines, "Needs a decision: "+state(c.Key, c.Status, c.Value, c.Hazard, c.FromSummary)+why(c))
+		lines = append(lines, "Needs a decision: "+state(c.Key, c.Status, c.Value, c.Hazard, c.FromSummary, c.Overdue)+why(c))
 	}
 	for _, r := range e.Resolved[:min(len(e.Resolved), maxNamed)] {
-		lines = append(lines, "Left the queue: "+state(r.Key, r.Status, r.Value, r.Hazard, r.FromSummary))
+		lines = append(lines, "Left the queue: "+state(r.Key, r.Status, r.Value, r.Hazard, r.FromSummary, r.Overdue))
 	}
-	if more := e.Raised + e.Closed - (len(lines) - head); more > 0 {
-		lines = append(lines, fmt.Sprintf("Not named here: %d. See the console.", more))
+	return framed(&e.Notice, "Entente, %s: %d entered the queue or became more urgent, %d left it, %d awaiting a decision.", lines)
+}
+
+// framed puts a message's counts before its lines, one for each fact that it names, and after them how many it does not.
+func framed(n *answer.Notice, counts string, named []string) string {
+	lines := []string{fmt.Sprintf(counts, n.Network, n.Raised, n.Closed, n.Open)}
+	if n.AfterLoss {
+		lines = append(lines, "The network has lost data. Check any case that you still hold against the console.")
+	}
+	if lines = append(lines, named...); n.Raised+n.Closed > len(named) {
+		lines = append(lines, fmt.Sprintf("Not named here: %d. See the console.", n.Raised+n.Closed-len(named)))
 	}
 	return strings.Join(lines, "\n")
 }
@@ -44,13 +49,16 @@ func why(c answer.Summary) string {
 	return " In doubt: " + strings.Join(c.Reasons, ", ") + "."
 }
 
-func state(key answer.Key, status string, v record.Value, hazard, fromSummary bool) string {
+func state(key answer.Key, status string, v record.Value, hazard, fromSummary, overdue bool) string {
 	value := "without a value"
 	if v.Kind < record.Withdrawn {
 		value = inert(v.String())
 	}
 	if hazard {
 		status += ", a hazard"
+	}
+	if overdue {
+		status += ", overdue"
 	}
 	if fromSummary {
 		status += ", on a partner's summary"

@@ -63,7 +63,7 @@ func (l *Ledger) Put(blocks ...block.Block) error {
 		b := &blocks[i]
 		switch lacking := l.Lacks(b.Span); {
 		case len(lacking) == 0:
-		case b.Positions != nil && (b.Seal == nil || lacking[0] != b.Span):
+		case b.Cuttable() && (b.Seal == nil || lacking[0] != b.Span):
 			loose = append(loose, b)
 		case lacking[0] != b.Span && b.Span.Log.Lane.Shared():
 			whole, partlyHeld = append(whole, b), append(partlyHeld, b)
@@ -154,7 +154,7 @@ func (l *Ledger) store(blocks []*block.Block, outlines []Outline, add func([]*pi
 	}
 	buf.Grow(size)
 	for i, b := range blocks {
-		payloads[i] = wire.MustAppend(buf, b)
+		payloads[i] = wire.MustAppend(buf, l.withSeams(b))
 	}
 	defer l.readers.enter()()
 	places, err := l.packs.Append(payloads...)

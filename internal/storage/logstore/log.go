@@ -34,7 +34,7 @@ type piece struct {
 }
 
 func newPiece(b *block.Block, at segfile.Place) *piece {
-	p := &piece{span: b.Span, cuttable: b.Positions != nil, draft: b.Positions != nil && column.IsDraft(b.Body, b.Span.Len())}
+	p := &piece{span: b.Span, cuttable: b.Cuttable(), draft: b.Cuttable() && column.IsDraft(b.Body, b.Span.Len())}
 	p.place.Store(&at)
 	return p
 }

@@ -25,21 +25,26 @@ type Mark struct {
 	Pass Pass
 }
 
+// StateBits is the size of Mark.State.
+const StateBits = 40
+
 // A Pass goes through a partition's facts in the order of their counts, for those that a follower lacks.
 type Pass struct {
-	Done  uint64 // the count of the last that was sent
-	Began Clock
+	Done      uint64 // the count of the last that was sent
+	Began     Clock
+	From      uint64 // the mark's Count when it began
+	TakenOver bool   // see TakeOver
 }
 
 // Now returns the mark of a follower who holds all that the view shows.
 func (v View) Now() Mark {
-	return Mark{Life: v.read.picture.life, Count: v.feed.Changes, State: v.feed.News, OnSummary: v.onSummary, Aged: clockOf(&v.present)}
+	return Mark{Life: v.read.picture.life, Count: v.feed.Changes, State: v.feed.News % (1 << StateBits), OnSummary: v.onSummary, Aged: v.clock()}
 }
 
 // Continues reports whether Changes can bring a follower up to date, whatever a summary said. Only the picture that
 // told it of a summary's facts, and has not been rebuilt since, is sure to know which of them have gone.
 func (v View) Continues(after Mark) bool {
-	return !after.OnSummary || after.State == v.feed.News || after.Life == v.read.picture.life && after.Count >= v.read.remembers.Load()
+	return !after.OnSummary || after.State == v.Now().State || after.Life == v.read.picture.life && after.Count >= v.read.remembers.Load()
 }
 
 // Changes returns up to limit facts that changed or fell due after a mark, oldest change
@@ -51,13 +56,37 @@ func (v View) Continues(after Mark) bool {
 //
 // A fact that only a summary had, and that has gone with it, is sent with no inputs to a follower who may hold it.
 func (v View) Changes(after Mark, limit int) (facts []answer.Summary, next Mark, more bool) {
+	return v.ChangesOf(Interest{}, after, limit)
+}
+
+// ChangesOf is Changes for a follower who wants only some. A page may then have fewer than limit, though more are waiting.
+func (v View) ChangesOf(wanted Interest, after Mark, limit int) (facts []answer.Summary, next Mark, more bool) {
 	for {
-		facts, next, more, err := v.changes(after, limit)
+		facts, next, more, err := v.changes(&wanted, after, limit)
 		if err == nil || !v.reopen(err) {
 			return facts, next, more
 		}
 	}
 }
+
+// NeedsThings reports whether a follower would be sent the whole partition again, unless the view is told which things it may lack.
+func (v View) NeedsThings(m Mark) bool {
+	now := v.Now()
+	return m != Mark{} && (m.State != now.State || now.State == 0) && (m.Life != now.Life || m.Pass.TakenOver)
+}
+
+// TakeOver returns a mark from which ChangesOf sends only the things of Interest.Among, and later changes. It reports
+// false if more than records may set this view apart from the mark's: another policy, or a summary.
+func (v View) TakeOver(m Mark) (Mark, bool) {
+	now := v.Now()
+	if m.Life != now.Life {
+		m = Mark{Life: now.Life, Count: now.Count, OnSummary: m.OnSummary, Aged: m.Aged, Pass: Pass{TakenOver: true}}
+	}
+	return m, m.Aged.Policy == now.Aged.Policy && !m.OnSummary && !now.OnSummary
+}
+
+// Forgotten returns a mark from which the whole partition is sent again.
+func (m Mark) Forgotten() Mark { return Mark{Count: 1, OnSummary: m.OnSummary} }
 
 // resume returns a mark in the terms of this picture and this read.
 func (v View) resume(m Mark) Mark {
@@ -69,10 +98,10 @@ func (v View) resume(m Mark) Mark {
 	case m.Life != now.Life:
 		m = Mark{Life: now.Life, OnSummary: m.OnSummary, Aged: now.Aged}
 	case m.Pass.Done > 0 && m.Pass.Began.Frame != now.Aged.Frame:
-		m.Aged, m.Pass = Clock{}, Pass{} // what it holds was aged by two sets of crossings
+		m.Aged, m.Pass.Done, m.Count = Clock{}, 0, m.Pass.From // what it holds was aged by two sets of crossings
 	}
 	if m.Pass.Done == 0 {
-		m.Pass.Began = clockOf(&v.present)
+		m.Pass.Began, m.Pass.From = v.clock(), m.Count
 	}
 	return m
 }
@@ -82,12 +111,12 @@ type counted struct {
 	count uint64
 }
 
-func (v View) changes(after Mark, limit int) (facts []answer.Summary, next Mark, more bool, _ error) {
+func (v View) changes(wanted *Interest, after Mark, limit int) (facts []answer.Summary, next Mark, more bool, _ error) {
 	if v.docket.Changes != v.feed.Changes {
 		return nil, after, true, nil // the feed has gone on under a later policy than this read's
 	}
 	m, next := v.resume(after), v.Now()
-	changed, err := v.lacking(m, limit+1)
+	changed, err := v.lacking(wanted, m, limit+1)
 	if err != nil {
 		return nil, after, true, err
 	}
@@ -98,20 +127,20 @@ func (v View) changes(after Mark, limit int) (facts []answer.Summary, next Mark,
 	} else if m.Pass.Began != next.Aged && v.lullSince(m.Pass.Began).changes != next.Count {
 		next.Aged, more = m.Pass.Began, true // a fact of an earlier page may have fallen due since
 	}
-	if facts, err = v.summariesOf(changed); err != nil {
+	if facts, err = v.summariesOf(wanted, m, changed); err != nil {
 		return nil, after, true, err
 	}
 	return facts, next, more, nil
 }
 
 // lacking returns the first of the facts that a follower lacks, in the order of their counts.
-func (v View) lacking(m Mark, limit int) ([]counted, error) {
+func (v View) lacking(wanted *Interest, m Mark, limit int) ([]counted, error) {
 	page := topn.New(limit, func(a, b counted) int { return cmp.Compare(a.count, b.count) })
 	then, quiet := v.presentAt(m.Aged), v.lullSince(m.Aged)
 	if v.present.Now.IsZero() {
 		quiet.changes = v.feed.Changes
 	}
-	cursors := cursorsOf(slices.DeleteFunc(slices.Clone(v.docket.sheets), func(s *sheet) bool { return s.Changes <= min(m.Count, quiet.changes) }))
+	cursors := cursorsOf(slices.DeleteFunc(slices.Clone(v.docket.sheets), func(s *sheet) bool { return s.Changes <= min(m.Count, quiet.changes) && !m.Pass.TakenOver }))
 	cursors.Seek(run.Key{})
 	r := listed{view: v}
 	for c := cursors.Least(); c != nil; c = cursors.After(c) {
@@ -121,8 +150,12 @@ func (v View) lacking(m Mark, limit int) ([]counted, error) {
 		r.glance(c)
 		quiet.exclude(&v.present, r.due)
 		isNews := r.changed > m.Count && (r.news != 0 || r.changed > m.Began)
+		if m.Pass.TakenOver && !isNews && r.news != 0 {
+			_, isNews = slices.BinarySearch(wanted.Among, c.Key.Thing)
+		}
 		hasAged := !r.due.IsZero() && (then == nil || then.MayBePast(r.due) != Row{&r}.Overdue())
-		if r.changed > m.Pass.Done && (isNews || hasAged) {
+		if r.changed > m.Pass.Done && (isNews || hasAged) &&
+			(!wanted.Alerts() || wanted.alerted(Row{&r}, answer.Key{Thing: c.Key.Thing, Attribute: c.Key.Attribute}, isNews, hasAged, m.alertsFrom())) {
 			page.Add(counted{c.Key, r.changed})
 		}
 	}
@@ -135,10 +168,10 @@ func (v View) lacking(m Mark, limit int) ([]counted, error) {
 }
 
 // summariesOf reads some facts in order of name, and returns them in the order given.
-func (v View) summariesOf(changed []counted) (facts []answer.Summary, _ error) {
+func (v View) summariesOf(wanted *Interest, m Mark, changed []counted) (facts []answer.Summary, _ error) {
 	byKey, summaries := slices.Clone(changed), make(map[uint64]answer.Summary, len(changed))
 	slices.SortFunc(byKey, func(a, b counted) int { return a.key.Compare(b.key) })
-	all, r := cursorsOf(v.docket.sheets), listed{view: v}
+	all, r, passes := cursorsOf(v.docket.sheets), listed{view: v}, wanted.Filter.OfNames()
 	for i, change := range byKey {
 		if place := (run.Key{Thing: change.key.Thing}); i == 0 || byKey[i-1].key.Thing != place.Thing {
 			all.Seek(place)
@@ -147,11 +180,19 @@ func (v View) summariesOf(changed []counted) (facts []answer.Summary, _ error) {
 		if all.Seek(change.key); all.Err() == nil {
 			r.key = change.key
 			r.read(all.Last(change.key))
-			summaries[change.count] = Row{&r}.Summary()
+			if row := (Row{&r}); passes(row.Key(), r.place.shown) {
+				s := row.Summary()
+				if wanted.Alerts() {
+					wanted.tellEarlier(row, &s, m.alertsFrom())
+				}
+				summaries[change.count] = s
+			}
 		}
 	}
 	for _, change := range changed {
-		facts = append(facts, summaries[change.count])
+		if s, passed := summaries[change.count]; passed {
+			facts = append(facts, s)
+		}
 	}
 	return facts, all.Err()
 }

@@ -1,7 +1,6 @@
 package picture
 
 import (
-	"encoding/binary"
 	"math"
 	"slices"
 
@@ -16,31 +15,28 @@ type Clock struct {
 	MS int64
 }
 
-// A Frame is an era of the reader's network, and a digest of the crossings that relate it to the others.
+// A Frame is an era of the reader's network, and a digest of the policy, whose crossings relate it to the others.
 type Frame struct {
-	Era   record.Era
-	Order uint32
+	Era    record.Era
+	Policy uint32
 }
 
-func clockOf(p *timeline.Present) Clock {
-	if p.Now.IsZero() {
+func (v View) clock() Clock {
+	if v.present.Now.IsZero() {
 		return Clock{}
 	}
-	return Clock{Frame{p.Now.Era, digestOfOrder(p.Order)}, p.Now.MS}
+	return Clock{Frame{v.present.Now.Era, digestOf(v.edition)}, v.present.Now.MS}
 }
 
-func digestOfOrder(o *timeline.Order) uint32 {
-	digest := o.Digest()
-	return binary.BigEndian.Uint32(digest[:]) | 1
-}
+func digestOf(e *edition) uint32 { return uint32(e.stance.hash) | 1 }
 
 // presentAt returns the time of an earlier read, or nil if its crossings are forgotten.
 func (v View) presentAt(c Clock) *timeline.Present {
 	then := timeline.Present{Now: timeline.Instant{EraKey: timeline.EraKey{Network: v.present.Now.Network, Era: c.Era}, MS: c.MS}, Order: v.present.Order}
-	if c.Order == clockOf(&v.present).Order {
+	if c.Policy == v.clock().Policy {
 		return &then
 	}
-	e := v.read.picture.former.where(func(e *edition) bool { return digestOfOrder(e.policy.Order) == c.Order })
+	e := v.read.picture.former.where(func(e *edition) bool { return digestOf(e) == c.Policy })
 	if e == nil {
 		return nil
 	}
@@ -66,7 +62,7 @@ type lull struct {
 }
 
 func (v View) newLull() lull {
-	return lull{clockOf(&v.present).Frame, math.MinInt64, math.MaxInt64, 0, v.generation}
+	return lull{v.clock().Frame, math.MinInt64, math.MaxInt64, 0, v.generation}
 }
 
 func (l *lull) holds(c Clock) bool { return c.Frame == l.Frame && l.from <= c.MS && c.MS < l.to }
@@ -85,7 +81,7 @@ func (l *lull) exclude(now *timeline.Present, due timeline.Instant) {
 
 // lullSince returns what is known of a lull that holds both an earlier read and this one.
 func (v View) lullSince(then Clock) lull {
-	if l := v.read.lull.Load(); l != nil && l.generation == v.generation && l.changes <= v.feed.Changes && l.holds(then) && l.holds(clockOf(&v.present)) {
+	if l := v.read.lull.Load(); l != nil && l.generation == v.generation && l.changes <= v.feed.Changes && l.holds(then) && l.holds(v.clock()) {
 		return *l
 	}
 	return v.newLull()

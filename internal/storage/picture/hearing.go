@@ -178,6 +178,7 @@ func (h *hearing) hearFact(key run.Key, old *run.Cursor, label uint64) error {
 		return fmt.Errorf("%w: the verdict on %.80q of %.80q", ErrWrong, key.Attribute, key.Thing)
 	}
 	if !same || moved {
+		h.now.follow(&h.was, old, h.Changes+1)
 		h.emit(key, label, &h.now, h.replace() || moved)
 	}
 	return nil

@@ -126,6 +126,7 @@ func (w *amender) amend(a *Amendment) {
 			w.Changes++
 			r.changed = w.Changes
 		}
+		r.followAmong(before)
 	}
 	w.News, w.Totals = w.News+a.News-was.News, w.Totals.Plus(Totals{Facts: a.Added - was.Added, Contested: a.Contested - was.Contested})
 	a.place.write(w.Writer)
@@ -149,7 +150,7 @@ func (w *amender) read(thing string) (rows []amendedRow, m memo, mirrored bool) 
 			m, mirrored = memoAt(c), true
 		} else {
 			rows = append(rows, amendedRow{attribute: c.Key.Attribute})
-			rows[len(rows)-1].glance(c)
+			rows[len(rows)-1].readVerdict(c)
 		}
 	}
 	return rows, m, mirrored

@@ -64,6 +64,7 @@ type row struct {
 	outcome
 	authorities []string // of its inputs
 	changed     uint64   // the docket's count of changes when this last changed
+	transition  transition
 }
 
 type outcome struct {
@@ -109,6 +110,7 @@ func (r *row) write(w *run.Writer) {
 		w.Bits(r.news)
 	}
 	writeDue(w, r.due)
+	r.transition.write(w)
 	w.Byte(uint8(r.rule)<<3 | uint8(r.concern))
 	if w.Value(r.value); r.marks&isEscalated != 0 {
 		w.Number(uint64(r.rank))
@@ -132,6 +134,7 @@ func (r *row) glance(c *run.Cursor) (rest run.Reader) {
 		r.news = in.Bits()
 	}
 	r.due = readDue(&in)
+	r.transition.read(&in)
 	return in
 }
 

@@ -65,7 +65,7 @@ func (in *inspection) checkBlock(b *block.Block, keys *metadata.State) {
 		in.problem(err)
 	case !bytes.Equal(stored, b.Seal.Checkpoint(b.Span)):
 		in.problem(fmt.Errorf("the seal of %s names another root than was signed", b.Span))
-	case b.Positions != nil && !b.HasPositions():
+	case b.Cuttable() && !b.HasPositions():
 		in.problem(fmt.Errorf("the records of %s do not each have one position", b.Span))
 	}
 	in.mu.Lock()

@@ -6,7 +6,7 @@ type Options = { params?: Params; signal?: AbortSignal; body?: string | Blob; to
 
 /** A call that failed. Its status is 0 if the store did not answer. */
 export class Failure extends Error {
-  constructor(readonly status: number, message: string) {
+  constructor(readonly status: number, message: string, readonly progress?: number) {
     super(message);
   }
 }
@@ -64,9 +64,9 @@ async function send(path: string, { params, signal, body, token, patience = 15_0
   const text = await content.text();
   const own = content.type.includes("problem+json");
   if (!own && path.startsWith("/v1/")) throw new Failure(0, `The store did not answer; something on the way to it said ${response.status}.`);
-  const detail = own ? (JSON.parse(text) as { detail: string }).detail : text.trim();
+  const { detail, progress } = own ? (JSON.parse(text) as { detail: string; progress?: number }) : { detail: text.trim() };
   if (response.status === 401 && token === undefined) credentials.refused?.(detail);
-  throw new Failure(response.status, detail);
+  throw new Failure(response.status, detail, progress);
 }
 
 /** Calls the store that served the page: a GET, or with a body a POST. */

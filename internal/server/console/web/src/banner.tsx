@@ -1,9 +1,11 @@
 import { useEffect, useRef } from "preact/hooks";
 import { call } from "./api";
-import { clock, count, moment, plural, span, zone } from "./format";
+import { clock, moment, plural, span, zone } from "./format";
 import { refresh, useAction, useLive } from "./live";
 import { Icon, Problem } from "./marks";
 import { own } from "./meaning";
+import { TimeLeft } from "./past/left";
+import { href } from "./route";
 import { ageOn, isAlone, isBehind, useSituation } from "./situation";
 import { hasStandby, leaveStore, storeInUse } from "./stores";
 import type { Alarm, Import, Loss, Partner } from "./types";
@@ -76,9 +78,7 @@ function PartnerState({ name, partner: p }: { name: string; partner: Partner }) 
   const ago = age === undefined ? least : `, ${span(age)} ago`;
   const behind = isBehind(p);
   const doubtful = isAlone(situation);
-  const peak = useRef(0);
   const { merging } = p;
-  peak.current = merging ? Math.max(peak.current, p.backlog) : 0;
   const arrived = useArrivals(behind || merging || isBehind(p, point) || !!p.summary || !!point.summary, p.link === "up", own(overview?.observations, name));
   const moving = useMoving(`${p.link} ${p.backlog} ${p.as_of} ${p.picture_as_of} ${p.urgent_as_of} ${own(overview?.observations, name)}`);
   const progress = moving && p.backlog > 0 ? "Merging" : `Link up, waiting for ${name}`;
@@ -93,14 +93,9 @@ function PartnerState({ name, partner: p }: { name: string; partner: Partner }) 
           Complete up to {moment(point.as_of)} {zone}{ago}.{isBehind(p, point) && " Anything since may be missing."}
         </span>
       ) : <span>No complete import yet, so any of its reports may be missing.</span>}
-      {merging && p.backlog > 0 && (
-        <span class="merge">
-          <progress aria-label={`Merge with ${name}`} max={peak.current} value={peak.current - p.backlog} />
-          This store has {count(p.backlog)} to fetch{p.urgent_backlog > 0 ? `, ${count(p.urgent_backlog)} of them urgent` : ", none urgent"}
-        </span>
-      )}
+      {merging && <TimeLeft name={name} partner={p} />}
       {p.stalls.map((stall) => <span key={stall} class="stall">{stall}</span>)}
-      {arrived !== undefined && <span class="merged">Merged: {plural(arrived, "report")} arrived since the link returned.</span>}
+      {arrived !== undefined && <span class="merged">Merged: {plural(arrived, "report")} arrived since the link returned. <a href={href("merges")}>See what changed</a></span>}
     </div>
   );
 }

@@ -1,5 +1,7 @@
 import type { ComponentType } from "preact";
 import { Health } from "./health/page";
+import { Known } from "./past/known";
+import { Merges } from "./past/merges";
 import { Picture } from "./picture";
 import { Queue } from "./queue/page";
 import type { Route } from "./route";
@@ -27,11 +29,13 @@ const picture: Page = { name: "", View: Picture, link: ["Picture", "p"], searche
 export const pages: Page[] = [
   picture,
   { name: "contested", View: Queue, link: ["Contested", "c"], searched: true, resumed: true },
+  { name: "merges", View: Merges, link: ["Merges", "m"] },
   { name: "totals", View: Totals, link: ["Totals", "s"] },
   { name: "same", View: Same, link: ["Linked ids", "i"] },
   { name: "treaty", View: Treaty, link: ["Treaty", "t"] },
   { name: "health", View: Health, link: ["Health", "h"] },
   { name: "why", View: Why },
+  { name: "known", View: Known },
   { name: "sitrep", View: Sitrep },
 ];
 

@@ -5,7 +5,7 @@ import { Caveat, Icon, Name, Said, Shown, Tag } from "../marks";
 import { markOf, own, reasonsOf } from "../meaning";
 import { Progress } from "../queue/assign";
 import type { QueuePage } from "../queue/types";
-import { adjust, whyHref, type Route } from "../route";
+import { adjust, href, whyHref, type Route } from "../route";
 import { OtherIDs } from "../same";
 import { staleNetworks, useSituation } from "../situation";
 import type { Freshness, History as Past, Thing, Treaties, Verdict } from "../types";
@@ -86,6 +86,7 @@ function Fact({ thing, attribute, treaty, offset }: { thing: string; attribute: 
           <History live={past} more={shown < 10_000 ? () => setShown(Math.min(10_000, 4 * shown)) : undefined} />
           <footer class="quiet small">
             <Under treaty={treaty} />
+            <a href={href("known", { thing, attribute })}>What was known earlier</a>
             <span>Rule <code>{fact.rule}</code></span>
             <span>Policy <code>{fact.policy_version.slice(0, 12)}</code></span>
             {fact.position && <span>At {fact.position.lat.toFixed(5)}, {fact.position.lon.toFixed(5)}</span>}

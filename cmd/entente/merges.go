@@ -1,0 +1,177 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"example.org/entente/client"
+	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/tool/terminal"
+)
+
+func init() {
+	register("merges", groupUse, "List the times that this network caught up with a partner.", &mergesCmd{})
+	register("changes", groupUse, "Show what a merge changed, with closures that became all-clears first.", &changesCmd{})
+}
+
+// knownAtFlag asks for the past.
+type knownAtFlag struct {
+	At string `help:"Answer from what the network held at this time: 03:10 in this machine's zone, or RFC 3339." placeholder:"TIME"`
+}
+
+// knownAt adds the option that the flag asks for. A time of day is the last that the network's clock has passed.
+func (f knownAtFlag) knownAt(ctx context.Context, reader *client.Client, options ...client.ReadOption) ([]client.ReadOption, error) {
+	if f.At == "" {
+		return options, nil
+	}
+	at, err := time.Parse(time.RFC3339, strings.TrimSpace(f.At))
+	if clock, notClock := time.Parse("15:04", strings.TrimSpace(f.At)); notClock == nil {
+		now := time.Now()
+		if links, err := reader.Links(ctx); err != nil {
+			return nil, err
+		} else if links.Now != nil {
+			now = links.Now.Local()
+		}
+		if at = time.Date(now.Year(), now.Month(), now.Day(), clock.Hour(), clock.Minute(), 0, 0, time.Local); at.After(now) {
+			at = at.AddDate(0, 0, -1)
+		}
+	} else if err != nil {
+		return nil, fmt.Errorf("--at: %.40q is neither like 03:10 nor like 2027-01-02T03:10:00+01:00", f.At)
+	}
+	return append(slices.Clip(options), client.KnownAt(at)), nil
+}
+
+func printKnown(t terminal.Table, k *answer.Known) {
+	if k == nil {
+		return
+	}
+	last := "nothing had been noted"
+	if k.Checkpoint != nil {
+		last = "the last checkpoint was at " + k.Checkpoint.UTC().Format(timeLayout)
+	}
+	if t.Row("THE PAST", "as known at "+k.At.UTC().Format(timeLayout)+"; "+last); k.Unsure {
+		t.Row("UNSURE", "more arrived at about that time, and is left out")
+	}
+	if k.OtherRule {
+		t.Row("ANOTHER RULE", "the network then ran a release with another verdict rule; this is by today's")
+	}
+}
+
+type mergesCmd struct {
+	Limit int `help:"The most to list." default:"20"`
+	readFlags
+}
+
+func (c *mergesCmd) Run(ctx context.Context) error {
+	reader, err := c.connect()
+	if err != nil {
+		return err
+	}
+	page, err := reader.Merges(ctx, c.options(client.Limit(c.Limit))...)
+	if err != nil {
+		return err
+	} else if c.JSON {
+		return terminal.JSON(os.Stdout, page)
+	}
+	t := terminal.NewTable(os.Stdout)
+	t.Row("ID", "PARTNER", "CUT OFF", "LINKED", "ENDED", "RECORDS")
+	for _, m := range page.Merges {
+		t.Row(m.ID, m.Network, m.Began.Format(timeLayout), m.Linked.Format(timeLayout), endOf(m), marked(m.Ended != nil, fmt.Sprint(m.Records)))
+	}
+	return t.Flush()
+}
+
+func endOf(m answer.Merge) string {
+	if m.Ended == nil {
+		return "STILL MERGING"
+	}
+	return m.Ended.Format(timeLayout)
+}
+
+type changesCmd struct {
+	Merge     string   `arg:"" optional:"" help:"A merge's id, or a partner for its last merge. The default is the last of all."`
+	Change    []string `help:"Only these: cleared, hazard-ended, hazard-began, value, status, new." sep:"none"`
+	Kind      []string `help:"Only things of these kinds, such as road,bridge." sep:"none"`
+	Attribute []string `help:"Only these attributes." sep:"none"`
+	Area      []string `help:"Only things that touch these areas, or have no place." sep:"none"`
+	Limit     int      `help:"The most facts to list." default:"100"`
+	readFlags
+}
+
+func (*changesCmd) Help() string {
+	return `Examples:
+
+  entente changes --dir demo
+  entente changes --dir demo tessaly --change cleared --kind road,bridge --json`
+}
+
+func (c *changesCmd) Run(ctx context.Context) error {
+	reader, err := c.connect()
+	if err != nil {
+		return err
+	}
+	all, err := c.read(ctx, reader)
+	if err != nil {
+		return err
+	} else if c.JSON {
+		return terminal.JSON(os.Stdout, all)
+	}
+	var counts []string
+	for _, kind := range answer.ChangeKinds {
+		counts = append(counts, fmt.Sprint(all.Counts[kind], " ", kind))
+	}
+	t := terminal.NewTable(os.Stdout)
+	t.Row(fmt.Sprintf("The merge with %s, cut off at %s and ended: %s", all.Merge.Network, all.Merge.Began.Format(timeLayout), endOf(all.Merge)))
+	t.Row(strings.Join(counts, ", "))
+	t.Row()
+	t.Row("CHANGE", "THING", "ATTRIBUTE", "BEFORE", "AFTER")
+	for _, f := range all.Facts {
+		t.Row(f.Change, f.Thing, f.Attribute, stateOf(f.Before), stateOf(f.After))
+	}
+	if more := all.Total - int64(len(all.Facts)); more > 0 {
+		t.Row(fmt.Sprintf("and %d more; raise --limit to see them", more))
+	}
+	return t.Flush()
+}
+
+func stateOf(s answer.State) string {
+	if answer.ValueOf(s.Value) == nil {
+		return "-"
+	}
+	return fmt.Sprintf("%.40s (%s%s, %s)", s.Value, s.Status, marked(s.Queued, ", QUEUED"), s.Network)
+}
+
+// read returns as many pages as the limit allows, as one.
+func (c *changesCmd) read(ctx context.Context, reader *client.Client) (*client.MergeChanges, error) {
+	const longestPage = 10_000
+	merges, err := reader.Merges(ctx, c.options(client.Limit(longestPage))...)
+	if err != nil {
+		return nil, err
+	}
+	id := c.Merge
+	if i := slices.IndexFunc(merges.Merges, func(m answer.Merge) bool { return id == "" || m.Network == id }); i >= 0 {
+		id = merges.Merges[i].ID
+	} else if id == "" {
+		return nil, errors.New("this network has had no merge that brought any report")
+	}
+	options := c.options()
+	for name, list := range map[string][]string{"change": c.Change, "kind": c.Kind, "attribute": c.Attribute, "area": c.Area} {
+		if len(list) > 0 {
+			options = append(options, client.Param(name, strings.Join(list, ",")))
+		}
+	}
+	tell := func(share float64) { fmt.Fprintf(os.Stderr, "compared %.0f%%\n", 100*share) }
+	all, err := reader.MergeChanges(ctx, id, tell, append(options, client.Limit(min(c.Limit, longestPage)))...)
+	for err == nil && all.Next != "" && len(all.Facts) < c.Limit {
+		var page *client.MergeChanges
+		if page, err = reader.MergeChanges(ctx, id, tell, append(options, client.Limit(min(c.Limit-len(all.Facts), longestPage)), client.Cursor(all.Next))...); err == nil {
+			all.Facts, all.Next = append(all.Facts, page.Facts...), page.Next
+		}
+	}
+	return all, err
+}

@@ -1,0 +1,60 @@
+import { download } from "../api";
+import { moment, zone } from "../format";
+import { useAction, useLive } from "../live";
+import { Caveat, Icon, Name, Problem } from "../marks";
+import { markOf } from "../meaning";
+import { adjust, whyHref, type Route } from "../route";
+import { useSituation } from "../situation";
+import type { Freshness, Verdict } from "../types";
+import { Inputs, inputsPerPage } from "../why/inputs";
+
+type Answer = Verdict & Freshness & { known: { at: string; checkpoint: string | null; summary?: boolean; other_rule?: boolean } };
+
+/** Spells a time as a datetime-local field does. */
+function local(time: string) {
+  const date = new Date(time);
+  return Number.isNaN(date.getTime()) ? "" : new Date(date.getTime() - 60_000 * date.getTimezoneOffset()).toISOString().slice(0, 19);
+}
+
+/** One fact, as this network knew it at an earlier time. */
+export function Known({ params: { thing = "", attribute = "", at, offset } }: { params: Route["params"] }) {
+  const { me, links } = useSituation();
+  const live = useLive<Answer>(at && "/v1/fact", { thing, attribute, known_at: at, offset, limit: inputsPerPage, stale: true }, Infinity);
+  const fact = live.data;
+  const saving = useAction();
+  const ask = (e: Event) => {
+    e.preventDefault();
+    const field = (e.currentTarget as HTMLFormElement).elements.namedItem("at") as HTMLInputElement;
+    adjust({ at: new Date(field.value).toISOString(), offset: undefined });
+  };
+  const save = () => saving.run(() => download("evidence.json", "/v1/evidence", { thing, known_at: at, home_only: fact?.home_only }));
+  return (
+    <article class="page known">
+      <header>
+        <h1><Name of={thing} /> <Name class="quiet" of={attribute} /></h1>
+        <a class="button" href={whyHref({ thing, attribute })}>What it says now</a>
+      </header>
+      <form onSubmit={ask}>
+        <label>What {me.network} knew at <input key={at} type="datetime-local" name="at" step="1" required defaultValue={local(at ?? "")} max={local(links.data?.now ?? "")} /> {zone}</label>
+        <button>Show</button>
+      </form>
+      {at && (live.error?.status === 404 ? <p class="notice hatched">No report on this had reached {me.network} by then.</p> : <Caveat live={live} />)}
+      {fact && (
+        <>
+          <p class="notice hatched">
+            <b>This is the past:</b> what was known at {moment(fact.known.at)} {zone}.
+            {fact.known.summary && " A partner's summary then stood in for some of these reports."}
+            {fact.known.other_rule && " The network then ran another release, and this is by today's rule."}
+          </p>
+          <section class={`verdict ${markOf(fact)}`}>
+            <Icon name={markOf(fact)} />
+            <div><p class="sentence" role="status">{fact.sentence}</p></div>
+            <button onClick={save} aria-busy={saving.busy}>Save the evidence{fact.home_only && ", with home-only reports"}</button>
+          </section>
+          <Problem error={saving.error} />
+          <Inputs fact={fact} offset={Number(offset) || 0} />
+        </>
+      )}
+    </article>
+  );
+}

@@ -1,0 +1,171 @@
+package past
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"example.org/entente/internal/cluster/store"
+	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/format/checkpoint"
+	"example.org/entente/internal/model/frontier"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/storage/picture"
+)
+
+// A Bookmark names records that a follower of the change feed has seen, in terms that every replica understands:
+// a checkpoint, and what had come since. The zero Bookmark says nothing.
+type Bookmark struct {
+	_          struct{} `cbor:",toarray"`
+	Checkpoint uint32   // a digest of its ranges
+	Grown      []Growth
+}
+
+// A Growth is more records at the end of what a checkpoint has of a log.
+type Growth struct {
+	_       struct{} `cbor:",toarray"`
+	Log     frontier.Log
+	Records uint64
+}
+
+// mostGrown keeps a cursor short enough for a URL. A bookmark that leaves some growth out only has more sent again.
+const mostGrown = 4
+
+// DigestBits is the size of Bookmark.Checkpoint. It can be small, since a chain is searched from its start:
+// a false match is an earlier checkpoint, and only has more sent again.
+const DigestBits = 24
+
+func shortDigest(c *checkpoint.Chain) uint32 { return uint32(c.Digest())%(1<<DigestBits) | 1 }
+
+// bookmarks are the checkpoints by which this store names what its partitions hold.
+type bookmarks [record.Partitions]atomic.Pointer[base]
+
+type base struct {
+	digest  uint32
+	held    frontier.Frontier
+	private int // how many private records there were when it was read
+	read    time.Time
+}
+
+// Bookmark names what a partition holds now. With exact, it says all of that or nothing.
+func (s *Service) Bookmark(shard store.Shard, exact bool) Bookmark {
+	now := store.CheckpointOf(s.store, shard.Partition)
+	if now.Partial || len(now.Summarised) > 0 {
+		return Bookmark{}
+	}
+	b := s.bookmarks[shard.Partition].Load()
+	if private := shard.PrivateRecords(); b == nil || private != b.private && time.Since(b.read) >= lookEvery {
+		last, err := find(shard, endOfTime)
+		if err != nil {
+			return Bookmark{}
+		}
+		var c checkpoint.Chain
+		_, _ = c.Apply(c.Step(last.Checkpoint)) // it was made for this chain
+		if b == nil || len(last.Held.Minus(now.Held)) == 0 {
+			b = &base{shortDigest(&c), last.Held, private, time.Now()}
+			s.bookmarks[shard.Partition].Store(b)
+		}
+	}
+	if len(b.held.Minus(now.Held)) > 0 {
+		return Bookmark{}
+	}
+	mark := Bookmark{Checkpoint: b.digest}
+	for _, span := range now.Held.Minus(b.held) {
+		if span.Range.From != endOf(b.held, span.Log) { // as in a merge, whose backlog other replicas may lack
+			return Bookmark{}
+		}
+		mark.Grown = append(mark.Grown, Growth{Log: span.Log, Records: uint64(span.Len())})
+	}
+	if len(mark.Grown) > mostGrown && (exact || store.TakesBacklog(s.store)) {
+		return Bookmark{}
+	}
+	slices.SortStableFunc(mark.Grown, func(a, b Growth) int { return int(b.Records) - int(a.Records) })
+	mark.Grown = mark.Grown[:min(len(mark.Grown), mostGrown)]
+	return mark
+}
+
+func endOf(f frontier.Frontier, log frontier.Log) uint64 {
+	if held := f.Held(log); len(held) > 0 {
+		return held[len(held)-1].To
+	}
+	return 0
+}
+
+// Lacked fills in what a follower may lack, whose bookmark was made at about some time. It reports false if it cannot tell.
+func (s *Service) Lacked(ctx context.Context, shard store.Shard, mark Bookmark, made Time, stale bool, in *picture.Interest) (ok bool) {
+	seen, things, ok := s.thingsSince(shard, mark, made)
+	if !ok {
+		return false
+	}
+	grouped, err := s.Grouped(ctx, shard, stale) // whose rows rest on other partitions too
+	if in.Among = union(things, grouped); in.Alerts() {
+		in.Held, ok = s.statesAt(shard, seen, slices.DeleteFunc(things, func(thing string) bool {
+			_, is := slices.BinarySearch(grouped, thing)
+			return is
+		}))
+	}
+	return ok && err == nil
+}
+
+func union(a, b []string) []string {
+	all := append(append([]string{}, a...), b...)
+	slices.Sort(all)
+	return slices.Compact(all)
+}
+
+// thingsSince returns what a bookmark names, which was made at about some time, and in order the things of
+// the records that a partition holds beyond that. It reports false if it cannot tell, or lacks something that the bookmark names.
+func (s *Service) thingsSince(shard store.Shard, mark Bookmark, made Time) (seen frontier.Frontier, things []string, ok bool) {
+	now := store.CheckpointOf(s.store, shard.Partition)
+	seen, ok = checkpointOf(shard, mark.Checkpoint, made)
+	for _, g := range mark.Grown {
+		end := endOf(seen, g.Log)
+		span := frontier.Span{Log: g.Log, Range: frontier.Range{From: end, To: end + g.Records}}
+		if ok = ok && span.Valid(); ok {
+			seen = seen.Plus(span)
+		}
+	}
+	if !ok || now.Partial || len(now.Summarised) > 0 || len(seen.Minus(now.Held)) > 0 {
+		return nil, nil, false
+	}
+	things, err := thingsIn(shard, frontier.Of(now.Held.Minus(seen)), nil)
+	return seen, things, err == nil
+}
+
+// statesAt returns what the facts of some things said at an earlier frontier, under the policy of a shard's read.
+func (s *Service) statesAt(shard store.Shard, held frontier.Frontier, things []string) (_ map[answer.Key]answer.State, ok bool) {
+	states := map[answer.Key]answer.State{}
+	if len(things) == 0 {
+		return states, true
+	}
+	excerpts, err := shard.Excerpts(held, things)
+	if err != nil {
+		return nil, false
+	}
+	facts, err := statesOf(s.pictureOf(shard.Partition, excerpts, things, shard.Picture.Policy()), nil)
+	for _, f := range facts {
+		states[f.Key] = f.after.Value()
+	}
+	return states, err == nil
+}
+
+// checkpointOf looks for the ranges that have a digest, among the chains of about some time.
+func checkpointOf(shard store.Shard, digest uint32, made Time) (_ frontier.Frontier, ok bool) {
+	if empty := shortDigest(new(checkpoint.Chain)); digest <= empty {
+		return nil, digest == empty
+	}
+	// A store may name a checkpoint for a moment after the next chain has begun.
+	for _, ago := range []time.Duration{0, 4 * lookEvery} {
+		chains, _ := chainsAround(shard, Time{Era: made.Era, MS: made.MS - ago.Milliseconds()}) // with none, it is not found
+		for _, steps := range chains {
+			var c checkpoint.Chain
+			for i := 0; i < len(steps) && apply(&c, steps[i]) == nil; i++ {
+				if shortDigest(&c) == digest {
+					return c.Checkpoint().Held, true
+				}
+			}
+		}
+	}
+	return nil, false
+}

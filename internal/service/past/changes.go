@@ -1,0 +1,175 @@
+package past
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"unique"
+	"unsafe"
+
+	"example.org/entente/internal/cluster/store"
+	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/model/geometry"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/treaty"
+	"example.org/entente/internal/model/verdict"
+	"example.org/entente/internal/platform/rpc"
+	"example.org/entente/internal/storage/picture"
+)
+
+// Comparison returns a merge, and the When that is its end without what it brought. For a merge that goes on, the end is the present.
+//
+// What other partners' merges brought at the same time is left out too. Otherwise two partners that both
+// opened a road would each hide that from the other's list.
+func (s *Service) Comparison(ctx context.Context, id string, stale bool) (m Merge, w When, err error) {
+	all, _, err := s.Merges(ctx, stale)
+	i := slices.IndexFunc(all, func(m Merge) bool { return m.ID() == id })
+	if err != nil || i < 0 {
+		return m, w, cmp.Or(err, ErrNoMerge)
+	}
+	m, w = all[i], When{At: endOfTime, Policy: s.store.Policy().Version, Stale: stale}
+	if m.over() {
+		c, err := s.charterAt(ctx, m.Ended, stale, new(answer.Known))
+		if err != nil {
+			return m, w, err
+		}
+		w.At, w.Policy = m.Ended, c.Policy.Version
+	}
+	for _, other := range all {
+		if other.Linked.compare(w.At) <= 0 && (!other.over() || other.Ended.compare(m.Linked) >= 0) {
+			w.Without = append(w.Without, Since{other.Network, other.Began})
+		}
+	}
+	return m, w, nil
+}
+
+// ErrNoMerge means that no merge has an id.
+var ErrNoMerge = fmt.Errorf("%w: id: this network has had no such merge; GET /v1/merges lists them", rpc.ErrRefused)
+
+// A Position is a place in the list of a merge's changes. The zero Position is before all.
+type Position struct {
+	_    struct{} `cbor:",toarray"`
+	Kind uint8    // a place in answer.ChangeKinds
+	Key  answer.Key
+}
+
+// Compare gives the order of the list.
+func (p Position) Compare(q Position) int {
+	return cmp.Or(cmp.Compare(p.Kind, q.Kind), strings.Compare(p.Key.Thing, q.Key.Thing), strings.Compare(p.Key.Attribute, q.Key.Attribute))
+}
+
+// A Change is an answer.Change as a store keeps it. Most share their states.
+type Change struct {
+	Position
+	Place         geometry.Place
+	before, after unique.Handle[answer.State]
+	homeOnly      bool
+}
+
+func (c *Change) size() int {
+	return int(unsafe.Sizeof(*c)) + len(c.Key.Thing) + len(c.Key.Attribute) + len(c.Place.Shape) + len(c.before.Value().Value.Text) + len(c.after.Value().Value.Text)
+}
+
+// Answer returns the change as readers see it.
+func (c *Change) Answer() answer.Change {
+	a := answer.Change{Key: c.Key, Change: answer.ChangeKinds[c.Kind], Before: c.before.Value(), After: c.after.Value(), HomeOnly: c.homeOnly}
+	if c.Place.Known() {
+		a.Position = &answer.Point{Lon: c.Place.Point.Lon(), Lat: c.Place.Point.Lat()}
+	}
+	return a
+}
+
+// KindOfChange returns which of answer.ChangeKinds leads from one state of a fact to another, or "" if they say the same.
+func KindOfChange(rule *treaty.Rule, before, after answer.State) string {
+	switch settled := after.Status == verdict.Settled.String() && !after.Queued; {
+	case before.Hazard && settled && rule.Sense(after.Value) == treaty.Clear && (rule.AllClear(after.Value) || after.Value.Kind == record.Number):
+		return answer.ChangeCleared
+	case before.Hazard && !after.Hazard:
+		return answer.ChangeHazardEnded
+	case after.Hazard && !before.Hazard:
+		return answer.ChangeHazardBegan
+	case before == answer.Unreported && after != before:
+		return answer.ChangeNew
+	case before.Value != after.Value:
+		return answer.ChangeValue
+	case before.Status != after.Status || before.Queued != after.Queued:
+		return answer.ChangeStatus
+	}
+	return ""
+}
+
+// compare returns, in order, all that a partition's facts owe to what a When leaves out.
+func (s *Service) compare(ctx context.Context, shard store.Shard, w When) ([]Change, error) {
+	end, err := s.find(shard, w.At)
+	if err != nil {
+		return nil, err
+	}
+	_, brought, err := without(shard, restsOn(end.Checkpoint), w.Without)
+	if err != nil {
+		return nil, err
+	}
+	whole := When{At: w.At, Policy: w.Policy, Stale: w.Stale}
+	policy, err := s.Policy(ctx, whole)
+	former, errFormer := s.Policy(ctx, w)
+	if err = cmp.Or(err, errFormer); err != nil {
+		return nil, err
+	}
+	grouped, err := s.Grouped(ctx, shard, w.Stale)
+	if err != nil {
+		return nil, err
+	}
+	things, err := thingsIn(shard, brought, nil)
+	if things = union(things, grouped); err != nil || end.Partial || len(former.Revoked) != len(policy.Revoked) {
+		things = nil // a summary or a revocation may bear on any
+	} else if len(things) == 0 {
+		return nil, nil
+	}
+	before, _, err := s.rebuild(ctx, shard, w, things, grouped)
+	if err != nil {
+		return nil, err
+	}
+	was, err := statesOf(before, things)
+	after := shard.Picture
+	if w.At != endOfTime && err == nil {
+		after, _, err = s.rebuild(ctx, shard, whole, things, grouped)
+	}
+	if err != nil {
+		return nil, err
+	}
+	is, err := statesOf(after, things)
+	return differences(policy, was, is), err
+}
+
+// statesOf returns the facts of some things in order of name, each as if it were new.
+func statesOf(p *picture.Partition, things []string) (all []Change, _ error) {
+	unreported := unique.Make(answer.Unreported)
+	p.Read(func(v picture.View) {
+		for row := range v.Facts(picture.Filter{}) {
+			if _, wanted := slices.BinarySearch(things, row.Key().Thing); wanted || things == nil {
+				s := row.Summary()
+				all = append(all, Change{Position{Key: s.Key}, row.Place(), unreported, unique.Make(s.State()), s.HomeOnly})
+			}
+		}
+	})
+	return all, p.Err()
+}
+
+// differences takes two lists of statesOf. The later has every fact of the earlier, since records are only added.
+func differences(policy *verdict.Policy, earlier, later []Change) (changes []Change) {
+	for _, c := range later {
+		for len(earlier) > 0 && earlier[0].Compare(c.Position) < 0 {
+			earlier = earlier[1:]
+		}
+		if len(earlier) > 0 && earlier[0].Key == c.Key {
+			c.before, c.homeOnly = earlier[0].after, c.homeOnly || earlier[0].homeOnly
+		}
+		if kind := slices.Index(answer.ChangeKinds[:], KindOfChange(policy.Rule(c.Key.Thing, c.Key.Attribute), c.before.Value(), c.after.Value())); kind >= 0 {
+			c.Kind = uint8(kind)
+			changes = append(changes, c)
+		}
+	}
+	slices.SortStableFunc(changes, func(a, b Change) int { return cmp.Compare(a.Kind, b.Kind) })
+	return changes
+}

@@ -1,0 +1,196 @@
+package past
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"example.org/entente/internal/base/wire"
+	"example.org/entente/internal/cluster/metadata"
+	"example.org/entente/internal/cluster/store"
+	"example.org/entente/internal/cluster/timekeeper"
+	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/verdict"
+	"example.org/entente/internal/platform/rpc"
+)
+
+// journalPartition has what concerns the whole network: its documents and its merges.
+const journalPartition record.Partition = 0
+
+const documentsFormat = "documents 1"
+
+var documentsThing = thingIn(journalPartition, "documents")
+
+// A documentsEntry says which documents have come since the entry before, and what policy they all give.
+type documentsEntry struct {
+	_      struct{} `cbor:",toarray"`
+	IDs    []shortID
+	Policy string
+	Rule   int
+}
+
+type shortID [8]byte
+
+var journalQuery = store.Query[string, []journalRecord]{
+	Name: "past/journal",
+	Run: func(_ context.Context, shards []store.Shard, thing string) (all []journalRecord, _ error) {
+		records, err := shards[0].History(thing)
+		slices.SortFunc(records, byTime)
+		for _, r := range records {
+			all = append(all, journalRecord{Format: r.Attribute, Stamp: r.Stamp, Value: []byte(r.Value.Text)})
+		}
+		return all, err
+	},
+}
+
+type journalRecord struct {
+	_      struct{} `cbor:",toarray"`
+	Format string
+	Stamp  record.Stamp
+	Value  []byte
+}
+
+// readJournal visits a thing's entries from the oldest on, each with a record that has its stamp.
+func readJournal[E any](ctx context.Context, s *store.Store, thing, format string, stale bool, visit func(E, *record.Record)) (answer.Freshness, error) {
+	replies, fresh, err := journalQuery.Ask(ctx, s, []record.Partition{journalPartition}, stale, thing)
+	for _, r := range slices.Concat(replies...) {
+		var e E
+		if err := wire.Unmarshal(r.Value, &e); err != nil || r.Format != format {
+			return fresh, errors.Join(fmt.Errorf("an entry of the journal is not in the format %q", format), err)
+		}
+		visit(e, &record.Record{Stamp: r.Stamp})
+	}
+	return fresh, err
+}
+
+// A registrar saves when documents come.
+type registrar struct {
+	saved map[shortID]bool // nil until the journal has been read
+	rule  int              // of its last entry
+	state *metadata.State  // all of whose documents are saved
+	since Time             // when that was last the board's
+}
+
+func (r *registrar) look(ctx context.Context, s *Service) error {
+	state, looked := s.store.Board.State(), s.lately()
+	if state == r.state {
+		r.since = looked
+		return nil
+	}
+	if r.saved == nil {
+		saved := map[shortID]bool{}
+		if _, err := readJournal(ctx, s.store, documentsThing, documentsFormat, false, func(e documentsEntry, _ *record.Record) {
+			r.rule = e.Rule
+			e.addTo(saved)
+		}); err != nil {
+			return err
+		}
+		r.saved = saved
+	}
+	order := s.store.Keeper.Order()
+	if s.store.Board.State() != state {
+		order = timekeeper.OrderOf(state)
+	}
+	e := documentsEntry{Policy: state.PolicyVersion(order), Rule: verdict.RuleVersion}
+	for _, h := range state.Held() {
+		if id := shortID(h.ID[:]); !r.saved[id] {
+			e.IDs = append(e.IDs, id)
+		}
+	}
+	if len(e.IDs) > 0 || e.Rule != r.rule {
+		now, err := s.now(ctx)
+		if err == nil {
+			err = s.save(ctx, s.entry(documentsThing, documentsFormat, uint64(len(r.saved)), wire.MustMarshal(e), r.since, now))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	e.addTo(r.saved)
+	r.state, r.since, r.rule = state, looked, e.Rule
+	return nil
+}
+
+func (e documentsEntry) addTo(ids map[shortID]bool) {
+	for _, id := range e.IDs {
+		ids[id] = true
+	}
+}
+
+func (s *Service) save(ctx context.Context, r record.Record) error {
+	return errors.Join(s.store.Save(ctx, []record.Record{r})...)
+}
+
+// A Charter is the documents that the network held at some time, and the policy that they give today.
+type Charter struct {
+	State  *metadata.State
+	Policy *verdict.Policy
+}
+
+// policies are the last few charters that were built, by the version of their policy.
+type policies struct {
+	mu     sync.Mutex
+	recent []Charter
+}
+
+func (p *policies) find(version string) (Charter, bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if i := slices.IndexFunc(p.recent, func(c Charter) bool { return c.Policy.Version == version }); i >= 0 {
+		return p.recent[i], true
+	}
+	return Charter{}, false
+}
+
+func (p *policies) add(c Charter) {
+	const most = 8
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.recent = slices.Insert(p.recent[:min(len(p.recent), most-1)], 0, c)
+}
+
+// charterAt also says in known how sure it is.
+func (s *Service) charterAt(ctx context.Context, t Time, stale bool, known *answer.Known) (Charter, error) {
+	var last documentsEntry
+	var first *time.Time
+	held, followed := map[shortID]bool{}, false
+	_, err := readJournal(ctx, s.store, documentsThing, documentsFormat, stale, func(e documentsEntry, r *record.Record) {
+		switch {
+		case timeOf(r).compare(t) <= 0:
+			last = e
+			e.addTo(held)
+		case !followed:
+			followed, first, known.Unsure = true, new(timeOf(r).Label()), e.Policy != last.Policy && mayPrecede(r, t)
+		}
+	})
+	switch known.OtherRule = last.Rule != verdict.RuleVersion; {
+	case err != nil:
+		return Charter{}, err
+	case len(held) == 0 && first == nil:
+		return Charter{}, fmt.Errorf("%w: the network has yet to save its first checkpoint", rpc.ErrUnavailable)
+	case len(held) == 0:
+		return Charter{}, fmt.Errorf("%w: known_at: this network's checkpoints begin at %s", rpc.ErrRefused, first.Format(time.RFC3339Nano))
+	}
+	if c, kept := s.policies.find(last.Policy); kept {
+		return c, nil
+	}
+	now := s.store.Board.State()
+	var documents []metadata.Document
+	for _, h := range now.Held() {
+		if held[shortID(h.ID[:])] {
+			documents = append(documents, h.Document)
+		}
+	}
+	state, _ := metadata.Build(now.Anchor(), documents...) // any that matters shows in the version
+	order := timekeeper.OrderOf(state)
+	if state.PolicyVersionOf(last.Rule, order) != last.Policy {
+		return Charter{}, fmt.Errorf("%w: the documents that are held do not give the policy that was in force at %s", rpc.ErrUnavailable, t.Label().Format(time.RFC3339))
+	}
+	c := Charter{state, state.Policy(order)}
+	s.policies.add(c)
+	return c, nil
+}

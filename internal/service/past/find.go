@@ -1,0 +1,108 @@
+package past
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+
+	"example.org/entente/internal/cluster/store"
+	"example.org/entente/internal/format/checkpoint"
+	"example.org/entente/internal/model/frontier"
+	"example.org/entente/internal/model/record"
+)
+
+var endOfTime = Time{Era: math.MaxUint64}
+
+// found is a partition's last checkpoint by some time. It is empty if there had been none.
+type found struct {
+	checkpoint.Checkpoint
+	at Time
+	// maybe are the records of the next checkpoint that may have come before that time.
+	maybe    []frontier.Span
+	followed bool // there is a next
+}
+
+// find returns a partition's last checkpoint by a time.
+func find(shard store.Shard, t Time) (f found, _ error) {
+	chains, err := chainsAround(shard, t)
+	if err != nil {
+		return f, err
+	}
+	var next *record.Record
+	var later checkpoint.Checkpoint
+	quiet := false // some store saw nothing come from its last checkpoint until that time
+	for _, steps := range chains {
+		var c checkpoint.Chain
+		n := len(steps)
+		if i := slices.IndexFunc(steps, func(r record.Record) bool { return timeOf(&r).compare(t) > 0 }); i >= 0 {
+			n = i
+		}
+		if err := apply(&c, steps[:n]...); err != nil {
+			return f, err
+		}
+		if n > 0 {
+			f.consider(c.Checkpoint(), timeOf(&steps[n-1]))
+			quiet = quiet || n < len(steps) && !mayPrecede(&steps[n], t)
+		}
+		if n < len(steps) && (next == nil || byTime(steps[n], *next) < 0) {
+			if err := apply(&c, steps[n]); err != nil {
+				return f, err
+			}
+			next, later = &steps[n], c.Checkpoint()
+		}
+	}
+	if f.followed = next != nil; f.followed && !quiet && mayPrecede(next, t) {
+		f.maybe = restsOn(later).Minus(restsOn(f.Checkpoint))
+	}
+	return f, nil
+}
+
+// consider keeps the later of two stores' checkpoints. Of two in one tick, that is the fuller.
+func (f *found) consider(c checkpoint.Checkpoint, at Time) {
+	if cmp.Or(at.compare(f.at), frontier.Count(c.Held.Spans())-frontier.Count(f.Held.Spans())) > 0 {
+		f.Checkpoint, f.at = c, at
+	}
+}
+
+// restsOn returns the records that the picture of a checkpoint reflects.
+func restsOn(c checkpoint.Checkpoint) frontier.Frontier { return c.Held.Plus(c.Summarised...) }
+
+func apply(c *checkpoint.Chain, steps ...record.Record) error {
+	for i := range steps {
+		if steps[i].Attribute != stepFormat || steps[i].Seq != uint64(c.Len()) {
+			return fmt.Errorf("checkpoint %d of a chain is missing, or is not in the format %q", c.Len(), stepFormat)
+		}
+		if _, err := c.Apply([]byte(steps[i].Value.Text)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// chainsAround returns the steps of the last chain that each store had begun by a time, and of the first that was begun after it.
+func chainsAround(shard store.Shard, t Time) (chains [][]record.Record, _ error) {
+	index, err := shard.History(indexOf(shard.Partition))
+	if err != nil {
+		return nil, err
+	}
+	slices.SortFunc(index, byTime)
+	ids := map[string]uint64{}
+	for i := range index {
+		if timeOf(&index[i]).compare(t) > 0 {
+			ids[""] = index[i].Seq
+			break
+		}
+		ids[index[i].Teller.Source] = index[i].Seq
+	}
+	var things []string
+	for _, id := range ids {
+		things = append(things, chainThing(shard.Partition, id))
+	}
+	slices.Sort(things)
+	histories, err := shard.Histories(things)
+	for _, thing := range things {
+		chains = append(chains, histories[thing])
+	}
+	return chains, err
+}

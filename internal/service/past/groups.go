@@ -1,0 +1,212 @@
+package past
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"strings"
+
+	"example.org/entente/internal/cluster/store"
+	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/storage/picture"
+)
+
+// Linked ids and twins are judged together in the past as they are now. Links are records, so those of
+// the time count. Twins are found through today's index, which has every spelling that there has been.
+
+const (
+	idsAtOnce  = 4 << 10  // whose claims are all in memory
+	roundBytes = 16 << 20 // of claims, in one round of calls
+)
+
+// byPartition is some ids, in order and once each.
+type byPartition map[record.Partition][]string
+
+func divided(ids []string) byPartition {
+	all := byPartition{}
+	for _, id := range slices.Compact(slices.Sorted(slices.Values(ids))) {
+		p := record.PartitionOf(id)
+		all[p] = append(all[p], id)
+	}
+	return all
+}
+
+// Share keeps a request to one store's partitions.
+func (all byPartition) Share(parts []record.Partition) byPartition { return store.ShareOf(all, parts) }
+
+func (all byPartition) partitions() []record.Partition { return slices.Sorted(maps.Keys(all)) }
+
+type membersAsk struct {
+	When   When
+	IDs    byPartition
+	Wanted picture.Wanted
+	Room   int // for each partition
+}
+
+// Share keeps a request to one store's partitions.
+func (ask membersAsk) Share(parts []record.Partition) membersAsk {
+	ask.IDs = ask.IDs.Share(parts)
+	return ask
+}
+
+type membersReply struct {
+	Members []*picture.Member
+	Labels  []Label
+}
+
+// ShowsHomeOnly implements store.Discreet.
+func (r membersReply) ShowsHomeOnly() bool {
+	return slices.ContainsFunc(r.Members, func(m *picture.Member) bool { return m.HomeOnly })
+}
+
+func (s *Service) membersQuery() store.Query[membersAsk, membersReply] {
+	return store.Query[membersAsk, membersReply]{
+		Name: "past/members",
+		Run: func(ctx context.Context, shards []store.Shard, ask membersAsk) (reply membersReply, _ error) {
+			for _, shard := range shards {
+				twins, err := s.speller.Twins(ctx, shard)
+				if err != nil {
+					return reply, err
+				}
+				then, label, err := s.rebuildAlone(ctx, shard, ask.When, ask.IDs[shard.Partition])
+				if err != nil {
+					return reply, err
+				}
+				for _, m := range then.Members(ask.IDs[shard.Partition], ask.Wanted, ask.Room) {
+					m.Twins, _ = twins.Of(m.Thing)
+					reply.Members = append(reply.Members, m)
+				}
+				if reply.Labels = append(reply.Labels, label); then.Err() != nil {
+					return reply, then.Err()
+				}
+			}
+			return reply, nil
+		},
+	}
+}
+
+// Gather adds to some members the past claims of some ids, and of all that those lead to. It returns the freshness of an answer from them.
+func (s *Service) Gather(ctx context.Context, members *picture.Members, w When, known *answer.Known, wanted picture.Wanted, ids ...string) (fresh answer.Freshness, _ error) {
+	var labels []Label
+	for missing := divided(ids); len(missing) > 0; missing = divided(members.Missing(ids, true)) {
+		if err := s.speller.AwaitIndexed(ctx, missing.partitions(), w.Stale); err != nil {
+			return fresh, err
+		}
+		replies, theirs, err := s.membersQuery().Ask(ctx, s.store, missing.partitions(), w.Stale, membersAsk{w, missing, wanted, roundBytes / len(missing)})
+		if err != nil {
+			return fresh, err
+		}
+		theirs.Stale = theirs.Stale || fresh.Stale
+		for fresh = theirs; len(replies) > 0; replies = replies[1:] {
+			for _, m := range replies[0].Members {
+				members.Add(m)
+			}
+			labels = append(labels, replies[0].Labels...)
+		}
+	}
+	return s.Label(fresh, w, known, labels...), nil
+}
+
+// Rebuild returns a partition's past picture of some things, or for nil of all. They are given in order, and once each.
+func (s *Service) Rebuild(ctx context.Context, shard store.Shard, w When, things []string) (*picture.Partition, Label, error) {
+	grouped, err := s.Grouped(ctx, shard, w.Stale)
+	if err != nil {
+		return nil, Label{}, err
+	}
+	return s.rebuild(ctx, shard, w, things, slices.DeleteFunc(grouped, func(id string) bool {
+		_, wanted := slices.BinarySearch(things, id)
+		return things != nil && !wanted
+	}))
+}
+
+// rebuild is Rebuild, given which of the things are Grouped.
+func (s *Service) rebuild(ctx context.Context, shard store.Shard, w When, things, grouped []string) (*picture.Partition, Label, error) {
+	then, label, err := s.rebuildAlone(ctx, shard, w, things)
+	if err != nil || len(grouped) == 0 {
+		return then, label, err
+	}
+	then.Settle()
+	ctx = store.Mirroring(ctx, nil)
+	for ids := range slices.Chunk(grouped, idsAtOnce) {
+		members := picture.NewMembers(then.Policy(), s.Instant(w.At), 2*len(ids))
+		fresh, err := s.Gather(ctx, members, w, &label.Known, picture.Wanted{}, ids...)
+		if err != nil {
+			return nil, label, err
+		}
+		var amendments []*picture.Amendment
+		for _, id := range ids {
+			for _, a := range members.Group(id, false).Amendments() {
+				if a.Thing == id {
+					amendments = append(amendments, &a)
+				}
+			}
+		}
+		if err := then.Amend(then.Generation(), amendments, then.Policy(), true); err != nil {
+			return nil, label, err
+		}
+		label.Known = *fresh.Known
+	}
+	then.Mirrored()
+	return then, label, nil
+}
+
+// Grouped returns, in order, a partition's things that have ever been linked or had a twin.
+func (s *Service) Grouped(ctx context.Context, shard store.Shard, stale bool) (ids []string, _ error) {
+	ctx = store.Mirroring(ctx, nil)
+	if err := s.speller.AwaitIndexed(ctx, []record.Partition{shard.Partition}, stale); err != nil {
+		return nil, err
+	}
+	twins, err := s.speller.Twins(ctx, shard)
+	if err != nil {
+		return nil, err
+	}
+	odd := map[string][]string{} // by folded name
+	shard.Picture.Read(func(v picture.View) {
+		if ids = v.Touched(picture.Watermark{}, true).Linked; !twins.HoldsOddNames() {
+			return
+		}
+		for row := range v.Facts(picture.Filter{}) {
+			if thing := row.Key().Thing; record.IsOdd(thing) {
+				thing = strings.Clone(thing)
+				odd[record.FoldThing(thing)] = append(odd[record.FoldThing(thing)], thing)
+			}
+		}
+	})
+	ids = slices.AppendSeq(ids, maps.Keys(twins.All()))
+	if folded := divided(slices.Collect(maps.Keys(odd))); len(folded) > 0 {
+		if err := s.speller.AwaitIndexed(ctx, folded.partitions(), stale); err != nil {
+			return nil, err
+		}
+		replies, _, err := s.twinnedQuery().Ask(ctx, s.store, folded.partitions(), stale, folded)
+		if err != nil {
+			return nil, err
+		}
+		for _, name := range slices.Concat(replies...) {
+			ids = append(ids, odd[name]...)
+		}
+	}
+	slices.Sort(ids)
+	return slices.Compact(ids), shard.Picture.Err()
+}
+
+// twinnedQuery returns those of some folded names that have twins.
+func (s *Service) twinnedQuery() store.Query[byPartition, []string] {
+	return store.Query[byPartition, []string]{
+		Name: "past/twinned",
+		Run: func(ctx context.Context, shards []store.Shard, names byPartition) (twinned []string, _ error) {
+			for _, shard := range shards {
+				twins, err := s.speller.Twins(ctx, shard)
+				if err != nil {
+					return nil, err
+				}
+				for _, name := range names[shard.Partition] {
+					if _, has := twins.Of(name); has {
+						twinned = append(twinned, name)
+					}
+				}
+			}
+			return twinned, nil
+		},
+	}
+}

@@ -1,0 +1,165 @@
+// Package past notes what a network held at each time, and rebuilds the picture of any such time from the logs.
+//
+//	recorder.go   the first live replica of a partition saves a checkpoint when the partition has changed
+//	documents.go  that of the journal's partition saves when each document came
+//	merges.go     and when each partner's reports stopped, came again and had all come
+//	find.go       a replica finds its partition's last checkpoint before a time
+//	rebuild.go    and judges exactly those records, under the documents of that time
+//	groups.go     with those of linked ids and twins
+//	changes.go    a merge's changes are the difference between two such pictures
+//	bookmark.go   a follower of the change feed names what it has seen by a checkpoint
+//
+// Invariants:
+//
+//   - No verdict is stored. Checkpoints are private records in the partition that they describe, so
+//     they are replicated, moved and backed up with it, and never cross a link.
+//   - A checkpoint's time is read after its ranges, so nothing in it came later.
+//   - A past picture has exactly the records of its checkpoint, or the replica refuses.
+//   - An idle network writes nothing here, and makes no calls.
+package past
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"strconv"
+	"time"
+
+	"example.org/entente/internal/cluster/store"
+	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/timeline"
+	"example.org/entente/internal/platform/host"
+	"example.org/entente/internal/service/spelling"
+)
+
+const (
+	lookEvery   = time.Second
+	callTimeout = 10 * time.Second
+)
+
+// A Service is one store's. It is safe for concurrent use.
+type Service struct {
+	store     *store.Store
+	speller   *spelling.Speller
+	policies  policies
+	changes   changeCache
+	bookmarks bookmarks
+	pace      pace
+}
+
+// New returns the Service of a store.
+func New(s *store.Store, speller *spelling.Speller) *Service {
+	return &Service{store: s, speller: speller, changes: newChangeCache(s)}
+}
+
+// Register lets other stores ask this one.
+func (s *Service) Register(home *http.ServeMux) {
+	journalQuery.Register(s.store, home)
+	importedQuery.Register(s.store, home)
+	s.heldQuery().Register(s.store, home)
+	s.membersQuery().Register(s.store, home)
+	s.twinnedQuery().Register(s.store, home)
+	s.progressQuery().Register(s.store, home)
+}
+
+// Run saves checkpoints until ctx ends. links gives this store's view of its partners.
+func (s *Service) Run(ctx context.Context, links func() answer.Links) {
+	r := &recorder{Service: s}
+	var j *journalist
+	for host.Sleep(ctx, lookEvery) {
+		led := s.store.LedShards()
+		s.pace.sample(led)
+		if !leads(led, journalPartition) {
+			j = nil
+		} else if j == nil {
+			j = &journalist{recorder: r, links: links}
+		}
+		ctx, cancel := context.WithTimeout(ctx, callTimeout)
+		if err := cmp.Or(j.look(ctx), r.look(ctx, led)); err != nil {
+			s.store.Log.Debug("save checkpoints", "error", err)
+		}
+		cancel()
+	}
+}
+
+func leads(led []store.Shard, p record.Partition) bool {
+	for i := range led {
+		if led[i].Partition == p {
+			return true
+		}
+	}
+	return false
+}
+
+// A Time is one on this network's own timeline.
+type Time struct {
+	_   struct{} `cbor:",toarray"`
+	Era record.Era
+	MS  int64
+}
+
+// Label returns the time to show for it.
+func (t Time) Label() time.Time { return t.Era.Label(time.Duration(t.MS) * time.Millisecond) }
+
+func (t Time) compare(u Time) int { return cmp.Or(cmp.Compare(t.Era, u.Era), cmp.Compare(t.MS, u.MS)) }
+
+// Instant returns a time among those of all networks.
+func (s *Service) Instant(t Time) timeline.Instant {
+	return timeline.Instant{EraKey: timeline.EraKey{Network: s.store.Identity.Network, Era: t.Era}, MS: t.MS}
+}
+
+// now returns a whole tick that is no earlier than the call.
+func (s *Service) now(ctx context.Context) (Time, error) {
+	now, err := s.store.Keeper.Now(ctx)
+	return Time{Era: now.Era, MS: int64(timeline.TickAtOrAfter(now.Latest)) * timeline.TickMS}, err
+}
+
+// lately returns a time that has just passed by this store's own clock, or zero if it has none.
+func (s *Service) lately() Time {
+	if now, known := s.store.Keeper.ExactEstimate(); known {
+		return Time{Era: now.Era, MS: now.MS - timeline.TickMS}
+	}
+	return Time{}
+}
+
+// entry returns a record of something that came between two times. The first may be zero.
+func (s *Service) entry(thing, format string, seq uint64, value []byte, since, by Time) record.Record {
+	stamp := record.Stamp{Era: by.Era, Earliest: record.NoEarliest, Latest: timeline.TickAtOrAfter(by.MS)}
+	if since.Era == by.Era {
+		stamp.Earliest = min(timeline.TickAtOrBefore(since.MS), stamp.Latest)
+	}
+	id := s.store.Identity
+	return record.Record{
+		Thing: thing, Attribute: format, Teller: record.Intern(id.Network, id.Node, "checkpoints", "", ""), Seq: seq,
+		Value: record.TextValue(string(value)), ObservedAt: record.NoReading, Stamp: stamp, HomeOnly: true,
+	}
+}
+
+// timeOf returns the time by which all that an entry tells of had come.
+func timeOf(r *record.Record) Time {
+	return Time{Era: r.Stamp.Era, MS: int64(r.Stamp.Latest) * timeline.TickMS}
+}
+
+// mayPrecede reports whether some of what an entry tells of may have come before a time.
+func mayPrecede(r *record.Record, t Time) bool {
+	return r.Stamp.Earliest == record.NoEarliest || Time{Era: r.Stamp.Era, MS: int64(r.Stamp.Earliest) * timeline.TickMS}.compare(t) < 0
+}
+
+func byTime(a, b record.Record) int {
+	return cmp.Or(timeOf(&a).compare(timeOf(&b)), cmp.Compare(a.Seq, b.Seq))
+}
+
+// thingIn returns a private thing of a partition.
+func thingIn(p record.Partition, stem string) string {
+	for n := 0; ; n++ {
+		if name := store.PrivatePrefix + "checkpoints/" + stem + "/" + strconv.Itoa(n); record.PartitionOf(name) == p {
+			return name
+		}
+	}
+}
+
+// FirstReplica names the store to ask first about a partition's past, so that the work is shared and its results are found again.
+func (s *Service) FirstReplica(p record.Partition) string {
+	return cmp.Or(s.store.Board.State().Map(s.store.Identity.Network).Replicas(p)...)
+}

@@ -1,0 +1,259 @@
+package past
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"example.org/entente/internal/cluster/store"
+	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/model/frontier"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/timeline"
+	"example.org/entente/internal/model/verdict"
+	"example.org/entente/internal/model/watermark"
+	"example.org/entente/internal/platform/rpc"
+	"example.org/entente/internal/storage/logstore"
+	"example.org/entente/internal/storage/picture"
+)
+
+// A When names a past picture. It means the same to every store.
+type When struct {
+	At     Time
+	Policy string // its version, by today's rule
+	// Without leaves out what some partners' merges brought.
+	Without []Since `cbor:",omitempty"`
+	Stale   bool    `cbor:",omitempty"` // the journal may be read without a majority
+}
+
+// Since is all of a network's records and revocations that came after a time.
+type Since struct {
+	Network string
+	After   Time
+}
+
+// Resolve returns the When of a label on this network's timeline, its documents, and the label of an answer from it.
+func (s *Service) Resolve(ctx context.Context, label time.Time, stale bool) (w When, c Charter, known *answer.Known, err error) {
+	if !stale {
+		s.store.Keeper.AwaitEstimate(ctx)
+	}
+	now, timed := s.store.Keeper.Estimate()
+	if !timed {
+		return w, c, nil, fmt.Errorf("%w: this store does not know the time", rpc.ErrUnavailable)
+	} else if label.After(now.Label()) {
+		return w, c, nil, fmt.Errorf("%w: known_at: is still to come; this network's time is %s", rpc.ErrRefused, now.Label().Format(time.RFC3339))
+	}
+	eras := []timeline.EraKey{now.EraKey}
+	for _, crossing := range s.store.Keeper.Evidence().Crossings {
+		eras = append(eras, crossing.A, crossing.B)
+	}
+	for _, e := range eras {
+		if zero := e.Era.Label(0); e.Network == now.Network && e.Era > w.At.Era && !zero.After(label) {
+			w.At = Time{Era: e.Era, MS: label.Sub(zero).Milliseconds()}
+		}
+	}
+	known = &answer.Known{At: label.UTC()}
+	if c, err = s.charterAt(ctx, w.At, stale, known); err == nil {
+		w.Policy, w.Stale = c.Policy.Version, stale
+	}
+	return w, c, known, err
+}
+
+// Policy returns that of a past picture.
+func (s *Service) Policy(ctx context.Context, w When) (_ *verdict.Policy, err error) {
+	c, kept := s.policies.find(w.Policy)
+	if now := s.store.Policy(); now.Version == w.Policy {
+		c.Policy = now
+	} else if !kept {
+		if c, err = s.charterAt(ctx, w.At, w.Stale, new(answer.Known)); err != nil {
+			return nil, err
+		} else if c.Policy.Version != w.Policy {
+			return nil, fmt.Errorf("%w: the policy changed during the read", rpc.ErrUnavailable)
+		}
+	}
+	basis := c.Policy.Basis
+	for _, since := range w.Without {
+		if !slices.ContainsFunc(basis.Revoked, func(r verdict.Source) bool { return r.Network == since.Network }) {
+			continue
+		}
+		before, err := s.charterAt(ctx, since.After, w.Stale, new(answer.Known))
+		if err != nil {
+			return nil, err
+		}
+		known := map[verdict.Source]bool{}
+		for _, source := range before.Policy.Revoked {
+			known[source] = true
+		}
+		basis.Revoked = slices.DeleteFunc(slices.Clone(basis.Revoked), func(r verdict.Source) bool { return r.Network == since.Network && !known[r] })
+	}
+	if len(basis.Revoked) == len(c.Policy.Revoked) {
+		return c.Policy, nil
+	}
+	return verdict.NewPolicy(basis), nil
+}
+
+// A Label says what one partition's past picture rests on.
+type Label struct {
+	Known   answer.Known
+	Imports map[string]watermark.Point
+}
+
+// rebuildAlone is Rebuild, with each thing judged by itself.
+func (s *Service) rebuildAlone(ctx context.Context, shard store.Shard, w When, things []string) (*picture.Partition, Label, error) {
+	policy, err := s.Policy(ctx, w)
+	if err != nil {
+		return nil, Label{}, err
+	}
+	excerpts, label, err := s.Excerpts(shard, w, things)
+	if err != nil {
+		return nil, label, err
+	}
+	return s.pictureOf(shard.Partition, excerpts, things, policy).At(s.Instant(w.At)), label, nil
+}
+
+// pictureOf returns one in memory.
+func (s *Service) pictureOf(p record.Partition, excerpts []logstore.Excerpt, things []string, policy *verdict.Policy) *picture.Partition {
+	return picture.Open(picture.Config{Logs: logsOf(excerpts, things), Limits: s.store.PictureLimits.Scaled(s.store.Budget.Scale)}, policy).Partition(p)
+}
+
+// Label turns the freshness of a read into that of its answer from the past. Its import points are those that all the labels bear out.
+func (s *Service) Label(fresh answer.Freshness, w When, known *answer.Known, labels ...Label) answer.Freshness {
+	imports := map[string]answer.Import{}
+	for network, now := range fresh.Imports {
+		line := watermark.Line{Order: s.store.Keeper.Order(), Origin: network}
+		var shared watermark.Course
+		for i, label := range labels {
+			if own := (watermark.Course{At: label.Imports[network]}); i == 0 {
+				shared = own
+			} else {
+				shared = line.SharedCourse(shared, own)
+			}
+		}
+		at := shared.At.Label()
+		then := answer.Import{Link: now.Link, Relayed: now.Relayed, AsOf: at, PictureAsOf: at, UrgentAsOf: at}
+		if at != nil {
+			then.Era, then.PictureEra = shared.At.Era.Name(), shared.At.Era.Name()
+		}
+		imports[network] = then
+	}
+	for _, label := range labels {
+		known = known.With(&label.Known)
+	}
+	fresh.Imports, fresh.PolicyVersion, fresh.Known = imports, w.Policy, known
+	return fresh
+}
+
+// Excerpts returns the records from which Rebuild makes its picture.
+func (s *Service) Excerpts(shard store.Shard, w When, things []string) (excerpts []logstore.Excerpt, label Label, err error) {
+	f, err := s.find(shard, w.At)
+	if err != nil {
+		return nil, label, err
+	}
+	held, _, err := without(shard, restsOn(f.Checkpoint), w.Without)
+	if err == nil {
+		excerpts, err = shard.Excerpts(held, things)
+	}
+	if errors.Is(err, logstore.ErrInexact) {
+		why := "it lacks some of those records, or cannot tell them from later ones"
+		if len(shard.Frontier().Lacks(f.Summarised...)) > 0 {
+			why = "a partner's summary stood in for records that have yet to come"
+		}
+		err = fmt.Errorf("%w: %s cannot rebuild the picture of that time: %s", rpc.ErrUnavailable, shard.Store, why)
+	}
+	if err != nil {
+		return nil, label, err
+	}
+	label = Label{answer.Known{At: w.At.Label(), Summary: len(f.Summarised) > 0, Unsure: f.Partial || len(f.maybe) > 0}, f.Imports}
+	if f.at != (Time{}) {
+		label.Known.Checkpoint = new(f.at.Label())
+	}
+	if things != nil && !f.Partial && len(f.maybe) > 0 {
+		named, err := thingsIn(shard, frontier.Of(f.maybe), things)
+		label.Known.Unsure = err != nil || len(named) > 0
+	}
+	return excerpts, label, nil
+}
+
+// find also allows for what has come since the last checkpoint. For endOfTime it returns what is held now.
+func (s *Service) find(shard store.Shard, t Time) (found, error) {
+	now := store.CheckpointOf(s.store, shard.Partition)
+	if t == endOfTime {
+		return found{Checkpoint: now}, nil
+	}
+	f, err := find(shard, t)
+	if lately := s.lately(); !f.followed && (lately.Era != t.Era || lately.MS-t.MS < 2*checkpointEvery.Milliseconds()) {
+		f.maybe = restsOn(now).Minus(restsOn(f.Checkpoint))
+	}
+	return f, err
+}
+
+// without divides a frontier into what some merges did not bring, and what they did.
+func without(shard store.Shard, held frontier.Frontier, merges []Since) (kept, brought frontier.Frontier, _ error) {
+	for _, m := range merges {
+		before, err := find(shard, m.After)
+		if err != nil {
+			return nil, nil, err
+		}
+		brought = brought.Plus(held.Only(func(log frontier.Log) bool { return log.Origin == m.Network }).Minus(restsOn(before.Checkpoint))...)
+	}
+	return frontier.Of(held.Minus(brought)), brought, nil
+}
+
+// thingsIn returns, in order, the things that some records are about. If among is not nil, it looks only for those.
+func thingsIn(shard store.Shard, held frontier.Frontier, among []string) ([]string, error) {
+	things := []string{}
+	excerpts, err := shard.Excerpts(held, among)
+	for i := 0; i < len(excerpts) && err == nil; i++ {
+		err = excerpts[i].Things(func(run []record.Record) bool {
+			things = append(things, strings.Clone(run[0].Thing))
+			return true
+		})
+	}
+	slices.Sort(things)
+	return slices.Compact(things), err
+}
+
+// excerptLogs give a picture each excerpt as one block. Their positions are made up, since a picture only counts them.
+type excerptLogs struct {
+	held   frontier.Frontier
+	blocks map[frontier.Log][]excerptBlock
+}
+
+type excerptBlock struct {
+	span   frontier.Span
+	things logstore.Things
+}
+
+func logsOf(excerpts []logstore.Excerpt, things []string) excerptLogs {
+	const recordsPerThing = 8 // a guess, by which the picture chooses how to take a block in
+	l, ends := excerptLogs{blocks: map[frontier.Log][]excerptBlock{}}, map[frontier.Log]uint64{}
+	var spans []frontier.Span
+	for _, e := range excerpts {
+		if things != nil {
+			e.Records = min(e.Records, 1+recordsPerThing*len(things))
+		}
+		span := frontier.Span{Log: e.Log, Range: frontier.Range{From: ends[e.Log], To: ends[e.Log] + uint64(e.Records)}}
+		ends[e.Log], spans, l.blocks[e.Log] = span.Range.To, append(spans, span), append(l.blocks[e.Log], excerptBlock{span, e.Things})
+	}
+	l.held = frontier.Of(spans)
+	return l
+}
+
+// Frontier implements picture.Logs.
+func (l excerptLogs) Frontier(record.Partition) frontier.Frontier { return l.held }
+
+// Replay implements picture.Logs.
+func (l excerptLogs) Replay(wanted frontier.Span, yield func(frontier.Span, picture.Things) error) error {
+	for _, b := range l.blocks[wanted.Log] {
+		if b.span.Range.Within(wanted.Range).Len() == 0 {
+			continue
+		}
+		if err := yield(b.span, b.things); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,173 @@
+package past
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"time"
+
+	"example.org/entente/internal/cluster/store"
+	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/format/checkpoint"
+	"example.org/entente/internal/model/frontier"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/watermark"
+)
+
+// The attributes of records name their formats.
+const (
+	chainFormat = "chain 1"
+	stepFormat  = "checkpoint 1"
+)
+
+// A partition that keeps changing gets a checkpoint this often. One that has been quiet gets a few at once.
+const (
+	checkpointEvery = time.Minute
+	checkpointBurst = 8
+)
+
+func indexOf(p record.Partition) string { return thingIn(p, "chains") }
+
+func chainThing(p record.Partition, id uint64) string { return thingIn(p, strconv.FormatUint(id, 16)) }
+
+// A recorder saves one store's checkpoints. Only Run uses it.
+type recorder struct {
+	*Service
+	partitions [record.Partitions]recording
+}
+
+// A recording is what a recorder knows of one partition.
+type recording struct {
+	last      *checkpoint.Checkpoint // that is known to be saved, or nil
+	unchanged frontier.Frontier      // the last that was found to add nothing to it
+	since     Time                   // when that was
+	paidUntil Time                   // the time up to which its checkpoints have used up their allowance
+
+	chain checkpoint.Chain
+	thing string // of the chain
+}
+
+func alike(a, b *checkpoint.Checkpoint) bool {
+	return a.Partial == b.Partial && slices.Equal(a.Summarised, b.Summarised) &&
+		slices.EqualFunc(a.Held, b.Held, func(x, y frontier.Entry) bool { return x.Log == y.Log && slices.Equal(x.Held, y.Held) })
+}
+
+// look saves a checkpoint of each partition that has changed, and is due one.
+func (r *recorder) look(ctx context.Context, led []store.Shard) error {
+	var due []record.Partition
+	now, summaries := r.lately(), store.HoldsSummaries(r.store)
+	for _, shard := range led {
+		p, held := &r.partitions[shard.Partition], shard.Frontier()
+		untouched := len(held) == len(p.unchanged) && (len(held) == 0 || &held[0] == &p.unchanged[0])
+		switch last := orEmpty(p.last); {
+		case untouched && !summaries && !last.Partial && last.Summarised == nil, alike(new(store.CheckpointOf(r.store, shard.Partition)), last):
+			p.unchanged, p.since = held, now
+		case now.Era != 0 && (now.Era != p.paidUntil.Era || p.paidUntil.MS-now.MS < checkpointBurst*checkpointEvery.Milliseconds()):
+			due = append(due, shard.Partition)
+		default:
+			p.unchanged = nil
+		}
+	}
+	if len(due) == 0 {
+		return nil
+	}
+	_, _, err := r.record(ctx, due)
+	return err
+}
+
+func orEmpty(c *checkpoint.Checkpoint) *checkpoint.Checkpoint {
+	if c == nil {
+		return new(checkpoint.Checkpoint)
+	}
+	return c
+}
+
+// A holding is what a replica holds of one partition.
+type holding struct {
+	checkpoint.Checkpoint
+	Recorded bool // it has been compared with the last checkpoint, and is alike
+}
+
+// heldQuery compares the partitions that it is given with their last checkpoints.
+func (s *Service) heldQuery() store.Query[[]record.Partition, map[record.Partition]holding] {
+	return store.Query[[]record.Partition, map[record.Partition]holding]{
+		Name: "past/held",
+		Run: func(_ context.Context, shards []store.Shard, compare []record.Partition) (map[record.Partition]holding, error) {
+			all := map[record.Partition]holding{}
+			for _, shard := range shards {
+				h := holding{Checkpoint: store.CheckpointOf(s.store, shard.Partition)}
+				if slices.Contains(compare, shard.Partition) {
+					last, err := find(shard, endOfTime)
+					h.Recorded = err == nil && alike(&last.Checkpoint, &h.Checkpoint)
+				}
+				all[shard.Partition] = h
+			}
+			return all, nil
+		},
+	}
+}
+
+// record sees to it that some partitions, or for nil all, have checkpoints of what they hold. It returns a time by which they had.
+func (r *recorder) record(ctx context.Context, parts []record.Partition) (at Time, fresh answer.Freshness, err error) {
+	var unknown []record.Partition
+	for p := range r.partitions {
+		if r.partitions[p].last == nil {
+			unknown = append(unknown, record.Partition(p))
+		}
+	}
+	replies, fresh, err := r.heldQuery().AskAt(ctx, r.store, r.FirstReplica, parts, false, unknown)
+	if err == nil {
+		at, err = r.now(ctx)
+	}
+	if err != nil {
+		return at, fresh, err
+	}
+	imports := map[string]watermark.Point{}
+	for network, shown := range fresh.Imports {
+		imports[network], _ = watermark.Parse(shown.AsOf, shown.Era) // this store has just labelled it
+	}
+	var records []record.Record
+	for _, reply := range replies {
+		for _, p := range slices.Sorted(maps.Keys(reply)) {
+			h := reply[p]
+			h.Held, h.Imports = frontier.Of(h.Held.Spans()), imports
+			records = append(records, r.extend(p, h, at)...)
+		}
+	}
+	if len(records) == 0 {
+		return at, fresh, nil
+	}
+	failures := r.store.Save(ctx, records)
+	for i, failure := range failures {
+		if failure != nil { // it may or may not be saved, so nothing can follow it
+			p := &r.partitions[record.PartitionOf(records[i].Thing)]
+			*p = recording{since: p.since, paidUntil: p.paidUntil}
+		}
+	}
+	return at, fresh, errors.Join(failures...)
+}
+
+// extend returns the records that add a checkpoint to a partition's chain, or begin a new chain with it.
+func (r *recorder) extend(partition record.Partition, h holding, at Time) (records []record.Record) {
+	p := &r.partitions[partition]
+	last := p.last
+	if p.last, p.unchanged = &h.Checkpoint, nil; h.Recorded || last != nil && alike(last, p.last) {
+		return nil
+	}
+	if p.chain.Len() == 0 || p.chain.Full() || len(last.Held.Minus(h.Held)) > 0 {
+		id := rand.Uint64() >> 1
+		p.chain, p.thing = checkpoint.Chain{}, chainThing(partition, id)
+		records = append(records, r.entry(indexOf(partition), chainFormat, id, nil, p.since, at))
+	}
+	step := p.chain.Step(h.Checkpoint)
+	records = append(records, r.entry(p.thing, stepFormat, uint64(p.chain.Len()), step, p.since, at))
+	_, _ = p.chain.Apply(step) // it was made for this chain
+	if p.since = r.lately(); p.paidUntil.compare(at) < 0 {
+		p.paidUntil = at
+	}
+	p.paidUntil.MS += checkpointEvery.Milliseconds()
+	return records
+}

@@ -1,0 +1,83 @@
+package query
+
+import (
+	"context"
+	"slices"
+
+	"example.org/entente/internal/cluster/store"
+	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/model/geometry"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/service/past"
+	"example.org/entente/internal/storage/picture"
+)
+
+type changesAsk struct {
+	feed
+	Interest picture.Interest
+	FromNow  bool
+	Limit    int
+	Stale    bool
+}
+
+func (ask changesAsk) atlases() []*geometry.Atlas { return []*geometry.Atlas{ask.Interest.Filter.Area} }
+
+// A stretch is one partition's changes.
+type stretch struct {
+	Partition record.Partition
+	Store     string
+	Facts     []answer.Summary
+	Mark      picture.Mark
+	Bookmark  past.Bookmark
+	More      bool
+	Broken    bool // see picture.View.Continues
+}
+
+// changesQuery reads partitions in turn, and leaves out those past the limit.
+func (r *Reader) changesQuery() store.Query[changesAsk, []stretch] {
+	run := func(ctx context.Context, shards []store.Shard, ask changesAsk) ([]stretch, error) {
+		var stretches []stretch
+		room, bytes := ask.Limit, maxPageBytes
+		for _, shard := range slices.SortedFunc(slices.Values(shards), func(a, b store.Shard) int { return ask.inTurn(a.Partition, b.Partition) }) {
+			if room == 0 || bytes <= 0 || ctx.Err() != nil {
+				break
+			}
+			// The bookmark comes first, so that the view reflects all that it names.
+			s := stretch{Partition: shard.Partition, Store: shard.Store, Bookmark: r.Past.Bookmark(shard, ask.Stale)}
+			shard.Picture.Read(func(v picture.View) {
+				if s.Mark = v.Now(); ask.FromNow {
+					return
+				}
+				after, had, wanted := r.resume(ctx, shard, v, &ask)
+				s.Broken = !v.Continues(ask.Marks[s.Partition])
+				s.Facts, s.Mark, s.More = v.ChangesOf(wanted, after, room)
+				var n int
+				if n, bytes = fitting(s.Facts, bytes, summarySize); n < len(s.Facts) {
+					s.Facts, s.Mark, s.More = v.ChangesOf(wanted, after, n)
+				}
+				if s.More {
+					s.Bookmark = had
+				}
+			})
+			stretches, room = append(stretches, s), room-len(s.Facts)
+		}
+		return stretches, ctx.Err()
+	}
+	return withAreas(r, survey[changesAsk, []stretch]{Query: store.Query[changesAsk, []stretch]{Name: "changes", Run: run}})
+}
+
+// resume returns where a follower is in a view. If another picture has counted its changes so far, its bookmark says which things it may lack.
+func (r *Reader) resume(ctx context.Context, shard store.Shard, v picture.View, ask *changesAsk) (picture.Mark, past.Bookmark, picture.Interest) {
+	mark, bookmark, wanted := ask.Marks[shard.Partition], ask.Bookmarks[shard.Partition], ask.Interest
+	if !v.NeedsThings(mark) {
+		return mark, bookmark, wanted
+	}
+	taken, ok := v.TakeOver(mark)
+	if ok {
+		ok = r.Past.Lacked(ctx, shard, bookmark, past.Time{Era: mark.Aged.Era, MS: mark.Aged.MS}, ask.Stale, &wanted)
+	}
+	if !ok {
+		return mark.Forgotten(), past.Bookmark{}, ask.Interest
+	}
+	return taken, bookmark, wanted
+}

@@ -1,0 +1,169 @@
+package query
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"example.org/entente/internal/base/topn"
+	"example.org/entente/internal/cluster/store"
+	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/model/geometry"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/platform/rpc"
+	"example.org/entente/internal/service/past"
+	"example.org/entente/internal/storage/picture"
+)
+
+// Merges lists the network's merges, newest first. A cursor is the id of the last that was listed.
+func (r *Reader) Merges(ctx context.Context, cursor string, limit int, stale bool) (page answer.Merges, err error) {
+	if limit, err = pageSize(limit, DefaultLimit); err != nil {
+		return page, err
+	}
+	all, fresh, err := r.Past.Merges(ctx, stale)
+	after := slices.IndexFunc(all, func(m past.Merge) bool { return m.ID() == cursor })
+	if err == nil && cursor != "" && after < 0 {
+		err = errBadCursor
+	}
+	page = answer.Merges{Merges: []answer.Merge{}, Freshness: fresh}
+	for _, m := range all[after+1:] {
+		if len(page.Merges) == limit {
+			page.Next = page.Merges[limit-1].ID
+			break
+		}
+		page.Merges = append(page.Merges, m.Answer())
+	}
+	return page, err
+}
+
+// A MergeChangesRequest asks for a page of the facts that a merge changed. Of its Filter, only what concerns things and attributes counts.
+type MergeChangesRequest struct {
+	ID string
+	Filter
+	Change string // a list of answer.ChangeKinds; all if empty
+	Cursor string
+	Limit  int
+	Stale  bool
+}
+
+// Comparing means that a merge's changes are still being found. Ask again.
+type Comparing struct{ Done float64 }
+
+func (c Comparing) Error() string {
+	return fmt.Sprintf("the stores have compared %.0f%% of the picture with and without that merge; ask again", 100*c.Done)
+}
+
+// comparePatience is how long a request waits for that before it says how far it has come.
+const comparePatience = 3 * time.Second
+
+// MergeChanges lists the facts that a merge changed, with those most dangerous to miss first.
+func (r *Reader) MergeChanges(ctx context.Context, req MergeChangesRequest) (page answer.MergeChanges, err error) {
+	var ask mergeAsk
+	if ask.Limit, err = pageSize(req.Limit, DefaultLimit); err != nil {
+		return page, err
+	}
+	if ask.After, err = decodeCursor[past.Position](mergeCursor, req.Cursor); err != nil {
+		return page, err
+	}
+	if ask.Kinds = picture.Items(req.Change); slices.ContainsFunc(ask.Kinds, func(kind string) bool { return !slices.Contains(answer.ChangeKinds[:], kind) }) {
+		return page, fmt.Errorf("%w: change: may list only %v", rpc.ErrRefused, answer.ChangeKinds)
+	}
+	if ask.Filter, err = r.compile(ctx, req.Filter, req.Stale); err != nil {
+		return page, err
+	}
+	var merge past.Merge
+	if merge, ask.When, err = r.Past.Comparison(ctx, req.ID, req.Stale); err != nil {
+		return page, err
+	}
+	parts, fresh, err := askMirrored(ctx, r, r.mergeQuery(), r.Past.FirstReplica, nil, req.Stale, ask)
+	if err != nil {
+		return page, err
+	}
+	all := joinMergeParts(ask, parts)
+	if all.Compared < record.Partitions {
+		return page, Comparing{float64(all.Compared) / record.Partitions}
+	}
+	fresh.PolicyVersion = ask.When.Policy
+	page = answer.MergeChanges{Merge: merge.Answer(), Facts: filled(all.Changes), Counts: map[string]int64{}, Freshness: fresh}
+	for i, kind := range answer.ChangeKinds {
+		if page.Counts[kind] = all.Counts[i]; ask.wants(uint8(i)) {
+			page.Total += all.Counts[i]
+		}
+	}
+	if all.Following > int64(len(all.Changes)) {
+		page.Next = encodeCursor(mergeCursor, positionOfChange(&all.Changes[len(all.Changes)-1]))
+	}
+	return page, nil
+}
+
+type mergeAsk struct {
+	When   past.When
+	Filter picture.Filter
+	Kinds  []string
+	After  *past.Position
+	Limit  int
+}
+
+func (ask mergeAsk) atlases() []*geometry.Atlas { return []*geometry.Atlas{ask.Filter.Area} }
+
+func (ask mergeAsk) wants(kind uint8) bool {
+	return len(ask.Kinds) == 0 || slices.Contains(ask.Kinds, answer.ChangeKinds[kind])
+}
+
+type mergePart struct {
+	Changes   []answer.Change // the first after the cursor
+	Following int64           // how many there are after it
+	Counts    [len(answer.ChangeKinds)]int64
+	Compared  int // partitions
+}
+
+func positionOfChange(c *answer.Change) past.Position {
+	return past.Position{Kind: uint8(slices.Index(answer.ChangeKinds[:], c.Change)), Key: c.Key}
+}
+
+func changeSize(c *answer.Change) int {
+	const rest = 300
+	return rest + len(c.Thing) + len(c.Attribute) + len(c.Before.Value.Text) + len(c.After.Value.Text)
+}
+
+// joinMergeParts cuts a page to its size. No part has been cut shorter than the whole is.
+func joinMergeParts(ask mergeAsk, parts []mergePart) (all mergePart) {
+	for _, p := range parts {
+		all.Changes, all.Following, all.Compared = append(all.Changes, p.Changes...), all.Following+p.Following, all.Compared+p.Compared
+		for i, n := range p.Counts {
+			all.Counts[i] += n
+		}
+	}
+	slices.SortFunc(all.Changes, func(a, b answer.Change) int { return positionOfChange(&a).Compare(positionOfChange(&b)) })
+	n, _ := fitting(all.Changes[:min(len(all.Changes), ask.Limit)], maxPageBytes, changeSize)
+	all.Changes = all.Changes[:n]
+	return all
+}
+
+func (r *Reader) mergeQuery() store.Query[mergeAsk, mergePart] {
+	run := func(ctx context.Context, shards []store.Shard, ask mergeAsk) (part mergePart, err error) {
+		page, passes := topn.New(ask.Limit, func(a, b *past.Change) int { return a.Compare(b.Position) }), ask.Filter.OfNames()
+		part.Compared, err = r.Past.Changes(ctx, shards, ask.When, ask.After == nil, comparePatience, func(changes []past.Change) {
+			for i := range changes {
+				c := &changes[i]
+				if !passes(c.Key, c.Place) {
+					continue
+				}
+				if part.Counts[c.Kind]++; ask.wants(c.Kind) && (ask.After == nil || c.Compare(*ask.After) > 0) {
+					page.Add(c)
+					part.Following++
+				}
+			}
+		})
+		if errors.Is(err, past.ErrComparing) {
+			err = nil
+		}
+		for _, c := range page.Sorted() {
+			part.Changes = append(part.Changes, c.Answer())
+		}
+		return joinMergeParts(ask, []mergePart{part}), err
+	}
+	return withAreas(r, survey[mergeAsk, mergePart]{store.Query[mergeAsk, mergePart]{Name: "merge-changes", Run: run}, joinMergeParts})
+}

@@ -1,0 +1,129 @@
+package webhook
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/format/apitypes"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/service/query"
+)
+
+// A hook may watch the hazards, or the overdue facts, in place of the queue. Its account is kept in the same way.
+
+// watch returns what a hook watches, or false for the queue.
+func (h hook) watch() (query.Watch, bool) {
+	w := query.Watch{Filter: query.Filter{Kind: h.Kind, Area: h.Area, Hazard: h.On == apitypes.OnHazard}, HomeOnly: h.HomeOnly}
+	if h.On == apitypes.OnOverdue {
+		w.Overdue = "true"
+	}
+	return w, h.On != ""
+}
+
+func (h hook) checkWatch() error {
+	const longest = 2048
+	switch {
+	case h.On != "" && h.On != apitypes.OnHazard && h.On != apitypes.OnOverdue:
+		return fmt.Errorf("on: want %s, %s or %s; a hook on hazards also tells of those that end", apitypes.OnQueue, apitypes.OnHazard, apitypes.OnOverdue)
+	case h.On == "" && h.Kind+h.Area != "":
+		return errors.New("on: kind and area choose among hazards or overdue facts, so say which")
+	case len(h.Kind)+len(h.Area) > longest:
+		return fmt.Errorf("area: with kind, may have %d bytes", longest)
+	}
+	return nil
+}
+
+// watched returns all that is now in a hook's queue or watch.
+func (s *Service) watched(ctx context.Context, h hook) ([]query.OpenCase, error) {
+	if w, watches := h.watch(); watches {
+		return s.reader.Watched(ctx, w)
+	}
+	return s.reader.OpenCases(ctx, h.HomeOnly)
+}
+
+// alert is escalation for a watch. It also returns what some of its facts had said at a time when they were no news.
+func (s *Service) alert(ctx context.Context, h hook, n *news, head answer.Notice, quiet time.Time) (*answer.Alert, map[answer.CaseID]answer.State, error) {
+	w, _ := h.watch()
+	facts, fresh, err := s.reader.WatchedFacts(ctx, w, query.CasesRequest{Open: n.describe, Closed: n.resolve, HomeOnly: h.HomeOnly})
+	if err != nil {
+		return nil, nil, err
+	}
+	slices.SortFunc(facts, func(a, b query.WatchedFact) int {
+		return cmp.Or(cmp.Compare(a.Thing, b.Thing), cmp.Compare(a.Attribute, b.Attribute))
+	})
+	asCases := make([]answer.Summary, len(facts))
+	for i, f := range facts {
+		if asCases[i].Key = f.Key; f.Watched {
+			asCases[i].Rank = query.WatchedRank
+		}
+	}
+	n.describedAs(asCases)
+	head.Type = answer.AlertType
+	a := &answer.Alert{Notice: n.counted(head), On: h.On, Began: []answer.Summary{}, Ended: []answer.Summary{}, Freshness: fresh}
+	var keys []answer.Key
+	for _, f := range facts {
+		list := &a.Ended
+		if f.Value = shortened(f.Value); n.describe[f.CaseID()] {
+			list = &a.Began
+		} else if f.Watched { // it has come back since the look, and the next message says so
+			continue
+		}
+		if *list = append(*list, f.Summary); len(*list) <= maxCases {
+			keys = append(keys, f.Key)
+		}
+	}
+	earlier := map[answer.CaseID]answer.State{}
+	if now, timed := s.store.Keeper.ExactEstimate(); timed && !quiet.IsZero() && h.On == apitypes.OnHazard {
+		// A hazard must not wait for a past that cannot be read.
+		ctx, cancel := context.WithTimeout(ctx, askTimeout)
+		defer cancel()
+		states, err := s.reader.StatesKnownAt(ctx, now.Label().Add(-time.Since(quiet)), keys, h.HomeOnly)
+		for _, f := range facts {
+			if was, known := states[f.Key]; err == nil && known && was.Hazard != f.Hazard {
+				was.Value = shortened(was.Value)
+				earlier[f.CaseID()] = was
+			}
+		}
+	}
+	return a, earlier, nil
+}
+
+// withEarlier returns an alert as it is sent.
+func withEarlier(a answer.Alert, earlier map[answer.CaseID]answer.State) *answer.Alert {
+	a.Began, a.Ended = slices.Clone(a.Began), slices.Clone(a.Ended)
+	for _, list := range [][]answer.Summary{a.Began, a.Ended} {
+		for i := range list {
+			if was, known := earlier[list[i].CaseID()]; known {
+				list[i].Before = &was
+			}
+		}
+	}
+	a.Text = textOfAlert(&a)
+	return &a
+}
+
+func textOfAlert(a *answer.Alert) string {
+	counts, began, ended := "Entente, %s: hazards begun %d, ended %d, standing %d.", "Hazard: ", "Hazard ended: "
+	if a.On == apitypes.OnOverdue {
+		counts, began, ended = "Entente, %s: %d fell due, %d reported again, %d overdue.", "Overdue: ", "Reported again: "
+	}
+	var lines []string
+	for i, list := range [][]answer.Summary{a.Began, a.Ended} {
+		for _, f := range list[:min(len(list), maxNamed)] {
+			line := []string{began, ended}[i] + state(f.Key, f.Status, f.Value, f.Hazard, f.FromSummary, f.Overdue)
+			if f.Before != nil && f.Before.Value.Kind < record.Withdrawn {
+				line += " It was " + inert(f.Before.Value.String()) + "."
+			}
+			if f.Rank > 0 {
+				line += why(f)
+			}
+			lines = append(lines, line)
+		}
+	}
+	return framed(&a.Notice, counts, lines)
+}
