@@ -1,0 +1,34 @@
+# The past is a list of ranges, not of verdicts
+
+**Problem.** After a merge an officer asks what it changed, and an inquiry asks what was known at 03:10. The picture holds only the present.
+The answer must be the same at every store, outlive every disk, and cost the merge next to nothing.
+
+**Options.** Only the last was built. The others were ruled out by counting, not by measuring.
+
+| Option | Why not |
+| --- | --- |
+| Log each change of verdict | 4 million rows in the full storm's merge, written on its path, by each replica, in an order that differs between them. |
+| Keep old sheets of the picture | They are one store's, are not synced, and go with its disk. |
+| Note each block as it arrives | A replicated write for each block, and no word of the network's own reports. |
+| One checkpoint for the whole network | Every fact's past then needs one partition, and every checkpoint a round of all stores. |
+| **Each partition notes its frontier, in its own private lane** | A verdict is a function of records and documents, so their ranges fix it. It is replicated, moved and backed up by what exists. |
+
+**Bounds.** A merge pays at most 8 small records a partition and then one a minute, whatever its size. A fact's past costs one chain of at most 4,096 steps, and the thing's records.
+A merge's changes cost two judgements of each thing that it touched, so at best they take as long as building those partitions' pictures twice.
+
+**Ranges must stay readable.** Compaction joins blocks and sorts them by thing, and only the origin knows each record's position. An importer's old frontier may therefore fall inside a block.
+Sending positions would cost the link about two bytes a record, and noting a fingerprint for each record more on disk. So a joined block keeps *seams*: which of its records came together.
+They cost log₂ of the number of parts in bits for each record, and nothing for a block that came whole, as a merge's do.
+
+**Cursors.** A cursor names each partition's checkpoint by 24 bits of its digest, and up to four logs' growth since. Another replica sends only the things that have records beyond those.
+A false match is an earlier checkpoint, and only sends more.
+
+**Alerts.** Rebuilding the earlier value for each poll of the feed would read the logs on every change. A row keeps its last turn between hazard and none instead, at one byte for a row that has had none.
+
+**Wrong guesses.**
+
+- That a later checkpoint by any store makes a time unsure. After a store was replaced, its first checkpoint had no lower bound, and made all earlier times unsure. The seeded test found it.
+- That evidence of the past could use today's receipts. Ids that were linked then may not be now.
+
+**What it still costs.** A network whose every partition changes all day writes 370,000 checkpoints a day, and nothing thins them. Other readers of the private lane decode past them.
+Rebuilding a whole picture with linked ids asks each partition for members from every other.
