@@ -68,7 +68,11 @@ func (s *Service) alert(ctx context.Context, h hook, n *news, head answer.Notice
 	var keys []answer.Key
 	for _, f := range facts {
 		list := &a.Ended
-		if f.Value = shortened(f.Value); n.describe[f.CaseID()] {
+		overdue := f.Overdue
+		if f.Summary = asSent(f.Summary); h.On == apitypes.OnOverdue {
+			f.Overdue = overdue
+		}
+		if n.describe[f.CaseID()] {
 			list = &a.Began
 		} else if f.Watched { // it has come back since the look, and the next message says so
 			continue

@@ -82,7 +82,7 @@ func (s *Service) escalation(ctx context.Context, h hook, n *news, head answer.N
 		return cmp.Or(b.Rank-a.Rank, harmless[a.Hazard]-harmless[b.Hazard], cmp.Compare(a.Thing, b.Thing), cmp.Compare(a.Attribute, b.Attribute))
 	})
 	for _, f := range facts {
-		f.Value = shortened(f.Value)
+		f = asSent(f)
 		if id := f.CaseID(); n.describe[id] {
 			e.Cases = append(e.Cases, f)
 		} else {
@@ -168,4 +168,10 @@ func waitAskedIn(header http.Header, now time.Time) time.Duration {
 	}
 	seconds, _ := strconv.ParseUint(header.Get("Retry-After"), 10, 16) // none is no wait
 	return time.Duration(seconds) * time.Second
+}
+
+// asSent returns a fact as a message has it. A hazard stands whether or not it is overdue, which a restart can change, and that is no news.
+func asSent(f answer.Summary) answer.Summary {
+	f.Value, f.Overdue = shortened(f.Value), f.Overdue && !f.Hazard
+	return f
 }
