@@ -113,7 +113,7 @@ func TestEveryStoreTellsThePastAsItWas(t *testing.T) {
 					note()
 					w.cut(a, b, memnet.Reset)
 					time.Sleep(20 * time.Second)
-					home := len(held)
+					home, cut := len(held), a.now()
 					for flap := range 1 + rng.IntN(2) {
 						for range 30 {
 							write(a, &held)
@@ -145,12 +145,16 @@ func TestEveryStoreTellsThePastAsItWas(t *testing.T) {
 					w.await(3*time.Minute, a.holds(total))
 					w.await(time.Minute, func() error {
 						page, err := a.api().Merges(w.Context())
-						if err != nil || len(page.Merges) < 2 || slices.ContainsFunc(page.Merges, func(m answer.Merge) bool { return m.Ended == nil }) || changes[page.Merges[1].ID][0] != nil {
+						if err != nil || len(page.Merges) < 2 || slices.ContainsFunc(page.Merges, func(m answer.Merge) bool { return m.Ended == nil }) || page.Merges[1].Linked.Before(cut) {
 							return fmt.Errorf("after %d records at home, the merges are %+v, %w", home, page, err)
 						}
 						policy := a.stores[0].Store.Policy()
-						for _, m := range page.Merges[:2] {
-							changes[m.ID] = [2]map[string]answer.State{plainPicture(policy, before), plainPicture(policy, held)}
+						for i, m := range page.Merges[:2] {
+							without := before
+							if other := page.Merges[1-i]; other.Ended.Before(m.Linked) { // they are told apart
+								without = append(without, slices.DeleteFunc(slices.Clone(held[len(before):]), func(r record.Record) bool { return r.Teller.Network == m.Network })...)
+							}
+							changes[m.ID] = [2]map[string]answer.State{plainPicture(policy, without), plainPicture(policy, held)}
 						}
 						return nil
 					})

@@ -24,8 +24,8 @@ import (
 // What other partners' merges brought at the same time is left out too. Otherwise two partners that both
 // opened a road would each hide that from the other's list.
 func (s *Service) Comparison(ctx context.Context, id string, stale bool) (m Merge, w When, err error) {
-	all, _, err := s.Merges(ctx, stale)
-	i := slices.IndexFunc(all, func(m Merge) bool { return m.ID() == id })
+	all, _, err := s.allMerges(ctx, stale)
+	i := slices.IndexFunc(all, func(m Merge) bool { return m.ID() == id && m.linked() })
 	if err != nil || i < 0 {
 		return m, w, cmp.Or(err, ErrNoMerge)
 	}
@@ -38,7 +38,8 @@ func (s *Service) Comparison(ctx context.Context, id string, stale bool) (m Merg
 		w.At, w.Policy = m.Ended, c.Policy.Version
 	}
 	for _, other := range all {
-		if other.Linked.compare(w.At) <= 0 && (!other.over() || other.Ended.compare(m.Linked) >= 0) {
+		// Records that come through a relay may be seconds ahead of the first sign of a link.
+		if other.Began.compare(w.At) <= 0 && (!other.over() || other.Ended.compare(m.Linked) >= 0) {
 			w.Without = append(w.Without, Since{other.Network, other.Began})
 		}
 	}
