@@ -28,3 +28,27 @@ The replica that answers a read holds the lease. The store that checks the token
 
 It trusts monotonic clocks for a second or two: a machine whose counter stood still while it was suspended can use the rest of its lease when it wakes.
 Stale reads need no lease. None of the costs was measured.
+
+## Relays
+
+Asking every store filled ten cores at 256 stores, and an idle store among 48 served 50 calls a second.
+
+| Option | Outcome |
+| --- | --- |
+| A fixed committee of five that is also the quorum for publishing | Not built. Three deaths would stop the network |
+| A relay passes on the age of its own lease | Not built. The age is by the relay's clock, so one machine that wakes from a suspension would extend every store's lease, and not only its own |
+| The stores' requests serve as the relay's poll | Not built. It would halve the calls, and take a second exchange to prove when each request was made |
+| **A relay answers once it has polled since the request came** | Chosen. No time crosses the network |
+
+The first live relay polls every third of a lease, and its answers go out together. Each store asks again just before the next poll. That costs about 2.4 calls a second for each store at 96, and 3 at 48.
+The relay's own share still grows with the network. Kill all three and every store polls as it used to.
+
+**The first version was no better than before:** 22 to 30 calls a second for digests at 48 stores. A store that has just missed a poll uses two thirds of its lease. At half it asked all three relays
+to hurry. Their early polls answered the others early, who then missed the next. The test of cost had started every store at the same instant, so it saw nothing. A store whose last renewal
+worked now hurries only at seven eighths, and the digests fell to 1.5 a second.
+
+**Falling back is a stampede.** When 256 stores start together, the relays have no quorum at first, and every store with a caller polled. So a store now takes a relay's word that there is none, for up to 8 s.
+Working out the quorum on each call without a lease had also taken 9% of the processor.
+
+`cluster/lease` is tested against a publisher that tells a bare quorum and waits exactly one lease. The simulation's first check failed on two stores that a rival map had drained.
+Nobody tells those, and they know that they are out and take no token, so the check now excuses them.
