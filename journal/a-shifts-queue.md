@@ -17,6 +17,7 @@ An entry is put off only for as long as its value, rank and reasons are those th
 
 Each entry goes the way of a single ruling, 32 at a time, so the mandate, the home-only checks and retries keep one place. The guess was that this would need a batched path. It did not.
 On the merged storm at a tenth of its size, with six stores on three cores, a thousand took 0.9 s to preview, 1.0 to 1.2 s to make and 1.8 to 1.9 s to undo (two runs). The answering store used under 4 core-seconds for all three.
+Among 6 million facts, undoing took up to 4.5 s while each withdrawal listed ids, and so went through the ballots. Giving the fact's mark instead made it 1.3 s.
 
 An undoing sends the same entries again, and finds each ruling by the mark that it cites. A stored list of batches was rejected as a second truth, and a list of ids because the answer that has them may never come.
 A withdrawal takes all its author's rulings on a fact. To put an earlier one back, a new ruling would have to stand in for it, with a later stamp and a later end. So an undoing is refused where that loss would leave a fact harmless and unqueued.

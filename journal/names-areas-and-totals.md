@@ -29,6 +29,7 @@ On the merged storm at a tenth of its size (400,000 facts, 31,000 queued), with 
 
 A polygon's edges are sorted into bands of latitude. The guess was 100 to 150 ns a point. Among 72 areas of 8,000 points it took 474 to 539 ns, since a band along a northern or southern boundary holds hundreds of edges.
 A raster of 64 by 64 cells now answers for points that are near no edge: 146 to 151 ns (three runs each, `go test ./internal/model/geometry -bench Find`).
+At the full size, in one run before and one after, the queue went from 459 to 350 ms, counts by area from 1,118 to 854, and free beds by area only from 2,413 to 2,261. That last has not been profiled.
 
 With one core a store, at the full size, a search and the queue miss 300 ms; [the figures](../docs/console.md#speed) say by how much. They have not been timed on larger stores.
 
