@@ -61,7 +61,8 @@ Each pair gains 1.5 to 4%, which is within the spread.
 
 In the sixth small storm, the stores counted 1,982,394 imported records for 717,873 new ones. An exporter sends a block whole if the importer holds only its first few records.
 That block replaced the pieces within it, so the tally ended inside a block that cannot be cut, and the origin's whole history in that partition was counted again.
-A pass brings its own tally, so only blocks outside one did this. Those are now counted before they replace anything. A test shows that a usable tally is left; the storms were not timed again.
+A pass brings its own tally, so only blocks outside one did this. Those are now counted before they replace anything.
+At `--scale 0.002`, counting took 1.38 core-seconds of the sixth merge, and now takes 0.21 of the sixteenth. That merge took 1.21 s against the first one's 1.02, in one run that also has other work on judging.
 
 ## What lost, or was not built
 
