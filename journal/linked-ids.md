@@ -38,3 +38,24 @@ The change feed needed no new cursor: a mirrored row takes its count from the pa
 Taking every step of the rule by id would have lost the point of linking, since each network tells an issuer's bulletins under its own id, and the newer must end the older.
 Taking them all together let a bulletin that was withdrawn under one id end the other's hazard. So an issuer is split by id only if it has a withdrawal, or one network has told it under two ids.
 Three properties hold on the rule's random facts: withdrawals under a second id end nothing, a fact repeated under two ids weighs the same, and with no withdrawals or rulings an id for each network changes no verdict.
+
+## What a merge costs
+
+These are two alternating runs each of `entente drill --scale 0.004 --sample 2000`, with all twelve nodes on three busy cores.
+
+| | Shared ids | `--linked 1` (8,000 pairs) |
+| --- | --- | --- |
+| Imported by | 1.7 and 2.0 s | 2.6 and 2.1 s |
+| Merge time | 3.1 and 3.7 s | 7.9 and 8.4 s |
+| The stores' core-seconds | 7.4 and 8.7 | 19.0 and 20.6 |
+| Median read meanwhile | 25 and 27 ms | 50 and 72 ms |
+
+So linking every thing more than doubles a small merge. The full storm has not been timed with links.
+In a profile at a scale of 0.01, the mirrors took 9 of the stores' 25 core-seconds, and joining their sheets took 1.2 of those.
+
+Skipping the write of a thing whose rows have no news was written and dropped untimed. An echo can change a row without being news, so a list could have differed from a single read.
+
+## An older partner
+
+Release 0.2.0 was run as the partner of an upgraded network that proposed a link. Reports went on crossing both ways, and the digests agreed.
+It shows each statement as a fact of its own and cannot sign, so a link to one of its ids only warns, and only in the upgraded network.
