@@ -41,6 +41,9 @@ Claims decoded and judged in the last merge, in one partition of a twentieth of 
 
 In the sixteenth merge of `entente drill --scale 0.002 --sources 200 --step 12h --writes 100 --storms 16`, on 5 busy cores, judging was 17% of the stores' time. That merge still took 2.4 times the first, in one run. Counting the logs was 40% of it.
 
+With that count mended, `entente drill --scale 0.01 --storms 16 --step 12h --seed 4418` ran once on 32 idle EPYC cores, and passed its check. The first merge took 1.00 s, the third 0.74 and the sixteenth 1.40.
+The five before it took 1.47 to 1.53, so the aim of 1.5 times the first is only just met. A store's memory peaked at 1,465 MiB; the first storm's peak was not taken.
+
 **The price** is paid in tidying. Making maps cost 1.6 times as much as judging, over sixteen storms of `BenchmarkLaterStorms`, because a merged layer loses its maps. So the merge is shorter, and the total is not smaller.
 
 ## Then the rule
