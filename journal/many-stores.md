@@ -16,7 +16,7 @@ Each wait had been stretched by the size of the network to survive that.
 | Waits for a silent store, in stores, rounds of time and the client | Grew with the network | Grow with measured delays and the number of peers awaited, up to the old value | The slowest write beside a paused store of 256 takes 56 to 136 ms |
 | The first backfill of spellings | Each store swept all | A relay sweeps, and the rest take its word | 256 stores had not started after 180 s on five cores. They start in 13 to 24 s on 32. Not measured on equal machines |
 | Uploads | A call to each writer, and one to each partition about spellings | Two hops through a square; a relay asks about spellings | See below. The two were not measured apart |
-| A watch's first import points | Reached the other replicas with repair, up to 2 s later | Are spread at once | Not measured |
+| A watch's first import points | Reached the other replicas with repair, up to 2 s later | Spreading them at once was tried and taken back. With it, `TestWhatCannotBeStoredIsNotFetched` failed in 8 runs of 8: one store had yet to hear of a stall when another raised it | Not measured |
 | A busy client | Called one store | Calls the thing's first replica | Calls that a store passes on fall from about one a write to none |
 
 Asking only a few stores for a status would have been simpler, and would have changed what the drill times: a store's own status is what makes it judge its replicas.

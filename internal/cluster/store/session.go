@@ -43,7 +43,6 @@ type session struct {
 	room       int64 // see watch.Request; it shrinks when a watch falls behind
 	slow       int   // watches in a row that the link was too slow for; each doubles the patience with the next
 	overflowed bool  // the present watch has offered more than could be queued, so it earns no import point
-	points     int   // that the present watch has spread at once
 	foretold   bool  // it has said what is coming
 }
 
@@ -271,15 +270,6 @@ func (se *session) receive(from rpc.Endpoint, d watch.Delivery, first bool) erro
 	}
 	if d.At != (point{}) || len(d.Blocks) > 0 {
 		im.advance(se.plan.parts)
-	}
-	// A watch's first points end a cut, so the other replicas do not wait for a round of repair to hear of them.
-	const promptPoints = 3
-	if first {
-		se.points = 0
-	}
-	if d.At != (point{}) && se.points < promptPoints && len(im.flights) == 0 {
-		se.points++
-		s.spreadNews()
 	}
 	if lacking || im.awaitsPoint {
 		im.summarise()
