@@ -8,6 +8,7 @@ import (
 
 	"example.org/entente/internal/cluster/metadata"
 	"example.org/entente/internal/model/quota"
+	"example.org/entente/internal/platform/trust"
 	"example.org/entente/internal/testkit/flood"
 	"example.org/entente/internal/tool/admin"
 )
@@ -115,8 +116,22 @@ func TestStoresAgreeWhicheverDoorADocumentCameBy(t *testing.T) {
 				t.Fatalf("seed %d: version %d of the treaty was taken back", seed, version)
 			}
 		}
-		for pair := range 27 {
-			pass(pair%3, pair/3%3)
+		// A document that waits for its signer's key is not passed on. So the stores must
+		// agree after the first round that frees none, and each can be freed only once.
+		counted := map[trust.DocumentID]bool{}
+		count := func() int {
+			for _, s := range stores {
+				for _, h := range s.Held() {
+					counted[h.ID] = true
+				}
+			}
+			return len(counted)
+		}
+		for before := -1; before < count(); {
+			before = len(counted)
+			for pair := range 9 {
+				pass(pair%3, pair/3)
+			}
 		}
 		if describe(stores[0]) != describe(stores[1]) || describe(stores[1]) != describe(stores[2]) {
 			t.Fatalf("seed %d: the stores differ for good", seed)
