@@ -1,7 +1,6 @@
 package console_test
 
 import (
-	"net/url"
 	"testing"
 	"time"
 
@@ -39,6 +38,7 @@ func TestAnOfficerSeesWhatTheMergeChangedAndWhatWasKnownBefore(t *testing.T) {
 		b.see(".story", "tessaly", "4 reports")
 		b.see(".merges tbody tr:first-child", "road/ford", "closed", "open", "Hazard became an all-clear")
 		b.see(".merges tbody", "road/<b>mill</b>", "line/3")
+		b.until(`/^All\s*3$/.test(document.querySelector(".tabs a").textContent.trim())`)
 	})
 	b.step("merges-on-a-phone", func() {
 		b.do(chromedp.EmulateViewport(390, 900))
@@ -50,7 +50,7 @@ func TestAnOfficerSeesWhatTheMergeChangedAndWhatWasKnownBefore(t *testing.T) {
 	b.click("footer a", "What was known earlier")
 	b.step("known-on-a-phone", func() {
 		b.see(".known form", "What norvale knew at")
-		b.run(`location.hash += "&at=` + url.QueryEscape(inTheCut.Format(time.RFC3339Nano)) + `"`)
+		b.run(`location.hash += "&at=` + inTheCut.UTC().Format(time.RFC3339Nano) + `"`)
 		b.see(".known", "This is the past", `Settled as "closed"`)
 	})
 	b.step("known", func() {

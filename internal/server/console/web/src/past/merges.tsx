@@ -20,7 +20,10 @@ const kinds = {
 };
 
 type Change = Key & { change: keyof typeof kinds; before: State; after: State; home_only?: boolean };
-type Changes = Page<Change> & { counts: Record<string, number> };
+type Changes = Page<Change> & { counts: Record<string, unknown> };
+
+/** The count that is named "value" is parsed as a fact's value is, with its digits. */
+const countOf = (page: Changes, kind: string) => Number(page.counts[kind] ?? 0);
 
 /** What each merge changed. */
 export function Merges({ params }: { params: Route["params"] }) {
@@ -65,8 +68,8 @@ function Changed({ merge, params }: { merge: Merge; params: Route["params"] }) {
       {page && (
         <>
           <nav class="tabs" aria-label="Kinds of change">
-            {tab(undefined, "All", Object.values(page.counts).reduce((a, b) => a + b, 0))}
-            {Object.entries(kinds).map(([name, label]) => (!!page.counts[name] || name === "cleared") && tab(name, label, page.counts[name] ?? 0))}
+            {tab(undefined, "All", Object.keys(page.counts).reduce((sum, name) => sum + countOf(page, name), 0))}
+            {Object.entries(kinds).map(([name, label]) => (countOf(page, name) > 0 || name === "cleared") && tab(name, label, countOf(page, name)))}
           </nav>
           <div class="card">
             <div class="filters" role="group" aria-label="Filter">
