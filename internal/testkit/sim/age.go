@@ -41,7 +41,7 @@ func (h *history) ageless(what string, n *network, began time.Duration, v answer
 			notYet, known := h.surelyBefore(point{in.Network, in.Era, *v.Due}, h.w.now())
 			mayBeDue = mayBeDue || h.w.now()+ageSlack > freshFor && (!known || notYet < h.w.now()+ageSlack)
 		}
-		mayBeUntimed = mayBeUntimed || in.Network != n.name || h.erasOf(n.name) > 1
+		mayBeUntimed = mayBeUntimed || in.Network != n.name || h.hasChangedEra(n)
 	}
 	untimed := strings.Contains(v.Sentence, "no clock can tell")
 	if supported != (v.Due != nil) || v.Overdue && (v.Clear || untimed && !mayBeUntimed || !untimed && !mayBeDue) || !v.Overdue && supported && !mayBeFresh {
@@ -54,12 +54,20 @@ func (h *history) ageless(what string, n *network, began time.Duration, v answer
 	return v
 }
 
-// erasOf returns how many eras a network has been seen in. The caller holds h.mu.
-func (h *history) erasOf(network string) (n int) {
+// hasChangedEra reports whether a network has had several. The last may have begun since the last poll. The caller holds h.mu.
+func (h *history) hasChangedEra(n *network) bool {
+	eras := map[record.Era]bool{}
 	for era := range h.eras {
-		if era.Network == network {
-			n++
+		if era.Network == n.name {
+			eras[era.Era] = true
 		}
 	}
-	return n
+	for _, m := range n.allStores() {
+		if running := m.running(); running != nil && running.Keeper != nil {
+			if era := running.Keeper.Stats().Era; era != 0 {
+				eras[era] = true
+			}
+		}
+	}
+	return len(eras) > 1
 }
