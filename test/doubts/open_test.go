@@ -3,25 +3,36 @@ package doubts_test
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"example.org/entente/client"
-	"example.org/entente/internal/testkit/knownissue"
 	"example.org/entente/internal/testkit/lab/labtest"
 )
 
-func TestAnEarlierTreatyGivesWhatWasShownThen(t *testing.T) {
+func TestAnEarlierTimeGivesWhatWasShownThen(t *testing.T) {
 	t.Parallel()
 	s := site{labtest.Start(t, 1, 1, "norvale"), t}
 	s.Reporter("norvale", "crew", "Roads").Say(placed("bridge/1", "open"))
 	operator := s.Operator("norvale")
 	then, err := operator.Fact(t.Context(), "bridge/1", "status")
 	s.must(err)
-	terms, err := operator.Vocabulary(t.Context(), "")
-	s.must(err)
+	var earlier client.ReadOption
+	labtest.Await(t, "a checkpoint", func() bool {
+		links, err := operator.Links(t.Context())
+		if err != nil || links.Now == nil {
+			return false
+		}
+		earlier = client.KnownAt(links.Now.Add(-time.Second))
+		_, err = operator.Fact(t.Context(), "bridge/1", "status", earlier)
+		return err == nil
+	})
 	s.must(operator.Revoke(t.Context(), "crew"))
-	replayed, err := operator.Fact(t.Context(), "bridge/1", "status", client.Under(terms.Digest))
+	time.Sleep(2 * time.Second) // for the revocation to be noted
+	replayed, err := operator.Fact(t.Context(), "bridge/1", "status", earlier)
 	s.must(err)
-	knownissue.Shows(t, "no-past-verdicts", replayed.Status != then.Status, "it was %s, and is replayed as %s", then.Status, replayed.Status)
+	if replayed.State() != then.State() {
+		t.Errorf("it was %+v, and is replayed as %+v", then.State(), replayed.State())
+	}
 }
 
 func TestAMemberThatIsReachedByRelayIsShownAsRelayed(t *testing.T) {
