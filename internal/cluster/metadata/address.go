@@ -14,6 +14,8 @@ import (
 type addresses struct {
 	Number int              `json:"number"` // the highest counts
 	Nodes  []placement.Node `json:"nodes"`
+	// Settled is the last repair that the root knew to be so, if no map of its own had settled since.
+	Settled placement.ID `json:"settled,omitempty"`
 }
 
 func (a *addresses) check() error {
@@ -28,6 +30,9 @@ func (s *State) NewAddresses(root *trust.Root, nodes []placement.Node) Document 
 	next := addresses{Number: 1, Nodes: nodes}
 	for _, e := range s.byKind[kindAddresses] {
 		next.Number = max(next.Number, e.body.(*addresses).Number+1)
+	}
+	if len(s.inUse) > 0 && s.inUse[0].Repaired() {
+		next.Settled = s.inUse[0].ID
 	}
 	return root.Document(kindAddresses, next)
 }

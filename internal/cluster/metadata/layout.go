@@ -82,11 +82,8 @@ type settled struct {
 
 func (*settled) check() error { return nil }
 
-// NewSettled returns a store's word that every partition has moved to where a map puts it.
+// NewSettled returns a store's word that every partition has moved to where a map of the root's puts it.
 func NewSettled(id *trust.Identity, m placement.ID) Document {
-	if m.Repair() > 0 {
-		return id.Document(kindRepairStep, repairStep{Map: m, Settled: true})
-	}
 	return id.Document(kindSettled, settled{Map: m.Version(), Digest: m.Digest()})
 }
 

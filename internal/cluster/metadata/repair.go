@@ -27,6 +27,8 @@ func (r *repair) check() error {
 type repairStep struct {
 	Map     placement.ID `json:"map"`
 	Settled bool         `json:"settled,omitempty"`
+	// Moves is State.Moves at the store that found it settled.
+	Moves int `json:"moves,omitempty"`
 }
 
 func (r *repairStep) check() error {
@@ -39,6 +41,25 @@ func (r *repairStep) check() error {
 // NewRepair returns a store's proposal of a repair. NewBegun puts it in force.
 func NewRepair(id *trust.Identity, r *placement.Repair) Document {
 	return id.Document(kindRepair, repair{Repair: *r})
+}
+
+// A former site has the stores' names and keys, and can repair itself. What it has settled says nothing of the network's own disks.
+// So a repair is settled only by a store that knew of every move, or by the root as it signed one. Until then it has only begun.
+
+// NewSettled is like the function, but takes a repair too. The store must have asked the machines at the addresses in s.
+func (s *State) NewSettled(id *trust.Identity, m placement.ID) Document {
+	if m.Repair() == 0 {
+		return NewSettled(id, m)
+	}
+	return id.Document(kindRepairStep, repairStep{Map: m, Settled: true, Moves: s.Moves()})
+}
+
+// OnceSettled reports whether any store has called a repair settled, though that may have been before a move.
+func (s *State) OnceSettled(m placement.ID) bool {
+	return slices.ContainsFunc(s.byKind[kindRepairStep], func(e *entry) bool {
+		step := e.body.(*repairStep)
+		return step.Settled && step.Map == m
+	})
 }
 
 // LastRepair returns the highest number that a repair of the root's map in force has been given, or 0.
@@ -57,7 +78,12 @@ func (s *State) LastRepair() (number int) {
 func (s *State) withRepairs(maps []*placement.Map, done *progress) []*placement.Map {
 	for _, e := range s.byKind[kindRepairStep] {
 		step := e.body.(*repairStep)
-		done.note(step.Map, step.Settled)
+		done.note(step.Map, step.Settled && step.Moves >= s.Moves())
+	}
+	for _, e := range s.byKind[kindAddresses] {
+		if id := e.body.(*addresses).Settled; id.Repair() > 0 {
+			done.note(id, true)
+		}
 	}
 	byID := map[placement.ID]*placement.Map{}
 	for _, m := range maps {

@@ -22,7 +22,7 @@ func repairBy(n *admin.Network, signer string) (placement.ID, []metadata.Documen
 	m, id := n.State.Map(n.Name()), n.Nodes[signer].Identity
 	spare := m.Stores[slices.IndexFunc(m.Stores, func(s placement.Node) bool { return !m.Holds(s.Name, 0) })].Name
 	r := &placement.Repair{Parent: m.ID, Number: n.State.LastRepair() + 1, Moves: []placement.Move{{From: m.Replicas(0)[0], To: spare}}}
-	return r.ID(), []metadata.Document{metadata.NewRepair(id, r), metadata.NewBegun(id, r.ID()), metadata.NewSettled(id, r.ID())}
+	return r.ID(), []metadata.Document{metadata.NewRepair(id, r), metadata.NewBegun(id, r.ID()), n.State.NewSettled(id, r.ID())}
 }
 
 func idsInUse(s *metadata.State) (ids []placement.ID) {
@@ -86,6 +86,22 @@ func TestARepairOutlastsItsKeyAndBlocksNoRotation(t *testing.T) {
 	_, more := repairBy(a, "s2")
 	if _, err := after.Add(more...); err == nil {
 		t.Error("a stolen key still repairs")
+	}
+}
+
+func TestAMoveLeavesSettledOnlyTheRepairsThatItsRootKnew(t *testing.T) {
+	a, _ := withSpare()
+	first, docs := repairBy(a, "s1")
+	check(a.Add(docs...))
+	folder := *a
+	second, docs := repairBy(a, "s2")
+	check(a.Add(docs...))
+	check(a.Add(folder.State.NewAddresses(a.Root, []placement.Node{{Name: "s1", Address: "elsewhere:1"}})))
+	if !slices.Equal(idsInUse(a.State), []placement.ID{first, second}) || !a.State.OnceSettled(second) {
+		t.Errorf("after the move, %v are in use", idsInUse(a.State))
+	}
+	if check(a.Add(a.State.NewSettled(store(a), second))); !slices.Equal(idsInUse(a.State), []placement.ID{second}) {
+		t.Errorf("once it is settled again, %v are in use", idsInUse(a.State))
 	}
 }
 

@@ -92,7 +92,7 @@ func (s *Store) goOnWithWhatRemains(ctx context.Context, past *metadata.State) e
 		loss.Disks = append(loss.Disks, diskName(name, incarnation{Disk: found[name].Life}))
 	}
 	s.Log.Warn("going on without stores that a later map drains", "map", next.Version)
-	if err := s.Board.Publish(ctx, s.newLoss(loss), metadata.NewSettled(s.Identity, next.ID)); err != nil {
+	if err := s.Board.Publish(ctx, s.newLoss(loss), s.Board.State().NewSettled(s.Identity, next.ID)); err != nil {
 		return err
 	}
 	// What was saved since the loss must be on its new replicas before the loss ends.

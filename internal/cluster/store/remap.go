@@ -58,13 +58,21 @@ func (s *Store) runMaps() {
 
 // nextStep returns the document that begins or settles a map, if it is time for one.
 func (s *Store) nextStep(l layout, due []*placement.Map) metadata.Document {
+	state := s.Board.State()
+	if l.Now.Repaired() && s.Moved() != nil {
+		return nil // it would count its own disk
+	}
+	// A replica that a move has emptied may be waiting for the dead stores of earlier maps, so a majority is enough.
+	if !l.Settled() && state.OnceSettled(l.ID()) && wholeOnMajorities(l.Now, s.askMoved(l.Now)) {
+		return state.NewSettled(s.Identity, l.ID())
+	}
 	for _, next := range due {
 		if s.canServe(next) && s.canServe(l.Maps()[0]) {
 			return metadata.NewBegun(s.Identity, next.ID)
 		}
 	}
 	if !l.Settled() && s.moved(l.Now) {
-		return metadata.NewSettled(s.Identity, l.ID())
+		return state.NewSettled(s.Identity, l.ID())
 	}
 	return nil
 }
@@ -99,6 +107,13 @@ func everyMajority(m *placement.Map, answers map[string]*partitionSet) bool {
 		}
 	}
 	return m.WithoutMajority(out) == 0
+}
+
+func wholeOnMajorities(m *placement.Map, answers map[string]*partitionSet) bool {
+	return !slices.ContainsFunc(allPartitions(), func(p record.Partition) bool {
+		lacks := func(name string) bool { return answers[name] == nil || !answers[name][p] }
+		return len(slices.DeleteFunc(slices.Clone(m.Replicas(p)), lacks)) < m.Majority(p)
+	})
 }
 
 // moved reports whether each partition is whole on a majority of its new
