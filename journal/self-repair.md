@@ -75,9 +75,24 @@ With no repair, the merge took 62.2, 62.5 and 62.9 s. With `repair_after = "5s"`
 `TestSelfRepairUnderFaults` passed 500 seeds, with 4,196 faults and 2,667 repairs proposed. Without the gateways' stand-ins, `TestStoresDieOneAfterAnother` fails, as it should.
 The test that a returning store keeps its copy passed at first with the safeguard taken out. It looked at the disk, where a deleted copy lingers, and now asks the store.
 
+## A former site's repairs
+
+Machines that stores have left keep their names and keys, so they can repair themselves, and their hand-over brings those repairs. The network took their word that each had settled, and so its new replicas copied from nobody.
+In `TestAFormerSitesRepairsHideNoReport`, after three repairs and with the former replicas' hand-over held up, a default read counted 5 reports where 50 were saved. These cures were weighed by argument.
+
+| Option | Flaw |
+| --- | --- |
+| Keep repairs out of the hand-over, as losses are | Gateways need repairs, and one that stayed meets both sites. The old machines would also hand over by another map |
+| A move voids the repairs that its folder has not heard of | An offline move would take the real network back to a map that it had left |
+| Each move signs a map, which outranks them | It gives partitions back to dead stores, and can rival the map of a backup |
+| **A move voids only the word that they have settled** | Chosen. They are then rival maps, and replicas copy from a majority of each |
+
+The word now says how many moves its store knew of, and a move names the repair that its folder knew to be settled. After a move from a folder that missed the network's own repairs, a store settles them again
+once a majority of each partition is whole. It cannot wait for every live replica, since an emptied one would itself be waiting for the dead stores of the earlier maps.
+
 ## What was left
 
 - **While any partition has no majority, no other is repaired.** A map is one for all partitions, and each replica must hear from a majority under it before it answers again. The stopped partition would need all three
   of its stores back, and not two. Settling each partition by itself would mend that, and also the short stall of every map.
 - **A store that comes back gets no share by itself.** Moving partitions off a live store is not the repair of a dead one, and would need deletion.
-- **A former site that was never taken over can repair itself too,** and its repairs come with its hand-over. I reasoned that one step is harmless, since it keeps most replicas. After several, reads could lack reports until the former replicas have handed over. No test covers it.
+- **A store that missed a move, and repaired with the old machines,** has copied for their repair without the network's reports. Its peers would take its word. No test covers it.
