@@ -93,7 +93,7 @@ Three stores a side and three simulated `satellite` links shared four cores, of 
 | 1,000 | 36 h | 212,142 | 3.0 MB | 14.1 | 8 s |
 
 **The full size was not run to its end,** nor beside the storm: it had made about 50 of its polls after 18 minutes. If the longer list and the longer cut raise the cost independently, a confirmation takes about 21 bytes.
-That is 180 MB, or 97 s of the three links. At the second row's rate, all 8.6 million merge in about 130 s. Either sum with the storm is under six minutes, so the interval stays one `window`, with no setting.
+By that estimate it is 180 MB, or 97 s of the three links. At the second row's rate, all 8.6 million merge in about 130 s. Either sum with the storm is under six minutes, so the interval stays one `window`, with no setting.
 
 The importer pays too. A poll that lifts anything goes through the file five times, where it went three. For 40,000 cells that took about 9 s of its processor on that machine.
 

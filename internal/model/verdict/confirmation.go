@@ -7,8 +7,8 @@ import (
 	"example.org/entente/internal/model/record"
 )
 
-// A confirmation is the listing of an outside feed that says only what the feed said before. Lists
-// make them for as long as a warning lasts, so each supersedes the last, and the fact does not grow.
+// A confirmation is the listing of an outside feed that says only what the feed said before. Release 0.2.0
+// makes them for as long as a warning lasts, so each supersedes the last, and the fact does not grow. Imports now send doubts.
 
 // feed returns the series of a bulletin that is named as an outside feed's, or "".
 func (c *Claim) feed() string {

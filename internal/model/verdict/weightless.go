@@ -132,7 +132,7 @@ func (j *Judge) endDoubts() {
 // the ruling covers each confirmation that follows.
 func (f *fact) ruledAs(i int32) record.ID { return f.idOf(int(i + f.entries[i].toListing)) }
 
-// weighDoubts is step 10, for the live doubts.
+// weighDoubts takes the live doubts, between steps 9 and 10.
 func (h *hearing) weighDoubts(v *Verdict) {
 	shown, holding := h.shown, len(h.holding)
 	var scope uint8
