@@ -99,7 +99,7 @@ func TestARulingAfterARestoreIsNotTakenForALostOne(t *testing.T) {
 		w.cut(a, b, memnet.Whole)
 		time.Sleep(time.Minute)
 		for _, n := range []*network{a, b} {
-			if fact := n.fact(thing); fact.Clear {
+			if fact := n.fact(thing); mayBeClearButForAge(fact) {
 				w.Errorf("at %s: %s", n.name, fact.Sentence)
 			}
 		}

@@ -109,7 +109,9 @@ func TestAPageOfTheQueueDoesNotReadEveryPairOfTwins(t *testing.T) {
 			time.Sleep(5 * time.Second)
 			_, err := n.at(n.stores[0]).Contested(w.Context(), client.Limit(1)) // which judges the new pairs
 			w.must(err)
-			n.save(n.report("crew", 2, "road/a0", "open"), n.report("crew", 2, "road/A0", "open"))
+			for i := range 20 { // enough that some have a twin at another store
+				n.save(n.report("crew", 2, fmt.Sprint("road/a", i), "open"), n.report("crew", 2, fmt.Sprint("road/A", i), "open"))
+			}
 			sent.Store(0)
 			page, err := n.at(n.stores[0]).Contested(w.Context(), client.Limit(1))
 			if w.must(err); page.Total != 0 {
@@ -118,7 +120,7 @@ func TestAPageOfTheQueueDoesNotReadEveryPairOfTwins(t *testing.T) {
 			return sent.Load()
 		}
 		few, many := cost(0, 20), cost(20, 400)
-		if many > 2*few {
+		if few == 0 || many > 2*few {
 			w.Errorf("an empty queue asks peers for %d bytes of names with 20 pairs, and %d with 400", few, many)
 		}
 	})
@@ -151,7 +153,7 @@ func TestManyTwinsAreReadAPartAtATime(t *testing.T) {
 		w.must(err)
 		mu.Lock()
 		defer mu.Unlock()
-		if largest > all/8 {
+		if all == 0 || largest > all/8 {
 			w.Errorf("one call asks for %d of %d bytes of names", largest, all)
 		}
 	})

@@ -75,3 +75,9 @@ func TestNoRouteShowsAnOverdueAllClearAsClear(t *testing.T) {
 		expect(b, "", false)
 	})
 }
+
+// mayBeClearButForAge is for tests that forbid an all-clear. After all stores
+// were down together every fact is overdue, which would hide a wrong verdict.
+func mayBeClearButForAge(f *client.Fact) bool {
+	return f.Clear || f.Overdue && !f.Hazard && f.Rank == 0
+}

@@ -62,7 +62,7 @@ func (n *network) clearsUntil(origin *network, after time.Time) (before, then bo
 				continue
 			}
 			if point := fact.Imports[origin.name].AsOf; point != nil && point.After(after) {
-				reached[m], then = true, then || fact.Clear
+				reached[m], then = true, then || mayBeClearButForAge(fact)
 			} else {
 				before = before || fact.Clear
 			}

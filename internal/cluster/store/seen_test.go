@@ -55,7 +55,7 @@ func TestAPartnersTwinSeenAtOneStoreIsNotMissingAtTheNext(t *testing.T) {
 		reader := a.client(a.operator.OperatorToken(), a.stores[0], behind)
 		queued := func() error {
 			fact, err := reader.Fact(w.Context(), "bridge/a7", "status")
-			if err == nil && fact.Clear {
+			if err == nil && mayBeClearButForAge(fact) {
 				err = fmt.Errorf("it is clear, with %+v", fact.Imports)
 			}
 			return err

@@ -36,7 +36,7 @@ func TestAReplicaThatHasJustStartedHidesNoTwin(t *testing.T) {
 		}
 		for i := range bridges {
 			fact, err := a.at(away).Fact(w.Context(), fmt.Sprint("bridge/A", i), "status")
-			if w.must(err); fact.Clear {
+			if w.must(err); mayBeClearButForAge(fact) {
 				w.Errorf("%s is clear", fact.Thing)
 			}
 		}

@@ -217,7 +217,7 @@ func TestNamesFromBeforeAnUpgradeHideNoTwin(t *testing.T) {
 	withNetwork(t, func(n *network) {
 		n.saveAsAnEarlierRelease(n.report("office", 2, "road/a1", "open"), n.report("crew", 2, "road/A1", "closed"))
 		for i := range n.stores {
-			if f := must(n.stores[i].API.Reader.Fact(n.Context(), query.FactRequest{Thing: "road/a1", Attribute: "status"}))(n); f.Clear {
+			if f := must(n.stores[i].API.Reader.Fact(n.Context(), query.FactRequest{Thing: "road/a1", Attribute: "status"}))(n); f.ClearButForAge() {
 				n.Errorf("store %d gives an all-clear", i)
 			}
 		}
@@ -264,7 +264,7 @@ func TestNoValueThatIsHarmlessStandsBesideATwinThatWarns(t *testing.T) {
 				n.Errorf("it shows %+v", f.Summary)
 			}
 		}
-		if v := must(n.reader(0).Trial(n.Context(), []record.Record{n.report("office", 2, "road/a1", "open")}))(n); v.Clear {
+		if v := must(n.reader(0).Trial(n.Context(), []record.Record{n.report("office", 2, "road/a1", "open")}))(n); v.ClearButForAge() {
 			n.Errorf("a trial shows %+v", v.Summary)
 		}
 	})
@@ -303,7 +303,7 @@ func TestATwinThatThePictureHasYetToPullIsFound(t *testing.T) {
 		}
 		n.save(many...)
 		for i := range n.stores {
-			if f := must(n.stores[i].API.Reader.Fact(n.Context(), query.FactRequest{Thing: "road/a1", Attribute: "status"}))(n); f.Clear {
+			if f := must(n.stores[i].API.Reader.Fact(n.Context(), query.FactRequest{Thing: "road/a1", Attribute: "status"}))(n); f.ClearButForAge() {
 				n.Errorf("store %d gives an all-clear", i)
 			}
 		}
