@@ -23,5 +23,5 @@ and its merge on fibre 1.7 times (21.5 to 24.0 s), with 2.2 times the processor 
 A model timed the same pair of commands again at `c90b506`, on seed 7301, three times each. Every check passed. A run on fibre with its check took 67 to 69 s against 50 to 52 s,
 and its stores 683 to 726 core-seconds against 238 to 249. The merge's own time was not kept.
 
-A model timed it [once more](../docs/performance.md#this-release) at `2815dbe`, with every check passing. The merge took 1.9 times as long in the first pair, and 2.6 and 2.7 times in the next two.
+A model timed it [once more](figures-of-0.2.0.md) at `2815dbe`, with every check passing. The merge took 1.9 times as long in the first pair, and 2.6 and 2.7 times in the next two.
 In those two the processors waited 14 and 22 s for the host, against 0.2 s. But a like wait slowed `46fe55e` by only 4%, so the host may not be the whole cause. That was not traced.
