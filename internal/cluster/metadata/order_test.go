@@ -7,8 +7,8 @@ import (
 	"testing"
 
 	"example.org/entente/internal/cluster/metadata"
+	"example.org/entente/internal/model/placement"
 	"example.org/entente/internal/model/quota"
-	"example.org/entente/internal/platform/trust"
 	"example.org/entente/internal/testkit/flood"
 	"example.org/entente/internal/tool/admin"
 )
@@ -52,7 +52,7 @@ func history(random *rand.Rand) (home *admin.Network, docs []metadata.Document) 
 			}
 		case 8:
 			check(n.Change(admin.Change{Add: []admin.Spec{storeSpec(name)}}))
-			signed = append(signed, metadata.NewSettled(store(n), n.State.LatestMap().ID))
+			signed = append(signed, metadata.NewSettled(store(n), placement.IDFromWord(2)))
 		case 9:
 			text := draft(n, name)
 			for _, member := range []*admin.Network{a, b, c}[:1+random.IntN(3)] {
@@ -116,22 +116,8 @@ func TestStoresAgreeWhicheverDoorADocumentCameBy(t *testing.T) {
 				t.Fatalf("seed %d: version %d of the treaty was taken back", seed, version)
 			}
 		}
-		// A document that waits for its signer's key is not passed on. So the stores must
-		// agree after the first round that frees none, and each can be freed only once.
-		counted := map[trust.DocumentID]bool{}
-		count := func() int {
-			for _, s := range stores {
-				for _, h := range s.Held() {
-					counted[h.ID] = true
-				}
-			}
-			return len(counted)
-		}
-		for before := -1; before < count(); {
-			before = len(counted)
-			for pair := range 9 {
-				pass(pair%3, pair/3)
-			}
+		for pair := range 27 {
+			pass(pair%3, pair/3%3)
 		}
 		if describe(stores[0]) != describe(stores[1]) || describe(stores[1]) != describe(stores[2]) {
 			t.Fatalf("seed %d: the stores differ for good", seed)
