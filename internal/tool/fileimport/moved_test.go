@@ -98,5 +98,14 @@ func TestIDsThatOnlyCountTheRowsLiftNothing(t *testing.T) {
 			}
 		}
 	}
+	for name, edits := range map[string][]string{"a snapshot only reopens": nil, "a part only reopens": partial} {
+		stories[name] = func(f feed) {
+			f = f.with(edits...)
+			f.unvouched = true
+			f.load(f.day, monday, "1,closed", "2,closed", "3,closed")
+			f.load(f.night, tuesday, "1,open", "2,open", "3,closed")
+			f.shows("1,open,-", "2,open,-", "3,closed,-")
+		}
+	}
 	newRoom(t).tell(t, stories)
 }

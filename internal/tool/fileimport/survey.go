@@ -181,12 +181,16 @@ func (s *survey) watch(p *pass, statements []*statement, mine map[string]bool) f
 		if r.isListing() && compareKeys(r.key(), s.last) > 0 {
 			s.last = r.key()
 		}
-		s.lifts = s.lifts || (r.liftsHere || r.liftsAbroad) && !p.Own && !p.list.At.IsZero()
-		if r.isListing() && r.Outcome != Restated && r.Thing != differs {
-			differs = r.Thing
-			s.moves.differing++
+		lifts := r.liftsHere || r.liftsAbroad
+		s.lifts = s.lifts || lifts && !p.Own && !p.list.At.IsZero()
+		if r.isListing() && r.Outcome != Restated {
+			s.moves.mayShift = s.moves.mayShift || r.absent || !lifts
+			if r.Thing != differs {
+				differs = r.Thing
+				s.moves.differing++
+			}
 		}
-		if (r.liftsHere || r.liftsAbroad) && p.unmarked[r.Thing] {
+		if lifts && p.unmarked[r.Thing] {
 			s.moves.unproven = min(cmp.Or(s.moves.unproven, r.Thing), r.Thing)
 		}
 		if r.Outcome == Changed && r.milder && p.mapping.Lacks(p.about.Absent, r.Attribute) {
