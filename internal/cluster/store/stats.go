@@ -15,6 +15,7 @@ import (
 type activity struct {
 	rush
 	appended, imported     atomic.Int64 // records
+	reported               atomic.Int64 // the appended ones that are no checkpoints
 	packTime               atomic.Int64 // nanoseconds, summed over workers
 	news                   atomic.Int64 // rises when the peers should hear of new import points
 	summaryBytes, compared atomic.Int64
@@ -37,7 +38,7 @@ type Stats struct {
 	MapSettled        bool                     `json:"map_settled"`
 	Partitions        int                      `json:"partitions" doc:"How many this store holds."`
 	NotReady          int                      `json:"not_ready" doc:"Of those, how many it is still catching up on."`
-	Appended          int64                    `json:"appended" doc:"Home records received since this store started."`
+	Appended          int64                    `json:"appended" doc:"Home records received since this store started, checkpoints aside."`
 	Imported          int64                    `json:"imported" doc:"Records that this store has fetched from other networks since it started."`
 	Recoded           int64                    `json:"recoded" doc:"Of those, how many crossed in fewer bytes, against a table of sources."`
 	SummaryBytes      int64                    `json:"summary_bytes" doc:"Bytes of other networks' summaries that this store has fetched since it started."`
@@ -63,7 +64,7 @@ func (s *Store) Stats() Stats {
 	st := Stats{
 		Name: s.name, MapVersion: l.Now.Version, MapSettled: l.Settled(),
 		Partitions: len(held), NotReady: len(s.unready(l)),
-		Appended: s.activity.appended.Load(), Imported: s.activity.imported.Load(), Recoded: s.activity.recoded.Load(),
+		Appended: s.activity.reported.Load(), Imported: s.activity.imported.Load(), Recoded: s.activity.recoded.Load(),
 		Unpacked:     tail + int64(s.uncounted()) + int64(s.ledger.Unjoined(atLeisure)),
 		SummaryBytes: s.activity.summaryBytes.Load(), SummariesCompared: s.activity.compared.Load(),
 		PackCPU: time.Duration(s.activity.packTime.Load()), DiskBytes: s.ledger.DiskBytes() + s.picture.DiskBytes(), DiskFailing: s.failing(),
@@ -82,4 +83,16 @@ func (s *Store) Stats() Stats {
 	})
 	st.PeersDown = s.peersDown(l)
 	return st
+}
+
+// count notes that some home records have been received.
+func (a *activity) count(records []record.Record) {
+	reported := int64(len(records))
+	a.appended.Add(reported)
+	for i := range records {
+		if records[i].IsCheckpoint() {
+			reported--
+		}
+	}
+	a.reported.Add(reported)
 }

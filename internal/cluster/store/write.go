@@ -241,7 +241,7 @@ func (s *Store) acceptBatch(under placement.ID, batch logstore.Batch, writer fro
 		return summedReceipt{}, err
 	}
 	s.noteAppend()
-	s.activity.appended.Add(int64(len(batch.Records)))
+	s.activity.count(batch.Records)
 	if schedlag.High() {
 		s.activity.prolong()
 	}

@@ -131,7 +131,7 @@ func (s *Service) entry(thing, format string, seq uint64, value []byte, since, b
 	}
 	id := s.store.Identity
 	return record.Record{
-		Thing: thing, Attribute: format, Teller: record.Intern(id.Network, id.Node, "checkpoints", "", ""), Seq: seq,
+		Thing: thing, Attribute: format, Teller: record.Intern(id.Network, id.Node, record.CheckpointBoot, "", ""), Seq: seq,
 		Value: record.TextValue(string(value)), ObservedAt: record.NoReading, Stamp: stamp, HomeOnly: true,
 	}
 }
