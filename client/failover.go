@@ -245,7 +245,7 @@ func (c *Client) watch(ctx context.Context, tried []*store, r *request) (<-chan 
 				slack = min(slack, coldPatience) // another call has found it out
 			}
 			due := min(quiet, time.Since(passed)) >= patience+slack
-			if quiet >= stuck || due && c.silent(ctx, s, other, min(2*latency, maxGrace)+slack/4, stuck-quiet) {
+			if quiet >= stuck || due && c.silent(ctx, tried, other, min(2*latency, maxGrace)+slack/4, stuck-quiet) {
 				if ctx.Err() == nil {
 					s.shun()
 					close(signal)
@@ -277,14 +277,29 @@ func (c *Client) allowance(s *store, r *request) (slack, stuck time.Duration) {
 	return slack, stuck
 }
 
-// silent probes two stores at once, and reports whether s is far behind the other.
+// silent probes two stores at once, and reports whether the last one tried is far behind the other.
 // Comparing them needs no guess at the link's delay or this machine's load.
-func (c *Client) silent(ctx context.Context, s, other *store, grace, limit time.Duration) bool {
-	suspect, control := c.probe(s), c.probe(other)
-	timer := time.NewTimer(limit)
+// A whole zone may be silent, so while those asked are a minority, a further store is probed now and then.
+func (c *Client) silent(ctx context.Context, tried []*store, other *store, grace, limit time.Duration) bool {
+	suspect, control := c.probe(tried[len(tried)-1]), c.probe(other)
+	asked, further := append(slices.Clip(tried), other), control
+	timer, widen := time.NewTimer(limit), time.NewTicker(maxGrace+grace)
 	defer timer.Stop()
+	defer widen.Stop()
+	var furtherDone <-chan struct{}
 	for controlDone := control.done; ; {
 		select {
+		case <-widen.C:
+			if controlDone == nil || 2*len(asked) >= len(*c.stores.Load()) {
+				widen.Stop()
+			} else if next := c.pick(asked); next != nil {
+				asked, further = append(asked, next), c.probe(next)
+				furtherDone = further.done
+			}
+		case <-furtherDone:
+			if furtherDone = nil; further.ready && controlDone != nil {
+				control, controlDone = further, further.done
+			}
 		case <-suspect.done:
 			// If neither answers, the fault is in the link.
 			return !suspect.ready && (!suspect.late || control.ended())
