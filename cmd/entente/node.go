@@ -268,7 +268,7 @@ func (c *nodeRetireCmd) Run(ctx context.Context) error {
 }
 
 func mustHandOver(n *admin.Network, key metadata.Key) bool {
-	return key.Role == trust.RoleStore && !key.Retired && !store.HasHandedOver(n.State, key.Node)
+	return key.Role == trust.RoleStore && !key.Retired && !n.State.HasHandedOver(key.Node)
 }
 
 type nodeListCmd struct{ governed }

@@ -69,3 +69,8 @@ func (s *State) deriveStatements() {
 // Statements returns those of one kind by the stores of home and of treaty members
 // that are within their budgets, in order of network, node and body. The caller must not change them.
 func (s *State) Statements(kind string) []Statement { return s.statements[kind] }
+
+// HasHandedOver reports whether a drained store of home's may be retired with no loss.
+func (s *State) HasHandedOver(name string) bool {
+	return slices.ContainsFunc(s.Statements(HandedOver), func(st Statement) bool { return st.Network == s.Home() && st.Node == name })
+}

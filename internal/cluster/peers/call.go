@@ -69,3 +69,8 @@ func RequireStore(ctx context.Context) error {
 	}
 	return nil
 }
+
+// NotReady is the error of a store that does not yet answer for a partition.
+func NotReady(name string) error {
+	return fmt.Errorf("%w: %s is still catching up", rpc.ErrUnavailable, name)
+}

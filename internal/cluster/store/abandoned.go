@@ -6,8 +6,10 @@ import (
 	"fmt"
 
 	"example.org/entente/internal/cluster/metadata"
+	"example.org/entente/internal/cluster/peers"
 	"example.org/entente/internal/format/block"
 	"example.org/entente/internal/model/frontier"
+	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/rpc"
 )
 
@@ -26,7 +28,7 @@ func (s *Store) serveTakeOver(ctx context.Context, req takeOverRequest) ([]front
 		return nil, err
 	}
 	if len(req.Spans) == 0 || !s.ready(s.layout(), req.Spans[0].Log.Partition) {
-		return nil, errNotReady(s.name)
+		return nil, peers.NotReady(s.name)
 	}
 	s.saveDocuments(ctx)
 	err := s.admit("", rpc.Endpoint{Node: s.home}, req.Blocks, func() {})
@@ -39,7 +41,7 @@ func (s *Store) standDown() (withheld error) {
 	if err := s.swapDocuments(l); err != nil {
 		return err
 	}
-	for _, p := range allPartitions() {
+	for _, p := range record.AllPartitions() {
 		spans := s.frontier(p, s.isHome).Minus(nil)
 		if len(spans) == 0 {
 			continue

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.org/entente/internal/cluster/metadata"
+	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/platform/rpc"
 )
 
@@ -69,7 +70,7 @@ func (s *Store) runAddress() {
 				}
 			}
 		}
-		if !pause(s.ctx, wait, changed) {
+		if !host.Pause(s.ctx, wait, changed) {
 			return
 		}
 	}

@@ -36,7 +36,7 @@ func (s *Store) notePartnerFault(partner string, err error) {
 
 // peersDown returns the stores that share a partition with this one, and do not answer.
 func (s *Store) peersDown(l layout) []string {
-	held := partitionsWhere(func(p record.Partition) bool { return l.Holds(s.name, p) })
+	held := record.PartitionsWhere(func(p record.Partition) bool { return l.Holds(s.name, p) })
 	names := replicasOf(l, held)
 	for _, p := range s.unready(l) { // which may be waiting for the stores that it is leaving
 		names = append(names, slices.DeleteFunc(slices.Clone(l.Holders(p)), func(name string) bool { return slices.Contains(names, name) })...)
@@ -51,15 +51,15 @@ func (s *Store) HasMajority() bool { return len(s.majorityAlarms()) == 0 }
 func (s *Store) HasAnyMajority() bool {
 	l := s.layout()
 	// Thousands of devices probe a store just when it is slow, and one partition is as a rule enough to tell.
-	if p := record.Partition(slices.IndexFunc(allPartitions(), func(p record.Partition) bool { return l.Holds(s.name, p) })); l.Settled() {
+	if p := record.Partition(slices.IndexFunc(record.AllPartitions(), func(p record.Partition) bool { return l.Holds(s.name, p) })); l.Settled() {
 		replicas := l.Now.Replicas(p)
-		if len(slices.DeleteFunc(slices.Clone(replicas), func(name string) bool { return s.peer(name).Dead() || !s.peer(name).counts(p) })) >= majority(replicas) && l.Holds(s.name, p) {
+		if len(slices.DeleteFunc(slices.Clone(replicas), func(name string) bool { return s.peer(name).Dead() || !s.peer(name).counts(p) })) >= placement.Majority(len(replicas)) && l.Holds(s.name, p) {
 			return true
 		}
 	}
 	stuck, _ := s.withoutMajority(l)
 	set := setOf(stuck)
-	return len(stuck) == 0 || slices.ContainsFunc(allPartitions(), func(p record.Partition) bool { return l.Holds(s.name, p) && !set[p] })
+	return len(stuck) == 0 || slices.ContainsFunc(record.AllPartitions(), func(p record.Partition) bool { return l.Holds(s.name, p) && !set[p] })
 }
 
 // withoutMajority returns the partitions that have none while some peers are down.
@@ -67,11 +67,11 @@ func (s *Store) withoutMajority(l layout) (stuck []record.Partition, down []stri
 	if down = s.peersDown(l); len(down) == 0 {
 		return nil, nil
 	}
-	return partitionsWhere(func(p record.Partition) bool {
+	return record.PartitionsWhere(func(p record.Partition) bool {
 		lacks := func(m *placement.Map) bool {
 			return len(slices.DeleteFunc(slices.Clone(m.Replicas(p)), func(name string) bool {
 				return slices.Contains(down, name) || !s.peer(name).counts(p)
-			})) < majority(m.Replicas(p))
+			})) < placement.Majority(len(m.Replicas(p)))
 		}
 		// One that is still to be copied needs a majority of the map that it is leaving too.
 		return lacks(l.Now) || slices.ContainsFunc(l.Before, lacks) && l.Holds(s.name, p) && !s.ready(l, p)

@@ -85,8 +85,8 @@ func (a *arrivals) take() []*arrival.Entry {
 func (s *Store) runArrivals() {
 	for s.ctx.Err() == nil {
 		if due, noted := s.arrivals.due(); !due {
-			pause(s.ctx, time.Hour, noted)
-		} else if pause(s.ctx, arrivalsEvery, nil) {
+			host.Pause(s.ctx, time.Hour, noted)
+		} else if host.Pause(s.ctx, arrivalsEvery, nil) {
 			s.journal(s.arrivals.take())
 		}
 	}
@@ -101,7 +101,7 @@ func (s *Store) journal(entries []*arrival.Entry) {
 			records = s.stampArrivals(ctx, entries)
 		}
 		saved := records != nil && s.Save(ctx, records) == nil
-		if cancel(); saved || !pause(s.ctx, arrivalsEvery, nil) {
+		if cancel(); saved || !host.Pause(s.ctx, arrivalsEvery, nil) {
 			return
 		}
 	}

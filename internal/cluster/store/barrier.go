@@ -14,6 +14,7 @@ import (
 	"example.org/entente/internal/cluster/peers"
 	"example.org/entente/internal/format/block"
 	"example.org/entente/internal/model/frontier"
+	"example.org/entente/internal/model/placement"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/rpc"
 )
@@ -48,7 +49,7 @@ func (s *Store) catchUp(ctx context.Context, l layout, parts []record.Partition,
 // meetMajority is catchUp for partitions that have the same replicas.
 func (s *Store) meetMajority(ctx context.Context, l layout, parts []record.Partition, gaps *importGaps) error {
 	replicas := l.Now.Replicas(parts[0])
-	need := majority(replicas)
+	need := placement.Majority(len(replicas))
 	var healthy, slow, doubtful []*peer
 	for _, name := range replicas {
 		switch p := s.peer(name); {
@@ -138,7 +139,7 @@ func (s *Store) meet(ctx context.Context, l layout, p *peer, parts []record.Part
 	}
 	mine := setOf(parts)
 	if slices.ContainsFunc(reply.Uncounted, func(p record.Partition) bool { return mine[p] }) {
-		return errNotReady(p.Name)
+		return peers.NotReady(p.Name)
 	}
 	gaps.note(p, m, mine)
 	lacking := s.ledger.Lacks(slices.DeleteFunc(slices.Clone(reply.Offers), func(span frontier.Span) bool { return !mine[span.Log.Partition] })...)

@@ -16,6 +16,7 @@ import (
 	"example.org/entente/internal/format/inventory"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/platform/host"
 )
 
 // A borrower fetches the summary of a network that is reached only through relays, for the partitions that this store leads.
@@ -95,7 +96,7 @@ func (b *borrower) stalled() bool {
 
 func (b *borrower) run() {
 	const lookEvery, afterFailure = 500 * time.Millisecond, 5 * time.Second
-	for s, wait := b.store, lookEvery; pause(s.ctx, wait, nil); {
+	for s, wait := b.store, lookEvery; host.Pause(s.ctx, wait, nil); {
 		var got, failed bool
 		// The asks would tell the origin what has been said here.
 		if slices.Contains(s.relayed(), b.origin) && !s.Board.State().Withholds(s.home, b.origin) {
@@ -162,7 +163,7 @@ func (b *borrower) round() (got, failed bool) {
 			}
 		}
 	}
-	led := partitionsWhere(s.leads)
+	led := record.PartitionsWhere(s.leads)
 	f := b.forecast(led)
 	patch := time.Since(b.patched) >= s.Summaries.PatchEvery(b.patchBytes, max(f.Rate, b.rate))
 	var loans []*loan

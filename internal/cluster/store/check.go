@@ -205,7 +205,7 @@ func (c *check) compare() {
 	for _, lacking := range awaitSpans(c.store.ctx, ledger, own, ownSync) {
 		c.hasHomeOnly[lacking.Log.Partition] = false
 	}
-	parts := partitionsWhere(func(p record.Partition) bool { return c.hasHomeOnly[p] })
+	parts := record.PartitionsWhere(func(p record.Partition) bool { return c.hasHomeOnly[p] })
 	sums := make([]logstore.Sums, len(parts))
 	for i, p := range parts {
 		sums[i] = ledger.Sums(p, c.life)
@@ -245,7 +245,7 @@ func (c *check) look(groups [][]*writes.Row, each func(context.Context, Writer, 
 	ctx, cancel := context.WithTimeout(s.ctx, time.Second+30*schedlag.Late())
 	defer cancel()
 	if err := s.Current(ctx); err != nil || s.failing() {
-		return cmp.Or(err, errNotReady(s.name))
+		return cmp.Or(err, peers.NotReady(s.name))
 	}
 	_, err := unlessStuck(ctx.Err, func() (none struct{}, _ error) {
 		at := Writer{Policy: s.Policy(), Recent: s.recent, Shard: s.shard, life: c.life, ledger: s.ledger}
@@ -257,7 +257,7 @@ func (c *check) look(groups [][]*writes.Row, each func(context.Context, Writer, 
 		return none, ctx.Err()
 	})
 	if s.layout().ID() != c.layout.ID() || s.standing.lossCounts() != c.losses {
-		return errNotReady(s.name)
+		return peers.NotReady(s.name)
 	}
 	return err
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 
+	"example.org/entente/internal/cluster/peers"
 	"example.org/entente/internal/federation/summarysync"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/placement"
@@ -122,7 +123,7 @@ func (s *Store) serveCompare(ctx context.Context, req compareRequest) (compareRe
 	reply.OtherImports = s.importsOtherThan(req.Imported)
 	reply.Governance = s.Board.Governance() // last, so that it covers what came with the offers and points
 	if s.standing.lossCounts() != losses {
-		return compareReply{}, errNotReady(s.name)
+		return compareReply{}, peers.NotReady(s.name)
 	}
 	return reply, nil
 }

@@ -26,7 +26,7 @@ func conditionOf(s *Store) condition.Report {
 		Records: map[record.Partition]int64{}, HeldBytes: stats.DiskBytes, Backlogs: map[string]condition.Backlog{}, Alarms: stats.Alarms,
 	}
 	r.FreeBytes, r.DiskBytes = s.Disk.Space()
-	for _, p := range partitionsWhere(func(p record.Partition) bool { return l.Holds(s.name, p) }) {
+	for _, p := range record.PartitionsWhere(func(p record.Partition) bool { return l.Holds(s.name, p) }) {
 		if r.Records[p] = int64(frontier.Count(s.ledger.Frontier(p).Minus(nil))); moved {
 			r.Unready[p] = replica.Moved
 		} else if state := s.standing.state(l, p); state != replica.Ready {

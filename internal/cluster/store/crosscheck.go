@@ -54,9 +54,9 @@ func (s *Store) fingerprint(p record.Partition) fingerprint {
 func (s *Store) runCrossChecks() {
 	const every, mostOnALink = 2 * time.Minute, 32
 	var examined, rebuilt [record.Partitions]time.Time
-	for turn := 0; pause(s.ctx, every, nil); turn++ {
+	for turn := 0; host.Pause(s.ctx, every, nil); turn++ {
 		state, l := s.Board.State(), s.layout()
-		held := partitionsWhere(func(p record.Partition) bool { return l.Holds(s.name, p) })
+		held := record.PartitionsWhere(func(p record.Partition) bool { return l.Holds(s.name, p) })
 		peers := slices.DeleteFunc(replicasOf(l, held), func(name string) bool { return name == s.name })
 		if len(peers) > 0 {
 			peer := s.peer(peers[turn%len(peers)])
@@ -66,7 +66,7 @@ func (s *Store) runCrossChecks() {
 			}
 		}
 		for _, partner := range state.Partners() {
-			gateways, theirs, led := s.Routes.Gateways(partner), state.Map(partner), partitionsWhere(s.leads)
+			gateways, theirs, led := s.Routes.Gateways(partner), state.Map(partner), record.PartitionsWhere(s.leads)
 			if len(state.Others()) < 2 || len(gateways) == 0 || theirs == nil || len(led) == 0 {
 				continue
 			}

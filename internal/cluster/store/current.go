@@ -114,7 +114,7 @@ func (s *Store) withhold(response any, parts []record.Partition) error {
 // LedShards returns, with no barrier, the partitions of which this store is the first working replica.
 func (s *Store) LedShards() (shards []Shard) {
 	l := s.layout()
-	for _, p := range allPartitions() {
+	for _, p := range record.AllPartitions() {
 		replicas := l.Now.Replicas(p)
 		if first := slices.IndexFunc(replicas, func(name string) bool { return !s.peer(name).Dead() }); s.ready(l, p) && first >= 0 && replicas[first] == s.name {
 			shards = append(shards, s.shard(p))

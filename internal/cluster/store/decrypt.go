@@ -28,7 +28,7 @@ func (s *Store) decrypt(ctx context.Context, encrypted []byte) ([]byte, error) {
 	}
 	m := s.layout().Now
 	if m == nil {
-		return nil, errNotReady(s.name)
+		return nil, peers.NotReady(s.name)
 	}
 	for _, node := range m.Stores {
 		if key, _ := peers.Ask(ctx, s.peers.Get(node.Name), (*peers.Peer).Dead, callDecrypt, s.serveDecrypt, encrypted); len(key) > 0 {

@@ -77,7 +77,7 @@ func (s *Store) GatherDocuments(ctx context.Context) error {
 	for {
 		l := s.layout()
 		if l.ID() == "" {
-			return errNotReady(s.name)
+			return peers.NotReady(s.name)
 		}
 		for _, m := range l.Maps() {
 			if !s.meetMost(ctx, m) {

@@ -31,7 +31,7 @@ func (q Query[Req, Resp]) AskMajority(ctx context.Context, s *Store, parts []rec
 	for start, wait := time.Now(), 5*time.Millisecond; ; wait *= 2 {
 		l := s.layout()
 		if responses, err = q.askReplicas(ctx, s, l, parts, req); err == nil && s.layout().ID() != l.ID() {
-			err = errNotReady(s.name)
+			err = peers.NotReady(s.name)
 		}
 		if err == nil || time.Since(start)+wait > patience || !host.Sleep(ctx, wait) {
 			return responses, err

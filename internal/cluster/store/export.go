@@ -82,7 +82,7 @@ func (r *exportRound) Ready(p record.Partition) bool { return r.store.ready(r.la
 
 func (r *exportRound) Intact() error {
 	if r.store.standing.lossCounts() != r.losses {
-		return errNotReady(r.store.name)
+		return peers.NotReady(r.store.name)
 	}
 	return nil
 }

@@ -16,6 +16,7 @@ import (
 	"example.org/entente/internal/format/block"
 	"example.org/entente/internal/format/column"
 	"example.org/entente/internal/model/frontier"
+	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/platform/rpc"
 )
 
@@ -128,9 +129,9 @@ func (s *Store) fetchBy(ctx context.Context, call rpc.Stream[fetchRequest], from
 ) error {
 	// On a slow link, blocks wait no longer than gather for others to be stored with.
 	const gather = 2 * time.Second
-	ctx, watchdog := newWatchdog(ctx, fetchStall)
-	defer watchdog.stop()
-	watchdog.count = count
+	ctx, watchdog := host.NewWatchdog(ctx, fetchStall)
+	defer watchdog.Stop()
+	watchdog.Count = count
 	resume := s.partials.of(spans)
 	req := fetchRequest{Spans: spans, Resume: resume.offsets()}
 	if table != nil {
@@ -141,7 +142,7 @@ func (s *Store) fetchBy(ctx context.Context, call rpc.Stream[fetchRequest], from
 		return err
 	}
 	defer stream.Close()
-	in := bufio.NewReaderSize(watchdog.watch(stream), 32<<10)
+	in := bufio.NewReaderSize(watchdog.Watch(stream), 32<<10)
 	var blocks []block.Block
 	for records, size, since := 0, 0, time.Now(); ; {
 		more, err := s.readBlocks(in, spans, resume)

@@ -11,6 +11,7 @@ import (
 	"example.org/entente/internal/federation/schedule"
 	"example.org/entente/internal/format/block"
 	"example.org/entente/internal/model/frontier"
+	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/platform/rpc"
 )
 
@@ -23,7 +24,7 @@ func (im *importer) dispatch(ctx context.Context) {
 	for {
 		wake := im.wake.Wait()
 		im.step(ctx)
-		if !pause(ctx, time.Hour, wake) {
+		if !host.Pause(ctx, time.Hour, wake) {
 			return
 		}
 	}

@@ -10,6 +10,7 @@ import (
 
 	"example.org/entente/internal/cluster/metadata"
 	"example.org/entente/internal/platform/alarm"
+	"example.org/entente/internal/platform/host"
 )
 
 // A machine that a store has left, or a store that has left the map, may hold reports that the network lacks. Nobody
@@ -46,7 +47,7 @@ func (s *Store) runFormerAddresses() {
 		}
 		return last.Load().moved
 	})
-	for since, tick := map[string]time.Time{}, 1; pause(s.ctx, lookTick, nil); tick++ {
+	for since, tick := map[string]time.Time{}, 1; host.Pause(s.ctx, lookTick, nil); tick++ {
 		if tick%ticksPerLook != 0 && s.Board.State().Site(s.home) == 0 {
 			continue
 		}
@@ -82,7 +83,7 @@ func (s *Store) lookAtFormerAddresses(found formerAlarms) {
 func (s *Store) lookAtFormerStores(found formerAlarms, since map[string]time.Time) {
 	state, running := s.Board.State(), map[string]bool{}
 	for name, address := range state.FormerStores() {
-		if HasHandedOver(state, name) || !s.layout().Holds(s.name, 0) {
+		if state.HasHandedOver(name) || !s.layout().Holds(s.name, 0) {
 			continue
 		}
 		remedy, serving := s.askAfter(name, address)

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/platform/alarm"
 	"example.org/entente/internal/platform/trust"
 	"example.org/entente/internal/tool/admin"
@@ -150,7 +149,7 @@ func TestAMachineThatAStoreHasLeftDoesNotSayThatItIsDrained(t *testing.T) {
 		n.add(0, left.name)
 		n.settle(2)
 		time.Sleep(time.Minute)
-		if store.HasHandedOver(n.state(), left.name) {
+		if n.state().HasHandedOver(left.name) {
 			w.Error("the store is said to have handed over, though its last machine has not been heard")
 		}
 	})

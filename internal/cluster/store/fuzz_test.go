@@ -100,7 +100,7 @@ func newTarget(f *testing.F) *target {
 
 // unharmed checks that the store holds nothing that was not sealed for it.
 func (t *target) unharmed(test *testing.T) {
-	for _, p := range allPartitions() {
+	for _, p := range record.AllPartitions() {
 		for _, span := range t.ledger.Frontier(p).Minus(nil) {
 			if span != t.own && span != t.secret && span != t.genuine.Span {
 				test.Fatalf("the store now holds %s", span)
@@ -180,7 +180,7 @@ func FuzzPartnerAnswers(f *testing.F) {
 	from := rpc.Endpoint{Transport: noNetwork{}, URL: "https://gateway"}
 	f.Fuzz(func(test *testing.T, message []byte) {
 		if b := (watch.Bulletin{}); wire.Unmarshal(message, &b) == nil {
-			se := &session{importer: t.newImporter("tessaly"), plan: plan{parts: allPartitions()}, ctx: test.Context()}
+			se := &session{importer: t.newImporter("tessaly"), plan: plan{parts: record.AllPartitions()}, ctx: test.Context()}
 			d, _ := b.Open()
 			_ = se.receive(from, d, true)
 			se.importer.scheduler.Step(time.Now(), schedule.Limits{Links: []string{"gateway"}, Streams: 2, Records: largestJob}, se.importer.claim)

@@ -10,6 +10,7 @@ import (
 	"example.org/entente/internal/cluster/peers"
 	"example.org/entente/internal/federation/summarysync"
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/platform/rpc"
 )
 
@@ -57,7 +58,7 @@ func (s *Store) serveHasten(ctx context.Context, p record.Partition) (done bool,
 				done = false
 			}
 		}
-		if done || time.Since(start) > longestHaste || !pause(ctx, poll, nil) {
+		if done || time.Since(start) > longestHaste || !host.Pause(ctx, poll, nil) {
 			return done, nil
 		}
 	}

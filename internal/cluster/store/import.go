@@ -41,7 +41,7 @@ func (s *Store) runImports() {
 				s.importers.Delete(partner)
 			}
 		}
-		if !pause(s.ctx, time.Hour, changed) {
+		if !host.Pause(s.ctx, time.Hour, changed) {
 			return
 		}
 	}
@@ -130,7 +130,7 @@ func (im *importer) arrange(ctx context.Context) (again time.Duration) {
 	im.examine()
 	distance, fitness := s.distances(l, theirs), im.fitness()
 	plans, moved := map[string]plan{}, false
-	for _, p := range allPartitions() {
+	for _, p := range record.AllPartitions() {
 		sh, from := &im.shares[p], ""
 		led := theirs != nil && !paused && len(theirs.Replicas(p)) > 0 && s.leaderOf(l, p, fitness) == s.name
 		if led && s.hasMajority(l, p, (*peers.Peer).StoresNothing) {
@@ -198,7 +198,7 @@ func (s *Store) index(l layout) int {
 // hasMajority reports whether a majority of a partition's replicas are not believed to be out.
 func (s *Store) hasMajority(l layout, p record.Partition, out peers.GiveUp) bool {
 	replicas := l.Now.Replicas(p)
-	need := majority(replicas)
+	need := placement.Majority(len(replicas))
 	for _, name := range replicas {
 		if name == s.name || !out(s.peers.Get(name)) {
 			need--

@@ -102,7 +102,7 @@ func (s *Store) beginRead(ctx context.Context, l layout, parts []record.Partitio
 		return nil, err
 	}
 	if !s.closeGaps(ctx, l, gaps) && !insist {
-		return nil, errNotReady(s.name)
+		return nil, peers.NotReady(s.name)
 	}
 	return gaps, s.catchUpWithBacklog(ctx, l, parts, seen)
 }

@@ -12,6 +12,7 @@ import (
 	"example.org/entente/internal/cluster/peers"
 	"example.org/entente/internal/format/inventory"
 	"example.org/entente/internal/model/frontier"
+	"example.org/entente/internal/model/placement"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/platform/rpc"
@@ -86,7 +87,7 @@ func (s *Store) freshInventory(ctx context.Context, of inventory.Subject, path [
 		}
 	}
 	for _, done := range answers {
-		pause(ctx, patience, done)
+		host.Pause(ctx, patience, done)
 	}
 	return s.knownInventory(of)
 }
@@ -226,7 +227,7 @@ func (s *Store) listQuery() Query[inventory.Scope, listing] {
 		out := listing{Store: s.name}
 		for _, shard := range shards {
 			if !s.ready(s.layout(), shard.Partition) {
-				return out, errNotReady(s.name)
+				return out, peers.NotReady(s.name)
 			}
 			held := s.frontier(shard.Partition, func(log frontier.Log) bool { return scope.Has(s.home, log) })
 			out.Partitions, out.Spans = append(out.Partitions, shard.Partition), append(out.Spans, held.Minus(nil)...)
@@ -242,7 +243,7 @@ func (s *Store) inventoryToTell(ctx context.Context, scope inventory.Scope) (*in
 		return v, err
 	}
 	if err != nil {
-		if v, _, err = s.takeInventoryOf(ctx, scope, s.withMajority(s.layout(), allPartitions())); err != nil {
+		if v, _, err = s.takeInventoryOf(ctx, scope, s.withMajority(s.layout(), record.AllPartitions())); err != nil {
 			return nil, err
 		}
 	}
@@ -251,7 +252,7 @@ func (s *Store) inventoryToTell(ctx context.Context, scope inventory.Scope) (*in
 
 // takeInventory signs what this network holds now, and says which stores listed it.
 func (s *Store) takeInventory(ctx context.Context, scope inventory.Scope) (*inventory.Inventory, []listing, error) {
-	return s.takeInventoryOf(ctx, scope, allPartitions())
+	return s.takeInventoryOf(ctx, scope, record.AllPartitions())
 }
 
 // takeInventoryOf is takeInventory, and is silent on all but some partitions.
@@ -305,8 +306,8 @@ func (s *Store) listAtMajorities(ctx context.Context, listings []listing) ([]lis
 				silent[p] = slices.DeleteFunc(silent[p], func(name string) bool { return name == heard.Store })
 			}
 		}
-		short := partitionsWhere(func(p record.Partition) bool {
-			return len(l.Now.Replicas(p))-len(silent[p]) < majority(l.Now.Replicas(p))
+		short := record.PartitionsWhere(func(p record.Partition) bool {
+			return len(l.Now.Replicas(p))-len(silent[p]) < placement.Majority(len(l.Now.Replicas(p)))
 		})
 		if len(short) == 0 {
 			break

@@ -117,7 +117,7 @@ func (s *Store) runJudging() {
 		wake, board, keeper := j.wake.Wait(), s.Board.Changed(), s.Keeper.Changed()
 		s.Policy()
 		var again <-chan time.Time
-		for _, p := range allPartitions() {
+		for _, p := range record.AllPartitions() {
 			switch {
 			case s.defers(p):
 				if again == nil {
@@ -163,9 +163,9 @@ func (s *Store) coreIfBehind(p record.Partition, part *picture.Partition) (done 
 // sweepVerdicts takes in what single writes have changed. Under many writes a pass
 // reads every run, so this rests for far longer than it works.
 func (s *Store) sweepVerdicts() {
-	for rest := time.Second; pause(s.ctx, rest, nil); {
+	for rest := time.Second; host.Pause(s.ctx, rest, nil); {
 		start := time.Now()
-		for _, p := range allPartitions() {
+		for _, p := range record.AllPartitions() {
 			if s.ctx.Err() == nil && !s.activity.merging() && !s.defers(p) {
 				s.picture.Partition(p).Settle()
 			}

@@ -82,7 +82,7 @@ func TestVerdictsWaitForABacklogAndNotForEver(t *testing.T) {
 
 // TakesAnothersWord reports whether the store's picture holds claims that it has not unpacked itself.
 func (s *Store) TakesAnothersWord() bool {
-	return len(partitionsWhere(func(p record.Partition) bool { return s.picture.Partition(p).Unchecked() })) > 0
+	return len(record.PartitionsWhere(func(p record.Partition) bool { return s.picture.Partition(p).Unchecked() })) > 0
 }
 
 // NoteSpoiled is how the picture tells its store why it rebuilds a partition.

@@ -94,7 +94,7 @@ func (s *Store) saveInventories() {
 func (s *Store) runKnown() {
 	// All ask the same store, so in a large network each asks less often.
 	every := func() time.Duration { return 30 * time.Second * time.Duration(1+len(s.layout().Now.Stores)/16) }
-	for pause(s.ctx, every(), nil) {
+	for host.Pause(s.ctx, every(), nil) {
 		for _, partner := range s.Board.State().Partners() {
 			reachable := len(s.Routes.Gateways(partner)) > 0 || slices.Contains(s.relayed(), partner)
 			if reachable && !s.activity.merging() && s.holdsMoreThan(s.knownInventory(sharedOf(partner))) {
@@ -108,7 +108,7 @@ func (s *Store) runKnown() {
 func (s *Store) holdsMoreThan(v *inventory.Inventory) bool {
 	theirs := inventory.Held{}
 	theirs.Add(v.Spans...)
-	return slices.ContainsFunc(allPartitions(), func(p record.Partition) bool {
+	return slices.ContainsFunc(record.AllPartitions(), func(p record.Partition) bool {
 		return len(theirs.Lacks(s.frontier(p, isShared).Minus(nil))) > 0
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"example.org/entente/internal/cluster/metadata"
+	"example.org/entente/internal/cluster/peers"
 	"example.org/entente/internal/format/archive"
 	"example.org/entente/internal/format/inventory"
 	"example.org/entente/internal/model/frontier"
@@ -62,7 +63,7 @@ func (s *Store) serveLastReports(ctx context.Context, held []frontier.Span, w io
 	}
 	v := s.lastInventory(p.Treaty)
 	if v == nil {
-		return errNotReady(s.name)
+		return peers.NotReady(s.name)
 	}
 	state, theirs, ours, noted := s.Board.State(), inventory.Held{}, inventory.Held{}, inventory.Held{}
 	theirs.Add(held...)

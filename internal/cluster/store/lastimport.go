@@ -9,6 +9,7 @@ import (
 	"example.org/entente/internal/cluster/metadata"
 	"example.org/entente/internal/format/inventory"
 	"example.org/entente/internal/model/frontier"
+	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/platform/rpc"
 )
 
@@ -25,8 +26,8 @@ func (s *Store) takeLeave(p metadata.Parting, leaver rpc.Endpoint) error {
 
 // fetchLastReports returns nil once home holds all that a leaver has to hand over.
 func (s *Store) fetchLastReports(from rpc.Endpoint, leaver string) error {
-	ctx, watchdog := newWatchdog(s.ctx, time.Minute)
-	defer watchdog.stop()
+	ctx, watchdog := host.NewWatchdog(s.ctx, time.Minute)
+	defer watchdog.Stop()
 	v, _, err := s.takeInventory(ctx, inventory.Shared)
 	if err != nil {
 		return err
@@ -36,6 +37,6 @@ func (s *Store) fetchLastReports(from rpc.Endpoint, leaver string) error {
 		return err
 	}
 	defer stream.Close()
-	loaded, err := s.Load(s.ctx, watchdog.watch(stream), Loading{Carried: true}) // what came before a stall is kept
+	loaded, err := s.Load(s.ctx, watchdog.Watch(stream), Loading{Carried: true}) // what came before a stall is kept
 	return cmp.Or(err, loaded.Shortfall())
 }

@@ -85,7 +85,7 @@ func (s *Store) watchLeaving() {
 
 // ownShared returns what is held of home's shared logs.
 func (s *Store) ownShared() (spans []frontier.Span) {
-	for _, p := range allPartitions() {
+	for _, p := range record.AllPartitions() {
 		spans = append(spans, s.frontier(p, func(log frontier.Log) bool { return inventory.Own.Has(s.home, log) }).Minus(nil)...)
 	}
 	return spans
@@ -222,12 +222,12 @@ func (s *Store) lastInventory(treaty string) *inventory.Inventory {
 		}
 	}
 	last := lastMap(state, treaty)
-	for _, p := range allPartitions() {
+	for _, p := range record.AllPartitions() {
 		holders, replicas := state.HeldUntil(p, last)
 		silent := slices.DeleteFunc(holders, func(name string) bool {
-			return timed[name] || lists[name] == nil && HasHandedOver(state, name)
+			return timed[name] || lists[name] == nil && state.HasHandedOver(name)
 		})
-		if len(silent) >= majority(replicas) {
+		if len(silent) >= placement.Majority(len(replicas)) {
 			at = point{}
 		}
 	}

@@ -22,19 +22,6 @@ func setOf(parts []record.Partition) (set partitionSet) {
 	return set
 }
 
-func partitionsWhere(keep func(record.Partition) bool) (parts []record.Partition) {
-	for p := range record.Partitions {
-		if keep(record.Partition(p)) {
-			parts = append(parts, record.Partition(p))
-		}
-	}
-	return parts
-}
-
-func allPartitions() []record.Partition {
-	return partitionsWhere(func(record.Partition) bool { return true })
-}
-
 type layout = peers.Layout
 
 func (s *Store) layout() layout { return peers.LayoutOf(s.Board.State().MapsInUse()) }
@@ -50,8 +37,6 @@ func replicasOf(l layout, parts []record.Partition) (names []string) {
 	}
 	return names
 }
-
-func majority(replicas []string) int { return len(replicas)/2 + 1 }
 
 // hasSaved reports whether this store would still know of a layout's map after a restart.
 func (s *Store) hasSaved(l layout) bool {

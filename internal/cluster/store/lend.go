@@ -10,6 +10,7 @@ import (
 	"example.org/entente/internal/federation/summarysync"
 	"example.org/entente/internal/format/inventory"
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/platform/rpc"
 )
 
@@ -62,7 +63,7 @@ func (s *Store) relayPiece(ctx context.Context, asked *summarysync.Request) (sum
 			return *lent, nil
 		} else if !coming || !s.awaitsTiers(key.Origin) {
 			break
-		} else if time.Since(start) > patience || !pause(ctx, poll, nil) {
+		} else if time.Since(start) > patience || !host.Pause(ctx, poll, nil) {
 			return summarysync.Signed{}, errNotYet
 		}
 	}

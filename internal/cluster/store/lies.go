@@ -10,7 +10,9 @@ import (
 	"example.org/entente/internal/cluster/metadata"
 	"example.org/entente/internal/cluster/peers"
 	"example.org/entente/internal/federation/summarysync"
+	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/alarm"
+	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/platform/rpc"
 )
 
@@ -60,7 +62,7 @@ type comparison struct {
 // that it has given up it gets no more, so it cannot say that any will never come.
 func (s *Store) dueComparisons() (due []comparison) {
 	l, losses := s.layout(), s.standing.lossCounts()
-	unready, doubted := setOf(s.unready(l)), setOf(s.standing.uncounted(allPartitions()))
+	unready, doubted := setOf(s.unready(l)), setOf(s.standing.uncounted(record.AllPartitions()))
 	for _, d := range s.summaries.Due(func(key summarysync.Key) point { return s.importPoint(key).Imported }) {
 		if p := d.Opening.Key.Partition; !unready[p] && !doubted[p] && (!d.Lost || l.Holds(s.name, p)) {
 			due = append(due, comparison{d, losses[p]})
@@ -72,7 +74,7 @@ func (s *Store) dueComparisons() (due []comparison) {
 // runComparisons compares retired summaries with the records that they stood in for. The store
 // that fetched one does so. Another replica keeps its own copy until then, in case that store never does.
 func (s *Store) runComparisons() {
-	for pause(s.ctx, time.Second, nil) {
+	for host.Pause(s.ctx, time.Second, nil) {
 		l, others := s.layout(), map[string][]comparison{}
 		for _, c := range s.dueComparisons() {
 			if c.By != s.name && s.keeps(l, c.By, c.Opening.Key.Partition) {

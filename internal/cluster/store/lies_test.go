@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/testkit/memnet"
@@ -81,14 +80,14 @@ func TestALieIsFoundOutThoughItsPartitionHasMoved(t *testing.T) {
 	inWorld(t, func(w *world) {
 		n, former := w.movedBeforeComparing(func(r *record.Record) { r.Value = record.TextValue("restricted") })
 		for _, m := range former {
-			if store.HasHandedOver(m.Board.State(), m.name) {
+			if m.Board.State().HasHandedOver(m.name) {
 				w.Errorf("%s may be switched off, with a summary still to compare", m.name)
 			}
 		}
 		w.await(time.Minute, n.alarmed("signed a summary"))
 		w.await(time.Minute, func() error {
 			for _, m := range former {
-				if !store.HasHandedOver(m.Board.State(), m.name) || m.Store.Strays() > 0 {
+				if !m.Board.State().HasHandedOver(m.name) || m.Store.Strays() > 0 {
 					return fmt.Errorf("%s has yet to give everything up", m.name)
 				}
 			}

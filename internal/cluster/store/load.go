@@ -2,6 +2,7 @@ package store
 
 import (
 	"example.org/entente/internal/cluster/route"
+	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/storage/logstore"
 	"example.org/entente/internal/storage/picture"
 )
@@ -21,7 +22,7 @@ func (s *Store) Merging() bool {
 // judged. It asks no other store and judges nothing.
 func (s *Store) Totals() (sum picture.Totals) {
 	l := s.layout()
-	for _, p := range allPartitions() {
+	for _, p := range record.AllPartitions() {
 		if l.Holds(s.name, p) {
 			sum = sum.Plus(s.picture.Partition(p).LastTotals())
 		}

@@ -13,6 +13,7 @@ import (
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/alarm"
+	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/platform/rpc"
 )
 
@@ -47,7 +48,7 @@ func declared(state *metadata.State, disk string, p record.Partition) bool {
 func (s *Store) runLosses() {
 	const gathering = 250 * time.Millisecond
 	st := &s.standing
-	for pause(s.ctx, gathering, nil) {
+	for host.Pause(s.ctx, gathering, nil) {
 		losses := map[string]*metadata.Loss{}
 		st.mu.Lock()
 		for p, loss := range st.undeclared {
@@ -109,7 +110,7 @@ func describeLoss(home string, open []metadata.Loss) string {
 	}
 	slices.Sort(stores)
 	return fmt.Sprintf("%s may have lost saved reports in %d of %d partitions, as the disks of %.200s were all empty or damaged. %s",
-		home, len(partitionsWhere(func(p record.Partition) bool { return lost[p] })), record.Partitions, strings.Join(slices.Compact(stores), ", "), lossWayOut)
+		home, len(record.PartitionsWhere(func(p record.Partition) bool { return lost[p] })), record.Partitions, strings.Join(slices.Compact(stores), ", "), lossWayOut)
 }
 
 func (s *Store) lossAlarms() map[string]string {

@@ -104,7 +104,7 @@ func (p *peer) hold(ctx context.Context, m *meeting) {
 	all.mu.Lock()
 	all.next, all.began = nil, time.Now()
 	all.mu.Unlock()
-	parts := partitionsWhere(func(p record.Partition) bool { return m.parts[p] })
+	parts := record.PartitionsWhere(func(p record.Partition) bool { return m.parts[p] })
 	req := compareRequest{From: s.address(), Holding: s.holding(parts, s.isHome), Imported: holding{Partitions: parts}, Question: s.question(parts)}
 	m.imported = s.importsOf(parts)
 	for _, p := range parts {

@@ -9,5 +9,5 @@ import (
 func OldPartitions(saved []byte) (int, error) {
 	var st standing
 	err := st.load(logstore.Found{Notes: saved})
-	return len(partitionsWhere(func(p record.Partition) bool { return st.replicas.Durable().Recovering[p] })), err
+	return len(record.PartitionsWhere(func(p record.Partition) bool { return st.replicas.Durable().Recovering[p] })), err
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.org/entente/internal/cluster/metadata"
+	"example.org/entente/internal/platform/host"
 )
 
 // When a network leaves, its stores note which of its reports they hold (lastinventory.go). Each member that
@@ -28,7 +29,7 @@ func (s *Store) runPartings() {
 				})
 			}
 		}
-		if !pause(s.ctx, time.Hour, changed) {
+		if !host.Pause(s.ctx, time.Hour, changed) {
 			return
 		}
 	}
@@ -44,7 +45,7 @@ func (s *Store) keepParting(p metadata.Parting) {
 		} else {
 			wait = lookEvery
 		}
-		if !pause(s.ctx, wait, rerouted) {
+		if !host.Pause(s.ctx, wait, rerouted) {
 			return
 		}
 	}

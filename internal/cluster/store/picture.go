@@ -12,6 +12,7 @@ import (
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/timeline"
 	"example.org/entente/internal/platform/alarm"
+	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/storage/logstore"
 	"example.org/entente/internal/storage/picture"
 )
@@ -54,7 +55,7 @@ func (s *Store) tendPicture() {
 	const quiet, inAMerge, tidyEvery = 2 * time.Second, 20 * time.Second, 5 * time.Minute
 	var arrived int64
 	lastArrival, tended, tidied, due := time.Now(), time.Now(), time.Now(), true
-	for rest := time.Duration(0); pause(s.ctx, rest, nil); {
+	for rest := time.Duration(0); host.Pause(s.ctx, rest, nil); {
 		if n := s.activity.appended.Load() + s.activity.imported.Load(); n != arrived || s.activity.merging() {
 			arrived, lastArrival, due = n, time.Now(), true
 		}
@@ -81,7 +82,7 @@ func (s *Store) tendPicture() {
 func (s *Store) eachUntended(tidy bool, tend func(*picture.Partition) error) error {
 	var g errgroup.Group
 	g.SetLimit(s.packCores())
-	for _, p := range allPartitions() {
+	for _, p := range record.AllPartitions() {
 		if part := s.picture.Partition(p); !s.defers(p) && part.Untended(tidy) && s.ctx.Err() == nil {
 			g.Go(func() error {
 				defer s.reserve(joinBytes)() // a merge of runs is made in memory too
@@ -101,10 +102,10 @@ func (s *Store) auditPicture() {
 	// A store of a large network has few, and would otherwise check them all while the others still merge.
 	every := func() time.Duration {
 		l := s.layout()
-		held := len(partitionsWhere(func(p record.Partition) bool { return l.Holds(s.name, p) }))
+		held := len(record.PartitionsWhere(func(p record.Partition) bool { return l.Holds(s.name, p) }))
 		return auditEvery * time.Duration(record.Partitions/cmp.Or(held, record.Partitions))
 	}
-	for next := record.Partition(0); pause(s.ctx, every(), nil); {
+	for next := record.Partition(0); host.Pause(s.ctx, every(), nil); {
 		for range record.Partitions {
 			part := s.picture.Partition(next)
 			if next++; part.Unchecked() {

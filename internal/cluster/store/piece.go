@@ -19,6 +19,7 @@ import (
 	"example.org/entente/internal/format/arrival"
 	"example.org/entente/internal/format/block"
 	"example.org/entente/internal/model/frontier"
+	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/platform/rpc"
 )
 
@@ -276,9 +277,9 @@ func (s *Store) askPieces(ctx context.Context, from rpc.Endpoint, requests []sum
 	case summarysync.All:
 		call = callFetch // a patch is long in the making and light, so no history should wait for it
 	}
-	ctx, watchdog := newWatchdog(ctx, fetchStall)
-	defer watchdog.stop()
-	watchdog.count = func(n int) {
+	ctx, watchdog := host.NewWatchdog(ctx, fetchStall)
+	defer watchdog.Stop()
+	watchdog.Count = func(n int) {
 		if s.activity.summaryBytes.Add(int64(n)); count != nil {
 			count(n)
 		}
@@ -293,7 +294,7 @@ func (s *Store) askPieces(ctx context.Context, from rpc.Endpoint, requests []sum
 		return err
 	}
 	defer stream.Close()
-	in := bufio.NewReaderSize(watchdog.watch(stream), 32<<10)
+	in := bufio.NewReaderSize(watchdog.Watch(stream), 32<<10)
 	for i, req := range requests {
 		var h pieceHeader
 		if err = rpc.Receive(in, &h); errors.Is(err, io.EOF) {

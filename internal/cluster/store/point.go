@@ -67,7 +67,7 @@ func (st *standing) adoptLeft(origin string, p record.Partition, losses int, pee
 
 // allHaveBeenIn reports whether an era is one on which every partition that has a point can fall back. It needs the lock.
 func (st *standing) allHaveBeenIn(origin string, era record.Era) bool {
-	return !slices.ContainsFunc(allPartitions(), func(p record.Partition) bool {
+	return !slices.ContainsFunc(record.AllPartitions(), func(p record.Partition) bool {
 		c := st.course(origin, p)
 		return c.At != (point{}) && c.At.Era != era && c.Left.Era != era
 	})

@@ -12,6 +12,7 @@ import (
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/placement"
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/platform/rpc"
 	"example.org/entente/internal/storage/logstore"
 )
@@ -42,7 +43,7 @@ func (s *Store) put(c consignment, users *sync.WaitGroup) error {
 		if err == nil {
 			s.activity.imported.Add(int64(countOf(c.blocks)))
 		}
-		if err == nil || !kept || try == tries || s.failing() || !pause(s.ctx, 100*time.Millisecond, nil) {
+		if err == nil || !kept || try == tries || s.failing() || !host.Pause(s.ctx, 100*time.Millisecond, nil) {
 			return err
 		}
 	}

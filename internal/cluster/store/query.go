@@ -192,7 +192,7 @@ func (q Query[Req, Resp]) answerer(s *Store) func(context.Context, queryRequest[
 			}
 		}
 		if len(parts) == 0 {
-			return reply, errNotReady(s.name)
+			return reply, peers.NotReady(s.name)
 		}
 		var gaps *importGaps
 		if !req.Stale {
@@ -203,11 +203,11 @@ func (q Query[Req, Resp]) answerer(s *Store) func(context.Context, queryRequest[
 		// The import points are read first, so that the answer reflects at least them.
 		var turns int
 		if reply.Reach, turns = s.reachOf(parts, s.summaries.Look); !s.reaches(reply.Reach, req.Pictured) {
-			return reply, errNotReady(s.name)
+			return reply, peers.NotReady(s.name)
 		}
 		for origin, least := range req.Least {
 			if !s.bearsOut(origin, parts, least) {
-				return reply, errNotReady(s.name)
+				return reply, peers.NotReady(s.name)
 			}
 		}
 		reply.Policy = s.pin(req.Policy, shards).Version
@@ -234,10 +234,10 @@ func (q Query[Req, Resp]) answerer(s *Store) func(context.Context, queryRequest[
 			}
 		}
 		if !s.throughout(&reply.Reach, turns, parts) {
-			err = errNotReady(s.name)
+			err = peers.NotReady(s.name)
 		}
 		if now := s.standing.lossCounts(); slices.ContainsFunc(parts, func(p record.Partition) bool { return now[p] != losses[p] }) {
-			err = errNotReady(s.name)
+			err = peers.NotReady(s.name)
 		}
 		return reply, err
 	}
@@ -264,7 +264,7 @@ func (q Query[Req, Resp]) Continue(ctx context.Context, s *Store, began Freshnes
 // Sweep is Ask of every partition, for a caller that can use a part. It returns what each partition could
 // answer, with or without a majority, and an error unless all had one and have lost nothing.
 func (q Query[Req, Resp]) Sweep(ctx context.Context, s *Store, req Req) ([]Resp, map[string]Import, error) {
-	all := allPartitions()
+	all := record.AllPartitions()
 	replies, whyStale, err := q.gather(ctx, s, func(record.Partition) string { return s.name }, queryRequest[Req]{Partitions: all, Stale: true, Request: req})
 	responses, imports := q.join(s, replies)
 	return responses, imports, cmp.Or(err, whyStale, s.unlessWhole(all))
@@ -291,7 +291,7 @@ func (q Query[Req, Resp]) AskAt(ctx context.Context, s *Store, prefer func(recor
 
 func (q Query[Req, Resp]) ask(ctx context.Context, s *Store, prefer func(record.Partition) string, req queryRequest[Req]) ([]Resp, Freshness, error) {
 	if req.Partitions == nil {
-		req.Partitions = allPartitions()
+		req.Partitions = record.AllPartitions()
 	}
 	if err := s.unlessStranded(); err != nil && ctx.Value(mendingKey{}) != nil {
 		s.standing.trustMap()
@@ -336,7 +336,7 @@ func (q Query[Req, Resp]) ask(ctx context.Context, s *Store, prefer func(record.
 func (q Query[Req, Resp]) gather(ctx context.Context, s *Store, prefer func(record.Partition) string,
 	req queryRequest[Req],
 ) (replies []queryReply[Resp], whyStale, err error) {
-	return coordinator.Read[queryReply[Resp]]{Peers: s.peers, Prefer: prefer, AllowStale: req.Stale, NotReady: errNotReady,
+	return coordinator.Read[queryReply[Resp]]{Peers: s.peers, Prefer: prefer, AllowStale: req.Stale, NotReady: peers.NotReady,
 		Ask: func(ctx context.Context, a coordinator.Attempt) (queryReply[Resp], error) {
 			share := req
 			share.Partitions, share.Stale, share.Insist, share.Seen, share.Cut = a.Partitions, a.Stale, a.Insist, seenBy(ctx), cutOf(ctx)

@@ -54,7 +54,7 @@ func partitionsOf(spans []frontier.Span) []record.Partition {
 	for _, s := range spans {
 		present[s.Log.Partition] = true
 	}
-	return partitionsWhere(func(p record.Partition) bool { return present[p] })
+	return record.PartitionsWhere(func(p record.Partition) bool { return present[p] })
 }
 
 // A vote is the outcome of sending a replica its share.
@@ -109,7 +109,7 @@ func (b *ballot) count(v *vote, by int) {
 
 // short returns the partitions that have no majority.
 func (b *ballot) short() []record.Partition {
-	return partitionsWhere(func(p record.Partition) bool { return b.needs[p] > 0 })
+	return record.PartitionsWhere(func(p record.Partition) bool { return b.needs[p] > 0 })
 }
 
 func (b *ballot) won() bool { return slices.Max(b.needs[:]) <= 0 }
@@ -126,7 +126,7 @@ func (s *Store) quorum(l layout, spans []frontier.Span, last func() error,
 	var names []string
 	for i, span := range spans {
 		replicas := l.Now.Replicas(span.Log.Partition)
-		b.needs[span.Log.Partition] = majority(replicas)
+		b.needs[span.Log.Partition] = placement.Majority(len(replicas))
 		for _, name := range replicas {
 			if shares[name] == nil && (last == nil || name != s.name) {
 				names = append(names, name)

@@ -6,6 +6,7 @@ import (
 
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/platform/host"
 )
 
 // recentSeconds is more than a satellite link takes from coming up to its first
@@ -20,7 +21,7 @@ type earlier struct{ atomic.Pointer[frontiers] }
 
 func (s *Store) runRecent() {
 	var ring [recentSeconds]*frontiers
-	for i := 0; pause(s.ctx, time.Second, nil); i = (i + 1) % len(ring) {
+	for i := 0; host.Pause(s.ctx, time.Second, nil); i = (i + 1) % len(ring) {
 		now := new(frontiers)
 		for p := range now {
 			now[p] = s.ledger.Frontier(record.Partition(p))

@@ -7,6 +7,7 @@ import (
 
 	"example.org/entente/internal/format/inventory"
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/platform/host"
 )
 
 // relayed returns the other members, present and former, to which no gateway has a link, if any has one to a third.
@@ -58,7 +59,7 @@ func (s *Store) runRelayed() {
 			}
 			s.earn(origin, origins[origin])
 		}
-		if !pause(s.ctx, wait, changed) {
+		if !host.Pause(s.ctx, wait, changed) {
 			return
 		}
 	}
@@ -88,7 +89,7 @@ func (s *Store) earn(origin string, r *relaying) {
 		}
 	}
 	// Only the importer knows that what it holds is on a majority. The others learn from it.
-	for _, p := range partitionsWhere(s.leads) {
+	for _, p := range record.PartitionsWhere(s.leads) {
 		s.settle(&r.debts[p], origin, p, r.losses[p], false)
 	}
 }

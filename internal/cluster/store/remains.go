@@ -87,7 +87,7 @@ func (s *Store) goOnWithWhatRemains(ctx context.Context, past *metadata.State) e
 	if next == nil || next.ID < s.layout().ID() {
 		return err
 	}
-	loss := metadata.Loss{Partitions: allPartitions(), Documents: true}
+	loss := metadata.Loss{Partitions: record.AllPartitions(), Documents: true}
 	for _, name := range slices.Sorted(maps.Keys(found)) {
 		loss.Disks = append(loss.Disks, diskName(name, incarnation{Disk: found[name].Life}))
 	}

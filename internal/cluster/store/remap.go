@@ -11,6 +11,7 @@ import (
 	"example.org/entente/internal/cluster/peers"
 	"example.org/entente/internal/model/placement"
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/platform/rpc"
 )
 
@@ -24,11 +25,11 @@ func (s *Store) serveMoved(_ context.Context, id placement.ID) ([]record.Partiti
 	}
 	l := s.layout()
 	if l.ID() == id {
-		return partitionsWhere(func(p record.Partition) bool { return s.ready(l, p) }), nil
+		return record.PartitionsWhere(func(p record.Partition) bool { return s.ready(l, p) }), nil
 	}
 	// Once a map names it, its empty disk would pass for a lost one. Until then runAbsolution can clear it.
 	if !l.Names(s.name) && !s.standing.refilled() {
-		return nil, errNotReady(s.name)
+		return nil, peers.NotReady(s.name)
 	}
 	return nil, s.Moved()
 }
@@ -50,7 +51,7 @@ func (s *Store) runMaps() {
 				}
 			}
 		}
-		if !pause(s.ctx, wait, changed) {
+		if !host.Pause(s.ctx, wait, changed) {
 			return
 		}
 	}
@@ -110,7 +111,7 @@ func everyMajority(m *placement.Map, answers map[string]*partitionSet) bool {
 }
 
 func wholeOnMajorities(m *placement.Map, answers map[string]*partitionSet) bool {
-	return !slices.ContainsFunc(allPartitions(), func(p record.Partition) bool {
+	return !slices.ContainsFunc(record.AllPartitions(), func(p record.Partition) bool {
 		lacks := func(name string) bool { return answers[name] == nil || !answers[name][p] }
 		return len(slices.DeleteFunc(slices.Clone(m.Replicas(p)), lacks)) < m.Majority(p)
 	})
@@ -121,7 +122,7 @@ func wholeOnMajorities(m *placement.Map, answers map[string]*partitionSet) bool 
 func (s *Store) moved(m *placement.Map) bool {
 	answers := s.askMoved(m)
 	for name, whole := range answers {
-		if slices.ContainsFunc(allPartitions(), func(p record.Partition) bool { return m.Holds(name, p) && !whole[p] }) {
+		if slices.ContainsFunc(record.AllPartitions(), func(p record.Partition) bool { return m.Holds(name, p) && !whole[p] }) {
 			return false
 		}
 	}

@@ -14,6 +14,7 @@ import (
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/watermark"
+	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/platform/rpc"
 	"example.org/entente/internal/storage/logstore"
 )
@@ -28,7 +29,7 @@ func (s *Store) runRepair() {
 		l := s.layout()
 		sharers := map[string]bool{}
 		losses := s.standing.lossCounts()
-		for _, p := range partitionsWhere(func(p record.Partition) bool { return l.Holds(s.name, p) }) {
+		for _, p := range record.PartitionsWhere(func(p record.Partition) bool { return l.Holds(s.name, p) }) {
 			for _, name := range l.Holders(p) {
 				sharers[name] = true
 			}
@@ -121,7 +122,7 @@ func (r *repairer) run(ctx context.Context) {
 		if len(s.unready(l)) > 0 {
 			gap /= 6
 		}
-		if !pause(ctx, gap, poked) {
+		if !host.Pause(ctx, gap, poked) {
 			return
 		}
 	}
@@ -189,7 +190,7 @@ func (r *repairer) repair(ctx context.Context, copies *sync.WaitGroup, poke bool
 func (s *Store) gained(l layout) (set partitionSet) {
 	s.standing.mu.Lock()
 	defer s.standing.mu.Unlock()
-	for _, p := range allPartitions() {
+	for _, p := range record.AllPartitions() {
 		set[p] = !l.Settled() && !l.Before[0].Holds(s.name, p) && !s.standing.replicas.HasCopied(l.Now, p)
 	}
 	return set
@@ -229,7 +230,7 @@ func (r *repairer) compare(ctx context.Context, poke bool) (*round, error) {
 	defer cancel()
 	l := s.layout()
 	now := &round{at: time.Now(), layout: l, losses: s.standing.lossCounts()}
-	now.parts = partitionsWhere(func(p record.Partition) bool { return l.Holds(s.name, p) && l.Holds(name, p) })
+	now.parts = record.PartitionsWhere(func(p record.Partition) bool { return l.Holds(s.name, p) && l.Holds(name, p) })
 	memory := s.standing.memoryOf(name)
 	own, _ := s.standing.incarnations()
 	req := compareRequest{From: s.address(), Incarnation: own, Holding: s.holding(now.parts, nil), Repair: true, Memory: memory, Poke: poke}
@@ -308,7 +309,7 @@ func (s *Store) copyFrom(ctx context.Context, from *peer, spans []frontier.Span)
 				s.claims.release(job.Spans())
 				if err != nil {
 					s.Log.Warn("copy from a peer", "peer", from.Name, "error", err)
-					pause(ctx, time.Second, nil)
+					host.Pause(ctx, time.Second, nil)
 					return
 				}
 			}
@@ -316,5 +317,5 @@ func (s *Store) copyFrom(ctx context.Context, from *peer, spans []frontier.Span)
 	}
 	wg.Wait()
 	// Whatever is left is being fetched from another peer.
-	pause(ctx, 50*time.Millisecond, nil)
+	host.Pause(ctx, 50*time.Millisecond, nil)
 }

@@ -10,6 +10,7 @@ import (
 	"example.org/entente/internal/base/threshold"
 	"example.org/entente/internal/format/block"
 	"example.org/entente/internal/model/frontier"
+	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/platform/rpc"
 	"example.org/entente/internal/storage/logstore"
 )
@@ -92,7 +93,7 @@ func (s *Store) askSeals(ctx context.Context, req sealRequest, except string) []
 
 // runJoinImports joins the small blocks of other networks' logs.
 func (s *Store) runJoinImports() {
-	for wait := 5 * time.Second; pause(s.ctx, wait, nil); {
+	for wait := 5 * time.Second; host.Pause(s.ctx, wait, nil); {
 		if s.activity.merging() {
 			continue
 		}

@@ -11,6 +11,7 @@ import (
 	"example.org/entente/internal/format/block"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/platform/rpc"
 )
 
@@ -75,7 +76,7 @@ func (s *Store) searchFor(b *block.Block) *search {
 		case l.Holds(name, log.Partition):
 		case l.Address(name) != "":
 			former = append(former, name)
-		case !HasHandedOver(state, name) && slices.ContainsFunc(state.Keys(), func(k metadata.Key) bool { return k.Node == name && !k.Retired }):
+		case !state.HasHandedOver(name) && slices.ContainsFunc(state.Keys(), func(k metadata.Key) bool { return k.Node == name && !k.Retired }):
 			q.away = append(q.away, name)
 		}
 	}
@@ -106,7 +107,7 @@ func (s *Store) madeSinceAStart(b *block.Block, q *search) bool {
 
 // noteStart takes the first reading of the network's time in this life.
 func (s *Store) noteStart() {
-	for pause(s.ctx, 100*time.Millisecond, nil) {
+	for host.Pause(s.ctx, 100*time.Millisecond, nil) {
 		if now, err := s.Keeper.Now(s.ctx); err == nil {
 			s.started.Store(&point{Era: now.Era, MS: now.Latest})
 			return

@@ -11,6 +11,7 @@ import (
 	"example.org/entente/internal/format/inventory"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/platform/rpc"
 	"example.org/entente/internal/storage/logstore"
 )
@@ -110,7 +111,7 @@ func (s *Store) obtain(ctx context.Context, from *peer, spans []frontier.Span) e
 func awaitSpans(ctx context.Context, ledger *logstore.Ledger, spans []frontier.Span, patience time.Duration) []frontier.Span {
 	for until := time.Now().Add(patience); len(spans) > 0; {
 		changed := ledger.Changed()
-		if spans = ledger.Lacks(spans...); len(spans) == 0 || !time.Now().Before(until) || !pause(ctx, time.Until(until), changed) {
+		if spans = ledger.Lacks(spans...); len(spans) == 0 || !time.Now().Before(until) || !host.Pause(ctx, time.Until(until), changed) {
 			break
 		}
 	}
@@ -120,9 +121,9 @@ func awaitSpans(ctx context.Context, ledger *logstore.Ledger, spans []frontier.S
 // runSaved learns what is saved as it goes, so that no read waits for a replica that has come back to catch up on it.
 func (s *Store) runSaved() {
 	var before shown
-	for pause(s.ctx, time.Second+4*s.peers.Slack(), nil) {
+	for host.Pause(s.ctx, time.Second+4*s.peers.Slack(), nil) {
 		l := s.layout()
 		_ = s.ensureSaved(s.ctx, l, before, false) // the next round or read asks again
-		before = s.shown(partitionsWhere(func(p record.Partition) bool { return l.Holds(s.name, p) }))
+		before = s.shown(record.PartitionsWhere(func(p record.Partition) bool { return l.Holds(s.name, p) }))
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"example.org/entente/internal/base/wire"
 	"example.org/entente/internal/model/frontier"
+	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/host"
 )
 
@@ -31,7 +32,7 @@ func (s *Store) runSavedFile() {
 	const least, bytesASecond = 2 * time.Second, 8 << 10
 	written := s.savedSpans()
 	for wait, running := least, true; running; {
-		running = pause(s.ctx, wait, nil)
+		running = host.Pause(s.ctx, wait, nil)
 		if !s.savedMore.Swap(false) {
 			continue
 		}
@@ -47,7 +48,7 @@ func (s *Store) runSavedFile() {
 }
 
 func (s *Store) savedSpans() (spans []frontier.Span) {
-	for _, p := range allPartitions() {
+	for _, p := range record.AllPartitions() {
 		spans = append(spans, s.savedOf(p).Only(isShared).Spans()...)
 	}
 	return spans

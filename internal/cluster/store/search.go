@@ -64,7 +64,7 @@ func (q *search) byMost(test func(recollection) bool) bool {
 		return len(slices.DeleteFunc(slices.Clone(replicas), func(name string) bool {
 			reply, asked := q.lacking[name]
 			return !asked || !test(reply)
-		})) < majority(replicas)
+		})) < placement.Majority(len(replicas))
 	})
 }
 
@@ -102,7 +102,7 @@ func (s *Store) conclude(q *search) error {
 
 // rollbackOf returns the loss that a search has shown. Whatever the wall clocks say, it is dated no earlier than its clue.
 func (s *Store) rollbackOf(q *search) metadata.Loss {
-	loss := metadata.Loss{Partitions: allPartitions(), Documents: true, RolledBack: true}
+	loss := metadata.Loss{Partitions: record.AllPartitions(), Documents: true, RolledBack: true}
 	if q.Span != nil {
 		loss.Life = uint64(q.Span.Log.Life)
 	} else {
@@ -152,7 +152,7 @@ func (p *peer) recall(req recallRequest) (recollection, error) {
 }
 
 func (s *Store) serveRecall(ctx context.Context, req recallRequest) (recollection, error) {
-	l, parts := s.layout(), allPartitions()
+	l, parts := s.layout(), record.AllPartitions()
 	if err := cmp.Or(s.checkEnds(ctx, req.From), s.Moved()); err != nil {
 		return recollection{}, err
 	}

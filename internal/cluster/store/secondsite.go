@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.org/entente/internal/cluster/route"
+	"example.org/entente/internal/platform/host"
 )
 
 // A gateway forgets a partner's second site when it restarts, and says nothing while it is down. So the stores remember, and tell each other.
@@ -36,7 +37,7 @@ func (s *Store) runSightings() {
 		for seen, at := range s.sighted.Range {
 			s.reviewSighting(seen.(sighting), at.(time.Time))
 		}
-		if !pause(s.ctx, time.Second, changed) {
+		if !host.Pause(s.ctx, time.Second, changed) {
 			return
 		}
 	}

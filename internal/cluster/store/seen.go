@@ -62,7 +62,7 @@ func (s *Store) meetOverImports(ctx context.Context, l layout, p *peer, parts []
 	}
 	if s.reaches(reply.Reach, seen.Pictures) {
 		if own, _ := s.reachOf(parts, s.summaries.Glance); !s.reaches(own, seen.Pictures) {
-			return errNotReady(s.name)
+			return peers.NotReady(s.name)
 		}
 	}
 	if s.learnFrom(ctx, p, reply.Governance) == nil && s.takeImports(ctx, l, p, s.ledger.Lacks(reply.Offers...)) {
@@ -71,7 +71,7 @@ func (s *Store) meetOverImports(ctx context.Context, l layout, p *peer, parts []
 	own := s.importPoints(parts).Imports
 	for origin, at := range seen.Imports {
 		if !s.covers(origin, own[origin], at) && s.covers(origin, reply.Reach.Imports[origin], at) {
-			return errNotReady(s.name)
+			return peers.NotReady(s.name)
 		}
 	}
 	return nil

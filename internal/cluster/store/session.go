@@ -63,7 +63,7 @@ func (se *session) run() {
 		im.mu.Unlock()
 		if len(gateways) == 0 {
 			failures, se.room, se.slow = 0, watch.MostRoom, 0
-			pause(se.ctx, time.Hour, changed)
+			host.Pause(se.ctx, time.Hour, changed)
 			continue
 		}
 		start, gateway := time.Now(), gateways[se.turn%len(gateways)]
@@ -83,7 +83,7 @@ func (se *session) run() {
 			continue
 		case errors.Is(err, watch.ErrNoPoint):
 			failures = 3
-		case errors.Is(err, errStalled), errors.Is(err, errOverdue):
+		case errors.Is(err, host.ErrStalled), errors.Is(err, errOverdue):
 			se.slow++
 		case time.Since(start) > 2*heartbeat:
 			failures = 1
@@ -120,8 +120,8 @@ func (se *session) watch(gateway string) error {
 	const farAway, chokedAfter, crampedFor = 450 * time.Millisecond, 4 * time.Second, 10 * time.Minute
 	im, s := se.importer, se.importer.store
 	from, began := s.Routes.Endpoint(gateway, im.partner, se.from), time.Now()
-	ctx, watchdog := newWatchdog(se.ctx, 6*heartbeat<<min(se.slow, 2))
-	defer watchdog.stop()
+	ctx, watchdog := host.NewWatchdog(se.ctx, 6*heartbeat<<min(se.slow, 2))
+	defer watchdog.Stop()
 	// A watch whose next bulletin is overdue moves to another link, once one is known to be good.
 	patience := 3 * heartbeat << min(se.slow, 4)
 	var overdue *time.Timer
@@ -130,7 +130,7 @@ func (se *session) watch(gateway string) error {
 		im.mu.Lock()
 		defer im.mu.Unlock()
 		if im.scheduler.Better(gateway) {
-			watchdog.cancel(errOverdue)
+			watchdog.Cancel(errOverdue)
 		} else if ctx.Err() == nil {
 			overdue.Reset(heartbeat)
 		}
@@ -149,7 +149,7 @@ func (se *session) watch(gateway string) error {
 	defer stream.Close()
 	answered := time.Since(began)
 	var signer trust.KeyID
-	attested, err := challenge.Open(watchdog.watch(stream), req.Attested(s.home), func(key trust.KeyID, purpose string, msg, sig []byte) error {
+	attested, err := challenge.Open(watchdog.Watch(stream), req.Attested(s.home), func(key trust.KeyID, purpose string, msg, sig []byte) error {
 		signer = key
 		return s.verifyPartner(ctx, from, im.partner, key, purpose, msg, sig)
 	})

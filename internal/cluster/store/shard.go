@@ -4,6 +4,7 @@ import (
 	"iter"
 
 	"example.org/entente/internal/model/frontier"
+	"example.org/entente/internal/model/record"
 )
 
 // Private returns what is held of the partition's private logs.
@@ -15,7 +16,7 @@ func (s Shard) Private() frontier.Frontier {
 func (s *Store) Held() iter.Seq[Shard] {
 	return func(yield func(Shard) bool) {
 		l := s.layout()
-		for _, p := range allPartitions() {
+		for _, p := range record.AllPartitions() {
 			if l.Holds(s.name, p) && !yield(s.shard(p)) {
 				return
 			}

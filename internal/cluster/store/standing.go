@@ -13,7 +13,6 @@ import (
 	"example.org/entente/internal/model/placement"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/host"
-	"example.org/entente/internal/platform/rpc"
 	"example.org/entente/internal/storage/logstore"
 )
 
@@ -112,7 +111,7 @@ func (st *standing) doubtDisk(life frontier.Life) {
 	st.Doubts++
 	st.caughtAt, st.doubtedInLife = time.Time{}, true
 	st.replicas.SuspectDisk()
-	for _, p := range allPartitions() {
+	for _, p := range record.AllPartitions() {
 		st.forget(p)
 	}
 }
@@ -190,10 +189,6 @@ func (s *Store) wasReady(l layout, p record.Partition) bool {
 	})
 }
 
-func errNotReady(name string) error {
-	return fmt.Errorf("%w: %s is still catching up", rpc.ErrUnavailable, name)
-}
-
 // Ready reports whether this store answers for all of its partitions, and would not have to refill after a restart.
 func (s *Store) Ready() bool {
 	if s.layout().ID() == "" || s.Moved() != nil || len(s.unready(s.layout())) > 0 {
@@ -207,7 +202,7 @@ func (s *Store) Ready() bool {
 func (s *Store) unready(l layout) []record.Partition {
 	st := &s.standing
 	st.mu.Lock()
-	unready := partitionsWhere(func(p record.Partition) bool { return st.replicas.State(l.Now, p) != replica.Ready })
+	unready := record.PartitionsWhere(func(p record.Partition) bool { return st.replicas.State(l.Now, p) != replica.Ready })
 	st.mu.Unlock()
 	return slices.DeleteFunc(unready, func(p record.Partition) bool { return !l.Holds(s.name, p) })
 }
@@ -270,7 +265,7 @@ func (s *Store) saveNotes() {
 
 // runNotes saves changes of standing at once, and marks and import points soon.
 func (s *Store) runNotes() {
-	for pause(s.ctx, time.Second, s.standing.changed.Wait()) && host.Sleep(s.ctx, 20*time.Millisecond) {
+	for host.Pause(s.ctx, time.Second, s.standing.changed.Wait()) && host.Sleep(s.ctx, 20*time.Millisecond) {
 		s.standing.mu.Lock()
 		// Packing saves the notes too, but does not count the mends and doubts that it saves.
 		dirty := s.standing.dirty || s.standing.savedMends != s.standing.mends || s.standing.savedDoubts != s.standing.Doubts

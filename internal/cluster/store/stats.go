@@ -58,7 +58,7 @@ type Stats struct {
 // Stats returns the store's present Stats.
 func (s *Store) Stats() Stats {
 	l := s.layout()
-	held := partitionsWhere(func(p record.Partition) bool { return l.Holds(s.name, p) })
+	held := record.PartitionsWhere(func(p record.Partition) bool { return l.Holds(s.name, p) })
 	tail, _ := s.ledger.Tail()
 	reached, _ := s.reachOf(held, s.summaries.Glance)
 	st := Stats{

@@ -15,7 +15,6 @@ import (
 	"net/http"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"example.org/entente/internal/base/wire"
 	"example.org/entente/internal/cluster/gossip"
@@ -258,16 +257,4 @@ func (s *Store) Run(ctx context.Context) error {
 	s.picture.Close()
 	s.ledger.Close()
 	return nil
-}
-
-// pause waits for d or for wake, and reports whether the store is still running.
-func pause(ctx context.Context, d time.Duration, wake <-chan struct{}) bool {
-	t := time.NewTimer(d)
-	defer t.Stop()
-	select {
-	case <-t.C:
-	case <-wake:
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
 }

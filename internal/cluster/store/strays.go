@@ -14,13 +14,9 @@ import (
 	"example.org/entente/internal/model/placement"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/alarm"
+	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/platform/rpc"
 )
-
-// HasHandedOver reports whether a drained store may be retired with no loss.
-func HasHandedOver(state *metadata.State, name string) bool {
-	return slices.ContainsFunc(state.Statements(metadata.HandedOver), func(s metadata.Statement) bool { return s.Network == state.Home() && s.Node == name })
-}
 
 var alarmNotHandedOver = alarm.Declare("not_handed_over", alarm.Ticket)
 
@@ -28,7 +24,7 @@ const handOverPatience = 5 * time.Minute
 
 // strays returns the partitions that a settled map has taken from this store, and of which it still has a copy.
 func (s *Store) strays(l layout) []record.Partition {
-	return partitionsWhere(func(p record.Partition) bool {
+	return record.PartitionsWhere(func(p record.Partition) bool {
 		return l.ID() != "" && !l.Holds(s.name, p) && len(s.ledger.Frontier(p)) > 0
 	})
 }
@@ -87,7 +83,7 @@ func (s *Store) runHandOver() {
 		} else if time.Since(progressed) > handOverPatience {
 			s.Alarms.Raise(alarmNotHandedOver, s.name, "%s cannot hand over %v. Keep its disk, and check those replicas.", s.name, why)
 		}
-		if !pause(s.ctx, time.Second, changed) {
+		if !host.Pause(s.ctx, time.Second, changed) {
 			return
 		}
 	}
@@ -233,10 +229,10 @@ func (st *standing) isDropping(parts []record.Partition) bool {
 // sure of the map, as an empty disk may have started with an old one.
 func (s *Store) runAbsolution() {
 	st := &s.standing
-	for pause(s.ctx, time.Second, st.changed.Wait()) {
+	for host.Pause(s.ctx, time.Second, st.changed.Wait()) {
 		l := s.layout()
 		st.mu.Lock()
-		others := partitionsWhere(func(p record.Partition) bool { return st.replicas.Durable().Recovering[p] && !l.Holds(s.name, p) })
+		others := record.PartitionsWhere(func(p record.Partition) bool { return st.replicas.Durable().Recovering[p] && !l.Holds(s.name, p) })
 		st.mu.Unlock()
 		others = slices.DeleteFunc(others, func(p record.Partition) bool {
 			kept := l.Now.Repaired() && s.hasHanded(l, p)

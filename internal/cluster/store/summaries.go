@@ -12,6 +12,7 @@ import (
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/placement"
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/platform/rpc"
 	"example.org/entente/internal/platform/trust"
 )
@@ -189,7 +190,7 @@ func (r *repairer) copyPieces(ctx context.Context, tips []summarysync.Tip) {
 
 // runSummaries keeps the picture up with the chains, so that reads have little to do.
 func (s *Store) runSummaries() {
-	for pause(s.ctx, 500*time.Millisecond, nil) {
+	for host.Pause(s.ctx, 500*time.Millisecond, nil) {
 		l := s.layout()
 		s.summaries.Forget(func(p record.Partition) bool { return !l.Holds(s.name, p) && len(s.ledger.Frontier(p)) == 0 })
 		for _, tip := range s.summaries.Tips() {

@@ -11,6 +11,7 @@ import (
 
 	"example.org/entente/internal/cluster/peers"
 	"example.org/entente/internal/federation/tables"
+	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/platform/rpc"
 )
 
@@ -76,14 +77,14 @@ func (s *Store) table(key tables.Key, holder string) (*tables.Table, error) {
 }
 
 func (s *Store) copyTable(key tables.Key, from *peer) ([]byte, error) {
-	ctx, watchdog := newWatchdog(s.ctx, callTimeout/2)
-	defer watchdog.stop()
+	ctx, watchdog := host.NewWatchdog(s.ctx, callTimeout/2)
+	defer watchdog.Stop()
 	stream, err := callTable.Open(ctx, from.Endpoint(), key)
 	if err != nil {
 		return nil, err
 	}
 	defer stream.Close()
-	return io.ReadAll(io.LimitReader(watchdog.watch(stream), int64(key.Name.Size)))
+	return io.ReadAll(io.LimitReader(watchdog.Watch(stream), int64(key.Name.Size)))
 }
 
 // keepTable reads a table that has come, and keeps it.
@@ -117,7 +118,7 @@ func (s *Store) announceTable(key tables.Key) {
 }
 
 func (s *Store) runTables() {
-	for pause(s.ctx, time.Minute, nil) {
+	for host.Pause(s.ctx, time.Minute, nil) {
 		s.recoding.cache.Sweep()
 	}
 }

@@ -17,6 +17,7 @@ import (
 	"example.org/entente/internal/federation/tables"
 	"example.org/entente/internal/format/block"
 	"example.org/entente/internal/model/frontier"
+	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/platform/rpc"
 	"example.org/entente/internal/storage/logstore"
 )
@@ -82,7 +83,7 @@ func (s *Store) serveMakeTable(ctx context.Context, req tableRequest, w io.Write
 		return err
 	}
 	for {
-		if !pause(ctx, heartbeat, m.done) {
+		if !host.Pause(ctx, heartbeat, m.done) {
 			return ctx.Err()
 		}
 		select {

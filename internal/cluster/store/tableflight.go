@@ -8,6 +8,7 @@ import (
 
 	"example.org/entente/internal/federation/schedule"
 	"example.org/entente/internal/federation/tables"
+	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/platform/rpc"
 )
 
@@ -50,9 +51,9 @@ func (im *importer) flyTable(ctx context.Context, f *schedule.Flight) {
 }
 
 func (im *importer) fetchParts(ctx context.Context, f *schedule.Flight, name tables.Name) (parts [][]byte, _ error) {
-	ctx, watchdog := newWatchdog(ctx, fetchStall)
-	defer watchdog.stop()
-	watchdog.count = f.Received
+	ctx, watchdog := host.NewWatchdog(ctx, fetchStall)
+	defer watchdog.Stop()
+	watchdog.Count = f.Received
 	req := fetchRequest{Table: &name}
 	for _, w := range f.Job {
 		req.TableParts = append(req.TableParts, int(w.Span.Range.From))
@@ -62,7 +63,7 @@ func (im *importer) fetchParts(ctx context.Context, f *schedule.Flight, name tab
 		return nil, err
 	}
 	defer stream.Close()
-	in := watchdog.watch(stream)
+	in := watchdog.Watch(stream)
 	for _, i := range req.TableParts {
 		part := make([]byte, min(tables.PartSize, name.Size-i*tables.PartSize))
 		if _, err := io.ReadFull(in, part); err != nil {

@@ -100,7 +100,7 @@ func (im *importer) fillOrders(ctx context.Context) {
 			im.recall(im.scheduler.Drop(func(w schedule.Want) bool { return w.Commission == o }))
 			im.mu.Unlock()
 		}
-		if !pause(ctx, time.Hour, ordered) {
+		if !host.Pause(ctx, time.Hour, ordered) {
 			return
 		}
 	}
@@ -168,7 +168,7 @@ func (im *importer) awaitMaking(ctx context.Context, from string, req tableReque
 		gateways := im.scheduler.Fast(im.store.Routes.Gateways(im.partner))
 		im.mu.Unlock()
 		if len(gateways) == 0 {
-			pause(ctx, time.Minute, changed)
+			host.Pause(ctx, time.Minute, changed)
 			continue
 		}
 		to := im.store.Routes.Endpoint(gateways[try%len(gateways)], im.partner, from)
@@ -183,15 +183,15 @@ func (im *importer) awaitMaking(ctx context.Context, from string, req tableReque
 func askToMake(ctx context.Context, to rpc.Endpoint, req tableRequest) (news tableNews, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, 2*longestMaking)
 	defer cancel()
-	ctx, watchdog := newWatchdog(ctx, fetchStall)
-	defer watchdog.stop()
+	ctx, watchdog := host.NewWatchdog(ctx, fetchStall)
+	defer watchdog.Stop()
 	stream, err := callMakeTable.Open(ctx, to, req)
 	if err != nil {
 		return news, err
 	}
 	defer stream.Close()
 	for err == nil && news == (tableNews{}) {
-		err = rpc.Receive(watchdog.watch(stream), &news)
+		err = rpc.Receive(watchdog.Watch(stream), &news)
 	}
 	if news.Declined != "" {
 		err = fmt.Errorf("%w: %.200q", rpc.ErrRefused, news.Declined)

@@ -6,6 +6,7 @@ import (
 	"example.org/entente/internal/cluster/route"
 	"example.org/entente/internal/model/placement"
 	"example.org/entente/internal/platform/alarm"
+	"example.org/entente/internal/platform/host"
 )
 
 // A network that goes back to an earlier map has either started again on earlier stores, or has two sites, which each
@@ -62,7 +63,7 @@ func (s *Store) runTwoSites() {
 				wait = time.Second
 			}
 		}
-		if !pause(s.ctx, wait, changed) {
+		if !host.Pause(s.ctx, wait, changed) {
 			return
 		}
 	}

@@ -10,6 +10,7 @@ import (
 
 	"example.org/entente/internal/base/threshold"
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/platform/rpc"
 	"example.org/entente/internal/storage/logstore"
 )
@@ -34,7 +35,7 @@ func (s *Store) brake() {
 	from, limit := s.Budget.Scale(3*flushTail/2), s.Budget.Scale(writerTailLimit)
 	if _, size := s.ledger.Tail(); size > from && size <= limit {
 		share := float64(size-from) / float64(limit-from)
-		pause(s.ctx, time.Duration(share*share*float64(most)), nil)
+		host.Pause(s.ctx, time.Duration(share*share*float64(most)), nil)
 	}
 }
 
@@ -63,7 +64,7 @@ type upkeep struct {
 func (s *Store) runUpkeep() {
 	now := time.Now()
 	u := upkeep{store: s, looked: now, flushed: now, counted: now, listed: now, scrubbed: now, tidy: -1, links: map[string]linkWatch{}}
-	for wait := time.Duration(0); pause(s.ctx, wait, nil); {
+	for wait := time.Duration(0); host.Pause(s.ctx, wait, nil); {
 		worked, err := u.step()
 		switch {
 		case err != nil:
@@ -168,7 +169,7 @@ func (u *upkeep) atEase(now time.Time) (worked bool, err error) {
 }
 
 func (s *Store) uncounted() (n int) {
-	for _, p := range allPartitions() {
+	for _, p := range record.AllPartitions() {
 		n += s.ledger.Uncounted(p)
 	}
 	return n
@@ -179,7 +180,7 @@ func (u *upkeep) count() error {
 	s := u.store
 	var g errgroup.Group
 	g.SetLimit(s.packCores())
-	for _, p := range allPartitions() {
+	for _, p := range record.AllPartitions() {
 		if s.ledger.Uncounted(p) > 0 && s.ctx.Err() == nil && !s.activity.merging() {
 			g.Go(func() error {
 				defer s.reserve(streamBytes)()

@@ -6,6 +6,7 @@ import (
 
 	"example.org/entente/internal/cluster/metadata"
 	"example.org/entente/internal/cluster/timekeeper"
+	"example.org/entente/internal/platform/host"
 )
 
 // A device holds the time token of its last receipt, and shows it with its next report. So it is a witness of how far the network's disks had got.
@@ -28,7 +29,7 @@ func (s *Store) runWitnesses() {
 				wait = again
 			}
 		}
-		if !pause(s.ctx, wait, wake) {
+		if !host.Pause(s.ctx, wait, wake) {
 			return
 		}
 	}

@@ -71,7 +71,7 @@ func (s *Store) write(rows []*writes.Row, brief bool) (failed []record.Partition
 func (s *Store) canWrite(l layout, p record.Partition, hopeless map[string]bool) error {
 	// Being ready under this map also proves that the replicas of the last have stopped taking its writes.
 	if !s.ready(l, p) {
-		return errNotReady(s.name)
+		return peers.NotReady(s.name)
 	}
 	alive := 0
 	for _, name := range l.Now.Replicas(p) {
@@ -84,7 +84,7 @@ func (s *Store) canWrite(l layout, p record.Partition, hopeless map[string]bool)
 			alive++
 		}
 	}
-	if alive < majority(l.Now.Replicas(p)) {
+	if alive < placement.Majority(len(l.Now.Replicas(p))) {
 		return errNoMajority
 	}
 	return nil

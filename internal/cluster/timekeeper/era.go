@@ -29,8 +29,6 @@ type mark struct {
 	At  time.Duration
 }
 
-func majority(n int) int { return n/2 + 1 }
-
 // committeeSize is odd where it can be: a fourth member would tolerate no more faults.
 // It is five only if three stores are left when any one zone fails, or if not even two would be.
 func committeeSize(m *placement.Map) int {

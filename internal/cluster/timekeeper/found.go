@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"example.org/entente/internal/model/placement"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/rpc"
 	"example.org/entente/internal/platform/trust"
@@ -62,7 +63,7 @@ func (f *founder) recover(ctx context.Context, h health) bool {
 	}
 
 	turn := slices.IndexFunc(live, func(r reply[surveyAnswer]) bool { return r.store == k.c.Identity.Node })
-	if turn < 0 || len(live) < majority(size) {
+	if turn < 0 || len(live) < placement.Majority(size) {
 		f.troubled = time.Time{}
 		return false
 	}
@@ -135,7 +136,7 @@ func (k *Keeper) survey(ctx context.Context, stores []string, want int) (live []
 			if r.err == nil {
 				live = append(live, r)
 			}
-			return len(live) >= majority(want), false
+			return len(live) >= placement.Majority(want), false
 		})
 		if len(live) >= want {
 			break
@@ -198,7 +199,7 @@ func (k *Keeper) found(ctx context.Context, members []string, live []reply[surve
 		if r.err == nil {
 			joined++
 		}
-		return joined >= majority(len(members)), false
+		return joined >= placement.Majority(len(members)), false
 	})
 	r := k.read(ctx, e.ID, members, style{patience: tight})
 	if !r.ok() {

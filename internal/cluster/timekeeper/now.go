@@ -176,7 +176,7 @@ func (c *confirmer) byWitnesses(ctx context.Context, e era) *round {
 		c.of, c.witnesses = m, witnesses(m, c.k.c.Identity.Node)
 	}
 	// A bare majority will do as a rule, and costs a call less.
-	spares := len(c.witnesses) - majority(len(c.witnesses))
+	spares := len(c.witnesses) - placement.Majority(len(c.witnesses))
 	r := c.k.read(ctx, e.ID, c.witnesses, style{tracked: true, spares: spares, patience: straggle * c.load()})
 	if r.ok() && r.agreed().width() <= tight {
 		return r
@@ -193,7 +193,7 @@ func (c *confirmer) byWitnesses(ctx context.Context, e era) *round {
 
 // demote makes a spare of the witness that spoilt a round: one that did not answer, or else the next in turn.
 func (c *confirmer) demote(r *round) {
-	asked := c.witnesses[:majority(len(c.witnesses))]
+	asked := c.witnesses[:placement.Majority(len(c.witnesses))]
 	at := max(1, slices.IndexFunc(asked, func(store string) bool {
 		return !slices.ContainsFunc(r.samples, func(s sample) bool { return s.store == store })
 	}))

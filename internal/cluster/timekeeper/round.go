@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"example.org/entente/internal/model/placement"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/platform/rpc"
@@ -182,13 +183,13 @@ type round struct {
 	left    int // stores that have one, but have entered a later era
 }
 
-func (r *round) ok() bool { return len(r.samples) >= majority(r.size) }
+func (r *round) ok() bool { return len(r.samples) >= placement.Majority(r.size) }
 
 // lost reports whether so many stores lack the era that no majority can have it.
-func (r *round) lost() bool { return r.size-r.lacking < majority(r.size) }
+func (r *round) lost() bool { return r.size-r.lacking < placement.Majority(r.size) }
 
 // hopeless reports whether too few stores remain for a majority.
-func (r *round) hopeless() bool { return r.size-r.lacking-r.left < majority(r.size) }
+func (r *round) hopeless() bool { return r.size-r.lacking-r.left < placement.Majority(r.size) }
 
 // across returns the greatest Lo that a majority reached, and the least Hi that
 // a majority did not pass, of the samples as adjust gives them.
@@ -200,7 +201,7 @@ func (r *round) across(adjust func(sample) interval) interval {
 	}
 	slices.Sort(los)
 	slices.Sort(his)
-	return interval{los[len(los)-majority(r.size)], his[majority(r.size)-1]}
+	return interval{los[len(los)-placement.Majority(r.size)], his[placement.Majority(r.size)-1]}
 }
 
 // confirmed bounds the era's time at the round's end from below, and at its
@@ -218,7 +219,7 @@ func (r *round) agreed() interval {
 		return interval{samples[0].Lo, slices.MaxFunc(samples, func(a, b sample) int { return cmp.Compare(a.Hi, b.Hi) }).Hi}
 	}
 	best := span(samples)
-	for n := majority(r.size); len(samples) >= n; samples = samples[1:] {
+	for n := placement.Majority(r.size); len(samples) >= n; samples = samples[1:] {
 		if i := span(samples[:n]); i.width() <= min(tight, best.width()) {
 			best = i
 		}

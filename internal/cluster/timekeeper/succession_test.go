@@ -93,7 +93,7 @@ func TestAFastClockMislabelsNoEraButItsOwn(t *testing.T) {
 				return now.Era.Label(time.Duration(now.Latest) * time.Millisecond).Sub(w.zero.Add(w.truth())).Abs()
 			}
 			all[0].now()
-			if off := restart(fast, all[:majority(stores)]); stores > 1 && off > time.Second {
+			if off := restart(fast, all[:placement.Majority(stores)]); stores > 1 && off > time.Second {
 				w.t.Errorf("beside a right clock, labels are %v off", off)
 			}
 			if off := restart(0, all); off > time.Second {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"example.org/entente/internal/model/placement"
 	"example.org/entente/internal/platform/host"
 )
 
@@ -178,7 +179,7 @@ func (k *Keeper) steer(t *track, r *round, mono time.Duration) (placed bool) {
 	case t.hasClock:
 		clock := mono + t.offset
 		step := min(max(clock, now.Lo), now.Hi) - clock
-		if t.offset += step; len(r.samples) > majority(r.size) {
+		if t.offset += step; len(r.samples) > placement.Majority(r.size) {
 			t.checkedAt = mono
 		}
 		if step.Abs() > farOff {

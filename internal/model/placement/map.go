@@ -177,3 +177,6 @@ func (m *Map) checkNodes() error {
 	}
 	return nil
 }
+
+// Majority returns how many of n stores are more than half.
+func Majority(n int) int { return n/2 + 1 }

@@ -17,6 +17,19 @@ const Partitions = 256
 // A Partition is the share of all things whose names hash alike.
 type Partition uint8
 
+// PartitionsWhere returns, in order, the partitions that pass a test.
+func PartitionsWhere(keep func(Partition) bool) (parts []Partition) {
+	for p := range Partitions {
+		if keep(Partition(p)) {
+			parts = append(parts, Partition(p))
+		}
+	}
+	return parts
+}
+
+// AllPartitions returns a new slice of every partition, in order.
+func AllPartitions() []Partition { return PartitionsWhere(func(Partition) bool { return true }) }
+
 // PartitionOf returns the first byte of the SHA-256 of a thing's name.
 func PartitionOf(thing string) Partition {
 	return Partition(sha256.Sum256([]byte(thing))[0])

@@ -25,14 +25,17 @@ type systemClock struct{ start time.Time }
 func (c systemClock) Mono() time.Duration { return time.Since(c.start) }
 func (systemClock) Wall() time.Time       { return time.Now().Round(0) }
 
-// Sleep waits for d, and reports false if ctx ended first.
-func Sleep(ctx context.Context, d time.Duration) bool {
+// Pause waits for d or for wake, and reports whether ctx is still live.
+func Pause(ctx context.Context, d time.Duration, wake <-chan struct{}) bool {
 	t := time.NewTimer(d)
 	defer t.Stop()
 	select {
 	case <-t.C:
-		return true
+	case <-wake:
 	case <-ctx.Done():
-		return false
 	}
+	return ctx.Err() == nil
 }
+
+// Sleep is a Pause that only ctx cuts short.
+func Sleep(ctx context.Context, d time.Duration) bool { return Pause(ctx, d, nil) }

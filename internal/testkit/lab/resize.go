@@ -10,7 +10,6 @@ import (
 
 	"example.org/entente/client"
 	"example.org/entente/internal/cluster/metadata"
-	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/testkit/lab/machine"
 	"example.org/entente/internal/testkit/lab/ports"
@@ -108,7 +107,7 @@ func (l *Lab) AwaitMap(ctx context.Context, network string, drained ...Node) err
 				err = errors.New("the newest map is not settled")
 			}
 			for _, node := range drained {
-				if err == nil && !store.HasHandedOver(n.State, node.Name) {
+				if err == nil && !n.State.HasHandedOver(node.Name) {
 					err = errors.New(node.Name + " has not handed over")
 				}
 			}

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"example.org/entente/internal/cluster/metadata"
-	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/model/placement"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/testkit/memnet"
@@ -157,7 +156,7 @@ func (n *network) inForce(id placement.ID) error {
 
 // handedOver says why a drained store may not yet be retired.
 func (n *network) handedOver(m *machine) error {
-	if running := m.running(); running == nil || !store.HasHandedOver(running.Board.State(), m.name) {
+	if running := m.running(); running == nil || !running.Board.State().HasHandedOver(m.name) {
 		return fmt.Errorf("%s has not handed over", m.name)
 	}
 	return nil
