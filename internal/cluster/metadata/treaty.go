@@ -308,6 +308,16 @@ func (s *State) Partners() []string { return s.partners }
 // records of each are held, relayed and judged.
 func (s *State) Others() []string { return s.others }
 
+// EverMember reports whether a network is home, or a present or former partner.
+func (s *State) EverMember(network string) bool {
+	return network == s.Home() || slices.Contains(s.others, network)
+}
+
+// HasLeft reports whether a network is a former partner.
+func (s *State) HasLeft(network string) bool {
+	return slices.Contains(s.others, network) && !slices.Contains(s.Partners(), network)
+}
+
 // Drafts returns every known treaty text, by version. The caller must not change them.
 func (s *State) Drafts() []*Draft { return s.drafts }
 

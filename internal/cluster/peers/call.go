@@ -3,6 +3,7 @@ package peers
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"example.org/entente/internal/platform/rpc"
 	"example.org/entente/internal/platform/trust"
@@ -74,3 +75,9 @@ func RequireStore(ctx context.Context) error {
 func NotReady(name string) error {
 	return fmt.Errorf("%w: %s is still catching up", rpc.ErrUnavailable, name)
 }
+
+// CallTimeout limits a small call between home stores.
+const CallTimeout = 8 * time.Second
+
+// ErrNoMajority is the error of a call that needs more replicas than are in reach.
+var ErrNoMajority = fmt.Errorf("%w: a majority of the partition's replicas cannot be reached", rpc.ErrUnavailable)

@@ -50,7 +50,7 @@ func (s *Store) screen(from rpc.Endpoint, b block.Block) error {
 	if from.Transport == nil {
 		return nil
 	}
-	if !s.member(b.Span.Log.Origin) {
+	if !s.Board.State().EverMember(b.Span.Log.Origin) {
 		return fmt.Errorf("%w: %.120q is of no member of the treaty", errBadBlock, b.Span)
 	}
 	if origin := b.Span.Log.Origin; s.Board.State().Paused(origin) {

@@ -6,153 +6,104 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"slices"
-	"time"
 
 	"example.org/entente/internal/cluster/metadata"
-	"example.org/entente/internal/format/archive"
+	"example.org/entente/internal/cluster/peers"
+	"example.org/entente/internal/federation/catalog"
+	"example.org/entente/internal/federation/leaving"
+	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/format/block"
 	"example.org/entente/internal/format/inventory"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
-	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/platform/rpc"
-	"example.org/entente/internal/platform/trust"
 )
 
-// Backup writes an archive of everything that the network had saved before the call.
-func (s *Store) Backup(ctx context.Context, w io.Writer) error {
-	return s.writeArchive(ctx, w, "", inventory.Whole, inventory.Held{})
+// Archives is a store's side of writing and loading an archive: the parts that run where the data is.
+type Archives struct {
+	Catalog *catalog.Catalog
+	Leaving *leaving.Lister
+	Peers   *peers.Table
+	store   *Store
 }
 
-// Carry writes an archive of the shareable records that a partner's last known
-// inventory lacks, or of all of them.
-func (s *Store) Carry(ctx context.Context, w io.Writer, partner string, all bool) error {
-	if !s.Board.State().SignedWith(partner) {
-		return fmt.Errorf("%w: partner: %s has no treaty in force with %.70q, and never had one", rpc.ErrRefused, s.home, partner)
-	}
-	theirs := inventory.Held{}
-	if !all {
-		theirs.Add(s.freshInventory(ctx, sharedOf(partner), nil).Spans...)
-	}
-	return s.writeArchive(ctx, w, partner, inventory.Shared, theirs)
+// ArchivesOf returns a store's Archives.
+func ArchivesOf(s *Store) Archives { return Archives{s.catalog, s.leaving, s.peers, s} }
+
+func (a Archives) register(home *http.ServeMux) {
+	a.pageQuery().Register(a.store, home)
+	a.loadQuery().Register(a.store, home)
+	a.tallyQuery().Register(a.store, home)
 }
 
-func (s *Store) writeArchive(ctx context.Context, w io.Writer, partner string, scope inventory.Scope, omit inventory.Held) error {
-	if err := s.GatherDocuments(ctx); err != nil {
+// Blocks returns sealed blocks for the first of some spans of one partition, if it can from the store that is named.
+func (a Archives) Blocks(ctx context.Context, prefer string, spans []frontier.Span) ([]block.Block, error) {
+	pages, _, err := a.pageQuery().AskAt(ctx, a.store, func(record.Partition) string { return prefer }, partitionsOf(spans[:1]), false, spans)
+	return slices.Concat(pages...), err
+}
+
+// Admit verifies and saves blocks of one partition, from an archive that a network made.
+// They go first to its first replica, which so is the one that finds the inventory after them all held.
+func (a Archives) Admit(ctx context.Context, maker string, backup bool, blocks []block.Block) ([]answer.Loaded, error) {
+	parts := []record.Partition{blocks[0].Span.Log.Partition}
+	results, _, err := a.loadQuery().AskAt(mending(ctx), a.store, a.replica(0), parts, false, loadRequest{maker, blocks, backup})
+	return results, err
+}
+
+// Tally returns how many records of a verified inventory are lacking, asking first the replica of each partition
+// that has a given place among them. Unless its archive was damaged, the inventory may give import points.
+func (a Archives) Tally(ctx context.Context, replica int, v *inventory.Inventory, carried, damaged bool) (lacking int64, _ error) {
+	shortfalls, _, err := a.tallyQuery().AskAt(mending(ctx), a.store, a.replica(replica), nil, false, tallyRequest{*v, carried, damaged})
+	for _, n := range shortfalls {
+		lacking += int64(n)
+	}
+	return lacking, err
+}
+
+func (a Archives) replica(place int) func(record.Partition) string {
+	return func(p record.Partition) string {
+		replicas := a.store.layout().Now.Replicas(p)
+		return cmp.Or(replicas[min(place, len(replicas)):]...)
+	}
+}
+
+// Unvouched reports whether a block is home's own under the seal of a stolen key, and then how many of its records this store lacks.
+func (a Archives) Unvouched(b *block.Block) (lacking int64, is bool) {
+	if !a.store.unvouchedAtHome(b) {
+		return 0, false
+	}
+	return int64(frontier.Count(a.store.ledger.Lacks(b.Span))), true
+}
+
+// BeginRestore settles a map that a backup's documents show to have been reached, if stores that are gone hold it up.
+func (a Archives) BeginRestore(ctx context.Context, past *metadata.State) error {
+	return a.store.goOnWithWhatRemains(ctx, past)
+}
+
+// EndRestore ends any open loss.
+func (a Archives) EndRestore(ctx context.Context) error {
+	if err := a.store.EndLoss(ctx, metadata.Restored); !errors.Is(err, ErrNoLoss) {
 		return err
-	}
-	own, listings, err := s.takeInventory(ctx, scope)
-	if err != nil {
-		return err
-	}
-	label, state := archive.Label{Network: s.home, For: partner}, s.Board.State()
-	if partner == "" {
-		signed := slices.DeleteFunc(slices.Clone(state.Held()), func(h metadata.Held) bool { return h.Anchor != state.Anchor() })
-		label.Extent, label.Revoked, label.Losses = archive.ExtentOf(own.Spans, len(signed)), state.RevocationsMade(), state.LossMark()
-	}
-	out := &archiver{store: s, backup: partner == "", takes: func(h metadata.Held) bool { return h.Shared || partner == "" }}
-	if out.Writer, err = archive.NewWriter(w, label, s.Identity, state.Recipients(cmp.Or(partner, s.home))); err != nil {
-		return err
-	}
-	for _, l := range listings {
-		allowed := slices.DeleteFunc(omit.Lacks(l.Spans), func(span frontier.Span) bool { return !s.mayCarry(span.Log.Origin, partner) })
-		for _, spans := range inventory.ByPartition(allowed) {
-			if err := out.blocks(ctx, l.Store, spans); err != nil {
-				return err
-			}
-		}
-	}
-	// Those of third networks go along, so that their import points can too. The documents are no older than they.
-	inventories := append(s.partnerInventories(), own)
-	if err := out.documents(); err != nil {
-		return err
-	}
-	for _, v := range inventories {
-		if v.Subject.Network != partner && s.mayCarry(v.Subject.Network, partner) && v.Verify(out.told) == nil {
-			_ = out.Write(archive.Entry{Inventory: v}) // Close reports it
-		}
-	}
-	return out.Close()
-}
-
-// mayCarry reports whether a file for a partner may have an origin's records. A backup, which is for none, has all.
-// Carrying home's own to a paused or former partner is its operator's choice. Carrying a third network's is not.
-func (s *Store) mayCarry(origin, partner string) bool {
-	state := s.Board.State()
-	return partner == "" || origin == s.home || origin == partner ||
-		slices.Contains(state.Partners(), partner) && !state.Withholds(origin, partner)
-}
-
-// An archiver writes one archive.
-type archiver struct {
-	*archive.Writer
-	store  *Store
-	backup bool
-	takes  func(metadata.Held) bool // says which documents go into it
-	told   *metadata.State          // whose documents have been written
-
-	only     inventory.Held // if not nil, a block that cannot be cut to this is left out
-	withheld bool           // one was
-}
-
-// documents writes those that are new since the last call, as a block may be sealed by a new key.
-func (a *archiver) documents() error {
-	state := a.store.Board.State()
-	if state == a.told {
-		return nil
-	}
-	var docs []trust.Document
-	for _, h := range state.Held() {
-		if a.takes(h) && (a.told == nil || !a.told.Has(h.ID)) {
-			docs = append(docs, h.Document)
-		}
-	}
-	for a.told = state; len(docs) > 0; {
-		some := trust.FirstBatch(docs, pageBytes)
-		if err := a.Write(archive.Entry{Documents: some}); err != nil {
-			return err
-		}
-		docs = docs[len(some):]
 	}
 	return nil
 }
 
-// blocks writes spans of one partition, if it can from the store that listed them.
-func (a *archiver) blocks(ctx context.Context, lister string, spans []frontier.Span) error {
-	const patience = 30 * time.Second // for another replica to get what the lister had
-	s := a.store
-	for progressed := time.Now(); len(spans) > 0; {
-		pages, _, err := s.pageQuery().AskAt(ctx, s, func(record.Partition) string { return lister }, partitionsOf(spans[:1]), false, spans)
-		if err == nil {
-			err = a.documents()
-		}
-		got := inventory.Held{}
-		for _, b := range slices.Concat(pages...) {
-			// With its positions, a restored block can be sealed again in the pieces in which partners hold it.
-			if b.Treaty = 0; !a.backup || !isShared(b.Span.Log) {
-				b.Positions = nil
-			}
-			if got.Add(b.Span); a.only != nil && len(a.only.Lacks([]frontier.Span{b.Span})) > 0 {
-				a.withheld = true
-			} else if err == nil {
-				err = a.Write(archive.Entry{Block: &b})
-			}
-		}
-		if err != nil {
-			return err
-		}
-		if spans = got.Lacks(spans); len(got) > 0 {
-			progressed = time.Now()
-		} else if time.Since(progressed) > patience || !host.Sleep(ctx, time.Second) {
-			return errors.Join(ctx.Err(), fmt.Errorf("%w: no replica in reach has %s", rpc.ErrUnavailable, spans[0]))
-		}
-	}
-	return nil
+// GatherDocuments returns once this store has all that its network had published.
+func (a Archives) GatherDocuments(ctx context.Context) error { return a.store.GatherDocuments(ctx) }
+
+// DocumentsArrived notes those that an archive has brought.
+func (a Archives) DocumentsArrived(added []metadata.Held) { a.store.documentsArrived("", "", added) }
+
+// Rationed serves a partner's stream, unless the partner has too many.
+func (a Archives) Rationed(ctx context.Context, serve func() error) error {
+	return rationed(a.store, func(context.Context, struct{}, io.Writer) error { return serve() })(ctx, struct{}{}, nil)
 }
 
 // pageQuery returns sealed blocks for the first of some spans.
-func (s *Store) pageQuery() Query[[]frontier.Span, []block.Block] {
+func (a Archives) pageQuery() Query[[]frontier.Span, []block.Block] {
+	s := a.store
 	return Query[[]frontier.Span, []block.Block]{"archive", func(_ context.Context, _ []Shard, spans []frontier.Span) (page []block.Block, _ error) {
 		size := 0
 		for _, span := range s.ledger.Split(spans) {
@@ -168,5 +119,103 @@ func (s *Store) pageQuery() Query[[]frontier.Span, []block.Block] {
 			}
 		}
 		return page, nil
+	}}
+}
+
+type loadRequest struct {
+	Maker  string // the network whose archive it is
+	Blocks []block.Block
+	Backup bool `cbor:",omitempty"`
+}
+
+// unlessCarriable says why a partner's file may not bring a block that a link could not. For home's own, see unvouchedAtHome.
+func (a Archives) unlessCarriable(maker string, b block.Block) error {
+	s := a.store
+	origin := b.Span.Log.Origin
+	switch {
+	case maker == s.home || origin == s.home || len(s.ledger.Lacks(b.Span)) == 0:
+		return nil
+	case b.Seal != nil && s.byStolenKey(b.Span, b.Seal):
+		return fmt.Errorf("%s %w", b.Span, errUnvouched)
+	}
+	return s.Account(origin).Check()
+}
+
+// loadQuery admits blocks of one partition.
+func (a Archives) loadQuery() Query[loadRequest, answer.Loaded] {
+	s := a.store
+	return Query[loadRequest, answer.Loaded]{"load", func(_ context.Context, _ []Shard, req loadRequest) (out answer.Loaded, _ error) {
+		blocks := slices.DeleteFunc(slices.Clone(req.Blocks), func(b block.Block) bool {
+			why := a.unlessCarriable(req.Maker, b)
+			// A third network's records wait, as on a link, and hold up nothing of the maker's.
+			if why != nil && b.Span.Log.Origin == req.Maker {
+				out.Add(answer.Loaded{Refused: []string{why.Error()}})
+			}
+			return why != nil
+		})
+		if req.Backup {
+			s.checkRestored(blocks)
+		}
+		spans := spansOf(blocks)
+		lacking := frontier.Count(s.ledger.Lacks(spans...))
+		admit := func(blocks ...block.Block) error {
+			blocks = slices.DeleteFunc(slices.Clone(blocks), func(b block.Block) bool { return len(s.ledger.Lacks(b.Span)) == 0 })
+			for i, b := range blocks {
+				if b.Seal != nil {
+					blocks[i].Seal = new(*b.Seal) // Verify writes to it, and a query may run twice at once
+				}
+			}
+			return s.admit("", rpc.Endpoint{Node: req.Maker}, blocks, func() {})
+		}
+		if err := admit(blocks...); errors.Is(err, errBadBlock) {
+			// One bad block must not keep out those after it.
+			for _, b := range blocks {
+				if err := admit(b); errors.Is(err, errBadBlock) {
+					out.Add(answer.Loaded{Refused: []string{err.Error()}})
+				} else if err != nil {
+					return out, err
+				}
+			}
+		} else if err != nil {
+			return out, err
+		}
+		out.Added = int64(lacking - frontier.Count(s.ledger.Lacks(spans...)))
+		out.Held = int64(frontier.Count(spans) - lacking)
+		return out, nil
+	}}
+}
+
+type tallyRequest struct {
+	Inventory inventory.Inventory // verified
+	Carried   bool
+	Damaged   bool // some of its archive was left out, so it moves no import point
+}
+
+// tallyQuery returns how many records of an inventory are lacking. Where none of
+// another network's own are, the inventory's time becomes the import point.
+func (a Archives) tallyQuery() Query[tallyRequest, int] {
+	s := a.store
+	return Query[tallyRequest, int]{"tally", func(_ context.Context, shards []Shard, req tallyRequest) (lacking int, _ error) {
+		v := &req.Inventory
+		origin, at := v.Subject.Network, v.Head.Point()
+		at.Carried = req.Carried
+		losses, groups := s.standing.lossCounts(), inventory.ByPartition(v.Spans)
+		for _, shard := range shards {
+			p := shard.Partition
+			spans := s.ledger.Lacks(groups[p]...)
+			if origin != s.home {
+				if spans = slices.DeleteFunc(spans, func(span frontier.Span) bool { return span.Log.Origin != origin }); len(spans) == 0 && !req.Damaged && !s.holdsCarriedPoint(origin) {
+					s.advance(origin, p, losses[p], at, false)
+				}
+			}
+			lacking += frontier.Count(spans)
+		}
+		if origin != s.home && v.Subject.Scope == inventory.Shared && !req.Damaged {
+			s.catalog.Note(v)
+			s.catalog.Save()
+			s.saveNotes()
+			s.spreadNews()
+		}
+		return lacking, nil
 	}}
 }

@@ -114,7 +114,7 @@ func TestABackupThroughAStoreThatWasAwayHasWhatWasImported(t *testing.T) {
 		time.Sleep(3 * time.Second)
 		part(memnet.Whole)
 		var file bytes.Buffer
-		w.must(away.Store.Backup(w.Context(), &file))
+		w.must(away.Backups.Backup(w.Context(), &file))
 		a.loseEveryDisk()
 		a.restore(file.Bytes())
 		w.await(10*time.Second, a.holds(counts{b.name: 500}))

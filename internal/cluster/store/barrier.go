@@ -65,7 +65,7 @@ func (s *Store) meetMajority(ctx context.Context, l layout, parts []record.Parti
 	}
 	others := slices.Concat(healthy, slow, doubtful)
 	outcomes := make(chan error, len(others))
-	why := errNoMajority
+	why := peers.ErrNoMajority
 	for pending := 0; need > 0; pending-- {
 		for ; pending < need && len(others) > 0; pending++ {
 			p, giveUp := others[0], (*peers.Peer).Suspect

@@ -99,7 +99,7 @@ func (b *borrower) run() {
 	for s, wait := b.store, lookEvery; host.Pause(s.ctx, wait, nil); {
 		var got, failed bool
 		// The asks would tell the origin what has been said here.
-		if slices.Contains(s.relayed(), b.origin) && !s.Board.State().Withholds(s.home, b.origin) {
+		if slices.Contains(s.catalog.Unlinked(), b.origin) && !s.Board.State().Withholds(s.home, b.origin) {
 			got, failed = b.round()
 		} else {
 			b.places.Store(nil)
@@ -154,7 +154,7 @@ func (b *borrower) peersOpening() (lacking bool) {
 // round fetches the most pressing tier that is lacking, or else any patches that are due.
 func (b *borrower) round() (got, failed bool) {
 	s := b.store
-	if v := s.knownInventory(inventory.Subject{Network: b.origin, Scope: inventory.Own}); v != b.seen {
+	if v := s.catalog.Known(inventory.Subject{Network: b.origin, Scope: inventory.Own}); v != b.seen {
 		b.seen = v
 		b.listed, b.silent = v.Partitions()
 		for p, r := range b.refusals {
@@ -288,7 +288,7 @@ func bytesOf(spans []frontier.Span) (bytes int64) {
 
 // loan returns a partition's next piece, or nil.
 func (b *borrower) loan(p record.Partition, f summarysync.Forecast, patch bool) *loan {
-	s, key, at := b.store, summarysync.Key{Origin: b.origin, Partition: p}, timeOf(b.seen.Head)
+	s, key, at := b.store, summarysync.Key{Origin: b.origin, Partition: p}, b.seen.Head.Point()
 	// In this order, a record that comes meanwhile is in both lists. In the other it would be in neither, though the point claims it.
 	lacking := s.ledger.Lacks(b.listed[p]...)
 	chain, held := s.summaries.Chain(key), s.frontier(p, key.Owns)

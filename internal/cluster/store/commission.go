@@ -93,7 +93,7 @@ func (im *importer) summarise() {
 	}
 	var places schedule.Places
 	im.awaitsPoint = false
-	borrowed := slices.Contains(s.relayed(), im.partner)
+	borrowed := slices.Contains(s.catalog.Unlinked(), im.partner)
 	for p := range im.shares {
 		if im.shares[p].from != "" && !borrowed {
 			places[p] = im.plan(record.Partition(p), backlogs[p], r)

@@ -18,7 +18,7 @@ import (
 
 func (n *network) backupThrough(m *machine) []byte {
 	var file bytes.Buffer
-	n.must(m.Store.Backup(n.Context(), &file))
+	n.must(m.Backups.Backup(n.Context(), &file))
 	return file.Bytes()
 }
 
@@ -66,7 +66,7 @@ func TestARestoreBesideTwoWholeDisksDeclaresNoLoss(t *testing.T) {
 		if first.Store.Save(w.Context(), []record.Record{n.report("crew", 2, "bridge/77", "closed")}) == nil {
 			w.Fatal("one disk of three has saved a report")
 		}
-		if first.Store.Backup(w.Context(), io.Discard) == nil {
+		if first.Backups.Backup(w.Context(), io.Discard) == nil {
 			w.Error("a backup has a report that was not saved, which a restore would take for a loss")
 		}
 		first.stop()

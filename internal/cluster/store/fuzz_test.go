@@ -16,6 +16,7 @@ import (
 	"example.org/entente/internal/cluster/route"
 	"example.org/entente/internal/cluster/timekeeper"
 	"example.org/entente/internal/federation/attest"
+	"example.org/entente/internal/federation/catalog"
 	"example.org/entente/internal/federation/schedule"
 	"example.org/entente/internal/federation/summarysync"
 	"example.org/entente/internal/federation/watch"
@@ -27,6 +28,7 @@ import (
 	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/platform/rpc"
 	"example.org/entente/internal/platform/trust"
+	"example.org/entente/internal/service/backup"
 	"example.org/entente/internal/testkit/memdisk"
 	"example.org/entente/internal/tool/admin"
 )
@@ -132,13 +134,13 @@ func (h hangingUp) Write(p []byte) (int, error) {
 // FuzzPartnerCalls makes each call that a partner may, with any request.
 func FuzzPartnerCalls(f *testing.F) {
 	t := newTarget(f)
-	calls := []string{string(callWatch), string(callFetch), string(callSeal), string(callInventory), string(callFetchSummary)}
+	calls := []string{string(callWatch), string(callFetch), string(callSeal), string(catalog.Call), string(callFetchSummary)}
 	for _, span := range []frontier.Span{t.own, t.secret} {
 		for i, req := range []any{
 			watch.Request{Holding: watch.Holding(t.holding([]record.Partition{span.Log.Partition}, isShared)), Relay: []string{"ostia"}, Room: watch.MostRoom, Challenge: attest.NewChallenge().Bytes(), Digests: true, Shortfalls: true},
 			fetchRequest{Spans: []frontier.Span{span}, Resume: map[uint64]int{1: 1}},
 			sealRequest{[]frontier.Span{span}, 1},
-			inventoryRequest{Subject: inventory.Subject{Network: t.home, Scope: inventory.Scope(span.Log.Lane)}},
+			catalog.Request{Subject: inventory.Subject{Network: t.home, Scope: inventory.Scope(span.Log.Lane)}},
 			fetchRequest{Pieces: []summarysync.Request{{
 				Scope: summarysync.Opening(summarysync.Key{Origin: t.home, Partition: span.Log.Partition}, nil, []frontier.Span{span}), Tiers: summarysync.All, Most: 1 << 20,
 			}}},
@@ -176,7 +178,7 @@ func FuzzPartnerAnswers(f *testing.F) {
 	bundle, _, _ := block.Tie([]block.Block{t.genuine, t.genuine}, t.Identity)
 	f.Add(wire.MustMarshal(watch.Bulletin{Bundle: bundle}))
 	f.Add(wire.MustMarshal(archive.Entry{Block: &t.genuine}))
-	f.Add(wire.MustMarshal(archive.Entry{Inventory: inventory.Sign(t.Identity, sharedOf("tessaly"), 1, 1, []frontier.Span{t.own})}))
+	f.Add(wire.MustMarshal(archive.Entry{Inventory: inventory.Sign(t.Identity, catalog.SharedOf("tessaly"), 1, 1, []frontier.Span{t.own})}))
 	from := rpc.Endpoint{Transport: noNetwork{}, URL: "https://gateway"}
 	f.Fuzz(func(test *testing.T, message []byte) {
 		if b := (watch.Bulletin{}); wire.Unmarshal(message, &b) == nil {
@@ -193,10 +195,17 @@ func FuzzPartnerAnswers(f *testing.F) {
 			var file bytes.Buffer
 			w, _ := archive.NewWriter(&file, archive.Label{Network: "tessaly", For: t.home}, t.Identity, []trust.PublicKey{t.Identity.PublicKey()})
 			_, _ = w.Write(e), w.Close()
-			if _, err := t.Load(test.Context(), &file, Loading{Carried: true}); err != nil {
+			if _, err := t.backups().Load(test.Context(), &file, backup.Loading{Carried: true}); err != nil {
 				test.Fatal(err)
 			}
 		}
 		t.unharmed(test)
+	})
+}
+
+func (t *target) backups() *backup.Service {
+	return backup.New(backup.Config{
+		Identity: t.Identity, Board: t.Board, Keeper: t.Keeper, Routes: t.Routes, Log: t.Log,
+		Peers: t.peers, Catalog: t.catalog, Leaving: t.leaving, Store: ArchivesOf(t.Store),
 	})
 }

@@ -39,7 +39,7 @@ func TestAGatheringHasEveryPublishedStatement(t *testing.T) {
 			w.Error("the majority list lacks a published statement")
 		}
 		var out bytes.Buffer
-		w.must(away.Store.Backup(w.Context(), &out))
+		w.must(away.Backups.Backup(w.Context(), &out))
 		if !away.Board.State().Has(doc.ID()) {
 			w.Error("a backup was written by a store that lacks a published statement")
 		}

@@ -18,8 +18,7 @@ type governing struct {
 	usage     atomic.Pointer[map[string]logstore.Usage]
 	diskBytes atomic.Int64
 
-	leaving leaving
-	told    sync.Map // partner -> a digest of the pauses that it has been sent
+	told sync.Map // partner -> a digest of the pauses that it has been sent
 }
 
 // openGoverning follows the opening of the ledger.
@@ -27,7 +26,7 @@ func (s *Store) openGoverning() {
 	s.governing.meter = s.ledger.NewMeter()
 	s.governing.usage.Store(new(map[string]logstore.Usage))
 	s.watchAccounts()
-	s.watchLeaving()
+	s.leaving.Watch(s.ctx)
 }
 
 // runGoverning does what the documents leave for any store to do.

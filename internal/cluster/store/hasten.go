@@ -66,7 +66,7 @@ func (s *Store) serveHasten(ctx context.Context, p record.Partition) (done bool,
 
 // hasten puts a partition first on each link that can bring an origin's records, and reports whether any can.
 func (s *Store) hasten(key summarysync.Key) (can bool) {
-	relayed := slices.Contains(s.relayed(), key.Origin)
+	relayed := slices.Contains(s.catalog.Unlinked(), key.Origin)
 	s.importers.Range(func(partner, v any) bool {
 		if im := v.(*importer); (relayed || partner == key.Origin) && len(s.Routes.Gateways(im.partner)) > 0 {
 			// The relay may lack them too. It is asked once, so that relays do not ask each other for ever.

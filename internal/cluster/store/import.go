@@ -123,7 +123,7 @@ func (im *importer) arrange(ctx context.Context) (again time.Duration) {
 	s := im.store
 	state, l, losses := s.Board.State(), s.layout(), s.standing.lossCounts()
 	theirs, paused := state.Map(im.partner), state.Paused(im.partner)
-	relay := slices.DeleteFunc(s.relayed(), func(network string) bool { return network == im.partner || state.Paused(network) })
+	relay := slices.DeleteFunc(s.catalog.Unlinked(), func(network string) bool { return network == im.partner || state.Paused(network) })
 	shut := slices.DeleteFunc(slices.Clone(state.Others()), func(network string) bool { return !state.Paused(network) })
 	im.mu.Lock()
 	defer im.mu.Unlock()

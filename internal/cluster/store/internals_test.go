@@ -22,19 +22,17 @@ import (
 
 // The wire messages, for tests that play a partner. Those run whole nodes, and so are outside the package.
 type (
-	Bulletin         = watch.Bulletin
-	Point            = point
-	WatchRequest     = watch.Request
-	FetchRequest     = fetchRequest
-	FetchHeader      = fetchHeader
-	InventoryRequest = inventoryRequest
+	Bulletin     = watch.Bulletin
+	Point        = point
+	WatchRequest = watch.Request
+	FetchRequest = fetchRequest
+	FetchHeader  = fetchHeader
 )
 
 const (
 	CallWatch        = callWatch
 	CallFetch        = callFetch
 	CallFetchSummary = callFetchSummary
-	CallInventory    = callInventory
 	CallPut          = callPut
 	MostWants        = mostWants
 	MostStreams      = mostStreams

@@ -52,7 +52,7 @@ func (s *Store) wayTo(key summarysync.Key, via []string, turn int) (_ way, ok bo
 func (s *Store) relayPiece(ctx context.Context, asked *summarysync.Request) (summarysync.Signed, error) {
 	const patience, poll, tries = 10 * time.Second, 100 * time.Millisecond, 3
 	req, key, caller := *asked, asked.Scope.Key, rpc.Caller(ctx).Network
-	if state := s.Board.State(); !s.member(key.Origin) || state.Withholds(key.Origin, caller) || len(req.Via) >= len(state.Others()) {
+	if state := s.Board.State(); !s.Board.State().EverMember(key.Origin) || state.Withholds(key.Origin, caller) || len(req.Via) >= len(state.Others()) {
 		return summarysync.Signed{}, errNoWay
 	}
 	for start := time.Now(); ; {
@@ -133,10 +133,8 @@ func (s *Store) serveLendable(ctx context.Context, req lendableRequest) (reply l
 func (s *Store) keepInventories() {
 	for _, tip := range s.summaries.Tips() {
 		of := inventory.Subject{Network: tip.Key.Origin, Scope: inventory.Own}
-		if !s.later(of.Network, timeOf(s.knownInventory(of).Head), s.importPoint(tip.Key).Imported) {
-			for _, q := range s.inquiries(of, nil) {
-				s.inquire(q, nil)
-			}
+		if !s.later(of.Network, s.catalog.Known(of).Head.Point(), s.importPoint(tip.Key).Imported) {
+			s.catalog.Refresh(of)
 		}
 	}
 }

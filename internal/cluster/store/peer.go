@@ -12,8 +12,6 @@ import (
 	"example.org/entente/internal/platform/rpc"
 )
 
-const callTimeout = 8 * time.Second // of a small call between home stores
-
 // A peer is another replica, or this one: what waits to be sent to it, and what it last said of its state.
 type peer struct {
 	*peers.Peer
@@ -78,3 +76,5 @@ func fromStore[Req, Resp any](serve func(context.Context, Req) (Resp, error)) fu
 
 // PassedOver reports whether many of this store's peers find it far slower than the rest.
 func (s *Store) PassedOver() bool { return s.peers.PassedOver() }
+
+const callTimeout = peers.CallTimeout

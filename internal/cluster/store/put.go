@@ -69,7 +69,7 @@ func (s *Store) putOnce(c consignment, users *sync.WaitGroup, keep func() error)
 
 func (p *peer) put(ctx context.Context, req putRequest) (receipt, error) {
 	if p.StoresNothing() {
-		return receipt{}, errNoMajority
+		return receipt{}, peers.ErrNoMajority
 	}
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Minute)
 	defer cancel()

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"example.org/entente/internal/cluster/peers"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/placement"
 	"example.org/entente/internal/model/record"
@@ -154,7 +155,7 @@ func (s *Store) quorum(l layout, spans []frontier.Span, last func() error,
 		own.Uncounted = s.standing.uncounted(partitionsOf(spans))
 		b.add(own) // a promise, until the receipt replaces it
 	}
-	why = errNoMajority
+	why = peers.ErrNoMajority
 	for pending := len(names); ; pending-- {
 		if last != nil && b.won() {
 			var err error

@@ -132,7 +132,7 @@ func (s *Store) imports(r reach) map[string]Import {
 			AsOf: at.Label(), Link: s.Routes.Link(partner), Carried: at.Carried,
 			PictureAsOf: picture.All.Label(), UrgentAsOf: picture.Urgent.Label(), Summary: picture.Summary, HistoryToCome: picture.ToCome,
 		}
-		shown.Relayed = shown.Link == route.Down && s.isRelayed(partner)
+		shown.Relayed = shown.Link == route.Down && s.catalog.IsRelayed(partner)
 		shown.Left.Era, shown.Left.MS = r.Left[partner].Era, r.Left[partner].MS
 		if shown.AsOf != nil {
 			shown.Era = at.Era.Name()

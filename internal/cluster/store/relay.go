@@ -1,7 +1,6 @@
 package store
 
 import (
-	"slices"
 	"sync"
 	"time"
 
@@ -9,25 +8,6 @@ import (
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/host"
 )
-
-// relayed returns the other members, present and former, to which no gateway has a link, if any has one to a third.
-func (s *Store) relayed() []string {
-	others := s.Board.State().Others()
-	cut := slices.DeleteFunc(slices.Clone(others), func(p string) bool { return len(s.Routes.Gateways(p)) > 0 })
-	if len(cut) == len(others) {
-		return nil
-	}
-	return cut
-}
-
-// isRelayed reports whether a network's own word has lately come through another.
-func (s *Store) isRelayed(origin string) bool {
-	const lately = 8 * heartbeat
-	s.inventories.mu.Lock()
-	at, ever := s.inventories.relayed[origin]
-	s.inventories.mu.Unlock()
-	return ever && time.Since(at) < lately && slices.Contains(s.relayed(), origin)
-}
 
 // A relaying earns import points for a network whose records come through others.
 // The relays' word counts for nothing: a point is the time of an inventory that
@@ -50,7 +30,7 @@ func (s *Store) runRelayed() {
 		} else {
 			s.keepInventories()
 		}
-		for _, origin := range s.relayed() {
+		for _, origin := range s.catalog.Unlinked() {
 			if origins[origin] == nil {
 				origins[origin] = new(relaying)
 				b := &borrower{store: s, origin: origin}
@@ -68,14 +48,10 @@ func (s *Store) runRelayed() {
 func (s *Store) earn(origin string, r *relaying) {
 	losses := s.standing.lossCounts()
 	of := inventory.Subject{Network: origin, Scope: inventory.Own}
-	for _, q := range s.inquiries(of, nil) {
-		s.inquire(q, nil)
-	}
-	if v := s.knownInventory(of); v != r.seen {
+	s.catalog.Refresh(of)
+	if v := s.catalog.Known(of); v != r.seen {
 		if r.seen != nil && r.seen.Head.Signature != nil { // the first may be one that the relay has long held
-			s.inventories.mu.Lock()
-			s.inventories.relayed[origin] = time.Now()
-			s.inventories.mu.Unlock()
+			s.catalog.NoteRelayed(origin)
 		}
 		r.seen = v
 		listed, silent := v.Partitions()
@@ -84,7 +60,7 @@ func (s *Store) earn(origin string, r *relaying) {
 				r.losses[p], r.debts[p] = losses[p], debt{}
 			}
 			if !silent[p] {
-				r.debts[p].newest = goal{timeOf(v.Head), spans}
+				r.debts[p].newest = goal{v.Head.Point(), spans}
 			}
 		}
 	}

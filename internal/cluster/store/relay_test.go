@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"example.org/entente/internal/cluster/store"
+	"example.org/entente/internal/federation/catalog"
 	"example.org/entente/internal/format/inventory"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/rpc"
@@ -71,7 +72,7 @@ func TestTwoIdleNetworksAskForNoInventory(t *testing.T) {
 		var asked atomic.Int64
 		b.wrap = func(h http.Handler) http.Handler {
 			return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-				if r.URL.Path == rpc.Version+string(store.CallInventory) {
+				if r.URL.Path == rpc.Version+string(catalog.Call) {
 					asked.Add(1)
 				}
 				h.ServeHTTP(w, r)
@@ -95,9 +96,9 @@ func TestARelayCannotAdvanceAnImportPoint(t *testing.T) {
 		var lie atomic.Pointer[func(*inventory.Inventory) *inventory.Update]
 		calls := http.NewServeMux()
 		handleFetches(calls, func(context.Context, store.FetchRequest, io.Writer) error { return nil })
-		store.CallInventory.Handle(calls, func(ctx context.Context, req store.InventoryRequest) (*inventory.Update, error) {
+		catalog.Call.Handle(calls, func(ctx context.Context, req catalog.Request) (*inventory.Update, error) {
 			home := rpc.Endpoint{Transport: w.net.Start("", relay.identity().Proof.Peer()), URL: "https://" + relay.stores[0].name + ":1"}
-			update, err := store.CallInventory.Call(ctx, home, store.InventoryRequest{Subject: req.Subject})
+			update, err := catalog.Call.Call(ctx, home, catalog.Request{Subject: req.Subject})
 			if err != nil || update == nil || lie.Load() == nil {
 				return update, err
 			}
@@ -138,7 +139,7 @@ func TestOneHonestRelayIsEnough(t *testing.T) {
 	inWorld(t, func(w *world) {
 		origin, honest, mute, far := w.found("norvale", 3), w.found("tessaly", 1), w.found("aldmoor", 1), w.found("brisca", 3)
 		calls := http.NewServeMux()
-		store.CallInventory.Handle(calls, func(ctx context.Context, _ store.InventoryRequest) (*inventory.Update, error) {
+		catalog.Call.Handle(calls, func(ctx context.Context, _ catalog.Request) (*inventory.Update, error) {
 			<-ctx.Done()
 			return nil, ctx.Err()
 		})

@@ -61,7 +61,7 @@ func (s *Store) hearSightings(keys []string) {
 
 func (s *Store) sightingStands(seen sighting) bool {
 	_, named := s.layout().Now.Node(seen.gateway)
-	return named && s.member(seen.origin) && !slices.Contains(s.Routes.NotRefusing(seen.origin), seen.gateway)
+	return named && s.Board.State().EverMember(seen.origin) && !slices.Contains(s.Routes.NotRefusing(seen.origin), seen.gateway)
 }
 
 func (s *Store) reviewSighting(seen sighting, at time.Time) {

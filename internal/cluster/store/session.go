@@ -310,7 +310,7 @@ func (se *session) queue(offers []schedule.Want) (lacking bool) {
 			case slices.Contains(se.plan.relay, origin):
 			case origin == s.home:
 				w.After, w.News = now.Add(homeDetour), false
-			case s.member(origin):
+			case s.Board.State().EverMember(origin):
 				w.After, w.News = now.Add(detour), false
 			default:
 				continue
@@ -319,9 +319,4 @@ func (se *session) queue(offers []schedule.Want) (lacking bool) {
 		}
 	}
 	return lacking
-}
-
-// member reports whether a network is this one, or is or was bound with it by a treaty.
-func (s *Store) member(network string) bool {
-	return network == s.home || slices.Contains(s.Board.State().Others(), network)
 }

@@ -12,7 +12,6 @@ import (
 
 	"example.org/entente/internal/format/block"
 	"example.org/entente/internal/model/frontier"
-	"example.org/entente/internal/platform/rpc"
 )
 
 func (s *Store) byStolenKey(span frontier.Span, seal *block.Seal) bool {
@@ -82,8 +81,6 @@ func (s *Store) vouchFor(b *block.Block) {
 		b.Seal = seal
 	}
 }
-
-var errNothingLost = fmt.Errorf("%w: this network has never lost data, so whatever it lacks under the seal of its stolen key is the thief's", rpc.ErrRefused)
 
 // unvouchedAtHome reports whether a block is of home's own logs, under a stolen key's seal. If home lacks it, it is either forged or
 // one that home has lost, and nothing tells which. So a partner's file brings it only on an operator's word, and a link never does.

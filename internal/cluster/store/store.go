@@ -23,6 +23,8 @@ import (
 	"example.org/entente/internal/cluster/route"
 	"example.org/entente/internal/cluster/timekeeper"
 	"example.org/entente/internal/cluster/writes"
+	"example.org/entente/internal/federation/catalog"
+	"example.org/entente/internal/federation/leaving"
 	"example.org/entente/internal/federation/summarysync"
 	"example.org/entente/internal/format/block"
 	"example.org/entente/internal/model/frontier"
@@ -115,7 +117,8 @@ type Store struct {
 	summaries     *summarysync.Holder
 	copyingPieces atomic.Bool
 
-	inventories inventories
+	catalog     *catalog.Catalog
+	leaving     *leaving.Lister
 	successions sync.Map // origin -> *succession
 	wentBack    sync.Map // origin -> setback
 	sighted     sync.Map // sighting -> when it last stood
@@ -177,7 +180,7 @@ func Open(c Config) (*Store, error) {
 		}
 	}
 	s.Board.TellArrivals(s.documentsArrived)
-	s.loadInventories()
+	s.catalog, s.leaving = openCatalog(s), newLister(s)
 	s.loadSaved()
 	s.openGoverning()
 	s.openTwoSites()
@@ -219,13 +222,10 @@ func (s *Store) Register(home, partner *http.ServeMux) {
 	callFetch.Handle(home, s.serveHomeFetch)
 	callFingerprints.Handle(home, fromStore(s.serveFingerprints))
 	callPrints.Handle(home, fromStore(s.servePrints))
-	callInventory.Handle(home, fromStore(s.serveInventory))
-	callDecrypt.Handle(home, fromStore(s.serveDecrypt))
-	s.listQuery().Register(s, home)
-	s.pageQuery().Register(s, home)
-	s.loadQuery().Register(s, home)
+	s.catalog.Register(home, partner)
+	ArchivesOf(s).register(home)
+	listQuery(s).Register(s, home)
 	readyQuery.Register(s, home)
-	s.tallyQuery().Register(s, home)
 	s.sharesQuery().Register(s, home)
 
 	callWatch.Handle(partner, rationed(s, s.serveWatch))
@@ -238,7 +238,6 @@ func (s *Store) Register(home, partner *http.ServeMux) {
 	callReceived.Handle(partner, s.serveReceived)
 	callSeal.Handle(partner, s.serveSeal)
 	callFingerprints.Handle(partner, s.serveFingerprints)
-	callInventory.Handle(partner, s.serveInventory)
 }
 
 // Run does the store's background work until ctx ends, then closes its files.
@@ -249,7 +248,7 @@ func (s *Store) Run(ctx context.Context) error {
 	s.saveNotes()
 	var wg sync.WaitGroup
 	wg.Go(s.lease.Run)
-	for _, loop := range []func(){s.runRepair, s.runImports, s.runJudging, s.runUpkeep, s.runJoinImports, s.runMaps, s.runNotes, s.runAbsolution, s.runHandOver, s.runLosses, s.runRelayed, s.runKnown, s.runCrossChecks, s.runGoverning, s.runRecent, s.runTables, s.runSummaries, s.runComparisons, s.runArrivals, s.runAddress, s.runFormerAddresses, s.runTwoSites, s.runSightings, s.runSaved, s.runSavedFile, s.runPartings, s.runWitnesses, s.noteStart} {
+	for _, loop := range []func(){s.runRepair, s.runImports, s.runJudging, s.runUpkeep, s.runJoinImports, s.runMaps, s.runNotes, s.runAbsolution, s.runHandOver, s.runLosses, s.runRelayed, s.catalog.Run, s.runCrossChecks, s.runGoverning, s.runRecent, s.runTables, s.runSummaries, s.runComparisons, s.runArrivals, s.runAddress, s.runFormerAddresses, s.runTwoSites, s.runSightings, s.runSaved, s.runSavedFile, s.runWitnesses, s.noteStart} {
 		wg.Go(loop)
 	}
 	wg.Wait()

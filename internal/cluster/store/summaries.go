@@ -2,7 +2,6 @@ package store
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -19,18 +18,13 @@ import (
 
 func (s *Store) openSummaries() (err error) {
 	s.author = &summarysync.Author{Picture: s.picture, Signer: s.Identity}
-	s.summaries, err = summarysync.Open(summarysync.Config{Disk: s.Disk, Logs: s.ledger, Picture: s.picture, Policy: s.Policy, Later: s.later, Stolen: s.isStolen, Left: s.hasLeft})
+	s.summaries, err = summarysync.Open(summarysync.Config{Disk: s.Disk, Logs: s.ledger, Picture: s.picture, Policy: s.Policy, Later: s.later, Stolen: s.isStolen, Left: func(origin string) bool { return s.Board.State().HasLeft(origin) }})
 	return err
 }
 
 func (s *Store) isStolen(origin string, id trust.KeyID) bool {
 	key, _ := s.Board.State().Key(origin, id)
 	return key.Stolen
-}
-
-func (s *Store) hasLeft(origin string) bool {
-	state := s.Board.State()
-	return slices.Contains(state.Others(), origin) && !slices.Contains(state.Partners(), origin)
 }
 
 // lookAt brings a partition's picture up to date with its summaries.
@@ -80,7 +74,7 @@ func (s *Store) putPieces(all piecesRequest) error {
 			req.Pieces = append(req.Pieces, all.Pieces[i])
 		}
 		if to.StoresNothing() {
-			return receipt{}, errNoMajority
+			return receipt{}, peers.ErrNoMajority
 		}
 		ctx, cancel := context.WithTimeout(ctx, time.Minute)
 		defer cancel()

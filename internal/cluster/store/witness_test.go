@@ -175,7 +175,7 @@ func TestAReportThatNoMajorityTookDoesNotCross(t *testing.T) {
 		a.failToSave("bridge/77")
 		time.Sleep(30 * time.Second)
 		w.must(b.holds(counts{a.name: 5})())
-		if err := a.stores[0].Store.Carry(w.Context(), io.Discard, b.name, true); err == nil {
+		if err := a.stores[0].Backups.Carry(w.Context(), io.Discard, b.name, true); err == nil {
 			w.Error("a drive is written with a report that one disk holds")
 		}
 		for _, m := range a.stores {

@@ -3,7 +3,6 @@ package store
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"slices"
 	"strings"
 	"sync"
@@ -85,12 +84,10 @@ func (s *Store) canWrite(l layout, p record.Partition, hopeless map[string]bool)
 		}
 	}
 	if alive < placement.Majority(len(l.Now.Replicas(p))) {
-		return errNoMajority
+		return peers.ErrNoMajority
 	}
 	return nil
 }
-
-var errNoMajority = fmt.Errorf("%w: a majority of the partition's replicas cannot be reached", rpc.ErrUnavailable)
 
 func pick[T any](all []T, indexes []int) []T {
 	some := make([]T, len(indexes))
@@ -212,7 +209,7 @@ func callReplica[Req any](ctx context.Context, p *peer, giveUp peers.GiveUp,
 	const pileLimit = 64
 	defer p.appends.Add(-1)
 	if n := p.appends.Add(1); p.Stalled() || n > pileLimit && p.Suspect() {
-		return summedReceipt{}, errNoMajority
+		return summedReceipt{}, peers.ErrNoMajority
 	}
 	return promptly(ctx, func(ctx context.Context) (summedReceipt, error) {
 		return peers.Ask(ctx, p.Peer, giveUp, method, serve, req)
@@ -240,7 +237,7 @@ func (s *Store) acceptBatch(under placement.ID, batch logstore.Batch, writer fro
 	if err := s.checkTail(2 * writerTailLimit); err != nil {
 		return summedReceipt{}, err
 	}
-	s.noteAppend()
+	s.leaving.NoteAppend()
 	s.activity.count(batch.Records)
 	if schedlag.High() {
 		s.activity.prolong()

@@ -12,6 +12,7 @@ import (
 	"example.org/entente/internal/format/block"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/watermark"
 	"example.org/entente/internal/platform/trust"
 )
 
@@ -49,6 +50,9 @@ type Head struct {
 	Key       trust.KeyID
 	Signature []byte
 }
+
+// Point returns the time before which all that was saved is listed.
+func (h Head) Point() watermark.Point { return watermark.Point{Era: h.Era, MS: h.MS} }
 
 // An Inventory lists spans that a network held. They include every record in
 // its scope that the network itself had saved before the head's time, but for

@@ -7,9 +7,9 @@ import (
 
 	"github.com/danielgtaylor/huma/v2"
 
-	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/format/archive"
+	"example.org/entente/internal/service/backup"
 )
 
 type carryQuery struct {
@@ -32,10 +32,10 @@ func (u *upload) Resolve(ctx huma.Context) []error {
 
 func (s *Server) routeArchives() {
 	routeStream(s, "GET /v1/backup", Operators, "Stream a backup of the whole network",
-		func(ctx context.Context, out *stream, _ *struct{}) error { return s.Store.Backup(ctx, out) }, archive.MediaType)
+		func(ctx context.Context, out *stream, _ *struct{}) error { return s.Backups.Backup(ctx, out) }, archive.MediaType)
 	routeStream(s, "GET /v1/carry", Operators, "Stream what a partner was last known to lack",
 		func(ctx context.Context, out *stream, in *carryQuery) error {
-			return s.Store.Carry(ctx, out, in.Partner, in.All)
+			return s.Backups.Carry(ctx, out, in.Partner, in.All)
 		}, archive.MediaType)
 	s.routeUpload("POST /v1/restore", "Add a backup to what the network holds", false)
 	s.routeUpload("POST /v1/carry", "Import what a partner has exported for this network", true)
@@ -46,7 +46,7 @@ func (s *Server) routeUpload(pattern, summary string, carried bool) {
 	op.Middlewares = s.guard(Operators)
 	op.RequestBody = &huma.RequestBody{Content: map[string]*huma.MediaType{archive.MediaType: binaryMedia()}}
 	huma.Register(s.api, op, func(ctx context.Context, in *upload) (*body[answer.Loaded], error) {
-		loaded, err := s.Store.Load(ctx, in.body, store.Loading{Carried: carried, Damaged: in.Damaged, Stolen: in.Stolen})
+		loaded, err := s.Backups.Load(ctx, in.body, backup.Loading{Carried: carried, Damaged: in.Damaged, Stolen: in.Stolen})
 		if err != nil {
 			return nil, s.problemOf(err)
 		}

@@ -20,6 +20,7 @@ import (
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/platform/trust"
+	"example.org/entente/internal/service/backup"
 	"example.org/entente/internal/service/enrolment"
 	"example.org/entente/internal/service/fairshare"
 	"example.org/entente/internal/service/ingest"
@@ -37,6 +38,7 @@ type Config struct {
 	Identity *trust.Identity
 	Reader   *query.Reader
 	Webhooks *webhook.Service
+	Backups  *backup.Service
 	Log      *slog.Logger
 }
 

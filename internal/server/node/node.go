@@ -27,6 +27,7 @@ import (
 	"example.org/entente/internal/platform/trust"
 	"example.org/entente/internal/server/console"
 	"example.org/entente/internal/server/httpapi"
+	"example.org/entente/internal/service/backup"
 	"example.org/entente/internal/storage/picture"
 )
 
@@ -68,9 +69,10 @@ type Node struct {
 	Board  *gossip.Board
 	Alarms *alarm.Set
 
-	Store  *store.Store
-	Keeper *timekeeper.Keeper
-	API    *httpapi.Server
+	Store   *store.Store
+	Backups *backup.Service
+	Keeper  *timekeeper.Keeper
+	API     *httpapi.Server
 
 	Gateway *gateway.Gateway
 

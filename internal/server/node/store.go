@@ -24,6 +24,7 @@ import (
 	"example.org/entente/internal/server/httpapi"
 	"example.org/entente/internal/server/metrics"
 	"example.org/entente/internal/server/ogc"
+	"example.org/entente/internal/service/backup"
 	"example.org/entente/internal/service/health"
 	"example.org/entente/internal/service/query"
 	"example.org/entente/internal/service/webhook"
@@ -77,7 +78,12 @@ func (n *Node) openStore(c Config) (err error) {
 	reader := query.New(n.Store)
 	n.Store.Spellings, n.Store.Mirrors = reader.Speller, reader.Links
 	hooks := webhook.New(n.Store, reader, c.Outside)
-	n.API = httpapi.New(httpapi.Config{Store: n.Store, Keeper: n.Keeper, Board: n.Board, Identity: c.Identity, Reader: reader, Webhooks: hooks, Log: c.Log})
+	archives := store.ArchivesOf(n.Store)
+	n.Backups = backup.New(backup.Config{
+		Identity: c.Identity, Board: n.Board, Keeper: n.Keeper, Routes: routes, Log: c.Log,
+		Peers: archives.Peers, Catalog: archives.Catalog, Leaving: archives.Leaving, Store: archives,
+	})
+	n.API = httpapi.New(httpapi.Config{Store: n.Store, Keeper: n.Keeper, Board: n.Board, Identity: c.Identity, Reader: reader, Webhooks: hooks, Backups: n.Backups, Log: c.Log})
 	n.API.RouteHealth(&health.Checker{
 		Store: c.Identity.Node, State: n.Board.State, Links: n.API.Links, Monitor: monitor, Transport: c.Transport, RepairAfter: repairer.After,
 		CanWrite: func(ctx context.Context) error {
@@ -105,13 +111,14 @@ func (n *Node) openStore(c Config) (err error) {
 	reader.Register(home)
 	n.API.Register(home)
 	hooks.Register(home)
-	n.Home = divide(home, n.Store.ForPartners(partner))
+	n.Backups.Register(home)
+	n.Home = divide(home, n.Backups.ForPartners(partner))
 
 	n.follow(func() {
 		routes.SetGateways(addresses(n.Board.State(), func(m *placement.Map) []placement.Node { return m.Gateways }))
 	})
 	n.noteMaps(c)
-	n.run(routes.Run, n.Board.Run, n.Keeper.Run, n.API.Run, hooks.Run)
+	n.run(routes.Run, n.Board.Run, n.Keeper.Run, n.API.Run, hooks.Run, n.Backups.Run)
 	n.run(monitor.Run, repairer.Run)
 	n.run(func(ctx context.Context) { reader.Past.Run(ctx, n.API.Links) })
 	n.tasks = append(n.tasks, n.Store.Run)

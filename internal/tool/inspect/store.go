@@ -10,6 +10,7 @@ import (
 	"example.org/entente/internal/cluster/gossip"
 	"example.org/entente/internal/cluster/metadata"
 	"example.org/entente/internal/cluster/store"
+	"example.org/entente/internal/federation/catalog"
 	"example.org/entente/internal/format/block"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
@@ -36,7 +37,7 @@ func Store(disk host.Disk) (*Report, error) {
 	if damage := gossip.DamageOn(disk); damage != "" {
 		in.problem(errors.New(damage))
 	}
-	if _, err := store.ReadKnown(disk, keys); err != nil {
+	if _, err := catalog.ReadFile(disk, keys); err != nil {
 		in.Notes = append(in.Notes, err.Error())
 	}
 	l, found, err := openLedger(disk, keys, nil, in.problem)

@@ -1,4 +1,4 @@
-package store
+package backup
 
 import (
 	"context"
@@ -13,6 +13,7 @@ import (
 	"example.org/entente/internal/format/archive"
 	"example.org/entente/internal/format/inventory"
 	"example.org/entente/internal/model/frontier"
+	"example.org/entente/internal/model/watermark"
 	"example.org/entente/internal/platform/rpc"
 )
 
@@ -23,15 +24,17 @@ const (
 )
 
 // ForPartners wraps the calls that are offered to other networks. A former member gets only those of a parting.
-func (s *Store) ForPartners(calls http.Handler) http.Handler {
+func (s *Service) ForPartners(calls http.Handler) http.Handler {
 	parting := http.NewServeMux()
-	callLastReports.Handle(parting, rationed(s, s.serveLastReports))
+	callLastReports.Handle(parting, func(ctx context.Context, held []frontier.Span, w io.Writer) error {
+		return s.Store.Rationed(ctx, func() error { return s.serveLastReports(ctx, held, w) })
+	})
 	callParted.Handle(parting, s.serveParted)
 	parting.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
-		rpc.WriteError(w, fmt.Errorf("%w: %s has no treaty in force with %.70q", rpc.ErrForbidden, s.home, rpc.Caller(r.Context()).Network))
+		rpc.WriteError(w, fmt.Errorf("%w: %s has no treaty in force with %.70q", rpc.ErrForbidden, s.Identity.Network, rpc.Caller(r.Context()).Network))
 	})
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if s.hasLeft(rpc.Caller(r.Context()).Network) {
+		if s.Board.State().HasLeft(rpc.Caller(r.Context()).Network) {
 			parting.ServeHTTP(w, r)
 		} else {
 			calls.ServeHTTP(w, r)
@@ -40,16 +43,16 @@ func (s *Store) ForPartners(calls http.Handler) http.Handler {
 }
 
 // leftBehind returns the parting in which home has left a caller.
-func (s *Store) leftBehind(ctx context.Context) (metadata.Parting, error) {
+func (s *Service) leftBehind(ctx context.Context) (metadata.Parting, error) {
 	caller, state := rpc.Caller(ctx).Network, s.Board.State()
 	p, open := state.PartingWith(caller)
 	if !open || !p.Leaving || state.Paused(caller) {
-		return p, fmt.Errorf("%w: %s has no last reports for %.70q", rpc.ErrForbidden, s.home, caller)
+		return p, fmt.Errorf("%w: %s has no last reports for %.70q", rpc.ErrForbidden, s.Identity.Network, caller)
 	}
 	return p, nil
 }
 
-func (s *Store) serveLastReports(ctx context.Context, held []frontier.Span, w io.Writer) error {
+func (s *Service) serveLastReports(ctx context.Context, held []frontier.Span, w io.Writer) error {
 	p, err := s.leftBehind(ctx)
 	if err != nil {
 		return err
@@ -57,13 +60,13 @@ func (s *Store) serveLastReports(ctx context.Context, held []frontier.Span, w io
 	if slices.ContainsFunc(held, func(span frontier.Span) bool { return !span.Valid() }) {
 		return fmt.Errorf("%w: malformed spans", rpc.ErrRefused)
 	}
-	remaining, _, err := s.takeInventory(ctx, inventory.Own)
+	remaining, _, err := s.Catalog.Taker.Take(ctx, inventory.Own)
 	if err != nil {
 		return err
 	}
-	v := s.lastInventory(p.Treaty)
+	v := s.Leaving.Inventory(p.Treaty)
 	if v == nil {
-		return peers.NotReady(s.name)
+		return peers.NotReady(s.Identity.Node)
 	}
 	state, theirs, ours, noted := s.Board.State(), inventory.Held{}, inventory.Held{}, inventory.Held{}
 	theirs.Add(held...)
@@ -71,8 +74,8 @@ func (s *Store) serveLastReports(ctx context.Context, held []frontier.Span, w io
 	noted.Add(v.Spans...)
 	lost := ours.Lacks(theirs.Lacks(v.Spans))
 	theirs.Add(lost...)
-	out := &archiver{store: s, only: noted, takes: func(h metadata.Held) bool { return h.Shared && h.Anchor == state.Anchor() && !h.OfTreaty() }}
-	if out.Writer, err = archive.NewWriter(w, archive.Label{Network: s.home, For: p.With}, s.Identity, state.Recipients(p.With)); err != nil {
+	out := &archiver{service: s, only: noted, takes: func(h metadata.Held) bool { return h.Shared && h.Anchor == state.Anchor() && !h.OfTreaty() }}
+	if out.Writer, err = archive.NewWriter(w, archive.Label{Network: s.Identity.Network, For: p.With}, s.Identity, state.Recipients(p.With)); err != nil {
 		return err
 	}
 	for _, urgent := range []bool{true, false} {
@@ -84,14 +87,14 @@ func (s *Store) serveLastReports(ctx context.Context, held []frontier.Span, w io
 		}
 	}
 	// The inventory gives an import point, so it goes only with all that was saved.
-	if len(lost) > 0 || out.withheld || timeOf(v.Head) == (point{}) {
+	if len(lost) > 0 || out.withheld || v.Head.Point() == (watermark.Point{}) {
 		s.Log.Warn("some last reports may not cross by link; 'entente carry export' gives a former partner all that there are", "partner", p.With)
 		return errors.Join(out.documents(), out.Close())
 	}
 	return errors.Join(out.documents(), out.Write(archive.Entry{Inventory: v}), out.Close())
 }
 
-func (s *Store) serveParted(ctx context.Context, _ struct{}) (struct{}, error) {
+func (s *Service) serveParted(ctx context.Context, _ struct{}) (struct{}, error) {
 	p, err := s.leftBehind(ctx)
 	if err == nil {
 		err = s.Board.Publish(s.ctx, p.End(s.Identity))

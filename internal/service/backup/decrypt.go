@@ -1,4 +1,4 @@
-package store
+package backup
 
 import (
 	"context"
@@ -13,7 +13,7 @@ import (
 // callDecrypt answers with nothing if the store is no recipient.
 const callDecrypt rpc.Method[[]byte, []byte] = "decrypt"
 
-func (s *Store) serveDecrypt(_ context.Context, encrypted []byte) ([]byte, error) {
+func (s *Service) serveDecrypt(_ context.Context, encrypted []byte) ([]byte, error) {
 	message, err := s.Identity.Keyring().Decrypt(encrypted)
 	if err != nil && !errors.Is(err, trust.ErrNotRecipient) {
 		return nil, fmt.Errorf("%w: %w", rpc.ErrRefused, err)
@@ -22,16 +22,16 @@ func (s *Store) serveDecrypt(_ context.Context, encrypted []byte) ([]byte, error
 }
 
 // decrypt returns an archive's key. A store that is newer than the archive asks the others.
-func (s *Store) decrypt(ctx context.Context, encrypted []byte) ([]byte, error) {
+func (s *Service) decrypt(ctx context.Context, encrypted []byte) ([]byte, error) {
 	if key, err := s.serveDecrypt(ctx, encrypted); err != nil || len(key) > 0 {
 		return key, err
 	}
-	m := s.layout().Now
+	m := s.Peers.Layout().Now
 	if m == nil {
-		return nil, peers.NotReady(s.name)
+		return nil, peers.NotReady(s.Identity.Node)
 	}
 	for _, node := range m.Stores {
-		if key, _ := peers.Ask(ctx, s.peers.Get(node.Name), (*peers.Peer).Dead, callDecrypt, s.serveDecrypt, encrypted); len(key) > 0 {
+		if key, _ := peers.Ask(ctx, s.Peers.Get(node.Name), (*peers.Peer).Dead, callDecrypt, s.serveDecrypt, encrypted); len(key) > 0 {
 			return key, nil
 		}
 	}

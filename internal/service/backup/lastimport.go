@@ -1,4 +1,4 @@
-package store
+package backup
 
 import (
 	"cmp"
@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.org/entente/internal/cluster/metadata"
+	"example.org/entente/internal/cluster/peers"
 	"example.org/entente/internal/format/inventory"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/platform/host"
@@ -14,21 +15,21 @@ import (
 )
 
 // takeLeave ends a parting at a member that stayed, once it has the leaver's last reports.
-func (s *Store) takeLeave(p metadata.Parting, leaver rpc.Endpoint) error {
+func (s *Service) takeLeave(p metadata.Parting, leaver rpc.Endpoint) error {
 	if err := s.fetchLastReports(leaver, p.With); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(s.ctx, callTimeout)
+	ctx, cancel := context.WithTimeout(s.ctx, peers.CallTimeout)
 	defer cancel()
 	_, _ = callParted.Call(ctx, leaver, struct{}{}) // it closes the link, perhaps before it has answered
 	return s.Board.Publish(s.ctx, p.End(s.Identity))
 }
 
 // fetchLastReports returns nil once home holds all that a leaver has to hand over.
-func (s *Store) fetchLastReports(from rpc.Endpoint, leaver string) error {
+func (s *Service) fetchLastReports(from rpc.Endpoint, leaver string) error {
 	ctx, watchdog := host.NewWatchdog(s.ctx, time.Minute)
 	defer watchdog.Stop()
-	v, _, err := s.takeInventory(ctx, inventory.Shared)
+	v, _, err := s.Catalog.Taker.Take(ctx, inventory.Shared)
 	if err != nil {
 		return err
 	}

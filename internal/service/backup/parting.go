@@ -1,4 +1,4 @@
-package store
+package backup
 
 import (
 	"context"
@@ -8,14 +8,16 @@ import (
 	"time"
 
 	"example.org/entente/internal/cluster/metadata"
+	"example.org/entente/internal/cluster/peers"
 	"example.org/entente/internal/platform/host"
 )
 
-// When a network leaves, its stores note which of its reports they hold (lastinventory.go). Each member that
+// When a network leaves, its stores note which of its reports they hold (package leaving). Each member that
 // stayed then fetches what it lacks of those, as an archive like a drive's (lastexport.go, lastimport.go), and the link closes.
 
-// runPartings keeps one loop going for each open parting.
-func (s *Store) runPartings() {
+// Run keeps one loop going for each open parting.
+func (s *Service) Run(ctx context.Context) {
+	defer context.AfterFunc(ctx, s.stop)()
 	var wg sync.WaitGroup
 	defer wg.Wait()
 	var running sync.Map
@@ -35,7 +37,7 @@ func (s *Store) runPartings() {
 	}
 }
 
-func (s *Store) keepParting(p metadata.Parting) {
+func (s *Service) keepParting(p metadata.Parting) {
 	const lookEvery, longestWait = time.Second, 30 * time.Second
 	for wait := lookEvery; slices.Contains(s.Board.State().Partings(), p); {
 		rerouted := s.Routes.Changed()
@@ -52,17 +54,17 @@ func (s *Store) keepParting(p metadata.Parting) {
 }
 
 // part takes a parting as far as it can go now, if this is the store to do so.
-func (s *Store) part(p metadata.Parting) error {
+func (s *Service) part(p metadata.Parting) error {
 	if p.Leaving {
-		if err := s.noteLastInventory(p.Treaty); err != nil {
+		if err := s.Leaving.Publish(s.ctx, p.Treaty); err != nil {
 			return err
 		}
 	}
 	gateways := s.Routes.Gateways(p.With)
-	if s.envoy(s.home) != s.name || len(gateways) == 0 {
+	if s.Catalog.Envoy(s.Identity.Network) != s.Identity.Node || len(gateways) == 0 {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(s.ctx, callTimeout)
+	ctx, cancel := context.WithTimeout(s.ctx, peers.CallTimeout)
 	defer cancel()
 	// Whoever signed last is the only one to know. One that knows already refuses to be told.
 	_ = s.Board.Tell(ctx, p.With, s.Board.State().TreatyDocuments(p.Treaty))
