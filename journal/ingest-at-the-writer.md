@@ -33,7 +33,7 @@ Let the replicas be P, Q and R. R appends the all-clear and reports no withdrawa
 all-clear, and still lacks the withdrawal. Both are saved, and neither has seen the other.
 
 A barrier reads a majority but does not write to it. So the withdrawal's look now runs on each replica of a majority, after that replica has caught up and so holds the withdrawal. Kept withdrawals are rare, so the cost is nil.
-No test forces that order. `TestARowIsDecidedAgainstAllThatWasSavedBefore` only races the two under cuts, kills and slow disks.
+`TestAKeptWithdrawalLooksOnEachReplicaOfAMajority` forces that order, and fails if one replica looks alone. `TestARowIsDecidedAgainstAllThatWasSavedBefore` races the two under cuts, kills and slow disks.
 
 ## Retries without blocks
 

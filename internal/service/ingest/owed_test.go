@@ -3,10 +3,12 @@ package ingest_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
 
+	"example.org/entente/internal/cluster/peers"
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/service/ingest"
@@ -63,6 +65,40 @@ func TestAnAllClearThatRacesItsWithdrawalNeverStandsAbroad(t *testing.T) {
 			if shared := n.abroad(thing); len(shared) > 0 && !hasWithdrawal(shared) {
 				t.Errorf("of %s the partner gets only the all-clear", thing)
 			}
+		}
+	})
+}
+
+// R takes the all-clear first. The withdrawal is then saved on Q and R, and Q's barriers meet only P, which has neither.
+// P takes the all-clear last, and so no receipt for it tells of the withdrawal. Only R has both.
+func TestAKeptWithdrawalLooksOnEachReplicaOfAMajority(t *testing.T) {
+	withNetwork(t, func(n *network) {
+		allClear, withdrawal := n.overtaking("bridge/1")
+		time.Sleep(time.Second)
+		var at []int
+		for _, name := range peers.LayoutOf(n.Stores[0].Store.Board.State().MapsInUse()).Now.Replicas(record.PartitionOf(allClear.Thing)) {
+			at = append(at, slices.IndexFunc(n.Stores, func(m *memcluster.Machine) bool { return m.Name == name }))
+		}
+		p, q, r := n.Stores[at[0]], n.Stores[at[1]], n.Stores[at[2]]
+		is := func(method, name string) bool { return strings.HasSuffix(method, "store/"+name) }
+		p.Refuse(func(to, method string) bool { return is(method, "compare") || to == q.Name && is(method, "append") })
+		q.Refuse(func(to, method string) bool {
+			return to == r.Name && is(method, "compare") || to == p.Name && (is(method, "append") || is(method, "write") || is(method, "holds"))
+		})
+		p.Disk.SetSyncTime(400 * time.Millisecond)
+		saved := make(chan struct{})
+		go func() { defer close(saved); n.write(at[0], allClear) }()
+		time.Sleep(10 * time.Millisecond)
+		p.Disk.SetSyncTime(time.Millisecond)
+		rows := rowsOf(withdrawal)
+		if n.at(at[1]).Write(n.Context(), rows); rows[0].Err != nil || !rows[0].Kept {
+			t.Errorf("the withdrawal was not decided before the all-clear was saved: %+v", rows[0])
+		}
+		<-saved
+		p.Refuse(nil)
+		q.Refuse(nil)
+		if shared := n.abroad(allClear.Thing); len(shared) != 2 || !hasWithdrawal(shared) {
+			t.Errorf("the partner gets %+v", shared)
 		}
 	})
 }

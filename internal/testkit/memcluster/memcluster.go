@@ -6,7 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net/http"
 	"slices"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -35,6 +38,23 @@ type Machine struct {
 	Disk *memdisk.Disk
 	Host *memnet.Host
 	Stop func() // kills it; nil while it is down
+
+	refuses atomic.Pointer[func(to, method string) bool]
+}
+
+// Refuse makes some of the store's calls fail, by their callee and method. Nil lets them all through.
+func (m *Machine) Refuse(which func(to, method string) bool) { m.refuses.Store(&which) }
+
+type filtered struct {
+	from *Machine
+	host *memnet.Host
+}
+
+func (f filtered) RoundTrip(r *http.Request) (*http.Response, error) {
+	if refuses := f.from.refuses.Load(); refuses != nil && *refuses != nil && (*refuses)(r.URL.Hostname(), r.URL.Path) {
+		return nil, syscall.ECONNRESET
+	}
+	return f.host.RoundTrip(r)
 }
 
 // Run starts some stores, and calls test once they are ready. It runs in parallel with other tests.
@@ -75,7 +95,7 @@ func (c *Cluster) Start(m *Machine) {
 	files := c.Founded.Nodes[m.Name]
 	h := c.Net.Start(m.Name, files.Identity.Proof.Peer())
 	running, err := node.New(node.Config{
-		Identity: files.Identity, Documents: files.Documents, Transport: h, Log: slog.New(slog.DiscardHandler),
+		Identity: files.Identity, Documents: files.Documents, Transport: filtered{m, h}, Log: slog.New(slog.DiscardHandler),
 		Clock: host.SystemClock(), Disk: m.Disk.Mount(),
 	})
 	c.Check(err)
