@@ -20,3 +20,14 @@ no cell of the first style, shows Thai and Chinese built-in times as plain numbe
 **A stored result is trusted only if nothing in the workbook doubts it.** Refusing only 0 and blank missed programs that fill in a template and keep its old results. Any formula that is read, or a cell that one
 fills, is now refused under `fullCalcOnLoad` (the workbook's or the sheet's), `forceFullCalc`, an unfinished calculation or manual mode. Working them out was not tried again: see above.
 An old `calcId` also makes Excel calculate, but sound files have any or none. A program that changes inputs and sets no flag cannot be told from a spreadsheet.
+
+**So results are worked out again after all.** The formula and its inputs are in the file, and `=200-D2` beside 200 in D2 was read as 80 free beds.
+
+| Option | Result |
+| --- | --- |
+| Trust a workbook that names a spreadsheet as its maker | Worthless. The stale workbook is just one that a spreadsheet saved first, and programs keep that name. |
+| Stop working formulas out after some seconds | The same file would load on one machine and not on another, and one formula over a vast range can fill the memory. |
+| **Count what the formulas read, then work them all out** | Chosen. The count follows each range once, so it is linear. What cannot be checked is refused, with CSV as the way out. |
+
+Past the limit, blank results are still taken unchecked. A blank is no reading: it leaves a hazard standing, and can only take an all-clear away.
+The library has two gaps that ordinary lists would fall into, so two spellings are rewritten for it: `[@Column]`, and `=""` on an empty cell. Any other fault of its own shows as a refusal.

@@ -2,11 +2,14 @@ package fileimport_test
 
 import (
 	"archive/zip"
+	"errors"
 	"fmt"
 	"html"
 	"runtime"
 	"strings"
 	"testing"
+
+	"github.com/xuri/excelize/v2"
 )
 
 // workbookOf returns a workbook whose style 1 has a number format, with a visible sheet and then hidden ones.
@@ -159,21 +162,79 @@ func TestAResultThatMayBeStaleIsRefused(t *testing.T) {
 	} {
 		for _, row := range []string{
 			`a|<c t="str"><f>IF(D2>199,"closed","open")</f><v>open</v></c>`,
-			`a|<c t="inlineStr"><f>D2</f><is><t>open</t></is></c>`,
-			`a|open|<c><f t="shared" si="0"/><v>80</v></c>`,
+			`a|<c t="inlineStr"><f>D2</f><is><t>open</t></is></c>||open`,
+			`a|open|<c><f t="shared" si="0" ref="C2:C3">D2</f><v>80</v></c>|=80`,
 		} {
 			got := reading(t, statusMapping, respeltWorkbookOf(t, c.pairs, "0", sheetOf(sheetHead, row)))
 			if strings.Contains(got, "may be out of date") != c.stale || strings.Contains(got, "status=open") == c.stale {
 				t.Errorf("with %s, %s gave %q", c.pairs[1], row, got)
 			}
 		}
-		spilt := sheetOf("sum|"+sheetHead, `<c><f t="array" ref="A2:C2">F2:H2</f><v>1</v></c>|a|open`)
+		spilt := sheetOf("sum|"+sheetHead, `<c><f t="array" ref="A2:C2">F2:H2</f><v>1</v></c>|a|open|||=1|a|open`)
 		if got := reading(t, statusMapping, respeltWorkbookOf(t, c.pairs, "0", spilt)); strings.Contains(got, "may be out of date") != c.stale {
 			t.Errorf("with %s, a row that one formula fills gave %q", c.pairs[1], got)
 		}
 		unread := sheetOf(sheetHead+"|sum", `a|open||<c><f>C2</f><v>1</v></c>`)
 		if got := reading(t, statusMapping, respeltWorkbookOf(t, c.pairs, "0", unread)); got != "a status=open" {
 			t.Errorf("with %s, a formula that is not read gave %q", c.pairs[1], got)
+		}
+	}
+}
+
+// A program has changed D2 from 120 to 200, and left all else as a spreadsheet saved it.
+func TestAResultIsComparedWithWhatItsFormulaGives(t *testing.T) {
+	t.Parallel()
+	names := []string{"</sheets>", `</sheets><definedNames><definedName name="Room">S2!$B$1</definedName></definedNames><calcPr calcId="191029"/>`}
+	for _, cells := range []string{
+		`open|<c><f>200-D2</f><v>80</v></c>`,
+		`open|<c><f>(200-D2)/3*3</f><v>80.000000000000014</v></c>`,
+		`open|<c><f>Room-$D$2</f><v>80</v></c>`,
+		`open|<c><f>IF(H2&lt;> "",H2,200-D2)</f><v>80</v></c>`,
+		`open|<c><f>E2</f><v>80</v></c>`,
+		`open|<c><f>MAX(0,200-SUM(D:D))+H2</f><v>80</v></c>`,
+		`open|<c><f>VLOOKUP(A2,'S2'!A:B,2,FALSE)-D2</f><v>80</v></c>`,
+		`open|<c><f>IFERROR(INDEX(S2!B1:B9,MATCH(A2,S2!A1:A9,0)),0)-D2</f><v>80</v></c>`,
+		`open|<c><f>_xlfn.XLOOKUP(A2,S2!A1:A2,S2!B1:B2)-D2</f><v>80</v></c>`,
+		`open|<c><f>IF(D2="","",200-SUMIF(A:A,A2,D:D))</f><v>80</v></c>`,
+		`<c t="str"><f>IF(AND(H2="",D2&lt;200),"open","closed")</f><v>open</v></c>|=80`,
+		`open|<c t="str"><f>IF(D2>199,0,"")</f><v></v></c>`,
+	} {
+		for taken, want := range map[string]string{"120": "status=open", "200": "may be out of date, since its formula gives"} {
+			list := sheetOf(sheetHead+"|taken|left", "a|"+cells+"|="+taken+"|<c><f>200-D2</f><v>80</v></c>")
+			if got := reading(t, statusMapping, respeltWorkbookOf(t, names, "0", list, sheetOf("a|=200", "b|=9"))); !strings.Contains(got, want) {
+				t.Errorf("with %s taken, %s gave %q", taken, cells, got)
+			}
+		}
+	}
+}
+
+func TestAResultThatCannotBeCheckedIsRefused(t *testing.T) {
+	t.Parallel()
+	for _, formula := range []string{`[1]Other!A1`, `OWNMACRO(D2)`, `INDIRECT("D"&amp;2)`, `SUM(D2:XFC1000000)`, `)(+`, `Loop`} {
+		names := []string{"</sheets>", `</sheets><definedNames><definedName name="Loop">Loop+Loop</definedName></definedNames>`}
+		book := respeltWorkbookOf(t, names, "0", sheetOf(sheetHead, "a|open|<c><f>"+formula+"</f><v>80</v></c>"))
+		if got := reading(t, statusMapping, book); !strings.Contains(got, "C2") || !strings.Contains(got, "save it as CSV") {
+			t.Errorf("%s gave %q", formula, got)
+		}
+	}
+}
+
+func TestAFormulaMayNameItsTablesColumns(t *testing.T) {
+	t.Parallel()
+	for taken, want := range map[int]string{120: "beds=80", 200: "C2 holds 80"} {
+		book := excelize.NewFile()
+		var saved strings.Builder
+		if err := errors.Join(
+			book.SetSheetRow("Sheet1", "A1", &[]any{"id", "status", "beds", "beds taken"}),
+			book.SetSheetRow("Sheet1", "A2", &[]any{"a", "open", 80, taken}),
+			book.AddTable("Sheet1", &excelize.Table{Name: "Sites", Range: "A1:D2"}),
+			book.SetCellFormula("Sheet1", "C2", "200-Sites[[#This Row],[beds taken]]"),
+			book.Write(&saved),
+		); err != nil {
+			t.Fatal(err)
+		}
+		if got := reading(t, statusMapping, saved.String()); !strings.Contains(got, want) {
+			t.Errorf("with %d taken, it gave %q", taken, got)
 		}
 	}
 }
@@ -194,7 +255,7 @@ func TestAWorkbookCostsNoMoreThanItsCells(t *testing.T) {
 		"blank formulas": `<c t="str"><f>IF(COUNTIF(A:A,A%d)=1,"",0)</f><v></v></c>`,
 	} {
 		rows := []string{sheetHead}
-		for row := 2; row <= 1000; row++ {
+		for row := 2; row <= 3500; row++ {
 			rows = append(rows, fmt.Sprintf("site-%d|closed|"+last, row, row))
 		}
 		book := workbookOf(t, "0", sheetOf(rows...))

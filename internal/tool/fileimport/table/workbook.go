@@ -28,7 +28,8 @@ type sheet struct {
 	from1904  bool
 
 	*worksheet
-	formats   map[int]format // by style
+	faults    map[address]error // of formulas' results
+	formats   map[int]format    // by style
 	formatter formatter
 }
 
@@ -68,6 +69,7 @@ func readWorkbook(r io.Reader, o Options, shapes []Shape, yield func(*Row) error
 			return About{}, fmt.Errorf("the column %q is hidden, so it may be out of date: show it, or remove it", column.Name)
 		}
 	}
+	s.faults = s.checkResults(zipped)
 	return s.readRows(yield)
 }
 
@@ -229,13 +231,10 @@ func (s *sheet) cell(column Column, at address, shown []string) (c Cell, err err
 // checkFormula fails if a cell's formula holds no result, or one that may be left from before its inputs changed.
 // Programs that write workbooks leave nothing there, or the old result. A spreadsheet stores even an empty result, as text.
 func (s *sheet) checkFormula(at address) error {
-	switch h := s.cells[at]; {
-	case h.Formula != nil && h.Kind != "inlineStr" && (h.Value == nil || h.text() == "" && h.Kind != "str"):
+	if h := s.cells[at]; h.Formula != nil && h.Kind != "inlineStr" && (h.Value == nil || h.text() == "" && h.Kind != "str") {
 		return errors.New("its formula has never been worked out: open the workbook in a spreadsheet, and save it")
-	case s.stale && (h.Formula != nil || slices.ContainsFunc(s.arrays, func(a span) bool { return a.has(at) })):
-		return errors.New("its formula's result may be out of date: open the workbook in a spreadsheet, and save it with automatic calculation, or as CSV")
 	}
-	return nil
+	return s.faults[at]
 }
 
 // format looks among the workbook's own formats first, since some programs give theirs the numbers of built-in ones.

@@ -21,9 +21,13 @@ type worksheet struct {
 	cells  map[address]held // the numbers, the formulas and the formatted cells of the wanted columns
 	merged map[int][]span   // the merged ranges, by their first row
 	hidden []columns
-	arrays []span // the ranges that one formula fills
 	rules  []rule
 	stale  bool // the results that its formulas hold are not known to be current
+
+	last   address     // of its rows, and of its columns
+	stored int         // cells
+	gaps   int         // cells that are not stored, to the left of one that is
+	filled map[int]int // the last row that an array formula fills, in each wanted column
 }
 
 // A rule is conditional formatting, which gives a range another style.
@@ -34,6 +38,11 @@ type rule struct {
 
 // An address counts rows from 1, and columns from 0 as a header's places do.
 type address struct{ row, column int }
+
+func (a address) String() string {
+	name, _ := excelize.CoordinatesToCellName(a.column+1, a.row) // it is empty outside a sheet
+	return name
+}
 
 type span struct{ first, last address }
 
@@ -66,6 +75,7 @@ type held struct {
 	Kind    string   `xml:"t,attr"`
 	Formula *formula `xml:"f"`
 	Value   *string  `xml:"v"`
+	inArray bool     // an array formula fills it
 }
 
 type formula struct {
@@ -91,7 +101,7 @@ func readWorksheet(workbook []byte, id string, wanted func(column int) bool) (*w
 		return nil, err
 	}
 	defer part.Close()
-	w, in, at := &worksheet{cells: map[address]held{}, merged: map[int][]span{}}, xml.NewDecoder(part), address{}
+	w, in, at := &worksheet{cells: map[address]held{}, merged: map[int][]span{}, filled: map[int]int{}}, xml.NewDecoder(part), address{}
 	for {
 		token, err := in.Token()
 		if errors.Is(err, io.EOF) {
@@ -132,13 +142,20 @@ func (w *worksheet) take(in *xml.Decoder, start xml.StartElement, at *address, w
 			return errors.New("its cells are stored out of order")
 		}
 		var h held
-		if err = errors.Join(err, in.DecodeElement(&h, &start)); wanted(at.column) && (h.Formula != nil || h.Style != 0 || h.isNumber()) {
+		err = errors.Join(err, in.DecodeElement(&h, &start))
+		if f := h.Formula; f != nil && f.Kind != "shared" && strings.Contains(f.Range, ":") {
+			array, bad := spanOf(f.Range)
+			for column := array.first.column; column <= array.last.column; column++ {
+				if wanted(column) {
+					w.filled[column] = max(w.filled[column], array.last.row)
+				}
+			}
+			err = errors.Join(err, bad)
+		}
+		if h.inArray = at.row <= w.filled[at.column]; wanted(at.column) && (h.Formula != nil || h.inArray || h.Style != 0 || h.isNumber()) {
 			w.cells[*at] = h
 		}
-		if f := h.Formula; f != nil && f.Kind != "shared" && strings.Contains(f.Range, ":") {
-			filled, bad := spanOf(f.Range)
-			w.arrays, err = append(w.arrays, filled), errors.Join(err, bad)
-		}
+		w.last, w.stored, w.gaps = address{at.row, max(w.last.column, at.column)}, w.stored+1, w.gaps+at.column-left.column-1
 	case "sheetCalcPr":
 		var calculation struct {
 			OnLoad bool `xml:"fullCalcOnLoad,attr"`
