@@ -86,13 +86,17 @@ func (s *linkStory) step() {
 	case choice < 14:
 		s.leap(20 * time.Minute)
 	case choice < 15:
-		s.cutOff = !s.cutOff
-		s.cut(s.networks[0], s.networks[1], map[bool]memnet.Cut{true: memnet.Reset, false: memnet.Whole}[s.cutOff])
-		time.Sleep(10 * time.Second)
+		s.toggleCut()
 	default:
 		home := s.networks[0]
 		home.restart(home.stores[s.IntN(len(home.stores))], asItIs)
 	}
+}
+
+func (s *linkStory) toggleCut() {
+	s.cutOff = !s.cutOff
+	s.cut(s.networks[0], s.networks[1], map[bool]memnet.Cut{true: memnet.Reset, false: memnet.Whole}[s.cutOff])
+	time.Sleep(10 * time.Second)
 }
 
 func (s *linkStory) say(who int, pair [2]string, word string) {

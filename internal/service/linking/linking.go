@@ -3,6 +3,7 @@
 //
 //	gather.go  follows links and spellings from some ids, and fetches the claims under each
 //	mirror.go  keeps a store's rows of such ids up to date, for lists
+//	recall.go  finds the hazards that those rows may have shown before this store made them
 //	say.go     saves a network's statements
 //
 // A read of one thing gathers its group and judges that. A list first asks every partition for its
@@ -11,6 +12,7 @@
 package linking
 
 import (
+	"context"
 	"net/http"
 
 	"example.org/entente/internal/cluster/store"
@@ -30,10 +32,20 @@ func New(s *store.Store, speller *spelling.Speller) *Service {
 	return &Service{store: s, speller: speller, turn: make(chan struct{}, 1)}
 }
 
+func (s *Service) takeTurn(ctx context.Context) (done func(), _ error) {
+	select {
+	case s.turn <- struct{}{}:
+		return func() { <-s.turn }, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
 // Register lets other stores ask this one.
 func (s *Service) Register(home *http.ServeMux) {
 	s.membersQuery().Register(s.store, home)
 	s.versionsQuery().Register(s.store, home)
 	s.touchedQuery().Register(s.store, home)
+	s.hazardsQuery().Register(s.store, home)
 	storedQuery.Register(s.store, home)
 }

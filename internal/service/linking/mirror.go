@@ -30,10 +30,11 @@ type follower struct {
 
 // followed is what a follower knows of one partition.
 type followed struct {
-	seen    version
-	mark    picture.Watermark
-	twins   map[string]int // how many odd spellings each twinned name has
-	watched map[string]watch
+	seen     version
+	mark     picture.Watermark
+	twins    map[string]int // how many odd spellings each twinned name has
+	watched  map[string]watch
+	recalled period
 }
 
 // A watch is an id's label when it was last read, and the own ids whose rows have rested on it. Watches share those lists.
@@ -51,12 +52,11 @@ func (s *Service) CatchUp(ctx context.Context, shards []store.Shard, packed []by
 	if err := wire.Unmarshal(packed, &c); err != nil {
 		return err
 	}
-	select {
-	case s.turn <- struct{}{}:
-		defer func() { <-s.turn }()
-	case <-ctx.Done():
-		return ctx.Err()
+	done, err := s.takeTurn(ctx)
+	if err != nil {
+		return err
 	}
+	defer done()
 	held, policy := s.adopt(shards), shards[0].Picture.Policy()
 	if c.Began.PolicyVersion = policy.Version; policy != s.policy {
 		if s.watching() > idsAtOnce && policy != s.store.Policy() {
@@ -66,7 +66,7 @@ func (s *Service) CatchUp(ctx context.Context, shards []store.Shard, packed []by
 		s.soilAll()
 	}
 	ctx = store.Mirroring(ctx, nil)
-	err := s.follow(ctx, &c)
+	err = s.follow(ctx, &c)
 	if err == nil {
 		err = s.amendDirty(ctx, &c, held)
 	}
@@ -101,7 +101,7 @@ func (s *Service) adopt(asked []store.Shard) map[record.Partition]*picture.Parti
 	if s.own = own; grown {
 		s.soilAll()
 		for p := range s.parts { // any partition may know of its twins
-			s.parts[p].seen.Twins, s.parts[p].twins = 0, nil
+			s.parts[p].seen.Twins, s.parts[p].twins, s.parts[p].recalled = 0, nil, period{}
 		}
 	}
 	return held

@@ -36,6 +36,9 @@ type stretch struct {
 // changesQuery reads partitions in turn, and leaves out those past the limit.
 func (r *Reader) changesQuery() store.Query[changesAsk, []stretch] {
 	run := func(ctx context.Context, shards []store.Shard, ask changesAsk) ([]stretch, error) {
+		if err := r.recallLinked(ctx, shards, &ask); err != nil {
+			return nil, err
+		}
 		var stretches []stretch
 		room, bytes := ask.Limit, maxPageBytes
 		for _, shard := range slices.SortedFunc(slices.Values(shards), func(a, b store.Shard) int { return ask.inTurn(a.Partition, b.Partition) }) {

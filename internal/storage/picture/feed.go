@@ -150,7 +150,7 @@ func (v View) lacking(wanted *Interest, m Mark, limit int) ([]counted, error) {
 		r.glance(c)
 		quiet.exclude(&v.present, r.due)
 		isNews := r.changed > m.Count && (r.news != 0 || r.changed > m.Began)
-		if m.Pass.TakenOver && !isNews && r.news != 0 {
+		if m.Pass.TakenOver && !isNews {
 			_, isNews = slices.BinarySearch(wanted.Among, c.Key.Thing)
 		}
 		hasAged := !r.due.IsZero() && (then == nil || then.MayBePast(r.due) != Row{&r}.Overdue())

@@ -1,7 +1,6 @@
 package picture
 
 import (
-	"slices"
 	"strings"
 
 	"example.org/entente/internal/format/answer"
@@ -84,7 +83,7 @@ func (in *Interest) alerted(r Row, key answer.Key, changed, aged bool, since uin
 func (in *Interest) tellEarlier(r Row, s *answer.Summary, since uint64) {
 	if held, known := in.Held[s.Key]; known && held.Hazard != s.Hazard {
 		s.Before = &held
-	} else if t := r.transition; t.count > since {
+	} else if t := r.transition; t.count > since && t != recalled {
 		t.value.Text = strings.Clone(t.value.Text)
 		s.Before = &answer.State{Status: t.rule.Status().String(), Value: t.value, Hazard: t.marks&showsHazard != 0, Queued: t.marks&isEscalated != 0}
 		s.HomeOnly = s.HomeOnly || t.marks&revealsHome != 0
@@ -97,15 +96,4 @@ func (m *Mark) alertsFrom() uint64 {
 		return 0
 	}
 	return m.Pass.From
-}
-
-// followAmong gives a mirror's row the transition from the one that it replaces, if that is among some rows in order.
-func (r *amendedRow) followAmong(before []amendedRow) {
-	was := goneRow
-	if at, had := slices.BinarySearchFunc(before, *r, byAttribute); had {
-		was = before[at].row
-	}
-	if r.transition = was.transition; (r.marks^was.marks)&showsHazard != 0 {
-		r.transition = transition{r.changed, was.value, was.rule, was.marks}
-	}
 }

@@ -33,6 +33,9 @@ func memoKey(thing string) run.Key {
 // Mirrored has the read's views show the mirror. It must have been brought up to date for this read.
 func (p *Partition) Mirrored() { p.mirrored = true }
 
+// IsMirrored reports whether they do.
+func (p *Partition) IsMirrored() bool { return p.mirrored }
+
 // Generation changes whenever the partition is rebuilt, and so loses its mirror.
 func (p *Partition) Generation() uint64 { return p.generation.Load() }
 
@@ -59,21 +62,30 @@ func (p *Partition) Amend(generation uint64, amendments []*Amendment, policy *ve
 		release(old.sheets)
 		return nil
 	}
-	w := amender{Writer: writers.Take(), old: cursorsOf(old.sheets), standing: old.standing}
-	defer writers.GiveBack(w.Writer)
+	return p.addSheet(old, generation, policy, func(w *amender) {
+		for _, a := range amendments {
+			w.amend(a)
+		}
+	})
+}
+
+// addSheet lays what write gives over a mirror, and takes over the hold on that. The caller has the turn to settle.
+func (p *partition) addSheet(old *mirror, generation uint64, policy *verdict.Policy, write func(*amender)) error {
 	p.mu.Lock()
-	w.Changes = p.docket.Changes
+	own := p.docket
+	defer release(hold(own.sheets))
 	p.mu.Unlock()
-	for _, a := range amendments {
-		w.amend(a)
-	}
+	w := amender{Writer: writers.Take(), old: cursorsOf(old.sheets), beneath: cursorsOf(own.sheets), standing: old.standing}
+	defer writers.GiveBack(w.Writer)
+	w.Changes = own.Changes
+	write(&w)
 	d := &docket{sheets: slices.Clip(old.sheets), standing: w.standing}
 	if !w.Empty() {
 		d.sheets = append(d.sheets, &sheet{p.spill(w.Finish(p.picture.dir)), extent{Changes: w.Changes}})
 	}
 	d, err := p.tidied(d, p.mostMerged())
 	if err == nil {
-		err = p.installMirror(&mirror{*d, generation, policy}, w.old.Err())
+		err = p.installMirror(&mirror{*d, generation, policy}, cmp.Or(w.old.Err(), w.beneath.Err()))
 	}
 	p.mend(old.generation, err)
 	return err
@@ -97,7 +109,7 @@ func (p *partition) installMirror(m *mirror, err error) error {
 // An amender writes a sheet over those of a mirror.
 type amender struct {
 	*run.Writer
-	old run.Cursors
+	old, beneath run.Cursors // of the mirror's sheets, and of the partition's own
 	standing
 }
 
@@ -126,7 +138,7 @@ func (w *amender) amend(a *Amendment) {
 			w.Changes++
 			r.changed = w.Changes
 		}
-		r.followAmong(before)
+		w.follow(a.Thing, r, before)
 	}
 	w.News, w.Totals = w.News+a.News-was.News, w.Totals.Plus(Totals{Facts: a.Added - was.Added, Contested: a.Contested - was.Contested})
 	a.place.write(w.Writer)

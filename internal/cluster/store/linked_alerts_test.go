@@ -1,0 +1,131 @@
+package store_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"example.org/entente/client"
+	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/testkit/memdisk"
+)
+
+// An alertFollower holds what the feed has told it: every fact, and by one cursor each the hazards that began and ended.
+type alertFollower struct {
+	*network
+	cursors map[string]string
+	facts   map[answer.Key]answer.Summary
+}
+
+// poll returns the facts that were sent.
+func (f *alertFollower) poll(on string) map[answer.Key]answer.Summary {
+	sent := map[answer.Key]answer.Summary{}
+	for more := true; more; {
+		page, err := f.api().Changes(f.Context(), client.Cursor(f.cursors[on]), client.Param("on", on), client.Limit(16))
+		f.must(err)
+		for _, fact := range page.Facts {
+			sent[fact.Key] = fact
+		}
+		f.cursors[on], more = page.Cursor, page.More
+	}
+	return sent
+}
+
+// check fails unless the follower is told of all that has changed since the last check. It returns the facts that had alerts.
+func (f *alertFollower) check(when string) (alerts int) {
+	began, cleared, changed := f.poll("hazard"), f.poll("cleared"), f.poll("")
+	list, err := f.api().Facts(f.Context(), client.Limit(1000))
+	f.must(err)
+	now := map[answer.Key]answer.Summary{}
+	for key := range f.facts {
+		now[key] = answer.Summary{}
+	}
+	for _, fact := range list.Facts {
+		now[fact.Key] = fact
+	}
+	for key, is := range now {
+		was := f.facts[key]
+		if _, told := changed[key]; !told && is.InputCount != was.InputCount {
+			f.Errorf("%s: the whole feed has missed that %v went from %d inputs to %d", when, key, was.InputCount, is.InputCount)
+		}
+		if _, told := map[bool]map[answer.Key]answer.Summary{true: began, false: cleared}[is.Hazard][key]; !told && is.Hazard != was.Hazard {
+			f.Errorf("%s: no alert says that the hazard of %v is now %t", when, key, is.Hazard)
+		}
+	}
+	f.facts = now
+	return len(began) + len(cleared)
+}
+
+func (n *network) sayOf(officer *client.Client, word, a, b string) {
+	stated, err := officer.Same(n.Context(), client.Statement{Say: word, Pairs: [][]string{{a, b}}})
+	if n.must(err); stated.Results[0].Error != "" {
+		n.Fatal(stated.Results[0].Error)
+	}
+}
+
+func TestAFirstLinkAlertsOfWhatItChangesAndNoMore(t *testing.T) {
+	inWorld(t, func(w *world) {
+		a, _ := w.pair(1)
+		f, officer := alertFollower{network: a, cursors: map[string]string{}}, a.officer()
+		a.save(a.report("crew", 2, "road/1", "closed"), a.report("crew", 2, "road/2", "open"), a.report("crew", 2, "road/3", "closed"), a.report("crew", 2, "road/4", "closed"))
+		f.check("at first")
+		a.save(a.report("crew", 2, "road/1", "open"))
+		a.sayOf(officer, "same", "road/1", "road/2")
+		a.sayOf(officer, "same", "road/3", "road/4")
+		if alerts := f.check("once linked"); alerts != 1 {
+			w.Errorf("one hazard has ended, and %d alerts were sent", alerts)
+		}
+	})
+}
+
+func TestAlertsFollowLinksThroughCutsAndDeaths(t *testing.T) {
+	t.Parallel()
+	for seed := range *linkSeeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				a, b, c := w.found("norvale", 3), w.found("tessaly", 1), w.found("third", 1)
+				w.link(a, b)
+				w.link(b, c)
+				w.boot()
+				s := linkStory{world: w, Rand: rand.New(rand.NewPCG(seed, 47)), officers: []*client.Client{a.officer(), b.officer(), c.officer()}}
+				f := alertFollower{network: a, cursors: map[string]string{}}
+				for round := range 8 {
+					for range 30 {
+						s.stirPairs()
+					}
+					if round%3 == 1 {
+						s.toggleCut()
+					}
+					time.Sleep(3 * time.Second)
+					m := a.stores[s.IntN(2)]
+					if round%2 == 1 {
+						m.stop()
+						m.disk = memdisk.New(2, time.Millisecond) // so that it has seen no hazard end
+						a.launch(m, a.operator.State.Documents())
+						time.Sleep(8 * time.Second)
+					}
+					f.check(fmt.Sprint("round ", round))
+				}
+			})
+		})
+	}
+}
+
+// stirPairs reports on one of a few pairs, or has every network link or unlink it.
+func (s *linkStory) stirPairs() {
+	n := s.IntN(12)
+	pair := [2]string{fmt.Sprint("road/a-", n), fmt.Sprint("road/b-", n)}
+	if end, by := s.IntN(2), s.networks[n%3]; s.IntN(5) > 0 {
+		r := by.report("crew", 2, pair[end], []string{"open", "closed"}[s.IntN(2)])
+		if n%4 == 0 {
+			r.Thing = pair[0] // the other has a verdict only while they are linked
+		}
+		by.save(r)
+		return
+	}
+	word := []string{"same", "undo"}[s.IntN(2)]
+	for i, network := range s.networks {
+		network.sayOf(s.officers[i], word, pair[0], pair[1])
+	}
+}

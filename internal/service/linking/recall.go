@@ -1,0 +1,186 @@
+package linking
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"example.org/entente/internal/cluster/store"
+	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/service/past"
+	"example.org/entente/internal/storage/picture"
+)
+
+// A mirror knows only of the hazards that it has itself shown, and a follower of the change feed may have been shown others by another replica's.
+// No bookmark says which, since a row rests on several partitions. But a verdict's value is some record's. So a hazard can have ended
+// only in a group that has changed since, and has a record of one.
+
+// recallSlack is how far a replica may have been behind its partition's checkpoints, as it is while a backlog is merged.
+const recallSlack = 10 * time.Minute
+
+// A period is milliseconds of one era in which a follower last read. The zero period is none.
+type period struct {
+	era      record.Era
+	from, to int64
+}
+
+const always = math.MinInt64
+
+func (p period) covers(q period) bool { return p.era == q.era && p.from <= q.from && q.to <= p.to }
+
+// periodOf returns that of some marks. It has always begun if more than records may have changed since.
+func periodOf(now *picture.Partition, era record.Era, marks []picture.Mark) period {
+	const rounding = 2000 // of a mark's clock, and between two stores' estimates
+	p := period{era: era, from: math.MaxInt64}
+	for _, m := range marks {
+		if m.Aged.Era == era {
+			p.from, p.to = min(p.from, m.Aged.MS-recallSlack.Milliseconds()), max(p.to, m.Aged.MS+rounding)
+		}
+		if m.Aged.Era != era || m.OnSummary || !now.SamePolicy(m) {
+			p.from = always
+		}
+	}
+	return p
+}
+
+// Recall has the mirrors, which have just caught up for a read of some shards, tell of each hazard that may have ended since
+// some marks of another picture. What it has done by the time that it fails stays done.
+func (s *Service) Recall(ctx context.Context, shards []store.Shard, marks []picture.Mark, stale bool) error {
+	const partitionsAtOnce = 32
+	done, err := s.takeTurn(ctx)
+	if err != nil {
+		return err
+	}
+	defer done()
+	now, _ := s.store.Keeper.Estimate()
+	wanted, policy := periodOf(shards[0].Picture, now.Era, marks), shards[0].Picture.Policy()
+	var since past.Time
+	if wanted.from != always {
+		since = past.Time{Era: now.Era, MS: wanted.from}
+	}
+	var due []record.Partition
+	for p := range s.parts {
+		if !s.parts[p].recalled.covers(wanted) {
+			due = append(due, record.Partition(p))
+		}
+	}
+	held, began := s.adopt(shards), answer.Freshness{Stale: stale, PolicyVersion: policy.Version}
+	for parts := range slices.Chunk(due, partitionsAtOnce) {
+		asked := byPartition[past.Time]{}
+		for _, p := range parts {
+			asked[p] = since
+		}
+		replies, _, err := ask(ctx, s.store, s.hazardsQuery(), began, asked)
+		if err != nil {
+			return err
+		}
+		for changed := range slices.Chunk(slices.Concat(slices.Collect(maps.Values(replies))...), idsAtOnce) {
+			if err := s.recallGroups(ctx, &Gathering{Members: s.NewMembers(policy, 2*len(changed)), mirror: &began}, changed, held); err != nil {
+				return err
+			}
+		}
+		for _, p := range parts {
+			s.parts[p].recalled = period{now.Era, wanted.from, now.MS}
+		}
+	}
+	return nil
+}
+
+func (s *Service) recallGroups(ctx context.Context, g *Gathering, changed []changedID, held map[record.Partition]*picture.Partition) error {
+	ids := make([]string, len(changed))
+	for i := range changed {
+		ids[i] = changed[i].ID
+	}
+	err := s.Gather(ctx, g, ids...)
+	if err != nil {
+		return err
+	}
+	facts := byPartition[[]answer.Key]{}
+	for _, c := range changed {
+		group := g.Reach(c.ID, true)
+		for _, id := range group {
+			c.Hazards = append(c.Hazards, g.Hazards(id)...)
+		}
+		for _, id := range group {
+			for _, attribute := range c.Hazards {
+				p := record.PartitionOf(id)
+				facts[p] = append(facts[p], answer.Key{Thing: id, Attribute: attribute})
+			}
+		}
+	}
+	for p, keys := range facts {
+		if held[p] != nil {
+			slices.SortFunc(keys, func(a, b answer.Key) int {
+				return cmp.Or(cmp.Compare(a.Thing, b.Thing), cmp.Compare(a.Attribute, b.Attribute))
+			})
+			err = cmp.Or(err, held[p].Recall(slices.Compact(keys)))
+		}
+	}
+	return err
+}
+
+// A changedID may be in a group, and may have changed. It has had a record of a hazard on some attributes.
+type changedID struct {
+	_       struct{} `cbor:",toarray"`
+	ID      string
+	Hazards []string
+}
+
+func (s *Service) hazardsQuery() store.Query[byPartition[past.Time], byPartition[[]changedID]] {
+	return eachPartition("hazards", func(ctx context.Context, shard store.Shard, since past.Time) ([]changedID, error) {
+		things, known := past.ThingsSince(s.store, shard, since)
+		if known && len(things) == 0 {
+			return nil, nil
+		}
+		ids, err := s.mayBeGrouped(ctx, shard)
+		ids = slices.DeleteFunc(ids, func(id string) bool { _, changed := slices.BinarySearch(things, id); return known && !changed })
+		if err != nil || len(ids) == 0 {
+			return nil, err
+		}
+		return hazardsInLogs(shard, ids)
+	})
+}
+
+// mayBeGrouped returns, in order, a partition's ids that have ever been linked, or may have a twin.
+func (s *Service) mayBeGrouped(ctx context.Context, shard store.Shard) ([]string, error) {
+	twins, err := s.speller.Twins(ctx, shard)
+	ids := slices.Collect(maps.Keys(twins.All()))
+	shard.Picture.Read(func(v picture.View) {
+		if ids = append(ids, v.Touched(picture.Watermark{}, true).Linked...); !twins.HoldsOddNames() {
+			return
+		}
+		for row := range v.Facts(picture.Filter{}) {
+			if thing := row.Key().Thing; record.IsOdd(thing) {
+				ids = append(ids, strings.Clone(thing))
+			}
+		}
+	})
+	slices.Sort(ids)
+	return slices.Compact(ids), err
+}
+
+// hazardsInLogs reads the logs, since a picture drops a claim once its source has replaced it.
+func hazardsInLogs(shard store.Shard, ids []string) ([]changedID, error) {
+	changed, policy := make([]changedID, len(ids)), shard.Picture.Policy()
+	for i, id := range ids {
+		changed[i].ID = id
+	}
+	excerpts, err := shard.Excerpts(shard.Frontier(), ids)
+	for i := 0; i < len(excerpts) && err == nil; i++ {
+		err = excerpts[i].Things(func(run []record.Record) bool {
+			at, asked := slices.BinarySearch(ids, run[0].Thing)
+			for k := 0; asked && k < len(run); k++ {
+				if r, c := &run[k], &changed[at]; !slices.Contains(c.Hazards, r.Attribute) && picture.EverHazard(policy, r.Thing, r.Attribute, r.Value) {
+					c.Hazards = append(c.Hazards, strings.Clone(r.Attribute))
+				}
+			}
+			return true
+		})
+	}
+	return changed, err
+}

@@ -1,0 +1,22 @@
+package query
+
+import (
+	"context"
+
+	"example.org/entente/internal/cluster/store"
+	"example.org/entente/internal/storage/picture"
+)
+
+// recallLinked readies the rows of linked ids for a follower of ended hazards, if another picture has counted its changes so far.
+func (r *Reader) recallLinked(ctx context.Context, shards []store.Shard, ask *changesAsk) error {
+	var foreign []picture.Mark
+	for _, shard := range shards {
+		if m := ask.Marks[shard.Partition]; ask.Interest.Ended && shard.Picture.IsMirrored() && !shard.Picture.Counted(m) {
+			foreign = append(foreign, m)
+		}
+	}
+	if foreign == nil {
+		return nil
+	}
+	return r.Links.Recall(ctx, shards, foreign, ask.Stale)
+}

@@ -1,0 +1,75 @@
+package picture
+
+import (
+	"slices"
+	"strings"
+
+	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/treaty"
+	"example.org/entente/internal/model/verdict"
+	"example.org/entente/internal/storage/run"
+)
+
+// follow gives a mirror's row the transition from the one that views have shown so far: one of the thing's rows in the mirror, or else the partition's own.
+func (w *amender) follow(thing string, r *amendedRow, before []amendedRow) {
+	was := goneRow
+	if at, had := slices.BinarySearchFunc(before, *r, byAttribute); had {
+		was = before[at].row
+	} else if r.attribute == record.LinkPrefix {
+		return
+	} else if own := unlessEmpty(w.beneath.Find(run.Key{Thing: thing, Attribute: r.attribute, Fact: true})); own != nil {
+		was.readVerdict(own)
+	}
+	if r.transition = was.transition; (r.marks^was.marks)&showsHazard != 0 {
+		r.transition = transition{r.changed, was.value, was.rule, was.marks}
+	}
+}
+
+// recalled is the transition of a row that may have shown a hazard which this picture never saw.
+// Its count is the least, so only a follower who comes from another picture is told.
+var recalled = transition{count: 1, value: goneRow.value, marks: showsHazard}
+
+// Counted reports whether this picture has seen every transition since a mark.
+func (p *Partition) Counted(m Mark) bool {
+	return m == Mark{} || m.Life == p.picture.life && m.Count >= p.remembers.Load()
+}
+
+// SamePolicy reports whether a mark was made under the policy of this read.
+func (p *Partition) SamePolicy(m Mark) bool { return m.Aged.Policy == digestOf(p.edition()) }
+
+// Recall notes that those of some facts which the mirror has may have shown hazards. The keys are in order, and once each.
+func (p *Partition) Recall(keys []answer.Key) error {
+	defer p.settling.take()()
+	old := p.heldMirror()
+	return p.addSheet(old, old.generation, old.policy, func(w *amender) {
+		var r row
+		for _, key := range keys {
+			if c := w.old.Find(keyOf(key)); c != nil {
+				if r.read(c); r.transition.count == 0 {
+					r.transition = recalled
+					r.write(w.Writer)
+					w.End(keyOf(key), 0)
+				}
+			}
+		}
+	})
+}
+
+// EverHazard reports whether a value is a hazard under a policy's treaty, or was under an earlier one.
+func EverHazard(policy *verdict.Policy, thing, attribute string, value record.Value) bool {
+	under := func(t *treaty.Treaty) bool {
+		return t != nil && t.Rule(record.KindOf(thing), attribute).Sense(value) == treaty.Hazard
+	}
+	return under(policy.Treaty) || slices.ContainsFunc(policy.Earlier, under)
+}
+
+// Hazards returns the attributes on which a member has a claim that is an EverHazard.
+func (all *Members) Hazards(id string) (attributes []string) {
+	for _, e := range all.byID[id].Facts {
+		if slices.ContainsFunc(e.Claims, func(c run.Claim) bool { return EverHazard(all.policy, id, e.Key.Attribute, c.Value) }) {
+			attributes = append(attributes, strings.Clone(e.Key.Attribute))
+		}
+	}
+	return attributes
+}
