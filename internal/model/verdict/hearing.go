@@ -92,7 +92,7 @@ type note struct {
 func (h *hearing) begin(f *fact, t *terms) {
 	h.fact, h.terms, h.rule = f, t, h.rules.of(t, f.kind, f.attribute)
 	h.grain, h.window = h.policy.terms.Grain.Milliseconds(), h.rule.Window.Milliseconds()
-	h.least, h.sure = h.rule.CredibleClass, t.CredibleConfidence
+	h.least, h.sure, h.restores = h.rule.CredibleClass, t.CredibleConfidence, false
 	h.tiers = max(len(t.Classes)-h.least, 1)
 	claims := f.claims
 	resize(&h.inputs, len(claims))

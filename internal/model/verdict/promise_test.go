@@ -322,7 +322,11 @@ func TestOnlyAsHighATellerReplacesABulletin(t *testing.T) {
 		disputed := some(records, func(z *record.Record) bool {
 			return ofItsIssuer(z) && !w.revoked(z) && graver(z) && mayBeNewer(z.Extra.Bulletin, x.Extra.Bulletin)
 		})
-		return true, unseen || some(records, func(y *record.Record) bool {
+		// A list's null has no vote to lose. Beside anyone's clear listing of the same edition, which it does not end, it is only kept in sight.
+		stranded := flagged && mine.Sense == treaty.NoValue && strings.Contains(x.Extra.Bulletin, "@") && some(records, func(y *record.Record) bool {
+			return ofItsIssuer(y) && y.Extra.Bulletin == x.Extra.Bulletin && w.sense(y) == treaty.Clear && !w.revoked(y)
+		})
+		return true, unseen || stranded || some(records, func(y *record.Record) bool {
 			if !ofItsIssuer(y) || y.Extra.Bulletin == x.Extra.Bulletin && y.Value == x.Value {
 				return false
 			}

@@ -81,5 +81,5 @@ func (p *partition) rebuild(generation uint64, origin string, old []*layer) erro
 	for _, l := range fresh {
 		l.Serial = lastSerial(old)
 	}
-	return p.replace(generation, old, fresh)
+	return p.replace(generation, old, fresh, true)
 }

@@ -19,8 +19,8 @@ type busy struct {
 
 // busyMaps are a fact's cold maps, and the snapshot that they were made from.
 type busyMaps struct {
-	all                []coldMap
-	generation, serial uint64
+	all           []coldMap
+	epoch, serial uint64
 }
 
 // A summons calls a key to a bench.
@@ -95,7 +95,7 @@ func (p *partition) plan(b *bench, s *snapshot, call summons) plan {
 // takeBusy takes the maps that are in memory, or none.
 func (p *plan) takeBusy(s *snapshot, key run.Key) {
 	if p.maps = nil; p.busy != nil {
-		if held := p.busy.maps.Load(); held != nil && held.generation == s.generation && held.serial <= s.serial {
+		if held := p.busy.maps.Load(); held != nil && held.epoch == s.cold.epoch && held.serial <= s.serial {
 			p.maps = held.all
 		}
 	}
@@ -132,7 +132,7 @@ func (p *plan) remake(b *bench, s *snapshot, key run.Key, earlier []coldMap) (er
 	for i := range p.maps {
 		bytes += p.maps[i].bytes()
 	}
-	p.busy.maps.Store(&busyMaps{p.maps, s.generation, s.serial})
+	p.busy.maps.Store(&busyMaps{p.maps, s.cold.epoch, s.serial})
 	p.busy.bytes.Store(int64(bytes))
 	return nil
 }

@@ -12,7 +12,7 @@ import (
 
 // A coldMap says which of one layer's claims on a fact are frozen, and what those add to each finding.
 // The claims themselves stay in the layer. It never changes, and holds for any snapshot that has the
-// layer and is no older than the one that it was made from. journal/cold-claims.md gives the reasons.
+// layer and is no older than the one that it was made from, until a rebuild. journal/cold-claims.md gives the reasons.
 type coldMap struct {
 	layer uint64 // its run's Sum
 	basis

@@ -13,6 +13,7 @@ import (
 type coldIndex struct {
 	runs []*run.Run // the oldest first; the last to have a fact counts
 	coldScope
+	epoch uint64 // rises when all maps so far become void, those of busy facts too
 }
 
 // A coldScope is what an index has been brought up to.
@@ -23,6 +24,13 @@ type coldScope struct {
 
 func (x *coldScope) covers(l *layer, e *edition) bool {
 	return x.Terms == e.coldTerms && slices.Contains(x.Layers, l.Sum())
+}
+
+// voidCold forgets every cold map, and returns the runs to release. The caller holds the lock.
+func (p *partition) voidCold() []*run.Run {
+	old := p.cold
+	p.cold = &coldIndex{epoch: old.epoch + 1}
+	return old.runs
 }
 
 // mappedClaims returns the size of fact from which a cold map saves more than it costs.
@@ -40,7 +48,7 @@ func (p *partition) mapCold(generation uint64) error {
 	if err := s.lead(run.Key{}, func(l *layer) (bool, error) { return !s.cold.covers(l, e), nil }); err != nil || len(s.leading) == 0 {
 		return err
 	}
-	index := &coldIndex{coldScope: coldScope{Terms: e.coldTerms}}
+	index := &coldIndex{coldScope: coldScope{Terms: e.coldTerms}, epoch: s.cold.epoch}
 	for _, l := range s.layers {
 		index.Layers = append(index.Layers, l.Sum())
 	}

@@ -98,8 +98,16 @@ func TestRevivedColdClaimsGiveThePagesThatJudgingAllWould(t *testing.T) {
 				if rng.IntN(2+20/len(k.records)) > 1 {
 					continue
 				}
+				if seed%3 == 0 {
+					r.joinLog(k.span.Log)
+					r.CacheBytes = 0 // so that no merge ends the overlap
+				}
 				compare()
 				must(t, r.read().Tend(rng.IntN(4) > 0))
+				if r.read().Unchecked() {
+					compare()
+					must(t, r.read().Audit())
+				}
 				switch rng.IntN(8) {
 				case 0:
 					r.Close()
@@ -169,4 +177,30 @@ func TestATwinOfItsOriginalRevivesAnEcho(t *testing.T) {
 	p.Fact(policy, bridge, allOf)
 	p.Apply([]record.Record{twin})
 	same(t, look(p), look(filled(policy, original, echo, twin)))
+}
+
+// Of two layers that overlap, one's cold map takes a claim for a copy of the other's. An audit leaves one layer, which may have the same bytes.
+func TestAnAuditThatEndsAnOverlapLosesNoColdInput(t *testing.T) {
+	t.Parallel()
+	for _, inMemory := range []bool{false, true} {
+		var records []record.Record
+		for i := range 101 {
+			records = append(records, report(tellerOf(0, i, 3), 1, int32(20*i), "open"))
+		}
+		block := func(from, to uint64) piece {
+			return piece{frontier.Span{Log: frontier.Log{Origin: networks[0]}, Range: frontier.Range{From: from, To: to}}, canonical(records[from:to])}
+		}
+		r := newReplica(1, policyWith(t, "1", inStep()))
+		r.crowd.limit *= int(mark(inMemory, 1))
+		r.CacheBytes = 0 // so that no layers are merged
+		for _, k := range []piece{block(0, 50), block(0, 100)} {
+			r.AddRun([]frontier.Span{k.span}, k.run())
+		}
+		r.hold(block(0, 100))
+		must(t, r.read().Tend(!inMemory))
+		r.check(t)
+		must(t, r.read().Audit())
+		r.hold(block(100, 101))
+		r.check(t)
+	}
 }

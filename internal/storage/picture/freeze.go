@@ -70,7 +70,7 @@ func (b *bench) findFrozen(policy *verdict.Policy) (frozen, spent []bool) {
 	frozen, spent = look(policy)
 	for i, k := 0, 0; i < len(all); i++ {
 		if all[i].HomeOnly {
-			frozen[i], spent[i] = false, false // see HomeOnlySources
+			frozen[i] = false // a map's sums serve the verdict without it too
 		} else {
 			frozen[i], spent[i] = frozen[i] && frozenToo[k] && shared[k] == b.inputs[i], spent[i] && spentToo[k]
 			k++
@@ -104,13 +104,8 @@ func (b *bench) keepNeeded(frozen, spent []bool) {
 		})
 	}
 	for k := 0; k < len(live) && len(links) > 0; k++ {
-		c := &claims[live[k]]
-		ties := verdict.TiesOf(&c.Claim)
-		for _, tie := range ties.Needs {
+		for _, tie := range verdict.TiesOf(&claims[live[k]].Claim).Needs {
 			keep(tie)
-		}
-		if c.HomeOnly { // such a telling is kept even if it is superseded, and then needs the one that supersedes it
-			keep(ties.Unseats)
 		}
 	}
 }

@@ -199,7 +199,7 @@ func (p *partition) open() {
 	defer p.mu.Unlock()
 	if p.saved = c; p.generation.Load() == generation {
 		hold(c.docket.sheets)
-		p.cold = &coldIndex{hold(c.cold.runs), c.cold.coldScope}
+		p.cold = &coldIndex{hold(c.cold.runs), c.cold.coldScope, p.cold.epoch}
 		p.layers, p.docket, p.serial, p.seen = hold(c.layers), c.docket, m.Serial, coverageOf(c.layers)
 	}
 	p.opened.Store(true)

@@ -153,15 +153,15 @@ func (p *partition) reset(generation uint64) bool {
 		p.mu.Unlock()
 		return false
 	}
-	layers, sheets, cold := slices.Concat(p.layers, layersOf(p.overlays)), p.docket.sheets, p.cold
+	layers, sheets, cold := slices.Concat(p.layers, layersOf(p.overlays)), p.docket.sheets, p.voidCold()
 	p.layers, p.recent, p.seen, p.caughtUp = nil, map[string]*table{}, coverage{}, nil
-	p.unsaved, p.overlays, p.cold = true, nil, new(coldIndex)
+	p.unsaved, p.overlays = true, nil
 	p.remembers.Store(p.docket.Changes + 1)
 	p.docket = &docket{standing: standing{Changes: p.docket.Changes}} // so that no Mark is used twice
 	p.mu.Unlock()
 	release(layers)
 	release(sheets)
-	release(cold.runs)
+	release(cold)
 	return true
 }
 

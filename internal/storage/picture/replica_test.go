@@ -135,6 +135,22 @@ func (r *replica) take(rng *rand.Rand, k piece) {
 	r.hold(k)
 }
 
+// joinLog has one block take the place of all of a log's, and come with its run, as when it is fetched again.
+func (r *replica) joinLog(log frontier.Log) {
+	joined := piece{span: frontier.Span{Log: log}}
+	r.mu.Lock()
+	r.pieces = slices.DeleteFunc(r.pieces, func(k piece) bool {
+		if k.span.Log == log {
+			joined.records = append(joined.records, k.records...)
+		}
+		return k.span.Log == log
+	})
+	joined.records, joined.span.Range.To = canonical(joined.records), uint64(len(joined.records))
+	r.pieces = append(r.pieces, joined)
+	r.mu.Unlock()
+	r.AddRun([]frontier.Span{joined.span}, joined.run())
+}
+
 func (r *replica) adopt(k piece) { r.adoptRun(k, k.run()) }
 
 // adoptRun leaves a block with a run as an earlier release did, which took it from another replica.

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"example.org/entente/internal/model/frontier"
+	"example.org/entente/internal/storage/run"
 )
 
 // manyRuns are merged even in a rush.
@@ -140,11 +141,12 @@ func (p *partition) merge(generation uint64, layers []*layer) error {
 	unchecked := slices.ContainsFunc(layers, func(l *layer) bool { return l.Unchecked })
 	return p.replace(generation, layers, []*layer{{
 		p.spill(merged), contents{Origin: layers[0].Origin, Spans: coverageOf(layers).spans(), Serial: lastSerial(layers), Unchecked: unchecked},
-	}})
+	}}, false)
 }
 
 // replace puts layers in the place of others that hold the same. The caller has the turn to tend.
-func (p *partition) replace(generation uint64, old, fresh []*layer) error {
+// A layer that was rebuilt may have an old one's bytes, but no longer the neighbour whose claims that one's cold maps relied on.
+func (p *partition) replace(generation uint64, old, fresh []*layer, rebuilt bool) error {
 	p.mu.Lock()
 	if p.generation.Load() != generation {
 		p.mu.Unlock()
@@ -152,9 +154,13 @@ func (p *partition) replace(generation uint64, old, fresh []*layer) error {
 		return errReset
 	}
 	p.layers = append(slices.DeleteFunc(slices.Clone(p.layers), func(l *layer) bool { return slices.Contains(old, l) }), fresh...)
-	p.unsaved = true
+	var void []*run.Run
+	if p.unsaved = true; rebuilt {
+		void = p.voidCold()
+	}
 	p.mu.Unlock()
 	release(old)
+	release(void)
 	return nil
 }
 
