@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"os"
 	"testing"
 
 	"example.org/entente/internal/testkit/ownprocess"
@@ -8,5 +9,5 @@ import (
 
 func TestMain(m *testing.M) {
 	ownprocess.GiveWay()
-	m.Run()
+	os.Exit(ownprocess.RunInShards(m))
 }
