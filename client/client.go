@@ -193,7 +193,7 @@ func (c *Client) send(ctx context.Context, s *store, r *request) (reply, error) 
 	target.RawQuery = r.query.Encode()
 	// The last header is not sent. It lets net/http resend a call that met a
 	// kept-alive connection which had died.
-	header := http.Header{"Authorization": c.authorization, "User-Agent": {""}, "Idempotency-Key": nil}
+	header := http.Header{"Authorization": c.authorization, "User-Agent": {"entente"}, "Idempotency-Key": nil}
 	ctx, done := r.progress.follow(ctx, s)
 	defer done()
 	req := (&http.Request{Method: r.method, URL: &target, Host: target.Host, Header: header}).WithContext(ctx)

@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"example.org/entente/internal/platform/host"
 )
@@ -63,11 +64,28 @@ func writeWholeAs(given string, write func(io.Writer) error, name func(draft, ta
 	if err := write(draft); err != nil {
 		return err
 	}
+	target := name(draft.Name(), path)
+	keepReaders(draft, target)
 	if err := draft.Sync(); err != nil {
 		return err
 	}
-	if err := os.Rename(draft.Name(), name(draft.Name(), path)); err != nil {
+	if err := os.Rename(draft.Name(), target); err != nil {
 		return err
 	}
 	return host.Dir(filepath.Dir(path)).Sync() // the drive may be pulled as soon as the command ends
+}
+
+// keepReaders gives a draft the owner, group and mode of the file that it will replace, as far as this user and this
+// file system allow. It never opens the draft to a group that the file did not have.
+func keepReaders(draft *os.File, target string) {
+	old, err := os.Stat(target)
+	if err != nil {
+		return
+	}
+	mode, ids := old.Mode().Perm(), old.Sys().(*syscall.Stat_t)
+	if draft.Chown(-1, int(ids.Gid)) != nil {
+		mode &^= 0o070
+	}
+	_ = draft.Chmod(mode)             // a drive may have no modes
+	_ = draft.Chown(int(ids.Uid), -1) // only root may
 }

@@ -24,3 +24,18 @@ func TestAFileIsWrittenWhereItsLinkLeads(t *testing.T) {
 		t.Errorf("the volume has %q, %v", text, err)
 	}
 }
+
+func TestAReplacedFileKeepsItsReaders(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "closures.geojson")
+	for i, want := range []os.FileMode{0o600, 0o644, 0o640} {
+		if err := os.Chmod(path, want); err != nil && i > 0 {
+			t.Fatal(err)
+		}
+		if err := writeWhole(path, func(io.Writer) error { return nil }); err != nil {
+			t.Fatal(err)
+		}
+		if info, err := os.Stat(path); err != nil || info.Mode() != want {
+			t.Errorf("the file is %v, %v; want mode %v", info, err, want)
+		}
+	}
+}

@@ -15,6 +15,7 @@ type governed struct {
 	Folder  string   `arg:"" help:"The network's folder, made by 'entente found'."`
 	Offline bool     `help:"Call no store: the nodes have not started, or this machine cannot reach them."`
 	URL     []string `help:"Call this store, in place of those in the map." placeholder:"URL"`
+	CA      string   `help:"Trust this authority too, for stores that have your agency's own certificate." name:"ca" env:"ENTENTE_CA" placeholder:"FILE"`
 
 	voids     bool // the command voids each of a key's documents that it has not seen
 	takesOver bool // see takeOverFlag
@@ -61,6 +62,8 @@ func (g *governed) read(ctx context.Context, look func(*admin.Session) error) er
 	}
 	defer s.Close()
 	if !g.Offline {
+		// The variable may be left from another directory. If the file was needed, Fetch names it.
+		s.OtherCA, _ = os.ReadFile(g.CA)
 		if err := s.Fetch(ctx, g.URL, g.voids || g.final); err != nil {
 			if g.voids {
 				return fmt.Errorf("%w; nothing was changed; --offline would void what the key has signed that this folder lacks, revocations included", err)

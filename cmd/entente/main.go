@@ -9,9 +9,10 @@ import (
 	"strings"
 	"syscall"
 
-	"example.org/entente/internal/tool/terminal"
-
 	"github.com/alecthomas/kong"
+
+	"example.org/entente/internal/base/version"
+	"example.org/entente/internal/tool/terminal"
 )
 
 // A command is one top-level verb. Each registers itself from its own file.
@@ -45,6 +46,7 @@ func main() {
 	options := []kong.Option{
 		kong.Name("entente"),
 		kong.Description("Independent networks run apart, then merge what each observed into one picture."),
+		kong.Vars{"version": "entente " + version.String()},
 		kong.ShortUsageOnError(),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
 		kong.BindSingletonProvider(untilInterrupted),
@@ -59,8 +61,8 @@ func main() {
 	for _, c := range commands {
 		options = append(options, kong.DynamicCommand(c.name, c.help, c.group, c.cmd))
 	}
-	parser := kong.Must(&struct{}{}, options...)
-	parsed, err := parser.Parse(keepNegatives(parser, os.Args[1:]))
+	parser := kong.Must(&globalFlags{}, options...)
+	parsed, err := parser.Parse(keepNegatives(parser, asFlags(os.Args[1:])))
 	parser.FatalIfErrorf(err)
 	parsed.FatalIfErrorf(terminal.Error(parsed.Run()))
 }

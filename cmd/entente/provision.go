@@ -1,7 +1,11 @@
 package main
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
 	"slices"
 
 	"example.org/entente/internal/cluster/nodefolder"
@@ -17,14 +21,16 @@ func init() {
 
 type provisionCmd struct {
 	Folder string `arg:"" help:"The store's node folder."`
+	IfNew  bool   `help:"Do nothing, and succeed, if the store has had a disk before. The folder remembers that, so it must be writable and outlive the disk."`
 }
 
 func (*provisionCmd) Help() string {
-	return `It records that the store has never held anything. Do not run it after a lost disk: start the store on the empty disk, and it refills before it counts.
+	return `It records that the store has never held anything. Do not run it after a lost disk: start the store on the empty disk, and it refills before it counts. With --if-new it is safe before every start, as in an init container.
 
 Examples:
 
-  entente provision /etc/entente/store-1`
+  entente provision /etc/entente/store-1
+  entente provision --if-new /etc/entente/store-1`
 }
 
 func loadStore(folder string) (*nodefolder.Node, error) {
@@ -35,16 +41,47 @@ func loadStore(folder string) (*nodefolder.Node, error) {
 	return setup, err
 }
 
+// provisionedFile, in a store's folder, says that it has had a disk.
+const provisionedFile = "provisioned"
+
+// errNotNew means that a store must not be told that it has missed nothing.
+var errNotNew = errors.New("not a new store")
+
 func (c *provisionCmd) Run() error {
 	setup, err := loadStore(c.Folder)
 	if err != nil {
 		return err
 	}
-	if slices.ContainsFunc(setup.Documents, func(doc trust.Document) bool {
+	switch err := c.provision(setup); {
+	case c.IfNew && errors.Is(err, errNotNew):
+		fmt.Printf("%s has had a disk before, so there is nothing to do.\n", setup.Node)
+	case err != nil:
+		return err
+	default:
+		fmt.Printf("%s is ready for %s.\n", setup.DataDir(c.Folder), setup.Node)
+	}
+	if !c.IfNew {
+		return nil
+	}
+	if err := nodefolder.WriteFiles(c.Folder, nodefolder.File{Name: provisionedFile, Bytes: []byte("This store has had a disk. Keep this file.\n")}); err != nil {
+		return fmt.Errorf("the folder must be writable, to tell a replaced disk from the first: %w", err)
+	}
+	return nil
+}
+
+func (c *provisionCmd) hasRun(setup *nodefolder.Node) bool {
+	if _, err := os.Stat(filepath.Join(c.Folder, provisionedFile)); !errors.Is(err, fs.ErrNotExist) {
+		return true
+	}
+	return slices.ContainsFunc(setup.Documents, func(doc trust.Document) bool {
 		content, err := doc.Open()
 		return err == nil && content.Signer == setup.Identity.PublicKey()
-	}) {
-		return fmt.Errorf("%s has run before. Start it on the empty disk without provisioning it, so that it knows what it may have lost", setup.Node)
+	})
+}
+
+func (c *provisionCmd) provision(setup *nodefolder.Node) error {
+	if c.hasRun(setup) {
+		return fmt.Errorf("%s has run before, so it is %w. Start it on the empty disk without provisioning it, so that it knows what it may have lost", setup.Node, errNotNew)
 	}
 	dir := setup.DataDir(c.Folder)
 	if err := host.Dir(dir).Make(); err != nil {
@@ -60,11 +97,10 @@ func (c *provisionCmd) Run() error {
 		return err
 	}
 	if len(files) > 0 {
-		return fmt.Errorf("%s is not empty, so %s is not a new store", dir, setup.Node)
+		return fmt.Errorf("%s is not empty, so %s is %w", dir, setup.Node, errNotNew)
 	}
 	if err := store.Provision(host.Dir(dir)); err != nil {
 		return fmt.Errorf("provision %s: %w", dir, err)
 	}
-	fmt.Printf("%s is ready for %s.\n", dir, setup.Node)
 	return nil
 }

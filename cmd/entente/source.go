@@ -2,10 +2,12 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 
 	"example.org/entente/client"
+	"example.org/entente/internal/platform/trust"
 	"example.org/entente/internal/tool/terminal"
 )
 
@@ -41,15 +43,23 @@ func (r *remote) operate(call func(*client.Client) error) error {
 
 type sourceEnrolCmd struct {
 	Name      string `arg:"" help:"The source's name, which stays on all that it reports."`
-	Authority string `help:"Whom it reports for." required:""`
-	Level     string `help:"One of the network's own levels, as the treaty spells it." required:""`
-	Role      string `help:"An officer is a source that may also read, and so can rule in the console. A relay is a system that reads, and only retells." enum:"source,officer,relay" default:"source"`
+	Authority string `help:"Whom it reports for. Only a reader needs none."`
+	Level     string `help:"One of the network's own levels, as the treaty spells it. Only a reader needs none."`
+	Role      string `help:"An officer is a source that may also read, and so can rule in the console. A relay is a system that reads, and only retells. A reader only reads." enum:"source,officer,relay,reader" default:"source"`
 	Unmapped  bool   `help:"The level is meant, although the treaty does not map it yet."`
 	remote
 }
 
 func (*sourceEnrolCmd) Help() string {
 	return "Examples:\n\n  entente source enrol crew-7 --authority \"County Roads\" --level officer --dir demo"
+}
+
+// Validate is called by the parser.
+func (c *sourceEnrolCmd) Validate() error {
+	if c.Role != trust.RoleReader && (c.Authority == "" || c.Level == "") {
+		return errors.New("missing flags: whoever reports needs --authority and --level")
+	}
+	return nil
 }
 
 func (c *sourceEnrolCmd) Run(ctx context.Context) error {
@@ -89,6 +99,8 @@ func (c *sourceListCmd) Run(ctx context.Context) error {
 				state = "retired"
 			case s.Clash:
 				state = "clash: enrol it again, or revoke it"
+			case s.CodeUnused:
+				state = "code unused"
 			}
 			t.Row(s.Name, s.Role, s.Authority, s.Level, state)
 		}

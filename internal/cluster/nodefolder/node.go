@@ -2,7 +2,6 @@
 package nodefolder
 
 import (
-	"crypto/tls"
 	"encoding/pem"
 	"errors"
 	"fmt"
@@ -59,18 +58,6 @@ func (n *Node) DataDir(folder string) string {
 		return n.Data
 	}
 	return filepath.Join(folder, n.Data)
-}
-
-// APITLS returns the public API's TLS configuration, or nil for plain HTTP.
-func (n *Node) APITLS() (*tls.Config, error) {
-	if n.Certificate == nil {
-		return nil, nil
-	}
-	certificate, err := n.Certificate.TLS()
-	if err != nil {
-		return nil, fmt.Errorf("API certificate: %w", err)
-	}
-	return &tls.Config{MinVersion: tls.VersionTLS12, Certificates: []tls.Certificate{certificate}}, nil
 }
 
 // LoadNode reads a node's folder.

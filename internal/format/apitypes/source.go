@@ -47,6 +47,8 @@ type Source struct {
 	Revoked   bool   `json:"revoked,omitempty"`
 	Retired   bool   `json:"retired,omitempty" doc:"Its tokens have ended, and its reports keep their weight."`
 	Clash     bool   `json:"clash,omitempty" doc:"The name has several standings, each of which is listed. Enrol it again, or revoke it."`
+
+	CodeUnused bool `json:"code_unused,omitempty" doc:"No device has redeemed the name's newest one-time code."`
 }
 
 // A SourcePage is some of a network's sources, in order of name.

@@ -6,6 +6,7 @@ package budget
 import (
 	"fmt"
 	"math"
+	"os"
 	"sync/atomic"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
@@ -52,8 +53,9 @@ func (s Size) String() string { return humanize.IBytes(uint64(s)) }
 
 // A Budget is one process's. A nil Budget has no limit.
 type Budget struct {
-	limit int64
-	used  atomic.Int64 // the live heap and the stacks, at the last collection
+	limit     int64
+	available Size         // to the process, if the limit was worked out from that
+	used      atomic.Int64 // the live heap and the stacks, at the last collection
 
 	reserved reservations
 }
@@ -66,9 +68,18 @@ func New(size Size) (*Budget, error) {
 		if err != nil {
 			return nil, fmt.Errorf("find how much memory there is, for want of --memory: %w", err)
 		}
-		size = Size(max(all/5*4, least))
+		all = min(all, throttledAbove(os.DirFS("/")))
+		return &Budget{limit: int64(max(all/5*4, least)), available: Size(all)}, nil
 	}
 	return &Budget{limit: int64(size)}, nil
+}
+
+// Fits fails if the budget was unstated, and the least that a store needs is more than there is.
+func (b *Budget) Fits() error {
+	if b.available != 0 && b.available < least {
+		return fmt.Errorf("a store needs %s of memory, and this cgroup or machine gives it %s", Size(least), b.available)
+	}
+	return nil
 }
 
 // Limit returns the whole budget, in bytes.

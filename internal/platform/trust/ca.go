@@ -19,7 +19,7 @@ import (
 // serve only the public API, and use P-256 because browsers refuse Ed25519.
 type Certificate struct{ Public, Private []byte }
 
-const caSuffix = " Entente API"
+const caSuffix, storeSubject = " Entente API", "Entente store"
 
 // NewCA returns a network's certificate authority, which vouches for no host until it is given some with For. Clients pin its Public half.
 func NewCA(network string) (Certificate, error) {
@@ -94,16 +94,40 @@ func (c Certificate) Issue(host string) (Certificate, error) {
 		return Certificate{}, err
 	}
 	template := &x509.Certificate{
-		Subject:     pkix.Name{CommonName: "Entente store"},
+		// GnuTLS would hold a common name against the authority's constraints.
+		Subject:     pkix.Name{Organization: []string{storeSubject}},
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth},
 	}
 	if ip := net.ParseIP(host); ip != nil {
 		template.IPAddresses = []net.IP{ip}
 	} else {
-		template.DNSNames = []string{host}
+		template.DNSNames = []string{strings.TrimSuffix(host, ".")}
 	}
 	return issue(template, &ca)
+}
+
+// Reissue returns a server's certificate as it is, unless this authority gave it a common name, as earlier releases did.
+func (c Certificate) Reissue(server Certificate) (Certificate, error) {
+	ca, err := c.TLS()
+	if err != nil {
+		return server, err
+	}
+	if pair, err := server.TLS(); err == nil && pair.Leaf.Subject.CommonName == storeSubject && pair.Leaf.CheckSignatureFrom(ca.Leaf) == nil {
+		for _, ip := range pair.Leaf.IPAddresses {
+			return c.Issue(ip.String())
+		}
+		for _, name := range pair.Leaf.DNSNames {
+			return c.Issue(name)
+		}
+	}
+	return server, nil
+}
+
+// Serves reports whether a server's certificate names a host.
+func (c Certificate) Serves(host string) bool {
+	pair, err := c.TLS()
+	return err == nil && pair.Leaf.VerifyHostname(host) == nil
 }
 
 // TLS returns the pair as package tls takes it.

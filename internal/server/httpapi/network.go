@@ -8,6 +8,7 @@ import (
 	"runtime/metrics"
 	"slices"
 
+	"example.org/entente/internal/base/version"
 	"example.org/entente/internal/cluster/metadata"
 	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/cluster/timekeeper"
@@ -80,6 +81,7 @@ func (s *Server) alarms(ctx context.Context, _ *struct{}) (apitypes.Alarms, erro
 type Node struct {
 	Node          string           `json:"node"`
 	Network       string           `json:"network"`
+	Version       string           `json:"version" doc:"The release that it runs."`
 	Ready         bool             `json:"ready"`
 	PolicyVersion string           `json:"policy_version"`
 	Store         store.Stats      `json:"store"`
@@ -100,7 +102,7 @@ func (s *Server) node(context.Context, *struct{}) (Node, error) {
 	}
 	metrics.Read(samples)
 	return Node{
-		Node: s.Identity.Node, Network: s.Identity.Network, Ready: s.Store.Ready(), PolicyVersion: s.Store.Policy().Version,
+		Node: s.Identity.Node, Network: s.Identity.Network, Version: version.String(), Ready: s.Store.Ready(), PolicyVersion: s.Store.Policy().Version,
 		Store: s.Store.Stats(), Time: s.Keeper.Stats(),
 		Memory: Memory{samples[0].Value.Uint64(), samples[1].Value.Uint64() - samples[2].Value.Uint64(), runtime.NumGoroutine()},
 	}, nil

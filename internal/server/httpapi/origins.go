@@ -9,7 +9,11 @@ import (
 	"example.org/entente/internal/format/answer"
 )
 
-// A console whose store dies goes on with another. So a store takes calls from the pages of its network's other stores, and from no other page.
+// A console whose store dies goes on with another. So a store takes calls from the pages of its network's other stores.
+// Any other page may call only what a web map or a reporting page needs. No browser lends it a cookie or a password, so it must hold a token itself.
+
+// forAnyPage matches those paths.
+var forAnyPage = regexp.MustCompile(`^/(ogc(/.*)?|v1/(export|time|observations|vocabulary|codes/redeem))$`)
 
 // bareURL matches a URL that is no more than an origin, and that a Content-Security-Policy can name.
 var bareURL = regexp.MustCompile(`^(https://[a-z0-9.-]+):443/?$|^(https?://[a-z0-9.-]+(?::\d+)?)/?$`)
@@ -31,15 +35,15 @@ func (s *Server) Origins() (origins []string) {
 	return slices.Concat(origins[own:], origins[:own])
 }
 
-// allowOwnConsoles reports whether it has answered the request, as a browser's preflight.
-func (s *Server) allowOwnConsoles(w http.ResponseWriter, r *http.Request) (answered bool) {
+// allowOtherPages reports whether it has answered the request, as a browser's preflight.
+func (s *Server) allowOtherPages(w http.ResponseWriter, r *http.Request) (answered bool) {
 	origin := r.Header["Origin"]
-	if len(origin) != 1 || !slices.Contains(s.Origins(), origin[0]) {
+	if len(origin) != 1 || !forAnyPage.MatchString(r.URL.Path) && !slices.Contains(s.Origins(), origin[0]) {
 		return false
 	}
 	h := w.Header()
 	h.Set("Access-Control-Allow-Origin", origin[0])
-	h.Set("Access-Control-Expose-Headers", answer.WarningHeader)
+	h.Set("Access-Control-Expose-Headers", answer.WarningHeader+", "+answer.FreshnessHeader+", Retry-After")
 	if h.Add("Vary", "Origin"); r.Method != http.MethodOptions {
 		return false
 	}

@@ -146,7 +146,7 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if s.Store.PassedOver() {
 		w.Header().Set(answer.SlowHeader, "1")
 	}
-	if s.allowOwnConsoles(w, r) {
+	if s.allowOtherPages(w, r) {
 		return
 	}
 	start := time.Now()

@@ -151,7 +151,7 @@ func (s *Server) listSources(ctx context.Context, in *sourcesQuery) (apitypes.So
 	for _, e := range found {
 		for _, c := range e.Standings {
 			source := s.sourceOf(c)
-			source.Clash = len(e.Standings) > 1
+			source.Clash, source.CodeUnused = len(e.Standings) > 1, len(e.Codes) > 0
 			page.Sources = append(page.Sources, source)
 		}
 	}

@@ -26,9 +26,8 @@ func (s *Server) routeWrites() {
 		jsonType: media[intake.Batch](s), intake.CompactType: binaryMedia(),
 	}}
 	op.Responses = map[string]*huma.Response{
-		"200": {Description: "A result for each observation, encoded as the request was.", Content: map[string]*huma.MediaType{
-			jsonType: media[intake.Receipt](s), intake.CompactType: binaryMedia(),
-		}},
+		// Listing the compact answer too would make a generated client's result a union of the two.
+		"200":     {Description: "A result for each observation. A compact batch gets a compact answer.", Content: map[string]*huma.MediaType{jsonType: media[intake.Receipt](s)}},
 		"default": {Description: "Error", Content: map[string]*huma.MediaType{"application/problem+json": media[huma.ErrorModel](s)}},
 	}
 	s.api.OpenAPI().AddOperation(&op)

@@ -16,6 +16,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"example.org/entente/internal/base/version"
 	"example.org/entente/internal/cluster/gossip"
 	"example.org/entente/internal/cluster/metadata"
 	"example.org/entente/internal/cluster/nodefolder"
@@ -62,9 +63,10 @@ func Serve(ctx context.Context, folder string, memory budget.Size, hooks Hooks) 
 	}
 	transport, hangUp := nodeTransport(setup.Role, gate, hooks)
 	defer hangUp()
+	way := socket.WayOut{Proxy: http.ProxyFromEnvironment, Direct: gateway.DialTCP}
 	c := Config{
 		Identity: setup.Identity, Documents: setup.Documents, Seeds: setup.Seeds, RepairAfter: setup.RepairTime(),
-		Transport: transport, Clock: hooks.Clock, Cores: hooks.Cores, Summaries: hooks.Summaries, Dial: gateway.DialTCP, Resolve: socket.Resolve,
+		Transport: transport, Clock: hooks.Clock, Cores: hooks.Cores, Summaries: hooks.Summaries, Dial: way.Dial, Resolve: way.Resolve,
 		Console: console.Config{Basemap: filepath.Join(folder, console.BasemapFile), SetLinks: hooks.SetLinks},
 		Log:     slog.New(slog.NewTextHandler(os.Stderr, nil)).With("node", setup.Node),
 	}
@@ -104,6 +106,9 @@ func Serve(ctx context.Context, folder string, memory budget.Size, hooks Hooks) 
 	if c.Budget, err = budget.New(memory); err != nil {
 		return err
 	}
+	if err := c.Budget.Fits(); err != nil && setup.Role == trust.RoleStore {
+		return err
+	}
 	c.Budget.Start(ctx)
 	go schedlag.Watch(ctx)
 	// A store listens only once it is open, so that callers meanwhile fail over at once.
@@ -138,7 +143,7 @@ func (n *Node) serve(ctx context.Context, folder string, setup *nodefolder.Node,
 		return fmt.Errorf("listen: %w", err)
 	}
 	defer home.Close()
-	public, err := listenForClients(ctx, setup)
+	public, err := listenForClients(ctx, folder, setup)
 	if err != nil {
 		return fmt.Errorf("api: %w", err)
 	}
@@ -168,7 +173,7 @@ func (n *Node) serve(ctx context.Context, folder string, setup *nodefolder.Node,
 		start(public, clients)
 	}
 	group.Go(func() error { return n.Run(life) })
-	log.Info("serving", "network", setup.Network, "role", setup.Role, "listen", setup.Listen, "api", setup.API, "link", setup.Link)
+	log.Info("serving", "version", version.String(), "network", setup.Network, "role", setup.Role, "listen", setup.Listen, "api", setup.API, "link", setup.Link)
 
 	select {
 	case <-life.Done():
@@ -185,8 +190,8 @@ func (n *Node) serve(ctx context.Context, folder string, setup *nodefolder.Node,
 }
 
 // listenForClients returns nil for a node with no public API.
-func listenForClients(ctx context.Context, setup *nodefolder.Node) (net.Listener, error) {
-	config, err := setup.APITLS()
+func listenForClients(ctx context.Context, folder string, setup *nodefolder.Node) (net.Listener, error) {
+	config, err := setup.APITLS(folder)
 	if err != nil || setup.API == "" {
 		return nil, err
 	}

@@ -3,11 +3,14 @@
 package ogc
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"net/url"
 	"slices"
+	"strings"
 
 	"example.org/entente/internal/format/tabular"
 	"example.org/entente/internal/model/geometry"
@@ -96,7 +99,7 @@ func Mount(s *httpapi.Server) {
 				return
 			}
 			w.Header().Set("Content-Type", res.mediaType)
-			w.Header().Add("Vary", "User-Agent")
+			w.Header().Add("Vary", "User-Agent, X-Forwarded-Host, X-Forwarded-Prefix, X-Forwarded-Proto")
 			out := json.NewEncoder(w)
 			out.SetEscapeHTML(false)
 			_ = out.Encode(body) // fails only if the client has gone
@@ -129,12 +132,17 @@ func (c challenger) WriteHeader(status int) {
 	c.ResponseWriter.WriteHeader(status)
 }
 
-// origin is where the client found this store. Links are absolute, as GDAL needs.
+// origin is where the client found this store, by the word of any proxy. Links are absolute, as GDAL needs.
 func origin(r *http.Request) string {
-	if r.TLS != nil || r.Header.Get("X-Forwarded-Proto") == "https" {
-		return "https://" + r.Host
+	forwarded := func(name string) string {
+		first, _, _ := strings.Cut(r.Header.Get("X-Forwarded-"+name), ",") // each proxy of a chain adds its own
+		return strings.TrimSpace(first)
 	}
-	return "http://" + r.Host
+	u := url.URL{Scheme: "http", Host: cmp.Or(forwarded("Host"), r.Host), Path: strings.Trim(forwarded("Prefix"), "/")}
+	if r.TLS != nil || strings.EqualFold(forwarded("Proto"), "https") {
+		u.Scheme = "https"
+	}
+	return u.String()
 }
 
 func (res resource) answer(c call) (any, error) {

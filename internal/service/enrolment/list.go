@@ -22,7 +22,21 @@ func (r *Roster) List(ctx context.Context, after string, limit int) ([]Enrolment
 		return nil, fmt.Errorf("list enrolments: %w", err)
 	}
 	all := slices.SortedFunc(slices.Values(slices.Concat(pages...)), byName)
-	return all[:min(limit, len(all))], nil
+	all = all[:min(limit, len(all))]
+	var codes []string
+	for _, e := range all {
+		codes = append(codes, e.Codes...)
+	}
+	held, err := r.read(ctx, codes...)
+	if err != nil {
+		return nil, fmt.Errorf("list enrolments: %w", err)
+	}
+	for i, e := range all {
+		if slices.ContainsFunc(e.Codes, func(code string) bool { return len(standing(held[code], holderAttribute)) > 0 }) {
+			all[i].Codes = nil
+		}
+	}
+	return all, nil
 }
 
 type listing struct {

@@ -17,6 +17,7 @@ import (
 	"strings"
 
 	"example.org/entente/internal/cluster/store"
+	"example.org/entente/internal/model/mvregister"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/trust"
 )
@@ -87,6 +88,8 @@ type Enrolment struct {
 	Standings []trust.Claims
 	// Reports is whether any claim of the name, even one that was withdrawn, was a source's.
 	Reports bool
+	// Codes are the things of its present one-time codes. List leaves them only if none has been redeemed.
+	Codes []string
 }
 
 // enrolmentOf returns false if nothing stands.
@@ -95,6 +98,9 @@ func enrolmentOf(entries []entry) (e Enrolment, _ bool) {
 		e.Name, e.Standings = claimsOf(value).Name, append(e.Standings, claimsOf(value))
 	}
 	e.Reports = slices.ContainsFunc(entries, func(e entry) bool { return e.Attribute == standingAttribute && claimsOf(e.Value).Reports() })
+	for _, i := range mvregister.Standing(issuesOf(entries)) {
+		e.Codes = append(e.Codes, i.Code)
+	}
 	return e, len(e.Standings) > 0
 }
 

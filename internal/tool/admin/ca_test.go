@@ -2,6 +2,7 @@ package admin
 
 import (
 	"crypto/x509"
+	"net"
 	"testing"
 
 	"example.org/entente/internal/platform/trust"
@@ -34,5 +35,38 @@ func TestTheAuthorityVouchesOnlyForTheNetworksStores(t *testing.T) {
 		if server := *n.Nodes[name].Certificate; !vouches(browser(), server, host) || !vouches(device, server, host) {
 			t.Errorf("%s is not trusted by a browser with the new file, or by a device with the first", name)
 		}
+	}
+}
+
+func TestAStoreIsNamedAsClientsWillAskForIt(t *testing.T) {
+	for typed, want := range map[string]string{
+		"https://store.example.:7400": "store.example", " HTTPS://Store.Example:7400/ ": "store.example",
+		"https://lager.tromsø.example:7400": "lager.xn--troms-zua.example", "https://store_1:7400": "store_1",
+		"https://10.1.0.2:7400": "10.1.0.2", "https://[2001:DB8::1]:7400": "2001:db8::1",
+	} {
+		n := must(New("norvale", 3, Spec{Name: "store", Role: trust.RoleStore, Address: "10.1.0.2:7401", URL: typed}))
+		roots := x509.NewCertPool()
+		roots.AppendCertsFromPEM(n.CA.Public)
+		leaf := must(n.Nodes["store"].Certificate.TLS()).Leaf
+		_, err := leaf.Verify(x509.VerifyOptions{Roots: roots, DNSName: want})
+		// GnuTLS holds a common name against the authority's constraints.
+		if err != nil || leaf.Subject.CommonName != "" || n.URLs()[0] != "https://"+net.JoinHostPort(want, "7400") {
+			t.Errorf("%q is at %s, as %q: %v", typed, n.URLs(), leaf.Subject, err)
+		}
+	}
+}
+
+func TestAnAgencysOwnCertificateOutlivesAMoveAndIsServedOnceRenewed(t *testing.T) {
+	spec := Spec{Name: "store", Role: trust.RoleStore, Address: "10.1.0.2:7401", URL: "https://store.example"}
+	n, dir := must(New("norvale", 3, spec)), t.TempDir()
+	served := must(n.Nodes["store"].APITLS(NodeFolder(dir, "store")))
+	own := must(must(trust.NewCA("agency")).Issue("store.example"))
+	n.Nodes["store"].Certificate = &own
+	check(n.Save(dir))
+	n, spec.Address = must(Load(dir)), "10.9.0.2:7401"
+	check(n.Move(spec))
+	check(n.Save(dir))
+	if got := must(served.GetCertificate(nil)).Leaf; !got.Equal(must(own.TLS()).Leaf) {
+		t.Errorf("the store serves a certificate from %s", got.Issuer)
 	}
 }

@@ -125,6 +125,11 @@ func load(dir string) (*Network, error) {
 	var proofs []metadata.Document
 	for _, node := range n.Nodes {
 		proofs = append(proofs, node.Identity.Proof.Documents...)
+		if node.Certificate != nil {
+			if *node.Certificate, err = n.CA.Reissue(*node.Certificate); err != nil {
+				return nil, fmt.Errorf("%s: %w", CAFile, err)
+			}
+		}
 	}
 	return n, n.Add(proofs...)
 }

@@ -74,7 +74,7 @@ func TestFolderSurvivesSavingAndRotation(t *testing.T) {
 		}
 		check(again.State.AdmitHome(loaded.Identity.Proof))
 	}
-	if store := n.Nodes["store-1"]; store.API != "store-1.example:443" || must(store.APITLS()) == nil || !bytes.Equal(must(os.ReadFile(config)), edited) {
+	if store := n.Nodes["store-1"]; store.API != "store-1.example:443" || must(store.APITLS(t.TempDir())) == nil || !bytes.Equal(must(os.ReadFile(config)), edited) {
 		t.Errorf("the API is at %q, or the operator's comment is lost", store.API)
 	}
 	check(filepath.WalkDir(dir, func(path string, entry os.DirEntry, err error) error {

@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"crypto/rand"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"maps"
@@ -38,6 +39,9 @@ const (
 // network if it has called Fetch.
 type Session struct {
 	*Network
+	// OtherCA is the PEM of authorities that Fetch trusts besides the network's own.
+	OtherCA []byte
+
 	dir   string
 	lock  *flock.Flock
 	first *trust.Root // the root when the session began
@@ -94,7 +98,9 @@ func (s *Session) Fetch(ctx context.Context, urls []string, all bool) error {
 		docs, err = api.Documents(ctx, options...)
 		return err
 	})
-	if err != nil {
+	if _, unknown := errors.AsType[x509.UnknownAuthorityError](err); unknown {
+		return fmt.Errorf("fetch documents: %w; if the store has your agency's own certificate, name its authority's file in ENTENTE_CA", err)
+	} else if err != nil {
 		return fmt.Errorf("fetch documents: %w", err)
 	}
 	s.live = map[trust.DocumentID]bool{}
@@ -162,7 +168,7 @@ func (s *Session) call(try func(*client.Client) error) error {
 	var err error
 	for _, token := range tokens {
 		var api *client.Client
-		if api, err = client.New(client.Config{URLs: s.urls, Token: token, CA: s.CA.Public, Timeout: callTimeout}); err != nil {
+		if api, err = client.New(client.Config{URLs: s.urls, Token: token, CA: slices.Concat(s.CA.Public, s.OtherCA), Timeout: callTimeout}); err != nil {
 			return err
 		}
 		err = try(api)

@@ -8,6 +8,8 @@ import (
 	"net/url"
 	"strings"
 
+	"golang.org/x/net/idna"
+
 	"example.org/entente/internal/cluster/nodefolder"
 	"example.org/entente/internal/model/placement"
 	"example.org/entente/internal/platform/trust"
@@ -49,7 +51,23 @@ func ParseSpecs(text []byte) ([]Spec, error) {
 }
 
 func (s Spec) placed() placement.Node {
-	return placement.Node{Name: s.Name, Zone: s.Zone, Address: s.Address, URL: strings.TrimSuffix(s.URL, "/")}
+	return placement.Node{Name: s.Name, Zone: s.Zone, Address: s.Address, URL: plainURL(s.URL)}
+}
+
+// hostNames maps a name as browsers do before they look it up.
+var hostNames = idna.New(idna.MapForLookup(), idna.StrictDomainName(false), idna.CheckHyphens(false))
+
+// plainURL spells a store's URL as a certificate must name it: in lower-case ASCII, with no final dot or slash.
+// It leaves one that it cannot read for configure to refuse.
+func plainURL(typed string) string {
+	u, err := url.Parse(strings.TrimSuffix(strings.TrimSpace(typed), "/"))
+	if err != nil {
+		return typed
+	}
+	if name, err := hostNames.ToASCII(u.Hostname()); err == nil {
+		u.Host = strings.Replace(u.Host, u.Hostname(), strings.TrimSuffix(name, "."), 1)
+	}
+	return u.String()
 }
 
 // newNode makes a node's keys and configuration.
@@ -88,7 +106,9 @@ func (n *Network) configure(s Spec) (*nodefolder.Node, error) {
 		if u.Port() == "" {
 			node.API = net.JoinHostPort(u.Hostname(), map[string]string{"http": "80", "https": "443"}[u.Scheme])
 		}
-		if u.Scheme == "https" {
+		if old := n.Nodes[s.Name]; u.Scheme == "https" && old != nil && old.Certificate != nil && old.Certificate.Serves(u.Hostname()) {
+			node.Certificate = old.Certificate // it may be the agency's own
+		} else if u.Scheme == "https" {
 			certificate, err := n.CA.Issue(u.Hostname())
 			if err != nil {
 				return nil, err

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/eclipse/paho.golang/autopaho"
+	"github.com/eclipse/paho.golang/packets"
 	"github.com/eclipse/paho.golang/paho"
 
 	"example.org/entente/internal/platform/host"
@@ -20,6 +21,8 @@ const (
 	markerPrefix = "entente/field/"
 	markEvery    = 5 * time.Second
 	waitStep     = 2 * markEvery
+	// afterRefusal is the wait after a forbidden marker. Some brokers hang up at each.
+	afterRefusal = 10 * time.Minute
 )
 
 func (l *listener) markerTopic() string { return markerPrefix + l.id }
@@ -40,11 +43,18 @@ type marker struct {
 func (l *listener) keepMarking(c *connection, manager *autopaho.ConnectionManager) {
 	// A full queue drops a marker, and a long one delays it, so each is given longer than the last.
 	for patience, warned := time.Second, false; c.ctx.Err() == nil; {
+		if at := l.refused.Load(); at != nil && !host.Sleep(c.ctx, afterRefusal-time.Since(*at)) {
+			return
+		}
 		m := &marker{payload: rand.Text(), back: make(chan struct{})}
 		var err error
 		if m.mark, err = l.outbox.mark(waitStep); err == nil {
 			c.marker.Store(m)
-			_, err = manager.Publish(c.ctx, &paho.Publish{Topic: l.markerTopic(), QoS: 1, Payload: []byte(m.payload)})
+			var ack *paho.PublishResponse
+			ack, err = manager.Publish(c.ctx, &paho.Publish{Topic: l.markerTopic(), QoS: 1, Payload: []byte(m.payload)})
+			if ack != nil && ack.ReasonCode == packets.PubackNotAuthorized {
+				l.refused.Store(new(time.Now()))
+			}
 		}
 		if err != nil && !warned && !errors.Is(err, autopaho.ConnectionDownError) && c.ctx.Err() == nil {
 			warned = true

@@ -24,6 +24,9 @@ import (
 // inFlight is how many unacknowledged messages the agent asks the broker to keep to.
 const inFlight = 256
 
+// lasting is how long a connection must have listened for the next to be dialled with no pause.
+const lasting = 2 * time.Second
+
 // A Broker is an MQTT 5 broker, and the topics on it that carry reports.
 type Broker struct {
 	URL                *url.URL
@@ -76,8 +79,9 @@ type listener struct {
 	id         string // of the session, which the broker keeps while the agent is away
 	arrivals   chan arrival
 	connection atomic.Pointer[connection]
-	tending    sync.WaitGroup // one goroutine for each connection
-	heard      atomic.Int64   // the uptime at which bytes last came
+	tending    sync.WaitGroup            // one goroutine for each connection
+	heard      atomic.Int64              // the uptime at which bytes last came
+	refused    atomic.Pointer[time.Time] // when the broker last refused a marker
 
 	// The rest is for the goroutine that takes messages.
 	unwritten             []arrival // markers that are acknowledged, and then the messages in hand
@@ -132,11 +136,15 @@ func (a *Agent) Listen(ctx context.Context, b Broker) error {
 
 func (l *listener) config(ctx context.Context, fail func(error)) autopaho.ClientConfig {
 	var complained atomic.Bool
-	var failures atomic.Int64 // connections since the last that got as far as listening
+	var failures atomic.Int64               // connections since the last that lasted
+	var listening atomic.Pointer[time.Time] // when the present one subscribed
 	return autopaho.ClientConfig{
 		ServerUrls: []*url.URL{l.URL}, TlsCfg: l.TLS, ConnectUsername: l.Username, ConnectPassword: []byte(l.Password),
 		AttemptConnection: l.dial, KeepAlive: 10, SessionExpiryInterval: math.MaxUint32,
 		ReconnectBackoff: func(int) time.Duration {
+			if since := listening.Swap(nil); since != nil && time.Since(*since) > lasting {
+				failures.Store(0)
+			}
 			n := failures.Add(1) - 1
 			return time.Duration(min(n, 1)) * client.Backoff(int(n), nil)
 		},
@@ -156,7 +164,7 @@ func (l *listener) config(ctx context.Context, fail func(error)) autopaho.Client
 			l.tending.Go(func() {
 				err := l.subscribe(c, manager, ack)
 				if err == nil {
-					failures.Store(0)
+					listening.Store(new(time.Now()))
 					l.log.Info("listening to the broker", "topics", l.filters())
 					l.keepMarking(c, manager)
 				} else if c.ctx.Err() == nil {

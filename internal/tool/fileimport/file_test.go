@@ -107,7 +107,7 @@ func TestWrongFilesNameTheCause(t *testing.T) {
 		edit("free beds", "beds"):             `has ["free beds"]; the nearest has "id, beds,`,
 		edit("lon\n", "lon,LAT\n"):            `more than one column "lat"`,
 		edit("É", "\xc9"):                     "row 3: id: \"\ufffdcole\" has bytes that are not text",
-		"Title\n\n" + edit("1200", "1.200"):   `row 4: free beds: "1.200" could be a fraction or thousands`,
+		"Title\n\n" + edit("1200", "1.000"):   `row 4: free beds: "1.000" could be a fraction or thousands`,
 		edit("1200", "1,200"):                 "row 2: it has 6 cells where the header has 5",
 		edit("École,0", "École,1,000"):        "row 3: it has 6 cells",
 		clean + "8,12":                        "row 5: it has 2 cells",

@@ -129,3 +129,57 @@ func TestAThingThatGoesKeepsItsPlace(t *testing.T) {
 		t.Errorf("its place has %+v, %v", page, err)
 	}
 }
+
+func TestEverySpellingOfAPlaceGivesTheSameReport(t *testing.T) {
+	const (
+		shell, island = `[[10,60],[10,61],[11,61],[11,60],[10,60]]`, `[[12,60],[12,61],[13,61],[12,60]]`
+		hole          = `[[10.2,60.2],[10.4,60.2],[10.4,60.4],[10.2,60.2]]`
+	)
+	report := func(location, geometry string) string {
+		got := said(t, write(t, "list.json", "{"+feature(geometry)+"}"), roads(t, location))
+		if !strings.Contains(got, `status="closed"`) {
+			return "refused: " + got
+		}
+		_, place, _ := strings.Cut(got, "{")
+		return place
+	}
+	for plain, others := range map[string][]string{
+		`null`: {`{"x":"NaN","y":"NaN"}`, `{"x":null}`, `{"paths":[]}`, `{"rings":[]}`, `{"points":[]}`, `"POINT EMPTY"`, `"LINESTRING EMPTY"`},
+		`{"type":"Point","coordinates":[10.5,60]}`: {
+			`{"type":"Point","coordinates":["10.5"," 60"]}`, `{"x":10.5,"y":60,"m":null}`, `{"x":"10.5","y":"60"}`,
+			`"POINT (10.5 60)"`, `"point(10.5 60)"`, `"SRID=4326;POINT(10.5 60)"`, `"POINT M (10.5 60 7)"`,
+		},
+		`{"type":"Point","coordinates":[351831.3,3042712.52],` + named("EPSG::26917") + `}`: {
+			`{"x":351831.3,"y":3042712.52,"spatialReference":{"wkid":26917}}`, `"SRID=26917;POINT(351831.3 3042712.52)"`,
+		},
+		`{"type":"LineString","coordinates":[[10,60],[10.2,60.2]]}`: {`{"hasM":true,"paths":[[[10,60,null],[10.2,60.2,3]]]}`, `"LINESTRING (10 60, 10.2 60.2)"`},
+		`{"type":"MultiPoint","coordinates":[[10,60],[11,60]]}`:     {`{"points":[[10,60],[11,60]]}`, `"MULTIPOINT (10 60, 11 60)"`, `"MULTIPOINT ((10 60), (11 60))"`},
+		`{"type":"Polygon","coordinates":[` + hole + `]}`:           {`{"rings":[` + hole + `]}`},
+
+		`{"type":"MultiPolygon","coordinates":[[` + shell + `,` + hole + `],[` + island + `]]}`: {`{"rings":[` + hole + `,` + shell + `,` + island + `]}`},
+	} {
+		want := report(shapes, plain)
+		for _, other := range others {
+			if got := report(shapes, other); got != want || (got == "") != (plain == "null") || strings.HasPrefix(got, "refused") {
+				t.Errorf("%s gave %q, want %q", other, got, want)
+			}
+		}
+	}
+	if got := report("longitude = 'geometry.x'\nlatitude = 'geometry.y'", `{"x":"NaN","y":"NaN"}`); got != "" {
+		t.Errorf("no place gave %q", got)
+	}
+	for _, wrong := range []string{`"POINT (10)"`, `"by the mill"`, `{"x":10}`, `{"curvePaths":[]}`, `{"rings":[[[1]]]}`, `{"rings":[[],` + hole + `,[["a",1]]]}`, `{"type":"Point","coordinates":["NaN","60"]}`} {
+		if got := report(shapes, wrong); !strings.Contains(got, "location") {
+			t.Errorf("%s gave %q", wrong, got)
+		}
+	}
+}
+
+func TestAHeaderIsFoundBelowALongPreamble(t *testing.T) {
+	for _, separator := range []string{",", "\t"} {
+		text := strings.Repeat("# These readings are provisional, and may be revised.\n", 3000) + strings.ReplaceAll("id,status,lon,lat\n1,closed,10,60\n", ",", separator)
+		if got := said(t, write(t, "list.csv", text), roads(t, pairs)); !strings.Contains(got, `status="closed"`) || strings.Contains(got, "row ") {
+			t.Errorf("%q gave %.300s", separator, got)
+		}
+	}
+}

@@ -54,3 +54,11 @@ func TestUnixTimesMustBeInTheirStatedUnit(t *testing.T) {
 		}
 	}
 }
+
+func TestACountNeedsNoDecimalMarkUnlessItReadsTwoWays(t *testing.T) {
+	for text, want := range map[string]string{"1,200": "1200", "1.200": "1200", "245,826": "245826", "1,000,000": "1000000", "12.000": "", "1,000": "", "-1,200": ""} {
+		if v, err := Count(text, ""); (err != nil) != (want == "") || err == nil && v.String() != want {
+			t.Errorf("%s: got %v, %v; want %q", text, v, err, want)
+		}
+	}
+}

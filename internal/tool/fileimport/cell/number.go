@@ -51,6 +51,10 @@ func Count(s, decimal string) (record.Value, error) {
 	if decimal != "" && strings.Contains(s, decimal) && twoWays.MatchString(plainDigits(s)) {
 		return record.Value{}, fmt.Errorf("%q looks like thousands, but the mapping gives %q as the decimal mark", s, decimal)
 	}
+	// A count of 1,200 can only be thousands. One of 1,000 could still be a 1 with three decimals.
+	if plain := plainDigits(s); decimal == "" && strings.ContainsAny(plain, ".,") && twoWays.MatchString(plain) && !strings.HasSuffix(plain, "000") {
+		s = strings.NewReplacer(",", "", ".", "").Replace(plain)
+	}
 	v, err := Number(s, decimal)
 	if err != nil {
 		return v, err

@@ -94,6 +94,9 @@ func (m *Mapping) locate(r *Reading, cells []table.Cell) ([]byte, error) {
 
 func (m *Mapping) pair(lon, lat table.Cell) (at orb.Point, err error) {
 	p := &m.place
+	if lon.Text == "NaN" && lat.Text == "NaN" { // as ArcGIS writes no place
+		return at, nil
+	}
 	for axis, c := range [2]table.Cell{lon, lat} {
 		switch text := cmp.Or(c.Number, c.Text); {
 		case p.packed != "":
@@ -177,13 +180,13 @@ func anyStrays[Part orb.Geometry](parts []Part) bool {
 // shape respells a geometry, so that other spacing or another order of keys is no change.
 // It returns nil for one that is empty.
 func (p *place) shape(r *Reading, text string) ([]byte, error) {
-	var s crs.Geometry
-	if json.Unmarshal([]byte(text), &s) != nil || s.Type == "" && text != "{}" {
-		return nil, errors.New("location: it is not a GeoJSON geometry")
+	s, named, err := crs.Read(text)
+	if err != nil {
+		return nil, fmt.Errorf("location: %w", err)
 	}
 	system := p.shapes
-	if strings.Contains(text, `"crs"`) {
-		system = crs.Named(cmp.Or(crs.NameIn([]byte(text)), system.Name))
+	if named != "" {
+		system = crs.Named(named)
 	}
 	if system.Name != "" {
 		if err := s.Convert(system); err != nil {

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	headBytes = 256 << 10 // in which the header must end
+	headBytes = 1 << 20 // in which the header must end
 	maxRow    = 8 << 20
 
 	separators = ",;\t|"
@@ -90,7 +90,7 @@ func refuseRowsAbove(text []byte, h *header, separator rune, yield func(*Row) er
 	records := newReader(bytes.NewReader(text), separator)
 	for records.InputOffset() < int64(len(text)) {
 		record, err := records.Read()
-		if err != nil || records.InputOffset() == int64(len(text)) || !h.readsAsData(record) || h.isShortTitle(record) {
+		if err != nil || records.InputOffset() == int64(len(text)) || !h.readsAsData(record) || h.isShortTitle(record) || h.isComment(record) {
 			continue
 		}
 		line, _ := records.FieldPos(0)
@@ -99,6 +99,15 @@ func refuseRowsAbove(text []byte, h *header, separator rune, yield func(*Row) er
 		}
 	}
 	return nil
+}
+
+// comment matches the start of a line of a preamble, and no id such as #12.
+var comment = regexp.MustCompile(`^#(#|\s+[^\d\s]|\s*$)`)
+
+// isComment reports whether a record is marked as a comment, and has no cell that is known to be a value.
+func (h *header) isComment(record []string) bool {
+	_, fit, _ := h.weigh(h.fill(make([]Cell, len(h.places)), record))
+	return !fit && comment.MatchString(record[0])
 }
 
 // isRemark reports whether a record is a remark, and no row that has other separators or is wholly in quotes.
@@ -182,7 +191,9 @@ func findHeader(head []byte, shapes []Shape) (h *header, separator rune, end int
 		records := newReader(bytes.NewReader(head), separator)
 		for range headRows {
 			record, err := records.Read()
-			if err != nil {
+			if errors.Is(err, io.EOF) {
+				break
+			} else if err != nil {
 				continue // a title may have any quotes
 			}
 			if h, err := s.try(record); h != nil {

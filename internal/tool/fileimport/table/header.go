@@ -11,7 +11,7 @@ import (
 )
 
 // headRows is how far down a header is looked for, below titles and notes.
-const headRows = 50
+const headRows = 5000
 
 // A header says where a grid holds a shape's columns.
 type header struct {

@@ -7,7 +7,7 @@ import { own } from "./meaning";
 import { TimeLeft } from "./past/left";
 import { href } from "./route";
 import { ageOn, isAlone, isBehind, useSituation } from "./situation";
-import { hasStandby, leaveStore, storeInUse } from "./stores";
+import { hasStandby, home, leaveStore, storeInUse } from "./stores";
 import type { Alarm, Import, Loss, Partner } from "./types";
 
 /** Says on every page how far the picture can be trusted to be current. */
@@ -32,7 +32,7 @@ export function Banner() {
             {hasStandby() ? <button onClick={() => (leaveStore(storeInUse()), refresh())}>Try another store</button> : others.length > 0 && <span>Try {others.map((url) => <a key={url} href={`${url}/${location.hash}`}>{new URL(url).host}</a>)}</span>}
           </div>
         )}
-        {!silent && storeInUse() !== location.origin && (
+        {!silent && storeInUse() !== home && (
           <div class="partner standby"><span>This page has moved to {links.data?.store}. If it will not reload, sign in at<a href={`${storeInUse()}/${location.hash}`}>{new URL(storeInUse()).host}</a></span></div>
         )}
         {loss && <Lost loss={loss} />}

@@ -47,7 +47,7 @@ export function Help({ closed }: { closed: () => void }) {
         {shortcuts.map(([keys, what]) => <><dt>{keys.split(" ").map((k) => <kbd key={k}>{k}</kbd>)}</dt><dd>{what}</dd></>)}
       </dl>
       <footer>
-        <a href="/console/licences.txt" target="_blank">Third-party licences</a>
+        <a href="console/licences.txt" target="_blank">Third-party licences</a>
         <button onClick={closeDialog} autofocus>Close</button>
       </footer>
     </Dialog>

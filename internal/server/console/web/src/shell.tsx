@@ -31,7 +31,7 @@ export function Shell({ me, signOut }: { me: Member; signOut: () => void }) {
     <SituationContext.Provider value={situation}>
       <button class="skip" onClick={() => main.current?.focus()}>Skip to the page</button>
       <header class="top">
-        <a class="brand" href={href("")}><img src="/console/icon.svg" alt="Entente" /><b>{me.network}</b></a>
+        <a class="brand" href={href("")}><img src="console/icon.svg" alt="Entente" /><b>{me.network}</b></a>
         <nav aria-label="Pages">
           {pages.map(({ name, link }) => link && (
             <a key={name} href={href(name, recall(`left.${name}`))} data-key={link[1]} aria-current={name === page ? "page" : undefined}>

@@ -53,7 +53,7 @@ export function SignIn({ error, signedIn }: { error: unknown; signedIn: (me: Mem
   return (
     <main class="signin">
       <form class="card" onSubmit={submit}>
-        <h1><img src="/console/icon.svg" alt="" /> Entente</h1>
+        <h1><img src="console/icon.svg" alt="" /> Entente</h1>
         <input hidden autocomplete="username" value="entente" readOnly />
         <label class="field">Your token
           <input type="password" name="token" autocomplete="current-password" required autofocus value={token} onInput={(e) => setToken(e.currentTarget.value)} />

@@ -8,7 +8,7 @@ import { font } from "./layers";
 export type Basemap = { source: SourceSpecification; layers: () => LayerSpecification[]; credit: string };
 
 export async function openBasemap(): Promise<Basemap> {
-  const url = `${location.origin}/console/basemap.pmtiles`;
+  const url = new URL("console/basemap.pmtiles", location.href).href;
   const archive = new PMTiles(new FetchSource(url, new Headers(authorization())));
   const protocol = new Protocol();
   protocol.add(archive);

@@ -23,7 +23,7 @@ type Listener = {
 const cameraKey = "entente.camera";
 const nothing: Contents = { things: [], cells: [], stale: false, imports: [] };
 
-setWorkerUrl("/console/map-worker.js");
+setWorkerUrl(new URL("console/map-worker.js", location.href).href);
 
 /** A map that keeps the things in view up to date. */
 export class Chart {
