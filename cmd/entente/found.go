@@ -107,6 +107,7 @@ type syncCmd struct {
 	Folder string   `arg:"" help:"The network's folder."`
 	URL    []string `help:"Call this store, in place of those in the map." placeholder:"URL" xor:"from"`
 	From   string   `help:"Call no store, and take in the file that 'entente publish --reply' wrote." placeholder:"FILE" xor:"from"`
+	caFlag
 	takeOverFlag
 }
 
@@ -119,7 +120,7 @@ Examples:
 }
 
 func (c *syncCmd) Run(ctx context.Context) error {
-	s, err := admin.Begin(ctx, c.Folder)
+	s, err := c.begin(ctx, c.Folder)
 	if err != nil {
 		return err
 	}

@@ -15,11 +15,24 @@ type governed struct {
 	Folder  string   `arg:"" help:"The network's folder, made by 'entente found'."`
 	Offline bool     `help:"Call no store: the nodes have not started, or this machine cannot reach them."`
 	URL     []string `help:"Call this store, in place of those in the map." placeholder:"URL"`
-	CA      string   `help:"Trust this authority too, for stores that have your agency's own certificate." name:"ca" env:"ENTENTE_CA" placeholder:"FILE"`
+	caFlag
 
 	voids     bool // the command voids each of a key's documents that it has not seen
 	takesOver bool // see takeOverFlag
 	final     bool // it cannot be undone, so it must know all that a majority knows
+}
+
+type caFlag struct {
+	CA string `help:"Trust this authority too, for stores that have your agency's own certificate." name:"ca" env:"ENTENTE_CA" placeholder:"FILE"`
+}
+
+// begin is admin.Begin, with that authority.
+func (f caFlag) begin(ctx context.Context, folder string) (*admin.Session, error) {
+	s, err := admin.Begin(ctx, folder)
+	if err == nil {
+		s.OtherCA, _ = os.ReadFile(f.CA) // the variable may be left from another directory; if the file is needed, Fetch says so
+	}
+	return s, err
 }
 
 type takeOverFlag struct {
@@ -56,14 +69,12 @@ func (g *governed) change(ctx context.Context, act func(*admin.Network) (string,
 
 // read is change for a command that alters nothing.
 func (g *governed) read(ctx context.Context, look func(*admin.Session) error) error {
-	s, err := admin.Begin(ctx, g.Folder)
+	s, err := g.begin(ctx, g.Folder)
 	if err != nil {
 		return err
 	}
 	defer s.Close()
 	if !g.Offline {
-		// The variable may be left from another directory. If the file was needed, Fetch names it.
-		s.OtherCA, _ = os.ReadFile(g.CA)
 		if err := s.Fetch(ctx, g.URL, g.voids || g.final); err != nil {
 			if g.voids {
 				return fmt.Errorf("%w; nothing was changed; --offline would void what the key has signed that this folder lacks, revocations included", err)
