@@ -1,4 +1,4 @@
-// Command gauge reports one closure with the Go client. It takes its network from ENTENTE_URL and ENTENTE_TOKEN.
+// Command example reports one closure with the Go client. It takes its network from ENTENTE_URL and ENTENTE_TOKEN.
 package main
 
 import (
