@@ -9,6 +9,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"example.org/entente/internal/cluster/judging"
 	"example.org/entente/internal/format/block"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
@@ -53,7 +54,7 @@ func (s *Store) fingerprint(p record.Partition) fingerprint {
 // runCrossChecks takes each peer in turn, for its records and its pictures, and each store of each partner that could show up a third.
 func (s *Store) runCrossChecks() {
 	const every, mostOnALink = 2 * time.Minute, 32
-	var examined, rebuilt [record.Partitions]time.Time
+	var examined [record.Partitions]time.Time
 	for turn := 0; host.Pause(s.ctx, every, nil); turn++ {
 		state, l := s.Board.State(), s.layout()
 		held := record.PartitionsWhere(func(p record.Partition) bool { return l.Holds(s.name, p) })
@@ -61,7 +62,7 @@ func (s *Store) runCrossChecks() {
 		if len(peers) > 0 {
 			peer := s.peer(peers[turn%len(peers)])
 			both := slices.DeleteFunc(held, func(p record.Partition) bool { return !l.Holds(peer.Name, p) })
-			if s.checkPictures(peer, both, &rebuilt); len(state.Others()) > 0 {
+			if s.comparer.Compare(s.ctx, judging.Peer{Name: peer.Name, Endpoint: peer.Endpoint()}, both); len(state.Others()) > 0 {
 				s.crossCheck(peer.Endpoint(), both, &examined)
 			}
 		}

@@ -200,7 +200,7 @@ func (s *Store) keep(blocks []block.Block) error { return s.unload(consignment{b
 func (s *Store) unload(c consignment) error {
 	for _, b := range c.blocks {
 		s.activity.bulk(b.Span.Len())
-		defer s.judging.arriving(b.Span)()
+		defer s.judging.Arriving(b.Span)()
 	}
 	if c.reduction != nil {
 		return s.ledger.PutReduced(c.blocks, c.reduction)

@@ -136,7 +136,7 @@ func (s *Store) admitInPass(partner string, from rpc.Endpoint, blocks []block.Bl
 	defer s.passes.end(key, p)
 	defer s.passes.track(s.ctx, key.partition)()
 	// Its verdicts wait, or they would be judged again for each pass.
-	defer s.judging.arriving(blocks[0].Span)()
+	defer s.judging.Arriving(blocks[0].Span)()
 	if before != nil {
 		<-before.stored
 	}

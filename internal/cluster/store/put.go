@@ -35,7 +35,7 @@ func (s *Store) put(c consignment, users *sync.WaitGroup) error {
 		log := c.blocks[0].Span.Log
 		c.unfinished = s.toCome(log.Origin, log.Partition)-countOf(c.blocks) >= logstore.SmallBlock
 	}
-	s.judging.expect(c)
+	c.announce(s.judging)
 	// What is held here is not fetched again, so a majority that fails at the last is tried for anew.
 	const tries = 5
 	for try, kept := 1, false; ; try++ {
@@ -144,10 +144,10 @@ func (s *Store) servePut(ctx context.Context, req putRequest) (receipt, error) {
 		}
 	}
 	if req.Pass && len(s.ledger.Lacks(spansOf(c.blocks)...)) > 0 {
-		defer s.judging.arriving(c.blocks[0].Span)()
+		defer s.judging.Arriving(c.blocks[0].Span)()
 		defer s.passes.track(ctx, c.blocks[0].Span.Log.Partition)()
 		c.reduction = s.reduce(c.blocks)
 	}
-	s.judging.expect(c)
+	c.announce(s.judging)
 	return s.accept(req.Map, spansOf(c.blocks), func() error { return s.unload(c) })
 }

@@ -18,6 +18,7 @@ import (
 
 	"example.org/entente/internal/base/wire"
 	"example.org/entente/internal/cluster/gossip"
+	"example.org/entente/internal/cluster/judging"
 	"example.org/entente/internal/cluster/lease"
 	"example.org/entente/internal/cluster/peers"
 	"example.org/entente/internal/cluster/route"
@@ -98,7 +99,8 @@ type Store struct {
 	partials  partials
 	recoding  recoding
 	earlier   earlier
-	judging   judging
+	judging   *judging.Scheduler
+	comparer  *judging.Comparer
 	governing governing
 	activity  activity
 	saved     [record.Partitions]saved
@@ -150,7 +152,7 @@ func Open(c Config) (*Store, error) {
 	}
 	s.recoding.cache.Limit = int(c.Budget.Scale(tableMemory))
 	s.partials.limit = int(c.Budget.Trim(partialBytes))
-	s.openPicture()
+	openPicture(s)
 	var found logstore.Found
 	var err error
 	s.ledger, found, err = logstore.Open(logstore.Config{
@@ -221,7 +223,7 @@ func (s *Store) Register(home, partner *http.ServeMux) {
 	callHolds.Handle(home, fromStore(s.serveHolds))
 	callFetch.Handle(home, s.serveHomeFetch)
 	callFingerprints.Handle(home, fromStore(s.serveFingerprints))
-	callPrints.Handle(home, fromStore(s.servePrints))
+	s.comparer.Register(home)
 	s.catalog.Register(home, partner)
 	ArchivesOf(s).register(home)
 	listQuery(s).Register(s, home)
@@ -248,7 +250,8 @@ func (s *Store) Run(ctx context.Context) error {
 	s.saveNotes()
 	var wg sync.WaitGroup
 	wg.Go(s.lease.Run)
-	for _, loop := range []func(){s.runRepair, s.runImports, s.runJudging, s.runUpkeep, s.runJoinImports, s.runMaps, s.runNotes, s.runAbsolution, s.runHandOver, s.runLosses, s.runRelayed, s.catalog.Run, s.runCrossChecks, s.runGoverning, s.runRecent, s.runTables, s.runSummaries, s.runComparisons, s.runArrivals, s.runAddress, s.runFormerAddresses, s.runTwoSites, s.runSightings, s.runSaved, s.runSavedFile, s.runWitnesses, s.noteStart} {
+	wg.Go(func() { s.judging.Run(s.ctx) })
+	for _, loop := range []func(){s.runRepair, s.runImports, s.runUpkeep, s.runJoinImports, s.runMaps, s.runNotes, s.runAbsolution, s.runHandOver, s.runLosses, s.runRelayed, s.catalog.Run, s.runCrossChecks, s.runGoverning, s.runRecent, s.runTables, s.runSummaries, s.runComparisons, s.runArrivals, s.runAddress, s.runFormerAddresses, s.runTwoSites, s.runSightings, s.runSaved, s.runSavedFile, s.runWitnesses, s.noteStart} {
 		wg.Go(loop)
 	}
 	wg.Wait()

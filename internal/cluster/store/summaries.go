@@ -111,10 +111,9 @@ func (s *Store) keepPieces(pieces []*summarysync.Piece) error {
 	err := s.summaries.Keep(pieces)
 	for _, p := range pieces {
 		s.look(p.Scope.Key)
-		s.judging.deferred[p.Scope.Key.Partition].Store(nil)
-		s.judging.due[p.Scope.Key.Partition].Store(true)
+		s.judging.Expect(p.Scope.Key.Partition, false)
+		s.judging.Due(p.Scope.Key.Partition)
 	}
-	s.judging.wake.Raise()
 	return err
 }
 
@@ -189,8 +188,7 @@ func (s *Store) runSummaries() {
 		s.summaries.Forget(func(p record.Partition) bool { return !l.Holds(s.name, p) && len(s.ledger.Frontier(p)) == 0 })
 		for _, tip := range s.summaries.Tips() {
 			if p := tip.Key.Partition; !s.look(tip.Key).Summary {
-				s.judging.due[p].Store(true)
-				s.judging.wake.Raise()
+				s.judging.Due(p)
 			}
 		}
 	}
