@@ -8,10 +8,10 @@ import (
 	"example.org/entente/internal/format/answer"
 )
 
-// Arrivals is a stretch of the journal of what came from other networks, when, and by which way.
+// Arrivals is what came from other networks, and when.
 type Arrivals = answer.Arrivals
 
-// Arrivals returns the journal's entries of the hour that begins at from, on the network's own timeline.
+// Arrivals returns those of the hour that begins at from, on the network's own timeline.
 func (c *Client) Arrivals(ctx context.Context, from time.Time) (*Arrivals, error) {
 	return get[Arrivals](ctx, c, "/v1/arrivals", url.Values{"from": {from.Format(time.RFC3339Nano)}})
 }

@@ -27,3 +27,8 @@ A thing is one minute of the journal, which spreads it over the partitions, and 
 
 An entry names ranges. An imported block does not say which record has which position, so once small blocks are joined, the importer alone can place a record
 only between the first and last arrival of its block. The origin keeps positions, and can cut any range again. A backlog's large blocks are not joined, and stay exact.
+
+## Replaced by checkpoints
+
+[Checkpoints](checkpoints.md) note what is held, and not what came, so what a crash leaves unnoted is simply in the next one. The list of arrivals is now their differences, and the store's
+writer, its task and five hooks are gone. That loses the gateway's name and the five-second grain, and ends the 70 MB a day. Old entries are still read.

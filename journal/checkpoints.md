@@ -30,5 +30,16 @@ A false match is an earlier checkpoint, and only sends more.
 - That a later checkpoint by any store makes a time unsure. After a store was replaced, its first checkpoint had no lower bound, and made all earlier times unsure. The seeded test found it.
 - That evidence of the past could use today's receipts. Ids that were linked then may not be now.
 
-**What it still costs.** A network whose every partition changes all day writes 370,000 checkpoints a day, and nothing thins them. Other readers of the private lane decode past them.
+**Thinning.** At one a minute, a network whose every partition changes all day wrote 370,000 checkpoints a day, however few its reports.
+
+| Option | Verdict |
+| --- | --- |
+| Delete old ones | No log is ever shortened, and repair would fetch them again. |
+| Save sixteen in one record | A sixteenth of the records, but by estimate three quarters of the bytes, and only one store could tell the recent past. |
+| One in ten minutes, always | An incident, which is what an inquiry asks about, would get the coarsest grain. |
+| **A second token bucket,** of 120, refilled by time and by records | 38,000 a day beside a million reports, and 117,000 beside 80 million. A rush after a calm keeps a minute's grain for two hours. |
+
+The price is that a thing which changed up to ten minutes from the time asked for can be `unsure`, where it was one minute.
+
+**What it still costs.** Other readers of the private lane decode past checkpoints.
 Rebuilding a whole picture with linked ids asks each partition for members from every other.

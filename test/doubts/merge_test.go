@@ -5,7 +5,6 @@ import (
 	"net/http"
 	"testing"
 
-	"example.org/entente/client"
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/testkit/lab/labtest"
 )
@@ -20,17 +19,8 @@ func TestAMergesChangesTellOfTwinsAndImports(t *testing.T) {
 	abroad := s.Reporter("tessaly", "crew", "Grid")
 	s.Settle()
 	s.Do("cut")
-	s.Do("advance", "1h")
+	s.Do("advance", "6h")
 	operator := s.Operator("norvale")
-	labtest.Await(t, "a checkpoint", func() bool {
-		links, err := operator.Links(t.Context())
-		if err != nil || links.Now == nil {
-			return false
-		}
-		_, err = operator.Fact(t.Context(), "bridge/a7", "status", client.KnownAt(*links.Now))
-		return err == nil
-	})
-	s.Do("advance", "5h")
 	abroad.Say(placed("bridge/A7", "open"), placed("bridge/1", "open"))
 	s.Do("heal")
 	s.Settle()

@@ -42,7 +42,6 @@ type Board struct {
 	damage   string // what Open found wrong with the file
 	gather   func(context.Context) error
 	left     func() bool
-	arrived  func(partner, gateway string, added []metadata.Held)
 	changing []func(was, next *metadata.State)
 	stored   *metadata.State // what Open found on disk, for BeforeChange
 	declined declined
@@ -110,9 +109,6 @@ func (b *Board) Mended() error {
 	defer func() { <-b.writing }()
 	return b.file.mended()
 }
-
-// TellArrivals has the board say what it takes from partners. Call it before Run.
-func (b *Board) TellArrivals(to func(partner, gateway string, added []metadata.Held)) { b.arrived = to }
 
 // BeforeChange has the board call f just before each new State counts, and at once for what the node's
 // folder has added to its disk. Call it before Register and Run. f must not wait for anything.
@@ -257,7 +253,7 @@ func (b *Board) Register(home, partner *http.ServeMux) {
 			if !slices.Contains(b.State().Partners(), caller) {
 				return message{}, fmt.Errorf("%w: %s has no treaty in force with %q", rpc.ErrForbidden, b.State().Home(), caller)
 			}
-			return b.serve(ctx, m, peer{partner: caller, through: rpc.Caller(ctx).Gateway})
+			return b.serve(ctx, m, peer{partner: caller})
 		})
 	}
 }

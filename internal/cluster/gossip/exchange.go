@@ -30,9 +30,8 @@ const (
 // A peer is the other end of an exchange. The zero peer is a home store.
 type peer struct {
 	partner string
-	through string // the gateway of home by which a partner is met
-	gateway bool   // of home; it faces other networks, so it vouches for nothing
-	whole   bool   // the exchange fails if it leaves any of the peer's documents for later
+	gateway bool // of home; it faces other networks, so it vouches for nothing
+	whole   bool // the exchange fails if it leaves any of the peer's documents for later
 }
 
 func homeCaller(ctx context.Context) peer {
@@ -94,9 +93,6 @@ func (b *Board) receive(ctx context.Context, docs []metadata.Document, from peer
 		b.c.Alarms.Note(alarmRivalRotation, "link to "+from.partner, "%s holds a root that this network does not: %v. %s", from.partner, in.refused, rivalAdvice)
 	}
 	others := slices.DeleteFunc(slices.Clone(b.State().Partners()), func(p string) bool { return p == from.partner })
-	if b.arrived != nil {
-		b.arrived(from.partner, from.through, in.added)
-	}
 	b.post(in.added, append(others, "")...)
 	declined := in.refused != nil && b.declined.note(b.State(), from.partner, docs)
 	return len(in.added) > 0 || declined, nil
@@ -134,7 +130,7 @@ func (b *Board) exchange(ctx context.Context, to rpc.Endpoint, with peer, how ma
 		return err
 	}
 	timeout := callTimeout
-	if with.through = route.GatewayOf(to); with.partner == "" {
+	if with.partner == "" {
 		timeout = homeTimeout
 	}
 	var sent []metadata.Document

@@ -114,12 +114,6 @@ func (t *Table) Near(ctx context.Context, gateway, partner string, bound time.Du
 	return err == nil && trip > 0 && trip < bound
 }
 
-// GatewayOf returns the gateway of what Endpoint returned, and "" for any other.
-func GatewayOf(e rpc.Endpoint) string {
-	th, _ := e.Transport.(through)
-	return th.gateway
-}
-
 type through struct {
 	table   *Table
 	gateway string

@@ -5,12 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
 	"example.org/entente/internal/cluster/metadata"
-	"example.org/entente/internal/format/arrival"
 	"example.org/entente/internal/format/block"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
@@ -98,11 +96,9 @@ func (s *Store) admitChecked(partner string, from rpc.Endpoint, checks []*block.
 		if len(good) == len(checks) {
 			c.reduction = r
 		}
-		fresh := s.ledger.Lacks(spansOf(c.blocks)...)
 		if why := s.put(c, users); why != nil {
 			return errors.Join(err, why)
 		}
-		s.arrived(wayOf(partner, from), arrival.Goods{Spans: slices.DeleteFunc(fresh, func(span frontier.Span) bool { return partner == "" && s.isHome(span.Log) })})
 		return err
 	}))
 }

@@ -93,9 +93,6 @@ func (a Archives) EndRestore(ctx context.Context) error {
 // GatherDocuments returns once this store has all that its network had published.
 func (a Archives) GatherDocuments(ctx context.Context) error { return a.store.GatherDocuments(ctx) }
 
-// DocumentsArrived notes those that an archive has brought.
-func (a Archives) DocumentsArrived(added []metadata.Held) { a.store.documentsArrived("", "", added) }
-
 // Rationed serves a partner's stream, unless the partner has too many.
 func (a Archives) Rationed(ctx context.Context, serve func() error) error {
 	return rationed(a.store, func(context.Context, struct{}, io.Writer) error { return serve() })(ctx, struct{}{}, nil)

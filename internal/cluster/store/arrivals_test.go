@@ -1,7 +1,9 @@
 package store_test
 
 import (
+	"encoding/json"
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 
@@ -11,7 +13,7 @@ import (
 	"example.org/entente/internal/testkit/memnet"
 )
 
-func TestTheJournalSaysWhenAndHowEverythingCame(t *testing.T) {
+func TestArrivalsSayWhenEverythingCame(t *testing.T) {
 	inWorld(t, func(w *world) {
 		a, b := w.pair(3)
 		began := a.now()
@@ -36,8 +38,8 @@ func TestTheJournalSaysWhenAndHowEverythingCame(t *testing.T) {
 		}
 		entries, records, documents := read(), int64(0), 0
 		for _, e := range entries {
-			if e.Network != b.name || e.Gateway != a.gateway.name {
-				w.Errorf("%+v names the wrong way", e)
+			if e.Network != b.name || e.Store == "" {
+				w.Errorf("%+v names the wrong network, or no store", e)
 			}
 			if e.Latest.After(healed) {
 				documents += len(e.Documents)
@@ -62,6 +64,29 @@ func TestTheJournalSaysWhenAndHowEverythingCame(t *testing.T) {
 		for _, e := range theirs.Arrivals {
 			if len(e.Records) > 0 {
 				w.Errorf("the partner took %+v, though nothing was reported", e)
+			}
+		}
+	})
+}
+
+func TestAnArrivalOutlastsACrash(t *testing.T) {
+	inWorld(t, func(w *world) {
+		a, b := w.pair(3)
+		w.await(time.Minute, a.imported(b, time.Time{}))
+		time.Sleep(time.Minute)
+		began := a.now()
+		b.save(b.report("crew", 2, thing, "closed"))
+		a.haltOnceItHolds(b)
+		time.Sleep(5 * time.Second)
+		a.start()
+		time.Sleep(5 * time.Second)
+		for _, of := range []string{"", thing} {
+			var list answer.Arrivals
+			_, body := a.get(a.stores[0], "/v1/arrivals?thing="+of+"&from="+began.Format(time.RFC3339Nano))
+			w.must(json.Unmarshal([]byte(body), &list))
+			got := slices.DeleteFunc(list.Arrivals, func(e answer.Arrival) bool { return len(e.Records) == 0 })
+			if len(got) != 1 || got[0].Records[b.name] != 1 || got[0].Earliest != nil || (len(got[0].Ranges) == 1) != (of != "") {
+				w.Errorf("a report was shown just before a crash, and the arrivals of %q are %s", of, body)
 			}
 		}
 	})

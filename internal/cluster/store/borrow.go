@@ -12,7 +12,6 @@ import (
 
 	"example.org/entente/internal/federation/schedule"
 	"example.org/entente/internal/federation/summarysync"
-	"example.org/entente/internal/format/arrival"
 	"example.org/entente/internal/format/inventory"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
@@ -354,7 +353,6 @@ func (b *borrower) fetch(next way, loans []*loan) (kept int, err error) {
 		}
 		kept++
 		b.moved.Store(new(time.Now()))
-		s.arrived(wayOf(next.network, from), arrival.Goods{Summaries: p.Scope.New})
 		return nil
 	})
 	return kept, cmp.Or(err, astray)

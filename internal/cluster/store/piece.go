@@ -16,7 +16,6 @@ import (
 	"example.org/entente/internal/cluster/route"
 	"example.org/entente/internal/federation/schedule"
 	"example.org/entente/internal/federation/summarysync"
-	"example.org/entente/internal/format/arrival"
 	"example.org/entente/internal/format/block"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/platform/host"
@@ -345,10 +344,8 @@ func (im *importer) admitPieces(from rpc.Endpoint, some []fetched) error {
 	_ = vetting.Wait()
 	some = slices.DeleteFunc(some, func(p fetched) bool { return p.Piece == nil })
 	var pieces piecesRequest
-	var goods arrival.Goods
 	for _, p := range some {
 		pieces.add(p.laidOut)
-		goods.Summaries = append(goods.Summaries, p.Scope.New...)
 	}
 	if err := s.linkOpen(im.partner); err != nil {
 		return err
@@ -356,7 +353,6 @@ func (im *importer) admitPieces(from rpc.Endpoint, some []fetched) error {
 	if err := s.putPieces(pieces); err != nil {
 		return err
 	}
-	s.arrived(wayOf(im.partner, from), goods)
 	im.mu.Lock()
 	defer im.mu.Unlock()
 	for _, p := range some {

@@ -92,7 +92,6 @@ type Store struct {
 	attempts  attempts
 	recent    *writes.Recent
 	checker   Checker
-	arrivals  arrivals
 	claims    claims
 	admitting claims // what is between being checked and being held
 	passes    passes
@@ -181,7 +180,6 @@ func Open(c Config) (*Store, error) {
 			s.standing.replicas.SetBlank(true)
 		}
 	}
-	s.Board.TellArrivals(s.documentsArrived)
 	s.catalog, s.leaving = openCatalog(s), newLister(s)
 	s.loadSaved()
 	s.openGoverning()
@@ -251,7 +249,7 @@ func (s *Store) Run(ctx context.Context) error {
 	var wg sync.WaitGroup
 	wg.Go(s.lease.Run)
 	wg.Go(func() { s.judging.Run(s.ctx) })
-	for _, loop := range []func(){s.runRepair, s.runImports, s.runUpkeep, s.runJoinImports, s.runMaps, s.runNotes, s.runAbsolution, s.runHandOver, s.runLosses, s.runRelayed, s.catalog.Run, s.runCrossChecks, s.runGoverning, s.runRecent, s.runTables, s.runSummaries, s.runComparisons, s.runArrivals, s.runAddress, s.runFormerAddresses, s.runTwoSites, s.runSightings, s.runSaved, s.runSavedFile, s.runWitnesses, s.noteStart} {
+	for _, loop := range []func(){s.runRepair, s.runImports, s.runUpkeep, s.runJoinImports, s.runMaps, s.runNotes, s.runAbsolution, s.runHandOver, s.runLosses, s.runRelayed, s.catalog.Run, s.runCrossChecks, s.runGoverning, s.runRecent, s.runTables, s.runSummaries, s.runComparisons, s.runAddress, s.runFormerAddresses, s.runTwoSites, s.runSightings, s.runSaved, s.runSavedFile, s.runWitnesses, s.noteStart} {
 		wg.Go(loop)
 	}
 	wg.Wait()

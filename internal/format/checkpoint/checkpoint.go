@@ -74,6 +74,9 @@ func (c *Chain) Full() bool {
 // Digest identifies what is held. It is zero for nothing.
 func (c *Chain) Digest() uint64 { return c.digest }
 
+// Summarised returns that of the last checkpoint.
+func (c *Chain) Summarised() []frontier.Span { return c.last.Summarised }
+
 // Checkpoint returns the last.
 func (c *Chain) Checkpoint() Checkpoint {
 	last := Checkpoint{Summarised: c.last.Summarised, Partial: c.last.Partial, Imports: map[string]watermark.Point{}}

@@ -30,7 +30,6 @@ type Peer struct {
 	Network string
 	Node    string // empty for a partner, whose calls come through a gateway
 	Role    string
-	Gateway string // that one, which is home's
 }
 
 type peerKey struct{}

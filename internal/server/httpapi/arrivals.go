@@ -7,7 +7,7 @@ import (
 
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/format/intake"
-	"example.org/entente/internal/service/query"
+	"example.org/entente/internal/service/past"
 )
 
 type arrivalsQuery struct {
@@ -18,7 +18,7 @@ type arrivalsQuery struct {
 }
 
 func (s *Server) arrivals(ctx context.Context, in *arrivalsQuery) (answer.Arrivals, error) {
-	req := query.ArrivalsRequest{From: in.From, To: in.To, Thing: in.Thing, Stale: in.Stale}
+	req := past.ArrivalsRequest{From: in.From, To: in.To, Thing: in.Thing, Stale: in.Stale}
 	if in.Thing != "" {
 		if err := intake.CheckThing(in.Thing); err != nil {
 			return answer.Arrivals{}, err
@@ -42,5 +42,5 @@ func (s *Server) arrivals(ctx context.Context, in *arrivalsQuery) (answer.Arriva
 	if req.From.Year() < 1970 || req.To.Year() > 2200 {
 		return answer.Arrivals{}, problem(http.StatusBadRequest, "from: must be in the years 1970 to 2200")
 	}
-	return s.reader.Arrivals(ctx, req)
+	return s.reader.Past.Arrivals(ctx, req)
 }

@@ -28,7 +28,7 @@ func (s *Server) routeNetwork() {
 	route(s, "GET /v1/documents", Operators, "List the signed governance documents", s.documents)
 	route(s, "POST /v1/documents", Operators, "Publish signed governance documents", s.publish)
 	route(s, "POST /v1/loss/accept", Operators, "Go on without the data that the network has lost", s.acceptLoss)
-	route(s, "GET /v1/arrivals", Readers, "List what came from other networks, when, and by which way", s.arrivals)
+	route(s, "GET /v1/arrivals", Readers, "List what came from other networks, and when", s.arrivals)
 	route(s, "GET /v1/crossings", Readers, "Read the evidence that relates eras",
 		func(context.Context, *struct{}) (timeline.Evidence, error) { return s.Keeper.Evidence(), nil })
 	route(s, "GET /healthz", nil, "Succeed while the process runs",

@@ -151,6 +151,6 @@ func divide(home, partner http.Handler) http.Handler {
 			rpc.WriteError(w, fmt.Errorf("%w: only a gateway calls for another network", rpc.ErrForbidden))
 			return
 		}
-		partner.ServeHTTP(w, r.WithContext(rpc.WithCaller(r.Context(), rpc.Peer{Network: network, Gateway: gateway.Node})))
+		partner.ServeHTTP(w, r.WithContext(rpc.WithCaller(r.Context(), rpc.Peer{Network: network})))
 	})
 }

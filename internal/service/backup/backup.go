@@ -35,7 +35,6 @@ type Store interface {
 	Rationed(ctx context.Context, serve func() error) error
 
 	BeginRestore(ctx context.Context, past *metadata.State) error
-	DocumentsArrived(added []metadata.Held)
 	Unvouched(b *block.Block) (lacking int64, is bool)
 	Admit(ctx context.Context, maker string, backup bool, blocks []block.Block) ([]answer.Loaded, error)
 	Tally(ctx context.Context, replica int, v *inventory.Inventory, carried, damaged bool) (lacking int64, _ error)

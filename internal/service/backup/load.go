@@ -124,11 +124,7 @@ func (u *unloader) documents(ctx context.Context, docs []trust.Document) error {
 		docs = append(docs, h.Document)
 	}
 	u.result.Documents += len(docs)
-	err := u.service.Board.Publish(ctx, docs...)
-	if err == nil {
-		u.service.Store.DocumentsArrived(added)
-	}
-	return err
+	return u.service.Board.Publish(ctx, docs...)
 }
 
 // unlessShutOut fails if a backup's documents would shut out a gateway, or a store that is running, as

@@ -14,6 +14,7 @@ import (
 	"example.org/entente/internal/cluster/timekeeper"
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/timeline"
 	"example.org/entente/internal/model/verdict"
 	"example.org/entente/internal/platform/rpc"
 )
@@ -41,7 +42,7 @@ var journalQuery = store.Query[string, []journalRecord]{
 		records, err := shards[0].History(thing)
 		slices.SortFunc(records, byTime)
 		for _, r := range records {
-			all = append(all, journalRecord{Format: r.Attribute, Stamp: r.Stamp, Value: []byte(r.Value.Text)})
+			all = append(all, journalRecord{Format: r.Attribute, Store: r.Teller.Source, Stamp: r.Stamp, Value: []byte(r.Value.Text)})
 		}
 		return all, err
 	},
@@ -50,11 +51,12 @@ var journalQuery = store.Query[string, []journalRecord]{
 type journalRecord struct {
 	_      struct{} `cbor:",toarray"`
 	Format string
+	Store  string
 	Stamp  record.Stamp
 	Value  []byte
 }
 
-// readJournal visits a thing's entries from the oldest on, each with a record that has its stamp.
+// readJournal visits a thing's entries from the oldest on, each with a record that has its stamp and its store.
 func readJournal[E any](ctx context.Context, s *store.Store, thing, format string, stale bool, visit func(E, *record.Record)) (answer.Freshness, error) {
 	replies, fresh, err := journalQuery.Ask(ctx, s, []record.Partition{journalPartition}, stale, thing)
 	for _, r := range slices.Concat(replies...) {
@@ -62,7 +64,7 @@ func readJournal[E any](ctx context.Context, s *store.Store, thing, format strin
 		if err := wire.Unmarshal(r.Value, &e); err != nil || r.Format != format {
 			return fresh, errors.Join(fmt.Errorf("an entry of the journal is not in the format %q", format), err)
 		}
-		visit(e, &record.Record{Stamp: r.Stamp})
+		visit(e, &record.Record{Stamp: r.Stamp, Teller: tellerOf(s.Identity.Network, r.Store)})
 	}
 	return fresh, err
 }
@@ -91,28 +93,49 @@ func (r *registrar) look(ctx context.Context, s *Service) error {
 		}
 		r.saved = saved
 	}
+	if len(r.saved) == 0 {
+		now, err := s.now(ctx)
+		if err == nil {
+			err = r.save(ctx, s, r.entryOf(s.opened.documents, timekeeper.OrderOf(s.opened.documents)), s.resumed(now))
+		}
+		if err != nil {
+			return err
+		}
+	}
 	order := s.store.Keeper.Order()
 	if s.store.Board.State() != state {
 		order = timekeeper.OrderOf(state)
 	}
+	if e := r.entryOf(state, order); len(e.IDs) > 0 || e.Rule != r.rule {
+		now, err := s.now(ctx)
+		if err == nil {
+			err = r.save(ctx, s, e, now)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	r.state, r.since = state, looked
+	return nil
+}
+
+func (r *registrar) entryOf(state *metadata.State, order *timeline.Order) documentsEntry {
 	e := documentsEntry{Policy: state.PolicyVersion(order), Rule: verdict.RuleVersion}
 	for _, h := range state.Held() {
 		if id := shortID(h.ID[:]); !r.saved[id] {
 			e.IDs = append(e.IDs, id)
 		}
 	}
-	if len(e.IDs) > 0 || e.Rule != r.rule {
-		now, err := s.now(ctx)
-		if err == nil {
-			err = s.save(ctx, s.entry(documentsThing, documentsFormat, uint64(len(r.saved)), wire.MustMarshal(e), r.since, now))
-		}
-		if err != nil {
-			return err
-		}
+	return e
+}
+
+func (r *registrar) save(ctx context.Context, s *Service, e documentsEntry, by Time) error {
+	err := s.save(ctx, s.entry(documentsThing, documentsFormat, uint64(len(r.saved)), wire.MustMarshal(e), r.since, by))
+	if err == nil {
+		e.addTo(r.saved)
+		r.rule = e.Rule
 	}
-	e.addTo(r.saved)
-	r.state, r.since, r.rule = state, looked, e.Rule
-	return nil
+	return err
 }
 
 func (e documentsEntry) addTo(ids map[shortID]bool) {

@@ -68,34 +68,42 @@ func (f *found) consider(c checkpoint.Checkpoint, at Time) {
 // restsOn returns the records that the picture of a checkpoint reflects.
 func restsOn(c checkpoint.Checkpoint) frontier.Frontier { return c.Held.Plus(c.Summarised...) }
 
-func apply(c *checkpoint.Chain, steps ...record.Record) error {
-	for i := range steps {
-		if steps[i].Attribute != stepFormat || steps[i].Seq != uint64(c.Len()) {
-			return fmt.Errorf("checkpoint %d of a chain is missing, or is not in the format %q", c.Len(), stepFormat)
-		}
-		if _, err := c.Apply([]byte(steps[i].Value.Text)); err != nil {
-			return err
-		}
+func apply(c *checkpoint.Chain, steps ...record.Record) (err error) {
+	for i := 0; i < len(steps) && err == nil; i++ {
+		_, err = applyStep(c, &steps[i])
 	}
-	return nil
+	return err
+}
+
+func applyStep(c *checkpoint.Chain, step *record.Record) (added []frontier.Span, _ error) {
+	if step.Attribute != stepFormat || step.Seq != uint64(c.Len()) {
+		return nil, fmt.Errorf("checkpoint %d of a chain is missing, or is not in the format %q", c.Len(), stepFormat)
+	}
+	return c.Apply([]byte(step.Value.Text))
 }
 
 // chainsAround returns the steps of the last chain that each store had begun by a time, and of the first that was begun after it.
-func chainsAround(shard store.Shard, t Time) (chains [][]record.Record, _ error) {
+func chainsAround(shard store.Shard, t Time) ([][]record.Record, error) {
+	later := 0
+	return chainsOf(shard, func(begun Time) bool { return begun.compare(t) <= 0 }, func(Time) bool { later++; return later == 1 })
+}
+
+// chainsOf returns the steps of each store's last chain among those that were begun early, and of the others that are wanted. It asks in order of time.
+func chainsOf(shard store.Shard, early, wanted func(begun Time) bool) (chains [][]record.Record, _ error) {
 	index, err := shard.History(indexOf(shard.Partition))
 	if err != nil {
 		return nil, err
 	}
 	slices.SortFunc(index, byTime)
+	var things []string
 	ids := map[string]uint64{}
 	for i := range index {
-		if timeOf(&index[i]).compare(t) > 0 {
-			ids[""] = index[i].Seq
-			break
+		if begun := timeOf(&index[i]); early(begun) {
+			ids[index[i].Teller.Source] = index[i].Seq
+		} else if wanted(begun) {
+			things = append(things, chainThing(shard.Partition, index[i].Seq))
 		}
-		ids[index[i].Teller.Source] = index[i].Seq
 	}
-	var things []string
 	for _, id := range ids {
 		things = append(things, chainThing(shard.Partition, id))
 	}

@@ -51,6 +51,9 @@ func (m *Merge) Answer() answer.Merge {
 
 func (m *Merge) linked() bool { return m.Linked != Time{} }
 
+// opening reports whether no cut was seen before the merge, since the network was down or the partner is new.
+func (m *Merge) opening() bool { return m.Linked == m.Began }
+
 func (m *Merge) over() bool { return m.Ended != Time{} }
 
 // allMerges returns the last entry of each, newest first.
@@ -84,6 +87,7 @@ type journalist struct {
 
 // A partner is what a journalist knows of another network.
 type partner struct {
+	unseen Time            // since when nobody has followed it, or zero
 	open   []Merge         // one, unless two stores have kept the journal at once
 	point  watermark.Point // at the last look
 	target watermark.Point // which every partition must reach; zero until this store has caught up
@@ -106,7 +110,7 @@ func (j *journalist) look(ctx context.Context) error {
 	imports := store.ImportsOf(j.store, journalPartition)
 	for _, network := range slices.Sorted(maps.Keys(imports)) {
 		if j.partners[network] == nil {
-			j.partners[network] = new(partner)
+			j.partners[network] = &partner{unseen: j.looked}
 		}
 		if err := j.follow(ctx, network, j.partners[network], imports[network]); err != nil {
 			return err
@@ -127,12 +131,20 @@ func (j *journalist) takeOver(ctx context.Context) error {
 		return err
 	}
 	j.partners = map[string]*partner{}
+	resumed := j.resumed(j.looked)
+	for network := range store.ImportsOf(j.store, journalPartition) {
+		j.partners[network] = &partner{unseen: resumed}
+	}
 	for _, m := range all {
 		if j.partners[m.Network] == nil {
 			j.partners[m.Network] = new(partner)
 		}
-		if p := j.partners[m.Network]; !m.over() {
+		p := j.partners[m.Network]
+		if !m.over() {
 			p.open = append(p.open, m)
+		}
+		if !m.over() || m.Ended.compare(resumed) >= 0 {
+			p.unseen = Time{}
 		}
 	}
 	return nil
@@ -142,6 +154,9 @@ func cutOff(i answer.Import) bool { return i.Link != route.Up && !i.Relayed }
 
 // follow takes a partner's merge as far as it has come.
 func (j *journalist) follow(ctx context.Context, network string, p *partner, shown answer.Import) (err error) {
+	if err := j.followOpening(ctx, network, p, shown); err != nil {
+		return err
+	}
 	point, _ := watermark.Parse(shown.AsOf, shown.Era) // this store has just labelled it
 	moved := p.point != watermark.Point{} && point != p.point
 	leapt := moved && (point.Era != p.point.Era || point.MS-p.point.MS > stalledAfter.Milliseconds())
@@ -161,7 +176,7 @@ func (j *journalist) follow(ctx context.Context, network string, p *partner, sho
 		return nil
 	}
 	if left := !slices.Contains(j.store.Board.State().Partners(), network); left {
-		return j.end(ctx, p, func(answer.Freshness) bool { return true })
+		return j.end(ctx, p, always)
 	}
 	if cutOff(shown) || j.stalled(network, point) || j.links().Partners[network].Merging {
 		p.target = watermark.Point{}
@@ -175,6 +190,26 @@ func (j *journalist) follow(ctx context.Context, network string, p *partner, sho
 		return reached.Era == p.target.Era && reached.MS >= p.target.MS
 	})
 }
+
+// followOpening takes all that came while nobody looked for a merge. A cut ends that one, and begins the next,
+// so that a closure from before the cut is among what the next is compared with.
+func (j *journalist) followOpening(ctx context.Context, network string, p *partner, shown answer.Import) error {
+	if p.unseen != (Time{}) {
+		if err := j.open(ctx, p, Merge{Network: network, Began: p.unseen, Linked: p.unseen}); err != nil {
+			return err
+		}
+	}
+	if len(p.open) == 0 || !p.open[0].opening() || !cutOff(shown) {
+		return nil
+	}
+	if err := j.end(ctx, p, always); err != nil {
+		return err
+	}
+	p.unseen = j.looked // in case the next cannot be saved
+	return j.begin(ctx, network, p, true)
+}
+
+func always(answer.Freshness) bool { return true }
 
 // stalled reports whether an import point is old, or of unknown age.
 func (j *journalist) stalled(network string, point watermark.Point) bool {
@@ -197,10 +232,14 @@ func (j *journalist) begin(ctx context.Context, network string, p *partner, down
 			m.Began = at
 		}
 	}
+	return j.open(ctx, p, m)
+}
+
+func (j *journalist) open(ctx context.Context, p *partner, m Merge) error {
 	begun := partner{open: []Merge{m}}
 	err := j.update(ctx, &begun, func(*Merge, Time) error { return nil })
 	if err == nil {
-		p.open = begun.open
+		p.open, p.unseen = begun.open, Time{}
 	}
 	return err
 }

@@ -3,10 +3,12 @@
 //	recorder.go   the first live replica of a partition saves a checkpoint when the partition has changed
 //	documents.go  that of the journal's partition saves when each document came
 //	merges.go     and when each partner's reports stopped, came again and had all come
+//	resume.go     after all stores were down, these begin with what the disks held
 //	find.go       a replica finds its partition's last checkpoint before a time
 //	rebuild.go    and judges exactly those records, under the documents of that time
 //	groups.go     with those of linked ids and twins
 //	changes.go    a merge's changes are the difference between two such pictures
+//	arrivals.go   what came from other networks is what each checkpoint added
 //	bookmark.go   a follower of the change feed names what it has seen by a checkpoint
 //
 // Invariants:
@@ -42,20 +44,22 @@ const (
 type Service struct {
 	store     *store.Store
 	speller   *spelling.Speller
+	opened    *baseline
 	policies  policies
 	changes   changeCache
 	bookmarks bookmarks
 	pace      pace
 }
 
-// New returns the Service of a store.
+// New returns the Service of a store that has yet to run.
 func New(s *store.Store, speller *spelling.Speller) *Service {
-	return &Service{store: s, speller: speller, changes: newChangeCache(s)}
+	return &Service{store: s, speller: speller, opened: baselineOf(s), changes: newChangeCache(s)}
 }
 
 // Register lets other stores ask this one.
 func (s *Service) Register(home *http.ServeMux) {
 	journalQuery.Register(s.store, home)
+	arrivalsQuery.Register(s.store, home)
 	importedQuery.Register(s.store, home)
 	s.heldQuery().Register(s.store, home)
 	s.membersQuery().Register(s.store, home)
@@ -131,9 +135,13 @@ func (s *Service) entry(thing, format string, seq uint64, value []byte, since, b
 	}
 	id := s.store.Identity
 	return record.Record{
-		Thing: thing, Attribute: format, Teller: record.Intern(id.Network, id.Node, record.CheckpointBoot, "", ""), Seq: seq,
+		Thing: thing, Attribute: format, Teller: tellerOf(id.Network, id.Node), Seq: seq,
 		Value: record.TextValue(string(value)), ObservedAt: record.NoReading, Stamp: stamp, HomeOnly: true,
 	}
+}
+
+func tellerOf(network, store string) *record.Teller {
+	return record.Intern(network, store, record.CheckpointBoot, "", "")
 }
 
 // timeOf returns the time by which all that an entry tells of had come.

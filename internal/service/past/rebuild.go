@@ -12,7 +12,6 @@ import (
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
-	"example.org/entente/internal/model/timeline"
 	"example.org/entente/internal/model/verdict"
 	"example.org/entente/internal/model/watermark"
 	"example.org/entente/internal/platform/rpc"
@@ -46,12 +45,8 @@ func (s *Service) Resolve(ctx context.Context, label time.Time, stale bool) (w W
 	} else if label.After(now.Label()) {
 		return w, c, nil, fmt.Errorf("%w: known_at: is still to come; this network's time is %s", rpc.ErrRefused, now.Label().Format(time.RFC3339))
 	}
-	eras := []timeline.EraKey{now.EraKey}
-	for _, crossing := range s.store.Keeper.Evidence().Crossings {
-		eras = append(eras, crossing.A, crossing.B)
-	}
-	for _, e := range eras {
-		if zero := e.Era.Label(0); e.Network == now.Network && e.Era > w.At.Era && !zero.After(label) {
+	for e := range s.eras(now.EraKey) {
+		if zero := e.Era.Label(0); e.Era > w.At.Era && !zero.After(label) {
 			w.At = Time{Era: e.Era, MS: label.Sub(zero).Milliseconds()}
 		}
 	}
@@ -184,7 +179,7 @@ func (s *Service) find(shard store.Shard, t Time) (found, error) {
 		return found{Checkpoint: now}, nil
 	}
 	f, err := find(shard, t)
-	if lately := s.lately(); !f.followed && (lately.Era != t.Era || lately.MS-t.MS < 2*checkpointEvery.Milliseconds()) {
+	if lately := s.lately(); !f.followed && (lately.Era != t.Era || lately.MS-t.MS < 2*coarse.every.Milliseconds()) {
 		f.maybe = restsOn(now).Minus(restsOn(f.Checkpoint))
 	}
 	return f, err

@@ -7,7 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strconv"
-	"time"
+	"sync"
 
 	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/format/answer"
@@ -21,12 +21,6 @@ import (
 const (
 	chainFormat = "chain 1"
 	stepFormat  = "checkpoint 1"
-)
-
-// A partition that keeps changing gets a checkpoint this often. One that has been quiet gets a few at once.
-const (
-	checkpointEvery = time.Minute
-	checkpointBurst = 8
 )
 
 func indexOf(p record.Partition) string { return thingIn(p, "chains") }
@@ -44,7 +38,7 @@ type recording struct {
 	last      *checkpoint.Checkpoint // that is known to be saved, or nil
 	unchanged frontier.Frontier      // the last that was found to add nothing to it
 	since     Time                   // when that was
-	paidUntil Time                   // the time up to which its checkpoints have used up their allowance
+	allowance allowance
 
 	chain checkpoint.Chain
 	thing string // of the chain
@@ -62,10 +56,15 @@ func (r *recorder) look(ctx context.Context, led []store.Shard) error {
 	for _, shard := range led {
 		p, held := &r.partitions[shard.Partition], shard.Frontier()
 		untouched := len(held) == len(p.unchanged) && (len(held) == 0 || &held[0] == &p.unchanged[0])
-		switch last := orEmpty(p.last); {
-		case untouched && !summaries && !last.Partial && last.Summarised == nil, alike(new(store.CheckpointOf(r.store, shard.Partition)), last):
+		last := orEmpty(p.last)
+		next := last
+		if !untouched || summaries || last.Partial || last.Summarised != nil {
+			next = new(store.CheckpointOf(r.store, shard.Partition))
+		}
+		switch {
+		case next == last || alike(next, last):
 			p.unchanged, p.since = held, now
-		case now.Era != 0 && (now.Era != p.paidUntil.Era || p.paidUntil.MS-now.MS < checkpointBurst*checkpointEvery.Milliseconds()):
+		case now.Era != 0 && p.allowance.allows(now, frontier.Count(restsOn(*next).Minus(restsOn(*last)))):
 			due = append(due, shard.Partition)
 		default:
 			p.unchanged = nil
@@ -89,19 +88,32 @@ func orEmpty(c *checkpoint.Checkpoint) *checkpoint.Checkpoint {
 type holding struct {
 	checkpoint.Checkpoint
 	Recorded bool // it has been compared with the last checkpoint, and is alike
+	// Baseline is what it held when the network Resumed, unless a checkpoint says so.
+	Baseline *checkpoint.Checkpoint
+	Resumed  Time
 }
 
 // heldQuery compares the partitions that it is given with their last checkpoints.
 func (s *Service) heldQuery() store.Query[[]record.Partition, map[record.Partition]holding] {
 	return store.Query[[]record.Partition, map[record.Partition]holding]{
 		Name: "past/held",
-		Run: func(_ context.Context, shards []store.Shard, compare []record.Partition) (map[record.Partition]holding, error) {
+		Run: func(ctx context.Context, shards []store.Shard, compare []record.Partition) (map[record.Partition]holding, error) {
 			all := map[record.Partition]holding{}
+			resumed := sync.OnceValues(func() (Time, error) {
+				now, err := s.now(ctx)
+				return s.resumed(now), err
+			})
 			for _, shard := range shards {
 				h := holding{Checkpoint: store.CheckpointOf(s.store, shard.Partition)}
 				if slices.Contains(compare, shard.Partition) {
+					var err error
+					if h.Resumed, err = resumed(); err != nil {
+						return nil, err
+					}
 					last, err := find(shard, endOfTime)
-					h.Recorded = err == nil && alike(&last.Checkpoint, &h.Checkpoint)
+					if h.Recorded = err == nil && alike(&last.Checkpoint, &h.Checkpoint); err == nil && !h.Recorded && last.at.compare(h.Resumed) < 0 {
+						h.Baseline = s.opened.after(shard.Partition, last.Checkpoint)
+					}
 				}
 				all[shard.Partition] = h
 			}
@@ -133,6 +145,11 @@ func (r *recorder) record(ctx context.Context, parts []record.Partition) (at Tim
 	for _, reply := range replies {
 		for _, p := range slices.Sorted(maps.Keys(reply)) {
 			h := reply[p]
+			if h.Baseline != nil {
+				h.Baseline.Held, r.partitions[p].since = frontier.Of(h.Baseline.Held.Spans()), Time{}
+				records = append(records, r.extend(p, holding{Checkpoint: *h.Baseline}, h.Resumed)...)
+				r.partitions[p].since = Time{} // other replicas may have held more
+			}
 			h.Held, h.Imports = frontier.Of(h.Held.Spans()), imports
 			records = append(records, r.extend(p, h, at)...)
 		}
@@ -144,7 +161,7 @@ func (r *recorder) record(ctx context.Context, parts []record.Partition) (at Tim
 	for i, failure := range failures {
 		if failure != nil { // it may or may not be saved, so nothing can follow it
 			p := &r.partitions[record.PartitionOf(records[i].Thing)]
-			*p = recording{since: p.since, paidUntil: p.paidUntil}
+			*p = recording{since: p.since, allowance: p.allowance}
 		}
 	}
 	return at, fresh, errors.Join(failures...)
@@ -165,9 +182,7 @@ func (r *recorder) extend(partition record.Partition, h holding, at Time) (recor
 	step := p.chain.Step(h.Checkpoint)
 	records = append(records, r.entry(p.thing, stepFormat, uint64(p.chain.Len()), step, p.since, at))
 	_, _ = p.chain.Apply(step) // it was made for this chain
-	if p.since = r.lately(); p.paidUntil.compare(at) < 0 {
-		p.paidUntil = at
-	}
-	p.paidUntil.MS += checkpointEvery.Milliseconds()
+	p.since = r.lately()
+	p.allowance.spend(at, frontier.Count(restsOn(h.Checkpoint).Minus(restsOn(*orEmpty(last)))))
 	return records
 }

@@ -1,0 +1,63 @@
+package past
+
+import (
+	"example.org/entente/internal/cluster/metadata"
+	"example.org/entente/internal/cluster/store"
+	"example.org/entente/internal/format/checkpoint"
+	"example.org/entente/internal/model/frontier"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/timeline"
+)
+
+// A baseline is what a store found on its disk, before it took anything from others. A partner's backlog can come
+// before the first checkpoint can be saved, and only this then tells it from what the network had held.
+type baseline struct {
+	documents  *metadata.State
+	partitions [record.Partitions]checkpoint.Checkpoint
+}
+
+func baselineOf(s *store.Store) *baseline {
+	b := &baseline{documents: s.Board.State()}
+	for p := range b.partitions {
+		b.partitions[p] = store.CheckpointOf(s, record.Partition(p))
+	}
+	return b
+}
+
+// after returns a partition's baseline, with all that its last checkpoint had. It is nil if it adds nothing to that.
+func (b *baseline) after(p record.Partition, last checkpoint.Checkpoint) *checkpoint.Checkpoint {
+	c := b.partitions[p]
+	if len(restsOn(c).Minus(restsOn(last))) == 0 {
+		return nil
+	}
+	c.Held, c.Imports = last.Held.Plus(c.Held.Spans()...), last.Imports
+	c.Summarised = frontier.Of(c.Summarised, last.Summarised).Minus(c.Held)
+	return &c
+}
+
+// eras returns this network's own, among them one that is given.
+func (s *Service) eras(now timeline.EraKey) map[timeline.EraKey]bool {
+	eras := map[timeline.EraKey]bool{now: true}
+	for _, crossing := range s.store.Keeper.Evidence().Crossings {
+		for _, e := range []timeline.EraKey{crossing.A, crossing.B} {
+			if e.Network == now.Network {
+				eras[e] = true
+			}
+		}
+	}
+	return eras
+}
+
+// resumed returns the time since which the network has run with no gap of unknown length, given the present.
+func (s *Service) resumed(now Time) Time {
+	present, first := s.Instant(now).EraKey, now.Era
+	for e := range s.eras(present) {
+		if _, measured := s.store.Keeper.Order().Floor(e, 0, present); measured {
+			first = min(first, e.Era)
+		}
+	}
+	if first == now.Era && now.MS <= 0 { // an era begins below zero if the wall clocks were set back
+		return Time{Era: first, MS: now.MS - callTimeout.Milliseconds()}
+	}
+	return Time{Era: first}
+}
