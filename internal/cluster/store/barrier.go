@@ -16,6 +16,7 @@ import (
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/placement"
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/platform/rpc"
 )
 
@@ -114,7 +115,7 @@ func (s *Store) keepUnlessStuck(ctx context.Context, l layout, blocks []block.Bl
 	if err := stuck(); err != nil {
 		return err
 	}
-	_, err := unlessStuck(stuck, func() (none struct{}, err error) {
+	_, err := host.UnlessStuck(stuck, func() (none struct{}, err error) {
 		if err = s.keep(blocks); err != nil {
 			s.noteRefusal(err)
 		}
@@ -143,22 +144,14 @@ func (s *Store) meet(ctx context.Context, l layout, p *peer, parts []record.Part
 	}
 	gaps.note(p, m, mine)
 	lacking := s.ledger.Lacks(slices.DeleteFunc(slices.Clone(reply.Offers), func(span frontier.Span) bool { return !mine[span.Log.Partition] })...)
-	if !slices.ContainsFunc(lacking, func(span frontier.Span) bool { return !isOnItsWay(s, l, span) }) {
-		lacking = awaitSpans(ctx, s.ledger, lacking, appendPatience)
+	if !slices.ContainsFunc(lacking, func(span frontier.Span) bool { return !s.writer.Sending(l, span.Log, appendPatience) }) {
+		lacking = s.ledger.Await(ctx, lacking, appendPatience)
 	}
 	return s.pull(ctx, l, p, lacking)
 }
 
 // appendPatience is how long a barrier waits for an append that is on its way. To fetch the same records takes a seal, a call and another sync.
 const appendPatience = 50 * time.Millisecond
-
-// isOnItsWay reports whether a span is of a writer that is sending this store its appends just now.
-func isOnItsWay(s *Store, l layout, span frontier.Span) bool {
-	return slices.ContainsFunc(l.Now.Replicas(span.Log.Partition), func(name string) bool {
-		last := s.peer(name).meetings.lastAppend.Load()
-		return last != nil && last.life == span.Log.Life && time.Since(last.at) < appendPatience
-	})
-}
 
 // pull fetches from a replica some spans for which a read is waiting.
 func (s *Store) pull(ctx context.Context, l layout, p *peer, lacking []frontier.Span) error {

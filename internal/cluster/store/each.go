@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.org/entente/internal/cluster/peers"
+	"example.org/entente/internal/cluster/quorum"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/platform/rpc"
@@ -42,8 +43,8 @@ func (q Query[Req, Resp]) AskMajority(ctx context.Context, s *Store, parts []rec
 func (q Query[Req, Resp]) askReplicas(ctx context.Context, s *Store, l layout, parts []record.Partition, req Req) ([]Resp, error) {
 	var mu sync.Mutex
 	var responses []Resp
-	short, why := s.quorum(l, emptySpans(parts), nil, func(_ context.Context, to *peer, share []int) (receipt, error) {
-		reply, err := peers.Ask(ctx, to.Peer, (*peers.Peer).Stalled, q.method(), q.server(s), queryRequest[Req]{Partitions: pick(parts, share), Insist: true, Request: req})
+	short, why := s.quorum(l, quorum.EmptySpans(parts), nil, func(_ context.Context, to *peer, share []int) (receipt, error) {
+		reply, err := peers.Ask(ctx, to.Peer, (*peers.Peer).Stalled, q.method(), q.server(s), queryRequest[Req]{Partitions: quorum.Share(parts, share), Insist: true, Request: req})
 		if err == nil {
 			mu.Lock()
 			defer mu.Unlock()

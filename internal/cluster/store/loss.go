@@ -73,7 +73,7 @@ func (s *Store) newLoss(l metadata.Loss) metadata.Document {
 	if now := time.Now(); now.After(l.At) {
 		l.At = now
 	}
-	l.Life, l.At = max(l.Life, uint64(s.writingLife())), l.At.UTC().Truncate(time.Second)
+	l.Life, l.At = max(l.Life, uint64(s.writer.Life())), l.At.UTC().Truncate(time.Second)
 	return metadata.NewLoss(s.Identity, l)
 }
 

@@ -6,14 +6,6 @@ import (
 	"example.org/entente/internal/storage/logstore"
 )
 
-// A mark is how far a store had got. Its peers remember its marks, and so can show that its disk has gone back.
-// The zero mark says nothing.
-type mark struct {
-	_      struct{} `cbor:",toarray"`
-	Doubts uint64   // see notes
-	At     logstore.Mark
-}
-
 // A memory is the marks that one store remembers of another, since the last doubt that it knows of.
 type memory struct {
 	_      struct{} `cbor:",toarray"`

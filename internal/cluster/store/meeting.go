@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"example.org/entente/internal/cluster/peers"
@@ -19,8 +18,7 @@ const meetingGap = 8 * time.Millisecond
 
 // meetings gathers the barriers that wait for one peer into few calls.
 type meetings struct {
-	calls      chan struct{}              // in flight; more would each cost a handshake
-	lastAppend atomic.Pointer[lastAppend] // see isOnItsWay
+	calls chan struct{} // in flight; more would each cost a handshake
 
 	mu       sync.Mutex
 	next     *meeting

@@ -19,7 +19,6 @@ type peer struct {
 
 	meetings meetings
 	word     atomic.Pointer[word]
-	appends  atomic.Int32  // calls in flight
 	poked    host.Signal   // asks for a round of repair
 	teaching chan struct{} // held while its documents are taken
 	taught   atomic.Uint64 // its digest of governance when they last were

@@ -15,6 +15,7 @@ import (
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/watermark"
 	"example.org/entente/internal/platform/budget"
+	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/platform/rpc"
 	"example.org/entente/internal/storage/logstore"
 	"example.org/entente/internal/storage/picture"
@@ -162,9 +163,9 @@ func (q Query[Req, Resp]) server(s *Store) func(context.Context, queryRequest[Re
 			return queryReply[Resp]{}, err
 		}
 		if screen, ok := any(req.Request).(homeOnlyScreen); ok && !req.Stale && screen.ScreensHomeOnly() {
-			req.Stale = holdsAllHomeOnly(ctx, s, req.Partitions)
+			req.Stale = s.writer.HoldsAllHomeOnly(ctx, req.Partitions)
 		}
-		return unlessStuck(hung, func() (queryReply[Resp], error) { return serve(ctx, req) })
+		return host.UnlessStuck(hung, func() (queryReply[Resp], error) { return serve(ctx, req) })
 	}
 }
 

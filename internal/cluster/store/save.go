@@ -20,5 +20,5 @@ func (s *Store) Submit(ctx context.Context, rows []*writes.Row) []error {
 }
 
 func newRouter(s *Store) *writes.Router {
-	return &writes.Router{Config: writes.Config{Home: s.home, Peers: s.peers, Budget: s.Budget, Cores: s.bulkCores(), Write: s.write}}
+	return &writes.Router{Config: writes.Config{Home: s.home, Peers: s.peers, Budget: s.Budget, Cores: s.bulkCores(), Write: s.writer.Write}}
 }

@@ -8,12 +8,12 @@ import (
 	"time"
 
 	"example.org/entente/internal/cluster/peers"
+	"example.org/entente/internal/cluster/quorum"
 	"example.org/entente/internal/format/inventory"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/platform/rpc"
-	"example.org/entente/internal/storage/logstore"
 )
 
 // A replica holds a record before a majority does, and the write may then fail. Readers act on what they are
@@ -88,8 +88,8 @@ func (s *Store) ensureSaved(ctx context.Context, l layout, all shown, insist boo
 // unconfirmed returns the partitions in which no majority gives a receipt for some spans now.
 func (s *Store) unconfirmed(ctx context.Context, l layout, spans []frontier.Span, giveUp peers.GiveUp, fetch bool) ([]record.Partition, error) {
 	return s.quorum(l, spans, nil, func(_ context.Context, to *peer, share []int) (receipt, error) {
-		req := holdsRequest{From: s.address(), Map: l.ID(), Spans: pick(spans, share), Fetch: fetch && !to.Self(), Governance: s.Board.Governance()}
-		reply, err := promptly(ctx, func(ctx context.Context) (holdsReply, error) {
+		req := holdsRequest{From: s.address(), Map: l.ID(), Spans: quorum.Share(spans, share), Fetch: fetch && !to.Self(), Governance: s.Board.Governance()}
+		reply, err := quorum.Promptly(ctx, func(ctx context.Context) (holdsReply, error) {
 			return peers.Ask(ctx, to.Peer, giveUp, callHolds, s.serveHolds, req)
 		})
 		return reply.counted(), err
@@ -101,21 +101,10 @@ func (s *Store) obtain(ctx context.Context, from *peer, spans []frontier.Span) e
 	const onItsWay = 200 * time.Millisecond
 	uncounted := setOf(s.standing.uncounted(partitionsOf(spans)))
 	spans = slices.DeleteFunc(slices.Clone(spans), func(span frontier.Span) bool { return uncounted[span.Log.Partition] })
-	if spans = awaitSpans(ctx, s.ledger, spans, onItsWay); ctx.Err() != nil {
+	if spans = s.ledger.Await(ctx, spans, onItsWay); ctx.Err() != nil {
 		return ctx.Err()
 	}
 	return s.pull(ctx, s.layout(), from, spans)
-}
-
-// awaitSpans waits a while for spans that are on their way, and returns what is then still lacking.
-func awaitSpans(ctx context.Context, ledger *logstore.Ledger, spans []frontier.Span, patience time.Duration) []frontier.Span {
-	for until := time.Now().Add(patience); len(spans) > 0; {
-		changed := ledger.Changed()
-		if spans = ledger.Lacks(spans...); len(spans) == 0 || !time.Now().Before(until) || !host.Pause(ctx, time.Until(until), changed) {
-			break
-		}
-	}
-	return spans
 }
 
 // runSaved learns what is saved as it goes, so that no read waits for a replica that has come back to catch up on it.

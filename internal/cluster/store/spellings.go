@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"example.org/entente/internal/cluster/quorum"
 	"example.org/entente/internal/cluster/writes"
 	"example.org/entente/internal/format/block"
 	"example.org/entente/internal/model/record"
@@ -39,7 +40,7 @@ func savePointed(ctx context.Context, index Spellings, records []*writes.Row, sa
 			rest = append(rest, i)
 		}
 	}
-	for n, err := range save(ctx, pick(records, rest)) {
+	for n, err := range save(ctx, quorum.Share(records, rest)) {
 		errs[rest[n]] = err
 	}
 	return errs

@@ -23,6 +23,7 @@ import (
 	"example.org/entente/internal/cluster/peers"
 	"example.org/entente/internal/cluster/route"
 	"example.org/entente/internal/cluster/timekeeper"
+	"example.org/entente/internal/cluster/writer"
 	"example.org/entente/internal/cluster/writes"
 	"example.org/entente/internal/federation/catalog"
 	"example.org/entente/internal/federation/leaving"
@@ -87,11 +88,8 @@ type Store struct {
 	lease     *lease.Holder
 	replicas  sync.Map // name -> *peer
 	router    *writes.Router
-	positions positions
 	declaring chan struct{} // held while a rollback is declared or suspected
-	attempts  attempts
-	recent    *writes.Recent
-	checker   Checker
+	writer    *writer.Writer
 	claims    claims
 	admitting claims // what is between being checked and being held
 	passes    passes
@@ -135,14 +133,12 @@ func Provision(d host.Disk) error {
 func Open(c Config) (*Store, error) {
 	s := &Store{
 		Config: c, home: c.Identity.Network, name: c.Identity.Node,
-		life: newLife(c.Board.State()),
+		life: writer.NewLife(c.Board.State()),
 	}
-	s.positions.life = s.life
 	s.at.Store(&c.Address)
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	s.peers = newPeers(s)
 	s.lease = newLease(s)
-	s.router, s.recent = newRouter(s), newRecent(c.Budget)
 	s.cores = corePool{free: c.bulkCores(), reserve: func() func() { return s.reserve(streamBytes) }}
 	s.windows = make(chan struct{}, (s.packCores()+1)/2)
 	s.declaring = make(chan struct{}, 1)
@@ -161,6 +157,8 @@ func Open(c Config) (*Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open store %s: %w", s.name, err)
 	}
+	s.writer = newWriter(s)
+	s.router = newRouter(s)
 	if damage := c.Board.Damage(); damage != "" {
 		found.Damage = append(found.Damage, damage)
 	}
@@ -200,8 +198,7 @@ func (s *Store) Register(home, partner *http.ServeMux) {
 	s.peers.Register(home)
 	s.lease.Register(home)
 	s.router.Register(home)
-	callSums.Handle(home, fromStore(s.serveSums))
-	callAppend.Handle(home, fromStore(s.serveAppend))
+	s.writer.Register(home)
 	callCompare.Handle(home, fromStore(s.serveCompare))
 	callPut.Handle(home, fromStore(s.servePut))
 	callKeepPieces.Handle(home, fromStore(s.serveKeepPieces))

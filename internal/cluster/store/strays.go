@@ -163,10 +163,7 @@ func (s *Store) lookUp(req holdsRequest) (reply holdsReply, err error) {
 }
 
 // counted returns the receipt, void for each partition of which something is lacking.
-func (r holdsReply) counted() receipt {
-	r.Receipt.Uncounted = slices.Concat(r.Receipt.Uncounted, partitionsOf(r.Lacking))
-	return r.Receipt
-}
+func (r holdsReply) counted() receipt { return r.Receipt.Void(r.Lacking) }
 
 // dropStrays forgets the strays that have been handed over. A summary that has been retired goes to no new replica, so it is compared first.
 func (s *Store) dropStrays() {

@@ -2,42 +2,17 @@ package store
 
 import (
 	"errors"
-	"fmt"
 	"math"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"example.org/entente/internal/base/threshold"
+	"example.org/entente/internal/cluster/writer"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/host"
-	"example.org/entente/internal/platform/rpc"
 	"example.org/entente/internal/storage/logstore"
 )
-
-// The tail is measured in column.Size, which is close to what it takes of memory.
-const (
-	flushTail       = 96 << 20
-	writerTailLimit = 4 * flushTail
-)
-
-func (s *Store) checkTail(limit int64) error {
-	if _, size := s.ledger.Tail(); size > s.Budget.Scale(limit) {
-		return fmt.Errorf("%w: %s takes writes faster than it can pack them", rpc.ErrOverloaded, s.name)
-	}
-	return s.Budget.Room()
-}
-
-// brake delays a write by more the further packing has fallen behind. Senders then
-// slow to this store's pace, and none has to be turned away and send again.
-func (s *Store) brake() {
-	const most = 3 * time.Second
-	from, limit := s.Budget.Scale(3*flushTail/2), s.Budget.Scale(writerTailLimit)
-	if _, size := s.ledger.Tail(); size > from && size <= limit {
-		share := float64(size-from) / float64(limit-from)
-		host.Pause(s.ctx, time.Duration(share*share*float64(most)), nil)
-	}
-}
 
 var (
 	// With time to spare, a log is kept close to its best packing, so that it is
@@ -112,7 +87,7 @@ func (u *upkeep) step() (worked bool, err error) {
 
 	records, size := s.ledger.Tail()
 	merging := s.activity.merging()
-	if size > s.Budget.Scale(flushTail) || records > 0 && !merging && (now.Sub(u.written) > quiet || now.Sub(u.flushed) > flushEvery) {
+	if size > s.Budget.Scale(writer.FlushTail) || records > 0 && !merging && (now.Sub(u.written) > quiet || now.Sub(u.flushed) > flushEvery) {
 		defer s.activity.packing()()
 		flush := s.ledger.Flush
 		if u.flushed = now; now.Sub(u.rushed) < quiet {
@@ -215,7 +190,7 @@ func (u *upkeep) join(thrift logstore.Thrift) (bool, error) {
 	g.SetLimit(s.packCores())
 	for i, span := range spans {
 		// A share is done whatever happens, or a long rush would leave nothing but small blocks.
-		if _, size := s.ledger.Tail(); s.ctx.Err() != nil || s.activity.merging() || size > s.Budget.Scale(flushTail) && i > len(spans)/4 {
+		if _, size := s.ledger.Tail(); s.ctx.Err() != nil || s.activity.merging() || size > s.Budget.Scale(writer.FlushTail) && i > len(spans)/4 {
 			break
 		}
 		g.Go(func() error {

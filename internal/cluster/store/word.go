@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"example.org/entente/internal/cluster/quorum"
 	"example.org/entente/internal/format/inventory"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/placement"
@@ -53,7 +54,7 @@ func (p *peer) hearAnswer(asked time.Time, question holdsRequest, answer *holdsR
 	}
 	p.word.Store(&word{asked, question.Map, question.Spans, answer.counted()})
 	short, _ := s.quorum(l, question.Spans, nil, func(_ context.Context, to *peer, share []int) (receipt, error) {
-		spans := pick(question.Spans, share)
+		spans := quorum.Share(question.Spans, share)
 		if to.Self() {
 			reply, err := s.lookUp(holdsRequest{Map: l.ID(), Spans: spans})
 			return reply.counted(), err

@@ -28,6 +28,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"example.org/entente/internal/cluster/store"
+	"example.org/entente/internal/cluster/writer"
 	"example.org/entente/internal/cluster/writes"
 	"example.org/entente/internal/model/homeonly"
 	"example.org/entente/internal/model/record"
@@ -39,7 +40,7 @@ type Service struct {
 	store       *store.Store
 	home        string
 	homeIndexes [record.Partitions]homeIndex
-	highestSeqs [record.Partitions]cursor // see store.Writer.RaiseRecent
+	highestSeqs [record.Partitions]cursor // see writer.Holding.RaiseRecent
 	grace       fairshare.Grace
 }
 
@@ -54,7 +55,7 @@ func New(st *store.Store) *Service {
 
 // Register has this Service decide the rows that its store writes, or is asked about.
 func (s *Service) Register(home *http.ServeMux) {
-	store.CheckWith(s.store, checker{s})
+	store.CheckWith(s.store, func(shard func(record.Partition) store.Shard) writer.Checker { return checker{s, shard} })
 	for _, q := range []interface {
 		Register(*store.Store, *http.ServeMux)
 	}{

@@ -1,4 +1,4 @@
-package store
+package writer
 
 import (
 	"context"
@@ -6,10 +6,9 @@ import (
 	"sync"
 	"time"
 
+	"example.org/entente/internal/cluster/peers"
 	"example.org/entente/internal/cluster/writes"
-	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/frontier"
-	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/budget"
 	"example.org/entente/internal/platform/schedlag"
 )
@@ -69,12 +68,12 @@ func (all *attempts) await(ctx context.Context, spans []frontier.Span) {
 }
 
 // dropSaved returns the slots but for those that need not be written again.
-func (s *Store) dropSaved(l layout, slots []slot) []slot {
+func (w *Writer) dropSaved(l peers.Layout, slots []slot) []slot {
 	var copies []frontier.Span
 	for i := range slots {
 		at := &slots[i]
-		if first, found := s.recent.Redundant(&at.Record, at.id); found {
-			log := frontier.Log{Origin: s.home, Life: first.Life, Partition: at.Partition, Lane: first.Lane}
+		if first, found := w.recent.Redundant(&at.Record, at.id); found {
+			log := frontier.Log{Origin: w.Ledger.Home, Life: first.Life, Partition: at.Partition, Lane: first.Lane}
 			at.redundant, copies = true, append(copies, frontier.Span{Log: log, Range: frontier.Range{From: first.Position, To: first.Position + 1}})
 		}
 	}
@@ -82,47 +81,11 @@ func (s *Store) dropSaved(l layout, slots []slot) []slot {
 		return slots
 	}
 	copies = frontier.Union(copies)
-	s.attempts.await(s.ctx, copies)
+	w.attempts.await(w.Peers.Context, copies)
 	// An old receipt would not do: that disk may have been lost since, or the partition have moved.
-	again := newCheck(s, l)
-	short := setOf(again.ask(copies))
-	saved := func(at slot) bool { return at.redundant && !short[at.Partition] }
+	again := newCheck(w, l)
+	short := again.ask(copies)
+	saved := func(at slot) bool { return at.redundant && !slices.Contains(short, at.Partition) }
 	again.after(slices.DeleteFunc(slices.Clone(slots), func(at slot) bool { return !saved(at) }))
 	return slices.DeleteFunc(slots, saved)
-}
-
-// Stamps returns the stamp of a held copy of each of some home records that has one, by id.
-// It spares the logs: a record that is numbered above its session's claims on its fact is new.
-func (s Shard) Stamps(records []record.Record) (map[record.ID]record.Stamp, error) {
-	type stream struct {
-		fact    answer.Key
-		session uint32
-	}
-	type highest struct {
-		seq      uint64
-		reported bool
-	}
-	known := map[stream]highest{}
-	return s.ledger.Stamps(slices.DeleteFunc(slices.Clone(records), func(r record.Record) bool {
-		of := stream{answer.Key{Thing: r.Thing, Attribute: r.Attribute}, r.Teller.Session}
-		h, asked := known[of]
-		if !asked {
-			h.seq, h.reported = s.Picture.HighestSeq(of.fact, r.Teller)
-			known[of] = h
-		}
-		return !h.reported || r.Seq > h.seq
-	}))
-}
-
-// promptly makes a call for a receipt, which is worth nothing if it is read late.
-func promptly[Reply any](ctx context.Context, call func(context.Context) (Reply, error)) (Reply, error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	start := time.Now()
-	reply, err := call(ctx)
-	if err == nil && time.Since(start) > callTimeout {
-		// This store was paused, and the peer may have lost its disk since it answered.
-		err = context.DeadlineExceeded
-	}
-	return reply, err
 }

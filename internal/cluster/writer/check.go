@@ -1,4 +1,4 @@
-package store
+package writer
 
 import (
 	"cmp"
@@ -13,11 +13,13 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"example.org/entente/internal/cluster/peers"
+	"example.org/entente/internal/cluster/quorum"
 	"example.org/entente/internal/cluster/writes"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/placement"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/verdict"
+	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/platform/rpc"
 	"example.org/entente/internal/platform/schedlag"
 	"example.org/entente/internal/storage/logstore"
@@ -29,11 +31,12 @@ import (
 // it lacks none. If they differ it refers the rows back, and fetches nothing. See journal/ingest-at-the-writer.md.
 
 // A Checker decides rows at their writer, by what that store has. It makes no call, and changes no row.
+// The store has every saved home-only record. For rows with writes.CheckAll, it also has every saved report that others wrote.
 type Checker interface {
 	// Before takes rows of one partition, of which some have writes.CheckHomeOnly or writes.CheckAll.
-	Before(ctx context.Context, at Writer, rows []*writes.Row, found *Findings)
+	Before(ctx context.Context, at Holding, rows []*writes.Row, found *Findings)
 	// After returns those of some saved rows of one partition that need no further look.
-	After(ctx context.Context, at Writer, rows []*writes.Row) []*writes.Row
+	After(ctx context.Context, at Holding, rows []*writes.Row) []*writes.Row
 }
 
 // Findings are the rows that are not to be saved as they are.
@@ -42,39 +45,34 @@ type Findings struct {
 	Stamps   map[*writes.Row]record.Stamp
 }
 
-// CheckWith gives a store its Checker, before it runs.
-func CheckWith(s *Store, c Checker) { s.checker = c }
-
-// A Writer is one partition at its writer.
-type Writer struct {
+// A Holding is one partition at its writer.
+type Holding struct {
 	Partition record.Partition
 	Policy    *verdict.Policy
 	Recent    *writes.Recent
 	Sums      logstore.Sums
 	// Generation changes whenever the store may have dropped records, so that equal sums may not have been read whole before.
 	Generation uint64
-	// Shard has every saved home-only record. For rows with writes.CheckAll, it also has every saved report that others wrote.
-	Shard func(record.Partition) Shard
 
 	life   frontier.Life
 	ledger *logstore.Ledger
 }
 
 // RaiseRecent tells Recent of the other lives' records that lie beyond a frontier. It returns the frontier that has then been read.
-func (w Writer) RaiseRecent(read frontier.Frontier) (frontier.Frontier, error) {
-	return w.ledger.HighestSeqs(w.Partition, w.life, read, w.Recent.Raise)
+func (h Holding) RaiseRecent(read frontier.Frontier) (frontier.Frontier, error) {
+	return h.ledger.HighestSeqs(h.Partition, h.life, read, h.Recent.Raise)
 }
 
 // Stamps is Shard.Stamps, once RaiseRecent has read all of Sums. It reads the logs only for what Recent may have forgotten.
-func (w Writer) Stamps(records []record.Record) (map[record.ID]record.Stamp, error) {
-	stamps, unknown := w.Recent.Stamps(records)
+func (h Holding) Stamps(records []record.Record) (map[record.ID]record.Stamp, error) {
+	stamps, unknown := h.Recent.Stamps(records)
 	if unknown == nil {
 		return stamps, nil
-	} else if len(w.ledger.Lacks(w.Recent.Forgotten(w.ledger.Home, w.Partition)...)) > 0 {
+	} else if len(h.ledger.Lacks(h.Recent.Forgotten(h.ledger.Home, h.Partition)...)) > 0 {
 		return nil, errLacksOwn
 	}
-	older, err := w.ledger.Stamps(unknown)
-	if w.Recent.Missed(len(older)); len(older) == 0 {
+	older, err := h.ledger.Stamps(unknown)
+	if h.Recent.Missed(len(older)); len(older) == 0 {
 		return stamps, err
 	}
 	maps.Copy(older, stamps)
@@ -89,19 +87,19 @@ const ownSync = 100 * time.Millisecond
 // A summedReceipt also says what the replica held just after it had taken the spans.
 type summedReceipt struct {
 	_       struct{} `cbor:",toarray"`
-	Receipt receipt
+	Receipt quorum.Receipt
 	Sums    []byte          // for each partition: its number, and its sums of the shareable and the home-only logs
 	Own     []frontier.Span // of the writer's home-only logs
 }
 
 const sumBytes = 1 + 8 + 8
 
-func acceptAndSum(s *Store, under placement.ID, spans []frontier.Span, writer frontier.Life, keep func() error) (r summedReceipt, err error) {
-	r.Receipt, err = s.accept(under, spans, func() error {
-		err, parts := keep(), partitionsOf(spans)
+func acceptAndSum(w *Writer, under placement.ID, spans []frontier.Span, writer frontier.Life, keep func() error) (r summedReceipt, err error) {
+	r.Receipt, err = w.Replica.Accept(under, spans, func() error {
+		err, parts := keep(), quorum.Partitions(spans)
 		r.Sums = make([]byte, 0, sumBytes*len(parts))
 		for _, p := range parts {
-			sums := s.ledger.Sums(p, writer)
+			sums := w.Ledger.Sums(p, writer)
 			r.Sums = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(append(r.Sums, byte(p)), sums.Shareable), sums.HomeOnly)
 			r.Own = append(r.Own, sums.OwnHomeOnly.Held.Spans(sums.OwnHomeOnly.Log)...)
 		}
@@ -112,7 +110,7 @@ func acceptAndSum(s *Store, under placement.ID, spans []frontier.Span, writer fr
 
 type sumsRequest struct {
 	_          struct{} `cbor:",toarray"`
-	From       string   // see checkEnds
+	From       string   // see Replica.CheckEnds
 	Map        placement.ID
 	Writer     frontier.Life
 	Partitions []record.Partition
@@ -121,32 +119,23 @@ type sumsRequest struct {
 
 const callSums rpc.Method[sumsRequest, summedReceipt] = "store/sums"
 
-func (s *Store) serveSums(ctx context.Context, req sumsRequest) (summedReceipt, error) {
-	if err := s.checkEnds(ctx, req.From); err != nil {
+func (w *Writer) serveSums(ctx context.Context, req sumsRequest) (summedReceipt, error) {
+	if err := w.Replica.CheckEnds(ctx, req.From); err != nil {
 		return summedReceipt{}, err
 	}
 	var lacking []frontier.Span
-	r, err := acceptAndSum(s, req.Map, emptySpans(req.Partitions), req.Writer, func() error {
-		lacking = s.ledger.Lacks(req.Holds...)
+	r, err := acceptAndSum(w, req.Map, quorum.EmptySpans(req.Partitions), req.Writer, func() error {
+		lacking = w.Ledger.Lacks(req.Holds...)
 		return nil
 	})
-	r.Receipt = holdsReply{lacking, r.Receipt}.counted()
+	r.Receipt = r.Receipt.Void(lacking)
 	return r, err
-}
-
-// emptySpans stand for some partitions in a quorum.
-func emptySpans(parts []record.Partition) []frontier.Span {
-	spans := make([]frontier.Span, len(parts))
-	for i, p := range parts {
-		spans[i].Log.Partition = p
-	}
-	return spans
 }
 
 // A check is one comparison of a writer's sums with those of a majority.
 type check struct {
-	store  *Store
-	layout layout
+	writer *Writer
+	layout peers.Layout
 	life   frontier.Life
 	losses [record.Partitions]int
 
@@ -154,17 +143,17 @@ type check struct {
 	receipts []summedReceipt
 
 	sums                [record.Partitions]*logstore.Sums // the writer's own
-	hasHomeOnly, hasAll partitionSet                      // where it lacks nothing of the kind that the majority had
+	hasHomeOnly, hasAll [record.Partitions]bool           // where it lacks nothing of the kind that the majority had
 }
 
-func newCheck(s *Store, l layout) *check {
-	return &check{store: s, layout: l, life: s.writingLife(), losses: s.standing.lossCounts()}
+func newCheck(w *Writer, l peers.Layout) *check {
+	return &check{writer: w, layout: l, life: w.Life(), losses: w.Replica.Losses()}
 }
 
-// quorum is Store.quorum, and keeps the receipts.
-func (c *check) quorum(spans []frontier.Span, send func(context.Context, *peer, []int) (summedReceipt, error)) ([]record.Partition, error) {
-	short, why := c.store.quorum(c.layout, spans, nil, func(ctx context.Context, to *peer, share []int) (receipt, error) {
-		r, err := send(ctx, to, share)
+// gather is Quorum.Gather, and keeps the receipts.
+func (c *check) gather(spans []frontier.Span, send func(*peers.Peer, []int) (summedReceipt, error)) ([]record.Partition, error) {
+	short, why := c.writer.Quorum.Gather(c.layout.Now, spans, nil, func(to string, share []int) (quorum.Receipt, error) {
+		r, err := send(c.writer.Peers.Get(to), share)
 		if err == nil {
 			c.mu.Lock()
 			defer c.mu.Unlock()
@@ -180,14 +169,14 @@ func (c *check) quorum(spans []frontier.Span, send func(context.Context, *peer, 
 
 // ask gets the sums of a majority that holds some spans, which may be empty. It returns the partitions that have none.
 func (c *check) ask(spans []frontier.Span) (short []record.Partition) {
-	s := c.store
-	short, _ = c.quorum(spans, func(ctx context.Context, to *peer, share []int) (summedReceipt, error) {
-		some, giveUp := pick(spans, share), (*peers.Peer).Stalled
-		req := sumsRequest{From: s.address(), Map: c.layout.ID(), Writer: c.life, Partitions: partitionsOf(some)}
+	w := c.writer
+	short, _ = c.gather(spans, func(to *peers.Peer, share []int) (summedReceipt, error) {
+		some, giveUp := quorum.Share(spans, share), (*peers.Peer).Stalled
+		req := sumsRequest{From: w.Replica.Address(), Map: c.layout.ID(), Writer: c.life, Partitions: quorum.Partitions(some)}
 		if req.Holds = slices.DeleteFunc(some, func(span frontier.Span) bool { return span.Len() == 0 }); len(req.Holds) > 0 {
 			giveUp = (*peers.Peer).Suspect // the others may lack them, and it is no loss to append them again
 		}
-		return callReplica(ctx, to, giveUp, callSums, s.serveSums, req)
+		return callReplica(w, to, giveUp, callSums, w.serveSums, req)
 	})
 	return short
 }
@@ -197,12 +186,12 @@ func (c *check) compare() {
 	c.mu.Lock()
 	receipts := c.receipts
 	c.mu.Unlock()
-	ledger := c.store.ledger
+	ledger := c.writer.Ledger
 	var own []frontier.Span
 	for _, r := range receipts {
 		own = append(own, r.Own...)
 	}
-	for _, lacking := range awaitSpans(c.store.ctx, ledger, own, ownSync) {
+	for _, lacking := range ledger.Await(c.writer.Peers.Context, own, ownSync) {
 		c.hasHomeOnly[lacking.Log.Partition] = false
 	}
 	parts := record.PartitionsWhere(func(p record.Partition) bool { return c.hasHomeOnly[p] })
@@ -221,34 +210,30 @@ func (c *check) compare() {
 	}
 }
 
-// A homeOnlyScreen is a query's request that reads only the home-only lane, and may be shown what is not
-// saved. It takes a barrier only if the replicas' sums differ.
-type homeOnlyScreen interface{ ScreensHomeOnly() bool }
-
-// holdsAllHomeOnly reports whether a store has every home-only record that was saved in some partitions before the call.
-func holdsAllHomeOnly(ctx context.Context, s *Store, parts []record.Partition) bool {
-	c := newCheck(s, s.layout())
-	if s.Current(ctx) != nil || slices.ContainsFunc(parts, func(p record.Partition) bool { return !s.ready(c.layout, p) }) {
+// HoldsAllHomeOnly reports whether this store has every home-only record that was saved in some partitions before the call.
+func (w *Writer) HoldsAllHomeOnly(ctx context.Context, parts []record.Partition) bool {
+	c := newCheck(w, w.Peers.Layout())
+	if w.Replica.Current(ctx) != nil || slices.ContainsFunc(parts, func(p record.Partition) bool { return !w.Replica.Ready(c.layout, p) }) {
 		return false
 	}
-	c.ask(emptySpans(parts))
+	c.ask(quorum.EmptySpans(parts))
 	c.compare()
 	return !slices.ContainsFunc(parts, func(p record.Partition) bool { return !c.hasHomeOnly[p] })
 }
 
 // look runs the Checker, which may have to read the disk. What it finds counts only if it returns nil.
-func (c *check) look(groups [][]*writes.Row, each func(context.Context, Writer, []*writes.Row)) error {
-	s := c.store
+func (c *check) look(groups [][]*writes.Row, each func(context.Context, Holding, []*writes.Row)) error {
+	w := c.writer
 	if len(groups) == 0 {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(s.ctx, time.Second+30*schedlag.Late())
+	ctx, cancel := context.WithTimeout(w.Peers.Context, time.Second+30*schedlag.Late())
 	defer cancel()
-	if err := s.Current(ctx); err != nil || s.failing() {
-		return cmp.Or(err, peers.NotReady(s.name))
+	if err := w.Replica.Current(ctx); err != nil || w.Replica.Failing() {
+		return cmp.Or(err, peers.NotReady(w.Peers.Self))
 	}
-	_, err := unlessStuck(ctx.Err, func() (none struct{}, _ error) {
-		at := Writer{Policy: s.Policy(), Recent: s.recent, Shard: s.shard, life: c.life, ledger: s.ledger}
+	_, err := host.UnlessStuck(ctx.Err, func() (none struct{}, _ error) {
+		at := Holding{Policy: w.Replica.Policy(), Recent: w.recent, life: c.life, ledger: w.Ledger}
 		for i := 0; i < len(groups) && ctx.Err() == nil; i++ {
 			at.Partition = groups[i][0].Partition
 			at.Sums, at.Generation = *c.sums[at.Partition], xxh3.HashString(string(c.layout.ID()))+uint64(c.losses[at.Partition])
@@ -256,8 +241,8 @@ func (c *check) look(groups [][]*writes.Row, each func(context.Context, Writer, 
 		}
 		return none, ctx.Err()
 	})
-	if s.layout().ID() != c.layout.ID() || s.standing.lossCounts() != c.losses {
-		return peers.NotReady(s.name)
+	if w.Peers.Layout().ID() != c.layout.ID() || w.Replica.Losses() != c.losses {
+		return peers.NotReady(w.Peers.Self)
 	}
 	return err
 }
@@ -282,8 +267,8 @@ func (c *check) before(groups [][]*writes.Row) {
 	if len(groups) == 0 {
 		return
 	}
-	s := c.store
-	c.ask(emptySpans(writes.Partitions(groups)))
+	w := c.writer
+	c.ask(quorum.EmptySpans(writes.Partitions(groups)))
 	c.compare()
 	groups = slices.DeleteFunc(groups, func(group []*writes.Row) bool {
 		p := group[0].Partition
@@ -294,7 +279,7 @@ func (c *check) before(groups [][]*writes.Row) {
 		return behind
 	})
 	found := Findings{Stamps: map[*writes.Row]record.Stamp{}}
-	if c.look(groups, func(ctx context.Context, at Writer, rows []*writes.Row) { s.checker.Before(ctx, at, rows, &found) }) != nil {
+	if c.look(groups, func(ctx context.Context, at Holding, rows []*writes.Row) { w.Checker.Before(ctx, at, rows, &found) }) != nil {
 		for _, group := range groups {
 			writes.Refer(group, having(group, asks))
 		}
@@ -324,8 +309,8 @@ func (c *check) after(appended []slot) {
 			unsure = append(unsure, at.Row)
 		}
 	}
-	if c.look(writes.ByPartition(unsure), func(ctx context.Context, at Writer, rows []*writes.Row) {
-		clean = append(clean, c.store.checker.After(ctx, at, rows)...)
+	if c.look(writes.ByPartition(unsure), func(ctx context.Context, at Holding, rows []*writes.Row) {
+		clean = append(clean, c.writer.Checker.After(ctx, at, rows)...)
 	}) == nil {
 		for _, row := range clean {
 			row.Flags &^= writes.CheckAgain
