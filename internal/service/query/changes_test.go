@@ -12,7 +12,7 @@ import (
 )
 
 func (n *network) poll(req query.ChangesRequest) answer.Changes {
-	return must(n.stores[0].API.Reader.Changes(n.Context(), req))(n)
+	return must(n.Stores[0].API.Reader.Changes(n.Context(), req))(n)
 }
 
 func TestATreatyThatOnlyMakesAValueAHazardIsNews(t *testing.T) {
@@ -21,7 +21,7 @@ func TestATreatyThatOnlyMakesAValueAHazardIsNews(t *testing.T) {
 		depth.Attribute, depth.Value = "water_depth_cm", must(record.ParseNumber("25"))(n)
 		n.save(depth)
 		before := n.poll(query.ChangesRequest{})
-		n.adopt(bytes.Replace(must(n.founded.Draft())(n), []byte("hazard_at = 30"), []byte("hazard_at = 20"), 1))
+		n.adopt(bytes.Replace(must(n.Founded.Draft())(n), []byte("hazard_at = 30"), []byte("hazard_at = 20"), 1))
 		if sent := n.poll(query.ChangesRequest{Cursor: before.Cursor}).Facts; before.Facts[0].Hazard || len(sent) != 1 || !sent[0].Hazard {
 			n.Errorf("after %+v it was sent %+v", before.Facts, sent)
 		}

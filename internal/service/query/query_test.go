@@ -36,7 +36,7 @@ func TestEveryStoreGivesTheSameAnswers(t *testing.T) {
 		secret.HomeOnly = true
 		n.save(gauge, secret)
 		var first []any
-		for i := range n.stores {
+		for i := range n.Stores {
 			r, ctx := n.reader(i), n.Context()
 			status := must(r.Status(ctx, query.StatusRequest{}))(n)
 			fact := must(r.Fact(ctx, query.FactRequest{Thing: thingName(0), Attribute: "status"}))(n)
@@ -142,7 +142,7 @@ func TestHistoryHasEachObservationOnceAndFlagsTwins(t *testing.T) {
 		n.save(busy...)
 		for thing, want := range map[string]int{"": 5042, first.Thing: 5002, "road/none": 0, busy[3].Thing: 0} {
 			seen, twins, began := map[record.ID]bool{}, 0, false
-			n.check(observations(n.Context(), n.reader(4), query.ObservationsRequest{Thing: thing},
+			n.Check(observations(n.Context(), n.reader(4), query.ObservationsRequest{Thing: thing},
 				func(f answer.Freshness) { began = f.PolicyVersion != "" },
 				func(o *answer.Observation) error {
 					if seen[o.ID] || o.Latest.Sub(*o.Earliest) != 4*record.Tick {
@@ -168,9 +168,9 @@ func TestAnExportThatLosesItsMajorityFails(t *testing.T) {
 	withNetwork(t, func(n *network) {
 		n.populate(300)
 		err := n.reader(0).Export(n.Context(), query.ExportRequest{}, func(answer.Freshness, []string) {}, func([]answer.Summary) error {
-			for _, m := range n.stores[1:] {
-				if m.stop != nil {
-					m.stop()
+			for _, m := range n.Stores[1:] {
+				if m.Stop != nil {
+					m.Stop()
 				}
 			}
 			return nil
@@ -185,7 +185,7 @@ func TestAnExportFinishesUnderThePolicyThatItBeganWith(t *testing.T) {
 	withNetwork(t, func(n *network) {
 		n.populate(300)
 		before, got := n.export(0), map[answer.Key]answer.Summary{}
-		n.check(n.reader(0).Export(n.Context(), query.ExportRequest{}, func(answer.Freshness, []string) {
+		n.Check(n.reader(0).Export(n.Context(), query.ExportRequest{}, func(answer.Freshness, []string) {
 			n.adopt(n.lenientDraft())
 			if reflect.DeepEqual(n.export(1), before) {
 				n.Error("the new treaty changes no verdict")
@@ -238,7 +238,7 @@ func TestTilesShowEachThingOnce(t *testing.T) {
 func TestPreviewForetellsATreatyAndTheOldOneStaysReadable(t *testing.T) {
 	withNetwork(t, func(n *network) {
 		n.populate(300)
-		old, draft, before := n.founded.State.Draft(n.founded.State.TreatyDigest()).Text, n.lenientDraft(), n.export(0)
+		old, draft, before := n.Founded.State.Draft(n.Founded.State.TreatyDigest()).Text, n.lenientDraft(), n.export(0)
 		foretold := map[answer.Key]string{}
 		for req := (query.PreviewRequest{Treaty: draft, Limit: 30}); ; {
 			p := must(n.reader(1).Preview(n.Context(), req))(n)
@@ -298,12 +298,12 @@ func TestAFollowerEndsEqualToAnExport(t *testing.T) {
 		if sent := follow("a treaty", 4, 2); sent != 200 {
 			n.Errorf("a treaty that touches 200 facts sent %d", sent)
 		}
-		n.stores[1].stop()
+		n.Stores[1].Stop()
 		n.save(n.report("crew", 2, thingName(2), "closed"))
 		follow("a store's death", 0, 2)
-		n.start(1)
-		n.awaitReady()
-		n.stores[2].stop()
+		n.Start(n.Stores[1])
+		n.AwaitReady()
+		n.Stores[2].Stop()
 		if sent := follow("a restart", 1); sent != 0 {
 			n.Errorf("a restart that changed nothing sent %d facts", sent)
 		}

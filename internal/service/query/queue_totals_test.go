@@ -59,12 +59,12 @@ func (n *network) reportShelters(rng *rand.Rand, from, count int) (all []shelter
 
 // restartOne has a random store down while some work is done through another.
 func (n *network) restartOne(rng *rand.Rand, work func(*query.Reader)) {
-	down := 1 + rng.IntN(len(n.stores)-1) // reports are saved through the first
-	n.stores[down].stop()
+	down := 1 + rng.IntN(len(n.Stores)-1) // reports are saved through the first
+	n.Stores[down].Stop()
 	time.Sleep(5 * time.Second)
-	work(n.stores[(down+1)%len(n.stores)].API.Reader)
-	n.start(down)
-	n.awaitReady()
+	work(n.Stores[(down+1)%len(n.Stores)].API.Reader)
+	n.Start(n.Stores[down])
+	n.AwaitReady()
 	time.Sleep(20 * time.Second)
 }
 
@@ -81,13 +81,13 @@ func TestSearchesAreasAndTotalsMatchAPlainModel(t *testing.T) {
 					areas[name] = [2]int{west, west + 1 + rng.IntN(3)}
 					box := orb.Bound{Min: orb.Point{float64(west), 40}, Max: orb.Point{float64(areas[name][1]), 60}}
 					for range 2 { // as in a retry
-						n.check(r.Areas.Load(n.Context(), []areafile.Area{{Area: answer.Area{Name: name}, Polygons: orb.MultiPolygon{box.ToPolygon()}}}, false))
+						n.Check(r.Areas.Load(n.Context(), []areafile.Area{{Area: answer.Area{Name: name}, Polygons: orb.MultiPolygon{box.ToPolygon()}}}, false))
 					}
 				}
 				delete(areas, fmt.Sprint("Zone ", round-2))
 				must(r.Areas.Remove(n.Context(), []string{fmt.Sprint("zone ", round-2)}))(n)
 			})
-			for _, m := range n.stores {
+			for _, m := range n.Stores {
 				n.checkTotals(m.API.Reader, shelters, areas)
 				n.checkSearch(m.API.Reader, shelters, areas["Kent"])
 			}
@@ -230,8 +230,8 @@ func TestAnEntryIsNeverGivenToTwoAndComesBackWhenItChanges(t *testing.T) {
 		won := 0
 		for i := range req.Entries {
 			var racers sync.WaitGroup
-			var told [len(n.stores)]bool
-			for k, m := range n.stores {
+			var told [5]bool
+			for k, m := range n.Stores {
 				racers.Go(func() {
 					time.Sleep(time.Duration(i*k) * 300 * time.Microsecond)
 					out, err := m.API.Reader.Assignments.Assign(n.Context(), storeName(k), apitypes.Assign{Action: "take", Entries: req.Entries[i : i+1]})

@@ -23,7 +23,7 @@ func homeOnly(r record.Record) record.Record {
 }
 
 func (n *network) exportOf(filter query.Filter) (things, warnings []string) {
-	n.check(n.reader(0).Export(n.Context(), query.ExportRequest{Filter: filter, Shareable: true}, func(_ answer.Freshness, w []string) { warnings = w }, func(facts []answer.Summary) error {
+	n.Check(n.reader(0).Export(n.Context(), query.ExportRequest{Filter: filter, Shareable: true}, func(_ answer.Freshness, w []string) { warnings = w }, func(facts []answer.Summary) error {
 		for _, f := range facts {
 			things = append(things, f.Thing)
 		}

@@ -20,7 +20,7 @@ func TestRuledTwinsAreReadAtEveryStore(t *testing.T) {
 			ruling.Extra = &record.Extra{Ruling: record.NewRulingUnder(0, weighed, 0)}
 			n.save(closure, ruling)
 		}
-		for i := range n.stores {
+		for i := range n.Stores {
 			if page := must(n.reader(i).Escalated(n.Context(), query.ListRequest{}))(n); page.Total != pairs/2 {
 				t.Errorf("%s queues %d of %d ruled twins, of which half were weighed", storeName(i), page.Total, pairs)
 			}

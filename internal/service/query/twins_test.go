@@ -15,12 +15,13 @@ import (
 	"example.org/entente/internal/platform/rpc"
 	"example.org/entente/internal/service/query"
 	"example.org/entente/internal/service/spelling"
+	"example.org/entente/internal/testkit/memcluster"
 	"example.org/entente/internal/testkit/memnet"
 )
 
 // shown returns a fact as each way of reading it through a store shows it. The queue is left out if it lacks the fact.
 func (n *network) shown(i int, key answer.Key, followed map[answer.Key]answer.Summary, cursor *string) map[string]answer.Summary {
-	r, ctx := n.stores[i].API.Reader, n.Context()
+	r, ctx := n.Stores[i].API.Reader, n.Context()
 	for more := true; more; {
 		changes := must(r.Changes(ctx, query.ChangesRequest{Cursor: *cursor, Limit: 1}))(n)
 		for _, s := range changes.Facts {
@@ -44,13 +45,13 @@ func (n *network) shown(i int, key answer.Key, followed map[answer.Key]answer.Su
 	pick("things", must(r.Things(ctx, query.ListRequest{Filter: query.Filter{Value: "open"}}))(n).Facts)
 	pick("tile", must(r.Tile(ctx, query.TileRequest{Filter: query.Filter{Value: "open"}}))(n).Things)
 	pick("queue", must(r.Escalated(ctx, query.ListRequest{}))(n).Facts)
-	n.check(r.Export(ctx, query.ExportRequest{HomeOnly: true}, func(answer.Freshness, []string) {}, func(facts []answer.Summary) error {
+	n.Check(r.Export(ctx, query.ExportRequest{HomeOnly: true}, func(answer.Freshness, []string) {}, func(facts []answer.Summary) error {
 		pick("export", facts)
 		return nil
 	}))
 	if slices.ContainsFunc(must(r.OpenCases(ctx, true))(n), func(c query.OpenCase) bool { return c.ID == key.CaseID() && c.Rank > 4000 }) {
 		cases, _, err := r.Cases(ctx, query.CasesRequest{Open: map[answer.CaseID]bool{key.CaseID(): true}, HomeOnly: true})
-		n.check(err)
+		n.Check(err)
 		pick("webhook", cases)
 	}
 	return all
@@ -117,8 +118,8 @@ func TestAReadOfOneThingKnowsOfATwinThatHasJustCome(t *testing.T) {
 			n.save(n.report("office", 2, pair[0], "open"))
 			time.Sleep(5 * time.Second)
 			n.save(n.report("crew", 2, pair[1], "closed"))
-			for i := range n.stores {
-				if f := must(n.stores[i].API.Reader.Fact(n.Context(), ask))(n); f.Clear || f.Rank == 0 {
+			for i := range n.Stores {
+				if f := must(n.Stores[i].API.Reader.Fact(n.Context(), ask))(n); f.Clear || f.Rank == 0 {
 					n.Errorf("store %d shows %+v", i, f.Summary)
 				}
 			}
@@ -127,7 +128,7 @@ func TestAReadOfOneThingKnowsOfATwinThatHasJustCome(t *testing.T) {
 }
 
 func (n *network) replicas(thing string) []string {
-	state := n.stores[0].Store.Board.State()
+	state := n.Stores[0].Store.Board.State()
 	return state.Map(state.Home()).Replicas(record.PartitionOf(thing))
 }
 
@@ -160,16 +161,16 @@ func TestNoAllClearIsGivenWhileATwinCouldNotBeSeen(t *testing.T) {
 		}
 		time.Sleep(5 * time.Second)
 		read := func(thing string, stale bool) (answer.Fact, error) {
-			return n.stores[0].API.Reader.Fact(n.Context(), query.FactRequest{Thing: thing, Attribute: "status", Stale: stale})
+			return n.Stores[0].API.Reader.Fact(n.Context(), query.FactRequest{Thing: thing, Attribute: "status", Stale: stale})
 		}
-		n.stores[0].stop()
-		n.start(0)
-		n.awaitReady()
-		n.stores[3].stop()
+		n.Stores[0].Stop()
+		n.Start(n.Stores[0])
+		n.AwaitReady()
+		n.Stores[3].Stop()
 		if f := must(read(twinned, false))(n); !f.Clear {
 			n.Errorf("with one store down it shows %+v", f.Summary)
 		}
-		n.stores[4].stop()
+		n.Stores[4].Stop()
 		for _, thing := range []string{lone, loneOdd} {
 			if f := must(read(thing, false))(n); !f.Clear || f.Stale {
 				n.Errorf("a thing with no twin shows %+v", f)
@@ -187,7 +188,7 @@ func TestNoAllClearIsGivenWhileATwinCouldNotBeSeen(t *testing.T) {
 		if f := must(read(closed, false))(n); !f.Hazard || f.Rank != 0 {
 			n.Errorf("a closure shows %+v", f.Summary)
 		}
-		errs := n.stores[0].Store.Save(n.Context(), []record.Record{n.report("crew", 2, unheard, "closed"), n.report("crew", 2, lone, "closed")})
+		errs := n.Stores[0].Store.Save(n.Context(), []record.Record{n.report("crew", 2, unheard, "closed"), n.report("crew", 2, lone, "closed")})
 		if len(errs) != 2 || !errors.Is(errs[0], rpc.ErrUnavailable) || errs[1] != nil {
 			n.Errorf("a name that can have no pointer, and another, give %v", errs)
 		}
@@ -201,23 +202,23 @@ func (noIndex) Point(context.Context, []string) map[string]error { return nil }
 // saveAsAnEarlierRelease saves records with no pointers, and restarts the stores as an upgrade does.
 func (n *network) saveAsAnEarlierRelease(records ...record.Record) {
 	time.Sleep(5 * time.Second)
-	n.stores[0].Store.Spellings = noIndex{}
+	n.Stores[0].Store.Spellings = noIndex{}
 	n.save(records...)
-	for i := range n.stores {
-		n.check(n.stores[i].Store.Disk.Remove("spellings"))
-		n.stores[i].stop()
+	for i := range n.Stores {
+		n.Check(n.Stores[i].Store.Disk.Remove("spellings"))
+		n.Stores[i].Stop()
 	}
-	for i := range n.stores {
-		n.start(i)
+	for i := range n.Stores {
+		n.Start(n.Stores[i])
 	}
-	n.awaitReady()
+	n.AwaitReady()
 }
 
 func TestNamesFromBeforeAnUpgradeHideNoTwin(t *testing.T) {
 	withNetwork(t, func(n *network) {
 		n.saveAsAnEarlierRelease(n.report("office", 2, "road/a1", "open"), n.report("crew", 2, "road/A1", "closed"))
-		for i := range n.stores {
-			if f := must(n.stores[i].API.Reader.Fact(n.Context(), query.FactRequest{Thing: "road/a1", Attribute: "status"}))(n); f.ClearButForAge() {
+		for i := range n.Stores {
+			if f := must(n.Stores[i].API.Reader.Fact(n.Context(), query.FactRequest{Thing: "road/a1", Attribute: "status"}))(n); f.ClearButForAge() {
 				n.Errorf("store %d gives an all-clear", i)
 			}
 		}
@@ -239,7 +240,7 @@ func TestAFollowerIsSentTheDoubtsThatItLacks(t *testing.T) {
 	withNetwork(t, func(n *network) {
 		n.save(n.report("office", 2, "road/A1", "open"))
 		poll := func(i int, cursor string) answer.Changes {
-			return must(n.stores[i].API.Reader.Changes(n.Context(), query.ChangesRequest{Cursor: cursor}))(n)
+			return must(n.Stores[i].API.Reader.Changes(n.Context(), query.ChangesRequest{Cursor: cursor}))(n)
 		}
 		unaware := poll(0, "").Cursor
 		n.save(n.report("crew", 2, "road/a1", "closed"))
@@ -302,8 +303,8 @@ func TestATwinThatThePictureHasYetToPullIsFound(t *testing.T) {
 			many = append(many, n.report("crew", 2, "road/A1", "closed"))
 		}
 		n.save(many...)
-		for i := range n.stores {
-			if f := must(n.stores[i].API.Reader.Fact(n.Context(), query.FactRequest{Thing: "road/a1", Attribute: "status"}))(n); f.ClearButForAge() {
+		for i := range n.Stores {
+			if f := must(n.Stores[i].API.Reader.Fact(n.Context(), query.FactRequest{Thing: "road/a1", Attribute: "status"}))(n); f.ClearButForAge() {
 				n.Errorf("store %d gives an all-clear", i)
 			}
 		}
@@ -315,14 +316,14 @@ func TestAFollowerKeepsNoDoubtThatCameAndWentBetweenItsLastPages(t *testing.T) {
 		key, ranks, page := answer.Key{Thing: "road/A1", Attribute: "status"}, map[answer.Key]uint32{}, answer.Changes{}
 		follow := func(limit int, until func() bool) {
 			for first := true; first || !until(); first = false {
-				page = must(n.stores[0].API.Reader.Changes(n.Context(), query.ChangesRequest{Cursor: page.Cursor, Limit: limit}))(n)
+				page = must(n.Stores[0].API.Reader.Changes(n.Context(), query.ChangesRequest{Cursor: page.Cursor, Limit: limit}))(n)
 				for _, s := range page.Facts {
 					ranks[s.Key] = uint32(s.Rank)
 				}
 			}
 		}
 		urgent := func(from, to string) {
-			n.adopt(bytes.Replace(must(n.founded.Draft())(n), []byte(`urgent = ["`+from+`"`), []byte(`urgent = ["`+to+`"`), 1))
+			n.adopt(bytes.Replace(must(n.Founded.Draft())(n), []byte(`urgent = ["`+from+`"`), []byte(`urgent = ["`+to+`"`), 1))
 		}
 		n.save(n.report("crew", 2, key.Thing, "open"), n.report("crew", 2, "road/a1", "closed"))
 		follow(1000, func() bool { return !page.More })
@@ -354,7 +355,7 @@ func TestTheDoubtsThatAFollowerLacksComeInPages(t *testing.T) {
 		n.save(records...)
 		queued := map[answer.Key]bool{}
 		for page := (answer.Changes{More: true}); page.More; {
-			if page = must(n.stores[0].API.Reader.Changes(n.Context(), query.ChangesRequest{Cursor: page.Cursor, Limit: 50}))(n); len(page.Facts) > 200 {
+			if page = must(n.Stores[0].API.Reader.Changes(n.Context(), query.ChangesRequest{Cursor: page.Cursor, Limit: 50}))(n); len(page.Facts) > 200 {
 				n.Fatalf("a page has %d facts", len(page.Facts))
 			}
 			for _, s := range page.Facts {
@@ -405,7 +406,7 @@ func TestAFileForAPartnerBesideATwinThatIsAlsoClosedAtHome(t *testing.T) {
 func TestAStoreThatHasJustStartedLandsANameWhereItIsHeld(t *testing.T) {
 	withNetwork(t, func(n *network) {
 		n.save(n.report("office", 2, "road/A7", "open"))
-		sent, terms := answer.Key{Thing: "road/A7 ", Attribute: "status"}, n.stores[3].Store.Policy().Treaty
+		sent, terms := answer.Key{Thing: "road/A7 ", Attribute: "status"}, n.Stores[3].Store.Policy().Treaty
 		if landed := must(n.reader(3).Speller.Land(n.Context(), terms, []answer.Key{sent}, false))(n)[sent]; landed.Thing != "road/A7" {
 			n.Errorf("it lands on %q", landed.Thing)
 		}
@@ -419,12 +420,12 @@ func TestACutOffStoreFindsANameWhereItWasSaved(t *testing.T) {
 		secret.Attribute, secret.HomeOnly = "name", true
 		n.save(n.report("crew", 2, "road/5", "closed"), secret)
 		time.Sleep(time.Second)
-		var last *machine // of five stores, one is a replica of both spellings
-		for i := range n.stores {
+		var last *memcluster.Machine // of five stores, one is a replica of both spellings
+		for i := range n.Stores {
 			if last == nil && slices.Contains(n.replicas("road/5"), storeName(i)) && slices.Contains(n.replicas(sent.Thing), storeName(i)) {
-				last = &n.stores[i]
+				last = n.Stores[i]
 			} else {
-				n.stores[i].stop()
+				n.Stores[i].Stop()
 			}
 		}
 		time.Sleep(11 * time.Minute)
@@ -485,7 +486,7 @@ func TestAStoreThatHasYetToReadTheNamesChoosesNoSecondSpelling(t *testing.T) {
 		}
 		n.saveAsAnEarlierRelease(records...)
 		n.slowPaths()
-		terms := n.founded.State.Treaty()
+		terms := n.Founded.State.Treaty()
 		land := func(s *spelling.Speller) error {
 			landings, err := s.Land(n.Context(), terms, sent, false)
 			for i, key := range sent {
@@ -495,7 +496,7 @@ func TestAStoreThatHasYetToReadTheNamesChoosesNoSecondSpelling(t *testing.T) {
 			}
 			return err
 		}
-		started := spelling.New(n.stores[0].Store)
+		started := spelling.New(n.Stores[0].Store)
 		if err := land(started); !errors.Is(err, rpc.ErrUnavailable) {
 			n.Errorf("before the names are read it gives %v", err)
 		}
@@ -503,15 +504,15 @@ func TestAStoreThatHasYetToReadTheNamesChoosesNoSecondSpelling(t *testing.T) {
 			n.Error("a plain name is taken for the only spelling")
 		}
 		must(started.Land(n.Context(), terms, []answer.Key{{Thing: "road/B1", Attribute: "status"}}, false))(n)
-		n.check(started.AwaitIndexed(n.Context(), nil, false))
-		n.check(land(started))
+		n.Check(started.AwaitIndexed(n.Context(), nil, false))
+		n.Check(land(started))
 	})
 }
 
 func (n *network) slowPaths() {
-	for i := range n.stores {
-		for k := range n.stores {
-			n.net.Set(storeName(i), storeName(k), memnet.Path{Delay: 100 * time.Millisecond})
+	for i := range n.Stores {
+		for k := range n.Stores {
+			n.Net.Set(storeName(i), storeName(k), memnet.Path{Delay: 100 * time.Millisecond})
 		}
 	}
 }
@@ -526,11 +527,11 @@ func TestOnlyAStaleStatusDoesNotWaitForManyNames(t *testing.T) {
 		}
 		n.saveAsAnEarlierRelease(records...)
 		n.slowPaths()
-		started := query.New(n.stores[0].Store)
+		started := query.New(n.Stores[0].Store)
 		if status := must(started.Status(n.Context(), query.StatusRequest{Stale: true}))(n); !status.TwinsUnread || !status.Stale {
 			n.Errorf("a stale read gives %+v", status)
 		}
-		started = query.New(n.stores[0].Store)
+		started = query.New(n.Stores[0].Store)
 		if status := must(started.Status(n.Context(), query.StatusRequest{}))(n); status.TwinsUnread || status.Stale || status.Contested != 1 {
 			n.Errorf("a default read gives %+v", status)
 		}

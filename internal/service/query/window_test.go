@@ -17,7 +17,7 @@ func TestManyExportsOpenFewWindows(t *testing.T) {
 		n.populate(1)
 		parts := []record.Partition{record.PartitionOf(thingName(0))}
 		holder := 0 // the others do not know the query
-		for storeName(holder) != n.stores[0].Board.State().Map("norvale").Replicas(parts[0])[0] {
+		for storeName(holder) != n.Stores[0].Board.State().Map("norvale").Replicas(parts[0])[0] {
 			holder++
 		}
 		var opened atomic.Int32
@@ -32,7 +32,7 @@ func TestManyExportsOpenFewWindows(t *testing.T) {
 		var all sync.WaitGroup
 		for range exports {
 			all.Go(func() {
-				if _, _, err := slow.Ask(n.Context(), n.stores[holder].Store, parts, false, struct{}{}); err != nil {
+				if _, _, err := slow.Ask(n.Context(), n.Stores[holder].Store, parts, false, struct{}{}); err != nil {
 					n.Error(err)
 				}
 			})
