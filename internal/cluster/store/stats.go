@@ -14,8 +14,7 @@ import (
 // activity is what this life of the store has been doing.
 type activity struct {
 	rush
-	appended, imported     atomic.Int64 // records
-	reported               atomic.Int64 // the appended ones that are no checkpoints
+	appended, imported     atomic.Int64 // records, checkpoints aside
 	packTime               atomic.Int64 // nanoseconds, summed over workers
 	news                   atomic.Int64 // rises when the peers should hear of new import points
 	summaryBytes, compared atomic.Int64
@@ -64,7 +63,7 @@ func (s *Store) Stats() Stats {
 	st := Stats{
 		Name: s.name, MapVersion: l.Now.Version, MapSettled: l.Settled(),
 		Partitions: len(held), NotReady: len(s.unready(l)),
-		Appended: s.activity.reported.Load(), Imported: s.activity.imported.Load(), Recoded: s.activity.recoded.Load(),
+		Appended: s.activity.appended.Load(), Imported: s.activity.imported.Load(), Recoded: s.activity.recoded.Load(),
 		Unpacked:     tail + int64(s.uncounted()) + int64(s.ledger.Unjoined(atLeisure)),
 		SummaryBytes: s.activity.summaryBytes.Load(), SummariesCompared: s.activity.compared.Load(),
 		PackCPU: time.Duration(s.activity.packTime.Load()), DiskBytes: s.ledger.DiskBytes() + s.picture.DiskBytes(), DiskFailing: s.failing(),
@@ -88,11 +87,10 @@ func (s *Store) Stats() Stats {
 // count notes that some home records have been received.
 func (a *activity) count(records []record.Record) {
 	reported := int64(len(records))
-	a.appended.Add(reported)
 	for i := range records {
 		if records[i].IsCheckpoint() {
 			reported--
 		}
 	}
-	a.reported.Add(reported)
+	a.appended.Add(reported)
 }
