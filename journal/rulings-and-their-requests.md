@@ -9,6 +9,11 @@ so a program could not learn whether its first try had been saved. And overlappi
 | Have the Go client make up an id | A program that calls `Rule` again after an error would then make a second ruling. |
 | **Take an id if there is one** | Chosen. The decision's last record carries a digest of it, and a later try is answered from that record. |
 
+The console makes up an id, since it knows when a press is a second try. The command does not: each run would have a new one, and running it again after an error would rule twice.
+
+**Three questions that look like one.** Whether a report is a retry is asked once, at its writer, of `writes.Recent` and then the logs, and by the report's id alone. The counter asks something else: how many distinct ids some logs hold,
+whoever wrote them. A ruling has no id until it is planned, so its retry is known by its request. Joining these would have shared no code.
+
 **The ballots stay.** An id says that two tries are one request. It does not make them name the same inputs, and those are part of a ruling's id. A request with `seen` has always done without ballots.
 
 They turned out to be the racing counters of lean consensus, and the argument is now beside `Agree`. It needs only that a read shows all that was saved before it, and nothing unsaved. Like any such

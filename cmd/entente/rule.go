@@ -30,6 +30,7 @@ type ruleCmd struct {
 	Share         bool          `help:"Send its value and reason to other networks, though it rests on home-only reports." xor:"sharing"`
 	Withdraw      bool          `help:"Take back your ruling. Give no value."`
 	DryRun        bool          `help:"Save nothing, and show what the fact would become. It needs an officer's token."`
+	RequestID     string        `help:"Any text that a script makes up for this decision. The same command with it is then answered as at first, and changes nothing." placeholder:"TEXT"`
 	Level         string        `help:"With --dir and no token: rule as a source of this level. The default is the highest."`
 	JSON          bool          `help:"Print the result as JSON." name:"json"`
 	remote
@@ -95,6 +96,7 @@ func (c *ruleCmd) decision() (client.Decision, error) {
 	d := client.Decision{
 		Thing: c.Thing, Attribute: c.Attribute, Withdrawn: c.Withdraw, Reason: c.Reason,
 		Seen: c.Seen, Weighed: c.Weighed, Lasts: int64(c.For / time.Second), AllowUnlisted: c.AllowUnlisted, DryRun: c.DryRun,
+		RequestID: c.RequestID,
 	}
 	if c.Withdraw != (c.Value == nil) {
 		return d, errors.New("give either a value or --withdraw")

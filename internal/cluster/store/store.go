@@ -2,7 +2,7 @@
 // majority, answers reads after a majority barrier, repairs itself from its
 // peers, and imports from other networks by that same exchange.
 //
-// There is no leader. A write goes forward through save.go, package writes, write.go and
+// There is no leader. A write goes forward through save.go, packages writes and writer, and
 // the ledger. It leaves through export.go, and arrives through session.go, flight.go,
 // admit.go, pass.go and put.go. A read goes through query.go and barrier.go. standing.go says
 // when a store may be believed.

@@ -18,6 +18,8 @@ type Bulk struct {
 	Lasts   int64       `json:"lasts_seconds,omitzero" doc:"As for one ruling."`
 	Undo    bool        `json:"undo,omitzero" doc:"Withdraw the rulings that the caller made with these entries."`
 	DryRun  bool        `json:"dry_run,omitzero" doc:"Save nothing, and answer with each fact, its inputs, and what it would be."`
+
+	RequestID string `json:"request_id,omitzero" doc:"As for one ruling. It serves all the entries."`
 }
 
 // A BulkEntry is one ruling of a Bulk.

@@ -61,7 +61,7 @@ func (s *Server) ruleBulk(ctx context.Context, in *body[apitypes.Bulk]) (out api
 }
 
 func (s *Server) ruleEntry(ctx context.Context, b *apitypes.Bulk, result *apitypes.BulkResult) (err error) {
-	d := apitypes.Decision{Reason: cmp.Or(b.Reason, "preview"), DryRun: b.DryRun}
+	d := apitypes.Decision{Reason: cmp.Or(b.Reason, "preview"), DryRun: b.DryRun, RequestID: b.RequestID}
 	switch {
 	case (b.Undo || !b.DryRun) && result.Seen == "":
 		err = problem(http.StatusBadRequest, "seen: is required; a dry run gives it")
