@@ -49,7 +49,6 @@ type Client struct {
 	authorization []string
 	transport     http.RoundTripper
 	taste         uint64 // ranks the stores, differently for each client
-	seen          seen
 	rate          callRate
 }
 
@@ -197,9 +196,6 @@ func (c *Client) send(ctx context.Context, s *store, r *request) (reply, error) 
 	ctx, done := r.progress.follow(ctx, s)
 	defer done()
 	req := (&http.Request{Method: r.method, URL: &target, Host: target.Host, Header: header}).WithContext(ctx)
-	if r.method == http.MethodGet {
-		header[answer.SeenHeader] = c.seen.header(c.standsFor(r, s))
-	}
 	if r.streamed {
 		header["Accept-Encoding"] = []string{"gzip"}
 	}
@@ -264,11 +260,6 @@ func callJSON[Out any](ctx context.Context, c *Client, r *request) (*Out, error)
 	out := new(Out)
 	if err := fast.Unmarshal(got.body, out); err != nil {
 		return nil, fmt.Errorf("read answer to %s: %w", r.path, err)
-	}
-	if fresh, ok := any(out).(interface {
-		ImportPoints() map[string]answer.Import
-	}); ok {
-		c.seen.note(c.standsFor(r, got.from), fresh.ImportPoints())
 	}
 	return out, nil
 }

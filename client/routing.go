@@ -118,14 +118,6 @@ func (c *Client) learnRoutes() {
 	c.routes.replicas.Store(&all)
 }
 
-// standsFor returns the store whose view of other networks a read at s shows.
-func (c *Client) standsFor(r *request, s *store) *store {
-	if s == r.route {
-		return c.pick(nil)
-	}
-	return s
-}
-
 // getAbout is get for a read of one thing.
 func getAbout[Out any](ctx context.Context, c *Client, path string, query url.Values) (*Out, error) {
 	route := c.route(record.PartitionOf(query.Get("thing")), false)

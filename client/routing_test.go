@@ -83,8 +83,8 @@ func TestOnlyABusyClientRoutesByPartition(t *testing.T) {
 			_, err := c.Fact(t.Context(), thing, "status")
 			must(t, err)
 			last, _ := n.reads.Load(thing)
-			if r := last.(*http.Request); r.Host != fmt.Sprint("s", to) || r.Header.Get(answer.SeenHeader) != "" {
-				t.Fatalf("%s was read at %s with %v; want store %d, as if the client had not moved", thing, r.Host, r.Header, to)
+			if r := last.(*http.Request); r.Host != fmt.Sprint("s", to) {
+				t.Fatalf("%s was read at %s; want store %d", thing, r.Host, to)
 			}
 		}
 	})

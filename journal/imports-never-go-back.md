@@ -21,10 +21,22 @@ store and not at the next. `Entente-Seen` helped only a client that sent it, and
 | Take what a majority has, and no more | Built first. It mends a lagging replica, but not a report that only the answering one holds: five stories of ten still failed. |
 | **A second summary in the same comparison, a fetch of what is lacking, and afterwards a hand-over of what the other lacked** | Chosen. Replicas that agree make no further call, and the comparison grows by one summary a partition. |
 
-Neither step fails a read. Home's unsaved reports must not be shown, since they may be lost. A partner's are safe with their origin, and a closure is better shown than held back.
-A replica that lacks over 20,000 records, or cannot fetch them within a second, passes the read on, and answers only if no other does.
-
-In a merge, spans of 1,024 records or more are left out. Waiting for them would tie each read to the slowest pass of its partition, and the answer's import points already say that it is partial.
-`Entente-Seen` stays for those, and for summaries.
-
 The first draft let a replica fetch imports from the reader's store without taking its documents. That could put a report ahead of its revocation, so the request now carries their digest.
+
+## The three holes that were left
+
+That design let neither step fail a read, on the ground that a closure is better shown than held back. It also left out backlogs and summaries, for fear of tying each read to the slowest pass of its partition.
+So one read could show a closure that the next lacked, and the guarantees only said so. Nothing forced this: the replicas had all the information.
+
+| Option | Outcome |
+| --- | --- |
+| Keep a backlog out of the picture until a majority has it | Not built. The replicas would still learn of that majority at different moments, so the barrier would be needed all the same. |
+| A lagging replica waits for its own pass | Built only as the last resort. A pass can queue for seconds in a merge. |
+| Send every read in a merge to the partition's importer | Not built. Each would pay a hop, and importers change. |
+| **Treat imports and summaries as home's logs, but let a replica that lacks a backlog pass the read on** | Chosen. Only a read that meets a partition between two replicas' passes pays one more hop. |
+
+The objection to the third option of the first table had lapsed meanwhile, since the barrier's comparison now asks about whatever is not known to be saved.
+So imports joined the memory of what is saved, and their own hand-over was deleted. So was `Entente-Seen`, with its call and its part in the client.
+
+A read now fails if it cannot bring what it showed to a majority. That holds back no closure for long: the replicas that lack it form a majority and answer, and a stale read shows it.
+A list in a merge finds every replica behind on some partition. After one quick round, the first then waits for its passes.

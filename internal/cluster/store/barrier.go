@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.org/entente/internal/cluster/peers"
+	"example.org/entente/internal/federation/summarysync"
 	"example.org/entente/internal/format/block"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/placement"
@@ -24,16 +25,16 @@ import (
 // that was saved at home in them before the call. Every saved record is on a
 // majority, so it is enough to catch up with any majority, unless that has lost its disks.
 func (s *Store) barrier(ctx context.Context, l layout, parts []record.Partition) error {
-	if err := s.catchUp(ctx, l, parts, nil); err != nil {
+	if err := s.catchUp(ctx, l, parts, noImports); err != nil {
 		return err
 	}
 	return s.unlessWhole(parts)
 }
 
-// catchUp meets a majority of each partition, and notes in gaps how their imports differ.
-func (s *Store) catchUp(ctx context.Context, l layout, parts []record.Partition, gaps *importGaps) error {
+// catchUp takes what a majority of each partition has.
+func (s *Store) catchUp(ctx context.Context, l layout, parts []record.Partition, scope catchUpScope) error {
 	if len(parts) == 1 {
-		return s.meetMajority(ctx, l, parts, gaps)
+		return s.meetMajority(ctx, l, parts, scope)
 	}
 	groups := map[string][]record.Partition{}
 	for _, p := range parts {
@@ -42,13 +43,13 @@ func (s *Store) catchUp(ctx context.Context, l layout, parts []record.Partition,
 	}
 	var g errgroup.Group
 	for _, group := range groups {
-		g.Go(func() error { return s.meetMajority(ctx, l, group, gaps) })
+		g.Go(func() error { return s.meetMajority(ctx, l, group, scope) })
 	}
 	return g.Wait()
 }
 
 // meetMajority is catchUp for partitions that have the same replicas.
-func (s *Store) meetMajority(ctx context.Context, l layout, parts []record.Partition, gaps *importGaps) error {
+func (s *Store) meetMajority(ctx context.Context, l layout, parts []record.Partition, scope catchUpScope) error {
 	replicas := l.Now.Replicas(parts[0])
 	need := placement.Majority(len(replicas))
 	var healthy, slow, doubtful []*peer
@@ -74,7 +75,7 @@ func (s *Store) meetMajority(ctx context.Context, l layout, parts []record.Parti
 				giveUp = (*peers.Peer).Stalled
 			}
 			meet := func() {
-				_, err := peers.Attend(ctx, p.Peer, giveUp, func(ctx context.Context) (struct{}, error) { return struct{}{}, s.meet(ctx, l, p, parts, gaps) })
+				_, err := peers.Attend(ctx, p.Peer, giveUp, func(ctx context.Context) (struct{}, error) { return struct{}{}, s.meet(ctx, l, p, parts, scope) })
 				outcomes <- err
 			}
 			if need == 1 {
@@ -88,6 +89,8 @@ func (s *Store) meetMajority(ctx context.Context, l layout, parts []record.Parti
 		}
 		if err := <-outcomes; err == nil {
 			need--
+		} else if errors.Is(err, errBehind) {
+			return err
 		} else if errors.Is(err, errCannotKeep) {
 			why = err
 		}
@@ -124,8 +127,8 @@ func (s *Store) keepUnlessStuck(ctx context.Context, l layout, blocks []block.Bl
 	return err
 }
 
-// meet catches up with one replica's home logs.
-func (s *Store) meet(ctx context.Context, l layout, p *peer, parts []record.Partition, gaps *importGaps) error {
+// meet catches up with one replica.
+func (s *Store) meet(ctx context.Context, l layout, p *peer, parts []record.Partition, scope catchUpScope) error {
 	m, err := p.compare(ctx, parts)
 	if err != nil {
 		return err
@@ -142,8 +145,16 @@ func (s *Store) meet(ctx context.Context, l layout, p *peer, parts []record.Part
 	if slices.ContainsFunc(reply.Uncounted, func(p record.Partition) bool { return mine[p] }) {
 		return peers.NotReady(p.Name)
 	}
-	gaps.note(p, m, mine)
-	lacking := s.ledger.Lacks(slices.DeleteFunc(slices.Clone(reply.Offers), func(span frontier.Span) bool { return !mine[span.Log.Partition] })...)
+	ofMine := func(spans []frontier.Span) []frontier.Span {
+		return slices.DeleteFunc(slices.Clone(spans), func(span frontier.Span) bool { return !mine[span.Log.Partition] })
+	}
+	if scope != noImports {
+		tips := slices.DeleteFunc(slices.Clone(reply.Summaries), func(tip summarysync.Tip) bool { return !mine[tip.Key.Partition] })
+		if err := s.takeImports(ctx, l, p, ofMine(reply.ImportOffers), tips, scope); err != nil {
+			return err
+		}
+	}
+	lacking := s.ledger.Lacks(ofMine(reply.Offers)...)
 	if !slices.ContainsFunc(lacking, func(span frontier.Span) bool { return !s.writer.Sending(l, span.Log, appendPatience) }) {
 		lacking = s.ledger.Await(ctx, lacking, appendPatience)
 	}

@@ -65,7 +65,8 @@ type compareReply struct {
 	Doubted    bool        `cbor:",omitempty"`
 	Answer     *holdsReply `cbor:",omitempty"`
 
-	OtherImports []otherImports `cbor:",omitempty"`
+	ImportOffers []frontier.Span   `cbor:",omitempty"` // Offers, for what a barrier has Imported
+	Summaries    []summarysync.Tip `cbor:",omitempty"`
 
 	// The rest is for repair. Slices run parallel to the partitions asked about.
 	Life        frontier.Life `cbor:",omitempty"`
@@ -81,7 +82,6 @@ type compareReply struct {
 	Left        map[string][]point `cbor:",omitempty"` // see standing.Left
 
 	Importers map[string]importReport `cbor:",omitempty"` // by partner
-	Summaries []summarysync.Tip       `cbor:",omitempty"`
 	Sightings []string                `cbor:",omitempty"` // their keys
 }
 
@@ -108,19 +108,22 @@ func (s *Store) serveCompare(ctx context.Context, req compareRequest) (compareRe
 		reply.Life, reply.Sightings = s.life, s.sightings()
 		reply.Incarnation, _ = s.standing.incarnations()
 		reply.Failing, reply.Importers = s.failing(), s.importReports()
-		reply.Summaries, reply.MapUnsaved = s.summaries.Tips(), !s.hasSaved(l)
+		reply.MapUnsaved = !s.hasSaved(l)
 		reply.Copied, reply.Imports, reply.Left = s.standing.report(parts)
 		if req.Poke {
 			s.peer(caller).poked.Raise()
 		}
 	}
+	reply.Summaries = s.summaries.TipsOf(parts)
 	for i, p := range parts {
 		reply.Offers = append(reply.Offers, s.ledger.View(p, scope).Beyond(req.Holding.Summaries[i])...)
 	}
 	if req.Repair {
 		reply.Offers = s.ledger.Split(reply.Offers)
 	}
-	reply.OtherImports = s.importsOtherThan(req.Imported)
+	for i, p := range req.Imported.Partitions {
+		reply.ImportOffers = append(reply.ImportOffers, s.ledger.View(p, s.isImported).Beyond(req.Imported.Summaries[i])...)
+	}
 	reply.Governance = s.Board.Governance() // last, so that it covers what came with the offers and points
 	if s.standing.lossCounts() != losses {
 		return compareReply{}, peers.NotReady(s.name)

@@ -200,7 +200,7 @@ func (s *Store) leads(p record.Partition) (led bool) {
 }
 
 // leavesToOthers reports whether this store should pass on reads of a partition. With
-// a disk that takes no writes it falls behind on imports, which no barrier makes up for.
+// a disk that takes no writes it falls behind on imports, and its barriers would fail.
 func (s *Store) leavesToOthers(l layout, p record.Partition) bool {
 	return s.failing() && s.othersKeep(l, p)
 }

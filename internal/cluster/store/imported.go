@@ -1,159 +1,161 @@
 package store
 
 import (
-	"cmp"
 	"context"
+	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"example.org/entente/internal/cluster/peers"
+	"example.org/entente/internal/federation/summarysync"
 	"example.org/entente/internal/model/frontier"
+	"example.org/entente/internal/model/placement"
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/platform/host"
+	"example.org/entente/internal/platform/rpc"
 	"example.org/entente/internal/storage/logstore"
 )
 
-// A partner's report reaches the replicas at different moments. So that no default read lacks one which an earlier read
-// showed, a read treats imports as it does home's logs: it first takes what a majority has, and last sees that a majority
-// has what it showed. The barrier's own comparison tells of both, so replicas that agree make no further call.
+// A partner's reports and summaries reach the replicas at different moments. So that no default read lacks one which an
+// earlier read showed, a read treats them as it does home's logs. It first takes what a majority has, and last sees that
+// a majority has what it showed (saved.go). It fails if it cannot do either. The barrier's own comparison tells of
+// both, so replicas that agree make no further call.
 //
-// Neither step fails a read, since the origin still has the reports. Nor do they cover a backlog whose
-// importer is still waiting for this replica's pass. The import points say how far that has come; see HavingSeen.
+// A backlog or a summary takes long to come, so a replica that lacks one leaves the read to the replica that is ahead.
+
+// A catchUpScope says what a barrier takes besides home's logs.
+type catchUpScope int
 
 const (
-	// importPatience is how long a read waits for imports to be copied.
-	importPatience = time.Second
-	// importRecords is the most that it fetches from one replica.
-	importRecords = 20_000
+	noImports    catchUpScope = iota
+	smallImports              // and it fails with errBehind if more is lacking
+	allImports
 )
+
+// importPatience is how long a read waits for imports to be copied.
+const importPatience = time.Second
+
+var errBehind = fmt.Errorf("%w: this store has yet to take a partner's reports that another replica has, so it gives only stale answers", rpc.ErrUnavailable)
 
 func (s *Store) isImported(log frontier.Log) bool { return !s.isHome(log) }
 
-func isBacklog(span frontier.Span) bool { return span.Len() >= logstore.ManyRecords }
-
-// otherImports is a replica's answer for a partition in which its imports are not the caller's.
-type otherImports struct {
-	Partition record.Partition
-	Summary   frontier.Summary
-	Offers    []frontier.Span
-}
-
-// importsOtherThan compares this store's imports with a caller's.
-func (s *Store) importsOtherThan(h holding) (others []otherImports) {
-	for i, p := range h.Partitions {
-		if mine := s.ledger.View(p, s.isImported); !slices.Equal(mine.Summary, h.Summaries[i]) {
-			others = append(others, otherImports{p, mine.Summary, mine.Beyond(h.Summaries[i])})
-		}
-	}
-	return others
-}
-
-// lacks returns what the replica lacks of the imports that it was compared with.
-func (o otherImports) lacks(compared frontier.Frontier) (spans []frontier.Span) {
-	offered := map[frontier.Log]frontier.Ranges{}
-	for _, span := range o.Offers {
-		offered[span.Log] = offered[span.Log].Plus(span.Range)
-	}
-	for _, span := range compared.Beyond(o.Summary) {
-		spans = append(spans, offered[span.Log].Lacks(span.Range).Spans(span.Log)...)
-	}
-	return spans
-}
-
-// importGaps is how the replicas that one read's barrier met differ from this store in their imports.
-type importGaps struct {
-	before map[record.Partition]frontier.Frontier // this store's, before the barrier
-
-	mu       sync.Mutex
-	offers   map[*peer][]frontier.Span
-	unshared []frontier.Span // which this store has, and one of them lacks
-}
-
-func (s *Store) importsOf(parts []record.Partition) map[record.Partition]frontier.Frontier {
-	all := make(map[record.Partition]frontier.Frontier, len(parts))
-	for _, p := range parts {
-		all[p] = s.frontier(p, s.isImported)
-	}
-	return all
-}
-
-// note takes in a meeting with a peer. Nil gaps are those of a barrier that is only for home's logs.
-func (g *importGaps) note(p *peer, m *meeting, parts partitionSet) {
-	if g == nil {
-		return
-	}
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	for _, o := range m.reply.OtherImports {
-		if parts[o.Partition] {
-			g.offers[p], g.unshared = append(g.offers[p], o.Offers...), append(g.unshared, o.lacks(m.imported[o.Partition])...)
-		}
-	}
-}
-
-// beginRead brings this store up to date for a default read. Unless the reader insists, one that lacks imports leaves it to another.
-func (s *Store) beginRead(ctx context.Context, l layout, parts []record.Partition, seen *reach, insist bool) (*importGaps, error) {
+// beginRead brings this store up to date for a default read. A reader insists once no other replica has answered.
+func (s *Store) beginRead(ctx context.Context, l layout, parts []record.Partition, insist bool) error {
 	if err := s.Current(ctx); err != nil {
-		return nil, err
+		return err
 	}
 	s.Keeper.AwaitEstimate(ctx)
-	gaps := &importGaps{before: s.importsOf(parts), offers: map[*peer][]frontier.Span{}}
-	if err := s.catchUp(ctx, l, parts, gaps); err != nil {
-		return nil, err
+	if insist {
+		return s.catchUp(ctx, l, parts, allImports)
 	}
-	if !s.closeGaps(ctx, l, gaps) && !insist {
-		return nil, peers.NotReady(s.name)
-	}
-	return gaps, s.catchUpWithBacklog(ctx, l, parts, seen)
+	return s.catchUp(ctx, l, parts, smallImports)
 }
 
-// closeGaps takes the imports that the barrier found elsewhere, and reports whether it could.
-func (s *Store) closeGaps(ctx context.Context, l layout, gaps *importGaps) bool {
-	for p, offers := range gaps.offers {
-		lacking := s.ledger.Lacks(offers...)
-		if s.activity.merging() {
-			lacking = slices.DeleteFunc(lacking, func(span frontier.Span) bool {
-				return isBacklog(span) && s.passes.underWay[span.Log.Partition].Load() > 0
-			})
-		}
-		if !s.takeImports(ctx, l, p, lacking) {
-			return false
-		}
+// endRead returns once a majority has all that a default read may have shown.
+func (s *Store) endRead(ctx context.Context, l layout, parts []record.Partition) error {
+	tips := s.summaries.TipsOf(parts) // first, since one that is retired meanwhile leaves its records
+	all := s.shown(parts)
+	if len(parts) > 1 && s.activity.merging() {
+		// Each other replica has some pass to finish, and would hold back its receipt for the rest.
+		_ = s.ensureSaved(ctx, l, all, false)
 	}
-	return true
+	if err := s.ensureSaved(ctx, l, all, true); err != nil {
+		return err
+	}
+	return s.ensureSummariesSaved(ctx, l, tips)
 }
 
-// takeImports fetches as many of some spans as a read can wait for, the urgent and the small first. It reports whether all are now held.
-func (s *Store) takeImports(ctx context.Context, l layout, from *peer, lacking []frontier.Span) bool {
-	slices.SortFunc(lacking, func(a, b frontier.Span) int {
-		return cmp.Or(cmp.Compare(a.Log.Lane, b.Log.Lane), cmp.Compare(a.Len(), b.Len()))
+// takeImports catches up with the imports that a barrier found at a peer.
+func (s *Store) takeImports(ctx context.Context, l layout, from *peer, offers []frontier.Span, tips []summarysync.Tip, scope catchUpScope) error {
+	lacking := s.ledger.Lacks(offers...)
+	behind := s.summaries.Behind(tips, s.importPoint)
+	if len(lacking)+len(behind) == 0 {
+		return nil
+	}
+	if scope == allImports {
+		lacking = s.passes.await(ctx, s.ledger, lacking)
+	} else if len(behind) > 0 || hasBacklog(lacking) {
+		return fmt.Errorf("%s: %w", s.name, errBehind)
+	}
+	ctx, cancel := context.WithTimeout(ctx, importPatience)
+	defer cancel()
+	s.saveDocuments(ctx)
+	if err := s.pull(ctx, l, from, lacking); err != nil {
+		return err
+	}
+	if from.copyPieces(ctx, behind); len(s.summaries.Behind(tips, s.importPoint)) > 0 {
+		return fmt.Errorf("%s: %w", s.name, errCannotKeep)
+	}
+	return nil
+}
+
+// hasBacklog reports whether the spans of any one partition are worth a pass.
+func hasBacklog(spans []frontier.Span) bool {
+	var records [record.Partitions]int
+	return slices.ContainsFunc(spans, func(span frontier.Span) bool {
+		records[span.Log.Partition] += span.Len()
+		return records[span.Log.Partition] >= logstore.ManyRecords
 	})
-	var wanted []frontier.Span
-	room := importRecords
-	for _, span := range lacking {
-		if span.Len() <= room {
-			wanted, room = append(wanted, span), room-span.Len()
-		}
-	}
-	if len(wanted) > 0 {
-		ctx, cancel := context.WithTimeout(ctx, importPatience)
-		defer cancel()
-		s.saveDocuments(ctx)
-		_ = s.pull(ctx, l, from, wanted) // what is still lacking shows below
-	}
-	return len(s.ledger.Lacks(lacking...)) == 0
 }
 
-// shareImports has a majority take the imports that a read may have shown, unless its barrier found them there.
-func (s *Store) shareImports(ctx context.Context, l layout, gaps *importGaps) {
-	spans := gaps.unshared
-	for p, before := range gaps.before {
-		spans = append(spans, s.ledger.ShownImports(p).Minus(before)...)
+// callHoldSummaries has a replica get some of the caller's summaries, unless it has better ones or their records.
+const callHoldSummaries rpc.Method[holdSummariesRequest, receipt] = "store/hold-summaries"
+
+type holdSummariesRequest struct {
+	From       string // see checkEnds
+	Map        placement.ID
+	Governance uint64
+	Tips       []summarysync.Tip
+}
+
+// ensureSummariesSaved is ensureSaved for summaries.
+func (s *Store) ensureSummariesSaved(ctx context.Context, l layout, tips []summarysync.Tip) error {
+	if tips = slices.DeleteFunc(tips, s.summaries.IsSaved); len(tips) == 0 {
+		return nil
 	}
-	spans = slices.DeleteFunc(spans, func(span frontier.Span) bool { return isBacklog(span) || !s.othersKeep(l, span.Log.Partition) })
-	if len(spans) > 0 {
-		ctx, cancel := context.WithTimeout(ctx, importPatience)
-		defer cancel()
-		_, _ = s.unconfirmed(ctx, l, spans, (*peers.Peer).Suspect, true) // a closure is better shown than held back
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	short, why := s.quorum(l, namesOfTips(tips), nil, func(_ context.Context, to *peer, share []int) (receipt, error) {
+		if to.Self() {
+			return s.accept(l.ID(), namesOfTips(tips), func() error { return nil })
+		}
+		req := holdSummariesRequest{s.address(), l.ID(), s.Board.Governance(), pick(tips, share)}
+		return promptly(ctx, func(ctx context.Context) (receipt, error) {
+			return peers.Ask(ctx, to.Peer, (*peers.Peer).Stalled, callHoldSummaries, nil, req)
+		})
+	})
+	if len(short) > 0 {
+		return fmt.Errorf("%s: %w (%v)", s.name, errUnsaved, why) //nolint:errorlint // a peer's kind of error is not the reader's
 	}
+	s.summaries.NoteSaved(tips)
+	return nil
+}
+
+// namesOfTips returns a span of each tip's partition.
+func namesOfTips(tips []summarysync.Tip) []frontier.Span {
+	names := make([]frontier.Span, len(tips))
+	for i, tip := range tips {
+		names[i].Log.Partition = tip.Key.Partition
+	}
+	return names
+}
+
+func (s *Store) serveHoldSummaries(ctx context.Context, req holdSummariesRequest) (receipt, error) {
+	const looks = 20
+	if err := s.checkEnds(ctx, req.From); err != nil {
+		return receipt{}, err
+	}
+	behind := func() []summarysync.Tip { return s.summaries.Behind(req.Tips, s.importPoint) }
+	for i := 0; i < looks && len(behind()) > 0; i++ {
+		host.Pause(ctx, onItsWay/looks, nil)
+	}
+	if own := behind(); len(own) > 0 && ctx.Err() == nil && s.heedImporter(ctx, req.Governance) == nil {
+		s.peer(rpc.Caller(ctx).Node).copyPieces(ctx, own)
+	}
+	var lacking []summarysync.Tip
+	r, err := s.accept(req.Map, namesOfTips(req.Tips), func() error { lacking = behind(); return nil })
+	for _, tip := range lacking {
+		r.Uncounted = append(r.Uncounted, tip.Key.Partition)
+	}
+	return r, err
 }

@@ -16,6 +16,7 @@ import (
 	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/host"
+	"example.org/entente/internal/storage/logstore"
 	"example.org/entente/internal/testkit/memnet"
 )
 
@@ -64,6 +65,15 @@ func (n *network) step(step int) {
 	n.save(n.report("crew", 4, thing, fmt.Sprint("step ", step)))
 }
 
+// backlog makes a step in enough reports for a pass.
+func (n *network) backlog(step int) {
+	var reports []record.Record
+	for range logstore.ManyRecords {
+		reports = append(reports, n.report("crew", 4, thing, fmt.Sprint("step ", step)))
+	}
+	n.save(reports...)
+}
+
 // A hindrance holds back the calls by which one store hands imports to others, and counts the rest.
 type hindrance struct {
 	mu    sync.Mutex
@@ -89,12 +99,13 @@ func (w *world) hindered(stores int) (a, b *network, h *hindrance) {
 			var delay time.Duration
 			_, call, _ := strings.Cut(r.URL.Path, "store/")
 			h.mu.Lock()
-			if h.calls[call]++; call == "put" {
+			handsOver := call == "put" || call == "keep-pieces"
+			if h.calls[call]++; handsOver {
 				delay = h.delay(to)
 			}
 			h.mu.Unlock()
 			host.Sleep(r.Context(), delay)
-			if call == "put" && h.mute.Load() {
+			if handsOver && h.mute.Load() {
 				honest.ServeHTTP(httptest.NewRecorder(), r)
 				<-r.Context().Done()
 				return
@@ -145,6 +156,86 @@ func TestAnImportThatOneReadShowedIsInTheNextAtEveryStore(t *testing.T) {
 	}
 }
 
+func TestABacklogThatOneReadShowedIsInTheNextAtAStoreWhosePassWaits(t *testing.T) {
+	for name, read := range routes {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				const busy = 3 * time.Second
+				a, b, _ := w.hindered(3)
+				b.step(1)
+				w.await(time.Minute, a.holds(counts{b.name: 1}))
+				replicas := a.writerOf(thing)
+				time.AfterFunc(busy, store.HoldCores(replicas[2].Store))
+				b.backlog(2)
+				for replicas[0].Store.Imported(thing) <= logstore.ManyRecords {
+					time.Sleep(time.Millisecond)
+				}
+				shown, err := read(w, a.at(replicas[0]))
+				if w.must(err); shown < 2 || replicas[2].Store.Imported(thing) > 1 {
+					w.Fatal("no replica lags")
+				}
+				began := time.Now()
+				if n, err := read(w, a.at(replicas[2])); n != shown || err != nil || time.Since(began) > busy/10 {
+					w.Errorf("it shows %d of %d after %v: %v", n, shown, time.Since(began), err)
+				}
+			})
+		})
+	}
+}
+
+// The importer keeps nothing until it has heard from another replica, so here one alone has the closure.
+func TestWhatOneReplicaAloneHasIsNotShownUntilAMajorityHasIt(t *testing.T) {
+	stories := map[string]func(w *world, a, b *network, first *machine){
+		"a backlog": func(_ *world, _, b *network, _ *machine) { b.backlog(2) },
+		"a report that the others have no room for": func(_ *world, a, b *network, first *machine) {
+			b.step(2)
+			for first.Store.Imported(thing) < 2 {
+				time.Sleep(time.Millisecond)
+			}
+			for _, m := range a.stores {
+				if m != first {
+					m.disk.SetRoom(0)
+				}
+			}
+		},
+		"a summary": func(w *world, a, b *network, _ *machine) {
+			w.cut(a, b, memnet.Reset)
+			b.step(2)
+			time.Sleep(10 * time.Second)
+			w.cut(a, b, memnet.Whole)
+		},
+	}
+	for name, story := range stories {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				if name == "a summary" {
+					w.lingering(time.Minute)
+				}
+				a, b, h := w.hindered(3)
+				b.step(1)
+				w.await(2*time.Minute, a.holds(counts{b.name: 1}))
+				time.Sleep(3 * time.Second)
+				replicas := a.writerOf(thing)
+				first, last := replicas[1], replicas[2]
+				h.set(func(to string) time.Duration { return map[string]time.Duration{last.name: time.Minute}[to] })
+				h.mute.Store(true)
+				story(w, a, b, first)
+				for first.Store.Imported(thing) < 2 && !store.HasSummary(first.Store, thing) {
+					time.Sleep(time.Millisecond)
+				}
+				shown, err := routes["fact"](w, a.at(first))
+				if (err == nil) != (shown == 2) {
+					w.Fatalf("it shows step %d: %v", shown, err)
+				}
+				a.isolate(first, memnet.Reset)
+				if n, err := routes["fact"](w, a.at(last)); n < shown || err != nil {
+					w.Errorf("the next read shows step %d after %d: %v", n, shown, err)
+				}
+			})
+		})
+	}
+}
+
 // A store that missed a merge is in a rush of its own while it copies that from its peers.
 func TestAStoreThatMissedABacklogDoesNotAnswerWithoutIt(t *testing.T) {
 	inWorld(t, func(w *world) {
@@ -175,7 +266,7 @@ func TestAStoreThatMissedABacklogDoesNotAnswerWithoutIt(t *testing.T) {
 // The model is one number: the highest step that a finished read has shown.
 func TestDefaultReadsNeverGoBack(t *testing.T) {
 	const steps = 25
-	for seed := range uint64(4) {
+	for seed := range uint64(6) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			inWorld(t, func(w *world) {
 				a, b, h := w.hindered(3 + 2*int(seed%2))
@@ -192,7 +283,11 @@ func TestDefaultReadsNeverGoBack(t *testing.T) {
 					return shown
 				}
 				var readers sync.WaitGroup
+				backlogs := seed >= 4
 				for name, read := range routes {
+					if backlogs && name == "status" {
+						continue // it counts reports, and not steps
+					}
 					readers.Go(func() {
 						rng := rand.New(rand.NewPCG(seed, uint64(record.PartitionOf(name))))
 						for least := 0; least < steps && !w.Failed(); time.Sleep(time.Duration(rng.IntN(40)) * time.Millisecond) {
@@ -206,7 +301,12 @@ func TestDefaultReadsNeverGoBack(t *testing.T) {
 					})
 				}
 				for step := 2; step <= steps; step++ {
-					b.step(step)
+					if !backlogs || step%5 != 0 {
+						b.step(step)
+					} else {
+						time.AfterFunc(time.Duration(step%3)*200*time.Millisecond, store.HoldCores(a.stores[step%len(a.stores)].Store))
+						b.backlog(step)
+					}
 					time.Sleep(100 * time.Millisecond)
 				}
 				readers.Wait()
@@ -231,7 +331,7 @@ func TestAReadOfImportsThatTheReplicasAgreeOnMakesNoFurtherCall(t *testing.T) {
 				w.must(err)
 			}
 			h.mu.Lock()
-			if h.calls["compare"] == 0 || h.calls["holds"]+h.calls["fetch"]+h.calls["imported"] > 0 {
+			if h.calls["compare"] == 0 || h.calls["holds"]+h.calls["fetch"]+h.calls["hold-summaries"] > 0 {
 				w.Errorf("the calls were %v", h.calls)
 			}
 			h.mu.Unlock()

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"example.org/entente/internal/cluster/peers"
-	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/host"
 )
@@ -43,10 +42,8 @@ func (all *meetings) turnToFetch(p record.Partition) chan struct{} {
 type meeting struct {
 	parts partitionSet
 	done  chan struct{}
-	// imported is what this store held of other networks' logs when it asked.
-	imported map[record.Partition]frontier.Frontier
-	reply    compareReply
-	err      error
+	reply compareReply
+	err   error
 }
 
 // compare returns a comparison with the peer that began after this call, and
@@ -103,11 +100,7 @@ func (p *peer) hold(ctx context.Context, m *meeting) {
 	all.next, all.began = nil, time.Now()
 	all.mu.Unlock()
 	parts := record.PartitionsWhere(func(p record.Partition) bool { return m.parts[p] })
-	req := compareRequest{From: s.address(), Holding: s.holding(parts, s.isHome), Imported: holding{Partitions: parts}, Question: s.question(parts)}
-	m.imported = s.importsOf(parts)
-	for _, p := range parts {
-		req.Imported.Summaries = append(req.Imported.Summaries, m.imported[p].Summary())
-	}
+	req := compareRequest{From: s.address(), Holding: s.holding(parts, s.isHome), Imported: s.holding(parts, s.isImported), Question: s.question(parts)}
 	asked := time.Now()
 	if m.reply, m.err = peers.Call(ctx, p.Peer, callCompare, req); m.err == nil {
 		p.hearAnswer(asked, req.Question, m.reply.Answer)

@@ -6,11 +6,13 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"example.org/entente/internal/format/block"
 	"example.org/entente/internal/format/column"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/platform/rpc"
 	"example.org/entente/internal/storage/logstore"
 )
@@ -50,6 +52,20 @@ func (all *passes) track(ctx context.Context, p record.Partition) (done func()) 
 	return func() {
 		if stop() {
 			all.underWay[p].Add(-1)
+		}
+	}
+}
+
+// await waits for as long as a pass is under way that may bring some of the spans. It returns those that are still lacking.
+func (all *passes) await(ctx context.Context, ledger *logstore.Ledger, spans []frontier.Span) []frontier.Span {
+	const again = 20 * time.Millisecond // a pass that fails changes no log
+	for {
+		changed := ledger.Changed()
+		spans = ledger.Lacks(spans...)
+		if !slices.ContainsFunc(spans, func(span frontier.Span) bool {
+			return span.Log.Origin != ledger.Home && all.underWay[span.Log.Partition].Load() > 0
+		}) || !host.Pause(ctx, again, changed) {
+			return spans
 		}
 	}
 }

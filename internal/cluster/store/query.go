@@ -109,7 +109,6 @@ type queryRequest[Req any] struct {
 	Insist     bool                         `cbor:",omitempty"` // the callee has passed this read on before, and no other replica has answered
 	Least      map[string]point             `cbor:",omitempty"` // import points that the answer must bear out
 	Pictured   map[string]watermark.Picture `cbor:",omitempty"` // and its picture points
-	Seen       *reach                       `cbor:",omitempty"` // see HavingSeen
 	Policy     string                       `cbor:",omitempty"` // the version under which an answer began
 	Cut        []byte                       `cbor:",omitempty"` // see Mirroring
 	Request    Req
@@ -195,9 +194,8 @@ func (q Query[Req, Resp]) answerer(s *Store) func(context.Context, queryRequest[
 		if len(parts) == 0 {
 			return reply, peers.NotReady(s.name)
 		}
-		var gaps *importGaps
 		if !req.Stale {
-			if gaps, err = s.beginRead(ctx, l, parts, req.Seen, req.Insist); err != nil {
+			if err = s.beginRead(ctx, l, parts, req.Insist); err != nil {
 				return reply, err
 			}
 		}
@@ -219,9 +217,7 @@ func (q Query[Req, Resp]) answerer(s *Store) func(context.Context, queryRequest[
 			}
 		}
 		if !req.Stale && err == nil {
-			if err = s.ensureSaved(ctx, l, s.shown(parts), true); err == nil {
-				s.shareImports(ctx, l, gaps)
-			}
+			err = s.endRead(ctx, l, parts)
 		}
 		if reply.Governance = s.Board.Governance(); req.Stale && err == nil {
 			err = s.withhold(reply.Response, parts)
@@ -245,7 +241,7 @@ func (q Query[Req, Resp]) answerer(s *Store) func(context.Context, queryRequest[
 }
 
 // Ask runs the query on one replica of each partition, or of all if parts is nil.
-// The answers reflect everything that was saved at home or shown by a read before the call, and nothing of home's that is not saved. With
+// The answers reflect everything that was saved at home or shown by a read before the call, and nothing that a majority lacks. With
 // stale, a partition that has no majority is answered anyway, and so labelled.
 func (q Query[Req, Resp]) Ask(ctx context.Context, s *Store, parts []record.Partition, stale bool, req Req) ([]Resp, Freshness, error) {
 	return q.AskAt(ctx, s, nil, parts, stale, req)
@@ -340,7 +336,7 @@ func (q Query[Req, Resp]) gather(ctx context.Context, s *Store, prefer func(reco
 	return coordinator.Read[queryReply[Resp]]{Peers: s.peers, Prefer: prefer, AllowStale: req.Stale, NotReady: peers.NotReady,
 		Ask: func(ctx context.Context, a coordinator.Attempt) (queryReply[Resp], error) {
 			share := req
-			share.Partitions, share.Stale, share.Insist, share.Seen, share.Cut = a.Partitions, a.Stale, a.Insist, seenBy(ctx), cutOf(ctx)
+			share.Partitions, share.Stale, share.Insist, share.Cut = a.Partitions, a.Stale, a.Insist, cutOf(ctx)
 			if whole, ok := any(req.Request).(divisible[Req]); ok {
 				share.Request = whole.Share(a.Partitions)
 			}

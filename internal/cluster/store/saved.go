@@ -18,11 +18,11 @@ import (
 
 // A replica holds a record before a majority does, and the write may then fail. Readers act on what they are
 // shown, and writers skip what they find there. So a default read ends by making sure that all which it may have
-// shown of home's logs is saved. What was once saved stays so, and is not asked about again.
+// shown is saved. What was once saved stays so, and is not asked about again.
 
 var errUnsaved = fmt.Errorf("%w: this store has reports that no majority of their replicas has taken, for want of stores or of room on their disks, so it gives only stale answers", rpc.ErrUnavailable)
 
-// shown is what reads may have seen of the home logs of some partitions.
+// shown is what reads may have seen of some partitions.
 type shown map[record.Partition]frontier.Frontier
 
 func (s *Store) shown(parts []record.Partition) shown {
@@ -43,7 +43,7 @@ func (s *Store) unsaved(all shown) (spans []frontier.Span) {
 	return spans
 }
 
-// saved is what is known to be saved of one partition's home logs. It only grows.
+// saved is what is known to be saved of one partition's logs. It only grows.
 type saved struct {
 	mu sync.Mutex
 	frontier.Frontier
@@ -96,12 +96,14 @@ func (s *Store) unconfirmed(ctx context.Context, l layout, spans []frontier.Span
 	})
 }
 
-// obtain gets spans that a peer is about to show. They are usually on their way from their writer.
+// onItsWay is how long a replica waits for what its writer or importer is probably sending.
+const onItsWay = 200 * time.Millisecond
+
+// obtain gets spans that a peer is about to show.
 func (s *Store) obtain(ctx context.Context, from *peer, spans []frontier.Span) error {
-	const onItsWay = 200 * time.Millisecond
 	uncounted := setOf(s.standing.uncounted(partitionsOf(spans)))
 	spans = slices.DeleteFunc(slices.Clone(spans), func(span frontier.Span) bool { return uncounted[span.Log.Partition] })
-	if spans = s.ledger.Await(ctx, spans, onItsWay); ctx.Err() != nil {
+	if spans = s.passes.await(ctx, s.ledger, s.ledger.Await(ctx, spans, onItsWay)); ctx.Err() != nil {
 		return ctx.Err()
 	}
 	return s.pull(ctx, s.layout(), from, spans)

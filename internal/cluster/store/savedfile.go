@@ -12,7 +12,7 @@ import (
 	"example.org/entente/internal/platform/host"
 )
 
-// savedFile lists the shareable spans that were known to be saved: a byte of format, a CBOR list, and a CRC-32 of both. With it
+// savedFile lists home's shareable spans that were known to be saved: a byte of format, a CBOR list, and a CRC-32 of both. With it
 // a store that restarts with no majority in reach can still send them to partners. Losing it only makes that wait for a majority.
 const (
 	savedFile   = "saved"
@@ -49,7 +49,7 @@ func (s *Store) runSavedFile() {
 
 func (s *Store) savedSpans() (spans []frontier.Span) {
 	for _, p := range record.AllPartitions() {
-		spans = append(spans, s.savedOf(p).Only(isShared).Spans()...)
+		spans = append(spans, s.savedOf(p).Only(func(log frontier.Log) bool { return isShared(log) && s.isHome(log) }).Spans()...)
 	}
 	return spans
 }

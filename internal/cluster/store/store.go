@@ -205,7 +205,7 @@ func (s *Store) Register(home, partner *http.ServeMux) {
 	callPieces.Handle(home, fromStore(s.servePiecesAfter))
 	callHasten.Handle(home, fromStore(s.serveHasten))
 	callCompared.Handle(home, fromStore(s.serveCompared))
-	callImported.Handle(home, fromStore(s.serveImported))
+	callHoldSummaries.Handle(home, fromStore(s.serveHoldSummaries))
 	callLook.Handle(home, fromStore(s.serveLook))
 	callTakeOver.Handle(home, fromStore(s.serveTakeOver))
 	callRemains.Handle(home, fromStore(s.serveRemains))

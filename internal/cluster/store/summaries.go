@@ -149,19 +149,19 @@ func (r *repairer) hearSummaries(ctx context.Context, aside func(func()), tips [
 			}
 		}
 	}
-	r.copyPieces(ctx, first)
+	r.peer.copyPieces(ctx, first)
 	if r.lacked = lacked; len(wanted) == 0 || s.copyingPieces.Swap(true) {
 		return
 	}
 	r.lacked = nil
 	aside(func() {
 		defer s.copyingPieces.Store(false)
-		r.copyPieces(ctx, wanted)
+		r.peer.copyPieces(ctx, wanted)
 	})
 }
 
 // copyPieces takes from the peer what comes after some tips.
-func (r *repairer) copyPieces(ctx context.Context, tips []summarysync.Tip) {
+func (p *peer) copyPieces(ctx context.Context, tips []summarysync.Tip) {
 	const atOnce = 4
 	var g errgroup.Group
 	g.SetLimit(atOnce)
@@ -169,15 +169,15 @@ func (r *repairer) copyPieces(ctx context.Context, tips []summarysync.Tip) {
 		g.Go(func() error {
 			ctx, cancel := context.WithTimeout(ctx, time.Minute)
 			defer cancel()
-			pieces, err := peers.Ask(ctx, r.peer.Peer, (*peers.Peer).Dead, callPieces, nil, own)
+			pieces, err := peers.Ask(ctx, p.Peer, (*peers.Peer).Dead, callPieces, nil, own)
 			if err != nil {
 				return err
 			}
-			return r.store.keepPieces(pieces)
+			return p.store.keepPieces(pieces)
 		})
 	}
 	if err := g.Wait(); err != nil {
-		r.store.Log.Debug("copy a summary", "peer", r.peer.Name, "error", err)
+		p.store.Log.Debug("copy a summary", "peer", p.Name, "error", err)
 	}
 }
 

@@ -29,7 +29,7 @@ var errNoWord = errors.New("the replica has not been asked lately")
 func (s *Store) question(parts []record.Partition) holdsRequest {
 	held := make(shown, len(parts))
 	for _, p := range parts {
-		held[p] = s.frontier(p, s.isHome)
+		held[p] = s.ledger.Frontier(p)
 	}
 	return holdsRequest{Map: s.layout().ID(), Spans: s.unsaved(held)}
 }

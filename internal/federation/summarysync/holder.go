@@ -303,7 +303,8 @@ type slot struct {
 	ended   atomic.Pointer[Chain] // the last that was retired
 	waiting atomic.Int32          // the length of due
 
-	last atomic.Pointer[sight]
+	last  atomic.Pointer[sight]
+	saved atomic.Pointer[digest] // see NoteSaved
 
 	turn chan struct{} // guards the rest, and is held across calls to the disk
 	standing

@@ -33,11 +33,7 @@ func (s *Server) Guard(access Access, h http.Handler) http.Handler {
 			s.WriteError(w, err)
 			return
 		}
-		ctx, err := havingSeen(s.checkingAgain(context.WithValue(r.Context(), claimsKey{}, claims), r), r)
-		if err != nil {
-			s.WriteError(w, err)
-			return
-		}
+		ctx := s.checkingAgain(context.WithValue(r.Context(), claimsKey{}, claims), r)
 		h.ServeHTTP(w, r.WithContext(ctx))
 	})
 }

@@ -1,7 +1,6 @@
 package httpapi
 
 import (
-	"cmp"
 	"context"
 	"io"
 	"net/http"
@@ -154,12 +153,11 @@ func (s *Server) guard(access Access) huma.Middlewares {
 			}
 			ctx = huma.WithContext(ctx, s.checkingAgain(context.WithValue(ctx.Context(), claimsKey{}, claims), r))
 		}
-		seen, err := havingSeen(ctx.Context(), r)
-		if err = cmp.Or(err, checkQuery(ctx.Operation(), r.URL.RawQuery)); err != nil {
+		if err := checkQuery(ctx.Operation(), r.URL.RawQuery); err != nil {
 			s.WriteError(w, err)
 			return
 		}
-		next(huma.WithContext(ctx, seen))
+		next(ctx)
 	}}
 }
 

@@ -46,7 +46,7 @@ func outsideTransport() *http.Transport {
 var briefCalls = []string{
 	"lease/digest", "lease/relay", "spelling/backfill", "spelling/plain", "query/plain", "query/spellings",
 	"time/read", "store/ping", "store/write", "store/sums", "store/append", "store/compare", "query/fact",
-	"store/lag", "store/holds", "store/imported", "store/put",
+	"store/lag", "store/holds", "store/hold-summaries", "store/put",
 	"query/status", "query/versions", "query/backfill", "query/roster/look-up", "time/survey", "docs", "docs/push", "watch",
 }
 

@@ -104,20 +104,13 @@ func (l *Ledger) View(p record.Partition, scope frontier.Scope) frontier.View {
 	return part.frontier.View(scope)
 }
 
-// Shown returns what is held of a partition's home logs, with all that the picture has been offered of them.
+// Shown returns what is held of a partition, with all that the picture has been offered of it.
 func (l *Ledger) Shown(p record.Partition) frontier.Frontier {
-	return l.shown(p, l.partitions[p].homeTurn)
-}
-
-// ShownImports is Shown for other networks' logs.
-func (l *Ledger) ShownImports(p record.Partition) frontier.Frontier {
-	return l.shown(p, l.partitions[p].importTurn)
-}
-
-func (l *Ledger) shown(p record.Partition, turn chan struct{}) frontier.Frontier {
-	turn <- struct{}{}
-	<-turn
-	return l.View(p, func(log frontier.Log) bool { return l.turn(log) == turn }).Frontier
+	for _, turn := range [...]chan struct{}{l.partitions[p].homeTurn, l.partitions[p].importTurn} {
+		turn <- struct{}{}
+		<-turn
+	}
+	return l.Frontier(p)
 }
 
 // Lacks returns the parts of spans that are not held.

@@ -18,7 +18,7 @@ var mutations = map[string]mutation{
 	// A retry that lands in a second log counts again.
 	"no-dedup": {"if c.endFact(); len(c.things) == 0 {", "if c.endFact(); true {"},
 	// A store answers without first catching up with a majority.
-	"no-catch-up": {"if !req.Stale {", "if gaps = new(importGaps); false {"},
+	"no-catch-up": {"if !req.Stale {", "if false {"},
 	// A default read shows what one replica holds.
 	"no-ensure": {"if !req.Stale && err == nil {", "if false {"},
 	// A store answers the calls that are meant for another.
