@@ -28,3 +28,9 @@ func (s *State) StolenKeys(network string) (keys []trust.PublicKey) {
 	}
 	return keys
 }
+
+// IsStolen reports whether a network has declared one of its keys stolen.
+func (s *State) IsStolen(network string, id trust.KeyID) bool {
+	key, _ := s.Key(network, id)
+	return key.Stolen
+}

@@ -31,7 +31,7 @@ func (s *Store) serveTakeOver(ctx context.Context, req takeOverRequest) ([]front
 		return nil, peers.NotReady(s.name)
 	}
 	s.saveDocuments(ctx)
-	err := s.admit("", rpc.Endpoint{Node: s.home}, req.Blocks, func() {})
+	err := s.verifier.Admit("", rpc.Endpoint{Node: s.home}, req.Blocks, func() {})
 	return s.ledger.Lacks(req.Spans...), err
 }
 

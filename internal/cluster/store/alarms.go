@@ -16,7 +16,6 @@ var (
 	alarmPartnerFault = alarm.Declare("partner_fault", alarm.Ticket)
 	alarmMoved        = alarm.Declare("store_moved", alarm.Ticket)
 	alarmFormerServes = alarm.Declare("former_store_serves", alarm.Page)
-	alarmFork         = alarm.Declare("fork", alarm.Page)
 )
 
 // AlarmNoMajority is raised while some partition takes no writes, for want of stores.

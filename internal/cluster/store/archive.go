@@ -5,14 +5,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"slices"
 
 	"example.org/entente/internal/cluster/metadata"
 	"example.org/entente/internal/cluster/peers"
 	"example.org/entente/internal/federation/catalog"
+	"example.org/entente/internal/federation/fetch"
 	"example.org/entente/internal/federation/leaving"
+	"example.org/entente/internal/federation/verify"
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/format/block"
 	"example.org/entente/internal/format/inventory"
@@ -71,7 +72,7 @@ func (a Archives) replica(place int) func(record.Partition) string {
 
 // Unvouched reports whether a block is home's own under the seal of a stolen key, and then how many of its records this store lacks.
 func (a Archives) Unvouched(b *block.Block) (lacking int64, is bool) {
-	if !a.store.unvouchedAtHome(b) {
+	if !a.store.verifier.UnvouchedAtHome(b) {
 		return 0, false
 	}
 	return int64(frontier.Count(a.store.ledger.Lacks(b.Span))), true
@@ -95,7 +96,7 @@ func (a Archives) GatherDocuments(ctx context.Context) error { return a.store.Ga
 
 // Rationed serves a partner's stream, unless the partner has too many.
 func (a Archives) Rationed(ctx context.Context, serve func() error) error {
-	return rationed(a.store, func(context.Context, struct{}, io.Writer) error { return serve() })(ctx, struct{}{}, nil)
+	return a.store.exporter.Rationed(ctx, serve)
 }
 
 // pageQuery returns sealed blocks for the first of some spans.
@@ -109,8 +110,8 @@ func (a Archives) pageQuery() Query[[]frontier.Span, []block.Block] {
 				return nil, err
 			}
 			for _, b := range blocks {
-				s.vouchFor(&b)
-				if page, size = append(page, b), size+len(b.Body); size >= pageBytes {
+				s.verifier.VouchFor(&b)
+				if page, size = append(page, b), size+len(b.Body); size >= fetch.PageBytes {
 					return page, nil
 				}
 			}
@@ -125,15 +126,15 @@ type loadRequest struct {
 	Backup bool `cbor:",omitempty"`
 }
 
-// unlessCarriable says why a partner's file may not bring a block that a link could not. For home's own, see unvouchedAtHome.
+// unlessCarriable says why a partner's file may not bring a block that a link could not. For home's own, see Unvouched.
 func (a Archives) unlessCarriable(maker string, b block.Block) error {
 	s := a.store
 	origin := b.Span.Log.Origin
 	switch {
 	case maker == s.home || origin == s.home || len(s.ledger.Lacks(b.Span)) == 0:
 		return nil
-	case b.Seal != nil && s.byStolenKey(b.Span, b.Seal):
-		return fmt.Errorf("%s %w", b.Span, errUnvouched)
+	case b.Seal != nil && s.verifier.ByStolenKey(b.Span, b.Seal):
+		return fmt.Errorf("%s %w", b.Span, verify.ErrUnvouched)
 	}
 	return s.Account(origin).Check()
 }
@@ -153,7 +154,7 @@ func (a Archives) loadQuery() Query[loadRequest, answer.Loaded] {
 		if req.Backup {
 			s.checkRestored(blocks)
 		}
-		spans := spansOf(blocks)
+		spans := block.Spans(blocks)
 		lacking := frontier.Count(s.ledger.Lacks(spans...))
 		admit := func(blocks ...block.Block) error {
 			blocks = slices.DeleteFunc(slices.Clone(blocks), func(b block.Block) bool { return len(s.ledger.Lacks(b.Span)) == 0 })
@@ -162,12 +163,12 @@ func (a Archives) loadQuery() Query[loadRequest, answer.Loaded] {
 					blocks[i].Seal = new(*b.Seal) // Verify writes to it, and a query may run twice at once
 				}
 			}
-			return s.admit("", rpc.Endpoint{Node: req.Maker}, blocks, func() {})
+			return s.verifier.Admit("", rpc.Endpoint{Node: req.Maker}, blocks, func() {})
 		}
-		if err := admit(blocks...); errors.Is(err, errBadBlock) {
+		if err := admit(blocks...); errors.Is(err, verify.ErrBadBlock) {
 			// One bad block must not keep out those after it.
 			for _, b := range blocks {
-				if err := admit(b); errors.Is(err, errBadBlock) {
+				if err := admit(b); errors.Is(err, verify.ErrBadBlock) {
 					out.Add(answer.Loaded{Refused: []string{err.Error()}})
 				} else if err != nil {
 					return out, err

@@ -180,7 +180,7 @@ func (s *Store) pull(ctx context.Context, l layout, p *peer, lacking []frontier.
 	if lacking = s.ledger.Lacks(lacking...); len(lacking) == 0 {
 		return nil
 	}
-	if err := s.fetch(ctx, p.Endpoint(), lacking, func(blocks []block.Block) error {
+	if err := s.fetcher.Blocks(ctx, p.Endpoint(), lacking, func(blocks []block.Block) error {
 		if err := s.keepUnlessStuck(ctx, l, blocks); err != nil {
 			return fmt.Errorf("%s: %w: %w", s.name, errCannotKeep, err)
 		}

@@ -3,37 +3,16 @@ package store
 import (
 	"cmp"
 	"context"
-	"fmt"
 
 	"example.org/entente/internal/cluster/peers"
+	"example.org/entente/internal/federation/pull"
 	"example.org/entente/internal/federation/summarysync"
+	"example.org/entente/internal/federation/watch"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/placement"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/rpc"
 )
-
-// A holding summarises what the sender holds of some partitions. Every exchange,
-// at home or with another network, starts with one.
-type holding struct {
-	Partitions []record.Partition
-	Summaries  []frontier.Summary
-}
-
-func (s *Store) holding(parts []record.Partition, scope frontier.Scope) holding {
-	h := holding{parts, make([]frontier.Summary, len(parts))}
-	for i, p := range parts {
-		h.Summaries[i] = s.ledger.View(p, scope).Summary
-	}
-	return h
-}
-
-func (h holding) check() error {
-	if len(h.Partitions) != len(h.Summaries) || len(h.Partitions) > record.Partitions {
-		return fmt.Errorf("%w: malformed summaries", rpc.ErrRefused)
-	}
-	return nil
-}
 
 // frontier returns the logs of a partition that are in scope; nil means all.
 func (s *Store) frontier(p record.Partition, scope frontier.Scope) frontier.Frontier {
@@ -46,8 +25,8 @@ func isShared(log frontier.Log) bool { return log.Lane.Shared() }
 
 type compareRequest struct {
 	From     string // see checkEnds
-	Holding  holding
-	Imported holding // a barrier's, of other networks' logs
+	Holding  watch.Holding
+	Imported watch.Holding // a barrier's, of other networks' logs
 	// Repair asks about every log and about standing. Without it, the comparison
 	// is a read barrier, whose Holding covers only what was written at home.
 	Repair      bool
@@ -81,14 +60,14 @@ type compareReply struct {
 	Imports     map[string][]point
 	Left        map[string][]point `cbor:",omitempty"` // see standing.Left
 
-	Importers map[string]importReport `cbor:",omitempty"` // by partner
-	Sightings []string                `cbor:",omitempty"` // their keys
+	Importers map[string]pull.Report `cbor:",omitempty"` // by partner
+	Sightings []string               `cbor:",omitempty"` // their keys
 }
 
 const callCompare rpc.Method[compareRequest, compareReply] = "store/compare"
 
 func (s *Store) serveCompare(ctx context.Context, req compareRequest) (compareReply, error) {
-	if err := cmp.Or(req.Holding.check(), req.Imported.check(), s.checkEnds(ctx, req.From)); err != nil {
+	if err := cmp.Or(req.Holding.Check(), req.Imported.Check(), s.checkEnds(ctx, req.From)); err != nil {
 		return compareReply{}, err
 	}
 	parts, scope := req.Holding.Partitions, s.isHome
@@ -107,7 +86,7 @@ func (s *Store) serveCompare(ctx context.Context, req compareRequest) (compareRe
 		reply.Mark, reply.Memory, reply.Unready = s.mark(), s.standing.memoryOf(caller), s.unready(l)
 		reply.Life, reply.Sightings = s.life, s.sightings()
 		reply.Incarnation, _ = s.standing.incarnations()
-		reply.Failing, reply.Importers = s.failing(), s.importReports()
+		reply.Failing, reply.Importers = s.failing(), s.Puller.Reports()
 		reply.MapUnsaved = !s.hasSaved(l)
 		reply.Copied, reply.Imports, reply.Left = s.standing.report(parts)
 		if req.Poke {

@@ -33,8 +33,8 @@ func conditionOf(s *Store) condition.Report {
 			r.Unready[p] = state
 		}
 	}
-	for partner, report := range s.importReports() {
-		r.Backlogs[partner] = condition.Backlog{Records: stats.Backlog[partner], Urgent: stats.UrgentBacklog[partner], Linked: report.Fitness != unlinked, Stall: report.Stall}
+	for partner, report := range s.Puller.Reports() {
+		r.Backlogs[partner] = condition.Backlog{Records: stats.Backlog[partner], Urgent: stats.UrgentBacklog[partner], Linked: report.Linked(), Stall: report.Stall}
 	}
 	return r
 }

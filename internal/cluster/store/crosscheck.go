@@ -2,7 +2,6 @@ package store
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -10,7 +9,6 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"example.org/entente/internal/cluster/judging"
-	"example.org/entente/internal/format/block"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/host"
@@ -67,7 +65,7 @@ func (s *Store) runCrossChecks() {
 			}
 		}
 		for _, partner := range state.Partners() {
-			gateways, theirs, led := s.Routes.Gateways(partner), state.Map(partner), record.PartitionsWhere(s.leads)
+			gateways, theirs, led := s.Routes.Gateways(partner), state.Map(partner), record.PartitionsWhere(s.Puller.Leads)
 			if len(state.Others()) < 2 || len(gateways) == 0 || theirs == nil || len(led) == 0 {
 				continue
 			}
@@ -98,7 +96,7 @@ func (s *Store) crossCheck(with rpc.Endpoint, parts []record.Partition, examined
 	}
 	imported := s.frontier(parts[0], func(log frontier.Log) bool { return isShared(log) && !s.isHome(log) }).Minus(nil)
 	for spans := range slices.Chunk(imported, 512) {
-		if err := s.fetch(s.ctx, with, spans, s.lookForForks); err != nil {
+		if err := s.fetcher.Blocks(s.ctx, with, spans, s.verifier.LookForForks); err != nil {
 			s.Log.Warn("fetch a partition that differs", "partition", parts[0], "error", err)
 			return
 		}
@@ -119,18 +117,4 @@ func (s *Store) differing(ctx context.Context, with rpc.Endpoint, parts []record
 		}
 	}
 	return differ
-}
-
-// lookForForks reports each of some blocks that its origin signed, and that contradicts what is held.
-func (s *Store) lookForForks(blocks []block.Block) error {
-	for _, c := range checksOf(blocks) {
-		c.Block.Positions = nil
-		if _, err := s.verify(s.ctx, rpc.Endpoint{}, c); err != nil {
-			return err
-		}
-		if err := s.checkHistory(c.Block); err != nil && !errors.Is(err, errBadBlock) {
-			return err
-		}
-	}
-	return nil
 }

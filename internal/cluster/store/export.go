@@ -2,39 +2,13 @@ package store
 
 import (
 	"context"
-	"fmt"
-	"io"
 	"slices"
 	"time"
 
-	"example.org/entente/internal/cluster/metadata"
 	"example.org/entente/internal/cluster/peers"
-	"example.org/entente/internal/cluster/route"
 	"example.org/entente/internal/federation/watch"
 	"example.org/entente/internal/model/record"
-	"example.org/entente/internal/platform/rpc"
 )
-
-// callWatch is how another network follows some partitions. Large spans are only offered, and come through callFetch.
-const callWatch rpc.Stream[watch.Request] = route.LiveCall
-
-const heartbeat = watch.Heartbeat
-
-func (s *Store) serveWatch(ctx context.Context, req watch.Request, w io.Writer) error {
-	if !req.Digests {
-		return rpc.ErrTooOld
-	}
-	if err := holding(req.Holding).check(); err != nil {
-		return err
-	}
-	if state := s.Board.State(); state.Superseded() || req.Site > state.Site(s.home) {
-		return fmt.Errorf("%w: %w", rpc.ErrUnavailable, metadata.ErrSuperseded)
-	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	defer context.AfterFunc(s.ctx, cancel)()
-	return watch.Exporter{Name: s.name, Identity: s.Identity, Logs: s.ledger, Replica: exporter{s}}.Serve(ctx, rpc.Caller(ctx).Network, req, w)
-}
 
 // An exporter is a store as a watch.Replica.
 type exporter struct{ store *Store }
@@ -101,6 +75,6 @@ func (r *exportRound) Confirm(ctx context.Context, parts []record.Partition) (ex
 // withMajority returns those of some partitions of which most replicas are believed to be at work.
 func (s *Store) withMajority(l layout, parts []record.Partition) []record.Partition {
 	return slices.DeleteFunc(slices.Clone(parts), func(p record.Partition) bool {
-		return !s.hasMajority(l, p, func(peer *peers.Peer) bool { return !s.keeps(l, peer.Name, p) })
+		return !s.peers.HasMajority(l, p, func(peer *peers.Peer) bool { return !s.keeps(l, peer.Name, p) })
 	})
 }

@@ -17,7 +17,7 @@ import (
 	"example.org/entente/internal/cluster/timekeeper"
 	"example.org/entente/internal/federation/attest"
 	"example.org/entente/internal/federation/catalog"
-	"example.org/entente/internal/federation/schedule"
+	"example.org/entente/internal/federation/fetch"
 	"example.org/entente/internal/federation/summarysync"
 	"example.org/entente/internal/federation/watch"
 	"example.org/entente/internal/format/archive"
@@ -134,14 +134,14 @@ func (h hangingUp) Write(p []byte) (int, error) {
 // FuzzPartnerCalls makes each call that a partner may, with any request.
 func FuzzPartnerCalls(f *testing.F) {
 	t := newTarget(f)
-	calls := []string{string(callWatch), string(callFetch), string(callSeal), string(catalog.Call), string(callFetchSummary)}
+	calls := []string{string(fetch.CallWatch), string(fetch.Call), string(fetch.CallSeal), string(catalog.Call), string(fetch.CallSummary)}
 	for _, span := range []frontier.Span{t.own, t.secret} {
 		for i, req := range []any{
-			watch.Request{Holding: watch.Holding(t.holding([]record.Partition{span.Log.Partition}, isShared)), Relay: []string{"ostia"}, Room: watch.MostRoom, Challenge: attest.NewChallenge().Bytes(), Digests: true, Shortfalls: true},
-			fetchRequest{Spans: []frontier.Span{span}, Resume: map[uint64]int{1: 1}},
-			sealRequest{[]frontier.Span{span}, 1},
+			watch.Request{Holding: watch.HoldingOf(t.ledger, []record.Partition{span.Log.Partition}, isShared), Relay: []string{"ostia"}, Room: watch.MostRoom, Challenge: attest.NewChallenge().Bytes(), Digests: true, Shortfalls: true},
+			fetch.Request{Spans: []frontier.Span{span}, Resume: map[uint64]int{1: 1}},
+			fetch.SealRequest{Spans: []frontier.Span{span}, Hops: 1},
 			catalog.Request{Subject: inventory.Subject{Network: t.home, Scope: inventory.Scope(span.Log.Lane)}},
-			fetchRequest{Pieces: []summarysync.Request{{
+			fetch.Request{Pieces: []summarysync.Request{{
 				Scope: summarysync.Opening(summarysync.Key{Origin: t.home, Partition: span.Log.Partition}, nil, []frontier.Span{span}), Tiers: summarysync.All, Most: 1 << 20,
 			}}},
 		} {
@@ -166,30 +166,20 @@ func FuzzPartnerCalls(f *testing.F) {
 	})
 }
 
-// FuzzPartnerAnswers takes any bytes as a bulletin, as a fetched block and as an archive's entry.
+// FuzzPartnerAnswers takes any bytes as a fetched block and as an archive's entry.
 func FuzzPartnerAnswers(f *testing.F) {
 	t := newTarget(f)
 	var fetched bytes.Buffer
-	header := fetchHeader{Block: t.genuine, Size: len(t.genuine.Body)}
+	header := fetch.Header{Block: t.genuine, Size: len(t.genuine.Body)}
 	header.Block.Body = nil
 	_ = rpc.Send(&fetched, header)
 	f.Add(append(fetched.Bytes(), t.genuine.Body...))
-	f.Add(wire.MustMarshal(watch.Bulletin{Blocks: []block.Block{t.genuine}, Offers: []frontier.Span{t.own}, At: point{Era: 1, MS: 1}}))
-	bundle, _, _ := block.Tie([]block.Block{t.genuine, t.genuine}, t.Identity)
-	f.Add(wire.MustMarshal(watch.Bulletin{Bundle: bundle}))
 	f.Add(wire.MustMarshal(archive.Entry{Block: &t.genuine}))
 	f.Add(wire.MustMarshal(archive.Entry{Inventory: inventory.Sign(t.Identity, catalog.SharedOf("tessaly"), 1, 1, []frontier.Span{t.own})}))
 	from := rpc.Endpoint{Transport: noNetwork{}, URL: "https://gateway"}
 	f.Fuzz(func(test *testing.T, message []byte) {
-		if b := (watch.Bulletin{}); wire.Unmarshal(message, &b) == nil {
-			se := &session{importer: t.newImporter("tessaly"), plan: plan{parts: record.AllPartitions()}, ctx: test.Context()}
-			d, _ := b.Open()
-			_ = se.receive(from, d, true)
-			se.importer.scheduler.Step(time.Now(), schedule.Limits{Links: []string{"gateway"}, Streams: 2, Records: largestJob}, se.importer.claim)
-			t.claims = claims{}
-		}
-		if blocks, err := t.readBlocks(bytes.NewReader(message), []frontier.Span{t.genuine.Span}, nil); err == nil {
-			_ = t.admit("tessaly", from, blocks, func() {})
+		if blocks, err := t.fetcher.ReadBlocks(bytes.NewReader(message), []frontier.Span{t.genuine.Span}, nil); err == nil {
+			_ = t.verifier.Admit("tessaly", from, blocks, func() {})
 		}
 		if e := (archive.Entry{}); wire.Unmarshal(message, &e) == nil {
 			var file bytes.Buffer

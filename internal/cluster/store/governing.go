@@ -50,7 +50,7 @@ func (s *Store) runGoverning() {
 		}
 		damaged = damaged && s.Board.Mended() != nil
 		// Stores take turns, so that they seldom sign the same thing twice.
-		if l := s.layout(); turn%len(l.Now.Stores) == s.index(l) {
+		if l := s.layout(); turn%len(l.Now.Stores) == l.Index(s.name) {
 			s.signOwed()
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.org/entente/internal/cluster/peers"
+	"example.org/entente/internal/cluster/quorum"
 	"example.org/entente/internal/federation/summarysync"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/placement"
@@ -73,7 +74,7 @@ func (s *Store) takeImports(ctx context.Context, l layout, from *peer, offers []
 		return nil
 	}
 	if scope == allImports {
-		lacking = s.passes.await(ctx, s.ledger, lacking)
+		lacking = s.verifier.AwaitPasses(ctx, lacking)
 	} else if len(behind) > 0 || hasBacklog(lacking) {
 		return fmt.Errorf("%s: %w", s.name, errBehind)
 	}
@@ -119,8 +120,8 @@ func (s *Store) ensureSummariesSaved(ctx context.Context, l layout, tips []summa
 		if to.Self() {
 			return s.accept(l.ID(), namesOfTips(tips), func() error { return nil })
 		}
-		req := holdSummariesRequest{s.address(), l.ID(), s.Board.Governance(), pick(tips, share)}
-		return promptly(ctx, func(ctx context.Context) (receipt, error) {
+		req := holdSummariesRequest{s.address(), l.ID(), s.Board.Governance(), quorum.Share(tips, share)}
+		return quorum.Promptly(ctx, func(ctx context.Context) (receipt, error) {
 			return peers.Ask(ctx, to.Peer, (*peers.Peer).Stalled, callHoldSummaries, nil, req)
 		})
 	})

@@ -8,6 +8,9 @@ import (
 
 	"example.org/entente/internal/cluster/replica"
 	"example.org/entente/internal/federation/attest"
+	"example.org/entente/internal/federation/export"
+	"example.org/entente/internal/federation/fetch"
+	"example.org/entente/internal/federation/pull"
 	"example.org/entente/internal/federation/summarysync"
 	"example.org/entente/internal/federation/watch"
 	"example.org/entente/internal/format/block"
@@ -25,17 +28,17 @@ type (
 	Bulletin     = watch.Bulletin
 	Point        = point
 	WatchRequest = watch.Request
-	FetchRequest = fetchRequest
-	FetchHeader  = fetchHeader
+	FetchRequest = fetch.Request
+	FetchHeader  = fetch.Header
 )
 
 const (
-	CallWatch        = callWatch
-	CallFetch        = callFetch
-	CallFetchSummary = callFetchSummary
+	CallWatch        = fetch.CallWatch
+	CallFetch        = fetch.Call
+	CallFetchSummary = fetch.CallSummary
 	CallPut          = callPut
-	MostWants        = mostWants
-	MostStreams      = mostStreams
+	MostWants        = pull.MostWants
+	MostStreams      = export.MostStreams
 )
 
 // Attest begins a store's answer to a watch.
@@ -50,7 +53,7 @@ func NewPut(under placement.ID, b block.Block) putRequest { //nolint:revive // o
 }
 
 func (s *Store) ReplaceStolenSeal(b *block.Block, seal *block.Seal) error {
-	return s.replaceStolenSeal(b, seal)
+	return s.verifier.ReplaceStolenSeal(b, seal)
 }
 
 // Advance moves an import point, as earning it would.
@@ -99,20 +102,20 @@ func (s *Store) Rush() { s.activity.prolong() }
 
 // DropAndCompare ends a rush, and drops the strays just after their summaries have been found due. It returns how many were.
 func (s *Store) DropAndCompare() int {
-	due := s.dueComparisons()
+	due := s.auditor.Due()
 	s.drop(s.layout(), s.strays(s.layout()))
 	s.activity.mu.Lock()
 	s.activity.last = time.Time{}
 	s.activity.mu.Unlock()
 	for _, c := range due {
-		s.compareSummary(c)
+		s.auditor.Compare(c)
 	}
 	return len(due)
 }
 
 // Falsify has the store's summaries made from altered records.
 func (s *Store) Falsify(alter func(*record.Record)) {
-	s.author.Picture = picture.Open(picture.Config{Logs: falseLogs{s.ledger, alter}}, s.Policy())
+	s.exporter.Author.Picture = picture.Open(picture.Config{Logs: falseLogs{s.ledger, alter}}, s.Policy())
 }
 
 type falseLogs struct {

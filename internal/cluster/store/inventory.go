@@ -29,7 +29,8 @@ func openCatalog(s *Store) *catalog.Catalog {
 	}
 	return catalog.Open(s.ctx, catalog.Config{
 		Identity: s.Identity, Board: s.Board, Routes: s.Routes, Peers: s.peers, Disk: s.Disk, Log: s.Log, Taker: taker,
-		Envoy: s.envoy, Later: s.later, SaveDocuments: s.saveDocuments, Fault: s.notePartnerFault, Merging: s.activity.merging, Frontier: s.frontier,
+		Later: s.later, SaveDocuments: s.saveDocuments, Fault: s.notePartnerFault, Merging: s.activity.merging, Frontier: s.frontier,
+		Envoy:       func(origin string) string { return s.Puller.Envoy(origin) },
 		HoldsPoint:  s.mayHaveTwoSites,
 		Heard:       func(origin string, at point) { s.successionOf(origin).hear(at, false) },
 		HeedPartner: func(ctx context.Context, from rpc.Endpoint) error { return s.heedPartner(ctx, from, 0) },

@@ -2,6 +2,7 @@ package store
 
 import (
 	"example.org/entente/internal/cluster/judging"
+	"example.org/entente/internal/federation/verify"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/verdict"
 	"example.org/entente/internal/storage/logstore"
@@ -34,10 +35,10 @@ func newComparer(s *Store) *judging.Comparer {
 }
 
 // announce defers a partition's verdicts after a consignment that is unfinished, and no longer after one that is not.
-func (c consignment) announce(to *judging.Scheduler) {
-	for _, b := range c.blocks {
-		if c.reduction != nil || b.Span.Len() >= logstore.SmallBlock {
-			to.Expect(b.Span.Log.Partition, c.unfinished)
+func announce(c verify.Consignment, to *judging.Scheduler) {
+	for _, b := range c.Blocks {
+		if c.Reduction != nil || b.Span.Len() >= logstore.SmallBlock {
+			to.Expect(b.Span.Log.Partition, c.Unfinished)
 		}
 	}
 }

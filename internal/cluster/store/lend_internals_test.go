@@ -4,31 +4,24 @@ import (
 	"context"
 	"io"
 
-	"github.com/zeebo/xxh3"
-
-	"example.org/entente/internal/platform/rpc"
+	"example.org/entente/internal/federation/fetch"
 )
 
-// PromiseSummary answers callLendable as a relay does that is about to have one.
-func PromiseSummary(context.Context, lendableRequest) (lendable, error) {
-	return lendable{Soon: true}, nil
-} //nolint:revive // only tests see it
+// PromiseSummary answers fetch.CallLendable as a relay does that is about to have one.
+func PromiseSummary(context.Context, fetch.LendableRequest) (fetch.Lendable, error) {
+	return fetch.Lendable{Soon: true}, nil
+}
 
-const CallLendable = callLendable
+const CallLendable = fetch.CallLendable
 
 // SignPieces answers a fetch with pieces that the store makes and signs itself, whoever their origin is.
 func (s *Store) SignPieces(req FetchRequest, w io.Writer) error {
 	for i := range req.Pieces {
-		signed, err := s.author.Make(s.Policy(), &req.Pieces[i])
+		signed, err := s.exporter.Author.Make(s.Policy(), &req.Pieces[i])
 		if err != nil {
 			return err
 		}
-		body := signed.Body
-		signed.Body = nil
-		if err := rpc.Send(w, pieceHeader{Signed: signed, Extent: extent{Size: len(body), Hash: xxh3.Hash(body)}}); err != nil {
-			return err
-		}
-		if _, err := w.Write(body); err != nil {
+		if err := fetch.SendPiece(w, signed, nil, nil); err != nil {
 			return err
 		}
 	}

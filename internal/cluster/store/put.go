@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"example.org/entente/internal/cluster/peers"
+	"example.org/entente/internal/federation/verify"
 	"example.org/entente/internal/format/block"
-	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/placement"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/host"
@@ -17,31 +17,24 @@ import (
 	"example.org/entente/internal/storage/logstore"
 )
 
-// A consignment is good blocks that are stored together.
-type consignment struct {
-	blocks     []block.Block
-	reduction  *logstore.Reduction // of exactly those blocks, which are then of one partition; or nil
-	unfinished bool                // the importer has many more records of that partition to fetch
-}
-
 // put stores good blocks on a majority of replicas, this one last. So whatever an
 // importer holds is saved, and its frontier is the only cursor. The slowest replica
 // may still be busy with the blocks when it returns, and is among users until then.
-func (s *Store) put(c consignment, users *sync.WaitGroup) error {
-	if len(c.blocks) == 0 {
+func (s *Store) put(c verify.Consignment, users *sync.WaitGroup) error {
+	if len(c.Blocks) == 0 {
 		return nil
 	}
-	if c.reduction != nil {
-		log := c.blocks[0].Span.Log
-		c.unfinished = s.toCome(log.Origin, log.Partition)-countOf(c.blocks) >= logstore.SmallBlock
+	if c.Reduction != nil {
+		log := c.Blocks[0].Span.Log
+		c.Unfinished = s.Puller.ToCome(log.Origin, log.Partition)-block.Count(c.Blocks) >= logstore.SmallBlock
 	}
-	c.announce(s.judging)
+	announce(c, s.judging)
 	// What is held here is not fetched again, so a majority that fails at the last is tried for anew.
 	const tries = 5
 	for try, kept := 1, false; ; try++ {
 		err := s.putOnce(c, users, func() error { kept = true; return s.unload(c) })
 		if err == nil {
-			s.activity.imported.Add(int64(countOf(c.blocks)))
+			s.activity.imported.Add(int64(block.Count(c.Blocks)))
 		}
 		if err == nil || !kept || try == tries || s.failing() || !host.Pause(s.ctx, 100*time.Millisecond, nil) {
 			return err
@@ -49,8 +42,8 @@ func (s *Store) put(c consignment, users *sync.WaitGroup) error {
 	}
 }
 
-func (s *Store) putOnce(c consignment, users *sync.WaitGroup, keep func() error) error {
-	l, spans := s.layout(), spansOf(c.blocks)
+func (s *Store) putOnce(c verify.Consignment, users *sync.WaitGroup, keep func() error) error {
+	l, spans := s.layout(), block.Spans(c.Blocks)
 	for _, name := range replicasOf(l, partitionsOf(spans)) {
 		if name != s.name {
 			users.Add(1)
@@ -58,9 +51,9 @@ func (s *Store) putOnce(c consignment, users *sync.WaitGroup, keep func() error)
 	}
 	_, err := s.quorum(l, spans, keep, func(ctx context.Context, to *peer, share []int) (receipt, error) {
 		defer users.Done()
-		req := putRequest{Map: l.ID(), Pass: c.reduction != nil, Unfinished: c.unfinished}
+		req := putRequest{Map: l.ID(), Pass: c.Reduction != nil, Unfinished: c.Unfinished}
 		for _, i := range share {
-			req.add(c.blocks[i])
+			req.add(c.Blocks[i])
 		}
 		return to.put(ctx, req)
 	})
@@ -75,14 +68,6 @@ func (p *peer) put(ctx context.Context, req putRequest) (receipt, error) {
 	defer cancel()
 	req.From, req.Governance = p.store.address(), p.store.Board.Governance()
 	return peers.Ask(ctx, p.Peer, (*peers.Peer).StoresNothing, callPut, nil, req)
-}
-
-func spansOf(blocks []block.Block) []frontier.Span {
-	spans := make([]frontier.Span, len(blocks))
-	for i := range blocks {
-		spans[i] = blocks[i].Span
-	}
-	return spans
 }
 
 // callPut gives a replica blocks that a home store has verified. It does not verify them again.
@@ -113,15 +98,15 @@ func (req *putRequest) add(b block.Block) {
 	req.Parcels = append(req.Parcels, p)
 }
 
-func (req *putRequest) consignment() (c consignment, _ error) {
-	c.unfinished = req.Unfinished
+func (req *putRequest) consignment() (c verify.Consignment, _ error) {
+	c.Unfinished = req.Unfinished
 	for _, p := range req.Parcels {
 		body, whole := req.Unload(p.Body)
 		if !whole {
 			return c, fmt.Errorf("%w: a put is cut short", rpc.ErrRefused)
 		}
 		p.Block.Body, p.Block.Agreed = body, p.Agreed
-		c.blocks = append(c.blocks, p.Block)
+		c.Blocks = append(c.Blocks, p.Block)
 	}
 	return c, nil
 }
@@ -137,17 +122,25 @@ func (s *Store) servePut(ctx context.Context, req putRequest) (receipt, error) {
 	if req.Map > s.layout().ID() {
 		s.catchUpMap(ctx, rpc.Caller(ctx).Node)
 	}
-	for i := range c.blocks {
-		// The importer may lack a history that a majority holds.
-		if err := s.checkHistory(&c.blocks[i]); err != nil {
-			return receipt{}, fmt.Errorf("%w: %w", rpc.ErrRefused, err)
-		}
+	var r receipt
+	err = s.verifier.Follow(ctx, c, req.Pass, func(c verify.Consignment) (err error) {
+		announce(c, s.judging)
+		r, err = s.accept(req.Map, block.Spans(c.Blocks), func() error { return s.unload(c) })
+		return err
+	})
+	return r, err
+}
+
+// keep stores blocks that are known to be good.
+func (s *Store) keep(blocks []block.Block) error { return s.unload(verify.Consignment{Blocks: blocks}) }
+
+func (s *Store) unload(c verify.Consignment) error {
+	for _, b := range c.Blocks {
+		s.activity.bulk(b.Span.Len())
+		defer s.judging.Arriving(b.Span)()
 	}
-	if req.Pass && len(s.ledger.Lacks(spansOf(c.blocks)...)) > 0 {
-		defer s.judging.Arriving(c.blocks[0].Span)()
-		defer s.passes.track(ctx, c.blocks[0].Span.Log.Partition)()
-		c.reduction = s.reduce(c.blocks)
+	if c.Reduction != nil {
+		return s.ledger.PutReduced(c.Blocks, c.Reduction)
 	}
-	c.announce(s.judging)
-	return s.accept(req.Map, spansOf(c.blocks), func() error { return s.unload(c) })
+	return s.ledger.Put(c.Blocks...)
 }

@@ -11,6 +11,7 @@ import (
 	"example.org/entente/internal/cluster/peers"
 	"example.org/entente/internal/cluster/replica"
 	"example.org/entente/internal/federation/summarysync"
+	"example.org/entente/internal/federation/watch"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/watermark"
@@ -172,7 +173,7 @@ func (r *repairer) repair(ctx context.Context, copies *sync.WaitGroup, poke bool
 	if len(urgent) > 0 {
 		r.conclude(now)
 		_, err = peers.Attend(ctx, r.peer.Peer, (*peers.Peer).Dead, func(ctx context.Context) (struct{}, error) {
-			return struct{}{}, s.fetch(ctx, r.peer.Endpoint(), urgent, s.keep)
+			return struct{}{}, s.fetcher.Blocks(ctx, r.peer.Endpoint(), urgent, s.keep)
 		})
 	}
 	if aged != nil {
@@ -233,7 +234,7 @@ func (r *repairer) compare(ctx context.Context, poke bool) (*round, error) {
 	now.parts = record.PartitionsWhere(func(p record.Partition) bool { return l.Holds(s.name, p) && l.Holds(name, p) })
 	memory := s.standing.memoryOf(name)
 	own, _ := s.standing.incarnations()
-	req := compareRequest{From: s.address(), Incarnation: own, Holding: s.holding(now.parts, nil), Repair: true, Memory: memory, Poke: poke}
+	req := compareRequest{From: s.address(), Incarnation: own, Holding: watch.HoldingOf(s.ledger, now.parts, nil), Repair: true, Memory: memory, Poke: poke}
 	reply, err := peers.Ask(ctx, r.peer.Peer, (*peers.Peer).Stalled, callCompare, nil, req)
 	if err != nil {
 		if errors.Is(err, rpc.ErrOutdated) {
@@ -255,7 +256,7 @@ func (r *repairer) compare(ctx context.Context, poke bool) (*round, error) {
 		return nil, errOtherMap(name, reply.Map, l.ID())
 	}
 	r.reach(&r.checked)
-	s.hearImports(name, reply.Importers)
+	s.Puller.Hear(name, reply.Importers)
 	now.reply, now.lacking = reply, s.ledger.Lacks(reply.Offers...)
 	return now, nil
 }
@@ -304,9 +305,9 @@ func (s *Store) copyFrom(ctx context.Context, from *peer, spans []frontier.Span)
 		wg.Go(func() {
 			for job := s.take(&b); job != nil; job = s.take(&b) {
 				_, err := peers.Attend(ctx, from.Peer, (*peers.Peer).Dead, func(ctx context.Context) (struct{}, error) {
-					return struct{}{}, s.fetch(ctx, from.Endpoint(), job.Spans(), s.keep)
+					return struct{}{}, s.fetcher.Blocks(ctx, from.Endpoint(), job.Spans(), s.keep)
 				})
-				s.claims.release(job.Spans())
+				s.fetcher.Claims.Release(job.Spans())
 				if err != nil {
 					s.Log.Warn("copy from a peer", "peer", from.Name, "error", err)
 					host.Pause(ctx, time.Second, nil)

@@ -50,7 +50,7 @@ func (s *Store) checkRestored(blocks []block.Block) {
 	b := blocks[i]
 	b.Seal = new(*b.Seal) // Verify writes to it
 	c := b.Check()
-	if s.vet(rpc.Endpoint{Node: s.home}, c, nil) != nil {
+	if s.verifier.Vet(rpc.Endpoint{Node: s.home}, c, nil) != nil {
 		return // the load names a bad one
 	}
 	if q := s.searchFor(c.Block); q != nil && q.lackedByMost() && !s.madeSinceAStart(c.Block, q) {

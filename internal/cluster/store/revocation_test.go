@@ -261,7 +261,7 @@ func TestManyRevocationsCrossAThinLinkThatKeepsBreaking(t *testing.T) {
 			}
 			w.cut(origin, n, memnet.Whole)
 			w.await(time.Minute, func() error {
-				if _, up := n.stores[0].Store.LinkedFor(origin.name); !up {
+				if _, up := n.stores[0].Store.Puller.LinkedFor(origin.name); !up {
 					return fmt.Errorf("the link is down")
 				}
 				return nil

@@ -103,7 +103,7 @@ const onItsWay = 200 * time.Millisecond
 func (s *Store) obtain(ctx context.Context, from *peer, spans []frontier.Span) error {
 	uncounted := setOf(s.standing.uncounted(partitionsOf(spans)))
 	spans = slices.DeleteFunc(slices.Clone(spans), func(span frontier.Span) bool { return uncounted[span.Log.Partition] })
-	if spans = s.passes.await(ctx, s.ledger, s.ledger.Await(ctx, spans, onItsWay)); ctx.Err() != nil {
+	if spans = s.verifier.AwaitPasses(ctx, s.ledger.Await(ctx, spans, onItsWay)); ctx.Err() != nil {
 		return ctx.Err()
 	}
 	return s.pull(ctx, s.layout(), from, spans)

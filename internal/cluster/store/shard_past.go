@@ -37,7 +37,7 @@ func ImportsOf(s *Store, p record.Partition) map[string]Import {
 }
 
 // BacklogOf returns how many of a partition's records an origin has offered to a store, and it has yet to hold.
-func BacklogOf(s *Store, origin string, p record.Partition) int { return s.toCome(origin, p) }
+func BacklogOf(s *Store, origin string, p record.Partition) int { return s.Puller.ToCome(origin, p) }
 
 // HoldsSummaries reports whether any summary stands at a store.
 func HoldsSummaries(s *Store) bool { return len(s.summaries.Tips()) > 0 }

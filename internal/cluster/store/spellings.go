@@ -7,7 +7,6 @@ import (
 
 	"example.org/entente/internal/cluster/quorum"
 	"example.org/entente/internal/cluster/writes"
-	"example.org/entente/internal/format/block"
 	"example.org/entente/internal/model/record"
 )
 
@@ -44,15 +43,6 @@ func savePointed(ctx context.Context, index Spellings, records []*writes.Row, sa
 		errs[rest[n]] = err
 	}
 	return errs
-}
-
-// pointBlocks saves the odd names of some verified blocks in the index.
-func pointBlocks(ctx context.Context, index Spellings, checks []*block.Check) error {
-	var odd []string
-	for _, c := range checks {
-		odd = append(odd, c.Odd...)
-	}
-	return pointAll(ctx, index, odd)
 }
 
 func pointAll(ctx context.Context, index Spellings, odd []string) error {

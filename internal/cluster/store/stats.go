@@ -1,12 +1,10 @@
 package store
 
 import (
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"example.org/entente/internal/format/answer"
-	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/alarm"
 )
@@ -14,15 +12,9 @@ import (
 // activity is what this life of the store has been doing.
 type activity struct {
 	rush
-	appended, imported     atomic.Int64 // records, checkpoints aside
-	packTime               atomic.Int64 // nanoseconds, summed over workers
-	news                   atomic.Int64 // rises when the peers should hear of new import points
-	summaryBytes, compared atomic.Int64
-	recoded                atomic.Int64
-	sealCalls              atomic.Int64
-	forkReports            atomic.Int64
-
-	forks sync.Map // frontier.Log -> true
+	appended, imported atomic.Int64 // records, checkpoints aside
+	packTime           atomic.Int64 // nanoseconds, summed over workers
+	news               atomic.Int64 // rises when the peers should hear of new import points
 }
 
 func (a *activity) packing() (done func()) {
@@ -63,23 +55,13 @@ func (s *Store) Stats() Stats {
 	st := Stats{
 		Name: s.name, MapVersion: l.Now.Version, MapSettled: l.Settled(),
 		Partitions: len(held), NotReady: len(s.unready(l)),
-		Appended: s.activity.appended.Load(), Imported: s.activity.imported.Load(), Recoded: s.activity.recoded.Load(),
+		Appended: s.activity.appended.Load(), Imported: s.activity.imported.Load(), Recoded: s.Puller.Recoded.Load(),
 		Unpacked:     tail + int64(s.uncounted()) + int64(s.ledger.Unjoined(atLeisure)),
-		SummaryBytes: s.activity.summaryBytes.Load(), SummariesCompared: s.activity.compared.Load(),
+		SummaryBytes: s.fetcher.SummaryBytes.Load(), SummariesCompared: s.auditor.Compared.Load(),
 		PackCPU: time.Duration(s.activity.packTime.Load()), DiskBytes: s.ledger.DiskBytes() + s.picture.DiskBytes(), DiskFailing: s.failing(),
-		Backlog: map[string]int64{}, UrgentBacklog: map[string]int64{},
 		Imports: s.imports(reached), PolicyVersion: s.Policy().Version, Alarms: s.Alarms.List(),
 	}
-	s.importers.Range(func(partner, im any) bool {
-		var all, urgent int64
-		for _, span := range im.(*importer).owed() {
-			if all += int64(span.Len()); span.Log.Lane == frontier.Urgent {
-				urgent += int64(span.Len())
-			}
-		}
-		st.Backlog[partner.(string)], st.UrgentBacklog[partner.(string)] = all, urgent
-		return true
-	})
+	st.Backlog, st.UrgentBacklog = s.Puller.Backlogs()
 	st.PeersDown = s.peersDown(l)
 	return st
 }

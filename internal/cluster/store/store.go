@@ -3,8 +3,8 @@
 // peers, and imports from other networks by that same exchange.
 //
 // There is no leader. A write goes forward through save.go, packages writes and writer, and
-// the ledger. It leaves through export.go, and arrives through session.go, flight.go,
-// admit.go, pass.go and put.go. A read goes through query.go and barrier.go. standing.go says
+// the ledger. It leaves through package export, and arrives through packages pull and
+// verify, and put.go. A read goes through query.go and barrier.go. standing.go says
 // when a store may be believed.
 package store
 
@@ -90,11 +90,6 @@ type Store struct {
 	router    *writes.Router
 	declaring chan struct{} // held while a rollback is declared or suspected
 	writer    *writer.Writer
-	claims    claims
-	admitting claims // what is between being checked and being held
-	passes    passes
-	partials  partials
-	recoding  recoding
 	earlier   earlier
 	judging   *judging.Scheduler
 	comparer  *judging.Comparer
@@ -105,17 +100,14 @@ type Store struct {
 	censuses  [record.Partitions]census
 	windows   chan struct{} // one for each Shard.Window under way
 	queries   atomic.Int32  // that other stores are waiting for
-	importers sync.Map      // partner -> *importer
-	borrowers sync.Map      // origin -> *borrower
-	rations   sync.Map      // partner -> *ration
 
 	// withheld says what this machine has kept back from a hand-over, if anything.
 	withheld atomic.Pointer[string]
 
-	author        *summarysync.Author
 	summaries     *summarysync.Holder
 	copyingPieces atomic.Bool
 
+	federation
 	catalog     *catalog.Catalog
 	leaving     *leaving.Lister
 	successions sync.Map // origin -> *succession
@@ -145,8 +137,6 @@ func Open(c Config) (*Store, error) {
 	for p := range s.censuses {
 		s.censuses[p].turn = make(chan struct{}, 1)
 	}
-	s.recoding.cache.Limit = int(c.Budget.Scale(tableMemory))
-	s.partials.limit = int(c.Budget.Trim(partialBytes))
 	openPicture(s)
 	var found logstore.Found
 	var err error
@@ -178,7 +168,7 @@ func Open(c Config) (*Store, error) {
 			s.standing.replicas.SetBlank(true)
 		}
 	}
-	s.catalog, s.leaving = openCatalog(s), newLister(s)
+	federate(s)
 	s.loadSaved()
 	s.openGoverning()
 	s.openTwoSites()
@@ -203,37 +193,23 @@ func (s *Store) Register(home, partner *http.ServeMux) {
 	callPut.Handle(home, fromStore(s.servePut))
 	callKeepPieces.Handle(home, fromStore(s.serveKeepPieces))
 	callPieces.Handle(home, fromStore(s.servePiecesAfter))
-	callHasten.Handle(home, fromStore(s.serveHasten))
-	callCompared.Handle(home, fromStore(s.serveCompared))
 	callHoldSummaries.Handle(home, fromStore(s.serveHoldSummaries))
 	callLook.Handle(home, fromStore(s.serveLook))
 	callTakeOver.Handle(home, fromStore(s.serveTakeOver))
 	callRemains.Handle(home, fromStore(s.serveRemains))
 	callMoved.Handle(home, fromStore(s.serveMoved))
-	callTable.Handle(home, s.serveTable)
-	callCopyTable.Handle(home, fromStore(s.serveCopyTable))
-	callNeedTable.Handle(home, fromStore(s.serveNeedTable))
-	callUntabled.Handle(home, fromStore(s.serveUntabled))
 	callRecall.Handle(home, fromStore(s.serveRecall))
 	callHolds.Handle(home, fromStore(s.serveHolds))
-	callFetch.Handle(home, s.serveHomeFetch)
 	callFingerprints.Handle(home, fromStore(s.serveFingerprints))
 	s.comparer.Register(home)
+	s.federation.register(home, partner)
 	s.catalog.Register(home, partner)
 	ArchivesOf(s).register(home)
 	listQuery(s).Register(s, home)
 	readyQuery.Register(s, home)
 	s.sharesQuery().Register(s, home)
 
-	callWatch.Handle(partner, rationed(s, s.serveWatch))
-	callFetch.Handle(partner, rationed(s, s.servePartnerFetch))
-	callFetchUrgent.Handle(partner, rationed(s, s.servePartnerFetch))
-	callFetchSummary.Handle(partner, rationed(s, s.servePartnerFetch))
-	callMakeTable.Handle(partner, rationed(s, s.serveMakeTable))
-	callLendable.Handle(partner, s.serveLendable)
-	callHasten.Handle(partner, s.servePartnerHasten)
 	callReceived.Handle(partner, s.serveReceived)
-	callSeal.Handle(partner, s.serveSeal)
 	callFingerprints.Handle(partner, s.serveFingerprints)
 }
 
@@ -246,7 +222,7 @@ func (s *Store) Run(ctx context.Context) error {
 	var wg sync.WaitGroup
 	wg.Go(s.lease.Run)
 	wg.Go(func() { s.judging.Run(s.ctx) })
-	for _, loop := range []func(){s.runRepair, s.runImports, s.runUpkeep, s.runJoinImports, s.runMaps, s.runNotes, s.runAbsolution, s.runHandOver, s.runLosses, s.runRelayed, s.catalog.Run, s.runCrossChecks, s.runGoverning, s.runRecent, s.runTables, s.runSummaries, s.runComparisons, s.runAddress, s.runFormerAddresses, s.runTwoSites, s.runSightings, s.runSaved, s.runSavedFile, s.runWitnesses, s.noteStart} {
+	for _, loop := range []func(){s.runRepair, s.federation.run, s.runUpkeep, s.runMaps, s.runNotes, s.runAbsolution, s.runHandOver, s.runLosses, s.catalog.Run, s.runCrossChecks, s.runGoverning, s.runRecent, s.runSummaries, s.runAddress, s.runFormerAddresses, s.runTwoSites, s.runSightings, s.runSaved, s.runSavedFile, s.runWitnesses, s.noteStart} {
 		wg.Go(loop)
 	}
 	wg.Wait()

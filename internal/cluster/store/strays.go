@@ -68,7 +68,7 @@ func (s *Store) runHandOver() {
 		if left {
 			s.noteWithheld(why)
 		}
-		if why == nil && !said && s.ctx.Err() == nil && s.drained(l) && len(s.dueComparisons()) == 0 {
+		if why == nil && !said && s.ctx.Err() == nil && s.drained(l) && len(s.auditor.Due()) == 0 {
 			// A machine that the store had left before cannot speak for its last one.
 			if !s.AtFormerAddress() {
 				why = s.Board.Publish(s.ctx, metadata.NewStatement(s.Identity, metadata.HandedOver, nil, false))
@@ -173,7 +173,7 @@ func (s *Store) dropStrays() {
 	if len(strays) == 0 || l.Now.Repaired() {
 		return
 	}
-	for _, c := range s.dueComparisons() {
+	for _, c := range s.auditor.Due() {
 		strays = slices.DeleteFunc(strays, func(p record.Partition) bool { return p == c.Opening.Key.Partition })
 	}
 	s.drop(l, strays)

@@ -7,7 +7,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.org/entente/internal/cluster/peers"
+	"example.org/entente/internal/cluster/quorum"
 	"example.org/entente/internal/federation/summarysync"
+	"example.org/entente/internal/federation/verify"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/placement"
 	"example.org/entente/internal/model/record"
@@ -17,14 +19,9 @@ import (
 )
 
 func (s *Store) openSummaries() (err error) {
-	s.author = &summarysync.Author{Picture: s.picture, Signer: s.Identity}
-	s.summaries, err = summarysync.Open(summarysync.Config{Disk: s.Disk, Logs: s.ledger, Picture: s.picture, Policy: s.Policy, Later: s.later, Stolen: s.isStolen, Left: func(origin string) bool { return s.Board.State().HasLeft(origin) }})
+	stolen := func(origin string, key trust.KeyID) bool { return s.Board.State().IsStolen(origin, key) }
+	s.summaries, err = summarysync.Open(summarysync.Config{Disk: s.Disk, Logs: s.ledger, Picture: s.picture, Policy: s.Policy, Later: s.later, Stolen: stolen, Left: func(origin string) bool { return s.Board.State().HasLeft(origin) }})
 	return err
-}
-
-func (s *Store) isStolen(origin string, id trust.KeyID) bool {
-	key, _ := s.Board.State().Key(origin, id)
-	return key.Stolen
 }
 
 // lookAt brings a partition's picture up to date with its summaries.
@@ -41,17 +38,6 @@ type piecesRequest struct {
 	Map        placement.ID
 	Governance uint64 // the importer's
 	Pieces     []*summarysync.Piece
-	runs       [][]byte // see laidOut; they are not sent
-}
-
-// A laidOut is a piece with a run of its rows, unless it is a patch. So its importer decodes it only once.
-type laidOut struct {
-	*summarysync.Piece
-	run []byte
-}
-
-func (r *piecesRequest) add(p laidOut) {
-	r.Pieces, r.runs = append(r.Pieces, p.Piece), append(r.runs, p.run)
 }
 
 // namesOf returns a span of each piece's partition.
@@ -63,16 +49,25 @@ func namesOf(pieces []*summarysync.Piece) (spans []frontier.Span) {
 }
 
 // putPieces stores pieces on a majority of replicas, this one last.
-func (s *Store) putPieces(all piecesRequest) error {
-	if len(all.Pieces) == 0 {
+func (s *Store) putPieces(checked []verify.Piece) error {
+	if len(checked) == 0 {
 		return nil
 	}
-	l := s.layout()
-	_, err := s.quorum(l, namesOf(all.Pieces), func() error { return s.keepLaidOut(all) }, func(ctx context.Context, to *peer, share []int) (receipt, error) {
-		req := piecesRequest{Map: l.ID(), Governance: s.Board.Governance()}
-		for _, i := range share {
-			req.Pieces = append(req.Pieces, all.Pieces[i])
+	var pieces []*summarysync.Piece
+	for _, p := range checked {
+		pieces = append(pieces, p.Piece)
+	}
+	keep := func() error {
+		for _, p := range checked {
+			if rows, err := p.Rows(); err == nil && len(p.Run) > 0 {
+				defer s.picture.Partition(p.Scope.Key.Partition).Expect(p.Scope.Key.Origin, rows, p.Run)()
+			}
 		}
+		return s.keepPieces(pieces)
+	}
+	l := s.layout()
+	_, err := s.quorum(l, namesOf(pieces), keep, func(ctx context.Context, to *peer, share []int) (receipt, error) {
+		req := piecesRequest{Map: l.ID(), Governance: s.Board.Governance(), Pieces: quorum.Share(pieces, share)}
 		if to.StoresNothing() {
 			return receipt{}, peers.ErrNoMajority
 		}
@@ -91,17 +86,6 @@ func (s *Store) serveKeepPieces(ctx context.Context, req piecesRequest) (receipt
 		s.successionOf(p.Scope.Key.Origin).hear(p.At, true)
 	}
 	return s.accept(req.Map, namesOf(req.Pieces), func() error { return s.keepPieces(req.Pieces) })
-}
-
-// keepLaidOut is keepPieces at their importer.
-func (s *Store) keepLaidOut(req piecesRequest) error {
-	for i, p := range req.Pieces {
-		if rows, err := p.Rows(); err == nil && len(req.runs[i]) > 0 {
-			key := p.Scope.Key
-			defer s.picture.Partition(key.Partition).Expect(key.Origin, rows, req.runs[i])()
-		}
-	}
-	return s.keepPieces(req.Pieces)
 }
 
 func (s *Store) keepPieces(pieces []*summarysync.Piece) error {

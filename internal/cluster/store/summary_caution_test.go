@@ -388,7 +388,7 @@ func TestALargeSummaryKeepsAVeryThinLinkUp(t *testing.T) {
 		w.cut(origin, n, memnet.Whole)
 		time.Sleep(15 * time.Second)
 		w.await(10*time.Minute, func() error {
-			if linked, up := n.stores[0].Store.LinkedFor(origin.name); !up || linked < time.Since(start)-15*time.Second {
+			if linked, up := n.stores[0].Store.Puller.LinkedFor(origin.name); !up || linked < time.Since(start)-15*time.Second {
 				w.Fatalf("after %s, the link has been up for %s", time.Since(start), linked)
 			}
 			w.must(n.raised("import_stalled", false)())
@@ -466,7 +466,7 @@ func TestASummaryIsFetchedAgainAheadOfRecordsThatAreAwaited(t *testing.T) {
 		for i := range things {
 			readers.Go(func() {
 				for host.Sleep(ctx, time.Second) {
-					n.stores[0].Store.AwaitRecords(ctx, fmt.Sprint("bridge/", i))
+					n.stores[0].Store.Puller.AwaitRecords(ctx, fmt.Sprint("bridge/", i))
 				}
 			})
 		}

@@ -36,7 +36,7 @@ func TestARulingOnWhatASummaryShowedIsSavedAfterTheHistory(t *testing.T) {
 				if meanwhile != nil {
 					meanwhile(origin, n)
 				}
-				n.stores[0].Store.AwaitRecords(w.Context(), "bridge/1")
+				n.stores[0].Store.Puller.AwaitRecords(w.Context(), "bridge/1")
 				w.await(time.Minute, n.imported(origin, origin.now()))
 				ruled, err := officer.Rule(w.Context(), opening(page.InputsDigest))
 				if meanwhile != nil {
@@ -77,7 +77,7 @@ func TestARulingOnASummaryHoldsWithTheLinkDown(t *testing.T) {
 				}
 				w.cut(origin, n, memnet.Whole)
 				time.Sleep(10 * time.Second)
-				n.stores[0].Store.AwaitRecords(w.Context(), "bridge/1")
+				n.stores[0].Store.Puller.AwaitRecords(w.Context(), "bridge/1")
 				w.await(time.Minute, n.imported(origin, origin.now()))
 				w.await(time.Minute, origin.imported(n, n.now()))
 				for _, side := range []*network{n, origin} {

@@ -174,3 +174,12 @@ func (p *Piece) Check() (run []byte, contents format.Contents, err error) {
 	}
 	return run, contents, err
 }
+
+// Precedence returns the lane with whose precedence a piece waits for a core, to be made or checked. A link
+// waits for the first pieces, so they go ahead of judging, of which a link's return brings a great deal.
+func (s *Scope) Precedence() frontier.Lane {
+	if s.IsPatch() {
+		return frontier.Bulk
+	}
+	return frontier.Urgent
+}

@@ -101,3 +101,15 @@ func (b *Block) Cut(r frontier.Range) (Set, error) {
 	}
 	return s, nil
 }
+
+// Spans returns the span of each of some blocks.
+func Spans(blocks []Block) []frontier.Span {
+	spans := make([]frontier.Span, len(blocks))
+	for i := range blocks {
+		spans[i] = blocks[i].Span
+	}
+	return spans
+}
+
+// Count returns how many records some blocks have.
+func Count(blocks []Block) int { return frontier.Count(Spans(blocks)) }

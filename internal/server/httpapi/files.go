@@ -93,7 +93,7 @@ func (s *Server) renderCase(ctx context.Context, out io.Writer, in *caseQuery, m
 	if err := intake.CheckThing(in.Thing); err != nil {
 		return err
 	}
-	s.Store.AwaitRecords(ctx, in.Thing)
+	s.Store.Puller.AwaitRecords(ctx, in.Thing)
 	file, err := func() ([]byte, error) {
 		if err := s.cases.Acquire(ctx, 1); err != nil {
 			return nil, err

@@ -57,9 +57,9 @@ func (s *Server) Links() answer.Links {
 				}
 			}
 		}
-		if linked, up := s.Store.LinkedFor(network); up {
+		if linked, up := s.Store.Puller.LinkedFor(network); up {
 			const late = 15 * time.Second // several heartbeats, over the longest link
-			returned, heard, watching := s.Store.PartnerTime(network)
+			returned, heard, watching := s.Store.Puller.PartnerTime(network)
 			sameEra := heard.Label() != nil && heard.Era.Name() == cmp.Or(point.Era, point.PictureEra)
 			if sameEra && p.Now != nil && heard.Label().After(*p.Now) {
 				p.Now = heard.Label()
@@ -69,7 +69,7 @@ func (s *Server) Links() answer.Links {
 			}
 			p.Merging = p.AsOf == nil || p.Now == nil || p.Now.Sub(*p.AsOf) > min(linked, late) || watching && (!sameEra || p.AsOf.Before(*returned.Label()))
 		}
-		p.Stalls = append([]string{}, s.Store.Stalls(network)...)
+		p.Stalls = append([]string{}, s.Store.Puller.Stalls(network)...)
 		out.Partners[network] = p
 	}
 	return out

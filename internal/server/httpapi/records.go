@@ -23,7 +23,7 @@ type RecordsParam struct {
 
 func (s *Server) awaitRecords(ctx context.Context, p RecordsParam, thing string) {
 	if p.Records {
-		s.Store.AwaitRecords(ctx, thing)
+		s.Store.Puller.AwaitRecords(ctx, thing)
 	}
 }
 
@@ -48,7 +48,7 @@ func (s *Server) recordedDossier(ctx context.Context, d *apitypes.Decision, auth
 	if err != nil || !shown.onSummary {
 		return shown, "", err
 	}
-	s.Store.AwaitRecords(ctx, d.Thing)
+	s.Store.Puller.AwaitRecords(ctx, d.Thing)
 	f, err := s.dossier(ctx, d, author)
 	if err != nil {
 		return nil, "", err

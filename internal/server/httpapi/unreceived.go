@@ -77,7 +77,7 @@ func (s *Server) follow(ctx context.Context, partner string, lists []followed) {
 	partners := s.Board.State().Partners()
 	member := slices.Index(partners, partner)
 	cut := unasked != nil && member >= 0 && !s.hears(ctx, partners)[member]
-	linked, up := s.Store.LinkedFor(partner)
+	linked, up := s.Store.Puller.LinkedFor(partner)
 	overdue := false
 	slices.SortFunc(lists, func(a, b followed) int { return a.From.Compare(b.From) })
 	for _, list := range lists {

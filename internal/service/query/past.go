@@ -79,7 +79,7 @@ func (r *Reader) readKnownAt(ctx context.Context, stale bool, ask factAsk) (read
 	if err != nil {
 		return read, err
 	}
-	r.store.AwaitRecords(ctx, ask.Key.Thing)
+	r.store.Puller.AwaitRecords(ctx, ask.Key.Thing)
 	members := picture.NewMembers(policy, r.Past.Instant(when.At), 0)
 	fresh, err := r.Past.Gather(ctx, members, when, known, ask.wanted(), ask.Key.Thing)
 	if err != nil {
@@ -189,7 +189,7 @@ func (r *Reader) Hindsight(ctx context.Context, req ReceiptsRequest, at time.Tim
 			return nil, err
 		}
 		h.Held, req.Thing = append(h.Held, slices.Concat(replies[0]...)...), id
-		r.store.AwaitRecords(ctx, id)
+		r.store.Puller.AwaitRecords(ctx, id)
 		proofs, _, err := r.receiptsUnder(ctx, req)
 		if err != nil {
 			return nil, err

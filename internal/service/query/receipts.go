@@ -48,7 +48,7 @@ func (r *Reader) Receipts(ctx context.Context, req ReceiptsRequest) (Proofs, ans
 		for _, receipt := range all.Receipts {
 			left -= receipt.Count
 		}
-		r.store.AwaitRecords(ctx, id)
+		r.store.Puller.AwaitRecords(ctx, id)
 		more, theirs, err := r.receiptsUnder(ctx, ReceiptsRequest{id, left, req.Stale})
 		if err == nil {
 			g.Fresh, err = r.Links.Heed(g.Fresh, theirs)

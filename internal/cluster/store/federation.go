@@ -1,0 +1,82 @@
+package store
+
+import (
+	"context"
+	"net/http"
+	"sync"
+
+	"example.org/entente/internal/federation/export"
+	"example.org/entente/internal/federation/fetch"
+	"example.org/entente/internal/federation/pull"
+	"example.org/entente/internal/federation/summarysync"
+	"example.org/entente/internal/federation/tables"
+	"example.org/entente/internal/federation/verify"
+	"example.org/entente/internal/model/record"
+)
+
+// federation is the parts of a store that deal with other networks.
+type federation struct {
+	Puller   *pull.Puller
+	exporter *export.Server
+	verifier *verify.Verifier
+	auditor  *verify.Auditor
+	fetcher  *fetch.Client
+	tables   *tables.Holder
+}
+
+// federate makes those parts, once the store's files are open.
+func federate(s *Store) {
+	s.catalog, s.leaving = openCatalog(s), newLister(s)
+	s.fetcher, s.tables = fetch.NewClient(s.Board, s.Routes, s.Budget), tables.NewHolder(s.peers, s.Budget, s.Log)
+	s.verifier = verify.New(s.ctx, verify.Config{
+		Identity: s.Identity, Board: s.Board, Keeper: s.Keeper, Ledger: s.ledger, Fetcher: s.fetcher, Alarms: s.Alarms, Log: s.Log,
+		Core: s.cores.take, CoreFor: s.busyWith, LinkOpen: s.linkOpen, AccountOpen: s.accountOpen, CheckReturned: s.checkReturned,
+		Put: s.put, PutPieces: s.putPieces, Arriving: s.judging.Arriving, Fault: s.notePartnerFault, Publish: s.publishOwn,
+		IndexNames: func(ctx context.Context, odd []string) error { return pointAll(ctx, s.Spellings, odd) },
+	})
+	s.auditor = &verify.Auditor{
+		Identity: s.Identity, Board: s.Board, Peers: s.peers, Summaries: s.summaries, Alarms: s.Alarms, Log: s.Log,
+		Core: s.cores.take, Merging: s.activity.merging, ImportPoint: s.importPoint, Losses: s.standing.lossCounts, Keeps: s.keeps, DiskRefused: s.noteRefusal,
+		Incomplete: func(l layout) []record.Partition {
+			return append(s.unready(l), s.standing.uncounted(record.AllPartitions())...)
+		},
+	}
+	s.Puller = pull.New(s.ctx, pull.Config{
+		Identity: s.Identity, Board: s.Board, Routes: s.Routes, Peers: s.peers, Ledger: s.ledger, Picture: s.picture, Summaries: s.summaries, Limits: s.Summaries,
+		Tables: s.tables, Catalog: s.catalog, Fetcher: s.fetcher, Verifier: s.verifier, Budget: s.Budget, Alarms: s.Alarms, Log: s.Log, Cores: s.bulkCores(),
+		Keeps: s.keeps, Losses: s.standing.lossCounts, StandingChanged: s.standing.changed.Wait, ImportPoint: s.importPoint, Advance: s.advance,
+		HoldsPoint: s.mayHaveTwoSites, Later: s.later, SpreadNews: s.spreadNews, HeedPartner: s.heedPartner, Merging: s.activity.merging,
+		HeardFresh: func(origin string, at point) { s.successionOf(origin).hear(at, true) },
+		Restless: func() (names []string) {
+			for _, v := range s.replicas.Range {
+				if p := v.(*peer); p.restless() {
+					names = append(names, p.Name)
+				}
+			}
+			return names
+		},
+	})
+	s.exporter = export.New(s.ctx, export.Config{
+		Identity: s.Identity, Board: s.Board, Peers: s.peers, Ledger: s.ledger, Replica: exporter{s}, Summaries: s.summaries, Tables: s.tables, Fetcher: s.fetcher,
+		Budget: s.Budget, Log: s.Log, Cores: s.bulkCores(), Core: s.cores.take, Policy: s.Policy, Sending: s.activity.bulk, AwaitsTiers: s.Puller.AwaitsTiers,
+		Reserve: s.cores.reserve, Author: &summarysync.Author{Picture: s.picture, Signer: s.Identity},
+	})
+}
+
+func (f *federation) register(home, partner *http.ServeMux) {
+	f.Puller.Register(home, partner)
+	f.exporter.Register(home, partner)
+	f.auditor.Register(home)
+	f.tables.Register(home)
+}
+
+func (f *federation) run() {
+	var wg sync.WaitGroup
+	for _, loop := range []func(){f.Puller.Run, f.auditor.Run, f.tables.Run} {
+		wg.Go(loop)
+	}
+	wg.Wait()
+}
+
+// SomeSummaryFailed is verify.Auditor.SomeSummaryFailed.
+func (f *federation) SomeSummaryFailed() bool { return f.auditor.SomeSummaryFailed() }

@@ -1,0 +1,423 @@
+package pull
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math/bits"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.org/entente/internal/federation/fetch"
+	"example.org/entente/internal/federation/schedule"
+	"example.org/entente/internal/federation/summarysync"
+	"example.org/entente/internal/federation/verify"
+	"example.org/entente/internal/format/inventory"
+	"example.org/entente/internal/model/frontier"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/watermark"
+	"example.org/entente/internal/platform/host"
+)
+
+// A borrower fetches the summary of a network that is reached only through relays, for the partitions that this store leads.
+// The relays' word counts for nothing. The origin signs each piece, and a cut has a point only if it has all of an inventory.
+type borrower struct {
+	puller *Puller
+	origin string
+	turn   int // of the ways
+
+	places atomic.Pointer[schedule.Places] // of the origin's history
+	tiers  int                             // that its chains had, when last counted
+	grew   time.Time                       // when that last rose
+	moved  atomic.Pointer[time.Time]       // when the backlog was first seen, or a piece last came to any replica
+
+	seen       *inventory.Inventory
+	listed     [record.Partitions][]frontier.Span
+	silent     [record.Partitions]bool // of which it says nothing
+	began      time.Time               // when a backlog was first seen
+	before     int64                   // what was held then
+	lends      bool                    // see relayLends
+	asked      time.Time
+	patched    time.Time
+	patchBytes int64   // of the last round
+	rate       float64 // the best of any round, in bytes a second
+
+	// An inventory gives no sizes, so they are taken from the relays' offers, or else from what is held.
+	offered [record.Partitions]int64
+	scale   float64 // of schedule.UsualBytes
+
+	mu       sync.Mutex // guards the rest, during a round
+	bytes    int64      // of this round
+	refusals [record.Partitions]refusal
+}
+
+type refusal struct {
+	times  int // in a row
+	until  time.Time
+	bulky  bool // first pieces were, so the wait does not hold back the patches of those that stand
+	astray bool // no way led to the origin, so a newer inventory ends the wait
+}
+
+// A loan is a piece to be fetched.
+type loan struct {
+	summarysync.Piece // lacks only the origin's answer
+	basis             summarysync.Basis
+	most              int64
+	fresh             bool // its scope has yet to get its asks, or to give way to a relay's
+}
+
+// stage says in which round a loan is fetched. Patches go with whole summaries, after all first pieces.
+func (l *loan) stage() summarysync.Tiers {
+	if l.Scope.IsPatch() {
+		return summarysync.All
+	}
+	return l.Tiers
+}
+
+// relayedPlaces says how soon the history of each network with a borrower is needed.
+func (pl *Puller) relayedPlaces() map[string]*schedule.Places {
+	all := map[string]*schedule.Places{}
+	pl.borrowers.Range(func(origin, b any) bool {
+		if places := b.(*borrower).places.Load(); places != nil && !b.(*borrower).stalled() {
+			all[origin.(string)] = places
+		}
+		return true
+	})
+	return all
+}
+
+const piecePatience = time.Minute
+
+// stalled reports whether no piece has come for so long that the history should not wait, and another relay be tried.
+func (b *borrower) stalled() bool {
+	moved := b.moved.Load()
+	return moved != nil && time.Since(*moved) > piecePatience
+}
+
+func (b *borrower) run() {
+	const lookEvery, afterFailure = 500 * time.Millisecond, 5 * time.Second
+	for pl, wait := b.puller, lookEvery; host.Pause(pl.ctx, wait, nil); {
+		var got, failed bool
+		// The asks would tell the origin what has been said here.
+		if slices.Contains(pl.Catalog.Unlinked(), b.origin) && !pl.Board.State().Withholds(pl.home, b.origin) {
+			got, failed = b.round()
+		} else {
+			b.places.Store(nil)
+		}
+		if wait = lookEvery; failed {
+			b.turn++
+		}
+		if got {
+			wait = 0
+		} else if failed {
+			b.places.Store(nil)
+			wait = afterFailure
+		}
+	}
+}
+
+// place puts last the history that a summary stands in for, and withholds it while first pieces are crossing.
+func (b *borrower) place(led []record.Partition, loans []*loan, opening bool) {
+	places, last := new(schedule.Places), schedule.Deferred
+	if opening {
+		last = schedule.Withheld
+	}
+	for _, l := range loans {
+		if !l.Scope.IsPatch() {
+			places[l.Scope.Key.Partition] = last
+		}
+	}
+	for _, p := range led {
+		if chain := b.puller.Summaries.Chain(summarysync.Key{Origin: b.origin, Partition: p}); chain != nil && chain.Tiers == summarysync.All {
+			places[p] = last
+		}
+	}
+	b.places.Store(places)
+}
+
+// peersOpening reports whether some chain lacks a tier, while first pieces are still coming. One that saves too little never comes.
+func (b *borrower) peersOpening() (lacking bool) {
+	tiers := 0
+	for _, tip := range b.puller.Summaries.Tips() {
+		if tip.Key.Origin == b.origin {
+			tiers, lacking = tiers+bits.OnesCount8(uint8(tip.Tiers)), lacking || tip.Tiers != summarysync.All
+		}
+	}
+	if tiers > b.tiers {
+		b.grew = time.Now()
+		b.moved.Store(new(b.grew))
+	}
+	b.tiers = tiers
+	return lacking && time.Since(b.grew) < piecePatience
+}
+
+// round fetches the most pressing tier that is lacking, or else any patches that are due.
+func (b *borrower) round() (got, failed bool) {
+	pl := b.puller
+	if v := pl.Catalog.Known(inventory.Subject{Network: b.origin, Scope: inventory.Own}); v != b.seen {
+		b.seen = v
+		b.listed, b.silent = v.Partitions()
+		for p, r := range b.refusals {
+			if r.astray {
+				b.refusals[p] = refusal{times: r.times}
+			}
+		}
+	}
+	led := record.PartitionsWhere(pl.Leads)
+	f := b.forecast(led)
+	patch := time.Since(b.patched) >= pl.Limits.PatchEvery(b.patchBytes, max(f.Rate, b.rate))
+	var loans []*loan
+	for _, p := range led {
+		if l := b.loan(p, f, patch); l != nil && (time.Now().After(b.refusals[p].until) || b.refusals[p].bulky && l.Scope.IsPatch()) {
+			loans = append(loans, l)
+		}
+	}
+	tiers := summarysync.All
+	for _, l := range loans {
+		tiers = min(tiers, l.stage())
+	}
+	if b.place(led, loans, b.peersOpening() || tiers != summarysync.All); len(loans) == 0 {
+		return false, false
+	}
+	start := time.Now()
+	ways := map[fetch.Way][]*loan{}
+	for _, l := range loans {
+		if next, ok := pl.Fetcher.WayTo(l.Scope.Key, nil, b.turn); ok && l.stage() == tiers {
+			ways[next] = append(ways[next], l)
+		}
+	}
+	var wg sync.WaitGroup
+	for next, some := range ways {
+		wg.Go(func() {
+			n, err := b.fetch(next, some)
+			if err != nil {
+				pl.Log.Debug("fetch a relayed summary", "origin", b.origin, "relay", next.Network, "error", err)
+			}
+			b.mu.Lock()
+			defer b.mu.Unlock()
+			got, failed = got || n > 0, failed || err != nil
+		})
+	}
+	if wg.Wait(); tiers == summarysync.All {
+		b.patched, b.patchBytes = start, b.bytes
+	}
+	b.rate, b.bytes = max(b.rate, float64(b.bytes)/max(time.Since(start).Seconds(), 1)), 0
+	return got, failed || tiers != summarysync.All && b.stalled()
+}
+
+// forecast goes by how fast the origin's records come, whichever link holds them up.
+func (b *borrower) forecast(led []record.Partition) (f summarysync.Forecast) {
+	pl := b.puller
+	var lacking [record.Partitions][]frontier.Span
+	var behind record.Partition
+	for _, p := range led {
+		if lacking[p] = pl.Ledger.Lacks(b.listed[p]...); len(lacking[p]) > 0 {
+			f.Partitions, behind = f.Partitions+1, p
+		}
+		f.Begun = f.Begun || pl.Summaries.Chain(summarysync.Key{Origin: b.origin, Partition: p}) != nil
+	}
+	var held, weight int64
+	if f.Partitions > 0 {
+		for _, p := range led {
+			for _, span := range pl.Ledger.View(p, summarysync.Key{Origin: b.origin, Partition: p}.Owns).Frontier.Spans() {
+				held, weight = held+schedule.UsualBytes(span), weight+pl.Ledger.Weigh(span)
+			}
+		}
+		b.offered, b.scale = pl.offeredBy(b.origin), max(1, float64(weight)/float64(max(held, 1)))
+	}
+	for _, p := range led {
+		if len(lacking[p]) > 0 {
+			f.Bytes += b.weigh(p, lacking[p])
+		}
+	}
+	// A little is lacking whenever reports are on their way.
+	if f.Partitions == 0 || !f.Begun && pl.Limits.Most(f.Bytes/int64(f.Partitions)) == 0 {
+		b.began, b.lends = time.Time{}, false
+		return summarysync.Forecast{Begun: f.Begun}
+	}
+	if b.began.IsZero() {
+		b.began, b.before = time.Now(), weight
+		b.moved.Store(new(b.began))
+	}
+	f.Begun, f.Measured = f.Begun || b.relayLends(behind), time.Since(b.began)
+	f.Rate = float64(weight-b.before) / max(f.Measured.Seconds(), 1)
+	return f
+}
+
+// relayLends reports whether a relay has found the backlog worth a summary.
+func (b *borrower) relayLends(p record.Partition) bool {
+	const askEvery = 2 * time.Second
+	if next, ok := b.puller.Fetcher.WayTo(summarysync.Key{Origin: b.origin, Partition: p}, nil, b.turn); ok && !b.lends && time.Since(b.asked) > askEvery {
+		theirs, _ := b.lendable(next, []record.Partition{p}) // it is asked again
+		b.asked, b.lends = time.Now(), len(theirs.Scopes) > 0 || theirs.Soon
+	}
+	return b.lends
+}
+
+func (b *borrower) lendable(next fetch.Way, parts []record.Partition) (fetch.Lendable, error) {
+	ctx, cancel := context.WithTimeout(b.puller.ctx, fetch.Stall)
+	defer cancel()
+	return fetch.CallLendable.Call(ctx, b.puller.Fetcher.Endpoint(next), fetch.LendableRequest{Origin: b.origin, Partitions: parts})
+}
+
+// weigh returns about how many bytes some of a partition's records that are lacking take.
+func (b *borrower) weigh(p record.Partition, spans []frontier.Span) int64 {
+	return max(int64(b.scale*float64(bytesOf(spans))), b.offered[p])
+}
+
+// offeredBy returns, by partition, the most bytes of an origin's history that any partner has offered, and that have yet to come.
+func (pl *Puller) offeredBy(origin string) (most [record.Partitions]int64) {
+	pl.importers.Range(func(_, v any) bool {
+		im := v.(*importer)
+		im.mu.Lock()
+		defer im.mu.Unlock()
+		for p, bytes := range im.scheduler.Offered(origin) {
+			most[p] = max(most[p], bytes)
+		}
+		return true
+	})
+	return most
+}
+
+func bytesOf(spans []frontier.Span) (bytes int64) {
+	for _, span := range spans {
+		bytes += schedule.UsualBytes(span)
+	}
+	return bytes
+}
+
+// loan returns a partition's next piece, or nil.
+func (b *borrower) loan(p record.Partition, f summarysync.Forecast, patch bool) *loan {
+	pl, key, at := b.puller, summarysync.Key{Origin: b.origin, Partition: p}, b.seen.Head.Point()
+	// In this order, a record that comes meanwhile is in both lists. In the other it would be in neither, though the point claims it.
+	lacking := pl.Ledger.Lacks(b.listed[p]...)
+	chain, held := pl.Summaries.Chain(key), pl.Ledger.View(p, key.Owns).Frontier
+	basis, hopeful := pl.Summaries.Basis(b.origin), b.refusals[p].times < hopeless
+	l := &loan{Piece: summarysync.Piece{Tiers: summarysync.All, At: at}, most: pl.Limits.Most(b.weigh(p, lacking)), fresh: true}
+	switch {
+	case !pl.Later(b.origin, at, pl.ImportPoint(key).Imported) || pl.HoldsPoint(b.origin) || b.silent[p]:
+		return nil
+	case chain == nil && pl.Limits.Worth(f) && len(lacking) > 0:
+		l.Scope, l.Tiers = summarysync.Opening(key, held, lacking), summarysync.Urgent
+	case chain == nil:
+		return nil
+	case chain.Tiers != summarysync.All && !chain.Patched() && hopeful && (!chain.Patchable() || !b.refusals[p].bulky && !pl.Limits.Needless(f)):
+		missing := summarysync.All &^ chain.Tiers
+		l.Scope, l.Tiers, l.At, l.fresh, l.most = chain.Opening, missing&-missing, chain.At, false, summarysync.MostBody
+		if chain.Patchable() {
+			l.most = pl.Limits.Most(b.weigh(p, chain.Opening.New))
+		}
+	case !patch && chain.At != watermark.Point{}:
+		return nil
+	case chain.Basis == basis && hopeful && chain.Patchable():
+		l.Piece, l.basis, l.most, l.fresh = chain.Patch(held, lacking, at), basis, summarysync.MostBody, !chain.Halved()
+	case len(lacking) == 0:
+		return nil
+	default:
+		l.Scope, l.basis = summarysync.Opening(key, held, lacking), basis
+	}
+	if l.most == 0 {
+		return nil
+	}
+	return l
+}
+
+// fetch runs some loans of one tier, and returns how many pieces it has kept.
+func (b *borrower) fetch(next fetch.Way, loans []*loan) (kept int, err error) {
+	pl, from := b.puller, b.puller.Fetcher.Endpoint(next)
+	if loans, err = b.prepare(next, loans); err != nil || len(loans) == 0 {
+		return 0, err
+	}
+	var requests []summarysync.Request
+	for _, l := range loans {
+		requests = append(requests, summarysync.Request{Scope: l.Scope, Tiers: l.Tiers, Basis: l.basis, Most: l.most})
+	}
+	var astray error
+	err = pl.Fetcher.Pieces(pl.ctx, from, requests, nil, func(i int, signed summarysync.Signed, why error) error {
+		p := verify.Piece{Piece: &loans[i].Piece}
+		if p.Signed, p.By = signed, pl.name; why == nil {
+			why = pl.Verifier.VetPiece(from, &p)
+		}
+		if b.note(p.Piece, why); why != nil && !errors.Is(why, fetch.ErrNotYet) && !errors.Is(why, summarysync.ErrBulky) {
+			astray = why // another way may do better
+		}
+		if why != nil {
+			return nil //nolint:nilerr // the others may be good
+		}
+		if err := pl.Verifier.KeepPieces(next.Network, p); err != nil {
+			return err
+		}
+		kept++
+		b.moved.Store(new(time.Now()))
+		return nil
+	})
+	return kept, cmp.Or(err, astray)
+}
+
+// prepare gives each fresh loan its scope, and returns those that need a call now.
+func (b *borrower) prepare(next fetch.Way, loans []*loan) (ready []*loan, err error) {
+	pl := b.puller
+	var parts []record.Partition
+	for _, l := range loans {
+		if l.fresh && l.stage() == summarysync.Urgent {
+			parts = append(parts, l.Scope.Key.Partition)
+		}
+	}
+	var theirs fetch.Lendable
+	if len(parts) > 0 {
+		if theirs, err = b.lendable(next, parts); err != nil {
+			return nil, err
+		}
+	}
+	for _, l := range loans {
+		key := l.Scope.Key
+		i := slices.IndexFunc(theirs.Scopes, func(scope summarysync.Scope) bool { return scope.Key == key })
+		switch {
+		case !l.fresh:
+		case i >= 0 && b.suits(&theirs.Scopes[i]):
+			if l.Scope = theirs.Scopes[i]; len(l.Scope.Cut().Lacks(b.listed[key.Partition]...)) > 0 {
+				l.At = watermark.Point{}
+			}
+		case i < 0 && theirs.Soon:
+			continue
+		default:
+			// Any member may be on the way.
+			if err = pl.setAsks(&l.Scope, l.most, pl.Board.State().Partners()...); err != nil {
+				return nil, err
+			}
+		}
+		if len(l.Scope.New)+len(l.Scope.Asks) == 0 {
+			pl.Summaries.Renew(key, l.Follows, l.At)
+		} else if err := l.Scope.Check(); err != nil {
+			b.note(&l.Piece, err)
+		} else {
+			ready = append(ready, l)
+		}
+	}
+	return ready, nil
+}
+
+// suits reports whether a relay's scope would give the picture without any history, and has not been refused before.
+func (b *borrower) suits(scope *summarysync.Scope) bool {
+	held := b.puller.Ledger
+	return scope.Check() == nil && !scope.IsPatch() && b.refusals[scope.Key.Partition].times == 0 &&
+		len(held.Lacks(scope.Base...)) == 0 && len(held.Lacks(scope.New...)) > 0
+}
+
+// note takes what came of asking for a piece.
+func (b *borrower) note(p *summarysync.Piece, why error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	switch r := &b.refusals[p.Scope.Key.Partition]; {
+	case why == nil:
+		*r, b.bytes = refusal{}, b.bytes+int64(len(p.Signed.Body))
+	case errors.Is(why, fetch.ErrNotYet):
+	case errors.Is(why, fetch.ErrNoWay):
+		r.until, r.astray = time.Now().Add(time.Minute), true
+	default:
+		b.puller.Log.Debug("relayed summary", "origin", b.origin, "partition", p.Scope.Key.Partition, "error", why)
+		r.times, r.until, r.bulky = r.times+1, time.Now().Add(afterDecline(r.times, why)), !p.Scope.IsPatch() && errors.Is(why, summarysync.ErrBulky)
+	}
+}
