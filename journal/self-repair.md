@@ -87,12 +87,10 @@ In `TestAFormerSitesRepairsHideNoReport`, after three repairs and with the forme
 | Each move signs a map, which outranks them | It gives partitions back to dead stores, and can rival the map of a backup |
 | **A move voids only the word that they have settled** | Chosen. They are then rival maps, and replicas copy from a majority of each |
 
-The word now says how many moves its store knew of, and a move names the repair that its folder knew to be settled. After a move from a folder that missed the network's own repairs, a store settles them again
-once a majority of each partition is whole. It cannot wait for every live replica, since an emptied one would itself be waiting for the dead stores of the earlier maps.
+The word now says how many moves its store knew of, and a move names the repair that its folder knew to be settled. That left the word of each replica, which [has its own entry](copies-and-moves.md).
 
 ## What was left
 
 - **While any partition has no majority, no other is repaired.** A map is one for all partitions, and each replica must hear from a majority under it before it answers again. The stopped partition would need all three
   of its stores back, and not two. Settling each partition by itself would mend that, and also the short stall of every map.
 - **A store that comes back gets no share by itself.** Moving partitions off a live store is not the repair of a dead one, and would need deletion.
-- **A store that missed a move, and repaired with the old machines,** has copied for their repair without the network's reports. Its peers would take its word. No test covers it.

@@ -2,6 +2,7 @@ package metadata
 
 import (
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"slices"
 
@@ -81,16 +82,31 @@ func (s *State) FormerStores() map[string]string {
 
 // readdress replaces home's maps with copies that have the nodes' present addresses.
 func (s *State) readdress(maps []*placement.Map) {
+	if s.Moves() == 0 {
+		return
+	}
+	at := map[string]string{}
+	for _, m := range maps {
+		for _, node := range slices.Concat(m.Stores, m.Gateways) {
+			at[node.Name] = node.Address
+		}
+	}
 	moved := map[string]placement.Node{}
+	var relocations []placement.Relocation
+	var digest placement.Addressing
 	for _, e := range slices.SortedFunc(slices.Values(s.byKind[kindAddresses]), func(a, b *entry) int {
 		return cmp.Or(cmp.Compare(a.body.(*addresses).Number, b.body.(*addresses).Number), compareEntries(a, b))
 	}) {
+		id := e.Document.ID()
+		digest += placement.Addressing(binary.BigEndian.Uint64(id[:]))
+		relocation := placement.Relocation{After: digest}
 		for _, node := range e.body.(*addresses).Nodes {
-			moved[node.Name] = node
+			if at[node.Name] != node.Address {
+				relocation.Nodes = append(relocation.Nodes, node.Name)
+			}
+			moved[node.Name], at[node.Name] = node, node.Address
 		}
-	}
-	if len(moved) == 0 {
-		return
+		relocations = append(relocations, relocation)
 	}
 	move := func(nodes []placement.Node) []placement.Node {
 		nodes = slices.Clone(nodes)
@@ -103,7 +119,7 @@ func (s *State) readdress(maps []*placement.Map) {
 	}
 	for i := range maps {
 		m := *maps[i]
-		m.Stores, m.Gateways = move(m.Stores), move(m.Gateways)
+		m.Stores, m.Gateways, m.Relocations = move(m.Stores), move(m.Gateways), relocations
 		maps[i] = &m
 	}
 }

@@ -54,14 +54,6 @@ func (s *State) NewSettled(id *trust.Identity, m placement.ID) Document {
 	return id.Document(kindRepairStep, repairStep{Map: m, Settled: true, Moves: s.Moves()})
 }
 
-// OnceSettled reports whether any store has called a repair settled, though that may have been before a move.
-func (s *State) OnceSettled(m placement.ID) bool {
-	return slices.ContainsFunc(s.byKind[kindRepairStep], func(e *entry) bool {
-		step := e.body.(*repairStep)
-		return step.Settled && step.Map == m
-	})
-}
-
 // LastRepair returns the highest number that a repair of the root's map in force has been given, or 0.
 func (s *State) LastRepair() (number int) {
 	now := s.Map(s.Home())

@@ -97,11 +97,28 @@ func TestAMoveLeavesSettledOnlyTheRepairsThatItsRootKnew(t *testing.T) {
 	second, docs := repairBy(a, "s2")
 	check(a.Add(docs...))
 	check(a.Add(folder.State.NewAddresses(a.Root, []placement.Node{{Name: "s1", Address: "elsewhere:1"}})))
-	if !slices.Equal(idsInUse(a.State), []placement.ID{first, second}) || !a.State.OnceSettled(second) {
+	if !slices.Equal(idsInUse(a.State), []placement.ID{first, second}) {
 		t.Errorf("after the move, %v are in use", idsInUse(a.State))
 	}
 	if check(a.Add(a.State.NewSettled(store(a), second))); !slices.Equal(idsInUse(a.State), []placement.ID{second}) {
 		t.Errorf("once it is settled again, %v are in use", idsInUse(a.State))
+	}
+}
+
+func TestAMapSaysWhichStoresHaveMovedSinceAnAddressing(t *testing.T) {
+	a, _ := withSpare()
+	now := func() *placement.Map { return a.State.Map(a.Name()) }
+	rival := a.State.NewAddresses(a.Root, []placement.Node{{Name: "s3", Address: "third:1"}})
+	alone := must(a.State.Add(rival)).Map(a.Name()).Addressing()
+	check(a.Add(a.State.NewAddresses(a.Root, []placement.Node{{Name: "s1", Address: "first:1"}})))
+	first := now().Addressing()
+	check(a.Add(a.State.NewAddresses(a.Root, []placement.Node{{Name: "s2", Address: "second:1"}})))
+	check(a.Add(a.State.NewSite(a.Root)...))
+	if m := now(); !m.Knows(first) || m.Addressing() == first || !m.MovedSince(0, "s1") || m.MovedSince(first, "s1") || !m.MovedSince(first, "s2") || m.MovedSince(0, "s3") {
+		t.Errorf("the moves are %v", m.Relocations)
+	}
+	if m := now(); m.Knows(alone) || !m.MovedSince(alone, "s1") {
+		t.Error("a move that another folder signed is taken for one of these")
 	}
 }
 

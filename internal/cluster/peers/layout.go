@@ -33,9 +33,10 @@ func (l Layout) Settled() bool { return len(l.Before) == 0 }
 // Maps returns all the maps, with the one in force last.
 func (l Layout) Maps() []*placement.Map { return append(slices.Clip(l.Before), l.Now) }
 
-// Same reports whether two layouts have the same maps.
+// Same reports whether two layouts have the same maps, at the same addresses.
 func (l Layout) Same(other Layout) bool {
-	return slices.EqualFunc(l.Maps(), other.Maps(), func(a, b *placement.Map) bool { return a.ID == b.ID })
+	return l.Now.Addressing() == other.Now.Addressing() &&
+		slices.EqualFunc(l.Maps(), other.Maps(), func(a, b *placement.Map) bool { return a.ID == b.ID })
 }
 
 // Holders returns a partition's replicas, then the stores that it is leaving.

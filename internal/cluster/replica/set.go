@@ -14,12 +14,19 @@ type Durable struct {
 	Recovering [record.Partitions]bool `cbor:"Old"`
 	// Copied is the newest map for which each replica has copied. Only FinishCopy raises it, and it is empty after a Suspect.
 	Copied [record.Partitions]placement.ID
+	// CopiedUnder is the other half of each Copy.
+	CopiedUnder [record.Partitions]placement.Addressing `cbor:",omitzero"`
 	// Dropping marks the replicas that are being deleted. Each is Recovering too.
 	Dropping [record.Partitions]bool
 	// Refilled means that at some time since SuspectDisk no replica was Recovering. One that is now has lost no documents.
 	Refilled bool
 	// Blank means that the disk has lost its documents, and has had no Source since. The map in its folder may be long past.
 	Blank bool
+}
+
+// Copy returns the last that a replica finished.
+func (d *Durable) Copy(p record.Partition) Copy {
+	return Copy{Map: d.Copied[p], Under: d.CopiedUnder[p]}
 }
 
 // A Set is the replicas of one store. Its zero value has just started on a provisioned disk. It is not safe for concurrent use.
@@ -47,29 +54,27 @@ func Restart(d Durable) Set {
 func (s *Set) Durable() *Durable { return &s.durable }
 
 // State returns that of a replica under the map in force.
-func (s *Set) State(now *placement.Map, p record.Partition) State {
+func (s *Set) State(l peers.Layout, p record.Partition) State {
 	switch {
 	case s.durable.Recovering[p]:
 		return Recovering
 	case !s.caughtUp:
 		return Starting
-	case !s.HasCopied(now, p):
+	case !s.durable.Copy(p).covers(l, l.Now):
 		return Copying
 	}
 	return Ready
 }
 
 // Whole reports whether a replica is neither Recovering nor Copying.
-func (s *Set) Whole(now *placement.Map, p record.Partition) bool {
-	return !s.durable.Recovering[p] && s.HasCopied(now, p)
+func (s *Set) Whole(l peers.Layout, p record.Partition) bool {
+	return !s.durable.Recovering[p] && s.durable.Copy(p).covers(l, l.Now)
 }
 
-// HasCopied reports whether a replica has copied for a map, or for a later one.
+// HasCopied reports whether a replica has copied for a map, or for a later one, though perhaps from machines that stores have left.
 func (s *Set) HasCopied(m *placement.Map, p record.Partition) bool {
-	return hasCopied(s.durable.Copied[p], m)
+	return s.durable.Copy(p).reaches(m)
 }
-
-func hasCopied(copied placement.ID, m *placement.Map) bool { return m.First() || copied >= m.ID }
 
 // Counts reports whether a replica is part of majorities. Until its peers have spoken, a rollback would look like a restart.
 func (s *Set) Counts(p record.Partition) bool { return s.informed && !s.durable.Recovering[p] }
@@ -118,13 +123,15 @@ func (s *Set) AddSource(p record.Partition, name string, source Source) {
 // Recover ends Recovering. The caller has seen Coverage return Covered, or has declared the loss that it returned.
 func (s *Set) Recover(p record.Partition) { s.durable.Recovering[p] = false }
 
-// FinishCopy ends Copying if the sources allow it, and reports whether they do. mapSaved says whether this store has the map in force on disk.
-func (s *Set) FinishCopy(l peers.Layout, self string, p record.Partition, mapSaved bool) bool {
-	own := Source{Map: l.ID(), Recovering: s.durable.Recovering[p], Copied: s.durable.Copied[p], MapUnsaved: !mapSaved}
-	if !s.evidence(l, self, p).coversEarlierMaps(own) {
+// FinishCopy ends Copying if the sources allow it, and reports whether they do. mapSaved says
+// whether this store has the map in force on disk, and dead whether a peer has stopped answering.
+func (s *Set) FinishCopy(l peers.Layout, self string, p record.Partition, mapSaved bool, dead func(store string) bool) bool {
+	e := s.evidence(l, p)
+	e.sources[self] = Source{Recovering: s.durable.Recovering[p], Copied: s.durable.Copy(p), MapUnsaved: !mapSaved}
+	if !e.coversEarlierMaps(dead) {
 		return false
 	}
-	if s.durable.Copied[p] = l.ID(); s.Whole(l.Now, p) {
+	if s.durable.Copied[p], s.durable.CopiedUnder[p] = l.ID(), l.Now.Addressing(); s.Whole(l, p) {
 		s.sources[p] = nil
 	}
 	return true

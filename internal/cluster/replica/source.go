@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	"example.org/entente/internal/cluster/peers"
 	"example.org/entente/internal/model/placement"
 	"example.org/entente/internal/model/record"
@@ -8,11 +10,12 @@ import (
 
 // A Source is a peer's replica, as it was when it showed a frontier that this store has since wholly caught up with.
 type Source struct {
-	Map        placement.ID // in force there. It counts only while that is in force here
-	MapUnsaved bool         // so after a restart it could take writes under an earlier one
-	Recovering bool
-	Copied     placement.ID
-	Disk       string // how a declared loss names its disk
+	Map         placement.ID         // in force there. It counts only while that is in force here
+	CalledUnder placement.Addressing // likewise: under another, the name may mean another machine
+	MapUnsaved  bool                 // so after a restart it could take writes under an earlier one
+	Recovering  bool
+	Copied      Copy
+	Disk        string // how a declared loss names its disk
 }
 
 // Coverage is what its sources show of a Recovering replica.
@@ -30,11 +33,15 @@ const (
 
 // Coverage says whether a Recovering replica has got back all that it acknowledged.
 func (s *Set) Coverage(l peers.Layout, self string, p record.Partition) Coverage {
-	e, outcome := s.evidence(l, self, p), Covered
-	for _, m := range l.Maps() {
+	e, outcome := s.evidence(l, p), Covered
+	maps, _ := e.uncovered()
+	if !maps[0].Repaired() { // the root's map may have other stores, and the replica must get back its documents too
+		maps = l.Maps()
+	}
+	for _, m := range maps {
 		replicas := m.Replicas(p)
-		if heard, sound, others := e.count(replicas); m.Holds(self, p) && sound <= len(replicas)-m.Majority(p) {
-			if outcome = Lost; heard < others {
+		if heard, sound, _ := e.count(replicas); m.Holds(self, p) && sound <= len(replicas)-m.Majority(p) {
+			if outcome = Lost; heard < len(replicas)-1 {
 				return Pending
 			}
 		}
@@ -52,60 +59,88 @@ func (s *Set) LostDisks(p record.Partition) (disks []string, all bool) {
 	return disks, len(disks) == len(s.sources[p])
 }
 
-// evidence is the sources of one replica, under one layout.
+// evidence is those sources of one replica that count under one layout.
 type evidence struct {
 	peers.Layout
-	self      string
 	partition record.Partition
 	sources   map[string]Source
 }
 
-func (s *Set) evidence(l peers.Layout, self string, p record.Partition) evidence {
-	return evidence{l, self, p, s.sources[p]}
+func (s *Set) evidence(l peers.Layout, p record.Partition) evidence {
+	e := evidence{l, p, map[string]Source{}}
+	for name, source := range s.sources[p] {
+		if source.Map == l.ID() && source.CalledUnder == l.Now.Addressing() {
+			e.sources[name] = source
+		}
+	}
+	return e
 }
 
-// count returns how many of the others among names have been heard, how many of
-// those were not Recovering, and how many others there are.
-func (e evidence) count(names []string) (heard, sound, others int) {
+// count returns how many of some stores have been heard, how many of those were not
+// Recovering, and how many of those can take no more writes under an earlier map.
+func (e evidence) count(names []string) (heard, sound, fenced int) {
 	for _, name := range names {
-		if name == e.self {
+		source, ok := e.sources[name]
+		if !ok {
 			continue
 		}
-		others++
-		if source, ok := e.sources[name]; ok && source.Map == e.ID() {
-			if heard++; !source.Recovering {
-				sound++
+		if heard++; !source.Recovering {
+			if sound++; !source.MapUnsaved {
+				fenced++
 			}
 		}
 	}
-	return heard, sound, others
+	return heard, sound, fenced
 }
 
-// coversEarlierMaps reports whether the sources, with this store, have all that was saved under earlier maps, and no more
-// can be. One that has copied for the map in force is enough. Otherwise a majority of each earlier map must have that map
-// on disk, which fences their writes, and one of those must have all that came before.
-func (e evidence) coversEarlierMaps(own Source) bool {
+// anyCopy reports whether the Copy of some source that is not Recovering passes a test.
+func (e evidence) anyCopy(test func(Copy) bool) bool {
 	for _, source := range e.sources {
-		if source.Map == e.ID() && !source.Recovering && hasCopied(source.Copied, e.Now) {
+		if !source.Recovering && test(source.Copied) {
 			return true
 		}
 	}
-	_, sound, others := e.count(e.Holders(e.partition))
-	complete := sound == others && !own.Recovering
-	for _, m := range e.Before {
-		fenced := 0
-		for _, name := range m.Replicas(e.partition) {
-			source := e.sources[name]
-			if name == e.self {
-				source = own
-			}
-			if source.Map == e.ID() && !source.Recovering && !source.MapUnsaved {
-				fenced, complete = fenced+1, complete || hasCopied(source.Copied, e.Before[0])
-			}
+	return false
+}
+
+// uncovered returns the maps from the last for which a source has copied, which has all that was saved under the others. If none has, it returns them all.
+func (e evidence) uncovered() (maps []*placement.Map, copied bool) {
+	maps = e.Maps()
+	for i, m := range slices.Backward(maps) {
+		if e.anyCopy(func(c Copy) bool { return c.covers(e.Layout, m) }) {
+			return maps[i:], true
 		}
-		if fenced < m.Majority(e.partition) {
+	}
+	return maps, false
+}
+
+// coversEarlierMaps reports whether the sources have all that was saved under earlier maps, and no more can be.
+// One must have copied for some map. Of that and each later one, a majority must be fenced.
+func (e evidence) coversEarlierMaps(dead func(string) bool) bool {
+	maps, copied := e.uncovered()
+	holders := e.Holders(e.partition)
+	if _, sound, _ := e.count(holders); !copied && sound < len(holders) {
+		return false
+	}
+	for i, m := range maps[:len(maps)-1] {
+		if _, _, fenced := e.count(m.Replicas(e.partition)); fenced < m.Majority(e.partition) && !e.fencedAgain(maps[i:], dead) {
 			return false
 		}
 	}
-	return complete
+	return true
+}
+
+// fencedAgain is for the first of some maps, whose majority may have died since it was repaired. A copy from before a move
+// has fenced a majority of the machines of its day. That holds again once the stores that have moved since are fenced
+// too. One that has lost its disk cannot say what it saved meanwhile, so every other store that lives must be heard as well.
+func (e evidence) fencedAgain(maps []*placement.Map, dead func(string) bool) bool {
+	return e.anyCopy(func(c Copy) bool {
+		return c.descendsFrom(maps) && !slices.ContainsFunc(maps[0].Replicas(e.partition), func(name string) bool {
+			source, heard := e.sources[name]
+			if e.Now.MovedSince(c.Under, name) {
+				return !heard || source.MapUnsaved
+			}
+			return !heard && !dead(name)
+		})
+	})
 }

@@ -11,7 +11,8 @@
 //   - A replica that is not Recovering holds all that it has ever acknowledged.
 //   - A replica that has copied for a map holds all that was saved under earlier maps, and no more can be saved under those.
 //
-// Both are restored from Sources: peers with whose frontier the store has wholly caught up.
+// Both are restored from Sources: peers with whose frontier the store has wholly caught up. The second is true only of the machines
+// that were asked. So when stores move to new addresses, a replica is Copying again for a map that has not settled since.
 package replica
 
 // A State says how far one store may be believed about one partition.

@@ -141,6 +141,9 @@ func (s *Store) meet(ctx context.Context, l layout, p *peer, parts []record.Part
 		s.catchUpMap(ctx, p.Name)
 		return errOtherMap(p.Name, reply.Map, l.ID())
 	}
+	if s.layout().Now.Addressing() != l.Now.Addressing() { // it may have been ready by the word of machines that stores have left
+		return peers.NotReady(s.name)
+	}
 	mine := setOf(parts)
 	if slices.ContainsFunc(reply.Uncounted, func(p record.Partition) bool { return mine[p] }) {
 		return peers.NotReady(p.Name)

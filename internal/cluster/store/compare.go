@@ -5,6 +5,7 @@ import (
 	"context"
 
 	"example.org/entente/internal/cluster/peers"
+	"example.org/entente/internal/cluster/replica"
 	"example.org/entente/internal/federation/pull"
 	"example.org/entente/internal/federation/summarysync"
 	"example.org/entente/internal/federation/watch"
@@ -56,7 +57,7 @@ type compareReply struct {
 	Unready     []record.Partition
 	Failing     bool `cbor:",omitempty"` // the callee's disk takes no writes
 	MapUnsaved  bool `cbor:",omitempty"` // a restart would take it back to an earlier map
-	Copied      []placement.ID
+	Copied      []replica.Copy
 	Imports     map[string][]point
 	Left        map[string][]point `cbor:",omitempty"` // see standing.Left
 
@@ -110,12 +111,12 @@ func (s *Store) serveCompare(ctx context.Context, req compareRequest) (compareRe
 	return reply, nil
 }
 
-func (st *standing) report(parts []record.Partition) (copied []placement.ID, imports, left map[string][]point) {
+func (st *standing) report(parts []record.Partition) (copied []replica.Copy, imports, left map[string][]point) {
 	st.mu.Lock()
 	defer st.mu.Unlock()
 	imports, left = map[string][]point{}, map[string][]point{}
 	for _, p := range parts {
-		copied = append(copied, st.replicas.Durable().Copied[p])
+		copied = append(copied, st.replicas.Durable().Copy(p))
 		for origin, points := range st.Imports {
 			imports[origin] = append(imports[origin], points[p])
 		}

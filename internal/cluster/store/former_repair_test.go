@@ -14,6 +14,8 @@ import (
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/rpc"
 	"example.org/entente/internal/platform/trust"
+	"example.org/entente/internal/testkit/memdisk"
+	"example.org/entente/internal/testkit/memnet"
 	"example.org/entente/internal/tool/admin"
 )
 
@@ -108,5 +110,133 @@ func TestAMoveFromAFolderThatMissedRepairsWaitsForNoDeadStore(t *testing.T) {
 		if losses := n.state().Losses(); len(losses) > 0 || n.state().Moves() != 1 {
 			w.Errorf("after %d moves, the losses are %v", n.state().Moves(), losses)
 		}
+	})
+}
+
+// repairAway gives every replica of a store to the others.
+func (n *network) repairAway(dead *machine) {
+	m := n.state().Map(n.name)
+	n.repairBy(func(p record.Partition) (from, to string) {
+		if !m.Holds(dead.name, p) {
+			return "", ""
+		}
+		return dead.name, n.stores[slices.IndexFunc(n.stores, func(s *machine) bool { return !m.Holds(s.name, p) })].name
+	})
+}
+
+// moveToEmptyMachine stops a store, and starts it elsewhere with the documents of the operator's folder.
+func (n *network) moveToEmptyMachine(i int) {
+	gone := n.stores[i]
+	gone.stop()
+	n.stores[i] = &machine{name: "new-" + gone.name, disk: emptyDisk(i)}
+	n.must(n.operator.Move(admin.Spec{Name: gone.name, Role: trust.RoleStore, Address: n.stores[i].name + ":1", URL: "https://" + n.stores[i].name + ":2"}))
+	n.operator.Nodes[n.stores[i].name] = n.operator.Nodes[gone.name]
+	n.launch(n.stores[i], n.operator.State.Documents())
+}
+
+func (n *network) allReady() error {
+	for _, m := range n.stores {
+		if !m.Store.Ready() || m.Store.Emptied() {
+			return fmt.Errorf("%s is not ready", m.name)
+		}
+	}
+	return nil
+}
+
+// A lost disk and a further repair both come before the stores have settled again what the move put in doubt.
+func TestAfterAMoveFromAFolderThatMissedRepairsNothingWaitsForTheDead(t *testing.T) {
+	inWorld(t, func(w *world) {
+		n := w.found("norvale", 7)
+		w.boot()
+		n.populate(50)
+		m := n.state().Map(n.name)
+		for _, name := range m.Replicas(m.Held(n.stores[0].name)[0]) {
+			if i := slices.IndexFunc(n.stores, func(s *machine) bool { return s.name == name }); i > 0 {
+				dead := n.stores[i]
+				dead.stop()
+				n.stores = slices.Delete(n.stores, i, i+1)
+				n.repairAway(dead)
+			}
+		}
+		m = n.state().Map(n.name)
+		to := n.stores[slices.IndexFunc(n.stores, func(s *machine) bool { return !m.Holds(s.name, 0) })]
+		next := &placement.Repair{Parent: m.ID, Number: 3, Moves: []placement.Move{{From: m.Replicas(0)[0], To: to.name}}}
+		n.halt()
+		n.moveToEmptyMachine(0)
+		for _, s := range n.stores[1:] {
+			n.launch(s, append(n.operator.State.Documents(), metadata.NewRepair(n.identity(), next), metadata.NewBegun(n.identity(), next.ID())))
+		}
+		w.await(time.Minute, n.settledOn(next.ID()))
+		w.await(time.Minute, n.allReady)
+		w.must(n.holds(counts{n.name: 50})())
+	})
+}
+
+func TestAStoreThatMissedAMoveAndRepairedWithTheOldMachinesHidesNoReport(t *testing.T) {
+	inWorld(t, func(w *world) {
+		n := w.found("norvale", 7)
+		stayed := n.stores[6]
+		var slow atomic.Bool // whether the new machines are kept from copying and handing over among themselves
+		n.wrap = func(next http.Handler) http.Handler {
+			return http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
+				if slow.Load() && strings.Contains(r.Host, "new-") && (strings.HasSuffix(r.URL.Path, "store/holds") || strings.HasSuffix(r.URL.Path, "/fetch")) {
+					rpc.WriteError(out, rpc.ErrUnavailable)
+					return
+				}
+				next.ServeHTTP(out, r)
+			})
+		}
+		w.boot()
+		n.gateway.stop()
+		old := n.site()
+		stayed.stop()
+		n.stores = slices.Clone(n.stores[:6])
+		n.repairAway(stayed)
+		w.must(n.operator.Add(n.state().Documents()...))
+		atMove := n.state().Map(n.name)
+		known := n.operator.State.Documents()
+		n.halt()
+		var unaware []memdisk.Image
+		for _, m := range n.stores {
+			unaware = append(unaware, m.disk.Copy())
+			n.launch(m, known)
+		}
+		for i, m := range n.stores {
+			w.await(time.Minute, n.allReady)
+			n.moveToEmptyMachine(i)
+			m.disk.Restore(unaware[i])
+		}
+		w.await(time.Minute, n.allReady)
+		n.populate(50)
+
+		reach := func(cut memnet.Cut) {
+			for _, m := range n.stores {
+				w.net.Cut(m.name, stayed.name, cut)
+				w.net.Cut(stayed.name, m.name, cut)
+			}
+		}
+		reach(memnet.Reset)
+		defer old.comeBack(known)()
+		for step := range 3 { // the store that stayed gets every partition, and then the other replicas move too
+			m := old.state().Map(n.name)
+			old.repairBy(func(p record.Partition) (from, to string) {
+				for _, s := range m.Stores {
+					if !m.Holds(s.Name, p) && !atMove.Holds(s.Name, p) {
+						to = s.Name
+					}
+				}
+				return atMove.Replicas(p)[step], to
+			})
+		}
+		slow.Store(true)
+		reach(memnet.Whole)
+		for start := time.Now(); time.Since(start) < 15*time.Second; time.Sleep(100 * time.Millisecond) {
+			if status, err := n.api().Status(w.Context()); err == nil && status.Observations[n.name] < 50 {
+				w.Fatalf("a default read counts %d of 50 saved reports", status.Observations[n.name])
+			}
+		}
+		slow.Store(false)
+		w.await(time.Minute, n.holds(counts{n.name: 50}))
+		w.await(time.Minute, n.settledOn(old.state().Map(n.name).ID))
 	})
 }

@@ -12,6 +12,7 @@ import (
 	"example.org/entente/internal/cluster/peers"
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/format/block"
+	"example.org/entente/internal/model/placement"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/watermark"
 	"example.org/entente/internal/platform/budget"
@@ -111,6 +112,7 @@ type queryRequest[Req any] struct {
 	Pictured   map[string]watermark.Picture `cbor:",omitempty"` // and its picture points
 	Policy     string                       `cbor:",omitempty"` // the version under which an answer began
 	Cut        []byte                       `cbor:",omitempty"` // see Mirroring
+	Addressing placement.Addressing         `cbor:",omitempty"` // the caller's; a callee that has missed a move could meet old machines
 	Request    Req
 }
 
@@ -182,6 +184,9 @@ func (q Query[Req, Resp]) answerer(s *Store) func(context.Context, queryRequest[
 			return reply, fmt.Errorf("%w: %s is short of memory", rpc.ErrUnavailable, s.name)
 		}
 		l, losses := s.layout(), s.standing.lossCounts()
+		if !req.Stale && !l.Now.Knows(req.Addressing) {
+			return reply, peers.NotReady(s.name)
+		}
 		var parts []record.Partition
 		var shards []Shard
 		for _, p := range req.Partitions {
@@ -337,6 +342,7 @@ func (q Query[Req, Resp]) gather(ctx context.Context, s *Store, prefer func(reco
 		Ask: func(ctx context.Context, a coordinator.Attempt) (queryReply[Resp], error) {
 			share := req
 			share.Partitions, share.Stale, share.Insist, share.Cut = a.Partitions, a.Stale, a.Insist, cutOf(ctx)
+			share.Addressing = s.layout().Now.Addressing()
 			if whole, ok := any(req.Request).(divisible[Req]); ok {
 				share.Request = whole.Share(a.Partitions)
 			}

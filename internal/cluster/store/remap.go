@@ -9,22 +9,23 @@ import (
 
 	"example.org/entente/internal/cluster/metadata"
 	"example.org/entente/internal/cluster/peers"
+	"example.org/entente/internal/cluster/replica"
 	"example.org/entente/internal/model/placement"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/platform/rpc"
 )
 
-// callMoved asks which partitions a store has all of under a map.
-const callMoved rpc.Method[placement.ID, []record.Partition] = "store/moved"
+// callMoved asks which partitions a store has all of under a map, at its present addresses.
+const callMoved rpc.Method[replica.Copy, []record.Partition] = "store/moved"
 
-func (s *Store) serveMoved(_ context.Context, id placement.ID) ([]record.Partition, error) {
+func (s *Store) serveMoved(_ context.Context, wanted replica.Copy) ([]record.Partition, error) {
 	// Such a store may never finish copying, so it holds up a map no more than a dead one.
 	if s.failing() {
 		return nil, fmt.Errorf("%w: the disk of %s takes no writes", rpc.ErrUnavailable, s.name)
 	}
 	l := s.layout()
-	if l.ID() == id {
+	if l.ID() == wanted.Map && l.Now.Knows(wanted.Under) {
 		return record.PartitionsWhere(func(p record.Partition) bool { return s.ready(l, p) }), nil
 	}
 	// Once a map names it, its empty disk would pass for a lost one. Until then runAbsolution can clear it.
@@ -39,13 +40,14 @@ func (s *Store) serveMoved(_ context.Context, id placement.ID) ([]record.Partiti
 func (s *Store) runMaps() {
 	for wait := time.Duration(0); ; {
 		changed := s.Board.Changed()
-		l, due := s.layout(), s.Board.State().MapsDue()
+		state := s.Board.State()
+		l, due := peers.LayoutOf(state.MapsInUse()), state.MapsDue()
 		if wait = time.Minute; !l.Settled() || len(due) > 0 {
 			wait = 250 * time.Millisecond
 			first := slices.IndexFunc(l.Now.Stores, func(n placement.Node) bool { return !s.peer(n.Name).Dead() })
 			if first >= 0 && l.Now.Stores[first].Name != s.name {
 				s.peer(l.Now.Stores[first].Name).Probe()
-			} else if step := s.nextStep(l, due); step != nil {
+			} else if step := s.nextStep(state, l, due); step != nil {
 				if err := s.Board.Publish(s.ctx, step); err != nil {
 					s.Log.Warn("declare a map begun or settled", "error", err)
 				}
@@ -58,14 +60,9 @@ func (s *Store) runMaps() {
 }
 
 // nextStep returns the document that begins or settles a map, if it is time for one.
-func (s *Store) nextStep(l layout, due []*placement.Map) metadata.Document {
-	state := s.Board.State()
+func (s *Store) nextStep(state *metadata.State, l layout, due []*placement.Map) metadata.Document {
 	if l.Now.Repaired() && s.Moved() != nil {
 		return nil // it would count its own disk
-	}
-	// A replica that a move has emptied may be waiting for the dead stores of earlier maps, so a majority is enough.
-	if !l.Settled() && state.OnceSettled(l.ID()) && wholeOnMajorities(l.Now, s.askMoved(l.Now)) {
-		return state.NewSettled(s.Identity, l.ID())
 	}
 	for _, next := range due {
 		if s.canServe(next) && s.canServe(l.Maps()[0]) {
@@ -87,7 +84,7 @@ func (s *Store) askMoved(m *placement.Map) map[string]*partitionSet {
 	var wg sync.WaitGroup
 	for _, node := range m.Stores {
 		wg.Go(func() {
-			if parts, err := peers.Ask(ctx, s.peers.Get(node.Name), (*peers.Peer).Dead, callMoved, s.serveMoved, m.ID); err == nil {
+			if parts, err := peers.Ask(ctx, s.peers.Get(node.Name), (*peers.Peer).Dead, callMoved, s.serveMoved, replica.Copy{Map: m.ID, Under: m.Addressing()}); err == nil {
 				mu.Lock()
 				defer mu.Unlock()
 				answers[node.Name] = new(setOf(parts))
@@ -108,13 +105,6 @@ func everyMajority(m *placement.Map, answers map[string]*partitionSet) bool {
 		}
 	}
 	return m.WithoutMajority(out) == 0
-}
-
-func wholeOnMajorities(m *placement.Map, answers map[string]*partitionSet) bool {
-	return !slices.ContainsFunc(record.AllPartitions(), func(p record.Partition) bool {
-		lacks := func(name string) bool { return answers[name] == nil || !answers[name][p] }
-		return len(slices.DeleteFunc(slices.Clone(m.Replicas(p)), lacks)) < m.Majority(p)
-	})
 }
 
 // moved reports whether each partition is whole on a majority of its new

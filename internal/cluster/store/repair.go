@@ -286,7 +286,8 @@ func (r *repairer) conclude(of *round) {
 		// A peer that is only starting counts nowhere yet, but has not lost its disk.
 		if !behind[p] && !of.reply.Starting {
 			s.hear(of.layout, p, of.losses[p], r.peer.Name, replica.Source{
-				Map: of.reply.Map, MapUnsaved: of.reply.MapUnsaved, Recovering: recovering[p], Copied: of.reply.Copied[i], Disk: disk,
+				Map: of.reply.Map, CalledUnder: of.layout.Now.Addressing(), MapUnsaved: of.reply.MapUnsaved,
+				Recovering: recovering[p], Copied: of.reply.Copied[i], Disk: disk,
 			})
 		}
 	}

@@ -174,7 +174,7 @@ func (s *Store) ready(l layout, p record.Partition) bool {
 func (st *standing) state(l layout, p record.Partition) replica.State {
 	st.mu.Lock()
 	defer st.mu.Unlock()
-	return st.replicas.State(l.Now, p)
+	return st.replicas.State(l, p)
 }
 
 // wasReady reports whether this store may give stale answers for a partition. A move that
@@ -202,7 +202,7 @@ func (s *Store) Ready() bool {
 func (s *Store) unready(l layout) []record.Partition {
 	st := &s.standing
 	st.mu.Lock()
-	unready := record.PartitionsWhere(func(p record.Partition) bool { return st.replicas.State(l.Now, p) != replica.Ready })
+	unready := record.PartitionsWhere(func(p record.Partition) bool { return st.replicas.State(l, p) != replica.Ready })
 	st.mu.Unlock()
 	return slices.DeleteFunc(unready, func(p record.Partition) bool { return !l.Holds(s.name, p) })
 }
@@ -214,7 +214,7 @@ func (s *Store) hear(l layout, p record.Partition, losses int, name string, sour
 	st.mu.Lock()
 	defer st.mu.Unlock()
 	// A source may have brought word of a rival map, under which more was saved.
-	if replicas.Whole(l.Now, p) || st.losses[p] != losses || broken || replicas.Durable().Dropping[p] || !l.Same(s.layout()) {
+	if replicas.Whole(l, p) || st.losses[p] != losses || broken || replicas.Durable().Dropping[p] || !l.Same(s.layout()) {
 		return
 	}
 	if name != "" {
@@ -232,10 +232,10 @@ func (s *Store) hear(l layout, p record.Partition, losses int, name string, sour
 			st.dirty = true
 		}
 	}
-	if replicas.FinishCopy(l, s.name, p, s.hasSaved(l)) {
+	if replicas.FinishCopy(l, s.name, p, s.hasSaved(l), func(store string) bool { return s.peers.Get(store).Dead() }) {
 		st.dirty = true
 	}
-	if replicas.Whole(l.Now, p) {
+	if replicas.Whole(l, p) {
 		st.mends++
 		st.changed.Raise()
 	}

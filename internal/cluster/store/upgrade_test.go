@@ -20,7 +20,7 @@ func TestNotesThatNameMapsByVersionKeepWhatWasCopied(t *testing.T) {
 	}
 	r := &st.replicas
 	r.IdentifyMaps(l.Maps())
-	if !r.Whole(now, 0) || r.Whole(now, 1) || !r.HasCopied(before, 1) || r.HasCopied(before, 2) {
+	if !r.Whole(l, 0) || r.Whole(l, 1) || !r.HasCopied(before, 1) || r.HasCopied(before, 2) {
 		t.Errorf("they were read as %v", r.Durable().Copied[:3])
 	}
 }

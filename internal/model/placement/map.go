@@ -35,8 +35,11 @@ type Map struct {
 	Weights []int
 	// Partitions names each partition's stores, the preferred writer first.
 	Partitions [record.Partitions][]string
+	// Relocations lists the moves to new addresses that have been laid over the map, in order.
+	Relocations []Relocation
 
-	root *Map // see Root; nil unless this is a Repair's map
+	root   *Map // see Root; nil unless this is a Repair's map
+	parent ID   // that Repair's
 }
 
 // Replicas returns the stores that hold a partition, the preferred writer first.

@@ -1,0 +1,41 @@
+# A copy is true of the machines that were asked
+
+## The problem
+
+A replica that has copied for a map says that it holds all that was saved under earlier maps. Its peers take that word in place of a majority.
+The word rests on two majorities sharing a store, and after `node move` a store's name can mean two machines. A store that missed the move, and repaired with the old machines, gave its word for the wrong ones.
+In `TestAStoreThatMissedAMoveAndRepairedWithTheOldMachinesHidesNoReport`, a default read counted 20 of 50 saved reports, in three runs of three.
+
+A second fault pulled the other way. A move voids the settling of the repairs that its folder has missed, so the earlier maps are in use again, and their majorities may be dead. An emptied store, or a further repair, then waited for the dead.
+
+## Options
+
+| Option | Outcome |
+| --- | --- |
+| A move voids every copy for a map that has not settled since | Safe, but every replica then waits for the dead. Not built, since `TestAMoveFromAFolderThatMissedRepairsWaitsForNoDeadStore` forbids it |
+| A store clears its copies when it hears of a move | Not built. Documents and copies are saved apart, so a crash between the two keeps the false word |
+| Date each copy by the number of moves | Not built. Two folders can each sign a first move, and gossip can bring the second before the first |
+| **Date each copy by a digest of the moves, and renew it by hearing the stores that have moved since** | Chosen |
+
+The old copy fenced a majority of the machines of its day. Those that have not moved are fenced still, so fencing the moved ones restores a majority, and the dead need not be heard.
+That needs the copy's author to have known the map, so it holds only along a line of repairs with no rival between. Elsewhere a majority is needed, as before.
+
+The rule for finishing a copy also became more general. It had two cases: a source that has copied for the map in force, or a majority of every map since the settled one.
+Now a source's copy for *any* map stands for all before it. That made the special settling after a move needless, and it is gone.
+
+Three smaller doors had the same cause. A store could settle a map on the answer of one that had missed the move. A read's barrier could bring word of the move, and the read go on. And a store could pass a read to one that had missed the move. Each now compares the digest.
+
+## The model
+
+The model in `internal/cluster/replica` now has machines as well as stores. Half of its histories have up to three moves, onto empty disks or copies, from folders that may have missed every repair, while the old machines run on.
+No read lacked a saved record in 60,000 histories of 2,000 steps. Without the dates, history 18 fails. Without hearing the moved stores, history 1,408 does.
+
+## Wrong guesses
+
+- My first test moved the stores one by one, and passed on the old code. Each old machine had heard of the moves before its own, and told the others.
+- I let a recovering replica skip earlier maps of the root's too. `TestAStoreThatIsEmptiedInAMoveBesideADeadOneRefusesAndPages` then raised no page. Such a map can change who holds the documents, which the model leaves out, so only a repair's copy lets it skip.
+
+## What cannot be known
+
+Suppose that a moved store saved a report with one other replica, and then lost its disk while that replica was silent. A store with a copy from the old machines now sees an empty disk and a silent peer.
+It sees exactly the same after an ordinary move onto an empty machine beside dead stores, so it goes on. A majority of that partition's copies is out of reach then, and the report returns with the silent replica.
