@@ -70,12 +70,7 @@ var columns = []column{
 		if r.Value.Kind != record.Number {
 			return ""
 		}
-		// Without a point, a first page of whole numbers would make the field an integer.
-		n := r.Value.String()
-		if !strings.ContainsAny(n, ".e") {
-			n += ".0"
-		}
-		return n
+		return decimalOf(r.Value)
 	}},
 	{"status", label, func(r *row) string { return r.Status }},
 	{"rule", label, func(r *row) string { return r.Rule }},
@@ -111,6 +106,15 @@ var columns = []column{
 	{"due", label, func(r *row) string { return instant(r.Due, "") }},
 	{"overdue", boolean, func(r *row) string { return strconv.FormatBool(r.Overdue) }},
 	{"known_at", label, func(r *row) string { return r.known }},
+}
+
+// decimalOf spells a number with a point. Without one, a first page of whole numbers would make the field an integer.
+func decimalOf(v record.Value) string {
+	n := v.String()
+	if !strings.ContainsAny(n, ".e") {
+		n += ".0"
+	}
+	return n
 }
 
 // jsonTypes are the kinds that are not strings in JSON. A cell of one is spelt as JSON spells it.

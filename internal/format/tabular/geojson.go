@@ -43,6 +43,12 @@ func NewFeatures(f answer.Freshness, token string) *Features { return &Features{
 // Append appends a fact as a GeoJSON feature. Its geometry is null if the thing
 // has no position. Links, if not nil, is the JSON of a member of that name.
 func (f *Features) Append(dst []byte, id string, fact *answer.Summary, links []byte) []byte {
+	dst = f.appendHead(dst, id, fact, links)
+	return append(f.appendCells(dst, fact, columns), "}}"...)
+}
+
+// appendHead appends a feature up to its first property.
+func (f *Features) appendHead(dst []byte, id string, fact *answer.Summary, links []byte) []byte {
 	dst = appendString(append(dst, `{"type":"Feature","id":`...), id)
 	if fact.Geometry != "" {
 		shape, _ := fact.Geometry.MarshalJSON() // its numbers are all finite
@@ -58,7 +64,10 @@ func (f *Features) Append(dst []byte, id string, fact *answer.Summary, links []b
 	if links != nil {
 		dst = append(append(dst, `,"links":`...), links...)
 	}
-	dst = append(dst, `,"properties":{`...)
+	return append(dst, `,"properties":{`...)
+}
+
+func (f *Features) appendCells(dst []byte, fact *answer.Summary, columns []column) []byte {
 	f.row.Summary = fact
 	for _, c := range columns {
 		if c.kind == place {
@@ -75,7 +84,7 @@ func (f *Features) Append(dst []byte, id string, fact *answer.Summary, links []b
 		}
 		dst = append(dst, ',')
 	}
-	return append(dst[:len(dst)-1], "}}"...)
+	return dst[:len(dst)-1]
 }
 
 func appendString(dst []byte, s string) []byte {

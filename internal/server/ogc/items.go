@@ -42,7 +42,21 @@ func (c call) features(fresh answer.Freshness, token string) *tabular.Features {
 	return f
 }
 
-func (c call) read(req query.ListRequest) (answer.Page, error) {
+// A page is some features of a collection.
+type page struct {
+	answer.Freshness
+	ids      []string
+	feature  func(i int, links []byte) []byte
+	total    int64
+	next     string
+	warnings []string
+}
+
+func (c call) read(req query.ListRequest) (page, error) {
+	if c.collection.layout != nil {
+		return c.readRows(req)
+	}
+	token := c.timeToken(c.Context(), req.Stale)
 	req.Mapped = !req.Unplaced
 	req.Shapes = req.Shapes && (req.Sort != 0 || !c.fromQGIS())
 	list := c.reader.Facts
@@ -50,40 +64,42 @@ func (c call) read(req query.ListRequest) (answer.Page, error) {
 		// GDAL hands a filter on a column to the parameter of that name, so it must change no feature.
 		list, req.Chosen = c.reader.Things, true
 	}
-	page, err := list(c.Context(), req)
-	for i := 0; i < len(page.Facts) && req.Sort != 0; i++ {
-		page.Facts[i].Geometry = page.Facts[i].Geometry.Only(req.Sort)
+	got, err := list(c.Context(), req)
+	p, features := page{Freshness: got.Freshness, total: got.Total, next: got.Next, warnings: got.Warnings}, c.features(got.Freshness, token)
+	for i := range got.Facts {
+		if p.ids = append(p.ids, c.collection.idOf(got.Facts[i].Key)); req.Sort != 0 {
+			got.Facts[i].Geometry = got.Facts[i].Geometry.Only(req.Sort)
+		}
 	}
-	return page, err
+	p.feature = func(i int, links []byte) []byte { return features.Append(nil, p.ids[i], &got.Facts[i], links) }
+	return p, err
 }
 
 func items(c call) (any, error) {
-	req, err := listRequest(c.collection.asks, c.URL.Query())
+	req, err := listRequest(c.collection, c.URL.Query())
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", rpc.ErrRefused, err)
 	}
-	token := c.timeToken(c.Context(), req.Stale)
 	page, err := c.read(req)
 	if err != nil {
 		return nil, err
 	}
 	out := featureCollection{
-		Type: "FeatureCollection", NumberMatched: page.Total, NumberReturned: len(page.Facts), Freshness: page.Freshness, Warnings: page.Warnings,
+		Type: "FeatureCollection", NumberMatched: page.total, NumberReturned: len(page.ids), Freshness: page.Freshness, Warnings: page.warnings,
 		Links: []link{{origin(c.Request) + c.URL.RequestURI(), "self", tabular.GeoJSONType}}, Features: []json.RawMessage{},
 	}
-	if q := c.URL.Query(); page.Next != "" {
-		q.Set("cursor", page.Next)
+	if q := c.URL.Query(); page.next != "" {
+		q.Set("cursor", page.next)
 		out.Links = append(out.Links, link{c.urlOf(c.collection) + "/items?" + q.Encode(), "next", tabular.GeoJSONType})
 	}
-	features := c.features(page.Freshness, token)
-	for i, f := range page.Facts {
-		out.Features = append(out.Features, features.Append(nil, c.collection.idOf(f.Key), &page.Facts[i], nil))
+	for i := range page.ids {
+		out.Features = append(out.Features, page.feature(i, nil))
 	}
 	return out, nil
 }
 
 func item(c call) (any, error) {
-	req, err := listRequest(c.collection.asks, c.URL.Query())
+	req, err := listRequest(c.collection, c.URL.Query())
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", rpc.ErrRefused, err)
 	}
@@ -93,17 +109,16 @@ func item(c call) (any, error) {
 		return nil, notFound("feature", id)
 	}
 	req.Key, req.Limit = key, 1
-	token := c.timeToken(c.Context(), req.Stale)
 	page, err := c.read(req)
 	if err != nil {
 		return nil, err
 	}
-	if len(page.Facts) == 0 || c.collection.idOf(page.Facts[0].Key) != id {
+	if len(page.ids) == 0 || page.ids[0] != id {
 		missing := notFound("feature", id)
 		missing.Freshness = &page.Freshness
 		return nil, missing
 	}
 	parent := c.urlOf(c.collection)
 	links, err := json.Marshal([]link{{parent + "/items/" + id, "self", tabular.GeoJSONType}, {parent, "collection", jsonType}})
-	return json.RawMessage(c.features(page.Freshness, token).Append(nil, id, &page.Facts[0], links)), err
+	return json.RawMessage(page.feature(0, links)), err
 }

@@ -9,11 +9,13 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
-	"slices"
 	"strings"
+
+	"golang.org/x/sync/semaphore"
 
 	"example.org/entente/internal/format/tabular"
 	"example.org/entente/internal/model/geometry"
+	"example.org/entente/internal/model/treaty"
 	"example.org/entente/internal/platform/rpc"
 	"example.org/entente/internal/server/httpapi"
 	"example.org/entente/internal/service/query"
@@ -32,19 +34,23 @@ type collection struct {
 	id, title, description string
 	perThing               bool              // it has one feature for each thing, not for each fact
 	asks                   query.ListRequest // what it adds to every request
+
+	// The layer of one kind of thing has these.
+	kind   string
+	layout *tabular.Layout
 }
 
 // QGIS takes a layer's type of geometry, and of each field, from its first few features,
 // and draws no other type. So after the two that are whole come layers of one type each.
 var collections = []collection{
-	{"facts", "Facts", "Every attribute of every thing, with its verdict. A thing with no place has no geometry.",
-		false, query.ListRequest{Shapes: true, Unplaced: true}}, // the standard has bbox match a feature with no geometry
-	{"things", "Things", "Each thing that has a place, in its own shape, with the fact that tells most of danger.",
-		true, query.ListRequest{Shapes: true}},
-	{"markers", "Things as points", "Things, each as one point.", true, query.ListRequest{}},
-	{"lines", "Lines", "The things that are lines, such as roads.", true, query.ListRequest{Shapes: true, Sort: geometry.Lines}},
-	{"areas", "Areas", "The things that are areas.", true, query.ListRequest{Shapes: true, Sort: geometry.Areas}},
-	{"numbers", "Numbers", "Each fact whose value is a number, as a point on its thing.", false, query.ListRequest{Numbers: true}},
+	{id: "facts", title: "Facts", description: "Every attribute of every thing, with its verdict. A thing with no place has no geometry.",
+		asks: query.ListRequest{Shapes: true, Unplaced: true}}, // the standard has bbox match a feature with no geometry
+	{id: "things", title: "Things", description: "Each thing that has a place, in its own shape, with the fact that tells most of danger.",
+		perThing: true, asks: query.ListRequest{Shapes: true}},
+	{id: "markers", title: "Things as points", description: "Things, each as one point.", perThing: true},
+	{id: "lines", title: "Lines", description: "The things that are lines, such as roads.", perThing: true, asks: query.ListRequest{Shapes: true, Sort: geometry.Lines}},
+	{id: "areas", title: "Areas", description: "The things that are areas.", perThing: true, asks: query.ListRequest{Shapes: true, Sort: geometry.Areas}},
+	{id: "numbers", title: "Numbers", description: "Each fact whose value is a number, as a point on its thing.", asks: query.ListRequest{Numbers: true}},
 }
 
 type link struct {
@@ -57,6 +63,7 @@ type link struct {
 type call struct {
 	*http.Request
 	reader     *query.Reader
+	catalog    *catalog
 	timeToken  func(ctx context.Context, stale bool) string
 	base       string // the landing page's URL
 	collection collection
@@ -84,6 +91,7 @@ func resources() []resource {
 
 // Mount adds /ogc to a store's API, for readers.
 func Mount(s *httpapi.Server) {
+	layers := &catalog{reader: s.Reader, treaty: func() *treaty.Treaty { return s.Board.State().Treaty() }, turn: semaphore.NewWeighted(1)}
 	for _, res := range resources() {
 		h := tokenAsPassword(s.Guard(httpapi.Readers, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			body, err := func() (any, error) {
@@ -92,7 +100,7 @@ func Mount(s *httpapi.Server) {
 					return nil, err
 				}
 				defer leave()
-				return res.answer(call{Request: r, reader: s.Reader, timeToken: s.ExportToken, base: origin(r) + root})
+				return res.answer(call{Request: r, reader: s.Reader, catalog: layers, timeToken: s.ExportToken, base: origin(r) + root})
 			}()
 			if err != nil {
 				s.WriteError(w, err)
@@ -145,13 +153,14 @@ func origin(r *http.Request) string {
 	return u.String()
 }
 
-func (res resource) answer(c call) (any, error) {
+func (res resource) answer(c call) (_ any, err error) {
 	if id := c.PathValue("collectionId"); id != "" {
-		i := slices.IndexFunc(collections, func(c collection) bool { return c.id == id })
-		if i < 0 {
-			return nil, notFound("collection", id)
+		if c.collection, err = c.catalog.find(c.Context(), id); err != nil {
+			return nil, err
 		}
-		c.collection = collections[i]
+	}
+	if strings.HasSuffix(res.path, "/items") {
+		res.parameters = c.collection.parameters()
 	}
 	if err := checkQuery(c.URL.RawQuery, res.parameters); err != nil {
 		return nil, fmt.Errorf("%w: %w", rpc.ErrRefused, err)
@@ -181,14 +190,15 @@ func conformance(call) (any, error) {
 }
 
 func allCollections(c call) (any, error) {
+	layers, err := c.catalog.all(c.Context())
 	var all []any
-	for _, each := range collections {
+	for _, each := range layers {
 		all = append(all, c.describe(each))
 	}
-	return map[string]any{"links": []link{{c.base + "/collections", "self", jsonType}}, "collections": all}, nil
+	return map[string]any{"links": []link{{c.base + "/collections", "self", jsonType}}, "collections": all}, err
 }
 
-func (c call) urlOf(of collection) string { return c.base + "/collections/" + of.id }
+func (c call) urlOf(of collection) string { return c.base + "/collections/" + url.PathEscape(of.id) }
 
 func (c call) describe(of collection) any {
 	return map[string]any{
@@ -205,9 +215,13 @@ func (c call) describe(of collection) any {
 
 // schema describes a feature. Without it GDAL types each field by the first page,
 // and takes number for text if that page has none.
-func schema(call) (any, error) {
+func schema(c call) (any, error) {
+	columns := tabular.Properties
+	if c.collection.layout != nil {
+		columns = c.collection.layout.Properties
+	}
 	properties := []byte("{") // not a map, since this is also the order of the fields
-	for name, jsonType := range tabular.Properties {
+	for name, jsonType := range columns {
 		properties = fmt.Appendf(properties, `%q:{"type":%q},`, name, jsonType)
 	}
 	properties[len(properties)-1] = '}'

@@ -77,12 +77,12 @@ func TestFeatures(t *testing.T) {
 
 	t.Run("links lead everywhere", func(t *testing.T) {
 		landing := s.read(t, s.url+"/")
-		if len(s.read(t, landing.link("conformance")).ConformsTo) != 2 || len(s.read(t, landing.link("service-desc")).Paths) != 8 {
+		if len(s.read(t, landing.link("conformance")).ConformsTo) != 2 || len(s.read(t, landing.link("service-desc")).Paths) != 8+3 {
 			t.Error("the conformance or the definition is incomplete")
 		}
 		for i, c := range s.read(t, landing.link("data")).Collections {
 			page := s.read(t, s.read(t, c.link("self")).link("items"))
-			if want := []int{6, 3, 3, 0, 0, 2}[i]; len(page.Features) != want || page.NumberMatched != want || page.link("self") == "" || page.link("next") != "" {
+			if want := []int{6, 3, 3, 0, 0, 2, 1, 2, 1}[i]; len(page.Features) != want || page.NumberMatched != want || page.link("self") == "" || page.link("next") != "" {
 				t.Errorf("%s has %+v", c.ID, page)
 			}
 			for _, f := range page.Features {

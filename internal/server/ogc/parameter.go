@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"example.org/entente/internal/format/tabular"
 	"example.org/entente/internal/service/query"
 )
 
@@ -55,11 +56,16 @@ func setStale(req *query.ListRequest, text string) (err error) {
 var limitParameter = parameter{"limit", "The most features on a page.",
 	object{"type": "integer", "minimum": 1, "maximum": query.MaxLimit, "default": query.DefaultLimit}, setLimit}
 
-var itemParameters = append([]parameter{
+// pageParameters are those of every collection's items.
+var pageParameters = append([]parameter{
 	limitParameter,
 	{"bbox", "West, south, east and north in degrees. Features with no geometry always match.",
 		object{"type": "array", "minItems": 4, "maxItems": 6, "items": object{"type": "number"}}, setBox},
 	{"datetime", "Features show the present and have no temporal geometry, so all match.", object{"type": "string"}, checkDatetime},
+	textParameter("cursor", "Where the page before ended. Follow the next link.", func(r *query.ListRequest) *string { return &r.Cursor }),
+}, staleParameters...)
+
+var itemParameters = slices.Concat(pageParameters, []parameter{
 	textParameter("status", "Any of settled, contested, hearsay and unknown, with commas between.", func(r *query.ListRequest) *string { return &r.Status }),
 	textParameter("thing", "Any of these things, with commas between.", func(r *query.ListRequest) *string { return &r.Thing }),
 	textParameter("kind", "Any of these kinds of thing, with commas between.", func(r *query.ListRequest) *string { return &r.Kind }),
@@ -67,8 +73,7 @@ var itemParameters = append([]parameter{
 	textParameter("value", "Any of these values, with commas between.", func(r *query.ListRequest) *string { return &r.Value }),
 	// Not "authority": GDAL would send a filter on that column here, and get other rows too.
 	textParameter("input_authority", "An input from any of these authorities, with commas between.", func(r *query.ListRequest) *string { return &r.Authority }),
-	textParameter("cursor", "Where the page before ended. Follow the next link.", func(r *query.ListRequest) *string { return &r.Cursor }),
-}, staleParameters...)
+})
 
 // checkQuery refuses what the definition does not list, as the standard requires.
 func checkQuery(raw string, known []parameter) error {
@@ -91,9 +96,10 @@ func checkQuery(raw string, known []parameter) error {
 	return nil
 }
 
-func listRequest(req query.ListRequest, q url.Values) (query.ListRequest, error) {
-	for _, p := range itemParameters {
-		if q.Has(p.name) {
+func listRequest(c collection, q url.Values) (query.ListRequest, error) {
+	req := c.asks
+	for _, p := range c.parameters() {
+		if q.Has(p.name) && p.set != nil {
 			if err := p.set(&req, q.Get(p.name)); err != nil {
 				return req, fmt.Errorf("%s: %w", p.name, err)
 			}
@@ -150,8 +156,15 @@ func checkDatetime(_ *query.ListRequest, text string) error {
 
 // definition is the OpenAPI 3.0 description, made from what the handlers check against.
 func definition(c call) (any, error) {
-	paths := object{}
-	for _, res := range resources() {
+	layers, err := c.catalog.all(c.Context())
+	if err != nil {
+		return nil, err
+	}
+	paths, all := object{}, resources()
+	for _, layer := range layers[len(collections):] {
+		all = append(all, resource{path: "/collections/" + url.PathEscape(layer.id) + "/items", summary: "A page of features", mediaType: tabular.GeoJSONType, parameters: layer.parameters()})
+	}
+	for _, res := range all {
 		var parameters []object
 		for _, name := range []string{"collectionId", "featureId"} {
 			if strings.Contains(res.path, "{"+name+"}") {

@@ -15,7 +15,10 @@ func leavesRoom(c verdict.Concern) bool { return c == verdict.Unread || c > verd
 // Things yields, for each thing that has facts which pass the filter, the one of
 // them that tells most of danger. Its summary is clear only if no fact of the thing,
 // whether it passes or not, leaves room for danger.
-func (v View) Things(filter Filter) iter.Seq[Row] {
+func (v View) Things(filter Filter) iter.Seq[Row] { return v.ThingsAfter(filter, func(Row) {}) }
+
+// ThingsAfter is Things, and shows each fact of a thing, whether it passes or not, to a function before it yields that thing.
+func (v View) ThingsAfter(filter Filter, each func(Row)) iter.Seq[Row] {
 	return func(yield func(Row) bool) {
 		s := sieveOf(filter)
 		var best listed
@@ -30,6 +33,7 @@ func (v View) Things(filter Filter) iter.Seq[Row] {
 			if r.key.Thing != thing && !end() {
 				return
 			}
+			each(Row{r})
 			thing, unsafe = r.key.Thing, unsafe || Row{r}.Unsafe()
 			rank := int(r.rank)
 			if n := attention((Row{r}).concernNow(), rank > 0); n < most || n == most && (rank < bestRank || rank == bestRank && !r.before(&best)) {
