@@ -24,7 +24,7 @@ type backupCmd struct {
 
 func (*backupCmd) Help() string {
 	return `The file has everything saved before the command began: home-only reports, enrolments and documents too.
-It is encrypted to the network's root and stores, so keep a copy of the network's folder as well.
+It is encrypted to the network's root, recovery key and stores, so keep that key or a copy of the network's folder as well.
 
 Examples:
 

@@ -27,6 +27,7 @@ type foundCmd struct {
 	Nodes    string `arg:"" help:"A TOML file of [[store]] and [[gateway]] tables."`
 	Name     string `help:"The network's name, if it is not the folder's."`
 	Replicas int    `help:"Copies of each partition: 3 or 5." default:"3"`
+	recoveryFlag
 }
 
 func (*foundCmd) Help() string {
@@ -45,7 +46,7 @@ func (*foundCmd) Help() string {
 
 Examples:
 
-  entente found norvale nodes.toml
+  entente found norvale nodes.toml --recovery-key /media/safe/norvale.recovery
   entente found /media/key/network nodes.toml --name norvale --replicas 5`
 }
 
@@ -66,11 +67,16 @@ func (c *foundCmd) Run() error {
 	if err != nil {
 		return err
 	}
+	if c.RecoveryKey != "" {
+		if err := c.pin(n, c.Folder); err != nil {
+			return err
+		}
+	}
 	if err := n.Save(c.Folder); err != nil {
 		return err
 	}
-	fmt.Printf("Founded %s. Its public key, in %s, is\n\n  %s\n\n%s\n",
-		n.Name(), filepath.Join(c.Folder, admin.PublicKeyFile), n.Root.Anchor(), startHint(c.Folder, specs))
+	fmt.Printf("Founded %s. Its public key, in %s, is\n\n  %s\n\n%s\n\n%s\n",
+		n.Name(), filepath.Join(c.Folder, admin.PublicKeyFile), n.Root.Anchor(), c.advice(n, c.Folder), startHint(c.Folder, specs))
 	return nil
 }
 
@@ -125,6 +131,9 @@ func (c *syncCmd) Run(ctx context.Context) error {
 		return err
 	}
 	defer s.Close()
+	if s.Root == nil {
+		return admin.ErrNoRoot
+	}
 	if c.From != "" && c.TakeOver {
 		return errors.New("--take-over needs a running store, so it cannot go with --from")
 	} else if c.From != "" {
@@ -196,19 +205,28 @@ func (c *publishCmd) Run(ctx context.Context) error {
 	})
 }
 
-type rotateCmd struct{ governed }
+type rotateCmd struct {
+	governed
+	recoveryFlag
+}
 
 func (*rotateCmd) Help() string {
 	return `Partners need not be told, or reachable: the old key signs the new one. Nodes and sources' tokens go on working. Tokens made by 'entente token mint', and the old operator.token, stop.
 
 Examples:
 
-  entente rotate norvale`
+  entente rotate norvale
+  entente rotate norvale --recovery-key /media/safe/norvale.recovery`
 }
 
 func (c *rotateCmd) Run(ctx context.Context) error {
 	c.voids = true
 	return c.change(ctx, func(n *admin.Network) (string, error) {
-		return fmt.Sprintf("Rotated the root of %s. Back up %s again; its %s is new.", n.Name(), c.Folder, admin.TokenFile), n.RotateRoot()
+		rotate := n.RotateRoot
+		if c.RecoveryKey != "" {
+			rotate = func() error { return c.pin(n, c.Folder) }
+		}
+		err := rotate()
+		return fmt.Sprintf("Rotated the root of %s. Back up %s again; its %s is new.\n%s", n.Name(), c.Folder, admin.TokenFile, c.advice(n, c.Folder)), err
 	})
 }

@@ -30,6 +30,7 @@ type caFlag struct {
 func (f caFlag) begin(ctx context.Context, folder string) (*admin.Session, error) {
 	s, err := admin.Begin(ctx, folder)
 	if err == nil {
+		s.Token = os.Getenv("ENTENTE_TOKEN")
 		s.OtherCA, _ = os.ReadFile(f.CA) // the variable may be left from another directory; if the file is needed, Fetch says so
 	}
 	return s, err
@@ -49,6 +50,9 @@ func takeOver(n *admin.Network, said string) (string, error) {
 // result. What act returns is printed only once all of that has worked.
 func (g *governed) change(ctx context.Context, act func(*admin.Network) (string, error)) error {
 	return g.read(ctx, func(s *admin.Session) error {
+		if s.Root == nil {
+			return admin.ErrNoRoot
+		}
 		said, err := act(s.Network)
 		if err == nil && g.takesOver {
 			said, err = takeOver(s.Network, said)

@@ -22,6 +22,7 @@ type operator struct {
 	t            *testing.T
 	network, dir string
 	env          []string
+	sites        []int // the process groups in which it has started nodes
 }
 
 // newOperators installs the binary, and gives each network's operator a directory.
@@ -30,7 +31,7 @@ func newOperators(t *testing.T, networks ...string) (operators map[string]*opera
 	operators = map[string]*operator{}
 	for _, network := range networks {
 		dir := t.TempDir()
-		operators[network] = &operator{t, network, dir, []string{"PATH=" + bin + ":" + os.Getenv("PATH"), "HOME=" + dir, "MAIL=" + mail, "NETWORK=" + network}}
+		operators[network] = &operator{t, network, dir, []string{"PATH=" + bin + ":" + os.Getenv("PATH"), "HOME=" + dir, "MAIL=" + mail, "NETWORK=" + network}, nil}
 	}
 	return operators, mail
 }
@@ -51,11 +52,19 @@ func (o *operator) shell(script string) (string, error) {
 		return "", err
 	}
 	if strings.Contains(script, "entente serve") {
-		o.t.Cleanup(func() { _ = syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) })
+		o.sites = append(o.sites, cmd.Process.Pid)
+		o.t.Cleanup(o.killNodes)
 	}
 	err = cmd.Wait()
 	text, _ := os.ReadFile(out.Name())
 	return string(text), err
+}
+
+func (o *operator) killNodes() {
+	for _, group := range o.sites {
+		_ = syscall.Kill(-group, syscall.SIGKILL) // it may have ended
+	}
+	o.sites = nil
 }
 
 func (o *operator) must(script string) string {
@@ -96,21 +105,26 @@ func onLoopback(t *testing.T, steps [][2]string) (scripts []string) {
 	return scripts
 }
 
-func TestDeploymentGuide(t *testing.T) {
-	t.Parallel()
-	labtest.TakeTurn(t)
-	guide, err := os.ReadFile("../../docs/deployment.md")
+// stepsOf returns the blocks of a page that say who runs them: each a network and a script.
+func stepsOf(t *testing.T, page string) (steps [][2]string) {
+	guide, err := os.ReadFile("../../docs/" + page)
 	if err != nil {
 		t.Fatal(err)
 	}
-	operators, mail := newOperators(t, "norvale", "tessaly")
 	who := map[string][]string{"Norvale": {"norvale"}, "Tessaly": {"tessaly"}, "Both": {"norvale", "tessaly"}}
-	var steps [][2]string
-	for _, block := range regexp.MustCompile("(?s)```sh\n# (Norvale|Tessaly|Both)\n(.*?)```").FindAllStringSubmatch(string(guide), -1) {
-		for _, network := range who[block[1]] {
-			steps = append(steps, [2]string{network, strings.ReplaceAll(block[2], "$NETWORK", network)})
+	for _, block := range regexp.MustCompile("(?s)```sh\n(# (Norvale|Tessaly|Both)\\b.*?)```").FindAllStringSubmatch(string(guide), -1) {
+		for _, network := range who[block[2]] {
+			steps = append(steps, [2]string{network, strings.ReplaceAll(block[1], "$NETWORK", network)})
 		}
 	}
+	return steps
+}
+
+func TestDeploymentGuide(t *testing.T) {
+	t.Parallel()
+	labtest.TakeTurn(t)
+	operators, mail := newOperators(t, "norvale", "tessaly")
+	steps := stepsOf(t, "deployment.md")
 	for i, script := range onLoopback(t, steps) {
 		operators[steps[i][0]].must(script)
 	}

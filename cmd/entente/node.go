@@ -221,7 +221,7 @@ func readWeights(path string) ([]int, error) {
 
 type nodeRekeyCmd struct {
 	governed
-	Name string `arg:"" help:"The node. Its folder must be in the network's."`
+	Name string `arg:"" help:"The node. If its folder is not in the network's, a new one is made from the map."`
 }
 
 func (*nodeRekeyCmd) Help() string { return "Examples:\n\n  entente node rekey norvale store-1" }

@@ -82,7 +82,13 @@ type partnerPauseCmd struct{ onePartner }
 func (*partnerPauseCmd) Help() string { return "Examples:\n\n  entente partner pause norvale tessaly" }
 
 func (c *partnerPauseCmd) Run(ctx context.Context) error {
-	if err := c.control(ctx, func(n *admin.Network) metadata.Document { return n.State.NewPause(n.Root, c.Partner, true) }); err != nil {
+	err := c.control(ctx, func(n *admin.Network) metadata.Document { return n.State.NewPause(n.Root, c.Partner, true) })
+	if errors.Is(err, admin.ErrNoRoot) && !c.Offline {
+		if err = c.read(ctx, func(s *admin.Session) error { return s.Pause(ctx, c.Partner) }); err == nil {
+			fmt.Printf("%s: paused. Only the root key can resume it.\n", c.Partner)
+		}
+	}
+	if err != nil {
 		return err
 	}
 	if err := c.read(ctx, func(s *admin.Session) error { return c.printUnheard(ctx, s) }); err != nil {

@@ -37,6 +37,9 @@ func (*tokenMintCmd) Help() string { return "Examples:\n\n  entente token mint n
 
 func (c *tokenMintCmd) Run(ctx context.Context) error {
 	return c.read(ctx, func(s *admin.Session) error {
+		if s.Root == nil {
+			return admin.ErrNoRoot
+		}
 		claims := trust.Claims{Role: c.Role, Name: c.Name}
 		if s.State.TokenRevoked(claims) {
 			return fmt.Errorf("the name %q has been revoked; choose another", c.Name)

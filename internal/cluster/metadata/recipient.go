@@ -9,7 +9,7 @@ import (
 )
 
 // Recipients returns the keys that a file for a network is encrypted to: its present
-// root, which outlives every machine, and then the stores of its map, unless retired.
+// root and any recovery key, which outlive every machine, and then the stores of its map, unless retired.
 // Home's include those that wait for a later map, which may be all that it has after a loss.
 func (s *State) Recipients(network string) []trust.PublicKey {
 	p, m := s.parties[s.members[network]], s.Map(network)
@@ -30,5 +30,27 @@ func (s *State) Recipients(network string) []trust.PublicKey {
 		}
 	}
 	slices.SortFunc(stores, func(a, b trust.PublicKey) int { return bytes.Compare(a[:], b[:]) })
-	return append([]trust.PublicKey{p.root}, stores...)
+	return slices.Concat([]trust.PublicKey{p.root}, p.recoveryKeys(), stores)
+}
+
+// recoveryKeys returns the one that the last rotation names, or none.
+func (p *party) recoveryKeys() []trust.PublicKey {
+	if n := len(p.rotations); n > 0 {
+		if escrow := p.rotations[n-1].body.(*rotation).Escrow; escrow != nil {
+			return []trust.PublicKey{escrow.To}
+		}
+	}
+	return nil
+}
+
+// RecoveryKeys returns home's recovery key, or none.
+func (s *State) RecoveryKeys() []trust.PublicKey { return s.parties[s.home].recoveryKeys() }
+
+// Roots returns home's roots, from the first to the present one.
+func (s *State) Roots() []trust.PublicKey {
+	roots := []trust.PublicKey{s.home.Key}
+	for _, e := range s.parties[s.home].rotations {
+		roots = append(roots, e.body.(*rotation).Key)
+	}
+	return roots
 }

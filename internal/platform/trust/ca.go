@@ -23,7 +23,11 @@ const caSuffix, storeSubject = " Entente API", "Entente store"
 
 // NewCA returns a network's certificate authority, which vouches for no host until it is given some with For. Clients pin its Public half.
 func NewCA(network string) (Certificate, error) {
-	return issue(authority(pkix.Name{CommonName: network + caSuffix}, nil), nil)
+	return issue(firstAuthority(network), nil)
+}
+
+func firstAuthority(network string) *x509.Certificate {
+	return authority(pkix.Name{CommonName: network + caSuffix}, nil)
 }
 
 // authority has name constraints (RFC 5280, 4.2.1.10). A kind of name that they do not
@@ -138,6 +142,10 @@ func issue(template *x509.Certificate, ca *tls.Certificate) (Certificate, error)
 	if err != nil {
 		return Certificate{}, err
 	}
+	return sign(template, key, ca)
+}
+
+func sign(template *x509.Certificate, key *ecdsa.PrivateKey, ca *tls.Certificate) (Certificate, error) {
 	if ca == nil {
 		ca = &tls.Certificate{Leaf: template, PrivateKey: key}
 	}

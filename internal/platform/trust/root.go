@@ -22,6 +22,8 @@ type Rotation struct {
 	Keeps []DocumentID `json:"keeps"`
 	// SparesMaps is false in the rotations of earlier releases, which voided the maps that they left out.
 	SparesMaps bool `json:"spares_maps,omitempty"`
+	// Escrow is nil unless the network has a recovery key.
+	Escrow *Escrow `json:"escrow,omitempty"`
 }
 
 // The roles of nodes.
@@ -49,6 +51,7 @@ func (c Credential) Check() error {
 type Root struct {
 	keyholder
 	rotations []Document
+	escrow    func(nextPEM []byte) *Escrow // see Escrowing
 }
 
 // NewRoot founds a network.
@@ -73,15 +76,19 @@ func LoadRoot(anchor Anchor, privatePEM []byte, rotations []Document) (*Root, er
 	if current != publicOf(key) {
 		return nil, fmt.Errorf("this is not the current root key of %s", anchor.Network)
 	}
-	return &Root{newKeyholder(anchor, key), rotations}, nil
+	return &Root{keyholder: newKeyholder(anchor, key), rotations: rotations}, nil
 }
 
 // Rotate returns the next root and the document that announces it. Of what r
 // signed, only the documents in keeps stay valid, and no token does.
 func (r *Root) Rotate(keeps []DocumentID) (*Root, Document) {
 	key := NewKey()
-	doc := r.Document(KindRotation, Rotation{Key: publicOf(key), Keeps: keeps, SparesMaps: true})
-	return &Root{newKeyholder(r.anchor, key), append(slices.Clip(r.rotations), doc)}, doc
+	rotation := Rotation{Key: publicOf(key), Keeps: keeps, SparesMaps: true}
+	if r.escrow != nil {
+		rotation.Escrow = r.escrow(encodeKey(key))
+	}
+	doc := r.Document(KindRotation, rotation)
+	return &Root{keyholder: newKeyholder(r.anchor, key), rotations: append(slices.Clip(r.rotations), doc)}, doc
 }
 
 // Check says why nodes that this root certifies could never connect.

@@ -27,6 +27,7 @@ func (s *Server) routeNetwork() {
 	route(s, "GET /v1/alarms", Readers, "List the alarms of every node, with or without a majority", s.alarms)
 	route(s, "GET /v1/documents", Operators, "List the signed governance documents", s.documents)
 	route(s, "POST /v1/documents", Operators, "Publish signed governance documents", s.publish)
+	route(s, "POST /v1/pauses", Operators, "Stop all exchange with a partner, until the root key resumes it", s.pause)
 	route(s, "POST /v1/loss/accept", Operators, "Go on without the data that the network has lost", s.acceptLoss)
 	route(s, "GET /v1/arrivals", Readers, "List what came from other networks, and when", s.arrivals)
 	route(s, "GET /v1/crossings", Readers, "Read the evidence that relates eras",

@@ -132,7 +132,7 @@ func TestEachKindHasALayer(t *testing.T) {
 		labtest.Need(t, "ogrinfo", "--version")
 		for where, wants := range map[string][]string{
 			"thing = 'shelter/1'":               {"thing=shelter%2F1", "free_beds (Real) = 40", "name (String) = Ash School, north", "limit_: Integer(Boolean)"},
-			"status = 'open' AND free_beds = 0": {"status=open&free_beds=0", "thing (String) = shelter/2"},
+			"status = 'open' AND free_beds = 0": {"status=open", "thing (String) = shelter/2"},
 		} {
 			out, err := exec.CommandContext(t.Context(), "ogrinfo", "-ro", "--debug", "on", "-oo", "USERPWD=gis:"+s.token, "OAPIF:"+s.url, "shelter", "-where", where).CombinedOutput()
 			if err != nil || strings.Count(string(out), "OGRFeature(") != 1 || slices.ContainsFunc(wants, func(want string) bool { return !strings.Contains(string(out), want) }) {

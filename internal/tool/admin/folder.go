@@ -40,7 +40,11 @@ func NodeFolder(dir, name string) string { return filepath.Join(dir, nodesDir, n
 
 // Save writes the network's folder, and in it the folder of each node. Wherever it is cut short, every
 // key is on disk before a document needs it, and no node's folder has a document that the network's lacks.
+// A folder with no root key is left as it is.
 func (n *Network) Save(dir string) error {
+	if n.Root == nil {
+		return nil
+	}
 	if err := n.saveRootKey(dir); err != nil {
 		return err
 	}
@@ -94,11 +98,11 @@ func load(dir string) (*Network, error) {
 	if err != nil {
 		return nil, err
 	}
-	files, err := nodefolder.ReadFiles(dir, nodefolder.DocumentsFile, CAFile, caKeyFile)
+	files, err := nodefolder.ReadFiles(dir, nodefolder.DocumentsFile, CAFile)
 	if err != nil {
 		return nil, err
 	}
-	n := &Network{CA: trust.Certificate{Public: files[CAFile], Private: files[caKeyFile]}, Nodes: map[string]*nodefolder.Node{}}
+	n := &Network{CA: trust.Certificate{Public: files[CAFile]}, Nodes: map[string]*nodefolder.Node{}}
 	// A rotation voids what this file lacks, so damage must not pass unseen.
 	if n.State, err = metadata.Build(anchor, trust.Split(files[nodefolder.DocumentsFile])...); err != nil {
 		return nil, fmt.Errorf("%s is damaged; any store's data directory has a copy: %w", nodefolder.DocumentsFile, err)
@@ -107,17 +111,25 @@ func load(dir string) (*Network, error) {
 		return nil, fmt.Errorf("%s holds no map; any store's data directory has a copy", nodefolder.DocumentsFile)
 	}
 	keyFile := rootKeyFile(len(n.State.Rotations()))
-	if files, err = nodefolder.ReadFiles(dir, keyFile); err != nil {
+	if _, err := os.Stat(filepath.Join(dir, keyFile)); errors.Is(err, fs.ErrNotExist) {
+		return n, nil
+	}
+	if files, err = nodefolder.ReadFiles(dir, keyFile, caKeyFile); err != nil {
 		return nil, err
 	}
+	n.CA.Private = files[caKeyFile]
 	if n.Root, err = trust.LoadRoot(anchor, files[keyFile], n.State.Rotations()); err != nil {
 		return nil, fmt.Errorf("%s: %w", keyFile, err)
 	}
+	return n, n.loadNodes(dir)
+}
+
+func (n *Network) loadNodes(dir string) (err error) {
 	for _, key := range n.State.Keys() {
 		folder := NodeFolder(dir, key.Node)
 		if _, err := os.Stat(folder); !key.Retired && n.Nodes[key.Node] == nil && !errors.Is(err, fs.ErrNotExist) {
 			if n.Nodes[key.Node], err = nodefolder.LoadNode(folder); err != nil {
-				return nil, err
+				return err
 			}
 		}
 	}
@@ -127,11 +139,11 @@ func load(dir string) (*Network, error) {
 		proofs = append(proofs, node.Identity.Proof.Documents...)
 		if node.Certificate != nil {
 			if *node.Certificate, err = n.CA.Reissue(*node.Certificate); err != nil {
-				return nil, fmt.Errorf("%s: %w", CAFile, err)
+				return fmt.Errorf("%s: %w", CAFile, err)
 			}
 		}
 	}
-	return n, n.Add(proofs...)
+	return n.Add(proofs...)
 }
 
 // ReadAnchor reads a network's root.pub.

@@ -22,7 +22,7 @@ import (
 
 // A Network is one network as its operator holds it. It is not safe for concurrent use.
 type Network struct {
-	Root  *trust.Root
+	Root  *trust.Root       // nil if the folder lacks its key: it can then only be read
 	CA    trust.Certificate // clients of the public API pin CA.Public
 	State *metadata.State
 	// Nodes holds, by name, the nodes whose folders are still here. Their
@@ -49,11 +49,11 @@ func New(name string, copies int, specs ...Spec) (*Network, error) {
 }
 
 // Name returns the network's name.
-func (n *Network) Name() string { return n.Root.Anchor().Network }
+func (n *Network) Name() string { return n.State.Anchor().Network }
 
 // Member returns the network's name and root key, as a treaty spells them.
 func (n *Network) Member() treaty.Member {
-	return treaty.Member{Name: n.Name(), RootKey: n.Root.Anchor().String()}
+	return treaty.Member{Name: n.Name(), RootKey: n.State.Anchor().String()}
 }
 
 // Add takes in documents, as charter.State.Add does.
@@ -68,6 +68,9 @@ func (n *Network) Add(docs ...metadata.Document) (err error) {
 
 // constrainCA has the authority vouch for the stores that are in use, and for no other site.
 func (n *Network) constrainCA() error {
+	if n.Root == nil {
+		return nil
+	}
 	var hosts []string
 	for _, address := range n.URLs() {
 		if u, err := url.Parse(address); err == nil && u.Scheme == "https" {
@@ -163,8 +166,20 @@ func (n *Network) InUse(name string) bool {
 
 // RotateRoot replaces the root key. Nodes go on as they are; tokens that the old
 // root minted stop working once the rotation is published.
-func (n *Network) RotateRoot() error {
-	root, rotation := n.State.Rotate(n.Root, n.running...)
+func (n *Network) RotateRoot() error { return n.rotate(n.State.RecoveryKeys(), nil) }
+
+// rotate puts the new root and some more keys in escrow, if it is given a recovery key.
+func (n *Network) rotate(recovery []trust.PublicKey, more []byte) (err error) {
+	from := n.Root
+	if from == nil {
+		return ErrNoRoot
+	}
+	for _, to := range recovery {
+		if from, err = from.Escrowing(to, append(more, n.CA.Private...)); err != nil {
+			return fmt.Errorf("recovery key: %w", err)
+		}
+	}
+	root, rotation := n.State.Rotate(from, n.running...)
 	if err := root.Check(); err != nil {
 		return err
 	}
@@ -176,17 +191,19 @@ func (n *Network) RotateRoot() error {
 	return n.Add()
 }
 
-// Rekey gives a node a new key. Its old ones work until Retire.
-func (n *Network) Rekey(name string) error {
+// Rekey gives a node a new key. Its old ones work until Retire. If its folder is not here, it gets a new one.
+func (n *Network) Rekey(name string) (err error) {
 	node := n.Nodes[name]
 	if node == nil {
-		return fmt.Errorf("the folder of node %q is not here", name)
+		if node, err = n.configureFromMap(name); err != nil {
+			return err
+		}
 	}
 	id, err := n.Root.Certify(name, node.Role)
 	if err != nil {
 		return err
 	}
-	node.Identity, node.Replaces = id, nil
+	n.Nodes[name], node.Identity, node.Replaces = node, id, nil
 	for _, key := range n.State.Keys() {
 		if key.Node == name {
 			node.Replaces = append(node.Replaces, key.Key.ID().String())

@@ -41,6 +41,8 @@ type Session struct {
 	*Network
 	// OtherCA is the PEM of authorities that Fetch trusts besides the network's own.
 	OtherCA []byte
+	// Token is an operator's, for a folder with no root key. The folder's own is tried first.
+	Token string
 
 	dir   string
 	lock  *flock.Flock
@@ -82,6 +84,19 @@ func (s *Session) formerTokens() []string {
 	return strings.Fields(string(text))
 }
 
+func (s *Session) tokens() []string {
+	if s.Root != nil {
+		return append(s.formerTokens(), commandToken(s.Root))
+	}
+	kept, _ := host.ReadFile(host.Dir(s.dir), TokenFile) // a copy for reading has none
+	return append(s.formerTokens(), strings.Fields(string(kept)+" "+s.Token)...)
+}
+
+// Pause has a store pause a partner, which takes no root key. Call Fetch first.
+func (s *Session) Pause(ctx context.Context, partner string) error {
+	return s.call(func(api *client.Client) error { return api.Pause(ctx, partner) })
+}
+
 // Fetch takes in the documents of the running network, from these stores or
 // else from those in the map. One store is enough, so that a map can be mended without
 // a majority, unless all are wanted.
@@ -119,7 +134,7 @@ func (s *Session) TakeIn(fetched []trust.Document) error {
 	// What an unpublished rotation or retirement has voided is rightly left out. A
 	// real contradiction shows when the stores refuse this folder's side of it.
 	_ = s.Add(s.lessFormerLosses(fetched)...)
-	if len(s.State.Rotations()) != rotations {
+	if len(s.State.Rotations()) != rotations && s.Root != nil {
 		return errors.New("the root has been rotated since this folder was copied")
 	}
 	// The next command may ask a store that is behind this one, and must not know less.
@@ -161,8 +176,10 @@ func (s *Session) withdrawRivals(live []trust.Document) bool {
 // may reach a store which the rotation has not, so the tokens go round again.
 func (s *Session) call(try func(*client.Client) error) error {
 	const rounds = 10
-	tokens := append(s.formerTokens(), commandToken(s.Root))
-	if len(tokens) > 1 {
+	tokens := s.tokens()
+	if len(tokens) == 0 {
+		return errors.New("the folder has no root key, so set ENTENTE_TOKEN to an operator's token")
+	} else if len(tokens) > 1 && s.Root != nil {
 		tokens = slices.Repeat(tokens, rounds)
 	}
 	var err error
@@ -175,6 +192,9 @@ func (s *Session) call(try func(*client.Client) error) error {
 		if refusal, ok := errors.AsType[*client.Error](err); !ok || refusal.Status != http.StatusUnauthorized {
 			return err
 		}
+	}
+	if s.Root == nil {
+		return fmt.Errorf("the folder has no root key, and ENTENTE_TOKEN must be an operator's token: %w", err)
 	}
 	return fmt.Errorf("the stores do not know this root key; either the folder is older than a rotation, or they have lost their disks and need nodes/NAME/documents from it: %w", err)
 }

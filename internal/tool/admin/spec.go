@@ -118,3 +118,15 @@ func (n *Network) configure(s Spec) (*nodefolder.Node, error) {
 	}
 	return node, nil
 }
+
+// configureFromMap is configure for a node that is in use. The map has no data directory, link or partners.
+func (n *Network) configureFromMap(name string) (*nodefolder.Node, error) {
+	for _, m := range n.State.MapsAhead() {
+		if store, ok := m.Store(name); ok {
+			return n.configure(Spec{Name: name, Role: trust.RoleStore, Address: store.Address, URL: store.URL})
+		} else if gateway, ok := m.Gateway(name); ok {
+			return n.configure(Spec{Name: name, Role: trust.RoleGateway, Address: gateway.Address})
+		}
+	}
+	return nil, fmt.Errorf("%s has no node %q in use", n.Name(), name)
+}

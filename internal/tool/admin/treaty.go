@@ -95,7 +95,7 @@ func (n *Network) HoldsAnyForeign(docs []metadata.Document) bool {
 	for _, doc := range docs {
 		offered[doc.ID()] = true
 	}
-	return slices.ContainsFunc(n.State.Held(), func(h metadata.Held) bool { return offered[h.ID] && h.Anchor != n.Root.Anchor() })
+	return slices.ContainsFunc(n.State.Held(), func(h metadata.Held) bool { return offered[h.ID] && h.Anchor != n.State.Anchor() })
 }
 
 // Agree passes a treaty round networks that one process holds, as a lab or a
