@@ -12,6 +12,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -39,7 +40,9 @@ type drill struct {
 	progress io.Writer
 	trouble  sync.Mutex // held while a node is out on purpose, or while none may be
 
-	saving cpuWatch // runs while storms are saved and packed
+	saving   cpuWatch     // runs while storms are saved and packed
+	followed atomic.Int64 // how many stores are being asked for their figures
+	trace    *trace       // with Profile
 }
 
 // Run conducts a drill. A broken promise is in the report; an error means that
@@ -95,6 +98,12 @@ func (d *drill) run(ctx context.Context, abort func(error), dir string) (err err
 		return errors.New("--again needs the --dir of an earlier drill, and any other drill needs a new one")
 	} else if d.KillZone && d.lab.Nodes[0].Zone == "" {
 		return errors.New("--kill-zone needs networks that were founded with --zones")
+	}
+	if d.Profile {
+		if d.trace, err = newTrace(d.lab.Dir); err != nil {
+			return err
+		}
+		defer func() { err = errors.Join(err, d.endProfiles(ctx, err != nil)) }()
 	}
 	watching, stop := context.WithCancel(ctx)
 	var watchers sync.WaitGroup
@@ -193,14 +202,6 @@ func (d *drill) pauseNodes(ctx context.Context) {
 		}
 		d.trouble.Unlock()
 	}
-}
-
-// profile starts the nodes' processor profiles of a phase, or with no name ends them.
-func (d *drill) profile(ctx context.Context, phase string) error {
-	if !d.Profile {
-		return nil
-	}
-	return d.lab.On(ctx, machine.Task{Verb: machine.Profile, Label: phase}, d.lab.Nodes...)
 }
 
 func (d *drill) say(format string, args ...any) {

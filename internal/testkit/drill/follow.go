@@ -2,6 +2,7 @@ package drill
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"slices"
 	"time"
@@ -23,22 +24,29 @@ func (d *drill) follow(ctx context.Context, stores []lab.Node, done func(i int, 
 	})
 }
 
-// followOne passes done nil when the store does not answer.
+// followOne passes done nil when the store does not answer. The fewer stores are still
+// being followed, the more often each is asked, so the last to finish is timed closely.
 func (d *drill) followOne(ctx context.Context, n lab.Node, done func(*storeState) bool) error {
 	c, err := d.lab.Client(n)
 	if err != nil {
 		return err
 	}
 	defer c.Close()
+	d.followed.Add(1)
+	defer d.followed.Add(-1)
 	for {
-		state := new(storeState)
-		if err = c.Node(ctx, state); err != nil {
+		var said json.RawMessage
+		state, asked := new(storeState), time.Now()
+		if err = c.Node(ctx, &said); err == nil {
+			err = json.Unmarshal(said, state)
+		}
+		if d.trace.note(n.Name, asked, said); err != nil {
 			state = nil
 		}
 		if done(state) {
 			return nil
 		}
-		if !host.Sleep(ctx, 50*time.Millisecond+time.Duration(len(d.lab.Nodes))*time.Millisecond) {
+		if !host.Sleep(ctx, 50*time.Millisecond+time.Duration(d.followed.Load())*time.Millisecond) {
 			return fmt.Errorf("%s last said %+v (%v): %w", n.Name, state, err, ctx.Err()) //nolint:errorlint // err may be nil
 		}
 	}

@@ -58,3 +58,20 @@ func (m *merge) awaited() string {
 	}
 	return fmt.Sprintf("%d stores have yet to import: %s", len(late), strings.Join(named, ", "))
 }
+
+// slowest describes one round of asking stores for their views, and what was still wrong with them, if anything.
+func slowest(stores []lab.Node, all []lab.View, wrong error) string {
+	order := make([]int, len(all))
+	for i := range order {
+		order[i] = i
+	}
+	slices.SortFunc(order, func(a, b int) int { return cmp.Compare(all[b].Took, all[a].Took) })
+	text := fmt.Sprintf("half the stores answered in %.2f s", all[order[len(order)/2]].Took.Seconds())
+	for _, i := range order[:min(len(order), 2*lastShown)] {
+		text += fmt.Sprintf(", %s in %.2f", stores[i].Name, all[i].Took.Seconds())
+	}
+	if wrong != nil {
+		text += "; " + wrong.Error()
+	}
+	return text
+}

@@ -143,7 +143,10 @@ func (m *merge) awaitStatus(ctx context.Context, at stage) error {
 		m.mu.Lock()
 		m.onStrike = append(m.onStrike, stop)
 		m.mu.Unlock()
-		_, err := m.lab.Await(asking, slices.DeleteFunc(m.lab.Select("", lab.Store), m.isDown), func(stores []lab.Node, all []lab.View) error {
+		_, err := m.lab.Await(asking, slices.DeleteFunc(m.lab.Select("", lab.Store), m.isDown), func(stores []lab.Node, all []lab.View) (err error) {
+			if len(m.Hosts) > 0 {
+				defer func() { m.say("%v: %s", at, slowest(stores, all, err)) }()
+			}
 			for i, status := range all {
 				if !m.reached(at, stores[i].Network, status.Imports) {
 					return fmt.Errorf("the %v of %s is from before link-up", at, stores[i].Name)

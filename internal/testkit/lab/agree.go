@@ -58,11 +58,13 @@ type View struct {
 	// A status is work for a whole network, so of many stores only the first few give one. Each of many gives its own replicas.
 	Status   *client.Status
 	Replicas []answer.Replica
+	Took     time.Duration // to answer
 }
 
 // view asks a store, which is at some place among so many of its network that are being asked.
 func view(ctx context.Context, c *client.Client, place, stores int) (v View, err error) {
 	const statuses = 2
+	defer func(asked time.Time) { v.Took = time.Since(asked) }(time.Now())
 	if stores > peers.FewStores {
 		own, err := c.Replicas(ctx)
 		if err != nil {
