@@ -10,4 +10,8 @@ For a tenth of the machines, with 32 stores a side and each store's load as in t
 2. Do uploads in two hops keep their rate to the end of a storm?
 3. How long do the drill's own steps take? The large run must be planned from them.
 
+That run passed, but cannot show what is particular to 256 stores. The fewest machines that hold them and their field nodes are 597, with one storm:
+
+4. Does a merge among 256 end, and what does it wait for? Each store then calls 255 others over connections, and tunnels, that are not yet open.
+
 Only then, for 999 machines, [the five questions](many-stores.md#questions-for-many-machines) about 256 stores.
