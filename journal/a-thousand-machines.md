@@ -14,4 +14,6 @@ That run passed, but cannot show what is particular to 256 stores. The fewest ma
 
 4. Does a merge among 256 end, and what does it wait for? Each store then calls 255 others over connections, and tunnels, that are not yet open.
 
+No more than 500 machines could be had. So that question goes to 299, with 128 stores a side and half a storm.
+
 Only then, for 999 machines, [the five questions](many-stores.md#questions-for-many-machines) about 256 stores.
