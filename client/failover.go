@@ -279,35 +279,45 @@ func (c *Client) allowance(s *store, r *request) (slack, stuck time.Duration) {
 
 // silent probes two stores at once, and reports whether the last one tried is far behind the other.
 // Comparing them needs no guess at the link's delay or this machine's load.
-// A whole zone may be silent, so while those asked are a minority, a further store is probed now and then.
+// A whole zone may be silent, so while those asked are a minority, a further store is probed now and then. The first to answer is the measure.
 func (c *Client) silent(ctx context.Context, tried []*store, other *store, grace, limit time.Duration) bool {
-	suspect, control := c.probe(tried[len(tried)-1]), c.probe(other)
-	asked, further := append(slices.Clip(tried), other), control
+	suspect, asked := c.probe(tried[len(tried)-1]), slices.Clip(tried)
+	stores := len(*c.stores.Load())
+	var controls []*probe
+	var overtaken []*store // asked before the first to answer
+	ended := make(chan *probe, stores)
+	compareWith := func(s *store) {
+		control := c.probe(s)
+		asked, controls = append(asked, s), append(controls, control)
+		go func() { <-control.done; ended <- control }()
+	}
+	compareWith(other)
 	timer, widen := time.NewTimer(limit), time.NewTicker(maxGrace+grace)
 	defer timer.Stop()
 	defer widen.Stop()
-	var furtherDone <-chan struct{}
-	for controlDone := control.done; ; {
+	for awaited := ended; ; {
 		select {
 		case <-widen.C:
-			if controlDone == nil || 2*len(asked) >= len(*c.stores.Load()) {
+			if 2*len(asked) >= stores {
 				widen.Stop()
 			} else if next := c.pick(asked); next != nil {
-				asked, further = append(asked, next), c.probe(next)
-				furtherDone = further.done
-			}
-		case <-furtherDone:
-			if furtherDone = nil; further.ready && controlDone != nil {
-				control, controlDone = further, further.done
+				compareWith(next)
 			}
 		case <-suspect.done:
-			// If neither answers, the fault is in the link.
-			return !suspect.ready && (!suspect.late || control.ended())
-		case <-controlDone:
-			if controlDone = nil; control.ready {
+			// If none answers, the fault is in the link.
+			return !suspect.ready && (!suspect.late || slices.ContainsFunc(controls, (*probe).ended))
+		case control := <-awaited:
+			if control.ready {
+				awaited, overtaken = nil, asked[len(tried):][:slices.Index(controls, control)]
+				widen.Stop()
 				timer.Reset(minPatience + grace + 2*time.Since(control.start))
 			}
 		case <-timer.C:
+			for i, s := range overtaken {
+				if !controls[i].ended() {
+					s.shun() // or the call would wait it out next
+				}
+			}
 			return true
 		case <-ctx.Done():
 			return false
