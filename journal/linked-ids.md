@@ -18,7 +18,9 @@ A summary's entry has no sequence number, so the generation that orders a networ
 A switch in the treaty was planned, so that no upgrade would open anything. It was not built. No link exists until the reporting networks sign it, which is the consent that the switch would have asked for.
 And an older partner cannot read a treaty with a new key, so the example treaty would have ended that link.
 
-The first rule let a network join any two ids on which no other had reported. That let a partner give an all-clear to an id of ours that had no reports yet. It must now have reported under both itself.
+The first rule let a network join any two ids on which no other had reported. That let a partner give an all-clear to an id of ours that had no reports yet. The second asked that it had reported under both itself, so that it could mend a typo in a cut.
+That was wrong too. Our crews read the partner's ids, and its word alone let an "open" under one of them end a closure under another. Joining only at home would have given two networks different verdicts on the same records.
+So a link needs two signatures wherever there are two members. A typo can still be mended in a cut, by withdrawing the report.
 
 ## How lists follow
 
@@ -32,6 +34,19 @@ A list first asks every partition for its version. Only where one differs from w
 Without that first round every store would call every other for each page. A network with no links and no twins stops after it, and it replaces a round that lists made before.
 
 The change feed needed no new cursor: a mirrored row takes its count from the partition's own. That removed the digests of doubts from cursors, and the twins' own join from lists, tiles, exports, totals, webhooks and the status.
+
+## Alerts
+
+A row remembers when its hazard last began or ended. A mirror's first row began with no memory, so `on=cleared` missed a hazard that ended as its id was linked, and `on=hazard` repeated those that stood. It now follows the partition's own row.
+
+That was thought rare. The seeded test for it then failed on six seeds of six, for a wider cause: a mirror is never saved, so every restart lost the memory of all linked ids. The whole feed also missed facts that had gone with an undone link.
+
+| Option for a cursor from another picture | Why not, or why |
+| --- | --- |
+| Rebuild the group at the cursor's bookmarks | A row rests on several partitions, and their bookmarks are of different moments, the more so between pages. |
+| Go by the hazards among the group's claims | A source's "open" removes its own "closed" from the picture. |
+| Send every harmless linked fact | Millions of false alerts at each restart. |
+| **Look in the logs of the groups that have changed since** | A hazard that was shown is some record's value. It errs only by sending an old alert again. |
 
 ## Bulletins
 

@@ -66,13 +66,17 @@ func (n *network) sayOf(officer *client.Client, word, a, b string) {
 
 func TestAFirstLinkAlertsOfWhatItChangesAndNoMore(t *testing.T) {
 	inWorld(t, func(w *world) {
-		a, _ := w.pair(1)
-		f, officer := alertFollower{network: a, cursors: map[string]string{}}, a.officer()
+		a, b := w.pair(1)
+		f := alertFollower{network: a, cursors: map[string]string{}}
 		a.save(a.report("crew", 2, "road/1", "closed"), a.report("crew", 2, "road/2", "open"), a.report("crew", 2, "road/3", "closed"), a.report("crew", 2, "road/4", "closed"))
 		f.check("at first")
 		a.save(a.report("crew", 2, "road/1", "open"))
-		a.sayOf(officer, "same", "road/1", "road/2")
-		a.sayOf(officer, "same", "road/3", "road/4")
+		for _, n := range []*network{a, b} {
+			officer := n.officer()
+			n.sayOf(officer, "same", "road/1", "road/2")
+			n.sayOf(officer, "same", "road/3", "road/4")
+		}
+		time.Sleep(5 * time.Second)
 		if alerts := f.check("once linked"); alerts != 1 {
 			w.Errorf("one hazard has ended, and %d alerts were sent", alerts)
 		}

@@ -4,6 +4,7 @@ import (
 	"flag"
 	"fmt"
 	"maps"
+	"math/bits"
 	"math/rand/v2"
 	"reflect"
 	"slices"
@@ -28,6 +29,7 @@ type linkStory struct {
 	cutOff   bool
 	said     map[[2]string]string // by the first network, whose reads are checked
 	reported map[string]bool      // likewise
+	signers  map[string]uint      // a bit for each network that has ever linked an id
 	followed map[answer.Key]answer.Summary
 	cursor   string
 }
@@ -47,7 +49,7 @@ func TestLinksOpenNothingUnlessAgreedAndEveryReadShowsTheSame(t *testing.T) {
 				w.boot()
 				s := linkStory{
 					world: w, Rand: rand.New(rand.NewPCG(seed, 46)), officers: []*client.Client{a.officer(), b.officer(), c.officer()},
-					said: map[[2]string]string{}, reported: map[string]bool{}, followed: map[answer.Key]answer.Summary{},
+					said: map[[2]string]string{}, reported: map[string]bool{}, signers: map[string]uint{}, followed: map[answer.Key]answer.Summary{},
 				}
 				for range 12 {
 					for range 4 {
@@ -109,6 +111,11 @@ func (s *linkStory) say(who int, pair [2]string, word string) {
 	if who == 0 {
 		s.said[pair] = word
 	}
+	for _, id := range pair {
+		if word == "same" {
+			s.signers[id] |= 1 << who
+		}
+	}
 }
 
 // signed reports whether the first network has linked an id to any other.
@@ -133,8 +140,9 @@ func (s *linkStory) check(at *machine) {
 	queue := map[answer.Key]answer.Summary{}
 	for key, f := range read {
 		alone := read[answer.Key{Thing: controlOf(key.Thing), Attribute: key.Attribute}]
-		if s.reported[key.Thing] && !s.signed(key.Thing) && (f.Clear && !alone.Clear || f.Value != alone.Value || f.SameAs != nil) {
-			s.Errorf("with no link of this network's it shows %+v, and with no links %+v", f, alone)
+		unagreed := s.reported[key.Thing] && !s.signed(key.Thing) || bits.OnesCount(s.signers[key.Thing]) < 2
+		if unagreed && (f.Clear && !alone.Clear || f.Value != alone.Value || f.SameAs != nil) {
+			s.Errorf("with no agreed link it shows %+v, and with no links %+v", f, alone)
 		}
 		for _, id := range f.SameAs {
 			if other := read[answer.Key{Thing: id, Attribute: key.Attribute}]; other.Value != f.Value || other.Rank != f.Rank || other.Clear != f.Clear || other.InputCount != f.InputCount {

@@ -15,6 +15,7 @@ type Node struct {
 	Reporters  []string    // the members of the treaty that have reports under it
 	Twins      []string    // names that are spelt like it, or that lead to those
 	Unread     bool        // its partition could not be read, so it may have anything
+	NoPartners bool        // the treaty has one member
 }
 
 // A Set is some of a Graph's ids, with a bit for the place of each.
@@ -174,16 +175,14 @@ func (g *Graph) agreed(a, b int, chain Set) bool {
 			return false
 		}
 	}
-	// One network alone can join only ids that it has itself reported under. An id with no reports may be another's.
+	// Every member reads the verdict, so none may open anything for the others by its word alone.
 	signatures := 0
-	for _, s := range g.nodes[a].Statements {
-		if s.Other == g.IDs[b] && signed(s.Network) {
-			if signatures++; slices.Contains(g.nodes[a].Reporters, s.Network) && slices.Contains(g.nodes[b].Reporters, s.Network) {
-				return true
-			}
+	for _, s := range g.nodes[a].on(g.IDs[b]) {
+		if signed(s.Network) {
+			signatures++
 		}
 	}
-	return signatures > 1
+	return signatures > 1 || signatures == 1 && g.nodes[a].NoPartners
 }
 
 func (g *Graph) setOf(id string) Set {

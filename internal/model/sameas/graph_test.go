@@ -16,10 +16,11 @@ var networks = []string{"norvale", "tessaly", "third"}
 
 // A registry is the statements that have been saved, and a plain model of them: each network's last word under each end.
 type registry struct {
-	policy    *verdict.Policy
-	records   []record.Record
-	reporters map[string][]string
-	last      map[[3]string]string // by network, id and other id
+	policy     *verdict.Policy
+	records    []record.Record
+	noPartners bool
+	reporters  map[string][]string
+	last       map[[3]string]string // by network, id and other id
 }
 
 func newRegistry(t *testing.T) func() *registry {
@@ -38,7 +39,7 @@ func newRegistry(t *testing.T) func() *registry {
 }
 
 func (r *registry) node(id string) *sameas.Node {
-	n := &sameas.Node{Reporters: r.reporters[id]}
+	n := &sameas.Node{Reporters: r.reporters[id], NoPartners: r.noPartners}
 	for i := range r.records {
 		if one := &r.records[i]; one.Thing == id {
 			n.Statements = sameas.Add(n.Statements, r.policy, id, one.Attribute, new(verdict.ClaimOf(one)))
@@ -93,6 +94,7 @@ func TestOnlyALinkThatEveryReporterHasSignedJoinsIDs(t *testing.T) {
 }
 
 func (r *registry) check(id string, all, reached, joint []string) error {
+	signers := 0
 	for _, network := range networks {
 		signed := []string{id} // the ids to which its own whole statements lead, within the joint ones
 		for i := 0; i < len(signed); i++ {
@@ -101,6 +103,9 @@ func (r *registry) check(id string, all, reached, joint []string) error {
 					signed = append(signed, b)
 				}
 			}
+		}
+		if len(signed) > 1 {
+			signers++
 		}
 		for _, a := range joint {
 			if slices.Contains(r.reporters[a], network) && len(signed) < len(joint) {
@@ -116,10 +121,13 @@ func (r *registry) check(id string, all, reached, joint []string) error {
 			}
 		}
 	}
+	if len(joint) > 1 && signers < 2 {
+		return fmt.Errorf("%d networks have signed", signers)
+	}
 	return nil
 }
 
-func TestOneNetworkJoinsOnlyIDsThatItReportsUnder(t *testing.T) {
+func TestOneNetworkJoinsIDsAloneOnlyIfItHasNoPartners(t *testing.T) {
 	t.Parallel()
 	r := newRegistry(t)()
 	r.reporters["road/a"] = []string{"tessaly"}
@@ -128,8 +136,12 @@ func TestOneNetworkJoinsOnlyIDsThatItReportsUnder(t *testing.T) {
 		t.Error("it has taken over an id with no reports")
 	}
 	r.reporters["road/b"] = []string{"tessaly"}
+	if g := sameas.NewGraph("road/b", r.node); g.Joint(1).Has(0) {
+		t.Error("it has joined its own ids for everyone")
+	}
+	r.noPartners = true
 	if g := sameas.NewGraph("road/b", r.node); !g.Joint(1).Has(0) {
-		t.Error("it cannot mend its own typo")
+		t.Error("with nobody else to ask, it cannot mend its own typo")
 	}
 }
 

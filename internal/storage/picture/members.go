@@ -25,7 +25,7 @@ func NewMembers(policy *verdict.Policy, now timeline.Instant, room int) *Members
 
 // Add takes a member over.
 func (all *Members) Add(m *Member) {
-	m.node, m.oddAttributes = sameas.Node{}, oddAttributesOf(m.Facts)
+	m.node, m.oddAttributes = sameas.Node{NoPartners: all.policy.Treaty != nil && len(all.policy.Treaty.Members) == 1}, oddAttributesOf(m.Facts)
 	for _, e := range m.Links {
 		for i := range e.Claims {
 			if c := &e.Claims[i]; !c.HomeOnly {
