@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"example.org/entente/client"
+	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/testkit/memdisk"
 )
 
@@ -22,7 +24,7 @@ type alertFollower struct {
 func (f *alertFollower) poll(on string) map[answer.Key]answer.Summary {
 	sent := map[answer.Key]answer.Summary{}
 	for more := true; more; {
-		page, err := f.api().Changes(f.Context(), client.Cursor(f.cursors[on]), client.Param("on", on), client.Limit(16))
+		page, err := f.at(f.stores[0]).Changes(f.Context(), client.Cursor(f.cursors[on]), client.Param("on", on), client.Limit(16))
 		f.must(err)
 		for _, fact := range page.Facts {
 			sent[fact.Key] = fact
@@ -131,5 +133,43 @@ func (s *linkStory) stirPairs() {
 	word := []string{"same", "undo"}[s.IntN(2)]
 	for i, network := range s.networks {
 		network.sayOf(s.officers[i], word, pair[0], pair[1])
+	}
+}
+
+// Nothing is linked here. Each mishap leaves a picture that has never seen the closure which the follower holds.
+func TestAnEndedHazardIsToldByAPictureThatNeverSawIt(t *testing.T) {
+	t.Parallel()
+	refill := func(a *network) {
+		m := a.stores[0]
+		m.stop()
+		m.disk = memdisk.New(2, time.Millisecond)
+		a.launch(m, a.operator.State.Documents())
+	}
+	for name, mishap := range map[string]func(*network){
+		"rebuilt": func(a *network) {
+			shard, _ := store.HeldShard(a.stores[0].Store, record.PartitionOf(thing))
+			shard.Picture.Discard("as a test")
+		},
+		"refilled": refill,
+		"refilled under another policy": func(a *network) {
+			a.must(a.stores[0].Store.Revoke(a.Context(), "stranger", true, true))
+			refill(a)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				a, _ := w.pair(3)
+				f := alertFollower{network: a, cursors: map[string]string{}}
+				a.save(a.report("crew", 2, thing, "closed"), a.report("crew", 2, "road/2", "open"))
+				time.Sleep(3 * time.Second)
+				f.check("at first")
+				a.save(a.report("crew", 2, thing, "open"))
+				mishap(a)
+				time.Sleep(8 * time.Second)
+				if alerts, later := f.check("then"), f.check("later"); alerts != 1 || later != 0 {
+					w.Errorf("one hazard has ended, and %d alerts were sent, and then %d", alerts, later)
+				}
+			})
+		})
 	}
 }

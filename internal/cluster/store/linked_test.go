@@ -141,7 +141,7 @@ func (s *linkStory) check(at *machine) {
 	for key, f := range read {
 		alone := read[answer.Key{Thing: controlOf(key.Thing), Attribute: key.Attribute}]
 		unagreed := s.reported[key.Thing] && !s.signed(key.Thing) || bits.OnesCount(s.signers[key.Thing]) < 2
-		if unagreed && (f.Clear && !alone.Clear || f.Value != alone.Value || f.SameAs != nil) {
+		if unagreed && slices.Contains(linkableIDs, key.Thing) && (f.Clear && !alone.Clear || f.Value != alone.Value || f.SameAs != nil) {
 			s.Errorf("with no agreed link it shows %+v, and with no links %+v", f, alone)
 		}
 		for _, id := range f.SameAs {

@@ -164,23 +164,16 @@ func (s *Service) mayBeGrouped(ctx context.Context, shard store.Shard) ([]string
 	return slices.Compact(ids), err
 }
 
-// hazardsInLogs reads the logs, since a picture drops a claim once its source has replaced it.
 func hazardsInLogs(shard store.Shard, ids []string) ([]changedID, error) {
-	changed, policy := make([]changedID, len(ids)), shard.Picture.Policy()
+	changed, hazards := make([]changedID, len(ids)), map[answer.Key]answer.State{}
+	err := past.AddHazards(hazards, shard, ids)
 	for i, id := range ids {
 		changed[i].ID = id
 	}
-	excerpts, err := shard.Excerpts(shard.Frontier(), ids)
-	for i := 0; i < len(excerpts) && err == nil; i++ {
-		err = excerpts[i].Things(func(run []record.Record) bool {
-			at, asked := slices.BinarySearch(ids, run[0].Thing)
-			for k := 0; asked && k < len(run); k++ {
-				if r, c := &run[k], &changed[at]; !slices.Contains(c.Hazards, r.Attribute) && picture.EverHazard(policy, r.Thing, r.Attribute, r.Value) {
-					c.Hazards = append(c.Hazards, strings.Clone(r.Attribute))
-				}
-			}
-			return true
-		})
+	for key := range hazards {
+		if at, asked := slices.BinarySearch(ids, key.Thing); asked {
+			changed[at].Hazards = append(changed[at].Hazards, key.Attribute)
+		}
 	}
 	return changed, err
 }

@@ -100,10 +100,14 @@ func (s *Service) Lacked(ctx context.Context, shard store.Shard, mark Bookmark, 
 	}
 	grouped, err := s.Grouped(ctx, shard, stale) // whose rows rest on other partitions too
 	if in.Among = union(things, grouped); in.Alerts() {
-		in.Held, ok = s.statesAt(shard, seen, slices.DeleteFunc(things, func(thing string) bool {
+		things = slices.DeleteFunc(things, func(thing string) bool {
 			_, is := slices.BinarySearch(grouped, thing)
 			return is
-		}))
+		})
+		// The follower may have seen more than its bookmark names.
+		if in.Held, ok = s.statesAt(shard, seen, things); ok && in.Ended && len(things) > 0 {
+			ok = AddHazards(in.Held, shard, things) == nil
+		}
 	}
 	return ok && err == nil
 }

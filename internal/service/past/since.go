@@ -1,8 +1,13 @@
 package past
 
 import (
+	"strings"
+
 	"example.org/entente/internal/cluster/store"
+	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/frontier"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/storage/picture"
 )
 
 // ThingsSince returns, in order, the things of the records that a partition may have got after a time. It reports false if any thing may have changed.
@@ -14,4 +19,22 @@ func ThingsSince(s *store.Store, shard store.Shard, t Time) (things []string, kn
 	}
 	things, err = thingsIn(shard, frontier.Of(now.Held.Minus(then.Held)), nil)
 	return things, err == nil
+}
+
+// AddHazards gives picture.SomeHazard to each fact of some things, or for nil of all, that has ever had a record of a hazard,
+// unless its state has a hazard already. It reads the logs, since a picture drops a claim once its source has replaced it.
+func AddHazards(states map[answer.Key]answer.State, shard store.Shard, things []string) error {
+	policy := shard.Picture.Policy()
+	excerpts, err := shard.Excerpts(shard.Frontier().Only(func(log frontier.Log) bool { return log.Lane != frontier.Private }), things)
+	for i := 0; i < len(excerpts) && err == nil; i++ {
+		err = excerpts[i].Things(func(run []record.Record) bool {
+			for k := range run {
+				if r := &run[k]; picture.EverHazard(policy, r.Thing, r.Attribute, r.Value) && !states[answer.Key{Thing: r.Thing, Attribute: r.Attribute}].Hazard {
+					states[answer.Key{Thing: strings.Clone(r.Thing), Attribute: strings.Clone(r.Attribute)}] = picture.SomeHazard
+				}
+			}
+			return true
+		})
+	}
+	return err
 }

@@ -1,8 +1,10 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/format/answer"
@@ -33,6 +35,9 @@ type stretch struct {
 	Broken    bool // see picture.View.Continues
 }
 
+// longestStretches ends a page that has some facts. A follower from another picture can have whole logs read.
+const longestStretches = 3 * time.Second
+
 // changesQuery reads partitions in turn, and leaves out those past the limit.
 func (r *Reader) changesQuery() store.Query[changesAsk, []stretch] {
 	run := func(ctx context.Context, shards []store.Shard, ask changesAsk) ([]stretch, error) {
@@ -40,9 +45,10 @@ func (r *Reader) changesQuery() store.Query[changesAsk, []stretch] {
 			return nil, err
 		}
 		var stretches []stretch
-		room, bytes := ask.Limit, maxPageBytes
+		var err error
+		room, bytes, due := ask.Limit, maxPageBytes, time.Now().Add(longestStretches)
 		for _, shard := range slices.SortedFunc(slices.Values(shards), func(a, b store.Shard) int { return ask.inTurn(a.Partition, b.Partition) }) {
-			if room == 0 || bytes <= 0 || ctx.Err() != nil {
+			if room == 0 || bytes <= 0 || ctx.Err() != nil || err != nil || room < ask.Limit && time.Now().After(due) {
 				break
 			}
 			// The bookmark comes first, so that the view reflects all that it names.
@@ -52,6 +58,10 @@ func (r *Reader) changesQuery() store.Query[changesAsk, []stretch] {
 					return
 				}
 				after, had, wanted := r.resume(ctx, shard, v, &ask)
+				if wanted.Ended && v.Resends(after) {
+					wanted.Held = map[answer.Key]answer.State{}
+					err = past.AddHazards(wanted.Held, shard, nil)
+				}
 				s.Broken = !v.Continues(ask.Marks[s.Partition])
 				s.Facts, s.Mark, s.More = v.ChangesOf(wanted, after, room)
 				var n int
@@ -64,7 +74,7 @@ func (r *Reader) changesQuery() store.Query[changesAsk, []stretch] {
 			})
 			stretches, room = append(stretches, s), room-len(s.Facts)
 		}
-		return stretches, ctx.Err()
+		return stretches, cmp.Or(err, ctx.Err())
 	}
 	return withAreas(r, survey[changesAsk, []stretch]{Query: store.Query[changesAsk, []stretch]{Name: "changes", Run: run}})
 }

@@ -81,9 +81,9 @@ func (in *Interest) alerted(r Row, key answer.Key, changed, aged bool, since uin
 
 // tellEarlier gives a fact what it said before its hazard began or ended, if that was after some count.
 func (in *Interest) tellEarlier(r Row, s *answer.Summary, since uint64) {
-	if held, known := in.Held[s.Key]; known && held.Hazard != s.Hazard {
+	if held, known := in.Held[s.Key]; known && held.Hazard != s.Hazard && (held != SomeHazard || r.transition.count <= since) {
 		s.Before = &held
-	} else if t := r.transition; t.count > since && t != recalled {
+	} else if t := r.transition; t.count > since {
 		t.value.Text = strings.Clone(t.value.Text)
 		s.Before = &answer.State{Status: t.rule.Status().String(), Value: t.value, Hazard: t.marks&showsHazard != 0, Queued: t.marks&isEscalated != 0}
 		s.HomeOnly = s.HomeOnly || t.marks&revealsHome != 0

@@ -28,7 +28,16 @@ func (w *amender) follow(thing string, r *amendedRow, before []amendedRow) {
 
 // recalled is the transition of a row that may have shown a hazard which this picture never saw.
 // Its count is the least, so only a follower who comes from another picture is told.
-var recalled = transition{count: 1, value: goneRow.value, marks: showsHazard}
+var recalled = transition{count: 1, value: SomeHazard.Value, rule: verdict.NoEvidence, marks: showsHazard}
+
+// SomeHazard is the state of a fact that may have shown a follower a hazard, though it is not known which.
+var SomeHazard = answer.State{Status: verdict.Unknown.String(), Value: goneRow.value, Hazard: true}
+
+// Resends reports whether a follower is being sent the whole partition again, by a picture that did not count its earlier changes.
+func (v View) Resends(after Mark) bool {
+	m := v.resume(after)
+	return !m.Pass.TakenOver && max(m.Pass.From, m.Began) < max(v.read.remembers.Load(), 1) && (m.Pass.Done > 0 || !v.read.Counted(after))
+}
 
 // Counted reports whether this picture has seen every transition since a mark.
 func (p *Partition) Counted(m Mark) bool {
