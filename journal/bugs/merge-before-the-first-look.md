@@ -8,4 +8,6 @@
 It needs a checkpoint from before the imports, so a store remembers what its disk held when it opened. Using the last saved checkpoint instead
 would blame an upgrade's first merge for all history, and hide the lifting of a closure that came just before the crash.
 
+The first version also believed a store that had restarted later, and so put its records too early. The seeded test of linked ids found that.
+
 **Test.** `TestABacklogThatComesBeforeTheFirstCheckpointIsAMerge`, `TestWhatCameWhileAllStoresWereDownIsAMerge`, `TestThePastBeginsAtAnUpgrade`.

@@ -90,8 +90,7 @@ func (k *Keeper) recordAtHome(ctx context.Context, c timeline.Crossing) {
 	if !k.Order().Wants(c) {
 		return
 	}
-	h := homeCrossing{To: c.B.Era, Sent: c.Sent, Back: c.Back, Earliest: c.Earliest, Latest: c.Latest, OneWay: c.OneWay}
-	if err := k.publish(ctx, statement{Format: format, Era: c.A.Era, Home: &h}); err != nil {
+	if err := k.publish(ctx, homeStatement(c)); err != nil {
 		k.c.Log.Debug("record crossing", "from", c.A, "to", c.B, "error", err)
 	}
 }

@@ -111,8 +111,8 @@ func (s *Service) heldQuery() store.Query[[]record.Partition, map[record.Partiti
 						return nil, err
 					}
 					last, err := find(shard, endOfTime)
-					if h.Recorded = err == nil && alike(&last.Checkpoint, &h.Checkpoint); err == nil && !h.Recorded && last.at.compare(h.Resumed) < 0 {
-						h.Baseline = s.opened.after(shard.Partition, last.Checkpoint)
+					if h.Recorded = err == nil && alike(&last.Checkpoint, &h.Checkpoint); err == nil && !h.Recorded {
+						h.Baseline = s.opened.at(h.Resumed, shard.Partition, last)
 					}
 				}
 				all[shard.Partition] = h

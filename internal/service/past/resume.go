@@ -12,22 +12,23 @@ import (
 // A baseline is what a store found on its disk, before it took anything from others. A partner's backlog can come
 // before the first checkpoint can be saved, and only this then tells it from what the network had held.
 type baseline struct {
+	era        record.Era // in which the disk was last written
 	documents  *metadata.State
 	partitions [record.Partitions]checkpoint.Checkpoint
 }
 
 func baselineOf(s *store.Store) *baseline {
-	b := &baseline{documents: s.Board.State()}
+	b := &baseline{era: s.Keeper.LastEra(), documents: s.Board.State()}
 	for p := range b.partitions {
 		b.partitions[p] = store.CheckpointOf(s, record.Partition(p))
 	}
 	return b
 }
 
-// after returns a partition's baseline, with all that its last checkpoint had. It is nil if it adds nothing to that.
-func (b *baseline) after(p record.Partition, last checkpoint.Checkpoint) *checkpoint.Checkpoint {
+// at returns what a partition held when the network resumed. It is nil if that adds nothing to its last checkpoint, or if this store has run since.
+func (b *baseline) at(resumed Time, p record.Partition, last found) *checkpoint.Checkpoint {
 	c := b.partitions[p]
-	if len(restsOn(c).Minus(restsOn(last))) == 0 {
+	if b.era >= resumed.Era || last.at.compare(resumed) >= 0 || len(restsOn(c).Minus(restsOn(last.Checkpoint))) == 0 {
 		return nil
 	}
 	c.Held, c.Imports = last.Held.Plus(c.Held.Spans()...), last.Imports

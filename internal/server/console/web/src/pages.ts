@@ -1,4 +1,5 @@
 import type { ComponentType } from "preact";
+import { Alerts } from "./alerts/page";
 import { Health } from "./health/page";
 import { Known } from "./past/known";
 import { Merges } from "./past/merges";
@@ -29,6 +30,7 @@ const picture: Page = { name: "", View: Picture, link: ["Picture", "p"], searche
 export const pages: Page[] = [
   picture,
   { name: "contested", View: Queue, link: ["Contested", "c"], searched: true, resumed: true },
+  { name: "alerts", View: Alerts, link: ["Alerts", "a"] },
   { name: "merges", View: Merges, link: ["Merges", "m"] },
   { name: "totals", View: Totals, link: ["Totals", "s"] },
   { name: "same", View: Same, link: ["Linked ids", "i"] },

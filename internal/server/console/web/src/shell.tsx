@@ -1,4 +1,6 @@
 import { useEffect, useLayoutEffect, useRef, useState } from "preact/hooks";
+import { FollowerContext, useFollower } from "./alerts/follow";
+import { badgeOf } from "./alerts/page";
 import { Banner } from "./banner";
 import { count } from "./format";
 import { keep, recall } from "./kept";
@@ -21,12 +23,14 @@ export function Shell({ me, signOut }: { me: Member; signOut: () => void }) {
   const { View, link, resumed } = pageNamed(page);
   if (resumed) keep(`left.${page}`, params);
   const title = params.thing ?? link?.[0] ?? page;
+  const follower = useFollower(situation.links.data?.now);
+  const alerts = badgeOf(follower);
   useShortcuts();
+  useEffect(() => void (document.title = `${alerts && `(${alerts}) `}${title} · ${me.network} · Entente`), [alerts, title, me.network]);
   useEffect(() => {
-    document.title = `${title} · ${me.network} · Entente`;
     main.current?.scrollTo(0, 0);
     if (document.activeElement === document.body) main.current?.focus();
-  }, [title, me.network]);
+  }, [title]);
   return (
     <SituationContext.Provider value={situation}>
       <button class="skip" onClick={() => main.current?.focus()}>Skip to the page</button>
@@ -36,6 +40,7 @@ export function Shell({ me, signOut }: { me: Member; signOut: () => void }) {
           {pages.map(({ name, link }) => link && (
             <a key={name} href={href(name, recall(`left.${name}`))} data-key={link[1]} aria-current={name === page ? "page" : undefined}>
               {link[0]}{name === "contested" && (!!contested || uncounted) && <span class="badge">{uncounted ? "counting…" : count(contested ?? 0)}</span>}
+              {name === "alerts" && alerts && <span class="badge">{alerts}</span>}
             </a>
           ))}
         </nav>
@@ -49,7 +54,7 @@ export function Shell({ me, signOut }: { me: Member; signOut: () => void }) {
       </header>
       <Banner />
       <main ref={main} tabIndex={-1}>
-        <View key={params.thing} params={params} />
+        <FollowerContext.Provider value={follower}><View key={params.thing} params={params} /></FollowerContext.Provider>
       </main>
       {help && <Help closed={() => setHelp(false)} />}
     </SituationContext.Provider>

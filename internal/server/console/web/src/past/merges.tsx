@@ -31,7 +31,7 @@ export function Merges({ params }: { params: Route["params"] }) {
   const merges = live.data?.merges;
   const merge = merges?.find((m) => m.id === params.id) ?? merges?.[0];
   return (
-    <article class="page merges">
+    <article class="page merges changes">
       <header>
         <h1>What the merge changed</h1>
         {merges && merges.length > 1 && (
@@ -61,7 +61,10 @@ function Changed({ merge, params }: { merge: Merge; params: Route["params"] }) {
   return (
     <>
       <p class="story">
-        Reports from <b>{merge.network}</b> stopped at {moment(merge.began)} {zone}, and came again {span(Date.parse(merge.linked) - Date.parse(merge.began))} later.{" "}
+        Reports from <b>{merge.network}</b>{" "}
+        {merge.began === merge.linked
+          ? `began to come at ${moment(merge.began)} ${zone}, when this network started or the partner joined.`
+          : `stopped at ${moment(merge.began)} ${zone}, and came again ${span(Date.parse(merge.linked) - Date.parse(merge.began))} later.`}{" "}
         {merge.ended ? `By ${moment(merge.ended)} the merge had brought ${plural(merge.records ?? 0, "report")}.` : <b>The merge goes on, so this list is not yet whole.</b>}
       </p>
       {comparing === undefined ? <Caveat live={live} /> : <p class="notice" role="status"><progress aria-label="Compared" value={comparing} /> Comparing the picture with and without this merge…</p>}

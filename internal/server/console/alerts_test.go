@@ -1,0 +1,50 @@
+package console_test
+
+import (
+	"strings"
+	"testing"
+
+	"example.org/entente/internal/testkit/lab/labtest"
+)
+
+func TestATabFollowsHazardsThroughAMergeAReloadAndADeadStore(t *testing.T) {
+	t.Parallel()
+	l := labtest.Start(t, 3, 1, "norvale", "tessaly")
+	home, abroad := l.Reporter("norvale", "crew", "County Roads"), l.Reporter("tessaly", "patrol", "Grid")
+	home.Say(status("road/ford", "closed"), status("road/hill", "open"))
+	l.Settle()
+	b := signedIn(t, l, "norvale", enrol(t, l, "norvale", "wall", "reader", 0))
+	b.step("nothing is followed at first", func() {
+		b.press("a")
+		b.click(".alerts label", "road")
+		b.fits("choosing alerts")
+		b.click("button", "Follow")
+		b.see(".alerts .story", "No hazard has begun or ended yet")
+	})
+	b.step("alerts are counted on any page", func() {
+		b.click("nav a", "Treaty")
+		l.Do("cut")
+		home.Say(status("road/ford", "open"), status("road/hill", "open"), status("bridge/7", "closed"))
+		abroad.Say(status("road/<b>mill</b>", "closed"))
+		b.until(`document.title.startsWith("(1) Treaty")`)
+		l.Do("heal")
+		b.click("nav a", "Alerts2")
+		b.see(".alerts tbody tr:nth-child(1)", "road/<b>mill</b>", "closed", "Grid", "tessaly", "Hazard began")
+		b.see(".alerts tbody tr:nth-child(2):not(:has(.icon.clear))", "road/ford", "closed", "open", "Hazard ended")
+		b.fits("alerts")
+	})
+	b.step("a reload and a dead store lose none", func() {
+		b.click("button", "Mark 2 as seen")
+		b.until(`JSON.parse(sessionStorage["entente.alerts"]).seen === 2`)
+		b.load()
+		b.run(`window.standbys = %s.split(" ")`, strings.Join(l.Networks["norvale"].URLs, " "))
+		b.click("nav a", "Alerts")
+		b.see(".alerts tbody tr", "road/ford")
+		b.see(".partner", "tessaly")
+		b.until(`performance.getEntriesByType("resource").some((r) => r.name.endsWith("/console/features"))`)
+		l.Do("kill", "norvale-store-1")
+		home.Say(status("road/ford", "closed"))
+		b.see(".alerts tbody tr.unseen:first-child", "road/ford", "Hazard began")
+		b.until(`document.querySelectorAll(".alerts tbody tr").length === 2`)
+	})
+}

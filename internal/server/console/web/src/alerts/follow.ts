@@ -1,0 +1,73 @@
+import { createContext } from "preact";
+import { useEffect, useRef, useState } from "preact/hooks";
+import { call, mayPass } from "../api";
+import { keep, recall } from "../kept";
+import type { Key, Outcome, Summary } from "../types";
+
+/** A fact whose hazard began or ended. `n` counts the alerts of this tab, and `heard` is by the network's clock. */
+export type Alert = Summary & { before?: Pick<Outcome, "status" | "value" | "hazard" | "queued">; n: number; heard?: string | null };
+
+export type Interest = { area: string; kind: string };
+
+/** What a tab follows, and what it has heard. Its reader has seen the alerts up to number `seen`. */
+type Following = { interest?: Interest; cursor?: string; alerts: Alert[]; total: number; seen: number };
+
+export type Follower = Following & { error?: unknown; follow: (interest?: Interest) => void; markSeen: () => void };
+
+export const FollowerContext = createContext<Follower>(undefined as never);
+
+const mostListed = 200;
+const nothing: Following = { alerts: [], total: 0, seen: 0 };
+
+const keyOf = (f: Key) => JSON.stringify([f.thing, f.attribute]);
+
+/** A fact's alert replaces its earlier one, so no ended hazard stays listed once it has begun again. */
+function withNews(last: Following, facts: Summary[], cursor: string, heard: Alert["heard"]): Following {
+  const fresh = new Map(facts.map((f, i) => [keyOf(f), { ...f, n: last.total + i + 1, heard }]));
+  const alerts = [...[...fresh.values()].reverse(), ...last.alerts.filter((f) => !fresh.has(keyOf(f)))];
+  return { ...last, cursor, alerts: alerts.slice(0, mostListed), total: last.total + facts.length };
+}
+
+/** Follows the change feed, even while the tab is hidden, and through a reload. It gives up on a refusal, which is then its error. */
+export function useFollower(now: Alert["heard"]): Follower {
+  const [following, setFollowing] = useState(() => recall<Following>("alerts") ?? nothing);
+  const [error, setError] = useState<unknown>();
+  const latest = useRef({ now, cursor: following.cursor });
+  latest.current = { now, cursor: following.cursor };
+  const { interest } = following;
+  useEffect(() => {
+    const life = new AbortController();
+    const follow = async ({ signal }: AbortController) => {
+      for (let { cursor } = latest.current, rest = 0; !signal.aborted; await new Promise((rested) => setTimeout(rested, rest))) {
+        try {
+          const params = { ...interest, on: "hazard,cleared", cursor, from_now: true, wait: rest === 1000 ? 10 : 0, limit: 1000 };
+          const news = await call<{ facts: Summary[]; cursor: string; more?: boolean }>("/v1/changes", { params, signal, patience: 25_000 });
+          if (signal.aborted) return;
+          [cursor, rest] = [news.cursor, news.more ? 100 : 1000];
+          setFollowing((last) => withNews(last, news.facts.map(asText), news.cursor, latest.current.now));
+          setError(undefined);
+        } catch (failure) {
+          if (!signal.aborted) setError(failure);
+          if (!mayPass(failure)) return;
+          rest = 2000;
+        }
+      }
+    };
+    setError(undefined);
+    if (interest) void follow(life);
+    return () => life.abort();
+  }, [interest]);
+  useEffect(() => keep("alerts", following), [following]);
+  return {
+    ...following,
+    error,
+    follow: (next) => setFollowing({ ...nothing, interest: next }),
+    markSeen: () => setFollowing((last) => ({ ...last, seen: following.total })),
+  };
+}
+
+/** Numbers are kept as their digits, which a reload leaves as they are. Only a read of the present can say that a fact is clear. */
+function asText(f: Omit<Alert, "n">) {
+  const text = (value: Outcome["value"]) => (value === null ? null : String(value));
+  return { ...f, clear: false, value: text(f.value), before: f.before && { ...f.before, value: text(f.before.value) } };
+}

@@ -1,0 +1,87 @@
+import { useContext } from "preact/hooks";
+import { mayPass, messageOf } from "../api";
+import { count, moment, plain, plural } from "../format";
+import { Name, Origin, Shown } from "../marks";
+import { kindsIn } from "../meaning";
+import { whyHref } from "../route";
+import { useSituation } from "../situation";
+import { FollowerContext, type Alert, type Follower } from "./follow";
+
+/** Returns what the top bar and the tab's title say of a follower. */
+export const badgeOf = ({ error, total, seen }: Follower) => `${total > seen ? count(total - seen) : ""}${error ? "!" : ""}`;
+
+/** Hazards that begin or end, which enter no queue unless somebody disputes them. */
+export function Alerts() {
+  const { interest, cursor, alerts, total, seen, error, follow, markSeen } = useContext(FollowerContext);
+  const unlisted = total - seen - alerts.filter((f) => f.n > seen).length;
+  return (
+    <article class="page alerts changes">
+      <header>
+        <h1>Hazards that begin or end</h1>
+        {interest && (
+          <div class="actions">
+            {total > seen && <button class="primary" onClick={markSeen}>Mark {count(total - seen)} as seen</button>}
+            <button onClick={() => follow()}>Stop following</button>
+          </div>
+        )}
+      </header>
+      {!interest && <Choose follow={follow} />}
+      {!!error && (
+        <p class="notice bad" role="alert">
+          <b>{mayPass(error) ? "Alerts are held up, and will come when a store answers." : "Alerts have stopped, and some may be missed. Stop following, and begin again."}</b> {messageOf(error)}
+        </p>
+      )}
+      {interest && cursor && !error && (
+        <p class="story" role="status">
+          This tab follows <b>{interest.kind ? <Name of={interest.kind} /> : "all kinds"}</b> {interest.area ? <>in <b><Name of={interest.area} /></b>, and those with no place</> : "everywhere"}, until it is closed.
+          {total === 0 && " No hazard has begun or ended yet."}
+        </p>
+      )}
+      {total > 0 && (
+        <div class="card">
+          <table>
+            <thead><tr><th>Fact</th><th>Was</th><th>Became</th><th>Change</th></tr></thead>
+            <tbody>{alerts.map((f) => <Row key={f.n} fact={f} unseen={f.n > seen} />)}</tbody>
+          </table>
+          <p class="pager small">
+            Each fact's last alert, newest first. Open one to see what it says now.
+            {unlisted > 0 && ` Not listed: ${plural(unlisted, "earlier alert")}. Merges has all that a merge changed.`}
+          </p>
+        </div>
+      )}
+    </article>
+  );
+}
+
+function Choose({ follow }: Pick<Follower, "follow">) {
+  const { terms, areas = [] } = useSituation();
+  const submit = (e: Event) => {
+    e.preventDefault();
+    const form = new FormData(e.currentTarget as HTMLFormElement);
+    follow({ area: (form.get("area") as string | null) ?? "", kind: (form.getAll("kind") as string[]).join() });
+  };
+  return (
+    <form onSubmit={submit}>
+      <p>A hazard enters no queue unless somebody disputes it. Follow them here, and this tab counts new ones on every page, and in its title.</p>
+      <div class="actions" role="group" aria-label="Kinds">
+        Only these kinds, if you tick any:
+        {[...new Set(kindsIn(terms))].filter(Boolean).sort().map((kind) => <label key={kind}><input type="checkbox" name="kind" value={kind} /> <Name of={kind} /></label>)}
+      </div>
+      {areas.length > 0 && (
+        <label>Area <select name="area"><option value="">any</option>{areas.map(({ name }) => <option key={name} value={name}>{plain(name)}</option>)}</select></label>
+      )}
+      <button class="primary">Follow in this tab</button>
+    </form>
+  );
+}
+
+function Row({ fact: f, unseen }: { fact: Alert; unseen: boolean }) {
+  return (
+    <tr class={unseen ? "unseen" : undefined}>
+      <th scope="row"><a href={whyHref(f)} data-row><Name of={f.thing} /></a> <Name class="quiet" of={f.attribute} />{f.home_only && <span class="quiet small"> home-only</span>}</th>
+      <td>{f.before && <Shown outcome={{ ...f.before, rule: "" }} />}</td>
+      <td><Shown outcome={f} /> <Origin of={f} /></td>
+      <td class="kind">{unseen && <span class="badge">new</span>} {f.hazard ? "Hazard began" : "Hazard ended"} {f.heard && <span class="quiet small">heard {moment(f.heard)}</span>}</td>
+    </tr>
+  );
+}
