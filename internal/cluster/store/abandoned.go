@@ -24,7 +24,7 @@ type takeOverRequest struct {
 }
 
 func (s *Store) serveTakeOver(ctx context.Context, req takeOverRequest) ([]frontier.Span, error) {
-	if err := s.Moved(); err != nil {
+	if err := s.Process.Moved(); err != nil {
 		return nil, err
 	}
 	if len(req.Spans) == 0 || !s.ready(s.layout(), req.Spans[0].Log.Partition) {

@@ -68,7 +68,7 @@ type compareReply struct {
 const callCompare rpc.Method[compareRequest, compareReply] = "store/compare"
 
 func (s *Store) serveCompare(ctx context.Context, req compareRequest) (compareReply, error) {
-	if err := cmp.Or(req.Holding.Check(), req.Imported.Check(), s.checkEnds(ctx, req.From)); err != nil {
+	if err := cmp.Or(req.Holding.Check(), req.Imported.Check(), s.Process.CheckEnds(ctx, req.From)); err != nil {
 		return compareReply{}, err
 	}
 	parts, scope := req.Holding.Partitions, s.isHome

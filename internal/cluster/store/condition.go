@@ -19,7 +19,7 @@ func NewMonitor(s *Store) *condition.Monitor {
 }
 
 func conditionOf(s *Store) condition.Report {
-	l, stats, moved := s.layout(), s.Stats(), s.Moved() != nil
+	l, stats, moved := s.layout(), s.Stats(), s.Process.Moved() != nil
 	r := condition.Report{
 		Map: l.ID(), LastRepair: s.Board.State().LastRepair(), Unready: map[record.Partition]replica.State{},
 		Sound: !moved && !s.doubted(), Failing: stats.DiskFailing, Merging: s.Merging(),

@@ -100,7 +100,7 @@ func (s *Store) meetMost(ctx context.Context, m *placement.Map) bool {
 	for _, node := range stores {
 		go func() {
 			p := s.peer(node.Name)
-			reply, err := peers.Ask(ctx, p.Peer, (*peers.Peer).Dead, callCompare, s.serveCompare, compareRequest{From: s.address()})
+			reply, err := peers.Ask(ctx, p.Peer, (*peers.Peer).Dead, callCompare, s.serveCompare, compareRequest{From: s.Process.Address()})
 			if err == nil && !p.Self() {
 				// The digest of governance leaves out statements, so it is no shortcut here.
 				err = cmp.Or(s.Board.TakeFrom(ctx, p.Endpoint()), ctx.Err())

@@ -27,6 +27,7 @@ type federation struct {
 // federate makes those parts, once the store's files are open.
 func federate(s *Store) {
 	s.catalog, s.leaving = openCatalog(s), newLister(s)
+	s.Freshness = newMeter(s)
 	s.fetcher, s.tables = fetch.NewClient(s.Board, s.Routes, s.Budget), tables.NewHolder(s.peers, s.Budget, s.Log)
 	s.verifier = verify.New(s.ctx, verify.Config{
 		Identity: s.Identity, Board: s.Board, Keeper: s.Keeper, Ledger: s.ledger, Fetcher: s.fetcher, Alarms: s.Alarms, Log: s.Log,

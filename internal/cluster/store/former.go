@@ -41,7 +41,7 @@ func (s *Store) runFormerAddresses() {
 			"'entente sync FOLDER --url' and this store's URL has it hand over. If this site is the real one, run 'entente sync FOLDER --take-over' with its own."}
 	})
 	s.Alarms.Watch(alarmMoved, func() map[string]string {
-		if err := s.checkAddress(s.name, s.address()); err != nil {
+		if err := s.Process.CheckAddress(); err != nil {
 			return map[string]string{s.name: fmt.Sprintf("This process serves nothing (%v). Run the store there from its new folder. "+
 				"Keep this disk unless the log says that everything was handed over.", err)}
 		}
@@ -59,7 +59,7 @@ func (s *Store) runFormerAddresses() {
 }
 
 func (s *Store) lookAtFormerAddresses(found formerAlarms) {
-	if s.Moved() != nil {
+	if s.Process.Moved() != nil {
 		return
 	}
 	state := s.Board.State()

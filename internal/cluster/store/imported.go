@@ -120,7 +120,7 @@ func (s *Store) ensureSummariesSaved(ctx context.Context, l layout, tips []summa
 		if to.Self() {
 			return s.accept(l.ID(), namesOfTips(tips), func() error { return nil })
 		}
-		req := holdSummariesRequest{s.address(), l.ID(), s.Board.Governance(), quorum.Share(tips, share)}
+		req := holdSummariesRequest{s.Process.Address(), l.ID(), s.Board.Governance(), quorum.Share(tips, share)}
 		return quorum.Promptly(ctx, func(ctx context.Context) (receipt, error) {
 			return peers.Ask(ctx, to.Peer, (*peers.Peer).Stalled, callHoldSummaries, nil, req)
 		})
@@ -143,7 +143,7 @@ func namesOfTips(tips []summarysync.Tip) []frontier.Span {
 
 func (s *Store) serveHoldSummaries(ctx context.Context, req holdSummariesRequest) (receipt, error) {
 	const looks = 20
-	if err := s.checkEnds(ctx, req.From); err != nil {
+	if err := s.Process.CheckEnds(ctx, req.From); err != nil {
 		return receipt{}, err
 	}
 	behind := func() []summarysync.Tip { return s.summaries.Behind(req.Tips, s.importPoint) }

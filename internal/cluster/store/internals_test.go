@@ -10,6 +10,7 @@ import (
 	"example.org/entente/internal/federation/attest"
 	"example.org/entente/internal/federation/export"
 	"example.org/entente/internal/federation/fetch"
+	"example.org/entente/internal/federation/freshness"
 	"example.org/entente/internal/federation/pull"
 	"example.org/entente/internal/federation/summarysync"
 	"example.org/entente/internal/federation/watch"
@@ -80,7 +81,7 @@ func (s *Store) BeginDrop(p record.Partition) (end func()) {
 
 // Label returns some points of an origin as an answer would show them.
 func (s *Store) Label(origin string, imported, all, urgent Point) Import {
-	return s.imports(reach{Imports: map[string]point{origin: imported}, Pictures: map[string]watermark.Picture{origin: {All: all, Urgent: urgent, Summary: true}}})[origin]
+	return s.Freshness.Label(freshness.Reach{Imports: map[string]point{origin: imported}, Pictures: map[string]watermark.Picture{origin: {All: all, Urgent: urgent, Summary: true}}})[origin]
 }
 
 // Tiers returns those that stand of an origin's summary of a thing's partition.

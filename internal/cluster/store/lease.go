@@ -8,7 +8,7 @@ import (
 )
 
 func newLease(s *Store) *lease.Holder {
-	return lease.New(lease.Config{Peers: s.peers, Board: s.Board, Doubted: s.doubted, Address: s.address, Admit: s.checkEnds})
+	return lease.New(lease.Config{Peers: s.peers, Board: s.Board, Doubted: s.doubted, Address: s.Process.Address, Admit: s.Process.CheckEnds})
 }
 
 // Current returns once this store has every revocation, and whatever else governs, that was published before the call.

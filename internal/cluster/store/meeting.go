@@ -101,7 +101,7 @@ func (p *peer) hold(ctx context.Context, m *meeting) {
 	all.next, all.began = nil, time.Now()
 	all.mu.Unlock()
 	parts := record.PartitionsWhere(func(p record.Partition) bool { return m.parts[p] })
-	req := compareRequest{From: s.address(), Holding: watch.HoldingOf(s.ledger, parts, s.isHome), Imported: watch.HoldingOf(s.ledger, parts, s.isImported), Question: s.question(parts)}
+	req := compareRequest{From: s.Process.Address(), Holding: watch.HoldingOf(s.ledger, parts, s.isHome), Imported: watch.HoldingOf(s.ledger, parts, s.isImported), Question: s.question(parts)}
 	asked := time.Now()
 	if m.reply, m.err = peers.Call(ctx, p.Peer, callCompare, req); m.err == nil {
 		p.hearAnswer(asked, req.Question, m.reply.Answer)

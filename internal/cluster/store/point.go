@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"example.org/entente/internal/federation/freshness"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/watermark"
 )
@@ -85,8 +86,8 @@ func (st *standing) course(origin string, p record.Partition) (c watermark.Cours
 }
 
 // importPoints returns, for each present or former partner, a point that all of some partitions have reached.
-func (s *Store) importPoints(parts []record.Partition) reach {
-	r := reach{Imports: map[string]point{}}
+func (s *Store) importPoints(parts []record.Partition) freshness.Reach {
+	r := freshness.Reach{Imports: map[string]point{}}
 	origins := s.Board.State().Others()
 	s.standing.mu.Lock()
 	defer s.standing.mu.Unlock()
@@ -99,7 +100,7 @@ func (s *Store) importPoints(parts []record.Partition) reach {
 				oldest = s.line(origin).SharedCourse(oldest, one)
 			}
 		}
-		r.setCourse(origin, oldest)
+		r.SetCourse(origin, oldest)
 	}
 	return r
 }

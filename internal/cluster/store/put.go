@@ -66,7 +66,7 @@ func (p *peer) put(ctx context.Context, req putRequest) (receipt, error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Minute)
 	defer cancel()
-	req.From, req.Governance = p.store.address(), p.store.Board.Governance()
+	req.From, req.Governance = p.store.Process.Address(), p.store.Board.Governance()
 	return peers.Ask(ctx, p.Peer, (*peers.Peer).StoresNothing, callPut, nil, req)
 }
 
@@ -113,7 +113,7 @@ func (req *putRequest) consignment() (c verify.Consignment, _ error) {
 
 func (s *Store) servePut(ctx context.Context, req putRequest) (receipt, error) {
 	c, err := req.consignment()
-	if err = cmp.Or(err, s.checkEnds(ctx, req.From)); err != nil {
+	if err = cmp.Or(err, s.Process.CheckEnds(ctx, req.From)); err != nil {
 		return receipt{}, err
 	}
 	if err := s.heedImporter(ctx, req.Governance); err != nil {

@@ -10,6 +10,7 @@ import (
 
 	"example.org/entente/internal/cluster/coordinator"
 	"example.org/entente/internal/cluster/peers"
+	"example.org/entente/internal/federation/freshness"
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/format/block"
 	"example.org/entente/internal/model/placement"
@@ -119,7 +120,7 @@ type queryRequest[Req any] struct {
 type queryReply[Resp any] struct {
 	Unready    []record.Partition // left out of the answer
 	Response   Resp
-	Reach      reach
+	Reach      freshness.Reach
 	Policy     string
 	Governance uint64 // the board's digest, after the barrier
 }
@@ -206,7 +207,7 @@ func (q Query[Req, Resp]) answerer(s *Store) func(context.Context, queryRequest[
 		}
 		// The import points are read first, so that the answer reflects at least them.
 		var turns int
-		if reply.Reach, turns = s.reachOf(parts, s.summaries.Look); !s.reaches(reply.Reach, req.Pictured) {
+		if reply.Reach, turns = s.Freshness.Look(parts); !s.Freshness.Reaches(reply.Reach, req.Pictured) {
 			return reply, peers.NotReady(s.name)
 		}
 		for origin, least := range req.Least {
@@ -235,7 +236,7 @@ func (q Query[Req, Resp]) answerer(s *Store) func(context.Context, queryRequest[
 				}
 			}
 		}
-		if !s.throughout(&reply.Reach, turns, parts) {
+		if !s.Freshness.Throughout(&reply.Reach, turns, parts) {
 			err = peers.NotReady(s.name)
 		}
 		if now := s.standing.lossCounts(); slices.ContainsFunc(parts, func(p record.Partition) bool { return now[p] != losses[p] }) {
@@ -256,7 +257,7 @@ func (q Query[Req, Resp]) Ask(ctx context.Context, s *Store, parts []record.Part
 // already. Only a replica that has reached those import points may answer, and it
 // does so under the same policy if it remembers that.
 func (q Query[Req, Resp]) Continue(ctx context.Context, s *Store, began Freshness, parts []record.Partition, req Req) ([]Resp, Freshness, error) {
-	least, err := reachShown(began.Imports)
+	least, err := freshness.Parse(began.Imports)
 	if err != nil {
 		return nil, Freshness{}, err
 	}
@@ -274,14 +275,14 @@ func (q Query[Req, Resp]) Sweep(ctx context.Context, s *Store, req Req) ([]Resp,
 
 // join returns the responses in some replies, and the import points that they all bear out.
 func (Query[Req, Resp]) join(s *Store, replies []queryReply[Resp]) (responses []Resp, _ map[string]Import) {
-	var oldest reach
+	var oldest freshness.Reach
 	for i, r := range replies {
 		if responses = append(responses, r.Response); i > 0 {
-			r.Reach = s.together(oldest, r.Reach)
+			r.Reach = s.Freshness.Together(oldest, r.Reach)
 		}
 		oldest = r.Reach
 	}
-	return responses, s.imports(oldest)
+	return responses, s.Freshness.Label(oldest)
 }
 
 // AskAt is Ask, trying first the store that prefer names for each partition, if any.
@@ -329,7 +330,7 @@ func (q Query[Req, Resp]) ask(ctx context.Context, s *Store, prefer func(record.
 		return nil, Freshness{}, err
 	}
 	if len(replies) == 0 {
-		return nil, Freshness{Imports: s.imports(reach{}), PolicyVersion: s.Policy().Version}, nil
+		return nil, Freshness{Imports: s.Freshness.Label(freshness.Reach{}), PolicyVersion: s.Policy().Version}, nil
 	}
 	responses, imports := q.join(s, replies)
 	return responses, Freshness{Imports: imports, PolicyVersion: replies[0].Policy, Stale: wasStale, Loss: s.lastLoss()}, nil

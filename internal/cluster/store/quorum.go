@@ -24,7 +24,7 @@ func newQuorum(s *Store) *quorum.Quorum {
 
 // accept stores spans with keep, and gives a receipt under a map.
 func (s *Store) accept(under placement.ID, spans []frontier.Span, keep func() error) (receipt, error) {
-	if err := s.Moved(); err != nil {
+	if err := s.Process.Moved(); err != nil {
 		return receipt{}, err
 	}
 	parts, first := partitionsOf(spans), s.layout().ID()

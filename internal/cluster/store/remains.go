@@ -37,7 +37,7 @@ func (s *Store) serveRemains(context.Context, struct{}) (remains, error) {
 	if l.Settled() && !slices.ContainsFunc(s.strays(l), func(p record.Partition) bool { return !s.hasHanded(l, p) }) {
 		r.Clean = l.ID()
 	}
-	return r, s.Moved()
+	return r, s.Process.Moved()
 }
 
 // askRemains returns what is left of each store of some maps that answers.

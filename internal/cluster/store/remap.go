@@ -32,7 +32,7 @@ func (s *Store) serveMoved(_ context.Context, wanted replica.Copy) ([]record.Par
 	if !l.Names(s.name) && !s.standing.refilled() {
 		return nil, peers.NotReady(s.name)
 	}
-	return nil, s.Moved()
+	return nil, s.Process.Moved()
 }
 
 // runMaps has the first live store begin each new map once its stores can serve it, and declare it settled once
@@ -61,7 +61,7 @@ func (s *Store) runMaps() {
 
 // nextStep returns the document that begins or settles a map, if it is time for one.
 func (s *Store) nextStep(state *metadata.State, l layout, due []*placement.Map) metadata.Document {
-	if l.Now.Repaired() && s.Moved() != nil {
+	if l.Now.Repaired() && s.Process.Moved() != nil {
 		return nil // it would count its own disk
 	}
 	for _, next := range due {

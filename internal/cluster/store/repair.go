@@ -234,7 +234,7 @@ func (r *repairer) compare(ctx context.Context, poke bool) (*round, error) {
 	now.parts = record.PartitionsWhere(func(p record.Partition) bool { return l.Holds(s.name, p) && l.Holds(name, p) })
 	memory := s.standing.memoryOf(name)
 	own, _ := s.standing.incarnations()
-	req := compareRequest{From: s.address(), Incarnation: own, Holding: watch.HoldingOf(s.ledger, now.parts, nil), Repair: true, Memory: memory, Poke: poke}
+	req := compareRequest{From: s.Process.Address(), Incarnation: own, Holding: watch.HoldingOf(s.ledger, now.parts, nil), Repair: true, Memory: memory, Poke: poke}
 	reply, err := peers.Ask(ctx, r.peer.Peer, (*peers.Peer).Stalled, callCompare, nil, req)
 	if err != nil {
 		if errors.Is(err, rpc.ErrOutdated) {

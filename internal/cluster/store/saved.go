@@ -88,7 +88,7 @@ func (s *Store) ensureSaved(ctx context.Context, l layout, all shown, insist boo
 // unconfirmed returns the partitions in which no majority gives a receipt for some spans now.
 func (s *Store) unconfirmed(ctx context.Context, l layout, spans []frontier.Span, giveUp peers.GiveUp, fetch bool) ([]record.Partition, error) {
 	return s.quorum(l, spans, nil, func(_ context.Context, to *peer, share []int) (receipt, error) {
-		req := holdsRequest{From: s.address(), Map: l.ID(), Spans: quorum.Share(spans, share), Fetch: fetch && !to.Self(), Governance: s.Board.Governance()}
+		req := holdsRequest{From: s.Process.Address(), Map: l.ID(), Spans: quorum.Share(spans, share), Fetch: fetch && !to.Self(), Governance: s.Board.Governance()}
 		reply, err := quorum.Promptly(ctx, func(ctx context.Context) (holdsReply, error) {
 			return peers.Ask(ctx, to.Peer, giveUp, callHolds, s.serveHolds, req)
 		})

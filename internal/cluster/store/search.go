@@ -147,13 +147,13 @@ type recollection struct {
 func (p *peer) recall(req recallRequest) (recollection, error) {
 	ctx, cancel := context.WithTimeout(p.store.ctx, callTimeout)
 	defer cancel()
-	req.From = p.store.address()
+	req.From = p.store.Process.Address()
 	return peers.Ask(ctx, p.Peer, (*peers.Peer).Dead, callRecall, p.store.serveRecall, req)
 }
 
 func (s *Store) serveRecall(ctx context.Context, req recallRequest) (recollection, error) {
 	l, parts := s.layout(), record.AllPartitions()
-	if err := cmp.Or(s.checkEnds(ctx, req.From), s.Moved()); err != nil {
+	if err := cmp.Or(s.Process.CheckEnds(ctx, req.From), s.Process.Moved()); err != nil {
 		return recollection{}, err
 	}
 	r := recollection{Found: s.recalls(req.Clue), Life: s.life, Started: s.started.Load()}

@@ -32,8 +32,7 @@ func CheckpointOf(s *Store, p record.Partition) (c checkpoint.Checkpoint) {
 
 // ImportsOf returns a store's own import points of one partition. It never waits.
 func ImportsOf(s *Store, p record.Partition) map[string]Import {
-	reached, _ := s.reachOf([]record.Partition{p}, s.summaries.Glance)
-	return s.imports(reached)
+	return s.Freshness.Glance([]record.Partition{p})
 }
 
 // BacklogOf returns how many of a partition's records an origin has offered to a store, and it has yet to hold.

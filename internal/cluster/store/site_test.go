@@ -216,7 +216,7 @@ func TestOnlyAFormerSiteStandsDownAndOnlyAfterATakeover(t *testing.T) {
 					defer old.gateway.stop()
 				}
 				time.Sleep(time.Minute)
-				if down := old.stores[0].Store.Moved() != nil; down != (takenOver && (direct || dials)) {
+				if down := old.stores[0].Store.Process.Moved() != nil; down != (takenOver && (direct || dials)) {
 					w.Errorf("the former site has stood down: %t", down)
 				}
 				n.populate(1)

@@ -72,6 +72,5 @@ func HeldImports(s *Store) map[string]Import {
 	if len(held) == 0 {
 		return nil
 	}
-	reached, _ := s.reachOf(held, s.summaries.Glance)
-	return s.imports(reached)
+	return s.Freshness.Glance(held)
 }

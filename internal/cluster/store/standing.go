@@ -191,7 +191,7 @@ func (s *Store) wasReady(l layout, p record.Partition) bool {
 
 // Ready reports whether this store answers for all of its partitions, and would not have to refill after a restart.
 func (s *Store) Ready() bool {
-	if s.layout().ID() == "" || s.Moved() != nil || len(s.unready(s.layout())) > 0 {
+	if s.layout().ID() == "" || s.Process.Moved() != nil || len(s.unready(s.layout())) > 0 {
 		return false
 	}
 	s.standing.mu.Lock()

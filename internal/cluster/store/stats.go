@@ -51,7 +51,6 @@ func (s *Store) Stats() Stats {
 	l := s.layout()
 	held := record.PartitionsWhere(func(p record.Partition) bool { return l.Holds(s.name, p) })
 	tail, _ := s.ledger.Tail()
-	reached, _ := s.reachOf(held, s.summaries.Glance)
 	st := Stats{
 		Name: s.name, MapVersion: l.Now.Version, MapSettled: l.Settled(),
 		Partitions: len(held), NotReady: len(s.unready(l)),
@@ -59,7 +58,7 @@ func (s *Store) Stats() Stats {
 		Unpacked:     tail + int64(s.uncounted()) + int64(s.ledger.Unjoined(atLeisure)),
 		SummaryBytes: s.fetcher.SummaryBytes.Load(), SummariesCompared: s.auditor.Compared.Load(),
 		PackCPU: time.Duration(s.activity.packTime.Load()), DiskBytes: s.ledger.DiskBytes() + s.picture.DiskBytes(), DiskFailing: s.failing(),
-		Imports: s.imports(reached), PolicyVersion: s.Policy().Version, Alarms: s.Alarms.List(),
+		Imports: s.Freshness.Glance(held), PolicyVersion: s.Policy().Version, Alarms: s.Alarms.List(),
 	}
 	st.Backlog, st.UrgentBacklog = s.Puller.Backlogs()
 	st.PeersDown = s.peersDown(l)

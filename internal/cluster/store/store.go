@@ -26,6 +26,7 @@ import (
 	"example.org/entente/internal/cluster/writer"
 	"example.org/entente/internal/cluster/writes"
 	"example.org/entente/internal/federation/catalog"
+	"example.org/entente/internal/federation/freshness"
 	"example.org/entente/internal/federation/leaving"
 	"example.org/entente/internal/federation/summarysync"
 	"example.org/entente/internal/format/block"
@@ -71,10 +72,12 @@ type Store struct {
 	Spellings Spellings
 	Mirrors   Mirrors
 
+	Process   *peers.Process
+	Freshness *freshness.Meter
+
 	home, name string
-	life       frontier.Life          // of this process; see writingLife
-	at         atomic.Pointer[string] // see address
-	started    atomic.Pointer[point]  // a time by which this life had begun; nil until one is known
+	life       frontier.Life         // of this process; see writingLife
+	started    atomic.Pointer[point] // a time by which this life had begun; nil until one is known
 
 	ledger  *logstore.Ledger
 	picture *picture.Picture
@@ -127,9 +130,9 @@ func Open(c Config) (*Store, error) {
 		Config: c, home: c.Identity.Network, name: c.Identity.Node,
 		life: writer.NewLife(c.Board.State()),
 	}
-	s.at.Store(&c.Address)
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	s.peers = newPeers(s)
+	s.Process = peers.NewProcess(s.peers, c.Board.State, c.Address)
 	s.lease = newLease(s)
 	s.cores = corePool{free: c.bulkCores(), reserve: func() func() { return s.reserve(streamBytes) }}
 	s.windows = make(chan struct{}, (s.packCores()+1)/2)

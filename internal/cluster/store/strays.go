@@ -70,7 +70,7 @@ func (s *Store) runHandOver() {
 		}
 		if why == nil && !said && s.ctx.Err() == nil && s.drained(l) && len(s.auditor.Due()) == 0 {
 			// A machine that the store had left before cannot speak for its last one.
-			if !s.AtFormerAddress() {
+			if !s.Process.AtFormerAddress() {
 				why = s.Board.Publish(s.ctx, metadata.NewStatement(s.Identity, metadata.HandedOver, nil, false))
 			}
 			if said = why == nil; said {
@@ -140,12 +140,12 @@ type holdsReply struct {
 func (p *peer) holds(ctx context.Context, req holdsRequest) (holdsReply, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	req.From = p.store.address()
+	req.From = p.store.Process.Address()
 	return peers.Ask(ctx, p.Peer, (*peers.Peer).Dead, callHolds, p.store.serveHolds, req)
 }
 
 func (s *Store) serveHolds(ctx context.Context, req holdsRequest) (reply holdsReply, err error) {
-	if err := s.checkEnds(ctx, req.From); err != nil {
+	if err := s.Process.CheckEnds(ctx, req.From); err != nil {
 		return reply, err
 	}
 	if req.Fetch && s.heedImporter(ctx, req.Governance) == nil {

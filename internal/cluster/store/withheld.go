@@ -42,7 +42,7 @@ func (s *Store) unlessSuspect(b *block.Block) error {
 	return err
 }
 
-func (s *Store) isFormer() bool { return s.Moved() != nil || !s.layout().Names(s.name) }
+func (s *Store) isFormer() bool { return s.Process.Moved() != nil || !s.layout().Names(s.name) }
 
 // sendLacking sends a replica the blocks of some spans. It goes on past those that are withheld, and then fails with errSuspect.
 func (s *Store) sendLacking(spans []frontier.Span, serve func(frontier.Span) ([]block.Block, error), send func(block.Block) error) (withheld error) {

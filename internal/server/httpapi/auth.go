@@ -61,7 +61,7 @@ func (s *Server) authorize(r *http.Request, access Access) (trust.Claims, error)
 	}
 	// Documents are how a superseded store is told to hand over, or that its site is the network's again.
 	told := s.Board.State().Superseded() && documentRoutes[r.Pattern]
-	if err := s.Store.Moved(); err != nil && !told {
+	if err := s.Store.Process.Moved(); err != nil && !told {
 		return trust.Claims{}, problem(http.StatusServiceUnavailable, "this process no longer serves its store: %v", err)
 	}
 	if !drained && !told && !s.Store.Informed() {

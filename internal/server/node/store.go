@@ -70,7 +70,7 @@ func (n *Node) openStore(c Config) (err error) {
 		return err
 	}
 	n.Board.GatherWith(n.Store.GatherDocuments)
-	n.Board.HasLeftIf(n.Store.AtFormerAddress)
+	n.Board.HasLeftIf(n.Store.Process.AtFormerAddress)
 	monitor := store.NewMonitor(n.Store)
 	repairer := &selfrepair.Repairer{
 		Identity: c.Identity, Board: n.Board, Monitor: monitor, Alarms: n.Alarms, Log: c.Log, After: cmp.Or(c.RepairAfter, selfrepair.DefaultAfter),

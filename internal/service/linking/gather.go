@@ -82,7 +82,7 @@ func (s *Service) fetch(ctx context.Context, g *Gathering, ids byPartition[[]str
 // Heed returns the freshness of an answer that also rests on another read.
 func (s *Service) Heed(own, other answer.Freshness) (_ answer.Freshness, err error) {
 	if own.Stale = own.Stale || other.Stale; own.Imports != nil && other.Imports != nil {
-		own.Imports, err = s.store.NoLaterThan(own.Imports, other.Imports)
+		own.Imports, err = s.store.Freshness.NoLaterThan(own.Imports, other.Imports)
 	}
 	return own, err
 }
