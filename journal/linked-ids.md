@@ -48,6 +48,13 @@ That was thought rare. The seeded test for it then failed on six seeds of six, f
 | Send every harmless linked fact | Millions of false alerts at each restart. |
 | **Look in the logs of the groups that have changed since** | A hazard that was shown is some record's value. It errs only by sending an old alert again. |
 
+Ids with no links had the same hole wherever no bookmark was used: after a rebuild, or a refill under a new policy. Their logs are now read in the same way.
+
+## Comparing mirrors
+
+Replicas compare their pictures by one digest, when they hold the same records. A mirror rests on all 256 partitions, so under traffic two never have the same basis, and that check would never run.
+They compare a digest of each thing instead, twice, and judge again those that differ both times while neither side changes. Only mirrors that have changed are compared, so an idle network stays silent.
+
 ## Bulletins
 
 Taking every step of the rule by id would have lost the point of linking, since each network tells an issuer's bulletins under its own id, and the newer must end the older.

@@ -24,7 +24,7 @@ type alertFollower struct {
 func (f *alertFollower) poll(on string) map[answer.Key]answer.Summary {
 	sent := map[answer.Key]answer.Summary{}
 	for more := true; more; {
-		page, err := f.at(f.stores[0]).Changes(f.Context(), client.Cursor(f.cursors[on]), client.Param("on", on), client.Limit(16))
+		page, err := f.at(f.stores[0]).Changes(f.Context(), client.Cursor(f.cursors[on]), client.Param("on", on), client.Limit(5))
 		f.must(err)
 		for _, fact := range page.Facts {
 			sent[fact.Key] = fact
@@ -147,8 +147,10 @@ func TestAnEndedHazardIsToldByAPictureThatNeverSawIt(t *testing.T) {
 	}
 	for name, mishap := range map[string]func(*network){
 		"rebuilt": func(a *network) {
-			shard, _ := store.HeldShard(a.stores[0].Store, record.PartitionOf(thing))
-			shard.Picture.Discard("as a test")
+			for p := range record.Partition(3) {
+				shard, _ := store.HeldShard(a.stores[0].Store, p)
+				shard.Picture.Discard("as a test")
+			}
 		},
 		"refilled": refill,
 		"refilled under another policy": func(a *network) {
@@ -160,14 +162,20 @@ func TestAnEndedHazardIsToldByAPictureThatNeverSawIt(t *testing.T) {
 			inWorld(t, func(w *world) {
 				a, _ := w.pair(3)
 				f := alertFollower{network: a, cursors: map[string]string{}}
-				a.save(a.report("crew", 2, thing, "closed"), a.report("crew", 2, "road/2", "open"))
+				say := func(value string) {
+					for _, thing := range crowdedThings {
+						a.save(a.report("crew", 2, thing, value))
+					}
+				}
+				say("closed")
+				a.save(a.report("crew", 2, "road/never-closed", "open"))
 				time.Sleep(3 * time.Second)
 				f.check("at first")
-				a.save(a.report("crew", 2, thing, "open"))
+				say("open")
 				mishap(a)
 				time.Sleep(8 * time.Second)
-				if alerts, later := f.check("then"), f.check("later"); alerts != 1 || later != 0 {
-					w.Errorf("one hazard has ended, and %d alerts were sent, and then %d", alerts, later)
+				if alerts, later := f.check("then"), f.check("later"); alerts != len(crowdedThings) || later != 0 {
+					w.Errorf("%d hazards have ended, and %d alerts were sent, and then %d", len(crowdedThings), alerts, later)
 				}
 			})
 		})

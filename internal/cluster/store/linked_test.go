@@ -12,9 +12,11 @@ import (
 	"time"
 
 	"example.org/entente/client"
+	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/sameas"
+	"example.org/entente/internal/storage/picture"
 	"example.org/entente/internal/testkit/memnet"
 )
 
@@ -199,6 +201,34 @@ func TestALinkThatCrossesInASummaryWarns(t *testing.T) {
 				return fmt.Errorf("it shows %+v", f.Summary)
 			}
 			return w.closedBySummary(importer.api())
+		})
+	})
+}
+
+func TestAWrongMirrorIsFoundAndMadeAgain(t *testing.T) {
+	inWorld(t, func(w *world) {
+		a := w.found("norvale", 3)
+		w.boot()
+		a.save(a.report("crew", 2, "road/1", "closed"), a.report("crew", 2, "road/2", "open"))
+		a.sayOf(a.officer(), "same", "road/1", "road/2")
+		at := a.stores[1]
+		listed := func() error {
+			page, err := a.at(at).Facts(w.Context(), client.Param("thing", "road/2"))
+			if w.must(err); len(page.Facts) != 1 || !page.Facts[0].Hazard {
+				return fmt.Errorf("the list has %+v", page.Facts)
+			}
+			return nil
+		}
+		w.must(listed())
+		shard, _ := store.HeldShard(at.Store, record.PartitionOf("road/2"))
+		w.must(shard.Picture.Amend(shard.Picture.Generation(), []*picture.Amendment{{Thing: "road/2"}}, at.Store.Policy(), true))
+		if listed() == nil {
+			w.Fatal("the mirror has not been spoilt")
+		}
+		w.await(2*time.Minute, func() error {
+			time.Sleep(time.Second)
+			a.save(a.report("crew", 2, "road/busy", "open"))
+			return listed()
 		})
 	})
 }

@@ -23,3 +23,11 @@ type Pairs struct {
 type RuledWith struct {
 	SameAs []string `json:"same_as,omitempty"`
 }
+
+// FirstID returns the least of the ids that are agreed to be the fact's thing. The queue knows the fact by that.
+func (s *Summary) FirstID() string {
+	if len(s.SameAs) == 0 {
+		return s.Thing
+	}
+	return min(s.Thing, s.SameAs[0])
+}

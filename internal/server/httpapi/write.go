@@ -123,5 +123,6 @@ func (s *Server) save(ctx context.Context, source trust.Claims, stamper *stamper
 		s.meters.stamped(first.Stamp)
 		s.ingest.Write(ctx, d.rows)
 	}
+	d.warnOfUnlisted(ctx)
 	return d.results()
 }

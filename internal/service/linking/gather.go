@@ -41,7 +41,7 @@ func (s *Service) Gather(ctx context.Context, g *Gathering, ids ...string) (miss
 		if len(missing) == 0 {
 			return missed
 		}
-		if g.mirror == nil { // a list has seen to it
+		if g.mirror == nil && !g.Wanted.IfLinked { // a list has seen to it
 			missed = cmp.Or(missed, s.speller.AwaitIndexed(ctx, slices.Sorted(maps.Keys(missing)), g.Stale))
 		}
 		if err := s.fetch(ctx, g, missing); err != nil {
@@ -131,4 +131,22 @@ func (s *Service) Members(ctx context.Context, shard store.Shard, ids []string, 
 		m.Twins, _ = twins.Of(m.Thing)
 	}
 	return members, nil
+}
+
+// Agreed returns for each id those that are judged as one with it, itself among them and in order. It fails only if
+// an id that a link names cannot be read, and with stale it then says so in the freshness instead.
+func (s *Service) Agreed(ctx context.Context, stale bool, ids ...string) (agreed [][]string, _ answer.Freshness, err error) {
+	g := Gathering{Members: s.NewMembers(s.store.Policy(), len(ids)), Wanted: picture.Wanted{None: true, IfLinked: true}, Stale: stale}
+	missed := s.Gather(ctx, &g, ids...)
+	for _, id := range ids {
+		group := g.Group(id, false)
+		agreed = append(agreed, slices.Sorted(slices.Values(append(group.SameAs(), id))))
+		if slices.ContainsFunc(group.Linked(), func(id string) bool { return g.Node(id).Unread }) {
+			err = missed
+		}
+	}
+	if stale && err != nil {
+		g.Fresh.Stale, err = true, nil
+	}
+	return agreed, g.Fresh, err
 }

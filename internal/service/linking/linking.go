@@ -4,6 +4,8 @@
 //	gather.go  follows links and spellings from some ids, and fetches the claims under each
 //	mirror.go  keeps a store's rows of such ids up to date, for lists
 //	recall.go  finds the hazards that those rows may have shown before this store made them
+//	audit.go   compares those rows with another replica's, and has both make them again if they differ
+//	preview.go judges groups under a draft treaty
 //	say.go     saves a network's statements
 //
 // A read of one thing gathers its group and judges that. A list first asks every partition for its
@@ -47,5 +49,6 @@ func (s *Service) Register(home *http.ServeMux) {
 	s.versionsQuery().Register(s.store, home)
 	s.touchedQuery().Register(s.store, home)
 	s.hazardsQuery().Register(s.store, home)
+	s.shownQuery().Register(s.store, home)
 	storedQuery.Register(s.store, home)
 }

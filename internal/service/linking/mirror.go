@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -22,10 +23,11 @@ const idsAtOnce = 16 << 10
 
 // A follower knows which rows of a store's mirrors rest on which ids, and how far it has followed each partition's changes.
 type follower struct {
-	own    map[record.Partition]uint64 // the partitions that it mirrors, and the generation of each
-	policy *verdict.Policy
-	parts  [record.Partitions]followed
-	dirty  map[string]bool // own ids whose rows are out of date
+	own       map[record.Partition]uint64 // the partitions that it mirrors, and the generation of each
+	policy    *verdict.Policy
+	parts     [record.Partitions]followed
+	unaudited [record.Partitions]atomic.Bool // amended since it was last compared; needs no turn
+	dirty     map[string]bool                // own ids whose rows are out of date
 }
 
 // followed is what a follower knows of one partition.
@@ -209,6 +211,7 @@ func (f *follower) amend(members *picture.Members, ids []string, held map[record
 	}
 	g.SetLimit(workers())
 	for p, some := range amendments {
+		f.unaudited[p].Store(true)
 		g.Go(func() error {
 			slices.SortFunc(some, func(a, b *picture.Amendment) int { return strings.Compare(a.Thing, b.Thing) })
 			return held[p].Amend(f.own[p], slices.CompactFunc(some, func(a, b *picture.Amendment) bool { return a.Thing == b.Thing }), f.policy, false)

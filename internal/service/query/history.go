@@ -14,7 +14,7 @@ import (
 
 // An ObservationsRequest asks for the history of one thing, or of all.
 type ObservationsRequest struct {
-	Thing      string             // all things if empty
+	Thing      string             // with the ids that are agreed to be its own; all things if empty
 	Partitions []record.Partition // with no Thing, only these; all if empty
 	Stale      bool
 }
@@ -44,13 +44,20 @@ func EachObservation(run []record.Record, yield func(*answer.Observation) error)
 // in the order of record.Compare. A run is of one thing and one network, and a thing
 // takes several. Records calls begin once, before
 // any yield, and stops at yield's first error.
-func (r *Reader) Records(ctx context.Context, req ObservationsRequest, begin func(answer.Freshness), yield func(run []record.Record) error) error {
-	parts := eachPartition(req.Partitions)
+func (r *Reader) Records(ctx context.Context, req ObservationsRequest, begin func(answer.Freshness), yield func(run []record.Record) error) (err error) {
+	parts, things := eachPartition(req.Partitions), []string{""}
+	var linked answer.Freshness
 	if req.Thing != "" {
-		parts = []record.Partition{record.PartitionOf(req.Thing)}
+		if things, linked, err = r.agreedIDs(ctx, req.Thing, req.Stale); err != nil {
+			return err
+		}
+		parts = nil
+		for _, thing := range things {
+			parts = distinct(append(parts, record.PartitionOf(thing)))
+		}
 	}
 	_, began, err := pingQuery.Ask(ctx, r.store, parts, req.Stale, struct{}{})
-	if err != nil {
+	if began.Stale = began.Stale || linked.Stale; err != nil {
 		return err
 	}
 	begin(began)
@@ -66,18 +73,30 @@ func (r *Reader) Records(ctx context.Context, req ObservationsRequest, begin fun
 		}
 		return nil
 	}, func(ctx context.Context, p record.Partition, emit func([]record.Packed) error) error {
-		for ask := (historyAsk{Thing: req.Thing}); ; {
-			pages, _, err := historyQuery.Continue(ctx, r.store, began, []record.Partition{p}, ask)
-			if err != nil {
+		for _, thing := range things {
+			if thing != "" && record.PartitionOf(thing) != p {
+				continue
+			}
+			if err := r.pageThrough(ctx, began, p, historyAsk{Thing: thing}, emit); err != nil {
 				return err
 			}
-			page := pages[0]
-			if err := emit(page.Runs); err != nil || !page.More {
-				return err
-			}
-			ask.After = &page.Last
 		}
+		return nil
 	})
+}
+
+func (r *Reader) pageThrough(ctx context.Context, began answer.Freshness, p record.Partition, ask historyAsk, emit func([]record.Packed) error) error {
+	for {
+		pages, _, err := historyQuery.Continue(ctx, r.store, began, []record.Partition{p}, ask)
+		if err != nil {
+			return err
+		}
+		page := pages[0]
+		if err := emit(page.Runs); err != nil || !page.More {
+			return err
+		}
+		ask.After = &page.Last
+	}
 }
 
 func twins(a, b *record.Record) bool {

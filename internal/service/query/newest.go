@@ -1,8 +1,11 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"maps"
+	"math"
+	"slices"
 
 	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/format/answer"
@@ -18,36 +21,45 @@ type NewestRequest struct {
 	Stale   bool
 }
 
-// Newest returns a fact's newest observations. The store that holds them picks
-// them, because a busy fact has millions.
+// Newest returns a fact's newest observations, under any of its thing's agreed ids. The store that holds
+// them picks them, because a busy fact has millions.
 func (r *Reader) Newest(ctx context.Context, req NewestRequest) (h answer.History, err error) {
 	if req.Limit, err = pageSize(req.Limit, DefaultLimit); err != nil {
 		return h, err
 	}
-	parts, fresh, err := newestQuery.Ask(ctx, r.store, []record.Partition{record.PartitionOf(req.Thing)}, req.Stale, req)
+	ids, linked, err := r.agreedIDs(ctx, req.Thing, req.Stale)
 	if err != nil {
 		return h, err
 	}
-	h = parts[0]
-	h.Observations, h.Freshness = filled(h.Observations), fresh
-	if len(req.NotesOf) == 0 {
-		return h, nil
+	h = answer.History{Observations: []answer.Observation{}, Notes: map[string]string{}, Freshness: linked}
+	for _, req.Thing = range ids {
+		parts, fresh, err := newestQuery.Ask(ctx, r.store, []record.Partition{record.PartitionOf(req.Thing)}, req.Stale, req)
+		if err == nil {
+			h.Freshness, err = r.Links.Heed(fresh, h.Freshness)
+		}
+		if err != nil {
+			return answer.History{}, err
+		}
+		h.Observations, h.Total = append(h.Observations, parts[0].Observations...), h.Total+parts[0].Total
+		maps.Copy(h.Notes, parts[0].Notes)
 	}
-	return h, r.addLinkedNotes(ctx, req, h.Notes)
+	if len(ids) > 1 {
+		slices.SortStableFunc(h.Observations, newestFirst)
+		n, _ := fitting(h.Observations[:min(req.Limit, len(h.Observations))], maxPageBytes, observationSize)
+		h.Observations = h.Observations[:n]
+	}
+	return h, nil
 }
 
-// addLinkedNotes finds the notes of the inputs that a fact has by its thing's other ids.
-func (r *Reader) addLinkedNotes(ctx context.Context, req NewestRequest, notes map[string]string) error {
-	fact, _ := r.Fact(ctx, FactRequest{Thing: req.Thing, Attribute: req.Attribute, Limit: 1, Stale: req.Stale}) // one that cannot be read shows no inputs
-	for _, req.Thing = range fact.SameAs {
-		req.Limit = 1
-		parts, _, err := newestQuery.Ask(ctx, r.store, []record.Partition{record.PartitionOf(req.Thing)}, req.Stale, req)
-		if err != nil {
-			return err
+// newestFirst takes a report with no latest bound for the newest.
+func newestFirst(a, b answer.Observation) int {
+	latest := func(o *answer.Observation) int64 {
+		if o.Latest == nil {
+			return math.MaxInt64
 		}
-		maps.Copy(notes, parts[0].Notes)
+		return o.Latest.UnixMilli()
 	}
-	return nil
+	return cmp.Compare(latest(&b), latest(&a))
 }
 
 var newestQuery = store.Query[NewestRequest, answer.History]{

@@ -26,7 +26,7 @@ type PreviewRequest struct {
 // would differ. It changes nothing. Each page judges everything again, which takes
 // seconds at millions of facts, so offer it only to operators.
 func (r *Reader) Preview(ctx context.Context, req PreviewRequest) (preview answer.Preview, err error) {
-	ask := previewAsk{Treaty: req.Treaty}
+	ask := previewAsk{Treaty: req.Treaty, Stale: req.Stale}
 	if len(req.Treaty) == 0 {
 		return preview, fmt.Errorf("%w: treaty: the draft is empty", rpc.ErrRefused)
 	}
@@ -36,7 +36,7 @@ func (r *Reader) Preview(ctx context.Context, req PreviewRequest) (preview answe
 	if ask.After, err = decodeCursor[position](nameCursor, req.Cursor); err != nil {
 		return preview, err
 	}
-	preview, fresh, err := previewQuery.ask(ctx, r, nil, req.Stale, ask)
+	preview, fresh, err := r.previewQuery().ask(ctx, r, nil, req.Stale, ask)
 	if err == nil && fresh.OnSummary() {
 		if err = r.checkDraftOnSummary(req.Treaty); err != nil {
 			return answer.Preview{}, err
@@ -66,6 +66,7 @@ type previewAsk struct {
 	Treaty []byte
 	After  *position
 	Limit  int
+	Stale  bool
 }
 
 func (ask previewAsk) newPage() *topn.Set[answer.Difference] {
@@ -78,46 +79,59 @@ func count(n *int64, when bool) {
 	}
 }
 
-var previewQuery = newSurvey("preview",
-	func(ask previewAsk, shards iter.Seq[store.Shard]) (sum answer.Preview, err error) {
-		var now, draft *verdict.Policy
-		page := ask.newPage()
-		for shard := range shards {
-			if now == nil {
-				now = shard.Picture.Policy()
-				if draft, err = under(now, ask.Treaty); err != nil {
-					return sum, err
-				}
-			}
-			judged := shard.Picture.Compare(now, draft, func(d answer.Difference) {
-				was, would := d.Now, d.Draft
-				sum.Changed++
-				count(&sum.ValueChanged, was.Value != would.Value)
-				count(&sum.HazardChanged, was.Hazard != would.Hazard)
-				count(&sum.NewlyContested, was.Status != would.Status && would.Status == verdict.Contested.String())
-				count(&sum.NewlySettled, was.Status != would.Status && would.Status == verdict.Settled.String())
-				if ask.After == nil || listOfFacts.position(0, d.Key).compare(*ask.After) > 0 {
-					page.Add(d)
-				}
-			})
-			sum.Examined += int64(judged)
+func (r *Reader) previewQuery() survey[previewAsk, answer.Preview] {
+	run := func(ctx context.Context, shards []store.Shard, ask previewAsk) (answer.Preview, error) {
+		return newSurvey("", func(ask previewAsk, shards iter.Seq[store.Shard]) (answer.Preview, error) {
+			return r.previewShards(ctx, ask, shards)
+		}, joinPreviews).Run(ctx, shards, ask)
+	}
+	return survey[previewAsk, answer.Preview]{store.Query[previewAsk, answer.Preview]{Name: "preview", Run: run}, joinPreviews}
+}
+
+func (r *Reader) previewShards(ctx context.Context, ask previewAsk, shards iter.Seq[store.Shard]) (sum answer.Preview, err error) {
+	var now, draft *verdict.Policy
+	page := ask.newPage()
+	differs := func(d answer.Difference) {
+		was, would := d.Now, d.Draft
+		sum.Changed++
+		count(&sum.ValueChanged, was.Value != would.Value)
+		count(&sum.HazardChanged, was.Hazard != would.Hazard)
+		count(&sum.NewlyContested, was.Status != would.Status && would.Status == verdict.Contested.String())
+		count(&sum.NewlySettled, was.Status != would.Status && would.Status == verdict.Settled.String())
+		if ask.After == nil || listOfFacts.position(0, d.Key).compare(*ask.After) > 0 {
+			page.Add(d)
 		}
-		sum.Facts = page.Sorted()
-		return sum, nil
-	},
-	func(ask previewAsk, parts []answer.Preview) (sum answer.Preview) {
-		page := ask.newPage()
-		for _, part := range parts {
-			sum.Examined += part.Examined
-			sum.Changed += part.Changed
-			sum.ValueChanged += part.ValueChanged
-			sum.HazardChanged += part.HazardChanged
-			sum.NewlyContested += part.NewlyContested
-			sum.NewlySettled += part.NewlySettled
-			for _, d := range part.Facts {
-				page.Add(d)
+	}
+	for shard := range shards {
+		if now == nil {
+			now = shard.Picture.Policy()
+			if draft, err = under(now, ask.Treaty); err != nil {
+				return sum, err
 			}
 		}
-		sum.Facts = page.Sorted()
-		return sum
-	})
+		grouped, judged, err := r.Links.Compare(ctx, shard, draft, ask.Stale, differs)
+		if err != nil {
+			return sum, err
+		}
+		sum.Examined += int64(judged + shard.Picture.Compare(now, draft, differs, grouped...))
+	}
+	sum.Facts = page.Sorted()
+	return sum, nil
+}
+
+func joinPreviews(ask previewAsk, parts []answer.Preview) (sum answer.Preview) {
+	page := ask.newPage()
+	for _, part := range parts {
+		sum.Examined += part.Examined
+		sum.Changed += part.Changed
+		sum.ValueChanged += part.ValueChanged
+		sum.HazardChanged += part.HazardChanged
+		sum.NewlyContested += part.NewlyContested
+		sum.NewlySettled += part.NewlySettled
+		for _, d := range part.Facts {
+			page.Add(d)
+		}
+	}
+	sum.Facts = page.Sorted()
+	return sum
+}

@@ -105,7 +105,7 @@ func (r *Reader) Queue(ctx context.Context, req QueueRequest) (q answer.Queue, e
 		q.Areas[areas.Names[i]] = n
 	}
 	for _, s := range page.Facts {
-		fact := assignments.FactOf(s.Thing, s.Attribute)
+		fact := assignments.FactOf(s.FirstID(), s.Attribute)
 		mark := markOf(s.Value, s.Rank, s.Reasons)
 		e := answer.QueueEntry{Summary: s, Mark: fmt.Sprintf("%016x", mark), Pending: whole.Pending[fact]}
 		if all := live[fact]; all != nil && !all[0].PutOff {
@@ -181,7 +181,7 @@ var queueQuery = newSurvey("queue",
 		}
 		whole.List = ask.List.join(lists)
 		for _, s := range whole.List.Facts {
-			fact := assignments.FactOf(s.Thing, s.Attribute)
+			fact := assignments.FactOf(s.FirstID(), s.Attribute)
 			for _, p := range parts {
 				if pending := p.Pending[fact]; pending != nil {
 					whole.Pending[fact] = pending
@@ -251,9 +251,6 @@ func (t *triage) mandateFor(terms *treaty.Treaty, kind string) mandate {
 	return m
 }
 
-// listedRulings is how many inputs are searched for a pending ruling. Only those that count come before it.
-const listedRulings = 1000
-
 func (t *triage) rows(shard store.Shard, v picture.View) iter.Seq2[picture.Row, int] {
 	return func(yield func(picture.Row, int) bool) {
 		terms := shard.Picture.Policy().Treaty
@@ -280,7 +277,7 @@ func (t *triage) rows(shard store.Shard, v picture.View) iter.Seq2[picture.Row, 
 
 // shows counts a row that it hides.
 func (t *triage) shows(row picture.Row, rank int, c *caused, m *mandate) bool {
-	fact := assignments.FactOf(row.Key().Thing, row.Key().Attribute)
+	fact := assignments.FactOf(row.FirstID(), row.Key().Attribute)
 	a, held := t.Assigned[fact]
 	taken, putOff := held && !a.PutOff, a.PutOff && a.Mark == markOf(row.Value(), rank, c.reasons)
 	if t.Show == ShowTaken && (!taken || !a.Own) || t.Show == ShowPutOff && !putOff {
@@ -288,8 +285,7 @@ func (t *triage) shows(row picture.Row, rank int, c *caused, m *mandate) bool {
 	}
 	var pending *answer.Pending
 	if m.together != nil && verdict.RanksRulings(rank) {
-		v, _ := row.Verdict(false, listedRulings)
-		if pending = answer.PendingAmong(v.Inputs, m.together); pending != nil {
+		if pending = row.Pending(); pending != nil {
 			t.Pending[fact] = pending
 		}
 	}

@@ -39,6 +39,7 @@ type Speller struct {
 	indexes  [record.Partitions]index
 	pointed  pointedCache
 	backfill backfill
+	lists    lists
 
 	plainUntil              [record.Partitions]atomic.Pointer[time.Time] // see notePlain
 	oddAt                   [record.Partitions]atomic.Pointer[time.Time] // when that last heard of an odd name
@@ -64,6 +65,7 @@ func (s *Speller) Run(ctx context.Context) {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	tasks.Go(func() { s.keepIndexed(ctx) })
+	tasks.Go(func() { s.followLists(ctx) })
 	for host.Sleep(ctx, time.Second) {
 		for shard := range s.store.Held() {
 			_ = s.indexes[shard.Partition].update(ctx, shard) // a write then asks a replica
@@ -81,6 +83,7 @@ func (s *Speller) Register(home *http.ServeMux) {
 	s.unpointedQuery().Register(s.store, home)
 	s.unindexedQuery().Register(s.store, home)
 	s.backfillQuery().Register(s.store, home)
+	unlistedQuery.Register(s.store, home)
 	holdsQuery.Register(s.store, home)
 	savedQuery.Register(s.store, home)
 	spokenQuery.Register(s.store, home)

@@ -44,6 +44,7 @@ type factMemo struct {
 	Attribute string
 	Reason    string     // for which a doubt queues it
 	Abroad    *sharedRow // if a partner may see it otherwise
+	Pending   *answer.Pending
 }
 
 // A sharedRow is a fact as it is without home-only reports. It has no Summary if there is none.
@@ -121,6 +122,7 @@ func (g *Group) amend(a *Amendment, b *bench, abroad *Group, attribute string) {
 		fact.Reason = d.Reason()
 		r.heed(d)
 	}
+	fact.Pending = b.pending(g.policy, &f)
 	exists, queued := true, r.rank > 0
 	if abroad != nil {
 		shared := abroad.sharedRow(b, attribute)
@@ -129,7 +131,7 @@ func (g *Group) amend(a *Amendment, b *bench, abroad *Group, attribute string) {
 		}
 		queued = exists && shared.Summary.Rank > 0
 	}
-	if fact.Reason != "" || fact.Abroad != nil {
+	if fact.Reason != "" || fact.Abroad != nil || fact.Pending != nil {
 		a.Facts = append(a.Facts, fact)
 	}
 	a.rows, a.Added, a.Contested = append(a.rows, amendedRow{attribute, r}), a.Added+int64(mark(exists, 1)), a.Contested+int64(mark(queued, 1))

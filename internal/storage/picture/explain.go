@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"time"
 
@@ -199,11 +200,12 @@ func (b *bench) outcome(policy *verdict.Policy) answer.Outcome {
 
 // Compare judges every fact under two policies, and calls differs for each whose
 // outcomes differ in more than the rule that decided. It returns how many it judged.
-func (p *Partition) Compare(now, draft *verdict.Policy, differs func(answer.Difference)) (judged int) {
+// It leaves out some things, which are in order.
+func (p *Partition) Compare(now, draft *verdict.Policy, differs func(answer.Difference), except ...string) (judged int) {
 	b := takeBench()
 	defer benches.GiveBack(b)
 	p.note(p.facts(&b.entry, walk{leads: everyLayer}, func() bool {
-		if record.IsLink(b.entry.Key.Attribute) {
+		if _, left := slices.BinarySearch(except, b.entry.Key.Thing); left || record.IsLink(b.entry.Key.Attribute) {
 			return true
 		}
 		if x, y := b.outcome(now), b.outcome(draft); x.Differs(y) {

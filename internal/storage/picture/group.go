@@ -1,6 +1,7 @@
 package picture
 
 import (
+	"iter"
 	"slices"
 	"strings"
 
@@ -127,21 +128,36 @@ func (g *Group) Verdicts(attributes []string, inputs Span) (verdicts []answer.Ve
 	return verdicts
 }
 
+// Differences yields the outcomes of each of the id's facts, in this group and in another.
+func (g *Group) Differences(after *Group) iter.Seq[answer.Difference] {
+	return func(yield func(answer.Difference) bool) {
+		for _, attribute := range slices.Compact(slices.Sorted(slices.Values(append(g.Attributes(), after.Attributes()...)))) {
+			key := answer.Key{Thing: g.graph.IDs[g.place], Attribute: strings.Clone(attribute)}
+			if !yield(answer.Difference{Key: key, Now: g.outcome(attribute), Draft: after.outcome(attribute)}) {
+				return
+			}
+		}
+	}
+}
+
+func (g *Group) outcome(attribute string) answer.Outcome {
+	verdicts := g.Verdicts([]string{attribute}, Span{Limit: 1})
+	if len(verdicts) == 0 {
+		return answer.Outcome{Status: verdict.Unknown.String(), Value: goneRow.value, Rule: verdict.NoEvidence.String()}
+	}
+	if d, doubted := g.Doubt(&verdicts[0]); doubted {
+		d.Flag(&verdicts[0].Summary)
+	}
+	return verdicts[0].Outcome()
+}
+
 // Opened returns the id's facts that show less danger in another group than in this one.
 func (g *Group) Opened(after *Group) (opened []answer.Difference) {
-	outcome := func(g *Group, attribute string) answer.Outcome {
-		verdicts := g.Verdicts([]string{attribute}, Span{Limit: 1})
-		if len(verdicts) == 0 {
-			return answer.Outcome{Status: verdict.Unknown.String(), Value: goneRow.value, Rule: verdict.NoEvidence.String()}
-		}
-		if d, doubted := g.Doubt(&verdicts[0]); doubted {
-			d.Flag(&verdicts[0].Summary)
-		}
-		return verdicts[0].Outcome()
-	}
-	for _, attribute := range g.Attributes() {
-		if now, then := outcome(g, attribute), outcome(after, attribute); now.Hazard && !then.Hazard || !now.Clear && then.Clear || now.Queued && !then.Queued && !then.Hazard {
-			opened = append(opened, answer.Difference{Key: answer.Key{Thing: g.graph.IDs[g.place], Attribute: strings.Clone(attribute)}, Now: now, Draft: then})
+	had := g.Attributes()
+	for d := range g.Differences(after) {
+		now, then := d.Now, d.Draft
+		if _, own := slices.BinarySearch(had, d.Attribute); own && (now.Hazard && !then.Hazard || !now.Clear && then.Clear || now.Queued && !then.Queued && !then.Hazard) {
+			opened = append(opened, d)
 		}
 	}
 	return opened

@@ -33,6 +33,7 @@ type Member struct {
 // Wanted says which facts of a Member are needed.
 type Wanted struct {
 	None      bool
+	IfLinked  bool   // nothing at all, unless it has links
 	Attribute string // if given, only those that are spelt like this
 }
 
@@ -73,6 +74,9 @@ func (p *Partition) Members(things []string, wanted Wanted, room int) (members [
 }
 
 func (p *Partition) readMember(m *Member, b *bench, s *snapshot, wanted Wanted) error {
+	if wanted.IfLinked && !p.HasLinks(m.Thing) {
+		return nil
+	}
 	s.leading.Seek(run.Key{Thing: m.Thing})
 	for key, ok := s.next(); ok && key.Thing == m.Thing; key, ok = s.next() {
 		if !key.Fact {

@@ -65,7 +65,14 @@ func oddAttributesOf(facts Entries) (odd map[string][]string) {
 
 // Supposing returns the members as they would be with some unsaved records, each under the id of one of them.
 func (all *Members) Supposing(records []record.Record) *Members {
-	then := NewMembers(all.policy, all.now, len(all.byID))
+	return all.again(all.policy, records)
+}
+
+// Under returns the members as they would be under another policy.
+func (all *Members) Under(policy *verdict.Policy) *Members { return all.again(policy, nil) }
+
+func (all *Members) again(policy *verdict.Policy, records []record.Record) *Members {
+	then := NewMembers(policy, all.now, len(all.byID))
 	for id, m := range all.byID {
 		then.byID[id] = new(*m)
 	}

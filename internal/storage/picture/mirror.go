@@ -246,6 +246,14 @@ func (r Row) Secondary() bool {
 	return r.view.memoOf(r.key.Thing).Secondary && r.sieve.Key.Thing == "" && r.sieve.Thing == "" && r.sieve.Text == ""
 }
 
+// FirstID is answer.Summary.FirstID.
+func (r Row) FirstID() string {
+	if m := r.view.memoOf(r.key.Thing); m.Secondary {
+		return m.SameAs[0]
+	}
+	return r.key.Thing
+}
+
 // Doubt returns the reason for which a twin or a link queues the fact, or "".
 func (r Row) Doubt() string { return r.memo().Reason }
 

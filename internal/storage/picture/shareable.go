@@ -74,18 +74,3 @@ func (r Row) Shareable() (s answer.Summary, passes, alike bool) {
 	(&choice{place, place}).situate(&s)
 	return s, r.sieve.placed(place) && r.sieve.verdictAt(shared, place), alike
 }
-
-// Verdict judges the row's fact again, with or without its home-only reports, and lists some of its inputs.
-func (r Row) Verdict(shareable bool, inputs int) (_ answer.Verdict, exists bool) {
-	b, policy := takeBench(), r.view.edition.policy
-	defer benches.GiveBack(b)
-	found, err := r.view.read.entry(&b.entry, r.key)
-	if r.view.read.note(err); shareable {
-		b.keepShareable()
-	}
-	if !found || len(b.entry.Claims) == 0 {
-		return answer.Verdict{}, false
-	}
-	f := b.weigh(policy)
-	return r.view.read.age(policy, b.present(policy, &f, Span{Limit: inputs})), true
-}

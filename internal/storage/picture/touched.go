@@ -4,6 +4,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/zeebo/xxh3"
+
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/storage/run"
 )
@@ -102,4 +104,25 @@ func (v View) Stored(things []string) []Stored {
 			return all
 		}
 	}
+}
+
+// Shown is a digest of what lists show of a thing, whatever the time.
+type Shown struct {
+	_      struct{} `cbor:",toarray"`
+	Name   string
+	Digest uint64
+}
+
+// Shown returns that of each thing. It is the same whether or not the rows are a mirror's, so it takes a Mirrored view too.
+func (v View) Shown() (all []Shown) {
+	for r := range v.Facts(Filter{}) {
+		if thing := r.key.Thing; len(all) == 0 || all[len(all)-1].Name != thing {
+			m := v.memoOf(thing)
+			seed := r.place.hash(thing) + uint64(mark(m.Unsafe, 1))
+			all = append(all, Shown{Name: strings.Clone(thing), Digest: xxh3.HashStringSeed(strings.Join(m.SameAs, "\x00"), seed)})
+		}
+		flags := uint64(r.rank)<<16 | uint64(r.rule)<<8 | uint64(r.marks&(showsHazard|showsClear))
+		all[len(all)-1].Digest += xxh3.HashStringSeed(r.key.Attribute+"\x00"+r.value.String(), uint64(r.inputs)<<32|flags)
+	}
+	return all
 }
