@@ -31,6 +31,7 @@ func TestATabFollowsHazardsThroughAMergeAReloadAndADeadStore(t *testing.T) {
 		b.click("nav a", "Alerts2")
 		b.see(".alerts tbody tr:nth-child(1)", "road/<b>mill</b>", "closed", "Grid", "tessaly", "Hazard began")
 		b.see(".alerts tbody tr:nth-child(2):not(:has(.icon.clear))", "road/ford", "closed", "open", "Hazard ended")
+		b.until(`document.querySelector(".alerts tbody").offsetHeight > 40`)
 		b.fits("alerts")
 	})
 	b.step("a reload and a dead store lose none", func() {
@@ -44,7 +45,7 @@ func TestATabFollowsHazardsThroughAMergeAReloadAndADeadStore(t *testing.T) {
 		b.until(`performance.getEntriesByType("resource").some((r) => r.name.endsWith("/console/features"))`)
 		l.Do("kill", "norvale-store-1")
 		home.Say(status("road/ford", "closed"))
-		b.see(".alerts tbody tr.unseen:first-child", "road/ford", "Hazard began")
+		b.see(".alerts tbody tr.unread:first-child", "road/ford", "Hazard began")
 		b.until(`document.querySelectorAll(".alerts tbody tr").length === 2`)
 	})
 }

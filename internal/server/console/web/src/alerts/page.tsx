@@ -77,7 +77,7 @@ function Choose({ follow }: Pick<Follower, "follow">) {
 
 function Row({ fact: f, unseen }: { fact: Alert; unseen: boolean }) {
   return (
-    <tr class={unseen ? "unseen" : undefined}>
+    <tr class={unseen ? "unread" : undefined}>
       <th scope="row"><a href={whyHref(f)} data-row><Name of={f.thing} /></a> <Name class="quiet" of={f.attribute} />{f.home_only && <span class="quiet small"> home-only</span>}</th>
       <td>{f.before && <Shown outcome={{ ...f.before, rule: "" }} />}</td>
       <td><Shown outcome={f} /> <Origin of={f} /></td>
