@@ -79,7 +79,7 @@ func (c *mergesCmd) Run(ctx context.Context) error {
 		return terminal.JSON(os.Stdout, page)
 	}
 	t := terminal.NewTable(os.Stdout)
-	t.Row("ID", "PARTNER", "CUT OFF", "LINKED", "ENDED", "RECORDS")
+	t.Row("ID", "PARTNER", "BEGAN", "LINKED", "ENDED", "RECORDS")
 	for _, m := range page.Merges {
 		t.Row(m.ID, m.Network, m.Began.Format(timeLayout), m.Linked.Format(timeLayout), endOf(m), marked(m.Ended != nil, fmt.Sprint(m.Records)))
 	}
@@ -126,9 +126,13 @@ func (c *changesCmd) Run(ctx context.Context) error {
 		counts = append(counts, fmt.Sprint(all.Counts[kind], " ", kind))
 	}
 	t := terminal.NewTable(os.Stdout)
-	t.Row(fmt.Sprintf("The merge with %s, cut off at %s and ended: %s", all.Merge.Network, all.Merge.Began.Format(timeLayout), endOf(all.Merge)))
+	t.Row(fmt.Sprintf("The merge with %s. Began: %s. Ended: %s", all.Merge.Network, all.Merge.Began.Format(timeLayout), endOf(all.Merge)))
 	t.Row(strings.Join(counts, ", "))
 	t.Row()
+	if all.Total == 0 {
+		t.Row("It changed no such fact.")
+		return t.Flush()
+	}
 	t.Row("CHANGE", "THING", "ATTRIBUTE", "BEFORE", "AFTER")
 	for _, f := range all.Facts {
 		t.Row(f.Change, f.Thing, f.Attribute, stateOf(f.Before), stateOf(f.After))

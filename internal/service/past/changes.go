@@ -47,7 +47,7 @@ func (s *Service) Comparison(ctx context.Context, id string, stale bool) (m Merg
 }
 
 // ErrNoMerge means that no merge has an id.
-var ErrNoMerge = fmt.Errorf("%w: id: this network has had no such merge; GET /v1/merges lists them", rpc.ErrRefused)
+var ErrNoMerge = fmt.Errorf("%w: id: this network has had no such merge; 'entente merges' and GET /v1/merges list them", rpc.ErrRefused)
 
 // A Position is a place in the list of a merge's changes. The zero Position is before all.
 type Position struct {

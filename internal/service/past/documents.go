@@ -73,6 +73,7 @@ func readJournal[E any](ctx context.Context, s *store.Store, thing, format strin
 type registrar struct {
 	saved map[shortID]bool // nil until the journal has been read
 	rule  int              // of its last entry
+	policy string // likewise
 	state *metadata.State  // all of whose documents are saved
 	since Time             // when that was last the board's
 }
@@ -86,7 +87,7 @@ func (r *registrar) look(ctx context.Context, s *Service) error {
 	if r.saved == nil {
 		saved := map[shortID]bool{}
 		if _, err := readJournal(ctx, s.store, documentsThing, documentsFormat, false, func(e documentsEntry, _ *record.Record) {
-			r.rule = e.Rule
+			r.rule, r.policy = e.Rule, e.Policy
 			e.addTo(saved)
 		}); err != nil {
 			return err
@@ -106,7 +107,8 @@ func (r *registrar) look(ctx context.Context, s *Service) error {
 	if s.store.Board.State() != state {
 		order = timekeeper.OrderOf(state)
 	}
-	if e := r.entryOf(state, order); len(e.IDs) > 0 || e.Rule != r.rule {
+	// The last entry may be that of a store which lacked some documents of the one before.
+	if e := r.entryOf(state, order); len(e.IDs) > 0 || e.Rule != r.rule || e.Policy != r.policy {
 		now, err := s.now(ctx)
 		if err == nil {
 			err = r.save(ctx, s, e, now)
@@ -133,7 +135,7 @@ func (r *registrar) save(ctx context.Context, s *Service, e documentsEntry, by T
 	err := s.save(ctx, s.entry(documentsThing, documentsFormat, uint64(len(r.saved)), wire.MustMarshal(e), r.since, by))
 	if err == nil {
 		e.addTo(r.saved)
-		r.rule = e.Rule
+		r.rule, r.policy = e.Rule, e.Policy
 	}
 	return err
 }

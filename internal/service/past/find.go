@@ -59,9 +59,14 @@ func find(shard store.Shard, t Time) (f found, _ error) {
 }
 
 // consider keeps the later of two stores' checkpoints. Of two in one tick, that is the fuller.
+// If they were taken at once, the later may have read its ranges first, so those of both count.
 func (f *found) consider(c checkpoint.Checkpoint, at Time) {
+	other, atOnce := c.Held, at.Era == f.at.Era && max(at.MS-f.at.MS, f.at.MS-at.MS) <= callTimeout.Milliseconds()
 	if cmp.Or(at.compare(f.at), frontier.Count(c.Held.Spans())-frontier.Count(f.Held.Spans())) > 0 {
-		f.Checkpoint, f.at = c, at
+		other, f.Checkpoint, f.at = f.Held, c, at
+	}
+	if atOnce {
+		f.Held = f.Held.Plus(other.Minus(f.Held)...)
 	}
 }
 

@@ -116,7 +116,7 @@ func (r *Reader) exportKnownAt(ctx context.Context, req ExportRequest, first lis
 		warnings = append(warnings, "no fact of that time passes the filter")
 	}
 	if began.Known.Unsure {
-		warnings = append(warnings, "reports were arriving at that time, and those of the last minute may be missing; no fact that they could bear on is clear")
+		warnings = append(warnings, "reports were arriving at that time, and those of the last minutes may be missing; no fact that they could bear on is clear")
 	}
 	began.Shareable = first.Shareable
 	begin(began, warnings)
