@@ -71,11 +71,11 @@ func readJournal[E any](ctx context.Context, s *store.Store, thing, format strin
 
 // A registrar saves when documents come.
 type registrar struct {
-	saved map[shortID]bool // nil until the journal has been read
-	rule  int              // of its last entry
-	policy string // likewise
-	state *metadata.State  // all of whose documents are saved
-	since Time             // when that was last the board's
+	saved  map[shortID]bool // nil until the journal has been read
+	rule   int              // of its last entry
+	policy string           // likewise
+	state  *metadata.State  // all of whose documents are saved
+	since  Time             // when that was last the board's
 }
 
 func (r *registrar) look(ctx context.Context, s *Service) error {
