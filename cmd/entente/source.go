@@ -45,7 +45,7 @@ type sourceEnrolCmd struct {
 	Name      string `arg:"" help:"The source's name, which stays on all that it reports."`
 	Authority string `help:"Whom it reports for. Only a reader needs none."`
 	Level     string `help:"One of the network's own levels, as the treaty spells it. Only a reader needs none."`
-	Role      string `help:"An officer is a source that may also read, and so can rule in the console. A relay is a system that reads, and only retells. A reader only reads." enum:"source,officer,relay,reader" default:"source"`
+	Role      string `help:"A crew is a source that may also find things by name and place. An officer is a source that may also read, and so can rule in the console. A relay is a system that reads, and only retells. A reader only reads." enum:"source,crew,officer,relay,reader" default:"source"`
 	Unmapped  bool   `help:"The level is meant, although the treaty does not map it yet."`
 	remote
 }

@@ -10,7 +10,7 @@ type Enrolment struct {
 	Name      string `json:"name"`
 	Authority string `json:"authority,omitempty" doc:"Whom a source reports for. Required for a source."`
 	Level     string `json:"level,omitempty" doc:"One of the network's own levels. Required for a source."`
-	Role      string `json:"role,omitempty" enum:"source,officer,relay,reader" doc:"The default is source. An officer is a source that may also read. A relay reads, and only retells."`
+	Role      string `json:"role,omitempty" enum:"source,crew,officer,relay,reader" doc:"The default is source. A crew is a source that may also list the names and places of things. An officer is a source that may also read. A relay reads, and only retells."`
 	Unmapped  bool   `json:"allow_unmapped,omitempty" doc:"The level is meant, although the treaty does not map it. Its reports weigh nothing until a treaty does."`
 }
 
@@ -94,8 +94,9 @@ type Redemption struct {
 
 // A Vocabulary is the treaty in force, from which a device learns which values warn of danger.
 type Vocabulary struct {
-	Digest string `json:"digest" doc:"Empty before there is a treaty."`
-	Treaty string `json:"treaty,omitempty" doc:"Its text, unless the caller has it."`
+	Digest  string    `json:"digest" doc:"Empty before there is a treaty."`
+	Treaty  string    `json:"treaty,omitempty" doc:"Its text, unless the caller has it."`
+	Choices []Choices `json:"choices,omitempty" doc:"What to offer a person who reports, unless the caller has this treaty."`
 }
 
 // Time is a reading of a network's own timeline.

@@ -15,6 +15,7 @@ import (
 // The roles of bearer tokens.
 const (
 	RoleSource   = "source"   // reports
+	RoleCrew     = "crew"     // is a source, and also finds things by name and place
 	RoleOfficer  = "officer"  // is a source, and also reads
 	RoleRelay    = "relay"    // reads, and only retells: what it reports is never first-hand
 	RoleReader   = "reader"   // reads
@@ -52,13 +53,13 @@ type Claims struct {
 
 // Reports is whether the holder is a source, with an authority and a level.
 func (c Claims) Reports() bool {
-	return c.Role == RoleSource || c.Role == RoleOfficer || c.Role == RoleRelay
+	return c.Role == RoleSource || c.Role == RoleCrew || c.Role == RoleOfficer || c.Role == RoleRelay
 }
 
 // Check says why no token may hold these claims.
 func (c Claims) Check() error {
 	if !c.Reports() && c.Role != RoleReader && c.Role != RoleOperator {
-		return fmt.Errorf("role: %.40q is not %s, %s, %s, %s or %s", c.Role, RoleSource, RoleOfficer, RoleRelay, RoleReader, RoleOperator)
+		return fmt.Errorf("role: %.40q is not %s, %s, %s, %s, %s or %s", c.Role, RoleSource, RoleCrew, RoleOfficer, RoleRelay, RoleReader, RoleOperator)
 	}
 	for _, f := range [...]struct {
 		name, text string

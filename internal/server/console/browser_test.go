@@ -28,6 +28,12 @@ type tab struct {
 
 func browse(t *testing.T, url string, more ...chromedp.ExecAllocatorOption) *tab {
 	t.Helper()
+	return openTab(launch(t, more...), t, url)
+}
+
+// launch returns the context of a browser that starts with its first tab.
+func launch(t *testing.T, more ...chromedp.ExecAllocatorOption) context.Context {
+	t.Helper()
 	path, err := exec.LookPath("chromium")
 	if err != nil && os.Getenv("CI") == "true" {
 		t.Fatal(err)
@@ -42,7 +48,7 @@ func browse(t *testing.T, url string, more ...chromedp.ExecAllocatorOption) *tab
 		chromedp.Flag("use-angle", "swiftshader"), chromedp.Flag("enable-unsafe-swiftshader", true))
 	ctx, stop := chromedp.NewExecAllocator(context.Background(), append(options, more...)...)
 	t.Cleanup(stop)
-	return openTab(ctx, t, url)
+	return ctx
 }
 
 // openTab opens the first tab of a browser, or another beside the tab whose context it is given.

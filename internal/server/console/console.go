@@ -31,7 +31,7 @@ const BasemapFile = "basemap.pmtiles"
 // policy lets the page load and call nothing but the store that served it, and call the standbys that are added to its end.
 // A frame with the situation report inherits it.
 var policy = "default-src 'none'; script-src 'self'; style-src 'self' " + sitrep.StyleSource() + "; img-src 'self' blob:; frame-src blob:; " +
-	"worker-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; connect-src 'self'"
+	"worker-src 'self'; manifest-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; connect-src 'self'"
 
 // Config is what a store's console has besides the API. The zero value has nothing.
 type Config struct {
@@ -43,13 +43,9 @@ type Config struct {
 
 // Mount adds the console to a store's API. The page itself needs no token.
 func Mount(s *httpapi.Server, c Config) {
-	s.Mux.Handle("GET /{$}", page(s))
-	entries, _ := bundle.ReadDir("bundle") // compiled in
-	for _, e := range entries {
-		if e.Name() != "index.html" {
-			s.Mux.Handle("GET /console/"+e.Name(), file(e.Name()))
-		}
-	}
+	s.Mux.Handle("GET /{$}", page(s, "bundle"))
+	mountFiles(s, "/console/", "bundle")
+	mountField(s)
 	s.Mux.Handle("GET /console/features", s.Guard(httpapi.Readers, c.features(s)))
 	s.Mux.Handle("GET /console/glossary", s.Guard(httpapi.Readers, http.HandlerFunc(glossary)))
 	s.Mux.Handle("GET /console/"+BasemapFile, s.Guard(httpapi.Readers, http.HandlerFunc(c.basemap)))
@@ -65,6 +61,15 @@ func Mount(s *httpapi.Server, c Config) {
 	}
 }
 
+func mountFiles(s *httpapi.Server, prefix, folder string) {
+	entries, _ := bundle.ReadDir(folder) // compiled in
+	for _, e := range entries {
+		if e.Name() != "index.html" && !e.IsDir() {
+			s.Mux.Handle("GET "+prefix+e.Name(), file(folder+"/"+e.Name()))
+		}
+	}
+}
+
 // stores returns the origins that a page from this store may call: its own, and a few that are spread over the map.
 func stores(s *httpapi.Server) (some []string) {
 	const most = 5
@@ -76,19 +81,18 @@ func stores(s *httpapi.Server) (some []string) {
 }
 
 // page is never cached, since its policy follows the map.
-func page(s *httpapi.Server) http.HandlerFunc {
+func page(s *httpapi.Server, folder string) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		h := w.Header()
 		h.Set("Content-Security-Policy", strings.Join(append([]string{policy}, stores(s)...), " "))
 		h.Set("Referrer-Policy", "no-referrer")
 		h.Set("Cache-Control", "no-cache")
-		http.ServeFileFS(w, r, bundle, "bundle/index.html")
+		http.ServeFileFS(w, r, bundle, folder+"/index.html")
 	}
 }
 
 // file serves one file of the bundle. Browsers revalidate it, so an upgrade shows at the next load.
-func file(name string) http.Handler {
-	path := "bundle/" + name
+func file(path string) http.Handler {
 	tag := sync.OnceValue(func() string {
 		b, _ := fs.ReadFile(bundle, path) // compiled in
 		return fmt.Sprintf(`W/"%.12x"`, sha256.Sum256(b))
@@ -99,7 +103,7 @@ func file(name string) http.Handler {
 		h.Set("Cache-Control", "no-cache")
 		h.Set("ETag", tag())
 		// Some systems' tables of types are wrong about scripts, which browsers then refuse.
-		if strings.HasSuffix(name, ".js") {
+		if strings.HasSuffix(path, ".js") {
 			h.Set("Content-Type", "text/javascript; charset=utf-8")
 		}
 		http.ServeFileFS(w, r, bundle, path)

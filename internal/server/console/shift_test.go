@@ -242,7 +242,7 @@ func TestAConsoleOutlivesItsStore(t *testing.T) {
 }
 
 func allowedOrigin(t *testing.T, url, origin string) string {
-	req, err := http.NewRequestWithContext(t.Context(), http.MethodOptions, url+"/v1/me", nil)
+	req, err := http.NewRequestWithContext(t.Context(), http.MethodOptions, url+"/v1/rulings", nil)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -52,7 +52,7 @@ func newPools(b *budget.Budget, share int) pools {
 var scanRoutes = map[string]bool{
 	"GET /v1/facts": true, "GET /v1/things": true, "GET /v1/contested": true, "GET /v1/changes": true, "GET /v1/tile": true,
 	"GET /v1/history": true, "GET /v1/sources": true, "POST /v1/preview": true, "GET /v1/same": true, "POST /v1/same": true,
-	"GET /v1/queue": true, "GET /v1/totals": true, "GET /v1/merges/changes": true, "POST /v1/rulings/bulk": true,
+	"GET /v1/places": true, "GET /v1/queue": true, "GET /v1/totals": true, "GET /v1/merges/changes": true, "POST /v1/rulings/bulk": true,
 }
 
 // An entrance waits for room for a source's request.

@@ -18,6 +18,7 @@ func (s *Server) routeReads() {
 	route(s, "GET /v1/thing", Readers, "Read the verdicts on a thing", s.thing)
 	route(s, "GET /v1/facts", Readers, "List facts", list(s.reader.Facts))
 	route(s, "GET /v1/things", Readers, "List things, each by its fact most in need of attention", list(s.reader.Things))
+	route(s, "GET /v1/places", Finders, "Find things by name or nearness, without their facts", s.places)
 	route(s, "GET /v1/contested", Readers, "List the facts that need a person's attention, most urgent first", s.contested)
 	route(s, "GET /v1/changes", Readers, "Follow changes to facts", s.changes)
 	route(s, "GET /v1/merges", Readers, "List the times that this network caught up with a partner", s.merges)

@@ -42,7 +42,7 @@ func (s *Server) ended(c trust.Claims) string {
 func (s *Server) claimsOf(e apitypes.Enrolment) (trust.Claims, error) {
 	c := trust.Claims{Role: cmp.Or(e.Role, trust.RoleSource), Name: e.Name, Authority: e.Authority, Level: e.Level}
 	if !c.Reports() && c.Role != trust.RoleReader {
-		return c, problem(http.StatusBadRequest, "role: must be source, officer, relay or reader; only the root key makes operators")
+		return c, problem(http.StatusBadRequest, "role: must be source, crew, officer, relay or reader; only the root key makes operators")
 	}
 	if err := c.Check(); err != nil {
 		return c, problem(http.StatusBadRequest, "%v", err)

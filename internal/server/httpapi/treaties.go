@@ -23,7 +23,7 @@ func (s *Server) vocabulary(_ context.Context, in *vocabularyQuery) (apitypes.Vo
 	state := s.Board.State()
 	out := apitypes.Vocabulary{Digest: state.TreatyDigest()}
 	if d := state.Draft(out.Digest); d != nil && out.Digest != in.Held {
-		out.Treaty = string(d.Text)
+		out.Treaty, out.Choices = string(d.Text), choicesOf(d.Treaty)
 	}
 	return out, nil
 }

@@ -71,7 +71,7 @@ func (r *Reader) Register(home *http.ServeMux) {
 		Register(*store.Store, *http.ServeMux)
 	}{
 		withAreas(r, listQuery), withAreas(r, tileQuery), withAreas(r, leftOutQuery), withAreas(r, queueQuery), withAreas(r, totalsQuery),
-		withAreas(r, tableQuery), kindsQuery,
+		withAreas(r, tableQuery), kindsQuery, placesQuery,
 		r.factQuery(), statusQuery, replicasQuery, r.previewQuery(), r.changesQuery(), historyQuery, newestQuery, reportedQuery, saidQuery, listedQuery, pingQuery,
 		receiptsQuery, openCasesQuery, casesQuery, matchedQuery, pairsQuery,
 		closedQuery, r.pastListQuery(), r.pastLeftOutQuery(), r.pastRecordsQuery(), r.mergeQuery(), withAreas(r, watchedQuery), withAreas(r, watchedFactsQuery),

@@ -1,6 +1,7 @@
 // Writes ../bundle, which Go embeds. The same source and lock file give the same bytes.
 import { cpSync, readdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { build } from "esbuild";
+import { buildField } from "./build-field.js";
 
 const out = "../bundle";
 rmSync(out, { recursive: true, force: true });
@@ -18,6 +19,7 @@ await build({
   alias: { "maplibre-gl": "maplibre-gl/dist/maplibre-gl-csp.js" },
 });
 cpSync("static", out, { recursive: true });
+await buildField(`${out}/field`);
 const worker = readFileSync("node_modules/maplibre-gl/dist/maplibre-gl-csp-worker.js", "utf8");
 writeFileSync(`${out}/map-worker.js`, worker.replace(/\/\/# sourceMappingURL=.*\s*$/, ""));
 

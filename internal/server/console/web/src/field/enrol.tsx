@@ -1,0 +1,42 @@
+import { useState } from "preact/hooks";
+import { home, messageOf, outbox, type Device } from "./device";
+import { forget } from "./kept";
+
+/** Takes a one-time code. One from a QR code still needs a tap, so that a preview of its link does not use it up. */
+export function Enrol({ scanned, member, reports }: Device & { scanned: string }) {
+  const [code, setCode] = useState(scanned);
+  const [busy, setBusy] = useState(false);
+  const [error, setError] = useState("");
+  const waiting = reports.filter((report) => report.state === "waiting").length;
+  const enrol = async (event: SubmitEvent) => {
+    event.preventDefault();
+    setBusy(true);
+    try {
+      await outbox.enrol([home], code.trim());
+      await forget(); // the new name may not be shown the same things
+      void navigator.storage.persist();
+      history.replaceState(null, "", ".");
+      location.reload();
+    } catch (err) {
+      setBusy(false);
+      setError(messageOf(err).replace(/^code: its/, "This code's").replace(/^code:/, "This code"));
+    }
+  };
+  return (
+    <form onSubmit={(event) => void enrol(event)}>
+      <h1>Enrol this phone</h1>
+      <p>Do this once, where there is coverage. After that you can report anywhere.</p>
+      {member && <p class="warning">This phone is enrolled as {member.name}.{waiting > 0 && ` Under any other name, what is waiting (${waiting}) will not be sent.`}</p>}
+      <label>
+        Your code
+        <input name="code" class="code" value={code} onInput={(e) => setCode(e.currentTarget.value)} required
+          placeholder="XXXX-XXXX-XXXX-XXXX" autocapitalize="characters" autocomplete="off" spellcheck={false} />
+      </label>
+      {error && <p class="warning" role="alert">{error}</p>}
+      <button class="primary" disabled={busy}>{busy ? "Enrolling…" : "Enrol"}</button>
+      {!matchMedia("(display-mode: standalone)").matches && (
+        <p class="quiet">Add this page to your home screen. On an iPhone, do that first and type the code there: a code works only once.</p>
+      )}
+    </form>
+  );
+}

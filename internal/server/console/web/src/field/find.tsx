@@ -1,0 +1,46 @@
+import { useState } from "preact/hooks";
+import { matching, metres, nearestFirst, useSearch, type Place, type usePosition } from "./places";
+
+type Props = { known: Place[]; mayList: boolean; connected: boolean; position: ReturnType<typeof usePosition>; choose: (place: Place) => void };
+
+const shown = 30;
+
+export const distance = (m: number) => (m === Infinity ? "" : m < 995 ? `${Math.round(m / 10) * 10} m` : `${(m / 1000).toFixed(m < 10_000 ? 1 : 0)} km`);
+
+/** Finds a thing by its name or id, or by nearness. */
+export function Find({ known, mayList, connected, position: { here, wanted, refused, locate }, choose }: Props) {
+  const [typed, setTyped] = useState("");
+  const text = typed.trim();
+  const found = useSearch(mayList && connected, text, here);
+  const places = nearestFirst([...new Map([...matching(known, text, here), ...found].map((place) => [place.thing, place])).values()], here);
+  const unlisted = text && !places.some((place) => place.thing === text) && (text.includes("/") || places.length === 0);
+  return (
+    <section>
+      <label>
+        <h2>What are you reporting on?</h2>
+        <input name="find" type="search" value={typed} onInput={(e) => setTyped(e.currentTarget.value)} autocapitalize="off" autocomplete="off" spellcheck={false}
+          placeholder={mayList ? "Name or id" : "Its id, such as bridge/1207"} />
+      </label>
+      {mayList && !here && (wanted ? <p class="quiet">Looking for your position…</p> : <button onClick={locate}>Nearest first</button>)}
+      {refused && !wanted && <p class="quiet">This page may not use your position. Allow that in the phone's settings.</p>}
+      <ul class="places">
+        {places.slice(0, shown).map((place) => (
+          <li key={place.thing}>
+            <button onClick={() => choose(place)}>
+              <span><b>{place.name ?? place.thing}</b>{place.name && <small>{place.thing}</small>}</span>
+              <span class="distance">{distance(metres(here, place.position))}</span>
+            </button>
+          </li>
+        ))}
+        {unlisted && (
+          <li>
+            <button class="unlisted" onClick={() => choose({ thing: text })}>
+              <span><b>Use the id “{text}”</b><small>It is not on this phone's list. Check each letter.</small></span>
+            </button>
+          </li>
+        )}
+      </ul>
+      {places.length > shown && <p class="quiet">Type a name to find the others.</p>}
+    </section>
+  );
+}

@@ -1,0 +1,24 @@
+// What the page needs with no connection, and could fetch again. It is not in localStorage, which a kill can rob of its last minutes.
+import { result, transact } from "../outbox/database";
+
+const database = new URL("kept", location.href).href;
+const names = ["places", "recent", "vocabulary", "locate"] as const;
+type Name = (typeof names)[number];
+
+const kept = new Map<Name, unknown>();
+
+/** Must end before recall is called. */
+export const load = () =>
+  transact(database, "readonly", async ({ settings }) => {
+    for (const name of names) kept.set(name, await result(settings.get(name)));
+  }).catch(() => {}); // the outbox fails too, and says why
+
+export const recall = <T>(name: Name) => kept.get(name) as T | undefined;
+
+/** Resolves once the value is on the disk. If there is no room, it lasts as long as the page. */
+export async function keep(name: Name, value: unknown) {
+  kept.set(name, value);
+  await transact(database, "readwrite", ({ settings }) => result(settings.put(value, name))).catch(() => {});
+}
+
+export const forget = () => Promise.all(names.map((name) => keep(name, undefined)));

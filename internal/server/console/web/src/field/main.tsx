@@ -1,0 +1,101 @@
+import { render } from "preact";
+import { useEffect, useMemo, useState } from "preact/hooks";
+import type { Member } from "../outbox/outbox";
+import { useDevice, type Device } from "./device";
+import { Enrol } from "./enrol";
+import { Find } from "./find";
+import { Form } from "./form";
+import { keep, load, recall } from "./kept";
+import { useCarried, usePosition, type Place } from "./places";
+import { Reports, Tally } from "./reports";
+import { useVocabulary } from "./vocabulary";
+
+/** The screen is in the address, so that the phone's Back button works. */
+function useRoute() {
+  const [hash, setHash] = useState(location.hash);
+  useEffect(() => addEventListener("hashchange", () => (setHash(location.hash), scrollTo(0, 0))), []);
+  return new URLSearchParams(hash.slice(1));
+}
+
+/** Installs the service worker, and says whether the page would now open with no connection. It is undefined until that is known. */
+function useInstalled() {
+  const [installed, setInstalled] = useState<boolean>();
+  useEffect(() => {
+    const install = async () => {
+      await navigator.serviceWorker.register("worker.js");
+      await navigator.serviceWorker.ready;
+    };
+    install().then(() => setInstalled(true), () => setInstalled(!!navigator.serviceWorker?.controller));
+  }, []);
+  return installed;
+}
+
+function Crew({ device, member, route, installed }: { device: Device; member: Member; route: URLSearchParams; installed?: boolean }) {
+  const connected = !device.trouble, mayList = member.role !== "source";
+  const position = usePosition();
+  const { carried, elsewhere } = useCarried(mayList && connected, position.here);
+  const vocabulary = useVocabulary(connected);
+  const [recent, setRecent] = useState(() => recall<Place[]>("recent") ?? []);
+  const [chosen, setChosen] = useState<Place>();
+  const known = useMemo(() => [...new Map([...recent, ...(carried ?? [])].map((place) => [place.thing, place])).values()], [recent, carried]);
+  const thing = route.get("thing");
+
+  if (thing) {
+    const place = [chosen, ...known].find((p) => p?.thing === thing) ?? { thing };
+    const done = () => {
+      const now = [place, ...recent.filter((p) => p.thing !== thing)].slice(0, 200);
+      void keep("recent", now);
+      setRecent(now);
+      location.replace("#");
+    };
+    return <><Back /><Form key={thing} place={place} here={position.here} vocabulary={vocabulary} mayRead={member.role === "officer"} done={done} /></>;
+  }
+  if (route.has("reports")) {
+    return (
+      <>
+        <Back />
+        <h1>Reports of {member.name}</h1>
+        {device.trouble && <p class="warning">{device.trouble.message}</p>}
+        <Reports reports={device.reports} known={known} />
+        <p class="quiet">{member.authority}, {member.network}.{carried && ` This phone can find ${carried.length} things with no connection.`}</p>
+        <a class="button" href="#code=">Enrol with another code</a>
+      </>
+    );
+  }
+  const ready = installed && vocabulary.length > 0 && (!mayList || (carried && !elsewhere));
+  const choose = (place: Place) => {
+    setChosen(place);
+    location.hash = new URLSearchParams({ thing: place.thing }).toString();
+  };
+  return (
+    <>
+      {device.trouble?.status === 401
+        ? <p class="warning">The network no longer accepts this phone, so nothing is being sent. <a href="#code=">Enrol with a new code.</a></p>
+        : device.trouble && device.reports.some((report) => report.state === "waiting") && <p>Nobody else has these reports yet. Open this page when you have coverage.</p>}
+      {device.reports.length === 0 && <p>{member.name}: {ready ? "ready to work without coverage." : "getting ready. Stay in coverage."}</p>}
+      {elsewhere && !position.wanted && <p>Tap “Nearest first”, so that this phone carries the things around you.</p>}
+      <Reports reports={device.reports.slice(-1)} known={known} />
+      <Find known={known} mayList={mayList} connected={connected} position={position} choose={choose} />
+    </>
+  );
+}
+
+const Back = () => <a class="button back" href="#">‹ Back</a>;
+
+function App() {
+  const device = useDevice(), route = useRoute(), installed = useInstalled();
+  if (!device) return null;
+  const { member } = device, code = route.get("code");
+  return (
+    <>
+      {member && <Tally {...device} />}
+      <main>
+        {installed === false && <p class="warning">This page will not open without coverage. The phone must trust the network's certificate, and not be in private browsing.</p>}
+        {!member && device.trouble && <p class="warning">This phone cannot store reports: {device.trouble.message}</p>}
+        {member && code === null ? <Crew device={device} member={member} route={route} installed={installed} /> : <>{member && <Back />}<Enrol key={code} scanned={code ?? ""} {...device} /></>}
+      </main>
+    </>
+  );
+}
+
+void load().then(() => render(<App />, document.getElementById("app")!));
