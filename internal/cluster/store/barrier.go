@@ -1,198 +1,48 @@
 package store
 
 import (
-	"cmp"
 	"context"
-	"errors"
-	"fmt"
-	"slices"
-	"strings"
-	"time"
 
-	"golang.org/x/sync/errgroup"
-
+	"example.org/entente/internal/cluster/barrier"
 	"example.org/entente/internal/cluster/peers"
 	"example.org/entente/internal/federation/summarysync"
+	"example.org/entente/internal/federation/watch"
 	"example.org/entente/internal/format/block"
 	"example.org/entente/internal/model/frontier"
-	"example.org/entente/internal/model/placement"
 	"example.org/entente/internal/model/record"
-	"example.org/entente/internal/platform/host"
-	"example.org/entente/internal/platform/rpc"
 )
 
-// barrier returns once this store, which is ready for the partitions, holds all
-// that was saved at home in them before the call. Every saved record is on a
-// majority, so it is enough to catch up with any majority, unless that has lost its disks.
-func (s *Store) barrier(ctx context.Context, l layout, parts []record.Partition) error {
-	if err := s.catchUp(ctx, l, parts, noImports); err != nil {
-		return err
-	}
-	return s.unlessWhole(parts)
-}
-
-// catchUp takes what a majority of each partition has.
-func (s *Store) catchUp(ctx context.Context, l layout, parts []record.Partition, scope catchUpScope) error {
-	if len(parts) == 1 {
-		return s.meetMajority(ctx, l, parts, scope)
-	}
-	groups := map[string][]record.Partition{}
-	for _, p := range parts {
-		key := strings.Join(slices.Sorted(slices.Values(l.Now.Replicas(p))), " ")
-		groups[key] = append(groups[key], p)
-	}
-	var g errgroup.Group
-	for _, group := range groups {
-		g.Go(func() error { return s.meetMajority(ctx, l, group, scope) })
-	}
-	return g.Wait()
-}
-
-// meetMajority is catchUp for partitions that have the same replicas.
-func (s *Store) meetMajority(ctx context.Context, l layout, parts []record.Partition, scope catchUpScope) error {
-	replicas := l.Now.Replicas(parts[0])
-	need := placement.Majority(len(replicas))
-	var healthy, slow, doubtful []*peer
-	for _, name := range replicas {
-		switch p := s.peer(name); {
-		case p.Self():
-			need--
-		case !p.Suspect() && p.Lagging():
-			slow = append(slow, p)
-		case !p.Suspect():
-			healthy = append(healthy, p)
-		case !p.Stalled():
-			doubtful = append(doubtful, p)
-		}
-	}
-	others := slices.Concat(healthy, slow, doubtful)
-	outcomes := make(chan error, len(others))
-	why := peers.ErrNoMajority
-	for pending := 0; need > 0; pending-- {
-		for ; pending < need && len(others) > 0; pending++ {
-			p, giveUp := others[0], (*peers.Peer).Suspect
-			if others = others[1:]; len(others) == 0 || others[0].Suspect() {
-				giveUp = (*peers.Peer).Stalled
+func newBarrier(s *Store) *barrier.Barrier {
+	return barrier.New(barrier.Config{
+		Disk: s.Disk, Ledger: s.ledger, Peers: s.peers, Quorum: s.writer.Quorum, Summaries: s.summaries,
+		Fetch: s.fetcher.Blocks, CatchUpMap: s.catchUpMap, Governance: s.Board.Governance, HeedImporter: s.heedImporter, SaveDocuments: s.saveDocuments,
+		Address: s.Process.Address, CheckEnds: s.Process.CheckEnds, Accept: s.accept, Uncounted: s.standing.uncounted, OthersKeep: s.othersKeep, ImportPoint: s.importPoint,
+		Sending: s.writer.Sending, AwaitPasses: s.verifier.AwaitPasses, Merging: s.activity.merging,
+		Compare: func(ctx context.Context, p *peers.Peer, parts []record.Partition, question barrier.HoldsRequest) (barrier.Comparison, error) {
+			req := compareRequest{From: s.Process.Address(), Holding: watch.HoldingOf(s.ledger, parts, s.isHome), Imported: watch.HoldingOf(s.ledger, parts, s.isImported), Question: question}
+			reply, err := peers.Call(ctx, p, callCompare, req)
+			return reply.Comparison, err
+		},
+		CopyPieces: func(ctx context.Context, from string, tips []summarysync.Tip) { s.peer(from).copyPieces(ctx, tips) },
+		LearnFrom: func(ctx context.Context, from string, governance uint64) error {
+			return s.learnFrom(ctx, s.peer(from), governance)
+		},
+		Keep: func(blocks []block.Block) (err error) {
+			if err = s.keep(blocks); err != nil {
+				s.noteRefusal(err)
 			}
-			meet := func() {
-				_, err := peers.Attend(ctx, p.Peer, giveUp, func(ctx context.Context) (struct{}, error) { return struct{}{}, s.meet(ctx, l, p, parts, scope) })
-				outcomes <- err
-			}
-			if need == 1 {
-				meet()
-			} else {
-				go meet()
-			}
-		}
-		if pending < need {
-			return why
-		}
-		if err := <-outcomes; err == nil {
-			need--
-		} else if errors.Is(err, errBehind) {
 			return err
-		} else if errors.Is(err, errCannotKeep) {
-			why = err
-		}
-	}
-	return nil
-}
-
-var errCannotKeep = fmt.Errorf("%w: its disk cannot take reports that another replica has, so it gives only stale answers", rpc.ErrUnavailable)
-
-var errStuck = errors.New("a write has yet to finish")
-
-// patienceKey holds how long a barrier waits for one write, if that is less than usual.
-type patienceKey struct{}
-
-// keepUnlessStuck is keep for a caller that another replica could serve. A disk counts
-// as hung only after longer than a client waits, and a write may be waiting for this read.
-func (s *Store) keepUnlessStuck(ctx context.Context, l layout, blocks []block.Block) error {
-	patience, _ := ctx.Value(patienceKey{}).(time.Duration)
-	stuck := func() error {
-		if s.ledger.Stuck(cmp.Or(patience, 2*time.Second)) && s.othersKeep(l, blocks[0].Span.Log.Partition) {
-			return errStuck
-		}
-		return nil
-	}
-	if err := stuck(); err != nil {
-		return err
-	}
-	_, err := host.UnlessStuck(stuck, func() (none struct{}, err error) {
-		if err = s.keep(blocks); err != nil {
-			s.noteRefusal(err)
-		}
-		return none, err
+		},
 	})
-	return err
 }
 
-// meet catches up with one replica.
-func (s *Store) meet(ctx context.Context, l layout, p *peer, parts []record.Partition, scope catchUpScope) error {
-	m, err := p.compare(ctx, parts)
-	if err != nil {
-		return err
-	}
-	reply := &m.reply
-	if err := s.learnFrom(ctx, p, reply.Governance); err != nil {
-		return err
-	}
-	if reply.Map != l.ID() {
-		s.catchUpMap(ctx, p.Name)
-		return errOtherMap(p.Name, reply.Map, l.ID())
-	}
-	if s.layout().Now.Addressing() != l.Now.Addressing() { // it may have been ready by the word of machines that stores have left
-		return peers.NotReady(s.name)
-	}
-	mine := setOf(parts)
-	if slices.ContainsFunc(reply.Uncounted, func(p record.Partition) bool { return mine[p] }) {
-		return peers.NotReady(p.Name)
-	}
-	ofMine := func(spans []frontier.Span) []frontier.Span {
-		return slices.DeleteFunc(slices.Clone(spans), func(span frontier.Span) bool { return !mine[span.Log.Partition] })
-	}
-	if scope != noImports {
-		tips := slices.DeleteFunc(slices.Clone(reply.Summaries), func(tip summarysync.Tip) bool { return !mine[tip.Key.Partition] })
-		if err := s.takeImports(ctx, l, p, ofMine(reply.ImportOffers), tips, scope); err != nil {
-			return err
-		}
-	}
-	lacking := s.ledger.Lacks(ofMine(reply.Offers)...)
-	if !slices.ContainsFunc(lacking, func(span frontier.Span) bool { return !s.writer.Sending(l, span.Log, appendPatience) }) {
-		lacking = s.ledger.Await(ctx, lacking, appendPatience)
-	}
-	return s.pull(ctx, l, p, lacking)
-}
+func (s *Store) isImported(log frontier.Log) bool { return !s.isHome(log) }
 
-// appendPatience is how long a barrier waits for an append that is on its way. To fetch the same records takes a seal, a call and another sync.
-const appendPatience = 50 * time.Millisecond
-
-// pull fetches from a replica some spans for which a read is waiting.
-func (s *Store) pull(ctx context.Context, l layout, p *peer, lacking []frontier.Span) error {
-	if len(lacking) == 0 {
-		return nil
-	}
-	// Readers of a busy partition lack the same records, so one fetches them while the rest wait.
-	turn := p.meetings.turnToFetch(lacking[0].Log.Partition)
-	select {
-	case turn <- struct{}{}:
-		defer func() { <-turn }()
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-	if lacking = s.ledger.Lacks(lacking...); len(lacking) == 0 {
-		return nil
-	}
-	if err := s.fetcher.Blocks(ctx, p.Endpoint(), lacking, func(blocks []block.Block) error {
-		if err := s.keepUnlessStuck(ctx, l, blocks); err != nil {
-			return fmt.Errorf("%s: %w: %w", s.name, errCannotKeep, err)
-		}
-		return nil
-	}); err != nil {
+// beginRead brings this store's documents, time and logs up to date for a default read.
+func (s *Store) beginRead(ctx context.Context, l layout, parts []record.Partition, insist bool) error {
+	if err := s.Current(ctx); err != nil {
 		return err
 	}
-	if len(s.ledger.Lacks(lacking...)) > 0 {
-		return errors.New("the peer did not send all that it offered")
-	}
-	return nil
+	s.Keeper.AwaitEstimate(ctx)
+	return s.barrier.BeginRead(ctx, l, parts, insist)
 }

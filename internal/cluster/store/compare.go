@@ -4,13 +4,12 @@ import (
 	"cmp"
 	"context"
 
+	"example.org/entente/internal/cluster/barrier"
 	"example.org/entente/internal/cluster/peers"
 	"example.org/entente/internal/cluster/replica"
 	"example.org/entente/internal/federation/pull"
-	"example.org/entente/internal/federation/summarysync"
 	"example.org/entente/internal/federation/watch"
 	"example.org/entente/internal/model/frontier"
-	"example.org/entente/internal/model/placement"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/rpc"
 )
@@ -31,22 +30,15 @@ type compareRequest struct {
 	// Repair asks about every log and about standing. Without it, the comparison
 	// is a read barrier, whose Holding covers only what was written at home.
 	Repair      bool
-	Memory      memory       // what the caller remembers of the callee
-	Poke        bool         // the caller has news, so the callee should compare too
-	Incarnation incarnation  // the caller's, for repair
-	Question    holdsRequest `cbor:",omitzero"` // a barrier's; see word.go
+	Memory      memory               // what the caller remembers of the callee
+	Poke        bool                 // the caller has news, so the callee should compare too
+	Incarnation incarnation          // the caller's, for repair
+	Question    barrier.HoldsRequest `cbor:",omitzero"` // a barrier's
 }
 
 type compareReply struct {
-	Map        placement.ID
-	Offers     []frontier.Span // includes all that the callee has and the caller lacks
-	Uncounted  []record.Partition
-	Governance uint64      // the board's digest
-	Doubted    bool        `cbor:",omitempty"`
-	Answer     *holdsReply `cbor:",omitempty"`
-
-	ImportOffers []frontier.Span   `cbor:",omitempty"` // Offers, for what a barrier has Imported
-	Summaries    []summarysync.Tip `cbor:",omitempty"`
+	barrier.Comparison
+	Doubted bool `cbor:",omitempty"`
 
 	// The rest is for repair. Slices run parallel to the partitions asked about.
 	Life        frontier.Life `cbor:",omitempty"`
@@ -79,8 +71,8 @@ func (s *Store) serveCompare(ctx context.Context, req compareRequest) (compareRe
 	}
 	// Every claim about this store is read before the frontier that must bear it out.
 	l, starting := s.layout(), !s.Informed() || s.standing.isDropping(parts)
-	reply := compareReply{Map: l.ID(), Starting: starting, Uncounted: s.standing.uncounted(parts)}
-	reply.Doubted, reply.Answer = s.doubted(), s.answer(req.Question)
+	reply := compareReply{Starting: starting, Comparison: barrier.Comparison{Map: l.ID(), Uncounted: s.standing.uncounted(parts)}}
+	reply.Doubted, reply.Answer = s.doubted(), s.barrier.Answer(req.Question)
 	losses := s.standing.lossCounts()
 	if req.Repair {
 		caller := rpc.Caller(ctx).Node

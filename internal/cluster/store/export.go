@@ -64,12 +64,15 @@ func (r *exportRound) Intact() error {
 // Confirm is barrier for as many of the partitions as have a majority. It returns the others.
 func (r *exportRound) Confirm(ctx context.Context, parts []record.Partition) (except []record.Partition, ok bool) {
 	s, l := r.store, r.layout
-	if s.barrier(ctx, l, parts) == nil {
+	confirms := func(parts []record.Partition) bool {
+		return s.barrier.CatchUp(ctx, l, parts) == nil && s.unlessWhole(parts) == nil
+	}
+	if confirms(parts) {
 		return nil, true
 	}
 	rest := s.withMajority(l, parts)
 	except = slices.DeleteFunc(slices.Clone(parts), func(p record.Partition) bool { return slices.Contains(rest, p) })
-	return except, len(rest) > 0 && len(except) > 0 && s.barrier(ctx, l, rest) == nil
+	return except, len(rest) > 0 && len(except) > 0 && confirms(rest)
 }
 
 // withMajority returns those of some partitions of which most replicas are believed to be at work.

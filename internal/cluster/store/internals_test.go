@@ -164,7 +164,7 @@ func (s *Store) HasImported(thing string) bool {
 
 // MeetMajority is the barrier of one partition.
 func (s *Store) MeetMajority(ctx context.Context, p record.Partition) error {
-	return s.meetMajority(ctx, s.layout(), []record.Partition{p}, noImports)
+	return s.barrier.CatchUp(ctx, s.layout(), []record.Partition{p})
 }
 
 // Imported returns how many records of other networks the store holds in a thing's partition.

@@ -2,14 +2,11 @@ package store
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"time"
 
 	"example.org/entente/internal/cluster/peers"
-	"example.org/entente/internal/model/placement"
 	"example.org/entente/internal/model/record"
-	"example.org/entente/internal/platform/rpc"
 )
 
 // A partitionSet is an array, so that its order is fixed and its zero value is empty.
@@ -51,8 +48,4 @@ func (s *Store) catchUpMap(ctx context.Context, name string) {
 	if err := s.Board.SyncWith(ctx, s.peer(name).Endpoint()); err != nil {
 		s.Log.Debug("exchange maps", "peer", name, "error", err)
 	}
-}
-
-func errOtherMap(name string, theirs, ours placement.ID) error {
-	return fmt.Errorf("%w: %s has map %s, not %s", rpc.ErrOutdated, name, theirs, ours)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"example.org/entente/internal/cluster/barrier"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
 )
@@ -16,18 +17,18 @@ import (
 func (r *exportRound) Offerable(ctx context.Context, parts []record.Partition) (offers map[record.Partition]frontier.Frontier, unsaved []record.Partition) {
 	const patience = time.Second // for which one partition may hold up the others
 	s, l := r.store, r.layout
-	offers, own := map[record.Partition]frontier.Frontier{}, shown{}
+	offers, own := map[record.Partition]frontier.Frontier{}, barrier.Shown{}
 	for _, p := range parts {
 		offers[p] = s.frontier(p, isShared)
 		own[p] = s.frontier(p, func(log frontier.Log) bool { return isShared(log) && s.isHome(log) }) // second, so it has all that is offered
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	if s.ensureSaved(ctx, l, own, true) == nil {
+	if s.barrier.EnsureSaved(ctx, l, own, true) == nil {
 		return offers, nil
 	}
 	for _, p := range parts {
-		if left := own[p].Minus(s.savedOf(p)); len(left) > 0 {
+		if left := own[p].Minus(s.barrier.Saved(p)); len(left) > 0 {
 			offers[p], unsaved = frontier.Of(offers[p].Minus(frontier.Of(left))), append(unsaved, p)
 		}
 	}

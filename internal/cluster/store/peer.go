@@ -17,8 +17,6 @@ type peer struct {
 	*peers.Peer
 	store *Store
 
-	meetings meetings
-	word     atomic.Pointer[word]
 	poked    host.Signal   // asks for a round of repair
 	teaching chan struct{} // held while its documents are taken
 	taught   atomic.Uint64 // its digest of governance when they last were
@@ -33,8 +31,7 @@ type peer struct {
 func (s *Store) peer(name string) *peer {
 	p, ok := s.replicas.Load(name)
 	if !ok {
-		calls := make(chan struct{}, max(4, 192/max(3, len(s.layout().Now.Stores))))
-		p, _ = s.replicas.LoadOrStore(name, &peer{Peer: s.peers.Get(name), store: s, meetings: meetings{calls: calls}, teaching: make(chan struct{}, 1)})
+		p, _ = s.replicas.LoadOrStore(name, &peer{Peer: s.peers.Get(name), store: s, teaching: make(chan struct{}, 1)})
 	}
 	return p.(*peer)
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"example.org/entente/internal/cluster/barrier"
 	"example.org/entente/internal/cluster/coordinator"
 	"example.org/entente/internal/cluster/peers"
 	"example.org/entente/internal/federation/freshness"
@@ -178,7 +179,7 @@ func (q Query[Req, Resp]) answerer(s *Store) func(context.Context, queryRequest[
 			return reply, fmt.Errorf("%w: %s is slow to write", rpc.ErrUnavailable, s.name)
 		}
 		if !req.Insist {
-			ctx = context.WithValue(ctx, patienceKey{}, slowAppend) // as it may turn out to be
+			ctx = barrier.WithPatience(ctx, slowAppend) // as it may turn out to be
 		}
 		// One that is short of memory refuses appends, so each of its barriers would have to fetch.
 		if !req.Stale && !req.Insist && s.Budget.Room() != nil {
@@ -223,7 +224,7 @@ func (q Query[Req, Resp]) answerer(s *Store) func(context.Context, queryRequest[
 			}
 		}
 		if !req.Stale && err == nil {
-			err = s.endRead(ctx, l, parts)
+			err = s.barrier.EndRead(ctx, l, parts)
 		}
 		if reply.Governance = s.Board.Governance(); req.Stale && err == nil {
 			err = s.withhold(reply.Response, parts)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 
+	"example.org/entente/internal/cluster/peers"
 	"example.org/entente/internal/cluster/quorum"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/placement"
@@ -37,10 +38,10 @@ func (s *Store) accept(under placement.ID, spans []frontier.Span, keep func() er
 	// The map is checked last. Whoever copies this store under a newer one has
 	// then either seen these spans, or they are refused here.
 	if now := s.layout().ID(); now != under {
-		return receipt{}, errOtherMap(s.name, now, under)
+		return receipt{}, peers.OtherMap(s.name, now, under)
 	}
 	if first != under { // under which they may have been dropped as strays
-		return receipt{}, errOtherMap(s.name, first, under)
+		return receipt{}, peers.OtherMap(s.name, first, under)
 	}
 	_, seen := s.standing.incarnations()
 	return receipt{Mark: s.mark(), Uncounted: append(before, s.standing.uncounted(parts)...), Incarnation: own, Seen: seen}, nil

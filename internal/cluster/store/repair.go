@@ -253,7 +253,7 @@ func (r *repairer) compare(ctx context.Context, poke bool) (*round, error) {
 	s.lease.Synced(name, now.at, reply.Doubted)
 	if reply.Map != l.ID() {
 		s.catchUpMap(ctx, name)
-		return nil, errOtherMap(name, reply.Map, l.ID())
+		return nil, peers.OtherMap(name, reply.Map, l.ID())
 	}
 	r.reach(&r.checked)
 	s.Puller.Hear(name, reply.Importers)

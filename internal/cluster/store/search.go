@@ -164,7 +164,7 @@ func (s *Store) serveRecall(ctx context.Context, req recallRequest) (recollectio
 		r.Liable = s.Keeper.Recalls(*req.Clue.Moment) != timekeeper.TooEarly
 	}
 	if now := s.layout().ID(); now != req.Map {
-		return recollection{}, errOtherMap(s.name, now, req.Map)
+		return recollection{}, peers.OtherMap(s.name, now, req.Map)
 	}
 	r.Caught, r.Lately = s.caughtOut(req.Signed && r.Liable && !r.Found)
 	r.Refilling = len(s.standing.uncounted(parts)) > 0

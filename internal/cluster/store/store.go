@@ -17,6 +17,7 @@ import (
 	"sync/atomic"
 
 	"example.org/entente/internal/base/wire"
+	"example.org/entente/internal/cluster/barrier"
 	"example.org/entente/internal/cluster/gossip"
 	"example.org/entente/internal/cluster/judging"
 	"example.org/entente/internal/cluster/lease"
@@ -98,8 +99,7 @@ type Store struct {
 	comparer  *judging.Comparer
 	governing governing
 	activity  activity
-	saved     [record.Partitions]saved
-	savedMore atomic.Bool // than the savedFile may say
+	barrier   *barrier.Barrier
 	censuses  [record.Partitions]census
 	windows   chan struct{} // one for each Shard.Window under way
 	queries   atomic.Int32  // that other stores are waiting for
@@ -172,7 +172,7 @@ func Open(c Config) (*Store, error) {
 		}
 	}
 	federate(s)
-	s.loadSaved()
+	s.barrier = newBarrier(s)
 	s.openGoverning()
 	s.openTwoSites()
 	s.watchSuspicions()
@@ -196,13 +196,12 @@ func (s *Store) Register(home, partner *http.ServeMux) {
 	callPut.Handle(home, fromStore(s.servePut))
 	callKeepPieces.Handle(home, fromStore(s.serveKeepPieces))
 	callPieces.Handle(home, fromStore(s.servePiecesAfter))
-	callHoldSummaries.Handle(home, fromStore(s.serveHoldSummaries))
 	callLook.Handle(home, fromStore(s.serveLook))
 	callTakeOver.Handle(home, fromStore(s.serveTakeOver))
 	callRemains.Handle(home, fromStore(s.serveRemains))
 	callMoved.Handle(home, fromStore(s.serveMoved))
 	callRecall.Handle(home, fromStore(s.serveRecall))
-	callHolds.Handle(home, fromStore(s.serveHolds))
+	s.barrier.Register(home)
 	callFingerprints.Handle(home, fromStore(s.serveFingerprints))
 	s.comparer.Register(home)
 	s.federation.register(home, partner)
@@ -225,7 +224,7 @@ func (s *Store) Run(ctx context.Context) error {
 	var wg sync.WaitGroup
 	wg.Go(s.lease.Run)
 	wg.Go(func() { s.judging.Run(s.ctx) })
-	for _, loop := range []func(){s.runRepair, s.federation.run, s.runUpkeep, s.runMaps, s.runNotes, s.runAbsolution, s.runHandOver, s.runLosses, s.catalog.Run, s.runCrossChecks, s.runGoverning, s.runRecent, s.runSummaries, s.runAddress, s.runFormerAddresses, s.runTwoSites, s.runSightings, s.runSaved, s.runSavedFile, s.runWitnesses, s.noteStart} {
+	for _, loop := range []func(){s.runRepair, s.federation.run, s.runUpkeep, s.runMaps, s.runNotes, s.runAbsolution, s.runHandOver, s.runLosses, s.catalog.Run, s.runCrossChecks, s.runGoverning, s.runRecent, s.runSummaries, s.runAddress, s.runFormerAddresses, s.runTwoSites, s.runSightings, s.barrier.Run, s.runWitnesses, s.noteStart} {
 		wg.Go(loop)
 	}
 	wg.Wait()

@@ -7,15 +7,14 @@ import (
 	"slices"
 	"time"
 
+	"example.org/entente/internal/cluster/barrier"
 	"example.org/entente/internal/cluster/metadata"
-	"example.org/entente/internal/cluster/peers"
 	"example.org/entente/internal/format/block"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/placement"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/alarm"
 	"example.org/entente/internal/platform/host"
-	"example.org/entente/internal/platform/rpc"
 )
 
 var alarmNotHandedOver = alarm.Declare("not_handed_over", alarm.Ticket)
@@ -97,9 +96,9 @@ func (s *Store) drained(l layout) bool {
 
 // handOver returns once a majority of a partition's replicas have all that this store has of it.
 func (s *Store) handOver(l layout, p record.Partition) error {
-	req := holdsRequest{Map: l.ID(), Spans: s.ledger.Frontier(p).Minus(nil)}
+	req := barrier.HoldsRequest{Map: l.ID(), Spans: s.ledger.Frontier(p).Minus(nil)}
 	_, err := s.quorum(l, req.Spans, nil, func(ctx context.Context, to *peer, _ []int) (receipt, error) {
-		reply, err := to.holds(ctx, req)
+		reply, err := s.barrier.Holds(ctx, to.Peer, req)
 		if err != nil || len(reply.Lacking) == 0 {
 			return reply.Receipt, err
 		}
@@ -113,57 +112,13 @@ func (s *Store) handOver(l layout, p record.Partition) error {
 			return receipt{}, err
 		}
 		s.Log.Info("handed over what a replica lacked", "peer", to.Name, "partition", p, "records", frontier.Count(reply.Lacking))
-		if reply, err = to.holds(ctx, req); err == nil && len(reply.Lacking) > 0 {
+		if reply, err = s.barrier.Holds(ctx, to.Peer, req); err == nil && len(reply.Lacking) > 0 {
 			err = errors.New(to.Name + " does not hold all that it was sent")
 		}
 		return reply.Receipt, err
 	})
 	return err
 }
-
-// callHolds asks a replica what it lacks of some spans. The receipt is for the rest.
-const callHolds rpc.Method[holdsRequest, holdsReply] = "store/holds"
-
-type holdsRequest struct {
-	From       string // see checkEnds
-	Map        placement.ID
-	Spans      []frontier.Span
-	Fetch      bool   `cbor:",omitempty"` // what it lacks, from the caller
-	Governance uint64 `cbor:",omitempty"` // the caller's, which comes before what is fetched
-}
-
-type holdsReply struct {
-	Lacking []frontier.Span
-	Receipt receipt
-}
-
-func (p *peer) holds(ctx context.Context, req holdsRequest) (holdsReply, error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	req.From = p.store.Process.Address()
-	return peers.Ask(ctx, p.Peer, (*peers.Peer).Dead, callHolds, p.store.serveHolds, req)
-}
-
-func (s *Store) serveHolds(ctx context.Context, req holdsRequest) (reply holdsReply, err error) {
-	if err := s.Process.CheckEnds(ctx, req.From); err != nil {
-		return reply, err
-	}
-	if req.Fetch && s.heedImporter(ctx, req.Governance) == nil {
-		_ = s.obtain(ctx, s.peer(rpc.Caller(ctx).Node), req.Spans) // what is still lacking shows below
-	}
-	return s.lookUp(req)
-}
-
-func (s *Store) lookUp(req holdsRequest) (reply holdsReply, err error) {
-	reply.Receipt, err = s.accept(req.Map, req.Spans, func() error {
-		reply.Lacking = s.ledger.Lacks(req.Spans...)
-		return nil
-	})
-	return reply, err
-}
-
-// counted returns the receipt, void for each partition of which something is lacking.
-func (r holdsReply) counted() receipt { return r.Receipt.Void(r.Lacking) }
 
 // dropStrays forgets the strays that have been handed over. A summary that has been retired goes to no new replica, so it is compared first.
 func (s *Store) dropStrays() {

@@ -1,4 +1,4 @@
-package store
+package barrier
 
 import (
 	"context"
@@ -6,8 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"example.org/entente/internal/cluster/peers"
-	"example.org/entente/internal/federation/watch"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/host"
 )
@@ -41,9 +39,9 @@ func (all *meetings) turnToFetch(p record.Partition) chan struct{} {
 
 // A meeting is one comparison of logs, which begins after all who share it have asked.
 type meeting struct {
-	parts partitionSet
+	parts [record.Partitions]bool
 	done  chan struct{}
-	reply compareReply
+	reply Comparison
 	err   error
 }
 
@@ -84,12 +82,12 @@ func (all *meetings) join(parts []record.Partition) (_ *meeting, first bool) {
 
 // hold waits for the meeting's turn, closes it to newcomers, and makes its call.
 func (p *peer) hold(ctx context.Context, m *meeting) {
-	s, all := p.store, &p.meetings
+	b, all := p.barrier, &p.meetings
 	defer close(m.done)
 	all.mu.Lock()
 	rest := meetingGap - time.Since(all.began)
 	all.mu.Unlock()
-	if rest > 0 && s.activity.merging() {
+	if rest > 0 && b.Merging() {
 		host.Sleep(ctx, rest)
 	}
 	select {
@@ -101,10 +99,10 @@ func (p *peer) hold(ctx context.Context, m *meeting) {
 	all.next, all.began = nil, time.Now()
 	all.mu.Unlock()
 	parts := record.PartitionsWhere(func(p record.Partition) bool { return m.parts[p] })
-	req := compareRequest{From: s.Process.Address(), Holding: watch.HoldingOf(s.ledger, parts, s.isHome), Imported: watch.HoldingOf(s.ledger, parts, s.isImported), Question: s.question(parts)}
+	question := b.question(parts)
 	asked := time.Now()
-	if m.reply, m.err = peers.Call(ctx, p.Peer, callCompare, req); m.err == nil {
-		p.hearAnswer(asked, req.Question, m.reply.Answer)
+	if m.reply, m.err = b.Compare(ctx, p.Peer, parts, question); m.err == nil {
+		p.hearAnswer(asked, question, m.reply.Answer)
 	} else if ctx.Err() != nil {
 		m.err = errLeft
 	}

@@ -1,4 +1,4 @@
-package store
+package barrier
 
 import (
 	"context"
@@ -38,54 +38,48 @@ const importPatience = time.Second
 
 var errBehind = fmt.Errorf("%w: this store has yet to take a partner's reports that another replica has, so it gives only stale answers", rpc.ErrUnavailable)
 
-func (s *Store) isImported(log frontier.Log) bool { return !s.isHome(log) }
-
-// beginRead brings this store up to date for a default read. A reader insists once no other replica has answered.
-func (s *Store) beginRead(ctx context.Context, l layout, parts []record.Partition, insist bool) error {
-	if err := s.Current(ctx); err != nil {
-		return err
-	}
-	s.Keeper.AwaitEstimate(ctx)
+// BeginRead brings this store up to date for a default read. A reader insists once no other replica has answered.
+func (b *Barrier) BeginRead(ctx context.Context, l peers.Layout, parts []record.Partition, insist bool) error {
 	if insist {
-		return s.catchUp(ctx, l, parts, allImports)
+		return b.catchUp(ctx, l, parts, allImports)
 	}
-	return s.catchUp(ctx, l, parts, smallImports)
+	return b.catchUp(ctx, l, parts, smallImports)
 }
 
-// endRead returns once a majority has all that a default read may have shown.
-func (s *Store) endRead(ctx context.Context, l layout, parts []record.Partition) error {
-	tips := s.summaries.TipsOf(parts) // first, since one that is retired meanwhile leaves its records
-	all := s.shown(parts)
-	if len(parts) > 1 && s.activity.merging() {
+// EndRead returns once a majority has all that a default read may have shown.
+func (b *Barrier) EndRead(ctx context.Context, l peers.Layout, parts []record.Partition) error {
+	tips := b.Summaries.TipsOf(parts) // first, since one that is retired meanwhile leaves its records
+	all := b.shown(parts)
+	if len(parts) > 1 && b.Merging() {
 		// Each other replica has some pass to finish, and would hold back its receipt for the rest.
-		_ = s.ensureSaved(ctx, l, all, false)
+		_ = b.EnsureSaved(ctx, l, all, false)
 	}
-	if err := s.ensureSaved(ctx, l, all, true); err != nil {
+	if err := b.EnsureSaved(ctx, l, all, true); err != nil {
 		return err
 	}
-	return s.ensureSummariesSaved(ctx, l, tips)
+	return b.ensureSummariesSaved(ctx, l, tips)
 }
 
 // takeImports catches up with the imports that a barrier found at a peer.
-func (s *Store) takeImports(ctx context.Context, l layout, from *peer, offers []frontier.Span, tips []summarysync.Tip, scope catchUpScope) error {
-	lacking := s.ledger.Lacks(offers...)
-	behind := s.summaries.Behind(tips, s.importPoint)
+func (b *Barrier) takeImports(ctx context.Context, l peers.Layout, from *peer, offers []frontier.Span, tips []summarysync.Tip, scope catchUpScope) error {
+	lacking := b.Ledger.Lacks(offers...)
+	behind := b.Summaries.Behind(tips, b.ImportPoint)
 	if len(lacking)+len(behind) == 0 {
 		return nil
 	}
 	if scope == allImports {
-		lacking = s.verifier.AwaitPasses(ctx, lacking)
+		lacking = b.AwaitPasses(ctx, lacking)
 	} else if len(behind) > 0 || hasBacklog(lacking) {
-		return fmt.Errorf("%s: %w", s.name, errBehind)
+		return fmt.Errorf("%s: %w", b.Peers.Self, errBehind)
 	}
 	ctx, cancel := context.WithTimeout(ctx, importPatience)
 	defer cancel()
-	s.saveDocuments(ctx)
-	if err := s.pull(ctx, l, from, lacking); err != nil {
+	b.SaveDocuments(ctx)
+	if err := b.pull(ctx, l, from, lacking); err != nil {
 		return err
 	}
-	if from.copyPieces(ctx, behind); len(s.summaries.Behind(tips, s.importPoint)) > 0 {
-		return fmt.Errorf("%s: %w", s.name, errCannotKeep)
+	if b.CopyPieces(ctx, from.Name, behind); len(b.Summaries.Behind(tips, b.ImportPoint)) > 0 {
+		return fmt.Errorf("%s: %w", b.Peers.Self, errCannotKeep)
 	}
 	return nil
 }
@@ -100,7 +94,7 @@ func hasBacklog(spans []frontier.Span) bool {
 }
 
 // callHoldSummaries has a replica get some of the caller's summaries, unless it has better ones or their records.
-const callHoldSummaries rpc.Method[holdSummariesRequest, receipt] = "store/hold-summaries"
+const callHoldSummaries rpc.Method[holdSummariesRequest, quorum.Receipt] = "store/hold-summaries"
 
 type holdSummariesRequest struct {
 	From       string // see checkEnds
@@ -109,26 +103,26 @@ type holdSummariesRequest struct {
 	Tips       []summarysync.Tip
 }
 
-// ensureSummariesSaved is ensureSaved for summaries.
-func (s *Store) ensureSummariesSaved(ctx context.Context, l layout, tips []summarysync.Tip) error {
-	if tips = slices.DeleteFunc(tips, s.summaries.IsSaved); len(tips) == 0 {
+// ensureSummariesSaved is EnsureSaved for summaries.
+func (b *Barrier) ensureSummariesSaved(ctx context.Context, l peers.Layout, tips []summarysync.Tip) error {
+	if tips = slices.DeleteFunc(tips, b.Summaries.IsSaved); len(tips) == 0 {
 		return nil
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	short, why := s.quorum(l, namesOfTips(tips), nil, func(_ context.Context, to *peer, share []int) (receipt, error) {
+	short, why := b.gather(l, namesOfTips(tips), func(to *peer, share []int) (quorum.Receipt, error) {
 		if to.Self() {
-			return s.accept(l.ID(), namesOfTips(tips), func() error { return nil })
+			return b.Accept(l.ID(), namesOfTips(tips), func() error { return nil })
 		}
-		req := holdSummariesRequest{s.Process.Address(), l.ID(), s.Board.Governance(), quorum.Share(tips, share)}
-		return quorum.Promptly(ctx, func(ctx context.Context) (receipt, error) {
+		req := holdSummariesRequest{b.Address(), l.ID(), b.Governance(), quorum.Share(tips, share)}
+		return quorum.Promptly(ctx, func(ctx context.Context) (quorum.Receipt, error) {
 			return peers.Ask(ctx, to.Peer, (*peers.Peer).Stalled, callHoldSummaries, nil, req)
 		})
 	})
 	if len(short) > 0 {
-		return fmt.Errorf("%s: %w (%v)", s.name, errUnsaved, why) //nolint:errorlint // a peer's kind of error is not the reader's
+		return fmt.Errorf("%s: %w (%v)", b.Peers.Self, errUnsaved, why) //nolint:errorlint // a peer's kind of error is not the reader's
 	}
-	s.summaries.NoteSaved(tips)
+	b.Summaries.NoteSaved(tips)
 	return nil
 }
 
@@ -141,20 +135,20 @@ func namesOfTips(tips []summarysync.Tip) []frontier.Span {
 	return names
 }
 
-func (s *Store) serveHoldSummaries(ctx context.Context, req holdSummariesRequest) (receipt, error) {
+func (b *Barrier) serveHoldSummaries(ctx context.Context, req holdSummariesRequest) (quorum.Receipt, error) {
 	const looks = 20
-	if err := s.Process.CheckEnds(ctx, req.From); err != nil {
-		return receipt{}, err
+	if err := b.CheckEnds(ctx, req.From); err != nil {
+		return quorum.Receipt{}, err
 	}
-	behind := func() []summarysync.Tip { return s.summaries.Behind(req.Tips, s.importPoint) }
+	behind := func() []summarysync.Tip { return b.Summaries.Behind(req.Tips, b.ImportPoint) }
 	for i := 0; i < looks && len(behind()) > 0; i++ {
 		host.Pause(ctx, onItsWay/looks, nil)
 	}
-	if own := behind(); len(own) > 0 && ctx.Err() == nil && s.heedImporter(ctx, req.Governance) == nil {
-		s.peer(rpc.Caller(ctx).Node).copyPieces(ctx, own)
+	if own := behind(); len(own) > 0 && ctx.Err() == nil && b.HeedImporter(ctx, req.Governance) == nil {
+		b.CopyPieces(ctx, rpc.Caller(ctx).Node, own)
 	}
 	var lacking []summarysync.Tip
-	r, err := s.accept(req.Map, namesOfTips(req.Tips), func() error { lacking = behind(); return nil })
+	r, err := b.Accept(req.Map, namesOfTips(req.Tips), func() error { lacking = behind(); return nil })
 	for _, tip := range lacking {
 		r.Uncounted = append(r.Uncounted, tip.Key.Partition)
 	}

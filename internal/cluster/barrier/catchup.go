@@ -1,0 +1,197 @@
+package barrier
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.org/entente/internal/cluster/peers"
+	"example.org/entente/internal/federation/summarysync"
+	"example.org/entente/internal/format/block"
+	"example.org/entente/internal/model/frontier"
+	"example.org/entente/internal/model/placement"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/platform/host"
+	"example.org/entente/internal/platform/rpc"
+)
+
+// CatchUp returns once this store, which is ready for the partitions, holds all
+// that was saved at home in them before the call. Every saved record is on a
+// majority, so it is enough to catch up with any majority, unless that has lost its disks.
+func (b *Barrier) CatchUp(ctx context.Context, l peers.Layout, parts []record.Partition) error {
+	return b.catchUp(ctx, l, parts, noImports)
+}
+
+// catchUp takes what a majority of each partition has.
+func (b *Barrier) catchUp(ctx context.Context, l peers.Layout, parts []record.Partition, scope catchUpScope) error {
+	if len(parts) == 1 {
+		return b.meetMajority(ctx, l, parts, scope)
+	}
+	groups := map[string][]record.Partition{}
+	for _, p := range parts {
+		key := strings.Join(slices.Sorted(slices.Values(l.Now.Replicas(p))), " ")
+		groups[key] = append(groups[key], p)
+	}
+	var g errgroup.Group
+	for _, group := range groups {
+		g.Go(func() error { return b.meetMajority(ctx, l, group, scope) })
+	}
+	return g.Wait()
+}
+
+// meetMajority is catchUp for partitions that have the same replicas.
+func (b *Barrier) meetMajority(ctx context.Context, l peers.Layout, parts []record.Partition, scope catchUpScope) error {
+	replicas := l.Now.Replicas(parts[0])
+	need := placement.Majority(len(replicas))
+	var healthy, slow, doubtful []*peer
+	for _, name := range replicas {
+		switch p := b.peer(name); {
+		case p.Self():
+			need--
+		case !p.Suspect() && p.Lagging():
+			slow = append(slow, p)
+		case !p.Suspect():
+			healthy = append(healthy, p)
+		case !p.Stalled():
+			doubtful = append(doubtful, p)
+		}
+	}
+	others := slices.Concat(healthy, slow, doubtful)
+	outcomes := make(chan error, len(others))
+	why := peers.ErrNoMajority
+	for pending := 0; need > 0; pending-- {
+		for ; pending < need && len(others) > 0; pending++ {
+			p, giveUp := others[0], (*peers.Peer).Suspect
+			if others = others[1:]; len(others) == 0 || others[0].Suspect() {
+				giveUp = (*peers.Peer).Stalled
+			}
+			meet := func() {
+				_, err := peers.Attend(ctx, p.Peer, giveUp, func(ctx context.Context) (struct{}, error) { return struct{}{}, b.meet(ctx, l, p, parts, scope) })
+				outcomes <- err
+			}
+			if need == 1 {
+				meet()
+			} else {
+				go meet()
+			}
+		}
+		if pending < need {
+			return why
+		}
+		if err := <-outcomes; err == nil {
+			need--
+		} else if errors.Is(err, errBehind) {
+			return err
+		} else if errors.Is(err, errCannotKeep) {
+			why = err
+		}
+	}
+	return nil
+}
+
+var errCannotKeep = fmt.Errorf("%w: its disk cannot take reports that another replica has, so it gives only stale answers", rpc.ErrUnavailable)
+
+var errStuck = errors.New("a write has yet to finish")
+
+type patienceKey struct{}
+
+// WithPatience returns a context whose barriers wait less long than usual for one write to the disk.
+func WithPatience(ctx context.Context, d time.Duration) context.Context {
+	return context.WithValue(ctx, patienceKey{}, d)
+}
+
+// keepUnlessStuck is keep for a caller that another replica could serve. A disk counts
+// as hung only after longer than a client waits, and a write may be waiting for this read.
+func (b *Barrier) keepUnlessStuck(ctx context.Context, l peers.Layout, blocks []block.Block) error {
+	patience, _ := ctx.Value(patienceKey{}).(time.Duration)
+	stuck := func() error {
+		if b.Ledger.Stuck(cmp.Or(patience, 2*time.Second)) && b.OthersKeep(l, blocks[0].Span.Log.Partition) {
+			return errStuck
+		}
+		return nil
+	}
+	if err := stuck(); err != nil {
+		return err
+	}
+	_, err := host.UnlessStuck(stuck, func() (none struct{}, _ error) { return none, b.Keep(blocks) })
+	return err
+}
+
+// meet catches up with one replica.
+func (b *Barrier) meet(ctx context.Context, l peers.Layout, p *peer, parts []record.Partition, scope catchUpScope) error {
+	m, err := p.compare(ctx, parts)
+	if err != nil {
+		return err
+	}
+	reply := &m.reply
+	if err := b.LearnFrom(ctx, p.Name, reply.Governance); err != nil {
+		return err
+	}
+	if reply.Map != l.ID() {
+		b.CatchUpMap(ctx, p.Name)
+		return peers.OtherMap(p.Name, reply.Map, l.ID())
+	}
+	if b.Peers.Layout().Now.Addressing() != l.Now.Addressing() { // it may have been ready by the word of machines that stores have left
+		return peers.NotReady(b.Peers.Self)
+	}
+	var mine [record.Partitions]bool
+	for _, p := range parts {
+		mine[p] = true
+	}
+	if slices.ContainsFunc(reply.Uncounted, func(p record.Partition) bool { return mine[p] }) {
+		return peers.NotReady(p.Name)
+	}
+	ofMine := func(spans []frontier.Span) []frontier.Span {
+		return slices.DeleteFunc(slices.Clone(spans), func(span frontier.Span) bool { return !mine[span.Log.Partition] })
+	}
+	if scope != noImports {
+		tips := slices.DeleteFunc(slices.Clone(reply.Summaries), func(tip summarysync.Tip) bool { return !mine[tip.Key.Partition] })
+		if err := b.takeImports(ctx, l, p, ofMine(reply.ImportOffers), tips, scope); err != nil {
+			return err
+		}
+	}
+	lacking := b.Ledger.Lacks(ofMine(reply.Offers)...)
+	if !slices.ContainsFunc(lacking, func(span frontier.Span) bool { return !b.Sending(l, span.Log, appendPatience) }) {
+		lacking = b.Ledger.Await(ctx, lacking, appendPatience)
+	}
+	return b.pull(ctx, l, p, lacking)
+}
+
+// appendPatience is how long a barrier waits for an append that is on its way. To fetch the same records takes a seal, a call and another sync.
+const appendPatience = 50 * time.Millisecond
+
+// pull fetches from a replica some spans for which a read is waiting.
+func (b *Barrier) pull(ctx context.Context, l peers.Layout, p *peer, lacking []frontier.Span) error {
+	if len(lacking) == 0 {
+		return nil
+	}
+	// Readers of a busy partition lack the same records, so one fetches them while the rest wait.
+	turn := p.meetings.turnToFetch(lacking[0].Log.Partition)
+	select {
+	case turn <- struct{}{}:
+		defer func() { <-turn }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	if lacking = b.Ledger.Lacks(lacking...); len(lacking) == 0 {
+		return nil
+	}
+	if err := b.Fetch(ctx, p.Endpoint(), lacking, func(blocks []block.Block) error {
+		if err := b.keepUnlessStuck(ctx, l, blocks); err != nil {
+			return fmt.Errorf("%s: %w: %w", b.Peers.Self, errCannotKeep, err)
+		}
+		return nil
+	}); err != nil {
+		return err
+	}
+	if len(b.Ledger.Lacks(lacking...)) > 0 {
+		return errors.New("the peer did not send all that it offered")
+	}
+	return nil
+}
