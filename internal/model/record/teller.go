@@ -82,11 +82,13 @@ var tellers struct {
 	mu          sync.Mutex
 	count       uint32
 	networks    map[string]string
-	sessions    map[[2]string]uint32
-	sources     map[[2]string]uint32
-	witnesses   map[[2]string]uint32
-	authorities map[[2]string]uint32
-	bytes       map[[2]string]int64 // by network and source, and by network alone
+	authorities map[string]uint32
+
+	sessions, sources, witnesses firsts
+
+	rows        strings.Builder  // the latest tellers'; allocated together, they are one object to collect
+	bytes       map[string]int64 // by network
+	sourceBytes []int64          // by SourceIndex
 }
 
 // A tellerTable is an open-addressed hash table, at most half full, that is read
@@ -141,8 +143,15 @@ func internRow(network, row string) *Teller {
 	if found != nil {
 		return found.teller
 	}
+	t := newTeller(network, row)
+	slot.Store(t.names)
+	return t
+}
+
+// newTeller makes the teller of a row that has none. The caller holds the lock.
+func newTeller(network, row string) *Teller {
 	t := nextTeller()
-	t.names = &names{row: strings.Clone(row), Network: shareNetwork(network), teller: t}
+	t.row, t.Network = keepRow(row), shareNetwork(network)
 	t.Hash = xxh3.HashStringSeed(t.row, xxh3.HashString(t.Network))
 	r := reader{rest: t.row}
 	t.Source, t.JoinedBoot = r.text(), r.text()
@@ -151,25 +160,51 @@ func internRow(network, row string) *Teller {
 	t.SessionKey = SourceKey(t.Source) | leadingBits(session)>>(64-BootKeyBits)
 	t.Authority, t.Level = r.text(), r.text()
 	t.Size = len(t.Source) + len(t.JoinedBoot) + len(t.Authority) + len(t.Level)
-	t.Session = number(&tellers.sessions, [2]string{t.Network, session}, t.Index)
-	t.AuthorityIndex = number(&tellers.authorities, [2]string{t.Authority}, uint32(len(tellers.authorities)))
-	sources, witnesses := len(tellers.sources), len(tellers.witnesses)
-	next := uint32(sources + witnesses)
-	t.SourceIndex = number(&tellers.sources, [2]string{t.Network, t.Source}, next)
-	if t.Witness = t.SourceIndex; t.WitnessName != "" {
-		next = uint32(len(tellers.sources) + len(tellers.witnesses))
-		t.Witness = number(&tellers.witnesses, [2]string{t.Network, string(appendText(nil, t.Source)) + t.WitnessName}, next)
-	}
-	charge(t, len(tellers.sources)-sources, len(tellers.witnesses)-witnesses)
-	slot.Store(t.names)
+	t.number()
+	charge(t)
 	return t
+}
+
+// number gives a new teller the numbers of earlier ones that share its names, or else fresh ones. The caller holds the lock.
+func (t *Teller) number() {
+	ofSource := func(u *Teller) bool { return u.Source == t.Source && u.Network == t.Network }
+	t.Session = tellers.sessions.first(t, hashOf(t.Network, t.Source, t.JoinedBoot), func(u *Teller) bool { return ofSource(u) && u.JoinedBoot == t.JoinedBoot }).Index
+	t.SourceIndex = tellers.sources.count + tellers.witnesses.count
+	t.SourceIndex = tellers.sources.first(t, hashOf(t.Network, t.Source, ""), ofSource).SourceIndex
+	if t.Witness = t.SourceIndex; t.WitnessName != "" {
+		t.Witness = tellers.sources.count + tellers.witnesses.count
+		t.Witness = tellers.witnesses.first(t, hashOf(t.Network, t.Source, t.WitnessName), func(u *Teller) bool { return ofSource(u) && u.WitnessName == t.WitnessName }).Witness
+	}
+	var known bool
+	if t.AuthorityIndex, known = tellers.authorities[t.Authority]; !known {
+		t.AuthorityIndex = uint32(len(tellers.authorities))
+		tellers.authorities[t.Authority] = t.AuthorityIndex
+	}
+}
+
+// keepRow returns a copy of a row. The caller holds the lock.
+func keepRow(row string) string {
+	const chunk = 64 << 10
+	rows := &tellers.rows
+	if len(row) > chunk/16 {
+		return strings.Clone(row)
+	} else if rows.Cap()-rows.Len() < len(row) {
+		rows.Reset()
+		rows.Grow(chunk)
+	}
+	rows.WriteString(row)
+	return rows.String()[rows.Len()-len(row):]
 }
 
 // nextTeller returns a teller that has only its Index. The caller holds the lock.
 func nextTeller() *Teller {
 	if tellers.count%slabTellers == 0 {
 		slabs := cmp.Or(tellers.slabs.Load(), new([]*slab))
-		tellers.slabs.Store(new(append(*slabs, new(slab))))
+		next, theirs := new(slab), new([slabTellers]names)
+		for i := range next {
+			next[i].names, theirs[i].teller = &theirs[i], &next[i]
+		}
+		tellers.slabs.Store(new(append(*slabs, next)))
 	}
 	t := TellerAt(tellers.count)
 	t.Index, tellers.count = tellers.count, tellers.count+1
@@ -192,24 +227,11 @@ func shareNetwork(name string) string {
 	shared, ok := tellers.networks[name]
 	if !ok {
 		if shared = strings.Clone(name); tellers.networks == nil {
-			tellers.networks = map[string]string{}
+			tellers.networks, tellers.authorities, tellers.bytes = map[string]string{}, map[string]uint32{}, map[string]int64{}
 		}
 		tellers.networks[shared] = shared
 	}
 	return shared
-}
-
-// number returns the number of a key, which is fresh if the key is new.
-func number(numbers *map[[2]string]uint32, key [2]string, fresh uint32) uint32 {
-	if *numbers == nil {
-		*numbers = map[[2]string]uint32{}
-	}
-	n, ok := (*numbers)[key]
-	if !ok {
-		n = fresh
-		(*numbers)[key] = n
-	}
-	return n
 }
 
 // TellerAt returns the teller whose Index is i.
