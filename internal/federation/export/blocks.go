@@ -20,6 +20,7 @@ func (x *Server) serveHomeFetch(ctx context.Context, req fetch.Request, w io.Wri
 	return x.sendBlocks(ctx, req, w, false)
 }
 
+// ServeFetch answers a partner's fetch of blocks, of a summary's pieces, or of parts of a table.
 func (x *Server) ServeFetch(ctx context.Context, req fetch.Request, w io.Writer) error {
 	if len(req.Pieces) > 0 {
 		return x.servePieces(ctx, req, w)

@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	// A block of fewer records than TinyBlock crosses a link in a bundle. A larger
+	// TinyBlock is the number of records below which a block crosses a link in a bundle. A larger
 	// one gains too little to be worth unpacking and packing at both ends.
 	TinyBlock = 512
 	// One of heavyBody bytes goes alone too, and so can be resumed whatever is fetched with it.
