@@ -189,7 +189,7 @@ func TestAPartnerWaitsOnceItsNamesTakeTheirShareOfMemory(t *testing.T) {
 		partner.populate(1)
 		w.await(time.Minute, home.holds(counts{partner.name: 1}))
 		// Unpacking a block does this, even if the block is then refused.
-		for i := range 8000 {
+		for i := 0; record.Footprint(partner.name, "") < 4<<20; i++ {
 			record.Intern(partner.name, fmt.Sprint("source-", i), "b", "public", "none")
 		}
 		w.await(time.Minute, home.raised("account_full", true))
