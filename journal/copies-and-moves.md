@@ -25,6 +25,13 @@ Now a source's copy for *any* map stands for all before it. That made the specia
 
 Three smaller doors had the same cause. A store could settle a map on the answer of one that had missed the move. A read's barrier could bring word of the move, and the read go on. And a store could pass a read to one that had missed the move. Each now compares the digest.
 
+## The root's maps
+
+Old machines can also finish a change of map that was under way when they were left. In `TestAMapThatOnlyAFormerSiteHasSettledHidesNoReport` the network took their word for it, and a read counted 44 of 50.
+A move now names the map that its folder knew to be settled, whoever made it, and voids the settling of any later one. The stores settle that again by the rule above, so a folder that missed the end of a drain waits for no drained store.
+
+I also weighed voiding the word only once a store has said that it served under the earlier map after the move. That spares the stale folder, but no write could be saved before that statement, and a store that lacked it would still answer wrongly.
+
 ## The model
 
 The model in `internal/cluster/replica` now has machines as well as stores. Half of its histories have up to three moves, onto empty disks or copies, from folders that may have missed every repair, while the old machines run on.

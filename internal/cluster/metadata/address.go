@@ -15,7 +15,7 @@ import (
 type addresses struct {
 	Number int              `json:"number"` // the highest counts
 	Nodes  []placement.Node `json:"nodes"`
-	// Settled is the last repair that the root knew to be so, if no map of its own had settled since.
+	// Settled is the last map that the root knew to be so. Earlier releases named none.
 	Settled placement.ID `json:"settled,omitempty"`
 }
 
@@ -32,7 +32,7 @@ func (s *State) NewAddresses(root *trust.Root, nodes []placement.Node) Document 
 	for _, e := range s.byKind[kindAddresses] {
 		next.Number = max(next.Number, e.body.(*addresses).Number+1)
 	}
-	if len(s.inUse) > 0 && s.inUse[0].Repaired() {
+	if len(s.inUse) > 0 {
 		next.Settled = s.inUse[0].ID
 	}
 	return root.Document(kindAddresses, next)

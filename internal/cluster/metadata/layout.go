@@ -78,14 +78,11 @@ type settled struct {
 	// Digest tells rivals apart. Release 0.1.0 gave none, which is read as the lowest
 	// map of that version: a store then copies from too many, never from too few.
 	Digest string `json:"digest,omitempty"`
+	// Moves is State.Moves at the store that found it settled.
+	Moves int `json:"moves,omitempty"`
 }
 
 func (*settled) check() error { return nil }
-
-// NewSettled returns a store's word that every partition has moved to where a map of the root's puts it.
-func NewSettled(id *trust.Identity, m placement.ID) Document {
-	return id.Document(kindSettled, settled{Map: m.Version(), Digest: m.Digest()})
-}
 
 // NewBegun returns a store's word that a map which waits can be served, and so takes effect.
 func NewBegun(id *trust.Identity, m placement.ID) Document {
@@ -132,6 +129,7 @@ func (s *State) deriveLayouts() {
 		steps := progressOf(all, done[network])
 		if network == s.Home() {
 			s.readdress(all)
+			steps = s.sinceTheLastMove(all, done[network], steps)
 			all = s.withRepairs(all, steps)
 		}
 		inUse := mapsInUse(all, steps)

@@ -43,17 +43,6 @@ func NewRepair(id *trust.Identity, r *placement.Repair) Document {
 	return id.Document(kindRepair, repair{Repair: *r})
 }
 
-// A former site has the stores' names and keys, and can repair itself. What it has settled says nothing of the network's own disks.
-// So a repair is settled only by a store that knew of every move, or by the root as it signed one. Until then it has only begun.
-
-// NewSettled is like the function, but takes a repair too. The store must have asked the machines at the addresses in s.
-func (s *State) NewSettled(id *trust.Identity, m placement.ID) Document {
-	if m.Repair() == 0 {
-		return NewSettled(id, m)
-	}
-	return id.Document(kindRepairStep, repairStep{Map: m, Settled: true, Moves: s.Moves()})
-}
-
 // LastRepair returns the highest number that a repair of the root's map in force has been given, or 0.
 func (s *State) LastRepair() (number int) {
 	now := s.Map(s.Home())
@@ -71,11 +60,6 @@ func (s *State) withRepairs(maps []*placement.Map, done *progress) []*placement.
 	for _, e := range s.byKind[kindRepairStep] {
 		step := e.body.(*repairStep)
 		done.note(step.Map, step.Settled && step.Moves >= s.Moves())
-	}
-	for _, e := range s.byKind[kindAddresses] {
-		if id := e.body.(*addresses).Settled; id.Repair() > 0 {
-			done.note(id, true)
-		}
 	}
 	byID := map[placement.ID]*placement.Map{}
 	for _, m := range maps {

@@ -21,10 +21,10 @@ func (c Copy) covers(l peers.Layout, m *placement.Map) bool {
 	return c.reaches(m) && (l.Settled() || m == l.Before[0] || c.Under == l.Now.Addressing())
 }
 
-// descendsFrom reports whether the copy is for a map that repairs have made of the first of some maps, with no rival between.
+// descendsFrom reports whether the copy is for a map whose parents lead back to the first of some maps, with no rival between.
 // Whoever made it then knew of that first map.
 func (c Copy) descendsFrom(maps []*placement.Map) bool {
-	for i := 1; i < len(maps) && maps[i].Repairs(maps[i-1]); i++ {
+	for i := 1; i < len(maps) && maps[i].Parent == maps[i-1].ID; i++ {
 		if maps[i].ID == c.Map {
 			return true
 		}

@@ -35,7 +35,7 @@ const (
 func (s *Set) Coverage(l peers.Layout, self string, p record.Partition) Coverage {
 	e, outcome := s.evidence(l, p), Covered
 	maps, _ := e.uncovered()
-	if !maps[0].Repaired() { // the root's map may have other stores, and the replica must get back its documents too
+	if maps[0].Parent == "" { // a new map of the root's may have other stores, and the replica must get back its documents too
 		maps = l.Maps()
 	}
 	for _, m := range maps {

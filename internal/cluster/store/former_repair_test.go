@@ -172,20 +172,51 @@ func TestAfterAMoveFromAFolderThatMissedRepairsNothingWaitsForTheDead(t *testing
 	})
 }
 
+// holdUpNewMachines keeps the machines that stores have moved to from giving copies and handing over, while a flag is set.
+func (n *network) holdUpNewMachines(slow *atomic.Bool) {
+	n.wrap = func(next http.Handler) http.Handler {
+		return http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
+			if slow.Load() && isHeldUp(r) {
+				rpc.WriteError(out, rpc.ErrUnavailable)
+				return
+			}
+			next.ServeHTTP(out, r)
+		})
+	}
+}
+
+func isHeldUp(r *http.Request) bool {
+	if strings.HasSuffix(r.URL.Path, "store/holds") {
+		return strings.Contains(r.Host, "new-") || strings.Contains(r.Host, "added-") && !strings.HasPrefix(rpc.Caller(r.Context()).Node, "added-")
+	}
+	return strings.HasSuffix(r.URL.Path, "/fetch") && strings.Contains(r.Host, "new-")
+}
+
+// cutFrom sets the way between the network's stores and some other machines.
+func (n *network) cutFrom(cut memnet.Cut, others ...*machine) {
+	for _, m := range n.stores {
+		for _, other := range others {
+			n.net.Cut(m.name, other.name, cut)
+			n.net.Cut(other.name, m.name, cut)
+		}
+	}
+}
+
+// neverCountsFewerThan reads for a while. A read may fail.
+func (n *network) neverCountsFewerThan(saved int64) {
+	for start := time.Now(); time.Since(start) < 15*time.Second; time.Sleep(100 * time.Millisecond) {
+		if status, err := n.api().Status(n.Context()); err == nil && status.Observations[n.name] < saved {
+			n.Fatalf("a default read counts %d of %d saved reports", status.Observations[n.name], saved)
+		}
+	}
+}
+
 func TestAStoreThatMissedAMoveAndRepairedWithTheOldMachinesHidesNoReport(t *testing.T) {
 	inWorld(t, func(w *world) {
 		n := w.found("norvale", 7)
 		stayed := n.stores[6]
-		var slow atomic.Bool // whether the new machines are kept from copying and handing over among themselves
-		n.wrap = func(next http.Handler) http.Handler {
-			return http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
-				if slow.Load() && strings.Contains(r.Host, "new-") && (strings.HasSuffix(r.URL.Path, "store/holds") || strings.HasSuffix(r.URL.Path, "/fetch")) {
-					rpc.WriteError(out, rpc.ErrUnavailable)
-					return
-				}
-				next.ServeHTTP(out, r)
-			})
-		}
+		var slow atomic.Bool
+		n.holdUpNewMachines(&slow)
 		w.boot()
 		n.gateway.stop()
 		old := n.site()
@@ -209,13 +240,7 @@ func TestAStoreThatMissedAMoveAndRepairedWithTheOldMachinesHidesNoReport(t *test
 		w.await(time.Minute, n.allReady)
 		n.populate(50)
 
-		reach := func(cut memnet.Cut) {
-			for _, m := range n.stores {
-				w.net.Cut(m.name, stayed.name, cut)
-				w.net.Cut(stayed.name, m.name, cut)
-			}
-		}
-		reach(memnet.Reset)
+		n.cutFrom(memnet.Reset, stayed)
 		defer old.comeBack(known)()
 		for step := range 3 { // the store that stayed gets every partition, and then the other replicas move too
 			m := old.state().Map(n.name)
@@ -229,12 +254,8 @@ func TestAStoreThatMissedAMoveAndRepairedWithTheOldMachinesHidesNoReport(t *test
 			})
 		}
 		slow.Store(true)
-		reach(memnet.Whole)
-		for start := time.Now(); time.Since(start) < 15*time.Second; time.Sleep(100 * time.Millisecond) {
-			if status, err := n.api().Status(w.Context()); err == nil && status.Observations[n.name] < 50 {
-				w.Fatalf("a default read counts %d of 50 saved reports", status.Observations[n.name])
-			}
-		}
+		n.cutFrom(memnet.Whole, stayed)
+		n.neverCountsFewerThan(50)
 		slow.Store(false)
 		w.await(time.Minute, n.holds(counts{n.name: 50}))
 		w.await(time.Minute, n.settledOn(old.state().Map(n.name).ID))

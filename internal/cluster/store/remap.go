@@ -61,7 +61,7 @@ func (s *Store) runMaps() {
 
 // nextStep returns the document that begins or settles a map, if it is time for one.
 func (s *Store) nextStep(state *metadata.State, l layout, due []*placement.Map) metadata.Document {
-	if l.Now.Repaired() && s.Process.Moved() != nil {
+	if s.Process.Moved() != nil {
 		return nil // it would count its own disk
 	}
 	for _, next := range due {

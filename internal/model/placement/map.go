@@ -37,9 +37,11 @@ type Map struct {
 	Partitions [record.Partitions][]string
 	// Relocations lists the moves to new addresses that have been laid over the map, in order.
 	Relocations []Relocation
+	// Parent is a map that whoever has copied for this one is known to have held. A Repair names it.
+	// A map of the root's has one only while a move to new addresses has put its settling in doubt.
+	Parent ID
 
-	root   *Map // see Root; nil unless this is a Repair's map
-	parent ID   // that Repair's
+	root *Map // see Root; nil unless this is a Repair's map
 }
 
 // Replicas returns the stores that hold a partition, the preferred writer first.

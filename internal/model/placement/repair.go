@@ -58,7 +58,7 @@ func (m *Map) Apply(r *Repair) (*Map, error) {
 		return nil, fmt.Errorf("it changes map %s, not %s", r.Parent, m.ID)
 	}
 	next := *m
-	next.ID, next.root, next.parent = r.ID(), m.Root(), m.ID
+	next.ID, next.root, next.Parent = r.ID(), m.Root(), m.ID
 	for _, move := range r.Moves {
 		p := move.Partition
 		if !next.Holds(move.From, p) {
@@ -90,9 +90,6 @@ func (m *Map) Root() *Map {
 
 // Repaired reports whether stores have made the map, and not the root.
 func (m *Map) Repaired() bool { return m.root != nil }
-
-// Repairs reports whether the map is what one Repair made of another.
-func (m *Map) Repairs(parent *Map) bool { return m.parent == parent.ID }
 
 // First reports whether no map came before this one, so that it has nothing to copy.
 func (m *Map) First() bool { return m.Version <= 1 && !m.Repaired() }
