@@ -21,3 +21,6 @@ because every device pins it, and a recovery without it would strand them all. A
 do not fork, and the longest ends at the key in hand. A partner admits a new gateway, and follows, if its own path leads to that one. The options were weighed before the code was written, and the test after it.
 
 `TestRecoveryGuide` rotates after the backup, so that only the partner has the newest escrow. With `-partner` it passed against release 0.2.0's program, in both directions.
+
+A wrong guess: that only rotations need be taken from the partner's file, since the link brings the rest. On a loaded machine the last step's rotation came first, and voided the end of a pause that
+only the partner held. The pause came back, and the link stayed down. The whole file is now taken, as a link would take it.

@@ -35,7 +35,7 @@ func (n *Network) NewRecoveryKey(dir string) (*trust.RecoveryKey, error) {
 }
 
 // Recover gives a folder back its root keys and its certificate authority, or makes the folder anew. Own are further
-// documents of the network, as a store or a backup has them. Of those that a partner holds, only the rotations are taken.
+// documents of the network, as a store or a backup has them. Partners' are taken as they would be from a link.
 func Recover(dir string, key *trust.RecoveryKey, own, partners []trust.Document) (*Network, error) {
 	if anchor, err := ReadAnchor(filepath.Join(dir, PublicKeyFile)); err == nil && anchor != key.Anchor {
 		return nil, fmt.Errorf("%s is not the folder of this recovery key's network, %s", dir, key.Anchor)
@@ -70,6 +70,8 @@ func Recover(dir string, key *trust.RecoveryKey, own, partners []trust.Document)
 	if n.CA, err = trust.RestoreCA(n.Name(), found.CA); err != nil {
 		return nil, err
 	}
+	// The next rotation would void whatever the root has signed that only a partner holds.
+	_ = n.Adopt(partners...) // what a link would refuse is rightly left out
 	var former []nodefolder.File
 	for i, root := range roots[:len(roots)-1] {
 		if _, err := os.Stat(filepath.Join(dir, rootKeyFile(i))); found.Roots[root] != nil && errors.Is(err, fs.ErrNotExist) {

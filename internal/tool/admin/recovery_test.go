@@ -34,6 +34,22 @@ func TestANetworkThatLostOnlyItsRootKeyCanGetAnother(t *testing.T) {
 	}
 }
 
+func TestARotationAfterARecoveryKeepsWhatOnlyThePartnerHeld(t *testing.T) {
+	n, partner := must(newFrom(someNodes)), must(New("partner", 3, Spec{Name: "store", Role: trust.RoleStore, Address: "127.0.0.1:1"}))
+	check(Agree(nil, n, partner))
+	key := must(n.NewRecoveryKey(t.TempDir()))
+	check(n.Add(n.State.NewPause(n.Root, "partner", true)))
+	backup := n.State.Documents()
+	check(n.Add(n.State.NewPause(n.Root, "partner", false)))
+	check(partner.Adopt(n.Public()...))
+
+	n = must(Recover(t.TempDir(), key, backup, partner.Public()))
+	check(n.RotateRoot())
+	if err := n.Adopt(partner.Public()...); err != nil || n.State.Paused("partner") {
+		t.Errorf("the end of the pause is void: %v", err)
+	}
+}
+
 // Several hands hold copies of one folder. Each rotates, makes recovery keys, or loses all and recovers with any key from any files, and two partners hear of
 // them now and then. The model knows a root only by the path of rotations to it, and each rotation by the recovery key that it names.
 func TestRecoveriesAndRivalRotationsFollowTheModel(t *testing.T) {
