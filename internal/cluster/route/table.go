@@ -35,6 +35,7 @@ type Table struct {
 type contact struct {
 	address string
 	links   Links
+	since   time.Time       // when it told of those
 	ctx     context.Context // ends with the run
 }
 
@@ -53,6 +54,25 @@ func (t *Table) SetGateways(addresses map[string]string) {
 
 // Gateways returns the home gateways that have a live link to partner now, sorted.
 func (t *Table) Gateways(partner string) []string { return t.inState(partner, Up) }
+
+// AwaitRest waits while only some of the gateways that answer have a link to partner, until the first has had its own for patience.
+// Links that return together are up within moments of each other, and callers that did not wait would all choose the first.
+func (t *Table) AwaitRest(ctx context.Context, partner string, patience time.Duration) {
+	for {
+		changed, left, up := t.Changed(), patience, 0
+		t.mu.Lock()
+		for _, c := range t.alive {
+			if c.links[partner] == Up {
+				left, up = min(left, patience-time.Since(c.since)), up+1
+			}
+		}
+		some := 0 < up && up < len(t.alive)
+		t.mu.Unlock()
+		if !some || left <= 0 || !host.Pause(ctx, left, changed) {
+			return
+		}
+	}
+}
 
 // Link returns Up if any gateway reaches partner, and otherwise Paused or Down.
 func (t *Table) Link(partner string) string {
@@ -193,7 +213,7 @@ func (t *Table) follow(ctx context.Context, name, address string) {
 		if !maps.Equal(links, known) {
 			known = links
 			t.mu.Lock()
-			t.alive[name] = contact{address, links, run}
+			t.alive[name] = contact{address, links, time.Now(), run}
 			t.mu.Unlock()
 			t.changed.Raise()
 		}

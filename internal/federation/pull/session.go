@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.org/entente/internal/base/threshold"
+	"example.org/entente/internal/cluster/peers"
 	"example.org/entente/internal/federation/attest"
 	"example.org/entente/internal/federation/fetch"
 	"example.org/entente/internal/federation/schedule"
@@ -59,6 +60,11 @@ func (se *session) run() {
 	const roomStep = 8
 	im, pl := se.importer, se.importer.puller
 	for failures := 0; se.ctx.Err() == nil; {
+		if stores := len(pl.Peers.Layout().Now.Stores); stores > peers.FewStores {
+			// One gateway would take longer than this over all the stores' handshakes.
+			const eachStore, longest = 5 * time.Millisecond, time.Second
+			pl.Routes.AwaitRest(se.ctx, im.partner, min(time.Duration(stores)*eachStore, longest))
+		}
 		changed := pl.Routes.Changed()
 		im.mu.Lock()
 		gateways := im.scheduler.Fast(pl.Routes.Gateways(im.partner))

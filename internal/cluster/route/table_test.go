@@ -1,0 +1,42 @@
+package route
+
+import (
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestTheRestOfTheLinksAreAwaitedOnlyJustAfterTheFirst(t *testing.T) {
+	const ms, never, asked, patience = time.Millisecond, time.Hour, time.Second, 500 * time.Millisecond
+	for _, c := range []struct {
+		name  string
+		upAt  []time.Duration
+		waits time.Duration
+	}{
+		{"none is up", []time.Duration{never, never}, 0},
+		{"all are up", []time.Duration{990 * ms, 999 * ms}, 0},
+		{"they return together", []time.Duration{990 * ms, 1030 * ms, 1100 * ms}, 100 * ms},
+		{"one stays down", []time.Duration{900 * ms, 1300 * ms, never}, 400 * ms},
+		{"one has long been up", []time.Duration{0, 990 * ms, never}, 0},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			table := New(nil, nil)
+			tell := func(gateway int, links Links) {
+				table.mu.Lock()
+				defer table.mu.Unlock()
+				table.alive[fmt.Sprint(gateway)] = contact{links: links, since: time.Now()}
+				table.changed.Raise()
+			}
+			for i, at := range c.upAt {
+				tell(i, nil)
+				defer time.AfterFunc(at, func() { tell(i, Links{"tessaly": Up}) }).Stop()
+			}
+			time.Sleep(asked)
+			start := time.Now()
+			if table.AwaitRest(t.Context(), "tessaly", patience); time.Since(start) != c.waits {
+				t.Errorf("%s: waited %v, want %v", c.name, time.Since(start), c.waits)
+			}
+		})
+	}
+}
