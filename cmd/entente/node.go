@@ -9,8 +9,8 @@ import (
 	"strconv"
 	"strings"
 
+	"example.org/entente/internal/cluster/condition"
 	"example.org/entente/internal/cluster/metadata"
-	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/model/placement"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/alarm"
@@ -62,7 +62,7 @@ func (g *governed) remap(ctx context.Context, dryRun bool, plan func(*admin.Netw
 		switch a.Kind {
 		case alarm.NodeSilent.Name:
 			down = append(down, a.Node)
-		case store.AlarmNoMajority.Name:
+		case condition.AlarmNoMajority.Name:
 			return fmt.Errorf("nothing was changed, as the move could never finish: %s", a.Message)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"slices"
 
+	"example.org/entente/internal/cluster/loss"
 	"example.org/entente/internal/cluster/metadata"
 	"example.org/entente/internal/cluster/peers"
 	"example.org/entente/internal/federation/catalog"
@@ -80,12 +81,12 @@ func (a Archives) Unvouched(b *block.Block) (lacking int64, is bool) {
 
 // BeginRestore settles a map that a backup's documents show to have been reached, if stores that are gone hold it up.
 func (a Archives) BeginRestore(ctx context.Context, past *metadata.State) error {
-	return a.store.goOnWithWhatRemains(ctx, past)
+	return a.store.Losses.GoOnWithWhatRemains(ctx, past)
 }
 
 // EndRestore ends any open loss.
 func (a Archives) EndRestore(ctx context.Context) error {
-	if err := a.store.EndLoss(ctx, metadata.Restored); !errors.Is(err, ErrNoLoss) {
+	if err := a.store.Losses.End(ctx, metadata.Restored); !errors.Is(err, loss.ErrNoLoss) {
 		return err
 	}
 	return nil
@@ -152,7 +153,7 @@ func (a Archives) loadQuery() Query[loadRequest, answer.Loaded] {
 			return why != nil
 		})
 		if req.Backup {
-			s.checkRestored(blocks)
+			s.Losses.CheckRestored(blocks)
 		}
 		spans := block.Spans(blocks)
 		lacking := frontier.Count(s.ledger.Lacks(spans...))
@@ -197,13 +198,13 @@ func (a Archives) tallyQuery() Query[tallyRequest, int] {
 		v := &req.Inventory
 		origin, at := v.Subject.Network, v.Head.Point()
 		at.Carried = req.Carried
-		losses, groups := s.standing.lossCounts(), inventory.ByPartition(v.Spans)
+		losses, groups := s.standing.LossCounts(), inventory.ByPartition(v.Spans)
 		for _, shard := range shards {
 			p := shard.Partition
 			spans := s.ledger.Lacks(groups[p]...)
 			if origin != s.home {
-				if spans = slices.DeleteFunc(spans, func(span frontier.Span) bool { return span.Log.Origin != origin }); len(spans) == 0 && !req.Damaged && !s.holdsCarriedPoint(origin) {
-					s.advance(origin, p, losses[p], at, false)
+				if spans = slices.DeleteFunc(spans, func(span frontier.Span) bool { return span.Log.Origin != origin }); len(spans) == 0 && !req.Damaged && !s.sites.HoldsCarriedPoint(origin) {
+					s.standing.Advance(origin, p, losses[p], at, false)
 				}
 			}
 			lacking += frontier.Count(spans)
@@ -211,7 +212,7 @@ func (a Archives) tallyQuery() Query[tallyRequest, int] {
 		if origin != s.home && v.Subject.Scope == inventory.Shared && !req.Damaged {
 			s.catalog.Note(v)
 			s.catalog.Save()
-			s.saveNotes()
+			s.standing.Save()
 			s.spreadNews()
 		}
 		return lacking, nil

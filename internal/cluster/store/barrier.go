@@ -16,7 +16,7 @@ func newBarrier(s *Store) *barrier.Barrier {
 	return barrier.New(barrier.Config{
 		Disk: s.Disk, Ledger: s.ledger, Peers: s.peers, Quorum: s.writer.Quorum, Summaries: s.summaries,
 		Fetch: s.fetcher.Blocks, CatchUpMap: s.catchUpMap, Governance: s.Board.Governance, HeedImporter: s.heedImporter, SaveDocuments: s.saveDocuments,
-		Address: s.Process.Address, CheckEnds: s.Process.CheckEnds, Accept: s.accept, Uncounted: s.standing.uncounted, OthersKeep: s.othersKeep, ImportPoint: s.importPoint,
+		Address: s.Process.Address, CheckEnds: s.Process.CheckEnds, Accept: s.accept, Uncounted: s.standing.Uncounted, OthersKeep: s.othersKeep, ImportPoint: s.importPoint,
 		Sending: s.writer.Sending, AwaitPasses: s.verifier.AwaitPasses, Merging: s.activity.merging,
 		Compare: func(ctx context.Context, p *peers.Peer, parts []record.Partition, question barrier.HoldsRequest) (barrier.Comparison, error) {
 			req := compareRequest{From: s.Process.Address(), Holding: watch.HoldingOf(s.ledger, parts, s.isHome), Imported: watch.HoldingOf(s.ledger, parts, s.isImported), Question: question}
@@ -29,7 +29,7 @@ func newBarrier(s *Store) *barrier.Barrier {
 		},
 		Keep: func(blocks []block.Block) (err error) {
 			if err = s.keep(blocks); err != nil {
-				s.noteRefusal(err)
+				s.standing.NoteRefusal(err)
 			}
 			return err
 		},

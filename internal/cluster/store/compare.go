@@ -7,6 +7,7 @@ import (
 	"example.org/entente/internal/cluster/barrier"
 	"example.org/entente/internal/cluster/peers"
 	"example.org/entente/internal/cluster/replica"
+	"example.org/entente/internal/cluster/standing"
 	"example.org/entente/internal/federation/pull"
 	"example.org/entente/internal/federation/watch"
 	"example.org/entente/internal/model/frontier"
@@ -30,7 +31,7 @@ type compareRequest struct {
 	// Repair asks about every log and about standing. Without it, the comparison
 	// is a read barrier, whose Holding covers only what was written at home.
 	Repair      bool
-	Memory      memory               // what the caller remembers of the callee
+	Memory      standing.Memory      // what the caller remembers of the callee
 	Poke        bool                 // the caller has news, so the callee should compare too
 	Incarnation incarnation          // the caller's, for repair
 	Question    barrier.HoldsRequest `cbor:",omitzero"` // a barrier's
@@ -45,7 +46,7 @@ type compareReply struct {
 	Mark        mark
 	Starting    bool `cbor:",omitempty"` // or dropping strays: it is uncounted, but has lost nothing
 	Incarnation incarnation
-	Memory      memory
+	Memory      standing.Memory
 	Unready     []record.Partition
 	Failing     bool `cbor:",omitempty"` // the callee's disk takes no writes
 	MapUnsaved  bool `cbor:",omitempty"` // a restart would take it back to an earlier map
@@ -66,22 +67,22 @@ func (s *Store) serveCompare(ctx context.Context, req compareRequest) (compareRe
 	parts, scope := req.Holding.Partitions, s.isHome
 	if req.Repair {
 		scope = nil
-		s.confront(rpc.Caller(ctx).Node, req.Memory)
-		s.standing.met(rpc.Caller(ctx).Node, req.Incarnation, false)
+		s.standing.Confront(rpc.Caller(ctx).Node, req.Memory)
+		s.standing.Met(rpc.Caller(ctx).Node, req.Incarnation, false)
 	}
 	// Every claim about this store is read before the frontier that must bear it out.
-	l, starting := s.layout(), !s.Informed() || s.standing.isDropping(parts)
-	reply := compareReply{Starting: starting, Comparison: barrier.Comparison{Map: l.ID(), Uncounted: s.standing.uncounted(parts)}}
+	l, starting := s.layout(), !s.Informed() || s.standing.IsDropping(parts)
+	reply := compareReply{Starting: starting, Comparison: barrier.Comparison{Map: l.ID(), Uncounted: s.standing.Uncounted(parts)}}
 	reply.Doubted, reply.Answer = s.doubted(), s.barrier.Answer(req.Question)
-	losses := s.standing.lossCounts()
+	losses := s.standing.LossCounts()
 	if req.Repair {
 		caller := rpc.Caller(ctx).Node
-		reply.Mark, reply.Memory, reply.Unready = s.mark(), s.standing.memoryOf(caller), s.unready(l)
-		reply.Life, reply.Sightings = s.life, s.sightings()
-		reply.Incarnation, _ = s.standing.incarnations()
+		reply.Mark, reply.Memory, reply.Unready = s.standing.Mark(), s.standing.MemoryOf(caller), s.standing.Unready(l)
+		reply.Life, reply.Sightings = s.life, s.sites.Sightings()
+		reply.Incarnation, _ = s.standing.Incarnations()
 		reply.Failing, reply.Importers = s.failing(), s.Puller.Reports()
-		reply.MapUnsaved = !s.hasSaved(l)
-		reply.Copied, reply.Imports, reply.Left = s.standing.report(parts)
+		reply.MapUnsaved = !s.standing.HasSaved(l)
+		reply.Copied, reply.Imports, reply.Left = s.standing.Report(parts)
 		if req.Poke {
 			s.peer(caller).poked.Raise()
 		}
@@ -97,24 +98,8 @@ func (s *Store) serveCompare(ctx context.Context, req compareRequest) (compareRe
 		reply.ImportOffers = append(reply.ImportOffers, s.ledger.View(p, s.isImported).Beyond(req.Imported.Summaries[i])...)
 	}
 	reply.Governance = s.Board.Governance() // last, so that it covers what came with the offers and points
-	if s.standing.lossCounts() != losses {
+	if s.standing.LossCounts() != losses {
 		return compareReply{}, peers.NotReady(s.name)
 	}
 	return reply, nil
-}
-
-func (st *standing) report(parts []record.Partition) (copied []replica.Copy, imports, left map[string][]point) {
-	st.mu.Lock()
-	defer st.mu.Unlock()
-	imports, left = map[string][]point{}, map[string][]point{}
-	for _, p := range parts {
-		copied = append(copied, st.replicas.Durable().Copy(p))
-		for origin, points := range st.Imports {
-			imports[origin] = append(imports[origin], points[p])
-		}
-		for origin, points := range st.Left {
-			left[origin] = append(left[origin], points[p])
-		}
-	}
-	return copied, imports, left
 }

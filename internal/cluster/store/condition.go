@@ -14,7 +14,7 @@ func NewMonitor(s *Store) *condition.Monitor {
 	return &condition.Monitor{
 		Transport: s.Transport,
 		Local:     func() condition.Report { return conditionOf(s) },
-		Down:      func() []string { return s.peersDown(s.layout()) },
+		Down:      func() []string { return s.Majorities.PeersDown(s.layout()) },
 	}
 }
 
@@ -29,7 +29,7 @@ func conditionOf(s *Store) condition.Report {
 	for _, p := range record.PartitionsWhere(func(p record.Partition) bool { return l.Holds(s.name, p) }) {
 		if r.Records[p] = int64(frontier.Count(s.ledger.Frontier(p).Minus(nil))); moved {
 			r.Unready[p] = replica.Moved
-		} else if state := s.standing.state(l, p); state != replica.Ready {
+		} else if state := s.standing.State(l, p); state != replica.Ready {
 			r.Unready[p] = state
 		}
 	}

@@ -56,7 +56,7 @@ func (s *Store) runCrossChecks() {
 	for turn := 0; host.Pause(s.ctx, every, nil); turn++ {
 		state, l := s.Board.State(), s.layout()
 		held := record.PartitionsWhere(func(p record.Partition) bool { return l.Holds(s.name, p) })
-		peers := slices.DeleteFunc(replicasOf(l, held), func(name string) bool { return name == s.name })
+		peers := slices.DeleteFunc(l.Now.ReplicasOfAny(held), func(name string) bool { return name == s.name })
 		if len(peers) > 0 {
 			peer := s.peer(peers[turn%len(peers)])
 			both := slices.DeleteFunc(held, func(p record.Partition) bool { return !l.Holds(peer.Name, p) })

@@ -116,7 +116,7 @@ func (s *Store) LedShards() (shards []Shard) {
 	l := s.layout()
 	for _, p := range record.AllPartitions() {
 		replicas := l.Now.Replicas(p)
-		if first := slices.IndexFunc(replicas, func(name string) bool { return !s.peer(name).Dead() }); s.ready(l, p) && first >= 0 && replicas[first] == s.name {
+		if first := slices.IndexFunc(replicas, func(name string) bool { return !s.peer(name).Dead() }); s.standing.Ready(l, p) && first >= 0 && replicas[first] == s.name {
 			shards = append(shards, s.shard(p))
 		}
 	}

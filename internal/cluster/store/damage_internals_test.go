@@ -7,4 +7,4 @@ import (
 )
 
 // FindBadBlock does what the ledger does when it cannot read a block, though no record is gone.
-func (s *Store) FindBadBlock(p record.Partition) { s.lose(p, errors.New("a bad block")) }
+func (s *Store) FindBadBlock(p record.Partition) { s.standing.Lose(p, errors.New("a bad block")) }

@@ -119,7 +119,7 @@ func (s *Store) meetMost(ctx context.Context, m *placement.Map) bool {
 }
 
 // Emptied reports whether this store has lost its disk, and has yet to refill.
-func (s *Store) Emptied() bool { return !s.standing.refilled() }
+func (s *Store) Emptied() bool { return !s.standing.Refilled() }
 
 // doubted reports whether this store may lack a document that it acknowledged. Where it has
 // refilled from only some of the stores, that lasts until runAbsolution has asked a majority of all.

@@ -71,4 +71,4 @@ func (s *Store) QuickHolder(p record.Partition) string {
 }
 
 // Lost fails while a partition may lack something that was saved.
-func (s *Store) Lost(p record.Partition) error { return s.unlessWhole([]record.Partition{p}) }
+func (s *Store) Lost(p record.Partition) error { return s.Losses.UnlessWhole([]record.Partition{p}) }

@@ -49,13 +49,13 @@ type exportRound struct {
 }
 
 func (x exporter) Round() watch.Round {
-	return &exportRound{x.store, x.store.layout(), x.store.standing.lossCounts()}
+	return &exportRound{x.store, x.store.layout(), x.store.standing.LossCounts()}
 }
 
-func (r *exportRound) Ready(p record.Partition) bool { return r.store.ready(r.layout, p) }
+func (r *exportRound) Ready(p record.Partition) bool { return r.store.standing.Ready(r.layout, p) }
 
 func (r *exportRound) Intact() error {
-	if r.store.standing.lossCounts() != r.losses {
+	if r.store.standing.LossCounts() != r.losses {
 		return peers.NotReady(r.store.name)
 	}
 	return nil
@@ -65,7 +65,7 @@ func (r *exportRound) Intact() error {
 func (r *exportRound) Confirm(ctx context.Context, parts []record.Partition) (except []record.Partition, ok bool) {
 	s, l := r.store, r.layout
 	confirms := func(parts []record.Partition) bool {
-		return s.barrier.CatchUp(ctx, l, parts) == nil && s.unlessWhole(parts) == nil
+		return s.barrier.CatchUp(ctx, l, parts) == nil && s.Losses.UnlessWhole(parts) == nil
 	}
 	if confirms(parts) {
 		return nil, true

@@ -31,23 +31,23 @@ func federate(s *Store) {
 	s.fetcher, s.tables = fetch.NewClient(s.Board, s.Routes, s.Budget), tables.NewHolder(s.peers, s.Budget, s.Log)
 	s.verifier = verify.New(s.ctx, verify.Config{
 		Identity: s.Identity, Board: s.Board, Keeper: s.Keeper, Ledger: s.ledger, Fetcher: s.fetcher, Alarms: s.Alarms, Log: s.Log,
-		Core: s.cores.take, CoreFor: s.busyWith, LinkOpen: s.linkOpen, AccountOpen: s.accountOpen, CheckReturned: s.checkReturned,
+		Core: s.cores.take, CoreFor: s.busyWith, LinkOpen: s.linkOpen, AccountOpen: s.accountOpen, CheckReturned: s.Losses.CheckReturned,
 		Put: s.put, PutPieces: s.putPieces, Arriving: s.judging.Arriving, Fault: s.notePartnerFault, Publish: s.publishOwn,
 		IndexNames: func(ctx context.Context, odd []string) error { return pointAll(ctx, s.Spellings, odd) },
 	})
 	s.auditor = &verify.Auditor{
 		Identity: s.Identity, Board: s.Board, Peers: s.peers, Summaries: s.summaries, Alarms: s.Alarms, Log: s.Log,
-		Core: s.cores.take, Merging: s.activity.merging, ImportPoint: s.importPoint, Losses: s.standing.lossCounts, Keeps: s.keeps, DiskRefused: s.noteRefusal,
+		Core: s.cores.take, Merging: s.activity.merging, ImportPoint: s.importPoint, Losses: s.standing.LossCounts, Keeps: s.keeps, DiskRefused: s.standing.NoteRefusal,
 		Incomplete: func(l layout) []record.Partition {
-			return append(s.unready(l), s.standing.uncounted(record.AllPartitions())...)
+			return append(s.standing.Unready(l), s.standing.Uncounted(record.AllPartitions())...)
 		},
 	}
 	s.Puller = pull.New(s.ctx, pull.Config{
 		Identity: s.Identity, Board: s.Board, Routes: s.Routes, Peers: s.peers, Ledger: s.ledger, Picture: s.picture, Summaries: s.summaries, Limits: s.Summaries,
 		Tables: s.tables, Catalog: s.catalog, Fetcher: s.fetcher, Verifier: s.verifier, Budget: s.Budget, Alarms: s.Alarms, Log: s.Log, Cores: s.bulkCores(),
-		Keeps: s.keeps, Losses: s.standing.lossCounts, StandingChanged: s.standing.changed.Wait, ImportPoint: s.importPoint, Advance: s.advance,
-		HoldsPoint: s.mayHaveTwoSites, Later: s.later, SpreadNews: s.spreadNews, HeedPartner: s.heedPartner, Merging: s.activity.merging,
-		HeardFresh: func(origin string, at point) { s.successionOf(origin).hear(at, true) },
+		Keeps: s.keeps, Losses: s.standing.LossCounts, StandingChanged: s.standing.Changed, ImportPoint: s.importPoint, Advance: s.standing.Advance,
+		HoldsPoint: s.sites.MayHaveTwo, Later: s.standing.Later, SpreadNews: s.spreadNews, HeedPartner: s.heedPartner, Merging: s.activity.merging,
+		HeardFresh: func(origin string, at point) { s.standing.HearPoint(origin, at, true) },
 		Restless: func() (names []string) {
 			for _, v := range s.replicas.Range {
 				if p := v.(*peer); p.restless() {

@@ -59,24 +59,21 @@ func (s *Store) ReplaceStolenSeal(b *block.Block, seal *block.Seal) error {
 
 // Advance moves an import point, as earning it would.
 func (s *Store) Advance(origin string, p record.Partition, to Point, fresh bool) {
-	s.advance(origin, p, s.standing.lossCounts()[p], to, fresh)
+	s.standing.Advance(origin, p, s.standing.LossCounts()[p], to, fresh)
 }
 
 // RefillAndPack ends a partition's refill, and has packing save the notes before their own loop does.
 func (s *Store) RefillAndPack(p record.Partition) error {
-	s.standing.mu.Lock()
-	s.standing.replicas.Suspect(p)
-	s.standing.forget(p)
-	s.standing.mu.Unlock()
-	s.saveNotes()
-	s.hear(s.layout(), p, s.standing.lossCounts()[p], "", replica.Source{})
+	s.standing.Lose(p, io.ErrUnexpectedEOF)
+	s.standing.Save()
+	s.standing.Hear(s.layout(), p, s.standing.LossCounts()[p], "", replica.Source{})
 	return s.ledger.Flush()
 }
 
 // BeginDrop leaves the store as it is when a map brings back a stray that it is dropping.
 func (s *Store) BeginDrop(p record.Partition) (end func()) {
-	s.beginDrop(s.layout(), []record.Partition{p})
-	return func() { s.standing.release([]record.Partition{p}) }
+	s.standing.BeginDrop(s.layout(), []record.Partition{p})
+	return func() { s.standing.Release([]record.Partition{p}) }
 }
 
 // Label returns some points of an origin as an answer would show them.
@@ -96,7 +93,7 @@ func (s *Store) Tiers(origin, thing string) summarysync.Tiers {
 func (s *Store) Judged() int64 { return s.picture.Work() }
 
 // Strays returns how many partitions the store has yet to drop.
-func (s *Store) Strays() int { return len(s.strays(s.layout())) }
+func (s *Store) Strays() int { return len(s.handover.Strays(s.layout())) }
 
 // Rush keeps the store merging for a few seconds more, so that it compares no summary.
 func (s *Store) Rush() { s.activity.prolong() }
@@ -104,7 +101,7 @@ func (s *Store) Rush() { s.activity.prolong() }
 // DropAndCompare ends a rush, and drops the strays just after their summaries have been found due. It returns how many were.
 func (s *Store) DropAndCompare() int {
 	due := s.auditor.Due()
-	s.drop(s.layout(), s.strays(s.layout()))
+	s.handover.Drop(s.layout(), s.handover.Strays(s.layout()))
 	s.activity.mu.Lock()
 	s.activity.last = time.Time{}
 	s.activity.mu.Unlock()

@@ -29,10 +29,10 @@ func openCatalog(s *Store) *catalog.Catalog {
 	}
 	return catalog.Open(s.ctx, catalog.Config{
 		Identity: s.Identity, Board: s.Board, Routes: s.Routes, Peers: s.peers, Disk: s.Disk, Log: s.Log, Taker: taker,
-		Later: s.later, SaveDocuments: s.saveDocuments, Fault: s.notePartnerFault, Merging: s.activity.merging, Frontier: s.frontier,
+		Later: s.standing.Later, SaveDocuments: s.saveDocuments, Fault: s.notePartnerFault, Merging: s.activity.merging, Frontier: s.frontier,
 		Envoy:       func(origin string) string { return s.Puller.Envoy(origin) },
-		HoldsPoint:  s.mayHaveTwoSites,
-		Heard:       func(origin string, at point) { s.successionOf(origin).hear(at, false) },
+		HoldsPoint:  s.sites.MayHaveTwo,
+		Heard:       func(origin string, at point) { s.standing.HearPoint(origin, at, false) },
 		HeedPartner: func(ctx context.Context, from rpc.Endpoint) error { return s.heedPartner(ctx, from, 0) },
 	})
 }
@@ -40,7 +40,7 @@ func openCatalog(s *Store) *catalog.Catalog {
 func newLister(s *Store) *leaving.Lister {
 	return &leaving.Lister{
 		Identity: s.Identity, Board: s.Board, Keeper: s.Keeper, Peers: s.peers, Lease: s.lease,
-		Frontier: s.frontier, Ready: s.Ready, KnowsRevocations: s.KnowsRevocations,
+		Frontier: s.frontier, Ready: s.Ready, KnowsRevocations: s.Losses.KnowsRevocations,
 	}
 }
 
@@ -48,7 +48,7 @@ func listQuery(s *Store) Query[inventory.Scope, catalog.Listing] {
 	return Query[inventory.Scope, catalog.Listing]{"inventory", func(_ context.Context, shards []Shard, scope inventory.Scope) (catalog.Listing, error) {
 		out := catalog.Listing{Store: s.name}
 		for _, shard := range shards {
-			if !s.ready(s.layout(), shard.Partition) {
+			if !s.standing.Ready(s.layout(), shard.Partition) {
 				return out, peers.NotReady(s.name)
 			}
 			held := s.frontier(shard.Partition, func(log frontier.Log) bool { return scope.Has(s.home, log) })

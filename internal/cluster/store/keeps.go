@@ -20,7 +20,7 @@ func (s *Store) othersKeep(l layout, p record.Partition) bool {
 func (s *Store) keeps(l layout, name string, p record.Partition) bool {
 	peer := s.peer(name)
 	if peer.Self() {
-		return s.ready(l, p) && !s.failing()
+		return s.standing.Ready(l, p) && !s.failing()
 	}
 	peer.mu.Lock()
 	unready := peer.unready[p]

@@ -2,7 +2,6 @@ package store
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"example.org/entente/internal/cluster/peers"
@@ -22,24 +21,6 @@ func setOf(parts []record.Partition) (set partitionSet) {
 type layout = peers.Layout
 
 func (s *Store) layout() layout { return peers.LayoutOf(s.Board.State().MapsInUse()) }
-
-// replicasOf returns the replicas of some partitions, each once.
-func replicasOf(l layout, parts []record.Partition) (names []string) {
-	for _, p := range parts {
-		for _, name := range l.Now.Replicas(p) {
-			if !slices.Contains(names, name) {
-				names = append(names, name)
-			}
-		}
-	}
-	return names
-}
-
-// hasSaved reports whether this store would still know of a layout's map after a restart.
-func (s *Store) hasSaved(l layout) bool {
-	m := s.Board.Saved().Map(s.home)
-	return m != nil && m.ID >= l.ID()
-}
 
 // catchUpMap learns the map of a peer that is ahead, or teaches one that is behind.
 func (s *Store) catchUpMap(ctx context.Context, name string) {

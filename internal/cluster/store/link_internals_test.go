@@ -11,7 +11,7 @@ func (s *Store) LinkOpen(partner string) error { return s.linkOpen(partner) }
 
 // PointOf returns an origin's import point for a thing's partition, as a label.
 func (s *Store) PointOf(origin, thing string) time.Time {
-	at := s.importPoints([]record.Partition{record.PartitionOf(thing)}).Imports[origin]
+	at := s.Freshness.ImportPoints([]record.Partition{record.PartitionOf(thing)}).Imports[origin]
 	if at == (point{}) {
 		return time.Time{}
 	}

@@ -44,7 +44,7 @@ func (s *Store) put(c verify.Consignment, users *sync.WaitGroup) error {
 
 func (s *Store) putOnce(c verify.Consignment, users *sync.WaitGroup, keep func() error) error {
 	l, spans := s.layout(), block.Spans(c.Blocks)
-	for _, name := range replicasOf(l, partitionsOf(spans)) {
+	for _, name := range l.Now.ReplicasOfAny(partitionsOf(spans)) {
 		if name != s.name {
 			users.Add(1)
 		}

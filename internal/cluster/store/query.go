@@ -185,14 +185,14 @@ func (q Query[Req, Resp]) answerer(s *Store) func(context.Context, queryRequest[
 		if !req.Stale && !req.Insist && s.Budget.Room() != nil {
 			return reply, fmt.Errorf("%w: %s is short of memory", rpc.ErrUnavailable, s.name)
 		}
-		l, losses := s.layout(), s.standing.lossCounts()
+		l, losses := s.layout(), s.standing.LossCounts()
 		if !req.Stale && !l.Now.Knows(req.Addressing) {
 			return reply, peers.NotReady(s.name)
 		}
 		var parts []record.Partition
 		var shards []Shard
 		for _, p := range req.Partitions {
-			if req.Stale && s.wasReady(l, p) || s.ready(l, p) && !s.leavesToOthers(l, p) {
+			if req.Stale && s.standing.WasReady(l, p) || s.standing.Ready(l, p) && !s.leavesToOthers(l, p) {
 				parts, shards = append(parts, p), append(shards, s.shard(p))
 			} else {
 				reply.Unready = append(reply.Unready, p)
@@ -212,7 +212,7 @@ func (q Query[Req, Resp]) answerer(s *Store) func(context.Context, queryRequest[
 			return reply, peers.NotReady(s.name)
 		}
 		for origin, least := range req.Least {
-			if !s.bearsOut(origin, parts, least) {
+			if !s.standing.BearsOut(origin, parts, least) {
 				return reply, peers.NotReady(s.name)
 			}
 		}
@@ -240,7 +240,7 @@ func (q Query[Req, Resp]) answerer(s *Store) func(context.Context, queryRequest[
 		if !s.Freshness.Throughout(&reply.Reach, turns, parts) {
 			err = peers.NotReady(s.name)
 		}
-		if now := s.standing.lossCounts(); slices.ContainsFunc(parts, func(p record.Partition) bool { return now[p] != losses[p] }) {
+		if now := s.standing.LossCounts(); slices.ContainsFunc(parts, func(p record.Partition) bool { return now[p] != losses[p] }) {
 			err = peers.NotReady(s.name)
 		}
 		return reply, err
@@ -271,7 +271,7 @@ func (q Query[Req, Resp]) Sweep(ctx context.Context, s *Store, req Req) ([]Resp,
 	all := record.AllPartitions()
 	replies, whyStale, err := q.gather(ctx, s, func(record.Partition) string { return s.name }, queryRequest[Req]{Partitions: all, Stale: true, Request: req})
 	responses, imports := q.join(s, replies)
-	return responses, imports, cmp.Or(err, whyStale, s.unlessWhole(all))
+	return responses, imports, cmp.Or(err, whyStale, s.Losses.UnlessWhole(all))
 }
 
 // join returns the responses in some replies, and the import points that they all bear out.
@@ -297,8 +297,8 @@ func (q Query[Req, Resp]) ask(ctx context.Context, s *Store, prefer func(record.
 	if req.Partitions == nil {
 		req.Partitions = record.AllPartitions()
 	}
-	if err := s.unlessStranded(); err != nil && ctx.Value(mendingKey{}) != nil {
-		s.standing.trustMap()
+	if err := s.Losses.UnlessStranded(); err != nil && ctx.Value(mendingKey{}) != nil {
+		s.standing.TrustMap()
 	} else if err != nil && !req.Stale {
 		return nil, Freshness{}, err
 	}
@@ -320,7 +320,7 @@ func (q Query[Req, Resp]) ask(ctx context.Context, s *Store, prefer func(record.
 		if err != nil {
 			return nil, err
 		}
-		if err := s.unlessWhole(req.Partitions); err != nil && ctx.Value(mendingKey{}) == nil {
+		if err := s.Losses.UnlessWhole(req.Partitions); err != nil && ctx.Value(mendingKey{}) == nil {
 			if wasStale = true; !req.Stale {
 				return nil, err
 			}
@@ -334,7 +334,7 @@ func (q Query[Req, Resp]) ask(ctx context.Context, s *Store, prefer func(record.
 		return nil, Freshness{Imports: s.Freshness.Label(freshness.Reach{}), PolicyVersion: s.Policy().Version}, nil
 	}
 	responses, imports := q.join(s, replies)
-	return responses, Freshness{Imports: imports, PolicyVersion: replies[0].Policy, Stale: wasStale, Loss: s.lastLoss()}, nil
+	return responses, Freshness{Imports: imports, PolicyVersion: replies[0].Policy, Stale: wasStale, Loss: s.Losses.Last()}, nil
 }
 
 func (q Query[Req, Resp]) gather(ctx context.Context, s *Store, prefer func(record.Partition) string,

@@ -13,14 +13,13 @@ import (
 )
 
 type (
-	receipt      = quorum.Receipt
-	mark         = quorum.Mark
-	incarnation  = quorum.Incarnation
-	incarnations = quorum.Incarnations
+	receipt     = quorum.Receipt
+	mark        = quorum.Mark
+	incarnation = quorum.Incarnation
 )
 
 func newQuorum(s *Store) *quorum.Quorum {
-	return &quorum.Quorum{Self: s.name, Heard: s.standing.remember, Outdated: func(peer string) { s.catchUpMap(s.ctx, peer) }}
+	return &quorum.Quorum{Self: s.name, Heard: s.standing.Remember, Outdated: func(peer string) { s.catchUpMap(s.ctx, peer) }}
 }
 
 // accept stores spans with keep, and gives a receipt under a map.
@@ -29,10 +28,10 @@ func (s *Store) accept(under placement.ID, spans []frontier.Span, keep func() er
 		return receipt{}, err
 	}
 	parts, first := partitionsOf(spans), s.layout().ID()
-	own, _ := s.standing.incarnations()
-	before := s.standing.uncounted(parts)
+	own, _ := s.standing.Incarnations()
+	before := s.standing.Uncounted(parts)
 	if err := keep(); err != nil {
-		s.noteRefusal(err)
+		s.standing.NoteRefusal(err)
 		return receipt{}, fmt.Errorf("%w: %s: %w", rpc.ErrUnavailable, s.name, err)
 	}
 	// The map is checked last. Whoever copies this store under a newer one has
@@ -43,8 +42,8 @@ func (s *Store) accept(under placement.ID, spans []frontier.Span, keep func() er
 	if first != under { // under which they may have been dropped as strays
 		return receipt{}, peers.OtherMap(s.name, first, under)
 	}
-	_, seen := s.standing.incarnations()
-	return receipt{Mark: s.mark(), Uncounted: append(before, s.standing.uncounted(parts)...), Incarnation: own, Seen: seen}, nil
+	_, seen := s.standing.Incarnations()
+	return receipt{Mark: s.standing.Mark(), Uncounted: append(before, s.standing.Uncounted(parts)...), Incarnation: own, Seen: seen}, nil
 }
 
 // quorum is Quorum.Gather among this store's peers. With keep, this store takes its own share last.
@@ -54,8 +53,8 @@ func (s *Store) quorum(l layout, spans []frontier.Span, keep func() error,
 	var last *quorum.Last
 	if keep != nil {
 		last = &quorum.Last{Keep: func() (receipt, error) { return s.accept(l.ID(), spans, keep) }}
-		last.Promise.Incarnation, _ = s.standing.incarnations()
-		last.Promise.Uncounted = s.standing.uncounted(partitionsOf(spans))
+		last.Promise.Incarnation, _ = s.standing.Incarnations()
+		last.Promise.Uncounted = s.standing.Uncounted(partitionsOf(spans))
 	}
 	return s.writer.Quorum.Gather(l.Now, spans, last, func(to string, share []int) (receipt, error) { return send(s.ctx, s.peer(to), share) })
 }

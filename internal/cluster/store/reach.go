@@ -3,25 +3,26 @@ package store
 import (
 	"example.org/entente/internal/federation/freshness"
 	"example.org/entente/internal/federation/summarysync"
+	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/watermark"
 )
 
 func newMeter(s *Store) *freshness.Meter {
 	return &freshness.Meter{
-		Summaries: s.summaries, ImportPoint: s.importPoint, ImportPoints: s.importPoints, Order: s.Keeper.Order,
+		Summaries: s.summaries, ImportPoint: s.importPoint, Order: s.Keeper.Order,
 		Partners: func() []string { return s.Board.State().Partners() }, Link: s.Routes.Link, Relayed: s.catalog.IsRelayed,
+		ImportPoints: func(parts []record.Partition) freshness.Reach {
+			r := freshness.Reach{Imports: map[string]point{}}
+			s.standing.SharedCourses(s.Board.State().Others(), parts, r.SetCourse)
+			return r
+		},
 	}
 }
 
 // importPoint returns what the standing knows of one partition of an origin.
 func (s *Store) importPoint(key summarysync.Key) summarysync.Standing {
-	s.standing.mu.Lock()
-	defer s.standing.mu.Unlock()
-	st := summarysync.Standing{Losses: s.standing.losses[key.Partition]}
-	if all := s.standing.Imports[key.Origin]; all != nil {
-		st.Imported = all[key.Partition]
-	}
-	return st
+	at, losses := s.standing.ImportPoint(key.Origin, key.Partition)
+	return summarysync.Standing{Losses: losses, Imported: at}
 }
 
 func (s *Store) look(key summarysync.Key) watermark.Picture {

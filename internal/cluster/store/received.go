@@ -20,7 +20,7 @@ func (s *Store) Received(ctx context.Context, partner string) (holds func(waterm
 		return nil, fmt.Errorf("%w: no link", rpc.ErrUnavailable)
 	}
 	reached, err := callReceived.Call(ctx, s.Routes.Endpoint(gateways[rand.N(len(gateways))], partner, ""), struct{}{})
-	return func(at point) bool { return s.covers(s.home, reached, at) }, err
+	return func(at point) bool { return s.standing.Line(s.home).Covers(reached, at) }, err
 }
 
 // serveReceived gives no point unless every partition answers.

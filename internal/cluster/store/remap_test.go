@@ -158,7 +158,7 @@ func TestAnEmptiedStoreBesideADeadOneIsNoMajority(t *testing.T) {
 		w.boot()
 		n.stores[2].stop()
 		n.restart(n.stores[1], emptied)
-		if s := n.stores[0].Store; s.HasMajority() || s.HasAnyMajority() {
+		if s := n.stores[0].Store; s.Majorities.All() || s.Majorities.Any() {
 			w.Error("the last whole store thinks that it has a majority")
 		}
 	})

@@ -10,6 +10,7 @@ import (
 
 	"example.org/entente/internal/cluster/peers"
 	"example.org/entente/internal/cluster/replica"
+	"example.org/entente/internal/cluster/standing"
 	"example.org/entente/internal/federation/summarysync"
 	"example.org/entente/internal/federation/watch"
 	"example.org/entente/internal/model/frontier"
@@ -26,15 +27,15 @@ func (s *Store) runRepair() {
 	defer wg.Wait()
 	running := map[string]*repairer{}
 	for {
-		boardChanged, standingChanged := s.Board.Changed(), s.standing.changed.Wait()
+		boardChanged, standingChanged := s.Board.Changed(), s.standing.Changed()
 		l := s.layout()
 		sharers := map[string]bool{}
-		losses := s.standing.lossCounts()
+		losses := s.standing.LossCounts()
 		for _, p := range record.PartitionsWhere(func(p record.Partition) bool { return l.Holds(s.name, p) }) {
 			for _, name := range l.Holders(p) {
 				sharers[name] = true
 			}
-			s.hear(l, p, losses[p], "", replica.Source{})
+			s.standing.Hear(l, p, losses[p], "", replica.Source{})
 		}
 		delete(sharers, s.name)
 		// One that waits to enter the map has yet to meet anybody.
@@ -54,9 +55,9 @@ func (s *Store) runRepair() {
 				delete(running, name)
 			}
 		}
-		s.standing.start(checked, caughtUp)
+		s.standing.Start(checked, caughtUp)
 		var again <-chan time.Time // what was heard may count only once the documents are on disk
-		if len(s.unready(l)) > 0 {
+		if len(s.standing.Unready(l)) > 0 {
 			again = time.After(100 * time.Millisecond)
 		}
 		select {
@@ -69,14 +70,6 @@ func (s *Store) runRepair() {
 		case <-s.ctx.Done():
 			return
 		}
-	}
-}
-
-func (st *standing) start(checked, caughtUp bool) {
-	st.mu.Lock()
-	defer st.mu.Unlock()
-	if st.replicas.Start(checked, caughtUp) {
-		st.changed.Raise()
 	}
 }
 
@@ -120,7 +113,7 @@ func (r *repairer) run(ctx context.Context) {
 		l := s.layout()
 		// A store has few peers in a small network, and up to dozens in a large one.
 		gap := min(time.Duration(len(l.Now.Stores))*100*time.Millisecond, 2*time.Second)
-		if len(s.unready(l)) > 0 {
+		if len(s.standing.Unready(l)) > 0 {
 			gap /= 6
 		}
 		if !host.Pause(ctx, gap, poked) {
@@ -132,7 +125,7 @@ func (r *repairer) run(ctx context.Context) {
 func (r *repairer) reach(milestones ...*atomic.Bool) {
 	for _, m := range milestones {
 		if !m.Swap(true) {
-			r.store.standing.changed.Raise()
+			r.store.standing.Wake()
 		}
 	}
 }
@@ -147,7 +140,7 @@ func (r *repairer) repair(ctx context.Context, copies *sync.WaitGroup, poke bool
 	// What a store in good standing lacks is usually on its way, so it is fetched
 	// only if it stays lacking.
 	const onItsWay = time.Second
-	unready := setOf(s.unready(now.layout))
+	unready := setOf(s.standing.Unready(now.layout))
 	wanted := slices.DeleteFunc(slices.Clone(now.lacking), func(span frontier.Span) bool { return !unready[span.Log.Partition] })
 	aged := r.waiting
 	if aged != nil && time.Since(aged.at) < onItsWay {
@@ -164,7 +157,7 @@ func (r *repairer) repair(ctx context.Context, copies *sync.WaitGroup, poke bool
 	}
 	// A long copy runs aside, so that it keeps no other partition waiting. So do the partitions that
 	// a new map brings, however small: all the others need a round or two under that map to be ready again.
-	gained := s.gained(now.layout)
+	gained := s.standing.Gained(now.layout)
 	isGained := func(span frontier.Span) bool { return gained[span.Log.Partition] }
 	little, much := bySize(wanted)
 	urgent := slices.DeleteFunc(slices.Clone(little), isGained)
@@ -185,16 +178,6 @@ func (r *repairer) repair(ctx context.Context, copies *sync.WaitGroup, poke bool
 		r.reach(&r.caughtUp)
 	}
 	return err
-}
-
-// gained returns the partitions that the map in force has brought to this store, and that it has yet to copy.
-func (s *Store) gained(l layout) (set partitionSet) {
-	s.standing.mu.Lock()
-	defer s.standing.mu.Unlock()
-	for _, p := range record.AllPartitions() {
-		set[p] = !l.Settled() && !l.Before[0].Holds(s.name, p) && !s.standing.replicas.HasCopied(l.Now, p)
-	}
-	return set
 }
 
 // copyAside begins to copy some of what a round found lacking, unless the last copy of that kind is still busy.
@@ -230,10 +213,10 @@ func (r *repairer) compare(ctx context.Context, poke bool) (*round, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	l := s.layout()
-	now := &round{at: time.Now(), layout: l, losses: s.standing.lossCounts()}
+	now := &round{at: time.Now(), layout: l, losses: s.standing.LossCounts()}
 	now.parts = record.PartitionsWhere(func(p record.Partition) bool { return l.Holds(s.name, p) && l.Holds(name, p) })
-	memory := s.standing.memoryOf(name)
-	own, _ := s.standing.incarnations()
+	memory := s.standing.MemoryOf(name)
+	own, _ := s.standing.Incarnations()
 	req := compareRequest{From: s.Process.Address(), Incarnation: own, Holding: watch.HoldingOf(s.ledger, now.parts, nil), Repair: true, Memory: memory, Poke: poke}
 	reply, err := peers.Ask(ctx, r.peer.Peer, (*peers.Peer).Stalled, callCompare, nil, req)
 	if err != nil {
@@ -243,10 +226,10 @@ func (r *repairer) compare(ctx context.Context, poke bool) (*round, error) {
 		return nil, err
 	}
 	r.peer.hear(&reply)
-	s.hearSightings(reply.Sightings)
-	s.confront(name, reply.Memory)
-	s.standing.met(name, reply.Incarnation, true)
-	s.standing.confronted(name, memory, reply.Mark)
+	s.sites.Hear(reply.Sightings)
+	s.standing.Confront(name, reply.Memory)
+	s.standing.Met(name, reply.Incarnation, true)
+	s.standing.Confronted(name, memory, reply.Mark)
 	if err := s.learnFrom(ctx, r.peer, reply.Governance); err != nil {
 		return nil, err
 	}
@@ -273,19 +256,19 @@ func (r *repairer) conclude(of *round) {
 	for _, span := range s.ledger.Lacks(of.lacking...) {
 		behind[span.Log.Partition], behindOn[share{span.Log.Origin, span.Log.Partition}] = true, true
 	}
-	recovering, disk := setOf(of.reply.Uncounted), diskName(r.peer.Name, of.reply.Incarnation)
+	recovering, disk := setOf(of.reply.Uncounted), standing.DiskName(r.peer.Name, of.reply.Incarnation)
 	for i, p := range of.parts {
 		for origin, points := range of.reply.Imports {
 			if !behindOn[share{origin, p}] {
-				s.advance(origin, p, of.losses[p], points[i], false)
+				s.standing.Advance(origin, p, of.losses[p], points[i], false)
 				if left := of.reply.Left[origin]; i < len(left) {
-					s.standing.adoptLeft(origin, p, of.losses[p], watermark.Course{At: points[i], Left: left[i]})
+					s.standing.AdoptLeft(origin, p, of.losses[p], watermark.Course{At: points[i], Left: left[i]})
 				}
 			}
 		}
 		// A peer that is only starting counts nowhere yet, but has not lost its disk.
 		if !behind[p] && !of.reply.Starting {
-			s.hear(of.layout, p, of.losses[p], r.peer.Name, replica.Source{
+			s.standing.Hear(of.layout, p, of.losses[p], r.peer.Name, replica.Source{
 				Map: of.reply.Map, CalledUnder: of.layout.Now.Addressing(), MapUnsaved: of.reply.MapUnsaved,
 				Recovering: recovering[p], Copied: of.reply.Copied[i], Disk: disk,
 			})

@@ -59,7 +59,7 @@ func pointAll(ctx context.Context, index Spellings, odd []string) error {
 
 // HeldShard returns one of a store's own partitions with no barrier, or false if the store cannot answer for it.
 func HeldShard(s *Store, p record.Partition) (Shard, bool) {
-	if !s.ready(s.layout(), p) {
+	if !s.standing.Ready(s.layout(), p) {
 		return Shard{}, false
 	}
 	return s.shard(p), true
@@ -68,7 +68,7 @@ func HeldShard(s *Store, p record.Partition) (Shard, bool) {
 // HeldImports returns the import points that all of a store's own partitions have reached, or nil if it answers for none. It makes no call.
 func HeldImports(s *Store) map[string]Import {
 	l := s.layout()
-	held := record.PartitionsWhere(func(p record.Partition) bool { return l.Holds(s.name, p) && s.ready(l, p) })
+	held := record.PartitionsWhere(func(p record.Partition) bool { return l.Holds(s.name, p) && s.standing.Ready(l, p) })
 	if len(held) == 0 {
 		return nil
 	}

@@ -53,7 +53,7 @@ func (s *Store) Stats() Stats {
 	tail, _ := s.ledger.Tail()
 	st := Stats{
 		Name: s.name, MapVersion: l.Now.Version, MapSettled: l.Settled(),
-		Partitions: len(held), NotReady: len(s.unready(l)),
+		Partitions: len(held), NotReady: len(s.standing.Unready(l)),
 		Appended: s.activity.appended.Load(), Imported: s.activity.imported.Load(), Recoded: s.Puller.Recoded.Load(),
 		Unpacked:     tail + int64(s.uncounted()) + int64(s.ledger.Unjoined(atLeisure)),
 		SummaryBytes: s.fetcher.SummaryBytes.Load(), SummariesCompared: s.auditor.Compared.Load(),
@@ -61,7 +61,7 @@ func (s *Store) Stats() Stats {
 		Imports: s.Freshness.Glance(held), PolicyVersion: s.Policy().Version, Alarms: s.Alarms.List(),
 	}
 	st.Backlog, st.UrgentBacklog = s.Puller.Backlogs()
-	st.PeersDown = s.peersDown(l)
+	st.PeersDown = s.Majorities.PeersDown(l)
 	return st
 }
 

@@ -4,7 +4,7 @@
 //
 // There is no leader. A write goes forward through save.go, packages writes and writer, and
 // the ledger. It leaves through package export, and arrives through packages pull and
-// verify, and put.go. A read goes through query.go and barrier.go. standing.go says
+// verify, and put.go. A read goes through query.go and barrier.go. Package standing says
 // when a store may be believed.
 package store
 
@@ -16,19 +16,24 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"example.org/entente/internal/base/wire"
 	"example.org/entente/internal/cluster/barrier"
+	"example.org/entente/internal/cluster/condition"
 	"example.org/entente/internal/cluster/gossip"
+	"example.org/entente/internal/cluster/handover"
 	"example.org/entente/internal/cluster/judging"
 	"example.org/entente/internal/cluster/lease"
+	"example.org/entente/internal/cluster/loss"
 	"example.org/entente/internal/cluster/peers"
+	"example.org/entente/internal/cluster/remap"
 	"example.org/entente/internal/cluster/route"
+	"example.org/entente/internal/cluster/standing"
 	"example.org/entente/internal/cluster/timekeeper"
 	"example.org/entente/internal/cluster/writer"
 	"example.org/entente/internal/cluster/writes"
 	"example.org/entente/internal/federation/catalog"
 	"example.org/entente/internal/federation/freshness"
 	"example.org/entente/internal/federation/leaving"
+	"example.org/entente/internal/federation/sites"
 	"example.org/entente/internal/federation/summarysync"
 	"example.org/entente/internal/format/block"
 	"example.org/entente/internal/model/frontier"
@@ -73,12 +78,13 @@ type Store struct {
 	Spellings Spellings
 	Mirrors   Mirrors
 
-	Process   *peers.Process
-	Freshness *freshness.Meter
+	Process    *peers.Process
+	Freshness  *freshness.Meter
+	Losses     *loss.Tracker
+	Majorities *condition.Majorities
 
 	home, name string
-	life       frontier.Life         // of this process; see writingLife
-	started    atomic.Pointer[point] // a time by which this life had begun; nil until one is known
+	life       frontier.Life // of this process; see writingLife
 
 	ledger  *logstore.Ledger
 	picture *picture.Picture
@@ -87,12 +93,14 @@ type Store struct {
 	stop  context.CancelFunc
 	cores corePool
 
-	standing  standing
+	standing  *standing.Standing
+	maps      *remap.Conductor
+	handover  *handover.Giver
+	sites     *sites.Tracker
 	peers     *peers.Table
 	lease     *lease.Holder
 	replicas  sync.Map // name -> *peer
 	router    *writes.Router
-	declaring chan struct{} // held while a rollback is declared or suspected
 	writer    *writer.Writer
 	earlier   earlier
 	judging   *judging.Scheduler
@@ -104,24 +112,18 @@ type Store struct {
 	windows   chan struct{} // one for each Shard.Window under way
 	queries   atomic.Int32  // that other stores are waiting for
 
-	// withheld says what this machine has kept back from a hand-over, if anything.
-	withheld atomic.Pointer[string]
-
 	summaries     *summarysync.Holder
 	copyingPieces atomic.Bool
 
 	federation
-	catalog     *catalog.Catalog
-	leaving     *leaving.Lister
-	successions sync.Map // origin -> *succession
-	wentBack    sync.Map // origin -> setback
-	sighted     sync.Map // sighting -> when it last stood
+	catalog *catalog.Catalog
+	leaving *leaving.Lister
 }
 
 // Provision marks a new store's empty directory as complete. Any other empty
 // directory is taken to have been wiped, and is refilled before it is believed.
 func Provision(d host.Disk) error {
-	return logstore.Create(d, wire.MustMarshal(savedNotes{}))
+	return logstore.Create(d, standing.Provisioned())
 }
 
 // Open loads the store's directory.
@@ -133,10 +135,10 @@ func Open(c Config) (*Store, error) {
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	s.peers = newPeers(s)
 	s.Process = peers.NewProcess(s.peers, c.Board.State, c.Address)
+	s.standing = newStanding(s)
 	s.lease = newLease(s)
 	s.cores = corePool{free: c.bulkCores(), reserve: func() func() { return s.reserve(streamBytes) }}
 	s.windows = make(chan struct{}, (s.packCores()+1)/2)
-	s.declaring = make(chan struct{}, 1)
 	for p := range s.censuses {
 		s.censuses[p].turn = make(chan struct{}, 1)
 	}
@@ -145,7 +147,7 @@ func Open(c Config) (*Store, error) {
 	var err error
 	s.ledger, found, err = logstore.Open(logstore.Config{
 		Home: s.home, Life: s.life, Disk: c.Disk, Signer: c.Identity, Picture: s.picture,
-		Workers: c.packCores(), Busy: s.cores.take, Lost: s.lose,
+		Workers: c.packCores(), Busy: s.cores.take, Lost: s.standing.Lose,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open store %s: %w", s.name, err)
@@ -155,7 +157,7 @@ func Open(c Config) (*Store, error) {
 	if damage := c.Board.Damage(); damage != "" {
 		found.Damage = append(found.Damage, damage)
 	}
-	if err := s.standing.load(found); err != nil {
+	if err := s.standing.Load(s.ledger, found, c.Board.Damage() != ""); err != nil {
 		s.ledger.Close()
 		return nil, fmt.Errorf("open store %s: %w", s.name, err)
 	}
@@ -163,25 +165,11 @@ func Open(c Config) (*Store, error) {
 		s.ledger.Close()
 		return nil, fmt.Errorf("open store %s: %w", s.name, err)
 	}
-	s.standing.Founding, s.standing.Owner = c.Identity.Anchor().String(), s.name
-	s.standing.replicas.IdentifyMaps(s.layout().Maps())
-	if len(found.Damage) > 0 {
-		s.standing.doubtDisk(s.life)
-		if found.Notes == nil || c.Board.Damage() != "" {
-			s.standing.replicas.SetBlank(true)
-		}
-	}
+	openRecovery(s)
 	federate(s)
 	s.barrier = newBarrier(s)
 	s.openGoverning()
-	s.openTwoSites()
-	s.watchSuspicions()
-	s.Alarms.Watch(alarmDataLost, s.lossAlarms)
 	s.Alarms.Watch(alarmDiskHangs, s.hangAlarms)
-	s.Alarms.Watch(AlarmNoMajority, s.majorityAlarms)
-	for _, damage := range found.Damage {
-		s.noteDamage(damage)
-	}
 	return s, nil
 }
 
@@ -196,11 +184,9 @@ func (s *Store) Register(home, partner *http.ServeMux) {
 	callPut.Handle(home, fromStore(s.servePut))
 	callKeepPieces.Handle(home, fromStore(s.serveKeepPieces))
 	callPieces.Handle(home, fromStore(s.servePiecesAfter))
-	callLook.Handle(home, fromStore(s.serveLook))
-	callTakeOver.Handle(home, fromStore(s.serveTakeOver))
-	callRemains.Handle(home, fromStore(s.serveRemains))
-	callMoved.Handle(home, fromStore(s.serveMoved))
-	callRecall.Handle(home, fromStore(s.serveRecall))
+	s.handover.Register(home)
+	s.Losses.Register(home)
+	s.maps.Register(home)
 	s.barrier.Register(home)
 	callFingerprints.Handle(home, fromStore(s.serveFingerprints))
 	s.comparer.Register(home)
@@ -220,15 +206,17 @@ func (s *Store) Run(ctx context.Context) error {
 	defer context.AfterFunc(ctx, s.stop)()
 	// Only so many lives are kept, so a start that fails before it can meet a peer leaves none. A full
 	// disk must not stop reads. Until a save succeeds, a restart finds this life missing, which is safe.
-	s.saveNotes()
+	s.standing.Save()
 	var wg sync.WaitGroup
 	wg.Go(s.lease.Run)
+	wg.Go(func() { s.standing.Run(s.ctx) })
+	wg.Go(func() { s.sites.Run(s.ctx) })
 	wg.Go(func() { s.judging.Run(s.ctx) })
-	for _, loop := range []func(){s.runRepair, s.federation.run, s.runUpkeep, s.runMaps, s.runNotes, s.runAbsolution, s.runHandOver, s.runLosses, s.catalog.Run, s.runCrossChecks, s.runGoverning, s.runRecent, s.runSummaries, s.runAddress, s.runFormerAddresses, s.runTwoSites, s.runSightings, s.barrier.Run, s.runWitnesses, s.noteStart} {
+	for _, loop := range []func(){s.runRepair, s.federation.run, s.runUpkeep, s.maps.Run, s.handover.Run, s.Losses.Run, s.catalog.Run, s.runCrossChecks, s.runGoverning, s.runRecent, s.runSummaries, s.barrier.Run} {
 		wg.Go(loop)
 	}
 	wg.Wait()
-	s.saveNotes()
+	s.standing.Save()
 	s.picture.Close()
 	s.ledger.Close()
 	return nil

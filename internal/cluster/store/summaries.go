@@ -20,7 +20,7 @@ import (
 
 func (s *Store) openSummaries() (err error) {
 	stolen := func(origin string, key trust.KeyID) bool { return s.Board.State().IsStolen(origin, key) }
-	s.summaries, err = summarysync.Open(summarysync.Config{Disk: s.Disk, Logs: s.ledger, Picture: s.picture, Policy: s.Policy, Later: s.later, Stolen: stolen, Left: func(origin string) bool { return s.Board.State().HasLeft(origin) }})
+	s.summaries, err = summarysync.Open(summarysync.Config{Disk: s.Disk, Logs: s.ledger, Picture: s.picture, Policy: s.Policy, Later: s.standing.Later, Stolen: stolen, Left: func(origin string) bool { return s.Board.State().HasLeft(origin) }})
 	return err
 }
 
@@ -83,7 +83,7 @@ func (s *Store) serveKeepPieces(ctx context.Context, req piecesRequest) (receipt
 		return receipt{}, err
 	}
 	for _, p := range req.Pieces {
-		s.successionOf(p.Scope.Key.Origin).hear(p.At, true)
+		s.standing.HearPoint(p.Scope.Key.Origin, p.At, true)
 	}
 	return s.accept(req.Map, namesOf(req.Pieces), func() error { return s.keepPieces(req.Pieces) })
 }
@@ -119,9 +119,9 @@ func (r *repairer) hearSummaries(ctx context.Context, aside func(func()), tips [
 		if !l.Holds(s.name, theirs.Key.Partition) {
 			continue
 		}
-		s.successionOf(theirs.Key.Origin).hear(theirs.At, false)
+		s.standing.HearPoint(theirs.Key.Origin, theirs.At, false)
 		own, better := s.summaries.Hear(theirs, s.importPoint(theirs.Key).Imported)
-		if better && !s.ready(l, theirs.Key.Partition) {
+		if better && !s.standing.Ready(l, theirs.Key.Partition) {
 			first = append(first, own)
 		} else if better {
 			since, known := r.lacked[own.Key]

@@ -43,7 +43,7 @@ func (s *Store) runUpkeep() {
 		worked, err := u.step()
 		switch {
 		case err != nil:
-			s.noteRefusal(err)
+			s.standing.NoteRefusal(err)
 			wait = 2 * time.Second
 		case worked:
 			wait = 0
@@ -83,7 +83,7 @@ func (u *upkeep) step() (worked bool, err error) {
 	if err := s.ledger.Mend(); err != nil {
 		return false, err
 	}
-	s.dropStrays()
+	s.handover.DropStrays()
 
 	records, size := s.ledger.Tail()
 	merging := s.activity.merging()

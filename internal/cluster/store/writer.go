@@ -24,15 +24,15 @@ func CheckWith(s *Store, checker func(shard func(record.Partition) Shard) writer
 // writing is a store as a writer.Replica.
 type writing struct{ *Store }
 
-func (s writing) Ready(l layout, p record.Partition) bool     { return s.ready(l, p) }
-func (s writing) Losses() [record.Partitions]int              { return s.standing.lossCounts() }
+func (s writing) Ready(l layout, p record.Partition) bool     { return s.standing.Ready(l, p) }
+func (s writing) Losses() [record.Partitions]int              { return s.standing.LossCounts() }
 func (s writing) CatchUpMap(ctx context.Context, from string) { s.catchUpMap(ctx, from) }
 func (s writing) Failing() bool                               { return s.failing() }
 func (s writing) CheckEnds(ctx context.Context, from string) error {
 	return s.Process.CheckEnds(ctx, from)
 }
 func (s writing) Address() string { return s.Process.Address() }
-func (s writing) Mark() mark      { return s.mark() }
+func (s writing) Mark() mark      { return s.standing.Mark() }
 
 func (s writing) Accept(under placement.ID, spans []frontier.Span, keep func() error) (receipt, error) {
 	return s.accept(under, spans, keep)

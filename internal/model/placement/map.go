@@ -48,6 +48,18 @@ type Map struct {
 // The caller must not change the slice.
 func (m *Map) Replicas(p record.Partition) []string { return m.Partitions[p] }
 
+// ReplicasOfAny returns the replicas of some partitions, each once.
+func (m *Map) ReplicasOfAny(parts []record.Partition) (names []string) {
+	for _, p := range parts {
+		for _, name := range m.Replicas(p) {
+			if !slices.Contains(names, name) {
+				names = append(names, name)
+			}
+		}
+	}
+	return names
+}
+
 // Holds reports whether a store is a replica of a partition.
 func (m *Map) Holds(store string, p record.Partition) bool {
 	return slices.Contains(m.Partitions[p], store)

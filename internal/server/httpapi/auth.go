@@ -114,7 +114,7 @@ func (s *Server) checkingAgain(ctx context.Context, r *http.Request) context.Con
 		if claims.Role == trust.RoleOperator {
 			return nil
 		}
-		return s.Store.KnowsRevocations()
+		return s.Store.Losses.KnowsRevocations()
 	})
 }
 

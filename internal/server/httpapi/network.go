@@ -51,7 +51,7 @@ func (s *Server) ready(ctx context.Context, _ *struct{}) (Health, error) {
 	if !s.Store.Ready() {
 		return Health{}, problem(http.StatusServiceUnavailable, "this store is catching up")
 	}
-	if !s.Store.HasAnyMajority() {
+	if !s.Store.Majorities.Any() {
 		return Health{}, problem(http.StatusServiceUnavailable, "none of this store's partitions has a majority")
 	}
 	// Telling the time takes a majority. So to a client's probe, a store that is cut

@@ -13,7 +13,7 @@ func (out sink) store(s *httpapi.Server, dir string) {
 	stats, totals, clock := s.Store.Stats(), s.Store.Totals(), s.Keeper.Stats()
 	out.with("node", stats.Name).with("policy_version", stats.PolicyVersion).put("store_info", "Names the store, and its policy.", 1)
 	out.with("version", version.String()).put("build_info", "Names the release that the store runs.", 1)
-	out.put("ready", "1 while the store has caught up, and reaches a majority.", truth(s.Store.Ready() && s.Store.HasMajority()))
+	out.put("ready", "1 while the store has caught up, and reaches a majority.", truth(s.Store.Ready() && s.Store.Majorities.All()))
 	out.put("partitions", "Partitions that this store holds.", float64(stats.Partitions))
 	out.put("partitions_behind", "Partitions on which this store is still catching up.", float64(stats.NotReady))
 	out.put("peers_down", "Stores that share a partition with this one, and do not answer.", float64(len(stats.PeersDown)))

@@ -13,6 +13,7 @@ import (
 	"example.org/entente/internal/cluster/metadata"
 	"example.org/entente/internal/cluster/route"
 	"example.org/entente/internal/cluster/selfrepair"
+	"example.org/entente/internal/cluster/standing"
 	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/cluster/timekeeper"
 	"example.org/entente/internal/model/placement"
@@ -44,7 +45,7 @@ func (n *Node) treatyAlarms() map[string]string {
 }
 
 func (n *Node) openStore(c Config) (err error) {
-	if err := store.CheckOwner(c.Disk, c.Identity); err != nil {
+	if err := standing.CheckOwner(c.Disk, c.Identity); err != nil {
 		return err
 	}
 	disk := host.Watch(c.Disk)

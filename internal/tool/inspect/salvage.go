@@ -8,7 +8,7 @@ import (
 
 	"example.org/entente/internal/cluster/gossip"
 	"example.org/entente/internal/cluster/metadata"
-	"example.org/entente/internal/cluster/store"
+	"example.org/entente/internal/cluster/standing"
 	"example.org/entente/internal/format/archive"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/host"
@@ -20,7 +20,7 @@ import (
 // and what it could not read.
 func Salvage(w io.Writer, from host.Disk, id *trust.Identity, known []metadata.Document) (records int, unread []error, _ error) {
 	disk := &dyingDisk{Disk: from, failed: map[string]error{}}
-	if err := store.CheckOwner(disk, id); err != nil {
+	if err := standing.CheckOwner(disk, id); err != nil {
 		return 0, nil, err
 	}
 	file, err := host.ReadFile(disk, gossip.FileName)

@@ -9,7 +9,7 @@ import (
 
 	"example.org/entente/internal/cluster/gossip"
 	"example.org/entente/internal/cluster/metadata"
-	"example.org/entente/internal/cluster/store"
+	"example.org/entente/internal/cluster/standing"
 	"example.org/entente/internal/federation/catalog"
 	"example.org/entente/internal/format/block"
 	"example.org/entente/internal/model/frontier"
@@ -48,7 +48,7 @@ func Store(disk host.Disk) (*Report, error) {
 	for _, damage := range found.Damage {
 		in.problem(errors.New(damage))
 	}
-	if old, err := store.OldPartitions(found.Notes); err != nil {
+	if old, err := standing.OldPartitions(found.Notes); err != nil {
 		in.problem(fmt.Errorf("%s: %w", logstore.StateFile, err))
 	} else if old > 0 {
 		in.problem(fmt.Errorf("the store had not finished refilling %d partitions", old))

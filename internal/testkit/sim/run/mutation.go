@@ -30,7 +30,7 @@ var mutations = map[string]mutation{
 	// A receipt counts though its disk has been lost.
 	"no-void": {"if v.Incarnation.endedBy(by.Seen[v.from]) {", "if false {"},
 	// A store deletes a partition without asking whether its replicas have all of it.
-	"no-hand-over": {"err := s.handOver(l, p); err == nil", "err := error(nil); err == nil"},
+	"no-hand-over": {"err := g.handOver(l, p); err == nil", "err := error(nil); err == nil"},
 	// A store copies from the last settled map, and not from its rivals.
 	"no-rivals": {"maps[:len(maps)-1]}", "maps[:min(1, len(maps)-1)]}"},
 	// A relay gives a lease without having polled for it.

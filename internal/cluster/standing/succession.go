@@ -1,10 +1,11 @@
-package store
+package standing
 
 import (
 	"slices"
 	"sync"
 
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/watermark"
 )
 
 // A succession guesses which of an origin's eras is the present one, for where no
@@ -29,7 +30,7 @@ type formerPoint struct {
 
 // leave remembers a partition's point as it moves to another era. It reports false if
 // the origin has named too many eras: its point then waits, and not home's streams.
-func (su *succession) leave(at point, p record.Partition, losses int, mostEras int64) bool {
+func (su *succession) leave(at watermark.Point, p record.Partition, losses int, mostEras int64) bool {
 	if su.former[at.Era] == nil {
 		if int64(len(su.former)) >= mostEras {
 			return false
@@ -45,17 +46,17 @@ func (su *succession) leave(at point, p record.Partition, losses int, mostEras i
 	return true
 }
 
-// bearsOut reports whether each of some partitions has reached an import point, now or in an era that it has left.
-func (s *Store) bearsOut(origin string, parts []record.Partition, least point) bool {
-	st, su := &s.standing, s.successionOf(origin)
+// BearsOut reports whether each of some partitions has reached an import point, now or in an era that it has left.
+func (st *Standing) BearsOut(origin string, parts []record.Partition, least watermark.Point) bool {
+	su := st.successionOf(origin)
 	st.mu.Lock()
 	defer st.mu.Unlock()
 	reached := func(p record.Partition) bool {
-		if c := st.course(origin, p); s.covers(origin, c.At, least) || s.covers(origin, c.Left, least) {
+		if c := st.course(origin, p); st.covers(origin, c.At, least) || st.covers(origin, c.Left, least) {
 			return true
 		}
 		for era, points := range su.former {
-			if points[p].losses == st.losses[p]+1 && s.covers(origin, point{Era: era, MS: points[p].ms}, least) {
+			if points[p].losses == st.losses[p]+1 && st.covers(origin, watermark.Point{Era: era, MS: points[p].ms}, least) {
 				return true
 			}
 		}
@@ -64,18 +65,18 @@ func (s *Store) bearsOut(origin string, parts []record.Partition, least point) b
 	return !slices.ContainsFunc(parts, func(p record.Partition) bool { return !reached(p) })
 }
 
-func (s *Store) successionOf(origin string) *succession {
-	su, known := s.successions.Load(origin)
+func (st *Standing) successionOf(origin string) *succession {
+	su, known := st.successions.Load(origin)
 	if !known {
-		su, _ = s.successions.LoadOrStore(origin, new(succession))
+		su, _ = st.successions.LoadOrStore(origin, new(succession))
 	}
 	return su.(*succession)
 }
 
 // hear notes a point. A fresh one has just come from the origin.
-func (su *succession) hear(p point, fresh bool) {
+func (su *succession) hear(p watermark.Point, fresh bool) {
 	const mostEras = 64
-	if p == (point{}) {
+	if p == (watermark.Point{}) {
 		return
 	}
 	su.mu.Lock()
@@ -97,4 +98,9 @@ func (su *succession) follows(a, b record.Era) bool {
 	su.mu.Lock()
 	defer su.mu.Unlock()
 	return a == su.present || b != su.present && a > b
+}
+
+// HearPoint notes a point of an origin's, to tell which of its eras is the present one. A fresh one has just come from the origin.
+func (st *Standing) HearPoint(origin string, p watermark.Point, fresh bool) {
+	st.successionOf(origin).hear(p, fresh)
 }

@@ -1,4 +1,4 @@
-package store
+package loss
 
 import (
 	"fmt"
@@ -17,38 +17,38 @@ import (
 
 // suspect publishes a suspicion, unless one stands. It then fails, so that the clue is stored only after one more
 // search: an awaited store that returns meanwhile must not take it from its peers, and then vouch for it.
-func (s *Store) suspect(q *search) error {
-	s.declaring <- struct{}{}
-	defer func() { <-s.declaring }()
+func (t *Tracker) suspect(q *search) error {
+	t.declaring <- struct{}{}
+	defer func() { <-t.declaring }()
 	slices.Sort(q.away)
-	if slices.ContainsFunc(s.Board.State().Suspicions(), func(l metadata.Loss) bool { return slices.Equal(l.Suspicion.Awaited, q.away) }) {
+	if slices.ContainsFunc(t.Board.State().Suspicions(), func(l metadata.Loss) bool { return slices.Equal(l.Suspicion.Awaited, q.away) }) {
 		return nil
 	}
-	loss := s.rollbackOf(q)
+	loss := t.rollbackOf(q)
 	// It has a name of its own, so that its end ends nothing else.
-	loss.Disks = []string{fmt.Sprintf("%s/suspicion/%016x", s.name, rand.Uint64())}
+	loss.Disks = []string{fmt.Sprintf("%s/suspicion/%016x", t.Peers.Self, rand.Uint64())}
 	loss.Suspicion = &metadata.Suspicion{Awaited: q.away, Clue: wire.MustMarshal(q.clue)}
-	s.declare(loss)
+	t.declare(loss)
 	return errUnexplained
 }
 
 // watchSuspicions answers each that awaits this store as it arrives, which is before a repair can bring the clue.
-func (s *Store) watchSuspicions() {
-	s.Board.BeforeChange(func(was, next *metadata.State) {
+func (t *Tracker) watchSuspicions() {
+	t.Board.BeforeChange(func(was, next *metadata.State) {
 		for _, loss := range next.Suspicions() {
 			var c clue
 			known := slices.ContainsFunc(was.Suspicions(), func(l metadata.Loss) bool { return slices.Equal(l.Disks, loss.Disks) })
-			if !known && slices.Contains(loss.Suspicion.Awaited, s.name) && wire.Unmarshal(loss.Suspicion.Clue, &c) == nil && s.recalls(c) {
-				go s.allay(loss)
+			if !known && slices.Contains(loss.Suspicion.Awaited, t.Peers.Self) && wire.Unmarshal(loss.Suspicion.Clue, &c) == nil && t.recalls(c) {
+				go t.allay(loss)
 			}
 		}
 	})
 }
 
 // allay ends a suspicion once the peers that this store has shown to be old have had time to hear so.
-func (s *Store) allay(loss metadata.Loss) {
-	for host.Sleep(s.ctx, time.Second) {
-		if s.Informed() && s.Board.Publish(s.ctx, loss.Allay(s.Identity)) == nil {
+func (t *Tracker) allay(loss metadata.Loss) {
+	for host.Sleep(t.Peers.Context, time.Second) {
+		if t.Standing.Informed() && t.Board.Publish(t.Peers.Context, loss.Allay(t.Identity)) == nil {
 			return
 		}
 	}

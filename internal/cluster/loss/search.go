@@ -1,4 +1,4 @@
-package store
+package loss
 
 import (
 	"cmp"
@@ -10,10 +10,13 @@ import (
 
 	"example.org/entente/internal/cluster/metadata"
 	"example.org/entente/internal/cluster/peers"
+	"example.org/entente/internal/cluster/quorum"
+	"example.org/entente/internal/cluster/standing"
 	"example.org/entente/internal/cluster/timekeeper"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/placement"
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/watermark"
 	"example.org/entente/internal/platform/rpc"
 )
 
@@ -25,17 +28,17 @@ type clue struct {
 	Moment *timekeeper.Moment `cbor:",omitempty"` // of a time token
 }
 
-func (s *Store) recalls(c clue) bool {
+func (t *Tracker) recalls(c clue) bool {
 	if c.Span != nil {
-		return len(s.ledger.Lacks(*c.Span)) == 0
+		return len(t.Ledger.Lacks(*c.Span)) == 0
 	}
-	return c.Moment != nil && s.Keeper.Recalls(*c.Moment) == timekeeper.Recalled
+	return c.Moment != nil && t.Keeper.Recalls(*c.Moment) == timekeeper.Recalled
 }
 
 // A search is what the stores that might recall a clue have said.
 type search struct {
 	clue
-	layout   layout
+	layout   peers.Layout
 	signer   string
 	replicas [][]string // of which a majority had it, in each map in use
 	lacking  map[string]recollection
@@ -43,10 +46,10 @@ type search struct {
 }
 
 // carryOut asks stores in turn, and reports whether one recalls the clue.
-func (s *Store) carryOut(q *search, names []string) (found bool) {
+func (t *Tracker) carryOut(q *search, names []string) (found bool) {
 	q.lacking = map[string]recollection{}
 	for _, name := range names {
-		switch reply, err := s.peer(name).recall(recallRequest{Map: q.layout.ID(), Clue: q.clue}); {
+		switch reply, err := t.recall(name, recallRequest{Map: q.layout.ID(), Clue: q.clue}); {
 		case err != nil:
 			q.away = append(q.away, name)
 		case reply.Found:
@@ -77,7 +80,7 @@ func (q *search) lackedByMost() bool {
 func (q *search) complete() bool { return len(q.away) == 0 && q.lackedByMost() }
 
 // startedBy reports whether the start of any store that answered passes a test.
-func (q *search) startedBy(test func(point) bool) bool {
+func (q *search) startedBy(test func(watermark.Point) bool) bool {
 	return slices.ContainsFunc(slices.Collect(maps.Values(q.lacking)), func(r recollection) bool { return r.Started != nil && test(*r.Started) })
 }
 
@@ -85,23 +88,23 @@ var errUnexplained = fmt.Errorf("%w: reports have been handed back, and a store 
 
 // conclude acts on a clue that no store in reach recalls. It fails if the clue must be looked into again, and until
 // then must not be stored: a store that is away may still show that only a minority of the disks is old.
-func (s *Store) conclude(q *search) error {
+func (t *Tracker) conclude(q *search) error {
 	signer, answered := q.lacking[q.signer]
 	switch {
 	case q.complete() || q.byMost(func(r recollection) bool { return r.Lately }):
-		s.declareRollback(q)
+		t.declareRollback(q)
 		return nil
 	case answered && signer.Liable && !signer.Caught:
-		_, err := s.peer(q.signer).recall(recallRequest{Map: q.layout.ID(), Clue: q.clue, Signed: true})
+		_, err := t.recall(q.signer, recallRequest{Map: q.layout.ID(), Clue: q.clue, Signed: true})
 		return cmp.Or(err, errUnexplained)
 	case signer.Caught && signer.Refilling, !q.lackedByMost():
 		return errUnexplained
 	}
-	return s.suspect(q)
+	return t.suspect(q)
 }
 
 // rollbackOf returns the loss that a search has shown. Whatever the wall clocks say, it is dated no earlier than its clue.
-func (s *Store) rollbackOf(q *search) metadata.Loss {
+func (t *Tracker) rollbackOf(q *search) metadata.Loss {
 	loss := metadata.Loss{Partitions: record.AllPartitions(), Documents: true, RolledBack: true}
 	if q.Span != nil {
 		loss.Life = uint64(q.Span.Log.Life)
@@ -109,18 +112,18 @@ func (s *Store) rollbackOf(q *search) metadata.Loss {
 		loss.At = q.Moment.Label().Add(time.Second)
 	}
 	for _, name := range slices.Sorted(maps.Keys(q.lacking)) {
-		loss.Disks = append(loss.Disks, diskName(name, incarnation{Disk: q.lacking[name].Life}))
+		loss.Disks = append(loss.Disks, standing.DiskName(name, quorum.Incarnation{Disk: q.lacking[name].Life}))
 	}
 	return loss
 }
 
 // declareRollback declares nothing twice: a process is rolled back at most once, as it starts.
-func (s *Store) declareRollback(q *search) {
-	s.declaring <- struct{}{}
-	defer func() { <-s.declaring }()
-	loss, state := s.rollbackOf(q), s.Board.State()
+func (t *Tracker) declareRollback(q *search) {
+	t.declaring <- struct{}{}
+	defer func() { <-t.declaring }()
+	loss, state := t.rollbackOf(q), t.Board.State()
 	if !slices.ContainsFunc(state.Losses(), func(known metadata.Loss) bool { return known.RolledBack && slices.Equal(known.Disks, loss.Disks) }) {
-		s.declare(loss)
+		t.declare(loss)
 	}
 }
 
@@ -141,51 +144,32 @@ type recollection struct {
 	Caught    bool // it doubts its disk for a clue
 	Lately    bool // so recently that another store's being caught now is of the same event
 	Life      frontier.Life
-	Started   *point // see Store
+	Started   *watermark.Point // see Tracker
 }
 
-func (p *peer) recall(req recallRequest) (recollection, error) {
-	ctx, cancel := context.WithTimeout(p.store.ctx, callTimeout)
+func (t *Tracker) recall(store string, req recallRequest) (recollection, error) {
+	ctx, cancel := context.WithTimeout(t.Peers.Context, peers.CallTimeout)
 	defer cancel()
-	req.From = p.store.Process.Address()
-	return peers.Ask(ctx, p.Peer, (*peers.Peer).Dead, callRecall, p.store.serveRecall, req)
+	req.From = t.Process.Address()
+	return peers.Ask(ctx, t.Peers.Get(store), (*peers.Peer).Dead, callRecall, t.serveRecall, req)
 }
 
-func (s *Store) serveRecall(ctx context.Context, req recallRequest) (recollection, error) {
-	l, parts := s.layout(), record.AllPartitions()
-	if err := cmp.Or(s.Process.CheckEnds(ctx, req.From), s.Process.Moved()); err != nil {
+func (t *Tracker) serveRecall(ctx context.Context, req recallRequest) (recollection, error) {
+	l, parts := t.Peers.Layout(), record.AllPartitions()
+	if err := cmp.Or(t.Process.CheckEnds(ctx, req.From), t.Process.Moved()); err != nil {
 		return recollection{}, err
 	}
-	r := recollection{Found: s.recalls(req.Clue), Life: s.life, Started: s.started.Load()}
+	r := recollection{Found: t.recalls(req.Clue), Life: t.Life, Started: t.started.Load()}
 	if span := req.Clue.Span; span != nil {
 		parts = []record.Partition{span.Log.Partition}
-		r.Liable = l.Settled() && s.ready(l, parts[0])
+		r.Liable = l.Settled() && t.Standing.Ready(l, parts[0])
 	} else if req.Clue.Moment != nil {
-		r.Liable = s.Keeper.Recalls(*req.Clue.Moment) != timekeeper.TooEarly
+		r.Liable = t.Keeper.Recalls(*req.Clue.Moment) != timekeeper.TooEarly
 	}
-	if now := s.layout().ID(); now != req.Map {
-		return recollection{}, peers.OtherMap(s.name, now, req.Map)
+	if now := t.Peers.Layout().ID(); now != req.Map {
+		return recollection{}, peers.OtherMap(t.Peers.Self, now, req.Map)
 	}
-	r.Caught, r.Lately = s.caughtOut(req.Signed && r.Liable && !r.Found)
-	r.Refilling = len(s.standing.uncounted(parts)) > 0
+	r.Caught, r.Lately = t.Standing.CaughtOut(req.Signed && r.Liable && !r.Found)
+	r.Refilling = len(t.Standing.Uncounted(parts)) > 0
 	return r, nil
-}
-
-// caughtOut doubts the disk if a clue has just shown it to be old. It returns whether one has, and lately.
-func (s *Store) caughtOut(shown bool) (caught, lately bool) {
-	const oneEvent = 10 * time.Minute
-	st := &s.standing
-	st.mu.Lock()
-	news := shown && st.caughtAt.IsZero()
-	if news {
-		st.doubtDisk(s.life)
-		st.caughtAt = time.Now()
-	}
-	at := st.caughtAt
-	st.mu.Unlock()
-	if news {
-		s.noteDamage("the disk lacks what it once sent to a partner or a device")
-		s.saveNotes()
-	}
-	return !at.IsZero(), time.Since(at) < oneEvent
 }

@@ -1,4 +1,4 @@
-package store
+package handover
 
 import (
 	"context"
@@ -23,32 +23,31 @@ type takeOverRequest struct {
 	Blocks []block.Block
 }
 
-func (s *Store) serveTakeOver(ctx context.Context, req takeOverRequest) ([]frontier.Span, error) {
-	if err := s.Process.Moved(); err != nil {
+func (g *Giver) serveTakeOver(ctx context.Context, req takeOverRequest) ([]frontier.Span, error) {
+	if err := g.Process.Moved(); err != nil {
 		return nil, err
 	}
-	if len(req.Spans) == 0 || !s.ready(s.layout(), req.Spans[0].Log.Partition) {
-		return nil, peers.NotReady(s.name)
+	if len(req.Spans) == 0 || !g.Standing.Ready(g.Peers.Layout(), req.Spans[0].Log.Partition) {
+		return nil, peers.NotReady(g.Peers.Self)
 	}
-	s.saveDocuments(ctx)
-	err := s.verifier.Admit("", rpc.Endpoint{Node: s.home}, req.Blocks, func() {})
-	return s.ledger.Lacks(req.Spans...), err
+	err := g.Admit(ctx, req.Blocks)
+	return g.Ledger.Lacks(req.Spans...), err
 }
 
 // standDown gives the replicas all of home's reports that this process holds. It keeps its own copies.
-func (s *Store) standDown() (withheld error) {
-	l := s.layout()
-	if err := s.swapDocuments(l); err != nil {
+func (g *Giver) standDown() (withheld error) {
+	l := g.Peers.Layout()
+	if err := g.swapDocuments(l); err != nil {
 		return err
 	}
 	for _, p := range record.AllPartitions() {
-		spans := s.frontier(p, s.isHome).Minus(nil)
+		spans := g.Ledger.View(p, g.isHome).Frontier.Minus(nil)
 		if len(spans) == 0 {
 			continue
 		}
 		var err error
 		for _, name := range l.Now.Replicas(p) {
-			if err = s.standDownTo(rpc.At(s.Transport, name, l.Address(name)), spans); err == nil {
+			if err = g.standDownTo(rpc.At(g.Transport, name, l.Address(name)), spans); err == nil {
 				break
 			}
 		}
@@ -61,9 +60,9 @@ func (s *Store) standDown() (withheld error) {
 	return withheld
 }
 
-func (s *Store) standDownTo(replica rpc.Endpoint, spans []frontier.Span) error {
+func (g *Giver) standDownTo(replica rpc.Endpoint, spans []frontier.Span) error {
 	call := func(blocks ...block.Block) ([]frontier.Span, error) {
-		ctx, cancel := context.WithTimeout(s.ctx, callTimeout)
+		ctx, cancel := context.WithTimeout(g.Peers.Context, peers.CallTimeout)
 		defer cancel()
 		return callTakeOver.Call(ctx, replica, takeOverRequest{spans, blocks})
 	}
@@ -71,7 +70,7 @@ func (s *Store) standDownTo(replica rpc.Endpoint, spans []frontier.Span) error {
 	if err != nil {
 		return err
 	}
-	err = s.sendLacking(lacking, s.ledger.ServeSealed, func(b block.Block) (err error) {
+	err = g.sendLacking(lacking, g.Ledger.ServeSealed, func(b block.Block) (err error) {
 		lacking, err = call(b)
 		return err
 	})
@@ -92,13 +91,13 @@ type looked struct {
 	Withheld   *string `cbor:",omitempty"` // what it does not hand over, and why
 }
 
-func (s *Store) serveLook(_ context.Context, site []metadata.Document) (looked, error) {
-	s.Board.HearOfSite(site)
-	return looked{s.life, !s.isFormer(), s.Board.State().Superseded(), s.withheld.Load()}, nil
+func (g *Giver) serveLook(_ context.Context, site []metadata.Document) (looked, error) {
+	g.Board.HearOfSite(site)
+	return looked{g.Life, !g.isFormer(), g.Board.State().Superseded(), g.withheld.Load()}, nil
 }
 
-func (s *Store) whoRuns(name, address string) (looked, error) {
-	ctx, cancel := context.WithTimeout(s.ctx, callTimeout)
+func (g *Giver) whoRuns(name, address string) (looked, error) {
+	ctx, cancel := context.WithTimeout(g.Peers.Context, peers.CallTimeout)
 	defer cancel()
-	return callLook.Call(ctx, rpc.At(s.Transport, name, address), s.Board.State().SiteProof(s.home))
+	return callLook.Call(ctx, rpc.At(g.Transport, name, address), g.Board.State().SiteProof(g.Identity.Network))
 }

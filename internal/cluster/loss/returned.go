@@ -1,4 +1,4 @@
-package store
+package loss
 
 import (
 	"fmt"
@@ -11,60 +11,60 @@ import (
 	"example.org/entente/internal/format/block"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/watermark"
 	"example.org/entente/internal/platform/host"
-	"example.org/entente/internal/platform/rpc"
 )
 
 // Only saved reports leave the network, for a partner or into a backup. So one that comes back, and that no store has, was lost.
 
-// checkReturned looks into a verified block from a partner, by link or on a drive, if it is home's own.
-func (s *Store) checkReturned(partner string, b *block.Block) error {
-	if partner == s.home || !s.isHome(b.Span.Log) {
+// CheckReturned looks into a verified block from a partner, by link or on a drive, if it is home's own.
+func (t *Tracker) CheckReturned(partner string, b *block.Block) error {
+	if partner == t.Identity.Network || b.Span.Log.Origin != t.Identity.Network {
 		return nil
 	}
-	q := s.searchFor(b)
+	q := t.searchFor(b)
 	switch {
 	case q == nil:
 		return nil
-	case s.madeSinceAStart(b, q):
+	case t.madeSinceAStart(b, q):
 		if q.complete() {
-			key, _ := s.Board.State().Key(s.home, b.Seal.Key)
-			s.Alarms.Note(route.AlarmCopied, s.home,
+			key, _ := t.Board.State().Key(t.Identity.Network, b.Seal.Key)
+			t.Alarms.Note(route.AlarmCopied, t.Identity.Network,
 				"%s holds reports under the key of %s that it never made, so a copy of %s is running and linked. Switch the copy off, and revoke the sources that it used.",
-				partner, key.Node, s.home)
+				partner, key.Node, t.Identity.Network)
 		}
 		return nil
 	}
-	return s.conclude(q)
+	return t.conclude(q)
 }
 
-// checkRestored does the same for the first of a backup's blocks of one partition that this store lacks.
+// CheckRestored does the same for the first of a backup's blocks of one partition that this store lacks.
 // It waits for no store that is away: the operator is already restoring, and that ends the loss.
-func (s *Store) checkRestored(blocks []block.Block) {
+func (t *Tracker) CheckRestored(blocks []block.Block) {
 	i := slices.IndexFunc(blocks, func(b block.Block) bool {
-		return s.isHome(b.Span.Log) && b.Seal != nil && len(s.ledger.Lacks(b.Span)) > 0
+		return b.Span.Log.Origin == t.Identity.Network && b.Seal != nil && len(t.Ledger.Lacks(b.Span)) > 0
 	})
-	if i < 0 || len(s.Board.State().OpenLosses()) > 0 {
+	if i < 0 || len(t.Board.State().OpenLosses()) > 0 {
 		return
 	}
 	b := blocks[i]
 	b.Seal = new(*b.Seal) // Verify writes to it
 	c := b.Check()
-	if s.verifier.Vet(rpc.Endpoint{Node: s.home}, c, nil) != nil {
+	if t.Vet(c) != nil {
 		return // the load names a bad one
 	}
-	if q := s.searchFor(c.Block); q != nil && q.lackedByMost() && !s.madeSinceAStart(c.Block, q) {
-		s.declareRollback(q)
+	if q := t.searchFor(c.Block); q != nil && q.lackedByMost() && !t.madeSinceAStart(c.Block, q) {
+		t.declareRollback(q)
 	}
 }
 
 // searchFor asks every store that may have a block. It returns nil if one has, or if a declared loss explains that none does.
-func (s *Store) searchFor(b *block.Block) *search {
-	state, l, log := s.Board.State(), s.layout(), b.Span.Log
+func (t *Tracker) searchFor(b *block.Block) *search {
+	state, l, log := t.Board.State(), t.Peers.Layout(), b.Span.Log
 	if len(state.OpenLosses()) > 0 || slices.ContainsFunc(state.Losses(), func(loss metadata.Loss) bool { return mayHaveTaken(loss, log) }) {
 		return nil
 	}
-	key, _ := state.Key(s.home, b.Seal.Key)
+	key, _ := state.Key(t.Identity.Network, b.Seal.Key)
 	q := &search{clue: clue{Span: &b.Span}, layout: l, signer: key.Node}
 	for _, m := range l.Maps() {
 		q.replicas = append(q.replicas, m.Replicas(log.Partition))
@@ -80,7 +80,7 @@ func (s *Store) searchFor(b *block.Block) *search {
 			q.away = append(q.away, name)
 		}
 	}
-	if s.carryOut(q, slices.Concat(former, l.Holders(log.Partition))) {
+	if t.carryOut(q, slices.Concat(former, l.Holders(log.Partition))) {
 		return nil
 	}
 	return q
@@ -95,21 +95,21 @@ func mayHaveTaken(loss metadata.Loss, log frontier.Log) bool {
 
 // madeSinceAStart reports whether a block has a record that is provably later than the start of
 // a store that is still running. No rollback can then have taken it away.
-func (s *Store) madeSinceAStart(b *block.Block, q *search) bool {
+func (t *Tracker) madeSinceAStart(b *block.Block, q *search) bool {
 	const slackMS = 2000 // by which a stamp's latest bound can be past the truth
 	set, _ := b.Open()   // it has been verified
-	line := s.line(s.home)
+	line := t.Standing.Line(t.Identity.Network)
 	return slices.ContainsFunc(set.Records, func(r record.Record) bool {
-		made := point{Era: r.Stamp.Era, MS: int64(r.Stamp.Latest)*record.Tick.Milliseconds() - slackMS}
-		return r.Stamp.Latest != record.NoLatest && q.startedBy(func(start point) bool { return line.Covers(made, start) })
+		made := watermark.Point{Era: r.Stamp.Era, MS: int64(r.Stamp.Latest)*record.Tick.Milliseconds() - slackMS}
+		return r.Stamp.Latest != record.NoLatest && q.startedBy(func(start watermark.Point) bool { return line.Covers(made, start) })
 	})
 }
 
 // noteStart takes the first reading of the network's time in this life.
-func (s *Store) noteStart() {
-	for host.Pause(s.ctx, 100*time.Millisecond, nil) {
-		if now, err := s.Keeper.Now(s.ctx); err == nil {
-			s.started.Store(&point{Era: now.Era, MS: now.Latest})
+func (t *Tracker) noteStart() {
+	for host.Pause(t.Peers.Context, 100*time.Millisecond, nil) {
+		if now, err := t.Keeper.Now(t.Peers.Context); err == nil {
+			t.started.Store(&watermark.Point{Era: now.Era, MS: now.Latest})
 			return
 		}
 	}

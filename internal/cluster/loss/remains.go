@@ -1,4 +1,4 @@
-package store
+package loss
 
 import (
 	"context"
@@ -11,6 +11,8 @@ import (
 
 	"example.org/entente/internal/cluster/metadata"
 	"example.org/entente/internal/cluster/peers"
+	"example.org/entente/internal/cluster/quorum"
+	"example.org/entente/internal/cluster/standing"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/placement"
 	"example.org/entente/internal/model/record"
@@ -30,19 +32,19 @@ type remains struct {
 	Clean   placement.ID // its map, if it has handed over all that is not its own under that
 }
 
-func (s *Store) serveRemains(context.Context, struct{}) (remains, error) {
-	own, _ := s.standing.incarnations()
-	l, disk := s.layout(), diskName(s.name, own)
-	r := remains{Life: s.life, Emptied: !s.standing.refilled() || s.unlessLost(func(loss metadata.Loss) bool { return slices.Contains(loss.Disks, disk) }) != nil}
-	if l.Settled() && !slices.ContainsFunc(s.strays(l), func(p record.Partition) bool { return !s.hasHanded(l, p) }) {
+func (t *Tracker) serveRemains(context.Context, struct{}) (remains, error) {
+	own, _ := t.Standing.Incarnations()
+	l, disk := t.Peers.Layout(), standing.DiskName(t.Peers.Self, own)
+	r := remains{Life: t.Life, Emptied: !t.Standing.Refilled() || t.unlessLost(func(loss metadata.Loss) bool { return slices.Contains(loss.Disks, disk) }) != nil}
+	if l.Settled() && t.HandedOver(l) {
 		r.Clean = l.ID()
 	}
-	return r, s.Process.Moved()
+	return r, t.Process.Moved()
 }
 
 // askRemains returns what is left of each store of some maps that answers.
-func (s *Store) askRemains(ctx context.Context, of []*placement.Map) map[string]remains {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+func (t *Tracker) askRemains(ctx context.Context, of []*placement.Map) map[string]remains {
+	ctx, cancel := context.WithTimeout(ctx, peers.CallTimeout)
 	defer cancel()
 	found, asked := map[string]remains{}, map[string]bool{}
 	var mu sync.Mutex
@@ -54,7 +56,7 @@ func (s *Store) askRemains(ctx context.Context, of []*placement.Map) map[string]
 			}
 			asked[node.Name] = true
 			wg.Go(func() {
-				if r, err := peers.Ask(ctx, s.peers.Get(node.Name), (*peers.Peer).Dead, callRemains, s.serveRemains, struct{}{}); err == nil {
+				if r, err := peers.Ask(ctx, t.Peers.Get(node.Name), (*peers.Peer).Dead, callRemains, t.serveRemains, struct{}{}); err == nil {
 					mu.Lock()
 					defer mu.Unlock()
 					found[node.Name] = r
@@ -66,33 +68,25 @@ func (s *Store) askRemains(ctx context.Context, of []*placement.Map) map[string]
 	return found
 }
 
-// Awaited reports whether this store is in a map that is in use, or has yet to begin.
-func (s *Store) Awaited() bool {
-	return slices.ContainsFunc(s.Board.State().MapsAhead(), func(m *placement.Map) bool {
-		_, named := m.Store(s.name)
-		return named
-	})
-}
-
-// goOnWithWhatRemains is for an operator who is ending a loss. If stores are gone that a later map does without, and the network
+// GoOnWithWhatRemains is for an operator who is ending a loss. If stores are gone that a later map does without, and the network
 // cannot be whole again by waiting, it settles that map. That may leave saved reports behind, so it declares a loss.
 // past is the state that a backup shows, if there is one.
-func (s *Store) goOnWithWhatRemains(ctx context.Context, past *metadata.State) error {
-	ahead := s.Board.State().MapsAhead()
+func (t *Tracker) GoOnWithWhatRemains(ctx context.Context, past *metadata.State) error {
+	ahead := t.Board.State().MapsAhead()
 	if len(ahead) < 2 {
 		return nil
 	}
-	found := s.askRemains(ctx, ahead)
+	found := t.askRemains(ctx, ahead)
 	next, err := mapForRemains(ahead, found, past)
-	if next == nil || next.ID < s.layout().ID() {
+	if next == nil || next.ID < t.Peers.Layout().ID() {
 		return err
 	}
 	loss := metadata.Loss{Partitions: record.AllPartitions(), Documents: true}
 	for _, name := range slices.Sorted(maps.Keys(found)) {
-		loss.Disks = append(loss.Disks, diskName(name, incarnation{Disk: found[name].Life}))
+		loss.Disks = append(loss.Disks, standing.DiskName(name, quorum.Incarnation{Disk: found[name].Life}))
 	}
-	s.Log.Warn("going on without stores that a later map drains", "map", next.Version)
-	if err := s.Board.Publish(ctx, s.newLoss(loss), s.Board.State().NewSettled(s.Identity, next.ID)); err != nil {
+	t.Log.Warn("going on without stores that a later map drains", "map", next.Version)
+	if err := t.Board.Publish(ctx, t.newLoss(loss), t.Board.State().NewSettled(t.Identity, next.ID)); err != nil {
 		return err
 	}
 	// What was saved since the loss must be on its new replicas before the loss ends.
@@ -100,7 +94,7 @@ func (s *Store) goOnWithWhatRemains(ctx context.Context, past *metadata.State) e
 		if !host.Sleep(ctx, 250*time.Millisecond) {
 			return fmt.Errorf("%w: stores are still handing over to map %d: %w", rpc.ErrUnavailable, next.Version, ctx.Err())
 		}
-		found = s.askRemains(ctx, ahead)
+		found = t.askRemains(ctx, ahead)
 	}
 	return nil
 }

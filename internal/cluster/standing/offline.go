@@ -1,4 +1,4 @@
-package store
+package standing
 
 import (
 	"fmt"
@@ -6,6 +6,7 @@ import (
 	"example.org/entente/internal/base/wire"
 	"example.org/entente/internal/cluster/gossip"
 	"example.org/entente/internal/cluster/metadata"
+	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/platform/trust"
 	"example.org/entente/internal/storage/logstore"
@@ -39,4 +40,11 @@ func CheckOwner(disk host.Disk, id *trust.Identity) error {
 		return fmt.Errorf("the data directory belongs to %s, and this node is %s. Give each store its own; it has not been changed", saved.Owner, id.Node)
 	}
 	return nil
+}
+
+// OldPartitions returns how many partitions a store's saved notes mark as old.
+func OldPartitions(saved []byte) (int, error) {
+	var st Standing
+	err := st.read(logstore.Found{Notes: saved})
+	return len(record.PartitionsWhere(func(p record.Partition) bool { return st.replicas.Durable().Recovering[p] })), err
 }

@@ -1,32 +1,32 @@
-package store
+package standing
 
 import (
 	"slices"
 
+	"example.org/entente/internal/cluster/quorum"
 	"example.org/entente/internal/storage/logstore"
 )
 
-// A memory is the marks that one store remembers of another, since the last doubt that it knows of.
-type memory struct {
+// A Memory is the marks that one store remembers of another, since the last doubt that it knows of.
+type Memory struct {
 	_      struct{} `cbor:",toarray"`
 	Doubts uint64
 	Marks  []logstore.Mark
 }
 
-// mark says nothing while a restart would forget a doubt, so that peers keep the marks which caused it.
-func (s *Store) mark() mark {
-	st := &s.standing
+// Mark says nothing while a restart would forget a doubt, so that peers keep the marks which caused it.
+func (st *Standing) Mark() quorum.Mark {
 	st.mu.Lock()
 	doubts, saved := st.Doubts, st.savedDoubts
 	st.mu.Unlock()
 	if doubts != saved {
-		return mark{}
+		return quorum.Mark{}
 	}
-	return mark{Doubts: doubts, At: s.ledger.Mark()}
+	return quorum.Mark{Doubts: doubts, At: st.ledger.Mark()}
 }
 
-// remember notes how far a peer has got.
-func (st *standing) remember(name string, m mark) {
+// Remember notes how far a peer has got.
+func (st *Standing) Remember(name string, m quorum.Mark) {
 	const livesKept = 8
 	st.mu.Lock()
 	defer st.mu.Unlock()
@@ -43,9 +43,9 @@ func (st *standing) remember(name string, m mark) {
 	}
 }
 
-// forgetPeers is for a disk whose store runs on another. Its last peers may have been
+// ForgetPeers is for a disk whose store runs on another. Its last peers may have been
 // old machines too, and their marks would put the real ones in doubt if the store came back.
-func (st *standing) forgetPeers() {
+func (st *Standing) ForgetPeers() {
 	st.mu.Lock()
 	defer st.mu.Unlock()
 	st.dirty = st.dirty || len(st.Peers) > 0
@@ -53,15 +53,16 @@ func (st *standing) forgetPeers() {
 	clear(st.PeerDoubts)
 }
 
-func (st *standing) memoryOf(name string) memory {
+// MemoryOf returns what this store remembers of a peer.
+func (st *Standing) MemoryOf(name string) Memory {
 	st.mu.Lock()
 	defer st.mu.Unlock()
-	return memory{Doubts: st.PeerDoubts[name], Marks: slices.Clone(st.Peers[name])}
+	return Memory{Doubts: st.PeerDoubts[name], Marks: slices.Clone(st.Peers[name])}
 }
 
-// confronted drops the marks of earlier lives that a peer has now been shown.
-func (st *standing) confronted(name string, shown memory, present mark) {
-	st.remember(name, present)
+// Confronted drops the marks of earlier lives that a peer has now been shown.
+func (st *Standing) Confronted(name string, shown Memory, present quorum.Mark) {
+	st.Remember(name, present)
 	st.mu.Lock()
 	defer st.mu.Unlock()
 	if present.At != (logstore.Mark{}) && present.Doubts == shown.Doubts {
@@ -71,19 +72,18 @@ func (st *standing) confronted(name string, shown memory, present mark) {
 	}
 }
 
-// confront makes this store old if its disk lacks what a peer remembers of it. A
+// Confront makes this store old if its disk lacks what a peer remembers of it. A
 // memory from before its last doubt is no news: the refill covers all of that.
-func (s *Store) confront(peer string, of memory) {
-	lacks := slices.ContainsFunc(of.Marks, func(m logstore.Mark) bool { return !s.ledger.Reached(m) })
-	st := &s.standing
+func (st *Standing) Confront(peer string, of Memory) {
+	lacks := slices.ContainsFunc(of.Marks, func(m logstore.Mark) bool { return !st.ledger.Reached(m) })
 	st.mu.Lock()
 	news := of.Doubts > st.Doubts || of.Doubts == st.Doubts && lacks
 	if news {
 		st.Doubts = of.Doubts
-		st.doubtDisk(s.life)
+		st.doubtDisk(st.Life)
 	}
 	st.mu.Unlock()
 	if news {
-		s.noteDamage("the disk lacks writes that " + peer + " saw acknowledged")
+		st.noteDamage("the disk lacks writes that " + peer + " saw acknowledged")
 	}
 }

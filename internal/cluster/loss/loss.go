@@ -1,0 +1,160 @@
+package loss
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"example.org/entente/internal/cluster/metadata"
+	"example.org/entente/internal/cluster/peers"
+	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/platform/alarm"
+	"example.org/entente/internal/platform/host"
+	"example.org/entente/internal/platform/rpc"
+)
+
+var alarmDataLost = alarm.Declare("data_lost", alarm.Page)
+
+const lossWayOut = "Restore a backup with 'entente restore', or go on without what is lost with 'entente accept-loss'"
+
+// runLosses declares the losses that refills have found, in few documents.
+func (t *Tracker) runLosses() {
+	const gathering = 250 * time.Millisecond
+	for host.Pause(t.Peers.Context, gathering, nil) {
+		t.declare(t.Standing.TakeUndeclared()...)
+	}
+}
+
+func (t *Tracker) newLoss(l metadata.Loss) metadata.Document {
+	if now := time.Now(); now.After(l.At) {
+		l.At = now
+	}
+	l.Life, l.At = max(l.Life, uint64(t.WritingLife())), l.At.UTC().Truncate(time.Second)
+	return metadata.NewLoss(t.Identity, l)
+}
+
+func (t *Tracker) declare(losses ...metadata.Loss) {
+	if len(losses) == 0 {
+		return
+	}
+	var docs []metadata.Document
+	for _, l := range losses {
+		docs = append(docs, t.newLoss(l))
+	}
+	ctx, cancel := context.WithTimeout(t.Peers.Context, peers.CallTimeout)
+	defer cancel()
+	if err := t.Board.Publish(ctx, docs...); err != nil {
+		t.Log.Warn("a loss is declared here, and left to gossip", "error", err)
+	}
+}
+
+// describeLoss says what some open losses amount to.
+func describeLoss(home string, open []metadata.Loss) string {
+	var lost record.PartitionSet
+	var stores []string
+	for _, l := range open {
+		if l.RolledBack {
+			return fmt.Sprintf("%s has been rolled back: a partner, a backup or a device holds something of its own that none of its stores has. %s", home, lossWayOut)
+		}
+		for _, p := range l.Partitions {
+			lost[p] = true
+		}
+		for _, disk := range l.Disks {
+			name, _, _ := strings.Cut(disk, "/")
+			stores = append(stores, name)
+		}
+	}
+	slices.Sort(stores)
+	return fmt.Sprintf("%s may have lost saved reports in %d of %d partitions, as the disks of %.200s were all empty or damaged. %s",
+		home, len(record.PartitionsWhere(func(p record.Partition) bool { return lost[p] })), record.Partitions, strings.Join(slices.Compact(stores), ", "), lossWayOut)
+}
+
+func (t *Tracker) lossAlarms() map[string]string {
+	if open := t.Board.State().OpenLosses(); len(open) > 0 {
+		return map[string]string{t.Identity.Network: describeLoss(t.Identity.Network, open) + "."}
+	} else if err := t.UnlessStranded(); err != nil {
+		return map[string]string{t.Identity.Network: strings.TrimPrefix(err.Error(), rpc.ErrUnavailable.Error()+": ") + "."}
+	} else if suspected := t.Board.State().Suspicions(); len(suspected) > 0 {
+		return map[string]string{t.Identity.Network: describeSuspicion(t.Identity.Network, suspected[0]) + "."}
+	}
+	return nil
+}
+
+// UnlessStranded fails at a store that has lost its documents, and is the only one in the map of its folder. It cannot tell
+// a network that has lost its one disk from one that has since grown, so it waits for a peer or for the operator.
+func (t *Tracker) UnlessStranded() error {
+	if t.Standing.Stranded() {
+		return fmt.Errorf("%w: the disk of %s was empty or damaged, and it knows of no other store. If %s has others, start them. If not, it has lost its data. %s",
+			rpc.ErrUnavailable, t.Peers.Self, t.Identity.Network, lossWayOut)
+	}
+	return nil
+}
+
+// unlessLost fails if some open loss passes a test.
+func (t *Tracker) unlessLost(matters func(metadata.Loss) bool) error {
+	if open := t.Board.State().OpenLosses(); slices.ContainsFunc(open, matters) {
+		return fmt.Errorf("%w: %s", rpc.ErrUnavailable, describeLoss(t.Identity.Network, open))
+	}
+	return t.UnlessStranded()
+}
+
+// UnlessWhole fails while any of some partitions may lack something that was saved.
+func (t *Tracker) UnlessWhole(parts []record.Partition) error {
+	return t.unlessLost(func(l metadata.Loss) bool {
+		lost := record.SetOf(l.Partitions)
+		return slices.ContainsFunc(parts, func(p record.Partition) bool { return lost[p] })
+	})
+}
+
+// KnowsRevocations fails while the network may have forgotten whom it revoked.
+func (t *Tracker) KnowsRevocations() error {
+	return t.unlessLost(func(l metadata.Loss) bool { return l.Documents })
+}
+
+// Last labels answers with an open loss, or else a suspected one, or else the latest. It is nil if there has been none.
+func (t *Tracker) Last() (last *answer.Loss) {
+	if t.UnlessStranded() != nil {
+		return &answer.Loss{At: t.Life.Began().UTC()}
+	}
+	state := t.Board.State()
+	losses := state.OpenLosses()
+	if len(losses) == 0 {
+		losses = state.Suspicions()
+	}
+	if len(losses) == 0 {
+		losses = state.Losses()
+	}
+	for _, l := range losses {
+		if last == nil || l.At.After(last.At) {
+			last = &answer.Loss{At: l.At, RolledBack: l.RolledBack, Suspected: l.Suspicion != nil, Ended: l.Ended}
+		}
+	}
+	return last
+}
+
+// ErrNoLoss means that there has never been a loss to end.
+var ErrNoLoss = errors.New("the network has no open loss")
+
+// End lets the network answer as whole again. how is metadata.Restored or metadata.Accepted.
+// Calling it again is harmless, since a client may put one call to several stores.
+func (t *Tracker) End(ctx context.Context, how string) error {
+	if err := t.GoOnWithWhatRemains(ctx, nil); err != nil {
+		return err
+	}
+	// A partition is ready only once its loss has been declared.
+	if err := t.AwaitReplicas(ctx); err != nil {
+		return err
+	}
+	if err := t.GatherDocuments(ctx); err != nil {
+		return err
+	}
+	state := t.Board.State()
+	if len(state.Losses())+len(state.Suspicions()) == 0 {
+		return ErrNoLoss
+	}
+	return t.Board.Publish(ctx, state.EndLosses(t.Identity, how)...)
+}

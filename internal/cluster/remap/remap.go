@@ -1,0 +1,150 @@
+// Package remap takes a network from one map to the next. The first live store does so for all.
+//
+//  1. It begins a map that is due, once every partition has a majority that can write, under that map and under the last.
+//  2. The new replicas copy their partitions, as package replica requires.
+//  3. It declares the map settled, once every partition is whole on a majority and on every replica that answers.
+//
+// Nothing rests on there being one such store. Two maps that begin at once are rivals, and the higher copies from the other.
+// A store's answer counts only under the same map, and only if it knows of every move that the asker does.
+package remap
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"example.org/entente/internal/cluster/gossip"
+	"example.org/entente/internal/cluster/metadata"
+	"example.org/entente/internal/cluster/peers"
+	"example.org/entente/internal/cluster/replica"
+	"example.org/entente/internal/cluster/standing"
+	"example.org/entente/internal/model/placement"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/platform/host"
+	"example.org/entente/internal/platform/rpc"
+	"example.org/entente/internal/platform/trust"
+)
+
+// A Conductor is one store's part in changes of map.
+type Conductor struct {
+	Identity *trust.Identity
+	Board    *gossip.Board
+	Peers    *peers.Table
+	Process  *peers.Process
+	Standing *standing.Standing
+	Log      *slog.Logger
+	// Failing reports whether the store's disk takes no writes.
+	Failing func() bool
+}
+
+// Register lets other stores ask how far this one has got.
+func (c *Conductor) Register(home *http.ServeMux) {
+	callMoved.Handle(home, peers.FromStore(c.serveMoved))
+}
+
+// callMoved asks which partitions a store has all of under a map, at its present addresses.
+const callMoved rpc.Method[replica.Copy, []record.Partition] = "store/moved"
+
+func (c *Conductor) serveMoved(_ context.Context, wanted replica.Copy) ([]record.Partition, error) {
+	// Such a store may never finish copying, so it holds up a map no more than a dead one.
+	if c.Failing() {
+		return nil, fmt.Errorf("%w: the disk of %s takes no writes", rpc.ErrUnavailable, c.Peers.Self)
+	}
+	l := c.Peers.Layout()
+	if l.ID() == wanted.Map && l.Now.Knows(wanted.Under) {
+		return record.PartitionsWhere(func(p record.Partition) bool { return c.Standing.Ready(l, p) }), nil
+	}
+	// Once a map names it, its empty disk would pass for a lost one. Until then package handover can clear it.
+	if !l.Names(c.Peers.Self) && !c.Standing.Refilled() {
+		return nil, peers.NotReady(c.Peers.Self)
+	}
+	return nil, c.Process.Moved()
+}
+
+// Run has the first live store begin each new map once its stores can serve it, and declare it settled once
+// they have copied their partitions. Only then are old copies handed over and deleted, and only then may another map follow.
+func (c *Conductor) Run() {
+	for wait := time.Duration(0); ; {
+		changed := c.Board.Changed()
+		state := c.Board.State()
+		l, due := peers.LayoutOf(state.MapsInUse()), state.MapsDue()
+		if wait = time.Minute; !l.Settled() || len(due) > 0 {
+			wait = 250 * time.Millisecond
+			first := slices.IndexFunc(l.Now.Stores, func(n placement.Node) bool { return !c.Peers.Get(n.Name).Dead() })
+			if first >= 0 && l.Now.Stores[first].Name != c.Peers.Self {
+				c.Peers.Get(l.Now.Stores[first].Name).Probe()
+			} else if step := c.nextStep(state, l, due); step != nil {
+				if err := c.Board.Publish(c.Peers.Context, step); err != nil {
+					c.Log.Warn("declare a map begun or settled", "error", err)
+				}
+			}
+		}
+		if !host.Pause(c.Peers.Context, wait, changed) {
+			return
+		}
+	}
+}
+
+// nextStep returns the document that begins or settles a map, if it is time for one.
+func (c *Conductor) nextStep(state *metadata.State, l peers.Layout, due []*placement.Map) metadata.Document {
+	if c.Process.Moved() != nil {
+		return nil // it would count its own disk
+	}
+	for _, next := range due {
+		if c.canServe(next) && c.canServe(l.Maps()[0]) {
+			return metadata.NewBegun(c.Identity, next.ID)
+		}
+	}
+	if !l.Settled() && c.moved(l.Now) {
+		return state.NewSettled(c.Identity, l.ID())
+	}
+	return nil
+}
+
+// askMoved returns the partitions that each of a map's stores has all of under it. Those that do not answer, or cannot write, are left out.
+func (c *Conductor) askMoved(m *placement.Map) map[string]*record.PartitionSet {
+	ctx, cancel := context.WithTimeout(c.Peers.Context, peers.CallTimeout)
+	defer cancel()
+	answers := map[string]*record.PartitionSet{}
+	var mu sync.Mutex
+	var wg sync.WaitGroup
+	for _, node := range m.Stores {
+		wg.Go(func() {
+			if parts, err := peers.Ask(ctx, c.Peers.Get(node.Name), (*peers.Peer).Dead, callMoved, c.serveMoved, replica.Copy{Map: m.ID, Under: m.Addressing()}); err == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				answers[node.Name] = new(record.SetOf(parts))
+			}
+		})
+	}
+	wg.Wait()
+	return answers
+}
+
+func (c *Conductor) canServe(m *placement.Map) bool { return everyMajority(m, c.askMoved(m)) }
+
+func everyMajority(m *placement.Map, answers map[string]*record.PartitionSet) bool {
+	var out []string
+	for _, node := range m.Stores {
+		if answers[node.Name] == nil {
+			out = append(out, node.Name)
+		}
+	}
+	return m.WithoutMajority(out) == 0
+}
+
+// moved reports whether each partition is whole on a majority of its new
+// replicas, and on every one of them that answers.
+func (c *Conductor) moved(m *placement.Map) bool {
+	answers := c.askMoved(m)
+	for name, whole := range answers {
+		if slices.ContainsFunc(record.AllPartitions(), func(p record.Partition) bool { return m.Holds(name, p) && !whole[p] }) {
+			return false
+		}
+	}
+	return everyMajority(m, answers)
+}
