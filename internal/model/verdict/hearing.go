@@ -16,6 +16,8 @@ type hearing struct {
 	rules    recentRules
 	readings [128]recentReading
 
+	precedent **Precedent // see Judge.Follow; nil if it keeps none
+
 	grain, window int64 // in milliseconds
 	tiers         int   // see row
 	least, sure   int   // the credible class and confidence

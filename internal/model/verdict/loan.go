@@ -29,7 +29,7 @@ func (h *hearing) lend(b *bulletin, lends loan) {
 func (h *hearing) hearOnLoan(v *Verdict) {
 	h.sort()
 	if h.bulletins = h.bulletins[:0]; len(h.tellings) > 0 {
-		h.findBulletins()
+		h.recallBulletins()
 		h.reports, h.doubted = append(h.reports[:0], h.counted...), len(h.others)
 	}
 	loan := toWarnings

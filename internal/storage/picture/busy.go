@@ -11,10 +11,11 @@ import (
 // A busy key, of a fact or of a thing's place, has what is known of it kept in memory. Each use
 // then costs what has come lately and what is still live, without waiting for the cold index.
 type busy struct {
-	turn  turn // to make a fact's maps, or to use the place
-	maps  atomic.Pointer[busyMaps]
-	place placeMemory
-	berth // guarded by the crowd
+	turn      turn // to make a fact's maps, or to use the place
+	maps      atomic.Pointer[busyMaps]
+	precedent atomic.Pointer[verdict.Precedent]
+	place     placeMemory
+	berth     // guarded by the crowd
 }
 
 // busyMaps are a fact's cold maps, and the snapshot that they were made from.
@@ -128,13 +129,32 @@ func (p *plan) remake(b *bench, s *snapshot, key run.Key, earlier []coldMap) (er
 	if p.maps, err = b.freeze(s, key, p.edition, earlier); err != nil {
 		return err
 	}
-	bytes := 0
-	for i := range p.maps {
-		bytes += p.maps[i].bytes()
-	}
 	p.busy.maps.Store(&busyMaps{p.maps, s.cold.epoch, s.serial})
-	p.busy.bytes.Store(int64(bytes))
+	p.busy.measure()
 	return nil
+}
+
+// measure tells the crowd what a busy fact holds.
+func (f *busy) measure() {
+	bytes := f.precedent.Load().Bytes()
+	if maps := f.maps.Load(); maps != nil {
+		for i := range maps.all {
+			bytes += maps.all[i].bytes()
+		}
+	}
+	f.bytes.Store(int64(bytes))
+}
+
+// lend has a judge follow the fact's precedent until it is done, and keeps any new one.
+func (f *busy) lend(j *verdict.Judge) (done func()) {
+	old := f.precedent.Load()
+	stop := j.Follow(old)
+	return func() {
+		if fresh := stop(); fresh != old {
+			f.precedent.Store(fresh)
+			f.measure()
+		}
+	}
 }
 
 // seat puts a fact of a snapshot on a bench and calls use. If the live claims turn out
@@ -145,6 +165,7 @@ func (p *partition) seat(b *bench, s *snapshot, call summons, use func()) error 
 			if err := plan.refresh(b, s, call.key, p.picture.BusyClaims/8); err != nil {
 				return err
 			}
+			defer plan.busy.lend(&b.judge)()
 		}
 		if plan.maps != nil && plan.seatLive(b, s, call.key, use) || s.err() != nil {
 			return s.err()
