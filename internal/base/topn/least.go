@@ -9,6 +9,7 @@ type Set[T any] struct {
 	n       int
 	compare func(a, b T) int
 	items   []T
+	sorted  int // how many of those are in order
 	last    int // the place of the item from which none will be kept, or -1
 
 	size        func(T) int // nil if there is no limit of bytes
@@ -50,7 +51,7 @@ func (s *Set[T]) Add(item T) {
 
 // Sorted returns the kept items in order. It is valid until the next Add.
 func (s *Set[T]) Sorted() []T {
-	slices.SortFunc(s.items, s.compare)
+	s.sort()
 	s.bytes = 0
 	for i, item := range s.items {
 		if i == s.n-1 || s.size != nil && s.bytes >= s.room {
@@ -62,5 +63,21 @@ func (s *Set[T]) Sorted() []T {
 			s.bytes += s.size(item)
 		}
 	}
+	s.sorted = len(s.items)
 	return s.items
+}
+
+// sort orders only the items that have come since the last time, and merges them with the others.
+func (s *Set[T]) sort() {
+	if slices.SortFunc(s.items[s.sorted:], s.compare); s.sorted == 0 {
+		return
+	}
+	fresh := slices.Clone(s.items[s.sorted:])
+	for old, to := s.sorted, len(s.items)-1; len(fresh) > 0; to-- {
+		if old > 0 && s.compare(s.items[old-1], fresh[len(fresh)-1]) > 0 {
+			s.items[to], old = s.items[old-1], old-1
+		} else {
+			s.items[to], fresh = fresh[len(fresh)-1], fresh[:len(fresh)-1]
+		}
+	}
 }

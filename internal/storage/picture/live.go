@@ -261,10 +261,14 @@ func (b *bench) listFrozen(page *topn.Set[listing], f *finding) {
 			if kind != nil {
 				in = kind.input()
 			}
-			b.claims, b.details, f.Inputs = append(b.claims, claim.Claim), append(b.details, detail{b.hashOf(claim, &in), billingOf(&in)}), append(f.Inputs, in)
-			if in.Role.IsInput() {
-				page.Add(b.listing(i))
+			if !in.Role.IsInput() || beyond(listing{billing: billingOf(&in), era: claim.Stamp.Era, latest: claim.Stamp.Latest}) {
+				return
 			}
+			kept := len(b.claims)
+			b.claims, b.details, f.Inputs = append(b.claims, claim.Claim), append(b.details, detail{b.hashOf(claim, &in), billingOf(&in)}), append(f.Inputs, in)
+			b.entry.Claims[kept] = *claim
+			page.Add(b.listing(kept))
 		})
+		b.entry.Claims = b.entry.Claims[:len(b.claims)]
 	}
 }
