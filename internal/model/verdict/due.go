@@ -106,14 +106,14 @@ func (h *hearing) comesAfter(y, x deadline) bool {
 		return y.ms > x.ms
 	}
 	a, b := h.eras.at(y.era), h.eras.at(x.era)
-	if later := y.ms + h.eras.zeroOf(a) - x.ms - h.eras.zeroOf(b); later != 0 {
+	if later := y.ms + a.zeroMS - x.ms - b.zeroMS; later != 0 {
 		return later > 0
 	}
 	return a.Network > b.Network || a.Network == b.Network && a.Era > b.Era
 }
 
 // zeroOf estimates when an era began, on a clock that is common to all networks.
-func (e *eras) zeroOf(era *era) int64 {
+func (e *eras) zeroOf(era timeline.EraKey) int64 {
 	label := era.Era.Label(0).UnixMilli()
 	return e.order.Skews().Correct(era.Network, label, label)
 }

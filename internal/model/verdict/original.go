@@ -172,14 +172,13 @@ func (j *Judge) holds(originals []original) []holding {
 	var keys uint64 // a bit for each
 	for k := range originals {
 		key := keyOfBoot(originals[k].Source, originals[k].Boot)
-		s.sought, keys = append(s.sought, sought{&originals[k], key, holding{value: null}}), keys|1<<(key%64)
+		s.sought, keys = append(s.sought, sought{&originals[k], key, holding{value: null}}), keys|1<<(key%bootKeys)
 	}
 	slices.SortFunc(s.sought, func(x, y sought) int { return x.compare(y.key, y.original) })
 	s.sought = slices.CompactFunc(s.sought, func(x, y sought) bool { return x.compare(y.key, y.original) == 0 })
 	for i := 0; i < len(j.claims) && keys != 0; i++ {
-		c := &j.claims[i]
-		if key := keyOfBoot(c.Teller.Source, c.Teller.Boot); keys>>(key%64)&1 != 0 && j.inputs[i].Role != RoleSuperseded && c.Marks == 0 && c.Lineage != Doubt {
-			j.noteHeld(int32(i), key)
+		if c := &j.claims[i]; keys>>j.now.standings[i].bootKey()&1 != 0 && j.inputs[i].Role != RoleSuperseded && c.Marks == 0 && c.Lineage != Doubt {
+			j.noteHeld(int32(i), keyOfBoot(c.Teller.Source, c.Teller.Boot))
 		}
 	}
 	for k := len(s.sought) - 1; k > 0; k-- {

@@ -81,10 +81,17 @@ const (
 	isLister   // and is one of listings
 
 	isBarred standing = 1 << 31 // in a hearing, of one claim; see barred
-	anyClass standing = 0xff
+	anyClass standing = 0xff    // and the boot's key, which lies below the class
+
+	bootKeys = 1 << bootBits
+	bootBits = 3
+	_        = int8((treaty.MaxClasses - 1) << bootBits)
 )
 
-func (s standing) class() int8 { return int8(uint8(s)) }
+func (s standing) class() int8 { return int8(uint8(s)) >> bootBits }
+
+// bootKey returns a few bits of keyOfBoot. It spares a search for originals the names of most tellers, which are seldom in the cache.
+func (s standing) bootKey() uint { return uint(s % bootKeys) }
 
 // member returns the teller's network's place among the policy's, from 1, or 0 for none.
 func (s standing) member() uint16 { return uint16(s >> 8) }
@@ -126,11 +133,11 @@ func (t *terms) standing(teller *record.Teller) standing {
 	if !mapped {
 		class = NoClass
 	}
-	s := isKnown | standing(1+slices.Index(t.policy.networks, teller.Network))<<8 | standing(uint8(class)) | when(!mapped, isUnmapped) |
+	s := isKnown | standing(1+slices.Index(t.policy.networks, teller.Network))<<8 | standing(uint8(class)<<bootBits) | when(!mapped, isUnmapped) |
 		when(t.policy.revoked[Source{teller.Network, teller.Source}], isRevoked) |
 		when(slices.Contains(t.policy.Overdrawn, teller.Network), isOverdrawn)
 	_, lists, imports := record.FeedOf(teller)
-	s |= when(imports, isImporter) | when(lists, isLister)
+	s |= when(imports, isImporter) | when(lists, isLister) | standing(keyOfBoot(teller.Source, teller.Boot)%bootKeys)
 	table[teller.Index].Store(uint32(s))
 	return s
 }

@@ -62,6 +62,7 @@ type pair struct {
 type era struct {
 	timeline.EraKey
 	capMS  int64
+	zeroMS int64  // see zeroOf
 	place  int32  // or nowhere
 	member uint16 // see standing.member
 }
@@ -114,7 +115,7 @@ func (e *eras) index(key timeline.EraKey, member uint16) int32 {
 			capMS = noLatest
 		}
 		i = int32(len(e.all))
-		e.all, e.byKey[key] = append(e.all, era{key, capMS, nowhere, member}), i
+		e.all, e.byKey[key] = append(e.all, era{key, capMS, e.zeroOf(key), nowhere, member}), i
 	}
 	return i
 }

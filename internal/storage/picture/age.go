@@ -58,7 +58,7 @@ func (r Row) concernNow() verdict.Concern {
 }
 
 func writeDue(w *run.Writer, due timeline.Instant) {
-	if w.Word(due.Network); !due.IsZero() {
+	if w.Name(due.Network); !due.IsZero() {
 		w.Era(due.Era)
 		w.Signed(due.MS)
 	}

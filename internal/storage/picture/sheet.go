@@ -122,7 +122,7 @@ func (r *row) write(w *run.Writer) {
 	w.Era(r.leadEra)
 	w.Number(uint64(r.reportedBy))
 	for _, name := range r.authorities {
-		w.Word(name)
+		w.Name(name)
 	}
 }
 

@@ -113,7 +113,7 @@ func (s *snapshot) next() (key run.Key, ok bool) {
 
 // seek moves every cursor to a key, and returns the places of those that are at it.
 func (s *snapshot) seek(key run.Key) []int {
-	if s.key != key {
+	if !s.key.Is(&key) {
 		s.key, s.led, s.sought = key, false, false
 	}
 	if s.sought {
@@ -192,7 +192,7 @@ func claimsAt(c *run.Cursor) int {
 
 // pass ends the visit of the key that next gave, or of one before it.
 func (s *snapshot) pass(key run.Key) {
-	if s.key != key {
+	if !s.key.Is(&key) {
 		return // none of the cursors or rows has it
 	}
 	s.leading.PassFound()

@@ -19,7 +19,7 @@ type Cursor struct {
 	run   *Run
 	keep  bool
 	head  *head // nil until it first moves
-	roll  roll  // nil until a teller is read
+	roll  roll  // empty until a teller is read
 	names names // see LoadTellers
 	page  int
 	err   error

@@ -82,7 +82,7 @@ func (d *Dir) Load(b []byte, tellers ...uint32) (*Run, error) {
 	}
 	r := d.newRun(len(b), head)
 	if r.bytes.Store(&b); len(tellers) > 0 {
-		all := rollOf(tellers)
+		all := roll{indexes: tellers}
 		d.rolls.put(&part{partKey{r.serial, tellersPart}, all, partBytes + all.size()})
 	}
 	d.unsaved.Add(int64(len(b)))

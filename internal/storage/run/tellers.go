@@ -1,7 +1,9 @@
 package run
 
 import (
+	"cmp"
 	"encoding/binary"
+	"math"
 	"slices"
 	"sync/atomic"
 
@@ -15,14 +17,22 @@ import (
 const chunkTellers = 256
 
 // A roll is a run's table of tellers. It is safe for concurrent use.
-type roll []atomic.Pointer[chunk]
-
-// A chunk says where its names are until it is first used, and is then replaced by one with the
-// Index of each teller. Pointers would have every collection go through millions of them.
-type chunk struct {
-	names   extent
-	tellers []uint32
+type roll struct {
+	indexes []uint32 // the Index of each, or unknownTeller. Pointers would have every collection go through millions of them.
+	chunks  []extent // where the names are, unless all were known from the start
 }
+
+// unknownTeller stands for one that has not been looked up, or is past the last.
+const unknownTeller = math.MaxUint32
+
+func (all *roll) index(n uint64) uint32 {
+	if n < uint64(len(all.indexes)) {
+		return atomic.LoadUint32(&all.indexes[n])
+	}
+	return unknownTeller
+}
+
+func (all *roll) size() int { return 4*len(all.indexes) + 24*len(all.chunks) }
 
 // tellerID returns a teller's place in the run's table.
 func (w *Writer) tellerID(t *record.Teller) uint32 {
@@ -56,17 +66,6 @@ func (w *Writer) appendTellers(dst []byte) []byte {
 	return dst
 }
 
-// rollOf takes the Index of each teller.
-func rollOf(indexes []uint32) roll {
-	all := make(roll, (len(indexes)+chunkTellers-1)/chunkTellers)
-	for i := range all {
-		all[i].Store(&chunk{tellers: indexes[i*chunkTellers : min((i+1)*chunkTellers, len(indexes))]})
-	}
-	return all
-}
-
-func (all roll) size() int { return 4 * chunkTellers * len(all) }
-
 func indexesOf(tellers []*record.Teller) []uint32 {
 	indexes := make([]uint32, len(tellers))
 	for i, t := range tellers {
@@ -76,54 +75,50 @@ func indexesOf(tellers []*record.Teller) []uint32 {
 }
 
 func (r *Run) roll() (roll, error) {
-	return cached(r, tellersPart, func() (roll, int, error) {
+	return cached(r, tellersPart, func() (all roll, _ int, _ error) {
 		h, err := r.readHead()
 		if err != nil {
-			return nil, 0, err
+			return all, 0, err
 		}
 		in, err := r.reader(h.tellers)
 		if err != nil {
-			return nil, 0, err
+			return all, 0, err
 		}
-		var chunks []*chunk
 		for in.More() {
 			names := in.take(in.Number())
-			chunks = append(chunks, &chunk{names: extent{At: h.tellers.At + in.at - len(names), Size: len(names), Sum: xxh3.Hash(names)}})
+			all.chunks = append(all.chunks, extent{At: h.tellers.At + in.at - len(names), Size: len(names), Sum: xxh3.Hash(names)})
 		}
-		all := make(roll, len(chunks))
-		for i, c := range chunks {
-			all[i].Store(c)
-		}
+		all.indexes = slices.Repeat([]uint32{unknownTeller}, chunkTellers*len(all.chunks))
 		return all, all.size(), in.cursor.err
 	})
 }
 
-// lookUp returns the Index of each teller of a chunk. It reads the names unless it is given them all.
-func (r *Run) lookUp(at *atomic.Pointer[chunk], all *names) ([]uint32, error) {
-	c := at.Load()
-	if c.tellers != nil {
-		return c.tellers, nil
+// lookUp finds the tellers of a chunk, unless that has been done. It reads the names unless it is given them all.
+func (r *Run) lookUp(all *roll, chunk uint64, held *names) (err error) {
+	if chunk >= uint64(len(all.chunks)) || all.index(chunk*chunkTellers) != unknownTeller {
+		return nil
 	}
 	var packed []byte
-	var err error
-	if all.bytes != nil {
-		packed = all.bytes[c.names.At-all.at:]
-	} else if packed, err = r.read(c.names); err != nil {
-		return nil, err
+	at := all.chunks[chunk]
+	if held.bytes != nil {
+		packed = held.bytes[at.At-held.at:]
+	} else if packed, err = r.read(at); err != nil {
+		return err
 	}
-	plain, err := s2.Decode(nil, packed[:c.names.Size])
+	plain, err := s2.Decode(nil, packed[:at.Size])
 	in := Reader{cursor: &Cursor{run: r, buffer: append(plain, make([]byte, slack)...)}, end: len(plain)}
 	tellers := make([]*record.Teller, 0, chunkTellers)
 	for in.More() && err == nil {
 		tellers, err = record.ReadTellers(tellers, in.Text(), in.take(in.Number()))
 	}
-	if err != nil {
-		return nil, r.damaged(err)
+	if err != nil || len(tellers) > chunkTellers {
+		return r.damaged(cmp.Or(err, errMalformed))
 	}
-	if c = (&chunk{tellers: indexesOf(tellers)}); in.cursor.err == nil {
-		at.Store(c)
+	// The first goes in last, since it says that all are there.
+	for i := len(tellers) - 1; i >= 0 && in.cursor.err == nil; i-- {
+		atomic.StoreUint32(&all.indexes[int(chunk)*chunkTellers+i], tellers[i].Index)
 	}
-	return c.tellers, in.cursor.err
+	return in.cursor.err
 }
 
 // names is a run's table of tellers as it is stored.
@@ -135,8 +130,8 @@ type names struct {
 // LoadTellers reads the run's table of tellers now, so that no later body can fail for a fault of the disk.
 func (c *Cursor) LoadTellers() {
 	c.loadRoll()
-	for i := 0; i < len(c.roll) && c.err == nil && c.names.bytes == nil; i++ {
-		if c.roll[i].Load().tellers != nil {
+	for i := 0; i < len(c.roll.chunks) && c.err == nil && c.names.bytes == nil; i++ {
+		if c.roll.index(uint64(i)*chunkTellers) != unknownTeller {
 			continue
 		}
 		h, err := c.run.readHead()
@@ -153,7 +148,7 @@ func (c *Cursor) LoadTellers() {
 
 func (c *Cursor) loadRoll() {
 	var err error
-	if c.err == nil && c.roll == nil {
+	if c.err == nil && c.roll.indexes == nil {
 		c.roll, err = c.run.roll()
 	}
 	if err != nil {
@@ -161,44 +156,31 @@ func (c *Cursor) loadRoll() {
 	}
 }
 
-// known returns the teller at a place in the table, or nil if that has not been looked up.
-func (all roll) known(n uint64) *record.Teller {
-	if n/chunkTellers < uint64(len(all)) {
-		if tellers := all[n/chunkTellers].Load().tellers; n%chunkTellers < uint64(len(tellers)) {
-			return record.TellerAt(tellers[n%chunkTellers])
-		}
-	}
-	return nil
-}
-
 // teller returns the teller at a place in the table, or nil after an error.
 func (c *Cursor) teller(n uint64) *record.Teller {
-	if t := c.roll.known(n); t != nil {
-		return t
+	if index := c.roll.index(n); index != unknownTeller {
+		return record.TellerAt(index)
 	}
 	c.loadRoll()
-	var tellers []uint32
-	var err error
-	if n/chunkTellers < uint64(len(c.roll)) {
-		tellers, err = c.run.lookUp(&c.roll[n/chunkTellers], &c.names)
-	}
-	if err == nil && n%chunkTellers >= uint64(len(tellers)) {
+	err := c.run.lookUp(&c.roll, n/chunkTellers, &c.names)
+	if err == nil && c.roll.index(n) == unknownTeller {
 		err = c.run.damaged(errMalformed)
 	}
 	if err != nil {
 		c.fail(err)
 		return nil
 	}
-	return record.TellerAt(tellers[n%chunkTellers])
+	return record.TellerAt(c.roll.index(n))
 }
 
 // HasTeller reports whether the run has a teller that wanted accepts.
 func (r *Run) HasTeller(wanted func(*record.Teller) bool) (bool, error) {
 	all, err := r.roll()
-	for i := 0; i < len(all) && err == nil; i++ {
-		var tellers []uint32
-		tellers, err = r.lookUp(&all[i], new(names))
-		if slices.ContainsFunc(tellers, func(index uint32) bool { return wanted(record.TellerAt(index)) }) {
+	for n := uint64(0); n < uint64(len(all.indexes)) && err == nil; n++ {
+		if n%chunkTellers == 0 {
+			err = r.lookUp(&all, n/chunkTellers, new(names))
+		}
+		if index := all.index(n); index != unknownTeller && wanted(record.TellerAt(index)) {
 			return true, err
 		}
 	}

@@ -222,12 +222,14 @@ func (c *Cursor) tellers(claims []Claim) (ok bool) {
 }
 
 // give returns the claims from the first whose teller has not been looked up.
-func (all roll) give(claims []Claim) (rest []Claim) {
+func (all *roll) give(claims []Claim) (rest []Claim) {
 	for i := range claims {
 		c := &claims[i]
-		if c.Teller = all.known(uint64(c.Stamp.Era >> 32)); c.Teller == nil {
+		index := all.index(uint64(c.Stamp.Era >> 32))
+		if index == unknownTeller {
 			return claims[i:]
 		}
+		c.Teller = record.TellerAt(index)
 	}
 	return nil
 }

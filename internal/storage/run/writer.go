@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"strings"
+	"unsafe"
 
 	"github.com/zeebo/xxh3"
 
@@ -45,6 +46,16 @@ func (k Key) Compare(l Key) int {
 	return strings.Compare(k.Attribute, l.Attribute)
 }
 
+// Is reports whether two keys are equal. It is quick if one is a copy of the other.
+func (k *Key) Is(l *Key) bool {
+	return sameBytes(k.Thing, l.Thing) && sameBytes(k.Attribute, l.Attribute) && k.Fact == l.Fact || *k == *l
+}
+
+// sameBytes reports whether two texts lie in one place.
+func sameBytes(a, b string) bool {
+	return unsafe.StringData(a) == unsafe.StringData(b) && len(a) == len(b)
+}
+
 // Next returns the least key after this one.
 func (k Key) Next() Key {
 	if k.Fact {
@@ -84,6 +95,7 @@ type Writer struct {
 
 	// These spare most lookups in the maps.
 	recentWords  [64]int32
+	recentNames  [128]recentName
 	recentShapes [256]recentShape
 
 	rows    [GroupClaims]spelling
@@ -116,6 +128,24 @@ func (w *Writer) Word(text string) {
 	} else {
 		w.body = w.appendWord(w.body, text)
 	}
+}
+
+// Name is Word for a text whose bytes never change, and that is often given from one place.
+func (w *Writer) Name(text string) {
+	recent := &w.recentNames[uint32(uintptr(unsafe.Pointer(unsafe.StringData(text))))*0x9e3779b1>>25]
+	if recent.short && sameBytes(recent.text, text) {
+		w.body = append(w.body, recent.spelt)
+		return
+	}
+	at := len(w.body)
+	w.Word(text)
+	*recent = recentName{text, w.body[at], len(w.body) == at+1}
+}
+
+type recentName struct {
+	text  string
+	spelt uint8
+	short bool // that is all of it
 }
 
 // Bytes writes some bytes, and how many they are.
