@@ -89,8 +89,24 @@ In `TestAFormerSitesRepairsHideNoReport`, after three repairs and with the forme
 
 The word now says how many moves its store knew of, and a move names the repair that its folder knew to be settled. That left the word of each replica, which [has its own entry](copies-and-moves.md).
 
+## Beside a partition with no majority
+
+At first no repair began while any partition had no majority. A map is one for all partitions, and could not have settled. I had planned to settle each partition by itself, and weighed these by argument.
+
+| Option | Flaw |
+| --- | --- |
+| A partition that a repair does not move needs no copy | A lower rival may have moved it, and only its majority can tell |
+| The word that settles a map lists the partitions that it leaves out | A new field and a second rule for rivals. It also fails for a partition that loses its majority in the middle of a repair |
+| **The repair stays unsettled, and the next follows it** | Chosen. It needs no new word, since [a copy for any map stands for all before it](copies-and-moves.md) |
+
+The price is that the stores go on comparing with former replicas, and that one store polls the rest every 5 s, until the partition is back. The model lets a repair follow an unsettled one.
+In `TestAPartitionWithNoMajorityHoldsUpNoOtherCallOrRepair`, two of 24 stores that share partitions are dead, and only those partitions' calls fail. Two more of another triple then die in turn, and are made up for.
+
+## When no store can stand in
+
+Stand-ins left three histories of 200 stalled. An importer whose stores have all let a partition down now asks any of the partner's where it is, at most every 5 s. The answer only adds stores of the roster to those that it tries.
+Trying every store unasked would have needed no call, but takes minutes among 256. Stand-ins stay, for partners on `1d8e3fed`.
+
 ## What was left
 
-- **While any partition has no majority, no other is repaired.** A map is one for all partitions, and each replica must hear from a majority under it before it answers again. The stopped partition would need all three
-  of its stores back, and not two. Settling each partition by itself would mend that, and also the short stall of every map.
 - **A store that comes back gets no share by itself.** Moving partitions off a live store is not the repair of a dead one, and would need deletion.

@@ -68,12 +68,18 @@ func (c *Conductor) serveMoved(_ context.Context, wanted replica.Copy) ([]record
 // Run has the first live store begin each new map once its stores can serve it, and declare it settled once
 // they have copied their partitions. Only then are old copies handed over and deleted, and only then may another map follow.
 func (c *Conductor) Run() {
+	var inForce placement.ID
+	var since time.Time
 	for wait := time.Duration(0); ; {
 		changed := c.Board.Changed()
 		state := c.Board.State()
 		l, due := peers.LayoutOf(state.MapsInUse()), state.MapsDue()
 		if wait = time.Minute; !l.Settled() || len(due) > 0 {
-			wait = 250 * time.Millisecond
+			if wait = 250 * time.Millisecond; l.ID() != inForce {
+				inForce, since = l.ID(), time.Now()
+			} else if l.Now.Repaired() { // it stays unsettled for as long as some partition has no majority
+				wait = min(max(wait, time.Since(since)/20), 5*time.Second)
+			}
 			first := slices.IndexFunc(l.Now.Stores, func(n placement.Node) bool { return !c.Peers.Get(n.Name).Dead() })
 			if first >= 0 && l.Now.Stores[first].Name != c.Peers.Self {
 				c.Peers.Get(l.Now.Stores[first].Name).Probe()

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.org/entente/internal/cluster/condition"
+	"example.org/entente/internal/cluster/replica"
 	"example.org/entente/internal/model/placement"
 	"example.org/entente/internal/model/record"
 )
@@ -16,8 +17,7 @@ type Obstacle int
 // The obstacles, in the order in which they are looked for.
 const (
 	None Obstacle = iota
-	// NoMajority means that some partition has no majority of replicas that answer and are ready. So it is on the
-	// minority's side of a cut. No map can settle then, and one that had begun would hold up the operator's.
+	// NoMajority means that some partition has none, and that no more than half of the stores answer. So it is on the minority's side of a cut.
 	NoMajority
 	// Moving means that partitions are moving already, or that the stores have yet to agree on a map.
 	Moving
@@ -46,12 +46,15 @@ func Decide(maps []*placement.Map, reports condition.Reports, after time.Duratio
 		}
 	}
 	slices.Sort(d.Overdue)
-	moving, merging, last := len(maps) > 1, false, m.ID.Repair()
+	stopped := record.PartitionsWhere(func(p record.Partition) bool { return !hasMajority(m, reports, p) })
+	// A repair cannot settle while some partition is stopped, so the next follows it once the rest have been copied.
+	moving := len(maps) > 1 && (len(stopped) == 0 || !m.Repaired() || stillCopying(m, reports, stopped))
+	merging, last := false, m.ID.Repair()
 	for _, r := range reports {
 		moving, merging, last = moving || r.Map != m.ID, merging || r.Merging, max(last, r.LastRepair)
 	}
 	switch {
-	case !everyMajority(m, reports):
+	case len(stopped) > 0 && !mostAnswer(m, reports):
 		d.Obstacle = NoMajority
 	case moving:
 		d.Obstacle = Moving
@@ -59,26 +62,32 @@ func Decide(maps []*placement.Map, reports condition.Reports, after time.Duratio
 		d.Obstacle = Merging
 	case len(d.Overdue) > 0:
 		var moves []placement.Move
-		if moves, d.Unplaced = Plan(m, d.Overdue, roomOf(m, reports)); len(moves) > 0 {
+		if moves, d.Unplaced = Plan(m, d.Overdue, roomOf(m, reports), stopped...); len(moves) > 0 {
 			d.Repair = &placement.Repair{Parent: m.ID, Number: last + 1, Moves: moves}
 		}
 	}
 	return d
 }
 
-func everyMajority(m *placement.Map, reports condition.Reports) bool {
-	for i, replicas := range m.Partitions {
-		p, serving := record.Partition(i), 0
-		for _, store := range replicas {
-			if reports.Serves(store, p) {
-				serving++
+func hasMajority(m *placement.Map, reports condition.Reports, p record.Partition) bool {
+	return len(slices.DeleteFunc(slices.Clone(m.Replicas(p)), func(store string) bool { return !reports.Serves(store, p) })) >= m.Majority(p)
+}
+
+func mostAnswer(m *placement.Map, reports condition.Reports) bool {
+	answering := slices.DeleteFunc(slices.Clone(m.Stores), func(store placement.Node) bool { return reports[store.Name] == nil })
+	return len(answering) >= placement.Majority(len(m.Stores))
+}
+
+// stillCopying reports whether a store that can write has yet to copy some partition that is not stopped.
+func stillCopying(m *placement.Map, reports condition.Reports, stopped []record.Partition) bool {
+	for store, r := range reports {
+		for p, state := range r.Unready {
+			if state == replica.Copying && !r.Failing && m.Holds(store, p) && !slices.Contains(stopped, p) {
+				return true
 			}
 		}
-		if serving < m.Majority(p) {
-			return false
-		}
 	}
-	return true
+	return false
 }
 
 // roomOf returns how many more replicas each store can take, at their mean size, with a tenth of its disk to spare. If it has

@@ -10,13 +10,13 @@ import (
 )
 
 // Plan returns the moves that give the replicas of some dead stores to others, and how many replicas none can take.
-// room says how many more each live store may have. It is pure.
+// room says how many more each live store may have. Partitions that are stopped, for want of a majority, stay where they are. It is pure.
 //
 // A dead store's replicas are spread over the least loaded stores, unless partners would then reach too few
 // replicas of some partition; see placement.Map.Callable. Then one heir takes the whole share that the root's map
 // gives to some name, and stands in for that.
-func Plan(m *placement.Map, dead []string, room map[string]int) (moves []placement.Move, unplaced int) {
-	pl := planner{m: m, zones: m.Zones(), dead: dead, room: maps.Clone(room)}
+func Plan(m *placement.Map, dead []string, room map[string]int, stopped ...record.Partition) (moves []placement.Move, unplaced int) {
+	pl := planner{m: m, zones: m.Zones(), dead: dead, room: maps.Clone(room), stopped: record.SetOf(stopped)}
 	for _, store := range dead {
 		for _, share := range pl.shares(store) {
 			best := pl.bestDraft(store, share)
@@ -29,10 +29,11 @@ func Plan(m *placement.Map, dead []string, room map[string]int) (moves []placeme
 
 // A planner deals with one dead store after another. m and room show the moves so far.
 type planner struct {
-	m     *placement.Map
-	zones placement.Zones
-	dead  []string
-	room  map[string]int
+	m       *placement.Map
+	zones   placement.Zones
+	dead    []string
+	stopped record.PartitionSet
+	room    map[string]int
 }
 
 // shares divides a store's partitions. Those of each name for which it stands in stay together, and the rest come last.
@@ -85,6 +86,9 @@ type draft struct {
 func (pl *planner) draft(dead string, share []record.Partition, heir string) draft {
 	d, load := draft{m: pl.m, room: maps.Clone(pl.room)}, pl.loads()
 	for _, p := range share {
+		if pl.stopped[p] {
+			continue
+		}
 		others := slices.DeleteFunc(slices.Clone(pl.m.Replicas(p)), func(store string) bool { return store == dead })
 		fits := func(store string) bool { return d.room[store] > 0 && pl.zones.Admit(others, store) }
 		to := heir

@@ -12,7 +12,8 @@
 //
 //   - Nothing rests on there being one author. Two repairs are rival maps: the higher is in force, and copies from the other.
 //   - Nothing rests on the store's being dead. One that was only cut off learns of the map, and hands over what it alone has.
-//   - No repair begins unless a majority of every partition has just answered, so the minority's side of a cut does nothing.
+//   - A partition is repaired only if a majority of it has just answered, and so have most stores or a majority of every other.
+//     So the minority's side of a cut does nothing.
 //   - Every map of the root outranks the repairs of earlier ones, and only such a map makes a store delete a copy.
 //   - Every store checks a repair for itself, by placement.Map.Apply.
 package selfrepair
@@ -137,7 +138,8 @@ func (r *Repairer) attempt(ctx context.Context, last int) (soon bool) {
 			r.Log.Warn("gave the replicas of dead stores to others", "dead", d.Overdue, "replicas", len(d.Repair.Moves), "map", d.Repair.ID().String())
 		}
 	}
-	return d.Obstacle != NoMajority && d.Unplaced == 0
+	stuck := d.Obstacle == None && len(d.Overdue) > 0 && d.Repair == nil
+	return d.Obstacle != NoMajority && d.Unplaced == 0 && !stuck
 }
 
 var errOvertaken = errors.New("another map has come first")

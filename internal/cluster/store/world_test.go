@@ -34,13 +34,14 @@ import (
 // A world is networks of real nodes, in memory and in simulated time.
 type world struct {
 	*testing.T
-	net       *memnet.Net
-	between   memnet.Path // the gateways
-	summaries summarysync.Limits
-	budget    *budget.Budget
-	leapt     atomic.Int64 // by every node's clock, in nanoseconds
-	networks  []*network
-	running   sync.WaitGroup
+	net         *memnet.Net
+	between     memnet.Path // the gateways
+	summaries   summarysync.Limits
+	budget      *budget.Budget
+	repairAfter time.Duration
+	leapt       atomic.Int64 // by every node's clock, in nanoseconds
+	networks    []*network
+	running     sync.WaitGroup
 }
 
 // A leapingClock lets hours pass for the timelines, and none for the timers.
@@ -190,7 +191,7 @@ func (n *network) launch(m *machine, documents []trust.Document) {
 	h := n.net.Start(m.name, identity.Proof.Peer())
 	c := node.Config{
 		Identity: identity, Documents: documents, Transport: h, Log: slog.New(slog.DiscardHandler),
-		Clock: leapingClock{host.SystemClock(), &n.leapt}, Dial: h.Dial, Targets: m.targets, Pool: 3, Summaries: n.summaries, Budget: n.budget,
+		Clock: leapingClock{host.SystemClock(), &n.leapt}, Dial: h.Dial, Targets: m.targets, Pool: 3, Summaries: n.summaries, Budget: n.budget, RepairAfter: n.repairAfter,
 	}
 	if m == n.gateway {
 		c.Listener = h.Listen()

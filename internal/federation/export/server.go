@@ -84,5 +84,6 @@ func (x *Server) Register(home, partner *http.ServeMux) {
 	fetch.CallSummary.Handle(partner, rationed(x, x.ServeFetch))
 	fetch.CallMakeTable.Handle(partner, rationed(x, x.serveMakeTable))
 	fetch.CallLendable.Handle(partner, x.serveLendable)
+	fetch.CallRepaired.Handle(partner, x.serveRepaired)
 	fetch.CallSeal.Handle(partner, x.serveSeal)
 }

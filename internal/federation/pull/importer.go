@@ -71,6 +71,7 @@ type importer struct {
 	scheduler schedule.Scheduler
 	flights   map[*schedule.Flight]context.CancelFunc // until stored or put back
 	heardTime heardTime
+	repairs   repairs
 	health
 	summarising
 	tabling
@@ -128,13 +129,14 @@ func (im *importer) arrange(ctx context.Context) (again time.Duration) {
 	im.mu.Lock()
 	defer im.mu.Unlock()
 	im.examine()
+	im.askAfterRepairs(ctx, theirs)
 	distance, fitness := pl.distances(l, theirs), im.fitness()
 	plans, moved := map[string]plan{}, false
 	for _, p := range record.AllPartitions() {
 		sh, from := &im.shares[p], ""
 		led := theirs != nil && !paused && len(theirs.Replicas(p)) > 0 && pl.leaderOf(l, p, fitness) == pl.name
 		if led && pl.Peers.HasMajority(l, p, (*peers.Peer).StoresNothing) {
-			from = sh.choose(theirs.Replicas(p), distance)
+			from = sh.choose(im.replicasAt(theirs, p), distance)
 			plan := plans[from]
 			plan.parts, plan.losses, plan.relay, plan.paused = append(plan.parts, p), append(plan.losses, losses[p]), relay, shut
 			plans[from] = plan

@@ -83,10 +83,12 @@ func (f Findings) repairOutlook() string {
 	switch d := selfrepair.Decide(f.Maps, f.Reports, 0); {
 	case len(f.Lost) > 0:
 		return "Self-repair waits until the loss has been ended."
-	case len(f.Maps) > 1 || d.Obstacle == selfrepair.Moving:
+	case d.Obstacle == selfrepair.Moving:
 		return "Partitions are moving now, and any further repair waits for that."
 	case d.Obstacle == selfrepair.NoMajority:
-		return "Self-repair waits until every partition has a majority."
+		return "Self-repair waits until most stores answer, or every partition has a majority."
+	case d.Obstacle == selfrepair.None && d.Repair == nil && d.Unplaced == 0 && f.stopped() > 0:
+		return "Self-repair cannot copy a partition until it has a majority."
 	case d.Unplaced > 0:
 		return fmt.Sprintf("Self-repair has nowhere to put %s, since no store in a free zone has room. If a machine is gone, run 'entente node replace'.", plural(d.Unplaced, "replica"))
 	}
