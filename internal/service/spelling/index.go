@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -13,6 +14,7 @@ import (
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/storage/picture"
 )
 
@@ -60,6 +62,26 @@ func (s *Speller) indexOf(ctx context.Context, shard store.Shard) (*index, error
 
 // update reads the new pointers, and the new keys that the picture has pulled.
 func (x *index) update(ctx context.Context, shard store.Shard) error {
+	return x.advance(ctx, shard, true)
+}
+
+// takePointers reports whether the index could read a shard's new pointers in a moment.
+// Most private records are no pointers, and each checkpoint adds one to every partition.
+func (x *index) takePointers(shard store.Shard) bool {
+	const patience = 100 * time.Millisecond
+	x.mu.RLock()
+	updated := x.updated
+	x.mu.RUnlock()
+	if !updated {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	defer cancel()
+	_, err := host.UnlessStuck(ctx.Err, func() (none struct{}, _ error) { return none, x.advance(ctx, shard, false) })
+	return err == nil
+}
+
+func (x *index) advance(ctx context.Context, shard store.Shard, withKeys bool) error {
 	select {
 	case x.updating <- struct{}{}:
 		defer func() { <-x.updating }()
@@ -70,13 +92,14 @@ func (x *index) update(ctx context.Context, shard store.Shard) error {
 	if len(x.read.Minus(shard.Private())) > 0 { // the partition was dropped
 		x.reset()
 	}
+	withKeys = withKeys || !x.updated
 	var err error
 	x.read, err = shard.PrivateBeyond(x.read, func(run []record.Record) {
 		for i := 0; i < len(run) && run[i].Thing == pointerThings()[shard.Partition]; i++ {
 			x.addSpelling(shard, strings.Clone(run[i].Value.Text))
 		}
 	})
-	for more := err == nil; more; more = x.bookmark.Thing != "" && shard.Picture.Err() == nil {
+	for more := withKeys && err == nil; more; more = x.bookmark.Thing != "" && shard.Picture.Err() == nil {
 		var keys []answer.Key
 		keys, x.bookmark = shard.Picture.OddNames(x.bookmark, x.watch())
 		for _, key := range keys {

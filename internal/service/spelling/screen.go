@@ -16,7 +16,7 @@ import (
 // writePatience is how long a write waits for the first backfill.
 const writePatience = 2 * time.Second
 
-// A Screen picks out the keys that need Land. It touches no disk and no other store, and is for one batch.
+// A Screen picks out the keys that need Land. It waits for no disk that hangs, and is for one batch.
 //
 // A key that it lets by is saved as it was sent. If that makes a twin, its sender gets no warning, but every read still finds it.
 type Screen struct {
@@ -87,10 +87,10 @@ func (s *Screen) odd(key answer.Key) (things, attributes []string, known bool) {
 	p := record.PartitionOf(key.Thing)
 	if s.parts[p] == unasked {
 		const many = 3
-		if s.parts[p] = s.speller.knowledgeOf(p, s.began); s.parts[p] == unknown {
+		if s.parts[p] = s.speller.knowledgeOf(p, s.began, s.unknown < many); s.parts[p] == unknown {
 			if s.unknown++; s.unknown == many {
 				s.learn()
-				s.parts[p] = s.speller.knowledgeOf(p, s.began)
+				s.parts[p] = s.speller.knowledgeOf(p, s.began, false)
 			}
 		}
 	}
@@ -100,14 +100,14 @@ func (s *Screen) odd(key answer.Key) (things, attributes []string, known bool) {
 	return things, attributes, s.parts[p] != unknown
 }
 
-func (s *Speller) knowledgeOf(p record.Partition, now time.Time) knowledge {
+func (s *Speller) knowledgeOf(p record.Partition, now time.Time, mayRead bool) knowledge {
 	// A busy store would otherwise look at a partition's logs for nearly every report.
 	const ownLasts = 20 * time.Millisecond
 	if until := s.plainUntil[p].Load(); until != nil && now.Before(*until) {
 		return allPlain
 	}
 	switch shard, held := store.HeldShard(s.store, p); {
-	case !held || !s.indexes[p].hasAllPointers(shard):
+	case !held || !s.indexes[p].hasAllPointers(shard) && (!mayRead || !s.indexes[p].takePointers(shard)):
 		return unknown
 	case s.indexes[p].empty():
 		s.plainUntil[p].Store(new(now.Add(ownLasts)))
