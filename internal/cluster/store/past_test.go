@@ -227,6 +227,10 @@ func checkChanges(w *world, api *client.Client, id string, before, after map[str
 		}
 		cursor, more = page.Next, page.Next != ""
 	}
+	roads := slices.DeleteFunc(slices.Collect(maps.Keys(want)), func(thing string) bool { return record.KindOf(thing) != "road" })
+	if page, err := api.MergeChanges(w.Context(), id, nil, client.Limit(2), client.Param("kind", "road")); err != nil || int(page.Total) != len(roads) || len(page.Facts) != min(2, len(roads)) {
+		w.Errorf("of %d roads' changes, the first page is %+v, %v", len(roads), page, err)
+	}
 	if !maps.Equal(got, want) || len(want) == 0 {
 		w.Fatalf("merge %s changed\n%+v, want\n%+v", id, got, want)
 	}

@@ -11,6 +11,8 @@ import (
 
 	"example.org/entente/internal/base/wire"
 	"example.org/entente/internal/cluster/store"
+	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/model/geometry"
 	"example.org/entente/internal/model/record"
 )
 
@@ -51,6 +53,7 @@ type batch struct {
 	batchKey
 	done    chan struct{}
 	changes []Change
+	counts  Counts // of the whole partition
 	more    bool
 	err     error
 
@@ -92,6 +95,9 @@ func (s *Service) batch(ctx context.Context, shard store.Shard, w When, after Po
 
 func (c *changeCache) fill(e *list.Element, all []Change, err error, share int) {
 	b, n, bytes := e.Value.(*batch), 0, 0
+	for i := range all {
+		b.counts[all[i].Kind]++
+	}
 	all = all[following(all, b.after):]
 	for ; n < len(all) && bytes < share; n++ {
 		bytes += all[n].size()
@@ -138,10 +144,21 @@ func (c *changeCache) empty() {
 // ErrComparing means that some partitions are still being compared.
 var ErrComparing = errors.New("the pictures are still being compared")
 
-// Changes visits what each of some partitions' facts owe to all that a When leaves out, a batch at a time.
-// If they are not all compared within some time, it visits none
-// and fails with ErrComparing, and the work goes on. It returns how many are. afresh is for a first page.
-func (s *Service) Changes(ctx context.Context, shards []store.Shard, w When, afresh bool, patience time.Duration, visit func([]Change)) (compared int, _ error) {
+// Counts are the numbers of each kind of change.
+type Counts = [len(answer.ChangeKinds)]int64
+
+// A Selection chooses a page of changes.
+type Selection struct {
+	After  Position
+	Wants  func(kind uint8) bool
+	Passes func(answer.Key, geometry.Place) bool // nil for all
+	Most   int                                   // of each partition
+}
+
+// Changes visits the first of what each of some partitions' facts owe to all that a When leaves out, and counts all that pass.
+// If they are not all compared within some time, it visits none and fails with ErrComparing, and the work goes on. It returns how many are.
+func (s *Service) Changes(ctx context.Context, shards []store.Shard, w When, chosen Selection, patience time.Duration, counts *Counts, visit func(*Change)) (compared int, _ error) {
+	afresh := chosen.After == Position{}
 	share := s.changes.limit * 7 / 8 / len(shards)
 	firsts := make([]*batch, len(shards))
 	for i, shard := range shards {
@@ -160,7 +177,10 @@ func (s *Service) Changes(ctx context.Context, shards []store.Shard, w When, afr
 		return compared, ErrComparing
 	}
 	for i, b := range firsts {
-		for visit(s.changes.show(b)); b.more; visit(s.changes.show(b)) {
+		for kind := 0; kind < len(counts) && chosen.Passes == nil; kind++ {
+			counts[kind] += b.counts[kind]
+		}
+		for rest := chosen; rest.take(s.changes.show(b), counts, visit) && b.more; {
 			if b = s.batch(ctx, shards[i], w, b.changes[len(b.changes)-1].Position, share, afresh); !b.await(ctx) {
 				return 0, ctx.Err()
 			} else if b.err != nil {
@@ -169,6 +189,28 @@ func (s *Service) Changes(ctx context.Context, shards []store.Shard, w When, afr
 		}
 	}
 	return compared, nil
+}
+
+// take goes through one batch, and reports whether the next is needed.
+func (s *Selection) take(changes []Change, counts *Counts, visit func(*Change)) bool {
+	first := following(changes, s.After)
+	if s.Passes == nil {
+		changes, first = changes[first:], 0
+	}
+	for i := 0; i < len(changes) && (s.Most > 0 || s.Passes != nil); i++ {
+		c := &changes[i]
+		if s.Passes != nil {
+			if !s.Passes(c.Key, c.Place) {
+				continue
+			}
+			counts[c.Kind]++
+		}
+		if i >= first && s.Most > 0 && s.Wants(c.Kind) {
+			visit(c)
+			s.Most--
+		}
+	}
+	return s.Most > 0 || s.Passes != nil
 }
 
 func (c *changeCache) show(b *batch) []Change {

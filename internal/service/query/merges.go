@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -114,8 +115,8 @@ func (ask mergeAsk) wants(kind uint8) bool {
 
 type mergePart struct {
 	Changes   []answer.Change // the first after the cursor
-	Following int64           // how many there are after it
-	Counts    [len(answer.ChangeKinds)]int64
+	Following int64           // how many there are after it, if they fit the page, and otherwise more than fit
+	Counts    past.Counts
 	Compared  int // partitions
 }
 
@@ -144,18 +145,14 @@ func joinMergeParts(ask mergeAsk, parts []mergePart) (all mergePart) {
 
 func (r *Reader) mergeQuery() store.Query[mergeAsk, mergePart] {
 	run := func(ctx context.Context, shards []store.Shard, ask mergeAsk) (part mergePart, err error) {
-		page, passes := topn.New(ask.Limit, func(a, b *past.Change) int { return a.Compare(b.Position) }), ask.Filter.OfNames()
-		part.Compared, err = r.Past.Changes(ctx, shards, ask.When, ask.After == nil, comparePatience, func(changes []past.Change) {
-			for i := range changes {
-				c := &changes[i]
-				if !passes(c.Key, c.Place) {
-					continue
-				}
-				if part.Counts[c.Kind]++; ask.wants(c.Kind) && (ask.After == nil || c.Compare(*ask.After) > 0) {
-					page.Add(c)
-					part.Following++
-				}
-			}
+		page := topn.New(ask.Limit, func(a, b *past.Change) int { return a.Compare(b.Position) })
+		chosen := past.Selection{After: *cmp.Or(ask.After, new(past.Position)), Wants: ask.wants, Most: ask.Limit + 1}
+		if ask.Filter.NarrowsNames() {
+			chosen.Passes = ask.Filter.OfNames()
+		}
+		part.Compared, err = r.Past.Changes(ctx, shards, ask.When, chosen, comparePatience, &part.Counts, func(c *past.Change) {
+			page.Add(c)
+			part.Following++
 		})
 		if errors.Is(err, past.ErrComparing) {
 			err = nil

@@ -39,6 +39,11 @@ type Filter struct {
 // Bounded reports whether the filter asks where a thing is.
 func (f *Filter) Bounded() bool { return f.Box != nil || f.Area != nil }
 
+// NarrowsNames reports whether any fact can fail the test of OfNames.
+func (f *Filter) NarrowsNames() bool {
+	return f.Key.Thing+f.Thing+f.Kind+f.Attribute != "" || f.Sort != 0 || f.Bounded()
+}
+
 // Unplaced says what a box or area makes of a thing with no place, which could be anywhere.
 type Unplaced uint8
 
