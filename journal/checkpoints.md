@@ -52,4 +52,4 @@ Three fifths of a comparison is reading both pictures' records from the logs, an
 and taking the second from the live picture over half while the policy stands. Neither was built, since the first page is within its 10 s, if only just at full size by extrapolation.
 
 Each page went through all changes, to count them. Where they outgrow the cache, as the full storm's would under 1 GiB, that meant comparing again for every page. A batch now keeps its partition's counts,
-and a page with no filter stops when it is full. The figures above are from before that. A filtered page still goes through all.
+and a page with no filter stops when it is full. At a scale of 0.05 on three busy cores, a later page went from 14 ms in two runs to 7 in one. The figures above are from before that. A filtered page still goes through all.
