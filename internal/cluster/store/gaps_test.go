@@ -18,10 +18,10 @@ func TestAnOperatorsWordForAGapMakesAllClearsFreshAgain(t *testing.T) {
 			a.start()
 		}
 		time.Sleep(20 * time.Second)
-		expect := func(when string, gaps int, clear bool) *client.Gaps {
+		expect := func(when string, gaps int, fresh bool) *client.Gaps {
 			time.Sleep(3 * time.Second)
 			left, err := a.api().Gaps(w.Context())
-			if f := a.fact("road/1"); err != nil || len(left.Gaps) != gaps || f.Clear != clear || f.Overdue == clear || !a.fact("road/2").Hazard {
+			if f := a.fact("road/1"); err != nil || len(left.Gaps) != gaps || f.Clear != fresh || f.Overdue == fresh || !a.fact("road/2").Hazard {
 				w.Fatalf("%s the gaps are %+v, %v, and the road is %+v", when, left, err, f)
 			}
 			return left
