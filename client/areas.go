@@ -9,7 +9,7 @@ import (
 	"example.org/entente/internal/format/apitypes"
 )
 
-// docs/totals.md describes each field.
+// internal/model/totals/README.md describes each field.
 type (
 	// Areas are named parts of the map.
 	Areas = answer.Areas

@@ -7,7 +7,7 @@ import (
 	"example.org/entente/internal/format/apitypes"
 )
 
-// Working through the queue. docs/queue.md describes each field.
+// Working through the queue. internal/service/assignments/README.md describes each field.
 type (
 	// A Queue is a page of one reader's part of the queue.
 	Queue = answer.Queue

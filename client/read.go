@@ -18,7 +18,7 @@ import (
 	"example.org/entente/internal/model/timeline"
 )
 
-// The answers to reads. docs/api.md describes each field.
+// The answers to reads. docs/reference/api.md describes each field.
 type (
 	// A Fact is a verdict, a page of its inputs, and how fresh it is.
 	Fact = answer.Fact
@@ -41,7 +41,7 @@ type (
 // A ReadOption adjusts a read.
 type ReadOption func(url.Values)
 
-// Param sets any query parameter that docs/api.md lists for the read.
+// Param sets any query parameter that docs/reference/api.md lists for the read.
 func Param(name, value string) ReadOption { return func(q url.Values) { q.Set(name, value) } }
 
 // Stale accepts an answer, labelled as stale, from a store that lacks a majority.

@@ -11,7 +11,7 @@ import (
 	"example.org/entente/internal/platform/host"
 )
 
-// The parts of a report. docs/api.md describes each field.
+// The parts of a report. docs/reference/api.md describes each field.
 type (
 	// A Batch is a Header and its Observations.
 	Batch = intake.Batch

@@ -51,7 +51,7 @@ What it costs:
 
 - The order of arrival is lost. The origin keeps three bytes a record on disk to cut a block again; arrival order would need none.
 - A block must be sorted, and a private format needs its own specification, fuzzing and golden files. A throwaway second reader,
-  written to `docs/formats/block-body.md` and fed the golden bodies with their entropy coding removed, gave the same records.
+  written to `internal/format/column/FORMAT.md` and fed the golden bodies with their entropy coding removed, gave the same records.
 - Each block describes each of its sources again. That is 0.4 B a record in a bulk block, but 3.9 of the urgent lane's 9.4 B, and
   with 500,000 sources the whole comes to 8.8 B. A dictionary shared between blocks would remove some of it, but a block could
   then no longer be read alone. It was not tried.

@@ -46,7 +46,7 @@ Rebuilding a whole picture with linked ids asks each partition for members from 
 
 **Measured.** In turn with a build that has no recorder and no seams, a merge at a scale of 0.4 under full traffic took 9.73, 9.82 and 9.70 s against 9.93, 9.57 and 9.40,
 and 237 to 240 core-seconds against 228 to 238. That is 1.7% and 2.5% by the medians. Ageing and each row's last turn were in both builds, so their cost is not in this.
-[The manual](../docs/past.md#speed) has the reads.
+[The manual](../internal/service/past/README.md#speed) has the reads.
 
 Three fifths of a comparison is reading both pictures' records from the logs, and a seventh is judging. Adding the merge's records to the first picture would save about a fifth,
 and taking the second from the live picture over half while the policy stands. Neither was built, since the first page is within its 10 s, if only just at full size by extrapolation.

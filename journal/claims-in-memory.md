@@ -44,7 +44,7 @@ What the winner costs: a restart must decode every block again, and a store's sh
   reading under another treaty is the same code. The price is 10 ms for 30,000 inputs, and 250 ms for 500,000.
   [A second pass](verdict-rule.md#a-second-pass) cut the first to about a third.
 - Lists, searches and tiles scan. With no index to keep up, they cost the merge only a few fields on each fact.
-  [docs/picture.md](../docs/picture.md) has the times.
+  [internal/storage/picture/README.md](../internal/storage/picture/README.md) has the times.
 
 ## What may be dropped on arrival
 

@@ -4,7 +4,7 @@
 
 Tried as its users would use it, release 0.1.0 had some twenty ordinary routes to "settled, open", in no queue, while the best evidence said closed: a word that the
 treaty lacked, a depth in quotes, a lost phone revoked, a level re-rated, a closure passed on by radio, a ruling that lapsed after twelve minutes. Each followed the documented
-rule, so the rule was at fault: its doubts fell on the wrong side. Rule 2 is the eleven promises of [docs/verdict.md](../docs/verdict.md). The queue must not be the price: of the storm's
+rule, so the rule was at fault: its doubts fell on the wrong side. Rule 2 is the eleven promises of [internal/model/verdict/README.md](../internal/model/verdict/README.md). The queue must not be the price: of the storm's
 status facts at most 12% may be queued, 2.7% settled but wrong and 0.34% false all-clears, and 3.5% of its numeric facts queued.
 
 A plain model, comparing claims in pairs, already existed for most of it. Four parts had only been written down: earlier treaties, what they mean for cold entries, "a ruling of hazard must be

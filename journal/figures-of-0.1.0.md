@@ -3,7 +3,7 @@
 [Performance](../docs/performance.md) has today's.
 
 Figures from one machine, otherwise idle unless stated: 32 AMD EPYC cores and 125 GB, running both networks (3 stores and 3 gateways each), the
-simulated links and the field nodes. [drill.md](../docs/drill.md) defines each figure, and [the last section](#real-links) has those from
+simulated links and the field nodes. [drill.md](../internal/testkit/drill/README.md) defines each figure, and [the last section](#real-links) has those from
 separate machines, with real loss. Every drill here passed its check, on a seed that nothing was tuned to. Every run is
 listed, and each section names the commit that it timed. [Earlier rounds](merge-speed.md) are in the journal.
 

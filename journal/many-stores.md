@@ -66,7 +66,7 @@ But the same release finished one storm, whose uploads are smaller still, so sma
 
 ## Questions for many machines
 
-Start the same command on each of 999 machines, with its `--index`. See [the drill](../docs/drill.md). Try a tenth of the machines first, with `--stores 32 --sources 50000 --scale 0.1`.
+Start the same command on each of 999 machines, with its `--index`. See [the drill](../internal/testkit/drill/README.md). Try a tenth of the machines first, with `--stores 32 --sources 50000 --scale 0.1`.
 
     entente drill --hosts … --index I --secret … --dir D --scale 1 --sources 500000 --stores 256 --gateways 12 --step 36h --link fibre --writes 5000 --pause-every 10s --drop-every 30s --profile
 

@@ -31,7 +31,7 @@ A polygon's edges are sorted into bands of latitude. The guess was 100 to 150 ns
 A raster of 64 by 64 cells now answers for points that are near no edge: 146 to 151 ns (three runs each, `go test ./internal/model/geometry -bench Find`).
 At the full size, in one run before and one after, the queue went from 459 to 350 ms, counts by area from 1,118 to 854, and free beds by area only from 2,413 to 2,261. That last has not been profiled.
 
-With one core a store, at the full size, a search and the queue miss 300 ms; [the figures](../docs/console.md#speed) say by how much. They have not been timed on larger stores.
+With one core a store, at the full size, a search and the queue miss 300 ms; [the figures](../internal/server/console/README.md#speed) say by how much. They have not been timed on larger stores.
 
 ## What a total leaves out
 

@@ -7,7 +7,7 @@ storm after it. A write to a busy fact cost all of that fact's claims at the nex
 
 ## The design
 
-Claims and verdicts lie in [immutable runs](../docs/formats/picture.md). Four choices kept that small.
+Claims and verdicts lie in [immutable runs](../internal/storage/run/FORMAT.md). Four choices kept that small.
 
 **The picture pulls.** The ledger used to push each record in, and the two had to agree through every restart, drop and mend. Now a partition
 compares the ledger's frontier with what it has seen, before each read, and fetches the difference. A push is only a shortcut. So one path serves a

@@ -16,7 +16,7 @@ Traffic goes on through the merge, and crossings keep coming, so the finished me
 | **Run the plain model on the reports that the answer owed, under the crossings of that moment** | Chosen. A fact with a report in flight is counted and left out. |
 
 The model had left out rulings, revocations and ranks, so on the `field` workload it skipped just the facts on which a summary is hardest. They were written
-from [the rule's page](../docs/verdict.md) alone, and agreed with the product on 60,000 random facts at the first run. The first `field` drill then failed, by the checker's
+from [the rule's page](../internal/model/verdict/README.md) alone, and agreed with the product on 60,000 random facts at the first run. The first `field` drill then failed, by the checker's
 fault: a hidden copy of a retry is listed as `replaced`, but as `revoked` if its source is.
 
 ## In the simulation

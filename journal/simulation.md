@@ -18,7 +18,7 @@ no memory is reused. A profile of seven seeds was flat: nothing in the harness w
 
 ## The first run passed, which proved nothing
 
-So the same overlay removes safeguards from the product; see the table in [docs/simulation.md](../docs/simulation.md). The missing sync was
+So the same overlay removes safeguards from the product; see the table in [internal/testkit/sim/README.md](../internal/testkit/sim/README.md). The missing sync was
 noticed by only 3 seeds of 24. Faults at random times seldom fall in a window of milliseconds, so some now wait for a sync to begin or for
 "saved" to be heard. With that and the changes below, 14 of 40 notice it.
 

@@ -24,7 +24,7 @@ Only the last was built, so there are no measured numbers for the others.
 The price: with one of three members dead, the other two cannot tell who drifts, so they cannot steer. When they are 250 ms apart they
 start a new era. Two clocks 20 ppm apart would do that every 3.5 hours.
 
-Measured on real processes (the table is in [docs/time.md](../docs/time.md)): through a kill, a restart, a pause, a freeze, a 2% drift and
+Measured on real processes (the table is in [internal/model/timeline/README.md](../internal/model/timeline/README.md)): through a kill, a restart, a pause, a freeze, a 2% drift and
 an advance of 30 days, the network stayed in one era. Of 5,672 readings none failed, none missed the real time, and the slowest took 11 ms.
 
 ## Smaller decisions

@@ -7,7 +7,7 @@ This is how rule 1, of release 0.1.0, came about. [An all-clear has to be earned
 Two networks' reports on one fact conflict, and both sides must reach the same answer without a shared clock. The aims, on
 the storm's status facts: at most 13% contested, and at most half as many settled wrongly as when the newest device
 timestamp wins. The starting design gave a rule that met both in a probe (11.9% and 2.7%) but had no cap, no rule for
-dissent, and nothing exact on numbers, rulings or pruning. The result is still the frame of [docs/verdict.md](../docs/verdict.md).
+dissent, and nothing exact on numbers, rulings or pruning. The result is still the frame of [internal/model/verdict/README.md](../internal/model/verdict/README.md).
 
 All figures come from `TestStormAccuracy`: two networks of 4,000 sources, bulletins as the storm sends them, stamps 10 s
 wide plus 2% of any wait for coverage, a crossing at each end of the cut, and the truth at each thing's last status report.

@@ -20,7 +20,7 @@ type drillCmd struct {
 }
 
 func (drillCmd) Help() string {
-	return `It exits non-zero if a promise broke. docs/drill.md defines every figure.
+	return `It exits non-zero if a promise broke. internal/testkit/drill/README.md defines every figure.
 
 Examples:
 

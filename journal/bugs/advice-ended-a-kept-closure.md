@@ -1,6 +1,6 @@
 # The documented way to end an all-clear abroad ended the closure at home
 
-**What.** `docs/api.md` told a crew whose closure was kept at home to "also send a shareable report or withdrawal". The withdrawal ended the closure, and another source's older report made the fact clear at home.
+**What.** `docs/reference/api.md` told a crew whose closure was kept at home to "also send a shareable report or withdrawal". The withdrawal ended the closure, and another source's older report made the fact clear at home.
 
 **Found by** a model that followed the advice on the real programs.
 

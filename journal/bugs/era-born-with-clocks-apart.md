@@ -8,7 +8,7 @@
 clock that far ahead. A third member ran 50% fast, passed between the two as the median, and pulled the era on by the whole 75 ms.
 
 **Fix.** The wall clock may add no more than the member's own counter says can have passed. A request or a survey that is really slow can still start clocks apart,
-by up to 500 ms; the limit in `docs/time.md` covers that.
+by up to 500 ms; the limit in `internal/model/timeline/README.md` covers that.
 
 ## The same, by a restart
 

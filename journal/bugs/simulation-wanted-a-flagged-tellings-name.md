@@ -5,7 +5,7 @@
 **Found by** a run of CI. A model traced it by reading. Another, acting as a tester, reproduced it in a copy whose devices tell more bulletins, and which noted each telling that a row stripped of its name.
 Every input that the old check refused there was one of those. The run of seed 91 itself was not replayed, and its record has no values.
 
-**Cause.** A row gives a flagged telling [as a flagged report](retold-warning-stays-ended.md), so that `46fe55e` can read it. Neither the check nor docs/summary.md knew that.
+**Cause.** A row gives a flagged telling [as a flagged report](retold-warning-stays-ended.md), so that `46fe55e` can read it. Neither the check nor internal/federation/summarysync/README.md knew that.
 
 **Fix.** To carry the name would change what a ruling on a summary names, and what a partner checks a summary against. So the page says it, and the check allows a missing name only for a replaced and flagged input that step 3.9 or 3.10 could have flagged.
 It must echo a telling of its value and level beside a milder one, or be no warning and follow a graver one that its session told twice. For `reads-later` all are its own source's. Source, authority, level and value must match as before.

@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// shift is how far docs/time.md allows an era to move when a member restarts.
+// shift is how far internal/model/timeline/README.md allows an era to move when a member restarts.
 const shift = 250 * time.Millisecond
 
 // handover is how long two eras may both be in use.

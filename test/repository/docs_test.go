@@ -66,6 +66,11 @@ func TestLinksLeadSomewhere(t *testing.T) {
 	}
 }
 
+// isHistory says whether a page tells of the past, and so may name what is gone.
+func isHistory(name string) bool {
+	return name == "CHANGELOG.md" || strings.HasPrefix(name, "journal/")
+}
+
 func TestTheTestsThatDocsNameExist(t *testing.T) {
 	exists := map[string]bool{}
 	for _, source := range files(t, "_test.go") {
@@ -75,7 +80,7 @@ func TestTheTestsThatDocsNameExist(t *testing.T) {
 	}
 	for name, page := range files(t, ".md") {
 		for _, m := range testName.FindAllStringSubmatch(page, -1) {
-			if strings.HasPrefix(name, "docs/") && !exists[m[1]] {
+			if !isHistory(name) && !exists[m[1]] {
 				t.Errorf("%s names %s, which does not exist", name, m[1])
 			}
 		}

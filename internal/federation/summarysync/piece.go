@@ -3,7 +3,7 @@
 // The importer names a cut: some of the origin's records, in one partition. The origin
 // answers with signed pieces, which hold what those records mean for the verdicts. A piece is a
 // function of its scope and the policy, so any replica makes the same one, and the importer
-// can make it again once it has the records. docs/formats/summary.md has the bytes.
+// can make it again once it has the records. internal/format/summary/FORMAT.md has the bytes.
 //
 //	Author   makes and signs pieces, at the origin
 //	Chain    is the pieces of one partition: three tiers, then patches

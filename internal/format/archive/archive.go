@@ -1,5 +1,5 @@
 // Package archive is the file in which a network's data travels without a link:
-// a backup, or what a partner lacks. docs/formats/archive.md has the bytes.
+// a backup, or what a partner lacks. internal/format/archive/FORMAT.md has the bytes.
 //
 // Each entry is encrypted by itself, so damage costs only the entries that it
 // touches, and a file can be sent in parts by a client that cannot read it.

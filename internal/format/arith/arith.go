@@ -3,7 +3,7 @@
 // Each call takes the value to write, and returns the value written or read; a
 // reader ignores the argument. A format is then one function, which its writer and
 // its reader cannot get differently. Every model's zero value is ready, and copying
-// a model copies what it has learnt. docs/formats/recoded-body.md defines the bytes.
+// a model copies what it has learnt. internal/format/recode/FORMAT.md defines the bytes.
 package arith
 
 import (

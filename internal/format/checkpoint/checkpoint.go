@@ -1,7 +1,7 @@
 // Package checkpoint is the format in which a network notes what one partition held, and when. It is pure.
 //
 // One store's checkpoints of a partition form a *chain*. The first names every range that is held, and
-// each of the others only what has come since the one before. docs/formats/store.md has the bytes.
+// each of the others only what has come since the one before. internal/storage/logstore/FORMAT.md has the bytes.
 package checkpoint
 
 import (

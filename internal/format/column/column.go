@@ -1,5 +1,5 @@
 // Package column packs a sorted set of records into the body of a block, and
-// unpacks it. docs/formats/block-body.md defines the bytes.
+// unpacks it. internal/format/column/FORMAT.md defines the bytes.
 //
 // A body predicts each field from what came before it, and stores the errors.
 // Predictions use wrapping integer arithmetic, so a bad one costs space and

@@ -1,5 +1,5 @@
 // Package recode packs a block's records for a slow link, in fewer bytes than its
-// stored body takes. docs/formats/recoded-body.md defines the bytes.
+// stored body takes. internal/format/recode/FORMAT.md defines the bytes.
 //
 // A stored body stands alone, so it says afresh who its sources are, how their clocks
 // ran and when they uploaded. A Table says that once for a whole backlog. A body then

@@ -1,6 +1,6 @@
 // Package summary is the format in which a network sends its picture ahead of its
 // history: for each fact, the entries that can still change a verdict. It holds no
-// signatures and knows of no link. docs/formats/summary.md gives the bytes.
+// signatures and knows of no link. internal/format/summary/FORMAT.md gives the bytes.
 package summary
 
 import (

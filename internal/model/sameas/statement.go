@@ -1,4 +1,4 @@
-// Package sameas decides which ids are one thing. It is pure. docs/same.md states the rules.
+// Package sameas decides which ids are one thing. It is pure. internal/model/sameas/README.md states the rules.
 //
 // A network says that two ids are the same or apart, or undoes that, in a record under each of
 // them. Its statement of the highest generation stands, so no clock matters. A Graph is the ids that

@@ -1,6 +1,6 @@
 // Package verdict decides what a fact is, from the claims made about it and a
 // policy. It is a pure function in integers: no clock, no map order and no
-// order of arrival reaches an answer. docs/verdict.md states the rule, and the
+// order of arrival reaches an answer. internal/model/verdict/README.md states the rule, and the
 // step numbers in this package are that page's.
 //
 // The rule has three stages:

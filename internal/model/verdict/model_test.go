@@ -23,7 +23,7 @@ func (m modelOrder) Floor(from check.Era, ms int64, to check.Era) (int64, bool) 
 	return m.order.Floor(eraKey(from), ms, eraKey(to))
 }
 
-// The drill's model is docs/verdict.md written out plainly. It has no
+// The drill's model is internal/model/verdict/README.md written out plainly. It has no
 // overdrafts, earlier treaties, unreadable records or copies, and does not break ties by id.
 func TestAgreesWithTheDrillsModel(t *testing.T) {
 	t.Parallel()

@@ -14,7 +14,7 @@ import (
 // A Source is one enrolled source of one network.
 type Source struct{ Network, Name string }
 
-// RuleVersion numbers the rule of docs/verdict.md. It is part of every policy's
+// RuleVersion numbers the rule of internal/model/verdict/README.md. It is part of every policy's
 // version, so verdicts and summaries that were stored under another rule are made again.
 const RuleVersion = 5
 

@@ -13,7 +13,7 @@ import (
 	"example.org/entente/internal/model/verdict"
 )
 
-// These are the promises of docs/verdict.md, in its order. live_test.go has the tenth.
+// These are the promises of internal/model/verdict/README.md, in its order. live_test.go has the tenth.
 
 func gist(v verdict.Verdict) string {
 	return fmt.Sprintf("%v by %v, %d against %d", v.Value, v.Rule, v.Support, v.Opposition)

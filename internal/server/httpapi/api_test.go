@@ -80,7 +80,7 @@ func (s site) call(t *testing.T, request, token, body string) (int, string) {
 }
 
 func manual(t *testing.T) string {
-	text, err := os.ReadFile("../../../docs/api.md")
+	text, err := os.ReadFile("../../../docs/reference/api.md")
 	must(t, err)
 	return string(text)
 }
@@ -131,7 +131,7 @@ func (s site) description(t *testing.T) {
 			route := strings.ToUpper(method) + " " + path
 			routes = append(routes, route)
 			if !strings.Contains(manual(t), "`"+route+"`") {
-				t.Errorf("docs/api.md lacks %s", route)
+				t.Errorf("docs/reference/api.md lacks %s", route)
 			}
 			if status, _ := s.call(t, route, "", "{}"); (status == http.StatusUnauthorized) != (op.Security != nil) {
 				t.Errorf("%s with no token: %d", route, status)
@@ -140,7 +140,7 @@ func (s site) description(t *testing.T) {
 	}
 	for _, mention := range regexp.MustCompile("`((?:GET|POST) /[a-z0-9/]+)`").FindAllStringSubmatch(manual(t), -1) {
 		if !slices.Contains(routes, mention[1]) {
-			t.Errorf("docs/api.md has %s, and the API does not", mention[1])
+			t.Errorf("docs/reference/api.md has %s, and the API does not", mention[1])
 		}
 	}
 }

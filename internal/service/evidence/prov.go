@@ -60,7 +60,7 @@ func (d Document) derive(entity, from, how string) {
 	d.relate("wasDerivedFrom", a)
 }
 
-// Prov returns the case's lineage. docs/evidence.md gives the mapping.
+// Prov returns the case's lineage. internal/service/evidence/README.md gives the mapping.
 func (c *Case) Prov() Document {
 	d := Document{"prefix": {"entente": "urn:entente:"}}
 	observations := c.Observations()

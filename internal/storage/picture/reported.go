@@ -20,7 +20,7 @@ type Recall struct {
 }
 
 // Reported returns, for each fact, the teller's highest-numbered claim as a record without its Extra,
-// and then the notice that docs/api.md describes. No verdict is needed, so none is settled.
+// and then the notice that docs/reference/api.md describes. No verdict is needed, so none is settled.
 // It also reports whether the boot is an import's, and listings have since taken its feed over.
 func (p *Partition) Reported(ask Recall) (_ []record.Record, relisted bool) {
 	r := recall{Recall: ask, policy: p.Policy()}

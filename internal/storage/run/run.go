@@ -1,6 +1,6 @@
 // Package run stores sorted, immutable tables of facts in checksummed pages. A run
 // is derived from the logs, so it is never synced: one that a crash has spoiled fails
-// its checksums, and is made again. docs/formats/picture.md gives the bytes.
+// its checksums, and is made again. internal/storage/run/FORMAT.md gives the bytes.
 package run
 
 import (

@@ -10,7 +10,7 @@ import (
 	"example.org/entente/internal/testkit/storm"
 )
 
-// A Report is the outcome of a drill. docs/drill.md defines each figure.
+// A Report is the outcome of a drill. internal/testkit/drill/README.md defines each figure.
 type Report struct {
 	OK       bool     `json:"ok"`
 	Problems []string `json:"problems,omitempty"`

@@ -59,7 +59,7 @@ func (h homeCall) RoundTrip(r *http.Request) (*http.Response, error) {
 	return w.Result(), nil
 }
 
-// summarise has a store sign summaries of the forgery, and send its true history. It spells the calls as docs/summary.md does.
+// summarise has a store sign summaries of the forgery, and send its true history. It spells the calls as internal/federation/summarysync/README.md does.
 func (f *forgery) summarise(m *machine, n *node.Node) http.Handler {
 	type (
 		request struct {

@@ -1,7 +1,7 @@
 // Package sim runs whole networks in one process and in simulated time: the
 // production stores, gateways and clients, over clocks, disks and a network that
 // fail as a seed dictates. Clients record what they sent and got, and that
-// history is checked against the promises. docs/simulation.md has the fault model.
+// history is checked against the promises. internal/testkit/sim/README.md has the fault model.
 package sim
 
 import (

@@ -20,7 +20,7 @@ type Held struct {
 	Revoked bool      // its source is
 }
 
-// A Model is docs/verdict.md written out plainly, with no thought for speed. It
+// A Model is internal/model/verdict/README.md written out plainly, with no thought for speed. It
 // leaves out overdrafts, earlier treaties and unreadable claims, which no storm
 // makes, and the folding of copies, which an export has done. It takes ids, the
 // spelling of values and rulings, and the editions of bulletins, from the product.

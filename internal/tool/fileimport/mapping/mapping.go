@@ -1,5 +1,5 @@
 // Package mapping turns the rows of a file into observations, as a saved mapping
-// says. docs/import.md describes every setting.
+// says. internal/tool/fileimport/README.md describes every setting.
 package mapping
 
 import (

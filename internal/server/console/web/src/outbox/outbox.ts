@@ -4,7 +4,7 @@ import { read, type Clock } from "./clock";
 import { result, transact, type Tables } from "./database";
 import { callAny, Refusal } from "./network";
 
-/** What was seen. See docs/api.md for the fields. */
+/** What was seen. See docs/reference/api.md for the fields. */
 export type Observation = {
   thing: string;
   attribute: string;
