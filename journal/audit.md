@@ -20,7 +20,7 @@
 | Equal holdings and policy showed two picture digests | Seeds 2 and 3, once each | [Fixed](bugs/status-of-two-instants.md) |
 | A resumed lab looked ready before it was | The contract's tests | [Fixed](bugs/stale-cluster-file.md) |
 | A stamp or import point does not say which era its label is of | Writing the checks | Fixed. Each names its era, and since `cfc490b` the audit holds it to that one. |
-| No test holds the speed of new reports in a merge, the use of a long link, or the bytes sent again after a gateway dies | Listing each fault's tests | Tests added; [the guarantees](../docs/guarantees.md#faults-and-their-tests) name them. |
+| No test holds the speed of new reports in a merge, the use of a long link, or the bytes sent again after a gateway dies | Listing each fault's tests | Tests added; [the guarantees](../test/README.md) name them. |
 
 Seeds 1, 4 and 5 passed before the fix. After it, on a busy 32-core AMD EPYC, 90 s each:
 

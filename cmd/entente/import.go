@@ -35,7 +35,7 @@ type importCmd struct {
 }
 
 func (*importCmd) Help() string {
-	return `Only what differs from the feed's last word is sent, so loading a file again adds nothing. If any row is wrong, nothing is sent. internal/tool/fileimport/README.md describes mappings, and examples/mappings has some to start from.
+	return `Only what differs from the feed's last word is sent, so loading a file again adds nothing. If any row is wrong, nothing is sent. docs/reference/mappings.md describes mappings, and examples/mappings has some to start from.
 
 Examples:
 

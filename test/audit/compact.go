@@ -6,7 +6,7 @@ import (
 	"math"
 )
 
-// The compact encoding, written from docs/reference/api.md alone.
+// The compact encoding, written from internal/format/intake/FORMAT.md alone.
 const compactType = "application/vnd.entente.batch"
 
 func appendText(b []byte, s string) []byte {

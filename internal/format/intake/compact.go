@@ -13,7 +13,7 @@ import (
 // CompactType is the media type of the compact encoding, for batches and receipts.
 const CompactType = "application/vnd.entente.batch"
 
-// CompactVersion is the first byte of both. docs/reference/api.md spells out the rest. Version 2
+// CompactVersion is the first byte of both. internal/format/intake/FORMAT.md spells out the rest. Version 2
 // added isExact, the flags from hasWitness on, and stamps and warnings in receipts.
 const CompactVersion = 2
 

@@ -1,5 +1,5 @@
 // Package mapping turns the rows of a file into observations, as a saved mapping
-// says. internal/tool/fileimport/README.md describes every setting.
+// says. docs/reference/mappings.md describes every setting.
 package mapping
 
 import (
