@@ -1,4 +1,4 @@
-/** What was seen. See docs/api.md for the fields. */
+/** What was seen. See docs/reference/api.md for the fields. */
 export type Observation = {
     thing: string;
     attribute: string;
