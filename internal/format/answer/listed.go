@@ -3,6 +3,7 @@ package answer
 import (
 	"encoding/json"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 
@@ -129,8 +130,8 @@ func (l List) Cite() string {
 
 // ReadCites takes from an import's report its list, which has no time if it cites none, and its row's time.
 func (l *Listing) ReadCites(cites string) {
-	var items []string
-	if json.Unmarshal([]byte(cites), &items) != nil || len(items) == 0 {
+	items := appendItems(make([]string, 0, 8), cites)
+	if len(items) == 0 {
 		return
 	}
 	l.List = listOf(items)
@@ -147,6 +148,25 @@ func (l *Listing) ReadCites(cites string) {
 			}
 		}
 	}
+}
+
+// appendItems appends the members of a JSON list of texts, or nothing if it is no such list. An import reads every
+// claim of its feed, and the general decoder takes ten times as long as cutting up texts that needed no escapes.
+func appendItems(items []string, list string) []string {
+	inner, opens := strings.CutPrefix(list, `["`)
+	inner, closes := strings.CutSuffix(inner, `"]`)
+	plain := opens && closes && strings.Count(inner, `"`) == 2*strings.Count(inner, `","`)
+	for i := 0; i < len(inner) && plain; i++ {
+		plain = inner[i] >= ' ' && inner[i] <= '~' && inner[i] != '\\'
+	}
+	if plain {
+		return slices.AppendSeq(items, strings.SplitSeq(inner, `","`))
+	}
+	var all []string
+	if json.Unmarshal([]byte(list), &all) != nil {
+		return items
+	}
+	return append(items, all...)
 }
 
 func listOf(items []string) (l List) {

@@ -48,12 +48,13 @@ func (p *Partition) Listed(ask Recall) answer.FeedPage {
 type feedRecall struct {
 	recall
 	*bench
-	feed   string
-	series string // of an outside feed's bulletins
-	counts bool   // the caller's claims do
-	rule   *treaty.Rule
-	lists  map[answer.List]bool
-	page   answer.FeedPage
+	feed     string
+	series   string // of an outside feed's bulletins
+	counts   bool   // the caller's claims do
+	rule     *treaty.Rule
+	lists    map[answer.List]bool
+	reported []answer.Listing // room for those of one fact
+	page     answer.FeedPage
 }
 
 // loads reports whether a teller is one of the feed's loaders.
@@ -128,7 +129,7 @@ func (r *feedRecall) listFact() {
 	r.rule = r.policy.Rule(key.Thing, key.Attribute)
 	f := answer.Listed{Thing: key.Thing, Attribute: key.Attribute, KeptHome: true}
 	var last, own, repeat *run.Claim
-	var reported []answer.Listing
+	reported := r.reported[:0]
 	higher := func(held, c *run.Claim) *run.Claim {
 		if held == nil {
 			return c
@@ -179,6 +180,7 @@ func (r *feedRecall) listFact() {
 		}
 		f.KeptHome = f.KeptHome && c.HomeOnly
 	}
+	r.reported = reported
 	f.Notices = slices.DeleteFunc(f.Notices, func(n answer.Listing) bool {
 		return slices.ContainsFunc(reported, func(l answer.Listing) bool {
 			outranks := r.series == "" && record.Revision(l.Seq) > record.Revision(n.Seq) || r.series != "" && l.List.At.After(n.List.At)
@@ -259,7 +261,7 @@ func (r *feedRecall) findStanding(f *answer.Listed, policy *verdict.Policy, abro
 		name  string
 		value treaty.Reading
 	}
-	stands, unseen := map[message]bool{}, map[message]bool{}
+	names, stands, unseen := map[string]bool{}, map[message]bool{}, map[message]bool{}
 	// A withdrawal that was too low to end a clear value is flagged as well, and saying it again would not help.
 	clears := false
 	for i, in := range v.Inputs {
@@ -270,13 +272,17 @@ func (r *feedRecall) findStanding(f *answer.Listed, policy *verdict.Policy, abro
 		return clears && v.Inputs[i].Flags&verdict.ArrivedLater != 0 && claims[i].Value.Kind == record.Withdrawn && r.isFeeds(&claims[i])
 	}
 	for i, in := range v.Inputs {
-		if c := &claims[i]; c.Lineage == verdict.Bulletin {
-			m, hidden := message{c.Ref, r.rule.Read(c.Value)}, in.Flags&verdict.ArrivedLater != 0 && r.isFeeds(c)
-			stands[m], unseen[m] = stands[m] || isStanding(in.Role) || hidden, unseen[m] || hidden && !stranded(i)
+		c := &claims[i]
+		if hidden := in.Flags&verdict.ArrivedLater != 0 && r.isFeeds(c); c.Lineage == verdict.Bulletin && (hidden || isStanding(in.Role)) {
+			m := message{c.Ref, r.rule.Read(c.Value)}
+			names[c.Ref], stands[m], unseen[m] = true, true, unseen[m] || hidden && !stranded(i)
 		}
 	}
 	for i, in := range v.Inputs {
 		c := &claims[i]
+		if c.Lineage == verdict.Bulletin && !names[c.Ref] {
+			continue // as all but the last edition are
+		}
 		m := message{c.Ref, r.rule.Read(c.Value)}
 		switch retold := c.Lineage == verdict.Bulletin && (in.Role == verdict.RoleRetelling || in.Role == verdict.RoleReplaced) && stands[m]; {
 		case !isStanding(in.Role) && !retold && !stranded(i):
