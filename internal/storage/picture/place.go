@@ -160,6 +160,9 @@ func best(policy *verdict.Policy, bids []bid) (_ geometry.Place, leader bid) {
 
 // standsAmong returns the test of whether a bid has not been withdrawn.
 func standsAmong(policy *verdict.Policy, bids []bid) func(bid) bool {
+	if !slices.ContainsFunc(bids, func(b bid) bool { return !b.Known() }) {
+		return func(bid) bool { return true }
+	}
 	withdrawn, byBoot, byVoice := lasts[voice]{}, map[run.Post][]bid{}, map[voice][]bid{}
 	for _, b := range bids {
 		if !b.Known() {
@@ -172,9 +175,6 @@ func standsAmong(policy *verdict.Policy, bids []bid) func(bid) bool {
 		}
 	}
 	return func(b bid) bool {
-		if len(withdrawn) == 0 {
-			return true
-		}
 		// Within a post, pruning has put them in order. Between a boot's posts, no withdrawal takes the place of a higher number.
 		toldBefore := func(w bid) bool { return w.Teller == b.Teller && w.Seq < b.Seq }
 		switch v, own := b.voice(policy), byBoot[b.boot()]; {

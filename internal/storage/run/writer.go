@@ -76,8 +76,9 @@ type Writer struct {
 	traits    uint8
 	label     uint64
 
-	hasClaims  bool   // or entries; nobody asks about the names of another run
-	plainThing string // the last that was found not to be odd
+	hasClaims  bool                   // or entries; nobody asks about the names of another run
+	plainThing string                 // the last that was found not to be odd
+	plainWords [mostWords / 64]uint64 // a bit for each attribute that was
 
 	words   []string
 	wordIDs map[string]int
@@ -259,12 +260,17 @@ func (w *Writer) End(key Key, label uint64) {
 	}
 }
 
-// noteNames is Key.IsOdd, which it spares a thing's later facts.
+// noteNames is Key.IsOdd, for the names that are new.
 func (w *Writer) noteNames(key Key) {
 	if key.Thing == w.plainThing {
 		key.Thing = ""
 	} else {
 		w.plainThing = key.Thing
+	}
+	if id := w.wordID(key.Attribute); id >= 0 && w.plainWords[id/64]>>(id%64)&1 != 0 {
+		key.Attribute = ""
+	} else if id >= 0 {
+		w.plainWords[id/64] |= 1 << (id % 64)
 	}
 	w.traits |= bit(key.IsOdd(), hasOddNames)
 }
