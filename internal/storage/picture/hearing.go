@@ -40,17 +40,19 @@ func (h *hearing) chooseRecent() []run.Row {
 	p := h.partition
 	all := h.everything() || h.shift.readsClaims() ||
 		slices.ContainsFunc(p.layers, h.isNew) || slices.ContainsFunc(layersOf(p.overlays), h.isNew)
-	return p.recentWhere((*run.Table).Rows, func(row *run.Row) bool {
-		if all || row.Serial > h.from.Serial {
-			return true
-		}
+	rows := p.recentWhere((*run.Table).Rows, func(row *run.Row) bool { return all || row.Serial > h.from.Serial })
+	if all || len(p.recent) < 2 {
+		return rows
+	}
+	taken := map[*run.Row]bool{}
+	for i := range len(rows) {
 		for _, t := range p.recent {
-			if other := t.Get(row.Key); other != nil && other.Serial > h.from.Serial {
-				return true
+			if other := t.Get(rows[i].Key); other != nil && other.Serial <= h.from.Serial && !taken[other] {
+				taken[other], rows = true, append(rows, *other)
 			}
 		}
-		return false
-	})
+	}
+	return rows
 }
 
 func (h *hearing) isNew(l *layer) bool { return l.Serial > h.from.Serial }

@@ -99,8 +99,13 @@ func (b *bench) gatherLive(s *snapshot, key run.Key, e *edition, maps []coldMap,
 		b.entry.Claims = append(b.entry.Claims, rows[i].Claims...)
 	}
 	for n := range r.parts {
-		if p := &r.parts[n]; p.cold != nil {
+		if r.parts[n].cold != nil {
 			r.open(n, e, summarized)
+		}
+	}
+	r.meet(b.entry.Claims, true)
+	for n := range r.parts {
+		if r.parts[n].cold != nil {
 			continue
 		}
 		from := len(b.entry.Claims)
@@ -108,17 +113,30 @@ func (b *bench) gatherLive(s *snapshot, key run.Key, e *edition, maps []coldMap,
 		for place := range len(b.entry.Claims) - from {
 			r.seats = append(r.seats, seat{int32(n), int32(place)})
 		}
-	}
-	// No map knows of the claims so far.
-	for i := 0; i < len(b.entry.Claims) && r.mapped; i++ {
-		ties := verdict.TiesOf(&b.entry.Claims[i].Claim)
-		r.wantTied(ties.Unseats)
-		r.wantTied(ties.Needs[:]...)
+		r.meet(b.entry.Claims[from:], r.mayConcern(r.parts[n].layer.Origin))
 	}
 	for k := 0; k < len(r.wanted); k++ {
 		b.takeWanted(r.wanted[k])
 	}
 	return summarized
+}
+
+// meet wants what is tied to some claims that no map knows of. It passes over the first-hand ones, unless they may concern it.
+func (r *remainder) meet(claims []run.Claim, firstHand bool) {
+	for i := 0; i < len(claims) && r.mapped; i++ {
+		if c := &claims[i].Claim; firstHand || c.Lineage != verdict.FirstHand {
+			ties := verdict.TiesOf(c)
+			r.wantTied(ties.Unseats)
+			r.wantTied(ties.Needs[:]...)
+		}
+	}
+}
+
+// mayConcern reports whether a frozen claim may be tied to a first-hand one of an origin. Only a repeat is, across networks.
+func (r *remainder) mayConcern(origin string) bool {
+	return slices.ContainsFunc(r.parts, func(p part) bool {
+		return p.cold != nil && (p.layer.Origin == origin || slices.ContainsFunc(p.cold.kinds, func(k coldKind) bool { return k.lineage == verdict.Repeat }))
+	})
 }
 
 func (r *remainder) addPart(c *run.Cursor, l *layer, m *coldMap) {
