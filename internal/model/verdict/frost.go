@@ -20,7 +20,7 @@ import (
 // Its role does not depend on the crossings, unless it is Straddling.
 
 // FrostVersion rises with any change to ties, or to what is frozen and what that needs.
-const FrostVersion = 2
+const FrostVersion = 3
 
 // A Frost is how new a fact's credible reports need to be, for some claims to stay frozen.
 type Frost []Need
@@ -28,6 +28,7 @@ type Frost []Need
 // A Need is that for a credible report of an era and tier, under one treaty of a policy, whose earliest bound is at least MS.
 type Need struct {
 	Treaty, Tier int
+	Listed       bool // the report must have a value that the rule lists
 	Era          timeline.EraKey
 	MS           int64
 }
@@ -41,6 +42,13 @@ func (j *Judge) eachHearing(claims []Claim, visit func(*hearing)) {
 		visit(&j.then)
 	}
 	j.claims = nil
+}
+
+// eachSort visits the sorts of report that can make a claim cold. Where a rule takes any value, only a listed one does that to another.
+func (h *hearing) eachSort(visit func(listed bool)) {
+	if visit(false); h.takesAnyValue() {
+		visit(true)
+	}
 }
 
 // Frozen reports of each of the claims that were decided last whether it is frozen.
@@ -66,17 +74,16 @@ func (j *Judge) Frozen(claims []Claim, idOf func(i int) record.ID) []bool {
 		}
 	}
 	j.eachHearing(claims, func(h *hearing) {
-		newest := h.newest()
-		for i := range frozen {
-			if claims[i].Lineage == FirstHand && h.takesAnyValue() && h.hasListedValue(int32(i)) {
-				frozen[i] = false // a frost does not say whose values are listed
+		h.eachSort(func(listed bool) {
+			newest := h.newest(listed)
+			for i := range frozen {
+				if frozen[i] {
+					// With some to spare, or a withdrawal of the newest report would thaw them all.
+					cell, need := h.need(i, listed)
+					frozen[i] = need == noEarliest || newest[cell] != noEarliest && newest[cell]-h.window/4 >= need
+				}
 			}
-			if frozen[i] {
-				// With some to spare, or a withdrawal of the newest report would thaw them all.
-				cell, need := h.need(i)
-				frozen[i] = need == noEarliest || newest[cell] != noEarliest && newest[cell]-h.window/4 >= need
-			}
-		}
+		})
 		h.keepTellings(frozen, tellings)
 	})
 	return frozen
@@ -113,22 +120,27 @@ func (j *Judge) Straddling() []bool {
 // Chill raises a frost to what some frozen claims need, of those that were decided last.
 func (j *Judge) Chill(f Frost, claims []Claim, frozen []int32) Frost {
 	j.eachHearing(claims, func(h *hearing) {
-		needs := h.noFrost()
-		for _, i := range frozen {
-			cell, need := h.need(int(i))
-			needs[cell] = max(needs[cell], need)
-		}
-		for k := range f {
-			if cell, here := h.cellOfNeed(&f[k]); here && f[k].Treaty == h.terms.place {
-				f[k].MS, needs[cell] = max(f[k].MS, needs[cell]), noEarliest
-			}
-		}
-		for cell, ms := range needs {
-			if eras := len(h.eras.here); ms != noEarliest {
-				f = append(f, Need{h.terms.place, cell / eras, h.eras.at(int32(cell % eras)).EraKey, ms})
-			}
-		}
+		h.eachSort(func(listed bool) { f = h.chill(f, frozen, listed) })
 	})
+	return f
+}
+
+func (h *hearing) chill(f Frost, frozen []int32, listed bool) Frost {
+	needs := h.noFrost()
+	for _, i := range frozen {
+		cell, need := h.need(int(i), listed)
+		needs[cell] = max(needs[cell], need)
+	}
+	for k := range f {
+		if cell, here := h.cellOfNeed(&f[k]); here && f[k].Treaty == h.terms.place && f[k].Listed == listed {
+			f[k].MS, needs[cell] = max(f[k].MS, needs[cell]), noEarliest
+		}
+	}
+	for cell, ms := range needs {
+		if eras := len(h.eras.here); ms != noEarliest {
+			f = append(f, Need{h.terms.place, cell / eras, listed, h.eras.at(int32(cell % eras)).EraKey, ms})
+		}
+	}
 	return f
 }
 
@@ -136,17 +148,23 @@ func (j *Judge) Chill(f Frost, claims []Claim, frozen []int32) Frost {
 func (j *Judge) Bears(claims []Claim, frosts iter.Seq[Frost]) bool {
 	met := true
 	j.eachHearing(claims, func(h *hearing) {
-		newest := h.newest()
-		for f := range frosts {
-			for k := range f {
-				if need := &f[k]; need.Treaty == h.terms.place {
-					cell, here := h.cellOfNeed(need)
-					met = met && here && newest[cell] >= need.MS
+		h.eachSort(func(listed bool) { met = met && h.bears(frosts, listed) })
+	})
+	return met
+}
+
+func (h *hearing) bears(frosts iter.Seq[Frost], listed bool) bool {
+	newest := h.newest(listed)
+	for f := range frosts {
+		for k := range f {
+			if need := &f[k]; need.Treaty == h.terms.place && need.Listed == listed {
+				if cell, here := h.cellOfNeed(need); !here || newest[cell] < need.MS {
+					return false
 				}
 			}
 		}
-	})
-	return met
+	}
+	return true
 }
 
 // noFrost returns the tiers' rows, empty. They last until the hearing next uses its floors.
@@ -167,10 +185,11 @@ func (h *hearing) cellOf(i int) int {
 }
 
 // newest returns the frost that there is, by cell.
-func (h *hearing) newest() []int64 {
+func (h *hearing) newest(listed bool) []int64 {
 	newest := h.noFrost()
 	for i := range h.entries {
-		if e, s := &h.entries[i], h.standings[i]; e.kind == report && s&(isUnmapped|isOverdrawn) == 0 && h.isCredible(s.class(), e.confidence) {
+		if e, s := &h.entries[i], h.standings[i]; e.kind == report && s&(isUnmapped|isOverdrawn) == 0 && h.isCredible(s.class(), e.confidence) &&
+			(!listed || h.hasListedValue(int32(i))) {
 			newest[h.cellOf(i)] = max(newest[h.cellOf(i)], e.earliest)
 		}
 	}
@@ -178,8 +197,10 @@ func (h *hearing) newest() []int64 {
 }
 
 // need returns the least frost that would freeze a claim, or noEarliest if it needs none.
-func (h *hearing) need(i int) (cell int, ms int64) {
+func (h *hearing) need(i int, listed bool) (cell int, ms int64) {
 	switch e := &h.entries[i]; {
+	case listed && (h.claims[i].Lineage != FirstHand || !h.hasListedValue(int32(i))):
+		return 0, noEarliest
 	case h.claims[i].Lineage == FirstHand && e.latest == noLatest:
 		return h.cellOf(i), noLatest
 	case h.claims[i].Lineage == FirstHand:

@@ -127,7 +127,7 @@ func (w *coldWriter) put(key run.Key, maps []coldMap) {
 		}
 		for _, need := range m.frost {
 			w.Number(uint64(need.Treaty))
-			w.Number(uint64(need.Tier))
+			w.Number(uint64(need.Tier)<<1 | uint64(mark(need.Listed, 1)))
 			w.Word(need.Era.Network)
 			w.Era(need.Era.Era)
 			w.Signed(need.MS)
@@ -164,7 +164,8 @@ func readColdMaps(c *run.Cursor, maps []coldMap) []coldMap {
 		needs, cited, kinds := in.Number(), in.Number(), in.Number()
 		m.frost, m.cited, m.kinds = m.frost[:0], m.cited[:0], m.kinds[:0]
 		for range needs {
-			need := verdict.Need{Treaty: int(in.Number()), Tier: int(in.Number())}
+			treaty, tier := in.Number(), in.Number()
+			need := verdict.Need{Treaty: int(treaty), Tier: int(tier >> 1), Listed: tier&1 != 0}
 			need.Era.Network, need.Era.Era, need.MS = in.Word(), in.Era(), in.Signed()
 			m.frost = append(m.frost, need)
 		}

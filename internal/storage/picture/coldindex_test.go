@@ -42,6 +42,14 @@ func nextPolicy(rng *rand.Rand, p *verdict.Policy, records []record.Record) *ver
 	return verdict.NewPolicy(b)
 }
 
+// withoutVocabulary returns a policy whose treaty names no attribute, so that each takes any value.
+func withoutVocabulary(p *verdict.Policy) *verdict.Policy {
+	b := p.Basis
+	b.Treaty = new(*b.Treaty)
+	b.Treaty.Rules = nil
+	return verdict.NewPolicy(b)
+}
+
 // withdrawalsOf returns records that take back the last few of some.
 func withdrawalsOf(records []record.Record) (later []record.Record) {
 	for _, r := range records[max(0, len(records)-20):] {
@@ -59,8 +67,12 @@ func TestRevivedColdClaimsGiveThePagesThatJudgingAllWould(t *testing.T) {
 			t.Errorf("the index spared claims %d times, and some were revived %d times", spared.Load(), revived.Load())
 		}
 	})
-	first := policyWith(t, "1", inStep())
-	for seed := range *busySeeds {
+	worded := policyWith(t, "1", inStep())
+	for seed := range *busySeeds * 4 / 3 {
+		first := worded
+		if seed >= *busySeeds {
+			first = withoutVocabulary(worded)
+		}
 		seed += *firstBusySeed
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -131,6 +143,11 @@ func TestRevivedColdClaimsGiveThePagesThatJudgingAllWould(t *testing.T) {
 }
 
 func TestALaterStormJudgesOnlyWhatIsLiveOrNew(t *testing.T) {
+	weatherStorms(t, func(p *verdict.Policy) *verdict.Policy { return p })
+	weatherStorms(t, withoutVocabulary)
+}
+
+func weatherStorms(t *testing.T, amend func(*verdict.Policy) *verdict.Policy) {
 	const storms, passersBy = 30, 50
 	r := newReplica(1, policyWith(t, "1", inStep()))
 	for storm := range storms {
@@ -143,7 +160,7 @@ func TestALaterStormJudgesOnlyWhatIsLiveOrNew(t *testing.T) {
 		r.Close()
 		evidence := inStep()
 		evidence.Crossings[1].Back += int64(storm) // each link-up brings a crossing
-		r.start(policyWith(t, fmt.Sprint(storm), evidence, verdict.Source{Network: networks[0], Name: fmt.Sprint("source-", storm)}))
+		r.start(amend(policyWith(t, fmt.Sprint(storm), evidence, verdict.Source{Network: networks[0], Name: fmt.Sprint("source-", storm)})))
 		if judged := liveClaims(t, r.read(), bridge); judged > 3*passersBy {
 			t.Fatalf("storm %d judges %d claims", storm, judged)
 		}
