@@ -23,6 +23,11 @@ const (
 
 // Run compares the mirrors that have changed with another replica's, until ctx ends. While none changes, it calls nobody.
 func (s *Service) Run(ctx context.Context) {
+	defer func() {
+		s.stop()
+		s.turn <- struct{}{} // a mirror may be catching up
+		<-s.turn
+	}()
 	for host.Sleep(ctx, auditEvery) {
 		left := auditsAtOnce
 		for _, p := range rand.Perm(record.Partitions) {

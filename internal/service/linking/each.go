@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -64,6 +65,8 @@ func ask[Q, A any](ctx context.Context, s *store.Store, q store.Query[byPartitio
 	if len(asked) == 0 {
 		return answers, answer.Freshness{}, nil
 	}
+	ctx, cancel := context.WithTimeout(ctx, 30*time.Second) // a mirror's work outlasts its reader
+	defer cancel()
 	replies, fresh, err := q.Continue(ctx, s, began, slices.Sorted(maps.Keys(asked)), asked)
 	for _, reply := range replies {
 		maps.Copy(answers, reply)

@@ -25,13 +25,16 @@ import (
 type Service struct {
 	store   *store.Store
 	speller *spelling.Speller
-	turn    chan struct{} // guards the follower
+	turn    chan struct{}   // guards the follower
+	life    context.Context // ends with Run
+	stop    context.CancelFunc
 	follower
 }
 
 // New returns the Service of a store.
 func New(s *store.Store, speller *spelling.Speller) *Service {
-	return &Service{store: s, speller: speller, turn: make(chan struct{}, 1)}
+	life, stop := context.WithCancel(context.Background())
+	return &Service{life: life, stop: stop, store: s, speller: speller, turn: make(chan struct{}, 1)}
 }
 
 func (s *Service) takeTurn(ctx context.Context) (done func(), _ error) {

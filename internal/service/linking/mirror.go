@@ -58,7 +58,27 @@ func (s *Service) CatchUp(ctx context.Context, shards []store.Shard, packed []by
 	if err != nil {
 		return err
 	}
-	defer done()
+	// A large mirror takes longer to make than one reader waits, so the work goes on for the next.
+	work, cancel := context.WithCancel(store.Mirroring(context.WithoutCancel(ctx), nil))
+	ended := make(chan error, 1)
+	go func() {
+		defer done()
+		defer cancel()
+		defer context.AfterFunc(s.life, cancel)()
+		ended <- s.catchUp(work, shards, &c)
+	}()
+	select {
+	case err = <-ended:
+	case <-ctx.Done():
+		err = ctx.Err()
+	}
+	for i := 0; err == nil && i < len(shards); i++ {
+		shards[i].Picture.Mirrored()
+	}
+	return err
+}
+
+func (s *Service) catchUp(ctx context.Context, shards []store.Shard, c *cut) error {
 	held, policy := s.adopt(shards), shards[0].Picture.Policy()
 	if c.Began.PolicyVersion = policy.Version; policy != s.policy {
 		if s.watching() > idsAtOnce && policy != s.store.Policy() {
@@ -67,13 +87,11 @@ func (s *Service) CatchUp(ctx context.Context, shards []store.Shard, packed []by
 		s.policy = policy
 		s.soilAll()
 	}
-	ctx = store.Mirroring(ctx, nil)
-	err = s.follow(ctx, &c)
+	err := s.follow(ctx, c)
 	if err == nil {
-		err = s.amendDirty(ctx, &c, held)
+		err = s.amendDirty(ctx, c, held)
 	}
 	for i := 0; err == nil && i < len(shards); i++ {
-		shards[i].Picture.Mirrored()
 		err = shards[i].Picture.Amend(s.own[shards[i].Partition], nil, policy, true)
 	}
 	if err != nil {
