@@ -57,7 +57,7 @@ func (f *follower) soilNew(p record.Partition, reply *touchedReply) {
 	part := &f.parts[p]
 	for _, id := range reply.Linked {
 		if !slices.Contains(part.watched[id].dependents, id) {
-			f.soil(id)
+			part.soil(id)
 		}
 	}
 	if reply.Twins == nil {

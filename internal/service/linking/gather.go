@@ -37,7 +37,9 @@ func (s *Service) NewMembers(policy *verdict.Policy, room int) *picture.Members 
 // Gather adds the members that are missing. Those that cannot be had are added as unread, and it returns why.
 func (s *Service) Gather(ctx context.Context, g *Gathering, ids ...string) (missed error) {
 	for {
-		missing := sorted(g.Missing(ids, g.mirror != nil))
+		var next []string
+		ids, next = g.Unfinished(ids, g.mirror != nil)
+		missing := sorted(next)
 		if len(missing) == 0 {
 			return missed
 		}
@@ -68,14 +70,14 @@ func (s *Service) fetch(ctx context.Context, g *Gathering, ids byPartition[[]str
 	if err != nil {
 		return err
 	}
+	var lists [][]*picture.Member
 	for p, reply := range replies {
-		for _, m := range reply.Members {
-			g.Add(m)
-		}
+		lists = append(lists, reply.Members)
 		if g.from != nil {
 			g.from(p, reply.Mark)
 		}
 	}
+	g.AddLists(lists)
 	return nil
 }
 

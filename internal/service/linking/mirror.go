@@ -3,7 +3,6 @@ package linking
 import (
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -21,13 +20,19 @@ import (
 // idsAtOnce is how many ids are judged from one gathering, whose claims are all in memory.
 const idsAtOnce = 16 << 10
 
+// batchFor is that for a mirror, in a store with so much memory. The ids that a batch leads to are
+// spread over all partitions, so a larger one gets more from each page that it reads or writes.
+func batchFor(memory int64) int {
+	const bytesOfAGroup, share = 8 << 10, 16
+	return int(min(max(memory/share/bytesOfAGroup, idsAtOnce), 8*idsAtOnce))
+}
+
 // A follower knows which rows of a store's mirrors rest on which ids, and how far it has followed each partition's changes.
 type follower struct {
 	own       map[record.Partition]uint64 // the partitions that it mirrors, and the generation of each
 	policy    *verdict.Policy
 	parts     [record.Partitions]followed
 	unaudited [record.Partitions]atomic.Bool // amended since it was last compared; needs no turn
-	dirty     map[string]bool                // own ids whose rows are out of date
 }
 
 // followed is what a follower knows of one partition.
@@ -37,6 +42,7 @@ type followed struct {
 	twins    map[string]int // how many odd spellings each twinned name has
 	watched  map[string]watch
 	recalled period
+	dirty    map[string]bool // ids whose rows are out of date
 }
 
 // A watch is an id's label when it was last read, and the own ids whose rows have rested on it. Watches share those lists.
@@ -89,7 +95,7 @@ func (s *Service) catchUp(ctx context.Context, shards []store.Shard, c *cut) err
 	}
 	err := s.follow(ctx, c)
 	if err == nil {
-		err = s.amendDirty(ctx, c, held)
+		err = s.amendDirty(ctx, c, held, batchFor(shards[0].Memory()))
 	}
 	for i := 0; err == nil && i < len(shards); i++ {
 		err = shards[i].Picture.Amend(s.own[shards[i].Partition], nil, policy, true)
@@ -127,18 +133,17 @@ func (s *Service) adopt(asked []store.Shard) map[record.Partition]*picture.Parti
 	return held
 }
 
-func (f *follower) owns(id string) bool {
-	_, own := f.own[record.PartitionOf(id)]
-	return own
+func (f *follower) soil(ids ...string) {
+	for _, id := range ids {
+		f.parts[record.PartitionOf(id)].soil(id)
+	}
 }
 
-func (f *follower) soil(ids ...string) {
-	if f.dirty == nil {
-		f.dirty = map[string]bool{}
+func (part *followed) soil(id string) {
+	if part.dirty == nil {
+		part.dirty = map[string]bool{}
 	}
-	for _, id := range ids {
-		f.dirty[id] = true
-	}
+	part.dirty[id] = true
 }
 
 func (f *follower) watching() (ids int) {
@@ -172,22 +177,13 @@ func (f *follower) gatheredAt(p record.Partition, mark picture.Watermark) {
 }
 
 // amendDirty judges the dirty ids again. What it has done by the time that it fails stays done.
-func (s *Service) amendDirty(ctx context.Context, c *cut, held map[record.Partition]*picture.Partition) error {
-	var ids []string
-	for p, some := range sorted(slices.Collect(maps.Keys(s.dirty))) {
-		if held[p] != nil {
-			ids = append(ids, some...)
-		}
-	}
-	for len(ids) > 0 {
-		if len(ids) > idsAtOnce && s.policy != s.store.Policy() {
+func (s *Service) amendDirty(ctx context.Context, c *cut, held map[record.Partition]*picture.Partition, atOnce int) error {
+	for {
+		batch := s.someDirty(atOnce)
+		if len(batch) == 0 {
+			return nil
+		} else if len(batch) == atOnce && s.policy != s.store.Policy() {
 			return errFormerPolicy
-		}
-		var batch []string
-		for ; len(ids) > 0 && len(batch) < idsAtOnce; ids = ids[1:] {
-			if s.dirty[ids[0]] { // an id that is one with it may have come before
-				batch = append(batch, ids[0])
-			}
 		}
 		g := Gathering{Members: s.NewMembers(s.policy, 2*len(batch)), mirror: &c.Began, from: s.gatheredAt}
 		if err := s.Gather(ctx, &g, batch...); err != nil {
@@ -197,73 +193,114 @@ func (s *Service) amendDirty(ctx context.Context, c *cut, held map[record.Partit
 			return err
 		}
 	}
-	s.dirty = nil
-	return nil
 }
 
-// A judged is what one id's group gave.
+// someDirty returns up to so many own ids, from as few partitions as it can.
+func (f *follower) someDirty(most int) (ids []string) {
+	for p := range f.parts {
+		part := &f.parts[p]
+		if _, own := f.own[record.Partition(p)]; !own || len(part.dirty) == 0 {
+			part.dirty = nil
+		}
+		for id := range part.dirty {
+			if ids = append(ids, id); len(ids) == most {
+				return ids
+			}
+		}
+	}
+	return ids
+}
+
+// judged is what some groups gave one partition.
 type judged struct {
-	amendments []picture.Amendment // of own ids
-	restsOn    []string
+	amendments []*picture.Amendment
+	rests      []rest
+}
+
+// A rest is an id on which some rows have been made.
+type rest struct {
+	id string
+	watch
 }
 
 func (f *follower) amend(members *picture.Members, ids []string, held map[record.Partition]*picture.Partition) error {
-	all := make([]judged, len(ids))
+	const leastShare = 256 // ids
+	shares := make([][record.Partitions]judged, min(workers(), 1+len(ids)/leastShare))
 	var g errgroup.Group
-	for n, worker := workers(), 0; worker < n; worker++ {
+	for worker := range shares {
 		g.Go(func() error {
-			for i := len(ids) * worker / n; i < len(ids)*(worker+1)/n; i++ {
-				own := slices.DeleteFunc(members.Group(ids[i], false).Amendments(), func(a picture.Amendment) bool { return !f.owns(a.Thing) })
-				all[i] = judged{own, members.Reach(ids[i], true)}
+			for _, id := range ids[len(ids)*worker/len(shares) : len(ids)*(worker+1)/len(shares)] {
+				f.judge(members, id, &shares[worker])
 			}
 			return nil
 		})
 	}
 	_ = g.Wait() // judging cannot fail
-	amendments := byPartition[[]*picture.Amendment]{}
-	for _, j := range all {
-		for i := range j.amendments {
-			p := record.PartitionOf(j.amendments[i].Thing)
-			amendments[p] = append(amendments[p], &j.amendments[i])
+	g.SetLimit(workers())
+	for p := range record.Partitions {
+		var all judged
+		for i := range shares {
+			all.amendments, all.rests = append(all.amendments, shares[i][p].amendments...), append(all.rests, shares[i][p].rests...)
+		}
+		if len(all.rests)+len(all.amendments) > 0 {
+			g.Go(func() error { return f.apply(record.Partition(p), all, held) })
 		}
 	}
-	g.SetLimit(workers())
-	for p, some := range amendments {
-		f.unaudited[p].Store(true)
-		g.Go(func() error {
-			slices.SortFunc(some, func(a, b *picture.Amendment) int { return strings.Compare(a.Thing, b.Thing) })
-			return held[p].Amend(f.own[p], slices.CompactFunc(some, func(a, b *picture.Amendment) bool { return a.Thing == b.Thing }), f.policy, false)
-		})
+	if err := g.Wait(); err != nil {
+		return err
 	}
-	err := g.Wait()
-	for _, j := range all {
-		f.watch(members, j, err == nil)
+	for p := range f.parts {
+		for i := range shares {
+			for _, a := range shares[i][p].amendments {
+				delete(f.parts[p].dirty, a.Thing)
+			}
+		}
 	}
-	return err
+	return nil
 }
 
-func (f *follower) watch(members *picture.Members, j judged, amended bool) {
-	dependents := make([]string, len(j.amendments))
-	for i := range j.amendments {
-		if dependents[i] = j.amendments[i].Thing; amended {
-			delete(f.dirty, dependents[i])
+func (f *follower) judge(members *picture.Members, id string, into *[record.Partitions]judged) {
+	if members.Amended(id) { // with an id that is one with it
+		return
+	}
+	amendments := members.Group(id, false).Amendments()
+	dependents := make([]string, 0, len(amendments))
+	for i := range amendments {
+		a := &amendments[i]
+		p := record.PartitionOf(a.Thing)
+		if _, own := f.own[p]; own {
+			into[p].amendments, dependents = append(into[p].amendments, a), append(dependents, a.Thing)
 		}
 	}
-	for _, id := range j.restsOn {
-		part := &f.parts[record.PartitionOf(id)]
-		if part.watched == nil {
-			part.watched = map[string]watch{}
-		}
-		was, now := part.watched[id], watch{members.Stored(id).Label, dependents}
+	for _, id := range members.Reach(id, true) {
+		j := &into[record.PartitionOf(id)]
+		j.rests = append(j.rests, rest{id, watch{members.Stored(id).Label, dependents}})
+	}
+}
+
+// apply changes nothing of any other partition's.
+func (f *follower) apply(p record.Partition, j judged, held map[record.Partition]*picture.Partition) error {
+	part := &f.parts[p]
+	if part.watched == nil {
+		part.watched = make(map[string]watch, len(part.dirty))
+	}
+	for _, now := range j.rests {
+		was := part.watched[now.id]
 		for _, other := range was.dependents {
-			if slices.Contains(dependents, other) {
+			if slices.Contains(now.dependents, other) {
 				continue
 			}
 			// Its rows rest on the label before, so the next look must find that changed.
-			if now.dependents = append(slices.Clip(now.dependents), other); !f.dirty[other] && was.label != now.label {
+			if now.dependents = append(slices.Clip(now.dependents), other); !f.parts[record.PartitionOf(other)].dirty[other] {
 				now.label = was.label
 			}
 		}
-		part.watched[id] = now
+		part.watched[now.id] = now.watch
 	}
+	if len(j.amendments) == 0 {
+		return nil
+	}
+	f.unaudited[p].Store(true)
+	slices.SortFunc(j.amendments, func(a, b *picture.Amendment) int { return strings.Compare(a.Thing, b.Thing) })
+	return held[p].Amend(f.own[p], slices.CompactFunc(j.amendments, func(a, b *picture.Amendment) bool { return a.Thing == b.Thing }), f.policy, false)
 }

@@ -34,7 +34,11 @@ type memo struct {
 	Unsafe, UnsafeAtHome bool
 	Pairs                []sameas.Pair
 	Facts                []factMemo // in order
-	// What the thing adds to its mirror's standing.
+	share                `cbor:"-"`
+}
+
+// A share is what a thing adds to its mirror's standing.
+type share struct {
 	Added, Contested int64
 	News             uint64
 }
@@ -67,7 +71,9 @@ func (g *Group) Amendments() (all []Amendment) {
 	a := Amendment{place: g.choice(g.joint)}
 	b := takeFrom(&poolingBenches)
 	defer poolingBenches.GiveBack(b)
-	for _, attribute := range g.everAttributes() {
+	attributes := g.everAttributes()
+	a.rows, all = make([]amendedRow, 0, len(attributes)), make([]Amendment, 0, len(g.members))
+	for _, attribute := range attributes {
 		g.amend(&a, b, abroad, attribute)
 	}
 	for place := range g.members {
@@ -85,6 +91,7 @@ func (g *Group) Amendments() (all []Amendment) {
 	}
 	for place := range ids.All {
 		own, m := a, g.members[place]
+		m.amended.Store(true)
 		own.Thing, own.SameAs, own.Secondary = m.Thing, g.idsOf(g.joint&^sameas.Only(place)), place != g.joint.First()
 		if place != counted {
 			own.Added, own.Contested = 0, 0

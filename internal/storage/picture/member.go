@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"iter"
 	"slices"
+	"sync/atomic"
 
 	"example.org/entente/internal/base/wire"
 	"example.org/entente/internal/model/geometry"
@@ -27,7 +28,8 @@ type Member struct {
 	// Members.Add derives the rest.
 	node          sameas.Node
 	oddAttributes map[string][]string // by folded form
-	shared        *Member             // as it is without home-only reports
+	amended       *atomic.Bool
+	shared        *Member // as it is without home-only reports
 }
 
 // Wanted says which facts of a Member are needed.

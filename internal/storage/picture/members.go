@@ -3,6 +3,8 @@ package picture
 import (
 	"maps"
 	"slices"
+	"sync"
+	"sync/atomic"
 
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/sameas"
@@ -25,6 +27,36 @@ func NewMembers(policy *verdict.Policy, now timeline.Instant, room int) *Members
 
 // Add takes a member over.
 func (all *Members) Add(m *Member) {
+	all.derive(m)
+	all.byID[m.Thing] = m
+}
+
+// AddLists is Add for each member of some lists. It works on long ones at once.
+func (all *Members) AddLists(lists [][]*Member) {
+	const long = 32
+	var deriving sync.WaitGroup
+	defer deriving.Wait()
+	for _, list := range lists {
+		derive := func() {
+			for _, m := range list {
+				all.derive(m)
+			}
+		}
+		if len(list) < long {
+			derive()
+		} else {
+			deriving.Go(derive)
+		}
+		for _, m := range list {
+			all.byID[m.Thing] = m
+		}
+	}
+}
+
+// Amended reports whether some Group has given a member's Amendment.
+func (all *Members) Amended(id string) bool { return all.byID[id].amended.Load() }
+
+func (all *Members) derive(m *Member) {
 	m.node, m.oddAttributes = sameas.Node{NoPartners: all.policy.Treaty != nil && len(all.policy.Treaty.Members) == 1}, oddAttributesOf(m.Facts)
 	for _, e := range m.Links {
 		for i := range e.Claims {
@@ -37,7 +69,7 @@ func (all *Members) Add(m *Member) {
 		m.node.Twins = []string{record.FoldThing(m.Thing)} // see Missing
 	}
 	hasLeft := func(network string) bool { return all.policy.Treaty.Member(network) == nil }
-	m.node.Reporters, m.shared, all.byID[m.Thing] = slices.DeleteFunc(slices.Clone(m.Reporters), hasLeft), m, m
+	m.node.Reporters, m.shared, m.amended = slices.DeleteFunc(slices.Clone(m.Reporters), hasLeft), m, new(atomic.Bool)
 	if !m.HomeOnly && len(m.Reporters) == len(m.SharedReporters) {
 		return
 	}
@@ -99,7 +131,7 @@ func (all *Members) again(policy *verdict.Policy, records []record.Record) *Memb
 
 // AddUnread stands in for a member that cannot be had. Nothing that leads to it is clear.
 func (all *Members) AddUnread(id string) {
-	m := &Member{Thing: id, node: sameas.Node{Unread: true}}
+	m := &Member{Thing: id, node: sameas.Node{Unread: true}, amended: new(atomic.Bool)}
 	m.shared, all.byID[id] = m, m
 }
 
@@ -120,7 +152,13 @@ func (all *Members) Reach(id string, former bool) []string {
 }
 
 // Missing returns the next ids that are needed to judge some, perhaps more than once each.
-func (all *Members) Missing(ids []string, former bool) (missing []string) {
+func (all *Members) Missing(ids []string, former bool) []string {
+	_, missing := all.Unfinished(ids, former)
+	return missing
+}
+
+// Unfinished returns those of some ids for which any is Missing, and the missing.
+func (all *Members) Unfinished(ids []string, former bool) (unfinished, missing []string) {
 	// An odd name leads to its folded form only until that is known to have no twins.
 	node := func(id string) *sameas.Node {
 		m := all.byID[id]
@@ -135,13 +173,17 @@ func (all *Members) Missing(ids []string, former bool) (missing []string) {
 		return &m.node
 	}
 	for _, id := range ids {
+		before := len(missing)
 		for _, other := range sameas.Reach(id, former, node) {
 			if all.byID[other] == nil {
 				missing = append(missing, other)
 			}
 		}
+		if len(missing) > before {
+			unfinished = append(unfinished, id)
+		}
 	}
-	return missing
+	return unfinished, missing
 }
 
 // Group returns the group of an id for which nothing is Missing: at home, or as a partner has it.

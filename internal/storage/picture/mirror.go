@@ -2,6 +2,7 @@ package picture
 
 import (
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"iter"
 	"slices"
@@ -69,6 +70,9 @@ func (p *Partition) Amend(generation uint64, amendments []*Amendment, policy *ve
 	})
 }
 
+// mostUntidy sheets are left unjoined. A merge adds many in a row, and joining at each would write every row several times.
+const mostUntidy = 5
+
 // addSheet lays what write gives over a mirror, and takes over the hold on that. The caller has the turn to settle.
 func (p *partition) addSheet(old *mirror, generation uint64, policy *verdict.Policy, write func(*amender)) error {
 	p.mu.Lock()
@@ -83,7 +87,10 @@ func (p *partition) addSheet(old *mirror, generation uint64, policy *verdict.Pol
 	if !w.Empty() {
 		d.sheets = append(d.sheets, &sheet{p.spill(w.Finish(p.picture.dir)), extent{Changes: w.Changes}})
 	}
-	d, err := p.tidied(d, p.mostMerged())
+	var err error
+	if len(d.sheets) > mostUntidy {
+		d, err = p.tidied(d, p.mostMerged())
+	}
 	if err == nil {
 		err = p.installMirror(&mirror{*d, generation, policy}, cmp.Or(w.old.Err(), w.beneath.Err()))
 	}
@@ -111,6 +118,7 @@ type amender struct {
 	*run.Writer
 	old, beneath run.Cursors // of the mirror's sheets, and of the partition's own
 	standing
+	before, rows []amendedRow // room for one thing's
 }
 
 func (w *amender) amend(a *Amendment) {
@@ -118,12 +126,13 @@ func (w *amender) amend(a *Amendment) {
 	if a.idle && !mirrored {
 		return
 	}
-	rows := append(slices.Clone(a.rows), amendedRow{attribute: record.LinkPrefix})
+	rows := append(append(w.rows[:0], a.rows...), amendedRow{attribute: record.LinkPrefix})
 	for _, r := range before {
 		if _, kept := slices.BinarySearchFunc(a.rows, r, byAttribute); !kept {
 			rows = append(rows, amendedRow{r.attribute, goneRow})
 		}
 	}
+	w.rows = rows
 	slices.SortFunc(rows, byAttribute)
 	seed := xxh3.HashStringSeed(strings.Join(a.SameAs, "\x00"), a.place.hash(a.Thing))
 	for i := range rows {
@@ -145,7 +154,7 @@ func (w *amender) amend(a *Amendment) {
 	w.End(run.Key{Thing: a.Thing}, 0)
 	for _, r := range rows {
 		if r.attribute == record.LinkPrefix {
-			r.value = record.TextValue(record.LinkPrefix + string(wire.MustMarshal(&a.memo)))
+			r.value = a.value()
 		}
 		r.write(w.Writer)
 		w.End(run.Key{Thing: a.Thing, Attribute: r.attribute, Fact: true}, 0)
@@ -155,23 +164,46 @@ func (w *amender) amend(a *Amendment) {
 func byAttribute(a, b amendedRow) int { return cmp.Compare(a.attribute, b.attribute) }
 
 // read returns a glance at each row that the mirror has of a thing, and its memo.
-func (w *amender) read(thing string) (rows []amendedRow, m memo, mirrored bool) {
+func (w *amender) read(thing string) (rows []amendedRow, was share, mirrored bool) {
+	rows = w.before[:0]
+	defer func() { w.before = rows }()
 	w.old.Seek(run.Key{Thing: thing, Fact: true})
 	for c := w.old.Least(); c != nil && c.Key.Thing == thing; c = w.old.After(c) {
 		if c.Key == memoKey(thing) {
-			m, mirrored = memoAt(c), true
+			was, _ = shareAt(c)
+			mirrored = true
 		} else {
 			rows = append(rows, amendedRow{attribute: c.Key.Attribute})
 			rows[len(rows)-1].readVerdict(c)
 		}
 	}
-	return rows, m, mirrored
+	return rows, was, mirrored
+}
+
+// value puts the share first, since replacing a memo needs no more of it.
+func (m *memo) value() record.Value {
+	rest := wire.MustMarshal(m)
+	b := append(make([]byte, 0, len(record.LinkPrefix)+shareBytes+len(rest)), record.LinkPrefix...)
+	for _, n := range [...]uint64{uint64(m.Added), uint64(m.Contested), m.News} {
+		b = binary.LittleEndian.AppendUint64(b, n)
+	}
+	return record.TextValue(string(append(b, rest...)))
+}
+
+const shareBytes = 24
+
+func shareAt(c *run.Cursor) (_ share, rest string) {
+	var r row
+	r.readVerdict(c)
+	text := strings.TrimPrefix(r.value.Text, record.LinkPrefix)
+	var b [shareBytes]byte
+	n, at := copy(b[:], text), binary.LittleEndian.Uint64
+	return share{int64(at(b[:])), int64(at(b[8:])), at(b[16:])}, text[n:]
 }
 
 func memoAt(c *run.Cursor) (m memo) {
-	var r row
-	r.readVerdict(c)
-	_ = wire.Unmarshal([]byte(strings.TrimPrefix(r.value.Text, record.LinkPrefix)), &m) // this process wrote it, and its page has a checksum
+	_, rest := shareAt(c)
+	_ = wire.Unmarshal([]byte(rest), &m) // this process wrote it, and its page has a checksum
 	return m
 }
 
