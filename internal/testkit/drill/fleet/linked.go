@@ -35,6 +35,9 @@ func borrow(ctx context.Context, reader *client.Client, others map[string][]stri
 		for _, id := range ids {
 			if err := reader.Records(ctx, int(record.PartitionOf(id)), func(records []record.Record) error {
 				for i := range records {
+					if records[i].Thing != id { // a read of one id gives those of all
+						continue
+					}
 					held := heldOf(&records[i])
 					held.Thing = name
 					audit.Borrow(&held, records[i].ID)
