@@ -53,7 +53,7 @@ Ids with no links had the same hole wherever no bookmark was used: after a rebui
 ## Comparing mirrors
 
 Replicas compare their pictures by one digest, when they hold the same records. A mirror rests on all 256 partitions, so under traffic two never have the same basis, and that check would never run.
-They compare a digest of each thing instead, twice, and judge again those that differ both times while neither side changes. Only mirrors that have changed are compared, so an idle network stays silent.
+They compare a digest of each thing instead, twice, and judge again those that differ both times while neither side changes. Only mirrors that have changed are compared, and only while someone lists. At first the comparison itself counted as a list, and so would have kept every mirror up to date for ever.
 
 ## Bulletins
 

@@ -21,7 +21,10 @@ const (
 	auditsAtOnce = 4 // partitions
 )
 
-// Run compares the mirrors that have changed with another replica's, until ctx ends. While none changes, it calls nobody.
+type auditKey struct{}
+
+// Run compares the mirrors that have changed with another replica's, until ctx ends. That brings
+// both up to date, which is not worth it while nobody lists.
 func (s *Service) Run(ctx context.Context) {
 	defer func() {
 		s.stop()
@@ -29,6 +32,9 @@ func (s *Service) Run(ctx context.Context) {
 		<-s.turn
 	}()
 	for host.Sleep(ctx, auditEvery) {
+		if !s.listed.Swap(false) {
+			continue
+		}
 		left := auditsAtOnce
 		for _, p := range rand.Perm(record.Partitions) {
 			if left > 0 && s.unaudited[p].Load() && !store.TakesBacklog(s.store) {
@@ -64,7 +70,7 @@ func (s *Service) audit(ctx context.Context, p record.Partition) {
 
 // differences returns the digests of the things that two replicas show differently. It has them judge some ids again before their next lists.
 func (s *Service) differences(ctx context.Context, p record.Partition, replicas [2]string, disputed []string) map[string][2]uint64 {
-	ctx, before, err := s.Mirrored(ctx, nil, false)
+	ctx, before, err := s.Mirrored(context.WithValue(ctx, auditKey{}, true), nil, false)
 	if err != nil || before.OnSummary() {
 		return nil
 	}

@@ -16,6 +16,7 @@ package linking
 import (
 	"context"
 	"net/http"
+	"sync/atomic"
 
 	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/service/spelling"
@@ -28,6 +29,7 @@ type Service struct {
 	turn    chan struct{}   // guards the follower
 	life    context.Context // ends with Run
 	stop    context.CancelFunc
+	listed  atomic.Bool // for a reader, since the last audit
 	follower
 }
 

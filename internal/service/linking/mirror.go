@@ -60,6 +60,9 @@ func (s *Service) CatchUp(ctx context.Context, shards []store.Shard, packed []by
 	if err := wire.Unmarshal(packed, &c); err != nil {
 		return err
 	}
+	if !c.Audit {
+		s.listed.Store(true)
+	}
 	done, err := s.takeTurn(ctx)
 	if err != nil {
 		return err

@@ -27,6 +27,7 @@ type version struct {
 type cut struct {
 	Versions [record.Partitions]version
 	Began    answer.Freshness
+	Audit    bool // no reader asked for it
 }
 
 // A Prelude is what a list must heed of the reads that came before it.
@@ -59,7 +60,7 @@ func (s *Service) Mirrored(ctx context.Context, parts []record.Partition, stale 
 		return ctx, before, err
 	}
 	if related(false) {
-		c := cut{Began: answer.Freshness{Imports: before.Imports, Stale: stale}}
+		c := cut{Began: answer.Freshness{Imports: before.Imports, Stale: stale}, Audit: ctx.Value(auditKey{}) != nil}
 		for p, v := range versions {
 			c.Versions[p] = v
 		}
