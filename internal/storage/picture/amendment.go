@@ -34,11 +34,11 @@ type memo struct {
 	Unsafe, UnsafeAtHome bool
 	Pairs                []sameas.Pair
 	Facts                []factMemo // in order
-	share                `cbor:"-"`
+	addend               `cbor:"-"`
 }
 
-// A share is what a thing adds to its mirror's standing.
-type share struct {
+// An addend is what a thing adds to its mirror's standing.
+type addend struct {
 	Added, Contested int64
 	News             uint64
 }

@@ -164,13 +164,13 @@ func (w *amender) amend(a *Amendment) {
 func byAttribute(a, b amendedRow) int { return cmp.Compare(a.attribute, b.attribute) }
 
 // read returns a glance at each row that the mirror has of a thing, and its memo.
-func (w *amender) read(thing string) (rows []amendedRow, was share, mirrored bool) {
+func (w *amender) read(thing string) (rows []amendedRow, was addend, mirrored bool) {
 	rows = w.before[:0]
 	defer func() { w.before = rows }()
 	w.old.Seek(run.Key{Thing: thing, Fact: true})
 	for c := w.old.Least(); c != nil && c.Key.Thing == thing; c = w.old.After(c) {
 		if c.Key == memoKey(thing) {
-			was, _ = shareAt(c)
+			was, _ = addendAt(c)
 			mirrored = true
 		} else {
 			rows = append(rows, amendedRow{attribute: c.Key.Attribute})
@@ -180,29 +180,29 @@ func (w *amender) read(thing string) (rows []amendedRow, was share, mirrored boo
 	return rows, was, mirrored
 }
 
-// value puts the share first, since replacing a memo needs no more of it.
+// value puts the addend first, since replacing a memo needs no more of it.
 func (m *memo) value() record.Value {
 	rest := wire.MustMarshal(m)
-	b := append(make([]byte, 0, len(record.LinkPrefix)+shareBytes+len(rest)), record.LinkPrefix...)
+	b := append(make([]byte, 0, len(record.LinkPrefix)+addendBytes+len(rest)), record.LinkPrefix...)
 	for _, n := range [...]uint64{uint64(m.Added), uint64(m.Contested), m.News} {
 		b = binary.LittleEndian.AppendUint64(b, n)
 	}
 	return record.TextValue(string(append(b, rest...)))
 }
 
-const shareBytes = 24
+const addendBytes = 24
 
-func shareAt(c *run.Cursor) (_ share, rest string) {
+func addendAt(c *run.Cursor) (_ addend, rest string) {
 	var r row
 	r.readVerdict(c)
 	text := strings.TrimPrefix(r.value.Text, record.LinkPrefix)
-	var b [shareBytes]byte
+	var b [addendBytes]byte
 	n, at := copy(b[:], text), binary.LittleEndian.Uint64
-	return share{int64(at(b[:])), int64(at(b[8:])), at(b[16:])}, text[n:]
+	return addend{int64(at(b[:])), int64(at(b[8:])), at(b[16:])}, text[n:]
 }
 
 func memoAt(c *run.Cursor) (m memo) {
-	_, rest := shareAt(c)
+	_, rest := addendAt(c)
 	_ = wire.Unmarshal([]byte(rest), &m) // this process wrote it, and its page has a checksum
 	return m
 }
