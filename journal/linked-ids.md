@@ -75,6 +75,17 @@ These are two alternating runs each of `entente drill --scale 0.004 --sample 200
 So linking every thing more than doubles a small merge. The full storm has not been timed with links.
 In a profile at a scale of 0.01, the mirrors took 9 of the stores' 25 core-seconds, and joining their sheets took 1.2 of those.
 
+Five changes were then made together, and none was timed alone. Batches grow with memory. Each partition's bookkeeping runs on its own core. A pair in one batch is judged once.
+A mirror's sheets are joined only past five. A memo is replaced without being decoded.
+At a scale of 0.03, with one store a side on three busy cores, the stores' core-seconds for a merge went from 10.0, 10.1 and 11.8 to 9.3, 9.0 and 8.6. Wall times were too noisy to compare.
+
+That is far from enough. One run at a scale of 0.2, on 32 quiet cores and an open link, had imported by 4.7 s and merged by 24.6 s.
+A mirror costs about 40 µs for each pair and replica, of which the rule takes about a fifth, and another fifth is on one core. That predicts 5 to 7 s, and the rest of the 20 has not been traced.
+Even at 40 µs the full storm needs 480 core-seconds, all of them after the import. To get near the rule's own cost, a linked id must not first be judged alone, and groups must be read in the order of their pages.
+
+A crosswalk of two million pairs loaded in 146 and 226 s, into one store a side on those busy cores. The first list then outlasted its client's 30 s twice, so a mirror's work now goes on when its reader gives up.
+After a restart, a status had still not come in 70 core-seconds of each store.
+
 Skipping the write of a thing whose rows have no news was written and dropped untimed. An echo can change a row without being news, so a list could have differed from a single read.
 
 ## An older partner
