@@ -17,7 +17,7 @@ A loader's edits share a boot, so the next replaces the last whatever their stam
 
 **Cost.**
 
-- 115 bytes in each CSV row, and 130 in each feature. The sizes in internal/server/ogc/README.md are the measured ones plus that. Two exports of one picture differ in the column.
+- 115 bytes in each CSV row, and 130 in each feature. The sizes in docs/reference/exports.md are the measured ones plus that. Two exports of one picture differ in the column.
 - Each export, and each page of `/ogc`, reads the time first.
 - An edit is contested if a report against it came after the export, or within the window before it.
 - Edits in NDJSON, in a partner's export, in one from an earlier release, or in a file of added rows alone have no known age.

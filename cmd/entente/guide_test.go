@@ -51,7 +51,7 @@ func (o *operator) shell(script string) (string, error) {
 	if err := cmd.Start(); err != nil {
 		return "", err
 	}
-	if strings.Contains(script, "entente serve") {
+	if strings.Contains(script, "entente serve") || strings.Contains(script, "entente up") {
 		o.sites = append(o.sites, cmd.Process.Pid)
 		o.t.Cleanup(o.killNodes)
 	}
@@ -120,11 +120,17 @@ func stepsOf(t *testing.T, page string) (steps [][2]string) {
 	return steps
 }
 
+// stepsToConnect returns the deployment's steps, as far as the first report that both networks show.
+func stepsToConnect(t *testing.T) [][2]string {
+	steps := stepsOf(t, "deployment.md")
+	return steps[:1+slices.IndexFunc(steps, func(step [2]string) bool { return strings.Contains(step[1], "entente why") })]
+}
+
 func TestDeploymentGuide(t *testing.T) {
 	t.Parallel()
 	labtest.TakeTurn(t)
 	operators, mail := newOperators(t, "norvale", "tessaly")
-	steps := stepsOf(t, "deployment.md")
+	steps := append(stepsOf(t, "deployment.md"), stepsOf(t, "runbooks/planned-changes.md")...)
 	for i, script := range onLoopback(t, steps) {
 		operators[steps[i][0]].must(script)
 	}

@@ -42,7 +42,7 @@ func untilInterrupted() context.Context {
 	return ctx
 }
 
-func main() {
+func newParser() *kong.Kong {
 	options := []kong.Option{
 		kong.Name("entente"),
 		kong.Description("Independent networks run apart, then merge what each observed into one picture."),
@@ -61,7 +61,11 @@ func main() {
 	for _, c := range commands {
 		options = append(options, kong.DynamicCommand(c.name, c.help, c.group, c.cmd))
 	}
-	parser := kong.Must(&globalFlags{}, options...)
+	return kong.Must(&globalFlags{}, options...)
+}
+
+func main() {
+	parser := newParser()
 	parsed, err := parser.Parse(keepNegatives(parser, asFlags(os.Args[1:])))
 	parser.FatalIfErrorf(err)
 	parsed.FatalIfErrorf(terminal.Error(parsed.Run()))

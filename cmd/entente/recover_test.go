@@ -4,7 +4,6 @@ import (
 	"flag"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 
@@ -25,9 +24,9 @@ func TestRecoveryGuide(t *testing.T) {
 		}
 		tessaly.env = append(tessaly.env, "PATH="+tessaly.dir+":"+os.Getenv("PATH"))
 	}
-	steps := stepsOf(t, "deployment.md")
-	connected := 1 + slices.IndexFunc(steps, func(step [2]string) bool { return strings.Contains(step[1], "entente why") })
-	steps = append(steps[:connected], stepsOf(t, "runbooks/lost-root-key.md")...)
+	steps := stepsToConnect(t)
+	connected := len(steps)
+	steps = append(steps, stepsOf(t, "runbooks/lost-root-key.md")...)
 
 	const reports = `. ./env.sh; until entente export --home-only -o facts.csv; do sleep 0.2; done; cut -d, -f1-17 facts.csv | sort`
 	var backedUp string

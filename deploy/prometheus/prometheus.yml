@@ -1,4 +1,4 @@
-# Scrapes one network. docs/monitoring.md says how to get the token.
+# Scrapes one network. docs/operator.md says how to get the token.
 global:
   scrape_interval: 15s
 rule_files: [alerts.yml]

@@ -25,7 +25,7 @@ const (
 	Ticket Severity = "ticket" // in working hours
 )
 
-// A Kind is one sort of trouble. docs/monitoring.md has a row for each.
+// A Kind is one sort of trouble. Each needs an entry in meanings.toml.
 type Kind struct {
 	Name     string
 	Severity Severity

@@ -79,10 +79,21 @@ func (s site) call(t *testing.T, request, token, body string) (int, string) {
 	return resp.StatusCode, string(text)
 }
 
-func manual(t *testing.T) string {
-	text, err := os.ReadFile("../../../docs/reference/api.md")
-	must(t, err)
-	return string(text)
+// manual returns the text of every page that matches a pattern, from the repository's root.
+func manual(t *testing.T, patterns ...string) string {
+	var all []byte
+	for _, pattern := range patterns {
+		pages, _ := filepath.Glob("../../../" + pattern)
+		if len(pages) == 0 {
+			t.Fatalf("no page matches %s", pattern)
+		}
+		for _, page := range pages {
+			text, err := os.ReadFile(page)
+			must(t, err)
+			all = append(all, text...)
+		}
+	}
+	return string(all)
 }
 
 func (s site) tour(t *testing.T) {
@@ -92,7 +103,7 @@ func (s site) tour(t *testing.T) {
 		}
 	}
 	script := "set -euo pipefail\n"
-	for _, block := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(manual(t), -1) {
+	for _, block := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(manual(t, "docs/integrator.md"), -1) {
 		script += block[1]
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
@@ -130,17 +141,19 @@ func (s site) description(t *testing.T) {
 		for method, op := range methods {
 			route := strings.ToUpper(method) + " " + path
 			routes = append(routes, route)
-			if !strings.Contains(manual(t), "`"+route+"`") {
-				t.Errorf("docs/reference/api.md lacks %s", route)
+			if !strings.Contains(manual(t, "docs/reference/routes.md"), "`"+route+"`") {
+				t.Errorf("docs/reference/routes.md lacks %s", route)
 			}
 			if status, _ := s.call(t, route, "", "{}"); (status == http.StatusUnauthorized) != (op.Security != nil) {
 				t.Errorf("%s with no token: %d", route, status)
 			}
 		}
 	}
-	for _, mention := range regexp.MustCompile("`((?:GET|POST) /[a-z0-9/]+)`").FindAllStringSubmatch(manual(t), -1) {
+	pages := manual(t, "docs/*.md", "docs/*/*.md", "client/*.md",
+		"internal/server/*/*.md", "internal/service/*/*.md", "internal/format/*/*.md", "internal/model/*/*.md")
+	for _, mention := range regexp.MustCompile("`((?:GET|POST) /[a-z0-9/]+)`").FindAllStringSubmatch(pages, -1) {
 		if !slices.Contains(routes, mention[1]) {
-			t.Errorf("docs/reference/api.md has %s, and the API does not", mention[1])
+			t.Errorf("the docs have %s, and the API does not", mention[1])
 		}
 	}
 }

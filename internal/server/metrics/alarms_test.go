@@ -12,7 +12,7 @@ import (
 )
 
 func TestEveryAlarmHasAnAlertAndARowInTheManual(t *testing.T) {
-	manual, err := os.ReadFile("../../../docs/monitoring.md")
+	manual, err := os.ReadFile("../../../docs/reference/alarms.md")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -23,7 +23,7 @@ func TestEveryAlarmHasAnAlertAndARowInTheManual(t *testing.T) {
 	var series, firing strings.Builder
 	for _, k := range alarm.Kinds() {
 		if row := fmt.Sprintf("\n| `%s` | %s |", k.Name, k.Severity); !strings.Contains(string(manual), row) {
-			t.Errorf("docs/monitoring.md has no row that starts: %s", row)
+			t.Errorf("docs/reference/alarms.md has no row that starts: %s", row)
 		}
 		labels := fmt.Sprintf(`{kind=%q, severity=%q}`, k.Name, k.Severity)
 		fmt.Fprintf(&series, "{series: 'entente_alarm_raised%s', values: 1x10},", labels)
