@@ -26,7 +26,7 @@ func (l *Ledger) Flush() error { return l.flush(l.sealed) }
 // FlushInHaste is Flush for a rush, whose small blocks will soon be joined. It leaves those as drafts.
 func (l *Ledger) FlushInHaste() error {
 	return l.flush(func(s block.Set) *block.Block {
-		if len(s.Records) >= SmallBlock || plainSize(s.Records) >= heavyBlock {
+		if len(s.Records) >= 8*SmallBlock || plainSize(s.Records) >= 8*heavyBlock {
 			return l.sealed(s)
 		}
 		b := s.Draft()
