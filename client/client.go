@@ -20,6 +20,7 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	fast "github.com/segmentio/encoding/json"
@@ -252,10 +253,22 @@ func post[Out any](ctx context.Context, c *Client, path string, in any) (*Out, e
 }
 
 func callJSON[Out any](ctx context.Context, c *Client, r *request) (*Out, error) {
-	r.fits = fast.Valid
+	// What decodes is valid, so an answer is read only once. Attempts may overlap, and any one's answer will do.
+	var decoded atomic.Pointer[Out]
+	r.fits = func(body []byte) bool {
+		out := new(Out)
+		if fast.Unmarshal(body, out) != nil {
+			return fast.Valid(body)
+		}
+		decoded.CompareAndSwap(nil, out)
+		return true
+	}
 	got, err := c.call(ctx, r)
 	if err != nil {
 		return nil, err
+	}
+	if out := decoded.Load(); out != nil {
+		return out, nil
 	}
 	out := new(Out)
 	if err := fast.Unmarshal(got.body, out); err != nil {

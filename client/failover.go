@@ -179,6 +179,7 @@ func (c *Client) awaitRecovery(ctx context.Context, s *store, failure error, rec
 
 // attempt calls one store. A stream that wins the round outlives it.
 func (c *Client) attempt(parent, round context.Context, s *store, r *request, outcomes chan<- outcome) {
+	host.GrowStack()
 	ctx, start := round, time.Now()
 	o := outcome{store: s}
 	var detach func() bool

@@ -53,8 +53,9 @@ func (p *peer) hearAnswer(asked time.Time, question HoldsRequest, answer *HoldsR
 		return
 	}
 	p.word.Store(&word{asked, question.Map, question.Spans, answer.counted()})
-	short, _ := b.gather(l, question.Spans, func(to *peer, share []int) (quorum.Receipt, error) {
-		spans := quorum.Share(question.Spans, share)
+	b.Quorum.Heard(p.Name, answer.Receipt.Mark)
+	short := quorum.Count(l.Now, question.Spans, func(name string, share []int) (quorum.Receipt, error) {
+		to, spans := b.peer(name), quorum.Share(question.Spans, share)
 		if to.Self() {
 			reply, err := b.lookUp(HoldsRequest{Map: l.ID(), Spans: spans})
 			return reply.counted(), err

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"example.org/entente/internal/model/frontier"
+	"example.org/entente/internal/model/placement"
 	"example.org/entente/internal/model/record"
 )
 
@@ -21,6 +22,22 @@ type ballot struct {
 	spans []frontier.Span
 	needs [record.Partitions]int
 	votes []vote
+}
+
+// newBallot also returns the spans' replicas, and each one's share of them.
+func newBallot(m *placement.Map, spans []frontier.Span) (b *ballot, names []string, shares map[string][]int) {
+	b, shares = &ballot{spans: spans}, map[string][]int{}
+	for i, span := range spans {
+		replicas := m.Replicas(span.Log.Partition)
+		b.needs[span.Log.Partition] = placement.Majority(len(replicas))
+		for _, name := range replicas {
+			if shares[name] == nil {
+				names = append(names, name)
+			}
+			shares[name] = append(shares[name], i)
+		}
+	}
+	return b, names, shares
 }
 
 func (b *ballot) add(v vote) {

@@ -9,6 +9,7 @@ package quorum
 
 import (
 	"errors"
+	"slices"
 
 	"example.org/entente/internal/cluster/peers"
 	"example.org/entente/internal/model/frontier"
@@ -39,18 +40,9 @@ type Last struct {
 func (q *Quorum) Gather(m *placement.Map, spans []frontier.Span, last *Last,
 	send func(to string, share []int) (Receipt, error),
 ) (short []record.Partition, why error) {
-	b := ballot{spans: spans}
-	shares := map[string][]int{}
-	var names []string
-	for i, span := range spans {
-		replicas := m.Replicas(span.Log.Partition)
-		b.needs[span.Log.Partition] = placement.Majority(len(replicas))
-		for _, name := range replicas {
-			if shares[name] == nil && (last == nil || name != q.Self) {
-				names = append(names, name)
-			}
-			shares[name] = append(shares[name], i)
-		}
+	b, names, shares := newBallot(m, spans)
+	if last != nil {
+		names = slices.DeleteFunc(names, func(name string) bool { return name == q.Self })
 	}
 	outcomes := make(chan vote, len(names))
 	for _, name := range names {
@@ -93,6 +85,17 @@ func (q *Quorum) Gather(m *placement.Map, spans []frontier.Span, last *Last,
 			b.add(v)
 		}
 	}
+}
+
+// Count is Gather for receipts that are at hand. It makes no call.
+func Count(m *placement.Map, spans []frontier.Span, receiptOf func(replica string, share []int) (Receipt, error)) (short []record.Partition) {
+	b, names, shares := newBallot(m, spans)
+	for _, name := range names {
+		if r, err := receiptOf(name, shares[name]); err == nil {
+			b.add(vote{from: name, share: shares[name], Receipt: r})
+		}
+	}
+	return b.short()
 }
 
 // Partitions returns those of some spans, in order and once each.

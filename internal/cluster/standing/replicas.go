@@ -61,6 +61,14 @@ func (st *Standing) WasReady(l peers.Layout, p record.Partition) bool {
 	})
 }
 
+// AllReady returns the partitions for which Ready holds.
+func (st *Standing) AllReady(l peers.Layout) []record.Partition {
+	held := record.PartitionsWhere(func(p record.Partition) bool { return l.Holds(st.Identity.Node, p) })
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	return slices.DeleteFunc(held, func(p record.Partition) bool { return st.replicas.State(l, p) != replica.Ready })
+}
+
 // Unready returns the partitions that this store holds, and may not answer for.
 func (st *Standing) Unready(l peers.Layout) []record.Partition {
 	st.mu.Lock()

@@ -67,8 +67,7 @@ func HeldShard(s *Store, p record.Partition) (Shard, bool) {
 
 // HeldImports returns the import points that all of a store's own partitions have reached, or nil if it answers for none. It makes no call.
 func HeldImports(s *Store) map[string]Import {
-	l := s.layout()
-	held := record.PartitionsWhere(func(p record.Partition) bool { return l.Holds(s.name, p) && s.standing.Ready(l, p) })
+	held := s.standing.AllReady(s.layout())
 	if len(held) == 0 {
 		return nil
 	}

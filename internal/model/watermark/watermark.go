@@ -94,6 +94,9 @@ type Course struct{ At, Left Point }
 // SharedCourse is Shared for courses. While only some partitions have come to an era
 // that no crossing relates to the last, it gives the point that they had all reached in that.
 func (l Line) SharedCourse(a, b Course) Course {
+	if a == b {
+		return a
+	}
 	both := Course{l.Shared(a.At, b.At), l.Shared(a.Left, b.Left)}
 	if both.At == (Point{}) && a.At != (Point{}) && b.At != (Point{}) {
 		both.At = cmp.Or(l.Shared(a.At, b.Left), l.Shared(a.Left, b.At), both.Left)

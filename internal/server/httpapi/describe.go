@@ -64,9 +64,11 @@ func describe(mux *http.ServeMux) huma.API {
 // writeJSON fails only if v cannot be encoded. A client that has gone, as one that
 // took another store's answer has, is no fault of the store's.
 func writeJSON(w io.Writer, v any) error {
-	switch v.(type) {
-	case answer.Fact, answer.Thing:
-		// These are most of what a store writes. This encoder is quicker, but knows no omitzero
+	switch v := v.(type) {
+	case answer.Fact:
+		return writeFact(w, v)
+	case answer.Thing:
+		// This encoder is quicker, but knows no omitzero
 		// and leaves the spaces in raw JSON.
 		e := fast.NewEncoder(forgiving{w})
 		e.SetEscapeHTML(false)

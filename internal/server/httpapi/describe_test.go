@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"bytes"
+	"errors"
 	"math/rand"
 	"reflect"
 	"testing"
@@ -69,5 +70,28 @@ func TestTheQuickEncoderWritesWhatTheUsualOneDoes(t *testing.T) {
 				t.Fatalf("%v\n got %s\nwant %s", err, &got, &want)
 			}
 		}
+	}
+}
+
+// Each input has a few random fields, so that most are plain reports, and a field that those leave out is missed.
+func TestInputsAreSpeltAsTheUsualEncoderDoes(t *testing.T) {
+	r := rand.New(rand.NewSource(1))
+	fields, plain := reflect.VisibleFields(reflect.TypeFor[answer.Input]()), 0
+	for range 2000 {
+		in := answer.Input{Provenance: answer.Provenance{ID: record.ID{1}}, Value: new(record.TextValue("<open>"))}
+		for range r.Intn(4) {
+			fill(reflect.ValueOf(&in).Elem().FieldByIndex(fields[r.Intn(len(fields))].Index), r)
+		}
+		if isPlainReport(&in) {
+			plain++
+		}
+		var got, want bytes.Buffer
+		fact := answer.Fact{Verdict: answer.Verdict{Inputs: []answer.Input{in, in}[:r.Intn(3)]}}
+		if err := errors.Join(huma.DefaultJSONFormat.Marshal(&want, fact), writeJSON(&got, fact)); err != nil || got.String() != want.String() {
+			t.Fatalf("%v\n got %s\nwant %s", err, &got, &want)
+		}
+	}
+	if plain < 500 {
+		t.Errorf("only %d were plain reports", plain)
 	}
 }
