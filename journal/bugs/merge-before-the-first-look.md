@@ -10,4 +10,7 @@ would blame an upgrade's first merge for all history, and hide the lifting of a 
 
 The first version also believed a store that had restarted later, and so put its records too early. The seeded test of linked ids found that.
 
-**Test.** `TestABacklogThatComesBeforeTheFirstCheckpointIsAMerge`, `TestWhatCameWhileAllStoresWereDownIsAMerge`, `TestThePastBeginsAtAnUpgrade`.
+Two more stretches had nobody to look. A run that crashed before its first look is now covered by the next run's merge. And while the journal's partition has no majority, other stores note cuts in their own.
+A jump between checkpoints' import points would not show those, since an idle partition has such jumps too.
+
+**Test.** `TestABacklogBetweenTwoCrashesIsAMerge`, `TestACutWhileTheJournalHasNoMajorityIsAMerge`, `TestABacklogThatComesBeforeTheFirstCheckpointIsAMerge`, `TestWhatCameWhileAllStoresWereDownIsAMerge`, `TestThePastBeginsAtAnUpgrade`.

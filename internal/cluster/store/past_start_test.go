@@ -2,10 +2,12 @@ package store_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/testkit/memnet"
 	"example.org/entente/internal/tool/admin"
 )
@@ -77,4 +79,70 @@ func (n *network) haltOnceItHolds(origin *network) {
 		time.Sleep(time.Millisecond)
 	}
 	n.halt()
+}
+
+func TestABacklogBetweenTwoCrashesIsAMerge(t *testing.T) {
+	inWorld(t, func(w *world) {
+		a, b := w.pair(3)
+		time.Sleep(10 * time.Second)
+		b.save(b.report("crew", 2, thing, "closed"))
+		time.Sleep(10 * time.Second)
+		a.halt()
+		time.Sleep(10 * time.Second)
+		b.save(b.report("crew", 2, thing, "open"))
+		a.start()
+		for start := time.Now(); a.fact(thing).Hazard && time.Since(start) < time.Minute; {
+			time.Sleep(time.Millisecond)
+		}
+		a.halt()
+		time.Sleep(10 * time.Second)
+		a.start()
+		if m, changes := a.lastMerge(time.Time{}); m.Records != 1 || changes[thing] != answer.ChangeCleared {
+			w.Errorf("the merge %+v changed %v", m, changes)
+		}
+	})
+}
+
+func TestACutWhileTheJournalHasNoMajorityIsAMerge(t *testing.T) {
+	inWorld(t, func(w *world) {
+		a, b := w.pair(5)
+		replicas := a.stores[0].Board.State().Map(a.name).Replicas
+		isDown := func(name string) bool { return slices.Contains(replicas(0)[:2], name) }
+		road := "road/0"
+		for i := 1; len(slices.DeleteFunc(slices.Clone(replicas(record.PartitionOf(road))), isDown)) < 2; i++ {
+			road = fmt.Sprint("road/", i)
+		}
+		time.Sleep(10 * time.Second)
+		b.save(b.report("crew", 2, road, "closed"))
+		time.Sleep(10 * time.Second)
+		var up *machine
+		for _, m := range a.stores {
+			if isDown(m.name) {
+				m.stop()
+			} else {
+				up = m
+			}
+		}
+		time.Sleep(5 * time.Second)
+		w.cut(a, b, memnet.Reset)
+		b.save(b.report("crew", 2, road, "open"))
+		time.Sleep(30 * time.Second)
+		w.cut(a, b, memnet.Whole)
+		w.await(time.Minute, func() error {
+			if f, err := a.at(up).Fact(w.Context(), road, "status"); err != nil || f.Hazard {
+				return fmt.Errorf("the road is %+v, %w", f, err)
+			}
+			return nil
+		})
+		time.Sleep(30 * time.Second)
+		for _, m := range a.stores {
+			if isDown(m.name) {
+				a.launch(m, a.operator.State.Documents())
+			}
+		}
+		time.Sleep(15 * time.Second)
+		if m, changes := a.lastMerge(time.Time{}); m.Records != 1 || changes[road] != answer.ChangeCleared {
+			w.Errorf("the merge %+v changed %v", m, changes)
+		}
+	})
 }

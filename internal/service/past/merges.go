@@ -80,6 +80,7 @@ func (s *Service) Merges(ctx context.Context, stale bool) ([]Merge, answer.Fresh
 type journalist struct {
 	*recorder
 	links     func() answer.Links
+	appointed Time
 	documents registrar
 	partners  map[string]*partner // nil until the journal has been read
 	looked    Time                // no later than the last look, and no earlier than the first one's checkpoints
@@ -130,21 +131,28 @@ func (j *journalist) takeOver(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	cuts, _, err := cutsQuery.AskAt(ctx, j.store, j.FirstReplica, nil, false, struct{}{})
+	if err != nil {
+		return err
+	}
 	j.partners = map[string]*partner{}
-	resumed := j.resumed(j.looked)
+	ended := map[string]Time{}
 	for network := range store.ImportsOf(j.store, journalPartition) {
-		j.partners[network] = &partner{unseen: resumed}
+		j.partners[network] = new(partner)
 	}
 	for _, m := range all {
 		if j.partners[m.Network] == nil {
 			j.partners[m.Network] = new(partner)
 		}
-		p := j.partners[m.Network]
-		if !m.over() {
+		if p := j.partners[m.Network]; !m.over() {
 			p.open = append(p.open, m)
+		} else if m.Ended.compare(ended[m.Network]) > 0 {
+			ended[m.Network] = m.Ended
 		}
-		if !m.over() || m.Ended.compare(resumed) >= 0 {
-			p.unseen = Time{}
+	}
+	for network, p := range j.partners {
+		if len(p.open) == 0 {
+			p.unseen = j.unseenSince(network, ended[network], cuts)
 		}
 	}
 	return nil
@@ -205,16 +213,15 @@ func (j *journalist) followOpening(ctx context.Context, network string, p *partn
 	if err := j.end(ctx, p, always); err != nil {
 		return err
 	}
-	p.unseen = j.looked // in case the next cannot be saved
 	return j.begin(ctx, network, p, true)
 }
 
 func always(answer.Freshness) bool { return true }
 
 // stalled reports whether an import point is old, or of unknown age.
-func (j *journalist) stalled(network string, point watermark.Point) bool {
-	now := j.Instant(j.lately())
-	theirs, related := j.store.Keeper.Order().Floor(now.EraKey, now.MS, timeline.EraKey{Network: network, Era: point.Era})
+func (s *Service) stalled(network string, point watermark.Point) bool {
+	now := s.Instant(s.lately())
+	theirs, related := s.store.Keeper.Order().Floor(now.EraKey, now.MS, timeline.EraKey{Network: network, Era: point.Era})
 	return !related || theirs-point.MS > stalledAfter.Milliseconds()
 }
 
@@ -222,6 +229,7 @@ func (j *journalist) stalled(network string, point watermark.Point) bool {
 // Otherwise some of its records may have come already, so it begins at the last look.
 func (j *journalist) begin(ctx context.Context, network string, p *partner, down bool) error {
 	m := Merge{Network: network, Began: j.looked}
+	p.unseen = j.looked // until it is saved
 	if down {
 		at, _, err := j.record(ctx, nil)
 		if err != nil {

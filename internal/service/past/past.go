@@ -3,6 +3,7 @@
 //	recorder.go   the first live replica of a partition saves a checkpoint when the partition has changed
 //	documents.go  that of the journal's partition saves when each document came
 //	merges.go     and when each partner's reports stopped, came again and had all come
+//	cuts.go       while that partition has no majority, other stores note cuts for it
 //	resume.go     after all stores were down, these begin with what the disks held
 //	find.go       a replica finds its partition's last checkpoint before a time
 //	rebuild.go    and judges exactly those records, under the documents of that time
@@ -60,6 +61,7 @@ func New(s *store.Store, speller *spelling.Speller) *Service {
 func (s *Service) Register(home *http.ServeMux) {
 	journalQuery.Register(s.store, home)
 	arrivalsQuery.Register(s.store, home)
+	cutsQuery.Register(s.store, home)
 	importedQuery.Register(s.store, home)
 	s.heldQuery().Register(s.store, home)
 	s.membersQuery().Register(s.store, home)
@@ -69,7 +71,7 @@ func (s *Service) Register(home *http.ServeMux) {
 
 // Run saves checkpoints until ctx ends. links gives this store's view of its partners.
 func (s *Service) Run(ctx context.Context, links func() answer.Links) {
-	r := &recorder{Service: s}
+	r := &recorder{Service: s, cuts: map[string]seenCut{}}
 	var j *journalist
 	for host.Sleep(ctx, lookEvery) {
 		led := s.store.LedShards()
@@ -77,13 +79,16 @@ func (s *Service) Run(ctx context.Context, links func() answer.Links) {
 		if !leads(led, journalPartition) {
 			j = nil
 		} else if j == nil {
-			j = &journalist{recorder: r, links: links}
+			j = &journalist{recorder: r, links: links, appointed: s.lately()}
 		}
-		ctx, cancel := context.WithTimeout(ctx, callTimeout)
-		if err := cmp.Or(j.look(ctx), r.look(ctx, led)); err != nil {
-			s.store.Log.Debug("save checkpoints", "error", err)
+		r.lookForCuts(ctx, led)
+		for _, look := range []func(context.Context) error{j.look, func(ctx context.Context) error { return r.look(ctx, led) }} {
+			ctx, cancel := context.WithTimeout(ctx, callTimeout)
+			if err := look(ctx); err != nil {
+				s.store.Log.Debug("save checkpoints", "error", err)
+			}
+			cancel()
 		}
-		cancel()
 	}
 }
 

@@ -75,7 +75,9 @@ func (s *Service) Policy(ctx context.Context, w When) (_ *verdict.Policy, err er
 			continue
 		}
 		before, err := s.charterAt(ctx, since.After, w.Stale, new(answer.Known))
-		if err != nil {
+		if errors.Is(err, rpc.ErrRefused) { // it began before the first checkpoint, so it may have brought any
+			before.Policy = new(verdict.Policy)
+		} else if err != nil {
 			return nil, err
 		}
 		known := map[verdict.Source]bool{}

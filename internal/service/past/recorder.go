@@ -31,6 +31,7 @@ func chainThing(p record.Partition, id uint64) string { return thingIn(p, strcon
 type recorder struct {
 	*Service
 	partitions [record.Partitions]recording
+	cuts       map[string]seenCut
 }
 
 // A recording is what a recorder knows of one partition.

@@ -63,7 +63,7 @@ function Changed({ merge, params }: { merge: Merge; params: Route["params"] }) {
       <p class="story">
         Reports from <b>{merge.network}</b>{" "}
         {merge.began === merge.linked
-          ? `began to come at ${moment(merge.began)} ${zone}, when this network started or the partner joined.`
+          ? `are counted from ${moment(merge.began)} ${zone}, when the partner joined or this network's stores were down.`
           : `stopped at ${moment(merge.began)} ${zone}, and came again ${span(Date.parse(merge.linked) - Date.parse(merge.began))} later.`}{" "}
         {merge.ended ? `By ${moment(merge.ended)} the merge had brought ${plural(merge.records ?? 0, "report")}.` : <b>The merge goes on, so this list is not yet whole.</b>}
       </p>
