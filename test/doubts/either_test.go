@@ -88,7 +88,8 @@ func (s site) checkBothIDs(w way, more string) {
 
 // checkPreview has a draft take the closure for no hazard.
 func (s site) checkPreview() {
-	text := fmt.Sprint(s.read(way{route: "/v1/vocabulary"}, "", "").objects[0]["treaty"])
+	objects := s.read(way{route: "/v1/vocabulary"}, "", "").objects
+	text := fmt.Sprint(objects[len(objects)-1]["treaty"]) // the outermost
 	preview, err := s.Operator("norvale").Preview(s.t.Context(), []byte(strings.ReplaceAll(text, `"closed"`, `"barred"`)))
 	s.must(err)
 	if f := preview.Facts; len(f) != 2 || f[0].Now != f[1].Now || f[0].Draft != f[1].Draft || !f[0].Now.Hazard || f[0].Draft.Hazard {

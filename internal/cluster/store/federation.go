@@ -64,14 +64,14 @@ func federate(s *Store) {
 	})
 }
 
-func (f *federation) register(home, partner *http.ServeMux) {
+func (f *federation) registerFederation(home, partner *http.ServeMux) {
 	f.Puller.Register(home, partner)
 	f.exporter.Register(home, partner)
 	f.auditor.Register(home)
 	f.tables.Register(home)
 }
 
-func (f *federation) run() {
+func (f *federation) runFederation() {
 	var wg sync.WaitGroup
 	for _, loop := range []func(){f.Puller.Run, f.auditor.Run, f.tables.Run} {
 		wg.Go(loop)

@@ -190,7 +190,7 @@ func (s *Store) Register(home, partner *http.ServeMux) {
 	s.barrier.Register(home)
 	callFingerprints.Handle(home, fromStore(s.serveFingerprints))
 	s.comparer.Register(home)
-	s.federation.register(home, partner)
+	s.registerFederation(home, partner)
 	s.catalog.Register(home, partner)
 	ArchivesOf(s).register(home)
 	listQuery(s).Register(s, home)
@@ -212,7 +212,7 @@ func (s *Store) Run(ctx context.Context) error {
 	wg.Go(func() { s.standing.Run(s.ctx) })
 	wg.Go(func() { s.sites.Run(s.ctx) })
 	wg.Go(func() { s.judging.Run(s.ctx) })
-	for _, loop := range []func(){s.runRepair, s.federation.run, s.runUpkeep, s.maps.Run, s.handover.Run, s.Losses.Run, s.catalog.Run, s.runCrossChecks, s.runGoverning, s.runRecent, s.runSummaries, s.barrier.Run} {
+	for _, loop := range []func(){s.runRepair, s.runFederation, s.runUpkeep, s.maps.Run, s.handover.Run, s.Losses.Run, s.catalog.Run, s.runCrossChecks, s.runGoverning, s.runRecent, s.runSummaries, s.barrier.Run} {
 		wg.Go(loop)
 	}
 	wg.Wait()

@@ -18,12 +18,12 @@ type Access []string
 
 // Who may do what. An operator cannot report: every report has a source.
 var (
-	Sources   = Access{trust.RoleSource, trust.RoleCrew, trust.RoleOfficer}
-	Writers   = Access{trust.RoleSource, trust.RoleCrew, trust.RoleOfficer, trust.RoleRelay}
+	Sources   = Access{trust.RoleCrew, trust.RoleSource, trust.RoleOfficer}
+	Writers   = Access{trust.RoleCrew, trust.RoleSource, trust.RoleOfficer, trust.RoleRelay}
 	Readers   = Access{trust.RoleReader, trust.RoleOfficer, trust.RoleRelay, trust.RoleOperator}
 	Finders   = append(Access{trust.RoleCrew}, Readers...)
 	Operators = Access{trust.RoleOperator}
-	Members   = Access{trust.RoleSource, trust.RoleCrew, trust.RoleOfficer, trust.RoleRelay, trust.RoleReader, trust.RoleOperator}
+	Members   = Access{trust.RoleCrew, trust.RoleSource, trust.RoleOfficer, trust.RoleRelay, trust.RoleReader, trust.RoleOperator}
 )
 
 // Guard lets through to h only requests whose token gives that access.
