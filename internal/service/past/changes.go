@@ -41,6 +41,9 @@ func (s *Service) Comparison(ctx context.Context, id string, stale bool) (m Merg
 		// Records that come through a relay may be seconds ahead of the first sign of a link.
 		if other.Began.compare(w.At) <= 0 && (!other.over() || other.Ended.compare(m.Linked) >= 0) {
 			w.Without = append(w.Without, Since{other.Network, other.Began})
+			if slices.ContainsFunc(all, func(m Merge) bool { return m.Network == other.Network && m.Began.compare(other.Began) < 0 }) {
+				w.Cuts = append(w.Cuts, Since{other.Network, other.Began})
+			}
 		}
 	}
 	return m, w, nil
@@ -140,7 +143,10 @@ func (s *Service) compare(ctx context.Context, shard store.Shard, w When) ([]Cha
 		return nil, err
 	}
 	is, err := statesOf(after, things)
-	return differences(policy, was, is), err
+	if err != nil {
+		return nil, err
+	}
+	return s.allowForUnsure(ctx, shard, w, policy, grouped, is, differences(policy, was, is))
 }
 
 // statesOf returns the facts of some things in order of name, each as if it were new.

@@ -19,8 +19,9 @@ type found struct {
 	checkpoint.Checkpoint
 	at Time
 	// maybe are the records of the next checkpoint that may have come before that time.
-	maybe    []frontier.Span
-	followed bool // there is a next
+	maybe           []frontier.Span
+	maybeSummarised []frontier.Span // those of them for which a summary stood in
+	followed        bool            // there is a next
 }
 
 // find returns a partition's last checkpoint by a time.
@@ -53,7 +54,7 @@ func find(shard store.Shard, t Time) (f found, _ error) {
 		}
 	}
 	if f.followed = next != nil; f.followed && !quiet && mayPrecede(next, t) {
-		f.maybe = restsOn(later).Minus(restsOn(f.Checkpoint))
+		f.maybe, f.maybeSummarised = restsOn(later).Minus(restsOn(f.Checkpoint)), later.Summarised
 	}
 	return f, nil
 }

@@ -25,7 +25,10 @@ type When struct {
 	Policy string // its version, by today's rule
 	// Without leaves out what some partners' merges brought.
 	Without []Since `cbor:",omitempty"`
-	Stale   bool    `cbor:",omitempty"` // the journal may be read without a majority
+	// Cuts are those of them before which the partner's reports had been coming.
+	Cuts   []Since    `cbor:",omitempty"`
+	Assume Assumption `cbor:",omitempty"`
+	Stale  bool       `cbor:",omitempty"` // the journal may be read without a majority
 }
 
 // Since is all of a network's records and revocations that came after a time.
@@ -108,7 +111,11 @@ func (s *Service) rebuildAlone(ctx context.Context, shard store.Shard, w When, t
 	if err != nil {
 		return nil, label, err
 	}
-	return s.pictureOf(shard.Partition, excerpts, things, policy).At(s.Instant(w.At)), label, nil
+	assumed, err := s.assumed(shard, w, policy, things)
+	if err != nil {
+		return nil, label, err
+	}
+	return s.pictureOf(shard.Partition, append(excerpts, assumed...), things, policy).At(s.Instant(w.At)), label, nil
 }
 
 // pictureOf returns one in memory.
@@ -151,14 +158,7 @@ func (s *Service) Excerpts(shard store.Shard, w When, things []string) (excerpts
 	}
 	held, _, err := without(shard, restsOn(f.Checkpoint), w.Without)
 	if err == nil {
-		excerpts, err = shard.Excerpts(held, things)
-	}
-	if errors.Is(err, logstore.ErrInexact) {
-		why := "it lacks some of those records, or cannot tell them from later ones"
-		if len(shard.Frontier().Lacks(f.Summarised...)) > 0 {
-			why = "a partner's summary stood in for records that have yet to come"
-		}
-		err = fmt.Errorf("%w: %s cannot rebuild the picture of that time: %s", rpc.ErrUnavailable, shard.Store, why)
+		excerpts, err = excerptsOf(shard, held, things, f.Summarised)
 	}
 	if err != nil {
 		return nil, label, err
@@ -174,6 +174,19 @@ func (s *Service) Excerpts(shard store.Shard, w When, things []string) (excerpts
 	return excerpts, label, nil
 }
 
+// excerptsOf says why, if a replica cannot give exactly some records.
+func excerptsOf(shard store.Shard, held frontier.Frontier, things []string, summarised []frontier.Span) ([]logstore.Excerpt, error) {
+	excerpts, err := shard.Excerpts(held, things)
+	if errors.Is(err, logstore.ErrInexact) {
+		why := "it lacks some of those records, or cannot tell them from later ones"
+		if len(shard.Frontier().Lacks(summarised...)) > 0 {
+			why = "a partner's summary stood in for records that have yet to come"
+		}
+		err = fmt.Errorf("%w: %s cannot rebuild the picture of that time: %s", rpc.ErrUnavailable, shard.Store, why)
+	}
+	return excerpts, err
+}
+
 // find also allows for what has come since the last checkpoint. For endOfTime it returns what is held now.
 func (s *Service) find(shard store.Shard, t Time) (found, error) {
 	now := store.CheckpointOf(s.store, shard.Partition)
@@ -182,7 +195,7 @@ func (s *Service) find(shard store.Shard, t Time) (found, error) {
 	}
 	f, err := find(shard, t)
 	if lately := s.lately(); !f.followed && (lately.Era != t.Era || lately.MS-t.MS < 2*coarse.every.Milliseconds()) {
-		f.maybe = restsOn(now).Minus(restsOn(f.Checkpoint))
+		f.maybe, f.maybeSummarised = restsOn(now).Minus(restsOn(f.Checkpoint)), now.Summarised
 	}
 	return f, err
 }
@@ -201,8 +214,15 @@ func without(shard store.Shard, held frontier.Frontier, merges []Since) (kept, b
 
 // thingsIn returns, in order, the things that some records are about. If among is not nil, it looks only for those.
 func thingsIn(shard store.Shard, held frontier.Frontier, among []string) ([]string, error) {
-	things := []string{}
 	excerpts, err := shard.Excerpts(held, among)
+	if err != nil {
+		return nil, err
+	}
+	return thingsOf(excerpts)
+}
+
+func thingsOf(excerpts []logstore.Excerpt) (_ []string, err error) {
+	things := []string{}
 	for i := 0; i < len(excerpts) && err == nil; i++ {
 		err = excerpts[i].Things(func(run []record.Record) bool {
 			things = append(things, strings.Clone(run[0].Thing))
