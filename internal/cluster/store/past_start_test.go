@@ -146,3 +146,29 @@ func TestACutWhileTheJournalHasNoMajorityIsAMerge(t *testing.T) {
 		}
 	})
 }
+
+// One look may then end the merge that a new partner opens, and begin the next.
+func TestANewPartnerWhoseLinkComesUpDuringALookHasAMerge(t *testing.T) {
+	for after := time.Duration(0); after < 1500*time.Millisecond; after += 125 * time.Millisecond {
+		t.Run(after.String(), func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				b, a := w.found("tessaly", 1), w.found("norvale", 1)
+				w.between = memnet.Path{Delay: 50 * time.Millisecond}
+				w.link(a, b)
+				b.start()
+				a.start()
+				b.save(b.report("crew", 2, thing, "closed"))
+				time.Sleep(3 * time.Second)
+				w.must(admin.Agree(nil, a.operator, b.operator))
+				b.publish(b.operator.State.Documents()...)
+				a.gateway.stop()
+				time.Sleep(after)
+				a.publish(a.operator.State.Documents()...)
+				a.launch(a.gateway, a.operator.State.Documents())
+				if m, changes := a.lastMerge(time.Time{}); m.Records != 1 || changes[thing] != answer.ChangeHazardBegan {
+					w.Errorf("the merge %+v changed %v", m, changes)
+				}
+			})
+		})
+	}
+}

@@ -89,6 +89,7 @@ type journalist struct {
 // A partner is what a journalist knows of another network.
 type partner struct {
 	unseen Time            // since when nobody has followed it, or zero
+	ended  Time            // its last merge, or zero
 	open   []Merge         // one, unless two stores have kept the journal at once
 	point  watermark.Point // at the last look
 	target watermark.Point // which every partition must reach; zero until this store has caught up
@@ -136,7 +137,6 @@ func (j *journalist) takeOver(ctx context.Context) error {
 		return err
 	}
 	j.partners = map[string]*partner{}
-	ended := map[string]Time{}
 	for network := range store.ImportsOf(j.store, journalPartition) {
 		j.partners[network] = new(partner)
 	}
@@ -146,13 +146,13 @@ func (j *journalist) takeOver(ctx context.Context) error {
 		}
 		if p := j.partners[m.Network]; !m.over() {
 			p.open = append(p.open, m)
-		} else if m.Ended.compare(ended[m.Network]) > 0 {
-			ended[m.Network] = m.Ended
+		} else if m.Ended.compare(p.ended) > 0 {
+			p.ended = m.Ended
 		}
 	}
 	for network, p := range j.partners {
 		if len(p.open) == 0 {
-			p.unseen = j.unseenSince(network, ended[network], cuts)
+			p.unseen = j.unseenSince(network, p.ended, cuts)
 		}
 	}
 	return nil
@@ -243,7 +243,13 @@ func (j *journalist) begin(ctx context.Context, network string, p *partner, down
 	return j.open(ctx, p, m)
 }
 
+// open saves a new merge. It begins after the last has ended, since merges are told apart by their beginnings.
 func (j *journalist) open(ctx context.Context, p *partner, m Merge) error {
+	if m.Began.compare(p.ended) < 0 {
+		if m.Began = p.ended; m.linked() {
+			m.Linked = m.Began
+		}
+	}
 	begun := partner{open: []Merge{m}}
 	err := j.update(ctx, &begun, func(*Merge, Time) error { return nil })
 	if err == nil {
@@ -289,7 +295,7 @@ func (j *journalist) end(ctx context.Context, p *partner, caughtUp func(answer.F
 		return err
 	})
 	if err == nil {
-		p.open, p.target = nil, watermark.Point{}
+		p.open, p.target, p.ended = nil, watermark.Point{}, at
 	}
 	return err
 }
