@@ -23,6 +23,10 @@ The manual is about 23,000 words, leaving out the pages of figures and known iss
 - The alarms' meanings are in one TOML file. Putting them in each `Declare` would keep them nearer their cause, but would add text to the program that only the docs read.
 - Every command and flag that a page names is checked against the parser. The treaty's examples are scenarios of the verdict's tests, though nothing compares the page's table with them.
 
-## A wrong guess
+## What running the pages showed
 
 The deployment's rehearsal first paused a partner and resumed it at once, and then waited for ever for the merge to be listed. The cut had lasted 0.2 s, and stores look at their links once a second. The page now waits, and says why.
+
+Even with that wait, the merge went unlisted in 2 runs of 30, and in 5 of 100 with logging. That was a bug in the product. If a store's first look found the link down, and the link then came up within a quarter of a second, two merges were saved with one beginning, and the empty one hid the other.
+
+The tutorial failed in 1 run of 30, which was the page's fault. It read the changes while the merge was still going on, and got one of two linked ids. It now waits for the end.
