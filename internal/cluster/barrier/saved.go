@@ -18,7 +18,7 @@ import (
 
 // A replica holds a record before a majority does, and the write may then fail. Readers act on what they are
 // shown, and writers skip what they find there. So a default read ends by making sure that all which it may have
-// Shown is saved. What was once saved stays so, and is not asked about again.
+// shown is saved. What was once saved stays so, and is not asked about again.
 
 var errUnsaved = fmt.Errorf("%w: this store has reports that no majority of their replicas has taken, for want of stores or of room on their disks, so it gives only stale answers", rpc.ErrUnavailable)
 
@@ -37,7 +37,7 @@ func (b *Barrier) shown(parts []record.Partition) Shown {
 func (b *Barrier) unsaved(all Shown) (spans []frontier.Span) {
 	for p := range record.Partitions {
 		if f := all[record.Partition(p)]; len(f) > 0 {
-			spans = append(spans, f.Minus(b.Saved(record.Partition(p)))...)
+			spans = append(spans, b.saved[p].lacks(f)...)
 		}
 	}
 	return spans
@@ -47,6 +47,18 @@ func (b *Barrier) unsaved(all Shown) (spans []frontier.Span) {
 type saved struct {
 	mu sync.Mutex
 	frontier.Frontier
+}
+
+// lacks returns what is not known to be saved of a frontier. If the two are equal it keeps that one in
+// the place of its own. They then share their memory, and are compared at no cost until a log grows.
+func (s *saved) lacks(f frontier.Frontier) []frontier.Span {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	spans := f.Minus(s.Frontier)
+	if len(spans) == 0 && len(f) == len(s.Frontier) && len(s.Minus(f)) == 0 {
+		s.Frontier = f
+	}
+	return spans
 }
 
 // Saved returns what is known to be saved of a partition.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"runtime"
 	"slices"
 	"sync"
 
@@ -63,19 +64,21 @@ func (s *State) Add(docs ...Document) (*State, error) { return s.add(docs, fromH
 
 func (s *State) add(docs []Document, by way) (*State, error) {
 	refused := &refusals{offered: map[trust.DocumentID]bool{}}
-	var entries []*entry
+	var fresh []Document
 	for _, doc := range docs {
-		id := doc.ID()
-		if s.held[id] != nil || refused.offered[id] {
-			continue
+		if id := doc.ID(); s.held[id] == nil && !refused.offered[id] {
+			refused.offered[id], fresh = true, append(fresh, doc)
 		}
-		refused.offered[id] = true
-		e, err := open(doc)
+	}
+	var entries []*entry
+	opened, errs := openAll(fresh)
+	for i, e := range opened {
+		err := errs[i]
 		if err == nil && !e.Shared && (by == overLink || e.Anchor != s.home) {
 			err = e.refuse(errors.New("this kind stays in its own network"))
 		}
 		if err != nil {
-			refused.add(id, err)
+			refused.add(fresh[i].ID(), err)
 			continue
 		}
 		e.way = by
@@ -92,6 +95,25 @@ func (s *State) add(docs []Document, by way) (*State, error) {
 		next = s.extend(entries, refused)
 	}
 	return next, refused.err()
+}
+
+// openAll is open for each document. A start checks the signatures of thousands, so it uses every core.
+func openAll(docs []Document) ([]*entry, []error) {
+	const worthACore = 32
+	entries, errs := make([]*entry, len(docs)), make([]error, len(docs))
+	workers := min(1+len(docs)/worthACore, runtime.GOMAXPROCS(0))
+	work := func(first int) {
+		for i := first; i < len(docs); i += workers {
+			entries[i], errs[i] = open(docs[i])
+		}
+	}
+	var others sync.WaitGroup
+	for first := 1; first < workers; first++ {
+		others.Go(func() { work(first) })
+	}
+	work(0)
+	others.Wait()
+	return entries, errs
 }
 
 func compareEntries(a, b *entry) int { return cmp.Or(a.rank-b.rank, bytes.Compare(a.ID[:], b.ID[:])) }

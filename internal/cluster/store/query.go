@@ -231,9 +231,9 @@ func (q Query[Req, Resp]) answerer(s *Store) func(context.Context, queryRequest[
 		}
 		// A store whose documents are behind may hold a network that it cannot yet name.
 		for _, p := range parts {
-			for _, e := range s.ledger.Frontier(p) {
-				if _, named := reply.Reach.Imports[e.Log.Origin]; !named && !s.isHome(e.Log) {
-					reply.Reach.Imports[e.Log.Origin] = point{}
+			for _, origin := range s.ledger.Origins(p) {
+				if _, named := reply.Reach.Imports[origin]; !named && origin != s.home {
+					reply.Reach.Imports[origin] = point{}
 				}
 			}
 		}

@@ -82,3 +82,13 @@ func (g *Growing) newView(scope Scope, chosen []bool) View {
 	g.views = append(g.views, keptView{v, chosen})
 	return v
 }
+
+// Origins returns the networks of which any log is held.
+func (g *Growing) Origins() (origins []string) {
+	for _, class := range g.classes {
+		if !slices.Contains(origins, class.Origin) {
+			origins = append(origins, class.Origin)
+		}
+	}
+	return origins
+}

@@ -104,6 +104,14 @@ func (l *Ledger) View(p record.Partition, scope frontier.Scope) frontier.View {
 	return part.frontier.View(scope)
 }
 
+// Origins returns the networks of which a partition holds any log.
+func (l *Ledger) Origins(p record.Partition) []string {
+	part := &l.partitions[p]
+	part.mu.Lock()
+	defer part.mu.Unlock()
+	return part.frontier.Origins()
+}
+
 // Shown returns what is held of a partition, with all that the picture has been offered of it.
 func (l *Ledger) Shown(p record.Partition) frontier.Frontier {
 	for _, turn := range [...]chan struct{}{l.partitions[p].homeTurn, l.partitions[p].importTurn} {
