@@ -5,7 +5,6 @@ import (
 
 	"example.org/entente/internal/cluster/condition"
 	"example.org/entente/internal/cluster/replica"
-	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
 )
 
@@ -27,7 +26,7 @@ func conditionOf(s *Store) condition.Report {
 	}
 	r.FreeBytes, r.DiskBytes = s.Disk.Space()
 	for _, p := range record.PartitionsWhere(func(p record.Partition) bool { return l.Holds(s.name, p) }) {
-		if r.Records[p] = int64(frontier.Count(s.ledger.Frontier(p).Minus(nil))); moved {
+		if r.Records[p] = int64(s.ledger.Frontier(p).Count()); moved {
 			r.Unready[p] = replica.Moved
 		} else if state := s.standing.State(l, p); state != replica.Ready {
 			r.Unready[p] = state

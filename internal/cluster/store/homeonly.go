@@ -20,7 +20,7 @@ func (s Shard) PrivateBeyond(read frontier.Frontier, yield func(run []record.Rec
 }
 
 func (s Shard) beyond(lane frontier.Lane, read frontier.Frontier, yield func(run []record.Record)) (frontier.Frontier, error) {
-	held := s.ledger.Frontier(s.Partition).Only(func(log frontier.Log) bool { return log.Lane == lane })
+	held := s.ledger.View(s.Partition, func(log frontier.Log) bool { return log.Lane == lane }).Frontier
 	for _, span := range held.Minus(read) {
 		if err := s.ledger.Replay(span, func(_ frontier.Span, things logstore.Things) error {
 			return things(func(run []record.Record) bool { yield(run); return true })

@@ -245,6 +245,7 @@ func (v *evidence) update(state *metadata.State, log *slog.Logger) *timeline.Ord
 	}
 	v.state, v.opened, v.all = state, opened, all
 	if order := timeline.NewOrder(all); v.order == nil || order.Digest() != v.order.Digest() {
+		v.order.Shed()
 		v.order = order
 		v.changed.Raise()
 	}

@@ -38,7 +38,7 @@ func (f Frontier) Only(keep func(Log) bool) Frontier {
 	if first < 0 {
 		return f
 	}
-	out := append(make(Frontier, 0, len(f)-1), f[:first]...)
+	out := append(Frontier{}, f[:first]...) // with no room for the rest, since few may be kept for long
 	for _, e := range f[first+1:] {
 		if keep(e.Log) {
 			out = append(out, e)
@@ -84,6 +84,16 @@ func (f Frontier) Minus(g Frontier) (out []Span) {
 		}
 	}
 	return out
+}
+
+// Count returns how many records are held.
+func (f Frontier) Count() (n int) {
+	for i := range f {
+		for _, r := range f[i].Held {
+			n += r.Len()
+		}
+	}
+	return n
 }
 
 // A Summary describes a frontier in a size that grows with the logarithm of

@@ -40,10 +40,28 @@ const noBound = math.MinInt64
 var noPoint = point{noBound, noBound}
 
 func once[T any](p *atomic.Pointer[T], compute func() T) T {
-	if p.Load() == nil {
-		p.CompareAndSwap(nil, new(compute()))
+	known := p.Load()
+	if known == nil {
+		known = new(compute())
+		p.CompareAndSwap(nil, known)
 	}
-	return *p.Load()
+	return *known
+}
+
+// Shed frees what has been worked out so far, and changes no answer. It is for an Order that a newer
+// one has replaced. Several are kept for the answers that began under them, and are seldom asked again.
+func (o *Order) Shed() {
+	if o == nil {
+		return
+	}
+	for _, e := range o.eras {
+		e.floors.Store(nil)
+		e.cones.row.Store(nil)
+		e.shortests.row.Store(nil)
+		for _, v := range e.views {
+			v.Store(nil)
+		}
+	}
 }
 
 // numberEras makes the nodes, once all crossings have been added.
@@ -151,16 +169,45 @@ func (o *Order) viewOf(e *eraNode, partner string) view {
 			}
 			v.crossings[i], v.met = b, v.met || b.low != noBound && b.high != noBound
 		}
-		reading := func(i int32) int64 { return [...]int64{v.crossings[i/2].low, v.crossings[i/2].high}[i%2] }
-		for i := range int32(2 * len(crossings)) {
-			if reading(i) != noBound {
-				v.readings = append(v.readings, i)
-			}
-		}
-		slices.SortFunc(v.readings, func(a, b int32) int { return cmp.Or(cmp.Compare(reading(a), reading(b)), cmp.Compare(a, b)) })
+		v.readings = inOrder(v.crossings)
 		v.lastSeen = o.lastSeen(e.EraKey)
 		return v
 	})
+}
+
+// inOrder returns a view's readings.
+func inOrder(crossings []bounds) []int32 {
+	type reading struct {
+		ms    int64
+		place int32
+	}
+	compare := func(a, b reading) int {
+		if a.ms != b.ms {
+			return cmp.Compare(a.ms, b.ms)
+		}
+		return int(a.place - b.place)
+	}
+	// The low bounds are nearly in order already, and so are the high ones. Together they are not.
+	lows, highs := make([]reading, 0, len(crossings)), make([]reading, 0, len(crossings))
+	for i, b := range crossings {
+		if b.low != noBound {
+			lows = append(lows, reading{b.low, int32(2 * i)})
+		}
+		if b.high != noBound {
+			highs = append(highs, reading{b.high, int32(2*i + 1)})
+		}
+	}
+	slices.SortFunc(lows, compare)
+	slices.SortFunc(highs, compare)
+	all := make([]int32, len(lows)+len(highs))
+	for i := range all {
+		if len(highs) == 0 || len(lows) > 0 && compare(lows[0], highs[0]) < 0 {
+			all[i], lows = lows[0].place, lows[1:]
+		} else {
+			all[i], highs = highs[0].place, highs[1:]
+		}
+	}
+	return all
 }
 
 // A joiner holds the buffers in which two views become a Relation.

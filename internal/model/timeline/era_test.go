@@ -121,7 +121,10 @@ func TestRelationsAreThoseOfEachPairByItself(t *testing.T) {
 		o := orderOf(crossings...)
 		plain := plainOrder{o, new(sync.Map)}
 		eras := slices.SortedFunc(maps.Keys(o.eras), EraKey.compare)
-		for _, from := range eras {
+		for i, from := range eras {
+			if i == len(eras)/2 {
+				o.Shed()
+			}
 			for _, to := range eras {
 				if from == to || from.Network != to.Network && len(o.between[from.Network][to.Network]) == 0 {
 					continue

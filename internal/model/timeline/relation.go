@@ -146,14 +146,7 @@ func (r *run) add(s *sighting) {
 // relate joins sightings into knots, which are none if no sighting bounds from below. It builds them in
 // an empty buffer. It also counts how often the sightings left the cone.
 func relate(knots []knot, sightings []sighting) (_ []knot, breaks int) {
-	for i := 1; i < len(sightings); i++ {
-		if a, b := sightings[i-1].at(), sightings[i].at(); a.x > b.x || a.x == b.x && a.y > b.y {
-			slices.SortStableFunc(sightings, func(a, b sighting) int {
-				return cmp.Or(cmp.Compare(a.at().x, b.at().x), cmp.Compare(a.at().y, b.at().y))
-			})
-			break
-		}
-	}
+	sortSightings(sightings)
 	knots = slices.Grow(knots, len(sightings))
 	current := run{knots: knots}
 	finish := func() {
@@ -181,4 +174,23 @@ func relate(knots []knot, sightings []sighting) (_ []knot, breaks int) {
 		knots[i].y = min(knots[i].y, knots[i+1].y)
 	}
 	return knots, breaks
+}
+
+// sortSightings orders them by x and then y, and is stable. A view has them in order of x, so as a rule only a few that share one need sorting.
+func sortSightings(all []sighting) {
+	compare := func(a, b sighting) int {
+		return cmp.Or(cmp.Compare(a.at().x, b.at().x), cmp.Compare(a.at().y, b.at().y))
+	}
+	for from, to := 0, 0; from < len(all); from = to {
+		x := all[from].at().x
+		for to++; to < len(all) && all[to].at().x <= x; to++ {
+			if all[to].at().x < x {
+				slices.SortStableFunc(all, compare)
+				return
+			}
+		}
+		if to-from > 1 {
+			slices.SortStableFunc(all[from:to], compare)
+		}
+	}
 }

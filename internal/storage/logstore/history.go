@@ -31,12 +31,15 @@ func (l *Ledger) Histories(things []string) (map[string][]record.Record, error) 
 		}
 		return true
 	}
+	sought := make([]thingSet, len(things))
+	for i, thing := range things {
+		sought[i] = thingSetOf(thing)
+	}
 	for _, p := range pieces {
-		b, err := l.read(p)
-		if err == nil {
-			err = b.Select(things, take)
+		if !slices.ContainsFunc(sought, thingSet(p.things.Load()).mayHave) {
+			continue
 		}
-		if err != nil {
+		if err := l.selectOf(p, things, take); err != nil {
 			return nil, err
 		}
 	}
@@ -55,6 +58,21 @@ func (l *Ledger) Histories(things []string) (map[string][]record.Record, error) 
 		all[thing] = record.Distinct(records)
 	}
 	return all, nil
+}
+
+// selectOf gives take what a piece has about some things, and perhaps about others. It notes the things of a small piece, if they were not known.
+func (l *Ledger) selectOf(p *piece, things []string, take func([]record.Record) bool) error {
+	b, err := l.read(p)
+	if err != nil {
+		return err
+	} else if p.things.Load() != 0 || p.span.Len() >= ManyRecords {
+		return b.Select(things, take)
+	}
+	var all thingSet
+	if err = b.Each(func(run []record.Record) bool { all |= thingSetOf(run[0].Thing); take(run); return true }); err == nil {
+		p.things.Store(uint64(all))
+	}
+	return err
 }
 
 // lanesOf accepts the logs in which a thing can be.

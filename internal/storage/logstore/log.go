@@ -29,6 +29,7 @@ type piece struct {
 	draft    bool                          // see column.Draft
 	plain    int                           // the sum of column.Size
 	kinds    kinds
+	things   atomic.Uint64              // a thingSet
 	fences   fences                     // its partition's mutex guards it
 	survey   atomic.Pointer[keptSurvey] // nil only while Open has yet to describe it
 }
@@ -42,6 +43,7 @@ func newPiece(b *block.Block, at segfile.Place) *piece {
 // describe gives a new piece its outline.
 func (l *Ledger) describe(p *piece, o Outline) {
 	p.plain, p.kinds = o.Plain, o.Kinds
+	p.things.Store(uint64(o.Things))
 	l.keepSurvey(p, o.Survey)
 	l.unlisted.Add(int64(p.place.Load().Size))
 }

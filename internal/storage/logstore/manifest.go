@@ -21,6 +21,8 @@ type manifest struct {
 	Logs  []listedLog
 	// Tallies may cover what lies in the write-ahead files, or has been lost since.
 	Tallies []Tally
+	// Things has an entry for each piece of each log in turn. Release 0.2.0 wrote none.
+	Things []thingSet
 }
 
 type listedLog struct {
@@ -102,6 +104,7 @@ func (p *partition) list(m *manifest) {
 	for _, log := range p.logs {
 		listed := listedLog{Log: log.Log}
 		for _, p := range log.pieces {
+			m.Things = append(m.Things, thingSet(p.things.Load()))
 			listed.Pieces = append(listed.Pieces, listedPiece{
 				Range: p.span.Range, Block: listPlace(*p.place.Load()), Survey: listPlace(p.survey.Load().place),
 				Cuttable: p.cuttable, Draft: p.draft, Plain: p.plain, Kinds: p.kinds, Fences: p.fences,
@@ -120,6 +123,10 @@ func (l *Ledger) unlist(m manifest, found []holdings) {
 	for _, log := range m.Logs {
 		h := &found[log.Log.Partition]
 		for _, listed := range log.Pieces {
+			var things thingSet
+			if len(m.Things) > 0 {
+				things, m.Things = m.Things[0], m.Things[1:]
+			}
 			at, survey := placeOf(listed.Block), &keptSurvey{place: placeOf(listed.Survey)}
 			if !l.packs.Passed(at) {
 				continue
@@ -130,6 +137,7 @@ func (l *Ledger) unlist(m manifest, found []holdings) {
 			p := &piece{span: frontier.Span{Log: log.Log, Range: listed.Range}, cuttable: listed.Cuttable, draft: listed.Draft, plain: listed.Plain, kinds: listed.Kinds, fences: listed.Fences}
 			p.place.Store(&at)
 			p.survey.Store(survey)
+			p.things.Store(uint64(things))
 			h.pieces = append(h.pieces, p)
 		}
 	}

@@ -19,6 +19,7 @@ type Outline struct {
 	_      struct{} `cbor:",toarray"`
 	Plain  int      // the sum of column.Size
 	Kinds  kinds
+	Things thingSet
 	Survey survey
 }
 
@@ -27,6 +28,17 @@ type Outline struct {
 type kinds uint64
 
 func kindOf(thing string) kinds { return 1 << (xxh3.HashString(record.KindOf(thing)) % 64) }
+
+// A thingSet is a Bloom filter of things, with three bits for each. Zero means that they are not known. It
+// tells something only of a block with a few dozen, but ended lives leave hundreds of those in a partition.
+type thingSet uint64
+
+func thingSetOf(thing string) thingSet {
+	h := xxh3.HashString(thing)
+	return 1<<(h%64) | 1<<(h>>6%64) | 1<<(h>>12%64)
+}
+
+func (s thingSet) mayHave(t thingSet) bool { return s == 0 || s&t == t }
 
 // A seqRange bounds some sequence numbers. Those past 32 bits all look alike,
 // which only makes a piece worth reading more often.
@@ -188,6 +200,7 @@ func outlineOf(f *column.Feed) (Outline, error) {
 	err := column.Merge([]*column.Feed{f}, func(p *column.Part) bool {
 		if p.NewThing {
 			o.Kinds |= kindOf(p.Records[0].Thing)
+			o.Things |= thingSetOf(p.Records[0].Thing)
 		}
 		return true
 	})
