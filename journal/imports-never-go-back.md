@@ -40,3 +40,17 @@ So imports joined the memory of what is saved, and their own hand-over was delet
 
 A read now fails if it cannot bring what it showed to a majority. That holds back no closure for long: the replicas that lack it form a majority and answer, and a stale read shows it.
 A list in a merge finds every replica behind on some partition. After one quick round, the first then waits for its passes.
+
+It cost nothing that could be measured. At `--scale 0.4` on `fibre`, under full traffic on 32 cores, three pairs gave reads at 99% of 53, 72 and 69 ms before, and 51, 74 and 59 after.
+
+## Rival summaries
+
+Records only add up, but a summary can replace another. Rivals were ranked by their tiers, and then by their points. So two tiers that a dead importer had left on one cut-off replica
+could later replace a newer urgent tier that reads had shown.
+
+| Option | Outcome |
+| --- | --- |
+| Rank by the point first | Not built. A newer urgent tier would then replace a whole summary that had been shown. |
+| An importer first asks a majority whether any has a summary | Not built. The older one can reach a majority between the question and the newer one's arrival. |
+| Never replace a summary by one that lacks some of it | Not built. Two rivals that nobody had seen would stop a partition's reads while its third replica was down. |
+| **Each replica that confirms a read's summary marks it on disk, and then takes only a rival that has as much** | Chosen. A marked one also replaces an unmarked rival. It costs one small write for each summary of a partition that is read. |

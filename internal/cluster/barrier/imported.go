@@ -119,7 +119,11 @@ func (b *Barrier) ensureSummariesSaved(ctx context.Context, l peers.Layout, tips
 			return peers.Ask(ctx, to.Peer, (*peers.Peer).Stalled, callHoldSummaries, nil, req)
 		})
 	})
-	if len(short) > 0 {
+	var lacking []summarysync.Tip
+	if len(short) == 0 { // this store vouches last, so that it is not held to a chain that no majority would take
+		lacking, why = b.Summaries.Vouch(tips, b.ImportPoint)
+	}
+	if len(short)+len(lacking) > 0 || why != nil {
 		return fmt.Errorf("%s: %w (%v)", b.Peers.Self, errUnsaved, why) //nolint:errorlint // a peer's kind of error is not the reader's
 	}
 	b.Summaries.NoteSaved(tips)
@@ -148,7 +152,10 @@ func (b *Barrier) serveHoldSummaries(ctx context.Context, req holdSummariesReque
 		b.CopyPieces(ctx, rpc.Caller(ctx).Node, own)
 	}
 	var lacking []summarysync.Tip
-	r, err := b.Accept(req.Map, namesOfTips(req.Tips), func() error { lacking = behind(); return nil })
+	r, err := b.Accept(req.Map, namesOfTips(req.Tips), func() (err error) {
+		lacking, err = b.Summaries.Vouch(req.Tips, b.ImportPoint)
+		return err
+	})
 	for _, tip := range lacking {
 		r.Uncounted = append(r.Uncounted, tip.Key.Partition)
 	}

@@ -24,7 +24,8 @@ type Chain struct {
 	owed    []frontier.Span // what was lacking of each piece's New when last seen, not joined
 	signers []trust.KeyID
 	links   []link
-	half    *half // if it has only the urgent half of its last patch
+	shown   digest // of its opening, once a read may have shown it; see Holder.Vouch
+	half    *half  // if it has only the urgent half of its last patch
 }
 
 // A half is a patch that the later tiers have yet to get, and how far those have come without it.
@@ -161,16 +162,29 @@ type Tip struct {
 	Basis  Basis
 	At     watermark.Point
 	Length int
+	Shown  digest
 }
 
 // Tip describes the chain.
 func (c *Chain) Tip() Tip {
-	return Tip{Key: c.Opening.Key, State: c.state(), Tiers: c.Tiers, Basis: c.Basis, At: c.At, Length: len(c.links)}
+	return Tip{Key: c.Opening.Key, State: c.state(), Tiers: c.Tiers, Basis: c.Basis, At: c.At, Length: len(c.links), Shown: c.shown}
 }
 
-// beats reports whether a chain should replace another. Both are true, so this
-// only has to be the same at each replica, and never to give up what is known.
+// covers reports whether a chain has all the tiers of another, to as late a point.
+func (t Tip) covers(u Tip, later func(a, b watermark.Point) bool) bool {
+	return t.Tiers&u.Tiers == u.Tiers && !later(u.At, t.At)
+}
+
+// beats reports whether a chain should replace another. Both are true, so this only
+// has to be the same at each replica, and never to give up what a read may have shown.
 func (t Tip) beats(u Tip, current Basis, later func(a, b watermark.Point) bool) bool {
+	switch {
+	case t.Shown == u.Shown && t.At == u.At: // neither was shown, or their tiers can be put together
+	case u.Shown != digest{} && !t.covers(u, later):
+		return false
+	case t.Shown != digest{} && !u.covers(t, later):
+		return true
+	}
 	count := func(b bool) int {
 		if b {
 			return 1

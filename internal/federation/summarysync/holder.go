@@ -38,6 +38,9 @@ type Holder struct {
 	files   files
 	origins sync.Map // name -> *[record.Partitions]slot
 	bases   sync.Map // origin -> basisUnder
+
+	savingShown  chan struct{} // held while the shownFile is written
+	unsavedShown atomic.Bool
 }
 
 type basisUnder struct {
@@ -52,7 +55,7 @@ type basisUnder struct {
 // A file outlasts the chains that have ended, while any other in it stands. Only pieces that changed the
 // standing chain were written, so of a partition's chains the one that was last written to is the one that stood.
 func Open(c Config) (*Holder, error) {
-	h := &Holder{Config: c, files: files{disk: c.Disk, live: map[string]int64{}}}
+	h := &Holder{Config: c, savingShown: make(chan struct{}, 1), files: files{disk: c.Disk, live: map[string]int64{}}}
 	chains := map[Key][]*Chain{} // in the order of their last pieces
 	var run []*Piece
 	var places []place
@@ -82,6 +85,7 @@ func Open(c Config) (*Holder, error) {
 	for _, f := range loaded {
 		h.files.use(f, -1)
 	}
+	h.loadShown()
 	return h, err
 }
 
@@ -195,8 +199,16 @@ func (h *Holder) next(old *Chain, pieces []*Piece, places []place) (_ *Chain, ri
 	if next := old.extended(pieces, places); next != nil {
 		return next, false
 	}
-	if next := (*Chain)(nil).extended(pieces, places); next != nil && h.beats(next.Tip(), old) {
-		return next, true
+	if next := (*Chain)(nil).extended(pieces, places); next != nil {
+		tip := next.Tip()
+		if s := h.slot(tip.Key); s != nil {
+			if heard := s.heard.Load(); heard != nil && heard.State == tip.State {
+				tip = *heard
+			}
+		}
+		if h.beats(tip, old) {
+			return next, true
+		}
 	}
 	return old, false
 }
@@ -231,6 +243,9 @@ func (h *Holder) add(pieces []*Piece, places []place) {
 func (h *Holder) install(s *slot, next *Chain, rival bool) {
 	had := 0
 	if rival {
+		if old := s.chain.Load(); old != nil && old.shown != (digest{}) { // what it showed now rests on this one
+			next.shown = digestOf(next.Opening)
+		}
 		h.setAside(s)
 	} else if old := s.chain.Load(); old != nil {
 		had = len(old.links)
@@ -258,7 +273,7 @@ func (h *Holder) Renew(key Key, state digest, at watermark.Point) {
 
 // Hear takes note of another replica's chain. If that is worth copying, it returns the tip of this one's.
 func (h *Holder) Hear(theirs Tip, imported watermark.Point) (own Tip, better bool) {
-	c, origin := h.Chain(theirs.Key), theirs.Key.Origin
+	c := h.Chain(theirs.Key)
 	if own.Key = theirs.Key; c != nil {
 		if own = c.Tip(); own.State == theirs.State {
 			if own.At != theirs.At {
@@ -267,12 +282,20 @@ func (h *Holder) Hear(theirs Tip, imported watermark.Point) (own Tip, better boo
 			return own, false
 		}
 	}
-	if s := h.slot(theirs.Key); s != nil {
-		if last := s.ended.Load(); last != nil && last.state() == theirs.State {
-			return own, false
+	if better = !h.outlived(theirs, imported) && h.beats(theirs, c); better && c != nil {
+		h.slot(theirs.Key).heard.Store(&theirs)
+	}
+	return own, better
+}
+
+// outlived reports whether a chain has ended here, or the import point has reached its own.
+func (h *Holder) outlived(t Tip, imported watermark.Point) bool {
+	if s := h.slot(t.Key); s != nil {
+		if last := s.ended.Load(); last != nil && last.state() == t.State {
+			return true
 		}
 	}
-	return own, (theirs.At == watermark.Point{} || h.Later(origin, theirs.At, imported)) && h.beats(theirs, c)
+	return t.At != watermark.Point{} && !h.Later(t.Key.Origin, t.At, imported)
 }
 
 // After returns the pieces that a replica with some tip needs, to have the chain that stands here.
@@ -305,6 +328,7 @@ type slot struct {
 
 	last  atomic.Pointer[sight]
 	saved atomic.Pointer[digest] // see NoteSaved
+	heard atomic.Pointer[Tip]    // the last that was worth copying, since pieces do not say that theirs was shown or renewed
 
 	turn chan struct{} // guards the rest, and is held across calls to the disk
 	standing
