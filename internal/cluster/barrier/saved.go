@@ -14,6 +14,7 @@ import (
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/platform/rpc"
+	"example.org/entente/internal/platform/schedlag"
 )
 
 // A replica holds a record before a majority does, and the write may then fail. Readers act on what they are
@@ -124,7 +125,7 @@ func (b *Barrier) obtain(ctx context.Context, from *peer, spans []frontier.Span)
 // runSaved learns what is saved as it goes, so that no read waits for a replica that has come back to catch up on it.
 func (b *Barrier) runSaved() {
 	var before Shown
-	for host.Pause(b.Peers.Context, time.Second+4*b.Peers.Slack(), nil) {
+	for host.Pause(b.Peers.Context, schedlag.Stretch(time.Second, 4*time.Second)+4*b.Peers.Slack(), nil) {
 		l := b.Peers.Layout()
 		_ = b.EnsureSaved(b.Peers.Context, l, before, false) // the next round or read asks again
 		before = b.shown(record.PartitionsWhere(func(p record.Partition) bool { return l.Holds(b.Peers.Self, p) }))

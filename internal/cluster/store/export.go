@@ -28,6 +28,8 @@ func (x exporter) HadLease(at time.Time) bool {
 
 func (x exporter) Stores() int { return len(x.store.layout().Now.Stores) }
 
+func (x exporter) Partners() int { return len(x.store.Board.State().Partners()) }
+
 func (x exporter) Floor() (point, bool) {
 	now, ok := x.store.Keeper.Floor()
 	return point{Era: now.Era, MS: now.Earliest}, ok

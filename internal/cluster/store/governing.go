@@ -9,6 +9,7 @@ import (
 
 	"example.org/entente/internal/cluster/metadata"
 	"example.org/entente/internal/platform/host"
+	"example.org/entente/internal/platform/schedlag"
 	"example.org/entente/internal/storage/logstore"
 )
 
@@ -33,7 +34,7 @@ func (s *Store) openGoverning() {
 func (s *Store) runGoverning() {
 	damaged, changed := s.Board.Damage() != "", s.ledger.Changed()
 	s.measure() // not in Open, as the first reads every survey
-	for turn := 0; host.Pause(s.ctx, time.Second, nil); turn++ {
+	for turn := 0; host.Pause(s.ctx, schedlag.Stretch(time.Second, 4*time.Second), nil); turn++ {
 		const diskEvery = 60
 		select {
 		case <-changed:

@@ -18,6 +18,7 @@ import (
 	"example.org/entente/internal/model/watermark"
 	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/platform/rpc"
+	"example.org/entente/internal/platform/schedlag"
 	"example.org/entente/internal/storage/logstore"
 )
 
@@ -115,6 +116,8 @@ func (r *repairer) run(ctx context.Context) {
 		gap := min(time.Duration(len(l.Now.Stores))*100*time.Millisecond, 2*time.Second)
 		if len(s.standing.Unready(l)) > 0 {
 			gap /= 6
+		} else {
+			gap = schedlag.Stretch(gap, 3*time.Second)
 		}
 		if !host.Pause(ctx, gap, poked) {
 			return

@@ -11,6 +11,7 @@ import (
 	"example.org/entente/internal/cluster/writer"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/host"
+	"example.org/entente/internal/platform/schedlag"
 	"example.org/entente/internal/storage/logstore"
 )
 
@@ -31,7 +32,7 @@ type upkeep struct {
 	flushed, rushed          time.Time
 	counted, listed          time.Time
 	tidy                     int64 // the ledger's Edits when it last had nothing to join or collect
-	scrubbed                 time.Time
+	scrubbed, foundTidy      time.Time
 	scrubs                   int
 	links                    map[string]linkWatch // by partner
 }
@@ -127,7 +128,8 @@ func (u *upkeep) atEase(now time.Time) (worked bool, err error) {
 			return false, err
 		}
 	}
-	if edits := s.ledger.Edits(); edits != u.tidy {
+	// A look goes through every block, so a store that is short of processor time waits after one that found nothing.
+	if edits := s.ledger.Edits(); edits != u.tidy && now.Sub(u.foundTidy) >= schedlag.Stretch(time.Second, 10*time.Second)-time.Second {
 		if worked, err = u.join(thrift); worked || err != nil {
 			return worked, err
 		}
@@ -136,7 +138,7 @@ func (u *upkeep) atEase(now time.Time) (worked bool, err error) {
 		if done(); worked || err != nil {
 			return worked, err
 		}
-		if !rushed {
+		if u.foundTidy = now; !rushed {
 			u.tidy = edits
 		}
 	}

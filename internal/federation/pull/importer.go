@@ -14,6 +14,7 @@ import (
 	"example.org/entente/internal/model/placement"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/host"
+	"example.org/entente/internal/platform/schedlag"
 )
 
 // runImports keeps one importer going for each other member of the treaty.
@@ -169,7 +170,7 @@ func (im *importer) arrange(ctx context.Context) (again time.Duration) {
 	if im.gauging {
 		return 40 * time.Millisecond
 	}
-	return 250 * time.Millisecond
+	return schedlag.Stretch(250*time.Millisecond, time.Second)
 }
 
 // wants reports whether a want is of the store that its partition is taken from, and of its commission if of any. The caller holds im.mu.

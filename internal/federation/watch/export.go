@@ -21,6 +21,7 @@ import (
 	"example.org/entente/internal/model/watermark"
 	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/platform/rpc"
+	"example.org/entente/internal/platform/schedlag"
 	"example.org/entente/internal/storage/logstore"
 )
 
@@ -90,7 +91,7 @@ func (x Exporter) Serve(ctx context.Context, watcher string, req Request, w io.W
 			continue
 		}
 		// Each block costs a span on the link and a place on disk, so a busy stream waits to make them larger.
-		gap := min(50*time.Millisecond+time.Duration(b.seals())*5*time.Millisecond, longestGap)
+		gap := min(shortestGap+time.Duration(b.seals())*5*time.Millisecond, longestGap)
 		limit := Heartbeat
 		if n == 0 || b.At == (watermark.Point{}) {
 			limit = 200 * time.Millisecond
@@ -99,6 +100,8 @@ func (x Exporter) Serve(ctx context.Context, watcher string, req Request, w io.W
 			// bulletin, and so a barrier and three syncs, of its own.
 			gap = max(gap, min(time.Duration(stores)*60*time.Millisecond, 2*longestGap))
 		}
+		// Each report costs a bulletin for every partner. Together those get about the time that one partner's would, and less of it when the store is short.
+		gap = max(gap, schedlag.Stretch(min(time.Duration(x.Replica.Partners())*shortestGap, longestGap), limit))
 		if !e.waitForNews(ctx, gap, limit) {
 			return ctx.Err()
 		}
@@ -129,7 +132,7 @@ func (e *export) asked(test func(record.Partition) bool) []record.Partition {
 }
 
 func (e *export) waitForNews(ctx context.Context, gap, limit time.Duration) bool {
-	for start := time.Now(); host.Sleep(ctx, gap); gap = 50 * time.Millisecond {
+	for start := time.Now(); host.Sleep(ctx, gap); gap = shortestGap {
 		changed := e.Logs.Changed()
 		if time.Since(start) >= limit {
 			return true

@@ -35,6 +35,8 @@ type Replica interface {
 	// SplitRecent divides spans into the rest and what was written at home in the last few seconds.
 	SplitRecent(spans []frontier.Span) (rest, recent []frontier.Span)
 	Stores() int
+	// Partners returns how many other networks are in the treaty.
+	Partners() int
 	Round() Round
 }
 

@@ -79,10 +79,11 @@ func (b *Bulletin) seals() int {
 
 const (
 	// Heartbeat is the longest that an exporter waits for news.
-	Heartbeat  = 2500 * time.Millisecond
-	longestGap = 500 * time.Millisecond
-	window     = 1 << 20
-	sizeUnit   = 256
+	Heartbeat   = 2500 * time.Millisecond
+	shortestGap = 50 * time.Millisecond
+	longestGap  = 500 * time.Millisecond
+	window      = 1 << 20
+	sizeUnit    = 256
 	// Whatever a bulletin holds is ahead of the next urgent report, so it is kept small.
 	mostEnclosed    = 64 << 10
 	largestEnclosed = mostEnclosed / 4 // of one span

@@ -43,6 +43,7 @@ func (*replica) Governance(string) uint64           { return 1 }
 func (*replica) HadLease(time.Time) bool            { return true }
 func (*replica) ConfirmTime(context.Context)        {}
 func (*replica) Stores() int                        { return 3 }
+func (*replica) Partners() int                      { return 1 }
 func (r *replica) Round() Round                     { return r }
 func (*replica) Ready(record.Partition) bool        { return true }
 func (*replica) Intact() error                      { return nil }

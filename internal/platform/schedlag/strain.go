@@ -23,6 +23,13 @@ func Late() time.Duration { return time.Duration(late.Load()) }
 // High reports whether the process is so late that work which can wait should.
 func High() bool { return Late() > 30*time.Millisecond }
 
+// Stretch lengthens the pause between the rounds of some recurring work while the process is late, though not beyond longest.
+// Such work would otherwise take the same processor time however little there is, and leave none for work that ends.
+func Stretch(pause, longest time.Duration) time.Duration {
+	const punctual = 2 * time.Millisecond
+	return max(pause, min(pause*(Late()/time.Microsecond)/(punctual/time.Microsecond), longest))
+}
+
 // Watch measures until ctx ends.
 func Watch(ctx context.Context) {
 	defer late.Store(0)

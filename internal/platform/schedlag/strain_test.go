@@ -20,3 +20,13 @@ func TestLastingDelayIsStrainAndOnePauseIsNot(t *testing.T) {
 		}
 	}
 }
+
+func TestAPauseStretchesWithLatenessBetweenItsBounds(t *testing.T) {
+	defer late.Store(0)
+	const ms = time.Millisecond
+	for lateness, want := range map[time.Duration]time.Duration{0: 250 * ms, 2 * ms: 250 * ms, 5 * ms: 625 * ms, 200 * ms: time.Second} {
+		if late.Store(int64(lateness)); Stretch(250*ms, time.Second) != want || Stretch(time.Minute, time.Second) != time.Minute {
+			t.Errorf("at %v late, the pause is %v, and not %v", lateness, Stretch(250*ms, time.Second), want)
+		}
+	}
+}

@@ -26,7 +26,6 @@ import (
 	"cmp"
 	"context"
 	"net/http"
-	"strconv"
 	"time"
 
 	"example.org/entente/internal/cluster/store"
@@ -162,15 +161,6 @@ func mayPrecede(r *record.Record, t Time) bool {
 
 func byTime(a, b record.Record) int {
 	return cmp.Or(timeOf(&a).compare(timeOf(&b)), cmp.Compare(a.Seq, b.Seq))
-}
-
-// thingIn returns a private thing of a partition.
-func thingIn(p record.Partition, stem string) string {
-	for n := 0; ; n++ {
-		if name := store.PrivatePrefix + "checkpoints/" + stem + "/" + strconv.Itoa(n); record.PartitionOf(name) == p {
-			return name
-		}
-	}
 }
 
 // FirstReplica names the store to ask first about a partition's past, so that the work is shared and its results are found again.

@@ -31,6 +31,7 @@ import (
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/treaty"
 	"example.org/entente/internal/platform/host"
+	"example.org/entente/internal/platform/schedlag"
 )
 
 // A Speller finds the names under which a network holds things. It is safe for concurrent use.
@@ -66,7 +67,7 @@ func (s *Speller) Run(ctx context.Context) {
 	defer tasks.Wait()
 	tasks.Go(func() { s.keepIndexed(ctx) })
 	tasks.Go(func() { s.followLists(ctx) })
-	for host.Sleep(ctx, time.Second) {
+	for host.Sleep(ctx, schedlag.Stretch(time.Second, 8*time.Second)) {
 		for shard := range s.store.Held() {
 			_ = s.indexes[shard.Partition].update(ctx, shard) // a write then asks a replica
 		}
