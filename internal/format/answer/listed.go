@@ -3,7 +3,6 @@ package answer
 import (
 	"encoding/json"
 	"net/url"
-	"slices"
 	"strings"
 	"time"
 
@@ -159,8 +158,12 @@ func appendItems(items []string, list string) []string {
 	for i := 0; i < len(inner) && plain; i++ {
 		plain = inner[i] >= ' ' && inner[i] <= '~' && inner[i] != '\\'
 	}
-	if plain {
-		return slices.AppendSeq(items, strings.SplitSeq(inner, `","`))
+	for more := plain; more; {
+		var item string
+		if item, inner, more = strings.Cut(inner, `","`); !more {
+			return append(items, item)
+		}
+		items = append(items, item)
 	}
 	var all []string
 	if json.Unmarshal([]byte(list), &all) != nil {

@@ -92,10 +92,29 @@ func (h *hearing) placeAll() {
 		if first := h.bulletins[b.name]; int32(k) != b.name {
 			b.place, b.seriesKey = first.place, first.seriesKey
 		} else {
-			b.place = placeOf(h.claims[b.telling].Ref)
+			b.place = h.placeOf(h.claims[b.telling].Ref)
 			b.seriesKey = xxh3.HashString(b.series)
 		}
 	}
+}
+
+// placeOf remembers the places of feeds' editions, which are dear to read, and which all of a feed's facts have in common.
+func (f *fact) placeOf(name string) place {
+	const most, longest = 2048, 128
+	p, known := f.editions[name]
+	if known {
+		return p
+	}
+	if p = placeOf(name); p.edition.OfFeed() && len(name) <= longest {
+		if f.editions == nil || len(f.editions) == most {
+			f.editions = map[string]place{}
+		}
+		name = strings.Clone(name)
+		p.series = name[:len(p.series)]
+		p.edition.Series = p.series
+		f.editions[name] = p
+	}
+	return p
 }
 
 func sameName(a, b *Claim) bool { return a.Ref == b.Ref && a.scope() == b.scope() }

@@ -45,8 +45,9 @@ type fact struct {
 	entries         []entry // by claim
 	live            []int32
 	eras            eras
-	keys            []uint64 // for sorting
-	later           horizon  // for whichever set is in hand
+	keys            []uint64         // for sorting
+	later           horizon          // for whichever set is in hand
+	editions        map[string]place // see placeOf
 }
 
 // Decide returns the verdict on a fact. Claims may come in any order, and any

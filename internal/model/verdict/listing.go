@@ -139,11 +139,20 @@ func isListed(b *bulletin) bool { return b.edition.OfFeed() }
 func (h *hearing) dropRelisted(listings, others []*bulletin) []*bulletin {
 	isNull := func(b *bulletin) bool { return h.values[b.telling].Sense == treaty.NoValue }
 	slices.SortFunc(listings, func(a, b *bulletin) int {
-		return cmp.Or(b.edition.Compare(a.edition), count(isNull(b))-count(isNull(a)), h.byMessage(a.telling, b.telling))
+		if c := b.edition.Compare(a.edition); c != 0 {
+			return c
+		}
+		return cmp.Or(count(isNull(b))-count(isNull(a)), h.byMessage(a.telling, b.telling))
 	})
 	listings = h.dropUnseen(listings)
 	newest := leaders{}
-	for _, y := range listings {
+	alike := func(a, b *bulletin) bool {
+		return a.edition.Series == b.edition.Series && a.teller == b.teller && h.claims[a.telling].Teller == h.claims[b.telling].Teller && isNull(a) == isNull(b)
+	}
+	for k, y := range listings {
+		if k > 0 && alike(listings[k-1], y) {
+			continue // it can lead nothing that the newer one does not
+		}
 		newest.add(y.edition.Series, y)
 		newest.add(record.Folder(y.edition.Series), y)
 		h.addEnder(newest, y)
