@@ -3,7 +3,7 @@
 **What.** In the simulation's seeds 25 and 27, two replicas of one partition had other digests on the same records and policy, and raised `picture_wrong`.
 One of them had lost some of a fact's frozen inputs from its list, its count and its digest. A frozen claim has no weight, so the value was right.
 
-**Found by** seeds 1 to 40, on a build made at about `26465cd5`. A clean build of that commit passes both, so the cause was found by reading, and then shown by a test.
+**Found by** seeds 1 to 40, on a build made at about `26465cd5`. Clean builds of that commit and its parent pass both, so the cause was found by reading, and then shown by a test.
 That it is what those two runs met is inferred: both were miniature builds, which audit every second, and in both the digests agreed as soon as the right replica had rebuilt.
 
 **Cause.** A cold map names its layer by the hash of the layer's bytes. Where two layers overlap, each common claim is an input in one and a copy in the other, and the maps say so.
