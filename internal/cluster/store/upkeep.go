@@ -20,7 +20,9 @@ var (
 	// ready whenever the link returns. In a rush each record is repacked few times.
 	atLeisure = logstore.Thrift{Growth: 1.125, Pieces: 2, Drafts: true}
 	inARush   = logstore.Thrift{Growth: 10, Pieces: 2}
-	noJoins   = logstore.Thrift{Pieces: math.MaxInt32}
+	// While uploads fill one tail after another, most records are packed only once, afterwards.
+	inAFlood = logstore.Thrift{Growth: 64, Pieces: 2}
+	noJoins  = logstore.Thrift{Pieces: math.MaxInt32}
 )
 
 // upkeep packs, joins, collects, counts, lists and scrubs the ledger, in the gaps of other work.
@@ -29,7 +31,7 @@ type upkeep struct {
 
 	appended, imported       int64 // at the last look
 	looked, written, arrived time.Time
-	flushed, rushed          time.Time
+	flushed, rushed, filled  time.Time
 	counted, listed          time.Time
 	tidy                     int64 // the ledger's Edits when it last had nothing to join or collect
 	scrubbed, foundTidy      time.Time
@@ -90,6 +92,9 @@ func (u *upkeep) step() (worked bool, err error) {
 	merging := s.activity.merging()
 	if size > s.Budget.Scale(writer.FlushTail) || records > 0 && !merging && (now.Sub(u.written) > quiet || now.Sub(u.flushed) > flushEvery) {
 		defer s.activity.packing()()
+		if size > s.Budget.Scale(writer.FlushTail) {
+			u.filled = now
+		}
 		flush := s.ledger.Flush
 		if u.flushed = now; now.Sub(u.rushed) < quiet {
 			flush = s.ledger.FlushInHaste
@@ -120,6 +125,10 @@ func (u *upkeep) atEase(now time.Time) (worked bool, err error) {
 	thrift, minLive := atLeisure, 0.85
 	if rushed {
 		thrift, minLive = inARush, 0.4
+		const lately, roomForDrafts = 15 * time.Second, 16 << 30
+		if free, _ := s.Disk.Space(); now.Sub(u.filled) < lately && free > roomForDrafts {
+			thrift = inAFlood
+		}
 	}
 	// A status waits for the count, and nobody for the joins.
 	if since := now.Sub(u.counted); !rushed && (since > quiet && now.Sub(u.arrived) > quiet || since > flushEvery) {
