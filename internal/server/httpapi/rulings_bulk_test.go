@@ -118,4 +118,12 @@ func TestBulkRulings(t *testing.T) {
 		send(client.Bulk{Rulings: plan}, "open settled")
 		send(client.Bulk{Rulings: plan, Undo: true}, contested)
 	}
+
+	say(c.home, "closed", "bridge/late")
+	plan, _ = send(client.Bulk{Rulings: entries(nil, "bridge/late"), DryRun: true}, settled)
+	_, first = send(client.Bulk{Rulings: plan, RequestID: "first"}, settled)
+	rule(t, c.chief, c.seen(t, "bridge/late", "open"), "by a ruling")
+	if _, late := send(client.Bulk{Rulings: plan, RequestID: "first"}, "open settled"); late[0].After.ID != first[0].After.ID {
+		t.Error("a late try with the same id made another ruling")
+	}
 }
