@@ -34,3 +34,21 @@ These are instructions a record under `valgrind --tool=cachegrind`, for one repl
 | **Scalar kernels for amd64, with the Go loops kept as their definition** | Chosen. A test damages the unpacked tokens and bits, and wants the same cells from both. |
 | Make the records in assembly too | Not built. They hold pointers, whose writes the collector must see. |
 | Find a head's tellers by a walk beside the last head's ([the patch](experiments/recent-tellers.patch)) | No gain on real blocks of 10,000 records: at best 250 ns against 252. The last head's strings have left the cache too. |
+
+## In a merge
+
+The kernels alone, in turn with their parent, on 32 threads of an AMD EPYC. Every check passed. The host held up the first run.
+
+    entente drill --scale 0.4 --seed 2713 --step 2h --dir D --link open --writes 5 --reads 1
+    entente drill --scale 0.4 --seed 2713 --dir D --again --link fibre --profile
+
+| | Merge, s | Stores' core-seconds | The pass | Numbers, clocks and stamps | Hashing |
+| --- | --- | --- | --- | --- | --- |
+| Before | 12.2, 10.1, 9.1 | 280, 242, 218 | 62, 57, 53 | 11.4, 11.3, 9.9 | 8.2, 7.4, 7.0 |
+| After | 10.1, 9.2, 8.7 | 238, 221, 212 | 48, 45, 45 | 5.0, 4.8, 5.2 | 5.2, 4.4, 4.2 |
+
+The pass is about a sixth cheaper. Each pair's merge was shorter, but the medians lie within each other's range. **It still takes 1.8 to 2.1 times the wire's 4.8 s, against an aim of 1.25.**
+Of the 45 core-seconds that are left, building the run takes 16, entropy codes 5.5, the blocks' heads 5.5 and making records 4. Judging takes 65.
+
+Each process was sampled twice a second. The wire is full from a quarter of a second after link-up until nearly its last byte, at 5 to 6 s. The stores have buffered the rest, and work on for 3.5 to 4 s.
+Throughout, the stores take 24 to 27 threads, the gateways up to 1.6, the drill's traffic 2.2 and its link 0.8. So nothing waits but for a processor, and no change of schedule can help.

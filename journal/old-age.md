@@ -65,3 +65,31 @@ Neither was changed, so `names-are-never-freed` and `limits-last-a-lifetime` sta
 
 A teller's numbers are kept, with no pointer, in runs' tables, frozen claims and several caches. If one were freed and interned again under another number, two claims of one session would stop superseding each other, in silence.
 The safe way seems to be to keep each teller's 32 bytes for good, and to drop and reload only its names. That needs every use of a name to go through a call.
+
+Mapping the names from a file would need no such calls, and the kernel would drop the silent ones. It was not built, since a flipped bit on the disk would then change a report's source, with no checksum to notice.
+
+What was done is to make a teller smaller. Tables with no pointers replaced four maps, and names are allocated together. `BenchmarkNewTeller` went from 435 bytes each to 279.
+
+A partner on release 0.2.0 counts every document that it has ever held against the budgets. So they cannot be renewed while one may link.
+
+## A second round
+
+These were 365 days with `--again`, in turns, on five cores of a busy Xeon. Every check passed. **All four aims are still missed, by far.**
+
+| | Merge, s | Core-seconds | Median read in it, ms | Restart, s | Memory, MiB |
+| --- | --- | --- | --- | --- | --- |
+| Before | 8.9, 8.5, 9.0 | 43, 41, 44 | 128, 95, 121 | 3.7, 4.0, 4.2 | 1,552 to 1,619 |
+| After | 6.1, 6.2, 6.2 | 30, 30, 30 | 84, 86, 78 | 2.6, 2.6, 2.5 | 1,412 to 1,492 |
+| One day | 0.5, 0.2 | 0.8, 0.7 | 2, 4 | 0.2, 0.2 | 182 to 188 |
+
+The changes were timed together. These shares are from one profile before and one after.
+
+| Change | Alone |
+| --- | --- |
+| Finding a checkpoint read every life's private blocks, several times. Each piece now has a 64-bit filter of its things. | Histories went from 12% to 9%. That snapshot's manifest had no filters, so each block was still read once. |
+| One tie made a pair sort all its sightings. Now only the ties are sorted. | 7.5% to 2.5% |
+| A view sorts its low and high bounds apart, and merges them. | 3.2% to 1.5% |
+| A start makes about ten Orders, and each kept its caches. A replaced one now sheds them. | They were about 130 MB of a live heap of 480; not measured after. |
+| Documents are verified on every core, and a read walks fewer lists of logs. | Not measured. |
+
+What is left is relating pairs of eras (27%), since each new crossing makes a new Order; the collector (13%); and the enrolment audit's scan of every private block (8%). Views of the frontier take 90 MB.
