@@ -149,6 +149,7 @@ func (s site) description(t *testing.T) {
 			}
 		}
 	}
+	s.checkStrangers(t, routes)
 	pages := manual(t, "docs/*.md", "docs/*/*.md", "client/*.md",
 		"internal/server/*/*.md", "internal/service/*/*.md", "internal/format/*/*.md", "internal/model/*/*.md")
 	for _, mention := range regexp.MustCompile("`((?:GET|POST) /[a-z0-9/]+)`").FindAllStringSubmatch(pages, -1) {

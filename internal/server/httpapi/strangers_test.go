@@ -1,0 +1,37 @@
+package httpapi_test
+
+import (
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+
+	"example.org/entente/internal/platform/trust"
+)
+
+// checkStrangers pins what a foreign page may call, and what a crew may that a source may not.
+func (s site) checkStrangers(t *testing.T, routes []string) {
+	forAnyPage := []string{"/v1/codes/redeem", "/v1/export", "/v1/me", "/v1/observations", "/v1/places", "/v1/time", "/v1/vocabulary"}
+	enrolment := s.enrolmentOf("stranger-crew")
+	enrolment.Role = trust.RoleCrew
+	crew, err := s.operator.Enrol(t.Context(), enrolment)
+	must(t, err)
+	source := s.source(t, "stranger")
+	for _, route := range routes {
+		_, path, _ := strings.Cut(route, " ")
+		req, err := http.NewRequestWithContext(t.Context(), http.MethodOptions, s.url+path, nil)
+		must(t, err)
+		req.Header.Set("Origin", "https://elsewhere.example")
+		resp, err := http.DefaultClient.Do(req)
+		must(t, err)
+		must(t, resp.Body.Close())
+		if h := resp.Header; (h.Get("Access-Control-Allow-Origin") != "") != slices.Contains(forAnyPage, path) || h.Get("Access-Control-Allow-Credentials") != "" {
+			t.Errorf("%s tells a foreign page %v", path, h)
+		}
+		asCrew, _ := s.call(t, route, crew, "{}")
+		asSource, _ := s.call(t, route, source, "{}")
+		if differ := (asCrew == http.StatusForbidden) != (asSource == http.StatusForbidden); differ != (route == "GET /v1/places") {
+			t.Errorf("%s gives a crew %d, and a source %d", route, asCrew, asSource)
+		}
+	}
+}
