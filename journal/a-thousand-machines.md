@@ -41,3 +41,8 @@ All were of `c73cc35c` and that change, and passed the whole check.
 | 299 | 128, 6, 250,000, 2,500 | 60 million | 37 s | 10.4 s; 6.9 s | 434, 199 ms | 716 | 265 |
 
 Four times the stores merged five times the storm in nearly the same time. The median store's machine was only 40 to 51% busy, so a merge is mostly waits.
+
+## The large run
+
+It has 499 machines, with 192 stores a side. Besides the five questions, it is to answer two, by merging again from its snapshots:
+what spreading the watches over the gateways gains, and whether ten storms are better off without a summary.
