@@ -49,7 +49,8 @@ type Client struct {
 	*fleet
 	authorization []string
 	transport     http.RoundTripper
-	taste         uint64 // ranks the stores, differently for each client
+	taste         atomic.Uint64 // ranks the stores, differently for each client
+	refusals      atomic.Int32  // of uploads, in a row
 	rate          callRate
 }
 
@@ -108,7 +109,9 @@ func newTransport(secure *tls.Config) *http.Transport {
 }
 
 func (f *fleet) client(token string, t http.RoundTripper) *Client {
-	return &Client{fleet: f, authorization: []string{"Bearer " + token}, transport: t, taste: rand.Uint64()}
+	c := &Client{fleet: f, authorization: []string{"Bearer " + token}, transport: t}
+	c.taste.Store(rand.Uint64())
+	return c
 }
 
 // As returns a client with another token and its own connections. It shares

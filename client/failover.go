@@ -48,6 +48,9 @@ func (c *Client) call(ctx context.Context, asked *request) (reply, error) {
 	r.progress = newProgress(r)
 	for round, failures := 0, 0; ; round++ {
 		answer, err := c.race(ctx, r)
+		if r.progress.upload {
+			c.noteUpload(overloaded(err))
+		}
 		if err == nil || isFinal(err) || tooLarge(err) || ctx.Err() != nil {
 			return answer, err
 		}

@@ -7,6 +7,38 @@ import (
 	"time"
 )
 
+func manyStores(t *testing.T) (*pretendNetwork, *Client) {
+	n, _ := newNetwork(t)
+	var urls []string
+	for i := range 24 {
+		urls = append(urls, fmt.Sprint("http://s", i))
+	}
+	c, err := New(Config{URLs: urls, Transport: n})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return n, c
+}
+
+func TestAnUploadLeavesAStoreThatKeepsRefusingIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n, c := manyStores(t)
+		favourite := c.pick(nil)
+		for range 5 {
+			n.set(full, favourite.url.Host)
+			time.AfterFunc(time.Second/2, func() { n.set(well, favourite.url.Host) })
+			if err := sendBacklog(t.Context(), c); err != nil || c.pick(nil) != favourite {
+				t.Fatalf("it left a store that was full for a moment: %v", err)
+			}
+		}
+		n.set(full, favourite.url.Host)
+		// It may draw the same store again, so it gets as long as a device would give it.
+		if sendBacklog(t.Context(), c) != nil && sendBacklog(t.Context(), c) != nil {
+			t.Error("it still waits for one full store among 23 idle ones")
+		}
+	})
+}
+
 // The favourite is paused, and so the client compares it with other stores, the first of which is no help.
 func TestASilentStoreIsComparedWithAnyThatAnswers(t *testing.T) {
 	for _, c := range []struct {
@@ -18,15 +50,7 @@ func TestASilentStoreIsComparedWithAnyThatAnswers(t *testing.T) {
 		{"the second store refuses connections", dead, 0, time.Second},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			n, _ := newNetwork(t)
-			var urls []string
-			for i := range 24 {
-				urls = append(urls, fmt.Sprint("http://s", i))
-			}
-			client, err := New(Config{URLs: urls, Transport: n})
-			if err != nil {
-				t.Fatal(err)
-			}
+			n, client := manyStores(t)
 			favourite := client.pick(nil)
 			n.delay = c.delay
 			n.set(paused, favourite.url.Host)

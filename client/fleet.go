@@ -111,14 +111,14 @@ var rankSeed = maphash.MakeSeed()
 // a failed store evenly over the rest. Slow stores come later, and shunned ones last.
 func (c *Client) pick(tried []*store) (best *store) {
 	stores := *c.stores.Load()
-	discerning := !mostlyDoubted(stores)
+	discerning, taste := !mostlyDoubted(stores), c.taste.Load()
 	var favourite *store
 	var bestRank, favouriteRank uint64
 	for _, s := range stores {
 		if slices.Contains(tried, s) {
 			continue
 		}
-		rank := maphash.Comparable(rankSeed, c.taste^s.salt) >> 2
+		rank := maphash.Comparable(rankSeed, taste^s.salt) >> 2
 		if favourite == nil || rank > favouriteRank {
 			favourite, favouriteRank = s, rank
 		}
@@ -138,6 +138,19 @@ func (c *Client) pick(tried []*store) (best *store) {
 		c.reconsider(favourite)
 	}
 	return best
+}
+
+// noteUpload has the client choose a favourite afresh once its uploads have been turned away several times in a row. Of many
+// stores, some are far slower than the rest. If their devices stayed, they would still be waiting when the others were idle.
+// A move costs a handshake, so it is not made at the first refusal.
+func (c *Client) noteUpload(refused bool) {
+	const patience = 3
+	if !refused {
+		c.refusals.Store(0)
+	} else if c.refusals.Add(1)%patience == 0 && len(*c.stores.Load()) > fewStores {
+		c.taste.Store(rand.Uint64())
+		c.Close()
+	}
 }
 
 // mostlyDoubted reports whether so many stores of a large network seem bad that all must be busy.

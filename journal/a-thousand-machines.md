@@ -46,3 +46,6 @@ Four times the stores merged five times the storm in nearly the same time. The m
 
 It has 499 machines, with 192 stores a side. Besides the five questions, it is to answer two, by merging again from its snapshots:
 what spreading the watches over the gateways gains, and whether ten storms are better off without a summary.
+
+Its ten storms stalled. Before another, 89 machines are to answer this: with a tenth of the stores slowed on purpose, do uploads sink likewise, and do the fixes stop that?
+One machine cannot, since its stores share their cores, and none is ever idle beside a slow one.

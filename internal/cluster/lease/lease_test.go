@@ -242,6 +242,21 @@ func TestLeasesCostAStoreNoMoreInALargeNetwork(t *testing.T) {
 	}
 }
 
+func TestHurriedRelaysMakeNoMoreCallsInALargeNetwork(t *testing.T) {
+	t.Parallel()
+	inNetwork(t, 1, 96, func(t *testing.T, n *network) {
+		time.Sleep(2 * lease)
+		before, start := n.calls.Load(), time.Now()
+		for time.Since(start) < 2*lease {
+			n.running["s0"].Refresh(time.Now())
+			time.Sleep(10 * time.Millisecond)
+		}
+		if each := float64(n.calls.Load()-before) / time.Since(start).Seconds() / 3; each > 400 {
+			t.Errorf("%.0f calls a second for each relay", each)
+		}
+	})
+}
+
 func TestRelaysAreInDifferentZonesAndHoldPartitions(t *testing.T) {
 	for zones, want := range map[int][]string{1: {"s11", "s10", "s9"}, 2: {"s11", "s5", "s10"}, 3: {"s11", "s7", "s3"}} {
 		m := evenMap(12, func(i int) string { return fmt.Sprint(i * zones / 12) })

@@ -19,6 +19,10 @@ const (
 	urgentPollEvery = 32
 )
 
+// pollEachStore bounds the calls of a relay that is being hurried. A relay is mostly late because it
+// is busy. If that multiplied its work, it would stay late, and so be hurried for as long as the rush lasted.
+const pollEachStore = 4 * time.Millisecond
+
 // Relays returns the stores of a map that poll for the others, in the order in which they are
 // tried. They are in different zones if they can be, and hold partitions, which a store that has
 // been replaced does not. They come from the map's end, as other duties fall on its start.
@@ -123,7 +127,7 @@ func (h *Holder) askRelay(p *peers.Peer, urgent bool) (err error) {
 func (h *Holder) serveRelay(ctx context.Context, req request) (digest, error) {
 	arrived, gap := time.Now(), h.Board.Lease()/pollEvery
 	if req.Urgent {
-		gap = h.Board.Lease() / urgentPollEvery
+		gap = min(gap, max(h.Board.Lease()/urgentPollEvery, time.Duration(len(h.Peers.Layout().Now.Stores))*pollEachStore))
 	}
 	if err := h.Admit(ctx, req.From); err != nil {
 		return digest{}, err

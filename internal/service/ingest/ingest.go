@@ -42,6 +42,7 @@ type Service struct {
 	homeIndexes [record.Partitions]homeIndex
 	highestSeqs [record.Partitions]cursor // see writer.Holding.RaiseRecent
 	grace       fairshare.Grace
+	headrooms   headrooms
 }
 
 // New returns a Service. Every store of the network must have had its own Service's Register called.
@@ -59,7 +60,7 @@ func (s *Service) Register(home *http.ServeMux) {
 	for _, q := range []interface {
 		Register(*store.Store, *http.ServeMux)
 	}{
-		s.reviewQuery(), s.citedQuery(), s.withdrawnQuery(), s.exposedQuery(), owedQuery, pileQuery, heldBackQuery, releasedQuery, ballotsQuery,
+		s.reviewQuery(), s.citedQuery(), s.withdrawnQuery(), s.exposedQuery(), owedQuery, s.pileQuery(), heldBackQuery, releasedQuery, ballotsQuery,
 	} {
 		q.Register(s.store, home)
 	}

@@ -2,9 +2,13 @@ package ingest
 
 import (
 	"context"
+	"strings"
+	"sync"
+	"time"
 
 	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
 )
 
@@ -15,7 +19,7 @@ const claimRoom = 4 << 10
 // Each bulletin, repeat and reused number leaves one for good.
 type Pile struct {
 	Own  map[string]int64 // by source; nil while each has less than is left
-	Left int64            // of twice what a replica's budget allows one source
+	Left int64            // of twice what a replica's budget allows one source; only with Own
 }
 
 // Full reports whether a source has its share. As with a load, it may have as many as its network has left.
@@ -26,7 +30,7 @@ func (p *Pile) Full(source string) bool {
 
 // Pile asks a replica for a fact's.
 func (s *Service) Pile(ctx context.Context, key answer.Key) (Pile, error) {
-	replies, err := pileQuery.AskEach(ctx, s.store, []record.Partition{record.PartitionOf(key.Thing)}, pileAsk{s.store.Identity.Network, key})
+	replies, err := s.pileQuery().AskEach(ctx, s.store, []record.Partition{record.PartitionOf(key.Thing)}, pileAsk{s.store.Identity.Network, key})
 	if len(replies) == 0 {
 		return Pile{}, err
 	}
@@ -38,22 +42,58 @@ type pileAsk struct {
 	Key     answer.Key
 }
 
-var pileQuery = store.Query[pileAsk, Pile]{
-	Name: "pile",
-	Run: func(ctx context.Context, shards []store.Shard, ask pileAsk) (Pile, error) {
-		shard := shards[0]
-		release, err := shard.Picture.RoomFor(ctx, []string{ask.Key.Thing})
-		if err != nil {
-			return Pile{}, err
-		}
-		defer release()
-		p, most := Pile{shard.Picture.Surplus(ask.Key, ask.Network), 2 * (shard.Memory() / claimRoom)}, int64(0)
-		for _, own := range p.Own {
-			p.Left, most = p.Left-own, max(most, own)
-		}
-		if most < p.Left {
-			p.Own = nil
-		}
-		return p, nil
-	},
+func (s *Service) pileQuery() store.Query[pileAsk, Pile] {
+	return store.Query[pileAsk, Pile]{
+		Name: "pile",
+		Run: func(ctx context.Context, shards []store.Shard, ask pileAsk) (Pile, error) {
+			shard := shards[0]
+			held := shard.Frontier()
+			if s.headrooms.suffice(ask, held) {
+				return Pile{}, nil
+			}
+			release, err := shard.Picture.RoomFor(ctx, []string{ask.Key.Thing})
+			if err != nil {
+				return Pile{}, err
+			}
+			defer release()
+			if s.headrooms.suffice(ask, held) { // another caller has just looked
+				return Pile{}, nil
+			}
+			return s.headrooms.note(ask, held, shard.Picture.Surplus(ask.Key, ask.Network), 2*(shard.Memory()/claimRoom)), nil
+		},
+	}
+}
+
+// headrooms remembers the facts on which every source was lately far from its share. To count a pile is to read its
+// whole fact, and every store asks about a busy one again and again, so the work would grow with the square of its reports.
+type headrooms struct{ byFact sync.Map }
+
+// A headroom says that no source has its share until the partition has gained so many records.
+type headroom struct {
+	since   frontier.Frontier
+	records int64
+}
+
+func (h *headrooms) suffice(ask pileAsk, held frontier.Frontier) bool {
+	known, _ := h.byFact.Load(ask)
+	room, ok := known.(*headroom)
+	return ok && int64(frontier.Count(held.Minus(room.since))) < room.records
+}
+
+// note returns the pile that some sources' surplus makes, out of what is allowed to them all.
+func (h *headrooms) note(ask pileAsk, held frontier.Frontier, surplus map[string]int64, allowed int64) Pile {
+	// A record can add a claim to the largest share and take one from what is left. That is doubled, for any that the picture had yet to take in.
+	const eachRecord, kept = 4, time.Minute
+	p, most := Pile{surplus, allowed}, int64(0)
+	for _, own := range p.Own {
+		p.Left, most = p.Left-own, max(most, own)
+	}
+	if most >= p.Left {
+		return p
+	}
+	ask.Key = answer.Key{Thing: strings.Clone(ask.Key.Thing), Attribute: strings.Clone(ask.Key.Attribute)}
+	room := &headroom{held, (p.Left - most) / eachRecord}
+	h.byFact.Store(ask, room)
+	time.AfterFunc(kept, func() { h.byFact.CompareAndDelete(ask, room) })
+	return Pile{}
 }
