@@ -49,3 +49,5 @@ what spreading the watches over the gateways gains, and whether ten storms are b
 
 Its ten storms stalled. Before another, 89 machines are to answer this: with a tenth of the stores slowed on purpose, do uploads sink likewise, and do the fixes stop that?
 One machine cannot, since its stores share their cores, and none is ever idle beside a slow one.
+
+They did not sink there. So 321 machines, with 128 stores a side, are to show how many stores say that they are passed over during a rush, with and without the fixes.

@@ -67,7 +67,9 @@ func (t *Table) compareWriters() (usual time.Duration, passedOver bool) {
 			l.mu.Unlock()
 		}
 		slices.Sort(means)
-		senders := cmp.Or(GridSide(len(stores)), len(stores)) // who time this store's uploads
+		// About as many time this store's uploads as it times others'. That is more than its row once stores go round a
+		// forwarder. If a quarter of a row were still enough, each that was passed over would have more passed over.
+		senders := max(cmp.Or(GridSide(len(stores)), len(stores)), len(means))
 		sp.at, sp.usual, sp.passedOver = time.Now(), 0, telling >= max(2, senders/4)
 		if len(means) >= 2 {
 			sp.usual = means[(len(means)-1)/2]

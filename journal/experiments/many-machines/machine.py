@@ -64,7 +64,8 @@ def nodes(folder):
         token = lab['networks'][store['network']]['operator_token']
         request, asked = urllib.request.Request(store['url'] + '/v1/node', headers={'Authorization': 'Bearer ' + token}), time.time()
         try:
-            answer = json.load(urllib.request.urlopen(request, timeout=10, context=trust[store['network']]))
+            reply = urllib.request.urlopen(request, timeout=10, context=trust[store['network']])
+            answer = json.load(reply) | {'passed_over': 'Entente-Slow' in reply.headers}
         except OSError as e:
             answer = {'error': str(e)}
         return json.dumps({'msg': store['name'], 'seconds': time.time() - asked, 'answer': answer})
