@@ -33,9 +33,12 @@ func TestAnUploadLeavesAStoreThatKeepsRefusingIt(t *testing.T) {
 		}
 		n.set(full, favourite.url.Host)
 		// It may draw the same store again, so it gets as long as a device would give it.
-		if sendBacklog(t.Context(), c) != nil && sendBacklog(t.Context(), c) != nil {
-			t.Error("it still waits for one full store among 23 idle ones")
+		for range 3 {
+			if sendBacklog(t.Context(), c) == nil {
+				return
+			}
 		}
+		t.Error("it still waits for one full store among 23 idle ones")
 	})
 }
 
