@@ -203,7 +203,7 @@ func (w *world) repair(s, peer *machine) {
 	s.FinishCopy(l, s.name, 0, true, func(string) bool { return w.takesAllForDead })
 }
 
-var modelSeeds = flag.Uint64("seeds", 3000, "how many histories to explore")
+var modelSeeds = flag.Uint64("seeds", 4000, "how many histories to explore")
 
 func explore(seeds uint64, without safeguard) (reads [2]int, _ error) {
 	for seed := range seeds {

@@ -323,7 +323,7 @@ func TestOnlyAsHighATellerReplacesABulletin(t *testing.T) {
 			return ofItsIssuer(z) && !w.revoked(z) && graver(z) && mayBeNewer(z.Extra.Bulletin, x.Extra.Bulletin)
 		})
 		// A list's null has no vote to lose. Beside anyone's clear listing of the same edition, which it does not end, it is only kept in sight.
-		stranded := flagged && mine.Sense == treaty.NoValue && strings.Contains(x.Extra.Bulletin, "@") && some(records, func(y *record.Record) bool {
+		stranded := flagged && v.Rank > 0 && mine.Sense == treaty.NoValue && strings.Contains(x.Extra.Bulletin, "@") && some(records, func(y *record.Record) bool {
 			return ofItsIssuer(y) && y.Extra.Bulletin == x.Extra.Bulletin && w.sense(y) == treaty.Clear && !w.revoked(y)
 		})
 		return true, unseen || stranded || some(records, func(y *record.Record) bool {
@@ -345,7 +345,8 @@ func (w *world) startsAfter(y, x *record.Record) bool {
 	if limit, capped := w.policy.Order.Cap(eraOf(x)); capped {
 		end = min(end, limit)
 	}
-	return related && y.Stamp.Earliest != record.NoEarliest && floor > end
+	bounded := x.Stamp.Earliest <= x.Stamp.Latest && y.Stamp.Earliest <= y.Stamp.Latest
+	return related && bounded && y.Stamp.Earliest != record.NoEarliest && floor > end
 }
 
 // mayBeNewer reports whether one bulletin's name is not earlier in another's series.
