@@ -61,6 +61,7 @@ Now a proposer never gives up for a mere proposal, and the others wait for it.
 | The operator's next map | Found by reading. The planner evened the load by giving the dead stores their partitions back. It now spares stores that are down |
 | A replaced store comes back | Found by the simulation. It holds no partition, so it had no import point, and its console would have shown a merge for ever. It now shows the points of its former partitions |
 | The same, on a rolled-back disk | Found by reading. Its suspicion ended only when the old copy was deleted, which a repair never does. It now ends with the hand-over |
+| The same, and a repair gives it partitions just as another store dies | Found by seed 21001, in which 128 partitions stopped for good. A store with no partition met no peer, so its rollback was noticed only once it had some, and it then needed the dead store to refill. It now goes on comparing with its former partitions' replicas |
 | A backup has a repair that the restored network lacks | It is left out, as a map that moves partitions is |
 
 ## Results

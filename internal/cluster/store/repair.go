@@ -38,6 +38,12 @@ func (s *Store) runRepair() {
 			}
 			s.standing.Hear(l, p, losses[p], "", replica.Source{})
 		}
+		// One that repairs have replaced is first in line for the next, so its former peers must tell it now if its disk is old.
+		if len(sharers) == 0 {
+			for _, name := range l.Now.ReplicasOfAny(l.Now.Root().Held(s.name)) {
+				sharers[name] = true
+			}
+		}
 		delete(sharers, s.name)
 		// One that waits to enter the map has yet to meet anybody.
 		checked, caughtUp := l.Names(s.name), l.Names(s.name)

@@ -117,3 +117,21 @@ func TestAPartnerFindsPartitionsThatHaveNoStandIn(t *testing.T) {
 		w.await(30*time.Second, b.imported(a, saved))
 	})
 }
+
+func TestAReplacedStoreThatReturnsOnAnOldDiskIsMendedBeforeTheNextRepair(t *testing.T) {
+	inWorld(t, func(w *world) {
+		n := w.found("norvale", 5)
+		w.boot()
+		back := n.stores[4]
+		image := back.disk.Copy()
+		n.populate(500)
+		time.Sleep(3 * time.Second)
+		n.kill(back.name)
+		n.repairAway(back)
+		back.disk.Restore(image)
+		n.launch(back, n.operator.State.Documents())
+		n.stores = append(n.stores, back)
+		w.await(10*time.Second, n.alarmed("saw acknowledged"))
+		w.await(10*time.Second, n.allReady)
+	})
+}
