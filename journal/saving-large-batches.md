@@ -32,6 +32,7 @@ Above 20,000 appended records a second, a store now only keeps its runs few. A l
 **Joins.** Joins and flushes share one loop, so each wave of joins let the tail fill and braked the writers: the rate fell from 800,000 to 70,000 a second. And the join at leisure packed it all again.
 While flushes are forced by a full tail, a log now waits for 64 times its largest piece, or for a full block. There are two prices. Drafts take three times the disk until the rush ends, so this needs 16 GiB free.
 And a link that returns in such a rush finds more to pack before it is sent. That case was not timed.
+The field workload at 0.05 under `--memory 1GiB` gained nothing from it: 30.3 µs before and 32.3 after, in one run each on five busy cores, with most stages slower alike. It was not run larger.
 
 ## Not done
 
