@@ -47,7 +47,10 @@ func TestRunbookForAFailedStore(t *testing.T) {
 		"# Norvale, with an empty disk in store-3":             loseDisk,
 		"# Norvale, after the machine of store-3 is destroyed": loseDisk,
 		"# Norvale, after a power cut of under half an hour": `. ./env.sh
-			ENTENTE_TOKEN=$(cat crew-7.token) entente report road/1 status open; crash store-1 store-2 store-5 gateway-1`,
+			crash store-1 store-2 store-5 # an earlier outage, which is not the one to vouch for
+			for name in store-1 store-2 store-5; do entente serve norvale/nodes/$name 2> $name.log & done
+			until ENTENTE_TOKEN=$(cat crew-7.token) entente report road/1 status open; do sleep 0.2; done
+			crash store-1 store-2 store-5 gateway-1`,
 	})
 	norvale.must(`. ./env.sh; until entente health | grep '256 whole'; do sleep 0.2; done
 		entente why bridge/1207 | grep crew-7
