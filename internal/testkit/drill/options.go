@@ -81,8 +81,8 @@ func (o *Options) complete() error {
 		return errors.New("--step must be from 1m to 36h")
 	case !(o.Linked >= 0 && o.Linked <= 1):
 		return errors.New("--linked must be from 0 to 1")
-	case o.Storms < 1 || o.Storms > 16:
-		return errors.New("--storms must be from 1 to 16")
+	case o.Storms < 1 || o.Storms > 243:
+		return errors.New("--storms must be from 1 to 243, which is a year of them")
 	case o.Storms > 1 && (o.History > 0 || o.Faults):
 		return errors.New("--storms goes with neither --history nor --faults")
 	case len(o.Networks) < 2:
