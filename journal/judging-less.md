@@ -70,3 +70,6 @@ A precedent is compared with the tellings one by one, and not by a hash, so no p
 In the quietest run of each, judging took 66.1 and 65.0 core-seconds, and a read of one fact 600 and 550 µs.
 
 A tenth of the storm, quiet, on `open` and five Xeon cores, merged in 6.2 and 6.0 s. ClickHouse took 4.6, 3.5 and 3.6 s just before, on the same cores. So we take 1.7 times as long, and that target is missed too.
+
+`entente drill --scale 0.002 --storms 243 --step 12h --memory 1GiB` ran on those cores, and was stopped after 69 storms, before its check. The first merged in 0.83 s, the sixteenth in 1.39, and the last ten in 2.1 to 2.6.
+The aims were 1.5 times the first for the sixteenth, and twice for the 243rd, so both are missed.
