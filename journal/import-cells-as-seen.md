@@ -29,5 +29,5 @@ An old `calcId` also makes Excel calculate, but sound files have any or none. A 
 | Stop working formulas out after some seconds | The same file would load on one machine and not on another, and one formula over a vast range can fill the memory. |
 | **Count what the formulas read, then work them all out** | Chosen. The count follows each range once, so it is linear. What cannot be checked is refused, with CSV as the way out. |
 
-Past the limit, blank results are still taken unchecked. A blank is no reading: it leaves a hazard standing, and can only take an all-clear away.
+Past 200,000 reads and 50 for each cell, blank results are taken unchecked. A blank leaves a hazard standing and gives no all-clear, but a stale one hides a new hazard. That is still open.
 The library has two gaps that ordinary lists would fall into, so two spellings are rewritten for it: `[@Column]`, and `=""` on an empty cell. Any other fault of its own shows as a refusal.

@@ -250,12 +250,17 @@ func TestAHiddenSheetIsReadOnlyByName(t *testing.T) {
 }
 
 func TestAWorkbookCostsNoMoreThanItsCells(t *testing.T) {
+	checkCost(t, 1000)
+	checkCost(t, 3500)
+}
+
+func checkCost(t *testing.T, lastRow int) {
 	for name, last := range map[string]string{
 		"a far cell":     `=5|<c r="XFD%d" s="1"/>`,
 		"blank formulas": `<c t="str"><f>IF(COUNTIF(A:A,A%d)=1,"",0)</f><v></v></c>`,
 	} {
 		rows := []string{sheetHead}
-		for row := 2; row <= 3500; row++ {
+		for row := 2; row <= lastRow; row++ {
 			rows = append(rows, fmt.Sprintf("site-%d|closed|"+last, row, row))
 		}
 		book := workbookOf(t, "0", sheetOf(rows...))

@@ -20,6 +20,7 @@ import (
 // The library reads a range afresh for each formula. These keep its work in proportion to the workbook.
 const (
 	leastReads   = 10_000_000
+	blankReads   = 200_000 // in place of leastReads, for results that are blank
 	readsPerCell = 50
 	mostPadding  = 1_000_000 // cells that it would add, to fill rows out to their last, beyond four for each that is stored
 	longestChain = 10_000    // of formulas that each need the next
@@ -53,12 +54,13 @@ func (s *sheet) checkResults(zipped []byte) map[address]error {
 			err = errTooCostly
 		}
 	}
+	costly := inputs != nil && inputs.reads < leastReads-blankReads
 	for i, at := range cells {
 		switch h, why := s.cells[at], cmp.Or(err, faults[at]); {
+		case costly && h.Kind == "str" && h.text() == "": // a blank lifts no caution, though it may hide a new hazard
+			delete(faults, at)
 		case why == nil:
 			faults[at] = s.checkResult(at, stored[i])
-		case errors.Is(why, errTooCostly) && h.Kind == "str" && h.text() == "": // a blank is no reading, and lifts no caution
-			delete(faults, at)
 		default:
 			faults[at] = unchecked(at, why)
 		}
