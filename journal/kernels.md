@@ -1,5 +1,8 @@
 # The pass's inner loops in assembly
 
+These were built and measured, and **are not shipped**. [The patch](experiments/kernels.patch) has them, with their tests.
+They take a sixth off the pass, which is about 5% of a merge's processor time. For that they state five loops twice, redo a library's hash, and parse a partner's bytes with no memory safety.
+
 ## The problem
 
 [The last attempt](import-pass.md) found no peak in the pass's profile, and gained 2 to 4%. A profile by time hid what a count of instructions shows: the decoder's loops took about 240 instructions a record each,
@@ -25,13 +28,15 @@ These are instructions a record under `valgrind --tool=cachegrind`, for one repl
 | Making records, with the rare cases in a second loop | 121 | 119 |
 | **The whole pass** | **2,147** | **1,626** |
 
+The one change in plain Go, to making records, gained nothing and went with the rest.
+
 ## Options
 
 | Option | Outcome |
 | --- | --- |
 | Build with `GOAMD64=v3` | Not tried. `go install` cannot be made to, and older processors would not start. |
 | Vector instructions | Not built. Each number's context and bit position depend on the one before. |
-| **Scalar kernels for amd64, with the Go loops kept as their definition** | Chosen. A test damages the unpacked tokens and bits, and wants the same cells from both. |
+| Scalar kernels for amd64, with the Go loops kept as their definition | Built. A test damages the unpacked tokens and bits, and wants the same cells from both. |
 | Make the records in assembly too | Not built. They hold pointers, whose writes the collector must see. |
 | Find a head's tellers by a walk beside the last head's ([the patch](experiments/recent-tellers.patch)) | No gain on real blocks of 10,000 records: at best 250 ns against 252. The last head's strings have left the cache too. |
 

@@ -13,10 +13,9 @@ import (
 type decoder struct {
 	head
 	reader
-	network  string
-	portable bool   // it uses no kernel, so that a test can compare the two
-	body     []byte // the pages that are left
-	plain    int    // the Sizes of the records so far
+	network string
+	body    []byte // the pages that are left
+	plain   int    // the Sizes of the records so far
 
 	// Each page starts these afresh.
 	mask       stream
@@ -30,7 +29,6 @@ type decoder struct {
 	names    []byte
 	touched  uint8 // see touch
 	cast     []int32
-	unusual  []int32 // see expandUsual
 	contexts []stream
 	memory   memory
 	run      []record.Record // of one thing
@@ -105,13 +103,9 @@ func (d *decoder) selects(n int, only []string) bool {
 
 // readCells fills the facts and cells from page n, and reports whether all went well.
 func (d *decoder) readCells(n int, section []byte) bool {
-	d.open(section, pageStreams, d.pages[n].records)
-	return d.err == nil && d.readOpened(n)
-}
-
-func (d *decoder) readOpened(n int) bool {
 	entry := d.pages[n]
-	d.mask, d.cells = contextMask(entry.records), resize(d.cells, entry.records+spareCells)[:0]
+	d.open(section, pageStreams, entry.records)
+	d.mask, d.cells = contextMask(entry.records), resize(d.cells, entry.records+runAhead)[:0]
 	d.attributes, d.words, d.facts = d.attributes[:0], d.words[:0], d.facts[:0]
 	thing := entry.thing
 	for d.group(thing, entry.records); len(d.cells) < entry.records && d.err == nil; d.group(thing, entry.records) {
@@ -120,10 +114,11 @@ func (d *decoder) readOpened(n int) bool {
 	if n+1 < len(d.pages) && thing >= d.pages[n+1].thing {
 		d.fail(errOrder)
 	}
-	if d.err != nil || !d.points() || !d.stamps() {
-		d.fail(errRange)
+	if d.err != nil {
 		return false
 	}
+	d.points()
+	d.stamps()
 	start := 0
 	for i := range d.facts {
 		d.values(&d.facts[i], d.cells[start:d.facts[i].end])
@@ -138,18 +133,23 @@ func (d *decoder) group(thing string, records int) {
 	facts := d.count(pageFacts, groupFacts-1) + 1
 	size := d.count(pageCast, min(len(d.sessions), records-len(d.cells))-1) + 1
 	d.cast, d.contexts = resize(d.cast, size), resize(d.contexts, size)
-	if !d.readCast() {
-		d.fail(errRange)
-		return
-	}
-	context, contexts := firstCountContext(size), d.contexts
-	for i := range contexts {
-		contexts[i] = context
+	next, sessions, context := uint64(0), uint64(len(d.sessions)), firstCountContext(size)
+	for i := range size {
+		gap := d.shifted(pageCastGap, gapShift(sessions-next, size-i))
+		if gap >= sessions-next {
+			d.fail(errRange)
+			return
+		}
+		d.cast[i], d.contexts[i], next = int32(next+gap), context, next+gap+1
 	}
 	for ; facts > 0 && d.err == nil; facts-- {
 		d.outline(thing, records)
 	}
 }
+
+// runAhead is how many cells outline fills for every run, whatever its length,
+// to spare most runs a loop whose end cannot be predicted.
+const runAhead = 4
 
 func (d *decoder) outline(thing string, records int) {
 	index := d.count(pageAttribute, len(d.attributes))
@@ -164,9 +164,14 @@ func (d *decoder) outline(thing string, records int) {
 			d.fail(errOrder)
 		}
 	}
-	if f.end = d.runs(f.end, records); f.end < 0 {
-		d.fail(errRange)
-		return
+	for member, session := range d.cast {
+		length := d.count(pageCount+d.contexts[member]&d.mask, records-f.end)
+		d.contexts[member] = nextCountContext(length)
+		run := d.cells[f.end : f.end+max(length, runAhead)]
+		for i := range run {
+			run[i].session, run[i].left = session, int32(length-i)
+		}
+		f.end += length
 	}
 	if f.end == len(d.cells) {
 		d.fail(errShort)

@@ -37,7 +37,7 @@ type cell struct {
 	point
 	value            int64 // a decimal or the index of a word
 	session          int32
-	left             int32 // how many records of its run remain, itself included; runsKernel needs it just after session
+	left             int32 // how many records of its run remain, itself included
 	era              int32
 	earliest, latest int32
 	flags, slot      uint8

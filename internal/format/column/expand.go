@@ -72,54 +72,31 @@ func (d *decoder) skip(cells []cell) {
 
 // expand makes the records of one fact.
 func (d *decoder) expand(f *fact, cells []cell, records []record.Record) {
-	for _, i := range d.expandUsual(f, cells, records) {
-		if d.err != nil {
-			return
-		}
+	for i := range cells {
 		c, r := &cells[i], &records[i]
-		if r.Teller == nil {
-			found := d.voices[c.session]
-			if found.teller == nil {
-				found = d.findTeller(c.session)
-			}
-			r.Teller = found.teller
-			d.charge(int(found.size))
+		v := &d.voices[c.session]
+		if !v.settled {
+			d.findTeller(c.session)
 		}
+		r.Thing, r.Attribute, r.Teller, r.Seq, r.ObservedAt = f.thing, f.attribute, v.teller, c.seq, c.clock
+		r.Stamp = record.Stamp{Era: d.eras[c.era].name, Earliest: c.earliest, Latest: c.latest}
+		if !f.scaled || c.flags&asWord != 0 {
+			r.Value = d.words[c.value]
+		} else if r.Value = record.NumberValue(c.value, f.scale); c.value <= -1e18 || c.value >= 1e18 || r.Value.Exp > record.MaxExp {
+			d.fail(errRange)
+		}
+		r.Confidence, r.Extra, r.HomeOnly = 0, nil, c.flags&isHomeOnly != 0
 		if c.flags&(hasConfidence|hasExtra) != 0 {
 			d.rareParts(r, c.flags)
+		}
+		if d.charge(int(v.size) + len(r.Value.Text)); d.err != nil {
+			return
 		}
 		// Order holds by construction, except between reports that share a number.
 		if i > 0 && c.seq == cells[i-1].seq && record.Compare(&records[i-1], r) > 0 {
 			d.fail(errOrder)
 		}
 	}
-}
-
-// expandUsual is the part of expand that needs no call, so its loop keeps its numbers in registers.
-// It returns the places of the records that lack a teller or a rare part, or that share a number with the one before.
-func (d *decoder) expandUsual(f *fact, cells []cell, records []record.Record) (unusual []int32) {
-	d.unusual, records = resize(d.unusual, len(cells)), records[:len(cells)]
-	n, plain, before := 0, 0, ^cells[0].seq
-	for i := range cells {
-		c, r := &cells[i], &records[i]
-		v := &d.voices[c.session]
-		r.Thing, r.Attribute, r.Teller, r.Extra = f.thing, f.attribute, v.teller, nil
-		r.Seq, r.ObservedAt, r.Confidence, r.HomeOnly = c.seq, c.clock, 0, c.flags&isHomeOnly != 0
-		r.Stamp = record.Stamp{Era: d.eras[c.era].name, Earliest: c.earliest, Latest: c.latest}
-		d.unusual[n] = int32(i)
-		n += int(bitIf(c.flags&(hasConfidence|hasExtra) != 0) | bitIf(v.teller == nil) | bitIf(c.seq == before))
-		if plain, before = plain+int(v.size), c.seq; !f.scaled || c.flags&asWord != 0 {
-			word := &d.words[c.value]
-			r.Value, plain = *word, plain+len(word.Text)
-		} else if r.Value = record.NumberValue(c.value, f.scale); c.value <= -1e18 || c.value >= 1e18 || r.Value.Exp > record.MaxExp {
-			d.fail(errRange)
-		}
-		if plain > MaxPlain {
-			break
-		}
-	}
-	d.charge(plain)
-	return d.unusual[:n]
 }
 
 // internAll finds the head's tellers, which is quicker together than when each is first needed.
@@ -136,20 +113,21 @@ func (d *decoder) internAll() {
 	}
 	for i := range d.sessions {
 		if s := &d.sessions[i]; s.standings == 1 {
-			d.voices[i] = d.voiceOf(int(s.standing))
+			d.voices[i] = d.voiceOf(s, int(s.standing))
 		}
 	}
 }
 
-// A voice is a session's teller, once that is known to be its only one. It is apart from the session so that thousands fit the cache.
+// A voice is the teller of a session's last record. It is apart from the session so that thousands fit the cache.
 type voice struct {
-	teller *record.Teller
-	size   int32 // the bytes in its names
+	teller  *record.Teller
+	size    int32 // the bytes in its names
+	settled bool  // the session has no other
 }
 
-func (d *decoder) voiceOf(teller int) voice {
+func (d *decoder) voiceOf(s *session, teller int) voice {
 	t := &d.tellers[teller]
-	v := voice{size: int32(len(t.source) + len(t.boot) + len(t.authority) + len(t.level))}
+	v := voice{size: int32(len(t.source) + len(t.boot) + len(t.authority) + len(t.level)), settled: s.standings == 1}
 	if teller < len(d.interned) {
 		v.teller = d.interned[teller]
 	} else {
@@ -158,14 +136,14 @@ func (d *decoder) voiceOf(teller int) voice {
 	return v
 }
 
-// findTeller returns the voice of the next record of a session that has none.
-func (d *decoder) findTeller(session int32) voice {
+// findTeller sets a session's voice to that of its next record.
+func (d *decoder) findTeller(session int32) {
 	s := &d.sessions[session]
+	i := int(s.standing)
 	if s.standings > 1 {
-		return d.voiceOf(int(s.standing) + d.count(pageStanding, int(s.standings)-1))
+		i += d.count(pageStanding, int(s.standings)-1)
 	}
-	d.voices[session] = d.voiceOf(int(s.standing))
-	return d.voices[session]
+	d.voices[session] = d.voiceOf(s, i)
 }
 
 func (d *decoder) rareParts(r *record.Record, flags byte) {

@@ -14,9 +14,6 @@ import (
 
 // checkAnyBytes tests what Decode and Find promise about every input.
 func checkAnyBytes(t *testing.T, body []byte, n int) {
-	if agree, _ := kernelsAgree(body, n, func(*reader) {}); !agree {
-		t.Fatal("the kernels and the loops differ")
-	}
 	t.Helper()
 	checkFeed(t, body, n)
 	records, err := decodeAll(body, n)

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"fmt"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 )
@@ -113,4 +114,48 @@ func (r *Record) putNumbers(buf []byte) {
 	le.PutUint64(b[32:], uint64(r.Stamp.Era))
 	le.PutUint64(b[40:], uint64(uint32(r.Stamp.Earliest))<<32|uint64(uint32(r.Stamp.Latest)))
 	le.PutUint64(b[48:], uint64(uint16(r.Value.Exp))<<24|uint64(r.Value.Kind)<<16|uint64(r.Confidence)<<8|uint64(bit(r.HomeOnly, 1)))
+}
+
+// Most records' keys and texts are within these.
+const shortKey, shortText = 72, 63
+
+// A Summer finds the Sums of many records of one fact, in buffers that it reuses.
+type Summer struct {
+	spelt [8][sumWords + shortKey + 1 + shortText]byte
+	sums  []Sum
+}
+
+// Sums returns each record's Sum, until the next call, and their total.
+func (s *Summer) Sums(fact []Record) (each []Sum, total Sum) {
+	s.sums = slices.Grow(s.sums[:0], len(fact))[:len(fact)]
+	var key [shortKey]byte
+	keySize := len(appendText(appendText(key[:0], fact[0].Thing), fact[0].Attribute))
+	for i := range min(len(fact), len(s.spelt)) {
+		*(*[shortKey]byte)(s.spelt[i][sumWords:]) = key
+	}
+	// Hashing bytes that were only just written would wait for them to reach the cache, so several are spelt first.
+	for from := 0; from < len(fact); from += len(s.spelt) {
+		var sizes [len(s.spelt)]int
+		some := fact[from:min(from+len(s.spelt), len(fact))]
+		for i := range some {
+			if r, b := &some[i], &s.spelt[i]; r.Extra == nil && keySize <= shortKey && len(r.Value.Text) <= shortText {
+				r.putNumbers(b[:])
+				text := b[sumWords+keySize:]
+				text[0], sizes[i] = uint8(len(r.Value.Text)), sumWords+keySize+1+len(r.Value.Text)
+				if r.Value.Text != "" {
+					copy(text[1:], r.Value.Text)
+				}
+			}
+		}
+		for i := range some {
+			sum := &s.sums[from+i]
+			if sizes[i] > 0 {
+				*sum = SumOf(s.spelt[i][:sizes[i]])
+			} else {
+				*sum = some[i].Sum()
+			}
+			total = total.Plus(*sum)
+		}
+	}
+	return s.sums, total
 }
