@@ -340,11 +340,14 @@ func TestOnlyAsHighATellerReplacesABulletin(t *testing.T) {
 
 // startsAfter reports whether y is provably later than x, by their exact stamps.
 func (w *world) startsAfter(y, x *record.Record) bool {
-	floor, related := w.policy.Order.Floor(eraOf(y), 250*int64(y.Stamp.Earliest), eraOf(x))
-	end := 250 * int64(x.Stamp.Latest)
-	if limit, capped := w.policy.Order.Cap(eraOf(x)); capped {
-		end = min(end, limit)
+	ms := func(r *record.Record, tick int32) int64 {
+		if limit, capped := w.policy.Order.Cap(eraOf(r)); capped {
+			return min(250*int64(tick), limit)
+		}
+		return 250 * int64(tick)
 	}
+	floor, related := w.policy.Order.Floor(eraOf(y), ms(y, y.Stamp.Earliest), eraOf(x))
+	end := ms(x, x.Stamp.Latest)
 	bounded := x.Stamp.Earliest <= x.Stamp.Latest && y.Stamp.Earliest <= y.Stamp.Latest
 	return related && bounded && y.Stamp.Earliest != record.NoEarliest && floor > end
 }
