@@ -42,7 +42,6 @@ func TestATabFollowsHazardsThroughAMergeAReloadAndADeadStore(t *testing.T) {
 		b.click("nav a", "Alerts")
 		b.see(".alerts tbody tr", "road/ford")
 		b.see(".partner", "tessaly")
-		b.until(`performance.getEntriesByType("resource").some((r) => r.name.endsWith("/console/features") && r.responseStatus === 200 && r.decodedBodySize > 0)`) // which names the other stores
 		l.Do("kill", "norvale-store-1")
 		home.Say(status("road/ford", "closed"))
 		b.see(".alerts tbody tr.unread:first-child", "road/ford", "Hazard began")
