@@ -1,4 +1,4 @@
-# A thousand machines
+# Five hundred machines, of a thousand
 
 ## Questions
 
@@ -42,12 +42,49 @@ All were of `c73cc35c` and that change, and passed the whole check.
 
 Four times the stores merged five times the storm in nearly the same time. The median store's machine was only 40 to 51% busy, so a merge is mostly waits.
 
-## The large run
+## The large runs
 
-It has 499 machines, with 192 stores a side. Besides the five questions, it is to answer two, by merging again from its snapshots:
-what spreading the watches over the gateways gains, and whether ten storms are better off without a summary.
+They had 499 machines, and on each side 192 stores, 12 gateways, 45 swarms with 500,000 field nodes, and 5,000 writes a second. Neither 999 machines nor 256 stores were run.
 
-Its ten storms stalled. Before another, 89 machines are to answer this: with a tenth of the stores slowed on purpose, do uploads sink likewise, and do the fixes stop that?
-One machine cannot, since its stores share their cores, and none is ever idle beside a slow one.
+| Commit | Observations | Uploads | Merge; half the stores | Writes, reads, 99% | Stores' core-seconds | Check |
+| --- | --- | --- | --- | --- | --- | --- |
+| `c155a5a8` | 120 million | 54 s | 14.6 s; 6.5 s | 803, 332 ms | 1,690 | Passed; 1,183 crossed twice |
+| `c155a5a8` | 1,200 million | **Stalled at 80%** | | | | |
 
-They did not sink there. So 321 machines, with 128 stores a side, are to show how many stores say that they are passed over during a rush, with and without the fixes.
+The aims, on 999 machines, were 12 s and 250 ms for one storm, and 120 s for ten. The links need 3.3 s and 33 s.
+
+## One gateway took every watch
+
+Among 128 stores, nine in ten had heard nothing of the backlog 2 s after link-up. The six links came up within 114 ms, and every store opened its watches through the first.
+That gateway's machine dialled 950 times in a second while the others idled, and it carried all new reports from then on.
+
+A store among many now waits for the other links, up to 5 ms for each store and at most a second. On one machine with 32 stores, the six gateways' processor time went from 650 ms and five times about 125, to between 200 and 240 each.
+The urgent records were in by 5.4 s on 299 machines without it, and by 2.2 s on 499 with it. Other changes went in between, and it was not timed alone on real machines.
+
+## Why uploads stalled
+
+The rate sank from 4 million a second to 200,000 over six minutes, and the drill stopped when one device had been refused for five. By then about 15 stores of each 192 were busy, and the rest nearly idle.
+Two busy stores had parsed eight times as many requests as two others, and saved less.
+
+| Cause | Evidence | Fix |
+| --- | --- | --- |
+| **Nearly every store was passed over.** A store counted as slow once three peers said so, which is a quarter of its row. It then refused to forward, so its column called the writers directly, and each of those had more peers to say so. Two hops became all to all | On 321 machines, 139 of 256 stores said that they were slow after 18 s, and 234 after 98 s | It takes a quarter of as many as the store itself calls |
+| **Devices stayed with the truly slow stores.** A client that doubts over half the stores ignores its doubts, and a refusal never moved it | The swarms dialled almost nothing after the first minute | After three refusals of an upload in a row, it chooses afresh |
+| **The lease relays were hurried for good.** A late relay is asked urgently, all three then polled ten times as often, and so they stayed late | All six had almost no idle time from the start, and sent 14,000 packets a second against 8,000 | Polls are at least 4 ms apart for each store |
+| **The busiest fact was read whole for every 4,096 reports on it,** to see whether a source had its share. That is quadratic | 18 and 19% of two stores that were never idle | A replica remembers how many records cannot change the answer |
+
+Before paying for another large run, two smaller ones asked whether these were the causes. Each ran `7005926e` and then the four fixes, on the same machines. The fixes were not measured apart.
+
+| Machines | Question | Before | After |
+| --- | --- | --- | --- |
+| 89; 32 stores, 36 million | Are three slow stores a side enough? Each shared its core with two busy loops | No stall: done 96 s from the start | 88 s |
+| 321; 128 stores, 300 million | How many stores are passed over? | 127 s of uploads, the last 3% in 30 s; up to 234 | 73 s, with no such tail; up to 142 |
+
+Release 0.1.0 stalled with 7% left, which is about the share of stores that were stuck here. Its clients did not move either. That is a likeness, and no proof.
+
+## Wrong guesses
+
+- That a few slow stores would be enough to stall uploads. Passing them over works, until most stores are passed over too.
+- That a tenth of the machines, with each store's load, would show the large run's faults. Among 32 stores, all to all is still cheap.
+- That first packets, which these tunnels delay, would be taken for silence. No call failed, though the storm had by then opened nearly every connection.
+- That a relay's idle calls were its problem. They still grow with the network, but among 128 they took 2 to 5% of a relay's processor time in a merge.

@@ -70,7 +70,7 @@ Start the same command on each of 999 machines, with its `--index`. See [the dri
 
     entente drill --hosts … --index I --secret … --dir D --scale 1 --sources 500000 --stores 256 --gateways 12 --step 36h --link fibre --writes 5000 --pause-every 10s --drop-every 30s --profile
 
-Then run it with `--scale 10`. This release has not been rehearsed with `--hosts` at that size.
+Then run it with `--scale 10`. [The runs](a-thousand-machines.md) came later.
 
 1. Does a merge among 256 end, and how soon? None has been seen to, in this release.
 2. Do uploads keep their rate to the end of ten storms? If not, read `/v1/node` of the busiest partition's replicas before stopping the run.
