@@ -36,14 +36,36 @@ func (all byPartition[T]) ShowsHomeOnly() bool {
 // workers is how many goroutines share one piece of work. Half the cores are left for writes and short reads.
 func workers() int { return max(1, runtime.GOMAXPROCS(0)/2) }
 
+// workGroup returns a group that runs no more than that at once.
+func workGroup() *errgroup.Group {
+	g := new(errgroup.Group)
+	g.SetLimit(workers())
+	return g
+}
+
+// sharesOf returns how many workers it is worth giving so many ids to.
+func sharesOf(ids int) int {
+	const leastShare = 256
+	return min(workers(), 1+ids/leastShare)
+}
+
+// inShares divides the numbers below n into shares, and works on those at once.
+func inShares(n, shares int, work func(share, from, to int)) {
+	var others sync.WaitGroup
+	for share := 1; share < shares; share++ {
+		others.Go(func() { work(share, n*share/shares, n*(share+1)/shares) })
+	}
+	work(0, 0, n/shares)
+	others.Wait()
+}
+
 // eachPartition returns a query that answers each partition's question by itself.
 func eachPartition[Q, A any](name string, answer func(context.Context, store.Shard, Q) (A, error)) store.Query[byPartition[Q], byPartition[A]] {
 	return store.Query[byPartition[Q], byPartition[A]]{
 		Name: name,
 		Run: func(ctx context.Context, shards []store.Shard, asked byPartition[Q]) (byPartition[A], error) {
 			var mu sync.Mutex
-			var g errgroup.Group
-			g.SetLimit(workers())
+			g := workGroup()
 			answers := make(byPartition[A], len(shards))
 			for _, shard := range shards {
 				g.Go(func() error {
@@ -76,13 +98,23 @@ func ask[Q, A any](ctx context.Context, s *store.Store, q store.Query[byPartitio
 
 // sorted returns some ids by partition, in order and once each.
 func sorted(ids []string) byPartition[[]string] {
+	partitions := make([]record.Partition, len(ids))
+	inShares(len(ids), sharesOf(len(ids)), func(_, from, to int) {
+		for i := from; i < to; i++ {
+			partitions[i] = record.PartitionOf(ids[i])
+		}
+	})
 	all := byPartition[[]string]{}
-	for _, id := range ids {
-		p := record.PartitionOf(id)
-		all[p] = append(all[p], id)
+	for i, p := range partitions {
+		all[p] = append(all[p], ids[i])
 	}
+	lists := slices.Collect(maps.Values(all))
+	inShares(len(lists), sharesOf(len(ids)), func(_, from, to int) {
+		for _, some := range lists[from:to] {
+			slices.Sort(some)
+		}
+	})
 	for p, some := range all {
-		slices.Sort(some)
 		all[p] = slices.Compact(some)
 	}
 	return all

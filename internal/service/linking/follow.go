@@ -2,7 +2,6 @@ package linking
 
 import (
 	"context"
-	"maps"
 	"slices"
 
 	"example.org/entente/internal/cluster/store"
@@ -12,27 +11,48 @@ import (
 
 // follow finds the own ids whose rows may be older than a cut, and marks them dirty.
 func (s *Service) follow(ctx context.Context, c *cut) error {
-	asked := byPartition[touchedAsk]{}
-	for i, v := range c.Versions {
-		p, part := record.Partition(i), &s.parts[i]
-		_, own := s.own[p]
-		q := touchedAsk{After: part.mark, Claims: v.Picture != part.seen.Picture && (len(part.watched) > 0 || own && v.Links), Links: own, Twins: v.Twins != part.seen.Twins}
-		if v.Picture != 0 && (q.Claims || q.Twins) {
-			asked[p] = q
+	const wholeAtOnce = 32 // partitions that name all their ids, as those with no mark do
+	asked, whole := byPartition[touchedAsk]{}, 0
+	for p, v := range c.Versions {
+		part := &s.parts[p]
+		q := touchedAsk{After: part.mark, Claims: v.Picture != part.seen.Picture && (len(part.all) > 0 || part.own && v.Links), Links: part.own, Twins: v.Twins != part.seen.Twins}
+		if v.Picture == 0 || !q.Claims && !q.Twins {
+			continue
+		}
+		if asked[part.partition] = q; q.Claims && q.After == (picture.Watermark{}) {
+			whole++
+		}
+		if whole == wholeAtOnce {
+			if err := s.followSome(ctx, c, asked); err != nil {
+				return err
+			}
+			asked, whole = byPartition[touchedAsk]{}, 0
 		}
 	}
+	return s.followSome(ctx, c, asked)
+}
+
+func (s *Service) followSome(ctx context.Context, c *cut, asked byPartition[touchedAsk]) error {
 	replies, _, err := ask(ctx, s.store, s.touchedQuery(), c.Began, asked)
 	if err != nil {
 		return err
 	}
-	suspects := byPartition[[]string]{}
 	for p, reply := range replies {
 		s.soilNew(p, &reply)
-		if ids := s.parts[p].suspects(reply.Touched); len(ids) > 0 {
-			suspects[p] = ids
+	}
+	var suspects [record.Partitions][]handle
+	g := workGroup()
+	for p, reply := range replies {
+		g.Go(func() error { suspects[p] = s.suspects(&s.parts[p], reply.Touched); return nil })
+	}
+	_ = g.Wait() // none can fail
+	ids := byPartition[[]string]{}
+	for p := range replies {
+		if len(suspects[p]) > 0 {
+			ids[p] = s.parts[p].ids(suspects[p])
 		}
 	}
-	labels, _, err := ask(ctx, s.store, storedQuery, c.Began, suspects)
+	labels, _, err := ask(ctx, s.store, storedQuery, c.Began, ids)
 	if err != nil {
 		return err
 	}
@@ -43,8 +63,8 @@ func (s *Service) follow(ctx context.Context, c *cut) error {
 	}
 	for p, now := range labels {
 		for i, stored := range now.Stored {
-			if w := s.parts[p].watched[suspects[p][i]]; w.label != stored.Label {
-				s.soil(w.dependents...)
+			if h := suspects[p][i]; s.parts[p].at(h).label != stored.Label {
+				s.soilDependents(h)
 			}
 		}
 		s.readAt(p, now.Life)
@@ -56,8 +76,8 @@ func (s *Service) follow(ctx context.Context, c *cut) error {
 func (f *follower) soilNew(p record.Partition, reply *touchedReply) {
 	part := &f.parts[p]
 	for _, id := range reply.Linked {
-		if !slices.Contains(part.watched[id].dependents, id) {
-			part.soil(id)
+		if h := part.intern(id); !slices.Contains(part.dependents(h), h) {
+			part.soil(h)
 		}
 	}
 	if reply.Twins == nil {
@@ -69,7 +89,7 @@ func (f *follower) soilNew(p record.Partition, reply *touchedReply) {
 			f.soil(name)
 			f.soil(odd...)
 			for _, id := range append(slices.Clip(odd), name) {
-				f.soil(f.parts[record.PartitionOf(id)].watched[id].dependents...)
+				f.soilDependents(f.parts[record.PartitionOf(id)].find(id))
 			}
 		}
 		twins[name] = len(odd)
@@ -77,12 +97,23 @@ func (f *follower) soilNew(p record.Partition, reply *touchedReply) {
 	part.twins, part.seen.Twins = twins, reply.Version.Twins
 }
 
-// suspects returns, in order, the watched ids whose claims may have changed.
-func (part *followed) suspects(t picture.Touched) []string {
-	if t.All {
-		return slices.Sorted(maps.Keys(part.watched))
+// suspects returns, in order, the ids whose claims may have changed, and on which some clean rows rest.
+func (f *follower) suspects(part *followed, t picture.Touched) (suspects []handle) {
+	consider := func(h handle) {
+		if slices.ContainsFunc(part.dependents(h), f.isClean) {
+			suspects = append(suspects, h)
+		}
 	}
-	return slices.DeleteFunc(t.Things, func(id string) bool { _, watched := part.watched[id]; return !watched })
+	for _, id := range t.Things {
+		consider(part.find(id))
+	}
+	if t.All {
+		for place := range part.all {
+			consider(part.handleAt(place))
+		}
+		slices.SortFunc(suspects, part.byID)
+	}
+	return suspects
 }
 
 type touchedAsk struct {

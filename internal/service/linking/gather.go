@@ -16,6 +16,9 @@ import (
 // roundBytes is about the most claims that one round of calls brings. Each partition gives at least one id's.
 const roundBytes = 48 << 20
 
+// roundIDs is about the most ids that one round asks for. Few more would fit.
+const roundIDs = 32 << 10
+
 // A Gathering fetches all that some ids lead to.
 type Gathering struct {
 	*picture.Members
@@ -25,7 +28,7 @@ type Gathering struct {
 	Stale bool // an answer without a majority will do
 
 	mirror *answer.Freshness // that of the list, if it is for the mirror
-	from   func(record.Partition, picture.Watermark)
+	from   func(record.Partition, membersReply)
 }
 
 // NewMembers returns none, for a Gathering that is judged at the present time.
@@ -38,11 +41,10 @@ func (s *Service) NewMembers(policy *verdict.Policy, room int) *picture.Members 
 func (s *Service) Gather(ctx context.Context, g *Gathering, ids ...string) (missed error) {
 	for {
 		var next []string
-		ids, next = g.Unfinished(ids, g.mirror != nil)
-		missing := sorted(next)
-		if len(missing) == 0 {
+		if ids, next = g.unfinished(ids); len(next) == 0 {
 			return missed
 		}
+		missing := sorted(next)
 		if g.mirror == nil && !g.Wanted.IfLinked { // a list has seen to it
 			missed = cmp.Or(missed, s.speller.AwaitIndexed(ctx, slices.Sorted(maps.Keys(missing)), g.Stale))
 		}
@@ -55,13 +57,32 @@ func (s *Service) Gather(ctx context.Context, g *Gathering, ids ...string) (miss
 	}
 }
 
-func (s *Service) fetch(ctx context.Context, g *Gathering, ids byPartition[[]string]) error {
+// unfinished is Members.Unfinished, on several cores.
+func (g *Gathering) unfinished(ids []string) (unfinished, missing []string) {
+	shares := sharesOf(len(ids))
+	left, next := make([][]string, shares), make([][]string, shares)
+	inShares(len(ids), shares, func(share, from, to int) {
+		left[share], next[share] = g.Unfinished(ids[from:to], g.mirror != nil)
+	})
+	return slices.Concat(left...), slices.Concat(next...)
+}
+
+// fetch adds the members of some ids, which it takes over.
+func (s *Service) fetch(ctx context.Context, g *Gathering, ids byPartition[[]string]) (err error) {
+	for err == nil && len(ids) > 0 {
+		err = s.fetchFirst(ctx, g, ids)
+	}
+	return err
+}
+
+// fetchFirst adds the members of each partition's first ids, and removes those.
+func (s *Service) fetchFirst(ctx context.Context, g *Gathering, ids byPartition[[]string]) error {
 	asked, began := byPartition[membersAsk]{}, answer.Freshness{Stale: g.Stale, PolicyVersion: g.Fresh.PolicyVersion}
 	if g.mirror != nil {
 		began = *g.mirror
 	}
 	for p, some := range ids {
-		asked[p] = membersAsk{some, g.Wanted, roundBytes / len(ids), g.mirror != nil}
+		asked[p] = membersAsk{some[:min(len(some), roundIDs/len(ids))], g.Wanted, roundBytes / len(ids), g.mirror != nil}
 	}
 	replies, fresh, err := ask(ctx, s.store, s.membersQuery(), began, asked)
 	if err == nil {
@@ -74,7 +95,10 @@ func (s *Service) fetch(ctx context.Context, g *Gathering, ids byPartition[[]str
 	for p, reply := range replies {
 		lists = append(lists, reply.Members)
 		if g.from != nil {
-			g.from(p, reply.Mark)
+			g.from(p, reply)
+		}
+		if ids[p] = ids[p][len(reply.Members):]; len(ids[p]) == 0 {
+			delete(ids, p)
 		}
 	}
 	g.AddLists(lists)

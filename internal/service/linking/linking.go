@@ -3,6 +3,8 @@
 //
 //	gather.go  follows links and spellings from some ids, and fetches the claims under each
 //	mirror.go  keeps a store's rows of such ids up to date, for lists
+//	follow.go  finds which of those rows are out of date, by the table in watches.go
+//	amend.go   judges them again, a batch at a time
 //	recall.go  finds the hazards that those rows may have shown before this store made them
 //	audit.go   compares those rows with another replica's, and has both make them again if they differ
 //	preview.go judges groups under a draft treaty
@@ -19,6 +21,7 @@ import (
 	"sync/atomic"
 
 	"example.org/entente/internal/cluster/store"
+	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/service/spelling"
 )
 
@@ -36,7 +39,11 @@ type Service struct {
 // New returns the Service of a store.
 func New(s *store.Store, speller *spelling.Speller) *Service {
 	life, stop := context.WithCancel(context.Background())
-	return &Service{life: life, stop: stop, store: s, speller: speller, turn: make(chan struct{}, 1)}
+	service := &Service{life: life, stop: stop, store: s, speller: speller, turn: make(chan struct{}, 1)}
+	for p := range service.parts {
+		service.parts[p].partition = record.Partition(p)
+	}
+	return service
 }
 
 func (s *Service) takeTurn(ctx context.Context) (done func(), _ error) {

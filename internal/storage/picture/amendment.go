@@ -1,6 +1,7 @@
 package picture
 
 import (
+	"iter"
 	"slices"
 	"strings"
 
@@ -61,16 +62,33 @@ type sharedRow struct {
 	Authorities []string
 }
 
+// Amendments yields some ids with the Amendments of their groups. It passes over an id whose own has been given, to any caller.
+func (all *Members) Amendments(ids []string) iter.Seq2[string, []Amendment] {
+	return func(yield func(string, []Amendment) bool) {
+		b := takeFrom(&poolingBenches) // once, or all callers would queue for the list's lock
+		defer poolingBenches.GiveBack(b)
+		for _, id := range ids {
+			if !all.byID[id].amended.Load() && !yield(id, all.Group(id, false).amendments(b)) {
+				return
+			}
+		}
+	}
+}
+
 // Amendments returns that of the group's id, and of each id that is judged as one with it and leads to the same group.
-func (g *Group) Amendments() (all []Amendment) {
+func (g *Group) Amendments() []Amendment {
+	b := takeFrom(&poolingBenches)
+	defer poolingBenches.GiveBack(b)
+	return g.amendments(b)
+}
+
+func (g *Group) amendments(b *bench) (all []Amendment) {
 	id := g.graph.IDs[g.place]
 	var abroad *Group
 	if len(g.policy.Kept) > 0 || slices.ContainsFunc(g.members, func(m *Member) bool { return m.shared != m }) {
 		abroad = g.all.Group(id, true)
 	}
 	a := Amendment{place: g.choice(g.joint)}
-	b := takeFrom(&poolingBenches)
-	defer poolingBenches.GiveBack(b)
 	attributes := g.everAttributes()
 	a.rows, all = make([]amendedRow, 0, len(attributes)), make([]Amendment, 0, len(g.members))
 	for _, attribute := range attributes {

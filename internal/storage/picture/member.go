@@ -24,6 +24,7 @@ type Member struct {
 	HomeOnly                   bool     // some of its Facts, or its place, rest on a home-only report
 	Twins                      []string // its odd spellings, if it is a folded name that has twins
 	Stored                     Stored   // if that was asked for
+	Handle                     uint32   `cbor:"-"` // for whoever has gathered it to know it by
 
 	// Members.Add derives the rest.
 	node          sameas.Node
@@ -53,11 +54,17 @@ func (p *Partition) Members(things []string, wanted Wanted, room int) (members [
 	if len(things) == 1 {
 		among = func(t *run.Table) iter.Seq[*run.Row] { return t.RowsOf(things[0]) }
 	}
-	b := takeBench()
-	defer benches.GiveBack(b)
+	r := memberReader{bench: takeBench()}
+	defer benches.GiveBack(r.bench)
 	p.note(p.attempt(func() error {
 		s, err := p.snapshot(cursor, func() []run.Row {
-			return p.recentWhere(among, func(row *run.Row) bool { _, asked := slices.BinarySearch(things, row.Key.Thing); return asked })
+			return p.recentWhere(among, func(row *run.Row) bool {
+				if row.Key.Thing < things[0] || row.Key.Thing > things[len(things)-1] {
+					return false
+				}
+				_, asked := slices.BinarySearch(things, row.Key.Thing)
+				return asked
+			})
 		})
 		if err != nil {
 			return err
@@ -66,7 +73,7 @@ func (p *Partition) Members(things []string, wanted Wanted, room int) (members [
 		err = s.lead(run.Key{Thing: things[min(len(members), len(things)-1)]}, everyLayer)
 		for err == nil && len(members) < len(things) && room > 0 {
 			m := &Member{Thing: things[len(members)]}
-			if err = p.readMember(m, b, s, wanted); err == nil {
+			if err = p.readMember(m, &r, s, wanted); err == nil {
 				members, room = append(members, m), room-m.size()
 			}
 		}
@@ -75,10 +82,37 @@ func (p *Partition) Members(things []string, wanted Wanted, room int) (members [
 	return members
 }
 
-func (p *Partition) readMember(m *Member, b *bench, s *snapshot, wanted Wanted) error {
+// A memberReader lays each member's claims side by side, since they are judged long after they have left the processor's cache.
+type memberReader struct {
+	bench        *bench
+	facts, links Entries // of the member in hand
+	entries      slab[run.Entry]
+	claims       slab[run.Claim]
+}
+
+// A slab makes short lists out of few allocations. The zero value is ready.
+type slab[T any] struct {
+	free  []T
+	given int
+}
+
+func (s *slab[T]) concat(a, b []T) []T {
+	const mostAhead = 256
+	n := len(a) + len(b)
+	if n > len(s.free) {
+		s.free = make([]T, max(n, min(s.given/2, mostAhead)))
+	}
+	list := s.free[:0:n]
+	s.free, s.given = s.free[n:], s.given+n
+	return append(append(list, a...), b...)
+}
+
+func (p *Partition) readMember(m *Member, r *memberReader, s *snapshot, wanted Wanted) error {
 	if wanted.IfLinked && !p.HasLinks(m.Thing) {
 		return nil
 	}
+	b := r.bench
+	m.Facts, m.Links = r.facts[:0], r.links[:0]
 	s.leading.Seek(run.Key{Thing: m.Thing})
 	for key, ok := s.next(); ok && key.Thing == m.Thing; key, ok = s.next() {
 		if !key.Fact {
@@ -91,17 +125,19 @@ func (p *Partition) readMember(m *Member, b *bench, s *snapshot, wanted Wanted) 
 		} else if found, err := s.gather(&b.entry, key); err != nil {
 			return err
 		} else if found && len(b.entry.Claims) > 0 {
-			m.add(key, b.entry.Claims, wanted)
+			m.add(key, b.entry.Claims, wanted, &r.claims)
 		}
 		s.pass(key)
 	}
+	r.facts, r.links = m.Facts, m.Links
+	m.Facts, m.Links = r.entries.concat(nil, r.facts), r.entries.concat(nil, r.links)
 	return s.cursors.Err()
 }
 
 // add copies the claims.
-func (m *Member) add(key run.Key, claims []run.Claim, wanted Wanted) {
+func (m *Member) add(key run.Key, claims []run.Claim, wanted Wanted, room *slab[run.Claim]) {
 	if record.IsLink(key.Attribute) {
-		m.Links.add(key, claims)
+		m.Links.add(key, claims, room)
 		return
 	}
 	kept := wanted.has(key.Attribute)
@@ -118,7 +154,7 @@ func (m *Member) add(key run.Key, claims []run.Claim, wanted Wanted) {
 		m.HomeOnly = m.HomeOnly || c.HomeOnly && kept
 	}
 	if kept {
-		m.Facts.add(key, claims)
+		m.Facts.add(key, claims, room)
 	}
 }
 
@@ -151,12 +187,12 @@ func (all Entries) find(attribute string) (at int, found bool) {
 	return slices.BinarySearchFunc(all, attribute, func(e run.Entry, attribute string) int { return cmp.Compare(e.Key.Attribute, attribute) })
 }
 
-func (all *Entries) add(key run.Key, claims []run.Claim) {
+func (all *Entries) add(key run.Key, claims []run.Claim, room *slab[run.Claim]) {
 	at, held := all.find(key.Attribute)
 	if !held {
 		*all = slices.Insert(*all, at, run.Entry{Key: key})
 	}
-	(*all)[at].Claims = slices.Concat((*all)[at].Claims, claims)
+	(*all)[at].Claims = room.concat((*all)[at].Claims, claims)
 }
 
 type sentEntry struct {

@@ -18,24 +18,43 @@ type Members struct {
 	policy *verdict.Policy
 	now    timeline.Instant // by which verdicts are overdue
 	byID   map[string]*Member
+	odd    map[string][]*Member // those with odd names, by the folded forms that have yet to be added
 }
 
 // NewMembers returns none, with room for so many.
 func NewMembers(policy *verdict.Policy, now timeline.Instant, room int) *Members {
-	return &Members{policy, now, make(map[string]*Member, room)}
+	return &Members{policy: policy, now: now, byID: make(map[string]*Member, room)}
 }
 
 // Add takes a member over.
 func (all *Members) Add(m *Member) {
 	all.derive(m)
 	all.byID[m.Thing] = m
+	all.matchSpelling(m)
+}
+
+// matchSpelling has an odd name lead to its folded form only until that is known to have no twins.
+func (all *Members) matchSpelling(added *Member) {
+	folded := added.Thing
+	if added.Twins == nil && added.node.Twins != nil {
+		if all.odd == nil {
+			all.odd = map[string][]*Member{}
+		}
+		folded = added.node.Twins[0]
+		all.odd[folded] = append(all.odd[folded], added)
+	}
+	if odd := all.odd[folded]; odd != nil && all.byID[folded] != nil {
+		for i := 0; i < len(odd) && len(all.byID[folded].Twins) == 0; i++ {
+			odd[i].node.Twins, odd[i].shared.node.Twins = nil, nil
+		}
+		delete(all.odd, folded)
+	}
 }
 
 // AddLists is Add for each member of some lists. It works on long ones at once.
 func (all *Members) AddLists(lists [][]*Member) {
 	const long = 32
 	var deriving sync.WaitGroup
-	defer deriving.Wait()
 	for _, list := range lists {
 		derive := func() {
 			for _, m := range list {
@@ -51,10 +70,13 @@ func (all *Members) AddLists(lists [][]*Member) {
 			all.byID[m.Thing] = m
 		}
 	}
+	deriving.Wait()
+	for _, list := range lists {
+		for _, m := range list {
+			all.matchSpelling(m)
+		}
+	}
 }
-
-// Amended reports whether some Group has given a member's Amendment.
-func (all *Members) Amended(id string) bool { return all.byID[id].amended.Load() }
 
 func (all *Members) derive(m *Member) {
 	m.node, m.oddAttributes = sameas.Node{NoPartners: all.policy.Treaty != nil && len(all.policy.Treaty.Members) == 1}, oddAttributesOf(m.Facts)
@@ -115,7 +137,7 @@ func (all *Members) again(policy *verdict.Policy, records []record.Record) *Memb
 	for row := range t.Rows() {
 		if m := then.byID[row.Key.Thing]; row.Key.Fact {
 			m.Facts, m.Links = slices.Clone(m.Facts), slices.Clone(m.Links)
-			m.add(row.Key, row.Claims, Wanted{})
+			m.add(row.Key, row.Claims, Wanted{}, new(slab[run.Claim]))
 		}
 	}
 	for _, m := range then.byID {
@@ -133,6 +155,7 @@ func (all *Members) again(policy *verdict.Policy, records []record.Record) *Memb
 func (all *Members) AddUnread(id string) {
 	m := &Member{Thing: id, node: sameas.Node{Unread: true}, amended: new(atomic.Bool)}
 	m.shared, all.byID[id] = m, m
+	all.matchSpelling(m)
 }
 
 // Node returns what is known under an id, or nil if it has not been added.
@@ -143,8 +166,8 @@ func (all *Members) Node(id string) *sameas.Node {
 	return nil
 }
 
-// Stored returns that of a member.
-func (all *Members) Stored(id string) Stored { return all.byID[id].Stored }
+// Member returns that of an id, or nil if it has not been added.
+func (all *Members) Member(id string) *Member { return all.byID[id] }
 
 // Reach is sameas.Reach among the members.
 func (all *Members) Reach(id string, former bool) []string {
@@ -159,22 +182,9 @@ func (all *Members) Missing(ids []string, former bool) []string {
 
 // Unfinished returns those of some ids for which any is Missing, and the missing.
 func (all *Members) Unfinished(ids []string, former bool) (unfinished, missing []string) {
-	// An odd name leads to its folded form only until that is known to have no twins.
-	node := func(id string) *sameas.Node {
-		m := all.byID[id]
-		if m == nil {
-			return nil
-		}
-		if m.Twins == nil && m.node.Twins != nil {
-			if folded := all.byID[m.node.Twins[0]]; folded != nil && len(folded.Twins) == 0 {
-				m.node.Twins, m.shared.node.Twins = nil, nil
-			}
-		}
-		return &m.node
-	}
 	for _, id := range ids {
 		before := len(missing)
-		for _, other := range sameas.Reach(id, former, node) {
+		for _, other := range all.Reach(id, former) {
 			if all.byID[other] == nil {
 				missing = append(missing, other)
 			}

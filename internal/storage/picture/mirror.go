@@ -71,7 +71,19 @@ func (p *Partition) Amend(generation uint64, amendments []*Amendment, policy *ve
 }
 
 // mostUntidy sheets are left unjoined. A merge adds many in a row, and joining at each would write every row several times.
-const mostUntidy = 5
+const mostUntidy = 7
+
+// worthJoining returns the bytes of the newest sheets: two at least, and each before those that is no larger than all after it.
+// So a mirror that is made in many batches has each row written a few times, and not once for every few batches.
+func worthJoining(sheets []*sheet) (bytes int) {
+	for i, s := range slices.Backward(sheets) {
+		if i < len(sheets)-2 && s.Size() > bytes {
+			break
+		}
+		bytes += s.Size()
+	}
+	return bytes
+}
 
 // addSheet lays what write gives over a mirror, and takes over the hold on that. The caller has the turn to settle.
 func (p *partition) addSheet(old *mirror, generation uint64, policy *verdict.Policy, write func(*amender)) error {
@@ -89,7 +101,7 @@ func (p *partition) addSheet(old *mirror, generation uint64, policy *verdict.Pol
 	}
 	var err error
 	if len(d.sheets) > mostUntidy {
-		d, err = p.tidied(d, p.mostMerged())
+		d, err = p.tidied(d, min(worthJoining(d.sheets), p.mostMerged()))
 	}
 	if err == nil {
 		err = p.installMirror(&mirror{*d, generation, policy}, cmp.Or(w.old.Err(), w.beneath.Err()))
