@@ -80,13 +80,58 @@ A mirror's sheets are joined only past five. A memo is replaced without being de
 At a scale of 0.03, with one store a side on three busy cores, the stores' core-seconds for a merge went from 10.0, 10.1 and 11.8 to 9.3, 9.0 and 8.6. Wall times were too noisy to compare.
 
 That is far from enough. One run at a scale of 0.2, on 32 quiet cores and an open link, had imported by 4.7 s and merged by 24.6 s.
-A mirror costs about 40 µs for each pair and replica, of which the rule takes about a fifth, and another fifth is on one core. That predicts 5 to 7 s, and the rest of the 20 has not been traced.
+A mirror costs about 40 µs for each pair and replica, of which the rule takes about a fifth, and another fifth is on one core. That predicts 5 to 7 s. The next section traces the rest.
 Even at 40 µs the full storm needs 480 core-seconds, all of them after the import. To get near the rule's own cost, a linked id must not first be judged alone, and groups must be read in the order of their pages.
 
 A crosswalk of two million pairs loaded in 146 and 226 s, into one store a side on those busy cores. The first list then outlasted its client's 30 s twice, so a mirror's work now goes on when its reader gives up.
 After a restart, a status had still not come in 70 core-seconds of each store.
 
 Skipping the write of a thing whose rows have no news was written and dropped untimed. An echo can change a row without being news, so a list could have differed from a single read.
+
+## Why it grew faster than the links
+
+Two million pairs never got a list because of memory. A store with 1 GiB had 907 MB live, of which about 780 MB were the maps of watched and dirty ids and their strings. The collector took 67% of its time.
+Those maps are now a hash table with no pointers, of about 60 bytes an id. With 1 GiB, and one store a side on three busy cores, both networks gave the same status 63 s after the load.
+
+A large batch was also quadratic. A round brings 48 MB of claims, but each one read the labels of all the batch's remaining ids, and walked their links again on one core. A round now asks only for as many ids as may fit.
+
+These were changed together, and are told apart only by profile. The figures are core-seconds of six stores at a scale of 0.04, from one run each.
+The later run made its mirrors after a restart and the earlier replaced them, which flatters the row for sheets.
+
+| Part | Before | After | What changed |
+| --- | --- | --- | --- |
+| Reading claims and labels | 5.2 | 3.6 | A batch is the least ids of all partitions, and claims share allocations. |
+| Judging groups | 6.7 | 5.7 | A worker takes its bench once. The rule is 2.6 of it, which is the floor. |
+| Watches and sheets | 7.7 | 3.2 | Batches are twice as large, and a join leaves a larger sheet alone. |
+| Bookkeeping | 2.8 | 1.2 | It hashes no id again, and most of it is on several cores. |
+| Collector | 2.1 | 1.0 | |
+
+From the same snapshot, the whole merge took 44.3 core-seconds before and 32.8 after, once each.
+The drill's two ids for a thing sort alike, which suits batches in order. Ids that do not will gain less in reading, and were not timed.
+
+### What is left
+
+The aim of 35 s for the full storm is far off. These are single runs at 0.2, on `fibre` under full traffic and 32 cores.
+
+| | Imported | Merged | Stores' core-seconds | Reads: median, 99% |
+| --- | --- | --- | --- | --- |
+| Linked | 6.1 s | 28.3 s | 751 | 24, 455 ms |
+| Linked, with passes, on a second machine | 5.9 s | 39.0 s | 834 | 49, 721 ms |
+| Shared ids, on the second machine | 7.2 s | 8.2 s | 171 | 25, 410 ms |
+
+The guess that something serial or locked held the merge up was wrong: 27 of the 32 cores were busy. The mutex profile shows mostly the allocator's lock.
+Of the first run's time, reading claims took 100 core-seconds (about a third of it settling partitions for their labels), sheets 79, judging 67 and the collector 87.
+That is 140 µs for each pair and replica, against 33 µs on three cores with next to no traffic. Each second of the merge also brings 10,000 more writes, which soil pairs again.
+
+*Passes* were meant to end that feedback. A status that waits for another's catching up then has to judge all that changed while it waited. With passes it finds its dirty ids between the other's batches.
+The mirrors' time did not fall, and the merge took longer, though that machine also loaded the links half as fast. Batches were halved in the same run.
+It adds reasoning on which a list's freshness depends, and showed no gain, so it is kept only as `experiments/mirror-passes.patch`.
+
+Tuning will not close the gap. Three things would:
+
+- Every new policy judges every group again. A merge that touched 160,000 facts among two million pairs took 98 s on three busy cores for that reason. The partition's own rows use a `shift` to spare most facts.
+- A group's rows are written under each id by each replica, after each id was judged alone: four sets of rows where shared ids have one.
+- All of it begins only when someone lists, and none of it is saved.
 
 ## An older partner
 
