@@ -9,10 +9,10 @@ import (
 	"slices"
 
 	"example.org/entente/internal/cluster/nodefolder"
-	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/platform/trust"
 	"example.org/entente/internal/server/node"
+	"example.org/entente/internal/store"
 )
 
 func init() {

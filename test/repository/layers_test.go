@@ -54,10 +54,6 @@ func TestPackagesImportOnlyTheirOwnLayerAndThoseBelow(t *testing.T) {
 			t.Errorf("%s is in no layer of the diagram", names[0])
 		}
 		for _, imported := range names[1:] {
-			// The store still holds the code that exports to partners and pulls from them.
-			if strings.HasSuffix(names[0], "/cluster/store") && strings.Contains(imported, "/federation/") {
-				continue
-			}
 			if d := depth(imported); d >= 0 && d < depth(names[0]) {
 				t.Errorf("%s imports %s, which is in a higher layer", names[0], imported)
 			}

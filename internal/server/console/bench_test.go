@@ -20,8 +20,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.org/entente/client"
-	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/server/httpapi"
+	"example.org/entente/internal/store"
 	"example.org/entente/internal/testkit/lab/labtest"
 )
 

@@ -13,10 +13,10 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"example.org/entente/client"
-	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/platform/trust"
 	"example.org/entente/internal/server/node"
+	"example.org/entente/internal/store"
 	"example.org/entente/internal/testkit/lab/labtest"
 	"example.org/entente/internal/testkit/lab/ports"
 	"example.org/entente/internal/tool/admin"

@@ -9,8 +9,8 @@ import (
 	"strings"
 	"time"
 
-	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/platform/trust"
+	"example.org/entente/internal/store"
 )
 
 // Access is the roles that may use a route. A route with nil needs no token.

@@ -7,10 +7,10 @@ import (
 	"strconv"
 	"time"
 
-	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/timeline"
+	"example.org/entente/internal/store"
 )
 
 func (s *Server) routeLinks() {

@@ -10,12 +10,12 @@ import (
 
 	"example.org/entente/internal/base/version"
 	"example.org/entente/internal/cluster/metadata"
-	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/cluster/timekeeper"
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/format/apitypes"
 	"example.org/entente/internal/model/timeline"
 	"example.org/entente/internal/platform/alarm"
+	"example.org/entente/internal/store"
 )
 
 func (s *Server) routeNetwork() {

@@ -15,7 +15,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"example.org/entente/internal/cluster/gossip"
-	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/cluster/timekeeper"
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/platform/host"
@@ -28,6 +27,7 @@ import (
 	"example.org/entente/internal/service/snapshots"
 	"example.org/entente/internal/service/spelling"
 	"example.org/entente/internal/service/webhook"
+	"example.org/entente/internal/store"
 )
 
 // Config is the parts of the store that the API fronts.

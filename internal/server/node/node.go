@@ -15,7 +15,6 @@ import (
 
 	"example.org/entente/internal/cluster/gossip"
 	"example.org/entente/internal/cluster/metadata"
-	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/cluster/timekeeper"
 	"example.org/entente/internal/federation/gateway"
 	"example.org/entente/internal/federation/summarysync"
@@ -29,6 +28,7 @@ import (
 	"example.org/entente/internal/server/httpapi"
 	"example.org/entente/internal/service/backup"
 	"example.org/entente/internal/storage/picture"
+	"example.org/entente/internal/store"
 )
 
 // Config is a node's identity and its machine.

@@ -16,12 +16,12 @@ import (
 	"example.org/entente/client"
 	"example.org/entente/internal/cluster/nodefolder"
 	"example.org/entente/internal/cluster/route"
-	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/federation/gateway"
 	"example.org/entente/internal/model/treaty"
 	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/platform/rpc"
 	"example.org/entente/internal/platform/trust"
+	"example.org/entente/internal/store"
 	"example.org/entente/internal/testkit/lab/ports"
 	"example.org/entente/internal/tool/admin"
 )

@@ -14,7 +14,6 @@ import (
 	"example.org/entente/internal/cluster/route"
 	"example.org/entente/internal/cluster/selfrepair"
 	"example.org/entente/internal/cluster/standing"
-	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/cluster/timekeeper"
 	"example.org/entente/internal/model/placement"
 	"example.org/entente/internal/platform/alarm"
@@ -29,6 +28,7 @@ import (
 	"example.org/entente/internal/service/health"
 	"example.org/entente/internal/service/query"
 	"example.org/entente/internal/service/webhook"
+	"example.org/entente/internal/store"
 )
 
 var (

@@ -15,7 +15,6 @@ import (
 	"sync/atomic"
 
 	"example.org/entente/internal/base/wire"
-	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/format/areafile"
 	"example.org/entente/internal/model/geometry"
@@ -23,6 +22,7 @@ import (
 	"example.org/entente/internal/platform/rpc"
 	"example.org/entente/internal/service/registers"
 	"example.org/entente/internal/storage/picture"
+	"example.org/entente/internal/store"
 )
 
 // An area is the value of a register, whose key is its folded name.

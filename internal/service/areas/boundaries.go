@@ -13,12 +13,12 @@ import (
 	"github.com/paulmach/orb/encoding/wkb"
 	"golang.org/x/sync/semaphore"
 
-	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/format/areafile"
 	"example.org/entente/internal/model/geometry"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/rpc"
 	"example.org/entente/internal/service/registers"
+	"example.org/entente/internal/store"
 )
 
 // A boundary is a private thing, named by the digest of its WKB, whose records are numbered pieces of that.

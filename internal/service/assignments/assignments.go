@@ -19,13 +19,13 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"example.org/entente/internal/base/wire"
-	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/format/apitypes"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/timeline"
 	"example.org/entente/internal/platform/rpc"
 	"example.org/entente/internal/service/registers"
+	"example.org/entente/internal/store"
 )
 
 const (

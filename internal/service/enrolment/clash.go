@@ -8,11 +8,11 @@ import (
 	"strings"
 	"time"
 
-	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/alarm"
 	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/platform/trust"
+	"example.org/entente/internal/store"
 )
 
 var alarmClash = alarm.Declare("enrolment_clash", alarm.Ticket)

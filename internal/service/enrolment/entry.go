@@ -7,8 +7,8 @@ import (
 	"slices"
 	"strings"
 
-	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/store"
 )
 
 // withdrawnAttribute takes back the entry of the same thing and attempt whose value has this digest.

@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"example.org/entente/internal/base/topn"
-	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/store"
 )
 
 // List returns up to limit enrolments whose names come after the one given, in order.

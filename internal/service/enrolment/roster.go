@@ -16,10 +16,10 @@ import (
 	"slices"
 	"strings"
 
-	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/model/mvregister"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/trust"
+	"example.org/entente/internal/store"
 )
 
 const (

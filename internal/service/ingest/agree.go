@@ -8,9 +8,9 @@ import (
 	"slices"
 	"time"
 
-	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/host"
+	"example.org/entente/internal/store"
 )
 
 // givingWay lets one of two rivals get ahead, who could otherwise keep in step for ever.

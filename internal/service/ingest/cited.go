@@ -9,9 +9,9 @@ import (
 
 	"example.org/entente/internal/platform/rpc"
 
-	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/cluster/writes"
 	"example.org/entente/internal/model/homeonly"
+	"example.org/entente/internal/store"
 )
 
 // CitedAtHome returns those of some citations that name a home-only report. A citation

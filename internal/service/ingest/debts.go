@@ -7,10 +7,10 @@ import (
 	"strings"
 	"time"
 
-	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/host"
+	"example.org/entente/internal/store"
 )
 
 const debtsEvery = 30 * time.Second

@@ -4,9 +4,9 @@ import (
 	"context"
 	"time"
 
-	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/cluster/writes"
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/store"
 )
 
 // findExposed marks those saved home-only reports that other networks get all the same, by a repeat or a try that came

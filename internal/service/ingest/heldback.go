@@ -5,9 +5,9 @@ import (
 	"maps"
 	"slices"
 
-	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/model/homeonly"
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/store"
 )
 
 // HeldBack returns the home-only repeats and withdrawals of one partition that would cross if they were sent now, unmarked,

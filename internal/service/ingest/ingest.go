@@ -27,12 +27,12 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/cluster/writer"
 	"example.org/entente/internal/cluster/writes"
 	"example.org/entente/internal/model/homeonly"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/service/fairshare"
+	"example.org/entente/internal/store"
 )
 
 // A Service writes through one store. It is safe for concurrent use.

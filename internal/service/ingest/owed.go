@@ -8,10 +8,10 @@ import (
 	"maps"
 	"slices"
 
-	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/cluster/writes"
 	"example.org/entente/internal/model/homeonly"
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/store"
 )
 
 // An all-clear must not stand abroad for want of a withdrawal that was kept at home. Each may be decided before

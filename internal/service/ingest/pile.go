@@ -6,10 +6,10 @@ import (
 	"sync"
 	"time"
 
-	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/store"
 )
 
 // claimRoom is the budget that a store needs for each claim of a fact, which it may be judging for several callers at once.

@@ -8,10 +8,10 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/homeonly"
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/store"
 )
 
 // A cursor says how far something that is made from a partition's logs has read them.

@@ -4,10 +4,10 @@ import (
 	"context"
 	"fmt"
 
-	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/cluster/writes"
 	"example.org/entente/internal/model/homeonly"
 	"example.org/entente/internal/platform/rpc"
+	"example.org/entente/internal/store"
 )
 
 // mostRounds bounds the looks at one batch, in which a row that is kept at home may keep another there.

@@ -6,10 +6,10 @@ import (
 	"maps"
 	"slices"
 
-	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/cluster/writes"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/rpc"
+	"example.org/entente/internal/store"
 )
 
 // A Row is one report of a batch, and what became of it.

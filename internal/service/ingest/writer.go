@@ -6,11 +6,11 @@ import (
 	"errors"
 	"slices"
 
-	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/cluster/writer"
 	"example.org/entente/internal/cluster/writes"
 	"example.org/entente/internal/model/homeonly"
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/store"
 )
 
 // errNeedsReview means that a writer cannot decide some rows by what it has at hand.

@@ -7,10 +7,10 @@ import (
 	"slices"
 	"time"
 
-	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/storage/picture"
+	"example.org/entente/internal/store"
 )
 
 // A mirror is a cache, so replicas compare theirs. Under traffic no two are ever made from the very same records of every partition, so they

@@ -4,9 +4,9 @@ import (
 	"context"
 	"slices"
 
-	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/storage/picture"
+	"example.org/entente/internal/store"
 )
 
 // follow finds the own ids whose rows may be older than a cut, and marks them dirty.

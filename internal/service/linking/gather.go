@@ -6,11 +6,11 @@ import (
 	"maps"
 	"slices"
 
-	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/verdict"
 	"example.org/entente/internal/storage/picture"
+	"example.org/entente/internal/store"
 )
 
 // roundBytes is about the most claims that one round of calls brings. Each partition gives at least one id's.

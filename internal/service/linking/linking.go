@@ -20,9 +20,9 @@ import (
 	"net/http"
 	"sync/atomic"
 
-	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/service/spelling"
+	"example.org/entente/internal/store"
 )
 
 // A Service is one store's. It is safe for concurrent use.

@@ -6,11 +6,11 @@ import (
 	"sync/atomic"
 
 	"example.org/entente/internal/base/wire"
-	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/verdict"
 	"example.org/entente/internal/platform/rpc"
 	"example.org/entente/internal/storage/picture"
+	"example.org/entente/internal/store"
 )
 
 // A follower knows which rows of a store's mirrors rest on which ids, and how far it has followed each partition's changes.

@@ -4,11 +4,11 @@ import (
 	"context"
 	"slices"
 
-	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/timeline"
 	"example.org/entente/internal/model/verdict"
 	"example.org/entente/internal/storage/picture"
+	"example.org/entente/internal/store"
 )
 
 // Compare is picture.Partition.Compare for those of a partition's ids that may be judged with others. It returns them, in order.

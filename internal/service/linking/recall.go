@@ -9,11 +9,11 @@ import (
 	"strings"
 	"time"
 
-	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/service/past"
 	"example.org/entente/internal/storage/picture"
+	"example.org/entente/internal/store"
 )
 
 // A mirror knows only of the hazards that it has itself shown, and a follower of the change feed may have been shown others by another replica's.

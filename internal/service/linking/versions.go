@@ -7,11 +7,11 @@ import (
 	"maps"
 
 	"example.org/entente/internal/base/wire"
-	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/service/spelling"
 	"example.org/entente/internal/storage/picture"
+	"example.org/entente/internal/store"
 )
 
 // A version is the state of a partition, as any replica that holds the same gives it. It is zero if that is not known.

@@ -8,12 +8,12 @@ import (
 	"slices"
 	"time"
 
-	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/format/arrival"
 	"example.org/entente/internal/format/checkpoint"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/store"
 )
 
 // An ArrivalsRequest asks for what was noted from one label until another.

@@ -9,7 +9,6 @@ import (
 	"unique"
 	"unsafe"
 
-	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/geometry"
 	"example.org/entente/internal/model/record"
@@ -17,6 +16,7 @@ import (
 	"example.org/entente/internal/model/verdict"
 	"example.org/entente/internal/platform/rpc"
 	"example.org/entente/internal/storage/picture"
+	"example.org/entente/internal/store"
 )
 
 // Comparison returns a merge, and the When that is its end without what it brought. For a merge that goes on, the end is the present.

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/watermark"
+	"example.org/entente/internal/store"
 )
 
 // Other partitions go on importing while the journal's has no majority. So every store looks for cuts, and

@@ -10,13 +10,13 @@ import (
 
 	"example.org/entente/internal/base/wire"
 	"example.org/entente/internal/cluster/metadata"
-	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/cluster/timekeeper"
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/timeline"
 	"example.org/entente/internal/model/verdict"
 	"example.org/entente/internal/platform/rpc"
+	"example.org/entente/internal/store"
 )
 
 // journalPartition has what concerns the whole network: its documents and its merges.

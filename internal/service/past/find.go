@@ -6,10 +6,10 @@ import (
 	"math"
 	"slices"
 
-	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/format/checkpoint"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/store"
 )
 
 var endOfTime = Time{Era: math.MaxUint64}

@@ -6,10 +6,10 @@ import (
 	"slices"
 	"strings"
 
-	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/storage/picture"
+	"example.org/entente/internal/store"
 )
 
 // Linked ids and twins are judged together in the past as they are now. Links are records, so those of

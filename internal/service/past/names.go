@@ -4,8 +4,8 @@ import (
 	"strconv"
 	"sync"
 
-	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/store"
 )
 
 // thingNames keeps what thingIn has lately found in each partition, by stem. Each takes 256 hashes to find, on average.

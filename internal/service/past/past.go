@@ -28,12 +28,12 @@ import (
 	"net/http"
 	"time"
 
-	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/timeline"
 	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/service/spelling"
+	"example.org/entente/internal/store"
 )
 
 const (

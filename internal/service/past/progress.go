@@ -8,9 +8,9 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
-	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/store"
 )
 
 // Progress is how far the whole network has come with one partner's backlog.

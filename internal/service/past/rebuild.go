@@ -8,7 +8,6 @@ import (
 	"strings"
 	"time"
 
-	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
@@ -17,6 +16,7 @@ import (
 	"example.org/entente/internal/platform/rpc"
 	"example.org/entente/internal/storage/logstore"
 	"example.org/entente/internal/storage/picture"
+	"example.org/entente/internal/store"
 )
 
 // A When names a past picture. It means the same to every store.

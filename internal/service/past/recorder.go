@@ -9,12 +9,12 @@ import (
 	"strconv"
 	"sync"
 
-	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/format/checkpoint"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/watermark"
+	"example.org/entente/internal/store"
 )
 
 // The attributes of records name their formats.

@@ -2,11 +2,11 @@ package past
 
 import (
 	"example.org/entente/internal/cluster/metadata"
-	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/format/checkpoint"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/timeline"
+	"example.org/entente/internal/store"
 )
 
 // A baseline is what a store found on its disk, before it took anything from others. A partner's backlog can come

@@ -3,11 +3,11 @@ package past
 import (
 	"strings"
 
-	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/storage/picture"
+	"example.org/entente/internal/store"
 )
 
 // ThingsSince returns, in order, the things of the records that a partition may have got after a time. It reports false if any thing may have changed.

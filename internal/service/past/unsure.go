@@ -4,13 +4,13 @@ import (
 	"context"
 	"slices"
 
-	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/timeline"
 	"example.org/entente/internal/model/verdict"
 	"example.org/entente/internal/storage/logstore"
+	"example.org/entente/internal/store"
 )
 
 // A partition may have no checkpoint of the moment at which a merge began: the cut was short, or was only a stall, or some

@@ -5,9 +5,9 @@ import (
 	"iter"
 	"slices"
 
-	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/storage/picture"
+	"example.org/entente/internal/store"
 )
 
 // An OpenCase is an escalated fact, in the few bytes that tell whether it is news.

@@ -3,8 +3,8 @@ package query
 import (
 	"context"
 
-	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/storage/picture"
+	"example.org/entente/internal/store"
 )
 
 // recallLinked readies the rows of linked ids for a follower of ended hazards, if another picture has counted its changes so far.

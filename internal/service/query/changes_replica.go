@@ -6,12 +6,12 @@ import (
 	"slices"
 	"time"
 
-	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/geometry"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/service/past"
 	"example.org/entente/internal/storage/picture"
+	"example.org/entente/internal/store"
 )
 
 type changesAsk struct {

@@ -8,12 +8,12 @@ import (
 	"strings"
 
 	"example.org/entente/internal/base/search"
-	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/model/geometry"
 	"example.org/entente/internal/model/verdict"
 	"example.org/entente/internal/platform/rpc"
 	"example.org/entente/internal/service/areas"
 	"example.org/entente/internal/storage/picture"
+	"example.org/entente/internal/store"
 )
 
 // maxItems is the most that one list of a Filter may have.

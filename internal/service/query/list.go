@@ -9,11 +9,11 @@ import (
 	"strings"
 
 	"example.org/entente/internal/base/topn"
-	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/geometry"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/storage/picture"
+	"example.org/entente/internal/store"
 )
 
 // A ListRequest asks for a page of facts or things.

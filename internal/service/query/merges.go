@@ -9,13 +9,13 @@ import (
 	"time"
 
 	"example.org/entente/internal/base/topn"
-	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/geometry"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/rpc"
 	"example.org/entente/internal/service/past"
 	"example.org/entente/internal/storage/picture"
+	"example.org/entente/internal/store"
 )
 
 // Merges lists the network's merges, newest first. A cursor is the id of the last that was listed.

@@ -7,10 +7,10 @@ import (
 	"math"
 	"slices"
 
-	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/treaty"
+	"example.org/entente/internal/store"
 )
 
 // A NewestRequest asks for the end of one fact's history.

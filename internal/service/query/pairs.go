@@ -8,11 +8,11 @@ import (
 	"strings"
 
 	"example.org/entente/internal/base/topn"
-	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/sameas"
 	"example.org/entente/internal/storage/picture"
+	"example.org/entente/internal/store"
 )
 
 // A PairsRequest asks for a page of the pairs of ids on which a statement stands. A pair must pass every field that is set.

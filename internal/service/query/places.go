@@ -9,11 +9,11 @@ import (
 	"strings"
 
 	"example.org/entente/internal/base/topn"
-	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/geometry"
 	"example.org/entente/internal/platform/rpc"
 	"example.org/entente/internal/storage/picture"
+	"example.org/entente/internal/store"
 )
 
 // Places lists the things that have a text's words, nearest first and then by id. Near is a longitude and a latitude, or nothing.

@@ -7,10 +7,10 @@ import (
 	"iter"
 
 	"example.org/entente/internal/base/topn"
-	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/verdict"
 	"example.org/entente/internal/platform/rpc"
+	"example.org/entente/internal/store"
 )
 
 // A PreviewRequest asks what a draft treaty would change.

@@ -21,7 +21,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/service/areas"
@@ -29,6 +28,7 @@ import (
 	"example.org/entente/internal/service/linking"
 	"example.org/entente/internal/service/past"
 	"example.org/entente/internal/service/spelling"
+	"example.org/entente/internal/store"
 )
 
 // Sizes of pages. A Limit of zero in a request means the default.

@@ -12,12 +12,12 @@ import (
 	"strings"
 	"testing"
 
-	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/treaty"
 	"example.org/entente/internal/platform/rpc"
 	"example.org/entente/internal/service/query"
+	"example.org/entente/internal/store"
 )
 
 func (n *network) sameJSON(got, want any) {

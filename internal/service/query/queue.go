@@ -11,7 +11,6 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/geometry"
 	"example.org/entente/internal/model/record"
@@ -20,6 +19,7 @@ import (
 	"example.org/entente/internal/platform/rpc"
 	"example.org/entente/internal/service/assignments"
 	"example.org/entente/internal/storage/picture"
+	"example.org/entente/internal/store"
 )
 
 // Which entries of the queue to show. The default is all that are not put off.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 
-	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/format/block"
 	"example.org/entente/internal/model/record"
@@ -12,6 +11,7 @@ import (
 	"example.org/entente/internal/platform/budget"
 	"example.org/entente/internal/platform/rpc"
 	"example.org/entente/internal/storage/picture"
+	"example.org/entente/internal/store"
 )
 
 // A ReceiptsRequest asks for the proofs of one thing's records, home-only ones included.

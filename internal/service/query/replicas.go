@@ -6,10 +6,10 @@ import (
 	"iter"
 	"slices"
 
-	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/rpc"
+	"example.org/entente/internal/store"
 )
 
 // Replicas is Status for each of this store's own replicas, so its cost does not grow

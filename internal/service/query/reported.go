@@ -4,10 +4,10 @@ import (
 	"context"
 	"errors"
 
-	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/storage/picture"
+	"example.org/entente/internal/store"
 )
 
 // ErrRelisted means that a feed has been loaded by a later release, whose reports replace all that the caller could make.

@@ -3,9 +3,9 @@ package query
 import (
 	"context"
 
-	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/store"
 )
 
 // A SaidRequest names a fact and a witness.

@@ -9,7 +9,6 @@ import (
 	"slices"
 	"strings"
 
-	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/geometry"
 	"example.org/entente/internal/model/record"
@@ -18,6 +17,7 @@ import (
 	"example.org/entente/internal/platform/rpc"
 	"example.org/entente/internal/service/areas"
 	"example.org/entente/internal/storage/picture"
+	"example.org/entente/internal/store"
 )
 
 // maxGroups bounds an answer, since any prefix is a kind.

@@ -11,10 +11,10 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"example.org/entente/internal/cluster/metadata"
-	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/watermark"
+	"example.org/entente/internal/store"
 )
 
 // A list that a partner may lack is noted in the private lane, since the store that took it may fail with the link.

@@ -8,8 +8,8 @@ import (
 	"slices"
 	"strings"
 
-	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/storage/picture"
+	"example.org/entente/internal/store"
 )
 
 // A term is one part of a filter, taken alone.

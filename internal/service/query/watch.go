@@ -5,10 +5,10 @@ import (
 	"iter"
 	"slices"
 
-	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/geometry"
 	"example.org/entente/internal/storage/picture"
+	"example.org/entente/internal/store"
 )
 
 // A Watch is the facts that pass a filter, such as the hazards in an area. A webhook tells of those that enter and leave it.

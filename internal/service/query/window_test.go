@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/store"
 )
 
 func TestManyExportsOpenFewWindows(t *testing.T) {

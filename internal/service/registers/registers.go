@@ -19,9 +19,9 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"example.org/entente/internal/base/wire"
-	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/store"
 )
 
 // attribute carries the version of the records' format.

@@ -13,11 +13,11 @@ import (
 	"sync"
 	"time"
 
-	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/platform/rpc"
 	"example.org/entente/internal/platform/trust"
+	"example.org/entente/internal/store"
 )
 
 const (

@@ -4,10 +4,10 @@ import (
 	"context"
 	"slices"
 
-	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/treaty"
+	"example.org/entente/internal/store"
 )
 
 // Where a name lands depends on what is held, and that grows. So that a retry keeps its id, and a

@@ -5,9 +5,9 @@ import (
 	"maps"
 	"slices"
 
-	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/store"
 )
 
 // questions are sorted by the partition that can answer them.

@@ -4,10 +4,10 @@ import (
 	"context"
 	"slices"
 
-	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/treaty"
+	"example.org/entente/internal/store"
 )
 
 // holdings are the names that a network holds, of those that are spelt like some keys.

@@ -10,12 +10,12 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/storage/picture"
+	"example.org/entente/internal/store"
 )
 
 // An index is one replica's cache of a partition's pointers, and of the odd attributes of its things.

@@ -5,9 +5,9 @@ import (
 	"context"
 	"slices"
 
-	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/store"
 )
 
 // Twins are a partition's twinned names: the folded ones that have several spellings, and its things that have several of one attribute.

@@ -7,9 +7,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/host"
+	"example.org/entente/internal/store"
 )
 
 // Where a list of some kind of thing has been imported, an id that no list has is likely a slip. This only warns, so it may miss one:

@@ -8,9 +8,9 @@ import (
 	"strconv"
 	"sync"
 
-	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/store"
 )
 
 // pointerThings names, for each partition, the private thing that holds its pointers.

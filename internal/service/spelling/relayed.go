@@ -9,10 +9,10 @@ import (
 
 	"example.org/entente/internal/cluster/lease"
 	"example.org/entente/internal/cluster/peers"
-	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/rpc"
+	"example.org/entente/internal/store"
 )
 
 // A backfill calls every store, and what it shows holds for them all. So of many stores only the lease relays make one.

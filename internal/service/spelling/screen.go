@@ -7,10 +7,10 @@ import (
 	"sync"
 	"time"
 
-	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/treaty"
+	"example.org/entente/internal/store"
 )
 
 // writePatience is how long a write waits for the first backfill.

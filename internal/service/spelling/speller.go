@@ -25,13 +25,13 @@ import (
 	"time"
 
 	"example.org/entente/internal/cluster/peers"
-	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/format/intake"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/treaty"
 	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/platform/schedlag"
+	"example.org/entente/internal/store"
 )
 
 // A Speller finds the names under which a network holds things. It is safe for concurrent use.

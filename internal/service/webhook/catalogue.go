@@ -11,12 +11,12 @@ import (
 	"time"
 
 	"example.org/entente/internal/base/wire"
-	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/format/apitypes"
 	"example.org/entente/internal/model/mvregister"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/rpc"
 	"example.org/entente/internal/platform/trust"
+	"example.org/entente/internal/store"
 )
 
 const (

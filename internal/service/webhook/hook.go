@@ -16,10 +16,10 @@ import (
 	"net/url"
 	"strings"
 
-	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/format/apitypes"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/host"
+	"example.org/entente/internal/store"
 )
 
 // Limits on hooks.

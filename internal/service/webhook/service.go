@@ -9,7 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/format/apitypes"
 	"example.org/entente/internal/model/placement"
 	"example.org/entente/internal/model/record"
@@ -17,6 +16,7 @@ import (
 	"example.org/entente/internal/platform/rpc"
 	"example.org/entente/internal/platform/trust"
 	"example.org/entente/internal/service/query"
+	"example.org/entente/internal/store"
 )
 
 const (

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/platform/host"
+	"example.org/entente/internal/store"
 	"example.org/entente/internal/testkit/lab"
 )
 

@@ -14,10 +14,10 @@ import (
 	"testing/synctest"
 	"time"
 
-	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/platform/trust"
 	"example.org/entente/internal/server/node"
+	"example.org/entente/internal/store"
 	"example.org/entente/internal/testkit/memdisk"
 	"example.org/entente/internal/testkit/memnet"
 	"example.org/entente/internal/tool/admin"

@@ -10,9 +10,9 @@ import (
 	"strings"
 
 	"example.org/entente/internal/cluster/gossip"
-	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/storage/picture"
+	"example.org/entente/internal/store"
 )
 
 func install(dir Dir, t Task) error {

@@ -14,11 +14,11 @@ import (
 	"example.org/entente/client"
 	"example.org/entente/internal/cluster/gossip"
 	"example.org/entente/internal/cluster/metadata"
-	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/treaty"
 	"example.org/entente/internal/platform/rpc"
 	"example.org/entente/internal/platform/trust"
+	"example.org/entente/internal/store"
 	"example.org/entente/internal/testkit/memnet"
 )
 

@@ -13,10 +13,10 @@ import (
 	"time"
 
 	"example.org/entente/client"
-	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/storage/logstore"
+	"example.org/entente/internal/store"
 	"example.org/entente/internal/testkit/memnet"
 )
 

@@ -4,9 +4,9 @@ import (
 	"context"
 	"time"
 
-	"example.org/entente/internal/cluster/barrier"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/store/barrier"
 )
 
 // Nothing of home's leaves the network before it is saved, so a report that comes back and that no store has is a loss. A partner fetches,

@@ -12,11 +12,11 @@ import (
 	"time"
 
 	"example.org/entente/client"
-	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/sameas"
 	"example.org/entente/internal/storage/picture"
+	"example.org/entente/internal/store"
 	"example.org/entente/internal/testkit/memnet"
 )
 

@@ -19,7 +19,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"example.org/entente/internal/cluster/barrier"
 	"example.org/entente/internal/cluster/gossip"
 	"example.org/entente/internal/cluster/peers"
 	"example.org/entente/internal/cluster/quorum"
@@ -31,6 +30,7 @@ import (
 	"example.org/entente/internal/platform/alarm"
 	"example.org/entente/internal/platform/trust"
 	"example.org/entente/internal/storage/logstore"
+	"example.org/entente/internal/store/barrier"
 )
 
 var (

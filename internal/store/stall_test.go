@@ -15,11 +15,11 @@ import (
 	"time"
 
 	"example.org/entente/internal/cluster/route"
-	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/format/block"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/rpc"
+	"example.org/entente/internal/store"
 	"example.org/entente/internal/testkit/memdisk"
 	"example.org/entente/internal/testkit/memnet"
 )

@@ -7,11 +7,11 @@ import (
 	"time"
 
 	"example.org/entente/client"
-	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/federation/attest"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/treaty"
 	"example.org/entente/internal/platform/rpc"
+	"example.org/entente/internal/store"
 	"example.org/entente/internal/testkit/memnet"
 )
 

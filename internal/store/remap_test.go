@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"example.org/entente/client"
-	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/platform/trust"
+	"example.org/entente/internal/store"
 	"example.org/entente/internal/testkit/memdisk"
 	"example.org/entente/internal/tool/admin"
 )

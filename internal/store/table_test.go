@@ -13,12 +13,12 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/federation/tables"
 	"example.org/entente/internal/format/block"
 	"example.org/entente/internal/format/recode"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/rpc"
+	"example.org/entente/internal/store"
 	"example.org/entente/internal/testkit/memnet"
 )
 

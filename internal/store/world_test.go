@@ -16,7 +16,6 @@ import (
 	"time"
 
 	"example.org/entente/client"
-	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/federation/gateway"
 	"example.org/entente/internal/federation/summarysync"
 	"example.org/entente/internal/model/record"
@@ -26,6 +25,7 @@ import (
 	"example.org/entente/internal/platform/rpc"
 	"example.org/entente/internal/platform/trust"
 	"example.org/entente/internal/server/node"
+	"example.org/entente/internal/store"
 	"example.org/entente/internal/testkit/memdisk"
 	"example.org/entente/internal/testkit/memnet"
 	"example.org/entente/internal/tool/admin"

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"example.org/entente/internal/cluster/barrier"
 	"example.org/entente/internal/cluster/metadata"
 	"example.org/entente/internal/cluster/peers"
 	"example.org/entente/internal/cluster/quorum"
@@ -16,6 +15,7 @@ import (
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/alarm"
 	"example.org/entente/internal/platform/host"
+	"example.org/entente/internal/store/barrier"
 )
 
 var alarmNotHandedOver = alarm.Declare("not_handed_over", alarm.Ticket)

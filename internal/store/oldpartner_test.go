@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/federation/attest"
 	"example.org/entente/internal/platform/rpc"
+	"example.org/entente/internal/store"
 )
 
 func TestAPartnerOnTooOldAReleaseIsRefusedUntilItUpgrades(t *testing.T) {

@@ -12,12 +12,12 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"example.org/entente/internal/cluster/route"
-	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/format/block"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/platform/rpc"
+	"example.org/entente/internal/store"
 )
 
 // A mock is a member of the treaty with real keys, gateway, documents and clock,

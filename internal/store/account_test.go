@@ -11,12 +11,12 @@ import (
 
 	"example.org/entente/client"
 	"example.org/entente/internal/cluster/metadata"
-	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/quota"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/rpc"
 	"example.org/entente/internal/platform/trust"
+	"example.org/entente/internal/store"
 	"example.org/entente/internal/testkit/flood"
 	"example.org/entente/internal/testkit/memnet"
 )

@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"example.org/entente/client"
-	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/store"
 	"example.org/entente/internal/testkit/memdisk"
 )
 

@@ -8,11 +8,11 @@ import (
 	"testing"
 	"time"
 
-	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/rpc"
 	"example.org/entente/internal/service/query"
+	"example.org/entente/internal/store"
 )
 
 // No crossing relates a partner's two eras. The later has the lower number if the

@@ -3,13 +3,13 @@ package store
 import (
 	"context"
 
-	"example.org/entente/internal/cluster/barrier"
 	"example.org/entente/internal/cluster/peers"
 	"example.org/entente/internal/federation/summarysync"
 	"example.org/entente/internal/federation/watch"
 	"example.org/entente/internal/format/block"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/store/barrier"
 )
 
 func newBarrier(s *Store) *barrier.Barrier {

@@ -10,11 +10,11 @@ import (
 	"testing"
 	"time"
 
-	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/federation/catalog"
 	"example.org/entente/internal/format/inventory"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/rpc"
+	"example.org/entente/internal/store"
 	"example.org/entente/internal/testkit/memnet"
 )
 

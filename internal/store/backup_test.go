@@ -11,11 +11,11 @@ import (
 	"time"
 
 	"example.org/entente/internal/cluster/metadata"
-	"example.org/entente/internal/cluster/store"
 	"example.org/entente/internal/format/archive"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/timeline"
 	"example.org/entente/internal/platform/trust"
+	"example.org/entente/internal/store"
 	"example.org/entente/internal/testkit/memdisk"
 	"example.org/entente/internal/testkit/memnet"
 	"example.org/entente/internal/tool/admin"
