@@ -73,7 +73,7 @@ Both sides ended with the same 207,383 observations, and the partner had no alar
 A repair waits for a merge, but for no more than the stated time again, and then copies in one stream from each replica. To see what the late case costs, a store of six was killed in a merge over one thin link, at a scale of 0.016.
 With no repair, the merge took 62.2, 62.5 and 62.9 s. With `repair_after = "5s"`, so that a repair began before its end, it took 65.4, 63.9 and 65.1 s. No call failed, and every check passed. The single stream was not timed by itself, nor was a large copy.
 
-`TestSelfRepairUnderFaults` passed 500 seeds, with 4,196 faults and 2,667 repairs proposed. Without the gateways' stand-ins, `TestStoresDieOneAfterAnother` fails, as it should.
+`TestSelfRepairUnderFaults` passed 500 seeds, with 4,196 faults and 2,667 repairs proposed. Of 480 more, on five later builds, only 21001 failed. Without the gateways' stand-ins, `TestStoresDieOneAfterAnother` fails, as it should.
 The test that a returning store keeps its copy passed at first with the safeguard taken out. It looked at the disk, where a deleted copy lingers, and now asks the store.
 
 ## A former site's repairs
