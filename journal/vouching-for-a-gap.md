@@ -14,3 +14,7 @@ The word is an ordinary home crossing whose round trip is as long as the bound. 
 A wrong answer takes both a wrong word and wall clocks that are wrong the same way. The check also stops an operator who restores last week's backup and vouches for this morning's outage.
 
 Several stores can tell of one gap, from different eras. Only the narrowest account is offered. A request names its gap, or a retry would vouch for the one before.
+
+**It was taken out before any release.** A crossing orders reports as well as ageing them, and cannot be taken back. Wall clocks that resume from their last saved time are common after a power cut, and then nothing checks the word.
+Six hours, given as thirty minutes, made an all-clear from before the outage provably later than a partner's closure during it, if no crossing joined those two eras already. With such a crossing the order was only lost.
+A sound version needs a statement of its own, which counts for ageing alone and which older partners ignore. [The patch](experiments/vouching-for-a-gap.patch) has the command, the routes and their tests.

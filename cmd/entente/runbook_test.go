@@ -46,14 +46,16 @@ func TestRunbookForAFailedStore(t *testing.T) {
 	norvale, _ := followRunbook(t, stepsOf(t, "runbooks/failed-store.md"), map[string]string{
 		"# Norvale, with an empty disk in store-3":             loseDisk,
 		"# Norvale, after the machine of store-3 is destroyed": loseDisk,
-		"# Norvale, after a power cut of under half an hour": `. ./env.sh
-			crash store-1 store-2 store-5 # an earlier outage, which is not the one to vouch for
+		"# Norvale, after a power cut": `. ./env.sh
+			crash store-1 store-2 store-5
 			for name in store-1 store-2 store-5; do entente serve norvale/nodes/$name 2> $name.log & done
 			until ENTENTE_TOKEN=$(cat crew-7.token) entente report road/1 status open; do sleep 0.2; done
 			crash store-1 store-2 store-5 gateway-1`,
 	})
 	norvale.must(`. ./env.sh; until entente health | grep '256 whole'; do sleep 0.2; done
 		entente why bridge/1207 | grep crew-7
+		until entente why road/1 status --json | grep '"overdue":true'; do sleep 0.2; done
+		ENTENTE_TOKEN=$(cat crew-7.token) entente report road/1 status open
 		until entente why road/1 status --json | grep '"clear":true'; do sleep 0.2; done`)
 }
 

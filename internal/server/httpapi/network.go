@@ -30,8 +30,6 @@ func (s *Server) routeNetwork() {
 	route(s, "POST /v1/pauses", Operators, "Stop all exchange with a partner, until the root key resumes it", s.pause)
 	route(s, "POST /v1/loss/accept", Operators, "Go on without the data that the network has lost", s.acceptLoss)
 	route(s, "GET /v1/arrivals", Readers, "List what came from other networks, and when", s.arrivals)
-	route(s, "GET /v1/gaps", Operators, "List the times of unknown length in which all stores were down", s.gaps)
-	route(s, "POST /v1/gaps", Operators, "Vouch for the length of such a gap", s.boundGap)
 	route(s, "GET /v1/crossings", Readers, "Read the evidence that relates eras",
 		func(context.Context, *struct{}) (timeline.Evidence, error) { return s.Keeper.Evidence(), nil })
 	route(s, "GET /healthz", nil, "Succeed while the process runs",
