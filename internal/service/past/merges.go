@@ -210,10 +210,15 @@ func (j *journalist) followOpening(ctx context.Context, network string, p *partn
 	if len(p.open) == 0 || !p.open[0].opening() || !cutOff(shown) {
 		return nil
 	}
-	if err := j.end(ctx, p, always); err != nil {
+	at, lasts, err := j.recordCut(ctx, network)
+	if err != nil || !lasts {
 		return err
 	}
-	return j.begin(ctx, network, p, true)
+	if err := j.endAt(ctx, p, at); err != nil {
+		return err
+	}
+	p.unseen = at // until it is saved
+	return j.open(ctx, p, Merge{Network: network, Began: at})
 }
 
 func always(answer.Freshness) bool { return true }
@@ -231,16 +236,22 @@ func (j *journalist) begin(ctx context.Context, network string, p *partner, down
 	m := Merge{Network: network, Began: j.looked}
 	p.unseen = j.looked // until it is saved
 	if down {
-		at, _, err := j.record(ctx, nil)
-		if err != nil {
+		if at, lasts, err := j.recordCut(ctx, network); err != nil {
 			return err
-		}
-		// Another store may hear of the link a moment before this one.
-		if host.Sleep(ctx, record.Tick) && cutOff(store.ImportsOf(j.store, journalPartition)[network]) {
+		} else if lasts {
 			m.Began = at
 		}
 	}
 	return j.open(ctx, p, m)
+}
+
+// recordCut takes checkpoints, and reports whether a partner is still cut off, so that they have none of its backlog.
+func (j *journalist) recordCut(ctx context.Context, network string) (at Time, lasts bool, err error) {
+	if at, _, err = j.record(ctx, nil); err != nil {
+		return at, false, err
+	}
+	// Their time is up to a tick ahead, and another store may hear of the link a moment before this one.
+	return at, host.Sleep(ctx, 2*record.Tick) && cutOff(store.ImportsOf(j.store, journalPartition)[network]), nil
 }
 
 // open saves a new merge. It begins after the last has ended, since merges are told apart by their beginnings.
@@ -286,7 +297,11 @@ func (j *journalist) end(ctx context.Context, p *partner, caughtUp func(answer.F
 	if err != nil || !caughtUp(fresh) {
 		return err
 	}
-	err = j.update(ctx, p, func(m *Merge, _ Time) error {
+	return j.endAt(ctx, p, at)
+}
+
+func (j *journalist) endAt(ctx context.Context, p *partner, at Time) error {
+	err := j.update(ctx, p, func(m *Merge, _ Time) error {
 		counts, _, err := importedQuery.AskAt(ctx, j.store, j.FirstReplica, nil, false, When{At: at, Without: []Since{{m.Network, m.Began}}})
 		m.Ended = at
 		for _, n := range counts {
