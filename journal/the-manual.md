@@ -14,7 +14,7 @@ But it found no glossary, no page for a duty officer, and nothing on how two age
 | Keep one folder, with an introduction on each page | Rejected. Pages would still be divided by mechanism, and a duty officer's job touches eight of them. |
 | Write a new manual by role, and move the exact text beside its code | Chosen. |
 
-The manual is about 23,000 words, leaving out the pages of figures and known issues. Look-up tables are in `docs/reference`. The whole is longer than before: the gain is in how little a newcomer must read. The specifications were moved and not rewritten, so they are as dense as they were.
+The manual is about 22,000 words, leaving out the pages of figures and known issues. Look-up tables are in `docs/reference`. The whole is longer than before: the gain is in how little a newcomer must read. The specifications were moved and not rewritten, so they are as dense as they were.
 
 ## Keeping it true
 
@@ -30,3 +30,6 @@ The deployment's rehearsal first paused a partner and resumed it at once, and th
 Even with that wait, the merge went unlisted in 2 runs of 30, and in 5 of 100 with logging. That was a bug in the product. If a store's first look found the link down, and the link then came up within a quarter of a second, two merges were saved with one beginning, and the empty one hid the other.
 
 The tutorial failed in 1 run of 30, which was the page's fault. It read the changes while the merge was still going on, and got one of two linked ids. It now waits for the end.
+After that it failed once more in 30 runs, with a merge that had ended and lacked the bridge's closure. That is not explained. It did not recur in 90 more runs, or in 126 short cuts of unlinked things.
+
+The runbook for a power cut first picked the outage to vouch for with `tail`, which gave the oldest, and then with `head`, which failed in 1 run of 30, probably because the newest was not yet listed. That step could not be undone, and its command has since been taken out.
