@@ -2,7 +2,9 @@ package store_test
 
 import (
 	"fmt"
+	"net/http"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -167,6 +169,44 @@ func TestANewPartnerWhoseLinkComesUpDuringALookHasAMerge(t *testing.T) {
 				a.launch(a.gateway, a.operator.State.Documents())
 				if m, changes := a.lastMerge(time.Time{}); m.Records != 1 || changes[thing] != answer.ChangeHazardBegan {
 					w.Errorf("the merge %+v changed %v", m, changes)
+				}
+			})
+		})
+	}
+}
+
+// The link is back before the look that found it down has taken its checkpoints.
+func TestAShortCutSplitsNoBacklogBetweenTwoMerges(t *testing.T) {
+	for after := time.Duration(0); after < 2*time.Second; after += 125 * time.Millisecond {
+		t.Run(after.String(), func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				const roads = 60
+				b, a := w.found("tessaly", 1), w.found("norvale", 3)
+				w.between = memnet.Path{Delay: 5 * time.Millisecond, BytesPerSecond: 100_000, Fair: true}
+				a.wrap = func(next http.Handler) http.Handler {
+					return http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
+						if strings.Contains(r.URL.Path, "query/past/") {
+							time.Sleep(450 * time.Millisecond)
+						}
+						next.ServeHTTP(out, r)
+					})
+				}
+				w.link(a, b)
+				b.start()
+				a.start()
+				for i := range roads {
+					b.save(b.report("crew", 2, fmt.Sprint("road/", i), "closed"))
+				}
+				time.Sleep(3 * time.Second)
+				w.must(admin.Agree(nil, a.operator, b.operator))
+				b.publish(b.operator.State.Documents()...)
+				a.gateway.stop()
+				a.publish(a.operator.State.Documents()...)
+				time.Sleep(after)
+				a.launch(a.gateway, a.operator.State.Documents())
+				time.Sleep(20 * time.Second)
+				if m, changes := a.lastMerge(time.Time{}); len(changes) != roads {
+					w.Errorf("the merge %+v changed %d of %d roads", m, len(changes), roads)
 				}
 			})
 		})

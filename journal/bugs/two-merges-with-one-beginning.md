@@ -9,3 +9,6 @@ The first guess, that a merge could end at the import point from before a short 
 **Fix.** A partner's merge begins no earlier than its last one ended.
 
 **Test.** `TestANewPartnerWhoseLinkComesUpDuringALookHasAMerge`.
+
+**A second fault in the same look.** The first merge was ended at checkpoints taken after the link had been seen down, by when it could be back. Part of the backlog then counted to that merge or to none, and the newest listed 18 of 60 roads.
+Now one set of checkpoints ends the first and begins the next, and only if the link is still down afterwards. `TestAShortCutSplitsNoBacklogBetweenTwoMerges` shows it.
