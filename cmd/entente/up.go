@@ -103,7 +103,7 @@ func welcome(l *lab.Lab) {
 }
 
 type faultCmd struct {
-	Dir    string   `required:"" type:"path" placeholder:"D" help:"The directory that up was given."`
+	Dir    string   `required:"" type:"path" env:"ENTENTE_DIR" placeholder:"D" help:"The directory that up was given."`
 	Action string   `arg:"" help:"One of the actions above."`
 	Args   []string `arg:"" optional:"" passthrough:"partial" help:"Its arguments."`
 }
