@@ -50,6 +50,7 @@ They had 499 machines, and on each side 192 stores, 12 gateways, 45 swarms with 
 | --- | --- | --- | --- | --- | --- | --- |
 | `c155a5a8` | 120 million | 54 s | 14.6 s; 6.5 s | 803, 332 ms | 1,690 | Passed; 1,183 crossed twice |
 | `c155a5a8` | 1,200 million | **Stalled at 80%** | | | | |
+| `b1c29a27` and the four fixes below | 1,200 million | 489 s | **Not ended after 600 s;** 61 s | | | Not run |
 
 The aims, on 999 machines, were 12 s and 250 ms for one storm, and 120 s for ten. The links need 3.3 s and 33 s.
 
@@ -81,6 +82,35 @@ Before paying for another large run, two smaller ones asked whether these were t
 | 321; 128 stores, 300 million | How many stores are passed over? | 127 s of uploads, the last 3% in 30 s; up to 234 | 73 s, with no such tail; up to 142 |
 
 Release 0.1.0 stalled with 7% left, which is about the share of stores that were stuck here. Its clients did not move either. That is a likeness, and no proof.
+
+The fixes are enough to finish, and do not end the first cause. In the last run up to 335 of 384 stores still said that they were slow, and the last 4% took 190 s.
+A writer stays passed over until it is as quick as the median one, which by then is the median of the quickest. A cap on how many a store may pass over, as Envoy has, was not tried.
+Nor was a second forwarder of the same row, in place of calling its writers directly.
+
+## Why ten storms did not merge
+
+**This breaks the promise of ten minutes, and is not mended.** Release 0.1.0 [merged as many in 364 s](scale.md#the-ceiling-on-release-010) among 100 stores, on other machines.
+
+| Seconds from link-up | 30 | 61 | 121 | 283 | 602 |
+| --- | --- | --- | --- | --- | --- |
+| Millions imported | 789 | 1,062 | 1,169 | | 1,196 |
+| Stores that had yet to finish, of 384 | 384 | 158 | 28 | 3 | 3 |
+
+The links were nearly full for 30 s. From 15 s some stores asked for summaries. The picture was claimed at 162 s, and no round of views ever confirmed it.
+At the end one importer still lacked 6.4 million records, and had taken in only 1.5 million since the fifteenth second. Its core was never idle. Its own processor profile was lost, since it was stopped before it had written it.
+
+| Seen | Where |
+| --- | --- |
+| 615 reads were waiting for judgements of facts, and 100 goroutines to look at a summary. 24 passes of fetched blocks were waiting for the one core that bulk work has | That importer's goroutines, at 465 s |
+| Judging took 41% and 50%, about half of it for reads of one fact. Collecting garbage took 12% | One of its fellow replicas; another late store |
+| Encoding what it sent to other stores took 15% | That fellow replica |
+| Live data reached 2.3 GiB of 3.1, and imports stopped for 8 s. It gave up on live gateways again and again, which breaks their fetches | That importer's log |
+
+So the likely cause is that judging the busiest facts again and again, for readers and for each part of a summary or its history, leaves the import no time. That is inferred from one sample.
+To try next: let a pass go before any judging of its partition, send a busy importer's reads to the other replicas, and take no summary when the processors and not the links are the limit.
+The run on 109 machines points the same way. There the network that took no summary had imported in 27 s. The other had its picture at 45 s, and its history at 63.
+
+One storm's merge waits for the same stores. Half were done in 6.5 s, and the last in 12.3, with a quarter of their time spent on reads of one fact. The final views took 2.3 s more.
 
 ## Wrong guesses
 

@@ -35,6 +35,8 @@ Asking only a few stores for a status would have been simpler, and would have ch
 
 Loops over all 256 partitions took 2 to 3% of a store that was idle or serving reads, and do not grow with the network. They were left. Most of an idle store's time is the runtime waking for timers and calls.
 
+An idle store took 1.1% of a core among 12, and 1.5 to 2% among 256. There the median write took 7 to 12 ms, and the median read 3 to 4.
+
 With two of 24 stores dead that shared 32 partitions, reads and writes of those partitions' 124 things failed, and none of the other 876 (`experiments/many-stores/two-dead.py`).
 
 ## The rehearsal
