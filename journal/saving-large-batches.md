@@ -25,7 +25,10 @@ to a replica to be landed, which pulled the picture up to date a few records at 
 Alone, at 0.05 on five busy cores: 26.3 to 22.4 µs.
 
 **Judging.** Settling took about six times what judging the finished storm once does. The rule that paced it counts claims, and much of the cost is for each fact.
-Above 20,000 appended records a second, a store now only keeps its runs few. A list or status still judges what is due, and so waits longer in a rush. Alone, at 0.06: 20.3 to 18.2 µs.
+Above 20,000 appended records a second, we had a store only keep its runs few. Alone, at 0.06, that took 20.3 µs to 18.2.
+**It was taken out again** ([the patch](experiments/no-judging-in-a-rush.patch)), so the table's last two rows are better than what ships. A list or status must first judge what is due.
+After two minutes of uploads of new things under `--memory 340MiB`, no status was answered in the next 30 s. Without the change 12 were, as before all this work. That is one run each, side by side on seven cores each.
+Officers need their lists most in just such a rush, and a tenth of the saving does not pay for them.
 
 **Larger drafts.** The busiest logs had over 4,096 records in each flush, which were packed and then joined. The bound is now eight times that. Alone, the gain was within the noise of the busy machine.
 

@@ -54,8 +54,6 @@ type Config struct {
 	// Merging reports whether a backlog is coming in, and Arrived how many records have come in all.
 	Merging func() bool
 	Arrived func() int64
-	// Appended counts those of them that are home's.
-	Appended func() int64
 	// Holds reports whether the store is a replica of a partition.
 	Holds func(record.Partition) bool
 	// Prepare brings a partition's picture up to date with its summaries.
@@ -73,10 +71,9 @@ type Scheduler struct {
 	partitions [record.Partitions]agenda
 	wake       host.Signal
 
-	mu      sync.Mutex // guards what the policy was last made from
-	state   *metadata.State
-	order   *timeline.Order
-	uploads uploads
+	mu    sync.Mutex // guards what the policy was last made from
+	state *metadata.State
+	order *timeline.Order
 }
 
 // An agenda is what one partition's verdicts wait for.

@@ -19,7 +19,7 @@ func (s *Scheduler) sweep(ctx context.Context) {
 	for rest := time.Second; host.Pause(ctx, rest, nil); {
 		start := time.Now()
 		for _, p := range record.AllPartitions() {
-			if ctx.Err() == nil && !s.Merging() && !s.uploads.rushing() && !s.defers(p) {
+			if ctx.Err() == nil && !s.Merging() && !s.defers(p) {
 				s.Picture.Partition(p).Settle()
 			}
 		}
@@ -34,7 +34,6 @@ func (s *Scheduler) tend(ctx context.Context) {
 	var arrived int64
 	lastArrival, tended, tidied, due := time.Now(), time.Now(), time.Now(), true
 	for rest := time.Duration(0); host.Pause(ctx, rest, nil); {
-		s.uploads.note(s.Appended())
 		if n := s.Arrived(); n != arrived || s.Merging() {
 			arrived, lastArrival, due = n, time.Now(), true
 		}
@@ -51,12 +50,7 @@ func (s *Scheduler) tend(ctx context.Context) {
 		if tidy { // a status would wait for verdicts, and nobody waits for the rest
 			_ = s.eachUntended(ctx, tidy, func(part *picture.Partition) error { part.Settle(); return nil })
 		}
-		if err := s.eachUntended(ctx, tidy, func(part *picture.Partition) error {
-			if !tidy && s.uploads.rushing() {
-				return part.TendRuns()
-			}
-			return part.Tend(tidy && !s.Merging())
-		}); err != nil {
+		if err := s.eachUntended(ctx, tidy, func(part *picture.Partition) error { return part.Tend(tidy && !s.Merging()) }); err != nil {
 			s.Log.Warn("the picture is not saved, so a restart will be slow", "why", err)
 			rest = 5 * quiet
 		}

@@ -20,16 +20,6 @@ func (p *Partition) Tend(tidy bool) error {
 	if p.open(); tidy || p.worthJudging() {
 		p.Settle()
 	}
-	return p.tend(tidy)
-}
-
-// TendRuns is Tend for a rush of reports. It judges nothing, since the rest of the rush would change those verdicts again.
-func (p *Partition) TendRuns() error {
-	p.open()
-	return p.tend(false)
-}
-
-func (p *Partition) tend(tidy bool) error {
 	defer p.tending.take()()
 	return p.attempt(func() error {
 		generation := p.generation.Load()
