@@ -26,6 +26,7 @@ import (
 	"cmp"
 	"context"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"example.org/entente/internal/format/answer"
@@ -43,6 +44,9 @@ const (
 
 // A Service is one store's. It is safe for concurrent use.
 type Service struct {
+	// recordedUntil is when this store last found that each partition held no more than its checkpoints say.
+	recordedUntil [record.Partitions]atomic.Pointer[Time]
+
 	store     *store.Store
 	speller   *spelling.Speller
 	opened    *baseline

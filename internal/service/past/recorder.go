@@ -65,6 +65,7 @@ func (r *recorder) look(ctx context.Context, led []store.Shard) error {
 		switch {
 		case next == last || alike(next, last):
 			p.unchanged, p.since = held, now
+			r.recordedUntil[shard.Partition].Store(&now)
 		case now.Era != 0 && p.allowance.allows(now, frontier.Count(restsOn(*next).Minus(restsOn(*last)))):
 			due = append(due, shard.Partition)
 		default:
@@ -92,6 +93,7 @@ type holding struct {
 	// Baseline is what it held when the network Resumed, unless a checkpoint says so.
 	Baseline *checkpoint.Checkpoint
 	Resumed  Time
+	Since    *Time `cbor:",omitempty"` // see Service.recordedUntil
 }
 
 // heldQuery compares the partitions that it is given with their last checkpoints.
@@ -105,7 +107,7 @@ func (s *Service) heldQuery() store.Query[[]record.Partition, map[record.Partiti
 				return s.resumed(now), err
 			})
 			for _, shard := range shards {
-				h := holding{Checkpoint: store.CheckpointOf(s.store, shard.Partition)}
+				h := holding{Since: s.recordedUntil[shard.Partition].Load(), Checkpoint: store.CheckpointOf(s.store, shard.Partition)}
 				if slices.Contains(compare, shard.Partition) {
 					var err error
 					if h.Resumed, err = resumed(); err != nil {
@@ -143,9 +145,14 @@ func (r *recorder) record(ctx context.Context, parts []record.Partition) (at Tim
 		imports[network], _ = watermark.Parse(shown.AsOf, shown.Era) // this store has just labelled it
 	}
 	var records []record.Record
+	var since [record.Partitions]Time
 	for _, reply := range replies {
 		for _, p := range slices.Sorted(maps.Keys(reply)) {
 			h := reply[p]
+			if h.Since != nil && h.Since.compare(r.partitions[p].since) > 0 {
+				r.partitions[p].since = *h.Since
+			}
+			since[p] = r.partitions[p].since
 			if h.Baseline != nil {
 				h.Baseline.Held, r.partitions[p].since = frontier.Of(h.Baseline.Held.Spans()), Time{}
 				records = append(records, r.extend(p, holding{Checkpoint: *h.Baseline}, h.Resumed)...)
@@ -161,8 +168,8 @@ func (r *recorder) record(ctx context.Context, parts []record.Partition) (at Tim
 	failures := r.store.Save(ctx, records)
 	for i, failure := range failures {
 		if failure != nil { // it may or may not be saved, so nothing can follow it
-			p := &r.partitions[record.PartitionOf(records[i].Thing)]
-			*p = recording{since: p.since, allowance: p.allowance}
+			p := record.PartitionOf(records[i].Thing)
+			r.partitions[p] = recording{since: since[p], allowance: r.partitions[p].allowance}
 		}
 	}
 	return at, fresh, errors.Join(failures...)
