@@ -53,3 +53,10 @@ and taking the second from the live picture over half while the policy stands. N
 
 Each page went through all changes, to count them. Where they outgrow the cache, as the full storm's would under 1 GiB, that meant comparing again for every page. A batch now keeps its partition's counts,
 and a page with no filter stops when it is full. At a scale of 0.05 on three busy cores, a later page went from 14 ms in two runs to 7 in one. The figures above are from before that. A filtered page still goes through all.
+
+## When a checkpoint's records began to come
+
+The store that follows a merge takes a checkpoint of every partition when it ends, also of those that other stores record. It knew no time at which those had last been unchanged.
+So in 11 of 40 runs of `TestArrivalsSayWhenEverythingCame` an arrival had no earliest time. A partition's own recorder now tells it, and 96 of 96 pass.
+
+Reading that code showed that a checkpoint which failed to be saved still moved that time on, so the next one could claim too late a start. The time is now put back. No test forces that case.
