@@ -29,5 +29,11 @@ An old `calcId` also makes Excel calculate, but sound files have any or none. A 
 | Stop working formulas out after some seconds | The same file would load on one machine and not on another, and one formula over a vast range can fill the memory. |
 | **Count what the formulas read, then work them all out** | Chosen. The count follows each range once, so it is linear. What cannot be checked is refused, with CSV as the way out. |
 
-Past 200,000 reads and 50 for each cell, blank results are taken unchecked. A blank leaves a hazard standing and gives no all-clear, but a stale one hides a new hazard. That is still open.
 The library has two gaps that ordinary lists would fall into, so two spellings are rewritten for it: `[@Column]`, and `=""` on an empty cell. Any other fault of its own shows as a refusal.
+
+**Every result is checked or refused, blanks too.** Past 200,000 reads, blank results were at first taken unchecked, so that a list of 3,500 rows with a `COUNTIF` in each would load. A stale blank then hid a new hazard.
+To refuse such lists would have been safe, but a look-up in each row is the usual way to join two sheets. So each searched column is indexed once, and the library is given only the rows that can match.
+It still does the comparing and the sum, so there is no second calculator. That list then allocated 146 MiB, mostly in the library's evaluation, so a count of a text comes straight from the index, and equal formulas that read nothing are worked out once. A seeded test compares narrowed formulas with whole ones. Other formulas that read too much are refused.
+
+**A wrong guess: that respelling one cell touches no other.** Excel stores a filled column as one formula that the cells below share. When its first cell is set, the library deletes theirs, and then gives
+back their stored results as if it had worked them out. So below the first row, no formula with `=""` was checked. Those cells now get their own text first, and a formula with no text is refused.

@@ -208,6 +208,45 @@ func TestAResultIsComparedWithWhatItsFormulaGives(t *testing.T) {
 	}
 }
 
+func TestAStaleResultIsFoundBelowTheCellThatHoldsItsFormula(t *testing.T) {
+	t.Parallel()
+	for _, cells := range [][2]string{
+		{`<f t="shared" si="0" ref="C2:C3">IF(D2="","",200-D2)</f>`, `<f t="shared" si="0"/>`},
+		{`<f t="shared" si="0" ref="C2:C3">200-VLOOKUP(A2,$A$2:$D$3,4,FALSE)</f>`, `<f t="shared" si="0"/>`},
+		{`<f t="array" ref="C2:C3">IF(D2:D3="","",200-D2:D3)</f>`, ``},
+	} {
+		for taken, want := range map[string]string{"120": "b beds=80", "200": "C3 holds 80"} {
+			list := sheetOf(sheetHead+"|taken", "a||<c>"+cells[0]+"<v>90</v></c>|=110", "b||<c>"+cells[1]+"<v>80</v></c>|="+taken)
+			if got := reading(t, statusMapping, workbookOf(t, "0", list)); !strings.Contains(got, want) {
+				t.Errorf("with %s taken, %s gave %q", taken, cells[0], got)
+			}
+		}
+	}
+	if got := reading(t, statusMapping, workbookOf(t, "0", sheetOf(sheetHead, `a||<c><f t="shared" si="0"/><v>80</v></c>`))); !strings.Contains(got, "cannot be checked") {
+		t.Errorf("a formula with no text gave %q", got)
+	}
+}
+
+// A program has given the last site a closure on the second sheet, and left its status blank.
+func TestAStaleBlankIsRefusedInAWorkbookOfAnySize(t *testing.T) {
+	t.Parallel()
+	const last = 4000
+	for formula, want := range map[string]string{
+		`IFERROR(VLOOKUP(A%d,S2!A:B,2,FALSE),"")`:       "B4000 holds , which may be out of date, since its formula gives closed",
+		`IFERROR(INDEX(S2!B:B,MATCH(A%d,S2!A:A,0)),"")`: "B4000 holds , which may be out of date, since its formula gives closed",
+		`IF(COUNTIF(S2!A:A,"*"&amp;A%d)>0,"closed","")`: "formulas read too many cells): open the workbook in a spreadsheet, recalculate it, and save it as CSV",
+	} {
+		sites, closures := []string{sheetHead}, []string{fmt.Sprintf("site-%d|closed", last)}
+		for row := 2; row <= last; row++ {
+			sites = append(sites, fmt.Sprintf(`site-%d|<c t="str"><f>`+formula+`</f><v></v></c>|=5`, row, row))
+			closures = append(closures, fmt.Sprintf("road-%d|closed", row))
+		}
+		if got := reading(t, statusMapping, workbookOf(t, "0", sheetOf(sites...), sheetOf(closures...))); !strings.Contains(got, want) {
+			t.Errorf("%s gave %.300q", formula, got)
+		}
+	}
+}
+
 func TestAResultThatCannotBeCheckedIsRefused(t *testing.T) {
 	t.Parallel()
 	for _, formula := range []string{`[1]Other!A1`, `OWNMACRO(D2)`, `INDIRECT("D"&amp;2)`, `SUM(D2:XFC1000000)`, `)(+`, `Loop`} {

@@ -20,7 +20,6 @@ import (
 // The library reads a range afresh for each formula. These keep its work in proportion to the workbook.
 const (
 	leastReads   = 10_000_000
-	blankReads   = 200_000 // in place of leastReads, for results that are blank
 	readsPerCell = 50
 	mostPadding  = 1_000_000 // cells that it would add, to fill rows out to their last, beyond four for each that is stored
 	longestChain = 10_000    // of formulas that each need the next
@@ -54,15 +53,12 @@ func (s *sheet) checkResults(zipped []byte) map[address]error {
 			err = errTooCostly
 		}
 	}
-	costly := inputs != nil && inputs.reads < leastReads-blankReads
+	constants := map[string]string{}
 	for i, at := range cells {
-		switch h, why := s.cells[at], cmp.Or(err, faults[at]); {
-		case costly && h.Kind == "str" && h.text() == "": // a blank lifts no caution, though it may hide a new hazard
-			delete(faults, at)
-		case why == nil:
-			faults[at] = s.checkResult(at, stored[i])
-		default:
+		if why := cmp.Or(err, faults[at]); why != nil {
 			faults[at] = unchecked(at, why)
+		} else {
+			faults[at] = s.checkResult(at, stored[i], constants)
 		}
 	}
 	return faults
@@ -83,13 +79,30 @@ func (s *sheet) formulaCells() (cells []address) {
 	return cells
 }
 
-func (s *sheet) checkResult(at address, stored string) (err error) {
+func workOut(book *excelize.File, sheet string, at address) (result string, err error) {
 	defer func() {
 		if recover() != nil { // the library panics on some malformed formulas
-			err = unchecked(at, errors.New("it is malformed"))
+			err = errors.New("it is malformed")
 		}
 	}()
-	result, err := s.book.CalcCellValue(s.name, at.String(), raw)
+	return book.CalcCellValue(sheet, at.String(), raw)
+}
+
+// constant matches a formula with no reference, and no function such as ROW that asks where it is.
+var constant = regexp.MustCompile(`^(?:` + quoted + `|(?:IF|AND|OR|NOT)\(|[-+*/<=>&,.\d ()])+$`)
+
+// checkResult keeps in constants the results of such formulas, which is what a count from an index often leaves.
+func (s *sheet) checkResult(at address, stored string, constants map[string]string) error {
+	text, err := s.book.GetCellFormula(s.name, at.String())
+	if f := s.cells[at].Formula; f != nil && f.Kind != "" && text == "" { // the library would give back the stored result
+		return unchecked(at, errors.New("its text is missing"))
+	}
+	result, known := constants[text]
+	if !known {
+		if result, err = workOut(s.book, s.name, at); err == nil && constant.MatchString(text) {
+			constants[text] = result
+		}
+	}
 	if s.cells[at].Kind == "b" {
 		stored = strings.ToUpper(strconv.FormatBool(stored == "1"))
 	}
@@ -110,9 +123,10 @@ func (s *sheet) checkResult(at address, stored string) (err error) {
 // precedents follows formulas to the cells that they read, and counts those.
 type precedents struct {
 	book    *excelize.File
-	last    map[string]address // of each sheet's rows and columns, by its name in lower case
+	sheets  map[string]*worksheet // by name in lower case
 	names   map[string][]string
-	tables  map[string]map[[2]string]int // by sheet; see tableColumns
+	tables  map[string]map[[2]string]int   // by sheet; see tableColumns
+	keys    map[reference]map[string][]int // by column; see keysOf
 	visited map[reference]error
 	reads   int // that are still allowed
 }
@@ -123,17 +137,20 @@ type reference struct {
 }
 
 func newPrecedents(book *excelize.File, zipped []byte) (*precedents, error) {
-	p := &precedents{book, map[string]address{}, map[string][]string{}, map[string]map[[2]string]int{}, map[reference]error{}, leastReads}
+	p := &precedents{book, map[string]*worksheet{}, map[string][]string{}, map[string]map[[2]string]int{}, map[reference]map[string][]int{}, map[reference]error{}, leastReads}
 	padding := 0
 	for _, listed := range book.WorkBook.Sheets.Sheet {
 		w, err := readWorksheet(zipped, listed.ID, func(int) bool { return false })
 		if err != nil {
 			return nil, fmt.Errorf("sheet %q: %w", listed.Name, err)
 		}
-		p.last[strings.ToLower(listed.Name)], p.reads, padding = w.last, p.reads+readsPerCell*w.stored, padding+w.gaps-4*w.stored
+		p.sheets[strings.ToLower(listed.Name)], p.reads, padding = w, p.reads+readsPerCell*w.stored, padding+w.gaps-4*w.stored
 	}
 	if padding > mostPadding {
 		return nil, errors.New("the workbook has cells far to the right of its tables")
+	}
+	for name, w := range p.sheets { // on its first call, the library gives each cell of an array a formula, which respelling then leaves alone
+		_, _ = workOut(book, name, w.plain)
 	}
 	for _, name := range book.GetDefinedName() {
 		key := strings.ToLower(name.Name)
@@ -146,11 +163,25 @@ func newPrecedents(book *excelize.File, zipped []byte) (*precedents, error) {
 func (p *precedents) ofCell(sheet string, at address, depth int) error {
 	return p.once(reference{sheet, span{at, at}}, func() error {
 		text, err := p.book.GetCellFormula(sheet, at.String())
-		if plain := comparingAsText(p.withoutTables(sheet, at.row, text)); err == nil && plain != text {
-			text, err = plain, p.book.SetCellFormula(sheet, at.String(), plain)
+		if text == "" {
+			return err
+		} else if plain := p.narrowed(sheet, comparingAsText(p.withoutTables(sheet, at.row, text))); plain != text {
+			text, err = plain, p.respell(sheet, at, plain)
 		}
 		return cmp.Or(err, p.ofFormula(sheet, text, depth+1))
 	})
+}
+
+// respell gives a cell another formula. The library would take away those of the cells that share it.
+func (p *precedents) respell(sheet string, at address, text string) (err error) {
+	w := p.sheets[strings.ToLower(sheet)]
+	if group, leads := w.leaders[at]; leads {
+		for _, other := range w.followers[group] {
+			own, bad := p.book.GetCellFormula(sheet, other.String())
+			err = cmp.Or(err, bad, p.book.SetCellFormula(sheet, other.String(), own))
+		}
+	}
+	return cmp.Or(err, p.book.SetCellFormula(sheet, at.String(), text))
 }
 
 func (p *precedents) once(r reference, follow func() error) error {
@@ -197,7 +228,7 @@ func (p *precedents) ofRange(sheet, text string, depth int) (err error) {
 		return p.ofCell(r.sheet, r.first, depth)
 	}
 	return p.once(r, func() (err error) {
-		last := p.last[strings.ToLower(r.sheet)]
+		last := p.sheets[strings.ToLower(r.sheet)].last
 		for row := r.first.row; row <= min(r.last.row, last.row); row++ {
 			for column := r.first.column; column <= min(r.last.column, last.column) && err == nil; column++ {
 				err = p.ofCell(r.sheet, address{row, column}, depth)
@@ -220,7 +251,8 @@ func (p *precedents) resolve(sheet, text string) (reference, error) {
 	if i := strings.LastIndex(text, "!"); i >= 0 {
 		sheet, cells = strings.Trim(text[:i], "'"), text[i+1:]
 	}
-	last, known := p.last[strings.ToLower(sheet)]
+	w, known := p.sheets[strings.ToLower(sheet)]
+	last := cmp.Or(w, &worksheet{}).last
 	cells = strings.ReplaceAll(cells, "$", "")
 	from, to, _ := strings.Cut(cells, ":")
 	lastColumn := strings.TrimSuffix(address{1, last.column}.String(), "1")
@@ -232,8 +264,10 @@ func (p *precedents) resolve(sheet, text string) (reference, error) {
 	return reference{}, fmt.Errorf("it reads %s", text)
 }
 
+const quoted = `"(?:[^"]|"")*"`
+
 // textOrBlankTest matches a text in quotes, with any = or <> before it.
-var textOrBlankTest = regexp.MustCompile(`([<>]?=|<>)? *"([^"]|"")*"`)
+var textOrBlankTest = regexp.MustCompile(`([<>]?=|<>)? *` + quoted)
 
 // comparingAsText spells A1="" as A1&""="", since the library takes an empty cell for 0 in any comparison.
 func comparingAsText(text string) string {

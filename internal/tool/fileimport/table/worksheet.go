@@ -25,9 +25,14 @@ type worksheet struct {
 	stale  bool // the results that its formulas hold are not known to be current
 
 	last   address     // of its rows, and of its columns
+	plain  address     // its first cell with no formula
+	arrays bool        // it has an array formula
 	stored int         // cells
 	gaps   int         // cells that are not stored, to the left of one that is
 	filled map[int]int // the last row that an array formula fills, in each wanted column
+
+	leaders   map[address]int   // the cells that hold the text of a shared formula, and its number
+	followers map[int][]address // the other cells that share each
 }
 
 // A rule is conditional formatting, which gives a range another style.
@@ -81,6 +86,7 @@ type held struct {
 type formula struct {
 	Kind  string `xml:"t,attr"`
 	Range string `xml:"ref,attr"`
+	Group *int   `xml:"si,attr"`
 }
 
 // readWorksheet reads the sheet to which the workbook links under an id.
@@ -101,7 +107,8 @@ func readWorksheet(workbook []byte, id string, wanted func(column int) bool) (*w
 		return nil, err
 	}
 	defer part.Close()
-	w, in, at := &worksheet{cells: map[address]held{}, merged: map[int][]span{}, filled: map[int]int{}}, xml.NewDecoder(part), address{}
+	w := &worksheet{cells: map[address]held{}, merged: map[int][]span{}, filled: map[int]int{}, leaders: map[address]int{}, followers: map[int][]address{}}
+	in, at := xml.NewDecoder(part), address{}
 	for {
 		token, err := in.Token()
 		if errors.Is(err, io.EOF) {
@@ -150,7 +157,15 @@ func (w *worksheet) take(in *xml.Decoder, start xml.StartElement, at *address, w
 					w.filled[column] = max(w.filled[column], array.last.row)
 				}
 			}
-			err = errors.Join(err, bad)
+			w.arrays, err = true, errors.Join(err, bad)
+		}
+		switch f := h.Formula; {
+		case f == nil:
+			w.plain = cmp.Or(w.plain, *at)
+		case f.Group != nil && f.Range != "":
+			w.leaders[*at] = *f.Group
+		case f.Group != nil:
+			w.followers[*f.Group] = append(w.followers[*f.Group], *at)
 		}
 		if h.inArray = at.row <= w.filled[at.column]; wanted(at.column) && (h.Formula != nil || h.inArray || h.Style != 0 || h.isNumber()) {
 			w.cells[*at] = h
