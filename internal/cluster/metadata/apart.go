@@ -56,7 +56,7 @@ type spells struct {
 // Overlaps returns the times in which networks loaded one feed apart, with those that only home knows.
 func (s *State) Overlaps() []verdict.Overlap { return slices.Concat(s.overlaps, s.kept) }
 
-func (s *State) deriveSpells() {
+func (s *builder) deriveSpells() {
 	s.spells = spells{byLoader: map[spellKey][]spell{}}
 	all := s.byLoader
 	for _, st := range s.Statements(apartStatement) {

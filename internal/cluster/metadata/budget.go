@@ -25,7 +25,7 @@ type budgetKey struct {
 
 // budget returns the bytes of one kind that each network may have held, or 0 for no limit.
 // It never falls, so no treaty makes a member overdrawn.
-func (s *State) budget(k *kind) int { return k.budgetMiB << 20 * max(s.budgetScale, 1) }
+func (s *treaties) budget(k *kind) int { return k.budgetMiB << 20 * max(s.budgetScale, 1) }
 
 // A Budget is how much one network has had held of one kind of document, in bytes.
 type Budget struct {
@@ -59,7 +59,7 @@ func (s *State) MaySign(doc Document) error {
 
 // deriveOverdrafts reports whether any has begun or ended. Home is never overdrawn
 // in its own eyes: that would let the thief of one store's key silence it at home too.
-func (s *State) deriveOverdrafts() (changed bool) {
+func (s *builder) deriveOverdrafts() (changed bool) {
 	was := s.overdrafts
 	s.overdrafts = map[string]bool{}
 	for _, network := range s.others {

@@ -118,19 +118,19 @@ func (s *State) NeedsHistory(doc Document) bool {
 
 func (s *State) unvouched(e *entry) bool { return e.way != fromHome && !s.Has(e.ID) }
 
-// door says why a document may not enter. before is the State that it was offered to.
-func (s *State) door(e *entry, before *State) error {
+// door says why a document may not enter.
+func (s *builder) door(e *entry) error {
 	// A partner's signature binds it for good. If a rotation could disown it, the
 	// partner could keep a treaty from a member that had yet to hear.
 	binding := e.Anchor != s.home && (e.Kind == kindSignature || e.Kind == kindTreaty)
-	if p := before.parties[e.Anchor]; p != nil && p.disowns(e) && s.parties[e.Anchor].disowns(e) && !binding {
+	if p := s.before.parties[e.Anchor]; p != nil && p.disowns(e) && s.parties[e.Anchor].disowns(e) && !binding {
 		return errDisowned
 	}
 	// Home's stores may have lost their disks since they said it.
-	if word, ok := e.body.(*settled); ok && e.way == overLink && e.Anchor == s.home && !before.bearsOut(word, before.signed) {
+	if word, ok := e.body.(*settled); ok && e.way == overLink && e.Anchor == s.home && !s.before.bearsOut(word, s.before.signed) {
 		return errNotMoved
 	}
-	limit, spent := before.budget(e.rules()), s.spent[budgetKey{e.Anchor, e.rank}]
+	limit, spent := s.before.budget(e.rules()), s.spent[budgetKey{e.Anchor, e.rank}]
 	// Another network's document that crosses the line is held, as the proof of its overdraft.
 	why := ErrOverdraft
 	if e.Anchor == s.home {
@@ -138,7 +138,7 @@ func (s *State) door(e *entry, before *State) error {
 			why = ErrBudget
 		}
 	}
-	if limit == 0 || spent <= limit || e.Anchor == s.home && e.rules().vital && e.way == atDoor || s.agreed(e) || s.needsRoster(e, before) {
+	if limit == 0 || spent <= limit || e.Anchor == s.home && e.rules().vital && e.way == atDoor || s.agreed(e) || s.needsRoster(e) {
 		return nil
 	}
 	return fmt.Errorf("%w: one network's documents of this kind may take %d MiB at most", why, limit>>20)
@@ -152,7 +152,7 @@ var (
 // agreed reports whether a document is the first text of a treaty that home has
 // signed or that leads to one, or a network's first signature or refusal of it.
 // Home's own signing bounds these, so they are outside every budget.
-func (s *State) agreed(e *entry) bool {
+func (s *builder) agreed(e *entry) bool {
 	digest := treatyOf(e)
 	repeats := func(o *entry) bool { return treatyOf(o) == digest && (o.Anchor == e.Anchor || e.Kind == kindTreaty) }
 	return digest != "" && s.signedLineage()[digest] && !slices.ContainsFunc(s.byKind[e.Kind], repeats)

@@ -21,14 +21,14 @@ func NewFork(id *trust.Identity, heads ...block.Head) Document {
 // deriveForks finds the networks that are proven to have forked. Whoever holds one history cannot know what the other
 // says, so such a network is overdrawn. Two seals on one span prove it to anyone. Those on spans that only overlap prove
 // nothing without their records, so for them home takes the word of its own stores alone.
-func (s *State) deriveForks() {
+func (s *builder) deriveForks() {
 	s.forkers = map[string][]string{}
 	for _, e := range s.byKind[kindStatement] {
 		st := e.body.(*statement)
 		if st.Kind != ForkStatement || !s.counts(e) || s.overdrafts[e.Anchor.Network] {
 			continue
 		}
-		heads := st.sealedHeads(s)
+		heads := st.sealedHeads(s.State)
 		if !s.Convicts(heads) {
 			continue
 		}

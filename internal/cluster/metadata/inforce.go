@@ -19,7 +19,7 @@ type mapInForce struct {
 }
 
 // deriveStatedMaps finds, for each network, the statements of its map that stand.
-func (s *State) deriveStatedMaps() {
+func (s *builder) deriveStatedMaps() {
 	s.statedMaps = map[string][]mapInForce{}
 	for _, st := range s.Statements(inForceStatement) {
 		if m := (mapInForce{}); st.Shared && wire.Unmarshal(st.Body, &m) == nil {

@@ -93,7 +93,7 @@ func NewBegun(id *trust.Identity, m placement.ID) Document {
 }
 
 // bearsOut reports whether a word from home's past is about one of some maps, and would skip no move here.
-func (s *State) bearsOut(word *settled, maps []*placement.Map) bool {
+func (s *layouts) bearsOut(word *settled, maps []*placement.Map) bool {
 	return len(s.inUse) > 0 && slices.ContainsFunc(maps, func(m *placement.Map) bool {
 		if m.Version != max(word.Map, word.Begun) || word.Digest != "" && word.Digest != m.ID.Digest() {
 			return false
@@ -110,7 +110,7 @@ type layouts struct {
 	rosters map[string][]*placement.Map // of the other networks
 }
 
-func (s *State) deriveLayouts() {
+func (s *builder) deriveLayouts() {
 	signed, done := map[string][]*placement.Map{}, map[string][]settled{}
 	for _, e := range slices.SortedFunc(slices.Values(slices.Concat(s.byKind[kindMap], s.byKind[kindRoster], s.byKind[kindSettled])), compareEntries) {
 		if !s.counts(e) || e.Kind == kindRoster && e.Anchor == s.home {
@@ -190,10 +190,10 @@ func (s *State) Map(network string) *placement.Map {
 
 // MapsInUse returns the last home map that was settled, then any rivals under which
 // something may have been saved since, and last the one in force. The caller must not change the slice.
-func (s *State) MapsInUse() []*placement.Map { return s.inUse }
+func (s *layouts) MapsInUse() []*placement.Map { return s.inUse }
 
 // MapsAhead is MapsInUse, with those that wait for their turn.
-func (s *State) MapsAhead() []*placement.Map {
+func (s *layouts) MapsAhead() []*placement.Map {
 	if len(s.inUse) == 0 {
 		return nil
 	}
@@ -213,7 +213,7 @@ func (s *State) MapsDue() (due []*placement.Map) {
 }
 
 // PreviousMap returns the last home map that was settled while partitions are moving, or else nil.
-func (s *State) PreviousMap() *placement.Map {
+func (s *layouts) PreviousMap() *placement.Map {
 	if len(s.inUse) < 2 {
 		return nil
 	}
@@ -222,7 +222,7 @@ func (s *State) PreviousMap() *placement.Map {
 
 // LatestMap returns the highest home map that was signed, which may still be
 // waiting for its turn. The next is planned from it.
-func (s *State) LatestMap() *placement.Map {
+func (s *layouts) LatestMap() *placement.Map {
 	if len(s.signed) == 0 {
 		return nil
 	}
@@ -236,7 +236,7 @@ func (s *State) StartingDocuments() []Document {
 }
 
 // EverHeld returns the stores to which any home map has given a partition, by name.
-func (s *State) EverHeld(p record.Partition) []string {
+func (s *layouts) EverHeld(p record.Partition) []string {
 	if len(s.signed) == 0 {
 		return nil
 	}
@@ -245,7 +245,7 @@ func (s *State) EverHeld(p record.Partition) []string {
 }
 
 // HeldUntil is EverHeld of the maps up to one. It also returns the partition's replicas in the last of those.
-func (s *State) HeldUntil(p record.Partition, last placement.ID) (names, replicas []string) {
+func (s *layouts) HeldUntil(p record.Partition, last placement.ID) (names, replicas []string) {
 	for _, m := range s.signed {
 		if m.ID <= last {
 			replicas = m.Replicas(p)

@@ -79,7 +79,7 @@ func (e *lossEnd) check() error {
 func NewLoss(id *trust.Identity, l Loss) Document { return id.Document(kindLoss, l) }
 
 // EndLosses returns the document that ends every open loss and suspicion, or nothing if there is none.
-func (s *State) EndLosses(id *trust.Identity, how string) []Document {
+func (s *losses) EndLosses(id *trust.Identity, how string) []Document {
 	end := lossEnd{How: how}
 	for _, l := range slices.Concat(s.openLosses, s.suspicions) {
 		end.Disks = append(end.Disks, l.Disks...)
@@ -107,7 +107,7 @@ type losses struct {
 	lastLoss                          time.Time
 }
 
-func (s *State) deriveLosses() {
+func (s *builder) deriveLosses() {
 	ended := map[string]string{}
 	for _, e := range s.byKind[kindLossEnd] {
 		for _, disk := range e.body.(*lossEnd).Disks {
@@ -137,16 +137,16 @@ func (s *State) deriveLosses() {
 }
 
 // Suspicions returns the suspected losses that have not ended. They are not among Losses.
-func (s *State) Suspicions() []Loss { return s.suspicions }
+func (s *losses) Suspicions() []Loss { return s.suspicions }
 
 // LastLoss returns the latest Date of any loss or suspicion, or the zero time.
-func (s *State) LastLoss() time.Time { return s.lastLoss }
+func (s *losses) LastLoss() time.Time { return s.lastLoss }
 
 // Losses returns all that home has declared. The caller must not change them.
-func (s *State) Losses() []Loss { return s.allLosses }
+func (s *losses) Losses() []Loss { return s.allLosses }
 
 // LossMark differs after each loss and during each suspicion, and is empty before any.
-func (s *State) LossMark() string {
+func (s *losses) LossMark() string {
 	var disks []string
 	for _, l := range slices.Concat(s.allLosses, s.suspicions) {
 		disks = append(disks, l.Disks...)
@@ -158,4 +158,4 @@ func (s *State) LossMark() string {
 }
 
 // OpenLosses returns those of Losses that have not ended.
-func (s *State) OpenLosses() []Loss { return s.openLosses }
+func (s *losses) OpenLosses() []Loss { return s.openLosses }

@@ -56,7 +56,7 @@ func (s *State) LastRepair() (number int) {
 
 // withRepairs adds to the root's maps, which are sorted by ID, the repairs that have begun. One
 // that breaks the rules of placement.Map.Apply, or whose parent is not held, is passed over.
-func (s *State) withRepairs(maps []*placement.Map, done *progress) []*placement.Map {
+func (s *builder) withRepairs(maps []*placement.Map, done *progress) []*placement.Map {
 	for _, e := range s.byKind[kindRepairStep] {
 		step := e.body.(*repairStep)
 		done.note(step.Map, step.Settled && step.Moves >= s.Moves())

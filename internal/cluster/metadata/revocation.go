@@ -61,7 +61,7 @@ func (r *homeRevocation) check() error {
 
 // HomeRevocation returns the first step of revoking a name, which s may hold
 // already. Disclosure gives the second.
-func (s *State) HomeRevocation(by trust.Signer, name string, source bool) Document {
+func (s *revocations) HomeRevocation(by trust.Signer, name string, source bool) Document {
 	for _, e := range s.atHome[name] {
 		if !source || e.body.(*homeRevocation).Alias != "" {
 			return e.Document
@@ -75,10 +75,10 @@ func (s *State) HomeRevocation(by trust.Signer, name string, source bool) Docume
 }
 
 // RevokedAtHome reports whether that first step has been taken.
-func (s *State) RevokedAtHome(name string) bool { return len(s.atHome[name]) > 0 }
+func (s *revocations) RevokedAtHome(name string) bool { return len(s.atHome[name]) > 0 }
 
 // Undisclosed returns the names that are revoked at home and that partners have not been told.
-func (s *State) Undisclosed() []string {
+func (s *revocations) Undisclosed() []string {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(s.atHome)), func(name string) bool { return s.named[homeName{kindRevocation, name}] != nil })
 }
 
@@ -97,7 +97,7 @@ func (s *State) Disclosure(by trust.Signer, name string, byName bool) []Document
 }
 
 // RevocationsOf returns the disclosures of a name that are held.
-func (s *State) RevocationsOf(name string) (docs []Document) {
+func (s *revocations) RevocationsOf(name string) (docs []Document) {
 	names := []string{name}
 	for _, e := range s.atHome[name] {
 		names = append(names, e.body.(*homeRevocation).Alias)
@@ -124,7 +124,7 @@ type revocations struct {
 	atHome   map[string][]*entry // the home revocations of each name
 }
 
-func (s *State) deriveRevocations() {
+func (s *builder) deriveRevocations() {
 	r := revocations{sources: map[verdict.Source]bool{}, named: map[homeName]*entry{}, atHome: map[string][]*entry{}}
 	for _, e := range slices.Concat(s.byKind[kindRevocation], s.byKind[kindTokenRevocation], s.byKind[kindSourceRetirement]) {
 		for _, name := range e.body.(*revocation).Names {
@@ -158,10 +158,10 @@ func compareSources(a, b verdict.Source) int {
 }
 
 // Revoked returns every network's revoked sources, sorted.
-func (s *State) Revoked() []verdict.Source { return s.sorted }
+func (s *revocations) Revoked() []verdict.Source { return s.sorted }
 
 // RevocationsMade counts the names in each kind of home's revocations and retirements, however often each was signed.
-func (s *State) RevocationsMade() int { return len(s.named) + len(s.atHome) }
+func (s *revocations) RevocationsMade() int { return len(s.named) + len(s.atHome) }
 
 // MayHaveEndedAnOperator reports whether home has rotated its root, or revoked a name that may be an operator's.
 func (s *State) MayHaveEndedAnOperator() bool {
@@ -169,12 +169,12 @@ func (s *State) MayHaveEndedAnOperator() bool {
 }
 
 // SourceRevoked reports whether a network has revoked its source of this name.
-func (s *State) SourceRevoked(network, name string) bool {
+func (s *revocations) SourceRevoked(network, name string) bool {
 	return s.sources[verdict.Source{Network: network, Name: name}]
 }
 
 // TokenRevoked reports whether home has revoked the token with these claims.
-func (s *State) TokenRevoked(c trust.Claims) bool {
+func (s *revocations) TokenRevoked(c trust.Claims) bool {
 	if c.Role != trust.RoleOperator && s.RevokedAtHome(c.Name) {
 		return true
 	}
@@ -185,12 +185,12 @@ func (s *State) TokenRevoked(c trust.Claims) bool {
 }
 
 // TokenRetired reports whether home has retired the name of the token with these claims.
-func (s *State) TokenRetired(c trust.Claims) bool {
+func (s *revocations) TokenRetired(c trust.Claims) bool {
 	return c.Role != trust.RoleOperator && s.named[homeName{kindSourceRetirement, c.Name}] != nil
 }
 
 // TokenEnded says why the token with these claims is no longer good: ErrRevoked or ErrRetired.
-func (s *State) TokenEnded(c trust.Claims) error {
+func (s *revocations) TokenEnded(c trust.Claims) error {
 	switch {
 	case s.TokenRevoked(c):
 		return ErrRevoked

@@ -28,12 +28,12 @@ func (s *State) namedMaps(network string) (named []placement.ID) {
 }
 
 // needsRoster reports whether a document is the first roster of one of another network's namedMaps, and fits the reserve.
-func (s *State) needsRoster(e *entry, before *State) bool {
-	if e.Kind != kindRoster || e.Anchor == s.home || !before.counts(e) {
+func (s *builder) needsRoster(e *entry) bool {
+	if e.Kind != kindRoster || e.Anchor == s.home || !s.before.counts(e) {
 		return false
 	}
 	id := e.body.(*layout).m.ID
-	named := before.namedMaps(e.Anchor.Network)
+	named := s.before.namedMaps(e.Anchor.Network)
 	if !slices.Contains(named, id) {
 		return false
 	}
@@ -47,7 +47,7 @@ func (s *State) needsRoster(e *entry, before *State) bool {
 	for _, of := range named {
 		spent += least[of]
 	}
-	return least[id] == 0 && spent <= reserveBudgets*before.budget(e.rules())
+	return least[id] == 0 && spent <= reserveBudgets*s.before.budget(e.rules())
 }
 
 // RefusedRosters returns, for each network that is over its budget of rosters, the maps that its

@@ -23,7 +23,7 @@ func NewSettled(id *trust.Identity, m placement.ID) Document { return new(State)
 
 // sinceTheLastMove returns what still counts of all the progress of the root's maps, which are this State's own copies.
 // A map that is no longer settled gets the one that was settled before it as its Parent.
-func (s *State) sinceTheLastMove(maps []*placement.Map, words []settled, ever *progress) *progress {
+func (s *builder) sinceTheLastMove(maps []*placement.Map, words []settled, ever *progress) *progress {
 	var vouched []placement.ID
 	for _, e := range s.byKind[kindAddresses] {
 		if id := e.body.(*addresses).Settled; id != "" {

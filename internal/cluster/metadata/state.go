@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"maps"
 	"runtime"
 	"slices"
 	"sync"
@@ -13,12 +12,8 @@ import (
 	"example.org/entente/internal/platform/trust"
 )
 
-const (
-	// maxWaiting bounds the bytes of documents that came before their signer's credential.
-	maxWaiting = 8 << 20
-	// maxReasons bounds the refusals that one error spells out.
-	maxReasons = 5
-)
+// maxReasons bounds the refusals that one error spells out.
+const maxReasons = 5
 
 // A State is a set of documents, and what follows from them for one network.
 // It never changes, and is safe for concurrent use.
@@ -33,7 +28,7 @@ type State struct {
 	waiting []*entry // oldest first
 	list    func() []Held
 
-	// Each of these is derived from some kinds, and shared until they change.
+	// Each of these is derived from some kinds, and shared until they change. A part answers the questions that need nothing else.
 	parties map[trust.Anchor]*party
 	treaties
 	layouts
@@ -117,146 +112,6 @@ func openAll(docs []Document) ([]*entry, []error) {
 }
 
 func compareEntries(a, b *entry) int { return cmp.Or(a.rank-b.rank, bytes.Compare(a.ID[:], b.ID[:])) }
-
-// extend adds documents that cannot change which others count.
-func (s *State) extend(entries []*entry, refused *refusals) *State {
-	next := *s
-	next.held, next.byKind, next.spent = maps.Clone(s.held), maps.Clone(s.byKind), maps.Clone(s.spent)
-	for name, list := range next.byKind {
-		next.byKind[name] = slices.Clip(list)
-	}
-	next.waiting = slices.Clip(s.waiting)
-	for _, e := range entries {
-		next.take(e, s, refused)
-	}
-	next.derive(func(kind string) bool { return len(next.byKind[kind]) != len(s.byKind[kind]) })
-	return &next
-}
-
-// rebuild judges every document afresh. It starts from home and takes in each
-// network that home's own treaty signatures vouch for.
-func (s *State) rebuild(entries []*entry, refused *refusals) *State {
-	next := &State{
-		home: s.home, held: map[trust.DocumentID]*entry{}, byKind: map[string][]*entry{},
-		spent: map[budgetKey]int{}, parties: map[trust.Anchor]*party{},
-	}
-	all := slices.Concat(slices.SortedFunc(maps.Values(s.held), compareEntries), s.waiting, entries)
-	byAnchor := map[trust.Anchor][]*entry{}
-	for _, e := range all {
-		byAnchor[e.Anchor] = append(byAnchor[e.Anchor], e)
-	}
-	for anchors := []trust.Anchor{s.home}; len(anchors) > 0; anchors = next.strangers() {
-		for _, anchor := range anchors {
-			next.takeParty(anchor, byAnchor[anchor], s, refused)
-		}
-	}
-	for _, e := range all {
-		if next.parties[e.Anchor] == nil {
-			next.take(e, s, refused)
-		}
-	}
-	next.deriveTreaties()
-	next.derive(func(string) bool { return true })
-	return next
-}
-
-// takeParty takes in one network: its roots, then its keys, then what they signed.
-func (s *State) takeParty(anchor trust.Anchor, entries []*entry, before *State, refused *refusals) {
-	p := newParty(anchor, entries, func(e *entry) bool {
-		// No store is taken at its word on a rival of home's own root. A thief of a former root
-		// could pass for a store with one that had lost its documents, and so take the rest.
-		return before.unvouched(e) || anchor == s.home && !before.Has(e.ID)
-	})
-	s.parties[anchor] = p
-	certifies := func(e *entry) bool {
-		return p.roots[e.signer] && (e.Kind == trust.KindCredential || e.Kind == kindRetirement)
-	}
-	var keys []*entry
-	for _, e := range entries {
-		if certifies(e) {
-			if s.take(e, before, refused); s.Has(e.ID) {
-				keys = append(keys, e)
-			}
-		}
-	}
-	p.certify(keys)
-	for _, e := range entries {
-		if !certifies(e) {
-			s.take(e, before, refused)
-		}
-	}
-}
-
-// take holds a document that was offered to before, keeps it waiting, or drops it.
-func (s *State) take(e *entry, before *State, refused *refusals) {
-	if s.held[e.ID] != nil {
-		return
-	}
-	err := s.judge(e)
-	if err == nil && before.unvouched(e) {
-		err = s.door(e, before)
-	}
-	if err == nil {
-		s.held[e.ID], s.byKind[e.Kind] = e, append(s.byKind[e.Kind], e)
-		s.spent[budgetKey{e.Anchor, e.rank}] += len(e.Document)
-		return
-	}
-	refused.add(e.ID, e.refuse(err))
-	if errors.Is(err, ErrUnknownKey) {
-		s.waiting = append(s.waiting, e)
-	}
-}
-
-func (s *State) judge(e *entry) error {
-	p := s.parties[e.Anchor]
-	if p == nil {
-		return fmt.Errorf("%w: no treaty that %s has signed names this network with this root key", ErrUnknownKey, s.Home())
-	}
-	return p.judge(e)
-}
-
-func (s *State) derive(changed func(kind string) bool) {
-	if changed(kindMap) || changed(kindRoster) || changed(kindSettled) || changed(kindRepair) || changed(kindRepairStep) || changed(kindAddresses) {
-		s.deriveLayouts()
-	}
-	if changed(kindLoss) || changed(kindLossEnd) {
-		s.deriveLosses()
-	}
-	overdrafts := s.deriveOverdrafts()
-	if overdrafts || slices.ContainsFunc(revocationKinds, changed) {
-		s.deriveRevocations()
-	}
-	if slices.ContainsFunc(slices.Collect(maps.Keys(controlKinds)), changed) {
-		s.controls = standingControls(s.controlEntries())
-	}
-	if overdrafts || changed(kindStatement) || changed(kindMemo) {
-		s.deriveStatements()
-		s.deriveForks()
-		s.deriveSpells()
-		s.deriveStatedMaps()
-	}
-	s.trimWaiting()
-	s.list = sync.OnceValue(func() []Held {
-		list := make([]Held, 0, len(s.held))
-		for _, e := range slices.SortedFunc(maps.Values(s.held), compareEntries) {
-			list = append(list, e.Held)
-		}
-		return list
-	})
-}
-
-// trimWaiting keeps the newest, once each. Gossip brings back any that mattered.
-func (s *State) trimWaiting() {
-	var kept []*entry
-	seen, size := map[trust.DocumentID]bool{}, 0
-	for _, e := range slices.Backward(s.waiting) {
-		if !seen[e.ID] && size+len(e.Document) <= maxWaiting {
-			seen[e.ID], size, kept = true, size+len(e.Document), append(kept, e)
-		}
-	}
-	slices.Reverse(kept)
-	s.waiting = kept
-}
 
 // refusals gathers why documents were left out, for those just offered.
 type refusals struct {

@@ -44,7 +44,7 @@ func NewStatementAbout(id *trust.Identity, kind string, body []byte, network str
 	return id.Document(kindStatement, &statement{Kind: kind, Body: body, About: network})
 }
 
-func (s *State) deriveStatements() {
+func (s *builder) deriveStatements() {
 	s.statements, s.provoked = map[string][]Statement{}, map[string]int{}
 	for _, e := range slices.Concat(s.byKind[kindStatement], s.byKind[kindMemo]) {
 		b := e.body.(*statement)

@@ -120,7 +120,7 @@ func (s *State) signedLineage() map[string]bool {
 
 // strangers returns the networks not yet taken in that are named by a treaty
 // which home signed, or by its ancestors. Nobody else can make a network known.
-func (s *State) strangers() []trust.Anchor {
+func (s *builder) strangers() []trust.Anchor {
 	signed, found := s.signedLineage(), map[trust.Anchor]bool{}
 	for digest, t := range s.texts() {
 		for _, anchor := range t.anchors {
@@ -183,7 +183,7 @@ func (t *treatyText) goesWithout(member trust.Anchor, parent *treatyText, signat
 	return !slices.Contains(t.anchors, member) && !slices.ContainsFunc(t.anchors, waits)
 }
 
-func (s *State) deriveTreaties() {
+func (s *builder) deriveTreaties() {
 	texts, signatures, refusals := s.texts(), s.votes(kindSignature), s.votes(kindRefusal)
 	for digest, t := range texts {
 		d := &Draft{Digest: digest, Status: Waiting, Text: []byte(t.Text), Treaty: t.treaty, Refusals: map[string]string{}, text: t}
@@ -232,7 +232,7 @@ func (s *State) deriveTreaties() {
 	s.deriveLineage()
 }
 
-func (s *State) deriveLineage() {
+func (s *builder) deriveLineage() {
 	s.members, s.confined = map[string]trust.Anchor{s.Home(): s.home}, map[string]bool{}
 	if s.inForce == nil {
 		return
@@ -266,7 +266,7 @@ func (s *State) deriveLineage() {
 }
 
 // takeIntoHistory is called for the newest first. agreed says which of a treaty's members signed what came after it.
-func (s *State) takeIntoHistory(d *Draft, agreed func(network string) bool) {
+func (s *treaties) takeIntoHistory(d *Draft, agreed func(network string) bool) {
 	s.history = append(s.history, d)
 	for _, a := range d.text.anchors {
 		if _, named := s.members[a.Network]; !named {
@@ -276,7 +276,7 @@ func (s *State) takeIntoHistory(d *Draft, agreed func(network string) bool) {
 }
 
 // signedTogether reports whether a treaty of the history has had both networks as members.
-func (s *State) signedTogether(a, b string) bool {
+func (s *treaties) signedTogether(a, b string) bool {
 	return slices.ContainsFunc(s.history, func(d *Draft) bool { return d.Treaty.Member(a) != nil && d.Treaty.Member(b) != nil })
 }
 
@@ -286,7 +286,7 @@ func (s *State) SignedWith(network string) bool {
 }
 
 // Treaty returns the treaty in force, or nil before any.
-func (s *State) Treaty() *treaty.Treaty {
+func (s *treaties) Treaty() *treaty.Treaty {
 	if s.inForce == nil {
 		return nil
 	}
@@ -294,7 +294,7 @@ func (s *State) Treaty() *treaty.Treaty {
 }
 
 // TreatyDigest returns the digest of the treaty in force, or "" before any.
-func (s *State) TreatyDigest() string {
+func (s *treaties) TreatyDigest() string {
 	if s.inForce == nil {
 		return ""
 	}
@@ -302,11 +302,11 @@ func (s *State) TreatyDigest() string {
 }
 
 // Partners returns the other members of the treaty in force, sorted.
-func (s *State) Partners() []string { return s.partners }
+func (s *treaties) Partners() []string { return s.partners }
 
 // Others returns every other network that is or was a member, sorted. The
 // records of each are held, relayed and judged.
-func (s *State) Others() []string { return s.others }
+func (s *treaties) Others() []string { return s.others }
 
 // EverMember reports whether a network is home, or a present or former partner.
 func (s *State) EverMember(network string) bool {
@@ -314,26 +314,26 @@ func (s *State) EverMember(network string) bool {
 }
 
 // HasLeft reports whether a network is a former partner.
-func (s *State) HasLeft(network string) bool {
+func (s *treaties) HasLeft(network string) bool {
 	return slices.Contains(s.others, network) && !slices.Contains(s.Partners(), network)
 }
 
 // Drafts returns every known treaty text, by version. The caller must not change them.
-func (s *State) Drafts() []*Draft { return s.drafts }
+func (s *treaties) Drafts() []*Draft { return s.drafts }
 
 // Draft returns the text with this digest, or nil.
-func (s *State) Draft(digest string) *Draft {
+func (s *treaties) Draft(digest string) *Draft {
 	return s.findDraft(func(d *Draft) bool { return d.Digest == digest })
 }
 
 // TreatyVersion returns the treaty in force or its ancestor with this number, or nil.
-func (s *State) TreatyVersion(n int) *Draft {
+func (s *treaties) TreatyVersion(n int) *Draft {
 	return s.findDraft(func(d *Draft) bool {
 		return d.Treaty.Version == n && (d.Status == InForce || d.Status == Superseded)
 	})
 }
 
-func (s *State) findDraft(wanted func(*Draft) bool) *Draft {
+func (s *treaties) findDraft(wanted func(*Draft) bool) *Draft {
 	if i := slices.IndexFunc(s.drafts, wanted); i >= 0 {
 		return s.drafts[i]
 	}
@@ -341,7 +341,7 @@ func (s *State) findDraft(wanted func(*Draft) bool) *Draft {
 }
 
 // Alarms tells of members that signed two rival treaties without cause.
-func (s *State) Alarms() []string {
+func (s *treaties) Alarms() []string {
 	var alarms []string
 	for i, a := range s.drafts {
 		for _, b := range s.drafts[i+1:] {
