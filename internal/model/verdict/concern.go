@@ -25,7 +25,7 @@ func (h *hearing) concern(v *Verdict) Concern {
 		return Hazardous
 	case shown.IsNumber() && rule.HazardAt == nil:
 		return Descriptive
-	case shown.Sense == treaty.Clear && !shown.IsNumber() && shown.Value != rule.Clear[len(rule.Clear)-1]:
+	case rule.IsListedRestriction(shown):
 		return Restricted
 	case shown.Sense == treaty.Clear && !sure:
 		return Unlisted

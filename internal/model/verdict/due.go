@@ -11,8 +11,11 @@ type deadline struct {
 	era int32
 }
 
+// An expiry finds when the value of a finished hearing needs a new report. It changes nothing that the hearing has decided.
+type expiry struct{ *hearing }
+
 // due is step 11. It reads only what a summary's row has of each entry, so rows and records give one time.
-func (h *hearing) due(v *Verdict) timeline.Instant {
+func (h expiry) due(v *Verdict) timeline.Instant {
 	// By era, the latest of the supporters that are not credible, and after those of the ones that are.
 	eras := len(h.eras.here)
 	resize(&h.deadlines, 2*eras)
@@ -56,7 +59,7 @@ func (h *hearing) due(v *Verdict) timeline.Instant {
 }
 
 // deadlineOf returns when a supporter falls due, or noLatest if it never does.
-func (h *hearing) deadlineOf(i int32, fresh, stated int64) int64 {
+func (h expiry) deadlineOf(i int32, fresh, stated int64) int64 {
 	if fresh == 0 || stated != noLatest && h.shown.Sense.Warns() {
 		return stated
 	}
@@ -64,7 +67,7 @@ func (h *hearing) deadlineOf(i int32, fresh, stated int64) int64 {
 }
 
 // madeFrom returns the time from which a claim's age counts.
-func (h *hearing) madeFrom(i int32) int64 {
+func (h expiry) madeFrom(i int32) int64 {
 	switch n := &h.notes[i]; {
 	case n.earliest != noEarliest:
 		return n.earliest
@@ -75,7 +78,7 @@ func (h *hearing) madeFrom(i int32) int64 {
 }
 
 // statedEnd returns the end that a claim states, or noLatest. A date is placed by its label in the claim's own era.
-func (h *hearing) statedEnd(i int32) int64 {
+func (h expiry) statedEnd(i int32) int64 {
 	c, end := &h.claims[i], int64(noLatest)
 	if c.Until != 0 {
 		end = min(max(1000*int64(c.Until)-c.Stamp.Era.Label(0).UnixMilli(), -timeline.MaxMS), timeline.MaxMS)
@@ -89,7 +92,7 @@ func (h *hearing) statedEnd(i int32) int64 {
 }
 
 // lastOf returns the last of one deadline in each era.
-func (h *hearing) lastOf(byEra []int64) deadline {
+func (h expiry) lastOf(byEra []int64) deadline {
 	last := deadline{ms: noEarliest}
 	for era, ms := range byEra {
 		if d := (deadline{ms, int32(era)}); ms != noEarliest && (last.ms == noEarliest || h.comesAfter(d, last)) {
@@ -101,7 +104,7 @@ func (h *hearing) lastOf(byEra []int64) deadline {
 
 // comesAfter is a total order of deadlines, by an estimate of their true times. Each is
 // sound by itself, so a wrong estimate can only make a fact fall due a little early.
-func (h *hearing) comesAfter(y, x deadline) bool {
+func (h expiry) comesAfter(y, x deadline) bool {
 	if y.era == x.era || y.ms == noLatest || x.ms == noLatest {
 		return y.ms > x.ms
 	}

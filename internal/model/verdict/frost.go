@@ -33,19 +33,22 @@ type Need struct {
 	MS           int64
 }
 
-// eachHearing visits the claims that were decided last, under each treaty.
-func (j *Judge) eachHearing(claims []Claim, visit func(*hearing)) {
+// A freezer finds what is frozen under the treaty of one hearing. No verdict depends on it.
+type freezer struct{ *hearing }
+
+// eachFreezer visits the claims that were decided last, under each treaty.
+func (j *Judge) eachFreezer(claims []Claim, visit func(freezer)) {
 	j.claims = claims
-	visit(&j.now)
+	visit(freezer{&j.now})
 	for _, t := range j.policy.past {
 		j.then.begin(&j.fact, t)
-		visit(&j.then)
+		visit(freezer{&j.then})
 	}
 	j.claims = nil
 }
 
 // eachSort visits the sorts of report that can make a claim cold. Where a rule takes any value, only a listed one does that to another.
-func (h *hearing) eachSort(visit func(listed bool)) {
+func (h freezer) eachSort(visit func(listed bool)) {
 	if visit(false); h.takesAnyValue() {
 		visit(true)
 	}
@@ -73,7 +76,7 @@ func (j *Judge) Frozen(claims []Claim, idOf func(i int) record.ID) []bool {
 			tellings = append(tellings, int32(i))
 		}
 	}
-	j.eachHearing(claims, func(h *hearing) {
+	j.eachFreezer(claims, func(h freezer) {
 		h.eachSort(func(listed bool) {
 			newest := h.newest(listed)
 			for i := range frozen {
@@ -119,13 +122,13 @@ func (j *Judge) Straddling() []bool {
 
 // Chill raises a frost to what some frozen claims need, of those that were decided last.
 func (j *Judge) Chill(f Frost, claims []Claim, frozen []int32) Frost {
-	j.eachHearing(claims, func(h *hearing) {
+	j.eachFreezer(claims, func(h freezer) {
 		h.eachSort(func(listed bool) { f = h.chill(f, frozen, listed) })
 	})
 	return f
 }
 
-func (h *hearing) chill(f Frost, frozen []int32, listed bool) Frost {
+func (h freezer) chill(f Frost, frozen []int32, listed bool) Frost {
 	needs := h.noFrost()
 	for _, i := range frozen {
 		cell, need := h.need(int(i), listed)
@@ -147,13 +150,13 @@ func (h *hearing) chill(f Frost, frozen []int32, listed bool) Frost {
 // Bears reports whether the claims that were decided last meet all the needs of some frosts.
 func (j *Judge) Bears(claims []Claim, frosts iter.Seq[Frost]) bool {
 	met := true
-	j.eachHearing(claims, func(h *hearing) {
+	j.eachFreezer(claims, func(h freezer) {
 		h.eachSort(func(listed bool) { met = met && h.bears(frosts, listed) })
 	})
 	return met
 }
 
-func (h *hearing) bears(frosts iter.Seq[Frost], listed bool) bool {
+func (h freezer) bears(frosts iter.Seq[Frost], listed bool) bool {
 	newest := h.newest(listed)
 	for f := range frosts {
 		for k := range f {
@@ -168,24 +171,24 @@ func (h *hearing) bears(frosts iter.Seq[Frost], listed bool) bool {
 }
 
 // noFrost returns the tiers' rows, empty. They last until the hearing next uses its floors.
-func (h *hearing) noFrost() []int64 {
+func (h freezer) noFrost() []int64 {
 	h.clearFloors()
 	return h.floors[:h.tiers*len(h.eras.here)]
 }
 
 // cellOfNeed also reports whether the fact has the need's era.
-func (h *hearing) cellOfNeed(need *Need) (cell int, here bool) {
+func (h freezer) cellOfNeed(need *Need) (cell int, here bool) {
 	i, known := h.eras.byKey[need.Era]
 	place := h.eras.all[i].place
 	return need.Tier*len(h.eras.here) + int(place), known && place != nowhere
 }
 
-func (h *hearing) cellOf(i int) int {
+func (h freezer) cellOf(i int) int {
 	return h.tierOf(h.standings[i].class())*len(h.eras.here) + int(h.entries[i].era)
 }
 
 // newest returns the frost that there is, by cell.
-func (h *hearing) newest(listed bool) []int64 {
+func (h freezer) newest(listed bool) []int64 {
 	newest := h.noFrost()
 	for i := range h.entries {
 		if e, s := &h.entries[i], h.standings[i]; e.kind == report && s&(isUnmapped|isOverdrawn) == 0 && h.isCredible(s.class(), e.confidence) &&
@@ -197,7 +200,7 @@ func (h *hearing) newest(listed bool) []int64 {
 }
 
 // need returns the least frost that would freeze a claim, or noEarliest if it needs none.
-func (h *hearing) need(i int, listed bool) (cell int, ms int64) {
+func (h freezer) need(i int, listed bool) (cell int, ms int64) {
 	switch e := &h.entries[i]; {
 	case listed && (h.claims[i].Lineage != FirstHand || !h.hasListedValue(int32(i))):
 		return 0, noEarliest
@@ -214,7 +217,7 @@ func (h *hearing) need(i int, listed bool) (cell int, ms int64) {
 
 // keepTellings leaves unfrozen all that step 4 could use. Of the tellings of one name and value in one
 // era, that is the earliest and one of the highest class. Of a disputed name, it is also each strand's ends.
-func (h *hearing) keepTellings(frozen []bool, tellings []int32) {
+func (h freezer) keepTellings(frozen []bool, tellings []int32) {
 	for _, i := range tellings {
 		h.readValue(i)
 	}

@@ -176,7 +176,7 @@ func (h *hearing) bar(i int32) Role {
 	case h.standings[i]&isUnmapped == 0:
 		return when(h.rule.Sense(value) != treaty.Hazard, RoleOverdrawn)
 	case kind == ruling:
-		return when(h.lastMandate(i) < 0 && value.Kind != record.Withdrawn, RoleUnmapped)
+		return when(h.mandates().lastMandate(i) < 0 && value.Kind != record.Withdrawn, RoleUnmapped)
 	}
 	return when(kind == report || kind == telling, RoleUnmapped)
 }

@@ -96,7 +96,7 @@ func (j *Judge) findLive() {
 func (j *Judge) decideLive() Verdict {
 	v := Verdict{Inputs: j.inputs}
 	j.now.hear(&v)
-	v.Due = j.now.due(&v)
+	v.Due = expiry{&j.now}.due(&v)
 	for _, t := range j.policy.past {
 		if j.then.begin(&j.fact, t); j.then.anyWarns() {
 			j.hearAgain(false)

@@ -101,7 +101,7 @@ func (h *hearing) spent() map[int32]bool {
 	maps.Copy(over, unsure)
 	spent, byID, lastIsOver := maps.Clone(over), h.byID(h.rulings), map[uint32]bool{}
 	for _, by := range h.rulings {
-		if !over[by] || h.values[by].Sense == treaty.NoValue || h.lastMandate(by) < 0 {
+		if !over[by] || h.values[by].Sense == treaty.NoValue || h.mandates().lastMandate(by) < 0 {
 			continue
 		}
 		author := h.claims[by].Teller.Witness

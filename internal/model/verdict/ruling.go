@@ -4,7 +4,6 @@ import (
 	"slices"
 	"sync"
 
-	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/treaty"
 )
 
@@ -28,7 +27,7 @@ func (h *hearing) joinerHasRuled() bool {
 	for _, i := range h.rulings {
 		network := h.claims[i].Teller.Network
 		if h.inputs[i].Role == RoleUnauthorised && h.values[i].Sense == treaty.Hazard && !h.ended(i) &&
-			slices.ContainsFunc(h.treaties(), func(t *treaty.Treaty) bool { return t.Member(network) == nil }) {
+			slices.ContainsFunc(h.mandates().treaties(), func(t *treaty.Treaty) bool { return t.Member(network) == nil }) {
 			unauthorised = append(unauthorised, i)
 		}
 	}
@@ -69,14 +68,14 @@ func (h *hearing) settleByRulings(v *Verdict) {
 	current := slices.DeleteFunc(slices.Clone(left), func(i int32) bool { return len(h.named(i, byID)) < len(contrary) })
 	giveRole(h.inputs, left, RoleReopened)
 	grave := h.grave(left[0])
-	if h.suffice(current, grave) {
+	if h.mandates().suffice(current, grave) {
 		giveRole(h.inputs, current, RoleRuling)
 		v.Rule, h.shown = Ruled, ruled
 		h.markNamed(current)
 		return
 	}
 	giveRole(h.inputs, current, RolePending)
-	if h.suffice(left, grave) {
+	if h.mandates().suffice(left, grave) {
 		contest(Reopened)
 	}
 	if h.pending = len(current) > 0 || grave; h.pending {
@@ -96,7 +95,7 @@ func (h *hearing) rulingsLeft() []int32 {
 		}
 	}
 	for _, i := range h.rulings {
-		if h.inputs[i].Role == RoleUnauthorised && h.lastMandate(i) >= 0 {
+		if h.inputs[i].Role == RoleUnauthorised && h.mandates().lastMandate(i) >= 0 {
 			given = append(given, i)
 		}
 	}
@@ -120,7 +119,7 @@ func (h *hearing) rulingsLeft() []int32 {
 		overruled := h.overruled(i, namers[i], spent)
 		replaced := !grave && h.entries[i].replaced && (!cautions || overruled || over[i] || speaks[h.claims[i].Teller.Witness])
 		switch {
-		case !grave && h.lastMandate(i) < h.terms.place:
+		case !grave && h.mandates().lastMandate(i) < h.terms.place:
 			if !replaced && !over[i] && !overruled {
 				h.disempowered = append(h.disempowered, i)
 			}
@@ -143,15 +142,13 @@ func (h *hearing) rulingsLeft() []int32 {
 func (h *hearing) cautions(i int32) bool { return h.grave(i) || h.restricts(i) }
 
 // restricts reports whether a ruling is more cautious than what the reports give.
-func (h *hearing) restricts(i int32) bool {
-	return h.rule.Graded() && h.shown.Sense != treaty.NoValue && h.values[i].Compare(&h.shown) < 0 && !h.agrees(i, &h.shown)
-}
+func (h *hearing) restricts(i int32) bool { return h.rule.RestrictsMore(&h.values[i], &h.shown) }
 
 // lapsedRulings returns the rulings of warning or restriction that only a revocation or an overdraft has ended. No report answers one.
 func (h *hearing) lapsedRulings() map[int32]bool {
 	var revoked []int32
 	for _, i := range h.others {
-		if h.notes[i].reason&(ReasonRevoked|ReasonOverdrawn) != 0 && h.claims[i].Lineage == Ruling && (h.values[i].Sense.Warns() || h.restricts(i)) && h.lastMandate(i) >= 0 {
+		if h.notes[i].reason&(ReasonRevoked|ReasonOverdrawn) != 0 && h.claims[i].Lineage == Ruling && (h.values[i].Sense.Warns() || h.restricts(i)) && h.mandates().lastMandate(i) >= 0 {
 			revoked = append(revoked, i)
 		}
 	}
@@ -186,27 +183,10 @@ func (h *hearing) withdraw(withdrawal int32, rulings index) {
 	}
 }
 
-// treaties returns those that have been in force, up to this hearing's.
-func (h *hearing) treaties() []*treaty.Treaty { return h.policy.history[:h.terms.place+1] }
-
-func (h *hearing) mayRule(t *treaty.Treaty, i int32) bool {
-	return t.MayRule(h.kind, h.claims[i].Teller.Network, h.claims[i].Teller.Level)
-}
-
-// lastMandate returns the place of the last treaty that empowers a ruling's author, or -1.
-func (h *hearing) lastMandate(i int32) int {
-	for place, t := range slices.Backward(h.treaties()) {
-		if h.mayRule(t, i) {
-			return place
-		}
-	}
-	return -1
-}
-
 // grave reports whether a ruling is one of hazard: under any treaty, or by being
 // unlisted where an all-clear would take its place.
 func (h *hearing) grave(i int32) bool {
-	return h.values[i].Sense == treaty.Unlisted && h.anyClear || slices.ContainsFunc(h.treaties(), func(t *treaty.Treaty) bool {
+	return h.values[i].Sense == treaty.Unlisted && h.anyClear || slices.ContainsFunc(h.mandates().treaties(), func(t *treaty.Treaty) bool {
 		return t.Rule(h.kind, h.attribute).Sense(h.claims[i].Value) == treaty.Hazard
 	})
 }
@@ -217,7 +197,7 @@ func (h *hearing) overruled(i int32, namers []int32, spent map[int32]bool) bool 
 	grave := h.grave(i)
 	guarded := grave || !slices.ContainsFunc(namers, h.grave) // a change of treaty could open something by them
 	if guarded {
-		namers = h.awake(namers)
+		namers = h.mandates().awake(namers)
 	}
 	if h.values[i].Sense.Warns() || h.cautions(i) {
 		// One that is spent no longer speaks, unless it is how its author gave it an end.
@@ -225,90 +205,9 @@ func (h *hearing) overruled(i int32, namers []int32, spent map[int32]bool) bool 
 			return spent[by] && (h.claims[by].Teller.Witness != h.claims[i].Teller.Witness || h.values[by] != h.values[i])
 		})
 	}
-	return slices.ContainsFunc(h.treaties()[h.lastMandate(i):], func(t *treaty.Treaty) bool {
-		return h.sufficeUnder(t, namers) && (!guarded || !h.fellShort(t, namers)) || h.ruleFor(t, h.claims[i].Teller.Network, namers)
+	return slices.ContainsFunc(h.mandates().treaties()[h.mandates().lastMandate(i):], func(t *treaty.Treaty) bool {
+		return h.mandates().sufficeUnder(t, namers) && (!guarded || !h.mandates().fellShort(t, namers)) || h.mandates().ruleFor(t, h.claims[i].Teller.Network, namers)
 	})
-}
-
-// suffice reports whether some rulings of one value settle a fact. Grave ones do if they ever did.
-func (h *hearing) suffice(rulings []int32, grave bool) bool {
-	if !grave {
-		rulings = h.awake(rulings)
-		return h.sufficeUnder(h.terms.Treaty, rulings) && !h.fellShort(h.terms.Treaty, rulings)
-	}
-	return slices.ContainsFunc(h.treaties(), func(t *treaty.Treaty) bool { return h.sufficeUnder(t, rulings) })
-}
-
-// awake leaves out the rulings that may have been saved while a treaty was in force that gave them no effect.
-// A change of treaty must not open anything by them with nobody looking again.
-func (h *hearing) awake(rulings []int32) []int32 {
-	if h.terms.place == 0 {
-		return rulings
-	}
-	return slices.DeleteFunc(slices.Clone(rulings), func(i int32) bool {
-		c := &h.claims[i]
-		_, timed := record.Lasts(c.Ref)
-		checked := timed || c.Teller.Boot == record.RulingBoot
-		return h.policy.ignored(h.treaties()[:max(h.lastMandate(i), 0)], h.kind, c.Teller.Network, c.Teller.Level, record.MadeUnder(c.Ref), checked)
-	})
-}
-
-// ignored reports whether one of some treaties did not empower a ruling that may have been made by then. The ruling states
-// a version, or zero. If it is checked, a store took it only under a treaty that empowers it.
-func (p *Policy) ignored(treaties []*treaty.Treaty, kind, network, level string, stated int, checked bool) bool {
-	made, joined := !checked || stated > 0, false
-	for _, t := range treaties {
-		own, member := slices.Contains(p.Own, t), t.Member(network) != nil
-		switch joined = joined || member && !own; {
-		case stated > 0 && (own || t.Version <= stated):
-		case t.MayRule(kind, network, level):
-			made = true
-		case made && (member || joined && !own):
-			return true
-		}
-	}
-	return false
-}
-
-// fellShort reports whether some rulings may all have been made under a treaty that needed more networks to agree
-// than t does, and lacked that agreement. A change of treaty must not complete them with nobody looking again.
-func (h *hearing) fellShort(t *treaty.Treaty, rulings []int32) bool {
-	made := 0
-	for _, i := range rulings {
-		made = max(made, record.MadeUnder(h.claims[i].Ref))
-	}
-	treaties := h.treaties()
-	return slices.ContainsFunc(treaties[:slices.Index(treaties, t)], func(earlier *treaty.Treaty) bool {
-		return earlier.Version >= made && needsMore(earlier, t, h.kind) && !h.sufficeUnder(earlier, rulings) &&
-			slices.ContainsFunc(rulings, func(i int32) bool { return h.mayRule(earlier, i) })
-	})
-}
-
-// needsMore reports whether one treaty needs the agreement of a network that another does not, to rule on a kind of thing.
-func needsMore(t, than *treaty.Treaty, kind string) bool {
-	m, other := t.Mandate(kind), than.Mandate(kind)
-	return m != nil && other != nil && m.Together && len(m.By) > 1 &&
-		slices.ContainsFunc(m.By, func(network string) bool { return !other.Together || !slices.Contains(other.By, network) })
-}
-
-// VersionToState returns the version of the treaty in force if a new ruling on a thing, by an author at
-// a network's level, must state it, and otherwise zero.
-func (p *Policy) VersionToState(thing, network, level string) int {
-	kind := record.KindOf(thing)
-	neededMore := slices.ContainsFunc(p.Earlier, func(t *treaty.Treaty) bool { return needsMore(t, p.terms.Treaty, kind) })
-	return when(neededMore || p.ignored(p.Earlier, kind, network, level, 0, true), p.terms.Version)
-}
-
-func (h *hearing) sufficeUnder(t *treaty.Treaty, rulings []int32) bool {
-	if m := t.Mandate(h.kind); m != nil && m.Together {
-		return !slices.ContainsFunc(m.By, func(network string) bool { return !h.ruleFor(t, network, rulings) })
-	}
-	return slices.ContainsFunc(rulings, func(i int32) bool { return h.mayRule(t, i) })
-}
-
-// ruleFor reports whether a treaty empowers one of some rulings to speak for a network.
-func (h *hearing) ruleFor(t *treaty.Treaty, network string, rulings []int32) bool {
-	return slices.ContainsFunc(rulings, func(i int32) bool { return h.claims[i].Teller.Network == network && h.mayRule(t, i) })
 }
 
 // markNamed notes the live entries that the rulings which settle the fact have weighed.

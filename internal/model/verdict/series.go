@@ -218,7 +218,7 @@ func (h *hearing) withdraws(b *bulletin) bool { return h.values[b.telling].Sense
 // withholds reports whether a bulletin is a warning, a listed value short of the all-clear, or a limit: a number of an attribute with no hazard_at.
 func (h *hearing) withholds(b *bulletin) bool {
 	v := &h.values[b.telling]
-	return v.Sense.Warns() || h.rule.IsListedRestriction(v) || v.IsNumber() && h.rule.HasLimits()
+	return v.Sense.Warns() || h.rule.IsListedRestriction(v) || h.rule.IsLimit(v)
 }
 
 // lifts reports whether y, which is no warning, would take away what x withholds.

@@ -214,7 +214,7 @@ func (h *hearing) markAnswered(v *Verdict, doubts []int32) {
 		role := h.inputs[i].Role
 		return (role != RoleRuling || v.Rule != Ruled) && (role != RoleSetAside || !h.agrees(i, &h.shown))
 	})
-	if v.Rule != Ruled && len(rulings) > 0 && !h.suffice(rulings, false) {
+	if v.Rule != Ruled && len(rulings) > 0 && !h.mandates().suffice(rulings, false) {
 		rulings = nil
 	}
 	// Several doubts can go by one name, which is their listing's.
