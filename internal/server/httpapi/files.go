@@ -115,14 +115,9 @@ func (s *Server) renderCase(ctx context.Context, out io.Writer, in *caseQuery, m
 		if err != nil {
 			return nil, err
 		}
-		doubts, err := s.reader.Doubts(ctx, in.Thing, c.Verdicts, !in.HomeOnly, in.Stale, &fresh)
+		doubts, err := s.reader.Doubts(ctx, in.Thing, proofs, c.Verdicts, !in.HomeOnly, in.Stale, &fresh)
 		if err != nil {
 			return nil, err
-		}
-		for _, attribute := range proofs.Summarised {
-			if twin, ok := doubts[attribute]; !ok || twin.HomeOnly && !in.HomeOnly {
-				doubts[attribute] = s.reader.DoubtOfSummary(in.Thing)
-			}
 		}
 		c.Freshness = fresh.Unpictured()
 		c.Doubt(doubts)

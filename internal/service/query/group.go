@@ -51,9 +51,7 @@ func (ask factAsk) readFrom(group *picture.Group, fresh answer.Freshness) thingR
 		read.links = append(read.links, pairOf(ask.Key.Thing, p))
 	}
 	for i := 0; i < len(read.verdicts) && !ask.alone; i++ {
-		if d, doubted := group.Doubt(&read.verdicts[i]); doubted {
-			d.Explain(&read.verdicts[i])
-		}
+		heedDoubts(group, &read.verdicts[i])
 	}
 	return read
 }
@@ -74,30 +72,6 @@ func (r *Reader) excuse(missed error, verdicts []answer.Verdict, stale bool, fre
 // mayClear reports whether a fact shows a value that the treaty takes for harmless.
 func (r *Reader) mayClear(v answer.Verdict) bool {
 	return !v.Hazard && r.store.Policy().Rule(v.Thing, v.Attribute).Sense(v.Value) == treaty.Clear
-}
-
-// Doubts returns, by attribute, what twins and links hold against some verdicts on a thing, which have just been
-// reached, and amends their freshness. Verdicts that are for abroad also get the doubts that a partner has, which come first.
-func (r *Reader) Doubts(ctx context.Context, thing string, verdicts []answer.Verdict, abroad, stale bool, fresh *answer.Freshness) (map[string]answer.Doubt, error) {
-	g := r.gathering("", stale, *fresh)
-	missed := r.Links.Gather(ctx, g, thing)
-	*fresh = g.Fresh
-	return doubtsOf(g.Members, thing, verdicts, abroad), r.excuse(missed, verdicts, stale, fresh)
-}
-
-func doubtsOf(members *picture.Members, thing string, verdicts []answer.Verdict, abroad bool) map[string]answer.Doubt {
-	all, groups := map[string]answer.Doubt{}, []*picture.Group{members.Group(thing, false)}
-	if abroad {
-		groups = append(groups, members.Group(thing, true))
-	}
-	for _, group := range groups {
-		for i := range verdicts {
-			if d, doubted := group.Doubt(&verdicts[i]); doubted {
-				all[verdicts[i].Attribute] = d
-			}
-		}
-	}
-	return all
 }
 
 // RivalInputs returns the inputs of a fact's twins, and of ids whose links to it are not agreed, for a ruling to name.

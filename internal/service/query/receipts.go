@@ -7,7 +7,6 @@ import (
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/format/block"
 	"example.org/entente/internal/model/record"
-	"example.org/entente/internal/model/verdict"
 	"example.org/entente/internal/platform/budget"
 	"example.org/entente/internal/platform/rpc"
 	"example.org/entente/internal/storage/picture"
@@ -67,11 +66,6 @@ func (r *Reader) receiptsUnder(ctx context.Context, req ReceiptsRequest) (Proofs
 		return Proofs{}, fresh, err
 	}
 	return parts[0], fresh, nil
-}
-
-// DoubtOfSummary returns the doubt about a verdict on the records of a thing, where a summary has more.
-func (r *Reader) DoubtOfSummary(thing string) answer.Doubt {
-	return answer.Doubt{Summary: true, Rank: verdict.RankOfDanger(r.store.Policy().Treaty, record.KindOf(record.FoldThing(thing)))}
 }
 
 // mostRowBytes leaves room in one message for the seals and proofs.

@@ -15,9 +15,7 @@ func (r *Reader) Trial(ctx context.Context, records []record.Record) (answer.Ver
 	if len(verdicts) == 0 {
 		return answer.Verdict{}, missed
 	}
-	if d, doubted := group.Doubt(&verdicts[0]); doubted {
-		d.Explain(&verdicts[0])
-	}
+	heedDoubts(group, &verdicts[0])
 	return verdicts[0], r.excuse(missed, verdicts, false, new(answer.Freshness))
 }
 
