@@ -46,6 +46,14 @@ answers the second, third and fourth attacks at once. Forgetting a record costs 
 
 The key is the SHA-256 id. The holdings hash is far cheaper, but is not proof against collisions, and here a collision would drop another source's report.
 
+## One place for the question
+
+Three parts of a store ask whether a report is a retry: for its stamp, for its load, and for the spelling under which it lands. Each had its own look-up, and only the first knew the id that
+an earlier release gave a backdated report. All now call `record.Retries`. The writer's table and the logs are only two ways to find a held id for it.
+
+Two other questions look alike, and stay apart. The writer asks whether a copy *adds anything*, which spares a position and can change no answer. And a ruling is made by the store from a request,
+so its record differs at each try: [its request's id](rulings-and-their-requests.md) tells a retry, in `httpapi/ruling_retry.go` alone.
+
 ## Gain
 
 | A fiftieth of the field storm | Copies, of what crossed | Link bytes an observation |

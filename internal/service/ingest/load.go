@@ -91,8 +91,8 @@ func (all *decisions) load(held holdings, records []record.Record, indexes []int
 	if sought == nil {
 		return nil
 	}
-	stamps, err := held.stamps(sought)
-	isHeld := func(r record.Record) bool { _, is := stamps[r.ID()]; return is }
+	retries, err := record.Retries(sought, held.stamps)
+	isHeld := func(r record.Record) bool { _, is := retries[r.ID()]; return is }
 	var overloading []int
 	unplaced := false
 	for n, r := range records {
@@ -100,7 +100,7 @@ func (all *decisions) load(held holdings, records []record.Record, indexes []int
 		case !run.IsLong(&r):
 		case isHeld(r):
 			if over { // so that it adds nothing
-				all.of(i).Stamp = new(stamps[r.ID()])
+				all.of(i).Stamp = new(retries[r.ID()].Stamp)
 			}
 		case run.HasLongLocation(&r) && (over || isHeld(withoutLocation(r))):
 			all.of(i).Unplaced, unplaced = true, true

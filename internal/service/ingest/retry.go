@@ -6,7 +6,7 @@ import (
 	"example.org/entente/internal/model/verdict"
 )
 
-// A row is a retry if a record with its id is held. It is then saved under that record's stamp,
+// A row that record.Retries takes for a retry is saved under its first copy's stamp,
 // since an identical copy changes no verdict. See journal/retries-keep-their-stamp.md.
 
 // needsFirstStamp reports whether a row's own stamp could make a retry look newer. Any other contains its first copy's.
@@ -14,30 +14,20 @@ func needsFirstStamp(row *writes.Row) bool {
 	return row.Flags.Has(writes.UnstableStamp) || row.Stamp.MayPrecedeItsEra()
 }
 
-// stamps finds the retries among some rows.
+// stamps gives the retries among some rows their stamps.
 func (all *decisions) stamps(held holdings, rows []*writes.Row, policy *verdict.Policy) error {
 	var sought []record.Record
-	for i := range rows {
-		if row := rows[i]; needsFirstStamp(row) {
-			if sought = append(sought, row.Record); row.AsTold() != &row.Record {
-				sought = append(sought, *row.AsTold())
-			}
+	for _, row := range rows {
+		if needsFirstStamp(row) {
+			sought = append(sought, row.Record)
 		}
 	}
-	if sought == nil {
-		return nil
-	}
-	stamps, err := held.stamps(sought)
-	for i := 0; i < len(rows) && len(stamps) > 0; i++ {
+	retries, err := record.Retries(sought, held.stamps)
+	for i := 0; i < len(rows) && len(retries) > 0; i++ {
 		if row := rows[i]; needsFirstStamp(row) {
-			stamp, found := stamps[row.ID()]
-			asTold := !found && row.AsTold() != &row.Record
-			if asTold {
-				stamp, found = stamps[row.AsTold().ID()]
-			}
-			if found {
+			if first, is := retries[row.ID()]; is {
 				d := all.of(i)
-				d.Stamp, d.AsTold = new(stampOfCopy(policy, &row.Record, stamp)), asTold
+				d.Stamp, d.AsTold = new(stampOfCopy(policy, &row.Record, first.Stamp)), first.AsTold
 			}
 		}
 	}

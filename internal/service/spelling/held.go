@@ -112,6 +112,6 @@ func newRecordQuery(name string, pick func(store.Shard, []record.Record) ([]reco
 }
 
 var savedQuery = newRecordQuery("saved", func(shard store.Shard, records []record.Record) ([]record.ID, error) {
-	stamps, err := shard.Stamps(records)
-	return slices.Collect(maps.Keys(stamps)), err
+	retries, err := record.Retries(records, shard.Stamps)
+	return slices.Collect(maps.Keys(retries)), err
 })
