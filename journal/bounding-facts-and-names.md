@@ -1,6 +1,6 @@
-# Two attempts to bound what a store has already taken
+# Attempts to bound what a store has already taken
 
-Limits at intake cannot hold back a hazard, a partner's reports, or what is on disk. A model tried to bound both kinds of memory where they are spent. Neither change was kept.
+Limits at intake cannot hold back a hazard, a partner's reports, or what is on disk. A model tried to bound both kinds of memory where they are spent. No change was kept.
 
 ## A fact that keeps only so many claims
 
@@ -15,6 +15,14 @@ then first-hand claims, and then those with the least hashes. With a limit of 50
 Pruning has no policy, so it cannot tell which closure is credible or unanswered. Queuing every fact that has overflowed would end the all-clear, but for good, since no ruling could weigh what was dropped.
 The limit would also have to be one number in every network, and so that of the least budget: about 130,000 claims, which larger stores judge rightly today.
 What would do is a rule that can be judged in passes over sorted claims, and runs that hold a fact in several pages.
+
+## A fact that is too large to judge
+
+The other plan was to answer a fact over some size as queued and unjudged. It was rejected on paper, for three reasons.
+
+- A fact's size on disk depends on which of its layers have been merged and pruned. Near the limit, two replicas with the same records would give different verdicts. The pruned size is the same everywhere, but finding it takes the whole fact in memory.
+- An unjudged fact shows no hazard. Flooding a fact would then end a hazard, which only evidence may do.
+- A partner on an earlier release judges that fact, so the two networks' digests would differ for good.
 
 ## Tellers that are freed
 
