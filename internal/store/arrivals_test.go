@@ -91,3 +91,31 @@ func TestAnArrivalOutlastsACrash(t *testing.T) {
 		}
 	})
 }
+
+// The disk is full from just after a report has come, so the first checkpoints of it are not saved.
+func TestACheckpointThatFailedDoesNotDateTheNext(t *testing.T) {
+	inWorld(t, func(w *world) {
+		a, b := w.pair(1)
+		b.save(b.report("crew", 2, thing, "open"))
+		time.Sleep(time.Minute)
+		began := a.now()
+		b.save(b.report("crew", 2, thing, "closed"))
+		for start := time.Now(); !a.fact(thing).Hazard && time.Since(start) < time.Minute; {
+			time.Sleep(time.Millisecond)
+		}
+		came := a.now()
+		a.stores[0].disk.SetRoom(0)
+		time.Sleep(30 * time.Second)
+		a.stores[0].disk.SetRoom(1 << 40)
+		time.Sleep(30 * time.Second)
+		journal, err := a.api().Arrivals(w.Context(), began)
+		w.must(err)
+		got := slices.DeleteFunc(journal.Arrivals, func(e answer.Arrival) bool { return len(e.Records) == 0 })
+		if len(got) != 1 || got[0].Latest.Sub(came) < 15*time.Second || got[0].Earliest == nil || got[0].Earliest.After(came) {
+			w.Errorf("a report had come by %s, and the arrivals are %+v", came, got)
+		}
+		if f, err := a.api().Fact(w.Context(), thing, "status", client.KnownAt(came.Add(2*time.Second))); err != nil || f.Clear {
+			w.Errorf("two seconds after the closure came, the road is said to have been %+v, %v", f, err)
+		}
+	})
+}

@@ -133,6 +133,7 @@ func (r *recorder) record(ctx context.Context, parts []record.Partition) (at Tim
 			unknown = append(unknown, record.Partition(p))
 		}
 	}
+	asked := r.lately() // whatever the replies lack came later
 	replies, fresh, err := r.heldQuery().AskAt(ctx, r.store, r.FirstReplica, parts, false, unknown)
 	if err == nil {
 		at, err = r.now(ctx)
@@ -152,7 +153,6 @@ func (r *recorder) record(ctx context.Context, parts []record.Partition) (at Tim
 			if h.Since != nil && h.Since.compare(r.partitions[p].since) > 0 {
 				r.partitions[p].since = *h.Since
 			}
-			since[p] = r.partitions[p].since
 			if h.Baseline != nil {
 				h.Baseline.Held, r.partitions[p].since = frontier.Of(h.Baseline.Held.Spans()), Time{}
 				records = append(records, r.extend(p, holding{Checkpoint: *h.Baseline}, h.Resumed)...)
@@ -160,6 +160,7 @@ func (r *recorder) record(ctx context.Context, parts []record.Partition) (at Tim
 			}
 			h.Held, h.Imports = frontier.Of(h.Held.Spans()), imports
 			records = append(records, r.extend(p, h, at)...)
+			since[p], r.partitions[p].since = r.partitions[p].since, asked
 		}
 	}
 	if len(records) == 0 {
@@ -190,7 +191,6 @@ func (r *recorder) extend(partition record.Partition, h holding, at Time) (recor
 	step := p.chain.Step(h.Checkpoint)
 	records = append(records, r.entry(p.thing, stepFormat, uint64(p.chain.Len()), step, p.since, at))
 	_, _ = p.chain.Apply(step) // it was made for this chain
-	p.since = r.lately()
 	p.allowance.spend(at, frontier.Count(restsOn(h.Checkpoint).Minus(restsOn(*orEmpty(last)))))
 	return records
 }
