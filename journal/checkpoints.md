@@ -59,4 +59,23 @@ and a page with no filter stops when it is full. At a scale of 0.05 on three bus
 The store that follows a merge takes a checkpoint of every partition when it ends, also of those that other stores record. It knew no time at which those had last been unchanged.
 So in 11 of 40 runs of `TestArrivalsSayWhenEverythingCame` an arrival had no earliest time. A partition's own recorder now tells it, and 96 of 96 pass.
 
-Reading that code showed that a checkpoint which failed to be saved still moved that time on, so the next one could claim too late a start. The time is now put back. No test forces that case.
+Reading that code showed that a checkpoint which failed to be saved still moved that time on, so the next one could claim too late a start. The time is now put back, and `TestACheckpointThatFailedDoesNotDateTheNext` forces that case with a full disk.
+The time was also read after the ranges, so a record that came during the call could be dated a round trip late. It is now read before. That fault was found by reading, and has no test.
+
+## A cut with no checkpoint
+
+The merge's end was first compared with three earlier pictures: with none of the unsure records, with all, and with the hazards among them.
+That left out a harmless value which one unsure record set and another changed back.
+
+| Option | Verdict |
+| --- | --- |
+| Refuse the whole list | It would be refused for good, just after the worst kind of outage. |
+| List every fact that has an unsure record | It is complete, but each sensor that repeats itself is in the list. |
+| Try each prefix in order of stamps | Logs and their ranges cross in any order, so what had come need be no prefix. |
+| **Try every subset for each fact, up to eight records, and beyond that list the fact regardless** | It is complete, and needs no knowledge of the rule. Each try supposes records over the fact's live claims, in memory. |
+
+Working this out showed two more omissions. A revocation can be unsure as a record can, and can have restored a closure that the merge then lifts.
+And the comparison took it that facts are only added, though a merge that parts two ids takes away what one had only by the link. Each has a test in `internal/store/past_unsure_test.go`.
+
+**A cut of under a second is no merge.** A report may take up to a minute on a healthy link before that counts as a stall, so one that a brief cut held up is no later than a live one.
+Nothing at the receiver tells the two apart, and alerts cover both. Listing each reconnection would also cost 512 checkpoints each time.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"example.org/entente/client"
+	"example.org/entente/internal/cluster/route"
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/tool/terminal"
 )
@@ -95,7 +96,7 @@ func endOf(m answer.Merge) string {
 
 type changesCmd struct {
 	Merge     string   `arg:"" optional:"" help:"A merge's id, or a partner for its last merge. The default is the last of all."`
-	Change    []string `help:"Only these: cleared, hazard-ended, hazard-began, value, status, new." sep:"none"`
+	Change    []string `help:"Only these: cleared, hazard-ended, hazard-began, value, status, new, unsure." sep:"none"`
 	Kind      []string `help:"Only things of these kinds, such as road,bridge." sep:"none"`
 	Attribute []string `help:"Only these attributes." sep:"none"`
 	Area      []string `help:"Only things that touch these areas, or have no place." sep:"none"`
@@ -128,6 +129,9 @@ func (c *changesCmd) Run(ctx context.Context) error {
 	t := terminal.NewTable(os.Stdout)
 	t.Row(fmt.Sprintf("The merge with %s. Began: %s. Ended: %s", all.Merge.Network, all.Merge.Began.Format(timeLayout), endOf(all.Merge)))
 	t.Row(strings.Join(counts, ", "))
+	if from, partner := all.Imports[all.Merge.Network]; partner && from.Link != route.Up && !from.Relayed {
+		t.Row(fmt.Sprintf("THE LINK IS DOWN NOW. This list has nothing of what %s has reported during this cut.", all.Merge.Network))
+	}
 	t.Row()
 	if all.Total == 0 {
 		t.Row("It changed no such fact.")
@@ -135,7 +139,7 @@ func (c *changesCmd) Run(ctx context.Context) error {
 	}
 	t.Row("CHANGE", "THING", "ATTRIBUTE", "BEFORE", "AFTER")
 	for _, f := range all.Facts {
-		t.Row(f.Change, f.Thing, f.Attribute, stateOf(f.Before), stateOf(f.After))
+		t.Row(f.Change, f.Thing, f.Attribute, marked(f.Unsure, "perhaps ")+stateOf(f.Before), stateOf(f.After))
 	}
 	if more := all.Total - int64(len(all.Facts)); more > 0 {
 		t.Row(fmt.Sprintf("and %d more; raise --limit to see them", more))

@@ -204,6 +204,12 @@ func checkKnownAt(w *world, api *client.Client, at time.Time, want map[string]an
 
 func checkChanges(w *world, api *client.Client, id string, before, after map[string]answer.State) {
 	got, want, cleared := map[string][2]answer.State{}, map[string][2]answer.State{}, 0
+	after = maps.Clone(after)
+	for thing := range before {
+		if _, remains := after[thing]; !remains {
+			after[thing] = answer.Unreported
+		}
+	}
 	for thing, now := range after {
 		was, reported := before[thing]
 		if !reported {

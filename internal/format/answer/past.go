@@ -54,10 +54,11 @@ const (
 	ChangeValue       = "value"
 	ChangeStatus      = "status" // only its status changed, or whether it is queued
 	ChangeNew         = "new"    // nothing had been reported on it
+	ChangeUnsure      = "unsure" // too much came about the time of the cut to say whether it changed
 )
 
 // ChangeKinds lists them in that order.
-var ChangeKinds = [...]string{ChangeCleared, ChangeHazardEnded, ChangeHazardBegan, ChangeValue, ChangeStatus, ChangeNew}
+var ChangeKinds = [...]string{ChangeCleared, ChangeHazardEnded, ChangeHazardBegan, ChangeValue, ChangeStatus, ChangeNew, ChangeUnsure}
 
 // A State is what a fact said at some time. It has no clear, which only a read of the present can give.
 type State struct {
@@ -81,9 +82,10 @@ func (s *Summary) State() State {
 // A Change is what a merge did to one fact.
 type Change struct {
 	Key
-	Change   string `json:"change" doc:"cleared, hazard-ended, hazard-began, value, status or new."`
+	Change   string `json:"change" doc:"cleared, hazard-ended, hazard-began, value, status, new or unsure."`
 	Before   State  `json:"before" doc:"What the fact would have said at the merge's end, without what was imported."`
 	After    State  `json:"after" doc:"What it said then."`
+	Unsure   bool   `json:"unsure,omitempty" doc:"Some of what bears on it may have come just before the cut. The change is the gravest that it may have had."`
 	HomeOnly bool   `json:"home_only,omitempty"`
 	Position *Point `json:"position,omitempty"`
 }

@@ -33,7 +33,7 @@ func (p SubjectParams) filter() query.Filter {
 
 type mergeChangesQuery struct {
 	ID     string `query:"id" required:"true" doc:"One of GET /v1/merges."`
-	Change string `query:"change" doc:"Any of cleared, hazard-ended, hazard-began, value, status and new, with commas between."`
+	Change string `query:"change" doc:"Any of cleared, hazard-ended, hazard-began, value, status, new and unsure, with commas between."`
 	SubjectParams
 	PageParams
 }

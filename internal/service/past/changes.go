@@ -67,9 +67,9 @@ func (p Position) Compare(q Position) int {
 // A Change is an answer.Change as a store keeps it. Most share their states.
 type Change struct {
 	Position
-	Place         geometry.Place
-	before, after unique.Handle[answer.State]
-	homeOnly      bool
+	Place            geometry.Place
+	before, after    unique.Handle[answer.State]
+	homeOnly, unsure bool
 }
 
 func (c *Change) size() int {
@@ -78,7 +78,7 @@ func (c *Change) size() int {
 
 // Answer returns the change as readers see it.
 func (c *Change) Answer() answer.Change {
-	a := answer.Change{Key: c.Key, Change: answer.ChangeKinds[c.Kind], Before: c.before.Value(), After: c.after.Value(), HomeOnly: c.homeOnly}
+	a := answer.Change{Key: c.Key, Change: answer.ChangeKinds[c.Kind], Before: c.before.Value(), After: c.after.Value(), Unsure: c.unsure, HomeOnly: c.homeOnly}
 	if c.Place.Known() {
 		a.Position = &answer.Point{Lon: c.Place.Point.Lon(), Lat: c.Place.Point.Lat()}
 	}
@@ -102,6 +102,12 @@ func KindOfChange(rule *treaty.Rule, before, after answer.State) string {
 		return answer.ChangeStatus
 	}
 	return ""
+}
+
+// placeOfChange is KindOfChange as a Position has it.
+func placeOfChange(rule *treaty.Rule, before, after answer.State) (kind uint8, changed bool) {
+	i := slices.Index(answer.ChangeKinds[:], KindOfChange(rule, before, after))
+	return uint8(max(i, 0)), i >= 0
 }
 
 // compare returns, in order, all that a partition's facts owe to what a When leaves out.
@@ -146,7 +152,7 @@ func (s *Service) compare(ctx context.Context, shard store.Shard, w When) ([]Cha
 	if err != nil {
 		return nil, err
 	}
-	return s.allowForUnsure(ctx, shard, w, policy, grouped, is, differences(policy, was, is))
+	return s.allowForUnsure(ctx, shard, w, former, policy, grouped, is, differences(policy, was, is))
 }
 
 // statesOf returns the facts of some things in order of name, each as if it were new.
@@ -156,24 +162,25 @@ func statesOf(p *picture.Partition, things []string) (all []Change, _ error) {
 		for row := range v.Facts(picture.Filter{}) {
 			if _, wanted := slices.BinarySearch(things, row.Key().Thing); wanted || things == nil {
 				s := row.Summary()
-				all = append(all, Change{Position{Key: s.Key}, row.Place(), unreported, unique.Make(s.State()), s.HomeOnly})
+				all = append(all, Change{Position{Key: s.Key}, row.Place(), unreported, unique.Make(s.State()), s.HomeOnly, false})
 			}
 		}
 	})
 	return all, p.Err()
 }
 
-// differences takes two lists of statesOf. The later has every fact of the earlier, since records are only added.
+// differences takes two lists of statesOf. The later lacks a fact that an id had only by a link which has ended.
 func differences(policy *verdict.Policy, earlier, later []Change) (changes []Change) {
-	for _, c := range later {
-		for len(earlier) > 0 && earlier[0].Compare(c.Position) < 0 {
-			earlier = earlier[1:]
+	for len(earlier)+len(later) > 0 {
+		var c Change
+		if len(later) == 0 || len(earlier) > 0 && earlier[0].Compare(later[0].Position) < 0 {
+			c, earlier = earlier[0], earlier[1:]
+			c.before, c.after = c.after, c.before
+		} else if c, later = later[0], later[1:]; len(earlier) > 0 && earlier[0].Key == c.Key {
+			c.before, c.homeOnly, earlier = earlier[0].after, c.homeOnly || earlier[0].homeOnly, earlier[1:]
 		}
-		if len(earlier) > 0 && earlier[0].Key == c.Key {
-			c.before, c.homeOnly = earlier[0].after, c.homeOnly || earlier[0].homeOnly
-		}
-		if kind := slices.Index(answer.ChangeKinds[:], KindOfChange(policy.Rule(c.Key.Thing, c.Key.Attribute), c.before.Value(), c.after.Value())); kind >= 0 {
-			c.Kind = uint8(kind)
+		var changed bool
+		if c.Kind, changed = placeOfChange(policy.Rule(c.Key.Thing, c.Key.Attribute), c.before.Value(), c.after.Value()); changed {
 			changes = append(changes, c)
 		}
 	}

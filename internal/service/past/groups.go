@@ -41,7 +41,8 @@ type membersAsk struct {
 	When   When
 	IDs    byPartition
 	Wanted picture.Wanted
-	Room   int // for each partition
+	Room   int  // for each partition
+	Unsure bool `cbor:",omitempty"` // their unsure records are wanted too
 }
 
 // Share keeps a request to one store's partitions.
@@ -53,6 +54,7 @@ func (ask membersAsk) Share(parts []record.Partition) membersAsk {
 type membersReply struct {
 	Members []*picture.Member
 	Labels  []Label
+	Unsure  []record.Packed `cbor:",omitempty"` // each of one of the members
 }
 
 // ShowsHomeOnly implements store.Discreet.
@@ -73,12 +75,16 @@ func (s *Service) membersQuery() store.Query[membersAsk, membersReply] {
 				if err != nil {
 					return reply, err
 				}
-				for _, m := range then.Members(ask.IDs[shard.Partition], ask.Wanted, ask.Room) {
+				members := then.Members(ask.IDs[shard.Partition], ask.Wanted, ask.Room)
+				for _, m := range members {
 					m.Twins, _ = twins.Of(m.Thing)
-					reply.Members = append(reply.Members, m)
 				}
-				if reply.Labels = append(reply.Labels, label); then.Err() != nil {
-					return reply, then.Err()
+				reply.Members, reply.Labels = append(reply.Members, members...), append(reply.Labels, label)
+				if err = then.Err(); err == nil && ask.Unsure {
+					err = s.packUnsure(&reply, shard, ask.When, ask.IDs[shard.Partition][:len(members)])
+				}
+				if err != nil {
+					return reply, err
 				}
 			}
 			return reply, nil
@@ -86,14 +92,30 @@ func (s *Service) membersQuery() store.Query[membersAsk, membersReply] {
 	}
 }
 
+func (s *Service) packUnsure(reply *membersReply, shard store.Shard, w When, ids []string) error {
+	excerpts, err := s.unsureRecords(shard, w, ids)
+	for i := 0; i < len(excerpts) && err == nil; i++ {
+		err = excerpts[i].Things(func(run []record.Record) bool {
+			reply.Unsure = append(reply.Unsure, record.Pack(run))
+			return true
+		})
+	}
+	return err
+}
+
 // Gather adds to some members the past claims of some ids, and of all that those lead to. It returns the freshness of an answer from them.
-func (s *Service) Gather(ctx context.Context, members *picture.Members, w When, known *answer.Known, wanted picture.Wanted, ids ...string) (fresh answer.Freshness, _ error) {
+func (s *Service) Gather(ctx context.Context, members *picture.Members, w When, known *answer.Known, wanted picture.Wanted, ids ...string) (answer.Freshness, error) {
+	return s.gather(ctx, members, nil, w, known, wanted, ids)
+}
+
+// gather also adds their unsure records to a map by thing, unless that is nil.
+func (s *Service) gather(ctx context.Context, members *picture.Members, unsure map[string][]record.Record, w When, known *answer.Known, wanted picture.Wanted, ids []string) (fresh answer.Freshness, _ error) {
 	var labels []Label
 	for missing := divided(ids); len(missing) > 0; missing = divided(members.Missing(ids, true)) {
 		if err := s.speller.AwaitIndexed(ctx, missing.partitions(), w.Stale); err != nil {
 			return fresh, err
 		}
-		replies, theirs, err := s.membersQuery().Ask(ctx, s.store, missing.partitions(), w.Stale, membersAsk{w, missing, wanted, roundBytes / len(missing)})
+		replies, theirs, err := s.membersQuery().Ask(ctx, s.store, missing.partitions(), w.Stale, membersAsk{w, missing, wanted, roundBytes / len(missing), unsure != nil})
 		if err != nil {
 			return fresh, err
 		}
@@ -103,6 +125,13 @@ func (s *Service) Gather(ctx context.Context, members *picture.Members, w When, 
 				members.Add(m)
 			}
 			labels = append(labels, replies[0].Labels...)
+			for _, packed := range replies[0].Unsure {
+				records, err := packed.Unpack()
+				if err != nil {
+					return fresh, err
+				}
+				unsure[records[0].Thing] = append(unsure[records[0].Thing], records...)
+			}
 		}
 	}
 	return s.Label(fresh, w, known, labels...), nil

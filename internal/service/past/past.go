@@ -9,7 +9,8 @@
 //	rebuild.go    and judges exactly those records, under the documents of that time
 //	groups.go     with those of linked ids and twins
 //	changes.go    a merge's changes are the difference between two such pictures
-//	unsure.go     or more, if no checkpoint says just what had come before it
+//	unsure.go     if no checkpoint says just what had come before it, some records are unsure
+//	suppose.go    and their facts are judged with each subset of them
 //	arrivals.go   what came from other networks is what each checkpoint added
 //	bookmark.go   a follower of the change feed names what it has seen by a checkpoint
 //

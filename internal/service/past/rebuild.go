@@ -26,9 +26,8 @@ type When struct {
 	// Without leaves out what some partners' merges brought.
 	Without []Since `cbor:",omitempty"`
 	// Cuts are those of them before which the partner's reports had been coming.
-	Cuts   []Since    `cbor:",omitempty"`
-	Assume Assumption `cbor:",omitempty"`
-	Stale  bool       `cbor:",omitempty"` // the journal may be read without a majority
+	Cuts  []Since `cbor:",omitempty"`
+	Stale bool    `cbor:",omitempty"` // the journal may be read without a majority
 }
 
 // Since is all of a network's records and revocations that came after a time.
@@ -111,11 +110,7 @@ func (s *Service) rebuildAlone(ctx context.Context, shard store.Shard, w When, t
 	if err != nil {
 		return nil, label, err
 	}
-	assumed, err := s.assumed(shard, w, policy, things)
-	if err != nil {
-		return nil, label, err
-	}
-	return s.pictureOf(shard.Partition, append(excerpts, assumed...), things, policy).At(s.Instant(w.At)), label, nil
+	return s.pictureOf(shard.Partition, excerpts, things, policy).At(s.Instant(w.At)), label, nil
 }
 
 // pictureOf returns one in memory.

@@ -15,43 +15,72 @@ import (
 
 // A partition may have no checkpoint of the moment at which a merge began: the cut was short, or was only a stall, or some
 // partition had no majority. Records of its next checkpoint are then *unsure*: they came with the merge, or up to ten minutes before.
-// So the merge's end is compared with several earlier pictures, and each fact is listed with the gravest of its changes.
+// So are the revocations of the journal's next entry.
 
-// An Assumption says which unsure records had come before a merge.
-type Assumption uint8
-
-const (
-	noneHadCome Assumption = iota
-	allHadCome
-	hazardsHadCome // so that one unsure record cannot hide another that it lifts
-)
-
-// assumed returns the unsure records that a When takes to have come, about some things or for nil about all.
-func (s *Service) assumed(shard store.Shard, w When, policy *verdict.Policy, things []string) (all []logstore.Excerpt, _ error) {
-	for i := 0; i < len(w.Cuts) && w.Assume != noneHadCome; i++ {
-		cut := w.Cuts[i]
+// unsureRecords returns those of a When's merges, about some things or for nil about all.
+func (s *Service) unsureRecords(shard store.Shard, w When, things []string) (all []logstore.Excerpt, _ error) {
+	for _, cut := range w.Cuts {
 		before, err := s.find(shard, cut.After)
 		if err != nil {
 			return nil, err
 		}
 		order, began := s.store.Keeper.Order(), s.lastRunning(cut.After)
-		if s.Instant(before.at) == began {
+		unsure := frontier.Of(before.maybe).Only(func(log frontier.Log) bool { return log.Origin == cut.Network })
+		if s.Instant(before.at) == began || len(unsure) == 0 {
 			continue
 		}
-		unsure := frontier.Of(before.maybe).Only(func(log frontier.Log) bool { return log.Origin == cut.Network })
-		excerpts, err := excerptsOf(shard, frontier.Of(unsure.Minus(frontier.Of(before.maybeSummarised))), things, nil)
+		if len(before.maybeSummarised) > 0 { // which may end inside a block, so only the stamps tell
+			end, err := s.find(shard, w.At)
+			if err == nil {
+				_, unsure, err = without(shard, end.Held, []Since{cut})
+			}
+			if err != nil {
+				return nil, err
+			}
+		}
+		excerpts, err := excerptsOf(shard, unsure, things, nil)
 		if err != nil {
 			return nil, err
 		}
 		for _, e := range excerpts {
 			all = append(all, only(e, func(r *record.Record) bool {
 				saved, related := order.Floor(timeline.EraKey{Network: cut.Network, Era: r.Stamp.Era}, timeOf(r).MS, began.EraKey)
-				return (!related || saved <= began.MS+lookEvery.Milliseconds()) &&
-					(w.Assume == allHadCome || policy.Rule(r.Thing, r.Attribute).Sense(r.Value).Warns())
+				return !related || saved <= began.MS+lookEvery.Milliseconds()
 			}))
 		}
 	}
 	return all, nil
+}
+
+// unsureRevocations returns the sources that a When's policy trusts, though they may have been revoked before its merges.
+func (s *Service) unsureRevocations(ctx context.Context, w When, former *verdict.Policy) (map[verdict.Source]bool, error) {
+	unsure := map[verdict.Source]bool{}
+	for _, cut := range w.Cuts {
+		var next *record.Record
+		if _, err := readJournal(ctx, s.store, documentsThing, documentsFormat, w.Stale, func(_ documentsEntry, r *record.Record) {
+			if next == nil && timeOf(r).compare(cut.After) > 0 {
+				next = r
+			}
+		}); err != nil {
+			return nil, err
+		}
+		if next == nil || !mayPrecede(next, cut.After) {
+			continue
+		}
+		then, err := s.charterAt(ctx, timeOf(next), w.Stale, new(answer.Known))
+		if err != nil {
+			return nil, err
+		}
+		for _, source := range then.Policy.Revoked {
+			if source.Network == cut.Network {
+				unsure[source] = true
+			}
+		}
+	}
+	for _, source := range former.Revoked {
+		delete(unsure, source)
+	}
+	return unsure, nil
 }
 
 // lastRunning returns a time, or if the network resumed then, the end of its run before.
@@ -73,39 +102,4 @@ func only(e logstore.Excerpt, wanted func(*record.Record) bool) logstore.Excerpt
 		})
 	}
 	return e
-}
-
-// allowForUnsure adds to a partition's changes those that other assumptions give. It takes the statesOf the merge's end.
-func (s *Service) allowForUnsure(ctx context.Context, shard store.Shard, w When, policy *verdict.Policy, grouped []string, end, changes []Change) ([]Change, error) {
-	w.Assume = allHadCome
-	excerpts, err := s.assumed(shard, w, policy, nil)
-	if err != nil {
-		return nil, err
-	}
-	things, err := thingsOf(excerpts)
-	if things = union(things, grouped); err != nil || len(things) == 0 || len(w.Cuts) == 0 {
-		return changes, err
-	}
-	end = slices.DeleteFunc(end, func(c Change) bool {
-		_, wanted := slices.BinarySearch(things, c.Key.Thing)
-		return !wanted
-	})
-	for _, w.Assume = range []Assumption{allHadCome, hazardsHadCome} {
-		before, _, err := s.rebuild(ctx, shard, w, things, grouped)
-		if err != nil {
-			return nil, err
-		}
-		was, err := statesOf(before, things)
-		if err != nil {
-			return nil, err
-		}
-		changes = append(changes, differences(policy, was, end)...)
-	}
-	slices.SortStableFunc(changes, func(a, b Change) int { return a.Compare(b.Position) })
-	listed := map[answer.Key]bool{}
-	return slices.DeleteFunc(changes, func(c Change) bool {
-		again := listed[c.Key]
-		listed[c.Key] = true
-		return again
-	}), nil
 }
