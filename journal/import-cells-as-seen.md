@@ -36,4 +36,4 @@ To refuse such lists would have been safe, but a look-up in each row is the usua
 It still does the comparing and the sum, so there is no second calculator. That list then allocated 146 MiB, mostly in the library's evaluation, so a count of a text comes straight from the index, and equal formulas that read nothing are worked out once. A seeded test compares narrowed formulas with whole ones. Other formulas that read too much are refused.
 
 **A wrong guess: that respelling one cell touches no other.** Excel stores a filled column as one formula that the cells below share. When its first cell is set, the library deletes theirs, and then gives
-back their stored results as if it had worked them out. So below the first row, no formula with `=""` was checked. Those cells now get their own text first, and a formula with no text is refused.
+back their stored results as if it had worked them out. So below the first row, no formula with `=""` was checked. Those cells now get their own text first, and a formula with no text is refused. The library also searches the whole sheet for each shared formula, so those searches count as reads.

@@ -247,6 +247,25 @@ func TestAStaleBlankIsRefusedInAWorkbookOfAnySize(t *testing.T) {
 	}
 }
 
+// The library searches the whole sheet for each shared formula.
+func TestVeryManySharedFormulasAreRefused(t *testing.T) {
+	t.Parallel()
+	const count = 12_800
+	for each, want := range map[int]string{64: "site-1 beds=80", 1: "read too many cells"} {
+		rows := []string{sheetHead + "|taken"}
+		for i := range count {
+			formula := fmt.Sprintf(`<f t="shared" si="%d"/>`, i/each)
+			if i%each == 0 {
+				formula = fmt.Sprintf(`<f t="shared" si="%d" ref="C%d:C%d">IF(D%[2]d="","",200-D%[2]d)</f>`, i/each, i+2, i+1+each)
+			}
+			rows = append(rows, fmt.Sprintf("site-%d||<c>%s<v>80</v></c>|=120", i, formula))
+		}
+		if got := reading(t, statusMapping, workbookOf(t, "0", sheetOf(rows...))); !strings.Contains(got, want) {
+			t.Errorf("in groups of %d, it gave %.200q", each, got)
+		}
+	}
+}
+
 func TestAResultThatCannotBeCheckedIsRefused(t *testing.T) {
 	t.Parallel()
 	for _, formula := range []string{`[1]Other!A1`, `OWNMACRO(D2)`, `INDIRECT("D"&amp;2)`, `SUM(D2:XFC1000000)`, `)(+`, `Loop`} {

@@ -19,10 +19,11 @@ import (
 
 // The library reads a range afresh for each formula. These keep its work in proportion to the workbook.
 const (
-	leastReads   = 10_000_000
-	readsPerCell = 50
-	mostPadding  = 1_000_000 // cells that it would add, to fill rows out to their last, beyond four for each that is stored
-	longestChain = 10_000    // of formulas that each need the next
+	leastReads    = 10_000_000
+	readsPerCell  = 50
+	passedPerRead = 16        // cells that a search passes over in the time of one read
+	mostPadding   = 1_000_000 // cells that it would add, to fill rows out to their last, beyond four for each that is stored
+	longestChain  = 10_000    // of formulas that each need the next
 )
 
 var (
@@ -162,7 +163,7 @@ func newPrecedents(book *excelize.File, zipped []byte) (*precedents, error) {
 // ofCell follows a cell's formula, if it has one.
 func (p *precedents) ofCell(sheet string, at address, depth int) error {
 	return p.once(reference{sheet, span{at, at}}, func() error {
-		text, err := p.book.GetCellFormula(sheet, at.String())
+		text, err := p.formulaAt(sheet, at)
 		if text == "" {
 			return err
 		} else if plain := p.narrowed(sheet, comparingAsText(p.withoutTables(sheet, at.row, text))); plain != text {
@@ -172,10 +173,32 @@ func (p *precedents) ofCell(sheet string, at address, depth int) error {
 	})
 }
 
+// formulaAt returns a cell's formula. The library searches the sheet for the text of a shared one, until it has once found it.
+func (p *precedents) formulaAt(sheet string, at address) (string, error) {
+	w := p.sheets[strings.ToLower(sheet)]
+	group, shared := w.groups[at]
+	if shared && !w.found[group] && p.search(w) != nil {
+		return "", errTooCostly
+	}
+	text, err := p.book.GetCellFormula(sheet, at.String())
+	if shared {
+		w.found[group] = text != ""
+	}
+	return text, err
+}
+
+func (p *precedents) search(w *worksheet) error {
+	return p.read((w.last.row + w.stored + w.gaps) / passedPerRead)
+}
+
 // respell gives a cell another formula. The library would take away those of the cells that share it.
 func (p *precedents) respell(sheet string, at address, text string) (err error) {
 	w := p.sheets[strings.ToLower(sheet)]
 	if group, leads := w.leaders[at]; leads {
+		if p.search(w) != nil {
+			return errTooCostly
+		}
+		defer delete(w.followers, group)
 		for _, other := range w.followers[group] {
 			own, bad := p.book.GetCellFormula(sheet, other.String())
 			err = cmp.Or(err, bad, p.book.SetCellFormula(sheet, other.String(), own))

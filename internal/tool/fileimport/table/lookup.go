@@ -108,7 +108,7 @@ func (p *precedents) keysOf(sheet string, column int) map[string][]int {
 
 // keyAt returns a text that is the same for any two cells that a look-up takes for equal, unless the cell has a formula.
 func (p *precedents) keyAt(sheet string, at address) (key string, plain bool) {
-	if text, err := p.book.GetCellFormula(sheet, at.String()); text != "" || err != nil {
+	if text, err := p.formulaAt(sheet, at); text != "" || err != nil {
 		return "", false
 	}
 	value, err := p.book.GetCellValue(sheet, at.String(), raw)

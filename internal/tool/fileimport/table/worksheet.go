@@ -33,6 +33,8 @@ type worksheet struct {
 
 	leaders   map[address]int   // the cells that hold the text of a shared formula, and its number
 	followers map[int][]address // the other cells that share each
+	groups    map[address]int   // the number of both
+	found     map[int]bool      // whether the library has found each text
 }
 
 // A rule is conditional formatting, which gives a range another style.
@@ -108,6 +110,7 @@ func readWorksheet(workbook []byte, id string, wanted func(column int) bool) (*w
 	}
 	defer part.Close()
 	w := &worksheet{cells: map[address]held{}, merged: map[int][]span{}, filled: map[int]int{}, leaders: map[address]int{}, followers: map[int][]address{}}
+	w.groups, w.found = map[address]int{}, map[int]bool{}
 	in, at := xml.NewDecoder(part), address{}
 	for {
 		token, err := in.Token()
@@ -163,9 +166,9 @@ func (w *worksheet) take(in *xml.Decoder, start xml.StartElement, at *address, w
 		case f == nil:
 			w.plain = cmp.Or(w.plain, *at)
 		case f.Group != nil && f.Range != "":
-			w.leaders[*at] = *f.Group
+			w.leaders[*at], w.groups[*at] = *f.Group, *f.Group
 		case f.Group != nil:
-			w.followers[*f.Group] = append(w.followers[*f.Group], *at)
+			w.followers[*f.Group], w.groups[*at] = append(w.followers[*f.Group], *at), *f.Group
 		}
 		if h.inArray = at.row <= w.filled[at.column]; wanted(at.column) && (h.Formula != nil || h.inArray || h.Style != 0 || h.isNumber()) {
 			w.cells[*at] = h
