@@ -45,4 +45,23 @@ No read lacked a saved record in 60,000 histories of 2,000 steps. Without the da
 ## What cannot be known
 
 Suppose that a moved store saved a report with one other replica, and then lost its disk while that replica was silent. A store with a copy from the old machines now sees an empty disk and a silent peer.
-It sees exactly the same after an ordinary move onto an empty machine beside dead stores, so it goes on. A majority of that partition's copies is out of reach then, and the report returns with the silent replica.
+It sees exactly the same after an ordinary move onto an empty machine beside dead stores, if the folder had missed their repair. At first it therefore went on.
+In `TestAMovedStoreThatLosesItsDiskBesideASilentOneHidesNoReport`, a default read then counted 0 of 50 saved closures.
+
+| Option | Outcome |
+| --- | --- |
+| The moved store notes in its node's folder that it has served | Not built. A folder can be lost with its disk, and a fresh copy of it says that the store never served |
+| Compare the time of the move with that of the repair | Not built. It trusts the wall clocks of an operator's machine and of a former site |
+| The move says which machines are empty | Not built. It is safe only if the default is to refuse, so it adds a flag to the option below. `entente sync` before the move already gives the same certainty |
+| Each copy records which stores it fenced | Not built. It changes the disk's notes, and helps a drain but no repair, whose dead store was never fenced |
+| Declare a loss at once | Not built. A store is taken for dead within milliseconds, so a restart during a move would leave a false loss in every later answer |
+| **Wait for the silent store, or for the operator** | Chosen |
+
+An emptied store that has moved no longer renews a copy. The partition refuses, and `no_majority` names both ways out. If the silent store returns, the map settles with no loss.
+Otherwise `accept-loss` or `restore` asks each store which disks hold it up, and declares their loss. That document lets the copy finish, so whoever takes the copy's word also learns of the loss.
+
+The price falls on one kind of move: signed offline from a folder that has missed a change of map, onto an empty disk, beside a store that is gone. It now needs `accept-loss`, though nothing was lost.
+The same move finishes by itself if the store keeps its disk, or if the folder was in step. Three tests run all three ways.
+
+The model had kept the two faults apart. I first let every history have both, and then made a store fall silent at each loss. Neither found the fault in 20,000 histories, and the first history that needs the moved stores to be heard went from 1,408 to 17,309.
+So a further set of histories begins with the split, and goes on at random.

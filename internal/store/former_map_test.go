@@ -51,7 +51,7 @@ func TestAMapThatOnlyAFormerSiteHasSettledHidesNoReport(t *testing.T) {
 }
 
 func TestAMoveFromAFolderThatMissedTheEndOfADrainWaitsForNoDrainedStore(t *testing.T) {
-	inWorld(t, func(w *world) {
+	inEachMove(t, func(w *world, move wayToMove) {
 		n := w.found("norvale", 3)
 		w.boot()
 		n.populate(50)
@@ -66,12 +66,8 @@ func TestAMoveFromAFolderThatMissedTheEndOfADrainWaitsForNoDrainedStore(t *testi
 		for _, m := range drained {
 			m.stop()
 		}
-		n.moveToEmptyMachine(0)
+		move.begin(n, 0)
 		n.neverCountsFewerThan(50)
-		w.must(n.settledOn(next)())
-		w.must(n.holds(counts{n.name: 50})())
-		if w.must(n.allReady()); len(n.state().Losses()) > 0 {
-			w.Errorf("the losses are %v", n.state().Losses())
-		}
+		move.finish(n, next, 50)
 	})
 }

@@ -84,7 +84,7 @@ func TestAFormerSitesRepairsHideNoReport(t *testing.T) {
 }
 
 func TestAMoveFromAFolderThatMissedRepairsWaitsForNoDeadStore(t *testing.T) {
-	inWorld(t, func(w *world) {
+	inEachMove(t, func(w *world, move wayToMove) {
 		n := w.found("norvale", 5)
 		w.boot()
 		n.populate(50)
@@ -99,17 +99,9 @@ func TestAMoveFromAFolderThatMissedRepairsWaitsForNoDeadStore(t *testing.T) {
 				return dead.name, n.stores[slices.IndexFunc(n.stores, func(s *machine) bool { return !m.Holds(s.name, p) })].name
 			})
 		}
-		repaired, gone := n.state().Map(n.name).ID, n.stores[2]
-		gone.stop()
-		w.must(n.operator.Move(admin.Spec{Name: gone.name, Role: trust.RoleStore, Address: "elsewhere:1", URL: "https://elsewhere:2"}))
-		n.stores[2] = &machine{name: "elsewhere", disk: emptyDisk(2)}
-		n.operator.Nodes["elsewhere"] = n.operator.Nodes[gone.name]
-		n.launch(n.stores[2], n.operator.State.Documents())
-		w.await(time.Minute, n.holds(counts{n.name: 50}))
-		w.await(time.Minute, n.settledOn(repaired))
-		if losses := n.state().Losses(); len(losses) > 0 || n.state().Moves() != 1 {
-			w.Errorf("after %d moves, the losses are %v", n.state().Moves(), losses)
-		}
+		repaired := n.state().Map(n.name).ID
+		move.begin(n, 2)
+		move.finish(n, repaired, 50)
 	})
 }
 
@@ -126,12 +118,17 @@ func (n *network) repairAway(dead *machine) {
 
 // moveToEmptyMachine stops a store, and starts it elsewhere with the documents of the operator's folder.
 func (n *network) moveToEmptyMachine(i int) {
+	n.signMove(i)
+	n.launch(n.stores[i], n.operator.State.Documents())
+}
+
+// signMove stops a store, and gives it an empty machine. It starts nothing.
+func (n *network) signMove(i int) {
 	gone := n.stores[i]
 	gone.stop()
 	n.stores[i] = &machine{name: "new-" + gone.name, disk: emptyDisk(i)}
 	n.must(n.operator.Move(admin.Spec{Name: gone.name, Role: trust.RoleStore, Address: n.stores[i].name + ":1", URL: "https://" + n.stores[i].name + ":2"}))
 	n.operator.Nodes[n.stores[i].name] = n.operator.Nodes[gone.name]
-	n.launch(n.stores[i], n.operator.State.Documents())
 }
 
 func (n *network) allReady() error {
@@ -145,7 +142,7 @@ func (n *network) allReady() error {
 
 // A lost disk and a further repair both come before the stores have settled again what the move put in doubt.
 func TestAfterAMoveFromAFolderThatMissedRepairsNothingWaitsForTheDead(t *testing.T) {
-	inWorld(t, func(w *world) {
+	inEachMove(t, func(w *world, move wayToMove) {
 		n := w.found("norvale", 7)
 		w.boot()
 		n.populate(50)
@@ -162,13 +159,11 @@ func TestAfterAMoveFromAFolderThatMissedRepairsNothingWaitsForTheDead(t *testing
 		to := n.stores[slices.IndexFunc(n.stores, func(s *machine) bool { return !m.Holds(s.name, 0) })]
 		next := &placement.Repair{Parent: m.ID, Number: 3, Moves: []placement.Move{{From: m.Replicas(0)[0], To: to.name}}}
 		n.halt()
-		n.moveToEmptyMachine(0)
+		move.begin(n, 0)
 		for _, s := range n.stores[1:] {
 			n.launch(s, append(n.operator.State.Documents(), metadata.NewRepair(n.identity(), next), metadata.NewBegun(n.identity(), next.ID())))
 		}
-		w.await(time.Minute, n.settledOn(next.ID()))
-		w.await(time.Minute, n.allReady)
-		w.must(n.holds(counts{n.name: 50})())
+		move.finish(n, next.ID(), 50)
 	})
 }
 

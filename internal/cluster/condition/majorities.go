@@ -70,11 +70,16 @@ func (v *Majorities) withoutMajority(l peers.Layout) (stuck []record.Partition, 
 
 // Alarms returns the message of AlarmNoMajority by network, while it stands.
 func (v *Majorities) Alarms() map[string]string {
-	stuck, down := v.withoutMajority(v.Peers.Layout())
+	l := v.Peers.Layout()
+	stuck, down := v.withoutMajority(l)
 	if len(stuck) == 0 {
 		return nil
 	}
-	return map[string]string{v.Network: fmt.Sprintf("%s cannot reach %.200s, so %d partitions have no majority, and take no writes. A store that is refilling counts toward none. "+
+	text := fmt.Sprintf("%s cannot reach %.200s, so %d partitions have no majority, and take no writes. A store that is refilling counts toward none. "+
 		"Bring those stores back, on other machines and empty disks if need be; do not replace them.",
-		v.Peers.Self, strings.Join(down, ", "), len(stuck))}
+		v.Peers.Self, strings.Join(down, ", "), len(stuck))
+	if held, _ := v.Standing.HeldUp(l); len(held) > 0 {
+		text += " They alone could have what a moved store saved before its disk was emptied. If they are gone for good, 'entente accept-loss' goes on without that."
+	}
+	return map[string]string{v.Network: text}
 }

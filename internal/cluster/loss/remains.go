@@ -30,6 +30,10 @@ type remains struct {
 	Life    frontier.Life
 	Emptied bool         // it has lost its disk, and no peer has made that good
 	Clean   placement.ID // its map, if it has handed over all that is not its own under that
+
+	// HeldUp holds the partitions whose copy waits for a silent store, because moved stores have lost the disks of HeldUpBy.
+	HeldUp   []record.Partition
+	HeldUpBy []string
 }
 
 func (t *Tracker) serveRemains(context.Context, struct{}) (remains, error) {
@@ -39,6 +43,7 @@ func (t *Tracker) serveRemains(context.Context, struct{}) (remains, error) {
 	if l.Settled() && t.HandedOver(l) {
 		r.Clean = l.ID()
 	}
+	r.HeldUp, r.HeldUpBy = t.Standing.HeldUp(l)
 	return r, t.Process.Moved()
 }
 
@@ -70,6 +75,7 @@ func (t *Tracker) askRemains(ctx context.Context, of []*placement.Map) map[strin
 
 // GoOnWithWhatRemains is for an operator who is ending a loss. If stores are gone that a later map does without, and the network
 // cannot be whole again by waiting, it settles that map. That may leave saved reports behind, so it declares a loss.
+// It declares one too if only the lost disks of moved stores hold that map up, and the stores then settle it themselves.
 // past is the state that a backup shows, if there is one.
 func (t *Tracker) GoOnWithWhatRemains(ctx context.Context, past *metadata.State) error {
 	ahead := t.Board.State().MapsAhead()
@@ -78,6 +84,11 @@ func (t *Tracker) GoOnWithWhatRemains(ctx context.Context, past *metadata.State)
 	}
 	found := t.askRemains(ctx, ahead)
 	next, err := mapForRemains(ahead, found, past)
+	if loss := lossThatHoldsUp(found); next == nil && len(loss.Disks) > 0 {
+		t.Log.Warn("going on without what moved stores may have saved with silent ones", "disks", loss.Disks)
+		t.declare(loss)
+		return nil
+	}
 	if next == nil || next.ID < t.Peers.Layout().ID() {
 		return err
 	}
@@ -97,6 +108,17 @@ func (t *Tracker) GoOnWithWhatRemains(ctx context.Context, past *metadata.State)
 		found = t.askRemains(ctx, ahead)
 	}
 	return nil
+}
+
+// lossThatHoldsUp returns the loss whose declaration would let the stores finish their copies. It names no disk if there is none.
+func lossThatHoldsUp(found map[string]remains) (loss metadata.Loss) {
+	for _, r := range found {
+		loss.Partitions, loss.Disks = append(loss.Partitions, r.HeldUp...), append(loss.Disks, r.HeldUpBy...)
+	}
+	slices.Sort(loss.Partitions)
+	slices.Sort(loss.Disks)
+	loss.Partitions, loss.Disks = slices.Compact(loss.Partitions), slices.Compact(loss.Disks)
+	return loss
 }
 
 // mapForRemains returns the first map all of whose stores were found, if stores that were not hold up the move to it for good.

@@ -27,8 +27,10 @@ type world struct {
 	reads    [2]int // that were answered under a repair, before a move and after one
 
 	movesLeft int
-	// Once a disk has been lost after a move, only the other replicas can tell what it had. So a world has one of the two faults.
+	// A disk that is lost after a move stops the copies for long, which hides other faults. So only a split world has both.
 	losesDisksAfterMoves, takesAllForDead bool
+
+	silent string // a store that nobody reaches, until the cuts next heal
 
 	without safeguard
 }
@@ -39,6 +41,7 @@ const (
 	copyingFromRivals safeguard = "copying from rivals"
 	datingCopies      safeguard = "dating a copy by the moves known"
 	fencingMoved      safeguard = "hearing each store that has moved"
+	doubtingEmptied   safeguard = "waiting beside a moved store that has lost its disk"
 )
 
 type machine struct {
@@ -101,7 +104,7 @@ func (w *world) teach(m *machine, news knowledge) {
 // call returns the machine that answers to a name, if each takes the other for the store that it says it is. Otherwise they exchange documents.
 func (w *world) call(from *machine, name string) *machine {
 	to := w.sites[from.moves][name]
-	if from == to || from.moves != to.moves && (from.apart || to.apart) {
+	if from == to || from.name == w.silent || name == w.silent || from.moves != to.moves && (from.apart || to.apart) {
 		return nil
 	} else if site := w.sites[to.moves]; site[name] == to && site[from.name] == from {
 		return to
@@ -132,16 +135,14 @@ func (w *world) step() error {
 	case choice < 360 && agreed && peer.moves >= s.moves && peer.State(w.layout(peer), 0) == Ready:
 		s.settled = l.ID()
 	case choice >= 360 && choice < 387 && l.Settled(), choice == 387:
-		move := placement.Move{From: l.Now.Replicas(0)[w.IntN(3)], To: name}
-		if next, err := l.Now.Apply(&placement.Repair{Parent: l.ID(), Number: l.ID().Repair() + 1 + w.IntN(3), Moves: []placement.Move{move}}); err == nil {
-			w.teach(s, knowledge{begun: []*placement.Map{next}})
-		}
+		w.beginRepair(s, name)
 	case choice == 388 && w.movesLeft > 0:
 		w.move()
 	case choice == 389:
 		for _, m := range w.machines {
 			m.apart = false
 		}
+		w.silent = ""
 	case choice >= 390 && w.mayLoseADisk():
 		s.records = 0
 		s.Suspect(0)
@@ -160,8 +161,13 @@ func (w *world) move() {
 	if folder.moves < len(w.moves) || w.IntN(2) == 0 {
 		folder.begun, folder.settled = folder.begun[:1], folder.begun[0].ID
 	}
+	w.moveBy(folder, slices.DeleteFunc(slices.Clone(w.names), func(string) bool { return w.IntN(2) == 0 }), empty)
+}
+
+// moveBy has a folder sign a move. Each new machine has a copy of the old one's disk, unless the first is to be empty.
+func (w *world) moveBy(folder knowledge, moved []string, empty bool) {
+	site := w.sites[len(w.moves)]
 	folder.moves = len(w.moves) + 1
-	moved := slices.DeleteFunc(slices.Clone(w.names), func(string) bool { return w.IntN(2) == 0 })
 	relocation := placement.Relocation{Nodes: moved, After: placement.Addressing(folder.moves)}
 	switch w.without {
 	case datingCopies:
@@ -185,6 +191,34 @@ func (w *world) move() {
 	}
 }
 
+// newSplitWorld begins with a history that chance is too slow to find. One replica moves, and saves a record with a second.
+// Its old machine and the third begin a repair, and copy for it. Then the moved one loses its disk, and the second falls silent.
+func newSplitWorld(seed uint64, without safeguard) *world {
+	w := newWorld(seed, without)
+	w.losesDisksAfterMoves, w.takesAllForDead = true, true
+	order := w.Perm(3)
+	left, second, third := w.machines[order[0]], w.machines[order[1]], w.machines[order[2]]
+	w.moveBy(left.knowledge, []string{left.name}, false)
+	moved := w.sites[1][left.name]
+	w.teach(second, moved.knowledge)
+	w.made, w.saved, moved.records, second.records = 1, 1, 1, 1
+	w.beginRepair(third, w.names[3+w.IntN(2)])
+	w.repair(left, third)
+	w.repair(third, left)
+	moved.records, w.silent = 0, second.name
+	moved.Suspect(0)
+	return w
+}
+
+// beginRepair has a machine give some replica to a store, if that can take it.
+func (w *world) beginRepair(s *machine, to string) {
+	l := w.layout(s)
+	move := placement.Move{From: l.Now.Replicas(0)[w.IntN(3)], To: to}
+	if next, err := l.Now.Apply(&placement.Repair{Parent: l.ID(), Number: l.ID().Repair() + 1 + w.IntN(3), Moves: []placement.Move{move}}); err == nil {
+		w.teach(s, knowledge{begun: []*placement.Map{next}})
+	}
+}
+
 // repair is one round with a peer: its documents, then its records, then its word.
 func (w *world) repair(s, peer *machine) {
 	calledUnder := w.layout(s).Now.Addressing()
@@ -200,14 +234,17 @@ func (w *world) repair(s, peer *machine) {
 	if s.Coverage(l, s.name, 0) == Covered {
 		s.Recover(0)
 	}
-	s.FinishCopy(l, s.name, 0, true, func(string) bool { return w.takesAllForDead })
+	s.FinishCopy(l, Own{Name: s.name}, 0, Gone{
+		Dead:     func(string) bool { return w.takesAllForDead },
+		Declared: func(string) bool { return w.without == doubtingEmptied },
+	})
 }
 
 var modelSeeds = flag.Uint64("seeds", 4000, "how many histories to explore")
 
-func explore(seeds uint64, without safeguard) (reads [2]int, _ error) {
+func explore(begin func(uint64, safeguard) *world, seeds uint64, without safeguard) (reads [2]int, _ error) {
 	for seed := range seeds {
-		w := newWorld(seed, without)
+		w := begin(seed, without)
 		for range 2000 {
 			if err := w.step(); err != nil {
 				return reads, fmt.Errorf("seed %d: %w", seed, err)
@@ -223,8 +260,20 @@ func TestNoReadLacksASavedRecordAmongRivalRepairsAndMoves(t *testing.T) {
 		t.Skip("explores millions of steps")
 	}
 	t.Parallel()
-	if reads, err := explore(*modelSeeds, ""); err != nil || min(reads[0], reads[1]) < int(*modelSeeds) {
+	if reads, err := explore(newWorld, *modelSeeds, ""); err != nil || min(reads[0], reads[1]) < int(*modelSeeds) {
 		t.Errorf("after %v reads under a repair: %v", reads, err)
+	}
+}
+
+func TestNoReadLacksWhatAMovedStoreSavedBeforeItLostItsDisk(t *testing.T) {
+	t.Parallel()
+	seeds := *modelSeeds / 20
+	if reads, err := explore(newSplitWorld, seeds, ""); err != nil || reads[1] < int(seeds) {
+		t.Errorf("after %v reads under a repair: %v", reads, err)
+	}
+	_, err := explore(newSplitWorld, seeds, doubtingEmptied)
+	if t.Logf("without %s: %v", doubtingEmptied, err); err == nil {
+		t.Error("the model does not notice")
 	}
 }
 
@@ -234,7 +283,7 @@ func TestTheModelNeedsEachSafeguard(t *testing.T) {
 	}
 	t.Parallel()
 	for _, without := range []safeguard{copyingFromRivals, datingCopies, fencingMoved} {
-		_, err := explore(20000, without)
+		_, err := explore(newWorld, 20000, without)
 		if t.Logf("without %s: %v", without, err); err == nil {
 			t.Error("the model does not notice")
 		}

@@ -123,12 +123,32 @@ func (s *Set) AddSource(p record.Partition, name string, source Source) {
 // Recover ends Recovering. The caller has seen Coverage return Covered, or has declared the loss that it returned.
 func (s *Set) Recover(p record.Partition) { s.durable.Recovering[p] = false }
 
-// FinishCopy ends Copying if the sources allow it, and reports whether they do. mapSaved says
-// whether this store has the map in force on disk, and dead whether a peer has stopped answering.
-func (s *Set) FinishCopy(l peers.Layout, self string, p record.Partition, mapSaved bool, dead func(store string) bool) bool {
+// Own is what a store knows of itself as a Source, besides what its Set does.
+type Own struct {
+	Name, Disk string
+	MapUnsaved bool
+}
+
+func (s *Set) evidenceWith(own Own, l peers.Layout, p record.Partition) evidence {
 	e := s.evidence(l, p)
-	e.sources[self] = Source{Recovering: s.durable.Recovering[p], Copied: s.durable.Copy(p), MapUnsaved: !mapSaved}
-	if !e.coversEarlierMaps(dead) {
+	e.sources[own.Name] = Source{Recovering: s.durable.Recovering[p], Copied: s.durable.Copy(p), MapUnsaved: own.MapUnsaved, Disk: own.Disk}
+	return e
+}
+
+// HeldUpBy returns the lost disks of moved stores for which a copy waits, if it waits for nothing else.
+// It finishes when a silent store returns, or when their loss is declared.
+func (s *Set) HeldUpBy(l peers.Layout, own Own, p record.Partition, gone Gone) (disks []string) {
+	e, supposed := s.evidenceWith(own, l, p), gone
+	supposed.Declared = func(disk string) bool { disks = append(disks, disk); return true }
+	if e.coversEarlierMaps(gone) || !e.coversEarlierMaps(supposed) {
+		return nil
+	}
+	return disks
+}
+
+// FinishCopy ends Copying if the sources allow it, and reports whether they do.
+func (s *Set) FinishCopy(l peers.Layout, own Own, p record.Partition, gone Gone) bool {
+	if !s.evidenceWith(own, l, p).coversEarlierMaps(gone) {
 		return false
 	}
 	if s.durable.Copied[p], s.durable.CopiedUnder[p] = l.ID(), l.Now.Addressing(); s.Whole(l, p) {

@@ -18,6 +18,12 @@ type Source struct {
 	Disk        string // how a declared loss names its disk
 }
 
+// Gone says what a copy of one partition need not wait for.
+type Gone struct {
+	Dead     func(store string) bool // it has stopped answering
+	Declared func(disk string) bool  // a loss of the partition names it
+}
+
 // Coverage is what its sources show of a Recovering replica.
 type Coverage int
 
@@ -116,14 +122,14 @@ func (e evidence) uncovered() (maps []*placement.Map, copied bool) {
 
 // coversEarlierMaps reports whether the sources have all that was saved under earlier maps, and no more can be.
 // One must have copied for some map. Of that and each later one, a majority must be fenced.
-func (e evidence) coversEarlierMaps(dead func(string) bool) bool {
+func (e evidence) coversEarlierMaps(gone Gone) bool {
 	maps, copied := e.uncovered()
 	holders := e.Holders(e.partition)
 	if _, sound, _ := e.count(holders); !copied && sound < len(holders) {
 		return false
 	}
 	for i, m := range maps[:len(maps)-1] {
-		if _, _, fenced := e.count(m.Replicas(e.partition)); fenced < m.Majority(e.partition) && !e.fencedAgain(maps[i:], dead) {
+		if _, _, fenced := e.count(m.Replicas(e.partition)); fenced < m.Majority(e.partition) && !e.fencedAgain(maps[i:], gone) {
 			return false
 		}
 	}
@@ -132,15 +138,15 @@ func (e evidence) coversEarlierMaps(dead func(string) bool) bool {
 
 // fencedAgain is for the first of some maps, whose majority may have died since it was repaired. A copy from before a move
 // has fenced a majority of the machines of its day. That holds again once the stores that have moved since are fenced
-// too. One that has lost its disk cannot say what it saved meanwhile, so every other store that lives must be heard as well.
-func (e evidence) fencedAgain(maps []*placement.Map, dead func(string) bool) bool {
+// too. One that has lost its disk cannot say what it saved meanwhile with a store that is now silent, so it counts only once that loss is declared.
+func (e evidence) fencedAgain(maps []*placement.Map, gone Gone) bool {
 	return e.anyCopy(func(c Copy) bool {
 		return c.descendsFrom(maps) && !slices.ContainsFunc(maps[0].Replicas(e.partition), func(name string) bool {
 			source, heard := e.sources[name]
 			if e.Now.MovedSince(c.Under, name) {
-				return !heard || source.MapUnsaved
+				return !heard || source.MapUnsaved || source.Recovering && !gone.Declared(source.Disk)
 			}
-			return !heard && !dead(name)
+			return !heard && !gone.Dead(name)
 		})
 	})
 }

@@ -112,13 +112,34 @@ func (st *Standing) Hear(l peers.Layout, p record.Partition, losses int, name st
 			st.dirty = true
 		}
 	}
-	if replicas.FinishCopy(l, st.Identity.Node, p, st.HasSaved(l), st.Dead) {
+	if replicas.FinishCopy(l, st.own(l), p, st.gone(p)) {
 		st.dirty = true
 	}
 	if replicas.Whole(l, p) {
 		st.mends++
 		st.changed.Raise()
 	}
+}
+
+func (st *Standing) own(l peers.Layout) replica.Own {
+	return replica.Own{Name: st.Identity.Node, Disk: DiskName(st.Identity.Node, st.Incarnation), MapUnsaved: !st.HasSaved(l)}
+}
+
+func (st *Standing) gone(p record.Partition) replica.Gone {
+	return replica.Gone{Dead: st.Dead, Declared: func(disk string) bool { return declared(st.Board.Saved(), disk, p) }}
+}
+
+// HeldUp returns the partitions for which replica.Set.HeldUpBy names disks, and those disks, which may repeat.
+func (st *Standing) HeldUp(l peers.Layout) (parts []record.Partition, disks []string) {
+	unready := st.Unready(l)
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	for _, p := range unready {
+		if by := st.replicas.HeldUpBy(l, st.own(l), p, st.gone(p)); len(by) > 0 {
+			parts, disks = append(parts, p), append(disks, by...)
+		}
+	}
+	return parts, disks
 }
 
 // HasSaved reports whether this store would still know of a layout's map after a restart.
