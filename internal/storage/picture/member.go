@@ -114,6 +114,9 @@ func (p *Partition) readMember(m *Member, r *memberReader, s *snapshot, wanted W
 	b := r.bench
 	m.Facts, m.Links = r.facts[:0], r.links[:0]
 	s.leading.Seek(run.Key{Thing: m.Thing})
+	for len(s.recent) > 0 && s.recent[0].Key.Thing < m.Thing { // of a thing that was passed over
+		s.recent = s.recent[1:]
+	}
 	for key, ok := s.next(); ok && key.Thing == m.Thing; key, ok = s.next() {
 		if !key.Fact {
 			call := summons{key: key, policy: p.Policy()}
