@@ -4,7 +4,6 @@ import (
 	"cmp"
 
 	"example.org/entente/internal/model/quota"
-	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/alarm"
 )
 
@@ -23,7 +22,7 @@ func (s *Store) Account(origin string) quota.Account {
 	return quota.Account{
 		Origin: origin, Limits: state.Limits(origin).Or(defaults),
 		Used: quota.Amount{
-			Bytes: usage.Bytes, Sources: usage.Sessions, Eras: s.Keeper.Eras(origin), Statements: int64(provoked), Names: record.Footprint(origin, ""),
+			Bytes: usage.Bytes, Sources: usage.Sessions, Eras: s.Keeper.Eras(origin), Statements: int64(provoked), Names: s.NameBytes(origin),
 		},
 	}
 }

@@ -15,9 +15,10 @@ import (
 
 // governing is what a store keeps in order to obey its network's documents.
 type governing struct {
-	meter     *logstore.Meter
-	usage     atomic.Pointer[map[string]logstore.Usage]
-	diskBytes atomic.Int64
+	meter       *logstore.Meter
+	usage       atomic.Pointer[map[string]logstore.Usage]
+	diskBytes   atomic.Int64
+	neededNames atomic.Pointer[map[string]int64] // see NameBytes
 
 	told sync.Map // partner -> a digest of the pauses that it has been sent
 }
@@ -26,6 +27,7 @@ type governing struct {
 func (s *Store) openGoverning() {
 	s.governing.meter = s.ledger.NewMeter()
 	s.governing.usage.Store(new(map[string]logstore.Usage))
+	s.governing.neededNames.Store(new(map[string]int64))
 	s.watchAccounts()
 	s.leaving.Watch(s.ctx)
 }

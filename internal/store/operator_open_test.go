@@ -12,7 +12,7 @@ import (
 func TestAnHonestPartnerNeverStopsAtItsAccountsLimit(t *testing.T) {
 	inWorld(t, func(w *world) {
 		a, b := w.pair(1)
-		a.publish(a.state().NewLimits(a.operator.Root, b.name, quota.Amount{Sources: 1}))
+		a.publish(a.state().NewLimits(a.operator.Root, b.name, quota.Amount{Eras: 1}))
 		b.populate(5)
 		w.await(time.Minute, a.raised("account_full", true))
 		b.populate(5)

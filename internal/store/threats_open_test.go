@@ -2,11 +2,9 @@ package store_test
 
 import (
 	"bytes"
-	"crypto/rand"
 	"testing"
 	"time"
 
-	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/testkit/knownissue"
 	"example.org/entente/internal/testkit/memnet"
 )
@@ -42,21 +40,5 @@ func TestADiskDoesNotGiveAwayAHomeOnlyReport(t *testing.T) {
 			}
 		}
 		knownissue.Shows(w.T, "disks-in-the-clear", len(telling) > 0, "it can be read in %v", telling)
-	})
-}
-
-func TestARefusedBlockLeavesNoNameInMemory(t *testing.T) {
-	inWorld(t, func(w *world) {
-		victim, m := w.withMock()
-		// The name is put in after sealing, so that only the victim can have interned it.
-		sealed, forged := rand.Text(), rand.Text()
-		r := m.report(sealed, 2, thing, "closed")
-		b := m.seal(1, 0, r)
-		b.Body = bytes.ReplaceAll(b.Body, []byte(sealed), []byte(forged))
-		m.offer(nil, b)
-		w.await(time.Minute, victim.alarmed("signature is not that of"))
-		newest := record.Intern(m.name, rand.Text(), "", "", "").Index
-		index := record.Intern(m.name, forged, r.Teller.Boot, forged, r.Teller.Level).Index
-		knownissue.Shows(w.T, "names-are-never-freed", index < newest, "the refused source is teller %d of %d", index, newest)
 	})
 }

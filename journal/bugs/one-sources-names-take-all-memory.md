@@ -13,4 +13,4 @@ Past 70% of the budget the store refused everybody's writes.
 
 **Cost.** With 256 MiB a source has about 110,000 short names, and a partner 180,000. Past that they wait for more `--memory`.
 
-**Still open.** Names are never freed, so several sources together can fill a store: `names-are-never-freed`.
+**Since then** [silent names are freed](../freeing-names.md).

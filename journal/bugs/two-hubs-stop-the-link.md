@@ -12,4 +12,4 @@
 
 **Cost.** Large hubs are told to retry sooner.
 
-**Still open.** A partner with less memory, or one that has run for longer than home's stores, can still reach its limit: `names-are-never-freed`.
+**Still open.** A partner with less memory can still reach its limit, though [silent names are now freed](../freeing-names.md).

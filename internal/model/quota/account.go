@@ -12,7 +12,7 @@ import (
 // An Amount is what one origin has used, or the limits on that.
 type Amount struct {
 	Bytes int64 `json:"bytes,omitempty"` // of its blocks on one store's disk
-	// Sources counts each boot of each source, as each takes memory of its own.
+	// Sources counts each boot of each source in ten minutes' new blocks, as each takes memory of its own.
 	Sources int64 `json:"sources,omitempty"`
 	Eras    int64 `json:"eras,omitempty"`
 	// Statements is the bytes of this network's statements about it. Its limit is a
@@ -100,7 +100,7 @@ func (a Account) reached(parts int64) string {
 		remedy      string
 	}{
 		{"bytes of this store's disk", a.Used.Bytes, a.Limits.Bytes, " --gib N"},
-		{"boots of sources", a.Used.Sources, a.Limits.Sources, " --sources N"},
+		{"boots of sources in ten minutes", a.Used.Sources, a.Limits.Sources, " --sources N"},
 		{"eras", a.Used.Eras, a.Limits.Eras, " --eras N"},
 	} {
 		if line.used >= line.limit/parts {
@@ -108,7 +108,7 @@ func (a Account) reached(parts int64) string {
 		}
 	}
 	if a.Limits.Names > 0 && a.Used.Names >= a.Limits.Names/parts {
-		return fmt.Sprintf("the names of its sources' boots take %d of %d bytes of memory. Start this store again with more --memory", a.Used.Names, a.Limits.Names)
+		return fmt.Sprintf("the names of its sources' boots take %d of %d bytes of memory. Silent ones are freed within ten minutes; if this lasts, start this store again with more --memory", a.Used.Names, a.Limits.Names)
 	}
 	if a.Used.Statements >= a.Limits.Statements/parts {
 		return fmt.Sprintf("its clock or its forks have made this network publish %d of %d bytes. Tell its operator; a new treaty can raise budget_scale",

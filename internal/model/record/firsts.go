@@ -25,7 +25,7 @@ func (f *firsts) find(hash uint32, is func(*Teller) bool) *firstSlot {
 		f.grow()
 	}
 	for i := hash; ; i++ {
-		if s := &f.slots[i&uint32(len(f.slots)-1)]; s.after == 0 || s.hash == hash && is(TellerAt(s.after-1)) {
+		if s := &f.slots[i&uint32(len(f.slots)-1)]; s.after == 0 || s.hash == hash && is(peek(s.after-1)) {
 			return s
 		}
 	}
@@ -37,7 +37,7 @@ func (f *firsts) first(t *Teller, hash uint32, is func(*Teller) bool) *Teller {
 	if s.after == 0 {
 		*s, f.count = firstSlot{hash, t.Index + 1}, f.count+1
 	}
-	return TellerAt(s.after - 1)
+	return peek(s.after - 1)
 }
 
 func (f *firsts) grow() {
@@ -52,4 +52,23 @@ func (f *firsts) grow() {
 			f.slots[i&uint32(len(f.slots)-1)] = s
 		}
 	}
+}
+
+// numbers hands out the lowest that are not taken, so that the tables which they index stay short.
+type numbers struct {
+	taken []bool // at the last Sweep
+	next  uint32
+}
+
+func (n *numbers) mark(number uint32) {
+	n.taken = append(n.taken, make([]bool, max(int(number)+1-len(n.taken), 0))...)
+	n.taken[number] = true
+}
+
+func (n *numbers) take() uint32 {
+	for int(n.next) < len(n.taken) && n.taken[n.next] {
+		n.next++
+	}
+	n.next++
+	return n.next - 1
 }

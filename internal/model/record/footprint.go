@@ -1,15 +1,18 @@
 package record
 
-// About what a teller takes besides its row, with its places in the tables; and what the first of a witness or source adds.
-const tellerBytes, witnessBytes = 240, 28
+// About what a teller takes besides its row, with its places in the tables; what the
+// first of a witness or source adds; and what the first of an authority does, besides its name.
+const tellerBytes, witnessBytes, authorityBytes = 240, 28, 100
 
-// charge counts a new teller's memory, which is never freed. The caller holds the lock.
-func charge(t *Teller) {
-	fresh := int(tellers.sources.count+tellers.witnesses.count) - len(tellers.sourceBytes)
-	tellers.sourceBytes = append(tellers.sourceBytes, make([]int64, fresh)...)
-	bytes := int64(tellerBytes + len(t.row) + fresh*witnessBytes)
+// charge counts a teller's memory, once it is among the firsts, and returns that. The caller holds the lock.
+func charge(t *Teller) int64 {
+	witnesses := int(tellers.sources.count + tellers.witnesses.count)
+	bytes := int64(tellerBytes + len(t.row) + (witnesses-tellers.charged)*witnessBytes)
+	tellers.sourceBytes = append(tellers.sourceBytes, make([]int64, max(int(t.SourceIndex)+1-len(tellers.sourceBytes), 0))...)
+	tellers.charged, tellers.total = witnesses, tellers.total+bytes
 	tellers.bytes[t.Network] += bytes
 	tellers.sourceBytes[t.SourceIndex] += bytes
+	return bytes
 }
 
 // Footprint returns about how much of this process's memory a source's tellers take or, with no source, a whole network's.
@@ -17,24 +20,33 @@ func Footprint(network, source string) int64 {
 	tellers.mu.Lock()
 	defer tellers.mu.Unlock()
 	if source == "" {
-		return tellers.bytes[network]
+		return tellers.bytes[network] + tellers.networks[network].lasting
 	}
 	if s := tellers.sources.find(hashOf(network, source, ""), func(u *Teller) bool { return u.Source == source && u.Network == network }); s.after != 0 {
-		return tellers.sourceBytes[TellerAt(s.after-1).SourceIndex]
+		return tellers.sourceBytes[peek(s.after-1).SourceIndex]
 	}
 	return 0
 }
 
+// FootprintOf returns what so many tellers would take that are like those which a network has had.
+func FootprintOf(network string, count int64) int64 {
+	tellers.mu.Lock()
+	defer tellers.mu.Unlock()
+	n := tellers.networks[network]
+	return n.madeBytes / max(n.made, 1) * count
+}
+
 // InternIf is Intern, but returns nil for a new teller unless there is room for it.
 func InternIf(room func() bool, network, source, boot, authority, level string) *Teller {
-	if table := tellers.byHash.Load(); table != nil {
-		var buf [128]byte
-		if found, _ := table.find(network, string(AppendTellerNames(buf[:0], source, boot, authority, level))); found != nil {
-			return found.teller
-		}
+	var buf [128]byte
+	row := AppendTellerNames(buf[:0], source, boot, authority, level)
+	if t := Current().find(network, string(row)); t != nil {
+		return t
 	}
-	if !room() {
-		return nil
+	tellers.mu.Lock()
+	t := known(network, string(row))
+	if tellers.mu.Unlock(); t != nil || !room() {
+		return t
 	}
 	return Intern(network, source, boot, authority, level)
 }

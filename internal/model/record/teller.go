@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
-	"hash/maphash"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -26,9 +25,10 @@ type Teller struct {
 	Hash uint64
 
 	// These numbers are dense, and mean something only inside this process.
-	// They may be compared for equality; their order must reach no answer.
-	Index          uint32 // the teller itself; see TellerAt
-	Session        uint32 // the Index of the first teller of this network, source, boot and witness
+	// They may be compared for equality; their order must reach no answer. A freed teller's go to another,
+	// all but AuthorityIndex. So whatever keeps one must hold the teller, or forget it in the next Generation.
+	Index          uint32 // the teller itself; see Generation.Teller
+	Session        uint32 // shared by tellers of one network, source, boot and witness
 	Witness        uint32 // shared by tellers of one network, source and witness
 	AuthorityIndex uint32 // shared by tellers whose authorities have one name
 }
@@ -55,11 +55,6 @@ type names struct {
 // Nobody has no names, and its numbers mean nothing. It stands where a teller is needed and none is meant.
 var Nobody = &Teller{names: new(names)}
 
-// A slab is tellers whose Index differs only in its low bits.
-type slab [slabTellers]Teller
-
-const slabTellers = 1024
-
 // witnessMark is in no UTF-8 text, and so in no boot that a source can send.
 const witnessMark = "\xff"
 
@@ -75,42 +70,45 @@ func JoinBoot(boot, witness string) string {
 
 // tellers is shared by the whole process, so that tens of millions of claims
 // can name their teller in four bytes.
-var tellers struct {
-	byHash atomic.Pointer[tellerTable]
-	slabs  atomic.Pointer[[]*slab]
+var tellers = newRegistry()
+
+type registry struct {
+	current atomic.Pointer[Generation]
+	_       [56]byte // every look-up reads that, and every new teller writes what follows
 
 	mu          sync.Mutex
-	count       uint32
-	networks    map[string]string
+	previous    *Generation
+	networks    map[string]origin
 	authorities map[string]uint32
+	census
+	ceiling, survived int64 // bytes: see SweepPast, and those that the last Sweep left
+}
 
-	sessions, sources, witnesses firsts
+func newRegistry() *registry {
+	r := &registry{previous: newGeneration(0), networks: map[string]origin{}, authorities: map[string]uint32{}, census: census{bytes: map[string]int64{}}}
+	r.current.Store(newGeneration(1))
+	return r
+}
 
-	rows        strings.Builder  // the latest tellers'; allocated together, they are one object to collect
+// An origin is what is kept of a network for good.
+type origin struct {
+	name            string // the one copy
+	lasting         int64  // the bytes of the authorities that it was the first to name
+	made, madeBytes int64  // of all the tellers that it has had
+}
+
+// A census is what follows from the tellers that have not been freed. Each Sweep makes it again.
+type census struct {
+	sessions, sources, witnesses                firsts
+	slabNumbers, sessionNumbers, witnessNumbers numbers // a source's is among the last
+
+	open *slab           // the last that was begun, or nil
+	rows strings.Builder // the latest tellers'; allocated together, they are one object to collect
+
+	total       int64
 	bytes       map[string]int64 // by network
 	sourceBytes []int64          // by SourceIndex
-}
-
-// A tellerTable is an open-addressed hash table, at most half full, that is read
-// without a lock. A block can name 50,000 tellers, and a sync.Map takes several
-// times as many cache misses to find each.
-type tellerTable []atomic.Pointer[names]
-
-// tellerSeed keeps a partner from choosing names that collide in the table.
-var tellerSeed = maphash.MakeSeed()
-
-// find returns a teller's names, or nil and the slot where they belong.
-func (table tellerTable) find(network, row string) (*names, *atomic.Pointer[names]) {
-	for i := maphash.String(tellerSeed, row); ; i++ {
-		slot := table.slot(i)
-		if t := slot.Load(); t == nil || t.row == row && t.Network == network {
-			return t, slot
-		}
-	}
-}
-
-func (table tellerTable) slot(hash uint64) *atomic.Pointer[names] {
-	return &table[hash&uint64(len(table)-1)]
+	charged     int              // sources and witnesses
 }
 
 // Intern returns the one Teller with these names. The boot is one from JoinBoot.
@@ -122,36 +120,38 @@ func Intern(network, source, boot, authority, level string) *Teller {
 
 // internRow takes a row that is known to hold exactly four texts, and keeps only a copy.
 func internRow(network, row string) *Teller {
-	if table := tellers.byHash.Load(); table != nil {
-		if found, _ := table.find(network, row); found != nil {
-			return found.teller
-		}
+	if t := Current().find(network, row); t != nil {
+		return t
 	}
 	tellers.mu.Lock()
 	defer tellers.mu.Unlock()
-	table := tellers.byHash.Load()
-	if table == nil || 2*int(tellers.count) >= len(*table) {
-		table = new(make(tellerTable, max(4*tellers.count, 1024)))
-		for i := range tellers.count {
-			t := TellerAt(i)
-			_, slot := table.find(t.Network, t.row)
-			slot.Store(t.names)
-		}
-		tellers.byHash.Store(table)
+	if crowded() {
+		sweep()
 	}
-	found, slot := table.find(network, row)
-	if found != nil {
-		return found.teller
+	t := known(network, row)
+	if t == nil {
+		t = newTeller(network, row)
+		Current().list(t)
 	}
-	t := newTeller(network, row)
-	slot.Store(t.names)
 	return t
+}
+
+// known returns a row's teller, or nil if it has none. The caller holds the lock.
+func known(network, row string) *Teller {
+	if t := tellers.previous.find(network, row); t != nil {
+		return use(t.Index)
+	}
+	return Current().find(network, row)
 }
 
 // newTeller makes the teller of a row that has none. The caller holds the lock.
 func newTeller(network, row string) *Teller {
 	t := nextTeller()
-	t.row, t.Network = keepRow(row), shareNetwork(network)
+	n := tellers.networks[network]
+	if n.made == 0 {
+		n.name = strings.Clone(network)
+	}
+	t.row, t.Network = keepRow(row), n.name
 	t.Hash = xxh3.HashStringSeed(t.row, xxh3.HashString(t.Network))
 	r := reader{rest: t.row}
 	t.Source, t.JoinedBoot = r.text(), r.text()
@@ -161,32 +161,49 @@ func newTeller(network, row string) *Teller {
 	t.Authority, t.Level = r.text(), r.text()
 	t.Size = len(t.Source) + len(t.JoinedBoot) + len(t.Authority) + len(t.Level)
 	t.number()
-	charge(t)
+	var met bool
+	if t.AuthorityIndex, met = tellers.authorities[t.Authority]; !met {
+		t.AuthorityIndex = uint32(len(tellers.authorities))
+		tellers.authorities[strings.Clone(t.Authority)] = t.AuthorityIndex
+		n.lasting += int64(authorityBytes + len(t.Authority))
+	}
+	n.made, n.madeBytes = n.made+1, n.madeBytes+charge(t)
+	tellers.networks[n.name] = n
 	return t
+}
+
+// firsts returns the first tellers of a new one's session, source and witness, any of which may be itself. The caller holds the lock.
+func (t *Teller) firsts() (session, source, witness *Teller) {
+	ofSource := func(u *Teller) bool { return u.Source == t.Source && u.Network == t.Network }
+	session = tellers.sessions.first(t, hashOf(t.Network, t.Source, t.JoinedBoot), func(u *Teller) bool { return ofSource(u) && u.JoinedBoot == t.JoinedBoot })
+	source = tellers.sources.first(t, hashOf(t.Network, t.Source, ""), ofSource)
+	if witness = source; t.WitnessName != "" {
+		witness = tellers.witnesses.first(t, hashOf(t.Network, t.Source, t.WitnessName), func(u *Teller) bool { return ofSource(u) && u.WitnessName == t.WitnessName })
+	}
+	return session, source, witness
 }
 
 // number gives a new teller the numbers of earlier ones that share its names, or else fresh ones. The caller holds the lock.
 func (t *Teller) number() {
-	ofSource := func(u *Teller) bool { return u.Source == t.Source && u.Network == t.Network }
-	t.Session = tellers.sessions.first(t, hashOf(t.Network, t.Source, t.JoinedBoot), func(u *Teller) bool { return ofSource(u) && u.JoinedBoot == t.JoinedBoot }).Index
-	t.SourceIndex = tellers.sources.count + tellers.witnesses.count
-	t.SourceIndex = tellers.sources.first(t, hashOf(t.Network, t.Source, ""), ofSource).SourceIndex
-	if t.Witness = t.SourceIndex; t.WitnessName != "" {
-		t.Witness = tellers.sources.count + tellers.witnesses.count
-		t.Witness = tellers.witnesses.first(t, hashOf(t.Network, t.Source, t.WitnessName), func(u *Teller) bool { return ofSource(u) && u.WitnessName == t.WitnessName }).Witness
+	session, source, witness := t.firsts()
+	if t.Session = session.Session; session == t {
+		t.Session = tellers.sessionNumbers.take()
 	}
-	var known bool
-	if t.AuthorityIndex, known = tellers.authorities[t.Authority]; !known {
-		t.AuthorityIndex = uint32(len(tellers.authorities))
-		tellers.authorities[t.Authority] = t.AuthorityIndex
+	if t.SourceIndex = source.SourceIndex; source == t {
+		t.SourceIndex = tellers.witnessNumbers.take()
+	}
+	if t.Witness = witness.Witness; t.WitnessName == "" {
+		t.Witness = t.SourceIndex
+	} else if witness == t {
+		t.Witness = tellers.witnessNumbers.take()
 	}
 }
 
 // keepRow returns a copy of a row. The caller holds the lock.
 func keepRow(row string) string {
-	const chunk = 64 << 10
+	const chunk = 4 << 10
 	rows := &tellers.rows
-	if len(row) > chunk/16 {
+	if len(row) > chunk/8 {
 		return strings.Clone(row)
 	} else if rows.Cap()-rows.Len() < len(row) {
 		rows.Reset()
@@ -198,17 +215,12 @@ func keepRow(row string) string {
 
 // nextTeller returns a teller that has only its Index. The caller holds the lock.
 func nextTeller() *Teller {
-	if tellers.count%slabTellers == 0 {
-		slabs := cmp.Or(tellers.slabs.Load(), new([]*slab))
-		next, theirs := new(slab), new([slabTellers]names)
-		for i := range next {
-			next[i].names, theirs[i].teller = &theirs[i], &next[i]
-		}
-		tellers.slabs.Store(new(append(*slabs, next)))
+	if tellers.open == nil || tellers.open.count == slabTellers {
+		tellers.open = newSlab(tellers.slabNumbers.take())
+		Current().adopt(tellers.open)
 	}
-	t := TellerAt(tellers.count)
-	t.Index, tellers.count = tellers.count, tellers.count+1
-	return t
+	tellers.open.count++
+	return &tellers.open.tellers[tellers.open.count-1]
 }
 
 // BootKeyBits is how many low bits of a SessionKey tell one source's sessions apart.
@@ -221,21 +233,6 @@ func leadingBits(s string) uint64 {
 	sum := sha256.Sum256([]byte(s))
 	return binary.BigEndian.Uint64(sum[:])
 }
-
-// shareNetwork returns the one copy of a network's name. The caller holds the lock.
-func shareNetwork(name string) string {
-	shared, ok := tellers.networks[name]
-	if !ok {
-		if shared = strings.Clone(name); tellers.networks == nil {
-			tellers.networks, tellers.authorities, tellers.bytes = map[string]string{}, map[string]uint32{}, map[string]int64{}
-		}
-		tellers.networks[shared] = shared
-	}
-	return shared
-}
-
-// TellerAt returns the teller whose Index is i.
-func TellerAt(i uint32) *Teller { return &(*tellers.slabs.Load())[i/slabTellers][i%slabTellers] }
 
 // CompareTellers orders tellers by network, source, joined boot, authority and level.
 func CompareTellers(a, b *Teller) int {

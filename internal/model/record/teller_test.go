@@ -38,7 +38,7 @@ func BenchmarkNewTeller(b *testing.B) {
 		runtime.ReadMemStats(&m)
 		return float64(m.HeapAlloc)
 	}
-	before, network := heap(), fmt.Sprint("new-", tellers.count)
+	before, network := heap(), fmt.Sprint("new-", tellers.total)
 	for i := 0; b.Loop(); i++ {
 		Intern(network, "sensor-"+strconv.Itoa(i/2), strconv.Itoa(1e7+i), "roads", "crew")
 	}

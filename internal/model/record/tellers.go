@@ -39,14 +39,13 @@ func ReadTellers(dst []*Teller, network string, names []byte) ([]*Teller, error)
 // times in a row. Taking each step for all of them lets the misses overlap.
 func appendInterned(dst []*Teller, network string, rows []string) []*Teller {
 	var guesses [64]*names
-	if table := tellers.byHash.Load(); table != nil {
-		var hashes [len(guesses)]uint64
-		for i, row := range rows {
-			hashes[i] = maphash.String(tellerSeed, row)
-		}
-		for i := range rows {
-			guesses[i] = table.slot(hashes[i]).Load()
-		}
+	var hashes [len(guesses)]uint64
+	for i, row := range rows {
+		hashes[i] = maphash.String(tellerSeed, row)
+	}
+	table := *Current().byHash.Load()
+	for i := range rows {
+		guesses[i] = table.slot(hashes[i]).Load()
 	}
 	for i, row := range rows {
 		if t := guesses[i]; t != nil && t.row[len(t.row)-1] != row[len(row)-1] {

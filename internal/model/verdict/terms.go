@@ -20,7 +20,7 @@ type terms struct {
 
 	// standings remembers each teller's standing, by its Index. An entry that is
 	// lost when two goroutines grow the table at once is worked out again.
-	standings atomic.Pointer[standings]
+	standings atomic.Pointer[keptStandings]
 }
 
 type level struct{ network, name string }
@@ -29,7 +29,7 @@ type level struct{ network, name string }
 // first, or it could answer no hazard and none of its reports would go cold.
 func (p *Policy) termsOf(place int) *terms {
 	t := &terms{Treaty: p.history[place], policy: p, place: place, classes: map[level]int{}}
-	t.standings.Store(new(standings))
+	t.standings.Store(new(keptStandings))
 	borrow := func(from *treaty.Treaty, m *treaty.Member) {
 		for _, l := range m.Levels {
 			if _, known := t.classes[level{m.Name, l.Name}]; !known {
@@ -99,7 +99,20 @@ func (s standing) member() uint16 { return uint16(s >> 8) }
 // standings are those worked out so far, by the teller's Index.
 type standings []atomic.Uint32
 
-func (t *terms) known() standings { return *t.standings.Load() }
+// keptStandings are good in one generation of tellers.
+type keptStandings struct {
+	standings
+	generation uint32
+}
+
+// known is for tellers that the caller already holds.
+func (t *terms) known() keptStandings {
+	kept := *t.standings.Load()
+	if now := record.Current().Number; kept.generation != now {
+		return keptStandings{generation: now}
+	}
+	return kept
+}
 
 func (table standings) standing(t *record.Teller) standing {
 	if int(t.Index) < len(table) {
@@ -125,8 +138,8 @@ func (t *terms) standing(teller *record.Teller) standing {
 	if s := table.standing(teller); s != 0 {
 		return s
 	}
-	if int(teller.Index) >= len(table) {
-		table = make(standings, 2*teller.Index+1024)
+	if int(teller.Index) >= len(table.standings) {
+		table.standings = make(standings, 2*teller.Index+1024)
 		t.standings.Store(new(table))
 	}
 	class, mapped := t.classes[level{teller.Network, teller.Level}]
@@ -138,7 +151,7 @@ func (t *terms) standing(teller *record.Teller) standing {
 		when(slices.Contains(t.policy.Overdrawn, teller.Network), isOverdrawn)
 	_, lists, imports := record.FeedOf(teller)
 	s |= when(imports, isImporter) | when(lists, isLister) | standing(keyOfBoot(teller.Source, teller.Boot)%bootKeys)
-	table[teller.Index].Store(uint32(s))
+	table.standings[teller.Index].Store(uint32(s))
 	return s
 }
 

@@ -30,6 +30,7 @@ const (
 const (
 	sourceMark  = 25 // the names of one source's boots and witnesses
 	originMark  = 40 // those of all of a partner's sources
+	sweepMark   = 45 // those of all networks, past which silent ones are freed at once
 	scratchMark = 55 // scratch buffers are no longer kept
 	refuseMark  = 70
 	workMark    = 85 // with what bulk work has reserved
@@ -103,7 +104,7 @@ func (b *Budget) Trim(size int64) int64 { return min(size, b.Scale(2*size)) }
 
 func (b *Budget) share(mark int64) int64 { return (b.limit - outsideHeap) / 100 * mark }
 
-// ForNames returns how much the names of boots and witnesses, which are never freed, may take: of one source, and of one partner.
+// ForNames returns how much the names of boots and witnesses may take: of one source, and of one partner.
 func (b *Budget) ForNames() (source, origin int64) {
 	if b == nil {
 		return math.MaxInt64, math.MaxInt64

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.org/entente/internal/base/freelist"
+	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/host"
 )
 
@@ -24,6 +25,7 @@ func gcPercent(live int64) int {
 
 // Start paces the process's collector until ctx ends. GOGC and GOMEMLIMIT, where the operator has set them, stand.
 func (b *Budget) Start(ctx context.Context) {
+	record.SweepPast(b.share(sweepMark))
 	if b.pace(ctx); os.Getenv("GOGC") == "" {
 		go collectEarly(ctx)
 	}

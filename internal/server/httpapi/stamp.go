@@ -29,7 +29,7 @@ var errTooManyNames = problem(http.StatusTooManyRequests,
 // tellerOf returns the teller of a caller's joined boot, or else errTooManyNames. It is for a report, or for a read if that is nil.
 func (s *Server) tellerOf(source trust.Claims, boot string, r *record.Record) (*record.Teller, error) {
 	room := func() bool {
-		return fairshare.RoomForName(s.Store.Budget, s.Identity.Network, source.Name) || r != nil && s.ingest.Graces(source.Name, r)
+		return fairshare.RoomForName(s.Store.Budget, s.Identity.Network, source.Name, s.Store.NameBytes(s.Identity.Network)) || r != nil && s.ingest.Graces(source.Name, r)
 	}
 	if t := record.InternIf(room, s.Identity.Network, source.Name, boot, source.Authority, source.Level); t != nil {
 		return t, nil

@@ -3,6 +3,7 @@ package logstore
 import (
 	"slices"
 	"sync"
+	"time"
 
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
@@ -18,13 +19,17 @@ type Meter struct {
 	partitions [record.Partitions]measured
 	keys       []uint64            // of the survey in hand
 	sessions   map[string][]uint64 // by origin: the keys of those met in shared lanes, in order
+	since      time.Time           // when those of other networks were last forgotten
 }
 
 // Usage is what one origin's shared logs take.
 type Usage struct {
 	Bytes    int64 // of their pieces
-	Sessions int64 // the boots of sources
+	Sessions int64 // the boots of sources; of another network, those in the pieces that are new in this sessionsWindow
 }
+
+// sessionsWindow is how long another network's boots count. It is about as long as a silent boot's name stays in a crowded memory.
+const sessionsWindow = 10 * time.Minute
 
 // NewMeter returns a Meter of the ledger.
 func (l *Ledger) NewMeter() *Meter { return &Meter{ledger: l, sessions: map[string][]uint64{}} }
@@ -33,9 +38,13 @@ func (l *Ledger) NewMeter() *Meter { return &Meter{ledger: l, sessions: map[stri
 func (m *Meter) Measure() map[string]Usage {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	starting := m.since.IsZero()
+	if starting || time.Since(m.since) >= sessionsWindow {
+		m.since, m.sessions = time.Now(), map[string][]uint64{m.ledger.Home: m.sessions[m.ledger.Home]}
+	}
 	usage := map[string]Usage{}
 	for p := range m.partitions {
-		m.measure(record.Partition(p))
+		m.measure(record.Partition(p), starting)
 		for origin, bytes := range m.partitions[p].bytes {
 			usage[origin] = Usage{Bytes: usage[origin].Bytes + bytes}
 		}
@@ -53,7 +62,7 @@ type measured struct {
 	bytes   map[string]int64 // by origin
 }
 
-func (m *Meter) measure(p record.Partition) {
+func (m *Meter) measure(p record.Partition, starting bool) {
 	part, was := &m.ledger.partitions[p], &m.partitions[p]
 	part.mu.Lock()
 	shelved := part.shelved
@@ -69,17 +78,14 @@ func (m *Meter) measure(p record.Partition) {
 	now := measured{shelved, pieces[:0], map[string]int64{}}
 	for _, piece := range pieces {
 		origin := piece.span.Log.Origin
-		if now.bytes[origin] += int64(piece.place.Load().Size); !read[piece] {
+		if now.bytes[origin] += int64(piece.place.Load().Size); !read[piece] && (!starting || origin == m.ledger.Home) {
 			survey, err := m.ledger.surveyOf(piece)
 			if err != nil {
 				now.shelved = was.shelved // so that it is tried again
 				continue
 			}
-			m.keys = m.keys[:0]
-			for key := range survey.all {
-				m.keys = append(m.keys, key)
-			}
-			m.meet(origin, m.keys)
+			m.keys = survey.appendKeys(m.keys[:0])
+			m.sessions[origin] = withKeys(m.sessions[origin], m.keys)
 		}
 		now.read = append(now.read, piece)
 	}
@@ -88,9 +94,8 @@ func (m *Meter) measure(p record.Partition) {
 
 func sharedLog(log frontier.Log) bool { return log.Lane.Shared() }
 
-// meet takes keys in order, and overwrites them.
-func (m *Meter) meet(origin string, keys []uint64) {
-	known := m.sessions[origin]
+// withKeys returns the union of two lists that are in order, and overwrites both.
+func withKeys(known, keys []uint64) []uint64 {
 	rest := known
 	keys = slices.DeleteFunc(slices.Compact(keys), func(key uint64) bool {
 		const near = 16 // where a piece has most sessions, the next is found here
@@ -110,7 +115,7 @@ func (m *Meter) meet(origin string, keys []uint64) {
 			all[at], keys = keys[len(keys)-1], keys[:len(keys)-1]
 		}
 	}
-	m.sessions[origin] = all
+	return all
 }
 
 // MeasureTails is Measure for Shares alone, and also covers what has yet to be packed.
@@ -129,7 +134,7 @@ func (m *Meter) MeasureTails() {
 		keys = append(keys, session.key)
 	}
 	m.mu.Lock()
-	m.meet(m.ledger.Home, keys)
+	m.sessions[m.ledger.Home] = withKeys(m.sessions[m.ledger.Home], keys)
 	m.mu.Unlock()
 	// Second, since a tail that is packed meanwhile becomes a piece.
 	m.Measure()

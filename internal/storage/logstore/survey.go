@@ -79,6 +79,13 @@ func (s survey) all(yield func(uint64, seqRange) bool) {
 	}
 }
 
+func (s survey) appendKeys(keys []uint64) []uint64 {
+	for key := range s.all {
+		keys = append(keys, key)
+	}
+	return keys
+}
+
 // number is binary.Uvarint with no loop for up to eight bytes. Their lengths cannot be predicted, and a status may go through millions.
 func (s survey) number(at int) (n uint64, next int) {
 	if at+8 <= len(s) {
@@ -99,6 +106,7 @@ type surveyor struct {
 	slots    []int32 // by session: one more than its index in sessions, or 0
 	sessions []surveyed
 	spare    []surveyed
+	held     []*record.Teller // one of each session, so that its number stays its own
 }
 
 type surveyed struct {
@@ -126,6 +134,7 @@ func (s *surveyor) note(t *record.Teller, low, high uint64) {
 	}
 	s.slots = append(s.slots, make([]int32, max(int(t.Session)+1-len(s.slots), 0))...)
 	s.sessions = append(s.sessions, surveyed{t.SessionKey, t.Session, numbers})
+	s.held = append(s.held, t)
 	s.slots[t.Session] = int32(len(s.sessions))
 }
 
@@ -174,7 +183,8 @@ func (s *surveyor) end() {
 	for i := range s.sessions {
 		s.slots[s.sessions[i].session] = 0
 	}
-	s.sessions = s.sessions[:0]
+	clear(s.held)
+	s.sessions, s.held = s.sessions[:0], s.held[:0]
 	surveyors.Put(s)
 }
 

@@ -17,9 +17,9 @@ type livePlace struct {
 	shrinkAt int
 
 	// Of the rest, which are points and withdrawals:
-	best      bid               // the best that is a point, withdrawn or not
-	highest   map[uint32]uint64 // each teller's highest number, by its Index
-	withdrawn lasts[uint32]     // the last withdrawal, by voiceKey
+	best      bid                       // the best that is a point, withdrawn or not
+	highest   map[*record.Teller]uint64 // each teller's highest number. It holds those whose voiceKeys are below.
+	withdrawn lasts[uint32]             // the last withdrawal, by voiceKey
 }
 
 func (p *livePlace) bytes() int {
@@ -39,7 +39,7 @@ func voiceKey(s *run.Sighting) uint32 {
 func (p *livePlace) admits(policy *verdict.Policy, sightings []run.Sighting) bool {
 	for i := range sightings {
 		s := &sightings[i]
-		seq, heard := p.highest[s.Teller.Index]
+		seq, heard := p.highest[s.Teller]
 		if heard && (s.Seq <= seq || s.Backdated && !s.IsPoint()) || s.Shape != "" && p.mayHaveWithdrawn(s, timeOf(policy, s)) {
 			return false
 		}
@@ -101,7 +101,7 @@ func (p *livePlace) shrink(policy *verdict.Policy, all []run.Sighting) (kept []r
 		}
 	}
 	if p.highest == nil {
-		p.highest, p.withdrawn = map[uint32]uint64{}, lasts[uint32]{}
+		p.highest, p.withdrawn = map[*record.Teller]uint64{}, lasts[uint32]{}
 	}
 	for i := range all {
 		s := &all[i]
@@ -109,7 +109,7 @@ func (p *livePlace) shrink(policy *verdict.Policy, all []run.Sighting) (kept []r
 			kept = append(kept, *s)
 			continue
 		}
-		p.highest[s.Teller.Index] = max(p.highest[s.Teller.Index], s.Seq)
+		p.highest[s.Teller] = max(p.highest[s.Teller], s.Seq)
 		if at := timeOf(policy, s); !s.Known() {
 			p.withdrawn.note(voiceKey(s), at)
 		} else if class, counts := policy.Trust(s.Teller, s.Lineage, s.Bulletin); counts && (p.best.Sighting == nil || (bid{s, class, at}).compare(p.best) > 0) {

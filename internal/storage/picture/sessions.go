@@ -13,6 +13,7 @@ import (
 type sessions struct {
 	claims    map[uint32][]run.Claim // by session
 	witnesses map[uint32]bool
+	asker     *record.Teller // held, since its number is in the key under which these are kept
 }
 
 // A tellerFilter chooses a fact's tellers: all of them, a source's, or only those in which the source speaks for itself.
@@ -40,7 +41,7 @@ func (p *Partition) sessionsOf(key answer.Key, teller *record.Teller) *sessions 
 	}
 	claims, size, err := p.claimsOf(who)
 	p.note(err)
-	s := &sessions{map[uint32][]run.Claim{}, map[uint32]bool{}}
+	s := &sessions{map[uint32][]run.Claim{}, map[uint32]bool{}, teller}
 	for i := range claims {
 		c := &claims[i]
 		s.claims[c.Teller.Session], s.witnesses[c.Teller.Witness] = append(s.claims[c.Teller.Session], *c), true

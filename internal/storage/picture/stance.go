@@ -70,7 +70,8 @@ type shift struct {
 	sources   []run.Source
 	eras      map[record.Era]bool // whose caps differ
 
-	witnesses []mention // by a teller's Witness
+	witnesses  []mention // by a teller's Witness
+	generation uint32    // of those tellers
 }
 
 // A mention says whether a source is among those of a shift, if that has been asked.
@@ -134,6 +135,9 @@ func (s *shift) touches(claims []run.Claim, sightings []run.Sighting) bool {
 }
 
 func (s *shift) names(t *record.Teller) bool {
+	if now := record.Current().Number; s.generation != now {
+		s.witnesses, s.generation = nil, now
+	}
 	if missing := int(t.Witness) + 1 - len(s.witnesses); missing > 0 {
 		s.witnesses = append(s.witnesses, make([]mention, missing)...)
 	}

@@ -74,15 +74,15 @@ func (d *Dir) newRun(size int, head extent) *Run {
 }
 
 // Load returns the run that a Writer made. It keeps b, which must never change. If this
-// process made it, the Index of each of its tellers spares finding them by name.
+// process made it, what Builder.Tellers returned spares finding them by name.
 func (d *Dir) Load(b []byte, tellers ...uint32) (*Run, error) {
 	head, err := readTrailer(b)
 	if err != nil {
 		return nil, err
 	}
 	r := d.newRun(len(b), head)
-	if r.bytes.Store(&b); len(tellers) > 0 {
-		all := roll{indexes: tellers}
+	if r.bytes.Store(&b); len(tellers) > 1 {
+		all := roll{generation: tellers[0], indexes: tellers[1:]}
 		d.rolls.put(&part{partKey{r.serial, tellersPart}, all, partBytes + all.size()})
 	}
 	d.unsaved.Add(int64(len(b)))

@@ -20,6 +20,10 @@ const chunkTellers = 256
 type roll struct {
 	indexes []uint32 // the Index of each, or unknownTeller. Pointers would have every collection go through millions of them.
 	chunks  []extent // where the names are, unless all were known from the start
+
+	// The indexes are good only in one generation of tellers. A copy that is in use holds that, and the cache's does not.
+	generation uint32
+	held       *record.Generation
 }
 
 // unknownTeller stands for one that has not been looked up, or is past the last.
@@ -66,16 +70,30 @@ func (w *Writer) appendTellers(dst []byte) []byte {
 	return dst
 }
 
+// indexesOf returns the Number of the current generation, and then the Index of each teller.
 func indexesOf(tellers []*record.Teller) []uint32 {
-	indexes := make([]uint32, len(tellers))
-	for i, t := range tellers {
-		indexes[i] = t.Index
+	g := record.Current()
+	indexes := append(make([]uint32, 0, 1+len(tellers)), g.Number)
+	for _, t := range tellers {
+		indexes = append(indexes, g.Index(t))
 	}
 	return indexes
 }
 
 func (r *Run) roll() (roll, error) {
-	return cached(r, tellersPart, func() (all roll, _ int, _ error) {
+	for {
+		g := record.Current()
+		all, err := r.cachedRoll(g.Number)
+		if all.held = g; err != nil || all.generation == g.Number {
+			return all, err
+		}
+		r.dir.rolls.drop(partKey{r.serial, tellersPart})
+	}
+}
+
+func (r *Run) cachedRoll(generation uint32) (roll, error) {
+	return cached(r, tellersPart, func() (roll, int, error) {
+		all := roll{generation: generation}
 		h, err := r.readHead()
 		if err != nil {
 			return all, 0, err
@@ -159,7 +177,7 @@ func (c *Cursor) loadRoll() {
 // teller returns the teller at a place in the table, or nil after an error.
 func (c *Cursor) teller(n uint64) *record.Teller {
 	if index := c.roll.index(n); index != unknownTeller {
-		return record.TellerAt(index)
+		return c.roll.held.Teller(index)
 	}
 	c.loadRoll()
 	err := c.run.lookUp(&c.roll, n/chunkTellers, &c.names)
@@ -170,7 +188,7 @@ func (c *Cursor) teller(n uint64) *record.Teller {
 		c.fail(err)
 		return nil
 	}
-	return record.TellerAt(c.roll.index(n))
+	return c.roll.held.Teller(c.roll.index(n))
 }
 
 // HasTeller reports whether the run has a teller that wanted accepts.
@@ -180,7 +198,7 @@ func (r *Run) HasTeller(wanted func(*record.Teller) bool) (bool, error) {
 		if n%chunkTellers == 0 {
 			err = r.lookUp(&all, n/chunkTellers, new(names))
 		}
-		if index := all.index(n); index != unknownTeller && wanted(record.TellerAt(index)) {
+		if index := all.index(n); index != unknownTeller && wanted(all.held.Teller(index)) {
 			return true, err
 		}
 	}

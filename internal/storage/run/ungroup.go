@@ -221,15 +221,14 @@ func (c *Cursor) tellers(claims []Claim) (ok bool) {
 	return true
 }
 
-// give returns the claims from the first whose teller has not been looked up.
+// give returns the claims from the first whose teller has not been looked up, or not since the last sweep.
 func (all *roll) give(claims []Claim) (rest []Claim) {
+	inUse := record.InUse()
 	for i := range claims {
 		c := &claims[i]
-		index := all.index(uint64(c.Stamp.Era >> 32))
-		if index == unknownTeller {
+		if c.Teller = inUse.At(all.index(uint64(c.Stamp.Era >> 32))); c.Teller == nil {
 			return claims[i:]
 		}
-		c.Teller = record.TellerAt(index)
 	}
 	return nil
 }

@@ -1,0 +1,76 @@
+package record
+
+import (
+	"runtime"
+	"weak"
+
+	"example.org/entente/internal/base/freelist"
+)
+
+// Sweep frees the tellers that nobody has asked for since the last Sweep, and to which nothing points.
+// It runs a collection, during which only the tellers in use can be interned. See journal/freeing-names.md.
+func Sweep() {
+	tellers.mu.Lock()
+	defer tellers.mu.Unlock()
+	sweep()
+}
+
+// SweepPast has Intern itself Sweep once all tellers take so many bytes, since a scan can make them faster than any timer would notice.
+func SweepPast(bytes int64) {
+	tellers.mu.Lock()
+	defer tellers.mu.Unlock()
+	tellers.ceiling = bytes
+}
+
+// crowded reports whether that is due. The caller holds the lock.
+func crowded() bool {
+	return tellers.ceiling > 0 && tellers.total > max(tellers.ceiling, tellers.survived+tellers.ceiling/8)
+}
+
+func sweep() {
+	defer func() { tellers.survived = tellers.total }()
+	freelist.Shed() // scratch buffers point to whatever they last held
+	previous, silent := weaken()
+	runtime.GC()
+	if tellers.previous = previous.Value(); tellers.previous != nil {
+		return
+	}
+	g := Current()
+	for _, w := range silent {
+		if s := w.Value(); s != nil {
+			g.adopt(s)
+		}
+	}
+	tellers.census = census{bytes: map[string]int64{}}
+	for i, slabs := 0, g.directory(); i < len(slabs); i++ {
+		if s := slabs[i].Load(); s != nil {
+			recount(s)
+		}
+	}
+	tellers.previous = g
+	tellers.current.Store(newGeneration(g.Number + 1))
+}
+
+// weaken lets go of the previous Generation. It returns that, and the slabs that only it had.
+func weaken() (previous weak.Pointer[Generation], silent []weak.Pointer[slab]) {
+	for i, slabs := 0, tellers.previous.directory(); i < len(slabs); i++ {
+		if s := slabs[i].Load(); s != nil && InUse().slabOf(s.tellers[0].Index) == nil {
+			silent = append(silent, weak.Make(s))
+		}
+	}
+	previous, tellers.previous = weak.Make(tellers.previous), nil
+	return previous, silent
+}
+
+// recount enters a surviving slab in a new census, with the numbers that its tellers have.
+func recount(s *slab) {
+	tellers.slabNumbers.mark(s.number())
+	for k := range s.count {
+		t := &s.tellers[k]
+		t.firsts()
+		tellers.sessionNumbers.mark(t.Session)
+		tellers.witnessNumbers.mark(t.SourceIndex)
+		tellers.witnessNumbers.mark(t.Witness)
+		charge(t)
+	}
+}
