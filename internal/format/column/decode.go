@@ -133,21 +133,30 @@ func (d *decoder) group(thing string, records int) {
 	facts := d.count(pageFacts, groupFacts-1) + 1
 	size := d.count(pageCast, min(len(d.sessions), records-len(d.cells))-1) + 1
 	d.cast, d.contexts = resize(d.cast, size), resize(d.contexts, size)
-	next, sessions, context := uint64(0), uint64(len(d.sessions)), firstCountContext(size)
-	for i := range size {
-		gap := d.shifted(pageCastGap, gapShift(sessions-next, size-i))
-		if gap >= sessions-next {
-			d.fail(errRange)
-			return
-		}
-		d.cast[i], d.contexts[i], next = int32(next+gap), context, next+gap+1
+	if d.err != nil || !d.holds(pageCastGap, size) || !d.readCast() {
+		return
 	}
 	for ; facts > 0 && d.err == nil; facts-- {
 		d.outline(thing, records)
 	}
 }
 
-// runAhead is how many cells outline fills for every run, whatever its length,
+// readCast fills the cast, and the contexts of its first fact. It reports whether all went well.
+func (d *decoder) readCast() bool {
+	cast, contexts := d.cast, d.contexts[:len(d.cast)]
+	next, sessions, context := uint64(0), uint64(len(d.sessions)), firstCountContext(len(cast))
+	for i := range cast {
+		gap, raw := untoken(d.quickByte(pageCastGap), gapShift(sessions-next, len(cast)-i))
+		if gap |= d.quickBits(raw); gap >= sessions-next {
+			d.fail(errRange)
+			return false
+		}
+		cast[i], contexts[i], next = int32(next+gap), context, next+gap+1
+	}
+	return true
+}
+
+// runAhead is how many cells readRuns fills for every run, whatever its length,
 // to spare most runs a loop whose end cannot be predicted.
 const runAhead = 4
 
@@ -164,20 +173,36 @@ func (d *decoder) outline(thing string, records int) {
 			d.fail(errOrder)
 		}
 	}
-	for member, session := range d.cast {
-		length := d.count(pageCount+d.contexts[member]&d.mask, records-f.end)
-		d.contexts[member] = nextCountContext(length)
-		run := d.cells[f.end : f.end+max(length, runAhead)]
-		for i := range run {
-			run[i].session, run[i].left = session, int32(length-i)
-		}
-		f.end += length
-	}
+	f.end = d.readRuns(f.end, records)
 	if f.end == len(d.cells) {
 		d.fail(errShort)
 	}
 	d.charge((f.end - len(d.cells)) * (fixedSize + len(thing) + len(f.attribute)))
 	d.cells, d.facts = d.cells[:f.end], append(d.facts, f)
+}
+
+// readRuns gives each of the cast its cells of one fact, from some place on. It returns where they end.
+func (d *decoder) readRuns(at, records int) int {
+	contexts := d.contexts[:len(d.cast)]
+	for member, session := range d.cast {
+		s := pageCount + contexts[member]&d.mask
+		length, ok := d.smallCount(s, records-at)
+		if !ok {
+			length = d.count(s, records-at)
+		}
+		contexts[member] = nextCountContext(length)
+		run, left := (*[runAhead]cell)(d.cells[at:at+runAhead]), int32(length)
+		run[0].session, run[1].session, run[2].session, run[3].session = session, session, session, session
+		run[0].left, run[1].left, run[2].left, run[3].left = left, left-1, left-2, left-3
+		if length > runAhead {
+			rest := d.cells[at+runAhead : at+length]
+			for i := range rest {
+				rest[i].session, rest[i].left = session, int32(len(rest)-i)
+			}
+		}
+		at += length
+	}
+	return at
 }
 
 func (d *decoder) charge(bytes int) {

@@ -88,7 +88,7 @@ func (f *Feed) cut() (part []record.Record) {
 	return part
 }
 
-func sameFact(a, b *record.Record) bool { return a.Thing == b.Thing && a.Attribute == b.Attribute }
+func sameFact(a, b *record.Record) bool { return a.Attribute == b.Attribute && a.Thing == b.Thing }
 
 func (f *Feed) unpack() []record.Record {
 	d := f.decoder
@@ -157,49 +157,52 @@ type Part struct {
 // each other a feed at a time, so nothing is copied. It stops at the first error, or if yield returns false.
 func Merge(feeds []*Feed, yield func(*Part) bool) (err error) {
 	defer closeAll(feeds)
-	type head struct {
-		records []record.Record
-		feed    int
-	}
-	var waiting, meeting []head // the least fact last
-	wait := func(h head) {
-		if h.records == nil {
-			err = cmp.Or(err, feeds[h.feed].err)
+	heads := make([][]record.Record, len(feeds)) // the next part of each
+	var waiting, meeting []int                   // the feed with the least fact last
+	wait := func(feed int) {
+		if heads[feed] == nil {
+			err = cmp.Or(err, feeds[feed].err)
 			return
 		}
-		at, _ := slices.BinarySearchFunc(waiting, &h.records[0], func(h head, r *record.Record) int {
-			if order := strings.Compare(r.Thing, h.records[0].Thing); order != 0 {
-				return order
-			}
-			return strings.Compare(r.Attribute, h.records[0].Attribute)
-		})
-		waiting = slices.Insert(waiting, at, h)
+		r, at := &heads[feed][0], len(waiting)
+		if waiting = append(waiting, feed); at > 0 {
+			at, _ = slices.BinarySearchFunc(waiting[:at], r, func(other int, r *record.Record) int { return compareFacts(r, &heads[other][0]) })
+			copy(waiting[at+1:], waiting[at:])
+			waiting[at] = feed
+		}
 	}
 	for i, f := range feeds {
-		wait(head{f.Next(), i})
+		heads[i] = f.Next()
+		wait(i)
 	}
 	var part Part
 	var fact record.Record
 	for first := true; len(waiting) > 0 && err == nil; first = false {
-		from := len(waiting) - 1
-		least := &waiting[from].records[0]
+		least := &heads[waiting[len(waiting)-1]][0]
 		part.NewThing, part.NewFact = first || least.Thing != fact.Thing, true
-		fact.Thing, fact.Attribute = least.Thing, least.Attribute
-		for from > 0 && sameFact(&waiting[from-1].records[0], &fact) {
-			from--
+		fact.Thing, fact.Attribute, meeting = least.Thing, least.Attribute, meeting[:0]
+		for n := len(waiting) - 1; n >= 0 && (len(meeting) == 0 || sameFact(&heads[waiting[n]][0], &fact)); n-- {
+			meeting, waiting = append(meeting, waiting[n]), waiting[:n]
 		}
-		meeting, waiting = append(meeting[:0], waiting[from:]...), waiting[:from]
 		part.Shared = len(meeting) > 1
-		for _, h := range slices.Backward(meeting) {
-			for more := true; more; more = h.records != nil && sameFact(&h.records[0], &fact) {
-				part.Records, part.Feed = h.records, h.feed
+		for _, feed := range meeting {
+			head := &heads[feed]
+			for more := true; more; more = *head != nil && sameFact(&(*head)[0], &fact) {
+				part.Records, part.Feed = *head, feed
 				if !yield(&part) {
 					return nil
 				}
-				h.records, part.NewThing, part.NewFact = feeds[h.feed].Next(), false, false
+				*head, part.NewThing, part.NewFact = feeds[feed].Next(), false, false
 			}
-			wait(h)
+			wait(feed)
 		}
 	}
 	return err
+}
+
+func compareFacts(a, b *record.Record) int {
+	if order := strings.Compare(a.Thing, b.Thing); order != 0 {
+		return order
+	}
+	return strings.Compare(a.Attribute, b.Attribute)
 }

@@ -102,7 +102,10 @@ func firstCountContext(cast int) stream { return bitIf(cast >= 2) + bitIf(cast >
 
 // nextCountContext picks the stream for a session's run in the fact after one
 // in which it had this length.
-func nextCountContext(length int) stream { return 3 + stream(min(bitLen(uint64(length)), 5)) }
+func nextCountContext(length int) stream { return stream(nextCountContexts[min(uint(length), 16)]) }
+
+// nextCountContexts go by the bits in a length.
+var nextCountContexts = [...]uint8{3, 4, 5, 5, 6, 6, 6, 6, 7, 7, 7, 7, 7, 7, 7, 7, 8}
 
 // gapShift returns how many low bits go raw in the first of `left` gaps that
 // share `room` between them.

@@ -185,6 +185,25 @@ func (r *reader) shifted(s stream, shift uint8) uint64 {
 func (r *reader) number(s stream) uint64 { return r.shifted(s, 0) }
 func (r *reader) signed(s stream) int64  { return unzigzag(r.shifted(s, 0)) }
 
+// holds fails unless a stream has n more tokens.
+func (r *reader) holds(s stream, n int) bool {
+	if int(r.at[s])+n > int(r.end[s]) {
+		r.fail(errShort)
+		return false
+	}
+	return true
+}
+
+// smallCount is count for a number that is its own token, and reads no other. It inlines.
+func (r *reader) smallCount(s stream, most int) (n int, ok bool) {
+	at := &r.at[s&127]
+	if n = int(r.tokens[*at]); n > min(most, 15) || *at >= r.end[s&127] {
+		return 0, false
+	}
+	*at++
+	return n, true
+}
+
 // count reads a number from 0 to most, and returns 0 for any other.
 func (r *reader) count(s stream, most int) int {
 	top, n := untoken(r.byte(s), 0)

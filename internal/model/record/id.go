@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"fmt"
-	"slices"
 
 	"github.com/zeebo/xxh3"
 )
@@ -97,7 +96,7 @@ const sumWords = 56
 // Sum returns the Sum of the set that holds just this stamped observation.
 func (r *Record) Sum() Sum {
 	var buf [192]byte
-	r.putNumbers(buf[:])
+	r.putNumbers((*[sumWords]byte)(buf[:]))
 	b := appendText(appendText(appendText(buf[:sumWords], r.Thing), r.Attribute), r.Value.Text)
 	if r.Extra != nil {
 		b = r.Extra.appendTo(b)
@@ -105,8 +104,8 @@ func (r *Record) Sum() Sum {
 	return SumOf(b)
 }
 
-func (r *Record) putNumbers(buf []byte) {
-	b, le := (*[sumWords]byte)(buf), binary.LittleEndian
+func (r *Record) putNumbers(b *[sumWords]byte) {
+	le := binary.LittleEndian
 	le.PutUint64(b[0:], r.Teller.Hash)
 	le.PutUint64(b[8:], r.Seq)
 	le.PutUint64(b[16:], uint64(r.Value.Mant))
@@ -121,41 +120,53 @@ const shortKey, shortText = 72, 63
 
 // A Summer finds the Sums of many records of one fact, in buffers that it reuses.
 type Summer struct {
-	spelt [8][sumWords + shortKey + 1 + shortText]byte
+	// Hashing bytes that were only just written would wait for them to reach the cache,
+	// so each record is spelt while the one before it is still to be hashed.
+	spelt [2]spelling
 	sums  []Sum
 }
 
+// A spelling is what a Sum hashes. Any byte indexes it with no check.
+type spelling [256]byte
+
 // Sums returns each record's Sum, until the next call, and their total.
 func (s *Summer) Sums(fact []Record) (each []Sum, total Sum) {
-	s.sums = slices.Grow(s.sums[:0], len(fact))[:len(fact)]
-	var key [shortKey]byte
-	keySize := len(appendText(appendText(key[:0], fact[0].Thing), fact[0].Attribute))
-	for i := range min(len(fact), len(s.spelt)) {
-		*(*[shortKey]byte)(s.spelt[i][sumWords:]) = key
+	if len(fact) > len(s.sums) {
+		s.sums = make([]Sum, 2*len(fact))
 	}
-	// Hashing bytes that were only just written would wait for them to reach the cache, so several are spelt first.
-	for from := 0; from < len(fact); from += len(s.spelt) {
-		var sizes [len(s.spelt)]int
-		some := fact[from:min(from+len(s.spelt), len(fact))]
-		for i := range some {
-			if r, b := &some[i], &s.spelt[i]; r.Extra == nil && keySize <= shortKey && len(r.Value.Text) <= shortText {
-				r.putNumbers(b[:])
-				text := b[sumWords+keySize:]
-				text[0], sizes[i] = uint8(len(r.Value.Text)), sumWords+keySize+1+len(r.Value.Text)
-				if r.Value.Text != "" {
-					copy(text[1:], r.Value.Text)
-				}
-			}
-		}
-		for i := range some {
-			sum := &s.sums[from+i]
-			if sizes[i] > 0 {
-				*sum = SumOf(s.spelt[i][:sizes[i]])
-			} else {
-				*sum = some[i].Sum()
-			}
-			total = total.Plus(*sum)
-		}
+	each = s.sums[:len(fact)]
+	this, next := &s.spelt[0], &s.spelt[1]
+	var textAt uint8 // or zero, if the key is long
+	if key := appendText(appendText(this[:sumWords], fact[0].Thing), fact[0].Attribute); len(key) <= sumWords+shortKey {
+		textAt = uint8(len(key))
+		*(*[shortKey]byte)(next[sumWords:]) = [shortKey]byte(this[sumWords:])
 	}
-	return s.sums, total
+	size := this.take(&fact[0], textAt)
+	for i := range fact {
+		var nextSize uint8
+		if i+1 < len(fact) {
+			nextSize = next.take(&fact[i+1], textAt)
+		}
+		var sum Sum
+		if size > 0 {
+			sum = SumOf(this[:size])
+		} else {
+			sum = fact[i].Sum()
+		}
+		each[i], total, this, next, size = sum, total.Plus(sum), next, this, nextSize
+	}
+	return each, total
+}
+
+// take spells a record round its key, which is there already. It returns the size, or zero if the record is not one of most.
+func (b *spelling) take(r *Record, textAt uint8) (size uint8) {
+	if r.Extra != nil || textAt == 0 || len(r.Value.Text) > shortText {
+		return 0
+	}
+	r.putNumbers((*[sumWords]byte)(b[:]))
+	text := r.Value.Text
+	if b[textAt], size = uint8(len(text)), textAt+1+uint8(len(text)); text != "" {
+		copy(b[textAt+1:], text)
+	}
+	return size
 }

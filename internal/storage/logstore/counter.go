@@ -119,6 +119,9 @@ func (c *counter) add(p *column.Part) record.Sum {
 		shared = nil
 	}
 	doubts := len(shared)+len(c.doubts) > 0
+	if !doubts && !shareANumber(records) {
+		return total
+	}
 	for i, twin := 0, false; i < len(records); i++ {
 		r, doubted := &records[i], twin
 		if twin = i+1 < len(records) && r.Seq == records[i+1].Seq; doubts && !doubted {
@@ -133,6 +136,18 @@ func (c *counter) add(p *column.Part) record.Sum {
 		}
 	}
 	return total
+}
+
+// shareANumber reports whether any two neighbours do.
+func shareANumber(records []record.Record) bool {
+	last := ^records[0].Seq
+	for i := range records {
+		if records[i].Seq == last {
+			return true
+		}
+		last = records[i].Seq
+	}
+	return false
 }
 
 func (c *counter) beginFact(p *column.Part) {
