@@ -1,23 +1,27 @@
 package record
 
-import "hash/maphash"
+import (
+	"encoding/binary"
+	"hash/maphash"
+	"slices"
+)
 
 // AppendTellerNames appends a teller's names as a row spells them.
 func AppendTellerNames(dst []byte, source, boot, authority, level string) []byte {
 	return appendText(appendText(appendText(appendText(dst, source), boot), authority), level)
 }
 
-// SpellTellers returns the names of tellers, one after another, as rows spell them.
-func SpellTellers(tellers []*Teller) []byte {
+// SpellTellers appends one text: the names of tellers, one after another, as rows spell them.
+func SpellTellers(dst []byte, tellers []*Teller) []byte {
 	size := 0
 	for _, t := range tellers {
 		size += len(t.row)
 	}
-	names := make([]byte, 0, size)
+	dst = slices.Grow(binary.AppendUvarint(dst, uint64(size)), size)
 	for _, t := range tellers {
-		names = append(names, t.row...)
+		dst = append(dst, t.row...)
 	}
-	return names
+	return dst
 }
 
 // ReadTellers is Intern for each teller that names spells, and appends them to dst.

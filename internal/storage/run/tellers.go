@@ -52,7 +52,9 @@ func (w *Writer) tellerID(t *record.Teller) uint32 {
 
 // appendTellers writes, in each chunk, each stretch of tellers of one network after that network's name.
 func (w *Writer) appendTellers(dst []byte) []byte {
+	const usualPacked = 16
 	var plain, packed []byte
+	dst = slices.Grow(dst, usualPacked*len(w.tellers))
 	for rest := range slices.Chunk(w.tellers, chunkTellers) {
 		w.noteSources(rest)
 		for plain = plain[:0]; len(rest) > 0; {
@@ -60,9 +62,7 @@ func (w *Writer) appendTellers(dst []byte) []byte {
 			for n < len(rest) && rest[n].Network == rest[0].Network {
 				n++
 			}
-			names := record.SpellTellers(rest[:n])
-			plain = append(binary.AppendUvarint(appendText(plain, rest[0].Network), uint64(len(names))), names...)
-			rest = rest[n:]
+			plain, rest = record.SpellTellers(appendText(plain, rest[0].Network), rest[:n]), rest[n:]
 		}
 		packed = s2.Encode(packed[:cap(packed)], plain)
 		dst = append(binary.AppendUvarint(dst, uint64(len(packed))), packed...)
