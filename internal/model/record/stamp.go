@@ -25,7 +25,12 @@ func NewEra(wall time.Time, random uint32) Era {
 
 // Label returns the time to show for a reading taken since the era's zero.
 func (e Era) Label(sinceZero time.Duration) time.Time {
-	return time.UnixMilli(int64(e>>eraRandomBits) * Tick.Milliseconds()).Add(sinceZero).UTC()
+	return time.UnixMilli(e.LabelMS(0)).Add(sinceZero).UTC()
+}
+
+// LabelMS returns the Label of a tick, in Unix milliseconds.
+func (e Era) LabelMS(tick int32) int64 {
+	return (int64(e>>eraRandomBits) + int64(tick)) * Tick.Milliseconds()
 }
 
 // Name returns the era's number as text, since a JSON number cannot hold it exactly.

@@ -20,10 +20,10 @@ func Supersedes(y, x *Claim) bool {
 	if x.Lineage == Doubt {
 		return y.Lineage == Doubt && outlasts(y, x)
 	}
-	if y.Confirms() || x.Confirms() {
+	if x.Lineage == Bulletin {
 		return reconfirms(y, x)
 	}
-	if y.Teller.Session != x.Teller.Session || y.Lineage != x.Lineage || x.Lineage == Ruling || x.Lineage == Bulletin || y.Ref != x.Ref {
+	if y.Teller.Session != x.Teller.Session || y.Lineage != x.Lineage || x.Lineage == Ruling || y.Ref != x.Ref {
 		return false
 	}
 	return lagBehind(y, x) == superseded

@@ -42,7 +42,7 @@ func LabelMS(s record.Stamp) int64 {
 	if s.Latest == record.NoLatest {
 		return 0
 	}
-	return max(0, s.Era.Label(time.Duration(s.Latest)*record.Tick).UnixMilli())
+	return max(0, s.Era.LabelMS(s.Latest))
 }
 
 // seenAt estimates, as a label, when a record's thing was seen. That is the end of its stamp, unless it is backdated. A date
