@@ -24,7 +24,24 @@ const (
 )
 
 // Shared reports whether the lane may leave its network.
-func (l Lane) Shared() bool { return l <= Bulk }
+func (l Lane) Shared() bool { return l != Home && l != Private }
+
+// MostApart is how many kinds one life can keep apart. Each has an urgent and a bulk lane, after Private.
+const MostApart = (1<<8 - 1 - int(Private)) / 2
+
+// Apart returns the lane that takes the place of Urgent or Bulk for the nth kind that a life keeps apart.
+func (l Lane) Apart(n int) Lane { return Private + 1 + Lane(2*n) + l }
+
+// Kind undoes Apart. It is negative for a lane that is no one kind's.
+func (l Lane) Kind() int { return (int(l) - int(Private) - 1) >> 1 }
+
+// Plain returns the lane in which the same records would be if no kind were kept apart.
+func (l Lane) Plain() Lane {
+	if l > Private {
+		return l & Bulk
+	}
+	return l
+}
 
 // A Life names one run of one store. Its high half is the wall-clock second at
 // which the run began, which serves only to sort old logs away from new ones.
@@ -74,7 +91,7 @@ func (s Span) Len() int { return s.Range.Len() }
 // Valid reports whether a span from another node could name records.
 func (s Span) Valid() bool {
 	const maxPosition = 1 << 48
-	return s.Range.From < s.Range.To && s.Range.To <= maxPosition && s.Log.Lane <= Private
+	return s.Range.From < s.Range.To && s.Range.To <= maxPosition
 }
 
 // Count returns the number of records in spans.

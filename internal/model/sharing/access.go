@@ -1,0 +1,124 @@
+package sharing
+
+import (
+	"slices"
+
+	"example.org/entente/internal/model/frontier"
+)
+
+// A Division is the kinds that one life keeps apart, sorted. Each has lanes of its own, and is in no other.
+type Division []string
+
+// Division returns that in which a network's stores should write now.
+func (r *Rules) Division(network string) Division {
+	kinds := r.Restricted(network)
+	return kinds[:min(len(kinds), frontier.MostApart)]
+}
+
+// Stated returns a writer's division, which is empty until its statement is held.
+func (r *Rules) Stated(w Writer) Division {
+	if r == nil {
+		return nil
+	}
+	return r.signed.Divisions[w]
+}
+
+// Lane returns that of a record, given the one that it would have if nothing were kept apart.
+func (d Division) Lane(thing string, plain frontier.Lane) frontier.Lane {
+	if len(d) > 0 && plain.Shared() {
+		if n, apart := slices.BinarySearch(d, KindOf(thing)); apart {
+			return plain.Apart(n)
+		}
+	}
+	return plain
+}
+
+// Access is how a reader stands to a log.
+type Access uint8
+
+// The kinds of access, from the freest.
+const (
+	// Given means that the reader may have it.
+	Given Access = iota
+	// Mixed means that it may hold both what the reader is owed and what it may not have.
+	// The reader's import point waits for copies of any of it that the reader lacks.
+	Mixed
+	// Omitted means that it holds only a kind that is withheld.
+	Omitted
+)
+
+// Access says how the worst placed of some readers stands to a log, whoever would send it.
+func (r *Rules) Access(log frontier.Log, readers ...string) (worst Access) {
+	for _, reader := range readers {
+		worst = max(worst, r.access(log, reader))
+	}
+	return worst
+}
+
+func (r *Rules) access(log frontier.Log, reader string) Access {
+	if reader == log.Origin {
+		return Given
+	}
+	apart, n := r.Stated(Writer{log.Origin, log.Life}), log.Lane.Kind()
+	switch {
+	case n < 0:
+		for _, kind := range r.Restricted(log.Origin) {
+			if !slices.Contains(apart, kind) && r.Withholds(log.Origin, kind, reader) {
+				return Mixed
+			}
+		}
+	case n >= len(apart) || !r.setting(log.Origin, apart[n]).ever:
+		return Mixed
+	case r.Withholds(log.Origin, apart[n], reader):
+		return Omitted
+	case !r.Aware(reader): // its release could not read the lane
+		return Mixed
+	}
+	return Given
+}
+
+// MayName reports whether some readers may be told how long a log is. That of one kind's lane would show its activity.
+func (r *Rules) MayName(log frontier.Log, readers ...string) bool {
+	return log.Lane.Kind() < 0 || r.Access(log, readers...) == Given
+}
+
+// Listing returns what some readers must hold of one partition of an origin's own logs, to have all that they are owed.
+// Mixed logs are left out as far as the origin has copied them. If it is not whole, no list can give them an import point yet.
+func (r *Rules) Listing(own frontier.Frontier, copied func() frontier.Frontier, readers ...string) (listed frontier.Frontier, whole bool) {
+	listed, whole = own.Only(func(log frontier.Log) bool { return r.Access(log, readers...) == Given }), true
+	if len(listed) == len(own) {
+		return listed, true
+	}
+	named := slices.DeleteFunc(r.Uncopied(own, copied, readers...), func(span frontier.Span) bool {
+		secret := !r.MayName(span.Log, readers...)
+		whole = whole && !secret
+		return secret
+	})
+	return listed.Plus(named...), whole
+}
+
+// Uncopied returns the spans that are mixed for some readers, and have no copies.
+func (r *Rules) Uncopied(own frontier.Frontier, copied func() frontier.Frontier, readers ...string) []frontier.Span {
+	mixed := own.Only(func(log frontier.Log) bool { return r.Access(log, readers...) == Mixed })
+	if len(mixed) == 0 {
+		return nil
+	}
+	return mixed.Minus(copied())
+}
+
+// A Copy says that every record of some spans is also in some others, with the same id and stamp.
+type Copy struct {
+	_        struct{} `cbor:",toarray"`
+	From, To []frontier.Span
+}
+
+// Copied returns the spans whose copies are held. So the word of a copy that has been lost counts for nothing.
+func Copied(copies []Copy, held frontier.Frontier) frontier.Frontier {
+	var spans []frontier.Span
+	for _, c := range copies {
+		if len(held.Lacks(c.To...)) == 0 {
+			spans = append(spans, c.From...)
+		}
+	}
+	return frontier.Of(spans)
+}

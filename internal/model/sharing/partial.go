@@ -1,0 +1,129 @@
+package sharing
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"example.org/entente/internal/model/watermark"
+)
+
+// A Grant is a kind that an origin has restricted at some time, and now gives to a reader. An import point
+// from before it says nothing of that kind. Any edit by either network makes it another grant.
+type Grant struct {
+	_                    struct{} `cbor:",toarray"`
+	Origin, Reader, Kind string
+	Edits                [16]byte // a digest of those that stand
+}
+
+func digestOf(words []string) [16]byte {
+	slices.Sort(words)
+	sum := sha256.Sum256(fmt.Appendf(nil, "%q", slices.Compact(words)))
+	return [16]byte(sum[:])
+}
+
+func (s *setting) nonces() (all []string) {
+	for _, edit := range s.standing {
+		all = append(all, edit.Nonce)
+	}
+	return all
+}
+
+// Pending returns the grants of an origin with which a reader has yet to catch up.
+func (r *Rules) Pending(origin, reader string) (grants []Grant) {
+	for _, kind := range r.Kinds(origin) {
+		if origin == reader || !r.setting(origin, kind).ever || r.Withholds(origin, kind, reader) {
+			continue
+		}
+		nonces := append(r.setting(origin, kind).nonces(), r.setting(reader, kind).nonces()...)
+		if g := (Grant{Origin: origin, Reader: reader, Kind: kind, Edits: digestOf(nonces)}); !r.signed.CaughtUp[g] {
+			grants = append(grants, g)
+		}
+	}
+	return grants
+}
+
+// Since returns a time after which no import point of the grant's origin has left its kind out, if the origin has said.
+func (r *Rules) Since(g Grant) (watermark.Point, bool) {
+	at, said := r.signed.Since[g]
+	return at, said
+}
+
+// Partial returns, sorted, the kinds of which a reader may lack an origin's reports, whatever its import point.
+func (r *Rules) Partial(origin, reader string) []string {
+	kinds := r.Withheld(origin, reader)
+	for _, g := range r.Pending(origin, reader) {
+		kinds = append(kinds, g.Kind)
+	}
+	slices.Sort(kinds)
+	return kinds
+}
+
+// An Omission names a kind that an import point leaves out, and the edits of its origin's rule that then stood. It has OmissionBits.
+type Omission uint64
+
+// OmissionBits lets an Omission pass for a position in a log.
+const OmissionBits = 47
+
+// Omissions returns one for each kind that is Withheld.
+func (r *Rules) Omissions(origin string, readers ...string) (all []Omission) {
+	for _, kind := range r.Withheld(origin, readers...) {
+		digest := digestOf(append(r.setting(origin, kind).nonces(), kind))
+		all = append(all, Omission(binary.BigEndian.Uint64(digest[:])>>(64-OmissionBits)))
+	}
+	return all
+}
+
+// Covers reports whether a reader may take an import point that has some omissions. It must know of each by its own documents.
+func Covers(known, omitted []Omission) bool {
+	return !slices.ContainsFunc(omitted, func(o Omission) bool { return !slices.Contains(known, o) })
+}
+
+// Marks is what the rules mean for one network's answers, by kind. It is empty if there are none.
+type Marks map[string]Mark
+
+// A Mark is what they mean for one kind.
+type Mark struct {
+	Ruled   bool // it has had a rule
+	Partial bool
+	Guarded bool // its facts are left out wherever home-only ones are
+}
+
+// Of returns the mark of a thing's kind.
+func (m Marks) Of(thing string) Mark {
+	if len(m) == 0 {
+		return Mark{}
+	}
+	return m[KindOf(thing)]
+}
+
+// Marks returns those of a network. It guards what it restricts, and what another restricts and may ever have entrusted to it.
+func (r *Rules) Marks(home string) Marks {
+	if r == nil {
+		return nil
+	}
+	marks := Marks{}
+	for origin, settings := range r.settings {
+		partial := r.Partial(origin, home)
+		for kind, s := range settings {
+			_, lacks := slices.BinarySearch(partial, kind)
+			marks[kind] = Mark{true, marks[kind].Partial || lacks, marks[kind].Guarded || !s.all && r.setting(home, kind).ever}
+		}
+	}
+	return marks
+}
+
+// Digest covers all that decides any network's Marks, and is the same in each.
+func (r *Rules) Digest() [16]byte {
+	var words []string
+	for network, edits := range r.signed.Rules {
+		for _, e := range edits {
+			words = append(words, fmt.Sprintf("%q %q %q %q %t %q", network, e.Kind, e.Nonce, e.Replaces, e.All, e.With))
+		}
+	}
+	for g := range r.signed.CaughtUp {
+		words = append(words, fmt.Sprintf("%q %q %q %x", g.Origin, g.Reader, g.Kind, g.Edits))
+	}
+	return digestOf(words)
+}
