@@ -56,7 +56,7 @@ var factHeads = []any{"THING", "NAME", "ATTRIBUTE", "SHOWS", "WHO SAYS SO"}
 
 func factCells(s *answer.Summary) []any {
 	return []any{
-		s.Thing, cmp.Or(fmt.Sprintf("%.40s", s.Name), "-"), s.Attribute, shownText(s.Value, s.Status, s.Hazard, s.Rank > 0) + marked(s.Overdue, ", OVERDUE"),
+		s.Thing, cmp.Or(fmt.Sprintf("%.40s", s.Name), "-"), s.Attribute, shownText(s.Value, s.Status, s.Hazard, s.Rank > 0) + marked(s.Overdue, ", OVERDUE") + marked(s.Partial, ", PARTIAL"),
 		cmp.Or(marked(s.Network != "", s.Authority+", "+s.Network), "-"),
 	}
 }

@@ -24,7 +24,7 @@ func printVerdict(t terminal.Table, v *answer.Verdict, past ...answer.Input) {
 	if answer.ValueOf(v.Value) != nil {
 		value = v.Value.String()
 	}
-	t.Row(fmt.Sprintf("%s %s: %s%s%s%s", v.Thing, v.Attribute, headline(value, v.Status, v.Rule), marked(v.Hazard, ", a HAZARD"), marked(v.Rank > 0, ", QUEUED"), marked(v.Overdue, ", OVERDUE")))
+	t.Row(fmt.Sprintf("%s %s: %s%s%s%s", v.Thing, v.Attribute, headline(value, v.Status, v.Rule), marked(v.Hazard, ", a HAZARD"), marked(v.Rank > 0, ", QUEUED"), marked(v.Overdue, ", OVERDUE")+marked(v.Partial, ", PARTIAL")))
 	t.Row("  " + v.Sentence)
 	if v.Status == verdict.Contested.String() && len(v.Reasons) > 1 {
 		for _, reason := range v.Reasons[1:] { // the sentence gives the first

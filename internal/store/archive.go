@@ -38,6 +38,7 @@ func (a Archives) register(home *http.ServeMux) {
 	a.pageQuery().Register(a.store, home)
 	a.loadQuery().Register(a.store, home)
 	a.tallyQuery().Register(a.store, home)
+	a.copyQuery().Register(a.store, home)
 }
 
 // Blocks returns sealed blocks for the first of some spans of one partition, if it can from the store that is named.
@@ -198,7 +199,7 @@ func (a Archives) tallyQuery() Query[tallyRequest, int] {
 		v := &req.Inventory
 		origin, at := v.Subject.Network, v.Head.Point()
 		at.Carried = req.Carried
-		losses, groups := s.standing.LossCounts(), inventory.ByPartition(v.Spans)
+		losses, groups := s.standing.LossCounts(), inventory.ByPartition(v.For(s.Board.State().Sharing(), s.home))
 		for _, shard := range shards {
 			p := shard.Partition
 			spans := s.ledger.Lacks(groups[p]...)

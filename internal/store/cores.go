@@ -37,7 +37,7 @@ type corePool struct {
 }
 
 func (c *corePool) take(lane frontier.Lane) (done func()) {
-	if lane == frontier.Urgent {
+	if lane.Plain() == frontier.Urgent {
 		return c.takeFor(urgentWork)
 	}
 	return c.takeFor(bulkWork)

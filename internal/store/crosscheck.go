@@ -29,9 +29,14 @@ type fingerprint struct {
 	Ranges, Records uint64
 }
 
-func (s *Store) serveFingerprints(_ context.Context, parts []record.Partition) (all []fingerprint, _ error) {
+func (s *Store) serveFingerprints(ctx context.Context, parts []record.Partition) (all []fingerprint, _ error) {
 	if len(parts) > record.Partitions {
 		return nil, fmt.Errorf("%w: more partitions than there are", rpc.ErrRefused)
+	}
+	// A digest would let a partner test a guess at what is withheld from it.
+	state, caller := s.Board.State(), rpc.Caller(ctx).Network
+	if caller != "" && caller != s.home && slices.ContainsFunc(append([]string{s.home}, state.Others()...), func(origin string) bool { return len(state.Sharing().Withheld(origin, caller)) > 0 }) {
+		return nil, nil
 	}
 	for _, p := range parts {
 		all = append(all, s.fingerprint(p))

@@ -7,7 +7,9 @@ import (
 
 	"example.org/entente/internal/cluster/peers"
 	"example.org/entente/internal/federation/watch"
+	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/sharing"
 )
 
 // An exporter is a store as a watch.Replica.
@@ -18,6 +20,12 @@ func (x exporter) MayServe(watcher string) error { return x.store.unlessPaused(w
 func (x exporter) Withholds(watcher string) func(origin string) bool {
 	state := x.store.Board.State()
 	return func(origin string) bool { return state.Withholds(origin, watcher) }
+}
+
+func (x exporter) Sharing() *sharing.Rules { return x.store.Board.State().Sharing() }
+
+func (x exporter) Copied(p record.Partition, held frontier.Frontier) frontier.Frontier {
+	return x.store.copier.Copied(p, held)
 }
 
 func (x exporter) Governance(watcher string) uint64 { return x.store.Board.GovernanceFor(watcher) }

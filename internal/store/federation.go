@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"sync"
 
+	"example.org/entente/internal/federation/divide"
 	"example.org/entente/internal/federation/export"
 	"example.org/entente/internal/federation/fetch"
 	"example.org/entente/internal/federation/pull"
@@ -22,11 +23,15 @@ type federation struct {
 	auditor  *verify.Auditor
 	fetcher  *fetch.Client
 	tables   *tables.Holder
+	copier   *divide.Copier
+	clerk    *divide.Clerk
 }
 
 // federate makes those parts, once the store's files are open.
 func federate(s *Store) {
 	s.catalog, s.leaving = openCatalog(s), newLister(s)
+	s.copier = &divide.Copier{Ledger: s.ledger, Writer: s.writer, State: s.Board.State}
+	s.clerk = newClerk(s)
 	s.Freshness = newMeter(s)
 	s.fetcher, s.tables = fetch.NewClient(s.Board, s.Routes, s.Budget), tables.NewHolder(s.peers, s.Budget, s.Log)
 	s.verifier = verify.New(s.ctx, verify.Config{
@@ -73,7 +78,7 @@ func (f *federation) registerFederation(home, partner *http.ServeMux) {
 
 func (f *federation) runFederation() {
 	var wg sync.WaitGroup
-	for _, loop := range []func(){f.Puller.Run, f.auditor.Run, f.tables.Run} {
+	for _, loop := range []func(){f.Puller.Run, f.auditor.Run, f.tables.Run, f.clerk.Run} {
 		wg.Go(loop)
 	}
 	wg.Wait()

@@ -53,6 +53,9 @@ func listQuery(s *Store) Query[inventory.Scope, catalog.Listing] {
 			}
 			held := s.frontier(shard.Partition, func(log frontier.Log) bool { return scope.Has(s.home, log) })
 			out.Partitions, out.Spans = append(out.Partitions, shard.Partition), append(out.Spans, held.Minus(nil)...)
+			if len(s.Board.State().Sharing().Kinds(s.home)) > 0 {
+				out.Copied = append(out.Copied, s.copier.Copied(shard.Partition, held).Spans()...)
+			}
 		}
 		return out, nil
 	}}

@@ -139,6 +139,9 @@ func (s *builder) derive(changed func(kind string) bool) {
 		s.deriveSpells()
 		s.deriveStatedMaps()
 	}
+	if overdrafts || changed(kindStatement) || changed(kindShare) {
+		s.deriveSharing()
+	}
 	s.trimWaiting()
 	s.list = sync.OnceValue(func() []Held {
 		list := make([]Held, 0, len(s.held))

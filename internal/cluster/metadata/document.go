@@ -39,6 +39,7 @@ const (
 	kindPause            = "pause-2"
 	kindCap              = "cap-2"
 	kindLimits           = "limits"
+	kindShare            = "share"
 	kindStatement        = "statement"
 	kindMemo             = "memo"
 )
@@ -92,6 +93,7 @@ var kinds = []kind{
 	{name: kindPause, newBody: fresh[control], byRoot: true, byStore: true, budgetMiB: 4, vital: true},
 	{name: kindCap, newBody: fresh[control], byRoot: true, byStore: true, homeOnly: true},
 	{name: kindLimits, newBody: fresh[control], byRoot: true, byStore: true, homeOnly: true},
+	{name: kindShare, newBody: fresh[shareRule], byRoot: true, lasting: true, budgetMiB: 1, vital: true},
 	{name: kindStatement, newBody: fresh[statement], byStore: true, budgetMiB: 32, overdraws: true},
 	{name: kindMemo, newBody: fresh[statement], byStore: true, homeOnly: true},
 }

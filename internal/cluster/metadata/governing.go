@@ -15,6 +15,8 @@ func (s *State) GoverningDocuments(homeOnly bool) []Document {
 			draft = s.Draft(body.Treaty)
 		case *control:
 			return false
+		case *shareRule:
+			return h.Anchor == s.home || s.counts(s.held[h.ID])
 		case *homeRevocation:
 			return homeOnly && body.Alias != ""
 		default:

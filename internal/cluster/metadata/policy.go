@@ -13,7 +13,7 @@ import (
 )
 
 // PolicyVersion digests all that a verdict depends on besides observations: the rule, the treaty,
-// the revocations, the crossings, who is overdrawn, and the feeds that were loaded apart.
+// the revocations, the crossings, who is overdrawn, the feeds that were loaded apart, and the sharing rules.
 // Nothing in it says whose State it is.
 func (s *State) PolicyVersion(order *timeline.Order) string {
 	return s.PolicyVersionOf(verdict.RuleVersion, order)
@@ -48,6 +48,9 @@ func (s *State) PolicyVersionOf(rule int, order *timeline.Order) string {
 			parts = append(parts, s.overlaps)
 		}
 	}
+	if s.sharing != nil {
+		parts = append(parts, s.sharing.Digest())
+	}
 	sum := sha256.Sum256(wire.MustMarshal(parts))
 	return hex.EncodeToString(sum[:16])
 }
@@ -71,6 +74,6 @@ func (s *State) Policy(order *timeline.Order) *verdict.Policy {
 	earlier, own := s.earlier()
 	return verdict.NewPolicy(verdict.Basis{
 		Treaty: s.Treaty(), Earlier: earlier, Own: own, Revoked: s.Revoked(), Withheld: s.withheld, Overdrawn: s.Overdrawn(),
-		Overlaps: s.Overlaps(), Kept: s.kept, Order: order, Version: s.PolicyVersion(order),
+		Overlaps: s.Overlaps(), Kept: s.kept, Sharing: s.sharing.Marks(s.Home()), Order: order, Version: s.PolicyVersion(order),
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 
+	"example.org/entente/internal/model/sharing"
 	"example.org/entente/internal/platform/trust"
 )
 
@@ -39,6 +40,7 @@ type State struct {
 	controls   map[controlKey][]*control
 	statements map[string][]Statement
 	provoked   map[string]int
+	sharing    *sharing.Rules
 	statedMaps map[string][]mapInForce
 	spells
 }

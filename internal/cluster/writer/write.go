@@ -48,11 +48,11 @@ func (w *Writer) Write(rows []*writes.Row, brief bool) (failed []record.Partitio
 	if len(slots) == 0 {
 		return failed, why
 	}
+	spans, again := w.positions.take(w.State, slots), newCheck(w, l)
 	records, ids := make([]record.Record, len(slots)), make([]record.ID, len(slots))
 	for i, at := range slots {
 		records[i], ids[i] = at.Record, at.id
 	}
-	spans, again := w.positions.take(w.State(), slots), newCheck(w, l)
 	defer w.attempts.begin(spans)()
 	w.recent.Add(spans, records, ids)
 	short, err := w.replicate(l, spans, records, again)

@@ -272,7 +272,7 @@ func (c *Catalog) ask(ctx context.Context, q inquiry, req Request) (update *inve
 
 func (c *Catalog) serve(ctx context.Context, req Request) (*inventory.Update, error) {
 	of, caller := req.Subject, rpc.Caller(ctx).Network
-	if of.Scope > inventory.Shared || !c.Board.State().EverMember(of.Network) || len(req.Path) > len(c.Board.State().Others()) {
+	if of.Scope == inventory.Whole || of.Scope > inventory.Entrusted || !c.Board.State().EverMember(of.Network) || len(req.Path) > len(c.Board.State().Others()) {
 		return nil, fmt.Errorf("%w: only the shared logs of a member are listed", rpc.ErrRefused)
 	}
 	if caller != c.Identity.Network {
@@ -281,7 +281,8 @@ func (c *Catalog) serve(ctx context.Context, req Request) (*inventory.Update, er
 		}
 		req.Path = append(req.Path, caller)
 	}
-	if v := c.Fresh(ctx, of, req.Path); c.Later(of.Network, v.Head.Point(), req.Have) {
+	if v := c.Fresh(ctx, of, req.Path); c.Later(of.Network, v.Head.Point(), req.Have) &&
+		(caller == c.Identity.Network || v.MayPass(c.Board.State().Sharing(), caller)) {
 		return v.Beyond(req.Summary), nil
 	}
 	return nil, nil

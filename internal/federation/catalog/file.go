@@ -94,10 +94,11 @@ func (c *Catalog) Run() {
 	}
 }
 
+// holdsMoreThan leaves out the lanes of restricted kinds, which an inventory for all members does not list.
 func (c *Catalog) holdsMoreThan(v *inventory.Inventory) bool {
 	theirs := inventory.Held{}
 	theirs.Add(v.Spans...)
 	return slices.ContainsFunc(record.AllPartitions(), func(p record.Partition) bool {
-		return len(theirs.Lacks(c.Frontier(p, func(log frontier.Log) bool { return log.Lane.Shared() }).Minus(nil))) > 0
+		return len(theirs.Lacks(c.Frontier(p, func(log frontier.Log) bool { return log.Lane <= frontier.Bulk }).Minus(nil))) > 0
 	})
 }

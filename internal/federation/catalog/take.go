@@ -13,6 +13,7 @@ import (
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/placement"
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/sharing"
 	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/platform/rpc"
 	"example.org/entente/internal/platform/trust"
@@ -39,29 +40,34 @@ type Listing struct {
 	Store      string
 	Partitions []record.Partition
 	Spans      []frontier.Span
+	Copied     []frontier.Span `cbor:",omitempty"` // those of them that have copies among the others
 }
 
 // ToTell is Take for other networks. One that gives points through relays has notes.
 func (t *Taker) ToTell(ctx context.Context, scope inventory.Scope) (*inventory.Inventory, error) {
-	v, _, err := t.Take(ctx, scope)
-	if scope != inventory.Own {
+	state := t.Board.State()
+	readers := slices.DeleteFunc(slices.Clone(state.Partners()), func(partner string) bool {
+		return scope == inventory.Entrusted && !state.Sharing().Entrusts(state.Home(), partner)
+	})
+	v, _, err := t.Take(ctx, scope, readers...)
+	if scope == inventory.Shared {
 		return v, err
 	}
 	if err != nil {
-		if v, _, err = t.takeOf(ctx, scope, t.WithMajority()); err != nil {
+		if v, _, err = t.takeOf(ctx, scope, t.WithMajority(), readers); err != nil {
 			return nil, err
 		}
 	}
 	return inventory.Sign(t.Identity, v.Subject, v.Head.Era, v.Head.MS, append(v.Spans, inventory.Revocations(t.Board.State(), v.Subject)...)), nil
 }
 
-// Take signs what this network holds now, and says which stores listed it.
-func (t *Taker) Take(ctx context.Context, scope inventory.Scope) (*inventory.Inventory, []Listing, error) {
-	return t.takeOf(ctx, scope, record.AllPartitions())
+// Take signs what this network holds now, and says which stores listed it. If it is for some readers, it has only their sharing.Rules.Listing.
+func (t *Taker) Take(ctx context.Context, scope inventory.Scope, readers ...string) (*inventory.Inventory, []Listing, error) {
+	return t.takeOf(ctx, scope, record.AllPartitions(), readers)
 }
 
 // takeOf is Take, and is silent on all but some partitions.
-func (t *Taker) takeOf(ctx context.Context, scope inventory.Scope, parts []record.Partition) (*inventory.Inventory, []Listing, error) {
+func (t *Taker) takeOf(ctx context.Context, scope inventory.Scope, parts []record.Partition, readers []string) (*inventory.Inventory, []Listing, error) {
 	if len(parts) == 0 {
 		return nil, nil, peers.ErrNoMajority
 	}
@@ -80,20 +86,40 @@ func (t *Taker) takeOf(ctx context.Context, scope inventory.Scope, parts []recor
 	if err := t.Current(ctx); err != nil {
 		return nil, nil, err
 	}
-	var spans []frontier.Span
+	rules := t.Board.State().Sharing()
+	spans := inventory.Omit(t.Identity.Network, rules.Omissions(t.Identity.Network, readers...))
 	for _, p := range record.AllPartitions() {
 		if !slices.Contains(parts, p) {
 			spans = append(spans, inventory.Silence(t.Identity.Network, p))
 		}
 	}
-	for _, l := range listings {
-		spans = append(spans, l.Spans...)
+	for i := range listings {
+		if len(readers) > 0 {
+			spans = append(spans, listings[i].narrow(rules, t.Identity.Network, readers)...)
+		}
+		spans = append(spans, listings[i].Spans...)
 	}
 	of := inventory.Subject{Network: t.Identity.Network, Scope: scope}
 	if scope == inventory.Shared { // a relay's drive may carry it on, and it then gives an import point
 		spans = append(spans, inventory.Revocations(t.Board.State(), of)...)
 	}
 	return inventory.Sign(t.Identity, of, now.Era, now.Earliest, spans), listings, nil
+}
+
+// narrow leaves out what some readers may not be told of. It returns a Silence for each partition that then gives them no point.
+func (l *Listing) narrow(rules *sharing.Rules, home string, readers []string) (silences []frontier.Span) {
+	if !slices.ContainsFunc(l.Spans, func(span frontier.Span) bool { return rules.Access(span.Log, readers...) != sharing.Given }) {
+		return nil
+	}
+	held, copied := inventory.ByPartition(l.Spans), inventory.ByPartition(l.Copied)
+	l.Spans = nil
+	for _, p := range l.Partitions {
+		listed, whole := rules.Listing(home, frontier.Of(held[p]), func() frontier.Frontier { return frontier.Of(copied[p]) }, readers...)
+		if l.Spans = append(l.Spans, listed.Spans()...); !whole {
+			silences = append(silences, inventory.Silence(home, p))
+		}
+	}
+	return silences
 }
 
 // listAtMajorities adds listings of every log until a majority of each partition's replicas have given one, since the

@@ -37,7 +37,7 @@ func TestABackupListsWhatAMajorityHasImported(t *testing.T) {
 						return Listing{}, rpc.ErrUnavailable
 					}
 					unsaved := frontier.Span{Log: frontier.Log{Origin: "norvale"}, Range: frontier.Range{To: 1}}
-					return Listing{store, parts, append(imported(0, 9), unsaved)}, nil
+					return Listing{Store: store, Partitions: parts, Spans: append(imported(0, 9), unsaved)}, nil
 				},
 			}
 			listings, err := taker.listAtMajorities(t.Context(), []Listing{{"a", record.AllPartitions(), imported(0, 4)}})

@@ -5,11 +5,13 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"example.org/entente/internal/cluster/peers"
 	"example.org/entente/internal/federation/fetch"
 	"example.org/entente/internal/format/block"
 	"example.org/entente/internal/model/frontier"
+	"example.org/entente/internal/model/sharing"
 	"example.org/entente/internal/platform/rpc"
 )
 
@@ -32,6 +34,12 @@ func (x *Server) ServeFetch(ctx context.Context, req fetch.Request, w io.Writer)
 		return err
 	}
 	return x.sendBlocks(ctx, req, w, true)
+}
+
+// gives reports whether the sharing rules let the caller have a span. A store that may have missed a narrowing gives no restricted kind.
+func (x *Server) gives(ctx context.Context, span frontier.Span) bool {
+	return (span.Log.Lane.Kind() < 0 || x.Replica.HadLease(time.Now())) &&
+		x.Board.State().Sharing().Access(span.Log, rpc.Caller(ctx).Network) == sharing.Given
 }
 
 func checkExportable(spans []frontier.Span) error {
@@ -77,7 +85,7 @@ func (x *Server) sendBlocks(ctx context.Context, req fetch.Request, w io.Writer,
 func (x *Server) cutOut(ctx context.Context, span frontier.Span, export bool) ([]block.Block, error) {
 	if export {
 		partner := rpc.Caller(ctx).Network
-		if err := x.Replica.MayServe(partner); err != nil || x.Board.State().Withholds(span.Log.Origin, partner) {
+		if err := x.Replica.MayServe(partner); err != nil || x.Board.State().Withholds(span.Log.Origin, partner) || !x.gives(ctx, span) {
 			return nil, err
 		}
 		packers := x.rationOf(ctx).packers

@@ -39,7 +39,7 @@ func (x *Server) relayPiece(ctx context.Context, asked *summarysync.Request) (su
 	req.Via = append(slices.Clip(req.Via), caller)
 	signed, declined := summarysync.Signed{}, fetch.ErrNoWay
 	for turn := 0; turn < tries && errors.Is(declined, fetch.ErrNoWay); turn++ {
-		if next, ok := x.Fetcher.WayTo(key, req.Via, turn); ok {
+		if next, ok := x.Fetcher.WayTo(key, req.Via, turn); ok && req.Scope.MayShow(x.Board.State().Sharing(), next.Network) {
 			// After an error there is still no way.
 			_ = x.Fetcher.Pieces(ctx, x.Fetcher.Endpoint(next), []summarysync.Request{req}, nil, func(_ int, got summarysync.Signed, why error) error {
 				signed, declined = got, why
@@ -60,7 +60,8 @@ func (x *Server) serveLendable(ctx context.Context, req fetch.LendableRequest) (
 		return reply, err
 	}
 	for _, p := range req.Partitions {
-		if scope, ok := x.Summaries.Lendable(summarysync.Key{Origin: req.Origin, Partition: p}); ok {
+		if scope, ok := x.Summaries.Lendable(summarysync.Key{Origin: req.Origin, Partition: p}); ok &&
+			scope.MayShow(state.Sharing(), caller) && scope.Allowed(state.Sharing(), caller) == nil {
 			reply.Scopes = append(reply.Scopes, scope)
 		}
 	}

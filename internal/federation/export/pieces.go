@@ -2,14 +2,17 @@ package export
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"example.org/entente/internal/federation/fetch"
 	"example.org/entente/internal/federation/summarysync"
 	"example.org/entente/internal/model/frontier"
+	"example.org/entente/internal/model/sharing"
 	"example.org/entente/internal/platform/rpc"
 )
 
@@ -62,8 +65,19 @@ func (x *Server) answerPiece(ctx context.Context, req *summarysync.Request) piec
 	if req.Scope.Key.Origin != x.home {
 		get = x.relayPiece
 	}
+	if err := cmp.Or(x.Replica.MayServe(rpc.Caller(ctx).Network), req.Scope.Allowed(x.Board.State().Sharing(), readersOf(ctx, req)...)); err != nil {
+		return pieceAnswer{declined: err}
+	}
+	if slices.ContainsFunc(req.Scope.New, func(span frontier.Span) bool { return !x.gives(ctx, span) }) {
+		return pieceAnswer{declined: summarysync.ErrWithheld}
+	}
 	signed, err := get(ctx, req)
 	return pieceAnswer{signed, err}
+}
+
+// readersOf returns the networks that will see the answer to a request.
+func readersOf(ctx context.Context, req *summarysync.Request) []string {
+	return append(slices.Clip(req.Via), rpc.Caller(ctx).Network)
 }
 
 func (x *Server) makePiece(ctx context.Context, req *summarysync.Request) (summarysync.Signed, error) {
@@ -79,5 +93,7 @@ func (x *Server) makePiece(ctx context.Context, req *summarysync.Request) (summa
 		return summarysync.Signed{}, ctx.Err()
 	}
 	x.Sending(frontier.Count(req.Scope.New))
-	return x.Author.Make(x.Policy(), req)
+	// No row comes of a withheld kind's lane, and to look for it would tell the caller how long it is.
+	rules, readers := x.Board.State().Sharing(), readersOf(ctx, req)
+	return x.Author.MakeWithout(x.Policy(), req, func(span frontier.Span) bool { return rules.Access(span.Log, readers...) == sharing.Omitted })
 }

@@ -24,6 +24,9 @@ func (x *Server) serveSeal(ctx context.Context, req fetch.SealRequest) ([]*block
 		if err := ctx.Err(); err != nil {
 			return nil, err
 		}
+		if span.Log.Lane.Kind() >= 0 && x.Replica.MayServe(rpc.Caller(ctx).Network) != nil || !x.gives(ctx, span) { // which renews the lease
+			continue
+		}
 		done := x.Core(frontier.Bulk)
 		seals[i], _ = x.Ledger.Seal(span) // a span that is not held here gets no seal
 		done()

@@ -11,6 +11,7 @@
 //
 //   - Only shared lanes leave.
 //   - No record, piece or table goes to a partner that is paused or has left, or from which its origin withholds.
+//   - Nor does any, or any seal, that is made of a log which the sharing rules keep from it.
 //   - One partner's calls can take only its ration of the store (ration.go).
 package export
 

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -39,7 +40,8 @@ func (m *making) answers(request uint64) bool {
 }
 
 func (x *Server) exportKey(ctx context.Context, name tables.Name) tables.Key {
-	return tables.Key{Origin: x.home, Importer: rpc.Caller(ctx).Network, Name: name}
+	partner := rpc.Caller(ctx).Network
+	return tables.Key{Origin: x.home, Importer: partner, Name: name, Withheld: strings.Join(x.Board.State().Sharing().Withheld(x.home, partner), "/")}
 }
 
 // mayExportTable holds a table to the same terms as the records that it describes.
@@ -60,7 +62,9 @@ func (x *Server) serveMakeTable(ctx context.Context, req fetch.TableRequest, w i
 	if err := x.mayExportTable(ctx); err != nil {
 		return err
 	}
-	m, err := x.startTable(x.exportKey(ctx, tables.Name{}), req)
+	key := x.exportKey(ctx, tables.Name{}) // first, so that a rule which comes meanwhile voids the table
+	req.Spans = slices.DeleteFunc(req.Spans, func(span frontier.Span) bool { return !x.gives(ctx, span) })
+	m, err := x.startTable(key, req)
 	if err != nil {
 		return err
 	}

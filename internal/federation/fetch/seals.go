@@ -1,11 +1,13 @@
 package fetch
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
 	"example.org/entente/internal/format/block"
 	"example.org/entente/internal/model/frontier"
+	"example.org/entente/internal/model/sharing"
 	"example.org/entente/internal/platform/rpc"
 )
 
@@ -26,7 +28,7 @@ const (
 	MostHops  = 3
 )
 
-// Seals asks the origin, or failing a link to it the other networks but one.
+// Seals asks the origin, or failing a link to it the other networks but the one for which it asks.
 // The answer has an entry for each span, nil where there is no seal to be had.
 func (c *Client) Seals(ctx context.Context, req SealRequest, except string) []*block.Seal {
 	state, origin := c.Board.State(), req.Spans[0].Log.Origin
@@ -43,6 +45,10 @@ func (c *Client) Seals(ctx context.Context, req SealRequest, except string) []*b
 		turn := int(c.sealCalls.Add(1))
 		groups := map[string][]int{}
 		for i, span := range req.Spans {
+			// A seal would confirm a guess at the records, and the request shows a relay how many there are.
+			if rules := state.Sharing(); rules.Access(span.Log, network, cmp.Or(except, network)) != sharing.Given {
+				continue
+			}
 			if replicas := theirs.Replicas(span.Log.Partition); seals[i] == nil && len(replicas) > 0 {
 				store := slices.Sorted(slices.Values(replicas))[turn%len(replicas)]
 				groups[store] = append(groups[store], i)

@@ -156,9 +156,9 @@ func (b *borrower) peersOpening() (lacking bool) {
 // round fetches the most pressing tier that is lacking, or else any patches that are due.
 func (b *borrower) round() (got, failed bool) {
 	pl := b.puller
-	if v := pl.Catalog.Known(inventory.Subject{Network: b.origin, Scope: inventory.Own}); v != b.seen {
+	if v := pl.Catalog.Known(pl.owedBy(b.origin)); v != b.seen {
 		b.seen = v
-		b.listed, b.silent = v.Partitions()
+		b.listed, b.silent = v.Partitions(pl.Board.State().Sharing(), pl.home)
 		for p, r := range b.refusals {
 			if r.astray {
 				b.refusals[p] = refusal{times: r.times}
@@ -300,7 +300,7 @@ func (b *borrower) loan(p record.Partition, f summarysync.Forecast, patch bool) 
 	case !pl.Later(b.origin, at, pl.ImportPoint(key).Imported) || pl.HoldsPoint(b.origin) || b.silent[p]:
 		return nil
 	case chain == nil && pl.Limits.Worth(f) && len(lacking) > 0:
-		l.Scope, l.Tiers = summarysync.Opening(key, held, lacking), summarysync.Urgent
+		l.Scope, l.Tiers = pl.opening(key, held, lacking), summarysync.Urgent
 	case chain == nil:
 		return nil
 	case chain.Tiers != summarysync.All && !chain.Patched() && hopeful && (!chain.Patchable() || !b.refusals[p].bulky && !pl.Limits.Needless(f)):
@@ -316,7 +316,7 @@ func (b *borrower) loan(p record.Partition, f summarysync.Forecast, patch bool) 
 	case len(lacking) == 0:
 		return nil
 	default:
-		l.Scope, l.basis = summarysync.Opening(key, held, lacking), basis
+		l.Scope, l.basis = pl.opening(key, held, lacking), basis
 	}
 	if l.most == 0 {
 		return nil
@@ -392,6 +392,8 @@ func (b *borrower) prepare(next fetch.Way, loans []*loan) (ready []*loan, err er
 			pl.Summaries.Renew(key, l.Follows, l.At)
 		} else if err := l.Scope.Check(); err != nil {
 			b.note(&l.Piece, err)
+		} else if !l.Scope.MayShow(pl.Board.State().Sharing(), next.Network) {
+			b.note(&l.Piece, summarysync.ErrWithheld)
 		} else {
 			ready = append(ready, l)
 		}

@@ -236,13 +236,13 @@ func (im *importer) assign(key summarysync.Key, chain *summarysync.Chain, backlo
 	c := &commission{piece: summarysync.Piece{At: at, Tiers: summarysync.All}, most: most, missing: summarysync.All, kind: schedule.OtherRows}
 	switch {
 	case chain == nil:
-		c.piece.Scope, c.opening, c.brief = summarysync.Opening(key, held, sh.debt.lacking), true, r.brief
+		c.piece.Scope, c.opening, c.brief = pl.opening(key, held, sh.debt.lacking), true, r.brief
 	case patchable:
 		c.piece, c.basis, c.most, c.kind = chain.Patch(held, sh.debt.lacking, at), basis, summarysync.MostBody, schedule.Patch
 		news := c.piece.Scope.New
 		// After a cut, a patch may be as large as a first summary, so urgent things go first in it too.
 		if frontier.Count(news) >= logstore.SmallBlock || len(news) > 0 && sh.patched.Before(im.flipped) {
-			if c.kind = schedule.HazardRows; chain.Tiers&summarysync.Urgent != 0 && slices.ContainsFunc(news, func(span frontier.Span) bool { return span.Log.Lane == frontier.Urgent }) {
+			if c.kind = schedule.HazardRows; chain.Tiers&summarysync.Urgent != 0 && slices.ContainsFunc(news, func(span frontier.Span) bool { return span.Log.Lane.Plain() == frontier.Urgent }) {
 				c.piece.Tiers, c.kind = summarysync.Urgent, schedule.UrgentRows
 			}
 		} else if !r.patch {
@@ -251,7 +251,7 @@ func (im *importer) assign(key summarysync.Key, chain *summarysync.Chain, backlo
 		c.missing, backlog = c.piece.Tiers, schedule.Backlog{All: bytesOf(news)}
 	case r.patch:
 		// It comes in one piece, so that the old one stands until then. The urgent tier is in it, so it goes ahead of all history.
-		c.piece.Scope, c.basis, c.kind = summarysync.Opening(key, held, sh.debt.lacking), basis, schedule.Patch
+		c.piece.Scope, c.basis, c.kind = pl.opening(key, held, sh.debt.lacking), basis, schedule.Patch
 	default:
 		return
 	}

@@ -13,6 +13,7 @@ import (
 	"example.org/entente/internal/federation/schedule"
 	"example.org/entente/internal/federation/summarysync"
 	"example.org/entente/internal/federation/verify"
+	"example.org/entente/internal/format/summary"
 	"example.org/entente/internal/platform/rpc"
 )
 
@@ -118,6 +119,8 @@ func (pl *Puller) setAsks(scope *summarysync.Scope, most int64, readers ...strin
 		return network == scope.Key.Origin || !slices.ContainsFunc(readers, func(reader string) bool { return reader != network && state.Withholds(network, reader) })
 	})
 	asks, err := pl.Picture.Partition(scope.Key.Partition).Wanting(scope.Key.Origin, secret...)
+	readers = append(slices.Clip(readers), pl.home)
+	asks = slices.DeleteFunc(asks, func(a summary.Ask) bool { return state.Sharing().Secret(a.Thing, readers...) })
 	scope.SetAsks(asks, most)
 	return err
 }

@@ -130,7 +130,7 @@ func (pl *Puller) Backlogs() (all, urgent map[string]int64) {
 		im := v.(*importer)
 		owed := im.owed()
 		all[im.partner] = int64(frontier.Count(owed))
-		urgent[im.partner] = int64(frontier.Count(slices.DeleteFunc(owed, func(span frontier.Span) bool { return span.Log.Lane != frontier.Urgent })))
+		urgent[im.partner] = int64(frontier.Count(slices.DeleteFunc(owed, func(span frontier.Span) bool { return span.Log.Lane.Plain() != frontier.Urgent })))
 		return true
 	})
 	return all, urgent

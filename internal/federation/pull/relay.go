@@ -45,16 +45,24 @@ func (pl *Puller) runRelayed() {
 	}
 }
 
+// owedBy returns the subject of the inventories that list all that home may have of an origin's own logs.
+func (pl *Puller) owedBy(origin string) inventory.Subject {
+	if pl.Board.State().Sharing().Entrusts(origin, pl.home) {
+		return inventory.Subject{Network: origin, Scope: inventory.Entrusted}
+	}
+	return inventory.Subject{Network: origin, Scope: inventory.Own}
+}
+
 func (pl *Puller) earn(origin string, r *relaying) {
 	losses := pl.Losses()
-	of := inventory.Subject{Network: origin, Scope: inventory.Own}
+	of := pl.owedBy(origin)
 	pl.Catalog.Refresh(of)
 	if v := pl.Catalog.Known(of); v != r.seen {
 		if r.seen != nil && r.seen.Head.Signature != nil { // the first may be one that the relay has long held
 			pl.Catalog.NoteRelayed(origin)
 		}
 		r.seen = v
-		listed, silent := v.Partitions()
+		listed, silent := v.Partitions(pl.Board.State().Sharing(), pl.home)
 		for p, spans := range listed {
 			if r.losses[p] != losses[p] {
 				r.losses[p], r.debts[p] = losses[p], debt{}

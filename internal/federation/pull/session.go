@@ -14,8 +14,8 @@ import (
 	"example.org/entente/internal/federation/fetch"
 	"example.org/entente/internal/federation/schedule"
 	"example.org/entente/internal/federation/watch"
-	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/sharing"
 	"example.org/entente/internal/model/watermark"
 	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/platform/rpc"
@@ -24,14 +24,16 @@ import (
 
 // A plan is what one session is to follow.
 type plan struct {
-	parts  []record.Partition
-	losses []int // the standing's count for each
-	relay  []string
-	paused []string // the networks whose records are taken from nobody
+	parts   []record.Partition
+	losses  []int // the standing's count for each
+	relay   []string
+	without []sharing.Omission // see watch.Request
+	paused  []string           // the networks whose records are taken from nobody
 }
 
 func (p plan) equal(q plan) bool {
-	return slices.Equal(p.parts, q.parts) && slices.Equal(p.losses, q.losses) && slices.Equal(p.relay, q.relay) && slices.Equal(p.paused, q.paused)
+	return slices.Equal(p.parts, q.parts) && slices.Equal(p.losses, q.losses) && slices.Equal(p.relay, q.relay) && slices.Equal(p.paused, q.paused) &&
+		slices.Equal(p.without, q.without)
 }
 
 // A session is the receiving end of a watch on one of the partner's stores.
@@ -46,7 +48,8 @@ type session struct {
 	room       int64 // see watch.Request; it shrinks when a watch falls behind
 	slow       int   // watches in a row that the link was too slow for; each doubles the patience with the next
 	overflowed bool  // the present watch has offered more than could be queued, so it earns no import point
-	foretold   bool  // it has said what is coming
+	mixed      mixed
+	foretold   bool // it has said what is coming
 }
 
 var (
@@ -147,8 +150,8 @@ func (se *session) watch(gateway string) error {
 	defer overdue.Stop()
 	challenge := attest.NewChallenge()
 	req := watch.Request{
-		Holding: watch.HoldingOf(pl.Ledger, se.plan.parts, func(log frontier.Log) bool { return log.Lane.Shared() }), Relay: se.plan.relay, Room: se.room,
-		Challenge: challenge.Bytes(), Digests: true, Shortfalls: true, Site: pl.Board.State().Site(im.partner),
+		Holding: im.holding(se.plan.parts), Relay: se.plan.relay, Room: se.room,
+		Challenge: challenge.Bytes(), Digests: true, Shortfalls: true, Without: se.plan.without, Site: pl.Board.State().Site(im.partner),
 	}
 	stream, err := fetch.CallWatch.Open(ctx, from, req)
 	if err != nil {
@@ -231,7 +234,7 @@ func (se *session) receive(from rpc.Endpoint, d watch.Delivery, first bool) erro
 		for _, p := range se.plan.parts {
 			im.shares[p].debt = debt{}
 		}
-		se.overflowed, se.foretold = false, false
+		se.overflowed, se.foretold, se.mixed.spans = false, false, nil
 	}
 	lacking := se.queue(d.Wants)
 	// It is said once in a watch, so it cannot pile up.
@@ -270,7 +273,7 @@ func (se *session) receive(from rpc.Endpoint, d watch.Delivery, first bool) erro
 		im.summarise()
 		im.wake.Raise()
 	}
-	if se.overflowed && im.scheduler.Len() < MostWants/2 {
+	if se.overflowed && im.scheduler.Len() < MostWants/2 || !d.Opening && se.mixed.due(pl.Board.State().Sharing(), pl.home) {
 		return errRenew
 	}
 	return nil
@@ -286,7 +289,7 @@ func (se *session) queue(offers []schedule.Want) (lacking bool) {
 	im, pl, now := se.importer, se.importer.puller, time.Now()
 	for _, offer := range offers {
 		for _, span := range im.divide(pl.Ledger.Lacks(offer.Span)) {
-			if im.scheduler.Len() >= MostWants {
+			if im.scheduler.Len()+len(se.mixed.spans) >= MostWants {
 				se.overflowed = true
 				return true
 			}
@@ -310,7 +313,9 @@ func (se *session) queue(offers []schedule.Want) (lacking bool) {
 			default:
 				continue
 			}
-			im.scheduler.Put(w)
+			if span.Log.Origin != im.partner || !se.mixed.awaits(pl.Board.State().Sharing(), pl.home, span) {
+				im.scheduler.Put(w)
+			}
 		}
 	}
 	return lacking

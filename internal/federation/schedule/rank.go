@@ -63,7 +63,7 @@ func (r rank) isSummary() bool { return slices.Contains(rankOfRows[UrgentRows:],
 
 func (q *Queue) rank(w Want) rank {
 	byLane := func(urgent, other rank) rank {
-		if w.Span.Log.Lane == frontier.Urgent {
+		if w.Span.Log.Lane.Plain() == frontier.Urgent {
 			return urgent
 		}
 		return other
@@ -75,7 +75,7 @@ func (q *Queue) rank(w Want) rank {
 		place = places[w.Span.Log.Partition]
 	}
 	if place == Halved {
-		if place = Deferred; w.Span.Log.Lane == frontier.Urgent {
+		if place = Deferred; w.Span.Log.Lane.Plain() == frontier.Urgent {
 			place = Usual
 		}
 	}
@@ -156,7 +156,7 @@ func (b *Backlog) add(w Want, bytes int64) {
 	if w.Kind != Records || w.News && !w.Old {
 		return
 	}
-	if b.All += bytes; w.Span.Log.Lane == frontier.Urgent {
+	if b.All += bytes; w.Span.Log.Lane.Plain() == frontier.Urgent {
 		b.Urgent += bytes
 	}
 }

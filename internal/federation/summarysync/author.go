@@ -8,6 +8,7 @@ import (
 
 	"example.org/entente/internal/format/block"
 	format "example.org/entente/internal/format/summary"
+	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/verdict"
 	"example.org/entente/internal/storage/picture"
@@ -51,6 +52,11 @@ type Author struct {
 
 // Make returns a piece, or why it cannot be had from this store.
 func (a *Author) Make(policy *verdict.Policy, req *Request) (Signed, error) {
+	return a.MakeWithout(policy, req, func(frontier.Span) bool { return false })
+}
+
+// MakeWithout is Make, and does not read the spans of the base that are known to add to no row.
+func (a *Author) MakeWithout(policy *verdict.Policy, req *Request, idle func(frontier.Span) bool) (Signed, error) {
 	policy = policy.Shared()
 	p := Piece{Scope: req.Scope, Tiers: req.Tiers, Signed: Signed{Basis: format.Basis(policy, req.Scope.Key.Origin), Signer: a.Signer.KeyID()}}
 	if req.Basis != (Basis{}) && req.Basis != p.Signed.Basis {
@@ -58,7 +64,9 @@ func (a *Author) Make(policy *verdict.Policy, req *Request) (Signed, error) {
 	}
 	name := func(tier Tiers) digest { return digestOf(req.Scope, tier, p.Signed.Basis) }
 	if p.Signed.Body = a.take(name(req.Tiers)); p.Signed.Body == nil {
-		made, err := bodies(a.stock(req.Scope.Key), policy, &req.Scope, req.Tiers)
+		read := req.Scope
+		read.Base = slices.DeleteFunc(slices.Clone(read.Base), idle)
+		made, err := bodies(a.stock(req.Scope.Key), policy, &read, req.Tiers)
 		if err != nil {
 			return Signed{}, err
 		}

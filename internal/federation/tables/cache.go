@@ -20,6 +20,7 @@ var ErrNoRoom = errors.New("no room for another table of sources")
 type Key struct {
 	Origin, Importer string
 	Name             Name
+	Withheld         string // at the origin, the kinds that the importer could not have when it was made
 }
 
 // A Cache keeps tables within some memory. It is safe for concurrent use.

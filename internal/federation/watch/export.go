@@ -18,6 +18,7 @@ import (
 	"example.org/entente/internal/format/block"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/sharing"
 	"example.org/entente/internal/model/watermark"
 	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/platform/rpc"
@@ -39,9 +40,12 @@ type export struct {
 	// those that it gets directly are only mentioned now and then, in case it has lost any.
 	prompt, rest []frontier.Frontier
 	looked       []frontier.Frontier // what was offerable when prompt was last drawn from it
+	rules        *sharing.Rules      // under which that was done
 	room         *rate.Limiter
 	restAt       time.Time
 	served       [record.Partitions]bool // those whose first offers have been drawn up
+	uncopied     [record.Partitions]bool // those with mixed logs that cannot even be named
+	entrusting   bool                    // the bulletin in hand encloses some restricted kind
 	shortfall    shortfall               // as last told
 	governance   uint64                  // as last told
 	opening      []frontier.Span         // the first offers, while they take more than one bulletin
@@ -73,6 +77,9 @@ func (x Exporter) Serve(ctx context.Context, watcher string, req Request, w io.W
 		// A point vouches for the revocations that were made before it, too.
 		if !x.Replica.HadLease(made) {
 			b.At, b.Except = watermark.Point{}, nil
+		}
+		if err := e.heedRules(&b, made); err != nil {
+			return err
 		}
 		if err := e.tellGovernance(out); err != nil {
 			return err
@@ -179,10 +186,10 @@ func (e *export) next(ctx context.Context) (b Bulletin, err error) {
 		}
 	}
 	offerable, unsaved := round.Offerable(ctx, ready)
-	if b.At != (watermark.Point{}) {
-		b.Except = append(b.Except, unsaved...)
-	}
 	opening, fresh, rest := e.look(offerable)
+	if b.At != (watermark.Point{}) {
+		b.Except = slices.Concat(b.Except, unsaved, e.asked(func(p record.Partition) bool { return e.uncopied[p] }))
+	}
 	b.Offers = rest
 	if err := e.enclose(&b, append(e.recent, fresh...)); err != nil {
 		return b, err
@@ -207,6 +214,10 @@ func (e *export) look(offerable map[record.Partition]frontier.Frontier) (opening
 	const restEvery = 10 * time.Second
 	tellRest := time.Since(e.restAt) > restEvery
 	withholds := e.Replica.Withholds(e.watcher)
+	if rules := e.Replica.Sharing(); rules != e.rules {
+		e.rules = rules
+		clear(e.looked)
+	}
 	if tellRest {
 		e.restAt = time.Now()
 	}
@@ -217,6 +228,7 @@ func (e *export) look(offerable map[record.Partition]frontier.Frontier) (opening
 		}
 		all = all.Only(func(log frontier.Log) bool { return !withholds(log.Origin) })
 		e.looked[i] = all // a copy if anything is withheld, so that is looked at again
+		all = e.listing(p, all)
 		prompt := all.Only(e.isPrompt)
 		if e.served[p] {
 			fresh = append(fresh, prompt.Minus(e.prompt[i])...)
@@ -235,7 +247,7 @@ func (e *export) look(offerable map[record.Partition]frontier.Frontier) (opening
 	return opening, fresh, rest
 }
 
-func byLane(x, y frontier.Span) int { return cmp.Compare(x.Log.Lane, y.Log.Lane) }
+func byLane(x, y frontier.Span) int { return cmp.Compare(x.Log.Lane.Plain(), y.Log.Lane.Plain()) }
 
 // openingPage gives a bulletin the next of the first offers. It has a point only if nothing is left to tell.
 func (e *export) openingPage(b Bulletin) Bulletin {
@@ -252,7 +264,11 @@ func (e *export) openingPage(b Bulletin) Bulletin {
 func (e *export) offer(b Bulletin, spans []frontier.Span) Bulletin {
 	b.Offers = spans
 	for _, span := range spans {
-		b.Sizes = append(b.Sizes, uint32(min(e.Logs.Weigh(span)/sizeUnit+1, math.MaxUint32)))
+		size := uint32(1)
+		if e.gives(span) {
+			size = uint32(min(e.Logs.Weigh(span)/sizeUnit+1, math.MaxUint32))
+		}
+		b.Sizes = append(b.Sizes, size)
 	}
 	return b
 }
@@ -263,7 +279,7 @@ func (e *export) enclose(b *Bulletin, fresh []frontier.Span) (err error) {
 	slices.SortStableFunc(fresh, byLane)
 	for _, span := range fresh {
 		size := e.Logs.Weigh(span)
-		if span.Log.Origin != e.Logs.Home || span.Len() >= logstore.SmallBlock || size > largestEnclosed || !e.room.AllowN(now, int(size)) {
+		if span.Log.Origin != e.Logs.Home || !e.gives(span) || span.Len() >= logstore.SmallBlock || size > largestEnclosed || !e.room.AllowN(now, int(size)) {
 			b.Offers = append(b.Offers, span)
 			continue
 		}
@@ -271,6 +287,7 @@ func (e *export) enclose(b *Bulletin, fresh []frontier.Span) (err error) {
 		if err != nil {
 			return err
 		}
+		e.entrusting = e.entrusting || span.Log.Lane.Kind() >= 0
 		for _, block := range blocks {
 			block.Seal = block.Seal.Bare()
 			b.Blocks = append(b.Blocks, block)

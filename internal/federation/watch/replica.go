@@ -7,6 +7,7 @@ import (
 	"example.org/entente/internal/format/block"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/sharing"
 	"example.org/entente/internal/model/watermark"
 	"example.org/entente/internal/storage/logstore"
 )
@@ -25,6 +26,9 @@ type Replica interface {
 	MayServe(watcher string) error
 	// Withholds returns the test for origins whose logs a watcher may not have.
 	Withholds(watcher string) func(origin string) bool
+	Sharing() *sharing.Rules
+	// Copied returns the spans of a partition's home logs whose copies lie within a frontier.
+	Copied(p record.Partition, held frontier.Frontier) frontier.Frontier
 	// Governance returns the digest of the documents that a watcher must take before the next bulletin.
 	Governance(watcher string) uint64
 	// HadLease reports whether the store held every document that was in force at some time.

@@ -6,7 +6,7 @@
 // For each bulletin an Exporter reads the clock, meets a majority, and only then looks at its logs. So:
 //
 //   - nothing of home's is offered until a majority holds it, and no home-only or private log ever is;
-//   - a bulletin's point follows the offer of everything that was saved before that time;
+//   - a bulletin's point follows the offer of everything that was saved before that time, but for the kinds that the watcher does without;
 //   - a partition that cannot be vouched for is excepted from the point, and holds up no other.
 package watch
 
@@ -18,6 +18,7 @@ import (
 	"example.org/entente/internal/format/block"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/sharing"
 	"example.org/entente/internal/model/watermark"
 )
 
@@ -40,6 +41,8 @@ type Request struct {
 	Shortfalls bool `cbor:",omitempty"`
 	// Site is the latest of the sender's network that the watcher knows of. An earlier one gives it nothing.
 	Site uint64 `cbor:",omitempty"`
+	// Without is what the watcher knows to be withheld from it, and so marks as partial. It gets no point that leaves out more.
+	Without []sharing.Omission `cbor:",omitempty"`
 }
 
 // A shortfall names the partitions of a watch that its store cannot serve now, because it

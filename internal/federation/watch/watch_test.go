@@ -14,6 +14,7 @@ import (
 	"example.org/entente/internal/federation/schedule"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/sharing"
 	"example.org/entente/internal/model/watermark"
 	"example.org/entente/internal/platform/trust"
 	"example.org/entente/internal/storage/logstore"
@@ -39,6 +40,7 @@ type replica struct {
 
 func (*replica) MayServe(string) error              { return nil }
 func (*replica) Withholds(string) func(string) bool { return func(string) bool { return false } }
+func (*replica) Sharing() *sharing.Rules            { return nil }
 func (*replica) Governance(string) uint64           { return 1 }
 func (*replica) HadLease(time.Time) bool            { return true }
 func (*replica) ConfirmTime(context.Context)        {}
@@ -47,6 +49,8 @@ func (*replica) Partners() int                      { return 1 }
 func (r *replica) Round() Round                     { return r }
 func (*replica) Ready(record.Partition) bool        { return true }
 func (*replica) Intact() error                      { return nil }
+
+func (*replica) Copied(record.Partition, frontier.Frontier) frontier.Frontier { return nil }
 
 func (*replica) SplitRecent(spans []frontier.Span) (rest, recent []frontier.Span) {
 	return slices.Clip(spans[:len(spans)/2]), spans[len(spans)/2:]

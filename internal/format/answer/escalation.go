@@ -48,6 +48,7 @@ type Resolution struct {
 	Status   string       `json:"status"`
 	Value    record.Value `json:"value"`
 	Hazard   bool         `json:"hazard,omitempty"`
+	Partial  bool         `json:"partial,omitempty"`
 	Overdue  bool         `json:"overdue,omitempty"`
 	HomeOnly bool         `json:"home_only,omitempty"`
 

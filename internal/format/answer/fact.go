@@ -73,9 +73,10 @@ type Summary struct {
 	Status      string         `json:"status" doc:"settled, contested, hearsay or unknown."`
 	Value       record.Value   `json:"value" doc:"For a contested fact, its most cautious value. Null when there is none."`
 	Hazard      bool           `json:"hazard,omitempty" doc:"The treaty counts the value as a danger."`
-	Clear       bool           `json:"clear,omitempty" doc:"The fact is settled on its all-clear value, such as open, is in no queue, and is not overdue."`
+	Clear       bool           `json:"clear,omitempty" doc:"The fact is settled on its all-clear value, such as open, is in no queue, and is neither overdue nor partial."`
 	Due         *time.Time     `json:"due,omitempty" doc:"When the value needs a new report, or was said to end, on the timeline of the network that reported it. Absent if it never does."`
 	Overdue     bool           `json:"overdue,omitempty" doc:"That time has passed, or no clock can tell that it has not. The value stands, but is not clear."`
+	Partial     bool           `json:"partial,omitempty" doc:"Some member does not share this kind of thing with this network, so it may know of a hazard. The value stands, but is not clear."`
 	WasClear    bool           `json:"-" cbor:"was_clear,omitempty"` // see ClearButForAge
 	Rule        string         `json:"rule" doc:"The rule that decided."`
 	Rank        int            `json:"rank,omitempty" doc:"How urgently an escalated fact needs a decision. Higher is more urgent."`

@@ -45,6 +45,7 @@ type Cell struct {
 	Counts
 	Hazards int64 `json:"hazards" doc:"How many of them show a hazard, whatever its status."`
 	Overdue int64 `json:"overdue" doc:"How many of them show a fact that is overdue, and is no hazard."`
+	Partial int64 `json:"partial,omitempty" doc:"How many of the others show a fact that is partial, and is no hazard."`
 }
 
 // A Tile is what one square of the map shows: single things if it has few

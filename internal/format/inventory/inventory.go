@@ -22,17 +22,18 @@ const purpose = "inventory 1"
 // A Scope says which logs an inventory lists.
 type Scope uint8
 
-// The scopes, narrowest first.
+// The scopes. One that leaves the network lists nothing that is withheld from those for whom it is made.
 const (
-	Own    Scope = iota // the network's own shared logs
-	Shared              // the shared logs of every origin
-	Whole               // every log; it never leaves the network
+	Own       Scope = iota // the network's own shared logs
+	Shared                 // the shared logs of every origin
+	Whole                  // every log; it never leaves the network
+	Entrusted              // Own, for the members that are given some restricted kind
 )
 
 // Has reports whether a log is in this scope of a network.
 func (s Scope) Has(network string, log frontier.Log) bool {
 	home := log.Origin == network
-	return log.Lane.Shared() && (home || s >= Shared) || home && s == Whole
+	return log.Lane.Shared() && (home || s == Shared || s == Whole) || home && s == Whole
 }
 
 // A Subject is whose inventory, and of what.

@@ -8,6 +8,7 @@ import (
 
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/sharing"
 )
 
 // An inventory that others may pass on lists notes: spans of lives that no store has. They are under its
@@ -17,6 +18,8 @@ const (
 	revocationLife
 	sharedRevocationLife
 	theftLife
+	omissionLife
+	partialLife
 )
 
 // notesOrigin is the origin of the notes in an inventory of the Shared scope. It is no network's name,
@@ -65,9 +68,9 @@ func (v *Inventory) LacksRevocations(state Documents) bool {
 // ErrWithheld is why the time of a genuine inventory that LacksRevocations is no import point.
 var ErrWithheld = errors.New("it came without a revocation that it names")
 
-// Partitions returns the records that are listed of each partition, and those of which nothing is said.
-func (v *Inventory) Partitions() (listed [record.Partitions][]frontier.Span, silent [record.Partitions]bool) {
-	for _, s := range v.Spans {
+// Partitions returns the records that are listed of each partition, and those of which nothing is said to a reader.
+func (v *Inventory) Partitions(rules *sharing.Rules, reader string) (listed [record.Partitions][]frontier.Span, silent [record.Partitions]bool) {
+	for _, s := range v.For(rules, reader) {
 		switch p := s.Log.Partition; s.Log.Life {
 		case silenceLife:
 			silent[p] = true

@@ -106,6 +106,7 @@ var columns = []column{
 	{"due", label, func(r *row) string { return instant(r.Due, "") }},
 	{"overdue", boolean, func(r *row) string { return strconv.FormatBool(r.Overdue) }},
 	{"known_at", label, func(r *row) string { return r.known }},
+	{"partial", boolean, func(r *row) string { return strconv.FormatBool(r.Partial) }},
 }
 
 // decimalOf spells a number with a point. Without one, a first page of whole numbers would make the field an integer.

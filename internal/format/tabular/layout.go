@@ -172,5 +172,8 @@ func doubtOf(fact *answer.Summary) string {
 	if fact.Overdue {
 		words = append(words, "overdue")
 	}
+	if fact.Partial {
+		words = append(words, "partial")
+	}
 	return strings.Join(words, " ")
 }

@@ -82,13 +82,14 @@ func (r *Rules) MayName(log frontier.Log, readers ...string) bool {
 	return log.Lane.Kind() < 0 || r.Access(log, readers...) == Given
 }
 
-// Listing returns what some readers must hold of one partition of an origin's own logs, to have all that they are owed.
-// Mixed logs are left out as far as the origin has copied them. If it is not whole, no list can give them an import point yet.
-func (r *Rules) Listing(own frontier.Frontier, copied func() frontier.Frontier, readers ...string) (listed frontier.Frontier, whole bool) {
-	listed, whole = own.Only(func(log frontier.Log) bool { return r.Access(log, readers...) == Given }), true
-	if len(listed) == len(own) {
+// Listing returns what a network may tell some readers that it holds of one partition: what they may have, and
+// its own mixed logs as far as it has not copied them. If it is not whole, no list can give them an import point yet.
+func (r *Rules) Listing(network string, held frontier.Frontier, copied func() frontier.Frontier, readers ...string) (listed frontier.Frontier, whole bool) {
+	listed, whole = held.Only(func(log frontier.Log) bool { return r.Access(log, readers...) == Given }), true
+	if len(listed) == len(held) {
 		return listed, true
 	}
+	own := held.Only(func(log frontier.Log) bool { return log.Origin == network })
 	named := slices.DeleteFunc(r.Uncopied(own, copied, readers...), func(span frontier.Span) bool {
 		secret := !r.MayName(span.Log, readers...)
 		whole = whole && !secret

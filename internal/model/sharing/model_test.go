@@ -176,11 +176,12 @@ func (w *world) meet(from, to *network, arrives func(frontier.Log) bool, summary
 	if to.held = to.held.Plus(given...); to.old && slices.ContainsFunc(given, func(s frontier.Span) bool { return s.Log.Lane > frontier.Bulk }) {
 		w.broken = fmt.Errorf("%s was sent a lane that it cannot read", to.name)
 	}
-	if spans, whole := rules.Listing(from.own(), w.copied(from), to.name); whole {
+	if spans, whole := rules.Listing(from.name, from.own(), w.copied(from), to.name); whole {
 		from.listings[from.name] = listing{w.now, spans, rules.Omissions(from.name, to.name)}
 	}
 	for origin, l := range from.listings {
-		if origin == to.name || slices.ContainsFunc(l.spans, func(e frontier.Entry) bool { return !rules.MayName(e.Log, to.name) }) {
+		if origin == to.name || !Covers(l.omitted, rules.Omissions(origin, to.name)) ||
+			slices.ContainsFunc(l.spans, func(e frontier.Entry) bool { return !rules.MayName(e.Log, to.name) }) {
 			continue
 		}
 		marks := marked

@@ -130,6 +130,16 @@ func (r *Rules) Next(network, kind string, all bool, with []string) *Rule {
 	return &Rule{mvregister.Replace(r.setting(network, kind).standing), kind, all, slices.Compact(slices.Sorted(slices.Values(with)))}
 }
 
+// Supposing returns the rules as they would be with one more edit.
+func (r *Rules) Supposing(network string, edit *Rule) *Rules {
+	signed, edits := Signed{}, map[string][]*Rule{}
+	if r != nil {
+		signed, edits = r.signed, maps.Clone(r.signed.Rules)
+	}
+	signed.Rules, edits[network] = edits, append(slices.Clip(edits[network]), edit)
+	return New(signed)
+}
+
 // Audience returns whom a network's rule for a kind names. Of rival edits, each must name them.
 func (r *Rules) Audience(network, kind string) (all bool, with []string) {
 	s := r.setting(network, kind)
@@ -173,4 +183,23 @@ func (r *Rules) Withheld(origin string, readers ...string) (kinds []string) {
 		}
 	}
 	return kinds
+}
+
+// Secret reports whether any network keeps a thing's kind from any of some readers.
+func (r *Rules) Secret(thing string, readers ...string) bool {
+	if r == nil {
+		return false
+	}
+	kind := KindOf(thing)
+	for origin := range r.restricted {
+		if slices.ContainsFunc(readers, func(reader string) bool { return r.Withholds(origin, kind, reader) }) {
+			return true
+		}
+	}
+	return false
+}
+
+// Entrusts reports whether an origin gives a reader any kind that it restricts.
+func (r *Rules) Entrusts(origin, reader string) bool {
+	return len(r.Withheld(origin, reader)) < len(r.Restricted(origin))
 }

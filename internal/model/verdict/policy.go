@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/sharing"
 	"example.org/entente/internal/model/timeline"
 	"example.org/entente/internal/model/treaty"
 )
@@ -36,7 +37,9 @@ type Basis struct {
 	// Overlaps are the times in which networks loaded one feed apart.
 	Overlaps []Overlap
 	// Kept are those of them that rest on home-only lists, and that only their own network knows.
-	Kept    []Overlap
+	Kept []Overlap
+	// Sharing says which kinds are partial here, or guarded. It changes no verdict, only what a read says of one.
+	Sharing sharing.Marks
 	Order   *timeline.Order
 	Version string // stands for all of the above, and for RuleVersion
 }

@@ -28,7 +28,7 @@ func (s *stream) label(f answer.Freshness) {
 type exportQuery struct {
 	Thing     string `query:"thing" doc:"Only this thing's observations."`
 	Format    string `query:"format" enum:"ndjson,rows" default:"ndjson" doc:"rows is the stores' own form, with raw stamps."`
-	Shareable bool   `query:"shareable" doc:"Leave home-only observations out. Otherwise they are in, marked home_only."`
+	Shareable bool   `query:"shareable" doc:"Leave home-only observations out, and those of restricted kinds. Otherwise they are in, marked home_only."`
 	ExactParam
 	PartitionParam
 	StaleParam
@@ -56,7 +56,8 @@ func (s *Server) export(ctx context.Context, out *stream, in *exportQuery) error
 		req := query.ObservationsRequest{Thing: in.Thing, Partitions: parts, Stale: in.Stale}
 		return s.reader.Records(ctx, req, out.label, func(run []record.Record) error {
 			if in.Shareable {
-				run = slices.DeleteFunc(slices.Clone(run), func(r record.Record) bool { return r.HomeOnly })
+				marks := s.Store.Policy().Sharing
+				run = slices.DeleteFunc(slices.Clone(run), func(r record.Record) bool { return r.HomeOnly || marks.Of(r.Thing).Guarded })
 			}
 			return yield(run)
 		})

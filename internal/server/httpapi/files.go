@@ -145,7 +145,7 @@ func judgeCase(state *metadata.State, at evidence.Moment, in *caseQuery, receipt
 		}
 	}
 	if c.Receipts() == 0 {
-		return nil, missing(fmt.Errorf("%w on %.100q but home-only reports, which home_only=true includes", query.ErrNotFound, in.Thing), fresh)
+		return nil, missing(fmt.Errorf("%w on %.100q but home-only or restricted reports, which home_only=true includes", query.ErrNotFound, in.Thing), fresh)
 	}
 	return c, nil
 }

@@ -32,6 +32,7 @@ const batchBytes = 4 << 20
 type Store interface {
 	GatherDocuments(ctx context.Context) error
 	Blocks(ctx context.Context, prefer string, spans []frontier.Span) ([]block.Block, error)
+	CopyFor(ctx context.Context, reader string, holds []frontier.Span) error
 	Rationed(ctx context.Context, serve func() error) error
 
 	BeginRestore(ctx context.Context, past *metadata.State) error

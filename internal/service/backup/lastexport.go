@@ -13,6 +13,7 @@ import (
 	"example.org/entente/internal/format/archive"
 	"example.org/entente/internal/format/inventory"
 	"example.org/entente/internal/model/frontier"
+	"example.org/entente/internal/model/sharing"
 	"example.org/entente/internal/model/watermark"
 	"example.org/entente/internal/platform/rpc"
 )
@@ -73,13 +74,15 @@ func (s *Service) serveLastReports(ctx context.Context, held []frontier.Span, w 
 	ours.Add(remaining.Spans...)
 	noted.Add(v.Spans...)
 	lost := ours.Lacks(theirs.Lacks(v.Spans))
+	// The lists were taken for no reader, so they may name what this one may not have.
+	lost = append(lost, slices.DeleteFunc(theirs.Lacks(v.Spans), func(span frontier.Span) bool { return state.Sharing().Access(span.Log, p.With) == sharing.Given })...)
 	theirs.Add(lost...)
 	out := &archiver{service: s, only: noted, takes: func(h metadata.Held) bool { return h.Shared && h.Anchor == state.Anchor() && !h.OfTreaty() }}
 	if out.Writer, err = archive.NewWriter(w, archive.Label{Network: s.Identity.Network, For: p.With}, s.Identity, state.Recipients(p.With)); err != nil {
 		return err
 	}
 	for _, urgent := range []bool{true, false} {
-		lane := slices.DeleteFunc(theirs.Lacks(v.Spans), func(span frontier.Span) bool { return (span.Log.Lane == frontier.Urgent) != urgent })
+		lane := slices.DeleteFunc(theirs.Lacks(v.Spans), func(span frontier.Span) bool { return (span.Log.Lane.Plain() == frontier.Urgent) != urgent })
 		for _, spans := range inventory.ByPartition(lane) {
 			if err := out.blocks(ctx, "", spans); err != nil {
 				return err
@@ -87,7 +90,7 @@ func (s *Service) serveLastReports(ctx context.Context, held []frontier.Span, w 
 		}
 	}
 	// The inventory gives an import point, so it goes only with all that was saved.
-	if len(lost) > 0 || out.withheld || v.Head.Point() == (watermark.Point{}) {
+	if len(lost) > 0 || out.withheld || !v.MayPass(state.Sharing(), p.With) || v.Head.Point() == (watermark.Point{}) {
 		s.Log.Warn("some last reports may not cross by link; 'entente carry export' gives a former partner all that there are", "partner", p.With)
 		return errors.Join(out.documents(), out.Close())
 	}

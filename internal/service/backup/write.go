@@ -14,6 +14,7 @@ import (
 	"example.org/entente/internal/format/archive"
 	"example.org/entente/internal/format/inventory"
 	"example.org/entente/internal/model/frontier"
+	"example.org/entente/internal/model/sharing"
 	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/platform/rpc"
 	"example.org/entente/internal/platform/trust"
@@ -21,7 +22,7 @@ import (
 
 // Backup writes an archive of everything that the network had saved before the call.
 func (s *Service) Backup(ctx context.Context, w io.Writer) error {
-	return s.writeArchive(ctx, w, "", inventory.Whole, inventory.Held{})
+	return s.writeArchive(ctx, w, "", inventory.Whole, nil)
 }
 
 // Carry writes an archive of the shareable records that a partner's last known
@@ -30,18 +31,29 @@ func (s *Service) Carry(ctx context.Context, w io.Writer, partner string, all bo
 	if !s.Board.State().SignedWith(partner) {
 		return fmt.Errorf("%w: partner: %s has no treaty in force with %.70q, and never had one", rpc.ErrRefused, s.Identity.Network, partner)
 	}
-	theirs := inventory.Held{}
+	var theirs []frontier.Span
 	if !all {
-		theirs.Add(s.Catalog.Fresh(ctx, catalog.SharedOf(partner), nil).Spans...)
+		theirs = s.Catalog.Fresh(ctx, catalog.SharedOf(partner), nil).Spans
 	}
 	return s.writeArchive(ctx, w, partner, inventory.Shared, theirs)
 }
 
-func (s *Service) writeArchive(ctx context.Context, w io.Writer, partner string, scope inventory.Scope, omit inventory.Held) error {
+func (s *Service) writeArchive(ctx context.Context, w io.Writer, partner string, scope inventory.Scope, theirs []frontier.Span) error {
 	if err := s.Store.GatherDocuments(ctx); err != nil {
 		return err
 	}
-	own, listings, err := s.Catalog.Taker.Take(ctx, scope)
+	omit := inventory.Held{}
+	omit.Add(theirs...)
+	var readers []string
+	if partner != "" {
+		readers = []string{partner}
+	}
+	if partner != "" && len(s.Board.State().Sharing().Kinds(s.Identity.Network)) > 0 {
+		if err := s.Store.CopyFor(ctx, partner, theirs); err != nil {
+			return err
+		}
+	}
+	own, listings, err := s.Catalog.Taker.Take(ctx, scope, readers...)
 	if err != nil {
 		return err
 	}
@@ -55,7 +67,9 @@ func (s *Service) writeArchive(ctx context.Context, w io.Writer, partner string,
 		return err
 	}
 	for _, l := range listings {
-		allowed := slices.DeleteFunc(omit.Lacks(l.Spans), func(span frontier.Span) bool { return !s.mayCarry(span.Log.Origin, partner) })
+		allowed := slices.DeleteFunc(omit.Lacks(l.Spans), func(span frontier.Span) bool {
+			return !s.mayCarry(span.Log.Origin, partner) || s.Board.State().Sharing().Access(span.Log, readers...) != sharing.Given
+		})
 		for _, spans := range inventory.ByPartition(allowed) {
 			if err := out.blocks(ctx, l.Store, spans); err != nil {
 				return err
@@ -68,7 +82,8 @@ func (s *Service) writeArchive(ctx context.Context, w io.Writer, partner string,
 		return err
 	}
 	for _, v := range inventories {
-		if v.Subject.Network != partner && s.mayCarry(v.Subject.Network, partner) && v.Verify(out.told) == nil {
+		if v.Subject.Network != partner && s.mayCarry(v.Subject.Network, partner) && v.Verify(out.told) == nil &&
+			(partner == "" || v.MayPass(out.told.Sharing(), partner)) {
 			_ = out.Write(archive.Entry{Inventory: v}) // Close reports it
 		}
 	}

@@ -133,9 +133,10 @@ type Omission struct {
 	ShownOtherwise []string `json:"shown_otherwise,omitempty"`
 }
 
-// Shareable returns the case without its home-only reports, noting what that changes.
+// Shareable returns the case without its home-only reports, noting what that changes. Of a kind that a sharing rule guards, no report is left.
 func (c *Case) Shareable() (*Case, error) {
-	receipts := slices.DeleteFunc(slices.Clone(c.receipts), func(r block.Receipt) bool { return !r.Span.Log.Lane.Shared() })
+	guarded := c.state.Sharing().Marks(c.state.Home()).Of(c.Thing).Guarded
+	receipts := slices.DeleteFunc(slices.Clone(c.receipts), func(r block.Receipt) bool { return guarded || !r.Span.Log.Lane.Shared() })
 	omits := len(receipts) < len(c.receipts)
 	if !omits && len(c.policy.Kept) == 0 {
 		whole := *c

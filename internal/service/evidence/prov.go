@@ -187,6 +187,9 @@ func (d Document) verdict(c *Case, v *answer.Verdict, policy string) {
 	if v.Due != nil {
 		a["entente:due"], a["entente:overdue"] = v.Due, v.Overdue
 	}
+	if v.Partial {
+		a["entente:partial"] = true
+	}
 	if v.Rank > 0 {
 		a["entente:rank"], a["entente:reasons"] = v.Rank, v.Reasons
 	}

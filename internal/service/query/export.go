@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -54,7 +55,10 @@ func (r *Reader) Export(ctx context.Context, req ExportRequest, begin func(f ans
 	first := listAsk{Filter: filter, Limit: 2 * MaxLimit, Shapes: true, Shareable: !req.HomeOnly}
 	first.Filter.Shareable = first.Shareable
 	if !req.KnownAt.IsZero() {
-		return r.exportKnownAt(ctx, req, first, begin, yield)
+		marks := r.store.Policy().Sharing // the rules of that time may have guarded less
+		return r.exportKnownAt(ctx, req, first, begin, func(facts []answer.Summary) error {
+			return yield(slices.DeleteFunc(facts, func(s answer.Summary) bool { return first.Shareable && marks.Of(s.Thing).Guarded }))
+		})
 	}
 	if ctx, _, err = r.Links.Mirrored(ctx, parts, req.Stale); err != nil {
 		return err

@@ -103,10 +103,10 @@ func (ask placesAsk) scan(v picture.View, page *topn.Set[nearby]) {
 
 // sharedPlace returns false if the fact has only home-only reports.
 func sharedPlace(row picture.Row) (geometry.Place, bool) {
-	if row.Shared() {
+	if !row.HomeOnly() {
 		return row.Place(), true
 	}
-	s, exists, _ := row.Shareable()
+	s, exists, _ := row.WithoutHomeOnly()
 	return s.Place(), exists
 }
 

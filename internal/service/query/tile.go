@@ -63,7 +63,7 @@ func (r *Reader) Tile(ctx context.Context, req TileRequest) (answer.Tile, error)
 		tile.Cells = append(tile.Cells, answer.Cell{
 			Position: answer.Point{Lon: float64(c.Lon) / things, Lat: float64(c.Lat) / things},
 			Counts:   answer.Counts{Settled: n[verdict.Settled], Hearsay: n[verdict.Hearsay], Unknown: n[verdict.Unknown], Contested: n[verdict.Contested]},
-			Hazards:  c.Hazards, Overdue: c.Overdue,
+			Hazards:  c.Hazards, Overdue: c.Overdue, Partial: c.Partial,
 		})
 	}
 	return tile, err
@@ -92,6 +92,7 @@ type cell struct {
 	ByStatus [4]int64
 	Hazards  int64
 	Overdue  int64
+	Partial  int64
 	Lon, Lat int64
 }
 
@@ -104,7 +105,7 @@ type grid struct {
 func (g *grid) add(c cell) {
 	sum := &g.cells[c.At]
 	sum.At, sum.Lon, sum.Lat = c.At, sum.Lon+c.Lon, sum.Lat+c.Lat
-	sum.Hazards, sum.Overdue = sum.Hazards+c.Hazards, sum.Overdue+c.Overdue
+	sum.Hazards, sum.Overdue, sum.Partial = sum.Hazards+c.Hazards, sum.Overdue+c.Overdue, sum.Partial+c.Partial
 	for status, n := range c.ByStatus {
 		sum.ByStatus[status] += n
 		g.Total += n
@@ -182,12 +183,14 @@ var tileQuery = newSurvey("tile",
 					if !inside || row.Secondary() || box != nil && !box.Touches(row.Place()) {
 						continue
 					}
-					g.HomeOnly = g.HomeOnly || !row.Shared()
+					g.HomeOnly = g.HomeOnly || row.HomeOnly()
 					c := cell{At: at, Lon: int64(math.Round(p.Lon * microdegrees)), Lat: int64(math.Round(p.Lat * microdegrees))}
 					if c.ByStatus[row.Status()] = 1; row.Hazard() {
 						c.Hazards = 1
 					} else if row.Overdue() {
 						c.Overdue = 1
+					} else if row.Partial() {
+						c.Partial = 1
 					}
 					if g.add(c); g.Total <= MaxTileThings {
 						s := row.Summary()

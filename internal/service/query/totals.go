@@ -184,7 +184,7 @@ func (ask *totalsAsk) classOf(row picture.Row) totals.Class {
 	switch {
 	case row.Rank() > 0:
 		return totals.Contested
-	case row.Status() != verdict.Settled:
+	case row.Status() != verdict.Settled || row.Partial():
 		return totals.Unknown
 	case row.Overdue():
 		return totals.Overdue
@@ -228,7 +228,7 @@ func (ask *totalsAsk) count(v picture.View, policy *verdict.Policy, part *totals
 			place, homeOnly = row.Place(), false
 		}
 		if thing.Add(totals.Fact{Attribute: key.Attribute, Value: row.Value(), Hazard: row.Hazard(), Class: ask.classOf(row)}) {
-			homeOnly = homeOnly || !row.Shared()
+			homeOnly = homeOnly || row.HomeOnly()
 		}
 	}
 	end()

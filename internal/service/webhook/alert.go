@@ -119,7 +119,7 @@ func textOfAlert(a *answer.Alert) string {
 	var lines []string
 	for i, list := range [][]answer.Summary{a.Began, a.Ended} {
 		for _, f := range list[:min(len(list), maxNamed)] {
-			line := []string{began, ended}[i] + state(f.Key, f.Status, f.Value, f.Hazard, f.FromSummary, f.Overdue)
+			line := []string{began, ended}[i] + state(f.Key, f.Status, f.Value, f.Hazard, f.FromSummary, f.Overdue, f.Partial)
 			if f.Before != nil && f.Before.Value.Kind < record.Withdrawn {
 				line += " It was " + inert(f.Before.Value.String()) + "."
 			}

@@ -87,7 +87,7 @@ func (s *Service) escalation(ctx context.Context, h hook, n *news, head answer.N
 			e.Cases = append(e.Cases, f)
 		} else {
 			e.Resolved = append(e.Resolved, answer.Resolution{
-				Case: id.String(), Key: f.Key, Status: f.Status, Value: f.Value, Hazard: f.Hazard, Overdue: f.Overdue, HomeOnly: f.HomeOnly, FromSummary: f.FromSummary,
+				Case: id.String(), Key: f.Key, Status: f.Status, Value: f.Value, Hazard: f.Hazard, Overdue: f.Overdue, Partial: f.Partial, HomeOnly: f.HomeOnly, FromSummary: f.FromSummary,
 			})
 		}
 	}

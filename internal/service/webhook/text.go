@@ -21,10 +21,10 @@ const (
 func textOf(e *answer.Escalation) string {
 	var lines []string
 	for _, c := range e.Cases[:min(len(e.Cases), maxNamed)] {
-		lines = append(lines, "Needs a decision: "+state(c.Key, c.Status, c.Value, c.Hazard, c.FromSummary, c.Overdue)+why(c))
+		lines = append(lines, "Needs a decision: "+state(c.Key, c.Status, c.Value, c.Hazard, c.FromSummary, c.Overdue, c.Partial)+why(c))
 	}
 	for _, r := range e.Resolved[:min(len(e.Resolved), maxNamed)] {
-		lines = append(lines, "Left the queue: "+state(r.Key, r.Status, r.Value, r.Hazard, r.FromSummary, r.Overdue))
+		lines = append(lines, "Left the queue: "+state(r.Key, r.Status, r.Value, r.Hazard, r.FromSummary, r.Overdue, r.Partial))
 	}
 	return framed(&e.Notice, "Entente, %s: %d entered the queue or became more urgent, %d left it, %d awaiting a decision.", lines)
 }
@@ -49,7 +49,7 @@ func why(c answer.Summary) string {
 	return " In doubt: " + strings.Join(c.Reasons, ", ") + "."
 }
 
-func state(key answer.Key, status string, v record.Value, hazard, fromSummary, overdue bool) string {
+func state(key answer.Key, status string, v record.Value, hazard, fromSummary, overdue, partial bool) string {
 	value := "without a value"
 	if v.Kind < record.Withdrawn {
 		value = inert(v.String())
@@ -59,6 +59,9 @@ func state(key answer.Key, status string, v record.Value, hazard, fromSummary, o
 	}
 	if overdue {
 		status += ", overdue"
+	}
+	if partial {
+		status += ", partial"
 	}
 	if fromSummary {
 		status += ", on a partner's summary"

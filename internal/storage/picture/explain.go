@@ -194,7 +194,7 @@ func (b *bench) outcome(policy *verdict.Policy) answer.Outcome {
 	v := b.weigh(policy)
 	return answer.Outcome{
 		Status: v.Status.String(), Value: v.Value, Rule: v.Rule.String(), Queued: v.Rank > 0,
-		Hazard: v.Hazard, Clear: v.Concern == verdict.AllClear,
+		Hazard: v.Hazard, Clear: v.Concern == verdict.AllClear && !policy.Sharing.Of(b.entry.Key.Thing).Partial,
 	}
 }
 

@@ -142,7 +142,7 @@ func (v View) lacking(wanted *Interest, m Mark, limit int) ([]counted, error) {
 	}
 	cursors := cursorsOf(slices.DeleteFunc(slices.Clone(v.docket.sheets), func(s *sheet) bool { return s.Changes <= min(m.Count, quiet.changes) && !m.Pass.TakenOver }))
 	cursors.Seek(run.Key{})
-	r := listed{view: v}
+	r, remarked := listed{view: v}, v.remarkedSince(m.Aged)
 	for c := cursors.Least(); c != nil; c = cursors.After(c) {
 		if !c.Key.Fact || c.Size() == 0 || record.IsLink(c.Key.Attribute) {
 			continue
@@ -154,7 +154,7 @@ func (v View) lacking(wanted *Interest, m Mark, limit int) ([]counted, error) {
 			_, isNews = slices.BinarySearch(wanted.Among, c.Key.Thing)
 		}
 		hasAged := !r.due.IsZero() && (then == nil || then.MayBePast(r.due) != Row{&r}.Overdue())
-		if r.changed > m.Pass.Done && (isNews || hasAged) &&
+		if r.changed > m.Pass.Done && (isNews || hasAged || r.news != 0 && remarked(c.Key.Thing)) &&
 			(!wanted.Alerts() || wanted.alerted(Row{&r}, answer.Key{Thing: c.Key.Thing, Attribute: c.Key.Attribute}, isNews, hasAged, m.alertsFrom())) {
 			page.Add(counted{c.Key, r.changed})
 		}

@@ -4,6 +4,8 @@ import (
 	"math"
 	"slices"
 
+	"github.com/zeebo/xxh3"
+
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/timeline"
 )
@@ -28,7 +30,28 @@ func (v View) clock() Clock {
 	return Clock{Frame{v.present.Now.Era, digestOf(v.edition)}, v.present.Now.MS}
 }
 
-func digestOf(e *edition) uint32 { return uint32(e.stance.hash) | 1 }
+func digestOf(e *edition) uint32 {
+	sum := e.stance.hash
+	for kind, mark := range e.policy.Sharing {
+		if mark.Partial {
+			sum += xxh3.HashString(kind)
+		}
+	}
+	return uint32(sum) | 1
+}
+
+// remarkedSince returns the test for things that may have become partial since an earlier read, or ceased to be.
+func (v View) remarkedSince(c Clock) func(thing string) bool {
+	now := v.edition.policy.Sharing
+	if len(now) == 0 || c.Policy == v.clock().Policy {
+		return func(string) bool { return false }
+	}
+	then := v.read.picture.former.where(func(e *edition) bool { return digestOf(e) == c.Policy })
+	return func(thing string) bool {
+		mark := now.Of(thing)
+		return mark.Ruled && (then == nil || then.policy.Sharing.Of(thing).Partial != mark.Partial)
+	}
+}
 
 // presentAt returns the time of an earlier read, or nil if its crossings are forgotten.
 func (v View) presentAt(c Clock) *timeline.Present {

@@ -114,7 +114,7 @@ func (g *Group) Verdicts(attributes []string, inputs Span) (verdicts []answer.Ve
 	place, others := g.choice(g.joint), g.SameAs()
 	for _, attribute := range attributes {
 		if g.pool(b, g.joint, attribute) {
-			v := agedAt(timeline.Present{Now: g.all.now, Order: g.policy.Order}, b.explain(g.policy, inputs))
+			v := agedAt(g.policy, timeline.Present{Now: g.all.now, Order: g.policy.Order}, b.explain(g.policy, inputs))
 			v.Thing, v.SameAs = g.graph.IDs[g.place], others
 			if place.situate(&v.Summary); v.Rank > 0 {
 				v.Case = v.CaseID().String()

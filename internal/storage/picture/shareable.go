@@ -8,9 +8,12 @@ import (
 	"example.org/entente/internal/model/verdict"
 )
 
-// Shared reports whether the row rests on no home-only report, for its verdict or its place.
-func (r Row) Shared() bool {
-	return r.marks&revealsHome == 0 && r.place.shown == r.place.shared && r.memo().Abroad == nil
+// Shared reports whether any other network may be shown the row as it is.
+func (r Row) Shared() bool { return !r.HomeOnly() && !r.sharing().Guarded }
+
+// HomeOnly reports whether the row rests on a home-only report, for its verdict or its place.
+func (r Row) HomeOnly() bool {
+	return r.marks&revealsHome != 0 || r.place.shown != r.place.shared || r.memo().Abroad != nil
 }
 
 // Passes reports whether the row passes its filter as readers at home see it. Only under Filter.Shareable may it not.
@@ -20,7 +23,7 @@ func (r Row) Passes() bool {
 
 // OnlyLoadedBack reports whether all that is home-only in the row is what an export said of it, and that changes nothing.
 func (r Row) OnlyLoadedBack() bool {
-	if r.Shared() || r.place.shown != r.place.shared || r.Doubt() != "" || r.view.memoOf(r.key.Thing).SameAs != nil {
+	if !r.HomeOnly() || r.place.shown != r.place.shared || r.Doubt() != "" || r.view.memoOf(r.key.Thing).SameAs != nil {
 		return false
 	}
 	b := takeBench()
@@ -38,14 +41,22 @@ func (r Row) OnlyLoadedBack() bool {
 	if !loaded {
 		return false
 	}
-	_, _, alike := r.Shareable()
+	_, _, alike := r.WithoutHomeOnly()
 	return alike
 }
 
-// Shareable returns the row as it would be without home-only reports, with its thing's shape.
+// Shareable is WithoutHomeOnly, but there is no such row of a kind that a sharing rule guards.
+func (r Row) Shareable() (s answer.Summary, passes, alike bool) {
+	if r.sharing().Guarded {
+		return answer.Summary{}, false, false
+	}
+	return r.WithoutHomeOnly()
+}
+
+// WithoutHomeOnly returns the row as it would be without home-only reports, with its thing's shape.
 // It passes if there is such a row, and that passes the filter. It is alike unless
 // it would tell its reader something else: another status or value, or another need for a decision.
-func (r Row) Shareable() (s answer.Summary, passes, alike bool) {
+func (r Row) WithoutHomeOnly() (s answer.Summary, passes, alike bool) {
 	s, alike = r.Summary(), true
 	shared := r.listed
 	if abroad := r.memo().Abroad; abroad != nil {
@@ -68,6 +79,9 @@ func (r Row) Shareable() (s answer.Summary, passes, alike bool) {
 		shared = &listed{view: r.view}
 		shared.outcome, shared.authorities = f.outcome(), slices.Clone(b.authorities.names)
 		s = r.view.read.age(policy, b.present(policy, &f, Span{Offset: int(f.inputs)})).Summary
+	}
+	if shared.key = r.key; r.Partial() {
+		s.MarkPartial()
 	}
 	place := detached(r.place.shared)
 	s.Position, s.Geometry, s.HomeOnly = nil, place.Shape, false

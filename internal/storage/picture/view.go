@@ -140,6 +140,9 @@ func (r Row) Summary() answer.Summary {
 	if r.annotate(&s); r.Overdue() {
 		s.MarkOverdue()
 	}
+	if r.Partial() {
+		s.MarkPartial()
+	}
 	r.place.situate(&s)
 	return s
 }

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"time"
 
-	"example.org/entente/client"
 	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/testkit/drill/fleet"
 	"example.org/entente/internal/testkit/drill/part"
@@ -92,14 +91,7 @@ func (d *drill) timeTreaty(ctx context.Context) error {
 		return err
 	}
 	start := time.Now()
-	if err := each(d.world.Networks, func(_ int, n fleet.Network) error {
-		operator, err := client.New(n.Access)
-		if err != nil {
-			return err
-		}
-		defer operator.Close()
-		return operator.Publish(ctx, documents[n.Name]...)
-	}); err != nil {
+	if err := d.publish(ctx, documents); err != nil {
 		return err
 	}
 	if err := within(ctx, func(ctx context.Context) error {

@@ -164,6 +164,9 @@ func (d *drill) prepare(ctx context.Context) error {
 	if err := d.muster(ctx, false); err != nil {
 		return err
 	}
+	if err := d.restrict(ctx); err != nil {
+		return err
+	}
 	return d.linkIDs(ctx)
 }
 

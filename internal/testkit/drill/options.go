@@ -19,6 +19,7 @@ type Options struct {
 	Scale    float64       `default:"0.0005" group:"The storm:" help:"1 is 60 million observations a side, about 2 million things."`
 	Seed     uint64        `default:"1" group:"The storm:" help:"Chooses the storm, and any faults."`
 	Workload storm.Variant `default:"reference" group:"The storm:" help:"reference, uuid, floats, notes, lopsided, loud or field."`
+	Restrict string        `group:"The storm:" placeholder:"KIND" help:"Before the cut, each network signs a rule that shares this kind only with the others."`
 	Linked   float64       `group:"The storm:" placeholder:"SHARE" help:"This share of the things has another id in each network, linked and agreed before the cut."`
 	Storms   int           `default:"1" group:"The storm:" help:"How many storms, each with its merge, on the same stores. The figures are those of the last."`
 	Sources  int           `group:"The storm:" placeholder:"N" help:"Field nodes a side. The default is 4,000, or fewer below a scale of 0.01."`

@@ -128,6 +128,29 @@ func (l *Lab) Amend(edit func([]byte) []byte) (map[string][][]byte, error) {
 	if err := admin.Agree(edit(draft), networks...); err != nil {
 		return nil, err
 	}
+	return l.keep(networks)
+}
+
+// Restrict is Amend for a rule by which each network shares a kind only with the others.
+func (l *Lab) Restrict(kind string) (map[string][][]byte, error) {
+	networks, err := l.load()
+	if err != nil {
+		return nil, err
+	}
+	for _, n := range networks {
+		rule, err := n.ShareRule(kind, n.State.Partners())
+		if err != nil {
+			return nil, err
+		}
+		if err := n.Share(rule); err != nil {
+			return nil, err
+		}
+	}
+	return l.keep(networks)
+}
+
+// keep saves the networks' folders, and returns their documents.
+func (l *Lab) keep(networks []*admin.Network) (map[string][][]byte, error) {
 	documents := map[string][][]byte{}
 	for _, n := range networks {
 		documents[n.Name()] = documentsOf(n)

@@ -66,6 +66,7 @@ export function Shown({ outcome }: { outcome: Outcome }) {
       {mark !== "unknown" && <Said value={outcome.value} />}
       {outcome.status !== "settled" && <span class="status">{outcome.status}</span>}
       {outcome.overdue && <span class="status overdue" title={outcome.due && `A new report was due by ${moment(outcome.due)}. The value stands until one comes.`}>overdue</span>}
+      {outcome.partial && <span class="status overdue" title="Some member does not share this kind of thing with this network, and may know of a hazard.">partial</span>}
       {outcome.rule === "ruled" && <span class="status">by ruling</span>}
       {outcome.status !== "contested" && !!(outcome.queued ?? outcome.rank) && <span class="status contested">queued</span>}
     </span>

@@ -6,6 +6,7 @@ import { listed, plain } from "./format";
 import { useAction, useLive } from "./live";
 import { Caveat, Problem } from "./marks";
 import { describeMandate } from "./meaning";
+import { WhoGetsWhat } from "./sharing";
 import { useSituation } from "./situation";
 import type { Standing, Terms, Treaties } from "./types";
 
@@ -37,6 +38,7 @@ export function Treaty() {
     <article class="page">
       <header><h1>{terms ? `Treaty, version ${terms.version}` : all.data?.in_force === "" ? "No treaty is in force" : "Treaty"}</h1></header>
       {terms && <Summary terms={terms} />}
+      {terms && <WhoGetsWhat members={Object.keys(terms.levels)} />}
       <section>
         <h2>Versions and drafts</h2>
         <Problem error={action.error} />

@@ -26,7 +26,7 @@ export type Import = {
 export type Imports = Record<string, Import>;
 export type Loss = { at: string; rolled_back?: boolean; suspected?: boolean; ended?: "restored" | "accepted" };
 export type Freshness = { imports: Imports; policy_version: string; stale?: boolean; loss?: Loss };
-export type Outcome = { status: Status; value: Value | null; hazard?: boolean; clear?: boolean; overdue?: boolean; due?: string; rule: string; rank?: number; queued?: boolean };
+export type Outcome = { status: Status; value: Value | null; hazard?: boolean; clear?: boolean; overdue?: boolean; partial?: boolean; due?: string; rule: string; rank?: number; queued?: boolean };
 export type Interval = { earliest: string | null; latest: string | null };
 
 export type Summary = Key & Outcome & {
@@ -74,7 +74,7 @@ export type Pair = { things: [string, string]; state: "agreed" | "proposed" | "d
 export type Thing = Freshness & { thing: string; facts: Verdict[]; next?: string };
 export type Page<T = Summary> = Freshness & { facts: T[]; total: number; next?: string; warnings?: string[] };
 export type History = Freshness & { observations: Report[]; total: number; notes: Record<string, string> };
-export type Cell = Record<Status, number> & { position: Point; hazards: number; overdue: number };
+export type Cell = Record<Status, number> & { position: Point; hazards: number; overdue: number; partial?: number };
 export type Tile = Freshness & { things: Summary[]; cells: Cell[]; total: number };
 export type Overview = Freshness & { observations: Record<string, number>; facts: number; contested: number; twins_unread?: boolean };
 export type Partner = Import & { now: string | null; age_at_least_seconds: number | null; backlog: number; urgent_backlog: number; to_come: number | null; eta_seconds: number | null; linked_at: string | null; merging: boolean; stalls: string[] };

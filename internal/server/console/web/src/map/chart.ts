@@ -206,7 +206,7 @@ export class Chart {
   private hover(e: MapMouseEvent) {
     const { fact, cell } = this.under(e);
     const statuses = (["contested", "unknown", "hearsay", "settled"] as const).filter((s) => cell?.[s]);
-    const text = cell && `${listed(statuses.map((s) => `${count(cell[s])} ${s}`))}${cell.hazards ? `; ${count(cell.hazards)} with a hazard` : ""}${cell.overdue ? `; ${count(cell.overdue)} overdue` : ""}`;
+    const text = cell && `${listed(statuses.map((s) => `${count(cell[s])} ${s}`))}${cell.hazards ? `; ${count(cell.hazards)} with a hazard` : ""}${cell.overdue ? `; ${count(cell.overdue)} overdue` : ""}${cell.partial ? `; ${count(cell.partial)} partial` : ""}`;
     this.map.getCanvas().style.cursor = fact || cell ? "pointer" : "";
     this.listener.hovered(fact || cell ? { x: e.point.x, y: e.point.y, fact, stale: this.isStale(fact?.network), text } : undefined);
   }

@@ -1,0 +1,195 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+
+	"example.org/entente/internal/cluster/metadata"
+	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/model/sharing"
+	"example.org/entente/internal/platform/trust"
+	"example.org/entente/internal/tool/admin"
+	"example.org/entente/internal/tool/terminal"
+)
+
+func init() {
+	register("share", groupGovern, "Choose which members get each kind of your reports.", &shareCmd{})
+}
+
+type shareCmd struct {
+	List    shareListCmd    `cmd:"" help:"Show every member's sharing rules, and who gets what."`
+	Set     shareSetCmd     `cmd:"" help:"Sign who may have your reports of one kind."`
+	Preview sharePreviewCmd `cmd:"" help:"Show which kinds of your reports a partner gets, now or under a rule that you have yet to sign."`
+}
+
+func (*shareCmd) Help() string {
+	return `A rule covers only your own reports, and needs nobody's consent.
+
+Examples:
+
+  entente share set tessaly --kind substation --with norvale
+  entente share preview tessaly --as ostia`
+}
+
+type shareSetCmd struct {
+	governed
+	Kind string   `help:"The part of a thing's id before its slash." required:""`
+	With []string `help:"The members that may have it, or all, or nobody." required:"" placeholder:"NETWORK"`
+}
+
+func (*shareSetCmd) Help() string {
+	return `The rule covers stored reports too, but recalls nothing that has crossed. A member that is left out shows every fact of the kind as partial, and never as clear.
+
+Examples:
+
+  entente share set tessaly --kind substation --with norvale
+  entente share set tessaly --kind substation --with all`
+}
+
+func (c *shareSetCmd) Run(ctx context.Context) error {
+	var kind string
+	err := c.change(ctx, func(n *admin.Network) (string, error) {
+		before := n.State.Sharing()
+		rule, err := n.ShareRule(c.Kind, c.With)
+		if err != nil {
+			return "", err
+		}
+		kind, err = rule.Kind, n.Share(rule)
+		return describeEdit(n.State, before, kind), err
+	})
+	if err != nil || c.Offline {
+		return err
+	}
+	return c.read(ctx, func(s *admin.Session) error {
+		if things, err := s.Kinds(ctx); err == nil && things[kind] == 0 {
+			fmt.Fprintf(os.Stderr, "No thing of the kind %q has been reported. Check its spelling with: entente share preview\n", kind)
+		}
+		return nil
+	})
+}
+
+// describeEdit says what a rule does for each partner, and what it waits for.
+func describeEdit(state *metadata.State, before *sharing.Rules, kind string) string {
+	home, rules := state.Home(), state.Sharing()
+	rule := answer.ShareRuleOf(rules, home, kind, state.Partners())
+	lines := []string{fmt.Sprintf("%s shares %s with %s.", home, kind, audienceOf(rule))}
+	say := func(format string, args ...any) { lines = append(lines, fmt.Sprintf(format, args...)) }
+	for _, member := range state.Partners() {
+		switch rule.Members[member] {
+		case answer.ShareExcluded:
+			say("%s gets no such report, and marks every such fact partial.", member)
+		case answer.ShareNeedsRule:
+			say("This waits for %s to restrict the kind too, since its rulings would give yours away. Until then it gets none, and marks them partial. Its operator runs:\n"+
+				"  entente share set FOLDER --kind %q --with %s", member, kind, home)
+		case answer.ShareCatchingUp:
+			say("%s gets them, stored ones too. Its facts stay partial until it has caught up.", member)
+		}
+		withheld := rules.Withholds(home, kind, member)
+		if withheld && !before.Withholds(home, kind, member) {
+			say("This recalls nothing: %s keeps what it has, and may get earlier reports from a member that has not heard of the rule.", member)
+		}
+		if withheld && !rules.Aware(member) {
+			say("The import point of %s waits until it has the rule. If its release cannot mark facts partial, it must upgrade first.", member)
+		}
+	}
+	if !rule.All {
+		say("Your exports, evidence and webhooks now leave this kind out, unless they ask for home-only data.")
+	}
+	return strings.Join(lines, "\n")
+}
+
+func audienceOf(rule answer.ShareRule) string {
+	return cmp.Or(marked(rule.All, admin.WithAll), strings.Join(rule.With, ", "), admin.WithNobody)
+}
+
+// shareStandings says in words how a member stands to a rule.
+var shareStandings = map[string]string{
+	answer.ShareGets:       "gets them",
+	answer.ShareCatchingUp: "gets them; partial until it has caught up",
+	answer.ShareNeedsRule:  "withheld until its own rule is as strict; partial",
+	answer.ShareExcluded:   "withheld; partial",
+}
+
+type shareListCmd struct{ governed }
+
+func (*shareListCmd) Help() string { return "Examples:\n\n  entente share list tessaly" }
+
+func (c *shareListCmd) Run(ctx context.Context) error {
+	return c.read(ctx, func(s *admin.Session) error {
+		home := []string{s.Name()}
+		all := answer.SharingOf(s.State.Sharing(), slices.Concat(home, s.State.Others()), slices.Concat(home, s.State.Partners()))
+		if len(all.Rules) == 0 {
+			fmt.Println("No member has a sharing rule, so each gets every kind.")
+			return nil
+		}
+		t := terminal.NewTable(os.Stdout)
+		t.Row("NETWORK", "KIND", "WITH", "MEMBER", "REPORTS")
+		for _, rule := range all.Rules {
+			if len(rule.Members) == 0 {
+				t.Row(rule.Network, rule.Kind, audienceOf(rule), "-", "-")
+			}
+			for _, member := range slices.Sorted(maps.Keys(rule.Members)) {
+				t.Row(rule.Network, rule.Kind, audienceOf(rule), member, shareStandings[rule.Members[member]])
+			}
+		}
+		err := t.Flush()
+		for _, member := range all.Unaware {
+			fmt.Printf("%s is not known to obey sharing rules: it is out of reach, or must upgrade. It gets no import point that leaves a kind out.\n", member)
+		}
+		return err
+	})
+}
+
+type sharePreviewCmd struct {
+	governed
+	As   string   `help:"The partner, or a network that may join." required:"" placeholder:"NETWORK"`
+	Kind string   `help:"Suppose a rule for this kind." and:"rule"`
+	With []string `help:"Suppose that it names these members, or all, or nobody." and:"rule" placeholder:"NETWORK"`
+}
+
+func (*sharePreviewCmd) Help() string {
+	return `Nothing is signed. The counts are of the things in your picture, whoever reported them. Home-only reports never leave, whatever their kind.
+
+Examples:
+
+  entente share preview tessaly --as ostia
+  entente share preview tessaly --as ostia --kind substation --with norvale`
+}
+
+func (c *sharePreviewCmd) Run(ctx context.Context) error {
+	return c.read(ctx, func(s *admin.Session) (err error) {
+		home, rules, things := s.Name(), s.State.Sharing(), map[string]int64{}
+		if err := trust.CheckName(c.As); err != nil || c.As == home {
+			return errors.Join(errors.New("--as: name another network"), err)
+		}
+		if c.Kind != "" {
+			rule, err := s.ShareRule(c.Kind, c.With)
+			if err != nil {
+				return err
+			}
+			rules = rules.Supposing(home, rule)
+		}
+		if !c.Offline {
+			if things, err = s.Kinds(ctx); err != nil {
+				return err
+			}
+		}
+		if !slices.Contains(s.State.Partners(), c.As) {
+			fmt.Printf("%s is no partner of %s, whose partners are %v. If it joined:\n", c.As, home, s.State.Partners())
+		}
+		t := terminal.NewTable(os.Stdout)
+		t.Row("KIND", "THINGS", "YOUR REPORTS AT "+c.As)
+		for _, kind := range slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(rules.Kinds(home), maps.Keys(things))))) {
+			standing := answer.ShareRuleOf(rules, home, kind, []string{c.As}).Members[c.As]
+			t.Row(cmp.Or(kind, "(none)"), cmp.Or(marked(c.Offline, "?"), fmt.Sprint(things[kind])), shareStandings[standing])
+		}
+		t.Row("(any other)", "", shareStandings[answer.ShareGets])
+		return t.Flush()
+	})
+}

@@ -1,0 +1,37 @@
+package watch
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"example.org/entente/internal/model/frontier"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/sharing"
+	"example.org/entente/internal/platform/rpc"
+)
+
+// listing returns the logs that the watcher may have, and the mixed ones of home's for whose copies it must wait.
+func (e *export) listing(p record.Partition, all frontier.Frontier) frontier.Frontier {
+	listed, whole := e.rules.Listing(e.Logs.Home, all, func() frontier.Frontier { return e.Replica.Copied(p, all) }, e.watcher)
+	e.uncopied[p] = !whole
+	return listed
+}
+
+func (e *export) gives(span frontier.Span) bool {
+	return e.rules.Access(span.Log, e.watcher) == sharing.Given
+}
+
+// heedRules is the last look at a bulletin, once the store has tried to renew its lease.
+func (e *export) heedRules(b *Bulletin, made time.Time) error {
+	leased, omitted := e.Replica.HadLease(made), e.rules.Omissions(e.Logs.Home, e.watcher)
+	changed := !slices.Equal(e.Replica.Sharing().Omissions(e.Logs.Home, e.watcher), omitted)
+	if e.entrusting && (changed || !leased) {
+		return fmt.Errorf("%w: the sharing rules of %s may have changed", rpc.ErrUnavailable, e.Logs.Home)
+	}
+	// The watcher must know of all that the point leaves out. One that does not, such as one on 1d8e3fed, still gets its records.
+	if e.entrusting = false; changed || !sharing.Covers(e.Without, omitted) {
+		b.Except = e.Holding.Partitions
+	}
+	return nil
+}

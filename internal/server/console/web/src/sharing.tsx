@@ -1,0 +1,45 @@
+import { listed, plain } from "./format";
+import { useLive } from "./live";
+import { Caveat } from "./marks";
+import { own } from "./meaning";
+
+type Sharing = { rules: { network: string; kind: string; members: Record<string, string> }[]; unaware?: string[]; stale?: never };
+
+const standings: Record<string, string> = {
+  gets: "Gets them",
+  "catching-up": "Gets them, and is catching up",
+  "needs-rule": "Withheld until its own rule is as strict",
+  excluded: "Withheld",
+};
+
+/** Who gets each kind that some member has restricted. */
+export function WhoGetsWhat({ members }: { members: string[] }) {
+  const live = useLive<Sharing>("/v1/sharing", {}, 5000);
+  return (
+    <section>
+      <h2>Who gets what</h2>
+      <div class="card wide">
+        <Caveat live={live} />
+        {!!live.data?.rules.length && (
+          <table>
+            <thead><tr><th>Reports by</th><th>Of the kind</th>{members.map((name) => <th key={name}>{name}</th>)}</tr></thead>
+            <tbody>
+              {live.data.rules.map((rule) => (
+                <tr key={`${rule.network}/${rule.kind}`}>
+                  <td>{rule.network}</td><td><b dir="auto">{plain(rule.kind)}</b></td>
+                  {members.map((name) => <td key={name}>{own(standings, own(rule.members, name) ?? "") ?? "Its own"}</td>)}
+                </tr>
+              ))}
+            </tbody>
+          </table>
+        )}
+        {live.data && (
+          <p class="empty">
+            {live.data.rules.length ? "Every member gets all other kinds. Where a kind is withheld, its facts are partial, and never clear." : "Every member gets every kind."}
+            {live.data.unaware && ` Not known to obey these rules: ${listed(live.data.unaware)}.`}
+          </p>
+        )}
+      </div>
+    </section>
+  );
+}

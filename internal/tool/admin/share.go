@@ -1,0 +1,64 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"example.org/entente/client"
+	"example.org/entente/internal/cluster/metadata"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/sharing"
+)
+
+// The words that stand for no list of members.
+const (
+	WithAll    = "all"
+	WithNobody = "nobody"
+)
+
+// ShareRule returns the edit that gives a kind to some members, or to WithAll or WithNobody.
+func (n *Network) ShareRule(kind string, with []string) (*sharing.Rule, error) {
+	rules, partners := n.State.Sharing(), n.State.Partners()
+	all := slices.Equal(with, []string{WithAll})
+	if len(with) == 0 {
+		return nil, fmt.Errorf("name some members, or say %s or %s", WithAll, WithNobody)
+	} else if all || slices.Equal(with, []string{WithNobody}) {
+		with = nil
+	}
+	for _, name := range with {
+		if !slices.Contains(partners, name) {
+			return nil, fmt.Errorf("%s has no partner %.70q, only %v; %s and %s go by themselves", n.Name(), name, partners, WithAll, WithNobody)
+		}
+	}
+	rule := rules.Next(n.Name(), strings.TrimSuffix(record.FoldThing(kind+"/"), "/"), all, with)
+	if restricted := rules.Restricted(n.Name()); !all && len(restricted) >= sharing.MostKinds && !slices.Contains(restricted, rule.Kind) {
+		return nil, fmt.Errorf("a network can restrict %d kinds at most", sharing.MostKinds)
+	} else if strings.ContainsAny(rule.Kind, ",*") {
+		return nil, fmt.Errorf("%.70q is not one kind: each needs a rule of its own", kind)
+	}
+	return rule, rule.Check()
+}
+
+// Share signs an edit from ShareRule, unless the rule says that already.
+func (n *Network) Share(rule *sharing.Rule) error {
+	if all, with := n.State.Sharing().Audience(n.Name(), rule.Kind); all == rule.All && slices.Equal(with, rule.With) && len(rule.Replaces) < 2 {
+		return nil
+	}
+	return n.Add(metadata.NewShareRule(n.Root, rule))
+}
+
+// Kinds counts the things of each kind in the running network's picture. Kinds that are spelt alike count as one.
+func (s *Session) Kinds(ctx context.Context) (things map[string]int64, err error) {
+	err = s.call(func(api *client.Client) error {
+		totals, err := api.Totals(ctx, client.Param("by", "kind"))
+		if things = map[string]int64{}; err == nil {
+			for _, g := range totals.Groups {
+				things[sharing.KindOf(g.Kind+"/")] += g.Things()
+			}
+		}
+		return err
+	})
+	return things, err
+}
