@@ -44,9 +44,10 @@ type Clerk struct {
 // Run works until the store stops.
 func (c *Clerk) Run() {
 	var wg sync.WaitGroup
-	wg.Go(func() { c.repeat(c.Context, "sign what the sharing rules ask of it", c.signOwed) })
+	wg.Go(func() { c.repeat("sign what the sharing rules ask of it", c.signOwed) })
+	wg.Go(func() { c.repeat("give every partner its import point", c.checkAware) })
 	readers := map[string]*reader{}
-	c.repeat(c.Context, "copy the history that a partner is owed", func(ctx context.Context) (err error) {
+	c.repeat("copy the history that a partner is owed", func(ctx context.Context) (err error) {
 		state := c.Board.State()
 		for _, name := range state.Partners() {
 			if readers[name] = cmp.Or(readers[name], &reader{name: name}); !state.Paused(name) {
@@ -59,17 +60,17 @@ func (c *Clerk) Run() {
 }
 
 // repeat takes a step each second, and whenever the documents change, for as long as there is a rule.
-func (c *Clerk) repeat(ctx context.Context, what string, step func(context.Context) error) {
+func (c *Clerk) repeat(what string, step func(context.Context) error) {
 	for worked := time.Now(); ; {
 		changed, wait := c.Board.Changed(), time.Hour
 		var err error
 		if c.Board.State().Sharing() != nil {
-			wait, err = time.Second, step(ctx)
+			wait, err = time.Second, step(c.Context)
 		}
 		if err != nil && time.Since(worked) > time.Minute {
-			c.Alarms.Note(alarmStalled, what, "%s cannot %s, so import points may stand still: %v.", c.Identity.Node, what, err)
+			c.Alarms.Note(alarmStalled, what, "%s cannot %s: %v.", c.Identity.Node, what, err)
 		}
-		if !host.Pause(ctx, wait, changed) {
+		if !host.Pause(c.Context, wait, changed) {
 			return
 		}
 		if err == nil {
@@ -121,6 +122,17 @@ func (c *Clerk) signOwed(ctx context.Context) error {
 		return nil
 	}
 	return say(word)
+}
+
+// checkAware fails while a partner that has a link, and from which something is withheld, has not said that it obeys the rules.
+func (c *Clerk) checkAware(context.Context) error {
+	state := c.Board.State()
+	for _, partner := range state.Partners() {
+		if rules := state.Sharing(); !rules.Aware(partner) && len(rules.Withheld(state.Home(), partner)) > 0 && len(c.Catalog.Routes.Gateways(partner)) > 0 {
+			return fmt.Errorf("the release that %s runs cannot mark facts as partial; tell its operator to upgrade", partner)
+		}
+	}
+	return nil
 }
 
 // A reader is a partner, and what it was last known to hold.
