@@ -27,7 +27,7 @@ func TestEveryRouteMarksAKindThatIsWithheldAndGuardsOneThatIsEntrusted(t *testin
 	t.Parallel()
 	s := site{labtest.Start(t, 1, 1, "norvale", "tessaly"), t}
 	s.Reporter("norvale", "crew", "Roads").Say(placed("road/1", "open"), placed("bridge/1", "open"))
-	s.dispute("norvale")
+	s.dispute("tessaly")
 	s.Settle()
 	cursor, followed := "", map[string]answer.Summary{}
 	follow := func(what string, done func() bool) {

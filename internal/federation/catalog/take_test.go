@@ -40,7 +40,7 @@ func TestABackupListsWhatAMajorityHasImported(t *testing.T) {
 					return Listing{Store: store, Partitions: parts, Spans: append(imported(0, 9), unsaved)}, nil
 				},
 			}
-			listings, err := taker.listAtMajorities(t.Context(), []Listing{{"a", record.AllPartitions(), imported(0, 4)}})
+			listings, err := taker.listAtMajorities(t.Context(), []Listing{{Store: "a", Partitions: record.AllPartitions(), Spans: imported(0, 4)}})
 			var spans []frontier.Span
 			for _, l := range listings {
 				spans = append(spans, l.Spans...)

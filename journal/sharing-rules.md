@@ -1,0 +1,51 @@
+# Each life says how its logs are divided
+
+**Problem.** A utility's note on a substation reached a third agency within 15 s of its joining, through a relay. The only controls were a flag that each sender had to remember, and a pause.
+Logs are sealed ranges that mix all kinds, and an import point vouches for whole ranges. So to withhold a kind, its records must lie in logs of their own, and whoever lacks them must know it.
+
+## Which logs hold what
+
+Only the chosen options were built. The others were reasoned.
+
+| Option | Why not |
+| --- | --- |
+| Blank the restricted leaves of a block as it leaves | A held range would no longer mean held records, and the blanks would count the secrets. |
+| Set `home_only` by rule | It is part of the id, so a retry would count twice. Nor could it be undone. |
+| List the lanes in the treaty | It needs the consent of those who are to be excluded. |
+| List them in the network's own document, by number | Two copies of a folder could give one number two meanings. The remaining kinds would need new lanes too, which `1d8e3fed` refuses, so it would get no closures at all. |
+| Name a lane by a hash of its kinds | The same for `1d8e3fed`, and four formats would change. |
+| Look into the blocks | A relay that lends a summary has no blocks, and one stale write would spoil a log that had been offered. |
+| **Each life states the kinds that it keeps apart** | Chosen. A life has one writer, so there are no rivals. No format changes, other kinds stay in lanes 0 and 1, and a life with no statement is simply mixed. |
+
+It costs one statement of about 400 bytes for each start of a store, and for each store at each change of the restricted kinds.
+
+## Stored history
+
+The first plan was a command that copies all mixed history and then signs that it is replaced. That doubles the disks and repeats the merge. It would also be needed nearly always, since a partner lacks the last second's reports.
+Now stores copy by themselves, and only what an excluded member's inventory lacks. If the partner is up to date they copy nothing (`TestARuleCopiesNothingThatItsPartnerHolds`). The same loop mends stale writers, lost statements, and an old partner that cannot read the lanes of a rule that has been lifted.
+
+An inventory may be out of date, so it is the importer that checks what it holds. The origin names the mixed spans, and the importer waits for them. That shows it how long those logs are, which the threat model admits.
+
+The note of a copy names the copies too, and counts only where they are held. A signed document would outlive a restore that had lost them.
+
+## The mark
+
+An origin gives a point only to a reader that names all that the point leaves out. So no version is compared, and `share set` never has to refuse for a partner's sake.
+
+A restricted kind is relayed among those who may have it. A relay takes documents before records, so it cannot hold a report without the rules that stood when that was made.
+
+## The model
+
+`internal/model/sharing/model_test.go` has three networks with cuts, relays, summaries, drives, rival edits, stale writers, lost copies and an old partner.
+
+**It broke my first design,** in seed 423. There a reader took any point that left out only kinds which it was marking. But a reader that is catching up marks the kind too. It took a relayed point that had been made for an excluded member, found it later than the grant, and ended the mark without the records.
+An omission now names the origin's edits, and the reader must find the kind *withheld* under the same ones. Seed 1362 then showed an inventory for a trusted member passing to an excluded one whenever it listed no restricted lane, which says that there were no such reports. After both mends, 5,000 seeds pass.
+
+| Without | Seeds of 100 that fail |
+| --- | --- |
+| The wait after widening | 2 |
+| The test of omissions | 9 |
+| The look for the copies that a note names | 40 |
+| A new life for each division | 88 |
+
+With real stores, `TestTwoWorldsThatDifferInRestrictedReportsLookAlikeToTheExcluded` passed 30 seeds; `SHARING_SEEDS` sets how many. A real `1d8e3fed` went on getting closures of other kinds with its import point held, caught up by copies when the rule was lifted, and showed the mark once it was upgraded.
