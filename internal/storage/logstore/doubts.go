@@ -19,6 +19,7 @@ func (d doubts) has(index int32, seq uint32) bool { return len(d) > 0 && d[index
 
 // doubtsOf returns the fresh numbers that the counted records of a kind of thing may have too.
 func (c *counter) doubtsOf(kind kinds) (d doubts) {
+	var crests crestChecks
 	for _, p := range c.counted {
 		if p.piece == nil {
 			for i := range p.set.Records {
@@ -26,7 +27,7 @@ func (c *counter) doubtsOf(kind kinds) (d doubts) {
 					d.widen(c.fresh, int(c.fresh.slots[r.Teller.Session]-1), seqRange{seqOf(r), seqOf(r)})
 				}
 			}
-		} else if p.piece.kinds&kind != 0 {
+		} else if p.piece.kinds&kind != 0 && !crests.clears(p.piece, c.fresh) {
 			c.meet(p.piece, &d)
 		}
 	}

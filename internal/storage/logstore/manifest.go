@@ -58,6 +58,7 @@ func (l *Ledger) Unlisted() int64 { return l.unlisted.Load() }
 // Checkpoint moves surveys from memory to the pack shelf, and writes the manifest.
 func (l *Ledger) Checkpoint() error {
 	unlisted := l.unlisted.Load()
+	l.raiseCrests()
 	if err := l.saveSurveys(); err != nil {
 		return err
 	}
@@ -154,6 +155,8 @@ func (l *Ledger) unlist(m manifest, found []holdings) {
 type keptSurvey struct {
 	bytes survey
 	place segfile.Place
+	crest *crest // that covers it, or nil
+	apart bool   // none had room for it
 }
 
 // tinySurvey is the size up to which one stays in memory once it has been read. Ended lives leave many
@@ -169,7 +172,7 @@ func (l *Ledger) surveyOf(p *piece) (survey, error) {
 	if kept.place.Size > 0 {
 		if payload, err := l.packs.Read(kept.place); err == nil {
 			if len(payload) <= tinySurvey {
-				p.survey.CompareAndSwap(kept, &keptSurvey{slices.Clone(payload[1:]), kept.place})
+				p.survey.CompareAndSwap(kept, &keptSurvey{slices.Clone(payload[1:]), kept.place, kept.crest, kept.apart})
 			}
 			return payload[1:], nil
 		}
