@@ -100,7 +100,8 @@ func (sc Scatter) divide(ctx context.Context, l Layout, parts []record.Partition
 		if i == len(names)-1 {
 			do(name)
 		} else {
-			wg.Go(func() { do(name) })
+			wg.Add(1)
+			host.Go(func() { defer wg.Done(); do(name) })
 		}
 	}
 	wg.Wait()

@@ -46,8 +46,7 @@ func (q *Quorum) Gather(m *placement.Map, spans []frontier.Span, last *Last,
 	}
 	outcomes := make(chan vote, len(names))
 	for _, name := range names {
-		go func() {
-			host.GrowStack()
+		host.Go(func() {
 			r, err := send(name, shares[name])
 			if err == nil && name != q.Self {
 				q.Heard(name, r.Mark)
@@ -56,7 +55,7 @@ func (q *Quorum) Gather(m *placement.Map, spans []frontier.Span, last *Last,
 			if errors.Is(err, rpc.ErrOutdated) && name != q.Self {
 				q.Outdated(name)
 			}
-		}()
+		})
 	}
 	own := vote{from: q.Self, share: shares[q.Self]}
 	if last != nil {

@@ -53,8 +53,7 @@ func ask[Req, Resp any](ctx context.Context, k *Keeper, stop <-chan struct{}, st
 			replies <- reply[Resp]{store, resp, err, k.c.Clock.Mono()}
 			continue
 		}
-		go func() {
-			host.GrowStack()
+		host.Go(func() {
 			gate := k.gate(store)
 			select {
 			case gate <- struct{}{}:
@@ -71,7 +70,7 @@ func ask[Req, Resp any](ctx context.Context, k *Keeper, stop <-chan struct{}, st
 			}
 			r.got = k.c.Clock.Mono()
 			replies <- r
-		}()
+		})
 	}
 	return replies
 }

@@ -137,13 +137,12 @@ func (o *outbox) send(w *pending) error {
 	}
 	if o.senders < o.pace().inFlight && (!o.lingering || o.records >= fullCall) {
 		o.senders++
-		go o.drain()
+		host.Go(o.drain)
 	}
 	return nil
 }
 
 func (o *outbox) drain() {
-	host.GrowStack()
 	for done := 0; o.gather(done); {
 		o.rest()
 		writes, n := o.take(o.pace())

@@ -14,8 +14,7 @@ func UnlessStuck[T any](giveUp func() error, work func() (T, error)) (none T, _ 
 		panicked string
 	}
 	done := make(chan outcome, 1)
-	go func() {
-		GrowStack()
+	Go(func() {
 		var o outcome
 		defer func() {
 			if cause := recover(); cause != nil {
@@ -24,7 +23,7 @@ func UnlessStuck[T any](giveUp func() error, work func() (T, error)) (none T, _ 
 			done <- o
 		}()
 		o.value, o.err = work()
-	}()
+	})
 	for looks := time.Tick(100 * time.Millisecond); ; {
 		select {
 		case o := <-done:

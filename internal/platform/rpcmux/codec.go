@@ -85,7 +85,7 @@ func (c *codec) ReadRequestHeader(head *netrpc.Request) (err error) {
 		case c.detail > len(c.rest):
 			return errFrame
 		case c.detail > 0:
-			head.ServiceMethod, head.Seq = method, c.seq
+			head.Seq = c.seq
 			return nil
 		}
 		c.end(c.seq)

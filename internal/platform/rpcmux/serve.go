@@ -9,6 +9,7 @@ import (
 	netrpc "net/rpc"
 	"net/url"
 	"runtime/debug"
+	"sync"
 
 	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/platform/rpc"
@@ -31,10 +32,6 @@ func serve(ctx context.Context, w http.ResponseWriter, e *end) error {
 	if rpc.Caller(e.opening.Context()).Role != trust.RoleStore {
 		return fmt.Errorf("%w: only a store may open a trunk", rpc.ErrForbidden)
 	}
-	server := netrpc.NewServer()
-	if err := server.RegisterName(service, e); err != nil {
-		return err
-	}
 	// The answer follows the hijack. Were it sent first, net/http could read a byte of the first call.
 	conn, _, err := http.NewResponseController(w).Hijack()
 	if err != nil {
@@ -42,14 +39,34 @@ func serve(ctx context.Context, w http.ResponseWriter, e *end) error {
 	}
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 	_, _ = io.WriteString(conn, switching) // if this fails, so does the first read
-	server.ServeCodec(newCodec(context.WithoutCancel(e.opening.Context()), conn))
+	e.serve(newCodec(context.WithoutCancel(e.opening.Context()), conn))
 	return nil
 }
 
+// serve answers calls until the connection ends. The server of net/rpc would grow a new goroutine's stack for each.
+func (e *end) serve(c *codec) {
+	var calls sync.WaitGroup
+	var writing sync.Mutex
+	for c.ReadRequestHeader(new(netrpc.Request)) == nil {
+		req := new(Request)
+		_ = c.ReadRequestBody(req) // it has been read already
+		calls.Add(1)
+		host.Go(func() {
+			defer calls.Done()
+			var a rpc.Answer
+			e.post(req, &a)
+			writing.Lock()
+			defer writing.Unlock()
+			_ = c.WriteResponse(&netrpc.Response{Seq: req.seq}, &a) // if this fails, so does the next read
+		})
+	}
+	calls.Wait()
+	_ = c.Close() // it has ended
+}
+
 const (
-	switching       = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + protocol + "\r\n\r\n"
-	service, method = "T", "T.Post"
-	tooLarge        = http.StatusRequestEntityTooLarge
+	switching = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + protocol + "\r\n\r\n"
+	tooLarge  = http.StatusRequestEntityTooLarge
 )
 
 // An end is the serving end of one trunk.
@@ -60,9 +77,8 @@ type end struct {
 	log     *slog.Logger
 }
 
-// Post serves one call. As under net/http, a panic fails only that call.
-func (e *end) Post(req *Request, a *rpc.Answer) (err error) {
-	host.GrowStack()
+// post serves one call. As under net/http, a panic fails only that call.
+func (e *end) post(req *Request, a *rpc.Answer) {
 	defer func() {
 		if cause := recover(); cause != nil {
 			e.log.Error("panic in a call", "name", req.name, "cause", cause, "stack", string(debug.Stack()))
@@ -71,7 +87,7 @@ func (e *end) Post(req *Request, a *rpc.Answer) (err error) {
 	}()
 	if err := e.recheck(); err != nil {
 		rpc.WriteError(a, err)
-		return nil
+		return
 	}
 	r := e.opening.WithContext(req.ctx)
 	r.Method, r.URL, r.Header, r.Body = http.MethodPost, &url.URL{Path: rpc.Version + req.name}, nil, rpc.NewRequest(req.parts[0])
@@ -79,5 +95,4 @@ func (e *end) Post(req *Request, a *rpc.Answer) (err error) {
 	if e.handler.ServeHTTP(a, r); len(a.Body) > maxAnswer {
 		*a = rpc.Answer{Status: tooLarge}
 	}
-	return nil
 }

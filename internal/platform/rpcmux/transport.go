@@ -131,7 +131,7 @@ func (tr *trunk) call(ctx context.Context, req *Request) (*rpc.Answer, error) {
 			if tr.err != nil {
 				return nil, tr.err
 			}
-			opened, done = nil, tr.client.Go(method, req, a, make(chan *netrpc.Call, 1)).Done
+			opened, done = nil, tr.client.Go(req.name, req, a, make(chan *netrpc.Call, 1)).Done
 		case call := <-done:
 			if call.Error != nil {
 				tr.close()

@@ -100,6 +100,7 @@ func Serve(ctx context.Context, folder string, memory budget.Size, hooks Hooks) 
 	}
 	if setup.Role == trust.RoleStore {
 		useHugePages()
+		host.KeepGoroutines()
 		c.Cores = cmp.Or(c.Cores, runtime.GOMAXPROCS(0))
 		addSpareThreads(c.Cores)
 	}
