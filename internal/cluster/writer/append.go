@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.org/entente/internal/base/wire"
 	"example.org/entente/internal/cluster/peers"
 	"example.org/entente/internal/cluster/quorum"
 	"example.org/entente/internal/model/frontier"
@@ -19,7 +20,7 @@ type appendRequest struct {
 	From   string   // see Replica.CheckEnds
 	Map    placement.ID
 	Mark   quorum.Mark
-	Batch  []byte
+	Batch  wire.Shared
 	Writer frontier.Life // for which the receipt has sums
 }
 

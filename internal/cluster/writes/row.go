@@ -18,6 +18,7 @@
 package writes
 
 import (
+	"example.org/entente/internal/base/wire"
 	"example.org/entente/internal/model/record"
 )
 
@@ -57,7 +58,7 @@ func (f Flags) Has(flags Flags) bool { return f&flags != 0 }
 type Packed struct {
 	_       struct{} `cbor:",toarray"`
 	Heads   []byte   // the partition and flags of each row
-	Records []byte
+	Records wire.Shared
 }
 
 // Pack encodes rows of one network.

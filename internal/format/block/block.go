@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"example.org/entente/internal/base/wire"
 	"example.org/entente/internal/format/column"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
@@ -29,6 +30,20 @@ type Block struct {
 	// Agreed is the digest of the records, held at some of the same positions, that
 	// the block is known not to contradict. It is not encoded.
 	Agreed record.Sum `cbor:"-"`
+}
+
+// Stored decodes a block whose Body and Positions stay parts of its bytes, which must never change.
+func Stored(encoded []byte) (*Block, error) {
+	var b struct {
+		_         struct{} `cbor:",toarray"`
+		Span      frontier.Span
+		Body      wire.Shared
+		Seal      *Seal
+		Positions wire.Shared
+		Treaty    int
+	}
+	err := wire.Unmarshal(encoded, &b)
+	return &Block{Span: b.Span, Body: b.Body, Seal: b.Seal, Positions: b.Positions, Treaty: b.Treaty}, err
 }
 
 // Each yields the block's records, one thing at a time, in a buffer that is reused.
@@ -55,8 +70,11 @@ func (b *Block) SelectInParts(thing string, yield func(run []record.Record) bool
 }
 
 // Open unpacks the block.
-func (b *Block) Open() (Set, error) {
-	records, err := column.Records(b.Span.Log.Origin, b.Body, b.Span.Len())
+func (b *Block) Open() (Set, error) { return b.OpenIn(record.Make) }
+
+// OpenIn is Open with the caller's room.
+func (b *Block) OpenIn(room record.Room) (Set, error) {
+	records, err := column.Records(room, b.Span.Log.Origin, b.Body, b.Span.Len())
 	s := Set{Span: b.Span, Records: records}
 	if err != nil {
 		return s, fmt.Errorf("block %s: %w", b.Span, err)

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"example.org/entente/internal/base/freelist"
 	"example.org/entente/internal/format/column"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
@@ -82,19 +83,29 @@ func (s *Set) take(wider Set) {
 }
 
 // Join returns the union of sets whose spans follow one another without a gap.
-func Join(sets []Set) Set {
+func Join(sets []Set) Set { return JoinIn(record.Make, sets) }
+
+// JoinIn is Join with the caller's room. The records of a fact share one copy of its names, which later passes then compare without reading.
+func JoinIn(room record.Room, sets []Set) Set {
 	if len(sets) == 1 {
 		return sets[0]
 	}
 	out := Set{Span: sets[0].Span}
 	out.Span.Range.To = sets[len(sets)-1].Span.Range.To
-	out.Records = make([]record.Record, 0, out.Span.Len())
+	out.Records = room(out.Span.Len())[:0]
 	if !slices.ContainsFunc(sets, func(s Set) bool { return s.Positions == nil }) {
 		out.Positions = make([]uint32, 0, out.Span.Len())
 	}
-	for _, m := range mergeOrder(sets) {
+	order := members.Lend(2 * out.Span.Len())
+	defer order.Return()
+	for i, m := range mergeOrder(sets, order.Slice) {
 		s := &sets[m.set]
 		out.Records = append(out.Records, s.Records[m.index])
+		if r, prev := &out.Records[i], &out.Records[max(i-1, 0)]; r.Thing == prev.Thing {
+			if r.Thing = prev.Thing; r.Attribute == prev.Attribute {
+				r.Attribute = prev.Attribute
+			}
+		}
 		if out.Positions != nil {
 			out.Positions = append(out.Positions, s.Positions[m.index]+uint32(s.Span.Range.From-out.Span.Range.From))
 		}
@@ -109,13 +120,15 @@ type member struct {
 	set, index int32
 }
 
-// mergeOrder lists the members of some sets in canonical order.
-func mergeOrder(sets []Set) []member {
+var members freelist.Lender[member]
+
+// mergeOrder lists the members of some sets in canonical order, given room for twice as many.
+func mergeOrder(sets []Set, room []member) []member {
 	starts := make([]int, len(sets)+1)
 	for i := range sets {
 		starts[i+1] = starts[i] + len(sets[i].Records)
 	}
-	order := make([]member, 0, starts[len(sets)])
+	order := room[:0]
 	for i := range sets {
 		for k := range sets[i].Records {
 			var name [16]byte
@@ -123,7 +136,7 @@ func mergeOrder(sets []Set) []member {
 			order = append(order, member{[2]uint64{binary.BigEndian.Uint64(name[:]), binary.BigEndian.Uint64(name[8:])}, int32(i), int32(k)})
 		}
 	}
-	mergeInto(sets, order, slices.Clone(order), starts)
+	mergeInto(sets, order, append(order[len(order):], order...), starts)
 	return order
 }
 

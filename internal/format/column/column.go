@@ -92,12 +92,12 @@ func IsDraft(body []byte, n int) bool {
 }
 
 // Records returns all that Decode would yield.
-func Records(network string, body []byte, n int) ([]record.Record, error) {
-	f := Open(network, body, n)
+func Records(room record.Room, network string, body []byte, n int) ([]record.Record, error) {
+	f := new(Feed).open(room, network, body, n)
 	if f.decoder == nil {
 		return f.rest, f.err
 	}
-	all := make([]record.Record, 0, n)
+	all := room(n)[:0]
 	err := Merge([]*Feed{f}, func(p *Part) bool { all = append(all, p.Records...); return true })
 	return all, err
 }
@@ -167,7 +167,9 @@ func decode(network string, body []byte, n int, only selection, reached func(str
 	if body[0] == formatColumns {
 		return decodeColumns(network, body[1:], n, only, reached, yield)
 	}
-	records, err := readRows(network, body[1:], n)
+	var scratch record.Scratch
+	defer scratch.Release()
+	records, err := readRows(scratch.Take, network, body[1:], n)
 	for len(records) > 0 {
 		run := leadingThing(records)
 		if records = records[len(run):]; !yield(run) {
@@ -189,11 +191,11 @@ func checkBody(body []byte, n int) error {
 	return nil
 }
 
-func readRows(network string, rows []byte, n int) ([]record.Record, error) {
+func readRows(room record.Room, network string, rows []byte, n int) ([]record.Record, error) {
 	if len(rows) > MaxPlain {
 		return nil, fmt.Errorf("%w: %w", ErrMalformed, errTooLarge)
 	}
-	records, err := record.ReadRows(network, rows, n)
+	records, err := record.ReadRowsInto(room, network, rows, n)
 	switch {
 	case err != nil:
 		return nil, fmt.Errorf("%w: %w", ErrMalformed, err)

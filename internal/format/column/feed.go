@@ -15,6 +15,7 @@ type Feed struct {
 	Check func(part []record.Record) error
 
 	rest             []record.Record // if there is no decoder
+	scratch          record.Scratch
 	decoder          *decoder
 	page, fact, cell int // the next of each
 	size             int
@@ -28,11 +29,15 @@ func FeedOf(sorted []record.Record) *Feed { return &Feed{rest: sorted} }
 // Open returns a feed of what Decode would yield. Merge closes it.
 func Open(network string, body []byte, n int) *Feed {
 	f := new(Feed)
+	return f.open(f.scratch.Take, network, body, n)
+}
+
+func (f *Feed) open(room record.Room, network string, body []byte, n int) *Feed {
 	if f.err = checkBody(body, n); f.err != nil {
 		return f
 	}
 	if body[0] == formatRows {
-		f.rest, f.err = readRows(network, body[1:], n)
+		f.rest, f.err = readRows(room, network, body[1:], n)
 		return f
 	}
 	f.decoder = decoders.Take()
@@ -141,6 +146,7 @@ func closeAll(feeds []*Feed) {
 		if f.decoder != nil {
 			f.decoder.giveBack()
 		}
+		f.scratch.Release()
 		f.decoder, f.rest = nil, nil
 	}
 }

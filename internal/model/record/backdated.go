@@ -46,9 +46,11 @@ func (r *Record) Backdate(aged bool) {
 
 // AsTold returns a record with its reading and its citations as its source gave them. Releases up to 0.2.0 stored that.
 func (r *Record) AsTold() *Record {
+	if r.Extra == nil || !IsBackdated(r.Confidence) || r.ObservedAt != NoReading {
+		return r
+	}
 	var told telling
-	if r.Extra == nil || !IsBackdated(r.Confidence) || r.ObservedAt != NoReading ||
-		!strings.HasPrefix(r.Extra.Cites, tellingPrefix) || json.Unmarshal([]byte(r.Extra.Cites), &told) != nil {
+	if !strings.HasPrefix(r.Extra.Cites, tellingPrefix) || json.Unmarshal([]byte(r.Extra.Cites), &told) != nil {
 		return r
 	}
 	given, e := *r, *r.Extra

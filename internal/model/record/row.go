@@ -82,12 +82,17 @@ func AppendRows(dst []byte, records []Record) []byte {
 // ReadRows decodes exactly n rows of one network. The records' strings share
 // one copy of rows, so clone any string that is to outlive the rest.
 func ReadRows(network string, rows []byte, n int) ([]Record, error) {
+	return ReadRowsInto(Make, network, rows, n)
+}
+
+// ReadRowsInto is ReadRows with the caller's room.
+func ReadRowsInto(room Room, network string, rows []byte, n int) ([]Record, error) {
 	const shortestRow = 6
 	if n < 0 || n > len(rows)/shortestRow {
 		return nil, ErrBadRow
 	}
 	r := NewRowReader(network, bytes.Clone(rows))
-	records := make([]Record, n)
+	records := room(n)
 	for i := range records {
 		if i > 0 {
 			records[i] = records[i-1]

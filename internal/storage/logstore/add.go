@@ -27,7 +27,7 @@ func (l *Ledger) Append(batches ...Batch) error {
 		for set := range b.Sets {
 			turn := l.turn(set.Span.Log)
 			turn <- struct{}{}
-			l.addSet(set)
+			l.addSet(set, len(b.Records) < largeBatch)
 			<-turn
 		}
 	}
@@ -35,12 +35,18 @@ func (l *Ledger) Append(batches ...Batch) error {
 	return nil
 }
 
+// largeBatch is the size from which the picture is not offered a batch. Such batches come in a rush
+// of uploads, and it costs a third as much to pull many at once as to take each partition's few records.
+const largeBatch = 256
+
 // addSet adds what is lacking of a durable set to the tail. The caller has the turn.
-func (l *Ledger) addSet(set block.Set) {
+func (l *Ledger) addSet(set block.Set, offer bool) {
 	part := &l.partitions[set.Span.Log.Partition]
 	for _, lacking := range l.Lacks(set.Span) {
 		fresh := set.Cut(lacking.Range)
-		l.note(fresh)
+		if offer {
+			l.note(fresh)
+		}
 		l.weighTail(+1, &fresh)
 		part.mu.Lock()
 		log := part.hold(lacking)

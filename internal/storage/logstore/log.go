@@ -6,7 +6,6 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"example.org/entente/internal/base/wire"
 	"example.org/entente/internal/format/block"
 	"example.org/entente/internal/format/column"
 	"example.org/entente/internal/model/frontier"
@@ -150,10 +149,10 @@ func (l *Ledger) payload(p *piece) ([]byte, error) {
 }
 
 func (l *Ledger) read(p *piece) (*block.Block, error) {
-	b := new(block.Block)
+	var b *block.Block
 	payload, err := l.payload(p)
 	if err == nil {
-		err = wire.Unmarshal(payload, b)
+		b, err = block.Stored(payload)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("read %s: %w", p.span, err)

@@ -120,7 +120,7 @@ func (l *Ledger) restore(h holdings) error {
 		l.addPieces(nil, p)
 	}
 	for _, set := range h.tail {
-		l.addSet(*set)
+		l.addSet(*set, true)
 	}
 	return nil
 }

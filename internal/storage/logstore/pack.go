@@ -165,6 +165,8 @@ var ErrForked = errors.New("the origin signed two histories of one log")
 // another network needs that network's seal, already verified.
 func (l *Ledger) Join(s frontier.Span, seal *block.Seal) error {
 	defer l.readers.enter()()
+	var scratch record.Scratch
+	defer scratch.Release()
 	var sets []block.Set
 	next, treaty := s.Range.From, 0
 	for _, p := range l.parts(s) {
@@ -175,7 +177,7 @@ func (l *Ledger) Join(s frontier.Span, seal *block.Seal) error {
 		if err != nil {
 			return err
 		}
-		set, err := b.Open()
+		set, err := b.OpenIn(scratch.Take)
 		if err != nil {
 			return err
 		}
@@ -184,7 +186,7 @@ func (l *Ledger) Join(s frontier.Span, seal *block.Seal) error {
 	if next != s.Range.To {
 		return nil // the pieces have changed since Joins
 	}
-	set := block.Join(sets)
+	set := block.JoinIn(scratch.Take, sets)
 	if seal == nil {
 		return l.replace(newPacked(set, l.sealed(set)))
 	}

@@ -7,6 +7,7 @@ import (
 	"example.org/entente/internal/format/block"
 	"example.org/entente/internal/format/column"
 	"example.org/entente/internal/model/frontier"
+	"example.org/entente/internal/model/record"
 )
 
 // SmallBlock is the size under which a block packs badly, so that it is worth
@@ -114,7 +115,7 @@ func (p part) sendWhole(want frontier.Range, export, alone bool) bool {
 
 // A gatherer joins sets, given in order of position, into as few as will fit blocks.
 type gatherer struct {
-	emit           func(block.Set)
+	emit           func(block.Set) // it keeps no record
 	sets           []block.Set
 	records, plain int
 }
@@ -129,7 +130,9 @@ func (g *gatherer) add(s block.Set) {
 
 func (g *gatherer) flush() {
 	if len(g.sets) > 0 {
-		g.emit(block.Join(g.sets))
+		var scratch record.Scratch
+		defer scratch.Release()
+		g.emit(block.JoinIn(scratch.Take, g.sets))
 	}
 	g.sets, g.records, g.plain = nil, 0, 0
 }

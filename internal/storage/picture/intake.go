@@ -19,9 +19,16 @@ func (p *Picture) Note(span frontier.Span, records []record.Record) {
 	part := p.partition(span.Log.Partition)
 	part.mu.Lock()
 	defer part.mu.Unlock()
-	if part.opened.Load() && part.recentBytes() < p.RecentBytes && len(records) < p.FewRecords {
+	if part.opened.Load() && part.recentBytes() < p.RecentBytes && len(records) < p.FewRecords && !part.leavesAGap(span) {
 		part.remember(span, records)
 	}
+}
+
+// leavesAGap reports whether the home record before a span has not been seen. Each gap is pulled
+// by itself, so a block with many would be unpacked many times. The caller holds the lock.
+func (p *partition) leavesAGap(span frontier.Span) bool {
+	from := span.Range.From
+	return span.Log.Origin == p.picture.Home && from > 0 && len(p.seen[span.Log].Lacks(frontier.Range{From: from - 1, To: from})) > 0
 }
 
 func (p *partition) recentBytes() (n int) {
@@ -251,12 +258,14 @@ func (p *partition) build(spans []frontier.Span, yield func(*layer) error) error
 		return yield(&layer{p.spill(b.Finish(p.picture.dir)), contents{Origin: spans[0].Log.Origin, Spans: spans}})
 	}
 	var small column.Pile
-	plain := 0 // the size of its records
+	var scratch record.Scratch // of the pile
+	plain := 0                 // the size of its records
 	piled, built := coverage{}, coverage{}
 	finishSmall := func() error {
 		if len(piled) == 0 {
 			return nil
 		}
+		defer scratch.Release()
 		b.AddPile(&small)
 		spans := piled.spans()
 		clear(piled)
@@ -275,7 +284,7 @@ func (p *partition) build(spans []frontier.Span, yield func(*layer) error) error
 			return finish([]frontier.Span{span})
 		}
 		piled.add(span)
-		all := make([]record.Record, 0, span.Len())
+		all := scratch.Take(span.Len())[:0]
 		err := things(func(records []record.Record) bool { all = append(all, records...); return true })
 		for i := range all {
 			plain += column.Size(&all[i])

@@ -41,6 +41,7 @@ type Logs interface {
 type Config struct {
 	Disk host.Disk
 	Logs Logs
+	Home string // the network whose blocks can be cut
 
 	// Now gives each read its time. Without it, nothing is overdue.
 	Now func() timeline.Instant
