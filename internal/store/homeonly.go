@@ -1,6 +1,7 @@
 package store
 
 import (
+	"slices"
 	"strconv"
 
 	"example.org/entente/internal/model/frontier"
@@ -11,17 +12,17 @@ import (
 // HomeOnlyBeyond yields the partition's home-only records that lie beyond a frontier, in no
 // order and perhaps more than once. It returns the frontier that the caller has then read.
 func (s Shard) HomeOnlyBeyond(read frontier.Frontier, yield func(run []record.Record)) (frontier.Frontier, error) {
-	return s.beyond(frontier.Home, read, yield)
+	return s.beyond(frontier.Home, read, func(frontier.Span) bool { return false }, yield)
 }
 
-// PrivateBeyond is HomeOnlyBeyond for the partition's private records.
-func (s Shard) PrivateBeyond(read frontier.Frontier, yield func(run []record.Record)) (frontier.Frontier, error) {
-	return s.beyond(frontier.Private, read, yield)
+// PrivateBeyond is HomeOnlyBeyond for the partition's private records. It may leave out things of another kind than this one, or this prefix.
+func (s Shard) PrivateBeyond(read frontier.Frontier, like string, yield func(run []record.Record)) (frontier.Frontier, error) {
+	return s.beyond(frontier.Private, read, func(span frontier.Span) bool { return !s.ledger.MayHaveKind(span, like) }, yield)
 }
 
-func (s Shard) beyond(lane frontier.Lane, read frontier.Frontier, yield func(run []record.Record)) (frontier.Frontier, error) {
+func (s Shard) beyond(lane frontier.Lane, read frontier.Frontier, skip func(frontier.Span) bool, yield func(run []record.Record)) (frontier.Frontier, error) {
 	held := s.ledger.View(s.Partition, func(log frontier.Log) bool { return log.Lane == lane }).Frontier
-	for _, span := range held.Minus(read) {
+	for _, span := range slices.DeleteFunc(held.Minus(read), skip) {
 		if err := s.ledger.Replay(span, func(_ frontier.Span, things logstore.Things) error {
 			return things(func(run []record.Record) bool { yield(run); return true })
 		}); err != nil {

@@ -28,6 +28,11 @@ func NewEntry(log Log, held Ranges) Entry {
 // Hash covers the log, and what is held of it.
 func (e *Entry) Hash() uint64 { return e.hash }
 
+// is reports whether one entry is a copy of another, as those of ended lives mostly are. It follows no pointer.
+func (e *Entry) is(o *Entry) bool {
+	return len(e.Held) == len(o.Held) && len(e.Held) > 0 && &e.Held[0] == &o.Held[0] && e.Log == o.Log
+}
+
 // A Frontier is what is held of one partition, in the order of CompareLogs. It
 // is never changed once built.
 type Frontier []Entry
@@ -69,6 +74,10 @@ func (f Frontier) Minus(g Frontier) (out []Span) {
 	}
 	for i := range f {
 		e := &f[i]
+		if len(g) > 0 && e.is(&g[0]) {
+			g = g[1:]
+			continue
+		}
 		for len(g) > 0 && g[0].Log != e.Log && CompareLogs(g[0].Log, e.Log) < 0 {
 			g = g[1:]
 		}

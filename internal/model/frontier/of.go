@@ -1,18 +1,17 @@
 package frontier
 
-import (
-	"maps"
-	"slices"
-)
+import "slices"
 
 // Of returns the frontier that holds exactly some spans of one partition.
 func Of(lists ...[]Span) (f Frontier) {
-	held := map[Log]Ranges{}
-	for _, span := range slices.Concat(lists...) {
-		held[span.Log] = held[span.Log].Plus(span.Range)
-	}
-	for _, log := range slices.SortedFunc(maps.Keys(held), CompareLogs) {
-		f = append(f, NewEntry(log, held[log]))
+	spans := slices.Concat(lists...)
+	slices.SortStableFunc(spans, func(a, b Span) int { return CompareLogs(a.Log, b.Log) })
+	for len(spans) > 0 {
+		log, held := spans[0].Log, Ranges{spans[0].Range}
+		for spans = spans[1:]; len(spans) > 0 && spans[0].Log == log; spans = spans[1:] {
+			held = held.Plus(spans[0].Range)
+		}
+		f = append(f, NewEntry(log, held))
 	}
 	return f
 }

@@ -28,6 +28,7 @@ func (b *Budget) Start(ctx context.Context) {
 	record.SweepPast(b.share(sweepMark))
 	if b.pace(ctx); os.Getenv("GOGC") == "" {
 		go collectEarly(ctx)
+		go releaseWhenIdle(ctx, idleAfter)
 	}
 	go func() {
 		// A store that refuses all work makes no garbage, so nothing else would find that it has room again.

@@ -79,7 +79,7 @@ func (b *debtBook) catchUp(shard store.Shard) (err error) {
 		b.things = map[string]*debt{}
 	}
 	var noted []*debt
-	b.private, err = shard.PrivateBeyond(b.private, func(run []record.Record) {
+	b.private, err = shard.PrivateBeyond(b.private, keepingsPrefix, func(run []record.Record) {
 		if name := run[0].Thing; strings.HasPrefix(name, keepingsPrefix) {
 			stem := strings.Clone(name[:strings.LastIndexByte(name, '/')+1])
 			d := cmp.Or(b.things[stem], new(debt))

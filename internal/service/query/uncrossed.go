@@ -92,7 +92,7 @@ func (b *UncrossedBook) Open(s *store.Store) (lists []Uncrossed, place int, err 
 	}
 	for shard := range s.Held() {
 		if shard.Partition == p && place >= 0 {
-			b.read, err = shard.PrivateBeyond(b.read, b.take)
+			b.read, err = shard.PrivateBeyond(b.read, uncrossedPrefix, b.take)
 		}
 	}
 	for _, list := range b.open {

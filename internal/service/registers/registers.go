@@ -138,7 +138,7 @@ func (t *Table) catchUp(shard store.Shard) (unreadable error) {
 	if len(t.read.Minus(shard.Private())) > 0 {
 		t.read, t.fold = nil, fold{}
 	}
-	read, err := shard.PrivateBeyond(t.read, func(run []record.Record) {
+	read, err := shard.PrivateBeyond(t.read, t.thing(), func(run []record.Record) {
 		for i := range run {
 			var e Entry
 			if r := &run[i]; r.Thing != t.thing() {

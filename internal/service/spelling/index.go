@@ -94,7 +94,7 @@ func (x *index) advance(ctx context.Context, shard store.Shard, withKeys bool) e
 	}
 	withKeys = withKeys || !x.updated
 	var err error
-	x.read, err = shard.PrivateBeyond(x.read, func(run []record.Record) {
+	x.read, err = shard.PrivateBeyond(x.read, pointerThings()[shard.Partition], func(run []record.Record) {
 		for i := 0; i < len(run) && run[i].Thing == pointerThings()[shard.Partition]; i++ {
 			x.addSpelling(shard, strings.Clone(run[i].Value.Text))
 		}

@@ -35,10 +35,16 @@ func (l *Ledger) Histories(things []string) (map[string][]record.Record, error) 
 	for i, thing := range things {
 		sought[i] = thingSetOf(thing)
 	}
-	for _, p := range pieces {
-		if !slices.ContainsFunc(sought, thingSet(p.things.Load()).mayHave) {
-			continue
+	pieces = slices.DeleteFunc(pieces, func(p *piece) bool { return !slices.ContainsFunc(sought, thingSet(p.things.Load()).mayHave) })
+	if len(things) == 1 && len(pieces) >= worthRecollecting && pieces[0].span.Log.Lane == frontier.Private {
+		records, err := l.recollect(pieces, things[0])
+		if pieces = nil; err != nil {
+			return nil, err
+		} else if len(records) > 0 {
+			take(records)
 		}
+	}
+	for _, p := range pieces {
 		if err := l.selectOf(p, things, take); err != nil {
 			return nil, err
 		}
@@ -91,12 +97,17 @@ func about(s *block.Set, thing string) []record.Record {
 // after, in order of name. It yields only private things if after is one, and
 // otherwise none.
 func (l *Ledger) Scan(p record.Partition, after string, yield func(run []record.Record) bool) error {
+	return l.scan(p, after, ^kinds(0), yield)
+}
+
+// scan passes over the pieces that have none of some kinds.
+func (l *Ledger) scan(p record.Partition, after string, wanted kinds, yield func(run []record.Record) bool) error {
 	leave := l.readers.enter()
-	part := &l.partitions[p]
-	part.mu.Lock()
-	parts := part.partsWhere(lanesOf(after))
-	part.mu.Unlock()
-	feeds, err := l.feedsOf(parts)
+	held := &l.partitions[p]
+	held.mu.Lock()
+	parts := held.partsWhere(lanesOf(after))
+	held.mu.Unlock()
+	feeds, err := l.feedsOf(slices.DeleteFunc(parts, func(p part) bool { return !p.mayHave(wanted) }))
 	if leave(); err != nil {
 		return err
 	}

@@ -77,6 +77,8 @@ type partition struct {
 	homeTurn, importTurn chan struct{}
 	countTurn            chan struct{}
 
+	recollection atomic.Pointer[recollection]
+
 	mu         sync.Mutex
 	logs       []*log // in the order of frontier.CompareLogs
 	frontier   frontier.Growing

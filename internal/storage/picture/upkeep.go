@@ -77,7 +77,15 @@ func (p *Partition) Untended(tidy bool) bool {
 	return p.unsaved || len(p.docket.sheets) >= manyRuns
 }
 
-func (p *partition) isWorthAFile() bool { return p.recentBytes() >= p.picture.RecentBytes/2 }
+// isWorthAFile also counts the logs, since a replay reads a block of each, however little is in it.
+func (p *partition) isWorthAFile() bool {
+	const manyLogs = 24
+	logs := 0
+	for _, t := range p.recent {
+		logs += len(t.spans)
+	}
+	return logs >= manyLogs || p.recentBytes() >= p.picture.RecentBytes/2
+}
 
 // flushIfLarge leaves alone a partition that is so small that replaying all of it is quicker than opening a file.
 func (p *partition) flushIfLarge() {
