@@ -136,6 +136,12 @@ func TestRelationsAreThoseOfEachPairByItself(t *testing.T) {
 					if want, ok := relation.Floor(at); got != want || related != ok {
 						t.Fatalf("seed %d: %v at %d gives %v %d, %t; want %d, %t", seed, from, at, to, got, related, want, ok)
 					}
+					if from.Network != to.Network {
+						continue
+					}
+					if home, ok := o.Home(from).Floor(at, o.Home(to)); home != got || ok != related {
+						t.Fatalf("seed %d: at home, %v at %d gives %v %d, %t; want %d, %t", seed, from, at, to, home, ok, got, related)
+					}
 				}
 			}
 		}

@@ -26,3 +26,30 @@ func (o *Order) HomeDigest(network string) [sha256.Size]byte {
 	}
 	return [sha256.Size]byte(hash.Sum(nil))
 }
+
+// A Home is an era as the others of its own network relate to it. It gives the same floors as a Relation, but all
+// those from one era lie in one array, and a fact of an old network asks for hundreds. The zero Home is related to none.
+type Home struct {
+	node *eraNode
+	rank int
+}
+
+// Home returns that of an era.
+func (o *Order) Home(era EraKey) Home {
+	if o == nil || o.eras[era] == nil {
+		return Home{}
+	}
+	return Home{o.eras[era], o.eras[era].rank}
+}
+
+// Floor is Order.Floor, to another era of the same network and Order.
+func (from Home) Floor(t int64, to Home) (int64, bool) {
+	if from.node == nil || to.node == nil {
+		return 0, false
+	}
+	p := from.node.homeFloors()[to.rank]
+	if p == noPoint {
+		return 0, false
+	}
+	return p.floor(clamped(t)), true
+}

@@ -53,7 +53,7 @@ func (r *Relation) Floor(t int64) (int64, bool) {
 	if r == identity {
 		return t, true
 	}
-	floor := r.cone(min(max(t, -4*MaxMS), 4*MaxMS))
+	floor := r.cone(clamped(t))
 	for _, c := range r.ceilings {
 		if t <= c.x {
 			floor = min(floor, c.y)
@@ -61,6 +61,9 @@ func (r *Relation) Floor(t int64) (int64, bool) {
 	}
 	return floor, true
 }
+
+// clamped keeps a reading from overflowing.
+func clamped(t int64) int64 { return min(max(t, -4*MaxMS), 4*MaxMS) }
 
 // cone is Floor by the crossings alone.
 func (r *Relation) cone(t int64) int64 {

@@ -51,6 +51,7 @@ type eras struct {
 	recent [64]int32 // an index into all, by the low bits of the era; perhaps a wrong one
 	pairs  []pair    // the relations last asked for, with room for all if they are few
 	two    [2]pair   // from each place to the other, if the fact has two
+	asked  []int32   // see toFloors
 }
 
 type pair struct {
@@ -61,6 +62,7 @@ type pair struct {
 
 type era struct {
 	timeline.EraKey
+	home   timeline.Home
 	capMS  int64
 	zeroMS int64  // see zeroOf
 	place  int32  // or nowhere
@@ -115,7 +117,7 @@ func (e *eras) index(key timeline.EraKey, member uint16) int32 {
 			capMS = noLatest
 		}
 		i = int32(len(e.all))
-		e.all, e.byKey[key] = append(e.all, era{key, capMS, e.zeroOf(key), nowhere, member}), i
+		e.all, e.byKey[key] = append(e.all, era{key, e.order.Home(key), capMS, e.zeroOf(key), nowhere, member}), i
 	}
 	return i
 }
@@ -146,6 +148,10 @@ func (e *eras) floor(from int32, ms int64, to int32) int64 {
 		return ms
 	case len(e.here) == 2:
 		return e.two[from].at(ms)
+	}
+	if a, b := e.at(from), e.at(to); a.member == b.member && a.member != 0 {
+		least, related := a.home.Floor(ms, b.home)
+		return either(related, least, noEarliest)
 	}
 	return e.pair(from, to).at(ms)
 }
@@ -286,7 +292,8 @@ func (f *fact) anchors(row []int64) []int32 {
 
 // toFloors leaves in each of some rows the least that each era can have read when its set
 // was complete. It is a horizon for a set that nearly every claim will ask about.
-// At home, an era speaks only to itself and the earlier ones of its network.
+// At home, an era speaks only to itself and the earlier ones of its network. Otherwise
+// only the eras of live entries get their floors, since no other entry has a note to ask with.
 func (f *fact) toFloors(rows []int64, atHome bool) {
 	switch e := &f.eras; {
 	case len(e.here) <= 1:
@@ -296,17 +303,31 @@ func (f *fact) toFloors(rows []int64, atHome bool) {
 			row[0], row[1] = max(row[0], e.two[1].at(row[1])), max(row[1], e.two[0].at(row[0]))
 		}
 	default:
+		f.findAsked(atHome)
 		for ; len(rows) > 0; rows = rows[len(e.here):] {
 			f.spread(rows[:len(e.here)], atHome)
 		}
 	}
 }
 
+func (f *fact) findAsked(all bool) {
+	e := &f.eras
+	resize(&e.asked, len(e.here))
+	for place := range int32(len(e.here)) {
+		e.asked[place] = int32(either(all, int64(place), nowhere))
+	}
+	for k := 0; k < len(f.live) && !all; k++ {
+		place := f.entries[f.live[k]].era
+		e.asked[place] = place
+	}
+	e.asked = slices.DeleteFunc(e.asked, func(place int32) bool { return place == nowhere })
+}
+
 func (f *fact) spread(row []int64, atHome bool) {
 	e := &f.eras
 	for _, from := range f.anchors(row) {
 		newest, speaker := f.later.marks[from].newest, e.at(from)
-		for to := range int32(len(row)) {
+		for _, to := range e.asked {
 			if !atHome || speaker.member == e.at(to).member && speaker.Era > e.at(to).Era {
 				row[to] = max(row[to], e.floor(from, newest, to))
 			}
