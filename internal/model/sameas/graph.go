@@ -40,7 +40,12 @@ func (s Set) All(yield func(place int) bool) {
 // Reach returns the ids that one leads to, itself first, and stops at one more than MaxIDs. It does not
 // go on from an id for which node gives nil. With former, it then fills up by links that no longer stand.
 func Reach(id string, former bool, node func(id string) *Node) []string {
-	ids := append(make([]string, 0, 2), id)
+	return ReachIn(make([]string, 0, 2), id, former, node)
+}
+
+// ReachIn is Reach, in the room of a list that is no longer needed.
+func ReachIn(room []string, id string, former bool, node func(id string) *Node) []string {
+	ids := append(room[:0], id)
 	var nodes [2 * MaxIDs]*Node
 	follow := func(says Say, most int) {
 		add := func(other string) bool {
@@ -79,8 +84,10 @@ func (n *Node) eachNeighbour(says Say, yield func(string) bool) {
 }
 
 // Of returns a network's statement on the pair with another id, or the zero Statement.
-func (n *Node) Of(other, network string) Statement {
-	for _, s := range n.on(other) {
+func (n *Node) Of(other, network string) Statement { return by(n.on(other), network) }
+
+func by(statements []Statement, network string) Statement {
+	for _, s := range statements {
 		if s.Network == network {
 			return s
 		}
@@ -124,17 +131,22 @@ func (e *edges) component(place int) Set {
 
 // NewGraph returns the graph of an id. node must know every id that it leads to.
 func NewGraph(id string, node func(id string) *Node) Graph {
-	g := Graph{IDs: Reach(id, false, node)}
+	g := Graph{IDs: make([]string, 0, 2), nodes: make([]*Node, 0, 2)}
+	g.Reset(id, node)
+	return g
+}
+
+// Reset is NewGraph, in the room of a graph that is no longer needed.
+func (g *Graph) Reset(id string, node func(id string) *Node) {
+	*g = Graph{IDs: ReachIn(g.IDs, id, false, node), nodes: g.nodes[:0]}
 	if g.Oversize = len(g.IDs) > MaxIDs; g.Oversize {
 		g.IDs = g.IDs[:1]
 	}
 	slices.Sort(g.IDs)
-	g.nodes = make([]*Node, len(g.IDs))
-	for i, id := range g.IDs {
-		g.nodes[i] = node(id)
+	for _, id := range g.IDs {
+		g.nodes = append(g.nodes, node(id))
 	}
 	g.agree()
-	return g
 }
 
 func (g *Graph) pairs(yield func(a, b int) bool) {
@@ -166,9 +178,8 @@ func (g *Graph) agree() {
 
 // agreed reports whether a pair may be judged as one, within a chain.
 func (g *Graph) agreed(a, b int, chain Set) bool {
-	signed := func(network string) bool {
-		return g.nodes[a].Of(g.IDs[b], network).Says == Same && g.nodes[b].Of(g.IDs[a], network).Says == Same
-	}
+	here, there := g.nodes[a].on(g.IDs[b]), g.nodes[b].on(g.IDs[a])
+	signed := func(network string) bool { return by(here, network).Says == Same && by(there, network).Says == Same }
 	for i := range chain.All {
 		if n := g.nodes[i]; n.Unread || slices.ContainsFunc(n.Reporters, func(network string) bool { return !signed(network) }) ||
 			slices.ContainsFunc(n.Statements, func(s Statement) bool { return s.Says&Apart != 0 && chain&g.setOf(s.Other) != 0 }) {
@@ -177,7 +188,7 @@ func (g *Graph) agreed(a, b int, chain Set) bool {
 	}
 	// Every member reads the verdict, so none may open anything for the others by its word alone.
 	signatures := 0
-	for _, s := range g.nodes[a].on(g.IDs[b]) {
+	for _, s := range here {
 		if signed(s.Network) {
 			signatures++
 		}

@@ -42,7 +42,7 @@ func (r *registry) node(id string) *sameas.Node {
 	n := &sameas.Node{Reporters: r.reporters[id], NoPartners: r.noPartners}
 	for i := range r.records {
 		if one := &r.records[i]; one.Thing == id {
-			n.Statements = sameas.Add(n.Statements, r.policy, id, one.Attribute, new(verdict.ClaimOf(one)))
+			n.Statements = sameas.Add(n.Statements, r.policy, id, one.Attribute, 1, func(int) *verdict.Claim { return new(verdict.ClaimOf(one)) })
 		}
 	}
 	return n

@@ -32,14 +32,22 @@ type Pair struct {
 }
 
 // Pairs returns the pairs of one of the graph's ids on which a statement stands under it, in order. node is as for Reach.
-func (g *Graph) Pairs(place int, node func(id string) *Node) (pairs []Pair) {
-	id := g.IDs[place]
+func (g *Graph) Pairs(place int, node func(id string) *Node) []Pair {
+	return g.PairsIn(nil, place, node)
+}
+
+// PairsIn is Pairs, in the room of some that are no longer needed.
+func (g *Graph) PairsIn(room []Pair, place int, node func(id string) *Node) []Pair {
+	id, pairs := g.IDs[place], room[:0]
 	for _, s := range g.nodes[place].Statements {
 		other := s.Other
 		if n := len(pairs); s.Says == Undo || n > 0 && pairs[n-1].Other == other {
 			continue
 		}
 		pair := Pair{Other: other}
+		if n := len(pairs); n < len(room) {
+			pair.Same = room[n].Same[:0]
+		}
 		here, there := pair.take(g.nodes[place], other), pair.take(node(other), id)
 		switch says := here | there; {
 		case g.Joint(place)&g.setOf(other) != 0:

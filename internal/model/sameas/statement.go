@@ -108,19 +108,36 @@ func LeastClass(t *treaty.Treaty, kind string) (class int, anyone bool) {
 	return 0, false
 }
 
-// Add takes a claim on a thing's link attribute into its statements. The claims of one attribute come together.
-func Add(statements []Statement, policy *verdict.Policy, thing, attribute string, c *verdict.Claim) []Statement {
+// Other returns the id that a thing's link attribute names.
+func Other(thing, attribute string) string {
 	kind, _ := cutKind(thing)
-	s := Statement{Other: kind + attribute[len(record.LinkPrefix):], Network: c.Teller.Network}
-	if s.Says, s.Generation = parse(c.Value); s.Says == 0 || c.Lineage != verdict.FirstHand || c.Marks != 0 && !c.Marks.IsClaim() || Check(thing, s.Other) != nil {
+	return kind + attribute[len(record.LinkPrefix):]
+}
+
+// Add takes the claims on one of a thing's link attributes into its statements.
+func Add(statements []Statement, policy *verdict.Policy, thing, attribute string, n int, claim func(i int) *verdict.Claim) []Statement {
+	other := Other(thing, attribute)
+	if Check(thing, other) != nil {
 		return statements
 	}
 	least, anyone := LeastClass(policy.Treaty, record.KindOf(thing))
-	if class, counts := policy.Counts(c.Teller); !counts || !anyone || int(class) < least {
-		if s.Says = Lapsed; !everEmpowered(policy, record.KindOf(thing), c.Teller) {
-			return statements
+	for i := range n {
+		c := claim(i)
+		s := Statement{Other: other, Network: c.Teller.Network}
+		if s.Says, s.Generation = parse(c.Value); s.Says == 0 || c.Lineage != verdict.FirstHand || c.Marks != 0 && !c.Marks.IsClaim() {
+			continue
 		}
+		if class, counts := policy.Counts(c.Teller); !counts || !anyone || int(class) < least {
+			if s.Says = Lapsed; !everEmpowered(policy, record.KindOf(thing), c.Teller) {
+				continue
+			}
+		}
+		statements = s.addTo(statements)
 	}
+	return statements
+}
+
+func (s Statement) addTo(statements []Statement) []Statement {
 	for i := len(statements) - 1; i >= 0 && statements[i].Other == s.Other; i-- {
 		if held := &statements[i]; held.Network == s.Network {
 			if held.Generation == s.Generation {

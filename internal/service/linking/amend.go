@@ -1,11 +1,14 @@
 package linking
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sort"
 	"strings"
+	"sync/atomic"
 
+	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/storage/picture"
 )
@@ -15,54 +18,100 @@ const idsAtOnce = 16 << 10
 
 // batchFor is that for a mirror, in a store with so much memory. The ids that a batch leads to may be
 // anywhere in any partition, so a larger one gets more from each page that it reads or writes.
-func batchFor(memory int64) int {
-	const bytesOfAGroup, share = 8 << 10, 8
-	return int(min(max(memory/share/bytesOfAGroup, idsAtOnce/4), 8*idsAtOnce))
+// The claims of partitions that the store does not hold come decoded, and take more room.
+func batchFor(memory int64, held int) int {
+	const packedGroup, decodedGroup, share = 2 << 10, 8 << 10, 8
+	bytes := (held*packedGroup + (record.Partitions-held)*decodedGroup) / record.Partitions
+	return int(min(max((memory-smallestStore)/share/int64(bytes), idsAtOnce/4), 8*idsAtOnce))
 }
+
+// smallestStore is the memory that a store needs for its other work.
+const smallestStore = 256 << 20
 
 // amendDirty judges the dirty ids again. What it has done by the time that it fails stays done.
 func (s *Service) amendDirty(ctx context.Context, c *cut, held map[record.Partition]*picture.Partition, atOnce int) error {
+	var team []*worker
+	var b *batch
+	defer func() {
+		for _, w := range team {
+			w.Close()
+		}
+	}()
 	for {
-		batch, more := s.someDirty(atOnce)
-		if len(batch) == 0 {
+		ids, count, more := s.someDirty(atOnce)
+		if count == 0 {
 			return s.unlessOverflowed()
 		} else if more && s.policy != s.store.Policy() {
 			return errFormerPolicy
 		}
-		var ids []string
-		for p := range record.Partitions {
-			ids = append(ids, batch[record.Partition(p)]...)
+		for b = cmp.Or(b, new(batch)); len(team) < sharesOf(count); {
+			team = append(team, &worker{Clerk: picture.NewClerk(s.policy, b.find)})
 		}
-		var read [record.Partitions][]*picture.Member
-		g := Gathering{Members: s.NewMembers(s.policy, 2*len(ids)), mirror: &c.Began, from: func(p record.Partition, reply membersReply) {
-			s.gatheredAt(p, reply.Mark)
-			read[p] = append(read[p], reply.Members...)
-		}}
-		if err := s.fetch(ctx, &g, batch); err != nil {
+		if err := s.judge(ctx, b, team, c.Began, ids); err != nil {
 			return err
 		}
-		if err := s.Gather(ctx, &g, ids...); err != nil {
-			return err
-		}
-		inShares(record.Partitions, sharesOf(len(ids)), func(_, from, to int) {
-			for p := from; p < to; p++ {
-				for _, m := range read[p] {
-					m.Handle = uint32(s.parts[p].intern(m.Thing))
-				}
-			}
-		})
-		if err := s.unlessOverflowed(); err != nil {
-			return err
-		}
-		if err := s.amend(g.Members, ids, held); err != nil {
+		if err := s.amend(b, team, held); err != nil {
 			return err
 		}
 	}
 }
 
+// A worker keeps what one goroutine has found, by partition.
+type worker struct {
+	*picture.Clerk
+	wishes     wishes
+	amendments [record.Partitions][]*picture.Amendment
+	rests      [record.Partitions][]rest
+	dependents []handle // of those
+	err        error
+}
+
+// inTeam has some workers share the partitions.
+func inTeam(team []*worker, work func(w *worker, p int)) {
+	var taken atomic.Int32
+	inShares(len(team), len(team), func(share, _, _ int) {
+		for p := taken.Add(1); p <= record.Partitions; p = taken.Add(1) {
+			work(team[share], int(p-1))
+		}
+	})
+}
+
+// judge leaves the amendments of some ids' groups with the workers.
+func (s *Service) judge(ctx context.Context, b *batch, team []*worker, began answer.Freshness, ids byPartition[[]string]) error {
+	due, err := s.pack(ctx, b, team, began, ids)
+	if err != nil {
+		return err
+	}
+	inTeam(team, func(w *worker, p int) {
+		for _, m := range due[p] {
+			for id := range m.Leads() {
+				w.wishes.add(id)
+			}
+		}
+	})
+	for ids = b.lacking(team); ; {
+		if _, err := s.pack(ctx, b, team, began, ids); err != nil {
+			return err
+		}
+		inTeam(team, func(w *worker, p int) {
+			due[p] = slices.DeleteFunc(due[p], func(m *picture.Packed) bool { return m.Amended() || s.judgeGroup(w, m) })
+		})
+		if ids = b.lacking(team); len(ids) == 0 {
+			return firstError(team)
+		}
+	}
+}
+
+func firstError(team []*worker) (err error) {
+	for _, w := range team {
+		err = cmp.Or(err, w.Err(), w.err)
+	}
+	return err
+}
+
 // someDirty returns about so many own ids at most, and whether there are more. They are the least of all, since
 // an id leads only to others of its kind: those then lie in one stretch of each partition, and not all over it.
-func (f *follower) someDirty(most int) (batch byPartition[[]string], more bool) {
+func (f *follower) someDirty(most int) (batch byPartition[[]string], count int, more bool) {
 	var parts []*followed
 	var queued int
 	for p := range f.parts {
@@ -88,17 +137,10 @@ func (f *follower) someDirty(most int) (batch byPartition[[]string], more bool) 
 	batch = byPartition[[]string]{}
 	for i, head := range heads {
 		if n := sort.Search(len(head), func(k int) bool { return more && parts[i].id(head[k]) > last }); n > 0 {
-			batch[parts[i].partition] = parts[i].ids(head[:n])
+			batch[parts[i].partition], count = parts[i].ids(head[:n]), count+n
 		}
 	}
-	return batch, more
-}
-
-// judged is what some groups gave one partition.
-type judged struct {
-	amendments []*picture.Amendment
-	amended    []handle
-	rests      []rest
+	return batch, count, more
 }
 
 // A rest is an id on which the rows of some dependents have been made, with its label then.
@@ -108,60 +150,56 @@ type rest struct {
 	dependents []handle
 }
 
-func (f *follower) amend(members *picture.Members, ids []string, held map[record.Partition]*picture.Partition) error {
-	shares := make([][record.Partitions]judged, sharesOf(len(ids)))
-	inShares(len(ids), len(shares), func(share, from, to int) {
-		for id, amendments := range members.Amendments(ids[from:to]) {
-			f.deal(members, id, amendments, &shares[share])
-		}
-	})
-	g := workGroup()
-	for p := range record.Partitions {
-		var given []*judged
-		for i := range shares {
-			if j := &shares[i][p]; len(j.rests)+len(j.amendments) > 0 {
-				given = append(given, j)
-			}
-		}
-		if given != nil {
-			g.Go(func() error { return f.apply(&f.parts[p], given, held[record.Partition(p)]) })
+// judgeGroup gives each partition its part of what a member's group gives. It reports false if more must be fetched first.
+func (f *follower) judgeGroup(w *worker, m *picture.Packed) bool {
+	amendments, basis, missing := w.Judge(m)
+	for _, id := range missing {
+		w.wishes.add(id)
+	}
+	from := len(w.dependents)
+	for i := range amendments {
+		if h := handle(amendments[i].Handle); f.parts[h.partition()].own {
+			w.amendments[h.partition()], w.dependents = append(w.amendments[h.partition()], &amendments[i]), append(w.dependents, h)
 		}
 	}
-	if err := g.Wait(); err != nil {
+	for _, m := range basis {
+		h := handle(m.Handle)
+		w.rests[h.partition()] = append(w.rests[h.partition()], rest{h, m.Stored.Label, w.dependents[from:]})
+	}
+	return missing == nil
+}
+
+// amend puts what the workers have found in the mirrors, and leaves them and the batch empty.
+func (f *follower) amend(b *batch, team []*worker, held map[record.Partition]*picture.Partition) error {
+	inTeam(team, func(w *worker, p int) {
+		w.err = cmp.Or(w.err, f.apply(&f.parts[p], team, held[record.Partition(p)]))
+	})
+	if err := firstError(team); err != nil {
 		return err
 	}
-	for p := range f.parts {
-		for i := range shares {
-			for _, h := range shares[i][p].amended {
-				f.parts[p].at(h).dirty = false
+	inTeam(team, func(_ *worker, p int) {
+		for _, w := range team {
+			for _, a := range w.amendments[p] {
+				watch := f.parts[p].at(handle(a.Handle))
+				watch.dirty, watch.spansEras = false, a.SpansEras
 			}
+			w.amendments[p], w.rests[p] = w.amendments[p][:0], w.rests[p][:0]
 		}
+		clear(b.byID[p])
+	})
+	for _, w := range team {
+		w.Reset()
+		w.dependents = w.dependents[:0]
 	}
 	return nil
 }
 
-// deal gives each partition its part of what an id's group gave.
-func (f *follower) deal(members *picture.Members, id string, amendments []picture.Amendment, into *[record.Partitions]judged) {
-	dependents := make([]handle, 0, len(amendments))
-	for i := range amendments {
-		if h := handle(members.Member(amendments[i].Thing).Handle); f.parts[h.partition()].own {
-			j := &into[h.partition()]
-			j.amendments, j.amended, dependents = append(j.amendments, &amendments[i]), append(j.amended, h), append(dependents, h)
-		}
-	}
-	for _, id := range members.Reach(id, true) {
-		m := members.Member(id)
-		j := &into[handle(m.Handle).partition()]
-		j.rests = append(j.rests, rest{handle(m.Handle), m.Stored.Label, dependents})
-	}
-}
-
 // apply changes nothing of any other partition's.
-func (f *follower) apply(part *followed, given []*judged, held *picture.Partition) error {
+func (f *follower) apply(part *followed, team []*worker, held *picture.Partition) error {
 	var amendments []*picture.Amendment
-	for _, j := range given {
-		amendments = append(amendments, j.amendments...)
-		for _, now := range j.rests {
+	for _, w := range team {
+		amendments = append(amendments, w.amendments[part.partition]...)
+		for _, now := range w.rests[part.partition] {
 			// If other rows rest on the label before, the next look must find that changed.
 			if !slices.ContainsFunc(part.dependents(now.id), func(other handle) bool { return !slices.Contains(now.dependents, other) && f.isClean(other) }) {
 				part.at(now.id).label = now.label

@@ -58,6 +58,7 @@ func (s *Service) followSome(ctx context.Context, c *cut, asked byPartition[touc
 	}
 	for p, reply := range replies {
 		if part := &s.parts[p]; asked[p].Claims {
+			s.readAt(p, reply.Next.Life)
 			part.mark, part.seen.Picture = reply.Next, reply.Version.Picture
 		}
 	}

@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"example.org/entente/internal/format/answer"
-	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/verdict"
 	"example.org/entente/internal/storage/picture"
 	"example.org/entente/internal/store"
@@ -27,8 +26,7 @@ type Gathering struct {
 	Fresh answer.Freshness
 	Stale bool // an answer without a majority will do
 
-	mirror *answer.Freshness // that of the list, if it is for the mirror
-	from   func(record.Partition, membersReply)
+	mirror *answer.Freshness // that of the list, if it is for one
 }
 
 // NewMembers returns none, for a Gathering that is judged at the present time.
@@ -91,17 +89,14 @@ func (s *Service) fetchFirst(ctx context.Context, g *Gathering, ids byPartition[
 	if err != nil {
 		return err
 	}
-	var lists [][]*picture.Member
 	for p, reply := range replies {
-		lists = append(lists, reply.Members)
-		if g.from != nil {
-			g.from(p, reply)
+		for _, m := range reply.Members {
+			g.Add(m)
 		}
 		if ids[p] = ids[p][len(reply.Members):]; len(ids[p]) == 0 {
 			delete(ids, p)
 		}
 	}
-	g.AddLists(lists)
 	return nil
 }
 
@@ -122,27 +117,18 @@ type membersAsk struct {
 
 type membersReply struct {
 	Members []*picture.Member
-	Mark    picture.Watermark // from before they were read, if they are for a mirror
+	Mirror  bool
 }
 
 // ShowsHomeOnly implements store.Discreet. What a mirror takes in is shown only by a list, which says for itself.
 func (r membersReply) ShowsHomeOnly() bool {
-	return r.Mark == picture.Watermark{} && slices.ContainsFunc(r.Members, func(m *picture.Member) bool { return m.HomeOnly })
+	return !r.Mirror && slices.ContainsFunc(r.Members, func(m *picture.Member) bool { return m.HomeOnly })
 }
 
 func (s *Service) membersQuery() store.Query[byPartition[membersAsk], byPartition[membersReply]] {
 	return eachPartition("members", func(ctx context.Context, shard store.Shard, ask membersAsk) (membersReply, error) {
-		// The labels come first, so that the claims are no older.
-		var stored []picture.Stored
-		var mark picture.Watermark
-		if ask.Mirror {
-			shard.Picture.Read(func(v picture.View) { stored, mark = v.Stored(ask.IDs), v.Watermark() })
-		}
 		members, err := s.Members(ctx, shard, ask.IDs, ask.Wanted, ask.Room)
-		for i := range min(len(stored), len(members)) {
-			members[i].Stored = stored[i]
-		}
-		return membersReply{members, mark}, err
+		return membersReply{members, ask.Mirror}, err
 	})
 }
 

@@ -4,7 +4,8 @@
 //	gather.go  follows links and spellings from some ids, and fetches the claims under each
 //	mirror.go  keeps a store's rows of such ids up to date, for lists
 //	follow.go  finds which of those rows are out of date, by the table in watches.go
-//	amend.go   judges them again, a batch at a time
+//	shift.go   finds those that a new policy may change
+//	amend.go   judges them again, from the claims that batch.go fetches
 //	recall.go  finds the hazards that those rows may have shown before this store made them
 //	audit.go   compares those rows with another replica's, and has both make them again if they differ
 //	preview.go judges groups under a draft treaty
@@ -62,5 +63,7 @@ func (s *Service) Register(home *http.ServeMux) {
 	s.touchedQuery().Register(s.store, home)
 	s.hazardsQuery().Register(s.store, home)
 	s.shownQuery().Register(s.store, home)
+	s.parcelQuery().Register(s.store, home)
+	shiftedQuery.Register(s.store, home)
 	storedQuery.Register(s.store, home)
 }

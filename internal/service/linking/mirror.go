@@ -1,8 +1,10 @@
 package linking
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"sync/atomic"
 
 	"example.org/entente/internal/base/wire"
@@ -16,6 +18,8 @@ import (
 // A follower knows which rows of a store's mirrors rest on which ids, and how far it has followed each partition's changes.
 type follower struct {
 	policy    *verdict.Policy
+	stance    picture.Stance // of that
+	upsets    int            // how often what had been followed was put in doubt
 	parts     [record.Partitions]followed
 	unaudited [record.Partitions]atomic.Bool // amended since it was last compared; needs no turn
 }
@@ -31,9 +35,6 @@ type followed struct {
 	twins      map[string]int // how many odd spellings each twinned name has
 	recalled   period
 }
-
-// errFormerPolicy has a read begin again. Reads under two policies would otherwise take turns at remaking a large mirror.
-var errFormerPolicy = fmt.Errorf("%w: the policy has changed since the read began", rpc.ErrUnavailable)
 
 // CatchUp implements store.Mirrors.
 func (s *Service) CatchUp(ctx context.Context, shards []store.Shard, packed []byte) error {
@@ -52,10 +53,9 @@ func (s *Service) CatchUp(ctx context.Context, shards []store.Shard, packed []by
 	work, cancel := context.WithCancel(store.Mirroring(context.WithoutCancel(ctx), nil))
 	ended := make(chan error, 1)
 	go func() {
-		defer done()
 		defer cancel()
 		defer context.AfterFunc(s.life, cancel)()
-		ended <- s.catchUp(work, shards, &c)
+		ended <- s.catchUp(work, done, shards, &c)
 	}()
 	select {
 	case err = <-ended:
@@ -68,22 +68,43 @@ func (s *Service) CatchUp(ctx context.Context, shards []store.Shard, packed []by
 	return err
 }
 
-func (s *Service) catchUp(ctx context.Context, shards []store.Shard, c *cut) error {
-	held, policy := s.adopt(shards), shards[0].Picture.Policy()
-	if c.Began.PolicyVersion = policy.Version; policy != s.policy {
-		if s.watching() > idsAtOnce && policy != s.store.Policy() {
-			return errFormerPolicy
-		}
-		s.policy = policy
-		s.soilAll()
+// catchUp takes over the turn. It gives that up between finding the dirty ids and judging them. Readers who came at about
+// the same time then share one pass, where each would otherwise have to judge all that changed during the one before.
+func (s *Service) catchUp(ctx context.Context, done func(), shards []store.Shard, c *cut) error {
+	held, err := s.findDirty(ctx, shards, c)
+	upsets := s.upsets
+	if done(); err == nil {
+		done, err = s.takeTurn(ctx)
 	}
-	err := s.follow(ctx, c)
+	if err != nil {
+		return outOfDate(err)
+	}
+	defer done()
+	if s.upsets != upsets {
+		held, err = s.findDirty(ctx, shards, c)
+	}
 	if err == nil {
-		err = s.amendDirty(ctx, c, held, batchFor(shards[0].Memory()))
+		err = s.amendDirty(ctx, c, held, batchFor(shards[0].Memory(), len(held)))
 	}
+	g := workGroup()
 	for i := 0; err == nil && i < len(shards); i++ {
-		err = shards[i].Picture.Amend(s.parts[shards[i].Partition].generation, nil, policy, true)
+		g.Go(func() error {
+			return shards[i].Picture.Amend(s.parts[shards[i].Partition].generation, nil, s.policy, true)
+		})
 	}
+	return outOfDate(cmp.Or(err, g.Wait()))
+}
+
+// findDirty marks every id that a read needs judged again, and returns the partitions to mirror.
+func (s *Service) findDirty(ctx context.Context, shards []store.Shard, c *cut) (map[record.Partition]*picture.Partition, error) {
+	held := s.adopt(shards)
+	if err := s.shiftTo(ctx, c, shards[0].Picture); err != nil {
+		return nil, err
+	}
+	return held, s.follow(ctx, c)
+}
+
+func outOfDate(err error) error {
 	if err != nil {
 		return fmt.Errorf("%w: the rows of linked things and twins are not up to date: %s", rpc.ErrUnavailable, err.Error())
 	}
@@ -104,16 +125,18 @@ func (s *Service) adopt(asked []store.Shard) map[record.Partition]*picture.Parti
 	grown := false
 	for p := range s.parts {
 		part := &s.parts[p]
-		if now := held[part.partition]; now == nil {
+		if now := held[part.partition]; now == nil && part.own {
 			part.own = false
 			part.forgetDirty()
-		} else if generation := now.Generation(); !part.own || part.generation != generation {
-			part.own, part.generation, part.seen, part.mark, grown = true, generation, version{}, picture.Watermark{}, true
+			s.upsets++
+		} else if now != nil && (!part.own || part.generation != now.Generation()) {
+			part.own, part.generation, part.seen, part.mark, grown = true, now.Generation(), version{}, picture.Watermark{}, true
+			s.upsets++
 		}
 	}
 	if grown {
-		s.soilAll()
 		for p := range s.parts { // any partition may know of its twins
+			s.soilDependentsIn(&s.parts[p])
 			s.parts[p].seen.Twins, s.parts[p].twins, s.parts[p].recalled = 0, nil, period{}
 		}
 	}
@@ -156,10 +179,20 @@ func (f *follower) unlessOverflowed() error {
 	return nil
 }
 
-func (f *follower) soilAll() {
+func (f *follower) soilDependentsIn(part *followed) {
+	for place := range part.all {
+		f.soilDependents(part.handleAt(place))
+	}
+}
+
+// soilWhere marks those own ids that have rows, and pass a test.
+func (f *follower) soilWhere(passes func(*watch) bool) {
 	for p := range f.parts {
-		for place := range f.parts[p].all {
-			f.soilDependents(f.parts[p].handleAt(place))
+		part := &f.parts[p]
+		for place := 0; part.own && place < len(part.all); place++ {
+			if h := part.handleAt(place); passes(part.at(h)) && slices.Contains(part.dependents(h), h) {
+				part.soil(h)
+			}
 		}
 	}
 }
@@ -168,6 +201,7 @@ func (f *follower) soilAll() {
 func (f *follower) readAt(p record.Partition, life uint64) {
 	if part := &f.parts[p]; part.mark.Life != life {
 		part.seen.Picture, part.mark = 0, picture.Watermark{}
+		f.upsets++
 	}
 }
 
@@ -176,6 +210,7 @@ func (f *follower) gatheredAt(p record.Partition, mark picture.Watermark) {
 	part := &f.parts[p]
 	if !part.gathered && !part.own {
 		part.mark = mark
+		f.upsets++
 	}
 	part.gathered = true
 	f.readAt(p, mark.Life)

@@ -23,6 +23,7 @@ type watch struct {
 	dependents [2]handle // the first
 	end        uint32    // of the id in names
 	dirty      bool      // its own rows are out of date
+	spansEras  bool      // a crossing may change them
 }
 
 // watches has a watch for each of some ids of one partition, and forgets none. It is a hash table without pointers,

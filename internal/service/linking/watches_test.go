@@ -58,7 +58,7 @@ func TestBatchesTakeEachDirtyIDOnceAndInOrder(t *testing.T) {
 		batches := 0
 		for more := true; more; batches++ {
 			var batch byPartition[[]string]
-			batch, more = f.someDirty(most)
+			batch, _, more = f.someDirty(most)
 			ids := slices.Sorted(slices.Values(slices.Concat(slices.Collect(maps.Values(batch))...)))
 			if got = append(got, ids...); len(ids) > most+record.Partitions {
 				t.Fatalf("a batch has %d ids", len(ids))

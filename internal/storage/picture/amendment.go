@@ -1,56 +1,43 @@
 package picture
 
 import (
-	"iter"
+	"cmp"
 	"slices"
 	"strings"
+
+	"github.com/zeebo/xxh3"
 
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/sameas"
 	"example.org/entente/internal/model/timeline"
 	"example.org/entente/internal/model/verdict"
+	"example.org/entente/internal/storage/run"
 )
 
 // An Amendment is the rows that a Group gives one of its ids, in place of those that the id has by itself.
 type Amendment struct {
-	Thing string
-	place choice
-	rows  []amendedRow // in order
-	memo
-	idle bool // they are just those that it has by itself
+	Thing     string
+	Handle    uint32 // that of its Packed member
+	SpansEras bool   // a crossing may change it
+	addend
+	place  *choice      // or nil
+	rows   []amendedRow // in order
+	memo   []byte
+	sameAs uint64 // a hash of the memo's
+	idle   bool   // they are just those that it has by itself
 }
 
 type amendedRow struct {
 	attribute string
-	row
+	outcome
+	authorities []string
+	reason      uint64 // a hash of its factMemo's
+	detail      uint64 // a hash of what can change without being news, as by an echo
 }
 
-// A memo is what a mirror keeps of a thing besides its rows.
-type memo struct {
-	_         struct{} `cbor:",toarray"`
-	SameAs    []string
-	Secondary bool
-	// Unsafe says that another id which may be this thing leaves room for danger, and UnsafeAtHome that it rests on home-only reports.
-	Unsafe, UnsafeAtHome bool
-	Pairs                []sameas.Pair
-	Facts                []factMemo // in order
-	addend               `cbor:"-"`
-}
-
-// An addend is what a thing adds to its mirror's standing.
-type addend struct {
-	Added, Contested int64
-	News             uint64
-}
-
-type factMemo struct {
-	_         struct{} `cbor:",toarray"`
-	Attribute string
-	Reason    string     // for which a doubt queues it
-	Abroad    *sharedRow // if a partner may see it otherwise
-	Pending   *answer.Pending
-}
+// An addend is what a thing adds to its partition's totals.
+type addend struct{ facts, contested int32 }
 
 // A sharedRow is a fact as it is without home-only reports. It has no Summary if there is none.
 type sharedRow struct {
@@ -62,72 +49,107 @@ type sharedRow struct {
 	Authorities []string
 }
 
-// Amendments yields some ids with the Amendments of their groups. It passes over an id whose own has been given, to any caller.
-func (all *Members) Amendments(ids []string) iter.Seq2[string, []Amendment] {
-	return func(yield func(string, []Amendment) bool) {
-		b := takeFrom(&poolingBenches) // once, or all callers would queue for the list's lock
-		defer poolingBenches.GiveBack(b)
-		for _, id := range ids {
-			if !all.byID[id].amended.Load() && !yield(id, all.Group(id, false).amendments(b)) {
-				return
-			}
-		}
-	}
+// A drafter makes Amendments, in room of its own.
+type drafter struct {
+	bench      *bench
+	amendments slab[Amendment]
+	rows       slab[amendedRow]
+	names      slab[string]
+	memos      slab[byte]
+
+	// These are of the group in hand.
+	attributes []string
+	pairs      []sameas.Pair
+	spelt      []byte
+}
+
+// Reset ends the use of all the Amendments so far.
+func (d *drafter) Reset() {
+	d.amendments.reset()
+	d.rows.reset()
+	d.names.reset()
+	d.memos.reset()
 }
 
 // Amendments returns that of the group's id, and of each id that is judged as one with it and leads to the same group.
 func (g *Group) Amendments() []Amendment {
-	b := takeFrom(&poolingBenches)
-	defer poolingBenches.GiveBack(b)
-	return g.amendments(b)
+	d := drafter{bench: takeFrom(&poolingBenches)}
+	defer poolingBenches.GiveBack(d.bench)
+	return d.draft(g, g.all.Reach(g.graph.IDs[g.place], true))
 }
 
-func (g *Group) amendments(b *bench) (all []Amendment) {
-	id := g.graph.IDs[g.place]
+// draft is Amendments, given all that the id's links have ever led to.
+func (d *drafter) draft(g *Group, reach []string) []Amendment {
 	var abroad *Group
 	if len(g.policy.Kept) > 0 || slices.ContainsFunc(g.members, func(m *Member) bool { return m.shared != m }) {
-		abroad = g.all.Group(id, true)
+		abroad = g.all.Group(g.graph.IDs[g.place], true)
 	}
-	a := Amendment{place: g.choice(g.joint)}
-	attributes := g.everAttributes()
-	a.rows, all = make([]amendedRow, 0, len(attributes)), make([]Amendment, 0, len(g.members))
-	for _, attribute := range attributes {
-		g.amend(&a, b, abroad, attribute)
+	d.attributes = g.everAttributes(d.attributes[:0], reach)
+	a, notes := Amendment{SpansEras: g.spansEras(), rows: d.rows.take(len(d.attributes))}, memo{}
+	if place := g.choice(g.joint); place != (choice{}) {
+		a.place = new(place)
 	}
-	for place := range g.members {
-		if ids := g.graph.Joint(place); ids != g.joint && ids.First() == place {
-			for _, attribute := range g.attributes(ids) {
-				if r := g.rival(ids, attribute); r.unsafe {
-					a.Unsafe, a.UnsafeAtHome = true, a.UnsafeAtHome || r.homeOnly
-				}
-			}
-		}
+	for _, attribute := range d.attributes {
+		d.addRow(&a, &notes, g, abroad, attribute)
 	}
+	notes.Unsafe, notes.UnsafeAtHome = g.othersLeaveRoom()
 	ids, counted := g.joint, g.joint.First()
 	if abroad != nil && abroad.joint != g.joint {
 		ids, counted = sameas.Only(g.place), abroad.joint.First()
 	}
+	all := d.amendments.take(len(g.members))
 	for place := range ids.All {
 		own, m := a, g.members[place]
-		m.amended.Store(true)
-		own.Thing, own.SameAs, own.Secondary = m.Thing, g.idsOf(g.joint&^sameas.Only(place)), place != g.joint.First()
 		if place != counted {
-			own.Added, own.Contested = 0, 0
+			own.addend = addend{}
 		}
-		own.Added, own.Contested = own.Added-m.Stored.Facts, own.Contested-m.Stored.Contested
-		own.Pairs, own.idle = g.graph.Pairs(place, g.all.Node), len(m.Links)+len(a.Facts) == 0 && !a.Unsafe
+		own.Thing, own.facts, own.contested = m.Thing, own.facts-int32(m.Stored.Facts), own.contested-int32(m.Stored.Contested)
+		d.pairs = g.graph.PairsIn(d.pairs, place, g.all.Node)
+		d.spelt, own.sameAs = notes.appendFor(d.spelt[:0], g, place, d.pairs)
+		own.memo, own.idle = d.memos.clone(d.spelt), len(m.Links)+len(notes.Facts) == 0 && !notes.Unsafe
 		all = append(all, own)
 	}
 	return all
 }
 
-// everAttributes returns the id's attributes, and any that it may once have had by a link. A follower of the change feed must be told that those have gone.
-func (g *Group) everAttributes() []string {
+// spansEras reports whether the reports under the group's ids are of several networks or eras.
+func (g *Group) spansEras() bool {
+	var first *run.Claim
+	for _, m := range g.members {
+		for _, e := range m.Facts {
+			if first = cmp.Or(first, &e.Claims[0]); len(m.Reporters) > 1 || m.Reporters[0] != first.Teller.Network {
+				return true
+			}
+			for i := range e.Claims {
+				if e.Claims[i].Stamp.Era != first.Stamp.Era {
+					return true
+				}
+			}
+		}
+	}
+	return false
+}
+
+// othersLeaveRoom reports whether an id that is not judged as one with this leaves room for danger, and whether that rests on home-only reports.
+func (g *Group) othersLeaveRoom() (unsafe, atHome bool) {
+	for place := range g.members {
+		if ids := g.graph.Joint(place); ids != g.joint && ids.First() == place {
+			for _, attribute := range g.attributes(ids) {
+				if r := g.rival(ids, attribute); r.unsafe {
+					unsafe, atHome = true, atHome || r.homeOnly
+				}
+			}
+		}
+	}
+	return unsafe, atHome
+}
+
+// everAttributes fills an empty list with the id's attributes, and any that it may once have had by a link. A follower of the change feed must be told that those have gone.
+func (g *Group) everAttributes(attributes, reach []string) []string {
 	if len(g.members[g.place].Links) == 0 {
 		return g.Attributes()
 	}
-	var attributes []string
-	for _, id := range g.all.Reach(g.graph.IDs[g.place], true) {
+	for _, id := range reach {
 		for _, e := range g.all.byID[id].Facts {
 			attributes = append(attributes, e.Key.Attribute)
 		}
@@ -136,16 +158,21 @@ func (g *Group) everAttributes() []string {
 	return slices.Compact(attributes)
 }
 
-func (g *Group) amend(a *Amendment, b *bench, abroad *Group, attribute string) {
+func (d *drafter) addRow(a *Amendment, notes *memo, g, abroad *Group, attribute string) {
+	b := d.bench
 	if !g.pool(b, g.joint, attribute) {
-		a.rows = append(a.rows, amendedRow{attribute, goneRow})
+		a.rows = append(a.rows, amendedRow{attribute: attribute, outcome: goneRow.outcome})
 		return
 	}
 	f := b.weigh(g.policy)
-	r, fact := row{outcome: f.outcome(), authorities: slices.Clone(b.authorities.names)}, factMemo{Attribute: attribute}
-	if d, doubted := g.doubt(attribute, b.gist(&f)); doubted {
-		fact.Reason = d.Reason()
-		r.heed(d)
+	r, fact := amendedRow{attribute: attribute, outcome: f.outcome(), authorities: d.names.clone(b.authorities.names)}, factMemo{Attribute: attribute}
+	if doubt, doubted := g.doubt(attribute, b.gist(&f)); doubted {
+		fact.Reason, r.reason = doubt.Reason(), xxh3.HashString(doubt.Reason())
+		r.heed(doubt)
+	}
+	r.detail = mix(mix(f.hash, b.details[f.leadClaim].hash), uint64(r.inputs))
+	for _, name := range r.authorities {
+		r.detail += xxh3.HashString(name)
 	}
 	fact.Pending = b.pending(g.policy, &f)
 	exists, queued := true, r.rank > 0
@@ -157,23 +184,23 @@ func (g *Group) amend(a *Amendment, b *bench, abroad *Group, attribute string) {
 		queued = exists && shared.Summary.Rank > 0
 	}
 	if fact.Reason != "" || fact.Abroad != nil || fact.Pending != nil {
-		a.Facts = append(a.Facts, fact)
+		notes.Facts = append(notes.Facts, fact)
 	}
-	a.rows, a.Added, a.Contested = append(a.rows, amendedRow{attribute, r}), a.Added+int64(mark(exists, 1)), a.Contested+int64(mark(queued, 1))
+	a.rows, a.facts, a.contested = append(a.rows, r), a.facts+int32(mark(exists, 1)), a.contested+int32(mark(queued, 1))
 }
 
 // goneRow is that of a fact with no inputs, which no list shows.
 var goneRow = row{outcome: outcome{value: record.Value{Kind: record.Withdrawn}}}
 
 // heed does to a row what answer.Doubt.Flag does to a summary.
-func (r *row) heed(d answer.Doubt) {
-	if r.rank == 0 {
-		r.rank = uint16(d.Rank)
+func (o *outcome) heed(d answer.Doubt) {
+	if o.rank == 0 {
+		o.rank = uint16(d.Rank)
 	}
-	if r.concern == verdict.AllClear || r.concern == verdict.SafeReading {
-		r.concern = verdict.Unlisted
+	if o.concern == verdict.AllClear || o.concern == verdict.SafeReading {
+		o.concern = verdict.Unlisted
 	}
-	r.marks = r.marks&^showsClear | isEscalated | mark(d.HomeOnly, revealsHome)
+	o.marks = o.marks&^showsClear | isEscalated | mark(d.HomeOnly, revealsHome)
 }
 
 func (g *Group) sharedRow(b *bench, attribute string) (s sharedRow) {
@@ -181,7 +208,7 @@ func (g *Group) sharedRow(b *bench, attribute string) (s sharedRow) {
 		return s
 	}
 	f := b.weigh(g.policy)
-	r := row{outcome: f.outcome()}
+	r := f.outcome()
 	s.Summary, s.Authorities = new(b.present(g.policy, &f, Span{Offset: int(f.inputs)}).Summary), slices.Clone(b.authorities.names)
 	var d answer.Doubt
 	if d, s.Doubted = g.doubt(attribute, b.gist(&f)); s.Doubted {

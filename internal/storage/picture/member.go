@@ -2,9 +2,7 @@ package picture
 
 import (
 	"cmp"
-	"iter"
 	"slices"
-	"sync/atomic"
 
 	"example.org/entente/internal/base/wire"
 	"example.org/entente/internal/model/geometry"
@@ -24,13 +22,11 @@ type Member struct {
 	HomeOnly                   bool     // some of its Facts, or its place, rest on a home-only report
 	Twins                      []string // its odd spellings, if it is a folded name that has twins
 	Stored                     Stored   // if that was asked for
-	Handle                     uint32   `cbor:"-"` // for whoever has gathered it to know it by
 
 	// Members.Add derives the rest.
 	node          sameas.Node
 	oddAttributes map[string][]string // by folded form
-	amended       *atomic.Bool
-	shared        *Member // as it is without home-only reports
+	shared        *Member             // as it is without home-only reports
 }
 
 // Wanted says which facts of a Member are needed.
@@ -46,119 +42,82 @@ func (w Wanted) has(attribute string) bool {
 
 // Members returns one for each of some things, which are in order, until they have about so many bytes.
 func (p *Partition) Members(things []string, wanted Wanted, room int) (members []*Member) {
-	const few = 16
-	cursor, among := (*run.Run).Scan, (*run.Table).Rows
-	if len(things) < few {
-		cursor = (*run.Run).Lookup
-	}
-	if len(things) == 1 {
-		among = func(t *run.Table) iter.Seq[*run.Row] { return t.RowsOf(things[0]) }
-	}
-	r := memberReader{bench: takeBench()}
-	defer benches.GiveBack(r.bench)
-	p.note(p.attempt(func() error {
-		s, err := p.snapshot(cursor, func() []run.Row {
-			return p.recentWhere(among, func(row *run.Row) bool {
-				if row.Key.Thing < things[0] || row.Key.Thing > things[len(things)-1] {
-					return false
-				}
-				_, asked := slices.BinarySearch(things, row.Key.Thing)
-				return asked
-			})
-		})
-		if err != nil {
-			return err
+	var claims slab[run.Claim]
+	p.eachThing(things, func(w *thingWalk) (bool, error) {
+		m := &Member{Thing: w.thing}
+		if !wanted.IfLinked || p.HasLinks(m.Thing) {
+			m.read(w, wanted, &claims)
 		}
-		defer s.close()
-		err = s.lead(run.Key{Thing: things[min(len(members), len(things)-1)]}, everyLayer)
-		for err == nil && len(members) < len(things) && room > 0 {
-			m := &Member{Thing: things[len(members)]}
-			if err = p.readMember(m, &r, s, wanted); err == nil {
-				members, room = append(members, m), room-m.size()
-			}
+		if err := w.failure(); err != nil {
+			return false, err
 		}
-		return err
-	}))
+		members, room = append(members, m), room-m.size()
+		return room > 0, nil
+	})
 	return members
 }
 
-// A memberReader lays each member's claims side by side, since they are judged long after they have left the processor's cache.
-type memberReader struct {
-	bench        *bench
-	facts, links Entries // of the member in hand
-	entries      slab[run.Entry]
-	claims       slab[run.Claim]
-}
-
-// A slab makes short lists out of few allocations. The zero value is ready.
-type slab[T any] struct {
-	free  []T
-	given int
-}
-
-func (s *slab[T]) concat(a, b []T) []T {
-	const mostAhead = 256
-	n := len(a) + len(b)
-	if n > len(s.free) {
-		s.free = make([]T, max(n, min(s.given/2, mostAhead)))
-	}
-	list := s.free[:0:n]
-	s.free, s.given = s.free[n:], s.given+n
-	return append(append(list, a...), b...)
-}
-
-func (p *Partition) readMember(m *Member, r *memberReader, s *snapshot, wanted Wanted) error {
-	if wanted.IfLinked && !p.HasLinks(m.Thing) {
-		return nil
-	}
-	b := r.bench
-	m.Facts, m.Links = r.facts[:0], r.links[:0]
-	s.leading.Seek(run.Key{Thing: m.Thing})
-	for len(s.recent) > 0 && s.recent[0].Key.Thing < m.Thing { // of a thing that was passed over
-		s.recent = s.recent[1:]
-	}
-	for key, ok := s.next(); ok && key.Thing == m.Thing; key, ok = s.next() {
-		if !key.Fact {
-			call := summons{key: key, policy: p.Policy()}
-			c, err := p.busy(s, call).choose(b, s, call)
-			if err != nil {
-				return err
-			}
-			m.Place, m.SharedPlace, m.HomeOnly = c.shown, c.shared, c.shown != c.shared
-		} else if found, err := s.gather(&b.entry, key); err != nil {
-			return err
-		} else if found && len(b.entry.Claims) > 0 {
-			m.add(key, b.entry.Claims, wanted, &r.claims)
+func (m *Member) read(w *thingWalk, wanted Wanted, room *slab[run.Claim]) {
+	e := &w.bench.entry
+	for key := range w.facts {
+		if _, err := w.gather(e, key); err != nil {
+			return
+		} else if record.IsLink(key.Attribute) || wanted.has(key.Attribute) {
+			m.add(key, room.clone(e.Claims), wanted)
+		} else {
+			m.add(key, e.Claims, wanted)
 		}
-		s.pass(key)
 	}
-	r.facts, r.links = m.Facts, m.Links
-	m.Facts, m.Links = r.entries.concat(nil, r.facts), r.entries.concat(nil, r.links)
-	return s.cursors.Err()
+	m.situate(w.place)
 }
 
-// add copies the claims.
-func (m *Member) add(key run.Key, claims []run.Claim, wanted Wanted, room *slab[run.Claim]) {
-	if record.IsLink(key.Attribute) {
-		m.Links.add(key, claims, room)
+func (m *Member) situate(c choice) {
+	m.Place, m.SharedPlace, m.HomeOnly = c.shown, c.shared, m.HomeOnly || c.shown != c.shared
+}
+
+// reset empties a member whose lists nobody else has, and keeps their room.
+func (m *Member) reset(thing string) {
+	*m = Member{Thing: thing, Facts: m.Facts[:0], Links: m.Links[:0], Reporters: m.Reporters[:0], SharedReporters: m.SharedReporters[:0]}
+}
+
+// add keeps the claims, if they are wanted. They must not change.
+func (m *Member) add(key run.Key, claims []run.Claim, wanted Wanted) {
+	if len(claims) == 0 {
+		return
+	} else if record.IsLink(key.Attribute) {
+		m.Links.add(key, claims)
 		return
 	}
-	kept := wanted.has(key.Attribute)
 	for i := range claims {
-		c := &claims[i]
-		if network := c.Teller.Network; !slices.Contains(m.SharedReporters, network) {
-			if !slices.Contains(m.Reporters, network) {
-				m.Reporters = append(m.Reporters, network)
-			}
-			if !c.HomeOnly {
-				m.SharedReporters = append(m.SharedReporters, network)
-			}
+		m.noteReporter(claims[i : i+1])
+	}
+	if wanted.has(key.Attribute) {
+		m.keep(key, claims)
+	}
+}
+
+func (m *Member) keep(key run.Key, claims []run.Claim) {
+	m.HomeOnly = m.HomeOnly || homeOnlyAmong(claims) > 0
+	m.Facts.add(key, claims)
+}
+
+// noteReporter takes some claims of one network.
+func (m *Member) noteReporter(claims []run.Claim) {
+	if network := claims[0].Teller.Network; !slices.Contains(m.SharedReporters, network) {
+		if !slices.Contains(m.Reporters, network) {
+			m.Reporters = append(m.Reporters, network)
 		}
-		m.HomeOnly = m.HomeOnly || c.HomeOnly && kept
+		if homeOnlyAmong(claims) < len(claims) {
+			m.SharedReporters = append(m.SharedReporters, network)
+		}
 	}
-	if kept {
-		m.Facts.add(key, claims, room)
+}
+
+func homeOnlyAmong(claims []run.Claim) (n int) {
+	for i := range claims {
+		n += int(mark(claims[i].HomeOnly, 1))
 	}
+	return n
 }
 
 func (m *Member) size() int {
@@ -190,12 +149,12 @@ func (all Entries) find(attribute string) (at int, found bool) {
 	return slices.BinarySearchFunc(all, attribute, func(e run.Entry, attribute string) int { return cmp.Compare(e.Key.Attribute, attribute) })
 }
 
-func (all *Entries) add(key run.Key, claims []run.Claim, room *slab[run.Claim]) {
-	at, held := all.find(key.Attribute)
-	if !held {
-		*all = slices.Insert(*all, at, run.Entry{Key: key})
+func (all *Entries) add(key run.Key, claims []run.Claim) {
+	if at, held := all.find(key.Attribute); held {
+		(*all)[at].Claims = slices.Concat((*all)[at].Claims, claims)
+	} else {
+		*all = slices.Insert(*all, at, run.Entry{Key: key, Claims: slices.Clip(claims)})
 	}
-	(*all)[at].Claims = room.concat((*all)[at].Claims, claims)
 }
 
 type sentEntry struct {

@@ -3,8 +3,6 @@ package picture
 import (
 	"maps"
 	"slices"
-	"sync"
-	"sync/atomic"
 
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/sameas"
@@ -27,8 +25,11 @@ func NewMembers(policy *verdict.Policy, now timeline.Instant, room int) *Members
 }
 
 // Add takes a member over.
-func (all *Members) Add(m *Member) {
-	all.derive(m)
+func (all *Members) Add(m *Member) { all.add(m, nil) }
+
+// add takes room for the member's statements.
+func (all *Members) add(m *Member, room []sameas.Statement) {
+	all.derive(m, room)
 	all.byID[m.Thing] = m
 	all.matchSpelling(m)
 }
@@ -51,59 +52,36 @@ func (all *Members) matchSpelling(added *Member) {
 	}
 }
 
-// AddLists is Add for each member of some lists. It works on long ones at once.
-func (all *Members) AddLists(lists [][]*Member) {
-	const long = 32
-	var deriving sync.WaitGroup
-	for _, list := range lists {
-		derive := func() {
-			for _, m := range list {
-				all.derive(m)
-			}
-		}
-		if len(list) < long {
-			derive()
-		} else {
-			deriving.Go(derive)
-		}
-		for _, m := range list {
-			all.byID[m.Thing] = m
-		}
-	}
-	deriving.Wait()
-	for _, list := range lists {
-		for _, m := range list {
-			all.matchSpelling(m)
-		}
-	}
-}
-
-func (all *Members) derive(m *Member) {
-	m.node, m.oddAttributes = sameas.Node{NoPartners: all.policy.Treaty != nil && len(all.policy.Treaty.Members) == 1}, oddAttributesOf(m.Facts)
+func (all *Members) derive(m *Member, room []sameas.Statement) {
+	m.node, m.oddAttributes = sameas.Node{Statements: room[:0], NoPartners: all.policy.Treaty != nil && len(all.policy.Treaty.Members) == 1}, oddAttributesOf(m.Facts)
 	for _, e := range m.Links {
-		for i := range e.Claims {
-			if c := &e.Claims[i]; !c.HomeOnly {
-				m.node.Statements = sameas.Add(m.node.Statements, all.policy, m.Thing, e.Key.Attribute, &c.Claim)
-			}
+		claims := e.Claims
+		if slices.ContainsFunc(claims, isHomeOnly) {
+			claims = slices.DeleteFunc(slices.Clone(claims), isHomeOnly)
 		}
+		m.node.Statements = sameas.Add(m.node.Statements, all.policy, m.Thing, e.Key.Attribute, len(claims), func(i int) *verdict.Claim { return &claims[i].Claim })
 	}
 	if m.node.Twins = m.Twins; record.IsOdd(m.Thing) {
 		m.node.Twins = []string{record.FoldThing(m.Thing)} // see Missing
 	}
 	hasLeft := func(network string) bool { return all.policy.Treaty.Member(network) == nil }
-	m.node.Reporters, m.shared, m.amended = slices.DeleteFunc(slices.Clone(m.Reporters), hasLeft), m, new(atomic.Bool)
+	if m.node.Reporters, m.shared = m.Reporters, m; slices.ContainsFunc(m.Reporters, hasLeft) {
+		m.node.Reporters = slices.DeleteFunc(slices.Clone(m.Reporters), hasLeft)
+	}
 	if !m.HomeOnly && len(m.Reporters) == len(m.SharedReporters) {
 		return
 	}
 	m.shared = &Member{Thing: m.Thing, Place: m.SharedPlace, SharedPlace: m.SharedPlace, Reporters: m.SharedReporters, node: m.node}
 	m.shared.node.Reporters = slices.DeleteFunc(slices.Clone(m.SharedReporters), hasLeft)
 	for _, e := range m.Facts {
-		if e.Claims = slices.DeleteFunc(slices.Clone(e.Claims), func(c run.Claim) bool { return c.HomeOnly }); len(e.Claims) > 0 {
+		if e.Claims = slices.DeleteFunc(slices.Clone(e.Claims), isHomeOnly); len(e.Claims) > 0 {
 			m.shared.Facts = append(m.shared.Facts, e)
 		}
 	}
 	m.shared.oddAttributes = oddAttributesOf(m.shared.Facts)
 }
+
+func isHomeOnly(c run.Claim) bool { return c.HomeOnly }
 
 func oddAttributesOf(facts Entries) (odd map[string][]string) {
 	for _, e := range facts {
@@ -137,7 +115,8 @@ func (all *Members) again(policy *verdict.Policy, records []record.Record) *Memb
 	for row := range t.Rows() {
 		if m := then.byID[row.Key.Thing]; row.Key.Fact {
 			m.Facts, m.Links = slices.Clone(m.Facts), slices.Clone(m.Links)
-			m.add(row.Key, row.Claims, Wanted{}, new(slab[run.Claim]))
+			m.Reporters, m.SharedReporters = slices.Clip(m.Reporters), slices.Clip(m.SharedReporters)
+			m.add(row.Key, row.Claims, Wanted{})
 		}
 	}
 	for _, m := range then.byID {
@@ -153,7 +132,7 @@ func (all *Members) again(policy *verdict.Policy, records []record.Record) *Memb
 
 // AddUnread stands in for a member that cannot be had. Nothing that leads to it is clear.
 func (all *Members) AddUnread(id string) {
-	m := &Member{Thing: id, node: sameas.Node{Unread: true}, amended: new(atomic.Bool)}
+	m := &Member{Thing: id, node: sameas.Node{Unread: true}}
 	m.shared, all.byID[id] = m, m
 	all.matchSpelling(m)
 }
@@ -197,16 +176,18 @@ func (all *Members) Unfinished(ids []string, former bool) (unfinished, missing [
 }
 
 // Group returns the group of an id for which nothing is Missing: at home, or as a partner has it.
-func (all *Members) Group(id string, abroad bool) *Group {
-	g := &Group{all: all, policy: all.policy}
+func (all *Members) Group(id string, abroad bool) *Group { return new(Group).reset(all, id, abroad) }
+
+// reset is Members.Group, in the room of a group that is no longer needed.
+func (g *Group) reset(all *Members, id string, abroad bool) *Group {
+	g.all, g.policy, g.members, g.rivals = all, all.policy, g.members[:0], g.rivals[:0]
 	member := func(id string) *Member { return all.byID[id] }
 	if abroad {
 		g.policy, member = g.policy.Abroad(), func(id string) *Member { return all.byID[id].shared }
 	}
-	g.graph = sameas.NewGraph(id, func(id string) *sameas.Node { return &member(id).node })
-	g.members = make([]*Member, len(g.graph.IDs))
+	g.graph.Reset(id, func(id string) *sameas.Node { return &member(id).node })
 	for i, other := range g.graph.IDs {
-		if g.members[i] = member(other); other == id {
+		if g.members = append(g.members, member(other)); other == id {
 			g.place = i
 		}
 	}

@@ -11,21 +11,6 @@ import (
 	"example.org/entente/internal/storage/run"
 )
 
-// follow gives a mirror's row the transition from the one that views have shown so far: one of the thing's rows in the mirror, or else the partition's own.
-func (w *amender) follow(thing string, r *amendedRow, before []amendedRow) {
-	was := goneRow
-	if at, had := slices.BinarySearchFunc(before, *r, byAttribute); had {
-		was = before[at].row
-	} else if r.attribute == record.LinkPrefix {
-		return
-	} else if own := unlessEmpty(w.beneath.Find(run.Key{Thing: thing, Attribute: r.attribute, Fact: true})); own != nil {
-		was.readVerdict(own)
-	}
-	if r.transition = was.transition; (r.marks^was.marks)&showsHazard != 0 {
-		r.transition = transition{r.changed, was.value, was.rule, was.marks}
-	}
-}
-
 // recalled is the transition of a row that may have shown a hazard which this picture never saw.
 // Its count is the least, so only a follower who comes from another picture is told.
 var recalled = transition{count: 1, value: SomeHazard.Value, rule: verdict.NoEvidence, marks: showsHazard}
@@ -51,14 +36,14 @@ func (p *Partition) SamePolicy(m Mark) bool { return m.Aged.Policy == digestOf(p
 func (p *Partition) Recall(keys []answer.Key) error {
 	defer p.settling.take()()
 	old := p.heldMirror()
-	return p.addSheet(old, old.generation, old.policy, func(w *amender) {
+	return p.addSheet(old, old.generation, old.policy, mostUntidy, func(w *amender) {
 		var r row
 		for _, key := range keys {
 			if c := w.old.Find(keyOf(key)); c != nil {
 				if r.read(c); r.transition.count == 0 {
 					r.transition = recalled
 					r.write(w.Writer)
-					w.End(keyOf(key), 0)
+					w.End(keyOf(key), c.Label)
 				}
 			}
 		}

@@ -31,6 +31,21 @@ func (v View) Watermark() Watermark {
 	return Watermark{v.read.picture.life, v.feed.Changes, v.feed.Serial}
 }
 
+// ReadSince is Read for a caller who needs nothing newer than a mark. If that is this picture's, it judges no later write.
+func (p *Partition) ReadSince(mark Watermark, look func(View)) {
+	v := &view{read: p, edition: p.edition()}
+	p.mu.Lock()
+	v.docket, v.feed, v.generation = p.docket, p.docket.standing, p.generation.Load()
+	hold(v.docket.sheets)
+	p.mu.Unlock()
+	defer func() { release(v.docket.sheets) }()
+	if mark.Life == p.picture.life && v.docket.edition == v.edition.number {
+		look(View{v})
+	} else {
+		p.Read(look)
+	}
+}
+
 // Touched is the things whose claims may have changed after a Watermark.
 type Touched struct {
 	All    bool     // any may have, since the mark means nothing here
@@ -82,7 +97,7 @@ func (v View) touched(after Watermark, linked bool) (t Touched, _ error) {
 // Stored is what a partition's own rows of a thing add up to.
 type Stored struct {
 	_                struct{} `cbor:",toarray"`
-	Label            uint64   // changes with its claims, and is the same on every replica that holds the same
+	Label            uint64   // changes with its claims, its place and its counts, and is the same on every replica that holds the same
 	Facts, Contested int64
 }
 
@@ -94,11 +109,14 @@ func (v View) Stored(things []string) []Stored {
 		for i, thing := range things {
 			cursors.Seek(run.Key{Thing: thing})
 			for c := cursors.Least(); c != nil && c.Key.Thing == thing; c = cursors.After(c) {
-				if all[i].Label += c.Label; c.Key.Fact && c.Size() > 0 {
+				if all[i].Label += c.Label; c.Size() > 0 && !c.Key.Fact {
+					all[i].Label += new(choiceAt(c)).label()
+				} else if c.Size() > 0 {
 					r.glance(c)
 					all[i].Facts, all[i].Contested = all[i].Facts+r.totals().Facts, all[i].Contested+r.totals().Contested
 				}
 			}
+			all[i].Label += uint64(all[i].Contested)
 		}
 		if err := cursors.Err(); err == nil || !v.reopen(err) {
 			return all

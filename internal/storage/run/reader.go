@@ -157,6 +157,11 @@ func (a *arena) join(front string, back []byte) string {
 	return unsafe.String(unsafe.SliceData(b), size)
 }
 
+// readAs gives a cursor the tables by which another reads its bodies.
+func (c *Cursor) readAs(other *Cursor) {
+	c.run, c.head, c.roll, c.names = other.run, other.head, other.roll, other.names
+}
+
 // A Copy keeps what is left of a body after its cursor has moved, in a buffer that it reuses.
 type Copy struct{ cursor Cursor }
 
@@ -165,7 +170,7 @@ func (c *Copy) Of(r Reader) Reader {
 	if !r.More() {
 		return Reader{}
 	}
-	c.cursor.run, c.cursor.head, c.cursor.roll, c.cursor.names = r.cursor.run, r.cursor.head, r.cursor.roll, r.cursor.names
+	c.cursor.readAs(r.cursor)
 	c.cursor.buffer = append(c.cursor.buffer[:0], r.cursor.buffer[r.at:r.end+slack]...)
 	return Reader{&c.cursor, 0, r.end - r.at}
 }

@@ -229,6 +229,9 @@ func (w *Writer) eraID(e record.Era) int {
 	return id
 }
 
+// Kept returns as much of a label as a run keeps.
+func Kept(label uint64) uint64 { return label >> (64 - 8*labelBytes) << (64 - 8*labelBytes) }
+
 // End makes an entry of what was written since the last. Its label loses its two low bytes.
 func (w *Writer) End(key Key, label uint64) {
 	w.traits |= bit(record.IsLink(key.Attribute), hasLinks)
@@ -252,7 +255,7 @@ func (w *Writer) End(key Key, label uint64) {
 	if key.Fact {
 		w.out = w.appendWord(w.out, key.Attribute)
 	}
-	w.label += label >> (64 - 8*labelBytes) << (64 - 8*labelBytes)
+	w.label += Kept(label)
 	w.out = binary.LittleEndian.AppendUint64(w.out, label>>(64-8*labelBytes))[:len(w.out)+labelBytes]
 	w.out = append(binary.AppendUvarint(w.out, uint64(len(w.body))), w.body...)
 	if w.body = w.body[:0]; len(w.out)-w.page >= pageSize {

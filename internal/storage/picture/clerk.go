@@ -1,0 +1,77 @@
+package picture
+
+import (
+	"example.org/entente/internal/model/sameas"
+	"example.org/entente/internal/model/timeline"
+	"example.org/entente/internal/model/verdict"
+)
+
+// A Clerk judges the groups of packed members, one at a time, for a mirror. Several may share the members.
+type Clerk struct {
+	drafter
+	unpacker
+	find           func(id string) *Packed
+	group          *Members
+	members        []*Member // room for the group's
+	packed         []*Packed // the group's
+	inHand         Group
+	reach, missing []string
+}
+
+// NewClerk returns a clerk who gets members from find, or nil for one that has not been fetched. Close it.
+func NewClerk(policy *verdict.Policy, find func(id string) *Packed) *Clerk {
+	return &Clerk{drafter: drafter{bench: takeFrom(&poolingBenches)}, find: find, group: NewMembers(policy, timeline.Instant{}, 0)}
+}
+
+// Close ends the clerk's work.
+func (c *Clerk) Close() { poolingBenches.GiveBack(c.bench) }
+
+// Judge returns Group.Amendments for a member, which are valid until Reset, and all the members that those rest on.
+// If it lacks some, it returns their ids instead. Those two lists are valid until the next call.
+// Nothing counts unless Err then returns nil.
+func (c *Clerk) Judge(first *Packed) (amendments []Amendment, basis []*Packed, missing []string) {
+	clear(c.group.byID)
+	clear(c.group.odd)
+	c.claims, c.packed, c.missing = c.claims[:0], c.packed[:0], c.missing[:0]
+	c.add(first)
+	for had := 0; had < len(c.packed); {
+		had, c.reach = len(c.packed), sameas.ReachIn(c.reach, first.Thing, true, c.group.Node)
+		for _, id := range c.reach[1:] {
+			c.need(id)
+		}
+		if len(c.missing) > 0 {
+			return nil, nil, c.missing
+		}
+	}
+	amendments = c.draft(c.inHand.reset(c.group, first.Thing, false), c.reach)
+	for i := range amendments {
+		for _, m := range c.packed {
+			if m.Thing == amendments[i].Thing {
+				amendments[i].Handle = m.Handle
+				m.amended.Store(true)
+			}
+		}
+	}
+	return amendments, c.packed, nil
+}
+
+func (c *Clerk) need(id string) {
+	if c.group.Member(id) != nil {
+		return
+	} else if packed := c.find(id); packed != nil {
+		c.add(packed)
+	} else {
+		c.missing = append(c.missing, id)
+	}
+}
+
+func (c *Clerk) add(packed *Packed) {
+	if len(c.packed) == len(c.members) {
+		c.members = append(c.members, new(Member))
+	}
+	m := c.members[len(c.packed)]
+	c.packed = append(c.packed, packed)
+	statements := m.node.Statements
+	c.unpack(m, packed)
+	c.group.add(m, statements)
+}
