@@ -49,10 +49,20 @@ and 237 to 240 core-seconds against 228 to 238. That is 1.7% and 2.5% by the med
 [The manual](../internal/service/past/README.md#speed) has the reads.
 
 Three fifths of a comparison is reading both pictures' records from the logs, and a seventh is judging. Adding the merge's records to the first picture would save about a fifth,
-and taking the second from the live picture over half while the policy stands. Neither was built, since the first page is within its 10 s, if only just at full size by extrapolation.
+and taking the second from the live picture over half while the policy stands. Neither was built, since the first page is within its 10 s, if only just.
 
 Each page went through all changes, to count them. Where they outgrow the cache, as the full storm's would under 1 GiB, that meant comparing again for every page. A batch now keeps its partition's counts,
-and a page with no filter stops when it is full. At a scale of 0.05 on three busy cores, a later page went from 14 ms in two runs to 7 in one. The figures above are from before that. A filtered page still goes through all.
+and a page with no filter stops when it is full. At a scale of 0.05 on three busy cores, a later page went from 14 ms in two runs to 7 in one. A filtered page still goes through all.
+
+## The full storm
+
+The reads were first timed at a scale of 0.4, where the first page of changes took 3.3 s. On the full storm, in turn with `f2f813be`, it took 7.5, 8.9 and 9.2 s against 8.0, 8.2 and 9.0.
+Both builds slowed alike as the host got busier, and [the other reads](../internal/service/past/README.md#speed) did not set them apart either. That cut had checkpoints, so nothing was unsure.
+
+One read missed its 300 ms. Under `--memory 1GiB`, the first page from the end of the list took 3.3 and 4.0 s, and later ones 20 ms. A store's 462,000 changes only just filled its 64 MiB,
+so the fuller partitions lost their tails and were compared again. Turning the first hundred pages had not shown that. The cache is now a quarter larger.
+That was checked at a scale of 0.06, with the cache scaled alike: the page took 1,397, 1,640 and 1,711 ms before, and 13, 11 and 11 after. It has not been timed again at full size.
+Keeping a change's place behind a pointer would also have made this storm fit, but only because its things have none.
 
 ## When a checkpoint's records began to come
 

@@ -30,3 +30,6 @@ Two million things with two facts each, which is the full storm's count, but wit
 | `/v1/places`, the nearest 3,000, 200 kB | 0.29 to 0.33 |
 
 The two scans are most of GDAL's time. Only an index would make them much quicker.
+
+On the merged full storm, with six stores on a quiet 32-core machine, GDAL 3.6.2 opened `road` and found one in 0.20, 0.25 and 0.28 s just after three starts.
+The medians of three tries were 0.13 to 0.19 s. `experiments/morning/reads.py` times it, and checks that it gets that road alone.

@@ -17,8 +17,8 @@ import (
 )
 
 const (
-	// cacheBytes bounds the changes that a store keeps, under a full memory budget.
-	cacheBytes = 128 << 20
+	// cacheBytes bounds the changes that a store keeps, under a full memory budget. Half of it holds a third of the full storm's.
+	cacheBytes = 160 << 20
 	// keptFor is how long they are kept after their last use.
 	keptFor = 10 * time.Minute
 	// Those of a merge that goes on are found again for a first page, once they have been shown and are this old.
