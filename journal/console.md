@@ -37,6 +37,14 @@ projected every point. Comparing points with the cells' edges made it no dearer 
 Reading the code that picks one fact for each thing showed another: it preferred text to numbers, so an "open" road under
 45 cm of water would have been drawn as all clear. A settled hazard now comes first.
 
+Before release 0.3.0, a model looked at each signed-in page at desktop and phone widths, at the field page, and at the report printed to PDF.
+On a phone, the last columns of the totals, the report, the treaty and the linked ids lie past the edge. Nothing was changed.
+
+## An alerts test that failed twice
+
+`TestATabFollowsHazardsThroughAMergeAReloadAndADeadStore` once failed 2 of 90 runs, and has since passed 280. Reading the tab's follower, the feed's waiting
+and a cursor's move to another replica showed no way to miss an alert. The cause is unknown.
+
 ## The busiest history
 
 The first version streamed all 1.8 million observations of the busiest fact to the store that was asked, to keep 25. The
