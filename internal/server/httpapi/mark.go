@@ -39,9 +39,12 @@ const tagSize = 8
 
 func tagOf(network string) string { return fmt.Sprintf("%016x", xxh3.HashString(network))[:tagSize] }
 
+// mostMarked bounds the inputs of a fact that gets a mark, since each read of it must then fetch them all.
+const mostMarked = 1000
+
 // mark lengthens the digest of a verdict on a summary, unless no picture point vouches for its entries.
 func (s *Server) mark(ctx context.Context, v *answer.Verdict, fresh answer.Freshness) {
-	if !v.FromSummary {
+	if !v.FromSummary || v.InputCount > mostMarked {
 		return
 	}
 	inputs := v.Inputs
