@@ -12,11 +12,14 @@ import (
 func newScheduler(s *Store) *judging.Scheduler {
 	return judging.New(judging.Config{
 		Picture: s.picture, Board: s.Board, Keeper: s.Keeper, Log: s.Log,
-		Merging: s.activity.merging,
+		Merging: s.activity.merging, HoldMerge: s.activity.hold,
 		Arrived: func() int64 { return s.activity.appended.Load() + s.activity.imported.Load() },
 		Holds:   func(p record.Partition) bool { return s.layout().Holds(s.name, p) },
 		Prepare: s.lookAt,
-		ToJudge: func() func() { return s.cores.takeFor(verdictWork) },
+		ToJudge: func() func() {
+			release, giveBack := s.activity.hold(), s.cores.takeFor(verdictWork)
+			return func() { giveBack(); release() }
+		},
 		ToAudit: s.busy,
 		ToTend: func() func() {
 			release := s.reserve(joinBytes) // a merge of runs is made in memory too

@@ -23,6 +23,7 @@ const (
 type rush struct {
 	mu          sync.Mutex
 	began, last time.Time
+	holders     int
 }
 
 // bulk notes a block that has come or gone.
@@ -36,15 +37,30 @@ func (r *rush) prolong() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	now := time.Now()
-	if now.Sub(r.last) > rushEnds {
+	if now.Sub(r.last) > rushEnds && r.holders == 0 {
 		r.began = now
 	}
 	r.last = now
+}
+
+// hold keeps a rush, if there is one, from fading during some of its work. On a slow core, one pass or judgement can outlast rushFades.
+func (r *rush) hold() (release func()) {
+	if !r.merging() {
+		return func() {}
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.holders++
+	return func() {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.holders, r.last = r.holders-1, time.Now()
+	}
 }
 
 // merging reports whether there is a rush, so that work which can wait should.
 func (r *rush) merging() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return time.Since(r.last) < rushFades && time.Since(r.began) < longestRush
+	return (r.holders > 0 || time.Since(r.last) < rushFades) && time.Since(r.began) < longestRush
 }

@@ -54,6 +54,8 @@ type Config struct {
 	// Merging reports whether a backlog is coming in, and Arrived how many records have come in all.
 	Merging func() bool
 	Arrived func() int64
+	// HoldMerge has Merging stay true, if it is, until the release.
+	HoldMerge func() (release func())
 	// Holds reports whether the store is a replica of a partition.
 	Holds func(record.Partition) bool
 	// Prepare brings a partition's picture up to date with its summaries.
@@ -79,6 +81,7 @@ type Scheduler struct {
 // An agenda is what one partition's verdicts wait for.
 type agenda struct {
 	arrivals atomic.Int32              // large blocks on their way in
+	arrived  atomic.Pointer[time.Time] // when the last of them came
 	deferred atomic.Pointer[time.Time] // since when more have been expected
 	due      atomic.Bool
 	turn     chan struct{} // see coreIfBehind
@@ -101,7 +104,10 @@ func (s *Scheduler) Arriving(span frontier.Span) (arrived func()) {
 	}
 	a := &s.partitions[span.Log.Partition]
 	a.arrivals.Add(1)
+	a.arrived.Store(new(time.Now()))
+	release := s.HoldMerge()
 	return func() {
+		release()
 		a.due.Store(true)
 		a.arrivals.Add(-1)
 		s.wake.Raise()

@@ -57,11 +57,17 @@ func (s *Scheduler) tend(ctx context.Context) {
 	}
 }
 
+// imports reports whether a merge has lately brought a partition a large block. To merge its layers then would lose their cold maps.
+func (s *Scheduler) imports(p record.Partition) bool {
+	at := s.partitions[p].arrived.Load()
+	return at != nil && time.Since(*at) < longestDeferral && s.Merging()
+}
+
 func (s *Scheduler) eachUntended(ctx context.Context, tidy bool, tend func(*picture.Partition) error) error {
 	var g errgroup.Group
 	g.SetLimit(s.Tenders)
 	for _, p := range record.AllPartitions() {
-		if part := s.Picture.Partition(p); !s.defers(p) && part.Untended(tidy) && ctx.Err() == nil {
+		if part := s.Picture.Partition(p); !s.defers(p) && !s.imports(p) && part.Untended(tidy) && ctx.Err() == nil {
 			g.Go(func() error {
 				defer s.ToTend()()
 				return tend(part)
@@ -71,7 +77,7 @@ func (s *Scheduler) eachUntended(ctx context.Context, tidy bool, tend func(*pict
 	return g.Wait()
 }
 
-// auditEvery is the wait before each partition's audit at a store that holds them all, so that all have had one within an hour.
+// auditEvery is the wait before each partition's audit at a store that holds them all, so that all have had one within an hour of a merge.
 const auditEvery = threshold.AuditEvery
 
 // audit checks against this store's own logs the layers that are picture.Partition.Unchecked.
@@ -82,6 +88,9 @@ func (s *Scheduler) audit(ctx context.Context) {
 		return auditEvery * time.Duration(record.Partitions/cmp.Or(held, record.Partitions))
 	}
 	for next := record.Partition(0); host.Pause(ctx, every(), nil); {
+		if s.Merging() {
+			continue
+		}
 		for range record.Partitions {
 			part := s.Picture.Partition(next)
 			if next++; part.Unchecked() {
