@@ -3,7 +3,9 @@ package store
 import (
 	"cmp"
 	"runtime"
+	"slices"
 	"sync"
+	"time"
 
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/platform/schedlag"
@@ -27,6 +29,9 @@ const (
 	precedences
 )
 
+// longestYield is how long bulk work lets other work go first. A summary's patches and verdicts would otherwise keep its history out for good.
+const longestYield = 2 * time.Second
+
 // A corePool hands out the cores that bulk work may use: by precedence, and then in order of asking.
 type corePool struct {
 	reserve func() (release func()) // of memory, for the work on one core
@@ -34,6 +39,7 @@ type corePool struct {
 	mu      sync.Mutex
 	free    int
 	waiting [precedences][]chan struct{}
+	yielded time.Time // when bulk work was first passed over since it last had a core, or zero
 }
 
 func (c *corePool) take(lane frontier.Lane) (done func()) {
@@ -67,14 +73,18 @@ func (c *corePool) await(work precedence) {
 func (c *corePool) giveBack() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for work, queue := range c.waiting {
-		if len(queue) > 0 {
-			close(queue[0])
-			c.waiting[work] = queue[1:]
-			return
-		}
+	work := precedence(slices.IndexFunc(c.waiting[:], func(queue []chan struct{}) bool { return len(queue) > 0 }))
+	switch {
+	case work < 0:
+		c.free++
+		return
+	case work == bulkWork || !c.yielded.IsZero() && time.Since(c.yielded) >= longestYield:
+		work, c.yielded = bulkWork, time.Time{}
+	case len(c.waiting[bulkWork]) > 0 && c.yielded.IsZero():
+		c.yielded = time.Now()
 	}
-	c.free++
+	close(c.waiting[work][0])
+	c.waiting[work] = c.waiting[work][1:]
 }
 
 // busy waits for a core for work that has no lane.
