@@ -13,6 +13,11 @@ type Limits struct {
 // longWait is the time on the wire past which a backlog is summarised.
 const longWait = 30 * time.Second
 
+// Among manyStores, the one with the busiest partition has many times the usual backlog, and the usual share of the links until
+// the others have finished. If that share is amplePace, in bytes a second for each core, its processors are then the limit.
+// It would be the last to make and to judge a summary too, so it takes one only past longestWait, which is half the promise.
+const manyStores, amplePace, longestWait = 32, 256 << 10, 5 * time.Minute
+
 // Shrinkage is about how many times smaller than its history a summary is.
 const Shrinkage = 8
 
@@ -28,10 +33,13 @@ type Forecast struct {
 	Urgent     int64         // of those
 	Partitions int           // that they are spread over
 	Stores     int           // that have a share like it
+	Cores      int           // that the store has for bulk work
 	Rate       float64       // bytes a second, at best
 	Measured   time.Duration // for how long
 	// Swamped means that the store has lately been short of processors, so the rate may not be the links'.
 	Swamped bool
+	// Ample means that it is one of manyStores, and that its links have lately brought amplePace.
+	Ample bool
 	// FarLinks is the importer's share of its links, if a round trip takes as long as by satellite.
 	FarLinks float64
 	// Begun means that some summary of the origin stands already. The picture waits for its last partition, so the rest should follow.
@@ -50,12 +58,13 @@ type Wire struct {
 	links             int
 	best              float64
 	bestAt, swampedAt time.Time
+	ampleAt           time.Time
 	idleAt            time.Time // when there was last no backlog, or no link
 }
 
 // Recall notes a forecast, and corrects it by those before.
 func (w *Wire) Recall(f *Forecast, links int, now time.Time) {
-	const rateLasts, swampLasts = 5 * time.Minute, 20 * time.Second
+	const rateLasts, ampleLasts, swampLasts = 5 * time.Minute, time.Minute, 20 * time.Second
 	if links != w.links || now.Sub(w.bestAt) > rateLasts {
 		w.links, w.best = links, 0
 	}
@@ -70,9 +79,13 @@ func (w *Wire) Recall(f *Forecast, links int, now time.Time) {
 		w.idleAt = now
 	}
 	// Hundreds of stores that begin at once wait for each other's handshakes, which looks like a slow and distant link.
-	const manyStores, eachStore = 32, 50 * time.Millisecond
+	const eachStore = 50 * time.Millisecond
 	if f.Stores >= manyStores {
 		f.FarLinks, f.Swamped = 0, f.Swamped || now.Sub(w.idleAt) < time.Duration(f.Stores)*eachStore
+		if f.Measured >= glimpse && f.Rate >= float64(amplePace*max(1, f.Cores)) {
+			w.ampleAt = now
+		}
+		f.Ample = now.Sub(w.ampleAt) < ampleLasts
 	}
 }
 
@@ -83,6 +96,8 @@ func (l Limits) Worth(f Forecast) bool {
 	switch {
 	case l.Always:
 		return f.Bytes > 0
+	case f.Ample && (f.Swamped || f.wait() < longestWait):
+		return false
 	case f.Begun:
 		return !l.Needless(f)
 	case f.Bytes < leastBacklog*int64(f.Partitions):

@@ -50,3 +50,18 @@ func TestOnlyABriefSummaryJoinsItsLaterTiers(t *testing.T) {
 		}
 	}
 }
+
+func TestTheBusiestOfManyStoresTakesNoSummaryOverLinksThatOutrunItsCores(t *testing.T) {
+	for _, c := range []struct {
+		stores, cores int
+		rate, seconds int64
+		want          bool
+	}{{192, 1, 500_000, 200, false}, {192, 1, 500_000, 400, true}, {192, 1, 100_000, 200, true}, {192, 6, 500_000, 200, true}, {3, 1, 500_000, 200, true}} {
+		for _, begun := range []bool{false, true} {
+			f := Forecast{Bytes: c.rate * c.seconds, Partitions: 1, Stores: c.stores, Cores: c.cores, Rate: float64(c.rate), Measured: time.Minute, Begun: begun}
+			if new(Wire).Recall(&f, 12, time.Now()); (Limits{}).Worth(f) != c.want {
+				t.Errorf("%+v: a summary is worth it: %t", f, !c.want)
+			}
+		}
+	}
+}
