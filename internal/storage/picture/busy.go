@@ -22,6 +22,30 @@ type busy struct {
 type busyMaps struct {
 	all           []coldMap
 	epoch, serial uint64
+	before        *busyMaps // for a snapshot that is older, as a hearing's is by the time that it comes to the fact
+}
+
+// of returns the newest maps that hold for a snapshot, or nil.
+func (m *busyMaps) of(s *snapshot) []coldMap {
+	for ; m != nil; m = m.before {
+		if m.epoch == s.cold.epoch && m.serial <= s.serial {
+			return m.all
+		}
+	}
+	return nil
+}
+
+// with returns the newest of those held, and some more.
+func (m *busyMaps) with(made busyMaps) *busyMaps {
+	if m == nil || m.epoch != made.epoch {
+		return &made
+	}
+	held := busyMaps{all: m.all, epoch: m.epoch, serial: m.serial}
+	if held.serial > made.serial {
+		held, made = made, held
+	}
+	made.before = &held
+	return &made
 }
 
 // A summons calls a key to a bench.
@@ -36,7 +60,7 @@ type summons struct {
 // busy returns the busy key that can answer a summons, or nil.
 func (p *partition) busy(s *snapshot, call summons) *busy {
 	size := s.size(call.key)
-	if size < p.picture.BusyClaims || call.whole || call.policy != p.picture.Policy() {
+	if size < p.picture.BusyClaims || call.whole || !call.key.Fact && call.policy != p.picture.Policy() {
 		return nil
 	}
 	return p.picture.crowd.find(call.key, size, call.admit)
@@ -81,9 +105,26 @@ type plan struct {
 	work
 }
 
+// mapped returns the edition of a policy for which cold maps are kept, or nil. That is the one in
+// force, or one that only crossings have replaced, as they do in a merge while a read is waiting.
+func (p *Picture) mapped(policy *verdict.Policy) *edition {
+	now := p.edition.Load()
+	if policy == now.policy {
+		return now
+	}
+	if e := p.former.find(policy.Version); e != nil && e.policy == policy && e.coldTerms == now.coldTerms && slices.Equal(e.stance.Revoked, now.stance.Revoked) {
+		return e
+	}
+	return nil
+}
+
 func (p *partition) plan(b *bench, s *snapshot, call summons) plan {
-	e, size := p.picture.edition.Load(), s.size(call.key)
-	if size < p.picture.mappedClaims() || call.whole || call.policy != e.policy {
+	var e *edition
+	size := s.size(call.key)
+	if size >= p.picture.mappedClaims() && !call.whole {
+		e = p.picture.mapped(call.policy)
+	}
+	if e == nil {
 		return plan{work: work{unmapped: size}}
 	}
 	best := plan{edition: e, busy: p.busy(s, call)}
@@ -96,9 +137,7 @@ func (p *partition) plan(b *bench, s *snapshot, call summons) plan {
 // takeBusy takes the maps that are in memory, or none.
 func (p *plan) takeBusy(s *snapshot, key run.Key) {
 	if p.maps = nil; p.busy != nil {
-		if held := p.busy.maps.Load(); held != nil && held.epoch == s.cold.epoch && held.serial <= s.serial {
-			p.maps = held.all
-		}
+		p.maps = p.busy.maps.Load().of(s)
 	}
 	p.work = s.workOf(key, p.edition, p.maps)
 }
@@ -129,7 +168,7 @@ func (p *plan) remake(b *bench, s *snapshot, key run.Key, earlier []coldMap) (er
 	if p.maps, err = b.freeze(s, key, p.edition, earlier); err != nil {
 		return err
 	}
-	p.busy.maps.Store(&busyMaps{p.maps, s.cold.epoch, s.serial})
+	p.busy.maps.Store(p.busy.maps.Load().with(busyMaps{all: p.maps, epoch: s.cold.epoch, serial: s.serial}))
 	p.busy.measure()
 	return nil
 }
@@ -137,7 +176,7 @@ func (p *plan) remake(b *bench, s *snapshot, key run.Key, earlier []coldMap) (er
 // measure tells the crowd what a busy fact holds.
 func (f *busy) measure() {
 	bytes := f.precedent.Load().Bytes()
-	if maps := f.maps.Load(); maps != nil {
+	for maps := f.maps.Load(); maps != nil; maps = maps.before {
 		for i := range maps.all {
 			bytes += maps.all[i].bytes()
 		}

@@ -1,7 +1,6 @@
 package picture
 
 import (
-	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -26,72 +25,77 @@ func (s Span) end() int { return s.Offset + min(s.Limit, math.MaxInt-s.Offset) }
 // waits for Settle.
 func (p *Partition) Fact(policy *verdict.Policy, key answer.Key, inputs Span) (answer.Verdict, bool) {
 	p.flushIfCrowded(keyOf(key))
-	verdicts, err := p.fact(policy, key, inputs, false)
-	if errors.Is(err, errLarge) {
-		verdicts, err = p.picture.sittings.share(question{p.partition, policy, key, inputs}, func() ([]answer.Verdict, error) {
-			return p.fact(policy, key, inputs, true)
-		})
-	}
+	verdicts, err := p.picture.sittings.answer(question{partition: p.partition, policy: policy, key: key, inputs: inputs}, p.fact)
 	if p.note(err); len(verdicts) == 0 {
 		return answer.Verdict{}, false
 	}
 	return p.age(policy, verdicts[0]), true
 }
 
-// A fact with so many times the claims of a busy one, and those not frozen, takes over a millisecond.
-const longSitting = 8
-
-var errLarge = errors.New("the fact has many claims to judge")
-
-// fact returns one verdict or none. Unless it is a sitting's, it fails with errLarge for one that would take long.
-func (p *partition) fact(policy *verdict.Policy, key answer.Key, inputs Span, sitting bool) (verdicts []answer.Verdict, err error) {
+// fact returns one verdict or none.
+func (p *partition) fact(q question, sitting bool) (verdicts []answer.Verdict, err error) {
 	b := takeBench()
 	defer benches.GiveBack(b)
 	err = p.attempt(func() error {
-		s, err := p.at(keyOf(key))
+		s, err := p.at(keyOf(q.key))
 		if err != nil {
 			return err
 		}
 		defer s.close()
-		call := summons{key: keyOf(key), policy: policy, admit: true}
-		if verdicts = nil; s.label(call.key) == 0 {
-			return s.cursors.Err()
-		}
-		if !sitting && p.plan(b, s, call).total() >= longSitting*p.picture.BusyClaims {
-			return errLarge
-		}
-		return p.seat(b, s, call, func() { verdicts = []answer.Verdict{b.explain(policy, inputs)} })
+		verdicts, err = q.appendVerdict(nil, b, s, keyOf(q.key), sitting)
+		return err
 	})
 	if err != nil || verdicts == nil {
 		return nil, err
 	}
-	return p.situated(b, policy, verdicts)
+	return p.situated(b, q.policy, verdicts)
+}
+
+// appendVerdict adds that on a fact, if it has any claims. Outside a sitting, it fails with errLarge for one that would take long.
+func (q *question) appendVerdict(verdicts []answer.Verdict, b *bench, s *snapshot, key run.Key, sitting bool) ([]answer.Verdict, error) {
+	// A fact with so many times the claims of a busy one, and those not frozen, takes over a millisecond.
+	const longSitting = 8
+	p, call := q.partition, summons{key: key, policy: q.policy, admit: true}
+	if s.label(key) == 0 {
+		return verdicts, s.cursors.Err()
+	}
+	if large := longSitting * p.picture.BusyClaims; !sitting && s.size(key) >= large && p.plan(b, s, call).total() >= large {
+		return verdicts, errLarge
+	}
+	var v answer.Verdict
+	if err := p.seat(b, s, call, func() { v = b.explain(q.policy, q.inputs) }); err != nil {
+		return verdicts, err
+	}
+	return append(verdicts, v), nil
 }
 
 // Thing is Fact for a thing's first n facts, in order of attribute, that come
 // after the given attribute.
 func (p *Partition) Thing(policy *verdict.Policy, name, after string, n int, inputs Span) []answer.Verdict {
-	b := takeBench()
-	defer benches.GiveBack(b)
-	verdicts := []answer.Verdict{}
-	err := p.keys(thingFrom(name, after), func(s *snapshot, key run.Key) (bool, error) {
-		if after != "" && key.Attribute == after || s.label(key) == 0 {
-			return true, s.cursors.Err()
-		}
-		var v answer.Verdict
-		p.flushIfCrowded(key)
-		call := summons{key: key, policy: policy, admit: true}
-		err := p.seat(b, s, call, func() { v = b.explain(policy, inputs) })
-		if err == nil {
-			verdicts = append(verdicts, p.age(policy, v))
-		}
-		return len(verdicts) < n, err
-	})
-	if err == nil && len(verdicts) > 0 {
-		verdicts, err = p.situated(b, policy, verdicts)
+	verdicts, err := p.picture.sittings.answer(question{p.partition, policy, answer.Key{Thing: name, Attribute: after}, max(1, n), inputs}, p.thing)
+	for i := range verdicts {
+		verdicts[i] = p.age(policy, verdicts[i])
 	}
 	p.note(err)
 	return verdicts
+}
+
+func (p *partition) thing(q question, sitting bool) ([]answer.Verdict, error) {
+	b := takeBench()
+	defer benches.GiveBack(b)
+	verdicts, after := []answer.Verdict{}, q.key.Attribute
+	err := p.keys(thingFrom(q.key.Thing, after), func(s *snapshot, key run.Key) (_ bool, err error) {
+		if after != "" && key.Attribute == after {
+			return true, s.cursors.Err()
+		}
+		p.flushIfCrowded(key)
+		verdicts, err = q.appendVerdict(verdicts, b, s, key, sitting)
+		return len(verdicts) < q.following, err
+	})
+	if err != nil || len(verdicts) == 0 {
+		return verdicts, err
+	}
+	return p.situated(b, q.policy, verdicts)
 }
 
 // situated gives the verdicts on one thing its place.

@@ -1,6 +1,7 @@
 package picture
 
 import (
+	"errors"
 	"runtime"
 	"slices"
 	"sync"
@@ -15,7 +16,7 @@ import (
 // square of the network. They get a third of the cores, and when that is not
 // enough, those who wait with the same question share one judgement.
 type sittings struct {
-	turns chan struct{} // one for each core, which rests twice as long as it has worked
+	turns chan struct{} // one for each core, which rests twice as long as it has worked, up to a limit
 
 	mu      sync.Mutex
 	waiting map[question]*sitting
@@ -25,6 +26,7 @@ type question struct {
 	partition *partition
 	policy    *verdict.Policy
 	key       answer.Key
+	following int // if not zero, so many facts after the key, in place of its own
 	inputs    Span
 }
 
@@ -37,6 +39,16 @@ type sitting struct {
 
 func newSittings() *sittings {
 	return &sittings{turns: make(chan struct{}, runtime.GOMAXPROCS(0)), waiting: map[question]*sitting{}}
+}
+
+var errLarge = errors.New("the fact has many claims to judge")
+
+// answer judges at once, or in a sitting if that fails with errLarge.
+func (all *sittings) answer(q question, judge func(q question, sitting bool) ([]answer.Verdict, error)) ([]answer.Verdict, error) {
+	if verdicts, err := judge(q, false); !errors.Is(err, errLarge) {
+		return verdicts, err
+	}
+	return all.share(q, func() ([]answer.Verdict, error) { return judge(q, true) })
 }
 
 // share returns what judge returns, from a call that began after this one.
@@ -60,13 +72,15 @@ func (all *sittings) share(q question, judge func() ([]answer.Verdict, error)) (
 }
 
 func (all *sittings) hold(q question, s *sitting, judge func() ([]answer.Verdict, error)) {
+	// A longer sitting has mostly mapped what a merge brought, which the partition's own judging is then spared.
+	const longestRest = time.Second / 2
 	all.turns <- struct{}{}
 	all.mu.Lock()
 	delete(all.waiting, q)
 	all.mu.Unlock()
 	start := time.Now()
 	defer func() {
-		time.AfterFunc(2*time.Since(start), func() { <-all.turns })
+		time.AfterFunc(min(2*time.Since(start), longestRest), func() { <-all.turns })
 		close(s.done)
 	}()
 	s.verdicts, s.err = judge()
