@@ -20,6 +20,7 @@ type remainder struct {
 	thawed []thaw    // those of them that were frozen
 	wanted []seat    // groups that have claims to be read, each by its place among groups
 	sought tieSet    // the ties that have led to many claims
+	sieve  tieSieve  // of the maps, if many claims have none
 	stored []coldMap // room for those of the index
 }
 
@@ -65,6 +66,7 @@ func (r *remainder) clear() {
 	}
 	r.mapped, r.sums, r.parts, r.seats, r.thawed, r.wanted, r.sought = false, sums{}, r.parts[:0], r.seats[:0], r.thawed[:0], r.wanted[:0], nil
 	r.cited.clear()
+	r.sieve = tieSieve{}
 }
 
 // mapOf returns the one of some maps that holds for a layer under an edition, or nil.
@@ -103,6 +105,7 @@ func (b *bench) gatherLive(s *snapshot, key run.Key, e *edition, maps []coldMap,
 			r.open(n, e, summarized)
 		}
 	}
+	r.siftIfWorthwhile()
 	r.meet(b.entry.Claims, true)
 	for n := range r.parts {
 		if r.parts[n].cold != nil {
@@ -119,6 +122,28 @@ func (b *bench) gatherLive(s *snapshot, key run.Key, e *edition, maps []coldMap,
 		b.takeWanted(r.wanted[k])
 	}
 	return summarized
+}
+
+// siftIfWorthwhile makes a sieve if that costs less than to search every map for each new claim's ties.
+func (r *remainder) siftIfWorthwhile() {
+	const leastSearches, linksPerSearch = 64, 8
+	var unmapped, maps, links int
+	for n := range r.parts {
+		if p := &r.parts[n]; p.cold == nil {
+			unmapped += claimsAt(p.cursor)
+		} else {
+			maps, links = maps+1, links+p.ties.len()
+		}
+	}
+	if maps < 2 || unmapped*maps < max(leastSearches, links/linksPerSearch) {
+		return
+	}
+	r.sieve = newTieSieve(links)
+	for n := range r.parts {
+		if p := &r.parts[n]; p.cold != nil {
+			r.sieve.add(&p.ties)
+		}
+	}
 }
 
 // meet wants what is tied to some claims that no map knows of. It passes over the first-hand ones, unless they may concern it.
@@ -194,6 +219,9 @@ func (r *remainder) wantTiedIn(part int, tie verdict.Tie) (found int) {
 
 func (r *remainder) wantTied(ties ...verdict.Tie) {
 	for _, tie := range ties {
+		if r.sieve.lacks(tie) {
+			continue
+		}
 		r.sought.search(tie, func() (found int) {
 			for n := range r.parts {
 				if r.parts[n].cold != nil {

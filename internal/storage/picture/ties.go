@@ -2,6 +2,7 @@ package picture
 
 import (
 	"encoding/binary"
+	"math"
 	"math/bits"
 	"slices"
 
@@ -72,4 +73,31 @@ func (t *tieTable) with(links []uint64, kept func(place int) bool) []byte {
 		add(link)
 	}
 	return bytes[:len(bytes)+tieSlack]
+}
+
+// A tieSieve tells of most ties that none of some tables has them. It has a bit for each value of a tie's high bits. The zero sieve tells nothing.
+type tieSieve struct {
+	words   []uint64
+	lowBits int
+}
+
+func newTieSieve(links int) tieSieve {
+	highBits := min(bits.Len(uint(links))+6, 28)
+	return tieSieve{make([]uint64, 1<<highBits/64), 32 - highBits}
+}
+
+// add takes every tie for which a table would find a claim.
+func (s *tieSieve) add(t *tieTable) {
+	keptBits := 8*t.width - t.placeBits
+	for n := range t.len() {
+		least := t.at(n) >> t.placeBits << (64 - keptBits)
+		for bit, last := least>>(32+s.lowBits), (least|math.MaxUint64>>keptBits)>>(32+s.lowBits); bit <= last; bit++ {
+			s.words[bit/64] |= 1 << (bit % 64)
+		}
+	}
+}
+
+func (s *tieSieve) lacks(tie verdict.Tie) bool {
+	bit := uint32(tie) >> s.lowBits
+	return s.words != nil && s.words[bit/64]>>(bit%64)&1 == 0
 }
