@@ -47,7 +47,7 @@ func (s *Service) pileQuery() store.Query[pileAsk, Pile] {
 		Name: "pile",
 		Run: func(ctx context.Context, shards []store.Shard, ask pileAsk) (Pile, error) {
 			shard := shards[0]
-			held := shard.Frontier()
+			held := shard.Frontier().Only(func(log frontier.Log) bool { return log.Origin == ask.Network }) // an import adds to no pile
 			if s.headrooms.suffice(ask, held) {
 				return Pile{}, nil
 			}

@@ -38,7 +38,7 @@ type sitting struct {
 }
 
 func newSittings() *sittings {
-	return &sittings{turns: make(chan struct{}, runtime.GOMAXPROCS(0)), waiting: map[question]*sitting{}}
+	return &sittings{turns: make(chan struct{}, min(runtime.GOMAXPROCS(0), runtime.NumCPU())), waiting: map[question]*sitting{}}
 }
 
 var errLarge = errors.New("the fact has many claims to judge")
