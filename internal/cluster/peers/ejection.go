@@ -22,6 +22,9 @@ const (
 	// A store that is short of processor time seems well while it is spared. So one that is slow
 	// again within relapse of an ejection's end is passed over at once, and for four times as long.
 	relapse, longestEjection = 15 * time.Second, 80 * time.Second
+	// Of a large network's writers, a store passes over at most one in so many of those that it calls. Their work goes to the
+	// others, and the median to the quicker, so each would otherwise have more passed over, until nearly all were.
+	ejectedShare = 8
 )
 
 // A speed is what a store knows of one writer's speed.
@@ -34,6 +37,7 @@ type speed struct {
 	slowSince time.Time
 	until     time.Time
 	lasts     time.Duration // after the last sign of slowness
+	took      time.Duration // at that sign
 	checked   time.Time
 	checking  bool
 	told      time.Time // when the peer last said that it passes over this store
@@ -45,6 +49,10 @@ type speeds struct {
 	at         time.Time
 	usual      time.Duration // of the median writer; zero if too few are known
 	passedOver bool          // this store, by many
+	timed      int           // writers
+
+	ejecting sync.Mutex // guards ejected
+	ejected  []*speed   // in a large network, those that may still be
 }
 
 func (t *Table) compareWriters() (usual time.Duration, passedOver bool) {
@@ -71,7 +79,7 @@ func (t *Table) compareWriters() (usual time.Duration, passedOver bool) {
 		// forwarder. If a quarter of a row were still enough, each that was passed over would have more passed over.
 		senders := max(cmp.Or(GridSide(len(stores)), len(stores)), len(means))
 		sp.at, sp.usual, sp.passedOver = time.Now(), 0, telling >= max(2, senders/4)
-		if len(means) >= 2 {
+		if sp.timed = len(means); len(means) >= 2 {
 			sp.usual = means[(len(means)-1)/2]
 		}
 	}
@@ -98,8 +106,8 @@ func (p *Peer) TimeWrite() (done func(ok bool)) {
 	usual, _ := p.table.compareWriters()
 	lasts := p.speed.patience()
 	late := time.AfterFunc(max(lasts, 2*lagMargin)+4*usual, func() {
-		if slow(time.Since(start)) {
-			p.passOver()
+		if took := time.Since(start); slow(took) {
+			p.passOver(took)
 		}
 	})
 	return func(ok bool) {
@@ -109,7 +117,7 @@ func (p *Peer) TimeWrite() (done func(ok bool)) {
 		took := time.Since(start)
 		p.speed.writes.add(took)
 		if wasSlow := slow(took); p.speed.slowFor(wasSlow) >= lasts && wasSlow {
-			p.passOver()
+			p.passOver(took)
 		}
 	}
 }
@@ -138,17 +146,60 @@ func (l *speed) slowFor(slow bool) time.Duration {
 	return now.Sub(l.slowSince)
 }
 
-func (p *Peer) passOver() {
-	l := &p.speed
+// passOver ejects a writer that took so long, unless enough slower ones have been.
+func (p *Peer) passOver(took time.Duration) {
+	sp := &p.table.speeds
+	sp.ejecting.Lock()
+	ejected := GridSide(len(p.table.Layout().Now.Stores)) == 0 || sp.makeRoom(&p.speed, took)
+	if ejected {
+		p.speed.eject(took)
+	}
+	if sp.ejecting.Unlock(); ejected {
+		p.table.Ejected(p)
+	}
+}
+
+// makeRoom finds a writer a place among the ejected, if need be that of one which is far less slow.
+func (sp *speeds) makeRoom(l *speed, took time.Duration) bool {
+	if sp.ejected = slices.DeleteFunc(sp.ejected, func(other *speed) bool { return other.lag() == 0 }); slices.Contains(sp.ejected, l) {
+		return true
+	}
+	sp.mu.Lock()
+	places := max(2, (sp.timed+len(sp.ejected))/ejectedShare)
+	sp.mu.Unlock()
+	if len(sp.ejected) < places {
+		sp.ejected = append(sp.ejected, l)
+		return true
+	}
+	least := slices.MinFunc(sp.ejected, func(a, b *speed) int { return cmp.Compare(a.lag(), b.lag()) })
+	if took < 2*least.lag() {
+		return false
+	}
+	least.mu.Lock()
+	defer least.mu.Unlock()
+	least.until, sp.ejected[slices.Index(sp.ejected, least)] = time.Time{}, l
+	return true
+}
+
+// lag returns how long the writer took, while it is ejected, and otherwise zero.
+func (l *speed) lag() time.Duration {
 	l.mu.Lock()
+	defer l.mu.Unlock()
+	if time.Now().After(l.until) {
+		return 0
+	}
+	return l.took
+}
+
+func (l *speed) eject(took time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	if since := time.Since(l.until); since >= relapse {
 		l.lasts = ejectionTime
 	} else if since > 0 {
 		l.lasts = min(4*l.lasts, longestEjection)
 	}
-	l.until = time.Now().Add(l.lasts)
-	l.mu.Unlock()
-	p.table.Ejected(p)
+	l.until, l.took = time.Now().Add(l.lasts), took
 }
 
 // Lagging reports whether new records should go to another writer. While they
@@ -179,7 +230,7 @@ func (p *Peer) checkLag() {
 	start := time.Now()
 	appends, err := callLag.Call(ctx, p.Endpoint(), struct{}{})
 	if usual, _ := p.table.compareWriters(); ctx.Err() != nil || err == nil && time.Since(start)+appends > usual+lagMargin {
-		p.passOver()
+		p.passOver(time.Since(start) + appends)
 	}
 	p.speed.mu.Lock()
 	defer p.speed.mu.Unlock()

@@ -2,7 +2,10 @@ package peers
 
 import (
 	"fmt"
+	"math/rand/v2"
+	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"example.org/entente/internal/model/placement"
@@ -27,5 +30,49 @@ func TestAStoreIsPassedOverOnlyByAQuarterOfItsSenders(t *testing.T) {
 		if table.PassedOver() != c.want {
 			t.Errorf("%+v", c)
 		}
+	}
+}
+
+func TestOneOfManyStoresPassesOverFewWritersAndTheSlowestAmongThem(t *testing.T) {
+	t.Parallel()
+	var m placement.Map
+	for i := range 144 {
+		m.Stores = append(m.Stores, placement.Node{Name: fmt.Sprint(i)})
+	}
+	for seed := range uint64(10) {
+		synctest.Test(t, func(t *testing.T) {
+			table, start := &Table{Config: Config{Layout: func() Layout { return Layout{Now: &m} }, Ejected: func(*Peer) {}}}, time.Now()
+			writers := m.Stores[:12+rand.New(rand.NewPCG(seed, 0)).IntN(60)]
+			var calls sync.WaitGroup
+			defer calls.Wait()
+			for i, node := range writers {
+				calls.Go(func() {
+					// A third are slow, and after a while the first is far slower still.
+					for rng := rand.New(rand.NewPCG(seed, uint64(i))); time.Since(start) < time.Minute; {
+						took := time.Duration(80+rng.IntN(40)) * time.Millisecond
+						if i%3 == 1 {
+							took *= 5
+						} else if i == 0 && time.Since(start) > 20*time.Second {
+							took *= 30
+						}
+						done := table.Get(node.Name).TimeWrite()
+						time.Sleep(took)
+						done(true)
+					}
+				})
+			}
+			for second := range 50 {
+				time.Sleep(time.Second)
+				ejected := 0
+				for _, node := range writers {
+					if table.Get(node.Name).speed.lag() > 0 {
+						ejected++
+					}
+				}
+				if slowest := table.Get("0").speed.lag(); ejected > max(2, len(writers)/(ejectedShare-1)) || second > 30 && slowest == 0 {
+					t.Fatalf("seed %d, second %d: %d of %d are passed over, and the slowest for %v", seed, second, ejected, len(writers), slowest)
+				}
+			}
+		})
 	}
 }
