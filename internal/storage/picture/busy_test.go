@@ -219,3 +219,45 @@ func TestAHazardOfABusyFactReturnsOnceNoListedValueAnswersIt(t *testing.T) {
 		}
 	}
 }
+
+// Reads keep their policies, and hearings their snapshots, while later ones make maps of their own.
+func TestAReaderThatIsOvertakenJudgesAsIfItJudgedAll(t *testing.T) {
+	t.Parallel()
+	all, spared := policies(t), 0
+	for seed := range *busySeeds {
+		rng := rand.New(rand.NewPCG(seed+*firstBusySeed, 2))
+		past := []*verdict.Policy{pick(rng, all...)}
+		pic := Open(Config{Limits: Limits{BusyClaims: 1, RecentBytes: 1 << 10}}, past[0])
+		p, b := pic.Partition(0), takeBench()
+		var snapshots []*snapshot
+		for i, r := range history(rng) {
+			if rng.IntN(20) == 0 {
+				past = append(past, pick(rng, all...))
+				pic.SetPolicy(past[len(past)-1])
+			}
+			p.Apply([]record.Record{r})
+			p.flushIfCrowded(keyOf(bridge))
+			s, err := p.at(keyOf(bridge))
+			must(t, err)
+			defer s.close()
+			snapshots = append(snapshots[max(0, len(snapshots)-4):], s)
+			s, policy := pick(rng, snapshots...), pick(rng, past...)
+			var got [2]answer.Verdict
+			for k := range got {
+				must(t, p.seat(b, s, summons{key: keyOf(bridge), policy: policy, admit: true, whole: k == 1}, func() {
+					got[k] = b.explain(policy, Span{Limit: 20})
+					spared += int(mark(policy != pic.Policy() && b.cold.inputs > 0, 1))
+				}))
+			}
+			if !reflect.DeepEqual(got[0], got[1]) {
+				t.Fatalf("seed %d, after %d reports:\ngot  %+v\nwant %+v", seed, i+1, got[0], got[1])
+			}
+			if rng.IntN(8) == 0 {
+				must(t, p.Tend(true))
+			}
+		}
+	}
+	if spared == 0 {
+		t.Error("no read under an earlier policy left any claim frozen")
+	}
+}

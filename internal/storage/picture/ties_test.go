@@ -2,10 +2,13 @@ package picture
 
 import (
 	"fmt"
+	"math"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/verdict"
 )
 
 func TestARepeatThawsWhenItsUnreadableOriginalIsSuperseded(t *testing.T) {
@@ -20,5 +23,34 @@ func TestARepeatThawsWhenItsUnreadableOriginalIsSuperseded(t *testing.T) {
 	p.Apply([]record.Record{later})
 	if v, _ := p.Fact(policy, bridge, Span{Limit: 1}); !slices.Contains(v.Reasons, "repeated-hazard") {
 		t.Errorf("the reasons are %v", v.Reasons)
+	}
+}
+
+func TestASieveLacksNoTieThatATableFinds(t *testing.T) {
+	t.Parallel()
+	var sifted, found int
+	for seed := range uint64(200) {
+		rng := rand.New(rand.NewPCG(seed, 0))
+		places := 1 + rng.IntN(1<<rng.IntN(24))
+		table, ties := tieTableOf(nil, places), []verdict.Tie{1, math.MaxUint32}
+		var links []uint64
+		for i := range min(places, 300) {
+			ties, links = append(ties, verdict.Tie(rng.Uint32()|1)), append(links, table.link(ties[i], rng.IntN(places)))
+		}
+		table.bytes = table.with(links, nil)
+		sieve := newTieSieve(len(links) << rng.IntN(12))
+		sieve.add(&table)
+		for _, near := range ties {
+			for bit := range 33 {
+				tie := near ^ 1<<bit
+				has, lacks := table.find(tie, func(int) {}) > 0, sieve.lacks(tie)
+				if sifted, found = sifted+int(mark(lacks, 1)), found+int(mark(has, 1)); has && lacks {
+					t.Fatalf("seed %d: the sieve lacks %x", seed, tie)
+				}
+			}
+		}
+	}
+	if sifted == 0 || found == 0 {
+		t.Errorf("%d ties were sifted out, and %d found", sifted, found)
 	}
 }
