@@ -18,6 +18,11 @@ No more than 500 machines could be had. So that question goes to 299, with 128 s
 
 Only then, for 999 machines, [the five questions](many-stores.md#questions-for-many-machines) about 256 stores.
 
+After ten storms had failed to merge, [one store's share on one machine](the-busiest-store.md) showed why, and the causes were mended. That leaves two questions, which need the same 499 machines, since the field nodes alone take 90 and the fault did not show among 32 stores a side:
+
+5. Do ten storms now merge within the promise, with the whole check passing, and what do the last stores wait for?
+6. With a cap on how many writers a store passes over, how many stores say that they are slow, and do uploads keep their rate?
+
 ## Method
 
 The machines were virtual, with one core and 4 GiB. Their packets go through tunnels on that core, which took 13 to 25% of it in a merge, and the host took up to 30% more from some.
