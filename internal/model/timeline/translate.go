@@ -23,10 +23,27 @@ func (o *Order) Translate(network string, s record.Stamp, to EraKey) record.Stam
 	}
 	// The stamp has ended by the first tick of the other era that proves so much.
 	if back := o.Relation(to, from); back != nil && s.Latest != record.NoLatest {
-		out.Latest = int32(record.NoEarliest + 1 + 2*int64(sort.Search(record.NoLatest, func(i int) bool {
-			ms, _ := back.Floor((record.NoEarliest + 1 + 2*int64(i)) * tick)
-			return ms >= latest
-		})))
+		out.Latest = int32(record.NoEarliest + 1 + 2*firstToReach(record.NoLatest, latest, 2*tick, func(i int64) int64 {
+			ms, _ := back.Floor((record.NoEarliest + 1 + 2*i) * tick)
+			return ms
+		}))
 	}
 	return out
+}
+
+// firstToReach returns the least i below n at which a function that never falls is at least goal, or else n.
+// It takes few calls if the function rises by about slope at each step, as one clock does against another.
+func firstToReach(n, goal, slope int64, f func(i int64) int64) int64 {
+	const guesses = 8
+	from, to := int64(0), n
+	for k, i := 0, n/2; k < guesses && from < to; k++ {
+		short := goal - f(i)
+		if short > 0 {
+			from = i + 1
+		} else {
+			to = i
+		}
+		i = min(max(i+short/slope, from), to-1)
+	}
+	return from + int64(sort.Search(int(to-from), func(k int) bool { return f(from+int64(k)) >= goal }))
 }
