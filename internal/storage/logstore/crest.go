@@ -30,7 +30,7 @@ func (c *crest) reaches(sessions []surveyed) bool {
 	})
 }
 
-// raiseCrests takes in the pieces that have outlasted a Checkpoint. It is upkeep.
+// raiseCrests takes in the pieces whose surveys have been saved. It is upkeep.
 func (l *Ledger) raiseCrests() {
 	room := allMarks
 	for p := range record.Partitions {
@@ -58,7 +58,9 @@ func (l *Ledger) raiseCrest(pieces []*piece, most int) int {
 			loose = append(loose, p)
 		}
 	}
-	if len(loose) < worthACrest {
+	// Home's pieces are soon joined again, which would undo the work.
+	large := func(p *piece) bool { return p.span.Log.Origin != l.Home && p.span.Len() >= ManyRecords }
+	if len(loose) < worthACrest && !slices.ContainsFunc(loose, large) {
 		return len(old)
 	}
 	raised := l.crestOf(old, loose, most)

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"example.org/entente/internal/base/threshold"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/storage/segfile"
 )
@@ -58,9 +59,11 @@ func (l *Ledger) Unlisted() int64 { return l.unlisted.Load() }
 // Checkpoint moves surveys from memory to the pack shelf, and writes the manifest.
 func (l *Ledger) Checkpoint() error {
 	unlisted := l.unlisted.Load()
-	l.raiseCrests()
 	if err := l.saveSurveys(); err != nil {
 		return err
+	}
+	if unlisted <= threshold.MuchUnlisted { // otherwise a merge or a rush is under way
+		l.raiseCrests()
 	}
 	// Once the writers are out, every block in these bytes is a piece or never will be.
 	m := manifest{Packs: l.packs.Manifest(nil)}
