@@ -50,7 +50,12 @@ func (s *Scheduler) tend(ctx context.Context) {
 		if tidy { // a status would wait for verdicts, and nobody waits for the rest
 			_ = s.eachUntended(ctx, tidy, func(part *picture.Partition) error { part.Settle(); return nil })
 		}
-		if err := s.eachUntended(ctx, tidy, func(part *picture.Partition) error { return part.Tend(tidy && !s.Merging()) }); err != nil {
+		if err := s.eachUntended(ctx, tidy, func(part *picture.Partition) error {
+			if tidy && s.Merging() {
+				return nil // it began after this round did, and will outdate whatever is saved now
+			}
+			return part.Tend(tidy)
+		}); err != nil {
 			s.Log.Warn("the picture is not saved, so a restart will be slow", "why", err)
 			rest = 5 * quiet
 		}
