@@ -36,3 +36,27 @@ Peak memory rose by 1.14 times, and a restart after the fourth took 0.37 s.
 The aim of 1.4 is still **missed**, at 1.7. The importer's work no longer grows. Judging does: a tenth of all reports are from passers-by, whom nobody supersedes, so a fact has more claims after each storm, and a merge weighs them all.
 
 At 3% of the storm, where fixed costs hide much of that, three pairs of runs with one storm and with four gave 1.35, 0.89 and 1.44 for the merge, and 1.29, 1.26 and 1.12 for peak memory. Restarts took 0.3 to 0.5 s in all.
+
+## What still grew after twenty storms
+
+Profiles of each merge of `--scale 0.002 --step 12h`, on four cores, in core-seconds:
+
+| | Storms 6 to 8 | Storms 20 to 22 |
+| --- | --- | --- |
+| All | 9.97 | 12.71 |
+| Judging what had come | 0.95 | 1.54 |
+| Reads of things | 0.88 | 1.35 |
+| Of those two, ordering bulletins | 0.09 | 0.34 |
+| Reading old pieces' surveys, to see whether a new record may be a copy | 0.13 | 0.46 |
+
+**Surveys.** A partner's pieces are joined only 32 at a time, so each storm added one to read. A *crest* now holds each session's highest number in a lane's older pieces, and records that lie above it read none of them.
+It is 8 bytes a session, and at most 16 MiB a store. Past 8,192 sessions in a partition's lane, later pieces get none, so devices that often restart gain little. A count after 200 pieces reads under a tenth of the bytes (`TestCountingNewRecordsReadsNoOldSurvey`). The gain in a merge was not timed alone.
+The first version waited for four pieces that had outlasted a manifest, and after six storms had done nothing.
+
+**Tidying.** A round that a merge interrupted went on saving the remaining partitions, for 0.9 of 32 core-seconds at `--scale 0.01`. It now stops.
+
+**Bulletins** were left, and are the part that grows without end. A whole series could be frozen while its issuer's gravest word keeps its value and two horizons stay past it.
+But a word that lifts the gravest stays flagged until one as grave is provably later, and a flagged word bears on steps 5, 8 and 10. That needs a second statement of half the rule, kept equal to the first.
+The simpler way is for the rule to let a bulletin lapse, which needs every member to upgrade.
+
+Placing an input in another era searched 31 times, and was a fifth of a read of a fact with many eras. It now guesses from the clocks' rates, and takes about five tries.

@@ -61,7 +61,7 @@ One of those two cold merges failed its check, and the drill was at fault. It to
 
 ## Names and accounts
 
-Neither was changed, so `names-are-never-freed` and `limits-last-a-lifetime` stand.
+Neither was changed then. [Names have since been freed](freeing-names.md).
 
 A teller's numbers are kept, with no pointer, in runs' tables, frozen claims and several caches. If one were freed and interned again under another number, two claims of one session would stop superseding each other, in silence.
 The safe way seems to be to keep each teller's 32 bytes for good, and to drop and reload only its names. That needs every use of a name to go through a call.
@@ -93,3 +93,28 @@ The changes were timed together. These shares are from one profile before and on
 | Documents are verified on every core, and a read walks fewer lists of logs. | Not measured. |
 
 What is left is relating pairs of eras (27%), since each new crossing makes a new Order; the collector (13%); and the enrolment audit's scan of every private block (8%). Views of the frontier take 90 MB.
+
+## A third round
+
+A profile of the daily restarts themselves had a fifth of all time in reading tiny blocks. Each life leaves some in every partition, and nothing can join two lives' logs.
+These figures are core-seconds of one merge after 90 days with `--again`, from single profiles on four busy cores. **All four aims are still missed.**
+
+| Change | Before | After |
+| --- | --- | --- |
+| Readers of private records pass over pieces of other kinds, which are nearly all checkpoints. The enrolment audit's scan alone: | 1.64 | Out of the profile |
+| A partition remembers the rows of its list of checkpoint chains. Finding a checkpoint: | 1.97 | 0.79 |
+| A verdict works out floors only for eras that have a live entry, and takes those within one network from an array. Deciding: | 3.11 | 1.75 |
+| `Minus` sees that two entries are copies without reading their ranges | 0.77 | 0.61 |
+| [A relation and its knots in one object](experiments/relations-in-one-object.patch), since its time is cache misses. Not kept. | 0.93 | 0.93 |
+| A picture whose records lie in 24 logs is saved, however small. Replaying it was 13% of the restarts. | | Not timed alone |
+
+Idle memory had been put down to what an old store holds. But its live heap was 140 MiB of 950, and the rest was room that the collector kept for a rush.
+A store that makes little garbage for 15 seconds now gives that back. After half a minute the six stores held 279 to 403 MiB, against 810 to 965.
+
+In turns with `f2f813be`, on an overloaded machine, a restart took 0.90, 0.85 and 1.03 s, against 3.04, 2.05 and 4.30. The merge took 19.8, 7.7 and 25.6 core-seconds, against 30.4, 22.3 and 23.8, which is too noisy to show anything.
+
+What is left grows with the lives:
+
+- Each crossing has every fact of several eras judged again.
+- A write makes the next read copy its partition's list of logs.
+- Each life begins new chains of checkpoints, whose first steps name every log. So the disk grows with the square of the restarts: a store had 109 MiB after 90 days. A chain that began from another's step would end that.

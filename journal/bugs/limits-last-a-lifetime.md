@@ -17,3 +17,5 @@ Ten thousand polled warnings [take 64 GiB in about a year](../newest-list-wins.m
 To let only hazards past a full account was not built: they are sealed in blocks with other reports, and the polled warnings are hazards themselves.
 
 **Test.** `TestAnHonestPartnerNeverStopsAtItsAccountsLimit` and `TestABudgetOfDocumentsIsRenewed`, which are expected to fail.
+
+**Since then** the accounts of boots and of their names [are renewed](../freeing-names.md). The first test now fills the account of eras, which is not.
