@@ -18,7 +18,7 @@ def get(path, token=None, **params):
 
 
 def run(*args, stdin=None, lab=True):
-    done = subprocess.run([entente, *args] + ["--dir", folder] * lab, stdin=stdin, capture_output=True, cwd=work)
+    done = subprocess.run([entente, *args], env=os.environ | ({"ENTENTE_DIR": folder} if lab else {}), stdin=stdin, capture_output=True, cwd=work)
     return b"FAILED " + done.stderr if done.returncode else done.stdout
 
 
@@ -36,7 +36,7 @@ def route(path, token=None, **params):
 
 
 def reads():
-    for path in ("status accounts alarms areas arrivals changes clocks contested crossings documents facts health held-back links me merges node node/replicas "
+    for path in ("status accounts alarms areas arrivals changes contested crossings documents facts health held-back links me merges node node/replicas "
                  "partitions queue same sitrep sources stores things time totals treaties treaty vocabulary webhooks observations").split():
         route(path)
     facts = json.loads(get("/v1/contested", limit=1000))["facts"]
@@ -91,7 +91,7 @@ def archives():
         run("fault", "kill", os.path.basename(store))
         shutil.rmtree(store)
         os.mkdir(store)
-    for starting in [subprocess.Popen([entente, "fault", "start", os.path.basename(store), "--dir", folder]) for store in stores]:
+    for starting in [subprocess.Popen([entente, "fault", "--dir", folder, "start", os.path.basename(store)]) for store in stores]:
         starting.wait()
     clock("restore", lambda: run("restore", "backup"), 1)
     route("status")
