@@ -149,21 +149,10 @@ func (l *Listing) ReadCites(cites string) {
 	}
 }
 
-// appendItems appends the members of a JSON list of texts, or nothing if it is no such list. An import reads every
-// claim of its feed, and the general decoder takes ten times as long as cutting up texts that needed no escapes.
+// appendItems appends the members of a JSON list of texts, or nothing if it is no such list.
 func appendItems(items []string, list string) []string {
-	inner, opens := strings.CutPrefix(list, `["`)
-	inner, closes := strings.CutSuffix(inner, `"]`)
-	plain := opens && closes && strings.Count(inner, `"`) == 2*strings.Count(inner, `","`)
-	for i := 0; i < len(inner) && plain; i++ {
-		plain = inner[i] >= ' ' && inner[i] <= '~' && inner[i] != '\\'
-	}
-	for more := plain; more; {
-		var item string
-		if item, inner, more = strings.Cut(inner, `","`); !more {
-			return append(items, item)
-		}
-		items = append(items, item)
+	if texts, plain := record.AppendPlainTexts(items, list); plain {
+		return texts
 	}
 	var all []string
 	if json.Unmarshal([]byte(list), &all) != nil {

@@ -1,6 +1,9 @@
 package record
 
-import "encoding/json"
+import (
+	"encoding/json"
+	"strings"
+)
 
 // A Reference is one item of a record's repeats or cites. It names an observation by
 // who said it, or else is a Text, which may spell an observation's ID.
@@ -17,6 +20,12 @@ const Unnamed = "?"
 // References reads a repeats or cites: one reference or a list. Anything else,
 // which only another network's store can have let in, gives none.
 func References(raw json.RawMessage) (refs []Reference) {
+	if texts, plain := AppendPlainTexts(make([]string, 0, 8), string(raw)); plain || len(raw) == 0 {
+		for _, text := range texts {
+			refs = append(refs, Reference{Text: text}.withID())
+		}
+		return refs
+	}
 	var list []json.RawMessage
 	if json.Unmarshal(raw, &list) != nil {
 		list = []json.RawMessage{raw}
@@ -26,10 +35,31 @@ func References(raw json.RawMessage) (refs []Reference) {
 		if json.Unmarshal(item, &ref.Text) != nil && json.Unmarshal(item, &ref) != nil {
 			continue
 		}
-		if id := new(ID); id.UnmarshalText([]byte(ref.Text)) == nil {
-			ref.ID = *id
-		}
-		refs = append(refs, ref)
+		refs = append(refs, ref.withID())
 	}
 	return refs
+}
+
+func (r Reference) withID() Reference {
+	if id := new(ID); len(r.Text) == 2*len(id) && id.UnmarshalText([]byte(r.Text)) == nil {
+		r.ID = *id
+	}
+	return r
+}
+
+// AppendPlainTexts appends the members of a compact JSON list of texts that needed no escapes, and reports whether it was one.
+// Each row of an import cites such a list, and the general decoder takes ten times as long.
+func AppendPlainTexts(texts []string, list string) (_ []string, plain bool) {
+	inner, opens := strings.CutPrefix(list, `["`)
+	inner, closes := strings.CutSuffix(inner, `"]`)
+	plain = opens && closes
+	for i := 0; i < len(inner) && plain; i++ {
+		plain = inner[i] >= ' ' && inner[i] <= '~' && inner[i] != '\\'
+	}
+	for more := plain; more && plain; {
+		var text string
+		text, inner, more = strings.Cut(inner, `","`)
+		texts, plain = append(texts, text), !strings.Contains(text, `"`)
+	}
+	return texts, plain
 }
