@@ -12,6 +12,8 @@ import (
 	"net/url"
 	"strconv"
 
+	fast "github.com/segmentio/encoding/json"
+
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/format/intake"
 	"example.org/entente/internal/model/record"
@@ -134,10 +136,14 @@ func (c *Client) Observations(ctx context.Context, yield func(*Saved) error, opt
 // eachLine reads a stream of NDJSON.
 func eachLine[T any](yield func(*T) error) func(*bufio.Reader) func() error {
 	return func(r *bufio.Reader) func() error {
-		lines := json.NewDecoder(r)
 		return func() error {
+			// The quick decoder's own stream would take one that is cut off between lines for whole.
+			text, err := r.ReadBytes('\n')
+			if len(bytes.TrimSpace(text)) == 0 || err != nil && !errors.Is(err, io.EOF) {
+				return err
+			}
 			var line T
-			if err := lines.Decode(&line); err != nil {
+			if err := fast.Unmarshal(text, &line); err != nil {
 				return err
 			}
 			return yield(&line)
