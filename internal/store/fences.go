@@ -19,6 +19,10 @@ func (u *upkeep) tendFences(now time.Time) {
 		link := linkWatch{up: up, calm: now}
 		switch {
 		case was.up && !up:
+			// The partner has some of the tail. If that cannot be packed now, the next merge is only slower.
+			if records, _ := s.ledger.Tail(); records > 0 && !s.activity.merging() {
+				_ = s.ledger.Flush()
+			}
 			s.ledger.Fence(partner)
 		case was.up && !s.activity.merging():
 			if link = was; !link.unfenced && now.Sub(link.calm) > calmEnough {

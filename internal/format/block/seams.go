@@ -99,7 +99,9 @@ func (s seams) pack() []byte {
 // Replacing returns an imported block with the seams of some that lie within its span, given in order of position.
 // It passes over any that overlaps the one before, or has a record that the block lacks.
 func (b *Block) Replacing(within []*Block) (*Block, error) {
-	whole, err := b.Open()
+	var scratch record.Scratch
+	defer scratch.Release()
+	whole, err := b.OpenIn(scratch.Take)
 	if err != nil {
 		return nil, err
 	}
