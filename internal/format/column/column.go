@@ -166,6 +166,8 @@ func decode(network string, body []byte, n int, only selection, reached func(str
 	}
 	if body[0] == formatColumns {
 		return decodeColumns(network, body[1:], n, only, reached, yield)
+	} else if only.things != nil && n >= fewRecords {
+		return selectRows(network, body[1:], only.things, yield)
 	}
 	var scratch record.Scratch
 	defer scratch.Release()
@@ -177,6 +179,33 @@ func decode(network string, body []byte, n int, only selection, reached func(str
 		}
 	}
 	return err
+}
+
+// selectRows passes over the rows of other things, and stops after the last that is wanted. Strings stay parts of the rows.
+func selectRows(network string, rows []byte, things []string, yield func([]record.Record) bool) error {
+	var run []record.Record
+	var r record.Record
+	for in := record.NewRowReader(network, rows); in.More() && len(things) > 0; {
+		if !in.Pass(&r) {
+			return fmt.Errorf("%w: %w", ErrMalformed, record.ErrBadRow)
+		}
+		for len(things) > 0 && things[0] < r.Thing {
+			if len(run) > 0 && !yield(run) {
+				return nil
+			}
+			things, run = things[1:], run[:0]
+		}
+		if len(things) > 0 && things[0] == r.Thing {
+			if !in.Name(&r) {
+				return fmt.Errorf("%w: %w", ErrMalformed, record.ErrBadRow)
+			}
+			run = append(run, r)
+		}
+	}
+	if len(run) > 0 {
+		yield(run)
+	}
+	return nil
 }
 
 func checkBody(body []byte, n int) error {

@@ -122,18 +122,30 @@ func NewRowReader(network string, rows []byte) *RowReader {
 func (r *RowReader) More() bool { return r.rest != "" }
 
 // Next turns the record before into the next, and reports whether all is well so far.
-func (r *RowReader) Next(record *Record) bool {
-	r.row(r.network, record)
-	return !r.bad && record.Teller != nil
+func (r *RowReader) Next(record *Record) bool { return r.Pass(record) && r.Name(record) }
+
+// Pass is Next without the teller, whose look-up is most of a row's cost.
+func (r *RowReader) Pass(record *Record) bool {
+	r.row(record)
+	return !r.bad
+}
+
+// Name gives its teller to the record that was last passed.
+func (r *RowReader) Name(record *Record) bool {
+	if r.unnamed != "" {
+		record.Teller, r.unnamed = internRow(r.network, r.unnamed), ""
+	}
+	return record.Teller != nil
 }
 
 // A reader takes fields off the front of a string, and remembers any failure.
 type reader struct {
-	rest string
-	bad  bool
+	rest    string
+	bad     bool
+	unnamed string // the last teller, if it has not been looked up
 }
 
-func (r *reader) row(network string, out *Record) {
+func (r *reader) row(out *Record) {
 	flags := r.byte()
 	out.Confidence, out.Extra, out.HomeOnly = 0, nil, flags&isHomeOnly != 0
 	if flags&hasThing != 0 {
@@ -143,11 +155,7 @@ func (r *reader) row(network string, out *Record) {
 		out.Attribute = r.text()
 	}
 	if flags&hasTeller != 0 {
-		row := r.teller()
-		if r.bad {
-			return
-		}
-		out.Teller = internRow(network, row)
+		r.unnamed = r.teller()
 	}
 	if flags&hasEra != 0 {
 		out.Stamp.Era = 0
