@@ -10,7 +10,7 @@ import (
 type Known struct {
 	At         time.Time  `json:"at" doc:"The time that was asked for, on this network's timeline."`
 	Checkpoint *time.Time `json:"checkpoint" doc:"The last time before that at which the network noted anything new in the partitions that were read. Null if they were empty."`
-	Unsure     bool       `json:"unsure,omitempty" doc:"Something that bears on the answer arrived about then, and is left out. No fact is then clear."`
+	Unsure     bool       `json:"unsure,omitempty" doc:"Something that bears on the answer arrived about then, and is left out. No fact that it could bear on is clear."`
 	Summary    bool       `json:"summary,omitempty" doc:"A partner's summary stood in for some of the records that this answer rests on."`
 	OtherRule  bool       `json:"other_rule,omitempty" doc:"The network then ran a release with another verdict rule. This answer is by today's."`
 }
