@@ -42,5 +42,5 @@ func TestAFactDoesNotGrowWithItsSourcesBoots(t *testing.T) {
 		p.Apply([]record.Record{report(boot, 1, 10*i, "open")})
 	}
 	v, _ := p.Fact(policy, bridge, Span{Limit: 1})
-	knownissue.Shows(t, "names-are-never-freed", v.InputCount == boots, "one source's one value is held as %d claims", v.InputCount)
+	knownissue.Shows(t, "old-boots-stay-inputs", v.InputCount == boots, "one source's one value is held as %d claims", v.InputCount)
 }
