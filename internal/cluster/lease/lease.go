@@ -5,19 +5,21 @@
 // at which it was current: it holds every such document that was then on a quorum. Whoever
 // publishes one waits out that lease for each store that it could not tell.
 //
-// A store becomes current in one of two ways:
+// A store becomes current in one of three ways:
 //
 //   - It polls. It asks every store for a digest of its documents, and takes any that it lacks.
 //     Once a quorum has answered, it is current as of when it asked.
-//   - It asks a relay. In a network of many stores, three of them poll for all. A relay answers
-//     once it is current as of the request's arrival. The asker takes the relay's
-//     documents, and is then current as of when it asked.
+//   - It gets a ticket back. In a network of many stores, three are relays, and the first live one sends waves
+//     down a tree of them all. A wave is its poll. Each store answers with a ticket, which the store above it
+//     hands back once that is current. It takes that store's documents, and is then current as of its answer.
+//   - If the waves fail it, it asks a relay, which answers once it has polled since the request arrived.
+//     The asker takes the relay's documents, and is then current as of when it asked.
 //
 // Invariants:
 //
-//   - A lease runs from before its request was sent, by the holder's own clock. No time
-//     crosses the network, so no delay and no other store's clock can extend one.
-//   - A relay passes on only what it has polled for itself.
+//   - A lease runs from before its request or ticket was sent, by the holder's own clock. No store
+//     reads another's time, so no delay and no other store's clock can extend one.
+//   - A lease rests on a poll that began after its request or ticket was sent.
 //   - A store that may have lost a document counts toward no quorum, unless every store answers.
 //   - No store is needed. One that gets nothing from any relay polls.
 package lease
@@ -62,27 +64,32 @@ type Config struct {
 type Holder struct {
 	Config
 	process uint64 // tells this one from any before or after it
+	began   time.Time
 
 	current      latest                    // as of when this store is current
 	polled       latest                    // the same, leaving out what relays have told it
+	waved        latest                    // the same, by the waves alone
 	relayed      atomic.Bool               // Run last got a lease
 	refusedSince atomic.Pointer[time.Time] // when a relay had no quorum, if none has given a lease since
 	renewals     singleflight.Group
 	polls        singleflight.Group
 
-	mu       sync.Mutex
-	syncs    map[string]synced // the latest with each store
-	lastPoll time.Time         // when it began
+	mu        sync.Mutex
+	syncs     map[string]synced     // the latest with each store
+	lastPoll  time.Time             // when it began
+	lastWaves [mostRelays]time.Time // when one came from the relay of each rank
+	tickets   map[string][]keptTicket
 }
 
 // New returns a holder that has no lease yet.
 func New(c Config) *Holder {
-	return &Holder{Config: c, process: rand.Uint64(), syncs: map[string]synced{}}
+	return &Holder{Config: c, process: rand.Uint64(), began: time.Now(), syncs: map[string]synced{}, tickets: map[string][]keptTicket{}}
 }
 
 // Register adds the calls that other stores make.
 func (h *Holder) Register(home *http.ServeMux) {
 	callDigest.Handle(home, peers.FromStore(h.serveDigest))
+	callWave.Handle(home, peers.FromStore(h.serveWave))
 	callRelay.Handle(home, peers.FromStore(h.serveRelay))
 }
 
@@ -109,7 +116,7 @@ func (h *Holder) CurrentSince(t time.Time) bool {
 // Current returns once this store has every revocation, and whatever else governs, that was published before the call.
 func (h *Holder) Current(ctx context.Context) error {
 	now, lease := time.Now(), h.Board.Lease()
-	// A store that has just missed a relay's poll uses two thirds of its lease. To hurry the relay then would put others out of step.
+	// A store whose place in the tree has just changed uses five sixths of its lease. To hurry the relays then would have them all poll.
 	if h.relayed.Load() && h.current.reaches(now.Add(-lease*7/8)) || h.CurrentSince(now.Add(-lease/2)) {
 		return nil
 	}

@@ -47,8 +47,9 @@ type store struct {
 type network struct {
 	*memnet.Net
 	placement.Map
-	running map[string]*store
-	calls   atomic.Int64
+	running  map[string]*store
+	calls    atomic.Int64
+	involved map[string]*atomic.Int64 // the calls that each store has made or served
 }
 
 func evenMap(stores int, zone func(int) string) (m placement.Map) {
@@ -68,6 +69,10 @@ func inNetwork(t *testing.T, seed uint64, stores int, story func(*testing.T, *ne
 		n := &network{
 			Net: memnet.New(seed, func(_, _ string) memnet.Path { return memnet.Path{Delay: time.Millisecond} }),
 			Map: evenMap(stores, func(int) string { return "" }), running: map[string]*store{},
+		}
+		n.involved = map[string]*atomic.Int64{}
+		for _, node := range n.Stores {
+			n.involved[node.Name] = new(atomic.Int64)
 		}
 		for _, node := range n.Stores {
 			n.start(node.Name, 0, false)
@@ -101,7 +106,12 @@ func (n *network) start(name string, documents uint64, doubted bool) {
 	table.Register(mux)
 	s.Register(mux)
 	callTake.Handle(mux, func(context.Context, struct{}) (uint64, error) { return s.documents.Load(), nil })
-	s.host.Serve("1", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { n.calls.Add(1); mux.ServeHTTP(w, r) }))
+	s.host.Serve("1", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		n.calls.Add(1)
+		n.involved[name].Add(1)
+		n.involved[rpc.Caller(r.Context()).Node].Add(1)
+		mux.ServeHTTP(w, r)
+	}))
 	n.running[name] = s
 	go s.Run()
 }
@@ -109,11 +119,23 @@ func (n *network) start(name string, documents uint64, doubted bool) {
 // The model of a publisher is as unhelpful as a real one can be. It gives a document
 // to a bare quorum, tells no other store, and confirms it exactly one lease later.
 func TestNoStoreHasALeaseAndLacksAConfirmedDocument(t *testing.T) {
-	for seed := range uint64(map[bool]int{true: 4, false: 40}[testing.Short()]) {
+	publishAmidFaults(t, map[bool]uint64{true: 4, false: 40}[testing.Short()], 4, 8)
+}
+
+// From 74 stores, a ticket comes back by way of two others.
+func TestNoStoreDeepInTheTreeHasALeaseAndLacksAConfirmedDocument(t *testing.T) {
+	if testing.Short() {
+		t.Skip("runs hundreds of stores")
+	}
+	publishAmidFaults(t, 3, 82, 8)
+}
+
+func publishAmidFaults(t *testing.T, seeds uint64, fewestStores, sizes int) {
+	for seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			r := rand.New(rand.NewPCG(seed, 0))
-			inNetwork(t, seed, 4+r.IntN(8), func(t *testing.T, n *network) {
+			inNetwork(t, seed, fewestStores+r.IntN(sizes), func(t *testing.T, n *network) {
 				var checks sync.WaitGroup
 				var leases atomic.Int64
 				for i := range 12 {

@@ -29,9 +29,13 @@ type digest struct {
 	Doubted    bool `cbor:",omitempty"`
 }
 
-func (h *Holder) serveDigest(ctx context.Context, req request) (digest, error) {
+func (h *Holder) digest() digest {
 	doubted := h.Doubted() // before the documents that must bear it out
-	return digest{h.Board.Governance(), h.process, doubted}, h.Admit(ctx, req.From)
+	return digest{h.Board.Governance(), h.process, doubted}
+}
+
+func (h *Holder) serveDigest(ctx context.Context, req request) (digest, error) {
+	return h.digest(), h.Admit(ctx, req.From)
 }
 
 // synced says that this store has all the documents that another held at a time.
@@ -87,20 +91,19 @@ func (h *Holder) joinPoll(since time.Time) <-chan singleflight.Result {
 	return h.polls.DoChan("", func() (any, error) { return nil, h.poll(since) })
 }
 
+func (h *Holder) notePoll() (began time.Time) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.lastPoll = time.Now()
+	return h.lastPoll
+}
+
 // poll syncs with the other stores, until this one is current as of a time.
 func (h *Holder) poll(since time.Time) error {
-	h.mu.Lock()
-	h.lastPoll = time.Now()
-	h.mu.Unlock()
-	asked := map[string]bool{h.Peers.Self: true}
-	var others []string
+	h.notePoll()
+	others := h.others()
 	var short []*placement.Poll // the maps of which too few stores have answered
 	for _, m := range h.Peers.Layout().Maps() {
-		for _, node := range m.Stores {
-			if !asked[node.Name] {
-				asked[node.Name], others = true, append(others, node.Name)
-			}
-		}
 		if answered := m.Poll(); len(m.Stores) > peers.FewStores && !answered.Count(h.Peers.Self) {
 			short = append(short, answered)
 		}
@@ -124,6 +127,19 @@ func (h *Holder) poll(since time.Time) error {
 		return h.errNoQuorum()
 	}
 	return nil
+}
+
+// others returns the stores of the maps in use, but for this one.
+func (h *Holder) others() (names []string) {
+	seen := map[string]bool{h.Peers.Self: true}
+	for _, m := range h.Peers.Layout().Maps() {
+		for _, node := range m.Stores {
+			if !seen[node.Name] {
+				seen[node.Name], names = true, append(names, node.Name)
+			}
+		}
+	}
+	return names
 }
 
 func (h *Holder) syncWith(p *peers.Peer) {

@@ -3,6 +3,7 @@ package lease
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"example.org/entente/internal/cluster/peers"
@@ -11,7 +12,7 @@ import (
 	"example.org/entente/internal/platform/rpc"
 )
 
-// The pace, in parts of a lease. A relay polls every third. Its answers go out together, so the
+// The pace without waves, in parts of a lease. A relay that is asked polls every third. Its answers go out together, so the
 // stores ask again together, just before the next poll, and no lease gets half used.
 const (
 	pollEvery       = 3
@@ -23,19 +24,20 @@ const (
 // is busy. If that multiplied its work, it would stay late, and so be hurried for as long as the rush lasted.
 const pollEachStore = 4 * time.Millisecond
 
+const mostRelays = 3
+
 // Relays returns the stores of a map that poll for the others, in the order in which they are
 // tried. They are in different zones if they can be, and hold partitions, which a store that has
 // been replaced does not. They come from the map's end, as other duties fall on its start.
 // A network of few stores has none.
 func Relays(m *placement.Map) (names []string) {
-	const wanted = 3
 	if len(m.Stores) <= peers.FewStores {
 		return nil
 	}
 	var zones []string
 	for _, anyZone := range []bool{false, true} {
 		for _, node := range slices.Backward(m.Stores) {
-			if len(names) == wanted {
+			if len(names) == mostRelays {
 				return names
 			}
 			holds := func(replicas []string) bool { return slices.Contains(replicas, node.Name) }
@@ -47,9 +49,12 @@ func Relays(m *placement.Map) (names []string) {
 	return names
 }
 
-// Run keeps the lease of a store among many from running low, through the first relay
-// that will give one, until the peers' context ends. It never polls in a relay's place.
+// Run keeps the lease of a store among many from running low, until the peers' context ends. If the waves
+// do not see to that, it asks the first relay that will give one. It never polls in a relay's place.
 func (h *Holder) Run() {
+	var leading sync.WaitGroup
+	defer leading.Wait()
+	leading.Go(h.lead)
 	var of *placement.Map
 	var relays []string
 	rest := func() time.Duration { lease := h.Board.Lease(); return lease/pollEvery - lease/askAhead }
@@ -57,7 +62,7 @@ func (h *Holder) Run() {
 		if m := h.Peers.Layout().Now; m != of {
 			of, relays = m, Relays(m)
 		}
-		h.relayed.Store(slices.ContainsFunc(relays, func(name string) bool {
+		h.relayed.Store(h.waved.reaches(time.Now().Add(-h.Board.Lease()*7/12)) || slices.ContainsFunc(relays, func(name string) bool {
 			p := h.Peers.Get(name)
 			return !p.Out() && h.askRelay(p, false) == nil
 		}))
