@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"example.org/entente/internal/base/wire"
 	"example.org/entente/internal/cluster/replica"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/watermark"
@@ -61,6 +62,26 @@ func (st *Standing) AdoptLeft(origin string, p record.Partition, losses int, pee
 	}
 }
 
+// Gains returns the places, among some partitions, of those for which a peer's points of an origin may be worth an Advance or an AdoptLeft.
+func (st *Standing) Gains(origin string, parts []record.Partition, at, left []watermark.Point) (places []int) {
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	su, ownAt, ownLeft := st.successionOf(origin), st.Imports[origin], st.Left[origin]
+	var heard watermark.Point
+	for i, p := range parts {
+		if at[i].Era != heard.Era || at[i].MS > heard.MS {
+			heard = at[i]
+			su.hear(heard, false)
+		}
+		own := courseOf(ownAt, ownLeft, p)
+		covered := own.At == at[i] || own.At.Era == at[i].Era && own.At.MS > at[i].MS
+		if !covered || own.Left == (watermark.Point{}) && i < len(left) && left[i] != own.Left {
+			places = append(places, i)
+		}
+	}
+	return places
+}
+
 // allHaveBeenIn reports whether an era is one on which every partition that has a point can fall back. It needs the lock.
 func (st *Standing) allHaveBeenIn(origin string, era record.Era) bool {
 	return !slices.ContainsFunc(record.AllPartitions(), func(p record.Partition) bool {
@@ -70,31 +91,44 @@ func (st *Standing) allHaveBeenIn(origin string, era record.Era) bool {
 }
 
 // course needs the lock.
-func (st *Standing) course(origin string, p record.Partition) (c watermark.Course) {
-	if all := st.Imports[origin]; all != nil {
-		c.At = all[p]
+func (st *Standing) course(origin string, p record.Partition) watermark.Course {
+	return courseOf(st.Imports[origin], st.Left[origin], p)
+}
+
+func courseOf(at, left *[record.Partitions]watermark.Point, p record.Partition) (c watermark.Course) {
+	if at != nil {
+		c.At = at[p]
 	}
-	if all := st.Left[origin]; all != nil {
-		c.Left = all[p]
+	if left != nil {
+		c.Left = left[p]
 	}
 	return c
 }
 
+// Points holds, by origin, one for each of some partitions. Those that one watch follows share theirs.
+type Points map[string]wire.Repeats[watermark.Point]
+
 // Report returns what a peer is told of some replicas in a round of repair.
-func (st *Standing) Report(parts []record.Partition) (copied []replica.Copy, imports, left map[string][]watermark.Point) {
+func (st *Standing) Report(parts []record.Partition) (copied []replica.Copy, imports, left Points) {
 	st.mu.Lock()
 	defer st.mu.Unlock()
-	imports, left = map[string][]watermark.Point{}, map[string][]watermark.Point{}
-	for _, p := range parts {
-		copied = append(copied, st.replicas.Durable().Copy(p))
-		for origin, points := range st.Imports {
-			imports[origin] = append(imports[origin], points[p])
-		}
-		for origin, points := range st.Left {
-			left[origin] = append(left[origin], points[p])
-		}
+	copied = make([]replica.Copy, len(parts))
+	for i, p := range parts {
+		copied[i] = st.replicas.Durable().Copy(p)
 	}
-	return copied, imports, left
+	return copied, pointsOf(st.Imports, parts), pointsOf(st.Left, parts)
+}
+
+func pointsOf(all map[string]*[record.Partitions]watermark.Point, parts []record.Partition) Points {
+	some := Points{}
+	for origin, points := range all {
+		list := make([]watermark.Point, len(parts))
+		for i, p := range parts {
+			list[i] = points[p]
+		}
+		some[origin] = list
+	}
+	return some
 }
 
 // ImportPoint returns that of one partition, and its count in LossCounts.
@@ -110,12 +144,19 @@ func (st *Standing) SharedCourses(origins []string, parts []record.Partition, yi
 	defer st.mu.Unlock()
 	for _, origin := range origins {
 		var oldest watermark.Course
+		line, at, left := st.Line(origin), st.Imports[origin], st.Left[origin]
+		seen := make([]watermark.Course, 0, 8) // the partitions of one watch share theirs
 		for i, p := range parts {
-			if one := st.course(origin, p); i == 0 {
-				oldest = one
-			} else {
-				oldest = st.Line(origin).SharedCourse(oldest, one)
+			one := courseOf(at, left, p)
+			if slices.Contains(seen, one) {
+				continue
+			} else if len(seen) < cap(seen) {
+				seen = append(seen, one)
 			}
+			if i > 0 {
+				one = line.SharedCourse(oldest, one)
+			}
+			oldest = one
 		}
 		yield(origin, oldest)
 	}

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -33,10 +32,17 @@ func (b *Barrier) catchUp(ctx context.Context, l peers.Layout, parts []record.Pa
 	if len(parts) == 1 {
 		return b.meetMajority(ctx, l, parts, scope)
 	}
-	groups := map[string][]record.Partition{}
+	var groups [][]record.Partition
 	for _, p := range parts {
-		key := strings.Join(slices.Sorted(slices.Values(l.Now.Replicas(p))), " ")
-		groups[key] = append(groups[key], p)
+		replicas := l.Now.Replicas(p)
+		i := slices.IndexFunc(groups, func(group []record.Partition) bool {
+			theirs := l.Now.Replicas(group[0])
+			return len(theirs) == len(replicas) && !slices.ContainsFunc(theirs, func(name string) bool { return !slices.Contains(replicas, name) })
+		})
+		if i < 0 {
+			i, groups = len(groups), append(groups, nil)
+		}
+		groups[i] = append(groups[i], p)
 	}
 	var g errgroup.Group
 	for _, group := range groups {
