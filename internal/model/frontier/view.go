@@ -33,7 +33,37 @@ type Growing struct {
 
 type keptView struct {
 	View
-	classes []bool // whether each is in scope
+	classes classSet // those in scope
+}
+
+// A classSet has a bit for each of a partition's first 64 classes, which as a rule are all, and a byte for each of the rest.
+type classSet struct {
+	first uint64
+	rest  string
+}
+
+func (s classSet) has(class int) bool {
+	if class < 64 {
+		return s.first>>class&1 != 0
+	}
+	return s.rest[class-64] != 0
+}
+
+func (g *Growing) choose(scope Scope) (s classSet) {
+	var rest []byte
+	for i, class := range g.classes {
+		var in byte
+		if scope == nil || scope(class) {
+			in = 1
+		}
+		if i < 64 {
+			s.first |= uint64(in) << i
+		} else {
+			rest = append(rest, in)
+		}
+	}
+	s.rest = string(rest)
+	return s
 }
 
 func (l Log) class() Log {
@@ -45,7 +75,7 @@ func (l Log) class() Log {
 func (g *Growing) Add(span Span) Entry {
 	g.entries = g.entries.with(span)
 	if class := slices.Index(g.classes, span.Log.class()); class >= 0 {
-		g.views = slices.DeleteFunc(g.views, func(v keptView) bool { return v.classes[class] })
+		g.views = slices.DeleteFunc(g.views, func(v keptView) bool { return v.classes.has(class) })
 	} else {
 		g.classes, g.views = append(g.classes, span.Log.class()), nil
 	}
@@ -55,21 +85,18 @@ func (g *Growing) Add(span Span) Entry {
 
 // View returns what is held now in a scope.
 func (g *Growing) View(scope Scope) View {
-	chosen := make([]bool, 0, 64)
-	for _, class := range g.classes {
-		chosen = append(chosen, scope == nil || scope(class))
-	}
+	chosen := g.choose(scope)
 	for i := range g.views {
-		if slices.Equal(g.views[i].classes, chosen) {
+		if g.views[i].classes == chosen {
 			return g.views[i].View
 		}
 	}
-	return g.newView(scope, append([]bool(nil), chosen...))
+	return g.newView(scope, chosen)
 }
 
-func (g *Growing) newView(scope Scope, chosen []bool) View {
+func (g *Growing) newView(scope Scope, chosen classSet) View {
 	places := make([]int32, 0, 32) // a larger one would have a new goroutine's stack grown
-	for i, some := 0, slices.Contains(chosen, true); some && i < len(g.entries); i++ {
+	for i, some := 0, chosen != (classSet{}); some && i < len(g.entries); i++ {
 		if scope == nil || scope(g.entries[i].Log) {
 			places = append(places, int32(i))
 		}

@@ -9,7 +9,7 @@ import (
 func TestKeptViewsAreThoseMadeAfresh(t *testing.T) {
 	t.Parallel()
 	scopes := []Scope{nil, func(l Log) bool { return l.Lane.Shared() }, func(l Log) bool { return l.Origin == "a" }, func(l Log) bool { return l.Lane == Private }}
-	for seed := range uint64(50) {
+	for seed := range uint64(100) { // the later half have over 64 classes
 		rng := rand.New(rand.NewPCG(seed, 1))
 		var g Growing
 		var all []Span
@@ -17,7 +17,7 @@ func TestKeptViewsAreThoseMadeAfresh(t *testing.T) {
 		var beforeSpans []Span
 		for range 100 {
 			from := rng.Uint64N(20)
-			all = append(all, Span{Log: Log{Origin: string(rune('a' + rng.IntN(3))), Life: Life(rng.IntN(5)), Lane: Lane(rng.IntN(4))}, Range: Range{From: from, To: from + 1 + rng.Uint64N(5)}})
+			all = append(all, Span{Log: Log{Origin: string(rune('a' + rng.IntN(3+int(seed/50)*60))), Life: Life(rng.IntN(5)), Lane: Lane(rng.IntN(4))}, Range: Range{From: from, To: from + 1 + rng.Uint64N(5)}})
 			g.Add(all[len(all)-1])
 			scope := scopes[rng.IntN(len(scopes))]
 			got, want := g.View(scope), Of(slices.DeleteFunc(slices.Clone(all), func(s Span) bool { return scope != nil && !scope(s.Log) }))
