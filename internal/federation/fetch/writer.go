@@ -8,6 +8,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"sync"
 
 	"github.com/zeebo/xxh3"
 
@@ -107,11 +108,19 @@ func (w *Writer) Finish() error {
 	return w.Flush()
 }
 
+// Each of the deflaters takes a megabyte.
+var deflaters = sync.Pool{New: func() any {
+	w, _ := flate.NewWriter(nil, flate.BestSpeed) // the level is good
+	return w
+}}
+
 // deflate packs a bundle, whose spans repeat one another, as do the seals that a relay passes on.
 func deflate(bundle *block.Bundle) []byte {
 	var packed bytes.Buffer
-	w, _ := flate.NewWriter(&packed, flate.BestSpeed) // neither a good level nor a buffer can fail
-	_, _ = w.Write(wire.MustMarshal(bundle))
+	w := deflaters.Get().(*flate.Writer)
+	defer deflaters.Put(w)
+	w.Reset(&packed)
+	_, _ = w.Write(wire.MustMarshal(bundle)) // a buffer cannot fail
 	_ = w.Close()
 	return packed.Bytes()
 }
