@@ -62,6 +62,8 @@ type Config struct {
 // A Server answers the calls of package fetch for one store.
 type Server struct {
 	Config
+	press watch.Press
+
 	ctx        context.Context // ends when the store stops
 	home, name string
 

@@ -23,5 +23,5 @@ func (x *Server) serveWatch(ctx context.Context, req watch.Request, w io.Writer)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(x.ctx, cancel)()
-	return watch.Exporter{Name: x.name, Identity: x.Identity, Logs: x.Ledger, Replica: x.Replica}.Serve(ctx, rpc.Caller(ctx).Network, req, w)
+	return watch.Exporter{Name: x.name, Identity: x.Identity, Logs: x.Ledger, Replica: x.Replica, Press: &x.press}.Serve(ctx, rpc.Caller(ctx).Network, req, w)
 }

@@ -15,7 +15,6 @@ import (
 
 	"example.org/entente/internal/cluster/peers"
 	"example.org/entente/internal/federation/attest"
-	"example.org/entente/internal/format/block"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/sharing"
@@ -50,6 +49,7 @@ type export struct {
 	governance   uint64                  // as last told
 	opening      []frontier.Span         // the first offers, while they take more than one bulletin
 	recent       []frontier.Span         // left out of those, to be enclosed next
+	waiting      *subscriber             // from one bulletin until it has the edition for the next
 }
 
 func (e *export) isPrompt(log frontier.Log) bool {
@@ -68,6 +68,7 @@ func (x Exporter) Serve(ctx context.Context, watcher string, req Request, w io.W
 	}
 	room := min(max(req.Room, 0), MostRoom)
 	e := &export{Exporter: x, watcher: watcher, Request: req, room: rate.NewLimiter(rate.Limit(room), int(min(room, mostEnclosed)))}
+	defer func() { x.Press.unsubscribe(e.waiting) }()
 	for n, sent := 0, time.Now(); ; n++ {
 		b, err := e.next(ctx)
 		made := time.Now()
@@ -109,7 +110,7 @@ func (x Exporter) Serve(ctx context.Context, watcher string, req Request, w io.W
 		}
 		// Each report costs a bulletin for every partner. Together those get about the time that one partner's would, and less of it when the store is short.
 		gap = max(gap, schedlag.Stretch(min(time.Duration(x.Replica.Partners())*shortestGap, longestGap), limit))
-		if !e.waitForNews(ctx, gap, limit) {
+		if e.waitForNews(ctx, gap, limit); ctx.Err() != nil {
 			return ctx.Err()
 		}
 	}
@@ -138,15 +139,20 @@ func (e *export) asked(test func(record.Partition) bool) []record.Partition {
 	return slices.DeleteFunc(slices.Clone(e.Holding.Partitions), func(p record.Partition) bool { return !test(p) })
 }
 
-func (e *export) waitForNews(ctx context.Context, gap, limit time.Duration) bool {
+// waitForNews also returns if, after half of the gap, another watch begins an edition that this one can share. So they fall into step.
+func (e *export) waitForNews(ctx context.Context, gap, limit time.Duration) {
+	ctx, wake := context.WithCancel(ctx)
+	defer wake()
+	e.waiting = &subscriber{parts: e.Holding.Partitions, from: time.Now().Add(gap / 2), wake: wake}
+	e.Press.subscribe(e.waiting)
 	for start := time.Now(); host.Sleep(ctx, gap); gap = shortestGap {
 		changed := e.Logs.Changed()
 		if time.Since(start) >= limit {
-			return true
+			return
 		}
 		for i, p := range e.Holding.Partitions {
 			if e.served[p] && !e.Logs.View(p, isShared).Frontier.Is(e.looked[i]) && len(e.Logs.View(p, e.isPrompt).Frontier.Minus(e.prompt[i])) > 0 {
-				return true
+				return
 			}
 		}
 		select {
@@ -155,7 +161,6 @@ func (e *export) waitForNews(ctx context.Context, gap, limit time.Duration) bool
 		case <-ctx.Done():
 		}
 	}
-	return false
 }
 
 // next returns the next bulletin. A partition is served from the moment that this store is ready for it, and until then
@@ -179,22 +184,19 @@ func (e *export) next(ctx context.Context) (b Bulletin, err error) {
 		// The first offers of those that join now follow this bulletin.
 		unready = e.asked(func(p record.Partition) bool { return !e.served[p] })
 	}
-	// The order is the proof: read the clock, then meet a majority, then look.
-	if now, ok := e.Replica.Floor(); ok {
-		if except, ok := round.Confirm(ctx, ready); ok {
-			b.At, b.Except = now, append(except, unready...)
-		}
-	}
-	offerable, unsaved := round.Offerable(ctx, ready)
-	opening, fresh, rest := e.look(offerable)
-	if b.At != (watermark.Point{}) {
-		b.Except = slices.Concat(b.Except, unsaved, e.asked(func(p record.Partition) bool { return e.uncopied[p] }))
-	}
-	b.Offers = rest
-	if err := e.enclose(&b, append(e.recent, fresh...)); err != nil {
+	ed, err := e.edition(ctx, round, ready)
+	if err != nil {
 		return b, err
 	}
-	if err := round.Intact(); err != nil {
+	opening, fresh, rest := e.look(ed, record.SetOf(ready))
+	if b.At, b.Except = ed.pointFor(ready); b.At != (watermark.Point{}) {
+		b.Except = slices.Concat(b.Except, unready, e.asked(func(p record.Partition) bool { return e.uncopied[p] }))
+	}
+	b.Offers = rest
+	if err := e.enclose(&b, ed, append(e.recent, fresh...)); err != nil {
+		return b, err
+	}
+	if err := cmp.Or(ed.round.Intact(), round.Intact()); err != nil {
 		return b, err
 	}
 	if e.recent = nil; first {
@@ -210,7 +212,7 @@ func (e *export) next(ctx context.Context) (b Bulletin, err error) {
 
 // look returns what the watcher has yet to be told of some partitions: the first offers of those that
 // have not been served before, and of the others what is new in the prompt logs and, now and then, in the rest.
-func (e *export) look(offerable map[record.Partition]frontier.Frontier) (opening, fresh, rest []frontier.Span) {
+func (e *export) look(ed *edition, ready record.PartitionSet) (opening, fresh, rest []frontier.Span) {
 	const restEvery = 10 * time.Second
 	tellRest := time.Since(e.restAt) > restEvery
 	withholds := e.Replica.Withholds(e.watcher)
@@ -222,8 +224,8 @@ func (e *export) look(offerable map[record.Partition]frontier.Frontier) (opening
 		e.restAt = time.Now()
 	}
 	for i, p := range e.Holding.Partitions {
-		all, ready := offerable[p]
-		if !ready || e.served[p] && !tellRest && all.Is(e.looked[i]) {
+		all := ed.offerable[p]
+		if !ready[p] || e.served[p] && !tellRest && all.Is(e.looked[i]) {
 			continue
 		}
 		all = all.Only(func(log frontier.Log) bool { return !withholds(log.Origin) })
@@ -274,7 +276,8 @@ func (e *export) offer(b Bulletin, spans []frontier.Span) Bulletin {
 }
 
 // enclose puts small home spans into a bulletin, urgent first, and offers the rest.
-func (e *export) enclose(b *Bulletin, fresh []frontier.Span) (err error) {
+func (e *export) enclose(b *Bulletin, ed *edition, fresh []frontier.Span) error {
+	var small []frontier.Span
 	now := time.Now()
 	slices.SortStableFunc(fresh, byLane)
 	for _, span := range fresh {
@@ -283,16 +286,9 @@ func (e *export) enclose(b *Bulletin, fresh []frontier.Span) (err error) {
 			b.Offers = append(b.Offers, span)
 			continue
 		}
-		blocks, err := e.Logs.ServeToTie(span)
-		if err != nil {
-			return err
-		}
-		e.entrusting = e.entrusting || span.Log.Lane.Kind() >= 0
-		for _, block := range blocks {
-			block.Seal = block.Seal.Bare()
-			b.Blocks = append(b.Blocks, block)
-		}
+		small, e.entrusting = append(small, span), e.entrusting || span.Log.Lane.Kind() >= 0
 	}
-	b.Bundle, b.Blocks, err = block.Tie(b.Blocks, e.Identity)
+	tied, err := e.tie(ed, small)
+	b.Bundle, b.Blocks = tied.bundle, tied.loose
 	return err
 }

@@ -18,6 +18,7 @@ type Exporter struct {
 	Identity block.Signer
 	Logs     *logstore.Ledger
 	Replica  Replica
+	Press    *Press
 }
 
 // A Replica is what a store knows of its own network.

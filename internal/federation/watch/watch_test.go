@@ -36,6 +36,8 @@ type replica struct {
 	saved  []frontier.Span
 	shared frontier.Frontier
 	cutOff bool
+
+	meetings, bulletins int
 }
 
 func (*replica) MayServe(string) error              { return nil }
@@ -65,6 +67,7 @@ func (r *replica) Floor() (watermark.Point, bool) {
 func (r *replica) Confirm(context.Context, []record.Partition) ([]record.Partition, bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.meetings++
 	return nil, !r.cutOff
 }
 
@@ -115,6 +118,7 @@ func (r *replica) follow(t *testing.T, x Exporter, held frontier.Frontier, bulle
 		}
 		held, point = held.Plus(schedule.Job(d.Wants).Spans()...), max(point, int(d.At.MS))
 		r.mu.Lock()
+		r.bulletins++
 		if extra := held.Plus(d.Coming...).Minus(r.shared); len(extra) > 0 {
 			t.Errorf("it offers %v, which is unsaved or stays at home", extra)
 		}
@@ -133,6 +137,17 @@ func (r *replica) follow(t *testing.T, x Exporter, held frontier.Frontier, bulle
 
 func TestAPointFollowsAllThatWasSavedAndNothingElseIsOffered(t *testing.T) {
 	t.Parallel()
+	followThroughCuts(t, 1)
+}
+
+func TestWatchesThatShareEditionsAreEachToldAllThatWasSaved(t *testing.T) {
+	t.Parallel()
+	if meetings, bulletins := followThroughCuts(t, 7); 2*meetings > bulletins {
+		t.Errorf("%d bulletins took %d meetings with a majority", bulletins, meetings)
+	}
+}
+
+func followThroughCuts(t *testing.T, watchers uint64) (meetings, bulletins int) {
 	for seed := range uint64(10) {
 		synctest.Test(t, func(t *testing.T) {
 			const reports = 60
@@ -145,13 +160,25 @@ func TestAPointFollowsAllThatWasSavedAndNothingElseIsOffered(t *testing.T) {
 				t.Fatal(err)
 			}
 			defer logs.Close()
-			r, cuts := new(replica), rand.New(rand.NewPCG(seed, 2))
+			r := new(replica)
+			x := Exporter{Identity: signer{}, Logs: logs, Replica: r, Press: new(Press)}
 			go r.write(t, logs, rand.New(rand.NewPCG(seed, 1)), reports)
-			var held frontier.Frontier
-			for point := 0; point < reports; {
-				held, point = r.follow(t, Exporter{Identity: signer{}, Logs: logs, Replica: r}, held, 1+cuts.IntN(12))
+			var all sync.WaitGroup
+			for watcher := range watchers {
+				all.Go(func() {
+					var held frontier.Frontier
+					for point, cuts := 0, rand.New(rand.NewPCG(seed, 2+watcher)); point < reports; {
+						held, point = r.follow(t, x, held, 1+cuts.IntN(12))
+					}
+				})
 			}
+			all.Wait()
 			time.Sleep(Heartbeat) // for the last exporter to end
+			if synctest.Wait(); len(x.Press.waiting) > 0 {
+				t.Errorf("%d watches that have ended still wait for editions", len(x.Press.waiting))
+			}
+			meetings, bulletins = meetings+r.meetings, bulletins+r.bulletins
 		})
 	}
+	return meetings, bulletins
 }
