@@ -70,8 +70,26 @@ func (c *shareSetCmd) Run(ctx context.Context) error {
 		if things, err := s.Kinds(ctx); err == nil && things[kind] == 0 {
 			fmt.Fprintf(os.Stderr, "No thing of the kind %q has been reported. Check its spelling with: entente share preview\n", kind)
 		}
+		c.printQuietWebhooks(ctx, s, s.State.Sharing())
 		return nil
 	})
+}
+
+// printQuietWebhooks names each that some rules keep from telling of a kind. Nothing is known of that offline.
+func (g *governed) printQuietWebhooks(ctx context.Context, s *admin.Session, rules *sharing.Rules) {
+	marks := rules.Marks(s.Name())
+	for _, kind := range slices.Sorted(maps.Keys(marks)) {
+		if g.Offline || !marks[kind].Guarded {
+			continue
+		}
+		names, err := s.QuietWebhooks(ctx, kind)
+		if err != nil {
+			fmt.Fprintf(os.Stderr, "It is not known which webhooks leave out the kind %s: %v\n", kind, err)
+		}
+		for _, name := range names {
+			fmt.Printf("The webhook %q only counts things of the kind %s, and does not name them. If its receiver is your own, add it again with --home-only.\n", name, kind)
+		}
+	}
 }
 
 // describeEdit says what a rule does for each partner, and what it waits for.
@@ -100,6 +118,8 @@ func describeEdit(state *metadata.State, before *sharing.Rules, kind string) str
 	}
 	if !rule.All {
 		say("Your exports, evidence and webhooks now leave this kind out, unless they ask for home-only data.")
+	} else if slices.Contains(rules.Kinds(home), kind) {
+		say("Whenever another member restricts this kind, your exports, evidence and webhooks still leave it out, unless they ask for home-only data.")
 	}
 	return strings.Join(lines, "\n")
 }
@@ -142,6 +162,7 @@ func (c *shareListCmd) Run(ctx context.Context) error {
 		for _, member := range all.Unaware {
 			fmt.Printf("%s is not known to obey sharing rules: it is out of reach, or must upgrade. It gets no import point that leaves a kind out.\n", member)
 		}
+		c.printQuietWebhooks(ctx, s, s.State.Sharing())
 		return err
 	})
 }
@@ -190,6 +211,7 @@ func (c *sharePreviewCmd) Run(ctx context.Context) error {
 			t.Row(cmp.Or(kind, "(none)"), cmp.Or(marked(c.Offline, "?"), fmt.Sprint(things[kind])), shareStandings[standing])
 		}
 		t.Row("(any other)", "", shareStandings[answer.ShareGets])
+		defer c.printQuietWebhooks(ctx, s, rules)
 		return t.Flush()
 	})
 }

@@ -51,10 +51,11 @@ func (a Archives) copyQuery() Query[copyRequest, bool] {
 		holds, deadline := inventory.Held{}, time.Now().Add(time.Second)
 		holds.Add(req.Holds...)
 		for _, shard := range shards {
-			if len(a.store.copier.Wanted(shard.Partition, req.Reader, holds)) == 0 {
+			wanted := func() []frontier.Span { return a.store.copier.Wanted(shard.Partition, req.Reader, holds) }
+			if len(wanted()) == 0 {
 				continue
 			}
-			if done, err := a.store.copier.Copy(ctx, shard.Partition, req.Reader, holds, deadline); err != nil || !done || time.Now().After(deadline) {
+			if done, err := a.store.copier.Copy(ctx, shard.Partition, wanted, deadline); err != nil || !done || time.Now().After(deadline) {
 				return false, err
 			}
 		}

@@ -70,7 +70,10 @@ func TestEveryRouteMarksAKindThatIsWithheldAndGuardsOneThatIsEntrusted(t *testin
 		t.Error(r.text)
 	}
 
-	s.share("set", "norvale", "--kind road --with tessaly", "tessaly gets them")
+	_, stop := s.listen(false)
+	s.share("preview", "norvale", "--as tessaly --kind road --with tessaly", `The webhook "desk-`)
+	s.share("set", "norvale", "--kind road --with tessaly", "tessaly gets them", `The webhook "desk-`)
+	stop()
 	follow("the end of the mark", func() bool { return followed["road/1"].Clear })
 	for _, w := range ways {
 		if w.shows == labels || w.shows == queue {

@@ -14,6 +14,7 @@ import (
 	"example.org/entente/internal/cluster/timekeeper"
 	"example.org/entente/internal/federation/catalog"
 	"example.org/entente/internal/format/inventory"
+	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/sharing"
 	"example.org/entente/internal/model/watermark"
@@ -142,10 +143,11 @@ type reader struct {
 	known  *inventory.Inventory
 	holds  inventory.Held
 	asked  time.Time // for its inventory
+	failed bool      // some partition could not be copied, and must not hold up the others
 	needed time.Time // since when some mixed logs have had no copies
 }
 
-// copyFor copies only what a partner lacks. So a rule costs next to nothing if its partners were up to date.
+// copyFor copies only what a partner lacks, urgent kinds first. So a rule costs next to nothing if its partners were up to date.
 func (c *Clerk) copyFor(ctx context.Context, r *reader) (err error) {
 	const askEvery, patience, turn = 30 * time.Second, 30 * time.Second, 2 * time.Second
 	led := slices.DeleteFunc(c.Led(), func(p record.Partition) bool { return len(c.Copier.Wanted(p, r.name, nil)) == 0 })
@@ -166,11 +168,18 @@ func (c *Clerk) copyFor(ctx context.Context, r *reader) (err error) {
 		r.known, r.holds = v, inventory.Held{}
 		r.holds.Add(v.Spans...)
 	}
+	isUrgent := func(span frontier.Span) bool { return span.Log.Lane.Plain() == frontier.Urgent }
+	urgent := slices.ContainsFunc(led, func(p record.Partition) bool {
+		return slices.ContainsFunc(c.Copier.Wanted(p, r.name, r.holds), isUrgent)
+	})
 	for _, p := range led {
-		_, why := c.Copier.Copy(ctx, p, r.name, r.holds, time.Now().Add(turn))
+		_, why := c.Copier.Copy(ctx, p, func() []frontier.Span {
+			return slices.DeleteFunc(c.Copier.Wanted(p, r.name, r.holds), func(span frontier.Span) bool { return urgent && !r.failed && !isUrgent(span) })
+		}, time.Now().Add(turn))
 		if err = cmp.Or(err, why); ctx.Err() != nil {
 			break
 		}
 	}
+	r.failed = err != nil
 	return err
 }

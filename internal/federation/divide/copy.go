@@ -90,13 +90,13 @@ func (c *Copier) Wanted(p record.Partition, reader string, theirs inventory.Held
 
 var errUnstated = fmt.Errorf("%w: this store has yet to state which kinds its logs keep apart", rpc.ErrUnavailable)
 
-// Copy copies what is Wanted, unless that is under way. It begins no further block after a deadline, and reports whether none is left.
-func (c *Copier) Copy(ctx context.Context, p record.Partition, reader string, theirs inventory.Held, deadline time.Time) (done bool, _ error) {
+// Copy copies some spans of a partition, unless others are under way. It begins no further block after a deadline, and reports whether none is left.
+func (c *Copier) Copy(ctx context.Context, p record.Partition, wanted func() []frontier.Span, deadline time.Time) (done bool, _ error) {
 	if c.busy[p].Swap(true) {
 		return false, nil
 	}
 	defer c.busy[p].Store(false)
-	spans, job := c.Ledger.Split(c.Wanted(p, reader, theirs)), job{Copier: c, partition: p}
+	spans, job := c.Ledger.Split(wanted()), job{Copier: c, partition: p}
 	for first := true; len(spans) > 0 && (first || time.Now().Before(deadline)); first, spans = false, spans[1:] {
 		if err := c.Ledger.Replay(spans[0], func(part frontier.Span, things logstore.Things) error { return job.take(ctx, part, things) }); err != nil {
 			return false, fmt.Errorf("copy %s: %w", spans[0], err)

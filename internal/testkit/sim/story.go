@@ -60,7 +60,10 @@ func (w *world) admitLast() {
 
 // anyStory is the story that a seed tells. Each seed leaves out most kinds of
 // fault, so that the rest come often enough to meet each other.
-func anyStory(w *world) {
+func anyStory(w *world) { anyStoryWith(w, func(*network) {}) }
+
+// anyStoryWith also does something to a network just before each of its faults.
+func anyStoryWith(w *world, also func(*network)) {
 	r := w.random
 	if r.IntN(2) == 0 {
 		w.runs = tinyRuns
@@ -82,6 +85,7 @@ func anyStory(w *world) {
 		w.sleep(between(r, 0, 3*time.Second))
 		// Most faults fall on one network, for the same reason.
 		n := oneOf(r, first, oneOf(r, w.networks...))
+		also(n)
 		w.inflict(oneOf(r, kinds...), n, between(r, 0, oneOf(r, time.Second, 5*time.Second, 12*time.Second)))
 		if t.late && step == joinAt {
 			w.admitLast()

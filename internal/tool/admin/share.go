@@ -62,3 +62,21 @@ func (s *Session) Kinds(ctx context.Context) (things map[string]int64, err error
 	})
 	return things, err
 }
+
+// QuietWebhooks returns the running network's webhooks that follow a kind, and leave it out while it is restricted.
+func (s *Session) QuietWebhooks(ctx context.Context, kind string) (names []string, err error) {
+	isKind := func(name string) bool { return record.Fold(name) == kind }
+	err = s.call(func(api *client.Client) error {
+		listed, err := api.Webhooks(ctx)
+		if err != nil {
+			return err
+		}
+		for _, h := range listed.Webhooks {
+			if !h.HomeOnly && (h.Kind == "" || slices.ContainsFunc(strings.Split(h.Kind, ","), isKind)) {
+				names = append(names, h.Name)
+			}
+		}
+		return nil
+	})
+	return names, err
+}
