@@ -49,3 +49,18 @@ An omission now names the origin's edits, and the reader must find the kind *wit
 | A new life for each division | 88 |
 
 With real stores, `TestTwoWorldsThatDifferInRestrictedReportsLookAlikeToTheExcluded` passed 30 seeds; `SHARING_SEEDS` sets how many. A real `1d8e3fed` went on getting closures of other kinds with its import point held, caught up by copies when the rule was lifted, and showed the mark once it was upgraded.
+
+## Cost
+
+`entente drill --scale 0.03 --seed 7 --step 12h --sample 200 --writes 5 --reads 1`, and then three times with `--again`, by turns, on four cores of a busy machine. That is 3.6 million reports on an open link.
+
+| Build | Merge, seconds | Stores' core-seconds | Link, MB | Disk, MB |
+| --- | --- | --- | --- | --- |
+| Before | 5.9, 7.7, 6.3, 6.2 | 19.8, 26.4, 21.4, 21.5 | 31.89 | 64 to 65 |
+| With no rule | 4.8, 6.5, 6.7, 7.0 | 16.5, 22.3, 22.7, 23.9 | 31.85 | 62 to 63 |
+| `--restrict road` | 6.0, 8.0, 5.9, 7.4 | 20.3, 26.9, 20.4, 24.4 | 32.87 | 62 to 64 |
+
+A restricted kind adds 3.2% to the bytes. Its mean times are 5% over the old build's and 10% over those with no rule, but runs of one build differ by 30%, so these runs cannot settle that.
+
+The worst case is a rule that is signed just as the link returns, so that the whole backlog is copied within the merge. One such run passed its check in 34.5 s and 101 core-seconds, with twice the disk.
+Its urgent picture took 31 s, so urgent lanes are now copied first. That change was not timed.

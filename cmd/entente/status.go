@@ -124,7 +124,7 @@ func printFreshness(t terminal.Table, f answer.Freshness) {
 			point += " (carried by hand, so order across networks rests on older crossings)"
 		}
 		p := f.Imports[network]
-		if t.Row("import from "+network, point+", link "+p.LinkState()); p.Summary {
+		if t.Row("import from "+network, point+p.Except()+", link "+p.LinkState()); p.Summary {
 			t.Row("SUMMARY from "+network, summaryOf(&p))
 		}
 	}

@@ -60,6 +60,9 @@ func TestEveryRouteMarksAKindThatIsWithheldAndGuardsOneThatIsEntrusted(t *testin
 		if v := r.verdict(thing); strings.Contains(r.text, "SECRET") || w.shows != labels && (isSet(v["clear"]) || !isSet(v["partial"])) {
 			t.Errorf("%v shows a road as %v", w, v)
 		}
+		if w.shows == labels && !r.says("partial") {
+			t.Errorf("%v does not say which kinds its import point leaves out: %s", w, r.text)
+		}
 		if w.shows == verdicts || w.shows == shareable {
 			if r = s.read(w, "bridge/1", ""); !isSet(r.verdict("bridge/1")["clear"]) {
 				t.Errorf("%v shows a bridge as %v", w, r.verdict("bridge/1"))

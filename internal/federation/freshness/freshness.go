@@ -41,6 +41,8 @@ type Meter struct {
 	// Link returns the state of the link to a partner, and Relayed whether its records come through another network.
 	Link    func(partner string) string
 	Relayed func(partner string) bool
+	// Partial returns the kinds of which this network may lack a partner's reports, whatever its point.
+	Partial func(partner string) []string
 }
 
 func (m *Meter) line(origin string) watermark.Line {

@@ -41,6 +41,7 @@ func TestAnAnswerClaimsOnlyWhatAllItsPartitionsHeldThroughout(t *testing.T) {
 	at := func(ms int64) watermark.Point { return watermark.Point{Era: 1, MS: ms} }
 	imported, standing := []watermark.Point{at(10), at(30)}, summaries{0: at(50)}
 	m := &Meter{
+		Partial:   func(string) []string { return nil },
 		Summaries: standing,
 		ImportPoint: func(key summarysync.Key) summarysync.Standing {
 			return summarysync.Standing{Imported: imported[key.Partition]}

@@ -23,7 +23,7 @@ func (m *Meter) Label(r Reach) map[string]answer.Import {
 		picture.All = noLater(picture.All, picture.Urgent)
 		at = noLater(at, picture.All)
 		shown := answer.Import{
-			AsOf: at.Label(), Link: m.Link(partner), Carried: at.Carried,
+			AsOf: at.Label(), Link: m.Link(partner), Carried: at.Carried, Partial: m.Partial(partner),
 			PictureAsOf: picture.All.Label(), UrgentAsOf: picture.Urgent.Label(), Summary: picture.Summary, HistoryToCome: picture.ToCome,
 		}
 		shown.Relayed = shown.Link == route.Down && m.Relayed(partner)

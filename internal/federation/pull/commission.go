@@ -119,6 +119,7 @@ func (im *importer) gauge(f *summarysync.Forecast, now time.Time) {
 		im.room.Release(1)
 	}
 	f.Swamped = !roomy || schedlag.High()
+	f.Cores = im.puller.Cores
 	im.wire.Recall(f, links, now)
 }
 

@@ -4,6 +4,7 @@ package answer
 
 import (
 	"encoding/json"
+	"strings"
 	"time"
 
 	"example.org/entente/internal/model/geometry"
@@ -16,6 +17,8 @@ type Import struct {
 	AsOf *time.Time `json:"as_of" doc:"Everything that network saved before this time, on its own timeline, is reflected. Null if no such time is known, as before the first import."`
 	Era  string     `json:"era,omitempty" doc:"The era of as_of. Compare times only within one era of one network."`
 	Link string     `json:"link" doc:"up, down or paused."`
+
+	Partial []string `json:"partial,omitempty" doc:"The kinds of thing of which these times now say nothing, since that network does not share them with this one, or has only just begun to."`
 
 	Relayed bool `json:"relayed,omitempty" doc:"The link is down, but the network is in reach through another member, which passes its reports on."`
 	Carried bool `json:"carried,omitempty" doc:"as_of came on a drive, with no crossing. Order between the two networks' reports is only as good as the crossings from before."`
@@ -39,6 +42,14 @@ func (i *Import) LinkState() string {
 		return i.Link + " but relayed"
 	}
 	return i.Link
+}
+
+// Except says in words which kinds the point leaves out. It is empty, or begins with a space.
+func (i *Import) Except() string {
+	if len(i.Partial) == 0 {
+		return ""
+	}
+	return " but for " + strings.Join(i.Partial, " and ")
 }
 
 // Freshness says how current an answer is, and under which policy it was made.

@@ -167,7 +167,7 @@ func rowOf(f answer.Freshness, token string) row {
 	var points []string
 	for _, network := range slices.Sorted(maps.Keys(f.Imports)) {
 		point := f.Imports[network]
-		text := network + " as of " + instant(point.AsOf, "never") + " (link " + point.LinkState() + ")"
+		text := network + " as of " + instant(point.AsOf, "never") + point.Except() + " (link " + point.LinkState() + ")"
 		if point.Summary {
 			text += " and by its summary as of " + instant(point.PictureAsOf, "never") + " (" + strconv.FormatInt(point.HistoryToCome, 10) + " records to come)"
 		}

@@ -50,13 +50,19 @@ func (r *Rules) Since(g Grant) (watermark.Point, bool) {
 	return at, said
 }
 
-// Partial returns, sorted, the kinds of which a reader may lack an origin's reports, whatever its import point.
+// Partial returns, sorted, the kinds of which a reader may lack an origin's reports, whatever its import point. The caller must not change them.
 func (r *Rules) Partial(origin, reader string) []string {
+	if r == nil {
+		return nil
+	} else if known, ok := r.partial.Load([2]string{origin, reader}); ok {
+		return known.([]string)
+	}
 	kinds := r.Withheld(origin, reader)
 	for _, g := range r.Pending(origin, reader) {
 		kinds = append(kinds, g.Kind)
 	}
 	slices.Sort(kinds)
+	r.partial.Store([2]string{origin, reader}, kinds)
 	return kinds
 }
 

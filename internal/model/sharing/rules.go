@@ -17,6 +17,8 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
+	"unicode"
 	"unicode/utf8"
 
 	"example.org/entente/internal/model/frontier"
@@ -41,9 +43,9 @@ type Rule struct {
 
 // Check says why a rule is malformed.
 func (r *Rule) Check() error {
-	const longestKind = 256
+	const longestKind = 64
 	switch {
-	case r.Kind == "" || len(r.Kind) > longestKind || !utf8.ValidString(r.Kind) || strings.Contains(r.Kind, "/"):
+	case r.Kind == "" || len(r.Kind) > longestKind || !utf8.ValidString(r.Kind) || strings.ContainsFunc(r.Kind, func(c rune) bool { return c == '/' || unicode.IsControl(c) }):
 		return fmt.Errorf("a kind is the part of an id before its slash, such as substation, and has 1 to %d bytes", longestKind)
 	case r.Nonce == "" || r.All && len(r.With) > 0:
 		return errors.New("it has no nonce, or is both for all and for some")
@@ -92,6 +94,7 @@ type Rules struct {
 	signed     Signed
 	settings   map[string]map[string]*setting // by network and kind
 	restricted map[string][]string            // each network's kinds, sorted
+	partial    sync.Map                       // origin and reader -> their kinds, since every read asks
 }
 
 // New returns nil if nobody has signed a rule. It keeps the maps.
@@ -99,7 +102,7 @@ func New(signed Signed) *Rules {
 	if len(signed.Rules) == 0 {
 		return nil
 	}
-	r := &Rules{signed, map[string]map[string]*setting{}, map[string][]string{}}
+	r := &Rules{signed: signed, settings: map[string]map[string]*setting{}, restricted: map[string][]string{}}
 	for network, edits := range signed.Rules {
 		byKind := map[string][]*Rule{}
 		for _, e := range edits {

@@ -19,6 +19,7 @@ func TestTheConsoleShowsWhoGetsWhatAndWhichFactsArePartial(t *testing.T) {
 	b.step("a partial fact is not clear", func() {
 		b.see("tbody tr:not(:has(.icon.clear))", "road/hill", "open", "partial")
 		b.see("tbody tr:has(.icon.clear)", "bridge/7")
+		b.see(".partner", "But not for road")
 		b.why("road/hill", "status")
 		b.see(".page", "It is partial")
 		b.fits("a partial fact")

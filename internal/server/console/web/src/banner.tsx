@@ -1,6 +1,6 @@
 import { useEffect, useRef } from "preact/hooks";
 import { call } from "./api";
-import { clock, moment, plural, span, zone } from "./format";
+import { clock, listed, moment, plain, plural, span, zone } from "./format";
 import { refresh, useAction, useLive } from "./live";
 import { Icon, Problem } from "./marks";
 import { own } from "./meaning";
@@ -93,6 +93,7 @@ function PartnerState({ name, partner: p }: { name: string; partner: Partner }) 
           Complete up to {moment(point.as_of)} {zone}{ago}.{isBehind(p, point) && " Anything since may be missing."}
         </span>
       ) : <span>No complete import yet, so any of its reports may be missing.</span>}
+      {point.partial && <a href={href("treaty")} dir="auto">But not for {listed(point.partial.map(plain))}.</a>}
       {merging && <TimeLeft name={name} partner={p} />}
       {p.stalls.map((stall) => <span key={stall} class="stall">{stall}</span>)}
       {arrived !== undefined && <span class="merged">Merged: {plural(arrived, "report")} arrived since the link returned. <a href={href("merges")}>See what changed</a></span>}

@@ -14,6 +14,7 @@ export type Point = { lon: number; lat: number };
 export type Key = { thing: string; attribute: string };
 export type Import = {
   as_of: string | null;
+  partial?: string[];
   era?: string;
   link: "up" | "down" | "paused";
   relayed?: boolean;
