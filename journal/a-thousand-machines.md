@@ -23,6 +23,10 @@ After ten storms had failed to merge, [one store's share on one machine](the-bus
 5. Do ten storms now merge within the promise, with the whole check passing, and what do the last stores wait for?
 6. With a cap on how many writers a store passes over, how many stores say that they are slow, and do uploads keep their rate?
 
+That run's last store did some work twice, and leases have since been passed down a tree, which only one machine has run. One storm on the same machines is the only run that compares with the 14.6 s below:
+
+7. Does one storm now merge in 12 s, and does any call fail for want of a lease?
+
 ## Method
 
 The machines were virtual, with one core and 4 GiB. Their packets go through tunnels on that core, which took 13 to 25% of it in a merge, and the host took up to 30% more from some.
