@@ -60,6 +60,8 @@ They had 499 machines, and on each side 192 stores, 12 gateways, 45 swarms with 
 | `c155a5a8` | 120 million | 54 s | 14.6 s; 6.5 s | 803, 332 ms | 1,690 | Passed; 1,183 crossed twice |
 | `c155a5a8` | 1,200 million | **Stalled at 80%** | | | | |
 | `b1c29a27` and the four fixes below | 1,200 million | 489 s | **Not ended after 600 s;** 61 s | | | Not run |
+| `ad33e254` and [the busiest store's fixes](the-busiest-store.md) | 1,200 million | 292 s | 215 s; 44.6 s | 1,065, 893 ms | 23,486 | Passed; 512,424 crossed twice |
+| `eb204236` and [two more](#after-the-fixes) | 120 million | 51 s | **21.8 s;** 6.6 s | 746, 307 ms | 2,178 | Passed; 1,528 crossed twice |
 
 The aims, on 999 machines, were 12 s and 250 ms for one storm, and 120 s for ten. The links need 3.3 s and 33 s.
 
@@ -92,13 +94,16 @@ Before paying for another large run, two smaller ones asked whether these were t
 
 Release 0.1.0 stalled with 7% left, which is about the share of stores that were stuck here. Its clients did not move either. That is a likeness, and no proof.
 
-The fixes are enough to finish, and do not end the first cause. In the last run up to 335 of 384 stores still said that they were slow, and the last 4% took 190 s.
-A writer stays passed over until it is as quick as the median one, which by then is the median of the quickest. A cap on how many a store may pass over, as Envoy has, was not tried.
-Nor was a second forwarder of the same row, in place of calling its writers directly.
+The fixes are enough to finish, and do not end the first cause. In the next tenfold run up to 335 of 384 stores still said that they were slow, and the last 4% took 190 s.
+A writer stays passed over until it is as quick as the median one, which by then is the median of the quickest.
+
+So one of 32 stores or more now passes over at most an eighth of the writers that it calls, or two. A writer that is twice as slow takes the place of the least slow.
+In two looks at the run after that, 83 and 66 stores said that they were slow. Uploads took 292 s, though saving had also become cheaper meanwhile. **The last 1% still took 90 s,** and why was not found.
+A second forwarder of the same row, in place of calling its writers directly, was not tried.
 
 ## Why ten storms did not merge
 
-**This breaks the promise of ten minutes, and is not mended.** Release 0.1.0 [merged as many in 364 s](scale.md#the-ceiling-on-release-010) among 100 stores, on other machines.
+**This broke the promise of ten minutes.** Release 0.1.0 [merged as many in 364 s](scale.md#the-ceiling-on-release-010) among 100 stores, on other machines.
 
 | Seconds from link-up | 30 | 61 | 121 | 283 | 602 |
 | --- | --- | --- | --- | --- | --- |
@@ -115,11 +120,27 @@ At the end one importer still lacked 6.4 million records, and had taken in only 
 | Encoding what it sent to other stores took 15% | That fellow replica |
 | Live data reached 2.3 GiB of 3.1, and imports stopped for 8 s. It gave up on live gateways again and again, which breaks their fetches | That importer's log |
 
-So the likely cause is that judging the busiest facts again and again, for readers and for each part of a summary or its history, leaves the import no time. That is inferred from one sample.
-To try next: let a pass go before any judging of its partition, send a busy importer's reads to the other replicas, and take no summary when the processors and not the links are the limit.
+From that we guessed that judging the busiest facts again and again left the import no time. [The true causes](the-busiest-store.md) were found on one machine, and the summary was the largest.
 The run on 109 machines points the same way. There the network that took no summary had imported in 27 s. The other had its picture at 45 s, and its history at 63.
 
 One storm's merge waits for the same stores. Half were done in 6.5 s, and the last in 12.3, with a quarter of their time spent on reads of one fact. The final views took 2.3 s more.
+
+## After the fixes
+
+Ten storms merged in 215 s, which keeps the promise and **misses the aim of 120**. No store took a summary, and no call failed. The links were full for 30 s.
+
+| Seconds from link-up | 30 | 61 | 111 | 205 |
+| --- | --- | --- | --- | --- |
+| Millions imported | 865 | 1,186 | 1,198 | all |
+| Stores that had yet to finish, of 384 | 384 | 21 | 3 | 0 |
+
+The busiest partition's importers had finished by 96 s. The last three waited for one importer with an ordinary backlog, whose machine was never idle and gave it half a core.
+Of its 107 core-seconds, passes took 18, judging 10 and reads 16. Tending the partitions that had finished took 8. Repair took 6.5, in fetching blocks that were already waiting for its core.
+
+The last run had a fix for each of those two: no partition is tended while a block waits, and a replica claims the blocks of a pass that it has been sent. Neither was timed alone.
+
+That run's merge took **21.8 s, against 14.6 before,** though half the stores were done as soon. Among the last was the busiest partition's importer, which had half a core, and gave 31% of its time to reads.
+The machines were not the same ones, and one network had begun a second era as it started, which left 4.8 million stamps with no lower bound. One run cannot tell those from a change in the code. No call failed.
 
 ## Wrong guesses
 
