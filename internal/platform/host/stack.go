@@ -1,9 +1,6 @@
 package host
 
-import (
-	"sync"
-	"sync/atomic"
-)
+import "sync"
 
 // GrowStack gives a new goroutine, in one step, the stack that a call to another
 // node will need. Each later doubling would have to walk every frame by then on
@@ -20,14 +17,18 @@ func keep([]byte) {}
 
 // idle are the goroutines that wait for Go, the last to have worked on top.
 var idle struct {
-	kept atomic.Bool
 	sync.Mutex
+	kept    bool
 	workers []chan func()
 }
 
 // KeepGoroutines has Go use its goroutines again, with their grown stacks. It is for a
 // process that is one node: under simulated time, no goroutine may outlive its test.
-func KeepGoroutines() { idle.kept.Store(true) }
+func KeepGoroutines() {
+	idle.Lock()
+	defer idle.Unlock()
+	idle.kept = true
+}
 
 // Go is the go statement, for brief work that needs a deep stack.
 func Go(work func()) {
@@ -46,9 +47,7 @@ func Go(work func()) {
 
 func workOn(work func()) {
 	GrowStack()
-	if work(); !idle.kept.Load() {
-		return
-	}
+	work()
 	for next := make(chan func(), 1); rest(next); {
 		(<-next)()
 	}
@@ -58,7 +57,7 @@ func rest(worker chan func()) bool {
 	const most = 128
 	idle.Lock()
 	defer idle.Unlock()
-	wanted := len(idle.workers) < most
+	wanted := idle.kept && len(idle.workers) < most
 	if wanted {
 		idle.workers = append(idle.workers, worker)
 	}

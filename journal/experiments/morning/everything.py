@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """everything.py ENTENTE DIR ROWS: times every read route and each bulk command on what 'entente drill --dir DIR' has left, and spoils it.
 
-The importer and the agent each get ROWS reports. Each line gives the first call's time, the best of three, and the answer's size.
+The importer gets ROWS reports, and the agent a tenth of that. Each line gives the first call's time, the best of three, and the answer's size.
 """
 import glob, json, os, random, shutil, subprocess, sys, time, urllib.error, urllib.parse, urllib.request
 
@@ -64,7 +64,8 @@ def writes():
         print("id,beds,updated,lat,lon", file=table)
         for i in random.sample(range(rows), rows):
             print(f"n{i:07},{i % 500},2026-10-02 {i % 24:02}:00,{38 + random.random():.5f},{-77 - random.random():.5f}", file=table)
-            print(json.dumps({"thing": f"road/n{i}", "attribute": "status", "value": "open"}), file=lines)
+            if i % 10 == 0:
+                print(json.dumps({"thing": f"road/n{i}", "attribute": "status", "value": "open"}), file=lines)
     open(work + "/list.toml", "w").write("""format = 1\nfeed = "list"\nissuer = "self"\nmissing = "unchanged"\nthing = {prefix = "shelter/", id = "id"}
 time = {column = "updated", zone = "UTC", accuracy = "5m"}\nlocation = {longitude = "lon", latitude = "lat"}
 attribute = [{name = "free_beds", column = "beds", type = "count"}]""")
