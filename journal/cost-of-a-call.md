@@ -52,3 +52,17 @@ At 0.35 on `fibre` and 32 quiet cores, one run each, with every check passing. T
 | The same three, with the status as bulk work | 7.6, 7.2, 7.6 | 175, 149, 170 | 67, 80, 108 | 50, 68, 66 |
 
 A call now costs about 690 µs, which is still eight times the floor. What is left untried is an HTTP server of our own for single writes, which could save up to a tenth.
+
+## A second look, with the kernel's time
+
+`perf` followed a merge at `--scale 0.05` under 1,500 writes and 300 reads a second a side, on four busy cores. Traffic was about three quarters of the stores' time there. The shares are of all that time.
+
+| | Share |
+| --- | --- |
+| Reads: judging and presenting; the barrier; JSON and its socket; the import points of all partitions; the rest | 7.5; 2.8; 2.3; 1.1; 3% |
+| Writes: the handler; `net/http`, reads included; appending on three replicas | 3.4; 3.5; 6% |
+| The runtime's monitor thread | 4% |
+| Growing stacks | 2.9% |
+
+Only the last was changed. The goroutines of brief calls are now kept with their stacks, and a trunk's serving end no longer uses the server of `net/rpc`, which started one for each call.
+That share fell to 1.1%, in one profile each. **The cost of a call is otherwise as it was.** An HTTP server of our own was again not built, since it could save no more than the 3.5%.

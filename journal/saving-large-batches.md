@@ -50,3 +50,24 @@ The field workload at 0.05 under `--memory 1GiB` gained nothing from it: 30.3 µ
 - That the cost grew with the size of the storm, or with the number of sources. On five cores it was 21 to 23 µs at 0.05 and at 0.2, with 200 sources or 4,000.
   On 32 busy cores nearly every function takes twice as long. Shared cores and memory are the likely cause, and a fifth of the time was the kernel's. That was not traced.
 - That the field workload has a cost of its own. At 0.025 with batches of about 600 it took 29 µs on five cores, and no stage stood out. Its checks for retries were 5%.
+
+## A second round: less garbage
+
+A store allocated about 1.9 kB for each record that it saved, by our count of the code. Most was slices of records that only passed through a flush, a join or a pull.
+The runs were at `--scale 0.05 --step 12h`, one profile each, on four cores whose speed varied too much for the totals to mean anything: they were 32, 36 and 38 µs a report, in the order of the changes.
+So the table has only the stages that each change is in, and **no gain in the whole was shown**.
+
+| Change | Core-seconds, of about 180 |
+| --- | --- |
+| Such records lie in lent room, which no collection keeps | The collector's marking: 10.3 to 6.3 |
+| The picture is not offered a batch of 256 or more | Offering: 7.8 to under 2.5. But tending's pulls went from 10.9 to 17.5, in a run that was a quarter slower throughout. |
+| Stored blocks and appends are decoded without a copy | Not timed. Those copies were a twelfth of the bytes allocated. |
+| A search of a draft passes over other things' rows, and looks up none of their tellers | Not timed. Unpacking drafts for retries was 11 of 239 on the field workload. |
+
+**A wrong guess: that records which the picture is not offered cost the same however they lie.** Small batches were still offered, between the large ones. Each gap was then pulled by itself, and its whole
+block unpacked again, which took pulling from 14 core-seconds to 47. The picture now declines a home span that would leave a gap.
+
+**A fence now takes in the tail.** When a link is lost, the partner holds some records that are not packed yet. They were joined to the cut's records, and each of the partner's replicas then unpacked
+that large block a second time, for its seams. That was a tenth of a field merge at 0.03. The store now packs its tail first. The gain was not timed.
+
+Drafts keep their seals, which cost 2%, since checks for stolen keys and for lost data read them.
