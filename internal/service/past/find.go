@@ -18,10 +18,11 @@ var endOfTime = Time{Era: math.MaxUint64}
 type found struct {
 	checkpoint.Checkpoint
 	at Time
-	// maybe are the records of the next checkpoint that may have come before that time.
+	// maybe are the records of later checkpoints that may have come before that time.
 	maybe           []frontier.Span
 	maybeSummarised []frontier.Span // those of them for which a summary stood in
 	followed        bool            // there is a next
+	closed          bool            // and nothing that came before that time can be in no checkpoint yet
 }
 
 // find returns a partition's last checkpoint by a time.
@@ -30,34 +31,71 @@ func find(shard store.Shard, t Time) (f found, _ error) {
 	if err != nil {
 		return f, err
 	}
-	var next *record.Record
-	var later checkpoint.Checkpoint
-	quiet := false // some store saw nothing come from its last checkpoint until that time
+	var later []pending
 	for _, steps := range chains {
-		var c checkpoint.Chain
-		n := len(steps)
+		c, n := new(checkpoint.Chain), len(steps)
 		if i := slices.IndexFunc(steps, func(r record.Record) bool { return timeOf(&r).compare(t) > 0 }); i >= 0 {
 			n = i
 		}
-		if err := apply(&c, steps[:n]...); err != nil {
+		if err := apply(c, steps[:n]...); err != nil {
 			return f, err
 		}
 		if n > 0 {
 			f.consider(c.Checkpoint(), timeOf(&steps[n-1]))
-			quiet = quiet || n < len(steps) && !mayPrecede(&steps[n], t)
 		}
-		if n < len(steps) && (next == nil || byTime(steps[n], *next) < 0) {
-			if err := apply(&c, steps[n]); err != nil {
-				return f, err
-			}
-			next, later = &steps[n], c.Checkpoint()
+		if n < len(steps) {
+			later = append(later, pending{c, steps[n:]})
 		}
 	}
-	if f.followed = next != nil; f.followed && !quiet && mayPrecede(next, t) {
-		f.maybe, f.maybeSummarised = restsOn(later).Minus(restsOn(f.Checkpoint)), later.Summarised
-	}
-	return f, nil
+	err = f.doubt(later, t)
+	return f, err
 }
+
+// A pending chain has steps still to take.
+type pending struct {
+	chain *checkpoint.Chain
+	steps []record.Record
+}
+
+// doubt takes the steps after a time in order, until one shows that nothing more can have come before that time.
+// A step's stamp speaks only for what no earlier checkpoint has, whichever store saved that.
+func (f *found) doubt(later []pending, t Time) error {
+	var until Time
+	for f.followed = len(later) > 0; len(later) > 0; {
+		slices.SortFunc(later, func(a, b pending) int { return byTime(a.steps[0], b.steps[0]) })
+		next, step := &later[0], &later[0].steps[0]
+		at := timeOf(step)
+		if f.closed && at.compare(until) > 0 {
+			break
+		}
+		if err := apply(next.chain, *step); err != nil {
+			return err
+		}
+		if mayPrecede(step, t) {
+			f.allow(next.chain.Checkpoint())
+		}
+		if !f.closed && (!mayPrecede(step, t) || readAfter(at, t)) {
+			// Another store's earlier step may be dated a little later.
+			f.closed, until = true, Time{Era: at.Era, MS: at.MS + lookEvery.Milliseconds()}
+		}
+		if next.steps = next.steps[1:]; len(next.steps) == 0 {
+			later = later[1:]
+		}
+	}
+	return nil
+}
+
+// allow takes it that any of a checkpoint's records may have come before the time.
+func (f *found) allow(c checkpoint.Checkpoint) {
+	f.maybe = frontier.Union(append(f.maybe, restsOn(c).Minus(restsOn(f.Checkpoint))...))
+	f.maybeSummarised = frontier.Union(append(f.maybeSummarised, c.Summarised...))
+}
+
+// longAfter reports whether more lies between two times than between a checkpoint's reading of its ranges and its date.
+func longAfter(at, t Time) bool { return at.Era > t.Era || at.MS-t.MS > callTimeout.Milliseconds() }
+
+// readAfter reports whether a checkpoint of some date read its ranges from a majority after a time. One at an era's zero read only a disk.
+func readAfter(at, t Time) bool { return longAfter(at, t) && at.MS > 0 }
 
 // consider keeps the later of two stores' checkpoints. Of two in one tick, that is the fuller.
 // If they were taken at once, the later may have read its ranges first, so those of both count.
@@ -88,10 +126,14 @@ func applyStep(c *checkpoint.Chain, step *record.Record) (added []frontier.Span,
 	return c.Apply([]byte(step.Value.Text))
 }
 
-// chainsAround returns the steps of the last chain that each store had begun by a time, and of the first that was begun after it.
+// chainsAround returns the steps of the last chain that each store had begun by a time, and of later ones up to the first that read its ranges after it.
 func chainsAround(shard store.Shard, t Time) ([][]record.Record, error) {
-	later := 0
-	return chainsOf(shard, func(begun Time) bool { return begun.compare(t) <= 0 }, func(Time) bool { later++; return later == 1 })
+	enough := false
+	return chainsOf(shard, func(begun Time) bool { return begun.compare(t) <= 0 }, func(begun Time) bool {
+		wanted := !enough
+		enough = enough || readAfter(begun, t)
+		return wanted
+	})
 }
 
 // chainsOf returns the steps of each store's last chain among those that were begun early, and of the others that are wanted. It asks in order of time.

@@ -19,6 +19,7 @@
 //   - No verdict is stored. Checkpoints are private records in the partition that they describe, so
 //     they are replicated, moved and backed up with it, and never cross a link.
 //   - A checkpoint's time is read after its ranges, so nothing in it came later.
+//   - Its stamp begins at a time before which all that a majority held is in earlier checkpoints. One replica's own logs cannot show that.
 //   - A past picture has exactly the records of its checkpoint, or the replica refuses.
 //   - An idle network writes nothing here, and makes no calls.
 package past
@@ -45,7 +46,7 @@ const (
 
 // A Service is one store's. It is safe for concurrent use.
 type Service struct {
-	// recordedUntil is when this store last found that each partition held no more than its checkpoints say.
+	// recordedUntil has, for each partition, a time before which a majority held no more than its checkpoints say.
 	recordedUntil [record.Partitions]atomic.Pointer[Time]
 
 	store     *store.Store

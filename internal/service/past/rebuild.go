@@ -189,8 +189,8 @@ func (s *Service) find(shard store.Shard, t Time) (found, error) {
 		return found{Checkpoint: now}, nil
 	}
 	f, err := find(shard, t)
-	if lately := s.lately(); !f.followed && (lately.Era != t.Era || lately.MS-t.MS < 2*coarse.every.Milliseconds()) {
-		f.maybe, f.maybeSummarised = restsOn(now).Minus(restsOn(f.Checkpoint)), now.Summarised
+	if lately := s.lately(); !f.closed && (f.followed || lately.Era != t.Era || lately.MS-t.MS < 2*coarse.every.Milliseconds()) {
+		f.allow(now)
 	}
 	return f, err
 }

@@ -13,6 +13,7 @@ import (
 	"example.org/entente/internal/format/checkpoint"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/timeline"
 	"example.org/entente/internal/model/watermark"
 	"example.org/entente/internal/store"
 )
@@ -38,7 +39,7 @@ type recorder struct {
 type recording struct {
 	last      *checkpoint.Checkpoint // that is known to be saved, or nil
 	unchanged frontier.Frontier      // the last that was found to add nothing to it
-	since     Time                   // when that was
+	since     Time                   // all that a majority held before then is in some checkpoint
 	allowance allowance
 
 	chain checkpoint.Chain
@@ -55,6 +56,7 @@ func (r *recorder) look(ctx context.Context, led []store.Shard) error {
 	var due []record.Partition
 	now, summaries := r.lately(), store.HoldsSummaries(r.store)
 	for _, shard := range led {
+		caughtUp, known := store.CaughtUpTo(r.store, shard.Partition) // before the ranges are read
 		p, held := &r.partitions[shard.Partition], shard.Frontier()
 		untouched := len(held) == len(p.unchanged) && (len(held) == 0 || &held[0] == &p.unchanged[0])
 		last := orEmpty(p.last)
@@ -64,8 +66,11 @@ func (r *recorder) look(ctx context.Context, led []store.Shard) error {
 		}
 		switch {
 		case next == last || alike(next, last):
-			p.unchanged, p.since = held, now
-			r.recordedUntil[shard.Partition].Store(&now)
+			if until := (Time{Era: caughtUp.Era, MS: caughtUp.MS - timeline.TickMS}); known && until.compare(p.since) > 0 {
+				p.since = until
+				r.recordedUntil[shard.Partition].Store(&until)
+			}
+			p.unchanged = held
 		case now.Era != 0 && p.allowance.allows(now, frontier.Count(restsOn(*next).Minus(restsOn(*last)))):
 			due = append(due, shard.Partition)
 		default:
@@ -137,6 +142,9 @@ func (r *recorder) record(ctx context.Context, parts []record.Partition) (at Tim
 	replies, fresh, err := r.heldQuery().AskAt(ctx, r.store, r.FirstReplica, parts, false, unknown)
 	if err == nil {
 		at, err = r.now(ctx)
+	}
+	if err == nil && asked.Era != 0 && longAfter(at, asked) {
+		err = errors.New("the ranges were read too long ago to be dated")
 	}
 	if err != nil {
 		return at, fresh, err

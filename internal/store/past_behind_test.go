@@ -1,0 +1,54 @@
+package store_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"example.org/entente/client"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/testkit/memnet"
+)
+
+// The store that saves a partition's checkpoints misses a closure, for a moment or until another takes its place.
+func TestARecorderThatIsBehindGivesThePastNoAllClear(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(8) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				rng, n := rand.New(rand.NewPCG(seed, 49)), w.found("norvale", 3)
+				w.boot()
+				recorder, cuts := n.stores[2], []memnet.Cut{memnet.Silent, memnet.Reset}
+				p := slices.IndexFunc(record.AllPartitions(), func(p record.Partition) bool { return n.state().Map(n.name).Replicas(p)[0] == recorder.name })
+				road := thingsOfPartition(record.Partition(p), "road", 1)[0]
+				time.Sleep(5 * time.Second)
+				n.save(n.report("crew", 2, road, "open"))
+				time.Sleep(5 * time.Second)
+				open := n.now()
+				time.Sleep(5*time.Second + time.Duration(rng.Int64N(int64(time.Second))))
+				if f, err := n.api().Fact(w.Context(), road, "status", client.KnownAt(open)); err != nil || !f.Clear {
+					w.Fatalf("while it was open, the road is said to have been %+v, %v", f, err)
+				}
+				n.isolate(recorder, cuts[int(seed)%len(cuts)])
+				n.save(n.report("crew", 2, road, "closed"))
+				var closed []time.Time
+				for i, healAt := 0, rng.IntN(24); i < 40; i++ {
+					if i == healAt {
+						n.isolate(recorder, memnet.Whole)
+					}
+					closed = append(closed, n.now())
+					time.Sleep(300 * time.Millisecond)
+				}
+				time.Sleep(5 * time.Second)
+				for _, at := range closed {
+					f, err := n.api().Fact(w.Context(), road, "status", client.KnownAt(at))
+					if w.must(err); f.Clear || !f.Hazard && !f.Known.Unsure {
+						w.Fatalf("%s after the closure was saved, the road is said to have been %+v, by %+v", at.Sub(closed[0]), f.State(), f.Known)
+					}
+				}
+			})
+		})
+	}
+}
