@@ -16,6 +16,11 @@ func (s Shard) Excerpts(held frontier.Frontier, things []string) ([]logstore.Exc
 	return s.ledger.Excerpts(held, things)
 }
 
+// Around is logstore.Ledger.Around.
+func (s Shard) Around(some frontier.Frontier) (frontier.Frontier, error) {
+	return s.ledger.Around(some)
+}
+
 // CheckpointOf returns what a store's picture of a partition rests on, but for its import points.
 func CheckpointOf(s *Store, p record.Partition) (c checkpoint.Checkpoint) {
 	// Summaries come first, since one is retired once its records are held.

@@ -97,7 +97,7 @@ func (s seams) pack() []byte {
 }
 
 // Replacing returns an imported block with the seams of some that lie within its span, given in order of position.
-// It passes over any that overlaps the one before, or has a record that the block lacks.
+// It passes over any that has a record which the block lacks, or that overlaps an earlier one and has a record which the block has twice.
 func (b *Block) Replacing(within []*Block) (*Block, error) {
 	var scratch record.Scratch
 	defer scratch.Release()
@@ -113,9 +113,10 @@ func (b *Block) Replacing(within []*Block) (*Block, error) {
 			return nil, err
 		}
 		if len(taken) > 0 && small.Span.Range.From < taken[len(taken)-1].To {
-			continue
-		}
-		if places := s.find(whole.Records, set.Records); places != nil {
+			if s.refine(whole.Records, set.Records, own, taken) {
+				taken = taken.Plus(small.Span.Range)
+			}
+		} else if places := s.find(whole.Records, set.Records); places != nil {
 			for i, at := range places {
 				s.partOf[at] = uint32(len(s.parts)) + own.partOf[i]
 			}
@@ -142,6 +143,63 @@ func (s seams) find(all, some []record.Record) (places []int) {
 		places, at = append(places, at), at+1
 	}
 	return places
+}
+
+// refine divides the parts so far, which cover the positions taken, by those of a block that overlaps them. It reports whether it could.
+func (s *seams) refine(all, some []record.Record, own seams, taken frontier.Ranges) bool {
+	type meeting struct{ old, own uint32 }
+	places, shared := map[meeting][]int{}, map[meeting]frontier.Ranges{}
+	for i := range some {
+		at, found := sort.Find(len(all), func(k int) int { return record.Compare(&some[i], &all[k]) })
+		if !found || at+1 < len(all) && record.Compare(&all[at+1], &some[i]) == 0 {
+			return false
+		}
+		m := meeting{s.partOf[at], own.partOf[i]}
+		places[m] = append(places[m], at)
+	}
+	placed := 0
+	for m := range places {
+		positions := 0
+		for _, r := range own.parts[m.own] {
+			elsewhere := taken
+			if m.old != 0 {
+				elsewhere = s.parts[m.old].Lacks(r)
+			}
+			for _, both := range elsewhere.Lacks(r) {
+				shared[m], positions = shared[m].Plus(both), positions+both.Len()
+			}
+		}
+		if places[m] = slices.Compact(places[m]); positions != len(places[m]) {
+			return false
+		}
+		placed += positions
+	}
+	if placed != len(some) {
+		return false
+	}
+	for m, ranges := range shared {
+		for _, r := range ranges {
+			s.parts[m.old] = s.parts[m.old].Minus(r)
+		}
+		for _, at := range places[m] {
+			s.partOf[at] = uint32(len(s.parts))
+		}
+		s.parts = append(s.parts, ranges)
+	}
+	return true
+}
+
+// Around returns the positions of each part of the block that has any of some. It is for a block that cannot be cut.
+func (b *Block) Around(wanted frontier.Ranges) (around frontier.Ranges, _ error) {
+	s, err := b.seams()
+	for _, ranges := range s.parts {
+		if slices.ContainsFunc(ranges, func(r frontier.Range) bool { return !slices.Equal(wanted.Lacks(r), frontier.Ranges{r}) }) {
+			for _, r := range ranges {
+				around = around.Plus(r)
+			}
+		}
+	}
+	return around, err
 }
 
 // Within returns those of some positions whose records the block can tell from the rest, and by record whether it is at one of them.

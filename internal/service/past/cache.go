@@ -57,8 +57,9 @@ type batch struct {
 	more    bool
 	err     error
 
-	bytes int       // the cache's lock guards this and the next
+	bytes int       // the cache's lock guards this and the rest
 	shown time.Time // when it first was
+	retry time.Time // when it may be made again, if it has failed
 }
 
 // batch returns one that is being made or has been.
@@ -71,7 +72,9 @@ func (s *Service) batch(ctx context.Context, shard store.Shard, w When, after Po
 	}
 	c.expiry.Reset(keptFor)
 	if e := c.batches[key]; e != nil {
-		if b := e.Value.(*batch); !afresh || w.At != endOfTime || b.shown.IsZero() || time.Since(b.shown) < freshFor {
+		b := e.Value.(*batch)
+		old := afresh && w.At == endOfTime && !b.shown.IsZero() && time.Since(b.shown) >= freshFor
+		if !old && (b.retry.IsZero() || time.Now().Before(b.retry)) {
 			c.used.MoveToFront(e)
 			return b
 		}
@@ -87,13 +90,14 @@ func (s *Service) batch(ctx context.Context, shard store.Shard, w When, after Po
 		c.workers <- struct{}{}
 		defer func() { <-c.workers }()
 		defer shard.Reserve(ctx)()
+		began := time.Now()
 		all, err := s.compare(ctx, shard, w)
-		c.fill(e, all, err, share)
+		c.fill(e, all, err, share, time.Since(began))
 	}()
 	return b
 }
 
-func (c *changeCache) fill(e *list.Element, all []Change, err error, share int) {
+func (c *changeCache) fill(e *list.Element, all []Change, err error, share int, took time.Duration) {
 	b, n, bytes := e.Value.(*batch), 0, 0
 	for i := range all {
 		b.counts[all[i].Kind]++
@@ -110,7 +114,8 @@ func (c *changeCache) fill(e *list.Element, all []Change, err error, share int) 
 	}
 	const overhead = 512
 	if b.bytes, c.bytes = bytes+overhead, c.bytes+bytes+overhead; err != nil {
-		c.remove(e)
+		// A slow failure outlasts the request. Unless it stands until the other replicas have failed too, the reader is only ever told to ask again.
+		b.retry = time.Now().Add(min(4*took, time.Minute))
 	}
 	for c.bytes > c.limit && c.used.Len() > 1 {
 		c.remove(c.used.Back())

@@ -38,6 +38,10 @@ func (s *Service) unsureRecords(shard store.Shard, w When, things []string) (all
 				return nil, err
 			}
 		}
+		// To doubt a few more can only add to the list.
+		if unsure, err = shard.Around(unsure); err != nil {
+			return nil, err
+		}
 		excerpts, err := excerptsOf(shard, unsure, things, nil)
 		if err != nil {
 			return nil, err

@@ -50,6 +50,30 @@ func (l *Ledger) Excerpts(held frontier.Frontier, things []string) (excerpts []E
 	return excerpts, nil
 }
 
+// Around returns some spans, with whatever cannot be told from them. Imported blocks may overlap,
+// so Excerpts may be unable to give what lies between two earlier frontiers, though it can give both.
+func (l *Ledger) Around(some frontier.Frontier) (frontier.Frontier, error) {
+	defer l.readers.enter()()
+	spans := some.Spans()
+	for _, span := range some.Spans() {
+		for _, p := range l.parts(span) {
+			if p.cuttable() || span.Range.Contains(p.Range) {
+				continue
+			}
+			b, err := l.read(p.piece)
+			if err != nil {
+				return nil, err
+			}
+			around, err := b.Around(frontier.Ranges{span.Range})
+			if err != nil {
+				return nil, err
+			}
+			spans = append(spans, around.Spans(span.Log)...)
+		}
+	}
+	return frontier.Of(spans), nil
+}
+
 func (l *Ledger) excerpt(p part, wanted frontier.Ranges, things []string) (known frontier.Ranges, _ Things, err error) {
 	whole := len(wanted.Lacks(p.Range)) == 0
 	var b *block.Block
