@@ -41,7 +41,7 @@ Asking every store filled ten cores at 256 stores, and an idle store among 48 se
 | **A relay answers once it has polled since the request came** | Chosen. No time crosses the network |
 
 The first live relay polls every third of a lease, and its answers go out together. Each store asks again just before the next poll. That costs about 2.4 calls a second for each store at 96, and 3 at 48.
-The relay's own share still grows with the network. Kill all three and every store polls as it used to.
+The relay's own share grew with the network, so this is now only the way for a store that [the waves](#waves) fail. Kill all three and every store polls as it used to.
 
 **The first version was no better than before:** 22 to 30 calls a second for digests at 48 stores. A store that has just missed a poll uses two thirds of its lease. At half it asked all three relays
 to hurry. Their early polls answered the others early, who then missed the next. The test of cost had started every store at the same instant, so it saw nothing. A store whose last renewal
@@ -52,3 +52,31 @@ Working out the quorum on each call without a lease had also taken 9% of the pro
 
 `cluster/lease` is tested against a publisher that tells a bare quorum and waits exactly one lease. The simulation's first check failed on two stores that a rival map had drained.
 Nobody tells those, and they know that they are out and take no token, so the check now excuses them.
+
+## Waves
+
+An idle relay among 256 stores made and served 190 calls a second each way, which broke the rule that nothing idle grows with the network.
+
+| Option | Outcome |
+| --- | --- |
+| Idle stores let their leases lapse | Not built. A partner's watch needs one for every point, so no linked store is idle |
+| Requests go up a tree, and the poll comes down it | Not built. It takes two calls on each edge, and every level holds a request for a round |
+| **One call down a tree, which polls, collects requests, and answers those of two waves ago** | Chosen |
+
+A store's request is a *ticket*, which names a moment by its own clock. The store above hands it back once it is itself current as of the ticket's arrival. That compares two times on one clock, so no store's clock can extend another's lease.
+The tree has no state: each call names the stores below the callee, so stores with different maps need not agree on it.
+
+| | One relay | Waves | Method |
+| --- | --- | --- | --- |
+| The busiest store's calls in a lease, among 12 | 66 | 36 | By arithmetic, and `TestTheBusiestIdleStoreMakesNoMoreCallsInALargeNetwork` |
+| Among 256 | 1,530 | 54 | The same |
+| Lease calls that the mean store serves in a second, among 48 | 2.95 | 2.96 | `experiments/many-stores`, on four cores of a busy machine |
+| Its idle time, as a share of a core | 1.35 and 1.71% | 1.54 and 1.45% | The same, two spells each |
+
+**The pace follows from a death in the tree.** A lease is at most three waves old. A store whose branch is taken over loses its tickets, and needs two more. Five waves must fit in the seven eighths at which a store hurries the relays, so there are six in a lease.
+That works only because a store takes a silent one's place within the same wave. A relay that takes over sends three waves at once for the same reason.
+
+My first form let the leading relay poll directly as well when it was hurried, and the test of hurried relays failed at 409 calls a second against 400. A wave now counts as that relay's poll.
+If tickets are handed back unchecked, 20 of the 43 seeded histories show a store with a lease that lacks a confirmed document.
+
+The waves have run among at most 96 real processes a side, on one machine. A relay that is asked directly still calls every store.

@@ -67,8 +67,54 @@ Both aims are missed: 2.0 against 1.25, and half the cores take 4.4 times as lon
 
 Lateness is a weak signal, since the kernel runs a woken process early. Its median was 4 ms with four cores overrun. My first form stretched a busy stream's half second too, which would have delayed two networks' reports for no gain.
 
+## Work that every partner repeated
+
+A new profile of eight networks, on four cores of a busy machine, sampled 234 core-seconds. About 80 moved, counted or judged the backlog. The shares below are of that profile, and so are the most that each change can gain.
+
+| What recurred | Its share | Change |
+| --- | --- | --- |
+| Each of a store's seven watches met a majority, looked at the logs, and tied and signed the same reports | About 5% | They share an *edition*. A watch that begins one wakes the others that follow its partitions and have had half of their pause, so they fall into step |
+| Each round of repair sent and took 1,792 import points, of which about 21 differ | About 3% | Each distinct point is sent once, and only those that gain are taken |
+| Finding a kept view compared slices that were seldom in the cache | 1% | It compares one word |
+| Each read folded 1,792 import points | 1% | It folds the distinct ones |
+| Each bundle allocated a compressor | 1% | They are reused |
+
+## Where it stands
+
+These are single profiled runs on a machine of 32 cores, with the three sizes side by side and `--memory 1GiB`. "After" also has the three changes of the next section, and a rush that faded more slowly on a late store, which I dropped.
+The host was contended during those runs, and not during the others. Two networks' figure fell by more than any change explains, so the ratios are not to be trusted to better than a half.
+
+| | Before | After |
+| --- | --- | --- |
+| Eight networks on eight cores: imported; merged | 21.1 s; 28.5 s | 16.4 s; 24.4 s |
+| Their stores' and gateways' core-seconds | 200 and 20.5 | 174 and 16.2 |
+| New reports cross, at the median | 2.7 s | 1.5 s |
+| Two networks on eight cores: their stores' core-seconds | 7.4 | 4.4 |
+| For each delivered record, eight over two | 1.0 | 1.4 |
+| Eight networks on four cores | Not merged 90 s after the drill began | The same |
+
+On four cores of the busy machine, with `--memory 512MiB`, the merge took 86 s before, 109 s with the editions and the shorter rounds of repair, and 105 s with nearly everything. The imports took 66, 89 and 60 s.
+Fixed work, such as untying bundles, varied by a quarter between runs there. So no gain has been shown on four cores, and **neither aim is met**.
+
+## A late store takes itself for a distant one
+
+The logs of an overloaded run showed work that only a slow or broken link should cause. Stores made 57 tables of sources, and took inventories in order to relay.
+These three changes are in `experiments/many-stores/late-store.patch`, and are not in the product.
+
+| Cause | Change | Gain |
+| --- | --- | --- |
+| Links that return together come up over a second or two. Each changed the list of relayed networks, which opened every watch afresh | A link that a store has had gets 2 s to return before it turns to relays | Not timed alone |
+| A short cut's backlog has no large block, so no store knew that it was merging, and all went on tidying | The size of the importer's queue counts too. Importers of many partners also look at their partitions less often | Not timed alone |
+| A gateway looked at its small heap up to a hundred times a second | Below 8 MiB it looks once a second | That look was 7% of the gateways' profile, and is under 2% |
+
+At first every relayed network waited the 2 s. That delayed networks that never have a link, and `TestEveryStoreTellsThePastAsItWas` failed.
+I also first counted the records of one consignment toward a rush. That did nothing, because a late store measures a low rate, and so fetches in jobs of 16 KiB.
+
 ## What is left
 
-- A report still costs a block, a seal and three syncs at each of seven partners. No pause lowers that below one bulletin for each heartbeat.
-- Every read of a thing first looks at the import points of all its store's partitions, for each partner. That was 2% on two cores.
-- Keep the bundles that one partner has fetched for the next six. Tying them is 6% on four cores.
+- For half the cores to take at most 2.5 times as long, recurring work must stay under a sixth of the larger number. On the busy machine the gateways and the drill's own process took about 0.75 of a core.
+  The drill's probes add over a thousand reads a second, by their schedule.
+- A report still costs a block, a seal and three syncs at each of seven partners.
+- Each replica unpacks a small block three times: to outline it, to judge it and to count it. The count alone was 8%, and it falls in the last step. Two networks pay that too.
+- Tying and untying the backlog's bundles is 8%, and gains nothing on a fast link. They cannot be kept for the next partner, since each one's jobs differ.
+- A late store still asks for tables of sources.

@@ -39,6 +39,22 @@ An idle store took 1.1% of a core among 12, and 1.5 to 2% among 256. There the m
 
 With two of 24 stores dead that shared 32 partitions, reads and writes of those partitions' 124 things failed, and none of the other 876 (`experiments/many-stores/two-dead.py`).
 
+## Among 96 stores, measured again
+
+| | 0.2.0 | Now | Method |
+| --- | --- | --- | --- |
+| A write over new connections, core-ms | 10, 51, 47 | 17, 20, 24 | One network on four cores of a busy machine, 250 calls at 50 a second, less idling; in turn |
+| A read after those, likewise | 17, 90, 110 | 10.9, 7.5, 10.8 | The same |
+| The median write; read | 225 to 394 ms; 3.5 to 6.2 s | 14 to 73 ms; 6 to 7 ms | The same |
+| The small merge, core-seconds | Not run again | 66 before [the waves](leases.md#waves), and 92 after | 32 cores, profiled, once each. The host was contended during the second, and idle stores also cost two fifths more then |
+
+The first run of 0.2.0 idled at three times the others' rate, so too much was taken off it. By the other two, a write costs two fifths of what it did, against an aim of a third, and a read a tenth, against a twentieth. The merge's aim is 47. All three are missed.
+The reads' figure includes the checkpoints that the writes before them cause, at about one for every five reads.
+
+I had blamed handshakes for the cost of a first write. A profile with the kernel's time, of writes among 48 stores, gave them 0.6%, though it may have missed the first few seconds.
+The runtime's monitor thread took 21%, and putting threads to sleep and waking them 20%. Three files that are rewritten every second or two took 7%. So a store that gets one call a second pays mostly for waking up,
+and a write wakes about a dozen: for the time, spellings, its writer, two appends, and the check after saving. Fewer calls would help, and cheaper ones would not.
+
 ## The rehearsal
 
 This ran on one machine of 32 cores, so each store had a sixteenth of one.
