@@ -79,3 +79,16 @@ What would halve the pass is not making it three times, or a block format with s
 
 - That a block's head was dear for its strings. Removing them changed nothing, so it is probably the cache misses of finding each teller.
 - That large partitions might be fetched last, and make a tail. The queue already puts them first.
+
+## A later round in plain Go
+
+These are instructions a record under cachegrind, for a pass over two blocks of one full partition. The run's bytes were the same after each.
+
+| Change | Before | After |
+| --- | --- | --- |
+| Casts and run lengths read in loops that call nothing | about 225 | about 150 |
+| A record spelt for its hash in one of two buffers, and not of eight | 184 | 141 |
+| The counter first looks whether a part has anything to doubt | 35 | 16 |
+| **The whole pass** | **2,418** | **2,272** |
+
+Cutting the loops over points, stamps and records into shorter ones ([the patch](experiments/shorter-decoding-loops.patch)) was expected to save 100 more. It saved 25, and was dropped.
