@@ -52,3 +52,21 @@ func TestARecorderThatIsBehindGivesThePastNoAllClear(t *testing.T) {
 		})
 	}
 }
+
+func TestThePastTrustsNoSourceThatHadBeenRevoked(t *testing.T) {
+	inWorld(t, func(w *world) {
+		n := w.found("norvale", 3)
+		w.boot()
+		time.Sleep(5 * time.Second)
+		n.save(n.report("rogue", 2, thing, "open"))
+		time.Sleep(5 * time.Second)
+		w.must(n.stores[0].Store.Revoke(w.Context(), "rogue", true, true))
+		revoked := n.now()
+		for range 30 { // before the journal has the revocation, and after
+			time.Sleep(100 * time.Millisecond)
+			if f, err := n.api().Fact(w.Context(), thing, "status", client.KnownAt(revoked)); err != nil || f.Clear {
+				w.Fatalf("once its only source was revoked, it is said to have been %+v, %v", f, err)
+			}
+		}
+	})
+}

@@ -1,6 +1,7 @@
 package past
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -79,7 +80,11 @@ type registrar struct {
 }
 
 func (r *registrar) look(ctx context.Context, s *Service) error {
-	state, looked := s.store.Board.State(), s.lately()
+	looked := r.since
+	if until := s.caughtUp(journalPartition); until.compare(looked) > 0 { // a round of repair brings documents too
+		looked = until
+	}
+	state := s.store.Board.State()
 	if state == r.state {
 		r.since = looked
 		return nil
@@ -182,16 +187,18 @@ func (p *policies) add(c Charter) {
 func (s *Service) charterAt(ctx context.Context, t Time, stale bool, known *answer.Known) (Charter, error) {
 	var last documentsEntry
 	var first *time.Time
-	held, followed := map[shortID]bool{}, false
+	held, closed := map[shortID]bool{}, false
 	_, err := readJournal(ctx, s.store, documentsThing, documentsFormat, stale, func(e documentsEntry, r *record.Record) {
 		switch {
 		case timeOf(r).compare(t) <= 0:
 			last = e
 			e.addTo(held)
-		case !followed:
-			followed, first, known.Unsure = true, new(timeOf(r).Label()), e.Policy != last.Policy && mayPrecede(r, t)
+		case !closed:
+			first, known.Unsure = cmp.Or(first, new(timeOf(r).Label())), known.Unsure || e.Policy != last.Policy && mayPrecede(r, t)
+			closed = !mayPrecede(r, t) || readAfter(timeOf(r), t)
 		}
 	})
+	known.Unsure = known.Unsure || !closed && s.store.Policy().Version != last.Policy // its entry has yet to be saved
 	switch known.OtherRule = last.Rule != verdict.RuleVersion; {
 	case err != nil:
 		return Charter{}, err

@@ -138,6 +138,14 @@ func (s *Service) lately() Time {
 	return Time{}
 }
 
+// caughtUp returns a time before which this replica lacks nothing that a majority of a partition's held, or zero.
+func (s *Service) caughtUp(p record.Partition) Time {
+	if until, known := store.CaughtUpTo(s.store, p); known {
+		return Time{Era: until.Era, MS: until.MS - timeline.TickMS}
+	}
+	return Time{}
+}
+
 // entry returns a record of something that came between two times. The first may be zero.
 func (s *Service) entry(thing, format string, seq uint64, value []byte, since, by Time) record.Record {
 	stamp := record.Stamp{Era: by.Era, Earliest: record.NoEarliest, Latest: timeline.TickAtOrAfter(by.MS)}

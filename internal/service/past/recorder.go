@@ -13,7 +13,6 @@ import (
 	"example.org/entente/internal/format/checkpoint"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
-	"example.org/entente/internal/model/timeline"
 	"example.org/entente/internal/model/watermark"
 	"example.org/entente/internal/store"
 )
@@ -56,7 +55,7 @@ func (r *recorder) look(ctx context.Context, led []store.Shard) error {
 	var due []record.Partition
 	now, summaries := r.lately(), store.HoldsSummaries(r.store)
 	for _, shard := range led {
-		caughtUp, known := store.CaughtUpTo(r.store, shard.Partition) // before the ranges are read
+		until := r.caughtUp(shard.Partition) // before the ranges are read
 		p, held := &r.partitions[shard.Partition], shard.Frontier()
 		untouched := len(held) == len(p.unchanged) && (len(held) == 0 || &held[0] == &p.unchanged[0])
 		last := orEmpty(p.last)
@@ -66,7 +65,7 @@ func (r *recorder) look(ctx context.Context, led []store.Shard) error {
 		}
 		switch {
 		case next == last || alike(next, last):
-			if until := (Time{Era: caughtUp.Era, MS: caughtUp.MS - timeline.TickMS}); known && until.compare(p.since) > 0 {
+			if until.compare(p.since) > 0 {
 				p.since = until
 				r.recordedUntil[shard.Partition].Store(&until)
 			}
