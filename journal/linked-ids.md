@@ -72,7 +72,7 @@ These are two alternating runs each of `entente drill --scale 0.004 --sample 200
 | The stores' core-seconds | 7.4 and 8.7 | 19.0 and 20.6 |
 | Median read meanwhile | 25 and 27 ms | 50 and 72 ms |
 
-So linking every thing more than doubles a small merge. The full storm has not been timed with links.
+So linking every thing more than doubles a small merge. The full storm had not been timed with links.
 In a profile at a scale of 0.01, the mirrors took 9 of the stores' 25 core-seconds, and joining their sheets took 1.2 of those.
 
 Five changes were then made together, and none was timed alone. Batches grow with memory. Each partition's bookkeeping runs on its own core. A pair in one batch is judged once.
@@ -132,6 +132,8 @@ Tuning will not close the gap. Three things would:
 - Every new policy judges every group again. A merge that touched 160,000 facts among two million pairs took 98 s on three busy cores for that reason. The partition's own rows use a `shift` to spare most facts.
 - A group's rows are written under each id by each replica, after each id was judged alone: four sets of rows where shared ids have one.
 - All of it begins only when someone lists, and none of it is saved.
+
+[Mirrors from packed claims](mirrors-from-packed-claims.md) does the first, and times the full storm.
 
 ## An older partner
 
