@@ -31,9 +31,19 @@ func (k *Keeper) ExactEstimate() (timeline.Instant, bool) {
 	return now, true
 }
 
-// AwaitEstimate waits for a round of time if the store has had none, but no longer than Now does.
+// AwaitEstimate waits for the store's first poll of the time, but no longer than Now does. Without
+// one, every report is taken to be overdue. A round of Now would not do, since it sets no clock.
 func (k *Keeper) AwaitEstimate(ctx context.Context) {
-	if _, known := k.Estimate(); !known {
-		_, _ = k.Now(ctx) // without one, every report is taken to be overdue
+	if _, known := k.Estimate(); known {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, stretch(nowTimeout))
+	defer cancel()
+	k.wantTend.send()
+	for {
+		tended := k.tended.Wait()
+		if _, known := k.Estimate(); known || !await(ctx, 0, tended, nil) {
+			return
+		}
 	}
 }
