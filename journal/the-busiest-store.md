@@ -74,3 +74,6 @@ Both buy a shorter tail with a much longer merge, so neither was kept. With spar
 ## What is left
 
 A read of the busiest fact still judges its 28,000 live claims. Reads took a third of that store's time on the 499 machines, in one storm as in ten. In one storm, two thirds of that was too small for a sitting.
+
+In the last store's profile on the 499 machines, repair spent 6% fetching blocks that already waited for the core, and tending took 8%. [A patch](experiments/repair-beside-a-queue.patch) ends both.
+It was in the run of one storm, which was slower than the one before. So no gain is shown, and it was left out.
