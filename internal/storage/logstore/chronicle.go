@@ -2,6 +2,7 @@ package logstore
 
 import (
 	"cmp"
+	"hash/maphash"
 	"maps"
 	"slices"
 	"strings"
@@ -59,11 +60,12 @@ func (a *account) bytes() int64 {
 }
 
 func (a *account) add(r *record.Record) {
-	var attribute uint64 // all have the same, so it stands for what else is in an id
-	if r.HomeOnly {
-		attribute = 1
+	// All have one attribute, so its place takes what else is in an id. A session's number may go to another while this lasts.
+	type rest struct {
+		network, source, boot string
+		homeOnly              bool
 	}
-	id := identityOf(r, attribute)
+	id := identityOf(r, 0, maphash.Comparable(textSeed, rest{r.Teller.Network, r.Teller.Source, r.Teller.JoinedBoot, r.HomeOnly}))
 	narrowest, known := a.copies.entry(id)
 	if !known {
 		a.note(r)

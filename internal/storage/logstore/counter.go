@@ -132,7 +132,7 @@ func (c *counter) add(p *column.Part) record.Sum {
 			if len(c.imprints) == c.from {
 				c.attribute = maphash.String(textSeed, r.Attribute)
 			}
-			c.imprints = append(c.imprints, imprint{identityOf(r, c.attribute), sums[i], r.Teller.Session, seqOf(r)})
+			c.imprints = append(c.imprints, imprint{identityOf(r, r.Teller.Session, c.attribute), sums[i], r.Teller.Session, seqOf(r)})
 		}
 	}
 	return total
@@ -262,7 +262,7 @@ func (c *counter) strike(run []record.Record) bool {
 				break
 			}
 		}
-		imprints, held := c.imprints[t.from:t.to], imprint{identity: identityOf(r, maphash.String(textSeed, r.Attribute))}
+		imprints, held := c.imprints[t.from:t.to], imprint{identity: identityOf(r, r.Teller.Session, maphash.String(textSeed, r.Attribute))}
 		at, _ := slices.BinarySearchFunc(imprints, held, compareImprints)
 		if at == len(imprints) || imprints[at].identity != held.identity || imprints[at].seq != seqOf(r) {
 			continue
@@ -297,9 +297,10 @@ var (
 	seeds    = [...]uint64{maphash.String(textSeed, "a"), maphash.String(textSeed, "b"), maphash.String(textSeed, "c"), maphash.String(textSeed, "d")}
 )
 
-// identityOf stands for the record.ID among records of one thing and one number, and costs far less. It takes the hash of the attribute.
-func identityOf(r *record.Record, attribute uint64) uint64 {
-	small := uint64(r.Teller.Session)<<32 | uint64(uint16(r.Value.Exp))<<16 | uint64(r.Value.Kind)<<8 | uint64(record.Percent(r.Confidence))
+// identityOf stands for the record.ID among records of one thing and one number, and costs far less. It reads neither
+// the teller nor the attribute, for which it takes a number and a hash.
+func identityOf(r *record.Record, session uint32, attribute uint64) uint64 {
+	small := uint64(session)<<32 | uint64(uint16(r.Value.Exp))<<16 | uint64(r.Value.Kind)<<8 | uint64(record.Percent(r.Confidence))
 	h := fold(fold(r.Seq^seeds[0], small^seeds[1]), fold(uint64(r.Value.Mant)^seeds[2], uint64(r.ObservedAt)^seeds[3]))
 	h = fold(h^attribute, seeds[0]^maphash.String(textSeed, r.Value.Text))
 	if r.Extra != nil {

@@ -132,12 +132,20 @@ func Digest(runs []*Run) (sum uint64, err error) {
 		e.Prune()
 		var all uint64
 		for i := range e.Claims {
-			all += maphash.Comparable(digestSeed, e.Claims[i].identity())
+			id := e.Claims[i].identity()
+			all += digestOf(&id, &id.Teller)
 		}
 		for _, s := range e.Sightings {
-			all += maphash.Comparable(digestSeed, s)
+			all += digestOf(&s, &s.Teller)
 		}
 		sum += maphash.Comparable(digestSeed, [2]uint64{all, maphash.Comparable(digestSeed, e.Key)})
 	})
 	return sum, err
+}
+
+// digestOf hashes something with its teller's names, and clears that field. A teller that is freed comes back at another address.
+func digestOf[T comparable](said *T, teller **record.Teller) uint64 {
+	names := (*teller).Hash
+	*teller = nil
+	return maphash.Comparable(digestSeed, [2]uint64{names, maphash.Comparable(digestSeed, *said)})
 }
