@@ -6,7 +6,10 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"net/http"
 	"slices"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -144,6 +147,37 @@ func TestTokensThatFullDisksCouldNotBackShowNoRollback(t *testing.T) {
 		device.reportThrough(n.stores...)
 		time.Sleep(30 * time.Second)
 		n.isWhole(0)
+	})
+}
+
+func TestATokenFromBeforeEveryDiskShowsNoRollbackIfItsSignerAnswersLate(t *testing.T) {
+	inWorld(t, func(w *world) {
+		n := w.found("norvale", 3)
+		var asked atomic.Int32
+		n.wrap = func(honest http.Handler) http.Handler {
+			return http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
+				if strings.HasSuffix(r.URL.Path, "store/recall") && asked.Add(1) == 1 {
+					http.Error(out, "starting", http.StatusServiceUnavailable)
+				} else {
+					honest.ServeHTTP(out, r)
+				}
+			})
+		}
+		w.boot()
+		device := n.newCrew()
+		time.Sleep(20 * time.Second)
+		device.reportThrough(n.stores[0])
+		n.cutPower()
+		for _, m := range n.stores {
+			time.Sleep(20 * time.Second)
+			n.restart(m, emptied)
+		}
+		time.Sleep(20 * time.Second)
+		device.reportThrough(n.stores[1])
+		time.Sleep(30 * time.Second)
+		if n.isWhole(0); asked.Load() < 2 {
+			w.Errorf("the token was asked after %d times", asked.Load())
+		}
 	})
 }
 

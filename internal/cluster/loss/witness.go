@@ -55,7 +55,9 @@ func (t *Tracker) checkToken(signer string, m timekeeper.Moment) error {
 		return nil
 	}
 	// A majority confirmed the moment, but only the signer is sure to have saved it, and new disks know nothing of it.
-	if _, answered := q.lacking[signer]; !answered && !q.byMost(func(r recollection) bool { return r.Liable }) {
+	if reply, answered := q.lacking[signer]; answered && !reply.Liable {
+		return nil
+	} else if !answered && !q.byMost(func(r recollection) bool { return r.Liable }) {
 		return errUnexplained
 	}
 	// A copy of the network founds an era of its own. So do stores that are restarted, and then rolled back to before that.
