@@ -43,6 +43,9 @@ type home interface {
 	judgeAll(*verdict.Policy)
 }
 
+// tellerAt has every teller by its number, and so keeps those numbers from being used again.
+var tellerAt = map[uint32]*record.Teller{}
+
 func main() {
 	share := flag.Int("share", 32, "run one part in this many of the storm, in as many fewer partitions")
 	only := flag.String("only", "", "run only this candidate")
@@ -214,7 +217,7 @@ func (p *inPebble) judgeAll(policy *verdict.Policy) {
 			fact, claims = string(k[:end]), claims[:0]
 		}
 		claims = append(claims, verdict.Claim{
-			Teller: record.TellerAt(be.Uint32(k[end+1:])), Lineage: verdict.Lineage(k[end+5]), Ref: string(k[end+6:]),
+			Teller: tellerAt[be.Uint32(k[end+1:])], Lineage: verdict.Lineage(k[end+5]), Ref: string(k[end+6:]),
 			Seq: be.Uint64(v), Confidence: v[42],
 			Stamp: record.Stamp{Era: record.Era(be.Uint64(v[8:])), Earliest: int32(be.Uint32(v[16:])), Latest: int32(be.Uint32(v[20:]))},
 			Value: record.Value{Mant: int64(be.Uint64(v[24:])), Kind: record.Kind(v[40]), Exp: int16(int8(v[41])), Text: string(v[43:])},
@@ -232,6 +235,7 @@ func pack(share int) (blocks []block) {
 		logs := make([][]record.Record, record.Partitions/share)
 		for i := range tellers {
 			tellers[i] = record.Intern(network, c.SourceName(i), "b1", "roads", treaty.ExampleLevel(network, c.Level(i)))
+			tellerAt[tellers[i].Index] = tellers[i]
 		}
 		for i := range names {
 			names[i] = c.ThingName(i)
