@@ -70,3 +70,47 @@ func TestThePastTrustsNoSourceThatHadBeenRevoked(t *testing.T) {
 		}
 	})
 }
+
+// Two of the stores that keep the journal of documents reach each other, but not the majority that takes a revocation.
+func TestThePastTrustsNoSourceWhoseRevocationItsJournalMissed(t *testing.T) {
+	t.Parallel()
+	for _, stores := range []int{5, 7} { // which get their leases in different ways
+		t.Run(fmt.Sprint(stores), func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				n := w.found("norvale", stores)
+				w.boot()
+				m := n.state().Map(n.name)
+				away := func(name string) bool { return slices.Contains(m.Replicas(0)[:2], name) }
+				part := func(cut memnet.Cut) {
+					for _, a := range n.stores {
+						for _, b := range append(slices.Clip(n.stores), n.gateway) {
+							if away(a.name) && !away(b.name) {
+								n.net.Cut(a.name, b.name, cut)
+								n.net.Cut(b.name, a.name, cut)
+							}
+						}
+					}
+				}
+				first := slices.IndexFunc(n.stores, func(s *machine) bool { return !away(s.name) })
+				n.stores[0], n.stores[first] = n.stores[first], n.stores[0] // which saves, revokes and tells the time
+				time.Sleep(5 * time.Second)
+				n.save(n.report("rogue", 2, thing, "open"))
+				time.Sleep(5 * time.Second)
+				trusted := n.now()
+				time.Sleep(5 * time.Second)
+				part(memnet.Reset)
+				w.must(n.stores[0].Store.Revoke(w.Context(), "rogue", true, true))
+				revoked := n.now()
+				time.Sleep(12 * time.Second)
+				part(memnet.Whole)
+				time.Sleep(10 * time.Second)
+				if f, err := n.api().Fact(w.Context(), thing, "status", client.KnownAt(trusted)); err != nil || !f.Clear {
+					w.Fatalf("before the revocation, it is said to have been %+v, %v", f, err)
+				}
+				if f, err := n.api().Fact(w.Context(), thing, "status", client.KnownAt(revoked)); err != nil || f.Clear {
+					w.Fatalf("once its only source was revoked, it is said to have been %+v, %v", f, err)
+				}
+			})
+		})
+	}
+}

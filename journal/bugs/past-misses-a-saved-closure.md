@@ -12,8 +12,10 @@
 
 **Fix.** The stamp follows the rounds of repair after which the replica held all that a majority did, which needs no new call. A read goes through the later checkpoints of all stores until one rules out any more. One that took over ten seconds to date is not saved.
 
-The journal of documents had the first and the third, and ignored a revocation that it had yet to note. It got the same fix. Among many stores it still goes by one partition's replicas, which may all have missed a revocation for a few seconds.
+The journal of documents had the first and the third, and ignored a revocation that it had yet to note. It got the same fix.
+That was not enough among five stores or more, where a majority of the journal's replicas can be cut off together while the rest take a revocation. Their rounds of repair went on dating the journal, so the whole cut had a sure all-clear.
+The stamp now also begins no later than the recorder's lease did, and an entry is saved only under a lease. Both use what an idle network already knows.
 
 **Cost.** When another store takes over a partition's checkpoints, or partitions move, the things that change next are unsure back to the checkpoint before.
 
-**Test.** `TestARecorderThatIsBehindGivesThePastNoAllClear`, for the first cause, and `TestThePastTrustsNoSourceThatHadBeenRevoked`.
+**Test.** `TestARecorderThatIsBehindGivesThePastNoAllClear`, for the first cause, `TestThePastTrustsNoSourceThatHadBeenRevoked` and `TestThePastTrustsNoSourceWhoseRevocationItsJournalMissed`.

@@ -113,6 +113,16 @@ func (h *Holder) CurrentSince(t time.Time) bool {
 	return h.current.reaches(t) || len(h.Peers.Layout().Now.Stores) <= peers.FewStores && h.polledSince(t)
 }
 
+// Age returns how long ago this store was last current, if that is within a lease. It makes no call.
+func (h *Holder) Age() (age time.Duration, leased bool) {
+	now := time.Now()
+	h.CurrentSince(now) // which counts the latest rounds of repair
+	if !h.current.reaches(now.Add(-h.Board.Lease())) {
+		return 0, false
+	}
+	return time.Since(*h.current.at.Load()), true
+}
+
 // Current returns once this store has every revocation, and whatever else governs, that was published before the call.
 func (h *Holder) Current(ctx context.Context) error {
 	now, lease := time.Now(), h.Board.Lease()

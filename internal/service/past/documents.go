@@ -80,15 +80,17 @@ type registrar struct {
 }
 
 func (r *registrar) look(ctx context.Context, s *Service) error {
-	looked := r.since
-	if until := s.caughtUp(journalPartition); until.compare(looked) > 0 { // a round of repair brings documents too
-		looked = until
-	}
-	state := s.store.Board.State()
-	if state == r.state {
+	// A document is published on a majority of all the stores, which may include none of the journal's. Only a lease rules that out.
+	until := slices.MinFunc([]Time{s.caughtUp(journalPartition), tickBefore(store.CurrentAsOf(s.store))}, Time.compare)
+	looked := slices.MaxFunc([]Time{r.since, until}, Time.compare)
+	if s.store.Board.State() == r.state {
 		r.since = looked
 		return nil
 	}
+	if err := s.store.Current(ctx); err != nil { // a read takes an entry to have all that was published long before its date
+		return err
+	}
+	state := s.store.Board.State()
 	if r.saved == nil {
 		saved := map[shortID]bool{}
 		if _, err := readJournal(ctx, s.store, documentsThing, documentsFormat, false, func(e documentsEntry, _ *record.Record) {

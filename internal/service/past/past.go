@@ -131,19 +131,18 @@ func (s *Service) now(ctx context.Context) (Time, error) {
 }
 
 // lately returns a time that has just passed by this store's own clock, or zero if it has none.
-func (s *Service) lately() Time {
-	if now, known := s.store.Keeper.ExactEstimate(); known {
-		return Time{Era: now.Era, MS: now.MS - timeline.TickMS}
-	}
-	return Time{}
-}
+func (s *Service) lately() Time { return tickBefore(s.store.Keeper.ExactEstimate()) }
 
 // caughtUp returns a time before which this replica lacks nothing that a majority of a partition's held, or zero.
 func (s *Service) caughtUp(p record.Partition) Time {
-	if until, known := store.CaughtUpTo(s.store, p); known {
-		return Time{Era: until.Era, MS: until.MS - timeline.TickMS}
+	return tickBefore(store.CaughtUpTo(s.store, p))
+}
+
+func tickBefore(t timeline.Instant, known bool) Time {
+	if !known {
+		return Time{}
 	}
-	return Time{}
+	return Time{Era: t.Era, MS: t.MS - timeline.TickMS}
 }
 
 // entry returns a record of something that came between two times. The first may be zero.
