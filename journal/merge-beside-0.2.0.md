@@ -1,11 +1,83 @@
 # The full storm beside release 0.2.0
 
+## For release 0.3.0, beside both earlier releases
+
+A model timed release 0.2.0 (`1d8e3fed`), `08e7b845` and release 0.1.0 (`a58d540`) on a virtual machine of 32 AMD EPYC cores that ran nothing else, on one new seed. Later commits were not timed.
+Each build saved the storm once with its own drill, and then the three merged in turn from their snapshots.
+
+    entente drill --scale 1 --seed 52361 --step 2h --sample 500 --dir D --link open --writes 5 --reads 1
+    entente drill --scale 1 --seed 52361 --step 2h --sample 500 --dir D --again --link fibre --writes 5000 --reads 1000
+
+### The merge under traffic
+
+The runs are in order. All nine passed their checks, and no call failed.
+
+| Build | Merge, s | Wire, s | Core-seconds | Writes, ms: median; 99%; slowest | Reads | Peak, MiB |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0.2.0 | 25.2 | 12.1 | 681 | 56; 252; 569 | 45; 270; 583 | 1,482 |
+| `08e7b845` | 17.9 | 11.6 | 448 | 23; 67; 172 | 10; 52; 157 | 1,246 |
+| 0.1.0 | 14.1 | 11.3 | 328 | 15; 45; 144 | 8; 34; 121 | 2,749 |
+| 0.2.0 | 27.6 | 12.1 | 752 | 63; 287; 659 | 51; 307; 612 | 1,518 |
+| `08e7b845` | 19.7 | 11.6 | 491 | 25; 84; 206 | 11; 62; 144 | 1,290 |
+| 0.1.0 | 15.8 | 11.3 | 372 | 18; 56; 107 | 9; 42; 111 | 2,782 |
+| 0.2.0 | 34.0 | 12.1 | 926 | 93; 598; 1,455 | 74; 483; 1,315 | 1,556 |
+| `08e7b845` | 21.3 | 11.6 | 525 | 27; 102; 243 | 13; 76; 251 | 1,329 |
+| 0.1.0 | 16.4 | 11.3 | 385 | 17; 68; 149 | 10; 49; 125 | 2,775 |
+
+| `08e7b845`, by the medians | Over 0.2.0 | Target | Over 0.1.0 |
+| --- | --- | --- | --- |
+| The merge | 0.71 | 1.25 times the wire's time: **missed**, at 1.70 | 1.25 |
+| The stores' core-seconds | 0.65 | A half: **missed** | 1.32 |
+| Writes, 99% | 0.29 | A quarter: **missed** | 1.5 |
+| Reads, 99% | 0.20 | A quarter: met | 1.5 |
+| A store's peak memory | 0.85 | | 0.46 |
+
+**Release 0.1.0 was the fastest in every round.** A store's disk holds 18.5 bytes an observation, against 18.3 to 18.7 in 0.2.0 and 8.7 in 0.1.0.
+
+Every build slowed from round to round, so compare within a round. The host's other tenants may be why: over the last two runs of each round, the processors waited 0.8, 7.8 and 11.9 s for the host.
+The last figure includes one more run of `08e7b845`, with `--kill-store`. It passed, in 17.0 s and 375 core-seconds, with 99% of writes in 67 ms and of reads in 51 ms. No call failed, and the slowest read took 2.2 s.
+A paused store and a series of storms were not timed.
+
+### Saving the storm
+
+Each build ran once, in this order. The stores' processor time was read with `ps` until the snapshot began. The newest drill's own figure was 4,761.
+
+| | 0.2.0 | `08e7b845` | 0.1.0 |
+| --- | --- | --- | --- |
+| Saving; then packing | 444 s; 39 s | 186 s; 33 s | 154 s; 30 s |
+| The stores' core-seconds | 10,466 | 4,757 | 4,826 |
+| For each report | 87 µs | 40 µs | 40 µs |
+| The quiet merge on `open` after it | 14.9 s; 373 core-seconds | 12.0 s; 293 | 12.4 s; 271 |
+| A store's peak memory through both | 1,806 MiB | 1,728 MiB | 2,860 MiB |
+
+A time limit of 560 s stopped 0.2.0's drill after its quiet merge, so that merge is unchecked. The other two passed.
+Release 0.2.0 saved another seed's storm in 339 s (below), so this one pair may overstate the gain.
+
+### Did the last changes slow anything?
+
+None was seen to. `f2f813be` and `c948d7e4` ran in turn on a machine of the same kind, and every check passed. A quarter of the storm was saved and merged as above, with `--scale 0.25 --seed 31877`.
+The last row is [the small merge among 96 stores](many-stores.md#where-it-stands), with `--seed 31878`.
+
+| | `f2f813be` | `c948d7e4` |
+| --- | --- | --- |
+| Saving, once | 36.4 s; 1,206 core-seconds | 30.7 s; 978 |
+| The merge under traffic, s, of which the wire needs 3.0 | 6.1, 5.9, 5.6 | 5.7, 5.7, 5.5 |
+| Its core-seconds | 140, 137, 129 | 129, 131, 125 |
+| Writes, 99%, ms | 64, 55, 56 | 47, 69, 57 |
+| Reads, 99%, ms | 43, 45, 42 | 32, 38, 36 |
+| A store's peak memory, MiB | 898, 919, 888 | 875, 920, 945 |
+| Among 96 stores, core-seconds | 97, 66, 62 | 67, 66, 64 |
+
+Single runs of 66 and 92 core-seconds had suggested a regression among 96 stores. The older build alone varies that much.
+
+## Earlier, at `cbf7fb5f`
+
 A model timed `1d8e3fed` and `cbf7fb5f` on an idle virtual machine of 32 AMD EPYC cores, on one new seed. Every check passed.
 
     entente drill --scale 1 --seed 10853 --step 2h --sample 500 --dir D --link open --writes 5 --reads 1
     entente drill --scale 1 --sample 500 --dir D --again --link fibre --writes 5000 --reads 1000
 
-## The merge
+### The merge
 
 The runs are in order. The wire needed 12.0 s in each, for 7.5 bytes an observation. No summary was sent, so the picture's time was the merge's. The processors waited under a second for the host in each run.
 
@@ -24,7 +96,7 @@ The 99th percentiles are 0.30 and 0.27 of what they were, for a quarter, which o
 Traffic lasts as long as the merge, so the shorter merge also served about 30% fewer calls. That is part of the fall in core-seconds.
 These runs do not tell single changes apart. [The pass](import-pass.md) has the roofline, and [judging](cold-claims.md), [the writer's step](ingest-at-the-writer.md) and [scheduling](calls-ahead-of-bulk-work.md) have their own gains.
 
-## Saving
+### Saving
 
 Each build ran once, the older first. The stores' processor time was read with `ps` until the snapshot began, since release 0.2.0's drill does not report it. The newer drill's own figure was 7,404.
 
