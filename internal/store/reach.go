@@ -4,7 +4,6 @@ import (
 	"example.org/entente/internal/federation/freshness"
 	"example.org/entente/internal/federation/summarysync"
 	"example.org/entente/internal/model/record"
-	"example.org/entente/internal/model/sharing"
 	"example.org/entente/internal/model/watermark"
 )
 
@@ -12,10 +11,7 @@ func newMeter(s *Store) *freshness.Meter {
 	return &freshness.Meter{
 		Summaries: s.summaries, ImportPoint: s.importPoint, Order: s.Keeper.Order,
 		Partners: func() []string { return s.Board.State().Partners() }, Link: s.Routes.Link, Relayed: s.catalog.IsRelayed,
-		Partial: func(partner string) []string {
-			kinds := s.Board.State().Sharing().Partial(partner, s.home)
-			return kinds[:min(len(kinds), sharing.MostKinds)] // so that no partner can swell every answer
-		},
+		Partial: func(partner string) []string { return s.Board.State().Sharing().PartialShown(partner, s.home) },
 		ImportPoints: func(parts []record.Partition) freshness.Reach {
 			r := freshness.Reach{Imports: map[string]point{}}
 			s.standing.SharedCourses(s.Board.State().Others(), parts, r.SetCourse)

@@ -99,6 +99,9 @@ func TestLinksAndThePastHeedARule(t *testing.T) {
 			if w.must(err); f.Partial != partial || f.Clear == partial || !excluded.fact("bridge/ours").Hazard {
 				w.Errorf("at %v: %s", at, f.Sentence)
 			}
+			if kinds := f.Imports[origin.name].Partial; (len(kinds) > 0) != partial {
+				w.Errorf("at %v, the import point leaves out %q", at, kinds)
+			}
 		}
 	})
 }

@@ -66,6 +66,12 @@ func (r *Rules) Partial(origin, reader string) []string {
 	return kinds
 }
 
+// PartialShown is as much of Partial as an answer lists, so that no partner can swell every answer.
+func (r *Rules) PartialShown(origin, reader string) []string {
+	kinds := r.Partial(origin, reader)
+	return kinds[:min(len(kinds), MostKinds)]
+}
+
 // An Omission names a kind that an import point leaves out, and the edits of its origin's rule that then stood. It has OmissionBits.
 type Omission uint64
 

@@ -11,6 +11,7 @@ import (
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/sharing"
 	"example.org/entente/internal/model/verdict"
 	"example.org/entente/internal/model/watermark"
 	"example.org/entente/internal/platform/rpc"
@@ -28,6 +29,8 @@ type When struct {
 	// Cuts are those of them before which the partner's reports had been coming.
 	Cuts  []Since `cbor:",omitempty"`
 	Stale bool    `cbor:",omitempty"` // the journal may be read without a majority
+
+	rules *sharing.Rules // of that time, at the store that resolved it
 }
 
 // Since is all of a network's records and revocations that came after a time.
@@ -54,7 +57,7 @@ func (s *Service) Resolve(ctx context.Context, label time.Time, stale bool) (w W
 	}
 	known = &answer.Known{At: label.UTC()}
 	if c, err = s.charterAt(ctx, w.At, stale, known); err == nil {
-		w.Policy, w.Stale = c.Policy.Version, stale
+		w.Policy, w.Stale, w.rules = c.Policy.Version, stale, c.State.Sharing()
 	}
 	return w, c, known, err
 }
@@ -133,6 +136,7 @@ func (s *Service) Label(fresh answer.Freshness, w When, known *answer.Known, lab
 		}
 		at := shared.At.Label()
 		then := answer.Import{Link: now.Link, Relayed: now.Relayed, AsOf: at, PictureAsOf: at, UrgentAsOf: at}
+		then.Partial = w.rules.PartialShown(network, s.store.Identity.Network)
 		if at != nil {
 			then.Era, then.PictureEra = shared.At.Era.Name(), shared.At.Era.Name()
 		}

@@ -27,7 +27,7 @@ func New(n *admin.Network) (*Flooder, error) {
 	return &Flooder{*n, store}, err
 }
 
-// Kinds returns the kinds of document that have a budget.
+// Kinds returns the kinds of document that have a budget, except for sharing rules, which Fill also takes.
 func Kinds() []string {
 	return []string{"statement", "revocation", "settled", "pause-2", "roster", "treaty", "treaty-signature", "treaty-refusal", "credential", "retirement", "site"}
 }
@@ -47,6 +47,8 @@ func (f *Flooder) Document(kind string, i int) metadata.Document {
 		body = map[string]any{"node": name, "role": trust.RoleGateway, "key": trust.PublicKey{1}}
 	case "treaty-signature", "treaty-refusal":
 		body["treaty"] = name
+	case "share":
+		body = map[string]any{"kind": "substation", "nonce": name}
 	case "site":
 		held := state.GoverningDocuments(false)[0].ID() // every node has it, so none stands down
 		body = map[string]any{"number": 1, "addresses": held[:]}
