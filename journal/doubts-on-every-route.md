@@ -2,7 +2,8 @@
 
 A model acting as tester found facts that were queued in `/v1/fact`, and clear in a bundle, in a GIS or to a follower. Each route had added the doubts by hand.
 
-What a twin holds against a fact is now decided in one function, `Reader.against`, and applied by one type, `answer.Doubt`. A single function from a stored
+What a twin holds against a fact is now decided in one function, `Group.doubt`, and applied by one, `answer.Doubt.Raise`. Both see only an `answer.Caution`, which a list's row and a single verdict each give.
+Rows once had their own copy of the second step, because they are stored as bits. A single function from a stored
 row to an answer was the first idea, and was not built: a bundle has no stored row, and a queue must know the doubts before it reads its rows.
 So the guard is a test. `test/doubts` reads through every route under a twin, a home-only twin, a summary, a lost majority and a loss, and fails if the API's description
 has a route for readers that it does not know. A webhook is one of its routes.

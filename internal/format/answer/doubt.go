@@ -1,8 +1,11 @@
 package answer
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
+
+	"example.org/entente/internal/model/record"
 )
 
 const reasonIncompleteSummary = "incomplete-summary"
@@ -35,15 +38,34 @@ func (d Doubt) Reason() string {
 	return ReasonTwin
 }
 
+// A Caution is all of an answer that its doubts depend on, or change.
+type Caution struct {
+	Value                   record.Value
+	Rank                    int
+	Hazard, Clear, HomeOnly bool // Clear is so whatever its age
+}
+
+// Caution returns that of a fact.
+func (s *Summary) Caution() Caution {
+	return Caution{Value: s.Value, Rank: s.Rank, Hazard: s.Hazard, Clear: s.ClearButForAge(), HomeOnly: s.HomeOnly}
+}
+
+// Raise returns what the doubt makes of an answer that shows no hazard.
+func (d Doubt) Raise(c Caution) Caution {
+	c.Rank, c.Clear, c.HomeOnly = cmp.Or(c.Rank, d.Rank), false, c.HomeOnly || d.HomeOnly
+	return c
+}
+
 // Flag queues a fact, unless it shows a hazard itself.
 func (d Doubt) Flag(s *Summary) {
 	if s.Hazard {
 		return
 	}
 	if s.Rank == 0 {
-		s.Rank, s.Case = d.Rank, s.CaseID().String()
+		s.Case = s.CaseID().String()
 	}
-	s.Clear, s.Reasons, s.HomeOnly = false, append(slices.Clip(s.Reasons), d.Reason()), s.HomeOnly || d.HomeOnly
+	c := d.Raise(s.Caution())
+	s.Rank, s.Clear, s.HomeOnly, s.Reasons = c.Rank, c.Clear, c.HomeOnly, append(slices.Clip(s.Reasons), d.Reason())
 }
 
 // Explain is Flag for a verdict, whose sentence then says why.

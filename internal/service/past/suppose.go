@@ -260,8 +260,6 @@ func stateIn(g *picture.Group, attribute string) (_ answer.State, homeOnly bool)
 		return answer.Unreported, false
 	}
 	v := &verdicts[0]
-	if d, doubted := g.Doubt(v); doubted {
-		d.Flag(&v.Summary)
-	}
+	g.Heed(v)
 	return v.State(), v.HomeOnly
 }

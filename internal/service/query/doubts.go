@@ -12,13 +12,6 @@ import (
 // An answer carries doubts that the rule cannot know of, since they are no claims on its fact. Those of twins and links
 // are found by picture.Group.Doubt, and that of a summary here. answer.Doubt says what each does to an answer.
 
-// heedDoubts queues a verdict for what the rest of its thing's group holds against it.
-func heedDoubts(group *picture.Group, v *answer.Verdict) {
-	if d, doubted := group.Doubt(v); doubted {
-		d.Explain(v)
-	}
-}
-
 // Doubts returns, by attribute, the doubts about some verdicts that have just been reached from a thing's proofs, and
 // amends their freshness. Verdicts that are for abroad also get the doubts that a partner has, which come first.
 func (r *Reader) Doubts(ctx context.Context, thing string, from Proofs, verdicts []answer.Verdict, abroad, stale bool, fresh *answer.Freshness) (map[string]answer.Doubt, error) {

@@ -51,7 +51,7 @@ func (ask factAsk) readFrom(group *picture.Group, fresh answer.Freshness) thingR
 		read.links = append(read.links, pairOf(ask.Key.Thing, p))
 	}
 	for i := 0; i < len(read.verdicts) && !ask.alone; i++ {
-		heedDoubts(group, &read.verdicts[i])
+		group.Heed(&read.verdicts[i])
 	}
 	return read
 }

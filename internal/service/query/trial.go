@@ -15,7 +15,7 @@ func (r *Reader) Trial(ctx context.Context, records []record.Record) (answer.Ver
 	if len(verdicts) == 0 {
 		return answer.Verdict{}, missed
 	}
-	heedDoubts(group, &verdicts[0])
+	group.Heed(&verdicts[0])
 	return verdicts[0], r.excuse(missed, verdicts, false, new(answer.Freshness))
 }
 

@@ -136,7 +136,7 @@ func (g *Group) othersLeaveRoom() (unsafe, atHome bool) {
 		if ids := g.graph.Joint(place); ids != g.joint && ids.First() == place {
 			for _, attribute := range g.attributes(ids) {
 				if r := g.rival(ids, attribute); r.unsafe {
-					unsafe, atHome = true, atHome || r.homeOnly
+					unsafe, atHome = true, atHome || r.HomeOnly
 				}
 			}
 		}
@@ -165,10 +165,10 @@ func (d *drafter) addRow(a *Amendment, notes *memo, g, abroad *Group, attribute 
 		return
 	}
 	f := b.weigh(g.policy)
-	r, fact := amendedRow{attribute: attribute, outcome: f.outcome(), authorities: d.names.clone(b.authorities.names)}, factMemo{Attribute: attribute}
-	if doubt, doubted := g.doubt(attribute, b.gist(&f)); doubted {
+	heeded, doubt, doubted := g.heededRow(b, attribute, &f)
+	r, fact := amendedRow{attribute: attribute, outcome: heeded, authorities: d.names.clone(b.authorities.names)}, factMemo{Attribute: attribute}
+	if doubted {
 		fact.Reason, r.reason = doubt.Reason(), xxh3.HashString(doubt.Reason())
-		r.heed(doubt)
 	}
 	r.detail = mix(mix(f.hash, b.details[f.leadClaim].hash), uint64(r.inputs))
 	for _, name := range r.authorities {
@@ -192,28 +192,15 @@ func (d *drafter) addRow(a *Amendment, notes *memo, g, abroad *Group, attribute 
 // goneRow is that of a fact with no inputs, which no list shows.
 var goneRow = row{outcome: outcome{value: record.Value{Kind: record.Withdrawn}}}
 
-// heed does to a row what answer.Doubt.Flag does to a summary.
-func (o *outcome) heed(d answer.Doubt) {
-	if o.rank == 0 {
-		o.rank = uint16(d.Rank)
-	}
-	if o.concern == verdict.AllClear || o.concern == verdict.SafeReading {
-		o.concern = verdict.Unlisted
-	}
-	o.marks = o.marks&^showsClear | isEscalated | mark(d.HomeOnly, revealsHome)
-}
-
 func (g *Group) sharedRow(b *bench, attribute string) (s sharedRow) {
 	if !g.pool(b, g.joint, attribute) {
 		return s
 	}
 	f := b.weigh(g.policy)
-	r := f.outcome()
 	s.Summary, s.Authorities = new(b.present(g.policy, &f, Span{Offset: int(f.inputs)}).Summary), slices.Clone(b.authorities.names)
-	var d answer.Doubt
-	if d, s.Doubted = g.doubt(attribute, b.gist(&f)); s.Doubted {
+	r, d, doubted := g.heededRow(b, attribute, &f)
+	if s.Doubted = doubted; doubted {
 		d.Flag(s.Summary)
-		r.heed(d)
 	}
 	s.Rule, s.Concern, s.Due = r.rule, r.concern, r.due
 	return s

@@ -145,9 +145,7 @@ func (g *Group) outcome(attribute string) answer.Outcome {
 	if len(verdicts) == 0 {
 		return answer.Outcome{Status: verdict.Unknown.String(), Value: goneRow.value, Rule: verdict.NoEvidence.String()}
 	}
-	if d, doubted := g.Doubt(&verdicts[0]); doubted {
-		d.Flag(&verdicts[0].Summary)
-	}
+	g.Heed(&verdicts[0])
 	return verdicts[0].Outcome()
 }
 

@@ -23,12 +23,11 @@ type rival struct {
 	gist
 }
 
-// A gist is what a doubt needs of a verdict.
+// A gist is what a doubt needs of a rival.
 type gist struct {
-	value                                    record.Value
-	hazard, clear, settled, queued, homeOnly bool
-	unsafe                                   bool // see Row.Unsafe
-	rulings                                  []settling
+	answer.Caution
+	settled, queued bool
+	unsafe          bool // see Row.Unsafe
 }
 
 // A settling is a ruling that settles a fact.
@@ -38,17 +37,17 @@ type settling struct {
 }
 
 func (b *bench) gist(f *finding) gist {
-	s := gist{
-		value: f.Value, hazard: f.Hazard, clear: f.Concern == verdict.AllClear, settled: f.Status == verdict.Settled, queued: f.Rank > 0,
-		homeOnly: f.reveals, unsafe: leavesRoom(f.Concern),
-	}
+	return gist{Caution: f.caution(), settled: f.Status == verdict.Settled, queued: f.Rank > 0, unsafe: leavesRoom(f.Concern)}
+}
+
+func (b *bench) settlings(f *finding) (rulings []settling) {
 	for i := 0; f.Rule == verdict.Ruled && i < len(b.entry.Claims); i++ {
 		if c := &b.entry.Claims[i]; f.Inputs[i].Role == verdict.RoleRuling {
 			weighed, _ := record.Weighed(c.Ref)
-			s.rulings = append(s.rulings, settling{weighed, c.Extra.Cites})
+			rulings = append(rulings, settling{weighed, c.Extra.Cites})
 		}
 	}
-	return s
+	return rulings
 }
 
 // eachRival visits the ids and the attribute of each rival of a fact.
@@ -79,22 +78,22 @@ func (g *Group) rival(ids sameas.Set, attribute string) gist {
 	defer poolingBenches.GiveBack(b)
 	g.pool(b, ids, attribute)
 	s, place := b.gist(new(b.weigh(g.policy))), g.choice(ids)
-	if s.homeOnly = s.homeOnly || place.shown != place.shared; len(g.rivals) < remembered {
+	if s.HomeOnly = s.HomeOnly || place.shown != place.shared; len(g.rivals) < remembered {
 		g.rivals = append(g.rivals, rival{ids, attribute, s})
 	}
 	return s
 }
 
 // weighed reports whether each ruling that settles a fact names every input of a rival. Their authors have then seen them.
-func (g *Group) weighed(own *gist, ids sameas.Set, attribute string) bool {
-	if len(own.rulings) == 0 {
+func (g *Group) weighed(rulings []settling, ids sameas.Set, attribute string) bool {
+	if len(rulings) == 0 {
 		return false
 	}
 	b := takeFrom(&poolingBenches)
 	defer poolingBenches.GiveBack(b)
 	g.pool(b, ids, attribute)
 	inputs := b.weigh(g.policy).Inputs
-	for _, ruling := range own.rulings {
+	for _, ruling := range rulings {
 		named := make(map[record.ID]bool, len(ruling.weighed))
 		for _, id := range ruling.weighed {
 			named[id] = true
@@ -109,33 +108,33 @@ func (g *Group) weighed(own *gist, ids sameas.Set, attribute string) bool {
 }
 
 // threatens reports whether a rival shows more danger than a fact that shows no hazard.
-func threatens(rule *treaty.Rule, rival, own *gist) bool {
+func threatens(rule *treaty.Rule, rival *gist, own answer.Caution) bool {
 	switch {
-	case rival.hazard:
+	case rival.Hazard:
 		return true
-	case own.clear:
-		return rival.queued || !rival.clear && rival.settled
+	case own.Clear:
+		return rival.queued || !rival.Clear && rival.settled
 	}
-	return !own.queued && rule.Sense(own.value) == treaty.Clear && (rival.queued || rule.Sense(rival.value).Warns())
+	return own.Rank == 0 && rule.Sense(own.Value) == treaty.Clear && (rival.queued || rule.Sense(rival.Value).Warns())
 }
 
 // doubt returns what the rest of the group holds against a verdict of this id's.
-func (g *Group) doubt(attribute string, own gist) (d answer.Doubt, doubted bool) {
-	if own.hazard {
+func (g *Group) doubt(attribute string, own answer.Caution, rulings []settling) (d answer.Doubt, doubted bool) {
+	if own.Hazard {
 		return d, false
 	}
 	id := g.graph.IDs[g.place]
 	rule := func() *treaty.Rule { return g.policy.Rule(record.FoldThing(id), attribute) }
 	best := 0 // a shareable rival comes first, so that a partner is told of it, and then a hazard
 	consider := func(rival gist, doubt answer.Doubt) {
-		if n := 1 + int(mark(!rival.homeOnly, 2)|mark(rival.hazard, 1)); n > best && threatens(rule(), &rival, &own) {
+		if n := 1 + int(mark(!rival.HomeOnly, 2)|mark(rival.Hazard, 1)); n > best && threatens(rule(), &rival, own) {
 			best, d = n, doubt
-			d.HomeOnly = rival.homeOnly
+			d.HomeOnly = rival.HomeOnly
 		}
 	}
 	var unweighed sameas.Set
 	g.eachRival(attribute, func(ids sameas.Set, other string) {
-		if !g.weighed(&own, ids, other) {
+		if !g.weighed(rulings, ids, other) {
 			if consider(g.rival(ids, other), g.doubtOf(ids, other)); other == attribute {
 				unweighed |= ids
 			}
@@ -148,7 +147,7 @@ func (g *Group) doubt(attribute string, own gist) (d answer.Doubt, doubted bool)
 			}
 		}
 	}
-	if without, split := g.withoutSplitRulings(attribute, &own); split {
+	if without, split := g.withoutSplitRulings(attribute, rulings); split {
 		consider(without, answer.Doubt{Link: answer.LinkSplit})
 	}
 	if g.graph.Oversize {
@@ -171,7 +170,7 @@ func (g *Group) doubtOf(ids sameas.Set, attribute string) (d answer.Doubt) {
 
 // withoutSplitRulings judges a fact without the rulings that were made on it together with ids which it is no longer judged with.
 // It returns false if there are none, or if another ruling settles the fact.
-func (g *Group) withoutSplitRulings(attribute string, own *gist) (_ gist, split bool) {
+func (g *Group) withoutSplitRulings(attribute string, rulings []settling) (_ gist, split bool) {
 	isSplit := func(c run.Claim) bool {
 		return c.Lineage == verdict.Ruling && c.Value.Kind != record.Withdrawn && g.hasSplitSince(c.Extra.Cites)
 	}
@@ -180,7 +179,7 @@ func (g *Group) withoutSplitRulings(attribute string, own *gist) (_ gist, split 
 		at, held := facts.find(attribute)
 		split = split || held && slices.ContainsFunc(facts[at].Claims, isSplit)
 	}
-	if !split || slices.ContainsFunc(own.rulings, func(r settling) bool { return !g.hasSplitSince(r.cites) }) {
+	if !split || slices.ContainsFunc(rulings, func(r settling) bool { return !g.hasSplitSince(r.cites) }) {
 		return gist{}, false
 	}
 	b := takeFrom(&poolingBenches)
@@ -202,20 +201,6 @@ func (g *Group) hasSplitSince(cites string) bool {
 		place, found := slices.BinarySearch(g.graph.IDs, id)
 		return !found || !g.joint.Has(place)
 	})
-}
-
-// Doubt returns what the rest of the group holds against a verdict on the id, which need not be the group's own.
-func (g *Group) Doubt(v *answer.Verdict) (answer.Doubt, bool) {
-	own := gist{value: v.Value, hazard: v.Hazard, clear: v.ClearButForAge(), queued: v.Rank > 0}
-	if v.Rule == verdict.Ruled.String() {
-		b := takeFrom(&poolingBenches)
-		defer poolingBenches.GiveBack(b)
-		g.pool(b, g.joint, v.Attribute)
-		own.rulings = b.gist(new(b.weigh(g.policy))).rulings
-	}
-	d, doubted := g.doubt(v.Attribute, own)
-	d.Twin = answer.Key{Thing: strings.Clone(d.Twin.Thing), Attribute: strings.Clone(d.Twin.Attribute)}
-	return d, doubted
 }
 
 // RivalInputs returns the inputs of a fact's twins and of the ids that may be its own, for a ruling to name.
