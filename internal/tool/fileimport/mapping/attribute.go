@@ -220,10 +220,7 @@ func (m *Mapping) Follows(a, b time.Time) bool {
 }
 
 // SameDay reports whether two times have one date in the mapping's zone.
-func (m *Mapping) SameDay(a, b time.Time) bool {
-	a, b = a.In(m.Calendar.Zone), b.In(m.Calendar.Zone)
-	return a.Year() == b.Year() && a.YearDay() == b.YearDay()
-}
+func (m *Mapping) SameDay(a, b time.Time) bool { return m.Noon(a).Equal(m.Noon(b)) }
 
 // When reads the time of a row or a file, which cannot be after now.
 func (m *Mapping) When(c table.Cell, now time.Time) (time.Time, error) {

@@ -134,8 +134,8 @@ func (m *Mapping) until(c table.Cell) (time.Time, error) {
 		return time.Time{}, nil
 	}
 	t, dateOnly, err := m.instant(c)
-	if year, month, day := t.In(m.Calendar.Zone).Date(); dateOnly {
-		t = time.Date(year, month, day, 0, 0, 0, 0, m.Calendar.Zone)
+	if dateOnly {
+		t, _ = m.Day(t)
 	}
 	if _, fits := record.UntilOf(t); !fits {
 		t = time.Time{}

@@ -90,7 +90,7 @@ func refuseRowsAbove(text []byte, h *header, separator rune, yield func(*Row) er
 	records := newReader(bytes.NewReader(text), separator)
 	for records.InputOffset() < int64(len(text)) {
 		record, err := records.Read()
-		if err != nil || records.InputOffset() == int64(len(text)) || !h.readsAsData(record) || h.isShortTitle(record) || h.isComment(record) {
+		if err != nil || records.InputOffset() == int64(len(text)) || !h.readsAsData(record) || h.isPreamble(record) {
 			continue
 		}
 		line, _ := records.FieldPos(0)
@@ -104,10 +104,11 @@ func refuseRowsAbove(text []byte, h *header, separator rune, yield func(*Row) er
 // comment matches the start of a line of a preamble, and no id such as #12.
 var comment = regexp.MustCompile(`^#(#|\s+[^\d\s]|\s*$)`)
 
-// isComment reports whether a record is marked as a comment, and has no cell that is known to be a value.
-func (h *header) isComment(record []string) bool {
-	_, fit, _ := h.weigh(h.fill(make([]Cell, len(h.places)), record))
-	return !fit && comment.MatchString(record[0])
+// isPreamble reports whether a record is a title, with too few cells for a row and one that no row could have,
+// or is marked as a comment, and has no cell that is known to be a value.
+func (h *header) isPreamble(record []string) bool {
+	_, fit, unfit := h.weigh(h.fill(make([]Cell, len(h.places)), record))
+	return unfit && len(record) < h.width || !fit && comment.MatchString(record[0])
 }
 
 // isRemark reports whether a record is a remark, and no row that has other separators or is wholly in quotes.

@@ -33,7 +33,7 @@ var (
 )
 
 // checkResults returns what is wrong with the stored results of the wanted columns' formulas.
-func (s *sheet) checkResults(zipped []byte) map[address]error {
+func (s *sheet) checkResults() map[address]error {
 	cells, faults := s.formulaCells(), map[address]error{}
 	if len(cells) == 0 {
 		return nil
@@ -44,7 +44,7 @@ func (s *sheet) checkResults(zipped []byte) map[address]error {
 		}
 		return faults
 	}
-	inputs, err := newPrecedents(s.book, zipped)
+	inputs, err := newPrecedents(s.book)
 	stored := make([]string, len(cells))
 	for i := 0; i < len(cells) && err == nil; i++ {
 		stored[i], err = s.book.GetCellValue(s.name, cells[i].String(), raw)
@@ -137,11 +137,11 @@ type reference struct {
 	span
 }
 
-func newPrecedents(book *excelize.File, zipped []byte) (*precedents, error) {
+func newPrecedents(book *excelize.File) (*precedents, error) {
 	p := &precedents{book, map[string]*worksheet{}, map[string][]string{}, map[string]map[[2]string]int{}, map[reference]map[string][]int{}, map[reference]error{}, leastReads}
 	padding := 0
 	for _, listed := range book.WorkBook.Sheets.Sheet {
-		w, err := readWorksheet(zipped, listed.ID, func(int) bool { return false })
+		w, err := readWorksheet(book, listed.ID, func(int) bool { return false })
 		if err != nil {
 			return nil, fmt.Errorf("sheet %q: %w", listed.Name, err)
 		}
@@ -194,7 +194,7 @@ func (p *precedents) search(w *worksheet) error {
 // respell gives a cell another formula. The library would take away those of the cells that share it.
 func (p *precedents) respell(sheet string, at address, text string) (err error) {
 	w := p.sheets[strings.ToLower(sheet)]
-	if group, leads := w.leaders[at]; leads {
+	if group := w.groups[at]; w.leaders[at] {
 		if p.search(w) != nil {
 			return errTooCostly
 		}

@@ -140,12 +140,6 @@ func (h *header) weigh(cells []Cell) (filled int, fit, unfit bool) {
 	return filled, fit, unfit
 }
 
-// isShortTitle reports whether a record has too few cells for a row, and one that no row could have.
-func (h *header) isShortTitle(record []string) bool {
-	_, _, unfit := h.weigh(h.fill(make([]Cell, len(h.places)), record))
-	return unfit && len(record) < h.width
-}
-
 // showsAShift reports whether the last attribute's column takes only some values, so that
 // a cell which is split before it would make the row a wrong one.
 func (h *header) showsAShift() bool {

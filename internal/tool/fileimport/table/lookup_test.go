@@ -1,9 +1,9 @@
 package table
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"strings"
 	"testing"
@@ -22,9 +22,8 @@ func TestANarrowedLookUpGivesTheSameResult(t *testing.T) {
 				err = errors.Join(err, book.SetSheetRow(sheet, address{row + 1, 0}.String(), &[]any{values[random.IntN(len(values))], 1 << row}))
 			}
 		}
-		var zipped bytes.Buffer
-		err = errors.Join(err, book.Write(&zipped))
-		inputs, bad := newPrecedents(book, zipped.Bytes())
+		err = errors.Join(err, book.Write(io.Discard))
+		inputs, bad := newPrecedents(book)
 		if err = errors.Join(err, bad); err != nil {
 			t.Fatal(err)
 		}

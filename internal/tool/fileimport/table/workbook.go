@@ -1,7 +1,6 @@
 package table
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -34,11 +33,7 @@ type sheet struct {
 }
 
 func readWorkbook(r io.Reader, o Options, shapes []Shape, yield func(*Row) error) (About, error) {
-	zipped, err := io.ReadAll(io.LimitReader(r, maxUnzipped))
-	if err != nil {
-		return About{}, err
-	}
-	book, err := excelize.OpenReader(bytes.NewReader(zipped), excelize.Options{UnzipSizeLimit: maxUnzipped})
+	book, err := excelize.OpenReader(io.LimitReader(r, maxUnzipped), excelize.Options{UnzipSizeLimit: maxUnzipped, UnzipXMLSizeLimit: maxUnzipped})
 	if err != nil {
 		return About{}, fmt.Errorf("open as an .xlsx workbook of up to %d MiB unzipped (save a larger one as CSV): %w", maxUnzipped>>20, err)
 	}
@@ -54,7 +49,7 @@ func readWorkbook(r io.Reader, o Options, shapes []Shape, yield func(*Row) error
 	s.from1904 = is(properties.Date1904, true)
 	for _, listed := range book.WorkBook.Sheets.Sheet {
 		if listed.Name == s.name {
-			s.worksheet, err = readWorksheet(zipped, listed.ID, func(column int) bool { return slices.Contains(s.header.places, column) })
+			s.worksheet, err = readWorksheet(book, listed.ID, func(column int) bool { return slices.Contains(s.header.places, column) })
 		}
 	}
 	if err != nil {
@@ -69,7 +64,7 @@ func readWorkbook(r io.Reader, o Options, shapes []Shape, yield func(*Row) error
 			return About{}, fmt.Errorf("the column %q is hidden, so it may be out of date: show it, or remove it", column.Name)
 		}
 	}
-	s.faults = s.checkResults(zipped)
+	s.faults = s.checkResults()
 	return s.readRows(yield)
 }
 

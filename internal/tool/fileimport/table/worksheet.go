@@ -1,7 +1,6 @@
 package table
 
 import (
-	"archive/zip"
 	"bytes"
 	"cmp"
 	"encoding/xml"
@@ -31,7 +30,7 @@ type worksheet struct {
 	gaps   int         // cells that are not stored, to the left of one that is
 	filled map[int]int // the last row that an array formula fills, in each wanted column
 
-	leaders   map[address]int   // the cells that hold the text of a shared formula, and its number
+	leaders   map[address]bool  // the cells that hold the text of a shared formula
 	followers map[int][]address // the other cells that share each
 	groups    map[address]int   // the number of both
 	found     map[int]bool      // whether the library has found each text
@@ -92,26 +91,21 @@ type formula struct {
 }
 
 // readWorksheet reads the sheet to which the workbook links under an id.
-func readWorksheet(workbook []byte, id string, wanted func(column int) bool) (*worksheet, error) {
-	parts, err := zip.NewReader(bytes.NewReader(workbook), int64(len(workbook)))
-	if err != nil {
-		return nil, err
-	}
-	name, err := linked(parts, "", func(l link) bool { return strings.HasSuffix(l.Type, "/officeDocument") })
+func readWorksheet(book *excelize.File, id string, wanted func(column int) bool) (*worksheet, error) {
+	name, err := linked(book, "", func(l link) bool { return strings.HasSuffix(l.Type, "/officeDocument") })
 	if err == nil {
-		name, err = linked(parts, name, func(l link) bool { return l.ID == id })
+		name, err = linked(book, name, func(l link) bool { return l.ID == id })
 	}
 	if err != nil {
 		return nil, err
 	}
-	part, err := openPart(parts, name)
+	in, err := openPart(book, name)
 	if err != nil {
 		return nil, err
 	}
-	defer part.Close()
-	w := &worksheet{cells: map[address]held{}, merged: map[int][]span{}, filled: map[int]int{}, leaders: map[address]int{}, followers: map[int][]address{}}
+	w := &worksheet{cells: map[address]held{}, merged: map[int][]span{}, filled: map[int]int{}, leaders: map[address]bool{}, followers: map[int][]address{}}
 	w.groups, w.found = map[address]int{}, map[int]bool{}
-	in, at := xml.NewDecoder(part), address{}
+	var at address
 	for {
 		token, err := in.Token()
 		if errors.Is(err, io.EOF) {
@@ -166,7 +160,7 @@ func (w *worksheet) take(in *xml.Decoder, start xml.StartElement, at *address, w
 		case f == nil:
 			w.plain = cmp.Or(w.plain, *at)
 		case f.Group != nil && f.Range != "":
-			w.leaders[*at], w.groups[*at] = *f.Group, *f.Group
+			w.leaders[*at], w.groups[*at] = true, *f.Group
 		case f.Group != nil:
 			w.followers[*f.Group], w.groups[*at] = append(w.followers[*f.Group], *at), *f.Group
 		}
@@ -241,17 +235,16 @@ type link struct {
 }
 
 // linked returns the name of the part to which another links. The package itself is named "".
-func linked(parts *zip.Reader, from string, meant func(link) bool) (string, error) {
+func linked(book *excelize.File, from string, meant func(link) bool) (string, error) {
 	folder, file := path.Split(from)
-	part, err := openPart(parts, folder+"_rels/"+file+".rels")
+	part, err := openPart(book, folder+"_rels/"+file+".rels")
 	if err != nil {
 		return "", err
 	}
-	defer part.Close()
 	var all struct {
 		Links []link `xml:"Relationship"`
 	}
-	if err := xml.NewDecoder(part).Decode(&all); err != nil {
+	if err := part.Decode(&all); err != nil {
 		return "", err
 	}
 	for _, l := range all.Links {
@@ -264,10 +257,11 @@ func linked(parts *zip.Reader, from string, meant func(link) bool) (string, erro
 	return "", errors.New("the workbook has no link to it")
 }
 
-func openPart(parts *zip.Reader, name string) (io.ReadCloser, error) {
-	for _, part := range parts.File {
-		if strings.EqualFold(strings.ReplaceAll(part.Name, `\`, "/"), name) {
-			return part.Open()
+// openPart reads what the library has unzipped. It rewrites a sheet's part only once it has loaded that sheet.
+func openPart(book *excelize.File, name string) (*xml.Decoder, error) {
+	for stored, content := range book.Pkg.Range {
+		if strings.EqualFold(stored.(string), name) {
+			return xml.NewDecoder(bytes.NewReader(content.([]byte))), nil
 		}
 	}
 	return nil, fmt.Errorf("the workbook lacks its part %q", name)
