@@ -1,5 +1,5 @@
 // Package member makes members of a treaty that have keys, documents, a clock and logs, but no store.
-// It is for the tests of the packages under federation.
+// It is for testing the parts of a store alone.
 package member
 
 import (
@@ -31,6 +31,7 @@ type Member struct {
 	Identity *trust.Identity
 	Board    *gossip.Board
 	Routes   *route.Table
+	Keeper   *timekeeper.Keeper
 	Ledger   *logstore.Ledger
 	Fetcher  *fetch.Client
 	Verifier *verify.Verifier // which stores into Ledger
@@ -69,19 +70,19 @@ func open(tb testing.TB, n *admin.Network) *Member {
 	var err error
 	m.Board, err = gossip.Open(gossip.Config{Identity: m.Identity, Documents: n.State.Documents(), Disk: disk, Transport: Unreachable{}, Log: log})
 	must(tb, err)
-	keeper, err := timekeeper.New(timekeeper.Config{Identity: m.Identity, Clock: host.SystemClock(), Disk: disk, Transport: Unreachable{}, Board: m.Board, Routes: m.Routes, Log: log})
+	m.Keeper, err = timekeeper.New(timekeeper.Config{Identity: m.Identity, Clock: host.SystemClock(), Disk: disk, Transport: Unreachable{}, Board: m.Board, Routes: m.Routes, Log: log})
 	must(tb, err)
 	core, forSpan := func(frontier.Lane) func() { return func() {} }, func(frontier.Span) func() { return func() {} }
 	must(tb, logstore.Create(disk, nil))
 	m.Ledger, _, err = logstore.Open(logstore.Config{Home: m.Identity.Network, Life: 1, Disk: disk, Signer: m.Identity, Workers: 1, Busy: core})
 	must(tb, err)
 	var wg sync.WaitGroup
-	wg.Go(func() { keeper.Run(ctx) })
+	wg.Go(func() { m.Keeper.Run(ctx) })
 	tb.Cleanup(func() { wg.Wait(); m.Ledger.Close() })
 	open := func(string) error { return nil }
 	m.Fetcher = fetch.NewClient(m.Board, m.Routes, nil)
 	m.Verifier = verify.New(ctx, verify.Config{
-		Identity: m.Identity, Board: m.Board, Keeper: keeper, Ledger: m.Ledger, Fetcher: m.Fetcher, Log: log,
+		Identity: m.Identity, Board: m.Board, Keeper: m.Keeper, Ledger: m.Ledger, Fetcher: m.Fetcher, Log: log,
 		Core: core, CoreFor: forSpan, Arriving: forSpan, LinkOpen: open, AccountOpen: open,
 		CheckReturned: func(string, *block.Block) error { return nil },
 		IndexNames:    func(context.Context, []string) error { return nil },
