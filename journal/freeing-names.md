@@ -47,4 +47,19 @@ With slabs of one teller and a sweep running a third of the time, the short test
 | --- | --- |
 | A partner's share of the disk | Nothing saved may be dropped. |
 | Budgets of documents, and of statements about a partner | Every node holds them all, and a partner on release 0.2.0 would call a network that went past them overdrawn. |
-| 4,096 eras, or 11 years of daily power cuts | Each era's newest stamp is checked again after every crossing, so renewal would let a partner make that work endless. |
+
+## Eras are renewed
+
+A partner could have 4,096 eras in all, or 11 years of daily restarts. Each era's newest stamp is checked again after every crossing, so it seemed that renewal would let a partner make that work endless.
+But an Order relates only a network's last 2,048 eras, and a stamp of an unrelated era cannot be ahead. The check now passes over those, so an old era costs only its entry of about 16 bytes.
+
+| Option | |
+| --- | --- |
+| Forget the eras that the Order has dropped | Not built. A rotation can void later crossings, and the old eras are then related again, with stamps that nobody checks. A partner could also drop eras as fast as it can sign. |
+| **Keep every entry, and renew the limit evenly over each year that the store runs** | Chosen. That is 11 eras a day, and a flood gains 64 KiB a year. Unused room is not saved up, and a restart renews nothing. |
+
+Two more renewals were thought through, and not built.
+
+- **Budgets of documents** could grow by the least number of yearly statements that any member has signed. That reads no clock in a check, and a member on an earlier release would hold it at zero.
+  But a member can void its own statements by a rotation. The budget would then fall, and it could make an honest network overdrawn. A lasting kind of document needs the root key, and so an operator, which is what `budget_scale` is.
+- **The disk's share** could grow with time. But what it gains is home's own half, which could never be taken back. It does follow the disk's size, so a larger disk renews it with no command.

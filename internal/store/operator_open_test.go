@@ -9,10 +9,23 @@ import (
 	"example.org/entente/internal/testkit/knownissue"
 )
 
-func TestAnHonestPartnerNeverStopsAtItsAccountsLimit(t *testing.T) {
+func TestAnAccountOfErasIsRenewed(t *testing.T) {
 	inWorld(t, func(w *world) {
 		a, b := w.pair(1)
 		a.publish(a.state().NewLimits(a.operator.Root, b.name, quota.Amount{Eras: 1}))
+		b.populate(5)
+		w.await(time.Minute, a.raised("account_full", true))
+		b.populate(5)
+		w.leap(quota.RenewalPeriod)
+		w.await(2*time.Minute, a.holds(counts{b.name: 10}))
+		w.must(a.raised("account_full", false)())
+	})
+}
+
+func TestAnHonestPartnerNeverStopsAtItsAccountsLimit(t *testing.T) {
+	inWorld(t, func(w *world) {
+		a, b := w.pair(1)
+		a.publish(a.state().NewLimits(a.operator.Root, b.name, quota.Amount{Bytes: 100}))
 		b.populate(5)
 		w.await(time.Minute, a.raised("account_full", true))
 		b.populate(5)

@@ -18,4 +18,4 @@ To let only hazards past a full account was not built: they are sealed in blocks
 
 **Test.** `TestAnHonestPartnerNeverStopsAtItsAccountsLimit` and `TestABudgetOfDocumentsIsRenewed`, which are expected to fail.
 
-**Since then** the accounts of boots and of their names [are renewed](../freeing-names.md). The first test now fills the account of eras, which is not.
+**Since then** the accounts of boots, of their names and of eras [are renewed](../freeing-names.md). The first test now fills the share of the disk, which is not.

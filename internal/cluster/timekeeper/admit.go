@@ -67,15 +67,15 @@ func (k *Keeper) noteClaims(origin string, newest map[record.Era]int32) error {
 	limit := k.c.Board.State().Limits(origin).MostEras()
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	held := k.claims[origin]
+	renewed, held := k.renew(origin, limit), k.claims[origin]
 	if held == nil {
 		held = map[record.Era]int32{}
 		k.claims[origin] = held
 	}
 	for era, tick := range newest {
 		last, ok := held[era]
-		if !ok && int64(len(held)) >= limit {
-			return fmt.Errorf("%w: %s has stamps of more than %d eras", quota.ErrFull, origin, limit)
+		if !ok && renewed.Used(int64(len(held))) >= limit {
+			return fmt.Errorf("%w: %s has stamps of more than %d new eras", quota.ErrFull, origin, limit)
 		}
 		if !ok || tick > last {
 			held[era], k.unsaved = tick, true
@@ -85,11 +85,22 @@ func (k *Keeper) noteClaims(origin string, newest map[record.Era]int32) error {
 	return nil
 }
 
-// Eras returns how many of an origin's eras have stamps that this store has admitted.
+// renew credits an origin's account of eras with the time that this store has run. The caller holds mu.
+func (k *Keeper) renew(origin string, limit int64) quota.Renewal {
+	now, was := k.c.Clock.Mono(), k.renewed[origin]
+	if since, ok := k.renewedAt[origin]; ok {
+		k.renewed[origin] = was.After(now-since, int64(len(k.claims[origin])), limit)
+	}
+	k.renewedAt[origin] = now
+	return k.renewed[origin]
+}
+
+// Eras returns how many of the origin's eras that this store has admitted are still charged to its account.
 func (k *Keeper) Eras(origin string) int64 {
+	limit := k.c.Board.State().Limits(origin).MostEras()
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	return int64(len(k.claims[origin]))
+	return k.renew(origin, limit).Used(int64(len(k.claims[origin])))
 }
 
 // ahead reports whether the claim counts as provably later than now.
@@ -205,7 +216,7 @@ func (k *Keeper) auditClaims(ctx context.Context) {
 			continue
 		}
 		audited, auditedIn = order, e.ID
-		for _, c := range k.heldClaims() {
+		for _, c := range k.heldClaims(order) {
 			if k.plausible(c) {
 				continue
 			}
@@ -218,12 +229,16 @@ func (k *Keeper) auditClaims(ctx context.Context) {
 	}
 }
 
-func (k *Keeper) heldClaims() (claims []claim) {
+// heldClaims leaves out the eras that the order does not relate, which cannot be ahead.
+// So an audit covers at most timeline.MaxEras of a network, however many it has had.
+func (k *Keeper) heldClaims(order *timeline.Order) (claims []claim) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	for _, origin := range slices.Sorted(maps.Keys(k.claims)) {
 		for era, tick := range k.claims[origin] {
-			claims = append(claims, claim{timeline.EraKey{Network: origin, Era: era}, int64(tick) * timeline.TickMS})
+			if key := (timeline.EraKey{Network: origin, Era: era}); order.Home(key) != (timeline.Home{}) {
+				claims = append(claims, claim{key, int64(tick) * timeline.TickMS})
+			}
 		}
 	}
 	return claims

@@ -21,6 +21,7 @@ import (
 	"time"
 
 	"example.org/entente/internal/cluster/metadata"
+	"example.org/entente/internal/model/quota"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/timeline"
 	"example.org/entente/internal/platform/host"
@@ -73,6 +74,8 @@ type Keeper struct {
 	next      *batch
 	gates     map[string]chan struct{}
 	claims    map[string]map[record.Era]int32 // the greatest lower bound admitted, by origin
+	renewed   map[string]quota.Renewal        // of each origin's count of claims
+	renewedAt map[string]time.Duration        // the counter when that was worked out
 	unsaved   bool
 	reached   map[record.Era]time.Duration // the floor of each of the last eras that this disk was in
 	onDisk    mark                         // the floor in the time file
@@ -105,6 +108,8 @@ func New(c Config) (*Keeper, error) {
 		rank:        -1,
 		gates:       map[string]chan struct{}{},
 		claims:      map[string]map[record.Era]int32{},
+		renewed:     map[string]quota.Renewal{},
+		renewedAt:   map[string]time.Duration{},
 		reached:     map[record.Era]time.Duration{},
 		surprises:   map[string]Moment{},
 		wantNow:     make(nudge, 1),

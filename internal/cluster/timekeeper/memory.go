@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"example.org/entente/internal/base/wire"
+	"example.org/entente/internal/model/quota"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/host"
 )
@@ -37,6 +38,8 @@ type memory struct {
 	Claims map[string]map[record.Era]int32
 	// Reached has the floors of the last eras, by which a store knows its own tokens.
 	Reached map[record.Era]time.Duration `cbor:",omitempty"`
+	// Renewed is how many of each origin's Claims are no longer charged to its account.
+	Renewed map[string]quota.Renewal `cbor:",omitempty"`
 }
 
 func withChecksum(b []byte) []byte { return binary.BigEndian.AppendUint32(b, crc32.ChecksumIEEE(b)) }
@@ -63,6 +66,7 @@ func (k *Keeper) recall() error {
 		k.claims = m.Claims
 	}
 	maps.Copy(k.reached, m.Reached)
+	maps.Copy(k.renewed, m.Renewed)
 	if m.Era != nil {
 		k.current = k.trackOf(*m.Era)
 		if m.Floor != nil {
@@ -82,7 +86,7 @@ func (k *Keeper) remember(ctx context.Context) {
 		running = await(ctx, 0, k.wantSave, k.tended.Wait())
 		k.mu.Lock()
 		k.noteFloor()
-		m, floor := memory{Format: format, Claims: k.claims, Reached: k.reached}, saved
+		m, floor := memory{Format: format, Claims: k.claims, Reached: k.reached, Renewed: k.renewed}, saved
 		if t := k.current; t != nil {
 			m.Era = new(t.era)
 			if t.hasFloor {

@@ -14,7 +14,8 @@ type Amount struct {
 	Bytes int64 `json:"bytes,omitempty"` // of its blocks on one store's disk
 	// Sources counts each boot of each source in ten minutes' new blocks, as each takes memory of its own.
 	Sources int64 `json:"sources,omitempty"`
-	Eras    int64 `json:"eras,omitempty"`
+	// Eras counts those that have not been renewed. The whole limit is renewed in a RenewalPeriod.
+	Eras int64 `json:"eras,omitempty"`
 	// Statements is the bytes of this network's statements about it. Its limit is a
 	// share of the treaty's budget, and is not set by an operator.
 	Statements int64 `json:"-"`
@@ -72,7 +73,7 @@ type Account struct {
 	Used, Limits Amount
 }
 
-// ErrFull means that an origin's imports wait until an operator gives it more room.
+// ErrFull means that an origin's imports wait until its account is renewed, or an operator gives it more room.
 var ErrFull = errors.New("its account is full")
 
 // Check returns an error that wraps ErrFull if any limit has been reached.
