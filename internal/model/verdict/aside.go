@@ -73,7 +73,7 @@ func (h *hearing) findUncovered(covers func(int32) bool) {
 func (h *hearing) barAll() {
 	for i := range h.entries {
 		if e := &h.entries[i]; h.standings[i]&(isUnmapped|isOverdrawn) != 0 && e.kind != noEntry {
-			barred := h.bar(int32(i))
+			barred := h.barred(int32(i))
 			h.standings[i] |= when(barred != undecided, isBarred)
 			h.inputs[i].Role, e.lasts = cmp.Or(barred, idleRoles[e.kind]), e.lasts || barred == RoleUnmapped
 		}

@@ -14,8 +14,6 @@ import (
 
 // besideRows is a Judge's scratch space for such claims.
 type besideRows struct {
-	withRows    []string // the networks
-	rowsUnder   []rowUnder
 	beside      []int32
 	others      []int32 // all the rest
 	otherClaims []Claim
@@ -24,10 +22,10 @@ type besideRows struct {
 
 // weighBeside takes the verdict on all the claims, and returns the one to show.
 func (j *Judge) weighBeside(thing string, all Verdict) Verdict {
-	b, origins := &j.besideRows, j.origins()
+	b := &j.besideRows
 	b.beside, b.others = b.beside[:0], b.others[:0]
 	for i := range j.claims {
-		if c := &j.claims[i]; c.Marks == 0 && slices.Contains(origins, c.Teller.Network) && j.hasRowUnder(c) {
+		if c := &j.claims[i]; c.Marks == 0 && slices.Contains(j.rows, rowUnder{c.Teller.Network, c.Place()}) {
 			b.beside = append(b.beside, int32(i))
 		} else {
 			b.others = append(b.others, int32(i))
@@ -37,12 +35,12 @@ func (j *Judge) weighBeside(thing string, all Verdict) Verdict {
 		return all
 	}
 	v := j.decideOthers(thing)
-	if j.hasCaution() && j.now.graverThan(&b.judge.now) {
+	if j.rule.Graded() && j.now.graverThan(&b.judge.now) {
 		j.now.conclude(&all, true)
 		j.markCopies()
 		return all
 	}
-	if shown := &b.judge.now.shown; !v.Hazard && j.hasCaution() && j.mayFreeRisk(origins, shown) || j.overdueAgainst(shown) {
+	if shown := &b.judge.now.shown; !v.Hazard && j.rule.Graded() && j.mayFreeRisk(shown) || j.overdueAgainst(shown) {
 		b.judge.now.conclude(&v, true)
 	}
 	for k, i := range b.others {
@@ -56,16 +54,6 @@ func (j *Judge) weighBeside(thing string, all Verdict) Verdict {
 	j.markCopies()
 	v.Inputs = j.inputs
 	return v
-}
-
-// hasRowUnder reports whether a claim's network has a row under the claim's id.
-func (j *Judge) hasRowUnder(c *Claim) bool {
-	return slices.Contains(j.rowsUnder, rowUnder{c.Teller.Network, c.Place()})
-}
-
-type rowUnder struct {
-	network string
-	under   uint8
 }
 
 // markCopies takes out of the inputs each claim beside a row that is listed as an entry too, unless it has been given the weight.
@@ -113,7 +101,7 @@ func (j *Judge) overdueAgainst(shown *treaty.Reading) bool {
 
 // mayFreeRisk reports whether the claims beside the rows might show a risk, if they could replace their entries,
 // or be replaced by what they have left out. A risk is a hazard, or any value more cautious than the one shown.
-func (j *Judge) mayFreeRisk(origins []string, shown *treaty.Reading) bool {
+func (j *Judge) mayFreeRisk(shown *treaty.Reading) bool {
 	beside := slices.DeleteFunc(slices.Clone(j.beside), func(i int32) bool { return !j.inputs[i].Role.IsInput() })
 	// A risk in sight can be freed by a mere change of weights. One that the origin has
 	// set aside is freed only if a credible report goes, and none takes its place.
@@ -125,7 +113,7 @@ func (j *Judge) mayFreeRisk(origins []string, shown *treaty.Reading) bool {
 	if inSight && len(beside) > 1 {
 		return true // some may be retries, and the fact has been judged only with all of them and with none
 	}
-	return slices.ContainsFunc(origins, func(origin string) bool { return j.mayUpset(origin, beside, inSight) })
+	return slices.ContainsFunc(j.rows, func(row rowUnder) bool { return j.mayUpset(row.network, beside, inSight) })
 }
 
 func (j *Judge) mayUpset(origin string, beside []int32, inSight bool) bool {

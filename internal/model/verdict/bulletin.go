@@ -39,12 +39,9 @@ func (h *hearing) findBulletins() {
 	h.sortTellings(h.tellings)
 	// Each telling makes a bulletin or is retold, so these never move.
 	h.bulletins, h.room = h.bulletins[:0], slices.Grow(h.room[:0], 2*len(h.tellings))
-	var named, same []int32
-	for rest := h.tellings; len(rest) > 0; {
-		named, rest = h.cut(rest, sameName)
+	for named := range h.runs(h.tellings, sameName) {
 		from := len(h.bulletins)
-		for more := named; len(more) > 0; {
-			same, more = cutFunc(more, h.sayTheSame)
+		for same := range runsOf(named, h.sayTheSame) {
 			b := h.addBulletin(same)
 			if b.name = int32(from); len(h.bulletins) == from+1 {
 				b.issuer, b.listed = h.terms.IssuerOf(h.claims[b.telling].Ref)
@@ -62,9 +59,9 @@ func (h *hearing) findBulletins() {
 	}
 	slices.SortFunc(h.bulletins, h.byIssuer)
 	left := h.bulletins[:0]
-	var issued []*bulletin
-	for rest, issuer, last := h.bulletins, int32(0), ""; len(rest) > 0; {
-		if issued, rest = cutFunc(rest, func(a, b *bulletin) bool { return h.byIssuer(a, b) == 0 }); issuer == 0 || issued[0].issuer.Prefix != last {
+	issuer, last := int32(0), ""
+	for issued := range runsOf(h.bulletins, func(a, b *bulletin) bool { return h.byIssuer(a, b) == 0 }) {
+		if issuer == 0 || issued[0].issuer.Prefix != last {
 			issuer, last = issuer+1, issued[0].issuer.Prefix
 		}
 		for _, b := range issued {
@@ -159,6 +156,14 @@ func (h *hearing) dropUnvouched(issued []*bulletin) []*bulletin {
 	})
 }
 
+// A message is what the tellings of one bulletin have in common.
+type message struct {
+	name  string
+	value record.Value
+}
+
+func (h *hearing) messageOf(i int32) message { return message{h.claims[i].Ref, h.values[i].Value} }
+
 func (h *hearing) byMessage(x, y int32) int {
 	if c := strings.Compare(h.claims[x].Ref, h.claims[y].Ref); c != 0 {
 		return c
@@ -217,28 +222,23 @@ func (h *hearing) addBulletin(tellings []int32) *bulletin {
 // doubtRetimed keeps in sight a revoked telling that may be the first of a bulletin which still stands. An echo
 // times that bulletin now, so it may seem to have answered a warning or a restriction that is the newer.
 func (h *hearing) doubtRetimed() {
-	type message struct {
-		name  string
-		value record.Value
-	}
-	messageOf := func(i int32) message { return message{h.claims[i].Ref, h.values[i].Value} }
 	stands, atRisk := map[message]int32{}, false
 	for _, i := range h.live {
 		if kind := h.entries[i].kind; kind == report || kind == telling || kind == unheard {
 			h.readValue(i)
 			atRisk = atRisk || h.values[i].Sense.Warns() && !h.agrees(i, &h.shown) || h.restricts(i)
 			if kind == telling && h.inputs[i].Role == RoleWithdrawal {
-				stands[messageOf(i)] = i
+				stands[h.messageOf(i)] = i
 			}
 		}
 	}
 	for _, i := range h.counted {
 		if h.entries[i].kind == telling {
-			stands[messageOf(i)] = i
+			stands[h.messageOf(i)] = i
 		}
 	}
 	for _, i := range h.untold {
-		echo, told := stands[messageOf(i)]
+		echo, told := stands[h.messageOf(i)]
 		if n := &h.notes[i]; atRisk && told && h.eras.lead(&n.span, &h.notes[echo].span) == 0 {
 			n.retimes = true
 			h.doubt(i, when(n.reason == 0, ReasonRevoked))

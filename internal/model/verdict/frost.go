@@ -33,25 +33,26 @@ type Need struct {
 	MS           int64
 }
 
-// A freezer finds what is frozen under the treaty of one hearing. No verdict depends on it.
-type freezer struct{ *hearing }
-
-// eachFreezer visits the claims that were decided last, under each treaty.
-func (j *Judge) eachFreezer(claims []Claim, visit func(freezer)) {
-	j.claims = claims
-	visit(freezer{&j.now})
-	for _, t := range j.policy.past {
-		j.then.begin(&j.fact, t)
-		visit(freezer{&j.then})
-	}
-	j.claims = nil
+// A freezer finds what one sort of report freezes under the treaty of one hearing. No verdict depends on it.
+type freezer struct {
+	*hearing
+	listed bool // where a rule takes any value, only a listed one makes another cold
 }
 
-// eachSort visits the sorts of report that can make a claim cold. Where a rule takes any value, only a listed one does that to another.
-func (h freezer) eachSort(visit func(listed bool)) {
-	if visit(false); h.takesAnyValue() {
-		visit(true)
+// eachFreezer visits the claims that were decided last, under each treaty and for each sort of report.
+func (j *Judge) eachFreezer(claims []Claim, visit func(freezer)) {
+	sorts := func(h *hearing) {
+		if visit(freezer{h, false}); h.takesAnyValue() {
+			visit(freezer{h, true})
+		}
 	}
+	j.claims = claims
+	sorts(&j.now)
+	for _, t := range j.policy.past {
+		j.then.begin(&j.fact, t)
+		sorts(&j.then)
+	}
+	j.claims = nil
 }
 
 // Frozen reports of each of the claims that were decided last whether it is frozen.
@@ -77,17 +78,17 @@ func (j *Judge) Frozen(claims []Claim, idOf func(i int) record.ID) []bool {
 		}
 	}
 	j.eachFreezer(claims, func(h freezer) {
-		h.eachSort(func(listed bool) {
-			newest := h.newest(listed)
-			for i := range frozen {
-				if frozen[i] {
-					// With some to spare, or a withdrawal of the newest report would thaw them all.
-					cell, need := h.need(i, listed)
-					frozen[i] = need == noEarliest || newest[cell] != noEarliest && newest[cell]-h.window/4 >= need
-				}
+		newest := h.newest()
+		for i := range frozen {
+			if frozen[i] {
+				// With some to spare, or a withdrawal of the newest report would thaw them all.
+				cell, need := h.need(i)
+				frozen[i] = need == noEarliest || newest[cell] != noEarliest && newest[cell]-h.window/4 >= need
 			}
-		})
-		h.keepTellings(frozen, tellings)
+		}
+		if !h.listed {
+			h.keepTellings(frozen, tellings)
+		}
 	})
 	return frozen
 }
@@ -122,26 +123,24 @@ func (j *Judge) Straddling() []bool {
 
 // Chill raises a frost to what some frozen claims need, of those that were decided last.
 func (j *Judge) Chill(f Frost, claims []Claim, frozen []int32) Frost {
-	j.eachFreezer(claims, func(h freezer) {
-		h.eachSort(func(listed bool) { f = h.chill(f, frozen, listed) })
-	})
+	j.eachFreezer(claims, func(h freezer) { f = h.chill(f, frozen) })
 	return f
 }
 
-func (h freezer) chill(f Frost, frozen []int32, listed bool) Frost {
+func (h freezer) chill(f Frost, frozen []int32) Frost {
 	needs := h.noFrost()
 	for _, i := range frozen {
-		cell, need := h.need(int(i), listed)
+		cell, need := h.need(int(i))
 		needs[cell] = max(needs[cell], need)
 	}
 	for k := range f {
-		if cell, here := h.cellOfNeed(&f[k]); here && f[k].Treaty == h.terms.place && f[k].Listed == listed {
+		if cell, here := h.cellOfNeed(&f[k]); here && f[k].Treaty == h.terms.place && f[k].Listed == h.listed {
 			f[k].MS, needs[cell] = max(f[k].MS, needs[cell]), noEarliest
 		}
 	}
 	for cell, ms := range needs {
 		if eras := len(h.eras.here); ms != noEarliest {
-			f = append(f, Need{h.terms.place, cell / eras, listed, h.eras.at(int32(cell % eras)).EraKey, ms})
+			f = append(f, Need{h.terms.place, cell / eras, h.listed, h.eras.at(int32(cell % eras)).EraKey, ms})
 		}
 	}
 	return f
@@ -150,17 +149,15 @@ func (h freezer) chill(f Frost, frozen []int32, listed bool) Frost {
 // Bears reports whether the claims that were decided last meet all the needs of some frosts.
 func (j *Judge) Bears(claims []Claim, frosts iter.Seq[Frost]) bool {
 	met := true
-	j.eachFreezer(claims, func(h freezer) {
-		h.eachSort(func(listed bool) { met = met && h.bears(frosts, listed) })
-	})
+	j.eachFreezer(claims, func(h freezer) { met = met && h.bears(frosts) })
 	return met
 }
 
-func (h freezer) bears(frosts iter.Seq[Frost], listed bool) bool {
-	newest := h.newest(listed)
+func (h freezer) bears(frosts iter.Seq[Frost]) bool {
+	newest := h.newest()
 	for f := range frosts {
 		for k := range f {
-			if need := &f[k]; need.Treaty == h.terms.place && need.Listed == listed {
+			if need := &f[k]; need.Treaty == h.terms.place && need.Listed == h.listed {
 				if cell, here := h.cellOfNeed(need); !here || newest[cell] < need.MS {
 					return false
 				}
@@ -188,11 +185,11 @@ func (h freezer) cellOf(i int) int {
 }
 
 // newest returns the frost that there is, by cell.
-func (h freezer) newest(listed bool) []int64 {
+func (h freezer) newest() []int64 {
 	newest := h.noFrost()
 	for i := range h.entries {
 		if e, s := &h.entries[i], h.standings[i]; e.kind == report && s&(isUnmapped|isOverdrawn) == 0 && h.isCredible(s.class(), e.confidence) &&
-			(!listed || h.hasListedValue(int32(i))) {
+			(!h.listed || h.hasListedValue(int32(i))) {
 			newest[h.cellOf(i)] = max(newest[h.cellOf(i)], e.earliest)
 		}
 	}
@@ -200,9 +197,9 @@ func (h freezer) newest(listed bool) []int64 {
 }
 
 // need returns the least frost that would freeze a claim, or noEarliest if it needs none.
-func (h freezer) need(i int, listed bool) (cell int, ms int64) {
+func (h freezer) need(i int) (cell int, ms int64) {
 	switch e := &h.entries[i]; {
-	case listed && (h.claims[i].Lineage != FirstHand || !h.hasListedValue(int32(i))):
+	case h.listed && (h.claims[i].Lineage != FirstHand || !h.hasListedValue(int32(i))):
 		return 0, noEarliest
 	case h.claims[i].Lineage == FirstHand && e.latest == noLatest:
 		return h.cellOf(i), noLatest
@@ -222,9 +219,7 @@ func (h freezer) keepTellings(frozen []bool, tellings []int32) {
 		h.readValue(i)
 	}
 	h.sortTellings(tellings)
-	var named, alike []int32
-	for rest := slices.Clone(tellings); len(rest) > 0; {
-		named, rest = h.cut(rest, sameName)
+	for named := range h.runs(slices.Clone(tellings), sameName) {
 		disputed := !h.sayTheSame(named[0], named[len(named)-1])
 		for _, i := range named {
 			frozen[i] = frozen[i] && (h.entries[i].kind != telling || h.isSoundTelling(i))
@@ -235,8 +230,7 @@ func (h freezer) keepTellings(frozen []bool, tellings []int32) {
 				frozen[i] = frozen[i] && h.notes[i].end == 0
 			}
 		}
-		for len(named) > 0 {
-			alike, named = cutFunc(named, h.sayTheSameInOneEra)
+		for alike := range runsOf(named, h.sayTheSameInOneEra) {
 			highest := slices.MaxFunc(alike, func(x, y int32) int { return cmp.Compare(h.standings[x].class(), h.standings[y].class()) })
 			frozen[alike[0]], frozen[highest] = false, false
 		}

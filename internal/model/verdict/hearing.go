@@ -162,16 +162,9 @@ func (h *hearing) speakAs(n *note, class int8) {
 // barred returns the role of an entry that cannot count because its teller is
 // unmapped or overdrawn, or else undecided.
 func (h *hearing) barred(i int32) Role {
-	if s := h.standings[i]; s&(isOverdrawn|isUnmapped) == 0 {
-		return undecided
-	}
-	return h.bar(i)
-}
-
-func (h *hearing) bar(i int32) Role {
 	kind, value := h.entries[i].kind, h.claims[i].Value
 	switch {
-	case kind == repeat || kind == revoked || kind == unreadable || kind == weightless:
+	case h.standings[i]&(isOverdrawn|isUnmapped) == 0, kind == repeat || kind == revoked || kind == unreadable || kind == weightless:
 		return undecided
 	case h.standings[i]&isUnmapped == 0:
 		return when(h.rule.Sense(value) != treaty.Hazard, RoleOverdrawn)

@@ -1,6 +1,7 @@
 package verdict
 
 import (
+	"iter"
 	"slices"
 
 	"example.org/entente/internal/model/record"
@@ -31,7 +32,8 @@ type Judge struct {
 	copies     []identified
 	search     search
 
-	summarized []int32 // the entries and answers of rows
+	summarized []int32    // the entries and answers of rows
+	rows       []rowUnder // where those are
 	row        Row
 	besideRows
 }
@@ -150,13 +152,18 @@ func either(first bool, a, b int64) int64 {
 	return b
 }
 
-// cutFunc splits a sorted list after its first run of members that are alike.
-func cutFunc[T any](list []T, alike func(a, b T) bool) (run, rest []T) {
-	n := 1
-	for n < len(list) && alike(list[0], list[n]) {
-		n++
+// runsOf yields each run of a sorted list whose members are alike. The caller may overwrite what it has been given.
+func runsOf[T any](list []T, alike func(a, b T) bool) iter.Seq[[]T] {
+	return func(yield func([]T) bool) {
+		for from, to := 0, 1; from < len(list); from, to = to, to+1 {
+			for to < len(list) && alike(list[from], list[to]) {
+				to++
+			}
+			if !yield(list[from:to]) {
+				return
+			}
+		}
 	}
-	return list[:n], list[n:]
 }
 
 // group sorts those claims of a list that have one hash, and brings them together. That is far quicker than to sort them all.
@@ -181,9 +188,9 @@ func (f *fact) group(list []int32, hash func(int32) uint64, order func(x, y int3
 	}
 }
 
-// cut is cutFunc for a list of claims.
-func (f *fact) cut(list []int32, alike func(a, b *Claim) bool) (run, rest []int32) {
-	return cutFunc(list, func(a, b int32) bool { return alike(&f.claims[a], &f.claims[b]) })
+// runs is runsOf for a list of claims.
+func (f *fact) runs(list []int32, alike func(a, b *Claim) bool) iter.Seq[[]int32] {
+	return runsOf(list, func(a, b int32) bool { return alike(&f.claims[a], &f.claims[b]) })
 }
 
 // keepOrAll drops members from a list, in place and in order, unless that would

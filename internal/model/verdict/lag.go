@@ -69,9 +69,7 @@ type runner struct {
 func (j *Judge) findLags(session []int32) {
 	byEra := slices.Clone(session)
 	slices.SortStableFunc(byEra, func(x, y int32) int { return cmp.Compare(j.claims[x].Stamp.Era, j.claims[y].Stamp.Era) })
-	var list []int32
-	for len(byEra) > 0 {
-		list, byEra = j.cut(byEra, func(a, b *Claim) bool { return a.Stamp.Era == b.Stamp.Era })
+	for list := range j.runs(byEra, func(a, b *Claim) bool { return a.Stamp.Era == b.Stamp.Era }) {
 		j.findOutnumbered(list)
 		starts := make([]int32, len(list))
 		for k, i := range list {
@@ -128,9 +126,8 @@ func (j *Judge) findOutdoneByEnd(runners []runner, r *race, proof bool) {
 }
 
 func (j *Judge) findOutnumbered(list []int32) {
-	var run []int32
-	for newest := int64(math.MinInt64); len(list) > 0; {
-		run, list = j.cut(list, sameSeq)
+	newest := int64(math.MinInt64)
+	for run := range j.runs(list, sameSeq) {
 		higher := newest
 		for _, i := range run {
 			earliest := int64(j.claims[i].Stamp.Earliest)

@@ -55,9 +55,8 @@ func (j *Judge) takeLatest() {
 		}
 		slices.Reverse(j.own) // claims are mostly held in this order
 		slices.SortFunc(j.own, j.byStream)
-		var stream []int32
-		for rest := j.own; len(rest) > 0; {
-			if stream, rest = j.cut(rest, sameStream); len(stream) > 1 {
+		for stream := range j.runs(j.own, sameStream) {
+			if len(stream) > 1 {
 				j.takeLatestOf(stream)
 			}
 		}
@@ -68,9 +67,8 @@ func (j *Judge) takeLatestOf(stream []int32) {
 	lineage, standing, left := j.claims[stream[0]].Lineage, j.now.standings[stream[0]], stream[:0]
 	ordered := lineage != Bulletin && lineage != Unreadable && standing&isRevoked == 0
 	j.told = j.told[:0]
-	var session []int32
-	for more := stream; len(more) > 0; {
-		if session, more = j.cut(more, sameSession); len(session) > 1 {
+	for session := range j.runs(stream, sameSession) {
+		if len(session) > 1 {
 			session = j.foldCopies(j.dropSuperseded(session))
 		}
 		if j.isOwnListing(session[0]) {
@@ -100,9 +98,8 @@ func (j *Judge) takeLatestOf(stream []int32) {
 
 // foldCopies is step 2, for one session sorted by sequence number.
 func (j *Judge) foldCopies(session []int32) []int32 {
-	var run []int32
-	for rest := session; len(rest) > 0; {
-		if run, rest = j.cut(rest, sameSeq); len(run) == 1 {
+	for run := range j.runs(session, sameSeq) {
+		if len(run) == 1 {
 			continue
 		}
 		j.copies = j.copies[:0]
@@ -122,9 +119,7 @@ func (j *Judge) foldCopies(session []int32) []int32 {
 			return cmp.Or(record.CompareCopies(a.Stamp, a.Teller, b.Stamp, b.Teller), count(b.backdated())-count(a.backdated()))
 		})
 		twin := when(j.copies[0].id != j.copies[len(run)-1].id, Twin)
-		var same []identified
-		for more := j.copies; len(more) > 0; {
-			same, more = cutFunc(more, func(a, b identified) bool { return a.id == b.id })
+		for same := range runsOf(j.copies, func(a, b identified) bool { return a.id == b.id }) {
 			// The copy that lags least is the one that would be left, had the others been superseded.
 			kept := slices.MinFunc(same, func(a, b identified) int {
 				return cmp.Compare(j.entries[a.claim].lag, j.entries[b.claim].lag)
@@ -148,12 +143,15 @@ func (j *Judge) latestOfSession(session []int32) []int32 {
 		j.inputs[i].Role = when(j.entries[i].lag > 0, RoleReplaced)
 	}
 	session = j.open(session)
-	latest, older := j.cut(j.replaceEarlier(session, session), sameSeq)
-	giveRole(j.inputs, older, RoleReplaced)
-	for _, i := range latest {
-		j.inputs[i].Flags |= when(j.claims[i].Seq < highest, Renumbered)
+	session = j.replaceEarlier(session, session)
+	for _, i := range session {
+		if seq := j.claims[i].Seq; seq < j.claims[session[0]].Seq {
+			j.inputs[i].Role = RoleReplaced
+		} else if seq < highest {
+			j.inputs[i].Flags |= Renumbered
+		}
 	}
-	return latest
+	return j.open(session)
 }
 
 // replaceEarlier drops the claims of a list that a set is provably later than.
@@ -229,9 +227,7 @@ func (j *Judge) asLate(later, earlier int32) bool {
 // keepRulings is step 3.6: a replaced ruling goes on to step 9, unless one in
 // format 1 has ended it by its number alone.
 func (j *Judge) keepRulings(s standing) {
-	var session []int32
-	for rest := j.told; len(rest) > 0; {
-		session, rest = j.cut(rest, sameSession)
+	for session := range j.runs(j.told, sameSession) {
 		var endedBelow uint64
 		for _, i := range session {
 			c := &j.claims[i]

@@ -58,9 +58,7 @@ func (j *Judge) replaceRelisted() {
 			strings.Compare(a.Network, b.Network), strings.Compare(a.Authority, b.Authority), strings.Compare(mine, theirs))
 	}
 	slices.SortFunc(j.own, func(x, y int32) int { return cmp.Or(byFeed(x, y), cmp.Compare(j.revision(y), j.revision(x))) })
-	var feed []int32
-	for rest := j.own; len(rest) > 0; {
-		feed, rest = cutFunc(rest, func(x, y int32) bool { return byFeed(x, y) == 0 })
+	for feed := range runsOf(j.own, func(x, y int32) bool { return byFeed(x, y) == 0 }) {
 		j.told = j.told[:0] // the newest listing of each level, and any older one of a later era
 		for _, x := range feed {
 			if slices.ContainsFunc(j.told, func(y int32) bool {
@@ -137,17 +135,16 @@ func isListed(b *bulletin) bool { return b.edition.OfFeed() }
 
 // dropRelisted is steps 4.5 and 4.6, for one issuer's listings, and those of its other bulletins that are left.
 func (h *hearing) dropRelisted(listings, others []*bulletin) []*bulletin {
-	isNull := func(b *bulletin) bool { return h.values[b.telling].Sense == treaty.NoValue }
 	slices.SortFunc(listings, func(a, b *bulletin) int {
 		if c := b.edition.Compare(a.edition); c != 0 {
 			return c
 		}
-		return cmp.Or(count(isNull(b))-count(isNull(a)), h.byMessage(a.telling, b.telling))
+		return cmp.Or(count(h.withdraws(b))-count(h.withdraws(a)), h.byMessage(a.telling, b.telling))
 	})
 	listings = h.dropUnseen(listings)
 	newest := leaders{}
 	alike := func(a, b *bulletin) bool {
-		return a.edition.Series == b.edition.Series && a.teller == b.teller && h.claims[a.telling].Teller == h.claims[b.telling].Teller && isNull(a) == isNull(b)
+		return a.edition.Series == b.edition.Series && a.teller == b.teller && h.claims[a.telling].Teller == h.claims[b.telling].Teller && h.withdraws(a) == h.withdraws(b)
 	}
 	for k, y := range listings {
 		if k > 0 && alike(listings[k-1], y) {
@@ -166,12 +163,11 @@ func (h *hearing) dropRelisted(listings, others []*bulletin) []*bulletin {
 		y, found := newest.over(record.Folder(name), min(int(x.teller), h.rule.CredibleClass))
 		return found && (record.IsLoaded(name) || hasEdition(x) && y.edition.Compare(x.edition) >= 0) && !spared(x, y)
 	})
-	var kept, peers []*bulletin
-	for rest := others; len(rest) > 0; {
-		peers, rest = cutFunc(rest, func(a, b *bulletin) bool { return a.teller == b.teller })
+	var kept []*bulletin
+	for peers := range runsOf(others, func(a, b *bulletin) bool { return a.teller == b.teller }) {
 		h.later.reset()
 		for _, y := range listings {
-			if e := &h.entries[y.telling]; y.teller >= peers[0].teller && !isNull(y) {
+			if e := &h.entries[y.telling]; y.teller >= peers[0].teller && !h.withdraws(y) {
 				h.later.add(e.era, e.earliest)
 			}
 		}
@@ -184,7 +180,7 @@ func (h *hearing) dropRelisted(listings, others []*bulletin) []*bulletin {
 	for _, x := range listings {
 		y, _ := newest.over(x.edition.Series, min(int(x.teller), h.rule.CredibleClass))
 		abroad := h.claims[x.telling].Teller.Network != h.claims[y.telling].Teller.Network
-		if y.edition == x.edition && (!isNull(y) || h.rule.Lifts(h.claims[y.telling].Value, h.claims[x.telling].Value) || !h.values[y.telling].Graver(&h.values[x.telling])) || abroad && spared(x, y) &&
+		if y.edition == x.edition && (!h.withdraws(y) || h.rule.Lifts(h.claims[y.telling].Value, h.claims[x.telling].Value) || !h.values[y.telling].Graver(&h.values[x.telling])) || abroad && spared(x, y) &&
 			!h.hasEnded(newest, x, &h.entries[x.telling].span) {
 			kept = append(kept, x)
 		}
@@ -256,22 +252,16 @@ func (l leaders) over(key string, class int) (*bulletin, bool) {
 // standingListings returns, by series, the listings of outside feeds that step 4 has left in a scope, each with its teller class.
 // It also returns the enders among all their tellings.
 func (h *hearing) standingListings(scope uint8) (map[string][]*bulletin, leaders) {
-	type message struct {
-		name  string
-		value record.Value
-	}
 	tellers, standing := map[message]int8{}, map[string][]*bulletin{}
-	for _, i := range h.live {
-		if h.entries[i].kind == telling && h.barred(i) == undecided && h.claims[i].scope() == scope {
-			m := message{h.claims[i].Ref, h.values[i].Value}
-			tellers[m] = max(tellers[m], h.standings[i].class())
+	var all []*bulletin
+	for _, i := range slices.Sorted(slices.Values(h.tellings)) {
+		if e := h.claims[i].edition(); e.Series != "" && h.claims[i].scope() == scope {
+			all = append(all, &bulletin{telling: i, place: place{edition: e}})
+			tellers[h.messageOf(i)] = max(tellers[h.messageOf(i)], h.standings[i].class())
 		}
 	}
-	var all []*bulletin
-	for _, i := range h.live {
-		if e := h.claims[i].edition(); e.Series != "" && h.entries[i].kind == telling && h.barred(i) == undecided && h.claims[i].scope() == scope {
-			all = append(all, &bulletin{telling: i, place: place{edition: e}, teller: tellers[message{h.claims[i].Ref, h.values[i].Value}]})
-		}
+	for _, b := range all {
+		b.teller = tellers[h.messageOf(b.telling)]
 	}
 	slices.SortFunc(all, func(a, b *bulletin) int {
 		return cmp.Or(b.edition.Compare(a.edition), cmp.Compare(b.teller, a.teller), h.byMessage(a.telling, b.telling))

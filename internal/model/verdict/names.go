@@ -13,15 +13,12 @@ type index struct {
 }
 
 func (f *fact) byID(list []int32) index {
-	x := index{byID: make(map[record.ID]int32, len(list))}
+	x := index{make(map[record.ID]int32, len(list)), map[record.Likeness][]int32{}}
 	for _, i := range list {
 		if f.entries[i].kind != weightless { // in a row it may have its listing's id; see markAnswered
 			x.byID[f.idOf(int(i))] = i
 		}
 		if c := &f.claims[i]; c.Lineage == FirstHand || c.Lineage == Bulletin || c.Lineage == Doubt {
-			if x.byLikeness == nil {
-				x.byLikeness = make(map[record.Likeness][]int32, len(list))
-			}
 			t := c.Teller
 			like := record.LikenessOf(t.Network, t.Source, t.WitnessName, t.Authority, t.Level, c.Ref, c.Value, c.Confidence, f.timing(i).Era)
 			x.byLikeness[like] = append(x.byLikeness[like], i)
@@ -61,4 +58,18 @@ func (f *fact) named(ruling int32, among index) (found []int32) {
 	}
 	slices.Sort(found)
 	return slices.Compact(found)
+}
+
+// namers returns, for each of some claims, those of some rulings that name it.
+func (f *fact) namers(rulings, among []int32) map[int32][]int32 {
+	if len(among) == 0 {
+		return nil
+	}
+	byID, namers := f.byID(among), map[int32][]int32{}
+	for _, by := range rulings {
+		for _, i := range f.named(by, byID) {
+			namers[i] = append(namers[i], by)
+		}
+	}
+	return namers
 }

@@ -2,8 +2,6 @@ package verdict
 
 import (
 	"cmp"
-	"maps"
-	"reflect"
 	"slices"
 
 	"example.org/entente/internal/model/record"
@@ -50,6 +48,7 @@ type Policy struct {
 
 	terms    *terms           // of Treaty, or of one with no members
 	past     []*terms         // of the earlier treaties that weighed reports otherwise
+	distinct []*terms         // of each treaty that leaves other entries live than all before it
 	history  []*treaty.Treaty // Earlier, and then that of terms
 	networks []string         // every network that is or was a member
 	revoked  map[Source]bool
@@ -78,9 +77,13 @@ func NewPolicy(b Basis) *Policy {
 		}
 	}
 	p.terms = p.termsOf(len(b.Earlier))
-	for n := range b.Earlier {
-		if t := p.termsOf(n); !t.weighsAs(p.terms) && !slices.ContainsFunc(p.past, t.weighsAs) {
+	for place := range p.history {
+		t := p.termsOf(place)
+		if !t.weighsAs(p.terms) && !slices.ContainsFunc(p.past, t.weighsAs) {
 			p.past = append(p.past, t)
+		}
+		if !slices.ContainsFunc(p.distinct, t.sameEntries) {
+			p.distinct = append(p.distinct, t)
 		}
 	}
 	if p.shared, p.abroad = p, p; len(b.Kept) > 0 {
@@ -101,16 +104,7 @@ func NewPolicy(b Basis) *Policy {
 
 // weighsWithin reports whether each of a policy's treaties leaves the same entries live as one of another's does.
 func (p *Policy) weighsWithin(q *Policy) bool {
-	var theirs []*terms
-	for place := range q.history {
-		theirs = append(theirs, q.termsOf(place))
-	}
-	for place := range p.history {
-		if !slices.ContainsFunc(theirs, p.termsOf(place).sameEntries) {
-			return false
-		}
-	}
-	return true
+	return !slices.ContainsFunc(p.distinct, func(t *terms) bool { return !slices.ContainsFunc(q.distinct, t.sameEntries) })
 }
 
 func (t *terms) sameEntries(u *terms) bool { return t.weighsAs(u) && t.Grain == u.Grain }
@@ -121,21 +115,7 @@ func (p *Policy) Shared() *Policy { return p.shared }
 
 // TreatiesThatWeigh returns how many treaties, from the first, it takes to find every live entry.
 // Each later one weighs reports as one of those does.
-func (p *Policy) TreatiesThatWeigh() (n int) {
-	var known []*terms
-	for place := range p.history {
-		t := p.termsOf(place)
-		if !slices.ContainsFunc(known, t.sameEntries) {
-			known, n = append(known, t), place+1
-		}
-	}
-	return n
-}
-
-// SameButTime reports whether two policies differ at most in their crossings.
-func (p *Policy) SameButTime(q *Policy) bool {
-	return reflect.DeepEqual(p.history, q.history) && maps.Equal(p.revoked, q.revoked) && slices.Equal(p.Overdrawn, q.Overdrawn) && slices.Equal(p.Overlaps, q.Overlaps)
-}
+func (p *Policy) TreatiesThatWeigh() int { return p.distinct[len(p.distinct)-1].place + 1 }
 
 // Rule returns the rule for a fact, with which to read its values.
 func (p *Policy) Rule(thing, attribute string) *treaty.Rule {

@@ -11,8 +11,7 @@ import (
 // too goes by id if one of them is a withdrawal, or if one network has told them under several ids.
 func (p *Policy) Pool(n int, claim func(i int) *Claim) {
 	type teller struct{ issuer, network string }
-	var under map[teller]uint8
-	var split map[string]bool
+	under, split := map[teller]uint8{}, map[string]bool{}
 	issuerOf := func(c *Claim) (string, bool) {
 		if c.Lineage != Bulletin && c.Lineage != Doubt || c.Ref == "" {
 			return "", false
@@ -25,9 +24,6 @@ func (p *Policy) Pool(n int, claim func(i int) *Claim) {
 		issuer, told := issuerOf(c)
 		if !told {
 			continue
-		}
-		if under == nil {
-			under, split = map[teller]uint8{}, map[string]bool{}
 		}
 		by := teller{issuer, c.Teller.Network}
 		if before, again := under[by]; c.Value.Kind == record.Withdrawn || again && before != c.Under {

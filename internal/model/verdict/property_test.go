@@ -251,14 +251,3 @@ func TestWithoutATreatyNothingCounts(t *testing.T) {
 		return nil
 	})
 }
-
-func TestSameButTime(t *testing.T) {
-	a, b := verdict.Source{Network: "n", Name: "a"}, verdict.Source{Network: "n", Name: "b"}
-	p := verdict.NewPolicy(verdict.Basis{Treaty: exampleTreaty(t), Revoked: []verdict.Source{a, b}, Version: "1"})
-	if !p.SameButTime(verdict.NewPolicy(verdict.Basis{Treaty: exampleTreaty(t), Revoked: []verdict.Source{b, a}, Order: stormOrder(), Version: "2"})) {
-		t.Error("crossings alone made policies differ")
-	}
-	if p.SameButTime(verdict.NewPolicy(verdict.Basis{Treaty: p.Treaty, Revoked: []verdict.Source{a}, Version: "1"})) || p.SameButTime(p.WithTreaty(exampleTreaty(t, "10m", "9m"), "1")) {
-		t.Error("another treaty or revocation went unnoticed")
-	}
-}

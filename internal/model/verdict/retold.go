@@ -34,13 +34,10 @@ func (h *hearing) findEnds(tellings []int32) {
 	hash := func(i int32) uint64 {
 		return xxh3.HashStringSeed(h.claims[i].Teller.Level, uint64(owner(i)))
 	}
-	var alike, strand []int32
-	for rest := tellings; len(rest) > 0; {
-		alike, rest = cutFunc(rest, h.sayTheSameInOneEra)
+	for alike := range runsOf(tellings, h.sayTheSameInOneEra) {
 		h.list = append(h.list[:0], alike...)
 		h.group(h.list, hash, byStrand)
-		for more := h.list; len(more) > 0; {
-			strand, more = cutFunc(more, func(x, y int32) bool { return byStrand(x, y) == 0 })
+		for strand := range runsOf(h.list, func(x, y int32) bool { return byStrand(x, y) == 0 }) {
 			first, newest := strand[0], strand[0]
 			for _, i := range strand[1:] {
 				if h.byEnd(i, first, 1) < 0 {
@@ -69,9 +66,7 @@ func (h *hearing) findWavering(tellings []int32, listed bool) {
 		}
 	}
 	slices.Sort(h.keys)
-	var own []uint64
-	for rest := h.keys; len(rest) > 0; {
-		own, rest = cutFunc(rest, func(a, b uint64) bool { return a>>32 == b>>32 })
+	for own := range runsOf(h.keys, func(a, b uint64) bool { return a>>32 == b>>32 }) {
 		wavers := slices.ContainsFunc(own[1:], func(key uint64) bool { return h.claims[uint32(key)].Value != h.claims[uint32(own[0])].Value })
 		for _, key := range own {
 			h.notes[uint32(key)].wavers = wavers
@@ -114,9 +109,8 @@ func (h *hearing) addRetold(tellings []int32, from int) {
 	}
 	witnessOf := func(b *bulletin) uint32 { return h.witnesses[b.telling] }
 	slices.SortFunc(h.bulletins[end:], func(a, b *bulletin) int { return cmp.Compare(witnessOf(a), witnessOf(b)) })
-	var own []*bulletin
-	for rest := h.bulletins[end:]; len(rest) > 0; {
-		if own, rest = cutFunc(rest, func(a, b *bulletin) bool { return witnessOf(a) == witnessOf(b) }); !own[0].insisted {
+	for own := range runsOf(h.bulletins[end:], func(a, b *bulletin) bool { return witnessOf(a) == witnessOf(b) }) {
+		if !own[0].insisted {
 			continue
 		}
 		later := h.horizonWhere(own, func(*bulletin) bool { return true })

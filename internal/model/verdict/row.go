@@ -158,16 +158,13 @@ func (j *Judge) appendLurking(list []int32) []int32 {
 // addTokens gives one to each authority that has inputs and no entry, since readers filter facts by authority.
 func (j *Judge) addTokens() {
 	first := j.row.Entries[0].Teller
-	var missing map[string]bool
+	missing := map[string]bool{}
 	for i := range j.claims {
 		if authority := j.claims[i].Teller.Authority; authority != first.Authority && j.inputs[i].Role.IsInput() {
-			if missing == nil {
-				missing = map[string]bool{}
-			}
 			missing[authority] = true
 		}
 	}
-	if missing == nil {
+	if len(missing) == 0 {
 		return
 	}
 	for k := range j.row.Entries {
@@ -211,9 +208,7 @@ func (f *fact) newestFirst(x, y int32) int {
 func (j *Judge) middleTellings(live []int32) map[int32]bool {
 	tellings := slices.DeleteFunc(slices.Clone(live), func(i int32) bool { return !j.now.isSoundTelling(i) })
 	j.now.sortTellings(tellings)
-	var named []int32
-	for rest := tellings; len(rest) > 0; {
-		named, rest = j.cut(rest, sameName)
+	for named := range j.runs(tellings, sameName) {
 		j.now.findEnds(named)
 	}
 	return setOf(slices.DeleteFunc(tellings, func(i int32) bool { return j.now.notes[i].end != 0 }))
@@ -229,10 +224,7 @@ func (j *Judge) entryOf(i int32) Claim {
 	c.Marks = IsEntry | when(e.kind == unheard || e.replaced || e.kind == noEntry && j.inputs[i].Role == RoleReplaced, wasReplaced) | when(e.doubt == ReadsLater, didReadLater) |
 		when(e.doubt == ArrivedLater, didArriveLater) | when(j.now.standings[i]&isRevoked != 0, wasRevoked) | when(e.echo, isEcho) |
 		when(c.Lineage == FirstHand && j.now.isListing(i) || e.toListing != 0, wasListed)
-	if e.kind == unheard {
-		c.Stamp = j.claims[j.narrowest(i)].Stamp
-	}
-	if c.Stamp.Earliest > c.Stamp.Latest {
+	if c.Stamp = j.timing(i); c.Stamp.Earliest > c.Stamp.Latest {
 		c.Stamp.Earliest, c.Stamp.Latest = record.NoEarliest, record.NoLatest
 	}
 	if e.kind != telling {

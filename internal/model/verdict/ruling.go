@@ -29,22 +29,15 @@ func (h *hearing) joinerHasRuled() bool {
 		if h.inputs[i].Role == RoleUnauthorised && h.values[i].Sense == treaty.Hazard && !h.ended(i) &&
 			slices.ContainsFunc(h.mandates().treaties(), func(t *treaty.Treaty) bool { return t.Member(network) == nil }) {
 			unauthorised = append(unauthorised, i)
+			h.flagUnanswered(i)
 		}
 	}
-	if len(unauthorised) == 0 {
-		return false
-	}
-	byID, answered := h.byID(unauthorised), map[int32]bool{}
-	for _, by := range h.rulings {
-		for _, i := range h.named(by, byID) {
-			own := h.claims[by].Teller.Network == h.claims[i].Teller.Network && h.standings[by]&isOverdrawn == 0
-			answered[i] = answered[i] || own || h.inputs[by].Role == RoleRuling
-		}
-	}
-	for _, i := range unauthorised {
-		h.flagUnanswered(i)
-	}
-	return slices.ContainsFunc(unauthorised, func(i int32) bool { return !answered[i] })
+	namers := h.namers(h.rulings, unauthorised)
+	return slices.ContainsFunc(unauthorised, func(i int32) bool {
+		return !slices.ContainsFunc(namers[i], func(by int32) bool {
+			return h.inputs[by].Role == RoleRuling || h.claims[by].Teller.Network == h.claims[i].Teller.Network && h.standings[by]&isOverdrawn == 0
+		})
+	})
 }
 
 func (h *hearing) settleByRulings(v *Verdict) {
@@ -100,18 +93,13 @@ func (h *hearing) rulingsLeft() []int32 {
 		}
 	}
 	h.anyClear = h.shown.Sense == treaty.Clear || slices.ContainsFunc(given, func(i int32) bool { return h.values[i].Sense == treaty.Clear })
-	namers, counted := map[int32][]int32{}, sync.OnceValue(func() index { return h.byID(h.counted) })
+	namers, counted := h.namers(given, h.rulings), sync.OnceValue(func() index { return h.byID(h.counted) })
 	over := h.over(h.rulings)
 	spent := h.spent()
 	speaks := map[uint32]bool{} // the authors whose last ruling is not spent
 	for _, i := range given {
 		if !h.entries[i].replaced && !spent[i] {
 			speaks[h.claims[i].Teller.Witness] = true
-		}
-		if h.standings[i]&isOverdrawn == 0 {
-			for _, earlier := range h.named(i, byID) {
-				namers[earlier] = append(namers[earlier], i)
-			}
 		}
 	}
 	return slices.DeleteFunc(given, func(i int32) bool {
@@ -155,14 +143,8 @@ func (h *hearing) lapsedRulings() map[int32]bool {
 	if revoked == nil {
 		return nil
 	}
-	byID, namers, lapsed := h.byID(revoked), map[int32][]int32{}, map[int32]bool{}
-	for _, by := range h.rulings {
-		if h.values[by].Sense != treaty.NoValue && h.inputs[by].Role != RoleReplaced && h.standings[by]&isOverdrawn == 0 {
-			for _, i := range h.named(by, byID) {
-				namers[i] = append(namers[i], by)
-			}
-		}
-	}
+	speaking := slices.DeleteFunc(slices.Clone(h.rulings), func(by int32) bool { return h.values[by].Sense == treaty.NoValue || h.inputs[by].Role == RoleReplaced })
+	namers, lapsed := h.namers(speaking, revoked), map[int32]bool{}
 	over := h.over(revoked)
 	spent := h.spent()
 	for _, i := range revoked {
@@ -194,6 +176,7 @@ func (h *hearing) grave(i int32) bool {
 // overruled reports whether the rulings that name one end it. Where all must rule
 // together, no network alone can strike out another's ruling.
 func (h *hearing) overruled(i int32, namers []int32, spent map[int32]bool) bool {
+	namers = slices.DeleteFunc(slices.Clone(namers), func(by int32) bool { return h.standings[by]&isOverdrawn != 0 })
 	grave := h.grave(i)
 	guarded := grave || !slices.ContainsFunc(namers, h.grave) // a change of treaty could open something by them
 	if guarded {

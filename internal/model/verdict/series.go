@@ -62,9 +62,7 @@ func (h *hearing) byPlace(a, b *bulletin) int {
 func (h *hearing) lastWords(issued []*bulletin) []*bulletin {
 	slices.SortFunc(issued, h.byPlace)
 	words := issued[:0]
-	var series []*bulletin
-	for rest := issued; len(rest) > 0; {
-		series, rest = cutFunc(rest, sameSeries)
+	for series := range runsOf(issued, sameSeries) {
 		for classes := tellerClasses(series); classes != 0 && len(series) > 1; classes &= classes - 1 {
 			h.endInSeries(series, int8(bits.TrailingZeros64(classes)))
 		}
@@ -98,9 +96,7 @@ func (h *hearing) endInSeries(series []*bulletin, class int8) {
 	all, undisputed, newest := &h.later, &h.undisputed, (*bulletin)(nil)
 	all.reset()
 	undisputed.reset()
-	var peers []*bulletin
-	for rest := series; len(rest) > 0; {
-		peers, rest = cutFunc(rest, samePlace)
+	for peers := range runsOf(series, samePlace) {
 		for _, y := range peers {
 			if y.teller < class || y.retold {
 				continue
@@ -169,9 +165,8 @@ func (h *hearing) endEarlier(words []*bulletin) {
 // flagNewerNames ends it, for sorted words. One that has no vote stays in sight if its name puts it after one that has.
 // So does one that such an earlier name was told after, since step 5 may set it aside for that.
 func (h *hearing) flagNewerNames(words []*bulletin) {
-	var series []*bulletin
-	for rest := words; len(rest) > 0; {
-		if series, rest = cutFunc(rest, sameSeries); len(series) == 1 {
+	for series := range runsOf(words, sameSeries) {
+		if len(series) == 1 {
 			continue
 		}
 		oldest, valued := 0, 0 // the last that is left, and the last such that is not null

@@ -6,8 +6,12 @@ import "slices"
 
 // standIn takes the entries of rows past steps 1 to 3, which their origins have done.
 func (j *Judge) standIn() {
+	j.rows = j.rows[:0]
 	for _, i := range j.summarized {
 		c, e, in := &j.claims[i], &j.entries[i], &j.inputs[i]
+		if row := (rowUnder{c.Teller.Network, c.Place()}); !slices.Contains(j.rows, row) {
+			j.rows = append(j.rows, row)
+		}
 		e.doubt = when(c.Marks&didReadLater != 0, ReadsLater) | when(c.Marks&didArriveLater != 0, ArrivedLater)
 		in.Flags, j.now.standings[i] = e.doubt, j.now.standings[i]|when(c.Marks&wasRevoked != 0, isRevoked)
 		switch {
@@ -42,22 +46,11 @@ func (n Notice) On(row []Entry) []Entry {
 	return append(slices.Clip(row), blank(row[0].Teller, row[0].Stamp.Era, Marks(n), ""))
 }
 
-// origins returns the networks that have a row.
-func (j *Judge) origins() []string {
-	j.withRows, j.rowsUnder = j.withRows[:0], j.rowsUnder[:0]
-	for _, i := range j.summarized {
-		if c := &j.claims[i]; !j.hasRowUnder(c) {
-			j.rowsUnder = append(j.rowsUnder, rowUnder{c.Teller.Network, c.Place()})
-		}
-		if network := j.claims[i].Teller.Network; !slices.Contains(j.withRows, network) {
-			j.withRows = append(j.withRows, network)
-		}
-	}
-	return j.withRows
+// A rowUnder says that a network has a row under one of a thing's ids.
+type rowUnder struct {
+	network string
+	under   uint8
 }
-
-// hasCaution reports whether one value of the attribute can be safer to act on than another.
-func (j *Judge) hasCaution() bool { return j.rule.Graded() }
 
 // incomplete reports whether the verdict must wait for more than the fact's rows say.
 func (j *Judge) incomplete(v *Verdict) bool {
@@ -65,12 +58,12 @@ func (j *Judge) incomplete(v *Verdict) bool {
 		c := &j.claims[i]
 		return Outdated.is(c) || j.now.standings[i]&isRevoked != 0 && c.Marks&wasRevoked == 0 && c.Marks.IsClaim()
 	}
-	if !v.Hazard && j.hasCaution() && slices.ContainsFunc(j.summarized, outdated) {
+	if !v.Hazard && j.rule.Graded() && slices.ContainsFunc(j.summarized, outdated) {
 		return true
 	}
 	unknown, repeated := j.unknownNames(), j.now.reasons&ReasonRepeatedHazard != 0
-	return (len(unknown) > 0 || repeated) && slices.ContainsFunc(j.origins(), func(origin string) bool {
-		q, _ := j.unanswered(origin, unknown)
+	return (len(unknown) > 0 || repeated) && slices.ContainsFunc(j.rows, func(row rowUnder) bool {
+		q, _ := j.unanswered(row.network, unknown)
 		return len(q.Names) > 0 || len(q.Originals) > 0 && repeated
 	})
 }

@@ -78,9 +78,7 @@ func (j *Judge) dropMiddleTellings(session []int32) []int32 {
 		return cmp.Or(cmp.Compare(a.Stamp.Latest, b.Stamp.Latest), cmp.Compare(a.Seq, b.Seq))
 	})
 	slices.SortFunc(rest, func(x, y int32) int { return byConfirmation(&j.claims[x], &j.claims[y]) })
-	var alike []int32
-	for len(tellings) > 0 {
-		alike, tellings = j.cut(tellings, sameMessage)
+	for alike := range j.runs(tellings, sameMessage) {
 		j.dropBetween(alike)
 	}
 	for kept, k := 0, 1; k < len(rest); k++ {

@@ -18,9 +18,8 @@ const slackMS = 10_000
 // reviewReplaced is step 3.4, for the witness in hand. It also readies the others for step 3.5.
 func (j *Judge) reviewReplaced() {
 	var proof *horizon
-	var session []int32
-	for rest := j.told; len(rest) > 0; {
-		if session, rest = j.cut(rest, sameSession); len(session) == 1 {
+	for session := range j.runs(j.told, sameSession) {
+		if len(session) == 1 {
 			continue
 		} else if proof == nil {
 			proof = j.horizonOf(j.told)
@@ -36,9 +35,8 @@ func (j *Judge) flagUnordered(session []int32, proof *horizon) {
 	var next *Claim // the successor of those in hand
 	var nextEra int32
 	var higher mildest
-	var run []int32
-	for lowestEra := record.Era(math.MaxUint64); len(session) > 0; {
-		run, session = j.cut(session, sameSeq)
+	lowestEra := record.Era(math.MaxUint64)
+	for run := range j.runs(session, sameSeq) {
 		for k, i := range run {
 			first := j.narrowest(i)
 			switch x, e := &j.claims[first], &j.entries[first]; {

@@ -169,9 +169,7 @@ func (h *hearing) vote() {
 		}
 	}
 	slices.SortFunc(h.shared, h.byVote)
-	var own []*ballot
-	for rest := h.shared; len(rest) > 0; {
-		own, rest = cutFunc(rest, func(a, b *ballot) bool { return h.witness(a) == h.witness(b) })
+	for own := range runsOf(h.shared, func(a, b *ballot) bool { return h.witness(a) == h.witness(b) }) {
 		values := int64(1)
 		for k, b := range own[1:] {
 			if h.byValue(b, own[k]) == 0 {

@@ -43,11 +43,9 @@ func (j *Judge) pruneDoubts(own []int32) {
 	slices.SortFunc(own, func(x, y int32) int {
 		return cmp.Or(alike(&j.claims[x], &j.claims[y]), byTurn(&j.claims[y], &j.claims[x]))
 	})
-	var same, turn, session []int32
-	for rest := own; len(rest) > 0; {
-		same, rest = j.cut(rest, func(a, b *Claim) bool { return alike(a, b) == 0 })
-		for later := (stairs{}); len(same) > 0; {
-			turn, same = j.cut(same, func(a, b *Claim) bool { return byTurn(a, b) == 0 })
+	for same := range j.runs(own, func(a, b *Claim) bool { return alike(a, b) == 0 }) {
+		var later stairs
+		for turn := range j.runs(same, func(a, b *Claim) bool { return byTurn(a, b) == 0 }) {
 			for _, i := range turn {
 				j.inputs[i].Role = when(later.covers(j.claims[i].Stamp), RoleSuperseded)
 			}
@@ -57,8 +55,8 @@ func (j *Judge) pruneDoubts(own []int32) {
 		}
 	}
 	own = j.open(own)
-	for slices.SortFunc(own, j.byStream); len(own) > 0; {
-		session, own = j.cut(own, sameSession)
+	slices.SortFunc(own, j.byStream)
+	for session := range j.runs(own, sameSession) {
 		j.foldCopies(session)
 	}
 }
@@ -81,7 +79,7 @@ func (s *stairs) add(x record.Stamp) {
 // endDoubts ends each doubt that is of no feed, if its witness has reported since. It reads superseded reports too, which
 // changes nothing: whatever supersedes a report ends all that it does.
 func (j *Judge) endDoubts() {
-	var list, own []int32
+	var list []int32
 	for _, i := range j.odd {
 		if c := &j.claims[i]; c.Lineage == Doubt && c.Marks == 0 && j.inputs[i].Role == undecided && c.edition().Series == "" && j.now.standings[i]&(isLister|isRevoked) == 0 {
 			list = append(list, i)
@@ -103,8 +101,7 @@ func (j *Judge) endDoubts() {
 		session uint32
 		era     record.Era
 	}
-	for rest := list; len(rest) > 0; {
-		own, rest = j.cut(rest, func(a, b *Claim) bool { return a.Teller.Witness == b.Teller.Witness && a.Place() == b.Place() })
+	for own := range j.runs(list, func(a, b *Claim) bool { return a.Teller.Witness == b.Teller.Witness && a.Place() == b.Place() }) {
 		later := j.horizonOf(slices.DeleteFunc(slices.Clone(own), func(i int32) bool {
 			return j.claims[i].Lineage == Doubt || j.entries[i].lag > 0 || j.inputs[i].Role == RoleCopy
 		}))
