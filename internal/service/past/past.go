@@ -2,7 +2,8 @@
 //
 //	recorder.go   the first live replica of a partition saves a checkpoint when the partition has changed
 //	documents.go  that of the journal's partition saves when each document came
-//	merges.go     and when each partner's reports stopped, came again and had all come
+//	journalist.go and when each partner's reports stopped, came again and had all come
+//	merges.go     those entries give the list of merges, whichever stores saved them
 //	cuts.go       while that partition has no majority, other stores note cuts for it
 //	resume.go     after all stores were down, these begin with what the disks held
 //	find.go       a replica finds its partition's last checkpoint before a time
@@ -88,9 +89,9 @@ func (s *Service) Run(ctx context.Context, links func() answer.Links) {
 			j = &journalist{recorder: r, links: links, appointed: s.lately()}
 		}
 		r.lookForCuts(ctx, led)
-		for _, look := range []func(context.Context) error{j.look, func(ctx context.Context) error { return r.look(ctx, led) }} {
+		for _, look := range []func(context.Context, []store.Shard) error{j.look, r.look} {
 			ctx, cancel := context.WithTimeout(ctx, callTimeout)
-			if err := look(ctx); err != nil {
+			if err := look(ctx, led); err != nil {
 				s.store.Log.Debug("save checkpoints", "error", err)
 			}
 			cancel()
