@@ -206,6 +206,9 @@ func (d Document) verdict(c *Case, v *answer.Verdict, policy string) {
 		circumstances["entente:shown_otherwise"] = slices.Contains(c.Omission.ShownOtherwise, v.Attribute)
 	}
 	for network, point := range c.Imports {
+		if len(point.Partial) > 0 {
+			circumstances[name("partial", network)] = point.Partial
+		}
 		if point.Summary {
 			circumstances[name("summary", network)] = true
 		}

@@ -29,13 +29,13 @@ func (s *Service) Comparison(ctx context.Context, id string, stale bool) (m Merg
 	if err != nil || i < 0 {
 		return m, w, cmp.Or(err, ErrNoMerge)
 	}
-	m, w = all[i], When{At: endOfTime, Policy: s.store.Policy().Version, Stale: stale, rules: s.store.Board.State().Sharing()}
+	m, w = all[i], When{At: endOfTime, Policy: s.store.Policy().Version, Stale: stale}
 	if m.over() {
 		c, err := s.charterAt(ctx, m.Ended, stale, new(answer.Known))
 		if err != nil {
 			return m, w, err
 		}
-		w.At, w.Policy, w.rules = m.Ended, c.Policy.Version, c.State.Sharing()
+		w.At, w.Policy = m.Ended, c.Policy.Version
 	}
 	for _, other := range all {
 		// Records that come through a relay may be seconds ahead of the first sign of a link.

@@ -104,11 +104,12 @@ func (s *Service) packUnsure(reply *membersReply, shard store.Shard, w When, ids
 }
 
 // Gather adds to some members the past claims of some ids, and of all that those lead to. It returns the freshness of an answer from them.
-func (s *Service) Gather(ctx context.Context, members *picture.Members, w When, known *answer.Known, wanted picture.Wanted, ids ...string) (answer.Freshness, error) {
-	return s.gather(ctx, members, nil, w, known, wanted, ids)
+func (s *Service) Gather(ctx context.Context, members *picture.Members, w When, c Charter, known *answer.Known, wanted picture.Wanted, ids ...string) (answer.Freshness, error) {
+	fresh, err := s.gather(ctx, members, nil, w, known, wanted, ids)
+	return c.nameWithheld(fresh), err
 }
 
-// gather also adds their unsure records to a map by thing, unless that is nil.
+// gather names no withheld kinds. It adds the ids' unsure records to a map by thing, unless that is nil.
 func (s *Service) gather(ctx context.Context, members *picture.Members, unsure map[string][]record.Record, w When, known *answer.Known, wanted picture.Wanted, ids []string) (fresh answer.Freshness, _ error) {
 	var labels []Label
 	for missing := divided(ids); len(missing) > 0; missing = divided(members.Missing(ids, true)) {
@@ -134,7 +135,7 @@ func (s *Service) gather(ctx context.Context, members *picture.Members, unsure m
 			}
 		}
 	}
-	return s.Label(fresh, w, known, labels...), nil
+	return s.label(fresh, w, known, labels...), nil
 }
 
 // Rebuild returns a partition's past picture of some things, or for nil of all. They are given in order, and once each.
@@ -159,7 +160,7 @@ func (s *Service) rebuild(ctx context.Context, shard store.Shard, w When, things
 	ctx = store.Mirroring(ctx, nil)
 	for ids := range slices.Chunk(grouped, idsAtOnce) {
 		members := picture.NewMembers(then.Policy(), s.Instant(w.At), 2*len(ids))
-		fresh, err := s.Gather(ctx, members, w, &label.Known, picture.Wanted{}, ids...)
+		fresh, err := s.gather(ctx, members, nil, w, &label.Known, picture.Wanted{}, ids)
 		if err != nil {
 			return nil, label, err
 		}

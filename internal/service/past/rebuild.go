@@ -11,7 +11,6 @@ import (
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
-	"example.org/entente/internal/model/sharing"
 	"example.org/entente/internal/model/verdict"
 	"example.org/entente/internal/model/watermark"
 	"example.org/entente/internal/platform/rpc"
@@ -29,8 +28,6 @@ type When struct {
 	// Cuts are those of them before which the partner's reports had been coming.
 	Cuts  []Since `cbor:",omitempty"`
 	Stale bool    `cbor:",omitempty"` // the journal may be read without a majority
-
-	rules *sharing.Rules // of that time, at the store that resolved it
 }
 
 // Since is all of a network's records and revocations that came after a time.
@@ -57,7 +54,7 @@ func (s *Service) Resolve(ctx context.Context, label time.Time, stale bool) (w W
 	}
 	known = &answer.Known{At: label.UTC()}
 	if c, err = s.charterAt(ctx, w.At, stale, known); err == nil {
-		w.Policy, w.Stale, w.rules = c.Policy.Version, stale, c.State.Sharing()
+		w.Policy, w.Stale = c.Policy.Version, stale
 	}
 	return w, c, known, err
 }
@@ -122,7 +119,21 @@ func (s *Service) pictureOf(p record.Partition, excerpts []logstore.Excerpt, thi
 }
 
 // Label turns the freshness of a read into that of its answer from the past. Its import points are those that all the labels bear out.
-func (s *Service) Label(fresh answer.Freshness, w When, known *answer.Known, labels ...Label) answer.Freshness {
+func (s *Service) Label(fresh answer.Freshness, w When, c Charter, known *answer.Known, labels ...Label) answer.Freshness {
+	return c.nameWithheld(s.label(fresh, w, known, labels...))
+}
+
+// nameWithheld adds to each import point the kinds that it then left out.
+func (c Charter) nameWithheld(fresh answer.Freshness) answer.Freshness {
+	for network, point := range fresh.Imports {
+		point.Partial = c.State.Sharing().PartialShown(network, c.State.Home())
+		fresh.Imports[network] = point
+	}
+	return fresh
+}
+
+// label is as much of Label as a store can tell from a When that it was sent.
+func (s *Service) label(fresh answer.Freshness, w When, known *answer.Known, labels ...Label) answer.Freshness {
 	imports := map[string]answer.Import{}
 	for network, now := range fresh.Imports {
 		line := watermark.Line{Order: s.store.Keeper.Order(), Origin: network}
@@ -136,7 +147,6 @@ func (s *Service) Label(fresh answer.Freshness, w When, known *answer.Known, lab
 		}
 		at := shared.At.Label()
 		then := answer.Import{Link: now.Link, Relayed: now.Relayed, AsOf: at, PictureAsOf: at, UrgentAsOf: at}
-		then.Partial = w.rules.PartialShown(network, s.store.Identity.Network)
 		if at != nil {
 			then.Era, then.PictureEra = shared.At.Era.Name(), shared.At.Era.Name()
 		}

@@ -60,13 +60,13 @@ func ofThePast[Req, Part any](r *Reader, present store.Query[Req, Part], join fu
 }
 
 // askThePast labels the answer with what its partitions' pictures rest on.
-func askThePast[Req, Part any](ctx context.Context, r *Reader, s survey[pastAsk[Req], pastPart[Part]], parts []record.Partition, known *answer.Known, ask pastAsk[Req]) (Part, answer.Freshness, error) {
+func askThePast[Req, Part any](ctx context.Context, r *Reader, s survey[pastAsk[Req], pastPart[Part]], parts []record.Partition, charter past.Charter, known *answer.Known, ask pastAsk[Req]) (Part, answer.Freshness, error) {
 	for _, thing := range ask.Things {
 		parts = append(slices.Clip(parts), record.PartitionOf(thing))
 	}
 	replies, fresh, err := s.AskAt(ctx, r.store, r.Past.FirstReplica, distinct(parts), ask.When.Stale, ask)
 	all := s.join(ask, replies)
-	return all.Part, r.Past.Label(fresh, ask.When, known, all.Labels...), err
+	return all.Part, r.Past.Label(fresh, ask.When, charter, known, all.Labels...), err
 }
 
 // readKnownAt is readThing, from what the network held at a time.
@@ -81,7 +81,7 @@ func (r *Reader) readKnownAt(ctx context.Context, stale bool, ask factAsk) (read
 	}
 	r.store.Puller.AwaitRecords(ctx, ask.Key.Thing)
 	members := picture.NewMembers(policy, r.Past.Instant(when.At), 0)
-	fresh, err := r.Past.Gather(ctx, members, when, known, ask.wanted(), ask.Key.Thing)
+	fresh, err := r.Past.Gather(ctx, members, when, charter, known, ask.wanted(), ask.Key.Thing)
 	if err != nil {
 		return read, err
 	}
@@ -103,11 +103,11 @@ func (r *Reader) pastLeftOutQuery() survey[pastAsk[listAsk], pastPart[census]] {
 
 // exportKnownAt is Export, from what the network held at a time.
 func (r *Reader) exportKnownAt(ctx context.Context, req ExportRequest, first listAsk, begin func(answer.Freshness, []string), yield func([]answer.Summary) error) error {
-	when, _, known, err := r.Past.Resolve(ctx, req.KnownAt, req.Stale)
+	when, charter, known, err := r.Past.Resolve(ctx, req.KnownAt, req.Stale)
 	if err != nil {
 		return err
 	}
-	count, began, err := askThePast(ctx, r, r.pastLeftOutQuery(), req.Partitions, known, pastAsk[listAsk]{When: when, Request: first})
+	count, began, err := askThePast(ctx, r, r.pastLeftOutQuery(), req.Partitions, charter, known, pastAsk[listAsk]{When: when, Request: first})
 	if err = cmp.Or(err, count.refusal(req)); err != nil {
 		return err
 	}
@@ -122,7 +122,7 @@ func (r *Reader) exportKnownAt(ctx context.Context, req ExportRequest, first lis
 	begin(began, warnings)
 	return ahead(ctx, eachPartition(req.Partitions), yield, func(ctx context.Context, p record.Partition, emit func([]answer.Summary) error) error {
 		for ask := first; ; {
-			part, fresh, err := askThePast(ctx, r, r.pastListQuery(), []record.Partition{p}, known, pastAsk[listAsk]{When: when, Request: ask})
+			part, fresh, err := askThePast(ctx, r, r.pastListQuery(), []record.Partition{p}, charter, known, pastAsk[listAsk]{When: when, Request: ask})
 			if err != nil {
 				return err
 			}
@@ -139,7 +139,7 @@ func (r *Reader) exportKnownAt(ctx context.Context, req ExportRequest, first lis
 
 // StatesKnownAt returns what some facts said at a time.
 func (r *Reader) StatesKnownAt(ctx context.Context, at time.Time, keys []answer.Key, homeOnly bool) (map[answer.Key]answer.State, error) {
-	when, _, known, err := r.Past.Resolve(ctx, at, false)
+	when, charter, known, err := r.Past.Resolve(ctx, at, false)
 	if err != nil || len(keys) == 0 {
 		return nil, err
 	}
@@ -150,7 +150,7 @@ func (r *Reader) StatesKnownAt(ctx context.Context, at time.Time, keys []answer.
 	}
 	slices.Sort(things)
 	ask := listAsk{Limit: MaxLimit, Shareable: !homeOnly, Filter: picture.Filter{Shareable: !homeOnly}}
-	part, _, err := askThePast(ctx, r, r.pastListQuery(), nil, known, pastAsk[listAsk]{when, slices.Compact(things), ask})
+	part, _, err := askThePast(ctx, r, r.pastListQuery(), nil, charter, known, pastAsk[listAsk]{when, slices.Compact(things), ask})
 	if part.End != nil {
 		maps.DeleteFunc(states, func(key answer.Key, _ answer.State) bool { return listOfFacts.position(0, key).compare(*part.End) > 0 })
 	}
@@ -180,7 +180,7 @@ func (r *Reader) Hindsight(ctx context.Context, req ReceiptsRequest, at time.Tim
 	}
 	h := &Hindsight{Charter: charter, At: r.Past.Instant(when.At)}
 	h.members = picture.NewMembers(charter.Policy, h.At, 0)
-	if h.Freshness, err = r.Past.Gather(ctx, h.members, when, known, picture.Wanted{}, thing); err != nil {
+	if h.Freshness, err = r.Past.Gather(ctx, h.members, when, charter, known, picture.Wanted{}, thing); err != nil {
 		return nil, err
 	}
 	for _, id := range h.members.Group(thing, false).Linked() {
