@@ -82,6 +82,7 @@ Three more things were seen, and not explained:
 - In seed 2, `/v1/merges` listed one cut twice for each partner.
 - In seed 5, 4 of 53 merges took over a minute to compare, on three crowded cores. Lists of about 200 changes often took 30 to 45 s.
 - In seed 5, a store's process ended at about the time that it was paused, with no panic and no line in its log. A signal from outside the test is likely. The harness now records exit codes, and it has not recurred.
+  By the code, only three signals could end a store without a word. It now ignores SIGPIPE, and logs SIGHUP before it stops. That store logged to a file, and shared its process group with others that lived, which leaves a signal meant for it alone, such as SIGKILL for want of memory.
 
 ## What the audit got wrong
 

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"os/signal"
+	"syscall"
 
 	"example.org/entente/internal/platform/budget"
 	"example.org/entente/internal/server/node"
@@ -32,7 +34,7 @@ func (f *memoryFlag) passOn() error {
 }
 
 func (*serveCmd) Help() string {
-	return `The node logs to standard error. On SIGINT or SIGTERM it lets clients' requests finish, then stops.
+	return `The node logs to standard error. On SIGINT, SIGTERM or SIGHUP it lets clients' requests finish, then stops.
 
 Example:
 
@@ -40,5 +42,12 @@ Example:
 }
 
 func (c *serveCmd) Run(ctx context.Context) error {
+	// Either signal would otherwise end the process without a word. A log that nobody reads is no reason to stop.
+	signal.Ignore(syscall.SIGPIPE)
+	if !signal.Ignored(syscall.SIGHUP) { // as it is under nohup
+		var stop context.CancelFunc
+		ctx, stop = signal.NotifyContext(ctx, syscall.SIGHUP)
+		defer stop()
+	}
 	return node.Serve(ctx, c.Folder, c.Memory, node.Hooks{})
 }

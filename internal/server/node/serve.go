@@ -179,7 +179,7 @@ func (n *Node) serve(ctx context.Context, folder string, setup *nodefolder.Node,
 	select {
 	case <-life.Done():
 	case <-ctx.Done():
-		log.Info("stopping")
+		log.Info("stopping", "why", context.Cause(ctx))
 		draining, cancel := context.WithTimeout(life, drainTime)
 		defer cancel()
 		if clients.Shutdown(draining) != nil {

@@ -1,6 +1,7 @@
 package machine
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -210,7 +211,7 @@ func (p *process) usage() Usage {
 			u.State = Running
 		}
 	} else if child != nil {
-		u.State, u.LastWords = Crashed, p.lastWords()
+		u.State, u.LastWords = Crashed, fmt.Sprintf("%s\n(%v)", p.lastWords(), cmp.Or(child.err, errors.New("exit status 0")))
 	}
 	u.Disk = sizeOf(p.machine.dir.Data(p.name))
 	return u
