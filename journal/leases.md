@@ -80,3 +80,15 @@ My first form let the leading relay poll directly as well when it was hurried, a
 If tickets are handed back unchecked, 20 of the 43 seeded histories show a store with a lease that lacks a confirmed document.
 
 The waves have run among at most 96 real processes a side, on one machine. A relay that is asked directly still calls every store.
+
+## A second look at the waves
+
+The argument for a ticket held at every level of the tree. Reading the code found two gaps, neither of which any run had shown.
+
+| Gap | Fix |
+| --- | --- |
+| A lease lasts 10 ms longer for each store, by each store's own map. So one that had missed a drain, or alone knew of new stores, could outlast the publisher's wait | A holder goes by the smallest map in use, and a publisher by the largest |
+| A store kept a ticket even if it then failed to take the holder's documents. It could so vouch with a quorum of a map that the holder knew to be outdated | It keeps the ticket only once it has them |
+
+A fixed lease of 4 s would also have closed the first, but would more than double a small network's wait for a revocation while a store is down.
+Signing each store's echo would keep one stolen key from vouching for a quorum. It was not built: that key can already issue any token, and every store would verify a quorum's signatures in each lease.

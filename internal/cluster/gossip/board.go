@@ -11,7 +11,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"example.org/entente/internal/cluster/metadata"
 	"example.org/entente/internal/cluster/route"
@@ -217,7 +216,7 @@ func (b *Board) Publish(ctx context.Context, docs ...metadata.Document) error {
 	b.post(in.added, state.Partners()...)
 	rest, err := b.spread(ctx, held, before)
 	if err == nil && govern(state, held) {
-		rest.await(ctx, b.Lease())
+		rest.await(ctx, longestLease(before, b.State()))
 	}
 	// An operator's folder may hold more of an overdrawn partner's documents than these stores do.
 	if in.refused != nil && !errors.Is(in.refused, metadata.ErrOverdraft) {
@@ -233,13 +232,6 @@ func govern(state *metadata.State, docs []metadata.Document) bool {
 		ids[doc.ID()] = true
 	}
 	return slices.ContainsFunc(state.Held(), func(h metadata.Held) bool { return h.Governs() && ids[h.ID] })
-}
-
-// Lease is how long a store may act on the documents of a majority of the stores after it began to take them.
-// It is longer in a large network, where that takes many calls.
-func (b *Board) Lease() time.Duration {
-	const least, most, perStore = 1500 * time.Millisecond, 4 * time.Second, 10 * time.Millisecond
-	return min(least+time.Duration(len(b.homeStores()))*perStore, most)
 }
 
 // Register serves the board's calls. A gateway passes no partner mux.

@@ -20,6 +20,7 @@
 //   - A lease runs from before its request or ticket was sent, by the holder's own clock. No store
 //     reads another's time, so no delay and no other store's clock can extend one.
 //   - A lease rests on a poll that began after its request or ticket was sent.
+//   - A ticket comes back only from a store that has taken its holder's documents, and so its maps.
 //   - A store that may have lost a document counts toward no quorum, unless every store answers.
 //   - No store is needed. One that gets nothing from any relay polls.
 package lease

@@ -42,6 +42,8 @@ type store struct {
 	doubted   bool
 	host      *memnet.Host
 	kill      func()
+
+	givesNothing atomic.Bool // calls for its documents fail
 }
 
 type network struct {
@@ -105,7 +107,12 @@ func (n *network) start(name string, documents uint64, doubted bool) {
 	mux := http.NewServeMux()
 	table.Register(mux)
 	s.Register(mux)
-	callTake.Handle(mux, func(context.Context, struct{}) (uint64, error) { return s.documents.Load(), nil })
+	callTake.Handle(mux, func(context.Context, struct{}) (uint64, error) {
+		if s.givesNothing.Load() {
+			return 0, rpc.ErrUnavailable
+		}
+		return s.documents.Load(), nil
+	})
 	s.host.Serve("1", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		n.calls.Add(1)
 		n.involved[name].Add(1)

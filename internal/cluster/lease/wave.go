@@ -163,9 +163,11 @@ func (h *Holder) passWave(p *peers.Peer, w wave) (echo, error) {
 	w.From, w.Ticket = h.Address(), h.ticketDue(p.Name)
 	w.Digest = h.digest() // after the ticket, which it must bear out
 	e, err := peers.Ask(ctx, p, (*peers.Peer).Stalled, callWave, h.serveWave, w)
-	if err != nil {
-		return e, err
+	if err == nil {
+		err = h.take(ctx, p, e.Digest)
 	}
-	h.keepTicket(p.Name, e.Ticket)
-	return e, h.take(ctx, p, e.Digest)
+	if err == nil { // only now, since its holder may know of a map under which this store's quorum is none
+		h.keepTicket(p.Name, e.Ticket)
+	}
+	return e, err
 }

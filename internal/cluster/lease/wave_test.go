@@ -62,3 +62,18 @@ func TestATicketOfAnotherProcessGivesNoLease(t *testing.T) {
 		t.Error("its own gives none either")
 	}
 }
+
+func TestNoTicketComesBackFromAStoreThatLacksItsHoldersDocuments(t *testing.T) {
+	t.Parallel()
+	inNetwork(t, 1, 12, func(t *testing.T, n *network) {
+		s := n.running["s1"]
+		s.documents.Store(1)
+		for _, gives := range []bool{false, true} {
+			s.givesNothing.Store(!gives)
+			time.Sleep(2 * lease)
+			if s.waved.reaches(s.began) != gives {
+				t.Errorf("its documents can be taken: %t, and the waves gave it a lease: %t", gives, !gives)
+			}
+		}
+	})
+}
