@@ -1,7 +1,6 @@
 package drill
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 
@@ -16,7 +15,10 @@ func (d *drill) restrict(ctx context.Context) error {
 		return nil
 	}
 	documents, err := d.lab.Restrict(d.Restrict)
-	if err = cmp.Or(err, d.publish(ctx, documents)); err != nil {
+	if err == nil {
+		err = d.publish(ctx, documents)
+	}
+	if err != nil {
 		return fmt.Errorf("restrict %s: %w", d.Restrict, err)
 	}
 	d.say("each network shares the kind %s only with the others", d.Restrict)
