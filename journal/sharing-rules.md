@@ -34,6 +34,19 @@ An origin gives a point only to a reader that names all that the point leaves ou
 
 A restricted kind is relayed among those who may have it. A relay takes documents before records, so it cannot hold a report without the rules that stood when that was made.
 
+## A store that missed the rule
+
+At first a store without a lease refused only the lanes of restricted kinds. Reports from before a kind's first rule are in the plain lanes, so a store that was cut off still gave them away after `share set` had returned.
+
+| Option | Outcome |
+| --- | --- |
+| `share set` names the stores that have not confirmed | Built first, and removed. It warned of the leak, and did not stop it. |
+| The store first takes its gateway's documents | Reasoned. A site that is cut off has its gateway with it. |
+| **A store gives nothing over a link without its lease** | Chosen. Publishing already waits out the lease. One test replaces three, and covers a missed pause too. |
+
+The price is that the last survivor of three stores no longer sends its backlog. What it sees is just what a cut-off store sees while the other two take a rule, so it cannot do one without the other.
+Delivery was only ever promised between networks that have their majorities, and such a store never gave an import point. A partition's last replica still sends, while the network has a quorum.
+
 ## The model
 
 `internal/model/sharing/model_test.go` has three networks with cuts, relays, summaries, drives, rival edits, stale writers, lost copies and an old partner.

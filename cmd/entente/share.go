@@ -67,12 +67,6 @@ func (c *shareSetCmd) Run(ctx context.Context) error {
 		return err
 	}
 	return c.read(ctx, func(s *admin.Session) error {
-		if slices.Contains(s.State.Sharing().Restricted(s.Name()), kind) {
-			for _, store := range s.Uninformed(ctx) {
-				fmt.Printf("%s has not confirmed the rule. Until it has, it may give earlier reports of this kind to any member. "+
-					"Reconnect it to the other stores, or keep it stopped, and run this again to check.\n", store)
-			}
-		}
 		if things, err := s.Kinds(ctx); err == nil && things[kind] == 0 {
 			fmt.Fprintf(os.Stderr, "No thing of the kind %q has been reported. Check its spelling with: entente share preview\n", kind)
 		}

@@ -12,7 +12,7 @@ import (
 )
 
 // share runs the command for a network, and fails unless it says some things.
-func (s site) share(verb, network, flags string, says ...string) string {
+func (s site) share(verb, network, flags string, says ...string) {
 	s.t.Helper()
 	args := append([]string{"share", verb, s.Networks[network].Folder}, strings.Fields(flags)...)
 	out, _ := exec.CommandContext(s.t.Context(), filepath.Join(labtest.Install(s.t), "entente"), args...).CombinedOutput()
@@ -21,21 +21,6 @@ func (s site) share(verb, network, flags string, says ...string) string {
 			s.t.Fatalf("%q does not say %q: %s", args, words, out)
 		}
 	}
-	return string(out)
-}
-
-func TestARuleNamesTheStoresThatHaveNotConfirmedIt(t *testing.T) {
-	t.Parallel()
-	const rule, warning = "--kind road --with nobody", "has not confirmed the rule"
-	s := site{labtest.Start(t, 3, 1, "norvale", "tessaly"), t}
-	s.Do("kill", "norvale-store-3")
-	if out := s.share("set", "norvale", rule, "norvale-store-3 "+warning); strings.Count(out, warning) != 1 {
-		t.Fatalf("a store that has the rule is named: %s", out)
-	}
-	s.Do("start", "norvale-store-3")
-	labtest.Await(t, "every store's confirmation", func() bool {
-		return !strings.Contains(s.share("set", "norvale", rule, "shares road with nobody"), warning)
-	})
 }
 
 func TestEveryRouteMarksAKindThatIsWithheldAndGuardsOneThatIsEntrusted(t *testing.T) {
