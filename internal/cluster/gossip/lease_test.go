@@ -22,11 +22,12 @@ func TestAPublisherWaitsOutTheLeaseOfAStoreWithAnotherMap(t *testing.T) {
 			n, publisher, cutOff := w.networks["norvale"], w.nodes["norvale-s0"], w.nodes["norvale-s4"]
 			w.stop("norvale-s4")
 			check(n.Change(change))
+			newMap := append(n.State.Documents(), metadata.NewBegun(publisher.id, n.State.LatestMap().ID))
 			docs := []metadata.Document{metadata.NewRevocation(publisher.id, "crew")}
 			if change.Drain != nil {
-				docs = append(docs, n.State.Documents()...)
+				docs = append(docs, newMap...)
 			} else {
-				cutOff.Hold(n.State.Documents()...)
+				cutOff.Hold(newMap...)
 			}
 			began := time.Now()
 			check(publisher.Publish(w.t.Context(), docs...))
