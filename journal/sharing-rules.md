@@ -42,10 +42,11 @@ At first a store without a lease refused only the lanes of restricted kinds. Rep
 | --- | --- |
 | `share set` names the stores that have not confirmed | Built first, and removed. It warned of the leak, and did not stop it. |
 | The store first takes its gateway's documents | Reasoned. A site that is cut off has its gateway with it. |
-| **A store gives nothing over a link without its lease** | Chosen. Publishing already waits out the lease. One test replaces three, and covers a missed pause too. |
+| A store gives nothing over a link without its lease ([patch](experiments/no-export-without-a-lease.patch)) | Built, and taken out again. It ends the leak, but the last survivor of three stores no longer sends its backlog. |
+| **`share set` fails until every store has confirmed** | Chosen. No leak follows a success. One can still follow a failure, until the operator stops the store that is named. |
 
-The price is that the last survivor of three stores no longer sends its backlog. What it sees is just what a cut-off store sees while the other two take a rule, so it cannot do one without the other.
-Delivery was only ever promised between networks that have their majorities, and such a store never gave an import point. A partition's last replica still sends, while the network has a quorum.
+A lone survivor sees just what a cut-off store sees while the other two take a rule, so it cannot send in one case and keep silent in the other.
+The lease would have made every network pay, with rules or without, and with the promise that a saved report crosses a healthy link. It also needed a fault test's workload changed.
 
 ## The model
 

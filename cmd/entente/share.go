@@ -44,7 +44,7 @@ type shareSetCmd struct {
 }
 
 func (*shareSetCmd) Help() string {
-	return `The rule covers stored reports too, but recalls nothing that has crossed. A member that is left out shows every fact of the kind as partial, and never as clear.
+	return `The rule covers stored reports too, but recalls nothing that has crossed. A member that is left out shows every fact of the kind as partial, and never as clear. The command fails unless every store confirms a restriction, and is safe to repeat.
 
 Examples:
 
@@ -67,6 +67,12 @@ func (c *shareSetCmd) Run(ctx context.Context) error {
 		return err
 	}
 	return c.read(ctx, func(s *admin.Session) error {
+		if slices.Contains(s.State.Sharing().Restricted(s.Name()), kind) {
+			if stores := s.Uninformed(ctx); len(stores) > 0 {
+				return fmt.Errorf("the rule is signed, but is not yet in force at %s, which may still give earlier reports of this kind to any member; "+
+					"stop each until it can reach the other stores, then run this again", strings.Join(stores, ", "))
+			}
+		}
 		if things, err := s.Kinds(ctx); err == nil && things[kind] == 0 {
 			fmt.Fprintf(os.Stderr, "No thing of the kind %q has been reported. Check its spelling with: entente share preview\n", kind)
 		}

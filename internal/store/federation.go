@@ -63,7 +63,7 @@ func federate(s *Store) {
 		},
 	})
 	s.exporter = export.New(s.ctx, export.Config{
-		Current: s.Current, Identity: s.Identity, Board: s.Board, Peers: s.peers, Ledger: s.ledger, Replica: exporter{s}, Summaries: s.summaries, Tables: s.tables, Fetcher: s.fetcher,
+		Identity: s.Identity, Board: s.Board, Peers: s.peers, Ledger: s.ledger, Replica: exporter{s}, Summaries: s.summaries, Tables: s.tables, Fetcher: s.fetcher,
 		Budget: s.Budget, Log: s.Log, Cores: s.bulkCores(), Core: s.cores.take, Policy: s.Policy, Sending: s.activity.bulk, AwaitsTiers: s.Puller.AwaitsTiers,
 		Reserve: s.cores.reserve, Author: &summarysync.Author{Picture: s.picture, Signer: s.Identity},
 	})

@@ -23,6 +23,24 @@ func (s site) share(verb, network, flags string, says ...string) {
 	}
 }
 
+func TestARuleFailsUntilEveryStoreHasConfirmedIt(t *testing.T) {
+	t.Parallel()
+	s := site{labtest.Start(t, 3, 1, "norvale", "tessaly"), t}
+	restrict := func() ([]byte, error) {
+		return exec.CommandContext(t.Context(), filepath.Join(labtest.Install(t), "entente"),
+			"share", "set", s.Networks["norvale"].Folder, "--kind", "road", "--with", "nobody").CombinedOutput()
+	}
+	s.Do("kill", "norvale-store-3")
+	if out, err := restrict(); err == nil || !strings.Contains(string(out), "not yet in force at norvale-store-3, which") {
+		t.Fatalf("with one store down: %v: %s", err, out)
+	}
+	s.Do("start", "norvale-store-3")
+	labtest.Await(t, "every store's confirmation", func() bool {
+		_, err := restrict()
+		return err == nil
+	})
+}
+
 func TestEveryRouteMarksAKindThatIsWithheldAndGuardsOneThatIsEntrusted(t *testing.T) {
 	t.Parallel()
 	s := site{labtest.Start(t, 1, 1, "norvale", "tessaly"), t}

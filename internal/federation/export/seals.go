@@ -1,7 +1,6 @@
 package export
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -22,10 +21,10 @@ func (x *Server) serveSeal(ctx context.Context, req fetch.SealRequest) ([]*block
 	}
 	seals := make([]*block.Seal, len(req.Spans))
 	for i, span := range req.Spans {
-		if err := cmp.Or(ctx.Err(), x.Current(ctx)); err != nil {
+		if err := ctx.Err(); err != nil {
 			return nil, err
 		}
-		if !x.gives(ctx, span) {
+		if span.Log.Lane.Kind() >= 0 && x.Replica.MayServe(rpc.Caller(ctx).Network) != nil || !x.gives(ctx, span) { // which renews the lease
 			continue
 		}
 		done := x.Core(frontier.Bulk)

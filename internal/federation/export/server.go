@@ -12,7 +12,6 @@
 //   - Only shared lanes leave.
 //   - No record, piece or table goes to a partner that is paused or has left, or from which its origin withholds.
 //   - Nor does any, or any seal, that is made of a log which the sharing rules keep from it.
-//   - A store without a lease gives none of those, since it may have missed a rule.
 //   - One partner's calls can take only its ration of the store (ration.go).
 package export
 
@@ -49,8 +48,6 @@ type Config struct {
 	Budget    *budget.Budget
 	Log       *slog.Logger
 	Cores     int // for bulk work
-	// Current returns once the store has every sharing rule that was published before the call.
-	Current func(context.Context) error
 	// Core waits for one of those, with the precedence of a lane.
 	Core func(frontier.Lane) (done func())
 	// Reserve waits for the memory that work on one core takes.

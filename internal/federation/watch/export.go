@@ -44,6 +44,7 @@ type export struct {
 	restAt       time.Time
 	served       [record.Partitions]bool // those whose first offers have been drawn up
 	uncopied     [record.Partitions]bool // those with mixed logs that cannot even be named
+	entrusting   bool                    // the bulletin in hand encloses some restricted kind
 	shortfall    shortfall               // as last told
 	governance   uint64                  // as last told
 	opening      []frontier.Span         // the first offers, while they take more than one bulletin
@@ -70,11 +71,15 @@ func (x Exporter) Serve(ctx context.Context, watcher string, req Request, w io.W
 	defer func() { x.Press.unsubscribe(e.waiting) }()
 	for n, sent := 0, time.Now(); ; n++ {
 		b, err := e.next(ctx)
-		// This comes second, since a point also vouches for the revocations that were made before it.
+		made := time.Now()
 		if err = cmp.Or(err, x.Replica.MayServe(watcher)); err != nil {
 			return err
 		}
-		if err := e.heedRules(&b); err != nil {
+		// A point vouches for the revocations that were made before it, too.
+		if !x.Replica.HadLease(made) {
+			b.At, b.Except = watermark.Point{}, nil
+		}
+		if err := e.heedRules(&b, made); err != nil {
 			return err
 		}
 		if err := e.tellGovernance(out); err != nil {
@@ -281,7 +286,7 @@ func (e *export) enclose(b *Bulletin, ed *edition, fresh []frontier.Span) error 
 			b.Offers = append(b.Offers, span)
 			continue
 		}
-		small = append(small, span)
+		small, e.entrusting = append(small, span), e.entrusting || span.Log.Lane.Kind() >= 0
 	}
 	tied, err := e.tie(ed, small)
 	b.Bundle, b.Blocks = tied.bundle, tied.loose

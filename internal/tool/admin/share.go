@@ -5,11 +5,14 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
+	"time"
 
 	"example.org/entente/client"
 	"example.org/entente/internal/cluster/metadata"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/sharing"
+	"example.org/entente/internal/platform/trust"
 )
 
 // The words that stand for no list of members.
@@ -47,6 +50,34 @@ func (n *Network) Share(rule *sharing.Rule) error {
 		return nil
 	}
 	return n.Add(metadata.NewShareRule(n.Root, rule))
+}
+
+// Uninformed returns the stores that do not show all that governs the network when each is asked. Call Fetch first.
+func (s *Session) Uninformed(ctx context.Context) []string {
+	const patience = 5 * time.Second
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	governing, stores := s.Unconfirmed(func(trust.DocumentID) bool { return true }), s.State.Map(s.Name()).Stores
+	names := make([]string, len(stores))
+	var wg sync.WaitGroup
+	for i, store := range stores {
+		wg.Go(func() {
+			one, shown := *s, map[trust.DocumentID]bool{}
+			one.urls = []string{store.URL}
+			err := one.call(func(api *client.Client) error {
+				docs, err := api.Documents(ctx, client.Stale())
+				for _, doc := range docs {
+					shown[trust.Document(doc).ID()] = true
+				}
+				return err
+			})
+			if err != nil || slices.ContainsFunc(governing, func(doc trust.Document) bool { return !shown[doc.ID()] }) {
+				names[i] = store.Name
+			}
+		})
+	}
+	wg.Wait()
+	return slices.DeleteFunc(names, func(name string) bool { return name == "" })
 }
 
 // Kinds counts the things of each kind in the running network's picture. Kinds that are spelt alike count as one.
