@@ -22,6 +22,7 @@ type Options struct {
 	Restrict string        `group:"The storm:" placeholder:"KIND" help:"Before the cut, each network signs a rule that shares this kind only with the others."`
 	Linked   float64       `group:"The storm:" placeholder:"SHARE" help:"This share of the things has another id in each network, linked and agreed before the cut."`
 	Storms   int           `default:"1" group:"The storm:" help:"How many storms, each with its merge, on the same stores. The figures are those of the last."`
+	Merges   int           `placeholder:"N" group:"The storm:" help:"Merge only after the first N storms and the last N, and leave the link cut in between. The default is all."`
 	Sources  int           `group:"The storm:" placeholder:"N" help:"Field nodes a side. The default is 4,000, or fewer below a scale of 0.01."`
 	Step     time.Duration `default:"5m" group:"The storm:" help:"How much time passes between uploads."`
 	History  int           `group:"The storm:" placeholder:"DAYS" help:"Spread the storm over this many days with the link up and daily restarts, then cut only its last 12 minutes."`
@@ -84,6 +85,8 @@ func (o *Options) complete() error {
 		return errors.New("--linked must be from 0 to 1")
 	case o.Storms < 1 || o.Storms > 243:
 		return errors.New("--storms must be from 1 to 243, which is a year of them")
+	case o.Merges < 0:
+		return errors.New("--merges cannot be negative")
 	case o.Storms > 1 && (o.History > 0 || o.Faults):
 		return errors.New("--storms goes with neither --history nor --faults")
 	case len(o.Networks) < 2:
@@ -159,6 +162,7 @@ type beat struct {
 	gap     time.Duration // time that passes with nothing observed
 	restart bool
 	cut     bool
+	merge   bool // one follows it
 }
 
 // schedule divides the storms into steps.
@@ -181,10 +185,12 @@ func (o *Options) schedule() (beats []beat) {
 		const sharedMS = 30 * 60 * 1000 // before the link goes
 		stepTo(sharedMS)
 	}
-	for n := range int64(o.Storms) {
+	for n := range o.Storms {
 		first := len(beats)
-		stepTo((n + 1) * storm.Span)
-		beats[first].cut, beats[len(beats)-1].Last = true, true
+		stepTo(int64(n+1) * storm.Span)
+		last := &beats[len(beats)-1]
+		beats[first].cut = n == 0 || beats[first-1].merge
+		last.Last, last.merge = true, o.Merges == 0 || n < o.Merges || n >= o.Storms-o.Merges
 	}
 	return beats
 }

@@ -17,7 +17,7 @@ import (
 	"example.org/entente/internal/testkit/lab/machine"
 )
 
-// storm lives through the storms, step by step, with a merge after each but the last. It leaves the links cut.
+// storm lives through the storms, step by step, with the merges before the last. It leaves the links cut.
 func (d *drill) storm(ctx context.Context) error {
 	var total, beforeCut int64
 	for _, n := range d.world.Networks {
@@ -54,7 +54,7 @@ func (d *drill) storm(ctx context.Context) error {
 		if err := tell(ctx, d.swarms, part.Live, part.Turn{Advanced: d.clock.Advanced(), Step: *step}, nil); err != nil {
 			return err
 		}
-		if b.Last && i < len(beats)-1 {
+		if b.merge && i < len(beats)-1 {
 			if err := d.mergeBetweenStorms(ctx, i); err != nil {
 				return err
 			}
