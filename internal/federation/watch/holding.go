@@ -13,7 +13,7 @@ import (
 func HoldingOf(logs *logstore.Ledger, parts []record.Partition, scope frontier.Scope) Holding {
 	h := Holding{parts, make([]frontier.Summary, len(parts))}
 	for i, p := range parts {
-		h.Summaries[i] = logs.View(p, scope).Summary
+		h.Summaries[i] = logs.Summary(p, scope)
 	}
 	return h
 }

@@ -113,6 +113,21 @@ type Summary []byte
 
 const bucketSize = 16
 
+// oldest returns the oldest life of the first bucket.
+func (s Summary) oldest() Life { return Life(binary.BigEndian.Uint64(s)) }
+
+// adding returns a copy in which the sum of one life's bucket has changed.
+func (s Summary) adding(life Life, change uint64) Summary {
+	s = slices.Clone(s)
+	for bucket := range slices.Chunk(s, bucketSize) {
+		if bucket.oldest() <= life {
+			binary.BigEndian.PutUint64(bucket[8:], binary.BigEndian.Uint64(bucket[8:])+change)
+			break
+		}
+	}
+	return s
+}
+
 // Summary returns the frontier's summary.
 func (f Frontier) Summary() (s Summary) {
 	for lives := 1; len(f) > 0; lives *= 2 {
@@ -138,7 +153,7 @@ func (f Frontier) Beyond(theirs Summary) (out []Span) {
 		}
 	}
 	for ; len(theirs) >= bucketSize; theirs = theirs[bucketSize:] {
-		oldest := Life(binary.BigEndian.Uint64(theirs))
+		oldest := theirs.oldest()
 		n, sum := 0, uint64(0)
 		for ; n < len(f) && f[n].Log.Life >= oldest; n++ {
 			sum += f[n].hash

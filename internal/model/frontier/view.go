@@ -3,20 +3,12 @@ package frontier
 import (
 	"bytes"
 	"slices"
+	"sort"
 )
 
-// A View is the part of a frontier that lies in some scope, with its summary. Neither may be changed.
+// A View is the part of a frontier that lies in some scope. It may not be changed.
 type View struct {
 	Frontier Frontier
-	Summary  Summary
-}
-
-// Beyond is Frontier.Beyond, which takes no time if the two agree.
-func (v View) Beyond(theirs Summary) []Span {
-	if bytes.Equal(v.Summary, theirs) {
-		return nil
-	}
-	return v.Frontier.Beyond(theirs)
 }
 
 // A Scope chooses logs of one partition by their origins and lanes, and never by their lives. Nil chooses all.
@@ -24,6 +16,7 @@ type Scope = func(Log) bool
 
 // A Growing frontier keeps each view that has been asked for until a log in its scope grows. So a
 // look costs nothing for the logs of ended lives, of which a partition gains some at every restart.
+// A summary is kept for longer: it is amended until its scope gains a log.
 // The zero value is empty. It is not safe for concurrent use.
 type Growing struct {
 	entries Frontier
@@ -32,8 +25,10 @@ type Growing struct {
 }
 
 type keptView struct {
-	View
 	classes classSet // those in scope
+	// Each of these is nil until it is asked for.
+	entries Frontier
+	summary Summary
 }
 
 // A classSet has a bit for each of a partition's first 64 classes, which as a rule are all, and a byte for each of the rest.
@@ -73,41 +68,90 @@ func (l Log) class() Log {
 
 // Add takes a span of the partition, and returns what is then held of its log.
 func (g *Growing) Add(span Span) Entry {
+	i, known := g.entries.search(span.Log)
+	var was uint64
+	if known {
+		was = g.entries[i].hash
+	}
 	g.entries = g.entries.with(span)
-	if class := slices.Index(g.classes, span.Log.class()); class >= 0 {
-		g.views = slices.DeleteFunc(g.views, func(v keptView) bool { return v.classes.has(class) })
-	} else {
+	class := slices.Index(g.classes, span.Log.class())
+	if class < 0 {
 		g.classes, g.views = append(g.classes, span.Log.class()), nil
 	}
-	i, _ := g.entries.search(span.Log)
+	for k := range g.views {
+		switch v := &g.views[k]; {
+		case !v.classes.has(class):
+		case known:
+			v.entries, v.summary = nil, v.summary.adding(span.Log.Life, g.entries[i].hash-was)
+		default:
+			v.entries, v.summary = nil, nil
+		}
+	}
 	return g.entries[i]
+}
+
+func (g *Growing) kept(scope Scope) *keptView {
+	chosen := g.choose(scope)
+	for i := range g.views {
+		if g.views[i].classes == chosen {
+			return &g.views[i]
+		}
+	}
+	g.views = append(g.views, keptView{classes: chosen})
+	return &g.views[len(g.views)-1]
 }
 
 // View returns what is held now in a scope.
 func (g *Growing) View(scope Scope) View {
-	chosen := g.choose(scope)
-	for i := range g.views {
-		if g.views[i].classes == chosen {
-			return g.views[i].View
-		}
+	v := g.kept(scope)
+	if v.entries == nil {
+		v.entries = g.entries.copyOf(scope)
 	}
-	return g.newView(scope, chosen)
+	return View{v.entries}
 }
 
-func (g *Growing) newView(scope Scope, chosen classSet) View {
+// Summary returns that of a View. It may not be changed.
+func (g *Growing) Summary(scope Scope) Summary {
+	v := g.kept(scope)
+	if v.summary == nil {
+		v.summary = append(Summary{}, g.entries.copyOf(scope).Summary()...)
+	}
+	if len(v.summary) == 0 {
+		return nil
+	}
+	return v.summary
+}
+
+// Beyond is Frontier.Beyond for a View. It walks none of the old lives on which the two summaries agree.
+func (g *Growing) Beyond(scope Scope, theirs Summary) []Span {
+	ours, young := g.Summary(scope), g.entries
+	if bytes.Equal(ours, theirs) {
+		return nil
+	}
+	for end := bucketSize; end < min(len(ours), len(theirs)); end += bucketSize {
+		oldest := ours[end-bucketSize:].oldest()
+		if oldest == theirs[end-bucketSize:].oldest() && bytes.Equal(ours[end:], theirs[end:]) {
+			n := sort.Search(len(young), func(i int) bool { return young[i].Log.Life < oldest })
+			young, theirs = young[:n], theirs[:end]
+			break
+		}
+	}
+	return young.copyOf(scope).Beyond(theirs)
+}
+
+// copyOf returns the entries in a scope, and never nil.
+func (f Frontier) copyOf(scope Scope) Frontier {
 	places := make([]int32, 0, 32) // a larger one would have a new goroutine's stack grown
-	for i, some := 0, chosen != (classSet{}); some && i < len(g.entries); i++ {
-		if scope == nil || scope(g.entries[i].Log) {
+	for i := range f {
+		if scope == nil || scope(f[i].Log) {
 			places = append(places, int32(i))
 		}
 	}
-	f := make(Frontier, len(places))
+	chosen := make(Frontier, len(places))
 	for i, at := range places {
-		f[i] = g.entries[at]
+		chosen[i] = f[at]
 	}
-	v := View{f, f.Summary()}
-	g.views = append(g.views, keptView{v, chosen})
-	return v
+	return chosen
 }
 
 // Origins returns the networks of which any log is held.

@@ -22,7 +22,7 @@ func TestKeptViewsAreThoseMadeAfresh(t *testing.T) {
 			scope := scopes[rng.IntN(len(scopes))]
 			got, want := g.View(scope), Of(slices.DeleteFunc(slices.Clone(all), func(s Span) bool { return scope != nil && !scope(s.Log) }))
 			switch {
-			case !slices.Equal(got.Frontier.Spans(), want.Spans()) || !slices.Equal(got.Summary, want.Summary()):
+			case !slices.Equal(got.Frontier.Spans(), want.Spans()) || !slices.Equal(g.Summary(scope), want.Summary()):
 				t.Fatalf("seed %d: the view is %v, want %v", seed, got.Frontier, want)
 			case !g.View(scope).Frontier.Is(got.Frontier):
 				t.Fatalf("seed %d: the view was not kept", seed)
@@ -33,5 +33,46 @@ func TestKeptViewsAreThoseMadeAfresh(t *testing.T) {
 			}
 			before, beforeSpans = got.Frontier, want.Spans()
 		}
+	}
+}
+
+func TestReplicasOfferWhatTheirWholeFrontiersWould(t *testing.T) {
+	t.Parallel()
+	scopes := []Scope{nil, func(l Log) bool { return l.Origin == "a" }}
+	for seed := range uint64(50) {
+		rng := rand.New(rand.NewPCG(seed, 2))
+		var replicas [2]Growing
+		var late []Span
+		for range 300 {
+			from := rng.Uint64N(50)
+			late = append(late, Span{Log: Log{Origin: string(rune('a' + rng.IntN(2))), Life: Life(rng.IntN(20))}, Range: Range{From: from, To: from + 1}})
+			if replicas[rng.IntN(2)].Add(late[len(late)-1]); rng.IntN(3) == 0 {
+				for ; len(late) > 0; late = late[1:] {
+					replicas[0].Add(late[0])
+					replicas[1].Add(late[0])
+				}
+			}
+			scope := scopes[rng.IntN(len(scopes))]
+			got := replicas[0].Beyond(scope, replicas[1].Summary(scope))
+			if want := replicas[0].View(scope).Frontier.Beyond(replicas[1].View(scope).Frontier.Summary()); !slices.Equal(got, want) {
+				t.Fatalf("seed %d: it offers %v, want %v", seed, got, want)
+			}
+		}
+	}
+}
+
+// BenchmarkCompareAfterAWrite has a year of two networks' daily restarts.
+func BenchmarkCompareAfterAWrite(b *testing.B) {
+	var g Growing
+	span := Span{Log: Log{Origin: "a"}, Range: Range{To: 1}}
+	for range 730 {
+		span.Log.Life++
+		g.Add(span)
+	}
+	for b.Loop() {
+		theirs := g.Summary(nil)
+		span.Range.To++
+		g.Add(span)
+		g.Beyond(nil, theirs)
 	}
 }
