@@ -54,7 +54,7 @@ func (s *Service) pack(ctx context.Context, b *batch, team []*worker, began answ
 			}
 			asked[p] = parcelAsk{some, roundBytes / len(ids), s.parts[p].mark}
 		}
-		replies, _, err := ask(ctx, s.store, s.parcelQuery(), began, asked)
+		replies, err := ask(ctx, s.store, s.parcelQuery(), began, asked)
 		if err != nil {
 			return added, err
 		}

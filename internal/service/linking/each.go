@@ -81,19 +81,25 @@ func eachPartition[Q, A any](name string, answer func(context.Context, store.Sha
 	}
 }
 
-// ask puts a question to each of its partitions, at replicas that bear out the points with which a read began, if it has.
-func ask[Q, A any](ctx context.Context, s *store.Store, q store.Query[byPartition[Q], byPartition[A]], began answer.Freshness, asked byPartition[Q]) (byPartition[A], answer.Freshness, error) {
-	answers := byPartition[A]{}
-	if len(asked) == 0 {
-		return answers, answer.Freshness{}, nil
+// ask puts a mirror's question to each of its partitions. Other stores must bear out the points with which the list began.
+func ask[Q, A any](ctx context.Context, s *store.Store, q store.Query[byPartition[Q], byPartition[A]], began answer.Freshness, asked byPartition[Q]) (byPartition[A], error) {
+	if len(asked) == 0 || ctx.Err() != nil {
+		return nil, ctx.Err()
 	}
 	ctx, cancel := context.WithTimeout(ctx, 30*time.Second) // a mirror's work outlasts its reader
 	defer cancel()
-	replies, fresh, err := q.Continue(ctx, s, began, slices.Sorted(maps.Keys(asked)), asked)
+	replies, err := q.ForMirror(ctx, s, began, asked.partitions(), asked)
+	return joined(replies), err
+}
+
+func (all byPartition[T]) partitions() []record.Partition { return slices.Sorted(maps.Keys(all)) }
+
+func joined[A any](replies []byPartition[A]) byPartition[A] {
+	answers := byPartition[A]{}
 	for _, reply := range replies {
 		maps.Copy(answers, reply)
 	}
-	return answers, fresh, err
+	return answers
 }
 
 // sorted returns some ids by partition, in order and once each.

@@ -33,7 +33,7 @@ func (s *Service) follow(ctx context.Context, c *cut) error {
 }
 
 func (s *Service) followSome(ctx context.Context, c *cut, asked byPartition[touchedAsk]) error {
-	replies, _, err := ask(ctx, s.store, s.touchedQuery(), c.Began, asked)
+	replies, err := ask(ctx, s.store, s.touchedQuery(), c.Began, asked)
 	if err != nil {
 		return err
 	}
@@ -52,7 +52,7 @@ func (s *Service) followSome(ctx context.Context, c *cut, asked byPartition[touc
 			ids[p] = s.parts[p].ids(suspects[p])
 		}
 	}
-	labels, _, err := ask(ctx, s.store, storedQuery, c.Began, ids)
+	labels, err := ask(ctx, s.store, storedQuery, c.Began, ids)
 	if err != nil {
 		return err
 	}

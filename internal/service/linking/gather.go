@@ -82,14 +82,14 @@ func (s *Service) fetchFirst(ctx context.Context, g *Gathering, ids byPartition[
 	for p, some := range ids {
 		asked[p] = membersAsk{some[:min(len(some), roundIDs/len(ids))], g.Wanted, roundBytes / len(ids), g.mirror != nil}
 	}
-	replies, fresh, err := ask(ctx, s.store, s.membersQuery(), began, asked)
+	replies, fresh, err := s.membersQuery().Continue(ctx, s.store, began, asked.partitions(), asked)
 	if err == nil {
 		g.Fresh, err = s.Heed(g.Fresh, fresh)
 	}
 	if err != nil {
 		return err
 	}
-	for p, reply := range replies {
+	for p, reply := range joined(replies) {
 		for _, m := range reply.Members {
 			g.Add(m)
 		}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"example.org/entente/internal/base/wire"
 	"example.org/entente/internal/model/record"
@@ -71,8 +72,9 @@ func (s *Service) CatchUp(ctx context.Context, shards []store.Shard, packed []by
 // catchUp takes over the turn. It gives that up between finding the dirty ids and judging them. Readers who came at about
 // the same time then share one pass, where each would otherwise have to judge all that changed during the one before.
 func (s *Service) catchUp(ctx context.Context, done func(), shards []store.Shard, c *cut) error {
+	began := time.Now()
 	held, err := s.findDirty(ctx, shards, c)
-	upsets := s.upsets
+	upsets, finding := s.upsets, time.Since(began)
 	if done(); err == nil {
 		done, err = s.takeTurn(ctx)
 	}
@@ -83,7 +85,8 @@ func (s *Service) catchUp(ctx context.Context, done func(), shards []store.Shard
 	if s.upsets != upsets {
 		held, err = s.findDirty(ctx, shards, c)
 	}
-	if err == nil {
+	dirty := s.queued()
+	if began = time.Now(); err == nil {
 		err = s.amendDirty(ctx, c, held, batchFor(shards[0].Memory(), len(held)))
 	}
 	g := workGroup()
@@ -92,7 +95,18 @@ func (s *Service) catchUp(ctx context.Context, done func(), shards []store.Shard
 			return shards[i].Picture.Amend(s.parts[shards[i].Partition].generation, nil, s.policy, true)
 		})
 	}
-	return outOfDate(cmp.Or(err, g.Wait()))
+	err = cmp.Or(err, g.Wait())
+	if took := time.Since(began); finding+took > time.Second {
+		s.store.Log.Info("judged linked ids for lists", "ids", dirty, "finding", finding.Round(time.Millisecond), "judging", took.Round(time.Millisecond), "error", err)
+	}
+	return outOfDate(err)
+}
+
+func (f *follower) queued() (ids int) {
+	for p := range f.parts {
+		ids += len(f.parts[p].queue)
+	}
+	return ids
 }
 
 // findDirty marks every id that a read needs judged again, and returns the partitions to mirror.
@@ -128,6 +142,7 @@ func (s *Service) adopt(asked []store.Shard) map[record.Partition]*picture.Parti
 		if now := held[part.partition]; now == nil && part.own {
 			part.own = false
 			part.forgetDirty()
+			s.soilDependentsIn(part) // they may rest on claims that were never saved
 			s.upsets++
 		} else if now != nil && (!part.own || part.generation != now.Generation()) {
 			part.own, part.generation, part.seen, part.mark, grown = true, now.Generation(), version{}, picture.Watermark{}, true

@@ -75,7 +75,7 @@ func (s *Service) Recall(ctx context.Context, shards []store.Shard, marks []pict
 		for _, p := range parts {
 			asked[p] = since
 		}
-		replies, _, err := ask(ctx, s.store, s.hazardsQuery(), began, asked)
+		replies, err := ask(ctx, s.store, s.hazardsQuery(), began, asked)
 		if err != nil {
 			return err
 		}

@@ -26,7 +26,7 @@ func (s *Service) shiftTo(ctx context.Context, c *cut, read *picture.Partition) 
 			asked[part.partition] = shift
 		}
 	}
-	replies, _, err := ask(ctx, s.store, shiftedQuery, c.Began, asked)
+	replies, err := ask(ctx, s.store, shiftedQuery, c.Began, asked)
 	if err != nil {
 		return err
 	}

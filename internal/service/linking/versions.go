@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"maps"
 
 	"example.org/entente/internal/base/wire"
 	"example.org/entente/internal/format/answer"
@@ -79,11 +78,7 @@ func (s *Service) versions(ctx context.Context, parts []record.Partition, stale 
 	if err = cmp.Or(err, unindexed); stale && err != nil {
 		before.Stale, before.TwinsUnread, err = true, !fresh.Stale && errors.Is(err, spelling.ErrBehind), nil
 	}
-	versions := byPartition[version]{}
-	for _, reply := range replies {
-		maps.Copy(versions, reply)
-	}
-	return versions, before, err
+	return joined(replies), before, err
 }
 
 func (s *Service) versionsQuery() store.Query[byPartition[struct{}], byPartition[version]] {

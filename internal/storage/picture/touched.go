@@ -37,9 +37,11 @@ func (p *Partition) ReadSince(mark Watermark, look func(View)) {
 	p.mu.Lock()
 	v.docket, v.feed, v.generation = p.docket, p.docket.standing, p.generation.Load()
 	hold(v.docket.sheets)
+	// A summary may go before it is judged, and no label would then tell that it had been read.
+	fleeting := slices.ContainsFunc(p.overlays, func(o overlay) bool { return o.use == standsIn && o.Serial > v.docket.Serial })
 	p.mu.Unlock()
 	defer func() { release(v.docket.sheets) }()
-	if mark.Life == p.picture.life && v.docket.edition == v.edition.number {
+	if !fleeting && mark.Life == p.picture.life && v.docket.edition == v.edition.number {
 		look(View{v})
 	} else {
 		p.Read(look)
