@@ -46,10 +46,10 @@ func (s *Service) followSome(ctx context.Context, c *cut, asked byPartition[touc
 		g.Go(func() error { suspects[p] = s.suspects(&s.parts[p], reply.Touched); return nil })
 	}
 	_ = g.Wait() // none can fail
-	ids := byPartition[[]string]{}
-	for p := range replies {
+	ids := byPartition[storedAsk]{}
+	for p, reply := range replies {
 		if len(suspects[p]) > 0 {
-			ids[p] = s.parts[p].ids(suspects[p])
+			ids[p] = storedAsk{s.parts[p].ids(suspects[p]), reply.Next}
 		}
 	}
 	labels, err := ask(ctx, s.store, storedQuery, c.Began, ids)
@@ -144,12 +144,17 @@ func (s *Service) touchedQuery() store.Query[byPartition[touchedAsk], byPartitio
 	})
 }
 
+type storedAsk struct {
+	IDs  []string
+	Seen picture.Watermark
+}
+
 type storedReply struct {
 	Stored []picture.Stored
 	Life   uint64
 }
 
-var storedQuery = eachPartition("stored", func(_ context.Context, shard store.Shard, ids []string) (reply storedReply, _ error) {
-	shard.Picture.Read(func(v picture.View) { reply = storedReply{v.Stored(ids), shard.Picture.Life()} })
+var storedQuery = eachPartition("stored", func(_ context.Context, shard store.Shard, ask storedAsk) (reply storedReply, _ error) {
+	shard.Picture.ReadSince(ask.Seen, func(v picture.View) { reply = storedReply{v.Stored(ask.IDs), shard.Picture.Life()} })
 	return reply, nil
 })

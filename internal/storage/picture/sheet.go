@@ -211,7 +211,7 @@ func (p *partition) joinSheets(sheets []*sheet) (*sheet, error) {
 	cursors := cursorsOf(sheets)
 	cursors.Seek(run.Key{})
 	var r row
-	for c := cursors.Least(); c != nil; c = cursors.Least() {
+	for c := range cursors.Each {
 		key := c.Key
 		switch {
 		case c.Size() == 0:
@@ -222,7 +222,6 @@ func (p *partition) joinSheets(sheets []*sheet) (*sheet, error) {
 			new(choiceAt(c)).write(w)
 		}
 		w.End(key, c.Label)
-		cursors.Pass(key)
 	}
 	joined, last := w.Finish(p.picture.dir), sheets[len(sheets)-1]
 	if err := cursors.Err(); err != nil {
