@@ -49,3 +49,21 @@ In those runs that call judged the waiting partitions itself, on six more thread
 The patch ran once, at a quiet tenth on five busy cores: imported in 9.5 s, the picture in 11.5 and the merge in 11.9. Why that status took 2 s was not found.
 
 Earlier builds merged that tenth in 8.9, 9.9 and 10.1 s on those cores, and ClickHouse in 5.1, 4.5 and 5.0. They did not run in turns.
+
+## A second attempt at timing
+
+The patch still applied to `af95364c`, and built. A trial on 32 idle threads was to run three builds in turn with ClickHouse: with neither change, with the idle cores alone, and with both.
+Its machine failed before the first round gave a figure. **So the mend is still untimed, and neither change ships.** The gain from idle cores rests on one run with a fixed switch, and what it costs a lone write is not known.
+
+The patched build ran once at a quiet tenth on four busy cores, with `--profile`. There each store has one core, and none to borrow. It imported in 11.4 s, had the picture in 12.8 and merged in 13.6.
+An unpatched `303497d8` had taken 11.4, 11.7 and 11.7 s, but straight after its storm and with no profile, so the two cannot be compared.
+
+| Of the 37 core-seconds in that profile; the rows overlap | |
+| --- | --- |
+| Judging | 12.2 |
+| The pass, without opening its blocks | 11.9 |
+| System calls | 3.1 |
+| Closing runs, of which half is spelling their tellers | 2.4 |
+| Opening blocks, of which over half is finding their tellers | 2.3 |
+
+The last two are paid for each run and each block, so they should weigh most in a small storm. Nothing new was tried against them.
