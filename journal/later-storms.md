@@ -60,3 +60,25 @@ But a word that lifts the gravest stays flagged until one as grave is provably l
 The simpler way is for the rule to let a bulletin lapse, which needs every member to upgrade.
 
 Placing an input in another era searched 31 times, and was a fifth of a read of a fact with many eras. It now guesses from the clocks' rates, and takes about five tries.
+
+## A year of storms
+
+A storm of the drill takes 7 seconds even on an idle machine, most of it in waiting for the stores to leave a rush and pack. So 243 take about half an hour, and **that run has never been finished**.
+`--merges` leaves out the merges in the middle. The stores then hold a year's reports, but not the pieces, crossings and checkpoints that 235 more merges would have left, so it flatters them.
+
+    entente drill --scale 0.002 --storms 243 --merges 4 --step 12h --sample 200 --seed 90243 --dir D --profile
+
+That ran once on 32 idle EPYC cores, with the patch below, and passed its check.
+
+| Storms | Merge, s | Core-seconds | Median read in it, ms | Peak memory, MiB |
+| --- | --- | --- | --- | --- |
+| 1 to 4 | 0.47, 0.39, 0.69, 0.50 | 6.8, 5.3, 6.6, 5.9 | 3.4 to 5.4 | 530 to 789 |
+| 5 to 240, at once | 4.44 | 95 | 7.4 | 1,494 |
+| 241 to 243 | 1.44, 1.35, 1.19 | 30, 25, 27 | 7.2 to 11.1 | 1,494 |
+
+The last merge took 2.5 times as long as the first, so **the aim of twice is missed**. Importing did not grow: it ended after 0.36 s in the first and 0.37 s in the last.
+Judging was 13.8 of the 24.9 core-seconds in the last one's profile. Of those, 5.4 ordered bulletins, about 2.7 took each witness's latest claims, and about 2.7 read the live claims. The workload has 4,000 things, so every storm touches nearly every fact.
+Bulletins that never lapse are still the largest cause, and only a change of the rule ends them.
+
+A link that is lost within five seconds of a merge leaves its tail unfenced, and the next merge spent 0.77 core-seconds cutting blocks. [Packing that tail first](experiments/fence-the-tail-in-a-merge.patch) left 0.76, though on another machine and after more storms, and was not kept.
+Our guess is that the drill's next storm begins before a store has noticed the loss.

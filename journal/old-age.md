@@ -118,3 +118,17 @@ What is left grows with the lives:
 - Each crossing has every fact of several eras judged again.
 - A write makes the next read copy its partition's list of logs.
 - Each life begins new chains of checkpoints, whose first steps name every log. So the disk grows with the square of the restarts: a store had 109 MiB after 90 days. A chain that began from another's step would end that.
+
+## Summaries that are amended
+
+After each write, replicas and watches copied a partition's list of logs only to sum it up, which was 4% of a merge's profile after 120 days.
+A summary's buckets are sums, so a log that grows now changes one of them. Replicas that differ walk only the lives that are newer than the buckets on which they agree.
+
+These are 120 days with `--again`, in turns, on four cores of a busy EPYC, with this change alone. Every check passed.
+
+| | Merge, s | Core-seconds | Median read in it, ms | Restart, s | Memory, MiB |
+| --- | --- | --- | --- | --- | --- |
+| Before | 4.05, 3.32, 5.36 | 13.5, 11.0, 18.0 | 58, 44, 73 | 0.71, 0.89, 0.83 | 828 to 918 |
+| After | 2.32, 3.04, 3.82 | 7.6, 10.2, 12.5 | 24, 36, 54 | 0.86, 1.07, 0.63 | 820 to 909 |
+
+Each merge was quicker than the one before it, but the ranges overlap, and the profile explains only a small part of the difference. So most of it may be noise. 365 days were not run again, and **all four aims must be taken as still missed.**
