@@ -82,3 +82,6 @@ Bulletins that never lapse are still the largest cause, and only a change of the
 
 A link that is lost within five seconds of a merge leaves its tail unfenced, and the next merge spent 0.77 core-seconds cutting blocks. [Packing that tail first](experiments/fence-the-tail-in-a-merge.patch) left 0.76, though on another machine and after more storms, and was not kept.
 Our guess is that the drill's next storm begins before a store has noticed the loss.
+
+`--scale 0.01 --storms 16 --step 12h --seed 9016` ran on four busy cores, and was stopped before its last merge and its check. The first three merges took 19, 32 and 31 core-seconds, the eleventh 36 and the fifteenth 62.
+Traffic goes on for as long as a merge does, so other load on the machine inflates these. Peak memory rose from 793 to 1,509 MiB, so **the aim of 1.3 times is missed**. The rise from the first merge to the second was not traced.
