@@ -73,3 +73,16 @@ A tenth of the storm, quiet, on `open` and five Xeon cores, merged in 6.2 and 6.
 
 `entente drill --scale 0.002 --storms 243 --step 12h --memory 1GiB` ran on those cores, and was stopped after 69 storms, before its check. The first merged in 0.83 s, the sixteenth in 1.39, and the last ten in 2.1 to 2.6.
 The aims were 1.5 times the first for the sixteenth, and twice for the 243rd, so both are missed.
+
+## A later profile, under traffic
+
+`entente drill --scale 0.06 --step 30m --link open --writes 700 --reads 140 --sample 50 --profile` ran once on four busy cores, and passed its check. The stores' profiles hold 44.3 core-seconds.
+
+| | Core-seconds | Of which might be spared |
+| --- | --- | --- |
+| Judging the import | 7.5 | 0.4 to spell the sheets' tellers, 0.3 to join small sheets, and 0.3 to map busy facts |
+| Reads of one fact | 1.3 | 0.1 to set precedents |
+| A status's first round, which judges single writes | 1.2 | None |
+| Its second round | 1.5 | 0.4 to judge what came since the first. Counting the logs is 0.9 of the rest. |
+
+Each of those savings is under 1% of the merge, and the first two should shrink as partitions grow, so none was built. Judging the import was 17% here and is about 30% of the full storm, so this run understates it.
