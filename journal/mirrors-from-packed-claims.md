@@ -71,6 +71,7 @@ Each store that was looked at made a whole pass on the summary, and most made on
 
 The full run may have been more than slow, though this is only reasoned. A client waits 30 s for a status. When it asks again, it waits for any pass in progress, and then needs all that was written meanwhile.
 At 10,000 writes a second that has all the busiest things. If those two passes take over 30 s, no status comes until the traffic falls. Imports and reads of one thing use no mirror.
+[Mirrors in a merge](mirrors-in-a-merge.md) follows this up.
 
 ## What is left
 
