@@ -95,3 +95,35 @@ Then run it with `--scale 10`. [The runs](a-thousand-machines.md) came later.
 3. Does the relay keep up on one core that is also merging? If stores say that they may not know of a revocation, it does not.
 4. Single writes and reads still go straight to any store, so each ends up connected to all. Are first packets that a real network delays taken for silence?
 5. Is a second hop worth its cost among 32 stores? That threshold comes from counting calls, and was not measured.
+
+## Where a small merge's time goes
+
+One merge among 40 stores a side was profiled on four cores of a busy machine, at `--scale 0.002 --writes 40`. It took 80 core-seconds, of which 60 were sampled. No one part is large enough to close the gap to the aim.
+
+| Part | Share of the samples |
+| --- | --- |
+| The runtime's scheduler | 12% |
+| Encoding and decoding messages | 9% |
+| Judging | 6.5% |
+| Rewriting three small files | 5% |
+| Each watch's compressor, mostly in making it and filling its window | 3.8% |
+
+`experiments/many-stores/smaller-compressor.patch` cuts that compressor's tables to a fifth. Neither its time nor its cost in link bytes was measured, so it was left out.
+
+## The aims
+
+Each figure is from the run that its entry describes. None was taken again on the final build of 0.3.0.
+
+| What | Aim | Measured | Outcome |
+| --- | --- | --- | --- |
+| A read; a write among 96 stores, against 0.2.0 | A twentieth; a third | A tenth; two fifths | Missed |
+| The small merge among 96, core-seconds | 47 | 63 to 92 | Missed |
+| An idle store's calls among 256, against 12 | Twice | 4 against 7 a second, before the waves. With them the busiest has 1.5 times the lease calls, in a simulated test | Met |
+| Two of 24 dead | Only partitions with no majority fail | So it was | Met |
+| The slowest write beside a paused store of 256 | 300 ms | 136 ms | Met |
+| [A zone dies at the peak](zones-and-health.md) | No call fails; twice as long | None; 1.48 times, among up to 12 stores | Met |
+| [Ten of 48 die](self-repair.md#results) | Nothing lost; three copies | So it was | Met |
+| [Eight networks](many-networks.md): time for each record | 1.25 times | 1.4 | Missed |
+| The same on half the cores | 2.5 times as long | 4.4 times; later not merged in 90 s | Missed |
+| [One storm](a-thousand-machines.md) on 999 machines | 12 s; 250 ms | On 499: 14.6 and 21.8 s; 803 and 746 ms | Not run on 999; missed on 499 |
+| Ten storms on 999 | Uploads finish; 120 s | On 499: they finish; 215 s | Not run on 999; the merge missed on 499 |
