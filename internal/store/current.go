@@ -125,5 +125,5 @@ func (s *Store) LedShards() (shards []Shard) {
 
 // PrivateRecords returns how many of the network's own records the partition holds.
 func (s Shard) PrivateRecords() int {
-	return s.ledger.View(s.Partition, func(log frontier.Log) bool { return log.Lane == frontier.Private }).Frontier.Count()
+	return s.ledger.View(s.Partition, func(log frontier.Log) bool { return log.Lane == frontier.Private }).Count()
 }

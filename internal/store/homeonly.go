@@ -21,7 +21,7 @@ func (s Shard) PrivateBeyond(read frontier.Frontier, like string, yield func(run
 }
 
 func (s Shard) beyond(lane frontier.Lane, read frontier.Frontier, skip func(frontier.Span) bool, yield func(run []record.Record)) (frontier.Frontier, error) {
-	held := s.ledger.View(s.Partition, func(log frontier.Log) bool { return log.Lane == lane }).Frontier
+	held := s.ledger.View(s.Partition, func(log frontier.Log) bool { return log.Lane == lane })
 	for _, span := range slices.DeleteFunc(held.Minus(read), skip) {
 		if err := s.ledger.Replay(span, func(_ frontier.Span, things logstore.Things) error {
 			return things(func(run []record.Record) bool { yield(run); return true })

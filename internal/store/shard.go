@@ -9,7 +9,7 @@ import (
 
 // Private returns what is held of the partition's private logs.
 func (s Shard) Private() frontier.Frontier {
-	return s.ledger.View(s.Partition, func(log frontier.Log) bool { return log.Lane == frontier.Private }).Frontier
+	return s.ledger.View(s.Partition, func(log frontier.Log) bool { return log.Lane == frontier.Private })
 }
 
 // Held yields this store's own partitions with no barrier. They may lack what is saved, and have what is not.

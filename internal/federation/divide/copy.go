@@ -64,7 +64,7 @@ type notes struct {
 
 // Copied returns the spans of a partition's home logs whose copies lie within a frontier. Notes that cannot be read count for nothing.
 func (c *Copier) Copied(p record.Partition, held frontier.Frontier) frontier.Frontier {
-	private := c.Ledger.View(p, func(log frontier.Log) bool { return log.Lane == frontier.Private }).Frontier
+	private := c.Ledger.View(p, func(log frontier.Log) bool { return log.Lane == frontier.Private })
 	known := c.notes[p].Load()
 	if known == nil || !known.private.Is(private) {
 		records, err := c.Ledger.History(notebooks()[p])
@@ -84,7 +84,7 @@ func (c *Copier) Copied(p record.Partition, held frontier.Frontier) frontier.Fro
 
 // Wanted returns the spans of a partition that must be copied for a reader, which holds some.
 func (c *Copier) Wanted(p record.Partition, reader string, theirs inventory.Held) []frontier.Span {
-	own := c.Ledger.View(p, func(log frontier.Log) bool { return inventory.Own.Has(c.Ledger.Home, log) }).Frontier
+	own := c.Ledger.View(p, func(log frontier.Log) bool { return inventory.Own.Has(c.Ledger.Home, log) })
 	return theirs.Lacks(c.State().Sharing().Uncopied(own, func() frontier.Frontier { return c.Copied(p, own) }, reader))
 }
 

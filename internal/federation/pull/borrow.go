@@ -221,7 +221,7 @@ func (b *borrower) forecast(led []record.Partition) (f summarysync.Forecast) {
 	var held, weight int64
 	if f.Partitions > 0 {
 		for _, p := range led {
-			for _, span := range pl.Ledger.View(p, summarysync.Key{Origin: b.origin, Partition: p}.Owns).Frontier.Spans() {
+			for _, span := range pl.Ledger.View(p, summarysync.Key{Origin: b.origin, Partition: p}.Owns).Spans() {
 				held, weight = held+schedule.UsualBytes(span), weight+pl.Ledger.Weigh(span)
 			}
 		}
@@ -293,7 +293,7 @@ func (b *borrower) loan(p record.Partition, f summarysync.Forecast, patch bool) 
 	pl, key, at := b.puller, summarysync.Key{Origin: b.origin, Partition: p}, b.seen.Head.Point()
 	// In this order, a record that comes meanwhile is in both lists. In the other it would be in neither, though the point claims it.
 	lacking := pl.Ledger.Lacks(b.listed[p]...)
-	chain, held := pl.Summaries.Chain(key), pl.Ledger.View(p, key.Owns).Frontier
+	chain, held := pl.Summaries.Chain(key), pl.Ledger.View(p, key.Owns)
 	basis, hopeful := pl.Summaries.Basis(b.origin), b.refusals[p].times < hopeless
 	l := &loan{Piece: summarysync.Piece{Tiers: summarysync.All, At: at}, most: pl.Limits.Most(b.weigh(p, lacking)), fresh: true}
 	switch {

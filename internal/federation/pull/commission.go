@@ -227,7 +227,7 @@ func (im *importer) assign(key summarysync.Key, chain *summarysync.Chain, backlo
 		return
 	}
 	// The goal's proof carries over: all that was saved before its point is held or offered, unless something has been lost since.
-	at, held := cmp.Or(sh.debt.newest.at, sh.debt.oldest.at), pl.Ledger.View(key.Partition, key.Owns).Frontier
+	at, held := cmp.Or(sh.debt.newest.at, sh.debt.oldest.at), pl.Ledger.View(key.Partition, key.Owns)
 	if at == (watermark.Point{}) || pl.Losses()[key.Partition] != sh.losses || pl.HoldsPoint(key.Origin) {
 		return
 	}

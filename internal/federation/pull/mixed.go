@@ -57,7 +57,7 @@ func (im *importer) holding(parts []record.Partition) watch.Holding {
 	pl, shared := im.puller, func(log frontier.Log) bool { return log.Lane.Shared() }
 	h, rules := watch.HoldingOf(pl.Ledger, parts, shared), pl.Board.State().Sharing()
 	for i := 0; i < len(parts) && rules != nil; i++ {
-		h.Summaries[i] = pl.Ledger.View(parts[i], shared).Frontier.Only(func(log frontier.Log) bool {
+		h.Summaries[i] = pl.Ledger.View(parts[i], shared).Only(func(log frontier.Log) bool {
 			return rules.MayName(log, im.partner) && (log.Origin == im.partner || rules.Access(log, pl.home) == sharing.Given)
 		}).Summary()
 	}

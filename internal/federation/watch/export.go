@@ -151,7 +151,7 @@ func (e *export) waitForNews(ctx context.Context, gap, limit time.Duration) {
 			return
 		}
 		for i, p := range e.Holding.Partitions {
-			if e.served[p] && !e.Logs.View(p, isShared).Frontier.Is(e.looked[i]) && len(e.Logs.View(p, e.isPrompt).Frontier.Minus(e.prompt[i])) > 0 {
+			if e.served[p] && !e.Logs.View(p, isShared).Is(e.looked[i]) && len(e.Logs.View(p, e.isPrompt).Minus(e.prompt[i])) > 0 {
 				return
 			}
 		}

@@ -6,11 +6,6 @@ import (
 	"sort"
 )
 
-// A View is the part of a frontier that lies in some scope. It may not be changed.
-type View struct {
-	Frontier Frontier
-}
-
 // A Scope chooses logs of one partition by their origins and lanes, and never by their lives. Nil chooses all.
 type Scope = func(Log) bool
 
@@ -101,13 +96,13 @@ func (g *Growing) kept(scope Scope) *keptView {
 	return &g.views[len(g.views)-1]
 }
 
-// View returns what is held now in a scope.
-func (g *Growing) View(scope Scope) View {
+// View returns what is held now in a scope. It may not be changed.
+func (g *Growing) View(scope Scope) Frontier {
 	v := g.kept(scope)
 	if v.entries == nil {
 		v.entries = g.entries.copyOf(scope)
 	}
-	return View{v.entries}
+	return v.entries
 }
 
 // Summary returns that of a View. It may not be changed.

@@ -22,16 +22,16 @@ func TestKeptViewsAreThoseMadeAfresh(t *testing.T) {
 			scope := scopes[rng.IntN(len(scopes))]
 			got, want := g.View(scope), Of(slices.DeleteFunc(slices.Clone(all), func(s Span) bool { return scope != nil && !scope(s.Log) }))
 			switch {
-			case !slices.Equal(got.Frontier.Spans(), want.Spans()) || !slices.Equal(g.Summary(scope), want.Summary()):
-				t.Fatalf("seed %d: the view is %v, want %v", seed, got.Frontier, want)
-			case !g.View(scope).Frontier.Is(got.Frontier):
+			case !slices.Equal(got.Spans(), want.Spans()) || !slices.Equal(g.Summary(scope), want.Summary()):
+				t.Fatalf("seed %d: the view is %v, want %v", seed, got, want)
+			case !g.View(scope).Is(got):
 				t.Fatalf("seed %d: the view was not kept", seed)
 			case !slices.Equal(before.Spans(), beforeSpans):
 				t.Fatalf("seed %d: an earlier view has changed", seed)
 			case !slices.Equal(want.Minus(before), before.Lacks(want.Spans()...)):
 				t.Fatalf("seed %d: %v less %v is not %v", seed, want, before, want.Minus(before))
 			}
-			before, beforeSpans = got.Frontier, want.Spans()
+			before, beforeSpans = got, want.Spans()
 		}
 	}
 }
@@ -54,7 +54,7 @@ func TestReplicasOfferWhatTheirWholeFrontiersWould(t *testing.T) {
 			}
 			scope := scopes[rng.IntN(len(scopes))]
 			got := replicas[0].Beyond(scope, replicas[1].Summary(scope))
-			if want := replicas[0].View(scope).Frontier.Beyond(replicas[1].View(scope).Frontier.Summary()); !slices.Equal(got, want) {
+			if want := replicas[0].View(scope).Beyond(replicas[1].View(scope).Summary()); !slices.Equal(got, want) {
 				t.Fatalf("seed %d: it offers %v, want %v", seed, got, want)
 			}
 		}

@@ -96,10 +96,10 @@ func (l *Ledger) turn(log frontier.Log) chan struct{} {
 }
 
 // Frontier returns what is held of a partition.
-func (l *Ledger) Frontier(p record.Partition) frontier.Frontier { return l.View(p, nil).Frontier }
+func (l *Ledger) Frontier(p record.Partition) frontier.Frontier { return l.View(p, nil) }
 
 // View returns what is held of a partition's logs in a scope. It calls the scope with the partition locked.
-func (l *Ledger) View(p record.Partition, scope frontier.Scope) frontier.View {
+func (l *Ledger) View(p record.Partition, scope frontier.Scope) frontier.Frontier {
 	part := &l.partitions[p]
 	part.mu.Lock()
 	defer part.mu.Unlock()

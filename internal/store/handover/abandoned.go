@@ -41,7 +41,7 @@ func (g *Giver) standDown() (withheld error) {
 		return err
 	}
 	for _, p := range record.AllPartitions() {
-		spans := g.Ledger.View(p, g.isHome).Frontier.Minus(nil)
+		spans := g.Ledger.View(p, g.isHome).Minus(nil)
 		if len(spans) == 0 {
 			continue
 		}
