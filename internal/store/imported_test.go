@@ -317,7 +317,10 @@ func TestDefaultReadsNeverGoBack(t *testing.T) {
 
 func TestAReadOfImportsThatTheReplicasAgreeOnMakesNoFurtherCall(t *testing.T) {
 	inWorld(t, func(w *world) {
+		// Each second the stores make reads of their own, for checkpoints. The steps fit between two such beats, so every call counted is theirs.
+		afterABeat := time.After(1200 * time.Millisecond)
 		a, b, h := w.hindered(3)
+		<-afterABeat
 		for step := 1; step < 10; step++ {
 			b.step(step)
 			for _, m := range a.stores {
