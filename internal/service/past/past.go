@@ -4,12 +4,14 @@
 //	documents.go  that of the journal's partition saves when each document came
 //	journalist.go and when each partner's reports stopped, came again and had all come
 //	merges.go     those entries give the list of merges, whichever stores saved them
-//	cuts.go       while that partition has no majority, other stores note cuts for it
+//	points.go     the journal also has the import points of partitions that did not change
+//	cuts.go       while its partition has no majority, other stores note cuts for it
 //	resume.go     after all stores were down, these begin with what the disks held
 //	find.go       a replica finds its partition's last checkpoint before a time
 //	rebuild.go    and judges exactly those records, under the documents of that time
 //	groups.go     with those of linked ids and twins
 //	changes.go    a merge's changes are the difference between two such pictures
+//	linked.go     in which ids that are one thing count once
 //	unsure.go     if no checkpoint says just what had come before it, some records are unsure
 //	suppose.go    and their facts are judged with each subset of them
 //	arrivals.go   what came from other networks is what each checkpoint added
@@ -89,7 +91,7 @@ func (s *Service) Run(ctx context.Context, links func() answer.Links) {
 			j = &journalist{recorder: r, links: links, appointed: s.lately()}
 		}
 		r.lookForCuts(ctx, led)
-		for _, look := range []func(context.Context, []store.Shard) error{j.look, r.look} {
+		for _, look := range []func(context.Context, []store.Shard) error{j.look, r.look, r.lookForCarried} {
 			ctx, cancel := context.WithTimeout(ctx, callTimeout)
 			if err := look(ctx, led); err != nil {
 				s.store.Log.Debug("save checkpoints", "error", err)

@@ -28,6 +28,8 @@ type When struct {
 	// Cuts are those of them before which the partner's reports had been coming.
 	Cuts  []Since `cbor:",omitempty"`
 	Stale bool    `cbor:",omitempty"` // the journal may be read without a majority
+	// Noted is the journal's last reading of all partitions by then.
+	Noted Reading
 }
 
 // Since is all of a network's records and revocations that came after a time.
@@ -55,6 +57,7 @@ func (s *Service) Resolve(ctx context.Context, label time.Time, stale bool) (w W
 	known = &answer.Known{At: label.UTC()}
 	if c, err = s.charterAt(ctx, w.At, stale, known); err == nil {
 		w.Policy, w.Stale = c.Policy.Version, stale
+		w.Noted, err = s.readingAt(ctx, w.At, stale)
 	}
 	return w, c, known, err
 }
@@ -97,7 +100,7 @@ func (s *Service) Policy(ctx context.Context, w When) (_ *verdict.Policy, err er
 // A Label says what one partition's past picture rests on.
 type Label struct {
 	Known   answer.Known
-	Imports map[string]watermark.Point
+	Imports Reading
 }
 
 // rebuildAlone is Rebuild, with each thing judged by itself.
@@ -139,7 +142,7 @@ func (s *Service) label(fresh answer.Freshness, w When, known *answer.Known, lab
 		line := watermark.Line{Order: s.store.Keeper.Order(), Origin: network}
 		var shared watermark.Course
 		for i, label := range labels {
-			if own := (watermark.Course{At: label.Imports[network]}); i == 0 {
+			if own := (watermark.Course{At: label.Imports.orLater(w.Noted).Points[network]}); i == 0 {
 				shared = own
 			} else {
 				shared = line.SharedCourse(shared, own)
@@ -172,7 +175,7 @@ func (s *Service) Excerpts(shard store.Shard, w When, things []string) (excerpts
 	if err != nil {
 		return nil, label, err
 	}
-	label = Label{answer.Known{At: w.At.Label(), Summary: len(f.Summarised) > 0, Unsure: f.Partial || len(f.maybe) > 0}, f.Imports}
+	label = Label{answer.Known{At: w.At.Label(), Summary: len(f.Summarised) > 0, Unsure: f.Partial || len(f.maybe) > 0}, Reading{f.at, f.Imports}}
 	if f.at != (Time{}) {
 		label.Known.Checkpoint = new(f.at.Label())
 	}

@@ -13,7 +13,6 @@ import (
 	"example.org/entente/internal/format/checkpoint"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
-	"example.org/entente/internal/model/watermark"
 	"example.org/entente/internal/store"
 )
 
@@ -32,6 +31,10 @@ type recorder struct {
 	*Service
 	partitions [record.Partitions]recording
 	cuts       map[string]seenCut
+
+	noted        Points // the last that it saved in the journal
+	carried      Points // that carried files gave, and that have yet to be noted
+	carriedLooks int    // since they came
 }
 
 // A recording is what a recorder knows of one partition.
@@ -148,10 +151,7 @@ func (r *recorder) record(ctx context.Context, parts []record.Partition) (at Tim
 	if err != nil {
 		return at, fresh, err
 	}
-	imports := map[string]watermark.Point{}
-	for network, shown := range fresh.Imports {
-		imports[network], _ = watermark.Parse(shown.AsOf, shown.Era) // this store has just labelled it
-	}
+	imports := pointsOf(fresh.Imports)
 	var records []record.Record
 	var since [record.Partitions]Time
 	for _, reply := range replies {
@@ -170,17 +170,20 @@ func (r *recorder) record(ctx context.Context, parts []record.Partition) (at Tim
 			since[p], r.partitions[p].since = r.partitions[p].since, asked
 		}
 	}
-	if len(records) == 0 {
-		return at, fresh, nil
+	var failures []error
+	if len(records) > 0 {
+		failures = r.store.Save(ctx, records)
 	}
-	failures := r.store.Save(ctx, records)
 	for i, failure := range failures {
 		if failure != nil { // it may or may not be saved, so nothing can follow it
 			p := record.PartitionOf(records[i].Thing)
 			r.partitions[p] = recording{since: since[p], allowance: r.partitions[p].allowance}
 		}
 	}
-	return at, fresh, errors.Join(failures...)
+	if err = errors.Join(failures...); err == nil && parts == nil {
+		err = r.notePoints(ctx, Reading{at, imports})
+	}
+	return at, fresh, err
 }
 
 // extend returns the records that add a checkpoint to a partition's chain, or begin a new chain with it.
