@@ -89,3 +89,32 @@ And the comparison took it that facts are only added, though a merge that parts 
 
 **A cut of under a second is no merge.** A report may take up to a minute on a healthy link before that counts as a stall, so one that a brief cut held up is no later than a live one.
 Nothing at the receiver tells the two apart, and alerts cover both. Listing each reconnection would also cost 512 checkpoints each time.
+
+## One cut, listed twice
+
+An audit saw `/v1/merges` list one cut twice. The first live replica of partition 0 keeps the journal of merges, and it read that journal only when it took over.
+If it was cut off, another store listed the cut. The first then came back, went on from its own memory, and saved the same cut under another beginning. It could also leave the other store's merge open.
+
+| Option | Verdict |
+| --- | --- |
+| Elect one keeper | On paper. Nothing else needs an election, and a save that failed but landed would still double a merge. |
+| Join merges that overlap | On paper. A store that was away through two cuts would join them, and hide a closure that came between them and was then lifted. |
+| **The first end stands for all that began before it,** and a keeper reads the journal again before it saves | The list is a function of the set of entries, and the format is unchanged. |
+
+A store that returns may still list the time since the last end as a merge of its own, which has only live reports.
+The first attempt to reproduce this parted the first two replicas from each other alone, and showed nothing. Isolating the keeper showed it in two of the three cases of `TestACutThatTwoStoresFollowIsOneMerge`.
+
+## One thing, listed under each id
+
+A merge's changes listed and counted a linked thing once for each id. Each partition is compared by itself, so the two ids' partitions must decide alike which row stays.
+
+| Option | Verdict |
+| --- | --- |
+| Drop every id that is not the first at the merge's end, as the queue does | On paper. If the merge made the link, a closure that only the second id had would be lifted unlisted. |
+| Drop it if its facts name the first in both pictures | Built first. It still doubled a thing whose first report came with the merge, and every unsure change. |
+| **Drop it if the links themselves join the ids in both pictures, and under each subset of unsure records** | `TestAMergeListsAThingWithTwoIDsOnce` has both of those cases. Ids that the merge linked or parted keep their own rows, since their earlier states were their own. |
+
+## Left open
+
+- The first steps of chains still make the disk grow with the square of the restarts. A restarted store cannot simply continue its chain, since a step that it failed to save may yet land.
+- The full storm's first page of changes has not been timed since checkpoints' dating changed. In one profile at a scale of 0.02, rebuilding the two pictures was four fifths of the comparison, and unsure records were not among its main costs.

@@ -139,7 +139,7 @@ func (c *changesCmd) Run(ctx context.Context) error {
 	}
 	t.Row("CHANGE", "THING", "ATTRIBUTE", "BEFORE", "AFTER")
 	for _, f := range all.Facts {
-		t.Row(f.Change, f.Thing, f.Attribute, marked(f.Unsure, "perhaps ")+stateOf(f.Before), stateOf(f.After))
+		t.Row(f.Change, strings.Join(append([]string{f.Thing}, f.SameAs...), " = "), f.Attribute, marked(f.Unsure, "perhaps ")+stateOf(f.Before), stateOf(f.After))
 	}
 	if more := all.Total - int64(len(all.Facts)); more > 0 {
 		t.Row(fmt.Sprintf("and %d more; raise --limit to see them", more))

@@ -84,3 +84,35 @@ func TestThePastHasTheLinksAndMembersOfItsTime(t *testing.T) {
 		})
 	}
 }
+
+// One thing had reports before the merge, and one had none. If stores are down at the cut, the change of the first is unsure.
+func TestAMergeListsAThingWithTwoIDsOnce(t *testing.T) {
+	for _, whose := range []string{"", "another"} {
+		t.Run("down:"+whose, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				a, b := w.pair(5)
+				down, p := a.storesToStop(whose)
+				ours, theirs := thingsOfPartition(p+1, "road/nv", 2), thingsOfPartition(p, "road/tg", 2)
+				for _, n := range []*network{a, b} {
+					officer := n.officer()
+					for i := range ours {
+						n.sayOf(officer, "same", ours[i], theirs[i])
+					}
+				}
+				time.Sleep(10 * time.Second)
+				b.useUpCheckpoints(p)
+				b.save(b.report("crew", 2, theirs[0], "open"))
+				time.Sleep(2 * time.Second)
+				stopAndWait(down)
+				changes := a.mergeUnrecorded(b, down, func() {
+					b.save(b.report("crew", 2, theirs[0], "closed"), b.report("crew", 2, theirs[1], "closed"))
+				})
+				for i := range ours {
+					if c := changes[ours[i]]; len(changes) != len(ours) || c.Change != answer.ChangeHazardBegan || !slices.Equal(c.SameAs, theirs[i:i+1]) || c.Unsure != (i == 0 && down != nil) {
+						w.Errorf("the merge changed %+v", changes)
+					}
+				}
+			})
+		})
+	}
+}

@@ -222,18 +222,29 @@ func checkChanges(w *world, api *client.Client, id string, before, after map[str
 			cleared++
 		}
 	}
+	var listed []string
+	totals := map[int]bool{}
 	for cursor, more := "", true; more; {
 		page, err := api.MergeChanges(w.Context(), id, nil, client.Limit(5), client.Cursor(cursor))
 		w.must(err)
 		for _, f := range page.Facts {
-			if (len(got) < cleared) != (f.Change == answer.ChangeCleared) || int(page.Total) != len(want) {
+			if (len(got) < cleared) != (f.Change == answer.ChangeCleared) {
 				w.Errorf("change %d of %d is %+v, though %d of %d are closures that were cleared", len(got), page.Total, f, cleared, len(want))
 			}
-			got[f.Thing] = [2]answer.State{f.Before, f.After}
+			for _, id := range append(f.SameAs, f.Thing) {
+				if _, again := got[id]; again {
+					w.Errorf("%s is listed again, in %+v", id, f)
+				}
+				got[id] = [2]answer.State{f.Before, f.After}
+			}
+			listed, totals[int(page.Total)] = append(listed, f.Thing), true
 		}
 		cursor, more = page.Next, page.Next != ""
 	}
-	roads := slices.DeleteFunc(slices.Collect(maps.Keys(want)), func(thing string) bool { return record.KindOf(thing) != "road" })
+	if len(totals) != 1 || !totals[len(listed)] {
+		w.Errorf("the pages of %d changes give the totals %v", len(listed), totals)
+	}
+	roads := slices.DeleteFunc(listed, func(thing string) bool { return record.KindOf(thing) != "road" })
 	if page, err := api.MergeChanges(w.Context(), id, nil, client.Limit(2), client.Param("kind", "road")); err != nil || int(page.Total) != len(roads) || len(page.Facts) != min(2, len(roads)) {
 		w.Errorf("of %d roads' changes, the first page is %+v, %v", len(roads), page, err)
 	}

@@ -82,12 +82,13 @@ func (s *Summary) State() State {
 // A Change is what a merge did to one fact.
 type Change struct {
 	Key
-	Change   string `json:"change" doc:"cleared, hazard-ended, hazard-began, value, status, new or unsure."`
-	Before   State  `json:"before" doc:"What the fact would have said at the merge's end, without what was imported."`
-	After    State  `json:"after" doc:"What it said then."`
-	Unsure   bool   `json:"unsure,omitempty" doc:"Some of what bears on it may have come just before the cut. The change is the gravest that it may have had."`
-	HomeOnly bool   `json:"home_only,omitempty"`
-	Position *Point `json:"position,omitempty"`
+	Change   string   `json:"change" doc:"cleared, hazard-ended, hazard-began, value, status, new or unsure."`
+	Before   State    `json:"before" doc:"What the fact would have said at the merge's end, without what was imported."`
+	After    State    `json:"after" doc:"What it said then."`
+	SameAs   []string `json:"same_as,omitempty" doc:"The thing's other agreed ids, which had the same change."`
+	Unsure   bool     `json:"unsure,omitempty" doc:"Some of what bears on it may have come just before the cut. The change is the gravest that it may have had."`
+	HomeOnly bool     `json:"home_only,omitempty"`
+	Position *Point   `json:"position,omitempty"`
 }
 
 // MergeChanges is a page of the facts that a merge changed.

@@ -147,7 +147,7 @@ func (s *Service) statesAt(shard store.Shard, held frontier.Frontier, things []s
 	if err != nil {
 		return nil, false
 	}
-	facts, err := statesOf(s.pictureOf(shard.Partition, excerpts, things, shard.Picture.Policy()), nil)
+	facts, _, err := statesOf(s.pictureOf(shard.Partition, excerpts, things, shard.Picture.Policy()), nil, nil)
 	for _, f := range facts {
 		states[f.Key] = f.after.Value()
 	}

@@ -69,16 +69,20 @@ type Change struct {
 	Position
 	Place            geometry.Place
 	before, after    unique.Handle[answer.State]
+	sameAs           *[]string // in order; nil for most
 	homeOnly, unsure bool
 }
 
-func (c *Change) size() int {
-	return int(unsafe.Sizeof(*c)) + len(c.Key.Thing) + len(c.Key.Attribute) + len(c.Place.Shape) + len(c.before.Value().Value.Text) + len(c.after.Value().Value.Text)
+func (c *Change) size() (n int) {
+	for _, id := range c.others() {
+		n += int(unsafe.Sizeof(id)) + len(id)
+	}
+	return n + int(unsafe.Sizeof(*c)) + len(c.Key.Thing) + len(c.Key.Attribute) + len(c.Place.Shape) + len(c.before.Value().Value.Text) + len(c.after.Value().Value.Text)
 }
 
 // Answer returns the change as readers see it.
 func (c *Change) Answer() answer.Change {
-	a := answer.Change{Key: c.Key, Change: answer.ChangeKinds[c.Kind], Before: c.before.Value(), After: c.after.Value(), Unsure: c.unsure, HomeOnly: c.homeOnly}
+	a := answer.Change{Key: c.Key, SameAs: c.others(), Change: answer.ChangeKinds[c.Kind], Before: c.before.Value(), After: c.after.Value(), Unsure: c.unsure, HomeOnly: c.homeOnly}
 	if c.Place.Known() {
 		a.Position = &answer.Point{Lon: c.Place.Point.Lon(), Lat: c.Place.Point.Lat()}
 	}
@@ -140,7 +144,7 @@ func (s *Service) compare(ctx context.Context, shard store.Shard, w When) ([]Cha
 	if err != nil {
 		return nil, err
 	}
-	was, err := statesOf(before, things)
+	was, agreedBefore, err := statesOf(before, things, grouped)
 	after := shard.Picture
 	if w.At != endOfTime && err == nil {
 		after, _, err = s.rebuild(ctx, shard, whole, things, grouped)
@@ -148,25 +152,29 @@ func (s *Service) compare(ctx context.Context, shard store.Shard, w When) ([]Cha
 	if err != nil {
 		return nil, err
 	}
-	is, err := statesOf(after, things)
+	is, agreedAfter, err := statesOf(after, things, grouped)
 	if err != nil {
 		return nil, err
 	}
-	return s.allowForUnsure(ctx, shard, w, former, policy, grouped, is, differences(policy, was, is))
+	nameOthers(was, agreedBefore, agreedAfter)
+	nameOthers(is, agreedBefore, agreedAfter)
+	changes, err := s.allowForUnsure(ctx, shard, w, former, policy, grouped, is, differences(policy, was, is))
+	return underFirstIDs(changes), err
 }
 
-// statesOf returns the facts of some things in order of name, each as if it were new.
-func statesOf(p *picture.Partition, things []string) (all []Change, _ error) {
+// statesOf returns the facts of some things in order of name, each as if it were new, and what is agreed of those that are Grouped.
+func statesOf(p *picture.Partition, things, grouped []string) (all []Change, others agreed, _ error) {
 	unreported := unique.Make(answer.Unreported)
 	p.Read(func(v picture.View) {
+		others = agreedIn(v, grouped)
 		for row := range v.Facts(picture.Filter{}) {
 			if _, wanted := slices.BinarySearch(things, row.Key().Thing); wanted || things == nil {
 				s := row.Summary()
-				all = append(all, Change{Position{Key: s.Key}, row.Place(), unreported, unique.Make(s.State()), s.HomeOnly, false})
+				all = append(all, Change{Position: Position{Key: s.Key}, Place: row.Place(), before: unreported, after: unique.Make(s.State()), homeOnly: s.HomeOnly})
 			}
 		}
 	})
-	return all, p.Err()
+	return all, others, p.Err()
 }
 
 // differences takes two lists of statesOf. The later lacks a fact that an id had only by a link which has ended.

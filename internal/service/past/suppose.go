@@ -232,7 +232,9 @@ func (u *unsureness) widen(c *Change, f unsureFact) bool {
 		if len(revoked) > 0 {
 			members = members.Under(u.revoking(revoked))
 		}
-		before, homeOnly := stateIn(members.Supposing(records).Group(f.key.Thing, false), f.key.Attribute)
+		group := members.Supposing(records).Group(f.key.Thing, false)
+		before, homeOnly := stateIn(group, f.key.Attribute)
+		c.sameAs = inBoth(c.others(), group.SameAs())
 		c.unsure, c.homeOnly = c.unsure || before != without, c.homeOnly || homeOnly
 		if kind, changed := placeOfChange(rule, before, c.after.Value()); changed && kind < c.Kind {
 			c.Kind, c.before = kind, unique.Make(before)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"example.org/entente/internal/base/topn"
@@ -126,7 +127,7 @@ func positionOfChange(c *answer.Change) past.Position {
 
 func changeSize(c *answer.Change) int {
 	const rest = 300
-	return rest + len(c.Thing) + len(c.Attribute) + len(c.Before.Value.Text) + len(c.After.Value.Text)
+	return rest + len(c.Thing) + len(strings.Join(c.SameAs, `","`)) + len(c.Attribute) + len(c.Before.Value.Text) + len(c.After.Value.Text)
 }
 
 // joinMergeParts cuts a page to its size. No part has been cut shorter than the whole is.

@@ -148,6 +148,9 @@ func (v *view) memoOf(thing string) *memo {
 	return &m.found
 }
 
+// SameAs returns, in order, the other ids that are judged as one with a thing's, even if it has no facts.
+func (v View) SameAs(thing string) []string { return v.memoOf(thing).SameAs }
+
 // Secondary reports whether the row's thing is agreed to be one whose id sorts before it. Whatever counts things or
 // cases leaves it out. No row is under a filter on ids, which the first id may not pass.
 func (r Row) Secondary() bool {

@@ -20,7 +20,7 @@ const kinds = {
   unsure: "May have changed",
 };
 
-type Change = Key & { change: keyof typeof kinds; before: State; after: State; unsure?: boolean; home_only?: boolean };
+type Change = Key & { change: keyof typeof kinds; before: State; after: State; same_as?: string[]; unsure?: boolean; home_only?: boolean };
 type Changes = Page<Change> & { counts: Record<string, unknown> };
 
 /** The count that is named "value" is parsed as a fact's value is, with its digits. */
@@ -100,7 +100,7 @@ function Changed({ merge, params }: { merge: Merge; params: Route["params"] }) {
 function Row({ fact: f }: { fact: Change }) {
   return (
     <tr class={f.change}>
-      <th scope="row"><a href={whyHref(f)}><Name of={f.thing} /></a> <Name class="quiet" of={f.attribute} />{f.home_only && <span class="quiet small"> home-only</span>}</th>
+      <th scope="row"><a href={whyHref(f)}><Name of={f.thing} /></a>{f.same_as?.map((id) => <span key={id}> = <Name of={id} /></span>)} <Name class="quiet" of={f.attribute} />{f.home_only && <span class="quiet small"> home-only</span>}</th>
       <td>{f.unsure && <span class="quiet small" title="Some reports may have come just before the cut">perhaps </span>}<Stated state={f.before} /></td>
       <td><Stated state={f.after} /></td>
       <td class="kind">{kinds[f.change]}</td>
