@@ -49,9 +49,16 @@ func (t *Tracker) serveRemains(context.Context, struct{}) (remains, error) {
 
 // askRemains returns what is left of each store of some maps that answers.
 func (t *Tracker) askRemains(ctx context.Context, of []*placement.Map) map[string]remains {
+	return askEach(ctx, t.Peers, of, callRemains, t.serveRemains, func(string) struct{} { return struct{}{} })
+}
+
+// askEach calls every store of some maps at once, and returns the replies of those that answer, by name.
+func askEach[Req, Resp any](ctx context.Context, table *peers.Table, of []*placement.Map,
+	method rpc.Method[Req, Resp], serve func(context.Context, Req) (Resp, error), request func(store string) Req,
+) map[string]Resp {
 	ctx, cancel := context.WithTimeout(ctx, peers.CallTimeout)
 	defer cancel()
-	found, asked := map[string]remains{}, map[string]bool{}
+	found, asked := map[string]Resp{}, map[string]bool{}
 	var mu sync.Mutex
 	var wg sync.WaitGroup
 	for _, m := range of {
@@ -61,7 +68,7 @@ func (t *Tracker) askRemains(ctx context.Context, of []*placement.Map) map[strin
 			}
 			asked[node.Name] = true
 			wg.Go(func() {
-				if r, err := peers.Ask(ctx, t.Peers.Get(node.Name), (*peers.Peer).Dead, callRemains, t.serveRemains, struct{}{}); err == nil {
+				if r, err := peers.Ask(ctx, table.Get(node.Name), (*peers.Peer).Dead, method, serve, request(node.Name)); err == nil {
 					mu.Lock()
 					defer mu.Unlock()
 					found[node.Name] = r

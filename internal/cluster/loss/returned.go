@@ -69,18 +69,7 @@ func (t *Tracker) searchFor(b *block.Block) *search {
 	for _, m := range l.Maps() {
 		q.replicas = append(q.replicas, m.Replicas(log.Partition))
 	}
-	// Former replicas come first, since copies move from them to the present ones.
-	var former []string
-	for _, name := range state.EverHeld(log.Partition) {
-		switch {
-		case l.Holds(name, log.Partition):
-		case l.Address(name) != "":
-			former = append(former, name)
-		case !state.HasHandedOver(name) && slices.ContainsFunc(state.Keys(), func(k metadata.Key) bool { return k.Node == name && !k.Retired }):
-			q.away = append(q.away, name)
-		}
-	}
-	if t.carryOut(q, slices.Concat(former, l.Holders(log.Partition))) {
+	if t.askWithFormer(q, l.Holders(log.Partition)) {
 		return nil
 	}
 	return q

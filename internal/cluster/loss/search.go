@@ -35,6 +35,14 @@ func (t *Tracker) recalls(c clue) bool {
 	return c.Moment != nil && t.Keeper.Recalls(*c.Moment) == timekeeper.Recalled
 }
 
+// partitions returns those whose holders might recall the clue. Every store follows the time.
+func (c clue) partitions() []record.Partition {
+	if c.Span != nil {
+		return []record.Partition{c.Span.Log.Partition}
+	}
+	return record.AllPartitions()
+}
+
 // A search is what the stores that might recall a clue have said.
 type search struct {
 	clue
@@ -59,6 +67,29 @@ func (t *Tracker) carryOut(q *search, names []string) (found bool) {
 		}
 	}
 	return false
+}
+
+// askWithFormer is carryOut for some stores, and for every other that a map has ever given one of the clue's partitions.
+// One that is in no map in use cannot be asked, so it is away until it has handed over or been retired.
+func (t *Tracker) askWithFormer(q *search, present []string) (found bool) {
+	state := t.Board.State()
+	var ever, former []string
+	for _, p := range q.partitions() {
+		ever = append(ever, state.EverHeld(p)...)
+	}
+	slices.Sort(ever)
+	q.away = nil
+	for _, name := range slices.Compact(ever) {
+		switch {
+		case slices.Contains(present, name):
+		case q.layout.Address(name) != "":
+			former = append(former, name)
+		case !state.HasHandedOver(name) && slices.ContainsFunc(state.Keys(), func(k metadata.Key) bool { return k.Node == name && !k.Retired }):
+			q.away = append(q.away, name)
+		}
+	}
+	// Former replicas come first, since copies move from them to the present ones.
+	return t.carryOut(q, slices.Concat(former, present))
 }
 
 // byMost reports whether the stores that lack the clue and pass a test are a majority in every map.
@@ -155,13 +186,12 @@ func (t *Tracker) recall(store string, req recallRequest) (recollection, error) 
 }
 
 func (t *Tracker) serveRecall(ctx context.Context, req recallRequest) (recollection, error) {
-	l, parts := t.Peers.Layout(), record.AllPartitions()
+	l, parts := t.Peers.Layout(), req.Clue.partitions()
 	if err := cmp.Or(t.Process.CheckEnds(ctx, req.From), t.Process.Moved()); err != nil {
 		return recollection{}, err
 	}
 	r := recollection{Found: t.recalls(req.Clue), Life: t.Life, Started: t.started.Load()}
-	if span := req.Clue.Span; span != nil {
-		parts = []record.Partition{span.Log.Partition}
+	if req.Clue.Span != nil {
 		r.Liable = l.Settled() && t.Standing.Ready(l, parts[0])
 	} else if req.Clue.Moment != nil {
 		r.Liable = t.Keeper.Recalls(*req.Clue.Moment) != timekeeper.TooEarly

@@ -39,16 +39,21 @@ func (t *Tracker) watchSuspicions() {
 			var c clue
 			known := slices.ContainsFunc(was.Suspicions(), func(l metadata.Loss) bool { return slices.Equal(l.Disks, loss.Disks) })
 			if !known && slices.Contains(loss.Suspicion.Awaited, t.Peers.Self) && wire.Unmarshal(loss.Suspicion.Clue, &c) == nil && t.recalls(c) {
-				go t.allay(loss)
+				end := loss.Allay(t.Identity)
+				t.mu.Lock()
+				t.refutations = append(t.refutations, end)
+				t.mu.Unlock()
+				go t.allay(end)
 			}
 		}
 	})
 }
 
 // allay ends a suspicion once the peers that this store has shown to be old have had time to hear so.
-func (t *Tracker) allay(loss metadata.Loss) {
+// A store that has left the map meets no peers, and waits for Testify.
+func (t *Tracker) allay(end metadata.Document) {
 	for host.Sleep(t.Peers.Context, time.Second) {
-		if t.Standing.Informed() && t.Board.Publish(t.Peers.Context, loss.Allay(t.Identity)) == nil {
+		if (t.Standing.Informed() || t.hasTestified()) && t.Board.Publish(t.Peers.Context, end) == nil {
 			return
 		}
 	}

@@ -21,6 +21,7 @@ import (
 	"sync/atomic"
 
 	"example.org/entente/internal/cluster/gossip"
+	"example.org/entente/internal/cluster/metadata"
 	"example.org/entente/internal/cluster/peers"
 	"example.org/entente/internal/cluster/standing"
 	"example.org/entente/internal/cluster/timekeeper"
@@ -63,6 +64,10 @@ type Tracker struct {
 	Config
 	started   atomic.Pointer[watermark.Point] // a time by which this life had begun; nil until one is known
 	declaring chan struct{}                   // held while a rollback is declared or suspected
+
+	mu          sync.Mutex
+	refutations []metadata.Document // the ends of the suspicions whose clues this store had when it heard of them
+	testified   bool                // Testify has found only a minority of the disks to be old
 }
 
 // New returns a Tracker, which answers suspicions from then on.
@@ -77,6 +82,8 @@ func New(c Config) *Tracker {
 func (t *Tracker) Register(home *http.ServeMux) {
 	callRemains.Handle(home, peers.FromStore(t.serveRemains))
 	callRecall.Handle(home, peers.FromStore(t.serveRecall))
+	callEverOld.Handle(home, peers.FromStore(t.serveEverOld))
+	callInherit.Handle(home, peers.FromStore(t.serveInherit))
 }
 
 // Run does the background work until the store stops.

@@ -51,7 +51,7 @@ func (t *Tracker) checkToken(signer string, m timekeeper.Moment) error {
 	for _, node := range l.Now.Stores {
 		names = append(names, node.Name)
 	}
-	if q.replicas, q.away = [][]string{names}, nil; t.carryOut(q, names) {
+	if q.replicas = [][]string{names}; t.askWithFormer(q, names) {
 		return nil
 	}
 	// A majority confirmed the moment, but only the signer is sure to have saved it, and new disks know nothing of it.

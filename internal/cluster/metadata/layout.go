@@ -235,6 +235,16 @@ func (s *State) StartingDocuments() []Document {
 	return s.documents(func(h Held) bool { return h.Anchor == s.home && slices.Contains(kinds, h.Kind) })
 }
 
+// LastMapWith returns the latest home map that names a store, or nil.
+func (s *layouts) LastMapWith(store string) *placement.Map {
+	for _, m := range slices.Backward(s.signed) {
+		if _, named := m.Store(store); named {
+			return m
+		}
+	}
+	return nil
+}
+
 // EverHeld returns the stores to which any home map has given a partition, by name.
 func (s *layouts) EverHeld(p record.Partition) []string {
 	if len(s.signed) == 0 {

@@ -72,10 +72,23 @@ func (st *Standing) Confronted(name string, shown Memory, present quorum.Mark) {
 	}
 }
 
+// EverOld reports whether this disk lacks what a peer remembers of it, or has ever been put in doubt.
+// The first alone would miss a rollback, since a peer forgets its marks when it hears of a doubt.
+func (st *Standing) EverOld(of Memory) bool {
+	lacks := st.lacks(of)
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	return lacks || st.Doubts > 0
+}
+
+func (st *Standing) lacks(of Memory) bool {
+	return slices.ContainsFunc(of.Marks, func(m logstore.Mark) bool { return !st.ledger.Reached(m) })
+}
+
 // Confront makes this store old if its disk lacks what a peer remembers of it. A
 // memory from before its last doubt is no news: the refill covers all of that.
 func (st *Standing) Confront(peer string, of Memory) {
-	lacks := slices.ContainsFunc(of.Marks, func(m logstore.Mark) bool { return !st.ledger.Reached(m) })
+	lacks := st.lacks(of)
 	st.mu.Lock()
 	news := of.Doubts > st.Doubts || of.Doubts == st.Doubts && lacks
 	if news {

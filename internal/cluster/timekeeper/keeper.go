@@ -77,7 +77,7 @@ type Keeper struct {
 	renewed   map[string]quota.Renewal        // of each origin's count of claims
 	renewedAt map[string]time.Duration        // the counter when that was worked out
 	unsaved   bool
-	reached   map[record.Era]time.Duration // the floor of each of the last eras that this disk was in
+	reached   map[record.Era]time.Duration // the floor of each of the last eras that this disk was in, or has inherited
 	onDisk    mark                         // the floor in the time file
 	surprises map[string]Moment
 	surprised host.Signal

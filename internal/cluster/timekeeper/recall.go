@@ -48,24 +48,55 @@ func (k *Keeper) Recalls(m Moment) Recall {
 		return Recalled
 	case known:
 		return CutShort
-	case len(k.reached) == 0 || m.Era < k.firstRecalled():
+	case k.tooEarly(m.Era):
 		return TooEarly
 	}
 	return Unknown
 }
+
+func (k *Keeper) tooEarly(era record.Era) bool { return len(k.reached) == 0 || era < k.firstRecalled() }
 
 func (k *Keeper) firstRecalled() record.Era { return slices.Min(slices.Collect(maps.Keys(k.reached))) }
 
 // noteFloor brings reached up to date. The caller holds k.mu.
 func (k *Keeper) noteFloor() {
 	if t := k.current; t != nil && t.hasFloor {
-		if floor, known := k.reached[t.era.ID]; !known || floor < t.floor {
-			k.reached[t.era.ID] = t.floor
-		}
-		if len(k.reached) > erasRecalled {
-			delete(k.reached, k.firstRecalled())
+		k.noteReached(t.era.ID, t.floor)
+	}
+}
+
+func (k *Keeper) noteReached(era record.Era, at time.Duration) {
+	if floor, known := k.reached[era]; !known || floor < at {
+		k.reached[era] = at
+	}
+	if len(k.reached) > erasRecalled {
+		delete(k.reached, k.firstRecalled())
+	}
+}
+
+// Reached returns how far this store got in each era that it recalls, earliest first.
+func (k *Keeper) Reached() (moments []Moment) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.noteFloor()
+	for _, era := range slices.Sorted(maps.Keys(k.reached)) {
+		moments = append(moments, Moment{era, k.reached[era].Milliseconds()})
+	}
+	return moments
+}
+
+// Inherit has this store recall what another had Reached, once that one has handed over its reports.
+// It takes no era before its own first, or a new disk would answer for tokens that it never knew.
+func (k *Keeper) Inherit(moments []Moment) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	for _, m := range moments {
+		if !k.tooEarly(m.Era) {
+			k.noteReached(m.Era, m.at())
 		}
 	}
+	k.unsaved = true
+	k.wantSave.send()
 }
 
 // backs reports whether the time file is near enough to a moment. The caller holds k.mu.

@@ -61,6 +61,8 @@ type Config struct {
 	Admit func(context.Context, []block.Block) error
 	// Audits returns the partitions with a summary that has yet to be compared with its records.
 	Audits func() []record.Partition
+	// Testify leaves with the network what a drained store could have said against a rollback.
+	Testify func(context.Context) error
 	// GatherDocuments returns once the store has every document that was published before the call.
 	GatherDocuments func(context.Context) error
 }

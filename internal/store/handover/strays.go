@@ -76,7 +76,7 @@ func (g *Giver) runHandOver() {
 		if why == nil && !said && g.Peers.Context.Err() == nil && g.drained(l) && len(g.Audits()) == 0 {
 			// A machine that the store had left before cannot speak for its last one.
 			if !g.Process.AtFormerAddress() {
-				why = g.Board.Publish(g.Peers.Context, metadata.NewStatement(g.Identity, metadata.HandedOver, nil, false))
+				why = g.signOff()
 			}
 			if said = why == nil; said {
 				g.Log.Info("handed everything over; this store may be switched off and retired")
@@ -92,6 +92,14 @@ func (g *Giver) runHandOver() {
 			return
 		}
 	}
+}
+
+// signOff says that this store has handed over. From then on no search for a clue waits for it, so it testifies first.
+func (g *Giver) signOff() error {
+	if err := g.Testify(g.Peers.Context); err != nil {
+		return err
+	}
+	return g.Board.Publish(g.Peers.Context, metadata.NewStatement(g.Identity, metadata.HandedOver, nil, false))
 }
 
 // drained reports whether this store has left the map for good, and is not still to enter it.
