@@ -52,7 +52,7 @@ func (q Query[Req, Resp]) runMirrored(ctx context.Context, s *Store, l layout, r
 			return resp, nil, err
 		}
 	}
-	reach, turns, err := s.reachBefore(beside, req.Least, req.Pictured)
+	reach, tallies, err := s.reachBefore(beside, req.Least, req.Pictured)
 	if err == nil {
 		err = s.Mirrors.CatchUp(context.WithValue(ctx, nearKey{}, &near), shards, req.Cut)
 	}
@@ -65,7 +65,7 @@ func (q Query[Req, Resp]) runMirrored(ctx context.Context, s *Store, l layout, r
 	if err != nil || len(beside) == 0 {
 		return resp, nil, err
 	}
-	err = s.reachAfter(&reach, turns, losses, beside)
+	err = s.reachAfter(&reach, tallies, losses, beside)
 	for origin, pictured := range reach.Pictures {
 		pictured.ToCome = 0 // whoever answers for those partitions counts that
 		reach.Pictures[origin] = pictured

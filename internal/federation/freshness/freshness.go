@@ -9,6 +9,7 @@
 //
 //   - No step raises a point. An answer claims only what every partition that it used had reached before it was read.
 //   - An import point is never shown ahead of the picture point of its era, nor that ahead of the urgent one.
+//   - An answer tells of a summary if one stood at any moment of its read.
 //   - Every partner is shown, even with no point.
 package freshness
 
@@ -26,8 +27,8 @@ import (
 // Summaries are those that stand in for other networks' records, as in a summarysync.Holder.
 type Summaries interface {
 	Origins(yield func(string) bool)
-	Look(summarysync.Key, summarysync.Standing) (_ watermark.Picture, turns int)
-	Glance(summarysync.Key, summarysync.Standing) (_ watermark.Picture, turns int)
+	Look(summarysync.Key, summarysync.Standing) (watermark.Picture, summarysync.Tally)
+	Glance(summarysync.Key, summarysync.Standing) (watermark.Picture, summarysync.Tally)
 }
 
 // A Meter reads one store's freshness. It has no state of its own.
@@ -78,11 +79,14 @@ func (r Reach) picture(origin string) watermark.Picture {
 	return watermark.Imported(r.Imports[origin])
 }
 
-// Look brings the pictures of some partitions up to date with their summaries, and returns their reach. Pass turns to Throughout.
-func (m *Meter) Look(parts []record.Partition) (r Reach, turns int) {
+// Tallies has the tally of some partitions for each origin.
+type Tallies map[string]summarysync.Tally
+
+// Look brings the pictures of some partitions up to date with their summaries, and returns their reach. Pass the tallies to Throughout.
+func (m *Meter) Look(parts []record.Partition) (r Reach, tallies Tallies) {
 	r = m.ImportPoints(parts)
-	r.Pictures, turns = m.pictures(parts, m.Summaries.Look)
-	return r, turns
+	r.Pictures, tallies = m.pictures(parts, m.Summaries.Look)
+	return r, tallies
 }
 
 // Glance labels the reach of some partitions. It never waits, and is for reports that show no verdict.
@@ -93,37 +97,43 @@ func (m *Meter) Glance(parts []record.Partition) map[string]answer.Import {
 }
 
 // A looking is the Look or Glance of Summaries.
-type looking func(summarysync.Key, summarysync.Standing) (_ watermark.Picture, turns int)
+type looking func(summarysync.Key, summarysync.Standing) (watermark.Picture, summarysync.Tally)
 
 // pictures says how far the verdicts of some partitions reflect each origin that has ever sent this
 // store a summary. Call it after reading their import points: it retires the summaries that those have passed.
-// A read during which turns changes may have seen neither a summary nor its records.
-func (m *Meter) pictures(parts []record.Partition, look looking) (reached map[string]watermark.Picture, turns int) {
+func (m *Meter) pictures(parts []record.Partition, look looking) (reached map[string]watermark.Picture, tallies Tallies) {
 	for origin := range m.Summaries.Origins {
 		if reached == nil {
-			reached = map[string]watermark.Picture{}
+			reached, tallies = map[string]watermark.Picture{}, Tallies{}
 		}
 		line := m.line(origin)
 		for i, p := range parts {
 			key := summarysync.Key{Origin: origin, Partition: p}
-			one, n := look(key, m.ImportPoint(key))
-			if turns += n; i > 0 {
+			one, tally := look(key, m.ImportPoint(key))
+			if tallies[origin] = tallies[origin].Plus(tally); i > 0 {
 				one = line.Together(reached[origin], one)
 			}
 			reached[origin] = one
 		}
 	}
-	return reached, turns
+	return reached, tallies
 }
 
 // Throughout lowers the reach with which a read began to what has held until now, and reports whether the read stands.
-func (m *Meter) Throughout(r *Reach, turns int, parts []record.Partition) bool {
-	after, turnsAfter := m.pictures(parts, m.Summaries.Look)
+// It does not if rows were dropped meanwhile, since it may then have seen neither a summary nor its records.
+func (m *Meter) Throughout(r *Reach, began Tallies, parts []record.Partition) bool {
+	after, ended := m.pictures(parts, m.Summaries.Look)
+	stands := true
 	for origin, now := range after {
+		was, is := began[origin], ended[origin]
+		if now.Summary = is.Stood != was.Stood; is.Pointless != was.Pointless {
+			now.All, now.Urgent = watermark.Point{}, watermark.Point{}
+		}
+		stands = stands && is.Dropped == was.Dropped
 		after[origin] = m.line(origin).Throughout(r.picture(origin), now)
 	}
 	r.Pictures = after
-	return turns == turnsAfter
+	return stands
 }
 
 // Reaches reports whether a reach bears out the picture points with which an answer began.

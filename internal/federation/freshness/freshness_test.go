@@ -26,14 +26,14 @@ type summaries map[record.Partition]watermark.Point
 
 func (summaries) Origins(yield func(string) bool) { yield("tessaly") }
 
-func (s summaries) Look(key summarysync.Key, st summarysync.Standing) (watermark.Picture, int) {
+func (s summaries) Look(key summarysync.Key, st summarysync.Standing) (watermark.Picture, summarysync.Tally) {
 	if at, ok := s[key.Partition]; ok {
-		return watermark.Picture{All: at, Urgent: at, Summary: true}, 0
+		return watermark.Picture{All: at, Urgent: at, Summary: true}, summarysync.Tally{Stood: 1}
 	}
-	return watermark.Imported(st.Imported), 1
+	return watermark.Imported(st.Imported), summarysync.Tally{Stood: 1, Dropped: 1}
 }
 
-func (s summaries) Glance(key summarysync.Key, st summarysync.Standing) (watermark.Picture, int) {
+func (s summaries) Glance(key summarysync.Key, st summarysync.Standing) (watermark.Picture, summarysync.Tally) {
 	return s.Look(key, st)
 }
 
@@ -53,7 +53,7 @@ func TestAnAnswerClaimsOnlyWhatAllItsPartitionsHeldThroughout(t *testing.T) {
 		Partners: func() []string { return []string{"tessaly", "unheard"} },
 		Link:     func(string) string { return route.Up },
 	}
-	summarised, turns := m.Look([]record.Partition{0})
+	summarised, tallies := m.Look([]record.Partition{0})
 	plain, _ := m.Look([]record.Partition{1})
 	want := func(records, picture int64) {
 		t.Helper()
@@ -67,8 +67,39 @@ func TestAnAnswerClaimsOnlyWhatAllItsPartitionsHeldThroughout(t *testing.T) {
 	}
 	want(10, 30)
 	clear(standing)
-	if m.Throughout(&summarised, turns, []record.Partition{0}) {
+	if m.Throughout(&summarised, tallies, []record.Partition{0}) {
 		t.Error("a read stands although its summary was taken away")
 	}
 	want(10, 10)
+}
+
+// passing has no summary at any look, and only its tally tells of one between them.
+type passing struct {
+	summaries
+	tally summarysync.Tally
+}
+
+func (s *passing) Look(_ summarysync.Key, st summarysync.Standing) (watermark.Picture, summarysync.Tally) {
+	return watermark.Imported(st.Imported), s.tally
+}
+
+func TestAReadIsLabelledByWhatStoodBetweenItsLooks(t *testing.T) {
+	at, parts := watermark.Point{Era: 1, MS: 10}, []record.Partition{0}
+	for between, want := range map[summarysync.Tally]watermark.Picture{
+		{}:                       {All: at, Urgent: at},
+		{Stood: 1}:               {All: at, Urgent: at, Summary: true},
+		{Stood: 1, Pointless: 1}: {Summary: true},
+	} {
+		held := &passing{}
+		m := &Meter{
+			Summaries:    held,
+			ImportPoint:  func(summarysync.Key) summarysync.Standing { return summarysync.Standing{Imported: at} },
+			ImportPoints: func([]record.Partition) Reach { return Reach{Imports: map[string]watermark.Point{"tessaly": at}} },
+			Order:        func() *timeline.Order { return timeline.NewOrder(timeline.Evidence{}) },
+		}
+		reach, tallies := m.Look(parts)
+		if held.tally = between; !m.Throughout(&reach, tallies, parts) || reach.Pictures["tessaly"] != want {
+			t.Errorf("after %+v the read has %+v, want %+v", between, reach.Pictures["tessaly"], want)
+		}
+	}
 }

@@ -46,7 +46,7 @@ func noLater(p, bound watermark.Point) watermark.Point {
 	return p
 }
 
-// NoLaterThan lowers an answer's points to those of other verdicts on which it also rests.
+// NoLaterThan lowers an answer's points to those of other verdicts on which it also rests, but which it does not show.
 func (m *Meter) NoLaterThan(own, others map[string]answer.Import) (map[string]answer.Import, error) {
 	r, err := Parse(own)
 	bound, errOthers := Parse(others)
@@ -63,6 +63,23 @@ func (m *Meter) NoLaterThan(own, others map[string]answer.Import) (map[string]an
 		r.Pictures[origin] = picture
 	}
 	return m.Label(r), nil
+}
+
+// Join labels an answer that shows what two reads found, and so rests on the records and summaries of both.
+func (m *Meter) Join(own, others map[string]answer.Import) (map[string]answer.Import, error) {
+	a, err := Parse(own)
+	b, errOthers := Parse(others)
+	if err = cmp.Or(err, errOthers); err != nil {
+		return nil, err
+	}
+	both := m.Label(m.Together(a, b))
+	for origin, shown := range both {
+		x, y := own[origin], others[origin]
+		shown.Carried = x.Carried || y.Carried
+		shown.HistoryToCome = max(x.HistoryToCome, y.HistoryToCome) // both may have read one partition
+		both[origin] = shown
+	}
+	return both, nil
 }
 
 // Parse undoes Label.
@@ -82,6 +99,7 @@ func Parse(imports map[string]answer.Import) (r Reach, err error) {
 
 // pictureOf undoes the labelling of picture points for a reader.
 func pictureOf(shown answer.Import) (p watermark.Picture, err error) {
+	p.Summary = true // or null points would be taken for the import point
 	if p.All, err = watermark.Parse(shown.PictureAsOf, shown.PictureEra); err == nil {
 		p.Urgent, err = watermark.Parse(shown.UrgentAsOf, shown.PictureEra)
 	}

@@ -282,6 +282,18 @@ func TestAnotherPolicyGivesNoPoint(t *testing.T) {
 	r.claims(0, 0, true)
 }
 
+func TestTheTallyTellsOfASummaryThatHasGone(t *testing.T) {
+	for pointless, policy := range []*verdict.Policy{policyOf(t), policyOf(t, verdict.Source{Network: origin, Name: "other"})} {
+		r := newReplica(t)
+		r.keep(r.signed(policy, *r.opening(All, 0, 6)))
+		r.Look(key, r.known)
+		r.receive(0, 6)
+		if got, tally := r.Look(key, r.known); got.Summary || tally != (Tally{Stood: 1, Pointless: pointless}) {
+			t.Errorf("it claims %+v, with the tally %+v", got, tally)
+		}
+	}
+}
+
 func TestARivalReplacesOnlyALesserChain(t *testing.T) {
 	r := newReplica(t)
 	r.keep(r.opening(All, 0, 6))
@@ -291,7 +303,7 @@ func TestARivalReplacesOnlyALesserChain(t *testing.T) {
 	_, before := r.Look(key, r.known)
 	r.keep(r.opening(Urgent, 0, 8), r.opening(Hazards, 0, 8), r.opening(Rest, 0, 8))
 	r.claims(8, 8, true)
-	if _, turns := r.Look(key, r.known); turns == before {
+	if _, after := r.Look(key, r.known); after.Dropped == before.Dropped {
 		t.Error("a read under way was not spoilt")
 	}
 	r.start()

@@ -28,7 +28,20 @@ type standing struct {
 	notedAt   time.Time         // since when, or when they were last called overdue
 	called    int               // how many have been called so
 	policy    *verdict.Policy   // one under which the chain was made, if any has been in force here
-	turns     int
+	tally     Tally
+}
+
+// A Tally counts what has become of an origin's summaries. A whole summary can come and go during one read,
+// so the read learns what it may have seen from the counts that have risen meanwhile.
+type Tally struct {
+	Stood     int // looks that left a summary in the picture
+	Pointless int // those of them that could give no picture point
+	Dropped   int // times that rows were taken away with no records to replace them
+}
+
+// Plus returns the tally of two sets of partitions.
+func (t Tally) Plus(u Tally) Tally {
+	return Tally{t.Stood + u.Stood, t.Pointless + u.Pointless, t.Dropped + u.Dropped}
 }
 
 // A Standing is what a store knows of a partition by itself.
@@ -40,27 +53,26 @@ type Standing struct {
 // mostBeside bounds the records that wait for a patch, in one partition.
 const mostBeside = 1 << 16
 
-// Look brings the picture of a partition up to date with its chain and its logs, and says how far it then reflects
-// the origin. Turns rises when rows are taken away with no records to replace them, which spoils any read under way.
-func (h *Holder) Look(key Key, st Standing) (_ watermark.Picture, turns int) {
+// Look brings the picture of a partition up to date with its chain and its logs, and says how far it then reflects the origin.
+func (h *Holder) Look(key Key, st Standing) (watermark.Picture, Tally) {
 	s := h.slot(key)
 	if s == nil {
-		return watermark.Imported(st.Imported), 0
+		return watermark.Imported(st.Imported), Tally{}
 	}
 	defer s.take()()
 	p := h.look(key, s, st)
 	s.last.Store(&sight{p, st.Losses})
-	return p, s.turns
+	return p, s.tally
 }
 
 // Glance is what Look last said, or the import point if that says more. It never waits, and is for reports that show no verdict.
-func (h *Holder) Glance(key Key, st Standing) (watermark.Picture, int) {
+func (h *Holder) Glance(key Key, st Standing) (watermark.Picture, Tally) {
 	if s := h.slot(key); s != nil {
 		if last := s.last.Load(); last != nil && last.losses == st.Losses && (last.Summary || h.Later(key.Origin, last.All, st.Imported)) {
-			return last.Picture, 0
+			return last.Picture, Tally{}
 		}
 	}
-	return watermark.Imported(st.Imported), 0
+	return watermark.Imported(st.Imported), Tally{}
 }
 
 func (h *Holder) look(key Key, s *slot, st Standing) watermark.Picture {
@@ -99,7 +111,7 @@ func (h *Holder) look(key Key, s *slot, st Standing) watermark.Picture {
 		}
 	// An origin that has lost records, or has left, will never send all of the cut.
 	case stolen || passed || h.Left(key.Origin) || h.stand(key, s, c, held) != nil:
-		s.turns++
+		s.tally.Dropped++
 	default:
 		h.review(key, s, c)
 		p := watermark.Imported(floor())
@@ -109,6 +121,9 @@ func (h *Holder) look(key Key, s *slot, st Standing) watermark.Picture {
 			if p.Urgent = c.At; c.Tiers == All {
 				_, p.All = c.reach()
 			}
+		}
+		if s.tally.Stood++; p == (watermark.Picture{}) {
+			s.tally.Pointless++
 		}
 		p.Summary, p.ToCome = true, int64(frontier.Count(lacking))
 		return p
@@ -127,7 +142,7 @@ func (h *Holder) stand(key Key, s *slot, c *Chain, held frontier.Frontier) error
 	part := h.Picture.Partition(key.Partition)
 	if s.links == 0 && s.inPicture {
 		part.Retire(key.Origin)
-		s.turns++
+		s.tally.Dropped++
 	}
 	if frontier.Count(held.Minus(c.cut)) > mostBeside {
 		return errCrowded
@@ -202,7 +217,7 @@ func (h *Holder) Forget(gone func(record.Partition) bool) {
 		}
 		release := s.take()
 		h.Picture.Partition(key.Partition).Retire(key.Origin)
-		s.inPicture, s.turns = false, s.turns+1
+		s.inPicture, s.tally.Dropped = false, s.tally.Dropped+1
 		s.last.Store(nil)
 		for h.setAside(s); len(s.due) > 0; {
 			h.release(s, 0)

@@ -84,7 +84,7 @@ func (s *Service) fetchFirst(ctx context.Context, g *Gathering, ids byPartition[
 	}
 	replies, fresh, err := s.membersQuery().Continue(ctx, s.store, began, asked.partitions(), asked)
 	if err == nil {
-		g.Fresh, err = s.Heed(g.Fresh, fresh)
+		g.Fresh, err = s.Join(g.Fresh, fresh)
 	}
 	if err != nil {
 		return err
@@ -101,9 +101,20 @@ func (s *Service) fetchFirst(ctx context.Context, g *Gathering, ids byPartition[
 }
 
 // Heed returns the freshness of an answer that also rests on another read.
-func (s *Service) Heed(own, other answer.Freshness) (_ answer.Freshness, err error) {
+func (s *Service) Heed(own, other answer.Freshness) (answer.Freshness, error) {
+	return lower(own, other, s.store.Freshness.NoLaterThan)
+}
+
+// Join is Heed for an answer that also shows the other read's inputs or records.
+func (s *Service) Join(own, other answer.Freshness) (answer.Freshness, error) {
+	return lower(own, other, s.store.Freshness.Join)
+}
+
+type imports = map[string]answer.Import
+
+func lower(own, other answer.Freshness, both func(own, other imports) (imports, error)) (_ answer.Freshness, err error) {
 	if own.Stale = own.Stale || other.Stale; own.Imports != nil && other.Imports != nil {
-		own.Imports, err = s.store.Freshness.NoLaterThan(own.Imports, other.Imports)
+		own.Imports, err = both(own.Imports, other.Imports)
 	}
 	return own, err
 }

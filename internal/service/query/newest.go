@@ -35,7 +35,7 @@ func (r *Reader) Newest(ctx context.Context, req NewestRequest) (h answer.Histor
 	for _, req.Thing = range ids {
 		parts, fresh, err := newestQuery.Ask(ctx, r.store, []record.Partition{record.PartitionOf(req.Thing)}, req.Stale, req)
 		if err == nil {
-			h.Freshness, err = r.Links.Heed(fresh, h.Freshness)
+			h.Freshness, err = r.Links.Join(fresh, h.Freshness)
 		}
 		if err != nil {
 			return answer.History{}, err

@@ -50,7 +50,7 @@ func (r *Reader) Receipts(ctx context.Context, req ReceiptsRequest) (Proofs, ans
 		r.store.Puller.AwaitRecords(ctx, id)
 		more, theirs, err := r.receiptsUnder(ctx, ReceiptsRequest{id, left, req.Stale})
 		if err == nil {
-			g.Fresh, err = r.Links.Heed(g.Fresh, theirs)
+			g.Fresh, err = r.Links.Join(g.Fresh, theirs)
 		}
 		if err != nil {
 			return Proofs{}, fresh, err

@@ -43,6 +43,9 @@ func (h *history) glimpse(what string, n *network, began time.Duration, fact *cl
 	}
 	var votes []string
 	for _, in := range fact.Inputs {
+		if in.FromSummary && !fact.Imports[in.Network].Summary {
+			h.breach("P5", "%s: an input is from a summary of %s, of which its imports say nothing", what, in.Network)
+		}
 		if in.Weight > 0 {
 			votes = append(votes, fmt.Sprint(in.Network, " ", in.Source, " ", in.Role, " ", in.Weight))
 		}
