@@ -1,6 +1,8 @@
 package table
 
 import (
+	"archive/zip"
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -32,10 +34,44 @@ type sheet struct {
 	formatter formatter
 }
 
-func readWorkbook(r io.Reader, o Options, shapes []Shape, yield func(*Row) error) (About, error) {
-	book, err := excelize.OpenReader(io.LimitReader(r, maxUnzipped), excelize.Options{UnzipSizeLimit: maxUnzipped, UnzipXMLSizeLimit: maxUnzipped})
+func openWorkbook(r io.Reader) (*excelize.File, error) {
+	zipped, err := io.ReadAll(io.LimitReader(r, maxUnzipped))
 	if err != nil {
-		return About{}, fmt.Errorf("open as an .xlsx workbook of up to %d MiB unzipped (save a larger one as CSV): %w", maxUnzipped>>20, err)
+		return nil, err
+	}
+	book, err := excelize.OpenReader(bytes.NewReader(zipped), excelize.Options{UnzipSizeLimit: maxUnzipped, UnzipXMLSizeLimit: maxUnzipped})
+	if err != nil {
+		return nil, fmt.Errorf("open as an .xlsx workbook of up to %d MiB unzipped (save a larger one as CSV): %w", maxUnzipped>>20, err)
+	}
+	if err := checkParts(zipped); err != nil { // only now that their size is known to be bounded
+		return nil, errors.Join(fmt.Errorf("the workbook is damaged (get another copy): %w", err), book.Close())
+	}
+	return book, nil
+}
+
+// checkParts compares each part with its length and checksum. The library takes whatever it could unzip.
+func checkParts(zipped []byte) error {
+	parts, err := zip.NewReader(bytes.NewReader(zipped), int64(len(zipped)))
+	if err != nil {
+		return err
+	}
+	for _, part := range parts.File {
+		content, err := part.Open()
+		if err == nil {
+			_, err = io.Copy(io.Discard, io.LimitReader(content, maxUnzipped+1))
+			err = errors.Join(err, content.Close())
+		}
+		if err != nil {
+			return fmt.Errorf("its part %q: %w", part.Name, err)
+		}
+	}
+	return nil
+}
+
+func readWorkbook(r io.Reader, o Options, shapes []Shape, yield func(*Row) error) (About, error) {
+	book, err := openWorkbook(r)
+	if err != nil {
+		return About{}, err
 	}
 	defer func() { _ = book.Close() }() // it was only read
 	s, err := findSheet(book, o.Sheet, shapes)
