@@ -43,7 +43,7 @@ On a phone, the last columns of the totals, the report, the treaty and the linke
 ## An alerts test that failed twice
 
 `TestATabFollowsHazardsThroughAMergeAReloadAndADeadStore` once failed 2 of 90 runs, and has since passed 280. Reading the tab's follower, the feed's waiting
-and a cursor's move to another replica showed no way to miss an alert. The cause is unknown.
+and a cursor's move to another replica showed no way to miss an alert. The cause is unknown. A later failure showed that [a reload could end on the sign-in form](bugs/reload-signs-out.md).
 
 ## The busiest history
 

@@ -10,9 +10,11 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/chromedp/cdproto/network"
 	"github.com/chromedp/chromedp"
 
 	"example.org/entente/client"
@@ -57,9 +59,37 @@ func openTab(ctx context.Context, t *testing.T, url string) *tab {
 	ctx, closeTab := chromedp.NewContext(ctx)
 	t.Cleanup(closeTab)
 	b := &tab{t, ctx, url}
+	b.noteFailedRequests()
 	b.load()
 	t.Cleanup(func() { b.checkTroubles() })
 	return b
+}
+
+// noteFailedRequests has a test that fails list the browser's reasons, which a page is never told.
+func (b *tab) noteFailedRequests() {
+	var mu sync.Mutex
+	var failed []string
+	t, sent := b.t, map[network.RequestID]string{}
+	err := chromedp.Listen(b.ctx, func(event any) {
+		mu.Lock()
+		defer mu.Unlock()
+		switch now := time.Now().Format(time.StampMilli); e := event.(type) {
+		case *network.EventRequestWillBeSent:
+			sent[e.RequestID] = fmt.Sprintf("%s %.80s", now, e.Request.URL)
+		case *network.EventLoadingFailed:
+			failed = append(failed, fmt.Sprintf("%s: %s at %s", sent[e.RequestID], e.ErrorText, now))
+		}
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		mu.Lock()
+		defer mu.Unlock()
+		if t.Failed() {
+			t.Logf("requests that failed:\n%s", strings.Join(failed, "\n"))
+		}
+	})
 }
 
 // load opens the tab's first address, or opens it again.

@@ -1,5 +1,5 @@
 import { useState } from "preact/hooks";
-import { call, credentials, Failure } from "./api";
+import { call, credentials, Failure, mayPass } from "./api";
 import { useAction } from "./live";
 import { Problem } from "./marks";
 import type { Member } from "./types";
@@ -14,25 +14,35 @@ export const signedOutElsewhere = () => (sessionStorage.getItem(epochKey) ?? epo
 
 export const signOutEverywhere = () => localStorage.setItem(epochKey, String(Math.random()));
 
-async function signIn(token: string, keep: Storage) {
+async function signIn(token: string, keep: Storage, signal?: AbortSignal) {
   const refused = new Error("This network does not accept that token. It may be mistyped, revoked, or another network's.");
   if (!/^[!-~]+$/.test(token)) throw refused;
-  const me = await call<Member>("/v1/me", { token }).catch((err: unknown) => {
+  const me = await call<Member>("/v1/me", { token, signal }).catch((err: unknown) => {
     throw err instanceof Failure && err.status === 401 ? refused : err;
   });
+  signal?.throwIfAborted();
   if (me.role === "source") throw new Error("That is a device's token, which can report but not read. Ask an operator for an officer's or a reader's.");
   keep.setItem(key, (credentials.token = token));
   sessionStorage.setItem(epochKey, epoch());
   return me;
 }
 
-/** Signs in with the token of a sign-in link, or with the one that was kept. */
-export async function resume() {
+/** Signs in with the token of a sign-in link, or with the one that was kept. It tries until a store accepts or refuses it, and says why it waits. */
+export async function resume(signal: AbortSignal, waiting: (error: unknown) => void) {
   const linked = /^#token=(.+)/.exec(location.hash)?.[1];
   if (linked) history.replaceState(null, "", "#/");
   if (signedOutElsewhere()) sessionStorage.clear();
   const token = linked ?? sessionStorage.getItem(key) ?? localStorage.getItem(key);
-  return token ? signIn(token, sessionStorage) : undefined;
+  if (!token) return undefined;
+  for (;;) {
+    try {
+      return await signIn(token, sessionStorage, signal);
+    } catch (error) {
+      if (signal.aborted || !mayPass(error)) throw error;
+      waiting(error);
+      await new Promise((rested) => setTimeout(rested, 1000));
+    }
+  }
 }
 
 export function forget() {
@@ -40,6 +50,20 @@ export function forget() {
   if (!signedOutElsewhere()) localStorage.removeItem(key);
   credentials.token = "";
   sessionStorage.clear();
+}
+
+/** Stands in for the console while no store has said whether it accepts the tab's token. */
+export function Resuming({ error, signOut }: { error: unknown; signOut: () => void }) {
+  return (
+    <main class="signin">
+      <form class="card">
+        <h1><img src="console/icon.svg" alt="" /> Entente</h1>
+        <Problem error={error} />
+        <p>This page still has your token, and keeps trying.</p>
+        <button type="button" onClick={signOut}>Sign out</button>
+      </form>
+    </main>
+  );
 }
 
 export function SignIn({ error, signedIn }: { error: unknown; signedIn: (me: Member) => void }) {

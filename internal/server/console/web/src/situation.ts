@@ -1,6 +1,5 @@
 import { createContext } from "preact";
 import { useContext } from "preact/hooks";
-import { keep, recall } from "./kept";
 import { useLive, type Live } from "./live";
 import { own } from "./meaning";
 import { learnStores } from "./stores";
@@ -21,9 +20,7 @@ export function useLiveSituation(me: Member): Situation {
   const features = useLive<Features>("/console/features", {}, Infinity).data;
   const glossary = useLive<Glossary>("/console/glossary", {}, Infinity).data;
   const areas = useLive<Areas>("/v1/areas", { stale: true }, 60_000).data?.areas;
-  if (features) keep("stores", features.stores);
-  // The store may die just after a reload, before it has named the others again.
-  learnStores(features?.stores ?? (links.error && recall("stores")));
+  learnStores(features?.stores);
   return { me, links, overview, terms, features, glossary, areas };
 }
 
