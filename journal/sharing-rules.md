@@ -62,7 +62,7 @@ An omission now names the origin's edits, and the reader must find the kind *wit
 | The look for the copies that a note names | 40 |
 | A new life for each division | 88 |
 
-With real stores, `TestTwoWorldsThatDifferInRestrictedReportsLookAlikeToTheExcluded` passed 30 seeds; `SHARING_SEEDS` sets how many. A real `1d8e3fed` went on getting closures of other kinds with its import point held, caught up by copies when the rule was lifted, and showed the mark once it was upgraded.
+With real stores, `TestTwoWorldsThatDifferInRestrictedReportsLookAlikeToTheExcluded` passed 30 seeds; `SHARING_SEEDS=100-199` chooses others. A real `1d8e3fed` went on getting closures of other kinds with its import point held, caught up by copies when the rule was lifted, and showed the mark once it was upgraded.
 
 ## Cost
 

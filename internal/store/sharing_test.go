@@ -7,7 +7,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
-	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -200,10 +199,21 @@ func tellSharingStory(w *world, seed uint64, secrets int) []string {
 	return s.excluded.content()
 }
 
+// sharingSeeds returns a range of seeds, or that which SHARING_SEEDS names, such as 100-199.
+func sharingSeeds(t *testing.T, usual string) (seeds []uint64) {
+	var first, last uint64
+	if _, err := fmt.Sscanf(cmp.Or(os.Getenv("SHARING_SEEDS"), usual), "%d-%d", &first, &last); err != nil || last < first {
+		t.Fatal("SHARING_SEEDS must be a range, such as 100-199")
+	}
+	for seed := first; seed <= last; seed++ {
+		seeds = append(seeds, seed)
+	}
+	return seeds
+}
+
 func TestTwoWorldsThatDifferInRestrictedReportsLookAlikeToTheExcluded(t *testing.T) {
 	t.Parallel()
-	seeds, _ := strconv.ParseUint(cmp.Or(os.Getenv("SHARING_SEEDS"), "2"), 10, 64)
-	for seed := range seeds {
+	for _, seed := range sharingSeeds(t, "0-1") {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			var contents [2][]string
@@ -222,6 +232,13 @@ func TestTwoWorldsThatDifferInRestrictedReportsLookAlikeToTheExcluded(t *testing
 }
 
 func TestKillsWhileARuleIsAppliedToHistoryLoseNothing(t *testing.T) {
+	t.Parallel()
+	for _, seed := range sharingSeeds(t, "1-1") {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { killWhileCopying(t, seed) })
+	}
+}
+
+func killWhileCopying(t *testing.T, seed uint64) {
 	inWorld(t, func(w *world) {
 		const reports = 6000
 		origin, excluded := w.pair(3)
@@ -233,7 +250,7 @@ func TestKillsWhileARuleIsAppliedToHistoryLoseNothing(t *testing.T) {
 		origin.share("substation", "nobody")
 		w.cut(origin, excluded, memnet.Whole)
 
-		rng, midway := rand.New(rand.NewPCG(1, 49)), 0
+		rng, midway := rand.New(rand.NewPCG(seed, 49)), 0
 		for start, held := time.Now(), int64(0); held < reports; {
 			for copied := origin.written(); origin.written() == copied && time.Since(start) < 10*time.Minute && excluded.holds(counts{origin.name: reports})() != nil; {
 				time.Sleep(20 * time.Millisecond)
