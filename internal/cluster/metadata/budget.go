@@ -43,8 +43,8 @@ func (s *State) Budgets(network string) (all []Budget) {
 	return all
 }
 
-// MaySign says why a store should not publish a document that it has just signed.
-// Stores stop at three quarters of a budget, so that those who sign at the same
+// MaySign says why a store or an operator should not publish a document that it has just signed.
+// They stop at three quarters of a budget, so that those who sign at the same
 // moment cannot make their network overdrawn.
 func (s *State) MaySign(doc Document) error {
 	e, err := open(doc)
@@ -52,7 +52,7 @@ func (s *State) MaySign(doc Document) error {
 		return err
 	}
 	if limit := s.budget(e.rules()); limit > 0 && s.spent[budgetKey{e.Anchor, e.rank}]+len(doc) > limit/4*3 {
-		return e.refuse(fmt.Errorf("%w: stores sign only up to three quarters of %d MiB; a new treaty can raise budget_scale", ErrBudget, limit>>20))
+		return e.refuse(fmt.Errorf("%w: a network signs only up to three quarters of %d MiB; a new treaty can raise budget_scale", ErrBudget, limit>>20))
 	}
 	return nil
 }

@@ -130,6 +130,10 @@ func (s *builder) door(e *entry) error {
 	if word, ok := e.body.(*settled); ok && e.way == overLink && e.Anchor == s.home && !s.before.bearsOut(word, s.before.signed) {
 		return errNotMoved
 	}
+	// A partner that holds a sharing rule of home's takes no import point until home obeys it too. Only home's root can sign one.
+	if e.Kind == kindShare && e.Anchor == s.home {
+		return nil
+	}
 	limit, spent := s.before.budget(e.rules()), s.spent[budgetKey{e.Anchor, e.rank}]
 	// Another network's document that crosses the line is held, as the proof of its overdraft.
 	why := ErrOverdraft

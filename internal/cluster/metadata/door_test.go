@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"example.org/entente/internal/cluster/metadata"
+	"example.org/entente/internal/model/sharing"
 	"example.org/entente/internal/model/treaty"
 	"example.org/entente/internal/platform/trust"
 	"example.org/entente/internal/testkit/flood"
@@ -46,6 +47,35 @@ func TestThePolicySaysOnlyThatAPartnerIsOverdrawn(t *testing.T) {
 	check(admin.Agree(draft(a, "a later treaty does not lower it")[len("budget_scale = 2\n"):], a, b, c))
 	if len(a.State.Overdrawn()) > 0 || !a.State.SourceRevoked("tessaly", "crew") {
 		t.Error("raising the budget did not bring back what was held")
+	}
+}
+
+func TestHomeTakesEachOfItsSharingRulesThatAPartnerHolds(t *testing.T) {
+	a, b := allies()
+	fill(t, a, b, "share")
+	b.State = must(b.State.AddShared(a.State.ShareRules()...))
+	omitted := func(n *admin.Network) []sharing.Omission { return n.State.Sharing().Omissions(b.Name(), a.Name()) }
+	if len(omitted(a)) != 1 || !slices.Equal(omitted(a), omitted(b)) || a.State.PolicyVersion(nil) != b.State.PolicyVersion(nil) {
+		t.Errorf("they differ on the policy, or on what an import point omits: %v and %v", omitted(a), omitted(b))
+	}
+	stolen := must(flood.New(b)).Document("share", 99)
+	check(b.RotateRoot())
+	if next, _ := b.State.AddShared(stolen); next.Has(stolen.ID()) {
+		t.Error("it took a rule of a root that had been replaced")
+	}
+}
+
+func TestAnOperatorSignsNoSharingRuleThatAPartnerWouldRefuse(t *testing.T) {
+	a, b := allies()
+	check(b.Add(must(flood.New(b)).Document("share", 0)))
+	rule := must(b.ShareRule("vault", []string{admin.WithNobody}))
+	if err := b.Share(rule); !errors.Is(err, metadata.ErrBudget) || len(b.State.ShareRules()) != 1 {
+		t.Fatalf("with its budget nearly spent: %v", err)
+	}
+	check(admin.Agree(append([]byte("budget_scale = 2\n"), draft(a, "")...), a, b))
+	check(b.Share(rule))
+	if !must(a.State.AddShared(b.State.ShareRules()...)).Sharing().Withholds(b.Name(), "vault", a.Name()) {
+		t.Error("the partner lacks a rule for which a treaty had made room")
 	}
 }
 

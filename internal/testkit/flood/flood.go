@@ -27,9 +27,9 @@ func New(n *admin.Network) (*Flooder, error) {
 	return &Flooder{*n, store}, err
 }
 
-// Kinds returns the kinds of document that have a budget, except for sharing rules, which Fill also takes.
+// Kinds returns the kinds of document that have a budget.
 func Kinds() []string {
-	return []string{"statement", "revocation", "settled", "pause-2", "roster", "treaty", "treaty-signature", "treaty-refusal", "credential", "retirement", "site"}
+	return []string{"statement", "revocation", "settled", "pause-2", "roster", "treaty", "treaty-signature", "treaty-refusal", "credential", "retirement", "site", "share"}
 }
 
 // Credential returns the documents that certify the Flooder's store key.

@@ -45,11 +45,16 @@ func (n *Network) ShareRule(kind string, with []string) (*sharing.Rule, error) {
 }
 
 // Share signs an edit from ShareRule, unless the rule says that already.
+// It signs none for which partners might have no room: they would neither mark its kind nor obey it as relays.
 func (n *Network) Share(rule *sharing.Rule) error {
 	if all, with := n.State.Sharing().Audience(n.Name(), rule.Kind); all == rule.All && slices.Equal(with, rule.With) && len(rule.Replaces) < 2 {
 		return nil
 	}
-	return n.Add(metadata.NewShareRule(n.Root, rule))
+	doc := metadata.NewShareRule(n.Root, rule)
+	if err := n.State.MaySign(doc); err != nil {
+		return err
+	}
+	return n.Add(doc)
 }
 
 // Uninformed returns the stores that do not show all that governs the network when each is asked. Call Fetch first.
