@@ -114,6 +114,13 @@ A merge's changes listed and counted a linked thing once for each id. Each parti
 | Drop it if its facts name the first in both pictures | Built first. It still doubled a thing whose first report came with the merge, and every unsure change. |
 | **Drop it if the links themselves join the ids in both pictures, and under each subset of unsure records** | `TestAMergeListsAThingWithTwoIDsOnce` has both of those cases. Ids that the merge linked or parted keep their own rows, since their earlier states were their own. |
 
+## A model that asked too much
+
+With twelve seeds in place of three, seed 11 of `TestEveryStoreTellsThePastAsItWas` listed 13 changes where the model had 16. It failed in 6 of 15 more runs.
+Two partners' merges ran at once, and the first ended a second before the other, when 26 of the other's relayed records had yet to come. The model took both backlogs to be whole at each end, which nothing promises.
+It now takes from the arrivals how many of the other network's records had come by the earlier end. A merge must still have all of its own, and the later merge all of both.
+The seed then passed 15 runs of 15, of which 8 met that case. Thirty seeds pass, and only that one meets it.
+
 ## Left open
 
 - The first steps of chains still make the disk grow with the square of the restarts. A restarted store cannot simply continue its chain, since a step that it failed to save may yet land.

@@ -3,6 +3,7 @@ package store_test
 import (
 	"bytes"
 	"encoding/csv"
+	"encoding/json"
 	"flag"
 	"fmt"
 	"maps"
@@ -150,11 +151,13 @@ func TestEveryStoreTellsThePastAsItWas(t *testing.T) {
 						}
 						policy := a.stores[0].Store.Policy()
 						for i, m := range page.Merges[:2] {
-							without := before
+							without, with := before, held
 							if other := page.Merges[1-i]; other.Ended.Before(m.Linked) { // they are told apart
 								without = append(without, slices.DeleteFunc(slices.Clone(held[len(before):]), func(r record.Record) bool { return r.Teller.Network == m.Network })...)
+							} else if m.Ended.Before(*other.Ended) {
+								with = append(before, a.comeBy(m, other.Network, held[len(before):])...)
 							}
-							changes[m.ID] = [2]map[string]answer.State{plainPicture(policy, without), plainPicture(policy, held)}
+							changes[m.ID] = [2]map[string]answer.State{plainPicture(policy, without), plainPicture(policy, with)}
 						}
 						return nil
 					})
@@ -178,6 +181,31 @@ func TestEveryStoreTellsThePastAsItWas(t *testing.T) {
 			})
 		})
 	}
+}
+
+// comeBy returns what had come of a backlog at a merge's end, which does not wait for another network's reports.
+// Of those, each partition had as many of the first as its arrivals count.
+func (n *network) comeBy(m answer.Merge, other string, backlog []record.Record) (come []record.Record) {
+	left := map[record.Partition]int64{}
+	for _, r := range backlog {
+		p := record.PartitionOf(r.Thing)
+		if _, asked := left[p]; !asked {
+			var journal answer.Arrivals
+			_, body := n.get(n.stores[0], "/v1/arrivals?thing="+r.Thing+"&to="+m.Ended.Add(time.Millisecond).Format(time.RFC3339Nano))
+			n.must(json.Unmarshal([]byte(body), &journal))
+			for _, a := range journal.Arrivals { // of the last hour, and the cut began before that
+				left[p] += a.Records[other] + a.Summarised[other]
+			}
+		}
+		if r.Teller.Network == other {
+			if left[p]--; left[p] < 0 {
+				continue
+			}
+		}
+		come = append(come, r)
+	}
+	n.Logf("%d of %d records had come when the merge with %s ended", len(come), len(backlog), m.Network)
+	return come
 }
 
 func checkKnownAt(w *world, api *client.Client, at time.Time, want map[string]answer.State, proven string, export, sure bool) {
