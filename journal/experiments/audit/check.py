@@ -5,11 +5,13 @@ With --doctor, it alters one entry of the record for each promise, and exits 1 u
 A check yields its promise, whether that held, the event, and the part of the event that it judged.
 """
 import argparse
+import bisect
 import collections
-import json
+import itertools
+import math
 import sys
 
-from history import MARK, NETS, History, facts, gives, kind_of, seconds, yes
+from history import MARK, NETS, History, facts, gives, kind_of, seconds, trace, yes
 
 STOCKS = "ruled", "lifted"
 
@@ -19,13 +21,63 @@ def secrecy(h):
         foreign = [h.marks[n] for n in h.shown(call) if h.marks[n]["net"] != call["net"]]
         leaked = [r for r in foreign if h.withheld(r["net"], call["net"], kind_of(r["thing"]), h.could_leave(r["sent"], call["net"]), call["t1"])]
         if foreign:
+            yield "no home-only report is shown abroad", not any(r.get("home_only") for r in foreign), call, call["answer"]
             yield "no withheld report is shown", not leaked, call, leaked[0] if leaked else call["answer"]
         kind = call["query"].get("kind") or kind_of(call["query"].get("thing", ""))
         if call["status"] == 200 and (call["query"].get("shareable") or call["path"] == "/v1/prov") and ["all"] not in h.rules(call["net"], kind, call["t0"], call["t1"]):
             yield "exports and evidence omit a restricted kind", not h.shown(call), call, call["answer"]
     for hook in h.events["hook"]:
-        named = [r for r in map(h.marks.get, h.shown(hook)) if ["all"] not in h.rules(r["net"], kind_of(r["thing"]), r["sent"], hook["t1"])]
+        named = [r for r in map(h.marks.get, h.shown(hook)) if r.get("home_only") or ["all"] not in h.rules(r["net"], kind_of(r["thing"]), r["sent"], hook["t1"])]
         yield "webhooks omit a restricted kind", not named, hook, named[0] if named else hook["answer"]
+
+
+def lines(h):
+    reports, found = {trace(n): r for n, r in h.reports.items()}, set()
+    for wire in (e for e in h.events["wire"] if e["traces"]):
+        net, carried = wire["net"], [(reports[t], moment) for t, moment in wire["traces"].items() if t in reports]
+        found |= {(net, r["seq"]) for r, _ in carried}
+        kept = [r for r, _ in carried if r.get("home_only")]
+        yield "no line carries a home-only report", not kept, {"net": net}, kept[0] if kept else wire
+        leaked = [{**r, "carried": moment} for r, moment in carried if h.withheld(r["net"], net, kind_of(r["thing"]), h.could_leave(r["sent"], net), moment)]
+        yield "no line carries a withheld report", not leaked, {"net": net}, leaked[0] if leaked else wire
+    crossed = {(net, n) for n, r in h.reports.items() for net in NETS if r["ids"] and net != r["net"] and not r.get("home_only")}
+    h.figures["share of crossings that were read on the lines"] = round(len(found & crossed) / len(crossed), 3)
+
+
+def delays(h):
+    """Times each report until an answer's import point covers it. The time in which its lines were down counts too."""
+    for net, origin in itertools.permutations(NETS, 2):
+        reads = sorted((c for c in h.reads if c["net"] == net), key=lambda c: c["t1"])
+        points = list(itertools.accumulate((h.complete(c, origin) for c in reads), max))
+        for r in h.reports.values():
+            if r["net"] == origin and r["ids"] and not r.get("home_only"):
+                first = bisect.bisect(points, r["saved"])
+                delay = reads[first]["t1"] - r["saved"] if first < len(reads) else math.inf
+                h.figures["longest crossing, in seconds"] = max(h.figures.get("longest crossing, in seconds", 0), round(delay, 1))
+                yield "a report crosses within ten minutes", delay < 600, {"net": net}, r
+
+
+def stamps(h):
+    made = {e["seq"]: e for e in h.events["made"]}
+    for call in h.at("/v1/observations", "lifted"):
+        for row in call["answer"]["observations"]:
+            if row["source"] == "skewed":
+                net, era, truth = row["network"], row["era"], made[row["seq"]]
+                yield "a wrong clock's stamp holds the true time", h.before(net, row["earliest"], era) <= truth["t1"] and truth["t0"] <= h.after(net, row["latest"], era), truth, row
+
+
+def queueing(h):
+    ruled = {e["thing"] for c in h.calls if c["tag"] == "rule" for e in c["body"]["rulings"][1:]}
+    for tag in STOCKS:
+        for (net, store), picture in h.picture(tag).items():
+            where = {"net": net, "store": store, "tag": tag}
+            queue = {f["thing"] for c in h.at("/v1/contested", tag) if (c["net"], c["store"]) == (net, store) for f in facts(c)}
+            for fact in picture.values():
+                thing = fact["thing"]
+                if fact["status"] == "contested" or fact.get("rank"):
+                    yield "a contested fact is in the queue", bool(queue & {thing, *fact.get("same_as", ())}), where, fact
+                if kind_of(thing) == "ferry" and thing not in ruled:
+                    yield "a conflict of equals is contested", fact["status"] == "contested", where, fact
 
 
 def is_partial(fact):
@@ -79,11 +131,11 @@ def holdings(h):
         net, rows = call["net"], call["answer"]["observations"]
         held = {r["seq"]: r for r in rows if r["boot"] == "b1"}
         given = {(o, kind): o == net or gives(o, h.rules(o, kind, call["t0"], call["t1"])[0], net, h.rules(net, kind, call["t0"], call["t1"])[0]) for o in NETS for kind in h.by_kind}
-        lost = [r for n, r in h.reports.items() if r["ids"] and n not in held and given[r["net"], kind_of(r["thing"])]]
+        lost = [r for n, r in h.reports.items() if r["ids"] and n not in held and (r["net"] == net or not r.get("home_only")) and given[r["net"], kind_of(r["thing"])]]
         yield "every store has every saved report that it may have", not lost, call, lost[0] if lost else call["answer"]
         status = next(c for c in h.at("/v1/status", call["tag"]) if (c["net"], c["store"]) == (net, call["store"]))["answer"]
         once = len({r["id"] for r in rows}) == len(rows) and len(held) == sum(r["boot"] == "b1" for r in rows)
-        yield "each report counts once", once and status["observations"] == collections.Counter(r["network"] for r in rows), call, status
+        yield "each report counts once", once and status["observations"] == collections.Counter(r["network"] for r in rows if not r.get("home_only")), call, status
         for n, row in held.items():
             sent = h.reports[n]
             same = all(row[k] == sent[k] for k in ("thing", "value", "note", "source")) and row["authority"] == row["network"] + " office" == sent["net"] + " office"
@@ -95,7 +147,7 @@ def holdings(h):
                 where = {"net": net, "store": store, "tag": tag}
                 if MARK.search(thing):
                     yield "a copy is no second input", fact["input_count"] == 1, where, fact
-                for other in (o for o in NETS if o == net or tag == "lifted"):
+                for other in (o for o in NETS if o == net or tag == "lifted" and kind_of(thing) != "clinic"):
                     theirs = pictures[other, "s0"].get(thing, {})
                     yield "stores and networks agree", all(fact.get(k) == theirs.get(k) for k in ("status", "value", "rank", "reasons", "input_count", "seq", "same_as")), where, fact
     for call in (statuses := h.at("/v1/status", "lifted")):
@@ -236,7 +288,11 @@ def progress(h):
 def lies(h):
     """Returns, for each promise, the fields that would break it."""
     every_mark = {"note": " ".join(f"zq{n}x" for n in h.marks)}
+    every_trace = {"traces": {trace(n): r["sent"] for n, r in h.reports.items()}}
     return collections.defaultdict(lambda: {"held": False}, {
+        "no home-only report is shown abroad": every_mark, "no line carries a home-only report": every_trace, "no line carries a withheld report": every_trace,
+        "a report crosses within ten minutes": {"saved": 1}, "a wrong clock's stamp holds the true time": {"latest": "2001-01-01T00:00:00Z"},
+        "a contested fact is in the queue": {"thing": "road/other", "same_as": []}, "a conflict of equals is contested": {"status": "settled"},
         "no withheld report is shown": every_mark, "exports and evidence omit a restricted kind": every_mark, "webhooks omit a restricted kind": every_mark,
         "a withheld kind is partial": {"partial": False, "doubts": ""}, "no other kind is partial": {"partial": True}, "a partial fact is not clear": {"clear": True},
         "totals count no partial fact as settled": {"things": 1}, "a list has all before its import points, or is partial": {"facts": [], "features": []},
@@ -275,7 +331,7 @@ def main():
     h, failed = History(args.record), False
     print(len(h.calls), "calls,", sum(bool(r["ids"]) for r in h.reports.values()), "saved reports,", len(h.events["fault"]), "faults,", len(h.events["share"]), "rules,",
           sum(d["code"] == 0 for d in h.events["drive"]), "drives,", sum(any(f.get("from_summary") for f in facts(c)) for c in h.reads), "answers from summaries")
-    for check in secrecy, marking, completeness, holdings, links, ageing, past, merges, feeds, webhooks, rulings, progress:
+    for check in secrecy, lines, delays, stamps, queueing, marking, completeness, holdings, links, ageing, past, merges, feeds, webhooks, rulings, progress:
         counts, broken, kept = collections.Counter(), collections.Counter(), collections.defaultdict(list)
         for promise, held, event, part in check(h):
             counts[promise] += 1
@@ -288,6 +344,7 @@ def main():
             caught = args.doctor and catches(h, check, promise, kept[promise][::1 + len(kept[promise]) // 8] + kept[promise][-1:], broken[promise])
             failed |= not caught if args.doctor else broken[promise] > 0
             print(f"{count:8} checked {broken[promise]:6} broken  {promise}" + args.doctor * (": lie caught" if caught else ": LIE MISSED"))
+    print("failed" if failed else "passed", "" if args.doctor else h.figures)
     sys.exit(int(failed))
 
 

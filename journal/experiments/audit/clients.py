@@ -9,6 +9,7 @@ import json
 import threading
 import time
 
+from history import trace
 from world import now
 
 SECRET = ["shelter", "substation", "depot", "mast", "pump", "dam", "lock", "valve"]  # the kinds that get sharing rules
@@ -20,7 +21,7 @@ culverts = ["culvert/c0"]  # in the order of their reports
 def row(kind, value, thing=None, **more):
     """Returns a report. With no thing, it is the only one on a thing that is named by its mark."""
     n = next(numbers)
-    return {"seq": n, "thing": f"{kind}/{thing or f'zq{n}x'}", "attribute": "status", "value": value, "note": f"zq{n}x", **more}
+    return {"seq": n, "thing": f"{kind}/{thing or f'zq{n}x'}", "attribute": "status", "value": value, "note": f"zq{n}x {trace(n)}", **more}
 
 
 def report(me, rows):
@@ -45,11 +46,30 @@ def writer(me):
             elif luck < 0.55:
                 rows.append(row("culvert", value, f"c{r.randrange(150)}", witness=f"w{next(numbers)}"))
                 culverts.append(rows[-1]["thing"])
+            elif luck < 0.62:
+                rows.append(row("clinic", value, home_only=True))
             else:
                 rows.append(row(kind, value, f"t{int(r.paretovariate(0.7)) % 30}"))
         sent.append(report(me, rows))
         if r.random() < 0.15:  # an answer was lost, perhaps before the rules changed
             me.soon("/v1/observations", r.choice(sent))
+
+
+def skewed(me):
+    """Reports from a steady clock that is up to 40 minutes out, and drifts by up to 1%. The record has each report's true moment."""
+    def clock():
+        return datetime.datetime.fromtimestamp(began + error + (now() - began) * rate, datetime.timezone.utc).isoformat()
+    r = me.random
+    began, error, rate = now(), r.choice([-1, 1]) * r.uniform(1200, 2400), r.uniform(0.99, 1.01)
+    while not stop.is_set():
+        batch = {"boot": "b1", "steady": True, "time_token": me.insist("/v1/time")["token"], "time_token_at": clock(), "observations": []}
+        for _ in range(4):
+            time.sleep(r.uniform(0, 1))
+            t0, made = now(), row("weir", r.choice(["open", "closed"]), observed_at=clock())
+            me.net.world.record.add("made", t0=t0, seq=made["seq"])
+            batch["observations"].append(made)
+        time.sleep(r.uniform(0, 1))
+        me.insist("/v1/observations", {**batch, "sent_at": clock()})
 
 
 def flood(me):

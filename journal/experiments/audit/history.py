@@ -3,6 +3,7 @@ import collections
 import csv
 import datetime
 import functools
+import hashlib
 import io
 import json
 import math
@@ -10,6 +11,12 @@ import re
 
 NETS = ["norvale", "tessaly", "ostia"]
 MARK = re.compile(r"zq(\d+)x")
+TRACE = re.compile(rb"wk[0-9a-f]{12}")
+
+
+def trace(n):
+    """Returns a second mark of a report, which packed bytes cannot spell by chance."""
+    return "wk" + hashlib.sha256(b"%d" % n).hexdigest()[:12]
 
 
 def seconds(text):
@@ -58,7 +65,7 @@ class History:
         self.clocks = {net: [(c["t0"], c["t1"], c["answer"]["era"], seconds(c["answer"]["earliest"]), seconds(c["answer"]["latest"]))
                              for c in self.at("/v1/time") if c["net"] == net] for net in NETS}
         self.reports, self.by_thing, self.by_kind, self.statements = {}, *(collections.defaultdict(list) for _ in range(3))
-        self.marks, self.edits = {}, collections.defaultdict(list)
+        self.figures, self.marks, self.edits = {}, {}, collections.defaultdict(list)
         for edit in self.events["share"]:
             self.edits[edit["net"], edit["kind"]].append(edit)
         for call in self.calls:
@@ -102,9 +109,9 @@ class History:
         return max((t0 for t0, _, its, _, latest in self.clocks[net] if latest <= at and era in (None, its)), default=0)
 
     @functools.cache
-    def after(self, net, text):
+    def after(self, net, text, era=None):
         at = seconds(text)
-        return min((t1 for _, t1, _, earliest, _ in self.clocks[net] if earliest > at), default=math.inf)
+        return min((t1 for _, t1, its, earliest, _ in self.clocks[net] if earliest > at and era in (None, its)), default=math.inf)
 
     def complete(self, call, origin, picture=False):
         """Returns the moment before which an answer claims to have all that an origin saved."""

@@ -1,5 +1,8 @@
 #!/usr/bin/env python3
-"""Runs three networks under load, faults and changing sharing rules, and records every call. It needs root, unshare, ip and nft."""
+"""Runs three networks under load, faults and changing sharing rules, and records every call.
+
+It needs root, unshare, ip, nft, libzstd and Python's cryptography.
+"""
 import argparse
 import base64
 import os
@@ -15,6 +18,7 @@ import time
 import clients
 from clients import SECRET, row, stop
 from history import seconds
+from wire import Tap
 from world import Record, World, now, together
 
 
@@ -141,6 +145,7 @@ def take_stock(w, followers, tag):
             for path, query in ("/v1/observations", {}), ("/v1/status", {}), ("/v1/sharing", {}), ("/v1/alarms", {}):
                 net.operator.insist(path, at=store, tag=tag, patience=45, **query)
             walk(net.operator, "/v1/facts", at=store, tag=tag)
+            walk(net.operator, "/v1/contested", at=store, tag=tag)
         for kind in SECRET:
             net.operator.call("/v1/export", kind=kind, format="csv", shareable="true")
             net.operator.call("/v1/prov", thing=kind + "/t1")
@@ -165,7 +170,7 @@ def read_merges(net):
 
 
 def run(w, least_seconds):
-    w.start()
+    w.start('repair_after = "6s"\n', Tap)
     secret, followers, work, tried_every_way = os.urandom(32), [], [], threading.Event()
     clients.receive_webhooks(w.record, secret, 9900)
     for net in w.nets:
@@ -174,7 +179,7 @@ def run(w, least_seconds):
         followers += [clients.Follower(net.reader("copy")), clients.Follower(net.reader("alerts"), on="hazard")]
         work += [(clients.writer, net.enrol(f"crew-{i}")) for i in range(2)]
         work += [(clients.reader, net.reader("reader")), (clients.historian, net.reader("historian")), (harm, net)]
-        work += [(clients.ruler, net.enrol("ruler", role="officer"), net.enrol("ferryman"))]
+        work += [(clients.ruler, net.enrol("ruler", role="officer"), net.enrol("ferryman")), (clients.skewed, net.enrol("skewed"))]
     crews, officers = [n.enrol("surveyor") for n in w.nets], [n.enrol("linker", role="officer") for n in w.nets]
     work += [(clients.linker, crews, officers, random.Random(f"{w.seed} links {i}")) for i in range(2)]
     work += [(govern, w, {n: n.enrol("flood") for n in w.nets}, tried_every_way)] + [(f.follow,) for f in followers]
@@ -196,6 +201,10 @@ def run(w, least_seconds):
     take_stock(w, followers, "lifted")
     for thread in [w.spawn(read_merges, net) for net in w.nets]:
         thread.join()
+    for node in w.nodes:
+        node.kill()
+    for line in w.lines:
+        line.tap.tell(w.record)
 
 
 def main():

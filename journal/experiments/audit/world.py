@@ -36,9 +36,11 @@ class World:
         self.nets = [Net(self, "norvale", 3), Net(self, "tessaly", 4), Net(self, "ostia", 3)]
         self.lines = [Line(a, b, g, 9000 + 100 * i + 10 * j + g) for i, a in enumerate(self.nets) for j, b in enumerate(self.nets[:i]) for g in range(2)]
 
-    def start(self):
+    def start(self, settings="", tap=None):
         for net in self.nets:
-            net.found()
+            net.found(settings)
+        for line in self.lines:
+            line.tap = tap and tap(line)
         first, treaty = self.nets[0], self.folder + "/treaty.toml"
         with open(treaty, "w") as f:
             f.write(self.must("treaty", "draft", first.folder, *[n.folder + "/root.pub" for n in self.nets[1:]], "--offline"))
@@ -56,7 +58,7 @@ class World:
 
     def run(self, *words, net=None):
         env = {"ENTENTE_URL": ",".join(s.url for s in net.stores), "ENTENTE_TOKEN": net.operator.token} if net else {}
-        return subprocess.run([self.binary, *words], capture_output=True, text=True, env={**os.environ, **env}, timeout=200)
+        return subprocess.run([(net or self).binary, *words], capture_output=True, text=True, env={**os.environ, **env}, timeout=200)
 
     def must(self, *words, net=None):
         done = self.run(*words, net=net)
@@ -102,13 +104,18 @@ class World:
 class Node:
     def __init__(self, net, name):
         self.world, self.name, self.folder = net.world, name, f"{net.folder}/nodes/{name}"
-        self.port, self.process = 7000 + 10 * len(self.world.nodes), None
+        self.net, self.port, self.process = net, 7000 + 10 * len(self.world.nodes), None
         self.url, self.log = f"http://127.0.0.1:{self.port + 2}", f"{net.folder}-{name}.log"
         self.world.nodes.append(self)
 
     def start(self):
         with open(self.log, "a") as log:
-            self.process = subprocess.Popen([self.world.binary, "serve", self.folder], stderr=log, group=self.port, env={"GOMAXPROCS": "2", **os.environ})
+            self.process = subprocess.Popen([self.net.binary, "serve", self.folder], stderr=log, group=self.port, env={"GOMAXPROCS": "2", **os.environ})
+
+    def stop(self):
+        self.process.terminate()
+        self.process.wait(60)
+        self.process = None
 
     def kill(self):
         if process := self.process:
@@ -138,7 +145,7 @@ class Line:
 
     def __init__(self, dialler, listener, gateway, port):
         self.dialler, self.listener, self.gateway, self.port = dialler, listener, gateway, port
-        self.ends, self.holds, self.bytes_a_second = {dialler, listener}, [], None
+        self.ends, self.holds, self.bytes_a_second, self.tap = {dialler, listener}, [], None, None
         threading.Thread(target=self.accept, args=(socket.create_server(("127.0.0.1", port)),), daemon=True).start()
 
     def accept(self, server):
@@ -150,12 +157,18 @@ class Line:
                 near.close()
                 far.close()
                 continue
-            for ends in (near, far), (far, near):
-                threading.Thread(target=self.pump, args=ends, daemon=True).start()
+            threading.Thread(target=self.join, args=(near, far), daemon=True).start()
+
+    def join(self, *ends):
+        with contextlib.suppress(OSError):
+            for end in ends:
+                end.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            near, far = self.tap.open(*ends) if self.tap else ends
+            threading.Thread(target=self.pump, args=(far, near), daemon=True).start()
+            self.pump(near, far)
 
     def pump(self, source, sink):
         with contextlib.suppress(OSError):
-            sink.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             while (data := source.recv(2048 if self.bytes_a_second else 65536)) and not self.holds:
                 sink.sendall(data)
                 if rate := self.bytes_a_second:
@@ -187,7 +200,7 @@ def together(faults):
 
 class Net:
     def __init__(self, world, name, stores):
-        self.world, self.name, self.folder = world, name, f"{world.folder}/{name}"
+        self.world, self.name, self.folder, self.binary = world, name, f"{world.folder}/{name}", world.binary
         self.apart = []  # when all its lines were down, to keep it from some history
         self.stores, self.gateways = [Node(self, f"s{i}") for i in range(stores)], [Node(self, f"g{i}") for i in range(2)]
 
@@ -197,7 +210,7 @@ class Net:
     def lines(self, other=None):
         return [line for line in self.world.lines if {self, other or self} <= line.ends]
 
-    def found(self):
+    def found(self, settings):
         with open(self.folder + ".toml", "w") as f:
             for s in self.stores:
                 f.write(f'[[store]]\nname = "{s.name}"\naddress = "127.0.0.1:{s.port}"\nurl = "{s.url}"\n')
@@ -207,9 +220,9 @@ class Net:
         self.world.must("found", self.folder, self.folder + ".toml")
         for s in self.stores:
             with open(s.folder + "/node.toml", "r+") as f:
-                settings = f.read()
+                rest = f.read()
                 f.seek(0)
-                f.write('repair_after = "6s"\n' + settings)
+                f.write(settings + rest)
         with open(self.folder + "/operator.token") as f:
             self.operator = Client(self, "operator", f.read().strip())
 
