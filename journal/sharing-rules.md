@@ -64,6 +64,8 @@ An omission now names the origin's edits, and the reader must find the kind *wit
 
 With real stores, `TestTwoWorldsThatDifferInRestrictedReportsLookAlikeToTheExcluded` passed 30 seeds; `SHARING_SEEDS=100-199` chooses others. A real `1d8e3fed` went on getting closures of other kinds with its import point held, caught up by copies when the rule was lifted, and showed the mark once it was upgraded.
 
+Before the release, seeds 100 to 159 were run once each, of that test and of `TestKillsWhileARuleIsAppliedToHistoryLoseNothing`, which until then had had one seed. All 120 runs passed, and 485 of the kills came while the partner still lacked reports.
+
 ## Cost
 
 `entente drill --scale 0.03 --seed 7 --step 12h --sample 200 --writes 5 --reads 1`, and then three times with `--again`, by turns, on four cores of a busy machine. That is 3.6 million reports on an open link.

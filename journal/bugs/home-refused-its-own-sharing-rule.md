@@ -22,3 +22,15 @@ It waits half an hour for a merge, and its clients meanwhile keep every answer f
 It now stops at three quarters of the budget, as stores do. An edit takes about 370 bytes, so that is some 2,000 edits. The price is that a network which gets so far needs a treaty before its next edit. It can still pause a partner.
 
 The tests are `TestHomeTakesEachOfItsSharingRulesThatAPartnerHolds` and `TestAnOperatorSignsNoSharingRuleThatAPartnerWouldRefuse`.
+
+**The drill afterwards.** Each seed of `entente drill --faults --workload field --scale 0.005 --step 1h` ran once, on five to eight cores that other tests were using too.
+
+| Seed | Flooded sharing rules | All processes' peak, GB | Outcome |
+| --- | --- | --- | --- |
+| 9112 | Yes | 12.5 | Passed. Before the fix it had not merged after 15 minutes. |
+| 4901 | Yes | 6.4 | **Failed** during the cut: a flood of revocations did not finish within its two minutes. |
+| 4902 | Yes | 11.1 | Passed |
+| 4903 | Yes | 13.2 | Passed |
+| 4904 | No | 9.1 | Passed |
+
+I think that the other tests starved seed 4901. Tessaly, which was cut off and held no rule, took 46 s over an emptied disk in that run, against 3 to 21 s in three others. That is not proof, and the seed was not run again.
