@@ -21,9 +21,9 @@ func breakOff(w http.ResponseWriter) {
 
 func TestAFailedFirstCallSignsNobodyOut(t *testing.T) {
 	t.Parallel()
-	l := labtest.Start(t, 1, 1, "norvale")
-	token := enrol(t, l, "norvale", "wall", "reader", 0)
-	b, p := behindProxy(t, l, "norvale", token)
+	l := labtest.Start(t, 1, 1, "tessaly")
+	token := enrol(t, l, "tessaly", "wall", "reader", 0)
+	b, p := behindProxy(t, l, "tessaly", token)
 	var failures atomic.Int64
 	p.with(func(w http.ResponseWriter, r *http.Request) bool {
 		fails := r.URL.Path == "/v1/me" && failures.Add(-1) >= 0
@@ -35,7 +35,7 @@ func TestAFailedFirstCallSignsNobodyOut(t *testing.T) {
 	b.step("after a reload", func() {
 		failures.Store(1)
 		b.load()
-		b.see(".brand", "norvale")
+		b.see(".brand", "tessaly")
 	})
 	b.step("one who waits can sign out", func() {
 		failures.Store(1000)
@@ -51,7 +51,7 @@ func TestAFailedFirstCallSignsNobodyOut(t *testing.T) {
 		failures.Store(1)
 		b.url += "/?anew#token=" + token
 		b.load()
-		b.see(".brand", "norvale")
+		b.see(".brand", "tessaly")
 	})
 }
 
