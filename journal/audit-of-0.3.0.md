@@ -130,6 +130,18 @@ Both had six cores to themselves on a busy machine. Neither cause was traced.
 **The upgrades.** Three running networks upgraded one at a time, under writes, by the changelog's steps. Each had home-only reports, a ruling, a revoked source and an agent with a waiting report.
 From `1d8e3fed`, reports crossed both ways between each pair by a link, by a relay and on a drive, with one network upgraded and then with two. Imported lists, webhooks and the API's certificates were not part of it.
 
+### Were the two timed failures new?
+
+Both were then run beside the earlier `303497d8`, on cores of their own, to see whether the last changes had caused them. Neither comparison suggests so, and the failures above stand.
+
+| | `303497d8` | `90576898` |
+| --- | --- | --- |
+| Statuses answered in 30 s, after 4.5 million things under `--memory 340MiB`; 20 are needed | **17** | **19** |
+| An import's cost if 1% had crossed, over its cost if none had; the limit is 1.3 | 1.03, **1.58**, 0.66, 0.91 | **1.36**, 1.18, 0.78, 1.03 |
+
+The first is a true miss, and was not traced. The second compares two figures of about one core-second, which vary by more than its limit.
+The fault drill's seed 4901, which had [missed a deadline on crowded cores](sharing-rules.md), passed its one run on ten cores of its own.
+
 ## What the audit got wrong
 
 - It took `unsure` on an export to cover every row, as the manual then said. Each partition's rows go by that partition, which is sound, so the manual was changed, and exports got a check of their own.
