@@ -140,7 +140,7 @@ Both were then run beside the earlier `303497d8`, on cores of their own, to see 
 | An import's cost if 1% had crossed, over its cost if none had; the limit is 1.3 | 1.03, **1.58**, 0.66, 0.91 | **1.36**, 1.18, 0.78, 1.03 |
 
 The first is a true miss, and was not traced. The second compares two figures of about one core-second, which vary by more than its limit.
-The fault drill's seed 4901, which had [missed a deadline on crowded cores](sharing-rules.md), passed its one run on ten cores of its own.
+The fault drill's seed 4901, which had [missed a deadline on crowded cores](bugs/home-refused-its-own-sharing-rule.md), passed its one run on ten cores of its own.
 
 ## What the audit got wrong
 
