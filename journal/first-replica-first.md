@@ -2,6 +2,7 @@
 
 These were built, and **are not shipped**. [The patch](experiments/first-replica-first.patch), on `4408a61f`, has both, with their tests.
 The build that was timed brought the picture about a tenth sooner, but doubled the slowest writes. The patch mends the likely cause, and has not been timed on an idle machine.
+[Idle cores alone](#idle-cores-alone) take 5% off a quiet merge, and slow its writes.
 
 ## The problem
 
@@ -25,7 +26,7 @@ A log of every pass at a tenth of the storm showed each fact judged once on each
 | **The first replica judges at once, and the others after the rest of the import.** They send it their lists and statuses meanwhile | Built. It moves work and removes none. The routing is a hint, so no answer depends on it. |
 | The others put off their pass as well | Not built. A ledger needs a block's outline to store it, so each head would be read twice, for an estimated 2 to 4% of the merge. Reads of one fact would have to be sent on too. |
 | Bulk work on every core, always | 6% off the merge under traffic in two runs of three, but the median write went from 25 to 35 ms. |
-| **Bulk work on every core while a store has under 100 writes and reads a second** | Built. It was timed only as a fixed switch. |
+| **Bulk work on every core while a store has under 100 writes and reads a second** | Built, and [timed by itself](#idle-cores-alone). |
 | Blocks that keep superseded records apart, under a signed count and sum | Not built. It might save 15% of passes and verdicts together. It needs a new format beside the old, and gains nothing where copies are suspected. |
 
 ## What each gains
@@ -67,3 +68,11 @@ An unpatched `303497d8` had taken 11.4, 11.7 and 11.7 s, but straight after its 
 | Opening blocks, of which over half is finding their tellers | 2.3 |
 
 The last two are paid for each run and each block, so they should weigh most in a small storm. Nothing new was tried against them.
+
+## Idle cores alone
+
+[That half of the patch](experiments/idle-cores.patch), without its test, was at last timed on `90576898`, at a tenth of the storm on 32 idle cores. [The trial of a profile](profile-guided-builds.md#on-idle-cores-it-gains-nothing) has every run.
+
+A quiet merge was 0.1 s shorter in each of three rounds, or 5%, where the fixed switch had suggested 20% at four times the size. It took 3 to 8% more processor time.
+The median lone write went from 3.6 to 4.5 ms, and the slowest from 14 to 28 ms to 22 to 41. Under traffic, where nothing should be borrowed, the runs overlap.
+The gain is no larger than the spread of the plain runs, and writes pay for it, so it stays a patch. How much of the time the cores were borrowed was not recorded.

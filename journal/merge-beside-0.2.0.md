@@ -2,7 +2,70 @@
 
 ## For release 0.3.0, beside both earlier releases
 
-A model timed release 0.2.0 (`1d8e3fed`), `08e7b845` and release 0.1.0 (`a58d540`) on a virtual machine of 32 AMD EPYC cores that ran nothing else, on one new seed. Later commits were not timed.
+A model timed `90576898`, release 0.2.0 (`1d8e3fed`) and release 0.1.0 (`a58d540`) on a virtual machine of 32 AMD EPYC cores that ran nothing else, on the new seed 73519.
+The method and the commands are [those below](#earlier-at-08e7b845), but each round began with another build. Every check passed, and no call failed. The runs are in order.
+
+| Build | Merge, s | Wire, s | Core-seconds | Writes, ms: median; 99%; slowest | Reads | Peak, MiB |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0.2.0 | 24.4 | 11.9 | 662 | 54; 207; 385 | 43; 242; 626 | 1,423 |
+| `90576898` | 19.4 | 11.7 | 488 | 25; 75; 179 | 11; 55; 179 | 1,279 |
+| 0.1.0 | 14.8 | 11.3 | 347 | 16; 47; 134 | 9; 37; 82 | 2,786 |
+| `90576898` | 19.1 | 11.7 | 481 | 24; 71; 188 | 11; 52; 173 | 1,288 |
+| 0.1.0 | 14.6 | 11.3 | 340 | 16; 44; 92 | 8; 34; 85 | 2,745 |
+| 0.2.0 | 26.8 | 11.9 | 726 | 58; 270; 604 | 47; 291; 691 | 1,487 |
+| `90576898`, `--pause-store` | 17.7 | 12.3 | 429 | 23; 70; 527 | 10; 51; 661 | 1,248 |
+| `90576898`, `--kill-store` | 17.8 | 12.2 | 400 | 23; 67; 166 | 10; 52; 2,560 | 1,349 |
+| 0.1.0 | 14.4 | 11.3 | 335 | 16; 48; 111 | 8; 35; 86 | 2,748 |
+| 0.2.0 | 27.6 | 11.9 | 748 | 59; 270; 586 | 49; 274; 598 | 1,457 |
+| `90576898` | 19.3 | 11.7 | 486 | 24; 63; 122 | 11; 49; 160 | 1,250 |
+
+A store that is taken out leaves its share of this one machine to the others, which is probably why those two merges are quicker. Separate machines would not gain so.
+
+| `90576898`, by the medians | Over 0.2.0 | Target | Over 0.1.0 |
+| --- | --- | --- | --- |
+| The merge | 0.72 | 1.25 times the wire's time: **missed**, at 1.65 | 1.32 |
+| The stores' core-seconds | 0.67 | A half: **missed** | 1.43 |
+| Writes, 99% | 0.26 | A quarter: **missed** | 1.5 |
+| Reads, 99% | 0.19 | A quarter: met | 1.5 |
+| A store's peak memory | 0.88 | | 0.47 |
+
+| Once each, in this order | `90576898` | 0.2.0 | 0.1.0 |
+| --- | --- | --- | --- |
+| Saving; then packing | 194 s; 36 s | 316 s; 36 s | 147 s; 29 s |
+| The stores' core-seconds | 5,128, or 43 µs a report | Not taken | Not taken |
+| The quiet merge on `open` after it | 13.0 s; 321 core-seconds | 12.7 s; 317 | 11.6 s; 248 |
+| A store's peak memory through both | 1,903 MiB | 1,774 MiB | 2,886 MiB |
+| Its disk then, in bytes an observation | 23.4 | 17.6 | 8.5 |
+
+**The quiet merge is no quicker than release 0.2.0's.** So the gain under traffic seems to come from cheaper calls, and not from a cheaper import. Saving **misses** its target of half the time, at 0.61.
+
+### What checkpoints cost a merge
+
+On the same machine, `90576898` took turns with a build of it that keeps no checkpoints and no seams, at `--scale 0.15 --seed 47061` on `open` under the same traffic.
+The medians differ by 1.4%, against a target of 5%, but one run was 12% over.
+
+| | Merge, s | Core-seconds |
+| --- | --- | --- |
+| With them | 3.88, 4.36, 4.02, 3.90 | 90, 101, 93, 90 |
+| Without | 3.88, 3.93, 4.03, 3.84 | 91, 92, 92, 90 |
+
+### Beside ClickHouse
+
+A tenth of the storm merged, quiet and uncapped, in turns on another idle machine of that kind. [The trial of a profile](profile-guided-builds.md#on-idle-cores-it-gains-nothing) has Entente's commands.
+ClickHouse 26.7.2 was set up [as before](figures-of-0.2.0.md#beside-clickhouse), on the generator's default seed. In each round it loaded its data, merged, dropped the import and merged again. Entente's stores had just restarted.
+
+| | Seconds |
+| --- | --- |
+| `90576898`, the merge and the picture alike | 2.10, 1.99, 2.00 |
+| ClickHouse, its first merge | 2.42, 2.23, 2.17 |
+| ClickHouse, its second | 2.00, 1.93, 1.94 |
+
+Entente's one merge directly after its storm took 2.22 s. So the two are level, and the picture in half of ClickHouse's time is **missed**.
+On five busy cores Entente had taken [twice its time](first-replica-first.md#what-each-gains). Release 0.2.0 did not run here, so this does not show that the code closed that gap.
+
+## Earlier, at `08e7b845`
+
+A model timed release 0.2.0 (`1d8e3fed`), `08e7b845` and release 0.1.0 (`a58d540`) on a virtual machine of 32 AMD EPYC cores that ran nothing else, on one new seed.
 Each build saved the storm once with its own drill, and then the three merged in turn from their snapshots.
 
     entente drill --scale 1 --seed 52361 --step 2h --sample 500 --dir D --link open --writes 5 --reads 1

@@ -73,6 +73,15 @@ The full run may have been more than slow, though this is only reasoned. A clien
 At 10,000 writes a second that has all the busiest things. If those two passes take over 30 s, no status comes until the traffic falls. Imports and reads of one thing use no mirror.
 [Mirrors in a merge](mirrors-in-a-merge.md) follows this up.
 
+`90576898` later ran the merge on `storm` to its end, on 32 idle cores, with `--seed 58243` and no profile. Saving took 319 s, packing 63 s, and both 10,325 core-seconds. Each merge ran once and passed its check, and no call failed.
+
+| | Imported | Merged | Stores' core-seconds | Writes: median, 99%, slowest | Reads | A store's peak memory |
+| --- | --- | --- | --- | --- | --- | --- |
+| `open`, quiet, directly after the storm | 15.8 s | 43.3 s | 1,169 | 5, 26, 36 ms | 11, 25, 25 ms | 3,322 MiB, the storm included |
+| `storm`, under traffic | 132 s | 202 s | 5,408 | 121, 1,049, 2,469 ms | 86, 737, 2,794 ms | 2,568 MiB |
+
+On `storm` the wire needed 100 s, and urgent things were in by 3.8 s. Although 152 MB of summaries crossed, the picture was whole only when the merge ended, 70 s after the import.
+
 ## What is left
 
 The aim is missed by more than twice. Of the second run's 2,077 core-seconds of samples, the mirrors took these:

@@ -78,5 +78,14 @@ Before the release, seeds 100 to 159 were run once each, of that test and of `Te
 
 A restricted kind adds 3.2% to the bytes. Its mean times are 5% over the old build's and 10% over those with no rule, but runs of one build differ by 30%, so these runs cannot settle that.
 
+`90576898` then ran by turns on 32 idle cores, at `--scale 0.15 --seed 49071 --sample 100`. The first of each row came directly after its storm. Every check passed.
+
+| Build | Merge, seconds | Stores' core-seconds | Link, MB | Disk, MB |
+| --- | --- | --- | --- | --- |
+| With no rule | 2.66; 2.59, 2.53, 2.44, 2.62, 2.49 | 54.8; 52.9, 51.4, 50.7, 54.2, 52.0 | 143.1 | 369 to 370 |
+| `--restrict road` | 2.86; 2.82, 2.84, 2.75, 2.90, 2.88 | 63.9; 65.1, 64.5, 63.3, 65.7, 65.7 | 147.6 | 386 to 388 |
+
+By the medians the rule adds 12% to the time, which **misses** the target of 10%. It adds 25% to the processor time, which was not profiled, and 3.2% to the bytes.
+
 The worst case is a rule that is signed just as the link returns, so that the whole backlog is copied within the merge. One such run passed its check in 34.5 s and 101 core-seconds, with twice the disk.
 Its urgent picture took 31 s, so urgent lanes are now copied first. That change was not timed.
