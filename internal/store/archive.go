@@ -39,6 +39,7 @@ func (a Archives) register(home *http.ServeMux) {
 	a.loadQuery().Register(a.store, home)
 	a.tallyQuery().Register(a.store, home)
 	a.copyQuery().Register(a.store, home)
+	a.substituteQuery().Register(a.store, home)
 }
 
 // Blocks returns sealed blocks for the first of some spans of one partition, if it can from the store that is named.

@@ -41,6 +41,8 @@ type Clerk struct {
 	Led func() []record.Partition
 	// Imported reports whether every partition's import point of an origin has passed a time.
 	Imported func(ctx context.Context, origin string, at watermark.Point) bool
+
+	lookedAtFormer time.Time
 }
 
 // Run works until the store stops.
@@ -96,7 +98,8 @@ func (c *Clerk) signOwed(ctx context.Context) error {
 	if c.Catalog.Envoy(home) != c.Identity.Node {
 		return nil
 	}
-	var word metadata.SharingWord
+	former, untaken := c.formerGrants(ctx, state)
+	word := metadata.SharingWord{CaughtUp: former}
 	for _, other := range state.Others() {
 		for _, g := range rules.Pending(home, other) {
 			if _, said := rules.Since(g); !said {
@@ -121,7 +124,7 @@ func (c *Clerk) signOwed(ctx context.Context) error {
 		word.Since = watermark.Point{Era: now.Era, MS: now.Latest + 1}
 	}
 	if len(word.Granted)+len(word.CaughtUp) == 0 && rules.Aware(home) {
-		return nil
+		return untaken
 	}
 	return say(word)
 }

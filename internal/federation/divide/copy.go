@@ -1,6 +1,7 @@
 // Package divide applies a network's sharing rules to its logs. internal/model/sharing/README.md states the rules.
 //
 // A [Copier] writes again, into divided logs, what some member lacks of logs that it may not have (copy.go).
+// For the last reports of a leaver, it copies only what had been saved by then (substitute.go).
 // A [Clerk] has that done in the background, and signs the statements that the rules leave to the stores (clerk.go).
 //
 // Invariants:
@@ -64,12 +65,17 @@ type notes struct {
 
 // Copied returns the spans of a partition's home logs whose copies lie within a frontier. Notes that cannot be read count for nothing.
 func (c *Copier) Copied(p record.Partition, held frontier.Frontier) frontier.Frontier {
+	copies, _ := c.copies(p)
+	return sharing.Copied(copies, held)
+}
+
+func (c *Copier) copies(p record.Partition) ([]sharing.Copy, error) {
 	private := c.Ledger.View(p, func(log frontier.Log) bool { return log.Lane == frontier.Private })
 	known := c.notes[p].Load()
 	if known == nil || !known.private.Is(private) {
 		records, err := c.Ledger.History(notebooks()[p])
 		if err != nil {
-			return nil
+			return nil, err
 		}
 		known = &notes{private: private}
 		for _, r := range records {
@@ -79,12 +85,16 @@ func (c *Copier) Copied(p record.Partition, held frontier.Frontier) frontier.Fro
 		}
 		c.notes[p].Store(known)
 	}
-	return sharing.Copied(known.copies, held)
+	return known.copies, nil
+}
+
+func (c *Copier) own(p record.Partition) frontier.Frontier {
+	return c.Ledger.View(p, func(log frontier.Log) bool { return inventory.Own.Has(c.Ledger.Home, log) })
 }
 
 // Wanted returns the spans of a partition that must be copied for a reader, which holds some.
 func (c *Copier) Wanted(p record.Partition, reader string, theirs inventory.Held) []frontier.Span {
-	own := c.Ledger.View(p, func(log frontier.Log) bool { return inventory.Own.Has(c.Ledger.Home, log) })
+	own := c.own(p)
 	return theirs.Lacks(c.State().Sharing().Uncopied(own, func() frontier.Frontier { return c.Copied(p, own) }, reader))
 }
 
@@ -92,30 +102,38 @@ var errUnstated = fmt.Errorf("%w: this store has yet to state which kinds its lo
 
 // Copy copies some spans of a partition, unless others are under way. It begins no further block after a deadline, and reports whether none is left.
 func (c *Copier) Copy(ctx context.Context, p record.Partition, wanted func() []frontier.Span, deadline time.Time) (done bool, _ error) {
-	if c.busy[p].Swap(true) {
-		return false, nil
-	}
-	defer c.busy[p].Store(false)
-	spans, job := c.Ledger.Split(wanted()), job{Copier: c, partition: p}
-	for first := true; len(spans) > 0 && (first || time.Now().Before(deadline)); first, spans = false, spans[1:] {
-		if err := c.Ledger.Replay(spans[0], func(part frontier.Span, things logstore.Things) error { return job.take(ctx, part, things) }); err != nil {
-			return false, fmt.Errorf("copy %s: %w", spans[0], err)
-		}
-	}
-	return len(spans) == 0, job.conclude()
+	return (&job{Copier: c, partition: p}).run(ctx, wanted, deadline)
 }
 
 // A job gathers records into appends, and the appends into notes.
 type job struct {
 	*Copier
 	partition record.Partition
+	only      frontier.Frontier // if not nil, a block that reaches beyond it is left out
 	records   []record.Record
 	bytes     int
 	note      sharing.Copy
 }
 
+func (j *job) run(ctx context.Context, wanted func() []frontier.Span, deadline time.Time) (done bool, _ error) {
+	if j.busy[j.partition].Swap(true) {
+		return false, nil
+	}
+	defer j.busy[j.partition].Store(false)
+	spans := j.Ledger.Split(wanted())
+	for first := true; len(spans) > 0 && (first || time.Now().Before(deadline)); first, spans = false, spans[1:] {
+		if err := j.Ledger.Replay(spans[0], func(part frontier.Span, things logstore.Things) error { return j.take(ctx, part, things) }); err != nil {
+			return false, fmt.Errorf("copy %s: %w", spans[0], err)
+		}
+	}
+	return len(spans) == 0, j.conclude()
+}
+
 func (j *job) take(ctx context.Context, part frontier.Span, things logstore.Things) (err error) {
 	const mostBytes, mostSpans, mostRecords = 1 << 20, 256, 1 << 16
+	if j.only != nil && len(j.only.Lacks(part)) > 0 {
+		return nil
+	}
 	unread := things(func(run []record.Record) bool {
 		for i := 0; i < len(run) && err == nil; i++ {
 			if j.records, j.bytes = append(j.records, run[i]), j.bytes+column.Size(&run[i]); j.bytes >= mostBytes {

@@ -58,7 +58,7 @@ func (r *Rules) Partial(origin, reader string) []string {
 		return known.([]string)
 	}
 	kinds := r.Withheld(origin, reader)
-	for _, g := range r.Pending(origin, reader) {
+	for _, g := range r.awaited(origin, reader) {
 		kinds = append(kinds, g.Kind)
 	}
 	slices.Sort(kinds)

@@ -167,7 +167,7 @@ func (r *Rules) Restricted(network string) []string {
 
 // Aware reports whether a network is known to run a release that obeys rules.
 func (r *Rules) Aware(network string) bool {
-	return r != nil && (r.signed.Aware[network] || r.settings[network] != nil)
+	return r != nil && (r.signed.Aware[network] || r.settings[network] != nil || network == Newcomer)
 }
 
 // Withholds reports whether an origin keeps a kind from a reader. It does unless its rule names the

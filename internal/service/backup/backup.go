@@ -17,6 +17,7 @@ import (
 	"example.org/entente/internal/cluster/route"
 	"example.org/entente/internal/cluster/timekeeper"
 	"example.org/entente/internal/federation/catalog"
+	"example.org/entente/internal/federation/divide"
 	"example.org/entente/internal/federation/leaving"
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/format/block"
@@ -33,6 +34,7 @@ type Store interface {
 	GatherDocuments(ctx context.Context) error
 	Blocks(ctx context.Context, prefer string, spans []frontier.Span) ([]block.Block, error)
 	CopyFor(ctx context.Context, reader string, holds []frontier.Span) error
+	Substitute(ctx context.Context, req divide.Request) (found, uncopied []frontier.Span, _ error)
 	Rationed(ctx context.Context, serve func() error) error
 
 	BeginRestore(ctx context.Context, past *metadata.State) error

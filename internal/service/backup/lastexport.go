@@ -2,7 +2,6 @@ package backup
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -13,8 +12,6 @@ import (
 	"example.org/entente/internal/format/archive"
 	"example.org/entente/internal/format/inventory"
 	"example.org/entente/internal/model/frontier"
-	"example.org/entente/internal/model/sharing"
-	"example.org/entente/internal/model/watermark"
 	"example.org/entente/internal/platform/rpc"
 )
 
@@ -69,32 +66,18 @@ func (s *Service) serveLastReports(ctx context.Context, held []frontier.Span, w 
 	if v == nil {
 		return peers.NotReady(s.Identity.Node)
 	}
-	state, theirs, ours, noted := s.Board.State(), inventory.Held{}, inventory.Held{}, inventory.Held{}
-	theirs.Add(held...)
+	state := s.Board.State()
+	f := &farewell{reader: p.With, rules: state.Sharing(), listed: inventory.ByPartition(v.Spans), theirs: inventory.Held{}, gone: inventory.Held{}}
+	f.archiver = archiver{service: s, only: inventory.Held{}, takes: func(h metadata.Held) bool { return h.Shared && h.Anchor == state.Anchor() && !h.OfTreaty() }}
+	ours := inventory.Held{}
 	ours.Add(remaining.Spans...)
-	noted.Add(v.Spans...)
-	lost := ours.Lacks(theirs.Lacks(v.Spans))
-	// The lists were taken for no reader, so they may name what this one may not have.
-	lost = append(lost, slices.DeleteFunc(theirs.Lacks(v.Spans), func(span frontier.Span) bool { return state.Sharing().Access(span.Log, p.With) == sharing.Given })...)
-	theirs.Add(lost...)
-	out := &archiver{service: s, only: noted, takes: func(h metadata.Held) bool { return h.Shared && h.Anchor == state.Anchor() && !h.OfTreaty() }}
-	if out.Writer, err = archive.NewWriter(w, archive.Label{Network: s.Identity.Network, For: p.With}, s.Identity, state.Recipients(p.With)); err != nil {
+	f.gone.Add(ours.Lacks(v.Spans)...)
+	f.theirs.Add(held...)
+	f.only.Add(v.Spans...)
+	if f.Writer, err = archive.NewWriter(w, archive.Label{Network: s.Identity.Network, For: p.With}, s.Identity, state.Recipients(p.With)); err != nil {
 		return err
 	}
-	for _, urgent := range []bool{true, false} {
-		lane := slices.DeleteFunc(theirs.Lacks(v.Spans), func(span frontier.Span) bool { return (span.Log.Lane.Plain() == frontier.Urgent) != urgent })
-		for _, spans := range inventory.ByPartition(lane) {
-			if err := out.blocks(ctx, "", spans); err != nil {
-				return err
-			}
-		}
-	}
-	// The inventory gives an import point, so it goes only with all that was saved.
-	if len(lost) > 0 || out.withheld || !v.MayPass(state.Sharing(), p.With) || v.Head.Point() == (watermark.Point{}) {
-		s.Log.Warn("some last reports may not cross by link; 'entente carry export' gives a former partner all that there are", "partner", p.With)
-		return errors.Join(out.documents(), out.Close())
-	}
-	return errors.Join(out.documents(), out.Write(archive.Entry{Inventory: v}), out.Close())
+	return f.write(ctx, v)
 }
 
 func (s *Service) serveParted(ctx context.Context, _ struct{}) (struct{}, error) {

@@ -227,6 +227,10 @@ func (u *unloader) inventory(ctx context.Context, v *inventory.Inventory) error 
 			return err
 		}
 	}
+	// A leaver goes by the rules that it last heard of. If home's have changed since, its list gives no point, and never will.
+	if _, silent := v.Partitions(s.Board.State().Sharing(), s.Identity.Network); of.Scope == inventory.Own && !slices.Contains(silent[:], false) {
+		return nil
+	}
 	// What was left out may have been a revocation.
 	damaged := u.damaged || len(u.result.Refused) > 0
 	if !damaged && v.LacksRevocations(s.Board.State()) {

@@ -52,6 +52,11 @@ func (s *Service) writeArchive(ctx context.Context, w io.Writer, partner string,
 		if err := s.Store.CopyFor(ctx, partner, theirs); err != nil {
 			return err
 		}
+		if s.Board.State().HasLeft(partner) { // it must be able to pass home's history on
+			if err := s.Store.CopyFor(ctx, sharing.Newcomer, nil); err != nil {
+				return err
+			}
+		}
 	}
 	own, listings, err := s.Catalog.Taker.Take(ctx, scope, readers...)
 	if err != nil {

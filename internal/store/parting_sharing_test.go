@@ -1,0 +1,111 @@
+package store_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"example.org/entente/internal/testkit/memnet"
+)
+
+func TestALeaverHandsOverTheBacklogThatItsRuleHasMixed(t *testing.T) {
+	for story, afterLeaving := range map[string]func(leaver, stayer *network){
+		"with no more ado":                       func(_, _ *network) {},
+		"after a second rule":                    func(leaver, _ *network) { leaver.share("depot", "nobody") },
+		"after copying later reports for a file": func(leaver, stayer *network) { leaver.carryOut(stayer, true) },
+	} {
+		t.Run(story, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				leaver, stayer := w.aboutToLeave(3)
+				leaver.confide("substation/1")
+				leaver.share("substation", "nobody")
+				saved := leaver.now()
+				time.Sleep(2 * time.Second)
+				w.agree(withoutStewards(stayer.without(leaver)), stayer, leaver)
+				time.Sleep(5 * time.Second)
+				leaver.populate(7)
+				afterLeaving(leaver, stayer)
+				w.must(errors.Join(leaver.handsOver(stayer), stayer.imported(leaver, saved)()))
+				stayer.content()
+			})
+		})
+	}
+}
+
+func TestARuleThatFollowsALeavingCopiesNothingLater(t *testing.T) {
+	inWorld(t, func(w *world) {
+		leaver, stayer := w.aboutToLeave(3)
+		w.agree(withoutStewards(stayer.without(leaver)), stayer, leaver)
+		time.Sleep(5 * time.Second)
+		leaver.populate(7) // into the same logs
+		leaver.share("substation", "nobody")
+		time.Sleep(time.Minute)
+		w.must(leaver.handsOver(stayer))
+	})
+}
+
+// admit has a new network join.
+func (n *network) admit(name string) *network {
+	joiner := n.found(name, 1)
+	n.link(joiner, n)
+	n.agree(nil, n, joiner)
+	joiner.start()
+	return joiner
+}
+
+func TestAJoinerGetsWhatALeaverSavedBeforeItsRule(t *testing.T) {
+	for story, byDrive := range map[string]bool{"by link": false, "by drive": true} {
+		t.Run(story, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				leaver, stayer := w.pair(1)
+				leaver.populate(20)
+				leaver.confide("substation/1")
+				stayer.merges(leaver, time.Minute)
+				stayer.share("substation", leaver.name)
+				time.Sleep(5 * time.Second)
+				leaver.share("substation", stayer.name)
+				time.Sleep(5 * time.Second)
+				w.cut(leaver, stayer, memnet.Reset)
+				w.agree(withoutStewards(stayer.without(leaver)), stayer, leaver)
+				if byDrive {
+					stayer.carryIn(leaver.carryOut(stayer, false))
+				} else {
+					w.cut(leaver, stayer, memnet.Whole)
+					w.await(time.Minute, parted(leaver, stayer))
+				}
+				joiner := stayer.admit("pelagia")
+				w.await(2*time.Minute, joiner.holds(counts{leaver.name: 20}))
+				joiner.content()
+			})
+		})
+	}
+}
+
+func TestAKindThatALeaverGaveToAllEndsUnmarked(t *testing.T) {
+	for story, cut := range map[string]memnet.Cut{"lifted in time": memnet.Whole, "lifted in a cut": memnet.Reset} {
+		t.Run(story, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				leaver, stayer := w.pair(1)
+				leaver.share("bridge", stayer.name)
+				stayer.share("bridge", leaver.name)
+				time.Sleep(10 * time.Second)
+				w.cut(leaver, stayer, cut)
+				leaver.populate(20)
+				leaver.share("bridge", "all")
+				time.Sleep(30 * time.Second)
+				w.agree(withoutStewards(stayer.without(leaver)), stayer, leaver)
+				w.cut(leaver, stayer, memnet.Whole)
+				w.await(time.Minute, parted(leaver, stayer))
+				stayer.save(stayer.report("crew", 3, "bridge/own", "open"))
+				for _, with := range []string{"nobody", "all"} {
+					stayer.share("bridge", with)
+					w.must(stayer.marks("bridge/own", false)())
+				}
+
+				joiner := stayer.admit("pelagia")
+				w.await(2*time.Minute, joiner.marks("bridge/own", false))
+				w.must(joiner.holds(counts{leaver.name: 20, stayer.name: 1})())
+			})
+		})
+	}
+}
