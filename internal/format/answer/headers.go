@@ -8,3 +8,6 @@ const StreamHeader = "Entente-Stream"
 
 // SlowHeader marks the answers of a store that its peers find far slower than the rest. Another would serve sooner.
 const SlowHeader = "Entente-Slow"
+
+// StaleHeader marks what a store that reaches no majority says of itself or of its documents.
+const StaleHeader = "Entente-Stale"

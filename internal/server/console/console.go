@@ -46,18 +46,19 @@ func Mount(s *httpapi.Server, c Config) {
 	s.Mux.Handle("GET /{$}", page(s, "bundle"))
 	mountFiles(s, "/console/", "bundle")
 	mountField(s)
-	s.Mux.Handle("GET /console/features", s.Guard(httpapi.Readers, c.features(s)))
-	s.Mux.Handle("GET /console/glossary", s.Guard(httpapi.Readers, http.HandlerFunc(glossary)))
-	s.Mux.Handle("GET /console/"+BasemapFile, s.Guard(httpapi.Readers, http.HandlerFunc(c.basemap)))
+	readers := httpapi.Readers.Reading(httpapi.OwnView)
+	s.Handle("GET /console/features", readers, c.features(s))
+	s.Handle("GET /console/glossary", readers, http.HandlerFunc(glossary))
+	s.Handle("GET /console/"+BasemapFile, readers, http.HandlerFunc(c.basemap))
 	if c.SetLinks == nil {
 		return
 	}
 	for path, up := range map[string]bool{"cut": false, "heal": true} {
-		s.Mux.Handle("POST /console/"+path, s.Guard(httpapi.Operators, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		s.Handle("POST /console/"+path, httpapi.Operators, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if err := c.SetLinks(r.Context(), up); err != nil {
 				http.Error(w, err.Error(), http.StatusBadGateway)
 			}
-		})))
+		}))
 	}
 }
 

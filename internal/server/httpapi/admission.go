@@ -3,9 +3,7 @@ package httpapi
 import (
 	"cmp"
 	"context"
-	"net/http"
 	"runtime"
-	"strings"
 	"time"
 
 	"example.org/entente/internal/format/intake"
@@ -66,14 +64,15 @@ func oneOf(pool *admission.Pool) entrance {
 }
 
 // entranceOf returns that of a route whose answer is JSON.
-func (s *Server) entranceOf(pattern string) entrance {
-	switch {
-	case scanRoutes[pattern]:
-		return s.reading(oneOf(s.pools.scans))
-	case strings.HasPrefix(pattern, http.MethodGet):
-		return s.reading(s.pools.calls.Enter)
+func (s *Server) entranceOf(pattern string, access Access) entrance {
+	var enter entrance = s.pools.calls.Enter
+	if scanRoutes[pattern] {
+		enter = oneOf(s.pools.scans)
 	}
-	return s.pools.calls.Enter
+	if access.ReadOnly {
+		return s.reading(enter)
+	}
+	return enter
 }
 
 // reading is the entrance of a request that changes nothing, so that it may still be refused once its answer is known.

@@ -31,19 +31,19 @@ func (u *upload) Resolve(ctx huma.Context) []error {
 }
 
 func (s *Server) routeArchives() {
-	routeStream(s, "GET /v1/backup", Operators, "Stream a backup of the whole network",
+	routeStream(s, "GET /v1/backup", Operators.Reading(Refuses), "Stream a backup of the whole network",
 		func(ctx context.Context, out *stream, _ *struct{}) error { return s.Backups.Backup(ctx, out) }, archive.MediaType)
-	routeStream(s, "GET /v1/carry", Operators, "Stream what a partner was last known to lack",
+	routeStream(s, "GET /v1/carry", Operators.Reading(Refuses), "Stream what a partner was last known to lack",
 		func(ctx context.Context, out *stream, in *carryQuery) error {
 			return s.Backups.Carry(ctx, out, in.Partner, in.All)
 		}, archive.MediaType)
-	s.routeUpload("POST /v1/restore", "Add a backup to what the network holds", false)
-	s.routeUpload("POST /v1/carry", "Import what a partner has exported for this network", true)
+	s.routeUpload("POST /v1/restore", Operators.Changing(EndsLoss), "Add a backup to what the network holds", false)
+	s.routeUpload("POST /v1/carry", Operators, "Import what a partner has exported for this network", true)
 }
 
-func (s *Server) routeUpload(pattern, summary string, carried bool) {
-	op := operation(pattern, Operators, summary)
-	op.Middlewares = s.guard(Operators)
+func (s *Server) routeUpload(pattern string, access Access, summary string, carried bool) {
+	op := s.operation(pattern, access, summary)
+	op.Middlewares = s.guard(access)
 	op.RequestBody = &huma.RequestBody{Content: map[string]*huma.MediaType{archive.MediaType: binaryMedia()}}
 	huma.Register(s.api, op, func(ctx context.Context, in *upload) (*body[answer.Loaded], error) {
 		loaded, err := s.Backups.Load(ctx, in.body, backup.Loading{Carried: carried, Damaged: in.Damaged, Stolen: in.Stolen})

@@ -19,7 +19,7 @@ func (s *Server) routeAreas() {
 	})
 	route(s, "POST /v1/areas/remove", Operators, "Remove areas, and list those that are left", s.removeAreas)
 
-	op := operation("POST /v1/areas", Operators, "Load areas from a GeoJSON file, and list those that it has")
+	op := s.operation("POST /v1/areas", Operators, "Load areas from a GeoJSON file, and list those that it has")
 	op.Middlewares, op.MaxBodyBytes = s.guard(Operators), areafile.MaxBytes
 	huma.Register(s.api, op, func(ctx context.Context, in *areasFile) (*body[answer.Areas], error) {
 		out, err := s.loadAreas(ctx, in)

@@ -9,34 +9,56 @@ import (
 	"strings"
 	"time"
 
+	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/platform/trust"
 	"example.org/entente/internal/store"
 )
 
-// Access is the roles that may use a route. A route with nil needs no token.
-type Access []string
+// Handle adds a route that the API's description leaves out.
+func (s *Server) Handle(pattern string, access Access, h http.Handler) {
+	s.Mux.Handle(pattern, s.Guard(pattern, access, h))
+}
 
-// Who may do what. An operator cannot report: every report has a source.
-var (
-	Sources   = Access{trust.RoleCrew, trust.RoleSource, trust.RoleOfficer}
-	Writers   = Access{trust.RoleCrew, trust.RoleSource, trust.RoleOfficer, trust.RoleRelay}
-	Readers   = Access{trust.RoleReader, trust.RoleOfficer, trust.RoleRelay, trust.RoleOperator}
-	Finders   = append(Access{trust.RoleCrew}, Readers...)
-	Operators = Access{trust.RoleOperator}
-	Members   = Access{trust.RoleCrew, trust.RoleSource, trust.RoleOfficer, trust.RoleRelay, trust.RoleReader, trust.RoleOperator}
-)
-
-// Guard lets through to h only requests whose token gives that access.
-func (s *Server) Guard(access Access, h http.Handler) http.Handler {
+// Guard declares a route, and lets through to h only the requests that its access allows.
+func (s *Server) Guard(pattern string, access Access, h http.Handler) http.Handler {
+	s.routes[pattern] = access
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		claims, err := s.authorize(r, access)
+		ctx, err := s.letIn(w, r, access)
 		if err != nil {
 			s.WriteError(w, err)
 			return
 		}
-		ctx := s.checkingAgain(context.WithValue(r.Context(), claimsKey{}, claims), r)
 		h.ServeHTTP(w, r.WithContext(ctx))
 	})
+}
+
+// letIn returns the context in which a request is served, or why it is not.
+func (s *Server) letIn(w http.ResponseWriter, r *http.Request, access Access) (context.Context, error) {
+	if access.Open {
+		return r.Context(), nil
+	}
+	claims, err := s.authorize(w, r, access)
+	if err != nil {
+		return nil, err
+	}
+	token, _ := bearerOf(r)
+	return s.checkingAgain(context.WithValue(context.WithValue(r.Context(), claimsKey{}, claims), tokenKey{}, token), token), nil
+}
+
+type tokenKey struct{}
+
+// confirm is for a request that is about to change something. It may have been long in arriving, or in waiting for its turn.
+func (s *Server) confirm(ctx context.Context, access Access) error {
+	if access.ReadOnly || access.Unleased != Refuses {
+		return nil
+	}
+	if err := s.Store.Current(ctx); err != nil || access.Open {
+		return err
+	}
+	if _, err := s.Board.CheckToken(ctx.Value(tokenKey{}).(string)); err != nil {
+		return problem(http.StatusUnauthorized, "Authorization: %v", err)
+	}
+	return nil
 }
 
 // A store that has left the map hears no more documents, so it cannot judge a token.
@@ -45,23 +67,18 @@ var errDrained = problem(http.StatusServiceUnavailable, "this store is no longer
 var errAwaited = problem(http.StatusServiceUnavailable, "this store is not yet part of its network, as its map waits for the earlier stores; "+
 	"if those are gone for good, run 'entente restore' or 'entente accept-loss' first")
 
-// lossRoutes are served by a store that has yet to join too, since all the others may be gone for good.
-var lossRoutes = map[string]bool{"POST /v1/restore": true, "POST /v1/loss/accept": true}
-
-var documentRoutes = map[string]bool{"GET /v1/documents": true, "POST /v1/documents": true}
-
 // Nor can a store judge one if it may have missed a revocation while it was down.
 var errStarting = problem(http.StatusServiceUnavailable, "this store is starting, and has yet to meet the others")
 
-func (s *Server) authorize(r *http.Request, access Access) (trust.Claims, error) {
+func (s *Server) authorize(w http.ResponseWriter, r *http.Request, access Access) (trust.Claims, error) {
 	drained := s.Board.Drained()
 	if drained && !s.Store.Awaited() {
 		return trust.Claims{}, errDrained
-	} else if drained && !lossRoutes[r.Pattern] {
+	} else if drained && access.Unleased != EndsLoss {
 		return trust.Claims{}, errAwaited
 	}
 	// Documents are how a superseded store is told to hand over, or that its site is the network's again.
-	told := s.Board.State().Superseded() && documentRoutes[r.Pattern]
+	told := s.Board.State().Superseded() && access.Unleased == Relays
 	if err := s.Store.Process.Moved(); err != nil && !told {
 		return trust.Claims{}, problem(http.StatusServiceUnavailable, "this process no longer serves its store: %v", err)
 	}
@@ -87,12 +104,13 @@ func (s *Server) authorize(r *http.Request, access Access) (trust.Claims, error)
 	if c, ok := r.Context().Value(connectionKey{}).(*connection); ok {
 		c.last.Store(&token)
 	}
-	if !slices.Contains(access, claims.Role) {
-		return claims, problem(http.StatusForbidden, "Authorization: this needs the token of a %s, not of a %s", strings.Join(access, " or "), claims.Role)
+	if !slices.Contains(access.Roles, claims.Role) {
+		return claims, problem(http.StatusForbidden, "Authorization: this needs the token of a %s, not of a %s", strings.Join(access.Roles, " or "), claims.Role)
 	}
-	// A read finds this out for itself, as it may ask for a stale answer.
-	if behind != nil && r.Method != http.MethodGet && !slices.Contains(access, trust.RoleOperator) {
+	if behind != nil && access.needsLease(r) {
 		return claims, problem(http.StatusServiceUnavailable, "%v", behind)
+	} else if behind != nil && access.Unleased == OwnView {
+		w.Header().Set(answer.StaleHeader, "1")
 	}
 	return claims, nil
 }
@@ -103,8 +121,7 @@ func bearerOf(r *http.Request) (token string, ok bool) {
 }
 
 // checkingAgain has each query of an authorized request check its token once more, after its barrier.
-func (s *Server) checkingAgain(ctx context.Context, r *http.Request) context.Context {
-	token, _ := bearerOf(r)
+func (s *Server) checkingAgain(ctx context.Context, token string) context.Context {
 	return store.ForReader(ctx, func() error {
 		claims, err := s.Board.CheckToken(token)
 		if err != nil {

@@ -19,7 +19,7 @@ const redemptionRate = 500
 
 func (s *Server) routeCodes() {
 	route(s, "POST /v1/codes", Operators, "Enrol many, and get a one-time code for each", s.issueCodes)
-	route(s, "POST /v1/codes/redeem", nil, "Trade a one-time code for a token", s.redeem)
+	route(s, "POST /v1/codes/redeem", Anyone, "Trade a one-time code for a token", s.redeem)
 }
 
 func (s *Server) issueCodes(ctx context.Context, in *body[apitypes.Enrolments]) (out apitypes.Codes, err error) {

@@ -57,7 +57,7 @@ func describe(mux *http.ServeMux) huma.API {
 		OpenAPIPath:   "/v1/openapi",
 		Formats:       map[string]huma.Format{jsonType: format, "json": format},
 		DefaultFormat: jsonType,
-		Transformers:  []huma.Transformer{flattenProblem},
+		Transformers:  []huma.Transformer{labelStale, flattenProblem},
 	})
 }
 
@@ -96,7 +96,8 @@ func (valueSchema) Schema(huma.Registry) *huma.Schema {
 type body[T any] struct{ Body T }
 
 // operation declares a route such as "GET /v1/time".
-func operation(pattern string, access Access, summary string) huma.Operation {
+func (s *Server) operation(pattern string, access Access, summary string) huma.Operation {
+	s.routes[pattern] = access
 	method, route, _ := strings.Cut(pattern, " ")
 	op := huma.Operation{
 		OperationID: strings.ToLower(method) + strings.ReplaceAll(strings.TrimPrefix(route, "/v1"), "/", "-"),
@@ -105,9 +106,9 @@ func operation(pattern string, access Access, summary string) huma.Operation {
 		// Handlers check their own input, and name the field as a batch's results do.
 		SkipValidateBody: true,
 	}
-	if access != nil {
+	if !access.Open {
 		op.Security = []map[string][]string{{"token": {}}}
-		op.Description = "Needs the token of: " + strings.Join(access, " or ") + "."
+		op.Description = "Needs the token of: " + strings.Join(access.Roles, " or ") + "."
 	} else {
 		op.MaxBodyBytes = 4 << 10
 	}
@@ -116,15 +117,21 @@ func operation(pattern string, access Access, summary string) huma.Operation {
 
 // route serves a route whose answer is JSON.
 func route[In, Out any](s *Server, pattern string, access Access, summary string, serve func(context.Context, *In) (Out, error)) {
-	op := operation(pattern, access, summary)
+	op := s.operation(pattern, access, summary)
 	op.Middlewares = append(s.guard(access), s.counted)
-	enter := s.entranceOf(pattern)
+	if access.Unleased == OwnView && !access.Open {
+		describeStale[Out](s)
+	}
+	enter := s.entranceOf(pattern, access)
 	inTurn := func(ctx context.Context, in *In) (out Out, _ error) {
 		leave, err := admit(ctx, enter)
 		if err != nil {
 			return out, err
 		}
 		defer leave() // before the answer is sent, at its reader's pace
+		if err := s.confirm(ctx, access); err != nil {
+			return out, err
+		}
 		return serve(ctx, in)
 	}
 	huma.Register(s.api, op, func(ctx context.Context, in *In) (*body[Out], error) {
@@ -147,19 +154,15 @@ func (s *Server) guard(access Access) huma.Middlewares {
 		r, w := humago.Unwrap(ctx)
 		// curl -d calls JSON a form. No route takes a form, and no token is a cookie.
 		r.Header.Set("Content-Type", jsonType)
-		if access != nil {
-			claims, err := s.authorize(r, access)
-			if err != nil {
-				s.WriteError(w, err)
-				return
-			}
-			ctx = huma.WithContext(ctx, s.checkingAgain(context.WithValue(ctx.Context(), claimsKey{}, claims), r))
+		serving, err := s.letIn(w, r, access)
+		if err == nil {
+			err = checkQuery(ctx.Operation(), r.URL.RawQuery)
 		}
-		if err := checkQuery(ctx.Operation(), r.URL.RawQuery); err != nil {
+		if err != nil {
 			s.WriteError(w, err)
 			return
 		}
-		next(ctx)
+		next(huma.WithContext(ctx, serving))
 	}}
 }
 

@@ -10,7 +10,7 @@ import (
 )
 
 func (s *Server) routeHeldBack() {
-	route(s, "GET /v1/held-back", Operators, "List the home-only repeats and withdrawals that could cross", s.heldBack)
+	route(s, "GET /v1/held-back", Operators.Reading(Refuses), "List the home-only repeats and withdrawals that could cross", s.heldBack)
 	route(s, "POST /v1/held-back/release", Operators, "Let some of those cross", s.release)
 }
 

@@ -14,7 +14,7 @@ import (
 )
 
 func (s *Server) routeLinks() {
-	route(s, "GET /v1/links", Readers, "Read how far behind each other network this store is",
+	route(s, "GET /v1/links", Readers.Reading(OwnView), "Read how far behind each other network this store is",
 		func(ctx context.Context, _ *struct{}) (answer.Links, error) {
 			unheard, links := s.Store.Unheard(ctx), s.Links()
 			for network, p := range links.Partners {

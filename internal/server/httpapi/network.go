@@ -19,22 +19,22 @@ import (
 )
 
 func (s *Server) routeNetwork() {
-	route(s, "GET /v1/stores", Members, "List the stores' URLs", s.stores)
-	route(s, "GET /v1/partitions", Members, "List the stores of each partition", s.partitions)
-	route(s, "GET /v1/node", Operators, "Read this store's own figures", s.node)
-	route(s, "GET /v1/node/replicas", Operators, "Read the counts and digests of this store's own partitions",
+	route(s, "GET /v1/stores", Members.Reading(OwnView), "List the stores' URLs", s.stores)
+	route(s, "GET /v1/partitions", Members.Reading(OwnView), "List the stores of each partition", s.partitions)
+	route(s, "GET /v1/node", Operators.Reading(OwnView), "Read this store's own figures", s.node)
+	route(s, "GET /v1/node/replicas", Operators.Reading(OwnView), "Read the counts and digests of this store's own partitions",
 		func(ctx context.Context, _ *struct{}) (answer.Replicas, error) { return s.reader.Replicas(ctx) })
-	route(s, "GET /v1/alarms", Readers, "List the alarms of every node, with or without a majority", s.alarms)
-	route(s, "GET /v1/documents", Operators, "List the signed governance documents", s.documents)
-	route(s, "POST /v1/documents", Operators, "Publish signed governance documents", s.publish)
+	route(s, "GET /v1/alarms", Readers.Reading(OwnView), "List the alarms of every node, with or without a majority", s.alarms)
+	route(s, "GET /v1/documents", Operators.Reading(Relays), "List the signed governance documents", s.documents)
+	route(s, "POST /v1/documents", Operators.Changing(Relays), "Publish signed governance documents", s.publish)
 	route(s, "POST /v1/pauses", Operators, "Stop all exchange with a partner, until the root key resumes it", s.pause)
-	route(s, "POST /v1/loss/accept", Operators, "Go on without the data that the network has lost", s.acceptLoss)
+	route(s, "POST /v1/loss/accept", Operators.Changing(EndsLoss), "Go on without the data that the network has lost", s.acceptLoss)
 	route(s, "GET /v1/arrivals", Readers, "List what came from other networks, and when", s.arrivals)
-	route(s, "GET /v1/crossings", Readers, "Read the evidence that relates eras",
+	route(s, "GET /v1/crossings", Readers.Reading(OwnView), "Read the evidence that relates eras",
 		func(context.Context, *struct{}) (timeline.Evidence, error) { return s.Keeper.Evidence(), nil })
-	route(s, "GET /healthz", nil, "Succeed while the process runs",
+	route(s, "GET /healthz", Anyone.Reading(OwnView), "Succeed while the process runs",
 		func(context.Context, *struct{}) (Health, error) { return Health{true}, nil })
-	route(s, "GET /readyz", nil, "Succeed while this store has caught up and reaches a majority", s.ready)
+	route(s, "GET /readyz", Anyone.Reading(OwnView), "Succeed while this store has caught up and reaches a majority", s.ready)
 }
 
 // Health is the answer of a store that is well.

@@ -11,11 +11,11 @@ import (
 
 func (s *Server) routeQueue() {
 	route(s, "GET /v1/queue", Readers, "List one reader's part of the queue, and count it", s.queue)
-	route(s, "POST /v1/queue", Access{trust.RoleOfficer, trust.RoleOperator}, "Take entries of the queue, or put them off",
+	route(s, "POST /v1/queue", Staff, "Take entries of the queue, or put them off",
 		func(ctx context.Context, in *body[apitypes.Assign]) (apitypes.Assigned, error) {
 			return s.reader.Assign(ctx, ctx.Value(claimsKey{}).(trust.Claims).Name, in.Body)
 		})
-	route(s, "POST /v1/rulings/bulk", Access{trust.RoleOfficer}, "Preview, make or undo many rulings", s.ruleBulk)
+	route(s, "POST /v1/rulings/bulk", Officers, "Preview, make or undo many rulings", s.ruleBulk)
 }
 
 type queueQuery struct {

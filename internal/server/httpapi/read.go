@@ -25,8 +25,8 @@ func (s *Server) routeReads() {
 	route(s, "GET /v1/merges/changes", Readers, "List what a merge changed, most dangerous first", s.mergeChanges)
 	route(s, "GET /v1/tile", Readers, "Read one square of the map", s.tile)
 	route(s, "GET /v1/status", Readers, "Read counts, digests and import points", s.status)
-	route(s, "GET /v1/clocks", Readers, "Read how late it is, at least, in some eras", s.clocks)
-	route(s, "POST /v1/preview", Operators, "See what a draft treaty would change", s.preview)
+	route(s, "GET /v1/clocks", Readers.Reading(OwnView), "Read how late it is, at least, in some eras", s.clocks)
+	route(s, "POST /v1/preview", Operators.Reading(IfStale), "See what a draft treaty would change", s.preview)
 }
 
 // StaleParam is the query parameter of every read.

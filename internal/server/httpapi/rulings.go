@@ -22,7 +22,7 @@ import (
 
 func (s *Server) routeRulings() {
 	route(s, "POST /v1/rulings", Sources, "Settle a fact by decision", s.rule)
-	route(s, "POST /v1/acknowledgements", Access{trust.RoleOfficer}, "Accept that other networks show a less cautious value", s.acknowledge)
+	route(s, "POST /v1/acknowledgements", Officers, "Accept that other networks show a less cautious value", s.acknowledge)
 }
 
 func (s *Server) rule(ctx context.Context, in *body[apitypes.Decision]) (out apitypes.Ruled, err error) {
@@ -81,7 +81,7 @@ func (s *Server) rule(ctx context.Context, in *body[apitypes.Decision]) (out api
 	return out, err
 }
 
-func mayRead(caller trust.Claims) bool { return slices.Contains(Readers, caller.Role) }
+func mayRead(caller trust.Claims) bool { return slices.Contains(Readers.Roles, caller.Role) }
 
 // dossierFor is recordedDossier for those whom the treaty empowers. Anyone may take back a ruling of
 // their own, but if they may not read either, no answer depends on what others have said of the fact.

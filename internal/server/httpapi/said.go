@@ -17,7 +17,7 @@ type saidQuery struct {
 }
 
 func (s *Server) routeSaid() {
-	route(s, "GET /v1/reported/fact", Sources, "Read the caller's own last report on one fact, in each of its boots", s.said)
+	route(s, "GET /v1/reported/fact", Sources.Reading(Refuses), "Read the caller's own last report on one fact, in each of its boots", s.said)
 }
 
 func (s *Server) said(ctx context.Context, in *saidQuery) (answer.Said, error) {

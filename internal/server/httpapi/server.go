@@ -44,11 +44,12 @@ type Config struct {
 
 // A Server is the API of one store, as an http.Handler.
 type Server struct {
-	// Mux takes further routes. Wrap them in Guard.
+	// Mux takes further routes. Only what needs no token goes on it unguarded: see Handle.
 	Mux *http.ServeMux
 
 	Config
 	api     huma.API
+	routes  map[string]Access
 	reader  *query.Reader
 	ingest  *ingest.Service
 	roster  *enrolment.Roster
@@ -70,7 +71,7 @@ type Server struct {
 // New returns the API of a store.
 func New(c Config) *Server {
 	s := &Server{
-		Mux: http.NewServeMux(), Config: c,
+		Mux: http.NewServeMux(), Config: c, routes: map[string]Access{},
 		reader: c.Reader, ingest: ingest.New(c.Store), roster: enrolment.New(c.Store, c.Identity.Network),
 		speller: c.Reader.Speller, loads: snapshots.New(c.Store), disks: fairshare.NewDisks(c.Store),
 		connections: newConnections(host.OpenFiles(), c.Store.Budget), pools: newPools(c.Store.Budget, c.Store.Cores), gatherings: rate.NewLimiter(4, 1),

@@ -18,11 +18,11 @@ import (
 func (s *Server) routeSources() {
 	route(s, "POST /v1/sources", Operators, "Enrol a source or reader", s.enrolOne)
 	route(s, "POST /v1/sources/bulk", Operators, "Enrol many", s.enrolMany)
-	route(s, "GET /v1/sources", Operators, "List enrolments", s.listSources)
+	route(s, "GET /v1/sources", Operators.Reading(Refuses), "List enrolments", s.listSources)
 	route(s, "POST /v1/revocations", Operators, "Revoke a source or reader", s.revoke)
 	route(s, "POST /v1/retirements", Operators, "End a name's tokens, and keep its reports", s.retire)
-	route(s, "GET /v1/accounts", Operators, "Read what each other network uses of this store", s.accounts)
-	route(s, "GET /v1/me", Members, "Read what the token says of its holder", func(ctx context.Context, _ *struct{}) (apitypes.Member, error) {
+	route(s, "GET /v1/accounts", Operators.Reading(OwnView), "Read what each other network uses of this store", s.accounts)
+	route(s, "GET /v1/me", Members.Reading(OwnView), "Read what the token says of its holder", func(ctx context.Context, _ *struct{}) (apitypes.Member, error) {
 		return apitypes.Member{Network: s.Identity.Network, Source: s.sourceOf(ctx.Value(claimsKey{}).(trust.Claims))}, nil
 	})
 }

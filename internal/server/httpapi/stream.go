@@ -25,7 +25,7 @@ func routeStream[In any](s *Server, pattern string, access Access, summary strin
 	for _, t := range types {
 		described.Content[t] = binaryMedia()
 	}
-	op := operation(pattern, access, summary)
+	op := s.operation(pattern, access, summary)
 	op.Middlewares, op.Responses = s.guard(access), map[string]*huma.Response{"200": described}
 	huma.Register(s.api, op, func(ctx context.Context, in *In) (*huma.StreamResponse, error) {
 		return &huma.StreamResponse{Body: func(call huma.Context) {

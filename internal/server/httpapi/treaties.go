@@ -12,13 +12,13 @@ import (
 )
 
 func (s *Server) routeTreaties() {
-	route(s, "GET /v1/treaties", Readers, "List the treaty's versions and drafts", s.treaties)
-	route(s, "GET /v1/sharing", Readers, "Read which members get each restricted kind", func(context.Context, *struct{}) (answer.Sharing, error) {
+	route(s, "GET /v1/treaties", Readers.Reading(OwnView), "List the treaty's versions and drafts", s.treaties)
+	route(s, "GET /v1/sharing", Readers.Reading(OwnView), "Read which members get each restricted kind", func(context.Context, *struct{}) (answer.Sharing, error) {
 		state, home := s.Board.State(), []string{s.Identity.Network}
 		return answer.SharingOf(state.Sharing(), slices.Concat(home, state.Others()), slices.Concat(home, state.Partners())), nil
 	})
-	route(s, "GET /v1/treaty", Readers, "Read a treaty", s.terms)
-	route(s, "GET /v1/vocabulary", Members, "Read the treaty in force, as a device needs it", s.vocabulary)
+	route(s, "GET /v1/treaty", Readers.Reading(OwnView), "Read a treaty", s.terms)
+	route(s, "GET /v1/vocabulary", Members.Reading(OwnView), "Read the treaty in force, as a device needs it", s.vocabulary)
 }
 
 type vocabularyQuery struct {

@@ -7,7 +7,7 @@ import (
 )
 
 func (s *Server) routeWebhooks() {
-	route(s, "GET /v1/webhooks", Operators, "List the webhooks, and how sending is going",
+	route(s, "GET /v1/webhooks", Operators.Reading(Refuses), "List the webhooks, and how sending is going",
 		func(ctx context.Context, _ *struct{}) (apitypes.Webhooks, error) {
 			hooks, err := s.Webhooks.List(ctx)
 			return apitypes.Webhooks{Webhooks: hooks}, err

@@ -16,12 +16,12 @@ import (
 )
 
 func (s *Server) routeWrites() {
-	route(s, "GET /v1/time", Members, "Read the network's time, and get a time token", s.time)
+	route(s, "GET /v1/time", Members.Reading(OwnView), "Read the network's time, and get a time token", s.time)
 
 	// This route decodes for itself, so that one bad row cannot sink a batch. It is
 	// described from the types that it decodes into.
 	const pattern = "POST /v1/observations"
-	op := operation(pattern, Writers, "Save a batch of observations")
+	op := s.operation(pattern, Writers, "Save a batch of observations")
 	op.RequestBody = &huma.RequestBody{Required: true, Content: map[string]*huma.MediaType{
 		jsonType: media[intake.Batch](s), intake.CompactType: binaryMedia(),
 	}}
@@ -54,7 +54,7 @@ func (s *Server) time(ctx context.Context, in *struct{}) (apitypes.Time, error) 
 }
 
 func (s *Server) write(w http.ResponseWriter, r *http.Request) error {
-	source, err := s.authorize(r, Writers)
+	source, err := s.authorize(w, r, Writers)
 	if err != nil {
 		return err
 	}

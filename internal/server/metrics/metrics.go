@@ -25,9 +25,9 @@ func Mount(s *httpapi.Server, dir string) {
 			registry.MustRegister(gather()...)
 			return promhttp.HandlerFor(registry, promhttp.HandlerOpts{})
 		})
-		s.Mux.Handle("GET "+path, s.Guard(httpapi.Readers, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		s.Handle("GET "+path, httpapi.Readers.Reading(httpapi.OwnView), http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			handler().ServeHTTP(w, r)
-		})))
+		}))
 	}
 	serve("/metrics", func() []prometheus.Collector {
 		return append(s.Meters(), collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),

@@ -93,7 +93,11 @@ func resources() []resource {
 func Mount(s *httpapi.Server) {
 	layers := &catalog{reader: s.Reader, treaty: func() *treaty.Treaty { return s.Board.State().Treaty() }, turn: semaphore.NewWeighted(1)}
 	for _, res := range resources() {
-		h := tokenAsPassword(s.Guard(httpapi.Readers, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		access := httpapi.Readers
+		if res.parameters == nil { // a GIS program opens these on its way to a stale layer
+			access = access.Reading(httpapi.OwnView)
+		}
+		h := tokenAsPassword(s.Guard("GET "+root+res.path, access, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			body, err := func() (any, error) {
 				leave, err := s.AdmitScan(r.Context())
 				if err != nil {
