@@ -246,7 +246,7 @@ func (r *reader) named(o Options) (areas []Area, warnings []string, err error) {
 		features[i]++
 	}
 	for i := range areas {
-		a, b := &areas[i], areas[i].Polygons.Bound()
+		a, b := &areas[i], geometry.BoundOf(areas[i].Polygons)
 		a.BBox, a.Vertices = [4]float64{b.Left(), b.Bottom(), b.Right(), b.Top()}, verticesOf(a.Polygons)
 		if features[i] > 1 && o.Name == "" {
 			warnings = append(warnings, fmt.Sprintf("%d features are named %q, and are taken as parts of one area", features[i], a.Name))

@@ -39,6 +39,25 @@ func partsOf(g orb.Geometry) (all parts) {
 	return all
 }
 
+// BoundOf returns the least box that holds a geometry that Parse gave. A polygon's own Bound holds only its first ring.
+func BoundOf(g orb.Geometry) orb.Bound {
+	bound := g.Bound()
+	for _, area := range partsOf(g).areas {
+		for _, r := range area[1:] {
+			bound = bound.Union(r.Bound())
+		}
+	}
+	return bound
+}
+
+// encloses reports whether an odd number of a polygon's rings enclose a point.
+func encloses(area orb.Polygon, p orb.Point) (odd bool) {
+	for _, r := range area {
+		odd = odd != planar.RingContains(r, p)
+	}
+	return odd
+}
+
 // anchor returns the point that stands for a geometry, and lies on it: inside its
 // largest area, or else halfway along its longest line, or else its most central point.
 func (all parts) anchor() orb.Point {

@@ -53,19 +53,26 @@ func cutLine(path []orb.Point) []orb.LineString {
 	return slices.DeleteFunc(lines, func(l orb.LineString) bool { return len(l) < 2 })
 }
 
-// cutPolygon returns a polygon's parts on either side of the antimeridian.
+// cutPolygon returns a polygon's parts on either side of the antimeridian. If its later rings are not
+// all holes in the first, they stay together as one part, whose inside is what an odd number of them enclose.
 func cutPolygon(rings []orb.Ring) (parts []orb.Polygon) {
 	var bounds []orb.Bound
 	for _, outer := range cutRing(rings[0]) {
 		parts, bounds = append(parts, orb.Polygon{outer}), append(bounds, outer.Bound())
 	}
+	var outlying orb.Polygon
 	for _, hole := range rings[1:] {
 		for _, piece := range cutRing(hole) {
-			middle := piece.Bound().Center()
-			if i := slices.IndexFunc(bounds, func(b orb.Bound) bool { return b.Contains(middle) }); i >= 0 {
+			box := piece.Bound()
+			if i := slices.IndexFunc(bounds, func(b orb.Bound) bool { return b.Union(box) == b }); i >= 0 {
 				parts[i] = append(parts[i], piece)
+			} else {
+				outlying = append(outlying, piece)
 			}
 		}
+	}
+	if outlying != nil {
+		return []orb.Polygon{slices.Concat(append(parts, outlying)...)}
 	}
 	return parts
 }

@@ -105,6 +105,7 @@ func (g *grid) findShape(p Place, found []int) []int {
 	g.eachCell(bound, func(cell int) { near = append(near, g.at(cell)...) })
 	slices.Sort(near)
 	var shape *parts // unpacked only if its point does not answer
+	var figures []*figure
 	for _, i := range slices.Compact(near) {
 		polygon, region := g.polygons[i], g.regions[i]
 		if endsWith(found, region) || !polygon.bound.Intersects(bound) {
@@ -113,8 +114,9 @@ func (g *grid) findShape(p Place, found []int) []int {
 		inside := polygon.contains(p.Point)
 		if !inside && shape == nil {
 			shape = new(partsOf(p.Shape.Geometry()))
+			figures = figuresOf(*shape)
 		}
-		if inside || polygon.touches(shape) {
+		if inside || slices.ContainsFunc(shape.points, polygon.contains) || slices.ContainsFunc(figures, polygon.touches) {
 			found = append(found, region)
 		}
 	}

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/paulmach/orb"
-	"github.com/paulmach/orb/planar"
 )
 
 // A Box is an area of the globe between two meridians and two parallels, with its
@@ -71,7 +70,7 @@ func (p Place) Within(rectangle orb.Bound) (orb.Point, bool) {
 	}
 	all := partsOf(p.Shape.Geometry())
 	for _, area := range all.areas {
-		if planar.PolygonContains(area, rectangle.Center()) {
+		if encloses(area, rectangle.Center()) {
 			return rectangle.Center(), true
 		}
 		// Otherwise the area can reach the rectangle only with an edge. Cutting a hollow

@@ -24,7 +24,8 @@ type object struct {
 // empty parts, and parts that lie wholly at 0,0, which is what a device sends when
 // it has no fix. If that leaves nothing, it returns nil and no error.
 //
-// What crosses the antimeridian is cut there, as section 3.1.9 asks.
+// What crosses the antimeridian is cut there, as section 3.1.9 asks. A polygon keeps all its rings, in whatever
+// order they come, and its inside is what an odd number of them enclose.
 func Parse(text string) (orb.Geometry, error) {
 	var o object
 	if json.Unmarshal([]byte(text), &o) != nil {
@@ -127,8 +128,9 @@ func position(v any) ([]orb.Point, error) {
 	if !hasLon || !hasLat {
 		return nil, errors.New("a position must be [longitude, latitude], in numbers")
 	}
-	if p := (orb.Point{lon, lat}); world.Contains(p) {
-		return []orb.Point{p}, nil
+	const rounding = 1e-9 // a tenth of a millimetre
+	if world.Pad(rounding).Contains(orb.Point{lon, lat}) {
+		return []orb.Point{{min(max(lon, -180), 180), min(max(lat, -90), 90)}}, nil
 	}
 	return nil, fmt.Errorf("[%v, %v] is not [longitude, latitude] in degrees", lon, lat)
 }

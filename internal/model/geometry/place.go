@@ -51,7 +51,7 @@ type Shape string
 const boundSize = 4 * 8
 
 func shapeOf(g orb.Geometry) Shape {
-	packed, _ := binary.Append(nil, binary.LittleEndian, g.Bound()) // a bound has a fixed size
+	packed, _ := binary.Append(nil, binary.LittleEndian, BoundOf(g)) // a bound has a fixed size
 	all, sorts := partsOf(g), Sort(0)
 	if all.lines != nil {
 		sorts |= Lines

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/paulmach/orb"
-	"github.com/paulmach/orb/planar"
 )
 
 // A Region is an area with its boundary, indexed so that testing a point reads only a few of its edges.
@@ -26,23 +25,24 @@ func PolygonsOf(g orb.Geometry) orb.MultiPolygon { return partsOf(g).areas }
 type slabs struct {
 	bound     orb.Bound
 	points    []orb.Point // of every ring
+	rings     []orb.Ring  // the same points
 	raster    *raster
 	perDegree float64
 	buckets   // of edges, each named by the point at which it ends
 }
 
 func slabsOf(p orb.Polygon) slabs {
-	s := slabs{bound: p.Bound()}
+	s := slabs{bound: BoundOf(p), points: slices.Concat(p...)}
 	var edges []int32
-	climb := 0.0
+	climb, start := 0.0, 0
 	for _, ring := range p {
 		for i := 1; i < len(ring); i++ {
-			edges, climb = append(edges, int32(len(s.points)+i)), climb+math.Abs(ring[i].Lat()-ring[i-1].Lat())
+			edges, climb = append(edges, int32(start+i)), climb+math.Abs(ring[i].Lat()-ring[i-1].Lat())
 		}
-		s.points = append(s.points, ring...)
+		s.rings, start = append(s.rings, s.points[start:start+len(ring)]), start+len(ring)
 	}
-	// A band is as high as the mean edge, so there are at most three entries for each edge, whatever the shape.
-	if s.perDegree = float64(len(edges)) / climb; math.IsInf(s.perDegree, 0) {
+	// A band is at least as high as the mean edge, so there are at most three entries and one band for each edge, whatever the shape.
+	if s.perDegree = float64(len(edges)) / max(climb, s.bound.Top()-s.bound.Bottom()); math.IsInf(s.perDegree, 0) {
 		s.perDegree = 0
 	}
 	s.buckets = bucketsOf(s.band(s.bound.Top())+1, func(put func(int, int32)) {
@@ -96,8 +96,8 @@ func side(a, b, p orb.Point) float64 {
 	return float64((b[0]-a[0])*(p[1]-a[1])) - float64((b[1]-a[1])*(p[0]-a[0]))
 }
 
-// meets reports whether a path begins in the polygon or reaches its boundary.
-func (s *slabs) meets(path []orb.Point) bool {
+// crosses reports whether a path reaches any of the edges.
+func (s *slabs) crosses(path orb.Ring) bool {
 	for i := 1; i < len(path); i++ {
 		p, q := path[i-1], path[i]
 		box := p.Bound().Extend(q)
@@ -110,15 +110,43 @@ func (s *slabs) meets(path []orb.Point) bool {
 			}
 		}
 	}
-	return s.contains(path[0])
+	return false
 }
 
-func (s *slabs) touches(shape *parts) bool {
-	return slices.ContainsFunc(shape.points, s.contains) ||
-		slices.ContainsFunc(shape.lines, func(l orb.LineString) bool { return s.meets(l) }) ||
-		slices.ContainsFunc(shape.areas, func(p orb.Polygon) bool {
-			return slices.ContainsFunc(p, func(r orb.Ring) bool { return s.meets(r) }) || planar.PolygonContains(p, s.points[0])
-		})
+// A figure is one line or polygon of a place. It is indexed when it first meets a polygon.
+type figure struct {
+	paths  orb.Polygon
+	filled bool
+	index  *slabs
+}
+
+func figuresOf(shape parts) (all []*figure) {
+	for _, l := range shape.lines {
+		all = append(all, &figure{paths: orb.Polygon{orb.Ring(l)}})
+	}
+	for _, area := range shape.areas {
+		all = append(all, &figure{paths: area, filled: true})
+	}
+	return all
+}
+
+// touches walks the edges of whichever has fewer, so that one long outline costs little for each of many small areas.
+func (s *slabs) touches(f *figure) bool {
+	if s.holdsAStart(f.paths) {
+		return true
+	}
+	if f.index == nil {
+		f.index = new(slabsOf(f.paths))
+	}
+	fewer, more := s, f.index
+	if len(fewer.points) > len(more.points) {
+		fewer, more = more, fewer
+	}
+	return s.bound.Intersects(f.index.bound) && (f.filled && f.index.holdsAStart(s.rings) || slices.ContainsFunc(fewer.rings, more.crosses))
+}
+
+func (s *slabs) holdsAStart(paths []orb.Ring) bool {
+	return slices.ContainsFunc(paths, func(path orb.Ring) bool { return s.contains(path[0]) })
 }
 
 // buckets are numbered lists that lie end to end.

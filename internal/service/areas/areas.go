@@ -12,6 +12,7 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"strings"
 	"sync/atomic"
 
 	"example.org/entente/internal/base/wire"
@@ -35,6 +36,9 @@ type area struct {
 type catalogue struct {
 	*registers.Contents
 	areas map[string]area
+
+	withCommas map[string]string // the keys of names that have commas, by their items
+	mostItems  int               // of any such name
 }
 
 // A Service is one store's way to its network's areas. It is safe for concurrent use.
@@ -60,13 +64,16 @@ func (s *Service) read(ctx context.Context, stale bool) (*catalogue, error) {
 	if last := s.last.Load(); err != nil || last != nil && last.Contents == contents {
 		return last, err
 	}
-	c := &catalogue{contents, map[string]area{}}
+	c := &catalogue{Contents: contents, areas: map[string]area{}, withCommas: map[string]string{}}
 	for key, e := range contents.Entries {
 		var a area
 		if err := wire.Unmarshal(e.Value, &a); err != nil {
 			return nil, fmt.Errorf("read area %q: %w", key, err)
 		}
 		c.areas[key] = a
+		if items := picture.Items(a.Name); len(items) > 1 {
+			c.withCommas[foldItems(items)], c.mostItems = max(key, c.withCommas[foldItems(items)]), max(c.mostItems, len(items))
+		}
 	}
 	s.last.Store(c)
 	return c, nil
@@ -168,16 +175,31 @@ func (c *catalogue) keysIn(list string) (keys []string, _ error) {
 	if _, whole := c.areas[record.Fold(list)]; whole || len(names) == 0 {
 		names = []string{list}
 	}
-	for _, name := range names {
-		key := record.Fold(name)
-		if _, held := c.areas[key]; !held {
-			return nil, fmt.Errorf("%w: area: none of this network's %d areas is named %+.100q", rpc.ErrRefused, len(c.areas), name)
+	for len(names) > 0 {
+		key, taken := c.leading(names)
+		if taken == 0 {
+			return nil, fmt.Errorf("%w: area: none of this network's %d areas is named %+.100q", rpc.ErrRefused, len(c.areas), names[0])
 		}
-		keys = append(keys, key)
+		keys, names = append(keys, key), names[taken:]
 	}
 	slices.Sort(keys)
 	return slices.Compact(keys), nil
 }
+
+// leading returns the area whose name takes up the most of the first items of a list, since a name may have commas.
+func (c *catalogue) leading(items []string) (key string, taken int) {
+	for taken = min(len(items), c.mostItems); taken > 1; taken-- {
+		if key, held := c.withCommas[foldItems(items[:taken])]; held {
+			return key, taken
+		}
+	}
+	if key = record.Fold(items[0]); c.areas[key].Digest == "" {
+		return "", 0
+	}
+	return key, 1
+}
+
+func foldItems(items []string) string { return record.Fold(strings.Join(items, ",")) }
 
 // Index makes an atlas that came from another store ready for use.
 func (s *Service) Index(ctx context.Context, atlas *geometry.Atlas) error {
