@@ -10,6 +10,7 @@ import (
 	"example.org/entente/internal/format/column"
 	"example.org/entente/internal/format/tabular"
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/service/query"
 )
 
@@ -44,7 +45,11 @@ func (l *lineWriter) add(run []record.Record) error {
 func (l *lineWriter) flush(left int) error {
 	if len(l.runs) > 0 {
 		done := make(chan encodedLines, 1)
-		go func(runs [][]record.Record, records int) { done <- encodeLines(runs, records) }(l.runs, l.records)
+		go func(runs [][]record.Record, records int) {
+			if err := host.Contain(func() error { done <- encodeLines(runs, records); return nil }); err != nil {
+				done <- encodedLines{err: err}
+			}
+		}(l.runs, l.records)
 		l.runs, l.records, l.size, l.pending = nil, 0, 0, append(l.pending, done)
 	}
 	for ; len(l.pending) > left; l.pending = l.pending[1:] {

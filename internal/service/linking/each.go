@@ -1,6 +1,7 @@
 package linking
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"runtime"
@@ -12,6 +13,7 @@ import (
 
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/store"
 )
 
@@ -51,12 +53,16 @@ func sharesOf(ids int) int {
 
 // inShares divides the numbers below n into shares, and works on those at once.
 func inShares(n, shares int, work func(share, from, to int)) {
-	var others sync.WaitGroup
-	for share := 1; share < shares; share++ {
-		others.Go(func() { work(share, n*share/shares, n*(share+1)/shares) })
+	one := func(share int) func() error {
+		return host.Contained(func() error { work(share, n*share/shares, n*(share+1)/shares); return nil })
 	}
-	work(0, 0, n/shares)
-	others.Wait()
+	var others errgroup.Group
+	for share := 1; share < shares; share++ {
+		others.Go(one(share))
+	}
+	if err := cmp.Or(one(0)(), others.Wait()); err != nil {
+		panic(err) // in the caller, which contains it
+	}
 }
 
 // eachPartition returns a query that answers each partition's question by itself.
@@ -68,13 +74,13 @@ func eachPartition[Q, A any](name string, answer func(context.Context, store.Sha
 			g := workGroup()
 			answers := make(byPartition[A], len(shards))
 			for _, shard := range shards {
-				g.Go(func() error {
+				g.Go(host.Contained(func() error {
 					a, err := answer(ctx, shard, asked[shard.Partition])
 					mu.Lock()
 					defer mu.Unlock()
 					answers[shard.Partition] = a
 					return err
-				})
+				}))
 			}
 			return answers, g.Wait()
 		},

@@ -3,6 +3,7 @@ package linking
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -11,6 +12,7 @@ import (
 	"example.org/entente/internal/base/wire"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/verdict"
+	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/platform/rpc"
 	"example.org/entente/internal/storage/picture"
 	"example.org/entente/internal/store"
@@ -73,7 +75,12 @@ func (s *Service) CatchUp(ctx context.Context, shards []store.Shard, packed []by
 // the same time then share one pass, where each would otherwise have to judge all that changed during the one before.
 func (s *Service) catchUp(ctx context.Context, done func(), shards []store.Shard, c *cut) error {
 	began := time.Now()
-	held, err := s.findDirty(ctx, shards, c)
+	var held map[record.Partition]*picture.Partition
+	find := func() (err error) {
+		held, err = s.findDirty(ctx, shards, c)
+		return err
+	}
+	err := s.orStartOver(find)
 	upsets, finding := s.upsets, time.Since(began)
 	if done(); err == nil {
 		done, err = s.takeTurn(ctx)
@@ -83,23 +90,41 @@ func (s *Service) catchUp(ctx context.Context, done func(), shards []store.Shard
 	}
 	defer done()
 	if s.upsets != upsets {
-		held, err = s.findDirty(ctx, shards, c)
+		err = s.orStartOver(find)
 	}
 	dirty := s.queued()
 	if began = time.Now(); err == nil {
-		err = s.amendDirty(ctx, c, held, batchFor(shards[0].Memory(), len(held)))
+		err = s.orStartOver(func() error { return s.amendDirty(ctx, c, held, batchFor(shards[0].Memory(), len(held))) })
 	}
 	g := workGroup()
 	for i := 0; err == nil && i < len(shards); i++ {
-		g.Go(func() error {
+		g.Go(host.Contained(func() error {
 			return shards[i].Picture.Amend(s.parts[shards[i].Partition].generation, nil, s.policy, true)
-		})
+		}))
 	}
 	err = cmp.Or(err, g.Wait())
 	if took := time.Since(began); finding+took > time.Second {
 		s.store.Log.Info("judged linked ids for lists", "ids", dirty, "finding", finding.Round(time.Millisecond), "judging", took.Round(time.Millisecond), "error", err)
 	}
 	return outOfDate(err)
+}
+
+// orStartOver does work that holds the turn. If that panics, the next reader adopts every partition anew.
+func (f *follower) orStartOver(work func() error) error {
+	err := host.Contain(work)
+	if errors.Is(err, host.ErrPanicked) {
+		for p := range f.parts {
+			f.disown(&f.parts[p])
+		}
+	}
+	return err
+}
+
+func (f *follower) disown(part *followed) {
+	part.own = false
+	part.forgetDirty()
+	f.soilDependentsIn(part) // they may rest on claims that were never saved
+	f.upsets++
 }
 
 func (f *follower) queued() (ids int) {
@@ -140,10 +165,7 @@ func (s *Service) adopt(asked []store.Shard) map[record.Partition]*picture.Parti
 	for p := range s.parts {
 		part := &s.parts[p]
 		if now := held[part.partition]; now == nil && part.own {
-			part.own = false
-			part.forgetDirty()
-			s.soilDependentsIn(part) // they may rest on claims that were never saved
-			s.upsets++
+			s.disown(part)
 		} else if now != nil && (!part.own || part.generation != now.Generation()) {
 			part.own, part.generation, part.seen, part.mark, grown = true, now.Generation(), version{}, picture.Watermark{}, true
 			s.upsets++

@@ -13,6 +13,7 @@ import (
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/geometry"
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/store"
 )
 
@@ -91,7 +92,11 @@ func (s *Service) batch(ctx context.Context, shard store.Shard, w When, after Po
 		defer func() { <-c.workers }()
 		defer shard.Reserve(ctx)()
 		began := time.Now()
-		all, err := s.compare(ctx, shard, w)
+		var all []Change
+		err := host.Contain(func() (err error) {
+			all, err = s.compare(ctx, shard, w)
+			return err
+		})
 		c.fill(e, all, err, share, time.Since(began))
 	}()
 	return b

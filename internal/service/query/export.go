@@ -13,6 +13,7 @@ import (
 
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/platform/rpc"
 	"example.org/entente/internal/storage/picture"
 	"example.org/entente/internal/store"
@@ -174,13 +175,13 @@ func ahead[Page any](ctx context.Context, parts []record.Partition, yield func(P
 			if err := send(ctx, queue, pages); err != nil {
 				return err
 			}
-			group.Go(func() error {
+			group.Go(host.Contained(func() error {
 				err := fetch(ctx, p, func(page Page) error { return send(ctx, pages, page) })
 				if err == nil {
 					close(pages) // only then, so that nothing is yielded past a gap
 				}
 				return err
-			})
+			}))
 		}
 		return nil
 	})

@@ -23,6 +23,7 @@ import (
 
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/service/areas"
 	"example.org/entente/internal/service/assignments"
 	"example.org/entente/internal/service/linking"
@@ -102,24 +103,25 @@ func newSurvey[Req, Part any](name string, scan func(Req, iter.Seq[store.Shard])
 		var workers errgroup.Group
 		for worker := range parts {
 			untaken := func(yield func(store.Shard) bool) {
-				for more := len(shards) > 0; more && (worker == 0 || surveyors.Load() <= int64(cores)); {
-					release := func() {}
+				next := func() bool {
 					if worker > 0 {
-						release = shards[0].Reserve(unfinished)
+						defer shards[0].Reserve(unfinished)()
 					}
 					i := taken.Add(1)
-					more = i <= int64(len(shards)) && ctx.Err() == nil && yield(shards[i-1])
-					if release(); !more {
+					return i <= int64(len(shards)) && ctx.Err() == nil && yield(shards[i-1])
+				}
+				for more := len(shards) > 0; more && (worker == 0 || surveyors.Load() <= int64(cores)); {
+					if more = next(); !more {
 						finish()
 					}
 				}
 			}
-			workers.Go(func() (err error) {
+			workers.Go(host.Contained(func() (err error) {
 				surveyors.Add(1)
 				defer surveyors.Add(-1)
 				parts[worker], err = scan(req, untaken)
 				return err
-			})
+			}))
 		}
 		err := cmp.Or(workers.Wait(), ctx.Err())
 		return join(req, parts), err

@@ -76,8 +76,14 @@ func (s *sender) run(ctx context.Context) {
 			}
 			continue
 		}
-		var err error
-		if wait, err = s.step(ctx); err != nil && ctx.Err() == nil {
+		err := host.Contain(func() (err error) {
+			wait, err = s.step(ctx)
+			return err
+		})
+		if errors.Is(err, host.ErrPanicked) {
+			s.pending, s.account = nil, newAccount(s.hook) // and reads again what has been sent
+		}
+		if err != nil && ctx.Err() == nil {
 			s.service.store.Log.Warn("webhook failed", "hook", s.hook.Name, "error", err)
 		}
 		wait = max(wait, s.outcome(err))
