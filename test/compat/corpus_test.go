@@ -49,6 +49,9 @@ func TestUpgradedNetworksGoOnWhereTheyStopped(t *testing.T) {
 		// The carried file loads, and then the link brings the rest.
 		s.expect(`entente carry import for-norvale.entente && entente why bridge/51`, "closed (SETTLED", "patrol")
 		check(t, s.lab.Fault(t.Context(), "heal"))
+		if s.release == "cfa23309" { // whose Tessaly keeps a kind to itself
+			s.expect(`entente share set lab/networks/tessaly --kind substation --with all`)
+		}
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
 		must(s.lab.Agreement(ctx, s.lab.Select("", lab.Store)))(t)

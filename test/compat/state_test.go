@@ -1,0 +1,29 @@
+package compat
+
+import (
+	"testing"
+
+	"example.org/entente/internal/testkit/lab/labtest"
+	"example.org/entente/internal/testkit/ownprocess"
+)
+
+// Earlier releases had none of this state.
+func TestLinksAreasMarksAndSharingRulesOutliveAnUpgrade(t *testing.T) {
+	t.Parallel()
+	labtest.Install(t)
+	ownprocess.WithOwnPorts(t, func() {
+		s := copySite(t, "corpus", "cfa23309")
+		s.start()
+		s.expect(`entente same list bridge/n60`, "bridge/t60", "agreed")
+		s.expect(`entente why bridge/n60 status`, "closed (SETTLED", "duty-officer")
+		s.expect(`entente why bridge/n61 status && entente same list bridge/n61`, "open (", "disputed")
+		s.expect(`entente share list lab/networks/norvale && ! entente why substation/3`, "substation", "nobody")
+		s.expect(`entente why --network tessaly substation/3`, "down (SETTLED")
+		s.expect(`! entente area list | grep Former && ! entente webhook list | grep former`)
+		s.expect(`entente export --area Coast`, "road/70")
+
+		// That release saved Lakeside, and then could not index it.
+		s.expect(`entente carry import for-norvale.entente && entente export --area Lakeside && entente queue list`, "bridge/51", "bridge/40")
+		s.expect(`entente area remove Lakeside && ! entente area list | grep Lakeside`)
+	})
+}
