@@ -13,6 +13,7 @@ import (
 	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/platform/schedlag"
 	"example.org/entente/internal/storage/logstore"
+	"example.org/entente/internal/storage/segfile"
 )
 
 var (
@@ -45,6 +46,8 @@ func (s *Store) runUpkeep() {
 	for wait := time.Duration(0); host.Pause(s.ctx, wait, nil); {
 		worked, err := u.step()
 		switch {
+		case errors.Is(err, segfile.ErrUnreadable):
+			wait = time.Second
 		case err != nil:
 			s.standing.NoteRefusal(err)
 			wait = 2 * time.Second

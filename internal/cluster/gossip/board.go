@@ -65,7 +65,10 @@ func Open(c Config) (*Board, error) {
 	var stored []metadata.Document
 	if c.Disk != nil {
 		b.file = &file{disk: c.Disk}
-		stored, b.damage = b.file.read()
+		var err error
+		if stored, b.damage, err = b.file.read(); err != nil {
+			return nil, fmt.Errorf("open board: %w", err)
+		}
 	}
 	// What was stored comes first, so that it stands against any rival.
 	state, err := metadata.Build(c.Identity.Anchor(), stored...)

@@ -3,6 +3,7 @@ package gossip
 import (
 	"crypto/sha256"
 	"errors"
+	"fmt"
 	"hash"
 	"io/fs"
 	"os"
@@ -61,13 +62,17 @@ type file struct {
 }
 
 // read returns the documents, and describes the damage if any that was saved may be gone.
-func (f *file) read() (docs []metadata.Document, damage string) {
+// A failed read is no damage: the file would be written over, and may be the last to have a document.
+func (f *file) read() (docs []metadata.Document, damage string, _ error) {
 	text, err := host.ReadFile(f.disk, FileName)
 	saved, extentErr := host.ReadFile(f.disk, ExtentFile)
+	for _, err := range []error{err, extentErr} {
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, "", fmt.Errorf("the file %s or %s cannot be read: %w", FileName, ExtentFile, err)
+		}
+	}
 	docs = trust.Split(text)
 	switch {
-	case err != nil && !errors.Is(err, fs.ErrNotExist):
-		damage = "cannot be read: " + err.Error()
 	case errors.Is(extentErr, fs.ErrNotExist):
 		// The store is new, or was last run by a release that kept no extents.
 		if slices.ContainsFunc(docs, func(doc metadata.Document) bool { _, err := doc.Open(); return err != nil }) {
@@ -75,7 +80,7 @@ func (f *file) read() (docs []metadata.Document, damage string) {
 		} else if f.extents.Any = []extent{{0, sha256.New().Sum(nil)}}; len(docs) == 0 && f.hasRun() {
 			damage = "is missing"
 		}
-	case extentErr != nil || wire.Unmarshal(saved, &f.extents) != nil || f.extents.Format != extentFormat:
+	case wire.Unmarshal(saved, &f.extents) != nil || f.extents.Format != extentFormat:
 		damage = "cannot be checked, as " + ExtentFile + " is damaged"
 	case !slices.ContainsFunc(f.extents.Any, func(e extent) bool { return e.begins(text) }):
 		damage = "is damaged, cut short or missing, or " + ExtentFile + " is damaged"
@@ -85,12 +90,15 @@ func (f *file) read() (docs []metadata.Document, damage string) {
 	if f.extents.Damaged = damage != ""; damage != "" {
 		damage = "the file " + FileName + " " + damage
 	}
-	return docs, damage
+	return docs, damage, nil
 }
 
 // DamageOn says what Board.Damage would, of a store that is not running.
 func DamageOn(disk host.Disk) string {
-	_, damage := (&file{disk: disk}).read()
+	_, damage, err := (&file{disk: disk}).read()
+	if err != nil {
+		return err.Error()
+	}
 	return damage
 }
 

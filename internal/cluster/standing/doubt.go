@@ -56,7 +56,7 @@ func (st *Standing) doubtDisk(life frontier.Life) {
 
 // forget voids what rested on a replica's holdings.
 func (st *Standing) forget(p record.Partition) {
-	st.undeclared[p], st.dirty = nil, true
+	st.undeclared[p], st.setAside[p], st.dirty = nil, false, true
 	st.losses[p]++
 	for _, points := range st.Imports {
 		points[p] = watermark.Point{}
@@ -71,8 +71,10 @@ func (st *Standing) forget(p record.Partition) {
 func (st *Standing) Lose(p record.Partition, err error) {
 	st.mu.Lock()
 	st.Incarnation.Losses++
+	onlyThis := st.setAside[p] || !st.replicas.Durable().Recovering[p]
 	st.replicas.Suspect(p)
 	st.forget(p)
+	st.setAside[p] = onlyThis && st.ledger != nil // before Load, nothing is known of the replica
 	st.mu.Unlock()
 	st.noteDamage(fmt.Errorf("partition %d: %w", p, err))
 }

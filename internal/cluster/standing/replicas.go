@@ -89,7 +89,7 @@ func (st *Standing) Gained(l peers.Layout) (set record.PartitionSet) {
 
 // Hear notes a source for a partition, if one is named, and takes the replica as far toward ready as its sources allow.
 func (st *Standing) Hear(l peers.Layout, p record.Partition, losses int, name string, source replica.Source) {
-	broken := st.ledger.Broken(p)
+	broken, regained := st.ledger.Broken(p), st.ledger.Regained(p)
 	replicas := &st.replicas
 	st.mu.Lock()
 	defer st.mu.Unlock()
@@ -105,7 +105,7 @@ func (st *Standing) Hear(l peers.Layout, p record.Partition, losses int, name st
 		// And the documents that it has been given must outlast a restart, as its word will.
 		switch coverage, state := replicas.Coverage(l, st.Identity.Node, p), st.Board.State(); {
 		case coverage == replica.Pending:
-		case coverage == replica.Lost && !declared(state, DiskName(st.Identity.Node, st.Incarnation), p):
+		case coverage == replica.Lost && (!st.setAside[p] || !regained) && !declared(state, DiskName(st.Identity.Node, st.Incarnation), p):
 			st.undeclared[p] = st.lossOf(st.Identity.Node, p)
 		case state == st.Board.Saved():
 			replicas.Recover(p)

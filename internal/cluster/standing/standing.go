@@ -41,6 +41,7 @@ type Board interface {
 type Ledger interface {
 	Save(notes func() []byte) error
 	Broken(p record.Partition) bool
+	Regained(p record.Partition) bool
 	Mark() logstore.Mark
 	Reached(m logstore.Mark) bool
 }
@@ -76,6 +77,8 @@ type Standing struct {
 	// Whatever was concluded under an earlier count is void.
 	losses  [record.Partitions]int
 	changed host.Signal
+	// setAside marks the replicas that are in doubt only for what the ledger has set aside in this life.
+	setAside record.PartitionSet
 
 	caughtAt time.Time // when a clue showed the disk to be old, until a peer too has noticed
 

@@ -27,6 +27,7 @@ type disk struct {
 func (d *disk) State() *metadata.State         { return d.network.State }
 func (d *disk) Saved() *metadata.State         { return d.network.State }
 func (d *disk) Save(notes func() []byte) error { d.notes = notes(); return nil }
+func (*disk) Regained(record.Partition) bool   { return false }
 func (*disk) Broken(record.Partition) bool     { return false }
 func (*disk) Mark() logstore.Mark              { return logstore.Mark{Life: 1, End: 10} }
 func (*disk) Reached(m logstore.Mark) bool     { return m.End <= 10 }

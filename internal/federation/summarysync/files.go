@@ -94,7 +94,7 @@ func (fs *files) read(at place) (*Piece, error) {
 	return p, err
 }
 
-// load yields the pieces of the live files, oldest first. Whatever cannot be read is left for the peers to make up.
+// load yields the pieces of the live files, oldest first. Whatever is damaged is left for the peers to make up.
 func (fs *files) load(yield func(*Piece, place)) error {
 	names, err := fs.disk.List()
 	for _, name := range names {
@@ -102,7 +102,10 @@ func (fs *files) load(yield func(*Piece, place)) error {
 		if _, err := fmt.Sscanf(name, livePrefix+"%x", &number); err != nil || name != fmt.Sprintf("%s%016x", livePrefix, number) {
 			continue
 		}
-		all, _ := host.ReadFile(fs.disk, name)
+		all, err := host.ReadFile(fs.disk, name)
+		if err != nil {
+			return fmt.Errorf("read %s: %w", name, err)
+		}
 		f := &file{name: name, size: int64(len(all))}
 		fs.last = max(fs.last, number)
 		p, size, err := parse(all)

@@ -85,8 +85,10 @@ func Open(c Config) (*Holder, error) {
 	for _, f := range loaded {
 		h.files.use(f, -1)
 	}
-	h.loadShown()
-	return h, err
+	if err != nil {
+		return h, err
+	}
+	return h, h.loadShown()
 }
 
 // reload gives some pieces that were written together to the last chain that they extend, or else to a new one. That goes last.

@@ -1,7 +1,9 @@
 package summarysync
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 
 	"example.org/entente/internal/base/wire"
 	"example.org/entente/internal/model/record"
@@ -101,8 +103,11 @@ func (h *Holder) saveShown() error {
 }
 
 // loadShown may mark a chain that came after the one that was shown. That only keeps it longer.
-func (h *Holder) loadShown() {
-	b, _ := host.ReadFile(h.Disk, shownFile) // there may be none
+func (h *Holder) loadShown() error {
+	b, err := host.ReadFile(h.Disk, shownFile)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("read %s: %w", shownFile, err)
+	}
 	var keys []Key
 	_ = wire.Unmarshal(b, &keys) // another replica of the majority has the marks too
 	for _, key := range keys {
@@ -111,4 +116,5 @@ func (h *Holder) loadShown() {
 		}
 	}
 	h.unsavedShown.Store(false)
+	return nil
 }

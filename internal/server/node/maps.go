@@ -3,8 +3,8 @@ package node
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io/fs"
-	"slices"
 
 	"example.org/entente/internal/cluster/metadata"
 	"example.org/entente/internal/platform/host"
@@ -16,24 +16,24 @@ import (
 const MapsFile = "maps"
 
 // notedMaps returns the documents of a folder's MapsFile.
-func (c Config) notedMaps() []metadata.Document {
+func (c Config) notedMaps() ([]metadata.Document, error) {
 	if c.Folder == nil {
-		return nil
+		return nil, nil
 	}
 	text, err := host.ReadFile(c.Folder, MapsFile)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		c.Log.Warn("cannot read the maps that the folder has noted", "error", err)
+		return nil, fmt.Errorf("read the file %s of the node's folder, which may have revocations that its disk lacks: %w", MapsFile, err)
 	}
-	return trust.Split(text)
+	return trust.Split(text), nil
 }
 
-// noteMaps keeps a folder's MapsFile up to date.
-func (n *Node) noteMaps(c Config) {
+// noteMaps keeps a folder's MapsFile up to date, given all the documents that the folder had.
+func (n *Node) noteMaps(c Config, had []metadata.Document) {
 	if c.Folder == nil {
 		return
 	}
 	// A folder that knows as much already may well be read-only.
-	known, _ := metadata.Build(c.Identity.Anchor(), slices.Concat(c.Documents, c.notedMaps())...)
+	known, _ := metadata.Build(c.Identity.Anchor(), had...)
 	noted := trust.Join(known.StartingDocuments())
 	n.follow(func() {
 		text := trust.Join(n.Board.State().StartingDocuments())

@@ -48,10 +48,15 @@ func (n *Node) openStore(c Config) (err error) {
 	if err := standing.CheckOwner(c.Disk, c.Identity); err != nil {
 		return err
 	}
+	noted, err := c.notedMaps()
+	if err != nil {
+		return err
+	}
+	inFolder := slices.Concat(c.Documents, noted)
 	disk := host.Watch(c.Disk)
 	routes := route.New(c.Transport, c.Log)
 	if n.Board, err = gossip.Open(gossip.Config{
-		Identity: c.Identity, Documents: slices.Concat(c.Documents, c.notedMaps()), Disk: disk,
+		Identity: c.Identity, Documents: inFolder, Disk: disk,
 		Transport: c.Transport, Routes: routes, Seeds: c.Seeds, Log: c.Log, Alarms: n.Alarms,
 	}); err != nil {
 		return err
@@ -118,7 +123,7 @@ func (n *Node) openStore(c Config) (err error) {
 	n.follow(func() {
 		routes.SetGateways(addresses(n.Board.State(), func(m *placement.Map) []placement.Node { return m.Gateways }))
 	})
-	n.noteMaps(c)
+	n.noteMaps(c, inFolder)
 	n.run(routes.Run, n.Board.Run, n.Keeper.Run, n.API.Run, hooks.Run, n.Backups.Run)
 	n.run(monitor.Run, repairer.Run, reader.Links.Run)
 	n.run(func(ctx context.Context) { reader.Past.Run(ctx, n.API.Links) })

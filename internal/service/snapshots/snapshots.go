@@ -57,7 +57,7 @@ func (m *Memory) Register(home *http.ServeMux) {
 		if rpc.Caller(ctx).Role != trust.RoleStore {
 			return nil, fmt.Errorf("%w: only a store may ask about snapshots", rpc.ErrForbidden)
 		}
-		return m.held(l), nil
+		return m.held(l)
 	})
 }
 
@@ -81,7 +81,7 @@ func (m *Memory) Of(ctx context.Context, boot, issuer string) ([]Load, error) {
 			defer cancel()
 			var r reply
 			if name == m.store.Identity.Node {
-				r.loads = m.held(l)
+				r.loads, r.err = m.held(l)
 			} else {
 				r.loads, r.err = callExchange.Call(ctx, rpc.At(m.store.Transport, node.Name, node.Address), l)
 			}
@@ -100,24 +100,26 @@ func (m *Memory) Of(ctx context.Context, boot, issuer string) ([]Load, error) {
 	return all, nil
 }
 
-func (m *Memory) held(l Load) []Load {
+func (m *Memory) held(l Load) (_ []Load, err error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.loads == nil {
-		m.loads = m.read()
+		m.loads, err = m.read()
 	}
-	return slices.DeleteFunc(slices.Clone(m.loads), func(old Load) bool { return !old.sameFeed(l) })
+	return slices.DeleteFunc(slices.Clone(m.loads), func(old Load) bool { return !old.sameFeed(l) }), err
 }
 
 // read returns what the file holds.
-func (m *Memory) read() []Load {
+func (m *Memory) read() ([]Load, error) {
 	loads := []Load{}
 	text, err := host.ReadFile(m.store.Disk, fileName)
-	if err == nil {
-		err = json.Unmarshal(text, &loads)
+	if errors.Is(err, fs.ErrNotExist) {
+		return loads, nil
+	} else if err != nil {
+		return nil, fmt.Errorf("%w: read %s: %w", rpc.ErrUnavailable, fileName, err)
 	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		m.store.Log.Warn("cannot read which snapshots have been loaded", "file", fileName, "error", err)
+	if err := json.Unmarshal(text, &loads); err != nil {
+		m.store.Log.Warn("the note of which snapshots have been loaded is damaged", "file", fileName, "error", err)
 	}
-	return loads
+	return loads, nil
 }

@@ -1,7 +1,6 @@
 package logstore
 
 import (
-	"errors"
 	"slices"
 
 	"example.org/entente/internal/base/threshold"
@@ -32,9 +31,9 @@ func (l *Ledger) DiskBytes() (n int64) {
 }
 
 // Collect deletes pack files that are damaged or less than minLive full of
-// pieces, after moving those out. It reports whether it found any.
+// pieces, after moving those out. It keeps any in which a piece is set aside, and reports whether it found others.
 func (l *Ledger) Collect(minLive float64) (bool, error) {
-	if len(l.wasteful(minLive)) == 0 {
+	if l.releaseAside(); len(l.wasteful(minLive)) == 0 {
 		return false, nil
 	}
 	// Once the writers are out, every block in a closed file is a piece or never will be.
@@ -71,7 +70,7 @@ func (l *Ledger) wasteful(minLive float64) []uint32 {
 		}
 	}
 	slices.Sort(numbers)
-	return slices.Compact(numbers)
+	return slices.DeleteFunc(slices.Compact(numbers), l.faults.pins)
 }
 
 func (l *Ledger) evacuate(all []*piece, number uint32) error {
@@ -112,7 +111,7 @@ func (l *Ledger) evacuate(all []*piece, number uint32) error {
 func (l *Ledger) Scrub(p record.Partition) {
 	pieces, _ := l.contents(p, every)
 	for _, piece := range pieces {
-		_, _ = l.payload(piece) // damage is reported through Lost
+		_, _ = l.payload(piece) // a failure is reported through Lost or Unreadable
 	}
 }
 
@@ -120,43 +119,5 @@ func (l *Ledger) Scrub(p record.Partition) {
 // replica that holds another history of some log then shows it in its digest.
 func (l *Ledger) Audit(p record.Partition) error {
 	_, _, err := l.tally(p, func(t Tally) bool { return !t.Adopted })
-	return err
-}
-
-// Broken reports whether a partition's frontier still lists something unreadable.
-func (l *Ledger) Broken(p record.Partition) bool {
-	part := &l.partitions[p]
-	part.mu.Lock()
-	defer part.mu.Unlock()
-	return part.broken
-}
-
-// Mend rebuilds each broken partition from what can still be read, which leaves
-// the rest to be fetched from a peer like anything else that is lacking.
-func (l *Ledger) Mend() (err error) {
-	for p := range record.Partitions {
-		if p := record.Partition(p); l.Broken(p) {
-			err = errors.Join(err, l.mend(p))
-		}
-	}
-	return err
-}
-
-func (l *Ledger) mend(p record.Partition) error {
-	defer l.exclusive(p)()
-	var found holdings
-	for _, log := range l.clear(p) {
-		found.pieces, found.tail = append(found.pieces, log.pieces...), append(found.tail, log.tail...)
-	}
-	found.pieces = slices.DeleteFunc(found.pieces, func(p *piece) bool {
-		_, err := l.payload(p)
-		return errors.Is(err, segfile.ErrDamaged)
-	})
-	err := l.restore(found)
-	l.Lost(p, segfile.ErrDamaged)
-	part := &l.partitions[p]
-	part.mu.Lock()
-	defer part.mu.Unlock()
-	part.broken = err != nil
 	return err
 }

@@ -43,7 +43,7 @@ type Config struct {
 	// Busy waits for a core on which to unpack a large block.
 	Busy func(frontier.Lane) (done func())
 
-	// Lost is called when part of a partition turns out to be unreadable, and
+	// Lost is called when part of a partition turns out to be damaged or stays unreadable, and
 	// again when that part has been struck from the frontier.
 	Lost func(record.Partition, error)
 }
@@ -61,6 +61,7 @@ type Ledger struct {
 	unlisted, edits        atomic.Int64
 	changed                host.Signal
 	chronicles             chronicles
+	faults                 faults
 
 	lives     []Mark
 	lifeSaved atomic.Bool
@@ -85,7 +86,8 @@ type partition struct {
 	shelved    uint64 // rises whenever its pieces or their fences change
 	unjoined   unjoined
 	reckonings map[string]*reckoning // by origin
-	broken     bool                  // a piece could not be read
+	broken     bool                  // a piece has yet to be set aside
+	mended     bool                  // it has been broken in this life
 }
 
 func (l *Ledger) turn(log frontier.Log) chan struct{} {
@@ -138,8 +140,10 @@ func (l *Ledger) Lacks(spans ...frontier.Span) (out []frontier.Span) {
 // Edits returns a number that rises whenever there may be more to join or collect.
 func (l *Ledger) Edits() int64 { return l.edits.Load() }
 
-// Failing reports whether the disk has hung, or has just refused a write.
-func (l *Ledger) Failing() bool { return l.wal.Failing() || l.packs.Failing() }
+// Failing reports whether the disk has hung, has just refused a write, or gives nothing back.
+func (l *Ledger) Failing() bool {
+	return l.wal.Failing() || l.packs.Failing() || l.faults.outage.Load()
+}
 
 // Stuck reports whether a write that is under way has taken longer than d.
 func (l *Ledger) Stuck(d time.Duration) bool { return l.wal.Stuck(d) || l.packs.Stuck(d) }

@@ -138,12 +138,9 @@ func every(frontier.Log) bool { return true }
 func (l *Ledger) payload(p *piece) ([]byte, error) {
 	payload, err := l.packs.Read(*p.place.Load())
 	if errors.Is(err, segfile.ErrDamaged) {
-		part := &l.partitions[p.span.Log.Partition]
-		part.mu.Lock()
-		part.broken = true
-		part.mu.Unlock()
-		l.edits.Add(1)
-		l.Lost(p.span.Log.Partition, err)
+		l.noteBroken(p.span.Log.Partition, err)
+	} else if errors.Is(err, segfile.ErrUnreadable) {
+		l.faults.noteUnread(p, err)
 	}
 	return payload, err
 }

@@ -15,7 +15,7 @@ import (
 // state file's form. One that is old, spoiled or missing costs only time.
 const ManifestFile = "manifest"
 
-const manifestFormat = 2
+const manifestFormat = 3
 
 type manifest struct {
 	Packs segfile.Manifest // the bytes in which there is no piece but these
@@ -24,6 +24,8 @@ type manifest struct {
 	Tallies []Tally
 	// Things has an entry for each piece of each log in turn. Release 0.2.0 wrote none.
 	Things []thingSet
+	// Aside came with version 3.
+	Aside []asidePiece `cbor:",omitempty"`
 }
 
 type listedLog struct {
@@ -66,7 +68,7 @@ func (l *Ledger) Checkpoint() error {
 		l.raiseCrests()
 	}
 	// Once the writers are out, every block in these bytes is a piece or never will be.
-	m := manifest{Packs: l.packs.Manifest(nil)}
+	m := manifest{Packs: l.packs.Manifest(nil), Aside: l.faults.listAside()}
 	l.readers.wait()
 	for p := range l.partitions {
 		l.partitions[p].list(&m)

@@ -73,6 +73,7 @@ func Open(c Config) (*Ledger, Found, error) {
 	}
 	l.beginLife(saved.Lives)
 	l.unlist(listed, found)
+	l.faults.aside = slices.DeleteFunc(listed.Aside, func(a asidePiece) bool { return !l.packs.Passed(placeOf(a.Block)) })
 
 	// A killed process may have left files whose names are not yet durable.
 	var g errgroup.Group
@@ -97,7 +98,7 @@ func (l *Ledger) beginLife(lives []Mark) {
 	l.lives = append(lives[max(len(lives)-remembered, 0):], Mark{Life: l.Life})
 }
 
-// restore adds one partition's durable records, passing over damaged pieces.
+// restore adds one partition's durable records, and sets damaged pieces aside.
 func (l *Ledger) restore(h holdings) error {
 	slices.SortStableFunc(h.pieces, byPosition)
 	for _, p := range h.pieces {
@@ -107,6 +108,7 @@ func (l *Ledger) restore(h holdings) error {
 		if p.survey.Load() == nil {
 			b, err := l.read(p)
 			if errors.Is(err, segfile.ErrDamaged) {
+				l.faults.setAside(p)
 				continue
 			} else if err != nil {
 				return err

@@ -16,6 +16,9 @@ import (
 // ErrDamaged means that stored bytes are not what was written. Fetch them again from a peer.
 var ErrDamaged = errors.New("damaged")
 
+// ErrUnreadable means that the disk gave no bytes. They may be whole, and come at the next try.
+var ErrUnreadable = errors.New("unreadable")
+
 // A Place is where a frame lies.
 type Place struct{ Segment, Offset, Size uint32 }
 
@@ -156,15 +159,24 @@ func (s *Shelf) Read(at Place) ([]byte, error) {
 		return nil, fmt.Errorf("read %s: the file is closed", s.name(at.Segment))
 	}
 	b := make([]byte, at.Size)
-	if n, _ := seg.file.ReadAt(b, int64(at.Offset)); n == len(b) {
+	if n, err := seg.file.ReadAt(b, int64(at.Offset)); n == len(b) {
 		if payload, ok := readFrame(b, at); ok {
 			return payload, nil
 		}
+	} else if !errors.Is(err, io.EOF) {
+		return nil, fmt.Errorf("%s at byte %d: %w: %w", s.name(at.Segment), at.Offset, ErrUnreadable, err)
 	}
+	s.Condemn(at.Segment)
+	return nil, fmt.Errorf("%s at byte %d: %w", s.name(at.Segment), at.Offset, ErrDamaged)
+}
+
+// Condemn adds a segment to those that are Damaged. Nothing more is written to it.
+func (s *Shelf) Condemn(number uint32) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	seg.damaged = true
-	return nil, fmt.Errorf("%s at byte %d: %w", s.name(at.Segment), at.Offset, ErrDamaged)
+	if seg := s.segments[number]; seg != nil {
+		seg.damaged = true
+	}
 }
 
 // End returns a number that rises with each synced write, across restarts too.

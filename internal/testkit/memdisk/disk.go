@@ -33,6 +33,7 @@ type Disk struct {
 	failing    bool   // syncs of files
 	room       int64  // bytes by which files may still grow; negative for no limit
 	spared     string // see Spare
+	badReads   func(name string, from, to int64) bool
 	names      map[string]*inode
 	durable    map[string]*inode
 	unsynced   []func(map[string]*inode) // changes of names, in order
@@ -158,7 +159,7 @@ func (m mount) Create(name string) (f host.File, err error) {
 			n = &inode{}
 			m.d.changeNames(func(names map[string]*inode) { names[name] = n })
 		}
-		f = &file{mount: m, inode: n, writable: true}
+		f = &file{mount: m, inode: n, name: name, writable: true}
 		return nil
 	})
 	return f, err
@@ -177,7 +178,7 @@ func (m mount) with(name string, op func(*inode)) error {
 }
 
 func (m mount) Open(name string) (f host.File, err error) {
-	err = m.with(name, func(n *inode) { f = &file{mount: m, inode: n} })
+	err = m.with(name, func(n *inode) { f = &file{mount: m, inode: n, name: name} })
 	return f, err
 }
 
@@ -213,6 +214,7 @@ func (m mount) Sync() error {
 type file struct {
 	mount
 	*inode
+	name             string
 	writable, closed bool
 }
 
@@ -231,6 +233,8 @@ func (f *file) ReadAt(b []byte, at int64) (n int, err error) {
 		err = f.do(func() error {
 			if f.d.unreadable {
 				resumed = f.d.resumed.Wait()
+			} else if f.d.badReads != nil && f.d.badReads(f.name, at, at+int64(len(b))) {
+				return syscall.EIO
 			} else if n = copy(b, f.bytes[min(at, int64(len(f.bytes))):]); n < len(b) {
 				return io.EOF
 			}

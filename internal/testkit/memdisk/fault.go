@@ -23,6 +23,16 @@ func (d *Disk) Pause(paused bool) { d.change(func() { d.paused = paused }) }
 // PauseReads holds every read, or lets them go.
 func (d *Disk) PauseReads(paused bool) { d.change(func() { d.unreadable = paused }) }
 
+// FailReads makes the reads fail that bad accepts, by the name under which the file was opened. With nil, none does.
+func (d *Disk) FailReads(bad func(name string, from, to int64) bool) {
+	d.change(func() { d.badReads = bad })
+}
+
+// Ending is for FailReads. It accepts every read of the files whose names have a suffix.
+func Ending(suffix string) func(name string, from, to int64) bool {
+	return func(name string, _, _ int64) bool { return strings.HasSuffix(name, suffix) }
+}
+
 // FailSyncs makes the syncs of files fail as Linux's do: what they were to write stays
 // readable, but no later sync writes it, or says so.
 func (d *Disk) FailSyncs(failing bool) { d.change(func() { d.failing = failing }) }
