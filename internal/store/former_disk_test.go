@@ -14,11 +14,11 @@ import (
 )
 
 // A wayToMove is one of a store beside dead ones.
-type wayToMove struct{ keepsDisk, syncsFolder bool }
+type wayToMove struct{ keepsDisk, syncsFolder, saysEmpty bool }
 
 func inEachMove(t *testing.T, story func(*world, wayToMove)) {
 	t.Parallel()
-	for name, move := range map[string]wayToMove{"with its disk": {keepsDisk: true}, "empty after a sync": {syncsFolder: true}, "empty": {}} {
+	for name, move := range map[string]wayToMove{"with its disk": {keepsDisk: true}, "empty after a sync": {syncsFolder: true}, "empty": {saysEmpty: true}, "empty, unsaid": {}} {
 		t.Run(name, func(t *testing.T) { inWorld(t, func(w *world) { story(w, move) }) })
 	}
 }
@@ -28,7 +28,7 @@ func (move wayToMove) begin(n *network, i int) {
 		n.must(n.operator.Add(n.state().Documents()...))
 	}
 	left := n.stores[i]
-	if n.signMove(i); move.keepsDisk {
+	if n.signMoveSaying(i, move.saysEmpty); move.keepsDisk {
 		n.stores[i].disk.Restore(left.disk.Copy())
 	}
 	n.launch(n.stores[i], n.operator.State.Documents())
@@ -37,7 +37,7 @@ func (move wayToMove) begin(n *network, i int) {
 // finish checks that the move ends by itself with no loss. One that no store can tell from loseAMovedDisk needs the operator's word.
 func (move wayToMove) finish(n *network, id placement.ID, reports int64) {
 	n.Helper()
-	knowable := move.keepsDisk || move.syncsFolder
+	knowable := move.keepsDisk || move.syncsFolder || move.saysEmpty
 	if !knowable {
 		n.finishesOnlyOnAcceptance(id)
 	}

@@ -123,11 +123,13 @@ func (n *network) moveToEmptyMachine(i int) {
 }
 
 // signMove stops a store, and gives it an empty machine. It starts nothing.
-func (n *network) signMove(i int) {
+func (n *network) signMove(i int) { n.signMoveSaying(i, false) }
+
+func (n *network) signMoveSaying(i int, empty bool) {
 	gone := n.stores[i]
 	gone.stop()
 	n.stores[i] = &machine{name: "new-" + gone.name, disk: emptyDisk(i)}
-	n.must(n.operator.Move(admin.Spec{Name: gone.name, Role: trust.RoleStore, Address: n.stores[i].name + ":1", URL: "https://" + n.stores[i].name + ":2"}))
+	n.must(n.operator.Move(admin.Spec{Name: gone.name, Role: trust.RoleStore, Address: n.stores[i].name + ":1", URL: "https://" + n.stores[i].name + ":2", Empty: empty}))
 	n.operator.Nodes[n.stores[i].name] = n.operator.Nodes[gone.name]
 }
 

@@ -17,6 +17,8 @@ type addresses struct {
 	Nodes  []placement.Node `json:"nodes"`
 	// Settled is the last map that the root knew to be so. Earlier releases named none.
 	Settled placement.ID `json:"settled,omitempty"`
+	// Empty names the stores that start at their new addresses on empty disks.
+	Empty []string `json:"empty,omitempty"`
 }
 
 func (a *addresses) check() error {
@@ -27,8 +29,8 @@ func (a *addresses) check() error {
 }
 
 // NewAddresses returns the document that gives some nodes a new Address and URL.
-func (s *State) NewAddresses(root *trust.Root, nodes []placement.Node) Document {
-	next := addresses{Number: 1, Nodes: nodes}
+func (s *State) NewAddresses(root *trust.Root, nodes []placement.Node, empty ...string) Document {
+	next := addresses{Number: 1, Nodes: nodes, Empty: empty}
 	for _, e := range s.byKind[kindAddresses] {
 		next.Number = max(next.Number, e.body.(*addresses).Number+1)
 	}
@@ -99,7 +101,7 @@ func (s *State) readdress(maps []*placement.Map) {
 	}) {
 		id := e.Document.ID()
 		digest += placement.Addressing(binary.BigEndian.Uint64(id[:]))
-		relocation := placement.Relocation{After: digest}
+		relocation := placement.Relocation{After: digest, Empty: e.body.(*addresses).Empty}
 		for _, node := range e.body.(*addresses).Nodes {
 			if at[node.Name] != node.Address {
 				relocation.Nodes = append(relocation.Nodes, node.Name)

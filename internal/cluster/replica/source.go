@@ -139,12 +139,13 @@ func (e evidence) coversEarlierMaps(gone Gone) bool {
 // fencedAgain is for the first of some maps, whose majority may have died since it was repaired. A copy from before a move
 // has fenced a majority of the machines of its day. That holds again once the stores that have moved since are fenced
 // too. One that has lost its disk cannot say what it saved meanwhile with a store that is now silent, so it counts only once that loss is declared.
+// One that moved onto an empty disk saved nothing before it had refilled, and that took a fenced store, which told it of the later map.
 func (e evidence) fencedAgain(maps []*placement.Map, gone Gone) bool {
 	return e.anyCopy(func(c Copy) bool {
 		return c.descendsFrom(maps) && !slices.ContainsFunc(maps[0].Replicas(e.partition), func(name string) bool {
 			source, heard := e.sources[name]
 			if e.Now.MovedSince(c.Under, name) {
-				return !heard || source.MapUnsaved || source.Recovering && !gone.Declared(source.Disk)
+				return !heard || source.MapUnsaved || source.Recovering && !e.Now.MovedEmptySince(c.Under, name) && !gone.Declared(source.Disk)
 			}
 			return !heard && !gone.Dead(name)
 		})

@@ -11,6 +11,7 @@ type Addressing uint64
 // A Relocation is one of those moves.
 type Relocation struct {
 	Nodes []string   // whose addresses it changed
+	Empty []string   // the stores that it says have left their disks behind
 	After Addressing // of it and all before it
 }
 
@@ -28,6 +29,13 @@ func (m *Map) Knows(a Addressing) bool { return a == 0 || m.relocationsUpTo(a) >
 // MovedSince reports whether a node may have had another address under an Addressing, or at any time after it.
 func (m *Map) MovedSince(a Addressing, node string) bool {
 	return slices.ContainsFunc(m.Relocations[m.relocationsUpTo(a):], func(r Relocation) bool { return slices.Contains(r.Nodes, node) })
+}
+
+// MovedEmptySince reports whether each move of a store since an Addressing was said to be onto an empty disk.
+func (m *Map) MovedEmptySince(a Addressing, store string) bool {
+	return !slices.ContainsFunc(m.Relocations[m.relocationsUpTo(a):], func(r Relocation) bool {
+		return slices.Contains(r.Nodes, store) && !slices.Contains(r.Empty, store)
+	})
 }
 
 func (m *Map) relocationsUpTo(a Addressing) int {

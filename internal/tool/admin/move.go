@@ -15,6 +15,7 @@ import (
 // their keys, their data and their partitions, so it needs no majority.
 func (n *Network) Move(specs ...Spec) error {
 	var placed []placement.Node
+	var empty []string
 	moved := map[string]*nodefolder.Node{}
 	for _, spec := range specs {
 		if slices.ContainsFunc(placed, func(p placement.Node) bool { return p.Name == spec.Name || p.Address == spec.Address }) {
@@ -25,13 +26,16 @@ func (n *Network) Move(specs ...Spec) error {
 			return fmt.Errorf("node %.70q: %w", spec.Name, err)
 		}
 		moved[spec.Name], placed = node, append(placed, spec.placed())
+		if spec.Empty {
+			empty = append(empty, spec.Name)
+		}
 	}
 	for name, node := range moved {
 		if n.Nodes[name] != nil {
 			n.Nodes[name] = node
 		}
 	}
-	return n.Add(n.State.NewAddresses(n.Root, placed))
+	return n.Add(n.State.NewAddresses(n.Root, placed, empty...))
 }
 
 func (n *Network) moveNode(spec Spec) (*nodefolder.Node, error) {

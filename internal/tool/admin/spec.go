@@ -24,6 +24,8 @@ type Spec struct {
 
 	URL  string `toml:"url"`  // a store's public API: https, or http on loopback
 	Data string `toml:"data"` // a store's data directory; "data" in its folder by default
+	// Empty is for a move: the store starts there on an empty directory, and not on its disk or a copy.
+	Empty bool `toml:"empty,omitempty"`
 
 	Link     string               `toml:"link"`    // where a gateway listens for partners, if it does
 	Partners []nodefolder.Partner `toml:"partner"` // whom a gateway dials
