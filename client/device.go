@@ -21,14 +21,17 @@ type DeviceConfig struct {
 	// MaxBatch is the most observations sent at once. The default is 32,000. Batches
 	// start at 2,000 or fewer, and grow only while full ones are saved in good time.
 	MaxBatch int
+	// Forwards says that an entry with no token may have waited for any time before it was made, as in a broker's backlog.
+	Forwards bool
 }
 
 // A Device is one source that reports through an outbox. It starts no goroutine
 // of its own, and is safe for concurrent use.
 type Device struct {
-	client *Client
-	clock  func() time.Time
-	outbox Outbox
+	client   *Client
+	clock    func() time.Time
+	outbox   Outbox
+	forwards bool
 
 	flushing sync.Mutex
 	size     batchSize
@@ -45,7 +48,7 @@ func NewDevice(c *Client, config DeviceConfig) (*Device, error) {
 	if config.Outbox == nil {
 		config.Outbox = new(MemoryOutbox)
 	}
-	d := &Device{client: c, clock: config.Clock, outbox: config.Outbox}
+	d := &Device{client: c, clock: config.Clock, outbox: config.Outbox, forwards: config.Forwards}
 	rows := max(1, min(cmp.Or(config.MaxBatch, 32_000), MaxBatch))
 	d.size = batchSize{rows: min(rows, 2000), mostRows: rows, bytes: firstBytes, mostBytes: mostBytes}
 	return d, d.outbox.Update(func(s *State) []Entry {
@@ -119,6 +122,9 @@ func (d *Device) batch(entries []Entry, now time.Time) (*Batch, error) {
 		// The clock of a later boot says nothing about how long ago an earlier one ran.
 		if s.Boot == first.Boot || s.OneClock {
 			b.SentAt = cmp.Or(now, d.clock())
+		}
+		if b.TimeToken == "" && (d.forwards || s.Boot != first.Boot) {
+			b.TimeToken = UnknownTime
 		}
 		return nil
 	})

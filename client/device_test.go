@@ -41,7 +41,7 @@ func TestABatchCarriesATokenHeldBeforeItsObservations(t *testing.T) {
 			got = append(got, line)
 		}
 		want := []string{
-			"b1 [] steady=true sent=false: 1 before any token",
+			"b1 [unknown] steady=true sent=false: 1 before any token",
 			"b1 [token 1] steady=true sent=false: 2 first 3 soon after",
 			"b1 [token 3] steady=true sent=false: 4 much later 5 made elsewhere",
 			"b2 [token 3] steady=true sent=true: 1 rebooted",

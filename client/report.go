@@ -36,6 +36,9 @@ type (
 // MaxBatch is the most observations that one batch may hold.
 const MaxBatch = intake.MaxRows
 
+// UnknownTime is the time token of a batch whose observations may be of any age. They make no fact clear.
+const UnknownTime = intake.UnknownTime
+
 // Text returns a string as a value.
 func Text(s string) Value { return record.TextValue(s) }
 

@@ -122,16 +122,20 @@ func (c *fieldReportCmd) Run(ctx context.Context) error {
 		return err
 	}
 	return c.with(func(agent *fieldagent.Agent) error {
-		accepted, err := agent.AcceptAfter(func() {
+		accepted, err := agent.AcceptAfter(func(m *fieldagent.Message) {
 			if c.Wait > 0 {
 				refresh(ctx, agent)
 			}
+			m.TypedUntil = c.placeEnd(&o, agent.NetworkDate())
+			m.Until = o.Until
 		}, fieldagent.Message{Observation: o, Key: c.Key, Accuracy: wristwatch, Vouched: true})
 		if err != nil {
 			return err
 		}
 		if fmt.Println("accepted as report", accepted.Seq); accepted.Again {
 			fmt.Fprintln(os.Stderr, "this key came with the same report before, so nothing was added; if it is news, give another key")
+		} else {
+			printEnd(&o)
 		}
 		if c.Wait == 0 {
 			return nil

@@ -52,6 +52,7 @@ func (c *reportCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	c.placeEnd(&o, now.Earliest)
 	header := client.Header{Boot: up.Boot, TimeToken: now.Token}
 	if !o.ObservedAt.IsZero() {
 		header.TimeTokenAt, header.SentAt, header.Accuracy = time.Now(), time.Now(), wristwatch.Seconds()
@@ -71,6 +72,7 @@ func (c *reportCmd) Run(ctx context.Context) error {
 	}
 	_, err = fmt.Println("saved", result.ID)
 	printReceipt(&result)
+	printEnd(&o)
 	return err
 }
 

@@ -29,7 +29,7 @@ type observationArgs struct {
 	Withdraw   bool          `help:"Take back this source's claim. Give no value."`
 	Ago        time.Duration `help:"How long ago the thing was seen, such as 20m. The default is now." xor:"when"`
 	Time       string        `help:"When the thing was seen: 14:05 in this machine's zone, or RFC 3339." xor:"when"`
-	Until      string        `help:"When the value is expected to end: 18:00 in this machine's zone, RFC 3339, or a duration such as 3h. A hazard stands until a report ends it."`
+	Until      string        `help:"When the value is expected to end: 18:00 in this machine's zone, RFC 3339, or a duration such as 3h from when the thing was seen. A hazard stands until a report ends it."`
 	Witness    string        `help:"Who saw it, if this source passes on the word of several, such as a radio call sign."`
 	Confidence *int          `help:"In percent, from 1 to 100."`
 	Note       string        `help:"Free text."`
@@ -136,28 +136,6 @@ func typedTime(s string, now time.Time) (time.Time, error) {
 		return at, fmt.Errorf("%.40q is neither like 14:05 nor like 2027-01-02T14:05:00+01:00", s)
 	case at.Sub(now) > time.Minute:
 		return at, fmt.Errorf("is still to come by this machine's clock, which reads %s; --ago needs no clock", now.Format(time.RFC3339))
-	}
-	return at, nil
-}
-
-// typedEnd reads a time that is still to come. A time of day is its next occurrence.
-func typedEnd(s string, now time.Time) (time.Time, error) {
-	if s = strings.TrimSpace(s); s == "" {
-		return time.Time{}, nil
-	}
-	if d, err := time.ParseDuration(s); err == nil && d > 0 {
-		return now.Add(d), nil
-	}
-	if clock, err := time.Parse("15:04", s); err == nil {
-		at := time.Date(now.Year(), now.Month(), now.Day(), clock.Hour(), clock.Minute(), 0, 0, now.Location())
-		if at.Before(now) {
-			at = at.AddDate(0, 0, 1)
-		}
-		return at, nil
-	}
-	at, err := time.Parse(time.RFC3339, s)
-	if err != nil {
-		return at, fmt.Errorf("%.40q is not like 18:00, 3h or 2027-01-02T18:00:00+01:00", s)
 	}
 	return at, nil
 }

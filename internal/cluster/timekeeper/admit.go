@@ -52,7 +52,7 @@ func (k *Keeper) Admit(ctx context.Context, b *block.Block, newest map[record.Er
 	}
 	for era, tick := range newest {
 		c := claim{timeline.EraKey{Network: origin, Era: era}, int64(tick) * timeline.TickMS}
-		if tick == record.NoEarliest || k.plausible(c) {
+		if !(record.Stamp{Earliest: tick}).Bounded() || k.plausible(c) {
 			continue
 		}
 		if err := k.challenge(ctx, c, b); err != nil {

@@ -23,11 +23,14 @@ const (
 	MaxDepth    = 16     // nesting of a location
 )
 
+// UnknownTime is the time token of a batch whose observations may have waited for any time, as in a broker's backlog.
+const UnknownTime = "unknown"
+
 // A Header is what all observations of a batch share.
 type Header struct {
 	Boot        string    `json:"boot" doc:"Names one life of the device's numbering and clock. Any text."`
 	SentAt      time.Time `json:"sent_at,omitzero" doc:"The device's clock when it sent the batch."`
-	TimeToken   string    `json:"time_token,omitzero" doc:"A token that the device held before it made any observation in the batch."`
+	TimeToken   string    `json:"time_token,omitzero" doc:"A token that the device held before it made any observation in the batch, or the word unknown if they may be of any age."`
 	TimeTokenAt time.Time `json:"time_token_at,omitzero" doc:"The device's clock when it received that token."`
 	Steady      bool      `json:"steady,omitzero" doc:"The device's clock never steps within this boot."`
 	Exact       bool      `json:"exact_names,omitzero" doc:"Save every thing and attribute under the very bytes sent, even where the network spells it otherwise."`

@@ -43,6 +43,7 @@ const (
 )
 
 // A Stamp is an interval, in ticks of an era, that holds the true time of a report.
+// Its Earliest is a tick only if it is [Stamp.Bounded].
 type Stamp struct {
 	Era              Era
 	Earliest, Latest int32
@@ -50,7 +51,7 @@ type Stamp struct {
 
 // Labels returns the bounds as times to show, or nil where unbounded.
 func (s Stamp) Labels() (earliest, latest *time.Time) {
-	if s.Earliest != NoEarliest {
+	if s.Bounded() {
 		earliest = new(s.Era.Label(time.Duration(s.Earliest) * Tick))
 	}
 	if s.Latest != NoLatest {
@@ -61,7 +62,7 @@ func (s Stamp) Labels() (earliest, latest *time.Time) {
 
 // width is the same for all stamps with no earliest: the ticks of two eras cannot be compared.
 func (s Stamp) width() int64 {
-	if s.Earliest == NoEarliest {
+	if !s.Bounded() {
 		return math.MaxInt64
 	}
 	return int64(s.Latest) - int64(s.Earliest)
@@ -76,7 +77,7 @@ func (s Stamp) MayPrecedeItsEra() bool { return s.Earliest <= 0 }
 // its device has restarted its numbering, and is saying it anew. The rule also reads the latest of a report
 // that has no reading or is backdated, and its retry is to keep the first.
 func (s Stamp) AddsNothingTo(first Stamp) bool {
-	return s == first || s.Era == first.Era && s.Earliest != NoEarliest && s.Earliest <= first.Earliest && first.Latest <= s.Latest
+	return s == first || s.Era == first.Era && s.Bounded() && s.Earliest <= first.Earliest && first.Latest <= s.Latest
 }
 
 // CompareCopies orders two stamped copies of one observation, such as a retry
@@ -86,5 +87,6 @@ func CompareCopies(a Stamp, aTeller *Teller, b Stamp, bTeller *Teller) int {
 		cmp.Compare(a.width(), b.width()),
 		cmp.Compare(a.Era, b.Era),
 		cmp.Compare(a.Latest, b.Latest),
-		CompareTellers(aTeller, bTeller))
+		CompareTellers(aTeller, bTeller),
+		cmp.Compare(b.Earliest, a.Earliest))
 }

@@ -23,6 +23,8 @@ type DeviceTimes struct {
 	Steady bool
 	// TokenAt is when the device got its token, and SentAt when it sent the report.
 	TokenAt, ObservedAt, SentAt time.Time
+	// TokenLost says that it sent a token which proves nothing, as one from before a gap does. The report may then be of any age.
+	TokenLost bool
 	// Dated says that ObservedAt is a date from some other clock, for which nobody
 	// vouches. The token was held before the device was handed the report.
 	Dated bool
@@ -52,7 +54,7 @@ func (d DeviceTimes) Aged() bool { return d.Age > leastAge }
 // clocks, and readings that cannot all be true narrow nothing.
 func Bracket(token *Reading, arrival Reading, device DeviceTimes) record.Stamp {
 	if token != nil && (token.Era != arrival.Era || token.Earliest > arrival.Latest) {
-		token = nil
+		token, device.TokenLost = nil, true
 	}
 	var earliest, latest int64
 	switch {
@@ -64,7 +66,12 @@ func Bracket(token *Reading, arrival Reading, device DeviceTimes) record.Stamp {
 		earliest, latest = device.timed(token, arrival)
 	}
 	age := device.Age.Milliseconds()
-	return record.Stamp{Era: arrival.Era, Earliest: TickAtOrBefore(earliest - age - age/10), Latest: TickAtOrAfter(latest - age + age/10)}
+	earliest, latest = earliest-age-age/10, latest-age+age/10
+	stamp := record.Stamp{Era: arrival.Era, Earliest: TickAtOrBefore(earliest), Latest: TickAtOrAfter(latest)}
+	if !stamp.Bounded() {
+		return stamp.Unbound(device.wait(token, arrival, latest))
+	}
+	return stamp
 }
 
 // Fickle reports whether an earlier try could have given the report a lower earliest, or none. Readings that
@@ -76,9 +83,9 @@ func Fickle(token *Reading, device DeviceTimes, stamp record.Stamp) bool {
 	case device.ObservedAt.IsZero() || device.Steady && !device.TokenAt.IsZero() && !device.Dated && device.Accuracy == 0:
 		return false // a steady clock is taken at its word
 	case token == nil:
-		return stamp.Earliest != record.NoEarliest
+		return stamp.Bounded()
 	}
-	return Bracket(token, Reading{Era: token.Era, Earliest: token.Earliest, Latest: token.Earliest}, device).Earliest < stamp.Earliest
+	return Bracket(token, Reading{Era: token.Era, Earliest: token.Earliest, Latest: token.Earliest}, device).Start() < stamp.Start()
 }
 
 // EndsLate reports whether a report's stamp may end well after it was made, though its device has a clock. Beside a higher number,
@@ -113,6 +120,9 @@ func (d DeviceTimes) timed(token *Reading, arrival Reading) (earliest, latest in
 		earliest = unbounded
 	} else if !hasBefore && token != nil && hi < earliest {
 		// It has held the report for longer than the token has existed, or its clock has stepped.
+		return causal(nil, arrival)
+	} else if !hasBefore && token != nil && d.SentAt.IsZero() && !d.ObservedAt.IsZero() && d.ageByLabel(*token) > leastAge.Milliseconds() {
+		// Nothing relates its reading to the token but the date, by which the token was fetched later. Or its clock is slow.
 		return causal(nil, arrival)
 	}
 	if !d.Steady || after.most < 0 || before.wild() || after.wild() {

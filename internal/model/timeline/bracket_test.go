@@ -35,6 +35,8 @@ func TestBracket(t *testing.T) {
 		{"steady in 1970", token, DeviceTimes{Steady: true, TokenAt: time.Unix(0, 1e6), ObservedAt: time.Unix(100, 1e6), SentAt: time.Unix(300, 1e6)}, 1098, 1104.25},
 		{"whole seconds", token, DeviceTimes{Steady: true, TokenAt: epoch, ObservedAt: time.Unix(100, 0), SentAt: time.Unix(300, 0)}, 1097, 1105},
 		{"steady without a token", nil, steady(at(100), at(300)), none, 1104.25},
+		{"read well before its token, and nothing else", token, DeviceTimes{ObservedAt: at(-60)}, none, 1300.25},
+		{"read after its token, and nothing else", token, DeviceTimes{ObservedAt: at(100)}, 1000, 1300.25},
 		{"no sent_at", token, steady(at(100), time.Time{}), 1098, 1300.25},
 		{"no observed_at", token, steady(time.Time{}, at(300)), 1000, 1300.25},
 		{"no token_at", token, DeviceTimes{Steady: true, ObservedAt: at(100), SentAt: at(300)}, 1000, 1104.25},
@@ -66,7 +68,7 @@ func TestBracket(t *testing.T) {
 		{"file row older than a stamp can say", nil, DeviceTimes{Accuracy: time.Minute, ObservedAt: epoch, SentAt: noon}, none, none + 0.25},
 	} {
 		s := Bracket(c.token, arrival, c.device)
-		if earliest, latest := float64(s.Earliest)/4, float64(s.Latest)/4; earliest != c.earliest || latest != c.latest || s.Era != era {
+		if earliest, latest := float64(s.Start())/4, float64(s.Latest)/4; earliest != c.earliest || latest != c.latest || s.Era != era {
 			t.Errorf("%s: got %v to %v, want %v to %v", c.name, earliest, latest, c.earliest, c.latest)
 		}
 	}
@@ -120,7 +122,7 @@ func FuzzBracket(f *testing.F) {
 	f.Fuzz(func(t *testing.T, tokenAt, observed, sent, accuracy int64, token int32, steady bool) {
 		arrival := Reading{Earliest: 1e6, Latest: 1e6 + 40}
 		s := Bracket(&Reading{Earliest: min(int64(token), arrival.Earliest)}, arrival, DeviceTimes{
-			steady, time.UnixMilli(tokenAt), time.UnixMilli(observed), time.UnixMilli(sent), accuracy%2 == 0, time.Duration(accuracy), 0,
+			steady, time.UnixMilli(tokenAt), time.UnixMilli(observed), time.UnixMilli(sent), false, accuracy%2 == 0, time.Duration(accuracy), 0,
 		})
 		if s.Earliest > s.Latest || s.Earliest > TickAtOrBefore(arrival.Earliest) || s.Latest > TickAtOrAfter(arrival.Latest) {
 			t.Fatalf("stamp %v is inverted, or later than its arrival", s)

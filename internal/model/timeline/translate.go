@@ -18,7 +18,7 @@ func (o *Order) Translate(network string, s record.Stamp, to EraKey) record.Stam
 	if limit, capped := o.Cap(from); capped {
 		earliest, latest = min(earliest, limit), min(latest, limit)
 	}
-	if ms, ok := o.Floor(from, earliest, to); ok && s.Earliest != record.NoEarliest {
+	if ms, ok := o.Floor(from, earliest, to); ok && s.Bounded() {
 		out.Earliest = int32(min(max(floorDiv(ms, tick), record.NoEarliest), record.NoLatest))
 	}
 	// The stamp has ended by the first tick of the other era that proves so much.

@@ -166,7 +166,7 @@ func (j *Judge) indexOf(origin string) rowIndex {
 
 // afterCold reports whether a stamp is later than any that a row's newest can have made cold.
 func (j *Judge) afterCold(s, newest record.Stamp) bool {
-	return s.Era == newest.Era && s.Earliest != record.NoEarliest && int64(s.Earliest) >= int64(newest.Earliest)-int64(j.rule.Window/record.Tick)
+	return s.Era == newest.Era && s.Bounded() && int64(s.Earliest) >= int64(newest.Earliest)-int64(j.rule.Window/record.Tick)
 }
 
 // succeeds reports whether a claim beside a row does all that an entry of its witness does to keep a risk down.

@@ -22,35 +22,14 @@ func (h expiry) due(v *Verdict) timeline.Instant {
 	for i := range h.deadlines {
 		h.deadlines[i] = noEarliest
 	}
-	fresh, credible := h.rule.Freshness().Milliseconds(), false
-	vouch := func(i int32, ms int64, counts bool) {
-		at := &h.deadlines[int(h.notes[i].era)+eras*count(counts)]
-		*at, credible = max(*at, ms), credible || counts
-	}
-	for _, i := range h.counted {
-		if h.inputs[i].Role == RoleSupports {
-			vouch(i, h.deadlineOf(i, fresh, h.statedEnd(i)), h.notes[i].credible)
-		}
-	}
-	var ends []deadline
-	for _, i := range h.rulings {
-		if h.inputs[i].Role == RoleRuling && h.agrees(i, &h.shown) {
-			end := h.statedEnd(i)
-			if vouch(i, h.deadlineOf(i, fresh, end), true); end != noLatest && v.Rule == Ruled && !h.shown.Sense.Warns() {
-				ends = append(ends, deadline{end, h.notes[i].era}) // what it overrules may count again then
-			}
-		}
-	}
-	for _, i := range h.doubts {
-		if n := &h.notes[i]; h.inputs[i].Role == RoleDoubt && (n.confirms != i || h.claims[i].Marks&wasListed != 0) && h.barred(i) == undecided && h.agrees(i, &h.shown) {
-			vouch(i, h.deadlineOf(i, fresh, h.statedEnd(i)), n.credible && (h.claims[i].Ref == "" || h.notes[n.confirms].credible))
-		}
+	fresh, credible, ends := h.rule.Freshness().Milliseconds(), false, false
+	for i, counts := range h.vouchers {
+		end, at := h.statedEnd(i), &h.deadlines[int(h.notes[i].era)+eras*count(counts)]
+		*at, credible, ends = max(*at, h.deadlineOf(i, fresh, end)), credible || counts, ends || end != noLatest
 	}
 	last := h.lastOf(h.deadlines[eras*count(credible):][:eras])
-	for _, end := range ends {
-		if h.comesAfter(last, end) {
-			last = end
-		}
+	if ends && !h.shown.Sense.Warns() {
+		last = h.boundByEnds(last, credible, v.Rule == Ruled)
 	}
 	if last.ms == noEarliest || last.ms == noLatest {
 		return timeline.Instant{}
@@ -58,12 +37,55 @@ func (h expiry) due(v *Verdict) timeline.Instant {
 	return timeline.Instant{EraKey: h.eras.at(last.era).EraKey, MS: last.ms}
 }
 
+// vouchers yields the entries that vouch for the value shown, and whether each is credible.
+func (h expiry) vouchers(yield func(i int32, credible bool) bool) {
+	for _, i := range h.counted {
+		if h.inputs[i].Role == RoleSupports && !yield(i, h.notes[i].credible) {
+			return
+		}
+	}
+	for _, i := range h.rulings {
+		if h.inputs[i].Role == RoleRuling && h.agrees(i, &h.shown) && !yield(i, true) {
+			return
+		}
+	}
+	for _, i := range h.doubts {
+		n := &h.notes[i]
+		confirms := h.inputs[i].Role == RoleDoubt && (n.confirms != i || h.claims[i].Marks&wasListed != 0) && h.barred(i) == undecided && h.agrees(i, &h.shown)
+		if confirms && !yield(i, n.credible && (h.claims[i].Ref == "" || h.notes[n.confirms].credible)) {
+			return
+		}
+	}
+}
+
+// boundByEnds brings a deadline forward to each stated end that no provably later entry has renewed.
+func (h expiry) boundByEnds(last deadline, anyCredible, ruled bool) deadline {
+	h.later.reset()
+	for i, credible := range h.vouchers {
+		if n := &h.notes[i]; credible == anyCredible {
+			h.later.add(n.era, n.earliest)
+		}
+	}
+	for i, credible := range h.vouchers {
+		n := &h.notes[i]
+		end := deadline{h.statedEnd(i), n.era}
+		heard := credible == anyCredible || h.isCredible(h.inputs[i].Class, 100)
+		lapses := ruled && h.inputs[i].Role == RoleRuling // what it overrules may count again then
+		if heard && h.comesAfter(last, end) && (lapses || h.later.lead(&h.eras, &n.span) == 0) {
+			last = end
+		}
+	}
+	return last
+}
+
 // deadlineOf returns when a supporter falls due, or noLatest if it never does.
 func (h expiry) deadlineOf(i int32, fresh, stated int64) int64 {
 	if fresh == 0 || stated != noLatest && h.shown.Sense.Warns() {
 		return stated
 	}
-	return min(h.madeFrom(i)+fresh, stated, timeline.MaxMS)
+	wait := h.claims[i].Stamp.Wait()
+	left := when(wait != record.UnknownWait, fresh-wait.Milliseconds())
+	return min(h.madeFrom(i)+left, stated, timeline.MaxMS)
 }
 
 // madeFrom returns the time from which a claim's age counts.

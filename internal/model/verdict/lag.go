@@ -20,7 +20,7 @@ const (
 
 func lagBehind(y, x *Claim) lag {
 	switch {
-	case y.Stamp.Era != x.Stamp.Era || y.Seq <= x.Seq || y.Stamp.Earliest < x.Stamp.Earliest:
+	case y.Stamp.Era != x.Stamp.Era || y.Seq <= x.Seq || y.Stamp.Start() < x.Stamp.Start():
 		return 0
 	case y.confidence() < x.confidence(), y.backdated() && !postdates(y, x):
 		return outnumbered
@@ -51,7 +51,7 @@ func kinOf(c *Claim) kin {
 
 // reach returns the greatest latest bound of a claim that this one can follow, with proof or without.
 func (c *Claim) reach(proof bool) int64 {
-	return either(proof, min(int64(c.Stamp.Earliest)-1, int64(c.Stamp.Latest)), int64(c.Stamp.Latest))
+	return either(proof, min(int64(c.Stamp.Start())-1, int64(c.Stamp.Latest)), int64(c.Stamp.Latest))
 }
 
 // A runner is a claim in findLags.
@@ -73,13 +73,13 @@ func (j *Judge) findLags(session []int32) {
 		j.findOutnumbered(list)
 		starts := make([]int32, len(list))
 		for k, i := range list {
-			starts[k] = j.claims[i].Stamp.Earliest
+			starts[k] = j.claims[i].Stamp.Start()
 		}
 		slices.Sort(starts)
 		all, backdated, kins := make([]runner, len(list)), []runner(nil), map[kin][]runner{}
 		for k, i := range list {
 			c := &j.claims[i]
-			earlier, _ := slices.BinarySearch(starts, c.Stamp.Earliest)
+			earlier, _ := slices.BinarySearch(starts, c.Stamp.Start())
 			x := runner{c.Seq, c.Reading, i, int32(len(starts) - earlier), c.confidence(), true, superseded}
 			if c.backdated() {
 				backdated, kins[kinOf(c)] = append(backdated, x), append(kins[kinOf(c)], x)
@@ -130,7 +130,7 @@ func (j *Judge) findOutnumbered(list []int32) {
 	for run := range j.runs(list, sameSeq) {
 		higher := newest
 		for _, i := range run {
-			earliest := int64(j.claims[i].Stamp.Earliest)
+			earliest := int64(j.claims[i].Stamp.Start())
 			j.entries[i].lag, newest = when(higher >= earliest, outnumbered), max(newest, earliest)
 		}
 	}
@@ -195,5 +195,5 @@ func (r *race) lagOf(x *runner) (worst lag) {
 // PlainlySupersedes spots most of the records that a claim Supersedes, without making their claims.
 func (c *Claim) PlainlySupersedes(x *record.Record) bool {
 	return c.Teller == x.Teller && x.Extra == nil && c.Confidence|uint8(c.Lineage) == 0 && x.Confidence <= 100 && x.Value.Kind <= record.Withdrawn &&
-		c.Seq > x.Seq && c.Stamp.Era == x.Stamp.Era && c.Stamp.Earliest >= x.Stamp.Earliest && c.Stamp.Latest >= x.Stamp.Latest && c.Reading >= x.ObservedAt
+		c.Seq > x.Seq && c.Stamp.Era == x.Stamp.Era && c.Stamp.Start() >= x.Stamp.Start() && c.Stamp.Latest >= x.Stamp.Latest && c.Reading >= x.ObservedAt
 }

@@ -202,7 +202,7 @@ func (j *Judge) keepRestated(left []int32) {
 	slices.SortFunc(left, func(x, y int32) int {
 		a, b := &j.claims[x], &j.claims[y]
 		return cmp.Or(values[x].Compare(&values[y]), cmp.Compare(b.confidence(), a.confidence()), cmp.Compare(b.Stamp.Era, a.Stamp.Era),
-			cmp.Compare(b.Stamp.Earliest, a.Stamp.Earliest), cmp.Compare(b.Stamp.Latest, a.Stamp.Latest),
+			cmp.Compare(b.Stamp.Start(), a.Stamp.Start()), cmp.Compare(b.Stamp.Latest, a.Stamp.Latest),
 			strings.Compare(b.Teller.JoinedBoot, a.Teller.JoinedBoot))
 	})
 	for _, i := range doubtful {

@@ -245,7 +245,7 @@ func (p *Policy) GrainTicks() int64 { return int64(p.terms.Grain / record.Tick) 
 
 // toGrain rounds a stamp outward, unless a bound would then be out of range.
 func toGrain(s record.Stamp, grain int64) record.Stamp {
-	if down := roundDown(int64(s.Earliest), grain); down > math.MinInt32 {
+	if down := roundDown(int64(s.Earliest), grain); (record.Stamp{Earliest: int32(max(down, math.MinInt32))}).Bounded() {
 		s.Earliest = int32(down)
 	}
 	if up := roundUp(int64(s.Latest), grain); up < math.MaxInt32 {

@@ -129,7 +129,7 @@ const tickMS = int64(record.Tick / time.Millisecond)
 // bounds returns a stamp of this era in milliseconds.
 func (e *era) bounds(from, to int32) (earliest, latest int64) {
 	earliest, latest = min(int64(from)*tickMS, e.capMS), min(int64(to)*tickMS, e.capMS)
-	if from == record.NoEarliest {
+	if !(record.Stamp{Earliest: from}).Bounded() {
 		earliest = noEarliest
 	}
 	if to == record.NoLatest {

@@ -65,17 +65,17 @@ func (j *Judge) flagUnordered(session []int32, proof *horizon) {
 // bySuccession puts last the higher number that can best show a report to be over: a plain one, and of those the last to end.
 func bySuccession(a, b *Claim) int {
 	return cmp.Or(count(b.backdated())-count(a.backdated()), cmp.Compare(a.Stamp.Era, b.Stamp.Era), cmp.Compare(a.Stamp.Latest, b.Stamp.Latest),
-		cmp.Compare(a.Stamp.Earliest, b.Stamp.Earliest), cmp.Compare(a.Reading, b.Reading))
+		cmp.Compare(a.Stamp.Start(), b.Stamp.Start()), cmp.Compare(a.Reading, b.Reading))
 }
 
 // looksLater reports whether x reads, starts or ends later than y, which has a higher number. The eras are their places.
 func (j *Judge) looksLater(x, y *Claim, xEra, yEra int32) bool {
 	read := x.Reading != record.NoReading && y.Reading != record.NoReading
-	bounded := x.Stamp.Earliest != record.NoEarliest && y.Stamp.Earliest != record.NoEarliest
+	bounded := x.Stamp.Bounded() && y.Stamp.Bounded()
 	switch ms := func(ticks int32) int64 { return int64(ticks) * tickMS }; {
 	case read && x.Reading > y.Reading, x.Stamp.Era > y.Stamp.Era:
 		return true
-	case bounded && !y.backdated() && j.eras.floor(xEra, ms(x.Stamp.Earliest), yEra) > ms(y.Stamp.Earliest)+slackMS:
+	case bounded && !y.backdated() && j.eras.floor(xEra, ms(x.Stamp.Start()), yEra) > ms(y.Stamp.Start())+slackMS:
 		return true
 	case x.Stamp.Era < y.Stamp.Era && ms(y.Stamp.Latest) >= -slackMS:
 		return false // y ends in an era that began after x had come

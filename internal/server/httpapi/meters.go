@@ -37,7 +37,7 @@ func newMeters() meters {
 }
 
 func (m *meters) stamped(s record.Stamp) {
-	if s.Earliest == record.NoEarliest || s.Latest == record.NoLatest {
+	if !s.Bounded() || s.Latest == record.NoLatest {
 		m.unbound.Inc()
 		return
 	}

@@ -43,11 +43,11 @@ func (s *Server) newStamper(ctx context.Context, h *intake.Header) (*stamper, er
 		return nil, err
 	}
 	st := &stamper{header: h, arrival: arrival}
-	if h.TimeToken != "" {
+	if h.TimeToken != "" && h.TimeToken != intake.UnknownTime {
 		const effect = ", so this report can be provably later than no other"
 		// A token that is damaged, foreign or too old to relate only fails to narrow the stamp.
 		if st.token, err = s.Keeper.ReadToken(h.TimeToken, arrival.Era); err != nil {
-			st.unbounded = []string{"time_token: " + err.Error() + effect}
+			st.unbounded = []string{"time_token: " + err.Error() + effect + ", and is overdue at once"}
 		} else {
 			st.unbounded = []string{"observed_at: does not fit the time token" + effect}
 		}
@@ -67,6 +67,12 @@ func (s *Server) turnTo(st *stamper, source trust.Claims, witness string, r *rec
 	return err
 }
 
+func (s *stamper) times(o *intake.Observation) timeline.DeviceTimes {
+	device := s.header.Times(o)
+	device.TokenLost = s.token == nil && s.header.TimeToken != ""
+	return device
+}
+
 // backdates leaves out an imported list's rows, which their feed's numbering orders.
 func (s *stamper) backdates(device timeline.DeviceTimes) bool {
 	_, listing, _ := record.FeedOf(s.teller)
@@ -75,12 +81,12 @@ func (s *stamper) backdates(device timeline.DeviceTimes) bool {
 
 // stamp fills in the teller and stamp of an observation's record, and returns any warning.
 func (s *stamper) stamp(r *record.Record, o *intake.Observation) []string {
-	device := s.header.Times(o)
+	device := s.times(o)
 	r.Teller, r.Stamp = s.teller, timeline.Bracket(s.token, s.arrival, device)
 	if lineage, _ := verdict.LineageOf(r); lineage == verdict.FirstHand && s.backdates(device) {
 		r.Backdate(device.Aged())
 	}
-	if r.Stamp.Earliest == record.NoEarliest {
+	if !r.Stamp.Bounded() {
 		return s.unbounded
 	}
 	return nil
@@ -91,7 +97,7 @@ func (s *stamper) flags(r *record.Record, o *intake.Observation) (flags writes.F
 	if o.Shareable {
 		flags = writes.Vouched
 	}
-	device := s.header.Times(o)
+	device := s.times(o)
 	if timeline.Fickle(s.token, device, r.Stamp) || timeline.EndsLate(s.token, s.arrival, device) || s.backdates(device) || record.IsDoubt(r.Confidence) {
 		flags |= writes.UnstableStamp
 	}

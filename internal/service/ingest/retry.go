@@ -41,11 +41,8 @@ func stampOfCopy(policy *verdict.Policy, rec *record.Record, held record.Stamp) 
 	switch {
 	case record.IsDoubt(rec.Confidence), rec.AsTold().ObservedAt != record.NoReading, stamp.MayPrecedeItsEra(), stamp.Era == held.Era && stamp.Earliest <= held.Latest:
 		return held
-	case rule.Sense(rec.Value).Warns():
-		return stamp
-	case rule.Restricts(new(rule.Read(rec.Value))):
-		stamp.Earliest = record.NoEarliest // true of both, so a restriction or limit is heard, and answers no hazard
-		return stamp
+	case rule.Sense(rec.Value).Warns(), rule.Restricts(new(rule.Read(rec.Value))):
+		return stamp.Unbound(record.UnknownWait) // true of both, so it is heard, and neither answers a hazard nor renews a fact
 	}
 	return held
 }

@@ -29,3 +29,17 @@ func TestANoteThatAnEarlierReleaseSavedCountsOnce(t *testing.T) {
 		}
 	})
 }
+
+func TestARetriedWarningIsProvablyLaterThanNothing(t *testing.T) {
+	withNetwork(t, func(n *network) {
+		first := n.report("crew", 2, "shelter/1", "full")
+		first.ObservedAt, first.Stamp.Earliest, first.Stamp.Latest = record.NoReading, 1, 10
+		n.save(first)
+		retry := rowsOf(first)
+		retry[0].Stamp.Earliest, retry[0].Stamp.Latest, retry[0].Flags = 1000, 1001, writes.UnstableStamp
+		n.at(1).Write(n.Context(), retry)
+		if n.Check(retry[0].Err); retry[0].Stamp.Wait() != record.UnknownWait {
+			t.Errorf("the retry is stamped %+v", retry[0].Stamp)
+		}
+	})
+}

@@ -49,7 +49,7 @@ func LabelMS(s record.Stamp) int64 {
 // then counts for as far as the stamp allows, and a withdrawal with an age takes only what is surely older.
 func seenAt(r *record.Record) int64 {
 	var start int64
-	if r.Stamp.Earliest != record.NoEarliest {
+	if r.Stamp.Bounded() {
 		start = LabelMS(record.Stamp{Era: r.Stamp.Era, Latest: r.Stamp.Earliest})
 	}
 	switch end := LabelMS(r.Stamp); {

@@ -33,8 +33,9 @@ func (h *history) ageless(what string, n *network, began time.Duration, v answer
 		made := h.w.now()
 		if r := h.byKey[key{in.Network, in.Source, in.Boot, in.Seq}]; r != nil && in.Earliest != nil {
 			made = r.made.to
-		} else if r != nil { // it counts from its arrival
-			made = min(made, r.saved)
+		} else if r != nil { // it counts from its arrival, less its wait, which is not known without a receipt
+			made = min(made, r.saved) - r.wait
+			mayBeDue = mayBeDue || r.saved == never || r.wait > 0 && h.w.now()+ageSlack > r.made.from-r.wait+freshFor
 		}
 		supported, mayBeFresh = true, mayBeFresh || began < made+freshFor+ageSlack
 		if v.Due != nil {

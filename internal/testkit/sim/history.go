@@ -32,6 +32,7 @@ type report struct {
 	shown            time.Duration // when a default read at home first showed it; 0 if none has
 	id               client.ID
 	hiddenUntil      time.Duration // see hide
+	wait             time.Duration // that its receipt gave it
 }
 
 // A point is a time before which an answer claims to reflect an origin. With no era, any may have shown its label.
@@ -129,7 +130,7 @@ func (h *history) answered(k key, result client.Result) {
 	case !result.Saved():
 		h.breach("P5", "%v was refused for good: %s", k, result.Error)
 	case r.saved == never:
-		r.saved, r.id = h.w.now(), result.ID
+		r.saved, r.id, r.wait = h.w.now(), result.ID, result.Stamp.Wait()
 		if slices.Contains(result.Warnings, intake.KeptHome) {
 			h.keptHome(r)
 		}

@@ -37,7 +37,7 @@ func (h *history) checkOrder(records []record.Record) {
 		if made != nil {
 			era := timeline.EraKey{Network: r.Teller.Network, Era: r.Stamp.Era}
 			events[era] = append(events[era], reading{era,
-				int64(r.Stamp.Earliest) * timeline.TickMS, int64(r.Stamp.Latest) * timeline.TickMS, made.made.from, made.made.to})
+				int64(r.Stamp.Start()) * timeline.TickMS, int64(r.Stamp.Latest) * timeline.TickMS, made.made.from, made.made.to})
 		}
 	}
 	h.checkEras(events, nil, true)

@@ -16,6 +16,8 @@ type Message struct {
 	client.Observation
 	// Key, if set, makes handing the same report over again harmless, among the last keysKept keys.
 	Key string
+	// TypedUntil is what Until was worked out from, if another try could give another time. The key covers it in Until's place.
+	TypedUntil string
 
 	// Accuracy is how far off its ObservedAt may be. It only makes the report older, unless a person vouches for it.
 	Accuracy time.Duration
@@ -48,14 +50,15 @@ type Accepted struct {
 // the disk, and the agent answers for them.
 func (a *Agent) Accept(messages ...Message) ([]Accepted, error) { return a.acceptAll(messages, nil) }
 
-// AcceptAfter is Accept for a report that is made now, but that first lets refresh try for a newer time token.
-func (a *Agent) AcceptAfter(refresh func(), m Message) (Accepted, error) {
+// AcceptAfter is Accept for a report that is made now, but that first lets refresh try for a newer time token,
+// and then amend the message by it.
+func (a *Agent) AcceptAfter(refresh func(*Message), m Message) (Accepted, error) {
 	const keystroke = 500 * time.Millisecond
 	made, err := a.outbox.mark(0)
 	if err != nil {
 		return Accepted{}, err
 	}
-	refresh()
+	refresh(&m)
 	now, err := a.outbox.mark(0)
 	if err != nil {
 		return Accepted{}, err

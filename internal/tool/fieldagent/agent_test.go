@@ -176,7 +176,7 @@ func TestDaysOfflineAcrossRebootsClaimNoMoreTimeThanPassed(t *testing.T) {
 	for i, s := range all {
 		after, before := s.ObservedAt.Sub(s.TimeTokenAt), s.SentAt.Sub(s.ObservedAt)
 		const downtime = 2 * time.Hour
-		if !s.Steady || s.TimeToken == "" || after > made[i] || before > truth-made[i] || after+before != truth-downtime {
+		if !s.Steady || s.TimeToken == "" || s.TimeToken == client.UnknownTime || after > made[i] || before > truth-made[i] || after+before != truth-downtime {
 			t.Errorf("report %d, made at %v of %v, claims %v after its token and %v before it was sent", i, made[i], truth, after, before)
 		}
 		if (s.Boot == all[0].Boot) != (i < 2) || s.Seq != uint64(i+1) {

@@ -3,6 +3,8 @@ package fieldagent
 import (
 	"bytes"
 	"encoding/binary"
+	"slices"
+	"time"
 )
 
 // A key is spent only while its report waits or is saved, in the name under which the folder is enrolled.
@@ -14,7 +16,11 @@ func (m *Message) key() []byte {
 	if m.Key == "" {
 		return nil
 	}
-	return append([]byte(m.Key), digestOf(m.Observation)...)
+	said := m.Observation
+	if m.TypedUntil != "" {
+		said.Until = time.Time{}
+	}
+	return slices.Concat([]byte(m.Key), digestOf(said), []byte(m.TypedUntil))
 }
 
 // spentOn returns the number of the report that a key came with, or 0.

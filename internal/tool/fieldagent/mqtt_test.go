@@ -21,6 +21,7 @@ import (
 	"github.com/eclipse/paho.golang/autopaho"
 	"github.com/eclipse/paho.golang/paho"
 
+	"example.org/entente/client"
 	"example.org/entente/internal/testkit/lab/ports"
 )
 
@@ -93,7 +94,7 @@ func (s *pretendStore) listen(t *testing.T, dir, address, filter, thing string, 
 	eventually(t, "a message with a time token", func() bool {
 		publish()
 		all := s.all()
-		return len(all) > 0 && all[len(all)-1].Thing == thing && all[len(all)-1].TimeToken != ""
+		return len(all) > 0 && all[len(all)-1].Thing == thing && all[len(all)-1].TimeToken != client.UnknownTime
 	})
 }
 
@@ -171,7 +172,7 @@ func TestMosquitto(t *testing.T) {
 			t.Error("a retained message was taken as news")
 		}
 		if s.Thing == "queued" {
-			if s.Value.String() != fmt.Sprint(count/2) || s.TimeToken != "" {
+			if s.Value.String() != fmt.Sprint(count/2) || s.TimeToken != client.UnknownTime {
 				t.Fatalf("queued message %d arrived as %v, with token %q", count, s.Value, s.TimeToken)
 			}
 			count++

@@ -66,7 +66,7 @@ func (t *txn) delivered(a *arrival, queued bool) novelty {
 }
 
 // restateAfter is how often an unchanged retained message is taken. It may be a sensor that still
-// sees its hazard. It has no earliest time, so if it is only a bridge it can earn no all-clear.
+// sees its hazard. Its age is unknown, so if it is only a bridge it can neither earn nor renew an all-clear.
 const restateAfter = 10 * time.Minute
 
 // A topicState has the digests of a topic's last message and of its last retained one.

@@ -14,6 +14,7 @@ import (
 	"github.com/eclipse/paho.golang/packets"
 	"github.com/eclipse/paho.golang/paho"
 
+	"example.org/entente/client"
 	"example.org/entente/internal/platform/uptime"
 	"example.org/entente/internal/tool/fileimport/mapping"
 )
@@ -102,10 +103,10 @@ func saying(s saved) string {
 	switch doubted := strings.HasSuffix(s.Boot, doubtSuffix); {
 	case s.Withdrawn:
 		return s.Witness + " withdrawn" + map[bool]string{true: " in doubt"}[doubted]
-	case doubted && s.TimeToken == "":
+	case doubted && s.TimeToken == client.UnknownTime:
 		return s.Witness + " " + s.Value.Text + " in doubt"
 	}
-	return fmt.Sprint(s.Witness, " ", s.Value.Text, map[bool]string{true: " of any age"}[s.TimeToken == ""])
+	return fmt.Sprint(s.Witness, " ", s.Value.Text, map[bool]string{true: " of any age"}[s.TimeToken == client.UnknownTime])
 }
 
 func TestWhatABrokerOrBridgeSendsAgainCountsOnce(t *testing.T) {
@@ -410,7 +411,7 @@ func TestSensorsOwnFormats(t *testing.T) {
 		}
 	}
 	f.expect(func(s saved) string {
-		return fmt.Sprint(s.Witness, " ", s.Thing, " ", s.Value, map[bool]string{true: s.ObservedAt.UTC().Format(" 15:04:05")}[s.Dated], map[bool]string{true: " of any age"}[s.TimeToken == ""])
+		return fmt.Sprint(s.Witness, " ", s.Thing, " ", s.Value, map[bool]string{true: s.ObservedAt.UTC().Format(" 15:04:05")}[s.Dated], map[bool]string{true: " of any age"}[s.TimeToken == client.UnknownTime])
 	}, "gauges/7/up gauge/7 180 03:10:07", "logger gauge/weir/1 5 03:10:07", "logger gauge/weir/3 7.5 03:10:07", "gates/12 road/12 closed",
 		"gauges/7/up gauge/7 3 of any age", "gauges/7/up gauge/7 4 of any age", "gauges/7/up gauge/7 190 of any age")
 }

@@ -53,7 +53,7 @@ func TestOnlyASavedAndLaterReportWithdrawsOneOfAnotherBoot(t *testing.T) {
 			_ = a.Send(t.Context())
 			all := store.all()
 			at := slices.IndexFunc(all, func(s saved) bool { return s.Withdrawn })
-			if at >= 0 != c.withdraws || at >= 0 && (at != 2 || all[at].Boot != all[0].Boot || all[at].Seq != 2 || all[at].TimeToken != "") {
+			if at >= 0 != c.withdraws || at >= 0 && (at != 2 || all[at].Boot != all[0].Boot || all[at].Seq != 2 || all[at].TimeToken != client.UnknownTime) {
 				t.Errorf("after a report that is %s, the network has %+v", name, all)
 			}
 		}
@@ -88,7 +88,7 @@ func TestAReportIsNoYoungerForWaitingForAToken(t *testing.T) {
 	for _, comes := range []bool{false, true} {
 		f := newFeed(t)
 		f.elapsed += time.Hour
-		_, err := f.AcceptAfter(func() {
+		_, err := f.AcceptAfter(func(*Message) {
 			if f.elapsed += 2 * time.Second; comes {
 				must(t, f.Refresh(t.Context()))
 			}

@@ -218,7 +218,7 @@ func (a *Audit) Finish(ctx context.Context) (*Findings, error) {
 
 func (f *Figures) addWidth(s record.Stamp, covered bool) {
 	switch width := (int64(s.Latest) - int64(s.Earliest)) * tickMS; {
-	case s.Earliest == record.NoEarliest || s.Latest == record.NoLatest:
+	case !s.Bounded() || s.Latest == record.NoLatest:
 		f.Unbounded++
 	case covered:
 		f.Covered.Add(width)

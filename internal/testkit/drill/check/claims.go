@@ -77,7 +77,7 @@ func (c *claim) era() Era { return Era{c.Network, c.Stamp.Era} }
 
 func (c *claim) read() bool { return c.ObservedAt != record.NoReading }
 
-func (c *claim) bounded() bool { return c.Stamp.Earliest != record.NoEarliest }
+func (c *claim) bounded() bool { return c.Stamp.Bounded() }
 
 func groupBy[K comparable](claims []*claim, key func(*claim) K) map[K][]*claim {
 	groups := map[K][]*claim{}
@@ -129,14 +129,14 @@ func (k clock) bound(c *claim, ticks int32, sign int64) (int64, bool) {
 		ms = min(ms, limit)
 	}
 	ms -= sign * ((sign*ms%k.grain + k.grain) % k.grain)
-	return ms, ticks != record.NoEarliest && ticks != record.NoLatest && c.Stamp.Earliest <= c.Stamp.Latest
+	return ms, record.Stamp{Earliest: ticks}.Bounded() && ticks != record.NoLatest && c.Stamp.Start() <= c.Stamp.Latest
 }
 
 func (k clock) earliest(c *claim) (int64, bool) {
 	if c.start != nil && k.grain > 1 {
 		return *c.start - (*c.start%k.grain+k.grain)%k.grain, *c.start != math.MinInt64
 	}
-	return k.bound(c, c.Stamp.Earliest, 1)
+	return k.bound(c, c.Stamp.Start(), 1)
 }
 
 func (k clock) latest(c *claim) (int64, bool) { return k.bound(c, c.Stamp.Latest, -1) }
@@ -217,16 +217,16 @@ func (m *Model) claims(held []Held, r rule) []*claim {
 		give("superseded", where(group, func(x *claim) bool {
 			return slices.ContainsFunc(group, func(y *claim) bool {
 				if k.confirms {
-					return y.Seq > x.Seq && y.Stamp.Earliest >= x.Stamp.Earliest
+					return y.Seq > x.Seq && y.Stamp.Start() >= x.Stamp.Start()
 				} else if k.lineage == "bulletin" {
 					return y.Seq < x.Seq && y.Stamp.Latest <= x.Stamp.Latest && slices.ContainsFunc(group, func(z *claim) bool {
 						return z.Seq > x.Seq && z.Stamp.Latest >= x.Stamp.Latest && (x.Backdated || !z.Backdated)
 					})
 				}
-				outnumbers := y.Seq > x.Seq && y.Stamp.Earliest >= x.Stamp.Earliest
+				outnumbers := y.Seq > x.Seq && y.Stamp.Start() >= x.Stamp.Start()
 				endsNoEarlier := y.Stamp.Latest >= x.Stamp.Latest
 				kin := x.read() == y.read() && (y.read() || y.Value == x.Value)
-				postdates := x.Backdated && endsNoEarlier && (kin || y.Stamp.Earliest > x.Stamp.Latest)
+				postdates := x.Backdated && endsNoEarlier && (kin || y.Stamp.Start() > x.Stamp.Latest)
 				outdoes := outnumbers && y.confidence >= x.confidence && (!y.Backdated || postdates)
 				x.outnumbered, x.outdone = x.outnumbered || outnumbers, x.outdone || outdoes
 				return k.lineage != "ruling" && outdoes && endsNoEarlier && y.ObservedAt >= x.ObservedAt
@@ -284,7 +284,7 @@ func (m *Model) flag(told []*claim) {
 		}
 		successor := slices.MaxFunc(candidates, func(a, b *claim) int {
 			return cmp.Or(cmp.Compare(a.Stamp.Era, b.Stamp.Era), cmp.Compare(a.Stamp.Latest, b.Stamp.Latest),
-				cmp.Compare(a.Stamp.Earliest, b.Stamp.Earliest), cmp.Compare(a.ObservedAt, b.ObservedAt))
+				cmp.Compare(a.Stamp.Start(), b.Stamp.Start()), cmp.Compare(a.ObservedAt, b.ObservedAt))
 		})
 		readsLater := x.read() && successor.read() && x.ObservedAt > successor.ObservedAt
 		unproven := successor.Backdated && slices.ContainsFunc(higher, func(y *claim) bool { return r.liftedBy(x, y) })
@@ -311,8 +311,8 @@ func (r rule) liftedBy(x, y *claim) bool { return r.saysWorse(x, y) || withdrawn
 const slackMS = 10_000
 
 func (m *Model) startsLater(x, y *claim) bool {
-	start, related := m.Order.Floor(x.era(), int64(x.Stamp.Earliest)*tickMS, y.era())
-	return x.bounded() && y.bounded() && !y.Backdated && related && start > int64(y.Stamp.Earliest)*tickMS+slackMS
+	start, related := m.Order.Floor(x.era(), int64(x.Stamp.Start())*tickMS, y.era())
+	return x.bounded() && y.bounded() && !y.Backdated && related && start > int64(y.Stamp.Start())*tickMS+slackMS
 }
 
 func (m *Model) endsLater(x, y *claim) bool {
@@ -333,7 +333,7 @@ func (m *Model) restated(x *claim, latest []*claim) bool {
 	}
 	y := slices.MaxFunc(same, func(a, b *claim) int {
 		return cmp.Or(cmp.Compare(a.confidence, b.confidence), cmp.Compare(a.Stamp.Era, b.Stamp.Era),
-			cmp.Compare(a.Stamp.Earliest, b.Stamp.Earliest), cmp.Compare(a.Stamp.Latest, b.Stamp.Latest), cmp.Compare(a.Boot, b.Boot))
+			cmp.Compare(a.Stamp.Start(), b.Stamp.Start()), cmp.Compare(a.Stamp.Latest, b.Stamp.Latest), cmp.Compare(a.Boot, b.Boot))
 	})
 	k := m.exact()
 	xFrom, xStarts := k.earliest(x)

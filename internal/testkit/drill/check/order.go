@@ -74,7 +74,7 @@ func addEdges(minutes map[int64]*Edges, minute int64, e Edges) {
 
 func edgesOf(s record.Stamp, trueMS int64) Edges {
 	return Edges{
-		Earliest: bound{Set: s.Earliest != record.NoEarliest, Stamp: int64(s.Earliest) * tickMS, True: trueMS},
+		Earliest: bound{Set: s.Bounded(), Stamp: int64(s.Earliest) * tickMS, True: trueMS},
 		Latest:   bound{Set: s.Latest != record.NoLatest, Stamp: int64(s.Latest) * tickMS, True: trueMS},
 	}
 }

@@ -8,6 +8,9 @@ export type Observation = {
     location?: object;
     confidence?: number;
     age_seconds?: number;
+    /** When it was seen, in RFC 3339, if that was not just now. It can only make the report older. */
+    observed_at?: string;
+    until?: string;
     witness?: string;
     home_only?: boolean;
 };

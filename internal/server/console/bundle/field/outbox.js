@@ -182,10 +182,10 @@ var Outbox = class extends EventTarget {
         renewed = true;
         continue;
       }
-      const observations = batch.map(({ observation, seq, observedAt }) => ({ ...observation, seq, observed_at: observedAt }));
+      const observations = batch.map(({ observation, seq, observedAt }) => ({ ...observation, seq, observed_at: observation.observed_at ?? observedAt, dated: observation.observed_at ? true : void 0 }));
       let results;
       try {
-        ({ results } = await this.#call("/v1/observations", { boot: device.boot, steady: true, ...batch[0].held, sent_at, observations }, device));
+        ({ results } = await this.#call("/v1/observations", { boot: device.boot, steady: true, time_token: "unknown", ...batch[0].held, sent_at, observations }, device));
       } catch (err) {
         if (!(err instanceof Refusal && [400, 413].includes(err.status))) throw err;
         [results, most] = [batch.length === 1 ? [{ error: err.message }] : [], 1];

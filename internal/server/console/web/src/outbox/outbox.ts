@@ -14,6 +14,9 @@ export type Observation = {
   location?: object;
   confidence?: number;
   age_seconds?: number;
+  /** When it was seen, in RFC 3339, if that was not just now. It can only make the report older. */
+  observed_at?: string;
+  until?: string;
   witness?: string;
   home_only?: boolean;
 };
@@ -140,7 +143,7 @@ export class Outbox extends EventTarget {
     for (;;) {
       const { batch, device, sent_at } = await this.#update(async (device, tables) => {
         const waiting = (await inState(tables, "waiting", most + putOff.size)).filter((report) => !putOff.has(report.seq)).slice(0, most);
-        // A batch has one time token, which the device held before it made any of the reports.
+        // A batch has one time token, which the device held before it made any of the reports. With none their age is unknown, since the clock stands still.
         return { batch: waiting.filter((report) => JSON.stringify(report.held) === JSON.stringify(waiting[0]?.held)), device, sent_at: read(device.clock) };
       });
       if (!batch[0]) {
@@ -149,10 +152,10 @@ export class Outbox extends EventTarget {
         renewed = true;
         continue;
       }
-      const observations = batch.map(({ observation, seq, observedAt }) => ({ ...observation, seq, observed_at: observedAt }));
+      const observations = batch.map(({ observation, seq, observedAt }) => ({ ...observation, seq, observed_at: observation.observed_at ?? observedAt, dated: observation.observed_at ? true : undefined }));
       let results: Result[];
       try {
-        ({ results } = await this.#call<{ results: Result[] }>("/v1/observations", { boot: device.boot, steady: true, ...batch[0].held, sent_at, observations }, device));
+        ({ results } = await this.#call<{ results: Result[] }>("/v1/observations", { boot: device.boot, steady: true, time_token: "unknown", ...batch[0].held, sent_at, observations }, device));
       } catch (err) {
         // One report that no store can take must not hold up the rest.
         if (!(err instanceof Refusal && [400, 413].includes(err.status))) throw err;

@@ -1,0 +1,32 @@
+package main
+
+import (
+	"testing"
+	"time"
+
+	"example.org/entente/client"
+)
+
+func TestAnEndCountsFromWhenTheThingWasSeenByTheNetworksDate(t *testing.T) {
+	t.Parallel()
+	at := func(hour, minute int) time.Time { return time.Date(2027, 1, 2, hour, minute, 0, 0, time.Local) }
+	for _, c := range []struct {
+		until      string
+		ago        time.Duration
+		seen, want time.Time
+	}{
+		{until: "30m", want: at(11, 10)},
+		{until: "11:00", want: at(11, 0)},
+		{until: "09:40", want: at(24+9, 40)},
+		{until: "09:40", seen: at(7, 40), want: at(9, 40)},
+		{until: "09:40", ago: 3 * time.Hour, want: at(9, 40)},
+		{until: "2h", ago: 3 * time.Hour, want: at(9, 40)},
+		{until: "30m", seen: at(11, 20), want: at(11, 10)},
+		{},
+	} {
+		o, args := client.Observation{ObservedAt: c.seen}, observationArgs{Until: c.until, Ago: c.ago}
+		if typed := args.placeEnd(&o, at(10, 40).UTC()); typed != c.until || !o.Until.Equal(c.want) {
+			t.Errorf("%+v ends at %v, and is keyed by %q", c, o.Until, typed)
+		}
+	}
+}

@@ -1,0 +1,99 @@
+package verdict_test
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/timeline"
+	"example.org/entente/internal/model/verdict"
+)
+
+var datedEra = record.NewEra(time.Date(2027, 1, 2, 0, 0, 0, 0, time.UTC), 1)
+
+const roadsLast = 12 * time.Hour
+
+func openRoad(source string, seq uint64, stamp record.Stamp) record.Record {
+	return record.Record{
+		Thing: "road/1", Attribute: "status", Value: record.TextValue("open"), ObservedAt: record.NoReading,
+		Teller: record.Intern("norvale", source, "1", "test", "officer"), Seq: seq, Stamp: stamp,
+	}
+}
+
+// A delivery is one report's way to a store, with a wait, a clock that is up to 40 minutes off, and some of the optional fields.
+func delivery(rng *rand.Rand, made time.Duration) (stamp record.Stamp, device timeline.DeviceTimes, showsWait bool) {
+	wait := []time.Duration{0, 45 * time.Minute, 13 * time.Hour, 100 * 24 * time.Hour}[rng.IntN(4)]
+	skew, sent := time.Duration(rng.IntN(81)-40)*time.Minute, made+wait
+	reads := func(at time.Duration) time.Time { return datedEra.Label(at + skew) }
+	reading := func(at time.Duration) *timeline.Reading {
+		return &timeline.Reading{Era: datedEra, Earliest: at.Milliseconds(), Latest: at.Milliseconds()}
+	}
+	var token *timeline.Reading
+	tokenAt := []time.Duration{made - time.Minute, sent}[rng.IntN(2)]
+	switch rng.IntN(3) {
+	case 0:
+		token = reading(tokenAt)
+	case 1:
+		device.TokenLost = true
+	}
+	if device.Steady = rng.IntN(2) == 0; rng.IntN(2) == 0 {
+		device.TokenAt = reads(tokenAt)
+	}
+	if rng.IntN(2) == 0 {
+		device.SentAt = reads(sent)
+	}
+	switch rng.IntN(4) {
+	case 0:
+		device.ObservedAt = reads(made)
+	case 1:
+		device.ObservedAt, device.Dated = datedEra.Label(made), true
+		if token == nil {
+			device.ObservedAt = reads(made)
+		}
+	case 2:
+		device.Age = wait
+	}
+	return timeline.Bracket(token, *reading(sent), device), device, wait == 0 || device.TokenLost || device.Age > 0 || !device.ObservedAt.IsZero()
+}
+
+func TestNoFactIsFreshPastItsTrueAgeUnlessItsSenderGaveNoSignOfWaiting(t *testing.T) {
+	t.Parallel()
+	const made = 200 * time.Hour
+	p, judge := verdict.NewPolicy(verdict.Basis{Treaty: exampleTreaty(t)}), new(verdict.Judge)
+	for seed := range uint64(20_000) {
+		stamp, device, showsWait := delivery(rand.New(rand.NewPCG(seed, 1)), made)
+		due := time.Duration(decide(judge, p, []record.Record{openRoad("crew", 1, stamp)}).Due.MS) * time.Millisecond
+		arrived := time.Duration(stamp.Latest) * record.Tick
+		if showsWait && due > max(made+roadsLast, arrived-record.Tick) || arrived == made && !device.TokenLost && due < made+roadsLast-2*time.Hour {
+			t.Fatalf("seed %d: %+v is stamped %+v, and is due %v after it was made", seed, device, stamp, due-made)
+		}
+	}
+}
+
+func TestAStatedEndStandsUntilAProvablyLaterReportRenewsIt(t *testing.T) {
+	t.Parallel()
+	const end = 3 * time.Hour
+	at := func(d time.Duration) record.Stamp {
+		return record.Stamp{Era: datedEra, Earliest: int32(d / record.Tick), Latest: int32(d/record.Tick) + 1}
+	}
+	p := verdict.NewPolicy(verdict.Basis{Treaty: exampleTreaty(t)})
+	until, _ := record.UntilOf(datedEra.Label(end))
+	for _, c := range []struct {
+		other record.Record
+		due   time.Duration
+	}{
+		{openRoad("crew", 1, at(60*time.Minute)), end},
+		{openRoad("another", 1, at(60*time.Minute)), end},
+		{openRoad("another", 1, at(64*time.Minute)), end},
+		{openRoad("another", 1, at(80*time.Minute)), 80*time.Minute + roadsLast},
+	} {
+		for _, confidence := range []uint8{100, 90, 20} {
+			stated := openRoad("crew", 2, at(64*time.Minute))
+			stated.Confidence, stated.Extra = confidence, &record.Extra{Cites: until.AddTo("")}
+			if due := time.Duration(decide(new(verdict.Judge), p, []record.Record{c.other, stated}).Due.MS) * time.Millisecond; due != c.due {
+				t.Errorf("with a confidence of %d, beside %+v, it is due at %v, want %v", confidence, c.other, due, c.due)
+			}
+		}
+	}
+}

@@ -1,0 +1,43 @@
+package store_test
+
+import (
+	"testing"
+	"time"
+
+	"example.org/entente/client"
+)
+
+func TestAReportThatWaitedIsAgedAlikeInBothNetworks(t *testing.T) {
+	inWorld(t, func(w *world) {
+		a, b := w.pair(3)
+		crew := a.newCrew()
+		crew.reportThrough(a.stores...)
+		a.cutPower()
+		stories := map[string]struct {
+			token string
+			age   time.Duration
+			clear bool
+		}{
+			"road/plain": {clear: true}, "road/recent": {age: time.Hour, clear: true}, "road/old": {age: 72 * time.Hour},
+			"road/backlog": {token: client.UnknownTime}, "road/gap": {token: crew.timeToken},
+		}
+		for thing, s := range stories {
+			o := client.Observation{Seq: 1, Thing: thing, Attribute: "status", Value: client.Text("open")}
+			if o.Dated = s.age > 0; o.Dated {
+				o.ObservedAt = a.now().Add(-s.age)
+			}
+			w.await(time.Minute, func() error {
+				_, err := a.client(crew.key, a.stores...).Report(w.Context(), &client.Batch{Header: client.Header{Boot: thing, TimeToken: s.token}, Observations: []client.Observation{o}})
+				return err
+			})
+		}
+		w.await(time.Minute, b.holds(counts{"norvale": 5}))
+		for thing, s := range stories {
+			for _, n := range []*network{a, b} {
+				if f := n.fact(thing); f.Clear != s.clear || f.Overdue == s.clear || f.Inputs[0].Earliest != nil {
+					w.Errorf("%s shows %+v", n.name, f)
+				}
+			}
+		}
+	})
+}
