@@ -162,7 +162,7 @@ func (n *Node) serve(ctx context.Context, folder string, setup *nodefolder.Node,
 			return nil
 		})
 	}
-	start(tls.NewListener(home, handshakes.Config("")), &http.Server{Handler: rpc.OnlyFor(setup.Node, n.Board.Retirements(rpcmux.Handler(life, gate, n.Home, log))), ReadHeaderTimeout: homeHandshake})
+	start(gate.Listener(home, handshakes.Config("")), &http.Server{Handler: rpc.OnlyFor(setup.Node, n.Board.Retirements(rpcmux.Handler(life, gate, n.Home, log))), ReadHeaderTimeout: homeHandshake})
 	if listener, handler, err := listenForProfiles(folder, setup.Debug); err != nil {
 		log.Warn("no profiles", "error", err) // the folder may well be read-only
 	} else {

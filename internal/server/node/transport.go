@@ -25,9 +25,7 @@ func homeTransport(gate *trust.Gate, hooks Hooks) *http.Transport {
 		hooks.Dial = socket.Racing(net.Dialer{Timeout: homeHandshake, KeepAliveConfig: probes})
 	}
 	return &http.Transport{
-		DialContext:         hooks.Dial,
-		TLSClientConfig:     gate.Config(""),
-		TLSHandshakeTimeout: homeHandshake,
+		DialTLSContext:      gate.Dialer(hooks.Dial, homeHandshake),
 		DisableCompression:  true,
 		MaxIdleConnsPerHost: 256,
 		IdleConnTimeout:     2 * time.Minute,
