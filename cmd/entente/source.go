@@ -135,11 +135,11 @@ func unlessEnrolled(ended *client.Source) string {
 	if ended.Role != "" {
 		return ""
 	}
-	return " This network has lost data, and cannot tell whether that name was enrolled: check its spelling."
+	return " That name is not in the roster, though a token may bear it: check its spelling."
 }
 
 type sourceRevokeCmd struct {
-	Disclose bool   `help:"Tell partners the name even if this network holds no shareable report of it, as when a stolen key has forged some."`
+	Disclose bool   `help:"Tell partners the name even if this network has not enrolled it, or holds no shareable report of it, as when a stolen key has forged some."`
 	Name     string `arg:"" help:"The source or reader. The name can never be used again."`
 	remote
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"slices"
 	"strings"
 
 	"example.org/entente/internal/cluster/metadata"
@@ -163,16 +164,24 @@ func (s *Server) sourceOf(c trust.Claims) apitypes.Source {
 	return apitypes.Source{Name: c.Name, Role: c.Role, Authority: c.Authority, Level: c.Level, Revoked: state.TokenRevoked(c), Retired: state.TokenRetired(c)}
 }
 
-// end does something to an enrolled name, and returns it as it then stands. A token outlives
-// the loss of its enrolment, so after a loss any name will do, and one not found has no role.
-func (s *Server) end(ctx context.Context, name string, act func(enrolment.Enrolment) error) (apitypes.Source, error) {
+// tokensMayBeUnlisted reports whether a token may have been issued, and its name not be in the roster. It outlives
+// the loss of its enrolment. A thief of a store's key enrols nobody, and a former site does so in a roster of its own.
+func (s *Server) tokensMayBeUnlisted() bool {
+	state := s.Board.State()
+	stolen := func(k metadata.Key) bool { return k.Stolen }
+	return len(state.Losses()) > 0 || state.Moves() > 0 || slices.ContainsFunc(state.Keys(), stolen)
+}
+
+// end does something to an enrolled name, and returns it as it then stands. With anyName, or
+// where tokensMayBeUnlisted, any name will do, and one not found has no role.
+func (s *Server) end(ctx context.Context, name string, anyName bool, act func(enrolment.Enrolment) error) (apitypes.Source, error) {
 	if err := intake.CheckName("name", name, intake.MaxName); err != nil {
 		return apitypes.Source{}, err
 	}
 	e, found, err := s.roster.Find(ctx, name)
-	switch lost := len(s.Board.State().Losses()) > 0; {
+	switch {
 	case found:
-	case lost && (err == nil || errors.Is(err, rpc.ErrUnavailable)):
+	case err == nil && (anyName || s.tokensMayBeUnlisted()), errors.Is(err, rpc.ErrUnavailable) && len(s.Board.State().Losses()) > 0:
 		e = enrolment.Enrolment{Name: name, Standings: []trust.Claims{{Name: name}}, Reports: true}
 	case err != nil:
 		return apitypes.Source{}, err
@@ -184,7 +193,7 @@ func (s *Server) end(ctx context.Context, name string, act func(enrolment.Enrolm
 }
 
 func (s *Server) revoke(ctx context.Context, in *body[apitypes.Revocation]) (apitypes.Source, error) {
-	return s.end(ctx, in.Body.Name, func(e enrolment.Enrolment) error {
+	return s.end(ctx, in.Body.Name, in.Body.Disclose, func(e enrolment.Enrolment) error {
 		err := s.Store.Revoke(ctx, e.Name, e.Reports, in.Body.Disclose)
 		if errors.Is(err, metadata.ErrBudget) {
 			return problem(http.StatusConflict, "name: the tokens of %q have ended, but its reports keep their weight until there is room: %v", e.Name, err)
@@ -194,7 +203,7 @@ func (s *Server) revoke(ctx context.Context, in *body[apitypes.Revocation]) (api
 }
 
 func (s *Server) retire(ctx context.Context, in *body[apitypes.Retirement]) (apitypes.Source, error) {
-	return s.end(ctx, in.Body.Name, func(e enrolment.Enrolment) error {
+	return s.end(ctx, in.Body.Name, false, func(e enrolment.Enrolment) error {
 		return s.Board.Publish(ctx, metadata.NewSourceRetirement(s.Identity, e.Name))
 	})
 }
