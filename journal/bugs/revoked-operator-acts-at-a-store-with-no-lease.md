@@ -10,4 +10,4 @@
 
 **Test.** `TestEveryRouteKeepsToWhatItDeclares` calls every route with each role, revoked and not, with and without a lease. A route with no entry fails it.
 
-**Cost.** A store with no majority no longer takes a pause from a token, nor gives a backup or a carried file. A pause that the root key signs is still taken there.
+**Cost.** A store with no majority no longer takes a pause from a token, nor gives a backup or a carried file.

@@ -66,29 +66,36 @@ func (s *State) rebuild(entries []*entry, refused *refusals) *State {
 
 // takeParty takes in one network: its roots, then its keys, then what they signed.
 func (s *builder) takeParty(anchor trust.Anchor, entries []*entry) {
+	var lost, won *entry
+	if anchor == s.home {
+		lost, won = s.before.outvoted(entries)
+	}
 	p := newParty(anchor, entries, func(e *entry) bool {
 		// No store is taken at its word on a rival of home's own root. A thief of a former root
 		// could pass for a store with one that had lost its documents, and so take the rest.
-		return s.before.unvouched(e) || anchor == s.home && !s.before.Has(e.ID)
+		return e == lost || e != won && (s.before.unvouched(e) || anchor == s.home && !s.before.Has(e.ID))
 	})
 	s.parties[anchor] = p
-	certifies := func(e *entry) bool {
-		return p.roots[e.signer] && (e.Kind == trust.KindCredential || e.Kind == kindRetirement)
-	}
-	var keys []*entry
-	for _, e := range entries {
-		if certifies(e) {
-			if s.take(e); s.Has(e.ID) {
-				keys = append(keys, e)
+	entries = slices.Clone(entries)
+	takeAll := func(which func(*entry) bool) (held []*entry) {
+		entries = slices.DeleteFunc(entries, func(e *entry) bool {
+			if !which(e) {
+				return false
 			}
-		}
+			if s.take(e); s.Has(e.ID) {
+				held = append(held, e)
+			}
+			return true
+		})
+		return held
 	}
-	p.certify(keys)
-	for _, e := range entries {
-		if !certifies(e) {
-			s.take(e)
-		}
-	}
+	// A former root's retirement of a store must not void that store's word against it.
+	p.certify(takeAll(func(e *entry) bool {
+		return p.roots[e.signer] && (e.Kind == trust.KindCredential || e.Kind == kindRetirement && !p.disowns(e))
+	}))
+	p.noteEnds(takeAll(func(e *entry) bool { return e.Kind == kindRotationEnd }))
+	p.certify(takeAll(func(e *entry) bool { return p.roots[e.signer] && e.Kind == kindRetirement }))
+	takeAll(func(*entry) bool { return true })
 }
 
 // take holds a document that was offered to before, keeps it waiting, or drops it.
@@ -105,7 +112,9 @@ func (s *builder) take(e *entry) {
 		s.spent[budgetKey{e.Anchor, e.rank}] += len(e.Document)
 		return
 	}
-	s.refused.add(e.ID, e.refuse(err))
+	if !errors.Is(err, errElsewhere) {
+		s.refused.add(e.ID, e.refuse(err))
+	}
 	if errors.Is(err, ErrUnknownKey) {
 		s.waiting = append(s.waiting, e)
 	}

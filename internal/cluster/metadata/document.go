@@ -18,6 +18,7 @@ type Document = trust.Document
 // The kinds of document, besides trust.KindRotation and trust.KindCredential.
 const (
 	kindRetirement       = "retirement"
+	kindRotationEnd      = "rotation-end"
 	kindTreaty           = "treaty"
 	kindSignature        = "treaty-signature"
 	kindRefusal          = "treaty-refusal"
@@ -57,7 +58,7 @@ type kind struct {
 	byRoot, byStore bool // who may sign it
 	homeOnly        bool // it never crosses a link
 	founding        bool // it decides which other documents count
-	lasting         bool // once it is held, no rotation voids it
+	lasting         bool // once it is held, no rotation voids it, but see rotationEnd
 	places          bool // it says where nodes and partitions are, and is lasting if the rotation SparesMaps
 
 	// budgetMiB is the most of this kind that is admitted for one network. What stays home has
@@ -72,6 +73,7 @@ var kinds = []kind{
 	{name: trust.KindRotation, newBody: fresh[rotation], byRoot: true, founding: true},
 	{name: trust.KindCredential, newBody: fresh[credential], byRoot: true, founding: true, lasting: true, budgetMiB: 4, overdraws: true},
 	{name: kindRetirement, newBody: fresh[retirement], byRoot: true, founding: true, lasting: true, budgetMiB: 4, overdraws: true},
+	{name: kindRotationEnd, newBody: fresh[rotationEnd], byStore: true, founding: true, homeOnly: true},
 	{name: kindTreaty, newBody: fresh[treatyText], byRoot: true, founding: true, lasting: true, budgetMiB: 8, vital: true},
 	{name: kindSignature, newBody: fresh[vote], byRoot: true, founding: true, lasting: true, budgetMiB: 1, vital: true},
 	{name: kindRefusal, newBody: fresh[vote], byRoot: true, founding: true, lasting: true, budgetMiB: 1, vital: true},

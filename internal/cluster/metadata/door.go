@@ -49,7 +49,7 @@ func (s *State) NeedsMajority(docs []Document, emptied bool) bool {
 		if e.rules().places || e.Kind == trust.KindCredential {
 			return emptied
 		}
-		return e.rules().founding
+		return e.rules().byRoot // stores sign a replaced key's pauses and revocations again
 	})
 }
 
@@ -129,6 +129,9 @@ func (s *builder) door(e *entry) error {
 	// Home's stores may have lost their disks since they said it.
 	if word, ok := e.body.(*settled); ok && e.way == overLink && e.Anchor == s.home && !s.before.bearsOut(word, s.before.signed) {
 		return errNotMoved
+	}
+	if end, ok := e.body.(*rotationEnd); ok && !s.before.agreesWith(end) {
+		return errElsewhere
 	}
 	// A partner that holds a sharing rule of home's takes no import point until home obeys it too. Only home's root can sign one.
 	if e.Kind == kindShare && e.Anchor == s.home {

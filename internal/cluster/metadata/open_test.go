@@ -48,16 +48,6 @@ func TestANetworkThatHasAPartnerCanJoinAnother(t *testing.T) {
 	knownissue.Shows(t, "one-treaty-at-a-time", err != nil, "signing gives %v", err)
 }
 
-func TestAStoreThatLostItsDocumentsTakesNothingFromAFormerRoot(t *testing.T) {
-	a, _ := allies()
-	emptied, thief := a.State, a.Root
-	check(a.RotateRoot())
-	emptied = must(emptied.Admit(emptied.Retire(thief, store(a).PublicKey(), false)))
-	check(a.Add(emptied.Documents()...))
-	err := a.State.AdmitHome(store(a).Proof)
-	knownissue.Shows(t, "former-root-at-an-empty-store", err != nil, "the honest store gets %v", err)
-}
-
 func TestAnEmptyStoreLetsInNoRotationFromBehind(t *testing.T) {
 	a, _ := allies()
 	emptied := a.State

@@ -79,6 +79,8 @@ type party struct {
 	roots map[trust.PublicKey]bool // present and former
 	// mapsVoided has the former roots whose rotation does not spare their maps.
 	mapsVoided map[trust.PublicKey]bool
+	// ended holds, for each former root whose rotation a majority has taken, what they held that it left out.
+	ended map[trust.PublicKey][]trust.DocumentID
 }
 
 // A Key is a certified key of a node. One whose credential a rotation left out is
@@ -94,7 +96,7 @@ func newParty(anchor trust.Anchor, entries []*entry, unvouched func(*entry) bool
 	p := &party{
 		anchor: anchor, root: anchor.Key, nodes: map[trust.KeyID]*Key{}, sealers: map[trust.KeyID][]trust.PublicKey{},
 		keeps: map[trust.PublicKey]map[trust.DocumentID]bool{}, roots: map[trust.PublicKey]bool{anchor.Key: true},
-		mapsVoided: map[trust.PublicKey]bool{},
+		mapsVoided: map[trust.PublicKey]bool{}, ended: map[trust.PublicKey][]trust.DocumentID{},
 	}
 	var vouched, others []*entry
 	for _, e := range entries {
@@ -201,7 +203,7 @@ func (p *party) disowns(e *entry) bool {
 
 // lasts reports whether a root's document that is held stays so, though it be disowned.
 func (p *party) lasts(e *entry) bool {
-	return e.Kind == trust.KindRotation || e.rules().lasting || e.rules().places && !p.mapsVoided[e.signer]
+	return e.Kind == trust.KindRotation || (e.rules().lasting || e.rules().places && !p.mapsVoided[e.signer]) && !p.cameLate(e)
 }
 
 // judge says why the document's signer may not sign it.

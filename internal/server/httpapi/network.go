@@ -2,14 +2,12 @@ package httpapi
 
 import (
 	"context"
-	"fmt"
 	"net/http"
 	"runtime"
 	"runtime/metrics"
 	"slices"
 
 	"example.org/entente/internal/base/version"
-	"example.org/entente/internal/cluster/metadata"
 	"example.org/entente/internal/cluster/timekeeper"
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/format/apitypes"
@@ -107,44 +105,4 @@ func (s *Server) node(context.Context, *struct{}) (Node, error) {
 		Store: s.Store.Stats(), Time: s.Keeper.Stats(),
 		Memory: Memory{samples[0].Value.Uint64(), samples[1].Value.Uint64() - samples[2].Value.Uint64(), runtime.NumGoroutine()},
 	}, nil
-}
-
-func (s *Server) documents(ctx context.Context, in *StaleParam) (out apitypes.Documents, _ error) {
-	if !in.Stale {
-		if err := s.Store.GatherDocuments(ctx); err != nil {
-			return out, err
-		}
-	}
-	for _, d := range s.Board.State().Documents() {
-		out.Documents = append(out.Documents, d)
-	}
-	return out, nil
-}
-
-func (s *Server) publish(ctx context.Context, in *body[apitypes.Documents]) (apitypes.Published, error) {
-	if len(in.Body.Documents) == 0 {
-		return apitypes.Published{}, problem(http.StatusBadRequest, "documents: is required")
-	}
-	var documents []metadata.Document
-	for _, d := range in.Body.Documents {
-		documents = append(documents, d)
-	}
-	// What cannot be undone is weighed against all that the network holds, and not only what this store has heard.
-	if s.Board.State().NeedsMajority(documents, s.Store.Emptied()) {
-		if err := s.Store.GatherDocuments(ctx); err != nil {
-			return apitypes.Published{}, fmt.Errorf("documents: %w", err)
-		}
-	}
-	if len(s.Board.State().Rivals(documents)) > 0 {
-		return apitypes.Published{}, problem(http.StatusConflict,
-			"documents: another copy of the network's folder has published a map of the same version; run 'entente sync' on this one, and make the change again")
-	}
-	// They may end the caller's own token, as a rotation does. If it were cut off for that, it could never learn that they took effect.
-	if c, ok := ctx.Value(connectionKey{}).(*connection); ok {
-		c.last.Store(nil)
-	}
-	if err := s.Board.Publish(ctx, documents...); err != nil {
-		return apitypes.Published{}, fmt.Errorf("documents: %w", err)
-	}
-	return apitypes.Published{PolicyVersion: s.Board.State().PolicyVersion(s.Keeper.Order())}, nil
 }

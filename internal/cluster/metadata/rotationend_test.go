@@ -1,0 +1,53 @@
+package metadata_test
+
+import (
+	"slices"
+	"testing"
+
+	"example.org/entente/internal/cluster/metadata"
+	"example.org/entente/internal/platform/trust"
+)
+
+func TestAStoreThatLostItsDocumentsKeepsNothingFromAFormerRoot(t *testing.T) {
+	for _, stolen := range []bool{false, true} {
+		a, _ := allies()
+		emptied, thief := a.State, a.Root
+		check(a.RotateRoot())
+		check(a.Add(a.State.EndRotations(store(a), a.State.Rotations())...))
+		emptied = must(emptied.Admit(emptied.Retire(thief, store(a).PublicKey(), stolen)))
+		honest, _ := a.State.Add(emptied.Documents()...) // each leaves the retirement out
+		emptied, _ = emptied.Add(a.State.Documents()...)
+		check(honest.AdmitHome(store(a).Proof))
+		if describe(honest) != describe(emptied) {
+			t.Error("the two stores differ")
+		}
+	}
+}
+
+func TestTheEndOfARotationVoidsNothingThatTheMajorityHeld(t *testing.T) {
+	a, _ := allies()
+	testCopy := a.State
+	_, behind := a.State.Rotate(a.Root)
+	rule := metadata.NewShareRule(a.Root, a.State.Sharing().Next(a.Name(), "substation", false, nil))
+	stores := must(must(a.State.Admit(rule)).Admit(behind))
+	testCopy = must(testCopy.Admit(behind))
+	for name, at := range map[string]*metadata.State{"the network's": stores, "a test copy's": testCopy} {
+		if !must(stores.Admit(at.EndRotations(store(a), at.Rotations())...)).Has(rule.ID()) {
+			t.Errorf("%s end has lifted the rule", name)
+		}
+	}
+}
+
+func TestAFormerRootsOwnStoreCannotOutvoteARotation(t *testing.T) {
+	a, _ := allies()
+	before, thief := a.State, a.Root
+	check(a.RotateRoot())
+	fake := must(thief.Certify("fake", trust.RoleStore))
+	theirs := must(before.Add(fake.Proof.Documents...))
+	_, rival := theirs.Rotate(thief)
+	theirs = must(theirs.Add(rival))
+	honest, _ := a.State.Add(append(theirs.Documents(), theirs.EndRotations(fake, theirs.Rotations())...)...) // it leaves them out
+	if !slices.EqualFunc(honest.Rotations(), a.State.Rotations(), slices.Equal) {
+		t.Error("the thief has taken the network")
+	}
+}

@@ -1,0 +1,85 @@
+package httpapi
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+
+	"example.org/entente/internal/cluster/metadata"
+	"example.org/entente/internal/format/apitypes"
+)
+
+func (s *Server) documents(ctx context.Context, in *StaleParam) (out apitypes.Documents, _ error) {
+	if !in.Stale {
+		if err := s.Store.GatherDocuments(ctx); err != nil {
+			return out, err
+		}
+	}
+	for _, d := range s.Board.State().Documents() {
+		out.Documents = append(out.Documents, d)
+	}
+	return out, nil
+}
+
+func (s *Server) publish(ctx context.Context, in *body[apitypes.Documents]) (none apitypes.Published, _ error) {
+	if len(in.Body.Documents) == 0 {
+		return none, problem(http.StatusBadRequest, "documents: is required")
+	}
+	var documents []metadata.Document
+	for _, d := range in.Body.Documents {
+		documents = append(documents, d)
+	}
+	for _, step := range []func(context.Context, []metadata.Document) error{s.meetMajority, s.spread, s.endRotations} {
+		if err := step(ctx, documents); err != nil {
+			return none, fmt.Errorf("documents: %w", err)
+		}
+	}
+	return apitypes.Published{PolicyVersion: s.Board.State().PolicyVersion(s.Keeper.Order())}, nil
+}
+
+// meetMajority sees that what cannot be undone is weighed against all that the network holds, and not only what this store has heard.
+// If there is no majority, the other documents may be what brings one about.
+func (s *Server) meetMajority(ctx context.Context, documents []metadata.Document) error {
+	state, emptied := s.Board.State(), s.Store.Emptied()
+	if !state.NeedsMajority(documents, emptied) {
+		return nil
+	}
+	err := s.Store.GatherDocuments(ctx)
+	if err == nil || state.Rotates(documents) {
+		return err
+	}
+	mending := slices.DeleteFunc(slices.Clone(documents), func(d metadata.Document) bool {
+		return state.Has(d.ID()) || state.NeedsMajority([]metadata.Document{d}, emptied)
+	})
+	if emptied || len(mending) == 0 {
+		return err
+	}
+	if err := s.spread(ctx, mending); err != nil {
+		return err
+	}
+	return s.Store.GatherDocuments(ctx)
+}
+
+func (s *Server) spread(ctx context.Context, documents []metadata.Document) error {
+	if len(s.Board.State().Rivals(documents)) > 0 {
+		return problem(http.StatusConflict,
+			"documents: another copy of the network's folder has published a map of the same version; run 'entente sync' on this one, and make the change again")
+	}
+	// They may end the caller's own token, as a rotation does. If it were cut off for that, it could never learn that they took effect.
+	if c, ok := ctx.Value(connectionKey{}).(*connection); ok {
+		c.last.Store(nil)
+	}
+	return s.Board.Publish(ctx, documents...)
+}
+
+// endRotations is for documents that a majority has taken. After it, no store heeds what a root that they replace has signed since.
+func (s *Server) endRotations(ctx context.Context, documents []metadata.Document) error {
+	if len(s.Board.State().OpenRotations(documents)) == 0 {
+		return nil
+	}
+	if err := s.Store.GatherDocuments(ctx); err != nil {
+		return err
+	}
+	return s.Board.Publish(ctx, s.Board.State().EndRotations(s.Identity, documents)...)
+}
