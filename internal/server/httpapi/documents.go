@@ -10,19 +10,22 @@ import (
 	"example.org/entente/internal/format/apitypes"
 )
 
-func (s *Server) documents(ctx context.Context, in *StaleParam) (out apitypes.Documents, _ error) {
+// A publisher serves the routes of signed documents.
+type publisher struct{ Config }
+
+func (p publisher) documents(ctx context.Context, in *StaleParam) (out apitypes.Documents, _ error) {
 	if !in.Stale {
-		if err := s.Store.GatherDocuments(ctx); err != nil {
+		if err := p.Store.GatherDocuments(ctx); err != nil {
 			return out, err
 		}
 	}
-	for _, d := range s.Board.State().Documents() {
+	for _, d := range p.Board.State().Documents() {
 		out.Documents = append(out.Documents, d)
 	}
 	return out, nil
 }
 
-func (s *Server) publish(ctx context.Context, in *body[apitypes.Documents]) (none apitypes.Published, _ error) {
+func (p publisher) publish(ctx context.Context, in *body[apitypes.Documents]) (none apitypes.Published, _ error) {
 	if len(in.Body.Documents) == 0 {
 		return none, problem(http.StatusBadRequest, "documents: is required")
 	}
@@ -30,22 +33,22 @@ func (s *Server) publish(ctx context.Context, in *body[apitypes.Documents]) (non
 	for _, d := range in.Body.Documents {
 		documents = append(documents, d)
 	}
-	for _, step := range []func(context.Context, []metadata.Document) error{s.meetMajority, s.spread, s.endRotations} {
+	for _, step := range []func(context.Context, []metadata.Document) error{p.meetMajority, p.spread, p.endRotations} {
 		if err := step(ctx, documents); err != nil {
 			return none, fmt.Errorf("documents: %w", err)
 		}
 	}
-	return apitypes.Published{PolicyVersion: s.Board.State().PolicyVersion(s.Keeper.Order())}, nil
+	return apitypes.Published{PolicyVersion: p.Board.State().PolicyVersion(p.Keeper.Order())}, nil
 }
 
 // meetMajority sees that what cannot be undone is weighed against all that the network holds, and not only what this store has heard.
 // If there is no majority, the other documents may be what brings one about.
-func (s *Server) meetMajority(ctx context.Context, documents []metadata.Document) error {
-	state, emptied := s.Board.State(), s.Store.Emptied()
+func (p publisher) meetMajority(ctx context.Context, documents []metadata.Document) error {
+	state, emptied := p.Board.State(), p.Store.Emptied()
 	if !state.NeedsMajority(documents, emptied) {
 		return nil
 	}
-	err := s.Store.GatherDocuments(ctx)
+	err := p.Store.GatherDocuments(ctx)
 	if err == nil || state.Rotates(documents) {
 		return err
 	}
@@ -55,14 +58,14 @@ func (s *Server) meetMajority(ctx context.Context, documents []metadata.Document
 	if emptied || len(mending) == 0 {
 		return err
 	}
-	if err := s.spread(ctx, mending); err != nil {
+	if err := p.spread(ctx, mending); err != nil {
 		return err
 	}
-	return s.Store.GatherDocuments(ctx)
+	return p.Store.GatherDocuments(ctx)
 }
 
-func (s *Server) spread(ctx context.Context, documents []metadata.Document) error {
-	if len(s.Board.State().Rivals(documents)) > 0 {
+func (p publisher) spread(ctx context.Context, documents []metadata.Document) error {
+	if len(p.Board.State().Rivals(documents)) > 0 {
 		return problem(http.StatusConflict,
 			"documents: another copy of the network's folder has published a map of the same version; run 'entente sync' on this one, and make the change again")
 	}
@@ -70,16 +73,16 @@ func (s *Server) spread(ctx context.Context, documents []metadata.Document) erro
 	if c, ok := ctx.Value(connectionKey{}).(*connection); ok {
 		c.last.Store(nil)
 	}
-	return s.Board.Publish(ctx, documents...)
+	return p.Board.Publish(ctx, documents...)
 }
 
 // endRotations is for documents that a majority has taken. After it, no store heeds what a root that they replace has signed since.
-func (s *Server) endRotations(ctx context.Context, documents []metadata.Document) error {
-	if len(s.Board.State().OpenRotations(documents)) == 0 {
+func (p publisher) endRotations(ctx context.Context, documents []metadata.Document) error {
+	if len(p.Board.State().OpenRotations(documents)) == 0 {
 		return nil
 	}
-	if err := s.Store.GatherDocuments(ctx); err != nil {
+	if err := p.Store.GatherDocuments(ctx); err != nil {
 		return err
 	}
-	return s.Board.Publish(ctx, s.Board.State().EndRotations(s.Identity, documents)...)
+	return p.Board.Publish(ctx, p.Board.State().EndRotations(p.Identity, documents)...)
 }

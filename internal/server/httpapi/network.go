@@ -23,8 +23,8 @@ func (s *Server) routeNetwork() {
 	route(s, "GET /v1/node/replicas", Operators.Reading(OwnView), "Read the counts and digests of this store's own partitions",
 		func(ctx context.Context, _ *struct{}) (answer.Replicas, error) { return s.reader.Replicas(ctx) })
 	route(s, "GET /v1/alarms", Readers.Reading(OwnView), "List the alarms of every node, with or without a majority", s.alarms)
-	route(s, "GET /v1/documents", Operators.Reading(Relays), "List the signed governance documents", s.documents)
-	route(s, "POST /v1/documents", Operators.Changing(Relays), "Publish signed governance documents", s.publish)
+	route(s, "GET /v1/documents", Operators.Reading(Relays), "List the signed governance documents", publisher{s.Config}.documents)
+	route(s, "POST /v1/documents", Operators.Changing(Relays), "Publish signed governance documents", publisher{s.Config}.publish)
 	route(s, "POST /v1/pauses", Operators, "Stop all exchange with a partner, until the root key resumes it", s.pause)
 	route(s, "POST /v1/loss/accept", Operators.Changing(EndsLoss), "Go on without the data that the network has lost", s.acceptLoss)
 	route(s, "GET /v1/arrivals", Readers, "List what came from other networks, and when", s.arrivals)

@@ -166,8 +166,7 @@ func (s *Server) sourceOf(c trust.Claims) apitypes.Source {
 
 // tokensMayBeUnlisted reports whether a token may have been issued, and its name not be in the roster. It outlives
 // the loss of its enrolment. A thief of a store's key enrols nobody, and a former site does so in a roster of its own.
-func (s *Server) tokensMayBeUnlisted() bool {
-	state := s.Board.State()
+func tokensMayBeUnlisted(state *metadata.State) bool {
 	stolen := func(k metadata.Key) bool { return k.Stolen }
 	return len(state.Losses()) > 0 || state.Moves() > 0 || slices.ContainsFunc(state.Keys(), stolen)
 }
@@ -181,7 +180,7 @@ func (s *Server) end(ctx context.Context, name string, anyName bool, act func(en
 	e, found, err := s.roster.Find(ctx, name)
 	switch {
 	case found:
-	case err == nil && (anyName || s.tokensMayBeUnlisted()), errors.Is(err, rpc.ErrUnavailable) && len(s.Board.State().Losses()) > 0:
+	case err == nil && (anyName || tokensMayBeUnlisted(s.Board.State())), errors.Is(err, rpc.ErrUnavailable) && len(s.Board.State().Losses()) > 0:
 		e = enrolment.Enrolment{Name: name, Standings: []trust.Claims{{Name: name}}, Reports: true}
 	case err != nil:
 		return apitypes.Source{}, err
