@@ -82,7 +82,7 @@ func (f *founder) recover(ctx context.Context, h health) bool {
 	for _, store := range stores {
 		members = appendNew(members, store)
 	}
-	if err := k.found(ctx, members[:size], live); err != nil {
+	if err := k.found(ctx, members[:size], live, h >= cutOff); err != nil {
 		// Founders that all tried again at once could split the members' promises for ever.
 		f.retry = time.Now().Add(time.Duration(turn)*foundingTurn + rand.N(promiseLife))
 		k.c.Log.Debug("found era", "error", err)
@@ -160,7 +160,7 @@ func erasOf(live []reply[surveyAnswer]) (eras []era) {
 }
 
 // found starts an era that comes after all that the live stores know of.
-func (k *Keeper) found(ctx context.Context, members []string, live []reply[surveyAnswer]) error {
+func (k *Keeper) found(ctx context.Context, members []string, live []reply[surveyAnswer], stopped bool) error {
 	mono := k.c.Clock.Mono()
 	wall := k.agreedWall(live, mono)
 	e := era{ID: record.NewEra(wall, rand.Uint32()), Members: members}
@@ -209,7 +209,15 @@ func (k *Keeper) found(ctx context.Context, members []string, live []reply[surve
 	if expected := start + r.sent - mono; now.width() > time.Second || (now.Lo-expected).Abs() > time.Second {
 		return errors.New("a member paused, or time jumped, while the clocks were being set")
 	}
-	e.Born = now.Hi
+	if e.Born = now.Hi; stopped {
+		// The reports that have been waiting come at once, and their tokens count only if the gap has been measured by then.
+		measured := make(chan struct{})
+		go func() {
+			defer close(measured)
+			k.measureGaps(ctx, e)
+		}()
+		await(ctx, promiseLife, measured, nil)
+	}
 	k.adopt(e)
 	return nil
 }

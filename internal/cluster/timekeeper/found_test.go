@@ -205,7 +205,7 @@ func (s *store) setDelay(d time.Duration) {
 func (s *store) foundEra() {
 	e, _ := s.keeper.currentEra()
 	ctx := s.w.t.Context()
-	if err := s.keeper.found(ctx, e.Members, s.keeper.survey(ctx, e.Members, len(e.Members))); err != nil {
+	if err := s.keeper.found(ctx, e.Members, s.keeper.survey(ctx, e.Members, len(e.Members)), false); err != nil {
 		s.w.t.Fatal(err)
 	}
 }

@@ -78,7 +78,8 @@ type Keeper struct {
 	renewedAt map[string]time.Duration        // the counter when that was worked out
 	unsaved   bool
 	reached   map[record.Era]time.Duration // the floor of each of the last eras that this disk was in, or has inherited
-	onDisk    mark                         // the floor in the time file
+	anchors   []anchor
+	onDisk    mark // the floor in the time file
 	surprises map[string]Moment
 	surprised host.Signal
 
@@ -128,6 +129,7 @@ func (k *Keeper) Register(home, partner *http.ServeMux) {
 	readCall.Handle(home, k.serveRead)
 	surveyCall.Handle(home, k.serveSurvey)
 	joinCall.Handle(home, k.serveJoin)
+	reckonCall.Handle(home, k.serveReckon)
 	crossCall.Handle(partner, k.serveCross)
 }
 

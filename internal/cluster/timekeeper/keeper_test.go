@@ -412,7 +412,11 @@ func TestNewerFileIsRefused(t *testing.T) {
 
 // TestRandomFaults keeps one fault at a time on each of two networks, on top of
 // drift at the bound, wrong wall clocks, advances, power cuts and a flapping link.
-func TestRandomFaults(t *testing.T) {
+func TestRandomFaults(t *testing.T) { randomFaults(t, "") }
+
+func TestRandomFaultsOnMachinesThatStayUp(t *testing.T) { randomFaults(t, "first") }
+
+func randomFaults(t *testing.T, boot string) {
 	t.Parallel()
 	var faults []string
 	for name := range minorityFaults {
@@ -427,7 +431,7 @@ func TestRandomFaults(t *testing.T) {
 			simulate(t, seed, []int{3, []int{3, 5, 7}[seed%3]}, func(w *world) {
 				w.each(func(s *store) {
 					s.setRate(1 + float64(rng.IntN(3)-1)*199e-6)
-					w.locked(func() { s.skew = upTo(80*time.Minute) - 40*time.Minute })
+					w.locked(func() { s.boot, s.skew = boot, upTo(80*time.Minute)-40*time.Minute })
 				})
 				stop := load(173*time.Millisecond, slices.Concat(w.sites[0].stores, w.sites[1].stores)...)
 				for range 10 {

@@ -40,6 +40,7 @@ type memory struct {
 	Reached map[record.Era]time.Duration `cbor:",omitempty"`
 	// Renewed is how many of each origin's Claims are no longer charged to its account.
 	Renewed map[string]quota.Renewal `cbor:",omitempty"`
+	Anchors []anchor                 `cbor:",omitempty"`
 }
 
 func withChecksum(b []byte) []byte { return binary.BigEndian.AppendUint32(b, crc32.ChecksumIEEE(b)) }
@@ -67,6 +68,7 @@ func (k *Keeper) recall() error {
 	}
 	maps.Copy(k.reached, m.Reached)
 	maps.Copy(k.renewed, m.Renewed)
+	k.anchors = m.Anchors
 	if m.Era != nil {
 		k.current = k.trackOf(*m.Era)
 		if m.Floor != nil {
@@ -86,7 +88,7 @@ func (k *Keeper) remember(ctx context.Context) {
 		running = await(ctx, 0, k.wantSave, k.tended.Wait())
 		k.mu.Lock()
 		k.noteFloor()
-		m, floor := memory{Format: format, Claims: k.claims, Reached: k.reached, Renewed: k.renewed}, saved
+		m, floor := memory{Format: format, Claims: k.claims, Reached: k.reached, Renewed: k.renewed, Anchors: k.anchors}, saved
 		if t := k.current; t != nil {
 			m.Era = new(t.era)
 			if t.hasFloor {

@@ -161,8 +161,12 @@ func (m *meeting) convicts(state *metadata.State, r reading) error {
 }
 
 // publish records one of home's own crossings.
-func (k *Keeper) publish(ctx context.Context, s statement) error {
-	return k.post(ctx, metadata.NewStatement(k.c.Identity, statementKind, wire.MustMarshal(s), true))
+func (k *Keeper) publish(ctx context.Context, statements ...statement) error {
+	docs := make([]metadata.Document, len(statements))
+	for i, s := range statements {
+		docs[i] = metadata.NewStatement(k.c.Identity, statementKind, wire.MustMarshal(s), true)
+	}
+	return k.post(ctx, docs...)
 }
 
 // publishAbout records a statement about another network, out of its account. One about
@@ -178,13 +182,15 @@ func (k *Keeper) publishAbout(ctx context.Context, network string, held bool, s 
 	return k.post(ctx, metadata.NewStatementAbout(k.c.Identity, statementKind, wire.MustMarshal(s), network))
 }
 
-func (k *Keeper) post(ctx context.Context, doc metadata.Document) error {
-	if err := k.c.Board.State().MaySign(doc); err != nil {
-		return err
+func (k *Keeper) post(ctx context.Context, docs ...metadata.Document) error {
+	for _, doc := range docs {
+		if err := k.c.Board.State().MaySign(doc); err != nil {
+			return err
+		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, publishTimeout)
 	defer cancel()
-	return k.c.Board.Publish(ctx, doc)
+	return k.c.Board.Publish(ctx, docs...)
 }
 
 // evidence is the Order of one charter.State, and the statements behind it, each checked once.

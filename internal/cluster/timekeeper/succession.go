@@ -12,7 +12,7 @@ import (
 const dutyTurn = 2 * time.Second
 
 // relateEras records how the current era follows those before it: by a round
-// trip while both can be read, and otherwise only as "later".
+// trip while both can be read, by the machines' counters, and otherwise only as "later".
 func (k *Keeper) relateEras(ctx context.Context) {
 	var last era
 	var entered time.Time
@@ -31,10 +31,10 @@ func (k *Keeper) relateEras(ctx context.Context) {
 		}
 		if myTurn(e.Members) {
 			for _, m := range e.After {
-				k.recordAtHome(ctx, timeline.Crossing{
-					A: k.key(m.Era), B: k.key(e.ID), OneWay: true,
-					Sent: (m.At - margin).Milliseconds(), Latest: (e.Born + margin).Milliseconds(),
-				})
+				k.recordAtHome(ctx, k.succession(m, e))
+			}
+			if time.Since(entered) < idleLife {
+				k.measureGaps(ctx, e)
 			}
 		}
 		// The founder knew only of the stores that were up by then. Those that knew as much leave it the first turn.
@@ -44,6 +44,11 @@ func (k *Keeper) relateEras(ctx context.Context) {
 			})
 		}
 	}
+}
+
+// succession returns the crossing which says only that an era began after a mark.
+func (k *Keeper) succession(m mark, e era) timeline.Crossing {
+	return timeline.Crossing{A: k.key(m.Era), B: k.key(e.ID), OneWay: true, Sent: (m.At - margin).Milliseconds(), Latest: (e.Born + margin).Milliseconds()}
 }
 
 // formerEra returns the era that this store has just left. Earlier ones must not
@@ -86,11 +91,17 @@ func (k *Keeper) crossAtHome(ctx context.Context, e, old era) {
 }
 
 // recordAtHome leaves a failure to the next poll, which finds the crossing still wanted.
-func (k *Keeper) recordAtHome(ctx context.Context, c timeline.Crossing) {
-	if !k.Order().Wants(c) {
+func (k *Keeper) recordAtHome(ctx context.Context, crossings ...timeline.Crossing) {
+	var wanted []statement
+	for _, c := range crossings {
+		if k.Order().Wants(c) {
+			wanted = append(wanted, homeStatement(c))
+		}
+	}
+	if wanted == nil {
 		return
 	}
-	if err := k.publish(ctx, homeStatement(c)); err != nil {
-		k.c.Log.Debug("record crossing", "from", c.A, "to", c.B, "error", err)
+	if err := k.publish(ctx, wanted...); err != nil {
+		k.c.Log.Debug("record crossing", "from", crossings[0].A, "to", crossings[0].B, "error", err)
 	}
 }

@@ -167,6 +167,7 @@ func (k *Keeper) steer(t *track, r *round, mono time.Duration) (placed bool) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	t.anchor, t.anchoredAt, t.anchored = now, mono, true
+	k.noteAnchor(t)
 	if now.width() > time.Second {
 		// This store was paused, or time jumped, in mid-round.
 		k.wantTend.send()

@@ -19,6 +19,7 @@ import (
 	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/platform/rpc"
 	"example.org/entente/internal/platform/trust"
+	"example.org/entente/internal/platform/uptime"
 	"example.org/entente/internal/testkit/memdisk"
 	"example.org/entente/internal/testkit/memnet"
 	"example.org/entente/internal/tool/admin"
@@ -60,6 +61,8 @@ type store struct {
 	// Under w.mu: the counter read count at true time since, and runs at rate.
 	since, count, skew time.Duration
 	rate               float64
+
+	boot string // under w.mu; if it is set, the machine stays up while its store restarts
 }
 
 // simulate runs a test with one network for each size, all started, none linked.
@@ -145,6 +148,11 @@ func (s *store) Mono() (d time.Duration) {
 func (s *store) Wall() (t time.Time) {
 	s.w.locked(func() { t = s.w.zero.Add(s.countLocked() + s.skew) })
 	return t
+}
+
+func (s *store) Zero() (r uptime.Reading) {
+	s.w.locked(func() { r.Boot = s.boot })
+	return r
 }
 
 func (s *store) setRate(rate float64) {

@@ -6,17 +6,24 @@ import (
 )
 
 // A Gap is a time that no clock of a network survived, from the last that it had told to the first of its next era.
-type Gap struct{ From, To Instant }
+type Gap struct {
+	From, To Instant
+	Measured bool // by the counters of machines that stayed up
+}
 
-// Gaps returns those of a network whose length is unknown, newest first.
+// Gaps returns those of a network, newest first.
 func (o *Order) Gaps(network string) (gaps []Gap) {
 	if o == nil {
 		return nil
 	}
 	for era, crossings := range o.home {
 		for _, c := range crossings {
-			if era.Network == network && c.OneWay && c.B == era && o.cone(c.A, c.B) == nil {
-				gaps = append(gaps, Gap{Instant{c.A, c.Sent}, Instant{c.B, c.Latest}})
+			if era.Network != network || !c.OneWay || c.B != era {
+				continue
+			}
+			measured := slices.ContainsFunc(crossings, func(m Crossing) bool { return !m.OneWay && m.A == c.A && m.B == c.B })
+			if measured || o.cone(c.A, c.B) == nil {
+				gaps = append(gaps, Gap{Instant{c.A, c.Sent}, Instant{c.B, c.Latest}, measured})
 			}
 		}
 	}

@@ -2,6 +2,7 @@ package timeline
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -29,7 +30,7 @@ func TestBoundedGapsRelateErasTruly(t *testing.T) {
 		}
 		last := eras[len(eras)-1]
 		for left := len(eras) - 1; left > 0; left-- {
-			gaps := NewOrder(e).Gaps("norvale")
+			gaps := slices.DeleteFunc(NewOrder(e).Gaps("norvale"), func(g Gap) bool { return g.Measured })
 			if _, related := NewOrder(e).Floor(eras[0].EraKey, 0, last.EraKey); related || len(gaps) != left {
 				t.Fatalf("seed %d: with %d gaps left, those listed are %+v, and the first era's relation to the last is %t", seed, left, gaps, related)
 			}

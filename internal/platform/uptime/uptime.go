@@ -28,11 +28,18 @@ func Now() Reading {
 var process = sync.OnceValues(func() (string, host.Clock) { return rand.Text()[:12], host.SystemClock() })
 
 // Clock returns the clock by which a store keeps its network's time.
-func Clock() host.Clock { return clock{host.SystemClock(), Now().Elapsed} }
+func Clock() host.Clock { return clock{host.SystemClock(), Now()} }
+
+// Rooted is a host.Clock that follows a counter which outlives the process.
+type Rooted interface {
+	// Zero returns what that counter read when Mono read zero.
+	Zero() Reading
+}
 
 type clock struct {
 	host.Clock
-	start time.Duration
+	start Reading
 }
 
-func (c clock) Mono() time.Duration { return Now().Elapsed - c.start }
+func (c clock) Mono() time.Duration { return Now().Elapsed - c.start.Elapsed }
+func (c clock) Zero() Reading       { return c.start }

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"example.org/entente/internal/platform/host"
+	"example.org/entente/internal/platform/uptime"
 )
 
 // Slots is the number of clocks in a file.
@@ -195,6 +196,10 @@ func (c *clock) Mono() time.Duration {
 			return time.Duration(max(mono, last))
 		}
 	}
+}
+
+func (c *clock) Zero() uptime.Reading {
+	return uptime.Reading{Boot: "faulty " + uptime.Now().Boot, Elapsed: time.Duration(c.zero)}
 }
 
 func (c *clock) Wall() time.Time {
