@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"sync"
 
@@ -41,7 +42,7 @@ func federate(s *Store) {
 		IndexNames: func(ctx context.Context, odd []string) error { return pointAll(ctx, s.Spellings, odd) },
 	})
 	s.auditor = &verify.Auditor{
-		Identity: s.Identity, Board: s.Board, Peers: s.peers, Summaries: s.summaries, Alarms: s.Alarms, Log: s.Log,
+		Identity: s.Identity, Board: s.Board, Keeper: s.Keeper, Peers: s.peers, Summaries: s.summaries, Save: s.saveAndJudge, Alarms: s.Alarms, Log: s.Log,
 		Core: s.cores.take, Merging: s.activity.merging, ImportPoint: s.importPoint, Losses: s.standing.LossCounts, Keeps: s.keeps, DiskRefused: s.standing.NoteRefusal,
 		Incomplete: func(l layout) []record.Partition {
 			return append(s.standing.Unready(l), s.standing.Uncounted(record.AllPartitions())...)
@@ -78,7 +79,7 @@ func (f *federation) registerFederation(home, partner *http.ServeMux) {
 
 func (f *federation) runFederation() {
 	var wg sync.WaitGroup
-	for _, loop := range []func(){f.Puller.Run, f.auditor.Run, f.tables.Run, f.clerk.Run} {
+	for _, loop := range []func(){f.Puller.Run, f.auditor.Run, f.auditor.RunBequests, f.tables.Run, f.clerk.Run} {
 		wg.Go(loop)
 	}
 	wg.Wait()
@@ -86,3 +87,13 @@ func (f *federation) runFederation() {
 
 // SomeSummaryFailed is verify.Auditor.SomeSummaryFailed.
 func (f *federation) SomeSummaryFailed() bool { return f.auditor.SomeSummaryFailed() }
+
+// saveAndJudge is verify.Auditor.Save.
+func (s *Store) saveAndJudge(ctx context.Context, p record.Partition, records []record.Record) error {
+	if err := errors.Join(s.Save(ctx, records)...); err != nil || !s.layout().Holds(s.name, p) {
+		return err
+	}
+	_, err := readyQuery.server(s)(ctx, queryRequest[struct{}]{Partitions: []record.Partition{p}})
+	s.picture.Partition(p).Settle()
+	return err
+}

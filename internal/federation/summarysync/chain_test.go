@@ -92,6 +92,7 @@ func TestTheSummaryOfAMemberThatHasLeftEndsAtOnce(t *testing.T) {
 	r.keep(r.opening(All, 0, 6))
 	r.claims(6, 6, true)
 	r.left = true
+	r.bequeath()
 	r.claims(0, 0, false)
 	due := r.Due(func(Key) watermark.Point { return watermark.Point{} })
 	if want := []string{bridge + " status", roads[0] + " status"}; len(due) != 1 || !due[0].Lost || !slices.Equal(r.Hazards(due[0]), want) {

@@ -20,6 +20,7 @@ import (
 type Due struct {
 	*Chain
 	Lost   bool // some of its records will never come
+	fate   fate
 	policy *verdict.Policy
 	since  time.Time // when it was last seen not to be ready
 }
@@ -41,7 +42,9 @@ func (h *Holder) Due(imported func(Key) watermark.Point) (ready []Due) {
 		point, release := imported(key), s.take()
 		for i, d := range s.due {
 			d.Lost = len(d.cut.Minus(h.Logs.Frontier(key.Partition))) > 0
-			if h.Left(key.Origin) {
+			if d.Lost && d.fate != safe {
+				s.due[i].since = time.Now()
+			} else if h.Left(key.Origin) {
 				ready = append(ready, d)
 			} else if d.Lost && (s.chain.Load() != nil || h.Later(key.Origin, d.At, point)) {
 				s.due[i].since = time.Now()

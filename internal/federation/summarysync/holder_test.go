@@ -321,6 +321,7 @@ func TestASummaryIsGivenUp(t *testing.T) {
 		r := newReplica(t)
 		r.keep(r.opening(All, 0, 6))
 		befall(r)
+		r.bequeath()
 		if got, _ := r.Look(key, r.known); got != watermark.Imported(r.known.Imported) || r.verdict(bridge).Hazard {
 			t.Errorf("%s, it claims %+v", name, got)
 		}

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	format "example.org/entente/internal/format/summary"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/verdict"
@@ -29,6 +28,9 @@ type standing struct {
 	called    int               // how many have been called so
 	policy    *verdict.Policy   // one under which the chain was made, if any has been in force here
 	tally     Tally
+
+	ending     bool   // the chain is forsaken
+	bequeathed digest // the state of the last chain whose warnings were saved
 }
 
 // A Tally counts what has become of an origin's summaries. A whole summary can come and go during one read,
@@ -86,12 +88,16 @@ func (h *Holder) look(key Key, s *slot, st Standing) watermark.Picture {
 		}
 		return st.Imported
 	}
-	c := s.chain.Load()
-	if c == nil {
+	c, replaced := s.chain.Load(), h.weighDue(key, s, floor())
+	if s.ending = false; c == nil {
 		return watermark.Imported(floor())
 	}
 	held, now := h.Logs.Frontier(key.Partition).Only(key.Owns), h.basis(key.Origin)
 	lacking := c.cut.Minus(held)
+	if replaced && s.links == 0 && s.inPicture {
+		_ = h.standBeside(key, s, held) // no point vouches for what it shows
+		return s.unvouched(lacking)
+	}
 	if c.Basis == now.basis {
 		s.policy = now.policy
 	}
@@ -99,18 +105,26 @@ func (h *Holder) look(key Key, s *slot, st Standing) watermark.Picture {
 	if s.links == 0 {
 		s.began = floor()
 	}
-	if outdated := slices.ContainsFunc(c.links, func(l link) bool { return !now.suffices(l.basis) }); outdated != s.outdated {
+	if outdated := stolen || slices.ContainsFunc(c.links, func(l link) bool { return !now.suffices(l.basis) }); outdated != s.outdated {
 		s.outdated, s.links = outdated, 0
 	}
 	pointless := c.At == watermark.Point{}
 	passed := pointless && floor() != s.began || !pointless && !h.Later(key.Origin, c.At, floor())
+	// An origin that has lost records, withholds them or has left will never send all of the cut.
+	ends := stolen || passed || h.Left(key.Origin)
+	var err error
+	if len(lacking) > 0 {
+		err = h.stand(key, s, c, held)
+		s.ending = (ends || s.inPicture && errors.Is(err, errCrowded)) && s.bequeathed != c.state()
+	}
 	switch {
 	case len(lacking) == 0:
 		if st.Losses == s.losses && h.Later(key.Origin, c.At, s.reached) {
 			s.reached = c.At
 		}
-	// An origin that has lost records, or has left, will never send all of the cut.
-	case stolen || passed || h.Left(key.Origin) || h.stand(key, s, c, held) != nil:
+	case s.ending && s.inPicture:
+		return s.unvouched(lacking)
+	case ends || err != nil:
 		s.tally.Dropped++
 	default:
 		h.review(key, s, c)
@@ -147,28 +161,17 @@ func (h *Holder) stand(key Key, s *slot, c *Chain, held frontier.Frontier) error
 	if frontier.Count(held.Minus(c.cut)) > mostBeside {
 		return errCrowded
 	}
-	anew := s.links < len(c.links)
-	if anew {
-		s.beside, _ = c.reach()
-		s.called = 0
+	if s.links == len(c.links) {
+		return h.standBeside(key, s, held)
 	}
-	spans := held.Minus(s.beside)
-	if !anew && len(spans) == 0 {
-		return nil
-	}
+	cut, _ := c.reach()
+	spans := held.Minus(cut)
 	beside, err := h.recordsOf(spans)
 	if err != nil {
 		return err
 	}
-	if s.beside, s.inPicture = frontier.Of(s.beside.Spans(), spans), true; !anew {
-		return part.StandIn(key.Origin, nil, beside, false)
-	}
-	for ; s.links < len(c.links); s.links++ {
-		var rows *format.Rows
-		p, err := h.files.read(c.links[s.links].place)
-		if err == nil {
-			rows, err = p.Rows()
-		}
+	for s.beside, s.called = cut.Plus(spans...), 0; s.links < len(c.links); s.links++ {
+		rows, err := h.bodyOf(c.links[s.links])
 		if err == nil && s.outdated {
 			rows = rows.Outdated()
 		}
@@ -178,8 +181,25 @@ func (h *Holder) stand(key Key, s *slot, c *Chain, held frontier.Frontier) error
 		if err != nil {
 			return err
 		}
+		s.inPicture = true
 	}
 	return nil
+}
+
+// standBeside tells the picture of the records that have come since its rows did.
+func (h *Holder) standBeside(key Key, s *slot, held frontier.Frontier) error {
+	spans := held.Minus(s.beside)
+	if len(spans) == 0 {
+		return nil
+	} else if frontier.Count(spans) > mostBeside {
+		return errCrowded
+	}
+	beside, err := h.recordsOf(spans)
+	if err != nil {
+		return err
+	}
+	s.beside = s.beside.Plus(spans...)
+	return h.Picture.Partition(key.Partition).StandIn(key.Origin, nil, beside, false)
 }
 
 // review tells the picture once some record has lain beside the rows for longer than any round of patches takes.
@@ -229,8 +249,12 @@ func (h *Holder) Forget(gone func(record.Partition) bool) {
 // setAside ends a slot's chain, and leaves it to be compared with the records.
 func (h *Holder) setAside(s *slot) {
 	if c := s.chain.Swap(nil); c != nil {
-		s.due = append(s.due, Due{Chain: c, policy: s.policy, since: time.Now()})
+		d := Due{Chain: c, policy: s.policy, since: time.Now()}
+		if s.bequeathed == c.state() {
+			d.fate = safe
+		}
+		s.due = append(s.due, d)
 	}
 	s.waiting.Store(int32(len(s.due)))
-	s.links, s.policy = 0, nil
+	s.links, s.policy, s.ending = 0, nil, false
 }

@@ -148,7 +148,7 @@ func TestASummaryWaitsForItsRecordsUntilTheyCannotCome(t *testing.T) {
 		r := newReplica(t)
 		r.keep(r.opening(All, 0, 6))
 		r.stolen = true
-		r.Look(key, r.known)
+		r.bequeath()
 		time.Sleep(time.Hour)
 		if due := r.Due(func(Key) watermark.Point { return at(2) }); len(due) > 0 || !r.InUse(key) {
 			t.Fatal("it was given up while its history was crossing")

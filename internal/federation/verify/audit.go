@@ -13,6 +13,7 @@ import (
 	"example.org/entente/internal/cluster/gossip"
 	"example.org/entente/internal/cluster/metadata"
 	"example.org/entente/internal/cluster/peers"
+	"example.org/entente/internal/cluster/timekeeper"
 	"example.org/entente/internal/federation/summarysync"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
@@ -32,6 +33,7 @@ var (
 type Auditor struct {
 	Identity  *trust.Identity
 	Board     *gossip.Board
+	Keeper    *timekeeper.Keeper
 	Peers     *peers.Table
 	Summaries *summarysync.Holder
 	Alarms    *alarm.Set
@@ -46,6 +48,8 @@ type Auditor struct {
 	Incomplete func(peers.Layout) []record.Partition
 	// Keeps reports whether a replica is live, has caught up with a partition, and can write.
 	Keeps func(l peers.Layout, store string, p record.Partition) bool
+	// Save returns once some records of one partition are saved, and are in this store's picture if it is a replica.
+	Save func(context.Context, record.Partition, []record.Record) error
 	// DiskRefused is told of a write that failed.
 	DiskRefused func(error)
 
@@ -168,7 +172,7 @@ func (a *Auditor) Compare(c Comparison) {
 		}
 		a.Log.Warn("a summary ends unproven", "origin", key.Origin, "partition", key.Partition, "error", err, "hazards", a.Summaries.Hazards(d))
 		a.Alarms.Note(alarmSummaryUnproven, "partner "+key.Origin, "The summary of partition %d that %s signed could not be compared with its records: %v. "+
-			"It no longer counts. The stores' logs list the hazards that it told of: have them checked, and reported again. "+
+			"It no longer counts. Its hazards whose reports never came are kept as doubts: have them checked, and rule on them. "+
 			"Unless %s has lost data or left, review what was decided on its word.", key.Partition, key.Origin, err, key.Origin)
 		return
 	}

@@ -1,0 +1,137 @@
+package summarysync
+
+import (
+	"cmp"
+	"fmt"
+	"hash/crc32"
+	"slices"
+
+	"example.org/entente/internal/format/answer"
+	format "example.org/entente/internal/format/summary"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/timeline"
+	"example.org/entente/internal/model/treaty"
+	"example.org/entente/internal/model/verdict"
+)
+
+// A Warning is an entry of a summary that calls for caution, and that no record held bears out.
+type Warning struct {
+	Fact answer.Key
+	verdict.Claim
+
+	last *verdict.Claim // the newest that is held of its witness's, and may be no later
+}
+
+// warnings returns a chain's, as far as it can be read.
+func (h *Holder) warnings(c *Chain) (all []Warning, err error) {
+	key, policy := c.Opening.Key, h.Policy()
+	rows, err := h.rowsOf(c)
+	found, cleared := map[answer.Key][]Warning{}, map[answer.Key]bool{}
+	for fact, entries := range rows {
+		rule := policy.Rule(fact.Thing, fact.Attribute)
+		for _, e := range entries {
+			if said := rule.Read(e.Value); e.Speaks() && !record.IsLink(fact.Attribute) && (said.Sense.Warns() || rule.IsListedRestriction(&said) || rule.IsLimit(&said)) {
+				found[fact] = append(found[fact], Warning{Fact: fact, Claim: e.Claim})
+			}
+		}
+	}
+	unread := h.eachRun(h.Logs.Frontier(key.Partition).Spans(), func(run []record.Record) {
+		for i := range run {
+			fact := answer.Key{Thing: run[i].Thing, Attribute: run[i].Attribute}
+			for k := range found[fact] {
+				found[fact][k].meet(verdict.ClaimOf(&run[i]))
+				cleared[fact] = cleared[fact] || policy.Rule(fact.Thing, fact.Attribute).Sense(run[i].Value) == treaty.Clear
+			}
+		}
+	})
+	if unread != nil {
+		return nil, unread
+	}
+	for fact, some := range found {
+		rule := policy.Rule(fact.Thing, fact.Attribute)
+		all = append(all, slices.DeleteFunc(some, func(w Warning) bool {
+			// An unlisted value may be a mere name. It matters where a clear one could take its place.
+			return w.last != nil && w.last.Value == w.Value && w.last.Stamp.Earliest >= w.Stamp.Earliest ||
+				rule.Sense(w.Value) == treaty.Unlisted && !cleared[fact] && (rule.Misfit(w.Value) == nil || !h.Picture.Partition(key.Partition).HasLinks(fact.Thing))
+		})...)
+	}
+	return all, err
+}
+
+// meet takes a claim that is held on the warning's fact.
+func (w *Warning) meet(c verdict.Claim) {
+	if c.Teller.Witness != w.Teller.Witness || c.Lineage != w.Lineage || c.Stamp.Era != w.Stamp.Era || c.Stamp.Earliest > w.Stamp.Latest {
+		return
+	}
+	if w.last == nil || cmp.Or(cmp.Compare(c.Stamp.Latest, w.last.Stamp.Latest), cmp.Compare(c.Seq, w.last.Seq)) > 0 {
+		w.last = &c
+	}
+}
+
+// rowsOf returns the entries of each fact, after all of a chain's patches that can be read.
+func (h *Holder) rowsOf(c *Chain) (rows map[answer.Key][]verdict.Entry, err error) {
+	rows = map[answer.Key][]verdict.Entry{}
+	for _, l := range c.links {
+		body, why := h.bodyOf(l)
+		if err = cmp.Or(err, why); why != nil {
+			continue
+		}
+		reader := body.Read()
+		for t := reader.Next(); t != nil; t = reader.Next() {
+			for _, row := range t.Rows {
+				fact := answer.Key{Thing: t.Name, Attribute: row.Attribute}
+				entries, unfit := row.Apply(rows[fact])
+				if unfit != nil {
+					entries = append(rows[fact], row.Entries...)
+				}
+				rows[fact] = slices.Clone(entries)
+			}
+		}
+	}
+	return rows, err
+}
+
+func (h *Holder) bodyOf(l link) (*format.Rows, error) {
+	p, err := h.files.read(l.place)
+	if err != nil {
+		return nil, err
+	}
+	return p.Rows()
+}
+
+// Doubt returns the record by which home keeps a warning in sight. It has the same id whichever replica makes it.
+// It has the entry's class and time, so that what would have set the entry aside ends it too.
+func (w *Warning) Doubt(policy *verdict.Policy, home string, now timeline.Reading) record.Record {
+	origin, level := w.Teller.Network, ""
+	class, _ := policy.Counts(w.Teller)
+	if member := policy.Treaty.Member(home); member != nil {
+		for _, l := range member.Levels {
+			// A bulletin may speak for a higher class than its teller's.
+			if level = l.Name; l.Class >= int(class) && w.Lineage != verdict.Ruling && w.Lineage != verdict.Bulletin {
+				break
+			}
+		}
+	} else {
+		level = topLevel(policy.Earlier, home)
+	}
+	stamp := record.Stamp{Era: now.Era, Earliest: record.NoEarliest, Latest: timeline.TickAtOrAfter(now.Latest)}
+	if w.Lineage != verdict.Ruling && w.Lineage != verdict.Repeat { // which no report so far has set aside
+		stamp.Latest = min(stamp.Latest, max(0, policy.Order.Translate(origin, w.Stamp, timeline.EraKey{Network: home, Era: now.Era}).Latest))
+	}
+	return record.Record{
+		Thing: w.Fact.Thing, Attribute: w.Fact.Attribute, Value: w.Value, Confidence: record.Doubt, ObservedAt: record.NoReading, Stamp: stamp,
+		Teller: record.Intern(home, "summary:"+origin, "1", w.Teller.Authority, level),
+		Seq:    uint64(crc32.ChecksumIEEE(fmt.Append(nil, w.Stamp, w.Teller.WitnessName))),
+		Extra:  &record.Extra{Note: fmt.Sprintf("A summary that %s signed had this from its source %q. The report itself had not come when the summary ended.", origin, w.Teller.Source)},
+	}
+}
+
+// topLevel returns the highest that a network had when it was last a member.
+func topLevel(treaties []*treaty.Treaty, network string) (level string) {
+	for _, t := range treaties {
+		if member := t.Member(network); member != nil && len(member.Levels) > 0 {
+			level = member.Levels[len(member.Levels)-1].Name
+		}
+	}
+	return level
+}
