@@ -39,7 +39,7 @@ func openCatalog(s *Store) *catalog.Catalog {
 
 func newLister(s *Store) *leaving.Lister {
 	return &leaving.Lister{
-		Identity: s.Identity, Board: s.Board, Keeper: s.Keeper, Peers: s.peers, Lease: s.lease,
+		Identity: s.Identity, Board: s.Board, Keeper: s.Keeper, Peers: s.peers, Lease: s.lease, Disk: s.Disk,
 		Frontier: s.frontier, Ready: s.Ready, KnowsRevocations: s.Losses.KnowsRevocations,
 	}
 }

@@ -27,3 +27,8 @@ func (a Archives) substituteQuery() Query[divide.Request, divide.Substitution] {
 		return a.store.copier.Substitute(ctx, shards[0].Partition, req, time.Now().Add(time.Second))
 	}}
 }
+
+// Expect is pull.Puller.Expect.
+func (a Archives) Expect(origin string, all, urgent int64) {
+	a.store.Puller.Expect(origin, all, urgent)
+}

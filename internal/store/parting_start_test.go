@@ -10,7 +10,6 @@ import (
 	"example.org/entente/internal/cluster/gossip"
 	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/server/node"
-	"example.org/entente/internal/testkit/knownissue"
 	"example.org/entente/internal/testkit/memnet"
 )
 
@@ -100,10 +99,6 @@ func TestALeaverWhoseOnlyKeyIsStolenHandsOverWhatItHadSaved(t *testing.T) {
 		w.agree(withoutStewards(a.without(leaver)), a, leaver)
 		time.Sleep(5 * time.Second)
 		leaver.loseKey()
-		err := leaver.handsOver(a)
-		if err != nil && a.imported(leaver, saved)() == nil {
-			w.Error("the import point has passed reports that did not cross")
-		}
-		knownissue.Shows(w.T, "stolen-key-voids-a-leavers-list", err != nil, "%v", err)
+		w.must(errors.Join(leaver.handsOver(a), a.imported(leaver, saved)()))
 	})
 }

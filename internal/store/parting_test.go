@@ -10,7 +10,6 @@ import (
 
 	"example.org/entente/internal/format/archive"
 	"example.org/entente/internal/model/record"
-	"example.org/entente/internal/testkit/knownissue"
 	"example.org/entente/internal/testkit/memnet"
 )
 
@@ -382,6 +381,9 @@ func TestALeaversLastReportsShowAsABacklog(t *testing.T) {
 			shown = shown || a.stores[0].Store.Stats().Backlog[leaver.name] > 0
 			return a.holds(counts{leaver.name: things * each})()
 		})
-		knownissue.Shows(w.T, "last-reports-show-no-backlog", !shown, "the backlog was 0 throughout")
+		w.await(time.Minute, parted(a, leaver))
+		if left := a.stores[0].Store.Stats().Backlog[leaver.name]; !shown || left != 0 {
+			w.Errorf("a backlog was shown: %t, and %d records of it are left", shown, left)
+		}
 	})
 }

@@ -25,6 +25,7 @@ import (
 	"example.org/entente/internal/model/placement"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/watermark"
+	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/platform/trust"
 )
 
@@ -61,6 +62,7 @@ type Lister struct {
 	Keeper   *timekeeper.Keeper
 	Peers    *peers.Table
 	Lease    *lease.Holder
+	Disk     host.Disk
 	// Frontier returns what this store holds of a partition.
 	Frontier func(record.Partition, frontier.Scope) frontier.Frontier
 	// Ready reports whether this store answers for all of its partitions.
@@ -99,7 +101,8 @@ func (l *Lister) Watch(ctx context.Context) {
 	})
 	// A leaving that the folder has brought is not yet on disk. It must not get there without the list.
 	for treaty := range l.lists.Range {
-		l.Board.Hold(l.listMemos(ctx, treaty.(string))...)
+		list, _ := l.timed(ctx, treaty.(string)) // which reads no file
+		l.Board.Hold(l.listMemos(treaty.(string), list)...)
 	}
 }
 
@@ -155,25 +158,26 @@ func (l *Lister) Publish(ctx context.Context, treaty string) error {
 	if l.lastLists(treaty)[l.Identity.Node] != nil {
 		return nil
 	}
-	memos := l.listMemos(ctx, treaty)
+	list, err := l.timed(ctx, treaty)
+	if err != nil {
+		return err
+	}
+	memos := l.listMemos(treaty, list)
 	ctx, cancel := context.WithTimeout(ctx, 2*peers.CallTimeout)
 	defer cancel()
 	return l.Board.Publish(ctx, memos...) // if that fails they are held here, and gossip spreads them
 }
 
 // listMemos returns this store's list as documents.
-func (l *Lister) listMemos(ctx context.Context, treaty string) (memos []metadata.Document) {
+func (l *Lister) listMemos(treaty string, list timedList) (memos []metadata.Document) {
 	const spansInAPart = 4096
-	kept, _ := l.lists.Load(treaty)
-	list, _ := kept.(lastList)
-	at := l.timeOfList(ctx, list)
-	v := l.signOwn(at, list.spans)
+	v := l.signOwn(list.At, list.Spans)
 	for from := 0; from <= len(v.Spans); from += spansInAPart {
 		part := inventoryPart{Treaty: treaty, Head: v.Head, Number: len(memos), Spans: v.Spans[from:min(from+spansInAPart, len(v.Spans))]}
 		memos = append(memos, metadata.NewStatement(l.Identity, lastInventoryMemo, wire.MustMarshal(part), false))
 	}
-	if len(v.Spans) > 0 || at != (watermark.Point{}) {
-		memos = slices.Insert(memos, 0, metadata.NewStatement(l.Identity, lastMapMemo, wire.MustMarshal(listedUnder{treaty, list.under}), false))
+	if len(v.Spans) > 0 || list.At != (watermark.Point{}) {
+		memos = slices.Insert(memos, 0, metadata.NewStatement(l.Identity, lastMapMemo, wire.MustMarshal(listedUnder{treaty, list.Under}), false))
 	}
 	return memos
 }

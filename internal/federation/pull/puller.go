@@ -99,6 +99,7 @@ type Puller struct {
 	home, name string
 	importers  sync.Map // partner -> *importer
 	borrowers  sync.Map // origin -> *borrower
+	expected   sync.Map // origin -> [2]int64; see Expect
 }
 
 // New returns a Puller that works until ctx ends.
@@ -133,5 +134,15 @@ func (pl *Puller) Backlogs() (all, urgent map[string]int64) {
 		urgent[im.partner] = int64(frontier.Count(slices.DeleteFunc(owed, func(span frontier.Span) bool { return span.Log.Lane.Plain() != frontier.Urgent })))
 		return true
 	})
+	for origin, v := range pl.expected.Range {
+		if counts := v.([2]int64); counts[0] > 0 {
+			all[origin.(string)], urgent[origin.(string)] = counts[0], counts[1]
+		}
+	}
 	return all, urgent
+}
+
+// Expect sets the backlog of a leaver, whose last reports come by no watch.
+func (pl *Puller) Expect(origin string, all, urgent int64) {
+	pl.expected.Store(origin, [2]int64{all, urgent})
 }

@@ -46,6 +46,8 @@ type Label struct {
 	Losses string `cbor:",omitempty"`
 	// Salvaged means that it has what one stopped store held, and so no inventory.
 	Salvaged bool `cbor:",omitempty"`
+	// Owed counts the records that a leaver's last reports are to bring, and Urgent those of them that come first.
+	Owed, Urgent int64 `cbor:",omitempty"`
 }
 
 func (l Label) String() string {

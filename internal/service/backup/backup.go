@@ -37,6 +37,7 @@ type Store interface {
 	Substitute(ctx context.Context, req divide.Request) (found, uncopied []frontier.Span, _ error)
 	Rationed(ctx context.Context, serve func() error) error
 
+	Expect(origin string, all, urgent int64)
 	BeginRestore(ctx context.Context, past *metadata.State) error
 	Unvouched(b *block.Block) (lacking int64, is bool)
 	Admit(ctx context.Context, maker string, backup bool, blocks []block.Block) ([]answer.Loaded, error)

@@ -30,6 +30,20 @@ type farewell struct {
 	copies []frontier.Span // that stand for mixed spans
 }
 
+// label counts what the reader is owed. A mixed span that may not be named counts for nothing.
+func (f *farewell) label(v *inventory.Inventory) archive.Label {
+	label := archive.Label{Network: v.Subject.Network, For: f.reader}
+	for _, span := range f.theirs.Lacks(v.Spans) {
+		if !f.rules.MayName(span.Log, f.reader) {
+			continue
+		}
+		if label.Owed += int64(span.Len()); span.Log.Lane.Plain() == frontier.Urgent {
+			label.Urgent += int64(span.Len())
+		}
+	}
+	return label
+}
+
 // write sends what the reader lacks, urgent kinds first, and the inventory. Then come copies of all that is
 // mixed for a network which may join later, since nobody else can make them.
 func (f *farewell) write(ctx context.Context, v *inventory.Inventory) error {

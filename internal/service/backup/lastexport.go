@@ -74,7 +74,7 @@ func (s *Service) serveLastReports(ctx context.Context, held []frontier.Span, w 
 	f.gone.Add(ours.Lacks(v.Spans)...)
 	f.theirs.Add(held...)
 	f.only.Add(v.Spans...)
-	if f.Writer, err = archive.NewWriter(w, archive.Label{Network: s.Identity.Network, For: p.With}, s.Identity, state.Recipients(p.With)); err != nil {
+	if f.Writer, err = archive.NewWriter(w, f.label(v), s.Identity, state.Recipients(p.With)); err != nil {
 		return err
 	}
 	return f.write(ctx, v)

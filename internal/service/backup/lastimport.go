@@ -44,6 +44,8 @@ func (s *Service) fetchLastReports(from rpc.Endpoint, leaver string) error {
 		return err
 	}
 	defer stream.Close()
-	loaded, err := s.Load(s.ctx, watchdog.Watch(stream), Loading{Carried: true}) // what came before a stall is kept
+	toCome := func(all, urgent int64) { s.Store.Expect(leaver, all, urgent) }
+	defer toCome(0, 0)
+	loaded, err := s.Load(s.ctx, watchdog.Watch(stream), Loading{Carried: true, toCome: toCome}) // what came before a stall is kept
 	return cmp.Or(err, loaded.Shortfall())
 }

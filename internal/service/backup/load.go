@@ -31,6 +31,8 @@ type Loading struct {
 	Damaged bool // it is a part of an archive, and follows one of which something was left out
 	// Stolen has a carried archive bring home's own records under the seal of a stolen key. It is for a network that has lost data.
 	Stolen bool
+
+	toCome func(all, urgent int64) // if not nil, it is told how many of the records that the label counts have yet to be saved
 }
 
 // Load adds an archive to the network. It only ever adds, and loading again is harmless.
@@ -54,6 +56,12 @@ func (s *Service) Load(ctx context.Context, r io.Reader, how Loading) (answer.Lo
 		return answer.Loaded{}, err
 	}
 	u := &unloader{service: s, maker: in.Label.Network, carried: carried, backup: !carried && !in.Label.Salvaged, damaged: how.Damaged, stolen: how.Stolen}
+	u.progressed = func() {
+		if done := u.result.Added + u.result.Held; how.toCome != nil {
+			how.toCome(max(in.Label.Owed, done)-done, max(in.Label.Urgent, done)-done)
+		}
+	}
+	u.progressed()
 	for {
 		e, err := in.Next()
 		switch {
@@ -87,6 +95,8 @@ type unloader struct {
 	backup  bool
 	damaged bool
 	stolen  bool
+
+	progressed func()
 
 	waiting [record.Partitions][]block.Block
 	size    int
@@ -203,6 +213,7 @@ func (u *unloader) flush(ctx context.Context) error {
 		})
 	}
 	u.waiting, u.size = [record.Partitions][]block.Block{}, 0
+	defer u.progressed()
 	return g.Wait()
 }
 
