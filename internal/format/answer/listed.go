@@ -23,6 +23,12 @@ type FeedPage struct {
 	Lists []List `json:"lists,omitempty"`
 	// Places are where the feed last put its things, as longitude and latitude.
 	Places map[string][2]float64 `json:"places,omitempty"`
+	// Partial are the kinds that some partner does not share, so that its lists do not speak for them here.
+	Partial []string `json:"partial,omitempty"`
+	// Lost is when the network last lost data. The feed may have said more before then, which a partner can hand back.
+	Lost time.Time `json:"lost,omitzero"`
+	// Linked are those of the things that have links, in order. It passes only between stores.
+	Linked []string `json:"-" cbor:"linked,omitempty"`
 }
 
 // Listed is what a feed says of one fact.
@@ -35,6 +41,8 @@ type Listed struct {
 	Doubts []Listing `json:"doubts,omitempty"`
 	// Notices say that a list was about to lift the feed's word. It has not, and no report outranks what it may yet send.
 	Notices []Listing `json:"notices,omitempty"`
+	// Gaps say that a list has had no reading for the fact, since the feed last reported it.
+	Gaps []Listing `json:"gaps,omitempty"`
 	// Ended is the feed's last claim, if the verdict has replaced them all by something else.
 	Ended *Listing `json:"ended,omitempty"`
 	// Repeat is the caller's last repeat under the feed.
@@ -85,6 +93,11 @@ type Listing struct {
 	Firm bool `json:"firm,omitempty"`
 }
 
+// HasGone reports whether the claim says that its thing has left the list. A summary's entry has only its name to show that.
+func (l *Listing) HasGone() bool {
+	return l.Seq&record.GoneBit != 0 || record.BasisOf(l.Bulletin) == record.NoRow
+}
+
 // A List is one file of a feed, as the reports that it made cite it.
 type List struct {
 	File string `json:"file,omitempty"` // its digest
@@ -97,12 +110,14 @@ type List struct {
 	Scope    string        `json:"scope,omitempty"`     // if it is whole, a digest of the facts that its mapping can speak of
 	HomeOnly bool          `json:"home_only,omitempty"` // the report that cites it stays at home
 	Mine     bool          `json:"mine,omitempty"`      // the caller loaded it
+	Partners bool          `json:"partners,omitempty"`  // another network's source did
 }
 
 // What a report's cites can have.
 const (
 	TraceMark  = "#list"     // follows the file's digest in an observation that says only that the file was loaded
 	NoticeCite = `"notice"`  // the item, as JSON, of a trace that is one of Listed.Notices
+	GapCite    = `"gap"`     // and of one of Listed.Gaps
 	IDCite     = "id="       // goes before the id that a crosswalk replaced
 	ExportCite = "exported=" // goes before Listing.Export
 )

@@ -22,7 +22,8 @@ type bulletin struct {
 	teller    int8   // the highest class that told it
 	issuer    treaty.Issuer
 	listed    bool
-	networks  []string // that told it, if the policy has overlaps
+	basis     record.Basis // of a listing
+	networks  []string     // that told it, if the policy has overlaps
 
 	retold   bool // it is no bulletin, but a later telling of one that may have been taken back
 	insisted bool // by a witness that has told another value too, and none since
@@ -73,6 +74,7 @@ func (h *hearing) findBulletins() {
 		left = append(left, issued...)
 	}
 	h.bulletins = left
+	h.withdrawLeavers()
 }
 
 // byIssuer brings together the bulletins that can end each other.
@@ -87,10 +89,12 @@ func (h *hearing) byIssuer(a, b *bulletin) int {
 func (h *hearing) placeAll() {
 	for k, b := range h.bulletins {
 		if first := h.bulletins[b.name]; int32(k) != b.name {
-			b.place, b.seriesKey = first.place, first.seriesKey
+			b.place, b.seriesKey, b.basis = first.place, first.seriesKey, first.basis
 		} else {
 			b.place = h.placeOf(h.claims[b.telling].Ref)
-			b.seriesKey = xxh3.HashString(b.series)
+			if b.seriesKey = xxh3.HashString(b.series); isListed(b) {
+				b.basis = record.BasisOf(h.claims[b.telling].Ref)
+			}
 		}
 	}
 }

@@ -142,15 +142,15 @@ func (h *hearing) dropRelisted(listings, others []*bulletin) []*bulletin {
 		return cmp.Or(count(h.withdraws(b))-count(h.withdraws(a)), h.byMessage(a.telling, b.telling))
 	})
 	listings = h.dropUnseen(listings)
-	newest := leaders{}
+	newest := newEnders()
 	alike := func(a, b *bulletin) bool {
-		return a.edition.Series == b.edition.Series && a.teller == b.teller && h.claims[a.telling].Teller == h.claims[b.telling].Teller && h.withdraws(a) == h.withdraws(b)
+		return a.edition.Series == b.edition.Series && a.teller == b.teller && a.basis == b.basis &&
+			h.claims[a.telling].Teller == h.claims[b.telling].Teller && h.withdraws(a) == h.withdraws(b)
 	}
 	for k, y := range listings {
 		if k > 0 && alike(listings[k-1], y) {
 			continue // it can lead nothing that the newer one does not
 		}
-		newest.add(y.edition.Series, y)
 		newest.add(record.Folder(y.edition.Series), y)
 		h.addEnder(newest, y)
 	}
@@ -160,14 +160,15 @@ func (h *hearing) dropRelisted(listings, others []*bulletin) []*bulletin {
 	}
 	others = slices.DeleteFunc(others, func(x *bulletin) bool {
 		name := h.claims[x.telling].Ref
-		y, found := newest.over(record.Folder(name), min(int(x.teller), h.rule.CredibleClass))
+		y, found := h.newestOver(newest, record.Folder(name), x)
 		return found && (record.IsLoaded(name) || hasEdition(x) && y.edition.Compare(x.edition) >= 0) && !spared(x, y)
 	})
 	var kept []*bulletin
 	for peers := range runsOf(others, func(a, b *bulletin) bool { return a.teller == b.teller }) {
+		warned := slices.ContainsFunc(peers, h.needsReading)
 		h.later.reset()
 		for _, y := range listings {
-			if e := &h.entries[y.telling]; y.teller >= peers[0].teller && !h.withdraws(y) {
+			if e := &h.entries[y.telling]; y.teller >= peers[0].teller && !h.withdraws(y) && (y.basis != record.Unread || !warned) {
 				h.later.add(e.era, e.earliest)
 			}
 		}
@@ -178,31 +179,31 @@ func (h *hearing) dropRelisted(listings, others []*bulletin) []*bulletin {
 		}
 	}
 	for _, x := range listings {
-		y, _ := newest.over(x.edition.Series, min(int(x.teller), h.rule.CredibleClass))
+		y, _ := h.newestOver(newest, x.edition.Series, x)
 		abroad := h.claims[x.telling].Teller.Network != h.claims[y.telling].Teller.Network
 		if y.edition == x.edition && (!h.withdraws(y) || h.rule.Lifts(h.claims[y.telling].Value, h.claims[x.telling].Value) || !h.values[y.telling].Graver(&h.values[x.telling])) || abroad && spared(x, y) &&
 			!h.hasEnded(newest, x, &h.entries[x.telling].span) {
 			kept = append(kept, x)
 		}
 	}
-	return h.dropStranded(kept)
+	return h.dropUnread(h.dropStranded(kept))
 }
 
 // The newest listing may be of a row whose time lies long before its list's, and so spare what was ended before it.
 // Two more listings of a series are therefore asked: the newest of a claim's own network, and the newest withdrawal.
 
 // addEnder takes listings from the newest down.
-func (h *hearing) addEnder(enders leaders, y *bulletin) {
+func (h *hearing) addEnder(enders enders, y *bulletin) {
+	enders.add(y.edition.Series, y)
 	if enders.add(y.edition.Series+"\x00"+h.claims[y.telling].Teller.Network, y); h.values[y.telling].Sense == treaty.NoValue {
 		enders.add(y.edition.Series+"\x00", y)
 	}
 }
 
 // hasEnded reports whether one of those is a later edition than a listing or a doubt, and does not spare it.
-func (h *hearing) hasEnded(enders leaders, x *bulletin, at *span) bool {
-	least := min(int(x.teller), h.rule.CredibleClass)
-	own, spoke := enders.over(x.edition.Series+"\x00"+h.claims[x.telling].Teller.Network, least)
-	null, withdrew := enders.over(x.edition.Series+"\x00", least)
+func (h *hearing) hasEnded(enders enders, x *bulletin, at *span) bool {
+	own, spoke := h.newestOver(enders, x.edition.Series+"\x00"+h.claims[x.telling].Teller.Network, x)
+	null, withdrew := h.newestOver(enders, x.edition.Series+"\x00", x)
 	return spoke && own.edition.Revises(x.edition) || withdrew && null.edition.Revises(x.edition) && h.eras.lead(at, &h.entries[null.telling].span) == 0
 }
 
@@ -251,12 +252,12 @@ func (l leaders) over(key string, class int) (*bulletin, bool) {
 
 // standingListings returns, by series, the listings of outside feeds that step 4 has left in a scope, each with its teller class.
 // It also returns the enders among all their tellings.
-func (h *hearing) standingListings(scope uint8) (map[string][]*bulletin, leaders) {
+func (h *hearing) standingListings(scope uint8) (map[string][]*bulletin, enders) {
 	tellers, standing := map[message]int8{}, map[string][]*bulletin{}
 	var all []*bulletin
 	for _, i := range slices.Sorted(slices.Values(h.tellings)) {
 		if e := h.claims[i].edition(); e.Series != "" && h.claims[i].scope() == scope {
-			all = append(all, &bulletin{telling: i, place: place{edition: e}})
+			all = append(all, &bulletin{telling: i, place: place{edition: e}, basis: record.BasisOf(h.claims[i].Ref)})
 			tellers[h.messageOf(i)] = max(tellers[h.messageOf(i)], h.standings[i].class())
 		}
 	}
@@ -266,7 +267,7 @@ func (h *hearing) standingListings(scope uint8) (map[string][]*bulletin, leaders
 	slices.SortFunc(all, func(a, b *bulletin) int {
 		return cmp.Or(b.edition.Compare(a.edition), cmp.Compare(b.teller, a.teller), h.byMessage(a.telling, b.telling))
 	})
-	enders := leaders{}
+	enders := newEnders()
 	for _, y := range all {
 		role := h.inputs[y.telling].Role
 		if role == RoleSetAside || role == RoleWithdrawal {
@@ -281,17 +282,25 @@ func (h *hearing) standingListings(scope uint8) (map[string][]*bulletin, leaders
 
 // amongListings takes a doubt of an outside feed, and that feed's standing listings from the newest down.
 // It returns the one that the doubt confirms, or the doubt itself, and whether one has ended it as in step 4.6.
-func (h *hearing) amongListings(doubt int32, teller int8, listings []*bulletin, enders leaders) (confirms int32, ended bool) {
+func (h *hearing) amongListings(doubt int32, teller int8, listings []*bulletin, enders enders) (confirms int32, ended bool) {
 	const mostCompared = 64 // so that no list makes this quadratic; to read fewer only queues more
 	edition, said := h.claims[doubt].edition(), &h.values[doubt]
-	confirms, ended = doubt, h.hasEnded(enders, &bulletin{telling: doubt, place: place{edition: edition}, teller: teller}, &h.notes[doubt].span)
+	x := &bulletin{telling: doubt, place: place{edition: edition}, teller: teller}
+	ends := func(y *bulletin) bool {
+		abroad := h.claims[doubt].Teller.Network != h.claims[y.telling].Teller.Network
+		spared := abroad && said.Graver(&h.values[y.telling]) && h.eras.lead(&h.notes[doubt].span, &h.entries[y.telling].span) > 0
+		return y.edition.Revises(edition) && int(y.teller) >= min(int(teller), h.least) && !spared
+	}
+	confirms, ended = doubt, h.hasEnded(enders, x, &h.notes[doubt].span)
 	for _, y := range slices.Backward(listings[:min(len(listings), mostCompared)]) {
 		if h.values[y.telling] == *said {
 			confirms = y.telling
 		}
-		abroad := h.claims[doubt].Teller.Network != h.claims[y.telling].Teller.Network
-		spared := abroad && said.Graver(&h.values[y.telling]) && h.eras.lead(&h.notes[doubt].span, &h.entries[y.telling].span) > 0
-		ended = ended || y.edition.Revises(edition) && int(y.teller) >= min(int(teller), h.least) && !spared
+		found := true
+		if y.basis == record.Unread && h.needsReading(x) { // the last reading decides, though y may have ended it
+			y, found = h.newestOver(enders, edition.Series, x)
+		}
+		ended = ended || found && ends(y)
 	}
 	return confirms, ended
 }

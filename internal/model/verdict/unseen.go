@@ -32,7 +32,7 @@ func (h *hearing) dropUnseen(listings []*bulletin) []*bulletin {
 	null := h.rule.Read(record.Value{Kind: record.Withdrawn})
 	for series, all := range bySeries {
 		for _, o := range h.policy.overlaps[series] {
-			seen := leaders{}
+			seen := newEnders()
 			for _, y := range all {
 				if !o.hides(y) {
 					seen.add(series, y)
@@ -40,8 +40,13 @@ func (h *hearing) dropUnseen(listings []*bulletin) []*bulletin {
 			}
 			for _, x := range all {
 				if said := &h.values[x.telling]; o.hides(x) {
-					y, found := seen.over(series, min(int(x.teller), h.rule.CredibleClass))
-					if found && x.edition.Revises(y.edition) && h.rule.Lifts(said.Value, h.values[y.telling].Value) || !found && o.Whole && null.Graver(said) {
+					lifts := func(y *bulletin) bool {
+						return x.edition.Revises(y.edition) && h.rule.Lifts(said.Value, h.values[y.telling].Value)
+					}
+					least := min(int(x.teller), h.rule.CredibleClass)
+					y, found := seen.all.over(series, least)
+					last, read := seen.read.over(series, least)
+					if found && lifts(y) || read && h.needsReading(last) && lifts(last) || !found && o.Whole && null.Graver(said) {
 						unseen[x.telling] = true
 					}
 				}

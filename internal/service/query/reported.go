@@ -3,6 +3,7 @@ package query
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/record"
@@ -30,7 +31,43 @@ func (r *Reader) Reported(ctx context.Context, recall picture.Recall, parts []re
 
 // Listed streams what a feed says in each of some partitions.
 func (r *Reader) Listed(ctx context.Context, recall picture.Recall, parts []record.Partition, yield func(answer.FeedPage) error) error {
-	return recallEach(ctx, r, listedQuery, recall, parts, yield)
+	state := r.store.Board.State()
+	var partial []string
+	for kind, mark := range state.Sharing().Marks(recall.Teller.Network) {
+		if mark.Partial {
+			partial = append(partial, kind)
+		}
+	}
+	slices.Sort(partial)
+	return recallEach(ctx, r, listedQuery, recall, parts, func(page answer.FeedPage) error {
+		page.Partial = partial
+		for _, loss := range state.Losses() {
+			if loss.Date().After(page.Lost) {
+				page.Lost = loss.Date()
+			}
+		}
+		if err := r.widen(ctx, recall, &page); err != nil {
+			return err
+		}
+		return yield(page)
+	})
+}
+
+// widen adds to a page what lies under its things' agreed ids.
+func (r *Reader) widen(ctx context.Context, recall picture.Recall, page *answer.FeedPage) error {
+	const atOnce = 500
+	for ids := range slices.Chunk(page.Linked, atOnce) {
+		g := r.gathering("", false, answer.Freshness{})
+		if err := r.Links.Gather(ctx, g, ids...); err != nil {
+			return err
+		}
+		for i := range page.Facts {
+			if _, linked := slices.BinarySearch(ids, page.Facts[i].Thing); linked {
+				g.Group(page.Facts[i].Thing, false).Widen(recall, &page.Facts[i])
+			}
+		}
+	}
+	return nil
 }
 
 func recallEach[Page any](ctx context.Context, r *Reader, q store.Query[recallAsk, Page], recall picture.Recall, parts []record.Partition, yield func(Page) error) error {

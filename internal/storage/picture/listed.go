@@ -21,13 +21,7 @@ import (
 func (p *Partition) Listed(ask Recall) answer.FeedPage {
 	b := takeBench()
 	defer benches.GiveBack(b)
-	r := feedRecall{recall: recall{Recall: ask, policy: p.Policy()}, bench: b, lists: map[answer.List]bool{}}
-	r.feed, _, _ = record.FeedOf(ask.Teller)
-	r.page.Places = map[string][2]float64{}
-	r.class, r.counts = r.policy.Counts(ask.Teller)
-	if ask.Issuer != answer.SelfIssuer {
-		r.series = record.FeedSeries(ask.Issuer, r.feed)
-	}
+	r := newFeedRecall(ask, p.Policy(), b)
 	leads := func(l *layer) (bool, error) {
 		// A summary's entries have no boots, but its bulletins have their names.
 		return l.HasTeller(func(t *record.Teller) bool { return r.loads(t) || r.series != "" && t.Boot == "" })
@@ -42,6 +36,11 @@ func (p *Partition) Listed(ask Recall) answer.FeedPage {
 		return true
 	}))
 	r.page.Lists = newestLists(r.lists)
+	for k, f := range r.page.Facts {
+		if (k == 0 || f.Thing != r.page.Facts[k-1].Thing) && p.HasLinks(f.Thing) {
+			r.page.Linked = append(r.page.Linked, f.Thing)
+		}
+	}
 	return r.page
 }
 
@@ -55,6 +54,17 @@ type feedRecall struct {
 	lists    map[answer.List]bool
 	reported []answer.Listing // room for those of one fact
 	page     answer.FeedPage
+}
+
+func newFeedRecall(ask Recall, policy *verdict.Policy, b *bench) *feedRecall {
+	r := &feedRecall{recall: recall{Recall: ask, policy: policy}, bench: b, lists: map[answer.List]bool{}}
+	r.feed, _, _ = record.FeedOf(ask.Teller)
+	r.page.Places = map[string][2]float64{}
+	r.class, r.counts = policy.Counts(ask.Teller)
+	if ask.Issuer != answer.SelfIssuer {
+		r.series = record.FeedSeries(ask.Issuer, r.feed)
+	}
+	return r
 }
 
 // loads reports whether a teller is one of the feed's loaders.
@@ -164,6 +174,8 @@ func (r *feedRecall) listFact() {
 		switch {
 		case isTrace && ours && strings.Contains(c.Extra.Cites, answer.NoticeCite):
 			f.Notices = append(f.Notices, l)
+		case isTrace && ours && strings.Contains(c.Extra.Cites, answer.GapCite):
+			f.Gaps = append(f.Gaps, l)
 		case isTrace:
 			continue
 		case l.Doubt && !r.counts && r.isCaller(c.Teller): // the verdict does not end it
@@ -187,6 +199,9 @@ func (r *feedRecall) listFact() {
 			return (n.HomeOnly || !l.HomeOnly) && (outranks || l.List.At.Equal(n.List.At) && l.List.File == n.List.File)
 		})
 	})
+	f.Gaps = slices.DeleteFunc(f.Gaps, func(gap answer.Listing) bool {
+		return slices.ContainsFunc(reported, func(l answer.Listing) bool { return (gap.HomeOnly || !l.HomeOnly) && closes(&l, &gap) })
+	})
 	if repeat != nil {
 		f.Repeat = new(r.listing(repeat))
 	}
@@ -205,6 +220,12 @@ func (r *feedRecall) listFact() {
 	if last != nil || repeat != nil || f.Revision > 0 || len(f.Doubts)+len(f.Notices) > 0 {
 		r.page.Facts = append(r.page.Facts, f)
 	}
+}
+
+// closes reports whether a claim was made after a gap: by a later list, or by a correction of the one that had no reading.
+func closes(l, gap *answer.Listing) bool {
+	at := cmp.Or(l.List.At, l.ObservedAt) // a file with no time has a list for each row
+	return at.After(gap.List.At) || at.Equal(gap.List.At) && record.Revision(l.Seq) >= record.Revision(gap.Seq)
 }
 
 // seenAt returns the time of a claim's row, or else the latest that its list can have been true.
@@ -298,7 +319,7 @@ func (r *feedRecall) findStanding(f *answer.Listed, policy *verdict.Policy, abro
 				*among = append(*among, l)
 			}
 		case !r.isSibling(c) || c.Value.Kind == record.Withdrawn:
-		case c.Seq&record.GoneBit != 0:
+		case new(r.listing(c)).HasGone():
 			if at := r.listing(c).Latest; at.After(f.Left) && !c.HomeOnly {
 				f.Left = at
 			}
@@ -328,7 +349,7 @@ func (r *feedRecall) listing(c *run.Claim) answer.Listing {
 	if c.Extra != nil {
 		l.ReadCites(c.Extra.Cites)
 	}
-	l.List.Mine, l.List.HomeOnly = r.isCaller(c.Teller), c.HomeOnly
+	l.List.Mine, l.List.HomeOnly, l.List.Partners = r.isCaller(c.Teller), c.HomeOnly, l.Partners
 	earliest, latest := r.stampAtHome(c).Labels()
 	if latest != nil {
 		l.Latest = *latest
@@ -344,7 +365,7 @@ func newestLists(all map[answer.List]bool) (newest []answer.List) {
 	const few = 8
 	taken := map[answer.List]int{}
 	for _, l := range slices.SortedFunc(maps.Keys(all), func(a, b answer.List) int { return b.At.Compare(a.At) }) {
-		if kind := (answer.List{Now: l.Now, Whole: l.Whole, Mine: l.Mine, HomeOnly: l.HomeOnly}); taken[kind] < few {
+		if kind := (answer.List{Now: l.Now, Whole: l.Whole, Mine: l.Mine, HomeOnly: l.HomeOnly, Partners: l.Partners}); taken[kind] < few {
 			taken[kind], newest = taken[kind]+1, append(newest, l)
 		}
 	}

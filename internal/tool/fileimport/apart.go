@@ -51,5 +51,5 @@ func (c *comparison) announce(ctx context.Context, s *survey) error {
 // That befalls a correction from an earlier cut, which is named just after its list.
 func (c *comparison) mayGoUnseen(l *answer.Listing) bool {
 	edition, dated := record.EditionOf(l.Bulletin)
-	return l.Unseen || dated && l.Partners && edition.Stated == c.apartSince.UnixMicro()+1
+	return l.Unseen || dated && edition.Stated == c.apartSince.UnixMicro()+1
 }

@@ -18,7 +18,6 @@ import (
 	"example.org/entente/internal/base/wire"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/trust"
-	"example.org/entente/internal/testkit/knownissue"
 	"example.org/entente/internal/testkit/lab"
 	"example.org/entente/internal/testkit/lab/labtest"
 	"example.org/entente/internal/tool/fileimport"
@@ -79,7 +78,39 @@ func (f feed) hears(network, partner string) {
 
 func loadMonday(f feed) { f.load(f.day, monday, "A,closed,0", "B,open,9") }
 
+// unreadInACut has the partner load a later list with no reading for what the other side's has made more cautious.
+func unreadInACut(status, cell string, queued bool) cut {
+	return cut{func(f feed) {
+		f.roads().saw(f.night, "open", 90)
+		f.roads().load(f.day, monday, "A,open", "Z,open")
+	}, func(f feed) {
+		f.roads().load(f.day, tuesday, "A,"+status, "Z,open")
+		f.roads().load(f.partner, thursday, "A,"+cell, "Z,open")
+	}, func(f feed) {
+		f = f.roads()
+		f.bothShow("A," + status + ",-")
+		f.queued(queued, "A")
+		f.load(f.partner, fileimport.Now, "A,open", "Z,open")
+		f.crossed("A")
+		f.bothShow("A,open,-")
+		f.queued(false, "A")
+	}}
+}
+
 var cuts = map[string]cut{
+	"a blank ends no closure":  unreadInACut("closed", "", false),
+	"nor a restriction":        unreadInACut("restricted", "", true),
+	"nor does an unknown word": unreadInACut("closed", "unknown", true),
+	"leaving one list opens no road of another": {func(f feed) { f.roads().load(f.partner, monday, "A,closed", "Z,open") }, func(f feed) {
+		f.roads().other().load(f.day, tuesday, "A,flooded", "Z,open")
+		f.roads().load(f.partner, wednesday, "Z,open")
+	}, func(f feed) {
+		f = f.roads()
+		f.bothShow("A,flooded,-")
+		f.other().load(f.day, thursday, "Z,open")
+		f.crossed("A")
+		f.bothShow("A,open,-")
+	}},
 	"a list that both sides poll again stays as it is": {loadMonday, func(f feed) {
 		loadMonday(f)
 		f.load(f.partner, monday, "A,closed,0", "B,open,9")
@@ -393,11 +424,8 @@ func TestACorrectionFromAnEarlierCutStands(t *testing.T) {
 }
 
 func TestACorrectionWhoseOwnNetworkHasTheNewerList(t *testing.T) {
-	f := inASecondCut(t, func(f feed) {
+	cuts[correction].after(inASecondCut(t, func(f feed) {
 		f.load(f.day, monday, "A,open,40")
 		f.load(f.partner, wednesday, "A,open,40")
-	})
-	shown := f.shown(f.here, "A", "status")
-	knownissue.Shows(t, "later-cut-undoes-a-correction", shown != "open", "each list says open, and it shows %s", shown)
-	f.queued(true, "A")
+	}))
 }

@@ -26,7 +26,7 @@ type decision struct {
 
 func (p *pass) decide(r Report, h *answer.Listed) *decision {
 	d := &decision{pass: p, Report: r, history: h, value: valueOf(&r.Observation), list: p.list, timed: !r.ObservedAt.IsZero()}
-	d.rule = p.treaty.Rule(record.KindOf(r.Thing), r.Attribute)
+	d.rule = p.ruleOf(&r.Observation)
 	if !d.timed && r.Repeats == nil {
 		d.ObservedAt = p.asOf
 	}
@@ -70,7 +70,7 @@ func (p *pass) withSeconds(s *statement, h *answer.Listed) time.Time {
 	at := s.ObservedAt
 	for i := range h.Standing {
 		if l := &h.Standing[i]; !l.Weak && l.ObservedAt.After(s.ObservedAt) && l.ObservedAt.Truncate(time.Minute).Equal(s.ObservedAt) {
-			rule := p.treaty.Rule(record.KindOf(s.Thing), s.Attribute)
+			rule := p.ruleOf(s)
 			if new(rule.Read(l.Value)).Graver(new(rule.Read(valueOf(s)))) {
 				return s.ObservedAt
 			}
@@ -83,6 +83,9 @@ func (p *pass) withSeconds(s *statement, h *answer.Listed) time.Time {
 // missing decides about a fact that the feed has reported, and on which the file has no row.
 // That a thing has gone is said once: it is no sighting, so it answers no other witness.
 func (p *pass) missing(h *answer.Listed) (Report, error) {
+	if !p.isWhole() { // a wrong row may be that of any thing that seems to have gone
+		return p.unmentioned(h), nil
+	}
 	d := p.decide(Report{Outcome: Gone, absent: len(h.Standing) > 0 || h.Ended != nil, Observation: intake.Observation{
 		Thing: h.Thing, Attribute: h.Attribute, HomeOnly: p.mapping.HomeOnly || h.KeptHome,
 	}}, h)
@@ -137,10 +140,11 @@ func (d *decision) settle() {
 		d.Outcome = Older
 	case superseded:
 		d.Outcome = Unchanged
-	case d.hidesAHazard():
+	case d.hidesAHazard() && (d.milder || !inDoubt || !lifts):
 		if d.Outcome = Unread; !d.Withdrawn {
 			d.suspect(d.value)
 		}
+		d.noteGap()
 	case d.isShown():
 		d.restate(inDoubt)
 	case !inDoubt || !lifts:
@@ -161,15 +165,6 @@ func (d *decision) hold(unproven bool) {
 	if d.Outcome = Older; unproven && d.milder {
 		d.Outcome = Held
 	}
-}
-
-// hidesAHazard reports whether a cell has no reading where the feed has a hazard, which only evidence ends.
-func (d *decision) hidesAHazard() bool {
-	blank := d.Withdrawn && !d.mapping.Lacks(d.about.Absent, d.Attribute)
-	return !d.Own && !d.absent && !d.isAwaited() && (blank || d.rule.Sense(d.value) == treaty.Unlisted) &&
-		slices.ContainsFunc(d.standing, func(l answer.Listing) bool {
-			return !l.Weak && !seq(l.Seq).gone() && d.rule.Sense(l.Value) == treaty.Hazard
-		})
 }
 
 // place puts a claim's list beside the report's. Where each row is a list to itself, a doubt is of none.
@@ -214,14 +209,24 @@ func (d *decision) standsFor(l *answer.Listing) bool {
 	switch {
 	case !d.says(l) || l.HomeOnly && !d.HomeOnly || d.mayGoUnseen(l) && d.place(l) == earlier:
 		return false
-	case d.Outcome == Gone || d.Withdrawn || l.Seq == 0: // a summary's entry has no seq
+	case d.Outcome == Gone || d.Withdrawn:
 		return true
-	case l.Lesser || !seq(l.Seq).describes(&d.Observation):
+	case d.followsAGap():
+		return false
+	case l.Seq == 0: // a summary's entry has no seq
+		return !d.began().After(d.listOf(l).At)
+	case l.Lesser || !d.isDescribedBy(l):
 		return false
 	}
 	// A row's own later time is a new sighting. A new file's is not, or every poll would report all its rows.
 	mended := d.mapping.Snapshot && !l.List.At.IsZero() && d.ObservedAt.Before(l.ObservedAt)
 	return !d.timed || !d.ObservedAt.After(l.ObservedAt) && !mended
+}
+
+// isDescribedBy reports whether a claim was of the same row. Earlier releases left a period's start out of that.
+func (d *decision) isDescribedBy(l *answer.Listing) bool {
+	began := d.began()
+	return seq(l.Seq).describes(&d.Observation, began) || !began.After(l.List.At) && seq(l.Seq).describes(&d.Observation, time.Time{})
 }
 
 // isShown reports whether some claim stands for the report, and it would end nothing that says otherwise, or may come to.

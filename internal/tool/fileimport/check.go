@@ -135,7 +135,8 @@ func (f *File) check(ctx context.Context) error {
 			// Repeats are other people's words, which may differ.
 			first := run[max(0, slices.IndexFunc(run, func(s *statement) bool { return s.Repeats == nil }))]
 			rival := slices.IndexFunc(run, func(s *statement) bool {
-				return s.Repeats == nil && (s.Value != first.Value || s.Withdrawn != first.Withdrawn || s.Note != first.Note || !bytes.Equal(s.Location, first.Location))
+				return s.Repeats == nil && (s.Value != first.Value || s.Withdrawn != first.Withdrawn || s.Note != first.Note ||
+					!s.Until.Equal(first.Until) || !bytes.Equal(s.Location, first.Location))
 			})
 			for i, s := range run {
 				if _, stray := f.area.mend(s.Location); stray != nil {
@@ -149,7 +150,7 @@ func (f *File) check(ctx context.Context) error {
 						other = run[rival]
 					}
 					f.Problems.add(int(s.Seq), fmt.Errorf(
-						"row %d is also %.80q, at the same time, with another %s, place or note: if they are two things, add a column to id",
+						"row %d is also %.80q, at the same time, with another %s, end, place or note: if they are two things, add a column to id",
 						other.Seq, s.Thing, s.Attribute))
 				}
 			}

@@ -1,6 +1,7 @@
 package fileimport
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -19,12 +20,15 @@ func (d *decision) doubt(v record.Value) {
 		Thing: d.Thing, Attribute: d.Attribute, Doubt: true, HomeOnly: d.HomeOnly, ObservedAt: d.asOf, Bulletin: d.Bulletin,
 	}}
 	if v == d.value {
-		r.Until = d.Until
+		r.Until = d.vouchesUntil()
 	}
 	if r.say(v); d.timed && !d.Own { // so that one batch saves both
 		r.ObservedAt = d.listTime()
 	} else if r.ObservedAt.IsZero() {
 		r.dating = imported
+	}
+	if past := earliest(d.holdsPast(), d.readAt()); v == d.value && r.dating == stated && past.After(r.ObservedAt) {
+		r.ObservedAt = past
 	}
 	if d.series != "" && r.Bulletin == "" {
 		r.Bulletin = d.editionAfter(0).Name()
@@ -33,6 +37,20 @@ func (d *decision) doubt(v record.Value) {
 	r.Seq, r.Cites, r.Shareable = d.history.Revision<<record.RevisionShift, d.cite(&r, d.pass.list), r.Bulletin != "" && !r.HomeOnly
 	d.more, d.said = append(d.more, r), append(d.said, answer.Listing{Value: v, Doubt: true, HomeOnly: r.HomeOnly, Bulletin: r.Bulletin})
 }
+
+// vouchesUntil returns the end that a doubt of the report's value states. A row with its own time is as old as that,
+// or as its period's start, so its doubt at the list's time must not renew it.
+func (d *decision) vouchesUntil() time.Time {
+	fresh := d.rule.Freshness()
+	if !d.timed || d.Own || d.Withdrawn || fresh == 0 || !d.Until.IsZero() && d.rule.Sense(d.value).Warns() {
+		return d.Until
+	}
+	due := latest(latest(d.ObservedAt, d.began()).Add(fresh-d.mapping.Accuracy), time.Unix(1, 0)) // no end is earlier
+	return earliest(due, cmp.Or(d.Until, due))
+}
+
+// readAt returns when the file was read, by the loader's clock.
+func (d *decision) readAt() time.Time { return d.read.Earliest.Add(-d.options.Clock.ahead) }
 
 // suspect adds a doubt, unless the feed has it open.
 func (d *decision) suspect(v record.Value) {
@@ -47,9 +65,19 @@ func (d *decision) serves(l *answer.Listing) bool { return !l.Lesser && (d.HomeO
 // listTime returns the list's time by the loader's clock. Of a file that has none, all that is known is that it has been written by now.
 func (d *decision) listTime() time.Time {
 	if d.pass.list.At.IsZero() {
-		return d.read.Earliest.Add(-d.options.Clock.ahead)
+		return d.readAt()
 	}
 	return d.list.At.Add(-d.list.Ahead)
+}
+
+// holdsPast returns a time before which nothing says that the file's word is over, even if its list is older:
+// the latest that its period can have begun, or the thing's leaving another list.
+func (d *decision) holdsPast() time.Time {
+	past := d.warningsTerm().BegunBy
+	if d.rule.NeedsEvidence(new(d.rule.Read(d.value))) {
+		past = latest(past, d.history.Left)
+	}
+	return earliest(past, d.read.Earliest)
 }
 
 // holdsUntil returns the latest time at which the file's word may have been true, or zero if only its row's time counts.
@@ -61,11 +89,12 @@ func (d *decision) holdsUntil(timeLeftAlone bool) (until time.Time) {
 	if until = d.read.Earliest; !d.asOf.IsZero() {
 		until = earliest(until, d.asOf.Add(d.mapping.Accuracy))
 	}
-	if !d.timed || timeLeftAlone {
+	past := d.holdsPast()
+	if until = latest(until, past); !d.timed || timeLeftAlone {
 		return until
 	}
 	// It outranks less cautious rows, and the thing's leaving another list, so it must be as new as they are.
-	rivalled := d.history.Left
+	rivalled := latest(d.history.Left, past)
 	for _, s := range d.rivals {
 		if s.ObservedAt.IsZero() {
 			return until
@@ -81,23 +110,29 @@ func (d *decision) confirm() {
 	for i := range d.said {
 		if l := &d.said[i]; l.Value == d.value && d.serves(l) {
 			// A date alone is shared by all of that day's files.
-			if d.listOf(l).At.Equal(d.list.At) && !d.timed && (!d.list.Day || l.List.File == d.list.File) {
+			if d.listOf(l).At.Equal(d.list.At) && !d.timed && !d.holdsPast().After(d.list.At) && (!d.list.Day || l.List.File == d.list.File) {
 				return
 			} else if l.Latest.Sub(d.present) <= d.rule.Window { // or the clocks have been set back
 				last = latest(last, l.Latest)
 			}
 		}
 	}
-	if until := d.holdsUntil(false); !until.IsZero() && until.Sub(last) > d.rule.Window {
+	if until := d.holdsUntil(false); !until.IsZero() && until.Sub(last) > d.rule.Window || d.mayFollowALostList(last) {
 		d.doubt(d.value)
 		d.more[len(d.more)-1].Outcome = Confirmed
 	}
 }
 
+// mayFollowALostList reports whether a list that the network has lost may lie between the feed's last word and this one, and have lifted it.
+func (d *decision) mayFollowALostList(last time.Time) bool {
+	return last.Before(d.lost) && !d.Own && !d.Withdrawn && d.rule.Graded() && !d.rule.AllClear(d.value) && d.rule.Sense(d.value) != treaty.Unlisted &&
+		!d.pass.list.At.IsZero() && !slices.ContainsFunc(d.said, func(l answer.Listing) bool { return d.says(&l) && d.serves(&l) && d.place(&l) != earlier })
+}
+
 // doubtItsTime covers a row that has changed while its time was left alone. That may be so of any row,
-// except one whose time has moved on, in a file that has no time of its own.
+// except one whose time has moved on, in a file that has no time of its own. It also covers one that holds past its list's time.
 func (d *decision) doubtItsTime(sighted bool) {
-	if d.timed && d.holdsUntil(!sighted || !d.pass.list.At.IsZero()).Sub(d.ObservedAt) > d.rule.Window {
+	if (d.timed || d.holdsPast().After(d.list.At)) && d.holdsUntil(!sighted || !d.pass.list.At.IsZero()).Sub(d.ObservedAt) > d.rule.Window {
 		d.doubt(d.value)
 		d.more[len(d.more)-1].Outcome = Confirmed
 	}
@@ -106,7 +141,7 @@ func (d *decision) doubtItsTime(sighted bool) {
 // disputed returns the other values that rows of the same id give, at times which nothing orders.
 func (d *decision) disputed() (values []record.Value) {
 	for _, s := range d.rivals {
-		if string(s.Cites) == string(d.original) {
+		if string(s.Cites) == string(d.original) && !d.termOf(int(s.Seq), s.Attribute).Over {
 			values = append(values, valueOf(s))
 		}
 	}

@@ -80,7 +80,7 @@ func (p *pass) edit(s *statement, h *answer.Listed) Report {
 	d.settle()
 	if d.Outcome == Unchanged && !slices.ContainsFunc(d.standing, func(l answer.Listing) bool { return d.place(&l) != earlier || !d.follows(&l) }) {
 		d.Outcome = Restated // it has been typed again
-		d.finish()
+		d.finishOn(record.Stated)
 	}
 	if from, _ := d.labelsOf(d.list); d.list.Now || from.After(d.madeAt()) { // or the file is said to be true from before its export
 		d.dating = typed
@@ -126,7 +126,7 @@ func (p *pass) putBack(s *statement, h *answer.Listed) Report {
 	case s.HomeOnly && !edit.HomeOnly && d.rule.Sense(edit.Value).Warns(): // a partner would be left with no warning
 		d.Outcome = ""
 	default:
-		d.finish()
+		d.finishOn(record.Stated)
 		d.dating = undated // so that it ends nothing that its loader has reported by hand
 	}
 	end := d.Report

@@ -30,7 +30,7 @@ func (p *pass) repeat(s *statement, h *answer.Listed) Report {
 	case d.timed && !s.ObservedAt.After(last.ObservedAt): // other people's words, which nothing corrects at the same time
 		return Report{Outcome: Older}
 	}
-	d.finish()
+	d.finishOn(record.Stated)
 	return d.Report
 }
 

@@ -57,6 +57,7 @@ var (
 	noGoneValue = []string{`gone = "closed"`, ""}
 	partial     = []string{`missing = "gone"`, `missing = "unchanged"`, `gone = "closed"`, ""}
 	timedRows   = []string{"[time]", "[time]\ncolumn = 'updated'"}
+	periodic    = []string{"[thing]", "[period]\nattributes = ['status']\nstart = 'start'\nend = 'end'\nend_verified = 'ended'\n[thing]"}
 	homeOnly    = []string{"[thing]", "home_only = true\n[thing]"}
 )
 
@@ -67,8 +68,10 @@ type room struct {
 	here, there                                  *client.Client // readers
 }
 
-func newRoom(t *testing.T) *room {
-	r := &room{Lab: labtest.Start(t, 3, 1, "norvale", "tessaly")}
+func newRoom(t *testing.T) *room { return newRoomOf(t, 3) }
+
+func newRoomOf(t *testing.T, stores int) *room {
+	r := &room{Lab: labtest.Start(t, stores, 1, "norvale", "tessaly")}
 	r.day, r.night = r.person(t, "norvale", "day", officer), r.person(t, "norvale", "night", officer)
 	r.junior, r.chief = r.person(t, "norvale", "junior", responder), r.person(t, "norvale", "chief", commander)
 	r.partner, r.here, r.there = r.person(t, "tessaly", "partner", commander), r.Operator("norvale"), r.Operator("tessaly")
@@ -116,7 +119,7 @@ func (r *room) tell(t *testing.T, stories map[string]func(feed), issuers ...stri
 	together(t, all, func(t *testing.T, story func(*testing.T)) { story(t) })
 }
 
-// A feed is a list of shelters of its own, with the columns id, status, beds, updated and note.
+// A feed is a list of shelters of its own, with the columns id, status, beds, updated, note, start, end and ended.
 type feed struct {
 	kind string // of its things, if they are no shelters
 	*testing.T
@@ -153,9 +156,9 @@ func (f feed) thing(id string) string { return cmp.Or(f.kind, "shelter") + "/" +
 // read opens a file of rows such as "A,open,40", whose last cells may be left out.
 func (f feed) read(source *client.Client, asOf string, rows ...string) *fileimport.File {
 	f.Helper()
-	text := "id,status,beds,updated,note\n"
+	text := "id,status,beds,updated,note,start,end,ended\n"
 	for _, row := range rows {
-		text += row + strings.Repeat(",", 4-strings.Count(row, ",")) + "\n"
+		text += row + strings.Repeat(",", 7-strings.Count(row, ",")) + "\n"
 	}
 	m := load(f, strings.NewReplacer(append(f.edits[:len(f.edits):len(f.edits)], "NAME", f.name, "THINGS", f.things, "ISSUER", f.issuer)...).Replace(feedMapping))
 	clock, err := fileimport.ReadClock(f.Context(), source)

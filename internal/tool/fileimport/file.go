@@ -22,6 +22,7 @@ import (
 
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/format/intake"
+	"example.org/entente/internal/model/sharing"
 	"example.org/entente/internal/tool/fileimport/mapping"
 	"example.org/entente/internal/tool/fileimport/table"
 )
@@ -69,6 +70,7 @@ type File struct {
 	numbering numbering
 	made      making
 	showed    map[int]*intake.Reference // by row: see mapping.Reading
+	terms     map[int]mapping.Term      // likewise
 	unordered rowSet                    // likewise
 
 	asOf     time.Time // zero if it is unknown, or now
@@ -76,6 +78,7 @@ type File struct {
 	untimed  int       // the first row with no time of its own
 	values   int       // cells that are not blank
 	things   int
+	kinds    map[string]bool // of those, as sharing rules name them
 }
 
 // Open reads a file. Rows that are wrong are no error, but are among its Problems.
@@ -110,7 +113,7 @@ func Open(ctx context.Context, path string, o Options) (*File, error) {
 func (f *File) Close() { f.spool.close() }
 
 func read(ctx context.Context, in io.Reader, name string, o Options) (f *File, err error) {
-	f = &File{Name: name, options: o, mapping: o.Mapping, showed: map[int]*intake.Reference{}}
+	f = &File{Name: name, options: o, mapping: o.Mapping, showed: map[int]*intake.Reference{}, terms: map[int]mapping.Term{}, kinds: map[string]bool{}}
 	if f.spool, err = newSpool(); err != nil {
 		return nil, err
 	}
@@ -190,7 +193,9 @@ func (f *File) readRows(ctx context.Context, in io.Reader, now time.Time) (err e
 		return errors.New("it has no rows")
 	case f.Rows == 0 && !f.options.Whole && !f.options.Replace:
 		return errors.New("it has no rows; if the list is truly empty, --whole takes everything to have gone")
-	case f.Rows > 0 && f.values+f.Unnamed == 0 && f.Problems.Count() == 0:
+	case f.Lapsed > 0 && f.values == 0 && f.Problems.Count() == 0 && !f.options.Whole && !f.options.Replace:
+		return fmt.Errorf("none of its %d rows is in force with a value; if that is so, --whole takes those that have ended to have gone", f.Rows)
+	case f.Rows > 0 && f.values+f.Unnamed+f.Lapsed == 0 && f.Problems.Count() == 0:
 		return fmt.Errorf("none of its %d rows has a value to report", f.Rows)
 	case f.Own:
 		f.mapping = mapping.Own
@@ -228,6 +233,9 @@ func (f *File) keep(row int, r *mapping.Reading) error {
 	if r.Lapsed {
 		f.Lapsed++
 	}
+	if r.Term != (mapping.Term{}) {
+		f.terms[row] = r.Term
+	}
 	if r.Showed != nil {
 		f.showed[row] = r.Showed
 	}
@@ -248,6 +256,9 @@ func (f *File) keep(row int, r *mapping.Reading) error {
 		s := &r.Observations[i]
 		if s.Seq, s.Cites = uint64(row), original; !s.Withdrawn {
 			f.values++
+		}
+		if i == 0 {
+			f.kinds[sharing.KindOf(s.Thing)] = true
 		}
 		if f.untimed == 0 && s.ObservedAt.IsZero() {
 			f.untimed = row

@@ -19,6 +19,7 @@ type recollection struct {
 	facts   map[answer.Key]*answer.Listed
 	lists   map[answer.List]bool
 	points  map[string][2]float64
+	lost    time.Time // see answer.FeedPage
 	present time.Time // the network's timeline had not passed this
 }
 
@@ -29,7 +30,10 @@ func (c *comparison) recall(ctx context.Context, sh share) (recollection, error)
 	r := recollection{facts: map[answer.Key]*answer.Listed{}, lists: map[answer.List]bool{}, points: map[string][2]float64{}}
 	err := c.source.Listed(ctx, c.boot(), c.issuer(), sh.first, sh.last, func(page *client.FeedPage) error {
 		maps.Copy(r.points, page.Places)
+		r.lost = latest(r.lost, page.Lost)
+		withheld := slices.ContainsFunc(page.Partial, func(kind string) bool { return c.kinds[kind] })
 		for _, l := range page.Lists {
+			l.Whole = l.Whole && (!l.Partners || !withheld)
 			r.lists[l] = true
 		}
 		for i := range page.Facts {

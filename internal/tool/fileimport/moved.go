@@ -47,9 +47,7 @@ type moves struct {
 	left map[mark]move
 	came []move
 
-	unproven  string // the first thing that is known only by a row number, and whose caution would be lifted
-	differing int    // how many things are new, changed or gone: what moves from one id turns up at another
-	mayShift  bool   // unless the list only lifts caution, so that none has moved to another id
+	unproven string // the first thing that is known only by a row number, and whose caution would be lifted
 }
 
 // A numbering finds out whether a file's ids just count its rows, in any order. Each export may give such ids out afresh.
@@ -156,7 +154,7 @@ func (m *moves) judge(vouched bool) (int, error) {
 	if len(taken) > 0 && len(taken) >= wandered && !vouched {
 		return 0, taken[0]
 	}
-	if m.unproven != "" && m.differing > 1 && m.mayShift && !vouched {
+	if m.unproven != "" && !vouched {
 		return 0, fmt.Errorf("%w, and it is less cautious about %.80q", ErrRowNumbers, m.unproven)
 	}
 	return len(moved), nil

@@ -73,16 +73,17 @@ func TestIDsThatOnlyCountTheRowsLiftNothing(t *testing.T) {
 		next    string
 		refused bool
 	}{
-		"a row deleted":          {nil, "1,closed 2,open", true},
-		"a row inserted":         {nil, "1,open 2,open 3,closed 4,open", true},
-		"swapped, then sorted":   {nil, "3,open 2,open 1,closed", true},
-		"a part numbered afresh": {partial, "1,closed 2,open", true},
-		"its name is left out":   {named, "1,closed 2,open 3,open", true},
-		"a gap stays":            {nil, "2,open 5,closed", false},
-		"they are said to last":  {lasting, "1,closed 2,open 3,open", false},
-		"its name stays":         {named, "1,closed 2,open,,,Gym 3,open", false},
-		"nothing else differs":   {nil, "1,open 2,open 3,open", false},
-		"only caution is added":  {nil, "1,closed 2,closed 3,open 4,open", false},
+		"a row deleted":              {nil, "1,closed 2,open", true},
+		"a row inserted":             {nil, "1,open 2,open 3,closed 4,open", true},
+		"swapped, then sorted":       {nil, "3,open 2,open 1,closed", true},
+		"a part numbered afresh":     {partial, "1,closed 2,open", true},
+		"its name is left out":       {named, "1,closed 2,open 3,open", true},
+		"a gap stays":                {nil, "2,open 5,closed", false},
+		"they are said to last":      {lasting, "1,closed 2,open 3,open", false},
+		"its name stays":             {named, "1,closed 2,open,,,Gym 3,open", false},
+		"nothing else differs":       {nil, "1,open 2,open 3,open", true},
+		"the closed row is left out": {partial, "1,open 2,open", true},
+		"only caution is added":      {nil, "1,closed 2,closed 3,open 4,open", false},
 	} {
 		stories[name] = func(f feed) {
 			f = f.with(c.edits...)
@@ -103,7 +104,8 @@ func TestIDsThatOnlyCountTheRowsLiftNothing(t *testing.T) {
 			f = f.with(edits...)
 			f.unvouched = true
 			f.load(f.day, monday, "1,closed", "2,closed", "3,closed")
-			f.load(f.night, tuesday, "1,open", "2,open", "3,closed")
+			f.fails(fileimport.ErrRowNumbers, f.night, tuesday, "1,open", "2,open", "3,closed")
+			f.with(lasting...).load(f.night, tuesday, "1,open", "2,open", "3,closed")
 			f.shows("1,open,-", "2,open,-", "3,closed,-")
 		}
 	}

@@ -51,6 +51,7 @@ missing = "gone"
 [thing]
 prefix = "KIND/"
 id = "id"
+lasting = true
 [time]
 zone = "UTC"
 accuracy = "1m"

@@ -38,8 +38,7 @@ func (p *pass) run(ctx context.Context, statements []*statement) error {
 			return err
 		}
 	}
-	// A wrong row may be that of any thing that seems to have gone.
-	if !p.isWhole() {
+	if !p.mapping.Snapshot {
 		return nil
 	}
 	for _, key := range slices.SortedFunc(maps.Keys(p.facts), compareKeys) {
@@ -108,7 +107,7 @@ func (p *pass) mayBeNewest(s *statement, rows []*statement) bool {
 		return true
 	}
 	for _, later := range slices.Backward(rows) {
-		if !bytes.Equal(later.Cites, s.Cites) {
+		if !bytes.Equal(later.Cites, s.Cites) || p.outlasts(s, later) {
 			continue
 		} else if p.mapping.Follows(later.ObservedAt, s.ObservedAt) {
 			return false
@@ -122,7 +121,7 @@ func (p *pass) mayBeNewest(s *statement, rows []*statement) bool {
 // newestOf returns the most cautious of the rows that may be a fact's newest: of equals, one with no time, or else the last.
 // A limit goes before a blank.
 func (p *pass) newestOf(rows []*statement) int {
-	newest, rule := len(rows)-1, p.treaty.Rule(record.KindOf(rows[0].Thing), rows[0].Attribute)
+	newest, rule := len(rows)-1, p.ruleOf(rows[0])
 	if rows[0].ObservedAt.IsZero() {
 		newest = 0 // it is as of the file itself
 	}

@@ -22,7 +22,7 @@ func (p *pass) rowOf(key answer.Key) (_ record.Value, listed bool, _ error) {
 	defer p.byName.mu.Unlock()
 	n := int(record.PartitionOf(key.Thing))
 	if p.byName.partitions[n] == nil {
-		statements, err := p.load(share{first: n, last: n})
+		statements, err := p.inForce(share{first: n, last: n})
 		if err != nil {
 			return record.Value{}, false, err
 		}

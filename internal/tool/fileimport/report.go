@@ -23,7 +23,8 @@ const (
 	Older     Outcome = "older"    // than what the feed has said, or may have confirmed
 	Held      Outcome = "held"     // less cautious than the feed, and not known to be newer
 	Rivalled  Outcome = "rivalled" // less cautious than another row, and not known to be newer
-	Unread    Outcome = "unread"   // no reading, where the feed has a hazard
+	Unread    Outcome = "unread"   // no reading, where the feed has a hazard or a limit
+	Gap       Outcome = "gap"      // the trace of that
 )
 
 // A dating is how a report's stamp is to be made. A batch has only one.
@@ -78,6 +79,7 @@ func (r *Report) say(v record.Value) {
 // tell finishes a list's report. The rule spares a partner's graver word whose stamp is provably the later. Where that
 // is only because it has its list's time, and this row its own, the list first withdraws it as of the list's time.
 func (d *decision) tell() {
+	basis := d.basis()
 	lifts := slices.ContainsFunc(d.said, func(l answer.Listing) bool { return d.graver(l.Value, d.value) })
 	outdated := slices.ContainsFunc(d.standing, func(l answer.Listing) bool { // by a later row, which is rightly spared
 		return l.Partners && d.graver(l.Value, d.value) && l.ObservedAt.After(d.ObservedAt) && !l.ObservedAt.Equal(d.listOf(&l).At) && !seq(l.Seq).gone()
@@ -89,11 +91,11 @@ func (d *decision) tell() {
 			Thing: d.Thing, Attribute: d.Attribute, Withdrawn: true, HomeOnly: d.HomeOnly, ObservedAt: d.listTime(),
 		}}, d.history)
 		end.list = d.list
-		end.finish()
+		end.finishOn(basis)
 		d.more, d.said = append(d.more, end.Report), append(d.said, answer.Listing{Bulletin: end.Bulletin})
 	}
 	sighted := d.isNewSighting()
-	d.finish()
+	d.finishOn(basis)
 	d.doubtItsTime(sighted)
 }
 
@@ -124,9 +126,9 @@ func (d *decision) editionAfter(corrections uint32) record.Edition {
 	return edition
 }
 
-// finish numbers, cites and dates the report, and names its bulletin. It ends the feed's doubts.
-func (d *decision) finish() {
-	d.Seq = uint64(nextSeq(d.history.Revision, &d.Observation, d.Outcome == Gone))
+// finishOn numbers, cites and dates the report, and names its bulletin. It ends the feed's doubts.
+func (d *decision) finishOn(basis record.Basis) {
+	d.Seq = uint64(nextSeq(d.history.Revision, &d.Observation, d.began(), d.Outcome == Gone))
 	d.history.Revision++
 	d.Cites = d.cite(&d.Report, d.pass.list)
 	switch {
@@ -139,7 +141,7 @@ func (d *decision) finish() {
 		if d.Seq &^= record.AgainBit; d.isAgain() {
 			d.Seq |= record.AgainBit
 		}
-		d.Bulletin, d.Shareable = d.editionAfter(1).Name(), !d.HomeOnly // it comes from the file, whoever else has told it at home
+		d.Bulletin, d.Shareable = d.editionAfter(1).NameOn(basis), !d.HomeOnly // it comes from the file, whoever else has told it at home
 	}
 	d.said = nil
 }

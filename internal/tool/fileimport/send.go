@@ -185,7 +185,7 @@ func (c *comparison) eachPass(ctx context.Context, workers int, recall bool, wor
 	var mu sync.Mutex
 	err = c.eachShare(ctx, workers, func(ctx context.Context, sh share) error {
 		p := &pass{comparison: c}
-		statements, err := c.load(sh)
+		statements, err := c.inForce(sh)
 		if err == nil && recall {
 			p.recollection, err = c.recall(ctx, sh)
 		}
@@ -262,7 +262,15 @@ func (c *comparison) notice(r *Report) []*Report {
 		return nil
 	}
 	n := c.trace(anchor{r.key(), r.HomeOnly || !r.liftsAbroad}, c.list, ","+answer.NoticeCite)
-	n.Repeats = new(c.me)
-	n.Repeats.Seq, n.Seq = 1, record.Revision(r.Seq)<<record.RevisionShift // it repeats another nothing, so that it supersedes no list's trace
+	n.repeatNothing(noticeNumber, record.Revision(r.Seq))
 	return []*Report{n}
+}
+
+// Each sort of trace repeats another nothing, so that it supersedes none of the others. A list's repeats the number 0.
+const noticeNumber, gapNumber = 1, 2
+
+// repeatNothing makes a trace one of a sort, that goes before the report of a revision.
+func (r *Report) repeatNothing(number, revision uint64) {
+	r.Repeats = new(*r.Repeats)
+	r.Repeats.Seq, r.Seq = number, revision<<record.RevisionShift
 }

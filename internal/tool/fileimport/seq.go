@@ -2,6 +2,7 @@ package fileimport
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -14,7 +15,7 @@ import (
 //
 //	bits 60-63   the format, 0
 //	bits 32-59   its revision: one more than the highest of the feed's earlier reports on this fact
-//	bits 1-31    a hash of the fact's name, the location, the note, the stated end and home_only;
+//	bits 1-31    a hash of the fact's name, the location, the note, the stated end, the start of its period and home_only;
 //	             but in an outside feed, bit 1 is set if the report is a confirmation
 //	bit 0        set if the report says that the thing has gone from the feed
 //
@@ -28,14 +29,14 @@ const (
 
 func (s seq) gone() bool { return s&record.GoneBit != 0 }
 
-// describes reports whether the report with this seq had an observation's location, note and stated end.
-func (s seq) describes(o *intake.Observation) bool {
-	return (uint32(s)^fingerprint(o))&^record.AgainBit == 0
+// describes reports whether the report with this seq had an observation's location, note and stated end, and a period's start.
+func (s seq) describes(o *intake.Observation, began time.Time) bool {
+	return (uint32(s)^fingerprint(o, began))&^record.AgainBit == 0
 }
 
 // nextSeq returns the seq of the report that follows a revision, which is zero for none.
-func nextSeq(revision uint64, o *intake.Observation, gone bool) seq {
-	s := seq(revision+1)<<record.RevisionShift | seq(fingerprint(o))
+func nextSeq(revision uint64, o *intake.Observation, began time.Time, gone bool) seq {
+	s := seq(revision+1)<<record.RevisionShift | seq(fingerprint(o, began))
 	if gone {
 		s |= record.GoneBit
 	}
@@ -49,10 +50,13 @@ func (s seq) check() error {
 	return nil
 }
 
-func fingerprint(o *intake.Observation) uint32 {
+func fingerprint(o *intake.Observation, began time.Time) uint32 {
 	h := xxh3.HashSeed(o.Location, xxh3.HashStringSeed(o.Note, xxh3.HashStringSeed(o.Attribute, xxh3.HashString(o.Thing))))
 	if until, stated := record.UntilOf(o.Until); stated {
 		h = xxh3.HashStringSeed(until.Cite(), h)
+	}
+	if !began.IsZero() {
+		h = xxh3.HashStringSeed(began.UTC().Format(time.RFC3339), h)
 	}
 	if o.HomeOnly {
 		h = ^h

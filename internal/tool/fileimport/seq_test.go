@@ -3,6 +3,7 @@ package fileimport
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"example.org/entente/internal/format/intake"
 	"example.org/entente/internal/model/record"
@@ -16,11 +17,11 @@ func TestSeqsKeepTheirFormat(t *testing.T) {
 		Location: []byte(`{"type":"Point","coordinates":[-77.11,38.87]}`),
 	}
 	for want, o := range map[seq]*intake.Observation{8009251256: &plain, 7859924454: &full} {
-		first := nextSeq(0, o, false)
-		if first != want || record.Revision(uint64(first)) != 1 || !first.describes(o) || first.gone() || first.check() != nil {
+		first := nextSeq(0, o, time.Time{}, false)
+		if first != want || record.Revision(uint64(first)) != 1 || !first.describes(o, time.Time{}) || first.gone() || first.check() != nil {
 			t.Errorf("%s is numbered %d, want %d", o.Thing, first, want)
 		}
-		if gone := nextSeq(1, o, true); gone != want+1<<32+1 || !gone.gone() || gone.describes(o) {
+		if gone := nextSeq(1, o, time.Time{}, true); gone != want+1<<32+1 || !gone.gone() || gone.describes(o, time.Time{}) {
 			t.Errorf("%s goes as %d", o.Thing, gone)
 		}
 	}

@@ -18,6 +18,8 @@ type Summary struct {
 	Held      int `json:"held"`
 	Rivalled  int `json:"rivalled,omitempty"`
 	Unread    int `json:"unread,omitempty"`
+	// Gaps counts the traces that are left of cells with no reading.
+	Gaps int `json:"-"`
 	// Moved counts the rows that lie far from where the feed had their ids, or where it had another.
 	Moved int `json:"moved,omitempty"`
 	// Stranded counts the values that have gone, but that the loader's class is too low to end.
@@ -32,8 +34,8 @@ type Summary struct {
 // Reports returns how many reports were, or would be, added. Doubts are not among them.
 func (s Summary) Reports() int { return s.New + s.Changed + s.Gone + s.Restated }
 
-// sent returns how many reports and doubts there are.
-func (s Summary) sent() int { return s.Reports() + s.Confirmed + s.Doubted }
+// sent returns how many reports, doubts and gaps there are.
+func (s Summary) sent() int { return s.Reports() + s.Confirmed + s.Doubted + s.Gaps }
 
 // held returns ErrUnordered if any value was held back.
 func (s Summary) held() error {
@@ -44,11 +46,11 @@ func (s Summary) held() error {
 }
 
 // counters has one for each outcome.
-func (s *Summary) counters() [11]*int {
-	return [...]*int{&s.New, &s.Changed, &s.Gone, &s.Restated, &s.Confirmed, &s.Doubted, &s.Unchanged, &s.Older, &s.Held, &s.Rivalled, &s.Unread}
+func (s *Summary) counters() [12]*int {
+	return [...]*int{&s.New, &s.Changed, &s.Gone, &s.Restated, &s.Confirmed, &s.Doubted, &s.Unchanged, &s.Older, &s.Held, &s.Rivalled, &s.Unread, &s.Gaps}
 }
 
-var outcomes = []Outcome{New, Changed, Gone, Restated, Confirmed, Doubted, Unchanged, Older, Held, Rivalled, Unread}
+var outcomes = []Outcome{New, Changed, Gone, Restated, Confirmed, Doubted, Unchanged, Older, Held, Rivalled, Unread, Gap}
 
 func (s *Summary) add(t Summary) {
 	for i, n := range t.counters() {

@@ -174,7 +174,7 @@ func (s *survey) compare(p *pass, statements []*statement) map[string]bool {
 
 // watch returns what takes in a share's reports.
 func (s *survey) watch(p *pass, statements []*statement, mine map[string]bool) func(context.Context, *Report) error {
-	var previous, differs string
+	var previous string
 	return func(_ context.Context, r *Report) error {
 		s.mu.Lock()
 		defer s.mu.Unlock()
@@ -183,13 +183,6 @@ func (s *survey) watch(p *pass, statements []*statement, mine map[string]bool) f
 		}
 		lifts := r.liftsHere || r.liftsAbroad
 		s.lifts = s.lifts || lifts && !p.Own && !p.list.At.IsZero()
-		if r.isListing() && r.Outcome != Restated {
-			s.moves.mayShift = s.moves.mayShift || r.absent || !lifts
-			if r.Thing != differs {
-				differs = r.Thing
-				s.moves.differing++
-			}
-		}
 		if lifts && p.unmarked[r.Thing] {
 			s.moves.unproven = min(cmp.Or(s.moves.unproven, r.Thing), r.Thing)
 		}

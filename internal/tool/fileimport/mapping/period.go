@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"example.org/entente/internal/model/record"
@@ -63,69 +62,52 @@ func (m *Mapping) AsOf(t time.Time) *Mapping {
 	return &dated
 }
 
-// phaseOf takes a row to be current if it may be so at any moment from its list's time until now.
-// One that has several intervals is current between them too.
-func (m *Mapping) phaseOf(cells []table.Cell, now time.Time) (phase, error) {
-	p := m.period
-	if p == nil {
-		return current, nil
-	}
-	switch p.inForce[record.Fold(at(cells, p.status).Text)] {
-	case record.BoolValue(true):
-		return current, nil
-	case record.BoolValue(false):
-		return outside, nil
-	}
-	starts, ends := at(cells, p.start).Items(), at(cells, p.end).Items()
-	for _, interval := range at(cells, p.intervals).Items() {
-		start, end, _ := strings.Cut(interval.Text, "/")
-		if starts = append(starts, table.Cell{Text: start}); end != "" {
-			ends = append(ends, table.Cell{Text: end})
-		}
-	}
-	first, _, badStart := m.span(starts)
-	_, last, badEnd := m.span(ends)
-	switch err := errors.Join(badStart, badEnd); {
-	case err != nil:
-		return current, fmt.Errorf("its period: %w", err)
-	case len(starts) >= max(1, len(ends)) && first.After(now):
-		return outside, nil
-	case len(ends) < max(1, len(starts)) || !last.Before(now):
-		return current, nil
-	case p.asOf.IsZero():
-		return current, ErrPastItsEnd
-	case !last.Before(p.asOf):
-		return current, nil
-	case booleans[record.Fold(at(cells, p.verified).Text)] == record.BoolValue(true):
-		return outside, nil
-	}
-	return overdue, nil
+// A Term is what a row's period says beyond whether the row may be in force. The zero Term is that of a row with no period.
+type Term struct {
+	Over bool // it is past an end that nobody has verified, so its cells have been made blank
+	// These go by the mapping's zone.
+	Unsure  bool      // it may be outside its period
+	Outside bool      // and would then have gone, and not be blank
+	Began   time.Time // the last of its starts that has passed
+	Ends    time.Time // when it may stop being in force, if it surely is now
+	// BegunBy is the latest that it can have begun, in any zone, if it has.
+	BegunBy time.Time
 }
 
-// span returns the earliest and the latest that some times can mean. One with no offset may be in any zone,
-// since a schedule may be in its event's own, and a date alone is all of its day.
-func (m *Mapping) span(times []table.Cell) (first, last time.Time, _ error) {
-	anywhere := *m
-	for _, hours := range []int{14, -12} {
-		anywhere.Calendar.Zone = time.FixedZone("", hours*60*60)
-		for _, c := range times {
-			t, dateOnly, err := anywhere.instant(c)
-			if err != nil {
-				return first, last, err
-			}
-			slack := m.Accuracy
-			if dateOnly {
-				slack += halfADay
-			}
-			if first.IsZero() || t.Add(-slack).Before(first) {
-				first = t.Add(-slack)
-			}
-			if t.Add(slack).After(last) {
-				last = t.Add(slack)
-			}
-		}
+// Periodic reports whether an attribute holds only within its row's period.
+func (m *Mapping) Periodic(name string) bool {
+	return m.period != nil && slices.ContainsFunc(m.attributes, func(a attribute) bool { return a.name == name && a.periodic })
+}
+
+// phaseOf takes a row to be current if it may be so at any moment from its list's time until now.
+// One that has several intervals is current between them too. That is cautious only for a warning, so the Term says what is sure.
+func (m *Mapping) phaseOf(cells []table.Cell, now time.Time) (phase, Term, error) {
+	p := m.period
+	if p == nil {
+		return current, Term{}, nil
 	}
-	return first, last, nil
+	s, err := m.scheduleOf(cells)
+	verified := booleans[record.Fold(at(cells, p.verified).Text)] == record.BoolValue(true)
+	term := s.termAt(now, verified)
+	switch status := p.inForce[record.Fold(at(cells, p.status).Text)]; {
+	case status == record.BoolValue(true):
+		return current, Term{Began: term.Began, BegunBy: term.BegunBy}, nil
+	case status == record.BoolValue(false):
+		return outside, Term{}, nil
+	case err != nil:
+		return current, Term{}, fmt.Errorf("its period: %w", err)
+	case s.beginsAfter(now):
+		return outside, Term{}, nil
+	case !s.endsBefore(now):
+		return current, term, nil
+	case p.asOf.IsZero():
+		return current, term, ErrPastItsEnd
+	case !s.endsBefore(p.asOf):
+		return current, term, nil
+	case verified:
+		return outside, Term{}, nil
+	}
+	return overdue, Term{Over: true}, nil
 }
 
 // until reads the end that a row states for a value. A date alone means the start of that day, and one like 9999-12-31 means no end.

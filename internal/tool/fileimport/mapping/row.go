@@ -26,7 +26,8 @@ type Reading struct {
 	Original     string // the row's own id, if a crosswalk gave the thing another name
 	Unlisted     bool   // there is a crosswalk, and the id is not in it
 	Lapsed       bool   // it is outside its period, so some of its values are left out
-	Unplaced     error  // why its location was left out
+	Term         Term
+	Unplaced     error // why its location was left out
 	Point        orb.Point
 	Pointed      bool              // its location is that one point
 	MaybeTotal   bool              // it has no place or state, and is named as a row of totals might be
@@ -69,8 +70,8 @@ func (m *Mapping) Read(r *Reading, cells []table.Cell, now time.Time) (err error
 			return m.inColumn(m.time, err)
 		}
 	}
-	phase, err := m.phaseOf(cells, now)
-	if err != nil {
+	phase, term, err := m.phaseOf(cells, now)
+	if r.Term = term; err != nil {
 		return err
 	}
 	for i := range m.attributes {

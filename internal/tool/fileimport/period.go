@@ -1,0 +1,67 @@
+package fileimport
+
+import (
+	"slices"
+	"time"
+
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/treaty"
+	"example.org/entente/internal/tool/fileimport/mapping"
+)
+
+// A row's period leans to caution for its value: a warning holds whenever the row may be in force, and what reassures only
+// while it surely is. Which is which is the treaty's to say, so the mapping leaves that to this file.
+
+// termOf returns what a row's period says of one of its attributes.
+func (f *File) termOf(row int, attribute string) mapping.Term {
+	if !f.mapping.Periodic(attribute) {
+		return mapping.Term{}
+	}
+	return f.terms[row]
+}
+
+func (c *comparison) ruleOf(s *statement) *treaty.Rule {
+	return c.treaty.Rule(record.KindOf(s.Thing), s.Attribute)
+}
+
+// reassures reports whether a value is no warning, and less cautious than the row's going would be.
+func (c *comparison) reassures(s *statement) bool {
+	rule, gone := c.ruleOf(s), c.mapping.Gone(s.Attribute)
+	said := rule.Read(valueOf(s))
+	return said.Sense == treaty.Clear && rule.Lifts(s.Value, gone) && (gone.Kind != record.Withdrawn || !rule.NeedsEvidence(&said))
+}
+
+// inForce returns a share's statements, of which those that reassure say nothing beyond their periods.
+func (c *comparison) inForce(sh share) ([]*statement, error) {
+	statements, err := c.load(sh)
+	return slices.DeleteFunc(statements, func(s *statement) bool {
+		term := c.termOf(int(s.Seq), s.Attribute)
+		if term == (mapping.Term{}) || !c.reassures(s) {
+			return false
+		} else if term.Unsure {
+			s.Value, s.Withdrawn, s.Until, s.Location, s.Note = record.Value{}, true, time.Time{}, nil, ""
+		} else if _, fits := record.UntilOf(term.Ends); fits && (s.Until.IsZero() || term.Ends.Before(s.Until)) {
+			s.Until = term.Ends
+		}
+		return term.Outside
+	}), err
+}
+
+// outlasts reports whether a row is still in force beside a later one of another period, which would lift it.
+func (p *pass) outlasts(s, later *statement) bool {
+	mine, theirs := p.termOf(int(s.Seq), s.Attribute), p.termOf(int(later.Seq), s.Attribute)
+	return (theirs.Over || !mine.Ends.IsZero() && !theirs.Began.Equal(mine.Began)) &&
+		!s.Withdrawn && !p.reassures(s) && p.ruleOf(s).Lifts(valueOf(later), s.Value)
+}
+
+// warningsTerm returns the term of the report's row, if its beginning adds caution.
+func (d *decision) warningsTerm() mapping.Term {
+	term := d.termOf(d.Row, d.Attribute)
+	if term == (mapping.Term{}) || d.Withdrawn || d.rule.AllClear(d.value) || d.reassures(&d.Observation) {
+		return mapping.Term{}
+	}
+	return term
+}
+
+// began returns when the report's period did, if it has. Each start is news, which no ruling on the last has seen.
+func (d *decision) began() time.Time { return d.warningsTerm().Began }
