@@ -54,14 +54,35 @@ func Named(name string) System {
 // Convertible reports whether this program knows the system.
 func (c System) Convertible() bool { return c.Name == "" || c.transform != nil }
 
-// inverse returns the conversion from a system to WGS 84. The library's own is tens of metres out far from a transverse
-// Mercator's meridian, while that to the system is right. So its miss is measured by the way back, and allowed for.
+// inverse returns the conversion from a system to WGS 84.
 func inverse(system wgs84.CoordinateReferenceSystem) wgs84.Func {
-	from, to := wgs84.From(system), wgs84.To(system)
-	return func(x, y, z float64) (lon, lat, height float64) {
-		backX, backY, _ := to(from(x, y, z))
-		return from(x+(x-backX), y+(y-backY), z)
+	if grid, is := system.(wgs84.ProjectedReferenceSystem); is && grid.Projection != nil {
+		grid.Projection = checked{grid.Projection}
+		system = grid
 	}
+	return wgs84.From(system)
+}
+
+// checked is a projection whose inverse is proved by the way back. The library's own is tens of metres out far from a transverse
+// Mercator's meridian, while that to the grid is right. Here no longitude has yet been wrapped at 180°.
+type checked struct{ wgs84.Projection }
+
+// ToLonLat returns NaN if it finds no place that lies within a metre of a position.
+func (p checked) ToLonLat(east, north float64, s wgs84.Spheroid) (lon, lat float64) {
+	const tries, nudgeMetres = 4, 0.001 // the library divides by the distance from some grids' origins
+	x, y, missed := east+nudgeMetres, north, 0.0
+	for range tries {
+		lon, lat = p.Projection.ToLonLat(x, y, s)
+		backX, backY := p.FromLonLat(lon, lat, s)
+		x, y, missed = x+east-backX, y+north-backY, math.Hypot(east-backX, north-backY)
+		if missed < 10*nudgeMetres {
+			break
+		}
+	}
+	if missed < 1 {
+		return lon, lat
+	}
+	return math.NaN(), math.NaN()
 }
 
 // Degrees returns a position's longitude and latitude. 0, 0 stays as it is: it is no place in any system.

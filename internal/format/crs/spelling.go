@@ -77,6 +77,9 @@ func readWKT(text string) (g Geometry, system string, _ error) {
 	}
 	parsed, err := geom.UnmarshalWKT(text, geom.NoValidate{})
 	if err != nil {
+		parsed, err = geom.UnmarshalWKT(flatWKT(text), geom.NoValidate{})
+	}
+	if err != nil {
 		return g, "", fmt.Errorf("%w: %.100s", errSpelling, err.Error())
 	}
 	spelt, err := parsed.MarshalJSON()
@@ -84,6 +87,29 @@ func readWKT(text string) (g Geometry, system string, _ error) {
 		err = json.Unmarshal(spelt, &g)
 	}
 	return g, system, err
+}
+
+var (
+	dimensions = regexp.MustCompile(`(?i)(POINT|LINESTRING|POLYGON|COLLECTION)\s*(?:ZM|Z|M)\b`)
+	position   = regexp.MustCompile(`[-+.\d][-+.\deE\s]*`)
+)
+
+// flatWKT drops heights and measures, which PostGIS and others mark in ways of their own.
+// It does so only if all positions have as many, since a comma may be missing.
+func flatWKT(text string) string {
+	numbers := len(strings.Fields(position.FindString(text)))
+	even := 2 <= numbers && numbers <= 4
+	flat := position.ReplaceAllStringFunc(dimensions.ReplaceAllString(text, "$1"), func(p string) string {
+		all := strings.Fields(p)
+		if even = even && len(all) == numbers; !even {
+			return p
+		}
+		return strings.TrimPrefix(all[0], "+") + " " + strings.TrimPrefix(all[1], "+")
+	})
+	if !even {
+		return text
+	}
+	return flat
 }
 
 // arcGIS is a geometry of ArcGIS's REST API.
