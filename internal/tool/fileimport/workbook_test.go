@@ -197,6 +197,10 @@ func TestAResultIsComparedWithWhatItsFormulaGives(t *testing.T) {
 		`open|<c><f>_xlfn.XLOOKUP(A2,S2!A1:A2,S2!B1:B2)-D2</f><v>80</v></c>`,
 		`open|<c><f>IF(D2="","",200-SUMIF(A:A,A2,D:D))</f><v>80</v></c>`,
 		`<c t="str"><f>IF(AND(H2="",D2&lt;200),"open","closed")</f><v>open</v></c>|=80`,
+		`<c t="str"><f>IF(D2-120,"closed","open")</f><v>open</v></c>|=80`,
+		`<c t="str"><f>IF(COUNTIFS(D:D,200,H:H,"")>0,"closed","open")</f><v>open</v></c>|=80`,
+		`<c t="str"><f>IF(SUMPRODUCT((A2:A3="a")*(D2:D3=200))>0,"closed","open")</f><v>open</v></c>|=80`,
+		`<c t="str"><f>IF(200-D2,"open","closed")</f><v>open</v></c>|=80`,
 		`open|<c t="str"><f>IF(D2>199,0,"")</f><v></v></c>`,
 	} {
 		for taken, want := range map[string]string{"120": "status=open", "200": "may be out of date, since its formula gives"} {
@@ -247,11 +251,10 @@ func TestAStaleBlankIsRefusedInAWorkbookOfAnySize(t *testing.T) {
 	}
 }
 
-// The library searches the whole sheet for each shared formula.
-func TestVeryManySharedFormulasAreRefused(t *testing.T) {
+func TestVeryManySharedFormulasAreChecked(t *testing.T) {
 	t.Parallel()
 	const count = 12_800
-	for each, want := range map[int]string{64: "site-1 beds=80", 1: "read too many cells"} {
+	for _, each := range []int{64, 1} {
 		rows := []string{sheetHead + "|taken"}
 		for i := range count {
 			formula := fmt.Sprintf(`<f t="shared" si="%d"/>`, i/each)
@@ -260,7 +263,7 @@ func TestVeryManySharedFormulasAreRefused(t *testing.T) {
 			}
 			rows = append(rows, fmt.Sprintf("site-%d||<c>%s<v>80</v></c>|=120", i, formula))
 		}
-		if got := reading(t, statusMapping, workbookOf(t, "0", sheetOf(rows...))); !strings.Contains(got, want) {
+		if got := reading(t, statusMapping, workbookOf(t, "0", sheetOf(rows...))); strings.Count(got, "beds=80") != count {
 			t.Errorf("in groups of %d, it gave %.200q", each, got)
 		}
 	}
@@ -268,10 +271,20 @@ func TestVeryManySharedFormulasAreRefused(t *testing.T) {
 
 func TestAResultThatCannotBeCheckedIsRefused(t *testing.T) {
 	t.Parallel()
-	for _, formula := range []string{`[1]Other!A1`, `OWNMACRO(D2)`, `INDIRECT("D"&amp;2)`, `SUM(D2:XFC1000000)`, `)(+`, `Loop`} {
+	for _, formula := range []string{`[1]Other!A1`, `IFERROR(OFFSET(D1,1,0),80)`, `IF(ISERROR(OWNMACRO()),80,0)`, `C2`, `OWNMACRO(D2)`, `INDIRECT("D"&amp;2)`, `SUM(D2:XFC1000000)`, `)(+`, `Loop`} {
 		names := []string{"</sheets>", `</sheets><definedNames><definedName name="Loop">Loop+Loop</definedName></definedNames>`}
 		book := respeltWorkbookOf(t, names, "0", sheetOf(sheetHead, "a|open|<c><f>"+formula+"</f><v>80</v></c>"))
 		if got := reading(t, statusMapping, book); !strings.Contains(got, "C2") || !strings.Contains(got, "save it as CSV") {
+			t.Errorf("%s gave %q", formula, got)
+		}
+	}
+}
+
+func TestACheckedFormulaKeepsItsFormat(t *testing.T) {
+	t.Parallel()
+	for _, formula := range []string{`IF(D2="","",D2)`, `VLOOKUP(B2,B:D,3,FALSE)`} {
+		book := workbookOf(t, `"B-"000`, sheetOf(sheetHead+"|number", `<c s="1"><f>`+formula+`</f><v>17</v></c>|closed||=17`))
+		if got := reading(t, statusMapping, book); got != "B-017 status=closed" {
 			t.Errorf("%s gave %q", formula, got)
 		}
 	}

@@ -85,7 +85,7 @@ func readWorkbook(r io.Reader, o Options, shapes []Shape, yield func(*Row) error
 	s.from1904 = is(properties.Date1904, true)
 	for _, listed := range book.WorkBook.Sheets.Sheet {
 		if listed.Name == s.name {
-			s.worksheet, err = readWorksheet(book, listed.ID, func(column int) bool { return slices.Contains(s.header.places, column) })
+			s.worksheet, err = readWorksheet(book, listed.ID, func(column int) bool { return slices.Contains(s.header.places, column) }, false)
 		}
 	}
 	if err != nil {

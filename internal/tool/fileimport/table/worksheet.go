@@ -23,17 +23,10 @@ type worksheet struct {
 	rules  []rule
 	stale  bool // the results that its formulas hold are not known to be current
 
-	last   address     // of its rows, and of its columns
-	plain  address     // its first cell with no formula
-	arrays bool        // it has an array formula
-	stored int         // cells
-	gaps   int         // cells that are not stored, to the left of one that is
-	filled map[int]int // the last row that an array formula fills, in each wanted column
-
-	leaders   map[address]bool  // the cells that hold the text of a shared formula
-	followers map[int][]address // the other cells that share each
-	groups    map[address]int   // the number of both
-	found     map[int]bool      // whether the library has found each text
+	part   string       // its name in the package
+	tables []string     // the ids of its links to those
+	filled map[int]span // by the last array formula in each wanted column
+	whole  bool         // cells has the texts too
 }
 
 // A rule is conditional formatting, which gives a range another style.
@@ -77,34 +70,28 @@ func (w *worksheet) hides(place int) bool {
 
 // held is a cell as ECMA-376 stores it.
 type held struct {
-	Style   int      `xml:"s,attr"`
-	Kind    string   `xml:"t,attr"`
-	Formula *formula `xml:"f"`
-	Value   *string  `xml:"v"`
-	inArray bool     // an array formula fills it
+	Style   int          `xml:"s,attr"`
+	Kind    string       `xml:"t,attr"`
+	Formula *heldFormula `xml:"f"`
+	Inline  *richText    `xml:"is"`
+	Value   *string      `xml:"v"`
+	array   address      // the first cell of the array formula that fills it, if any
 }
 
-type formula struct {
+type heldFormula struct {
+	Text  string `xml:",chardata"`
 	Kind  string `xml:"t,attr"`
 	Range string `xml:"ref,attr"`
-	Group *int   `xml:"si,attr"`
+	Group int    `xml:"si,attr"`
 }
 
 // readWorksheet reads the sheet to which the workbook links under an id.
-func readWorksheet(book *excelize.File, id string, wanted func(column int) bool) (*worksheet, error) {
-	name, err := linked(book, "", func(l link) bool { return strings.HasSuffix(l.Type, "/officeDocument") })
-	if err == nil {
-		name, err = linked(book, name, func(l link) bool { return l.ID == id })
-	}
+func readWorksheet(book *excelize.File, id string, wanted func(column int) bool, whole bool) (*worksheet, error) {
+	in, name, err := openLinked(book, func(l link) bool { return l.ID == id })
 	if err != nil {
 		return nil, err
 	}
-	in, err := openPart(book, name)
-	if err != nil {
-		return nil, err
-	}
-	w := &worksheet{cells: map[address]held{}, merged: map[int][]span{}, filled: map[int]int{}, leaders: map[address]bool{}, followers: map[int][]address{}}
-	w.groups, w.found = map[address]int{}, map[int]bool{}
+	w := &worksheet{cells: map[address]held{}, merged: map[int][]span{}, filled: map[int]span{}, part: name, whole: whole}
 	var at address
 	for {
 		token, err := in.Token()
@@ -124,7 +111,7 @@ func readWorksheet(book *excelize.File, id string, wanted func(column int) bool)
 func (w *worksheet) take(in *xml.Decoder, start xml.StartElement, at *address, wanted func(int) bool) (err error) {
 	var name string
 	for _, a := range start.Attr {
-		if a.Name.Local == "r" || a.Name.Local == "ref" {
+		if a.Name.Local == "r" || a.Name.Local == "ref" || a.Name.Local == "id" {
 			name = a.Value
 		}
 	}
@@ -150,24 +137,20 @@ func (w *worksheet) take(in *xml.Decoder, start xml.StartElement, at *address, w
 		if f := h.Formula; f != nil && f.Kind != "shared" && strings.Contains(f.Range, ":") {
 			array, bad := spanOf(f.Range)
 			for column := array.first.column; column <= array.last.column; column++ {
-				if wanted(column) {
-					w.filled[column] = max(w.filled[column], array.last.row)
+				if wanted(column) && array.last.row > w.filled[column].last.row {
+					w.filled[column] = span{*at, array.last}
 				}
 			}
-			w.arrays, err = true, errors.Join(err, bad)
+			err = errors.Join(err, bad)
 		}
-		switch f := h.Formula; {
-		case f == nil:
-			w.plain = cmp.Or(w.plain, *at)
-		case f.Group != nil && f.Range != "":
-			w.leaders[*at], w.groups[*at] = true, *f.Group
-		case f.Group != nil:
-			w.followers[*f.Group], w.groups[*at] = append(w.followers[*f.Group], *at), *f.Group
+		if array := w.filled[at.column]; at.row <= array.last.row {
+			h.array = array.first
 		}
-		if h.inArray = at.row <= w.filled[at.column]; wanted(at.column) && (h.Formula != nil || h.inArray || h.Style != 0 || h.isNumber()) {
+		if wanted(at.column) && (w.whole || h.Formula != nil || h.array != (address{}) || h.Style != 0 || h.isNumber()) {
 			w.cells[*at] = h
 		}
-		w.last, w.stored, w.gaps = address{at.row, max(w.last.column, at.column)}, w.stored+1, w.gaps+at.column-left.column-1
+	case "tablePart":
+		w.tables = append(w.tables, name)
 	case "sheetCalcPr":
 		var calculation struct {
 			OnLoad bool `xml:"fullCalcOnLoad,attr"`
@@ -234,6 +217,20 @@ type link struct {
 	Target string `xml:"Target,attr"`
 }
 
+var errNoLink = errors.New("the workbook has no link to it")
+
+// openLinked opens a part to which the workbook links.
+func openLinked(book *excelize.File, meant func(link) bool) (in *xml.Decoder, name string, err error) {
+	name, err = linked(book, "", func(l link) bool { return strings.HasSuffix(l.Type, "/officeDocument") })
+	if err == nil {
+		name, err = linked(book, name, meant)
+	}
+	if err == nil {
+		in, err = openPart(book, name)
+	}
+	return in, name, err
+}
+
 // linked returns the name of the part to which another links. The package itself is named "".
 func linked(book *excelize.File, from string, meant func(link) bool) (string, error) {
 	folder, file := path.Split(from)
@@ -254,7 +251,7 @@ func linked(book *excelize.File, from string, meant func(link) bool) (string, er
 			return path.Join(folder, target), nil
 		}
 	}
-	return "", errors.New("the workbook has no link to it")
+	return "", errNoLink
 }
 
 // openPart reads what the library has unzipped. It rewrites a sheet's part only once it has loaded that sheet.

@@ -1,0 +1,150 @@
+package formula
+
+import (
+	"math"
+	"time"
+)
+
+func isNumber(v any) bool {
+	if is[bool](v) {
+		panic(unsure("spreadsheets differ on whether true and false are numbers"))
+	}
+	return is[float64](v) || is[emptyZero](v)
+}
+
+func valueOf(v []any) any {
+	if !isNumber(sound(v[0])) && text(v[0]) == "" {
+		panic(unsure("spreadsheets differ on the VALUE of a blank"))
+	}
+	return number(v[0])
+}
+
+func remainder(v []any) any {
+	x, y := number(v[0]), number(v[1])
+	if x != math.Trunc(x) || y != math.Trunc(y) {
+		panic(unsure("spreadsheets round the MOD of a fraction differently"))
+	}
+	return x - y*math.Floor(divide(x, y))
+}
+
+// rounding takes what rounds a number's size to a whole one.
+func rounding(round func(float64) float64) func([]any) any {
+	return func(v []any) any {
+		n, scale := number(v[0]), math.Pow10(whole(v[1]))
+		return shown(finite(math.Copysign(round(shown(math.Abs(n)*scale))/scale, n)))
+	}
+}
+
+// total is a function of numbers. It passes over a range's texts.
+func total(f func([]float64) float64) function {
+	return eager(1, many, func(_ scope, args []any) any {
+		var all []float64
+		for _, arg := range args {
+			if is[string](arg) {
+				panic(unsure("it totals a text"))
+			}
+			for _, v := range gridOf(arg).values() {
+				if isNumber(sound(v)) {
+					all = append(all, number(v))
+				}
+			}
+		}
+		return f(all)
+	})
+}
+
+func sum(all []float64) (total float64) {
+	for _, n := range all {
+		total = add(total, n)
+	}
+	return total
+}
+
+func extreme(of func([]float64) float64) func([]float64) float64 {
+	return func(all []float64) float64 {
+		if all == nil {
+			return 0
+		}
+		return of(all)
+	}
+}
+
+// tally counts some of the cells of ranges that are not empty.
+func tally(counts func(any) bool) function {
+	return eager(1, many, func(_ scope, args []any) any {
+		n := 0.0
+		for _, arg := range args {
+			for _, v := range cellsOf(arg).values() {
+				if counts(v) {
+					n++
+				}
+			}
+		}
+		return n
+	})
+}
+
+// cellsOf takes an argument that must be a range.
+func cellsOf(v any) *grid {
+	g := gridOf(v)
+	if g.sheet == nil {
+		panic(unsure("it counts something other than cells"))
+	}
+	return g
+}
+
+func sumProduct(s scope, args []expression) any {
+	s.arrays = true
+	factors := s.evalAll(args)
+	for _, v := range factors {
+		checkAlike(gridOf(sound(v)), gridOf(factors[0]))
+	}
+	total := 0.0
+	for _, v := range gridOf(s.each(factors, product)).values() {
+		total = add(total, number(v))
+	}
+	return total
+}
+
+func product(factors []any) any {
+	all := 1.0
+	for _, v := range factors {
+		if isNumber(sound(v)) {
+			all *= number(v)
+		} else {
+			all = 0
+		}
+	}
+	return finite(all)
+}
+
+func checkAlike(a, b *grid) {
+	if a.rows != b.rows || a.columns != b.columns {
+		panic(unsure("its ranges differ in size"))
+	}
+}
+
+const secondsPerDay = 24 * 60 * 60
+
+// modern returns a date on whose number spreadsheets agree. Some have a 29 February 1900.
+func modern(t time.Time) time.Time {
+	if t.Year() < 1904 || t.Year() > 9999 {
+		panic(unsure("it has a date in the year %d", t.Year()))
+	}
+	return t
+}
+
+func (b *Book) date(v []any) any {
+	return float64(modern(time.Date(whole(v[0]), time.Month(whole(v[1])), whole(v[2]), 0, 0, 0, 0, time.UTC)).Unix()-b.DayZero.Unix()) / secondsPerDay
+}
+
+func (b *Book) now() float64 {
+	_, offset := b.Now.Zone()
+	return float64(b.Now.Unix()+int64(offset)-b.DayZero.Unix()) / secondsPerDay
+}
+
+func ofDate(part func(time.Time) int) function {
+	return eager(1, 1, func(s scope, args []any) any {
+		return s.each(args, func(v []any) any { return float64(part(modern(s.DayZero.AddDate(0, 0, whole(v[0]))))) })
+	})
+}
