@@ -71,7 +71,7 @@ Examples:
 }
 
 func (c *sameLoadCmd) Run(ctx context.Context) (err error) {
-	layout := crosswalk.Layout{Columns: c.Columns, Kind: c.Kind}
+	layout := crosswalk.Layout{Columns: c.Columns, Kind: c.Kind, AsWritten: c.Say != "same"}
 	if layout.Sheet = c.Sheet; c.Encoding != "" {
 		if layout.Encoding, err = htmlindex.Get(c.Encoding); err != nil {
 			return fmt.Errorf("--encoding: %w", err)
@@ -80,7 +80,11 @@ func (c *sameLoadCmd) Run(ctx context.Context) (err error) {
 	rows, err := crosswalk.Read(c.File, layout)
 	if err != nil {
 		return fmt.Errorf("%s: %w", c.File, err)
-	} else if len(rows) == 0 {
+	}
+	for ; len(rows) > 0 && rows[0].Header; rows = rows[1:] {
+		fmt.Fprintln(os.Stderr, terminal.Text(fmt.Sprintf("line %d is taken for a header: %.80q", rows[0].Line, rows[0].Written())))
+	}
+	if len(rows) == 0 {
 		return fmt.Errorf("%s has no pairs", c.File)
 	}
 	return c.say(ctx, c.Say, rows)
@@ -88,6 +92,9 @@ func (c *sameLoadCmd) Run(ctx context.Context) (err error) {
 
 func (f *sayFlags) say(ctx context.Context, word string, rows []crosswalk.Row) error {
 	caller, err := (&officerFlags{Level: f.Level, remote: f.remote}).officer(ctx)
+	if err == nil && word == "same" {
+		err = crosswalk.RefuseHubs(ctx, caller, rows)
+	}
 	if err != nil {
 		return err
 	}

@@ -4,24 +4,31 @@ package crosswalk
 import (
 	"errors"
 	"fmt"
+	"regexp"
+	"slices"
 	"strings"
 
+	"example.org/entente/internal/format/tabular"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/tool/fileimport/table"
 )
 
 // A Row is one pair, and where its file has it.
 type Row struct {
-	Line int
-	Pair []string
-	Err  error // why it is no pair
+	Line   int
+	Pair   []string
+	Header bool  // it has been taken for a header or a title, though nothing says that it is one
+	Err    error // why it is no pair
+
+	cells [2]string
 }
 
 // Layout says where in a file the pairs are.
 type Layout struct {
 	table.Options
-	Columns []string // two headers; by default those that Suggest writes, or else the file's only two
-	Kind    string   // of the ids, if the file leaves it out
+	Columns   []string // two headers; by default those that Suggest writes, or else the file's only two
+	AsWritten bool     // any text is an id, as it must be to undo a link of a damaged one
+	Kind      string   // of the ids, if the file leaves it out
 }
 
 // The headers under which suggestions are written.
@@ -36,7 +43,7 @@ func Read(path string, l Layout) (rows []Row, _ error) {
 		return nil, errors.New("give the headers of two columns")
 	}
 	take := func(r *table.Row) error {
-		row := l.row(r.Number, r.Cells[0].Text, r.Cells[1].Text)
+		row := l.row(r.Number, r.Cells...)
 		if r.Err != nil {
 			row.Err = r.Err
 		}
@@ -54,30 +61,56 @@ func Read(path string, l Layout) (rows []Row, _ error) {
 		return nil, err
 	case len(header) > 2:
 		return nil, fmt.Errorf("it has the columns %.300q: say which two have the ids, with --columns", header)
-	case l.isID(header[0]) && l.isID(header[1]):
-		rows = append([]Row{l.row(about.HeaderRow, header[0], header[1])}, rows...)
+	}
+	rows = slices.Insert(rows, 0, l.row(about.HeaderRow, table.Cell{Text: about.Header[0]}, table.Cell{Text: about.Header[1]}))
+	const mostHeaders = 2 // a title, and the header below it
+	for i := 0; i < min(len(rows), mostHeaders) && l.isHeader(rows[i], rows[i+1:], i == 0); i++ {
+		rows[i].Header = true
 	}
 	return rows, nil
 }
 
-// isID tells the first row of a file with no header from a header.
-func (l Layout) isID(cell string) bool {
-	digits := len(cell) - len(strings.Map(func(r rune) rune {
-		if '0' <= r && r <= '9' {
-			return -1
+var digits = regexp.MustCompile(`\d+`)
+
+// isHeader tells a header from a pair, by whether its cells are made like those below. One that has nothing above it is taken for a header sooner.
+func (l Layout) isHeader(row Row, below []Row, first bool) bool {
+	idLike, wordy := true, true
+	for i, cell := range row.cells {
+		shape := digits.ReplaceAllString(cell, "0")
+		if digits.MatchString(cell) && slices.ContainsFunc(below, func(r Row) bool { return digits.ReplaceAllString(r.cells[i], "0") == shape }) {
+			return false
 		}
-		return r
-	}, cell))
-	return strings.Contains(cell, "/") || digits > 1 || digits == len(cell)
+		kind, _, hasKind := strings.Cut(cell, "/")
+		hasKind = hasKind && (len(below) == 0 || kind == l.Kind || strings.Contains(below[len(below)-1].cells[i], "/"))
+		numbered := !strings.Contains(cell, " ") && (shape == "0" || len(cell)-len(digits.ReplaceAllString(cell, "")) > min(1, len(below)))
+		idLike = idLike && (hasKind || numbered)
+		wordy = wordy && !hasKind && !digits.MatchString(cell) && len(below) > 0 && digits.MatchString(below[0].cells[i])
+	}
+	return first && !idLike || wordy
 }
 
-func (l Layout) row(line int, pair ...string) Row {
-	for i, id := range pair {
-		if id == "" {
-			return Row{Line: line, Err: errors.New("it has only one id")}
-		} else if l.Kind != "" && record.KindOf(id) != l.Kind {
-			pair[i] = l.Kind + "/" + id
+func (l Layout) row(line int, cells ...table.Cell) Row {
+	row := Row{Line: line}
+	for i, c := range cells {
+		id := c.Text
+		switch named, damage := c.Name(); {
+		case id == "":
+			row.Err = errors.New("it has only one id")
+		case tabular.Guarded(id):
+			id = tabular.Unguard(id)
+		case l.AsWritten:
+		case damage != nil:
+			row.Err = damage
+		case !named:
+			row.Err = fmt.Errorf("%.40q says that there is no id; if it is one, link it with entente same add", id)
 		}
+		if l.Kind != "" && record.KindOf(id) != l.Kind {
+			id = l.Kind + "/" + id
+		}
+		row.cells[i], row.Pair = c.Text, append(row.Pair, id)
 	}
-	return Row{Line: line, Pair: pair}
+	return row
 }
+
+// Written returns the row's cells as its file has them.
+func (r Row) Written() []string { return r.cells[:] }

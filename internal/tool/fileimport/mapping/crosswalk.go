@@ -1,6 +1,7 @@
 package mapping
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -9,22 +10,10 @@ import (
 )
 
 // readCrosswalk reads a table of an organisation's ids, and the shared names of their things.
-func readCrosswalk(path string) (map[string]string, error) {
+func (m *Mapping) readCrosswalk(path string) (map[string]string, error) {
 	things := map[string]string{}
 	_, err := table.Read(path, table.Options{}, []table.Shape{{{Name: "id"}, {Name: "thing"}}}, func(row *table.Row) error {
-		id, thing := plain(row.Cells[0]), row.Cells[1].Text
-		other, listed := things[id]
-		err := row.Err
-		switch {
-		case err != nil:
-		case id == "":
-			err = errors.New("id: is required")
-		case listed && other != thing:
-			err = fmt.Errorf("%.40q is both %.40q and %.40q", id, other, thing)
-		default:
-			err = intake.CheckThing(thing)
-		}
-		if things[id] = thing; err != nil {
+		if err := cmp.Or(row.Err, m.addName(things, row.Cells[0], row.Cells[1])); err != nil {
 			return fmt.Errorf("row %d: %w", row.Number, err)
 		}
 		return nil
@@ -33,6 +22,27 @@ func readCrosswalk(path string) (map[string]string, error) {
 		err = errors.New("it has no rows")
 	}
 	return things, err
+}
+
+// addName takes one row of a crosswalk. One whose thing is a word for none is as good as no row.
+func (m *Mapping) addName(things map[string]string, own, shared table.Cell) error {
+	id := table.Cell{Text: plain(own), Date: own.Date}
+	named, damage := shared.Name()
+	if damage = cmp.Or(own.Fault(), own.RoundedID(), damage); damage == nil && m.idPattern == nil {
+		damage = id.RewrittenID()
+	}
+	switch other, listed := things[id.Text]; {
+	case id.Text == "":
+		return errors.New("id: is required")
+	case damage != nil:
+		return damage
+	case shared.Text != "" && (!named || m.isBlank(shared)):
+		return nil
+	case listed && other != shared.Text:
+		return fmt.Errorf("%.40q is both %.40q and %.40q", id.Text, other, shared.Text)
+	}
+	things[id.Text] = shared.Text
+	return intake.CheckThing(shared.Text)
 }
 
 // Crosswalked returns the crosswalk's things, by the names that their ids would have without it and without leading zeros.

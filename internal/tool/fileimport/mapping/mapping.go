@@ -76,11 +76,11 @@ func read(top tomlfile.Setting, folder string) *Mapping {
 	m := &Mapping{Feed: name(top.Get("feed"), intake.MaxName/2), HomeOnly: top.Get("home_only").Flag()}
 	m.readIssuer(top.Get("issuer"))
 	m.Snapshot = top.Get("missing").Choice("unchanged", "gone") == 1
-	m.readThing(top.Get("thing").Table("prefix", "id", "lasting", "pattern", "crosswalk"), folder)
-	m.readTime(top.Get("time").Table("zone", "accuracy", "column", "field", "dates"))
 	if s := top.Get("file"); s.Present() {
 		m.readFile(s.Table("rows", "sheet", "encoding", "decimal", "quote", "blank"))
 	}
+	m.readThing(top.Get("thing").Table("prefix", "id", "lasting", "pattern", "crosswalk"), folder)
+	m.readTime(top.Get("time").Table("zone", "accuracy", "column", "field", "dates"))
 	m.readPlace(top.Get("location"))
 	m.note = m.column(top.Get("note"), true)
 	seen := map[string]bool{}
@@ -160,7 +160,7 @@ func (m *Mapping) readThing(s tomlfile.Setting, folder string) {
 		if !filepath.IsAbs(path) {
 			path = filepath.Join(folder, path)
 		}
-		if m.crosswalk, err = readCrosswalk(path); err != nil {
+		if m.crosswalk, err = m.readCrosswalk(path); err != nil {
 			file.Fail("%s: %v", path, err)
 		} else if a, b, joined := m.joinedIDs(); joined && !m.Snapshot {
 			file.Fail(`%s: %.40q and %.40q are both %.40q, so with missing = "unchanged" one's row could end the other's warning: give each a name of its own`, path, a, b, m.crosswalk[a])

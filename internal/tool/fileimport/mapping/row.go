@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 	"unicode"
@@ -131,20 +130,18 @@ func (m *Mapping) inColumn(column int, err error) error {
 	return fmt.Errorf("%s: %w", m.Shape[column].Name, err)
 }
 
-// spreadsheetError matches #REF!, #N/A and their like, in any language, and a cell that was too narrow for its number.
-var spreadsheetError = regexp.MustCompile(`^(#¡?¿?\p{Lu}[\p{Lu}0-9/_. ]*[!?]|#\p{Lu}/\p{Lu}|#NV|#{3,}|Err:\d{3})$`)
-
 func (m *Mapping) tidy(c table.Cell) (table.Cell, error) {
 	if q := m.quote; q != "" && len(c.Text) >= 2*len(q) && strings.HasPrefix(c.Text, q) && strings.HasSuffix(c.Text, q) {
 		c.Text = strings.TrimSpace(c.Text[len(q) : len(c.Text)-len(q)])
 	}
-	if slices.ContainsFunc(m.blanks, func(blank string) bool { return strings.EqualFold(blank, c.Text) }) || m.isBlankNumber(c) {
+	if m.isBlank(c) {
 		return table.Cell{}, nil
 	}
-	if (strings.HasPrefix(c.Text, "#") || strings.HasPrefix(c.Text, "Err:")) && spreadsheetError.MatchString(c.Text) {
-		return c, fmt.Errorf("%s is a spreadsheet's error, not a value", c.Text)
-	}
-	return c, nil
+	return c, c.Fault()
+}
+
+func (m *Mapping) isBlank(c table.Cell) bool {
+	return slices.ContainsFunc(m.blanks, func(blank string) bool { return strings.EqualFold(blank, c.Text) }) || m.isBlankNumber(c)
 }
 
 // isBlankNumber reports whether a cell has a number that means blank, however it is spelt: -9999.0 is -9999.
@@ -156,35 +153,27 @@ func (m *Mapping) isBlankNumber(c table.Cell) bool {
 	return err == nil && slices.Contains(m.blankNumbers, n)
 }
 
-// month matches the short names of months in the larger languages that have Latin letters.
-const month = `((?i:jan|janv|ene|gen|feb|f[eé]vr?|mar|mars|mär|mrz|mrt|apr|avr|abr|may|ma[ij]|mag|mei|jun|juin|giu|jul|juil|lug|aug|août|ago|sept?|set|o[ck]t|ott|out|nov|d[eé][czs]|dic)\.?)`
-
 var (
-	// rewritten matches what spreadsheets make of an id that they take for a number.
-	rewritten = regexp.MustCompile(`^(\d+\.0+|\d([.,]\d+[eE]\+?|[eE]\+)\d+|[1-9]\d{0,2}(,\d{3})+)$`)
 	totals    = regexp.MustCompile(`(?i)^((grand |sub[- ]?)?totals?|sum|summe|gesamt|totale|totaal|合計|合计|総計|小計):?$`)
 	totalWord = regexp.MustCompile(`(?i)\b(sub)?totals?\b`)
 	totalLike = regexp.MustCompile(`(?i)\b(sub)?totals?\b[^\pL]*(\(.*\))?$|^((state|nation|system)-?wide|overall|all( (site|shelter|centre|center|facilitie|location|` +
 		`countie|citie|town|municipalitie|parishe|district|region|area|zone|state|province|utilitie|customer|outage|road|bridge|station|hospital|school)s)?)$`)
-	// dated matches what spreadsheets make of an id like 3-12. Only English puts the month first: GEN-01 is an id.
-	dated = regexp.MustCompile(`^(\d\d?(-|\. )` + month + `([- ]\d\d)?|(Jan|Feb|Mar|Apr|May|Jun|Jul|Aug|Sep|Oct|Nov|Dec)-\d\d|\d\d?[./]\d\d?[./](19|20)\d\d)$`)
 )
 
 func (m *Mapping) readID(cells []table.Cell) (id string, err error) {
 	for i, column := range m.id {
 		part := plain(cells[column])
+		rewritten := table.Cell{Text: part, Date: cells[column].Date}.RewrittenID()
 		switch {
 		case part == "" && slices.ContainsFunc(cells, func(c table.Cell) bool { return totals.MatchString(c.Text) }):
 			return "", ErrTotal
 		case part == "":
 			err = errors.New("it is blank, so the row names no thing")
-		case showsAnother(cells[column]):
-			err = fmt.Errorf("it shows %.40q, but holds %s: give the column the Text format, and check its ids", part, cells[column].Number)
+		case cells[column].RoundedID() != nil:
+			err = cells[column].RoundedID()
 		case m.idPattern != nil:
-		case !cells[column].Date.IsZero() || strings.ContainsAny(part, "-./") && dated.MatchString(part):
-			err = fmt.Errorf("%.40q looks like an id that a spreadsheet has rewritten as a date; if it is right, set pattern under [thing]", part)
-		case strings.ContainsAny(part, ".,+") && rewritten.MatchString(part):
-			err = fmt.Errorf("%.40q looks like an id that a spreadsheet has rewritten as a number; if it is right, set pattern under [thing]", part)
+		case rewritten != nil:
+			err = fmt.Errorf("%w; if it is right, set pattern under [thing]", rewritten)
 		case part[0] > '9' && totals.MatchString(part):
 			return "", ErrTotal
 		}
@@ -203,14 +192,4 @@ func (m *Mapping) readID(cells []table.Cell) (id string, err error) {
 		return "", fmt.Errorf("the id %.40q does not fit the pattern %s", id, m.idPattern)
 	}
 	return id, nil
-}
-
-// showsAnother reports whether a cell shows another number than it holds.
-func showsAnother(c table.Cell) bool {
-	if c.Number == "" || c.Number == c.Text {
-		return false
-	}
-	shown, err := strconv.ParseFloat(c.Text, 64)
-	held, _ := strconv.ParseFloat(c.Number, 64)
-	return err == nil && shown != held
 }
