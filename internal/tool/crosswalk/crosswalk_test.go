@@ -89,7 +89,7 @@ func TestAnUnknownWordInSeveralRowsJoinsNothing(t *testing.T) {
 	t.Parallel()
 	l := labtest.Start(t, 1, 1, "norvale")
 	levels := l.Networks["norvale"].Levels
-	token, err := l.Operator("norvale").Enrol(t.Context(), client.Enrolment{Name: "duty", Authority: "County", Level: levels[len(levels)-1]})
+	token, err := l.Operator("norvale").Enrol(t.Context(), client.Enrolment{Name: "duty", Role: "officer", Authority: "County", Level: levels[len(levels)-1]})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -2,7 +2,9 @@ package crosswalk
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 	"strings"
 
@@ -32,6 +34,12 @@ func RefuseHubs(ctx context.Context, c *client.Client, rows []Row) error {
 			refused[id] = fmt.Errorf("%.80q is in several rows, and nothing has been reported under it; if they are all one thing, link them with entente same add", id)
 		}
 	})
+	if denied, is := errors.AsType[*client.Error](err); is && denied.Status == http.StatusForbidden {
+		for id := range hubs {
+			refused[id] = fmt.Errorf("%.80q is in several rows, and only an officer's token can show that it is an id", id)
+		}
+		err = nil
+	}
 	for i := range rows {
 		for _, id := range rows[i].Pair {
 			if rows[i].Err == nil {

@@ -23,16 +23,16 @@ func during(status string, updated, start, end int, verified bool) string {
 	return fmt.Sprintf("A,%s,,%s,,%s,%s,%v", status, ago(updated), ago(start), ago(end), verified)
 }
 
-// link has both networks say that two ids are one thing.
-func (f feed) link(a, b string) {
+// link has both networks say that A and B are one thing.
+func (f feed) link() {
 	f.Helper()
 	for _, officer := range []*client.Client{f.chief, f.partner} {
-		said, err := officer.Same(f.Context(), client.Statement{Say: "same", Pairs: [][]string{{f.thing(a), f.thing(b)}}})
+		said, err := officer.Same(f.Context(), client.Statement{Say: "same", Pairs: [][]string{{f.thing("A"), f.thing("B")}}})
 		if err != nil || said.Results[0].Error != "" {
 			f.Fatal(said, err)
 		}
 	}
-	f.crossed(a + b)
+	f.crossed("AB")
 }
 
 // ruleOpen says that A is open, having weighed all its inputs.
@@ -161,14 +161,14 @@ func TestAListLeansToCaution(t *testing.T) {
 			f = f.roads()
 			f.load(f.day, monday, "B,closed", "Z,open")
 			f.other().load(f.day, tuesday, "A,closed")
-			f.link("A", "B")
+			f.link()
 			f.load(f.day, wednesday, "Z,open")
 			f.shows("A,closed,-", "B,closed,-")
 		},
 		"one of a road's two ids leaves its list": func(f feed) {
 			f = f.roads().with(timedRows...)
 			f.load(f.day, monday, "A,closed,,"+monday, "B,closed,,"+monday)
-			f.link("A", "B")
+			f.link()
 			f.load(f.day, wednesday, "A,closed,,"+monday)
 			f.shows("A,closed,-", "B,closed,-")
 		},
@@ -179,7 +179,7 @@ func TestTimeBringsAListedClosureBack(t *testing.T) {
 	t.Parallel()
 	ruled := newRoom(t).feed(t, "self").roads().with(timedRows...)
 	ruled.load(ruled.day, thursday, "B,closed,,"+thursday)
-	ruled.link("A", "B")
+	ruled.link()
 	if _, err := ruled.chief.Rule(t.Context(), client.Decision{
 		Thing: ruled.thing("A"), Attribute: "status", Value: new(client.Text("open")), Reason: "one convoy", Seen: ruled.status().InputsDigest, Lasts: 3600,
 	}); err != nil {
@@ -207,7 +207,10 @@ func TestAPartnersListDoesNotSpeakForAKindThatItKeeps(t *testing.T) {
 	}
 	f.Settle()
 	f.load(f.partner, thursday, "line/5,down", "road/5,closed")
-	f.Settle()
+	labtest.Await(t, "the road has crossed", func() bool {
+		_, err := f.here.Fact(t.Context(), "road/5", "status")
+		return err == nil
+	})
 	f.load(f.day, wednesday, "line/5,down", "road/5,closed")
 	if fact, err := f.here.Fact(t.Context(), "line/5", "status"); err != nil || !fact.Hazard {
 		t.Errorf("the line is %+v, %v", fact, err)

@@ -128,7 +128,7 @@ func playThroughACut(t *testing.T, histories map[string]history) {
 		for cut, turns := range map[bool][]turn{true: h.before, false: slices.Concat(h.before, h.apart)} {
 			f := h.feed(t, r, cut)
 			if f.saw(f.night, "open", 200); h.linked {
-				f.link("A", "B")
+				f.link()
 			}
 			f.crossed("A")
 			h.play(f, turns, true)
