@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"example.org/entente/internal/model/record"
-	"example.org/entente/internal/model/watermark"
 	"example.org/entente/internal/store"
 )
 
@@ -25,7 +24,7 @@ const (
 type seenCut struct {
 	began  Time // when reports were last seen to come
 	probes int  // that are still to be made
-	lasts  bool
+	inflow inflow
 }
 
 // lookForCuts takes the partitions that this store leads.
@@ -34,12 +33,14 @@ func (r *recorder) lookForCuts(ctx context.Context, led []store.Shard) {
 		return
 	}
 	for network, shown := range store.ImportsOf(r.store, led[len(led)-1].Partition) {
-		point, _ := watermark.Parse(shown.AsOf, shown.Era) // this store has just labelled it
-		c, cut := r.cuts[network], cutOff(shown) || r.stalled(network, point)
-		if cut && !c.lasts && c.began != (Time{}) {
+		c := r.cuts[network]
+		was := c.inflow
+		c.inflow = r.inflowOf(network, shown, was)
+		cut := c.inflow.stopped()
+		if cut && !was.stopped() && c.began != (Time{}) {
 			c.probes = probesOfACut
 		}
-		if c.lasts = cut; c.probes > 0 {
+		if c.probes > 0 {
 			r.probe(ctx, network, &c, led)
 		} else if !cut {
 			c.began = r.lately()

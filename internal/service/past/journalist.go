@@ -6,21 +6,16 @@ import (
 	"errors"
 	"maps"
 	"slices"
-	"time"
 
 	"example.org/entente/internal/base/wire"
-	"example.org/entente/internal/cluster/route"
+	"example.org/entente/internal/federation/watch"
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
-	"example.org/entente/internal/model/timeline"
 	"example.org/entente/internal/model/watermark"
 	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/store"
 )
-
-// stalledAfter is the age of an import point at which a partner's reports have stopped coming, even if its link seems up.
-const stalledAfter = time.Minute
 
 // A journalist keeps the journal, while its store is the first live replica of that partition.
 type journalist struct {
@@ -38,7 +33,8 @@ type partner struct {
 	listed
 	unseen  Time            // since when nobody has followed it, or zero
 	stopped Time            // when its reports were last seen not to come
-	point   watermark.Point // at the last look
+	inflow  inflow          // at the last look
+	from    watermark.Point // where its point stood before its reports came again, or zero if this store did not see that
 	target  watermark.Point // which every partition must reach; zero until this store has caught up
 }
 
@@ -139,70 +135,59 @@ func (p *partner) adopt(l listed) {
 	case l == p.listed:
 		return
 	case l.merging():
-		p.unseen, p.point = Time{}, watermark.Point{}
+		p.unseen, p.inflow = Time{}, inflow{}
 	case p.merging() && p.stopped.compare(l.ended) > 0: // another store ended it, and may not have seen the next cut
 		p.unseen = l.ended
 	}
-	p.listed, p.target = l, watermark.Point{}
+	p.listed, p.target, p.from = l, watermark.Point{}, watermark.Point{}
 }
-
-func cutOff(i answer.Import) bool { return i.Link != route.Up && !i.Relayed }
 
 // follow takes a partner's merge as far as it has come.
 func (j *journalist) follow(ctx context.Context, network string, p *partner, shown answer.Import) (err error) {
-	if err := j.followOpening(ctx, network, p, shown); err != nil {
-		return err
-	}
-	point, _ := watermark.Parse(shown.AsOf, shown.Era) // this store has just labelled it
-	moved := p.point != watermark.Point{} && point != p.point
-	leapt := moved && (point.Era != p.point.Era || point.MS-p.point.MS > stalledAfter.Milliseconds())
-	stopped := cutOff(shown) || j.stalled(network, point)
-	if stopped {
-		p.stopped = j.lately()
-	}
-	if !p.merging() && (stopped || leapt) {
-		if err := j.begin(ctx, network, p, cutOff(shown) && !leapt); err != nil {
-			return err
-		}
-		moved = leapt
-	}
-	if p.merging() && !p.open.linked() && (moved || !cutOff(shown)) {
-		err = j.update(ctx, p, p.open, func(m *Merge, now Time) error { m.Linked = now; return nil })
-	}
-	if err != nil {
-		return err
-	}
-	if p.point = point; !p.open.linked() {
-		return nil
-	}
-	if left := !slices.Contains(j.store.Board.State().Partners(), network); left {
-		return j.end(ctx, p, always)
-	}
-	if stopped || j.links().Partners[network].Merging {
-		p.target = watermark.Point{}
-		return nil
-	}
-	if p.target.Era != point.Era {
-		p.target = point
-	}
-	return j.end(ctx, p, func(fresh answer.Freshness) bool {
-		reached, _ := watermark.Parse(fresh.Imports[network].AsOf, fresh.Imports[network].Era)
-		return reached.Era == p.target.Era && reached.MS >= p.target.MS
-	})
-}
-
-// followOpening takes all that came while nobody looked for a merge. A cut ends that one, and begins the next,
-// so that a closure from before the cut is among what the next is compared with.
-func (j *journalist) followOpening(ctx context.Context, network string, p *partner, shown answer.Import) error {
-	if p.unseen != (Time{}) {
+	if p.unseen != (Time{}) { // all that came while nobody looked is a merge
 		if err := j.open(ctx, p, Merge{Network: network, Began: p.unseen, Linked: p.unseen}); err != nil {
 			return err
 		}
 	}
-	if !p.merging() || !p.open.opening() || !cutOff(shown) {
+	was, is := p.inflow, j.inflowOf(network, shown, p.inflow)
+	if p.open.linked() && is.cutOff && !is.point.Carried && (p.open.opening() || j.longSince(is.inReach)) {
+		err = j.interrupt(ctx, p, is)
+	} else if !p.merging() && (is.stopped() || is.leaptFrom(was)) {
+		err = j.begin(ctx, network, p, was, is)
+	}
+	if err == nil && p.merging() && !p.open.linked() && j.comeAgain(&p.open, was, is) {
+		err = j.update(ctx, p, p.open, func(m *Merge, now Time) error { m.Linked = now; return nil })
+		is.inReach, p.from = j.lately(), was.point
+	}
+	if is.stopped() {
+		p.stopped = j.lately()
+	}
+	if err != nil {
+		return err
+	}
+	if p.inflow = is; !p.open.linked() {
 		return nil
 	}
-	at, lasts, err := j.recordCut(ctx, network)
+	switch {
+	case !slices.Contains(j.store.Board.State().Partners(), network):
+		return j.end(ctx, p, always)
+	case is.stopped() && (is.point.Carried && is.cutOff || is.point != p.from && p.from != watermark.Point{} && j.longSince(is.moved)):
+		// A drive or a relay has brought all that it had. The origin's stores each gave their points a little apart.
+		p.target = watermark.Point{}
+		return j.end(ctx, p, reached(network, watermark.Point{Era: is.point.Era, MS: is.point.MS - watch.Heartbeat.Milliseconds()}))
+	case is.stopped() || j.links().Partners[network].Merging:
+		p.target = watermark.Point{}
+		return nil
+	case p.target.Era != is.point.Era:
+		p.target = is.point
+	}
+	return j.end(ctx, p, reached(network, p.target))
+}
+
+// interrupt ends a merge that a cut has overtaken, and begins the next, so that a closure from before the cut is among what the next is compared with.
+func (j *journalist) interrupt(ctx context.Context, p *partner, is inflow) error {
+	network := p.open.Network
+	at, lasts, err := j.recordCut(ctx, network, is)
 	if err != nil || !lasts {
 		return err
 	}
@@ -213,22 +198,24 @@ func (j *journalist) followOpening(ctx context.Context, network string, p *partn
 	return j.open(ctx, p, Merge{Network: network, Began: at})
 }
 
-func always(answer.Freshness) bool { return true }
-
-// stalled reports whether an import point is old, or of unknown age.
-func (s *Service) stalled(network string, point watermark.Point) bool {
-	now := s.Instant(s.lately())
-	theirs, related := s.store.Keeper.Order().Floor(now.EraKey, now.MS, timeline.EraKey{Network: network, Era: point.Era})
-	return !related || theirs-point.MS > stalledAfter.Milliseconds()
+// reached returns a test of whether every partition has come as far as a point.
+func reached(network string, target watermark.Point) func(answer.Freshness) bool {
+	return func(fresh answer.Freshness) bool {
+		at := pointOf(fresh.Imports[network])
+		return at.Era == target.Era && at.MS >= target.MS
+	}
 }
 
-// begin opens a merge. If the link is down, it begins after new checkpoints of all that came before the cut.
+func always(answer.Freshness) bool { return true }
+
+// begin opens a merge. While nothing comes, it begins after new checkpoints of all that came before.
 // Otherwise some of its records may have come already, so it begins at the last look.
-func (j *journalist) begin(ctx context.Context, network string, p *partner, down bool) error {
+func (j *journalist) begin(ctx context.Context, network string, p *partner, was, is inflow) error {
 	m := Merge{Network: network, Began: j.looked}
 	p.unseen = j.looked // until it is saved
-	if down {
-		if at, lasts, err := j.recordCut(ctx, network); err != nil {
+	if (is.cutOff || is.stands) && !is.leaptFrom(was) {
+		at, lasts, err := j.recordCut(ctx, network, is)
+		if err != nil {
 			return err
 		} else if lasts {
 			m.Began = at
@@ -237,13 +224,20 @@ func (j *journalist) begin(ctx context.Context, network string, p *partner, down
 	return j.open(ctx, p, m)
 }
 
-// recordCut takes checkpoints, and reports whether a partner is still cut off, so that they have none of its backlog.
-func (j *journalist) recordCut(ctx context.Context, network string) (at Time, lasts bool, err error) {
-	if at, _, err = j.record(ctx, nil); err != nil {
+// recordCut takes checkpoints, and reports whether the cut outlasted them, so that they have none of its backlog.
+func (j *journalist) recordCut(ctx context.Context, network string, is inflow) (at Time, lasts bool, err error) {
+	at, fresh, err := j.record(ctx, nil)
+	if errors.Is(err, errUndated) {
+		at, fresh, err = j.record(ctx, nil)
+	}
+	// Their time is up to a tick ahead, and no later checkpoint may share it.
+	if err != nil || !host.Sleep(ctx, 2*record.Tick) {
 		return at, false, err
 	}
-	// Their time is up to a tick ahead, and another store may hear of the link a moment before this one.
-	return at, host.Sleep(ctx, 2*record.Tick) && cutOff(store.ImportsOf(j.store, journalPartition)[network]), nil
+	if is.cutOff {
+		return at, cutOff(fresh.Imports[network]), nil
+	}
+	return at, pointOf(store.ImportsOf(j.store, journalPartition)[network]) == is.point, nil
 }
 
 // open saves a new merge. It begins after the last has ended, since merges are told apart by their beginnings.
@@ -305,7 +299,7 @@ func (j *journalist) endAt(ctx context.Context, p *partner, at Time) error {
 		return err
 	})
 	if err == nil {
-		p.listed, p.target = listed{ended: at}, watermark.Point{}
+		p.listed, p.target, p.from = listed{ended: at}, watermark.Point{}, watermark.Point{}
 	}
 	return err
 }

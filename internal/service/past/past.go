@@ -3,6 +3,7 @@
 //	recorder.go   the first live replica of a partition saves a checkpoint when the partition has changed
 //	documents.go  that of the journal's partition saves when each document came
 //	journalist.go and when each partner's reports stopped, came again and had all come
+//	inflow.go     which it tells from the import point
 //	merges.go     those entries give the list of merges, whichever stores saved them
 //	points.go     the journal also has the import points of partitions that did not change
 //	cuts.go       while its partition has no majority, other stores note cuts for it
@@ -37,7 +38,6 @@ import (
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/timeline"
-	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/service/spelling"
 	"example.org/entente/internal/store"
 )
@@ -82,7 +82,7 @@ func (s *Service) Register(home *http.ServeMux) {
 func (s *Service) Run(ctx context.Context, links func() answer.Links) {
 	r := &recorder{Service: s, cuts: map[string]seenCut{}}
 	var j *journalist
-	for host.Sleep(ctx, lookEvery) {
+	for linked := 0; s.awaitLook(ctx, &linked); {
 		led := s.store.LedShards()
 		s.pace.sample(led)
 		if !leads(led, journalPartition) {

@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"sync"
 
+	"example.org/entente/internal/cluster/route"
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/format/checkpoint"
 	"example.org/entente/internal/model/frontier"
@@ -100,7 +101,8 @@ type holding struct {
 	// Baseline is what it held when the network Resumed, unless a checkpoint says so.
 	Baseline *checkpoint.Checkpoint
 	Resumed  Time
-	Since    *Time `cbor:",omitempty"` // see Service.recordedUntil
+	Since    *Time    `cbor:",omitempty"` // see Service.recordedUntil
+	Linked   []string `cbor:",omitempty"` // the partners to which its store had a link, after it had read its ranges
 }
 
 // heldQuery compares the partitions that it is given with their last checkpoints.
@@ -127,12 +129,20 @@ func (s *Service) heldQuery() store.Query[[]record.Partition, map[record.Partiti
 				}
 				all[shard.Partition] = h
 			}
+			linked := s.linked()
+			for p, h := range all {
+				h.Linked = linked
+				all[p] = h
+			}
 			return all, nil
 		},
 	}
 }
 
+var errUndated = errors.New("the ranges were read too long ago to be dated")
+
 // record sees to it that some partitions, or for nil all, have checkpoints of what they hold. It returns a time by which they had.
+// In its freshness, a link is up if it was at any store that answered.
 func (r *recorder) record(ctx context.Context, parts []record.Partition) (at Time, fresh answer.Freshness, err error) {
 	var unknown []record.Partition
 	for p := range r.partitions {
@@ -146,7 +156,7 @@ func (r *recorder) record(ctx context.Context, parts []record.Partition) (at Tim
 		at, err = r.now(ctx)
 	}
 	if err == nil && asked.Era != 0 && longAfter(at, asked) {
-		err = errors.New("the ranges were read too long ago to be dated")
+		err = errUndated
 	}
 	if err != nil {
 		return at, fresh, err
@@ -157,6 +167,12 @@ func (r *recorder) record(ctx context.Context, parts []record.Partition) (at Tim
 	for _, reply := range replies {
 		for _, p := range slices.Sorted(maps.Keys(reply)) {
 			h := reply[p]
+			for _, partner := range h.Linked {
+				if shown, known := fresh.Imports[partner]; known {
+					shown.Link = route.Up
+					fresh.Imports[partner] = shown
+				}
+			}
 			if h.Since != nil && h.Since.compare(r.partitions[p].since) > 0 {
 				r.partitions[p].since = *h.Since
 			}

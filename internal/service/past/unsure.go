@@ -29,14 +29,14 @@ func (s *Service) unsureRecords(shard store.Shard, w When, things []string) (all
 		if s.Instant(before.at) == began || len(unsure) == 0 {
 			continue
 		}
-		if len(before.maybeSummarised) > 0 { // which may end inside a block, so only the stamps tell
-			end, err := s.find(shard, w.At)
-			if err == nil {
-				_, unsure, err = without(shard, end.Held, []Since{cut})
-			}
-			if err != nil {
-				return nil, err
-			}
+		end, err := s.find(shard, w.At)
+		if err != nil {
+			return nil, err
+		}
+		if len(before.maybeSummarised) == 0 { // what had not come by the end did not come before the cut
+			unsure = frontier.Of(unsure.Minus(frontier.Of(unsure.Minus(end.Held))))
+		} else if _, unsure, err = without(shard, end.Held, []Since{cut}); err != nil { // a summary may end inside a block, so only the stamps tell
+			return nil, err
 		}
 		// To doubt a few more can only add to the list.
 		if unsure, err = shard.Around(unsure); err != nil {

@@ -1,0 +1,179 @@
+package store_test
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/testkit/memnet"
+)
+
+func (n *network) noMergeGoesOn(when string) {
+	n.Helper()
+	page, err := n.api().Merges(n.Context())
+	if n.must(err); slices.ContainsFunc(page.Merges, func(m answer.Merge) bool { return m.Ended == nil }) {
+		n.Errorf("%s, the merges are %+v", when, page.Merges)
+	}
+}
+
+func TestNoMergeGoesOnWhileNothingCanCome(t *testing.T) {
+	inWorld(t, func(w *world) {
+		a, b := w.pair(3)
+		time.Sleep(10 * time.Second)
+		stopAndWait(b.stores[:2])
+		time.Sleep(80 * time.Second)
+		a.noMergeGoesOn("with most of the partner's stores dead behind their gateway")
+		w.cut(a, b, memnet.Reset)
+		b.launch(b.stores[0], b.operator.State.Documents())
+		time.Sleep(30 * time.Second)
+		b.save(b.report("crew", 2, thing, "closed"))
+		a.noMergeGoesOn("in the cut")
+		healed := a.now()
+		w.cut(a, b, memnet.Whole)
+		if m, changes := a.lastMerge(healed); m.Linked.Before(healed) || changes[thing] != answer.ChangeHazardBegan {
+			w.Errorf("after a heal at %s, the merge %+v changed %v", healed, m, changes)
+		}
+	})
+}
+
+func TestADriveIsAMergeOfItsOwn(t *testing.T) {
+	inWorld(t, func(w *world) {
+		a, b := w.pair(3)
+		time.Sleep(10 * time.Second)
+		w.cut(a, b, memnet.Reset)
+		for i, step := range [][2]string{{"closed", answer.ChangeHazardBegan}, {"open", answer.ChangeCleared}, {"closed", answer.ChangeHazardBegan}, {"open", answer.ChangeCleared}} {
+			time.Sleep(20 * time.Second)
+			a.noMergeGoesOn("between drives")
+			b.save(b.report("crew", 2, thing, step[0]))
+			brought := a.now()
+			if i < 3 {
+				a.carryIn(b.carryOut(a, true))
+			} else {
+				w.cut(a, b, memnet.Whole)
+			}
+			if m, changes := a.lastMerge(brought); changes[thing] != step[1] {
+				w.Errorf("merge %d, %+v, changed %v", i, m, changes)
+			}
+		}
+	})
+}
+
+func TestACutThatNoSocketShowsIsAMerge(t *testing.T) {
+	for _, cut := range []string{"behind a relay", "silent"} {
+		t.Run(cut, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				a, b, c := w.found("norvale", 3), w.found("tessaly", 1), w.found("aldmoor", 1)
+				w.between = memnet.Path{Delay: 300 * time.Millisecond} // for which a gateway waits longer
+				w.link(a, b)
+				w.link(b, c)
+				w.boot()
+				near, far, how, lasting := b, c, memnet.Reset, 8*time.Second
+				if cut == "silent" {
+					near, far, how, lasting = a, b, memnet.Silent, 6*time.Second
+				}
+				time.Sleep(20 * time.Second)
+				for range 10 {
+					far.save(far.report("crew", 2, thing, "closed"))
+					time.Sleep(17 * time.Second)
+				}
+				if page, err := a.api().Merges(w.Context()); err != nil || len(page.Merges) > 0 {
+					w.Errorf("on healthy links, the merges are %+v, %v", page, err)
+				}
+				w.cut(near, far, how)
+				far.save(far.report("crew", 2, thing, "open"))
+				time.Sleep(lasting)
+				healed := a.now()
+				w.cut(near, far, memnet.Whole)
+				if m, changes := a.lastMerge(healed); changes[thing] != answer.ChangeCleared {
+					w.Errorf("the merge %+v changed %v", m, changes)
+				}
+			})
+		})
+	}
+}
+
+func TestALongCutEndsTheMergeThatItOvertakes(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.between = memnet.Path{Delay: 20 * time.Millisecond}
+		a, b := w.pair(1)
+		time.Sleep(10 * time.Second)
+		w.cut(a, b, memnet.Reset)
+		b.save(b.report("crew", 2, thing, "closed"))
+		time.Sleep(10 * time.Second)
+		w.cut(a, b, memnet.Whole)
+		for a.status().Observations[b.name] == 0 {
+			time.Sleep(time.Millisecond)
+		}
+		w.cut(a, b, memnet.Reset)
+		time.Sleep(2 * time.Minute)
+		a.noMergeGoesOn("two minutes into the second cut")
+		b.save(b.report("crew", 2, thing, "open"))
+		healed := a.now()
+		w.cut(a, b, memnet.Whole)
+		if m, changes := a.lastMerge(healed); changes[thing] != answer.ChangeCleared {
+			w.Errorf("the merge %+v changed %v", m, changes)
+		}
+	})
+}
+
+func TestIDsThatWereLinkedJustBeforeAShortCutAreListedOnce(t *testing.T) {
+	for after := time.Duration(0); after < time.Second; after += 200 * time.Millisecond {
+		t.Run(after.String(), func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				a, b := w.pair(1)
+				a.sayOf(a.officer(), "same", "road/nv", "road/tg")
+				b.save(b.report("crew", 2, "road/tg", "open"))
+				officer := b.officer()
+				time.Sleep(10*time.Second + after)
+				b.sayOf(officer, "same", "road/nv", "road/tg")
+				for a.status().Observations[b.name] < 3 {
+					time.Sleep(time.Millisecond)
+				}
+				w.cut(a, b, memnet.Reset)
+				w.leapt.Add(int64(6 * time.Hour))
+				time.Sleep(100 * time.Millisecond)
+				b.save(b.report("crew", 2, "road/tg", "closed"))
+				healed := a.now()
+				w.cut(a, b, memnet.Whole)
+				if m, changes := a.lastMerge(healed); len(changes) != 1 || changes["road/nv"] != answer.ChangeHazardBegan {
+					w.Errorf("the merge %+v changed %v", m, changes)
+				}
+			})
+		})
+	}
+}
+
+// The closure is made as its link fails, and comes after another partner's merge has ended.
+func TestAMergeEndsNoHazardThatCameAfterIt(t *testing.T) {
+	inWorld(t, func(w *world) {
+		a, b, c := w.found("norvale", 1), w.found("tessaly", 1), w.found("aldmoor", 1)
+		w.link(a, b)
+		w.link(a, c)
+		w.boot()
+		a.sayOf(a.officer(), "same", thing, "bridge/other")
+		time.Sleep(20 * time.Second)
+		w.cut(a, b, memnet.Reset)
+		w.cut(a, c, memnet.Reset)
+		c.save(c.report("crew", 2, thing, "closed"))
+		b.save(b.report("crew", 2, "road/1", "open"))
+		time.Sleep(3 * time.Second)
+		healed := a.now()
+		w.cut(a, b, memnet.Whole)
+		var page *answer.Merges
+		w.await(time.Minute, func() (err error) {
+			if page, err = a.api().Merges(w.Context()); err == nil && (len(page.Merges) == 0 || page.Merges[0].Ended == nil || page.Merges[0].Ended.Before(healed)) {
+				err = errors.New("no merge has ended")
+			}
+			return err
+		})
+		w.cut(a, c, memnet.Whole)
+		for a.status().Observations[c.name] == 0 {
+			time.Sleep(time.Millisecond)
+		}
+		if changes, err := a.api().MergeChanges(w.Context(), page.Merges[0].ID, nil); err != nil || len(changes.Facts) != 1 {
+			w.Errorf("the merge changed %+v, %v", changes, err)
+		}
+	})
+}
