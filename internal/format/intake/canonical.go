@@ -63,3 +63,27 @@ func (o *Observation) Verbatim(r *record.Record) (verbatim record.Record, differ
 	verbatim.Extra = o.spelt
 	return verbatim, true
 }
+
+// Relisted returns a record that has one citation with that in its other form: bare for a list of one, and the reverse.
+// Each is saved as it was sent, so a network that holds the other must save that again.
+func Relisted(r *record.Record) (other record.Record, has bool) {
+	told := r.AsTold()
+	if told.Extra == nil || told.Extra.Cites == "" || told.Extra.Until() != 0 {
+		return other, false
+	}
+	e := *told.Extra
+	var items []jsontext.Value
+	switch {
+	case e.Cites[0] != '[':
+		e.Cites = "[" + e.Cites + "]"
+	case json.Unmarshal([]byte(e.Cites), &items) == nil && len(items) == 1:
+		e.Cites = string(items[0])
+	default:
+		return other, false
+	}
+	other = *told
+	if other.Extra = &e; told != r {
+		other.Backdate(true)
+	}
+	return other, true
+}

@@ -190,9 +190,6 @@ func (o *Observation) extra() (_ *record.Extra, err error) {
 		}
 		e.Ruling = record.NewRuling(o.Ruling.Weighed)
 	}
-	if e == (record.Extra{}) {
-		return nil, nil
-	}
 	spelt := e
 	if !point && e.Location != "" {
 		e.Location = canonical(e.Location)
@@ -200,8 +197,14 @@ func (o *Observation) extra() (_ *record.Extra, err error) {
 	if !cites && e.Cites != "" {
 		e.Cites = canonical(e.Cites)
 	}
+	if e.Cites == "[]" {
+		e.Cites = ""
+	}
 	if e != spelt {
 		o.spelt = new(spelt)
+	}
+	if e == (record.Extra{}) {
+		return nil, nil
 	}
 	return &e, nil
 }

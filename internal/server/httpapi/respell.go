@@ -24,6 +24,12 @@ func (d *draft) noteSpelling(row *ingest.Row, o *intake.Observation) {
 	if verbatim, differs := o.Verbatim(&row.Record); differs {
 		d.respelt = append(d.respelt, respelt{row, verbatim})
 	}
+	if _, _, imported := record.FeedOf(row.Teller); imported { // the importer has one way to write a citation
+		return
+	}
+	if other, has := intake.Relisted(&row.Record); has {
+		d.respelt = append(d.respelt, respelt{row, other})
+	}
 }
 
 // respell settles those spellings. A report for which that cannot be done just now is left for its sender to send again.

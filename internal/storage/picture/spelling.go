@@ -11,8 +11,9 @@ import (
 
 // A Bookmark says how far OddNames has read a partition. Its zero value is the start.
 type Bookmark struct {
-	Life   uint64 // the Picture that it means something to
-	Serial uint64 // every claim up to this has been read
+	Life       uint64 // the Picture that it means something to
+	Serial     uint64 // every claim up to this has been read
+	Generation uint64 // of the partition when it was last read
 	// While a longer stretch is being read: the serial at which it ends, and the next thing.
 	Until uint64
 	Thing string
@@ -23,7 +24,8 @@ func (p *Partition) Life() uint64 { return p.picture.life }
 
 // OddNames returns the keys that differ from their folded form, and any others that also
 // accepts, among those that came after a bookmark. Of a thing that is odd it may give only one.
-// It reads a bounded stretch at a time, and does not wait for records that the partition has yet to pull.
+// It reads a bounded stretch at a time, and does not wait for records that the partition has yet to pull,
+// unless it has been emptied since the bookmark, and so has lost what its caller had pulled.
 func (p *Partition) OddNames(from Bookmark, also func(answer.Key) bool) (keys []answer.Key, next Bookmark) {
 	const stretch = 4096
 	if from.Life != p.picture.life {
@@ -33,13 +35,18 @@ func (p *Partition) OddNames(from Bookmark, also func(answer.Key) bool) (keys []
 		return nil, from
 	}
 	from.Life = p.picture.life
-	p.note(p.attempt(func() error {
+	p.note(p.attempt(func() (err error) {
 		keys, next = nil, from
 		among := (*run.Table).OddRows
 		if also != nil {
 			among = (*run.Table).Rows
 		}
-		s, err := p.snapshotOf(p.generation.Load(), (*run.Run).Scan, func() []run.Row {
+		if p.generation.Load() != from.Generation {
+			if next.Generation, err = p.catchUp(); err != nil {
+				return err
+			}
+		}
+		s, err := p.snapshotOf(next.Generation, (*run.Run).Scan, func() []run.Row {
 			return p.recentWhere(among, func(row *run.Row) bool {
 				return row.Serial > from.Serial && row.Key.Thing >= from.Thing
 			})
@@ -74,7 +81,7 @@ func (p *Partition) OddNames(from Bookmark, also func(answer.Key) bool) (keys []
 			}
 			s.pass(key)
 		}
-		next = Bookmark{Life: next.Life, Serial: next.Until}
+		next = Bookmark{Life: next.Life, Serial: next.Until, Generation: next.Generation}
 		return errors.Join(err, s.cursors.Err())
 	}))
 	return keys, next
