@@ -2,6 +2,7 @@ package sim
 
 import (
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 
@@ -25,6 +26,9 @@ func (h *history) ageless(what string, n *network, began time.Duration, v answer
 	if strings.HasPrefix(v.Thing, "road/") {
 		freshFor = 12 * time.Hour
 	}
+	dueByWait := func(r *report) bool { // a wait is not known without a receipt
+		return r.saved == never || r.wait > 0 && h.w.now()+ageSlack > r.made.from-r.wait+freshFor
+	}
 	var supported, mayBeFresh, mayBeDue, mayBeUntimed bool
 	for _, in := range v.Inputs {
 		if in.Role != "supports" {
@@ -33,9 +37,12 @@ func (h *history) ageless(what string, n *network, began time.Duration, v answer
 		made := h.w.now()
 		if r := h.byKey[key{in.Network, in.Source, in.Boot, in.Seq}]; r != nil && in.Earliest != nil {
 			made = r.made.to
-		} else if r != nil { // it counts from its arrival, less its wait, which is not known without a receipt
-			made = min(made, r.saved) - r.wait
-			mayBeDue = mayBeDue || r.saved == never || r.wait > 0 && h.w.now()+ageSlack > r.made.from-r.wait+freshFor
+		} else if r != nil { // it counts from its arrival, less its wait
+			made, mayBeDue = min(made, r.saved)-r.wait, mayBeDue || dueByWait(r)
+		} else if in.Earliest == nil { // a summary gives no number
+			mayBeDue = mayBeDue || slices.ContainsFunc(h.reports, func(r *report) bool {
+				return r.network == in.Network && r.source == in.Source && r.Thing == v.Thing && r.Attribute == v.Attribute && dueByWait(r)
+			})
 		}
 		supported, mayBeFresh = true, mayBeFresh || began < made+freshFor+ageSlack
 		if v.Due != nil {
