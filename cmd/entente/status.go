@@ -138,6 +138,9 @@ func printFreshness(t terminal.Table, f answer.Freshness) {
 		t.Row("LOSS", fmt.Sprintf("the network %s, so reports from before %s may be missing (%s)",
 			what, f.Loss.At.UTC().Format(timeLayout), cmp.Or(f.Loss.Ended, "neither restored nor accepted yet")))
 	}
+	if f.Unconfirmed {
+		t.Row("UNCONFIRMED", answer.UnconfirmedNote+"; start or replace any store that is away")
+	}
 	if f.Stale {
 		t.Row("STALE", "no majority confirmed this answer, so it may lack saved observations")
 	}

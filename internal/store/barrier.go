@@ -16,7 +16,8 @@ func newBarrier(s *Store) *barrier.Barrier {
 	return barrier.New(barrier.Config{
 		Disk: s.Disk, Ledger: s.ledger, Peers: s.peers, Quorum: s.writer.Quorum, Summaries: s.summaries,
 		Fetch: s.fetcher.Blocks, CatchUpMap: s.catchUpMap, Governance: s.Board.Governance, HeedImporter: s.heedImporter, SaveDocuments: s.saveDocuments,
-		Address: s.Process.Address, CheckEnds: s.Process.CheckEnds, Accept: s.accept, Uncounted: s.standing.Uncounted, OthersKeep: s.othersKeep, ImportPoint: s.importPoint,
+		Address: s.Process.Address, CheckEnds: s.Process.CheckEnds, Accept: s.accept, Uncounted: s.standing.Uncounted, Unconfirmed: s.standing.Unconfirmed,
+		OthersKeep: s.othersKeep, ImportPoint: s.importPoint,
 		Sending: s.writer.Sending, AwaitPasses: s.verifier.AwaitPasses, Merging: s.activity.merging,
 		Compare: func(ctx context.Context, p *peers.Peer, parts []record.Partition, question barrier.HoldsRequest) (barrier.Comparison, error) {
 			req := compareRequest{From: s.Process.Address(), Holding: watch.HoldingOf(s.ledger, parts, s.isHome), Imported: watch.HoldingOf(s.ledger, parts, s.isImported), Question: question}
@@ -39,9 +40,9 @@ func newBarrier(s *Store) *barrier.Barrier {
 func (s *Store) isImported(log frontier.Log) bool { return !s.isHome(log) }
 
 // beginRead brings this store's documents, time and logs up to date for a default read.
-func (s *Store) beginRead(ctx context.Context, l layout, parts []record.Partition, insist bool) error {
+func (s *Store) beginRead(ctx context.Context, l layout, parts []record.Partition, insist bool) (unconfirmed bool, _ error) {
 	if err := s.Current(ctx); err != nil {
-		return err
+		return false, err
 	}
 	s.Keeper.AwaitEstimate(ctx)
 	return s.barrier.BeginRead(ctx, l, parts, insist)

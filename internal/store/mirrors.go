@@ -48,8 +48,10 @@ func (q Query[Req, Resp]) runMirrored(ctx context.Context, s *Store, l layout, r
 		near[p] = true
 	}
 	if !req.Stale && len(beside) > 0 {
-		if err = s.barrier.BeginRead(ctx, l, beside, req.Insist); err != nil {
+		if unconfirmed, err := s.barrier.BeginRead(ctx, l, beside, req.Insist); err != nil {
 			return resp, nil, err
+		} else if unconfirmed {
+			unconfirm(shards)
 		}
 	}
 	reach, tallies, err := s.reachBefore(beside, req.Least, req.Pictured)

@@ -9,6 +9,7 @@ import (
 
 	"example.org/entente/internal/base/wire"
 	"example.org/entente/internal/cluster/metadata"
+	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/host"
 )
 
@@ -30,6 +31,13 @@ func (t *Tracker) suspect(q *search) error {
 	loss.Suspicion = &metadata.Suspicion{Awaited: q.away, Clue: wire.MustMarshal(q.clue)}
 	t.declare(loss)
 	return errUnexplained
+}
+
+// Suspects reports whether a loss is suspected in any of some partitions.
+func (t *Tracker) Suspects(parts []record.Partition) bool {
+	return slices.ContainsFunc(t.Board.State().Suspicions(), func(l metadata.Loss) bool {
+		return slices.ContainsFunc(parts, func(p record.Partition) bool { return slices.Contains(l.Partitions, p) })
+	})
 }
 
 // watchSuspicions answers each that awaits this store as it arrives, which is before a repair can bring the clue.

@@ -31,10 +31,14 @@ func (st *Standing) Informed() bool {
 
 // Start is replica.Set.Start.
 func (st *Standing) Start(checked, caughtUp bool) {
+	l := st.layout()
 	st.mu.Lock()
 	defer st.mu.Unlock()
 	if st.replicas.Start(checked, caughtUp) {
 		st.changed.Raise()
+	}
+	for _, p := range record.AllPartitions() {
+		st.confirm(l, p)
 	}
 }
 
@@ -82,9 +86,13 @@ func (st *Standing) Gained(l peers.Layout) (set record.PartitionSet) {
 	st.mu.Lock()
 	defer st.mu.Unlock()
 	for _, p := range record.AllPartitions() {
-		set[p] = !l.Settled() && !l.Before[0].Holds(st.Identity.Node, p) && !st.replicas.HasCopied(l.Now, p)
+		set[p] = st.gains(l, p)
 	}
 	return set
+}
+
+func (st *Standing) gains(l peers.Layout, p record.Partition) bool {
+	return !l.Settled() && !l.Before[0].Holds(st.Identity.Node, p) && !st.replicas.HasCopied(l.Now, p)
 }
 
 // Hear notes a source for a partition, if one is named, and takes the replica as far toward ready as its sources allow.
@@ -109,7 +117,8 @@ func (st *Standing) Hear(l peers.Layout, p record.Partition, losses int, name st
 			st.undeclared[p] = st.lossOf(st.Identity.Node, p)
 		case state == st.Board.Saved():
 			replicas.Recover(p)
-			st.dirty = true
+			st.confirmations.done[p], st.dirty = !st.confirmations.borrowed[p], true
+			st.confirm(l, p)
 		}
 	}
 	if replicas.FinishCopy(l, st.own(l), p, st.gone(p)) {

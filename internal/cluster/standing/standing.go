@@ -80,6 +80,8 @@ type Standing struct {
 	// setAside marks the replicas that are in doubt only for what the ledger has set aside in this life.
 	setAside record.PartitionSet
 
+	confirmations confirmations
+
 	caughtAt time.Time // when a clue showed the disk to be old, until a peer too has noticed
 
 	seen       quorum.Incarnations
@@ -101,6 +103,8 @@ func (st *Standing) Load(ledger Ledger, found logstore.Found, documentsDamaged b
 		if found.Notes == nil || documentsDamaged {
 			st.replicas.SetBlank(true)
 		}
+	} else if ledger.Mark() == (logstore.Mark{}) {
+		st.confirmations.done = record.SetOf(record.AllPartitions())
 	}
 	for _, damage := range found.Damage {
 		st.noteDamage(damage)

@@ -177,6 +177,9 @@ func rowOf(f answer.Freshness, token string) row {
 	if f.Loss != nil {
 		loss = "reports from before " + instant(&f.Loss.At, "") + " may be lost"
 	}
+	if f.Unconfirmed {
+		loss = strings.TrimSuffix("unconfirmed: "+answer.UnconfirmedNote+" | "+loss, " | ")
+	}
 	omits := ""
 	if f.Shareable { // whether or not there are any, which is itself a secret
 		omits = "any home-only reports: a fact that is missing may be a hazard"

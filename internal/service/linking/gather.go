@@ -113,6 +113,7 @@ func (s *Service) Join(own, other answer.Freshness) (answer.Freshness, error) {
 type imports = map[string]answer.Import
 
 func lower(own, other answer.Freshness, both func(own, other imports) (imports, error)) (_ answer.Freshness, err error) {
+	own.Unconfirmed = own.Unconfirmed || other.Unconfirmed
 	if own.Stale = own.Stale || other.Stale; own.Imports != nil && other.Imports != nil {
 		own.Imports, err = both(own.Imports, other.Imports)
 	}

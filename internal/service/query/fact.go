@@ -122,6 +122,9 @@ func (read *thingRead) notFound(err error) error {
 			err = fmt.Errorf("%w; also read %+.200q, which may be the same thing", err, p.Things[1])
 		}
 	}
+	if read.Unconfirmed {
+		err = fmt.Errorf("%w; that is unconfirmed: %s", err, answer.UnconfirmedNote)
+	}
 	return err
 }
 
@@ -152,6 +155,9 @@ func (r *Reader) readThing(ctx context.Context, stale bool, ask factAsk) (thingR
 	}
 	if err == nil && !ask.alone && slices.ContainsFunc(read.verdicts, r.mayClear) {
 		read.Freshness, err = r.Links.Heed(read.Freshness, crossed)
+	}
+	for i := 0; i < len(read.verdicts) && read.Unconfirmed; i++ {
+		read.verdicts[i].ExplainUnconfirmed()
 	}
 	return read, err
 }

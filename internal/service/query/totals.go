@@ -184,7 +184,7 @@ func (ask *totalsAsk) classOf(row picture.Row) totals.Class {
 	switch {
 	case row.Rank() > 0:
 		return totals.Contested
-	case row.Status() != verdict.Settled || row.Partial():
+	case row.Status() != verdict.Settled || row.MayLackReports():
 		return totals.Unknown
 	case row.Overdue():
 		return totals.Overdue

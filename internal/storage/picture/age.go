@@ -30,9 +30,12 @@ func (p *Partition) present(policy *verdict.Policy) timeline.Present {
 	return timeline.Present{Now: *p.now.Load(), Order: policy.Order}
 }
 
-// age marks a verdict that is overdue at the time of the read, or partial.
+// age marks a verdict that is overdue at the time of the read, partial or unconfirmed.
 func (p *Partition) age(policy *verdict.Policy, v answer.Verdict) answer.Verdict {
-	return agedAt(policy, p.present(policy), v)
+	if v = agedAt(policy, p.present(policy), v); p.unconfirmed {
+		v.ExplainUnconfirmed()
+	}
+	return v
 }
 
 func agedAt(policy *verdict.Policy, now timeline.Present, v answer.Verdict) answer.Verdict {
@@ -56,11 +59,11 @@ func (r Row) Partial() bool { return r.sharing().Partial }
 func (r Row) sharing() sharing.Mark { return r.view.edition.policy.Sharing.Of(r.key.Thing) }
 
 // Clear reports whether the fact is a settled all-clear that is in no queue, and is neither overdue nor partial.
-func (r Row) Clear() bool { return r.marks&showsClear != 0 && !r.Overdue() && !r.Partial() }
+func (r Row) Clear() bool { return r.marks&showsClear != 0 && !r.Overdue() && !r.MayLackReports() }
 
 // concernNow is the verdict's concern, except that what is overdue or partial is no longer known to be safe.
 func (r Row) concernNow() verdict.Concern {
-	if (r.concern == verdict.AllClear || r.concern == verdict.SafeReading) && (r.Overdue() || r.Partial()) {
+	if (r.concern == verdict.AllClear || r.concern == verdict.SafeReading) && (r.Overdue() || r.MayLackReports()) {
 		return verdict.Unlisted
 	}
 	return r.concern

@@ -159,7 +159,7 @@ func (s *sieve) verdictAt(r *listed, place geometry.Place) bool {
 
 // harmless reports whether a verdict is an all-clear, a number short of its hazard or a description, in no queue. Any other number may be a limit.
 func (r *listed) harmless() bool {
-	return (r.concern == verdict.AllClear || r.concern == verdict.SafeReading) && !(Row{r}).Partial() || r.concern == verdict.Descriptive && r.rank == 0 && r.value.Kind != record.Number
+	return (r.concern == verdict.AllClear || r.concern == verdict.SafeReading) && !(Row{r}).MayLackReports() || r.concern == verdict.Descriptive && r.rank == 0 && r.value.Kind != record.Number
 }
 
 func (s *sieve) verdict(r *listed) bool {

@@ -143,6 +143,9 @@ func (r Row) Summary() answer.Summary {
 	if r.Partial() {
 		s.MarkPartial()
 	}
+	if r.view.read.unconfirmed {
+		s.MarkUnconfirmed()
+	}
 	r.place.situate(&s)
 	return s
 }

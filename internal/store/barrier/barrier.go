@@ -4,6 +4,7 @@
 //  2. [Barrier.EndRead] sees that a majority has all that the read may have shown.
 //
 // So a read shows all that was saved, or shown by another read, before it began, and nothing that can still be lost.
+// The exception is a read that BeginRead calls unconfirmed: its majority needs a restarted replica, whose disk may be old.
 // Reads that wait for one peer share a call, which begins after the last of them has asked.
 package barrier
 
@@ -31,10 +32,11 @@ type Comparison struct {
 	Map          placement.ID
 	Offers       []frontier.Span // includes all that the callee has and the caller lacks
 	Uncounted    []record.Partition
-	Governance   uint64            // the board's digest
-	Answer       *HoldsReply       `cbor:",omitempty"`
-	ImportOffers []frontier.Span   `cbor:",omitempty"` // Offers, for other networks' logs
-	Summaries    []summarysync.Tip `cbor:",omitempty"`
+	Unconfirmed  []record.Partition `cbor:",omitempty"`
+	Governance   uint64             // the board's digest
+	Answer       *HoldsReply        `cbor:",omitempty"`
+	ImportOffers []frontier.Span    `cbor:",omitempty"` // Offers, for other networks' logs
+	Summaries    []summarysync.Tip  `cbor:",omitempty"`
 }
 
 // Config is what a Barrier needs from its store.
@@ -63,6 +65,7 @@ type Config struct {
 	Accept      func(under placement.ID, _ []frontier.Span, keep func() error) (quorum.Receipt, error)
 	Keep        func([]block.Block) error
 	Uncounted   func([]record.Partition) []record.Partition
+	Unconfirmed func([]record.Partition) []record.Partition
 	OthersKeep  func(peers.Layout, record.Partition) bool
 	ImportPoint func(summarysync.Key) summarysync.Standing
 

@@ -24,11 +24,12 @@ import (
 // that was saved at home in them before the call. Every saved record is on a
 // majority, so it is enough to catch up with any majority, unless that has lost its disks.
 func (b *Barrier) CatchUp(ctx context.Context, l peers.Layout, parts []record.Partition) error {
-	return b.catchUp(ctx, l, parts, noImports)
+	_, err := b.catchUp(ctx, l, parts, noImports)
+	return err
 }
 
 // catchUp takes what a majority of each partition has.
-func (b *Barrier) catchUp(ctx context.Context, l peers.Layout, parts []record.Partition, scope catchUpScope) error {
+func (b *Barrier) catchUp(ctx context.Context, l peers.Layout, parts []record.Partition, scope catchUpScope) (unconfirmed bool, _ error) {
 	if len(parts) == 1 {
 		return b.meetMajority(ctx, l, parts, scope)
 	}
@@ -45,20 +46,34 @@ func (b *Barrier) catchUp(ctx context.Context, l peers.Layout, parts []record.Pa
 		groups[i] = append(groups[i], p)
 	}
 	var g errgroup.Group
-	for _, group := range groups {
-		g.Go(func() error { return b.meetMajority(ctx, l, group, scope) })
+	outcomes := make([]bool, len(groups))
+	for i, group := range groups {
+		g.Go(func() (err error) {
+			outcomes[i], err = b.meetMajority(ctx, l, group, scope)
+			return err
+		})
 	}
-	return g.Wait()
+	err := g.Wait()
+	return slices.Contains(outcomes, true), err
 }
 
 // meetMajority is catchUp for partitions that have the same replicas.
-func (b *Barrier) meetMajority(ctx context.Context, l peers.Layout, parts []record.Partition, scope catchUpScope) error {
+func (b *Barrier) meetMajority(ctx context.Context, l peers.Layout, parts []record.Partition, scope catchUpScope) (unconfirmed bool, _ error) {
 	replicas := l.Now.Replicas(parts[0])
 	need := placement.Majority(len(replicas))
+	// A majority may have saved what this read will lack, for as long as it can be made of replicas that are unmet or unconfirmed.
+	unmet, unsure := len(replicas), 0
+	count := func(o outcome) {
+		if unmet--; o.unconfirmed {
+			unsure++
+		}
+	}
+	inDoubt := func() bool { return unmet > 0 && unmet+unsure >= placement.Majority(len(replicas)) }
 	var healthy, slow, doubtful []*peer
 	for _, name := range replicas {
 		switch p := b.peer(name); {
 		case p.Self():
+			count(outcome{unconfirmed: len(b.Unconfirmed(parts)) > 0})
 			need--
 		case !p.Suspect() && p.Lagging():
 			slow = append(slow, p)
@@ -69,7 +84,11 @@ func (b *Barrier) meetMajority(ctx context.Context, l peers.Layout, parts []reco
 		}
 	}
 	others := slices.Concat(healthy, slow, doubtful)
-	outcomes := make(chan error, len(others))
+	attend := func(p *peer, giveUp peers.GiveUp) (o outcome) {
+		o.unconfirmed, o.err = peers.Attend(ctx, p.Peer, giveUp, func(ctx context.Context) (bool, error) { return b.meet(ctx, l, p, parts, scope) })
+		return o
+	}
+	outcomes := make(chan outcome, len(others))
 	why := peers.ErrNoMajority
 	for pending := 0; need > 0; pending-- {
 		for ; pending < need && len(others) > 0; pending++ {
@@ -77,10 +96,7 @@ func (b *Barrier) meetMajority(ctx context.Context, l peers.Layout, parts []reco
 			if others = others[1:]; len(others) == 0 || others[0].Suspect() {
 				giveUp = (*peers.Peer).Stalled
 			}
-			meet := func() {
-				_, err := peers.Attend(ctx, p.Peer, giveUp, func(ctx context.Context) (struct{}, error) { return struct{}{}, b.meet(ctx, l, p, parts, scope) })
-				outcomes <- err
-			}
+			meet := func() { outcomes <- attend(p, giveUp) }
 			if need == 1 {
 				meet()
 			} else {
@@ -88,17 +104,31 @@ func (b *Barrier) meetMajority(ctx context.Context, l peers.Layout, parts []reco
 			}
 		}
 		if pending < need {
-			return why
+			return false, why
 		}
-		if err := <-outcomes; err == nil {
+		if o := <-outcomes; o.err == nil {
+			count(o)
 			need--
-		} else if errors.Is(err, errBehind) {
-			return err
-		} else if errors.Is(err, errCannotKeep) {
-			why = err
+		} else if errors.Is(o.err, errBehind) {
+			return false, o.err
+		} else if errors.Is(o.err, errCannotKeep) {
+			why = o.err
 		}
 	}
-	return nil
+	for _, p := range others {
+		if inDoubt() && !p.Suspect() {
+			if o := attend(p, (*peers.Peer).Suspect); o.err == nil {
+				count(o)
+			}
+		}
+	}
+	return inDoubt(), nil
+}
+
+// An outcome is that of meeting one replica.
+type outcome struct {
+	unconfirmed bool
+	err         error
 }
 
 var errCannotKeep = fmt.Errorf("%w: its disk cannot take reports that another replica has, so it gives only stale answers", rpc.ErrUnavailable)
@@ -130,12 +160,17 @@ func (b *Barrier) keepUnlessStuck(ctx context.Context, l peers.Layout, blocks []
 }
 
 // meet catches up with one replica.
-func (b *Barrier) meet(ctx context.Context, l peers.Layout, p *peer, parts []record.Partition, scope catchUpScope) error {
+func (b *Barrier) meet(ctx context.Context, l peers.Layout, p *peer, parts []record.Partition, scope catchUpScope) (unconfirmed bool, _ error) {
 	m, err := p.compare(ctx, parts)
 	if err != nil {
-		return err
+		return false, err
 	}
-	reply := &m.reply
+	mine := record.SetOf(parts)
+	return slices.ContainsFunc(m.reply.Unconfirmed, func(p record.Partition) bool { return mine[p] }), b.take(ctx, l, p, &m.reply, &mine, scope)
+}
+
+// take gets what a comparison has found at a replica, in some partitions.
+func (b *Barrier) take(ctx context.Context, l peers.Layout, p *peer, reply *Comparison, mine *record.PartitionSet, scope catchUpScope) error {
 	if err := b.LearnFrom(ctx, p.Name, reply.Governance); err != nil {
 		return err
 	}
@@ -145,10 +180,6 @@ func (b *Barrier) meet(ctx context.Context, l peers.Layout, p *peer, parts []rec
 	}
 	if b.Peers.Layout().Now.Addressing() != l.Now.Addressing() { // it may have been ready by the word of machines that stores have left
 		return peers.NotReady(b.Peers.Self)
-	}
-	var mine [record.Partitions]bool
-	for _, p := range parts {
-		mine[p] = true
 	}
 	if slices.ContainsFunc(reply.Uncounted, func(p record.Partition) bool { return mine[p] }) {
 		return peers.NotReady(p.Name)

@@ -39,7 +39,8 @@ const importPatience = time.Second
 var errBehind = fmt.Errorf("%w: this store has yet to take a partner's reports that another replica has, so it gives only stale answers", rpc.ErrUnavailable)
 
 // BeginRead brings this store up to date for a default read. A reader insists once no other replica has answered.
-func (b *Barrier) BeginRead(ctx context.Context, l peers.Layout, parts []record.Partition, insist bool) error {
+// The read is unconfirmed if a replica that is away may hold what a restarted one has forgotten.
+func (b *Barrier) BeginRead(ctx context.Context, l peers.Layout, parts []record.Partition, insist bool) (unconfirmed bool, _ error) {
 	if insist {
 		return b.catchUp(ctx, l, parts, allImports)
 	}

@@ -28,6 +28,14 @@ func (d *Disk) FailReads(bad func(name string, from, to int64) bool) {
 	d.change(func() { d.badReads = bad })
 }
 
+// FailReadsInThisLife is FailReads, until the process ends.
+func (d *Disk) FailReadsInThisLife(bad func(name string, from, to int64) bool) {
+	d.change(func() {
+		life := d.life
+		d.badReads = func(name string, from, to int64) bool { return d.life == life && bad(name, from, to) }
+	})
+}
+
 // Ending is for FailReads. It accepts every read of the files whose names have a suffix.
 func Ending(suffix string) func(name string, from, to int64) bool {
 	return func(name string, _, _ int64) bool { return strings.HasSuffix(name, suffix) }

@@ -47,7 +47,7 @@ func failSyncs(e episode) {
 }
 
 // rollBackInAMove rolls the victim back while the only store that could notice is away, and
-// changes the map meanwhile. Until that store has handed over, reads may lack what was saved.
+// changes the map meanwhile. Until that store has handed over, reads may lack what was saved: see mayLack.
 func (n *network) rollBackInAMove() {
 	w, rolled := n.w, n.victim
 	w.faults.Wait()
@@ -69,7 +69,7 @@ func (n *network) rollBackInAMove() {
 	w.sleep(between(w.random, time.Second, 4*time.Second))
 	away.stop(false)
 	rolled.stop(false)
-	defer w.history.hide(n.name, since)()
+	defer w.history.hide(away, since)()
 	rolled.disk.Restore(backup)
 	for _, m := range append(behind, rolled) {
 		m.start()

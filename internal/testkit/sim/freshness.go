@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"net/http"
+	"strings"
 	"sync"
 
 	"example.org/entente/internal/format/answer"
@@ -18,7 +19,7 @@ func noteFreshness(ctx context.Context, f *answer.Freshness) context.Context {
 
 type answerersKey struct{}
 
-// noteAnswerers has a client's call leave in urls each store that began to answer it.
+// noteAnswerers has a client's call leave in urls each store that began to answer it, and whether as unconfirmed.
 func noteAnswerers(ctx context.Context, urls *sync.Map) context.Context {
 	return context.WithValue(ctx, answerersKey{}, urls)
 }
@@ -33,7 +34,7 @@ func (n freshnessNoter) RoundTrip(r *http.Request) (*http.Response, error) {
 		return resp, err
 	}
 	if urls, ok := r.Context().Value(answerersKey{}).(*sync.Map); ok {
-		urls.Store(r.URL.Scheme+"://"+r.URL.Host, true)
+		urls.Store(r.URL.Scheme+"://"+r.URL.Host, strings.Contains(resp.Header.Get(answer.FreshnessHeader), `"unconfirmed":true`))
 	}
 	if f, ok := r.Context().Value(freshnessKey{}).(*answer.Freshness); ok {
 		if header := resp.Header.Get("Entente-Freshness"); header != "" {

@@ -32,6 +32,7 @@ type report struct {
 	shown            time.Duration // when a default read at home first showed it; 0 if none has
 	id               client.ID
 	hiddenUntil      time.Duration // see hide
+	heldBy           string        // likewise
 	wait             time.Duration // that its receipt gave it
 }
 
@@ -172,26 +173,6 @@ func (h *history) mayStayHome(r *report) bool {
 		}
 		return r.Withdrawn && said.source == r.source && (said.HomeOnly || said.Repeats != nil && h.mayStayHome(said))
 	})
-}
-
-// hide lets answers lack what a network has saved since some time, until the function
-// returned is called. That is for a rollback which no store in reach can notice.
-func (h *history) hide(network string, since time.Duration) (show func()) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	var hidden []*report
-	for _, r := range h.reports {
-		if r.network == network && r.saved >= since {
-			r.hiddenUntil, hidden = never, append(hidden, r)
-		}
-	}
-	return func() {
-		h.mu.Lock()
-		defer h.mu.Unlock()
-		for _, r := range hidden {
-			r.hiddenUntil = h.w.now()
-		}
-	}
 }
 
 // lastThing returns the thing of a network's latest saved report.

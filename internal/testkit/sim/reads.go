@@ -62,6 +62,9 @@ func (n *network) streamObservations(ctx context.Context, thing string, stores [
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	what, seen := describe("history of "+thing, began, stores), map[key]bool{}
+	for _, unconfirmed := range answered.Range {
+		fresh.Unconfirmed = fresh.Unconfirmed || unconfirmed.(bool)
+	}
 	for _, o := range got {
 		if r := h.original(what, n, o.Key, o.Provenance, o.Value, seen); r != nil && r.Note != o.Note {
 			h.breach("P2", "%s: %v has the note %q, not %q", what, r.key, o.Note, r.Note)
@@ -72,11 +75,11 @@ func (n *network) streamObservations(ctx context.Context, thing string, stores [
 		case r.network != n.name || r.Thing != thing:
 		case seen[r.key] && r.shown == 0:
 			r.shown = n.w.now()
-		case !seen[r.key] && r.shown != 0 && r.shown < began && began >= r.hiddenUntil:
+		case !seen[r.key] && r.shown != 0 && r.shown < began && !n.mayLack(r, began, fresh.Unconfirmed):
 			h.breach("P1", "%s: lacks %v, which a default read showed at %s", what, r.key, r.shown)
 		}
 	}
-	h.covers(what, n, began, importPoints(fresh.Imports), func(r *report) bool { return r.Thing != thing || seen[r.key] })
+	h.covers(what, n, began, fresh.Unconfirmed, importPoints(fresh.Imports), func(r *report) bool { return r.Thing != thing || seen[r.key] })
 	return seen, nil
 }
 
@@ -127,7 +130,7 @@ func importPoints(imports map[string]answer.Import) (points []point) {
 
 // covers checks that an answer reflects all that was saved at home before it
 // began, and notes what it lacks of other networks. The caller holds h.mu.
-func (h *history) covers(what string, n *network, began time.Duration, points []point, reflects func(*report) bool) {
+func (h *history) covers(what string, n *network, began time.Duration, unconfirmed bool, points []point, reflects func(*report) bool) {
 	h.tally.Reads++
 	s := sighting{what, h.w.now(), points, map[string]time.Duration{}}
 	for _, p := range points {
@@ -135,7 +138,7 @@ func (h *history) covers(what string, n *network, began time.Duration, points []
 	}
 	for _, r := range h.reports {
 		switch {
-		case r.saved >= began && r.network == n.name, r.saved == never, reflects(r), began < r.hiddenUntil:
+		case r.saved >= began && r.network == n.name, r.saved == never, reflects(r), n.mayLack(r, began, unconfirmed):
 		case r.network == n.name:
 			h.breach("P1", "%s: lacks %v, saved at %s", what, r.key, r.saved)
 			return
@@ -153,7 +156,7 @@ func (n *network) readFact(ctx context.Context, thing string, stores ...*machine
 	h, began := n.w.history, n.w.now()
 	fact, err := n.reader(stores...).Fact(ctx, thing, "status", client.Limit(1000))
 	if client.NotFound(err) {
-		fact = &client.Fact{}
+		fact = &client.Fact{Freshness: answer.Freshness{Unconfirmed: strings.Contains(err.Error(), answer.UnconfirmedNote)}}
 	} else if err != nil {
 		return err
 	}
@@ -178,7 +181,7 @@ func (n *network) readFact(ctx context.Context, thing string, stores ...*machine
 		}
 		inputs = append(inputs, fmt.Sprint(in.ID, in.Era, in.Earliest, in.Latest))
 	}
-	h.covers(what, n, began, picturePoints(thing, fact.Imports), func(r *report) bool {
+	h.covers(what, n, began, fact.Unconfirmed, picturePoints(thing, fact.Imports), func(r *report) bool {
 		return r.Thing != thing || r.Attribute != "status" || r.HomeOnly || !firstHand(r) ||
 			latest[key{r.network, r.source, r.boot, 0}] >= r.seq ||
 			fact.FromSummary && fact.Imports[r.network].Summary && (said[key{network: r.network, source: r.source}] >= r.made.to || h.mayBeCold(r))
@@ -186,7 +189,7 @@ func (n *network) readFact(ctx context.Context, thing string, stores ...*machine
 	if len(fact.Inputs) > 0 {
 		h.glimpse(what, n, began, fact)
 		h.notSilentlyMerged(what, fact.Verdict)
-		fact.Verdict = h.ageless(what, n, began, fact.Verdict)
+		fact.Verdict = h.ageless(what, n, began, h.confirmed(what, fact))
 	}
 	if len(inputs) > 0 && !fact.FromSummary {
 		slices.Sort(inputs)
@@ -266,11 +269,11 @@ func (n *network) status(ctx context.Context, stores ...*machine) (*client.Statu
 	slices.SortStableFunc(inOrder, func(a, b *report) int { return int(a.saved - b.saved) })
 	counted, left := map[*report]bool{}, map[string]int64{}
 	for _, r := range inOrder {
-		if !r.HomeOnly && began >= r.hiddenUntil {
+		if !r.HomeOnly && !n.mayLack(r, began, status.Unconfirmed) {
 			left[r.network]++
 		}
 		counted[r] = r.HomeOnly || left[r.network] <= status.Observations[r.network]
 	}
-	h.covers(what, n, began, importPoints(status.Imports), func(r *report) bool { return counted[r] })
+	h.covers(what, n, began, status.Unconfirmed, importPoints(status.Imports), func(r *report) bool { return counted[r] })
 	return status, nil
 }
