@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"example.org/entente/internal/testkit/knownissue"
 	"example.org/entente/internal/testkit/memnet"
 )
 
@@ -28,8 +27,7 @@ func TestAStoreThatMissedAMoveTakesNoLossFromOldMachines(t *testing.T) {
 		defer old.comeBack(known)()
 		reach(memnet.Whole)
 		time.Sleep(time.Minute)
-		losses := n.state().Losses()
-		knownissue.Shows(w.T, "old-machines-cause-a-false-loss", len(losses) > 0, "with every disk whole, the network has %d losses", len(losses))
+		n.isWhole(50)
 	})
 }
 
@@ -50,7 +48,6 @@ func TestAFormerSitesReportsFromAPartnerAreNoRollback(t *testing.T) {
 		old.halt()
 		n.launch(n.gateway, n.operator.State.Documents())
 		time.Sleep(time.Minute)
-		losses := n.state().Losses()
-		knownissue.Shows(w.T, "old-machines-cause-a-false-loss", len(losses) > 0, "with every disk whole, the network has %d losses", len(losses))
+		n.isWhole(5)
 	})
 }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"example.org/entente/internal/format/archive"
-	"example.org/entente/internal/testkit/knownissue"
 )
 
 func TestAReportThatAnEarlierReleaseSentUnsavedComesBackAsNoRollback(t *testing.T) {
@@ -18,6 +17,8 @@ func TestAReportThatAnEarlierReleaseSentUnsavedComesBackAsNoRollback(t *testing.
 			return slices.Insert(all, 1, archive.Entry{Block: &unsaved})
 		}))
 		time.Sleep(time.Minute)
-		knownissue.Shows(w.T, "undated-block-is-taken-for-a-rollback", len(a.state().Losses()) > 0, "%d losses are declared", len(a.state().Losses()))
+		if losses := a.state().Losses(); len(losses) > 0 || a.fact(thing).Value.Text != "closed" {
+			w.Errorf("%d losses are declared, or the report is not back", len(losses))
+		}
 	})
 }

@@ -123,3 +123,94 @@ func TestStoresOutsideAGroupShowItsRollback(t *testing.T) {
 		})
 	}
 }
+
+// Nothing is written but in the last instant, so no mark shows the rollback. The era outlives one of the groups.
+func TestADeviceShowsTheRollbackOfAGroup(t *testing.T) {
+	for signer := range 2 {
+		t.Run(fmt.Sprint(signer), func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				n := w.found("norvale", 6)
+				w.boot()
+				m := n.state().Map(n.name)
+				var group, others []*machine
+				for _, store := range n.stores {
+					if m.Holds(store.name, m.Held(n.stores[signer].name)[0]) {
+						group = append(group, store)
+					} else {
+						others = append(others, store)
+					}
+				}
+				device := n.newCrew()
+				time.Sleep(2 * time.Minute)
+				images := n.snapshot()
+				time.Sleep(20 * time.Second)
+				device.reportThrough(group[0])
+				n.rollBackOnly(group, images)
+				_ = device.tryReport(others[0])
+				n.suspectsALoss()
+				if got, want := n.state().Suspicions()[0].Partitions, m.Held(group[0].name); !slices.Equal(got, want) {
+					w.Errorf("partitions %v are suspected, and not %v", got, want)
+				}
+			})
+		})
+	}
+}
+
+func TestTheTokenOfAnEmptiedStoreShowsARollbackOfTheOthers(t *testing.T) {
+	inWorld(t, func(w *world) {
+		n := w.found("norvale", 3)
+		w.boot()
+		device := n.newCrew()
+		time.Sleep(3 * time.Second)
+		images := n.snapshot()
+		time.Sleep(20 * time.Second)
+		device.reportThrough(n.stores[0])
+		images[0] = nil
+		n.rollBack(images)
+		device.reportThrough(n.stores...)
+		n.suspectsALoss()
+	})
+}
+
+func TestATokenShowsNoRollbackOnceItsWitnessesHaveBeenRefilledInTurn(t *testing.T) {
+	inWorld(t, func(w *world) {
+		n := w.found("norvale", 3)
+		w.boot()
+		device := n.newCrew()
+		time.Sleep(3 * time.Second)
+		image := n.stores[0].disk.Copy()
+		n.stores[1].stop()
+		time.Sleep(20 * time.Second)
+		device.reportThrough(n.stores[0])
+		n.halt()
+		n.rollBack(append([]memdisk.Image{image}, n.snapshot()[1:]...))
+		time.Sleep(5 * time.Second)
+		n.restart(n.stores[2], emptied)
+		device.reportThrough(n.stores[1])
+		time.Sleep(20 * time.Second)
+		n.isWhole(0)
+	})
+}
+
+func TestADrainedWitnessIsHeardBesideAReplicaThatOnceHadANewDiskOrIsSilent(t *testing.T) {
+	for _, silent := range []bool{false, true} {
+		t.Run(fmt.Sprint("silent ", silent), func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				d, added := w.drainTheOnlyWitnessAfter(0, func(n *network) {
+					if !silent {
+						n.restart(n.stores[1], emptied)
+					}
+				})
+				d.install(added)
+				if time.Sleep(20 * time.Second); silent {
+					d.stores[1].stop()
+					time.AfterFunc(20*time.Second, func() { d.launch(d.stores[1], d.operator.State.Documents()) })
+				}
+				d.handOverAndStop(d.away)
+				time.Sleep(30 * time.Second)
+				d.showToken()
+				d.isWhole(0)
+			})
+		})
+	}
+}

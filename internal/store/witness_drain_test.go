@@ -18,8 +18,13 @@ type drainedWitness struct {
 
 // drainTheOnlyWitness signs a map that replaces the store that is away. The new store is yet to be started.
 func (w *world) drainTheOnlyWitness(signer int) (d drainedWitness, added *machine) {
+	return w.drainTheOnlyWitnessAfter(signer, func(*network) {})
+}
+
+func (w *world) drainTheOnlyWitnessAfter(signer int, first func(*network)) (d drainedWitness, added *machine) {
 	n := w.found("norvale", 3)
 	w.boot()
+	first(n)
 	d = drainedWitness{n, n.stores[2], n.newCrew()}
 	time.Sleep(3 * time.Second)
 	image := n.stores[0].disk.Copy()

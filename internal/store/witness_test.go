@@ -156,7 +156,7 @@ func TestATokenFromBeforeEveryDiskShowsNoRollbackIfItsSignerAnswersLate(t *testi
 		var asked atomic.Int32
 		n.wrap = func(honest http.Handler) http.Handler {
 			return http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
-				if strings.HasSuffix(r.URL.Path, "store/recall") && asked.Add(1) == 1 {
+				if strings.Contains(r.URL.Path, "recall") && asked.Add(1) == 1 {
 					http.Error(out, "starting", http.StatusServiceUnavailable)
 				} else {
 					honest.ServeHTTP(out, r)
@@ -197,7 +197,8 @@ func TestATokenOfACopyStopsNoRead(t *testing.T) {
 		stop()
 		device.timeToken = now.Token
 		device.reportThrough(n.stores...)
-		n.suspectsALoss()
+		w.await(time.Minute, n.alarmed("has been served by a machine"))
+		n.isWhole(0)
 	})
 }
 

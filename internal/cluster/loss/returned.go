@@ -8,6 +8,7 @@ import (
 
 	"example.org/entente/internal/cluster/metadata"
 	"example.org/entente/internal/cluster/route"
+	"example.org/entente/internal/cluster/timekeeper"
 	"example.org/entente/internal/format/block"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
@@ -26,7 +27,7 @@ func (t *Tracker) CheckReturned(partner string, b *block.Block) error {
 	switch {
 	case q == nil:
 		return nil
-	case t.madeSinceAStart(b, q):
+	case t.madeElsewhere(b, q):
 		if q.complete() {
 			key, _ := t.Board.State().Key(t.Identity.Network, b.Seal.Key)
 			t.Alarms.Note(route.AlarmCopied, t.Identity.Network,
@@ -34,6 +35,8 @@ func (t *Tracker) CheckReturned(partner string, b *block.Block) error {
 				partner, key.Node, t.Identity.Network)
 		}
 		return nil
+	case q.complete() && t.mayHaveCrossedUnsaved(b):
+		return t.suspect(q)
 	}
 	return t.conclude(q)
 }
@@ -53,7 +56,7 @@ func (t *Tracker) CheckRestored(blocks []block.Block) {
 	if t.Vet(c) != nil {
 		return // the load names a bad one
 	}
-	if q := t.searchFor(c.Block); q != nil && q.lackedByMost() && !t.madeSinceAStart(c.Block, q) {
+	if q := t.searchFor(c.Block); q != nil && q.lackedByMost() && !t.madeElsewhere(c.Block, q) {
 		t.declareRollback(q)
 	}
 }
@@ -80,6 +83,26 @@ func (t *Tracker) searchFor(b *block.Block) *search {
 func mayHaveTaken(loss metadata.Loss, log frontier.Log) bool {
 	return !log.Life.Began().After(loss.Date()) && slices.Contains(loss.Partitions, log.Partition) &&
 		!slices.ContainsFunc(loss.Disks, func(disk string) bool { return strings.HasSuffix(disk, fmt.Sprintf("/%016x/0", uint64(log.Life))) })
+}
+
+// madeElsewhere reports whether a block is a copy's or a former site's, so that no store has lost it.
+func (t *Tracker) madeElsewhere(b *block.Block, q *search) bool {
+	return t.madeSinceAStart(b, q) || t.Standing.OfFormerMachine(b.Span.Log.Life, t.Board.State().EverHeld(b.Span.Log.Partition)...)
+}
+
+// mayHaveCrossedUnsaved reports whether a block is of an earlier release, and from a time that this disk recalls.
+// The first releases sent a report before a majority had it, so one failed disk may have taken the only copy.
+func (t *Tracker) mayHaveCrossedUnsaved(b *block.Block) bool {
+	state, life := t.Board.State(), b.Span.Log.Life
+	if life > t.Life || slices.ContainsFunc(state.EverHeld(b.Span.Log.Partition), func(name string) bool {
+		return slices.ContainsFunc(append(state.FormerAddresses(name), state.AddressOf(name)), life.IsAt)
+	}) {
+		return false
+	}
+	set, _ := b.Open() // it has been verified
+	return !slices.ContainsFunc(set.Records, func(r record.Record) bool {
+		return t.Keeper.Recalls(timekeeper.Moment{Era: r.Stamp.Era, MS: int64(r.Stamp.Latest) * record.Tick.Milliseconds()}) != timekeeper.Recalled
+	})
 }
 
 // madeSinceAStart reports whether a block has a record that is provably later than the start of

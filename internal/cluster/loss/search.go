@@ -46,27 +46,31 @@ func (c clue) partitions() []record.Partition {
 // A search is what the stores that might recall a clue have said.
 type search struct {
 	clue
-	layout   peers.Layout
-	signer   string
-	replicas [][]string // of which a majority had it, in each map in use
-	lacking  map[string]recollection
-	away     []string
+	layout    peers.Layout
+	signer    string
+	replicas  [][]string // of which a majority had it, in each map in use
+	lacking   map[string]recollection
+	away      []string
+	recalling []string
+	only      []record.Partition // those that it shows to be old, if not all
 }
 
-// carryOut asks stores in turn, and reports whether one recalls the clue.
+// carryOut asks stores in turn, and reports whether one recalls the clue. For a moment it asks them all, as each speaks only for its own partitions.
 func (t *Tracker) carryOut(q *search, names []string) (found bool) {
-	q.lacking = map[string]recollection{}
+	q.lacking, q.recalling = map[string]recollection{}, nil
 	for _, name := range names {
 		switch reply, err := t.recall(name, recallRequest{Map: q.layout.ID(), Clue: q.clue}); {
 		case err != nil:
 			q.away = append(q.away, name)
-		case reply.Found:
+		case reply.Found && q.Span != nil:
 			return true
+		case reply.Found:
+			q.recalling = append(q.recalling, name)
 		default:
 			q.lacking[name] = reply
 		}
 	}
-	return false
+	return len(q.recalling) > 0
 }
 
 // askWithFormer is carryOut for some stores, and for every other that a map has ever given one of the clue's partitions.
@@ -94,12 +98,14 @@ func (t *Tracker) askWithFormer(q *search, present []string) (found bool) {
 
 // byMost reports whether the stores that lack the clue and pass a test are a majority in every map.
 func (q *search) byMost(test func(recollection) bool) bool {
-	return !slices.ContainsFunc(q.replicas, func(replicas []string) bool {
-		return len(slices.DeleteFunc(slices.Clone(replicas), func(name string) bool {
-			reply, asked := q.lacking[name]
-			return !asked || !test(reply)
-		})) < placement.Majority(len(replicas))
-	})
+	return !slices.ContainsFunc(q.replicas, func(replicas []string) bool { return !q.byMostOf(replicas, test) })
+}
+
+func (q *search) byMostOf(replicas []string, test func(recollection) bool) bool {
+	return len(slices.DeleteFunc(slices.Clone(replicas), func(name string) bool {
+		reply, asked := q.lacking[name]
+		return !asked || !test(reply)
+	})) >= placement.Majority(len(replicas))
 }
 
 // lackedByMost reports whether a majority that believes itself whole lacks the clue, so that some disk among them is old.
@@ -126,17 +132,25 @@ func (t *Tracker) conclude(q *search) error {
 		t.declareRollback(q)
 		return nil
 	case answered && signer.Liable && !signer.Caught:
-		_, err := t.recall(q.signer, recallRequest{Map: q.layout.ID(), Clue: q.clue, Signed: true})
-		return cmp.Or(err, errUnexplained)
+		return t.catchSigner(q)
 	case signer.Caught && signer.Refilling, !q.lackedByMost():
 		return errUnexplained
 	}
 	return t.suspect(q)
 }
 
+// catchSigner has the signer doubt its disk. It fails, since the clue must be looked into again.
+func (t *Tracker) catchSigner(q *search) error {
+	_, err := t.recall(q.signer, recallRequest{Map: q.layout.ID(), Clue: q.clue, Signed: true})
+	return cmp.Or(err, errUnexplained)
+}
+
 // rollbackOf returns the loss that a search has shown. Whatever the wall clocks say, it is dated no earlier than its clue.
 func (t *Tracker) rollbackOf(q *search) metadata.Loss {
 	loss := metadata.Loss{Partitions: record.AllPartitions(), Documents: true, RolledBack: true}
+	if q.only != nil {
+		loss.Partitions = q.only
+	}
 	if q.Span != nil {
 		loss.Life = uint64(q.Span.Log.Life)
 	} else {
@@ -169,13 +183,14 @@ type recallRequest struct {
 }
 
 type recollection struct {
-	Found     bool
-	Refilling bool
-	Liable    bool // if it signed the clue, its disk is old
-	Caught    bool // it doubts its disk for a clue
-	Lately    bool // so recently that another store's being caught now is of the same event
-	Life      frontier.Life
-	Started   *watermark.Point // see Tracker
+	Found       bool
+	Refilling   bool
+	Liable      bool // if it signed the clue, its disk is old
+	Unconfirmed bool // it has yet to catch up with some replica in this life
+	Caught      bool // it doubts its disk for a clue
+	Lately      bool // so recently that another store's being caught now is of the same event
+	Life        frontier.Life
+	Started     *watermark.Point // see Tracker
 }
 
 func (t *Tracker) recall(store string, req recallRequest) (recollection, error) {
@@ -190,6 +205,12 @@ func (t *Tracker) serveRecall(ctx context.Context, req recallRequest) (recollect
 	if err := cmp.Or(t.Process.CheckEnds(ctx, req.From), t.Process.Moved()); err != nil {
 		return recollection{}, err
 	}
+	if req.Clue.Moment != nil && !t.recalls(req.Clue) {
+		// A store that stamps nothing can be seconds behind, and more after a jump of the clocks.
+		soon, cancel := context.WithTimeout(ctx, 250*time.Millisecond)
+		_, _ = t.Keeper.Now(soon)
+		cancel()
+	}
 	r := recollection{Found: t.recalls(req.Clue), Life: t.Life, Started: t.started.Load()}
 	if req.Clue.Span != nil {
 		r.Liable = l.Settled() && t.Standing.Ready(l, parts[0])
@@ -200,6 +221,6 @@ func (t *Tracker) serveRecall(ctx context.Context, req recallRequest) (recollect
 		return recollection{}, peers.OtherMap(t.Peers.Self, now, req.Map)
 	}
 	r.Caught, r.Lately = t.Standing.CaughtOut(req.Signed && r.Liable && !r.Found)
-	r.Refilling = len(t.Standing.Uncounted(parts)) > 0
+	r.Refilling, r.Unconfirmed = len(t.Standing.Uncounted(parts)) > 0, len(t.Standing.Unconfirmed(parts)) > 0
 	return r, nil
 }

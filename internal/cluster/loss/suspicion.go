@@ -22,10 +22,12 @@ func (t *Tracker) suspect(q *search) error {
 	t.declaring <- struct{}{}
 	defer func() { <-t.declaring }()
 	slices.Sort(q.away)
-	if slices.ContainsFunc(t.Board.State().Suspicions(), func(l metadata.Loss) bool { return slices.Equal(l.Suspicion.Awaited, q.away) }) {
+	loss := t.rollbackOf(q)
+	if slices.ContainsFunc(t.Board.State().Suspicions(), func(l metadata.Loss) bool {
+		return slices.Equal(l.Suspicion.Awaited, q.away) && slices.Equal(l.Partitions, loss.Partitions)
+	}) {
 		return nil
 	}
-	loss := t.rollbackOf(q)
 	// It has a name of its own, so that its end ends nothing else.
 	loss.Disks = []string{fmt.Sprintf("%s/suspicion/%016x", t.Peers.Self, rand.Uint64())}
 	loss.Suspicion = &metadata.Suspicion{Awaited: q.away, Clue: wire.MustMarshal(q.clue)}

@@ -66,13 +66,14 @@ type Tracker struct {
 	declaring chan struct{}                   // held while a rollback is declared or suspected
 
 	mu          sync.Mutex
+	bequests    map[string]bequest  // by peer
 	refutations []metadata.Document // the ends of the suspicions whose clues this store had when it heard of them
 	testified   bool                // Testify has found only a minority of the disks to be old
 }
 
 // New returns a Tracker, which answers suspicions from then on.
 func New(c Config) *Tracker {
-	t := &Tracker{Config: c, declaring: make(chan struct{}, 1)}
+	t := &Tracker{Config: c, declaring: make(chan struct{}, 1), bequests: map[string]bequest{}}
 	t.watchSuspicions()
 	t.Alarms.Watch(alarmDataLost, t.lossAlarms)
 	return t
@@ -82,7 +83,8 @@ func New(c Config) *Tracker {
 func (t *Tracker) Register(home *http.ServeMux) {
 	callRemains.Handle(home, peers.FromStore(t.serveRemains))
 	callRecall.Handle(home, peers.FromStore(t.serveRecall))
-	callEverOld.Handle(home, peers.FromStore(t.serveEverOld))
+	callUnrecalled.Handle(home, peers.FromStore(t.serveUnrecalled))
+	callOldSince.Handle(home, peers.FromStore(t.serveOldSince))
 	callInherit.Handle(home, peers.FromStore(t.serveInherit))
 }
 

@@ -1,9 +1,11 @@
 package standing
 
 import (
+	"maps"
 	"slices"
 
 	"example.org/entente/internal/cluster/quorum"
+	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/storage/logstore"
 )
 
@@ -72,17 +74,42 @@ func (st *Standing) Confronted(name string, shown Memory, present quorum.Mark) {
 	}
 }
 
-// EverOld reports whether this disk lacks what a peer remembers of it, or has ever been put in doubt.
+// NotePeersWhole notes that this store has caught up with all its peers, and that none was refilling. Their doubts so far are then over.
+func (st *Standing) NotePeersWhole() {
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	if !maps.Equal(st.EndedDoubts, st.PeerDoubts) {
+		st.EndedDoubts, st.dirty = maps.Clone(st.PeerDoubts), true
+	}
+}
+
+// MemoryOfWhole is MemoryOf, with the doubts that a peer had when it was last seen whole.
+func (st *Standing) MemoryOfWhole(name string) Memory {
+	m := st.MemoryOf(name)
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	m.Doubts = st.EndedDoubts[name]
+	return m
+}
+
+// OldSince reports whether this disk lacks what a peer's MemoryOfWhole has, or has been put in doubt since.
 // The first alone would miss a rollback, since a peer forgets its marks when it hears of a doubt.
-func (st *Standing) EverOld(of Memory) bool {
+func (st *Standing) OldSince(of Memory) bool {
 	lacks := st.lacks(of)
 	st.mu.Lock()
 	defer st.mu.Unlock()
-	return lacks || st.Doubts > 0
+	return lacks || st.Doubts != of.Doubts
 }
 
 func (st *Standing) lacks(of Memory) bool {
-	return slices.ContainsFunc(of.Marks, func(m logstore.Mark) bool { return !st.ledger.Reached(m) })
+	return slices.ContainsFunc(of.Marks, func(m logstore.Mark) bool {
+		return !st.ledger.Reached(m) && !st.OfFormerMachine(m.Life, st.Identity.Node)
+	})
+}
+
+// OfFormerMachine reports whether a life of one of some stores began on a machine that it had already left. No disk of the network ever had what that wrote.
+func (st *Standing) OfFormerMachine(life frontier.Life, stores ...string) bool {
+	return st.Board.State().BeganAtLeftMachine(life, stores, st.Identity.Node) && st.ledger.BeganSinceArrival(life)
 }
 
 // Confront makes this store old if its disk lacks what a peer remembers of it. A

@@ -20,6 +20,8 @@ type notes struct {
 	// Peers and PeerDoubts hold the memory of each peer.
 	Peers      map[string][]logstore.Mark
 	PeerDoubts map[string]uint64
+	// EndedDoubts is PeerDoubts as of NotePeersWhole.
+	EndedDoubts map[string]uint64 `cbor:",omitempty"`
 	// Imports holds each partition's import point for each other network.
 	Imports map[string]*[record.Partitions]watermark.Point
 	// Left holds the last of those in the era before.

@@ -43,6 +43,7 @@ type Ledger interface {
 	Broken(p record.Partition) bool
 	Regained(p record.Partition) bool
 	Mark() logstore.Mark
+	BeganSinceArrival(frontier.Life) bool
 	Reached(m logstore.Mark) bool
 }
 

@@ -9,6 +9,7 @@ import (
 	"example.org/entente/internal/cluster/metadata"
 	"example.org/entente/internal/cluster/quorum"
 	"example.org/entente/internal/cluster/replica"
+	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/timeline"
 	"example.org/entente/internal/model/watermark"
@@ -24,13 +25,14 @@ type disk struct {
 	notes   []byte
 }
 
-func (d *disk) State() *metadata.State         { return d.network.State }
-func (d *disk) Saved() *metadata.State         { return d.network.State }
-func (d *disk) Save(notes func() []byte) error { d.notes = notes(); return nil }
-func (*disk) Regained(record.Partition) bool   { return false }
-func (*disk) Broken(record.Partition) bool     { return false }
-func (*disk) Mark() logstore.Mark              { return logstore.Mark{Life: 1, End: 10} }
-func (*disk) Reached(m logstore.Mark) bool     { return m.End <= 10 }
+func (d *disk) State() *metadata.State             { return d.network.State }
+func (d *disk) Saved() *metadata.State             { return d.network.State }
+func (d *disk) Save(notes func() []byte) error     { d.notes = notes(); return nil }
+func (*disk) Regained(record.Partition) bool       { return false }
+func (*disk) BeganSinceArrival(frontier.Life) bool { return false }
+func (*disk) Broken(record.Partition) bool         { return false }
+func (*disk) Mark() logstore.Mark                  { return logstore.Mark{Life: 1, End: 10} }
+func (*disk) Reached(m logstore.Mark) bool         { return m.End <= 10 }
 
 func provision(t *testing.T) *disk {
 	t.Parallel()

@@ -77,11 +77,10 @@ type Keeper struct {
 	renewed   map[string]quota.Renewal        // of each origin's count of claims
 	renewedAt map[string]time.Duration        // the counter when that was worked out
 	unsaved   bool
-	reached   map[record.Era]time.Duration // the floor of each of the last eras that this disk was in, or has inherited
+	past      past
 	anchors   []anchor
 	onDisk    mark // the floor in the time file
-	surprises map[string]Moment
-	surprised host.Signal
+	shown     map[Backer]map[Moment]bool
 
 	wantNow, wantTend, wantSave nudge
 	tended                      host.Signal // after each good poll of the era
@@ -111,8 +110,8 @@ func New(c Config) (*Keeper, error) {
 		claims:      map[string]map[record.Era]int32{},
 		renewed:     map[string]quota.Renewal{},
 		renewedAt:   map[string]time.Duration{},
-		reached:     map[record.Era]time.Duration{},
-		surprises:   map[string]Moment{},
+		past:        past{lived: Lived{}},
+		shown:       map[Backer]map[Moment]bool{},
 		wantNow:     make(nudge, 1),
 		wantTend:    make(nudge, 1),
 		wantSave:    make(nudge, 1),

@@ -36,7 +36,10 @@ type memory struct {
 	Era    *era
 	Floor  *time.Duration
 	Claims map[string]map[record.Era]int32
-	// Reached has the floors of the last eras, by which a store knows its own tokens.
+	// Lived and Born are the past by which a store knows its own tokens.
+	Lived Lived  `cbor:",omitempty"`
+	Born  Moment `cbor:",omitzero"`
+	// Reached is what release 0.3.0 kept in their place: the floors of the last eras.
 	Reached map[record.Era]time.Duration `cbor:",omitempty"`
 	// Renewed is how many of each origin's Claims are no longer charged to its account.
 	Renewed map[string]quota.Renewal `cbor:",omitempty"`
@@ -66,14 +69,22 @@ func (k *Keeper) recall() error {
 	if m.Claims != nil {
 		k.claims = m.Claims
 	}
-	maps.Copy(k.reached, m.Reached)
+	k.past.lived.Add(m.Lived)
+	for era, floor := range m.Reached {
+		k.past.lived.Add(Lived{era: {stretchOf(0, floor)}})
+	}
+	if m.Lived == nil && m.Era != nil && m.Floor != nil {
+		k.past.lived.Add(Lived{m.Era.ID: {stretchOf(0, *m.Floor)}})
+	}
+	if k.past.born = m.Born; m.Lived == nil && len(k.past.lived) > 0 {
+		k.past.born.Era = k.past.lived.firstEra()
+	}
 	maps.Copy(k.renewed, m.Renewed)
 	k.anchors = m.Anchors
 	if m.Era != nil {
 		k.current = k.trackOf(*m.Era)
 		if m.Floor != nil {
 			k.current.raiseFloor(*m.Floor)
-			k.noteFloor()
 			k.recalled = append(k.recalled, mark{m.Era.ID, *m.Floor})
 		}
 		k.recalled = append(k.recalled, m.Era.After...)
@@ -88,7 +99,7 @@ func (k *Keeper) remember(ctx context.Context) {
 		running = await(ctx, 0, k.wantSave, k.tended.Wait())
 		k.mu.Lock()
 		k.noteFloor()
-		m, floor := memory{Format: format, Claims: k.claims, Reached: k.reached, Renewed: k.renewed, Anchors: k.anchors}, saved
+		m, floor := memory{Format: format, Claims: k.claims, Lived: k.past.lived, Born: k.past.born, Renewed: k.renewed, Anchors: k.anchors}, saved
 		if t := k.current; t != nil {
 			m.Era = new(t.era)
 			if t.hasFloor {

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -18,6 +19,7 @@ import (
 // A token is, in unpadded base64url: a format byte, an era (8 bytes), a tick that
 // the era had reached (4), a store's key ID (8), and that key's signature of the rest.
 // It is signed for backedPurpose if that store's time file was within tokenLead of it, as it is unless the disk fails.
+// The store's address follows that purpose, except in the tokens of release 0.3.0.
 const (
 	tokenFormat   = 1
 	tokenPurpose  = "time token"
@@ -37,7 +39,7 @@ var ErrBadToken = errors.New("unusable time token")
 type tokenBody struct {
 	era    record.Era
 	tick   int32
-	backer string // the store that signed it, if it is backed
+	backer Backer // if it is backed
 }
 
 func (b tokenBody) moment() Moment { return Moment{b.era, int64(b.tick) * timeline.TickMS} }
@@ -60,13 +62,16 @@ func (k *Keeper) Token() string {
 	body, purpose := tokenBody{era: floor.Era, tick: timeline.TickAtOrBefore(floor.Earliest)}, tokenPurpose
 	k.mu.Lock()
 	if k.backs(body.moment()) {
-		body.backer, purpose = k.c.Identity.Node, backedPurpose
+		body.backer.Store = k.c.Identity.Node
 	}
 	k.mu.Unlock()
 	c := &k.tokens
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.text == "" || body.era != c.last.era || body.tick > c.last.tick {
+		if self, _ := k.homeMap().Store(k.c.Identity.Node); body.backer.Store != "" {
+			purpose = backedAt(self.Address)
+		}
 		key := k.c.Identity.KeyID()
 		b := binary.BigEndian.AppendUint64([]byte{tokenFormat}, uint64(body.era))
 		b = append(binary.BigEndian.AppendUint32(b, uint32(body.tick)), key[:]...)
@@ -75,6 +80,8 @@ func (k *Keeper) Token() string {
 	}
 	return c.text
 }
+
+func backedAt(address string) string { return strings.TrimSpace(backedPurpose + " " + address) }
 
 func (c *tokens) note(text string, body tokenBody) {
 	if c.checked == nil || len(c.checked) >= checkedTokens {
@@ -91,10 +98,10 @@ func (k *Keeper) ReadToken(s string, in record.Era) (*timeline.Reading, error) {
 		return nil, fmt.Errorf("%w: %w", ErrBadToken, err)
 	}
 	earliest := body.moment().MS
+	if body.backer.Store != "" {
+		k.witness(body.backer, body.moment())
+	}
 	if body.era != in {
-		if body.backer != "" {
-			k.witness(body.backer, body.moment())
-		}
 		var related bool
 		if earliest, related = k.Order().Floor(k.key(body.era), earliest, k.key(in)); !related {
 			return nil, fmt.Errorf("%w: no clock survived from its era to this one", ErrBadToken)
@@ -126,10 +133,14 @@ func (k *Keeper) checkToken(s string) (tokenBody, error) {
 		return body, fmt.Errorf("it has format %d, and this program reads %d", b[0], tokenFormat)
 	}
 	state, home, id := k.c.Board.State(), k.c.Identity.Network, trust.KeyID(b[13:tokenSigned])
-	if body = bodyOf(b); state.Verify(home, id, backedPurpose, b[:tokenSigned], b[tokenSigned:]) == nil {
-		key, _ := state.Key(home, id)
-		body.backer = key.Node
-	} else if err := state.Verify(home, id, tokenPurpose, b[:tokenSigned], b[tokenSigned:]); err != nil {
+	verify := func(purpose string) error { return state.Verify(home, id, purpose, b[:tokenSigned], b[tokenSigned:]) }
+	signedAt := func(address string) bool { return verify(backedAt(address)) == nil }
+	key, _ := state.Key(home, id)
+	if body = bodyOf(b); signedAt(state.AddressOf(key.Node)) || signedAt("") {
+		body.backer = Backer{Store: key.Node}
+	} else if slices.ContainsFunc(state.FormerAddresses(key.Node), signedAt) {
+		body.backer = Backer{Store: key.Node, Left: true}
+	} else if err := verify(tokenPurpose); err != nil {
 		return body, err
 	}
 	c.mu.Lock()

@@ -36,7 +36,7 @@ func NewLife(state *metadata.State) frontier.Life {
 // outlive begins new logs if a loss could be taken to explain the present ones, or the sharing rules divide them otherwise. The caller holds the lock.
 func (at *positions) outlive(state *metadata.State) {
 	if apart := state.Sharing().Division(state.Home()); !at.life.Began().After(state.LastLoss()) || !slices.Equal(apart, at.apart) {
-		at.life, at.apart = NewLife(state), apart
+		at.life, at.apart = NewLife(state).Beside(at.life), apart
 		clear(at.next[:])
 	}
 }

@@ -134,6 +134,15 @@ func (l *Ledger) Mark() Mark {
 // end rises with each synced write to either shelf. A restore or a hand-over is acknowledged with only packs written.
 func (l *Ledger) end() uint64 { return l.wal.End() + l.packs.End() }
 
+// BeganSinceArrival reports whether a life that this disk does not know is dated after its first start at its present address.
+func (l *Ledger) BeganSinceArrival(life frontier.Life) bool {
+	first := len(l.lives) - 1
+	for first > 0 && l.lives[first-1].Life.Beside(l.Life) == l.lives[first-1].Life {
+		first--
+	}
+	return !life.Began().Before(l.lives[first].Life.Began()) && !slices.ContainsFunc(l.lives, func(m Mark) bool { return m.Life == life })
+}
+
 // Reached reports whether this disk has everything that was written up to a
 // mark. If not, it is an older copy, or another disk altogether.
 func (l *Ledger) Reached(m Mark) bool {
