@@ -24,12 +24,12 @@ func (c *Client) Areas(ctx context.Context, options ...ReadOption) (*Areas, erro
 
 // LoadAreas adds the areas of a GeoJSON file, and returns them. It takes the parameters name_property, name, replace and dry_run.
 func (c *Client) LoadAreas(ctx context.Context, file []byte, options ...ReadOption) (*Areas, error) {
-	return callJSON[Areas](ctx, c, &request{method: http.MethodPost, path: "/v1/areas", query: query(options), contentType: "application/geo+json", body: file})
+	return callDated[Areas](ctx, c, &request{method: http.MethodPost, path: "/v1/areas", query: query(options), contentType: "application/geo+json", body: file})
 }
 
 // RemoveAreas returns those that are left.
 func (c *Client) RemoveAreas(ctx context.Context, names ...string) (*Areas, error) {
-	return post[Areas](ctx, c, "/v1/areas/remove", apitypes.AreaNames{Names: names})
+	return change[Areas](ctx, c, "/v1/areas/remove", apitypes.AreaNames{Names: names})
 }
 
 // Totals counts things. It takes the parameters kind, area, sum, where and by.

@@ -173,6 +173,7 @@ type request struct {
 	query        url.Values
 	contentType  string
 	body         []byte
+	made         string // its answer.MadeHeader, if any
 	route        *store // to try before the favourite; may be nil
 	streamed     bool   // the caller reads the answer as it comes
 	once         bool   // a round in which the stores say that they are unavailable is the last
@@ -202,6 +203,9 @@ func (c *Client) send(ctx context.Context, s *store, r *request) (reply, error) 
 	req := (&http.Request{Method: r.method, URL: &target, Host: target.Host, Header: header}).WithContext(ctx)
 	if r.streamed {
 		header["Accept-Encoding"] = []string{"gzip"}
+	}
+	if r.made != "" {
+		header.Set(answer.MadeHeader, r.made)
 	}
 	if r.body != nil {
 		header["Content-Type"] = []string{r.contentType}

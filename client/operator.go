@@ -178,7 +178,7 @@ type Codes = apitypes.Codes
 // Each code voids the older ones of its name.
 func (c *Client) Codes(ctx context.Context, all []Enrolment) (results []Code, err error) {
 	for some := range slices.Chunk(all, MaxEnrolments) {
-		list, err := post[Codes](ctx, c, "/v1/codes", Enrolments{Sources: some, Request: rand.Text()})
+		list, err := change[Codes](ctx, c, "/v1/codes", Enrolments{Sources: some, Request: rand.Text()})
 		if err != nil {
 			return results, err
 		}

@@ -44,7 +44,7 @@ func (c *Client) Queue(ctx context.Context, options ...ReadOption) (*Queue, erro
 
 // Assign takes entries of the queue, or puts them off. It needs an officer's or operator's token.
 func (c *Client) Assign(ctx context.Context, a Assign) (*Assigned, error) {
-	return post[Assigned](ctx, c, "/v1/queue", a)
+	return change[Assigned](ctx, c, "/v1/queue", a)
 }
 
 // RuleBulk returns a result for each entry, which may have an Error of its own. It needs an officer's token.

@@ -20,7 +20,7 @@ type (
 
 // Same saves a statement for the caller's network. It is harmless to repeat.
 func (c *Client) Same(ctx context.Context, s Statement) (*Stated, error) {
-	return post[Stated](ctx, c, "/v1/same", s)
+	return change[Stated](ctx, c, "/v1/same", s)
 }
 
 // Pairs returns a page of the pairs of ids of which some network has spoken.

@@ -41,13 +41,19 @@ func NewSecret() string {
 // SetWebhook adds a webhook, in place of any with its name.
 func (c *Client) SetWebhook(ctx context.Context, w Webhook) error {
 	w.Nonce = cmp.Or(w.Nonce, rand.Text())
-	_, err := post[WebhookName](ctx, c, "/v1/webhooks", w)
+	_, err := change[WebhookName](ctx, c, "/v1/webhooks", w)
 	return err
 }
 
 // RemoveWebhook ends the webhook with this name, if there is one.
 func (c *Client) RemoveWebhook(ctx context.Context, name string) error {
-	_, err := post[WebhookName](ctx, c, "/v1/webhooks/remove", WebhookName{Name: name, Nonce: rand.Text()})
+	_, err := change[WebhookName](ctx, c, "/v1/webhooks/remove", WebhookName{Name: name, Nonce: rand.Text()})
+	return err
+}
+
+// ConfirmWebhook says that a webhook from before a loss is still wanted, as it is.
+func (c *Client) ConfirmWebhook(ctx context.Context, name string) error {
+	_, err := change[WebhookName](ctx, c, "/v1/webhooks/confirm", WebhookName{Name: name, Nonce: rand.Text()})
 	return err
 }
 

@@ -18,9 +18,10 @@ func init() {
 }
 
 type webhookCmd struct {
-	Add    webhookAddCmd    `cmd:"" help:"Add a webhook, in place of any with its name, and print its secret."`
-	List   webhookListCmd   `cmd:"" help:"List the webhooks, and how sending is going."`
-	Remove webhookRemoveCmd `cmd:"" help:"Remove a webhook."`
+	Add     webhookAddCmd     `cmd:"" help:"Add a webhook, in place of any with its name, and print its secret."`
+	List    webhookListCmd    `cmd:"" help:"List the webhooks, and how sending is going."`
+	Confirm webhookConfirmCmd `cmd:"" help:"Say that a webhook from before a loss of data is still wanted."`
+	Remove  webhookRemoveCmd  `cmd:"" help:"Remove a webhook."`
 }
 
 type webhookAddCmd struct {
@@ -75,7 +76,7 @@ func (c *webhookListCmd) Run(ctx context.Context) error {
 	t := terminal.NewTable(os.Stdout)
 	t.Row("NAME", "URL", "ON", "EVERY", "HOME-ONLY", "SENT", "TROUBLE")
 	for _, h := range all.Webhooks {
-		sent, trouble := uint64(0), ""
+		sent, trouble := uint64(0), marked(h.Unconfirmed, "It is from before a loss: confirm or remove it. ")
 		for _, s := range h.Senders {
 			if sent = max(sent, s.Sent); s.Error != "" {
 				trouble += s.Store + ": " + s.Error + ". "
@@ -93,6 +94,19 @@ func webhooksOf(ctx context.Context, r *remote) (*client.Client, *client.Webhook
 	}
 	all, err := operator.Webhooks(ctx)
 	return operator, all, err
+}
+
+type webhookConfirmCmd struct {
+	Name string `arg:""`
+	remote
+}
+
+func (c *webhookConfirmCmd) Run(ctx context.Context) error {
+	operator, err := c.connect()
+	if err != nil {
+		return err
+	}
+	return operator.ConfirmWebhook(ctx, c.Name)
 }
 
 type webhookRemoveCmd struct {

@@ -31,6 +31,43 @@ type SharingWord struct {
 	Since   watermark.Point `cbor:",omitzero"`  // from when all its stores have obeyed those
 
 	CaughtUp []sharing.Grant `cbor:",omitempty"` // to its network
+	After    []string        `cbor:",omitempty"` // the StatedLosses that came before it had
+
+	Lost   string   `cbor:",omitempty"` // the mark of a loss, which may have taken what its network had caught up with
+	Former []string `cbor:",omitempty"` // the members that had left by then, with which it cannot catch up again
+}
+
+// EndLosses returns the documents that end every open loss and suspicion, or nothing if there is none.
+// The first tells every member that home must catch up again, by whatever rules it has or gets back.
+func (s *State) EndLosses(id *trust.Identity, how string) []Document {
+	ends := s.losses.EndLosses(id, how)
+	if ends == nil {
+		return nil
+	}
+	former := slices.DeleteFunc(slices.Clone(s.Others()), func(network string) bool { return !s.HasLeft(network) })
+	return append([]Document{SharingWord{Lost: s.LossMark(), Former: former}.Sign(id)}, ends...)
+}
+
+// StatedLosses returns the marks of the losses that home has stated.
+func (s *State) StatedLosses() (marks []string) {
+	for _, word := range lossesAmong(s.sharingWords()[s.Home()]) {
+		marks = append(marks, word.Lost)
+	}
+	return marks
+}
+
+func (s *State) sharingWords() map[string][]SharingWord {
+	byNetwork := map[string][]SharingWord{}
+	for _, st := range s.Statements(sharingStatement) {
+		if word := (SharingWord{}); wire.Unmarshal(st.Body, &word) == nil {
+			byNetwork[st.Network] = append(byNetwork[st.Network], word)
+		}
+	}
+	return byNetwork
+}
+
+func lossesAmong(words []SharingWord) []SharingWord {
+	return slices.DeleteFunc(slices.Clone(words), func(w SharingWord) bool { return w.Lost == "" })
 }
 
 // Sign returns the word as a shared statement.
@@ -59,16 +96,17 @@ func (s *builder) deriveSharing() {
 			signed.Rules[e.Anchor.Network] = append(signed.Rules[e.Anchor.Network], &e.body.(*shareRule).Rule)
 		}
 	}
-	for _, st := range s.Statements(sharingStatement) {
-		if word := (SharingWord{}); wire.Unmarshal(st.Body, &word) == nil {
-			word.addTo(&signed, st.Network)
+	for network, words := range s.sharingWords() {
+		losses := lossesAmong(words)
+		for _, word := range words {
+			word.addTo(&signed, network, losses)
 		}
 	}
 	s.sharing = sharing.New(signed)
 }
 
 // addTo takes only what a network may say of itself.
-func (w SharingWord) addTo(signed *sharing.Signed, network string) {
+func (w SharingWord) addTo(signed *sharing.Signed, network string, losses []SharingWord) {
 	writer := sharing.Writer{Network: network, Life: w.Life}
 	if rival, stated := signed.Divisions[writer]; stated && !slices.Equal(rival, w.Apart) {
 		w.Apart = nil // so its logs may hold anything
@@ -80,7 +118,12 @@ func (w SharingWord) addTo(signed *sharing.Signed, network string) {
 		}
 	}
 	for _, g := range w.CaughtUp {
-		if g.Reader == network {
+		mayHaveTaken := func(loss SharingWord) bool {
+			return !slices.Contains(w.After, loss.Lost) && !slices.Contains(loss.Former, g.Origin)
+		}
+		if g.Reader == network && slices.ContainsFunc(losses, mayHaveTaken) {
+			signed.Outdated = append(signed.Outdated, g)
+		} else if g.Reader == network {
 			signed.CaughtUp[g] = true
 		}
 	}

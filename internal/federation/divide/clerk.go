@@ -126,6 +126,7 @@ func (c *Clerk) signOwed(ctx context.Context) error {
 	if len(word.Granted)+len(word.CaughtUp) == 0 && rules.Aware(home) {
 		return untaken
 	}
+	word.After = state.StatedLosses()
 	return say(word)
 }
 

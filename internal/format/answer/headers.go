@@ -11,3 +11,6 @@ const SlowHeader = "Entente-Slow"
 
 // StaleHeader marks what a store that reaches no majority says of itself or of its documents.
 const StaleHeader = "Entente-Stale"
+
+// MadeHeader says when a request that replaces some state was first made, on the network's timeline.
+const MadeHeader = "Entente-Made-At"

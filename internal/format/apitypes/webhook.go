@@ -38,6 +38,7 @@ type WebhookState struct {
 	On           string          `json:"on"`
 	Kind         string          `json:"kind,omitempty"`
 	Area         string          `json:"area,omitempty"`
+	Unconfirmed  bool            `json:"unconfirmed,omitempty" doc:"It is from before a loss of data, and gets nothing home-only or restricted until it is confirmed."`
 	Senders      []WebhookSender `json:"senders" doc:"The stores that may send. The first in good health does."`
 }
 

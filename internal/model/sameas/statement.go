@@ -48,6 +48,7 @@ type Statement struct {
 	Network    string
 	Says       Say
 	Generation uint32
+	Made       int64 // in Unix milliseconds of its network's timeline. It decides nothing here.
 }
 
 // Next returns the generation that replaces a statement.
@@ -127,6 +128,9 @@ func Add(statements []Statement, policy *verdict.Policy, thing, attribute string
 		if s.Says, s.Generation = parse(c.Value); s.Says == 0 || c.Lineage != verdict.FirstHand || c.Marks != 0 && !c.Marks.IsClaim() {
 			continue
 		}
+		if s.Made = c.Reading / 1000; c.Reading == record.NoReading {
+			s.Made = c.Stamp.Era.LabelMS(c.Stamp.Latest - 1)
+		}
 		if class, counts := policy.Counts(c.Teller); !counts || !anyone || int(class) < least {
 			if s.Says = Lapsed; !everEmpowered(policy, record.KindOf(thing), c.Teller) {
 				continue
@@ -141,7 +145,7 @@ func (s Statement) addTo(statements []Statement) []Statement {
 	for i := len(statements) - 1; i >= 0 && statements[i].Other == s.Other; i-- {
 		if held := &statements[i]; held.Network == s.Network {
 			if held.Generation == s.Generation {
-				held.Says |= s.Says
+				held.Says, held.Made = held.Says|s.Says, max(held.Made, s.Made)
 			} else if held.Generation < s.Generation {
 				*held = s
 			}

@@ -70,7 +70,7 @@ func newWorld(f flaw, old bool) *world {
 	for _, name := range networks {
 		n := &network{
 			name: name, old: old && name == "ostia", points: map[string]int{}, listings: map[string]listing{}, seen: map[report]bool{},
-			signed: Signed{map[string][]*Rule{}, map[Writer]Division{}, map[string]bool{}, map[Grant]watermark.Point{}, map[Grant]bool{}},
+			signed: Signed{map[string][]*Rule{}, map[Writer]Division{}, map[string]bool{}, map[Grant]watermark.Point{}, map[Grant]bool{}, nil},
 		}
 		w.nets = append(w.nets, n)
 		w.restart(n, 0, true)

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"maps"
 	"slices"
 
 	"example.org/entente/internal/model/watermark"
@@ -107,7 +108,7 @@ func (m Marks) Of(thing string) Mark {
 	if len(m) == 0 {
 		return Mark{}
 	}
-	return m[KindOf(thing)]
+	return m[anyCase(KindOf(thing))]
 }
 
 // Marks returns those of a network. It guards what it restricts, and what another restricts and may ever have entrusted to it.
@@ -120,7 +121,8 @@ func (r *Rules) Marks(home string) Marks {
 		partial := r.Partial(origin, home)
 		for kind, s := range settings {
 			_, lacks := slices.BinarySearch(partial, kind)
-			marks[kind] = Mark{true, marks[kind].Partial || lacks, marks[kind].Guarded || !s.all && r.setting(home, kind).ever}
+			key := anyCase(kind)
+			marks[key] = Mark{true, marks[key].Partial || lacks, marks[key].Guarded || !s.all && r.setting(home, kind).ever}
 		}
 	}
 	return marks
@@ -134,7 +136,13 @@ func (r *Rules) Digest() [16]byte {
 			words = append(words, fmt.Sprintf("%q %q %q %q %t %q", network, e.Kind, e.Nonce, e.Replaces, e.All, e.With))
 		}
 	}
-	for g := range r.signed.CaughtUp {
+	// Once the reader has caught up again, the digest is that of a release which knows of no losses.
+	for _, g := range r.signed.Outdated {
+		if slices.ContainsFunc(r.awaited(g.Origin, g.Reader), func(awaited Grant) bool { return awaited.Kind == g.Kind }) {
+			words = append(words, fmt.Sprintf("outdated %q %q %q", g.Origin, g.Reader, g.Kind))
+		}
+	}
+	for _, g := range slices.AppendSeq(slices.Clip(r.signed.Outdated), maps.Keys(r.signed.CaughtUp)) {
 		words = append(words, fmt.Sprintf("%q %q %q %x", g.Origin, g.Reader, g.Kind, g.Edits))
 	}
 	return digestOf(words)

@@ -66,6 +66,7 @@ type Signed struct {
 	Aware     map[string]bool           // the networks that have said that their release knows of rules
 	Since     map[Grant]watermark.Point // from when its origin has obeyed each
 	CaughtUp  map[Grant]bool            // the reader's import point has passed that time
+	Outdated  []Grant                   // it had, but the reader has lost data since
 }
 
 // A setting is what stands of one network's rules for one kind.
@@ -193,9 +194,8 @@ func (r *Rules) Secret(thing string, readers ...string) bool {
 	if r == nil {
 		return false
 	}
-	kind := KindOf(thing)
-	for origin := range r.restricted {
-		if slices.ContainsFunc(readers, func(reader string) bool { return r.Withholds(origin, kind, reader) }) {
+	for origin, kinds := range r.restricted {
+		if i := Among(kinds, thing); i >= 0 && slices.ContainsFunc(readers, func(reader string) bool { return r.Withholds(origin, kinds[i], reader) }) {
 			return true
 		}
 	}

@@ -74,6 +74,19 @@ func Progress(c net.Conn) (acked uint64, roundTrip time.Duration) {
 	return acked, roundTrip
 }
 
+// Quiet returns how long ago the kernel last received any data, whether or not that has been read.
+func Quiet(c net.Conn) (quiet time.Duration) {
+	if outer, wraps := c.(interface{ NetConn() net.Conn }); wraps {
+		return Quiet(outer.NetConn())
+	}
+	control(c, func(fd int) {
+		if info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			quiet = time.Duration(info.Last_data_recv) * time.Millisecond
+		}
+	})
+	return quiet
+}
+
 func control(c net.Conn, f func(fd int)) {
 	if tcp, ok := c.(*net.TCPConn); ok {
 		if raw, err := tcp.SyscallConn(); err == nil {

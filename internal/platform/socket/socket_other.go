@@ -23,3 +23,6 @@ func LimitSegment(context.Context, string, string, syscall.RawConn) error { retu
 
 // Progress knows nothing here.
 func Progress(net.Conn) (acked uint64, roundTrip time.Duration) { return 0, 0 }
+
+// Quiet knows nothing here.
+func Quiet(net.Conn) time.Duration { return 0 }

@@ -16,6 +16,7 @@ import (
 	"example.org/entente/internal/format/intake"
 	"example.org/entente/internal/platform/admission"
 	"example.org/entente/internal/platform/rpc"
+	"example.org/entente/internal/service/ordering"
 	"example.org/entente/internal/service/query"
 )
 
@@ -81,7 +82,7 @@ func (s *Server) problemOf(err error) *Problem {
 		return problem(http.StatusBadRequest, "%v", err)
 	case errors.Is(err, query.ErrStartAgain):
 		return problem(http.StatusGone, "%v", err)
-	case errors.Is(err, query.ErrNeedsHistory), errors.Is(err, query.ErrWhoseFile):
+	case errors.Is(err, query.ErrNeedsHistory), errors.Is(err, query.ErrWhoseFile), errors.Is(err, ordering.ErrOvertaken):
 		return problem(http.StatusConflict, "%v", err)
 	case errors.Is(err, query.ErrNotFound):
 		return problem(http.StatusNotFound, "%v", err)

@@ -153,6 +153,11 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	start := time.Now()
 	x, r := s.connections.exchange(w, r)
 	defer x.end()
+	r, err := withOrigin(r)
+	if err != nil {
+		s.WriteError(x, err)
+		return
+	}
 	s.Mux.ServeHTTP(x, r)
 	s.meters.answered(r.Pattern, start)
 }

@@ -16,6 +16,10 @@ func (s *Server) routeWebhooks() {
 		func(ctx context.Context, in *body[apitypes.Webhook]) (apitypes.WebhookName, error) {
 			return apitypes.WebhookName{Name: in.Body.Name}, s.Webhooks.Set(ctx, in.Body)
 		})
+	route(s, "POST /v1/webhooks/confirm", Operators, "Say that a webhook from before a loss is still wanted",
+		func(ctx context.Context, in *body[apitypes.WebhookName]) (apitypes.WebhookName, error) {
+			return in.Body, s.Webhooks.Confirm(ctx, in.Body)
+		})
 	route(s, "POST /v1/webhooks/remove", Operators, "Remove a webhook",
 		func(ctx context.Context, in *body[apitypes.WebhookName]) (apitypes.WebhookName, error) {
 			return in.Body, s.Webhooks.Remove(ctx, in.Body)

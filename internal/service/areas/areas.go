@@ -21,6 +21,7 @@ import (
 	"example.org/entente/internal/model/geometry"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/rpc"
+	"example.org/entente/internal/service/ordering"
 	"example.org/entente/internal/service/registers"
 	"example.org/entente/internal/storage/picture"
 	"example.org/entente/internal/store"
@@ -94,11 +95,15 @@ func (s *Service) List(ctx context.Context, stale bool) ([]answer.Area, error) {
 
 // Load adds areas, each in place of any whose name is spelt alike. With replace, it removes all others.
 func (s *Service) Load(ctx context.Context, loaded []areafile.Area, replace bool) error {
+	change, err := ordering.Begin(ctx, s.boundaries.store)
+	if err != nil {
+		return err
+	}
 	c, err := s.read(ctx, false)
 	if err != nil {
 		return err
 	}
-	var entries []registers.Entry
+	values, set := map[string][]byte{}, c.Set
 	var records []record.Record
 	others, count, vertices := maps.Clone(c.areas), len(loaded), 0
 	for _, a := range loaded {
@@ -107,18 +112,21 @@ func (s *Service) Load(ctx context.Context, loaded []areafile.Area, replace bool
 		if c.areas[key].Digest != digest {
 			records = append(records, pieces...)
 		}
-		entries, vertices = append(entries, c.Set(key, wire.MustMarshal(area{a.Area, digest}))), vertices+a.Vertices
+		values[key], vertices = wire.MustMarshal(area{a.Area, digest}), vertices+a.Vertices
 		delete(others, key)
 	}
-	for key, a := range others {
-		if replace {
-			entries = append(entries, c.Remove(key))
-		} else {
-			count, vertices = count+1, vertices+a.Vertices
-		}
+	if replace {
+		others, set = nil, c.Replace
+	}
+	for _, a := range others {
+		count, vertices = count+1, vertices+a.Vertices
 	}
 	if err := areafile.CheckSize(count, vertices); err != nil {
 		return fmt.Errorf("%w: with those that it has, %w", rpc.ErrRefused, err)
+	}
+	entries, err := set(ctx, change, values)
+	if err != nil {
+		return err
 	}
 	if err := cmp.Or(s.boundaries.store.Save(ctx, records)...); err != nil {
 		return err
@@ -128,19 +136,30 @@ func (s *Service) Load(ctx context.Context, loaded []areafile.Area, replace bool
 
 // Remove ends the areas of some names. It returns those that no area has.
 func (s *Service) Remove(ctx context.Context, names []string) (unknown []string, _ error) {
+	const longestKey = 4096 // more than any area's name folds to
+	change, err := ordering.Begin(ctx, s.boundaries.store)
+	if err != nil {
+		return nil, err
+	}
 	c, err := s.read(ctx, false)
 	if err != nil {
 		return nil, err
 	}
-	entries := map[string]registers.Entry{}
+	removed := map[string][]byte{}
 	for _, name := range names {
-		if key := record.Fold(name); c.areas[key].Digest == "" {
+		key := record.Fold(name)
+		if c.areas[key].Digest == "" {
 			unknown = append(unknown, name)
-		} else {
-			entries[key] = c.Remove(key)
+		}
+		if len(key) <= longestKey {
+			removed[key] = nil
 		}
 	}
-	return unknown, s.table.Write(ctx, slices.Collect(maps.Values(entries)))
+	entries, err := c.Set(ctx, change, removed)
+	if err != nil {
+		return nil, err
+	}
+	return unknown, s.table.Write(ctx, entries)
 }
 
 // A Selection is some areas. The Atlas has their regions in the order of their Names.

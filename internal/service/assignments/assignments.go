@@ -24,6 +24,7 @@ import (
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/timeline"
 	"example.org/entente/internal/platform/rpc"
+	"example.org/entente/internal/service/ordering"
 	"example.org/entente/internal/service/registers"
 	"example.org/entente/internal/store"
 )
@@ -55,7 +56,10 @@ type Assignment struct {
 	Until  int64 // in milliseconds of that era
 }
 
-func (a *Assignment) key() string { return fmt.Sprintf("%016x%s", uint64(a.Fact), a.By) }
+func (a *Assignment) key() string { return a.Fact.key() + a.By }
+
+// key is that of a register which never has a value. Its version is that of the fact's last release.
+func (f Fact) key() string { return fmt.Sprintf("%016x", uint64(f)) }
 
 // Shown returns the assignment as the API gives it.
 func (a *Assignment) Shown() *answer.Assignment {
@@ -111,8 +115,9 @@ func (s *Service) read(ctx context.Context, stale bool) (*decoded, error) {
 func (s *Service) at(d *decoded, now timeline.Reading) board {
 	b, order := board{Contents: d.Contents, live: make(map[Fact][]*Assignment, len(d.all))}, s.store.Keeper.Order()
 	era := func(e record.Era) timeline.EraKey { return timeline.EraKey{Network: s.store.Identity.Network, Era: e} }
+	sinceLoss := ordering.SinceLoss(s.store.Board.State()) // what ended an earlier one may be lost
 	for _, a := range d.all {
-		if end, related := order.Floor(era(a.Era), a.Until, era(now.Era)); related && now.Latest < end {
+		if end, related := order.Floor(era(a.Era), a.Until, era(now.Era)); related && now.Latest < end && d.Last(a.key()) >= sinceLoss {
 			b.live[a.Fact] = append(b.live[a.Fact], a)
 		} else {
 			b.lapsed = append(b.lapsed, a)
@@ -157,6 +162,10 @@ func (s *Service) Assign(ctx context.Context, by string, req apitypes.Assign) (o
 	if err != nil {
 		return out, err
 	}
+	change, err := ordering.Begin(ctx, s.store)
+	if err != nil {
+		return out, err
+	}
 	now, err := s.store.Keeper.Now(ctx)
 	if err != nil {
 		return out, err
@@ -165,12 +174,8 @@ func (s *Service) Assign(ctx context.Context, by string, req apitypes.Assign) (o
 	if err != nil {
 		return out, err
 	}
-	b, changes := s.at(d, now), map[string]registers.Entry{}
-	for _, a := range b.lapsed {
-		if a.Era <= now.Era { // or else it is this request that is late
-			changes[a.key()] = b.Remove(a.key())
-		}
-	}
+	b, changes := s.at(d, now), map[string][]byte{}
+	var released ordering.Version
 	out.TakenBy = make([]string, len(wanted))
 	for i, a := range wanted {
 		if rival := b.rival(a.Fact, by); rival != "" && !req.Force {
@@ -178,16 +183,28 @@ func (s *Service) Assign(ctx context.Context, by string, req apitypes.Assign) (o
 			continue
 		}
 		for _, old := range b.live[a.Fact] {
-			changes[old.key()] = b.Remove(old.key())
+			changes[old.key()] = nil
 		}
+		released = max(released, b.Last(a.Fact.key()))
 		if a.Era, a.Until = now.Era, now.Latest+1000*cmp.Or(req.Seconds, 3600); req.Action != apitypes.ActionRelease {
-			changes[a.key()], b.live[a.Fact] = b.Set(a.key(), wire.MustMarshal(a)), nil
+			changes[a.key()], b.live[a.Fact] = wire.MustMarshal(a), nil
+		} else {
+			changes[a.key()], changes[a.Fact.key()] = nil, nil
 		}
 	}
 	if len(b.live) > maxHeld && req.Action != apitypes.ActionRelease {
 		return out, fmt.Errorf("%w: entries: a network may have %d taken or put off at once", rpc.ErrRefused, maxHeld)
 	}
-	if err := s.table.Write(ctx, slices.Collect(maps.Values(changes))); err != nil || req.Action != apitypes.ActionTake {
+	entries, err := b.Set(ctx, change, changes)
+	if err = cmp.Or(change.MayReplace(ctx, released), err); err != nil {
+		return out, err
+	}
+	for _, a := range b.lapsed {
+		if _, changed := changes[a.key()]; !changed && a.Era <= now.Era { // or else it is this request that is late
+			entries = append(entries, b.Expire(a.key()))
+		}
+	}
+	if err := s.table.Write(ctx, entries); err != nil || req.Action != apitypes.ActionTake {
 		return out, err
 	}
 	return out, s.giveWay(ctx, now, wanted, out.TakenBy)
@@ -202,7 +219,7 @@ func (s *Service) giveWay(ctx context.Context, now timeline.Reading, made []*Ass
 	b, lost := s.at(d, now), []registers.Entry{}
 	for i, a := range made {
 		if rival := b.rival(a.Fact, a.By); rival != "" && takenBy[i] == "" {
-			takenBy[i], lost = rival, append(lost, b.Remove(a.key()))
+			takenBy[i], lost = rival, append(lost, b.Expire(a.key()))
 		}
 	}
 	return s.table.Write(ctx, lost)

@@ -15,6 +15,7 @@ import (
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/timeline"
 	"example.org/entente/internal/platform/trust"
+	"example.org/entente/internal/service/ordering"
 	"example.org/entente/internal/store"
 )
 
@@ -33,6 +34,8 @@ var ErrNoCode = errors.New("code: was not issued by this network; check for a ty
 
 // ErrExpired means that a code was not redeemed in time.
 var ErrExpired = errors.New("code: has expired; ask for a new one")
+
+var errBeforeLoss = fmt.Errorf("%w, since the network has lost data and cannot tell whether this one was used", ErrExpired)
 
 // newCode returns 80 random bits as four groups of four letters and digits.
 func newCode() string {
@@ -55,6 +58,9 @@ type issue struct {
 	// Era and MS are the latest that it can have been issued. Earlier releases gave no time.
 	Era record.Era `json:"era,omitempty"`
 	MS  int64      `json:"ms,omitempty"`
+	// Nor did they give these.
+	Version ordering.Version `json:"version,omitempty"`
+	Loss    string           `json:"loss,omitempty"` // the last before it
 }
 
 func issuesOf(entries []entry) (issues []issue) {
@@ -67,14 +73,25 @@ func issuesOf(entries []entry) (issues []issue) {
 	return issues
 }
 
-// editFor returns the edit of a request. One that comes again keeps its place among the others, however late it is.
-func editFor(nonce string, issues []issue) mvregister.Edit {
-	if i := slices.IndexFunc(issues, func(i issue) bool { return i.Nonce == nonce }); i >= 0 {
-		return issues[i].Edit
+// present returns the issues that stand, less those of a request that was made before another, and unaware of it.
+func present(issues []issue) []issue {
+	standing := mvregister.Standing(issues)
+	return slices.DeleteFunc(slices.Clone(standing), func(i issue) bool {
+		return slices.ContainsFunc(standing, func(later issue) bool { return later.Nonce != i.Nonce && later.Version > i.Version })
+	})
+}
+
+// nextIssue returns the place of a request among a name's issues, and the highest version that it replaces. One that comes again keeps its place, however late it is.
+func nextIssue(change *ordering.Change, nonce string, issues []issue) (next issue, replaced ordering.Version) {
+	for _, i := range issues {
+		if i.Nonce == nonce {
+			return issue{Edit: i.Edit, Version: i.Version}, 0
+		}
+		replaced = max(replaced, i.Version)
 	}
-	edit := mvregister.Replace(mvregister.Standing(issues))
-	edit.Nonce = nonce
-	return edit
+	next = issue{Edit: mvregister.Replace(mvregister.Standing(issues)), Version: change.Above(replaced)}
+	next.Nonce = nonce
+	return next, replaced
 }
 
 // Issue returns a new one-time code for each enrolment, and voids its name's older
@@ -84,6 +101,10 @@ func (r *Roster) Issue(ctx context.Context, all []trust.Claims, request string) 
 	codes, things := make([]string, len(all)), make([]string, len(all))
 	for i, c := range all {
 		codes[i], things[i] = newCode(), sourcePrefix+c.Name
+	}
+	change, err := ordering.Begin(ctx, r.store)
+	if err != nil {
+		return nil, fmt.Errorf("issue codes: %w", err)
 	}
 	held, err := r.read(ctx, things...)
 	if err != nil {
@@ -98,10 +119,17 @@ func (r *Roster) Issue(ctx context.Context, all []trust.Claims, request string) 
 		nonce = digest(request)[:len(nonce)]
 	}
 	var entries []entry
+	var last ordering.Version
+	loss := ordering.LastLoss(r.store.Board.State())
 	for i, c := range all {
-		next := issue{editFor(nonce, issuesOf(held[things[i]])), codeThing(codes[i]), now.Era, now.Latest}
+		next, replaced := nextIssue(change, nonce, issuesOf(held[things[i]]))
+		next.Code, next.Era, next.MS, next.Loss = codeThing(codes[i]), now.Era, now.Latest, loss
+		last = max(last, replaced)
 		value, _ := json.Marshal(next) // it holds only text
 		entries = append(entries, entry{key: key{next.Code, standingAttribute}, Value: standingOf(c)}, entry{key: key{things[i], issueAttribute}, Value: string(value)})
+	}
+	if err := change.MayReplace(ctx, last); err != nil {
+		return nil, err
 	}
 	if err := r.write(ctx, entries); err != nil {
 		return nil, fmt.Errorf("issue codes: %w", err)
@@ -118,7 +146,7 @@ func (r *Roster) currentIssue(ctx context.Context, c trust.Claims, code string) 
 		return issue{}, false, err
 	}
 	issues := issuesOf(entries)
-	for _, i := range mvregister.Standing(issues) {
+	for _, i := range present(issues) {
 		if i.Code == code {
 			return i, true, err
 		}
@@ -127,7 +155,11 @@ func (r *Roster) currentIssue(ctx context.Context, c trust.Claims, code string) 
 }
 
 // unlessExpired counts only the time that is proven to have passed, and so none while every store was off.
+// A loss ends every code, since it may have taken the record of its use or its cancelling.
 func (r *Roster) unlessExpired(ctx context.Context, i issue) error {
+	if i.Loss != ordering.LastLoss(r.store.Board.State()) {
+		return errBeforeLoss
+	}
 	if i.Era == 0 {
 		return nil
 	}

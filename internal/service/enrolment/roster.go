@@ -16,7 +16,6 @@ import (
 	"slices"
 	"strings"
 
-	"example.org/entente/internal/model/mvregister"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/trust"
 	"example.org/entente/internal/store"
@@ -98,7 +97,7 @@ func enrolmentOf(entries []entry) (e Enrolment, _ bool) {
 		e.Name, e.Standings = claimsOf(value).Name, append(e.Standings, claimsOf(value))
 	}
 	e.Reports = slices.ContainsFunc(entries, func(e entry) bool { return e.Attribute == standingAttribute && claimsOf(e.Value).Reports() })
-	for _, i := range mvregister.Standing(issuesOf(entries)) {
+	for _, i := range present(issuesOf(entries)) {
 		e.Codes = append(e.Codes, i.Code)
 	}
 	return e, len(e.Standings) > 0

@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/sameas"
+	"example.org/entente/internal/service/ordering"
 	"example.org/entente/internal/storage/picture"
 )
 
@@ -28,8 +30,12 @@ type Outcome struct {
 	Err        error               // it may be saved under one id only, which opens nothing
 }
 
-// Say saves a statement under both ids of each pair, unless the network's word is that already. So it is harmless to repeat.
+// Say saves a statement under both ids of each pair, unless that is needless. It is harmless to repeat.
 func (s *Service) Say(ctx context.Context, say Saying) ([]Outcome, error) {
+	change, err := ordering.Begin(ctx, s.store)
+	if err != nil {
+		return nil, err
+	}
 	var ids []string
 	for _, pair := range say.Pairs {
 		ids = append(ids, pair[:]...)
@@ -44,8 +50,11 @@ func (s *Service) Say(ctx context.Context, say Saying) ([]Outcome, error) {
 	}
 	var records []record.Record
 	var pairOf []int
+	var replaced int64
 	for i, pair := range say.Pairs {
-		for _, r := range statementsOn(before.Members, pair, say.Word, stamped.Teller.Network) {
+		statements, made := statementsOn(change, before.Members, pair, say.Word, stamped.Teller.Network)
+		replaced = max(replaced, made)
+		for _, r := range statements {
 			r.Teller, r.Stamp = stamped.Teller, stamped.Stamp
 			records, pairOf = append(records, r), append(pairOf, i)
 		}
@@ -66,6 +75,9 @@ func (s *Service) Say(ctx context.Context, say Saying) ([]Outcome, error) {
 		}
 	}
 	if !say.DryRun {
+		if err := change.MayReplace(ctx, change.At(time.UnixMilli(replaced))); err != nil {
+			return nil, err
+		}
 		for n, err := range s.store.Save(ctx, records) {
 			outcomes[pairOf[n]].Err = cmp.Or(outcomes[pairOf[n]].Err, err)
 		}
@@ -73,13 +85,26 @@ func (s *Service) Say(ctx context.Context, say Saying) ([]Outcome, error) {
 	return outcomes, nil
 }
 
-// statementsOn returns the records that make a word a network's on a pair.
-func statementsOn(members *picture.Members, pair [2]string, word, network string) []record.Record {
+// statementsOn returns the records that make a word a network's on a pair. If they replace
+// another word that was said since the last loss, it also returns when that was Made.
+func statementsOn(change *ordering.Change, members *picture.Members, pair [2]string, word, network string) (records []record.Record, replaced int64) {
 	says, _ := sameas.ParseSay(word)
 	a, b := members.Node(pair[0]).Of(pair[1], network), members.Node(pair[1]).Of(pair[0], network)
-	if cmp.Or(a.Says, sameas.Undo) == says && cmp.Or(b.Says, sameas.Undo) == says {
-		return nil
+	sinceLoss, own := change.Generations()
+	generation, made := max(a.Next(), b.Next()), max(a.Made, b.Made)
+	if stands := a.Says == says && b.Says == says; !stands && generation > sinceLoss {
+		replaced = made
+	} else if stands && min(a.Generation, b.Generation) >= sinceLoss && (says == sameas.Same || made >= change.Date.UnixMilli()) {
+		return nil, 0 // any later parting is saved, since it must also outrank a link that is on its way
 	}
-	generation := max(a.Next(), b.Next())
-	return []record.Record{sameas.Record(pair[0], pair[1], word, generation), sameas.Record(pair[1], pair[0], word, generation)}
+	date := int64(record.NoReading)
+	if says != sameas.Same || generation > 1 || sinceLoss > 0 { // first links come by the million, and are kept small
+		generation, date = max(generation, own), change.Date.UnixMicro()
+	}
+	for end, id := range pair {
+		r := sameas.Record(id, pair[1-end], word, generation)
+		r.ObservedAt = date
+		records = append(records, r)
+	}
+	return records, replaced
 }

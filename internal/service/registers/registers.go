@@ -2,9 +2,7 @@
 // so that it is replicated, backed up, and never sent to a partner.
 //
 // A writer reads the table, and saves one record for each key that it changes. The record with the highest
-// version stands, and of equal versions the greater value, so the order of arrival makes no difference. A value gets a version
-// above all that its writer saw, and a removal one just above the value that it saw. So a write
-// replaces all that were saved before it began, and one that comes late undoes no removal of itself.
+// version stands, and of equal versions the greater value, so the order of arrival makes no difference. Package ordering gives the versions.
 package registers
 
 import (
@@ -21,48 +19,87 @@ import (
 	"example.org/entente/internal/base/wire"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/service/ordering"
 	"example.org/entente/internal/store"
 )
 
 // attribute carries the version of the records' format.
 const attribute = "register 1"
 
+// everything is the key whose removal ends all entries of lower versions.
+const everything = "\x00everything"
+
+// recent is how far below the highest version a removal is still listed, which is ten minutes.
+const recent ordering.Version = 600_000
+
 // An Entry is one version of a key's value. One with no value is a removal.
 type Entry struct {
 	_       struct{} `cbor:",toarray"`
 	Key     string
-	Version uint64
+	Version ordering.Version
 	Value   []byte
 }
 
 // Contents are a table as one read found it. They are shared, and must not be changed.
 type Contents struct {
-	Entries map[string]Entry // without removals
-	Highest uint64           // of all versions
-	Digest  uint64           // of all that stands
+	Entries map[string]Entry            // without removals
+	Removed map[string]ordering.Version // the recent removals
+	Earlier ordering.Version            // the highest of the other removals
+	Highest ordering.Version            // of all versions
+	Digest  uint64                      // of all that stands
 }
 
 // ShowsHomeOnly implements store.Discreet.
 func (Contents) ShowsHomeOnly() bool { return false }
 
-// Set returns the entry that gives a key a value.
-func (c *Contents) Set(key string, value []byte) Entry {
-	return Entry{Key: key, Version: c.Highest + 1, Value: value}
+// Last returns a version that no change of a key is above.
+func (c *Contents) Last(key string) ordering.Version {
+	if e, held := c.Entries[key]; held {
+		return e.Version
+	}
+	return max(c.Removed[key], c.Removed[everything], c.Earlier)
 }
 
-// Remove returns the entry that ends a key's present value.
-func (c *Contents) Remove(key string) Entry {
+// Set returns the entries by which a change gives some keys their values. A nil value removes
+// its key, even one that has no value, since a restore may yet bring it one.
+func (c *Contents) Set(ctx context.Context, change *ordering.Change, values map[string][]byte) (entries []Entry, _ error) {
+	var last ordering.Version
+	for key, value := range values {
+		if key != everything {
+			entries, last = append(entries, Entry{Key: key, Version: change.Above(c.Last(key)), Value: value}), max(last, c.Last(key))
+		}
+	}
+	return entries, change.MayReplace(ctx, last)
+}
+
+// Replace is Set, but also removes every other key.
+func (c *Contents) Replace(ctx context.Context, change *ordering.Change, values map[string][]byte) (entries []Entry, _ error) {
+	version := change.Above(c.Highest)
+	for key, value := range values {
+		entries = append(entries, Entry{Key: key, Version: version, Value: value})
+	}
+	for key := range c.Entries {
+		if values[key] == nil { // for a store that has yet to be upgraded
+			entries = append(entries, Entry{Key: key, Version: version})
+		}
+	}
+	return append(entries, Entry{Key: everything, Version: version}), change.MayReplace(ctx, c.Highest)
+}
+
+// Expire returns the entry that ends a key's present value, and no later one.
+func (c *Contents) Expire(key string) Entry {
 	return Entry{Key: key, Version: c.Entries[key].Version + 1}
 }
 
 // A fold is the entries that stand among some records.
 type fold struct {
-	entries         map[string]Entry
-	highest, digest uint64
+	entries map[string]Entry
+	highest ordering.Version
+	digest  uint64
 }
 
 func (f *fold) add(e Entry) {
-	hash := func(e Entry) uint64 { return xxh3.HashSeed(e.Value, xxh3.HashStringSeed(e.Key, e.Version)) }
+	hash := func(e Entry) uint64 { return xxh3.HashSeed(e.Value, xxh3.HashStringSeed(e.Key, uint64(e.Version))) }
 	if old, held := f.entries[e.Key]; held {
 		if cmp.Or(cmp.Compare(e.Version, old.Version), bytes.Compare(e.Value, old.Value)) <= 0 {
 			return
@@ -75,10 +112,16 @@ func (f *fold) add(e Entry) {
 }
 
 func (f *fold) contents() Contents {
-	c := Contents{Entries: map[string]Entry{}, Highest: f.highest, Digest: f.digest}
+	c := Contents{Entries: map[string]Entry{}, Removed: map[string]ordering.Version{}, Highest: f.highest, Digest: f.digest}
 	for key, e := range f.entries {
-		if len(e.Value) > 0 {
+		switch {
+		case e.Version < f.entries[everything].Version:
+		case len(e.Value) > 0:
 			c.Entries[key] = e
+		case e.Version+recent > f.highest:
+			c.Removed[key] = e.Version
+		default:
+			c.Earlier = max(c.Earlier, e.Version)
 		}
 	}
 	return c
@@ -160,7 +203,7 @@ func (t *Table) catchUp(shard store.Shard) (unreadable error) {
 func (t *Table) Write(ctx context.Context, entries []Entry) error {
 	records := make([]record.Record, len(entries))
 	for i, e := range entries {
-		records[i] = Private(t.store, t.thing(), attribute, e.Version, wire.MustMarshal(e))
+		records[i] = Private(t.store, t.thing(), attribute, uint64(e.Version), wire.MustMarshal(e))
 	}
 	return cmp.Or(t.store.Save(ctx, records)...)
 }

@@ -16,6 +16,7 @@ import (
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/rpc"
 	"example.org/entente/internal/platform/trust"
+	"example.org/entente/internal/service/ordering"
 	"example.org/entente/internal/store"
 )
 
@@ -34,7 +35,13 @@ type edit struct {
 	Hook hook `json:"hook"`
 	mvregister.Edit
 	Made int64 `json:"made,omitempty"` // in Unix milliseconds, by its store's clock
+	// Earlier releases wrote neither of these.
+	Version ordering.Version `json:"version,omitempty"`
+	Loss    string           `json:"loss,omitempty"` // the last before it
 }
+
+// precedence puts first the one that holds, of edits that were made unaware of each other.
+func precedence(a, b edit) int { return cmp.Or(cmp.Compare(b.Version, a.Version), strictness(a, b)) }
 
 // strictness orders edits by what they let out, from the least: nothing, then
 // nothing home-only. Of equals the later comes first, so that a restore does not bring
@@ -55,9 +62,10 @@ func strictness(a, b edit) int {
 
 // A catalogue is the hooks in force, and the edits that they follow from, by name.
 type catalogue struct {
-	Hooks map[string]hook
-	Edits map[string][]edit
-	Next  uint64 // a number that no record has
+	Hooks  map[string]hook
+	Edits  map[string][]edit
+	Losses map[string]string // the last before the edit that holds
+	Next   uint64            // a number that no record has
 }
 
 func (c catalogue) sorted() []hook {
@@ -66,7 +74,7 @@ func (c catalogue) sorted() []hook {
 
 // catalogueOf gives the same for the same records, in any order.
 func catalogueOf(records []record.Record) (catalogue, error) {
-	c := catalogue{Hooks: map[string]hook{}, Edits: map[string][]edit{}}
+	c := catalogue{Hooks: map[string]hook{}, Edits: map[string][]edit{}, Losses: map[string]string{}}
 	highest := map[string]uint64{}
 	for _, r := range slices.SortedFunc(slices.Values(records), func(a, b record.Record) int { return cmp.Compare(b.Seq, a.Seq) }) {
 		var e edit
@@ -85,8 +93,8 @@ func catalogueOf(records []record.Record) (catalogue, error) {
 	}
 	for name, edits := range c.Edits {
 		if standing := mvregister.Standing(edits); len(standing) > 0 {
-			if h := slices.MinFunc(standing, strictness).Hook; h.URL != "" {
-				c.Hooks[name] = h
+			if e := slices.MinFunc(standing, precedence); e.Hook.URL != "" {
+				c.Hooks[name], c.Losses[name] = e.Hook, e.Loss
 			}
 		}
 	}
@@ -104,7 +112,19 @@ var hooksQuery = store.Query[struct{}, catalogue]{
 	},
 }
 
+// hooks returns the catalogue, in which no hook that awaits confirmation may name what stays at home.
 func (s *Service) hooks(ctx context.Context) (catalogue, error) {
+	c, err := s.stored(ctx)
+	for name, h := range c.Hooks {
+		if h.HomeOnly && s.unconfirmed(c, name) {
+			h.Account, h.HomeOnly = h.id(), false
+			c.Hooks[name] = h
+		}
+	}
+	return c, err
+}
+
+func (s *Service) stored(ctx context.Context) (catalogue, error) {
 	return askAbout(ctx, s.store, hooksQuery, hooksThing, struct{}{})
 }
 
@@ -122,28 +142,40 @@ func (s *Service) Set(ctx context.Context, w apitypes.Webhook) error {
 			return err
 		}
 	}
-	return s.change(ctx, h, w.Nonce)
+	return s.change(ctx, w.Name, w.Nonce, func(hook) (hook, error) { return h, nil })
 }
 
 // Remove ends the hook with this name. It is recorded even if there is none, so
 // that it also ends one that is on its way.
 func (s *Service) Remove(ctx context.Context, w apitypes.WebhookName) error {
-	return s.change(ctx, hook{Name: w.Name}, w.Nonce)
+	return s.change(ctx, w.Name, w.Nonce, func(hook) (hook, error) { return hook{Name: w.Name}, nil })
 }
 
-func (s *Service) change(ctx context.Context, h hook, nonce string) error {
-	if err := trust.CheckName(h.Name); err != nil {
+// change replaces the hook of a name with the one that next makes of it.
+func (s *Service) change(ctx context.Context, name, nonce string, next func(hook) (hook, error)) error {
+	if err := trust.CheckName(name); err != nil {
 		return fmt.Errorf("%w: name: %w", rpc.ErrRefused, err)
 	}
 	if len(nonce) > maxNonce {
 		return fmt.Errorf("%w: nonce: may have %d bytes", rpc.ErrRefused, maxNonce)
 	}
-	c, err := s.hooks(ctx)
+	change, err := ordering.Begin(ctx, s.store)
 	if err != nil {
 		return err
 	}
-	edits := c.Edits[h.Name]
-	e := edit{h, mvregister.Replace(mvregister.Standing(edits)), time.Now().UnixMilli()}
+	c, err := s.stored(ctx)
+	if err != nil {
+		return err
+	}
+	h, err := next(c.Hooks[name])
+	if err != nil {
+		return err
+	}
+	edits, last := c.Edits[name], ordering.Version(0)
+	for _, e := range edits {
+		last = max(last, e.Version)
+	}
+	e := edit{h, mvregister.Replace(mvregister.Standing(edits)), time.Now().UnixMilli(), change.Above(last), ordering.LastLoss(s.store.Board.State())}
 	e.Nonce = cmp.Or(nonce, e.Nonce)
 	if was := c.Hooks[h.Name]; h.URL != "" && was.URL == h.URL && was.On == h.On && was.Kind == h.Kind && was.Area == h.Area {
 		e.Hook.Account, e.Hook.Losses = was.id(), was.Losses
@@ -157,6 +189,8 @@ func (s *Service) change(ctx context.Context, h hook, nonce string) error {
 		e = edits[i] // saved again, since the first attempt may have reached no majority
 	} else if _, held := c.Hooks[h.Name]; !held && h.URL != "" && len(c.Hooks) >= MaxHooks {
 		return fmt.Errorf("%w: name: a network may have %d webhooks; remove one first", rpc.ErrRefused, MaxHooks)
+	} else if err := change.MayReplace(ctx, last); err != nil {
+		return err
 	}
 	return s.save(ctx, hooksThing, editAttribute, c.Next, wire.MustMarshal(e))
 }

@@ -17,7 +17,7 @@ func TestTheStrictestEditThatNoneReplacesHolds(t *testing.T) {
 		return record.Record{Attribute: attribute, Seq: number, Value: record.TextValue(string(wire.MustMarshal(v)))}
 	}
 	set := func(number uint64, h hook, nonce string, replaces ...string) record.Record {
-		return stored(editAttribute, number, edit{h, mvregister.Edit{Nonce: nonce, Replaces: replaces}, int64(number)})
+		return stored(editAttribute, number, edit{Hook: h, Edit: mvregister.Edit{Nonce: nonce, Replaces: replaces}, Made: int64(number)})
 	}
 	type all = []record.Record
 	old := all{stored(numberedAttribute, 0, removed), stored(numberedAttribute, 1, closed)}

@@ -78,6 +78,7 @@ func (s *Service) statuses(key func(hook) string) map[string]apitypes.WebhookSen
 func (s *Service) Run(ctx context.Context) {
 	var running sync.WaitGroup
 	defer running.Wait()
+	var asked []string
 	for s.outside != nil && host.Sleep(ctx, lookEvery) {
 		var c catalogue
 		if slices.ContainsFunc(s.candidates(), s.isSelf) {
@@ -86,6 +87,7 @@ func (s *Service) Run(ctx context.Context) {
 				continue // the senders meet the same trouble, and tell of it
 			}
 		}
+		asked = s.askToConfirm(c, asked)
 		s.mu.Lock()
 		for h, old := range s.senders {
 			if c.Hooks[h.Name] != h {
@@ -146,7 +148,7 @@ func (s *Service) coveredEarlier(ctx context.Context, id string) bool {
 
 // List returns the hooks, each with the state of the stores that may send it.
 func (s *Service) List(ctx context.Context) ([]apitypes.WebhookState, error) {
-	c, err := s.hooks(ctx)
+	c, err := s.stored(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -155,6 +157,7 @@ func (s *Service) List(ctx context.Context) ([]apitypes.WebhookState, error) {
 	for i, h := range hooks {
 		states[i] = apitypes.WebhookState{Name: h.Name, URL: h.URL, EverySeconds: h.EverySeconds, HomeOnly: h.HomeOnly, Senders: []apitypes.WebhookSender{}}
 		states[i].On, states[i].Kind, states[i].Area = cmp.Or(h.On, apitypes.OnQueue), h.Kind, h.Area
+		states[i].Unconfirmed = s.unconfirmed(c, h.Name)
 	}
 	for _, n := range s.candidates() {
 		senders, err := s.ask(ctx, n)
