@@ -107,8 +107,14 @@ func (r *feedRecall) holdsBack(t *record.Teller) bool {
 	return class >= r.class || r.policy.Treaty == nil || int(class) >= r.policy.Treaty.CredibleClass
 }
 
-// maySee keeps from a source, which may not read the picture, other authorities' home-only reports.
-func (r *feedRecall) maySee(c *run.Claim) bool { return !c.HomeOnly || r.isColleague(c.Teller) }
+// maySee keeps from a source, which may not read the picture, the home-only reports that its own list could not replace.
+func (r *feedRecall) maySee(c *run.Claim) bool {
+	return !c.HomeOnly || r.isCaller(c.Teller) || r.isColleague(c.Teller) && r.mayRelist(c.Teller)
+}
+
+func (r *feedRecall) mayRelist(t *record.Teller) bool {
+	return r.policy.MayRelist(record.KindOf(r.entry.Key.Thing), r.entry.Key.Attribute, r.Teller, t)
+}
 
 // heeded reports whether a claim is the caller's, or counts.
 func (r *feedRecall) heeded(c *run.Claim) bool {
@@ -156,7 +162,7 @@ func (r *feedRecall) listFact() {
 			continue
 		}
 		// An unmapped colleague's is among those to pass, since a new treaty may make it count.
-		if c.Teller.Boot == r.Teller.Boot && !isTrace && (r.isCaller(c.Teller) || r.series == "" && !r.isRevoked(c.Teller)) {
+		if c.Teller.Boot == r.Teller.Boot && !isTrace && (r.isCaller(c.Teller) || r.series == "" && !r.isRevoked(c.Teller) && r.maySee(c)) {
 			f.Revision = max(f.Revision, record.Revision(c.Seq))
 		}
 		if !r.heeded(c) {
@@ -344,7 +350,7 @@ func (r *feedRecall) listing(c *run.Claim) answer.Listing {
 	if c.Lineage == verdict.Bulletin || l.Doubt && c.Ref != "" {
 		l.Bulletin = c.Ref
 	} else {
-		l.Firm = !r.policy.MayRelist(record.KindOf(r.entry.Key.Thing), r.entry.Key.Attribute, r.Teller, c.Teller)
+		l.Firm = !r.mayRelist(c.Teller)
 	}
 	if c.Extra != nil {
 		l.ReadCites(c.Extra.Cites)
