@@ -217,7 +217,7 @@ func importNotes(f *fileimport.File, s fileimport.Summary, clocksApart time.Dura
 		notes = append(notes, "No line end follows the file's last cell, so check that it is whole: "+f.Unended)
 	}
 	if len(f.Absent) > 0 {
-		notes = append(notes, fmt.Sprintf("The mapping names columns that the file lacks, so their notes or places are left out: %q", f.Absent))
+		notes = append(notes, fmt.Sprintf("The mapping names columns that the file lacks, so their ends, periods, notes or places are left out: %q", f.Absent))
 	}
 	if clocksApart > time.Minute {
 		notes = append(notes, fmt.Sprintf("This machine's clock and the network's differ by %s, so stated times count as that much less exact.", clocksApart.Round(time.Second)))
@@ -237,9 +237,9 @@ func importNotes(f *fileimport.File, s fileimport.Summary, clocksApart time.Dura
 		{f.Warned.Count(), "Rows saved with a warning"},
 		{s.Older, "Values left out because the feed has a newer list"},
 		{s.Doubted, "Doubts, which queue their facts: values that may be the newest, but cannot be ordered or named"},
-		{s.Unread, "Cells with no reading, where the feed's hazard is left standing"},
+		{s.Unread, "Cells with no reading, where the feed's hazard or limit is left standing"},
 		{s.Moved, "Rows that lie over 1 km from where the feed had their ids, or where it had another (check that the list was not renumbered)"},
-		{s.Rivalled, "Values left out for a more cautious row, since their times do not say which is the later"},
+		{s.Rivalled, "Values left out for a row that is more cautious or wrong, and may be the one that holds"},
 		{s.Stranded, "Values that have gone, but that a source of a higher class reported, and yours is too low to end"},
 		{s.Beyond, "Values left standing because this mapping could not have reported them (--replace ends them)"},
 		{f.Unnamed, "Rows passed over because they came from a summary, and name no observation"},

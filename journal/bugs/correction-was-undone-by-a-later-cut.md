@@ -6,10 +6,8 @@
 
 **Cause.** Such a correction is named a microsecond after its list, and the next overlap begins at the list. The partner's newer list said the values again only if they had already been set aside. They had not, once the first spell had ended, or if the store that answered had yet to hear of the new one.
 
-**Fix.** A newer list that is loaded apart always says again what a partner has so named.
+**Fix.** A newer list that is loaded apart always says again what either network has so named. The first fix did so only for a partner's correction, which left the other direction wrong.
 
-**Still open** (`later-cut-undoes-a-correction`). That mends one direction. If the network that made the correction loads the newer list, and its partner the corrected old one, the shelter is still shown as closed, and queued. Saying one's own correction again might mend it, and was not tried.
-
-**Test.** `TestACorrectionFromAnEarlierCutStands`.
+**Test.** `TestACorrectionFromAnEarlierCutStands`, `TestACorrectionWhoseOwnNetworkHasTheNewerList`.
 
 **Cost.** One more report for each corrected value. If neither side has a newer list in the second cut, the more cautious value still stands, queued until the next list: a second correction would have the same time in its name.

@@ -61,6 +61,9 @@ func (t *Thing) add(r *record.Record) {
 	note(t.sources, speaker{network: r.Teller.Network, source: r.Teller.Source}, r)
 	if r.Value.Kind != record.Withdrawn {
 		note(t.claims, t.claimant(r), r)
+		if feed, lists := feedOf(r); lists {
+			note(t.claims, feed, r)
+		}
 	}
 	t.file(r)
 	if t.values[r.Attribute] == nil {
@@ -82,6 +85,12 @@ func (t *Thing) claimant(r *record.Record) speaker {
 		return speaker{issuer: issuer.Prefix, attribute: r.Attribute}
 	}
 	return speaker{network: r.Teller.Network, source: r.Teller.Source, witness: r.Teller.WitnessName, attribute: r.Attribute}
+}
+
+// feedOf returns the speaker for a record of an authority's own list, whose claims any of its loaders withdraws.
+func feedOf(r *record.Record) (_ speaker, lists bool) {
+	_, lists, _ = record.FeedOf(r.Teller)
+	return speaker{network: r.Teller.Network, witness: r.Teller.Boot, issuer: r.Teller.Authority, attribute: r.Attribute}, lists && !isTelling(r)
 }
 
 // An Admission is what a thing makes of a record that is about to be saved.
@@ -147,7 +156,9 @@ func (t *Thing) keeps(r *record.Record, vouched bool) bool {
 // that takes back nothing is like all that its source has said on the fact. If that is nothing,
 // and the treaty has no rule for the attribute, it is taken for misspelt, and is like all that the source has said of the thing.
 func (t *Thing) withdrawsAtHome(r *record.Record) bool {
-	if p, held := t.claims[t.claimant(r)]; held {
+	if feed, lists := feedOf(r); lists && t.claims[feed] != (presence{}) {
+		return t.claims[feed].onlyHome()
+	} else if p, held := t.claims[t.claimant(r)]; held {
 		return p.onlyHome()
 	}
 	by := speaker{network: r.Teller.Network, source: r.Teller.Source, attribute: r.Attribute}

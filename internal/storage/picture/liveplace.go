@@ -68,7 +68,7 @@ func (p *livePlace) take(policy *verdict.Policy, sightings []run.Sighting) (ok b
 	return true
 }
 
-// shrink returns the shapes, the home-only sightings and the best few others, with whatever
+// shrink returns the shapes, the home-only sightings, those of lists and the best few others, with whatever
 // could replace or withdraw those. It notes the rest.
 func (p *livePlace) shrink(policy *verdict.Policy, all []run.Sighting) (kept []run.Sighting) {
 	const few = 16
@@ -90,7 +90,7 @@ func (p *livePlace) shrink(policy *verdict.Policy, all []run.Sighting) (kept []r
 		}
 	}
 	for i := range all {
-		if s := &all[i]; s.Shape != "" || s.HomeOnly {
+		if s := &all[i]; s.Shape != "" || s.HomeOnly || feedOf(s) != "" {
 			keep(s)
 		}
 	}

@@ -82,20 +82,21 @@ func (l lasts[K]) note(key K, at moment) {
 }
 
 // A voice is whoever can take back a sighting on a fact: its source in any boot,
-// or the issuer of its bulletin through any teller that gives it as high a class.
+// or the issuer of its bulletin through any teller that gives it as high a class. Only a feed takes back its own.
 type voice struct {
 	attribute              string
 	lineage                verdict.Lineage
 	network, name, witness string
+	feed                   string
 	class                  int // of a bulletin
 }
 
 func (b bid) voice(policy *verdict.Policy) voice {
 	if b.Lineage == verdict.Bulletin {
 		body, _ := policy.Treaty.IssuerOf(b.Bulletin)
-		return voice{attribute: b.Attribute, lineage: b.Lineage, name: body.Prefix, class: b.class}
+		return voice{attribute: b.Attribute, lineage: b.Lineage, name: body.Prefix, feed: feedOf(b.Sighting), class: b.class}
 	}
-	return voice{b.Attribute, b.Lineage, b.Teller.Network, b.Teller.Source, b.Teller.WitnessName, 0}
+	return voice{b.Attribute, b.Lineage, b.Teller.Network, b.Teller.Source, b.Teller.WitnessName, feedOf(b.Sighting), 0}
 }
 
 // bidsOf takes all of a thing's sightings, and reorders them.
@@ -136,6 +137,7 @@ func choose(policy *verdict.Policy, sightings []run.Sighting) (c choice, leaders
 // A point on a line or area says where its source stood, and not that the road has
 // shrunk. So it gives way to such a shape, unless only the shape is of the lowest class.
 func best(policy *verdict.Policy, bids []bid) (_ geometry.Place, leader bid) {
+	bids = withoutRelisted(policy, bids)
 	stands := standsAmong(policy, bids)
 	first := func(fits func(bid) bool) (best bid) {
 		for _, b := range bids {
@@ -165,9 +167,13 @@ func standsAmong(policy *verdict.Policy, bids []bid) func(bid) bool {
 	}
 	withdrawn, byBoot, byVoice := lasts[voice]{}, map[run.Post][]bid{}, map[voice][]bid{}
 	for _, b := range bids {
-		if !b.Known() {
+		if !b.Known() && !isUnread(b.Sighting) {
 			for v := b.voice(policy); v.class >= 0; v.class-- {
-				withdrawn.note(v, b.at)
+				if withdrawn.note(v, b.at); b.Lineage == verdict.Bulletin {
+					plain := v
+					plain.feed = "" // an issuer's list also ends its bulletins that are of none
+					withdrawn.note(plain, b.at)
+				}
 			}
 			if v := b.voice(policy); b.Lineage == verdict.FirstHand {
 				byBoot[b.boot()], byVoice[v] = append(byBoot[b.boot()], b), append(byVoice[v], b)

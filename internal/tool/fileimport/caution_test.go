@@ -1,7 +1,10 @@
 package fileimport_test
 
 import (
+	"errors"
 	"fmt"
+	"io"
+	"net/http"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -53,6 +56,13 @@ func (f feed) warns() {
 	}
 }
 
+func (f feed) liesAt(longitude float64) {
+	f.Helper()
+	if at := f.status().Position; at == nil || at.Lon != longitude {
+		f.Errorf("it lies at %v", at)
+	}
+}
+
 // closedAgain has an officer rule a closure to be over, after a list that had no reading for it.
 func closedAgain(edits []string, first, between, second string) func(feed) {
 	return func(f feed) {
@@ -76,6 +86,7 @@ func closedAgain(edits []string, first, between, second string) func(feed) {
 
 func TestAListLeansToCaution(t *testing.T) {
 	t.Parallel()
+	placed := []string{`type = "count"`, "type = 'count'\n[location]\nlongitude = 'start'\nlatitude = 'end'"}
 	local := strings.NewReplacer("Z", "").Replace
 	newRoom(t).tell(t, map[string]func(feed){
 		"closed again after a blank":         closedAgain(nil, "A,closed", "A,", "A,closed"),
@@ -84,6 +95,50 @@ func TestAListLeansToCaution(t *testing.T) {
 		"closed again after a wrong row":     closedAgain(nil, "A,closed", "A,open,five", "A,closed"),
 		"closed again after its period":      closedAgain(periodic, during("closed", 80, 80, 60, false), during("closed", 80, 80, 60, false), during("closed", 80, 2, -9, false)),
 		"closed again with new dates":        closedAgain(periodic, during("closed", 80, 80, 20, false), during("closed", 80, 80, 20, false), during("closed", 80, 2, -9, false)),
+		"an untouched cell is no new sighting": func(f feed) {
+			for row, first := range map[string]*client.Client{"A,open,,,a better note": f.day, "A,open": f.junior} {
+				f = f.elsewhere()
+				f.load(first, monday, "A,open")
+				f.saw(f.night, "closed", 2)
+				f.load(f.day, fileimport.Now, row)
+				f.warns()
+			}
+		},
+		"a later blank row beside a new closure": func(f feed) {
+			f.with(timedRows...).load(f.day, fileimport.Now, "A,closed,,"+ago(3), "A,,,"+ago(1))
+			f.shows("A,closed,-")
+			f.queuesNothing("A")
+		},
+		"an older row beside a wrong one": func(f feed) {
+			f = f.with(timedRows...)
+			f.load(f.day, monday, "A,closed,,"+monday)
+			f.load(f.day, thursday, "A,open,,"+tuesday, "A,closed,,just now")
+			f.warns()
+		},
+		"the next shift withdraws what is partly home-only": func(f feed) {
+			f = f.with(noGoneValue...)
+			f.load(f.day, monday, "A,open", "Z,open")
+			f.with(homeOnly...).load(f.day, tuesday, "A,closed", "Z,open")
+			f.load(f.night, wednesday, "Z,open")
+			f.crossed("A")
+			f.bothShow("A,-,-")
+		},
+		"a junior corrects a place": func(f feed) {
+			f = f.with(placed...).with(timedRows...)
+			f.load(f.day, tuesday, "A,closed,,"+monday+",,12,60")
+			f.load(f.junior, wednesday, "A,closed,,"+monday+",,10,60")
+			f.liesAt(10)
+		},
+		"a thing leaves another list, and comes back to its own": func(f feed) {
+			f = f.with(placed...).with(timedRows...).with(noGoneValue...)
+			f.load(f.day, monday, "A,closed,,"+monday+",,10,60")
+			f.other().load(f.day, monday, "A,closed,,"+monday+",,10,60")
+			f.other().load(f.day, tuesday)
+			f.liesAt(10)
+			f.load(f.day, tuesday)
+			f.load(f.night, wednesday, "A,closed,,"+monday+",,10,60")
+			f.liesAt(10)
+		},
 		"a blank loosens no limit": func(f feed) {
 			f = f.limits()
 			f.sawLimit(40, 90)
@@ -214,5 +269,43 @@ func TestAPartnersListDoesNotSpeakForAKindThatItKeeps(t *testing.T) {
 	f.load(f.day, wednesday, "line/5,down", "road/5,closed")
 	if fact, err := f.here.Fact(t.Context(), "line/5", "status"); err != nil || !fact.Hazard {
 		t.Errorf("the line is %+v, %v", fact, err)
+	}
+}
+
+// afterALoss answers for a network that lost data two hours ago.
+type afterALoss struct{}
+
+func (afterALoss) RoundTrip(r *http.Request) (*http.Response, error) {
+	reply, err := http.DefaultTransport.RoundTrip(r)
+	if err != nil || r.URL.Path != "/v1/reported/feed" {
+		return reply, err
+	}
+	pages, err := io.ReadAll(reply.Body)
+	err = errors.Join(err, reply.Body.Close())
+	reply.Body = io.NopCloser(strings.NewReader(strings.ReplaceAll(string(pages), `{"facts":`, `{"lost":"`+ago(2)+`","facts":`)))
+	return reply, err
+}
+
+func TestAListAfterALossConfirmsWhatALostOneMayHaveLifted(t *testing.T) {
+	t.Parallel()
+	f := newRoomOf(t, 1).feed(t, "self").with(timedRows...)
+	rows := []string{"A,closed,," + monday, "B,open,," + monday}
+	f.load(f.day, monday, append(rows, "C,open,,"+monday)...)
+	f.load(f.day, tuesday, rows...)
+	for _, want := range []int{2, 0} { // A, and C's having gone
+		if s := f.load(f.through(afterALoss{}), fileimport.Now, rows...); s.Confirmed != want || s.Reports() > 0 {
+			t.Errorf("it gave %+v, want %d confirmed", s, want)
+		}
+	}
+}
+
+func TestOnlyThoseWhoCouldReplaceAHomeOnlyListRecallIt(t *testing.T) {
+	t.Parallel()
+	f := newRoomOf(t, 1).feed(t, "self").with(homeOnly...)
+	f.load(f.day, monday, "A,closed")
+	for reader, may := range map[*client.Client]bool{f.junior: true, f.person(t, "norvale", "gauge", 0): false} {
+		if told := f.recalled(reader); strings.Contains(told, f.thing("A")) != may {
+			t.Errorf("may it: %v; it is told %s", may, told)
+		}
 	}
 }

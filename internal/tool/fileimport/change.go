@@ -147,6 +147,9 @@ func (d *decision) settle() {
 		d.noteGap()
 	case d.isShown():
 		d.restate(inDoubt)
+	case d.hasAWrongRow() && (lifts || d.rule.Sense(d.value) == treaty.Clear):
+		d.hold(true)
+		d.Outcome = Rivalled
 	case !inDoubt || !lifts:
 		d.liftsHere, d.liftsAbroad = lifts, d.ends(false, d.rule.Lifts)
 		d.tell()
@@ -165,6 +168,12 @@ func (d *decision) hold(unproven bool) {
 	if d.Outcome = Older; unproven && d.milder {
 		d.Outcome = Held
 	}
+}
+
+// hasAWrongRow reports whether another row of the thing has been left out. That one may be the newest, and the more cautious.
+func (d *decision) hasAWrongRow() bool {
+	_, has := d.misread.Load(d.Thing)
+	return has && !d.Own
 }
 
 // place puts a claim's list beside the report's. Where each row is a list to itself, a doubt is of none.

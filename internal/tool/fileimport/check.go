@@ -152,7 +152,10 @@ func (f *File) check(ctx context.Context) error {
 					f.Problems.add(int(s.Seq), fmt.Errorf(
 						"row %d is also %.80q, at the same time, with another %s, end, place or note: if they are two things, add a column to id",
 						other.Seq, s.Thing, s.Attribute))
+				} else {
+					continue
 				}
+				f.misread.Store(s.Thing, true)
 			}
 		}
 		return nil

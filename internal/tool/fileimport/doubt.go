@@ -130,9 +130,9 @@ func (d *decision) mayFollowALostList(last time.Time) bool {
 }
 
 // doubtItsTime covers a row that has changed while its time was left alone. That may be so of any row,
-// except one whose time has moved on, in a file that has no time of its own. It also covers one that holds past its list's time.
-func (d *decision) doubtItsTime(sighted bool) {
-	if (d.timed || d.holdsPast().After(d.list.At)) && d.holdsUntil(!sighted || !d.pass.list.At.IsZero()).Sub(d.ObservedAt) > d.rule.Window {
+// except one whose time has moved on, in a file that has no time of its own. It also covers one that holds past its list's time, or has kept an earlier list's.
+func (d *decision) doubtItsTime(sighted, untouched bool) {
+	if (d.timed || untouched || d.holdsPast().After(d.list.At)) && d.holdsUntil(!sighted || !d.pass.list.At.IsZero()).Sub(d.ObservedAt) > d.rule.Window {
 		d.doubt(d.value)
 		d.more[len(d.more)-1].Outcome = Confirmed
 	}
@@ -141,7 +141,7 @@ func (d *decision) doubtItsTime(sighted bool) {
 // disputed returns the other values that rows of the same id give, at times which nothing orders.
 func (d *decision) disputed() (values []record.Value) {
 	for _, s := range d.rivals {
-		if string(s.Cites) == string(d.original) && !d.termOf(int(s.Seq), s.Attribute).Over {
+		if string(s.Cites) == string(d.original) && (!s.Withdrawn || !d.outlasts(&d.Observation, s) || !d.mapping.Follows(s.ObservedAt, d.ObservedAt)) {
 			values = append(values, valueOf(s))
 		}
 	}

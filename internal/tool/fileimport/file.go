@@ -16,6 +16,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/go-json-experiment/json/jsontext"
@@ -67,6 +68,7 @@ type File struct {
 	totals  totals
 	ending  []statement // those that Unended may have given
 
+	misread   sync.Map // the things of the wrong rows
 	numbering numbering
 	made      making
 	showed    map[int]*intake.Reference // by row: see mapping.Reading
@@ -157,7 +159,9 @@ func (f *File) readRows(ctx context.Context, in io.Reader, now time.Time) (err e
 		case errors.Is(err, mapping.ErrTotal):
 			f.totals.passed()
 		case err != nil:
-			f.Problems.add(row.Number, err)
+			if f.Problems.add(row.Number, err); !f.Own {
+				f.misread.Store(m.ThingOf(row.Cells), true)
+			}
 		case f.Own || !f.totals.holds(row.Number, &reading):
 			return cmp.Or(f.keep(row.Number, &reading), ctx.Err())
 		}

@@ -47,8 +47,11 @@ func (c *comparison) inForce(sh share) ([]*statement, error) {
 	}), err
 }
 
-// outlasts reports whether a row is still in force beside a later one of another period, which would lift it.
+// outlasts reports whether a row still holds beside a later one that would lift it: one with no reading, or of another period.
 func (p *pass) outlasts(s, later *statement) bool {
+	if rule := p.ruleOf(s); rule.NeedsEvidence(new(rule.Read(valueOf(s)))) && (later.Withdrawn || rule.Sense(later.Value) == treaty.Unlisted) {
+		return true
+	}
 	mine, theirs := p.termOf(int(s.Seq), s.Attribute), p.termOf(int(later.Seq), s.Attribute)
 	return (theirs.Over || !mine.Ends.IsZero() && !theirs.Began.Equal(mine.Began)) &&
 		!s.Withdrawn && !p.reassures(s) && p.ruleOf(s).Lifts(valueOf(later), s.Value)

@@ -1,11 +1,14 @@
 package fileimport
 
 import (
+	"cmp"
 	"slices"
+	"time"
 
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/format/intake"
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/treaty"
 )
 
 // An Outcome is what becomes of a row's word on one fact, or of a fact that has no row.
@@ -95,8 +98,23 @@ func (d *decision) tell() {
 		d.more, d.said = append(d.more, end.Report), append(d.said, answer.Listing{Bulletin: end.Bulletin})
 	}
 	sighted := d.isNewSighting()
+	since := d.untouchedSince()
+	d.ObservedAt = cmp.Or(since, d.ObservedAt)
 	d.finishOn(basis)
-	d.doubtItsTime(sighted)
+	d.doubtItsTime(sighted, !since.IsZero())
+}
+
+// untouchedSince returns the time at which the feed reported a harmless value that it still has, by the loader's clock, or zero.
+// To report that again for another note, place or loader is no new sighting, and must end nothing that a crew has seen since.
+func (d *decision) untouchedSince() (since time.Time) {
+	if d.timed || d.Own || d.Outcome == Gone || d.rule.Sense(d.value) != treaty.Clear ||
+		slices.ContainsFunc(d.said, func(l answer.Listing) bool { return l.Value != d.value || l.Unseen || l.HasGone() }) {
+		return since
+	}
+	for i := range d.standing {
+		since = latest(since, cmp.Or(d.standing[i].ObservedAt, d.listOf(&d.standing[i]).At))
+	}
+	return earliest(since, d.listTime())
 }
 
 // edition returns the first that the report's list can have. Where each row is a list to itself,

@@ -35,7 +35,7 @@ func (m *Mapping) readAttribute(s tomlfile.Setting, seen map[string]bool) {
 	if a.column = m.column(s.Get("column"), s.Get("optional").Flag()); a.column == none {
 		s.Get("column").Want("the name of a column")
 	}
-	a.until = m.column(s.Get("until"), true)
+	a.until = m.sparseColumn(s.Get("until"))
 	if values := s.Get("values"); values.Present() {
 		a.words, a.ranked = readWords(values)
 		if s.Get("type").Present() {

@@ -83,7 +83,9 @@ func ReadOwn(r *Reading, row *table.Row) (err error) {
 	marked, exported := record.Fold(cells[ownHomeOnly].Text), cells[ownNetwork].Text+cells[ownCheck].Text != ""
 	r.Added, r.Token = !exported, plain(cells[ownToken])
 	if cells[ownNetwork].Text == "" && cells[ownValue].Text == "" {
-		return nil // a fact with no evidence
+		if cells[ownValue] = cells[ownNumber]; cells[ownValue].Text == "" {
+			return nil // a fact with no evidence
+		}
 	}
 	o := intake.Observation{Thing: cells[ownThing].Text, Attribute: cells[ownAttribute].Text}
 	homeOnly, legible := booleans[marked]

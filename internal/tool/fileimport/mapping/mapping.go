@@ -125,6 +125,15 @@ func (m *Mapping) column(s tomlfile.Setting, optional bool) int {
 	return len(m.Shape) - 1
 }
 
+// sparseColumn is column for one that a grid must have, and that JSON rows may all leave out.
+func (m *Mapping) sparseColumn(s tomlfile.Setting) int {
+	column := m.column(s, false)
+	if column != none {
+		m.Shape[column].Sparse = true
+	}
+	return column
+}
+
 func (m *Mapping) readIssuer(s tomlfile.Setting) {
 	text, _ := s.Value.(string)
 	if text == "self" {
@@ -219,7 +228,7 @@ func (m *Mapping) TimesRows() bool { return m.time != none }
 // Missed names those of the absent columns whose loss the mapping does not foresee.
 func (m *Mapping) Missed(absent []int) (names []string) {
 	for _, column := range absent {
-		if column == m.note || m.Shape[column].Sparse || slices.ContainsFunc(m.attributes, func(a attribute) bool { return a.until == column }) {
+		if column == m.note || m.Shape[column].Sparse {
 			names = append(names, m.Shape[column].Name)
 		}
 	}

@@ -42,7 +42,7 @@ func (m *Mapping) readPeriod(s tomlfile.Setting) {
 			name.Fail("has %.40q, which is no [[attribute]]", name.Text())
 		}
 	}
-	column := func(key string) int { return m.column(s.Get(key), true) }
+	column := func(key string) int { return m.sparseColumn(s.Get(key)) }
 	m.period = &period{start: column("start"), end: column("end"), intervals: column("intervals"), verified: column("end_verified"), status: column("status")}
 	if m.period.status != none || s.Get("in_force").Present() {
 		m.period.inForce, _ = readWords(s.Get("in_force"))

@@ -31,13 +31,7 @@ func (m *Mapping) readPlace(s tomlfile.Setting) {
 	if s.Present() {
 		s.Table("geometry", "longitude", "latitude", "bbox", "packed", "wrong", "crs")
 	}
-	sparse := func(name string) int {
-		column := m.column(s.Get(name), false)
-		if column != none {
-			m.Shape[column].Sparse = true
-		}
-		return column
-	}
+	sparse := func(name string) int { return m.sparseColumn(s.Get(name)) }
 	system := crs.Named(optional(s.Get("crs")))
 	m.place = place{
 		sparse("geometry"), sparse("longitude"), sparse("latitude"), m.column(s.Get("bbox"), true),

@@ -1,6 +1,7 @@
 package mapping
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"regexp"
@@ -113,6 +114,19 @@ func (m *Mapping) Read(r *Reading, cells []table.Cell, now time.Time) (err error
 		}
 	}
 	return nil
+}
+
+// ThingOf returns the thing of a row that may be wrong otherwise, or "" if it names none.
+func (m *Mapping) ThingOf(cells []table.Cell) string {
+	cells = slices.Clone(cells)
+	for _, column := range m.id {
+		cells[column], _ = m.tidy(cells[column])
+	}
+	id, err := m.readID(cells)
+	if err != nil {
+		return ""
+	}
+	return cmp.Or(m.crosswalk[id], m.prefix+id)
 }
 
 // hasState reports whether a row says what no total does, such as closed.

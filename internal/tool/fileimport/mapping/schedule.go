@@ -35,7 +35,7 @@ func (m *Mapping) scheduleOf(cells []table.Cell) (s schedule, err error) {
 		}
 		s = append(s, interval{from, to, muddled})
 	}
-	starts, ends := at(cells, m.period.start).Items(), at(cells, m.period.end).Items()
+	starts, ends := at(cells, m.period.start).Places(), at(cells, m.period.end).Places()
 	for i := range max(len(starts), len(ends)) {
 		switch {
 		case len(starts) > len(ends):

@@ -127,7 +127,15 @@ func (h *header) swallowed(record []string, separator rune) int {
 	if !slices.ContainsFunc(record, func(cell string) bool { return strings.Contains(cell, "\n") }) {
 		return 0
 	}
-	n := 0
+	n, ends := 0, "\n"+string(separator)
+	for _, cell := range record { // a ditto mark is all of its cell, so the quoted text begins or ends where a cell does
+		_, below, _ := strings.Cut(cell, "\n")
+		if strings.ContainsRune(below, separator) && (strings.IndexAny(cell, ends) == 0 || strings.HasSuffix(cell, string(separator))) {
+			return n + 1
+		}
+		n += strings.Count(cell, "\n")
+	}
+	n = 0
 	for line := range strings.SplitSeq(strings.Join(record, string(separator)), "\n") {
 		cells := strings.Split(line, string(separator))
 		if whole := len(cells) >= h.width; n == 0 && !whole {

@@ -11,20 +11,22 @@ import (
 // What services call the members that show a list to be one page of several, in lower case and with only their
 // letters. No list of whole names is complete, and a doubt costs less than rows that are taken to have gone.
 var (
-	otherPage  = regexp.MustCompile(`next|prev(ious|page|link|url|cursor|token|$)|more|cursor|continu|resumption|scroll|pagetoken|truncat|partial|incomplete|exceed|remaining|offset|^(skip|after|bookmark)$`)
+	otherPage  = regexp.MustCompile(`next|prev(ious|page|link|url|cursor|token|$)|more|cursor|continu|resumption|scroll|pagetoken|truncat|partial|incomplete|exceed|remaining|offset|lastevaluated|timedout|^(skip|after|bookmark)$`)
 	lastPage   = regexp.MustCompile(`^(is)?(last(page)?|done|complete|finished|endofrecords)$`)
 	pageNumber = regexp.MustCompile(`^((current|last)?page(number|num|no|index)?|pagecount|.*pages|start(index|record|row|position|at)?)$`)
 	pageLength = regexp.MustCompile(`limit$|pagesize|perpage|^max(record|result|feature|row|item)`)
 	rowCount   = regexp.MustCompile(`total|count([^yri]|$)|matche[ds]|found|hits|^(n|num|number)(of)?(records|results|rows|items|features)$`)
 	// otherMatter matches names that have such a word, and are about something else.
-	otherMatter = regexp.MustCompile(`update|refresh|poll|time|utc|zone|seconds|info$|customer|population|capacity|beds|bytes|account|quota|ratelimit`)
+	otherMatter = regexp.MustCompile(`update($|[^s])|refresh|poll($|[^s])|time|utc|zoneoffset|seconds|info$|customer|population|capacity|beds|bytes|account|quota|ratelimit`)
+	// paging matches the words that are about pages, whatever stands beside them.
+	paging = regexp.MustCompile(`page|cursor|token|link|more|truncat|incomplete|timedout`)
 )
 
 // showsPage reports whether a member of a list's envelope shows that there are other rows.
 func showsPage(name string, v gjson.Result, rows float64) bool {
 	n := max(v.Float(), v.Get("value").Float())
 	switch {
-	case otherMatter.MatchString(name):
+	case otherMatter.MatchString(name) && !paging.MatchString(name):
 		return false
 	case otherPage.MatchString(name) && isSet(v):
 		return true

@@ -207,6 +207,9 @@ func property(row gjson.Result, path string) gjson.Result {
 	return lookUp(row, path)
 }
 
+// absentItem stands for an item of a list that lacks a name. It is an empty list, spelt as no program does.
+const absentItem = "[\t\r]"
+
 // lookUp follows a path of names and list positions. A name may itself have dots
 // in it. A name that meets a list is looked up in each item.
 func lookUp(v gjson.Result, path string) (found gjson.Result) {
@@ -229,12 +232,12 @@ func lookUp(v gjson.Result, path string) (found gjson.Result) {
 			return lookUp(v.Get(first), rest)
 		}
 		var items []string
-		for _, item := range v.Array() {
-			if next := lookUp(item, path); next.Exists() {
-				items = append(items, next.Raw)
-			}
+		some := false
+		for _, item := range v.Array() { // one that lacks the name keeps its place
+			next := lookUp(item, path)
+			items, some = append(items, cmp.Or(next.Raw, absentItem)), some || next.Exists()
 		}
-		if len(items) > 0 {
+		if some {
 			found = gjson.Parse("[" + strings.Join(items, ",") + "]")
 		}
 	}
@@ -261,14 +264,17 @@ func (c Column) cell(v gjson.Result) Cell {
 	case v.IsObject():
 		return Cell{Text: v.Raw}
 	case v.IsArray():
-		var items []string
+		var items, places []string
 		for _, item := range v.Array() {
-			items = append(items, c.cell(item).Text)
+			inner := c.cell(item)
+			if places = append(places, cmp.Or(inner.list, inner.Text)); item.Raw != absentItem {
+				items = append(items, inner.Text)
+			}
 		}
 		if !slices.ContainsFunc(items, func(item string) bool { return item != "" }) {
 			return Cell{}
 		}
-		return Cell{Text: strings.Join(items, itemMark), list: true}
+		return Cell{Text: strings.Join(items, itemMark), list: strings.Join(places, itemMark)}
 	default:
 		return Cell{Text: c.text(v.String()), Truth: v.IsBool()}
 	}

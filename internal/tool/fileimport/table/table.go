@@ -64,18 +64,25 @@ type Cell struct {
 	Number string    // if the file itself types it as a number, that number as JSON spells it
 	Date   time.Time // if a workbook shows it as a date, that reading of a clock, labelled UTC
 	Truth  bool      // it is JSON's true or false
-	list   bool      // it is a JSON list, whose Text has the items with commas between
+	list   string    // of a JSON list, its Text with a blank for each item that is absent
 }
 
 // Items returns those of a JSON list of words or times, or else the cell itself. It leaves out the blank.
-func (c Cell) Items() (items []Cell) {
-	if items = []Cell{c}; c.list {
-		items = nil
-		for text := range strings.SplitSeq(c.Text, itemMark) {
-			items = append(items, Cell{Text: text})
-		}
+func (c Cell) Items() []Cell {
+	return slices.DeleteFunc(c.Places(), func(item Cell) bool { return item.Text == "" })
+}
+
+// Places is Items with a list's blank ones, so that two lists of the same items can be paired.
+func (c Cell) Places() (items []Cell) {
+	if c.Text == "" {
+		return nil
+	} else if c.list == "" {
+		return []Cell{c}
 	}
-	return slices.DeleteFunc(items, func(item Cell) bool { return item.Text == "" })
+	for text := range strings.SplitSeq(c.list, itemMark) {
+		items = append(items, Cell{Text: text})
+	}
+	return items
 }
 
 const itemMark = ", "
