@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"reflect"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -104,5 +105,25 @@ func TestAStartThatCannotReadItsDocumentsChangesNothing(t *testing.T) {
 				w.Errorf("without %s a start gives %v, or changes the disk", name, err)
 			}
 		}
+	})
+}
+
+func TestASoleStoreNoticesThatItsWriteAheadFileIsCutShort(t *testing.T) {
+	inWorld(t, func(w *world) {
+		n := w.found("norvale", 1)
+		w.boot()
+		time.Sleep(10 * time.Second)
+		for range 20 {
+			n.populate(1)
+			time.Sleep(200 * time.Millisecond)
+		}
+		image := n.stores[0].disk.Copy()
+		for name := range image {
+			if strings.HasSuffix(name, ".wal") {
+				image[name] = nil
+			}
+		}
+		n.restart(n.stores[0], backTo(image))
+		n.refusesAsLost("may have lost")
 	})
 }

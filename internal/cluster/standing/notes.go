@@ -84,6 +84,7 @@ func (st *Standing) read(found logstore.Found) error {
 func (st *Standing) Save() {
 	var mends int
 	var doubts uint64
+	mark := st.ledger.Mark()
 	err := st.ledger.Save(func() []byte {
 		st.mu.Lock()
 		defer st.mu.Unlock()
@@ -99,15 +100,17 @@ func (st *Standing) Save() {
 		st.dirty = true
 	} else {
 		st.savedMends, st.savedDoubts = max(st.savedMends, mends), max(st.savedDoubts, doubts)
+		st.savedMark = mark
 	}
 }
 
-// Run saves changes of standing at once, and marks and import points soon.
+// Run saves changes of standing at once, and marks, import points and the sizes of the ledger's files soon.
 func (st *Standing) Run(ctx context.Context) {
 	for host.Pause(ctx, time.Second, st.changed.Wait()) && host.Sleep(ctx, 20*time.Millisecond) {
+		mark := st.ledger.Mark()
 		st.mu.Lock()
 		// Packing saves the notes too, but does not count the mends and doubts that it saves.
-		dirty := st.dirty || st.savedMends != st.mends || st.savedDoubts != st.Doubts
+		dirty := st.dirty || st.savedMends != st.mends || st.savedDoubts != st.Doubts || st.savedMark != mark
 		st.mu.Unlock()
 		if dirty {
 			st.Save()

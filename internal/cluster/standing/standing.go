@@ -72,6 +72,7 @@ type Standing struct {
 	// mends counts the partitions that have become whole, and savedMends those of which a restart would know.
 	mends, savedMends int
 	savedDoubts       uint64
+	savedMark         logstore.Mark // up to which a restart would notice a file that is cut short
 	doubtedInLife     bool
 
 	// losses counts the times that a partition's holdings were put in doubt.
