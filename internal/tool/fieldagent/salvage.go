@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"maps"
 	"os"
@@ -30,18 +31,21 @@ func (f *folder) hadDatabase() bool {
 // whole, there or in the spare. Both yield values that were deleted too, and that is
 // harmless: a report that is sent again keeps its id.
 func (f *folder) salvage() error {
-	file, err := readAround(f.path(databaseName))
+	file, fileHoles, err := readAround(f.path(databaseName))
 	if err != nil {
 		return err
 	}
-	copies, err := readAround(f.path(spareName))
+	copies, copiesHoles, err := readAround(f.path(spareName))
 	if err != nil {
 		return err
 	}
 	found := findEnvelopes(file, copies)
 	var member membership
 	// The copy is written after the database, so it is the older only after a crash.
-	copied, _ := os.ReadFile(f.path(membershipName))
+	copied, err := os.ReadFile(f.path(membershipName))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && (fileHoles || copiesHoles) {
+		return fmt.Errorf("the disk fails as a whole, so the outbox is left as it is: %w", err)
+	}
 	_ = json.Unmarshal(copied, &member) // the database may have it
 	if stored := found[metaTable][membershipKey].value; stored != nil {
 		var other membership
@@ -111,26 +115,33 @@ func (t *txn) noteDamage(was counts, current bool) {
 	t.notify("this device's disk damaged the outbox, which was rebuilt; %d waiting reports were saved from it, and %s. The damaged file is %s", t.Waiting, count, damagedName)
 }
 
-// readAround reads a file, with zeros for any sector that the disk cannot give. One that is missing is empty.
-func readAround(path string) ([]byte, error) {
-	const sector = 4096
+// readAround is readPatiently for a file. One that is missing is empty.
+func readAround(path string) (all []byte, holes bool, _ error) {
 	file, err := os.Open(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
+		return nil, false, nil
 	} else if err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	defer file.Close()
 	info, err := file.Stat()
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
-	all := make([]byte, info.Size())
-	for at := 0; at < len(all); at = (at/sector + 1) * sector {
-		n, _ := file.ReadAt(all[at:], int64(at)) // it stops at the sector that fails
-		at += n
+	return readPatiently(file, info.Size())
+}
+
+// readPatiently leaves zeros for any sector that the disk goes on failing to give. A salvage drops what lay there, and the error may pass.
+func readPatiently(file io.ReaderAt, size int64) (all []byte, holes bool, err error) {
+	const patience, again = 20 * time.Second, 2 * time.Second
+	all = make([]byte, size)
+	for began := time.Now(); ; time.Sleep(again) {
+		holes = false
+		_, err = host.PastBadSectors(file, func(error) { holes = true }).ReadAt(all, 0)
+		if err != nil || !holes || time.Since(began) > patience {
+			return all, holes, err
+		}
 	}
-	return all, nil
 }
 
 // findEnvelopes returns the newest envelope of each key of each table.
