@@ -36,12 +36,22 @@ export function Banner() {
           <div class="partner standby"><span>This page has moved to {links.data?.store}. If it will not reload, sign in at<a href={`${storeInUse()}/${location.hash}`}>{new URL(storeInUse()).host}</a></span></div>
         )}
         {loss && <Lost loss={loss} />}
+        {situation.overview.data?.unconfirmed && (!loss || !!loss.ended) && <Unconfirmed />}
         {!silent && <Alarms />}
         {!silent && partners.map(([name, p]) => <PartnerState key={name} name={name} partner={p} />)}
         {!silent && partners.length === 0 && <div class="partner quiet">{links.data ? "No other network is in the treaty." : "Checking the links…"}</div>}
       </div>
       {features?.lab && me.role === "operator" && partners.length > 0 && !silent && <Trial up={partners.every(([, p]) => p.link === "up")} />}
     </section>
+  );
+}
+
+function Unconfirmed() {
+  return (
+    <div class="partner alarm hatched" role="alert">
+      <b>A store has restarted, and one that could vouch for its disk is away</b>
+      <span>Saved reports may be missing, so nothing is shown as clear.</span>
+    </div>
   );
 }
 

@@ -26,7 +26,7 @@ export type Import = {
 };
 export type Imports = Record<string, Import>;
 export type Loss = { at: string; rolled_back?: boolean; suspected?: boolean; ended?: "restored" | "accepted" };
-export type Freshness = { imports: Imports; policy_version: string; stale?: boolean; loss?: Loss };
+export type Freshness = { imports: Imports; policy_version: string; stale?: boolean; unconfirmed?: boolean; loss?: Loss };
 export type Outcome = { status: Status; value: Value | null; hazard?: boolean; clear?: boolean; overdue?: boolean; partial?: boolean; due?: string; rule: string; rank?: number; queued?: boolean };
 export type Interval = { earliest: string | null; latest: string | null };
 
