@@ -8,7 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/rpc"
@@ -78,37 +77,6 @@ type readerKey struct{}
 // that may be behind; only the barrier shows that it has not been revoked.
 func ForReader(ctx context.Context, check func() error) context.Context {
 	return context.WithValue(ctx, readerKey{}, check)
-}
-
-// A Discreet response says whether it shows anything that is home-only. Any other is
-// taken to, if its partitions have a home-only record.
-type Discreet interface{ ShowsHomeOnly() bool }
-
-// withhold says why an answer without a majority may not be given. What is home-only is shown only within the lease,
-// which whoever revokes a token waits out.
-func (s *Store) withhold(response any, parts []record.Partition) error {
-	lease := s.Board.Lease()
-	if s.lease.CurrentSince(time.Now().Add(-lease)) {
-		return nil
-	}
-	var shows bool
-	switch r := response.(type) {
-	case Discreet:
-		shows = r.ShowsHomeOnly()
-	case []answer.Verdict:
-		shows = slices.ContainsFunc(r, func(v answer.Verdict) bool { return v.HomeOnly })
-	default:
-		shows = slices.ContainsFunc(parts, func(p record.Partition) bool {
-			return len(s.frontier(p, func(log frontier.Log) bool { return log.Lane == frontier.Home })) > 0
-		})
-	}
-	ctx, cancel := context.WithTimeout(s.ctx, lease)
-	defer cancel()
-	if shows && s.Current(ctx) != nil {
-		return fmt.Errorf("%w: the answer rests on a home-only report, and %s reaches no majority, so it cannot tell whether the token has been revoked",
-			rpc.ErrUnavailable, s.name)
-	}
-	return nil
 }
 
 // LedShards returns, with no barrier, the partitions of which this store is the first working replica.

@@ -169,13 +169,19 @@ func (n *network) everything() (all []string) {
 }
 
 func TestEveryRouteKeepsToWhatItDeclares(t *testing.T) {
+	// Each has a network of its own, since one's refusals would hide the other's leaks.
+	t.Run("home-only", func(t *testing.T) { walkRoutes(t, "refuge/1") })
+	t.Run("restricted", func(t *testing.T) { walkRoutes(t, "substation/1", "Substation/1", "substation/2") })
+}
+
+func walkRoutes(t *testing.T, guarded ...string) {
 	inWorld(t, func(world *world) {
 		n, _ := world.pair(3)
-		w := walk{network: n, at: n.stores[2], entries: n.routeEntries(), guarded: []string{"refuge/1"}}
+		w := walk{network: n, at: n.stores[2], entries: n.routeEntries(), guarded: guarded}
 		n.enrol(client.Enrolment{Name: "witness", Authority: "witness", Level: treaty.ExampleLevel(n.name, 2)})
-		for i, thing := range w.guarded {
+		for _, thing := range w.guarded {
 			r := n.report("witness", 2, thing, guardedValue)
-			r.HomeOnly, r.Teller = i == 0, record.Intern(n.name, "witness", "b1", "witness", treaty.ExampleLevel(n.name, 2))
+			r.HomeOnly = record.KindOf(thing) == "refuge"
 			n.save(r)
 		}
 		n.save(n.report("witness", 2, "road/1", "closed"))
@@ -183,6 +189,7 @@ func TestEveryRouteKeepsToWhatItDeclares(t *testing.T) {
 		world.leap(15 * time.Minute)
 		w.then = n.now()
 		world.leap(15 * time.Minute)
+		n.share("substation", "nobody")
 
 		n.isolate(w.at, memnet.Reset)
 		n.publish(metadata.NewTokenRevocation(n.operator.Root, "former-"+trust.RoleOperator))
@@ -193,6 +200,7 @@ func TestEveryRouteKeepsToWhatItDeclares(t *testing.T) {
 		}
 		before := n.everything()
 		w.withNoLease(revoked)
+		w.stillServesRoads(good[trust.RoleReader])
 		n.isolate(w.at, memnet.Whole)
 		time.Sleep(30 * time.Second)
 		w.only(func(e routeEntry) bool { return !e.Open }).each("revoked", revoked, "", func(a walked) bool { return a.status == http.StatusUnauthorized })
@@ -215,7 +223,7 @@ func TestEveryRouteKeepsToWhatItDeclares(t *testing.T) {
 			return a.status != http.StatusUnauthorized && (!a.ReadOnly || a.allowed == (a.status != http.StatusForbidden)) &&
 				(!shows || !slices.Contains(a.Roles, trust.RoleCrew) && !slices.Contains(a.Roles, trust.RoleSource))
 		})
-		if shown < 40*len(w.guarded) {
+		if shown < 40 {
 			w.Errorf("readers saw the guarded reports in only %d answers, so the walk would miss a leak", shown)
 		}
 	})
@@ -236,5 +244,16 @@ func (w walk) withNoLease(tokens map[string]string) {
 			}
 			return true
 		})
+	}
+}
+
+func (w walk) stillServesRoads(token string) {
+	for path, sample := range map[string]string{
+		"/v1/fact": "thing=road/1&attribute=status", "/v1/history": "thing=road/1&attribute=status", "/v1/facts": "kind=road",
+		"/v1/observations": "thing=road/1", "/v1/export": "kind=road",
+	} {
+		if a := w.call(routeEntry{method: http.MethodGet, path: path}, token, "stale=true", sample); !strings.Contains(a.body, "closed") {
+			w.Errorf("with no lease, %s gives a %d: %.300s", path, a.status, a.body)
+		}
 	}
 }

@@ -4,7 +4,7 @@ package answer
 type Totals struct {
 	All      Group    `json:"all" doc:"Each thing once, though one that touches several areas is in the group of each. If areas were asked for, it leaves out the things with no place."`
 	Groups   []Group  `json:"groups" doc:"By area and then kind. Those outside every area, and those with no place, come last."`
-	HomeOnly bool     `json:"home_only,omitempty" doc:"Some of it rests on home-only reports, so other networks may have other totals."`
+	HomeOnly bool     `json:"home_only,omitempty" doc:"Some of it rests on home-only reports or restricted kinds, so other networks may have other totals."`
 	Warnings []string `json:"warnings,omitempty" doc:"Each part of the question that no fact at all passes."`
 	Freshness
 }

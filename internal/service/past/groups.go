@@ -57,6 +57,11 @@ type membersReply struct {
 	Unsure  []record.Packed `cbor:",omitempty"` // each of one of the members
 }
 
+// ShowsAny implements store.Specific.
+func (r membersReply) ShowsAny(things func(string) bool) bool {
+	return slices.ContainsFunc(r.Members, func(m *picture.Member) bool { return things(m.Thing) })
+}
+
 // ShowsHomeOnly implements store.Discreet.
 func (r membersReply) ShowsHomeOnly() bool {
 	return slices.ContainsFunc(r.Members, func(m *picture.Member) bool { return m.HomeOnly })

@@ -25,6 +25,8 @@ type Proofs struct {
 	Receipts   []block.Receipt
 	Linked     bool     // the thing has statements on links
 	Summarised []string // the attributes on which a partner's summary stands in for its records
+
+	thing string // at the replica
 }
 
 // Receipts returns the proofs of a thing, and of each id that its links lead to, or ErrNotFound.
@@ -95,7 +97,7 @@ var receiptsQuery = store.Query[receiptsAsk, Proofs]{
 				}
 			}
 		})
-		proofs.Linked = shards[0].Picture.HasLinks(ask.Thing)
+		proofs.thing, proofs.Linked = ask.Thing, shards[0].Picture.HasLinks(ask.Thing)
 		records, size, memory := 0, int64(0), min(ask.Memory, shards[0].Memory())
 		err := shards[0].Receipts(ask.Thing, func(r block.Receipt) error {
 			proofs.Receipts, records, size = append(proofs.Receipts, r), records+r.Count, size+int64(len(r.Rows)+len(r.Body))

@@ -79,7 +79,7 @@ type tilePart struct {
 	Things   []answer.Summary // complete only while Total is at most MaxTileThings
 	Cells    []cell           // those that are not empty, in order
 	Total    int64
-	HomeOnly bool // some thing's fact or place is
+	HomeOnly bool // some thing's fact or place is, or its kind is restricted
 }
 
 // Positions are summed in whole numbers, so that a mean does not depend on which
@@ -183,7 +183,7 @@ var tileQuery = newSurvey("tile",
 					if !inside || row.Secondary() || box != nil && !box.Touches(row.Place()) {
 						continue
 					}
-					g.HomeOnly = g.HomeOnly || row.HomeOnly()
+					g.HomeOnly = g.HomeOnly || !row.Shared()
 					c := cell{At: at, Lon: int64(math.Round(p.Lon * microdegrees)), Lat: int64(math.Round(p.Lat * microdegrees))}
 					if c.ByStatus[row.Status()] = 1; row.Hazard() {
 						c.Hazards = 1

@@ -228,7 +228,7 @@ func (ask *totalsAsk) count(v picture.View, policy *verdict.Policy, part *totals
 			place, homeOnly = row.Place(), false
 		}
 		if thing.Add(totals.Fact{Attribute: key.Attribute, Value: row.Value(), Hazard: row.Hazard(), Class: ask.classOf(row)}) {
-			homeOnly = homeOnly || row.HomeOnly()
+			homeOnly = homeOnly || !row.Shared()
 		}
 	}
 	end()
