@@ -15,7 +15,13 @@ import (
 // An exporter is a store as a watch.Replica.
 type exporter struct{ store *Store }
 
-func (x exporter) MayServe(watcher string) error { return x.store.unlessPaused(watcher) }
+// MayServe needs the lease, which whoever publishes a sharing rule or a pause waits out.
+func (x exporter) MayServe(watcher string) error {
+	if err := x.store.Current(x.store.ctx); err != nil {
+		return err
+	}
+	return x.store.unlessPaused(watcher)
+}
 
 func (x exporter) Withholds(watcher string) func(origin string) bool {
 	state := x.store.Board.State()
@@ -29,10 +35,6 @@ func (x exporter) Copied(p record.Partition, held frontier.Frontier) frontier.Fr
 }
 
 func (x exporter) Governance(watcher string) uint64 { return x.store.Board.GovernanceFor(watcher) }
-
-func (x exporter) HadLease(at time.Time) bool {
-	return x.store.lease.CurrentSince(at.Add(-x.store.Board.Lease()))
-}
 
 func (x exporter) Stores() int { return len(x.store.layout().Now.Stores) }
 

@@ -118,16 +118,29 @@ func TestReplicasThatAgreeExportWithNoSecondRound(t *testing.T) {
 	}
 }
 
-func TestALoneSurvivorThatHasRestartedSendsWhatWasSaved(t *testing.T) {
+func TestAPartitionsLoneSurvivorThatHasRestartedSendsWhatWasSaved(t *testing.T) {
 	inWorld(t, func(w *world) {
-		a, b := w.pair(3)
+		const bridges = 40
+		a, b := w.pair(5)
 		w.cut(a, b, memnet.Reset)
-		a.populate(5)
+		layout, alone := a.state().Map(a.name), 0
+		for i := range bridges {
+			thing := fmt.Sprint("bridge/", i)
+			a.save(a.report("crew", 2, thing, "closed"))
+			if p := record.PartitionOf(thing); layout.Holds(a.stores[3].name, p) && layout.Holds(a.stores[4].name, p) {
+				alone++
+			}
+		}
+		if alone < 5 {
+			w.Fatalf("only %d reports will have one replica left", alone)
+		}
 		time.Sleep(5 * time.Second)
-		a.stores[1].stop()
-		a.stores[2].stop()
-		a.restart(a.stores[0], asItIs)
+		a.stores[3].stop()
+		a.stores[4].stop()
+		for _, m := range a.stores[:3] {
+			a.restart(m, asItIs)
+		}
 		w.cut(a, b, memnet.Whole)
-		w.await(time.Minute, b.holds(counts{a.name: 5}))
+		w.await(time.Minute, b.holds(counts{a.name: bridges}))
 	})
 }

@@ -229,12 +229,6 @@ func (s *layouts) LatestMap() *placement.Map {
 	return s.signed[len(s.signed)-1]
 }
 
-// StartingDocuments returns those from which it follows where home's nodes are, and who is shut out.
-func (s *State) StartingDocuments() []Document {
-	kinds := append([]string{trust.KindRotation, trust.KindCredential, kindRetirement, kindMap, kindSettled, kindRepair, kindRepairStep, kindAddresses, kindSite}, revocationKinds...)
-	return s.documents(func(h Held) bool { return h.Anchor == s.home && slices.Contains(kinds, h.Kind) })
-}
-
 // LastMapWith returns the latest home map that names a store, or nil.
 func (s *layouts) LastMapWith(store string) *placement.Map {
 	for _, m := range slices.Backward(s.signed) {

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"time"
 
 	"example.org/entente/internal/cluster/peers"
 	"example.org/entente/internal/federation/fetch"
@@ -36,10 +35,9 @@ func (x *Server) ServeFetch(ctx context.Context, req fetch.Request, w io.Writer)
 	return x.sendBlocks(ctx, req, w, true)
 }
 
-// gives reports whether the sharing rules let the caller have a span. A store that may have missed a narrowing gives no restricted kind.
+// gives reports whether the sharing rules let the caller have a span. The store must first have made sure of its lease.
 func (x *Server) gives(ctx context.Context, span frontier.Span) bool {
-	return (span.Log.Lane.Kind() < 0 || x.Replica.HadLease(time.Now())) &&
-		x.Board.State().Sharing().Access(span.Log, rpc.Caller(ctx).Network) == sharing.Given
+	return x.Board.State().Sharing().Access(span.Log, rpc.Caller(ctx).Network) == sharing.Given
 }
 
 func checkExportable(spans []frontier.Span) error {

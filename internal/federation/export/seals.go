@@ -1,6 +1,7 @@
 package export
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,10 +22,10 @@ func (x *Server) serveSeal(ctx context.Context, req fetch.SealRequest) ([]*block
 	}
 	seals := make([]*block.Seal, len(req.Spans))
 	for i, span := range req.Spans {
-		if err := ctx.Err(); err != nil {
+		if err := cmp.Or(ctx.Err(), x.Replica.MayServe(rpc.Caller(ctx).Network)); err != nil {
 			return nil, err
 		}
-		if span.Log.Lane.Kind() >= 0 && x.Replica.MayServe(rpc.Caller(ctx).Network) != nil || !x.gives(ctx, span) { // which renews the lease
+		if !x.gives(ctx, span) {
 			continue
 		}
 		done := x.Core(frontier.Bulk)

@@ -12,6 +12,7 @@
 //   - Only shared lanes leave.
 //   - No record, piece or table goes to a partner that is paused or has left, or from which its origin withholds.
 //   - Nor does any, or any seal, that is made of a log which the sharing rules keep from it.
+//   - A store without a lease gives none of those, since it may have missed a rule.
 //   - One partner's calls can take only its ration of the store (ration.go).
 package export
 

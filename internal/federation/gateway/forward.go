@@ -79,7 +79,7 @@ func (g *Gateway) callIn(w http.ResponseWriter, r *http.Request) {
 		header: http.Header{route.CallerHeader: {url.PathEscape(l.partner.name)}},
 		ask:    l.partner.inward, answer: l.partner.outward, turn: turn, piece: piece, pieceTime: time.Second,
 		answered: func(status int) { l.partner.hear(r.PathValue("method"), status) },
-	}.forward(w, r, open, alive)
+	}.forward(w, r, open, alive, l.partner.answering.life())
 }
 
 type connKey struct{}

@@ -29,6 +29,7 @@ type partner struct {
 	name  string
 	links []*link // guarded by Gateway.mu
 
+	answering       answering
 	requests        *semaphore.Weighted
 	connections     atomic.Int64
 	outward, inward *rate.Limiter

@@ -44,7 +44,6 @@ type export struct {
 	restAt       time.Time
 	served       [record.Partitions]bool // those whose first offers have been drawn up
 	uncopied     [record.Partitions]bool // those with mixed logs that cannot even be named
-	entrusting   bool                    // the bulletin in hand encloses some restricted kind
 	shortfall    shortfall               // as last told
 	governance   uint64                  // as last told
 	opening      []frontier.Span         // the first offers, while they take more than one bulletin
@@ -71,15 +70,11 @@ func (x Exporter) Serve(ctx context.Context, watcher string, req Request, w io.W
 	defer func() { x.Press.unsubscribe(e.waiting) }()
 	for n, sent := 0, time.Now(); ; n++ {
 		b, err := e.next(ctx)
-		made := time.Now()
+		// This comes second, since a point also vouches for the revocations that were made before it.
 		if err = cmp.Or(err, x.Replica.MayServe(watcher)); err != nil {
 			return err
 		}
-		// A point vouches for the revocations that were made before it, too.
-		if !x.Replica.HadLease(made) {
-			b.At, b.Except = watermark.Point{}, nil
-		}
-		if err := e.heedRules(&b, made); err != nil {
+		if err := e.heedRules(&b); err != nil {
 			return err
 		}
 		if err := e.tellGovernance(out); err != nil {
@@ -286,7 +281,7 @@ func (e *export) enclose(b *Bulletin, ed *edition, fresh []frontier.Span) error 
 			b.Offers = append(b.Offers, span)
 			continue
 		}
-		small, e.entrusting = append(small, span), e.entrusting || span.Log.Lane.Kind() >= 0
+		small = append(small, span)
 	}
 	tied, err := e.tie(ed, small)
 	b.Bundle, b.Blocks = tied.bundle, tied.loose

@@ -2,7 +2,6 @@ package watch
 
 import (
 	"context"
-	"time"
 
 	"example.org/entente/internal/format/block"
 	"example.org/entente/internal/model/frontier"
@@ -23,7 +22,8 @@ type Exporter struct {
 
 // A Replica is what a store knows of its own network.
 type Replica interface {
-	// MayServe says why a watcher is to get nothing more, if it is not.
+	// MayServe says why a watcher is to get nothing more, if it is not. Once it has
+	// passed, the store has every governing document that was published before the call.
 	MayServe(watcher string) error
 	// Withholds returns the test for origins whose logs a watcher may not have.
 	Withholds(watcher string) func(origin string) bool
@@ -32,8 +32,6 @@ type Replica interface {
 	Copied(p record.Partition, held frontier.Frontier) frontier.Frontier
 	// Governance returns the digest of the documents that a watcher must take before the next bulletin.
 	Governance(watcher string) uint64
-	// HadLease reports whether the store held every document that was in force at some time.
-	HadLease(at time.Time) bool
 	// Floor returns a time that the network has reached, with no call. ConfirmTime brings that up to date if it can.
 	Floor() (watermark.Point, bool)
 	ConfirmTime(ctx context.Context)

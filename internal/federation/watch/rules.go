@@ -3,7 +3,6 @@ package watch
 import (
 	"fmt"
 	"slices"
-	"time"
 
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
@@ -22,15 +21,15 @@ func (e *export) gives(span frontier.Span) bool {
 	return e.rules.Access(span.Log, e.watcher) == sharing.Given
 }
 
-// heedRules is the last look at a bulletin, once the store has tried to renew its lease.
-func (e *export) heedRules(b *Bulletin, made time.Time) error {
-	leased, omitted := e.Replica.HadLease(made), e.rules.Omissions(e.Logs.Home, e.watcher)
+// heedRules is the last look at a bulletin, once the store is sure of its lease.
+func (e *export) heedRules(b *Bulletin) error {
+	omitted := e.rules.Omissions(e.Logs.Home, e.watcher)
 	changed := !slices.Equal(e.Replica.Sharing().Omissions(e.Logs.Home, e.watcher), omitted)
-	if e.entrusting && (changed || !leased) {
-		return fmt.Errorf("%w: the sharing rules of %s may have changed", rpc.ErrUnavailable, e.Logs.Home)
+	if changed && b.seals() > 0 {
+		return fmt.Errorf("%w: the sharing rules of %s have changed", rpc.ErrUnavailable, e.Logs.Home)
 	}
 	// The watcher must know of all that the point leaves out. One that does not, such as one on 1d8e3fed, still gets its records.
-	if e.entrusting = false; changed || !sharing.Covers(e.Without, omitted) {
+	if changed || !sharing.Covers(e.Without, omitted) {
 		b.Except = e.Holding.Partitions
 	}
 	return nil

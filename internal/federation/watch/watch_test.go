@@ -44,7 +44,6 @@ func (*replica) MayServe(string) error              { return nil }
 func (*replica) Withholds(string) func(string) bool { return func(string) bool { return false } }
 func (*replica) Sharing() *sharing.Rules            { return nil }
 func (*replica) Governance(string) uint64           { return 1 }
-func (*replica) HadLease(time.Time) bool            { return true }
 func (*replica) ConfirmTime(context.Context)        {}
 func (*replica) Stores() int                        { return 3 }
 func (*replica) Partners() int                      { return 1 }

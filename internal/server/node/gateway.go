@@ -52,19 +52,26 @@ func (n *Node) openGateway(c Config) (err error) {
 	n.Gateway.Register(home)
 	n.Home = n.refuseLateWatches(c.Identity.Node, home)
 
-	var mu sync.Mutex // keeps older terms from overtaking newer
+	var mu sync.Mutex            // keeps older terms from overtaking newer
+	var enforced *metadata.State // once the gateway runs
 	enforce := func() {
 		mu.Lock()
 		defer mu.Unlock()
 		state := n.Board.State()
 		terms := termsOf(state)
 		terms.Address = addresses(state, func(m *placement.Map) []placement.Node { return m.Gateways })[c.Identity.Node]
-		n.Gateway.SetTerms(terms)
+		if n.Gateway.SetTerms(terms); enforced != nil {
+			n.stopWithheld(enforced, state)
+			enforced = state
+		}
 	}
 	n.follow(enforce)
 	n.run(n.Board.Run, func(ctx context.Context) {
 		n.catchUp(ctx, c)
 		n.tellMoves(ctx)
+		mu.Lock()
+		enforced = n.Board.State()
+		mu.Unlock()
 		enforce()
 		n.Gateway.Run(ctx)
 	})

@@ -1,0 +1,16 @@
+package metadata
+
+import (
+	"slices"
+
+	"example.org/entente/internal/platform/trust"
+)
+
+// StartingDocuments returns those from which it follows where home's nodes are, who is shut out, and what may cross to whom.
+func (s *State) StartingDocuments() []Document {
+	anyones := []string{trust.KindRotation, kindRetirement, kindShare}
+	homes := append([]string{trust.KindCredential, kindMap, kindSettled, kindRepair, kindRepairStep, kindAddresses, kindSite}, revocationKinds...)
+	return s.documents(func(h Held) bool {
+		return h.OfTreaty() || slices.Contains(anyones, h.Kind) || h.Anchor == s.home && (slices.Contains(homes, h.Kind) || controlKinds[h.Kind] != "")
+	})
+}
