@@ -10,4 +10,8 @@
 
 **Test.** `api` `TestOverlappingTriesOfOneRequestMakeOneRuling`, which found 40 second rulings in two runs of the old code, and `TestRulings/a_retry_after_a_home-only_input`; `query` `TestAllWhoPutOneQuestionGetOneAnswer`.
 
-**Cost.** Such a ruling takes two more saves and reads, of its own partition, and leaves two private records of about its size. A try that failed may still decide what a much later one names, as if it had been saved. Tries on either side of a new treaty or a loss put different questions, and can still differ.
+**Cost.** Such a ruling takes two more saves and reads, of its own partition, and leaves two private records of about its size. A try that failed may still decide what a much later one names, as if it had been saved.
+
+**Across a new treaty or a loss.** Tries on either side of one put different questions, and after a loss a ruling cited it. A request with an id now leaves the treaty out of its question, and the loss out of a ruling of one part. `store` `TestTriesOnEitherSideOfANewTreatyMakeOneRuling` and `TestTriesOnEitherSideOfALossMakeOneRuling` each found two rulings before.
+
+**What is left.** With no id, a retry has the bytes of a new decision in the same words, which a lost withdrawal must not end. With one, tries still differ if the loss took some of the fact's inputs, if the ruling has a home-only part as well, or if it has `seen` and the new treaty changes the version that it must state.

@@ -41,8 +41,9 @@ func (s *Server) agreeOn(ctx context.Context, f *dossier, own plan) (plan, error
 	return plan{records: stampedAs(records, f.stamp), id: records[len(records)-1].ID(), shares: won.Shares}, s.checkWords(ctx, records)
 }
 
+// treatyVersion keeps a failed request from binding a new one in the same words, under a treaty that would void it. An id does that by itself.
 func (f *dossier) treatyVersion() int {
-	if f.terms == nil {
+	if f.terms == nil || f.RequestID != "" {
 		return 0
 	}
 	return f.terms.Version

@@ -79,6 +79,9 @@ func (f *dossier) plan() (p plan, _ error) {
 			named = append(named, p.id)
 		}
 		part.AfterLoss, part.SameAs = f.lossMark, f.sameAs
+		if len(parts) == 1 && f.RequestID != "" { // the id keeps it apart from every lost ruling but its own first try
+			part.AfterLoss = ""
+		}
 		r := f.record(part, seq, named, f.versionFor(part))
 		p.id, p.records = r.ID(), append(p.records, r)
 	}
