@@ -16,6 +16,11 @@ type Node struct {
 	Twins      []string    // names that are spelt like it, or that lead to those
 	Unread     bool        // its partition could not be read, so it may have anything
 	NoPartners bool        // the treaty has one member
+
+	// The rest is of earlier treaties.
+	Departed              []string // the former members that have reports under it
+	WasAlone, HadPartners bool     // some treaty has had one member, and an earlier one several
+	Revived               bool     // one of its statements may have lapsed, and count again
 }
 
 // A Set is some of a Graph's ids, with a bit for the place of each.
@@ -110,6 +115,7 @@ type Graph struct {
 	Oversize bool     // the id leads to more than MaxIDs, so it is the only one here
 	nodes    []*Node
 	joint    edges
+	firm     edges // see Firm
 }
 
 // edges has, for each place, itself and its neighbours.
@@ -147,6 +153,7 @@ func (g *Graph) Reset(id string, node func(id string) *Node) {
 		g.nodes = append(g.nodes, node(id))
 	}
 	g.agree()
+	g.agreeFirmly()
 }
 
 func (g *Graph) pairs(yield func(a, b int) bool) {
@@ -176,13 +183,13 @@ func (g *Graph) agree() {
 	}
 }
 
-// agreed reports whether a pair may be judged as one, within a chain.
+// agreed reports whether a pair may be judged as one, within a chain. A lapsed statement may be an "apart", or have replaced one.
 func (g *Graph) agreed(a, b int, chain Set) bool {
 	here, there := g.nodes[a].on(g.IDs[b]), g.nodes[b].on(g.IDs[a])
 	signed := func(network string) bool { return by(here, network).Says == Same && by(there, network).Says == Same }
 	for i := range chain.All {
 		if n := g.nodes[i]; n.Unread || slices.ContainsFunc(n.Reporters, func(network string) bool { return !signed(network) }) ||
-			slices.ContainsFunc(n.Statements, func(s Statement) bool { return s.Says&Apart != 0 && chain&g.setOf(s.Other) != 0 }) {
+			slices.ContainsFunc(n.Statements, func(s Statement) bool { return s.Says&(Apart|Lapsed) != 0 && chain&g.setOf(s.Other) != 0 }) {
 			return false
 		}
 	}
@@ -205,16 +212,6 @@ func (g *Graph) setOf(id string) Set {
 
 // Joint returns the ids that are judged as one with that at a place, itself among them.
 func (g *Graph) Joint(place int) Set { return g.joint.component(place) }
-
-// Unread returns the ids that could not be read.
-func (g *Graph) Unread() (unread Set) {
-	for i, n := range g.nodes {
-		if n.Unread {
-			unread |= Only(i)
-		}
-	}
-	return unread
-}
 
 // linked returns the ids that one network's links lead to from a place, or for "" anyone's.
 func (g *Graph) linked(place int, network string) Set {

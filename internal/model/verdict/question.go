@@ -41,7 +41,7 @@ func (j *Judge) Ask(p *Policy, thing, attribute string, claims []Claim, idOf fun
 	j.begin(p, thing, attribute, claims, idOf)
 	j.findEntries()
 	j.findLive()
-	q, answered := j.unanswered(origin, j.unknownNames())
+	q, answered := j.unanswered(rowUnder{network: origin}, j.unknownNames())
 	if !q.Empty() {
 		q.Names, q.Originals = sortedSet(q.Names, answered.Names), sortedSet(q.Originals, answered.Originals)
 	}
@@ -81,19 +81,18 @@ func (j *Judge) unknownNames() (unknown map[record.ID][]int32) {
 }
 
 // unanswered returns what is still to be asked of a network, and what its row answers.
-func (j *Judge) unanswered(origin string, unknown map[record.ID][]int32) (q, answered Question) {
-	inRow := func(i int32) bool { return j.claims[i].Marks != 0 && j.claims[i].Teller.Network == origin }
+func (j *Judge) unanswered(row rowUnder, unknown map[record.ID][]int32) (q, answered Question) {
+	// A row heeds its origin's rulings and repeats, but only those under its own id.
+	foreign := func(i int32) bool { return rowUnder{j.claims[i].Teller.Network, j.claims[i].Place()} != row }
 	entries, nameless := 0, 0
 	for _, i := range j.summarized {
-		if !inRow(i) {
+		if foreign(i) {
 			continue
 		}
 		if answered.add(&j.claims[i]); len(unknown) > 0 && j.claims[i].Marks.IsClaim() {
 			entries, nameless = entries+1, nameless+count(j.idOf(int(i)) == record.ID{})
 		}
 	}
-	// The origin knows of its own rulings and repeats, once they are in its row.
-	foreign := func(i int32) bool { return j.claims[i].Teller.Network != origin }
 	if nameless > 0 || entries == 0 {
 		names := map[Prefix]bool{}
 		for id, rulings := range unknown {
@@ -108,7 +107,7 @@ func (j *Judge) unanswered(origin string, unknown map[record.ID][]int32) (q, ans
 	}
 	known := setOf(answered.Originals)
 	for _, i := range j.odd {
-		if o, sought := j.originalOf(i); sought && o.Network == origin && foreign(i) && !known[j.claims[i].Ref] {
+		if o, sought := j.originalOf(i); sought && o.Network == row.network && foreign(i) && !known[j.claims[i].Ref] {
 			q.Originals = append(q.Originals, j.claims[i].Ref)
 		}
 	}

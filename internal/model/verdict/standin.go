@@ -63,7 +63,7 @@ func (j *Judge) incomplete(v *Verdict) bool {
 	}
 	unknown, repeated := j.unknownNames(), j.now.reasons&ReasonRepeatedHazard != 0
 	return (len(unknown) > 0 || repeated) && slices.ContainsFunc(j.rows, func(row rowUnder) bool {
-		q, _ := j.unanswered(row.network, unknown)
+		q, _ := j.unanswered(row, unknown)
 		return len(q.Names) > 0 || len(q.Originals) > 0 && repeated
 	})
 }

@@ -71,13 +71,14 @@ func (s *Server) dossier(ctx context.Context, d *apitypes.Decision, author trust
 }
 
 // followOwn moves a decision to the linked id under which its author has ruled before. A retry then meets
-// its first try, and a withdrawal still stands beside its ruling if the ids are parted.
+// its first try. It never moves to an id that has been parted from this one.
 func (f *dossier) followOwn() {
-	if len(f.own) == 0 || slices.ContainsFunc(f.own, func(in answer.Input) bool { return in.Thing == f.Thing }) {
+	at := slices.IndexFunc(f.own, func(in answer.Input) bool { return slices.Contains(f.sameAs, in.Thing) })
+	if at < 0 || slices.ContainsFunc(f.own, func(in answer.Input) bool { return in.Thing == f.Thing }) {
 		return
 	}
 	ids := slices.Sorted(slices.Values(append(slices.Clip(f.sameAs), f.Thing)))
-	f.Thing = f.own[0].Thing
+	f.Thing = f.own[at].Thing
 	f.sameAs = slices.DeleteFunc(ids, func(id string) bool { return id == f.Thing })
 }
 

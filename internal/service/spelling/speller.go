@@ -130,6 +130,7 @@ func (s *Speller) Land(ctx context.Context, terms *treaty.Treaty, keys []answer.
 		}
 		h.addThing(thing) // what follows in the same batch is to find it
 		attributes := choiceOf(folded.Attribute, key.Attribute, own.Attribute, h.attributes[folded])
+		attributes.spellings = slices.DeleteFunc(attributes.spellings, record.IsLink) // or a report would sign a link
 		l.Attribute, twins = attributes.choose(exact, func(_, _ string) bool { return true },
 			func(attribute string) bool { return h.held[answer.Key{Thing: thing, Attribute: attribute}] })
 		for _, twin := range twins {

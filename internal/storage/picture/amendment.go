@@ -81,7 +81,7 @@ func (g *Group) Amendments() []Amendment {
 // draft is Amendments, given all that the id's links have ever led to.
 func (d *drafter) draft(g *Group, reach []string) []Amendment {
 	var abroad *Group
-	if len(g.policy.Kept) > 0 || slices.ContainsFunc(g.members, func(m *Member) bool { return m.shared != m }) {
+	if len(g.policy.Kept) > 0 || slices.ContainsFunc(g.kin, func(m *Member) bool { return m.shared != m }) {
 		abroad = g.all.Group(g.graph.IDs[g.place], true)
 	}
 	d.attributes = g.everAttributes(d.attributes[:0], reach)
@@ -115,13 +115,11 @@ func (d *drafter) draft(g *Group, reach []string) []Amendment {
 // spansEras reports whether the reports under the group's ids are of several networks or eras.
 func (g *Group) spansEras() bool {
 	var first *run.Claim
-	for _, m := range g.members {
+	for _, m := range g.kin {
 		for _, e := range m.Facts {
-			if first = cmp.Or(first, &e.Claims[0]); len(m.Reporters) > 1 || m.Reporters[0] != first.Teller.Network {
-				return true
-			}
+			first = cmp.Or(first, &e.Claims[0])
 			for i := range e.Claims {
-				if e.Claims[i].Stamp.Era != first.Stamp.Era {
+				if c := &e.Claims[i]; c.Stamp.Era != first.Stamp.Era || c.Teller.Network != first.Teller.Network {
 					return true
 				}
 			}

@@ -24,27 +24,44 @@ type Group struct {
 	place   int        // of the id
 	joint   sameas.Set // the ids that are judged as one with it
 	rivals  []rival    // those that have been judged
+
+	// The graph's ids and members, and after them those that only former links lead to.
+	kinIDs []string
+	kin    []*Member
 }
 
 // poolingBenches are kept apart from the others, since decoding a run into a bench's claims does not clear their Under.
 var poolingBenches freelist.List[bench]
 
-// pool lays on a bench the claims of some ids on an attribute, and reports whether there are any.
+// pool lays on a bench the claims by which some ids are judged on an attribute, and reports whether there are any.
 func (g *Group) pool(b *bench, ids sameas.Set, attribute string) bool {
-	e := &b.entry
-	e.Reset(run.Key{Thing: g.graph.IDs[ids.First()], Attribute: attribute, Fact: true})
-	b.things = g.graph.IDs
-	for place := range ids.All {
-		facts := g.members[place].Facts
-		if at, held := facts.find(attribute); held {
-			from := len(e.Claims)
-			for e.Claims = append(e.Claims, facts[at].Claims...); from < len(e.Claims); from++ {
-				e.Claims[from].Under = uint8(place)
-			}
-		}
+	g.poolOwn(b, ids, attribute)
+	g.inherit(b, ids, false)
+	if len(b.entry.Claims) == 0 && ids == g.joint {
+		g.recallWarnings(b)
 	}
-	g.policy.Pool(len(e.Claims), func(i int) *verdict.Claim { return &e.Claims[i].Claim })
-	return len(e.Claims) > 0
+	return len(b.entry.Claims) > 0
+}
+
+// poolOwn lays on a bench the claims that were made under some ids.
+func (g *Group) poolOwn(b *bench, ids sameas.Set, attribute string) {
+	g.clearBench(b, ids.First(), attribute)
+	for place := range ids.All {
+		b.addUnder(place, g.kin[place].Facts.on(attribute)...)
+	}
+	g.policy.Pool(len(b.entry.Claims), func(i int) *verdict.Claim { return &b.entry.Claims[i].Claim })
+}
+
+func (g *Group) clearBench(b *bench, place int, attribute string) {
+	b.entry.Reset(run.Key{Thing: g.kinIDs[place], Attribute: attribute, Fact: true})
+	b.things = g.kinIDs
+}
+
+func (b *bench) addUnder(place int, claims ...run.Claim) {
+	e, from := &b.entry, len(b.entry.Claims)
+	for e.Claims = append(e.Claims, claims...); from < len(e.Claims); from++ {
+		e.Claims[from].Under = uint8(place)
+	}
 }
 
 // attributes returns those of some ids, in order.
@@ -82,8 +99,19 @@ func (g *Group) idsOf(set sameas.Set) (ids []string) {
 // SameAs returns the other ids that are judged as one with this.
 func (g *Group) SameAs() []string { return g.idsOf(g.joint &^ sameas.Only(g.place)) }
 
-// Linked returns this id and all that its links lead to, agreed or not.
-func (g *Group) Linked() []string { return g.idsOf(g.graph.Linked(g.place)) }
+// Linked returns this id and all that its links lead to, agreed or not. If it has a ruling from an id that it has been parted from, those of former links follow.
+func (g *Group) Linked() []string {
+	linked := g.graph.Linked(g.place)
+	ids := g.idsOf(linked)
+	if slices.ContainsFunc(g.Attributes(), func(attribute string) bool { return g.rulingsOver(linked, attribute, false) != nil }) {
+		for _, place := range g.formerly(false) {
+			if !linked.Has(place) {
+				ids = append(ids, strings.Clone(g.kinIDs[place]))
+			}
+		}
+	}
+	return ids
+}
 
 // Pairs returns what stands of the statements under this id.
 func (g *Group) Pairs() []sameas.Pair { return g.graph.Pairs(g.place, g.all.Node) }
@@ -92,7 +120,7 @@ func (g *Group) Pairs() []sameas.Pair { return g.graph.Pairs(g.place, g.all.Node
 func (g *Group) Twins(attribute string) (twins []answer.Key) {
 	id := g.graph.IDs[g.place]
 	for _, other := range slices.Sorted(slices.Values(g.all.Reach(id, false)[1:])) {
-		if len(g.all.byID[other].Reporters) > 0 && record.FoldThing(other) == record.FoldThing(id) {
+		if m := g.all.byID[other]; len(m.Reporters)+len(m.Facts) > 0 && record.FoldThing(other) == record.FoldThing(id) {
 			twins = append(twins, answer.Key{Thing: other, Attribute: attribute})
 		}
 	}
@@ -105,7 +133,19 @@ func (g *Group) Twins(attribute string) (twins []answer.Key) {
 }
 
 // Attributes returns those on which the id has a verdict, in order.
-func (g *Group) Attributes() []string { return g.attributes(g.joint) }
+func (g *Group) Attributes() []string {
+	attributes := g.attributes(g.joint)
+	b := takeFrom(&poolingBenches)
+	defer poolingBenches.GiveBack(b)
+	for _, m := range g.kin {
+		for _, e := range m.Facts {
+			if at, own := slices.BinarySearch(attributes, e.Key.Attribute); !own && g.pool(b, g.joint, e.Key.Attribute) {
+				attributes = slices.Insert(attributes, at, e.Key.Attribute)
+			}
+		}
+	}
+	return attributes
+}
 
 // Verdicts is Partition.Thing for those of some attributes on which the id has a verdict. They do not heed its Doubts.
 func (g *Group) Verdicts(attributes []string, inputs Span) (verdicts []answer.Verdict) {
@@ -154,7 +194,8 @@ func (g *Group) Opened(after *Group) (opened []answer.Difference) {
 	had := g.Attributes()
 	for d := range g.Differences(after) {
 		now, then := d.Now, d.Draft
-		if _, own := slices.BinarySearch(had, d.Attribute); own && (now.Hazard && !then.Hazard || !now.Clear && then.Clear || now.Queued && !then.Queued && !then.Hazard) {
+		eased := restricts(g.policy.Rule(d.Thing, d.Attribute), now.Value, then.Value)
+		if _, own := slices.BinarySearch(had, d.Attribute); own && (eased || now.Hazard && !then.Hazard || !now.Clear && then.Clear || now.Queued && !then.Queued && !then.Hazard) {
 			opened = append(opened, d)
 		}
 	}

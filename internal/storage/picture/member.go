@@ -101,13 +101,18 @@ func (m *Member) keep(key run.Key, claims []run.Claim) {
 	m.Facts.add(key, claims)
 }
 
-// noteReporter takes some claims of one network.
+// noteReporter takes some claims of one network. A repeat or a doubt changes no value, so it must suspend no link.
 func (m *Member) noteReporter(claims []run.Claim) {
-	if network := claims[0].Teller.Network; !slices.Contains(m.SharedReporters, network) {
+	network := claims[0].Teller.Network
+	for i := 0; i < len(claims) && !slices.Contains(m.SharedReporters, network); i++ {
+		c := &claims[i]
+		if c.Lineage == verdict.Repeat || c.Lineage == verdict.Doubt || !c.Marks.IsClaim() {
+			continue
+		}
 		if !slices.Contains(m.Reporters, network) {
 			m.Reporters = append(m.Reporters, network)
 		}
-		if homeOnlyAmong(claims) < len(claims) {
+		if !c.HomeOnly {
 			m.SharedReporters = append(m.SharedReporters, network)
 		}
 	}
@@ -147,6 +152,14 @@ type Entries []run.Entry
 
 func (all Entries) find(attribute string) (at int, found bool) {
 	return slices.BinarySearchFunc(all, attribute, func(e run.Entry, attribute string) int { return cmp.Compare(e.Key.Attribute, attribute) })
+}
+
+// on returns the claims on an attribute.
+func (all Entries) on(attribute string) []run.Claim {
+	if at, held := all.find(attribute); held {
+		return all[at].Claims
+	}
+	return nil
 }
 
 func (all *Entries) add(key run.Key, claims []run.Claim) {

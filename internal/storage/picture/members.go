@@ -53,26 +53,26 @@ func (all *Members) matchSpelling(added *Member) {
 }
 
 func (all *Members) derive(m *Member, room []sameas.Statement) {
-	m.node, m.oddAttributes = sameas.Node{Statements: room[:0], NoPartners: all.policy.Treaty != nil && len(all.policy.Treaty.Members) == 1}, oddAttributesOf(m.Facts)
+	m.node, m.oddAttributes = sameas.Node{Statements: room[:0]}, oddAttributesOf(m.Facts)
 	for _, e := range m.Links {
 		claims := e.Claims
 		if slices.ContainsFunc(claims, isHomeOnly) {
 			claims = slices.DeleteFunc(slices.Clone(claims), isHomeOnly)
 		}
 		m.node.Statements = sameas.Add(m.node.Statements, all.policy, m.Thing, e.Key.Attribute, len(claims), func(i int) *verdict.Claim { return &claims[i].Claim })
+		for i := 0; i < len(claims) && len(all.policy.Earlier) > 1; i++ {
+			m.node.Revived = m.node.Revived || sameas.Revived(all.policy, record.KindOf(m.Thing), claims[i].Teller)
+		}
 	}
 	if m.node.Twins = m.Twins; record.IsOdd(m.Thing) {
 		m.node.Twins = []string{record.FoldThing(m.Thing)} // see Missing
 	}
-	hasLeft := func(network string) bool { return all.policy.Treaty.Member(network) == nil }
-	if m.node.Reporters, m.shared = m.Reporters, m; slices.ContainsFunc(m.Reporters, hasLeft) {
-		m.node.Reporters = slices.DeleteFunc(slices.Clone(m.Reporters), hasLeft)
-	}
-	if !m.HomeOnly && len(m.Reporters) == len(m.SharedReporters) {
+	m.node.Govern(all.policy, m.Reporters)
+	if m.shared = m; !m.HomeOnly && len(m.Reporters) == len(m.SharedReporters) {
 		return
 	}
 	m.shared = &Member{Thing: m.Thing, Place: m.SharedPlace, SharedPlace: m.SharedPlace, Reporters: m.SharedReporters, node: m.node}
-	m.shared.node.Reporters = slices.DeleteFunc(slices.Clone(m.SharedReporters), hasLeft)
+	m.shared.node.Govern(all.policy, m.SharedReporters)
 	for _, e := range m.Facts {
 		if e.Claims = slices.DeleteFunc(slices.Clone(e.Claims), isHomeOnly); len(e.Claims) > 0 {
 			m.shared.Facts = append(m.shared.Facts, e)
@@ -192,6 +192,7 @@ func (g *Group) reset(all *Members, id string, abroad bool) *Group {
 		}
 	}
 	g.joint = g.graph.Joint(g.place)
+	g.findKin(member)
 	return g
 }
 

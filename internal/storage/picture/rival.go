@@ -2,16 +2,13 @@ package picture
 
 import (
 	"cmp"
-	"encoding/json"
 	"slices"
-	"strings"
 
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/sameas"
 	"example.org/entente/internal/model/treaty"
 	"example.org/entente/internal/model/verdict"
-	"example.org/entente/internal/storage/run"
 )
 
 // A fact's rivals are the other verdicts that may be the truth about it: that on each twin, on each id whose
@@ -32,6 +29,8 @@ type gist struct {
 
 // A settling is a ruling that settles a fact.
 type settling struct {
+	id      record.ID
+	place   uint8
 	weighed []record.ID
 	cites   string
 }
@@ -44,7 +43,7 @@ func (b *bench) settlings(f *finding) (rulings []settling) {
 	for i := 0; f.Rule == verdict.Ruled && i < len(b.entry.Claims); i++ {
 		if c := &b.entry.Claims[i]; f.Inputs[i].Role == verdict.RoleRuling {
 			weighed, _ := record.Weighed(c.Ref)
-			rulings = append(rulings, settling{weighed, c.Extra.Cites})
+			rulings = append(rulings, settling{b.id(i), c.Place(), weighed, c.Extra.Cites})
 		}
 	}
 	return rulings
@@ -98,6 +97,9 @@ func (g *Group) weighed(rulings []settling, ids sameas.Set, attribute string) bo
 		for _, id := range ruling.weighed {
 			named[id] = true
 		}
+		for _, alike := range rulings {
+			named[alike.id] = true
+		}
 		for i := range b.entry.Claims {
 			if inputs[i].Role.IsInput() && (b.entry.Claims[i].Marks != 0 || !named[b.id(i)]) {
 				return false
@@ -110,12 +112,17 @@ func (g *Group) weighed(rulings []settling, ids sameas.Set, attribute string) bo
 // threatens reports whether a rival shows more danger than a fact that shows no hazard.
 func threatens(rule *treaty.Rule, rival *gist, own answer.Caution) bool {
 	switch {
-	case rival.Hazard:
+	case rival.Hazard, own.Rank == 0 && restricts(rule, rival.Value, own.Value):
 		return true
 	case own.Clear:
 		return rival.queued || !rival.Clear && rival.settled
 	}
 	return own.Rank == 0 && rule.Sense(own.Value) == treaty.Clear && (rival.queued || rule.Sense(rival.Value).Warns())
+}
+
+// restricts reports whether one value is more cautious than another, by more than the tolerance.
+func restricts(rule *treaty.Rule, value, than record.Value) bool {
+	return value.Kind != record.Withdrawn && rule.RestrictsMore(new(rule.Read(value)), new(rule.Read(than)))
 }
 
 // doubt returns what the rest of the group holds against a verdict of this id's.
@@ -147,12 +154,22 @@ func (g *Group) doubt(attribute string, own answer.Caution, rulings []settling) 
 			}
 		}
 	}
-	if without, split := g.withoutSplitRulings(attribute, rulings); split {
+	for place := range g.joint.All {
+		if ids := g.graph.Firm(place); ids != g.joint && ids.First() == place && !g.weighed(rulings, ids, attribute) {
+			consider(g.rival(ids, attribute), answer.Doubt{Link: answer.LinkByTreaty, Twin: answer.Key{Thing: g.graph.IDs[place], Attribute: attribute}})
+		}
+	}
+	if without, split := g.withoutSplitRulings(attribute, own.Value, rulings, false); split {
 		consider(without, answer.Doubt{Link: answer.LinkSplit})
+	}
+	if own.Rank == 0 && g.mayHaveSplitRulings(attribute) {
+		if without, split := g.withoutSplitRulings(attribute, own.Value, rulings, true); split {
+			consider(without, answer.Doubt{Summary: true})
+		}
 	}
 	if g.graph.Oversize {
 		consider(gist{queued: true}, answer.Doubt{Link: answer.LinkTooMany})
-	} else if g.graph.Unread() != 0 {
+	} else if slices.ContainsFunc(g.kin, func(m *Member) bool { return m.node.Unread }) {
 		consider(gist{queued: true}, answer.Doubt{Link: answer.LinkUnread})
 	}
 	if best > 0 {
@@ -166,41 +183,6 @@ func (g *Group) doubtOf(ids sameas.Set, attribute string) (d answer.Doubt) {
 		d.Link = answer.LinkNotAgreed
 	}
 	return d
-}
-
-// withoutSplitRulings judges a fact without the rulings that were made on it together with ids which it is no longer judged with.
-// It returns false if there are none, or if another ruling settles the fact.
-func (g *Group) withoutSplitRulings(attribute string, rulings []settling) (_ gist, split bool) {
-	isSplit := func(c run.Claim) bool {
-		return c.Lineage == verdict.Ruling && c.Value.Kind != record.Withdrawn && g.hasSplitSince(c.Extra.Cites)
-	}
-	for place := range g.joint.All {
-		facts := g.members[place].Facts
-		at, held := facts.find(attribute)
-		split = split || held && slices.ContainsFunc(facts[at].Claims, isSplit)
-	}
-	if !split || slices.ContainsFunc(rulings, func(r settling) bool { return !g.hasSplitSince(r.cites) }) {
-		return gist{}, false
-	}
-	b := takeFrom(&poolingBenches)
-	defer poolingBenches.GiveBack(b)
-	g.pool(b, g.joint, attribute)
-	b.entry.Claims = slices.DeleteFunc(b.entry.Claims, isSplit)
-	without := b.gist(new(b.weigh(g.policy)))
-	without.queued = without.queued || !without.settled
-	return without, true
-}
-
-// hasSplitSince reports whether a ruling that cites this was made on other ids than those that are now judged as one.
-func (g *Group) hasSplitSince(cites string) bool {
-	var made answer.RuledWith
-	if !strings.Contains(cites, "same_as") || json.Unmarshal([]byte(cites), &made) != nil {
-		return false
-	}
-	return slices.ContainsFunc(made.SameAs, func(id string) bool {
-		place, found := slices.BinarySearch(g.graph.IDs, id)
-		return !found || !g.joint.Has(place)
-	})
 }
 
 // RivalInputs returns the inputs of a fact's twins and of the ids that may be its own, for a ruling to name.

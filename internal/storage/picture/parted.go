@@ -1,0 +1,171 @@
+package picture
+
+import (
+	"encoding/json"
+	"slices"
+	"strings"
+
+	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/sameas"
+	"example.org/entente/internal/model/treaty"
+	"example.org/entente/internal/model/verdict"
+	"example.org/entente/internal/storage/run"
+)
+
+// Ids that were judged as one may be parted. A ruling on them lies under one, and cites the rest. This file finds
+// what such ids still owe to each other, so that a parting ends no warning. journal/parted-ids.md has the reasons.
+
+// findKin follows the graph's making. It leaves out the former ids that have not been gathered.
+func (g *Group) findKin(member func(id string) *Member) {
+	g.kinIDs = slices.DeleteFunc(sameas.ReachIn(g.kinIDs, g.graph.IDs[g.place], true, g.all.Node), func(id string) bool {
+		return slices.Contains(g.graph.IDs, id) || g.all.byID[id] == nil
+	})
+	slices.Sort(g.kinIDs)
+	g.kin = append(g.kin[:0], g.members...)
+	for _, id := range g.kinIDs {
+		g.kin = append(g.kin, member(id))
+	}
+	g.kinIDs = slices.Insert(g.kinIDs, 0, g.graph.IDs...)
+}
+
+// ruledWith returns the other ids on which a ruling that cites this was made.
+func ruledWith(cites string) []string {
+	var made answer.RuledWith
+	if !strings.Contains(cites, "same_as") || json.Unmarshal([]byte(cites), &made) != nil {
+		return nil
+	}
+	return made.SameAs
+}
+
+func (g *Group) isAmong(ids sameas.Set, id string) bool {
+	place, found := slices.BinarySearch(g.graph.IDs, id)
+	return found && ids.Has(place)
+}
+
+// rulingsOver returns the rulings under other ids that were made on one of some ids too.
+// A summary does not say what its rulings cite, so those count only with perhaps.
+func (g *Group) rulingsOver(ids sameas.Set, attribute string, perhaps bool) (rulings []run.Claim) {
+	for place, m := range g.kin {
+		if ids.Has(place) {
+			continue
+		}
+		for _, c := range m.Facts.on(attribute) {
+			if c.Lineage != verdict.Ruling {
+				continue
+			}
+			if c.Marks != 0 && perhaps || c.Marks == 0 && slices.ContainsFunc(ruledWith(c.Extra.Cites), func(id string) bool { return g.isAmong(ids, id) }) {
+				c.Under = uint8(place)
+				rulings = append(rulings, c)
+			}
+		}
+	}
+	return rulings
+}
+
+// inherit adds to some ids' own claims the withdrawals of rulingsOver, and those of its warnings and limits that loosen nothing.
+func (g *Group) inherit(b *bench, ids sameas.Set, perhaps bool) {
+	key := b.entry.Key
+	rulings, own := g.rulingsOver(ids, key.Attribute, perhaps), len(b.entry.Claims)
+	if len(rulings) == 0 {
+		return
+	}
+	rule := g.policy.Rule(key.Thing, key.Attribute)
+	for _, c := range rulings {
+		if c.Value.Kind == record.Withdrawn {
+			b.entry.Claims = append(b.entry.Claims, c)
+		}
+	}
+	shown, before := rule.Read(b.weigh(g.policy).Value), len(b.entry.Claims)
+	for _, c := range rulings {
+		ruled := rule.Read(c.Value)
+		cautions := warnsOrLimits(rule, c.Value) || restricts(rule, c.Value, shown.Value)
+		if cautions && (shown.Sense == treaty.NoValue || ruled.Compare(&shown) <= 0) {
+			b.entry.Claims = append(b.entry.Claims, c)
+		}
+	}
+	if own == 0 && len(b.entry.Claims) == before {
+		b.entry.Claims = b.entry.Claims[:0] // there is nothing to withdraw
+	}
+}
+
+func warnsOrLimits(rule *treaty.Rule, value record.Value) bool {
+	said := rule.Read(value)
+	return rule.Graded() && (said.Sense.Warns() || rule.IsLimit(&said) || rule.IsListedRestriction(&said))
+}
+
+// formerly returns the places of the other ids that may once have been judged as one with this. With
+// suspended, it follows only the links that still warn, which the networks have not all given up.
+func (g *Group) formerly(suspended bool) []int {
+	places := slices.Collect(g.joint.All)
+	own := len(places)
+	for i := 0; i < len(places); i++ {
+		for other, id := range g.kinIDs {
+			if agreed, warns := g.kin[places[i]].node.Formerly(id); agreed && (warns || !suspended) && !slices.Contains(places, other) {
+				places = append(places, other)
+			}
+		}
+	}
+	return places[own:]
+}
+
+// recallWarnings takes a bench with no claims. For each suspended link by which the id
+// had a warning or a limit, it adds the leading input as a doubt. So the fact is queued, and not gone.
+func (g *Group) recallWarnings(b *bench) {
+	key := b.entry.Key
+	var doubts []run.Claim
+	for _, place := range g.formerly(true) {
+		g.clearBench(b, place, key.Attribute)
+		b.addUnder(place, g.kin[place].Facts.on(key.Attribute)...)
+		rule, f := g.policy.Rule(key.Thing, key.Attribute), b.weigh(g.policy)
+		if warnsOrLimits(rule, f.Value) && rule.Sense(f.Value) != treaty.Unlisted { // such as a name
+			c := b.entry.Claims[f.leadClaim]
+			c.Lineage, c.Ref, c.Marks = verdict.Doubt, "", c.Marks&verdict.IsEntry
+			doubts = append(doubts, c)
+		}
+	}
+	b.entry.Reset(key)
+	b.entry.Claims = append(b.entry.Claims, doubts...)
+}
+
+// withoutSplitRulings judges a fact without those rulings that may have loosened it, and that were made on it together
+// with ids which it is no longer judged with. It returns false if there are none, or if another ruling settles the fact.
+func (g *Group) withoutSplitRulings(attribute string, shown record.Value, rulings []settling, perhaps bool) (_ gist, split bool) {
+	isSplit := func(c run.Claim) bool {
+		return c.Lineage == verdict.Ruling && c.Value.Kind != record.Withdrawn && (c.Marks != 0 && perhaps || g.hasSplitSince(c.Place(), c.Extra.Cites)) &&
+			!restricts(g.policy.Rule(g.kinIDs[g.place], attribute), c.Value, shown)
+	}
+	for place := range g.joint.All {
+		split = split || slices.ContainsFunc(g.members[place].Facts.on(attribute), func(c run.Claim) bool {
+			c.Under = uint8(place)
+			return isSplit(c)
+		})
+	}
+	split = split || len(g.rulingsOver(g.joint, attribute, perhaps)) > 0
+	if !split || !perhaps && slices.ContainsFunc(rulings, func(r settling) bool { return !g.hasSplitSince(r.place, r.cites) }) {
+		return gist{}, false
+	}
+	b := takeFrom(&poolingBenches)
+	defer poolingBenches.GiveBack(b)
+	g.poolOwn(b, g.joint, attribute)
+	g.inherit(b, g.joint, perhaps)
+	if !perhaps && !slices.ContainsFunc(b.entry.Claims, isSplit) {
+		return gist{}, false
+	}
+	b.entry.Claims = slices.DeleteFunc(b.entry.Claims, isSplit)
+	without := b.gist(new(b.weigh(g.policy)))
+	without.queued = without.queued || !without.settled
+	return without, true
+}
+
+// hasSplitSince reports whether a ruling under one place, which cites this, was made on other ids than those that are now judged as one.
+func (g *Group) hasSplitSince(place uint8, cites string) bool {
+	return !g.joint.Has(int(place)) || slices.ContainsFunc(ruledWith(cites), func(id string) bool { return !g.isAmong(g.joint, id) })
+}
+
+// mayHaveSplitRulings reports whether the ids may have been parted from others, and a summary has a ruling under any of them.
+func (g *Group) mayHaveSplitRulings(attribute string) bool {
+	return slices.ContainsFunc(g.kin, func(m *Member) bool {
+		return slices.ContainsFunc(m.Facts.on(attribute), func(c run.Claim) bool { return c.Lineage == verdict.Ruling && c.Marks != 0 })
+	}) && len(g.formerly(false)) > 0
+}

@@ -1,0 +1,289 @@
+package picture
+
+import (
+	"encoding/json"
+	"slices"
+	"testing"
+
+	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/sameas"
+	"example.org/entente/internal/model/timeline"
+	"example.org/entente/internal/model/treaty"
+	"example.org/entente/internal/model/verdict"
+	"example.org/entente/internal/storage/run"
+)
+
+const idA, idB, idC = "bridge/a", "bridge/b", "bridge/c"
+
+var threeNetworks = []string{"norvale", "tessaly", "ormond"}
+
+// A saga is what three networks have said of one attribute of some ids, an hour apart.
+type saga struct {
+	*testing.T
+	attribute string
+	records   []record.Record
+	treaties  []*treaty.Treaty
+	revoked   []verdict.Source
+}
+
+func newSaga(t *testing.T, attribute string) *saga {
+	s := &saga{T: t, attribute: attribute}
+	s.sign(threeNetworks...)
+	return s
+}
+
+func (s *saga) sign(names ...string) {
+	var members []treaty.Member
+	for _, name := range names {
+		members = append(members, treaty.Member{Name: name, RootKey: name})
+	}
+	terms, err := treaty.Parse(treaty.Example(members))
+	if err != nil {
+		s.Fatal(err)
+	}
+	terms.Version, s.treaties = len(s.treaties)+1, append(s.treaties, terms)
+}
+
+func (s *saga) add(network int, source string, grade int, r record.Record) *record.Record {
+	name, at := threeNetworks[network], int32(len(s.records))*60*240
+	r.Teller, r.ObservedAt = record.Intern(name, source, "b", "roads", treaty.ExampleLevel(name, grade)), record.NoReading
+	r.Seq, r.Stamp = uint64(len(s.records)+1), record.Stamp{Era: eraOf(network, 0), Earliest: at, Latest: at + 4}
+	s.records = append(s.records, r)
+	return &s.records[len(s.records)-1]
+}
+
+func valueFor(value any) record.Value {
+	switch v := value.(type) {
+	case string:
+		return record.TextValue(v)
+	case int:
+		return record.NumberValue(int64(v), 0)
+	}
+	return record.Value{Kind: record.Withdrawn}
+}
+
+func (s *saga) say(network int, id string, value any) *record.Record {
+	return s.add(network, "crew", 3, record.Record{Thing: id, Attribute: s.attribute, Value: valueFor(value)})
+}
+
+// rule names all that the id shows, as a store does.
+func (s *saga) rule(id string, value any) {
+	var named []record.ID
+	for _, in := range s.read(id).Inputs {
+		named = append(named, in.ID)
+	}
+	cites, _ := json.Marshal(answer.RuledWith{SameAs: s.group(id).SameAs()})
+	s.add(0, "chief", 4, record.Record{Thing: id, Attribute: s.attribute, Value: valueFor(value), Extra: &record.Extra{Cites: string(cites), Ruling: record.NewRuling(named)}})
+}
+
+func (s *saga) link(author, word, a, b string, networks ...int) {
+	for _, network := range networks {
+		generation := s.members(a).Node(a).Of(b, threeNetworks[network]).Next()
+		s.add(network, author, 4, sameas.Record(a, b, word, generation))
+		s.add(network, author, 4, sameas.Record(b, a, word, generation))
+	}
+}
+
+func (s *saga) policy() *verdict.Policy {
+	var e timeline.Evidence
+	for _, pair := range [][2]int{{0, 1}, {0, 2}, {1, 2}} {
+		key := func(n int) timeline.EraKey { return timeline.EraKey{Network: threeNetworks[n], Era: eraOf(n, 0)} }
+		e.Crossings = append(e.Crossings, timeline.Crossing{A: key(pair[0]), B: key(pair[1]), Earliest: 50, Latest: 50, Back: 100})
+	}
+	last := len(s.treaties) - 1
+	return verdict.NewPolicy(verdict.Basis{Treaty: s.treaties[last], Earlier: s.treaties[:last], Revoked: s.revoked, Order: timeline.NewOrder(e)})
+}
+
+func (s *saga) members(id string) *Members {
+	p := filled(s.policy(), s.records...)
+	all := NewMembers(p.Policy(), timeline.Instant{}, 0)
+	for missing := []string{id}; len(missing) > 0; missing = all.Missing([]string{id}, true) {
+		all.Add(p.Members(missing[:1], Wanted{}, 1)[0])
+	}
+	return all
+}
+
+func (s *saga) group(id string) *Group { return s.members(id).Group(id, false) }
+
+func (s *saga) read(id string) answer.Verdict { return s.readIn(s.group(id)) }
+
+func (s *saga) readIn(g *Group) answer.Verdict {
+	for _, v := range g.Verdicts(g.Attributes(), allOf) {
+		if g.Heed(&v); v.Attribute == s.attribute {
+			return v
+		}
+	}
+	return answer.Verdict{Summary: answer.Summary{Value: valueFor(nil)}}
+}
+
+// shows checks a read of the id, and its row in a list.
+func (s *saga) shows(id string, value any, queued bool) {
+	s.Helper()
+	if v := s.read(id); v.Value != valueFor(value) || v.Rank > 0 != queued || queued && v.Clear {
+		s.Errorf("%s shows %v for the reasons %v, want %v and queued %v: %s", id, v.Value, v.Reasons, value, queued, v.Sentence)
+	}
+	if !slices.ContainsFunc(s.group(id).Amendments()[0].rows, func(r amendedRow) bool {
+		return r.attribute == s.attribute && r.value == valueFor(value) && r.rank > 0 == queued && (r.inputs > 0 || !queued)
+	}) {
+		s.Errorf("a list shows %s otherwise", id)
+	}
+}
+
+func TestARuledWarningOrLimitHoldsForEachIDAfterAParting(t *testing.T) {
+	t.Parallel()
+	for attribute, values := range map[string][2]any{"status": {"open", "closed"}, "load_limit_t": {40, 3}} {
+		for _, word := range []string{"apart", "undo"} {
+			s := newSaga(t, attribute)
+			s.say(0, idA, values[0])
+			s.say(1, idB, values[0])
+			s.link("duty", "same", idA, idB, 0, 1)
+			s.link("duty", "same", idB, idC, 0, 1)
+			s.rule(idA, values[1])
+			s.link("duty", word, idA, idB, 0, 1)
+			s.link("duty", word, idB, idC, 0, 1)
+			s.shows(idB, values[1], false)
+			s.shows(idC, values[1], attribute != "status") // nothing else bears out a limit there
+			s.rule(idB, nil)
+			s.shows(idB, values[0], false)
+			s.shows(idA, values[1], false)
+		}
+	}
+}
+
+func TestAWithdrawalHoldsForEachIDAfterAParting(t *testing.T) {
+	t.Parallel()
+	s := newSaga(t, "status")
+	for network, id := range []string{idA, idB} {
+		s.say(network, id, "closed")
+		s.rule(id, "open")
+	}
+	s.link("duty", "same", idA, idB, 0, 1)
+	s.rule(idA, nil)
+	s.link("duty", "undo", idA, idB, 0, 1)
+	s.shows(idA, "closed", false)
+	s.shows(idB, "closed", false)
+}
+
+func TestARulingThatLoosensPassesToNoOtherID(t *testing.T) {
+	t.Parallel()
+	s := newSaga(t, "load_limit_t")
+	s.say(0, idA, 40)
+	s.say(1, idB, 3)
+	s.link("duty", "same", idA, idB, 0, 1)
+	s.rule(idA, 10)
+	s.link("duty", "apart", idA, idB, 0, 1)
+	s.shows(idA, 10, false)
+	s.shows(idB, 3, false)
+}
+
+func TestRevokingWhoSaidApartJoinsNothing(t *testing.T) {
+	t.Parallel()
+	s := newSaga(t, "status")
+	s.say(0, idA, "closed")
+	s.link("duty", "same", idA, idC, 0, 1)
+	s.link("duty", "same", idB, idC, 0, 1)
+	s.link("engineer", "apart", idA, idB, 0)
+	s.say(1, idB, "open")
+	s.revoked = []verdict.Source{{Network: "norvale", Name: "engineer"}}
+	s.shows(idA, "closed", false)
+	s.link("duty", "undo", idA, idB, 0)
+	s.shows(idA, "open", false)
+}
+
+func TestATreatyThatJoinsIDsQueuesWhatThatOpens(t *testing.T) {
+	t.Parallel()
+	for _, signers := range [][]int{{0, 1}, {0}} {
+		s := newSaga(t, "status")
+		s.say(2*(len(signers)-1), idA, "closed")
+		s.link("duty", "same", idA, idB, signers...)
+		s.add(0, "other crew", 3, record.Record{Thing: idB, Attribute: "status", Value: valueFor("open")})
+		s.shows(idA, "closed", false)
+		s.sign(threeNetworks[:len(signers)]...)
+		s.shows(idA, "open", true)
+		s.rule(idA, "open")
+		s.shows(idA, "open", false)
+	}
+}
+
+func TestASuspendedLinkLeavesItsWarningInTheQueue(t *testing.T) {
+	t.Parallel()
+	for attribute, value := range map[string]any{"status": "closed", "load_limit_t": 3} {
+		s := newSaga(t, attribute)
+		s.say(0, idA, value)
+		s.link("duty", "same", idA, idB, 0)
+		s.shows(idB, nil, false)
+		s.link("duty", "same", idA, idB, 1)
+		s.revoked = []verdict.Source{{Network: "norvale", Name: "duty"}}
+		s.shows(idB, value, true)
+		s.link("chief", "undo", idA, idB, 0, 1)
+		s.shows(idB, nil, false)
+	}
+}
+
+func TestAnEchoSuspendsNoLink(t *testing.T) {
+	t.Parallel()
+	s := newSaga(t, "load_limit_t")
+	s.say(1, idB, 40)
+	s.link("duty", "same", idA, idB, 0, 1)
+	s.say(0, idA, 3)
+	s.say(2, idB, 3).Extra = &record.Extra{Repeats: `{"network":"norvale","source":"crew","boot":"b","seq":6}`}
+	s.shows(idB, 3, false)
+}
+
+func TestALowerLimitUnderAnotherIDWarns(t *testing.T) {
+	t.Parallel()
+	s := newSaga(t, "load_limit_t")
+	s.say(0, idA, 3)
+	s.link("duty", "same", idA, idB, 0)
+	s.say(1, idB, 40)
+	s.shows(idB, 40, true)
+	before := s.group(idA)
+	s.link("duty", "same", idA, idB, 1)
+	if opened := before.Opened(s.group(idA)); len(opened) != 1 {
+		t.Errorf("the preview of lifting the limit lists %v", opened)
+	}
+}
+
+// summarised returns an id's group as a partner has it, while the first network's rows stand in for its claims.
+func (s *saga) summarised(id string) *Group {
+	all, b := s.members(id), takeBench()
+	defer benches.GiveBack(b)
+	for _, m := range all.byID {
+		for i, e := range m.Facts {
+			b.entry.Reset(e.Key)
+			m.Facts[i].Claims = nil
+			for _, c := range e.Claims {
+				if c.Teller.Network == threeNetworks[0] {
+					b.entry.Claims = append(b.entry.Claims, c)
+				} else {
+					m.Facts[i].Claims = append(m.Facts[i].Claims, c)
+				}
+			}
+			if len(b.entry.Claims) > 0 {
+				for _, entry := range b.judge.Row(all.policy, m.Thing, e.Key.Attribute, b.lay(), b.idOf, verdict.Question{}).Entries {
+					c := run.Claim{Claim: entry.Claim, Extra: &run.Extra{Ruling: entry.Ref}}
+					copy(c.Extra.Digest[:], entry.ID[:])
+					m.Facts[i].Claims = append(m.Facts[i].Claims, c)
+				}
+			}
+		}
+	}
+	return all.Group(id, false)
+}
+
+func TestOnASummaryARulingOnLinkedIDsHoldsOrSaysThatItMayNot(t *testing.T) {
+	t.Parallel()
+	for _, values := range [][2]string{{"closed", "open"}, {"open", "closed"}} {
+		s := newSaga(t, "status")
+		s.say(0, idA, values[0])
+		s.link("duty", "same", idA, idB, 0, 1)
+		s.rule(idB, values[1])
+		for range 2 {
+			if got, want := s.readIn(s.summarised(idA)), s.read(idA); (got.Value != want.Value || got.Status != want.Status) && !slices.Contains(got.Reasons, "incomplete-summary") {
+				t.Errorf("a summary gives %q, and the records %q", got.Sentence, want.Sentence)
+			}
+			s.link("duty", "undo", idA, idB, 0, 1)
+		}
+	}
+}
