@@ -13,7 +13,9 @@ import (
 
 // Mirrors keeps the rows of things that are judged with ids of other partitions.
 type Mirrors interface {
-	// CatchUp has some shards show those rows, as of a cut that a reader passed to Mirroring.
+	// Hold has some shards' pictures hold their rows. It takes the cut that a reader passed to Mirroring, and returns one that covers those rows, or nil if they need no mirror.
+	Hold(ctx context.Context, shards []Shard, cut []byte) ([]byte, error)
+	// CatchUp has some shards show the mirror's rows, as of that cut.
 	CatchUp(ctx context.Context, shards []Shard, cut []byte) error
 }
 
@@ -32,6 +34,14 @@ func cutOf(ctx context.Context) []byte {
 // runMirrored is q.Run, once the shards' mirrors have caught up with the request's cut, if it has one.
 // It also returns the reach of the store's other partitions, if the answer may rest on any.
 func (q Query[Req, Resp]) runMirrored(ctx context.Context, s *Store, l layout, req queryRequest[Req], shards []Shard) (resp Resp, _ *freshness.Reach, err error) {
+	if req.Cut != nil {
+		for _, shard := range shards {
+			defer shard.Picture.LetGo()
+		}
+		if req.Cut, err = s.Mirrors.Hold(Mirroring(ctx, nil), shards, req.Cut); err != nil {
+			return resp, nil, err
+		}
+	}
 	if req.Cut == nil {
 		resp, err = q.Run(Mirroring(ctx, nil), shards, req.Request)
 		return resp, nil, err

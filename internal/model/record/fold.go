@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"strings"
 	"unicode"
+	"unicode/utf8"
 
 	"golang.org/x/text/cases"
 	"golang.org/x/text/unicode/norm"
@@ -28,12 +29,42 @@ func foldUnicode(s string) string {
 	return strings.Join(strings.Fields(s), " ")
 }
 
-// FoldThing is Fold for the name of a thing, which also loses any space beside its kind's slash,
+// FoldName is Fold for an id or an attribute. It also joins what Unicode's folding keeps apart, though only the capitals
+// differ: Turkish has two letters i, and Greek capitals drop their accents. And it drops the last characters that do not print.
+func FoldName(s string) string {
+	for s = Fold(s); utf8.RuneCountInString(s) < len(s); {
+		plainer := anyCase.Replace(strings.Map(dropIgnorable, s))
+		if plainer == s {
+			break
+		}
+		s = Fold(plainer) // marks may now compose
+	}
+	return s
+}
+
+var anyCase = strings.NewReplacer("ı", "i", "i\u0307", "i",
+	"ά", "α", "έ", "ε", "ή", "η", "ί", "ι", "ό", "ο", "ύ", "υ", "ώ", "ω", "ϊ", "ι", "ϋ", "υ", "ΐ", "ι", "ΰ", "υ")
+
+func dropIgnorable(r rune) rune {
+	if unicode.Is(unicode.Other_Default_Ignorable_Code_Point, r) {
+		return -1
+	}
+	return r
+}
+
+// FoldKind returns a kind as a sharing rule spells it. Signed rules hold that form, so it must never change.
+func FoldKind(kind string) string { return typeset.Replace(Fold(kind)) }
+
+// FoldThing is FoldName for the name of a thing, which also loses any space beside its kind's slash,
 // the dashes and apostrophes that phones and word processors put in for plain ones, and the
 // zeros that a spreadsheet would take from an id that is a number.
 func FoldThing(name string) string {
 	if plain, capitals := scanASCII(name); !plain {
-		name = typeset.Replace(foldUnicode(name))
+		if kind, id, has := strings.Cut(name, "/"); has {
+			name = FoldKind(kind) + "/" + foldID(id)
+		} else {
+			name = FoldKind(name)
+		}
 	} else if capitals {
 		name = strings.ToLower(name)
 	}
@@ -47,6 +78,12 @@ func FoldThing(name string) string {
 	}
 	return name
 }
+
+func foldID(id string) string {
+	return longDashes.Replace(typeset.Replace(FoldName(strings.ReplaceAll(id, "\u00b4", "'"))))
+}
+
+var longDashes = strings.NewReplacer("\u2015", "-", "\u30fc", "-")
 
 // IsOdd reports whether the name of a thing differs from its folded form.
 func IsOdd(thing string) bool { return thing != FoldThing(thing) }

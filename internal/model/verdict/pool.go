@@ -1,39 +1,73 @@
 package verdict
 
 import (
+	"maps"
+
 	"example.org/entente/internal/model/record"
 )
 
 // Pool readies for Decide the claims of several ids of one thing, each of which has its Under.
 //
 // Steps 1 to 3 take each id by itself, since a crew mends a typo by withdrawing under the wrong id.
-// Step 4 takes an issuer's bulletins together, since each network tells them under its own id. But it
-// too goes by id if one of them is a withdrawal, or if one network has told them under several ids.
+// Step 4 takes an issuer's bulletins together, since each network tells them under its own id. But it takes by themselves
+// those of an id under which one is a withdrawal, or under which a network has told a name with another value than
+// elsewhere. An echo still joins its original. A list goes by id once it has a withdrawal, or a network has told it under several.
 func (p *Policy) Pool(n int, claim func(i int) *Claim) {
-	type teller struct{ issuer, network string }
-	under, split := map[teller]uint8{}, map[string]bool{}
-	issuerOf := func(c *Claim) (string, bool) {
-		if c.Lineage != Bulletin && c.Lineage != Doubt || c.Ref == "" {
-			return "", false
-		}
-		issuer, _ := p.terms.IssuerOf(c.Ref)
-		return issuer.Prefix, true
+	const everyID = splitByID
+	type scope struct {
+		issuer string
+		under  uint8
 	}
-	for i := range n {
-		c := claim(i)
-		issuer, told := issuerOf(c)
-		if !told {
-			continue
+	type told struct{ network, issuer, name string }
+	tellings := func(yield func(*Claim, scope) bool) {
+		for i := range n {
+			if c := claim(i); (c.Lineage == Bulletin || c.Lineage == Doubt) && c.Ref != "" {
+				if issuer, _ := p.terms.IssuerOf(c.Ref); !yield(c, scope{issuer.Prefix, c.Under}) {
+					return
+				}
+			}
 		}
-		by := teller{issuer, c.Teller.Network}
-		if before, again := under[by]; c.Value.Kind == record.Withdrawn || again && before != c.Under {
-			split[issuer] = true
-		}
-		under[by] = c.Under
 	}
-	for i := 0; i < n && len(split) > 0; i++ {
-		if issuer, told := issuerOf(claim(i)); told && split[issuer] {
-			claim(i).Under |= splitByID
+	earlier, split := map[told]map[uint8]map[record.Value]bool{}, map[scope]bool{}
+	for c, own := range tellings {
+		key, value := told{c.Teller.Network, own.issuer, c.Ref}, c.Value
+		if c.edition().Series != "" {
+			key.name, value, own.under = "", record.Value{}, everyID
+		}
+		if c.Value.Kind == record.Withdrawn {
+			split[own] = true
+		}
+		if earlier[key] == nil {
+			earlier[key] = map[uint8]map[record.Value]bool{}
+		}
+		if earlier[key][c.Under] == nil {
+			earlier[key][c.Under] = map[record.Value]bool{}
+		}
+		earlier[key][c.Under][value] = true
+	}
+	for key, byID := range earlier {
+		for under, values := range byID {
+			for other, theirs := range byID {
+				if key.name == "" && under != other {
+					split[scope{key.issuer, everyID}] = true
+				} else if !maps.Equal(values, theirs) {
+					split[scope{key.issuer, under}] = true
+				}
+			}
+		}
+	}
+	if len(split) == 0 {
+		return
+	}
+	together := map[message]bool{}
+	for c, own := range tellings {
+		if !split[own] {
+			together[message{c.Ref, c.Value}] = true
+		}
+	}
+	for c, own := range tellings {
+		if split[scope{own.issuer, everyID}] || split[own] && !together[message{c.Ref, c.Value}] {
+			c.Under |= splitByID
 		}
 	}
 }

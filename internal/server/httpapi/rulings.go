@@ -71,6 +71,11 @@ func (s *Server) rule(ctx context.Context, in *body[apitypes.Decision]) (out api
 		return out, cmp.Or(s.Store.Save(ctx, plan.records)...)
 	}
 	v, err := s.carryOut(ctx, d, plan.records)
+	if errors.Is(err, errUnread) {
+		out.Status, out.Value = verdict.Unknown.String(), record.Value{Kind: record.Withdrawn}
+		out.Warning = strings.TrimSpace(out.Warning + " The ruling is saved, but its fact cannot be read just now.")
+		return out, nil
+	}
 	// A source that may not read learns whether its ruling holds, and no value but its own.
 	if out.Status, out.Rule = v.Status, v.Rule; mayRead(author) || v.Value == dossier.value.Value && v.Rule == verdict.Ruled.String() {
 		out.Value, out.Hazard, out.Clear = v.Value, v.Hazard, v.Clear
@@ -117,8 +122,13 @@ func (s *Server) carryOut(ctx context.Context, d *apitypes.Decision, records []r
 		return answer.Verdict{}, err
 	}
 	fact, err := s.reader.Fact(ctx, query.FactRequest{Thing: d.Thing, Attribute: d.Attribute, Limit: 1})
+	if err != nil && !d.DryRun {
+		err = errUnread
+	}
 	return fact.Verdict, err
 }
+
+var errUnread = errors.New("the decision is saved, but its fact cannot be read")
 
 // checkDecision says what is wrong with a decision, whatever its fact's inputs are.
 func checkDecision(d *apitypes.Decision, author trust.Claims) error {

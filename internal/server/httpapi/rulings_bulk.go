@@ -42,9 +42,9 @@ func (s *Server) ruleBulk(ctx context.Context, in *body[apitypes.Bulk]) (out api
 	var workers errgroup.Group
 	workers.SetLimit(bulkWorkers)
 	given := map[answer.Key]bool{}
-	for i, entry := range b.Rulings {
-		key, result := answer.Key{Thing: entry.Thing, Attribute: entry.Attribute}, &out.Results[i]
-		if result.BulkEntry = entry; given[key] {
+	for i, key := range s.factsOf(ctx, b.Rulings) {
+		result := &out.Results[i]
+		if result.BulkEntry = b.Rulings[i]; given[key] {
 			result.Error = "an earlier entry has the same fact"
 			continue
 		}
@@ -60,6 +60,19 @@ func (s *Server) ruleBulk(ctx context.Context, in *body[apitypes.Bulk]) (out api
 	return out, workers.Wait()
 }
 
+// factsOf returns each entry's fact under the first of its agreed ids.
+func (s *Server) factsOf(ctx context.Context, entries []apitypes.BulkEntry) (facts []answer.Key) {
+	var things []string
+	for _, entry := range entries {
+		things = append(things, entry.Thing)
+	}
+	agreed, _, _ := s.reader.Links.Agreed(ctx, true, things...) // an entry that cannot be read fails by itself
+	for i, entry := range entries {
+		facts = append(facts, answer.Key{Thing: agreed[i][0], Attribute: entry.Attribute})
+	}
+	return facts
+}
+
 func (s *Server) ruleEntry(ctx context.Context, b *apitypes.Bulk, result *apitypes.BulkResult) (err error) {
 	d := apitypes.Decision{Reason: cmp.Or(b.Reason, "preview"), DryRun: b.DryRun, RequestID: b.RequestID}
 	switch {
@@ -67,7 +80,7 @@ func (s *Server) ruleEntry(ctx context.Context, b *apitypes.Bulk, result *apityp
 		err = problem(http.StatusBadRequest, "seen: is required; a dry run gives it")
 	case b.Undo:
 		d.Withdrawn = true
-		d.Seen, err = s.toUndo(ctx, result)
+		d.Seen, err = s.toUndo(ctx, b.RequestID, result)
 	case b.DryRun:
 		err = s.previewEntry(ctx, result)
 	case result.Value == nil:
@@ -180,14 +193,14 @@ func mostCautious(rule *treaty.Rule, shown record.Value, inputs []answer.Input) 
 	case best.Sense == treaty.Hazard:
 	case best.Sense != treaty.Clear || hidden:
 		return nil, byItself("the treaty cannot read what may be its most cautious value")
-	case rule.AllClear(best.Value):
+	case !rule.IsLimit(&best) && !rule.IsListedRestriction(&best):
 		return nil, byItself("its most cautious value is an all-clear")
 	}
 	return &best.Value, nil
 }
 
 // toUndo returns the present mark of an entry's fact, if the caller's last ruling on it was made with the entry. If that is withdrawn already, it completes the result.
-func (s *Server) toUndo(ctx context.Context, result *apitypes.BulkResult) (seen string, _ error) {
+func (s *Server) toUndo(ctx context.Context, requestID string, result *apitypes.BulkResult) (seen string, _ error) {
 	inputs, err := s.readEntry(ctx, result)
 	if err != nil {
 		return "", err
@@ -196,16 +209,16 @@ func (s *Server) toUndo(ctx context.Context, result *apitypes.BulkResult) (seen 
 	own := slices.DeleteFunc(inputs, func(in answer.Input) bool {
 		return in.Ruling == nil || in.Network != s.Identity.Network || in.Source != author.Name || in.Witness != ""
 	})
-	last := (&dossier{own: own}).lastWords()
-	if len(last) == 1 && last[0].Withdrawn {
+	f := &dossier{Decision: &apitypes.Decision{RequestID: requestID}, own: own}
+	last := f.lastWords()
+	if undoing := f.undoing(result.Seen); undoing != nil {
 		result.After = &apitypes.Ruled{
-			ID: last[0].ID, Status: fact.Status, Value: fact.Value, Hazard: fact.Hazard, Clear: fact.Clear, Queued: fact.Rank > 0,
+			ID: undoing.ID, Status: fact.Status, Value: fact.Value, Hazard: fact.Hazard, Clear: fact.Clear, Queued: fact.Rank > 0,
 			Rule: fact.Rule, Sentence: fact.Sentence, Shares: apitypes.SharesNothing,
 		}
 		return "", nil
 	}
-	var made basis
-	if len(last) != 1 || json.Unmarshal(last[0].Cites, &made) != nil || made.Seen != result.Seen {
+	if len(last) != 1 || last[0].Withdrawn || basisOf(last[0]).Seen != result.Seen {
 		return "", problem(http.StatusConflict, "your last word on it is not a ruling that this entry made")
 	}
 	if len(slices.DeleteFunc(own, func(in answer.Input) bool { return in.Withdrawn })) == 1 {
@@ -217,4 +230,27 @@ func (s *Server) toUndo(ctx context.Context, result *apitypes.BulkResult) (seen 
 		err = byItself("that would take back your earlier ruling too, and leave it in no queue")
 	}
 	return fact.InputsDigest, err
+}
+
+// undoing returns a withdrawal of the ruling that was made on a mark, if it carries the request's id or is its author's last word.
+func (f *dossier) undoing(seen string) (found *answer.Input) {
+	last := f.lastWords()
+	for i, in := range f.own {
+		undone := func(ruling answer.Input) bool {
+			return basisOf(ruling).Seen == seen && slices.Contains(in.Ruling.Weighed, ruling.ID)
+		}
+		switch {
+		case !in.Withdrawn || !slices.ContainsFunc(f.own, undone):
+		case f.RequestID != "" && strings.HasPrefix(basisOf(in).Request, f.request("")):
+			return &f.own[i]
+		case len(last) == 1 && last[0].ID == in.ID:
+			found = &f.own[i]
+		}
+	}
+	return found
+}
+
+func basisOf(ruling answer.Input) (made basis) {
+	_ = json.Unmarshal(ruling.Cites, &made) // it may cite nothing
+	return made
 }

@@ -126,4 +126,20 @@ func TestBulkRulings(t *testing.T) {
 	if _, late := send(client.Bulk{Rulings: plan, RequestID: "first"}, "open settled"); late[0].After.ID != first[0].After.ID {
 		t.Error("a late try with the same id made another ruling")
 	}
+
+	say(c.home, "closed", "bridge/undone")
+	plan, _ = send(client.Bulk{Rulings: entries(nil, "bridge/undone"), DryRun: true}, settled)
+	send(client.Bulk{Rulings: plan}, settled)
+	undoing := client.Bulk{Rulings: plan, Undo: true, RequestID: "undoing"}
+	_, first = send(undoing, settled)
+	unsent, _ := send(client.Bulk{Rulings: entries(nil, "bridge/undone"), DryRun: true}, settled)
+	send(client.Bulk{Rulings: unsent, Undo: true}, "your last word")
+	send(client.Bulk{Rulings: unsent}, settled)
+	if _, late := send(undoing, settled); late[0].After == nil || late[0].After.ID != first[0].After.ID {
+		t.Error("a late try of an undoing was not answered as the first was")
+	}
+
+	send(client.Bulk{Rulings: entries(nil, "bridge/one-b", "bridge/one-a"), DryRun: true}, settled, "an earlier entry")
+	c.home.Say(client.Observation{Thing: "road/dry", Attribute: "water_depth_cm", Value: client.Text("0")})
+	send(client.Bulk{Rulings: []client.BulkEntry{{Thing: "road/dry", Attribute: "water_depth_cm"}}, DryRun: true}, "its most cautious value is an all-clear")
 }

@@ -15,8 +15,12 @@ func (s *Service) follow(ctx context.Context, c *cut) error {
 	asked, whole := byPartition[touchedAsk]{}, 0
 	for p, v := range c.Versions {
 		part := &s.parts[p]
-		q := touchedAsk{After: part.mark, Claims: v.Picture != part.seen.Picture && (len(part.all) > 0 || part.own && v.Links), Links: part.own, Twins: v.Twins != part.seen.Twins}
-		if v.Picture == 0 || !q.Claims && !q.Twins {
+		part.retwinned = s.vetting.takeNews(p) || part.retwinned
+		q := touchedAsk{After: part.mark, Links: part.own, Twins: part.retwinned}
+		if v.Picture != 0 {
+			q.Claims, q.Twins = v.Picture != part.seen.Picture && (len(part.all) > 0 || part.own && v.Links), q.Twins || v.Twins != part.seen.Twins
+		}
+		if v.Picture == 0 && c.Began.Stale || !q.Claims && !q.Twins {
 			continue
 		}
 		if asked[part.partition] = q; q.Claims && q.After == (picture.Watermark{}) {
@@ -95,7 +99,7 @@ func (f *follower) soilNew(p record.Partition, reply *touchedReply) {
 		}
 		twins[name] = len(odd)
 	}
-	part.twins, part.seen.Twins = twins, reply.Version.Twins
+	part.twins, part.seen.Twins, part.retwinned = twins, reply.Version.Twins, false
 }
 
 // suspects returns, in order, the ids whose claims may have changed, and on which some clean rows rest.

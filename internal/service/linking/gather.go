@@ -47,7 +47,7 @@ func (s *Service) Gather(ctx context.Context, g *Gathering, ids ...string) (miss
 			missed = cmp.Or(missed, s.speller.AwaitIndexed(ctx, slices.Sorted(maps.Keys(missing)), g.Stale))
 		}
 		if err := s.fetch(ctx, g, missing); err != nil {
-			for _, id := range g.Missing(ids, g.mirror != nil) {
+			for _, id := range g.Missing(ids, g.judges()) {
 				g.AddUnread(id)
 			}
 			missed = err
@@ -55,12 +55,15 @@ func (s *Service) Gather(ctx context.Context, g *Gathering, ids ...string) (miss
 	}
 }
 
+// judges reports whether facts will be judged. Former links are then followed too, since a ruling outlasts its link.
+func (g *Gathering) judges() bool { return g.mirror != nil || !g.Wanted.None }
+
 // unfinished is Members.Unfinished, on several cores.
 func (g *Gathering) unfinished(ids []string) (unfinished, missing []string) {
 	shares := sharesOf(len(ids))
 	left, next := make([][]string, shares), make([][]string, shares)
 	inShares(len(ids), shares, func(share, from, to int) {
-		left[share], next[share] = g.Unfinished(ids[from:to], g.mirror != nil)
+		left[share], next[share] = g.Unfinished(ids[from:to], g.judges())
 	})
 	return slices.Concat(left...), slices.Concat(next...)
 }

@@ -3,6 +3,7 @@
 //
 //	gather.go  follows links and spellings from some ids, and fetches the claims under each
 //	mirror.go  keeps a store's rows of such ids up to date, for lists
+//	hold.go    holds the rows that a list is to show, and looks for the twins of new ones
 //	follow.go  finds which of those rows are out of date, by the table in watches.go
 //	shift.go   finds those that a new policy may change
 //	amend.go   judges them again, from the claims that batch.go fetches
@@ -34,6 +35,7 @@ type Service struct {
 	life    context.Context // ends with Run
 	stop    context.CancelFunc
 	listed  atomic.Bool // for a reader, since the last audit
+	vetting vetting
 	follower
 }
 

@@ -36,6 +36,7 @@ type followed struct {
 	seen       version
 	mark       picture.Watermark
 	twins      map[string]int // how many odd spellings each twinned name has
+	retwinned  bool           // those may have changed; see vetting
 	recalled   period
 }
 

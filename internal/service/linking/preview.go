@@ -5,9 +5,7 @@ import (
 	"slices"
 
 	"example.org/entente/internal/format/answer"
-	"example.org/entente/internal/model/timeline"
 	"example.org/entente/internal/model/verdict"
-	"example.org/entente/internal/storage/picture"
 	"example.org/entente/internal/store"
 )
 
@@ -17,7 +15,7 @@ func (s *Service) Compare(ctx context.Context, shard store.Shard, draft *verdict
 		return nil, 0, err
 	}
 	for some := range slices.Chunk(ids, idsAtOnce/4) { // several partitions are compared at once
-		now := Gathering{Members: picture.NewMembers(shard.Picture.Policy(), timeline.Instant{}, 2*len(some)), mirror: &answer.Freshness{Stale: stale}}
+		now := Gathering{Members: s.NewMembers(shard.Picture.Policy(), 2*len(some)), mirror: &answer.Freshness{Stale: stale}}
 		if err := s.Gather(ctx, &now, some...); err != nil {
 			return nil, 0, err
 		}

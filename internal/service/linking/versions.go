@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 
 	"example.org/entente/internal/base/wire"
 	"example.org/entente/internal/format/answer"
@@ -21,6 +22,8 @@ type version struct {
 	Links   bool   // it has statements on links
 	Odd     bool   // it has names whose twins only other partitions know of
 }
+
+func (v version) isMirrored() bool { return v.Twins != 0 || v.Links }
 
 // A cut is what a list has learnt of the whole network before it begins.
 type cut struct {
@@ -44,27 +47,18 @@ func (s *Service) Mirrored(ctx context.Context, parts []record.Partition, stale 
 		return ctx, before, nil
 	}
 	versions, before, err := s.versions(ctx, parts, stale)
-	related := func(scoped bool) bool {
-		for _, v := range versions {
-			if v.Twins != 0 || v.Links || scoped && v.Odd {
-				return true
-			}
-		}
-		return false
-	}
-	if err == nil && parts != nil && len(parts) < record.Partitions && related(true) {
+	related := slices.ContainsFunc(parts, func(p record.Partition) bool { return versions[p].isMirrored() || versions[p].Odd })
+	if err == nil && len(parts) < record.Partitions && related {
 		versions, before, err = s.versions(ctx, nil, stale)
 	}
 	if err != nil {
 		return ctx, before, err
 	}
-	if related(false) {
-		c := cut{Began: answer.Freshness{Imports: before.Imports, Stale: stale}, Audit: ctx.Value(auditKey{}) != nil}
-		for p, v := range versions {
-			c.Versions[p] = v
-		}
-		ctx = store.Mirroring(ctx, wire.MustMarshal(&c))
+	c := cut{Began: answer.Freshness{Imports: before.Imports, Stale: stale}, Audit: ctx.Value(auditKey{}) != nil}
+	for p, v := range versions {
+		c.Versions[p] = v
 	}
+	ctx = store.Mirroring(ctx, wire.MustMarshal(&c))
 	return context.WithValue(ctx, preludeKey{}, before), before, nil
 }
 
@@ -82,11 +76,15 @@ func (s *Service) versions(ctx context.Context, parts []record.Partition, stale 
 }
 
 func (s *Service) versionsQuery() store.Query[byPartition[struct{}], byPartition[version]] {
-	return eachPartition("versions", func(ctx context.Context, shard store.Shard, _ struct{}) (now version, _ error) {
-		twins, err := s.speller.Twins(ctx, shard)
-		shard.Picture.Read(func(v picture.View) {
-			now = version{Picture: v.Version(), Twins: twins.Digest(), Links: v.HasLinks(), Odd: twins.HoldsOddNames()}
-		})
-		return now, err
+	return eachPartition("versions", func(ctx context.Context, shard store.Shard, _ struct{}) (version, error) {
+		return s.versionOf(ctx, shard)
 	})
+}
+
+func (s *Service) versionOf(ctx context.Context, shard store.Shard) (now version, _ error) {
+	twins, err := s.speller.Twins(ctx, shard)
+	shard.Picture.Read(func(v picture.View) {
+		now = version{Picture: v.Version(), Twins: twins.Digest(), Links: v.HasLinks(), Odd: twins.HoldsOddNames()}
+	})
+	return now, err
 }

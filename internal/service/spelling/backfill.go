@@ -23,7 +23,7 @@ import (
 // backfillFile says that a backfill has ended: a byte of format, then a CBOR list of the lost disks that it came after.
 const (
 	backfillFile   = "spellings"
-	backfillFormat = 1
+	backfillFormat = 2 // 1 was of names that were folded less
 )
 
 // ErrBehind means that a backfill is under way. It wraps rpc.ErrUnavailable.

@@ -50,7 +50,7 @@ func hash(name string) uint64 { return maphash.String(seed, name) }
 
 // Folded returns what a key shares with its twins.
 func Folded(key answer.Key) answer.Key {
-	return answer.Key{Thing: record.FoldThing(key.Thing), Attribute: record.Fold(key.Attribute)}
+	return answer.Key{Thing: record.FoldThing(key.Thing), Attribute: record.FoldName(key.Attribute)}
 }
 
 // indexOf returns a shard's index, once that reflects all that the shard holds.
@@ -135,10 +135,10 @@ func (x *index) watch() func(answer.Key) bool {
 }
 
 func (x *index) addSpelling(shard store.Shard, odd string) {
-	if x.listed[hash(odd)] {
+	folded := record.FoldThing(odd)
+	if x.listed[hash(odd)] || record.PartitionOf(folded) != shard.Partition { // an earlier release may have folded it otherwise
 		return
 	}
-	folded := record.FoldThing(odd)
 	twinned := x.spellings[folded] != nil || shard.Picture.Holds(answer.Key{Thing: folded})
 	x.mu.Lock()
 	defer x.mu.Unlock()
@@ -160,7 +160,7 @@ func (n *names) twin(name string) {
 }
 
 func (x *index) addKey(shard store.Shard, key answer.Key) {
-	plain := answer.Key{Thing: key.Thing, Attribute: record.Fold(key.Attribute)}
+	plain := answer.Key{Thing: key.Thing, Attribute: record.FoldName(key.Attribute)}
 	others := x.attributes[plain]
 	fresh := !slices.Contains(others, key.Attribute)
 	twinned := x.spellings[key.Thing] != nil || fresh && (others != nil || key != plain && shard.Picture.Holds(plain))

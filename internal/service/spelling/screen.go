@@ -73,7 +73,7 @@ func (s *Screen) isPlain(key answer.Key) bool {
 	if slices.Contains(s.plain, pair) {
 		return true
 	}
-	if key.Attribute != record.Fold(key.Attribute) || s.speller.sent.has(key.Attribute) || spell(s.terms, key) != key {
+	if key.Attribute != record.FoldName(key.Attribute) || s.speller.sent.has(key.Attribute) || spell(s.terms, key) != key {
 		return false
 	}
 	if len(s.plain) < remembered {

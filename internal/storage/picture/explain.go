@@ -10,6 +10,7 @@ import (
 	"example.org/entente/internal/base/topn"
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/timeline"
 	"example.org/entente/internal/model/treaty"
 	"example.org/entente/internal/model/verdict"
 	"example.org/entente/internal/storage/run"
@@ -194,11 +195,11 @@ func summaryOf(key answer.Key, o *outcome) answer.Summary {
 	return s
 }
 
-func (b *bench) outcome(policy *verdict.Policy) answer.Outcome {
+func (b *bench) outcome(policy *verdict.Policy, now timeline.Present) answer.Outcome {
 	v := b.weigh(policy)
 	return answer.Outcome{
 		Status: v.Status.String(), Value: v.Value, Rule: v.Rule.String(), Queued: v.Rank > 0,
-		Hazard: v.Hazard, Clear: v.Concern == verdict.AllClear && !policy.Sharing.Of(b.entry.Key.Thing).Partial,
+		Hazard: v.Hazard, Clear: v.Concern == verdict.AllClear && !now.MayBePast(v.Due) && !policy.Sharing.Of(b.entry.Key.Thing).Partial,
 	}
 }
 
@@ -212,7 +213,7 @@ func (p *Partition) Compare(now, draft *verdict.Policy, differs func(answer.Diff
 		if _, left := slices.BinarySearch(except, b.entry.Key.Thing); left || record.IsLink(b.entry.Key.Attribute) {
 			return true
 		}
-		if x, y := b.outcome(now), b.outcome(draft); x.Differs(y) {
+		if x, y := b.outcome(now, p.present(now)), b.outcome(draft, p.present(draft)); x.Differs(y) {
 			differs(answer.Difference{Key: b.key(), Now: x, Draft: y})
 		}
 		judged++

@@ -121,7 +121,11 @@ func (v View) changes(wanted *Interest, after Mark, limit int) (facts []answer.S
 		return nil, after, true, err
 	}
 	if more = len(changed) > limit; more {
-		changed, m.Pass.Done = changed[:limit], changed[limit-1].count
+		// A held view lacks the changes between its own last and the mirror's, so no mark may pass them.
+		if changed = slices.DeleteFunc(changed[:limit], func(c counted) bool { return c.count > v.feed.Changes }); len(changed) == 0 {
+			return nil, after, true, nil
+		}
+		m.Pass.Done = changed[len(changed)-1].count
 		m.Count, m.State, m.OnSummary = max(m.Count, m.Pass.Done), 0, m.OnSummary || next.OnSummary
 		next = m
 	} else if m.Pass.Began != next.Aged && v.lullSince(m.Pass.Began).changes != next.Count {

@@ -7,6 +7,7 @@ import (
 
 	"example.org/entente/internal/base/freelist"
 	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/model/geometry"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/sameas"
 	"example.org/entente/internal/model/timeline"
@@ -75,18 +76,22 @@ func (g *Group) attributes(ids sameas.Set) (attributes []string) {
 	return slices.Compact(attributes)
 }
 
-// choice returns where some ids are: at the place of the first that has one.
+// choice returns where some ids are: at the place of the first that has one, unless that is a point on another's shape.
 func (g *Group) choice(ids sameas.Set) (c choice) {
 	for place := range ids.All {
 		m := g.members[place]
-		if !c.shown.Known() {
+		if givesWay(c.shown, m.Place) {
 			c.shown = m.Place
 		}
-		if !c.shared.Known() {
+		if givesWay(c.shared, m.SharedPlace) {
 			c.shared = m.SharedPlace
 		}
 	}
 	return c
+}
+
+func givesWay(place, to geometry.Place) bool {
+	return !place.Known() || place.Shape == "" && to.Shape != "" && liesOn(&run.Sighting{Place: place}, &run.Sighting{Place: to})
 }
 
 func (g *Group) idsOf(set sameas.Set) (ids []string) {
@@ -125,7 +130,7 @@ func (g *Group) Twins(attribute string) (twins []answer.Key) {
 		}
 	}
 	for _, other := range g.attributes(sameas.Only(g.place)) {
-		if other != attribute && record.Fold(other) == record.Fold(attribute) && attribute != "" {
+		if other != attribute && record.FoldName(other) == record.FoldName(attribute) && attribute != "" {
 			twins = append(twins, answer.Key{Thing: id, Attribute: strings.Clone(other)})
 		}
 	}

@@ -37,7 +37,7 @@ type Wanted struct {
 }
 
 func (w Wanted) has(attribute string) bool {
-	return !w.None && (w.Attribute == "" || attribute == w.Attribute || record.Fold(attribute) == record.Fold(w.Attribute))
+	return !w.None && (w.Attribute == "" || attribute == w.Attribute || record.FoldName(attribute) == record.FoldName(w.Attribute))
 }
 
 // Members returns one for each of some things, which are in order, until they have about so many bytes.

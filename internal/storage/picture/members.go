@@ -85,7 +85,7 @@ func isHomeOnly(c run.Claim) bool { return c.HomeOnly }
 
 func oddAttributesOf(facts Entries) (odd map[string][]string) {
 	for _, e := range facts {
-		if folded := record.Fold(e.Key.Attribute); folded != e.Key.Attribute {
+		if folded := record.FoldName(e.Key.Attribute); folded != e.Key.Attribute {
 			if odd == nil {
 				odd = map[string][]string{}
 			}

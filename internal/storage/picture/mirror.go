@@ -116,10 +116,10 @@ func (p *partition) installMirror(m *mirror, err error) error {
 
 var errUnmirrored = errors.New("the rows of linked things are being made again")
 
-// showMirror lays the mirror over the view's docket. It fails with errReset if the docket is from before the mirror's last change.
+// showMirror lays the mirror over the view's docket. It fails with errReset if the docket is from before the mirror's last change, and is not held.
 func (v *view) showMirror() error {
 	m := v.read.heldMirror()
-	if m.policy != v.edition.policy || m.Changes > v.feed.Changes {
+	if m.policy != v.edition.policy || m.Changes > v.feed.Changes && v.read.held.docket == nil {
 		release(m.sheets)
 		if release(v.docket.sheets); m.policy != v.edition.policy {
 			return errUnmirrored

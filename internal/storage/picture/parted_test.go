@@ -2,6 +2,7 @@ package picture
 
 import (
 	"encoding/json"
+	"fmt"
 	"slices"
 	"testing"
 
@@ -285,5 +286,29 @@ func TestOnASummaryARulingOnLinkedIDsHoldsOrSaysThatItMayNot(t *testing.T) {
 			}
 			s.link("duty", "undo", idA, idB, 0, 1)
 		}
+	}
+}
+
+func TestAnOldBulletinUnderTheOtherIDEndsNoFlood(t *testing.T) {
+	t.Parallel()
+	for _, told := range [][]any{{5, 80}, {5, nil, 80}} {
+		s := newSaga(t, "water_depth_cm")
+		s.link("duty", "same", idA, idB, 0, 1)
+		for i, value := range told {
+			s.say(0, idA, value).Extra = &record.Extra{Bulletin: fmt.Sprint("urn:bulletin:river:", i+1)}
+		}
+		s.say(0, idB, 5).Extra = &record.Extra{Bulletin: "urn:bulletin:river:1"}
+		s.shows(idA, 80, false)
+	}
+}
+
+func TestAPointUnderOneIDDoesNotShrinkTheOthersLine(t *testing.T) {
+	t.Parallel()
+	s := newSaga(t, "status")
+	s.say(1, idB, "open").Extra = &record.Extra{Location: `{"type":"LineString","coordinates":[[10,50],[12,50]]}`}
+	s.say(0, idA, "closed").Extra = &record.Extra{Location: `{"type":"Point","coordinates":[10.5,50]}`}
+	s.link("duty", "same", idA, idB, 0, 1)
+	if s.read(idA).Geometry == "" {
+		t.Error("the bridge has lost its line")
 	}
 }

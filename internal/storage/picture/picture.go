@@ -174,6 +174,7 @@ type Partition struct {
 	pinned      *edition
 	now         atomic.Pointer[timeline.Instant] // see present
 	mirrored    bool
+	held        heldVerdicts
 	unconfirmed bool
 	dropsBefore uint64
 	failure     atomic.Pointer[error]

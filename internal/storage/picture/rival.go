@@ -51,7 +51,7 @@ func (b *bench) settlings(f *finding) (rulings []settling) {
 
 // eachRival visits the ids and the attribute of each rival of a fact.
 func (g *Group) eachRival(attribute string, visit func(ids sameas.Set, attribute string)) {
-	folded := record.Fold(attribute)
+	folded := record.FoldName(attribute)
 	for place, m := range g.members {
 		ids := g.graph.Joint(place)
 		if _, held := m.Facts.find(folded); held && (ids != g.joint || folded != attribute) {

@@ -76,7 +76,7 @@ func (p *Partition) OddNames(from Bookmark, also func(answer.Key) bool) (keys []
 			if record.IsLink(key.Attribute) { // it spells another id, and has no twins
 				name.Attribute = ""
 			}
-			if first && record.IsOdd(last) || name.Attribute != record.Fold(name.Attribute) || also != nil && also(name) {
+			if first && record.IsOdd(last) || name.Attribute != record.FoldName(name.Attribute) || also != nil && also(name) {
 				keys = append(keys, answer.Key{Thing: last, Attribute: strings.Clone(name.Attribute)})
 			}
 			s.pass(key)

@@ -43,9 +43,10 @@ func (v *view) open() (ok bool) {
 	defer func() { v.onSummary = v.onSummary || p.hasOverlays() }()
 	err := p.attempt(func() (err error) {
 		v.generation = p.generation.Load()
-		if v.docket, err = p.settle(v.edition, false); err != nil {
+		if v.docket, err = p.verdicts(v.edition); err != nil {
 			return err
 		}
+		v.onSummary = v.onSummary || v.docket == p.held.docket && v.docket.Overlaid
 		// A read that a later policy has overtaken judges the difference for itself.
 		if v.feed = v.docket.standing; v.docket.edition > v.edition.number {
 			v.docket, err = p.judge(v.generation, v.docket, &hearing{edition: v.edition})

@@ -19,7 +19,7 @@ type Entry struct {
 
 // IsOdd reports whether a key's thing or attribute differs from its folded form.
 func (k Key) IsOdd() bool {
-	return k.Thing != "" && record.IsOdd(k.Thing) || k.Attribute != "" && !record.IsLink(k.Attribute) && k.Attribute != record.Fold(k.Attribute)
+	return k.Thing != "" && record.IsOdd(k.Thing) || k.Attribute != "" && !record.IsLink(k.Attribute) && k.Attribute != record.FoldName(k.Attribute)
 }
 
 // A Builder makes a run of claims. The zero value is ready, and so is one that has been closed.

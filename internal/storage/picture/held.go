@@ -1,0 +1,43 @@
+package picture
+
+// A mirror is brought up to date before a list reads the rows beneath it. A row that came in between
+// would be shown as judged alone, though it may have a twin. So such a read holds its rows first.
+
+// heldVerdicts are those of one moment.
+type heldVerdicts struct {
+	*docket
+	generation uint64
+}
+
+// Hold settles the partition, and has the read's views show no later record until LetGo.
+func (p *Partition) Hold() {
+	generation := p.generation.Load()
+	d, err := p.settle(p.edition(), false)
+	if p.note(err); err == nil {
+		p.held = heldVerdicts{d, generation}
+	}
+}
+
+// LetGo undoes Hold, if there was one.
+func (p *Partition) LetGo() {
+	if p.held.docket != nil {
+		release(p.held.sheets)
+		p.held = heldVerdicts{}
+	}
+}
+
+// verdicts is settle for a view.
+func (p *Partition) verdicts(e *edition) (*docket, error) {
+	p.mu.Lock()
+	d := p.held.docket
+	if d == nil || p.held.generation != p.generation.Load() || d.edition < e.number {
+		p.mu.Unlock()
+		return p.settle(e, false)
+	}
+	defer p.mu.Unlock()
+	if p.docket.Serial == d.Serial && p.docket.edition == d.edition {
+		d = p.docket // it has counted the mirror's changes too
+	}
+	hold(d.sheets)
+	return d, nil
+}
