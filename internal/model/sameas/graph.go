@@ -3,7 +3,10 @@ package sameas
 import (
 	"math/bits"
 	"slices"
+	"sort"
 	"strings"
+
+	"example.org/entente/internal/model/treaty"
 )
 
 // MaxIDs is the most ids that are followed from one. With more, each is judged alone and none is clear.
@@ -90,6 +93,15 @@ func (n *Node) eachNeighbour(says Say, yield func(string) bool) {
 
 // Of returns a network's statement on the pair with another id, or the zero Statement.
 func (n *Node) Of(other, network string) Statement { return by(n.on(other), network) }
+
+// Sign has a node say that each member of a treaty links its id with another. It is for a preview.
+func (n *Node) Sign(t *treaty.Treaty, other string) {
+	n.Statements = slices.DeleteFunc(n.Statements, func(s Statement) bool { return s.Other == other && t.Member(s.Network) != nil })
+	at := sort.Search(len(n.Statements), func(i int) bool { return n.Statements[i].Other >= other })
+	for _, m := range t.Members {
+		n.Statements = slices.Insert(n.Statements, at, Statement{Other: other, Network: m.Name, Says: Same})
+	}
+}
 
 func by(statements []Statement, network string) Statement {
 	for _, s := range statements {

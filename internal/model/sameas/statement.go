@@ -49,6 +49,7 @@ type Statement struct {
 	Says       Say
 	Generation uint32
 	Made       int64 // in Unix milliseconds of its network's timeline. It decides nothing here.
+	wasApart   bool  // a word of its generation that withheld the signature has lapsed
 }
 
 // Next returns the generation that replaces a statement.
@@ -132,7 +133,7 @@ func Add(statements []Statement, policy *verdict.Policy, thing, attribute string
 			s.Made = c.Stamp.Era.LabelMS(c.Stamp.Latest - 1)
 		}
 		if class, counts := policy.Counts(c.Teller); !counts || !anyone || int(class) < least {
-			if s.Says = Lapsed; !everEmpowered(policy, record.KindOf(thing), c.Teller) {
+			if s.Says, s.wasApart = Lapsed, s.Says != Same && s.Generation < math.MaxUint32; !everEmpowered(policy, record.KindOf(thing), c.Teller) {
 				continue
 			}
 		}
@@ -146,10 +147,11 @@ func (s Statement) addTo(statements []Statement) []Statement {
 		if held := &statements[i]; held.Network == s.Network {
 			if held.Generation == s.Generation {
 				held.Says, held.Made = held.Says|s.Says, max(held.Made, s.Made)
+				held.wasApart = held.wasApart || s.wasApart
 			} else if held.Generation < s.Generation {
 				*held = s
 			}
-			if held.Says != Lapsed {
+			if held.Says != Lapsed && !held.wasApart {
 				held.Says &^= Lapsed // or the last generation of a thief's could never be replaced
 			}
 			return statements
@@ -159,10 +161,5 @@ func (s Statement) addTo(statements []Statement) []Statement {
 }
 
 func everEmpowered(policy *verdict.Policy, kind string, teller *record.Teller) bool {
-	empowers := func(t *treaty.Treaty) bool {
-		least, anyone := LeastClass(t, kind)
-		class, mapped := t.Member(teller.Network).Class(teller.Level)
-		return anyone && mapped && class >= least
-	}
-	return empowers(policy.Treaty) || slices.ContainsFunc(policy.Earlier, empowers)
+	return empowers(policy.Treaty, kind, teller) || slices.ContainsFunc(policy.Earlier, func(t *treaty.Treaty) bool { return empowers(t, kind, teller) })
 }

@@ -60,6 +60,10 @@ func (s *Service) Say(ctx context.Context, say Saying) ([]Outcome, error) {
 		}
 	}
 	after, outcomes := before.Supposing(records), make([]Outcome, len(say.Pairs))
+	final := after
+	if says, _ := sameas.ParseSay(say.Word); say.DryRun && says == sameas.Same {
+		final = after.Signed(say.Pairs) // the first to sign is not asked again
+	}
 	for i, pair := range say.Pairs {
 		pairs := after.Group(pair[0], false).Pairs()
 		if at := slices.IndexFunc(pairs, func(p sameas.Pair) bool { return p.Other == pair[1] }); at >= 0 {
@@ -70,7 +74,7 @@ func (s *Service) Say(ctx context.Context, say Saying) ([]Outcome, error) {
 				outcomes[i].Unreported = append(outcomes[i].Unreported, id)
 			}
 			if say.DryRun {
-				outcomes[i].Opens = append(outcomes[i].Opens, before.Group(id, false).Opened(after.Group(id, false))...)
+				outcomes[i].Opens = append(outcomes[i].Opens, before.Group(id, false).Opened(final.Group(id, false))...)
 			}
 		}
 	}

@@ -106,7 +106,7 @@ func (r *Reader) Queue(ctx context.Context, req QueueRequest) (q answer.Queue, e
 	}
 	for _, s := range page.Facts {
 		fact := assignments.FactOf(s.FirstID(), s.Attribute)
-		mark := markOf(s.Value, s.Rank, s.Reasons)
+		mark := markOf(s, s.Rank, s.Reasons)
 		e := answer.QueueEntry{Summary: s, Mark: fmt.Sprintf("%016x", mark), Pending: whole.Pending[fact]}
 		if all := live[fact]; all != nil && !all[0].PutOff {
 			e.Taken = all[0].Shown()
@@ -132,8 +132,9 @@ func (ask queueAsk) check() error {
 }
 
 // markOf stands for all that makes an entry urgent. Assignments store it, so a change would bring back all that is put off.
-func markOf(value record.Value, rank int, reasons []string) uint64 {
-	mark := xxh3.HashStringSeed(value.String(), uint64(rank))
+// It has the leading report, since a conflict that ends and begins again may differ in nothing else.
+func markOf(s answer.Summary, rank int, reasons []string) uint64 {
+	mark := xxh3.HashStringSeed(fmt.Sprintln(s.Value, s.Network, s.Source, s.Boot, s.Seq), uint64(rank))
 	for _, reason := range reasons {
 		mark = xxh3.HashStringSeed(reason, mark)
 	}
@@ -279,7 +280,7 @@ func (t *triage) rows(shard store.Shard, v picture.View) iter.Seq2[picture.Row, 
 func (t *triage) shows(row picture.Row, rank int, c *caused, m *mandate) bool {
 	fact := assignments.FactOf(row.FirstID(), row.Key().Attribute)
 	a, held := t.Assigned[fact]
-	taken, putOff := held && !a.PutOff, a.PutOff && a.Mark == markOf(row.Value(), rank, c.reasons)
+	taken, putOff := held && !a.PutOff, a.PutOff && a.Mark == markOf(row.Summary(), rank, c.reasons)
 	if t.Show == ShowTaken && (!taken || !a.Own) || t.Show == ShowPutOff && !putOff {
 		return false
 	}

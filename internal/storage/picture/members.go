@@ -100,6 +100,16 @@ func (all *Members) Supposing(records []record.Record) *Members {
 	return all.again(all.policy, records)
 }
 
+// Signed returns the members as they would be if every network linked some pairs of them.
+func (all *Members) Signed(pairs [][2]string) *Members {
+	then := all.again(all.policy, nil)
+	for _, pair := range pairs {
+		then.Node(pair[0]).Sign(all.policy.Treaty, pair[1])
+		then.Node(pair[1]).Sign(all.policy.Treaty, pair[0])
+	}
+	return then
+}
+
 // Under returns the members as they would be under another policy.
 func (all *Members) Under(policy *verdict.Policy) *Members { return all.again(policy, nil) }
 

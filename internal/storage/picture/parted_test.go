@@ -312,3 +312,26 @@ func TestAPointUnderOneIDDoesNotShrinkTheOthersLine(t *testing.T) {
 		t.Error("the bridge has lost its line")
 	}
 }
+
+func TestTheFirstSignerIsShownWhatAllSignaturesWouldOpen(t *testing.T) {
+	t.Parallel()
+	s := newSaga(t, "status")
+	s.say(0, idA, "closed")
+	s.link("duty", "same", idA, idB, 0)
+	s.say(1, idB, "open")
+	if opened := s.group(idA).Opened(s.members(idA).Signed([][2]string{{idA, idB}}).Group(idA, false)); len(opened) != 1 {
+		t.Errorf("the preview lists %v", opened)
+	}
+}
+
+func TestRevokingOneOfTwoOfficersWhoDisagreedJoinsNothing(t *testing.T) {
+	t.Parallel()
+	s := newSaga(t, "status")
+	s.say(0, idA, "closed")
+	s.link("duty", "same", idA, idB, 0, 1)
+	s.add(0, "engineer", 4, sameas.Record(idA, idB, "apart", 1))
+	s.add(0, "engineer", 4, sameas.Record(idB, idA, "apart", 1))
+	s.say(1, idB, "open")
+	s.revoked = []verdict.Source{{Network: "norvale", Name: "engineer"}}
+	s.shows(idA, "closed", false)
+}
