@@ -189,6 +189,7 @@ func TestAMergeListsAHazardThatWentWithALink(t *testing.T) {
 				if !a.fact(pair[0]).Hazard {
 					w.Fatal("the link has not come")
 				}
+				say(a, "undo") // the hazard stays while either network's link does
 				stopAndWait(down)
 				changes := a.mergeUnrecorded(b, down, func() { say(b, "apart") })
 				if c := changes[pair[0]]; c.Change != answer.ChangeHazardEnded || c.After != answer.Unreported || c.Unsure != (down != nil) {

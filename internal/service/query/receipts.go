@@ -39,7 +39,6 @@ func (r *Reader) Receipts(ctx context.Context, req ReceiptsRequest) (Proofs, ans
 		return all, fresh, err
 	}
 	g := r.gathering("", req.Stale, fresh)
-	g.Wanted.None = true
 	_ = r.Links.Gather(ctx, g, req.Thing) // Doubts says what follows if some id cannot be read
 	for _, id := range g.Group(req.Thing, false).Linked() {
 		if id == req.Thing || g.Node(id).Unread {
