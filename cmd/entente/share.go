@@ -54,13 +54,18 @@ Examples:
 
 func (c *shareSetCmd) Run(ctx context.Context) error {
 	var kind string
+	c.final = true // a store that is behind may show a rule that has been widened since
 	err := c.change(ctx, func(n *admin.Network) (string, error) {
 		before := n.State.Sharing()
 		rule, err := n.ShareRule(c.Kind, c.With)
 		if err != nil {
 			return "", err
 		}
-		kind, err = rule.Kind, n.Share(rule)
+		sign := n.Share
+		if c.Offline && !rule.All {
+			sign = n.SignRule
+		}
+		kind, err = rule.Kind, sign(rule)
 		return describeEdit(n.State, before, kind), err
 	})
 	if err != nil || c.Offline {
@@ -68,8 +73,10 @@ func (c *shareSetCmd) Run(ctx context.Context) error {
 	}
 	return c.read(ctx, func(s *admin.Session) error {
 		if slices.Contains(s.State.Sharing().Restricted(s.Name()), kind) {
-			if stores := s.Uninformed(ctx); len(stores) > 0 {
-				return fmt.Errorf("the rule is signed, but is not yet in force at %s, which may still give earlier reports of this kind to any member; "+
+			if stores, err := s.Uninformed(ctx); err != nil {
+				return fmt.Errorf("the rule is signed, but the stores have not confirmed it; run this again: %w", err)
+			} else if len(stores) > 0 {
+				return fmt.Errorf("the rule is signed, but is not yet in force at %s, which may still give this kind in stale answers and exports; "+
 					"stop each until it can reach the other stores, then run this again", strings.Join(stores, ", "))
 			}
 		}
@@ -88,6 +95,7 @@ func (g *governed) printQuietWebhooks(ctx context.Context, s *admin.Session, rul
 		if g.Offline || !marks[kind].Guarded {
 			continue
 		}
+		kind = rules.Spell(kind)
 		names, err := s.QuietWebhooks(ctx, kind)
 		if err != nil {
 			fmt.Fprintf(os.Stderr, "It is not known which webhooks leave out the kind %s: %v\n", kind, err)

@@ -18,9 +18,7 @@ func (s *Scope) Allowed(rules *sharing.Rules, readers ...string) error {
 	withheld := rules.Withheld(s.Key.Origin, readers...)
 	if slices.ContainsFunc(s.New, func(span frontier.Span) bool { return rules.Access(span.Log, readers...) != sharing.Given }) ||
 		slices.ContainsFunc(s.Earlier, func(span frontier.Span) bool { return !rules.MayName(span.Log, readers...) }) ||
-		slices.ContainsFunc(s.Asks, func(a format.Ask) bool {
-			return len(withheld) > 0 && slices.Contains(withheld, sharing.KindOf(a.Thing))
-		}) {
+		slices.ContainsFunc(s.Asks, func(a format.Ask) bool { return sharing.Among(withheld, a.Thing) >= 0 }) {
 		return ErrWithheld
 	}
 	return nil

@@ -25,10 +25,8 @@ func (r *Rules) Stated(w Writer) Division {
 
 // Lane returns that of a record, given the one that it would have if nothing were kept apart.
 func (d Division) Lane(thing string, plain frontier.Lane) frontier.Lane {
-	if len(d) > 0 && plain.Shared() {
-		if n, apart := slices.BinarySearch(d, KindOf(thing)); apart {
-			return plain.Apart(n)
-		}
+	if n := Among(d, thing); n >= 0 && plain.Shared() {
+		return plain.Apart(n)
 	}
 	return plain
 }

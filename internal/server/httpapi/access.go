@@ -38,6 +38,7 @@ var (
 	Anyone    = Access{Open: true}
 	Sources   = Access{Roles: []string{trust.RoleCrew, trust.RoleSource, trust.RoleOfficer}}
 	Writers   = Access{Roles: []string{trust.RoleCrew, trust.RoleSource, trust.RoleOfficer, trust.RoleRelay}}
+	Importers = Access{Roles: []string{trust.RoleSource, trust.RoleOfficer}}
 	Officers  = Access{Roles: []string{trust.RoleOfficer}}
 	Staff     = Access{Roles: []string{trust.RoleOfficer, trust.RoleOperator}}
 	Operators = Access{Roles: []string{trust.RoleOperator}}

@@ -26,10 +26,10 @@ type recallQuery struct {
 // and of those of a feed for which it speaks.
 func (s *Server) routeReported() {
 	routeStream(s, "GET /v1/reported", Sources.Reading(Refuses), "Stream the caller's own last report on each fact", s.reported, intake.RowsType)
-	listed := routeStream(s, "GET /v1/reported/feed", Sources.Reading(Refuses), "Stream what an imported feed says, a partition to a line", s.listed, linesType)
+	listed := routeStream(s, "GET /v1/reported/feed", Importers.Reading(Refuses), "Stream what an imported feed says, a partition to a line", s.listed, linesType)
 	listed.Content[linesType] = media[answer.FeedPage](s)
-	route(s, "POST /v1/loads", Sources, "Say that a list of an outside feed is being loaded", s.noteLoad)
-	route(s, "POST /v1/snapshots", Sources.Reading(Refuses), "Ask how new a snapshot of a feed was loaded before reports cited their lists", s.snapshot)
+	route(s, "POST /v1/loads", Importers, "Say that a list of an outside feed is being loaded", s.noteLoad)
+	route(s, "POST /v1/snapshots", Importers.Reading(Refuses), "Ask how new a snapshot of a feed was loaded before reports cited their lists", s.snapshot)
 }
 
 func (s *Server) recall(ctx context.Context, in *recallQuery) (recall picture.Recall, parts []record.Partition, _ error) {

@@ -17,6 +17,10 @@ func (s *Server) routeTreaties() {
 		state, home := s.Board.State(), []string{s.Identity.Network}
 		return answer.SharingOf(state.Sharing(), slices.Concat(home, state.Others()), slices.Concat(home, state.Partners())), nil
 	})
+	route(s, "GET /v1/sharing/unconfirmed", Operators.Reading(Refuses), "List the stores that do not confirm every sharing rule",
+		func(ctx context.Context, _ *struct{}) (apitypes.Unconfirmed, error) {
+			return apitypes.Unconfirmed{Stores: s.Board.Unconfirmed(ctx, s.Board.State().ShareRules())}, nil
+		})
 	route(s, "GET /v1/treaty", Readers.Reading(OwnView), "Read a treaty", s.terms)
 	route(s, "GET /v1/vocabulary", Members.Reading(OwnView), "Read the treaty in force, as a device needs it", s.vocabulary)
 }

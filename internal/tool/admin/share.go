@@ -5,14 +5,10 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"sync"
-	"time"
 
 	"example.org/entente/client"
 	"example.org/entente/internal/cluster/metadata"
-	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/sharing"
-	"example.org/entente/internal/platform/trust"
 )
 
 // The words that stand for no list of members.
@@ -35,7 +31,7 @@ func (n *Network) ShareRule(kind string, with []string) (*sharing.Rule, error) {
 			return nil, fmt.Errorf("%s has no partner %.70q, only %v; %s and %s go by themselves", n.Name(), name, partners, WithAll, WithNobody)
 		}
 	}
-	rule := rules.Next(n.Name(), strings.TrimSuffix(record.FoldThing(kind+"/"), "/"), all, with)
+	rule := rules.Next(n.Name(), rules.Spell(kind), all, with)
 	if restricted := rules.Restricted(n.Name()); !all && len(restricted) >= sharing.MostKinds && !slices.Contains(restricted, rule.Kind) {
 		return nil, fmt.Errorf("a network can restrict %d kinds at most", sharing.MostKinds)
 	} else if strings.ContainsAny(rule.Kind, ",*") {
@@ -45,11 +41,16 @@ func (n *Network) ShareRule(kind string, with []string) (*sharing.Rule, error) {
 }
 
 // Share signs an edit from ShareRule, unless the rule says that already.
-// It signs none for which partners might have no room: they would neither mark its kind nor obey it as relays.
 func (n *Network) Share(rule *sharing.Rule) error {
 	if all, with := n.State.Sharing().Audience(n.Name(), rule.Kind); all == rule.All && slices.Equal(with, rule.With) && len(rule.Replaces) < 2 {
 		return nil
 	}
+	return n.SignRule(rule)
+}
+
+// SignRule signs it even then, as a folder that may be behind must: it is a rival of any widening that the folder has missed.
+// It signs none for which partners might have no room: they would neither mark its kind nor obey it as relays.
+func (n *Network) SignRule(rule *sharing.Rule) error {
 	doc := metadata.NewShareRule(n.Root, rule)
 	if err := n.State.MaySign(doc); err != nil {
 		return err
@@ -57,32 +58,13 @@ func (n *Network) Share(rule *sharing.Rule) error {
 	return n.Add(doc)
 }
 
-// Uninformed returns the stores that do not show all that governs the network when each is asked. Call Fetch first.
-func (s *Session) Uninformed(ctx context.Context) []string {
-	const patience = 5 * time.Second
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	governing, stores := s.Unconfirmed(func(trust.DocumentID) bool { return true }), s.State.Map(s.Name()).Stores
-	names := make([]string, len(stores))
-	var wg sync.WaitGroup
-	for i, store := range stores {
-		wg.Go(func() {
-			one, shown := *s, map[trust.DocumentID]bool{}
-			one.urls = []string{store.URL}
-			err := one.call(func(api *client.Client) error {
-				docs, err := api.Documents(ctx, client.Stale())
-				for _, doc := range docs {
-					shown[trust.Document(doc).ID()] = true
-				}
-				return err
-			})
-			if err != nil || slices.ContainsFunc(governing, func(doc trust.Document) bool { return !shown[doc.ID()] }) {
-				names[i] = store.Name
-			}
-		})
-	}
-	wg.Wait()
-	return slices.DeleteFunc(names, func(name string) bool { return name == "" })
+// Uninformed returns the stores that do not confirm every sharing rule. Call Fetch first.
+func (s *Session) Uninformed(ctx context.Context) (stores []string, err error) {
+	err = s.call(func(api *client.Client) error {
+		stores, err = api.Unconfirmed(ctx)
+		return err
+	})
+	return stores, err
 }
 
 // Kinds counts the things of each kind in the running network's picture. Kinds that are spelt alike count as one.
@@ -91,7 +73,7 @@ func (s *Session) Kinds(ctx context.Context) (things map[string]int64, err error
 		totals, err := api.Totals(ctx, client.Param("by", "kind"))
 		if things = map[string]int64{}; err == nil {
 			for _, g := range totals.Groups {
-				things[sharing.KindOf(g.Kind+"/")] += g.Things()
+				things[s.State.Sharing().Spell(g.Kind)] += g.Things()
 			}
 		}
 		return err
@@ -101,7 +83,7 @@ func (s *Session) Kinds(ctx context.Context) (things map[string]int64, err error
 
 // QuietWebhooks returns the running network's webhooks that follow a kind, and leave it out while it is restricted.
 func (s *Session) QuietWebhooks(ctx context.Context, kind string) (names []string, err error) {
-	isKind := func(name string) bool { return record.Fold(name) == kind }
+	isKind := func(name string) bool { return sharing.Among([]string{kind}, name+"/") == 0 }
 	err = s.call(func(api *client.Client) error {
 		listed, err := api.Webhooks(ctx)
 		if err != nil {
