@@ -5,11 +5,14 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
 
 	"example.org/entente/client"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/store"
 	"example.org/entente/internal/testkit/memnet"
 )
 
@@ -150,24 +153,51 @@ func TestAClashIsListedAndCanBeEnded(t *testing.T) {
 	}
 }
 
+// grantTwice checks that a code is refused while one holder of its grant is rolled back and the other is away.
+// It then saves the second grant, as an earlier release would have.
+func (n *network) grantTwice(code string) {
+	var grant record.Record
+	n.twice(func(at *machine, turn int) {
+		err := n.redeem(at, code, fmt.Sprint(turn))
+		if turn > 0 {
+			if !hasStatus(err, http.StatusServiceUnavailable) {
+				n.Fatalf("a second device that has the code gets %v", err)
+			}
+			grant.Value, grant.Seq = record.TextValue("another device"), grant.Seq+1
+			n.must(errors.Join(at.Store.Save(n.Context(), []record.Record{grant})...))
+			return
+		}
+		n.must(err)
+		time.Sleep(20 * time.Second) // until the two lead every partition
+		for _, shard := range append(at.Store.LedShards(), n.stores[1].Store.LedShards()...) {
+			n.must(shard.Scan(store.PrivatePrefix+"code/", func(run []record.Record) bool {
+				if i := slices.IndexFunc(run, func(r record.Record) bool { return r.Attribute == "holder 1" }); i >= 0 {
+					grant = run[i]
+					grant.Thing, grant.Attribute = strings.Clone(grant.Thing), strings.Clone(grant.Attribute)
+				}
+				return true
+			}))
+		}
+	})
+}
+
 func TestACodeThatWasGrantedTwiceRaisesAnAlarm(t *testing.T) {
 	inWorld(t, func(w *world) {
 		n := w.found("norvale", 3)
 		w.boot()
 		code := n.code(n.source("crew"))
-		n.twice(func(at *machine, turn int) { w.must(n.redeem(at, code, fmt.Sprint(turn))) })
+		n.grantTwice(code)
 		w.must(n.redeem(n.stores[0], n.code(n.source("crew")), "the crew"))
 		w.await(time.Minute, n.raised("enrolment_clash", false))
 	})
 }
 
-// With one holder of the grant rolled back and the other away, no store in reach knows that the code was used.
 func TestACodeThatIsGrantedTwiceRaisesAnAlarmThatNamesIt(t *testing.T) {
 	inWorld(t, func(w *world) {
 		n := w.found("norvale", 3)
 		w.boot()
 		code := n.code(n.source("crew"))
-		n.twice(func(at *machine, turn int) { w.must(n.redeem(at, code, fmt.Sprint(turn))) })
+		n.grantTwice(code)
 		w.must(n.alarmed(`Two devices have redeemed the code of "crew"`)())
 		w.must(n.api().Revoke(w.Context(), "crew"))
 		w.await(time.Minute, n.raised("enrolment_clash", false))

@@ -21,6 +21,8 @@ const (
 	withdrawPatience = 10 * time.Second
 )
 
+var errMayBeUsed = fmt.Errorf("%w: a store has restarted while another is away, so the code may have been used; try again later, or ask an operator for a token", rpc.ErrUnavailable)
+
 // claim makes each entry the only value of its key. It returns, for each, "" or
 // a rival value that stands in its way. With overClash, it takes the place of a clash.
 func (r *Roster) claim(ctx context.Context, entries []entry, overClash bool) (rivals []string, err error) {
@@ -40,7 +42,7 @@ func (r *Roster) claim(ctx context.Context, entries []entry, overClash bool) (ri
 			wanted[j], wanted[j].Attempt = entries[i], attempt
 		}
 		// Looking first keeps a latecomer from spoiling what is settled.
-		held, err := r.read(ctx, thingsOf(wanted)...)
+		held, unconfirmed, err := r.readWithDoubt(ctx, thingsOf(wanted)...)
 		if err != nil {
 			return nil, err
 		}
@@ -48,6 +50,9 @@ func (r *Roster) claim(ctx context.Context, entries []entry, overClash bool) (ri
 		var again, claimed []int
 		for j, e := range wanted {
 			values := standing(held[e.Thing], e.Attribute)
+			if unconfirmed && e.Attribute == holderAttribute && len(values) == 0 {
+				return nil, errMayBeUsed
+			}
 			if len(values) > 1 {
 				if clashes[e.key].IsZero() {
 					clashes[e.key] = time.Now()

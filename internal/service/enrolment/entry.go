@@ -82,20 +82,26 @@ var lookUp = store.Query[names, []entry]{
 
 // read returns all that is held of some things, as a majority knows them.
 func (r *Roster) read(ctx context.Context, things ...string) (map[string][]entry, error) {
+	held, _, err := r.readWithDoubt(ctx, things...)
+	return held, err
+}
+
+// readWithDoubt also reports whether a replica that is away may know more.
+func (r *Roster) readWithDoubt(ctx context.Context, things ...string) (_ map[string][]entry, unconfirmed bool, _ error) {
 	held := map[string][]entry{}
 	if len(things) == 0 {
-		return held, nil
+		return held, false, nil
 	}
 	asked := names{}
 	for _, thing := range things {
 		p := record.PartitionOf(thing)
 		asked[p] = append(asked[p], thing)
 	}
-	answers, _, err := lookUp.Ask(ctx, r.store, slices.Sorted(maps.Keys(asked)), false, asked)
+	answers, fresh, err := lookUp.Ask(ctx, r.store, slices.Sorted(maps.Keys(asked)), false, asked)
 	for _, e := range slices.Concat(answers...) {
 		held[e.Thing] = append(held[e.Thing], e)
 	}
-	return held, err
+	return held, fresh.Unconfirmed, err
 }
 
 func thingsOf(entries []entry) []string {
