@@ -42,11 +42,11 @@ At first a store without a lease refused only the lanes of restricted kinds. Rep
 | --- | --- |
 | `share set` names the stores that have not confirmed | Built first, and removed. It warned of the leak, and did not stop it. |
 | The store first takes its gateway's documents | Reasoned. A site that is cut off has its gateway with it. |
-| A store gives nothing over a link without its lease ([patch](experiments/no-export-without-a-lease.patch)) | Built, and taken out again. It ends the leak, but the last survivor of three stores no longer sends its backlog. |
-| **`share set` fails until every store has confirmed** | Chosen. No leak follows a success. One can still follow a failure, until the operator stops the store that is named. |
+| `share set` fails until every store has confirmed | Kept, but it is not enough. A leak could still follow a failure, until the operator stopped the store that was named. |
+| **A store gives nothing over a link without its lease** | Built, taken out, and [put back](bugs/sharing-rule-was-said-to-be-in-force.md). It ends the leak, but the last survivor of three stores no longer sends its backlog. |
 
 A lone survivor sees just what a cut-off store sees while the other two take a rule, so it cannot send in one case and keep silent in the other.
-The lease would have made every network pay, with rules or without, and with the promise that a saved report crosses a healthy link. It also needed a fault test's workload changed.
+So every network pays, with rules or without. But a report that waits for a majority crosses later, and one that has leaked cannot be recalled.
 
 ## The model
 

@@ -9,9 +9,10 @@ import (
 	"example.org/entente/internal/platform/trust"
 )
 
-// checkStrangers pins what a foreign page may call, and what a crew may that a source may not.
+// checkStrangers pins what a foreign page may call, and where a crew and a source differ.
 func (s site) checkStrangers(t *testing.T, routes []string) {
 	forAnyPage := []string{"/v1/codes/redeem", "/v1/export", "/v1/me", "/v1/observations", "/v1/places", "/v1/time", "/v1/vocabulary"}
+	forImporters := []string{"GET /v1/reported/feed", "POST /v1/loads", "POST /v1/snapshots"}
 	enrolment := s.enrolmentOf("stranger-crew")
 	enrolment.Role = trust.RoleCrew
 	crew, err := s.operator.Enrol(t.Context(), enrolment)
@@ -30,7 +31,8 @@ func (s site) checkStrangers(t *testing.T, routes []string) {
 		}
 		asCrew, _ := s.call(t, route, crew, "{}")
 		asSource, _ := s.call(t, route, source, "{}")
-		if differ := (asCrew == http.StatusForbidden) != (asSource == http.StatusForbidden); differ != (route == "GET /v1/places") {
+		crewMay, sourceMay := asCrew != http.StatusForbidden, asSource != http.StatusForbidden
+		if (crewMay && !sourceMay) != (route == "GET /v1/places") || (sourceMay && !crewMay) != slices.Contains(forImporters, route) {
 			t.Errorf("%s gives a crew %d, and a source %d", route, asCrew, asSource)
 		}
 	}

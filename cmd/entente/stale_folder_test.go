@@ -1,0 +1,22 @@
+package main
+
+import (
+	"testing"
+
+	"example.org/entente/internal/testkit/lab/labtest"
+)
+
+func TestCommandsThatShutOutFailOrTakeEffect(t *testing.T) {
+	t.Parallel()
+	l := labtest.Start(t, 1, 1, "norvale")
+	operators, _ := newOperators(t, "norvale")
+	person := operators["norvale"]
+	person.env = append(person.env, "ENTENTE_DIR="+l.Dir, "FOLDER="+l.Networks["norvale"].Folder)
+	// A copy of the folder has missed a widening.
+	person.must(`entente share set $FOLDER --kind substation --with nobody
+		cp -r $FOLDER safe
+		entente share set $FOLDER --kind substation --with all
+		entente share set safe --kind substation --with nobody --offline
+		entente publish safe/documents
+		entente share list $FOLDER | grep nobody`)
+}
