@@ -68,7 +68,9 @@ func (b *Barrier) meetMajority(ctx context.Context, l peers.Layout, parts []reco
 			unsure++
 		}
 	}
-	inDoubt := func() bool { return unmet > 0 && unmet+unsure >= placement.Majority(len(replicas)) }
+	inDoubt := func() bool {
+		return (unmet > 0 || !l.Settled()) && unmet+unsure >= placement.Majority(len(replicas))
+	}
 	var healthy, slow, doubtful []*peer
 	for _, name := range replicas {
 		switch p := b.peer(name); {

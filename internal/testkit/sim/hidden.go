@@ -16,7 +16,7 @@ func (h *history) hide(away *machine, since time.Duration) (show func()) {
 	defer h.mu.Unlock()
 	var hidden []*report
 	for _, r := range h.reports {
-		if r.network == away.network.name && r.saved >= since && slices.Contains(away.network.replicas(r.Thing), away) {
+		if r.network == away.network.name && r.saved >= since {
 			r.hiddenUntil, r.heldBy, hidden = never, away.name, append(hidden, r)
 		}
 	}
@@ -33,8 +33,8 @@ func (h *history) hide(away *machine, since time.Duration) (show func()) {
 // the store that is away has been replaced in the report's partition. The caller holds h.mu.
 func (n *network) mayLack(r *report, began time.Duration, unconfirmed bool) bool {
 	return began < r.hiddenUntil && (r.network != n.name || unconfirmed || slices.ContainsFunc(n.allStores(), func(m *machine) bool {
-		running := m.running()
-		return running != nil && !running.Board.State().MapsInUse()[0].Holds(r.heldBy, record.PartitionOf(r.Thing))
+		running, p := m.running(), record.PartitionOf(r.Thing)
+		return running != nil && slices.Contains(running.Board.State().EverHeld(p), r.heldBy) && !running.Board.State().MapsInUse()[0].Holds(r.heldBy, p)
 	}))
 }
 
