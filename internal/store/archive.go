@@ -40,6 +40,9 @@ func (a Archives) register(home *http.ServeMux) {
 	a.tallyQuery().Register(a.store, home)
 	a.copyQuery().Register(a.store, home)
 	a.substituteQuery().Register(a.store, home)
+	a.summarisedQuery().Register(a.store, home)
+	a.summaryQuery().Register(a.store, home)
+	a.loadSummaryQuery().Register(a.store, home)
 }
 
 // Blocks returns sealed blocks for the first of some spans of one partition, if it can from the store that is named.

@@ -109,3 +109,16 @@ func TestAKindThatALeaverGaveToAllEndsUnmarked(t *testing.T) {
 		})
 	}
 }
+
+func TestAJoinerGetsWhatALeaversStolenKeySealed(t *testing.T) {
+	inWorld(t, func(w *world) {
+		leaver, stayer := w.pair(1)
+		leaver.populate(20)
+		stayer.merges(leaver, time.Minute)
+		leaver.loseKey()
+		w.await(time.Minute, stayer.imported(leaver, leaver.now()))
+		w.agree(withoutStewards(stayer.without(leaver)), stayer, leaver)
+		w.await(time.Minute, parted(leaver, stayer))
+		w.await(2*time.Minute, stayer.admit("pelagia").holds(counts{leaver.name: 20}))
+	})
+}

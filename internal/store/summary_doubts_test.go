@@ -78,3 +78,21 @@ func TestASummaryThatEndsWithoutItsRecordsOpensNothing(t *testing.T) {
 		})
 	}
 }
+
+func TestABackupHasTheClosuresOfASummary(t *testing.T) {
+	inWorld(t, func(w *world) {
+		origin, n := w.summarised(func(origin, n *network) {
+			n.save(n.report("crew", 3, "bridge/1", "open"))
+			origin.save(origin.report("crew", 3, "bridge/1", "closed"))
+		})
+		file := n.backup()
+		w.cut(origin, n, memnet.Reset)
+		n.loseEveryDisk()
+		if n.restore(file); !n.fact("bridge/1").Hazard {
+			w.Errorf("after the restore: %s", n.fact("bridge/1").Sentence)
+		}
+		w.cut(origin, n, memnet.Whole)
+		n.merges(origin, 15*time.Minute)
+		w.must(n.holds(counts{n.name: 1, origin.name: 1})())
+	})
+}

@@ -34,8 +34,11 @@ func (l *Lister) timed(ctx context.Context, treaty string) (list timedList, _ er
 		return list, nil
 	}
 	b, err := host.ReadFile(l.Disk, fileOf(treaty))
-	if errors.Is(err, fs.ErrNotExist) || err == nil && wire.Unmarshal(b, &list) != nil {
-		return timedList{}, nil
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return list, err
 	}
-	return list, err
+	if wire.Unmarshal(b, &list) != nil {
+		list = timedList{}
+	}
+	return list, nil
 }

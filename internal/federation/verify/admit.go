@@ -121,7 +121,7 @@ func sift[Block any](v *Verifier, partner string, blocks []Block, test func(Bloc
 		if why == nil {
 			good = append(good, b)
 		} else if err = errors.Join(err, why); errors.Is(why, ErrBadBlock) {
-			if partner != "" {
+			if partner != "" && !errors.Is(why, errOriginLeft) {
 				v.Fault(partner, why)
 			}
 			// A relay cannot know which blocks were a thief's, so the honest ones after one still count.

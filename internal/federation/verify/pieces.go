@@ -43,7 +43,36 @@ func (v *Verifier) VetPiece(from rpc.Endpoint, p *Piece) error {
 	if v.Board.State().IsStolen(origin, p.Signed.Signer) {
 		return errors.New("it is signed by a stolen key")
 	}
-	done := func() {}
+	return v.readPiece(ctx, p)
+}
+
+// RestorePieces stores on a majority a chain from home's own backup, unless its records are held.
+// One whose key has since been stolen is taken too, and ends by leaving doubts.
+func (v *Verifier) RestorePieces(ctx context.Context, chain []*summarysync.Piece) error {
+	state, key, lacking := v.Board.State(), chain[0].Scope.Key, false
+	pieces := make([]Piece, len(chain))
+	for i, p := range chain {
+		err := p.Verify(func(purpose string, msg, sig []byte) error {
+			return state.Verify(key.Origin, p.Signed.Signer, purpose, msg, sig)
+		})
+		if err != nil || p.Scope.Check() != nil || p.Scope.Key != key || key.Origin == v.home {
+			return fmt.Errorf("%w: a summary of partition %d is not as %.70q signed it", rpc.ErrRefused, key.Partition, key.Origin)
+		}
+		pieces[i].Piece, lacking = p, lacking || len(v.Ledger.Lacks(p.Scope.New...)) > 0
+	}
+	if !lacking {
+		return nil
+	}
+	for i := range pieces {
+		if err := v.readPiece(ctx, &pieces[i]); err != nil {
+			return err
+		}
+	}
+	return v.PutPieces(pieces)
+}
+
+func (v *Verifier) readPiece(ctx context.Context, p *Piece) error {
+	origin, done := p.Scope.Key.Origin, func() {}
 	if len(p.Signed.Body) > lightPiece {
 		done = v.Core(p.Scope.Precedence())
 	}

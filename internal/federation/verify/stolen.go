@@ -59,12 +59,18 @@ func (v *Verifier) askReseals(blocks []block.Block) map[frontier.Span]*block.Sea
 // ErrUnvouched marks a block that may be a thief's.
 var ErrUnvouched = errors.New("is sealed by a stolen key, and its origin has not vouched for it")
 
+// errOriginLeft means that the relay is not at fault.
+var errOriginLeft = errors.New("it has left, and cannot be asked")
+
 // ReplaceStolenSeal takes a verified block from a link, and its origin's new seal if it gave one. A stolen
 // key sealed honest blocks too, and only their origin can tell those from the thief's: it must seal
 // the same records again. Home is never offered what it holds, so it vouches for none.
 func (v *Verifier) ReplaceStolenSeal(b *block.Block, seal *block.Seal) error {
 	if !v.ByStolenKey(b.Span, b.Seal) {
 		return nil
+	}
+	if seal == nil && v.Board.State().HasLeft(b.Span.Log.Origin) {
+		return fmt.Errorf("%w: %s %w: %w", ErrBadBlock, b.Span, ErrUnvouched, errOriginLeft)
 	}
 	// The thief may have put the honest root on a body of its own.
 	if seal == nil || !b.Has(seal.Digest) {

@@ -66,6 +66,7 @@ type Entry struct {
 	Documents []trust.Document     `cbor:",omitempty"`
 	Block     *block.Block         `cbor:",omitempty"`
 	Inventory *inventory.Inventory `cbor:",omitempty"`
+	Summary   []byte               `cbor:",omitempty"` // in a backup: the pieces of one that stood
 }
 
 // A frame is an Entry, plain or encrypted, or else the first or last thing in a file.

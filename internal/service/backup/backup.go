@@ -19,6 +19,7 @@ import (
 	"example.org/entente/internal/federation/catalog"
 	"example.org/entente/internal/federation/divide"
 	"example.org/entente/internal/federation/leaving"
+	"example.org/entente/internal/federation/summarysync"
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/format/block"
 	"example.org/entente/internal/format/inventory"
@@ -35,12 +36,15 @@ type Store interface {
 	Blocks(ctx context.Context, prefer string, spans []frontier.Span) ([]block.Block, error)
 	CopyFor(ctx context.Context, reader string, holds []frontier.Span) error
 	Substitute(ctx context.Context, req divide.Request) (found, uncopied []frontier.Span, _ error)
+	Summarised(ctx context.Context) ([]summarysync.Key, error)
+	Summary(ctx context.Context, key summarysync.Key) ([]byte, error)
 	Rationed(ctx context.Context, serve func() error) error
 
 	Expect(origin string, all, urgent int64)
 	BeginRestore(ctx context.Context, past *metadata.State) error
 	Unvouched(b *block.Block) (lacking int64, is bool)
 	Admit(ctx context.Context, maker string, backup bool, blocks []block.Block) ([]answer.Loaded, error)
+	AdmitSummary(ctx context.Context, encoded []byte) error
 	Tally(ctx context.Context, replica int, v *inventory.Inventory, carried, damaged bool) (lacking int64, _ error)
 	EndRestore(ctx context.Context) error
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"example.org/entente/internal/cluster/metadata"
 	"example.org/entente/internal/federation/divide"
 	"example.org/entente/internal/format/archive"
 	"example.org/entente/internal/format/inventory"
@@ -14,6 +15,7 @@ import (
 	"example.org/entente/internal/model/sharing"
 	"example.org/entente/internal/model/watermark"
 	"example.org/entente/internal/platform/rpc"
+	"example.org/entente/internal/platform/trust"
 )
 
 var errRulesChanged = fmt.Errorf("%w: the sharing rules are changing", rpc.ErrUnavailable)
@@ -44,13 +46,13 @@ func (f *farewell) label(v *inventory.Inventory) archive.Label {
 	return label
 }
 
-// write sends what the reader lacks, urgent kinds first, and the inventory. Then come copies of all that is
-// mixed for a network which may join later, since nobody else can make them.
+// write sends what the reader lacks, urgent kinds first, and the inventory. Then come copies of all that
+// the reader could not relay to a network which may join later, since nobody else can make them.
 func (f *farewell) write(ctx context.Context, v *inventory.Inventory) error {
 	s, owed := f.service, f.theirs.Lacks(v.Spans)
 	for _, urgent := range []bool{true, false} {
 		lane := slices.DeleteFunc(slices.Clone(owed), func(span frontier.Span) bool { return (span.Log.Lane.Plain() == frontier.Urgent) != urgent })
-		if err := f.send(ctx, lane, f.reader); err != nil {
+		if err := f.send(ctx, lane, divide.Request{Reader: f.reader}); err != nil {
 			return err
 		}
 	}
@@ -64,8 +66,8 @@ func (f *farewell) write(ctx context.Context, v *inventory.Inventory) error {
 		spans := append(f.given(frontier.Union(slices.Concat(v.Spans, f.copies))), inventory.Omit(v.Subject.Network, f.rules.Omissions(v.Subject.Network, f.reader))...)
 		_ = f.Write(archive.Entry{Inventory: inventory.Sign(s.Identity, v.Subject, v.Head.Era, v.Head.MS, spans)}) // Close reports it
 	}
-	mixed := slices.DeleteFunc(slices.Clone(v.Spans), func(span frontier.Span) bool { return f.rules.Access(span.Log, sharing.Newcomer) != sharing.Mixed })
-	if err := errors.Join(f.send(ctx, mixed, sharing.Newcomer), f.documents()); err != nil {
+	stolen := slices.ContainsFunc(s.Board.State().Keys(), func(key metadata.Key) bool { return key.Stolen && key.Role == trust.RoleStore })
+	if err := errors.Join(f.send(ctx, v.Spans, divide.Request{Reader: sharing.Newcomer, Anew: stolen}), f.documents()); err != nil {
 		return err
 	}
 	for _, reader := range []string{f.reader, sharing.Newcomer} {
@@ -82,18 +84,16 @@ func (f *farewell) given(spans []frontier.Span) []frontier.Span {
 	return slices.DeleteFunc(spans, func(span frontier.Span) bool { return rules.Access(span.Log, f.reader) != sharing.Given })
 }
 
-// send writes what the reader may have of some listed spans. Copies take the place of those that are mixed for someone.
-func (f *farewell) send(ctx context.Context, wanted []frontier.Span, someone string) error {
+// send writes what the reader lacks and may have of some listed spans. Copies take the place of those that are unfit for a request.
+func (f *farewell) send(ctx context.Context, wanted []frontier.Span, req divide.Request) error {
 	s := f.service
-	isMixed := func(span frontier.Span) bool {
-		return s.Board.State().Sharing().Access(span.Log, someone) == sharing.Mixed
-	}
 	for p, spans := range inventory.ByPartition(wanted) {
-		if slices.ContainsFunc(spans, isMixed) {
-			found, uncopied, err := s.Store.Substitute(ctx, divide.Request{Reader: someone, Wanted: spans, Listed: f.listed[p]})
+		req.Wanted, req.Listed = spans, f.listed[p]
+		if slices.ContainsFunc(spans, req.Unfit(s.Board.State().Sharing())) {
+			found, uncopied, err := s.Store.Substitute(ctx, req)
 			if err != nil {
 				return err
-			} else if slices.ContainsFunc(found, isMixed) {
+			} else if slices.ContainsFunc(found, req.Unfit(s.Board.State().Sharing())) {
 				return errRulesChanged
 			}
 			spans, f.copies, f.withheld = found, append(f.copies, found...), f.withheld || len(uncopied) > 0

@@ -78,6 +78,8 @@ func (s *Service) Load(ctx context.Context, r io.Reader, how Loading) (answer.Lo
 			err = u.block(ctx, e.Block)
 		case e.Inventory != nil:
 			err = u.inventory(ctx, e.Inventory)
+		case e.Summary != nil && u.backup:
+			err = u.summary(ctx, e.Summary)
 		default:
 			err = u.documents(ctx, e.Documents)
 		}

@@ -58,6 +58,10 @@ func (s *Service) writeArchive(ctx context.Context, w io.Writer, partner string,
 			}
 		}
 	}
+	summarised, err := s.summarisedFor(ctx, partner)
+	if err != nil {
+		return err
+	}
 	own, listings, err := s.Catalog.Taker.Take(ctx, scope, readers...)
 	if err != nil {
 		return err
@@ -80,6 +84,9 @@ func (s *Service) writeArchive(ctx context.Context, w io.Writer, partner string,
 				return err
 			}
 		}
+	}
+	if err := out.summaries(ctx, summarised, own); err != nil {
+		return err
 	}
 	// Those of third networks go along, so that their import points can too. The documents are no older than they.
 	inventories := append(s.Catalog.Partners(), own)
