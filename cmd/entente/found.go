@@ -134,14 +134,14 @@ func (c *syncCmd) Run(ctx context.Context) error {
 	if s.Root == nil {
 		return admin.ErrNoRoot
 	}
-	if c.From != "" && c.TakeOver {
-		return errors.New("--take-over needs a running store, so it cannot go with --from")
+	if c.From != "" && c.takeOverFlag != (takeOverFlag{}) {
+		return errors.New("--take-over and --rehearsal need a running store, so they cannot go with --from")
 	} else if c.From != "" {
 		return c.takeInFile(s)
 	}
 	var said string
-	if err = s.Fetch(ctx, c.URL, false); err == nil && c.TakeOver {
-		said, err = takeOver(s.Network, "")
+	if err = s.Fetch(ctx, c.URL, false); err == nil {
+		said, err = c.declare(s.Network, "")
 	}
 	if err == nil {
 		err = s.Commit(ctx)

@@ -17,9 +17,9 @@ type governed struct {
 	URL     []string `help:"Call this store, in place of those in the map." placeholder:"URL"`
 	caFlag
 
-	voids     bool // the command voids each of a key's documents that it has not seen
-	takesOver bool // see takeOverFlag
-	final     bool // it cannot be undone, so it must know all that a majority knows
+	voids bool // the command voids each of a key's documents that it has not seen
+	site  takeOverFlag
+	final bool // it cannot be undone, so it must know all that a majority knows
 }
 
 type caFlag struct {
@@ -37,11 +37,17 @@ func (f caFlag) begin(ctx context.Context, folder string) (*admin.Session, error
 }
 
 type takeOverFlag struct {
-	TakeOver bool `help:"Make this folder's nodes the network's only site: every other machine that runs as this network stands down, and partners shut it out. Never in a rehearsal."`
+	TakeOver  bool `help:"Make this folder's nodes the network's only site: every other machine that runs as this network stands down, and partners shut it out. Never in a rehearsal." xor:"site"`
+	Rehearsal bool `help:"Declare that this folder's nodes are a copy of the network. They then work on empty disks, and no other machine stands down. Only with a copy of the folder." xor:"site"`
 }
 
-// takeOver adds a line to what a command has said.
-func takeOver(n *admin.Network, said string) (string, error) {
+// declare signs what the flags say, and adds a line to what a command has said.
+func (f takeOverFlag) declare(n *admin.Network, said string) (string, error) {
+	if f.Rehearsal {
+		return fmt.Sprintf("%s\nThese nodes are a copy of %s. Keep its devices and its partners out of their reach.", said, n.Name()), n.Add(n.State.NewRehearsal(n.Root))
+	} else if !f.TakeOver {
+		return said, nil
+	}
 	err := n.TakeOver()
 	return fmt.Sprintf("%s\nThese nodes are now site %d of %s. Any other machine stands down once this site or a partner reaches it.", said, n.State.Site(n.Name()), n.Name()), err
 }
@@ -54,8 +60,8 @@ func (g *governed) change(ctx context.Context, act func(*admin.Network) (string,
 			return admin.ErrNoRoot
 		}
 		said, err := act(s.Network)
-		if err == nil && g.takesOver {
-			said, err = takeOver(s.Network, said)
+		if err == nil {
+			said, err = g.site.declare(s.Network, said)
 		}
 		if err != nil {
 			return err

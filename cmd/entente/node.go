@@ -148,7 +148,7 @@ func (*nodeDrainCmd) Help() string {
 }
 
 func (c *nodeDrainCmd) Run(ctx context.Context) error {
-	c.takesOver = c.TakeOver
+	c.site = c.takeOverFlag
 	return c.remap(ctx, c.DryRun, func(*admin.Network) (admin.Change, error) { return admin.Change{Drain: c.Names}, nil })
 }
 

@@ -16,7 +16,7 @@ type nodeMoveCmd struct {
 
 func (*nodeMoveCmd) Help() string {
 	return `The nodes keep their keys and their disks. If they have already left their old addresses, add --offline: they learn of the move from their folders.
-If the old machines may come back, add --take-over, unless this is a rehearsal.
+If the old machines may come back, add --take-over. For a copy in a test room, add --rehearsal. A site that is rebuilt on empty disks needs one of the two.
 
 Examples:
 
@@ -28,7 +28,7 @@ func (c *nodeMoveCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	c.takesOver = c.TakeOver
+	c.site = c.takeOverFlag
 	return c.change(ctx, func(n *admin.Network) (string, error) {
 		lines := []string{fmt.Sprintf("Nodes moved: %d. Do not provision them again.", len(specs))}
 		for _, s := range specs {
@@ -39,8 +39,8 @@ func (c *nodeMoveCmd) Run(ctx context.Context) error {
 					"and restart it. Its api.pem names the old host.", s.Name, c.Folder))
 			}
 		}
-		if c.Offline && !c.TakeOver {
-			lines = append(lines, "Old machines that come back will serve clients until they are told. Unless this is a rehearsal, run this again with --take-over.")
+		if c.Offline && c.site == (takeOverFlag{}) {
+			lines = append(lines, "If most stores start on empty disks, they take no report until you run 'entente sync' with --take-over or --rehearsal.")
 		}
 		return strings.Join(lines, "\n"), n.Move(specs...)
 	})

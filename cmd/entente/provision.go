@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"example.org/entente/internal/cluster/metadata"
 	"example.org/entente/internal/cluster/nodefolder"
 	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/platform/trust"
@@ -60,17 +61,21 @@ func (c *provisionCmd) Run() error {
 	default:
 		fmt.Printf("%s is ready for %s.\n", setup.DataDir(c.Folder), setup.Node)
 	}
-	if !c.IfNew {
-		return nil
-	}
-	if err := nodefolder.WriteFiles(c.Folder, nodefolder.File{Name: provisionedFile, Bytes: []byte("This store has had a disk. Keep this file.\n")}); err != nil {
+	if err := nodefolder.WriteFiles(c.Folder, nodefolder.File{Name: provisionedFile, Bytes: []byte("This store has had a disk. Keep this file.\n")}); err != nil && c.IfNew {
 		return fmt.Errorf("the folder must be writable, to tell a replaced disk from the first: %w", err)
 	}
 	return nil
 }
 
+// hasRun reports whether the folder shows that the store has had a disk. With --if-new nobody has said that it has not, so a hint is enough.
 func (c *provisionCmd) hasRun(setup *nodefolder.Node) bool {
-	if _, err := os.Stat(filepath.Join(c.Folder, provisionedFile)); !errors.Is(err, fs.ErrNotExist) {
+	has := func(file string) bool {
+		_, err := os.Stat(filepath.Join(c.Folder, file))
+		return !errors.Is(err, fs.ErrNotExist)
+	}
+	state, _ := metadata.Build(setup.Identity.Anchor(), setup.Documents...) // serve reports what is wrong with them
+	rekeyed := slices.ContainsFunc(state.Keys(), func(key metadata.Key) bool { return key.Node == setup.Node && key.Key != setup.Identity.PublicKey() })
+	if has(provisionedFile) || c.IfNew && (rekeyed || has(node.MapsFile) || state.HasBeenPlaced(setup.Node)) {
 		return true
 	}
 	return slices.ContainsFunc(setup.Documents, func(doc trust.Document) bool {

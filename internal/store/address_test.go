@@ -108,6 +108,7 @@ func (n *network) moveWhileOff(old ...*machine) []trust.Document {
 		m.stop()
 		n.must(n.operator.Move(admin.Spec{Name: m.name, Role: trust.RoleStore, Address: "new-" + m.name + ":1", URL: "https://new-" + m.name + ":2"}))
 	}
+	n.rehearse()
 	for i, m := range old {
 		n.stores[i] = &machine{name: "new-" + m.name, disk: emptyDisk(i)}
 		n.operator.Nodes[n.stores[i].name] = n.operator.Nodes[m.name]
@@ -231,10 +232,12 @@ func TestALossOfOldMachinesIsNotTheNetworks(t *testing.T) {
 				n.populate(50)
 				w.await(time.Minute, partner.holds(counts{n.name: 50}))
 				n.gateway.stop()
+				n.reachOf(old, memnet.Reset) // or they would be dismissed before they had declared anything
 				defer old.comeBack(known)()
 				_, _ = old.api().CarryIn(w.Context(), bytes.NewReader(partner.carryOut(n, true))) // an open loss may refuse it
 				w.await(time.Minute, old.raised("data_lost", true))
 
+				n.reachOf(old, memnet.Whole)
 				n.launch(n.gateway, known) // it has stayed, so it meets both sites
 				w.await(time.Minute, old.alarmed("has been moved"))
 				time.Sleep(30 * time.Second)

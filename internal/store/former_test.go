@@ -86,6 +86,7 @@ func (n *network) comeBack(known []trust.Document) (stop func()) {
 // loseSite has a network of three stores go on with three new ones. The old gateway stays off.
 func (n *network) loseSite() (old *network, known []trust.Document) {
 	old, known = n.replaceSite()
+	n.rehearse()
 	n.startOn(emptyDisk)
 	n.gateway.stop()
 	n.must(n.api().AcceptLoss(n.Context()))
@@ -177,6 +178,7 @@ func TestNoImportPointPassesAReportWhileANetworkHasTwoSites(t *testing.T) {
 		old, known := a.replaceSite()
 		old.gateway, a.gateway = oldGateway, &machine{name: "new-gateway", targets: oldGateway.targets}
 		w.must(a.operator.Change(admin.Change{Add: []admin.Spec{{Name: a.gateway.name, Role: trust.RoleGateway, Address: a.gateway.name + ":1"}}, Drain: []string{oldGateway.name}}))
+		a.rehearse()
 		a.startOn(emptyDisk)
 		w.must(a.api().AcceptLoss(w.Context()))
 		a.populate(1)

@@ -88,6 +88,7 @@ func TestARestoreOntoStoresThatAreAllNew(t *testing.T) {
 				n.populate(200)
 				file := n.backup()
 				n.replaceSite()
+				w.must(n.operator.TakeOver())
 				n.startOn(emptyDisk)
 				if _, err := n.api().Status(w.Context()); err == nil || !strings.Contains(err.Error(), "run 'entente restore'") {
 					w.Errorf("a store that waits for its map answers the status with %v", err)
@@ -165,6 +166,7 @@ func TestAllNewStoresMayHaveBeenProvisioned(t *testing.T) {
 		w.boot()
 		n.populate(20)
 		n.replaceSite()
+		w.must(n.operator.TakeOver())
 		n.startOn(func(i int) *memdisk.Disk {
 			disk := emptyDisk(i)
 			w.must(store.Provision(disk.Mount()))

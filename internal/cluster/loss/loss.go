@@ -24,8 +24,17 @@ const lossWayOut = "Restore a backup with 'entente restore', or go on without wh
 // runLosses declares the losses that refills have found, in few documents.
 func (t *Tracker) runLosses() {
 	const gathering = 250 * time.Millisecond
-	for host.Pause(t.Peers.Context, gathering, nil) {
-		t.declare(t.Standing.TakeUndeclared()...)
+	// Stores that have all lost their disks may be machines that the network has left. It calls those more often than this.
+	const dismissedWithin = 6 * time.Second
+	for started := time.Now(); host.Pause(t.Peers.Context, gathering, nil); {
+		found := t.Standing.TakeUndeclared()
+		if time.Since(started) < dismissedWithin && slices.ContainsFunc(found, func(l metadata.Loss) bool { return l.Documents && len(l.Disks) > 1 }) {
+			t.Process.Bereft.Store(true)
+			continue
+		}
+		if t.declare(found...); time.Since(started) >= dismissedWithin {
+			t.Process.Bereft.Store(false)
+		}
 	}
 }
 
@@ -34,6 +43,9 @@ func (t *Tracker) newLoss(l metadata.Loss) metadata.Document {
 		l.At = now
 	}
 	l.Life, l.At = max(l.Life, uint64(t.WritingLife())), l.At.UTC().Truncate(time.Second)
+	if state := t.Board.State(); !l.RolledBack {
+		l.NeedsSite = max(l.NeedsSite, state.SiteAfter(state.LeftByMoves(l)))
+	}
 	return metadata.NewLoss(t.Identity, l)
 }
 
@@ -74,8 +86,15 @@ func describeLoss(home string, open []metadata.Loss) string {
 }
 
 func (t *Tracker) lossAlarms() map[string]string {
+	var said []string
 	if open := t.Board.State().OpenLosses(); len(open) > 0 {
-		return map[string]string{t.Identity.Network: describeLoss(t.Identity.Network, open) + "."}
+		said = append(said, describeLoss(t.Identity.Network, open)+".")
+	}
+	if t.Board.State().AwaitsTakeover() {
+		said = append(said, "No report is taken, as "+metadata.ErrRebuilt.Error()+".")
+	}
+	if len(said) > 0 {
+		return map[string]string{t.Identity.Network: strings.Join(said, " ")}
 	} else if err := t.UnlessStranded(); err != nil {
 		return map[string]string{t.Identity.Network: strings.TrimPrefix(err.Error(), rpc.ErrUnavailable.Error()+": ") + "."}
 	} else if suspected := t.Board.State().Suspicions(); len(suspected) > 0 {
@@ -104,6 +123,9 @@ func (t *Tracker) unlessLost(matters func(metadata.Loss) bool) error {
 
 // UnlessWhole fails while any of some partitions may lack something that was saved.
 func (t *Tracker) UnlessWhole(parts []record.Partition) error {
+	if t.Board.State().AwaitsTakeover() {
+		return fmt.Errorf("%w: %w", rpc.ErrUnavailable, metadata.ErrRebuilt)
+	}
 	return t.unlessLost(func(l metadata.Loss) bool {
 		lost := record.SetOf(l.Partitions)
 		return slices.ContainsFunc(parts, func(p record.Partition) bool { return lost[p] })

@@ -103,6 +103,9 @@ func (t *Tracker) GoOnWithWhatRemains(ctx context.Context, past *metadata.State)
 	for _, name := range slices.Sorted(maps.Keys(found)) {
 		loss.Disks = append(loss.Disks, standing.DiskName(name, quorum.Incarnation{Disk: found[name].Life}))
 	}
+	if state := t.Board.State(); !hasReached(past, next) {
+		loss.NeedsSite = state.SiteAfter(state.LeftByDrain(notFound(ahead[0], found), next))
+	}
 	t.Log.Warn("going on without stores that a later map drains", "map", next.Version)
 	if err := t.Board.Publish(ctx, t.newLoss(loss), t.Board.State().NewSettled(t.Identity, next.ID)); err != nil {
 		return err
@@ -132,20 +135,13 @@ func lossThatHoldsUp(found map[string]remains) (loss metadata.Loss) {
 // They do if no earlier store was found with its disk; or if they are a majority somewhere, and the move is known to have ended.
 // If it is not, they may only be down, and the error says how an operator shows that they are gone.
 func mapForRemains(ahead []*placement.Map, found map[string]remains, past *metadata.State) (*placement.Map, error) {
-	gone := func(m *placement.Map) (names []string) {
-		for _, node := range m.Stores {
-			if _, ok := found[node.Name]; !ok {
-				names = append(names, node.Name)
-			}
-		}
-		return names
-	}
+	gone := func(m *placement.Map) []string { return notFound(m, found) }
 	i := slices.IndexFunc(ahead, func(m *placement.Map) bool { return len(gone(m)) == 0 })
 	if i <= 0 {
 		return nil, nil
 	}
 	kept := slices.ContainsFunc(ahead[0].Stores, func(node placement.Node) bool { r, ok := found[node.Name]; return ok && !r.Emptied })
-	ended := past != nil && len(past.MapsInUse()) > 0 && past.MapsInUse()[0].ID >= ahead[i].ID
+	ended := hasReached(past, ahead[i])
 	switch stuck := ahead[0].WithoutMajority(gone(ahead[0])) > 0; {
 	case !kept || ended && stuck:
 		return ahead[i], nil
@@ -154,4 +150,18 @@ func mapForRemains(ahead []*placement.Map, found map[string]remains, past *metad
 			"if their machines are gone, 'entente node move --offline' gives them others. Empty no disk that is intact", rpc.ErrUnavailable, strings.Join(gone(ahead[0]), ", "))
 	}
 	return nil, nil
+}
+
+func notFound(m *placement.Map, found map[string]remains) (names []string) {
+	for _, node := range m.Stores {
+		if _, ok := found[node.Name]; !ok {
+			names = append(names, node.Name)
+		}
+	}
+	return names
+}
+
+// hasReached reports whether a backup, if there is one, shows that the move to a map had ended.
+func hasReached(past *metadata.State, m *placement.Map) bool {
+	return past != nil && len(past.MapsInUse()) > 0 && past.MapsInUse()[0].ID >= m.ID
 }

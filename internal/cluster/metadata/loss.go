@@ -25,6 +25,7 @@ type Loss struct {
 	Life       uint64             `json:"life"` // that of the store which declared it, or a later one that it took
 	At         time.Time          `json:"at"`   // by that store's wall clock
 	Suspicion  *Suspicion         `json:"suspicion,omitempty"`
+	NeedsSite  uint64             `json:"needs_site,omitempty"` // the takeover for which a rebuilt site waits
 
 	Ended string `json:"-"` // how, or empty while it is open
 }

@@ -15,6 +15,9 @@ import (
 // A store that is moved keeps its key, so the machine that it has left can still run under its name. Only
 // the process at the address in force is the store. Any other stands down, and its peers refuse it.
 type Process struct {
+	// Bereft says that it has found all the replicas of a partition empty, and has yet to declare that.
+	Bereft atomic.Bool
+
 	table *Table
 	state func() *metadata.State
 	at    atomic.Pointer[string]

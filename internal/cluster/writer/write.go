@@ -37,7 +37,7 @@ func (w *Writer) Write(rows []*writes.Row, brief bool) (failed []record.Partitio
 	// Refusing here keeps a write that is bound to fail from filling the log with retries.
 	hopeless := map[string]bool{}
 	groups = slices.DeleteFunc(groups, func(group []*writes.Row) bool {
-		err := w.canWrite(l, group[0].Partition, hopeless)
+		err := cmp.Or(w.unlessOutcast(group), w.canWrite(l, group[0].Partition, hopeless))
 		if err != nil {
 			failed, why = append(failed, group[0].Partition), err
 		}

@@ -2,7 +2,9 @@ package sites
 
 import (
 	"context"
+	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -18,23 +20,33 @@ import (
 const secondSiteDialsWithin = time.Minute
 
 // A sighting is a gateway's word that it refuses a second site of a network.
-type sighting struct{ origin, gateway string }
+type sighting struct {
+	origin, gateway string
+	site            uint64 // the network's latest at the time
+}
 
 // key is the sighting's among the site notes. No name has a space.
-func (seen sighting) key() string { return seen.origin + " at " + seen.gateway }
+func (seen sighting) key() string {
+	if seen.site == 0 {
+		return seen.origin + " at " + seen.gateway
+	}
+	return fmt.Sprintf("%s at %s #%d", seen.origin, seen.gateway, seen.site)
+}
 
 func sightingOf(key string) (seen sighting, ok bool) {
+	key, site, _ := strings.Cut(key, " #")
+	seen.site, _ = strconv.ParseUint(site, 10, 64) // there is none for site 0
 	seen.origin, seen.gateway, ok = strings.Cut(key, " at ")
 	return seen, ok
 }
 
-// runSightings keeps each until its gateway has been answering for a while without it, or has left the map.
+// runSightings keeps each until its gateway has had a link for a while without it or has left the map, or a takeover has followed.
 func (t *Tracker) runSightings(ctx context.Context) {
 	for {
 		changed := t.Routes.Changed()
 		for _, origin := range t.Board.State().Others() {
 			for _, gateway := range t.Routes.Refusing(origin) {
-				t.sighted.Store(sighting{origin, gateway}, time.Now())
+				t.sighted.Store(sighting{origin, gateway, t.Board.State().Site(origin)}, time.Now())
 			}
 		}
 		for seen, at := range t.sighted.Range {
@@ -65,7 +77,9 @@ func (t *Tracker) Hear(keys []string) {
 
 func (t *Tracker) sightingStands(seen sighting) bool {
 	_, named := peers.LayoutOf(t.Board.State().MapsInUse()).Now.Node(seen.gateway)
-	return named && t.Board.State().EverMember(seen.origin) && !slices.Contains(t.Routes.NotRefusing(seen.origin), seen.gateway)
+	// In a cut, a site that still runs dials no more than one that is switched off.
+	cut := len(t.Routes.Gateways(seen.origin)) == 0 && t.Board.State().Site(seen.origin) == seen.site && !t.Board.State().HasLeft(seen.origin)
+	return named && t.Board.State().EverMember(seen.origin) && (cut || !slices.Contains(t.Routes.NotRefusing(seen.origin), seen.gateway))
 }
 
 func (t *Tracker) reviewSighting(seen sighting, at time.Time) {
@@ -77,8 +91,8 @@ func (t *Tracker) reviewSighting(seen sighting, at time.Time) {
 		t.sighted.Delete(seen)
 	}
 	if stands && !slices.Contains(t.Routes.Refusing(seen.origin), seen.gateway) {
-		t.Alarms.Raise(route.AlarmCopied, seen.key(), "%s was refusing a second site of %s when it last answered, so that network's import point stands still. "+
-			"Start the gateway, or drain it.", seen.gateway, seen.origin)
+		t.Alarms.Raise(route.AlarmCopied, seen.key(), "%s was refusing a second site of %s when it last had a link, so that network's import point stands still. "+
+			"Start the gateway, or drain it. If the link is cut, have that network's operator take over at the real site, and send a drive.", seen.gateway, seen.origin)
 	} else {
 		t.Alarms.Clear(route.AlarmCopied, seen.key())
 	}

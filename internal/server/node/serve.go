@@ -63,6 +63,9 @@ func Serve(ctx context.Context, folder string, memory budget.Size, hooks Hooks) 
 	}
 	transport, hangUp := nodeTransport(setup.Role, gate, hooks)
 	defer hangUp()
+	if transport, err = withDismissals(transport, setup.Identity, func(p *trust.Proof) error { return n.Board.MayAsk(p) }, hooks); err != nil {
+		return err
+	}
 	way := socket.WayOut{Proxy: http.ProxyFromEnvironment, Direct: gateway.DialTCP}
 	c := Config{
 		Identity: setup.Identity, Documents: setup.Documents, Seeds: setup.Seeds, RepairAfter: setup.RepairTime(),

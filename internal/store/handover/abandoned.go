@@ -89,15 +89,20 @@ type looked struct {
 	Serving    bool    // it has not heard that it has left
 	Superseded bool    `cbor:",omitempty"` // it has heard only that, and so hands nothing over
 	Withheld   *string `cbor:",omitempty"` // what it does not hand over, and why
+	Emptied    bool    `cbor:",omitempty"` // it would take a dismissal
+	Spent      bool    `cbor:",omitempty"` // it holds no report, or has handed over
 }
 
 func (g *Giver) serveLook(_ context.Context, site []metadata.Document) (looked, error) {
 	g.Board.HearOfSite(site)
-	return looked{g.Life, !g.isFormer(), g.Board.State().Superseded(), g.withheld.Load()}, nil
+	state, self := g.Board.State(), g.Peers.Self
+	serving := !g.isFormer() && (state.AdmitHome(g.Identity.Proof) == nil || len(g.Peers.Layout().Now.Stores) == 1) // a sole store has no peer to refuse its key
+	spent := g.holdsNoReport() || state.HasMemo(self, leftMemo, g.Process.Address()) || state.HasHandedOver(self) && !g.Process.AtFormerAddress()
+	return looked{g.Life, serving, state.Superseded(), g.withheld.Load(), g.emptied(), spent}, nil
 }
 
 func (g *Giver) whoRuns(name, address string) (looked, error) {
-	ctx, cancel := context.WithTimeout(g.Peers.Context, peers.CallTimeout)
+	ctx, cancel := context.WithTimeout(g.Peers.Context, lookTimeout)
 	defer cancel()
 	return callLook.Call(ctx, rpc.At(g.Transport, name, address), g.Board.State().SiteProof(g.Identity.Network))
 }

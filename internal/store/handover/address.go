@@ -3,8 +3,12 @@ package handover
 import (
 	"time"
 
+	"example.org/entente/internal/cluster/metadata"
 	"example.org/entente/internal/platform/host"
 )
+
+// leftMemo is the kind of the memo by which a machine that its store has left says that it has handed over. Its body is its address.
+const leftMemo = "left"
 
 // runAddress takes up a new address that leads to this very process, as another name for its machine does.
 // If it leads elsewhere, this one stands down.
@@ -22,6 +26,7 @@ func (g *Giver) runAddress() {
 				err = g.standDown()
 				g.noteWithheld(err)
 				if handed = err == nil; handed {
+					g.Board.Hold(metadata.NewStatement(g.Identity, leftMemo, []byte(g.Process.Address()), false))
 					g.Log.Info("handed everything over; this machine may be switched off")
 				} else {
 					g.Log.Debug("hand over what this machine holds", "error", err)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -15,12 +16,13 @@ import (
 
 // A machine that a store has left, or a store that has left the map, may hold reports that the network lacks. Nobody
 // asks it for its alarms, and it may not know that it has left. So the network looks for those that still run.
-// It takes nothing from them, and tells them only of a takeover: without one, either side may be a copy in a test room.
+// It takes nothing from them, and tells those that have their disks only of a takeover: without one, either side may be a copy in a test room.
 
-// After a takeover a former machine serves only until the next look, so every tick has one.
+// A former machine serves until the next look, and wiped ones wait for it only a few seconds.
 const (
-	lookTick     = 2 * time.Second
-	ticksPerLook = 10
+	lookTick    = 2 * time.Second
+	lookTimeout = 3 * time.Second
+	hearsWithin = 5 * time.Second // a store that has just left the map may not know it yet
 )
 
 var alarmSuperseded = alarm.Declare("site_superseded", alarm.Page)
@@ -47,52 +49,64 @@ func (g *Giver) runFormerAddresses() {
 		}
 		return last.Load().moved
 	})
-	for since, tick := map[string]time.Time{}, 1; host.Pause(g.Peers.Context, lookTick, nil); tick++ {
-		if tick%ticksPerLook != 0 && g.Board.State().Site(g.Identity.Network) == 0 {
-			continue
+	for since, began := map[string]time.Time{}, time.Now(); host.Pause(g.Peers.Context, max(lookTick-time.Since(began), time.Millisecond), nil); {
+		began = time.Now()
+		machines := g.formerMachines()
+		var wg sync.WaitGroup
+		for _, m := range machines {
+			wg.Go(func() { m.remedy, m.serving = g.askAfter(m.name, m.address) })
 		}
-		found := formerAlarms{map[string]string{}, map[string]string{}}
-		g.lookAtFormerAddresses(found)
-		g.lookAtFormerStores(found, since)
-		last.Store(&found)
+		wg.Wait()
+		last.Store(g.alarmsFor(machines, since))
 	}
 }
 
-func (g *Giver) lookAtFormerAddresses(found formerAlarms) {
-	if g.Process.Moved() != nil {
-		return
+// A formerMachine is where a store once ran, and what askAfter has found there.
+type formerMachine struct {
+	name, address string
+	moved         bool // or else the store has left the map
+	remedy        string
+	serving       bool
+}
+
+// formerMachines returns those that this store looks for: its own, and at the first partition's replicas those of the stores that have left the map.
+func (g *Giver) formerMachines() (all []*formerMachine) {
+	state, names := g.Board.State(), []string{g.Peers.Self}
+	if g.Peers.Layout().Holds(g.Peers.Self, 0) {
+		former := state.FormerStores()
+		for _, name := range slices.Sorted(maps.Keys(former)) {
+			names, all = append(names, name), append(all, &formerMachine{name: name, address: former[name]})
+		}
 	}
-	state := g.Board.State()
-	names := []string{g.Peers.Self}
-	if g.Peers.Layout().Holds(g.Peers.Self, 0) { // for the stores that have since been drained
-		names = slices.AppendSeq(names, maps.Keys(state.FormerStores()))
+	if g.Process.Moved() != nil {
+		return all
 	}
 	for _, name := range names {
 		for _, address := range state.FormerAddresses(name) {
-			remedy, serving := g.askAfter(name, address)
-			if message := fmt.Sprintf("%s still runs at its former address, %s. %s", name, address, remedy); remedy != "" {
-				if found.moved[name] = message; serving {
-					found.serving[name] = message
-				}
-			}
+			all = append(all, &formerMachine{name: name, address: address, moved: true})
 		}
 	}
+	return all
 }
 
-// lookAtFormerStores keeps, in since, when each was first found running without having handed over. The first partition's replicas do it for all.
-func (g *Giver) lookAtFormerStores(found formerAlarms, since map[string]time.Time) {
-	state, running := g.Board.State(), map[string]bool{}
-	for name, address := range state.FormerStores() {
-		if state.HasHandedOver(name) || !g.Peers.Layout().Holds(g.Peers.Self, 0) {
-			continue
-		}
-		remedy, serving := g.askAfter(name, address)
-		if running[name] = remedy != ""; since[name].IsZero() { // it may be about to hear
-			since[name] = time.Now()
-		} else if serving {
-			found.serving[name] = fmt.Sprintf("%s has left the map and still runs at %s. %s", name, address, remedy)
-		} else if running[name] && time.Since(since[name]) > handOverPatience {
-			g.Alarms.Raise(alarmNotHandedOver, name, "%s has left the map and still runs at %s, but has not handed over. Keep its disk, and read its log. %s", name, address, remedy)
+// alarmsFor keeps, in since, when each store that has left the map was first found running with something to hand over.
+func (g *Giver) alarmsFor(machines []*formerMachine, since map[string]time.Time) *formerAlarms {
+	found, running := &formerAlarms{map[string]string{}, map[string]string{}}, map[string]bool{}
+	for _, m := range machines {
+		switch name := m.name; {
+		case m.remedy == "":
+		case m.moved:
+			if found.moved[name] = fmt.Sprintf("%s still runs at its former address, %s. %s", name, m.address, m.remedy); m.serving {
+				found.serving[name] = found.moved[name]
+			}
+		case m.serving || !g.Board.State().HasHandedOver(name):
+			if running[name] = true; since[name].IsZero() {
+				since[name] = time.Now()
+			} else if m.serving && time.Since(since[name]) > hearsWithin {
+				found.serving[name] = fmt.Sprintf("%s has left the map and still runs at %s. %s", name, m.address, m.remedy)
+			} else if !m.serving && time.Since(since[name]) > handOverPatience {
+				g.Alarms.Raise(alarmNotHandedOver, name, "%s has left the map and still runs at %s, but has not handed over. Keep its disk, and read its log. %s", name, m.address, m.remedy)
+			}
 		}
 	}
 	for name := range since {
@@ -101,14 +115,24 @@ func (g *Giver) lookAtFormerStores(found formerAlarms, since map[string]time.Tim
 			delete(since, name)
 		}
 	}
+	return found
 }
 
 // askAfter looks for another process that runs as a store at an address. It says what to
 // do about that process, or nothing if there is none, and whether it may confirm or hold reports that will not come by themselves.
 func (g *Giver) askAfter(name, address string) (remedy string, serving bool) {
 	const tell = "Unless either is a copy, tell it with 'entente sync FOLDER --url' and its URL: it then hands over, and serves no more."
-	switch reply, err := g.whoRuns(name, address); {
-	case errors.Is(err, metadata.ErrKeyRetired):
+	reply, err := g.whoRuns(name, address)
+	retired := errors.Is(err, metadata.ErrKeyRetired)
+	if retired {
+		reply, err = g.dismiss(name, address, g.Board.State().Retirements())
+	} else if err == nil && reply.Life != g.Life && reply.Serving && reply.Emptied {
+		if heard, err := g.dismiss(name, address, g.Board.State().StartingDocuments()); err == nil {
+			reply = heard
+		}
+	}
+	switch {
+	case retired && (err != nil || reply.Serving || !reply.Spent):
 		return "It may confirm reports that this network lacks. Its key is retired, so it cannot hand them over. " +
 			"Stop it, run 'entente node salvage' there, and restore that file, unless the machine may have been in other hands.", true
 	case err != nil || reply.Life == g.Life:

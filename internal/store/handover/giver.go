@@ -3,7 +3,7 @@
 //  1. A process that has left first exchanges documents with a quorum.
 //  2. It asks a partition's replicas what they lack, and sends that.
 //  3. A store then deletes its stray, which is a copy that it no longer owns. A drained one says that it may be retired.
-//  4. Meanwhile the network looks for former machines that still run, and raises an alarm for each.
+//  4. Meanwhile the network looks for former machines that still run, dismisses those that have been wiped, and raises an alarm for the others.
 //
 // These hold.
 //
@@ -18,6 +18,7 @@ import (
 	"net/http"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"example.org/entente/internal/cluster/gossip"
 	"example.org/entente/internal/cluster/peers"
@@ -70,7 +71,8 @@ type Config struct {
 // A Giver hands over what one process holds and no longer owns. It is safe for concurrent use.
 type Giver struct {
 	Config
-	withheld atomic.Pointer[string] // what this machine has kept back, if anything
+	founded  atomic.Pointer[time.Time] // when it started, if it did so as a store of a new network
+	withheld atomic.Pointer[string]    // what this machine has kept back, if anything
 
 	mu     sync.Mutex
 	handed [record.Partitions]placement.ID // the map under which each stray was handed over
@@ -81,13 +83,15 @@ func (g *Giver) isHome(log frontier.Log) bool { return log.Origin == g.Identity.
 // Register adds the calls that other stores and former machines make.
 func (g *Giver) Register(home *http.ServeMux) {
 	callLook.Handle(home, peers.FromStore(g.serveLook))
+	callDismiss.Handle(home, peers.FromStore(g.serveDismiss))
 	callTakeOver.Handle(home, peers.FromStore(g.serveTakeOver))
 }
 
 // Run does the background work until the store stops.
 func (g *Giver) Run() {
+	g.noteFounding()
 	var wg sync.WaitGroup
-	for _, loop := range []func(){g.runAbsolution, g.runHandOver, g.runAddress, g.runFormerAddresses} {
+	for _, loop := range []func(){g.runAbsolution, g.runHandOver, g.runAddress, g.runArrival, g.runFormerAddresses} {
 		wg.Go(loop)
 	}
 	wg.Wait()

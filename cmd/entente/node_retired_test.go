@@ -5,7 +5,6 @@ import (
 	"strings"
 	"testing"
 
-	"example.org/entente/internal/testkit/knownissue"
 	"example.org/entente/internal/testkit/lab/labtest"
 	"example.org/entente/internal/testkit/lab/ports"
 )
@@ -34,5 +33,7 @@ func TestAMachineThatHasHandedOverPagesNobodyOnceItsKeyIsRetired(t *testing.T) {
 		entente node rekey apart norvale-store-1 --offline; entente node retire apart norvale-store-1 --offline
 		entente serve apart/nodes/norvale-store-1 2> new.log &`, port, url))
 	out := person.must(`until entente status 2>&1 | grep "still runs at its former address"; do sleep 1; done`)
-	knownissue.Shows(t, "retired-machine-pages", strings.Contains(out, "It may confirm reports"), "the status says %s", out)
+	if strings.Contains(out, "It may confirm reports") {
+		t.Errorf("the status says %s", out)
+	}
 }

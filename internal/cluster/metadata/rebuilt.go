@@ -1,0 +1,125 @@
+package metadata
+
+import (
+	"errors"
+	"slices"
+	"strings"
+
+	"example.org/entente/internal/model/placement"
+	"example.org/entente/internal/platform/trust"
+)
+
+// A site is rebuilt if it has gone on with empty disks, and has left behind the machines of a majority. Those may still run, or come back.
+// Only the operator knows which of the two is the network. So a rebuilt site waits for the root to sign a takeover, or a rehearsal.
+
+// ranAtMemo is the kind of the memo by which a store says that it has run with a whole disk. Its body is the address.
+const ranAtMemo = "ran at"
+
+// NewRanAt returns that memo.
+func NewRanAt(id *trust.Identity, address string) Document {
+	return NewStatement(id, ranAtMemo, []byte(address), false)
+}
+
+// RanAt reports whether a home store has signed it.
+func (s *State) RanAt(name, address string) bool { return s.HasMemo(name, ranAtMemo, address) }
+
+// HasRun reports whether any has.
+func (s *State) HasRun() bool { return len(s.Statements(ranAtMemo)) > 0 }
+
+// HasMemo reports whether a home store has signed a memo of some kind and body.
+func (s *State) HasMemo(name, kind, body string) bool {
+	return slices.ContainsFunc(s.Statements(kind), func(m Statement) bool { return !m.Shared && m.Node == name && string(m.Body) == body })
+}
+
+// NewRehearsal returns the root's word that the nodes which hold it are a copy of the network. It is a document of
+// addresses that names no node, and so neither crosses a link nor comes with a restore. A later takeover ends it.
+func (s *State) NewRehearsal(root *trust.Root) Document { return s.NewAddresses(root, nil) }
+
+// Rehearses reports whether that word stands.
+func (s *State) Rehearses() bool {
+	takeover := s.takeover()
+	return slices.ContainsFunc(s.byKind[kindAddresses], func(e *entry) bool {
+		a := e.body.(*addresses)
+		return len(a.Nodes) == 0 && a.Number > takeover.Number
+	})
+}
+
+// takeover returns the addresses of home's latest site, which are empty if it has none, or this State is not of it.
+func (s *State) takeover() *addresses {
+	if latest := s.latestSite(s.Home()); latest != nil {
+		for _, e := range s.byKind[kindAddresses] {
+			if e.ID == latest.body.(*site).needs() {
+				return e.body.(*addresses)
+			}
+		}
+	}
+	return new(addresses)
+}
+
+// LeftByMoves returns the stores that have yet to run whole where they have been moved to, and that no takeover has there.
+// It returns none unless a loss is of the disk of one.
+func (s *State) LeftByMoves(l Loss) (names []string) {
+	takeover := s.takeover()
+	for _, m := range s.MapsAhead() {
+		for _, node := range m.Stores {
+			if len(s.FormerAddresses(node.Name)) > 0 && !s.RanAt(node.Name, node.Address) && !takeover.has(node) {
+				names = append(names, node.Name)
+			}
+		}
+	}
+	if !slices.ContainsFunc(l.Disks, func(disk string) bool { name, _, _ := strings.Cut(disk, "/"); return slices.Contains(names, name) }) {
+		return nil
+	}
+	return names
+}
+
+// LeftByDrain returns those of some silent stores that may still run as the network, though it goes on under a map without them.
+func (s *State) LeftByDrain(silent []string, next *placement.Map) []string {
+	takeover := s.takeover()
+	isOfNext := !slices.ContainsFunc(next.Stores, func(node placement.Node) bool { return !takeover.has(node) })
+	return slices.DeleteFunc(silent, func(name string) bool {
+		return s.HasHandedOver(name) || isOfNext && !takeover.names(name)
+	})
+}
+
+func (a *addresses) has(node placement.Node) bool {
+	return slices.ContainsFunc(a.Nodes, func(listed placement.Node) bool { return listed.Name == node.Name && listed.Address == node.Address })
+}
+
+// SiteAfter returns the Loss.NeedsSite of a network that goes on without the machines of some stores.
+func (s *State) SiteAfter(left []string) uint64 {
+	areMost := func(m *placement.Map) bool {
+		stayed := slices.DeleteFunc(slices.Clone(m.Stores), func(node placement.Node) bool { return slices.Contains(left, node.Name) })
+		return len(stayed) < placement.Majority(len(m.Stores))
+	}
+	if !slices.ContainsFunc(s.MapsAhead(), areMost) {
+		return 0
+	}
+	return s.Site(s.Home()) + 1
+}
+
+func (s *State) neededSite() (number uint64) {
+	for i := range s.allLosses {
+		number = max(number, s.allLosses[i].NeedsSite)
+	}
+	return number
+}
+
+// ErrRebuilt is why a node whose State AwaitsTakeover confirms no report, and vouches for no answer.
+var ErrRebuilt = errors.New("this site was rebuilt on empty disks, and the former one may still run. If this one is now the network, " +
+	"run 'entente sync FOLDER --take-over'. If it is a copy, run 'entente sync FOLDER --rehearsal'")
+
+// AwaitsTakeover reports whether this site is rebuilt, and has not been told whether it is the network.
+func (s *State) AwaitsTakeover() bool {
+	needed := s.neededSite()
+	return needed > 0 && needed > s.Site(s.Home()) && !s.Rehearses()
+}
+
+// HasBeenPlaced reports whether a move or a takeover has named a home node.
+func (s *State) HasBeenPlaced(name string) bool {
+	return slices.ContainsFunc(s.byKind[kindAddresses], func(e *entry) bool { return e.body.(*addresses).names(name) })
+}
+
+func (a *addresses) names(name string) bool {
+	return slices.ContainsFunc(a.Nodes, func(node placement.Node) bool { return node.Name == name })
+}
