@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
@@ -61,16 +62,29 @@ func (n *Node) DataDir(folder string) string {
 }
 
 // LoadNode reads a node's folder.
-func LoadNode(folder string) (*Node, error) {
-	n, err := loadNode(folder)
+func LoadNode(folder string) (*Node, error) { return load(folder, DocumentsFile) }
+
+// LoadKeys reads what SaveKeys wrote, which is all but the documents.
+func LoadKeys(folder string) (*Node, error) { return load(folder) }
+
+// Made reports false of a folder that is not there, or whose first SaveKeys was cut short.
+func Made(folder string) bool {
+	return slices.ContainsFunc([]string{ConfigFile, DocumentsFile}, func(name string) bool {
+		_, err := os.Stat(filepath.Join(folder, name))
+		return !errors.Is(err, fs.ErrNotExist)
+	})
+}
+
+func load(folder string, more ...string) (*Node, error) {
+	n, err := readNode(folder, more)
 	if err != nil {
 		return nil, fmt.Errorf("node folder %s: %w", folder, err)
 	}
 	return n, nil
 }
 
-func loadNode(folder string) (*Node, error) {
-	files, err := ReadFiles(folder, ConfigFile, nodeKeyFile, DocumentsFile)
+func readNode(folder string, more []string) (*Node, error) {
+	files, err := ReadFiles(folder, append([]string{ConfigFile, nodeKeyFile}, more...)...)
 	if err != nil {
 		return nil, err
 	}

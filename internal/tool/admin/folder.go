@@ -126,9 +126,8 @@ func load(dir string) (*Network, error) {
 
 func (n *Network) loadNodes(dir string) (err error) {
 	for _, key := range n.State.Keys() {
-		folder := NodeFolder(dir, key.Node)
-		if _, err := os.Stat(folder); !key.Retired && n.Nodes[key.Node] == nil && !errors.Is(err, fs.ErrNotExist) {
-			if n.Nodes[key.Node], err = nodefolder.LoadNode(folder); err != nil {
+		if folder := NodeFolder(dir, key.Node); !key.Retired && n.Nodes[key.Node] == nil && nodefolder.Made(folder) {
+			if n.Nodes[key.Node], err = nodefolder.LoadKeys(folder); err != nil {
 				return err
 			}
 		}

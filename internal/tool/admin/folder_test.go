@@ -4,11 +4,13 @@ import (
 	"bytes"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
 
 	"example.org/entente/internal/cluster/nodefolder"
+	"example.org/entente/internal/platform/trust"
 	"example.org/entente/internal/testkit/knownissue"
 )
 
@@ -78,5 +80,47 @@ func TestARotationTakesBackWhatAnUnpublishedOneLeftOut(t *testing.T) {
 	copied = must(Load(dir))
 	if stores := must(n.State.Admit(copied.State.Documents()...)); len(stores.Held()) != len(copied.State.Held()) || len(n.State.Voided(stores)) > 0 {
 		t.Error("the folder and the stores differ, or something was voided")
+	}
+}
+
+func TestAFolderLoadsWhereverTheMakingOfANodeWasCutShort(t *testing.T) {
+	added := Spec{Name: "store-2", Role: trust.RoleStore, Address: "10.1.0.2:7401", URL: "https://store-2.example"}
+	for name, makeNode := range map[string]func(*Network) error{
+		"store-1": func(n *Network) error { return n.Rekey("store-1") },
+		"store-2": func(n *Network) error { return n.Change(Change{Add: []Spec{added}}) },
+	} {
+		for _, file := range []string{"node.key", "api.pem", nodefolder.ConfigFile, nodefolder.DocumentsFile} {
+			dir := t.TempDir()
+			check(must(newFrom(someNodes)).Save(dir))
+			check(os.RemoveAll(NodeFolder(dir, name)))
+			n, obstacle := must(Load(dir)), filepath.Join(NodeFolder(dir, name), file+".new")
+			check(makeNode(n))
+			check(os.MkdirAll(filepath.Join(obstacle, "full"), 0o700))
+			if n.Save(dir) == nil {
+				t.Fatalf("%s of %s was saved", file, name)
+			}
+			check(os.RemoveAll(obstacle))
+			n, err := Load(dir)
+			if err != nil {
+				t.Errorf("without %s of %s: %v", file, name, err)
+				continue
+			} else if n.Nodes[name] == nil {
+				check(makeNode(n))
+			}
+			check(n.Save(dir))
+			check(n.State.AdmitHome(must(nodefolder.LoadNode(NodeFolder(dir, name))).Identity.Proof))
+		}
+	}
+}
+
+func TestAMoveChangesOnlyAddresses(t *testing.T) {
+	n := must(newFrom(someNodes))
+	old := n.Nodes["store-1"]
+	old.RepairAfter, old.Debug, old.Seeds, old.Data = "48h", "127.0.0.1:6060", []string{"seed:1"}, "/var/data"
+	want := old.Config
+	want.Listen, want.API = "10.2.0.1:7401", "moved.example:443"
+	check(n.Move(Spec{Name: "store-1", Role: trust.RoleStore, Address: want.Listen, URL: "https://moved.example"}))
+	if got := n.Nodes["store-1"].Config; !reflect.DeepEqual(got, want) {
+		t.Errorf("the settings are %+v, want %+v", got, want)
 	}
 }

@@ -71,8 +71,10 @@ func (n *Network) moveNode(spec Spec) (*nodefolder.Node, error) {
 	if err != nil || old == nil {
 		return nil, err
 	}
-	node.Identity, node.Debug, node.Seeds = old.Identity, old.Debug, old.Seeds
-	return node, node.Validate()
+	moved := *old
+	moved.Listen, moved.API, moved.Certificate = node.Listen, node.API, node.Certificate
+	moved.Data, moved.Link, moved.Partners = node.Data, node.Link, node.Partners
+	return &moved, moved.Validate()
 }
 
 // TakeOver makes the nodes of the latest map, where they now are, the network's only site. Any other that hears of it stands down.
