@@ -12,10 +12,13 @@ import (
 	"example.org/entente/internal/platform/host"
 )
 
-// writeWhole replaces a file only once write has succeeded, and never a backup.
+// writeWhole replaces a file only once write has succeeded, and never a backup or a salvage.
 func writeWhole(path string, write func(io.Writer) error) error {
 	return writeWholeAs(path, func(w io.Writer) error {
-		if _, err := readLabel(path); err == nil {
+		// A label is enough, since an archive that is damaged further on may still have the only copy of some reports.
+		if label, _ := readLabel(path); label.Salvaged {
+			return fmt.Errorf("%s is a salvage, and may have the only copy of some reports; give another name", path)
+		} else if label.Network != "" {
 			return fmt.Errorf("%s is a backup, which another kind of file must not replace; give another name", path)
 		}
 		return write(w)
