@@ -70,7 +70,7 @@ func (s *Store) saveDocuments(ctx context.Context) {
 
 // GatherDocuments returns once this store has every document that was published
 // before the call. Each is on a quorum of the stores of a map in use. One that may
-// have lost its disk is no witness, unless every store answers.
+// have lost its disk is no witness, unless every store that holds a partition answers.
 func (s *Store) GatherDocuments(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
@@ -108,14 +108,15 @@ func (s *Store) meetMost(ctx context.Context, m *placement.Map) bool {
 			outcomes <- outcome{node.Name, err == nil, err == nil && !reply.Doubted}
 		}()
 	}
-	all, sound := true, m.Poll()
+	sound := m.Poll()
 	for range stores {
-		o := <-outcomes
-		if all = all && o.met; o.sound && sound.Count(o.store) {
+		if o := <-outcomes; o.sound && sound.Count(o.store) {
 			return true
+		} else if o.met && !o.sound {
+			sound.Doubt(o.store)
 		}
 	}
-	return all
+	return sound.Complete()
 }
 
 // Emptied reports whether this store has lost its disk, and has yet to refill.

@@ -73,13 +73,16 @@ func (h *Holder) polledSince(t time.Time) bool {
 	return !at.Before(t)
 }
 
-// quorumSince returns the latest time since which this store has synced with a sound quorum of a map's stores, or else with all of them.
+// quorumSince returns the latest time since which this store has synced with a sound quorum of a map's stores, or else with all that hold a partition.
 func (h *Holder) quorumSince(m *placement.Map) (since time.Time) {
 	latestFirst := func(a, b placement.Node) int { return h.syncs[b.Name].asOf.Compare(h.syncs[a.Name].asOf) }
 	sound := m.Poll()
 	for _, node := range slices.SortedFunc(slices.Values(m.Stores), latestFirst) {
 		s := h.syncs[node.Name]
-		if since = s.asOf; !s.doubted && sound.Count(node.Name) {
+		if since = s.asOf; s.doubted {
+			sound.Doubt(node.Name)
+		}
+		if !s.doubted && sound.Count(node.Name) || sound.Complete() {
 			break
 		}
 	}

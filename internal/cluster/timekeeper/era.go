@@ -32,33 +32,33 @@ type mark struct {
 // committeeSize is odd where it can be: a fourth member would tolerate no more faults.
 // It is five only if three stores are left when any one zone fails, or if not even two would be.
 func committeeSize(m *placement.Map) int {
-	largest, zones := 1, map[string]int{}
-	for _, s := range m.Stores {
+	stores, largest, zones := m.InService(), 1, map[string]int{}
+	for _, s := range stores {
 		if s.Zone != "" {
 			zones[s.Zone]++
 			largest = max(largest, zones[s.Zone])
 		}
 	}
-	if len(m.Stores) == 4 || len(m.Stores)-largest == 2 {
+	if len(stores) == 4 || len(stores)-largest == 2 {
 		return 3
 	}
-	return min(len(m.Stores), 5)
+	return min(len(stores), 5)
 }
 
 // suits reports whether the era's committee is one that the map would give.
 func (e era) suits(m *placement.Map) bool {
+	stores := m.InService()
 	return len(e.Members) == committeeSize(m) && !slices.ContainsFunc(e.Members, func(name string) bool {
-		_, ok := m.Store(name)
-		return !ok
+		return !slices.ContainsFunc(stores, func(s placement.Node) bool { return s.Name == name })
 	})
 }
 
-// candidates returns the stores in the order in which they are asked to be
+// candidates returns the stores in service, in the order in which they are asked to be
 // members: one from each zone, then a second from each, and so on.
 func candidates(m *placement.Map) []string {
 	var layers [][]string
 	taken := map[string]int{}
-	for _, s := range m.Stores {
+	for _, s := range m.InService() {
 		layer := taken[s.Zone]
 		if s.Zone != "" {
 			taken[s.Zone]++

@@ -106,6 +106,39 @@ func (m *Map) Unused() (names []string) {
 	return names
 }
 
+// InService returns the stores that hold a partition, or all while none is placed.
+// Nothing may wait for the others, which self-repair has as a rule found dead.
+func (m *Map) InService() []Node {
+	holds := make(map[string]bool, len(m.Stores))
+	for _, stores := range m.Partitions {
+		for _, name := range stores {
+			holds[name] = true
+		}
+		if len(holds) == len(m.Stores) {
+			break
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(m.Stores), func(n Node) bool { return len(holds) > 0 && !holds[n.Name] })
+}
+
+// Crowded counts the partitions that have so many replicas in one zone that the rest are no majority. A sole replica is not crowded.
+func (m *Map) Crowded() (n int) {
+	zones := m.Zones()
+	for _, stores := range m.Partitions {
+		in, most := map[string]int{}, 0
+		for _, name := range stores {
+			if zone := zones[name]; zone != "" {
+				in[zone]++
+				most = max(most, in[zone])
+			}
+		}
+		if most > 1 && len(stores)-most < Majority(len(stores)) {
+			n++
+		}
+	}
+	return n
+}
+
 // Store finds a store by name.
 func (m *Map) Store(name string) (Node, bool) { return find(m.Stores, name) }
 

@@ -10,6 +10,7 @@ type Poll struct {
 	uncounted  map[string][]record.Partition // what each such store holds
 	replicas   [record.Partitions]int        // counted so far
 	majorities int
+	unheard    int // replicas of the stores that have been neither counted nor doubted
 }
 
 // Poll returns one in which no store has been counted.
@@ -19,6 +20,7 @@ func (m *Map) Poll() *Poll {
 		p.uncounted[store.Name] = nil
 	}
 	for part, stores := range m.Partitions {
+		p.unheard += len(stores)
 		for _, name := range stores {
 			p.uncounted[name] = append(p.uncounted[name], record.Partition(part))
 		}
@@ -33,9 +35,20 @@ func (p *Poll) Count(store string) bool {
 			p.majorities++
 		}
 	}
+	p.unheard -= len(p.uncounted[store])
 	delete(p.uncounted, store)
 	return p.majorities == record.Partitions || p.majorities > 0 && p.most()
 }
+
+// Doubt notes that a store has answered, but may have lost its disk, and so is not to be counted.
+func (p *Poll) Doubt(store string) {
+	if held, ok := p.uncounted[store]; ok {
+		p.unheard, p.uncounted[store] = p.unheard-len(held), nil
+	}
+}
+
+// Complete reports whether every store that holds a partition has been counted or doubted. Any quorum includes some of those.
+func (p *Poll) Complete() bool { return p.unheard == 0 }
 
 func (p *Poll) most() bool {
 	_, lacksFirst := p.uncounted[p.m.Stores[0].Name]
