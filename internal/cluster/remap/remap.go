@@ -1,8 +1,10 @@
 // Package remap takes a network from one map to the next. The first live store does so for all.
 //
 //  1. It begins a map that is due, once every partition has a majority that can write, under that map and under the last.
+//     Each store that it adds must answer too, and so must each that takes a partition from one that answers.
 //  2. The new replicas copy their partitions, as package replica requires.
 //  3. It declares the map settled, once every partition is whole on a majority and on every replica that answers.
+//     It waits for a store that the map adds, until the root or self-repair is to replace that one.
 //
 // Nothing rests on there being one such store. Two maps that begin at once are rivals, and the higher copies from the other.
 // A store's answer counts only under the same map, and only if it knows of every move that the asker does.
@@ -39,11 +41,32 @@ type Conductor struct {
 	Log      *slog.Logger
 	// Failing reports whether the store's disk takes no writes.
 	Failing func() bool
+	// RepairAfter is how long a store may be dead before self-repair replaces it, which needs a settled map.
+	RepairAfter time.Duration
+
+	missed time.Time // since when a store that the map in force adds has not answered; only Run uses it
 }
 
 // Register lets other stores ask how far this one has got.
 func (c *Conductor) Register(home *http.ServeMux) {
 	callMoved.Handle(home, peers.FromStore(c.serveMoved))
+	callStalled.Handle(home, peers.FromStore(c.serveStalled))
+}
+
+// callStalled asks which partitions a store cannot refill until a map is settled, since it shared them with a store that is dead.
+const callStalled rpc.Method[replica.Copy, []record.Partition] = "store/stalled"
+
+func (c *Conductor) serveStalled(_ context.Context, wanted replica.Copy) ([]record.Partition, error) {
+	l := c.Peers.Layout()
+	if l.ID() != wanted.Map || !l.Now.Knows(wanted.Under) {
+		return nil, nil
+	}
+	dead := func(name string) bool { return c.Peers.Get(name).Dead() }
+	return record.PartitionsWhere(func(p record.Partition) bool {
+		return c.Standing.State(l, p) == replica.Recovering && slices.ContainsFunc(l.Before, func(m *placement.Map) bool {
+			return m.Holds(c.Peers.Self, p) && slices.ContainsFunc(m.Replicas(p), dead)
+		})
+	}), nil
 }
 
 // callMoved asks which partitions a store has all of under a map, at its present addresses.
@@ -76,7 +99,7 @@ func (c *Conductor) Run() {
 		l, due := peers.LayoutOf(state.MapsInUse()), state.MapsDue()
 		if wait = time.Minute; !l.Settled() || len(due) > 0 {
 			if wait = 250 * time.Millisecond; l.ID() != inForce {
-				inForce, since = l.ID(), time.Now()
+				inForce, since, c.missed = l.ID(), time.Now(), time.Time{}
 			} else if l.Now.Repaired() { // it stays unsettled for as long as some partition has no majority
 				wait = min(max(wait, time.Since(since)/20), 5*time.Second)
 			}
@@ -101,11 +124,11 @@ func (c *Conductor) nextStep(state *metadata.State, l peers.Layout, due []*place
 		return nil // it would count its own disk
 	}
 	for _, next := range due {
-		if c.canServe(next) && c.canServe(l.Maps()[0]) {
+		if c.canBegin(l.Maps()[0], next) {
 			return metadata.NewBegun(c.Identity, next.ID)
 		}
 	}
-	if !l.Settled() && c.moved(l.Now) {
+	if !l.Settled() && c.moved(l, state.LatestMap()) {
 		return state.NewSettled(c.Identity, l.ID())
 	}
 	return nil
@@ -113,14 +136,20 @@ func (c *Conductor) nextStep(state *metadata.State, l peers.Layout, due []*place
 
 // askMoved returns the partitions that each of a map's stores has all of under it. Those that do not answer, or cannot write, are left out.
 func (c *Conductor) askMoved(m *placement.Map) map[string]*record.PartitionSet {
+	return c.ask(m, m.Stores, callMoved, c.serveMoved)
+}
+
+func (c *Conductor) ask(m *placement.Map, stores []placement.Node, method rpc.Method[replica.Copy, []record.Partition],
+	serve func(context.Context, replica.Copy) ([]record.Partition, error),
+) map[string]*record.PartitionSet {
 	ctx, cancel := context.WithTimeout(c.Peers.Context, peers.CallTimeout)
 	defer cancel()
 	answers := map[string]*record.PartitionSet{}
 	var mu sync.Mutex
 	var wg sync.WaitGroup
-	for _, node := range m.Stores {
+	for _, node := range stores {
 		wg.Go(func() {
-			if parts, err := peers.Ask(ctx, c.Peers.Get(node.Name), (*peers.Peer).Dead, callMoved, c.serveMoved, replica.Copy{Map: m.ID, Under: m.Addressing()}); err == nil {
+			if parts, err := peers.Ask(ctx, c.Peers.Get(node.Name), (*peers.Peer).Dead, method, serve, replica.Copy{Map: m.ID, Under: m.Addressing()}); err == nil {
 				mu.Lock()
 				defer mu.Unlock()
 				answers[node.Name] = new(record.SetOf(parts))
@@ -131,7 +160,43 @@ func (c *Conductor) askMoved(m *placement.Map) map[string]*record.PartitionSet {
 	return answers
 }
 
-func (c *Conductor) canServe(m *placement.Map) bool { return everyMajority(m, c.askMoved(m)) }
+// canBegin reports whether both maps can be served, and the next would not count on a silent store in place of one that runs.
+func (c *Conductor) canBegin(last, next *placement.Map) bool {
+	coming := c.askMoved(next)
+	if !everyMajority(next, coming) || len(silentNewcomers(last, next, coming)) > 0 {
+		return false
+	}
+	going := c.askMoved(last)
+	return everyMajority(last, going) && !slices.ContainsFunc(record.AllPartitions(), func(p record.Partition) bool {
+		return slices.ContainsFunc(next.Replicas(p), func(name string) bool { return coming[name] == nil && !last.Holds(name, p) }) &&
+			slices.ContainsFunc(last.Replicas(p), func(name string) bool { return going[name] != nil && !next.Holds(name, p) })
+	})
+}
+
+// silentNewcomers returns the stores that a map adds to the last, and that have not answered.
+func silentNewcomers(last, next *placement.Map, answers map[string]*record.PartitionSet) []placement.Node {
+	return slices.DeleteFunc(next.InService(), func(n placement.Node) bool {
+		if answers[n.Name] != nil {
+			return true
+		}
+		_, old := last.Store(n.Name)
+		return old
+	})
+}
+
+// awaitsNewcomer reports whether a store that the map in force adds is silent, and nothing is due to replace it.
+func (c *Conductor) awaitsNewcomer(l peers.Layout, latest *placement.Map, answers map[string]*record.PartitionSet) bool {
+	stays := func(n placement.Node) bool { _, ok := latest.Store(n.Name); return ok }
+	// A map with a Parent adds no store, or else has been settled once.
+	if l.Now.Parent != "" || !slices.ContainsFunc(silentNewcomers(l.Before[0], l.Now, answers), stays) {
+		c.missed = time.Time{}
+		return false
+	}
+	if c.missed.IsZero() {
+		c.missed = time.Now()
+	}
+	return len(l.Now.Stores) <= l.Now.Copies || time.Since(c.missed) < c.RepairAfter
+}
 
 func everyMajority(m *placement.Map, answers map[string]*record.PartitionSet) bool {
 	var out []string
@@ -143,14 +208,33 @@ func everyMajority(m *placement.Map, answers map[string]*record.PartitionSet) bo
 	return m.WithoutMajority(out) == 0
 }
 
-// moved reports whether each partition is whole on a majority of its new
-// replicas, and on every one of them that answers.
-func (c *Conductor) moved(m *placement.Map) bool {
-	answers := c.askMoved(m)
-	for name, whole := range answers {
-		if slices.ContainsFunc(record.AllPartitions(), func(p record.Partition) bool { return m.Holds(name, p) && !whole[p] }) {
+// moved reports whether each partition is whole on a majority of its new replicas,
+// and on every one of them that answers, but for one whose refill waits for this.
+func (c *Conductor) moved(l peers.Layout, latest *placement.Map) bool {
+	m, answers := l.Now, c.askMoved(l.Now)
+	if c.awaitsNewcomer(l, latest, answers) {
+		return false
+	}
+	behind := map[string][]record.Partition{}
+	for _, p := range record.AllPartitions() {
+		whole := 0
+		for _, name := range m.Replicas(p) {
+			if has := answers[name]; has != nil && has[p] {
+				whole++
+			} else if has != nil {
+				behind[name] = append(behind[name], p)
+			}
+		}
+		if whole < m.Majority(p) {
 			return false
 		}
 	}
-	return everyMajority(m, answers)
+	laggards := slices.DeleteFunc(slices.Clone(m.Stores), func(n placement.Node) bool { return behind[n.Name] == nil })
+	stalled := c.ask(m, laggards, callStalled, c.serveStalled)
+	for name, parts := range behind {
+		if stalled[name] == nil || slices.ContainsFunc(parts, func(p record.Partition) bool { return !stalled[name][p] }) {
+			return false
+		}
+	}
+	return true
 }

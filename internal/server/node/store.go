@@ -70,7 +70,7 @@ func (n *Node) openStore(c Config) (err error) {
 	if n.Store, err = store.Open(store.Config{
 		Identity: c.Identity, Address: c.address(), Disk: disk,
 		Transport: c.Transport, Board: n.Board, Keeper: n.Keeper, Routes: routes, Log: c.Log, Alarms: n.Alarms, Cores: c.Cores, Budget: c.Budget,
-		Summaries: c.Summaries, PictureLimits: c.PictureLimits,
+		Summaries: c.Summaries, PictureLimits: c.PictureLimits, RepairAfter: cmp.Or(c.RepairAfter, selfrepair.DefaultAfter),
 		Capacity: func() int64 { _, size := host.Dir(c.DataDir).Space(); return size },
 	}); err != nil {
 		return err
@@ -79,7 +79,7 @@ func (n *Node) openStore(c Config) (err error) {
 	n.Board.HasLeftIf(n.Store.Process.AtFormerAddress)
 	monitor := store.NewMonitor(n.Store)
 	repairer := &selfrepair.Repairer{
-		Identity: c.Identity, Board: n.Board, Monitor: monitor, Alarms: n.Alarms, Log: c.Log, After: cmp.Or(c.RepairAfter, selfrepair.DefaultAfter),
+		Identity: c.Identity, Board: n.Board, Monitor: monitor, Alarms: n.Alarms, Log: c.Log, After: n.Store.RepairAfter,
 	}
 	reader := query.New(n.Store)
 	n.Store.Spellings, n.Store.Mirrors = reader.Speller, reader.Links
