@@ -66,6 +66,9 @@ func TestEachTroubleHasItsNextStep(t *testing.T) {
 		"a cut link":    {func(f *Findings) { f.setBacklog(condition.Backlog{}) }, 1, []string{"Status:degraded", "WaitsFor:link", "entente link test"}},
 		"a stall":       {func(f *Findings) { f.setBacklog(condition.Backlog{Linked: true, Stall: "stuck"}) }, 1, []string{"Status:degraded", "Detail:stuck."}},
 		"an open loss":  {func(f *Findings) { f.Lost = []record.Partition{7} }, 0, []string{"Status:unavailable", "Partitions:[7]"}},
+		"two zones that are one": {func(f *Findings) {
+			f.inForce().Stores[1].Zone, f.inForce().Stores[4].Zone = "z0", "z0"
+		}, 1, []string{"Status:ok", "one zone would stop 256 partitions"}},
 		"a dead gateway": {func(f *Findings) {
 			f.GatewayAlarms = []alarm.Alarm{{Node: "g", Kind: alarm.NodeSilent.Name}}
 		}, 1, []string{"Status:degraded", "Gateways that are down: g."}},

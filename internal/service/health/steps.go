@@ -58,8 +58,11 @@ func (f Findings) steps(h *apitypes.NetworkHealth) []apitypes.Step {
 	about(trust.RoleStore, apitypes.NodeCatchingUp, alarm.Ticket, "Catching up", "Wait. They copy from their peers, which must stay up.")
 	about(trust.RoleStore, apitypes.NodeReplaced, alarm.Ticket, "Down, and replaced by other stores",
 		"Start each again, and run 'entente node rebalance'. If its machine is gone, run 'entente node drain' or 'entente node replace'.")
+	if crowded := f.inForce().Crowded(); crowded > 0 {
+		add(alarm.Ticket, fmt.Sprintf("Copies share a zone, so the loss of one zone would stop %s.", plural(crowded, "partition")), "Add stores in another zone, with 'entente node add'.")
+	}
 	if f.Waiting != nil {
-		add(alarm.Ticket, fmt.Sprintf("Map %d has been signed, and has not begun.", f.Waiting.Version), "Start its new stores, or drain them to call them off.")
+		add(alarm.Ticket, fmt.Sprintf("Map %d has been signed, and has not begun.", f.Waiting.Version), "Start its new stores, or drain them to call them off. It also waits for any store that is down, and is to take over from one that runs.")
 	}
 	steps = append(steps, f.otherAlarms()...)
 	slices.SortStableFunc(steps, func(a, b apitypes.Step) int { return cmp.Compare(a.Severity, b.Severity) })
