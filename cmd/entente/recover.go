@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/alecthomas/kong"
 
@@ -84,7 +85,28 @@ func (c *recoverCmd) Run() error {
 		return err
 	}
 	fmt.Printf("%s has root key %d of %s, the newest that these files know of.\n", c.Folder, len(n.State.Roots()), n.Name())
+	fmt.Println(rebuildingAdvice(n))
 	return nil
+}
+
+// rebuildingAdvice names the nodes that the map needs. A partner's file may have brought keys and retirements from after that map.
+func rebuildingAdvice(n *admin.Network) string {
+	var needed, others []string
+	for _, key := range n.State.Keys() {
+		if n.InUse(key.Node) {
+			needed = append(needed, key.Node)
+		} else if !key.Retired {
+			others = append(others, key.Node)
+		}
+	}
+	list := func(names []string) string {
+		return strings.Join(slices.Compact(slices.Sorted(slices.Values(names))), ", ")
+	}
+	advice := fmt.Sprintf("If every machine is gone too, rekey, move and start these nodes of map %d: %s.", n.State.LatestMap().Version, list(needed))
+	if len(others) > 0 {
+		advice += fmt.Sprintf(" Then retire these, which that map lacks, with --abandon: %s.", list(others))
+	}
+	return advice
 }
 
 // documents reads the files. Backups come last, since one that is older than the recovery key needs a root that another file holds in escrow.
