@@ -8,6 +8,7 @@ import (
 
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/testkit/memnet"
+	"example.org/entente/internal/tool/admin"
 )
 
 func (n *network) noMergeGoesOn(when string) {
@@ -174,6 +175,41 @@ func TestAMergeEndsNoHazardThatCameAfterIt(t *testing.T) {
 		}
 		if changes, err := a.api().MergeChanges(w.Context(), page.Merges[0].ID, nil); err != nil || len(changes.Facts) != 1 {
 			w.Errorf("the merge changed %+v, %v", changes, err)
+		}
+	})
+}
+
+// The cut overtakes the merge of the first meeting. Whoever waits for all merges to end must then find its closure.
+func TestNoReaderFindsAllMergesEndedBeforeACutsBacklog(t *testing.T) {
+	inWorld(t, func(w *world) {
+		b, a := w.found("tessaly", 1), w.found("norvale", 1)
+		w.between = memnet.Path{Delay: 50 * time.Millisecond, BytesPerSecond: 20_000, Fair: true}
+		w.link(a, b)
+		w.must(admin.Agree(nil, b.operator, a.operator))
+		b.start()
+		b.populate(10_000)
+		a.start()
+		merges := func() []answer.Merge {
+			time.Sleep(20 * time.Millisecond)
+			page, err := a.api().Merges(w.Context())
+			w.must(err)
+			return page.Merges
+		}
+		for len(merges()) == 0 || a.status().Observations[b.name] == 0 {
+		}
+		w.cut(a, b, memnet.Reset)
+		b.save(b.report("crew", 2, "road/late", "closed"))
+		time.Sleep(1600 * time.Millisecond)
+		w.cut(a, b, memnet.Whole)
+		all := merges()
+		for ; slices.ContainsFunc(all, func(m answer.Merge) bool { return m.Ended == nil }); all = merges() {
+		}
+		brought := int64(0)
+		for _, m := range all {
+			brought += m.Records
+		}
+		if brought != 10_001 {
+			w.Errorf("the merges have all ended, and are %+v", all)
 		}
 	})
 }

@@ -7,6 +7,7 @@
 **Cause.** The link was looked at once a second, and checkpoints counted only if it was still down half a second after them. A shorter cut was taken to begin at the look before, so a link that had come since seemed to be its work.
 
 **Fix.** A store looks as soon as a link goes down. Each replica says whether it had a link after it read its ranges, so the cut need only outlast that reading. The tutorial's line is as it was.
+At first that was the only test, and 1 of 56 merges on crowded cores still gave two rows, perhaps since a replica had yet to hear of the cut. The older test now counts too.
 To take a checkpoint whenever a link is agreed would not have helped, since the merge began before that.
 
 **Test.** `TestIDsThatWereLinkedJustBeforeAShortCutAreListedOnce` and `TestTutorial`.

@@ -34,6 +34,7 @@ type partner struct {
 	unseen  Time            // since when nobody has followed it, or zero
 	stopped Time            // when its reports were last seen not to come
 	inflow  inflow          // at the last look
+	cut     Time            // of the checkpoints of a cut that has overtaken its merge, or zero
 	from    watermark.Point // where its point stood before its reports came again, or zero if this store did not see that
 	target  watermark.Point // which every partition must reach; zero until this store has caught up
 }
@@ -139,7 +140,12 @@ func (p *partner) adopt(l listed) {
 	case p.merging() && p.stopped.compare(l.ended) > 0: // another store ended it, and may not have seen the next cut
 		p.unseen = l.ended
 	}
-	p.listed, p.target, p.from = l, watermark.Point{}, watermark.Point{}
+	p.relist(l)
+}
+
+// relist forgets what was known of the merge before.
+func (p *partner) relist(l listed) {
+	p.listed, p.target, p.from, p.cut = l, watermark.Point{}, watermark.Point{}, Time{}
 }
 
 // follow takes a partner's merge as far as it has come.
@@ -150,14 +156,14 @@ func (j *journalist) follow(ctx context.Context, network string, p *partner, sho
 		}
 	}
 	was, is := p.inflow, j.inflowOf(network, shown, p.inflow)
-	if p.open.linked() && is.cutOff && !is.point.Carried && (p.open.opening() || j.longSince(is.inReach)) {
-		err = j.interrupt(ctx, p, is)
+	if p.open.linked() && (is.cutOff && !is.point.Carried || p.cut != Time{}) {
+		err = j.interrupt(ctx, p, was, is)
 	} else if !p.merging() && (is.stopped() || is.leaptFrom(was)) {
 		err = j.begin(ctx, network, p, was, is)
 	}
 	if err == nil && p.merging() && !p.open.linked() && j.comeAgain(&p.open, was, is) {
 		err = j.update(ctx, p, p.open, func(m *Merge, now Time) error { m.Linked = now; return nil })
-		is.inReach, p.from = j.lately(), was.point
+		p.from = was.point
 	}
 	if is.stopped() {
 		p.stopped = j.lately()
@@ -184,18 +190,30 @@ func (j *journalist) follow(ctx context.Context, network string, p *partner, sho
 	return j.end(ctx, p, reached(network, p.target))
 }
 
-// interrupt ends a merge that a cut has overtaken, and begins the next, so that a closure from before the cut is among what the next is compared with.
-func (j *journalist) interrupt(ctx context.Context, p *partner, is inflow) error {
+// interrupt follows a cut that has overtaken a merge. Unless it is only a flap, the merge ends at the cut and the next begins there,
+// so that a closure from before the cut is among what the next is compared with.
+func (j *journalist) interrupt(ctx context.Context, p *partner, was, is inflow) error {
 	network := p.open.Network
-	at, lasts, err := j.recordCut(ctx, network, is)
-	if err != nil || !lasts {
+	if p.cut == (Time{}) {
+		at, lasts, err := j.recordCut(ctx, network, is)
+		if lasts {
+			p.cut = at
+		}
 		return err
 	}
-	if err := j.endAt(ctx, p, at); err != nil {
-		return err
+	if flap := !p.open.opening() && !j.longSince(was.inReach); flap && !is.cutOff {
+		p.cut = Time{}
+	} else if !flap && (!is.cutOff || is.stands) {
+		next := Merge{Network: network, Began: p.cut}
+		if !is.cutOff {
+			now, err := j.now(ctx)
+			if next.Linked = now; err != nil {
+				return err
+			}
+		}
+		return j.endAt(ctx, p, p.cut, next)
 	}
-	p.unseen = at // until it is saved
-	return j.open(ctx, p, Merge{Network: network, Began: at})
+	return nil
 }
 
 // reached returns a test of whether every partition has come as far as a point.
@@ -213,7 +231,7 @@ func always(answer.Freshness) bool { return true }
 func (j *journalist) begin(ctx context.Context, network string, p *partner, was, is inflow) error {
 	m := Merge{Network: network, Began: j.looked}
 	p.unseen = j.looked // until it is saved
-	if (is.cutOff || is.stands) && !is.leaptFrom(was) {
+	if !is.leaptFrom(was) {
 		at, lasts, err := j.recordCut(ctx, network, is)
 		if err != nil {
 			return err
@@ -234,10 +252,8 @@ func (j *journalist) recordCut(ctx context.Context, network string, is inflow) (
 	if err != nil || !host.Sleep(ctx, 2*record.Tick) {
 		return at, false, err
 	}
-	if is.cutOff {
-		return at, cutOff(fresh.Imports[network]), nil
-	}
-	return at, pointOf(store.ImportsOf(j.store, journalPartition)[network]) == is.point, nil
+	now := store.ImportsOf(j.store, journalPartition)[network]
+	return at, cutOff(now) || cutOff(fresh.Imports[network]) || is.stands && !is.cutOff && pointOf(now) == is.point, nil
 }
 
 // open saves a new merge. It begins after the last has ended, since merges are told apart by their beginnings.
@@ -255,7 +271,7 @@ func (j *journalist) open(ctx context.Context, p *partner, m Merge) error {
 }
 
 // update saves a partner's merge with some change, unless the journal has moved on since that was decided.
-func (j *journalist) update(ctx context.Context, p *partner, m Merge, change func(m *Merge, now Time) error) error {
+func (j *journalist) update(ctx context.Context, p *partner, m Merge, change func(m *Merge, now Time) error, next ...Merge) error {
 	now, err := j.now(ctx)
 	if err != nil {
 		return err
@@ -267,11 +283,15 @@ func (j *journalist) update(ctx context.Context, p *partner, m Merge, change fun
 	if err := j.reread(ctx); err != nil || p.listed != known {
 		return cmp.Or(err, errors.New("the journal of merges has changed"))
 	}
-	stage := uint64(0)
-	if m.linked() {
-		stage++
+	var entries []record.Record
+	for _, m := range append([]Merge{m}, next...) {
+		stage := uint64(0)
+		if m.linked() {
+			stage++
+		}
+		entries = append(entries, j.entry(mergesThing, mergeFormat, stage, wire.MustMarshal(m), now, now))
 	}
-	if err = j.save(ctx, j.entry(mergesThing, mergeFormat, stage, wire.MustMarshal(m), now, now)); err == nil {
+	if err = errors.Join(j.store.Save(ctx, entries)...); err == nil {
 		p.open = m
 	}
 	return err
@@ -289,7 +309,8 @@ func (j *journalist) end(ctx context.Context, p *partner, caughtUp func(answer.F
 	return j.endAt(ctx, p, at)
 }
 
-func (j *journalist) endAt(ctx context.Context, p *partner, at Time) error {
+// endAt may open the next merge in the same save, so that no reader finds all merges ended while a backlog comes.
+func (j *journalist) endAt(ctx context.Context, p *partner, at Time, next ...Merge) error {
 	err := j.update(ctx, p, p.open, func(m *Merge, _ Time) error {
 		counts, _, err := importedQuery.AskAt(ctx, j.store, j.FirstReplica, nil, false, When{At: at, Without: []Since{{m.Network, m.Began}}})
 		m.Ended = at
@@ -297,9 +318,9 @@ func (j *journalist) endAt(ctx context.Context, p *partner, at Time) error {
 			m.Records += n
 		}
 		return err
-	})
+	}, next...)
 	if err == nil {
-		p.listed, p.target, p.from = listed{ended: at}, watermark.Point{}, watermark.Point{}
+		p.relist(listed{ended: at, open: cmp.Or(next...)})
 	}
 	return err
 }
