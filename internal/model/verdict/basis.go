@@ -36,7 +36,7 @@ func (h *hearing) newestOver(e enders, key string, x *bulletin) (*bulletin, bool
 		return e.all.over(key, least)
 	}
 	y, found := e.read.over(key, least)
-	if senior, is := e.all.over(key, least+1); is && least < h.rule.CredibleClass && (!found || senior.edition.Compare(y.edition) > 0) {
+	if senior, is := e.all.over(key, least+1); is && least < h.rule.CredibleClass && (!found || senior.turn < y.turn) {
 		return senior, true
 	}
 	return y, found
@@ -70,7 +70,7 @@ type term struct {
 	end record.Edition // zero if none has
 }
 
-// withdrawLeavers ends step 4.6. That a thing has left one list is no all-clear while another of its issuer's is more cautious,
+// withdrawLeavers ends step 4.6. That a thing has left one list is no all-clear while any of its issuer's is more cautious,
 // under any of its ids. Nor does it become one when that other list falls silent.
 func (h *hearing) withdrawLeavers() {
 	const mostCompared = 64 // so that no lists make this quadratic; with more, all are withdrawn
@@ -82,7 +82,7 @@ func (h *hearing) withdrawLeavers() {
 	leavers := slices.DeleteFunc(slices.Clone(h.bulletins), func(b *bulletin) bool { return !clears(b) })
 	h.bulletins = slices.DeleteFunc(h.bulletins, func(gone *bulletin) bool {
 		out := clears(gone) && (len(leavers) > mostCompared || slices.ContainsFunc(terms, func(x term) bool {
-			return x.issuer.Prefix == gone.issuer.Prefix && h.byFeed(x.bulletin, gone) != 0 && h.values[x.telling].Graver(&h.values[gone.telling]) &&
+			return x.issuer.Prefix == gone.issuer.Prefix && h.values[x.telling].Graver(&h.values[gone.telling]) &&
 				(left[x.bulletin] || x.end.Series != "" && x.end.Compare(gone.edition) > 0)
 		}))
 		if out {

@@ -23,6 +23,7 @@ type bulletin struct {
 	issuer    treaty.Issuer
 	listed    bool
 	basis     record.Basis // of a listing
+	turn      int          // its place among its issuer's, from the newest down
 	networks  []string     // that told it, if the policy has overlaps
 
 	retold   bool // it is no bulletin, but a later telling of one that may have been taken back
@@ -138,7 +139,9 @@ func (h *hearing) dropOutdated(issued []*bulletin) []*bulletin {
 	if issued = h.lastWords(slices.DeleteFunc(issued, isListed)); listings == nil {
 		return issued
 	}
-	slices.SortStableFunc(issued, func(a, b *bulletin) int { return cmp.Compare(b.teller, a.teller) })
+	slices.SortStableFunc(issued, func(a, b *bulletin) int {
+		return cmp.Or(cmp.Compare(b.teller, a.teller), count(h.needsReading(b))-count(h.needsReading(a)))
+	})
 	return h.dropRelisted(listings, issued)
 }
 

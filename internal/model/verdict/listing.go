@@ -148,7 +148,7 @@ func (h *hearing) dropRelisted(listings, others []*bulletin) []*bulletin {
 			h.claims[a.telling].Teller == h.claims[b.telling].Teller && h.withdraws(a) == h.withdraws(b)
 	}
 	for k, y := range listings {
-		if k > 0 && alike(listings[k-1], y) {
+		if y.turn = k; k > 0 && alike(listings[k-1], y) {
 			continue // it can lead nothing that the newer one does not
 		}
 		newest.add(record.Folder(y.edition.Series), y)
@@ -164,11 +164,10 @@ func (h *hearing) dropRelisted(listings, others []*bulletin) []*bulletin {
 		return found && (record.IsLoaded(name) || hasEdition(x) && y.edition.Compare(x.edition) >= 0) && !spared(x, y)
 	})
 	var kept []*bulletin
-	for peers := range runsOf(others, func(a, b *bulletin) bool { return a.teller == b.teller }) {
-		warned := slices.ContainsFunc(peers, h.needsReading)
+	for peers := range runsOf(others, func(a, b *bulletin) bool { return a.teller == b.teller && h.needsReading(a) == h.needsReading(b) }) {
 		h.later.reset()
 		for _, y := range listings {
-			if e := &h.entries[y.telling]; y.teller >= peers[0].teller && !h.withdraws(y) && (y.basis != record.Unread || !warned) {
+			if e := &h.entries[y.telling]; y.teller >= peers[0].teller && !h.withdraws(y) && (y.basis != record.Unread || !h.needsReading(peers[0])) {
 				h.later.add(e.era, e.earliest)
 			}
 		}
@@ -268,7 +267,8 @@ func (h *hearing) standingListings(scope uint8) (map[string][]*bulletin, enders)
 		return cmp.Or(b.edition.Compare(a.edition), cmp.Compare(b.teller, a.teller), h.byMessage(a.telling, b.telling))
 	})
 	enders := newEnders()
-	for _, y := range all {
+	for k, y := range all {
+		y.turn = k
 		role := h.inputs[y.telling].Role
 		if role == RoleSetAside || role == RoleWithdrawal {
 			standing[y.edition.Series] = append(standing[y.edition.Series], y)

@@ -34,6 +34,7 @@ type world struct {
 	tidiness         int  // odd things happen once in this many
 	lists            bool // most claims are imported
 	confirms         bool // and those of odd revisions are confirmations
+	bases            bool // or an outside feed's may be of a cell with no reading, or of no row
 	notes            bool // most claims are of one source, and backdated
 	others           bool // the attribute has no vocabulary, or is a limit; no device has a clock; and bulletins are common
 	doubts           bool // a third of the claims are doubts
@@ -67,6 +68,13 @@ func eachWorldOf(t *testing.T, networks []string, treaties []*treaty.Treaty, pro
 	count, judge := *seeds, new(verdict.Judge)
 	if testing.Short() {
 		count /= 4
+	}
+	for seed := *firstSeed; seed < *firstSeed+count; seed += 2 {
+		w := newWorld(judge, seed&^1, networks, treaties)
+		if w.lists, w.bases, w.doubts = true, true, seed%3 == 0; seed%5 < 2 {
+			w.policy = w.with(func(b *verdict.Basis) { b.Overlaps = overlaps(seed/10, networks) })
+		}
+		w.try(t, property)
 	}
 	for n := range 4 * count {
 		seed := *firstSeed + n/4
@@ -231,6 +239,9 @@ func (w *world) record(earlier []record.Record) record.Record {
 		if w.seed%2 == 0 && w.IntN(4) > 0 {
 			r.Extra = &record.Extra{Bulletin: "urn:bulletin:met:" + pick(w, "a@", "a@", "a@", "b@", "", "loaded-") +
 				pick(w, "20270102T030000Z", "20270102T030000Z-1", "20270102T040000Z")}
+			if edition, _ := record.EditionOf(r.Extra.Bulletin); w.bases && edition.OfFeed() {
+				r.Extra.Bulletin = edition.NameOn(pick(w, record.Stated, record.Unread, record.NoRow))
+			}
 			return r
 		}
 	}

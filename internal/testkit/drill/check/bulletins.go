@@ -313,6 +313,9 @@ func (m *Model) bulletinsOnce(tellings []*claim, r rule, lends string) {
 				x.class, x.lowered = x.teller, true
 			}
 		}
+		for _, x := range r.leavings(listings) {
+			x.role, x.lent, x.lowered = "withdrawal", false, false
+		}
 	}
 	give("withdrawal", where(left(tellings), withdrawn))
 }

@@ -61,6 +61,15 @@ func (j *judgement) sinceDoubted(d *claim, all []*claim) (confirms *claim, ended
 		told := where(j.inputs, func(y *claim) bool { return isListed(y) && y.toldBy != nil })
 		ended := hasEnded(d, d.class, told, j.rule, func(y *claim) bool { return j.laterToTheGrain(d, y) })
 		return confirms, ended || slices.ContainsFunc(standing, func(y *claim) bool {
+			if isUnread(y) && j.rule.needsReading(d) {
+				able := where(told, func(y *claim) bool { return listEdition(y).Series == edition.Series && j.rule.mayEnd(y, d, d.class) })
+				if len(able) == 0 {
+					return false
+				}
+				y = slices.MinFunc(able, func(a, b *claim) int {
+					return cmp.Or(listEdition(b).Compare(listEdition(a)), b.teller-a.teller, cmp.Compare(a.Extra.Bulletin, b.Extra.Bulletin), j.rule.caution(a.value, b.value))
+				})
+			}
 			spared := y.Network != d.Network && j.rule.saysWorse(d, y) && j.laterToTheGrain(d, y)
 			return listEdition(y).Revises(edition) && y.teller >= min(d.class, j.rule.CredibleClass) && !spared
 		})

@@ -101,10 +101,17 @@ func (m *Model) latestLists(listings, others []*claim, r rule) {
 			return cmp.Or(byEdition(b, a), gravity(b)%2-gravity(a)%2, cmp.Compare(a.Extra.Bulletin, b.Extra.Bulletin), r.caution(a.value, b.value))
 		})
 	}
+	enders := func(x *claim) []*claim {
+		return where(listings, func(y *claim) bool { return r.mayEnd(y, x, x.teller) })
+	}
 	unseen := where(listings, func(x *claim) bool {
 		return slices.ContainsFunc(m.Overlaps, func(o Overlap) bool {
 			y := newest(x, "@", where(listings, func(y *claim) bool { return !o.hides(y) }))
-			return o.hides(x) && (y != nil && byEdition(x, y) > 0 && (graver(y, x) || withdrawn(x) && r.eases(x, y)) || y == nil && o.Whole && gravity(x) == 2)
+			read := newest(x, "@", where(listings, func(y *claim) bool { return !o.hides(y) && !isUnread(y) }))
+			lifts := func(y *claim) bool {
+				return y != nil && byEdition(x, y) > 0 && (graver(y, x) || withdrawn(x) && r.eases(x, y))
+			}
+			return o.hides(x) && (lifts(y) || lifts(read) && r.needsReading(read) || y == nil && o.Whole && gravity(x) == 2)
 		})
 	})
 	for _, x := range unseen {
@@ -115,27 +122,28 @@ func (m *Model) latestLists(listings, others []*claim, r rule) {
 	give("replaced", unseen)
 	listings = left(listings)
 	give("replaced", where(others, func(x *claim) bool {
-		y, name := newest(x, ":/", listings), x.Extra.Bulletin
+		y, name := newest(x, ":/", enders(x)), x.Extra.Bulletin
 		_, dated := editionOf(x)
 		loaded := strings.HasPrefix(name[1+strings.LastIndexAny(name, ":/"):], "loaded-")
-		saying := where(listings, func(y *claim) bool { return y.teller >= x.teller && !withdrawn(y) })
+		saying := where(listings, func(y *claim) bool { return y.teller >= x.teller && !withdrawn(y) && (!isUnread(y) || !r.needsReading(x)) })
 		return y != nil && (loaded || dated && byEdition(y, x) >= 0) && !spared(x, y) || m.exact().leadOf(saying)(x) > 0
 	}))
 	give("replaced", where(listings, func(x *claim) bool {
-		y := newest(x, "@", listings)
+		y := newest(x, "@", enders(x))
 		return (byEdition(y, x) > 0 || withdrawn(y) && graver(y, x) && !r.eases(y, x)) && (x.Network == y.Network || !spared(x, y)) ||
 			hasEnded(x, x.teller, listings, r, func(y *claim) bool { return m.exact().leadOf([]*claim{x})(y) > 0 })
 	}))
 	for _, y := range where(left(listings), withdrawn) {
-		if slices.ContainsFunc(left(listings), func(x *claim) bool { return gravity(x) == 2 && (revises(y, x) || y.Extra.Bulletin == x.Extra.Bulletin) }) {
+		if slices.ContainsFunc(left(listings), func(x *claim) bool { return gravity(x) == 2 && (revises(y, x) || listEdition(y) == listEdition(x)) }) {
 			y.role, y.flag = "replaced", "arrived-later"
 		}
 	}
+	r.flagUnread(listings)
 }
 
 // hasEnded reports whether a later edition is of a listing's or a doubt's own network, or is the newest withdrawal and not provably earlier.
 func hasEnded(x *claim, teller int, listings []*claim, r rule, follows func(y *claim) bool) bool {
-	later := where(listings, func(y *claim) bool { return revises(y, x) && y.teller >= min(teller, r.CredibleClass) })
+	later := where(listings, func(y *claim) bool { return revises(y, x) && r.mayEnd(y, x, teller) })
 	nulls := where(later, withdrawn)
 	return slices.ContainsFunc(later, func(y *claim) bool { return y.Network == x.Network }) ||
 		len(nulls) > 0 && !follows(slices.MaxFunc(nulls, func(a, b *claim) int { return listEdition(a).Compare(listEdition(b)) }))
