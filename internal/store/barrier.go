@@ -22,6 +22,9 @@ func newBarrier(s *Store) *barrier.Barrier {
 		Compare: func(ctx context.Context, p *peers.Peer, parts []record.Partition, question barrier.HoldsRequest) (barrier.Comparison, error) {
 			req := compareRequest{From: s.Process.Address(), Holding: watch.HoldingOf(s.ledger, parts, s.isHome), Imported: watch.HoldingOf(s.ledger, parts, s.isImported), Question: question}
 			reply, err := peers.Call(ctx, p, callCompare, req)
+			if err == nil {
+				err = s.Keeper.Heed(ctx, reply.Time)
+			}
 			return reply.Comparison, err
 		},
 		CopyPieces: func(ctx context.Context, from string, tips []summarysync.Tip) { s.peer(from).copyPieces(ctx, tips) },

@@ -41,3 +41,18 @@ func TestAReportThatWaitedIsAgedAlikeInBothNetworks(t *testing.T) {
 		}
 	})
 }
+
+func TestAThawedStoreAgesFactsByItsPeersTime(t *testing.T) {
+	inWorld(t, func(w *world) {
+		n := w.found("norvale", 3)
+		w.boot()
+		n.save(n.report("crew", 2, "road/1", "open"))
+		time.Sleep(5 * time.Second)
+		for _, m := range n.stores[1:] {
+			m.leapt.Add(int64(13 * time.Hour))
+		}
+		if f, err := n.at(n.stores[0]).Fact(w.Context(), "road/1", "status"); err != nil || !f.Overdue {
+			w.Errorf("after 13 hours it shows %+v, %v", f, err)
+		}
+	})
+}

@@ -77,6 +77,7 @@ type machine struct {
 	folder  *memdisk.Disk // if it has one
 	targets []gateway.Target
 	stop    func()
+	leapt   atomic.Int64 // by its clock alone
 }
 
 func inWorld(t *testing.T, story func(w *world)) {
@@ -191,7 +192,7 @@ func (n *network) launch(m *machine, documents []trust.Document) {
 	h := n.net.Start(m.name, identity.Proof.Peer())
 	c := node.Config{
 		Identity: identity, Documents: documents, Transport: h, Log: slog.New(slog.DiscardHandler),
-		Clock: leapingClock{host.SystemClock(), &n.leapt}, Dial: h.Dial, Targets: m.targets, Pool: 3, Summaries: n.summaries, Budget: n.budget, RepairAfter: n.repairAfter,
+		Clock: leapingClock{leapingClock{host.SystemClock(), &m.leapt}, &n.leapt}, Dial: h.Dial, Targets: m.targets, Pool: 3, Summaries: n.summaries, Budget: n.budget, RepairAfter: n.repairAfter,
 	}
 	if m == n.gateway {
 		c.Listener = h.Listen()

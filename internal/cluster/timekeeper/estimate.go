@@ -47,3 +47,14 @@ func (k *Keeper) AwaitEstimate(ctx context.Context) {
 		}
 	}
 }
+
+// Heed takes another store's ExactEstimate. If that is ahead, this store may have been frozen, so it asks a majority for the time.
+func (k *Keeper) Heed(ctx context.Context, other Moment) error {
+	const slackMS = 2000
+	own, known := k.ExactEstimate()
+	if !known || other.Era < own.Era || other.Era == own.Era && other.MS <= own.MS+slackMS {
+		return nil
+	}
+	_, err := k.Now(ctx)
+	return err
+}

@@ -110,6 +110,7 @@ type surveyAnswer struct {
 	Floor   *time.Duration // of Era
 	WallMS  int64          // since 1970
 	Counter time.Duration
+	Gained  time.Duration `cbor:",omitempty"` // by the counter, on Era
 }
 
 func (k *Keeper) serveSurvey(context.Context, struct{}) (a surveyAnswer, _ error) {
@@ -117,7 +118,7 @@ func (k *Keeper) serveSurvey(context.Context, struct{}) (a surveyAnswer, _ error
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if t := k.current; t != nil {
-		a.Era = new(t.era)
+		a.Era, a.Gained = new(t.era), k.gained(t.era.ID)
 		if t.hasFloor {
 			a.Floor = new(t.floor)
 		}

@@ -68,6 +68,8 @@ type Keeper struct {
 	promised  time.Time
 	rank      int // live members before this one, or -1 if it is no working member
 	width     time.Duration
+	steered   time.Duration // the sum of the corrections to its clock in steeredIn
+	steeredIn record.Era
 	trouble   string        // why the era cannot be read, if it cannot
 	corrected time.Time     // when this store's clock was last found far off
 	hurriedAt time.Duration // the counter when a call last brought a poll forward
@@ -136,7 +138,7 @@ func (k *Keeper) Register(home, partner *http.ServeMux) {
 func (k *Keeper) Run(ctx context.Context) {
 	var loops sync.WaitGroup
 	for _, loop := range []func(context.Context){
-		k.confirmBatches, k.upkeep, k.remember, k.followBoard, k.relateEras, k.meetPartners, k.auditClaims,
+		k.confirmBatches, k.upkeep, k.remember, k.followBoard, k.relateEras, k.meetPartners, k.auditClaims, k.watchLabels,
 	} {
 		loops.Go(func() { loop(ctx) })
 	}

@@ -35,6 +35,7 @@ type statement struct {
 	Home    *homeCrossing `cbor:",omitempty"`
 	Meeting *meeting      `cbor:",omitempty"`
 	Ceiling *ceiling      `cbor:",omitempty"`
+	Slip    *slip         `cbor:",omitempty"`
 }
 
 // A homeCrossing is a timeline.Crossing from the statement's era to another of its network.
@@ -96,6 +97,8 @@ func (s statement) open(state *metadata.State, network string) (e timeline.Evide
 		e.Ceilings = []timeline.Ceiling{{
 			Era: timeline.EraKey{Network: c.Origin, Era: c.Era}, Witness: own, Claimed: c.Claimed, At: c.At,
 		}}
+	case s.Slip != nil:
+		e.Slips = []timeline.Slip{{Era: own, At: s.Slip.At, MS: s.Slip.MS}}
 	case s.Meeting != nil:
 		return s.Meeting.open(state, own)
 	}
@@ -246,6 +249,7 @@ func (v *evidence) update(state *metadata.State, log *slog.Logger) *timeline.Ord
 			continue
 		}
 		all.Crossings = append(all.Crossings, e.Crossings...)
+		all.Slips = append(all.Slips, e.Slips...)
 		all.Caps = append(all.Caps, e.Caps...)
 		all.Ceilings = append(all.Ceilings, e.Ceilings...)
 	}

@@ -180,6 +180,7 @@ func (k *Keeper) steer(t *track, r *round, mono time.Duration) (placed bool) {
 	case t.hasClock:
 		clock := mono + t.offset
 		step := min(max(clock, now.Lo), now.Hi) - clock
+		k.noteStep(t.era.ID, step)
 		if t.offset += step; len(r.samples) > placement.Majority(r.size) {
 			t.checkedAt = mono
 		}

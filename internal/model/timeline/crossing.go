@@ -91,4 +91,5 @@ type Evidence struct {
 	Crossings []Crossing
 	Caps      []Cap
 	Ceilings  []Ceiling
+	Slips     []Slip `json:",omitempty"`
 }

@@ -26,6 +26,7 @@ type Order struct {
 	caps     map[EraKey]int64
 	ceilings map[EraKey][]Ceiling
 	skews    Skews
+	slips    []Slip
 
 	// Pairs are worked out when first asked for: most never are.
 	eras    map[EraKey]*eraNode
@@ -65,6 +66,10 @@ func NewOrder(e Evidence) *Order {
 	}
 	for _, era := range slices.SortedFunc(maps.Keys(o.caps), EraKey.compare) {
 		fmt.Fprintf(hash, "cap %q %d %d\n", era.Network, era.Era, o.caps[era])
+	}
+	o.slips = latestSlips(e.Slips)
+	for _, s := range o.slips {
+		fmt.Fprintf(hash, "slip %q %d %d %d\n", s.Era.Network, s.Era.Era, s.At, s.MS)
 	}
 	hash.Sum(o.digest[:0])
 	o.numberEras()

@@ -103,7 +103,8 @@ func (h expiry) madeFrom(i int32) int64 {
 func (h expiry) statedEnd(i int32) int64 {
 	c, end := &h.claims[i], int64(noLatest)
 	if c.Until != 0 {
-		end = min(max(1000*int64(c.Until)-c.Stamp.Era.Label(0).UnixMilli(), -timeline.MaxMS), timeline.MaxMS)
+		slip := when(!h.shown.Sense.Warns(), h.eras.order.Slip(h.eras.at(h.notes[i].era).EraKey))
+		end = min(max(1000*int64(c.Until)-c.Stamp.Era.Label(0).UnixMilli()-slip, -timeline.MaxMS), timeline.MaxMS)
 	}
 	if c.Lineage == Ruling {
 		if lasts, _ := record.Lasts(c.Ref); lasts > 0 {

@@ -97,3 +97,15 @@ func TestAStatedEndStandsUntilAProvablyLaterReportRenewsIt(t *testing.T) {
 		}
 	}
 }
+
+func TestAStatedEndIsNotPutOffBySlowLabels(t *testing.T) {
+	t.Parallel()
+	slip := timeline.Slip{Era: timeline.EraKey{Network: "norvale", Era: datedEra}, MS: time.Hour.Milliseconds()}
+	p := verdict.NewPolicy(verdict.Basis{Treaty: exampleTreaty(t), Order: timeline.NewOrder(timeline.Evidence{Slips: []timeline.Slip{slip}})})
+	open := openRoad("crew", 1, record.Stamp{Era: datedEra, Earliest: 1, Latest: 2})
+	until, _ := record.UntilOf(datedEra.Label(3 * time.Hour))
+	open.Extra = &record.Extra{Cites: until.AddTo("")}
+	if due := decide(new(verdict.Judge), p, []record.Record{open}).Due; due.MS != 2*time.Hour.Milliseconds() {
+		t.Errorf("it is due at %v", due.Label())
+	}
+}

@@ -50,6 +50,9 @@ func newEdition(policy *verdict.Policy, number uint64) *edition {
 	if len(policy.Overlaps) > 0 {
 		terms = append(terms, policy.Overlaps, append([]verdict.Overlap{}, policy.Kept...))
 	}
+	if slips := policy.Order.Slips(); len(slips) > 0 {
+		terms = append(terms, slips)
+	}
 	s := &stance{Terms: xxh3.Hash(wire.MustMarshal(terms)), Order: policy.Order.Digest(), Caps: policy.Order.Caps(), Skews: policy.Order.Skews()}
 	revoked := map[string]revocations{}
 	for _, source := range policy.Revoked {
