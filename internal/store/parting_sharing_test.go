@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"example.org/entente/internal/testkit/knownissue"
 	"example.org/entente/internal/testkit/memnet"
 )
 
@@ -120,5 +121,21 @@ func TestAJoinerGetsWhatALeaversStolenKeySealed(t *testing.T) {
 		w.agree(withoutStewards(stayer.without(leaver)), stayer, leaver)
 		w.await(time.Minute, parted(leaver, stayer))
 		w.await(2*time.Minute, stayer.admit("pelagia").holds(counts{leaver.name: 20}))
+	})
+}
+
+func TestAJoinerGetsTheHistoryOfALeaverWhoseLastReportsNeverCame(t *testing.T) {
+	inWorld(t, func(w *world) {
+		leaver, stayer := w.pair(1)
+		leaver.populate(20)
+		stayer.merges(leaver, time.Minute)
+		leaver.share("substation", "nobody")
+		time.Sleep(10 * time.Second)
+		w.cut(leaver, stayer, memnet.Reset)
+		w.agree(withoutStewards(stayer.without(leaver)), stayer, leaver)
+		joiner := stayer.admit("pelagia")
+		time.Sleep(time.Minute)
+		err := joiner.holds(counts{leaver.name: 20})()
+		knownissue.Shows(w.T, "joiner-lacks-uncopied-history", err != nil, "%v", err)
 	})
 }

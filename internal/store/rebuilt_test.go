@@ -12,6 +12,7 @@ import (
 	"example.org/entente/internal/format/archive"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/trust"
+	"example.org/entente/internal/testkit/knownissue"
 	"example.org/entente/internal/testkit/memnet"
 	"example.org/entente/internal/tool/admin"
 )
@@ -168,5 +169,23 @@ func TestACopyWithDisksDismissesNoStoreOfTheRealNetwork(t *testing.T) {
 		if n.populate(5); n.state().Moves() > 0 {
 			w.Error("the real network has heard that it was moved")
 		}
+	})
+}
+
+func TestWipedMachinesOutOfReachConfirmNothing(t *testing.T) {
+	inWorld(t, func(w *world) {
+		n := w.found("norvale", 3)
+		w.boot()
+		old, known, closure := n.site(), n.operator.State.Documents(), n.report("crew", 3, "bridge/1", "closed")
+		n.moveDisks(3)
+		n.gateway.stop()
+		n.reachOf(old, memnet.Reset)
+		for i, m := range old.stores {
+			m.disk = emptyDisk(i)
+		}
+		defer old.comeBack(known)()
+		time.Sleep(time.Minute)
+		refused := old.stores[0].Store.Save(w.Context(), []record.Record{closure})
+		knownissue.Shows(w.T, "wiped-machines-out-of-reach", refused == nil, "saving gives %v", refused)
 	})
 }

@@ -1,12 +1,13 @@
-# A stolen key voids a leaver's list
-
-**What.** A network of one store leaves in a cut, and then retires that store's key as stolen. Its last reports do not cross by link. The partner's import point stays before them, the store logs why, and a drive carries them.
+# A stolen key voided a leaver's list
 
 **Found by** a model, by reading.
 
+**How it showed.** A network of one store left in a cut, and then retired that store's key as stolen. Its last reports did not cross by link.
+
 **Cause.** The list of what was saved before the leaving is a memo, which the retirement voids.
 
-**Still open.** Nothing was built. Signing the memo again, as revocations are, would let the thief choose which later reports go abroad, and under what import point. Listing afresh would hand over [all that was saved since](leaver-hands-over-later-reports.md).
-A copy in a file of the store's own would do, at the price of a new stored format.
+**Fix.** The store keeps a copy in a file of its own, and signs that again. Signing the memo again would let the thief choose which later reports go abroad. Listing afresh would hand over [all that was saved since](leaver-hands-over-later-reports.md).
 
-**Test.** `TestALeaverWhoseOnlyKeyIsStolenHandsOverWhatItHadSaved`, which is expected to fail.
+**Test.** `TestALeaverWhoseOnlyKeyIsStolenHandsOverWhatItHadSaved`.
+
+**Cost.** A new file, `last1-*`, for each leaving.
