@@ -8,6 +8,6 @@
 
 **Fix.** The default is never a reading short of a hazard. Entries are compared under their first ids. An undoing is known by the ruling that it names, and by its request id. A saved ruling always has its id, with a warning if its fact cannot be read.
 
-**Test.** `TestBulkRulings`, for all but the saved ruling, which was checked only by killing two of seven real stores.
+**Test.** `TestBulkRulings`, `TestASavedRulingIsAnsweredThoughALinkedIDCannotBeRead`.
 
 **Cost.** One more round of calls for a bulk ruling.

@@ -6,7 +6,7 @@
 
 **Cause.** A row gives ids only to the entries that rulings under its own id name. The importer took every ruling of the origin's to be answered.
 
-**Fix.** Each row is asked by itself whether it answers a ruling. A summary's ruling near a parted id queues a fact that it could change.
+**Fix.** Each row is asked by itself whether it answers a ruling. A summary's ruling under any of some parted ids queues the fact under each.
 
 **Test.** `TestOnASummaryARulingOnLinkedIDsHoldsOrSaysThatItMayNot`.
 

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/testkit/knownissue"
 )
 
 func TestNamesFoldAlikeInEveryAlphabetsCapitals(t *testing.T) {
@@ -16,4 +17,10 @@ func TestNamesFoldAlikeInEveryAlphabetsCapitals(t *testing.T) {
 			t.Errorf("%+q fold to %+q and %+q", pair, a, b)
 		}
 	}
+}
+
+func TestKindsFoldAlikeInTurkishCapitals(t *testing.T) {
+	t.Parallel()
+	small, capitals := record.FoldThing("sığınak/1"), record.FoldThing("SIĞINAK/1")
+	knownissue.Shows(t, "kind-in-turkish-capitals-makes-no-twin", small != capitals, "%q and %q", small, capitals)
 }

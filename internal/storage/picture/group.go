@@ -37,8 +37,8 @@ var poolingBenches freelist.List[bench]
 // pool lays on a bench the claims by which some ids are judged on an attribute, and reports whether there are any.
 func (g *Group) pool(b *bench, ids sameas.Set, attribute string) bool {
 	g.poolOwn(b, ids, attribute)
-	g.inherit(b, ids, false)
-	if len(b.entry.Claims) == 0 && ids == g.joint {
+	g.inherit(b, ids)
+	if ids == g.joint {
 		g.recallWarnings(b)
 	}
 	return len(b.entry.Claims) > 0
@@ -108,7 +108,7 @@ func (g *Group) SameAs() []string { return g.idsOf(g.joint &^ sameas.Only(g.plac
 func (g *Group) Linked() []string {
 	linked := g.graph.Linked(g.place)
 	ids := g.idsOf(linked)
-	if slices.ContainsFunc(g.Attributes(), func(attribute string) bool { return g.rulingsOver(linked, attribute, false) != nil }) {
+	if slices.ContainsFunc(g.Attributes(), func(attribute string) bool { return g.rulingsOver(linked, attribute) != nil }) {
 		for _, place := range g.formerly(false) {
 			if !linked.Has(place) {
 				ids = append(ids, strings.Clone(g.kinIDs[place]))

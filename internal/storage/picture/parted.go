@@ -2,6 +2,7 @@ package picture
 
 import (
 	"encoding/json"
+	"math/bits"
 	"slices"
 	"strings"
 
@@ -44,8 +45,7 @@ func (g *Group) isAmong(ids sameas.Set, id string) bool {
 }
 
 // rulingsOver returns the rulings under other ids that were made on one of some ids too.
-// A summary does not say what its rulings cite, so those count only with perhaps.
-func (g *Group) rulingsOver(ids sameas.Set, attribute string, perhaps bool) (rulings []run.Claim) {
+func (g *Group) rulingsOver(ids sameas.Set, attribute string) (rulings []run.Claim) {
 	for place, m := range g.kin {
 		if ids.Has(place) {
 			continue
@@ -54,7 +54,7 @@ func (g *Group) rulingsOver(ids sameas.Set, attribute string, perhaps bool) (rul
 			if c.Lineage != verdict.Ruling {
 				continue
 			}
-			if c.Marks != 0 && perhaps || c.Marks == 0 && slices.ContainsFunc(ruledWith(c.Extra.Cites), func(id string) bool { return g.isAmong(ids, id) }) {
+			if slices.ContainsFunc(ruledWith(c.Extra.Cites), func(id string) bool { return g.isAmong(ids, id) }) {
 				c.Under = uint8(place)
 				rulings = append(rulings, c)
 			}
@@ -64,9 +64,9 @@ func (g *Group) rulingsOver(ids sameas.Set, attribute string, perhaps bool) (rul
 }
 
 // inherit adds to some ids' own claims the withdrawals of rulingsOver, and those of its warnings and limits that loosen nothing.
-func (g *Group) inherit(b *bench, ids sameas.Set, perhaps bool) {
+func (g *Group) inherit(b *bench, ids sameas.Set) {
 	key := b.entry.Key
-	rulings, own := g.rulingsOver(ids, key.Attribute, perhaps), len(b.entry.Claims)
+	rulings, own := g.rulingsOver(ids, key.Attribute), len(b.entry.Claims)
 	if len(rulings) == 0 {
 		return
 	}
@@ -109,30 +109,47 @@ func (g *Group) formerly(suspended bool) []int {
 	return places[own:]
 }
 
-// recallWarnings takes a bench with no claims. For each suspended link by which the id
-// had a warning or a limit, it adds the leading input as a doubt. So the fact is queued, and not gone.
+// recallWarnings adds doubts to a fact that has no value, so that it is queued and not gone. They are the leading input of
+// each warning or limit that it had by a suspended link, and each ruling of a summary under a former id.
 func (g *Group) recallWarnings(b *bench) {
-	key := b.entry.Key
-	var doubts []run.Claim
-	for _, place := range g.formerly(true) {
-		g.clearBench(b, place, key.Attribute)
-		b.addUnder(place, g.kin[place].Facts.on(key.Attribute)...)
-		rule, f := g.policy.Rule(key.Thing, key.Attribute), b.weigh(g.policy)
-		if warnsOrLimits(rule, f.Value) && rule.Sense(f.Value) != treaty.Unlisted { // such as a name
-			c := b.entry.Claims[f.leadClaim]
+	if len(g.kin) == bits.OnesCount16(uint16(g.joint)) {
+		return
+	}
+	key, former := b.entry.Key, g.formerly(false)
+	if len(former) == 0 || b.weigh(g.policy).Status != verdict.Unknown {
+		return
+	}
+	rule, other := g.policy.Rule(key.Thing, key.Attribute), takeFrom(&poolingBenches)
+	defer poolingBenches.GiveBack(other)
+	recall := func(place int, c run.Claim) {
+		if (warnsOrLimits(rule, c.Value) || isSummarysRuling(c)) && rule.Sense(c.Value) != treaty.Unlisted { // as a name is
 			c.Lineage, c.Ref, c.Marks = verdict.Doubt, "", c.Marks&verdict.IsEntry
-			doubts = append(doubts, c)
+			b.addUnder(place, c)
 		}
 	}
-	b.entry.Reset(key)
-	b.entry.Claims = append(b.entry.Claims, doubts...)
+	for _, place := range g.formerly(true) {
+		g.clearBench(other, place, key.Attribute)
+		other.addUnder(place, g.kin[place].Facts.on(key.Attribute)...)
+		if f := other.weigh(g.policy); f.Status != verdict.Unknown && !isSummarysRuling(other.entry.Claims[f.leadClaim]) {
+			recall(place, other.entry.Claims[f.leadClaim])
+		}
+	}
+	for _, place := range former {
+		for _, c := range g.kin[place].Facts.on(key.Attribute) {
+			if isSummarysRuling(c) {
+				recall(place, c)
+			}
+		}
+	}
 }
+
+func isSummarysRuling(c run.Claim) bool { return c.Lineage == verdict.Ruling && c.Marks != 0 }
 
 // withoutSplitRulings judges a fact without those rulings that may have loosened it, and that were made on it together
 // with ids which it is no longer judged with. It returns false if there are none, or if another ruling settles the fact.
-func (g *Group) withoutSplitRulings(attribute string, shown record.Value, rulings []settling, perhaps bool) (_ gist, split bool) {
+func (g *Group) withoutSplitRulings(attribute string, shown record.Value, rulings []settling) (_ gist, split bool) {
 	isSplit := func(c run.Claim) bool {
-		return c.Lineage == verdict.Ruling && c.Value.Kind != record.Withdrawn && (c.Marks != 0 && perhaps || g.hasSplitSince(c.Place(), c.Extra.Cites)) &&
+		return c.Lineage == verdict.Ruling && c.Value.Kind != record.Withdrawn && g.hasSplitSince(c.Place(), c.Extra.Cites) &&
 			!restricts(g.policy.Rule(g.kinIDs[g.place], attribute), c.Value, shown)
 	}
 	for place := range g.joint.All {
@@ -141,15 +158,15 @@ func (g *Group) withoutSplitRulings(attribute string, shown record.Value, ruling
 			return isSplit(c)
 		})
 	}
-	split = split || len(g.rulingsOver(g.joint, attribute, perhaps)) > 0
-	if !split || !perhaps && slices.ContainsFunc(rulings, func(r settling) bool { return !g.hasSplitSince(r.place, r.cites) }) {
+	split = split || len(g.rulingsOver(g.joint, attribute)) > 0
+	if !split || slices.ContainsFunc(rulings, func(r settling) bool { return !g.hasSplitSince(r.place, r.cites) }) {
 		return gist{}, false
 	}
 	b := takeFrom(&poolingBenches)
 	defer poolingBenches.GiveBack(b)
 	g.poolOwn(b, g.joint, attribute)
-	g.inherit(b, g.joint, perhaps)
-	if !perhaps && !slices.ContainsFunc(b.entry.Claims, isSplit) {
+	g.inherit(b, g.joint)
+	if !slices.ContainsFunc(b.entry.Claims, isSplit) {
 		return gist{}, false
 	}
 	b.entry.Claims = slices.DeleteFunc(b.entry.Claims, isSplit)
@@ -164,8 +181,9 @@ func (g *Group) hasSplitSince(place uint8, cites string) bool {
 }
 
 // mayHaveSplitRulings reports whether the ids may have been parted from others, and a summary has a ruling under any of them.
+// A summary says neither what a ruling cites, nor what it has replaced.
 func (g *Group) mayHaveSplitRulings(attribute string) bool {
 	return slices.ContainsFunc(g.kin, func(m *Member) bool {
-		return slices.ContainsFunc(m.Facts.on(attribute), func(c run.Claim) bool { return c.Lineage == verdict.Ruling && c.Marks != 0 })
+		return slices.ContainsFunc(m.Facts.on(attribute), isSummarysRuling)
 	}) && len(g.formerly(false)) > 0
 }

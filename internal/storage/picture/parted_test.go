@@ -215,6 +215,9 @@ func TestASuspendedLinkLeavesItsWarningInTheQueue(t *testing.T) {
 		s.link("duty", "same", idA, idB, 0)
 		s.shows(idB, nil, false)
 		s.link("duty", "same", idA, idB, 1)
+		if attribute == "status" {
+			s.say(1, idB, nil)
+		}
 		s.revoked = []verdict.Source{{Network: "norvale", Name: "duty"}}
 		s.shows(idB, value, true)
 		s.link("chief", "undo", idA, idB, 0, 1)

@@ -155,17 +155,18 @@ func (g *Group) doubt(attribute string, own answer.Caution, rulings []settling) 
 		}
 	}
 	for place := range g.joint.All {
-		if ids := g.graph.Firm(place); ids != g.joint && ids.First() == place && !g.weighed(rulings, ids, attribute) {
+		apart := func(r settling) bool {
+			return int(r.place) != place && !slices.Contains(ruledWith(r.cites), g.graph.IDs[place])
+		}
+		if ids := g.graph.Firm(place); ids != g.joint && ids.First() == place && (slices.ContainsFunc(rulings, apart) || !g.weighed(rulings, ids, attribute)) {
 			consider(g.rival(ids, attribute), answer.Doubt{Link: answer.LinkByTreaty, Twin: answer.Key{Thing: g.graph.IDs[place], Attribute: attribute}})
 		}
 	}
-	if without, split := g.withoutSplitRulings(attribute, own.Value, rulings, false); split {
+	if without, split := g.withoutSplitRulings(attribute, own.Value, rulings); split {
 		consider(without, answer.Doubt{Link: answer.LinkSplit})
 	}
 	if own.Rank == 0 && g.mayHaveSplitRulings(attribute) {
-		if without, split := g.withoutSplitRulings(attribute, own.Value, rulings, true); split {
-			consider(without, answer.Doubt{Summary: true})
-		}
+		consider(gist{Caution: answer.Caution{Hazard: true}}, answer.Doubt{Summary: true})
 	}
 	if g.graph.Oversize {
 		consider(gist{queued: true}, answer.Doubt{Link: answer.LinkTooMany})
