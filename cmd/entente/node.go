@@ -237,6 +237,7 @@ type nodeRetireCmd struct {
 	governed
 	Name    string `arg:"" help:"The node."`
 	Stolen  bool   `help:"Also void every token that those keys signed. Its sources must be enrolled again."`
+	Earlier bool   `help:"With --stolen: the stolen key has been retired already, and the one in use is safe."`
 	Abandon bool   `help:"Retire a store that has not handed over, such as a dead one. It may have the only copy of some reports."`
 }
 
@@ -258,6 +259,11 @@ func (c *nodeRetireCmd) Run(ctx context.Context) error {
 		}) {
 			return "", fmt.Errorf("%s has not handed over, and may have the only copy of some reports. Start it, and wait until 'entente node list' "+
 				"shows it as drained. If that cannot be done, add --abandon; should its disk turn up, 'entente node salvage' brings in what it holds", c.Name)
+		}
+		working := slices.DeleteFunc(n.State.Keys(), func(key metadata.Key) bool { return key.Node != c.Name || key.Retired })
+		if c.Stolen && !c.Earlier && n.InUse(c.Name) && n.Nodes[c.Name] != nil && len(working) == 1 {
+			return "", fmt.Errorf("%s is in use and has no other key, so the stolen one would go on working: rekey it first. "+
+				"If the key that was stolen is one that you have retired already, add --earlier", c.Name)
 		}
 		keys, err := n.Retire(c.Name, c.Stolen)
 		if err != nil && c.Offline && n.InUse(c.Name) {

@@ -19,4 +19,9 @@ func TestCommandsThatShutOutFailOrTakeEffect(t *testing.T) {
 		entente share set safe --kind substation --with nobody --offline
 		entente publish safe/documents
 		entente share list $FOLDER | grep nobody`)
+	// The only other key was retired as routine.
+	person.must(`entente node rekey safe norvale-store-1 --offline
+		entente node retire safe norvale-store-1 --offline
+		if entente node retire safe norvale-store-1 --stolen --offline; then exit 1; fi
+		entente node retire safe norvale-store-1 --stolen --earlier --offline`)
 }
