@@ -125,7 +125,9 @@ func (m *Model) latestLists(listings, others []*claim, r rule) {
 		y, name := newest(x, ":/", enders(x)), x.Extra.Bulletin
 		_, dated := editionOf(x)
 		loaded := strings.HasPrefix(name[1+strings.LastIndexAny(name, ":/"):], "loaded-")
-		saying := where(listings, func(y *claim) bool { return y.teller >= x.teller && !withdrawn(y) && (!isUnread(y) || !r.needsReading(x)) })
+		saying := where(listings, func(y *claim) bool {
+			return y.teller >= x.teller && !withdrawn(y) && (!isUnread(y) || !r.needsReading(x))
+		})
 		return y != nil && (loaded || dated && byEdition(y, x) >= 0) && !spared(x, y) || m.exact().leadOf(saying)(x) > 0
 	}))
 	give("replaced", where(listings, func(x *claim) bool {
