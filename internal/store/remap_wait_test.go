@@ -39,19 +39,6 @@ func TestAReplacedStoreServesUntilItsSuccessorRuns(t *testing.T) {
 	})
 }
 
-func TestARunningStoreIsNotDrainedIntoADeadOne(t *testing.T) {
-	inWorld(t, func(w *world) {
-		n := w.found("norvale", 4)
-		w.boot()
-		dead := n.stores[2]
-		dead.stop()
-		n.add(0, n.stores[3].name)
-		n.staysOn(1)
-		n.launch(dead, n.operator.State.Documents())
-		n.settle(2)
-	})
-}
-
 func TestAMapIsNotSettledByTheDeathOfTheStoreThatItAdds(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.repairAfter = 2 * time.Second

@@ -6,10 +6,10 @@
 
 **Cause.** A map began and settled without any store that did not answer, and the two stores that stayed were a majority of both maps.
 
-**Fix.** A map begins only when each store that it adds answers, and each that takes a partition from a running store. The second covers a drain into a store that is down.
+**Fix.** A map begins only when each store that it adds answers.
 An added store that falls silent while it copies keeps the map unsettled. An unsettled map holds up both the next map and self-repair, so that wait ends when a later map drains the store, or after `repair_after` if there is a store to spare.
-An older store that dies in the middle of a move is passed over as before: that is one store down, and health says so.
+An older store that is down is passed over as before, and health pages for it. Waiting for that too was tried and undone: the simulation demands that a drain finish beside a dead store.
 
-**Tests.** The first four in `store/remap_wait_test.go`.
+**Tests.** The first three in `store/remap_wait_test.go`.
 
-**Cost.** Whatever else a map brings, such as a new gateway, waits with it. A running store cannot be drained into a dead one until that is started or drained too.
+**Cost.** Whatever else a map brings, such as a new gateway, waits with it.

@@ -1,7 +1,7 @@
 // Package remap takes a network from one map to the next. The first live store does so for all.
 //
 //  1. It begins a map that is due, once every partition has a majority that can write, under that map and under the last.
-//     Each store that it adds must answer too, and so must each that takes a partition from one that answers.
+//     Each store that it adds must answer too.
 //  2. The new replicas copy their partitions, as package replica requires.
 //  3. It declares the map settled, once every partition is whole on a majority and on every replica that answers.
 //     It waits for a store that the map adds, until the root or self-repair is to replace that one.
@@ -160,17 +160,10 @@ func (c *Conductor) ask(m *placement.Map, stores []placement.Node, method rpc.Me
 	return answers
 }
 
-// canBegin reports whether both maps can be served, and the next would not count on a silent store in place of one that runs.
+// canBegin reports whether both maps can be served, and every store that the next one adds is running.
 func (c *Conductor) canBegin(last, next *placement.Map) bool {
-	coming := c.askMoved(next)
-	if !everyMajority(next, coming) || len(silentNewcomers(last, next, coming)) > 0 {
-		return false
-	}
-	going := c.askMoved(last)
-	return everyMajority(last, going) && !slices.ContainsFunc(record.AllPartitions(), func(p record.Partition) bool {
-		return slices.ContainsFunc(next.Replicas(p), func(name string) bool { return coming[name] == nil && !last.Holds(name, p) }) &&
-			slices.ContainsFunc(last.Replicas(p), func(name string) bool { return going[name] != nil && !next.Holds(name, p) })
-	})
+	answers := c.askMoved(next)
+	return everyMajority(next, answers) && len(silentNewcomers(last, next, answers)) == 0 && everyMajority(last, c.askMoved(last))
 }
 
 // silentNewcomers returns the stores that a map adds to the last, and that have not answered.

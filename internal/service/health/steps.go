@@ -62,7 +62,7 @@ func (f Findings) steps(h *apitypes.NetworkHealth) []apitypes.Step {
 		add(alarm.Ticket, fmt.Sprintf("Copies share a zone, so the loss of one zone would stop %s.", plural(crowded, "partition")), "Add stores in another zone, with 'entente node add'.")
 	}
 	if f.Waiting != nil {
-		add(alarm.Ticket, fmt.Sprintf("Map %d has been signed, and has not begun.", f.Waiting.Version), "Start its new stores, or drain them to call them off. It also waits for any store that is down, and is to take over from one that runs.")
+		add(alarm.Ticket, fmt.Sprintf("Map %d has been signed, and has not begun.", f.Waiting.Version), "Start its new stores, or drain them to call them off.")
 	}
 	steps = append(steps, f.otherAlarms()...)
 	slices.SortStableFunc(steps, func(a, b apitypes.Step) int { return cmp.Compare(a.Severity, b.Severity) })
