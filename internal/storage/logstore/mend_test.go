@@ -55,22 +55,24 @@ func TestAPieceThatStaysUnreadableIsKeptUntilItIsHeldAgain(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			w := newWorld(1)
 			f := w.listed(t)
+			all := f.Frontier(0).Minus(nil)
+			regained := func() bool { return len(f.Lacks(all...)) == 0 }
 			f.disk.FailReads(badSector)
 			if f.tend(2 * readPatience); f.lost == 0 {
 				t.Fatal("a bad sector was never given up")
 			}
 			f.lost = 0
 			f.reopen()
-			if f.tend(2 * readPatience); f.lost > 0 || f.Regained(0) || !f.hasFirstPack() {
-				t.Fatalf("after a restart: %d more losses, regained %t, the file is kept %t", f.lost, f.Regained(0), f.hasFirstPack())
+			if f.tend(2 * readPatience); f.lost > 0 || regained() || !f.hasFirstPack() {
+				t.Fatalf("after a restart: %d more losses, regained %t, the file is kept %t", f.lost, regained(), f.hasFirstPack())
 			}
 			if fromPeer {
 				f.pull(w.r, newWorld(1).listed(t))
 			} else {
 				f.disk.FailReads(nil)
 			}
-			if f.tend(longestWait); !f.Regained(0) || f.hasFirstPack() {
-				t.Errorf("from a peer %t: regained %t, the file is kept %t", fromPeer, f.Regained(0), f.hasFirstPack())
+			if f.tend(longestWait); !regained() || f.hasFirstPack() {
+				t.Errorf("from a peer %t: regained %t, the file is kept %t", fromPeer, regained(), f.hasFirstPack())
 			}
 			f.reopen()
 			w.check(f)
