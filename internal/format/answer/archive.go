@@ -18,8 +18,8 @@ func (l *Loaded) Shortfall() error {
 	switch {
 	case len(l.Refused) > 0:
 		return fmt.Errorf("part of it was refused, and the rest is loaded: %s", l.Refused[0])
-	case l.Lacking > 0:
-		return fmt.Errorf("%d records that its maker holds are in neither it nor this network; have it exported with --all", l.Lacking)
+	case l.Lacking > l.Unvouched: // those were in it
+		return fmt.Errorf("%d records that its maker holds are in neither it nor this network; have it exported with --all", l.Lacking-l.Unvouched)
 	}
 	return nil
 }

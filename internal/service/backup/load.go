@@ -264,6 +264,7 @@ func (u *unloader) inventory(ctx context.Context, v *inventory.Inventory) error 
 	u.result.Lacking = lacking
 	if u.carried {
 		u.result.Order = s.describeOrder(of.Network, v.Head.Point())
+		return u.countUnreturned(ctx, v)
 	} else if u.result.Lacking == 0 && !damaged {
 		return s.Store.EndRestore(ctx)
 	}
