@@ -77,6 +77,9 @@ func (c *foundCmd) Run() error {
 	}
 	fmt.Printf("Founded %s. Its public key, in %s, is\n\n  %s\n\n%s\n\n%s\n",
 		n.Name(), filepath.Join(c.Folder, admin.PublicKeyFile), n.Root.Anchor(), c.advice(n, c.Folder), startHint(c.Folder, specs))
+	if risk := zoneRisk(n.State.LatestMap()); risk != "" {
+		fmt.Println("\n" + risk)
+	}
 	return nil
 }
 

@@ -47,7 +47,7 @@ Examples:
 }
 
 // remap signs and publishes the next map, and says what it moves.
-func (g *governed) remap(ctx context.Context, dryRun bool, plan func(*admin.Network) (admin.Change, error)) error {
+func (g *governed) remap(ctx context.Context, how remapFlags, plan func(*admin.Network) (admin.Change, error)) error {
 	var alarms []alarm.Alarm
 	if !g.Offline {
 		if err := g.read(ctx, func(s *admin.Session) (err error) {
@@ -97,12 +97,19 @@ func (g *governed) remap(ctx context.Context, dryRun bool, plan func(*admin.Netw
 		}
 		said := fmt.Sprintf("Map %d has %d stores and %d gateways, and moves %d of %d replicas.", after.Version,
 			len(after.Stores), len(after.Gateways), placement.Moves(before, after), record.Partitions*len(after.Replicas(0)))
-		if len(change.Add) > 0 && !dryRun {
+		if risk := zoneRisk(after); risk != "" {
+			// With fewer than three copies, the network did not bear the loss of a zone before.
+			if !how.ShareZones && before.Crowded() == 0 && len(before.Replicas(0)) >= 3 {
+				return "", fmt.Errorf("nothing was changed. %s Add a store in another zone first, or give --share-zones", risk)
+			}
+			said += " " + risk
+		}
+		if len(change.Add) > 0 && !how.DryRun {
 			said += "\n" + startHint(g.Folder, change.Add)
 		}
 		return said, nil
 	}
-	if !dryRun {
+	if !how.DryRun {
 		return g.change(ctx, act)
 	}
 	return g.read(ctx, func(s *admin.Session) error {
@@ -114,14 +121,23 @@ func (g *governed) remap(ctx context.Context, dryRun bool, plan func(*admin.Netw
 	})
 }
 
-type dryRunFlag struct {
-	DryRun bool `help:"Say what would move, and change nothing."`
+// zoneRisk returns a sentence about a map that gives one zone too many copies, and otherwise nothing.
+func zoneRisk(m *placement.Map) string {
+	if crowded := m.Crowded(); crowded > 0 {
+		return fmt.Sprintf("In map %d copies share a zone, so the loss of one zone would stop %d partitions.", m.Version, crowded)
+	}
+	return ""
+}
+
+type remapFlags struct {
+	DryRun     bool `help:"Say what would move, and change nothing."`
+	ShareZones bool `help:"Go on though the loss of one zone would then stop some partitions."`
 }
 
 type nodeAddCmd struct {
 	governed
 	Nodes string `arg:"" help:"A TOML file of [[store]] and [[gateway]] tables, as for 'entente found'."`
-	dryRunFlag
+	remapFlags
 }
 
 func (*nodeAddCmd) Help() string { return "Examples:\n\n  entente node add norvale more.toml" }
@@ -133,13 +149,13 @@ func (c *nodeAddCmd) addAndDrain(ctx context.Context, drain ...string) error {
 	if err != nil {
 		return err
 	}
-	return c.remap(ctx, c.DryRun, func(*admin.Network) (admin.Change, error) { return admin.Change{Add: specs, Drain: drain}, nil })
+	return c.remap(ctx, c.remapFlags, func(*admin.Network) (admin.Change, error) { return admin.Change{Add: specs, Drain: drain}, nil })
 }
 
 type nodeDrainCmd struct {
 	governed
 	Names []string `arg:"" help:"The stores and gateways to take out."`
-	dryRunFlag
+	remapFlags
 	takeOverFlag
 }
 
@@ -149,14 +165,14 @@ func (*nodeDrainCmd) Help() string {
 
 func (c *nodeDrainCmd) Run(ctx context.Context) error {
 	c.site = c.takeOverFlag
-	return c.remap(ctx, c.DryRun, func(*admin.Network) (admin.Change, error) { return admin.Change{Drain: c.Names}, nil })
+	return c.remap(ctx, c.remapFlags, func(*admin.Network) (admin.Change, error) { return admin.Change{Drain: c.Names}, nil })
 }
 
 type nodeReplaceCmd struct {
 	governed
 	Name  string `arg:"" help:"The node to take out. It may be dead, if the others still have a majority."`
 	Nodes string `arg:"" help:"A TOML file that describes its successor."`
-	dryRunFlag
+	remapFlags
 }
 
 func (*nodeReplaceCmd) Help() string {
@@ -168,14 +184,14 @@ Examples:
 }
 
 func (c *nodeReplaceCmd) Run(ctx context.Context) error {
-	return (&nodeAddCmd{c.governed, c.Nodes, c.dryRunFlag}).addAndDrain(ctx, c.Name)
+	return (&nodeAddCmd{c.governed, c.Nodes, c.remapFlags}).addAndDrain(ctx, c.Name)
 }
 
 type nodeRebalanceCmd struct {
 	governed
 	Weights  string `help:"A file of 256 numbers, such as each partition's observations, in order." placeholder:"FILE"`
 	Replicas int    `help:"Copies of each partition: 3 or 5."`
-	dryRunFlag
+	remapFlags
 }
 
 func (*nodeRebalanceCmd) Help() string {
@@ -197,7 +213,7 @@ func (c *nodeRebalanceCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return c.remap(ctx, c.DryRun, func(*admin.Network) (admin.Change, error) { return change, nil })
+	return c.remap(ctx, c.remapFlags, func(*admin.Network) (admin.Change, error) { return change, nil })
 }
 
 func readWeights(path string) ([]int, error) {
@@ -277,6 +293,19 @@ func mustHandOver(n *admin.Network, key metadata.Key) bool {
 	return key.Role == trust.RoleStore && !key.Retired && !n.State.HasHandedOver(key.Node)
 }
 
+// listedKeys returns the keys that are not retired, and a retired one for each node in use that has no other.
+func listedKeys(n *admin.Network) []metadata.Key {
+	keys, listed := n.State.Keys(), map[string]bool{}
+	for _, key := range keys {
+		listed[key.Node] = listed[key.Node] || !key.Retired
+	}
+	return slices.DeleteFunc(keys, func(key metadata.Key) bool {
+		hidden := key.Retired && (listed[key.Node] || !n.InUse(key.Node))
+		listed[key.Node] = true
+		return hidden
+	})
+}
+
 type nodeListCmd struct{ governed }
 
 func (*nodeListCmd) Help() string { return "Examples:\n\n  entente node list norvale" }
@@ -291,12 +320,11 @@ func (c *nodeListCmd) Run(ctx context.Context) error {
 		}
 		t := terminal.NewTable(os.Stdout)
 		t.Row("NODE", "ROLE", "STATE", "ZONE", "ADDRESS", "REPLICAS", "WRITES", "KEY")
-		for _, key := range s.State.Keys() {
-			if key.Retired {
-				continue
-			}
+		for _, key := range listedKeys(s.Network) {
 			state, node := "drained", placement.Node{}
-			if mustHandOver(s.Network, key) {
+			if key.Role == trust.RoleStore && s.State.LastMapWith(key.Node) == nil {
+				state = "in no map"
+			} else if mustHandOver(s.Network, key) {
 				state = "handing over"
 			}
 			for _, m := range s.State.MapsAhead() {
@@ -305,6 +333,10 @@ func (c *nodeListCmd) Run(ctx context.Context) error {
 				} else if ok {
 					state, node = "draining", n
 				}
+			}
+			id := key.Key.ID().String()
+			if key.Retired {
+				state, id = state+", needs a key", ""
 			}
 			if slices.ContainsFunc(alarms, func(a alarm.Alarm) bool { return a.Kind == alarm.NodeSilent.Name && a.Node == key.Node }) {
 				state += ", not answering"
@@ -318,9 +350,9 @@ func (c *nodeListCmd) Run(ctx context.Context) error {
 				}
 			}
 			if key.Role == trust.RoleStore {
-				t.Row(key.Node, key.Role, state, node.Zone, node.Address, replicas, writes, key.Key.ID())
+				t.Row(key.Node, key.Role, state, node.Zone, node.Address, replicas, writes, id)
 			} else {
-				t.Row(key.Node, key.Role, state, node.Zone, node.Address, "", "", key.Key.ID())
+				t.Row(key.Node, key.Role, state, node.Zone, node.Address, "", "", id)
 			}
 		}
 		t.Row()
@@ -328,7 +360,8 @@ func (c *nodeListCmd) Run(ctx context.Context) error {
 			t.Row(fmt.Sprintf("It is not known which nodes answer: %v.", unasked))
 		}
 		if previous == nil && latest != now {
-			t.Row(fmt.Sprintf("Map %d waits until a majority of each partition's replicas, old and new, runs and can write. Until then map %d is in force.", latest.Version, now.Version))
+			t.Row(fmt.Sprintf("Map %d waits until the stores that it gives partitions, and a majority of each partition's replicas, old and new, run and can write. "+
+				"Until then map %d is in force.", latest.Version, now.Version))
 		} else if previous == nil {
 			t.Row(fmt.Sprintf("Map %d is settled.", now.Version))
 		} else {
