@@ -360,7 +360,7 @@ func (c *nodeListCmd) Run(ctx context.Context) error {
 			t.Row(fmt.Sprintf("It is not known which nodes answer: %v.", unasked))
 		}
 		if previous == nil && latest != now {
-			t.Row(fmt.Sprintf("Map %d waits until the stores that it gives partitions, and a majority of each partition's replicas, old and new, run and can write. "+
+			t.Row(fmt.Sprintf("Map %d waits until its new stores, and a majority of each partition's replicas, old and new, run and can write. "+
 				"Until then map %d is in force.", latest.Version, now.Version))
 		} else if previous == nil {
 			t.Row(fmt.Sprintf("Map %d is settled.", now.Version))
