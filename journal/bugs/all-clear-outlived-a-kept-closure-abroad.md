@@ -1,13 +1,14 @@
-# An all-clear stood abroad when a store kept its closure at home
+# An all-clear still stands abroad when a store keeps its closure at home
 
-**What.** A crew's "open" had crossed. Its unmarked closure cited a home-only report, and was kept at home. The partner went on showing the bridge as clear.
+**What.** A crew's "open" has crossed. Its unmarked closure cites a home-only report, and is kept at home. The partner goes on showing the bridge as clear.
 
 **Found by** a model that tested the released programs from outside.
 
-**Cause.** Only a kept withdrawal got a shareable twin.
+**Cause.** Only a kept withdrawal gets a shareable twin.
 
-**Fix.** Any kept claim that is graver than the all-clear which it ends gets one, as a bare withdrawal, in whichever order the two arrive. A restriction or limit is left standing, since another source's looser value might take its place.
+**Tried, and undone.** I gave the kept closure a twin too, as a bare withdrawal. That ended the all-clear abroad, but it was [a fix that had been undone before](store-spoke-in-a-sources-name.md), which I had not read.
+The tests that guard against it need real nodes, and I had run only the short ones.
 
-**Test.** `TestAnAllClearIsWithdrawnAbroadWhenAStoreKeepsItsClosure`.
+**Not tried.** A doubt in the store's own name would queue the fact abroad. It would also tell the partner that something is kept at home, which `TestAPartnerCannotTellThatThereAreHomeOnlyReports` forbids.
 
-**Cost.** A kept report takes a private note and one more call. At home the fact is queued as `unheard`, which takes a ruling or the crew's next report to end, where an acknowledgement used to do.
+**Test.** `TestAnAllClearWhoseClosureAStoreKeeps` shows it.

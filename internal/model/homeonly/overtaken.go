@@ -11,18 +11,16 @@ import (
 
 // An all-clear must not stand abroad while the withdrawal that takes it back stays at home.
 // One that comes second stays at home too. If it is shareable already, the withdrawal follows it.
-// Nor may it outlive a graver claim that a store has kept at home: a withdrawal crosses in that one's place.
 
 // Reassures reports whether a record is a shareable report or telling that gives no warning.
 func Reassures(r *record.Record, policy *verdict.Policy) bool {
-	return !r.HomeOnly && r.Value.Kind != record.Withdrawn && IsClaim(r) && policy.Rule(r.Thing, r.Attribute).Sense(r.Value) == treaty.Clear
+	return !r.HomeOnly && r.Value.Kind != record.Withdrawn && isClaim(r) && policy.Rule(r.Thing, r.Attribute).Sense(r.Value) == treaty.Clear
 }
 
 // Withdraws reports whether a record withdraws reports or tellings.
-func Withdraws(r *record.Record) bool { return r.Value.Kind == record.Withdrawn && IsClaim(r) }
+func Withdraws(r *record.Record) bool { return r.Value.Kind == record.Withdrawn && isClaim(r) }
 
-// IsClaim reports whether a record is a report or a telling.
-func IsClaim(r *record.Record) bool {
+func isClaim(r *record.Record) bool {
 	lineage, _ := verdict.LineageOf(r)
 	return lineage == verdict.FirstHand || lineage == verdict.Bulletin
 }
@@ -47,7 +45,7 @@ func WithdrawalsOf(r *record.Record) Withdrawals {
 type dossier struct{ shared, home, withdrawals []record.Record }
 
 func (t *Thing) file(r *record.Record) {
-	if !IsClaim(r) {
+	if !isClaim(r) {
 		return
 	}
 	d := t.dossiers[t.claimant(r)]
@@ -91,8 +89,9 @@ func (t *Thing) Owed(keptByAStore func(*record.Record) bool) (owed []record.Reco
 		if d.shared == nil {
 			continue
 		}
-		for _, w := range d.home {
-			if twin := twinOf(w); keptByAStore(&w) && !namesASecret(&w, d, keptByAStore) && t.outlive(t.endedBy(twin, d.shared), &w) {
+		for _, w := range d.withdrawals {
+			if twin := twinOf(w); keptByAStore(&w) && !namesASecret(&w, d, keptByAStore) &&
+				slices.ContainsFunc(t.endedBy(twin, d.shared), func(r record.Record) bool { return Reassures(&r, t.policy) }) {
 				owed, d.shared = append(owed, twin), append(d.shared, twin)
 			}
 		}
@@ -100,34 +99,9 @@ func (t *Thing) Owed(keptByAStore func(*record.Record) bool) (owed []record.Reco
 	return owed
 }
 
-// outlive reports whether some shareable claims, which a kept one ends at home, mislead a partner and should be withdrawn.
-// Unless their sender asked for that, none may be a warning, restriction or limit, which is safer to go by than nothing.
-func (t *Thing) outlive(ended []record.Record, kept *record.Record) bool {
-	if Withdraws(kept) {
-		return slices.ContainsFunc(ended, func(r record.Record) bool { return Reassures(&r, t.policy) })
-	}
-	rule, milder := t.policy.Rule(kept.Thing, kept.Attribute), false
-	for _, r := range ended {
-		if said := rule.Read(r.Value); said.Sense.Warns() || rule.IsListedRestriction(&said) || rule.IsLimit(&said) {
-			return false
-		}
-		milder = milder || t.policy.Withholds(r.Thing, r.Attribute, kept.Value, r.Value)
-	}
-	return milder
-}
-
-// mayOweAWithdrawal reports whether a home-only record is a claim that a store could have kept.
-func mayOweAWithdrawal(r record.Record) bool {
-	r.HomeOnly = false
-	return IsClaim(&r) && NeedsCheck(&r)
-}
-
-// twinOf returns a withdrawal in the place of a kept claim, with no note, place or citation. It names nothing that an all-clear which it ends has not, but for its bulletin.
+// twinOf returns a kept withdrawal with no note, place or citation. It names nothing that an all-clear which it ends has not, but for its bulletin.
 func twinOf(w record.Record) record.Record {
 	twin := w
-	if !Withdraws(&w) {
-		twin.Value, twin.Confidence = record.Value{Kind: record.Withdrawn}, w.Confidence&record.Backdated
-	}
 	if twin.HomeOnly, twin.Extra = false, nil; isTelling(&w) {
 		twin.Extra = &record.Extra{Bulletin: w.Extra.Bulletin}
 	}
@@ -145,12 +119,9 @@ func (t *Thing) endedBy(other record.Record, claims []record.Record) (ended []re
 	return ended
 }
 
-// namesASecret reports whether a kept claim's bulletin has an id in its name, or may be one that a sender marked as home-only.
+// namesASecret reports whether a withdrawal's bulletin has an id in its name, or is one that a sender marked as home-only.
 func namesASecret(w *record.Record, d dossier, keptByAStore func(*record.Record) bool) bool {
-	return isTelling(w) && (mayHoldID(w.Extra.Bulletin) || slices.ContainsFunc(d.home, func(other record.Record) bool {
-		if Withdraws(w) {
-			return other.Extra.Bulletin == w.Extra.Bulletin && Withdraws(&other) && !keptByAStore(&other)
-		}
-		return other.Extra.Bulletin == w.Extra.Bulletin && other.ID() != w.ID()
+	return isTelling(w) && (mayHoldID(w.Extra.Bulletin) || slices.ContainsFunc(d.withdrawals, func(other record.Record) bool {
+		return other.Extra.Bulletin == w.Extra.Bulletin && !keptByAStore(&other)
 	}))
 }

@@ -121,7 +121,7 @@ func (d DeviceTimes) timed(token *Reading, arrival Reading) (earliest, latest in
 	} else if !hasBefore && token != nil && hi < earliest {
 		// It has held the report for longer than the token has existed, or its clock has stepped.
 		return causal(nil, arrival)
-	} else if !hasBefore && token != nil && d.SentAt.IsZero() && !d.ObservedAt.IsZero() && d.ageByLabel(*token) > leastAge.Milliseconds() {
+	} else if !hasBefore && token != nil && d.SentAt.IsZero() && d.predates(*token) {
 		// Nothing relates its reading to the token but the date, by which the token was fetched later. Or its clock is slow.
 		return causal(nil, arrival)
 	}

@@ -54,3 +54,9 @@ func (d DeviceTimes) ageByLabel(r Reading) int64 {
 	label, _ := between(r.Era.Label(0), d.ObservedAt)
 	return r.Earliest - label.most
 }
+
+// predates reports whether the report's reading is a date well before a token's. One that is over a year before is of a clock that was reset.
+func (d DeviceTimes) predates(token Reading) bool {
+	ms := d.ageByLabel(token)
+	return !d.ObservedAt.IsZero() && ms > leastAge.Milliseconds() && ms <= maxSpan.Milliseconds()
+}

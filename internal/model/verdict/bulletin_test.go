@@ -27,14 +27,14 @@ func TestAnOldBulletinThatIsTypedInLate(t *testing.T) {
 	if !v.Hazard || v.Rank == 0 {
 		t.Errorf("it is %s, with the rank %d", gist(v), v.Rank)
 	}
-	for warning, name := range map[string]string{"17": "18", "20270105T120000Z": "20270106T120000Z", "loaded-0a-1": "loaded-0b-2"} {
+	for warning, name := range map[string]string{"tuesday": "tuesday", "17": "18", "20270105T120000Z": "20270106T120000Z", "loaded-0a-1": "loaded-0b-2"} {
 		if v := decide(new(verdict.Judge), policy, []record.Record{told(1, warning, "closed"), told(2, name, "open"), told(3, "monday", "open")}); v.Hazard || v.Rank > 0 {
 			t.Errorf("after %s it is %s, with the rank %d", name, gist(v), v.Rank)
 		}
 	}
-	for warning, name := range map[string]string{"monday": "monday", "tuesday": "18", "17": "20270106T120000Z", "07-01-2027": "06-01-2027", "5-r1": "4-r2", "9f1c-7c41": "1b2e-a6d7"} {
+	for warning, name := range map[string]string{"tuesday": "18", "17": "20270106T120000Z", "07-01-2027": "06-01-2027", "5-r1": "4-r2", "9f1c-7c41": "1b2e-a6d7"} {
 		if v := decide(new(verdict.Judge), policy, []record.Record{told(1, warning, "closed"), told(2, name, "open")}); !v.Hazard || v.Rank == 0 {
-			t.Errorf("%s is no later name than %s, and it is %s, with the rank %d", name, warning, gist(v), v.Rank)
+			t.Errorf("%s is of another series than %s, and it is %s, with the rank %d", name, warning, gist(v), v.Rank)
 		}
 	}
 }
@@ -49,8 +49,7 @@ func TestOnlyItsOwnTellerTakesBackABulletinsWarning(t *testing.T) {
 		}{{"one", "5", true}, {"two", "5", false}, {"two", "6", true}, {"one", "ice-notice", false}} {
 			next := timed(c.source, 3, "", 5, &record.Extra{Bulletin: "urn:bulletin:dot:" + c.name})
 			next.Value, next.Seq = value, 2
-			ends := c.ends && (c.name != "5" || value.Kind == record.Withdrawn) // under the same name, "open" may be the older message
-			if v := decide(new(verdict.Judge), policy, []record.Record{warning, next}); v.Hazard == ends || (v.Rank == 0) != ends {
+			if v := decide(new(verdict.Judge), policy, []record.Record{warning, next}); v.Hazard == c.ends || (v.Rank == 0) != c.ends {
 				t.Errorf("after %v, %+v, it is %s, with the rank %d", value, c, gist(v), v.Rank)
 			}
 		}
@@ -65,7 +64,7 @@ func TestOnlyItsOwnTellerTakesBackABulletinsWarning(t *testing.T) {
 		end := timed("one", 3, "open", 15, &record.Extra{Bulletin: "urn:bulletin:dot:" + name})
 		end.Seq = 4
 		// Under the old name it may be an echo of the retraction.
-		if v := decide(new(verdict.Judge), policy, []record.Record{warning, retraction, again, end}); v.Hazard != (name == "5") || (v.Rank > 0) != (name == "5") {
+		if v := decide(new(verdict.Judge), policy, []record.Record{warning, retraction, again, end}); v.Hazard || (v.Rank > 0) != (name == "5") {
 			t.Errorf("ended by %s, it is %s, with the rank %d", name, gist(v), v.Rank)
 		}
 	}

@@ -139,8 +139,7 @@ func (h *hearing) lastValue(tellings []int32, named []*bulletin) int32 {
 	return last.telling
 }
 
-// findDisputed takes a name's bulletins from the most cautious down. Under one name a milder value may be the older message,
-// so it takes back no graver one. Only that one's own teller can, by a withdrawal, unless it insists on it again.
+// findDisputed takes a name's bulletins from the most cautious down. Under one name only its own teller takes a graver one back, unless it insists on that again.
 func (h *hearing) findDisputed(named, retold []*bulletin) {
 	sourceOf := func(b *bulletin) Source {
 		return Source{h.claims[b.telling].Teller.Network, h.claims[b.telling].Teller.Source}
@@ -153,6 +152,6 @@ func (h *hearing) findDisputed(named, retold []*bulletin) {
 	}
 	for k, b := range named {
 		disputed = disputed || sourceOf(b) != only || gravest >= 0 && h.byMessage(gravest, b.telling) < 0
-		named[k].disputed = (disputed || !h.withdraws(b)) && h.lifts(b, named[0])
+		named[k].disputed = disputed && h.lifts(b, named[0])
 	}
 }

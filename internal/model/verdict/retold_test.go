@@ -30,7 +30,7 @@ func TestARestrictionThatIsToldAgainIsHeardAgain(t *testing.T) {
 		if v := decide(new(verdict.Judge), p, records[:3]); v.Value != values[0] || v.Rank == 0 {
 			t.Errorf("told again, it is %s, with the rank %d", gist(v), v.Rank)
 		}
-		if v := decide(new(verdict.Judge), p, records); v.Value != values[0] || v.Reasons != verdict.ReasonUnheard {
+		if v := decide(new(verdict.Judge), p, records); v.Value != values[1] || v.Reasons != verdict.ReasonUnheard {
 			t.Errorf("lifted again, it is %s, with the rank %d", gist(v), v.Rank)
 		}
 	}
@@ -52,19 +52,19 @@ func TestARowKeepsWhatWasToldAgain(t *testing.T) {
 func TestAClosureThatIsToldAgainAfterARestartOrByAnotherSource(t *testing.T) {
 	p := verdict.NewPolicy(verdict.Basis{Treaty: exampleTreaty(t), Order: stormOrder()})
 	closed, open := record.TextValue("closed"), record.TextValue("open")
-	for _, source := range []string{"desk", "other"} {
+	for source, want := range map[string]record.Value{"desk": closed, "other": open} {
 		records := inTurn("status", closed, open, closed, open, closed)
 		for i := 2; i < len(records); i++ {
 			records[i].Teller = record.Intern("norvale", source, "restarted", "test", records[0].Teller.Level)
 		}
-		for _, told := range []int{3, 5} {
-			if v := decide(new(verdict.Judge), p, records[:told]); v.Value != closed || v.Rank == 0 {
+		for told, want := range map[int]record.Value{3: want, 5: closed} {
+			if v := decide(new(verdict.Judge), p, records[:told]); v.Value != want || v.Rank == 0 {
 				t.Errorf("after %d tellings, the last by %s, it is %s, with the rank %d", told, source, gist(v), v.Rank)
 			}
 		}
 		for _, lifter := range []*record.Teller{records[0].Teller, records[2].Teller} {
 			records[3].Teller = lifter
-			if v := decide(new(verdict.Judge), p, records[:4]); v.Value != closed || v.Reasons != verdict.ReasonUnheard {
+			if v := decide(new(verdict.Judge), p, records[:4]); v.Value != open || v.Reasons != verdict.ReasonUnheard {
 				t.Errorf("lifted again by %s, it is %s, with the rank %d", lifter.Source, gist(v), v.Rank)
 			}
 		}
@@ -189,11 +189,7 @@ func TestAnEchoWithItsTrueAgeEndsNothingThatWasToldAgain(t *testing.T) {
 				t.Errorf("%v, with %d claims: %v", c, len(story), err)
 			}
 		}
-		want := c.grave
-		if c.milder.Kind == record.Withdrawn {
-			want = c.milder
-		}
-		if v := decide(new(verdict.Judge), p, records); v.Value != want || v.Reasons != verdict.ReasonUnheard {
+		if v := decide(new(verdict.Judge), p, records); v.Value != c.milder || v.Reasons != verdict.ReasonUnheard {
 			t.Errorf("%v: lifted anew, it is %s, with the rank %d", c, gist(v), v.Rank)
 		}
 	}

@@ -114,12 +114,7 @@ func TestRevokingABulletinsFirstTellerQueuesWhatItsEchoThenEnds(t *testing.T) {
 			if v := decide(new(verdict.Judge), before, records); v.Value != records[1].Value {
 				t.Errorf("before the revocation it is %s", gist(v))
 			}
-			v := decide(new(verdict.Judge), after, records)
-			if records[1].Extra == old { // nothing of its own name lifts it
-				if v.Value != records[1].Value || v.Reasons != verdict.ReasonUnheard {
-					t.Errorf("with a teller of grade %d the restriction is %s, queued for %v", grade, gist(v), v.Reasons.Names())
-				}
-			} else if v.Reasons != verdict.ReasonRevoked || v.Inputs[0].Flags&verdict.Unanswered == 0 {
+			if v := decide(new(verdict.Judge), after, records); v.Reasons != verdict.ReasonRevoked || v.Inputs[0].Flags&verdict.Unanswered == 0 {
 				t.Errorf("with a teller of grade %d it is %s, queued for %v", grade, gist(v), v.Reasons.Names())
 			}
 			if v := decide(new(verdict.Judge), after, []record.Record{records[0], records[2]}); v.Rank > 0 {

@@ -17,7 +17,7 @@
 //
 //   - A row is decided against every record that was saved before Write was called. If that cannot be done, it is not saved.
 //   - A row that cannot be checked holds up no row that needs no check.
-//   - An all-clear does not stand abroad for want of a withdrawal or a graver report that a store kept at home. See owed.go.
+//   - An all-clear does not stand abroad for want of a withdrawal that a store kept at home. See owed.go.
 package ingest
 
 import (
@@ -88,9 +88,9 @@ func (s *Service) submit(ctx context.Context, all rows) (referred rows) {
 	return all.where(func(row *Row) bool { return row.Flags.Has(writes.Referred) })
 }
 
-// save saves rows that have been reviewed. A claim that was kept at home first gets a note, so that none is saved without one.
+// save saves rows that have been reviewed. A withdrawal that was kept at home first gets a note, so that none is saved without one.
 func (s *Service) save(ctx context.Context, reviewed rows) {
-	kept := reviewed.where((*Row).isKeptClaim)
+	kept := reviewed.where((*Row).isKeptWithdrawal)
 	notes := make([]record.Record, len(kept))
 	for i, row := range kept {
 		notes[i] = noteOfKeeping(&row.Record)
@@ -117,4 +117,4 @@ func (s *Service) send(ctx context.Context, all rows) {
 	}
 }
 
-func (r *Row) isKeptClaim() bool { return r.Kept && homeonly.IsClaim(&r.Record) }
+func (r *Row) isKeptWithdrawal() bool { return r.Kept && homeonly.Withdraws(&r.Record) }

@@ -14,7 +14,7 @@ import (
 	"example.org/entente/internal/store"
 )
 
-// An all-clear must not stand abroad for want of a withdrawal, or a graver report, that was kept at home. Each may be decided before
+// An all-clear must not stand abroad for want of a withdrawal that was kept at home. Each may be decided before
 // the other is saved. So both writes look again once they are saved, and at least one of them then sees the other.
 //
 // The all-clear's look is taken by each replica of its majority as it appends, which is before the all-clear is saved. So a read barrier
@@ -26,7 +26,7 @@ func (s *Service) releaseWithdrawals(ctx context.Context, saved rows) {
 	allClears := saved.where(func(row *Row) bool { return row.Flags.Has(writes.CheckAgain) && !row.HomeOnly })
 	withdrawn, unanswered, why := s.withdrawnQuery().ask(ctx, s.store, allClears, false)
 	unanswered.fail(why)
-	unsettled := saved.where(func(row *Row) bool { return withdrawn[row] || row.isKeptClaim() })
+	unsettled := saved.where(func(row *Row) bool { return withdrawn[row] || row.isKeptWithdrawal() })
 	things := make([]string, len(unsettled))
 	for i, row := range unsettled {
 		things[i] = row.Thing
@@ -114,7 +114,7 @@ func owedOn(shard store.Shard, thing, network string) ([]record.Record, error) {
 	return homeonly.NewThing(shard.Picture.Policy(), history).Owed(func(w *record.Record) bool { return kept[w.ID().String()] }), nil
 }
 
-// noteOfKeeping returns the private record which says that a store, and not its sender, made a claim home-only.
+// noteOfKeeping returns the private record which says that a store, and not its sender, made a withdrawal home-only.
 func noteOfKeeping(w *record.Record) record.Record {
 	return record.Record{
 		Thing: keepingsOf(w.Thing), Attribute: "kept", Value: record.TextValue(w.ID().String()),

@@ -181,28 +181,3 @@ func TestATwinFollowsAKeptWithdrawalWhoseStoreDied(t *testing.T) {
 		}
 	})
 }
-
-func TestAnAllClearIsWithdrawnAbroadWhenAStoreKeepsItsClosure(t *testing.T) {
-	withNetwork(t, func(n *network) {
-		secret := n.report("scout", 2, "substation/4", "damaged")
-		secret.HomeOnly = true
-		n.save(secret)
-		for i, c := range []struct {
-			first                   string
-			marked, late, withdrawn bool
-		}{{"open", false, false, true}, {"open", false, true, true}, {"open", true, false, false}, {"restricted", false, false, false}} {
-			thing := fmt.Sprint("bridge/", i)
-			both := []record.Record{n.report("crew", 2, thing, c.first), n.report("crew", 2, thing, "closed")}
-			both[0].Stamp.Earliest, both[1].Stamp.Earliest = 1, 1
-			if both[1].HomeOnly, both[1].Extra = c.marked, (&record.Extra{Cites: `"` + secret.ID().String() + `"`}); c.late {
-				slices.Reverse(both)
-			}
-			n.write(1, both[0])
-			n.write(2, both[1])
-			shared := n.abroad(thing)
-			if hasWithdrawal(shared) != c.withdrawn || slices.ContainsFunc(shared, func(r record.Record) bool { return r.Extra != nil || r.Value.Text == "closed" }) {
-				t.Errorf("after %+v the partner gets %+v", c, shared)
-			}
-		}
-	})
-}

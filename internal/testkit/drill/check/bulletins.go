@@ -119,7 +119,7 @@ func (m *Model) wordsOf(named []*claim, r rule) (words []*word) {
 	for _, y := range words {
 		y.disputed = !y.retold && r.undoes(y, gravest) && slices.ContainsFunc(words, func(x *word) bool {
 			own := x.Network == y.Network && x.Source == y.Source
-			return y.value.Kind != record.Withdrawn || r.caution(x.value, y.value) < 0 && (!x.retold && !own || x.insisted && own)
+			return r.caution(x.value, y.value) < 0 && (!x.retold && !own || x.insisted && own)
 		})
 	}
 	return words
