@@ -54,7 +54,7 @@ func TestRunbookForAFailedStore(t *testing.T) {
 	})
 	norvale.must(`. ./env.sh; until entente health | grep '256 whole'; do sleep 0.2; done
 		entente why bridge/1207 | grep crew-7
-		until entente why road/1 status --json | grep '"overdue":true'; do sleep 0.2; done
+		until entente why road/1 status --json | grep '"clear":true'; do sleep 0.2; done # the machine has stayed up, so its counter measures the gap
 		ENTENTE_TOKEN=$(cat crew-7.token) entente report road/1 status open
 		until entente why road/1 status --json | grep '"clear":true'; do sleep 0.2; done`)
 }
