@@ -30,6 +30,10 @@ func (s *Server) rule(ctx context.Context, in *body[apitypes.Decision]) (out api
 	if err := checkDecision(d, author); err != nil {
 		return out, err
 	}
+	// A token has the last time that was confirmed, which after a suspension would make the ruling overdue at once.
+	if _, err := s.Keeper.Now(ctx); err != nil {
+		return out, err
+	}
 	// The token is taken first. However long this call then stalls, its ruling
 	// is not provably later than one that it did not find.
 	header := intake.Header{Boot: record.RulingBoot, TimeToken: s.Keeper.Token()}
