@@ -6,7 +6,7 @@ import (
 	"testing"
 )
 
-// Shows records that a test has met the open bug which docs/known-issues.md, or the guarantees' limits, list under name.
+// Shows records that a test has met the open bug which the README's known issues list under name.
 // The test sets up as any other, and wrong says whether the product then misbehaved. Once it no
 // longer does, the test fails, so that the mark and its line go when the bug does.
 func Shows(t testing.TB, name string, wrong bool, format string, args ...any) {
