@@ -190,12 +190,12 @@ func TestNoReaderFindsAllMergesEndedBeforeACutsBacklog(t *testing.T) {
 		b.populate(10_000)
 		a.start()
 		merges := func() []answer.Merge {
-			time.Sleep(20 * time.Millisecond)
 			page, err := a.api().Merges(w.Context())
 			w.must(err)
 			return page.Merges
 		}
 		for len(merges()) == 0 || a.status().Observations[b.name] == 0 {
+			time.Sleep(20 * time.Millisecond)
 		}
 		w.cut(a, b, memnet.Reset)
 		b.save(b.report("crew", 2, "road/late", "closed"))
@@ -203,6 +203,7 @@ func TestNoReaderFindsAllMergesEndedBeforeACutsBacklog(t *testing.T) {
 		w.cut(a, b, memnet.Whole)
 		all := merges()
 		for ; slices.ContainsFunc(all, func(m answer.Merge) bool { return m.Ended == nil }); all = merges() {
+			time.Sleep(20 * time.Millisecond)
 		}
 		brought := int64(0)
 		for _, m := range all {
