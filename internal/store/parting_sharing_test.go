@@ -46,8 +46,8 @@ func TestARuleThatFollowsALeavingCopiesNothingLater(t *testing.T) {
 }
 
 // admit has a new network join.
-func (n *network) admit(name string) *network {
-	joiner := n.found(name, 1)
+func (n *network) admit() *network {
+	joiner := n.found("pelagia", 1)
 	n.link(joiner, n)
 	n.agree(nil, n, joiner)
 	joiner.start()
@@ -74,7 +74,7 @@ func TestAJoinerGetsWhatALeaverSavedBeforeItsRule(t *testing.T) {
 					w.cut(leaver, stayer, memnet.Whole)
 					w.await(time.Minute, parted(leaver, stayer))
 				}
-				joiner := stayer.admit("pelagia")
+				joiner := stayer.admit()
 				w.await(2*time.Minute, joiner.holds(counts{leaver.name: 20}))
 				joiner.content()
 			})
@@ -103,7 +103,7 @@ func TestAKindThatALeaverGaveToAllEndsUnmarked(t *testing.T) {
 					w.must(stayer.marks("bridge/own", false)())
 				}
 
-				joiner := stayer.admit("pelagia")
+				joiner := stayer.admit()
 				w.await(2*time.Minute, joiner.marks("bridge/own", false))
 				w.must(joiner.holds(counts{leaver.name: 20, stayer.name: 1})())
 			})
@@ -120,7 +120,7 @@ func TestAJoinerGetsWhatALeaversStolenKeySealed(t *testing.T) {
 		w.await(time.Minute, stayer.imported(leaver, leaver.now()))
 		w.agree(withoutStewards(stayer.without(leaver)), stayer, leaver)
 		w.await(time.Minute, parted(leaver, stayer))
-		w.await(2*time.Minute, stayer.admit("pelagia").holds(counts{leaver.name: 20}))
+		w.await(2*time.Minute, stayer.admit().holds(counts{leaver.name: 20}))
 	})
 }
 
@@ -133,7 +133,7 @@ func TestAJoinerGetsTheHistoryOfALeaverWhoseLastReportsNeverCame(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		w.cut(leaver, stayer, memnet.Reset)
 		w.agree(withoutStewards(stayer.without(leaver)), stayer, leaver)
-		joiner := stayer.admit("pelagia")
+		joiner := stayer.admit()
 		time.Sleep(time.Minute)
 		err := joiner.holds(counts{leaver.name: 20})()
 		knownissue.Shows(w.T, "joiner-lacks-uncopied-history", err != nil, "%v", err)

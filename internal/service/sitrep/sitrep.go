@@ -141,6 +141,6 @@ func (r *Report) note(fresh answer.Freshness, homeOnly bool) {
 	if r.PolicyVersion == "" {
 		r.Freshness = fresh
 	}
-	r.Freshness.Unconfirmed = r.Freshness.Unconfirmed || fresh.Unconfirmed
+	r.Unconfirmed = r.Unconfirmed || fresh.Unconfirmed
 	r.Freshness.Stale, r.HomeOnly = r.Freshness.Stale || fresh.Stale, r.HomeOnly || homeOnly
 }
