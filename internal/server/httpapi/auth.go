@@ -21,6 +21,9 @@ func (s *Server) Handle(pattern string, access Access, h http.Handler) {
 
 // Guard declares a route, and lets through to h only the requests that its access allows.
 func (s *Server) Guard(pattern string, access Access, h http.Handler) http.Handler {
+	if s.routes == nil {
+		s.routes = map[string]Access{}
+	}
 	s.routes[pattern] = access
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		ctx, err := s.letIn(w, r, access)
