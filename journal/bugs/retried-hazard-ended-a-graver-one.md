@@ -6,8 +6,8 @@
 
 **Cause.** Such a warning may have been said anew, and so was given its whole new stamp.
 
-**Fix.** It gets a stamp that is true either way: no lower bound, and an unknown wait.
+**Fix.** A number gets a stamp that is true either way: no lower bound, and an unknown wait.
 
 **Test.** `TestARetriedWarningIsProvablyLaterThanNothing`.
 
-**Cost.** A warning that really is said anew, under an old number and with no reading, is timed as its first copy beside other sources' reports. That was already so unless its new stamp was the narrower.
+**Cost.** A number that really is said anew, under an old number and with no reading, is timed as its first copy beside other sources' reports. That was already so unless its new stamp was the narrower.

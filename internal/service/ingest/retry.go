@@ -38,10 +38,12 @@ func (all *decisions) stamps(held holdings, rows []*writes.Row, policy *verdict.
 // one that is provably later is either a retry under a newer token, or is said anew under an old number.
 func stampOfCopy(policy *verdict.Policy, rec *record.Record, held record.Stamp) record.Stamp {
 	stamp, rule := rec.Stamp, policy.Rule(rec.Thing, rec.Attribute)
-	switch {
+	switch said := rule.Read(rec.Value); {
 	case record.IsDoubt(rec.Confidence), rec.AsTold().ObservedAt != record.NoReading, stamp.MayPrecedeItsEra(), stamp.Era == held.Era && stamp.Earliest <= held.Latest:
 		return held
-	case rule.Sense(rec.Value).Warns(), rule.Restricts(new(rule.Read(rec.Value))):
+	case said.Sense.Warns() && !said.IsNumber():
+		return stamp // under a wider one it would lose to its first copy, and so to any all-clear since
+	case said.Sense.Warns(), rule.Restricts(&said):
 		return stamp.Unbound(record.UnknownWait) // true of both, so it is heard, and neither answers a hazard nor renews a fact
 	}
 	return held

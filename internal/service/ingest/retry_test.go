@@ -30,9 +30,26 @@ func TestANoteThatAnEarlierReleaseSavedCountsOnce(t *testing.T) {
 	})
 }
 
+func TestAWordedWarningThatIsSaidAnewHasItsNewStamp(t *testing.T) {
+	withNetwork(t, func(n *network) {
+		for _, word := range []string{"closed", "flooded", "washed out"} {
+			first := n.report("gate", 2, "road/1", word)
+			first.Stamp.Earliest, first.Stamp.Latest = 1, 10
+			n.save(first)
+			anew, want := rowsOf(first), record.Stamp{Era: 1, Earliest: 1000, Latest: 1001}
+			anew[0].Stamp, anew[0].Flags = want, writes.UnstableStamp
+			n.at(1).Write(n.Context(), anew)
+			if n.Check(anew[0].Err); anew[0].Stamp != want {
+				t.Errorf("%s is stamped %+v", word, anew[0].Stamp)
+			}
+		}
+	})
+}
+
 func TestARetriedWarningIsProvablyLaterThanNothing(t *testing.T) {
 	withNetwork(t, func(n *network) {
-		first := n.report("crew", 2, "shelter/1", "full")
+		first := n.report("crew", 2, "road/1", "")
+		first.Attribute, first.Value = "water_depth_cm", record.NumberValue(35, 0)
 		first.ObservedAt, first.Stamp.Earliest, first.Stamp.Latest = record.NoReading, 1, 10
 		n.save(first)
 		retry := rowsOf(first)
