@@ -126,7 +126,7 @@ func (c *fieldReportCmd) Run(ctx context.Context) error {
 			if c.Wait > 0 {
 				refresh(ctx, agent)
 			}
-			m.TypedUntil = c.placeEnd(&o, agent.NetworkDate())
+			m.TypedUntil = c.placeEnd(&o, c.networkTime(ctx, agent), time.Now())
 			m.Until = o.Until
 		}, fieldagent.Message{Observation: o, Key: c.Key, Accuracy: wristwatch, Vouched: true})
 		if err != nil {
@@ -142,6 +142,18 @@ func (c *fieldReportCmd) Run(ctx context.Context) error {
 		}
 		return sendBefore(ctx, c.Wait, agent)
 	})
+}
+
+// networkTime asks only if there is an end to place, since the agent's token does not tell the slip.
+func (c *fieldReportCmd) networkTime(ctx context.Context, agent *fieldagent.Agent) *client.Time {
+	if c.Until != "" && c.Wait > 0 {
+		ctx, cancel := context.WithTimeout(ctx, time.Second)
+		defer cancel()
+		if now, err := agent.Time(ctx); err == nil {
+			return now
+		}
+	}
+	return &client.Time{Earliest: agent.NetworkDate()}
 }
 
 // sending runs feed while the agent sends in the background.

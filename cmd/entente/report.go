@@ -52,7 +52,7 @@ func (c *reportCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	c.placeEnd(&o, now.Earliest)
+	c.placeEnd(&o, now, time.Now())
 	header := client.Header{Boot: up.Boot, TimeToken: now.Token}
 	if !o.ObservedAt.IsZero() {
 		header.TimeTokenAt, header.SentAt, header.Accuracy = time.Now(), time.Now(), wristwatch.Seconds()

@@ -34,12 +34,19 @@ func typedEnd(s string, seen time.Time) (time.Time, error) {
 
 // placeEnd works out the observation's end again by the network's date, by which it will be read, or by this
 // machine's if that is zero. It returns what was typed, unless that names the same moment whenever it is typed.
-func (a *observationArgs) placeEnd(o *client.Observation, date time.Time) (relative string) {
+func (a *observationArgs) placeEnd(o *client.Observation, network *client.Time, own time.Time) (relative string) {
 	typed := strings.TrimSpace(a.Until)
 	if _, err := time.Parse(time.RFC3339, typed); err == nil {
 		return ""
 	}
-	seen := cmp.Or(date, time.Now()).Add(-a.Ago)
+	date := cmp.Or(network.Earliest, own)
+	if ahead := own.Sub(date); ahead > 0 {
+		// The rule takes the slip off an end. It is put on only as far as this machine agrees, since the stores' clocks may be the wrong ones.
+		date = date.Add(min(ahead, time.Duration(network.Slip)*time.Second))
+	} else if _, err := time.ParseDuration(typed); err != nil {
+		date = own // a time of day is tomorrow's only if both clocks have passed it
+	}
+	seen := date.Add(-a.Ago)
 	if !o.ObservedAt.IsZero() && o.ObservedAt.Before(seen) {
 		seen = o.ObservedAt
 	}

@@ -12,7 +12,8 @@ func TestAnEndCountsFromWhenTheThingWasSeenByTheNetworksDate(t *testing.T) {
 	at := func(hour, minute int) time.Time { return time.Date(2027, 1, 2, hour, minute, 0, 0, time.Local) }
 	for _, c := range []struct {
 		until      string
-		ago        time.Duration
+		ago, ahead time.Duration
+		slip       int64
 		seen, want time.Time
 	}{
 		{until: "30m", want: at(11, 10)},
@@ -22,10 +23,17 @@ func TestAnEndCountsFromWhenTheThingWasSeenByTheNetworksDate(t *testing.T) {
 		{until: "09:40", ago: 3 * time.Hour, want: at(9, 40)},
 		{until: "2h", ago: 3 * time.Hour, want: at(9, 40)},
 		{until: "30m", seen: at(11, 20), want: at(11, 10)},
+		{until: "10:20", ahead: -40 * time.Minute, want: at(10, 20)},
+		{until: "11:00", ahead: 40 * time.Minute, want: at(11, 0)},
+		{until: "30m", ahead: -40 * time.Minute, want: at(11, 10)},
+		{until: "30m", ahead: 40 * time.Minute, want: at(11, 10)},
+		{until: "1h", ahead: 2 * time.Hour, slip: 7200, want: at(13, 40)},
+		{until: "1h", ahead: 3 * time.Hour, slip: 7200, want: at(13, 40)},
+		{until: "1h", slip: 7200, want: at(11, 40)},
 		{},
 	} {
 		o, args := client.Observation{ObservedAt: c.seen}, observationArgs{Until: c.until, Ago: c.ago}
-		if typed := args.placeEnd(&o, at(10, 40).UTC()); typed != c.until || !o.Until.Equal(c.want) {
+		if typed := args.placeEnd(&o, &client.Time{Earliest: at(10, 40).UTC(), Slip: c.slip}, at(10, 40).Add(c.ahead)); typed != c.until || !o.Until.Equal(c.want) {
 			t.Errorf("%+v ends at %v, and is keyed by %q", c, o.Until, typed)
 		}
 	}

@@ -105,4 +105,5 @@ type Time struct {
 	Earliest time.Time `json:"earliest"`
 	Latest   time.Time `json:"latest"`
 	Era      string    `json:"era" doc:"The era of earliest and latest. Compare times only within one era of one network."`
+	Slip     int64     `json:"slip_seconds,omitempty" doc:"How far the stores' wall clocks were last found to be ahead of these times."`
 }

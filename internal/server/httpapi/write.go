@@ -11,6 +11,7 @@ import (
 
 	"example.org/entente/internal/format/apitypes"
 	"example.org/entente/internal/format/intake"
+	"example.org/entente/internal/model/timeline"
 	"example.org/entente/internal/platform/trust"
 	"example.org/entente/internal/service/ingest"
 )
@@ -50,7 +51,8 @@ func (s *Server) time(ctx context.Context, in *struct{}) (apitypes.Time, error) 
 		return s.time(ctx, in) // the store has just changed era, and the token must be of the time shown
 	}
 	label := func(ms int64) time.Time { return now.Era.Label(time.Duration(ms) * time.Millisecond) }
-	return apitypes.Time{Token: token, Earliest: label(now.Earliest), Latest: label(now.Latest), Era: now.Era.Name()}, nil
+	slip := s.Keeper.Order().Slip(timeline.EraKey{Network: s.Identity.Network, Era: now.Era}) / 1000
+	return apitypes.Time{Token: token, Earliest: label(now.Earliest), Latest: label(now.Latest), Era: now.Era.Name(), Slip: slip}, nil
 }
 
 func (s *Server) write(w http.ResponseWriter, r *http.Request) error {

@@ -1,6 +1,7 @@
 package fieldagent
 
 import (
+	"context"
 	"time"
 
 	"example.org/entente/client"
@@ -59,6 +60,15 @@ func (w timing) date(e *client.Entry, at time.Time, accuracy time.Duration) {
 		behind := max(timekeeper.TokenLabel(m.token).Sub(e.Token.At), 0)
 		e.Waited = accuracy + behind.Truncate(waitStep) + waitStep
 	}
+}
+
+// Time asks the network for its time.
+func (a *Agent) Time(ctx context.Context) (*client.Time, error) {
+	s, err := a.connect()
+	if err != nil {
+		return nil, err
+	}
+	return s.client.Time(ctx)
 }
 
 // NetworkDate returns a date that the network's clocks have passed, or else the zero time.
