@@ -5,7 +5,6 @@ import (
 	"os"
 	"testing"
 
-	"example.org/entente/internal/cluster/metadata"
 	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/platform/trust"
 	"example.org/entente/internal/tool/admin"
@@ -39,7 +38,7 @@ func TestAnInitContainerProvisionsNoDiskOfARebuiltSite(t *testing.T) {
 		},
 		"an earlier key": func(n *admin.Network, _ string) error { return n.Rekey(spec.Name) },
 		"its own word": func(n *admin.Network, _ string) error {
-			return n.Add(metadata.NewRanAt(n.Nodes[spec.Name].Identity, spec.Address))
+			return n.Add(n.State.NewRanAt(n.Nodes[spec.Name].Identity, spec.Address))
 		},
 		"a plain provision": func(_ *admin.Network, folder string) error { return (&provisionCmd{Folder: folder}).Run() },
 	} {

@@ -82,6 +82,12 @@ func (s *State) FormerStores() map[string]string {
 	return former
 }
 
+func (s *State) movesInOrder() []*entry {
+	return slices.SortedFunc(slices.Values(s.byKind[kindAddresses]), func(a, b *entry) int {
+		return cmp.Or(cmp.Compare(a.body.(*addresses).Number, b.body.(*addresses).Number), compareEntries(a, b))
+	})
+}
+
 // readdress replaces home's maps with copies that have the nodes' present addresses.
 func (s *State) readdress(maps []*placement.Map) {
 	if s.Moves() == 0 {
@@ -96,9 +102,7 @@ func (s *State) readdress(maps []*placement.Map) {
 	moved := map[string]placement.Node{}
 	var relocations []placement.Relocation
 	var digest placement.Addressing
-	for _, e := range slices.SortedFunc(slices.Values(s.byKind[kindAddresses]), func(a, b *entry) int {
-		return cmp.Or(cmp.Compare(a.body.(*addresses).Number, b.body.(*addresses).Number), compareEntries(a, b))
-	}) {
+	for _, e := range s.movesInOrder() {
 		id := e.Document.ID()
 		digest += placement.Addressing(binary.BigEndian.Uint64(id[:]))
 		relocation := placement.Relocation{After: digest, Empty: e.body.(*addresses).Empty}

@@ -2,6 +2,7 @@ package metadata
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -12,16 +13,59 @@ import (
 // A site is rebuilt if it has gone on with empty disks, and has left behind the machines of a majority. Those may still run, or come back.
 // Only the operator knows which of the two is the network. So a rebuilt site waits for the root to sign a takeover, or a rehearsal.
 
-// ranAtMemo is the kind of the memo by which a store says that it has run with a whole disk. Its body is the address.
+// ranAtMemo is the kind of the memo by which a store says that it has run with a whole disk. Its body is a stay.
 const ranAtMemo = "ran at"
 
 // NewRanAt returns that memo.
-func NewRanAt(id *trust.Identity, address string) Document {
-	return NewStatement(id, ranAtMemo, []byte(address), false)
+func (s *State) NewRanAt(id *trust.Identity, address string) Document {
+	return NewStatement(id, ranAtMemo, []byte(s.stay(id.Node, address)), false)
 }
 
-// RanAt reports whether a home store has signed it.
-func (s *State) RanAt(name, address string) bool { return s.HasMemo(name, ranAtMemo, address) }
+// stay names a node's present time at an address. That it ran there before it moved away says nothing of the disk that is there now.
+func (s *State) stay(name, address string) string {
+	return fmt.Sprintf("%s %d", address, s.arrival(name))
+}
+
+// arrival returns the number of the addresses that brought a home node to where it is, or 0.
+func (s *State) arrival(name string) (number int) {
+	var at string
+	for _, e := range s.movesInOrder() {
+		a := e.body.(*addresses)
+		for _, node := range a.Nodes {
+			if node.Name == name && node.Address != at {
+				at, number = node.Address, a.Number
+			}
+		}
+	}
+	return number
+}
+
+// movedWithoutTakeover reports whether a store has been moved to where it is, and no takeover since has it there.
+func (s *State) movedWithoutTakeover(node placement.Node) bool {
+	takeover := s.takeover()
+	return (!takeover.has(node) || takeover.Number < s.arrival(node.Name)) && len(s.FormerAddresses(node.Name)) > 0
+}
+
+// arrivalMemos returns the memos without which stores that lose their disks in place would take their site for a rebuilt one.
+func (s *State) arrivalMemos() map[trust.DocumentID]bool {
+	memos := map[trust.DocumentID]bool{}
+	if s.Moves() == 0 {
+		return memos
+	}
+	for _, m := range s.MapsAhead() {
+		for _, memo := range s.Statements(ranAtMemo) {
+			if node, ok := m.Store(memo.Node); ok && !memo.Shared && string(memo.Body) == s.stay(node.Name, node.Address) && s.movedWithoutTakeover(node) {
+				memos[memo.Document.ID()] = true
+			}
+		}
+	}
+	return memos
+}
+
+// RanAt reports whether a home store has signed it since it last came to that address.
+func (s *State) RanAt(name, address string) bool {
+	return s.HasMemo(name, ranAtMemo, s.stay(name, address))
+}
 
 // HasRun reports whether any has.
 func (s *State) HasRun() bool { return len(s.Statements(ranAtMemo)) > 0 }
@@ -44,6 +88,15 @@ func (s *State) Rehearses() bool {
 	})
 }
 
+// RehearsesApartFrom reports whether this State is a rehearsal's, and has a move or a map that would displace running stores which may be the real network.
+func (s *State) RehearsesApartFrom(running *State) bool {
+	return s.Rehearses() && !running.Rehearses() && !running.AwaitsTakeover() &&
+		slices.ContainsFunc(slices.Concat(s.byKind[kindAddresses], s.byKind[kindMap]), func(e *entry) bool {
+			a, isAddresses := e.body.(*addresses)
+			return e.Anchor == s.home && !running.Has(e.ID) && (!isAddresses || len(a.Nodes) > 0)
+		})
+}
+
 // takeover returns the addresses of home's latest site, which are empty if it has none, or this State is not of it.
 func (s *State) takeover() *addresses {
 	if latest := s.latestSite(s.Home()); latest != nil {
@@ -59,10 +112,9 @@ func (s *State) takeover() *addresses {
 // LeftByMoves returns the stores that have yet to run whole where they have been moved to, and that no takeover has there.
 // It returns none unless a loss is of the disk of one.
 func (s *State) LeftByMoves(l Loss) (names []string) {
-	takeover := s.takeover()
 	for _, m := range s.MapsAhead() {
 		for _, node := range m.Stores {
-			if len(s.FormerAddresses(node.Name)) > 0 && !s.RanAt(node.Name, node.Address) && !takeover.has(node) {
+			if s.movedWithoutTakeover(node) && !s.RanAt(node.Name, node.Address) {
 				names = append(names, node.Name)
 			}
 		}

@@ -67,7 +67,7 @@ func (g *Giver) runArrival() {
 		switch {
 		case g.isFormer() || state.AwaitsTakeover() || state.RanAt(g.Peers.Self, address):
 		case whole:
-			g.Board.Hold(metadata.NewRanAt(g.Identity, address))
+			g.Board.Hold(state.NewRanAt(g.Identity, address))
 		default:
 			wait = time.Second
 		}

@@ -223,8 +223,16 @@ func (s *Session) Unheard(ctx context.Context) (members []string, err error) {
 	return members, err
 }
 
+var errNotOfRehearsal = errors.New("nothing was changed: the store that answered may be of the real network, which a rehearsal's moves would stop. " +
+	"Give the copy its machines with --offline, start them from its folders, and call only them, with --url")
+
 // Commit saves the folder. After Fetch, it then sees that a majority of the stores have all that the folder has decided.
 func (s *Session) Commit(ctx context.Context) error {
+	if s.live != nil && s.State.Rehearses() {
+		if running, _ := metadata.Build(s.State.Anchor(), s.running...); s.State.RehearsesApartFrom(running) {
+			return errNotOfRehearsal
+		}
+	}
 	if s.Root != s.first {
 		tokens := strings.Join(append(s.formerTokens(), commandToken(s.first)), "\n")
 		if err := nodefolder.WriteFiles(s.dir, nodefolder.File{Name: formerTokensFile, Bytes: []byte(tokens + "\n")}); err != nil {
