@@ -24,7 +24,7 @@ func (m *Mapping) readCrosswalk(path string) (map[string]string, error) {
 	return things, err
 }
 
-// addName takes one row of a crosswalk. One whose thing is a word for none is as good as no row.
+// addName takes one row of a crosswalk. One whose thing is surely a word for none is as good as no row.
 func (m *Mapping) addName(things map[string]string, own, shared table.Cell) error {
 	id := table.Cell{Text: plain(own), Date: own.Date}
 	named, damage := shared.Name()
@@ -36,8 +36,10 @@ func (m *Mapping) addName(things map[string]string, own, shared table.Cell) erro
 		return errors.New("id: is required")
 	case damage != nil:
 		return damage
-	case shared.Text != "" && (!named || m.isBlank(shared)):
+	case shared.Text != "" && (shared.IsPlaceholder() || m.isBlank(shared)):
 		return nil
+	case shared.Text != "" && !named:
+		return fmt.Errorf("%.40q may be a name, or say that there is none: remove the row, and if it is a name, link it with entente same add", shared.Text)
 	case listed && other != shared.Text:
 		return fmt.Errorf("%.40q is both %.40q and %.40q", id.Text, other, shared.Text)
 	}

@@ -21,6 +21,8 @@ var (
 	dated = regexp.MustCompile(`^(\d\d?(-|\. )` + month + `([- ]\d\d)?|(Jan|Feb|Mar|Apr|May|Jun|Jul|Aug|Sep|Oct|Nov|Dec)-\d\d|\d\d?[./]\d\d?[./](19|20)\d\d)$`)
 	// placeholder matches what people and programs write where they have no id.
 	placeholder = regexp.MustCompile(`(?i)^([^\pL\pN]+|0|-1|\\N|[(<\[]?(n[./]?[ad]\.?|nan|nat|null|nil|none|no|false|undefined|tb[acd]|unknown|missing|blank|empty|unmatched|no match|not found)[)>\]]?)$`)
+	// namelike matches those of them that are, so spelt, more often a name or a region's code.
+	namelike = regexp.MustCompile(`^(Na[nt]?|Nil|N[DO])$`)
 )
 
 // Fault fails if a cell shows a spreadsheet's error.
@@ -32,7 +34,9 @@ func (c Cell) Fault() error {
 }
 
 // IsPlaceholder reports whether a cell that should have an id says that there is none, as NA and TBD do.
-func (c Cell) IsPlaceholder() bool { return placeholder.MatchString(c.Text) }
+func (c Cell) IsPlaceholder() bool {
+	return placeholder.MatchString(c.Text) && !namelike.MatchString(c.Text)
+}
 
 // RoundedID fails if an id's cell shows another number than it holds.
 func (c Cell) RoundedID() error {
@@ -65,5 +69,5 @@ func (c Cell) Name() (named bool, _ error) {
 	if err := cmp.Or(c.Fault(), id.Fault(), c.RoundedID(), c.RewrittenID()); err != nil {
 		return false, err
 	}
-	return c.Text != "" && (!hasKind || rest != "") && !c.IsPlaceholder() && (!id.IsPlaceholder() || rest == "0"), nil // things may be numbered from 0
+	return c.Text != "" && (!hasKind || rest != "") && !placeholder.MatchString(c.Text) && (!id.IsPlaceholder() || rest == "0"), nil // things may be numbered from 0
 }
