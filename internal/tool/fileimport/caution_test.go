@@ -309,3 +309,18 @@ func TestOnlyThoseWhoCouldReplaceAHomeOnlyListRecallIt(t *testing.T) {
 		}
 	}
 }
+
+func TestTheSameListContestsNoLaterReopening(t *testing.T) {
+	t.Parallel()
+	f := newRoomOf(t, 1).feed(t, "self").roads().with(periodic...)
+	asOf, row := ago(1), strings.ReplaceAll(during("closed", 3, 3, -90, false), "Z", "")
+	f.load(f.day, asOf, row)
+	f.Do("advance", "1h")
+	f.saw(f.night, "open", -1)
+	f.Do("advance", "1h")
+	f.shows("A,open,-")
+	if s := f.load(f.day, asOf, row); s.Reports()+s.Confirmed > 0 {
+		t.Errorf("the same list gave %+v", s)
+	}
+	f.shows("A,open,-")
+}

@@ -73,7 +73,13 @@ func (d *decision) listTime() time.Time {
 // holdsPast returns a time before which nothing says that the file's word is over, even if its list is older:
 // the latest that its period can have begun, or the thing's leaving another list.
 func (d *decision) holdsPast() time.Time {
-	past := d.warningsTerm().BegunBy
+	term := d.warningsTerm()
+	past := term.BegunBy
+	if past.After(term.Began) && slices.ContainsFunc(d.said, func(l answer.Listing) bool {
+		return l.Value == d.value && d.serves(&l) && d.listOf(&l).At.Equal(d.list.At) && !term.Began.After(l.Latest)
+	}) {
+		past = term.Began // other zones are allowed for once, or each load of one list would be news
+	}
 	if d.rule.NeedsEvidence(new(d.rule.Read(d.value))) {
 		past = latest(past, d.history.Left)
 	}
