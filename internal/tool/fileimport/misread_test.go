@@ -19,6 +19,7 @@ time = { zone = "UTC", accuracy = "1m" }
 attribute = [{ name = "status", column = "status", values = ["closed", "open"]%s }]
 `
 	plain, ending := fmt.Sprintf(top, ""), fmt.Sprintf(top, `, until = "until"`)
+	optional := fmt.Sprintf(top, ` }, { name = "lanes", column = "lanes", type = "text", optional = true, until = "until"`)
 	dated := plain + `period = { attributes = ["status"], start = "p.start", end = "p.end" }`
 	periods := func(none string) string {
 		return fmt.Sprintf(`[{"id": "a", "status": "closed", "p": [{%s"end": %q}, {"start": %q}]}, {"id": "b", "status": "open"}]`, none, ago(-24), ago(-170))
@@ -28,6 +29,17 @@ attribute = [{ name = "status", column = "status", values = ["closed", "open"]%s
 		{plain, "id,status,county,note\na,closed,Kent,\"\nb,closed,\"\n", "takes line 3"},
 		{plain, "id,status,county,note\na,closed,\",wet\nb,shut,\",dry\n", "takes line 3"},
 		{plain, "id,status,county,note\na,closed,Kent,\"wet\nand, I hear, deep\"\n", "a status=closed"},
+		{plain, "id,status,county,note\na,closed,Kent,\"\nb,shut,Kent,at 6\"\n", "takes line 3"},
+		{plain, "id,status,county,note\na,closed,Kent,\"roof\nb,,Kent,\"\n", "takes line 3"},
+		{plain, "id,status,county,note\na,closed,Kent,\"roof\nb,closed,\"\n", "takes line 3"},
+		{plain, "id, status, county, note\na, closed, Kent, \"\nb, , Kent, \"\n", "takes line 3"},
+		{plain, "id,status,note\na,closed,\"\nTree down, crew called\"\n", "a status=closed"},
+		{plain, "id,status,note\na,closed,\"\nTree down, wires too, crew called\n\"\n", "a status=closed"},
+		{plain, "id,note,status\na,\"\nTree down, crew called\",closed\n", "a status=closed"},
+		{plain, "id,address,status,note\na,\"12 Main St,\nSpringfield,\",closed,wet\n", "a status=closed"},
+		{plain, "id,status,address\na,closed,\"12 Main St,\nSpringfield,\"\n", "a status=closed"},
+		{optional, "id,status\na,closed\n", "a status=closed"},
+		{optional, "id,status,lanes\na,closed,one\n", "has [until]"},
 		{dated, "id,status,p.start,finish\na,open,,2020-01-01\n", "has [p.end]"},
 		{dated, periods(""), "a status=closed"},
 		{dated, periods(`"start": null, `), "a status=closed"},

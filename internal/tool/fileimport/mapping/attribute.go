@@ -35,7 +35,9 @@ func (m *Mapping) readAttribute(s tomlfile.Setting, seen map[string]bool) {
 	if a.column = m.column(s.Get("column"), s.Get("optional").Flag()); a.column == none {
 		s.Get("column").Want("the name of a column")
 	}
-	a.until = m.sparseColumn(s.Get("until"))
+	if a.until = m.sparseColumn(s.Get("until")); a.until != none && s.Get("optional").Flag() {
+		m.Shape[a.until].Optional, m.Shape[a.until].Paired = true, true
+	}
 	if values := s.Get("values"); values.Present() {
 		a.words, a.ranked = readWords(values)
 		if s.Get("type").Present() {

@@ -228,7 +228,7 @@ func (m *Mapping) TimesRows() bool { return m.time != none }
 // Missed names those of the absent columns whose loss the mapping does not foresee.
 func (m *Mapping) Missed(absent []int) (names []string) {
 	for _, column := range absent {
-		if column == m.note || m.Shape[column].Sparse {
+		if c := m.Shape[column]; column == m.note || c.Sparse && (!c.Paired || !slices.Contains(absent, column-1)) {
 			names = append(names, m.Shape[column].Name)
 		}
 	}

@@ -127,20 +127,28 @@ func (h *header) swallowed(record []string, separator rune) int {
 	if !slices.ContainsFunc(record, func(cell string) bool { return strings.Contains(cell, "\n") }) {
 		return 0
 	}
-	n, ends := 0, "\n"+string(separator)
+	n, sep, oneDitto := 0, string(separator), false
 	for _, cell := range record { // a ditto mark is all of its cell, so the quoted text begins or ends where a cell does
-		_, below, _ := strings.Cut(cell, "\n")
-		if strings.ContainsRune(below, separator) && (strings.IndexAny(cell, ends) == 0 || strings.HasSuffix(cell, string(separator))) {
-			return n + 1
+		if _, below, _ := strings.Cut(cell, "\n"); strings.Contains(below, sep) {
+			text := strings.Trim(cell, " ")
+			begins, ends := strings.IndexAny(text, "\n"+sep) == 0, strings.HasSuffix(text, sep)
+			if begins && ends || strings.HasPrefix(text, sep) {
+				return n + 1
+			}
+			oneDitto = oneDitto || begins || ends // as may a note or an address
 		}
 		n += strings.Count(cell, "\n")
 	}
 	n = 0
-	for line := range strings.SplitSeq(strings.Join(record, string(separator)), "\n") {
-		cells := strings.Split(line, string(separator))
-		if whole := len(cells) >= h.width; n == 0 && !whole {
-			break
-		} else if n > 0 && whole && width(cells) <= len(h.names) && h.readsAsData(cells) {
+	for line := range strings.SplitSeq(strings.Join(record, sep), "\n") {
+		cells := strings.Split(line, sep)
+		switch whole := len(cells) >= h.width; {
+		case n == 0 && !whole:
+			return 0
+		case n == 0:
+		case whole && width(cells) <= len(h.names) && h.readsAsData(cells):
+			return n
+		case oneDitto && (whole || len(cells) >= max(3, h.width-1)) && strings.Count(line, sep+" ") < width(cells)-1: // an untidy row, and no prose
 			return n
 		}
 		n++

@@ -51,7 +51,7 @@ func (s *search) try(row []string) (*header, error) {
 			prefix, open := strings.CutSuffix(record.Fold(column.Name), "*")
 			fits := func(name string) bool { return name == prefix || open && strings.HasPrefix(name, prefix) }
 			place := slices.IndexFunc(folded, fits)
-			if place < 0 && !column.Optional {
+			if place < 0 && (!column.Optional || column.Paired && h.places[len(h.places)-1] >= 0) {
 				missing = append(missing, column.Name)
 			} else if slices.ContainsFunc(folded[place+1:], fits) {
 				twice = fmt.Errorf("the header has more than one column %q: rename the others", column.Name)

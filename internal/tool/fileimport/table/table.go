@@ -39,6 +39,7 @@ type Column struct {
 	Name     string
 	Place    int // if not zero, a grid has it there, from 1, under any header
 	Optional bool
+	Paired   bool // though optional, a grid must have it if it has the shape's column before it
 	Sparse   bool // a grid must have it, but JSON rows may all leave it out
 	Verbatim bool // a program wrote it, so its spaces and accents are meant
 	Visible  bool // a workbook may not hide it
