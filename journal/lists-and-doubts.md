@@ -71,6 +71,7 @@ so any importer does the same in both. To refuse or queue would be to do so for 
 What a file can show is that its ids are of the kind that exports give out afresh: they count its rows. Such a file is refused if it would lift any caution from a thing with no mark, and some other thing differs too, until the mapping says that the ids last.
 To refuse only when the number of rows changes, or a lifted value turns up under another id, would spare some honest lists, but lets through a deletion beside an insertion.
 The first build also refused a list that reopened bridges 1 to 20 and changed nothing else, which is how a storm ends. That is now taken, as release 0.2.0 took it: no caution turns up under another id. Twenty other bridges under the same numbers have the same bytes, and fall under the limit above.
+That exception was later removed. Nor is it safe to take a list in which no number has gone and no warning is left: one that leaves out its closed bridge and adds an open one looks just so, and would open the closed one.
 
 ## What still looks beyond the feed
 

@@ -70,6 +70,8 @@ var functions = map[string]function{
 	"ISNUMBER": single(1, func(v []any) any { return differOn(is[emptyZero](v[0]), "") || isNumber(v[0]) }),
 
 	"ABS":       single(1, func(v []any) any { return math.Abs(number(v[0])) }),
+	"CEILING":   single(2, toMultiple(math.Ceil)),
+	"FLOOR":     single(2, toMultiple(math.Floor)),
 	"INT":       single(1, func(v []any) any { return math.Floor(shown(number(v[0]))) }),
 	"MOD":       single(2, remainder),
 	"ROUND":     single(1, rounding(math.Round), 0.0),
@@ -89,6 +91,7 @@ var functions = map[string]function{
 	"COUNTIFS":   eager(2, many, countIfs),
 	"SUMIF":      eager(2, 3, func(s scope, v []any) any { return sumIfs(s, []any{v[2%len(v)], v[0], v[1]}) }),
 	"SUMIFS":     eager(3, many, sumIfs),
+	"SUBTOTAL":   eager(2, many, subtotal),
 	"SUMPRODUCT": {1, many, sumProduct},
 
 	"INDEX":   eager(2, 3, index),
@@ -111,7 +114,10 @@ var functions = map[string]function{
 	"LOWER":       single(1, casing(strings.ToLower)),
 	"UPPER":       single(1, casing(strings.ToUpper)),
 	"SUBSTITUTE":  single(3, substitute),
-	"TEXT":        single(2, padded),
+	"PROPER":      single(1, casing(proper)),
+	"CHAR":        single(1, character),
+	"HYPERLINK":   eager(1, 2, func(s scope, v []any) any { return s.each(v, label) }),
+	"TEXT":        eager(2, 2, func(s scope, v []any) any { return s.each(v, s.formatted) }),
 	"TRIM":        single(1, trim),
 
 	"DATE":  eager(3, 3, func(s scope, v []any) any { return s.each(v, s.date) }),

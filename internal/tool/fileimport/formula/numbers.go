@@ -2,6 +2,7 @@ package formula
 
 import (
 	"math"
+	"strings"
 	"time"
 )
 
@@ -35,22 +36,56 @@ func rounding(round func(float64) float64) func([]any) any {
 	}
 }
 
-// total is a function of numbers. It passes over a range's texts.
+// toMultiple is FLOOR or CEILING.
+func toMultiple(round func(float64) float64) func([]any) any {
+	return func(v []any) any {
+		n, step := number(v[0]), number(v[1])
+		if n < 0 || step <= 0 {
+			panic(unsure("spreadsheets differ on multiples that are not positive"))
+		}
+		return shown(finite(round(shown(divide(n, step))) * step))
+	}
+}
+
+// total is a function of numbers.
 func total(f func([]float64) float64) function {
-	return eager(1, many, func(_ scope, args []any) any {
-		var all []float64
-		for _, arg := range args {
-			if is[string](arg) {
-				panic(unsure("it totals a text"))
-			}
-			for _, v := range gridOf(arg).values() {
-				if isNumber(sound(v)) {
-					all = append(all, number(v))
-				}
+	return eager(1, many, func(_ scope, args []any) any { return f(numbersIn(args)) })
+}
+
+// numbersIn passes over a range's texts.
+func numbersIn(args []any) (all []float64) {
+	for _, arg := range args {
+		if is[string](arg) {
+			panic(unsure("it totals a text"))
+		}
+		for _, v := range gridOf(arg).values() {
+			if isNumber(sound(v)) {
+				all = append(all, number(v))
 			}
 		}
-		return f(all)
-	})
+	}
+	return all
+}
+
+// subtotal sums along a row, as a spreadsheet does while that row is shown.
+func subtotal(s scope, args []any) any {
+	if kind := number(s.one(args[0])); kind != 9 && kind != 109 {
+		panic(unsure("it uses SUBTOTAL for more than a sum"))
+	}
+	for _, arg := range args[1:] {
+		g := cellsOf(arg)
+		if g.rows > 1 {
+			panic(unsure("its SUBTOTAL depends on which rows are hidden"))
+		}
+		_, columns := g.filled()
+		s.read(columns)
+		for i := range columns {
+			if f, is := g.sheet.cells[Address{g.first.Row, g.first.Column + i}].(*Formula); is && strings.Contains(fold(f.Text), "subtotal") {
+				panic(unsure("it has a SUBTOTAL of another"))
+			}
+		}
+	}
+	return sum(numbersIn(args[1:]))
 }
 
 func sum(all []float64) (total float64) {

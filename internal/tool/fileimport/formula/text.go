@@ -5,6 +5,7 @@ import (
 	"math"
 	"regexp"
 	"strings"
+	"time"
 	"unicode/utf8"
 )
 
@@ -52,13 +53,50 @@ func concat(_ scope, args []any) any {
 	return join(all)
 }
 
-// padded is TEXT, for a format of zeros alone. Any other depends on the spreadsheet's language.
-func padded(v []any) any {
-	format := text(v[1])
-	if format == "" || strings.Trim(format, "0") != "" || !isNumber(sound(v[0])) || number(v[0]) < 0 {
-		panic(unsure("it uses TEXT for more than leading zeros"))
+var word = regexp.MustCompile(`\pL+`)
+
+func proper(s string) string {
+	return word.ReplaceAllStringFunc(s, func(w string) string {
+		_, first := utf8.DecodeRuneInString(w)
+		return strings.ToUpper(w[:first]) + strings.ToLower(w[first:])
+	})
+}
+
+func character(v []any) any {
+	code := whole(v[0])
+	if code < 1 || code >= utf8.RuneSelf {
+		panic(unsure("spreadsheets differ on CHAR(%d)", code))
 	}
-	return fmt.Sprintf("%0*s", len(format), text(math.Round(number(v[0]))))
+	return string(rune(code))
+}
+
+// label is what a HYPERLINK shows.
+func label(v []any) any {
+	if !is[string](v[0]) || !is[string](v[len(v)-1]) {
+		panic(unsure("spreadsheets differ on a HYPERLINK of what is no text"))
+	}
+	return v[len(v)-1]
+}
+
+// formatted is TEXT, for a few formats that have no names, and no separators that depend on the spreadsheet's language.
+func (b *Book) formatted(v []any) any {
+	if is[Fault](v[0]) || is[Fault](v[1]) {
+		return anyFault
+	}
+	switch format := text(v[1]); {
+	case format == "" || !isNumber(v[0]) || number(v[0]) < 0:
+	case strings.Trim(format, "0") == "":
+		return fmt.Sprintf("%0*s", len(format), text(math.Round(number(v[0]))))
+	case format == "0%":
+		percent := finite(number(v[0]) * 100)
+		if math.Round(percent) != math.Round(shown(percent)) {
+			panic(unsure("spreadsheets round %v%% differently", shown(percent)))
+		}
+		return text(math.Round(percent)) + "%"
+	case fold(format) == "yyyy-mm-dd":
+		return modern(b.DayZero.AddDate(0, 0, whole(v[0]))).Format(time.DateOnly)
+	}
+	panic(unsure("it uses TEXT for more than leading zeros, 0%% or yyyy-mm-dd"))
 }
 
 // finding is FIND or, if loosely, SEARCH.
