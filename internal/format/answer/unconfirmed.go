@@ -13,3 +13,10 @@ func (v *Verdict) ExplainUnconfirmed() {
 	}
 	v.MarkUnconfirmed()
 }
+
+// Qualify takes Clear from a verdict of an answer that is unsure of its time, or unconfirmed.
+func (f *Freshness) Qualify(v *Verdict) {
+	if f.Known.Explain(v); f.Unconfirmed {
+		v.ExplainUnconfirmed()
+	}
+}

@@ -198,6 +198,9 @@ func (d Document) verdict(c *Case, v *answer.Verdict, policy string) {
 	}
 	d.add("entity", id, a)
 	circumstances := attributes{"prov:type": qualified("entente:Judging"), "entente:stale": c.Stale}
+	if c.Unconfirmed {
+		circumstances["entente:unconfirmed"] = true
+	}
 	if c.Loss != nil {
 		circumstances["entente:loss"] = typed(c.Loss.At.Format(time.RFC3339Nano), "xsd:dateTime")
 	}

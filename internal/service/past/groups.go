@@ -125,7 +125,7 @@ func (s *Service) gather(ctx context.Context, members *picture.Members, unsure m
 		if err != nil {
 			return fresh, err
 		}
-		theirs.Stale = theirs.Stale || fresh.Stale
+		theirs.Stale, theirs.Unconfirmed = theirs.Stale || fresh.Stale, theirs.Unconfirmed || fresh.Unconfirmed
 		for fresh = theirs; len(replies) > 0; replies = replies[1:] {
 			for _, m := range replies[0].Members {
 				members.Add(m)

@@ -44,7 +44,13 @@ const (
 )
 
 // These flags are above any index of a cursor's counters.
-const onSummary, onTrust, takenOver = record.Partitions, 2 * record.Partitions, 4 * record.Partitions
+const (
+	onSummary = record.Partitions << iota
+	onTrust
+	takenOver
+	unconfirmed
+	allClears
+)
 
 type counter struct {
 	_     struct{} `cbor:",toarray"`
@@ -115,6 +121,12 @@ func (f *feed) encode() string {
 		}
 		if m.Pass.TakenOver {
 			index += takenOver
+		}
+		if m.Unconfirmed {
+			index += unconfirmed
+		}
+		if m.Pass.AllClears {
+			index += allClears
 		}
 		fields := []uint64{
 			atCounter: uint64(index), atCount: m.Count, atState: m.State | uint64(f.Bookmarks[p].Checkpoint)<<picture.StateBits, atBegan: m.Began,
@@ -191,6 +203,7 @@ func decodeFeed(cursor string) (f feed, err error) {
 			Life: c.Life, Count: m[atCount], State: m[atState] % (1 << picture.StateBits), Began: m[atBegan], OnSummary: m[atCounter]&onSummary != 0,
 			Aged: packed.unpack(m[atAged]), Pass: picture.Pass{Done: m[atDone], Began: packed.unpack(m[atPassBegan]), From: m[atPassFrom], TakenOver: m[atCounter]&takenOver != 0},
 		}
+		f.Marks[p].Unconfirmed, f.Marks[p].Pass.AllClears = m[atCounter]&unconfirmed != 0, m[atCounter]&allClears != 0
 		f.Bookmarks[p].Checkpoint = uint32(m[atState] >> picture.StateBits)
 		f.Stores[p], f.OnTrust[p] = c.Store, m[atCounter]&onTrust != 0
 	}

@@ -88,7 +88,7 @@ func (r *Reader) readKnownAt(ctx context.Context, stale bool, ask factAsk) (read
 	fresh.PolicyVersion = policy.Version
 	read = ask.readFrom(members.Group(ask.Key.Thing, false), fresh)
 	for i := range read.verdicts {
-		fresh.Known.Explain(&read.verdicts[i])
+		fresh.Qualify(&read.verdicts[i])
 	}
 	return read, nil
 }
@@ -127,7 +127,9 @@ func (r *Reader) exportKnownAt(ctx context.Context, req ExportRequest, first lis
 				return err
 			}
 			for i := range part.Facts {
-				fresh.Known.Flag(&part.Facts[i])
+				if fresh.Known.Flag(&part.Facts[i]); began.Unconfirmed || fresh.Unconfirmed {
+					part.Facts[i].MarkUnconfirmed()
+				}
 			}
 			ask.After = part.End
 			if err := emit(part.Facts); err != nil || ask.After == nil {

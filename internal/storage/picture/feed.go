@@ -21,6 +21,8 @@ type Mark struct {
 	OnSummary bool
 	// Aged is when the follower last knew of every fact whether it was overdue.
 	Aged Clock
+	// Unconfirmed means that the follower's last read was, and so showed nothing as clear.
+	Unconfirmed bool `cbor:",omitempty"`
 	// Pass is how far it has got since, if it is between two pages.
 	Pass Pass
 }
@@ -34,11 +36,12 @@ type Pass struct {
 	Began     Clock
 	From      uint64 // the mark's Count when it began
 	TakenOver bool   // see TakeOver
+	AllClears bool   `cbor:",omitempty"` // every all-clear is sent again, since reads have become unconfirmed or ceased to be
 }
 
 // Now returns the mark of a follower who holds all that the view shows.
 func (v View) Now() Mark {
-	return Mark{Life: v.read.picture.life, Count: v.feed.Changes, State: v.feed.News % (1 << StateBits), OnSummary: v.onSummary, Aged: v.clock()}
+	return Mark{Life: v.read.picture.life, Count: v.feed.Changes, State: v.feed.News % (1 << StateBits), OnSummary: v.onSummary, Aged: v.clock(), Unconfirmed: v.read.unconfirmed}
 }
 
 // Continues reports whether Changes can bring a follower up to date, whatever a summary said. Only the picture that
@@ -80,7 +83,7 @@ func (v View) NeedsThings(m Mark) bool {
 func (v View) TakeOver(m Mark) (Mark, bool) {
 	now := v.Now()
 	if m.Life != now.Life {
-		m = Mark{Life: now.Life, Count: now.Count, OnSummary: m.OnSummary, Aged: m.Aged, Pass: Pass{TakenOver: true}}
+		m = Mark{Life: now.Life, Count: now.Count, OnSummary: m.OnSummary, Aged: m.Aged, Unconfirmed: m.Unconfirmed, Pass: Pass{TakenOver: true, AllClears: m.Pass.AllClears}}
 	}
 	return m, m.Aged.Policy == now.Aged.Policy && !m.OnSummary && !now.OnSummary
 }
@@ -116,6 +119,9 @@ func (v View) changes(wanted *Interest, after Mark, limit int) (facts []answer.S
 		return nil, after, true, nil // the feed has gone on under a later policy than this read's
 	}
 	m, next := v.resume(after), v.Now()
+	if m.Unconfirmed = next.Unconfirmed; after.Unconfirmed != next.Unconfirmed && !wanted.Alerts() {
+		m.Pass.Done, m.Pass.AllClears = 0, true
+	}
 	changed, err := v.lacking(wanted, m, limit+1)
 	if err != nil {
 		return nil, after, true, err
@@ -144,7 +150,8 @@ func (v View) lacking(wanted *Interest, m Mark, limit int) ([]counted, error) {
 	if v.present.Now.IsZero() {
 		quiet.changes = v.feed.Changes
 	}
-	cursors := cursorsOf(slices.DeleteFunc(slices.Clone(v.docket.sheets), func(s *sheet) bool { return s.Changes <= min(m.Count, quiet.changes) && !m.Pass.TakenOver }))
+	whole := m.Pass.TakenOver || m.Pass.AllClears
+	cursors := cursorsOf(slices.DeleteFunc(slices.Clone(v.docket.sheets), func(s *sheet) bool { return s.Changes <= min(m.Count, quiet.changes) && !whole }))
 	cursors.Seek(run.Key{})
 	r, remarked := listed{view: v}, v.remarkedSince(m.Aged)
 	for c := cursors.Least(); c != nil; c = cursors.After(c) {
@@ -158,7 +165,8 @@ func (v View) lacking(wanted *Interest, m Mark, limit int) ([]counted, error) {
 			_, isNews = slices.BinarySearch(wanted.Among, c.Key.Thing)
 		}
 		hasAged := !r.due.IsZero() && (then == nil || then.MayBePast(r.due) != Row{&r}.Overdue())
-		if r.changed > m.Pass.Done && (isNews || hasAged || r.news != 0 && remarked(c.Key.Thing)) &&
+		relabelled := m.Pass.AllClears && r.marks&showsClear != 0
+		if r.changed > m.Pass.Done && (isNews || hasAged || r.news != 0 && (relabelled || remarked(c.Key.Thing))) &&
 			(!wanted.Alerts() || wanted.alerted(Row{&r}, answer.Key{Thing: c.Key.Thing, Attribute: c.Key.Attribute}, isNews, hasAged, m.alertsFrom())) {
 			page.Add(counted{c.Key, r.changed})
 		}
