@@ -1,10 +1,17 @@
 package main
 
 import (
+	"bytes"
+	"encoding/binary"
+	"hash/crc32"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 
+	"example.org/entente/internal/cluster/timekeeper"
+	"example.org/entente/internal/platform/uptime"
 	"example.org/entente/internal/testkit/lab/labtest"
 )
 
@@ -40,6 +47,22 @@ func followRunbook(t *testing.T, steps [][2]string, accidents map[string]string)
 	return operators["norvale"], operators["tessaly"]
 }
 
+// reboot makes stopped stores remember another boot than this machine's, so that its counter measures no gap.
+func (o *operator) reboot(stores ...string) {
+	boot := []byte(uptime.Now().Boot)
+	for _, name := range stores {
+		path := filepath.Join(o.dir, o.network, "nodes", name, "data", timekeeper.FileName)
+		b, err := os.ReadFile(path)
+		if err == nil {
+			b = bytes.ReplaceAll(b[:len(b)-crc32.Size], boot, bytes.Repeat([]byte("x"), len(boot)))
+			err = os.WriteFile(path, binary.BigEndian.AppendUint32(b, crc32.ChecksumIEEE(b)), 0o600)
+		}
+		if err != nil {
+			o.t.Fatal(err)
+		}
+	}
+}
+
 func TestRunbookForAFailedStore(t *testing.T) {
 	const loseDisk = `crash store-3; rm -r norvale/nodes/store-3/data; . ./env.sh
 		until entente health | grep '256 at risk'; do sleep 0.2; done`
@@ -55,6 +78,12 @@ func TestRunbookForAFailedStore(t *testing.T) {
 	norvale.must(`. ./env.sh; until entente health | grep '256 whole'; do sleep 0.2; done
 		entente why bridge/1207 | grep crew-7
 		until entente why road/1 status --json | grep '"clear":true'; do sleep 0.2; done # the machine has stayed up, so its counter measures the gap
+		` + nodeControl + `crash store-1 store-2 store-5`)
+	norvale.reboot("store-1", "store-2", "store-5")
+	norvale.must(`. ./env.sh
+		for name in store-1 store-2 store-5; do entente serve norvale/nodes/$name 2> $name.log & done
+		until entente health | grep '256 whole'; do sleep 0.2; done
+		until entente why road/1 status --json | grep '"overdue":true'; do sleep 0.2; done
 		ENTENTE_TOKEN=$(cat crew-7.token) entente report road/1 status open
 		until entente why road/1 status --json | grep '"clear":true'; do sleep 0.2; done`)
 }
