@@ -25,6 +25,8 @@ type DeviceTimes struct {
 	TokenAt, ObservedAt, SentAt time.Time
 	// TokenLost says that it sent a token which proves nothing, as one from before a gap does. The report may then be of any age.
 	TokenLost bool
+	// Warns says that the report is a warning, which a slow clock must not make look old.
+	Warns bool
 	// Dated says that ObservedAt is a date from some other clock, for which nobody
 	// vouches. The token was held before the device was handed the report.
 	Dated bool

@@ -122,7 +122,7 @@ func FuzzBracket(f *testing.F) {
 	f.Fuzz(func(t *testing.T, tokenAt, observed, sent, accuracy int64, token int32, steady bool) {
 		arrival := Reading{Earliest: 1e6, Latest: 1e6 + 40}
 		s := Bracket(&Reading{Earliest: min(int64(token), arrival.Earliest)}, arrival, DeviceTimes{
-			steady, time.UnixMilli(tokenAt), time.UnixMilli(observed), time.UnixMilli(sent), false, accuracy%2 == 0, time.Duration(accuracy), 0,
+			steady, time.UnixMilli(tokenAt), time.UnixMilli(observed), time.UnixMilli(sent), false, false, accuracy%2 == 0, time.Duration(accuracy), 0,
 		})
 		if s.Earliest > s.Latest || s.Earliest > TickAtOrBefore(arrival.Earliest) || s.Latest > TickAtOrAfter(arrival.Latest) {
 			t.Fatalf("stamp %v is inverted, or later than its arrival", s)

@@ -58,5 +58,8 @@ func (d DeviceTimes) ageByLabel(r Reading) int64 {
 // predates reports whether the report's reading is a date well before a token's. One that is over a year before is of a clock that was reset.
 func (d DeviceTimes) predates(token Reading) bool {
 	ms := d.ageByLabel(token)
+	if d.Warns && ms <= wrongClockMS {
+		return false
+	}
 	return !d.ObservedAt.IsZero() && ms > leastAge.Milliseconds() && ms <= maxSpan.Milliseconds()
 }

@@ -54,6 +54,7 @@ func (d *draft) read(batch *intake.Reader, stamper *stamper, source trust.Claims
 		defer func() { <-d.pools.readers }()
 	}
 	var o intake.Observation
+	stamper.terms = d.terms
 	for i := range d.rows {
 		row, r := &d.rows[i], &d.rows[i].Record
 		err := batch.Next(&o)

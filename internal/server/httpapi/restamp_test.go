@@ -56,6 +56,22 @@ func TestARetryGainsNoLowerBound(t *testing.T) {
 	}
 }
 
+func TestASlowClocksWarningKeepsItsToken(t *testing.T) {
+	t.Parallel()
+	_, crew, _ := loneCrew(t)
+	token, now := crew.tokenNow()
+	for _, c := range []struct {
+		value   string
+		slow    time.Duration
+		bounded bool
+	}{{"closed", 30 * time.Second, true}, {"closed", 40 * time.Minute, true}, {"closed", 90 * time.Minute, false}, {"open", 30 * time.Second, false}} {
+		fields := fmt.Sprintf(`"observed_at":%q,"value":%q`, now.Add(-c.slow).Format(time.RFC3339Nano), c.value)
+		if result := crew.batch(token, crew.row("road/1", "status", fields))[0]; result.Error != "" || (result.Stamp.Earliest != nil) != c.bounded {
+			t.Errorf("%+v gets %+v", c, result)
+		}
+	}
+}
+
 func TestAFreshClosureWithAnAgeKeepsItsStamp(t *testing.T) {
 	t.Parallel()
 	l, crew, old := loneCrew(t)

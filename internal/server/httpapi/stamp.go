@@ -8,6 +8,7 @@ import (
 	"example.org/entente/internal/format/intake"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/timeline"
+	"example.org/entente/internal/model/treaty"
 	"example.org/entente/internal/model/verdict"
 	"example.org/entente/internal/platform/trust"
 	"example.org/entente/internal/service/fairshare"
@@ -19,6 +20,7 @@ type stamper struct {
 	token   *timeline.Reading // nil if the batch has none that proves anything
 	arrival timeline.Reading
 	teller  *record.Teller // of the next record
+	terms   *treaty.Treaty // may be nil
 
 	unbounded []string // the warning for a stamp with no earliest
 }
@@ -67,9 +69,12 @@ func (s *Server) turnTo(st *stamper, source trust.Claims, witness string, r *rec
 	return err
 }
 
-func (s *stamper) times(o *intake.Observation) timeline.DeviceTimes {
+func (s *stamper) times(r *record.Record, o *intake.Observation) timeline.DeviceTimes {
 	device := s.header.Times(o)
 	device.TokenLost = s.token == nil && s.header.TimeToken != ""
+	if s.terms != nil && !device.ObservedAt.IsZero() && device.SentAt.IsZero() { // it matters to no other
+		device.Warns = s.terms.Rule(record.KindOf(r.Thing), r.Attribute).Sense(r.Value).Warns()
+	}
 	return device
 }
 
@@ -81,7 +86,7 @@ func (s *stamper) backdates(device timeline.DeviceTimes) bool {
 
 // stamp fills in the teller and stamp of an observation's record, and returns any warning.
 func (s *stamper) stamp(r *record.Record, o *intake.Observation) []string {
-	device := s.times(o)
+	device := s.times(r, o)
 	r.Teller, r.Stamp = s.teller, timeline.Bracket(s.token, s.arrival, device)
 	if lineage, _ := verdict.LineageOf(r); lineage == verdict.FirstHand && s.backdates(device) {
 		r.Backdate(device.Aged())
@@ -97,7 +102,7 @@ func (s *stamper) flags(r *record.Record, o *intake.Observation) (flags writes.F
 	if o.Shareable {
 		flags = writes.Vouched
 	}
-	device := s.times(o)
+	device := s.times(r, o)
 	if timeline.Fickle(s.token, device, r.Stamp) || timeline.EndsLate(s.token, s.arrival, device) || s.backdates(device) || record.IsDoubt(r.Confidence) {
 		flags |= writes.UnstableStamp
 	}
