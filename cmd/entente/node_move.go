@@ -42,6 +42,9 @@ func (c *nodeMoveCmd) Run(ctx context.Context) error {
 		if c.Offline && c.site == (takeOverFlag{}) {
 			lines = append(lines, "If most stores start on empty disks, they take no report until you run 'entente sync' with --take-over or --rehearsal.")
 		}
+		if c.Offline && !n.State.HasRun() {
+			lines = append(lines, "Only if the network has never started: give each store a plain 'entente provision' first, as --if-new passes over a moved store.")
+		}
 		return strings.Join(lines, "\n"), n.Move(specs...)
 	})
 }
