@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"time"
 
 	"example.org/entente/internal/cluster/metadata"
 	"example.org/entente/internal/format/apitypes"
+	"example.org/entente/internal/platform/host"
 )
 
 // A publisher serves the routes of signed documents.
@@ -61,7 +63,26 @@ func (p publisher) meetMajority(ctx context.Context, documents []metadata.Docume
 	if err := p.spread(ctx, mending); err != nil {
 		return err
 	}
-	return p.Store.GatherDocuments(ctx)
+	if err := p.Store.GatherDocuments(ctx); err != nil && !p.comesToHold(ctx, documents) {
+		return err
+	}
+	return nil
+}
+
+// comesToHold waits for other stores to bring the documents that need a majority. A machine that has
+// just heard that its store has left it can gather nothing, but is given the network's as it hands over.
+func (p publisher) comesToHold(ctx context.Context, documents []metadata.Document) bool {
+	ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
+	defer cancel()
+	for {
+		changed := p.Board.Changed()
+		if !p.Board.State().NeedsMajority(documents, false) {
+			return true
+		}
+		if !host.Pause(ctx, time.Hour, changed) {
+			return false
+		}
+	}
 }
 
 func (p publisher) spread(ctx context.Context, documents []metadata.Document) error {
