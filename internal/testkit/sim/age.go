@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"regexp"
 	"slices"
 	"strings"
@@ -26,8 +27,12 @@ func (h *history) ageless(what string, n *network, began time.Duration, v answer
 	if strings.HasPrefix(v.Thing, "road/") {
 		freshFor = 12 * time.Hour
 	}
-	dueByWait := func(r *report) bool { // a wait is not known without a receipt
-		return r.saved == never || r.wait > 0 && h.w.now()+ageSlack > r.made.from-r.wait+freshFor
+	dueByWait := func(r *report) bool {
+		wait := r.wait
+		if r.saved == never {
+			wait = h.longestWait(r)
+		}
+		return wait > 0 && h.w.now()+ageSlack > r.made.from-wait+freshFor
 	}
 	var supported, mayBeFresh, mayBeDue, mayBeUntimed bool
 	for _, in := range v.Inputs {
@@ -60,6 +65,16 @@ func (h *history) ageless(what string, n *network, began time.Duration, v answer
 		v.Clear = v.Status == "settled" && v.Rank == 0 && exampleTreaty.Rule(record.KindOf(v.Thing), v.Attribute).AllClear(v.Value)
 	}
 	return v
+}
+
+// longestWait returns the most that a store can so far have had cause to age a report by. The caller holds h.mu.
+func (h *history) longestWait(r *report) time.Duration {
+	d := r.device
+	strayed := d.clock.hasStrayed()
+	if strayed-r.strayed > time.Minute || r.boot != fmt.Sprint(d.boots.Load()) || h.hasChangedEra(d.network) {
+		return record.UnknownWait // its clock was set or it rebooted while it held the report, or its token may be from before a gap
+	}
+	return (h.w.now()-r.made.from+strayed)*21/20 + ageSlack // a clock may gain 2%, and a store allows as much again
 }
 
 // hasChangedEra reports whether a network has had several. The last may have begun since the last poll. The caller holds h.mu.

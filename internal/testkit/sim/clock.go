@@ -15,6 +15,8 @@ type clock struct {
 	ppm  int64
 	held int // freezes in force
 	zero time.Time
+
+	strayed time.Duration // the sum of its steps and past freezes
 }
 
 func (w *world) newClock(ppm int64, wrongBy time.Duration) *clock {
@@ -46,14 +48,26 @@ func (c *clock) change(f func()) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	now := c.truth()
+	if c.held > 0 {
+		c.strayed += now - c.at
+	}
 	c.mono, c.at = c.read(now), now
 	f()
 }
 
-func (c *clock) drift(ppm int64)      { c.change(func() { c.ppm = ppm }) }
-func (c *clock) freeze()              { c.change(func() { c.held++ }) }
-func (c *clock) thaw()                { c.change(func() { c.held-- }) }
-func (c *clock) step(d time.Duration) { c.change(func() { c.zero = c.zero.Add(d) }) }
+func (c *clock) drift(ppm int64) { c.change(func() { c.ppm = ppm }) }
+func (c *clock) freeze()         { c.change(func() { c.held++ }) }
+func (c *clock) thaw()           { c.change(func() { c.held-- }) }
+
+func (c *clock) step(d time.Duration) {
+	c.change(func() { c.zero, c.strayed = c.zero.Add(d), c.strayed+d.Abs() })
+}
+
+func (c *clock) hasStrayed() time.Duration {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.strayed
+}
 
 // lifeClock is a clock as one process sees it: its monotonic reading starts at zero.
 type lifeClock struct {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.org/entente/client"
@@ -23,7 +24,7 @@ type device struct {
 	clock   *clock
 	steady  bool
 	boot    string
-	boots   int
+	boots   atomic.Int64
 	random  *rand.Rand
 }
 
@@ -108,8 +109,7 @@ func (d *device) live(ctx context.Context) {
 	for ctx.Err() == nil && w.sleep(between(r, 0, 1500*time.Millisecond)) {
 		switch r.IntN(40) {
 		case 0:
-			d.boots++
-			d.boot = fmt.Sprint(d.boots)
+			d.boot = fmt.Sprint(d.boots.Add(1))
 			d.clock.step(between(r, -time.Hour, time.Hour))
 			_ = d.Reboot(d.boot) // an outbox in memory cannot fail
 		case 1:

@@ -33,7 +33,9 @@ type report struct {
 	id               client.ID
 	hiddenUntil      time.Duration // see hide
 	heldBy           string        // likewise
-	wait             time.Duration // that its receipt gave it
+	wait             time.Duration // that its receipt gave it, as far as the story bears that out
+	device           *device
+	strayed          time.Duration // its device's clock, by when it was made
 }
 
 // A point is a time before which an answer claims to reflect an origin. With no era, any may have shown its label.
@@ -119,6 +121,7 @@ func (h *history) made(d *device, o client.Observation, began time.Duration) {
 	r := &report{
 		key: key{d.network.name, d.claims.Name, d.boot, o.Seq}, Observation: o,
 		authority: d.claims.Authority, level: d.claims.Level, made: span{began, h.w.now()}, saved: never,
+		device: d, strayed: d.clock.hasStrayed(),
 	}
 	h.reports, h.byKey[r.key] = append(h.reports, r), r
 }
@@ -131,7 +134,10 @@ func (h *history) answered(k key, result client.Result) {
 	case !result.Saved():
 		h.breach("P5", "%v was refused for good: %s", k, result.Error)
 	case r.saved == never:
-		r.saved, r.id, r.wait = h.w.now(), result.ID, result.Stamp.Wait()
+		r.saved, r.id = h.w.now(), result.ID
+		if wait := result.Stamp.Wait(); wait > 0 {
+			r.wait = min(wait, h.longestWait(r))
+		}
 		if slices.Contains(result.Warnings, intake.KeptHome) {
 			h.keptHome(r)
 		}

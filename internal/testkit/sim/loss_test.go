@@ -245,8 +245,7 @@ func TestAMapCopiesWhatWasSavedUnderItsRival(t *testing.T) {
 // connect gives the device an empty outbox, and only these stores.
 func (d *device) connect(stores ...*machine) {
 	var err error
-	d.boots++
-	d.boot, d.client = fmt.Sprint(d.boots), d.network.client(d.claims, stores...)
+	d.boot, d.client = fmt.Sprint(d.boots.Add(1)), d.network.client(d.claims, stores...)
 	d.Device, err = client.NewDevice(d.client, client.DeviceConfig{Clock: d.clock.Wall, Steady: true, Boot: d.boot})
 	d.network.w.must(err)
 }
