@@ -29,10 +29,11 @@ func TestThePastBeginsAtAnUpgrade(t *testing.T) {
 		check(t, s.lab.Fault(t.Context(), "heal"))
 		labtest.Await(t, "a merge of only what came after the upgrade", func() bool {
 			merges := decode[answer.Merges](t, s.call("norvale", token, "/v1/merges", "")).Merges
+			listed := 1
 			if s.release == "cfa23309" { // which listed its first meeting itself
-				merges = merges[:min(len(merges), 1)]
+				listed++
 			}
-			return len(merges) == 1 && merges[0].Ended != nil && merges[0].Records == imported()-before
+			return len(merges) == listed && merges[0].Ended != nil && merges[0].Records == imported()-before
 		})
 		s.expect(`entente changes tessaly`, "bridge/51")
 	})
