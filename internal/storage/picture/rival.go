@@ -120,9 +120,9 @@ func threatens(rule *treaty.Rule, rival *gist, own answer.Caution) bool {
 	return own.Rank == 0 && rule.Sense(own.Value) == treaty.Clear && (rival.queued || rule.Sense(rival.Value).Warns())
 }
 
-// restricts reports whether one value is more cautious than another, by more than the tolerance.
+// restricts reports whether one value is more cautious than another, by more than the tolerance. Nothing is known to be more cautious than an unlisted word.
 func restricts(rule *treaty.Rule, value, than record.Value) bool {
-	return value.Kind != record.Withdrawn && rule.RestrictsMore(new(rule.Read(value)), new(rule.Read(than)))
+	return value.Kind != record.Withdrawn && rule.Sense(than) != treaty.Unlisted && rule.RestrictsMore(new(rule.Read(value)), new(rule.Read(than)))
 }
 
 // doubt returns what the rest of the group holds against a verdict of this id's.
