@@ -64,7 +64,11 @@ func (x exporter) Round() watch.Round {
 	return &exportRound{x.store, x.store.layout(), x.store.standing.LossCounts()}
 }
 
-func (r *exportRound) Ready(p record.Partition) bool { return r.store.standing.Ready(r.layout, p) }
+// Ready leaves a partition to the other replicas while this store might offer what it cannot read.
+func (r *exportRound) Ready(p record.Partition) bool {
+	s := r.store
+	return s.standing.Ready(r.layout, p) && (s.ledger.Unreadable() == nil || !s.othersKeep(r.layout, p))
+}
 
 func (r *exportRound) Intact() error {
 	if r.store.standing.LossCounts() != r.losses {
