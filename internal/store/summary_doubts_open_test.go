@@ -1,0 +1,46 @@
+package store_test
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"example.org/entente/client"
+	"example.org/entente/internal/testkit/knownissue"
+	"example.org/entente/internal/testkit/memnet"
+)
+
+func TestASummarysDoubtEndsOnceItsReportHasComeAndBeenReplaced(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.lingering(10 * time.Minute)
+		n, origin, third := w.triangle()
+		hears := func(source string) func() error {
+			return func() error {
+				if f := n.fact("road/1"); !slices.ContainsFunc(f.Inputs, func(in client.Input) bool { return in.Source == source }) {
+					return fmt.Errorf("the closure rests on %+v", f.Inputs)
+				} else if n.status().Imports[origin.name].Summary {
+					return errors.New("a summary stands")
+				}
+				return nil
+			}
+		}
+		w.await(time.Minute, n.imported(origin, time.Time{}))
+		w.cutRow([]*network{origin, n, third, origin}, memnet.Reset)
+		w.leap(time.Hour)
+		origin.save(origin.report("crew", 3, "road/1", "closed"))
+		time.Sleep(10 * time.Second)
+		w.cut(origin, n, memnet.Whole)
+		w.await(time.Minute, n.reflects(origin, origin.now()))
+
+		origin.share("road", "nobody")
+		w.await(2*time.Minute, hears("summary:"+origin.name))
+		origin.share("road", "all")
+		w.await(15*time.Minute, hears("crew"))
+		origin.save(origin.report("crew", 3, "road/1", "open"))
+		w.await(15*time.Minute, n.imported(origin, origin.now()))
+		f := n.fact("road/1")
+		knownissue.Shows(w.T, "doubt-outlives-its-own-report", f.Hazard, "after the reopening: %s", f.Sentence)
+	})
+}
