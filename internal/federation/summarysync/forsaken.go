@@ -29,7 +29,7 @@ func (h *Holder) weighDue(key Key, s *slot, imported watermark.Point) (some bool
 			switch {
 			case len(lacking) == 0 || c != nil && c.Tiers&d.Tiers == d.Tiers && len(c.cut.Lacks(lacking...)) == 0:
 				d.fate = safe
-			case h.Left(key.Origin) || !h.Later(key.Origin, d.At, imported) || c != nil && h.forgets(c, d.Chain):
+			case h.Left(key.Origin) || h.outrun(d.Chain, imported) || c != nil && h.forgets(c, d.Chain):
 				d.fate = forsaken
 			}
 		}
@@ -38,10 +38,20 @@ func (h *Holder) weighDue(key Key, s *slot, imported watermark.Point) (some bool
 	return some
 }
 
+// slackMS is how long after a summary's point the records of its cut may have been saved.
+const slackMS = 5000
+
+// outrun reports whether an import point is so far past a chain's that what is lacking will not come.
+// One that has only just reached it shows nothing, and nor does one of an earlier era.
+func (h *Holder) outrun(c *Chain, imported watermark.Point) bool {
+	by := c.At
+	by.MS += slackMS
+	return imported.Era >= by.Era && !h.Later(c.Opening.Key.Origin, by, imported)
+}
+
 // forgets reports whether a chain lacks some of an earlier one's cut because that is no longer offered.
 // Unless a sharing rule has changed the offer, two importers may merely have heard it at different moments.
 func (h *Holder) forgets(c, earlier *Chain) bool {
-	const slackMS = 5000
 	by := earlier.At
 	if len(h.Policy().Sharing) == 0 {
 		by.MS += slackMS

@@ -26,7 +26,7 @@ func TestAForsakenSummaryShowsItsHazardsUntilTheyAreSaved(t *testing.T) {
 	for name, befall := range map[string]func(*replica){
 		"its key is stolen":          func(r *replica) { r.stolen = true },
 		"its origin leaves":          func(r *replica) { r.left = true },
-		"the import point passes it": func(r *replica) { r.known.Imported = at(7) },
+		"the import point passes it": func(r *replica) { r.known.Imported = at(slackMS + 7) },
 		"a later one has less": func(r *replica) {
 			less := r.opening(All, 0, 2)
 			less.At = at(60_000)
@@ -58,5 +58,21 @@ func TestAHazardWhoseRecordHasComeLeavesNoDoubt(t *testing.T) {
 	r.left = true
 	if saved := r.bequeath(); !slices.Equal(saved, roads[1:]) {
 		t.Errorf("it saves %q", saved)
+	}
+}
+
+// A cut can have records that were saved just after its point, so those may still be on their way.
+func TestAPointThatHasOnlyJustReachedASummaryLeavesNoDoubt(t *testing.T) {
+	for _, imported := range []watermark.Point{at(6), at(7), at(slackMS)} {
+		r := newReplica(t)
+		r.keep(r.opening(All, 0, 6))
+		r.known.Imported = imported
+		if saved := r.bequeath(); len(saved) > 0 || !r.verdict(bridge).Hazard {
+			t.Errorf("at %d, it saves %q and shows %v", imported.MS, saved, r.verdict(bridge).Value)
+		}
+		r.receive(0, 6)
+		if got, _ := r.Look(key, r.known); got.Summary || len(r.bequeath()) > 0 {
+			t.Errorf("once its records have come, it claims %+v", got)
+		}
 	}
 }

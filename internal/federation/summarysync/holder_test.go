@@ -313,7 +313,7 @@ func TestARivalReplacesOnlyALesserChain(t *testing.T) {
 func TestASummaryIsGivenUp(t *testing.T) {
 	for name, befall := range map[string]func(*replica){
 		"when its key is stolen":          func(r *replica) { r.stolen = true },
-		"when the import point passes it": func(r *replica) { r.known.Imported = at(7) },
+		"when the import point passes it": func(r *replica) { r.known.Imported = at(slackMS + 7) },
 		"when its file has been damaged": func(r *replica) {
 			r.must(host.WriteFile(r.disk, r.Chain(key).links[0].place.file.name, []byte("damaged")))
 		},

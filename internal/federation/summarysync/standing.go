@@ -113,16 +113,18 @@ func (h *Holder) look(key Key, s *slot, st Standing) watermark.Picture {
 	// An origin that has lost records, withholds them or has left will never send all of the cut.
 	ends := stolen || passed || h.Left(key.Origin)
 	var err error
+	lingers := false // until its records have come, or its warnings are saved
 	if len(lacking) > 0 {
 		err = h.stand(key, s, c, held)
-		s.ending = (ends || s.inPicture && errors.Is(err, errCrowded)) && s.bequeathed != c.state()
+		lingers = (ends || s.inPicture && errors.Is(err, errCrowded)) && s.bequeathed != c.state()
+		s.ending = lingers && (!passed || pointless || stolen || h.Left(key.Origin) || h.outrun(c, floor()))
 	}
 	switch {
 	case len(lacking) == 0:
 		if st.Losses == s.losses && h.Later(key.Origin, c.At, s.reached) {
 			s.reached = c.At
 		}
-	case s.ending && s.inPicture:
+	case lingers && s.inPicture:
 		return s.unvouched(lacking)
 	case ends || err != nil:
 		s.tally.Dropped++
