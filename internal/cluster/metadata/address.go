@@ -82,7 +82,7 @@ func (s *State) FormerStores() map[string]string {
 	return former
 }
 
-func (s *State) movesInOrder() []*entry {
+func movesInOrder(s *State) []*entry {
 	return slices.SortedFunc(slices.Values(s.byKind[kindAddresses]), func(a, b *entry) int {
 		return cmp.Or(cmp.Compare(a.body.(*addresses).Number, b.body.(*addresses).Number), compareEntries(a, b))
 	})
@@ -102,7 +102,7 @@ func (s *State) readdress(maps []*placement.Map) {
 	moved := map[string]placement.Node{}
 	var relocations []placement.Relocation
 	var digest placement.Addressing
-	for _, e := range s.movesInOrder() {
+	for _, e := range movesInOrder(s) {
 		id := e.Document.ID()
 		digest += placement.Addressing(binary.BigEndian.Uint64(id[:]))
 		relocation := placement.Relocation{After: digest, Empty: e.body.(*addresses).Empty}

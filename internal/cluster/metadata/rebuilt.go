@@ -18,18 +18,18 @@ const ranAtMemo = "ran at"
 
 // NewRanAt returns that memo.
 func (s *State) NewRanAt(id *trust.Identity, address string) Document {
-	return NewStatement(id, ranAtMemo, []byte(s.stay(id.Node, address)), false)
+	return NewStatement(id, ranAtMemo, []byte(stay(s, id.Node, address)), false)
 }
 
 // stay names a node's present time at an address. That it ran there before it moved away says nothing of the disk that is there now.
-func (s *State) stay(name, address string) string {
-	return fmt.Sprintf("%s %d", address, s.arrival(name))
+func stay(s *State, name, address string) string {
+	return fmt.Sprintf("%s %d", address, arrival(s, name))
 }
 
 // arrival returns the number of the addresses that brought a home node to where it is, or 0.
-func (s *State) arrival(name string) (number int) {
+func arrival(s *State, name string) (number int) {
 	var at string
-	for _, e := range s.movesInOrder() {
+	for _, e := range movesInOrder(s) {
 		a := e.body.(*addresses)
 		for _, node := range a.Nodes {
 			if node.Name == name && node.Address != at {
@@ -41,20 +41,20 @@ func (s *State) arrival(name string) (number int) {
 }
 
 // movedWithoutTakeover reports whether a store has been moved to where it is, and no takeover since has it there.
-func (s *State) movedWithoutTakeover(node placement.Node) bool {
+func movedWithoutTakeover(s *State, node placement.Node) bool {
 	takeover := s.takeover()
-	return (!takeover.has(node) || takeover.Number < s.arrival(node.Name)) && len(s.FormerAddresses(node.Name)) > 0
+	return (!takeover.has(node) || takeover.Number < arrival(s, node.Name)) && len(s.FormerAddresses(node.Name)) > 0
 }
 
 // arrivalMemos returns the memos without which stores that lose their disks in place would take their site for a rebuilt one.
-func (s *State) arrivalMemos() map[trust.DocumentID]bool {
+func arrivalMemos(s *State) map[trust.DocumentID]bool {
 	memos := map[trust.DocumentID]bool{}
 	if s.Moves() == 0 {
 		return memos
 	}
 	for _, m := range s.MapsAhead() {
 		for _, memo := range s.Statements(ranAtMemo) {
-			if node, ok := m.Store(memo.Node); ok && !memo.Shared && string(memo.Body) == s.stay(node.Name, node.Address) && s.movedWithoutTakeover(node) {
+			if node, ok := m.Store(memo.Node); ok && !memo.Shared && string(memo.Body) == stay(s, node.Name, node.Address) && movedWithoutTakeover(s, node) {
 				memos[memo.Document.ID()] = true
 			}
 		}
@@ -64,7 +64,7 @@ func (s *State) arrivalMemos() map[trust.DocumentID]bool {
 
 // RanAt reports whether a home store has signed it since it last came to that address.
 func (s *State) RanAt(name, address string) bool {
-	return s.HasMemo(name, ranAtMemo, s.stay(name, address))
+	return s.HasMemo(name, ranAtMemo, stay(s, name, address))
 }
 
 // HasRun reports whether any has.
@@ -114,7 +114,7 @@ func (s *State) takeover() *addresses {
 func (s *State) LeftByMoves(l Loss) (names []string) {
 	for _, m := range s.MapsAhead() {
 		for _, node := range m.Stores {
-			if s.movedWithoutTakeover(node) && !s.RanAt(node.Name, node.Address) {
+			if movedWithoutTakeover(s, node) && !s.RanAt(node.Name, node.Address) {
 				names = append(names, node.Name)
 			}
 		}
@@ -150,7 +150,7 @@ func (s *State) SiteAfter(left []string) uint64 {
 	return s.Site(s.Home()) + 1
 }
 
-func (s *State) neededSite() (number uint64) {
+func neededSite(s *State) (number uint64) {
 	for i := range s.allLosses {
 		number = max(number, s.allLosses[i].NeedsSite)
 	}
@@ -163,7 +163,7 @@ var ErrRebuilt = errors.New("this site was rebuilt on empty disks, and the forme
 
 // AwaitsTakeover reports whether this site is rebuilt, and has not been told whether it is the network.
 func (s *State) AwaitsTakeover() bool {
-	needed := s.neededSite()
+	needed := neededSite(s)
 	return needed > 0 && needed > s.Site(s.Home()) && !s.Rehearses()
 }
 

@@ -27,7 +27,7 @@ func (s *State) NewSite(root *trust.Root) []Document {
 	m := s.LatestMap()
 	addresses := s.NewAddresses(root, slices.Concat(m.Stores, m.Gateways))
 	id := addresses.ID()
-	return []Document{addresses, root.Document(kindSite, site{max(s.Site(s.Home())+1, s.neededSite()), id[:]})}
+	return []Document{addresses, root.Document(kindSite, site{max(s.Site(s.Home())+1, neededSite(s)), id[:]})}
 }
 
 // latestSite returns nil if the network has never been taken over.

@@ -10,7 +10,7 @@ import (
 func (s *State) StartingDocuments() []Document {
 	anyones := []string{trust.KindRotation, kindRetirement, kindShare}
 	homes := append([]string{trust.KindCredential, kindMap, kindSettled, kindRepair, kindRepairStep, kindAddresses, kindSite}, revocationKinds...)
-	arrivals := s.arrivalMemos()
+	arrivals := arrivalMemos(s)
 	return s.documents(func(h Held) bool {
 		return arrivals[h.ID] || h.OfTreaty() || slices.Contains(anyones, h.Kind) || h.Anchor == s.home && (slices.Contains(homes, h.Kind) || controlKinds[h.Kind] != "")
 	})
