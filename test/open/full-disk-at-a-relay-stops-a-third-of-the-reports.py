@@ -1,3 +1,5 @@
-#!/bin/sh
-# See ../tcore.md. CONTROL=1: the store is dead instead.
-WHERE=1 FAULT=${FAULT:-full} exec "$(dirname "$0")/relay"
+"""One of a relay's stores has a full disk. Every report must still pass. CONTROL=1: that store is dead instead."""
+import os, runpy
+
+os.environ.update(WHERE="1", FAULT="full")
+runpy.run_module("sick_relay")

@@ -1,3 +1,5 @@
-#!/bin/sh
-# See ../tcore.md. CONTROL=1: the store is dead instead.
-WHERE=0 FAULT=mute exec "$(dirname "$0")/relay"
+"""The origin's first store cannot call its peers. Its relayed import point must move on. CONTROL=1: that store is dead instead."""
+import os, runpy
+
+os.environ.update(WHERE="0", FAULT="mute")
+runpy.run_module("sick_relay")

@@ -1,4 +1,4 @@
-"""Shared by tclients' cases. Run them from a clone's root, with ENTENTE_BIN set."""
+"""Shared by the scripts on clients and connectors."""
 import sys, zipfile
 from clients import *
 
