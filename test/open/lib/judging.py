@@ -51,3 +51,8 @@ def later(c, minutes):
 def sides(*flags):
     with lab(*flags) as c:
         yield (c, *(Side(n) for n in c.networks))
+
+
+def quiet(fact):
+    """Whether a fact shows no hazard, and is in no queue."""
+    return bool(fact) and not fact.get("hazard") and not fact.get("rank")
