@@ -48,11 +48,15 @@ type base struct {
 	read    time.Time
 }
 
-// Bookmark names what a partition holds now. With exact, it says all of that or nothing.
+// Bookmark names the records that a shard's views reflect. With exact, it says all of that or nothing.
 func (s *Service) Bookmark(shard store.Shard, exact bool) Bookmark {
 	now := store.CheckpointOf(s.store, shard.Partition)
-	if now.Partial || len(now.Summarised) > 0 {
+	unseen := shard.Picture.SinceHold(now.Held)
+	if now.Partial || len(now.Summarised) > 0 || exact && len(unseen) > 0 {
 		return Bookmark{}
+	}
+	if len(unseen) > 0 {
+		now.Held = frontier.Of(now.Held.Minus(frontier.Of(unseen)))
 	}
 	b := s.bookmarks[shard.Partition].Load()
 	if private := shard.PrivateRecords(); b == nil || private != b.private && time.Since(b.read) >= lookEvery {

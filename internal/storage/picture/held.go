@@ -1,5 +1,7 @@
 package picture
 
+import "example.org/entente/internal/model/frontier"
+
 // A mirror is brought up to date before a list reads the rows beneath it. A row that came in between
 // would be shown as judged alone, though it may have a twin. So such a read holds its rows first.
 
@@ -7,15 +9,28 @@ package picture
 type heldVerdicts struct {
 	*docket
 	generation uint64
+	logs       frontier.Frontier // records that they all reflect
 }
 
 // Hold settles the partition, and has the read's views show no later record until LetGo.
 func (p *Partition) Hold() {
 	generation := p.generation.Load()
+	var logs frontier.Frontier
+	if p.picture.Logs != nil {
+		logs = p.picture.Logs.Frontier(p.number)
+	}
 	d, err := p.settle(p.edition(), false)
 	if p.note(err); err == nil {
-		p.held = heldVerdicts{d, generation}
+		p.held = heldVerdicts{d, generation, logs}
 	}
+}
+
+// SinceHold returns those of some records that came after Hold, and so may be in none of the read's views.
+func (p *Partition) SinceHold(records frontier.Frontier) []frontier.Span {
+	if p.held.docket == nil {
+		return nil
+	}
+	return records.Minus(p.held.logs)
 }
 
 // LetGo undoes Hold, if there was one.
