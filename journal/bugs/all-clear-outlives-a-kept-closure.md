@@ -23,3 +23,11 @@
 | | Under the kept warning's name | It ended the all-clear, and spared another teller's closure in two cases. But it sends abroad a name that only a home-only report has, and says that a warning which stands was withdrawn. Left out. |
 
 **Since undone.** The withdrawal for a kept closure [was removed](store-spoke-in-a-sources-name.md), with its tests.
+
+**Mended by a notice.** A model replaced the withdrawal with a doubt that has no value, from the source `kept:home`. Doubts did not exist at the first attempt. One only adds caution, so it can hide no closure or restriction, and it takes neither a source's name nor its number.
+It goes the way of a kept withdrawal's twin, so races and dead stores are covered. It is withdrawn once a shareable report has replaced the all-clear, which tells the partner nothing new.
+
+**Its tests.** `homeonly` `TestAnAllClearIsQueuedAbroadWhileAKeptWarningHasTakenItBack`, over 2,000 random histories; `ingest` `TestAnAllClearThatRacesItsKeptClosureGetsANotice`.
+
+**Its cost.** A partner learns that the source said more, and when. Networks hold a record that no client sent, so a checker must allow that source. An acknowledgement does not take such a fact out of the queue.
+A closure that its sender marked still changes nothing abroad, for the reason in the table.

@@ -100,7 +100,7 @@ func (x *Index) Add(r *record.Record) {
 	if isTelling(r) {
 		names = append(names, TellingsOf(r))
 	}
-	if Withdraws(r) {
+	if Withdraws(r) || MayNeedNotice(r) {
 		names = append(names, Citation{Withdrawals: WithdrawalsOf(r)})
 	}
 	if x.Empty() {

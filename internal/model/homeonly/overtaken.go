@@ -25,8 +25,8 @@ func isClaim(r *record.Record) bool {
 	return lineage == verdict.FirstHand || lineage == verdict.Bulletin
 }
 
-// Withdrawals names those of one source on a fact or, with no source, those of bulletins. It is a hash, the same at
-// every store, since most writes ask for one. A collision costs only a look at the thing's history.
+// Withdrawals names those of one source on a fact or, with no source, those of bulletins, with the reports that MayNeedNotice.
+// It is a hash, the same at every store, since most writes ask for one. A collision costs only a look at the thing's history.
 type Withdrawals uint64
 
 // WithdrawalsOf names the withdrawals that could take back a report or telling.
@@ -45,7 +45,11 @@ func WithdrawalsOf(r *record.Record) Withdrawals {
 type dossier struct{ shared, home, withdrawals []record.Record }
 
 func (t *Thing) file(r *record.Record) {
-	if !isClaim(r) {
+	if by := r.Teller; by.Source == NoticeSource {
+		about := speaker{network: by.Network, witness: by.WitnessName}
+		t.notices[about] = append(t.notices[about], *r)
+		return
+	} else if !isClaim(r) {
 		return
 	}
 	d := t.dossiers[t.claimant(r)]
@@ -83,7 +87,7 @@ func stands(in verdict.Input) bool {
 	return in.Role != verdict.RoleSuperseded && in.Role != verdict.RoleReplaced && in.Role != verdict.RoleCopy
 }
 
-// Owed returns the shareable withdrawals for want of which an all-clear stands abroad, though a store has kept at home what ends it.
+// Owed returns the shareable withdrawals and notices for want of which an all-clear stands abroad, though a store has kept at home what ends it.
 func (t *Thing) Owed(keptByAStore func(*record.Record) bool) (owed []record.Record) {
 	for _, d := range t.dossiers {
 		if d.shared == nil {
@@ -95,6 +99,7 @@ func (t *Thing) Owed(keptByAStore func(*record.Record) bool) (owed []record.Reco
 				owed, d.shared = append(owed, twin), append(d.shared, twin)
 			}
 		}
+		owed = append(owed, t.noticesOwed(d, keptByAStore)...)
 	}
 	return owed
 }

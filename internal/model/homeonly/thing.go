@@ -35,16 +35,17 @@ type Thing struct {
 	ids      map[record.ID]presence
 	reports  map[record.Reference]presence
 	sources  map[speaker]presence
-	claims   map[speaker]presence // by claimant, withdrawals aside
-	values   map[string]*Values   // by attribute
-	dossiers map[speaker]dossier  // by claimant
+	claims   map[speaker]presence        // by claimant, withdrawals aside
+	values   map[string]*Values          // by attribute
+	dossiers map[speaker]dossier         // by claimant
+	notices  map[speaker][]record.Record // with their withdrawals, by witness
 }
 
 // NewThing returns a thing with the records that are held of it, of any network.
 func NewThing(policy *verdict.Policy, held []record.Record) *Thing {
 	t := &Thing{
 		policy, verdict.Judge{}, map[telling]presence{}, map[record.ID]presence{}, map[record.Reference]presence{},
-		map[speaker]presence{}, map[speaker]presence{}, map[string]*Values{}, map[speaker]dossier{},
+		map[speaker]presence{}, map[speaker]presence{}, map[string]*Values{}, map[speaker]dossier{}, map[speaker][]record.Record{},
 	}
 	for i := range held {
 		t.add(&held[i])

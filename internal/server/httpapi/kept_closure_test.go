@@ -26,13 +26,30 @@ func TestAStoreThatKeepsAClosureAtHomeSaysNothingInItsSourcesName(t *testing.T) 
 	l.Settle()
 	for network, sent := range map[string]int{"norvale": 1 + 2*len(kept), "tessaly": len(kept)} {
 		held := 0
-		must(t, l.Operator(network).Observations(t.Context(), func(*client.Saved) error { held++; return nil }))
+		must(t, l.Operator(network).Observations(t.Context(), func(o *client.Saved) error {
+			if o.Source == "crew" {
+				held++
+			}
+			return nil
+		}))
 		if held != sent {
 			t.Errorf("%s holds %d of the crew's reports, and was sent %d", network, held, sent)
 		}
 	}
 	for _, o := range kept {
 		c.isWithheld(t, o.Thing, o.Value.Text, "open")
+		if f := c.fact(t, "tessaly", o.Thing); f.Clear != o.HomeOnly || (f.Rank == 0) != o.HomeOnly {
+			t.Errorf("%s abroad: %s", o.Thing, f.Sentence)
+		}
+		crew.Say(client.Observation{Thing: o.Thing, Value: client.Text("open")})
+	}
+	l.Settle()
+	for _, o := range kept {
+		for _, network := range []string{"norvale", "tessaly"} {
+			if f := c.fact(t, network, o.Thing); !f.Clear {
+				t.Errorf("%s in %s, once the crew has reopened it: %s", o.Thing, network, f.Sentence)
+			}
+		}
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"example.org/entente/client"
+	"example.org/entente/internal/model/homeonly"
 	"example.org/entente/internal/testkit/lab/labtest"
 )
 
@@ -19,7 +20,7 @@ type tale struct {
 	told   []toldReport
 	silent map[[2]string]bool   // the sources that have withdrawn on a thing, and say no more of it
 	clear  map[[2]string]uint64 // the seq of each one's last word that a partner gets, if that is "open"
-	ended  int                  // how many of those a closure has followed that a store kept at home
+	ended  map[string]bool      // the things on which a closure that a store kept at home has followed one of those
 }
 
 type toldReport struct {
@@ -91,16 +92,17 @@ func (w *tale) crossing(r toldReport) []client.Observation {
 		return []client.Observation{r.Observation}
 	case firstHand && !r.HomeOnly && r.Value == client.Text("closed") && w.clear[key] > 0:
 		w.clear[key], w.silent[key] = 0, true
-		w.ended++
+		w.ended[r.Thing] = true
 	}
 	return nil
 }
 
 // The partner holds and shows, and each role at home that may not see them is told, what it would in a world that never had the secrets.
+// The one exception is the notice on an all-clear whose source has sent, unmarked, a closure that a store kept.
 func TestAPartnerCannotTellThatThereAreHomeOnlyReports(t *testing.T) {
 	t.Parallel()
 	world := func() *fleet { return newFleet(t, labtest.Start(t, 3, 1, "norvale", "tessaly"), 2, "warden", "desk") }
-	w, innocent := &tale{fleet: world(), silent: map[[2]string]bool{}, clear: map[[2]string]uint64{}}, world()
+	w, innocent := &tale{fleet: world(), silent: map[[2]string]bool{}, clear: map[[2]string]uint64{}, ended: map[string]bool{}}, world()
 	for _, next := range append(slices.Repeat([]func(string) toldReport{w.next}, 80), w.closure, w.closure, w.closure, w.closure) {
 		source, from := anyOf(w.fleet, w.sources...), len(w.told)
 		whole, open := client.Batch{Header: client.Header{Boot: "b"}}, client.Batch{Header: client.Header{Boot: "b"}}
@@ -124,11 +126,14 @@ func TestAPartnerCannotTellThatThereAreHomeOnlyReports(t *testing.T) {
 	for _, r := range w.told {
 		things[r.Thing] = true
 	}
-	want := innocent.abroad()
-	if len(want) < 100 || len(w.told)-len(want) < 50 || w.ended == 0 {
-		t.Errorf("of %d reports, %d are not secret, and %d end an all-clear", len(w.told), len(want), w.ended)
+	want, _ := innocent.abroad(w.ended)
+	if len(want) < 100 || len(w.told)-len(want) < 50 || len(w.ended) == 0 {
+		t.Errorf("of %d reports, %d are not secret, and %d end an all-clear", len(w.told), len(want), len(w.ended))
 	}
-	alike(t, "the partner", w.abroad(), want)
+	got, noticed := w.abroad(w.ended)
+	if alike(t, "the partner", got, want); !maps.Equal(noticed, w.ended) {
+		t.Errorf("there are notices on %v, and should be on %v", noticed, w.ended)
+	}
 	alike(t, "a reader who asks for what may be handed on", w.toHandOn(things, w.told), innocent.toHandOn(things, w.told))
 	alike(t, "a source", w.toldToASource(things), innocent.toldToASource(things))
 }
@@ -147,26 +152,39 @@ func alike(t *testing.T, who string, got, want answers) {
 	}
 }
 
-func (f *fleet) abroad() answers {
+// abroad leaves out the notices, and the queueing of the things that are to have one.
+func (f *fleet) abroad(ended map[string]bool) (_ answers, noticed map[string]bool) {
 	f.Settle()
 	told, partner := answers{}, f.Operator("tessaly")
+	status, err := partner.Status(f.t.Context())
+	must(f.t, err)
+	noticed, queued := map[string]bool{}, map[string]bool{}
 	must(f.t, partner.Observations(f.t.Context(), func(o *client.Saved) error {
 		fact, err := partner.Fact(f.t.Context(), o.Thing, o.Attribute)
 		if err != nil {
 			return err
 		}
+		if o.Source == homeonly.NoticeSource {
+			noticed[o.Thing] = o.Value == nil && o.Cites == nil && !fact.Clear
+			status.Observations["norvale"]--
+			return nil
+		}
+		if ended[o.Thing] {
+			if fact.Rank > 0 {
+				queued[o.Thing] = true
+			}
+			fact.Status, fact.Clear, fact.Rank, fact.Reasons = "", false, 0, nil
+		}
 		var inputs []string
-		for _, in := range fact.Inputs {
+		for _, in := range slices.DeleteFunc(fact.Inputs, func(in client.Input) bool { return in.Source == homeonly.NoticeSource }) {
 			inputs = append(inputs, fmt.Sprint(in.ID, in.Flags)) // which telling stands for a bulletin depends on its stamp
 		}
 		slices.Sort(inputs)
 		told[fmt.Sprint(o.Source, " ", o.Seq, " ", o.ID)] = fmt.Sprint(fact.Status, fact.Value, fact.HomeOnly, fact.Clear, fact.Rank, fact.Reasons, fact.Support, fact.Opposition, inputs)
 		return nil
 	}))
-	status, err := partner.Status(f.t.Context())
-	must(f.t, err)
-	told["the counts"] = fmt.Sprint(status.Observations, status.Facts, status.Contested)
-	return told
+	told["the counts"] = fmt.Sprint(status.Observations, status.Facts, int(status.Contested)-len(queued))
+	return told, noticed
 }
 
 // enrolled returns the client of a new member.
@@ -187,7 +205,9 @@ func (f *fleet) toHandOn(things map[string]bool, reports []toldReport) answers {
 	}
 	for role, c := range roles {
 		must(f.t, c.Observations(ctx, func(o *client.Saved) error {
-			told[fmt.Sprint(o.ID, " as ", role)] = fmt.Sprint(o.Thing, o.Value, o.Note, o.HomeOnly)
+			if o.Source != homeonly.NoticeSource {
+				told[fmt.Sprint(o.ID, " as ", role)] = fmt.Sprint(o.Thing, o.Value, o.Note, o.HomeOnly)
+			}
 			return nil
 		}, client.Param("shareable", "true")))
 	}

@@ -10,14 +10,14 @@
 //     For nearly all rows, that is the end.
 //  2. review takes those that a writer referred back, because it might lack a record or found something. It has them decided
 //     behind a read barrier, and looks in every partition for what they cite. Then save sends them to their writers again.
-//  3. releaseWithdrawals looks again at kept withdrawals, and at the all-clears for which the writer's receipts did not suffice.
+//  3. releaseWithdrawals looks again at kept withdrawals and warnings, and at the all-clears for which the writer's receipts did not suffice.
 //  4. findExposed tells the sender of a home-only report if it has crossed all the same.
 //
 // These hold whatever fails:
 //
 //   - A row is decided against every record that was saved before Write was called. If that cannot be done, it is not saved.
 //   - A row that cannot be checked holds up no row that needs no check.
-//   - An all-clear does not stand abroad for want of a withdrawal that a store kept at home. See owed.go.
+//   - An all-clear does not stand abroad for want of a withdrawal or warning that a store kept at home. See owed.go.
 package ingest
 
 import (
@@ -88,9 +88,9 @@ func (s *Service) submit(ctx context.Context, all rows) (referred rows) {
 	return all.where(func(row *Row) bool { return row.Flags.Has(writes.Referred) })
 }
 
-// save saves rows that have been reviewed. A withdrawal that was kept at home first gets a note, so that none is saved without one.
+// save saves rows that have been reviewed. One that is kept at home, and for which something may be owed, first gets a note, so that none is saved without one.
 func (s *Service) save(ctx context.Context, reviewed rows) {
-	kept := reviewed.where((*Row).isKeptWithdrawal)
+	kept := reviewed.where((*Row).mayLeaveAllClear)
 	notes := make([]record.Record, len(kept))
 	for i, row := range kept {
 		notes[i] = noteOfKeeping(&row.Record)
@@ -117,4 +117,7 @@ func (s *Service) send(ctx context.Context, all rows) {
 	}
 }
 
-func (r *Row) isKeptWithdrawal() bool { return r.Kept && homeonly.Withdraws(&r.Record) }
+// mayLeaveAllClear reports whether a row has been kept at home, and might have ended an all-clear abroad.
+func (r *Row) mayLeaveAllClear() bool {
+	return r.Kept && (homeonly.Withdraws(&r.Record) || homeonly.MayNeedNotice(&r.Record))
+}

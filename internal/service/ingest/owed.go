@@ -20,13 +20,15 @@ import (
 // The all-clear's look is taken by each replica of its majority as it appends, which is before the all-clear is saved. So a read barrier
 // would not do for the withdrawal: it could meet a replica that has neither yet. Each replica of a majority takes the withdrawal, and
 // then looks. One of those is in the all-clear's majority, and whichever it took second finds the other.
+//
+// A warning that is kept at home goes the same way. What is then owed is a notice; see homeonly.NoticeSource.
 
 // releaseWithdrawals takes that second look for some saved rows. It fails those for which it cannot.
 func (s *Service) releaseWithdrawals(ctx context.Context, saved rows) {
 	allClears := saved.where(func(row *Row) bool { return row.Flags.Has(writes.CheckAgain) && !row.HomeOnly })
 	withdrawn, unanswered, why := s.withdrawnQuery().ask(ctx, s.store, allClears, false)
 	unanswered.fail(why)
-	unsettled := saved.where(func(row *Row) bool { return withdrawn[row] || row.isKeptWithdrawal() })
+	unsettled := saved.where(func(row *Row) bool { return withdrawn[row] || row.mayLeaveAllClear() })
 	things := make([]string, len(unsettled))
 	for i, row := range unsettled {
 		things[i] = row.Thing
@@ -57,7 +59,7 @@ func indexesWhere(rows []*writes.Row, is func(*record.Record) bool) map[int]bool
 	return found
 }
 
-// sendOwed saves the withdrawals that are owed on some things.
+// sendOwed saves the withdrawals and notices that are owed on some things.
 func (s *Service) sendOwed(ctx context.Context, things []string) error {
 	if len(things) == 0 {
 		return nil
@@ -96,7 +98,7 @@ var owedQuery = store.Query[owedAsk, []record.Packed]{
 	},
 }
 
-// owedOn returns the withdrawals that are owed on a thing, by the records of one network or, if none is given, of all.
+// owedOn returns the records that are owed on a thing, by the records of one network or, if none is given, of all.
 func owedOn(shard store.Shard, thing, network string) ([]record.Record, error) {
 	notes, err := shard.History(keepingsOf(thing))
 	if err != nil || len(notes) == 0 {
@@ -114,7 +116,7 @@ func owedOn(shard store.Shard, thing, network string) ([]record.Record, error) {
 	return homeonly.NewThing(shard.Picture.Policy(), history).Owed(func(w *record.Record) bool { return kept[w.ID().String()] }), nil
 }
 
-// noteOfKeeping returns the private record which says that a store, and not its sender, made a withdrawal home-only.
+// noteOfKeeping returns the private record which says that a store, and not its sender, made a report home-only.
 func noteOfKeeping(w *record.Record) record.Record {
 	return record.Record{
 		Thing: keepingsOf(w.Thing), Attribute: "kept", Value: record.TextValue(w.ID().String()),

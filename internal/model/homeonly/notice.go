@@ -1,0 +1,88 @@
+package homeonly
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/verdict"
+)
+
+// A source's all-clear must not pass for clear abroad when a store has kept that source's later warning at home.
+// So the network gives a notice: a shareable doubt with no value. A doubt only adds caution, so whatever else has been
+// reported, a notice hides nothing and opens nothing. It is in the network's own name, since the source did not word it.
+//
+// The notices about one all-clear are those of one witness, which withdraws them once a shareable report has replaced that all-clear.
+
+// NoticeSource is the source of notices. Nobody can be enrolled under this name.
+const NoticeSource = "kept:home"
+
+// MayNeedNotice reports whether a record, if a store keeps it at home for what it cites, may leave an all-clear standing abroad.
+func MayNeedNotice(r *record.Record) bool {
+	return r.Value.Kind != record.Withdrawn && isClaim(r) && len(Citations(r, true)) > 0
+}
+
+// noticesOwed returns the notices that one claimant's all-clears lack, and then the withdrawals of those that have done their work.
+func (t *Thing) noticesOwed(d dossier, keptByAStore func(*record.Record) bool) (owed []record.Record) {
+	kept := slices.DeleteFunc(slices.Clone(d.home), func(r record.Record) bool { return !MayNeedNotice(&r) || !keptByAStore(&r) })
+	if len(kept) == 0 {
+		return nil
+	}
+	var ends []record.Record
+	atHome := t.inputs(kept, d.shared)
+	for i, abroad := range t.inputs(d.shared, nil) {
+		allClear := &d.shared[i]
+		if abroad.Role == verdict.RoleCopy || !Reassures(allClear, t.policy) {
+			continue
+		}
+		witness, rule := allClear.ID().String(), t.policy.Rule(allClear.Thing, allClear.Attribute)
+		if !stands(abroad) {
+			ends = append(ends, withdrawalsOf(t.notices[speaker{network: kept[0].Teller.Network, witness: witness}])...)
+			continue
+		}
+		for k := range kept {
+			said, shown := rule.Read(kept[k].Value), rule.Read(allClear.Value)
+			if !mayBeLatest(atHome[k]) || !said.Sense.Warns() && !rule.RestrictsMore(&said, &shown) {
+				continue
+			}
+			if notice := noticeOf(&kept[k], witness); !t.ids[notice.ID()].shared {
+				owed = append(owed, notice)
+			}
+		}
+	}
+	return append(owed, ends...)
+}
+
+func mayBeLatest(in verdict.Input) bool {
+	return stands(in) || in.Flags&(verdict.ReadsLater|verdict.ArrivedLater) != 0
+}
+
+// noticeOf returns the notice for a kept warning. It has the warning's class and time, so it is fresh for as long.
+// Its number is odd, and the next is that of its withdrawal.
+func noticeOf(kept *record.Record, witness string) record.Record {
+	by := kept.Teller
+	return record.Record{
+		Thing: kept.Thing, Attribute: kept.Attribute, Value: record.Value{Kind: record.Withdrawn}, Confidence: record.Doubt,
+		Teller: record.Intern(by.Network, NoticeSource, record.JoinBoot("1", witness), by.Authority, by.Level),
+		Seq:    2*uint64(max(0, kept.Stamp.Latest)) + 1, Stamp: kept.Stamp, ObservedAt: record.NoReading,
+		Extra: &record.Extra{Note: fmt.Sprintf("The source %q has said more of this since, in a report that stays in its network.", by.Source)},
+	}
+}
+
+// withdrawalsOf returns what it takes to end the notices among one witness's records.
+func withdrawalsOf(held []record.Record) (owed []record.Record) {
+	var ends []record.Record
+	for _, r := range slices.SortedFunc(slices.Values(held), func(a, b record.Record) int { return cmp.Compare(b.Seq, a.Seq) }) {
+		outnumbers := func(end record.Record) bool {
+			return end.Stamp.Era == r.Stamp.Era && end.Stamp.Earliest >= r.Stamp.Earliest
+		}
+		if !record.IsDoubt(r.Confidence) {
+			ends = append(ends, r)
+		} else if !slices.ContainsFunc(ends, outnumbers) {
+			r.Seq, r.Confidence, r.Extra = r.Seq+1, 0, nil
+			ends, owed = append(ends, r), append(owed, r)
+		}
+	}
+	return owed
+}
