@@ -1,14 +1,19 @@
 package console_test
 
 import (
+	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"net"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"example.org/entente/internal/platform/trust"
 	"example.org/entente/internal/testkit/lab/labtest"
@@ -24,7 +29,7 @@ type nginx struct {
 
 const nginxProgram = "/usr/sbin/nginx"
 
-func behindNginx(t *testing.T, store string) *nginx {
+func behindNginx(t *testing.T, stores ...string) *nginx {
 	labtest.Need(t, nginxProgram, "-v")
 	n := &nginx{t: t, dir: t.TempDir(), address: ports.Address(labtest.Ports(t, 1))}
 	n.url, n.ca = "https://"+n.address+"/entente", n.dir+"/ca.pem"
@@ -36,8 +41,11 @@ func behindNginx(t *testing.T, store string) *nginx {
 		t.Fatal(err)
 	}
 	config := regexp.MustCompile("(?s)```nginx\n(.*?)```").FindStringSubmatch(string(guide))[1]
-	config = regexp.MustCompile(`(server \S+\.example:7400;\s*)+`).ReplaceAllString(config, "server "+strings.TrimPrefix(store, "http://")+";")
-	config = strings.NewReplacer("listen 443", "listen "+n.address, "/etc/nginx", n.dir, "https://entente/", "http://entente/").Replace(config)
+	config = regexp.MustCompile(`\S+\.example:7400`).ReplaceAllStringFunc(config, func(string) string {
+		stores = append(stores[1:], stores[0])
+		return strings.TrimPrefix(stores[0], "http://")
+	})
+	config = strings.NewReplacer("listen 443", "listen "+n.address, "/etc/nginx", n.dir, "https://entente", "http://entente").Replace(config)
 	for _, use := range []string{"client_body", "proxy", "fastcgi", "uwsgi", "scgi"} {
 		config += use + "_temp_path " + use + ";"
 	}
@@ -65,3 +73,51 @@ func (n *nginx) start() {
 }
 
 func (n *nginx) stop() { _, _ = n.process.Process.Kill(), n.process.Wait() } // it may have been stopped
+
+// status makes one call through the proxy, with the console's patience.
+func (n *nginx) status(path string) int {
+	roots := x509.NewCertPool()
+	ca, err := os.ReadFile(n.ca)
+	if err != nil || !roots.AppendCertsFromPEM(ca) {
+		n.t.Fatal("the proxy's authority: ", err)
+	}
+	c := http.Client{Timeout: 15 * time.Second, Transport: &http.Transport{DisableKeepAlives: true, TLSClientConfig: &tls.Config{RootCAs: roots}}}
+	req, _ := http.NewRequestWithContext(n.t.Context(), http.MethodGet, n.url+path, nil)
+	resp, err := c.Do(req)
+	if err != nil {
+		n.t.Fatal(err)
+	}
+	defer resp.Body.Close()
+	return resp.StatusCode
+}
+
+func TestTheManualsProxyFindsAStoreThatAnswers(t *testing.T) {
+	t.Parallel()
+	serve := func(h http.HandlerFunc) string {
+		s := httptest.NewServer(h)
+		t.Cleanup(s.Close)
+		return s.URL
+	}
+	onlyStale := func(w http.ResponseWriter, r *http.Request) {
+		if r.RequestURI != "/v1/fact?thing=a%2Fb&stale=true" {
+			w.WriteHeader(http.StatusServiceUnavailable)
+		}
+	}
+	for name, other := range map[string]http.HandlerFunc{
+		"after a refusal":       onlyStale,
+		"beside a silent store": func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			front := behindNginx(t, serve(onlyStale), serve(other))
+			for range 2 {
+				if name == "after a refusal" && front.status("/v1/fact") != http.StatusServiceUnavailable {
+					t.Error("the refusal did not reach the reader")
+				}
+				if got := front.status("/v1/fact?thing=a%2Fb&stale=true"); got != http.StatusOK {
+					t.Errorf("a stale read got %d", got)
+				}
+			}
+		})
+	}
+}
