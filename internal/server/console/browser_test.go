@@ -26,7 +26,12 @@ type tab struct {
 	t   *testing.T
 	ctx context.Context
 	url string
+	// rest is the least time from one click to the next. The crews' page takes quicker ones for a double tap.
+	rest    time.Duration
+	clicked time.Time
 }
+
+func (b *tab) pause() { time.Sleep(time.Until(b.clicked.Add(b.rest))) }
 
 func browse(t *testing.T, url string, more ...chromedp.ExecAllocatorOption) *tab {
 	t.Helper()
@@ -58,7 +63,7 @@ func openTab(ctx context.Context, t *testing.T, url string) *tab {
 	t.Helper()
 	ctx, closeTab := chromedp.NewContext(ctx)
 	t.Cleanup(closeTab)
-	b := &tab{t, ctx, url}
+	b := &tab{t: t, ctx: ctx, url: url}
 	b.noteFailedRequests()
 	b.load()
 	t.Cleanup(func() { b.checkTroubles() })
@@ -207,12 +212,14 @@ const aim = `((e) => {
 func (b *tab) click(selector, text string) {
 	b.t.Helper()
 	for range 3 {
+		b.pause()
 		b.see(selector, text)
 		var x, y float64
 		if _, err := fmt.Sscan(b.run(aim, selector, text), &x, &y); err != nil {
 			b.t.Fatal(err)
 		}
 		b.do(chromedp.MouseClickXY(x, y))
+		b.clicked = time.Now()
 		if b.run(`aimed.abort("missed"), aimed.signal.reason`) == "hit" {
 			return
 		}

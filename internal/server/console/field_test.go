@@ -256,4 +256,8 @@ func TestAPhoneShowsOnlyWhatItsTokenMayReadAndOutlivesItsStore(t *testing.T) {
 	p.click(".values button", "closed")
 	p.click("button.primary", "Report: ")
 	p.until(`document.querySelector(".reports li")?.textContent.match(/^Saved.*closed/)`)
+	p.step("enrolling uses another store", func() {
+		p.goTo("code=" + codeFor(t, l, "relief", "crew"))
+		p.enrol()
+	})
 }

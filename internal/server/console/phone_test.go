@@ -1,7 +1,9 @@
 package console_test
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"os/exec"
 	"syscall"
 	"testing"
@@ -9,6 +11,7 @@ import (
 
 	"github.com/chromedp/cdproto/browser"
 	"github.com/chromedp/cdproto/emulation"
+	"github.com/chromedp/cdproto/input"
 	"github.com/chromedp/cdproto/page"
 	"github.com/chromedp/chromedp"
 
@@ -35,7 +38,7 @@ func switchOn(t *testing.T, storage, url string, more ...chromedp.ExecAllocatorO
 		p.process, cmd.SysProcAttr = cmd, &syscall.SysProcAttr{Setpgid: true}
 	}))...))
 	t.Cleanup(closeTab)
-	p.tab = &tab{t, ctx, url}
+	p.tab = &tab{t: t, ctx: ctx, url: url, rest: 650 * time.Millisecond}
 	p.do(chromedp.EmulateViewport(390, 760, chromedp.EmulateMobile))
 	t.Cleanup(p.kill)
 	_, errClock := chromedp.Call(ctx, page.AddScriptToEvaluateOnNewDocument, page.AddScriptToEvaluateOnNewDocumentParams{Source: wrongClock})
@@ -46,6 +49,33 @@ func switchOn(t *testing.T, storage, url string, more ...chromedp.ExecAllocatorO
 	}
 	p.load()
 	return p
+}
+
+// doubleTap taps twice where an element is, with a call between the taps. They are dated 150 ms apart, however long that takes.
+func (p *phone) doubleTap(selector, text string, between func()) {
+	p.t.Helper()
+	p.see(selector, text)
+	var x, y float64
+	if _, err := fmt.Sscan(p.run(aim, selector, text), &x, &y); err != nil {
+		p.t.Fatal(err)
+	}
+	p.run(`aimed.abort()`)
+	p.pause()
+	first := time.Now()
+	tap := func(at time.Time) {
+		for _, kind := range []input.DispatchMouseEventType{input.DispatchMouseEventTypeMousePressed, input.DispatchMouseEventTypeMouseReleased} {
+			event := input.DispatchMouseEventParams{Type: kind, X: x, Y: y, Button: input.MouseButtonLeft, ClickCount: 1, Timestamp: input.TimeSinceEpoch(at.UnixMilli()) / 1000}
+			if _, err := chromedp.Call(p.ctx, input.DispatchMouseEvent, event); err != nil {
+				p.t.Fatal(err)
+			}
+		}
+	}
+	tap(first)
+	between()
+	second := first.Add(150 * time.Millisecond)
+	time.Sleep(time.Until(second))
+	tap(second)
+	p.clicked = time.Now()
 }
 
 // kill ends every process of the browser at once.
@@ -70,13 +100,21 @@ func codeFor(t *testing.T, l labtest.Lab, name, role string) string {
 // enrol presses the button, and waits until the page has loaded again and can do without a connection.
 func (p *phone) enrol() {
 	p.t.Helper()
+	p.pressEnrol()
+	p.see("p", "ready to work without coverage")
+}
+
+func (p *phone) pressEnrol() {
+	p.t.Helper()
 	p.see("button", "Enrol")
-	if _, err := chromedp.RunResponse(p.ctx, chromedp.Click("button.primary")); err != nil {
+	p.pause()
+	ctx, cancel := context.WithTimeout(p.ctx, time.Minute)
+	defer cancel()
+	if _, err := chromedp.RunResponse(ctx, chromedp.Click("button.primary")); err != nil {
 		p.t.Fatal(err)
 	}
 	p.url = p.run("location.href")
 	p.load()
-	p.see("p", "ready to work without coverage")
 }
 
 // A diary is the model: each report that was made, with the network's time just before and after.

@@ -24,8 +24,7 @@ type proxy struct {
 // A meddling reports whether it has answered a request.
 type meddling func(w http.ResponseWriter, r *http.Request) bool
 
-// behindProxy opens a network's console through a proxy, with a token.
-func behindProxy(t *testing.T, l labtest.Lab, network, token string) (*tab, *proxy) {
+func newProxy(t *testing.T, l labtest.Lab, network string) *proxy {
 	t.Helper()
 	target, err := url.Parse(l.Networks[network].URLs[0])
 	if err != nil {
@@ -43,6 +42,13 @@ func behindProxy(t *testing.T, l labtest.Lab, network, token string) (*tab, *pro
 	}))
 	t.Cleanup(server.Close)
 	p.url = server.URL
+	return p
+}
+
+// behindProxy opens a network's console through a proxy, with a token.
+func behindProxy(t *testing.T, l labtest.Lab, network, token string) (*tab, *proxy) {
+	t.Helper()
+	p := newProxy(t, l, network)
 	b := browse(t, p.url)
 	b.fill("[name=token]", token+"\r")
 	b.see(".brand", network)
@@ -81,10 +87,12 @@ func (p *proxy) freeze(b *tab) (thaw func()) {
 
 // isSaving reports whether a request is a ruling that is no trial.
 func isSaving(r *http.Request) bool {
-	if r.URL.Path != "/v1/rulings" {
-		return false
-	}
+	return r.URL.Path == "/v1/rulings" && !strings.Contains(bodyOf(r), "dry_run")
+}
+
+// bodyOf reads a request's body, and leaves it to be read again.
+func bodyOf(r *http.Request) string {
 	body, _ := io.ReadAll(r.Body) // a body that is cut short fails at the store
 	r.Body = io.NopCloser(bytes.NewReader(body))
-	return !strings.Contains(string(body), "dry_run")
+	return string(body)
 }

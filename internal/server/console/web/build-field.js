@@ -11,7 +11,8 @@ export async function buildField(outdir) {
 
   const files = readdirSync(outdir).sort(), digest = createHash("sha256");
   for (const file of files) digest.update(readFileSync(`${outdir}/${file}`));
-  const define = { FILES: JSON.stringify(files.filter((file) => file !== "index.html")), DIGEST: JSON.stringify(digest.digest("hex").slice(0, 16)) };
+  const integrity = (file) => [file, `sha256-${createHash("sha256").update(readFileSync(`${outdir}/${file}`)).digest("base64")}`];
+  const define = { FILES: JSON.stringify(Object.fromEntries(files.filter((file) => file !== "index.html").map(integrity))), DIGEST: JSON.stringify(digest.digest("hex").slice(0, 16)) };
   await build({ ...options, entryPoints: ["src/field/worker.ts"], format: "iife", define });
 
   const client = "src/outbox/outbox.ts";

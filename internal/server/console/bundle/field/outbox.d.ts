@@ -32,7 +32,10 @@ export type Report = {
     id?: string;
     /** It is saved, but may not count as meant. Show these to a person. */
     warnings?: string[];
+    /** Why it was refused, or why it still waits. */
     error?: string;
+    /** Who made it, if the device has since been enrolled as someone else. */
+    former?: Member;
 };
 /** One device's reports, in IndexedDB. Any number of tabs and workers may use one. It fires "change" when a report or the enrolment does. */
 export declare class Outbox extends EventTarget {
@@ -44,6 +47,8 @@ export declare class Outbox extends EventTarget {
     useToken(urls: string[], token: string): Promise<Member>;
     /** Replaces the stores between which calls fail over. */
     setStores(urls: string[]): Promise<void>;
+    /** Returns the stores between which calls fail over. */
+    stores(): Promise<string[]>;
     /** Returns who is enrolled, if anyone. It needs no connection. */
     member(): Promise<Member | undefined>;
     /** Resolves once the report is on the device's disk. It needs no connection: flush sends it. */

@@ -1,3 +1,37 @@
+// src/outbox/batch.ts
+var mostRows = 50;
+var mostBytes = 16 << 10;
+var rowOf = ({ observation, seq, observedAt }) => ({ ...observation, seq, observed_at: observation.observed_at ?? observedAt, dated: observation.observed_at ? true : void 0 });
+function sizeOf(...reports) {
+  try {
+    return JSON.stringify(reports.map(rowOf)).length;
+  } catch {
+    return Infinity;
+  }
+}
+var isHeavy = (report) => sizeOf(report) > mostBytes;
+var leans = (observation) => Object.entries({ ...observation }).some(([name, given]) => given && ["withdrawn", "repeats", "ruling", "bulletin", "cites"].includes(name));
+var thingOf = ({ observation }) => String(observation?.thing).normalize("NFKD").toLowerCase().toUpperCase().replace(/[^\p{L}\p{N}]|[0\p{Lm}\p{Default_Ignorable_Code_Point}]/gu, "");
+function freeToGo(waiting) {
+  const earlier = /* @__PURE__ */ new Map();
+  return waiting.filter((report) => {
+    const o = { ...report.observation }, thing = thingOf(report), secret = earlier.get(thing);
+    earlier.set(thing, !!secret || !!o.home_only || leans(o) && !o.withdrawn);
+    return secret === void 0 || !leans(o) || !(secret || o.withdrawn);
+  });
+}
+function nextBatch(reports, bytes) {
+  const queue = reports.map((report) => ({ report, size: sizeOf(report) })).sort((a, b) => Number(a.size > mostBytes) - Number(b.size > mostBytes) || (a.report.failures ?? 0) - (b.report.failures ?? 0));
+  const batch = [];
+  for (const { report, size } of queue) {
+    if (batch[0] && JSON.stringify(report.held) !== JSON.stringify(batch[0].held)) continue;
+    if (batch[0] && (size > bytes || batch.length === mostRows)) break;
+    batch.push(report);
+    bytes -= size;
+  }
+  return batch;
+}
+
 // src/outbox/clock.ts
 var page = crypto.randomUUID();
 function read(clock) {
@@ -31,6 +65,21 @@ async function transact(name, mode, work) {
   return (await Promise.all([work({ settings: tx.objectStore("settings"), reports: tx.objectStore("reports") }), done]))[0];
 }
 
+// src/outbox/lane.ts
+function lane(work) {
+  let last = Promise.resolve();
+  let next;
+  return () => {
+    next ??= last.then(() => {
+      next = void 0;
+      return work();
+    });
+    last = next.catch(() => {
+    });
+    return next;
+  };
+}
+
 // src/outbox/network.ts
 var Refusal = class extends Error {
   constructor(status, message) {
@@ -39,47 +88,54 @@ var Refusal = class extends Error {
   }
   status;
 };
+var Unavailable = class extends Error {
+};
+var Silence = class extends Error {
+};
 var headStart = 3e3;
 var patience = 6e4;
-async function ask(url, init) {
-  const response = await fetch(url, init);
-  const type = response.headers.get("Content-Type") ?? "";
-  if (response.ok && type.startsWith("application/json")) return await response.json();
-  if (!type.includes("problem+json")) throw new Error("No store answered.");
-  const { detail } = await response.json();
-  throw response.status < 500 && ![408, 429].includes(response.status) ? new Refusal(response.status, detail) : new Error(detail);
+var msPerByte = 1;
+async function ask(url, init, sound) {
+  const response = await fetch(url, init).catch(() => void 0);
+  if (!response) throw new Silence("No connection.");
+  const type = response.headers.get("Content-Type") ?? "", { status } = response;
+  const answer = await response.json().catch(() => void 0);
+  if (response.ok && type.startsWith("application/json") && answer && (!sound || sound(answer))) return answer;
+  if (!type.includes("problem+json") || !answer?.detail) throw new Silence(`No store answered; something on the way said ${status}.`);
+  throw status >= 500 ? new Unavailable(answer.detail) : status === 408 ? new Silence(answer.detail) : status === 429 ? new Error(answer.detail) : new Refusal(status, answer.detail);
 }
 var favourite = "";
-function callAny(urls, path, token, body) {
+function callAny(urls, path, { token, body, sound, slowness = 1 }) {
   const over = new AbortController();
+  const text = body && JSON.stringify(body), upload = new Blob([text ?? ""]).size * msPerByte;
   const init = {
     method: body ? "POST" : "GET",
-    body: body && JSON.stringify(body),
+    body: text,
     cache: "no-store",
     signal: over.signal,
     headers: token ? { Authorization: `Bearer ${token}` } : {}
   };
   const untried = [...urls].sort((a, b) => Number(b === favourite) - Number(a === favourite));
   const timers = [];
-  let unfailed = untried.length, failure = new Error("No connection.");
+  let unfailed = untried.length, failure = new Silence("No connection.");
   return new Promise((resolve, reject) => {
     const next = () => {
       const url = untried.shift();
       if (url === void 0 || over.signal.aborted) return;
-      timers.push(setTimeout(next, headStart));
-      ask(url + path, init).then(
+      timers.push(setTimeout(next, headStart + upload));
+      ask(url + path, init, sound).then(
         (answer) => {
           favourite = url;
           resolve(answer);
         },
         (err) => {
-          if (!(err instanceof TypeError)) failure = err;
+          if (failure instanceof Silence || !(err instanceof Silence)) failure = err;
           if (err instanceof Refusal || --unfailed === 0) reject(failure);
           else next();
         }
       );
     };
-    timers.push(setTimeout(() => reject(failure), patience));
+    timers.push(setTimeout(() => reject(failure), patience + upload * slowness));
     next();
   }).finally(() => {
     over.abort();
@@ -88,15 +144,28 @@ function callAny(urls, path, token, body) {
 }
 
 // src/outbox/outbox.ts
-var batchSize = 50;
 var savedKept = 200;
+var mostUnanswered = 3;
 var newDevice = () => ({ boot: crypto.randomUUID().slice(0, 13), seq: 0, clock: { ms: Date.now() }, secret: crypto.randomUUID(), urls: [] });
 var inState = (tables, state, most) => result(tables.reports.index("state").getAll(state, most));
 var bare = (urls) => urls.map((url) => url.replace(/\/+$/, ""));
+var isSame = (a, b) => a.name === b.name && a.network === b.network;
+function asSent(observation) {
+  return JSON.parse(JSON.stringify({ ...observation }, (name, value) => {
+    if (typeof value === "bigint" || typeof value === "number" && !Number.isFinite(value)) throw new TypeError(`${name}: must be a plain, finite number`);
+    return value;
+  }));
+}
 var Outbox = class extends EventTarget {
   #name;
   #others;
-  #flushing;
+  // The lanes run side by side, so that a new report need not wait for a long upload or for a partition that is down.
+  #sendPrompt = lane(() => this.#drain((report) => !report.failures && !isHeavy(report)).then(() => {
+  }));
+  #sendRest = lane(async () => {
+    const [left] = await this.#drain(() => true);
+    if (left) throw new Error(left.error ?? "A report still waits.");
+  });
   constructor(name = "entente") {
     super();
     this.#name = name;
@@ -106,18 +175,21 @@ var Outbox = class extends EventTarget {
   /** Trades a one-time code for a token. If the answer is lost, the same device may ask again. */
   async enrol(urls, code) {
     const secret = await this.#update((device) => device.secret);
-    const { token } = await callAny(bare(urls), "/v1/codes/redeem", void 0, { code, secret });
+    const { token } = await callAny(bare(urls), "/v1/codes/redeem", { body: { code, secret }, sound: (answer) => answer.token });
     return this.useToken(urls, token);
   }
   /** Enrols with a token. Reports that wait under another name are not this one's to send, so they are shown as refused. */
   async useToken(urls, token) {
-    const member = await callAny(bare(urls), "/v1/me", token);
+    const member = await callAny(bare(urls), "/v1/me", { token, sound: (answer) => answer.name });
     if (!member.level) throw new Error(`${member.name} is enrolled as ${member.role}, and cannot report.`);
     await this.#update(async (device, tables) => {
       const former = device.member;
-      if (former && (former.name !== member.name || former.network !== member.network)) {
+      if (former && !isSame(former, member)) {
         const error = `It was made by ${former.name}, and is not known to be saved. Report it again if it still holds.`;
-        for (const report of await inState(tables, "waiting")) tables.reports.put({ ...report, state: "refused", error });
+        for (const report of await result(tables.reports.getAll())) {
+          const author = report.former ?? former;
+          tables.reports.put({ ...report, former: isSame(author, member) ? void 0 : author, ...report.state === "waiting" && { state: "refused", error } });
+        }
         delete device.held;
       }
       Object.assign(device, { urls: bare(urls), token, member });
@@ -131,12 +203,17 @@ var Outbox = class extends EventTarget {
   async setStores(urls) {
     await this.#update((device) => device.urls = bare(urls));
   }
+  /** Returns the stores between which calls fail over. */
+  async stores() {
+    return (await this.#device())?.urls ?? [];
+  }
   /** Returns who is enrolled, if anyone. It needs no connection. */
   async member() {
     return (await this.#device())?.member;
   }
   /** Resolves once the report is on the device's disk. It needs no connection: flush sends it. */
   async report(observation) {
+    observation = asSent(observation);
     const report = await this.#update((device, tables) => {
       if (!device.token) throw new Error("This device is not enrolled.");
       const stored = { seq: ++device.seq, observation, state: "waiting", made: Date.now(), observedAt: read(device.clock), held: device.held };
@@ -156,58 +233,72 @@ var Outbox = class extends EventTarget {
     this.#changed();
   }
   /** Sends what waits, and renews the time token. If some report still waits, it fails. A store's refusal has its HTTP status in `status`. */
-  flush() {
-    return this.#flushing ??= this.#drain().finally(() => this.#flushing = void 0);
+  async flush() {
+    try {
+      await this.#sendPrompt();
+      await this.#renew();
+    } catch (err) {
+      if (err instanceof Unavailable) await this.#sendRest();
+      throw err;
+    }
+    await this.#sendRest();
   }
   /** Reads any route of the API, such as "/v1/places?text=mill". */
   async get(path) {
     return this.#call(path);
   }
-  async #call(path, body, as) {
+  async #call(path, call, as) {
     const device = as ?? await this.#device();
     if (!device?.token) throw new Error("This device is not enrolled.");
-    return callAny(device.urls, path, device.token, body);
+    return callAny(device.urls, path, { ...call, token: device.token });
   }
-  async #drain() {
-    let most = batchSize, renewed = false;
-    const putOff = /* @__PURE__ */ new Map();
-    for (; ; ) {
-      const { batch, device, sent_at } = await this.#update(async (device2, tables) => {
-        const waiting = (await inState(tables, "waiting", most + putOff.size)).filter((report) => !putOff.has(report.seq)).slice(0, most);
-        return { batch: waiting.filter((report) => JSON.stringify(report.held) === JSON.stringify(waiting[0]?.held)), device: device2, sent_at: read(device2.clock) };
-      });
-      if (!batch[0]) {
-        if (renewed) break;
-        await this.#renew();
-        renewed = true;
-        continue;
-      }
-      const observations = batch.map(({ observation, seq, observedAt }) => ({ ...observation, seq, observed_at: observation.observed_at ?? observedAt, dated: observation.observed_at ? true : void 0 }));
+  /** Tries once to save each wanted report that has been made by now, and returns all of those that still wait. */
+  async #drain(wanted) {
+    const last = (await this.#device())?.seq ?? 0, tried = /* @__PURE__ */ new Set();
+    for (let bytes = mostBytes, unanswered = 0; ; ) {
+      const { all, device, sent_at } = await this.#update(async (device2, tables) => ({ all: await inState(tables, "waiting"), device: device2, sent_at: read(device2.clock) }));
+      const waiting = all.filter((report) => report.seq <= last);
+      const batch = nextBatch(freeToGo(waiting).filter((report) => !tried.has(report.seq) && wanted(report)), bytes);
+      if (batch.length === 0 || unanswered === mostUnanswered) return waiting;
       let results;
       try {
-        ({ results } = await this.#call("/v1/observations", { boot: device.boot, steady: true, time_token: "unknown", ...batch[0].held, sent_at, observations }, device));
+        results = await this.#upload(batch, device, sent_at);
+        [bytes, unanswered] = [Math.min(2 * bytes, mostBytes), 0];
       } catch (err) {
-        if (!(err instanceof Refusal && [400, 413].includes(err.status))) throw err;
-        [results, most] = [batch.length === 1 ? [{ error: err.message }] : [], 1];
+        const refused = err instanceof Refusal && [400, 413].includes(err.status);
+        if (!(refused || err instanceof Unavailable || err instanceof Silence)) throw err;
+        if (err instanceof Silence) await this.#renew();
+        if (batch.length > 1 && !(err instanceof Unavailable)) {
+          bytes = sizeOf(...batch) / 2;
+          continue;
+        }
+        if (err instanceof Silence) unanswered++;
+        results = batch.map(() => ({ error: err.message, retry: !refused }));
       }
-      batch.forEach((report, i) => results[i]?.retry && putOff.set(report.seq, results[i].error));
+      for (const report of batch) tried.add(report.seq);
       await this.#settle(batch, results);
     }
-    for (const why of putOff.values()) throw new Error(why);
+  }
+  async #upload(batch, device, sent_at) {
+    if (sizeOf(...batch) === Infinity) throw new Refusal(400, "JSON cannot hold this report.");
+    const body = { boot: device.boot, steady: true, time_token: "unknown", ...batch[0]?.held, sent_at, observations: batch.map(rowOf) };
+    const slowness = Math.min(1 + (batch[0]?.failures ?? 0), 8);
+    return (await this.#call("/v1/observations", { body, slowness, sound: (answer) => answer.results?.length === batch.length }, device)).results;
   }
   async #settle(batch, results) {
     await this.#update(async (_, tables) => {
-      for (const [i, report] of batch.entries()) {
+      for (const [i, { seq }] of batch.entries()) {
         const { id, warnings, error, retry } = results[i] ?? { retry: true };
-        const stored = await result(tables.reports.get(report.seq));
-        if (!retry && stored && stored.state !== "saved") tables.reports.put({ ...report, state: id ? "saved" : "refused", id, warnings, error });
+        const stored = await result(tables.reports.get(seq));
+        if (retry && stored?.state === "waiting") tables.reports.put({ ...stored, error, failures: (stored.failures ?? 0) + 1 });
+        if (!retry && stored && stored.state !== "saved") tables.reports.put({ ...stored, state: id ? "saved" : "refused", id, warnings, error });
       }
       for (const old of (await result(tables.reports.index("state").getAllKeys("saved"))).slice(0, -savedKept)) tables.reports.delete(old);
     });
-    this.#changed();
+    if (results.some((r) => !r.retry)) this.#changed();
   }
   async #renew() {
-    const time = await this.#call("/v1/time");
+    const time = await this.#call("/v1/time", { sound: (answer) => answer.token });
     await this.#update(async (device, tables) => {
       const label = Date.parse(time.earliest);
       read(device.clock);

@@ -1,4 +1,5 @@
 import { useEffect, useState } from "preact/hooks";
+import { Refusal, Silence } from "../outbox/network";
 import { Outbox, type Member, type Report } from "../outbox/outbox";
 
 const page = new URL(".", location.href).href;
@@ -9,6 +10,13 @@ export const home = new URL("..", page).href.slice(0, -1);
 export const outbox = new Outbox(page);
 
 export const messageOf = (err: unknown) => (err instanceof Error ? err.message : String(err));
+
+/** Says why a call failed, in words for a crew. A store's own words follow, for them to read out to an operator. */
+export function explain(err: unknown) {
+  if (err instanceof Silence) return "The network cannot be reached from here.";
+  if (err instanceof Refusal && err.status === 401) return "The network no longer accepts this phone. Ask your operator for a new code.";
+  return `The network could not do this. If that goes on, tell your operator: “${messageOf(err)}”`;
+}
 
 /** Learns which other stores the page may call. Behind a proxy there are none: choosing a store is then the proxy's job. */
 async function learnStores() {
@@ -59,7 +67,7 @@ export function useDevice() {
   }, []);
   const name = device?.member?.name, connected = !trouble;
   useEffect(() => {
-    if (name && connected) learnStores().catch(() => {}); // those that are known stay
+    if (connected) learnStores().catch(() => {}); // those that are known stay
   }, [name, connected]);
   return device && { trouble, ...device };
 }

@@ -1,5 +1,5 @@
 import { useState } from "preact/hooks";
-import { home, messageOf, outbox, type Device } from "./device";
+import { explain, home, messageOf, outbox, type Device } from "./device";
 import { forget } from "./kept";
 
 /** Takes a one-time code. One from a QR code still needs a tap, so that a preview of its link does not use it up. */
@@ -12,14 +12,15 @@ export function Enrol({ scanned, member, reports }: Device & { scanned: string }
     event.preventDefault();
     setBusy(true);
     try {
-      await outbox.enrol([home], code.trim());
+      await outbox.enrol([...new Set([home, ...(await outbox.stores())])], code.trim());
       await forget(); // the new name may not be shown the same things
       void navigator.storage.persist();
       history.replaceState(null, "", ".");
       location.reload();
     } catch (err) {
       setBusy(false);
-      setError(messageOf(err).replace(/^code: its/, "This code's").replace(/^code:/, "This code"));
+      const why = messageOf(err);
+      setError(why.startsWith("code:") ? why.replace(/^code: its/, "This code's").replace(/^code:/, "This code") : explain(err));
     }
   };
   return (

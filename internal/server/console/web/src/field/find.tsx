@@ -12,8 +12,11 @@ export function Find({ known, mayList, connected, position: { here, wanted, refu
   const [typed, setTyped] = useState("");
   const text = typed.trim();
   const found = useSearch(mayList && connected, text, here);
-  const places = nearestFirst([...new Map([...matching(known, text, here), ...found].map((place) => [place.thing, place])).values()], here);
-  const unlisted = text && !places.some((place) => place.thing === text) && (text.includes("/") || places.length === 0);
+  const places = nearestFirst([...new Map([...matching(known, text), ...found].map((place) => [place.thing, place])).values()], here)
+    .sort((a, b) => Number(b.thing === text) - Number(a.thing === text));
+  // A name that is slightly wrong must not become a new thing, which other crews would then find in place of the real one.
+  const mayBeID = text.includes("/") || (places.length === 0 && (!mayList || /^\S*\d\S*$/.test(text)));
+  const unlisted = text && !places.some((place) => place.thing === text) && mayBeID;
   return (
     <section>
       <label>
@@ -40,6 +43,9 @@ export function Find({ known, mayList, connected, position: { here, wanted, refu
           </li>
         )}
       </ul>
+      {text && !unlisted && places.length === 0 && (
+        <p role="status">Nothing has been found by that name. Try one word of it. For a thing that is not listed, type its kind and its id, such as bridge/1207.</p>
+      )}
       {places.length > shown && <p class="quiet">Type a name to find the others.</p>}
     </section>
   );

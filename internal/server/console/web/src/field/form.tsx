@@ -8,31 +8,46 @@ import { choicesFor, numberOf, words, type Choices } from "./vocabulary";
 
 type Props = { place: Place; here?: Point; vocabulary: Choices[]; mayRead: boolean; done: () => void };
 
+const mostNoteBytes = 64 << 10;
+
+/** What has been written of each thing and not yet reported, so that a look at another screen does not lose it. */
+const drafts = new Map<string, { note: string; homeOnly: boolean }>();
+
 /** Makes one report on a thing. */
 export function Form({ place, here, vocabulary, mayRead, done }: Props) {
   const all = choicesFor(vocabulary, place.thing);
   const [attribute, setAttribute] = useState<string>();
   const [value, setValue] = useState<Observation["value"]>();
   const [typed, setTyped] = useState("");
+  const [draft, setDraft] = useState(drafts.get(place.thing) ?? { note: "", homeOnly: false });
+  const write = (change: Partial<typeof draft>) => {
+    drafts.set(place.thing, { ...draft, ...change });
+    setDraft({ ...draft, ...change });
+  };
   const [storing, setStoring] = useState(false);
   const [error, setError] = useState("");
   const choices = all.find((c) => c.attribute === attribute) ?? all[0];
   if (!choices) return <p class="warning">This phone has yet to fetch the treaty's values. Keep the page open where there is coverage.</p>;
-  const said = choices.number ? numberOf(typed, choices) : value;
+  const { number, problem } = numberOf(typed, choices);
+  const said = choices.number ? number : value;
+  const tooLong = new Blob([draft.note]).size > mostNoteBytes;
 
   const send = (event: SubmitEvent) => {
     event.preventDefault();
-    if (said === undefined || storing) return;
+    if (said === undefined || tooLong || storing) return;
     const form = new FormData(event.target as HTMLFormElement);
     setStoring(true);
     outbox.report({
       thing: place.thing, attribute: choices.attribute, value: said,
-      note: (form.get("note") as string).trim() || undefined,
-      home_only: form.has("home_only") || undefined,
+      note: draft.note.trim() || undefined,
+      home_only: draft.homeOnly || undefined,
       location: form.has("here") && here ? { type: "Point", coordinates: [here.lon, here.lat] } : undefined,
-    }).then(done, (err) => {
+    }).then(() => {
+      drafts.delete(place.thing);
+      done();
+    }, (err) => {
       setStoring(false);
-      setError(`This report is NOT stored: ${messageOf(err)} Pass it on by radio.`);
+      setError(`This report is NOT stored. Pass it on by radio. The phone says: ${messageOf(err)}`);
     });
   };
   const turnTo = (name: string) => {
@@ -53,7 +68,7 @@ export function Form({ place, here, vocabulary, mayRead, done }: Props) {
         <label>
           {choices.unit ? `Number, in ${choices.unit}` : "Number"}
           <input name="number" class="number" inputMode={(choices.min ?? -1) < 0 ? "text" : "decimal"} autocomplete="off" value={typed} onInput={(e) => setTyped(e.currentTarget.value)} />
-          {typed && said === undefined && <span class="warning">Type a plain number{choices.min !== undefined && ` from ${choices.min}`}{choices.max !== undefined && ` up to ${choices.max}`}, with no mark between thousands.</span>}
+          {typed && problem && <span class="warning">{problem}</span>}
         </label>
       ) : (
         <div class="values" role="group" aria-label="Value">
@@ -62,11 +77,15 @@ export function Form({ place, here, vocabulary, mayRead, done }: Props) {
           ))}
         </div>
       )}
-      <textarea name="note" aria-label="Note" placeholder="Note, if any" rows={2} maxLength={1000} />
+      {choices.number && !choices.unit && number !== undefined && !Number.isInteger(number) && (
+        <label key={number} class="tick warning"><input type="checkbox" name="fraction" required />I mean {number}, which is not a whole number</label>
+      )}
+      <textarea name="note" aria-label="Note" placeholder="Note, if any" rows={2} value={draft.note} onInput={(e) => write({ note: e.currentTarget.value })} />
+      {tooLong && <p class="warning" role="alert">This note is too long to send. Shorten it.</p>}
       {!place.position && here && <label class="tick"><input type="checkbox" name="here" />It is where I am now</label>}
-      <label class="tick"><input type="checkbox" name="home_only" />Keep from other networks</label>
+      <label class="tick"><input type="checkbox" name="home_only" checked={draft.homeOnly} onChange={(e) => write({ homeOnly: e.currentTarget.checked })} />Keep from other networks</label>
       {error && <p class="warning" role="alert">{error}</p>}
-      <button class="primary" disabled={said === undefined || storing}>
+      <button class="primary" disabled={said === undefined || tooLong || storing}>
         {said === undefined ? "Report" : `Report: ${words(said)} ${choices.number ? (choices.unit ?? words(choices.attribute)) : ""}`}
       </button>
       {mayRead && <Known thing={place.thing} />}

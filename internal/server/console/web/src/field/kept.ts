@@ -21,4 +21,5 @@ export async function keep(name: Name, value: unknown) {
   await transact(database, "readwrite", ({ settings }) => result(settings.put(value, name))).catch(() => {});
 }
 
-export const forget = () => Promise.all(names.map((name) => keep(name, undefined)));
+/** Forgets the things. The treaty's values stay, since they are the same for everyone and no report can be made without them. */
+export const forget = () => Promise.all(names.filter((name) => name !== "vocabulary").map((name) => keep(name, undefined)));

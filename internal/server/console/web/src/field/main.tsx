@@ -1,13 +1,14 @@
 import { render } from "preact";
-import { useEffect, useMemo, useState } from "preact/hooks";
+import { useEffect, useMemo, useRef, useState } from "preact/hooks";
 import type { Member } from "../outbox/outbox";
-import { useDevice, type Device } from "./device";
+import { explain, useDevice, type Device } from "./device";
 import { Enrol } from "./enrol";
 import { Find } from "./find";
 import { Form } from "./form";
 import { keep, load, recall } from "./kept";
 import { useCarried, usePosition, type Place } from "./places";
 import { Reports, Tally } from "./reports";
+import { ignoreDoubleTaps } from "./taps";
 import { useVocabulary } from "./vocabulary";
 
 /** The screen is in the address, so that the phone's Back button works. */
@@ -25,8 +26,12 @@ function useInstalled() {
       await navigator.serviceWorker.register("worker.js");
       await navigator.serviceWorker.ready;
     };
-    install().then(() => setInstalled(true), () => setInstalled(!!navigator.serviceWorker?.controller));
-  }, []);
+    if (installed) return;
+    const attempt = () => void install().then(() => setInstalled(true), () => setInstalled(!!navigator.serviceWorker?.controller));
+    attempt();
+    const timer = setInterval(attempt, 10_000); // a browser does not try again by itself when a file could not be had
+    return () => clearInterval(timer);
+  }, [installed]);
   return installed;
 }
 
@@ -55,7 +60,7 @@ function Crew({ device, member, route, installed }: { device: Device; member: Me
       <>
         <Back />
         <h1>Reports of {member.name}</h1>
-        {device.trouble && <p class="warning">{device.trouble.message}</p>}
+        {device.trouble && <p class="warning">{explain(device.trouble)}</p>}
         <Reports reports={device.reports} known={known} />
         <p class="quiet">{member.authority}, {member.network}.{carried && ` This phone can find ${carried.length} things with no connection.`}</p>
         <a class="button" href="#code=">Enrol with another code</a>
@@ -72,7 +77,7 @@ function Crew({ device, member, route, installed }: { device: Device; member: Me
       {device.trouble?.status === 401
         ? <p class="warning">The network no longer accepts this phone, so nothing is being sent. <a href="#code=">Enrol with a new code.</a></p>
         : device.trouble && device.reports.some((report) => report.state === "waiting") && <p>Nobody else has these reports yet. Open this page when you have coverage.</p>}
-      {device.reports.length === 0 && <p>{member.name}: {ready ? "ready to work without coverage." : "getting ready. Stay in coverage."}</p>}
+      <p>{member.name}: {ready ? "ready to work without coverage." : "getting ready. Stay in coverage."}</p>
       {elsewhere && !position.wanted && <p>Tap “Nearest first”, so that this phone carries the things around you.</p>}
       <Reports reports={device.reports.slice(-1)} known={known} />
       <Find known={known} mayList={mayList} connected={connected} position={position} choose={choose} />
@@ -84,8 +89,19 @@ const Back = () => <a class="button back" href="#">‹ Back</a>;
 
 function App() {
   const device = useDevice(), route = useRoute(), installed = useInstalled();
+  const openedAs = useRef<string | undefined>(undefined);
   if (!device) return null;
   const { member } = device, code = route.get("code");
+  openedAs.current ??= member?.name;
+  // What this page holds, typed or fetched, is not the new name's.
+  if (member && member.name !== openedAs.current && code === null) {
+    return (
+      <main>
+        <p class="warning" role="alert">This phone is now enrolled as {member.name}. Anything that {openedAs.current} had yet to report from this page has not been sent.</p>
+        <a class="button" href=".">Go on as {member.name}</a>
+      </main>
+    );
+  }
   return (
     <>
       {member && <Tally {...device} />}
@@ -98,4 +114,5 @@ function App() {
   );
 }
 
+ignoreDoubleTaps();
 void load().then(() => render(<App />, document.getElementById("app")!));

@@ -15,18 +15,26 @@ export function metres(a?: Point, b?: Point) {
   return Math.hypot(east, b.lat - a.lat) * 111_195;
 }
 
-const fold = (text: string) => text.normalize("NFKD").replace(/\p{M}/gu, "").toLowerCase();
+const typeable: Record<string, string> = { ø: "o", æ: "ae", œ: "oe", ł: "l", đ: "d", ð: "d", þ: "th", ı: "i", ß: "ss", ς: "σ" };
 
-/** Returns the places that have each word of a text, nearest first. */
-export function matching(places: Place[], text: string, here?: Point) {
-  const words = fold(text).split(/\s+/);
-  return nearestFirst(places.filter((place) => words.every((word) => fold(`${place.thing} ${place.name ?? ""}`).includes(word))), here);
+const fold = (text: string) => text.normalize("NFKD").replace(/\p{M}/gu, "").toLowerCase().replace(/[^ -~]/g, (letter) => typeable[letter] ?? letter);
+
+/** Parts a text at spaces and at punctuation, which no two people type alike. An id keeps its slash. */
+const wordsOf = (text: string) => text.split(/(?:(?!\/)[\s\p{P}ʼ´`])+/u).filter(Boolean);
+
+/** Returns the places that have each word of a text. */
+export function matching(places: Place[], text: string) {
+  const words = wordsOf(text).map(fold);
+  return places.filter((place) => {
+    const name = `${wordsOf(place.thing).join("")} ${wordsOf(place.name ?? "").join("")}`;
+    return words.every((word) => fold(name).includes(word));
+  });
 }
 
 export const nearestFirst = (places: Place[], here?: Point) => places.sort((a, b) => metres(here, a.position) - metres(here, b.position) || 0);
 
 async function fetchPlaces(limit: number, text: string, near?: Point) {
-  const query = new URLSearchParams({ limit: String(limit), text, ...(near && { near: `${near.lon.toFixed(3)},${near.lat.toFixed(3)}` }) });
+  const query = new URLSearchParams({ limit: String(limit), text: wordsOf(text).slice(0, 16).join(" "), ...(near && { near: `${near.lon.toFixed(3)},${near.lat.toFixed(3)}` }) });
   return (await outbox.get<{ places: Place[] }>(`/v1/places?${query}`)).places;
 }
 

@@ -41,10 +41,16 @@ export function choicesFor(all: Choices[], thing: string) {
     .sort((a, b) => Number(b.attribute === "status") - Number(a.attribute === "status"));
 }
 
-/** Reads a number with either decimal mark. It refuses one such as 1,200, which could be either. */
-export function numberOf(typed: string, { min = -Infinity, max = Infinity }: Choices) {
-  const text = typed.trim(), n = Number(text.replace(",", "."));
-  return /^-?\d{1,9}([.,]\d{1,6})?$/.test(text) && !/^-?[1-9]\d{0,2}[.,]\d{3}$/.test(text) && min <= n && n <= max ? n : undefined;
+/** Reads a number with either decimal mark, or says what is wrong with it. */
+export function numberOf(typed: string, { min = -Infinity, max = Infinity, unit }: Choices): { number?: number; problem?: string } {
+  const text = typed.trim(), number = Number(text.replace(",", "."));
+  if (!/^-?(\d{1,9}|\d{0,9}[.,]\d{1,6})$/.test(text)) return { problem: "Type a plain number, such as 12 or 0.5." };
+  // 1,200 could be either. It is a fraction only in a measure, and with the phone's own decimal mark.
+  if (/^-?[1-9]\d{0,2}[.,]\d{3}$/.test(text) && !(unit && text.includes((0.5).toLocaleString().charAt(1)) && !text.endsWith("0"))) {
+    return { problem: `That can be read in two ways. Type ${text.replace(/[.,]/, "")}, with no mark between thousands, or ${text}0 for the fraction.` };
+  }
+  if (number < min) return { problem: `Type a number from ${min}.` };
+  return number > max ? { problem: `Type a number up to ${max}.` } : { number };
 }
 
 export const words = (name: string | number | boolean) => (typeof name === "boolean" ? (name ? "yes" : "no") : String(name).replaceAll("_", " "));

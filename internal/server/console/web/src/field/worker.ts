@@ -1,8 +1,8 @@
 // The service worker. It serves the page with no connection, and where the browser allows, sends reports after the page is closed.
 import { Outbox } from "../outbox/outbox";
 
-/** The page's files, and a digest of them, from the build. */
-declare const FILES: string[], DIGEST: string;
+/** The page's files with the SHA-256 of each, and a digest of them all, from the build. */
+declare const FILES: Record<string, string>, DIGEST: string;
 
 // The types of a page and of a worker cannot be loaded together, so these are the few that are used.
 type Lasting = Event & { waitUntil(work: Promise<unknown>): void };
@@ -16,13 +16,19 @@ declare const self: {
 
 const page = self.registration.scope, cacheName = `${page} ${DIGEST}`;
 
-const keep = async (files: string[]) => (await caches.open(cacheName)).addAll(files.map((file) => new Request(file, { redirect: "error" })));
+/** Keeps a file, or with no name the page itself, unless something on the way has answered with a notice of its own. */
+async function keep(file: string) {
+  const answer = await fetch(page + file, { redirect: "error", cache: "no-cache", integrity: FILES[file] });
+  // The page is known by its title, since some proxies add to every page.
+  if (!answer.ok || (!file && !(await answer.clone().text()).includes("<title>Entente field</title>"))) throw new Error(`No store served ${page}${file}.`);
+  await (await caches.open(cacheName)).put(page + file, answer);
+}
 
 async function dropOtherReleases() {
   for (const name of await caches.keys()) if (name.startsWith(`${page} `) && name !== cacheName) await caches.delete(name);
 }
 
-self.addEventListener("install", (event) => event.waitUntil(keep([page, ...FILES]).then(() => self.skipWaiting())));
+self.addEventListener("install", (event) => event.waitUntil(Promise.all(["", ...Object.keys(FILES)].map(keep)).then(() => self.skipWaiting())));
 
 self.addEventListener("activate", (event) => event.waitUntil(dropOtherReleases().then(() => self.clients.claim())));
 
@@ -30,8 +36,8 @@ self.addEventListener("sync", (event) => event.waitUntil(new Outbox(page).flush(
 
 self.addEventListener("fetch", (event) => {
   const url = event.request.url.replace(/[?#].*/, "");
-  if (url !== page && !FILES.some((file) => url === page + file)) return;
+  if (url !== page && !Object.keys(FILES).some((file) => url === page + file)) return;
   event.respondWith(caches.match(url, { cacheName, ignoreVary: true }).then((kept) => kept ?? fetch(event.request)));
   // The page's headers name the stores that it may call, which follow the network's map.
-  if (url === page) event.waitUntil(keep([page]).catch(() => {}));
+  if (url === page) event.waitUntil(keep("").catch(() => {}));
 });

@@ -1,8 +1,10 @@
 // The JavaScript client. A report is numbered, timed and stored in one transaction, and never changes afterwards.
 // So however often it is sent, by whichever tab or worker, the network saves it once.
+import { freeToGo, isHeavy, mostBytes, nextBatch, rowOf, sizeOf, type Stored, type TimeToken } from "./batch";
 import { read, type Clock } from "./clock";
 import { result, transact, type Tables } from "./database";
-import { callAny, Refusal } from "./network";
+import { lane } from "./lane";
+import { callAny, Refusal, Silence, Unavailable, type Call } from "./network";
 
 /** What was seen. See docs/reference/api.md for the fields. */
 export type Observation = {
@@ -34,15 +36,19 @@ export type Report = {
   id?: string;
   /** It is saved, but may not count as meant. Show these to a person. */
   warnings?: string[];
+  /** Why it was refused, or why it still waits. */
   error?: string;
+  /** Who made it, if the device has since been enrolled as someone else. */
+  former?: Member;
 };
 
-type TimeToken = { time_token: string; time_token_at: string };
-type Stored = Report & { observedAt: string; held?: TimeToken };
 type Result = Pick<Report, "id" | "warnings" | "error"> & { retry?: boolean };
 type Device = { boot: string; seq: number; clock: Clock; secret: string; urls: string[]; token?: string; member?: Member; held?: TimeToken };
 
-const batchSize = 50, savedKept = 200;
+const savedKept = 200;
+
+/** How many uploads of one report in a row may go unanswered before the rest are left for the next flush. */
+const mostUnanswered = 3;
 
 const newDevice = (): Device => ({ boot: crypto.randomUUID().slice(0, 13), seq: 0, clock: { ms: Date.now() }, secret: crypto.randomUUID(), urls: [] });
 
@@ -50,11 +56,26 @@ const inState = (tables: Tables, state: Report["state"], most?: number) => resul
 
 const bare = (urls: string[]) => urls.map((url) => url.replace(/\/+$/, ""));
 
+const isSame = (a: Member, b: Member) => a.name === b.name && a.network === b.network;
+
+/** Returns an observation as it will be sent. It throws if JSON cannot hold it. */
+function asSent(observation: Observation) {
+  return JSON.parse(JSON.stringify({ ...observation }, (name, value: unknown) => {
+    if (typeof value === "bigint" || (typeof value === "number" && !Number.isFinite(value))) throw new TypeError(`${name}: must be a plain, finite number`);
+    return value;
+  })) as Observation;
+}
+
 /** One device's reports, in IndexedDB. Any number of tabs and workers may use one. It fires "change" when a report or the enrolment does. */
 export class Outbox extends EventTarget {
   readonly #name: string;
   readonly #others: BroadcastChannel;
-  #flushing?: Promise<void>;
+  // The lanes run side by side, so that a new report need not wait for a long upload or for a partition that is down.
+  readonly #sendPrompt = lane(() => this.#drain((report) => !report.failures && !isHeavy(report)).then(() => {}));
+  readonly #sendRest = lane(async () => {
+    const [left] = await this.#drain(() => true);
+    if (left) throw new Error(left.error ?? "A report still waits.");
+  });
 
   constructor(name: string = "entente") {
     super();
@@ -66,19 +87,22 @@ export class Outbox extends EventTarget {
   /** Trades a one-time code for a token. If the answer is lost, the same device may ask again. */
   async enrol(urls: string[], code: string): Promise<Member> {
     const secret = await this.#update((device) => device.secret);
-    const { token } = await callAny<{ token: string }>(bare(urls), "/v1/codes/redeem", undefined, { code, secret });
+    const { token } = await callAny<{ token: string }>(bare(urls), "/v1/codes/redeem", { body: { code, secret }, sound: (answer) => answer.token });
     return this.useToken(urls, token);
   }
 
   /** Enrols with a token. Reports that wait under another name are not this one's to send, so they are shown as refused. */
   async useToken(urls: string[], token: string): Promise<Member> {
-    const member = await callAny<Member>(bare(urls), "/v1/me", token);
+    const member = await callAny<Member>(bare(urls), "/v1/me", { token, sound: (answer) => answer.name });
     if (!member.level) throw new Error(`${member.name} is enrolled as ${member.role}, and cannot report.`);
     await this.#update(async (device, tables) => {
       const former = device.member;
-      if (former && (former.name !== member.name || former.network !== member.network)) {
+      if (former && !isSame(former, member)) {
         const error = `It was made by ${former.name}, and is not known to be saved. Report it again if it still holds.`;
-        for (const report of await inState(tables, "waiting")) tables.reports.put({ ...report, state: "refused", error });
+        for (const report of await result<Stored[]>(tables.reports.getAll())) {
+          const author = report.former ?? former;
+          tables.reports.put({ ...report, former: isSame(author, member) ? undefined : author, ...(report.state === "waiting" && { state: "refused", error }) });
+        }
         delete device.held;
       }
       Object.assign(device, { urls: bare(urls), token, member });
@@ -93,6 +117,11 @@ export class Outbox extends EventTarget {
     await this.#update((device) => (device.urls = bare(urls)));
   }
 
+  /** Returns the stores between which calls fail over. */
+  async stores(): Promise<string[]> {
+    return (await this.#device())?.urls ?? [];
+  }
+
   /** Returns who is enrolled, if anyone. It needs no connection. */
   async member(): Promise<Member | undefined> {
     return (await this.#device())?.member;
@@ -100,6 +129,7 @@ export class Outbox extends EventTarget {
 
   /** Resolves once the report is on the device's disk. It needs no connection: flush sends it. */
   async report(observation: Observation): Promise<Report> {
+    observation = asSent(observation);
     const report = await this.#update((device, tables) => {
       if (!device.token) throw new Error("This device is not enrolled.");
       const stored: Stored = { seq: ++device.seq, observation, state: "waiting", made: Date.now(), observedAt: read(device.clock), held: device.held };
@@ -122,8 +152,15 @@ export class Outbox extends EventTarget {
   }
 
   /** Sends what waits, and renews the time token. If some report still waits, it fails. A store's refusal has its HTTP status in `status`. */
-  flush(): Promise<void> {
-    return (this.#flushing ??= this.#drain().finally(() => (this.#flushing = undefined)));
+  async flush(): Promise<void> {
+    try {
+      await this.#sendPrompt();
+      await this.#renew();
+    } catch (err) {
+      if (err instanceof Unavailable) await this.#sendRest(); // a store that cannot tell the time may still save
+      throw err;
+    }
+    await this.#sendRest();
   }
 
   /** Reads any route of the API, such as "/v1/places?text=mill". */
@@ -131,56 +168,64 @@ export class Outbox extends EventTarget {
     return this.#call<T>(path);
   }
 
-  async #call<T>(path: string, body?: object, as?: Device) {
+  async #call<T>(path: string, call?: Call<T>, as?: Device) {
     const device = as ?? (await this.#device());
     if (!device?.token) throw new Error("This device is not enrolled.");
-    return callAny<T>(device.urls, path, device.token, body);
+    return callAny<T>(device.urls, path, { ...call, token: device.token });
   }
 
-  async #drain() {
-    let most = batchSize, renewed = false;
-    const putOff = new Map<number, string | undefined>();
-    for (;;) {
-      const { batch, device, sent_at } = await this.#update(async (device, tables) => {
-        const waiting = (await inState(tables, "waiting", most + putOff.size)).filter((report) => !putOff.has(report.seq)).slice(0, most);
-        // A batch has one time token, which the device held before it made any of the reports. With none their age is unknown, since the clock stands still.
-        return { batch: waiting.filter((report) => JSON.stringify(report.held) === JSON.stringify(waiting[0]?.held)), device, sent_at: read(device.clock) };
-      });
-      if (!batch[0]) {
-        if (renewed) break;
-        await this.#renew(); // a report may be made meanwhile, so look once more
-        renewed = true;
-        continue;
-      }
-      const observations = batch.map(({ observation, seq, observedAt }) => ({ ...observation, seq, observed_at: observation.observed_at ?? observedAt, dated: observation.observed_at ? true : undefined }));
+  /** Tries once to save each wanted report that has been made by now, and returns all of those that still wait. */
+  async #drain(wanted: (report: Stored) => boolean) {
+    const last = (await this.#device())?.seq ?? 0, tried = new Set<number>();
+    for (let bytes = mostBytes, unanswered = 0; ; ) {
+      const { all, device, sent_at } = await this.#update(async (device, tables) => ({ all: await inState(tables, "waiting"), device, sent_at: read(device.clock) }));
+      const waiting = all.filter((report) => report.seq <= last);
+      const batch = nextBatch(freeToGo(waiting).filter((report) => !tried.has(report.seq) && wanted(report)), bytes);
+      if (batch.length === 0 || unanswered === mostUnanswered) return waiting;
       let results: Result[];
       try {
-        ({ results } = await this.#call<{ results: Result[] }>("/v1/observations", { boot: device.boot, steady: true, time_token: "unknown", ...batch[0].held, sent_at, observations }, device));
+        results = await this.#upload(batch, device, sent_at);
+        [bytes, unanswered] = [Math.min(2 * bytes, mostBytes), 0];
       } catch (err) {
-        // One report that no store can take must not hold up the rest.
-        if (!(err instanceof Refusal && [400, 413].includes(err.status))) throw err;
-        [results, most] = [batch.length === 1 ? [{ error: err.message }] : [], 1];
+        const refused = err instanceof Refusal && [400, 413].includes(err.status);
+        if (!(refused || err instanceof Unavailable || err instanceof Silence)) throw err;
+        if (err instanceof Silence) await this.#renew(); // if this is answered, the trouble may lie in the batch
+        if (batch.length > 1 && !(err instanceof Unavailable)) {
+          bytes = sizeOf(...batch) / 2;
+          continue;
+        }
+        if (err instanceof Silence) unanswered++;
+        results = batch.map(() => ({ error: err.message, retry: !refused }));
       }
-      batch.forEach((report, i) => results[i]?.retry && putOff.set(report.seq, results[i].error));
+      for (const report of batch) tried.add(report.seq);
       await this.#settle(batch, results);
     }
-    for (const why of putOff.values()) throw new Error(why);
+  }
+
+  async #upload(batch: Stored[], device: Device, sent_at: string) {
+    if (sizeOf(...batch) === Infinity) throw new Refusal(400, "JSON cannot hold this report.");
+    // With no time token the reports' age is unknown, since the clock stands still.
+    const body = { boot: device.boot, steady: true, time_token: "unknown", ...batch[0]?.held, sent_at, observations: batch.map(rowOf) };
+    const slowness = Math.min(1 + (batch[0]?.failures ?? 0), 8);
+    return (await this.#call<{ results: Result[] }>("/v1/observations", { body, slowness, sound: (answer) => answer.results?.length === batch.length }, device)).results;
   }
 
   async #settle(batch: Stored[], results: Result[]) {
     await this.#update(async (_, tables) => {
-      for (const [i, report] of batch.entries()) {
+      for (const [i, { seq }] of batch.entries()) {
         const { id, warnings, error, retry } = results[i] ?? { retry: true };
-        const stored = await result<Report | undefined>(tables.reports.get(report.seq)); // another tab may have had its answer first
-        if (!retry && stored && stored.state !== "saved") tables.reports.put({ ...report, state: id ? "saved" : "refused", id, warnings, error });
+        const stored = await result<Stored | undefined>(tables.reports.get(seq)); // another tab may have had its answer first
+        if (retry && stored?.state === "waiting") tables.reports.put({ ...stored, error, failures: (stored.failures ?? 0) + 1 });
+        if (!retry && stored && stored.state !== "saved") tables.reports.put({ ...stored, state: id ? "saved" : "refused", id, warnings, error });
       }
       for (const old of (await result<number[]>(tables.reports.index("state").getAllKeys("saved"))).slice(0, -savedKept)) tables.reports.delete(old);
     });
-    this.#changed();
+    // A page that flushes at each change would otherwise send a report that must wait again and again.
+    if (results.some((r) => !r.retry)) this.#changed();
   }
 
   async #renew() {
-    const time = await this.#call<{ token: string; earliest: string }>("/v1/time");
+    const time = await this.#call<{ token: string; earliest: string }>("/v1/time", { sound: (answer) => answer.token });
     await this.#update(async (device, tables) => {
       // While no report depends on it, the clock may be set, so that its readings look like dates. It never goes back past a report.
       const label = Date.parse(time.earliest);
