@@ -15,7 +15,7 @@ func init() {
 }
 
 type heldBackCmd struct {
-	List    heldBackListCmd    `cmd:"" help:"List the home-only repeats and withdrawals that speak of no home-only report."`
+	List    heldBackListCmd    `cmd:"" help:"List the reports that a store kept at home, and that speak of no home-only report."`
 	Release heldBackReleaseCmd `cmd:"" help:"Send some of those to the other networks. That cannot be undone."`
 }
 
@@ -54,7 +54,7 @@ type heldBackReleaseCmd struct {
 }
 
 func (*heldBackReleaseCmd) Help() string {
-	return `The list also has any such report that its sender marked home-only, since nothing tells the two apart. Read each before you release it.
+	return `A report that was saved before release 0.3.0 is listed even if its sender marked it home-only, since nothing tells the two apart. Read each before you release it.
 Then list again: a report that mentions the id of a released one is listed only now.
 
 Example:

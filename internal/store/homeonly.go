@@ -32,6 +32,12 @@ func (s Shard) beyond(lane frontier.Lane, read frontier.Frontier, skip func(fron
 	return held, nil
 }
 
+// LatelyFrom is logstore.Ledger.LatelyFrom, for a few pieces.
+func (s Shard) LatelyFrom(upTo map[string]uint64, yield func(run []record.Record)) error {
+	const mostPieces = 4
+	return s.ledger.LatelyFrom(s.Partition, upTo, mostPieces, yield)
+}
+
 // Beside ends a stem with the first number that puts it in a thing's partition, so that a write needs no other.
 func Beside(thing, stem string) string {
 	p := record.PartitionOf(thing)

@@ -53,7 +53,7 @@ type Alarms struct {
 
 // HeldBack is the home-only repeats and withdrawals that speak of no home-only report.
 type HeldBack struct {
-	Observations []answer.Observation `json:"observations" doc:"Each was kept at home on suspicion by an earlier release, or else marked by its sender."`
+	Observations []answer.Observation `json:"observations" doc:"Each was kept at home by a store. One that was saved before release 0.3.0 may instead have been marked by its sender."`
 }
 
 // A Release names some held-back observations.

@@ -146,7 +146,9 @@ func (d *draft) results() ([]intake.Result, error) {
 }
 
 func savedResult(row *ingest.Row) intake.Result {
-	if row.Kept {
+	if row.Awaits {
+		warn(row, intake.HeldForItsOriginal)
+	} else if row.Kept {
 		warn(row, intake.KeptHome)
 	}
 	if row.Unplaced {

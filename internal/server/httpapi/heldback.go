@@ -10,14 +10,18 @@ import (
 )
 
 func (s *Server) routeHeldBack() {
-	route(s, "GET /v1/held-back", Operators.Reading(Refuses), "List the home-only repeats and withdrawals that could cross", s.heldBack)
-	route(s, "POST /v1/held-back/release", Operators, "Let some of those cross", s.release)
+	route(s, "GET /v1/held-back", Staff.Reading(Refuses), "List the home-only repeats and withdrawals that could cross", s.heldBack)
+	route(s, "POST /v1/held-back/release", Staff, "Let some of those cross", s.release)
 }
 
 // eachHeldBack visits them a partition at a time.
 func (s *Server) eachHeldBack(ctx context.Context, visit func([]record.Record) error) error {
+	since, err := s.reader.Past.FirstEra(ctx)
+	if err != nil {
+		return err
+	}
 	for p := range record.Partitions {
-		held, err := s.ingest.HeldBack(ctx, record.Partition(p))
+		held, err := s.ingest.HeldBack(ctx, record.Partition(p), since)
 		if err == nil {
 			err = visit(held)
 		}

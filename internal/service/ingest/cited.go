@@ -43,7 +43,7 @@ type citing struct {
 	cited []homeonly.Citation
 }
 
-// followCitations finds the rows whose citations name a home-only report, of their batch or held. If their things have
+// followCitations finds the rows whose citations name a home-only report, of their batch, held or perhaps lost. If their things have
 // been decided thoroughly, it keeps them at home. It reports whether the unsaved rows need another look.
 func (s *Service) followCitations(ctx context.Context, batch, unsaved rows, citations []citing, thorough bool) (again bool) {
 	if len(citations) == 0 {
@@ -53,7 +53,11 @@ func (s *Service) followCitations(ctx context.Context, batch, unsaved rows, cita
 	for _, c := range citations {
 		cited = append(cited, c.cited...)
 	}
+	var lost map[*Row]bool
 	home, err := s.CitedAtHome(ctx, cited)
+	if err == nil {
+		lost, err = s.mayRepeatALoss(ctx, citations)
+	}
 	if err != nil {
 		putOff(unsaved, citations, err)
 		return false
@@ -71,13 +75,15 @@ func (s *Service) followCitations(ctx context.Context, batch, unsaved rows, cita
 			putOff(unsaved, []citing{c}, errCitesUnchecked)
 			again = true
 		}
-		if c.Err != nil || !slices.ContainsFunc(c.cited, func(name homeonly.Citation) bool { return home[name] || marked.Has(name) }) {
+		secret := slices.ContainsFunc(c.cited, func(name homeonly.Citation) bool { return home[name] || marked.Has(name) })
+		if c.Err != nil || !secret && !lost[c.Row] {
 			continue
 		}
 		if !thorough {
 			return true // it may be held as shareable already
 		}
 		c.HomeOnly, c.Kept, again = true, true, true // its id has changed, and its thing's other rows may speak of it
+		c.Awaits = !secret
 		marked.Add(&c.Record)
 	}
 	return again

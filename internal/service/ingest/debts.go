@@ -16,16 +16,22 @@ import (
 const debtsEvery = 30 * time.Second
 
 // SendDebts takes the second look of writes whose stores died before it, until ctx ends. Their senders may never try again.
+// It also releases the held repeats whose originals have come, and keeps up the alarm for the others.
 func (s *Service) SendDebts(ctx context.Context) {
 	var books [record.Partitions]debtBook
 	for host.Sleep(ctx, debtsEvery) {
+		waiting := false
 		for shard := range s.store.Held() {
 			// What fails is found again next time.
 			things, _ := books[shard.Partition].owing(shard, s.home)
 			if _ = s.sendOwed(ctx, things); ctx.Err() != nil {
 				return
 			}
+			for _, d := range books[shard.Partition].things {
+				waiting = waiting || d.waiting > 0
+			}
 		}
+		s.tellOfHeldRepeats(waiting)
 	}
 }
 
@@ -36,8 +42,9 @@ type debtBook struct {
 }
 
 type debt struct {
-	thing string // empty until a home-only record of it is found, since a note has only its digest
-	paid  debtMark
+	thing   string // empty until a home-only record of it is found, since a note has only its digest
+	paid    debtMark
+	waiting int // repeats that are held
 }
 
 type debtMark struct {
@@ -60,11 +67,11 @@ func (b *debtBook) owing(shard store.Shard, home string) ([]string, error) {
 		if now == d.paid {
 			continue
 		}
-		twins, err := owedOn(shard, d.thing, home)
+		twins, waiting, err := owedOn(shard, d.thing, home)
 		if err != nil {
 			return owing, err
 		}
-		if twins != nil {
+		if d.waiting = waiting; twins != nil {
 			owing = append(owing, d.thing)
 		} else {
 			d.paid = now

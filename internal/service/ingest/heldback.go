@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -12,9 +13,11 @@ import (
 
 // HeldBack returns the home-only repeats and withdrawals of one partition that would cross if they were sent now, unmarked,
 // and the reports that would but for the id of one that has been released.
-// An earlier release kept such reports at home on suspicion. Nothing tells them from those that their senders marked.
-func (s *Service) HeldBack(ctx context.Context, p record.Partition) ([]record.Record, error) {
-	replies, _, err := heldBackQuery.Ask(ctx, s.store, []record.Partition{p}, false, struct{}{})
+//
+// From the era since on, it lists only what a store has noted that it kept. Before that era, an earlier release may
+// have kept reports on suspicion, and nothing tells them from those that their senders marked.
+func (s *Service) HeldBack(ctx context.Context, p record.Partition, since record.Era) ([]record.Record, error) {
+	replies, _, err := heldBackQuery.Ask(ctx, s.store, []record.Partition{p}, false, since)
 	if err != nil {
 		return nil, err
 	}
@@ -79,20 +82,30 @@ func eachHeldThing(shard store.Shard, visit func([]record.Record)) error {
 	names := slices.Sorted(maps.Keys(things))
 	histories, err := shard.Histories(names)
 	for _, name := range names {
-		visit(histories[name])
+		if history := histories[name]; len(history) > 0 {
+			visit(history)
+		}
 	}
 	return err
 }
 
-var heldBackQuery = store.Query[struct{}, []heldRecord]{
+var heldBackQuery = store.Query[record.Era, []heldRecord]{
 	Name: "held-back",
-	Run: func(_ context.Context, shards []store.Shard, _ struct{}) (all []heldRecord, _ error) {
+	Run: func(_ context.Context, shards []store.Shard, since record.Era) (all []heldRecord, unread error) {
 		err := eachHeldThing(shards[0], func(history []record.Record) {
+			notes, err := shards[0].History(keepingsOf(history[0].Thing))
+			unread = cmp.Or(unread, err)
+			kept := map[string]bool{}
+			for i := range notes {
+				kept[notes[i].Value.Text] = true
+			}
 			for _, which := range []func(record.Record) bool{mayBeHeldBack, mayFollowHeldBack} {
-				all = append(all, heldBackOf(shards[0], history, which)...)
+				all = append(all, heldBackOf(shards[0], history, func(r record.Record) bool {
+					return which(r) && (r.Stamp.Era < since || kept[r.ID().String()])
+				})...)
 			}
 		})
-		return all, err
+		return all, cmp.Or(err, unread)
 	},
 }
 

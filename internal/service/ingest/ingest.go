@@ -88,12 +88,15 @@ func (s *Service) submit(ctx context.Context, all rows) (referred rows) {
 	return all.where(func(row *Row) bool { return row.Flags.Has(writes.Referred) })
 }
 
-// save saves rows that have been reviewed. One that is kept at home, and for which something may be owed, first gets a note, so that none is saved without one.
+// save saves rows that have been reviewed. One that is kept at home first gets a note, so that none is saved without one.
 func (s *Service) save(ctx context.Context, reviewed rows) {
-	kept := reviewed.where((*Row).mayLeaveAllClear)
+	kept := reviewed.where(func(row *Row) bool { return row.Kept })
 	notes := make([]record.Record, len(kept))
 	for i, row := range kept {
-		notes[i] = noteOfKeeping(&row.Record)
+		if notes[i] = noteOfKeeping(&row.Record); row.Awaits {
+			notes[i].Attribute = awaitsOriginal
+			s.tellOfHeldRepeats(true)
+		}
 	}
 	for i, err := range s.store.Save(ctx, notes) {
 		kept[i].Err = err

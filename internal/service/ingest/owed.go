@@ -85,7 +85,7 @@ var owedQuery = store.Query[owedAsk, []record.Packed]{
 	Run: func(_ context.Context, shards []store.Shard, ask owedAsk) (runs []record.Packed, _ error) {
 		for _, shard := range shards {
 			for _, thing := range ask[shard.Partition] {
-				twins, err := owedOn(shard, thing, "")
+				twins, _, err := owedOn(shard, thing, "")
 				if err != nil {
 					return nil, err
 				}
@@ -99,22 +99,29 @@ var owedQuery = store.Query[owedAsk, []record.Packed]{
 }
 
 // owedOn returns the records that are owed on a thing, by the records of one network or, if none is given, of all.
-func owedOn(shard store.Shard, thing, network string) ([]record.Record, error) {
+// It also counts the repeats that wait for their originals.
+func owedOn(shard store.Shard, thing, network string) (owed []record.Record, waiting int, _ error) {
 	notes, err := shard.History(keepingsOf(thing))
 	if err != nil || len(notes) == 0 {
-		return nil, err
+		return nil, 0, err
 	}
 	history, err := shard.History(thing)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	history = slices.DeleteFunc(history, func(r record.Record) bool { return network != "" && r.Teller.Network != network })
-	kept := map[string]bool{}
-	for i := range notes {
-		kept[notes[i].Value.Text] = true
+	kept, awaits := map[string]bool{}, map[string]bool{}
+	for _, note := range notes {
+		id := note.Value.Text
+		kept[id], awaits[id] = true, awaits[id] || note.Attribute == awaitsOriginal
 	}
-	return homeonly.NewThing(shard.Picture.Policy(), history).Owed(func(w *record.Record) bool { return kept[w.ID().String()] }), nil
+	owed = homeonly.NewThing(shard.Picture.Policy(), history).Owed(func(w *record.Record) bool { return kept[w.ID().String()] })
+	released, waiting := homeonly.Awaited(history, func(r *record.Record) bool { return awaits[r.ID().String()] })
+	return append(owed, released...), waiting, nil
 }
+
+// awaitsOriginal is the attribute of the note for a repeat that is held; see lost.go.
+const awaitsOriginal = "awaits"
 
 // noteOfKeeping returns the private record which says that a store, and not its sender, made a report home-only.
 func noteOfKeeping(w *record.Record) record.Record {

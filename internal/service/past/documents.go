@@ -70,6 +70,19 @@ func readJournal[E any](ctx context.Context, s *store.Store, thing, format strin
 	return fresh, err
 }
 
+// FirstEra returns the first era in which the network is known to have run a release that records its past.
+func (s *Service) FirstEra(ctx context.Context) (record.Era, error) {
+	var eras []record.Era
+	_, err := readJournal(ctx, s.store, documentsThing, documentsFormat, false, func(_ documentsEntry, r *record.Record) { eras = append(eras, r.Stamp.Era) })
+	if err != nil {
+		return 0, err
+	} else if len(eras) == 0 {
+		now, err := s.now(ctx)
+		return now.Era, err
+	}
+	return eras[min(1, len(eras)-1)], nil // the first entry may be dated back to before an upgrade; see resumed
+}
+
 // A registrar saves when documents come.
 type registrar struct {
 	saved  map[shortID]bool // nil until the journal has been read

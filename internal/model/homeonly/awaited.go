@@ -1,0 +1,54 @@
+package homeonly
+
+import (
+	"encoding/json"
+	"slices"
+
+	"example.org/entente/internal/model/record"
+)
+
+// OriginalOf names the report that a record repeats, if that is of the record's own network.
+func OriginalOf(r *record.Record) (_ Citation, repeats bool) {
+	if e := r.AsTold().Extra; e != nil {
+		for _, ref := range record.References(json.RawMessage(e.Repeats)) {
+			if ref.Network == r.Teller.Network {
+				return Citation{Source: ref.Source, Boot: ref.Boot, Seq: ref.Seq}, true
+			}
+		}
+	}
+	return Citation{}, false
+}
+
+// Awaited looks at those of a thing's repeats that were kept at home only because their originals may have been lost.
+// It returns a shareable twin of each whose original has come and is shareable. It counts those that still wait:
+// the original has not come, and nobody has released the repeat or ruled on its fact since.
+func Awaited(history []record.Record, awaits func(*record.Record) bool) (twins []record.Record, waiting int) {
+	names := &Thing{ids: map[record.ID]presence{}, reports: map[record.Reference]presence{}}
+	var rulings []record.Record
+	for i := range history {
+		r := &history[i]
+		if names.addNames(r); r.Extra != nil && r.Extra.Ruling != "" {
+			rulings = append(rulings, *r)
+		}
+	}
+	for _, r := range history {
+		if !r.HomeOnly || !awaits(&r) || names.ids[r.ShareableID()].shared {
+			continue
+		}
+		follows := func(ruling record.Record) bool {
+			at := ruling.Stamp
+			return ruling.Teller.Network == r.Teller.Network && ruling.Attribute == r.Attribute &&
+				(at.Era > r.Stamp.Era || at.Era == r.Stamp.Era && at.Latest >= r.Stamp.Latest)
+		}
+		c, _ := OriginalOf(&r)
+		switch original := names.reports[record.Reference{Network: r.Teller.Network, Source: c.Source, Boot: c.Boot, Seq: c.Seq}]; {
+		case original.home:
+		case original.shared:
+			r.HomeOnly = false
+			twins = append(twins, r)
+		case !slices.ContainsFunc(rulings, follows):
+			waiting++
+		}
+	}
+	return twins, waiting
+}
