@@ -212,7 +212,10 @@ func (a Archives) tallyQuery() Query[tallyRequest, int] {
 					s.standing.Advance(origin, p, losses[p], at, false)
 				}
 			}
-			lacking += frontier.Count(spans)
+			// Where its maker has given no point, that is no record for it to send.
+			lacking += frontier.Count(slices.DeleteFunc(spans, func(span frontier.Span) bool {
+				return span == inventory.Silence(origin, p) && slices.Contains(v.Spans, span)
+			}))
 		}
 		if origin != s.home && v.Subject.Scope == inventory.Shared && !req.Damaged {
 			s.catalog.Note(v)

@@ -83,8 +83,7 @@ func ForReader(ctx context.Context, check func() error) context.Context {
 func (s *Store) LedShards() (shards []Shard) {
 	l := s.layout()
 	for _, p := range record.AllPartitions() {
-		replicas := l.Now.Replicas(p)
-		if first := slices.IndexFunc(replicas, func(name string) bool { return !s.peer(name).Dead() }); s.standing.Ready(l, p) && first >= 0 && replicas[first] == s.name {
+		if s.standing.Ready(l, p) && s.peers.First(l.Now.Replicas(p)) == s.name {
 			shards = append(shards, s.shard(p))
 		}
 	}

@@ -64,10 +64,10 @@ func (x exporter) Round() watch.Round {
 	return &exportRound{x.store, x.store.layout(), x.store.standing.LossCounts()}
 }
 
-// Ready leaves a partition to the other replicas while this store might offer what it cannot read.
+// Ready leaves a partition to the other replicas while this store might offer what it cannot read, or cannot store what it should pass on.
 func (r *exportRound) Ready(p record.Partition) bool {
 	s := r.store
-	return s.standing.Ready(r.layout, p) && (s.ledger.Unreadable() == nil || !s.othersKeep(r.layout, p))
+	return s.standing.Ready(r.layout, p) && (s.ledger.Unreadable() == nil && !s.failing() || !s.othersKeep(r.layout, p))
 }
 
 func (r *exportRound) Intact() error {
@@ -77,18 +77,23 @@ func (r *exportRound) Intact() error {
 	return nil
 }
 
-// Confirm is barrier for as many of the partitions as have a majority. It returns the others.
-func (r *exportRound) Confirm(ctx context.Context, parts []record.Partition) (except []record.Partition, ok bool) {
+// Confirm is barrier for as many of the partitions as have a majority. It returns the others, and those of which a read would be unconfirmed.
+func (r *exportRound) Confirm(ctx context.Context, parts []record.Partition) (except, unconfirmed []record.Partition, ok bool) {
 	s, l := r.store, r.layout
 	confirms := func(parts []record.Partition) bool {
-		return s.barrier.CatchUp(ctx, l, parts) == nil && s.Losses.UnlessWhole(parts) == nil
+		unsure, err := s.barrier.CatchUp(ctx, l, parts)
+		if unconfirmed = unsure; s.Losses.Suspects(parts) {
+			unconfirmed = append(unconfirmed, slices.DeleteFunc(slices.Clone(parts), func(p record.Partition) bool { return !s.Losses.Suspects([]record.Partition{p}) })...)
+		}
+		return err == nil && s.Losses.UnlessWhole(parts) == nil
 	}
 	if confirms(parts) {
-		return nil, true
+		return nil, unconfirmed, true
 	}
 	rest := s.withMajority(l, parts)
 	except = slices.DeleteFunc(slices.Clone(parts), func(p record.Partition) bool { return slices.Contains(rest, p) })
-	return except, len(rest) > 0 && len(except) > 0 && confirms(rest)
+	ok = len(rest) > 0 && len(except) > 0 && confirms(rest)
+	return except, unconfirmed, ok
 }
 
 // withMajority returns those of some partitions of which most replicas are believed to be at work.

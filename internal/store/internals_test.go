@@ -161,7 +161,8 @@ func (s *Store) HasImported(thing string) bool {
 
 // MeetMajority is the barrier of one partition.
 func (s *Store) MeetMajority(ctx context.Context, p record.Partition) error {
-	return s.barrier.CatchUp(ctx, s.layout(), []record.Partition{p})
+	_, err := s.barrier.CatchUp(ctx, s.layout(), []record.Partition{p})
+	return err
 }
 
 // Imported returns how many records of other networks the store holds in a thing's partition.

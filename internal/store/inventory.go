@@ -40,7 +40,11 @@ func openCatalog(s *Store) *catalog.Catalog {
 func newLister(s *Store) *leaving.Lister {
 	return &leaving.Lister{
 		Identity: s.Identity, Board: s.Board, Keeper: s.Keeper, Peers: s.peers, Lease: s.lease, Disk: s.Disk,
-		Frontier: s.frontier, Ready: s.Ready, KnowsRevocations: s.Losses.KnowsRevocations,
+		Frontier: s.frontier, KnowsRevocations: s.Losses.KnowsRevocations,
+		Ready: func() bool {
+			all := record.AllPartitions()
+			return s.Ready() && len(s.standing.Unconfirmed(all)) == 0 && !s.Losses.Suspects(all)
+		},
 	}
 }
 
@@ -53,6 +57,7 @@ func listQuery(s *Store) Query[inventory.Scope, catalog.Listing] {
 			}
 			held := s.frontier(shard.Partition, func(log frontier.Log) bool { return scope.Has(s.home, log) })
 			out.Partitions, out.Spans = append(out.Partitions, shard.Partition), append(out.Spans, held.Minus(nil)...)
+			out.Unconfirmed = out.Unconfirmed || shard.Picture.Unconfirmed()
 			if len(s.Board.State().Sharing().Kinds(s.home)) > 0 {
 				out.Copied = append(out.Copied, s.copier.Copied(shard.Partition, held).Spans()...)
 			}

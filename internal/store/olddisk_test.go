@@ -9,9 +9,7 @@ import (
 	"example.org/entente/internal/cluster/metadata"
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/record"
-	"example.org/entente/internal/testkit/knownissue"
 	"example.org/entente/internal/testkit/memdisk"
-	"example.org/entente/internal/testkit/memnet"
 )
 
 // confirms is a check that some stores show an open bridge as clear, by itself and in a list; or else as not, in answers that say why.
@@ -215,22 +213,4 @@ func TestADrainedWitnessIsHeardBesideAReplicaThatOnceHadANewDiskOrIsSilent(t *te
 			})
 		})
 	}
-}
-
-func TestAnUnconfirmedNetworkHoldsItsImportPoint(t *testing.T) {
-	inWorld(t, func(w *world) {
-		a, b := w.pair(3)
-		w.cut(a, b, memnet.Reset)
-		a.stores[1].stop()
-		image := a.stores[0].disk.Copy()
-		a.populate(1)
-		a.stores[2].stop()
-		a.restart(a.stores[0], backTo(image))
-		a.restart(a.stores[1], asItIs)
-		saved := a.now()
-		w.cut(a, b, memnet.Whole)
-		time.Sleep(time.Minute)
-		passes := b.imported(a, saved)() == nil && b.status().Observations[a.name] == 0
-		knownissue.Shows(w.T, "unconfirmed-point-passes", passes, "the partner shows %+v", b.status())
-	})
 }

@@ -78,6 +78,7 @@ type machine struct {
 	targets []gateway.Target
 	stop    func()
 	leapt   atomic.Int64 // by its clock alone
+	mute    atomic.Bool  // it can call no store
 }
 
 func inWorld(t *testing.T, story func(w *world)) {
@@ -191,7 +192,7 @@ func (n *network) launch(m *machine, documents []trust.Document) {
 	identity := n.operator.Nodes[m.name].Identity
 	h := n.net.Start(m.name, identity.Proof.Peer())
 	c := node.Config{
-		Identity: identity, Documents: documents, Transport: h, Log: slog.New(slog.DiscardHandler),
+		Identity: identity, Documents: documents, Transport: mutable{h, m, n.gateway}, Log: slog.New(slog.DiscardHandler),
 		Clock: leapingClock{leapingClock{host.SystemClock(), &m.leapt}, &n.leapt}, Dial: h.Dial, Targets: m.targets, Pool: 3, Summaries: n.summaries, Budget: n.budget, RepairAfter: n.repairAfter,
 	}
 	if m == n.gateway {

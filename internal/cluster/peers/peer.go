@@ -6,18 +6,24 @@ import (
 	"math"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"example.org/entente/internal/platform/rpc"
 )
 
 const (
-	deadAfter = 1500 * time.Millisecond // of silence, before a peer's duties are taken over
-	firstLook = 16 * time.Millisecond   // after a call begins; longer than one of a crowd takes
-	lookEvery = 8 * time.Millisecond    // from then on
+	stalledAfter = 500 * time.Millisecond  // of silence, before waiting is useless
+	deadAfter    = 1500 * time.Millisecond // of silence, before a peer's duties are taken over
+	firstLook    = 16 * time.Millisecond   // after a call begins; longer than one of a crowd takes
+	lookEvery    = 8 * time.Millisecond    // from then on
 )
 
-const callPing rpc.Method[struct{}, struct{}] = "store/ping"
+const callPing rpc.Method[struct{}, pong] = "store/ping"
+
+type pong struct {
+	Unfit bool `cbor:",omitempty"`
+}
 
 // A Peer is what this store believes about one store of its network, which may
 // be itself. The beliefs steer work away from trouble; no answer rests on them.
@@ -36,11 +42,14 @@ type Peer struct {
 	heard   time.Time
 	silent  time.Time // since when a ping has been unanswered; zero if none is
 	failed  bool      // the last call did not get through
+	refused bool      // and was turned away, so that another costs no wait
 	pinging bool
 	pinged  time.Time
 	slowest time.Duration // of the pings until slowAt
 	slowAt  time.Time
 	usual   time.Duration // the running mean of those pings
+	unfit   bool          // as it last said
+	unfitAt time.Time     // when it said so, or was last asked
 }
 
 // Self reports whether the peer is this store.
@@ -57,7 +66,7 @@ func (p *Peer) Note(err error) {
 	case err == nil || rpc.Answered(err):
 		p.heard, p.silent, p.failed = time.Now(), time.Time{}, false
 	case !errors.Is(err, context.Canceled) && time.Since(p.heard) > lookEvery:
-		if p.failed = true; p.silent.IsZero() {
+		if p.failed, p.refused = true, errors.Is(err, syscall.ECONNREFUSED); p.silent.IsZero() {
 			p.silent = time.Now()
 		}
 	}
@@ -68,13 +77,18 @@ func (p *Peer) Probe() { p.probe(p.table.Slack(), 0) }
 
 func (p *Peer) probe(slack, rest time.Duration) {
 	const gapWhenFailed = 100 * time.Millisecond
-	most := p.table.Slack()
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	now := time.Now()
 	if p.Self() || now.Sub(p.heard) < firstLook+2*slack+rest || p.failed && now.Sub(p.pinged) < gapWhenFailed+slack {
 		return
 	}
+	p.ping()
+}
+
+// ping sends one, unless one is under way. The caller holds p.mu.
+func (p *Peer) ping() {
+	now, most := time.Now(), p.table.Slack()
 	if p.silent.IsZero() {
 		p.silent = now
 	}
@@ -86,11 +100,12 @@ func (p *Peer) probe(slack, rest time.Duration) {
 	go func() {
 		ctx, cancel := context.WithTimeout(p.table.Context, timeout)
 		defer cancel()
-		_, err := callPing.Call(ctx, p.Endpoint(), struct{}{})
+		said, err := callPing.Call(ctx, p.Endpoint(), struct{}{})
 		p.Note(err)
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		if p.pinging = false; err == nil {
+			p.unfit, p.unfitAt = said.Unfit, time.Now()
 			p.usual += (min(time.Since(now), time.Second) - p.usual) / 8
 			p.slowest, p.slowAt = max(p.pingTime(), min(time.Since(now), 400*time.Millisecond+4*most)), time.Now()
 			p.table.pings.add(min(time.Since(now), most/4))
@@ -140,7 +155,17 @@ func (p *Peer) Down() bool {
 func (p *Peer) Suspect() bool { return p.Down() || p.silentFor(12*time.Millisecond, false) }
 
 // Stalled reports whether waiting is useless even with nobody else to ask.
-func (p *Peer) Stalled() bool { return p.silentFor(500*time.Millisecond, true) }
+func (p *Peer) Stalled() bool { return p.silentFor(stalledAfter, true) }
+
+// LastResort reports whether to ask the peer for what nobody else can say, and for how long.
+// One that was refusing calls may have started since, however long it has been silent.
+func (p *Peer) LastResort() (_ GiveUp, ask bool) {
+	p.mu.Lock()
+	refusing := p.failed && p.refused
+	p.mu.Unlock()
+	asked := time.Now()
+	return func(p *Peer) bool { return p.Stalled() && (!refusing || time.Since(asked) > stalledAfter) }, refusing || !p.Stalled()
+}
 
 // Out reports whether the peer is down or stalled.
 func (p *Peer) Out() bool { return p.Down() || p.Stalled() }

@@ -6,6 +6,7 @@
 // unanswered for as long as the caller's [GiveUp] allows. A [Scatter] builds on
 // that, and has each of some partitions served by the first holder that answers.
 // A writer that answers, but far more slowly than the rest, is ejected for a while.
+// A duty that one store does for all falls to the [Table.First] that is fit for it.
 //
 // Invariants:
 //
@@ -50,6 +51,8 @@ type Config struct {
 	WriteInterval func(*Peer) time.Duration
 	// Ejected is told when a writer has been found slow, so that what waits for it can go elsewhere.
 	Ejected func(*Peer)
+	// Failing, if set, reports whether this store's disk takes no writes.
+	Failing func() bool
 }
 
 // A Table holds a store's peers. It is safe for concurrent use.
@@ -77,7 +80,7 @@ func (t *Table) Get(name string) *Peer {
 
 // Register adds the calls that other stores' tables make.
 func (t *Table) Register(home *http.ServeMux) {
-	callPing.Handle(home, func(context.Context, struct{}) (struct{}, error) { return struct{}{}, nil })
+	callPing.Handle(home, func(context.Context, struct{}) (pong, error) { return pong{t.Get(t.Self).Unfit()}, nil })
 	callLag.Handle(home, FromStore(t.serveLag))
 }
 

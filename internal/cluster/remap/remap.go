@@ -1,4 +1,4 @@
-// Package remap takes a network from one map to the next. The first live store does so for all.
+// Package remap takes a network from one map to the next. The first fit store does so for all.
 //
 //  1. It begins a map that is due, once every partition has a majority that can write, under that map and under the last.
 //     Each store that it adds must answer too.
@@ -39,8 +39,6 @@ type Conductor struct {
 	Process  *peers.Process
 	Standing *standing.Standing
 	Log      *slog.Logger
-	// Failing reports whether the store's disk takes no writes.
-	Failing func() bool
 	// RepairAfter is how long a store may be dead before self-repair replaces it, which needs a settled map.
 	RepairAfter time.Duration
 
@@ -74,8 +72,8 @@ const callMoved rpc.Method[replica.Copy, []record.Partition] = "store/moved"
 
 func (c *Conductor) serveMoved(_ context.Context, wanted replica.Copy) ([]record.Partition, error) {
 	// Such a store may never finish copying, so it holds up a map no more than a dead one.
-	if c.Failing() {
-		return nil, fmt.Errorf("%w: the disk of %s takes no writes", rpc.ErrUnavailable, c.Peers.Self)
+	if c.Peers.Get(c.Peers.Self).Unfit() {
+		return nil, fmt.Errorf("%w: the disk of %s takes no writes, or it reaches no majority", rpc.ErrUnavailable, c.Peers.Self)
 	}
 	l := c.Peers.Layout()
 	if l.ID() == wanted.Map && l.Now.Knows(wanted.Under) {
@@ -88,7 +86,7 @@ func (c *Conductor) serveMoved(_ context.Context, wanted replica.Copy) ([]record
 	return nil, c.Process.Moved()
 }
 
-// Run has the first live store begin each new map once its stores can serve it, and declare it settled once
+// Run has the first fit store begin each new map once its stores can serve it, and declare it settled once
 // they have copied their partitions. Only then are old copies handed over and deleted, and only then may another map follow.
 func (c *Conductor) Run() {
 	var inForce placement.ID
@@ -103,9 +101,8 @@ func (c *Conductor) Run() {
 			} else if l.Now.Repaired() { // it stays unsettled for as long as some partition has no majority
 				wait = min(max(wait, time.Since(since)/20), 5*time.Second)
 			}
-			first := slices.IndexFunc(l.Now.Stores, func(n placement.Node) bool { return !c.Peers.Get(n.Name).Dead() })
-			if first >= 0 && l.Now.Stores[first].Name != c.Peers.Self {
-				c.Peers.Get(l.Now.Stores[first].Name).Probe()
+			if first := c.Peers.FirstStore(); first != "" && first != c.Peers.Self {
+				c.Peers.Get(first).Probe()
 			} else if step := c.nextStep(state, l, due); step != nil {
 				if err := c.Board.Publish(c.Peers.Context, step); err != nil {
 					c.Log.Warn("declare a map begun or settled", "error", err)

@@ -37,10 +37,11 @@ type Taker struct {
 
 // A Listing is what one store holds of the partitions that it answered for.
 type Listing struct {
-	Store      string
-	Partitions []record.Partition
-	Spans      []frontier.Span
-	Copied     []frontier.Span `cbor:",omitempty"` // those of them that have copies among the others
+	Store       string
+	Partitions  []record.Partition
+	Spans       []frontier.Span
+	Copied      []frontier.Span `cbor:",omitempty"` // those of them that have copies among the others
+	Unconfirmed bool            `cbor:",omitempty"` // a replica that is away may hold more
 }
 
 // ToTell is Take for other networks. One that gives points through relays has notes.
@@ -108,14 +109,16 @@ func (t *Taker) takeOf(ctx context.Context, scope inventory.Scope, parts []recor
 
 // narrow leaves out what some readers may not be told of. It returns a Silence for each partition that then gives them no point.
 func (l *Listing) narrow(rules *sharing.Rules, home string, readers []string) (silences []frontier.Span) {
-	if !slices.ContainsFunc(l.Spans, func(span frontier.Span) bool { return rules.Access(span.Log, readers...) != sharing.Given }) {
+	if !l.Unconfirmed && !slices.ContainsFunc(l.Spans, func(span frontier.Span) bool { return rules.Access(span.Log, readers...) != sharing.Given }) {
 		return nil
 	}
 	held, copied := inventory.ByPartition(l.Spans), inventory.ByPartition(l.Copied)
 	l.Spans = nil
 	for _, p := range l.Partitions {
 		listed, whole := rules.Listing(home, frontier.Of(held[p]), func() frontier.Frontier { return frontier.Of(copied[p]) }, readers...)
-		if l.Spans = append(l.Spans, listed.Spans()...); !whole {
+		// Their origin would otherwise take home to lack them, and copy them for it.
+		imported := frontier.Of(held[p]).Only(func(log frontier.Log) bool { return log.Origin != home && rules.MayName(log, readers...) })
+		if l.Spans = append(l.Spans, listed.Plus(imported.Spans()...).Spans()...); !whole || l.Unconfirmed {
 			silences = append(silences, inventory.Silence(home, p))
 		}
 	}

@@ -93,9 +93,17 @@ func (c *Copier) own(p record.Partition) frontier.Frontier {
 }
 
 // Wanted returns the spans of a partition that must be copied for a reader, which holds some.
-func (c *Copier) Wanted(p record.Partition, reader string, theirs inventory.Held) []frontier.Span {
-	own := c.own(p)
-	return theirs.Lacks(c.State().Sharing().Uncopied(own, func() frontier.Frontier { return c.Copied(p, own) }, reader))
+// One that may not be named to it leaves it with no import point until then, even if it holds that span.
+func (c *Copier) Wanted(p record.Partition, reader string, theirs inventory.Held) (wanted []frontier.Span) {
+	own, rules := c.own(p), c.State().Sharing()
+	for _, span := range rules.Uncopied(own, func() frontier.Frontier { return c.Copied(p, own) }, reader) {
+		if rules.MayName(span.Log, reader) {
+			wanted = append(wanted, theirs.Lacks([]frontier.Span{span})...)
+		} else {
+			wanted = append(wanted, span)
+		}
+	}
+	return wanted
 }
 
 var errUnstated = fmt.Errorf("%w: this store has yet to state which kinds its logs keep apart", rpc.ErrUnavailable)

@@ -65,7 +65,7 @@ type Lister struct {
 	Disk     host.Disk
 	// Frontier returns what this store holds of a partition.
 	Frontier func(record.Partition, frontier.Scope) frontier.Frontier
-	// Ready reports whether this store answers for all of its partitions.
+	// Ready reports whether this store answers for all of its partitions, and no other replica may know of more than it remembers.
 	Ready func() bool
 	// KnowsRevocations fails if this store may have lost documents.
 	KnowsRevocations func() error

@@ -114,21 +114,22 @@ func (pl *Puller) linked(store, partner string) bool {
 	return len(pl.Routes.Gateways(partner)) > 0
 }
 
-// Envoy returns the store that asks other networks about an origin: the first live one of those with the best link.
-func (pl *Puller) Envoy(origin string) (best string) {
-	partners, bestRank := pl.Board.State().Partners(), 0
+// Envoy returns the store that asks other networks about an origin: the first fit one of those with the best link.
+func (pl *Puller) Envoy(origin string) string {
+	var direct, relayed, others []string
+	partners := pl.Board.State().Partners()
 	for _, node := range pl.Peers.Layout().Now.Stores {
-		rank := 1
-		if origin == pl.home || pl.linked(node.Name, origin) {
-			rank = 3
-		} else if slices.ContainsFunc(partners, func(partner string) bool { return pl.linked(node.Name, partner) }) {
-			rank = 2
-		}
-		if p := pl.Peers.Get(node.Name); rank > bestRank && !p.Down() && !p.Dead() {
-			best, bestRank = node.Name, rank
+		switch {
+		case pl.Peers.Get(node.Name).Down():
+		case origin == pl.home || pl.linked(node.Name, origin):
+			direct = append(direct, node.Name)
+		case slices.ContainsFunc(partners, func(partner string) bool { return pl.linked(node.Name, partner) }):
+			relayed = append(relayed, node.Name)
+		default:
+			others = append(others, node.Name)
 		}
 	}
-	return best
+	return pl.Peers.First(slices.Concat(direct, relayed, others))
 }
 
 // linkedPeer returns a peer that has a link to the partner while this store has none, if there is one.

@@ -254,7 +254,7 @@ func (se *session) receive(from rpc.Endpoint, d watch.Delivery, first bool) erro
 		sh := &im.shares[p]
 		switch sh.unserved = unserved[p]; {
 		case sh.unserved:
-			sh.untold = fmt.Errorf("watching %s: %w", se.from, watch.ErrUnserved)
+			sh.untold = fmt.Errorf("watching %s: %w, or waits for a replica that is away to confirm it", se.from, watch.ErrUnserved)
 		case d.At == watermark.Point{} && d.Opening:
 			sh.told = im.linkTime
 		case d.At == watermark.Point{}:

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"example.org/entente/internal/cluster/peers"
@@ -13,7 +12,6 @@ import (
 	"example.org/entente/internal/federation/verify"
 	"example.org/entente/internal/format/block"
 	"example.org/entente/internal/format/recode"
-	"example.org/entente/internal/model/placement"
 	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/platform/rpc"
 )
@@ -102,19 +100,18 @@ func (im *importer) waitsForWire() bool {
 	return true
 }
 
-// seekTable asks the first store that is up. Nothing rests on its being the only one asked.
+// seekTable asks the first store that is fit. Nothing rests on its being the only one asked.
 func (im *importer) seekTable(ctx context.Context, need tableNeed) tableProgress {
 	pl := im.puller
-	stores := pl.Peers.Layout().Now.Stores
-	i := slices.IndexFunc(stores, func(n placement.Node) bool { return !pl.Peers.Get(n.Name).Dead() })
-	if i < 0 {
+	first := pl.Peers.FirstStore()
+	if first == "" {
 		return tableProgress{}
 	}
 	ctx, cancel := context.WithTimeout(ctx, peers.CallTimeout)
 	defer cancel()
-	progress, err := peers.Ask(ctx, pl.Peers.Get(stores[i].Name), (*peers.Peer).Dead, callNeedTable, pl.serveNeedTable, need)
+	progress, err := peers.Ask(ctx, pl.Peers.Get(first), (*peers.Peer).Dead, callNeedTable, pl.serveNeedTable, need)
 	if err == nil && progress.Name != (tables.Name{}) {
-		_, err = pl.Tables.Obtain(im.tableKey(progress.Name), stores[i].Name)
+		_, err = pl.Tables.Obtain(im.tableKey(progress.Name), first)
 	}
 	if err != nil {
 		pl.Log.Debug("seek a table of sources", "partner", im.partner, "error", err)

@@ -15,12 +15,13 @@ import (
 // An edition is what bulletins are drawn from: one reading of the clock, one meeting with a majority, and one look at the logs.
 // It says nothing of any watcher, so all the partners that follow a partition can share it.
 type edition struct {
-	made chan struct{} // closed once the next four are set
+	made chan struct{} // closed once the next five are set
 
-	round     Round
-	at        watermark.Point
-	except    []record.Partition
-	offerable map[record.Partition]frontier.Frontier // nil if its maker's watch ended meanwhile
+	round       Round
+	at          watermark.Point
+	except      []record.Partition
+	unconfirmed record.PartitionSet                    // these get no point either
+	offerable   map[record.Partition]frontier.Frontier // nil if its maker's watch ended meanwhile
 
 	tied chan enclosure // holds the last, except while one is being tied
 }
@@ -107,8 +108,8 @@ func (e *export) edition(ctx context.Context, round Round, parts []record.Partit
 func (e *export) draw(ctx context.Context, ed *edition, round Round, parts []record.Partition) {
 	defer close(ed.made)
 	if now, ok := e.Replica.Floor(); ok {
-		if except, ok := round.Confirm(ctx, parts); ok {
-			ed.at, ed.except = now, except
+		if except, unconfirmed, ok := round.Confirm(ctx, parts); ok {
+			ed.at, ed.except, ed.unconfirmed = now, except, record.SetOf(unconfirmed)
 		}
 	}
 	if offerable, unsaved := round.Offerable(ctx, parts); ctx.Err() == nil {

@@ -44,6 +44,7 @@ type export struct {
 	restAt       time.Time
 	served       [record.Partitions]bool // those whose first offers have been drawn up
 	uncopied     [record.Partitions]bool // those with mixed logs that cannot even be named
+	unconfirmed  record.PartitionSet     // in the last edition
 	shortfall    shortfall               // as last told
 	governance   uint64                  // as last told
 	opening      []frontier.Span         // the first offers, while they take more than one bulletin
@@ -121,7 +122,7 @@ func (e *export) tellGovernance(out io.Writer) error {
 }
 
 func (e *export) tellShortfall(out io.Writer) error {
-	unserved := e.asked(func(p record.Partition) bool { return !e.served[p] })
+	unserved := e.asked(func(p record.Partition) bool { return !e.served[p] || e.unconfirmed[p] })
 	if !e.Shortfalls || slices.Equal(unserved, e.shortfall.Unserved) {
 		return nil
 	}
@@ -183,9 +184,10 @@ func (e *export) next(ctx context.Context) (b Bulletin, err error) {
 	if err != nil {
 		return b, err
 	}
+	e.unconfirmed = ed.unconfirmed
 	opening, fresh, rest := e.look(ed, record.SetOf(ready))
 	if b.At, b.Except = ed.pointFor(ready); b.At != (watermark.Point{}) {
-		b.Except = slices.Concat(b.Except, unready, e.asked(func(p record.Partition) bool { return e.uncopied[p] }))
+		b.Except = slices.Concat(b.Except, unready, e.asked(func(p record.Partition) bool { return e.uncopied[p] || e.unconfirmed[p] }))
 	}
 	b.Offers = rest
 	if err := e.enclose(&b, ed, append(e.recent, fresh...)); err != nil {

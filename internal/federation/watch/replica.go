@@ -47,7 +47,8 @@ type Replica interface {
 type Round interface {
 	Ready(p record.Partition) bool
 	// Confirm catches up with a majority of as many partitions as have one, and returns the others.
-	Confirm(ctx context.Context, parts []record.Partition) (except []record.Partition, ok bool)
+	// It also returns those whose majority may have forgotten something that was saved.
+	Confirm(ctx context.Context, parts []record.Partition) (except, unconfirmed []record.Partition, ok bool)
 	// Offerable returns each partition's shared logs without what no majority confirms, and the partitions in which there was any such.
 	Offerable(ctx context.Context, parts []record.Partition) (offers map[record.Partition]frontier.Frontier, unsaved []record.Partition)
 	// Intact fails if the store has lost data since the round began.

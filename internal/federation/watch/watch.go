@@ -46,7 +46,8 @@ type Request struct {
 }
 
 // A shortfall names the partitions of a watch that its store cannot serve now, because it
-// is copying or refilling them or does not hold them. It stands until the next.
+// is copying or refilling them or does not hold them. It also names those that are unconfirmed,
+// which get offers but no point: another store may reach the replica that this one cannot. It stands until the next.
 type shortfall struct{ Unserved []record.Partition }
 
 // Attested returns what the answer to a watcher's request is bound to.

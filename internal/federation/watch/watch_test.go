@@ -63,11 +63,11 @@ func (r *replica) Floor() (watermark.Point, bool) {
 	return watermark.Point{Era: 1, MS: int64(len(r.saved))}, true
 }
 
-func (r *replica) Confirm(context.Context, []record.Partition) ([]record.Partition, bool) {
+func (r *replica) Confirm(context.Context, []record.Partition) (_, _ []record.Partition, _ bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.meetings++
-	return nil, !r.cutOff
+	return nil, nil, !r.cutOff
 }
 
 func (r *replica) Offerable(context.Context, []record.Partition) (map[record.Partition]frontier.Frontier, []record.Partition) {

@@ -23,13 +23,13 @@ import (
 // CatchUp returns once this store, which is ready for the partitions, holds all
 // that was saved at home in them before the call. Every saved record is on a
 // majority, so it is enough to catch up with any majority, unless that has lost its disks.
-func (b *Barrier) CatchUp(ctx context.Context, l peers.Layout, parts []record.Partition) error {
-	_, err := b.catchUp(ctx, l, parts, noImports)
-	return err
+// It returns the partitions in which a replica that is away may hold what a restarted one has forgotten.
+func (b *Barrier) CatchUp(ctx context.Context, l peers.Layout, parts []record.Partition) (unconfirmed []record.Partition, _ error) {
+	return b.catchUp(ctx, l, parts, noImports)
 }
 
 // catchUp takes what a majority of each partition has.
-func (b *Barrier) catchUp(ctx context.Context, l peers.Layout, parts []record.Partition, scope catchUpScope) (unconfirmed bool, _ error) {
+func (b *Barrier) catchUp(ctx context.Context, l peers.Layout, parts []record.Partition, scope catchUpScope) (unconfirmed []record.Partition, _ error) {
 	if len(parts) == 1 {
 		return b.meetMajority(ctx, l, parts, scope)
 	}
@@ -46,7 +46,7 @@ func (b *Barrier) catchUp(ctx context.Context, l peers.Layout, parts []record.Pa
 		groups[i] = append(groups[i], p)
 	}
 	var g errgroup.Group
-	outcomes := make([]bool, len(groups))
+	outcomes := make([][]record.Partition, len(groups))
 	for i, group := range groups {
 		g.Go(func() (err error) {
 			outcomes[i], err = b.meetMajority(ctx, l, group, scope)
@@ -54,11 +54,11 @@ func (b *Barrier) catchUp(ctx context.Context, l peers.Layout, parts []record.Pa
 		})
 	}
 	err := g.Wait()
-	return slices.Contains(outcomes, true), err
+	return slices.Concat(outcomes...), err
 }
 
 // meetMajority is catchUp for partitions that have the same replicas.
-func (b *Barrier) meetMajority(ctx context.Context, l peers.Layout, parts []record.Partition, scope catchUpScope) (unconfirmed bool, _ error) {
+func (b *Barrier) meetMajority(ctx context.Context, l peers.Layout, parts []record.Partition, scope catchUpScope) (unconfirmed []record.Partition, _ error) {
 	replicas := l.Now.Replicas(parts[0])
 	need := placement.Majority(len(replicas))
 	// A majority may have saved what this read will lack, for as long as it can be made of replicas that are unmet or unconfirmed.
@@ -106,25 +106,31 @@ func (b *Barrier) meetMajority(ctx context.Context, l peers.Layout, parts []reco
 			}
 		}
 		if pending < need {
-			return false, why
+			return nil, why
 		}
 		if o := <-outcomes; o.err == nil {
 			count(o)
 			need--
 		} else if errors.Is(o.err, errBehind) {
-			return false, o.err
+			return nil, o.err
 		} else if errors.Is(o.err, errCannotKeep) {
 			why = o.err
 		}
 	}
 	for _, p := range others {
-		if inDoubt() && !p.Suspect() {
-			if o := attend(p, (*peers.Peer).Suspect); o.err == nil {
+		if !inDoubt() {
+			break
+		}
+		if giveUp, ask := p.LastResort(); ask {
+			if o := attend(p, giveUp); o.err == nil {
 				count(o)
 			}
 		}
 	}
-	return inDoubt(), nil
+	if inDoubt() {
+		return slices.Clip(parts), nil
+	}
+	return nil, nil
 }
 
 // An outcome is that of meeting one replica.

@@ -41,10 +41,12 @@ var errBehind = fmt.Errorf("%w: this store has yet to take a partner's reports t
 // BeginRead brings this store up to date for a default read. A reader insists once no other replica has answered.
 // The read is unconfirmed if a replica that is away may hold what a restarted one has forgotten.
 func (b *Barrier) BeginRead(ctx context.Context, l peers.Layout, parts []record.Partition, insist bool) (unconfirmed bool, _ error) {
+	scope := smallImports
 	if insist {
-		return b.catchUp(ctx, l, parts, allImports)
+		scope = allImports
 	}
-	return b.catchUp(ctx, l, parts, smallImports)
+	unsure, err := b.catchUp(ctx, l, parts, scope)
+	return len(unsure) > 0, err
 }
 
 // EndRead returns once a majority has all that a default read may have shown.

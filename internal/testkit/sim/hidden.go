@@ -17,7 +17,7 @@ func (h *history) hide(away *machine, since time.Duration) (show func()) {
 	var hidden []*report
 	for _, r := range h.reports {
 		if r.network == away.network.name && r.saved >= since {
-			r.hiddenUntil, r.heldBy, hidden = never, away.name, append(hidden, r)
+			r.hiddenUntil, r.heldBy, hidden = never, away, append(hidden, r)
 		}
 	}
 	return func() {
@@ -29,12 +29,12 @@ func (h *history) hide(away *machine, since time.Duration) (show func()) {
 	}
 }
 
-// mayLack reports whether an answer may lack a hidden report. At home it must say so, unless
+// mayLack reports whether an answer may lack a hidden report. At home it must say so, and abroad no import point may pass it, unless
 // the store that is away has been replaced in the report's partition. The caller holds h.mu.
 func (n *network) mayLack(r *report, began time.Duration, unconfirmed bool) bool {
-	return began < r.hiddenUntil && (r.network != n.name || unconfirmed || slices.ContainsFunc(n.allStores(), func(m *machine) bool {
+	return began < r.hiddenUntil && (r.network == n.name && unconfirmed || slices.ContainsFunc(r.heldBy.network.allStores(), func(m *machine) bool {
 		running, p := m.running(), record.PartitionOf(r.Thing)
-		return running != nil && slices.Contains(running.Board.State().EverHeld(p), r.heldBy) && !running.Board.State().MapsInUse()[0].Holds(r.heldBy, p)
+		return running != nil && slices.Contains(running.Board.State().EverHeld(p), r.heldBy.name) && !running.Board.State().MapsInUse()[0].Holds(r.heldBy.name, p)
 	}))
 }
 
