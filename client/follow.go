@@ -15,7 +15,7 @@ const followEvery = time.Second
 //
 // Whenever More is false, a caller that has kept the last Summary of each fact
 // holds what a fresh query would give. A fact that comes with no inputs is gone: only
-// a partner's summary had it. To resume later, save Cursor with the facts.
+// a partner's summary or a link had it, or it has left the area. To resume later, save Cursor with the facts.
 // If the network has lost data since, the error satisfies StartAgain.
 func (c *Client) Follow(ctx context.Context, cursor string, yield func(*Changes) error, options ...ReadOption) error {
 	for failures, wait := 0, time.Duration(0); host.Sleep(ctx, wait); {

@@ -38,10 +38,19 @@ func NewSecret() string {
 	return SecretPrefix + base64.StdEncoding.EncodeToString(key)
 }
 
-// SetWebhook adds a webhook, in place of any with its name.
-func (c *Client) SetWebhook(ctx context.Context, w Webhook) error {
+// AddWebhook adds a webhook, in place of any with its name. It warns of each of its kinds that no thing is of.
+func (c *Client) AddWebhook(ctx context.Context, w Webhook) (warnings []string, _ error) {
 	w.Nonce = cmp.Or(w.Nonce, rand.Text())
-	_, err := change[WebhookName](ctx, c, "/v1/webhooks", w)
+	added, err := change[apitypes.WebhookAdded](ctx, c, "/v1/webhooks", w)
+	if err != nil {
+		return nil, err
+	}
+	return added.Warnings, nil
+}
+
+// SetWebhook is AddWebhook without the warnings.
+func (c *Client) SetWebhook(ctx context.Context, w Webhook) error {
+	_, err := c.AddWebhook(ctx, w)
 	return err
 }
 

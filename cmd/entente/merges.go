@@ -119,7 +119,8 @@ func (c *changesCmd) Run(ctx context.Context) error {
 	all, err := c.read(ctx, reader)
 	if err != nil {
 		return err
-	} else if c.JSON {
+	}
+	if printWarnings(all.Warnings); c.JSON {
 		return terminal.JSON(os.Stdout, all)
 	}
 	var counts []string

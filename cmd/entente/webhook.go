@@ -53,9 +53,11 @@ func (c *webhookAddCmd) Run(ctx context.Context) error {
 	}
 	hook := client.Webhook{Name: c.Name, URL: c.Receiver, Secret: cmp.Or(c.Secret, client.NewSecret()), EverySeconds: int(c.Every / time.Second), HomeOnly: c.HomeOnly}
 	hook.On, hook.Kind, hook.Area = c.On, strings.Join(c.Kind, ","), strings.Join(c.Area, ",")
-	if err := operator.SetWebhook(ctx, hook); err != nil {
+	warnings, err := operator.AddWebhook(ctx, hook)
+	if err != nil {
 		return err
 	}
+	printWarnings(warnings)
 	fmt.Println(hook.Secret)
 	return nil
 }
@@ -82,6 +84,7 @@ func (c *webhookListCmd) Run(ctx context.Context) error {
 				trouble += s.Store + ": " + s.Error + ". "
 			}
 		}
+		trouble += strings.Join(h.Warnings, " ")
 		t.Row(h.Name, h.URL, h.On+marked(h.Kind != "", " of "+h.Kind)+marked(h.Area != "", " in "+h.Area), time.Duration(h.EverySeconds)*time.Second, map[bool]string{true: "named", false: "counted"}[h.HomeOnly], sent, cmp.Or(trouble, "none"))
 	}
 	return t.Flush()

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"math/rand/v2"
 	"net/url"
 	"strings"
@@ -42,7 +43,12 @@ func (f *follower) fetch(ctx context.Context, store, path, cursor string, into m
 	}
 	for _, raw := range p.Facts {
 		var name Fact
-		if err := json.Unmarshal(raw, &name); err != nil {
+		var fields map[string]json.RawMessage
+		if err := errors.Join(json.Unmarshal(raw, &name), json.Unmarshal(raw, &fields)); err != nil {
+			return p, err
+		}
+		delete(fields, "before") // which no list has
+		if raw, err = json.Marshal(fields); err != nil {
 			return p, err
 		}
 		if strings.Contains(name.Thing, f.run.record.Tag) {

@@ -25,6 +25,11 @@ type Alert struct {
 	On    string    `json:"on"`
 	Began []Summary `json:"began"` // some of those raised
 	Ended []Summary `json:"ended"` // what some of those closed now say
+	// These still stand, and are no longer counted as open.
+	Linked   int       `json:"linked,omitempty"`   // how many now count under another id
+	Moved    int       `json:"moved,omitempty"`    // how many are no longer in the hook's areas
+	Outside  []Summary `json:"outside,omitempty"`  // some of those, of which no more will be said
+	Warnings []string  `json:"warnings,omitempty"` // of areas that the hook names, and that have gone
 	Freshness
 }
 

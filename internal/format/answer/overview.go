@@ -25,9 +25,10 @@ type Page struct {
 
 // Changes is the next stretch of the change feed.
 type Changes struct {
-	Facts  []Summary `json:"facts" doc:"The present state of facts that changed. A fact may be sent again unchanged."`
-	Cursor string    `json:"cursor" doc:"Where to resume, on any store of this network."`
-	More   bool      `json:"more" doc:"More changes are waiting, so ask again at once."`
+	Facts    []Summary `json:"facts" doc:"The present state of facts that changed. A fact may be sent again unchanged."`
+	Cursor   string    `json:"cursor" doc:"Where to resume, on any store of this network."`
+	More     bool      `json:"more" doc:"More changes are waiting, so ask again at once."`
+	Warnings []string  `json:"warnings,omitempty" doc:"In the first answer: each item of the filter that no fact passes, such as a misspelt kind."`
 	Freshness
 }
 
@@ -59,17 +60,18 @@ type Tile struct {
 
 // An Outcome is the status and value of a fact under some treaty.
 type Outcome struct {
-	Status string       `json:"status"`
-	Value  record.Value `json:"value"`
-	Hazard bool         `json:"hazard,omitempty"`
-	Clear  bool         `json:"clear,omitempty"`
-	Rule   string       `json:"rule"`
-	Queued bool         `json:"queued,omitempty" doc:"The fact is escalated."`
+	Status  string       `json:"status"`
+	Value   record.Value `json:"value"`
+	Hazard  bool         `json:"hazard,omitempty"`
+	Clear   bool         `json:"clear,omitempty"`
+	Partial bool         `json:"partial,omitempty" doc:"Some member withholds its kind from this network."`
+	Rule    string       `json:"rule"`
+	Queued  bool         `json:"queued,omitempty" doc:"The fact is escalated."`
 }
 
 // Outcome returns the part of a summary that a treaty decides.
 func (s *Summary) Outcome() Outcome {
-	return Outcome{Status: s.Status, Value: s.Value, Hazard: s.Hazard, Clear: s.Clear, Rule: s.Rule, Queued: s.Rank > 0}
+	return Outcome{Status: s.Status, Value: s.Value, Hazard: s.Hazard, Clear: s.Clear, Partial: s.Partial, Rule: s.Rule, Queued: s.Rank > 0}
 }
 
 // A Difference is a fact whose status, value, danger or place in the queue a draft treaty would change.

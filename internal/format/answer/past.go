@@ -93,11 +93,12 @@ type Change struct {
 
 // MergeChanges is a page of the facts that a merge changed.
 type MergeChanges struct {
-	Merge  Merge            `json:"merge"`
-	Facts  []Change         `json:"facts" doc:"In the order of the kinds of change, and then by name."`
-	Total  int64            `json:"total" doc:"How many facts the whole list has."`
-	Counts map[string]int64 `json:"counts" doc:"How many there are of each kind of change, whichever kinds were asked for."`
-	Next   string           `json:"next,omitempty" doc:"The cursor of the next page. Absent on the last."`
+	Merge    Merge            `json:"merge"`
+	Facts    []Change         `json:"facts" doc:"In the order of the kinds of change, and then by name."`
+	Total    int64            `json:"total" doc:"How many facts the whole list has."`
+	Counts   map[string]int64 `json:"counts" doc:"How many there are of each kind of change, whichever kinds were asked for."`
+	Warnings []string         `json:"warnings,omitempty" doc:"On the first page: each item of the filter that no fact passes, such as a misspelt kind."`
+	Next     string           `json:"next,omitempty" doc:"The cursor of the next page. Absent on the last."`
 	Freshness
 }
 

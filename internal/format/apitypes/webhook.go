@@ -23,6 +23,12 @@ type Webhook struct {
 	Nonce        string `json:"nonce,omitempty" doc:"Any fresh text. A call that is repeated with it, however late, takes effect once."`
 }
 
+// A WebhookAdded is the answer to adding a webhook.
+type WebhookAdded struct {
+	Name     string   `json:"name"`
+	Warnings []string `json:"warnings,omitempty" doc:"Each of its kinds that no thing is of, and that may be misspelt."`
+}
+
 // A WebhookName names a webhook to remove.
 type WebhookName struct {
 	Name  string `json:"name"`
@@ -39,6 +45,7 @@ type WebhookState struct {
 	Kind         string          `json:"kind,omitempty"`
 	Area         string          `json:"area,omitempty"`
 	Unconfirmed  bool            `json:"unconfirmed,omitempty" doc:"It is from before a loss of data, and gets nothing home-only or restricted until it is confirmed."`
+	Warnings     []string        `json:"warnings,omitempty" doc:"What it does about areas that it names, and that have gone."`
 	Senders      []WebhookSender `json:"senders" doc:"The stores that may send. The first in good health does."`
 }
 

@@ -75,6 +75,28 @@ func (g *grid) eachCell(b orb.Bound, visit func(cell int)) {
 	}
 }
 
+// everywhere is the whole globe.
+var everywhere = orb.Bound{Min: orb.Point{-180, -90}, Max: orb.Point{180, 90}}
+
+// Reach returns a box that holds all the regions, or the globe for a nil atlas.
+func (a *Atlas) Reach() orb.Bound {
+	if a == nil {
+		return everywhere
+	}
+	return a.grid.bound
+}
+
+// Reach returns a box that holds the place, or the globe if it is not known.
+func (p Place) Reach() orb.Bound {
+	switch {
+	case p.Shape != "":
+		return p.Shape.Bound().Extend(p.Point)
+	case p.Known():
+		return p.Point.Bound()
+	}
+	return everywhere
+}
+
 // Touches reports whether any part of a place is in any of the regions.
 func (a *Atlas) Touches(p Place) bool {
 	var room [4]int

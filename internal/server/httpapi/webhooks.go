@@ -13,8 +13,9 @@ func (s *Server) routeWebhooks() {
 			return apitypes.Webhooks{Webhooks: hooks}, err
 		})
 	route(s, "POST /v1/webhooks", Operators, "Send news of escalated facts to a URL",
-		func(ctx context.Context, in *body[apitypes.Webhook]) (apitypes.WebhookName, error) {
-			return apitypes.WebhookName{Name: in.Body.Name}, s.Webhooks.Set(ctx, in.Body)
+		func(ctx context.Context, in *body[apitypes.Webhook]) (apitypes.WebhookAdded, error) {
+			warnings, err := s.Webhooks.Set(ctx, in.Body)
+			return apitypes.WebhookAdded{Name: in.Body.Name, Warnings: warnings}, err
 		})
 	route(s, "POST /v1/webhooks/confirm", Operators, "Say that a webhook from before a loss is still wanted",
 		func(ctx context.Context, in *body[apitypes.WebhookName]) (apitypes.WebhookName, error) {

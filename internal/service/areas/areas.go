@@ -44,6 +44,9 @@ type catalogue struct {
 
 // A Service is one store's way to its network's areas. It is safe for concurrent use.
 type Service struct {
+	// Ever also has the areas that have been removed, each with its last boundary. It is only for reading.
+	Ever *Service
+
 	table      *registers.Table
 	boundaries *boundaries
 	last       atomic.Pointer[catalogue]
@@ -51,12 +54,15 @@ type Service struct {
 
 // New returns a store's Service.
 func New(s *store.Store) *Service {
-	return &Service{table: registers.New(s, "areas"), boundaries: newBoundaries(s)}
+	now := &Service{table: registers.New(s, "areas"), boundaries: newBoundaries(s)}
+	now.Ever = &Service{table: now.table.Ever(), boundaries: now.boundaries}
+	return now
 }
 
 // Register adds the calls that other stores make.
 func (s *Service) Register(home *http.ServeMux) {
 	s.table.Register(home)
+	s.Ever.table.Register(home)
 	boundariesQuery.Register(s.boundaries.store, home)
 }
 

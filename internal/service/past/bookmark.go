@@ -19,7 +19,17 @@ import (
 type Bookmark struct {
 	_          struct{} `cbor:",toarray"`
 	Checkpoint uint32   // a digest of its ranges
-	Grown      []Growth
+	Grown      []Growth // the largest first
+	Exact      bool     // no growth may be left out, since another replica may lack it
+}
+
+// Shortened returns a bookmark with at most so many growths. One that leaves some out only has more sent again.
+func (b Bookmark) Shortened(growths int) Bookmark {
+	if len(b.Grown) > growths && b.Exact {
+		return Bookmark{}
+	}
+	b.Grown = b.Grown[:min(len(b.Grown), growths)]
+	return b
 }
 
 // A Growth is more records at the end of what a checkpoint has of a log.
@@ -29,8 +39,8 @@ type Growth struct {
 	Records uint64
 }
 
-// mostGrown keeps a cursor short enough for a URL. A bookmark that leaves some growth out only has more sent again.
-const mostGrown = 4
+// MostGrown is the most growths that a bookmark has.
+const MostGrown = 4
 
 // DigestBits is the size of Bookmark.Checkpoint. It can be small, since a chain is searched from its start:
 // a false match is an earlier checkpoint, and only has more sent again.
@@ -81,12 +91,9 @@ func (s *Service) Bookmark(shard store.Shard, exact bool) Bookmark {
 		}
 		mark.Grown = append(mark.Grown, Growth{Log: span.Log, Records: uint64(span.Len())})
 	}
-	if len(mark.Grown) > mostGrown && (exact || store.TakesBacklog(s.store)) {
-		return Bookmark{}
-	}
+	mark.Exact = len(mark.Grown) > 0 && (exact || store.TakesBacklog(s.store))
 	slices.SortStableFunc(mark.Grown, func(a, b Growth) int { return int(b.Records) - int(a.Records) })
-	mark.Grown = mark.Grown[:min(len(mark.Grown), mostGrown)]
-	return mark
+	return mark.Shortened(MostGrown)
 }
 
 func endOf(f frontier.Frontier, log frontier.Log) uint64 {
@@ -103,17 +110,26 @@ func (s *Service) Lacked(ctx context.Context, shard store.Shard, mark Bookmark, 
 		return false
 	}
 	grouped, err := s.Grouped(ctx, shard, stale) // whose rows rest on other partitions too
-	if in.Among = union(things, grouped); in.Alerts() {
-		things = slices.DeleteFunc(things, func(thing string) bool {
-			_, is := slices.BinarySearch(grouped, thing)
-			return is
-		})
-		// The follower may have seen more than its bookmark names.
-		if in.Held, ok = s.statesAt(shard, seen, things); ok && in.Ended && len(things) > 0 {
-			ok = AddHazards(in.Held, shard, things) == nil
-		}
+	if in.Among = union(things, grouped); err != nil || len(things) == 0 {
+		return err == nil
 	}
-	return ok && err == nil
+	alone := slices.DeleteFunc(slices.Clone(things), func(thing string) bool {
+		_, is := slices.BinarySearch(grouped, thing)
+		return is
+	})
+	then, err := s.factsAt(shard, seen, alone)
+	in.Held = map[answer.Key]answer.State{}
+	for _, f := range then {
+		in.Held[f.Key] = f.after.Value()
+	}
+	// The follower may have seen more than its bookmark names. And the mirror recalls nothing of a twin that is in no doubt.
+	if err == nil && in.HearsOfEnds() {
+		err = AddHazards(in.Held, shard, things)
+	}
+	if err == nil && in.Filter.Bounded() && len(alone) > 0 {
+		in.Away, err = awaySince(shard, alone, then, in.Filter)
+	}
+	return err == nil
 }
 
 func union(a, b []string) []string {
@@ -141,21 +157,17 @@ func (s *Service) thingsSince(shard store.Shard, mark Bookmark, made Time) (seen
 	return seen, things, err == nil
 }
 
-// statesAt returns what the facts of some things said at an earlier frontier, under the policy of a shard's read.
-func (s *Service) statesAt(shard store.Shard, held frontier.Frontier, things []string) (_ map[answer.Key]answer.State, ok bool) {
-	states := map[answer.Key]answer.State{}
+// factsAt returns the facts of some things at an earlier frontier, under the policy of a shard's read.
+func (s *Service) factsAt(shard store.Shard, held frontier.Frontier, things []string) ([]Change, error) {
 	if len(things) == 0 {
-		return states, true
+		return nil, nil
 	}
 	excerpts, err := shard.Excerpts(held, things)
 	if err != nil {
-		return nil, false
+		return nil, err
 	}
 	facts, _, err := statesOf(s.pictureOf(shard.Partition, excerpts, things, shard.Picture.Policy()), nil, nil)
-	for _, f := range facts {
-		states[f.Key] = f.after.Value()
-	}
-	return states, err == nil
+	return facts, err
 }
 
 // checkpointOf looks for the ranges that have a digest, among the chains of about some time.

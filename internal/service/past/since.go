@@ -25,13 +25,20 @@ func ThingsSince(s *store.Store, shard store.Shard, t Time) (things []string, kn
 // unless its state has a hazard already. It reads the logs, since a picture drops a claim once its source has replaced it.
 func AddHazards(states map[answer.Key]answer.State, shard store.Shard, things []string) error {
 	policy := shard.Picture.Policy()
+	return eachRecord(shard, things, func(r *record.Record) {
+		if picture.EverHazard(policy, r.Thing, r.Attribute, r.Value) && !states[answer.Key{Thing: r.Thing, Attribute: r.Attribute}].Hazard {
+			states[answer.Key{Thing: strings.Clone(r.Thing), Attribute: strings.Clone(r.Attribute)}] = picture.SomeHazard
+		}
+	})
+}
+
+// eachRecord visits every report that a shard holds of some things, or for nil of all.
+func eachRecord(shard store.Shard, things []string, visit func(*record.Record)) error {
 	excerpts, err := shard.Excerpts(shard.Frontier().Only(func(log frontier.Log) bool { return log.Lane != frontier.Private }), things)
 	for i := 0; i < len(excerpts) && err == nil; i++ {
 		err = excerpts[i].Things(func(run []record.Record) bool {
 			for k := range run {
-				if r := &run[k]; picture.EverHazard(policy, r.Thing, r.Attribute, r.Value) && !states[answer.Key{Thing: r.Thing, Attribute: r.Attribute}].Hazard {
-					states[answer.Key{Thing: strings.Clone(r.Thing), Attribute: strings.Clone(r.Attribute)}] = picture.SomeHazard
-				}
+				visit(&run[k])
 			}
 			return true
 		})

@@ -15,7 +15,8 @@ type OpenCase struct {
 	_        struct{} `cbor:",toarray"`
 	ID       answer.CaseID
 	Rank     int
-	Withheld bool // it cannot be described without home-only reports
+	Withheld bool  // it cannot be described without home-only reports
+	Aside    Aside // only in a Watch
 }
 
 // OpenCases returns every escalated fact, in no order. Without homeOnly, each is

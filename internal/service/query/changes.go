@@ -29,6 +29,7 @@ type ChangesRequest struct {
 	Stale   bool
 
 	// Filter chooses among things and attributes. A fact's verdict plays no part in it, or the follower would never hear that one has ceased to pass.
+	// The facts of a thing that leaves its area are sent once more, as Outside.
 	Filter
 	// On is a list of hazard, cleared and overdue. With any, only the facts whose hazard has begun or ended, or that are overdue, are sent.
 	On string
@@ -56,6 +57,8 @@ func (r *Reader) Changes(ctx context.Context, req ChangesRequest) (changes answe
 	if ask.feed, err = decodeFeed(cursor); err != nil {
 		return changes, err
 	}
+	ask.follow(ask.Interest.Filter.Area)
+	ask.Interest.Reach = ask.Ground.Reach
 	began := r.Losses()
 	prefer := func(p record.Partition) string { return ask.Stores[p] }
 	parts, fresh, err := askMirrored(ctx, r, r.changesQuery(), prefer, nil, req.Stale, ask)
@@ -86,6 +89,9 @@ func (r *Reader) Changes(ctx context.Context, req ChangesRequest) (changes answe
 	}
 	if changes.Cursor = next.encode(); began != "" {
 		changes.Cursor += lossMark + began
+	}
+	if req.Cursor == "" {
+		changes.Warnings, err = r.warnings(ctx, ask.Interest.Filter, len(changes.Facts) > 0, req.Stale)
 	}
 	return changes, err
 }
@@ -119,6 +125,7 @@ type feed struct {
 	// OnTrust marks where it has gone on with a picture that could not say which facts went with a summary.
 	OnTrust [record.Partitions]bool
 	Turn    record.Partition // is read first, so that a busy partition starves no other
+	Ground  ground
 }
 
 func (f *feed) inTurn(a, b record.Partition) int { return cmp.Compare(a-f.Turn, b-f.Turn) }

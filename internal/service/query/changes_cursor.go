@@ -15,42 +15,50 @@ import (
 type packedFeed struct {
 	_        struct{} `cbor:",toarray"`
 	Counters []counter
-	Marks    [][]uint64 // see the fields below; zeros at the end are left out
+	Marks    [markFields]markColumn
 	Turn     record.Partition
 	Clocks   []packedClock
 	Logs     []frontier.Log // with no partitions
 	Grown    []byte         // uvarints: for each growth of a bookmark its partition less the last one's, times the number of Logs, plus its log; and its records
-}
-
-// A releasedFeed is the packedFeed of releases up to 0.2.0.
-type releasedFeed struct {
-	_        struct{} `cbor:",toarray"`
-	Counters []counter
-	Marks    [][4]uint64
-	Turn     record.Partition
+	Ground   ground
 }
 
 // The fields of a packed mark.
 const (
-	atCounter = iota // an index of Counters, plus the flags below
+	atCounter = iota // an index of Counters
 	atCount
-	atState // and above it the bookmark's checkpoint
-	atAged  // see packedFeed.pack
+	atState
+	atAged // see packedFeed.pack
 	atBegan
 	atDone
 	atPassBegan
 	atPassFrom
+	atFlags
+	atCheckpoint
 	markFields
 )
 
-// These flags are above any index of a cursor's counters.
-const (
-	onSummary = record.Partitions << iota
-	onTrust
-	takenOver
-	unconfirmed
-	allClears
-)
+// flagsOf returns a partition's flags, in the order of their bits.
+func (f *feed) flagsOf(p int) []*bool {
+	m := &f.Marks[p]
+	return []*bool{&m.OnSummary, &f.OnTrust[p], &m.Pass.TakenOver, &m.Unconfirmed, &m.Pass.AllClears, &m.Pass.Again, &m.Pass.Redrawn, &f.Bookmarks[p].Exact}
+}
+
+// A markTable has each field of each partition's mark.
+type markTable [markFields][record.Partitions]uint64
+
+func (t *markTable) put(p int, fields [markFields]uint64) {
+	for field, v := range fields {
+		t[field][p] = v
+	}
+}
+
+func (t *markTable) columns() (columns [markFields]markColumn) {
+	for field := range t {
+		columns[field] = columnOf(&t[field])
+	}
+	return columns
+}
 
 type counter struct {
 	_     struct{} `cbor:",toarray"`
@@ -101,44 +109,47 @@ func (p *packedFeed) unpack(n uint64) picture.Clock {
 	return picture.Clock{Frame: first.frame(), MS: first.MS + int64((n-1)/frames)*clockStep}
 }
 
-func (f *feed) encode() string {
-	packed := packedFeed{Turn: f.Turn}
+// longestCursor leaves room for a filter in the 8 KiB that proxies allow the first line of a request.
+const longestCursor = 7000
+
+// encode leaves out as much of the bookmarks' growth as the cursor has no room for.
+func (f *feed) encode() (cursor string) {
+	short := *f
+	for growths := past.MostGrown; growths >= 0 && (cursor == "" || len(cursor) > longestCursor); growths-- {
+		for p, b := range short.Bookmarks {
+			short.Bookmarks[p] = b.Shortened(growths)
+		}
+		cursor = encodeCursor(changesCursor, short.packed())
+	}
+	return cursor
+}
+
+func (f *feed) packed() packedFeed {
+	packed := packedFeed{Turn: f.Turn, Ground: f.Ground}
 	for _, m := range f.Marks {
 		packed.note(m.Aged)
 		packed.note(m.Pass.Began)
 	}
+	var marks markTable
 	for p, m := range f.Marks {
 		c := counter{Store: f.Stores[p], Life: m.Life}
 		if !slices.Contains(packed.Counters, c) {
 			packed.Counters = append(packed.Counters, c)
 		}
-		index := slices.Index(packed.Counters, c)
-		if m.OnSummary {
-			index += onSummary
+		var flags uint64
+		for bit, set := range f.flagsOf(p) {
+			if *set {
+				flags |= 1 << bit
+			}
 		}
-		if f.OnTrust[p] {
-			index += onTrust
-		}
-		if m.Pass.TakenOver {
-			index += takenOver
-		}
-		if m.Unconfirmed {
-			index += unconfirmed
-		}
-		if m.Pass.AllClears {
-			index += allClears
-		}
-		fields := []uint64{
-			atCounter: uint64(index), atCount: m.Count, atState: m.State | uint64(f.Bookmarks[p].Checkpoint)<<picture.StateBits, atBegan: m.Began,
-			atAged: packed.pack(m.Aged), atDone: m.Pass.Done, atPassBegan: packed.pack(m.Pass.Began), atPassFrom: m.Pass.From,
-		}
-		for len(fields) > 0 && fields[len(fields)-1] == 0 {
-			fields = fields[:len(fields)-1]
-		}
-		packed.Marks = append(packed.Marks, fields)
+		marks.put(p, [markFields]uint64{
+			atCounter: uint64(slices.Index(packed.Counters, c)), atFlags: flags, atCount: m.Count, atState: m.State, atCheckpoint: uint64(f.Bookmarks[p].Checkpoint),
+			atBegan: m.Began, atAged: packed.pack(m.Aged), atDone: m.Pass.Done, atPassBegan: packed.pack(m.Pass.Began), atPassFrom: m.Pass.From,
+		})
 	}
+	packed.Marks = marks.columns()
 	packed.packGrowth(&f.Bookmarks)
-	return encodeCursor(changesCursor, packed)
+	return packed
 }
 
 func (p *packedFeed) packGrowth(bookmarks *[record.Partitions]past.Bookmark) {
@@ -180,33 +191,29 @@ func (p *packedFeed) unpackGrowth(bookmarks *[record.Partitions]past.Bookmark) e
 func decodeFeed(cursor string) (f feed, err error) {
 	packed, err := decodeCursor[packedFeed](changesCursor, cursor)
 	if err != nil {
-		if old, _ := decodeCursor[releasedFeed](changesCursor, cursor); old != nil {
-			packed = &packedFeed{Counters: old.Counters, Turn: old.Turn}
-			for _, m := range old.Marks { // no picture of that release still counts
-				packed.Marks = append(packed.Marks, []uint64{atCounter: m[0], atCount: m[1]})
-			}
-		}
+		packed, err = decodeReleasedFeed(cursor)
 	}
 	if packed == nil {
 		return f, err
 	}
-	if len(packed.Marks) != record.Partitions {
-		return f, errBadCursor
+	var marks markTable
+	for field := range marks {
+		marks[field] = packed.Marks[field].values()
 	}
-	for p, fields := range packed.Marks {
-		var m [markFields]uint64
-		if copy(m[:], fields); m[atCounter]%onSummary >= uint64(len(packed.Counters)) {
+	for p := range f.Marks {
+		if marks[atCounter][p] >= uint64(len(packed.Counters)) {
 			return f, errBadCursor
 		}
-		c := packed.Counters[m[atCounter]%onSummary]
+		c := packed.Counters[marks[atCounter][p]]
 		f.Marks[p] = picture.Mark{
-			Life: c.Life, Count: m[atCount], State: m[atState] % (1 << picture.StateBits), Began: m[atBegan], OnSummary: m[atCounter]&onSummary != 0,
-			Aged: packed.unpack(m[atAged]), Pass: picture.Pass{Done: m[atDone], Began: packed.unpack(m[atPassBegan]), From: m[atPassFrom], TakenOver: m[atCounter]&takenOver != 0},
+			Life: c.Life, Count: marks[atCount][p], State: marks[atState][p], Began: marks[atBegan][p], Aged: packed.unpack(marks[atAged][p]),
+			Pass: picture.Pass{Done: marks[atDone][p], Began: packed.unpack(marks[atPassBegan][p]), From: marks[atPassFrom][p]},
 		}
-		f.Marks[p].Unconfirmed, f.Marks[p].Pass.AllClears = m[atCounter]&unconfirmed != 0, m[atCounter]&allClears != 0
-		f.Bookmarks[p].Checkpoint = uint32(m[atState] >> picture.StateBits)
-		f.Stores[p], f.OnTrust[p] = c.Store, m[atCounter]&onTrust != 0
+		f.Stores[p], f.Bookmarks[p].Checkpoint = c.Store, uint32(marks[atCheckpoint][p])
+		for bit, flag := range f.flagsOf(p) {
+			*flag = marks[atFlags][p]>>bit&1 != 0
+		}
 	}
-	f.Turn = packed.Turn
+	f.Turn, f.Ground = packed.Turn, packed.Ground
 	return f, packed.unpackGrowth(&f.Bookmarks)
 }

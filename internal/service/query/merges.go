@@ -97,7 +97,10 @@ func (r *Reader) MergeChanges(ctx context.Context, req MergeChangesRequest) (pag
 	if all.Following > int64(len(all.Changes)) {
 		page.Next = encodeCursor(mergeCursor, positionOfChange(&all.Changes[len(all.Changes)-1]))
 	}
-	return page, nil
+	if req.Cursor == "" {
+		page.Warnings, err = r.warnings(ctx, ask.Filter, len(all.Changes) > 0, req.Stale)
+	}
+	return page, err
 }
 
 type mergeAsk struct {

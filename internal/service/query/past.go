@@ -139,7 +139,7 @@ func (r *Reader) exportKnownAt(ctx context.Context, req ExportRequest, first lis
 	})
 }
 
-// StatesKnownAt returns what some facts said at a time.
+// StatesKnownAt returns what some facts said at a time, or nothing if that is unsure.
 func (r *Reader) StatesKnownAt(ctx context.Context, at time.Time, keys []answer.Key, homeOnly bool) (map[answer.Key]answer.State, error) {
 	when, charter, known, err := r.Past.Resolve(ctx, at, false)
 	if err != nil || len(keys) == 0 {
@@ -152,7 +152,10 @@ func (r *Reader) StatesKnownAt(ctx context.Context, at time.Time, keys []answer.
 	}
 	slices.Sort(things)
 	ask := listAsk{Limit: MaxLimit, Shareable: !homeOnly, Filter: picture.Filter{Shareable: !homeOnly}}
-	part, _, err := askThePast(ctx, r, r.pastListQuery(), nil, charter, known, pastAsk[listAsk]{when, slices.Compact(things), ask})
+	part, fresh, err := askThePast(ctx, r, r.pastListQuery(), nil, charter, known, pastAsk[listAsk]{when, slices.Compact(things), ask})
+	if err != nil || fresh.Known.Unsure {
+		return nil, err
+	}
 	if part.End != nil {
 		maps.DeleteFunc(states, func(key answer.Key, _ answer.State) bool { return listOfFacts.position(0, key).compare(*part.End) > 0 })
 	}

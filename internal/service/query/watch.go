@@ -2,11 +2,14 @@ package query
 
 import (
 	"context"
+	"errors"
 	"iter"
 	"slices"
+	"time"
 
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/geometry"
+	"example.org/entente/internal/platform/rpc"
 	"example.org/entente/internal/storage/picture"
 	"example.org/entente/internal/store"
 )
@@ -20,21 +23,104 @@ type Watch struct {
 // WatchedRank is the Rank of every OpenCase of a Watch, since none is more urgent than another.
 const WatchedRank = 1
 
-func (r *Reader) watchAsk(ctx context.Context, w Watch) (ask listAsk, err error) {
-	ask.Filter, err = r.compile(ctx, w.Filter, false)
-	ask.Filter.Unplaced, ask.Shareable = picture.AllUnplaced, !w.HomeOnly
-	return ask, err
+// An Aside says why a fact is not in a Watch, though it would be wrong to say that it has ceased to pass. It is zero for one that is.
+type Aside uint8
+
+// The reasons.
+const (
+	AsideLinked  Aside = iota + 1 // it counts under another id
+	AsideOutside                  // its thing is in none of the areas
+	AsideAtHome                   // it passes only without its home-only reports
+)
+
+// A watchAsk finds the facts of a watch wherever they are.
+type watchAsk struct {
+	List listAsk
+	Area *geometry.Atlas
 }
 
-// CheckWatch says why a watch cannot be kept.
-func (r *Reader) CheckWatch(ctx context.Context, w Watch) error {
-	_, err := r.watchAsk(ctx, w)
-	return err
+func (ask watchAsk) atlases() []*geometry.Atlas { return []*geometry.Atlas{ask.Area} }
+
+// watchAsk never takes a lost area for a quiet one.
+func (r *Reader) watchAsk(ctx context.Context, w Watch) (ask watchAsk, warnings []string, err error) {
+	if ask.Area, warnings, err = r.WatchedArea(ctx, w.Area); err != nil {
+		return ask, nil, err
+	}
+	w.Area, ask.List.Shareable = "", !w.HomeOnly
+	ask.List.Filter, err = r.compile(ctx, w.Filter, false)
+	return ask, warnings, err
 }
 
-// Watched is OpenCases for a watch.
+// WatchedArea returns the areas of a watch, or nil for everywhere, and warns if they are not the network's own any more.
+func (r *Reader) WatchedArea(ctx context.Context, names string) (_ *geometry.Atlas, warnings []string, _ error) {
+	if names == "" {
+		return nil, nil, nil
+	}
+	chosen, err := r.Areas.Select(ctx, names, false)
+	if !errors.Is(err, rpc.ErrRefused) {
+		return chosen.Atlas, nil, err
+	}
+	if chosen, err = r.Areas.Ever.Select(ctx, names, false); errors.Is(err, rpc.ErrRefused) {
+		return nil, []string{"An area of this webhook has been lost, so it tells of every area."}, nil
+	}
+	return chosen.Atlas, []string{"An area of this webhook has been removed or renamed, so it goes by that area's last boundary."}, err
+}
+
+// CheckWatch says why a watch cannot be begun, and warns of each part that no fact passes.
+func (r *Reader) CheckWatch(ctx context.Context, w Watch) (warnings []string, _ error) {
+	const patience = 5 * time.Second
+	f, err := r.compile(ctx, w.Filter, false)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	if warnings, err = r.warnings(ctx, f, false, false); err != nil {
+		warnings = []string{"kind: not every store answered, so its spelling has not been checked"}
+	}
+	return warnings, nil
+}
+
+// rows yields the facts that pass the watch or are aside.
+func (ask watchAsk) rows(v picture.View) iter.Seq2[picture.Row, OpenCase] {
+	wide := ask.List.Filter
+	wide.Shareable = ask.List.Shareable
+	inside := picture.Filter{Area: ask.Area}.OfNames()
+	return func(yield func(picture.Row, OpenCase) bool) {
+		for row := range v.Facts(wide) {
+			c, within := OpenCase{ID: row.Key().CaseID(), Rank: WatchedRank}, inside(row.Key(), row.Place())
+			switch {
+			case !row.Passes():
+				if _, passes, _ := row.WithoutHomeOnly(); !passes {
+					continue
+				}
+				c.Aside, c.Withheld = AsideAtHome, true
+			case !within:
+				c.Aside = AsideOutside
+			case row.Secondary():
+				c.Aside = AsideLinked
+			}
+			if ask.List.Shareable && !row.Shared() && !c.Withheld {
+				s, kept := ask.List.summary(row)
+				c.Withheld = !kept || inside(s.Key, placeOf(&s)) != within
+			}
+			if !yield(row, c) {
+				return
+			}
+		}
+	}
+}
+
+func placeOf(s *answer.Summary) (p geometry.Place) {
+	if s.Position != nil {
+		p.Point[0], p.Point[1], p.Shape = s.Position.Lon, s.Position.Lat, s.Geometry
+	}
+	return p
+}
+
+// Watched is OpenCases for a watch. It also returns the facts that are aside.
 func (r *Reader) Watched(ctx context.Context, w Watch) ([]OpenCase, error) {
-	ask, err := r.watchAsk(ctx, w)
+	ask, _, err := r.watchAsk(ctx, w)
 	if err != nil {
 		return nil, err
 	}
@@ -44,69 +130,74 @@ func (r *Reader) Watched(ctx context.Context, w Watch) ([]OpenCase, error) {
 
 // watchedQuery answers in chunks, since a message bounds the length of a list.
 var watchedQuery = newSurvey("watched",
-	func(ask listAsk, shards iter.Seq[store.Shard]) ([][]OpenCase, error) {
+	func(ask watchAsk, shards iter.Seq[store.Shard]) ([][]OpenCase, error) {
 		var all []OpenCase
-		ask.eachRow(shards, func(row picture.Row, _ int) {
-			c := OpenCase{ID: row.Key().CaseID(), Rank: WatchedRank}
-			if ask.Shareable && !row.Shared() {
-				_, kept := ask.summary(row)
-				c.Withheld = !kept
-			}
-			if !row.Secondary() {
-				all = append(all, c)
-			}
-		})
+		for shard := range shards {
+			shard.Picture.Read(func(v picture.View) {
+				for _, c := range ask.rows(v) {
+					all = append(all, c)
+				}
+			})
+		}
 		return slices.Collect(slices.Chunk(all, 1<<20)), nil
 	}, concat)
 
-// A WatchedFact is a fact, and whether it is in a watch.
+// A WatchedFact is a fact, and how it stands in a watch. Watched is zero if it has ceased to pass, and the Summary is if it is withheld.
 type WatchedFact struct {
 	answer.Summary
-	Watched bool
+	Watched OpenCase
+}
+
+// WatchedFacts are some facts of a watch.
+type WatchedFacts struct {
+	Facts    []WatchedFact
+	Warnings []string
+	answer.Freshness
 }
 
 type watchedFactsAsk struct {
 	CasesRequest
-	Watch listAsk
+	Watch watchAsk
 }
 
 func (ask watchedFactsAsk) atlases() []*geometry.Atlas { return ask.Watch.atlases() }
 
 // WatchedFacts is Cases for a watch.
-func (r *Reader) WatchedFacts(ctx context.Context, w Watch, req CasesRequest) ([]WatchedFact, answer.Freshness, error) {
-	ask, err := r.watchAsk(ctx, w)
-	if err != nil {
-		return nil, answer.Freshness{}, err
+func (r *Reader) WatchedFacts(ctx context.Context, w Watch, req CasesRequest) (found WatchedFacts, err error) {
+	ask := watchedFactsAsk{CasesRequest: req}
+	if ask.Watch, found.Warnings, err = r.watchAsk(ctx, w); err == nil {
+		found.Facts, found.Freshness, err = watchedFactsQuery.ask(ctx, r, nil, false, ask)
 	}
-	return watchedFactsQuery.ask(ctx, r, nil, false, watchedFactsAsk{req, ask})
+	return found, err
 }
 
 var watchedFactsQuery = newSurvey("watched-facts",
 	func(ask watchedFactsAsk, shards iter.Seq[store.Shard]) (found []WatchedFact, _ error) {
-		add := func(row picture.Row, watched bool) {
-			if s, ok := ask.Watch.summary(row); ok {
-				s.Geometry = ""
-				found = append(found, WatchedFact{s, watched})
+		add := func(row picture.Row, c OpenCase) {
+			if s, ok := ask.Watch.List.summary(row); ok || c.Withheld {
+				if s.Geometry = ""; c.Withheld {
+					s = answer.Summary{}
+				}
+				found = append(found, WatchedFact{s, c})
 			}
 		}
 		for shard := range shards {
 			shard.Picture.Read(func(v picture.View) {
-				returned := map[answer.CaseID]bool{}
-				for row := range v.Facts(ask.Watch.Filter) {
-					id := row.Key().CaseID()
-					if _, left := ask.Closed[id]; left {
-						returned[id] = true
-					} else if ask.Open[id] {
-						add(row, true)
+				passing := map[answer.CaseID]OpenCase{}
+				for row, c := range ask.Watch.rows(v) {
+					if _, left := ask.Closed[c.ID]; left {
+						passing[c.ID] = c
+					} else if ask.Open[c.ID] && c.Aside == 0 && !c.Withheld {
+						add(row, c)
 					}
 				}
 				if len(ask.Closed) == 0 {
 					return
 				}
-				for row := range v.Facts(picture.Filter{}) {
+				for row := range v.Facts(picture.Filter{Gone: true}) {
 					id := row.Key().CaseID()
 					if named, left := ask.Closed[id]; left && (named || ask.HomeOnly || row.Shared()) {
-						add(row, returned[id])
+						add(row, passing[id])
 					}
 				}
 			})

@@ -131,6 +131,7 @@ func (f *fold) contents() Contents {
 type Table struct {
 	store *store.Store
 	name  string
+	ever  bool                     // see Ever
 	last  atomic.Pointer[Contents] // so that a table that has not changed is not sent again
 
 	mu   sync.Mutex // of what this store knows as a replica
@@ -143,6 +144,13 @@ func New(s *store.Store, name string) *Table {
 	t := &Table{store: s, name: name}
 	t.last.Store(new(Contents))
 	return t
+}
+
+// Ever returns a table for reading only, in which each key keeps its last value though it is removed. Every store must Register that too.
+func (t *Table) Ever() *Table {
+	ever := New(t.store, t.name)
+	ever.ever = true
+	return ever
 }
 
 // Register lets other stores read the table from this one.
@@ -166,7 +174,11 @@ func (t *Table) Read(ctx context.Context, stale bool) (*Contents, error) {
 
 // query leaves the entries out for an asker who has their digest.
 func (t *Table) query() store.Query[uint64, Contents] {
-	return store.Query[uint64, Contents]{Name: "registers/" + t.name, Run: func(_ context.Context, shards []store.Shard, held uint64) (Contents, error) {
+	name := "registers/" + t.name
+	if t.ever {
+		name += "/ever"
+	}
+	return store.Query[uint64, Contents]{Name: name, Run: func(_ context.Context, shards []store.Shard, held uint64) (Contents, error) {
 		t.mu.Lock()
 		defer t.mu.Unlock()
 		if err := t.catchUp(shards[0]); err != nil || t.fold.digest == held {
@@ -190,7 +202,9 @@ func (t *Table) catchUp(shard store.Shard) (unreadable error) {
 				unreadable = fmt.Errorf("the %s are stored as %.20q, and this program reads %q", t.name, r.Attribute, attribute)
 				continue
 			}
-			t.fold.add(e)
+			if !t.ever || len(e.Value) > 0 {
+				t.fold.add(e)
+			}
 		}
 	})
 	if err = cmp.Or(err, unreadable); err == nil {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"example.org/entente/internal/format/answer"
@@ -49,37 +50,15 @@ func (s *Service) watched(ctx context.Context, h hook) ([]query.OpenCase, error)
 // alert is escalation for a watch. It also returns what some of its facts had said at a time when they were no news.
 func (s *Service) alert(ctx context.Context, h hook, n *news, head answer.Notice, quiet time.Time) (*answer.Alert, map[answer.CaseID]answer.State, error) {
 	w, _ := h.watch()
-	facts, fresh, err := s.reader.WatchedFacts(ctx, w, query.CasesRequest{Open: n.describe, Closed: n.resolve, HomeOnly: h.HomeOnly})
+	found, err := s.reader.WatchedFacts(ctx, w, query.CasesRequest{Open: n.describe, Closed: n.resolve, HomeOnly: h.HomeOnly})
 	if err != nil {
 		return nil, nil, err
 	}
-	slices.SortFunc(facts, func(a, b query.WatchedFact) int {
-		return cmp.Or(cmp.Compare(a.Thing, b.Thing), cmp.Compare(a.Attribute, b.Attribute))
-	})
-	asCases := make([]answer.Summary, len(facts))
-	for i, f := range facts {
-		if asCases[i].Key = f.Key; f.Watched {
-			asCases[i].Rank = query.WatchedRank
-		}
-	}
-	n.describedAs(asCases)
-	head.Type = answer.AlertType
-	a := &answer.Alert{Notice: n.counted(head), On: h.On, Began: []answer.Summary{}, Ended: []answer.Summary{}, Freshness: fresh}
-	var keys []answer.Key
-	for _, f := range facts {
-		list := &a.Ended
-		overdue := f.Overdue
-		if f.Summary = asSent(f.Summary); h.On == apitypes.OnOverdue {
-			f.Overdue = overdue
-		}
-		if n.describe[f.CaseID()] {
-			list = &a.Began
-		} else if f.Watched { // it has come back since the look, and the next message says so
-			continue
-		}
-		if *list = append(*list, f.Summary); len(*list) <= maxCases {
-			keys = append(keys, f.Key)
-		}
+	a := n.alertOf(found, head, h.On)
+	facts := slices.Concat(a.Began, a.Ended[:min(len(a.Ended), maxCases)])
+	keys := make([]answer.Key, len(facts))
+	for i := range facts {
+		keys[i] = facts[i].Key
 	}
 	earlier := map[answer.CaseID]answer.State{}
 	if now, timed := s.store.Keeper.ExactEstimate(); timed && !quiet.IsZero() && h.On == apitypes.OnHazard {
@@ -95,6 +74,41 @@ func (s *Service) alert(ctx context.Context, h hook, n *news, head answer.Notice
 		}
 	}
 	return a, earlier, nil
+}
+
+// alertOf fits the news of a watch to its facts, which were read after the look. One that is no longer
+// as the look found it stays in the account as it was, so that a later message owes whatever becomes of it.
+func (n *news) alertOf(found query.WatchedFacts, head answer.Notice, on string) *answer.Alert {
+	slices.SortFunc(found.Facts, func(a, b query.WatchedFact) int {
+		return cmp.Or(cmp.Compare(a.Thing, b.Thing), cmp.Compare(a.Attribute, b.Attribute))
+	})
+	a := &answer.Alert{On: on, Began: []answer.Summary{}, Ended: []answer.Summary{}, Warnings: found.Warnings, Freshness: found.Freshness}
+	var raised []answer.Summary
+	overtaken := map[answer.CaseID]bool{}
+	for _, f := range found.Facts {
+		id, s := cmp.Or(f.Watched.ID, f.CaseID()), asSent(f.Summary)
+		if on == apitypes.OnOverdue {
+			s.Overdue = f.Overdue
+		}
+		switch {
+		case n.describe[id]:
+			a.Began, raised = append(a.Began, s), append(raised, answer.Summary{Key: f.Key, Rank: query.WatchedRank})
+		case !n.outside[id] && f.Watched.Rank == 0:
+			a.Ended = append(a.Ended, s)
+		case n.outside[id] && f.Watched.Aside == query.AsideOutside && !f.Watched.Withheld:
+			s.Outside = true
+			a.Outside = append(a.Outside, s)
+		default:
+			if overtaken[id] = true; f.Watched.Rank > 0 && f.Watched.Aside == 0 {
+				n.open++
+			}
+		}
+	}
+	n.describedAs(raised)
+	n.retract(overtaken)
+	head.Type = answer.AlertType
+	a.Notice, a.Linked, a.Moved = n.counted(head), n.linked, n.moved
+	return a
 }
 
 // withEarlier returns an alert as it is sent.
@@ -117,9 +131,13 @@ func textOfAlert(a *answer.Alert) string {
 		counts, began, ended = "Entente, %s: %d fell due, %d reported again, %d overdue.", "Overdue: ", "Reported again: "
 	}
 	var lines []string
-	for i, list := range [][]answer.Summary{a.Began, a.Ended} {
+	for i, list := range [][]answer.Summary{a.Began, a.Ended, a.Outside} {
 		for _, f := range list[:min(len(list), maxNamed)] {
-			line := []string{began, ended}[i] + state(f.Key, f.Status, f.Value, f.Hazard, f.FromSummary, f.Overdue, f.Partial)
+			line := []string{began, ended, "Now outside your area: "}[i]
+			if f.InputCount == 0 {
+				line = "No report is left under this id: "
+			}
+			line += state(f.Key, f.Status, f.Value, f.Hazard, f.FromSummary, f.Overdue, f.Partial)
 			if f.Before != nil && f.Before.Value.Kind < record.Withdrawn {
 				line += " It was " + inert(f.Before.Value.String()) + "."
 			}
@@ -129,5 +147,11 @@ func textOfAlert(a *answer.Alert) string {
 			lines = append(lines, line)
 		}
 	}
-	return framed(&a.Notice, counts, lines)
+	if a.Moved > 0 {
+		counts += fmt.Sprintf(" Now outside your area: %d.", a.Moved)
+	}
+	if a.Linked > 0 {
+		counts += fmt.Sprintf(" Now counted under another id: %d.", a.Linked)
+	}
+	return strings.Join(append([]string{framed(&a.Notice, counts, lines, a.Moved)}, a.Warnings...), "\n")
 }

@@ -128,21 +128,21 @@ func (s *Service) stored(ctx context.Context) (catalogue, error) {
 	return askAbout(ctx, s.store, hooksQuery, hooksThing, struct{}{})
 }
 
-// Set adds a hook, in place of any with its name.
-func (s *Service) Set(ctx context.Context, w apitypes.Webhook) error {
+// Set adds a hook, in place of any with its name. It warns of each of its kinds that no thing is of.
+func (s *Service) Set(ctx context.Context, w apitypes.Webhook) (warnings []string, err error) {
 	h := hook{Name: w.Name, URL: w.URL, Secret: w.Secret, EverySeconds: cmp.Or(w.EverySeconds, DefaultEvery), HomeOnly: w.HomeOnly, Kind: w.Kind, Area: w.Area}
 	if w.On != apitypes.OnQueue {
 		h.On = w.On
 	}
 	if err := h.check(); err != nil {
-		return fmt.Errorf("%w: %w", rpc.ErrRefused, err)
+		return nil, fmt.Errorf("%w: %w", rpc.ErrRefused, err)
 	}
 	if watch, watches := h.watch(); watches {
-		if err := s.reader.CheckWatch(ctx, watch); err != nil {
-			return err
+		if warnings, err = s.reader.CheckWatch(ctx, watch); err != nil {
+			return nil, err
 		}
 	}
-	return s.change(ctx, w.Name, w.Nonce, func(hook) (hook, error) { return h, nil })
+	return warnings, s.change(ctx, w.Name, w.Nonce, func(hook) (hook, error) { return h, nil })
 }
 
 // Remove ends the hook with this name. It is recorded even if there is none, so

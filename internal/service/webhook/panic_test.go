@@ -38,7 +38,8 @@ func TestASenderThatPanicsTriesAgain(t *testing.T) {
 			}})...))
 		}
 		hooks := webhook.New(first.Store, first.API.Reader, desk)
-		c.Check(hooks.Set(c.Context(), apitypes.Webhook{Name: "desk", URL: "https://desk.example/hook", Secret: client.NewSecret()}))
+		_, err = hooks.Set(c.Context(), apitypes.Webhook{Name: "desk", URL: "https://desk.example/hook", Secret: client.NewSecret()})
+		c.Check(err)
 		ctx, cancel := context.WithTimeout(c.Context(), 20*time.Second)
 		defer cancel()
 		if hooks.Run(ctx); desk.calls.Load() != 2 || hooks.Senders()["desk"].Sent != 1 {

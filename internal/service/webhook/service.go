@@ -152,12 +152,17 @@ func (s *Service) List(ctx context.Context) ([]apitypes.WebhookState, error) {
 	if err != nil {
 		return nil, err
 	}
+	brief, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
 	hooks := c.sorted()
 	states := make([]apitypes.WebhookState, len(hooks))
 	for i, h := range hooks {
 		states[i] = apitypes.WebhookState{Name: h.Name, URL: h.URL, EverySeconds: h.EverySeconds, HomeOnly: h.HomeOnly, Senders: []apitypes.WebhookSender{}}
 		states[i].On, states[i].Kind, states[i].Area = cmp.Or(h.On, apitypes.OnQueue), h.Kind, h.Area
 		states[i].Unconfirmed = s.unconfirmed(c, h.Name)
+		if _, warnings, err := s.reader.WatchedArea(brief, h.Area); err == nil { // its senders tell of an error
+			states[i].Warnings = warnings
+		}
 	}
 	for _, n := range s.candidates() {
 		senders, err := s.ask(ctx, n)

@@ -26,17 +26,18 @@ func textOf(e *answer.Escalation) string {
 	for _, r := range e.Resolved[:min(len(e.Resolved), maxNamed)] {
 		lines = append(lines, "Left the queue: "+state(r.Key, r.Status, r.Value, r.Hazard, r.FromSummary, r.Overdue, r.Partial))
 	}
-	return framed(&e.Notice, "Entente, %s: %d entered the queue or became more urgent, %d left it, %d awaiting a decision.", lines)
+	return framed(&e.Notice, "Entente, %s: %d entered the queue or became more urgent, %d left it, %d awaiting a decision.", lines, 0)
 }
 
 // framed puts a message's counts before its lines, one for each fact that it names, and after them how many it does not.
-func framed(n *answer.Notice, counts string, named []string) string {
+func framed(n *answer.Notice, counts string, named []string, moved int) string {
 	lines := []string{fmt.Sprintf(counts, n.Network, n.Raised, n.Closed, n.Open)}
 	if n.AfterLoss {
 		lines = append(lines, "The network has lost data. Check any case that you still hold against the console.")
 	}
-	if lines = append(lines, named...); n.Raised+n.Closed > len(named) {
-		lines = append(lines, fmt.Sprintf("Not named here: %d. See the console.", n.Raised+n.Closed-len(named)))
+	lines = append(lines, named...)
+	if unnamed := n.Raised + n.Closed + moved - len(named); unnamed > 0 {
+		lines = append(lines, fmt.Sprintf("Not named here: %d. See the console.", unnamed))
 	}
 	return strings.Join(lines, "\n")
 }

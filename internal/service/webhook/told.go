@@ -19,7 +19,8 @@ const (
 )
 
 // A standing is what a receiver knows of a case: the tier from which a rise is news,
-// and whether a message named it or only counted it. Zero is a closed case.
+// and whether a message named it or only counted it. Zero is a closed case. One that is
+// named and has no tier is aside: it no longer counts, and its end is yet to be told.
 type standing uint8
 
 const (
@@ -68,18 +69,29 @@ type news struct {
 	describe             map[answer.CaseID]bool
 	closedIDs            []string
 	resolve              map[answer.CaseID]bool // the closed cases to describe, and whether each was named
+	// These are only of a watch.
+	linked, moved int
+	outside       map[answer.CaseID]bool // the told cases that have left its areas, and may be said to have
 }
 
 // news halves, so many times, the number of cases that a message may name.
 func (t told) news(queue []query.OpenCase, halvings int) news {
-	n := news{open: len(queue), describe: map[answer.CaseID]bool{}, closedIDs: []string{}, resolve: map[answer.CaseID]bool{}}
+	n := news{outside: map[answer.CaseID]bool{}, describe: map[answer.CaseID]bool{}, closedIDs: []string{}, resolve: map[answer.CaseID]bool{}}
 	urgent := topn.New(max(1, maxCases>>halvings), func(a, b query.OpenCase) int { return cmp.Or(b.Rank-a.Rank, cmp.Compare(a.ID, b.ID)) })
 	still := 0
 	for _, c := range queue {
 		was := t[c.ID]
-		if was != 0 {
+		if was != 0 && c.Aside == query.AsideOutside && !c.Withheld {
+			n.outside[c.ID] = true
+			continue
+		} else if was != 0 {
 			still++
 		}
+		if c.Aside != 0 {
+			n.setAside(c, was)
+			continue
+		}
+		n.open++
 		if tier := tierOf(c.Rank); tier > was&tiers || was.wasWithheld() && !c.Withheld {
 			n.changes, n.raised = append(n.changes, change{c.ID, raisedTo(c.Rank, was&named != 0, c.Withheld)}), n.raised+1
 			if c.Withheld {
@@ -106,19 +118,52 @@ func (t told) news(queue []query.OpenCase, halvings int) news {
 	return n
 }
 
+// setAside counts a case out. If it was named, the account keeps it, since the receiver still holds it.
+func (n *news) setAside(c query.OpenCase, was standing) {
+	if was&^named == 0 {
+		return
+	}
+	n.changes = append(n.changes, change{c.ID, was & named})
+	switch c.Aside {
+	case query.AsideLinked:
+		n.linked++
+	case query.AsideOutside:
+		n.moved++
+	case query.AsideAtHome:
+		n.closed++
+	}
+}
+
+// tally returns the count of the cases that leave the account as one does.
+func (n *news) tally(id answer.CaseID) *int {
+	if n.outside[id] {
+		return &n.moved
+	}
+	return &n.closed
+}
+
+// retract leaves some cases in the account that the news would have closed.
+func (n *news) retract(ids map[answer.CaseID]bool) {
+	n.changes = slices.DeleteFunc(n.changes, func(c change) bool { return ids[c.id] })
+	for id := range ids {
+		*n.tally(id)--
+	}
+}
+
 // close adds the cases that have left the queue. A receiver may hold a ticket for
 // each that was named, so those that do not fit wait for the next message.
 func (n *news) close(t told, queue []query.OpenCase, halvings int) {
 	open := make(map[answer.CaseID]bool, len(queue))
 	for _, c := range queue {
-		open[c.ID] = true
+		open[c.ID] = !n.outside[c.ID]
 	}
 	listed, others := topn.New(max(1, maxClosed>>halvings), cmp.Compare[answer.CaseID]), topn.New(max(1, maxCases>>halvings), cmp.Compare[answer.CaseID])
 	for id, was := range t {
 		if !open[id] && was&named != 0 {
 			listed.Add(id)
 		} else if !open[id] {
-			n.changes, n.closed = append(n.changes, change{id: id}), n.closed+1
+			n.changes = append(n.changes, change{id: id})
+			*n.tally(id)++
 			others.Add(id)
 		}
 	}
@@ -126,7 +171,8 @@ func (n *news) close(t told, queue []query.OpenCase, halvings int) {
 		n.resolve[id] = false
 	}
 	for _, id := range listed.Sorted() {
-		n.changes, n.closed, n.closedIDs = append(n.changes, change{id: id}), n.closed+1, append(n.closedIDs, id.String())
+		n.changes, n.closedIDs = append(n.changes, change{id: id}), append(n.closedIDs, id.String())
+		*n.tally(id)++
 		n.resolve[id] = true
 	}
 }

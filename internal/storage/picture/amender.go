@@ -6,6 +6,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"example.org/entente/internal/model/geometry"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/storage/run"
 )
@@ -19,6 +20,9 @@ type amender struct {
 	thing  *Amendment
 	seed   uint64      // of its rows' news
 	before *run.Cursor // at the mirror's next entry of that thing, or nil
+
+	left     geometry.Place // by that thing, if it has moved
+	hasMoved bool
 }
 
 func (w *amender) amend(a *Amendment) {
@@ -27,7 +31,14 @@ func (w *amender) amend(a *Amendment) {
 		return
 	}
 	place := cmp.Or(a.place, new(choice))
+	w.hasMoved = false
 	if key, label := (run.Key{Thing: a.Thing}), place.label(); !isLabelled(w.oldAt(key), label) {
+		old := w.oldAt(key)
+		if old == nil {
+			old = w.beneath.Find(key)
+		}
+		w.left = detached(choiceAt(unlessEmpty(old)).shown)
+		w.hasMoved = w.left != place.shown
 		place.write(w.Writer)
 		w.End(key, label)
 	}
@@ -110,7 +121,9 @@ func (w *amender) amendRow(given *amendedRow) {
 			was.glance(old)
 		}
 	}
-	r.follow(&was, old, r.changed)
+	if r.follow(&was, old, r.changed); w.hasMoved && old != nil {
+		r.leave(w.left, r.changed)
+	}
 	r.write(w.Writer)
 	w.End(key, label)
 }

@@ -6,6 +6,7 @@ import (
 
 	"example.org/entente/internal/base/topn"
 	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/model/geometry"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/storage/run"
 )
@@ -37,7 +38,12 @@ type Pass struct {
 	From      uint64 // the mark's Count when it began
 	TakenOver bool   // see TakeOver
 	AllClears bool   `cbor:",omitempty"` // every all-clear is sent again, since reads have become unconfirmed or ceased to be
+	Again     bool   `cbor:",omitempty"` // every fact is, by a picture that does not know what the follower was shown
+	Redrawn   bool   `cbor:",omitempty"` // every fact is looked at, since the follower's area has another boundary
 }
+
+// heldFrom returns the count since which this picture has shown whatever the follower holds.
+func (m *Mark) heldFrom() uint64 { return max(m.Pass.From, m.Began) }
 
 // Now returns the mark of a follower who holds all that the view shows.
 func (v View) Now() Mark {
@@ -63,13 +69,13 @@ func (v View) Changes(after Mark, limit int) (facts []answer.Summary, next Mark,
 }
 
 // ChangesOf is Changes for a follower who wants only some. A page may then have fewer than limit, though more are waiting.
+// If it meets damage, it has the partition rebuilt and gives an empty page: what the follower is owed by a rebuilt picture is for the next call to work out.
 func (v View) ChangesOf(wanted Interest, after Mark, limit int) (facts []answer.Summary, next Mark, more bool) {
-	for {
-		facts, next, more, err := v.changes(&wanted, after, limit)
-		if err == nil || !v.reopen(err) {
-			return facts, next, more
-		}
+	facts, next, more, err := v.changes(&wanted, after, limit)
+	if err != nil {
+		v.reopen(err)
 	}
+	return facts, next, more
 }
 
 // NeedsThings reports whether a follower would be sent the whole partition again, unless the view is told which things it may lack.
@@ -83,7 +89,7 @@ func (v View) NeedsThings(m Mark) bool {
 func (v View) TakeOver(m Mark) (Mark, bool) {
 	now := v.Now()
 	if m.Life != now.Life {
-		m = Mark{Life: now.Life, Count: now.Count, OnSummary: m.OnSummary, Aged: m.Aged, Unconfirmed: m.Unconfirmed, Pass: Pass{TakenOver: true, AllClears: m.Pass.AllClears}}
+		m = Mark{Life: now.Life, Count: now.Count, OnSummary: m.OnSummary, Aged: m.Aged, Unconfirmed: m.Unconfirmed, Pass: Pass{TakenOver: true, AllClears: m.Pass.AllClears, Redrawn: m.Pass.Redrawn}}
 	}
 	return m, m.Aged.Policy == now.Aged.Policy && !m.OnSummary && !now.OnSummary
 }
@@ -99,7 +105,9 @@ func (v View) resume(m Mark) Mark {
 	case m.State == now.State && now.State != 0:
 		m.Life, m.Count = now.Life, now.Count
 	case m.Life != now.Life:
-		m = Mark{Life: now.Life, OnSummary: m.OnSummary, Aged: now.Aged}
+		m = Mark{Life: now.Life, OnSummary: m.OnSummary, Aged: now.Aged, Pass: Pass{Again: true}}
+	case !m.Pass.TakenOver && !v.read.Counted(m):
+		m.Aged, m.Pass = Clock{}, Pass{Again: true, AllClears: m.Pass.AllClears, Redrawn: m.Pass.Redrawn}
 	case m.Pass.Done > 0 && m.Pass.Began.Frame != now.Aged.Frame:
 		m.Aged, m.Pass.Done, m.Count = Clock{}, 0, m.Pass.From // what it holds was aged by two sets of crossings
 	}
@@ -112,6 +120,8 @@ func (v View) resume(m Mark) Mark {
 type counted struct {
 	key   run.Key
 	count uint64
+	// These say why a follower of alerts wants it, if not for its place.
+	turned, fellDue bool
 }
 
 func (v View) changes(wanted *Interest, after Mark, limit int) (facts []answer.Summary, next Mark, more bool, _ error) {
@@ -150,7 +160,7 @@ func (v View) lacking(wanted *Interest, m Mark, limit int) ([]counted, error) {
 	if v.present.Now.IsZero() {
 		quiet.changes = v.feed.Changes
 	}
-	whole := m.Pass.TakenOver || m.Pass.AllClears
+	whole := m.Pass.TakenOver || m.Pass.AllClears || m.Pass.Redrawn || m.Pass.Again
 	cursors := cursorsOf(slices.DeleteFunc(slices.Clone(v.docket.sheets), func(s *sheet) bool { return s.Changes <= min(m.Count, quiet.changes) && !whole }))
 	cursors.Seek(run.Key{})
 	r, remarked := listed{view: v}, v.remarkedSince(m.Aged)
@@ -160,15 +170,16 @@ func (v View) lacking(wanted *Interest, m Mark, limit int) ([]counted, error) {
 		}
 		r.glance(c)
 		quiet.exclude(&v.present, r.due)
-		isNews := r.changed > m.Count && (r.news != 0 || r.changed > m.Began)
+		isNews := r.changed > m.Count && (r.news != 0 || r.changed > m.Began) || r.news != 0 && (m.Pass.Redrawn || m.Pass.Again)
 		if m.Pass.TakenOver && !isNews {
 			_, isNews = slices.BinarySearch(wanted.Among, c.Key.Thing)
 		}
 		hasAged := !r.due.IsZero() && (then == nil || then.MayBePast(r.due) != Row{&r}.Overdue())
 		relabelled := m.Pass.AllClears && r.marks&showsClear != 0
-		if r.changed > m.Pass.Done && (isNews || hasAged || r.news != 0 && (relabelled || remarked(c.Key.Thing))) &&
-			(!wanted.Alerts() || wanted.alerted(Row{&r}, answer.Key{Thing: c.Key.Thing, Attribute: c.Key.Attribute}, isNews, hasAged, m.alertsFrom())) {
-			page.Add(counted{c.Key, r.changed})
+		if r.changed > m.Pass.Done && (isNews || hasAged || r.news != 0 && (relabelled || remarked(c.Key.Thing))) {
+			if change, alerted := wanted.alerted(Row{&r}, c.Key, isNews, hasAged, &m); alerted || !wanted.Alerts() {
+				page.Add(change)
+			}
 		}
 	}
 	if err := cursors.Err(); err != nil {
@@ -183,20 +194,18 @@ func (v View) lacking(wanted *Interest, m Mark, limit int) ([]counted, error) {
 func (v View) summariesOf(wanted *Interest, m Mark, changed []counted) (facts []answer.Summary, _ error) {
 	byKey, summaries := slices.Clone(changed), make(map[uint64]answer.Summary, len(changed))
 	slices.SortFunc(byKey, func(a, b counted) int { return a.key.Compare(b.key) })
-	all, r, passes := cursorsOf(v.docket.sheets), listed{view: v}, wanted.Filter.OfNames()
+	all, r := cursorsOf(v.docket.sheets), listed{view: v, sieve: sieveOfNames(wanted.Filter)}
 	for i, change := range byKey {
 		if place := (run.Key{Thing: change.key.Thing}); i == 0 || byKey[i-1].key.Thing != place.Thing {
 			all.Seek(place)
 			r.place = choiceAt(rowAt(all, place))
 		}
+		if r.key = change.key; !r.sieve.names(Row{&r}.Key(), geometry.Place{}) {
+			continue
+		}
 		if all.Seek(change.key); all.Err() == nil {
-			r.key = change.key
 			r.read(all.Last(change.key))
-			if row := (Row{&r}); passes(row.Key(), r.place.shown) {
-				s := row.Summary()
-				if wanted.Alerts() {
-					wanted.tellEarlier(row, &s, m.alertsFrom())
-				}
+			if s, told := wanted.tell(Row{&r}, change, &m); told {
 				summaries[change.count] = s
 			}
 		}

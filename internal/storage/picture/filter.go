@@ -34,6 +34,8 @@ type Filter struct {
 	Shareable bool
 	// Chosen has View.Things choose among all of a thing's facts, and only then apply the filter.
 	Chosen bool
+	// Gone also yields the rows, with no inputs, of facts that an id had only by a link or a summary.
+	Gone bool
 }
 
 // Bounded reports whether the filter asks where a thing is.

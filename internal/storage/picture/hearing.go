@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"example.org/entente/internal/model/geometry"
 	"example.org/entente/internal/storage/run"
 )
 
@@ -25,7 +26,8 @@ type hearing struct {
 	standing
 	rework int // the claims judged, of facts that had verdicts
 
-	moved    string // the last thing whose place changed
+	moved    string         // the last thing whose place changed
+	left     geometry.Place // by that thing
 	hasMoved bool
 	judged   int64
 	was, now row
@@ -71,6 +73,7 @@ func (h *hearing) hear() error {
 		if c := h.movedRow(); c != nil && (!ok || c.Key.Compare(key) < 0) {
 			if key = c.Key; c.Size() > 0 {
 				h.was.read(c)
+				h.was.leave(h.left, h.Changes+1)
 				h.emit(key, c.Label, &h.was, true)
 			}
 			h.sheets.Pass(key)
@@ -164,6 +167,7 @@ func (h *hearing) hearFact(key run.Key, old *run.Cursor, label uint64) error {
 	case current && !h.again:
 		if moved {
 			h.was.read(old)
+			h.was.leave(h.left, h.Changes+1)
 			h.emit(key, label, &h.was, moved)
 		}
 		return nil
@@ -180,7 +184,9 @@ func (h *hearing) hearFact(key run.Key, old *run.Cursor, label uint64) error {
 		return fmt.Errorf("%w: the verdict on %.80q of %.80q", ErrWrong, key.Attribute, key.Thing)
 	}
 	if !same || moved {
-		h.now.follow(&h.was, old, h.Changes+1)
+		if h.now.follow(&h.was, old, h.Changes+1); moved && old != nil {
+			h.now.leave(h.left, h.Changes+1)
+		}
 		h.emit(key, label, &h.now, h.replace() || moved)
 	}
 	return nil
@@ -235,7 +241,7 @@ func (h *hearing) hearPlace(key run.Key, old *run.Cursor, label uint64) error {
 		return fmt.Errorf("%w: the place of %.80q", ErrWrong, key.Thing)
 	}
 	if before, after := was.hash(key.Thing), now.hash(key.Thing); before != after {
-		h.News, h.moved, h.hasMoved = h.News+after-before, key.Thing, true
+		h.News, h.moved, h.left, h.hasMoved = h.News+after-before, key.Thing, detached(was.shown), true
 	}
 	if old == nil || old.Label != label || now != was {
 		now.write(h.writer)

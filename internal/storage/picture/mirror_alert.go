@@ -19,10 +19,7 @@ var recalled = transition{count: 1, value: SomeHazard.Value, rule: verdict.NoEvi
 var SomeHazard = answer.State{Status: verdict.Unknown.String(), Value: goneRow.value, Hazard: true}
 
 // Resends reports whether a follower is being sent the whole partition again, by a picture that did not count its earlier changes.
-func (v View) Resends(after Mark) bool {
-	m := v.resume(after)
-	return !m.Pass.TakenOver && max(m.Pass.From, m.Began) < max(v.read.remembers.Load(), 1) && (m.Pass.Done > 0 || !v.read.Counted(after))
-}
+func (v View) Resends(after Mark) bool { return v.resume(after).Pass.Again }
 
 // Counted reports whether this picture has seen every transition since a mark.
 func (p *Partition) Counted(m Mark) bool {

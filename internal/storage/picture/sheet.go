@@ -11,7 +11,7 @@ import (
 
 // sheetFormat is the version of a sheet's rows, and of cold maps. It rises with any change to them, or
 // to what a finding makes of a verdict. Sheets of another are judged again.
-const sheetFormat = 7
+const sheetFormat = 8
 
 // A sheet is a run of verdicts and places. A row's label is that of the claims that it was judged on.
 type sheet struct {
@@ -65,6 +65,7 @@ type row struct {
 	authorities []string // of its inputs
 	changed     uint64   // the docket's count of changes when this last changed
 	transition  transition
+	trail       trail
 }
 
 type outcome struct {
@@ -111,6 +112,7 @@ func (r *row) write(w *run.Writer) {
 	}
 	writeDue(w, r.due)
 	r.transition.write(w)
+	r.trail.write(w)
 	w.Byte(uint8(r.rule)<<3 | uint8(r.concern))
 	if w.Value(r.value); r.marks&isEscalated != 0 {
 		w.Number(uint64(r.rank))
@@ -135,6 +137,7 @@ func (r *row) glance(c *run.Cursor) (rest run.Reader) {
 	}
 	r.due = readDue(&in)
 	r.transition.read(&in)
+	r.trail.read(&in)
 	return in
 }
 

@@ -215,7 +215,7 @@ func (v View) scan(s *sieve, marks uint8, r *listed, yield func(*listed) bool) e
 			}
 			if passes { // a row with no inputs is left by a fact that only a summary had
 				r.key.Thing, r.key.Attribute, r.key.Fact = key.Thing, key.Attribute, true
-				if r.unread = r.readVerdict(c); r.inputs > 0 && !yield(r) {
+				if r.unread = r.readVerdict(c); (r.inputs > 0 || s.Gone) && !yield(r) {
 					return nil
 				}
 			}

@@ -74,6 +74,14 @@ func speaksOfPlace(r *record.Record) bool {
 	return r.Extra != nil && r.Extra.Location != ""
 }
 
+// PlaceIn returns where a record puts its thing, and whether it has a say in that. A withdrawal puts it nowhere.
+func PlaceIn(r *record.Record) (place geometry.Place, speaks bool) {
+	if speaks = speaksOfPlace(r); speaks && r.Value.Kind != record.Withdrawn {
+		place = geometry.PlaceOf(r.Extra.Location)
+	}
+	return place, speaks
+}
+
 // appendSighting takes a record that speaksOfPlace. A location that is nowhere says nothing.
 func (d *Reducer) appendSighting(all []Sighting, r *record.Record) []Sighting {
 	lineage, ref := verdict.LineageOf(r)

@@ -29,6 +29,7 @@ type Cluster struct {
 	Founded *admin.Network
 	Net     *memnet.Net
 	Stores  []*Machine
+	outside http.RoundTripper
 }
 
 // A Machine is one store. Its Node is that of its latest start.
@@ -58,10 +59,13 @@ func (f filtered) RoundTrip(r *http.Request) (*http.Response, error) {
 }
 
 // Run starts some stores, and calls test once they are ready. It runs in parallel with other tests.
-func Run(t *testing.T, stores int, test func(*Cluster)) {
+func Run(t *testing.T, stores int, test func(*Cluster)) { RunReaching(t, stores, nil, test) }
+
+// RunReaching is Run for stores that can reach the receivers of webhooks.
+func RunReaching(t *testing.T, stores int, outside http.RoundTripper, test func(*Cluster)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		c := &Cluster{T: t, Net: memnet.New(1, func(string, string) memnet.Path { return memnet.Path{Delay: 200 * time.Microsecond} })}
+		c := &Cluster{T: t, outside: outside, Net: memnet.New(1, func(string, string) memnet.Path { return memnet.Path{Delay: 200 * time.Microsecond} })}
 		var specs []admin.Spec
 		for i := range stores {
 			name := fmt.Sprint("store-", i)
@@ -96,7 +100,7 @@ func (c *Cluster) Start(m *Machine) {
 	h := c.Net.Start(m.Name, files.Identity.Proof.Peer())
 	running, err := node.New(node.Config{
 		Identity: files.Identity, Documents: files.Documents, Transport: filtered{m, h}, Log: slog.New(slog.DiscardHandler),
-		Clock: host.SystemClock(), Disk: m.Disk.Mount(),
+		Clock: host.SystemClock(), Disk: m.Disk.Mount(), Outside: c.outside,
 	})
 	c.Check(err)
 	h.Serve("1", running.Home)
