@@ -4,10 +4,10 @@
 
 **Found by** a model, as a tester of release 0.3.0.
 
-**Cause.** The earlier state was read from the past, and the label that said it was unsure was dropped.
+**Cause.** The earlier state was read from the last checkpoint, which can be minutes old in a busy partition.
 
-**Fix.** An unsure past gives no `before`.
+**Fix.** `before` is left out if a report since that checkpoint gave another value on the same side of the hazard. Leaving it out whenever the past is unsure was tried first, but the very report that begins a hazard often makes it so.
 
 **Test.** `TestBeforeIsNeverAnOlderValue`.
 
-**Cost.** Messages about busy partitions have `before` less often.
+**Cost.** A message takes one more read of the logs.

@@ -24,7 +24,7 @@ func awaySince(shard store.Shard, things []string, then []Change, f picture.Filt
 			placed[c.Key.Thing] = true
 		}
 	}
-	return away, eachRecord(shard, things, func(r *record.Record) {
+	return away, eachRecord(shard, shard.Frontier(), things, func(r *record.Record) {
 		place, speaks := run.PlaceIn(r)
 		lineage, bulletin := verdict.LineageOf(r)
 		_, counts := policy.Trust(r.Teller, lineage, bulletin)

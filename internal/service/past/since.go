@@ -1,11 +1,14 @@
 package past
 
 import (
+	"maps"
+	"slices"
 	"strings"
 
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/treaty"
 	"example.org/entente/internal/storage/picture"
 	"example.org/entente/internal/store"
 )
@@ -25,16 +28,39 @@ func ThingsSince(s *store.Store, shard store.Shard, t Time) (things []string, kn
 // unless its state has a hazard already. It reads the logs, since a picture drops a claim once its source has replaced it.
 func AddHazards(states map[answer.Key]answer.State, shard store.Shard, things []string) error {
 	policy := shard.Picture.Policy()
-	return eachRecord(shard, things, func(r *record.Record) {
+	return eachRecord(shard, shard.Frontier(), things, func(r *record.Record) {
 		if picture.EverHazard(policy, r.Thing, r.Attribute, r.Value) && !states[answer.Key{Thing: r.Thing, Attribute: r.Attribute}].Hazard {
 			states[answer.Key{Thing: strings.Clone(r.Thing), Attribute: strings.Clone(r.Attribute)}] = picture.SomeHazard
 		}
 	})
 }
 
-// eachRecord visits every report that a shard holds of some things, or for nil of all.
-func eachRecord(shard store.Shard, things []string, visit func(*record.Record)) error {
-	excerpts, err := shard.Excerpts(shard.Frontier().Only(func(log frontier.Log) bool { return log.Lane != frontier.Private }), things)
+// A Later is a value that a fact's reports have given since some time.
+type Later struct {
+	answer.Key
+	Value  record.Value
+	Hazard bool
+}
+
+// ValuesSince returns those of the reports on some things that the picture of a time leaves out.
+func (s *Service) ValuesSince(shard store.Shard, t Time, things []string) ([]Later, error) {
+	then, err := s.find(shard, t)
+	if err != nil {
+		return nil, err
+	}
+	values, policy := map[Later]bool{}, shard.Picture.Policy()
+	err = eachRecord(shard, frontier.Of(shard.Frontier().Minus(restsOn(then.Checkpoint))), things, func(r *record.Record) {
+		rule := policy.Rule(r.Thing, r.Attribute)
+		l := Later{answer.Key{Thing: strings.Clone(r.Thing), Attribute: strings.Clone(r.Attribute)}, rule.Read(r.Value).Value, rule.Sense(r.Value) == treaty.Hazard}
+		l.Value.Text = strings.Clone(l.Value.Text)
+		values[l] = true
+	})
+	return slices.Collect(maps.Keys(values)), err
+}
+
+// eachRecord visits every report in a frontier on some things, or for nil on all.
+func eachRecord(shard store.Shard, held frontier.Frontier, things []string, visit func(*record.Record)) error {
+	excerpts, err := shard.Excerpts(held.Only(func(log frontier.Log) bool { return log.Lane != frontier.Private }), things)
 	for i := 0; i < len(excerpts) && err == nil; i++ {
 		err = excerpts[i].Things(func(run []record.Record) bool {
 			for k := range run {

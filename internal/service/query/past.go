@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"iter"
-	"maps"
 	"slices"
 	"time"
 
@@ -137,32 +136,6 @@ func (r *Reader) exportKnownAt(ctx context.Context, req ExportRequest, first lis
 			}
 		}
 	})
-}
-
-// StatesKnownAt returns what some facts said at a time, or nothing if that is unsure.
-func (r *Reader) StatesKnownAt(ctx context.Context, at time.Time, keys []answer.Key, homeOnly bool) (map[answer.Key]answer.State, error) {
-	when, charter, known, err := r.Past.Resolve(ctx, at, false)
-	if err != nil || len(keys) == 0 {
-		return nil, err
-	}
-	var things []string
-	states := map[answer.Key]answer.State{}
-	for _, key := range keys {
-		things, states[key] = append(things, key.Thing), answer.Unreported
-	}
-	slices.Sort(things)
-	ask := listAsk{Limit: MaxLimit, Shareable: !homeOnly, Filter: picture.Filter{Shareable: !homeOnly}}
-	part, fresh, err := askThePast(ctx, r, r.pastListQuery(), nil, charter, known, pastAsk[listAsk]{when, slices.Compact(things), ask})
-	if err != nil || fresh.Known.Unsure {
-		return nil, err
-	}
-	if part.End != nil {
-		maps.DeleteFunc(states, func(key answer.Key, _ answer.State) bool { return listOfFacts.position(0, key).compare(*part.End) > 0 })
-	}
-	for i := range part.Facts {
-		states[part.Facts[i].Key] = part.Facts[i].State()
-	}
-	return states, err
 }
 
 // A Hindsight is what tells the records of an earlier time from later ones, for a thing and all that it then led to.

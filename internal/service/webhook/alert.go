@@ -65,7 +65,7 @@ func (s *Service) alert(ctx context.Context, h hook, n *news, head answer.Notice
 		// A hazard must not wait for a past that cannot be read.
 		ctx, cancel := context.WithTimeout(ctx, askTimeout)
 		defer cancel()
-		states, err := s.reader.StatesKnownAt(ctx, now.Label().Add(-time.Since(quiet)), keys, h.HomeOnly)
+		states, err := s.reader.StatesBefore(ctx, now.Label().Add(-time.Since(quiet)), keys, h.HomeOnly)
 		for _, f := range facts {
 			if was, known := states[f.Key]; err == nil && known && was.Hazard != f.Hazard {
 				was.Value = shortened(was.Value)

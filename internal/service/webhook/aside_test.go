@@ -112,3 +112,18 @@ func TestAMisspeltKindIsWarnedOf(t *testing.T) {
 		}
 	})
 }
+
+func TestAnotherStoreTakesOverFromOneThatCannotCallItsPeers(t *testing.T) {
+	t.Parallel()
+	for mute := range 3 {
+		t.Run(fmt.Sprint(mute), func(t *testing.T) {
+			inCounty(t, 3, func(c *county) {
+				time.Sleep(10 * time.Second)
+				c.say("closed", nowhere, "bridge/1")
+				c.Stores[mute].Refuse(func(string, string) bool { return true })
+				time.Sleep(10 * time.Second)
+				c.expect("bridge/1")
+			})
+		})
+	}
+}

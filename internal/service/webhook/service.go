@@ -129,11 +129,13 @@ func (s *Service) ask(ctx context.Context, n placement.Node) (map[string]apitype
 }
 
 // coveredEarlier reports whether a candidate before this store is seeing to a hook.
-// One that answers but has not heard of the hook gets a moment to.
+// One that answers but has not heard of the hook gets a moment to. One that can save nothing can send nothing.
 func (s *Service) coveredEarlier(ctx context.Context, id string) bool {
 	for _, n := range s.candidates() {
 		if s.isSelf(n) {
 			break
+		} else if store.Peers(s.store).Get(n.Name).Unfit() {
+			continue
 		}
 		senders, err := s.ask(ctx, n)
 		if _, knows := senders[id]; err == nil && !knows && host.Sleep(ctx, 2*lookEvery) {
