@@ -38,11 +38,16 @@ func (f *fileFlags) fetch(options []client.ReadOption, copyTo func(*client.Clien
 	if f.Out != "" && f.Out != "-" {
 		return writeWhole(f.Out, func(w io.Writer) error { return copyTo(reader, w, options) })
 	}
+	return toStdout(func(w io.Writer) error { return copyTo(reader, w, options) })
+}
+
+// toStdout writes a file to the standard output, with escapes if that is a terminal.
+func toStdout(write func(io.Writer) error) error {
 	if info, err := os.Stdout.Stat(); err != nil || info.Mode()&os.ModeCharDevice == 0 {
-		return copyTo(reader, os.Stdout, options)
+		return write(os.Stdout)
 	}
 	screen := &escaper{w: os.Stdout}
-	return errors.Join(copyTo(reader, screen, options), screen.Close())
+	return errors.Join(write(screen), screen.Close())
 }
 
 // An escaper makes text safe for a terminal. It prints whole lines, so that no character is split between two writes.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"os"
 	"slices"
@@ -239,5 +240,5 @@ func (c *sameSuggestCmd) Run(ctx context.Context) error {
 	}
 	suggestions := slices.DeleteFunc(crosswalk.Suggest(things, within), func(s crosswalk.Suggestion) bool { return refused[[2]string{s.A.ID, s.B.ID}] })
 	fmt.Fprintf(os.Stderr, "Pairs among %d things with a place: %d. Check them, then give the file to 'entente same load'.\n", len(things), len(suggestions))
-	return crosswalk.Write(os.Stdout, suggestions)
+	return toStdout(func(w io.Writer) error { return crosswalk.Write(w, suggestions) })
 }

@@ -80,7 +80,7 @@ func (c *shareSetCmd) Run(ctx context.Context) error {
 					"stop each until it can reach the other stores, then run this again", strings.Join(stores, ", "))
 			}
 		}
-		if things, err := s.Kinds(ctx); err == nil && things[kind] == 0 {
+		if things, err := s.Kinds(ctx); err == nil && sharing.Among(slices.Collect(maps.Keys(things)), kind+"/") < 0 {
 			fmt.Fprintf(os.Stderr, "No thing of the kind %q has been reported. Check its spelling with: entente share preview\n", kind)
 		}
 		c.printQuietWebhooks(ctx, s, s.State.Sharing())
@@ -208,7 +208,9 @@ func (c *sharePreviewCmd) Run(ctx context.Context) error {
 			if err != nil {
 				return err
 			}
-			rules = rules.Supposing(home, rule)
+			for _, edit := range s.InEachSpelling(rule) {
+				rules = rules.Supposing(home, edit)
+			}
 		}
 		if !c.Offline {
 			if things, err = s.Kinds(ctx); err != nil {

@@ -48,7 +48,7 @@ func (a *Auditor) saveDoubts(key summarysync.Key, warnings []summarysync.Warning
 		for i := range some {
 			// If the origin gives home a kind that it restricts, home's own rule is as strict.
 			doubts[i] = some[i].Doubt(policy, state.Home(), now)
-			doubts[i].HomeOnly = confined || state.Sharing().Withholds(key.Origin, sharing.KindOf(doubts[i].Thing), state.Home())
+			doubts[i].HomeOnly = confined || state.Sharing().Withholds(key.Origin, state.Sharing().Spell(sharing.KindOf(doubts[i].Thing)), state.Home())
 		}
 		if err := a.Save(ctx, key.Partition, doubts); err != nil {
 			return err

@@ -61,9 +61,9 @@ func FoldKind(kind string) string { return typeset.Replace(Fold(kind)) }
 func FoldThing(name string) string {
 	if plain, capitals := scanASCII(name); !plain {
 		if kind, id, has := strings.Cut(name, "/"); has {
-			name = FoldKind(kind) + "/" + foldID(id)
+			name = FoldName(FoldKind(kind)) + "/" + foldID(id)
 		} else {
-			name = FoldKind(name)
+			name = FoldName(FoldKind(name))
 		}
 	} else if capitals {
 		name = strings.ToLower(name)

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 
+	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/watermark"
 )
 
@@ -108,7 +109,7 @@ func (m Marks) Of(thing string) Mark {
 	if len(m) == 0 {
 		return Mark{}
 	}
-	return m[anyCase(KindOf(thing))]
+	return m[KindOf(thing)]
 }
 
 // Marks returns those of a network. It guards what it restricts, and what another restricts and may ever have entrusted to it.
@@ -121,7 +122,7 @@ func (r *Rules) Marks(home string) Marks {
 		partial := r.Partial(origin, home)
 		for kind, s := range settings {
 			_, lacks := slices.BinarySearch(partial, kind)
-			key := anyCase(kind)
+			key := record.FoldName(kind)
 			marks[key] = Mark{true, marks[key].Partial || lacks, marks[key].Guarded || !s.all && r.setting(home, kind).ever}
 		}
 	}

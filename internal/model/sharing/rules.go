@@ -30,7 +30,7 @@ import (
 // MostKinds is how many kinds a network may restrict. It leaves a life room for those of rival edits.
 const MostKinds = frontier.MostApart / 2
 
-// KindOf returns the kind by which the rules know a thing. It is the same however the name is spelt.
+// KindOf returns the kind by which the rules know a thing. It is the same however the name is spelt. A rule may be signed in another form; see Rules.Spell.
 func KindOf(thing string) string { return record.KindOf(record.FoldThing(thing)) }
 
 // A Rule is one edit of who may have a network's reports of one kind.

@@ -4,47 +4,58 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"unicode/utf8"
+
+	"golang.org/x/text/cases"
+	"golang.org/x/text/language"
 
 	"example.org/entente/internal/model/record"
 )
 
 // Unicode's folding keeps apart some words that differ only in their capitals: Turkish has two letters i, and Greek capitals drop their accents.
 // A rule has the spelling in which it was signed, which partners know it by, and covers these others too.
-var capitals = strings.NewReplacer("ı", "i", "i\u0307", "i",
-	"ά", "α", "έ", "ε", "ή", "η", "ί", "ι", "ό", "ο", "ύ", "υ", "ώ", "ω", "ϊ", "ι", "ϋ", "υ", "ΐ", "ι", "ΰ", "υ")
-
-// anyCase returns what a folded kind has in common with its capitals in every language.
-func anyCase(kind string) string {
-	if utf8.RuneCountInString(kind) == len(kind) {
-		return kind
-	}
-	return capitals.Replace(kind)
-}
 
 // Among returns the place of a thing's kind among those of some rules, or -1.
 func Among(kinds []string, thing string) int {
 	if len(kinds) == 0 {
 		return -1
 	}
-	kind := KindOf(thing)
-	if i := slices.Index(kinds, kind); i >= 0 {
+	if i := slices.Index(kinds, record.FoldKind(record.KindOf(thing))); i >= 0 {
 		return i
 	}
-	kind = anyCase(kind)
-	return slices.IndexFunc(kinds, func(signed string) bool { return anyCase(signed) == kind })
+	kind := KindOf(thing)
+	return slices.IndexFunc(kinds, func(signed string) bool { return record.FoldName(signed) == kind })
 }
 
-// Spell returns a kind as some member's rule has it, or else folded.
-func (r *Rules) Spell(kind string) string {
-	var signed []string
-	if r != nil && !strings.Contains(kind, "/") {
+// signedKinds returns those of every member's rules.
+func (r *Rules) signedKinds() (signed []string) {
+	if r != nil {
 		for _, network := range slices.Sorted(maps.Keys(r.settings)) {
 			signed = append(signed, r.Kinds(network)...)
 		}
 	}
-	if i := Among(signed, kind+"/"); i >= 0 {
+	return signed
+}
+
+// Spell returns a kind as some member's rule has it, or else folded.
+func (r *Rules) Spell(kind string) string {
+	signed := r.signedKinds()
+	if i := Among(signed, kind+"/"); i >= 0 && !strings.Contains(kind, "/") {
 		return signed[i]
 	}
-	return strings.TrimSuffix(record.FoldThing(kind+"/"), "/")
+	return record.FoldKind(kind)
+}
+
+// Spellings returns, sorted, all under which an edit of a kind's rule is to be signed. Release 0.3.0 marks as partial only a spelling that is signed.
+// They are the one given, those that any member has signed, and its capitals if its letters show it to be Turkish or Greek.
+func (r *Rules) Spellings(kind string) []string {
+	typed := record.FoldKind(kind)
+	all := append(r.signedKinds(), typed, record.FoldName(typed))
+	if strings.ContainsAny(typed, "ığş\u0307") {
+		small := cases.Lower(language.Turkish).String(kind)
+		all = append(all, record.FoldKind(small),
+			record.FoldKind(cases.Upper(language.Turkish).String(small)), record.FoldKind(cases.Title(language.Turkish).String(small)))
+	}
+	all = slices.DeleteFunc(all, func(other string) bool { return record.FoldName(other) != record.FoldName(typed) })
+	slices.Sort(all)
+	return slices.Compact(all)
 }

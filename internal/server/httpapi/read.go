@@ -16,7 +16,7 @@ import (
 func (s *Server) routeReads() {
 	route(s, "GET /v1/fact", Readers, "Read a fact's verdict and inputs", s.fact)
 	route(s, "GET /v1/thing", Readers, "Read the verdicts on a thing", s.thing)
-	route(s, "GET /v1/facts", Readers, "List facts", list(s.reader.Facts))
+	route(s, "GET /v1/facts", Readers, "List facts", s.facts)
 	route(s, "GET /v1/things", Readers, "List things, each by its fact most in need of attention", list(s.reader.Things))
 	route(s, "GET /v1/places", Finders, "Find things by name or nearness, without their facts", s.places)
 	route(s, "GET /v1/contested", Readers, "List the facts that need a person's attention, most urgent first", s.contested)
@@ -184,6 +184,18 @@ func list(read func(context.Context, query.ListRequest) (answer.Page, error)) fu
 			Filter: query.Filter(in.FilterParams), Names: in.Names, Partitions: parts, Cursor: in.Cursor, Limit: in.Limit, Stale: in.Stale,
 		})
 	}
+}
+
+type factsQuery struct {
+	Shareable bool `query:"shareable" doc:"List only the rows that another network may be shown: nothing that rests on a home-only report, and no restricted kind. Hazards may be left out, and total still counts them."`
+	ListParams
+}
+
+func (s *Server) facts(ctx context.Context, in *factsQuery) (answer.Page, error) {
+	return list(func(ctx context.Context, req query.ListRequest) (answer.Page, error) {
+		req.Shareable = in.Shareable
+		return s.reader.Facts(ctx, req)
+	})(ctx, &in.ListParams)
 }
 
 type contestedQuery struct {

@@ -21,7 +21,7 @@ func (r *Reader) Doubts(ctx context.Context, thing string, from Proofs, verdicts
 	doubts := doubtsOf(g.Members, thing, verdicts, abroad)
 	for _, attribute := range from.Summarised {
 		if twin, ok := doubts[attribute]; !ok || twin.HomeOnly && abroad {
-			doubts[attribute] = answer.Doubt{Summary: true, Rank: verdict.RankOfDanger(r.store.Policy().Treaty, record.KindOf(record.FoldThing(thing)))}
+			doubts[attribute] = answer.Doubt{Summary: true, Rank: verdict.RankOfDanger(r.store.Policy().Treaty, record.FoldKind(record.KindOf(thing)))}
 		}
 	}
 	return doubts, r.excuse(missed, verdicts, stale, fresh)

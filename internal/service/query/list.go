@@ -27,6 +27,7 @@ type ListRequest struct {
 	Chosen     bool               // a thing passes only if the fact that stands for it with no filter does
 	Numbers    bool               // only facts whose value is a number
 	Names      bool               // give each fact its thing's Name, as a search does anyway
+	Shareable  bool               // only what another network may be shown, as it would be shown
 	Partitions []record.Partition // all if empty
 	Cursor     string             // the Next of the page before, under the same filter
 	Limit      int                // DefaultLimit if zero
@@ -111,7 +112,7 @@ const totalMark = "."
 type fetch func(ctx context.Context, r *Reader, parts []record.Partition, stale bool, ask listAsk) (listPart, answer.Freshness, error)
 
 func (r *Reader) list(ctx context.Context, kind listKind, req ListRequest, read fetch) (page answer.Page, err error) {
-	ask, format := listAsk{Kind: kind, Shapes: req.Shapes}, byte(nameCursor)
+	ask, format := listAsk{Kind: kind, Shapes: req.Shapes, Shareable: req.Shareable}, byte(nameCursor)
 	if kind == listOfEscalated {
 		format = rankCursor
 	}

@@ -80,10 +80,7 @@ func (g *Group) Amendments() []Amendment {
 
 // draft is Amendments, given all that the id's links have ever led to.
 func (d *drafter) draft(g *Group, reach []string) []Amendment {
-	var abroad *Group
-	if len(g.policy.Kept) > 0 || slices.ContainsFunc(g.kin, func(m *Member) bool { return m.shared != m }) {
-		abroad = g.all.Group(g.graph.IDs[g.place], true)
-	}
+	abroad := g.abroad()
 	d.attributes = g.everAttributes(d.attributes[:0], reach)
 	a, notes := Amendment{SpansEras: g.spansEras(), rows: d.rows.take(len(d.attributes))}, memo{}
 	if place := g.choice(g.joint); place != (choice{}) {
@@ -179,6 +176,7 @@ func (d *drafter) addRow(a *Amendment, notes *memo, g, abroad *Group, attribute 
 		if exists = shared.Summary != nil; r.marks&revealsHome != 0 || shared.Doubted != (fact.Reason != "") || abroad.joint != g.joint {
 			fact.Abroad = &shared
 		}
+		r.marks |= mark(shared.Doubted && !doubted, revealsHome)
 		queued = exists && shared.Summary.Rank > 0
 	}
 	if fact.Reason != "" || fact.Abroad != nil || fact.Pending != nil {

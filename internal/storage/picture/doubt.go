@@ -1,6 +1,7 @@
 package picture
 
 import (
+	"slices"
 	"strings"
 
 	"example.org/entente/internal/format/answer"
@@ -14,7 +15,17 @@ import (
 func (g *Group) Heed(v *answer.Verdict) {
 	if d, doubted := g.Doubt(v); doubted {
 		d.Explain(v)
+	} else if abroad := g.abroad(); abroad != nil && !v.HomeOnly {
+		_, v.HomeOnly = abroad.Doubt(v) // a home-only report has taken the doubt away
 	}
+}
+
+// abroad returns the group as it is without home-only reports, or nil if it has none.
+func (g *Group) abroad() *Group {
+	if len(g.policy.Kept) == 0 && !slices.ContainsFunc(g.kin, func(m *Member) bool { return m.shared != m }) {
+		return nil
+	}
+	return g.all.Group(g.graph.IDs[g.place], true)
 }
 
 // Doubt returns what the rest of the group holds against a verdict on the id, which need not be the group's own.

@@ -174,7 +174,7 @@ func (g *Group) doubt(attribute string, own answer.Caution, rulings []settling) 
 		consider(gist{queued: true}, answer.Doubt{Link: answer.LinkUnread})
 	}
 	if best > 0 {
-		d.Rank = verdict.RankOfDanger(g.policy.Treaty, record.KindOf(record.FoldThing(id)))
+		d.Rank = verdict.RankOfDanger(g.policy.Treaty, record.FoldKind(record.KindOf(id)))
 	}
 	return d, best > 0
 }

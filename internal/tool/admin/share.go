@@ -8,6 +8,7 @@ import (
 
 	"example.org/entente/client"
 	"example.org/entente/internal/cluster/metadata"
+	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/sharing"
 )
 
@@ -31,7 +32,7 @@ func (n *Network) ShareRule(kind string, with []string) (*sharing.Rule, error) {
 			return nil, fmt.Errorf("%s has no partner %.70q, only %v; %s and %s go by themselves", n.Name(), name, partners, WithAll, WithNobody)
 		}
 	}
-	rule := rules.Next(n.Name(), rules.Spell(kind), all, with)
+	rule := rules.Next(n.Name(), record.FoldKind(kind), all, with)
 	if restricted := rules.Restricted(n.Name()); !all && len(restricted) >= sharing.MostKinds && !slices.Contains(restricted, rule.Kind) {
 		return nil, fmt.Errorf("a network can restrict %d kinds at most", sharing.MostKinds)
 	} else if strings.ContainsAny(rule.Kind, ",*") {
@@ -40,22 +41,44 @@ func (n *Network) ShareRule(kind string, with []string) (*sharing.Rule, error) {
 	return rule, rule.Check()
 }
 
-// Share signs an edit from ShareRule, unless the rule says that already.
+// Share signs an edit from ShareRule, unless the rule says that already. After a loss, a partner may yet hand back a widening, so it signs any restriction.
 func (n *Network) Share(rule *sharing.Rule) error {
-	if all, with := n.State.Sharing().Audience(n.Name(), rule.Kind); all == rule.All && slices.Equal(with, rule.With) && len(rule.Replaces) < 2 {
-		return nil
+	if !rule.All && n.State.LossMark() != "" {
+		return n.SignRule(rule)
 	}
-	return n.SignRule(rule)
+	return n.signRules(slices.DeleteFunc(n.InEachSpelling(rule), func(edit *sharing.Rule) bool {
+		all, with := n.State.Sharing().Audience(n.Name(), edit.Kind)
+		return all == edit.All && slices.Equal(with, edit.With) && len(edit.Replaces) < 2
+	}))
+}
+
+// InEachSpelling returns an edit, and one like it for each of sharing.Rules.Spellings for which there is room.
+func (n *Network) InEachSpelling(rule *sharing.Rule) []*sharing.Rule {
+	rules, edits := n.State.Sharing(), []*sharing.Rule{rule}
+	restricted := rules.Restricted(n.Name())
+	for _, kind := range rules.Spellings(rule.Kind) {
+		edit := rules.Next(n.Name(), kind, rule.All, rule.With)
+		if fits := edit.Replaces != nil || len(restricted)+len(edits) < sharing.MostKinds; fits && kind != rule.Kind && edit.Check() == nil {
+			edits = append(edits, edit)
+		}
+	}
+	return edits
 }
 
 // SignRule signs it even then, as a folder that may be behind must: it is a rival of any widening that the folder has missed.
 // It signs none for which partners might have no room: they would neither mark its kind nor obey it as relays.
-func (n *Network) SignRule(rule *sharing.Rule) error {
-	doc := metadata.NewShareRule(n.Root, rule)
-	if err := n.State.MaySign(doc); err != nil {
-		return err
+func (n *Network) SignRule(rule *sharing.Rule) error { return n.signRules(n.InEachSpelling(rule)) }
+
+func (n *Network) signRules(edits []*sharing.Rule) error {
+	for _, edit := range edits {
+		doc := metadata.NewShareRule(n.Root, edit)
+		if err := n.State.MaySign(doc); err != nil {
+			return err
+		} else if err := n.Add(doc); err != nil {
+			return err
+		}
 	}
-	return n.Add(doc)
+	return nil
 }
 
 // Uninformed returns the stores that do not confirm every sharing rule. Call Fetch first.

@@ -24,15 +24,15 @@ type Thing struct {
 }
 
 // Things reads those that have a place and no agreed link, of one kind or for "" of all. A suggestion
-// is meant to be shared, so it leaves out the facts that rest on home-only reports.
+// is meant to be shared, so it reads only what another network may be shown.
 func Things(ctx context.Context, c *client.Client, kind string) (things []Thing, _ error) {
 	for cursor := ""; ; {
-		page, err := c.Facts(ctx, client.Param("kind", kind), client.Limit(10_000), client.Cursor(cursor))
+		page, err := c.Facts(ctx, client.Param("kind", kind), client.Param("shareable", "true"), client.Limit(10_000), client.Cursor(cursor))
 		if err != nil {
 			return nil, err
 		}
 		for _, f := range page.Facts {
-			if f.Position == nil || f.HomeOnly || f.SameAs != nil {
+			if f.Position == nil || f.SameAs != nil {
 				continue
 			}
 			if len(things) == 0 || things[len(things)-1].ID != f.Thing {
