@@ -36,6 +36,9 @@ func (r *Reader) judgeGroup(ctx context.Context, ask factAsk, own *picture.Membe
 	if ask.alone {
 		return read, nil
 	}
+	if len(read.links) > 0 && !stale { // an id that was missed may be an agreed one, with a graver value
+		return read, missed
+	}
 	return read, r.excuse(missed, read.verdicts, stale, &read.Freshness)
 }
 
