@@ -103,3 +103,21 @@ func TestNeitherThePastNorALineageIsClearWhileUnconfirmed(t *testing.T) {
 		check(false)
 	})
 }
+
+func TestAReadAsksAStoreThatHasJustReturnedBeforeItIsCalledUnconfirmed(t *testing.T) {
+	inWorld(t, func(w *world) {
+		n := w.found("norvale", 3)
+		w.boot()
+		n.save(n.report("crew", 4, thing, "open"))
+		for range 5 {
+			n.sever(n.stores[0], n.stores[2], memnet.Reset)
+			n.restart(n.stores[0], asItIs)
+			n.await(10*time.Second, n.confirms(false, n.stores[0]))
+			n.sever(n.stores[0], n.stores[2], memnet.Whole)
+			fact, err := n.at(n.stores[0]).Fact(w.Context(), thing, "status")
+			if w.must(err); fact.Unconfirmed {
+				w.Fatal("the read is unconfirmed, though every replica answers")
+			}
+		}
+	})
+}

@@ -66,7 +66,7 @@ func (p *Peer) Note(err error) {
 	case err == nil || rpc.Answered(err):
 		p.heard, p.silent, p.failed = time.Now(), time.Time{}, false
 	case !errors.Is(err, context.Canceled) && time.Since(p.heard) > lookEvery:
-		if p.failed, p.refused = true, errors.Is(err, syscall.ECONNREFUSED); p.silent.IsZero() {
+		if p.failed, p.refused = true, errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, syscall.ECONNRESET); p.silent.IsZero() {
 			p.silent = time.Now()
 		}
 	}

@@ -71,7 +71,7 @@ func (b *Barrier) meetMajority(ctx context.Context, l peers.Layout, parts []reco
 	inDoubt := func() bool {
 		return (unmet > 0 || !l.Settled()) && unmet+unsure >= placement.Majority(len(replicas))
 	}
-	var healthy, slow, doubtful []*peer
+	var healthy, slow, doubtful, stalled []*peer
 	for _, name := range replicas {
 		switch p := b.peer(name); {
 		case p.Self():
@@ -83,6 +83,8 @@ func (b *Barrier) meetMajority(ctx context.Context, l peers.Layout, parts []reco
 			healthy = append(healthy, p)
 		case !p.Stalled():
 			doubtful = append(doubtful, p)
+		default:
+			stalled = append(stalled, p)
 		}
 	}
 	others := slices.Concat(healthy, slow, doubtful)
@@ -117,7 +119,7 @@ func (b *Barrier) meetMajority(ctx context.Context, l peers.Layout, parts []reco
 			why = o.err
 		}
 	}
-	for _, p := range others {
+	for _, p := range append(others, stalled...) {
 		if !inDoubt() {
 			break
 		}
