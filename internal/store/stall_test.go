@@ -307,13 +307,15 @@ func TestANodeOfAnotherReleaseIsRefused(t *testing.T) {
 		n := w.found("norvale", 1)
 		w.boot()
 		old := w.net.Start("old", rpc.Peer{Network: n.name, Node: "old-store"})
-		r, err := http.NewRequestWithContext(w.Context(), http.MethodPost, "https://"+n.stores[0].name+":1/1/store/ping", nil)
-		w.must(err)
-		resp, err := old.RoundTrip(r)
-		w.must(err)
-		defer resp.Body.Close()
-		if said, _ := io.ReadAll(resp.Body); !strings.Contains(string(said), "different releases") || rpc.Answered(rpc.ReadError(resp)) {
-			w.Errorf("the answer is %d %s", resp.StatusCode, said)
+		for _, released := range []string{"1", "2", "3"} {
+			r, err := http.NewRequestWithContext(w.Context(), http.MethodPost, "https://"+n.stores[0].name+":1/"+released+"/store/ping", nil)
+			w.must(err)
+			resp, err := old.RoundTrip(r)
+			w.must(err)
+			if said, _ := io.ReadAll(resp.Body); !strings.Contains(string(said), "different releases") || rpc.Answered(rpc.ReadError(resp)) {
+				w.Errorf("the answer to version %s is %d %s", released, resp.StatusCode, said)
+			}
+			w.must(resp.Body.Close())
 		}
 		w.await(5*time.Second, n.alarmed("has refused old-store"))
 		w.await(time.Minute, n.quiet("old-store"))

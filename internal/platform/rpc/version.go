@@ -8,7 +8,7 @@ import (
 )
 
 // Version starts the path of every call. No node speaks any but its own.
-const Version = "/3/"
+const Version = "/4/"
 
 // ErrVersion means that the node called runs another release. It is of no more
 // use than one that is down, so this is not an answer as Answered counts them.

@@ -360,10 +360,10 @@ func TestAMarkCoversPacksToo(t *testing.T) {
 
 func TestALaterFormatIsRefused(t *testing.T) {
 	disk := memdisk.New(1, 0).Mount()
-	if err := host.WriteFile(disk, StateFile, []byte{4, 0xd5, 0x6f, 0x2b, 0x94}); err != nil {
+	if err := host.WriteFile(disk, StateFile, []byte{5, 0xa2, 0x68, 0x1b, 0x02}); err != nil {
 		t.Fatal(err)
 	}
-	if _, _, err := Open(Config{Disk: disk}); StateFormat != 3 || err == nil || !strings.Contains(err.Error(), "format 4") {
+	if _, _, err := Open(Config{Disk: disk}); StateFormat != 4 || err == nil || !strings.Contains(err.Error(), "format 5") {
 		t.Fatalf("Open gave %v", err)
 	}
 }
