@@ -107,6 +107,7 @@ var columns = []column{
 	{"overdue", boolean, func(r *row) string { return strconv.FormatBool(r.Overdue) }},
 	{"known_at", label, func(r *row) string { return r.known }},
 	{"partial", boolean, func(r *row) string { return strconv.FormatBool(r.Partial) }},
+	{"witness", foreign, func(r *row) string { return r.Witness }},
 }
 
 // decimalOf spells a number with a point. Without one, a first page of whole numbers would make the field an integer.

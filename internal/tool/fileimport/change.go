@@ -42,7 +42,7 @@ func (p *pass) decide(r Report, h *answer.Listed) *decision {
 // row compares a statement with what the feed says of its fact.
 func (p *pass) row(s *statement, h *answer.Listed, rivals ...*statement) Report {
 	r := Report{Observation: *s, Row: int(s.Seq), Outcome: Changed, original: s.Cites}
-	r.ObservedAt = p.withSeconds(s, h)
+	r.ObservedAt, r.Value = p.withSeconds(s, h), p.asTheFeedSpells(s, h)
 	d := p.decide(r, h)
 	switch d.rivals = rivals; {
 	case len(d.standing) > 0:
@@ -78,6 +78,19 @@ func (p *pass) withSeconds(s *statement, h *answer.Listed) time.Time {
 		}
 	}
 	return at
+}
+
+// asTheFeedSpells returns a row's value. A harmless one that the treaty reads as the feed's is no news, so it takes that spelling.
+func (p *pass) asTheFeedSpells(s *statement, h *answer.Listed) record.Value {
+	if slices.ContainsFunc(h.Standing, func(l answer.Listing) bool { return !l.Weak && l.Value == s.Value }) {
+		return s.Value
+	}
+	for _, l := range h.Standing {
+		if rule := p.ruleOf(s); !l.Weak && !l.HasGone() && rule.Graded() && rule.Sense(l.Value) == treaty.Clear && rule.Read(l.Value) == rule.Read(valueOf(s)) {
+			return l.Value
+		}
+	}
+	return s.Value
 }
 
 // missing decides about a fact that the feed has reported, and on which the file has no row.
@@ -173,7 +186,7 @@ func (d *decision) hold(unproven bool) {
 // hasAWrongRow reports whether another row of the thing has been left out. That one may be the newest, and the more cautious.
 func (d *decision) hasAWrongRow() bool {
 	_, has := d.misread.Load(d.Thing)
-	return has && !d.Own
+	return (has || d.jumble.MayName(d.Thing)) && !d.Own
 }
 
 // place puts a claim's list beside the report's. Where each row is a list to itself, a doubt is of none.

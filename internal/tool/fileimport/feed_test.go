@@ -158,7 +158,7 @@ func (f feed) read(source *client.Client, asOf string, rows ...string) *fileimpo
 	f.Helper()
 	text := "id,status,beds,updated,note,start,end,ended\n"
 	for _, row := range rows {
-		text += row + strings.Repeat(",", 7-strings.Count(row, ",")) + "\n"
+		text += row + strings.Repeat(",", max(0, 7-strings.Count(row, ","))) + "\n"
 	}
 	m := load(f, strings.NewReplacer(append(f.edits[:len(f.edits):len(f.edits)], "NAME", f.name, "THINGS", f.things, "ISSUER", f.issuer)...).Replace(feedMapping))
 	clock, err := fileimport.ReadClock(f.Context(), source)

@@ -68,7 +68,8 @@ type File struct {
 	totals  totals
 	ending  []statement // those that Unended may have given
 
-	misread   sync.Map // the things of the wrong rows
+	misread   sync.Map       // the things of the wrong rows
+	jumble    mapping.Jumble // of those whose cells cannot be told apart
 	numbering numbering
 	made      making
 	showed    map[int]*intake.Reference // by row: see mapping.Reading
@@ -161,6 +162,7 @@ func (f *File) readRows(ctx context.Context, in io.Reader, now time.Time) (err e
 		case err != nil:
 			if f.Problems.add(row.Number, err); !f.Own {
 				f.misread.Store(m.ThingOf(row.Cells), true)
+				f.jumble.Add(m, row.Jumbled)
 			}
 		case f.Own || !f.totals.holds(row.Number, &reading):
 			return cmp.Or(f.keep(row.Number, &reading), ctx.Err())
@@ -254,7 +256,7 @@ func (f *File) keep(row int, r *mapping.Reading) error {
 	}
 	var original []byte
 	if r.Original != "" {
-		original, _ = jsontext.AppendQuote(nil, answer.IDCite+r.Original) // cells are valid UTF-8
+		original = idCite(r.Original)
 	}
 	for i := range r.Observations {
 		s := &r.Observations[i]
@@ -272,6 +274,12 @@ func (f *File) keep(row int, r *mapping.Reading) error {
 		}
 	}
 	return nil
+}
+
+// idCite returns how a report cites the id that a crosswalk replaced.
+func idCite(id string) []byte {
+	cite, _ := jsontext.AppendQuote(nil, answer.IDCite+id) // cells are valid UTF-8
+	return cite
 }
 
 // date settles when the file was true. That is never assumed to be now: yesterday's

@@ -63,7 +63,7 @@ func (p *pass) fact(ctx context.Context, rows []*statement, h *answer.Listed) er
 	} else if p.Own {
 		newest = p.rowToRepeat(rows)
 	} else {
-		newest = p.newestOf(rows)
+		newest = p.unreadOr(p.newestOf(rows), rows, h)
 	}
 	isLog := !undated && !p.Own && p.series == "" && !p.mapping.Snapshot
 	var rivals []*statement

@@ -1,6 +1,7 @@
 package fileimport
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -24,11 +25,11 @@ func (c *comparison) ruleOf(s *statement) *treaty.Rule {
 	return c.treaty.Rule(record.KindOf(s.Thing), s.Attribute)
 }
 
-// reassures reports whether a value is no warning, and less cautious than the row's going would be.
+// reassures reports whether a value is harmless, or is a restriction that is less cautious than the row's going would be.
 func (c *comparison) reassures(s *statement) bool {
 	rule, gone := c.ruleOf(s), c.mapping.Gone(s.Attribute)
 	said := rule.Read(valueOf(s))
-	return said.Sense == treaty.Clear && rule.Lifts(s.Value, gone) && (gone.Kind != record.Withdrawn || !rule.NeedsEvidence(&said))
+	return said.Sense == treaty.Clear && (!rule.NeedsEvidence(&said) || gone.Kind != record.Withdrawn && rule.Lifts(s.Value, gone))
 }
 
 // inForce returns a share's statements, of which those that reassure say nothing beyond their periods.
@@ -52,9 +53,23 @@ func (p *pass) outlasts(s, later *statement) bool {
 	if rule := p.ruleOf(s); rule.NeedsEvidence(new(rule.Read(valueOf(s)))) && (later.Withdrawn || rule.Sense(later.Value) == treaty.Unlisted) {
 		return true
 	}
-	mine, theirs := p.termOf(int(s.Seq), s.Attribute), p.termOf(int(later.Seq), s.Attribute)
-	return (theirs.Over || !mine.Ends.IsZero() && !theirs.Began.Equal(mine.Began)) &&
-		!s.Withdrawn && !p.reassures(s) && p.ruleOf(s).Lifts(valueOf(later), s.Value)
+	return !p.succeeds(later, s) && !s.Withdrawn && !p.reassures(s) && p.ruleOf(s).Lifts(valueOf(later), s.Value)
+}
+
+// succeeds reports whether a later row's period takes the place of another's, and does not just run beside it.
+func (p *pass) succeeds(later, s *statement) bool {
+	old, next := p.termOf(int(s.Seq), s.Attribute), p.termOf(int(later.Seq), s.Attribute)
+	switch {
+	case next.Over:
+		return false
+	case next.Period == old.Period:
+		return true
+	case old.Running || next.Unsure:
+		return false
+	case !old.Ended.IsZero() && !latest(next.Began, later.ObservedAt).Before(old.Ended):
+		return true
+	}
+	return !cmp.Or(next.Began, later.ObservedAt).Before(old.Began) && (!next.Running || p.reassures(later))
 }
 
 // warningsTerm returns the term of the report's row, if its beginning adds caution.

@@ -1,6 +1,8 @@
 package fileimport
 
 import (
+	"bytes"
+	"cmp"
 	"slices"
 
 	"example.org/entente/internal/format/answer"
@@ -24,6 +26,25 @@ func (d *decision) needsReading(l answer.Listing) bool {
 // an own feed's report has no basis, and a partner on an earlier release reads none.
 func (d *decision) hidesAHazard() bool {
 	return d.hasNoReading() && !d.isAwaited() && slices.ContainsFunc(d.standing, d.needsReading)
+}
+
+// unreadOr returns the chosen row, unless that would lift a hazard or limit of the feed's only because another has lost its reading.
+// It then returns that one.
+func (p *pass) unreadOr(chosen int, rows []*statement, h *answer.Listed) int {
+	if len(rows) == 1 || rows[chosen].Withdrawn {
+		return chosen
+	}
+	for i, s := range slices.Backward(rows) {
+		d := p.decide(Report{Observation: *s, Row: int(s.Seq)}, h)
+		if d.hasNoReading() && slices.ContainsFunc(d.standing, func(l answer.Listing) bool {
+			was := *s
+			was.Value, was.Withdrawn, was.ObservedAt = l.Value, false, earliest(s.ObservedAt, cmp.Or(l.ObservedAt, s.ObservedAt))
+			return d.needsReading(l) && d.rule.Lifts(rows[chosen].Value, l.Value) && (l.ID == "" || bytes.Equal(idCite(l.ID), s.Cites)) && p.mayBeNewest(&was, rows)
+		}) {
+			return i
+		}
+	}
+	return chosen
 }
 
 // basis returns what an outside feed's report rests on. The rule needs that for the claims which have yet to cross.

@@ -65,11 +65,15 @@ func (m *Mapping) AsOf(t time.Time) *Mapping {
 // A Term is what a row's period says beyond whether the row may be in force. The zero Term is that of a row with no period.
 type Term struct {
 	Over bool // it is past an end that nobody has verified, so its cells have been made blank
+	// Period is equal for rows that have the same starts and ends.
+	Period string
 	// These go by the mapping's zone.
 	Unsure  bool      // it may be outside its period
 	Outside bool      // and would then have gone, and not be blank
 	Began   time.Time // the last of its starts that has passed
 	Ends    time.Time // when it may stop being in force, if it surely is now
+	Running bool      // its status says that it is in force, or it has an end that may be to come
+	Ended   time.Time // its last end, if all have passed
 	// BegunBy is the latest that it can have begun, in any zone, if it has.
 	BegunBy time.Time
 }
@@ -91,7 +95,7 @@ func (m *Mapping) phaseOf(cells []table.Cell, now time.Time) (phase, Term, error
 	term := s.termAt(now, verified)
 	switch status := p.inForce[record.Fold(at(cells, p.status).Text)]; {
 	case status == record.BoolValue(true):
-		return current, Term{Began: term.Began, BegunBy: term.BegunBy}, nil
+		return current, Term{Period: term.Period, Running: true, Began: term.Began, BegunBy: term.BegunBy}, nil
 	case status == record.BoolValue(false):
 		return outside, Term{}, nil
 	case err != nil:
@@ -107,7 +111,8 @@ func (m *Mapping) phaseOf(cells []table.Cell, now time.Time) (phase, Term, error
 	case verified:
 		return outside, Term{}, nil
 	}
-	return overdue, Term{Over: true}, nil
+	term.Over = true
+	return overdue, term, nil
 }
 
 // until reads the end that a row states for a value. A date alone means the start of that day, and one like 9999-12-31 means no end.

@@ -2,6 +2,7 @@ package mapping
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -98,6 +99,12 @@ func (s schedule) endsBefore(t time.Time) bool {
 func (s schedule) termAt(now time.Time, verified bool) Term {
 	t, endless := Term{Unsure: len(s) > 0, Outside: verified}, false
 	for _, i := range s {
+		if i.start.given() || i.end.given() {
+			t.Period += fmt.Sprintln(i.start.at.Unix(), i.end.at.Unix())
+		}
+		if t.Running = t.Running || i.muddled || i.end.to.After(now); i.end.to.After(t.Ended) {
+			t.Ended = i.end.to
+		}
 		if !i.start.at.After(now) && i.start.at.After(t.Began) {
 			t.Began = i.start.at
 		}
@@ -114,6 +121,9 @@ func (s schedule) termAt(now time.Time, verified bool) Term {
 	}
 	if t.Outside = t.Outside && t.Unsure; endless {
 		t.Ends = time.Time{}
+	}
+	if t.Running || slices.ContainsFunc(s, func(i interval) bool { return !i.end.given() }) {
+		t.Ended = time.Time{}
 	}
 	return t
 }

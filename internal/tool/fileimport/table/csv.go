@@ -16,7 +16,8 @@ const (
 	headBytes = 1 << 20 // in which the header must end
 	maxRow    = 8 << 20
 
-	separators = ",;\t|"
+	// Separators are those that may be between a CSV file's cells.
+	Separators = ",;\t|"
 )
 
 // remark matches a line of one cell that is a comment, a footnote or a count of rows. Any
@@ -38,6 +39,7 @@ func readCSV(text io.Reader, shapes []Shape, yield func(*Row) error) (about Abou
 	if _, err := in.Discard(end); err != nil {
 		return about, err
 	}
+	source.upTo(int64(end))
 	records, shape := newReader(in, separator), shapes[h.shape]
 	row := Row{Shape: h.shape, Cells: make([]Cell, len(shape))}
 	about.Absent, about.Header, about.HeaderRow = h.absent(), h.cleaned(), max(above, 1)
@@ -45,8 +47,11 @@ func readCSV(text io.Reader, shapes []Shape, yield func(*Row) error) (about Abou
 	for {
 		source.sinceRow = 0
 		record, err := records.Read()
+		raw := source.upTo(int64(end) + records.InputOffset())
 		if bad, ok := errors.AsType[*csv.ParseError](err); ok {
 			row.Number, row.Err = above+bad.StartLine, fmt.Errorf("%w: put the whole cell in quotes, and double any quote inside it", bad.Err)
+			row.Jumbled = string(raw)
+			clear(row.Cells)
 		} else if errors.Is(err, io.EOF) {
 			return about, ends.check(h, separator)
 		} else if err != nil {
@@ -58,7 +63,7 @@ func readCSV(text io.Reader, shapes []Shape, yield func(*Row) error) (about Abou
 			continue
 		} else {
 			line, _ := records.FieldPos(0)
-			row.Number, row.Err = above+line, nil
+			row.Number, row.Err, row.Jumbled = above+line, nil, ""
 			if err := h.checkOrder(row.Number, record); err != nil {
 				return about, err
 			}
@@ -66,6 +71,9 @@ func readCSV(text io.Reader, shapes []Shape, yield func(*Row) error) (about Abou
 				row.Err = errCells(h, len(record), separator)
 			} else if n := h.swallowed(record, separator); n > 0 {
 				row.Err = fmt.Errorf(`a quote mark in it takes line %d, which reads as a row, into one cell: write a quote mark as "", in a cell that is in quotes`, row.Number+n)
+			}
+			if row.Err != nil {
+				row.Jumbled = string(raw)
 			}
 			_, more := in.Peek(1)
 			unended := errors.Is(more, io.EOF) && source.last != '\n' && source.last != '"'
@@ -94,7 +102,7 @@ func refuseRowsAbove(text []byte, h *header, separator rune, yield func(*Row) er
 			continue
 		}
 		line, _ := records.FieldPos(0)
-		if err := yield(&Row{Number: line, Shape: h.shape, Cells: make([]Cell, len(h.places)), Err: errAboveHeader}); err != nil {
+		if err := yield(&Row{Number: line, Shape: h.shape, Cells: h.fill(make([]Cell, len(h.places)), record), Err: errAboveHeader}); err != nil {
 			return err
 		}
 	}
@@ -116,7 +124,7 @@ func (h *header) isRemark(record []string) bool {
 	if len(record) > 1 || h.width == 1 || !remark.MatchString(record[0]) {
 		return false
 	}
-	return !strings.ContainsFunc(separators, func(separator rune) bool {
+	return !strings.ContainsFunc(Separators, func(separator rune) bool {
 		return h.readsAsData(strings.Split(strings.ReplaceAll(record[0], `"`, ""), string(separator)))
 	})
 }
@@ -204,7 +212,7 @@ func (e *rowEnds) check(h *header, separator rune) error {
 // columns, so nothing is guessed from the data. It returns where that row ends.
 func findHeader(head []byte, shapes []Shape) (h *header, separator rune, end int, err error) {
 	s := search{shapes: shapes}
-	for _, separator := range separators {
+	for _, separator := range Separators {
 		records := newReader(bytes.NewReader(head), separator)
 		for range headRows {
 			record, err := records.Read()
@@ -235,6 +243,15 @@ type lines struct {
 	afterCR  bool
 	last     byte // that was passed on
 	sinceRow int
+	kept     []byte // what was passed on, from the offset keptFrom
+	keptFrom int64
+}
+
+// upTo returns the text between the offset that it was last given and this one.
+func (l *lines) upTo(offset int64) []byte {
+	text := l.kept[:offset-l.keptFrom]
+	l.kept, l.keptFrom = l.kept[len(text):], offset
+	return text
 }
 
 func (l *lines) Read(p []byte) (int, error) {
@@ -254,5 +271,6 @@ func (l *lines) Read(p []byte) (int, error) {
 	if l.sinceRow += n; len(out) > 0 {
 		l.last = out[len(out)-1]
 	}
+	l.kept = append(l.kept, out...)
 	return len(out), err
 }

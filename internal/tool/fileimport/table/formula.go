@@ -15,7 +15,7 @@ import (
 // A program that changes a workbook's inputs can leave its formulas' old results in it, and no sign of that.
 // So each formula that is read is worked out again. See journal/checking-formulas.md.
 
-// checkResults returns what is wrong with the stored results of the wanted columns' formulas.
+// checkResults returns what is wrong with the stored results of the wanted columns' formulas, and notes which are empty.
 func (s *sheet) checkResults() map[address]error {
 	cells, faults := s.formulaCells(), map[address]error{}
 	if len(cells) == 0 {
@@ -38,6 +38,7 @@ func (s *sheet) checkResults() map[address]error {
 		case why != nil:
 			faults[at] = unchecked(at, why)
 		default:
+			s.empty[at] = result == nil
 			faults[at] = compareResult(at, in.valueOf(s.cells[at]), result)
 		}
 	}

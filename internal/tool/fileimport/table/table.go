@@ -96,6 +96,7 @@ type Row struct {
 	Cells  []Cell // one for each column of that shape
 	Err    error  // why the cells cannot be trusted
 
+	Jumbled string    // all its text, if that could not be divided into the header's cells
 	Unended *LastCell // if the file ends in one of the cells, with no line end or quote to close it
 }
 

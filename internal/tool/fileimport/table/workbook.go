@@ -30,6 +30,7 @@ type sheet struct {
 
 	*worksheet
 	faults    map[address]error // of formulas' results
+	empty     map[address]bool  // the formula gives a blank cell, which spreadsheets store as 0
 	formats   map[int]format    // by style
 	formatter formatter
 }
@@ -177,7 +178,7 @@ func findSheet(book *excelize.File, want string, shapes []Shape) (*sheet, error)
 			if found != nil {
 				return false, fmt.Errorf("sheets %q and %q both have the columns: name one as sheet under [file]", found.name, name)
 			}
-			found = &sheet{book: book, name: name, header: h, headerRow: number, formats: map[int]format{}}
+			found = &sheet{book: book, name: name, header: h, headerRow: number, empty: map[address]bool{}, formats: map[int]format{}}
 			return false, err
 		}); err != nil {
 			return nil, err
@@ -245,6 +246,8 @@ func (s *sheet) cell(column Column, at address, shown []string) (c Cell, err err
 	}
 	switch legible := strings.ContainsFunc(c.Text, func(r rune) bool { return !unicode.IsSpace(r) && !unicode.Is(unicode.Pd, r) }); {
 	case err != nil:
+	case !legible && s.empty[at]:
+		c = Cell{}
 	case !legible && n == 0: // a zero that is shown as a dash, or not at all, is no blank
 		c = Cell{Text: "0", Number: "0"}
 	case !legible:
