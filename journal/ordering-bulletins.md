@@ -54,7 +54,7 @@ A copy of the old rule judged the random facts beside the new one. Of 45,741 wit
 - A second reopening under one name stays in the queue. It has the records of a closure that was told again, and of an echo of the first reopening.
 - A lower teller's all-clear leaves a higher one's warning standing and queued. Before, the two shared the issuer's vote until the warning faded.
 - A poller's newest telling is an input. The change feed counts retellings and ignores which they are, or each poll would wake it.
-- An old message that is first told after a newer one of its name, with no age, looks like news. No record tells the two apart, so the model leaves such histories out: 1 in 600.
+- An old message that is first told after a newer one of its name, with no age, looks like news. No record tells the two apart, so the model left such histories out: 1 in 600. They are [now queued](bugs/old-bulletin-looked-like-news.md).
 
 ## Borrowed weight
 

@@ -72,6 +72,11 @@ func (s Stamp) width() int64 {
 // no earliest may. If it is a retry, it is then looser than the first copy's in a way that a verdict can see.
 func (s Stamp) MayPrecedeItsEra() bool { return s.Earliest <= 0 }
 
+// Follows reports whether a copy of an observation that came under this stamp cannot have been made when one under first was.
+func (s Stamp) Follows(first Stamp) bool {
+	return !s.MayPrecedeItsEra() && (s.Era != first.Era || s.Earliest > first.Latest)
+}
+
 // AddsNothingTo reports whether a copy of an observation under this stamp can change no verdict beside
 // one under first. With no earliest it can: when it arrived is then the only sign that
 // its device has restarted its numbering, and is saying it anew. The rule also reads the latest of a report

@@ -29,6 +29,8 @@ type bulletin struct {
 	retold   bool // it is no bulletin, but a later telling of one that may have been taken back
 	insisted bool // by a witness that has told another value too, and none since
 	disputed bool // it would lift a bulletin of its name that its teller cannot take back
+	gravest  bool // of a name that has several values, and it withholds
+	unproven bool // it is that, and no later name has ended it
 	ended    bool // by a later one, in the step in hand
 	outrun   bool // an earlier name of its series is left too, and was provably told later
 	out      bool // it is a last word of its series, and has lost its vote

@@ -27,7 +27,7 @@ func TestAnOldBulletinThatIsTypedInLate(t *testing.T) {
 	if !v.Hazard || v.Rank == 0 {
 		t.Errorf("it is %s, with the rank %d", gist(v), v.Rank)
 	}
-	for warning, name := range map[string]string{"tuesday": "tuesday", "17": "18", "20270105T120000Z": "20270106T120000Z", "loaded-0a-1": "loaded-0b-2"} {
+	for warning, name := range map[string]string{"17": "18", "20270105T120000Z": "20270106T120000Z", "loaded-0a-1": "loaded-0b-2"} {
 		if v := decide(new(verdict.Judge), policy, []record.Record{told(1, warning, "closed"), told(2, name, "open"), told(3, "monday", "open")}); v.Hazard || v.Rank > 0 {
 			t.Errorf("after %s it is %s, with the rank %d", name, gist(v), v.Rank)
 		}
@@ -45,11 +45,11 @@ func TestOnlyItsOwnTellerTakesBackABulletinsWarning(t *testing.T) {
 	for _, value := range []record.Value{record.TextValue("open"), {Kind: record.Withdrawn}} {
 		for _, c := range []struct {
 			source, name string
-			ends         bool
-		}{{"one", "5", true}, {"two", "5", false}, {"two", "6", true}, {"one", "ice-notice", false}} {
+			ends, queued bool
+		}{{"one", "5", true, true}, {"two", "5", false, true}, {"two", "6", true, false}, {"one", "ice-notice", false, true}} {
 			next := timed(c.source, 3, "", 5, &record.Extra{Bulletin: "urn:bulletin:dot:" + c.name})
 			next.Value, next.Seq = value, 2
-			if v := decide(new(verdict.Judge), policy, []record.Record{warning, next}); v.Hazard == c.ends || (v.Rank == 0) != c.ends {
+			if v := decide(new(verdict.Judge), policy, []record.Record{warning, next}); v.Hazard == c.ends || (v.Rank > 0) != c.queued {
 				t.Errorf("after %v, %+v, it is %s, with the rank %d", value, c, gist(v), v.Rank)
 			}
 		}

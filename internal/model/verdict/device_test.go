@@ -104,11 +104,20 @@ func (d *device) restart() {
 	d.seq, d.outbox, d.restarted = 0, nil, d.now
 	if d.IntN(2) == 0 {
 		d.offset -= 11*time.Second + d.some(time.Minute, 100*time.Hour)
+	} else if !d.Steady && d.now%(2*time.Millisecond) == 0 {
+		d.setBackALittle()
 	}
 	if d.IntN(3) == 0 {
 		d.token, d.TokenAt = nil, time.Time{}
 	} else if d.IntN(2) == 0 && d.token != nil {
 		d.TokenAt = d.clock()
+	}
+}
+
+// setBackALittle has the clock read a few seconds less than at the last report, as one does that counts from each start.
+func (d *device) setBackALittle() {
+	if len(d.made) > 0 {
+		d.offset -= d.now - d.made[len(d.made)-1].seen + 3*time.Second
 	}
 }
 

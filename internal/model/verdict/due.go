@@ -83,7 +83,7 @@ func (h expiry) deadlineOf(i int32, fresh, stated int64) int64 {
 	if fresh == 0 || stated != noLatest && h.shown.Sense.Warns() {
 		return stated
 	}
-	wait := h.claims[i].Stamp.Wait()
+	wait := h.timing(i).Wait()
 	left := when(wait != record.UnknownWait, fresh-wait.Milliseconds())
 	return min(h.madeFrom(i)+left, stated, timeline.MaxMS)
 }

@@ -22,8 +22,10 @@ type entry struct {
 	crowded  bool  // its witness has other claims of its lineage
 	followed bool  // by one of those, in the order of the claims
 	lasts    bool  // it is live, whatever the treaty in force says
+	widened  bool  // it may be older than its stamp says
 
 	lag         lag
+	from        int32 // if it is widened, what stands for its stamp's Earliest
 	toNarrowest int32 // added to the claim's index, gives that of its narrowest copy
 	toListing   int32 // likewise, that of the listing of an own feed that a doubt confirms
 	before      int32 // one more than the index of the claim that it follows, or 0

@@ -144,9 +144,8 @@ func (c *chronicle) meet() {
 	}
 }
 
-// cutOff drops the others' later records, which have not reached one network. It reports whether what is left shows the truth:
-// under one name, an old message that is first told after a newer one, and with no age, has the very records of news.
-func (c *chronicle) cutOff() bool {
+// cutOff drops the others' later records, which have not reached one network.
+func (c *chronicle) cutOff() {
 	var records []record.Record
 	var tells []int
 	for i, reached := 0, c.IntN(2*len(c.records)); i < len(c.records); i++ {
@@ -157,10 +156,14 @@ func (c *chronicle) cutOff() bool {
 		}
 	}
 	c.records, c.tells = records, tells
-	return !slices.ContainsFunc(tells, func(old int) bool {
-		return slices.ContainsFunc(tells, func(newer int) bool {
+}
+
+// looksLikeNews reports whether an old message was first told after a newer one of its name, and with no age. That has the very records of news.
+func (c *chronicle) looksLikeNews() bool {
+	return slices.ContainsFunc(c.tells, func(old int) bool {
+		return slices.ContainsFunc(c.tells, func(newer int) bool {
 			a, b := c.messages[old], c.messages[newer]
-			return old < newer && a.name == b.name && a.value != b.value && !some(records, func(r *record.Record) bool {
+			return old < newer && a.name == b.name && a.value != b.value && !some(c.records, func(r *record.Record) bool {
 				return r.Extra.Bulletin == a.name && r.Value == a.value && r.Stamp.Latest < b.at
 			})
 		})
@@ -168,7 +171,7 @@ func (c *chronicle) cutOff() bool {
 }
 
 // isTrue reports whether a value is the issuer's last word that anyone has told. Of two series, it must lift the last word of neither.
-// A word that has no credible teller may be outweighed, but only by a more cautious one.
+// A word that has no credible teller may be outweighed, but only by a more cautious one. An old message that looks like news may show, if it lifts nothing.
 func (c *chronicle) isTrue(shown record.Value) bool {
 	last := map[string]int{}
 	for _, n := range c.tells {
@@ -178,7 +181,8 @@ func (c *chronicle) isTrue(shown record.Value) bool {
 	for _, n := range last {
 		said := c.messages[n].value
 		harmless := said.Kind == record.Withdrawn || rule.HazardAt != nil && !rule.Sense(said).Warns()
-		if len(last) == 1 && shown != said && (c.isVouched(n) || rule.Lifts(shown, said)) || !harmless && !rule.Sense(shown).Warns() && rule.Lifts(shown, said) {
+		excused := c.looksLikeNews() && (harmless || !rule.Lifts(shown, said))
+		if len(last) == 1 && shown != said && !excused && (c.isVouched(n) || rule.Lifts(shown, said)) || !harmless && !rule.Sense(shown).Warns() && rule.Lifts(shown, said) {
 			return false
 		}
 	}
@@ -212,9 +216,7 @@ func TestAFactShowsItsIssuersLastWordOrIsQueued(t *testing.T) {
 	treaties, judged, queued := issuersTreaties(t), map[string]int{}, map[string]int{}
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		c := newChronicle(seed, treaties, false)
-		if !c.cutOff() {
-			continue
-		}
+		c.cutOff()
 		c.homes, c.rows = map[string]*verdict.Policy{}, map[string][]verdict.Entry{}
 		v, kind := c.decide(c.records), namings[seed%uint64(len(namings))].kind
 		err := errors.Join(c.sameOutcome(c.records, c.policy, c.pruned()), c.fetch(c.pruned()), c.equalsWhole(c.records))

@@ -93,6 +93,7 @@ func (j *Judge) takeLatestOf(stream []int32) {
 	case FirstHand:
 		j.reviewReplaced()
 		j.keepRestated(left)
+		j.widenRenumbered(left)
 	}
 }
 
@@ -120,11 +121,8 @@ func (j *Judge) foldCopies(session []int32) []int32 {
 		})
 		twin := when(j.copies[0].id != j.copies[len(run)-1].id, Twin)
 		for same := range runsOf(j.copies, func(a, b identified) bool { return a.id == b.id }) {
-			// The copy that lags least is the one that would be left, had the others been superseded.
-			kept := slices.MinFunc(same, func(a, b identified) int {
-				return cmp.Compare(j.entries[a.claim].lag, j.entries[b.claim].lag)
-			}).claim
-			j.inputs[kept].Role, j.inputs[kept].Flags, j.entries[kept].toNarrowest = undecided, twin, same[0].claim-kept
+			kept := j.chooseCopy(same)
+			j.inputs[kept].Role, j.inputs[kept].Flags, j.entries[kept].toNarrowest = undecided, twin, when(!j.entries[kept].widened, same[0].claim-kept)
 		}
 	}
 	return j.open(session)

@@ -28,14 +28,6 @@ func (f *fact) byID(list []int32) index {
 	return x
 }
 
-// timing returns the stamp by which a claim is timed.
-func (f *fact) timing(i int32) record.Stamp {
-	if e := &f.entries[i]; e.kind == unheard {
-		i += e.toNarrowest
-	}
-	return f.claims[i].Stamp
-}
-
 // appendNamed appends the claims that one name stands for.
 func (f *fact) appendNamed(found []int32, name record.ID, among index) []int32 {
 	if i, ok := among.byID[name]; ok {

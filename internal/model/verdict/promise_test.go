@@ -121,6 +121,11 @@ func (w *world) mayBeOlder(x *record.Record, records []record.Record) bool {
 		some(records, func(y *record.Record) bool { return told(y, true) && eraOf(y) != eraOf(x) })
 }
 
+// mayBeARetry reports whether a report's stamp may be that of a later try: it has an earlier copy, or follows a higher number.
+func mayBeARetry(x *record.Record, in verdict.Input, records []record.Record) bool {
+	return in.Flags&verdict.Renumbered != 0 || some(records, func(y *record.Record) bool { return y.ID() == x.ID() && x.Stamp.Follows(y.Stamp) })
+}
+
 func TestANumberFadesFastBehindAMoreCautiousOne(t *testing.T) {
 	t.Parallel()
 	eachClaim(t, func(w *world, v verdict.Verdict, i int, records []record.Record) (bool, bool) {
@@ -128,7 +133,7 @@ func TestANumberFadesFastBehindAMoreCautiousOne(t *testing.T) {
 		x := w.rule().Read(records[i].Value)
 		for k := range records {
 			y := w.rule().Read(records[k].Value)
-			if v.Inputs[k].Role.Counted() && x.IsNumber() && y.IsNumber() && y.Compare(&x) < 0 && !w.rule().Agrees(&x, &y) && !w.mayBeOlder(&records[k], records) {
+			if v.Inputs[k].Role.Counted() && x.IsNumber() && y.IsNumber() && y.Compare(&x) < 0 && !w.rule().Agrees(&x, &y) && !w.mayBeOlder(&records[k], records) && !mayBeARetry(&records[k], v.Inputs[k], records) {
 				behind = max(behind, w.lead(&records[k], &records[i]))
 			}
 		}

@@ -120,6 +120,7 @@ func (h *hearing) addRetold(tellings []int32, from int) {
 	}
 	h.bulletins = h.bulletins[:end+len(slices.DeleteFunc(h.bulletins[end:], func(b *bulletin) bool { return !isRetold(b.telling) }))]
 	h.findDisputed(h.bulletins[from:end], h.bulletins[end:])
+	h.bulletins[from].gravest = h.rule.Graded() && h.withholds(h.bulletins[from])
 }
 
 // lastValue returns the telling of the bulletin that was first told provably after every telling of its name's other values, or -1.

@@ -242,3 +242,17 @@ func TestAnOldBulletinThatIsToldLateSetsNoNewerOneAside(t *testing.T) {
 		t.Errorf("once a crew has looked it is %s, with the rank %d", gist(v), v.Rank)
 	}
 }
+
+func TestAnOldAllClearThatIsToldAfterAClosureOfItsNameIsQueued(t *testing.T) {
+	t.Parallel()
+	p := verdict.NewPolicy(verdict.Basis{Treaty: exampleTreaty(t), Order: stormOrder()})
+	records := inTurn("status", record.TextValue("closed"), record.TextValue("open"))
+	if v := decide(new(verdict.Judge), p, records); v.Reasons != verdict.ReasonUnheard {
+		t.Errorf("the bridge is %s, queued for %v", gist(v), v.Reasons.Names())
+	}
+	crew := timed("crew", 3, "open", 120, nil)
+	crew.Thing = "bridge/1"
+	if v := decide(new(verdict.Judge), p, append(records, crew)); v.Hazard || v.Rank > 0 {
+		t.Errorf("once a crew has looked it is %s, with the rank %d", gist(v), v.Rank)
+	}
+}

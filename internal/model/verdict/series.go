@@ -71,7 +71,9 @@ func (h *hearing) lastWords(issued []*bulletin) []*bulletin {
 				h.setOutOfTurn(b)
 			}
 		}
-		words = append(words, keepOrAll(slices.DeleteFunc(series, func(b *bulletin) bool { return b.retold }), func(b *bulletin) bool { return b.ended })...)
+		series = slices.DeleteFunc(series, func(b *bulletin) bool { return b.retold })
+		h.flagUnproven(series)
+		words = append(words, keepOrAll(series, func(b *bulletin) bool { return b.ended })...)
 	}
 	for class := range h.rule.CredibleClass + 1 {
 		h.findLifters(words, class)
@@ -79,6 +81,17 @@ func (h *hearing) lastWords(issued []*bulletin) []*bulletin {
 	h.endEarlier(words)
 	h.flagNewerNames(words)
 	return slices.DeleteFunc(words, isOut)
+}
+
+// flagUnproven keeps in sight what only a milder value of its own name has ended. That may be an old message, told late.
+func (h *hearing) flagUnproven(series []*bulletin) {
+	someLeft := slices.ContainsFunc(series, func(b *bulletin) bool { return !b.ended }) // see keepOrAll
+	for _, b := range series {
+		if b.ended && b.unproven && someLeft {
+			h.setOutOfTurn(b)
+			h.notes[b.telling].mayHold = false
+		}
+	}
 }
 
 // tellerClasses returns a bit for each class that has told one of some bulletins.
@@ -97,6 +110,11 @@ func (h *hearing) endInSeries(series []*bulletin, class int8) {
 	all.reset()
 	undisputed.reset()
 	for peers := range runsOf(series, samePlace) {
+		for _, x := range peers {
+			if x.teller == class {
+				x.unproven = x.gravest && !h.leads(undisputed, x)
+			}
+		}
 		for _, y := range peers {
 			if y.teller < class || y.retold {
 				continue
@@ -116,7 +134,7 @@ func (h *hearing) endInSeries(series []*bulletin, class int8) {
 			default:
 				// An all-clear that is dated far ahead must not silence its issuer.
 				revised := newest != nil && newest.edition != x.edition && (!h.warns(x) || h.warns(newest) || h.eras.lead(&h.entries[x.telling].span, &newest.span) == 0)
-				peers[k].ended = revised || h.leads(undisputed, x)
+				x.ended, x.unproven = revised || h.leads(undisputed, x), x.unproven && !revised
 			}
 		}
 	}

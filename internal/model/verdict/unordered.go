@@ -82,7 +82,10 @@ func (j *Judge) looksLater(x, y *Claim, xEra, yEra int32) bool {
 	default:
 		end := j.eras.floor(yEra, ms(y.Stamp.Latest), xEra)
 		// A steady clock's stamps end late by their requests' time on the way, which readings can tell from a restart.
-		overtaken := read && bounded && ms(x.Stamp.Latest)+y.Reading/1000-x.Reading/1000-slackMS <= end
+		// Its stamps also start as far apart as its readings, which those of no other clock do.
+		gap := y.Reading/1000 - x.Reading/1000
+		steady := read && bounded && ms(y.Stamp.Earliest)-ms(x.Stamp.Earliest) > gap-2*tickMS
+		overtaken := steady && ms(x.Stamp.Latest)+gap-slackMS <= end
 		return ms(x.Stamp.Latest) > end && !overtaken
 	}
 }

@@ -39,11 +39,11 @@ func (all *decisions) stamps(held holdings, rows []*writes.Row, policy *verdict.
 func stampOfCopy(policy *verdict.Policy, rec *record.Record, held record.Stamp) record.Stamp {
 	stamp, rule := rec.Stamp, policy.Rule(rec.Thing, rec.Attribute)
 	switch said := rule.Read(rec.Value); {
-	case record.IsDoubt(rec.Confidence), rec.AsTold().ObservedAt != record.NoReading, stamp.MayPrecedeItsEra(), stamp.Era == held.Era && stamp.Earliest <= held.Latest:
+	case record.IsDoubt(rec.Confidence), rec.AsTold().ObservedAt != record.NoReading, !stamp.Follows(held):
 		return held
-	case said.Sense.Warns() && !said.IsNumber():
-		return stamp // under a wider one it would lose to its first copy, and so to any all-clear since
-	case said.Sense.Warns(), rule.Restricts(&said):
+	case said.Sense.Warns():
+		return stamp // the rule times it as both, and an earlier release would not hear it under a wider one
+	case rule.Restricts(&said):
 		return stamp.Unbound(record.UnknownWait) // true of both, so it is heard, and neither answers a hazard nor renews a fact
 	}
 	return held

@@ -5,6 +5,7 @@ import (
 
 	"example.org/entente/internal/cluster/writes"
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/verdict"
 )
 
 // That release kept the reading of a report with an age where any other has it, and so gave it another id.
@@ -48,15 +49,29 @@ func TestAWordedWarningThatIsSaidAnewHasItsNewStamp(t *testing.T) {
 
 func TestARetriedWarningIsProvablyLaterThanNothing(t *testing.T) {
 	withNetwork(t, func(n *network) {
-		first := n.report("crew", 2, "road/1", "")
-		first.Attribute, first.Value = "water_depth_cm", record.NumberValue(35, 0)
-		first.ObservedAt, first.Stamp.Earliest, first.Stamp.Latest = record.NoReading, 1, 10
-		n.save(first)
-		retry := rowsOf(first)
-		retry[0].Stamp.Earliest, retry[0].Stamp.Latest, retry[0].Flags = 1000, 1001, writes.UnstableStamp
-		n.at(1).Write(n.Context(), retry)
-		if n.Check(retry[0].Err); retry[0].Stamp.Wait() != record.UnknownWait {
-			t.Errorf("the retry is stamped %+v", retry[0].Stamp)
+		for attribute, values := range map[string][3]record.Value{
+			"water_depth_cm": {record.NumberValue(200, 0), record.NumberValue(35, 0), record.NumberValue(0, 0)},
+			"load_limit_t":   {record.NumberValue(3, 0), record.NumberValue(15, 0), record.NumberValue(40, 0)},
+			"status":         {record.TextValue("closed"), record.TextValue("flooded"), record.TextValue("open")},
+		} {
+			first, between := n.report("crew", 2, "road/1", ""), n.report("patrol", 2, "road/1", "")
+			first.Attribute, first.Value, first.Stamp.Earliest, first.Stamp.Latest = attribute, values[1], 1, 10
+			between.Attribute, between.Stamp.Earliest, between.Stamp.Latest = attribute, 20_000, 20_010
+			n.save(first)
+			retry := rowsOf(first)
+			retry[0].Stamp.Earliest, retry[0].Stamp.Latest, retry[0].Flags = 40_000, 40_001, writes.UnstableStamp
+			n.at(1).Write(n.Context(), retry)
+			n.Check(retry[0].Err)
+			// It ends no graver report of the time between. Nor does a milder one end it, since it may have been said anew.
+			for said, want := range map[record.Value]record.Value{values[0]: values[0], values[2]: values[1]} {
+				between.Value = said
+				all := []*record.Record{&first, &between, &retry[0].Record}
+				claims := []verdict.Claim{verdict.ClaimOf(all[0]), verdict.ClaimOf(all[1]), verdict.ClaimOf(all[2])}
+				v := new(verdict.Judge).Decide(n.Stores[1].Store.Policy(), "road/1", attribute, claims, func(i int) record.ID { return all[i].ID() })
+				if v.Value != want || v.Rank == 0 {
+					t.Errorf("%v came again after %v: %s", first.Value, said, v.Sentence())
+				}
+			}
 		}
 	})
 }

@@ -55,6 +55,7 @@ type word struct {
 	*claim
 	start                      int64 // math.MinInt64 if it has none
 	retold, insisted, disputed bool
+	gravest                    bool // of several of its name, and it withholds
 }
 
 func those(words []*word, keep func(*word) bool) []*word {
@@ -117,6 +118,7 @@ func (m *Model) wordsOf(named []*claim, r rule) (words []*word) {
 	}
 	gravest := slices.MinFunc(words, func(a, b *word) int { return r.caution(a.value, b.value) })
 	for _, y := range words {
+		y.gravest = y.value == gravest.value && r.graded() && r.withholds(y.value)
 		y.disputed = !y.retold && r.undoes(y, gravest) && slices.ContainsFunc(words, func(x *word) bool {
 			own := x.Network == y.Network && x.Source == y.Source
 			return r.caution(x.value, y.value) < 0 && (!x.retold && !own || x.insisted && own)
@@ -227,7 +229,10 @@ func (m *Model) lastWords(issued []*word, r rule) {
 			last = append(last, bulletins...)
 		}
 		for _, x := range those(bulletins, func(x *word) bool { return !slices.Contains(last, x) }) {
-			x.role = "replaced"
+			if x.role = "replaced"; x.gravest && !m.endedInSeries(x, ofItsSeries(x, series, 1), r) {
+				x.flagged()
+				x.mayHold = false
+			}
 		}
 	}
 	for _, y := range last {

@@ -53,6 +53,7 @@ type claim struct {
 	mayHold              bool   // it is a telling that step 4 has flagged, and that can hold
 	outrun               bool   // an earlier name of its series was told after it
 	start                *int64 // a bulletin's from step 5 on, if step 4.2 has lowered it
+	mayBeRetry           bool   // it is a renumbered warning, and so has no start after step 3.5
 	unlistedIssuer       bool
 	lowered              bool // from its issuer's class
 	lent                 bool // it has that class, and no credible teller
@@ -133,7 +134,9 @@ func (k clock) bound(c *claim, ticks int32, sign int64) (int64, bool) {
 }
 
 func (k clock) earliest(c *claim) (int64, bool) {
-	if c.start != nil && k.grain > 1 {
+	if c.mayBeRetry {
+		return 0, false
+	} else if c.start != nil && k.grain > 1 {
 		return *c.start - (*c.start%k.grain+k.grain)%k.grain, *c.start != math.MinInt64
 	}
 	return k.bound(c, c.Stamp.Start(), 1)
@@ -245,11 +248,15 @@ func (m *Model) replaceOlder(claims, set []*claim) {
 // latestOfWitnesses is step 3.
 func (m *Model) latestOfWitnesses(claims []*claim) {
 	for _, told := range groupBy(claims, func(c *claim) [4]string { return [4]string{c.witness[0], c.witness[1], c.lineage(), c.Extra.Repeats} }) {
+		var renumbered []*claim
 		for _, session := range groupBy(told, func(c *claim) string { return c.Boot }) {
 			give("replaced", where(session, func(c *claim) bool { return c.outnumbered }))
 			m.replaceOlder(left(session), left(session))
 			highest := slices.MaxFunc(left(session), func(a, b *claim) int { return cmp.Compare(a.Seq, b.Seq) })
 			give("replaced", where(session, func(c *claim) bool { return c.Seq != highest.Seq }))
+			if slices.ContainsFunc(session, func(c *claim) bool { return c.Seq > highest.Seq }) {
+				renumbered = append(renumbered, left(session)...)
+			}
 		}
 		m.replaceOlder(left(told), where(told, func(c *claim) bool { return !c.outnumbered }))
 		if told[0].lineage() == "first-hand" {
@@ -261,6 +268,11 @@ func (m *Model) latestOfWitnesses(claims []*claim) {
 				})
 			}
 			give("", where(told, func(x *claim) bool { return x.role == "replaced" && m.restated(x, latest) }))
+			for _, x := range where(renumbered, func(x *claim) bool {
+				return slices.Contains(latest, x) && m.ruleFor(x.Thing, x.Attribute).warning(x.value)
+			}) {
+				x.mayBeRetry = true
+			}
 		} else if isRuling(told[0]) {
 			keepReplacedRulings(told)
 		}
@@ -321,7 +333,8 @@ func (m *Model) endsLater(x, y *claim) bool {
 		return x.Stamp.Era > y.Stamp.Era
 	}
 	itsEnd, related := m.Order.Floor(y.era(), itsEnd, x.era())
-	overtaken := x.read() && y.read() && x.bounded() && y.bounded() && end-itsEnd+y.ObservedAt/1000-x.ObservedAt/1000 <= slackMS
+	gap, apart := y.ObservedAt/1000-x.ObservedAt/1000, (int64(y.Stamp.Earliest)-int64(x.Stamp.Earliest))*tickMS
+	overtaken := x.read() && y.read() && x.bounded() && y.bounded() && end-itsEnd+gap <= slackMS && gap-apart < 500
 	return !related || end > itsEnd && !overtaken
 }
 

@@ -1,0 +1,72 @@
+package verdict_test
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/timeline"
+	"example.org/entente/internal/model/treaty"
+	"example.org/entente/internal/model/verdict"
+)
+
+// A device says "open" as number 900, restarts under the same boot name, and four seconds later says "closed" as number 1.
+func TestAClosureJustAfterItsDeviceRestartedItsNumberingIsHeard(t *testing.T) {
+	t.Parallel()
+	open, closed := openRoad("sensor", 900, record.Stamp{Era: datedEra, Earliest: 4, Latest: 8}), openRoad("sensor", 1, record.Stamp{Era: datedEra, Earliest: 4, Latest: 24})
+	open.ObservedAt, closed.ObservedAt, closed.Value = 3e6, 2e6, record.TextValue("closed")
+	if v := decide(new(verdict.Judge), verdict.NewPolicy(verdict.Basis{Treaty: exampleTreaty(t)}), []record.Record{open, closed}); !v.Hazard {
+		t.Errorf("the road is %s", gist(v))
+	}
+}
+
+// Officers of three networks report in turn, and one's warning then comes again under a newer token. It was retried, or said anew.
+// The fact must be as cautious as it would be in each case, or be queued.
+func TestAWarningThatComesAgainIsNoLessCautiousThanARetryOrNews(t *testing.T) {
+	t.Parallel()
+	treaties := issuersTreaties(t)
+	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+		w := &world{Rand: rand.New(rand.NewPCG(seed, 12)), seed: seed, thing: "road/1", networks: []string{"norvale", "tessaly", "ulmark"}}
+		w.attribute = pick(w, "status", "water_depth_cm", "load_limit_t")
+		c := &chronicle{merge: &merge{world: w, home: pick(w, w.networks...)}, eras: map[string]record.Era{"norvale": 1, "tessaly": 1, "ulmark": 1}}
+		stamp := func(network string) record.Stamp {
+			if c.now += pick[int32](w, 3, 30, 200) * ticksPerMinute; w.IntN(8) == 0 {
+				c.meet()
+				c.eras[network]++
+			}
+			return record.Stamp{Era: c.eras[network], Earliest: c.now - 1 - w.Int32N(40), Latest: c.now}
+		}
+		for seq := range 2 + w.Uint64N(4) {
+			network := pick(w, w.networks...)
+			c.records = append(c.records, record.Record{Thing: w.thing, Attribute: w.attribute, Seq: seq, Value: pick(w, sayings[w.attribute]...), ObservedAt: record.NoReading,
+				Teller: record.Intern(network, "crew", "b", "test", treaty.ExampleLevel(network, 3)), Stamp: stamp(network)})
+		}
+		n := w.IntN(len(c.records))
+		news := slices.Clone(c.records)
+		news[n].Seq, news[n].Stamp = uint64(len(news)), stamp(news[n].Teller.Network)
+		c.meet()
+		w.policy = verdict.NewPolicy(verdict.Basis{Treaty: pick(w, treaties...), Order: timeline.NewOrder(w.evidence)})
+		rule, again := w.rule(), c.records[n]
+		withholds := func(v record.Value) bool { return rule.Sense(v).Warns() || rule.Restricts(new(rule.Read(v))) }
+		if again.Stamp = news[n].Stamp; !withholds(again.Value) {
+			continue
+		} else if !rule.Sense(again.Value).Warns() {
+			again.Stamp = again.Stamp.Unbound(record.UnknownWait) // as a store does
+		}
+		stories := [][]record.Record{slices.Clone(c.records), news}
+		c.records, c.homes, c.rows = append(c.records, again), map[string]*verdict.Policy{}, map[string][]verdict.Entry{}
+		got := decide(w.judge(), w.policy, c.records)
+		err := errors.Join(c.sameOutcome(c.records, c.policy, c.pruned()), c.fetch(c.pruned()), c.equalsWhole(c.records))
+		for k, story := range stories {
+			if want := decide(w.judge(), w.policy, story); got.Rank == 0 && withholds(want.Value) && rule.Lifts(got.Value, want.Value) {
+				err = fmt.Errorf("as %s it would be %s", []string{"a retry", "news"}[k], gist(want))
+			}
+		}
+		if err != nil {
+			t.Fatalf("seed %d: %v\n%s", seed, err, c.describe(c.records))
+		}
+	}
+}
