@@ -66,7 +66,11 @@ In each row the store gets the same bytes, in the same order and at the same tim
 | --- | --- | --- |
 | Open as number 900 is held up on its way. The device restarts, keeps its token, and says closed as number 1, which arrives first. | Closed as 1, and later open as 900, under one token. | It is every reopening that is made before a new token has come, as in any offline batch. |
 | After a restart the device says closed again under the number, and with the reading, that a ruling has weighed. | A retry of that report. | A retry must count once, or no ruling would last. A newer token does not part them: clients fetch one before they retry. |
-| The device restarts and reports again, and that report's lateness and the step of its clock add up to under 10 s. | One request took a few seconds longer than the next. | It is a steady device's ordinary burst. A clock that calls itself anything else leaves the same record. |
+| A device with a steady clock restarts, keeps its token and the reading at which it got it, and reports again. That report's lateness and the step of its clock add up to under 10 s. | One request took a few seconds longer than the next. | It is a steady device's ordinary burst. Other clocks [are told apart](bugs/closure-after-a-quick-restart.md), unless the two reports read within half a second of each other. |
+
+Queueing the first was tried: a milder report ended a graver one of its boot only under a newer token. The model failed at its third seed, where a faithful device's road stayed closed after its own reopening, and so did four of the rule's scripts.
+That breaks the rule's first promise, and no sender without time tokens could ever end its own closure. Refusing is no better, since the store cannot tell which request to refuse.
+Queueing the second would let a retry reopen a ruling, and was not tried.
 
 The model leaves these out: a device restarts only once its requests have landed, tells only of what it has seen since, and steps its clock by over 10 s. A new boot name at each restart avoids all three, and the agent and the Go client take one.
 

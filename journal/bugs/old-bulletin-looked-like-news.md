@@ -8,6 +8,6 @@
 
 **Fix.** The gravest value of a name stays in sight until a later name, a report or a ruling ends it. The fact shows the last value told, and is queued as `unheard`.
 
-**Test.** `TestAFactShowsItsIssuersLastWordOrIsQueued` no longer leaves such histories out. `TestAnOldAllClearThatIsToldAfterAClosureOfItsNameIsQueued` has the story.
+**Test.** `TestAFactShowsItsIssuersLastWordOrIsQueued` no longer leaves such histories out, and `TestAnOldMessageThatIsToldLastLiftsNothingInSilence` ends each with one. `TestAnOldAllClearThatIsToldAfterAClosureOfItsNameIsQueued` has the story.
 
 **Cost.** A true reopening under one name is queued too. Of the model's histories under one name, 52% are queued, where 46% were. An old and graver message that is told late still shows in no queue, which errs to caution.

@@ -22,12 +22,14 @@ type device struct {
 
 	hasClock, hasTokens bool
 	faithful            bool          // it gives no age, never restarts, and each request lands before the next is sent
+	hasty               bool          // it does everything within seconds
 	dates               int           // of 4 reports, how many have a date
 	slow                time.Duration // by how much its dates are
 	values              []record.Value
 
 	now, offset, restarted time.Duration // offset is that of its clock
 	token                  *time.Duration
+	lastRead               time.Time // its clock, at its last report
 	seq                    uint64
 	outbox, made           []deviceReport
 	requests               []deviceRequest
@@ -48,6 +50,9 @@ type deviceRequest struct {
 var deviceEpoch = time.Date(2027, 1, 2, 0, 0, 0, 1e6, time.UTC)
 
 func (d *device) some(spans ...time.Duration) time.Duration {
+	if d.hasty {
+		spans = spans[:1]
+	}
 	return time.Millisecond + time.Duration(d.Int64N(spans[d.IntN(len(spans))].Milliseconds()))*time.Millisecond
 }
 
@@ -59,7 +64,7 @@ func (d *device) clock() time.Time {
 }
 
 func (d *device) observe() {
-	d.seq++
+	d.seq, d.lastRead = d.seq+1, d.clock()
 	r := deviceReport{times: d.DeviceTimes, token: d.token, seen: d.now}
 	r.Seq, r.Value, r.HomeOnly, r.times.ObservedAt = d.seq, d.values[d.IntN(len(d.values))], d.IntN(5) == 0, d.clock()
 	// After a restart it tells only of what it has seen since. journal/devices.md says why that is needed.
@@ -104,7 +109,8 @@ func (d *device) restart() {
 	d.seq, d.outbox, d.restarted = 0, nil, d.now
 	if d.IntN(2) == 0 {
 		d.offset -= 11*time.Second + d.some(time.Minute, 100*time.Hour)
-	} else if !d.Steady && d.now%(2*time.Millisecond) == 0 {
+	}
+	if d.hasty && !d.Steady {
 		d.setBackALittle()
 	}
 	if d.IntN(3) == 0 {
@@ -117,7 +123,7 @@ func (d *device) restart() {
 // setBackALittle has the clock read a few seconds less than at the last report, as one does that counts from each start.
 func (d *device) setBackALittle() {
 	if len(d.made) > 0 {
-		d.offset -= d.now - d.made[len(d.made)-1].seen + 3*time.Second
+		d.offset -= d.clock().Sub(d.lastRead) + 3*time.Second
 	}
 }
 
@@ -191,7 +197,7 @@ func TestADevicesLastSightingIsShownOrQueued(t *testing.T) {
 		"load_limit_t": {record.NumberValue(5, 0), record.NumberValue(20, 0), record.NumberValue(40, 0), {Kind: record.Withdrawn}},
 	}
 	var answers, queued int
-	for n := range 5 * *seeds {
+	for n := range 7 * *seeds {
 		seed := *firstSeed + n
 		rng, attribute := rand.New(rand.NewPCG(seed, 7)), []string{"status", "load_limit_t"}[seed%2]
 		d := &device{Rand: rng, hasClock: rng.IntN(4) > 0, hasTokens: rng.IntN(5) > 0, faithful: rng.IntN(4) == 0, values: facts[attribute], now: 2 * time.Hour}
@@ -201,6 +207,7 @@ func TestADevicesLastSightingIsShownOrQueued(t *testing.T) {
 			d.dates, d.hasTokens, s.second = d.dates/4*4, true, 1000*time.Hour
 			d.token, d.TokenAt = new(d.now), d.clock()
 		}
+		d.hasty = n >= 5**seeds
 		d.live()
 		p, rule := verdict.NewPolicy(verdict.Basis{Treaty: terms, Order: s.order()}), terms.Rule("bridge", attribute)
 		slices.SortStableFunc(d.requests, func(a, b deviceRequest) int { return cmp.Compare(a.arrives, b.arrives) })

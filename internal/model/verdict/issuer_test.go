@@ -211,11 +211,35 @@ func issuersTreaties(t *testing.T) []*treaty.Treaty {
 	return []*treaty.Treaty{treatyOf(t, three), treatyOf(t, three, amendments[1]...)}
 }
 
+// unearth has a witness pass on, last of all and with no age, a message from before the others that nobody had told.
+func (c *chronicle) unearth() {
+	old := c.messages[0]
+	old.value, old.at = pick(c.world, sayings[c.attribute]...), 0
+	c.messages = slices.Insert(c.messages, 0, old)
+	for i := range c.tells {
+		c.tells[i]++
+	}
+	c.now += 15 * ticksPerMinute
+	c.tell(0, false)
+	r := &c.records[len(c.records)-1]
+	r.Stamp.Earliest, r.Stamp.Latest, r.Confidence = c.now-4, c.now+4, 0
+}
+
 func TestAFactShowsItsIssuersLastWordOrIsQueued(t *testing.T) {
 	t.Parallel()
+	checkChronicles(t, func(*chronicle) {})
+}
+
+func TestAnOldMessageThatIsToldLastLiftsNothingInSilence(t *testing.T) {
+	t.Parallel()
+	checkChronicles(t, (*chronicle).unearth)
+}
+
+func checkChronicles(t *testing.T, goOn func(*chronicle)) {
 	treaties, judged, queued := issuersTreaties(t), map[string]int{}, map[string]int{}
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		c := newChronicle(seed, treaties, false)
+		goOn(c)
 		c.cutOff()
 		c.homes, c.rows = map[string]*verdict.Policy{}, map[string][]verdict.Entry{}
 		v, kind := c.decide(c.records), namings[seed%uint64(len(namings))].kind

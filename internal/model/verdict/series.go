@@ -72,22 +72,25 @@ func (h *hearing) lastWords(issued []*bulletin) []*bulletin {
 			}
 		}
 		series = slices.DeleteFunc(series, func(b *bulletin) bool { return b.retold })
-		h.flagUnproven(series)
-		words = append(words, keepOrAll(series, func(b *bulletin) bool { return b.ended })...)
+		h.flagUnproven(series, isEnded)
+		words = append(words, keepOrAll(series, isEnded)...)
 	}
 	for class := range h.rule.CredibleClass + 1 {
 		h.findLifters(words, class)
 	}
 	h.endEarlier(words)
 	h.flagNewerNames(words)
+	for peers := range runsOf(words, samePlace) {
+		h.flagUnproven(peers, isOut)
+	}
 	return slices.DeleteFunc(words, isOut)
 }
 
 // flagUnproven keeps in sight what only a milder value of its own name has ended. That may be an old message, told late.
-func (h *hearing) flagUnproven(series []*bulletin) {
-	someLeft := slices.ContainsFunc(series, func(b *bulletin) bool { return !b.ended }) // see keepOrAll
-	for _, b := range series {
-		if b.ended && b.unproven && someLeft {
+func (h *hearing) flagUnproven(list []*bulletin, gone func(*bulletin) bool) {
+	someLeft := slices.ContainsFunc(list, func(b *bulletin) bool { return !gone(b) })
+	for _, b := range list {
+		if gone(b) && b.unproven && someLeft && h.inputs[b.telling].Flags&ArrivedLater == 0 {
 			h.setOutOfTurn(b)
 			h.notes[b.telling].mayHold = false
 		}
@@ -101,6 +104,8 @@ func tellerClasses(list []*bulletin) (classes uint64) {
 	}
 	return classes
 }
+
+func isEnded(b *bulletin) bool { return b.ended }
 
 func isOut(b *bulletin) bool { return b.out }
 

@@ -267,6 +267,10 @@ func (m *Model) lastWords(issued []*word, r rule) {
 		case isLeft(x):
 			x.outrun = !x.unlistedIssuer && m.later(ofItsSeries(x, rest, -1), x.claim)
 		}
+		if x.gravest && !isLeft(x) && x.flag == "" && len(ofItsSeries(x, rest, 0)) > 0 {
+			x.flagged()
+			x.mayHold = false
+		}
 	}
 }
 
