@@ -32,7 +32,7 @@ type bulletin struct {
 	gravest  bool // of a name that has several values, and it withholds
 	unproven bool // it is that, and no later name has ended it
 	ended    bool // by a later one, in the step in hand
-	outrun   bool // an earlier name of its series is left too, and was provably told later
+	outrun   bool // what may be an earlier message of its series is left too, and was provably told later
 	out      bool // it is a last word of its series, and has lost its vote
 }
 

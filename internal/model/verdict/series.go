@@ -82,6 +82,10 @@ func (h *hearing) lastWords(issued []*bulletin) []*bulletin {
 	h.flagNewerNames(words)
 	for peers := range runsOf(words, samePlace) {
 		h.flagUnproven(peers, isOut)
+		left := h.horizonWhere(peers, func(y *bulletin) bool { return !y.out })
+		for _, x := range peers {
+			x.outrun = x.outrun || x.unproven && left.lead(&h.eras, &x.span) > 0
+		}
 	}
 	return slices.DeleteFunc(words, isOut)
 }

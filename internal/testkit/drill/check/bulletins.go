@@ -265,7 +265,7 @@ func (m *Model) lastWords(issued []*word, r rule) {
 		case isLeft(x) && withdrawn(x.claim) && slices.ContainsFunc(ofItsSeries(x, rest, -1, 0), func(y *word) bool { return !withdrawn(y.claim) }):
 			x.flagged()
 		case isLeft(x):
-			x.outrun = !x.unlistedIssuer && m.later(ofItsSeries(x, rest, -1), x.claim)
+			x.outrun = !x.unlistedIssuer && (m.later(ofItsSeries(x, rest, -1), x.claim) || x.gravest && m.later(ofItsSeries(x, rest, 0), x.claim))
 		}
 		if x.gravest && !isLeft(x) && x.flag == "" && len(ofItsSeries(x, rest, 0)) > 0 {
 			x.flagged()
