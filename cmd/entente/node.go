@@ -9,7 +9,6 @@ import (
 	"strconv"
 	"strings"
 
-	"example.org/entente/internal/cluster/condition"
 	"example.org/entente/internal/cluster/metadata"
 	"example.org/entente/internal/model/placement"
 	"example.org/entente/internal/model/record"
@@ -48,24 +47,19 @@ Examples:
 
 // remap signs and publishes the next map, and says what it moves.
 func (g *governed) remap(ctx context.Context, how remapFlags, plan func(*admin.Network) (admin.Change, error)) error {
-	var alarms []alarm.Alarm
+	var outage admin.Outage
 	if !g.Offline {
 		if err := g.read(ctx, func(s *admin.Session) (err error) {
-			alarms, err = s.Alarms(ctx)
+			outage, err = s.Outage(ctx)
 			return err
 		}); err != nil {
 			return err
 		}
 	}
-	var down []string
-	for _, a := range alarms {
-		switch a.Kind {
-		case alarm.NodeSilent.Name:
-			down = append(down, a.Node)
-		case condition.AlarmNoMajority.Name:
-			return fmt.Errorf("nothing was changed, as the move could never finish: %s", a.Message)
-		}
+	if outage.NoMajority != "" {
+		return fmt.Errorf("nothing was changed, as the move could never finish: %s", outage.NoMajority)
 	}
+	down := outage.Down
 	act := func(n *admin.Network) (string, error) {
 		before := n.State.LatestMap()
 		// Replicas that a waiting map only promises can be given up. Offline, it may have begun unseen.

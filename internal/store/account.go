@@ -2,7 +2,11 @@ package store
 
 import (
 	"cmp"
+	"fmt"
+	"slices"
+	"time"
 
+	"example.org/entente/internal/cluster/metadata"
 	"example.org/entente/internal/model/quota"
 	"example.org/entente/internal/platform/alarm"
 )
@@ -16,11 +20,9 @@ var (
 func (s *Store) Account(origin string) quota.Account {
 	state, usage := s.Board.State(), (*s.governing.usage.Load())[origin]
 	provoked, share := state.Provoked(origin)
-	defaults := quota.Defaults(s.governing.diskBytes.Load(), len(state.Others()))
-	defaults.Statements = int64(share)
-	_, defaults.Names = s.Budget.ForNames()
+	_, names := s.Budget.ForNames()
 	return quota.Account{
-		Origin: origin, Limits: state.Limits(origin).Or(defaults),
+		Origin: origin, Limits: s.governing.limits(state, origin).Or(quota.Amount{Statements: int64(share), Names: names}),
 		Used: quota.Amount{
 			Bytes: usage.Bytes, Sources: usage.Sessions, Eras: s.Keeper.Eras(origin), Statements: int64(provoked), Names: s.NameBytes(origin),
 		},
@@ -32,16 +34,57 @@ func (s *Store) accountOpen(origin string) error {
 	if origin == s.home {
 		return nil
 	}
-	return cmp.Or(s.Account(origin).Check(), s.Budget.Room())
+	err := cmp.Or(s.Account(origin).Check(), s.Budget.Room())
+	// What one replica imports, the others copy.
+	for peer, v := range s.governing.filled.Range {
+		if word := v.(filledWord); time.Since(word.at) < filledLasts && slices.Contains(word.origins, origin) {
+			err = cmp.Or(err, fmt.Errorf("imports from %s wait, as %w at %s", origin, quota.ErrFull, peer))
+		}
+	}
+	return err
+}
+
+// A filledWord is what a peer has said of the origins that have filled their share of its disk.
+type filledWord struct {
+	origins []string
+	at      time.Time
+}
+
+const filledLasts = 30 * time.Second
+
+func (g *governing) hearFilled(peer string, origins []string) {
+	if len(origins) == 0 {
+		g.filled.Delete(peer)
+	} else {
+		g.filled.Store(peer, filledWord{origins, time.Now()})
+	}
+}
+
+// filledAt returns the origins that have filled their share of a store's disk.
+func filledAt(s *Store) []string {
+	state, usage := s.Board.State(), *s.governing.usage.Load()
+	return slices.DeleteFunc(slices.Clone(state.Others()), func(origin string) bool {
+		return usage[origin].Bytes < s.governing.limits(state, origin).Bytes
+	})
+}
+
+// limits returns those that an operator can set.
+func (g *governing) limits(state *metadata.State, origin string) quota.Amount {
+	return state.Limits(origin).Or(quota.Defaults(g.diskBytes.Load(), len(state.Others())))
 }
 
 // measure brings the accounts up to date.
 func (s *Store) measure() {
 	usage := s.governing.meter.Measure()
-	s.governing.usage.Store(&usage)
-	if s.Capacity != nil {
-		s.governing.diskBytes.Store(s.Capacity())
+	// The picture's files mix all origins, so each is charged for them by its share of the logs.
+	logs, picture := s.ledger.DiskBytes(), s.picture.DiskBytes()
+	for origin, u := range usage {
+		u.Bytes += int64(float64(picture) * float64(u.Bytes) / float64(max(logs, u.Bytes, 1)))
+		usage[origin] = u
 	}
+	s.governing.usage.Store(&usage)
+	_, size := s.Disk.Space()
+	s.governing.diskBytes.Store(size)
 }
 
 func (s *Store) watchAccounts() {

@@ -19,6 +19,7 @@ type governing struct {
 	usage       atomic.Pointer[map[string]logstore.Usage]
 	diskBytes   atomic.Int64
 	neededNames atomic.Pointer[map[string]int64] // see NameBytes
+	filled      sync.Map                         // peer -> filledWord
 
 	told sync.Map // partner -> a digest of the pauses that it has been sent
 }

@@ -76,6 +76,7 @@ func TestAJoinerGetsWhatALeaverSavedBeforeItsRule(t *testing.T) {
 				}
 				joiner := stayer.admit()
 				w.await(2*time.Minute, joiner.holds(counts{leaver.name: 20}))
+				w.await(10*time.Second, joiner.marks("road/0", false))
 				joiner.content()
 			})
 		})
@@ -124,7 +125,7 @@ func TestAJoinerGetsWhatALeaversStolenKeySealed(t *testing.T) {
 	})
 }
 
-func TestAJoinerGetsTheHistoryOfALeaverWhoseLastReportsNeverCame(t *testing.T) {
+func TestAJoinerCallsNothingClearUntilALeaversHistoryCanReachIt(t *testing.T) {
 	inWorld(t, func(w *world) {
 		leaver, stayer := w.pair(1)
 		leaver.populate(20)
@@ -134,8 +135,37 @@ func TestAJoinerGetsTheHistoryOfALeaverWhoseLastReportsNeverCame(t *testing.T) {
 		w.cut(leaver, stayer, memnet.Reset)
 		w.agree(withoutStewards(stayer.without(leaver)), stayer, leaver)
 		joiner := stayer.admit()
+		stayer.save(stayer.report("engineer", 4, "road/own", "open"))
 		time.Sleep(time.Minute)
-		err := joiner.holds(counts{leaver.name: 20})()
+		w.must(joiner.marks("road/own", true)())
+		w.must(stayer.marks("road/own", false)())
+		err := joiner.holds(counts{leaver.name: 20, stayer.name: 1})()
 		knownissue.Shows(w.T, "joiner-lacks-uncopied-history", err != nil, "%v", err)
+
+		stayer.carryIn(leaver.carryOut(stayer, false))
+		w.await(2*time.Minute, joiner.holds(counts{leaver.name: 20, stayer.name: 1}))
+		w.await(time.Minute, joiner.marks("road/own", false))
+	})
+}
+
+func TestAJoinerCallsNothingClearThatADroppedMemberMayHaveClosed(t *testing.T) {
+	inWorld(t, func(w *world) {
+		dropped, stayer := w.pair(1)
+		stayer.save(stayer.report("engineer", 4, "road/a", "open"))
+		dropped.save(dropped.report("engineer", 4, "road/a", "closed"))
+		stayer.merges(dropped, time.Minute)
+		w.cut(dropped, stayer, memnet.Reset)
+		text := withoutStewards(stayer.without(dropped))
+		w.drop(dropped, stayer)
+		joiner := stayer.admit()
+		w.await(time.Minute, joiner.imported(stayer, stayer.now()))
+		w.must(joiner.marks("road/a", true)())
+		w.must(stayer.marks("road/a", false)())
+
+		w.must(dropped.operator.Sign(text)) // after all
+		w.must(stayer.operator.Adopt(dropped.operator.Public()...))
+		stayer.sync()
+		w.await(2*time.Minute, joiner.holds(counts{dropped.name: 1, stayer.name: 1}))
+		w.await(10*time.Second, joiner.marks("road/a", false))
 	})
 }

@@ -6,6 +6,10 @@
 
 **Cause.** A network's records go only to those with whom it signed, and [the dropped member signed nothing](../going-on-without-a-member.md).
 
+**Fix.** The joiner marks every fact as partial, so it gives no all-clear that the others' reports may deny (`TestAJoinerCallsNothingClearThatADroppedMemberMayHaveClosed`). It can tell from the treaties alone.
+
+**Cost.** Nothing is clear at such a joiner until the dropped member signs, which one that has lost its root key never can. A narrower mark would have to tell the joiner what that member reported on.
+
 **Still open** (`joiner-lacks-a-dropped-members-reports`). To mend it is to break that promise: any member could then drop a partner, and hand its reports to a stranger.
 
 | Built in a scratch copy | What happened |

@@ -1,8 +1,10 @@
 package judging
 
 import (
+	"maps"
 	"slices"
 
+	"example.org/entente/internal/cluster/metadata"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/verdict"
 )
@@ -16,8 +18,9 @@ func (s *Scheduler) Policy() *verdict.Policy {
 		return was
 	}
 	// A name that was revoked under an alias may be learnt after the alias, which changed the version.
-	// Nor does the version tell of home-only lists.
-	unversioned := s.state != nil && len(s.state.Revoked()) != len(state.Revoked()) || !slices.Equal(state.Overlaps(), was.Overlaps)
+	// Nor does the version tell of home-only lists, or that a member which was dropped has signed after all.
+	unversioned := s.state != nil && len(s.state.Revoked()) != len(state.Revoked()) || !slices.Equal(state.Overlaps(), was.Overlaps) ||
+		!maps.Equal(metadata.MarksOf(state), was.Sharing)
 	if s.state, s.order = state, order; state.PolicyVersion(order) == was.Version && !unversioned {
 		return was
 	}

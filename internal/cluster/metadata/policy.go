@@ -74,6 +74,6 @@ func (s *State) Policy(order *timeline.Order) *verdict.Policy {
 	earlier, own := s.earlier()
 	return verdict.NewPolicy(verdict.Basis{
 		Treaty: s.Treaty(), Earlier: earlier, Own: own, Revoked: s.Revoked(), Withheld: s.withheld, Overdrawn: s.Overdrawn(),
-		Overlaps: s.Overlaps(), Kept: s.kept, Sharing: s.sharing.Marks(s.Home()), Order: order, Version: s.PolicyVersion(order),
+		Overlaps: s.Overlaps(), Kept: s.kept, Sharing: MarksOf(s), Order: order, Version: s.PolicyVersion(order),
 	})
 }

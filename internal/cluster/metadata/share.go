@@ -83,6 +83,22 @@ func (s *State) ShareRules() []Document {
 	return s.documents(func(h Held) bool { return h.Kind == kindShare })
 }
 
+// MarksOf returns home's. Every fact is partial if the members count the reports of a former one, and cannot pass them on to home.
+func MarksOf(s *State) sharing.Marks {
+	home := s.Home()
+	outOfReach := func(former string) bool {
+		if !s.HasLeft(former) || s.signedTogether(former, home) {
+			return false
+		}
+		holders := slices.DeleteFunc(slices.Clone(s.others), func(network string) bool { return network == former })
+		return s.confined[former] || !s.sharing.Relayable(former, holders...)
+	}
+	if slices.ContainsFunc(s.others, outOfReach) {
+		return s.sharing.Marks(home).AllPartial()
+	}
+	return s.sharing.Marks(home)
+}
+
 func (s *builder) deriveSharing() {
 	if s.sharing = nil; len(s.byKind[kindShare]) == 0 {
 		return

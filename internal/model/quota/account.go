@@ -11,7 +11,7 @@ import (
 
 // An Amount is what one origin has used, or the limits on that.
 type Amount struct {
-	Bytes int64 `json:"bytes,omitempty"` // of its blocks on one store's disk
+	Bytes int64 `json:"bytes,omitempty"` // of its blocks on one store's disk, and its share of the picture
 	// Sources counts each boot of each source in ten minutes' new blocks, as each takes memory of its own.
 	Sources int64 `json:"sources,omitempty"`
 	// Eras counts those that have not been renewed. The whole limit is renewed in a RenewalPeriod.

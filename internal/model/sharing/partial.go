@@ -109,7 +109,10 @@ func (m Marks) Of(thing string) Mark {
 	if len(m) == 0 {
 		return Mark{}
 	}
-	return m[KindOf(thing)]
+	if mark, ruled := m[KindOf(thing)]; ruled {
+		return mark
+	}
+	return m[everyKind]
 }
 
 // Marks returns those of a network. It guards what it restricts, and what another restricts and may ever have entrusted to it.

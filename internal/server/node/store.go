@@ -71,7 +71,6 @@ func (n *Node) openStore(c Config) (err error) {
 		Identity: c.Identity, Address: c.address(), Disk: disk,
 		Transport: c.Transport, Board: n.Board, Keeper: n.Keeper, Routes: routes, Log: c.Log, Alarms: n.Alarms, Cores: c.Cores, Budget: c.Budget,
 		Summaries: c.Summaries, PictureLimits: c.PictureLimits, RepairAfter: cmp.Or(c.RepairAfter, selfrepair.DefaultAfter),
-		Capacity: func() int64 { _, size := host.Dir(c.DataDir).Space(); return size },
 	}); err != nil {
 		return err
 	}

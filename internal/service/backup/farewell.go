@@ -67,7 +67,11 @@ func (f *farewell) write(ctx context.Context, v *inventory.Inventory) error {
 		_ = f.Write(archive.Entry{Inventory: inventory.Sign(s.Identity, v.Subject, v.Head.Era, v.Head.MS, spans)}) // Close reports it
 	}
 	stolen := slices.ContainsFunc(s.Board.State().Keys(), func(key metadata.Key) bool { return key.Stolen && key.Role == trust.RoleStore })
-	if err := errors.Join(f.send(ctx, v.Spans, divide.Request{Reader: sharing.Newcomer, Anew: stolen}), f.documents()); err != nil {
+	err := f.send(ctx, v.Spans, divide.Request{Reader: sharing.Newcomer, Anew: stolen})
+	if err == nil && !f.withheld {
+		err = s.stateLegacy(ctx, v.Subject.Network)
+	}
+	if err := errors.Join(err, f.documents()); err != nil {
 		return err
 	}
 	for _, reader := range []string{f.reader, sharing.Newcomer} {

@@ -19,6 +19,9 @@ func (s *Service) takeLeave(p metadata.Parting, leaver rpc.Endpoint) error {
 	if err := s.fetchLastReports(leaver, p.With); err != nil {
 		return err
 	}
+	if err := s.stateLegacy(s.ctx, p.With); err != nil {
+		return err
+	}
 	// The leaver can date no further grant, and has left out nothing of the kinds that it gives to all.
 	if grants := s.Board.State().Sharing().Lifted(p.With, s.Identity.Network); len(grants) > 0 {
 		if err := s.Board.Publish(s.ctx, metadata.SharingWord{CaughtUp: grants, After: s.Board.State().StatedLosses()}.Sign(s.Identity)); err != nil {

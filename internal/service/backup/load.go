@@ -261,7 +261,11 @@ func (u *unloader) inventory(ctx context.Context, v *inventory.Inventory) error 
 			return err
 		}
 	}
-	u.result.Lacking = lacking
+	if u.result.Lacking = lacking; u.carried && of.Scope == inventory.Shared && lacking == 0 && !damaged {
+		if err := s.stateLegacy(ctx, u.maker); err != nil {
+			return err
+		}
+	}
 	if u.carried {
 		u.result.Order = s.describeOrder(of.Network, v.Head.Point())
 		return u.countUnreturned(ctx, v)

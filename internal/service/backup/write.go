@@ -56,6 +56,9 @@ func (s *Service) writeArchive(ctx context.Context, w io.Writer, partner string,
 			if err := s.Store.CopyFor(ctx, sharing.Newcomer, nil); err != nil {
 				return err
 			}
+			if err := s.stateLegacy(ctx, s.Identity.Network); err != nil {
+				return err
+			}
 		}
 	}
 	summarised, err := s.summarisedFor(ctx, partner)

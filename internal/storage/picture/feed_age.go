@@ -43,13 +43,15 @@ func digestOf(e *edition) uint32 {
 // remarkedSince returns the test for things that may have become partial since an earlier read, or ceased to be.
 func (v View) remarkedSince(c Clock) func(thing string) bool {
 	now := v.edition.policy.Sharing
-	if len(now) == 0 || c.Policy == v.clock().Policy {
+	if c.Policy == v.clock().Policy {
 		return func(string) bool { return false }
 	}
 	then := v.read.picture.former.where(func(e *edition) bool { return digestOf(e) == c.Policy })
 	return func(thing string) bool {
-		mark := now.Of(thing)
-		return mark.Ruled && (then == nil || then.policy.Sharing.Of(thing).Partial != mark.Partial)
+		if then == nil {
+			return now.Of(thing).Ruled
+		}
+		return then.policy.Sharing.Of(thing).Partial != now.Of(thing).Partial
 	}
 }
 

@@ -32,6 +32,7 @@ type Disk struct {
 	unreadable bool   // reads wait
 	failing    bool   // syncs of files
 	room       int64  // bytes by which files may still grow; negative for no limit
+	size       int64  // see SetSize
 	spared     string // see Spare
 	badReads   func(name string, from, to int64) bool
 	names      map[string]*inode
@@ -89,10 +90,13 @@ func (m mount) Space() (free, size int64) {
 	m.d.mu.Lock()
 	defer m.d.mu.Unlock()
 	if m.d.room < 0 {
-		return 0, 0
+		return m.d.size, m.d.size
 	}
 	return m.d.room, 1 << 40
 }
+
+// SetSize sets the size that a disk says it has, while its room has no limit.
+func (d *Disk) SetSize(bytes int64) { d.change(func() { d.size = bytes }) }
 
 // do runs one operation under the lock.
 func (m mount) do(op func() error) error {
