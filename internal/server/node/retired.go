@@ -4,23 +4,11 @@ import (
 	"net/http"
 
 	"example.org/entente/internal/platform/rpc"
-	"example.org/entente/internal/platform/trust"
 	"example.org/entente/internal/store/handover"
 )
 
 // A dismissing is a node's transport, with a way of its own for the one call that may reach a retired key.
 type dismissing struct{ home, retired http.RoundTripper }
-
-// withDismissals returns one. Pass a board's MayAsk.
-func withDismissals(home http.RoundTripper, id *trust.Identity, admit func(*trust.Proof) error, hooks Hooks) (http.RoundTripper, error) {
-	gate, err := trust.NewGate(id, admit)
-	if err != nil {
-		return nil, err
-	}
-	retired := homeTransport(gate, hooks)
-	retired.DisableKeepAlives = true
-	return dismissing{home, retired}, nil
-}
 
 func (d dismissing) RoundTrip(r *http.Request) (*http.Response, error) {
 	if r.URL.Path == rpc.Version+handover.Dismiss {

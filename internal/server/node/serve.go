@@ -61,11 +61,12 @@ func Serve(ctx context.Context, folder string, memory budget.Size, hooks Hooks) 
 	if err != nil {
 		return err
 	}
-	transport, hangUp := nodeTransport(setup.Role, gate, hooks)
-	defer hangUp()
-	if transport, err = withDismissals(transport, setup.Identity, func(p *trust.Proof) error { return n.Board.MayAsk(p) }, hooks); err != nil {
+	dismissals, err := trust.NewGate(setup.Identity, func(p *trust.Proof) error { return n.Board.MayAsk(p) })
+	if err != nil {
 		return err
 	}
+	transport, hangUp := nodeTransport(setup.Role, gate, dismissals, hooks)
+	defer hangUp()
 	way := socket.WayOut{Proxy: http.ProxyFromEnvironment, Direct: gateway.DialTCP}
 	c := Config{
 		Identity: setup.Identity, Documents: setup.Documents, Seeds: setup.Seeds, RepairAfter: setup.RepairTime(),

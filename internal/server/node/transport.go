@@ -48,14 +48,16 @@ var briefCalls = []string{
 	"query/status", "query/versions", "query/backfill", "query/roster/look-up", "time/survey", "docs", "docs/push", "watch",
 }
 
-// nodeTransport is homeTransport, with trunks for a store's brief calls.
-func nodeTransport(role string, gate *trust.Gate, hooks Hooks) (_ http.RoundTripper, hangUp func()) {
-	home := homeTransport(gate, hooks)
+// nodeTransport is homeTransport, with trunks for a store's brief calls. Dismissals pass a gate of their own.
+func nodeTransport(role string, gate, dismissals *trust.Gate, hooks Hooks) (_ http.RoundTripper, hangUp func()) {
+	home, retired := homeTransport(gate, hooks), homeTransport(dismissals, hooks)
+	retired.DisableKeepAlives = true
+	both := dismissing{home, retired}
 	if role != trust.RoleStore {
-		return home, home.CloseIdleConnections
+		return both, home.CloseIdleConnections
 	}
 	ctx, hangUp := context.WithCancel(context.Background())
-	return rpcmux.NewTransport(ctx, home, briefCalls...), hangUp
+	return rpcmux.NewTransport(ctx, both, briefCalls...), hangUp
 }
 
 // serverLog passes on net/http's complaints, such as a handler's panic. It

@@ -35,7 +35,8 @@ func newCallee(t *testing.T) *callee {
 	gate, sockets := gateOf("callee", &c.retiresCaller), must(net.Listen("tcp", "127.0.0.1:0"))
 	server := &http.Server{Handler: rpcmux.Handler(t.Context(), gate, c.ServeMux, slog.Default()), ReadHeaderTimeout: homeHandshake, ErrorLog: serverLog(slog.Default())}
 	go func() { _ = server.Serve(gate.Listener(sockets, gate.Config(""))) }()
-	transport, hangUp := nodeTransport(trust.RoleStore, gateOf("caller", &c.retired), Hooks{})
+	own := gateOf("caller", &c.retired)
+	transport, hangUp := nodeTransport(trust.RoleStore, own, own, Hooks{})
 	t.Cleanup(func() { hangUp(); _ = server.Close() })
 	c.Endpoint = rpc.At(transport, "callee", sockets.Addr().String())
 	return c
