@@ -36,7 +36,10 @@ func TestAnAccountHasItsShareOfThePicture(t *testing.T) {
 		home, partner := w.pair(1)
 		random, text := rand.NewChaCha8([32]byte{}), make([]byte, 2000)
 		var records []record.Record
-		for i := range 500 {
+		for i := 0; len(records) < 500; i++ {
+			if record.PartitionOf(fmt.Sprint("road/", i)) != 0 { // a partition with little has no file
+				continue
+			}
 			_, _ = random.Read(text)
 			r := partner.report("survey", 2, fmt.Sprint("road/", i), hex.EncodeToString(text))
 			r.Attribute = "description"

@@ -72,6 +72,21 @@ func TestASickStoreStopsNothingThatGoesThroughARelay(t *testing.T) {
 	}
 }
 
+// Such a store may still pass its barriers, if home writes nothing or its log has room.
+func TestARelaysStoreLeavesItsWatchersAsSoonAsItsDiskIsFull(t *testing.T) {
+	inWorld(t, func(w *world) {
+		origin, relay, reader := w.found("norvale", 1), w.found("tessaly", 3), w.found("ostia", 3)
+		w.link(origin, relay)
+		w.link(relay, reader)
+		w.boot()
+		w.await(time.Minute, reader.imported(origin, origin.now()))
+		relay.stores[0].disk.SetRoom(0)
+		time.Sleep(5 * time.Second)
+		origin.populate(100)
+		w.await(3500*time.Millisecond, reader.holds(counts{origin.name: 100}))
+	})
+}
+
 func TestASickStoreLeavesTheCopiesOfAFirstRuleToOthers(t *testing.T) {
 	withEachSickStore(t, func(w *world, sicken func(*network) *machine) {
 		a, b := w.pair(3)
