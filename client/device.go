@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"slices"
 	"sync"
 	"time"
 )
@@ -72,7 +73,7 @@ func (d *Device) Reboot(boot string) error {
 }
 
 // Observe puts observations in the outbox: all of them, or none if one is
-// invalid. It fills in the Seq and ObservedAt of each; see [State.Enter].
+// invalid. It numbers and dates copies of them, as [State.Enter] does, so the caller may use them again.
 func (d *Device) Observe(observations ...Observation) error {
 	for i := range observations {
 		if err := observations[i].Check(); err != nil {
@@ -82,10 +83,22 @@ func (d *Device) Observe(observations ...Observation) error {
 	return d.outbox.Update(func(s *State) []Entry {
 		entries, now := make([]Entry, len(observations)), d.clock()
 		for i := range observations {
-			entries[i] = s.Enter(&observations[i], now)
+			entries[i] = s.Enter(new(copyOf(observations[i])), now)
 		}
 		return entries
 	})
+}
+
+// copyOf returns an observation that shares no memory with the given one.
+func copyOf(o Observation) Observation {
+	o.Location, o.Cites = slices.Clone(o.Location), slices.Clone(o.Cites)
+	if o.Repeats != nil {
+		o.Repeats = new(*o.Repeats)
+	}
+	if o.Ruling != nil {
+		o.Ruling = &Ruling{Weighed: slices.Clone(o.Ruling.Weighed)}
+	}
+	return o
 }
 
 // Sync fetches a time token, which dates later observations from below. Every

@@ -170,3 +170,18 @@ func TestTimeSpentWaitingIsNotClaimed(t *testing.T) {
 		}
 	})
 }
+
+func TestASliceThatIsFilledAgainMakesNewReports(t *testing.T) {
+	var outbox MemoryOutbox
+	d, err := NewDevice(nil, DeviceConfig{Outbox: &outbox})
+	reused := []Observation{sample("bridge")}
+	reused[0].Cites = []byte(`"a"`)
+	must(t, err, d.Observe(reused...))
+	reused[0].Cites[1] = 'b'
+	must(t, d.Observe(reused...))
+	for i, e := range outbox.entries {
+		if e.Seq != uint64(i+1) || e.Dated || e.Cites[1] != "ab"[i] {
+			t.Errorf("report %d has the seq %d, cites %s, and is dated: %v", i+1, e.Seq, e.Cites, e.Dated)
+		}
+	}
+}

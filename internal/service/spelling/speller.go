@@ -175,6 +175,7 @@ type choice struct {
 
 func choiceOf(folded, sent, own string, odd []string) *choice {
 	spellings := append([]string{folded, sent, own}, odd[:min(len(odd), mostSpellings)]...)
+	spellings = slices.DeleteFunc(spellings, func(name string) bool { return name == "" && sent != "" }) // spaces alone fold to no name
 	slices.Sort(spellings)
 	return &choice{sent, own, slices.Compact(spellings)}
 }

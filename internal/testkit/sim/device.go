@@ -3,6 +3,7 @@ package sim
 import (
 	"context"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -21,6 +22,7 @@ type device struct {
 	network *network
 	claims  trust.Claims
 	client  *client.Client
+	outbox  *client.MemoryOutbox
 	clock   *clock
 	steady  bool
 	boot    string
@@ -37,22 +39,25 @@ func (n *network) enrol(steady bool) *device {
 	}}
 	d.clock = w.newClock(oneOf[int64](w.random, 0, timeline.DevicePPM-1, 1-timeline.DevicePPM),
 		oneOf(w.random, between(w.random, -40*time.Minute, 40*time.Minute), -30*year, 5*year))
-	d.client = n.client(d.claims, n.allStores()...)
+	d.client, d.outbox = n.client(d.claims, n.allStores()...), new(client.MemoryOutbox)
 	var err error
-	d.Device, err = client.NewDevice(d.client, client.DeviceConfig{Clock: d.clock.Wall, Steady: steady, Boot: d.boot})
+	d.Device, err = client.NewDevice(d.client, client.DeviceConfig{Clock: d.clock.Wall, Steady: steady, Boot: d.boot, Outbox: d.outbox})
 	w.must(err)
 	n.devices = append(n.devices, d)
 	return d
 }
 
-// observe puts reports in the outbox, and in the history.
+// observe numbers reports, and puts them in the outbox, and in the history.
 func (d *device) observe(observations ...client.Observation) {
 	h, began := d.network.w.history, d.network.w.now()
 	if err := d.Observe(observations...); err != nil {
 		h.broke("story", "observe: %v", err)
+		return
 	}
-	for _, o := range observations {
-		h.made(d, o, began)
+	entries, _ := d.outbox.Oldest(math.MaxInt) // one in memory never fails
+	for i, e := range entries[len(entries)-len(observations):] {
+		observations[i] = e.Observation
+		h.made(d, e.Observation, began)
 	}
 }
 

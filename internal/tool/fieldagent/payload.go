@@ -60,8 +60,7 @@ func readMapped(m *mapping.Mapping, topic string, payload []byte) (messages []Me
 		var r mapping.Reading
 		err := row.Err
 		if err == nil {
-			m.DropBadTime(row.Cells, never) // no write is refused for its clock
-			err = m.Read(&r, row.Cells, never)
+			err = m.ReadMessage(&r, row.Cells, never)
 		}
 		for _, o := range r.Observations {
 			if o.ObservedAt.IsZero() && stated != "" {
@@ -69,7 +68,8 @@ func readMapped(m *mapping.Mapping, topic string, payload []byte) (messages []Me
 					o.ObservedAt = at
 				}
 			}
-			if err = cmp.Or(err, o.Check()); err == nil {
+			wrong := o.Check()
+			if err = cmp.Or(err, wrong); wrong == nil {
 				lost := o.ObservedAt.IsZero() && (stated != "" || m.TimesRows())
 				messages = append(messages, Message{Observation: o, Accuracy: m.Accuracy, dateLost: lost})
 			}

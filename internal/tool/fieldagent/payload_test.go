@@ -83,3 +83,23 @@ func TestOfAMessagesRowsThatNothingOrdersTheMostCautiousIsLast(t *testing.T) {
 		f.store.forget()
 	}
 }
+
+func TestABadFieldCostsAMessageOnlyThatField(t *testing.T) {
+	f := newFeed(t, mapped(t, "#", `thing = {prefix = "gauge/", id = "id"}
+		note = "note"
+		time = {zone = "UTC", accuracy = "1m"}
+		location = {longitude = "lon", latitude = "lat"}
+		attribute = [{name = "signal", column = "signal", type = "number"}, {name = "water_depth_cm", column = "depth", type = "number", until = "until"},
+			{name = "battery", column = "battery", type = "number"}]`))
+	for i, bad := range []string{`"battery":"low"`, `"signal":"none","battery":"low"`, `"lon":999,"lat":999`, `"lon":"#REF!","lat":1`, `"note":"#REF!"`, `"until":"soon"`} {
+		if f.deliver(paho.Publish{Topic: strconv.Itoa(i), Payload: []byte(`{"id":"a","depth":180,` + bad + "}")}, f.mark()) == nil {
+			t.Errorf("nobody is told of %s", bad)
+		}
+		must(t, f.Send(t.Context()))
+		all := f.store.all()
+		if len(all) != 1 || all[0].Value.String() != "180" {
+			t.Errorf("with %s, it saved %+v", bad, all)
+		}
+		f.store.forget()
+	}
+}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.org/entente/client"
+	"example.org/entente/internal/format/intake"
 	"example.org/entente/internal/tool/fileimport"
 )
 
@@ -150,4 +151,16 @@ func TestAFormulaThatShowsABlankCellAsBlankGivesNoZero(t *testing.T) {
 	if got := reading(t, statusMapping, workbookOf(t, "0;-0;;@", sheet)); strings.Contains(got, "a beds") || !strings.Contains(got, "b beds=0") {
 		t.Errorf("it gave %q", got)
 	}
+}
+
+func TestAnExportWithABlankAttributeCanBeLoaded(t *testing.T) {
+	t.Parallel()
+	f := newRoomOf(t, 1).feed(t, "self")
+	f.report(f.night, "radio", false, client.Observation{Seq: 1, Thing: f.thing("A"), Attribute: " ", Value: client.Text("closed")})
+	if err := f.here.Observations(t.Context(), func(o *client.Saved) error {
+		return intake.CheckName("attribute", o.Attribute, intake.MaxName)
+	}, client.About(f.thing("A"))); err != nil {
+		t.Errorf("it was saved under a name that no report can have: %v", err)
+	}
+	open(t, write(t, "earlier.csv", "thing,attribute,network,source,boot,seq,value,value_type\nroad/2,,n,s,b,1,closed,text\nroad/2,status,n,s,b,2,closed,text\n"), fileimport.Options{})
 }

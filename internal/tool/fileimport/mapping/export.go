@@ -115,7 +115,7 @@ func ReadOwn(r *Reading, row *table.Row) (err error) {
 		r.Observations = append(r.Observations, o)
 		return err
 	}
-	if cells[ownBoot].Text == "" && cells[ownRepeats].Text == "" {
+	if cells[ownBoot].Text == "" && cells[ownRepeats].Text == "" || o.Attribute == "" { // as earlier releases saved a space
 		r.Unnamed = true
 		return nil
 	}

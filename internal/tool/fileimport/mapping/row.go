@@ -140,8 +140,16 @@ func (m *Mapping) hasState(cells []table.Cell) bool {
 	return false
 }
 
+// A cellError is what is wrong with one of a row's cells.
+type cellError struct {
+	error
+	column int
+}
+
+func (e cellError) Unwrap() error { return e.error }
+
 func (m *Mapping) inColumn(column int, err error) error {
-	return fmt.Errorf("%s: %w", m.Shape[column].Name, err)
+	return cellError{fmt.Errorf("%s: %w", m.Shape[column].Name, err), column}
 }
 
 func (m *Mapping) tidy(c table.Cell) (table.Cell, error) {
