@@ -187,8 +187,8 @@ func list(read func(context.Context, query.ListRequest) (answer.Page, error)) fu
 }
 
 type factsQuery struct {
-	Shareable bool `query:"shareable" doc:"List only the rows that another network may be shown: nothing that rests on a home-only report, and no restricted kind. Hazards may be left out, and total still counts them."`
 	ListParams
+	Shareable bool `query:"shareable" doc:"List only the rows that another network may be shown: nothing that rests on a home-only report, and no restricted kind. Hazards may be left out, and total still counts them."`
 }
 
 func (s *Server) facts(ctx context.Context, in *factsQuery) (answer.Page, error) {
