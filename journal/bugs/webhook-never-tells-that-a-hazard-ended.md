@@ -6,8 +6,8 @@
 
 **Cause.** The message left it out, but the account recorded it as closed.
 
-**Fix.** A fact that is no longer as the look found it stays in the account as it was.
+**Fix.** A fact that is no longer as the look found it stays in the account as it was, and the count of those that stand is corrected by it.
 
-**Test.** `TestAHazardThatIsBackOnlyWhileAMessageIsComposedIsEnded`.
+**Test.** `TestAHazardThatIsBackOnlyWhileAMessageIsComposedIsEnded` and `TestACaseThatGoesWhileAMessageIsComposedIsNotCountedAsOpen`.
 
 **Cost.** No format changed, and nothing is refused that was answered.

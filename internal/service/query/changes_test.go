@@ -9,6 +9,7 @@ import (
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/service/query"
+	"example.org/entente/internal/testkit/knownissue"
 )
 
 func (n *network) poll(req query.ChangesRequest) answer.Changes {
@@ -25,6 +26,24 @@ func TestATreatyThatOnlyMakesAValueAHazardIsNews(t *testing.T) {
 		if sent := n.poll(query.ChangesRequest{Cursor: before.Cursor}).Facts; before.Facts[0].Hazard || len(sent) != 1 || !sent[0].Hazard {
 			n.Errorf("after %+v it was sent %+v", before.Facts, sent)
 		}
+	})
+}
+
+func TestThePlainFeedSaysWhatAHazardWasBefore(t *testing.T) {
+	withNetwork(t, func(n *network) {
+		depth := n.report("crew", 2, "road/deep", "")
+		depth.Attribute, depth.Value = "water_depth_cm", must(record.ParseNumber("25"))(n)
+		n.save(depth, n.report("crew", 2, "road/old", "open"))
+		cursor, before := n.poll(query.ChangesRequest{}).Cursor, map[string]*answer.State{}
+		n.save(n.report("crew", 2, "road/old", "closed"), n.report("crew", 2, "road/new", "closed"))
+		n.adopt(bytes.Replace(must(n.Founded.Draft())(n), []byte("hazard_at = 30"), []byte("hazard_at = 20"), 1))
+		for _, f := range n.poll(query.ChangesRequest{Cursor: cursor}).Facts {
+			before[f.Thing] = f.Before
+		}
+		if was := before["road/old"]; len(before) != 3 || was == nil || was.Value != record.TextValue("open") {
+			n.Errorf("the facts were before: %+v", before)
+		}
+		knownissue.Shows(n, "plain-feed-gives-no-before-without-another-value", before["road/new"] == nil || before["road/deep"] == nil, "the facts were before: %+v", before)
 	})
 }
 

@@ -217,9 +217,11 @@ func TestAReopenedTwinIsToldAfterARestart(t *testing.T) {
 		f := &follower{on: "hazard,cleared", held: facts{}}
 		c.say("open", nowhere, "road/A1")
 		c.say("closed", nowhere, "road/a1")
+		time.Sleep(5 * time.Second) // for a checkpoint, without which the whole partition is sent again
 		f.catchUp(c)
 		c.say("open", nowhere, "road/a1")
 		c.restart(c.Stores[0])
+		time.Sleep(10 * time.Second)
 		f.check(c, nil)
 	})
 }

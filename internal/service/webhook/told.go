@@ -187,7 +187,7 @@ func (n *news) describedAs(facts []answer.Summary) {
 	kept := n.changes[:0]
 	for _, c := range n.changes {
 		if rank, found := ranks[c.id]; n.describe[c.id] && !found {
-			n.raised--
+			n.raised, n.open = n.raised-1, n.open-1
 			continue
 		} else if n.describe[c.id] {
 			c.to = raisedTo(rank, true, false)

@@ -181,3 +181,10 @@ func TestAReceiverEndsEqualToTheQueue(t *testing.T) {
 		}
 	}
 }
+
+func TestACaseThatGoesWhileAMessageIsComposedIsNotCountedAsOpen(t *testing.T) {
+	n := told{}.news([]query.OpenCase{{ID: 1, Rank: 1}}, 0)
+	if n.describedAs(nil); n.open != 0 {
+		t.Errorf("%d are open, and no later message would correct that", n.open)
+	}
+}

@@ -112,7 +112,11 @@ func (in *Interest) summaryOf(r Row, m *Mark) answer.Summary {
 	if !in.Alerts() { // what a fact said before a copy was begun is no news
 		since = max(since, m.Began)
 	}
-	in.tellEarlier(r, &s, since)
+	t := &r.transition
+	hadAnotherValue := t.value != s.Value && (t.value.Kind != record.Withdrawn || t.marks&showsHazard != 0)
+	if in.Alerts() || hadAnotherValue || m.Pass.TakenOver || m.Pass.Again {
+		in.tellEarlier(r, &s, since)
+	}
 	return s
 }
 
