@@ -56,9 +56,11 @@ func (r *Reader) Export(ctx context.Context, req ExportRequest, begin func(f ans
 	first := listAsk{Filter: filter, Limit: 2 * MaxLimit, Shapes: true, Shareable: !req.HomeOnly}
 	first.Filter.Shareable = first.Shareable
 	if !req.KnownAt.IsZero() {
-		marks := r.store.Policy().Sharing // the rules of that time may have guarded less
+		if first.Shareable {
+			first.Guards = r.store.Policy().Sharing
+		}
 		return r.exportKnownAt(ctx, req, first, begin, func(facts []answer.Summary) error {
-			return yield(slices.DeleteFunc(facts, func(s answer.Summary) bool { return first.Shareable && marks.Of(s.Thing).Guarded }))
+			return yield(slices.DeleteFunc(facts, func(s answer.Summary) bool { return first.Guards.Of(s.Thing).Guarded }))
 		})
 	}
 	if ctx, _, err = r.Links.Mirrored(ctx, parts, req.Stale); err != nil {
@@ -126,12 +128,13 @@ var leftOutQuery = newSurvey("left-out",
 		for shard := range shards {
 			shard.Picture.Read(func(v picture.View) {
 				for row := range v.Facts(ask.Filter) {
-					if row.Shared() {
+					guarded := ask.Guards.Of(row.Key().Thing).Guarded
+					if row.Shared() && !guarded {
 						n.Facts++
 						continue
 					}
 					s, kept := ask.summary(row)
-					if !kept && !row.Passes() {
+					if kept = kept && !guarded; !kept && !row.Passes() {
 						continue
 					}
 					switch n.Facts++; {

@@ -12,6 +12,7 @@ import (
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/geometry"
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/sharing"
 	"example.org/entente/internal/storage/picture"
 	"example.org/entente/internal/store"
 )
@@ -97,6 +98,8 @@ type listAsk struct {
 	Shapes    bool
 	Names     bool
 	Shareable bool // see picture.Row.Shareable
+	// Guards are today's, for the census of an earlier time whose rules may have guarded less.
+	Guards sharing.Marks
 }
 
 type listPart struct {

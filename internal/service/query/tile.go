@@ -185,7 +185,11 @@ var tileQuery = newSurvey("tile",
 					}
 					g.HomeOnly = g.HomeOnly || !row.Shared()
 					c := cell{At: at, Lon: int64(math.Round(p.Lon * microdegrees)), Lat: int64(math.Round(p.Lat * microdegrees))}
-					if c.ByStatus[row.Status()] = 1; row.Hazard() {
+					status := row.Status()
+					if row.Rank() > 0 { // as in totals
+						status = verdict.Contested
+					}
+					if c.ByStatus[status] = 1; row.Hazard() {
 						c.Hazards = 1
 					} else if row.Overdue() {
 						c.Overdue = 1

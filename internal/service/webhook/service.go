@@ -129,12 +129,16 @@ func (s *Service) ask(ctx context.Context, n placement.Node) (map[string]apitype
 }
 
 // coveredEarlier reports whether a candidate before this store is seeing to a hook.
-// One that answers but has not heard of the hook gets a moment to. One that can save nothing can send nothing.
+// One that answers but has not heard of the hook gets a moment to. One that is unfit comes after all that are fit.
 func (s *Service) coveredEarlier(ctx context.Context, id string) bool {
+	fit := func(n placement.Node) bool { return !store.Peers(s.store).Get(n.Name).Unfit() }
+	if !fit(placement.Node{Name: s.store.Identity.Node}) && slices.ContainsFunc(s.candidates(), fit) {
+		return true
+	}
 	for _, n := range s.candidates() {
 		if s.isSelf(n) {
 			break
-		} else if store.Peers(s.store).Get(n.Name).Unfit() {
+		} else if !fit(n) {
 			continue
 		}
 		senders, err := s.ask(ctx, n)
