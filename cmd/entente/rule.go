@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"strings"
 	"time"
 
 	"example.org/entente/client"
@@ -169,11 +170,17 @@ func (c *ruleCmd) explain(ctx context.Context, reader *client.Client, refusal er
 
 // sharing says what the other networks do not learn, unless the author asked for that.
 func (c *ruleCmd) sharing(ruled *client.Ruled) string {
+	var notTold string
+	if ruled.NotTold != nil {
+		notTold = "A sharing rule keeps it from " + strings.Join(ruled.NotTold, " and ") + ".\n"
+	}
 	switch {
-	case c.HomeOnly || ruled.Shares == client.SharesAll:
+	case c.HomeOnly:
 		return ""
+	case ruled.Shares == client.SharesAll:
+		return notTold
 	case ruled.Shares == client.SharesValue:
-		return "The fact has home-only reports, so the reason stays in this network.\n"
+		return notTold + "The fact has home-only reports, so the reason stays in this network.\n"
 	case c.Withdraw:
 		return "It stays in this network, as the ruling did.\n"
 	default:

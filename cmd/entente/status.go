@@ -124,7 +124,11 @@ func printFreshness(t terminal.Table, f answer.Freshness) {
 			point += " (carried by hand, so order across networks rests on older crossings)"
 		}
 		p := f.Imports[network]
-		if t.Row("import from "+network, point+p.Except()+", link "+p.LinkState()); p.Summary {
+		sequel := ", link " + p.LinkState()
+		if f.Known != nil { // the link's state is today's, and says nothing of then
+			sequel = "; anything later may be missing"
+		}
+		if t.Row("import from "+network, point+p.Except()+sequel); p.Summary {
 			t.Row("SUMMARY from "+network, summaryOf(&p))
 		}
 	}

@@ -47,9 +47,11 @@ type Ruled struct {
 	Value    record.Value `json:"value,omitzero"`
 	Hazard   bool         `json:"hazard,omitempty"`
 	Clear    bool         `json:"clear,omitempty"`
+	Partial  bool         `json:"partial,omitempty" doc:"Some member withholds its kind from this network."`
 	Queued   bool         `json:"queued,omitempty" doc:"The fact still needs a decision."`
 	Rule     string       `json:"rule,omitempty"`
 	Sentence string       `json:"sentence,omitempty" doc:"What the fact now is and why, in plain words."`
 	Shares   string       `json:"shares" enum:"all,value,nothing" doc:"What other networks learn: all of the ruling, its value without its reason, or nothing."`
+	NotTold  []string     `json:"not_told,omitempty" doc:"The members from which a sharing rule keeps the ruling, whatever shares says."`
 	Warning  string       `json:"warning,omitempty" doc:"Why the ruling may not hold. Show it to the author."`
 }

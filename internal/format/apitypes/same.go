@@ -10,11 +10,13 @@ type Statement struct {
 	Say    string     `json:"say" enum:"same,apart,undo" doc:"undo takes back what this network has said."`
 	Pairs  [][]string `json:"pairs" doc:"Up to 10,000 pairs of ids, each of one kind."`
 	DryRun bool       `json:"dry_run,omitempty" doc:"Save nothing, and list what would open."`
+	Seen   string     `json:"seen,omitempty" doc:"What a dry run of this statement gave. Nothing is saved if the statement would now open anything, and that is not just what the dry run listed, on the same inputs."`
 }
 
 // Stated is the answer to a Statement.
 type Stated struct {
 	Results []PairResult `json:"results" doc:"One for each pair, in order."`
+	Seen    string       `json:"seen,omitempty" doc:"In a dry run, a digest of what would open. Send it with the statement."`
 }
 
 // A PairResult is what became of one pair, or would.

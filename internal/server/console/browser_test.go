@@ -251,7 +251,13 @@ func (b *tab) why(thing, attribute string) {
 // hoverOverTheMap points at the one thing that the map shows.
 func (b *tab) hoverOverTheMap() {
 	b.t.Helper()
-	b.until(`document.querySelector(".frame")?.dataset.drawn === "1"`)
+	b.hoverOverTheMiddle("1")
+}
+
+// hoverOverTheMiddle waits until the map has drawn some number of things, and points at its middle.
+func (b *tab) hoverOverTheMiddle(things string) {
+	b.t.Helper()
+	b.until(`document.querySelector(".frame")?.dataset.drawn === %s`, things)
 	b.until(`((c) => { const r = c.getBoundingClientRect();
 			c.dispatchEvent(new MouseEvent("mousemove", {bubbles: true, clientX: r.x + r.width/2, clientY: r.y + r.height/2}));
 			return document.querySelector(".hover") })(document.querySelector("canvas"))`)

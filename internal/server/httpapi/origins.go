@@ -47,7 +47,7 @@ func (s *Server) allowOtherPages(w http.ResponseWriter, r *http.Request) (answer
 	if h.Add("Vary", "Origin"); r.Method != http.MethodOptions {
 		return false
 	}
-	h.Set("Access-Control-Allow-Headers", "Authorization, Content-Type")
+	h.Set("Access-Control-Allow-Headers", "Authorization, Content-Type, "+answer.MadeHeader)
 	h.Set("Access-Control-Max-Age", "600")
 	w.WriteHeader(http.StatusNoContent)
 	return true

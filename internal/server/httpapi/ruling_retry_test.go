@@ -1,6 +1,7 @@
 package httpapi_test
 
 import (
+	"reflect"
 	"slices"
 	"testing"
 
@@ -114,7 +115,7 @@ func (c court) powerless(t *testing.T) {
 		}
 		ruled := rule(t, caller, naming(decision(thing, ""), send(2*i+1, "open")), "")
 		send(2*i+2, "a misfit")
-		if shares = append(shares, ruled.Shares); *ruled != (client.Ruled{ID: ruled.ID, Shares: shares[0]}) {
+		if shares = append(shares, ruled.Shares); !reflect.DeepEqual(*ruled, client.Ruled{ID: ruled.ID, Shares: shares[0]}) {
 			t.Errorf("on %s it was told %+v", thing, ruled)
 		}
 	}

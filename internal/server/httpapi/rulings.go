@@ -70,7 +70,7 @@ func (s *Server) rule(ctx context.Context, in *body[apitypes.Decision]) (out api
 	if err != nil {
 		return out, err
 	}
-	out = apitypes.Ruled{ID: plan.id, Shares: plan.shares, Warning: warning}
+	out = apitypes.Ruled{ID: plan.id, Shares: plan.shares, NotTold: s.keptFrom(d.Thing), Warning: warning}
 	if d.Withdrawn && !mayRead(author) {
 		return out, cmp.Or(s.Store.Save(ctx, plan.records)...)
 	}
@@ -85,9 +85,20 @@ func (s *Server) rule(ctx context.Context, in *body[apitypes.Decision]) (out api
 		out.Value, out.Hazard, out.Clear = v.Value, v.Hazard, v.Clear
 	}
 	if mayRead(author) {
-		out.Sentence, out.Queued = v.Sentence, v.Rank > 0
+		out.Sentence, out.Queued, out.Partial = v.Sentence, v.Rank > 0, v.Partial
 	}
 	return out, err
+}
+
+// keptFrom returns the members from which this network withholds a thing's kind.
+func (s *Server) keptFrom(thing string) (members []string) {
+	state := s.Board.State()
+	for _, member := range state.Partners() {
+		if state.Sharing().Withholds(s.Identity.Network, record.FoldKind(record.KindOf(thing)), member) {
+			members = append(members, member)
+		}
+	}
+	return members
 }
 
 func mayRead(caller trust.Claims) bool { return slices.Contains(Readers.Roles, caller.Role) }

@@ -213,7 +213,7 @@ func (s *Server) toUndo(ctx context.Context, requestID string, result *apitypes.
 	last := f.lastWords()
 	if undoing := f.undoing(result.Seen); undoing != nil {
 		result.After = &apitypes.Ruled{
-			ID: undoing.ID, Status: fact.Status, Value: fact.Value, Hazard: fact.Hazard, Clear: fact.Clear, Queued: fact.Rank > 0,
+			ID: undoing.ID, Status: fact.Status, Value: fact.Value, Hazard: fact.Hazard, Clear: fact.Clear, Partial: fact.Partial, Queued: fact.Rank > 0,
 			Rule: fact.Rule, Sentence: fact.Sentence, Shares: apitypes.SharesNothing,
 		}
 		return "", nil

@@ -3,6 +3,7 @@ package httpapi_test
 import (
 	"encoding/json"
 	"errors"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -97,7 +98,7 @@ func rule(t *testing.T, by *client.Client, d client.Decision, want string) *clie
 	if err != nil || !strings.Contains(ruled.Sentence, want) {
 		t.Fatalf("ruling on %s gave %+v, %v; want %q", d.Thing, ruled, err, want)
 	}
-	if again, err := by.Rule(t.Context(), d); err != nil || *again != *ruled {
+	if again, err := by.Rule(t.Context(), d); err != nil || !reflect.DeepEqual(again, ruled) {
 		t.Fatalf("the same request gave %+v, and then %+v, %v", ruled, again, err)
 	}
 	return ruled

@@ -31,11 +31,13 @@ func (s *Server) say(ctx context.Context, in *body[apitypes.Statement]) (out api
 		return out, problem(http.StatusBadRequest, "say: must be same, apart or undo")
 	case len(st.Pairs) == 0 || len(st.Pairs) > apitypes.MaxPairs:
 		return out, problem(http.StatusBadRequest, "pairs: give from 1 to %d", apitypes.MaxPairs)
+	case st.Seen != "" && !mayRead(author):
+		return out, problem(http.StatusForbidden, "seen: reads the facts, so it needs the token of an officer")
 	case st.DryRun && !mayRead(author):
 		return out, problem(http.StatusForbidden, "dry_run: reads the facts, so it needs the token of an officer")
 	}
 	header := intake.Header{Boot: sameas.Boot, TimeToken: s.Keeper.Token()}
-	saying := linking.Saying{Word: st.Say, DryRun: st.DryRun, Stamp: func() (r record.Record, _ error) {
+	saying := linking.Saying{Word: st.Say, DryRun: st.DryRun, Seen: st.Seen, Stamp: func() (r record.Record, _ error) {
 		stamper, err := s.newStamper(ctx, &header)
 		if err == nil {
 			err = s.turnTo(stamper, author, "", nil)
@@ -60,7 +62,11 @@ func (s *Server) say(ctx context.Context, in *body[apitypes.Statement]) (out api
 	if sound == nil && powerless != nil {
 		return out, problem(http.StatusForbidden, "%v", powerless)
 	}
-	outcomes, err := s.reader.Links.Say(ctx, saying)
+	outcomes, seen, err := s.reader.Links.Say(ctx, saying)
+	if errors.Is(err, linking.ErrUnseen) {
+		return out, problem(http.StatusConflict, "seen: %v", err)
+	}
+	out.Seen = seen
 	for i, o := range outcomes {
 		*sound[i] = s.resultOf(o, mayRead(author), says)
 	}

@@ -50,7 +50,7 @@ type Assignment struct {
 	Fact   Fact
 	By     string
 	PutOff bool
-	Mark   uint64 // of the entry, for as long as it is put off
+	Mark   uint64 // of the entry, which is hidden for as long as it has this
 	Note   string
 	Era    record.Era
 	Until  int64 // in milliseconds of that era

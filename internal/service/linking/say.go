@@ -3,6 +3,9 @@ package linking
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -20,33 +23,39 @@ type Saying struct {
 	// Stamp returns a record with only the teller and the stamp. It is called once what stands has been read.
 	Stamp  func() (record.Record, error)
 	DryRun bool
+	Seen   string // what a dry run returned, if the officer read one
 }
+
+// ErrUnseen says that nothing was saved. The officer should read another dry run.
+var ErrUnseen = errors.New("what this would open has changed since the dry run, so nothing was saved")
 
 // An Outcome is what became of one pair, or would.
 type Outcome struct {
 	State      sameas.State
 	Unreported []string            // those of its ids under which nothing has been reported
-	Opens      []answer.Difference // only in a dry run
+	Opens      []answer.Difference // only in a dry run, or with Seen
 	Err        error               // it may be saved under one id only, which opens nothing
 }
 
 // Say saves a statement under both ids of each pair, unless that is needless. It is harmless to repeat.
-func (s *Service) Say(ctx context.Context, say Saying) ([]Outcome, error) {
+// A dry run also returns a digest of what would open.
+func (s *Service) Say(ctx context.Context, say Saying) (_ []Outcome, seen string, _ error) {
 	change, err := ordering.Begin(ctx, s.store)
 	if err != nil {
-		return nil, err
+		return nil, "", err
 	}
 	var ids []string
 	for _, pair := range say.Pairs {
 		ids = append(ids, pair[:]...)
 	}
-	before := Gathering{Members: s.NewMembers(s.store.Policy(), len(ids)), Wanted: picture.Wanted{None: !say.DryRun}}
+	judged := say.DryRun || say.Seen != ""
+	before := Gathering{Members: s.NewMembers(s.store.Policy(), len(ids)), Wanted: picture.Wanted{None: !judged}}
 	if err := s.Gather(ctx, &before, ids...); err != nil {
-		return nil, err
+		return nil, "", err
 	}
 	stamped, err := say.Stamp()
 	if err != nil {
-		return nil, err
+		return nil, "", err
 	}
 	var records []record.Record
 	var pairOf []int
@@ -61,7 +70,7 @@ func (s *Service) Say(ctx context.Context, say Saying) ([]Outcome, error) {
 	}
 	after, outcomes := before.Supposing(records), make([]Outcome, len(say.Pairs))
 	final := after
-	if says, _ := sameas.ParseSay(say.Word); say.DryRun && says == sameas.Same {
+	if says, _ := sameas.ParseSay(say.Word); judged && says == sameas.Same {
 		final = after.Signed(say.Pairs) // the first to sign is not asked again
 	}
 	for i, pair := range say.Pairs {
@@ -73,20 +82,42 @@ func (s *Service) Say(ctx context.Context, say Saying) ([]Outcome, error) {
 			if len(before.Node(id).Reporters) == 0 {
 				outcomes[i].Unreported = append(outcomes[i].Unreported, id)
 			}
-			if say.DryRun {
+			if judged {
 				outcomes[i].Opens = append(outcomes[i].Opens, before.Group(id, false).Opened(final.Group(id, false))...)
 			}
 		}
 	}
-	if !say.DryRun {
-		if err := change.MayReplace(ctx, change.At(time.UnixMilli(replaced))); err != nil {
-			return nil, err
-		}
-		for n, err := range s.store.Save(ctx, records) {
-			outcomes[pairOf[n]].Err = cmp.Or(outcomes[pairOf[n]].Err, err)
+	seen, opens := digestOf(outcomes, before.Members)
+	if say.DryRun {
+		return outcomes, seen, nil
+	}
+	if opens && seen != say.Seen && records != nil {
+		return nil, "", ErrUnseen
+	}
+	if err := change.MayReplace(ctx, change.At(time.UnixMilli(replaced))); err != nil {
+		return nil, "", err
+	}
+	for n, err := range s.store.Save(ctx, records) {
+		outcomes[pairOf[n]].Err = cmp.Or(outcomes[pairOf[n]].Err, err)
+	}
+	return outcomes, "", nil
+}
+
+// digestOf stands for the facts that would open, and reports whether there are any. It has
+// their inputs, since an officer who would lift one closure may not know of a second.
+func digestOf(outcomes []Outcome, before *picture.Members) (_ string, opens bool) {
+	digest := sha256.New()
+	for _, o := range outcomes {
+		for _, d := range o.Opens {
+			line := fmt.Appendf(nil, "%q %q %q", d.Thing, d.Attribute, d.Draft.Value)
+			for _, v := range before.Group(d.Thing, false).Verdicts([]string{d.Attribute}, picture.Span{Limit: 1}) {
+				line = append(line, v.InputsDigest...)
+			}
+			digest.Write(line)
+			opens = true
 		}
 	}
-	return outcomes, nil
+	return fmt.Sprintf("%.16x", digest.Sum(nil)), opens
 }
 
 // statementsOn returns the records that make a word a network's on a pair. If they replace

@@ -280,7 +280,9 @@ func (t *triage) rows(shard store.Shard, v picture.View) iter.Seq2[picture.Row, 
 func (t *triage) shows(row picture.Row, rank int, c *caused, m *mandate) bool {
 	fact := assignments.FactOf(row.FirstID(), row.Key().Attribute)
 	a, held := t.Assigned[fact]
-	taken, putOff := held && !a.PutOff, a.PutOff && a.Mark == markOf(row.Summary(), rank, c.reasons)
+	// An entry is hidden only while it is what was taken or put off. One can be taken with no mark.
+	same := held && (a.Mark == 0 && !a.PutOff || a.Mark == markOf(row.Summary(), rank, c.reasons))
+	taken, putOff := held && !a.PutOff, a.PutOff && same
 	if t.Show == ShowTaken && (!taken || !a.Own) || t.Show == ShowPutOff && !putOff {
 		return false
 	}
@@ -299,7 +301,7 @@ func (t *triage) shows(row picture.Row, rank int, c *caused, m *mandate) bool {
 		hidden.Awaiting++
 	case putOff && t.Show == "":
 		hidden.PutOff++
-	case t.Mine && taken && !a.Own:
+	case t.Mine && taken && same && !a.Own:
 		hidden.Taken++
 	default:
 		return true

@@ -196,10 +196,10 @@ func summaryOf(key answer.Key, o *outcome) answer.Summary {
 }
 
 func (b *bench) outcome(policy *verdict.Policy, now timeline.Present) answer.Outcome {
-	v := b.weigh(policy)
+	v, partial := b.weigh(policy), policy.Sharing.Of(b.entry.Key.Thing).Partial
 	return answer.Outcome{
 		Status: v.Status.String(), Value: v.Value, Rule: v.Rule.String(), Queued: v.Rank > 0,
-		Hazard: v.Hazard, Clear: v.Concern == verdict.AllClear && !now.MayBePast(v.Due) && !policy.Sharing.Of(b.entry.Key.Thing).Partial,
+		Hazard: v.Hazard, Clear: v.Concern == verdict.AllClear && !now.MayBePast(v.Due) && !partial, Partial: partial,
 	}
 }
 

@@ -2,7 +2,7 @@ import { leaveStore, storeInUse } from "./stores";
 import { Decimal, type Value } from "./types";
 
 export type Params = Record<string, string | number | boolean | undefined>;
-type Options = { params?: Params; signal?: AbortSignal; body?: string | Blob; token?: string; patience?: number };
+type Options = { params?: Params; signal?: AbortSignal; body?: string | Blob; token?: string; patience?: number; madeAt?: string };
 
 /** A call that failed. Its status is 0 if the store did not answer. */
 export class Failure extends Error {
@@ -42,23 +42,36 @@ function keepDigits(key: string, value: unknown, context?: { source: string }) {
   return typeof value === "number" && exactFields.has(key) ? new Decimal(context?.source ?? String(value)) : value;
 }
 
-async function send(path: string, { params, signal, body, token, patience = 15_000 }: Options) {
+/** Ends a long call once the page has moved on from its store, unless that store is only busy. */
+function watchOver(store: string, token?: string) {
+  const silent = new AbortController(), every = 4000;
+  const probe = () => fetch(`${store}/v1/me`, { headers: authorization(token), cache: "no-store", signal: AbortSignal.timeout(every) }).catch(() => silent.abort());
+  const timer = setInterval(() => void (store !== storeInUse() && probe()), every);
+  return { silent: silent.signal, stop: () => clearInterval(timer) };
+}
+
+async function send(path: string, options: Options): Promise<{ content: Blob; headers: Headers }> {
+  const { params, signal, body, token, patience = 15_000, madeAt } = options;
   // A paused store accepts a connection and says nothing, which must not pass for no news.
   const timeout = AbortSignal.timeout(patience);
   const store = storeInUse();
+  const { silent, stop } = watchOver(store, token);
   let response: Response, content: Blob;
   try {
     response = await fetch(store + withParams(path, params), {
       method: body === undefined ? "GET" : "POST",
-      headers: authorization(token),
+      headers: { ...authorization(token), ...(madeAt && { "Entente-Made-At": madeAt }) },
       cache: "no-store",
       body,
-      signal: signal ? AbortSignal.any([signal, timeout]) : timeout,
+      signal: AbortSignal.any([timeout, silent, ...(signal ? [signal] : [])]),
     });
     content = await response.blob();
   } catch {
     if (!signal?.aborted) leaveStore(store);
+    if (silent.aborted && body === undefined) return send(path, options);
     throw new Failure(0, "The store did not answer.");
+  } finally {
+    stop();
   }
   if (response.ok) return { content, headers: response.headers };
   const text = await content.text();
@@ -73,6 +86,11 @@ async function send(path: string, { params, signal, body, token, patience = 15_0
 export async function call<T>(path: string, options: Options = {}): Promise<T> {
   const text = await (await send(path, options)).content.text();
   return JSON.parse(text || "null", keepDigits) as T;
+}
+
+/** Is call for a request that replaces some state. It is dated, so that it undoes no later change, wherever it is held up. */
+export async function change<T>(path: string, options: Options) {
+  return call<T>(path, { ...options, madeAt: (await call<{ latest: string }>("/v1/time")).latest });
 }
 
 export const fetchFile = (path: string, params: Params, signal?: AbortSignal) => send(path, { params, signal, patience: 600_000 });

@@ -5,6 +5,7 @@ import { refresh, useAction, useLive } from "./live";
 import { Icon, Problem } from "./marks";
 import { own } from "./meaning";
 import { TimeLeft } from "./past/left";
+import type { Merge } from "./past/merges";
 import { href } from "./route";
 import { ageOn, isAlone, isBehind, useSituation } from "./situation";
 import { hasStandby, home, leaveStore, storeInUse } from "./stores";
@@ -89,7 +90,7 @@ function PartnerState({ name, partner: p }: { name: string; partner: Partner }) 
   const behind = isBehind(p);
   const doubtful = isAlone(situation);
   const { merging } = p;
-  const arrived = useArrivals(behind || merging || isBehind(p, point) || !!p.summary || !!point.summary, p.link === "up", own(overview?.observations, name));
+  const merged = useJustMerged(behind || merging || isBehind(p, point) || !!p.summary || !!point.summary, p.link === "up");
   const moving = useMoving(`${p.link} ${p.backlog} ${p.as_of} ${p.picture_as_of} ${p.urgent_as_of} ${own(overview?.observations, name)}`);
   const progress = moving && p.backlog > 0 ? "Merging" : `Link up, waiting for ${name}`;
   const state = p.relayed ? "Relayed by another member" : p.link === "down" ? "Link down" : p.link === "paused" ? "Link paused" : merging || behind ? progress : "Link up";
@@ -106,7 +107,7 @@ function PartnerState({ name, partner: p }: { name: string; partner: Partner }) 
       {point.partial && <a href={href("treaty")} dir="auto">But not for {listed(point.partial.map(plain))}.</a>}
       {merging && <TimeLeft name={name} partner={p} />}
       {p.stalls.map((stall) => <span key={stall} class="stall">{stall}</span>)}
-      {arrived !== undefined && <span class="merged">Merged: {plural(arrived, "report")} arrived since the link returned. <a href={href("merges")}>See what changed</a></span>}
+      {merged && <Merged name={name} />}
     </div>
   );
 }
@@ -131,15 +132,22 @@ function useMoving(sign: string) {
   return Date.now() - last.current.at < 10_000;
 }
 
-/** Returns, for a while after a cut that this page saw, how many reports have come since. */
-function useArrivals(behind: boolean, up: boolean, held: number | undefined) {
-  const cut = useRef<{ held: number; over?: number } | undefined>(undefined);
+/** Reports whether the network has lately caught up after a cut that this page saw. */
+function useJustMerged(behind: boolean, up: boolean) {
+  const cut = useRef<{ over?: number } | undefined>(undefined);
   useEffect(() => void refresh(), [behind]);
-  if (held === undefined) return;
-  if (!up) cut.current = { held: cut.current && cut.current.over === undefined ? cut.current.held : held };
-  if (!cut.current || behind) return;
+  if (!up) cut.current = {};
+  if (!cut.current || behind) return false;
   cut.current.over ??= Date.now();
-  return Date.now() - cut.current.over < 30_000 ? Math.max(0, held - cut.current.held) : undefined;
+  return Date.now() - cut.current.over < 30_000;
+}
+
+/** Says that the network has caught up, with the figure of the Merges page if the last merge has only just ended. */
+function Merged({ name }: { name: string }) {
+  const now = useSituation().links.data?.now;
+  const last = useLive<{ merges: Merge[] }>("/v1/merges", { stale: true }, 1000).data?.merges.find((m) => m.network === name);
+  if (!last?.ended || !now || Date.parse(last.ended) + 60_000 < Date.parse(now)) return <span class="merged">Merged.</span>;
+  return <span class="merged">Merged: {plural(last.records ?? 0, "report")} arrived. <a href={href("merges")}>See what changed</a></span>;
 }
 
 function Trial({ up }: { up: boolean }) {

@@ -68,7 +68,7 @@ export function FactTable<T extends Summary>({ live, cursor, noun, empty, childr
         <span>{page && plural(page.total, noun)}</span>
         {children}
         <span class="actions">
-          <button disabled={!cursor} onClick={() => turn(before.get(cursor ?? ""))}>Previous</button>
+          <button disabled={!cursor} onClick={() => turn(before.get(cursor ?? ""))}>{cursor && !before.has(cursor) ? "First page" : "Previous"}</button>
           <button disabled={!page?.next} onClick={next}>Next</button>
         </span>
       </div>

@@ -3,7 +3,7 @@ import { useLayoutEffect, useRef, useState } from "preact/hooks";
 import { count, plain } from "./format";
 import { Icon } from "./marks";
 import { kindOf, kindsIn, markNames, own } from "./meaning";
-import { adjust, type Route } from "./route";
+import { adjust, current, type Route } from "./route";
 import { useSituation } from "./situation";
 import type { Summary } from "./types";
 
@@ -18,7 +18,8 @@ export function setFilter(filter: Record<string, string | undefined>) {
   adjust({ ...Object.fromEntries(fields.map((name) => [name, filter[name]])), reason: undefined, cursor: undefined });
 }
 
-const set = (name: string, value: string) => adjust({ [name]: value, cursor: undefined });
+/** Another area moves the map, so a box that the map gave is asked for again. */
+const set = (name: string, value: string) => adjust({ [name]: value, cursor: undefined, ...(name === "in" && current().params.area && { area: "map" }) });
 
 type Counts = Record<string, number>;
 type Props = { params: Route["params"]; rows: Summary[] | undefined; counts?: { kinds: Counts; areas: Counts }; children?: ComponentChildren };

@@ -54,7 +54,7 @@ export function useLive<T>(path: string | undefined, params: Params = {}, rest =
       try {
         const data = await call<T>(url, { signal, patience });
         if (!signal.aborted) setState({ about, data, at: Date.now() });
-        return true;
+        return rest < Infinity || !(data as { stale?: boolean } | null)?.stale; // only a confirmed answer is kept for good
       } catch (err) {
         const error = err instanceof Failure ? err : new Failure(0, "The store's answer could not be read.");
         if (!signal.aborted) setState((last) => ({ ...(last.about === about ? last : {}), about, error }));

@@ -20,6 +20,9 @@ export const own = <T>(table: Record<string, T> | undefined, name: string) => (t
 
 export const kindOf = (thing: string) => (thing.includes("/") ? thing.slice(0, thing.indexOf("/")) : "");
 
+/** Reports whether a thing is of a kind, as a sharing rule spells that. */
+export const isOfKind = (thing: string, kind: string) => kindOf(thing).localeCompare(kind, "en", { sensitivity: "accent", ignorePunctuation: true }) === 0;
+
 /** Returns the kinds that a treaty names. */
 export const kindsIn = (terms: Terms | undefined) => [...(terms?.urgent ?? []), ...Object.values(terms?.scales ?? {}).flat().flatMap((s) => s.kinds ?? [])];
 

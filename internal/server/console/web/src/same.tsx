@@ -1,20 +1,20 @@
 import { useState } from "preact/hooks";
-import { call } from "./api";
+import { call, change, Failure } from "./api";
 import { closeDialog, Dialog } from "./dialog";
 import { count, listed, plural } from "./format";
 import { refresh, useAction, useLive } from "./live";
-import { Caveat, Name, Problem, Shown } from "./marks";
+import { Caveat, Name, Problem, Shown, Tag } from "./marks";
 import { adjust, href, type Route } from "./route";
-import { useSituation } from "./situation";
+import { staleNetworks, useSituation } from "./situation";
 import type { Key, Outcome, Pair } from "./types";
 
 type Pairs = { pairs: Pair[]; total: number; next?: string; stale?: boolean };
 type Say = "same" | "apart" | "undo";
 type Opening = Key & { now: Outcome; draft: Outcome };
-type Stated = { results: { opens?: Opening[]; error?: string }[] };
+type Stated = { results: { opens?: Opening[]; error?: string }[]; seen: string };
 
 /** A statement that waits for its author to read what it would open. */
-type Pending = { say: Say; pairs: Pair["things"][]; opens: Opening[] };
+type Pending = { say: Say; pairs: Pair["things"][]; opens: Opening[]; seen: string };
 
 const views = { awaiting: "Awaiting your answer", proposed: "Proposed", disputed: "Disputed", agreed: "Agreed", apart: "Kept apart" };
 const verbs: Record<Say, string> = { same: "Accept", apart: "Refuse", undo: "Take back" };
@@ -26,11 +26,15 @@ const effects: Record<Say, string> = {
 
 const keyOf = (p: Pair) => JSON.stringify(p.things);
 
-async function state({ say, pairs }: Omit<Pending, "opens">, dryRun: boolean) {
-  const { results } = await call<Stated>("/v1/same", { body: JSON.stringify({ say, pairs, dry_run: dryRun }), patience: 60_000 });
+function check({ results }: Stated) {
   const failed = results.filter((r) => r.error !== undefined);
   if (failed[0]) throw new Error(`${plural(failed.length, "pair")} failed: ${failed[0].error}`);
-  return results.flatMap((r) => r.opens ?? []);
+}
+
+async function preview(say: Say, pairs: Pending["pairs"]): Promise<Pending> {
+  const stated = await call<Stated>("/v1/same", { body: JSON.stringify({ say, pairs, dry_run: true }), patience: 60_000 });
+  check(stated);
+  return { say, pairs, opens: stated.results.flatMap((r) => r.opens ?? []), seen: stated.seen };
 }
 
 /** The pairs of ids that may be one thing. An officer accepts or refuses many at once. */
@@ -44,10 +48,7 @@ export function Same({ params }: { params: Route["params"] }) {
   const pairs = live.data?.pairs ?? [], chosen = pairs.filter((p) => ticked.has(keyOf(p)));
   const officer = me.role === "officer";
   const tick = (some: Pair[], on: boolean) => setTicked(new Set(pairs.filter((p) => (some.includes(p) ? on : ticked.has(keyOf(p)))).map(keyOf)));
-  const prepare = (say: Say) => action.run(async () => {
-    const statement = { say, pairs: chosen.map((p) => p.things) };
-    setPending({ ...statement, opens: await state(statement, true) });
-  });
+  const prepare = (say: Say) => action.run(async () => setPending(await preview(say, chosen.map((p) => p.things))));
   return (
     <article class="page">
       <header>
@@ -91,16 +92,26 @@ export function Same({ params }: { params: Route["params"] }) {
           {live.data.next && <a href={href("same", { show: view, cursor: live.data.next })}>Next page</a>}
         </p>
       )}
-      {pending && <Confirm pending={pending} closed={() => setPending(undefined)} saved={() => setTicked(new Set())} />}
+      {pending && <Confirm first={pending} closed={() => setPending(undefined)} saved={() => setTicked(new Set())} />}
     </article>
   );
 }
 
-function Confirm({ pending, closed, saved }: { pending: Pending; closed: () => void; saved: () => void }) {
+function Confirm({ first, closed, saved }: { first: Pending; closed: () => void; saved: () => void }) {
   const action = useAction();
+  const [pending, setPending] = useState(first);
+  const [read, setRead] = useState(first);
+  const cutOff = staleNetworks(useSituation());
   const label = `${verbs[pending.say]} ${plural(pending.pairs.length, "pair")}`;
   const save = () => action.run(async () => {
-    await state(pending, false);
+    const { say, pairs, seen } = pending;
+    try {
+      check(await change<Stated>("/v1/same", { body: JSON.stringify({ say, pairs, seen }), patience: 60_000 }));
+    } catch (err) {
+      if (!(err instanceof Failure && err.message.startsWith("seen:"))) throw err;
+      setPending(await preview(say, pairs));
+      return;
+    }
     saved();
     closeDialog();
     refresh();
@@ -119,8 +130,15 @@ function Confirm({ pending, closed, saved }: { pending: Pending; closed: () => v
           </tbody>
         </table>
       )}
+      {pending !== first && (
+        <label class="check notice bad">
+          <input type="checkbox" name="read" checked={read === pending} onChange={(e) => setRead(e.currentTarget.checked ? pending : first)} />
+          <span role="alert">Nothing was saved, because the facts had changed. I have read the new list above.</span>
+        </label>
+      )}
+      {cutOff.length > 0 && <p class="notice hatched"><Tag name="stale" /> You may lack reports from {listed(cutOff)}, so this may lift a hazard that is not listed here.</p>}
       <Problem error={action.error} />
-      <footer><button onClick={closeDialog}>Cancel</button><button class="primary" disabled={action.busy} onClick={save}>{label}</button></footer>
+      <footer><button onClick={closeDialog}>Cancel</button><button class="primary" disabled={action.busy ?? read !== pending} onClick={save}>{label}</button></footer>
     </Dialog>
   );
 }

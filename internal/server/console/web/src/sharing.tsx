@@ -1,9 +1,10 @@
 import { listed, plain } from "./format";
 import { useLive } from "./live";
 import { Caveat } from "./marks";
-import { own } from "./meaning";
+import { isOfKind, own } from "./meaning";
+import { useSituation } from "./situation";
 
-type Sharing = { rules: { network: string; kind: string; members: Record<string, string> }[]; unaware?: string[]; stale?: never };
+type Sharing = { rules: { network: string; kind: string; all?: boolean; members: Record<string, string> }[]; unaware?: string[]; stale?: never };
 
 const standings: Record<string, string> = {
   gets: "Gets them",
@@ -11,6 +12,13 @@ const standings: Record<string, string> = {
   "needs-rule": "Withheld until its own rule is as strict",
   excluded: "Withheld",
 };
+
+/** Reports whether a sharing rule keeps a thing's reports out of files for partners. It is undefined until that is known. */
+export function useRestricted(thing: string) {
+  const { me } = useSituation();
+  const rules = useLive<Sharing>("/v1/sharing", {}, 15_000).data?.rules.filter((rule) => isOfKind(thing, rule.kind));
+  return rules && rules.some((rule) => !rule.all) && rules.some((rule) => rule.network === me.network);
+}
 
 /** Who gets each kind that some member has restricted. */
 export function WhoGetsWhat({ members }: { members: string[] }) {

@@ -26,6 +26,8 @@ export function Shell({ me, signOut }: { me: Member; signOut: () => void }) {
   const follower = useFollower(situation.links.data?.now);
   const alerts = badgeOf(follower);
   useShortcuts();
+  // Only the store that served the page may give it code, so that is fetched while the store lives.
+  useEffect(() => void import("./map/chart").catch(() => {}), []);
   useEffect(() => void (document.title = `${alerts && `(${alerts}) `}${title} · ${me.network} · Entente`), [alerts, title, me.network]);
   useEffect(() => {
     main.current?.scrollTo(0, 0);

@@ -22,6 +22,7 @@ async function signIn(token: string, keep: Storage, signal?: AbortSignal) {
   });
   signal?.throwIfAborted();
   if (me.role === "source") throw new Error("That is a device's token, which can report but not read. Ask an operator for an officer's or a reader's.");
+  if (me.role === "crew") throw new Error("That is a crew's token, which can report but not read. Ask an operator for an officer's or a reader's.");
   keep.setItem(key, (credentials.token = token));
   sessionStorage.setItem(epochKey, epoch());
   return me;

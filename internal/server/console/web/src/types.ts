@@ -80,10 +80,10 @@ export type Tile = Freshness & { things: Summary[]; cells: Cell[]; total: number
 export type Overview = Freshness & { observations: Record<string, number>; facts: number; contested: number; twins_unread?: boolean };
 export type Partner = Import & { now: string | null; age_at_least_seconds: number | null; backlog: number; urgent_backlog: number; to_come: number | null; eta_seconds: number | null; linked_at: string | null; merging: boolean; stalls: string[] };
 export type Links = { store: string; now: string | null; era?: string; partners: Record<string, Partner> };
-export type Member = { network: string; name: string; role: "source" | "officer" | "reader" | "operator"; authority?: string; level?: string };
+export type Member = { network: string; name: string; role: "source" | "crew" | "officer" | "reader" | "operator"; authority?: string; level?: string };
 export type Alarm = { node: string; kind: string; severity: "page" | "ticket"; subject: string; message: string };
 export type Glossary = Record<"reasons" | "roles" | "flags", Record<string, string>>;
-export type Ruled = Outcome & { id: string; sentence: string; shares: "all" | "value" | "nothing"; warning?: string };
+export type Ruled = Outcome & { id: string; sentence: string; shares: "all" | "value" | "nothing"; not_told?: string[]; warning?: string };
 export type Features = { basemap: boolean; lab: boolean; stores?: string[] };
 export type Areas = { areas: { name: string; bbox: number[] }[]; warnings?: string[] };
 

@@ -5,12 +5,12 @@ import { keep, recall } from "../kept";
 import type { Key, Outcome, Summary } from "../types";
 
 /** A fact whose hazard began or ended. `n` counts the alerts of this tab, and `heard` is by the network's clock. */
-export type Alert = Summary & { before?: Pick<Outcome, "status" | "value" | "hazard" | "queued">; n: number; heard?: string | null };
+export type Alert = Summary & { before?: Pick<Outcome, "status" | "value" | "hazard" | "queued">; outside?: boolean; n: number; heard?: string | null };
 
 export type Interest = { area: string; kind: string };
 
 /** What a tab follows, and what it has heard. Its reader has seen the alerts up to number `seen`. */
-type Following = { interest?: Interest; cursor?: string; alerts: Alert[]; total: number; seen: number };
+type Following = { interest?: Interest; cursor?: string; warnings?: string[]; alerts: Alert[]; total: number; seen: number };
 
 export type Follower = Following & { error?: unknown; follow: (interest?: Interest) => void; markSeen: () => void };
 
@@ -22,7 +22,10 @@ const nothing: Following = { alerts: [], total: 0, seen: 0 };
 const keyOf = (f: Key) => JSON.stringify([f.thing, f.attribute]);
 
 /** A fact's alert replaces its earlier one, so no ended hazard stays listed once it has begun again. */
-function withNews(last: Following, facts: Summary[], cursor: string, heard: Alert["heard"]): Following {
+function withNews(last: Following, news: Omit<Alert, "n">[], cursor: string, heard: Alert["heard"]): Following {
+  // That a thing has left the area is news only of a fact that is listed.
+  const listed = new Set([...last.alerts, ...news.filter((f) => !f.outside)].map(keyOf));
+  const facts = news.filter((f) => !f.outside || listed.has(keyOf(f)));
   const fresh = new Map(facts.map((f, i) => [keyOf(f), { ...f, n: last.total + i + 1, heard }]));
   const alerts = [...[...fresh.values()].reverse(), ...last.alerts.filter((f) => !fresh.has(keyOf(f)))];
   return { ...last, cursor, alerts: alerts.slice(0, mostListed), total: last.total + facts.length };
@@ -41,10 +44,10 @@ export function useFollower(now: Alert["heard"]): Follower {
       for (let { cursor } = latest.current, rest = 0; !signal.aborted; await new Promise((rested) => setTimeout(rested, rest))) {
         try {
           const params = { ...interest, on: "hazard,cleared", cursor, from_now: true, wait: rest === 1000 ? 10 : 0, limit: 1000 };
-          const news = await call<{ facts: Summary[]; cursor: string; more?: boolean }>("/v1/changes", { params, signal, patience: 25_000 });
+          const news = await call<{ facts: Summary[]; cursor: string; more?: boolean; warnings?: string[] }>("/v1/changes", { params, signal, patience: 25_000 });
           if (signal.aborted) return;
           [cursor, rest] = [news.cursor, news.more ? 100 : 1000];
-          setFollowing((last) => withNews(last, news.facts.map(asText), news.cursor, latest.current.now));
+          setFollowing((last) => withNews({ ...last, warnings: news.warnings ?? last.warnings }, news.facts.map(asText), news.cursor, latest.current.now));
           setError(undefined);
         } catch (failure) {
           if (!signal.aborted) setError(failure);

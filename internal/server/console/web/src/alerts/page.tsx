@@ -12,7 +12,7 @@ export const badgeOf = ({ error, total, seen }: Follower) => `${total > seen ? c
 
 /** Hazards that begin or end, which enter no queue unless somebody disputes them. */
 export function Alerts() {
-  const { interest, cursor, alerts, total, seen, error, follow, markSeen } = useContext(FollowerContext);
+  const { interest, cursor, warnings, alerts, total, seen, error, follow, markSeen } = useContext(FollowerContext);
   const unlisted = total - seen - alerts.filter((f) => f.n > seen).length;
   return (
     <article class="page alerts changes">
@@ -37,6 +37,7 @@ export function Alerts() {
           {total === 0 && " No hazard has begun or ended yet."}
         </p>
       )}
+      {warnings?.map((warning) => <p key={warning} class="notice">When you began to follow: {warning}</p>)}
       {total > 0 && (
         <div class="card">
           <table>
@@ -81,7 +82,7 @@ function Row({ fact: f, unseen }: { fact: Alert; unseen: boolean }) {
       <th scope="row"><a href={whyHref(f)} data-row><Name of={f.thing} /></a> <Name class="quiet" of={f.attribute} />{f.home_only && <span class="quiet small"> home-only</span>}</th>
       <td>{f.before && <Shown outcome={{ ...f.before, rule: "" }} />}</td>
       <td><Shown outcome={f} /> <Origin of={f} /></td>
-      <td class="kind">{unseen && <span class="badge">new</span>} {f.hazard ? "Hazard began" : "Hazard ended"} {f.heard && <span class="quiet small">heard {moment(f.heard)}</span>}</td>
+      <td class="kind">{unseen && <span class="badge">new</span>} {f.outside ? "Now outside your area" : f.hazard ? "Hazard began" : "Hazard ended"} {f.heard && <span class="quiet small">heard {moment(f.heard)}</span>}</td>
     </tr>
   );
 }

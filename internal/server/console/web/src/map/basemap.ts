@@ -2,13 +2,14 @@
 import { addProtocol, type LayerSpecification, type SourceSpecification } from "maplibre-gl";
 import { FetchSource, PMTiles, Protocol, TileType } from "pmtiles";
 import { authorization } from "../api";
+import { storeInUse } from "../stores";
 import { colour } from "../theme";
 import { font } from "./layers";
 
 export type Basemap = { source: SourceSpecification; layers: () => LayerSpecification[]; credit: string };
 
 export async function openBasemap(): Promise<Basemap> {
-  const url = new URL("console/basemap.pmtiles", location.href).href;
+  const url = `${storeInUse()}/console/basemap.pmtiles`;
   const archive = new PMTiles(new FetchSource(url, new Headers(authorization())));
   const protocol = new Protocol();
   protocol.add(archive);

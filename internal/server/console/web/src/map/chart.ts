@@ -1,4 +1,4 @@
-import { Map, ScaleControl, setWorkerUrl, type GeoJSONSource, type MapMouseEvent } from "maplibre-gl";
+import { Map, prewarm, ScaleControl, setWorkerUrl, type GeoJSONSource, type MapMouseEvent } from "maplibre-gl";
 import type { FeatureCollection } from "geojson";
 import { messageOf } from "../api";
 import { count, listed } from "../format";
@@ -7,7 +7,7 @@ import { whyHref } from "../route";
 import { themeChanges } from "../theme";
 import type { Imports, Point, Summary } from "../types";
 import { openBasemap, type Basemap } from "./basemap";
-import { collection, features, graticule, graticuleLayers, images, label, labelMark, layers, pixelRatio, pointFeature } from "./layers";
+import { collection, features, graticule, graticuleLayers, heightOf, images, label, labelMark, layers, pixelRatio, pointFeature } from "./layers";
 import { cover, extent, project, read, unproject, type Contents } from "./tiles";
 
 export type Hover = { x: number; y: number; fact?: Summary; stale?: boolean; text?: string };
@@ -21,9 +21,11 @@ type Listener = {
 };
 
 const cameraKey = "entente.camera";
+const markRadius = 8;
 const nothing: Contents = { things: [], cells: [], stale: false, imports: [] };
 
 setWorkerUrl(new URL("console/map-worker.js", location.href).href);
+prewarm(); // the workers then outlive each map, and the store that served their code
 
 /** A map that keeps the things in view up to date. */
 export class Chart {
@@ -195,11 +197,11 @@ export class Chart {
     this.listener.notice(contents.cells.length > 0 || contents.things.some(inView) ? "" : "Nothing in this view. Fit goes to what passes the filters.");
   }
 
-  /** Returns what is drawn nearest to the pointer, if it is near. Icons have wide clear margins, so the topmost will not do. */
+  /** Returns what is drawn nearest to the pointer, if it is near. Icons have wide clear margins, so the topmost counts only among those that the pointer is on. */
   private under({ point }: MapMouseEvent) {
-    const distance = (p?: Point) => (p ? this.map.project([p.lon, p.lat]).dist(point) : Infinity);
+    const distance = (p?: Point) => (p ? Math.max(markRadius, this.map.project([p.lon, p.lat]).dist(point)) : Infinity);
     const hits = (layer: string) => this.map.queryRenderedFeatures(point, { layers: [layer] }).map((f) => f.properties.index as number);
-    const facts = hits("things").flatMap((i) => this.contents.things[i] ?? []).sort((a, b) => distance(a.position) - distance(b.position));
+    const facts = hits("things").flatMap((i) => this.contents.things[i] ?? []).sort((a, b) => distance(a.position) - distance(b.position) || heightOf(b) - heightOf(a));
     return { fact: facts[0], cell: this.contents.cells[hits("cells")[0] ?? -1] };
   }
 

@@ -5,7 +5,7 @@ import { plain, roughly } from "../format";
 import { symbols, type Sign } from "../marks";
 import { markNames, markOf, type Mark } from "../meaning";
 import { colour } from "../theme";
-import type { Point } from "../types";
+import type { Outcome, Point } from "../types";
 import type { Contents } from "./tiles";
 
 export const pixelRatio = 3;
@@ -60,6 +60,8 @@ export function label(name: string) {
 /** Marks that need attention are drawn over the others. */
 const stacking: Mark[] = ["other", "clear", "overdue", "hearsay", "unknown", "hazard", "contested"];
 
+export const heightOf = (fact: Outcome) => stacking.indexOf(markOf(fact));
+
 export function features({ things, cells }: Contents, isStale: (network?: string) => boolean) {
   const sizes = cells.map((c) => c.settled + c.contested + c.hearsay + c.unknown);
   const largest = Math.max(...sizes);
@@ -68,7 +70,7 @@ export function features({ things, cells }: Contents, isStale: (network?: string
       const mark = markOf(f);
       const image = isStale(f.network) ? `${mark}-stale` : mark;
       const name = plain((f.name ?? f.thing).slice(0, 40));
-      return f.position ? [pointFeature(f.position, { index, image, order: stacking.indexOf(mark), ...(rightToLeft.test(name) ? { label: labelMark + name } : { name }) })] : [];
+      return f.position ? [pointFeature(f.position, { index, image, order: heightOf(f), ...(rightToLeft.test(name) ? { label: labelMark + name } : { name }) })] : [];
     }),
     ...cells.map((c, index) => pointFeature(c.position, {
       index, total: roughly(sizes[index] ?? 0), radius: 12 + 11 * Math.sqrt((sizes[index] ?? 0) / largest),

@@ -28,7 +28,7 @@ export function MapPanel({ filter, pointed, area, moved }: Props) {
     import("./chart").then(({ Chart }) => {
       const listener = { moved, hovered: setHover, notice: setNotice, stale: (imports: Imports) => staleNetworks(latest.current, imports) };
       if (!gone && frame.current) setChart((made = new Chart(frame.current, listener)));
-    }).catch(() => setNotice("The map could not start; it needs a browser with WebGL. The table lists everything."));
+    }, () => setNotice("The map could not be fetched from the store that served this page. The table lists everything.")).catch(() => setNotice("The map could not start; it needs a browser with WebGL. The table lists everything."));
     return () => {
       gone = true;
       made?.remove();

@@ -1,10 +1,11 @@
 import { download } from "../api";
 import { moment, zone } from "../format";
 import { useAction, useLive } from "../live";
-import { Caveat, Icon, Name, Problem } from "../marks";
+import { Caveat, Icon, Name, Problem, Tag } from "../marks";
 import { markOf } from "../meaning";
 import { adjust, whyHref, type Route } from "../route";
-import { useSituation } from "../situation";
+import { useRestricted } from "../sharing";
+import { staleAfter, useSituation } from "../situation";
 import type { Freshness, Verdict } from "../types";
 import { Inputs, inputsPerPage } from "../why/inputs";
 
@@ -27,7 +28,11 @@ export function Known({ params: { thing = "", attribute = "", at, offset } }: { 
     const field = (e.currentTarget as HTMLFormElement).elements.namedItem("at") as HTMLInputElement;
     adjust({ at: new Date(field.value).toISOString(), offset: undefined });
   };
-  const save = () => saving.run(() => download("evidence.json", "/v1/evidence", { thing, known_at: at, home_only: fact?.home_only }));
+  const homeOnly = useRestricted(thing) || fact?.home_only;
+  const points = Object.entries(fact?.imports ?? {}).map(([name, { picture_as_of: asOf }]) => ({ name, asOf }));
+  // The links' state is today's, and says nothing of then.
+  const stale = points.filter(({ asOf }) => !asOf || Date.parse(asOf) + staleAfter < Date.parse(fact?.known.at ?? "")).map(({ name }) => name);
+  const save = () => saving.run(() => download("evidence.json", "/v1/evidence", { thing, known_at: at, home_only: homeOnly }));
   return (
     <article class="page known">
       <header>
@@ -48,11 +53,18 @@ export function Known({ params: { thing = "", attribute = "", at, offset } }: { 
           </p>
           <section class={`verdict ${markOf(fact)}`}>
             <Icon name={markOf(fact)} />
-            <div><p class="sentence" role="status">{fact.sentence}</p></div>
-            <button onClick={save} aria-busy={saving.busy}>Save the evidence{fact.home_only && ", with home-only reports"}</button>
+            <div>
+              <p class="sentence" role="status">{fact.sentence}</p>
+              {points.map(({ name, asOf }) => (
+                <p key={name} class={stale.includes(name) ? "" : "quiet"}>
+                  {stale.includes(name) && <Tag name="stale" />} Reports from {name}{asOf && ` since ${moment(asOf)}`} may be missing.
+                </p>
+              ))}
+            </div>
+            <button onClick={save} aria-busy={saving.busy}>Save the evidence{homeOnly && ", with home-only reports"}</button>
           </section>
           <Problem error={saving.error} />
-          <Inputs fact={fact} offset={Number(offset) || 0} />
+          <Inputs fact={fact} stale={stale} offset={Number(offset) || 0} />
         </>
       )}
     </article>

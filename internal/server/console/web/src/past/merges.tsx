@@ -1,3 +1,4 @@
+import { useEffect, useRef } from "preact/hooks";
 import { AreaChoice, Choice } from "../filters";
 import { count, moment, plural, span, zone } from "../format";
 import { useLive } from "../live";
@@ -7,7 +8,7 @@ import { adjust, href, whyHref, type Route } from "../route";
 import { useSituation } from "../situation";
 import type { Freshness, Key, Outcome, Page } from "../types";
 
-type Merge = { id: string; network: string; began: string; linked: string; ended: string | null; records?: number };
+export type Merge = { id: string; network: string; began: string; linked: string; ended: string | null; records?: number };
 type State = Pick<Outcome, "status" | "value" | "hazard" | "queued"> & { network?: string; authority?: string };
 
 const kinds = {
@@ -31,6 +32,12 @@ export function Merges({ params }: { params: Route["params"] }) {
   const live = useLive<Freshness & { merges: Merge[] }>("/v1/merges", { stale: true });
   const merges = live.data?.merges;
   const merge = merges?.find((m) => m.id === params.id) ?? merges?.[0];
+  // A tab or a page that was chosen for one merge would hide what the next one changed.
+  const id = merge?.id, shown = useRef(id);
+  useEffect(() => {
+    if (shown.current !== undefined) adjust({ change: undefined, cursor: undefined });
+    shown.current = id;
+  }, [id]);
   return (
     <article class="page merges changes">
       <header>
@@ -73,13 +80,14 @@ function Changed({ merge, params }: { merge: Merge; params: Route["params"] }) {
         <>
           <nav class="tabs" aria-label="Kinds of change">
             {tab(undefined, "All", Object.keys(page.counts).reduce((sum, name) => sum + countOf(page, name), 0))}
-            {Object.entries(kinds).map(([name, label]) => (countOf(page, name) > 0 || name === "cleared") && tab(name, label, countOf(page, name)))}
+            {Object.entries(kinds).map(([name, label]) => (countOf(page, name) > 0 || name === "cleared" || name === change) && tab(name, label, countOf(page, name)))}
           </nav>
           <div class="card">
             <div class="filters" role="group" aria-label="Filter">
               <Choice name="kind" value={kind} options={kindsIn(terms)} />
               <AreaChoice value={area} />
             </div>
+            {page.warnings?.map((warning) => <p key={warning} class="notice">{warning}</p>)}
             <table>
               <thead><tr><th>Fact</th><th>Without the merge</th><th>With it</th><th>Change</th></tr></thead>
               <tbody>{page.facts.map((f) => <Row key={JSON.stringify([f.thing, f.attribute])} fact={f} />)}</tbody>

@@ -7,7 +7,7 @@ import { Name, Problem } from "../marks";
 import { useSituation } from "../situation";
 import { Assign } from "./assign";
 import { Bulk } from "./bulk";
-import type { BulkEntry, Entry } from "./types";
+import type { BulkEntry, Entry, Ticked } from "./types";
 
 /** The most entries that one request takes. */
 export const mostSelected = 1000;
@@ -22,12 +22,12 @@ export function Actions({ selected, total, selectAll, clear }: Props) {
   const { me, terms } = useSituation();
   const action = useAction();
   const [batches, setBatches] = useState(() => recall<Batch[]>("batches") ?? []);
-  const [opened, setOpened] = useState<{ entries: BulkEntry[]; author: Author; level: string; undoes?: Batch }>();
+  const [opened, setOpened] = useState<{ entries: Ticked[]; author: Author; level: string; undoes?: Batch }>();
   const remember = (all: Batch[]) => {
     keep("batches", all);
     setBatches(all);
   };
-  const open = (entries: BulkEntry[], level: string, undoes?: Batch) => action.run(async () => setOpened({ entries, level, undoes, author: await authorFor(me, level) }));
+  const open = (entries: Ticked[], level: string, undoes?: Batch) => action.run(async () => setOpened({ entries, level, undoes, author: await authorFor(me, level) }));
   const closed = (done: boolean) => {
     if (done && opened?.undoes) remember(batches.filter((b) => b !== opened.undoes));
     else if (done) clear();
@@ -49,7 +49,7 @@ export function Actions({ selected, total, selectAll, clear }: Props) {
           {selected.length < most && <button class="plain" onClick={() => action.run(selectAll)}>{total > most ? `Select the first ${count(most)}` : `Select all ${count(most)}`}</button>}
           <button class="plain" onClick={clear}>Select none</button>
           <Assign entries={selected} done={clear} />
-          {level && <button class="primary" data-key="r" onClick={() => open(selected.map(({ thing, attribute, name }) => ({ thing, attribute, name })), level)}>Rule on these…</button>}
+          {level && <button class="primary" data-key="r" onClick={() => open(selected.map(({ thing, attribute, name, input_count }) => ({ thing, attribute, name, input_count })), level)}>Rule on these…</button>}
         </>
       ) : (
         <>

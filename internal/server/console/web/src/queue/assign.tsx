@@ -1,5 +1,5 @@
 import { useState } from "preact/hooks";
-import { call } from "../api";
+import { change } from "../api";
 import { closeDialog, Dialog } from "../dialog";
 import { count, listed, moment, plain, span } from "../format";
 import { refresh, useAction } from "../live";
@@ -36,7 +36,7 @@ export function Assign({ entries, done }: { entries: Entry[]; done?: () => void 
   const [clash, setClash] = useState<{ request: Request; entries: Entry[]; by: string[] }>();
   const send = (request: Request, some: Entry[]) => action.run(async () => {
     const body = JSON.stringify({ ...request, entries: some.map(({ thing, attribute, mark }) => ({ thing, attribute, mark })) });
-    const { taken_by: by } = await call<{ taken_by: string[] }>("/v1/queue", { body });
+    const { taken_by: by } = await change<{ taken_by: string[] }>("/v1/queue", { body });
     const left = some.filter((_, i) => by[i]);
     setPuttingOff(undefined);
     setClash(left.length ? { request, entries: left, by: [...new Set(by.filter(Boolean))] } : undefined);

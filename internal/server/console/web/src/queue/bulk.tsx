@@ -1,4 +1,4 @@
-import { useEffect, useMemo, useState } from "preact/hooks";
+import { useEffect, useMemo, useRef, useState } from "preact/hooks";
 import { call, mayPass, withValue } from "../api";
 import type { Author } from "../author";
 import { closeDialog, Dialog } from "../dialog";
@@ -10,7 +10,7 @@ import { staleNetworks, useSituation } from "../situation";
 import { Lasts, Reason } from "../terms";
 import type { Terms } from "../types";
 import { eases, Preview } from "./preview";
-import type { BulkEntry, BulkResult } from "./types";
+import type { BulkEntry, BulkResult, Ticked } from "./types";
 
 function send(entries: BulkEntry[], terms: object, token?: string, signal?: AbortSignal) {
   const rulings = entries.map(({ thing, attribute, seen, value }) => withValue({ thing, attribute, seen }, value));
@@ -24,8 +24,15 @@ function sharedValues(terms: Terms | undefined, entries: BulkEntry[]) {
   return (lists[0] ?? []).filter((v) => typeof v === "string").filter((v) => lists.every((list) => list.includes(v)));
 }
 
+/** Leaves out an entry that has been settled or ruled on since the queue last showed it. */
+function unlessDecided(result: BulkResult, inputs: number | undefined): BulkResult {
+  const { before } = result;
+  if (inputs === undefined || !before || (before.rank && (before.input_count === inputs || !before.inputs.some((i) => i.ruling)))) return result;
+  return { ...result, after: undefined, error: "it has been settled or ruled on since you ticked it" };
+}
+
 type Props = {
-  entries: (BulkEntry & { name?: string })[];
+  entries: Ticked[];
   author: Author;
   undo?: boolean;
   /** Is told of the entries before they are sent, since their answer may never come. */
@@ -43,12 +50,17 @@ export function Bulk({ entries, author, undo = false, sending, closed }: Props) 
   const [saved, setSaved] = useState<BulkResult[]>();
   const [tries, setTries] = useState(0);
   const action = useAction();
+  // Each fact is held to the inputs that it was first shown with: nobody reads a thousand again after changing a term.
+  const seen = useRef<(string | undefined)[]>([]);
   useEffect(() => {
     const attempt = new AbortController();
     const show = (outcome: typeof preview) => attempt.signal.aborted || setPreview(outcome);
     show({});
-    send(entries.map((e) => ({ ...e, value: value || undefined })), { undo, lasts_seconds: Number(lasts), dry_run: true }, author.token, attempt.signal)
-      .then((results) => show({ results }), (error: unknown) => show({ error }));
+    send(entries.map((e, i) => ({ ...e, seen: e.seen ?? seen.current[i], value: value || undefined })), { undo, lasts_seconds: Number(lasts), dry_run: true }, author.token, attempt.signal)
+      .then((results) => {
+        if (!attempt.signal.aborted) results.forEach((r, i) => (seen.current[i] ??= r.seen));
+        show({ results: results.map((r, i) => unlessDecided(r, entries[i]?.input_count)) });
+      }, (error: unknown) => show({ error }));
     return () => attempt.abort();
   }, [entries, value, lasts, undo, author.token, tries]);
 

@@ -3,6 +3,7 @@ import { call } from "../api";
 import { FactTable, pageSize } from "../facts";
 import { filterOf, Filters, Select } from "../filters";
 import { count, listed } from "../format";
+import { keep, recall } from "../kept";
 import { useLive } from "../live";
 import { Tag } from "../marks";
 import { kindOf, mandateOf, own, reasonsOf } from "../meaning";
@@ -24,7 +25,7 @@ export function Queue({ params }: { params: Route["params"] }) {
   const query = { ...filter, reason: params.reason, ...(view === "mine" ? { mine: true } : { show: view }), stale: true };
   const live = useLive<QueuePage>("/v1/queue", { ...query, cursor: params.cursor, limit: pageSize });
   const page = live.data;
-  const { selected, has, select, clear } = useSelection(JSON.stringify(query), page?.facts ?? []);
+  const { selected, has, select, clear } = useSelection(JSON.stringify(query), page);
   const selectAll = async () => select((await call<QueuePage>("/v1/queue", { params: { ...query, limit: mostSelected } })).facts, true);
   const box = (label: string, entries: Entry[]) => (
     <label><input type="checkbox" aria-label={label} checked={entries.every(has)} onChange={(e) => select(entries, e.currentTarget.checked)} /></label>
@@ -59,19 +60,26 @@ export function Queue({ params }: { params: Route["params"] }) {
   );
 }
 
-/** The entries that are ticked in one list, on any of its pages, each as it was last shown. */
-function useSelection(list: string, shown: Entry[]) {
-  const [state, setState] = useState({ list, entries: new Map<string, Entry>() });
-  const entries = new Map(state.list === list ? state.entries : []);
-  for (const e of shown) if (entries.has(whyHref(e))) entries.set(whyHref(e), e);
+/** The entries that are ticked in one list, on any of its pages, each as it was last shown. They outlast a look at one of them. */
+function useSelection(list: string, page: QueuePage | undefined) {
+  const [state, setState] = useState(() => recall<{ list: string; ticked: Entry[] }>("ticked"));
+  const shown = new Map(page?.facts.map((e) => [whyHref(e), e])), entries = new Map<string, Entry>();
+  for (const e of state?.list === list ? state.ticked : []) {
+    const now = shown.get(whyHref(e));
+    if (now || shown.size !== page?.total) entries.set(whyHref(e), now ?? e); // or else it has left the list
+  }
+  const save = (ticked: Entry[]) => {
+    setState({ list, ticked });
+    keep("ticked", { list, ticked });
+  };
   const select = (some: Entry[], on: boolean) => {
     for (const e of some) {
       if (!on) entries.delete(whyHref(e));
       else if (entries.size < mostSelected) entries.set(whyHref(e), e);
     }
-    setState({ list, entries });
+    save([...entries.values()]);
   };
-  return { selected: [...entries.values()], has: (e: Entry) => entries.has(whyHref(e)), select, clear: () => setState({ list, entries: new Map() }) };
+  return { selected: [...entries.values()], has: (e: Entry) => entries.has(whyHref(e)), select, clear: () => save([]) };
 }
 
 function Reasons({ entry }: { entry: Entry }) {

@@ -1,4 +1,4 @@
-import { count } from "../format";
+import { count, listed } from "../format";
 import { Name, Shown } from "../marks";
 import { own } from "../meaning";
 import { Brief } from "../why/report";
@@ -9,10 +9,10 @@ export const eases = ({ before, after }: BulkResult) => !!after && !after.hazard
 
 /** The results of a bulk ruling, in groups that go alike. Those that take caution away come first, and lie open. */
 export function Preview({ results, names }: { results: BulkResult[]; names: Map<string, string | undefined> }) {
-  const shape = (o: BulkResult["after" | "before"]) => o && [o.status, o.hazard, o.clear, !!(o.queued ?? o.rank), typeof o.value === "string" && o.value];
+  const shape = (o: BulkResult["after" | "before"]) => o && [o.status, o.hazard, o.clear, o.partial, !!(o.queued ?? o.rank), typeof o.value === "string" && o.value];
   const groups = new Map<string, BulkResult[]>();
   for (const r of results.toSorted((a, b) => Number(eases(b)) - Number(eases(a)) || Number(!!b.error) - Number(!!a.error))) {
-    const key = r.error ?? JSON.stringify([r.attribute, eases(r), shape(r.before), shape(r.after), r.after?.shares, r.after?.warning]);
+    const key = r.error ?? JSON.stringify([r.attribute, eases(r), shape(r.before), shape(r.after), r.after?.shares, r.after?.not_told, r.after?.warning]);
     if (!groups.get(key)?.push(r)) groups.set(key, [r]);
   }
   return (
@@ -22,7 +22,8 @@ export function Preview({ results, names }: { results: BulkResult[]; names: Map<
           <summary>
             <b>{count(rest.length + 1)} ×</b>{" "}
             {first.error ? <>left out: {first.error.replace(/^\w+: /, "")}</> : <><Name class="quiet" of={first.attribute} /> {rest.length > 0 && typeof first.after?.value !== "string" && "such as "}<Change result={first} /></>}
-            {first.after?.shares === "nothing" && first.before && " Other networks will not be told."} {first.after?.warning}
+            {first.after?.shares === "nothing" && first.before && " Other networks will not be told."}
+            {first.after?.not_told && ` Withheld from ${listed(first.after.not_told)}.`} {first.after?.warning}
           </summary>
           {[first, ...rest].map((r) => (
             <div key={`${r.thing} ${r.attribute}`} class="previewed">

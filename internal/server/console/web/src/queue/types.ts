@@ -6,4 +6,6 @@ export type Entry = Summary & { mark: string; taken?: Assignment; put_off?: Assi
 export type Counts = Record<string, number>;
 export type QueuePage = Page<Entry> & { kinds: Counts; reasons: Counts; areas: Counts; unplaced: number; hidden: Record<"no_mandate" | "awaiting" | "put_off" | "taken", number> };
 export type BulkEntry = Key & { value?: Value; seen?: string };
+/** An entry, with what the queue showed of it. */
+export type Ticked = BulkEntry & { name?: string; input_count?: number };
 export type BulkResult = BulkEntry & { before?: Verdict; notes?: Record<string, string>; after?: Ruled; error?: string; retry?: boolean };

@@ -1,5 +1,5 @@
 import { useState } from "preact/hooks";
-import { call } from "../api";
+import { change } from "../api";
 import { count, plain, plural } from "../format";
 import { refresh, useAction } from "../live";
 import { Name, Problem } from "../marks";
@@ -19,9 +19,9 @@ export function Areas() {
     const form = new FormData(e.currentTarget as HTMLFormElement);
     const params = { name_property: form.get("property") as string, name: form.get("whole") as string, replace: form.has("replace") };
     setLoaded(undefined);
-    action.run(() => call<Loaded>("/v1/areas", { body: form.get("file") as File, params, patience: 300_000 }).then(setLoaded).then(refresh));
+    action.run(() => change<Loaded>("/v1/areas", { body: form.get("file") as File, params, patience: 300_000 }).then(setLoaded).then(refresh));
   };
-  const remove = (name: string) => action.run(() => call("/v1/areas/remove", { body: JSON.stringify({ names: [name] }) }).then(refresh));
+  const remove = (name: string) => action.run(() => change("/v1/areas/remove", { body: JSON.stringify({ names: [name] }) }).then(refresh));
   return (
     <section class="areas">
       <h2>Areas <span class="quiet">{count(areas.length)}</span></h2>

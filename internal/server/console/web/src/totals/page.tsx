@@ -58,7 +58,7 @@ export function Totals({ params }: { params: Route["params"] }) {
         {totals && (
           <div class="wide">
             <table>
-              <thead><tr><th>{by.replace(",", " and ")}</th>{classes.map((c) => <th key={c} class="number">{c}</th>)}<th class="number">With a hazard</th></tr></thead>
+              <thead><tr><th>{by.replace(",", " and ")}</th>{classes.map((c) => <th key={c} class="number">{c}</th>)}<th class="number">Things with a hazard</th></tr></thead>
               <tbody>
                 {totals.groups.map((g) => <Row key={JSON.stringify([g.area, g.place, g.kind])} group={g} params={params} />)}
                 <Row group={totals.all} params={params} all />
@@ -86,7 +86,7 @@ function Row({ group: g, params, all }: { group: Group; params: Route["params"];
       {classes.map((c) => (
         <td key={c} class={`number is-${c}`}>{lists[c] && g[c].things && !g.place ? <a href={lists[c]}>{figure(c)}</a> : figure(c)}</td>
       ))}
-      <td class="number">{hazards ? <a class="shown" href={g.place ? undefined : href("", { ...scope, hazard: true })}><Icon name="hazard" />{count(hazards)}</a> : <span class="quiet">–</span>}</td>
+      <td class="number">{hazards ? <a class="shown" title="List each hazard. A thing can have several." href={g.place ? undefined : href("", { ...scope, hazard: true })}><Icon name="hazard" />{count(hazards)}</a> : <span class="quiet">–</span>}</td>
     </tr>
   );
 }

@@ -2,8 +2,8 @@ import { count, interval, span, zone } from "../format";
 import { Name, Tag } from "../marks";
 import { own } from "../meaning";
 import { adjust } from "../route";
-import { staleNetworks, useSituation } from "../situation";
-import type { Freshness, Input, Verdict } from "../types";
+import { useSituation } from "../situation";
+import type { Input, Verdict } from "../types";
 import { lineage, Remarks, Says, Teller } from "./report";
 import { Axis, Bar, shifted, windowOf, type Window } from "./timeline";
 
@@ -11,10 +11,9 @@ export const inputsPerPage = 50;
 
 const standing = ["supports", "opposes", "ruling", "pending", "reopened"];
 
-/** A page of a fact's inputs, each network's on its own timeline. */
-export function Inputs({ fact, offset, notes }: { fact: Verdict & Freshness; offset: number; notes?: Record<string, string> }) {
-  const situation = useSituation();
-  const { me, links } = situation;
+/** A page of a fact's inputs, each network's on its own timeline. The stale networks are those whose reports it may lack. */
+export function Inputs({ fact, stale, offset, notes }: { fact: Verdict; stale: string[]; offset: number; notes?: Record<string, string> }) {
+  const { me, links } = useSituation();
   const networks = [...new Set(fact.inputs.map((i) => i.network))].sort((a, b) => Number(b === me.network) - Number(a === me.network) || a.localeCompare(b));
   const ahead = (network: string) => {
     const [theirs, ours] = [own(links.data?.partners, network)?.now, links.data?.now];
@@ -39,7 +38,7 @@ export function Inputs({ fact, offset, notes }: { fact: Verdict & Freshness; off
                       {network === me.network ? "this network" : "on its own timeline"}
                       {Math.abs(lead) >= 5000 && `, which reads about ${span(Math.abs(lead))} ${lead > 0 ? "ahead of" : "behind"} ours`}
                     </span>{" "}
-                    {staleNetworks(situation, fact.imports).includes(network) && <Tag name="stale" />}
+                    {stale.includes(network) && <Tag name="stale" />}
                   </th>
                   <td><Axis window={lane} /></td>
                 </tr>

@@ -2,7 +2,7 @@ import { useState } from "preact/hooks";
 import { count, listed, moment } from "../format";
 import { useLive } from "../live";
 import { Caveat, Icon, Name, Said, Shown, Tag } from "../marks";
-import { markOf, own, reasonsOf } from "../meaning";
+import { isOfKind, markOf, own, reasonsOf } from "../meaning";
 import { Progress } from "../queue/assign";
 import type { QueuePage } from "../queue/types";
 import { adjust, href, whyHref, type Route } from "../route";
@@ -33,7 +33,8 @@ export function Why({ params: { thing = "", attribute, treaty, offset } }: { par
         ))}
         {live.data?.next && <span class="quiet">The picture's table lists its other attributes.</span>}
       </nav>
-      {open === undefined ? <Caveat live={live} /> : <Fact key={open} thing={thing} attribute={open} treaty={treaty} offset={Number(offset) || 0} />}
+      {open !== undefined ? <Fact key={open} thing={thing} attribute={open} treaty={treaty} offset={Number(offset) || 0} />
+        : live.error?.status === 404 ? <Unreported thing={thing} /> : <Caveat live={live} />}
     </article>
   );
 }
@@ -55,14 +56,7 @@ function Fact({ thing, attribute, treaty, offset }: { thing: string; attribute: 
     setAsked({ ids, at: Date.now() });
   }
 
-  if (live.error?.status === 404) {
-    return (
-      <section class="verdict unknown">
-        <Icon name="unknown" />
-        <div><p class="sentence">Unknown: no report on this has reached {situation.me.network}. That does not mean all is well.</p><Gaps /></div>
-      </section>
-    );
-  }
+  if (live.error?.status === 404) return <Unreported thing={thing} />;
   return (
     <>
       <Caveat live={live} />
@@ -82,7 +76,7 @@ function Fact({ thing, attribute, treaty, offset }: { thing: string; attribute: 
             </div>
             {!treaty && <Decide fact={fact} entry={entry} />}
           </section>
-          <Inputs fact={fact} offset={offset} notes={past.data?.notes} />
+          <Inputs fact={fact} stale={staleNetworks(situation, fact.imports)} offset={offset} notes={past.data?.notes} />
           <History live={past} more={shown < 10_000 ? () => setShown(Math.min(10_000, 4 * shown)) : undefined} />
           <footer class="quiet small">
             <Under treaty={treaty} />
@@ -94,6 +88,21 @@ function Fact({ thing, attribute, treaty, offset }: { thing: string; attribute: 
         </>
       )}
     </>
+  );
+}
+
+function Unreported({ thing }: { thing: string }) {
+  const { me, overview } = useSituation();
+  const withholding = Object.entries(overview.data?.imports ?? {}).filter(([, point]) => point.partial?.some((kind) => isOfKind(thing, kind))).map(([name]) => name);
+  return (
+    <section class="verdict unknown">
+      <Icon name="unknown" />
+      <div>
+        <p class="sentence">Unknown: no report on this has reached {me.network}. That does not mean all is well.</p>
+        {withholding.length > 0 && <p><b>It is partial:</b> this network does not get the reports of {listed(withholding)} on this kind of thing.</p>}
+        <Gaps />
+      </div>
+    </section>
   );
 }
 

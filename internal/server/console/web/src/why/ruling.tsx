@@ -59,7 +59,13 @@ function useTrial(what: string | undefined, terms: string, token: string | undef
   return trial?.about === about ? trial : undefined;
 }
 
-const sharing = { all: "Every network will see the ruling and its reason.", value: "Other networks will see the value, but not the reason.", nothing: "Other networks will not be told." };
+/** Says who learns of a ruling. */
+function audienceOf({ shares, not_told: notTold }: Ruled) {
+  if (shares === "nothing") return "Other networks will not be told.";
+  const what = shares === "all" ? "the ruling and its reason" : "the value, but not the reason";
+  if (notTold) return `This kind of thing is withheld from ${listed(notTold)}, which will not be told. Any other network will see ${what}.`;
+  return `${shares === "all" ? "Every network" : "Other networks"} will see ${what}.`;
+}
 
 /** Whether a ruling can name all of a fact's inputs. */
 const isNamed = (fact: Verdict) => !fact.next_offset && fact.inputs.every((i) => i.id);
@@ -186,7 +192,7 @@ export function Ruling({ seen: first, twins, author, now, closed }: { seen: Verd
         </div>
         <div class="result notice" role="status">
           {!what ? <span class="quiet">Choose a value to see what it would do.</span> : !trial && <span class="quiet">Working out the result…</span>}
-          {trial?.ruled && <><span><Shown outcome={seen} /> becomes <Shown outcome={trial.ruled} /></span><span>{trial.ruled.sentence} {sharing[trial.ruled.shares]} {trial.ruled.warning}</span></>}
+          {trial?.ruled && <><span><Shown outcome={seen} /> becomes <Shown outcome={trial.ruled} /></span><span>{trial.ruled.sentence} {audienceOf(trial.ruled)} {trial.ruled.warning}</span></>}
           {questioned ? (
             <>
               <span>The treaty does not list this value, so it would be shown as neither a hazard nor all clear. Is it spelt as you mean?</span>

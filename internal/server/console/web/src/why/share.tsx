@@ -3,6 +3,7 @@ import { download } from "../api";
 import { closeDialog, Dialog } from "../dialog";
 import { useAction } from "../live";
 import { Problem } from "../marks";
+import { useRestricted } from "../sharing";
 import { useSituation } from "../situation";
 import type { Thing } from "../types";
 
@@ -30,7 +31,8 @@ export function Share({ thing, known }: { thing: string; known?: Thing }) {
     const choice = path === "/v1/observations" ? { shareable: !homeOnly } : { home_only: homeOnly };
     action.run(() => download(thing.slice(0, 100) + (homeOnly ? ".home-only" : "") + suffix, path, { thing, ...choice }));
   };
-  const allShareable = known && !known.next && !known.facts.some((f) => f.home_only);
+  const restricted = useRestricted(thing);
+  const allShareable = restricted === false && known && !known.next && !known.facts.some((f) => f.home_only);
   return (
     <div class="actions">
       <Problem error={action.error} />
@@ -39,13 +41,15 @@ export function Share({ thing, known }: { thing: string; known?: Thing }) {
         <button key={file.path} title={file.hint} disabled={action.busy} onClick={() => (allShareable ? save(file, false) : setAsking(file))}>{file.label}</button>
       ))}
       {asking && (
-        <Dialog title={`${asking.label}: with home-only reports, or without?`} closed={() => setAsking(undefined)}>
-          <p><b>Without them</b>, the file may go to a partner. Its verdicts may differ from those on this page, and an evidence bundle says so where they do.</p>
+        <Dialog title={`${asking.label}: ${restricted ? "this kind of thing is restricted" : "with home-only reports, or without?"}`} closed={() => setAsking(undefined)}>
+          {restricted
+            ? <p>A sharing rule covers all its reports, so they are treated as home-only.</p>
+            : <p><b>Without them</b>, the file may go to a partner. Its verdicts may differ from those on this page, and an evidence bundle says so where they do.</p>}
           <p><b>With them</b>, it bears out this page, and must stay in {me.network}.</p>
           <footer>
             <button onClick={closeDialog}>Cancel</button>
             <button onClick={() => save(asking, true)}>With them</button>
-            <button class="primary" onClick={() => save(asking, false)}>Without them</button>
+            {!restricted && <button class="primary" onClick={() => save(asking, false)}>Without them</button>}
           </footer>
         </Dialog>
       )}
