@@ -110,8 +110,26 @@ func (p *phone) pressEnrol() {
 	p.pause()
 	ctx, cancel := context.WithTimeout(p.ctx, time.Minute)
 	defer cancel()
-	if _, err := chromedp.RunResponse(ctx, chromedp.Click("button.primary")); err != nil {
+	// The page drops the code from its address before it reloads, and
+	// chromedp.RunResponse would take that for the whole navigation.
+	loading, loaded := context.WithCancel(ctx)
+	defer loaded()
+	replaced := false
+	err := chromedp.Listen(loading, func(event any) {
+		switch event.(type) {
+		case *page.EventFrameNavigated:
+			replaced = true
+		case *page.EventLoadEventFired:
+			if replaced {
+				loaded()
+			}
+		}
+	})
+	if err := errors.Join(err, chromedp.Do(ctx, chromedp.Click("button.primary"))); err != nil {
 		p.t.Fatal(err)
+	}
+	if <-loading.Done(); ctx.Err() != nil {
+		p.t.Fatalf("the page did not load again: %v", ctx.Err())
 	}
 	p.url = p.run("location.href")
 	p.load()
