@@ -46,7 +46,9 @@ func (st *Standing) doubtDisk(life frontier.Life) {
 	} else if slices.Contains(st.replicas.Durable().Recovering[:], false) {
 		st.Incarnation = freshIncarnation()
 	}
-	st.Doubts++
+	// An emptied disk has forgotten its count, and a peer that is away may remember it. The time puts this doubt
+	// after those. If the clock is slow, that peer's memory only causes one doubt more.
+	st.Doubts = max(st.Doubts+1, uint64(life.Began().Unix()))
 	st.caughtAt, st.doubtedInLife = time.Time{}, true
 	st.replicas.SuspectDisk()
 	for _, p := range record.AllPartitions() {

@@ -116,3 +116,22 @@ func TestAnOldDiskShowsNoMarkUntilItsDoubtIsSaved(t *testing.T) {
 		t.Errorf("after the same news from another peer, the mark is %v", st.Mark())
 	}
 }
+
+func TestAMemoryOfAnEarlierDiskIsNoNewsToAnEmptiedOne(t *testing.T) {
+	d := provision(t)
+	emptiedAt := func(second int64) *Standing {
+		c := d.start(t).Config
+		c.Life = frontier.NewLife(time.Unix(second, 0), 1)
+		st := New(c)
+		if err := st.Load(d, logstore.Found{Damage: []string{"it is empty"}}, false); err != nil {
+			t.Fatal(err)
+		}
+		return st
+	}
+	away := Memory{Doubts: emptiedAt(1000).Doubts, Marks: []logstore.Mark{{Life: 1, End: 11}}}
+	st := emptiedAt(2000)
+	doubts := st.LossCounts()
+	if st.Confront("b", away); st.LossCounts() != doubts {
+		t.Error("the disk is put in doubt again for what its predecessor held")
+	}
+}
