@@ -40,14 +40,14 @@ type refusals struct {
 type terms struct {
 	treaty string
 	votes  int
-	// A rotation may keep what an earlier one left out.
-	rotations int
+	// A rotation, or a store's word, may keep what a rotation left out.
+	rotations, kept int
 	// A roster that was past its budget is wanted once its map has been named.
 	rosters uint64
 }
 
 func termsOf(state *metadata.State) terms {
-	t := terms{treaty: state.TreatyDigest(), rotations: state.RotationsHeld()}
+	t := terms{treaty: state.TreatyDigest(), rotations: state.RotationsHeld(), kept: len(state.Statements(metadata.Kept))}
 	for _, lacking := range state.RefusedRosters() {
 		for _, id := range lacking {
 			t.rosters ^= xxh3.HashString(string(id))

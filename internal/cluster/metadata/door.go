@@ -21,8 +21,8 @@ func (s *State) Admit(docs ...Document) (*State, error) { return s.admit(docs, a
 
 func (s *State) admit(docs []Document, by way) (*State, error) {
 	next, refused := s.add(docs, by)
-	if len(next.RefusedRosters()) > 0 {
-		next, refused = next.add(docs, by) // the word that names a roster is taken after it
+	if len(next.RefusedRosters()) > 0 || len(next.Statements(Kept)) > len(s.Statements(Kept)) {
+		next, refused = next.add(docs, by) // the word that names a roster, or keeps a document, is taken after it
 	}
 	why := s.undoneBy(next)
 	if why == nil {
@@ -123,7 +123,7 @@ func (s *builder) door(e *entry) error {
 	// A partner's signature binds it for good. If a rotation could disown it, the
 	// partner could keep a treaty from a member that had yet to hear.
 	binding := e.Anchor != s.home && (e.Kind == kindSignature || e.Kind == kindTreaty)
-	if p := s.before.parties[e.Anchor]; p != nil && p.disowns(e) && s.parties[e.Anchor].disowns(e) && !binding {
+	if p := s.before.parties[e.Anchor]; p != nil && p.disowns(e) && s.parties[e.Anchor].disowns(e) && !binding && !isKept(s.before, e) {
 		return errDisowned
 	}
 	// Home's stores may have lost their disks since they said it.

@@ -31,9 +31,26 @@ func (s *State) OpenRotations(docs []Document) []Document {
 // EndRotations returns the end of each of OpenRotations. A majority must have taken those before s took a majority's documents.
 func (s *State) EndRotations(id *trust.Identity, docs []Document) (ends []Document) {
 	for _, rotation := range s.OpenRotations(docs) {
-		ends = append(ends, id.Document(kindRotationEnd, rotationEnd{rotation.ID(), s.leftOutBy(s.held[rotation.ID()])}))
+		keeps := s.leftOutBy(s.held[rotation.ID()])
+		ends = append(ends, id.Document(kindRotationEnd, rotationEnd{rotation.ID(), keeps}))
+		for _, kept := range keeps {
+			if s.held[kept].Shared {
+				ends = append(ends, NewStatement(id, Kept, kept[:], true))
+			}
+		}
 	}
 	return ends
+}
+
+// Kept is the kind of the statement whose body is the ID of a shared document that the end of a rotation keeps.
+// The end stays at home. By this word the document still passes a door that heard of the rotation first: a partner's, or that of a rebuilt site.
+const Kept = "kept"
+
+// isKept reports whether a store of the document's own network has said so of it.
+func isKept(s *State, e *entry) bool {
+	return s.counts(e) && slices.ContainsFunc(s.Statements(Kept), func(st Statement) bool {
+		return st.Network == e.Anchor.Network && slices.Equal(st.Body, e.ID[:])
+	})
 }
 
 func (s *State) leftOutBy(rotation *entry) []trust.DocumentID {

@@ -51,3 +51,23 @@ func TestAFormerRootsOwnStoreCannotOutvoteARotation(t *testing.T) {
 		t.Error("the thief has taken the network")
 	}
 }
+
+func TestWhatOutlastsARotationPassesADoorThatHeardOfTheRotationFirst(t *testing.T) {
+	a, b := allies()
+	_, behind := a.State.Rotate(a.Root)
+	rule := metadata.NewShareRule(a.Root, a.State.Sharing().Next(a.Name(), "substation", false, nil))
+	retirement := a.State.Retire(a.Root, must(a.Root.Certify("stolen", trust.RoleStore)).PublicKey(), true)
+	stores := must(must(a.State.Admit(rule, retirement)).Admit(behind))
+	stores = must(stores.Admit(stores.EndRotations(store(a), stores.Rotations())...))
+	late := metadata.NewShareRule(a.Root, stores.Sharing().Next(a.Name(), "bridge", false, nil))
+
+	rebuilt := must(a.State.Admit(behind))
+	rebuilt = must(rebuilt.Admit(rebuilt.EndRotations(store(a), rebuilt.Rotations())...))
+	rebuilt, _ = rebuilt.Restore(store(a), append(stores.Documents(), late)...) // each leaves the late one out
+	partner, _ := must(b.State.AddShared(behind)).AddShared(append(stores.SharedDocuments(), late)...)
+	for name, s := range map[string]*metadata.State{"a rebuilt site": rebuilt, "a partner": partner} {
+		if !s.Has(rule.ID()) || !s.Has(retirement.ID()) || s.Has(late.ID()) {
+			t.Errorf("%s has the rule: %v, the retirement: %v, the former root's later rule: %v", name, s.Has(rule.ID()), s.Has(retirement.ID()), s.Has(late.ID()))
+		}
+	}
+}
