@@ -22,7 +22,7 @@ type Majorities struct {
 }
 
 // AlarmNoMajority is raised while some partition takes no writes, for want of stores.
-var AlarmNoMajority = alarm.Declare("no_majority", alarm.Page)
+var AlarmNoMajority = alarm.Declare(alarm.NoMajority, alarm.Page)
 
 // PeersDown returns the stores that share a partition with this one, and do not answer.
 func (v *Majorities) PeersDown(l peers.Layout) []string {

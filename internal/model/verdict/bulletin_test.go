@@ -27,6 +27,9 @@ func TestAnOldBulletinThatIsTypedInLate(t *testing.T) {
 	if !v.Hazard || v.Rank == 0 {
 		t.Errorf("it is %s, with the rank %d", gist(v), v.Rank)
 	}
+	if v := decide(new(verdict.Judge), policy, []record.Record{told(1, "tuesday", "closed"), told(2, "tuesday", "open"), told(3, "monday", "open")}); v.Hazard || v.Reasons != verdict.ReasonUnheard {
+		t.Errorf("after an all-clear of its own name it is %s, queued for %v", gist(v), v.Reasons.Names())
+	}
 	for warning, name := range map[string]string{"17": "18", "20270105T120000Z": "20270106T120000Z", "loaded-0a-1": "loaded-0b-2"} {
 		if v := decide(new(verdict.Judge), policy, []record.Record{told(1, warning, "closed"), told(2, name, "open"), told(3, "monday", "open")}); v.Hazard || v.Rank > 0 {
 			t.Errorf("after %s it is %s, with the rank %d", name, gist(v), v.Rank)

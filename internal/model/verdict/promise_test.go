@@ -121,9 +121,24 @@ func (w *world) mayBeOlder(x *record.Record, records []record.Record) bool {
 		some(records, func(y *record.Record) bool { return told(y, true) && eraOf(y) != eraOf(x) })
 }
 
-// mayBeARetry reports whether a report's stamp may be that of a later try: it has an earlier copy, or follows a higher number.
-func mayBeARetry(x *record.Record, in verdict.Input, records []record.Record) bool {
-	return in.Flags&verdict.Renumbered != 0 || some(records, func(y *record.Record) bool { return y.ID() == x.ID() && x.Stamp.Follows(y.Stamp) })
+// leadOfEveryTry is how far a report provably follows another, whichever of its earlier copies was the sighting.
+// A first-hand warning that follows a higher number may be the retry of a copy that is gone.
+func (w *world) leadOfEveryTry(y, x *record.Record, in verdict.Input, records []record.Record) time.Duration {
+	lead := w.lead(y, x)
+	if lineage(y) != verdict.FirstHand {
+		return lead
+	}
+	if in.Flags&verdict.Renumbered != 0 && w.sense(y).Warns() {
+		return 0
+	}
+	for i := range records {
+		if first := &records[i]; first.ID() == y.ID() && y.Stamp.Follows(first.Stamp) {
+			if lead = min(lead, w.lead(first, x)); first.Stamp.Era != y.Stamp.Era {
+				return 0
+			}
+		}
+	}
+	return lead
 }
 
 func TestANumberFadesFastBehindAMoreCautiousOne(t *testing.T) {
@@ -133,8 +148,8 @@ func TestANumberFadesFastBehindAMoreCautiousOne(t *testing.T) {
 		x := w.rule().Read(records[i].Value)
 		for k := range records {
 			y := w.rule().Read(records[k].Value)
-			if v.Inputs[k].Role.Counted() && x.IsNumber() && y.IsNumber() && y.Compare(&x) < 0 && !w.rule().Agrees(&x, &y) && !w.mayBeOlder(&records[k], records) && !mayBeARetry(&records[k], v.Inputs[k], records) {
-				behind = max(behind, w.lead(&records[k], &records[i]))
+			if v.Inputs[k].Role.Counted() && x.IsNumber() && y.IsNumber() && y.Compare(&x) < 0 && !w.rule().Agrees(&x, &y) && !w.mayBeOlder(&records[k], records) {
+				behind = max(behind, w.leadOfEveryTry(&records[k], &records[i], v.Inputs[k], records))
 			}
 		}
 		applies := w.eras <= 4 && v.Inputs[i].Role.Counted() && behind >= 10*time.Minute

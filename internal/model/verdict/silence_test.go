@@ -114,7 +114,11 @@ func TestRevokingABulletinsFirstTellerQueuesWhatItsEchoThenEnds(t *testing.T) {
 			if v := decide(new(verdict.Judge), before, records); v.Value != records[1].Value {
 				t.Errorf("before the revocation it is %s", gist(v))
 			}
-			if v := decide(new(verdict.Judge), after, records); v.Reasons&^verdict.ReasonUnheard != verdict.ReasonRevoked || v.Inputs[0].Flags&verdict.Unanswered == 0 {
+			want := verdict.ReasonRevoked
+			if records[1].Extra == old {
+				want |= verdict.ReasonUnheard // only its own name has ended it
+			}
+			if v := decide(new(verdict.Judge), after, records); v.Reasons != want || v.Inputs[0].Flags&verdict.Unanswered == 0 {
 				t.Errorf("with a teller of grade %d it is %s, queued for %v", grade, gist(v), v.Reasons.Names())
 			}
 			if v := decide(new(verdict.Judge), after, []record.Record{records[0], records[2]}); v.Rank > 0 {

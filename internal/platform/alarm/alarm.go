@@ -192,3 +192,6 @@ func (s *Set) Run(ctx context.Context) {
 		s.List()
 	}
 }
+
+// NoMajority names the alarm of a store that cannot reach enough replicas. Commands look for it too.
+const NoMajority = "no_majority"

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"example.org/entente/client"
-	"example.org/entente/internal/cluster/condition"
 	"example.org/entente/internal/format/apitypes"
 	"example.org/entente/internal/platform/alarm"
 )
@@ -48,7 +47,7 @@ func (s *Session) findsEveryMajority(ctx context.Context) bool {
 
 func outageOf(alarms []alarm.Alarm, everyMajority bool) (o Outage) {
 	for _, a := range alarms {
-		switch noMajority := a.Kind == condition.AlarmNoMajority.Name; {
+		switch noMajority := a.Kind == alarm.NoMajority; {
 		case a.Kind == alarm.NodeSilent.Name, noMajority && everyMajority:
 			o.Down = append(o.Down, a.Node)
 		case noMajority && o.NoMajority == "":

@@ -7,7 +7,6 @@ import (
 	"reflect"
 	"testing"
 
-	"example.org/entente/internal/cluster/condition"
 	"example.org/entente/internal/format/apitypes"
 	"example.org/entente/internal/platform/alarm"
 	"example.org/entente/internal/platform/trust"
@@ -19,7 +18,7 @@ func TestAStoreThatAloneFindsNoMajorityIsTakenToBeDown(t *testing.T) {
 		t.Fatal(err)
 	}
 	store := func(status string, settled bool, silent ...string) string {
-		alarms := []alarm.Alarm{{Node: "store-1", Kind: condition.AlarmNoMajority.Name, Message: "it reaches nobody"}}
+		alarms := []alarm.Alarm{{Node: "store-1", Kind: alarm.NoMajority, Message: "it reaches nobody"}}
 		for _, name := range silent {
 			alarms = append(alarms, alarm.Alarm{Node: name, Kind: alarm.NodeSilent.Name})
 		}
