@@ -145,8 +145,10 @@ function useJustMerged(behind: boolean, up: boolean) {
 /** Says that the network has caught up, with the figure of the Merges page if the last merge has only just ended. */
 function Merged({ name }: { name: string }) {
   const now = useSituation().links.data?.now;
-  const last = useLive<{ merges: Merge[] }>("/v1/merges", { stale: true }, 1000).data?.merges.find((m) => m.network === name);
-  if (!last?.ended || !now || Date.parse(last.ended) + 60_000 < Date.parse(now)) return <span class="merged">Merged.</span>;
+  const merges = useLive<{ merges: Merge[] }>("/v1/merges", { stale: true }, 1000).data?.merges;
+  const last = merges?.find((m) => m.network === name);
+  if (!merges || !now || (last && !last.ended)) return null;
+  if (!last?.ended || Date.parse(last.ended) + 60_000 < Date.parse(now)) return <span class="merged">Merged.</span>;
   return <span class="merged">Merged: {plural(last.records ?? 0, "report")} arrived. <a href={href("merges")}>See what changed</a></span>;
 }
 
