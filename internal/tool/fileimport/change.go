@@ -53,7 +53,7 @@ func (p *pass) row(s *statement, h *answer.Listed, rivals ...*statement) Report 
 	default:
 		d.Outcome = New
 	}
-	if d.settle(); d.isListing() || d.Outcome == Unchanged {
+	if d.settle(); d.isListing() || d.Outcome == Unchanged || d.Outcome == Unread {
 		for _, v := range d.disputed() {
 			d.suspect(v)
 		}

@@ -147,7 +147,8 @@ func (d *decision) doubtItsTime(sighted, untouched bool) {
 // disputed returns the other values that rows of the same id give, at times which nothing orders.
 func (d *decision) disputed() (values []record.Value) {
 	for _, s := range d.rivals {
-		if string(s.Cites) == string(d.original) && (!s.Withdrawn || !d.outlasts(&d.Observation, s) || !d.mapping.Follows(s.ObservedAt, d.ObservedAt)) {
+		unheard := d.Outcome == Unread && !s.Withdrawn && d.rule.NeedsEvidence(new(d.rule.Read(s.Value))) // under whichever id
+		if unheard || string(s.Cites) == string(d.original) && (!s.Withdrawn || !d.outlasts(&d.Observation, s) || !d.mapping.Follows(s.ObservedAt, d.ObservedAt)) {
 			values = append(values, valueOf(s))
 		}
 	}

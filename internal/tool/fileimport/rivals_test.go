@@ -58,6 +58,17 @@ func TestNoOtherRowEndsAHazardWithoutEvidence(t *testing.T) {
 				}
 			}
 		},
+		"a blank beside another id's new restriction": func(f feed) {
+			f = f.roads()
+			ids := write(f, "ids.csv", fmt.Sprintf("id,thing\nnorth,%q\nsouth,%[1]q\n", f.thing("A")))
+			f = f.with(`id = "id"`, fmt.Sprintf("id = 'id'\ncrosswalk = %q", ids)).with(timedRows...)
+			f.load(f.day, ago(20), "north,closed,,"+ago(20), "south,open,,"+ago(21))
+			f.saw(f.night, "open", 3)
+			f.load(f.day, ago(0), "north,,,"+ago(2), "south,restricted,,"+ago(1))
+			if shown := f.shown(f.here, "A", "status"); shown == "open" {
+				f.Errorf("the list restricts the road, which shows as %s", shown)
+			}
+		},
 		"one of two ids goes blank": func(f feed) {
 			f = f.roads()
 			ids := write(f, "ids.csv", fmt.Sprintf("id,thing\nnorth,%q\nsouth,%[1]q\n", f.thing("A")))
