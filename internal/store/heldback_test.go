@@ -163,6 +163,17 @@ func TestARepeatIsHeldOnlyIfItsOriginalMayHaveBeenLost(t *testing.T) {
 			w.Errorf("the held closure is in no queue: %s", f.Sentence)
 		}
 
+		citing := []client.Observation{closureOf(1, "bridge/4", nil), closureOf(2, "road/8", nil), closureOf(3, "road/9", nil)}
+		citing[0].Cites = fmt.Appendf(nil, `{"network":%q,"source":"desk","boot":"b","seq":4}`, a.name)
+		citing[1].Cites, citing[2].Note = citing[0].Cites, "see "+saved[3].ID.String()
+		results, err := a.sender(w, "scout")("b", citing...)
+		w.must(err)
+		for i, result := range results {
+			if !result.Saved() || slices.Contains(result.Warnings, intake.KeptHome) {
+				w.Errorf("the closure of %s, which speaks of a held repeat, gets %+v", citing[i].Thing, result)
+			}
+		}
+
 		secret := closureOf(6, "refuge/6", nil)
 		secret.HomeOnly = true
 		_, err = crew("old", closureOf(4, "bridge/4", nil), secret)

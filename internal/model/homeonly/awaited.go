@@ -19,9 +19,17 @@ func OriginalOf(r *record.Record) (_ Citation, repeats bool) {
 	return Citation{}, false
 }
 
+// HasSecretOriginal reports whether a record repeats one of some records that is home-only.
+func HasSecretOriginal(r *record.Record, history []record.Record) bool {
+	c, _ := OriginalOf(r)
+	return slices.ContainsFunc(history, func(o record.Record) bool {
+		return o.HomeOnly && c == Citation{Source: o.Teller.Source, Boot: o.Teller.Boot, Seq: o.Seq}
+	})
+}
+
 // Awaited looks at those of a thing's repeats that were kept at home only because their originals may have been lost.
 // It returns a shareable twin of each whose original has come and is shareable. It counts those that still wait:
-// the original has not come, and nobody has released the repeat or ruled on its fact since.
+// the original has not come, and nobody has released the repeat or ruled on its fact since. A home-only ruling counts only if partners know nothing of the fact.
 func Awaited(history []record.Record, awaits func(*record.Record) bool) (twins []record.Record, waiting int) {
 	names := &Thing{ids: map[record.ID]presence{}, reports: map[record.Reference]presence{}}
 	var rulings []record.Record
@@ -37,7 +45,8 @@ func Awaited(history []record.Record, awaits func(*record.Record) bool) (twins [
 		}
 		follows := func(ruling record.Record) bool {
 			at := ruling.Stamp
-			return ruling.Teller.Network == r.Teller.Network && ruling.Attribute == r.Attribute &&
+			misleads := func(other record.Record) bool { return !other.HomeOnly && other.Attribute == r.Attribute }
+			return (!ruling.HomeOnly || !slices.ContainsFunc(history, misleads)) && ruling.Teller.Network == r.Teller.Network && ruling.Attribute == r.Attribute &&
 				(at.Era > r.Stamp.Era || at.Era == r.Stamp.Era && at.Latest >= r.Stamp.Latest)
 		}
 		c, _ := OriginalOf(&r)

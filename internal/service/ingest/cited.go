@@ -64,6 +64,9 @@ func (s *Service) followCitations(ctx context.Context, batch, unsaved rows, cita
 	}
 	var marked, unchecked homeonly.Index
 	for _, row := range batch {
+		if row.Awaits {
+			continue
+		}
 		if marked.Add(&row.Record); row.Err != nil && !errors.Is(row.Err, rpc.ErrRefused) && row.Flags.Has(writes.CheckHomeOnly) {
 			kept := row.Record // as it may be when it comes again
 			kept.HomeOnly = true
@@ -83,8 +86,9 @@ func (s *Service) followCitations(ctx context.Context, batch, unsaved rows, cita
 			return true // it may be held as shareable already
 		}
 		c.HomeOnly, c.Kept, again = true, true, true // its id has changed, and its thing's other rows may speak of it
-		c.Awaits = !secret
-		marked.Add(&c.Record)
+		if c.Awaits = !secret; secret {
+			marked.Add(&c.Record)
+		}
 	}
 	return again
 }
@@ -123,11 +127,20 @@ func (s *Service) citedQuery() store.Query[citedRequest, []homeonly.Citation] {
 				if err != nil {
 					return nil, err
 				}
+				var here []homeonly.Citation
 				for i := 0; i < len(cited) && held.used.Load(); i++ {
 					if held.homeOnly(cited[i]) {
-						found = append(found, cited[i])
+						here = append(here, cited[i])
 					}
 				}
+				if here != nil && !req.Screen && !s.lastLoss(shard.Partition).IsZero() {
+					repeats, err := heldRepeats(shard)
+					if err != nil {
+						return nil, err
+					}
+					here = slices.DeleteFunc(here, repeats.Has)
+				}
+				found = append(found, here...)
 			}
 			return found, nil
 		},

@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -94,6 +95,42 @@ var sparedQuery = store.Query[[]missing, []int]{
 func (m missing) isSparedBy(r *record.Record) bool {
 	at := r.Stamp
 	return r.Seq == m.Name.Seq || r.Seq < m.Name.Seq && at.Bounded() && at.Era.LabelMS(at.Earliest) > m.Loss
+}
+
+// apartFromHeld parts a thing's history into its held repeats and the rest. Such a repeat is no known secret, so it keeps nothing else at home.
+func apartFromHeld(shard store.Shard, history []record.Record) (held, rest []record.Record, _ error) {
+	if !slices.ContainsFunc(history, isHomeOnlyRepeat) {
+		return nil, history, nil
+	}
+	notes, err := shard.History(keepingsOf(history[0].Thing))
+	awaits := map[string]bool{}
+	for _, note := range notes {
+		awaits[note.Value.Text] = awaits[note.Value.Text] || note.Attribute == awaitsOriginal
+	}
+	for _, r := range history {
+		if isHomeOnlyRepeat(r) && awaits[r.ID().String()] && !homeonly.HasSecretOriginal(&r, history) {
+			held = append(held, r)
+		} else {
+			rest = append(rest, r)
+		}
+	}
+	return held, rest, err
+}
+
+func isHomeOnlyRepeat(r record.Record) bool {
+	return r.HomeOnly && r.Extra != nil && r.Extra.Repeats != ""
+}
+
+// heldRepeats names those of a partition.
+func heldRepeats(shard store.Shard) (names homeonly.Index, unread error) {
+	err := eachHeldThing(shard, func(history []record.Record) {
+		held, _, err := apartFromHeld(shard, history)
+		unread = cmp.Or(unread, err)
+		for i := range held {
+			names.Add(&held[i])
+		}
+	})
+	return names, cmp.Or(err, unread)
 }
 
 // tellOfHeldRepeats raises the alarm, or ends it. The alarm names no thing, since that may be the secret.

@@ -95,7 +95,15 @@ func withRoom[T any](r replica, things []string, read func() (T, error)) (found 
 func (replica) shareable(string, homeonly.Citation) bool { return false }
 
 func (r replica) histories(things []string) (map[string][]record.Record, error) {
-	return withRoom(r, things, func() (map[string][]record.Record, error) { return r.shard.Histories(things) })
+	return withRoom(r, things, func() (map[string][]record.Record, error) {
+		all, err := r.shard.Histories(things)
+		for i := 0; i < len(things) && err == nil; i++ {
+			if history := all[things[i]]; history != nil {
+				_, all[things[i]], err = apartFromHeld(r.shard, history)
+			}
+		}
+		return all, err
+	})
 }
 
 func (r replica) overloads(records []record.Record) (bool, error) {

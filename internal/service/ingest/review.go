@@ -20,6 +20,7 @@ func (s *Service) review(ctx context.Context, batch, some rows) {
 	policy := s.store.Policy()
 	for round := range mostRounds {
 		asked, thorough := some.ofThingsWhere(func(row *Row) bool { return checksOf(&row.Row, policy) != 0 }), round > 0
+		asked = asked.where(func(row *Row) bool { return !row.Awaits }) // a held repeat keeps nothing else at home
 		decided, unanswered, why := s.reviewQuery().ask(ctx, s.store, asked, thorough)
 		unanswered.where(func(row *Row) bool { return checksOf(&row.Row, policy) != 0 }).fail(why)
 		var citations []citing
