@@ -7,7 +7,7 @@ import (
 	"example.org/entente/internal/model/record"
 )
 
-// A warning with no clock reading that comes again under a newer time token is a retry, or its device has restarted its numbering and says it anew.
+// A warning that comes again under a newer time token is a retry, or its device has restarted its numbering and says it anew.
 // Nothing can tell which. So it is timed as both: it is later only than what preceded its first copy, and earlier only than what follows its last.
 
 // chooseCopy returns which of one observation's copies is its input. They are sorted from the narrowest.
@@ -21,7 +21,7 @@ func (j *Judge) chooseCopy(copies []identified) int32 {
 		return kept
 	case c.Lineage == Bulletin:
 		return first // if it is told anew, it is an echo
-	case c.Lineage != FirstHand || c.Reading != record.NoReading || !j.rule.Sense(c.Value).Warns() && !j.rule.Restricts(new(j.rule.Read(c.Value))):
+	case c.Lineage != FirstHand || !j.rule.Sense(c.Value).Warns() && !j.rule.Restricts(new(j.rule.Read(c.Value))):
 		return kept
 	}
 	from := c.Stamp
@@ -59,7 +59,7 @@ func (j *Judge) endsOfCopies(copies []identified, kept int32) (first, last int32
 // widenRenumbered takes a witness's reports that are left. A warning that is later than a higher number may be a retry whose first copy has been superseded.
 func (j *Judge) widenRenumbered(left []int32) {
 	for _, i := range left {
-		if j.inputs[i].Flags&Renumbered != 0 && j.claims[i].Reading == record.NoReading && j.rule.Sense(j.claims[i].Value).Warns() {
+		if j.inputs[i].Flags&Renumbered != 0 && j.rule.Sense(j.claims[i].Value).Warns() {
 			j.widen(i, record.NoEarliest)
 		}
 	}

@@ -14,7 +14,7 @@ import (
 func TestARehearsalPostsToNoWebhook(t *testing.T) {
 	desk := httptest.NewServer(http.NotFoundHandler())
 	defer desk.Close()
-	network, err := admin.New("norvale", 1, admin.Spec{Name: "a", Role: trust.RoleStore, Address: "a:1", URL: "https://a:2"})
+	network, err := admin.New("norvale", 3, admin.Spec{Name: "a", Role: trust.RoleStore, Address: "a:1", URL: "https://a:2"})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -269,7 +269,7 @@ func (m *Model) latestOfWitnesses(claims []*claim) {
 			}
 			give("", where(told, func(x *claim) bool { return x.role == "replaced" && m.restated(x, latest) }))
 			for _, x := range where(renumbered, func(x *claim) bool {
-				return slices.Contains(latest, x) && !x.read() && m.ruleFor(x.Thing, x.Attribute).warning(x.value)
+				return slices.Contains(latest, x) && m.ruleFor(x.Thing, x.Attribute).warning(x.value)
 			}) {
 				x.mayBeRetry = true
 			}
