@@ -13,3 +13,5 @@
 **Cost.** In such a network, a reader's first request at a restarted store needs the majority of the partition that has its enrolment.
 
 **Still open.** After a loss, the token has the very bytes of an honest one whose enrolment was lost, which must work. So does a token for a name that is enrolled alike at both sites. Tokens that only report are let in, so that a crew which was enrolled at the wrong site can still report a hazard.
+
+**Since undone.** The simulation showed the fix refusing a good token, in `TestAPartnerFillsEachOfItsBudgets`. The bug is open again.

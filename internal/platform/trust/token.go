@@ -90,13 +90,6 @@ func (k *keyholder) Token(c Claims) (string, error) {
 	return tokenPrefix + tokenEncoding.EncodeToString(append(signed, k.Sign(tokenPurpose(k.anchor.Network), signed)...)), nil
 }
 
-// SignerOf names the key that signed a token which has passed its Check.
-func SignerOf(token string) (id KeyID) {
-	raw, _ := tokenEncoding.DecodeString(strings.TrimPrefix(token, tokenPrefix))
-	copy(id[:], raw)
-	return id
-}
-
 // TokenKeys says whose tokens count.
 type TokenKeys interface {
 	Home() string

@@ -114,8 +114,6 @@ func (s *Server) authorize(w http.ResponseWriter, r *http.Request, access Access
 		return claims, problem(http.StatusServiceUnavailable, "%v", behind)
 	} else if behind != nil && access.Unleased == OwnView {
 		w.Header().Set(answer.StaleHeader, "1")
-	} else if behind == nil { // a store with no lease cannot ask, and shows nothing home-only or restricted
-		return claims, s.refuseFormerSites(r.Context(), token, claims)
 	}
 	return claims, nil
 }

@@ -65,7 +65,6 @@ type Server struct {
 	cases       *semaphore.Weighted // evidence that is being put together
 	meters      meters
 	growth      growth
-	enrolled    sync.Map // the claims that the roster is known to have; see refuseFormerSites
 	overdue     sync.Map // by partner: whether it answers, and has long lacked a list
 }
 
