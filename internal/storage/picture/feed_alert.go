@@ -114,7 +114,8 @@ func (in *Interest) summaryOf(r Row, m *Mark) answer.Summary {
 	}
 	t := &r.transition
 	hadAnotherValue := t.value != s.Value && (t.value.Kind != record.Withdrawn || t.marks&showsHazard != 0)
-	if in.Alerts() || hadAnotherValue || m.Pass.TakenOver || m.Pass.Again {
+	mayHaveSeenMore := in.Held != nil || m.Pass.TakenOver || m.Pass.Again // than this replica has shown
+	if in.Alerts() || hadAnotherValue || mayHaveSeenMore {
 		in.tellEarlier(r, &s, since)
 	}
 	return s
