@@ -9,7 +9,6 @@ import (
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/service/query"
-	"example.org/entente/internal/testkit/knownissue"
 )
 
 func (n *network) poll(req query.ChangesRequest) answer.Changes {
@@ -43,7 +42,9 @@ func TestThePlainFeedSaysWhatAHazardWasBefore(t *testing.T) {
 		if was := before["road/old"]; len(before) != 3 || was == nil || was.Value != record.TextValue("open") {
 			n.Errorf("the facts were before: %+v", before)
 		}
-		knownissue.Shows(n, "plain-feed-gives-no-before-without-another-value", before["road/new"] == nil || before["road/deep"] == nil, "the facts were before: %+v", before)
+		if before["road/new"] == nil || before["road/deep"] == nil {
+			n.Errorf("a new hazard does not say what it was before: %+v", before)
+		}
 	})
 }
 

@@ -112,12 +112,7 @@ func (in *Interest) summaryOf(r Row, m *Mark) answer.Summary {
 	if !in.Alerts() { // what a fact said before a copy was begun is no news
 		since = max(since, m.Began)
 	}
-	t := &r.transition
-	hadAnotherValue := t.value != s.Value && (t.value.Kind != record.Withdrawn || t.marks&showsHazard != 0)
-	mayHaveSeenMore := in.Held != nil || m.Pass.TakenOver || m.Pass.Again // than this replica has shown
-	if in.Alerts() || hadAnotherValue || mayHaveSeenMore {
-		in.tellEarlier(r, &s, since)
-	}
+	in.tellEarlier(r, &s, since)
 	return s
 }
 
