@@ -33,6 +33,8 @@ func TestNoMergeGoesOnWhileNothingCanCome(t *testing.T) {
 		a.noMergeGoesOn("in the cut")
 		healed := a.now()
 		w.cut(a, b, memnet.Whole)
+		w.await(time.Minute, a.holds(counts{b.name: 1}))
+		b.launch(b.stores[1], b.operator.State.Documents()) // until it is heard, the import point stands, and so the merge cannot end
 		if m, changes := a.lastMerge(healed); m.Linked.Before(healed) || changes[thing] != answer.ChangeHazardBegan {
 			w.Errorf("after a heal at %s, the merge %+v changed %v", healed, m, changes)
 		}

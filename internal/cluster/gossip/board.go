@@ -185,9 +185,6 @@ func (b *Board) take(docs []metadata.Document, add adder) (in intake) {
 	defer b.adding.Unlock()
 	old := b.now.Load()
 	state, refused := add(old.state, docs...)
-	if state.RehearsesApartFrom(old.state) {
-		return intake{refused: metadata.ErrOfRehearsal}
-	}
 	state = b.reinstate(state, old.state.Voided(state))
 	if in.refused = refused; state != old.state {
 		in.added = state.Since(old.state)

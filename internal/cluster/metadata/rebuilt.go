@@ -88,29 +88,14 @@ func (s *State) Rehearses() bool {
 	})
 }
 
-// RehearsesApartFrom reports whether this State is a rehearsal's, and that of some running nodes may be the real network's.
+// RehearsesApartFrom reports whether this State is a rehearsal's, and has a move or a map that would displace running stores which may be the real network.
 func (s *State) RehearsesApartFrom(running *State) bool {
-	return s.Rehearses() && !IsOfCopy(running, Placings(s))
+	return s.Rehearses() && !running.Rehearses() && !running.AwaitsTakeover() &&
+		slices.ContainsFunc(slices.Concat(s.byKind[kindAddresses], s.byKind[kindMap]), func(e *entry) bool {
+			a, isAddresses := e.body.(*addresses)
+			return e.Anchor == s.home && !running.Has(e.ID) && (!isAddresses || len(a.Nodes) > 0)
+		})
 }
-
-// Placings returns the documents that say where home's nodes are: its maps and its moves.
-func Placings(s *State) (ids []trust.DocumentID) {
-	for _, e := range slices.Concat(s.byKind[kindAddresses], s.byKind[kindMap]) {
-		if a, isAddresses := e.body.(*addresses); e.Anchor == s.home && (!isAddresses || len(a.Nodes) > 0) {
-			ids = append(ids, e.ID)
-		}
-	}
-	return ids
-}
-
-// IsOfCopy reports whether a running node may join a rehearsal with some Placings: it has been told, waits to be, or is already where those put it.
-func IsOfCopy(running *State, placings []trust.DocumentID) bool {
-	return running.Rehearses() || running.AwaitsTakeover() ||
-		!slices.ContainsFunc(placings, func(id trust.DocumentID) bool { return !running.Has(id) })
-}
-
-// ErrOfRehearsal is why a node that may be of the real network takes none of some documents.
-var ErrOfRehearsal = errors.New("these are the documents of a rehearsal, and this node may be of the real network")
 
 // takeover returns the addresses of home's latest site, which are empty if it has none, or this State is not of it.
 func (s *State) takeover() *addresses {

@@ -87,10 +87,10 @@ func New(c Config) (*Node, error) {
 	}
 	n := &Node{Alarms: alarm.New(c.Identity.Node, c.Log)}
 	n.run(n.Alarms.Run)
-	if err := open(n, n.fence(c)); err != nil {
+	if err := open(n, c); err != nil {
 		return nil, fmt.Errorf("open %s %s: %w", c.Identity.Role, c.Identity.Node, err)
 	}
-	n.Home = rpc.OnlyFor(c.Identity.Node, n.answerRehearsals(n.Home))
+	n.Home = rpc.OnlyFor(c.Identity.Node, n.Home)
 	return n, nil
 }
 

@@ -223,13 +223,13 @@ func (s *Session) Unheard(ctx context.Context) (members []string, err error) {
 	return members, err
 }
 
-var errNotOfRehearsal = errors.New("nothing was changed: the store that answered may be of the real network, which a rehearsal would stop. " +
+var errNotOfRehearsal = errors.New("nothing was changed: the store that answered may be of the real network, which a rehearsal's moves would stop. " +
 	"Give the copy its machines with --offline, start them from its folders, and call only them, with --url")
 
 // Commit saves the folder. After Fetch, it then sees that a majority of the stores have all that the folder has decided.
 func (s *Session) Commit(ctx context.Context) error {
 	if s.live != nil && s.State.Rehearses() {
-		if running, _ := metadata.Build(s.State.Anchor(), s.running...); !running.Rehearses() && !running.AwaitsTakeover() {
+		if running, _ := metadata.Build(s.State.Anchor(), s.running...); s.State.RehearsesApartFrom(running) {
 			return errNotOfRehearsal
 		}
 	}
