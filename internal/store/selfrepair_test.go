@@ -58,6 +58,12 @@ func TestAPartitionWithNoMajorityHoldsUpNoOtherCallOrRepair(t *testing.T) {
 		n := w.found("norvale", 24)
 		w.boot()
 		n.populate(500)
+		w.await(time.Minute, func() error { // as a client's first write does, which populate passes by
+			if i := slices.IndexFunc(n.stores, func(m *machine) bool { return !m.API.Reader.Speller.Indexed() }); i >= 0 {
+				return fmt.Errorf("%s has yet to index the network's names", n.stores[i].name)
+			}
+			return nil
+		})
 		all, root := n.stores, n.state().Map(n.name)
 		pair := root.Replicas(record.PartitionOf("road/0"))[1:]
 		stopped := func(p record.Partition) bool { return root.Holds(pair[0], p) && root.Holds(pair[1], p) }
