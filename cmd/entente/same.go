@@ -2,11 +2,14 @@ package main
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
 	"maps"
+	"net/url"
 	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -36,7 +39,7 @@ type sameCmd struct {
 
 // sayFlags is the flags of every command that makes statements.
 type sayFlags struct {
-	DryRun bool   `help:"Save nothing, and list the facts that would show less danger. It needs an officer's token."`
+	DryRun bool   `help:"Save nothing, and list the facts that would show less danger. A later run saves no pair that would by then open anything else. It needs an officer's token."`
 	Level  string `help:"With an operator's token: the level at which you speak. With --dir, the default is the highest."`
 	remote
 }
@@ -99,11 +102,49 @@ func (f *sayFlags) say(ctx context.Context, word string, rows []crosswalk.Row) e
 	if err != nil {
 		return err
 	}
-	t := sayTally{total: len(rows), states: map[string]int{}, shown: time.Now()}
-	if err := crosswalk.Send(ctx, caller, word, f.DryRun, rows, t.take); err != nil {
+	me, err := caller.Me(ctx)
+	if err != nil {
 		return err
 	}
+	path := f.dryRunsFile(me.Network, word)
+	shown, err := crosswalk.ReadShown(path)
+	if err != nil {
+		return fmt.Errorf("read what earlier dry runs showed: %w; delete %s, and read another", err, path)
+	}
+	t, known := sayTally{total: len(rows), states: map[string]int{}, shown: time.Now()}, len(shown)
+	if err := crosswalk.Send(ctx, caller, crosswalk.Saying{Word: word, DryRun: f.DryRun, Shown: shown}, rows, func(row crosswalk.Row, r client.PairResult) {
+		t.take(row, r)
+		shown.Note(row.Pair, r, f.DryRun)
+	}); err != nil {
+		return err
+	}
+	if f.DryRun || len(shown) != known {
+		if err := keepShown(path, shown); err != nil {
+			fmt.Fprintln(os.Stderr, "warning: a later run will not be checked against this one:", err)
+		}
+	}
 	return t.finish(f.DryRun)
+}
+
+// dryRunsFile names the file that has what this user's dry runs of a word have shown, or none if the user has no cache.
+func (f *sayFlags) dryRunsFile(network, word string) string {
+	cache, err := os.UserCacheDir()
+	if err != nil {
+		return ""
+	}
+	if dir, err := filepath.Abs(f.Dir); err == nil && f.Dir != "" { // many such folders have networks of one name
+		network += fmt.Sprintf("-%.4x", sha256.Sum256([]byte(dir)))
+	}
+	return filepath.Join(cache, "entente", url.PathEscape(network)+"-"+word+".json")
+}
+
+func keepShown(path string, shown crosswalk.Shown) error {
+	if path == "" {
+		return errors.New("neither HOME nor XDG_CACHE_HOME is set")
+	} else if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return err
+	}
+	return writeWhole(path, shown.Write)
 }
 
 // A sayTally prints what became of each pair that needs a look, and counts the rest.

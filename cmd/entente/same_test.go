@@ -7,6 +7,28 @@ import (
 	"example.org/entente/internal/testkit/lab/labtest"
 )
 
+func TestALinkLandsOnlyOnWhatItsDryRunShowed(t *testing.T) {
+	t.Parallel()
+	l := labtest.Start(t, 1, 1, "norvale")
+	operators, _ := newOperators(t, "norvale")
+	person := operators["norvale"]
+	person.env = append(person.env, "ENTENTE_DIR="+l.Dir)
+	person.must(`printf 'thing,same_as\nbridge/a,bridge/b\nbridge/c,bridge/d\n' > pairs.csv; entente report bridge/b status open; entente report bridge/d status open`)
+	for _, step := range [][2]string{
+		{`entente same load pairs.csv --dry-run`, `would open: 0`},
+		{`entente report bridge/a status closed; entente same load pairs.csv`, `agreed: 2`},
+		{`entente same load pairs.csv --say undo --dry-run`, `would open: bridge/b status`},
+		{`entente report bridge/c status closed; ! entente same load pairs.csv --say undo 2>&1`, `(?s)line 3: .*dry run.*1 of 2 pairs failed`},
+		{`entente why bridge/d`, `status: closed`},
+		{`! entente same undo bridge/d bridge/c 2>&1`, `dry run`},
+		{`entente same undo bridge/d bridge/c --dry-run && entente same load pairs.csv --say undo`, `(?s)would open: bridge/d status.*unlinked: 2`},
+	} {
+		if out := person.must(step[0]); !regexp.MustCompile(step[1]).MatchString(out) {
+			t.Errorf("%s\nprinted %s\nwant a match for %s", step[0], out, step[1])
+		}
+	}
+}
+
 func TestIDsAreLinkedFromATerminal(t *testing.T) {
 	t.Parallel()
 	l := labtest.Start(t, 1, 1, "norvale", "tessaly")

@@ -1,6 +1,8 @@
 package store_test
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -52,6 +54,29 @@ func TestAThawedStoreAgesFactsByItsPeersTime(t *testing.T) {
 			m.leapt.Add(int64(13 * time.Hour))
 		}
 		if f, err := n.at(n.stores[0]).Fact(w.Context(), "road/1", "status"); err != nil || !f.Overdue {
+			w.Errorf("after 13 hours it shows %+v, %v", f, err)
+		}
+	})
+}
+
+func TestAThawedStoreAgesLinkedIDsThatItDoesNotHoldByItsPeersTime(t *testing.T) {
+	inWorld(t, func(w *world) {
+		n := w.found("norvale", 7)
+		w.boot()
+		thawed := n.stores[6]
+		var ids []string
+		for i := 0; len(ids) < 2; i++ {
+			if id := fmt.Sprint("road/", i); !slices.Contains(n.replicasOf(id), thawed) {
+				ids = append(ids, id)
+			}
+		}
+		n.save(n.report("crew", 2, ids[0], "open"))
+		n.sayOf(n.officer(), "same", ids[0], ids[1])
+		time.Sleep(5 * time.Second)
+		for _, m := range n.stores[:6] {
+			m.leapt.Add(int64(13 * time.Hour))
+		}
+		if f, err := n.at(thawed).Fact(w.Context(), ids[1], "status"); err != nil || !f.Overdue || f.Clear {
 			w.Errorf("after 13 hours it shows %+v, %v", f, err)
 		}
 	})

@@ -23,6 +23,7 @@ type Stated struct {
 type PairResult struct {
 	State    string              `json:"state,omitempty" doc:"agreed, proposed, disputed, apart or unlinked."`
 	Opens    []answer.Difference `json:"opens,omitempty" doc:"In a dry run, the facts that would show less danger."`
+	Seen     string              `json:"seen,omitempty" doc:"In a dry run, a digest of those facts and their inputs, by which to compare it with another dry run."`
 	Warnings []string            `json:"warnings,omitempty"`
 	Error    string              `json:"error,omitempty"`
 	Retry    bool                `json:"retry,omitempty" doc:"The error may pass, so send the pair again."`

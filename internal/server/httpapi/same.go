@@ -81,7 +81,7 @@ func (s *Server) resultOf(o linking.Outcome, reads bool, says sameas.Say) (r api
 	if !reads {
 		return r
 	}
-	r.State, r.Opens = o.State.String(), o.Opens
+	r.State, r.Opens, r.Seen = o.State.String(), o.Opens, o.Seen
 	for _, id := range o.Unreported {
 		if says == sameas.Same {
 			r.Warnings = append(r.Warnings, fmt.Sprintf("nothing has been reported under %+.200q", id))

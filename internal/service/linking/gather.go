@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/model/timeline"
 	"example.org/entente/internal/model/verdict"
 	"example.org/entente/internal/storage/picture"
 	"example.org/entente/internal/store"
@@ -29,10 +30,9 @@ type Gathering struct {
 	mirror *answer.Freshness // that of the list, if it is for one
 }
 
-// NewMembers returns none, for a Gathering that is judged at the present time.
+// NewMembers returns none, for a Gathering. That is judged at the time when it has been gathered.
 func (s *Service) NewMembers(policy *verdict.Policy, room int) *picture.Members {
-	now, _ := s.store.Keeper.Estimate()
-	return picture.NewMembers(policy, now, room)
+	return picture.NewMembers(policy, timeline.Instant{}, room)
 }
 
 // Gather adds the members that are missing. Those that cannot be had are added as unread, and it returns why.
@@ -40,6 +40,8 @@ func (s *Service) Gather(ctx context.Context, g *Gathering, ids ...string) (miss
 	for {
 		var next []string
 		if ids, next = g.unfinished(ids); len(next) == 0 {
+			now, _ := s.store.Keeper.Estimate() // the replies may have shown that this store was frozen
+			g.SetNow(now)
 			return missed
 		}
 		missing := sorted(next)

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"example.org/entente/internal/format/answer"
@@ -34,6 +35,7 @@ type Outcome struct {
 	State      sameas.State
 	Unreported []string            // those of its ids under which nothing has been reported
 	Opens      []answer.Difference // only in a dry run, or with Seen
+	Seen       string              // a digest of those, if there are any
 	Err        error               // it may be saved under one id only, which opens nothing
 }
 
@@ -87,11 +89,17 @@ func (s *Service) Say(ctx context.Context, say Saying) (_ []Outcome, seen string
 			}
 		}
 	}
-	seen, opens := digestOf(outcomes, before.Members)
+	var opens []string
+	for i := range outcomes {
+		if outcomes[i].Seen = digestOf(outcomes[i].Opens, before.Members); outcomes[i].Seen != "" {
+			opens = append(opens, outcomes[i].Seen)
+		}
+	}
+	seen = digestOfTexts(opens)
 	if say.DryRun {
 		return outcomes, seen, nil
 	}
-	if opens && seen != say.Seen && records != nil {
+	if opens != nil && seen != say.Seen && records != nil {
 		return nil, "", ErrUnseen
 	}
 	if err := change.MayReplace(ctx, change.At(time.UnixMilli(replaced))); err != nil {
@@ -103,21 +111,25 @@ func (s *Service) Say(ctx context.Context, say Saying) (_ []Outcome, seen string
 	return outcomes, "", nil
 }
 
-// digestOf stands for the facts that would open, and reports whether there are any. It has
+// digestOf stands for some facts that would open, and is empty if there are none. It has
 // their inputs, since an officer who would lift one closure may not know of a second.
-func digestOf(outcomes []Outcome, before *picture.Members) (_ string, opens bool) {
-	digest := sha256.New()
-	for _, o := range outcomes {
-		for _, d := range o.Opens {
-			line := fmt.Appendf(nil, "%q %q %q", d.Thing, d.Attribute, d.Draft.Value)
-			for _, v := range before.Group(d.Thing, false).Verdicts([]string{d.Attribute}, picture.Span{Limit: 1}) {
-				line = append(line, v.InputsDigest...)
-			}
-			digest.Write(line)
-			opens = true
+func digestOf(opens []answer.Difference, before *picture.Members) string {
+	var lines []string
+	for _, d := range opens {
+		line := fmt.Sprintf("%q %q %q", d.Thing, d.Attribute, d.Draft.Value)
+		for _, v := range before.Group(d.Thing, false).Verdicts([]string{d.Attribute}, picture.Span{Limit: 1}) {
+			line += v.InputsDigest
 		}
+		lines = append(lines, line)
 	}
-	return fmt.Sprintf("%.16x", digest.Sum(nil)), opens
+	if slices.Sort(lines); lines == nil {
+		return ""
+	}
+	return digestOfTexts(lines)
+}
+
+func digestOfTexts(texts []string) string {
+	return fmt.Sprintf("%.16x", sha256.Sum256([]byte(strings.Join(texts, ""))))
 }
 
 // statementsOn returns the records that make a word a network's on a pair. If they replace

@@ -56,7 +56,7 @@ func (m *placeMemory) catchUp(e *run.Entry, s *snapshot, call summons) error {
 }
 
 // chooseLive brings the memory up to a snapshot, and reports whether it can tell where the thing is.
-func (f *busy) chooseLive(e *run.Entry, s *snapshot, call summons) (c choice, ok bool, _ error) {
+func (f *busy) chooseLive(e *run.Entry, s *snapshot, call summons) (c rankedChoice, ok bool, _ error) {
 	defer f.turn.take()()
 	m := &f.place
 	defer func() { f.bytes.Store(int64(m.bytes())) }()
@@ -83,7 +83,7 @@ func (f *busy) chooseLive(e *run.Entry, s *snapshot, call summons) (c choice, ok
 }
 
 // choose returns where the thing of a snapshot is. With a nil f it weighs every sighting.
-func (f *busy) choose(b *bench, s *snapshot, call summons) (choice, error) {
+func (f *busy) choose(b *bench, s *snapshot, call summons) (rankedChoice, error) {
 	e := &b.entry
 	if f != nil {
 		if c, chosen, err := f.chooseLive(e, s, call); chosen || err != nil {

@@ -101,7 +101,7 @@ func (p *partition) thing(q question, sitting bool) ([]answer.Verdict, error) {
 
 // situated gives the verdicts on one thing its place.
 func (p *partition) situated(b *bench, policy *verdict.Policy, verdicts []answer.Verdict) ([]answer.Verdict, error) {
-	var c choice
+	var c rankedChoice
 	call := summons{key: run.Key{Thing: verdicts[0].Thing}, policy: policy, admit: true}
 	if err := p.attempt(func() error {
 		s, err := p.at(call.key)

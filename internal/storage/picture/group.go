@@ -1,6 +1,7 @@
 package picture
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 	"strings"
@@ -76,22 +77,30 @@ func (g *Group) attributes(ids sameas.Set) (attributes []string) {
 	return slices.Compact(attributes)
 }
 
-// choice returns where some ids are: at the place of the first that has one, unless that is a point on another's shape.
-func (g *Group) choice(ids sameas.Set) (c choice) {
-	for place := range ids.All {
-		m := g.members[place]
-		if givesWay(c.shown, m.Place) {
-			c.shown = m.Place
-		}
-		if givesWay(c.shared, m.SharedPlace) {
-			c.shared = m.SharedPlace
-		}
+// choice returns where some ids are.
+func (g *Group) choice(ids sameas.Set) choice {
+	return choice{
+		shown:  g.bestPlace(ids, func(m *Member) (geometry.Place, int) { return m.Place, m.PlaceClass }),
+		shared: g.bestPlace(ids, func(m *Member) (geometry.Place, int) { return m.SharedPlace, m.SharedPlaceClass }),
 	}
-	return c
 }
 
-func givesWay(place, to geometry.Place) bool {
-	return !place.Known() || place.Shape == "" && to.Shape != "" && liesOn(&run.Sighting{Place: place}, &run.Sighting{Place: to})
+// bestPlace returns the first of the highest class, unless that is a point which gives way to another's shape, as it would under one id.
+func (g *Group) bestPlace(ids sameas.Set, of func(*Member) (geometry.Place, int)) geometry.Place {
+	first := func(fits func(geometry.Place, int) bool) (best geometry.Place, highest int) {
+		for i := range ids.All {
+			if place, class := of(g.members[i]); place.Known() && (!best.Known() || class > highest) && fits(place, class) {
+				best, highest = place, class
+			}
+		}
+		return best, highest
+	}
+	best, highest := first(func(geometry.Place, int) bool { return true })
+	if !best.Known() || best.Shape != "" {
+		return best
+	}
+	around, _ := first(func(place geometry.Place, class int) bool { return givesWay(best, highest, place, class) })
+	return cmp.Or(around, best)
 }
 
 func (g *Group) idsOf(set sameas.Set) (ids []string) {

@@ -233,10 +233,11 @@ func (h *hearing) hearPlace(key run.Key, old *run.Cursor, label uint64) error {
 	}
 	was := choiceAt(old)
 	call := h.summon(key)
-	now, err := h.partition.busy(h.claims, call).choose(h.bench, h.claims, call)
+	ranked, err := h.partition.busy(h.claims, call).choose(h.bench, h.claims, call)
 	if err != nil {
 		return err
 	}
+	now := ranked.choice
 	if current && now != was {
 		return fmt.Errorf("%w: the place of %.80q", ErrWrong, key.Thing)
 	}

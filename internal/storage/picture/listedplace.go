@@ -61,7 +61,7 @@ func withoutRelisted(policy *verdict.Policy, bids []bid) []bid {
 		var placers []bid // the newest of each class
 		for _, x := range listed {
 			if !slices.ContainsFunc(placers, func(y bid) bool {
-				return byList(y, x) > 0 && y.class >= min(x.class, policy.Treaty.CredibleClass) && (x.Shape == "" || y.Shape != "" || !liesOn(y.Sighting, x.Sighting))
+				return byList(y, x) > 0 && y.class >= min(x.class, policy.Treaty.CredibleClass) && (x.Shape == "" || y.Shape != "" || !liesOn(y.Place, x.Place))
 			}) {
 				kept = append(kept, x)
 			}

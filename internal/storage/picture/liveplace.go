@@ -120,7 +120,7 @@ func (p *livePlace) shrink(policy *verdict.Policy, all []run.Sighting) (kept []r
 }
 
 // choose returns the choice among all the sightings and some guests, unless one of the rest could change it.
-func (p *livePlace) choose(policy *verdict.Policy, guests []run.Sighting) (c choice, ok bool) {
+func (p *livePlace) choose(policy *verdict.Policy, guests []run.Sighting) (c rankedChoice, ok bool) {
 	if !p.admits(policy, guests) {
 		return c, false
 	}

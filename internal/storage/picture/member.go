@@ -16,12 +16,13 @@ import (
 type Member struct {
 	Thing        string
 	Facts, Links Entries
-	// Its place, and the networks that have reported on it: at home, and without home-only reports.
-	Place, SharedPlace         geometry.Place
-	Reporters, SharedReporters []string
-	HomeOnly                   bool     // some of its Facts, or its place, rest on a home-only report
-	Twins                      []string // its odd spellings, if it is a folded name that has twins
-	Stored                     Stored   // if that was asked for
+	// Its place, the class that gives that, and the networks that have reported on it: at home, and without home-only reports.
+	Place, SharedPlace           geometry.Place
+	PlaceClass, SharedPlaceClass int
+	Reporters, SharedReporters   []string
+	HomeOnly                     bool     // some of its Facts, or its place, rest on a home-only report
+	Twins                        []string // its odd spellings, if it is a folded name that has twins
+	Stored                       Stored   // if that was asked for
 
 	// Members.Add derives the rest.
 	node          sameas.Node
@@ -71,7 +72,8 @@ func (m *Member) read(w *thingWalk, wanted Wanted, room *slab[run.Claim]) {
 	m.situate(w.place)
 }
 
-func (m *Member) situate(c choice) {
+func (m *Member) situate(c rankedChoice) {
+	m.PlaceClass, m.SharedPlaceClass = c.shownClass, c.sharedClass
 	m.Place, m.SharedPlace, m.HomeOnly = c.shown, c.shared, m.HomeOnly || c.shown != c.shared
 }
 

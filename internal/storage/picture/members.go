@@ -24,6 +24,9 @@ func NewMembers(policy *verdict.Policy, now timeline.Instant, room int) *Members
 	return &Members{policy: policy, now: now, byID: make(map[string]*Member, room)}
 }
 
+// SetNow moves the time by which verdicts are overdue.
+func (all *Members) SetNow(now timeline.Instant) { all.now = now }
+
 // Add takes a member over.
 func (all *Members) Add(m *Member) { all.add(m, nil) }
 
@@ -72,6 +75,7 @@ func (all *Members) derive(m *Member, room []sameas.Statement) {
 		return
 	}
 	m.shared = &Member{Thing: m.Thing, Place: m.SharedPlace, SharedPlace: m.SharedPlace, Reporters: m.SharedReporters, node: m.node}
+	m.shared.PlaceClass, m.shared.SharedPlaceClass = m.SharedPlaceClass, m.SharedPlaceClass
 	m.shared.node.Govern(all.policy, m.SharedReporters)
 	for _, e := range m.Facts {
 		if e.Claims = slices.DeleteFunc(slices.Clone(e.Claims), isHomeOnly); len(e.Claims) > 0 {

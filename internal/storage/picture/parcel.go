@@ -56,7 +56,7 @@ func (p *Partition) Pack(things []string, room int) *Parcel {
 		if err := w.failure(); err != nil {
 			return false, err
 		}
-		if w.place != (choice{}) {
+		if w.place.choice != (choice{}) {
 			m.Loose().situate(w.place)
 		}
 		m.to, all.Members = uint32(len(all.parts)), all.Members[:len(all.Members)+1]
@@ -109,6 +109,7 @@ func (u *unpacker) unpack(m *Member, from *Packed) {
 	if m.reset(from.Thing); from.loose != nil {
 		loose := from.loose
 		m.Place, m.SharedPlace, m.HomeOnly, m.Twins = loose.Place, loose.SharedPlace, loose.HomeOnly, loose.Twins
+		m.PlaceClass, m.SharedPlaceClass = loose.PlaceClass, loose.SharedPlaceClass
 		m.Facts, m.Links = append(m.Facts, loose.Facts...), append(m.Links, loose.Links...)
 		m.Reporters, m.SharedReporters = append(m.Reporters, loose.Reporters...), append(m.SharedReporters, loose.SharedReporters...)
 	}

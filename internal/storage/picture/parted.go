@@ -145,39 +145,38 @@ func (g *Group) recallWarnings(b *bench) {
 
 func isSummarysRuling(c run.Claim) bool { return c.Lineage == verdict.Ruling && c.Marks != 0 }
 
-// withoutSplitRulings judges a fact without those rulings that may have loosened it, and that were made on it together
-// with ids which it is no longer judged with. It returns false if there are none, or if another ruling settles the fact.
-func (g *Group) withoutSplitRulings(attribute string, shown record.Value, rulings []settling) (_ gist, split bool) {
+// withoutSplitRulings judges some ids without those rulings that may have loosened a fact to the value shown, and that were
+// made on ids which are no longer judged as one. It returns false if there are none.
+func (g *Group) withoutSplitRulings(ids sameas.Set, attribute string, shown record.Value) (_ gist, split bool) {
 	isSplit := func(c run.Claim) bool {
 		return c.Lineage == verdict.Ruling && c.Value.Kind != record.Withdrawn && g.hasSplitSince(c.Place(), c.Extra.Cites) &&
 			!restricts(g.policy.Rule(g.kinIDs[g.place], attribute), c.Value, shown)
 	}
-	for place := range g.joint.All {
+	for place := range ids.All {
 		split = split || slices.ContainsFunc(g.members[place].Facts.on(attribute), func(c run.Claim) bool {
 			c.Under = uint8(place)
 			return isSplit(c)
 		})
 	}
-	split = split || len(g.rulingsOver(g.joint, attribute)) > 0
-	if !split || slices.ContainsFunc(rulings, func(r settling) bool { return !g.hasSplitSince(r.place, r.cites) }) {
+	if !split && len(g.rulingsOver(ids, attribute)) == 0 {
 		return gist{}, false
 	}
 	b := takeFrom(&poolingBenches)
 	defer poolingBenches.GiveBack(b)
-	g.poolOwn(b, g.joint, attribute)
-	g.inherit(b, g.joint)
+	g.poolOwn(b, ids, attribute)
+	g.inherit(b, ids)
 	if !slices.ContainsFunc(b.entry.Claims, isSplit) {
 		return gist{}, false
 	}
 	b.entry.Claims = slices.DeleteFunc(b.entry.Claims, isSplit)
-	without := b.gist(new(b.weigh(g.policy)))
-	without.queued = without.queued || !without.settled
-	return without, true
+	return b.gist(new(b.weigh(g.policy))), true
 }
 
-// hasSplitSince reports whether a ruling under one place, which cites this, was made on other ids than those that are now judged as one.
+// hasSplitSince reports whether a ruling under one place, which cites this, was made on some id that is no longer judged as one with that place.
 func (g *Group) hasSplitSince(place uint8, cites string) bool {
-	return !g.joint.Has(int(place)) || slices.ContainsFunc(ruledWith(cites), func(id string) bool { return !g.isAmong(g.joint, id) })
+	return slices.ContainsFunc(ruledWith(cites), func(id string) bool {
+		return int(place) >= len(g.members) || !g.isAmong(g.graph.Joint(int(place)), id)
+	})
 }
 
 // mayHaveSplitRulings reports whether the ids may have been parted from others, and a summary has a ruling under any of them.

@@ -10,7 +10,6 @@ import (
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/verdict"
-	"example.org/entente/internal/testkit/knownissue"
 )
 
 var sagaSeeds = flag.Uint64("sagas", 40, "histories of linked ids among three networks")
@@ -106,6 +105,7 @@ func TestAPlaceOfALowerClassUnderTheFirstIDMovesNothing(t *testing.T) {
 	s.say(1, idB, "closed").Extra = &record.Extra{Location: `{"type":"Point","coordinates":[10,50]}`}
 	s.add(0, "passer-by", 0, record.Record{Thing: idA, Attribute: "status", Value: valueFor("closed"), Extra: &record.Extra{Location: `{"type":"Point","coordinates":[40,50]}`}})
 	s.link("duty", "same", idA, idB, 0, 1)
-	at := s.read(idB).Position
-	knownissue.Shows(t, "first-id-places-a-linked-thing", at.Lon != 10, "it is at %v", at)
+	if at := s.read(idB).Position; at.Lon != 10 {
+		t.Errorf("it is at %v", at)
+	}
 }

@@ -338,3 +338,20 @@ func TestRevokingOneOfTwoOfficersWhoDisagreedJoinsNothing(t *testing.T) {
 	s.revoked = []verdict.Source{{Network: "norvale", Name: "engineer"}}
 	s.shows(idA, "closed", false)
 }
+
+func TestARulingThatLoosenedEndsNoWarningOfADisputedLink(t *testing.T) {
+	t.Parallel()
+	for attribute, values := range map[string][2]any{"status": {"closed", "open"}, "load_limit_t": {3, 40}} {
+		for _, under := range []string{idA, idB} {
+			s := newSaga(t, attribute)
+			s.say(0, idA, values[0])
+			s.link("duty", "same", idA, idB, 0, 1)
+			s.say(1, idB, values[1])
+			s.rule(under, values[1])
+			s.link("duty", "apart", idA, idB, 1)
+			s.shows(idB, values[1], true)
+			s.rule(idA, values[1])
+			s.shows(idB, values[1], false)
+		}
+	}
+}

@@ -18,6 +18,12 @@ import (
 // sightings and the policy alone, and from no verdict. journal/places.md gives the reasons.
 type choice struct{ shown, shared geometry.Place }
 
+// A rankedChoice also has the class of the report that leads to each place, by which linked ids choose among theirs.
+type rankedChoice struct {
+	choice
+	shownClass, sharedClass int
+}
+
 // hash is the choice's part in what the change feed tells.
 func (c *choice) hash(thing string) uint64 {
 	if !c.shown.Known() && !c.shared.Known() {
@@ -106,7 +112,7 @@ func bidsOf(policy *verdict.Policy, sightings []run.Sighting) []bid {
 	for i := range sightings {
 		s := &sightings[i]
 		// A teller's later point takes the place of its shape, unless it lies on it.
-		if i > 0 && sightings[i-1].Post == s.Post && (s.Shape == "" || !liesOn(&sightings[i-1], s)) {
+		if i > 0 && sightings[i-1].Post == s.Post && (s.Shape == "" || !liesOn(sightings[i-1].Place, s.Place)) {
 			continue
 		}
 		if class, counts := policy.Trust(s.Teller, s.Lineage, s.Bulletin); counts {
@@ -117,7 +123,7 @@ func bidsOf(policy *verdict.Policy, sightings []run.Sighting) []bid {
 }
 
 // choose also returns the bids that lead, with home-only ones and without.
-func choose(policy *verdict.Policy, sightings []run.Sighting) (c choice, leaders [2]bid) {
+func choose(policy *verdict.Policy, sightings []run.Sighting) (c rankedChoice, leaders [2]bid) {
 	if !slices.ContainsFunc(sightings, func(s run.Sighting) bool { return s.Known() }) {
 		return c, leaders // withdrawals are all that many things have
 	}
@@ -127,6 +133,7 @@ func choose(policy *verdict.Policy, sightings []run.Sighting) (c choice, leaders
 	if open := slices.DeleteFunc(bids, func(b bid) bool { return b.HomeOnly }); len(open) < len(bids) {
 		c.shared, leaders[1] = best(policy, open)
 	}
+	c.shownClass, c.sharedClass = leaders[0].class, leaders[1].class
 	return c, leaders
 }
 
@@ -154,10 +161,13 @@ func best(policy *verdict.Policy, bids []bid) (_ geometry.Place, leader bid) {
 	if best.Shape != "" {
 		return best.Place, best
 	}
-	around := first(func(b bid) bool {
-		return b.Shape != "" && b.class >= min(best.class, verdict.AboveLowest) && liesOn(best.Sighting, b.Sighting)
-	})
+	around := first(func(b bid) bool { return givesWay(best.Place, best.class, b.Place, b.class) })
 	return cmp.Or(around.Sighting, best.Sighting).Place, best
+}
+
+// givesWay reports whether a point of one class gives way to a place of another.
+func givesWay(point geometry.Place, class int, to geometry.Place, ofClass int) bool {
+	return to.Shape != "" && ofClass >= min(class, verdict.AboveLowest) && liesOn(point, to)
 }
 
 // standsAmong returns the test of whether a bid has not been withdrawn.
@@ -210,6 +220,6 @@ func (b bid) compare(other bid) int {
 // degrees: about 100 m, for a poor fix or a crew at the roadblock.
 const nearby = 0.001
 
-func liesOn(point, shape *run.Sighting) bool {
-	return geometry.Box{point.Point.Bound().Pad(nearby)}.Touches(shape.Place)
+func liesOn(point, shape geometry.Place) bool {
+	return geometry.Box{point.Point.Bound().Pad(nearby)}.Touches(shape)
 }

@@ -139,10 +139,18 @@ func (g *Group) doubt(attribute string, own answer.Caution, rulings []settling) 
 			d.HomeOnly = rival.HomeOnly
 		}
 	}
+	considerRival := func(ids sameas.Set, attribute string, doubt answer.Doubt) {
+		consider(g.rival(ids, attribute), doubt)
+		if without, split := g.withoutSplitRulings(ids, attribute, own.Value); split {
+			consider(without, doubt)
+		}
+	}
+	// A ruling on ids that have since been parted ends no warning.
+	rulings = slices.DeleteFunc(rulings, func(r settling) bool { return g.hasSplitSince(r.place, r.cites) })
 	var unweighed sameas.Set
 	g.eachRival(attribute, func(ids sameas.Set, other string) {
 		if !g.weighed(rulings, ids, other) {
-			if consider(g.rival(ids, other), g.doubtOf(ids, other)); other == attribute {
+			if considerRival(ids, other, g.doubtOf(ids, other)); other == attribute {
 				unweighed |= ids
 			}
 		}
@@ -150,7 +158,7 @@ func (g *Group) doubt(attribute string, own answer.Caution, rulings []settling) 
 	if unweighed != 0 {
 		for _, ids := range g.graph.Proposals(g.place) {
 			if ids &= unweighed; ids != 0 {
-				consider(g.rival(ids|g.joint, attribute), g.doubtOf(ids, attribute))
+				considerRival(ids|g.joint, attribute, g.doubtOf(ids, attribute))
 			}
 		}
 	}
@@ -159,10 +167,11 @@ func (g *Group) doubt(attribute string, own answer.Caution, rulings []settling) 
 			return int(r.place) != place && !slices.Contains(ruledWith(r.cites), g.graph.IDs[place])
 		}
 		if ids := g.graph.Firm(place); ids != g.joint && ids.First() == place && (slices.ContainsFunc(rulings, apart) || !g.weighed(rulings, ids, attribute)) {
-			consider(g.rival(ids, attribute), answer.Doubt{Link: answer.LinkByTreaty, Twin: answer.Key{Thing: g.graph.IDs[place], Attribute: attribute}})
+			considerRival(ids, attribute, answer.Doubt{Link: answer.LinkByTreaty, Twin: answer.Key{Thing: g.graph.IDs[place], Attribute: attribute}})
 		}
 	}
-	if without, split := g.withoutSplitRulings(attribute, own.Value, rulings); split {
+	if without, split := g.withoutSplitRulings(g.joint, attribute, own.Value); split && len(rulings) == 0 {
+		without.queued = without.queued || !without.settled
 		consider(without, answer.Doubt{Link: answer.LinkSplit})
 	}
 	if own.Rank == 0 && g.mayHaveSplitRulings(attribute) {

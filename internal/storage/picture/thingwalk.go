@@ -15,7 +15,7 @@ type thingWalk struct {
 	bench *bench
 
 	thing    string
-	place    choice // once its facts have been gone through
+	place    rankedChoice // once its facts have been gone through
 	unplaced error
 }
 
@@ -49,7 +49,7 @@ func (p *Partition) eachThing(things []string, visit func(*thingWalk) (more bool
 		defer w.close()
 		err = w.lead(run.Key{Thing: things[0]}, everyLayer)
 		for more := true; err == nil && more && len(things) > 0; {
-			w.thing, w.place, w.unplaced = things[0], choice{}, nil
+			w.thing, w.place, w.unplaced = things[0], rankedChoice{}, nil
 			if more, err = visit(&w); err == nil {
 				things = things[1:]
 			}

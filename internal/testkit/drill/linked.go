@@ -60,7 +60,7 @@ func loadCrosswalk(ctx context.Context, n fleet.Network, rows []crosswalk.Row) (
 	officer := &officers[0]
 	defer officer.Close()
 	var refused error
-	err = crosswalk.Send(ctx, officer.Client, "same", false, rows, func(row crosswalk.Row, result client.PairResult) {
+	err = crosswalk.Send(ctx, officer.Client, crosswalk.Saying{Word: "same"}, rows, func(row crosswalk.Row, result client.PairResult) {
 		if result.Error != "" {
 			refused = errors.New(result.Error)
 		}

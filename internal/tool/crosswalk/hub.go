@@ -26,7 +26,7 @@ func RefuseHubs(ctx context.Context, c *client.Client, rows []Row) error {
 		}
 	}
 	refused := map[string]error{}
-	err := Send(ctx, c, "same", true, trials, func(trial Row, r client.PairResult) {
+	err := Send(ctx, c, Saying{Word: "same", DryRun: true}, trials, func(trial Row, r client.PairResult) {
 		switch id := trial.Pair[0]; {
 		case r.Error != "":
 			refused[id] = fmt.Errorf("%.80q is in several rows, of which one fails: %s", id, r.Error)
