@@ -84,9 +84,9 @@ func (s *Service) Say(ctx context.Context, say Saying) (_ []Outcome, seen string
 			if len(before.Node(id).Reporters) == 0 {
 				outcomes[i].Unreported = append(outcomes[i].Unreported, id)
 			}
-			if judged {
-				outcomes[i].Opens = append(outcomes[i].Opens, before.Group(id, false).Opened(final.Group(id, false))...)
-			}
+		}
+		if judged {
+			outcomes[i].Opens = before.Opened(final, pair)
 		}
 	}
 	var opens []string

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/sameas"
 	"example.org/entente/internal/model/timeline"
@@ -221,4 +222,16 @@ func (p *Picture) Gather(id string, now timeline.Instant) *Members {
 		}
 	}
 	return all
+}
+
+// Opened is Group.Opened for each id that a pair leads to, since a word on the pair can change them all.
+func (all *Members) Opened(after *Members, pair [2]string) (opened []answer.Difference) {
+	var done []string
+	for _, id := range slices.Concat(pair[:], all.Reach(pair[0], true), all.Reach(pair[1], true)) {
+		// The far end of a chain that is too long has not been gathered, and is clear neither before nor after.
+		if ids := []string{id}; !slices.Contains(done, id) && all.Missing(ids, false) == nil && after.Missing(ids, false) == nil {
+			done, opened = append(done, id), append(opened, all.Group(id, false).Opened(after.Group(id, false))...)
+		}
+	}
+	return opened
 }
