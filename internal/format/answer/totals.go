@@ -15,11 +15,14 @@ const (
 	PlaceUnplaced = "unplaced"
 )
 
+// OtherKinds is the kind of a group that has all the rarer kinds, when there are too many to tell apart.
+const OtherKinds = "(other kinds)"
+
 // A Group is some things, each in one of four tallies.
 type Group struct {
 	Area      string `json:"area,omitempty"`
 	Place     string `json:"place,omitempty" enum:"outside,unplaced" doc:"In place of an area: its things are in none, or have no place and may be in any."`
-	Kind      string `json:"kind,omitempty"`
+	Kind      string `json:"kind,omitempty" doc:"Past 50,000 groups, only the commonest kinds have their own, and the rest are under (other kinds)."`
 	Settled   Tally  `json:"settled" doc:"Every fact that the question asks about is settled, in no queue and not overdue. Only these can be relied on."`
 	Contested Tally  `json:"contested" doc:"One of them is contested, or in the queue for another reason, so the thing may or may not belong here."`
 	Overdue   Tally  `json:"overdue" doc:"One of them is past its time for a new report."`

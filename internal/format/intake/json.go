@@ -193,24 +193,17 @@ func (o *Observation) readConfidence(raw jsontext.Value) error {
 
 // explain rewords a decoder's error in the terms of the API, without Go's types.
 func explain(within string, err error) error {
-	field := func(p jsontext.Pointer) string {
-		name := strings.Trim(within+strings.ReplaceAll(string(p), "/", "."), ".")
-		if name == "" {
-			return "JSON"
-		}
-		return fmt.Sprintf("%.80s", name)
-	}
 	if e, ok := errors.AsType[*jsontext.SyntacticError](err); ok {
-		return bad(field(e.JSONPointer), "malformed at byte %d: %v", e.ByteOffset, e.Err)
+		return bad(fieldAt(within, e.JSONPointer), "malformed at byte %d: %v", e.ByteOffset, e.Err)
 	}
 	e, ok := errors.AsType[*json.SemanticError](err)
 	if !ok {
-		return bad(field(""), "%v", err)
+		return bad(fieldAt(within, ""), "%v", err)
 	}
 	if errors.Is(e.Err, json.ErrUnknownName) {
-		return bad(field(e.JSONPointer), "is not a known field")
+		return bad(fieldAt(within, e.JSONPointer), "is not a known field")
 	}
-	return bad(field(e.JSONPointer), "must be %s", spell(e.GoType))
+	return bad(fieldAt(within, e.JSONPointer), "must be %s", spell(e.GoType))
 }
 
 func spell(t reflect.Type) string {
@@ -244,8 +237,35 @@ func spell(t reflect.Type) string {
 
 // Decode reads a request other than a batch, as strictly. Its error is a *FieldError.
 func Decode(body []byte, into any) error {
+	if err := checkItems(body); err != nil {
+		return err
+	}
 	if err := json.Unmarshal(body, into, strict); err != nil {
 		return explain("", err)
 	}
 	return nil
+}
+
+// An empty item takes three bytes to send and hundreds to hold. No route takes nearly as many as these.
+const mostInList, mostInRequest = 100_000, 500_000
+
+// checkItems refuses a request that has too many items to decode. It leaves malformed JSON to the decoder.
+func checkItems(body []byte) error {
+	if len(body) < 2*mostInList {
+		return nil
+	}
+	d := jsontext.NewDecoder(bytes.NewBuffer(body), envelope)
+	for range mostInRequest {
+		if _, err := d.ReadToken(); err != nil {
+			return nil //nolint:nilerr // see above
+		}
+		if _, items := d.StackIndex(d.StackDepth()); items > mostInList {
+			return bad(fieldAt("", d.StackPointer().Parent()), "has too many items; send fewer at a time")
+		}
+	}
+	return bad("JSON", "has too many items; send fewer at a time")
+}
+
+func fieldAt(within string, p jsontext.Pointer) string {
+	return fmt.Sprintf("%.80s", cmp.Or(strings.Trim(within+strings.ReplaceAll(string(p), "/", "."), "."), "JSON"))
 }

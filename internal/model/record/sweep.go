@@ -15,6 +15,17 @@ func Sweep() {
 	sweep()
 }
 
+// SweepAll frees every teller to which nothing points, if all together take over so many bytes. Nobody can ask for one between its two sweeps.
+func SweepAll(over int64) (swept bool) {
+	tellers.mu.Lock()
+	defer tellers.mu.Unlock()
+	if swept = tellers.total > over; swept {
+		sweep()
+		sweep()
+	}
+	return swept
+}
+
 // SweepPast has Intern itself Sweep once all tellers take so many bytes, since a scan can make them faster than any timer would notice.
 func SweepPast(bytes int64) {
 	tellers.mu.Lock()

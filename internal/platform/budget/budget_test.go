@@ -2,11 +2,13 @@ package budget
 
 import (
 	"errors"
+	"fmt"
 	"runtime"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/rpc"
 )
 
@@ -69,4 +71,21 @@ func TestBulkWorkWaitsForRoom(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestSilentNamesAreFreedWhileWorkIsRefused(t *testing.T) {
+	b, _ := New(least)
+	b.Start(t.Context())
+	var held []*record.Teller
+	for i := 0; b.Room() == nil; i++ {
+		if held = append(held, record.Intern("silent", "hub", fmt.Sprintf("%0480d", i), "test", "officer")); i%20_000 == 0 {
+			runtime.GC()
+		}
+	}
+	runtime.KeepAlive(held)
+	for deadline := time.Now().Add(time.Minute); b.Room() != nil; time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("nothing holds the names, and yet: %v", b.Room())
+		}
+	}
 }

@@ -30,14 +30,22 @@ func (b *Budget) Start(ctx context.Context) {
 		go collectEarly(ctx)
 		go releaseWhenIdle(ctx, idleAfter)
 	}
-	go func() {
-		// A store that refuses all work makes no garbage, so nothing else would find that it has room again.
-		for host.Sleep(ctx, time.Second) {
-			if b.Room() != nil {
-				runtime.GC()
-			}
+	go b.regain(ctx)
+}
+
+// regain looks for room while work is refused. A store then makes no garbage and no names, so nothing else would collect or sweep.
+// A sweep holds up every read that needs a name, so it rests longer after each that has not helped.
+func (b *Budget) regain(ctx context.Context) {
+	const longestRest = 30 // seconds
+	for rest, rested := 1, 0; host.Sleep(ctx, time.Second); {
+		if b.Room() == nil {
+			rest, rested = 1, 0
+		} else if rested++; rested > rest && record.SweepAll(b.share(sweepMark)/8) {
+			rest, rested = min(2*rest, longestRest), 0
+		} else {
+			runtime.GC()
 		}
-	}()
+	}
 }
 
 // A collection begins when the heap has used this many hundredths of the room that the runtime gives it.

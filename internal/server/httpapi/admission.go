@@ -63,10 +63,13 @@ func oneOf(pool *admission.Pool) entrance {
 	}
 }
 
-// entranceOf returns that of a route whose answer is JSON.
-func (s *Server) entranceOf(pattern string, access Access) entrance {
+// A mayScan is a request that can be as much work as those of scanRoutes.
+type mayScan interface{ scans() bool }
+
+// entranceOf returns that of a request whose answer is JSON.
+func (s *Server) entranceOf(pattern string, access Access, request any) entrance {
 	var enter entrance = s.pools.calls.Enter
-	if scanRoutes[pattern] {
+	if some, may := request.(mayScan); scanRoutes[pattern] || may && some.scans() {
 		enter = oneOf(s.pools.scans)
 	}
 	if access.ReadOnly {

@@ -105,7 +105,7 @@ func (s *Server) authorize(w http.ResponseWriter, r *http.Request, access Access
 		return claims, problem(http.StatusUnauthorized, "Authorization: %v", err)
 	}
 	if c, ok := r.Context().Value(connectionKey{}).(*connection); ok {
-		c.last.Store(&token)
+		s.connections.authorized(c, token, claims.Name)
 	}
 	if !slices.Contains(access.Roles, claims.Role) {
 		return claims, problem(http.StatusForbidden, "Authorization: this needs the token of a %s, not of a %s", strings.Join(access.Roles, " or "), claims.Role)

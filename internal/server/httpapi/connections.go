@@ -17,6 +17,7 @@ import (
 
 // connections are the clients' open connections. Past the most that it may have, a store
 // hangs up on the one that has been idle longest. That costs a device only a handshake.
+// If few are idle, it hangs up on the newest request of the source that has the most, so that source's older ones can still end.
 type connections struct {
 	most int
 
@@ -24,7 +25,11 @@ type connections struct {
 	open map[net.Conn]*connection
 	// These are of net.Conn, longest first. Those that wait are in the middle of a request with a good token.
 	idle, waiting fifo.List
+	// These are by source, and of the net.Conn of its requests that are under way, oldest first. Those of many have over fewRequests.
+	requests, many map[string]*fifo.List
 }
+
+const fewRequests = 4
 
 type connection struct {
 	conn  net.Conn
@@ -32,6 +37,9 @@ type connection struct {
 	line  *fifo.List             // idle, waiting or nil
 	place *fifo.Element
 	since time.Time
+
+	source  string        // of its request
+	request *fifo.Element // among that source's, or nil
 }
 
 type connectionKey struct{}
@@ -49,7 +57,7 @@ const connectionSize = 32 << 10
 // newConnections leaves half of a process's files, or 8,192 if that is fewer, to its disk and its peers. It takes a sixth of its memory.
 func newConnections(files int, b *budget.Budget) *connections {
 	most := min(int64(files-min(files/2, 8192)), b.Limit()/6/connectionSize)
-	return &connections{most: int(most), open: map[net.Conn]*connection{}}
+	return &connections{most: int(most), open: map[net.Conn]*connection{}, requests: map[string]*fifo.List{}, many: map[string]*fifo.List{}}
 }
 
 func (cs *connections) opened(ctx context.Context, conn net.Conn) context.Context {
@@ -59,16 +67,60 @@ func (cs *connections) opened(ctx context.Context, conn net.Conn) context.Contex
 	cs.open[conn] = c
 	c.join(&cs.idle)
 	if len(cs.open) > cs.most {
-		idlest := cs.idle.Front().Value.(net.Conn) // the newcomer itself, if all others are at work
-		if first := cs.waiting.Front(); first != nil {
-			if w := cs.open[first.Value.(net.Conn)]; time.Since(w.since) > stalled && w.since.Before(cs.open[idlest].since) {
-				idlest = w.conn
-			}
-		}
-		cs.forget(idlest)
-		cut(idlest)
+		spare := cs.spare()
+		cs.forget(spare)
+		cut(spare)
 	}
 	return context.WithValue(ctx, connectionKey{}, c)
+}
+
+// spare returns the connection to hang up on, once a newcomer has joined the idle.
+func (cs *connections) spare() net.Conn {
+	idlest := cs.idle.Front().Value.(net.Conn) // the newcomer itself, if all others are at work
+	if first := cs.waiting.Front(); first != nil {
+		if w := cs.open[first.Value.(net.Conn)]; time.Since(w.since) > stalled && w.since.Before(cs.open[idlest].since) {
+			return w.conn
+		}
+	}
+	if cs.idle.Len() > 1+cs.most/8 || len(cs.many) == 0 {
+		return idlest
+	}
+	most := new(fifo.List)
+	for _, requests := range cs.many {
+		if requests.Len() > most.Len() {
+			most = requests
+		}
+	}
+	return most.Back().Value.(net.Conn)
+}
+
+// authorized notes whose request a connection has.
+func (cs *connections) authorized(c *connection, token, source string) {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	if c.last.Store(&token); cs.open[c.conn] == nil {
+		return
+	}
+	if cs.endRequest(c); cs.requests[source] == nil {
+		cs.requests[source] = new(fifo.List)
+	}
+	requests := cs.requests[source]
+	if c.source, c.request = source, requests.PushBack(c.conn); requests.Len() > fewRequests {
+		cs.many[source] = requests
+	}
+}
+
+func (cs *connections) endRequest(c *connection) {
+	if c.request == nil {
+		return
+	}
+	requests := cs.requests[c.source]
+	requests.Remove(c.request)
+	if c.request = nil; requests.Len() == 0 {
+		delete(cs.requests, c.source)
+	} else if requests.Len() == fewRequests {
+		delete(cs.many, c.source)
+	}
 }
 
 func (cs *connections) changed(conn net.Conn, state http.ConnState) {
@@ -81,6 +133,7 @@ func (cs *connections) changed(conn net.Conn, state http.ConnState) {
 	case state == stateWaiting && c.last.Load() != nil:
 		c.join(&cs.waiting)
 	case state == http.StateIdle || state == stateWaiting:
+		cs.endRequest(c)
 		c.join(&cs.idle)
 	default:
 		cs.forget(conn)
@@ -98,6 +151,7 @@ func (c *connection) join(line *fifo.List) {
 }
 
 func (cs *connections) forget(conn net.Conn) {
+	cs.endRequest(cs.open[conn])
 	cs.open[conn].join(nil)
 	delete(cs.open, conn)
 }

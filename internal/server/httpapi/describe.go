@@ -122,9 +122,8 @@ func route[In, Out any](s *Server, pattern string, access Access, summary string
 	if access.Unleased == OwnView && !access.Open {
 		describeStale[Out](s)
 	}
-	enter := s.entranceOf(pattern, access)
 	inTurn := func(ctx context.Context, in *In) (out Out, _ error) {
-		leave, err := admit(ctx, enter)
+		leave, err := admit(ctx, s.entranceOf(pattern, access, in))
 		if err != nil {
 			return out, err
 		}

@@ -2,11 +2,14 @@ package httpapi
 
 import (
 	"bufio"
+	"context"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strconv"
 	"testing"
 	"testing/synctest"
@@ -119,4 +122,48 @@ func TestOnlyAnUploadThatHasStalledIsCutOff(t *testing.T) {
 			t.Error("an upload that had stalled kept a newcomer out")
 		}
 	})
+}
+
+// Sources open connections in a random order, and keep every request under way. Whatever the greedy ones hold, a device must get in and stay.
+func TestSourcesThatTrickleOnEveryConnectionKeepNobodyOut(t *testing.T) {
+	for seed := range uint64(20) {
+		synctest.Test(t, func(t *testing.T) {
+			random, cs := rand.New(rand.NewPCG(seed, 0)), newConnections(400, nil)
+			begin := func(source string) (isCut func() bool) {
+				conn, _ := net.Pipe()
+				cs.authorized(cs.opened(t.Context(), conn).Value(connectionKey{}).(*connection), "a good token", source)
+				cs.changed(conn, []http.ConnState{stateWaiting, http.StateActive}[random.IntN(2)])
+				return func() bool { return conn.SetDeadline(time.Time{}) != nil }
+			}
+			hubs := 1 + random.IntN(20)
+			spared := []func() bool{begin("hub-0")}
+			for i := range 3 * cs.most {
+				if begin(fmt.Sprint("hub-", random.IntN(hubs))); i > cs.most && i%20 == 0 {
+					spared = append(spared, begin(fmt.Sprint("crew-", i)))
+				}
+			}
+			if at := slices.IndexFunc(spared, func(isCut func() bool) bool { return isCut() }); at >= 0 || len(cs.open) > cs.most {
+				t.Errorf("seed %d: request %d was cut, and %d connections are open", seed, at, len(cs.open))
+			}
+			for conn := range cs.open {
+				cs.changed(conn, http.StateIdle)
+			}
+			if len(cs.requests)+len(cs.many) > 0 {
+				t.Errorf("seed %d: %d sources still have requests", seed, len(cs.requests))
+			}
+		})
+	}
+}
+
+func TestAReadOfThePastTakesATurnOfTheScans(t *testing.T) {
+	s := &Server{pools: newPools(nil, 1)}
+	s.pools.scans = admission.New(0)
+	for _, at := range []time.Time{{}, time.Now()} {
+		ended, cancel := context.WithCancel(t.Context())
+		cancel()
+		_, err := s.entranceOf("GET /v1/fact", Readers, &factQuery{KnownAtParam: KnownAtParam{at}})(ended, "reader")
+		if (err == nil) != at.IsZero() {
+			t.Errorf("with no turn free, a read of %v gets %v", at, err)
+		}
+	}
 }

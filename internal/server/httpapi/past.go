@@ -20,6 +20,9 @@ type KnownAtParam struct {
 	KnownAt time.Time `query:"known_at" doc:"Answer from what this network held at this time, on its own timeline."`
 }
 
+// scans implements mayScan, since the past is rebuilt from whole histories.
+func (p KnownAtParam) scans() bool { return !p.KnownAt.IsZero() }
+
 // SubjectParams choose facts by what they are about.
 type SubjectParams struct {
 	Kind      string `query:"kind" doc:"Any of these kinds of thing, with commas between."`

@@ -18,7 +18,13 @@ func fitting[T any](entries []T, room int, size func(*T) int) (n, left int) {
 
 // The sizes count only the parts of an entry that can be long.
 
-func summarySize(s *answer.Summary) int { return len(s.Value.Text) + len(s.Geometry) }
+func summarySize(s *answer.Summary) int {
+	size := len(s.Thing) + len(s.Attribute) + len(s.Value.Text) + len(s.Geometry) + len(s.Source) + len(s.Witness) + len(s.Boot)
+	for _, id := range s.SameAs {
+		size += len(id)
+	}
+	return size
+}
 
 func inputSize(in *answer.Input) int { return reportSize(in.Value, &in.Provenance) }
 

@@ -173,8 +173,10 @@ func (ask tableAsk) fill(v picture.View, things []string, page *topn.Set[*answer
 	}
 }
 
+// rowSize counts every fact, however short, since a page's limit is only on its things.
 func rowSize(r *answer.Row) int {
-	size := summarySize(&r.Summary)
+	const factBytes = 512
+	size := summarySize(&r.Summary) + factBytes*len(r.Facts)
 	for i := range r.Facts {
 		size += summarySize(&r.Facts[i])
 	}

@@ -42,6 +42,8 @@ type totalsAsk struct {
 	ByArea, ByKind bool
 	// SummedKinds keeps only the kinds of which some thing has the attribute to sum, so that an open road is no shelter with unknown beds.
 	SummedKinds bool
+	// Named are the only kinds that are told apart, by their folded names, or nil for all.
+	Named map[string]bool
 }
 
 func (ask totalsAsk) atlases() []*geometry.Atlas { return []*geometry.Atlas{ask.Areas} }
@@ -83,6 +85,8 @@ func (p totalsPart) group(key groupKey) *totals.Group {
 	return g
 }
 
+func (p totalsPart) overflowed() bool { return max(len(p.Groups), len(p.Summed)) > maxGroups }
+
 // Totals counts things, and sums one attribute. It keeps apart whatever cannot be relied on: see package totals.
 func (r *Reader) Totals(ctx context.Context, req TotalsRequest) (t answer.Totals, err error) {
 	ask := totalsAsk{Within: req.Area != "", SummedKinds: req.Sum != "" && req.Kind == ""}
@@ -105,9 +109,14 @@ func (r *Reader) Totals(ctx context.Context, req TotalsRequest) (t answer.Totals
 	}
 	ask.Areas = chosen.Atlas
 	whole, fresh, err := totalsQuery.ask(ctx, r, nil, req.Stale, ask)
+	if err == nil && whole.overflowed() {
+		if ask.Named, err = r.commonKinds(ctx, whole.Summed); err == nil {
+			whole, fresh, err = totalsQuery.ask(ctx, r, nil, req.Stale, ask)
+		}
+	}
 	if err != nil {
 		return t, err
-	} else if max(len(whole.Groups), len(whole.Summed)) > maxGroups {
+	} else if whole.overflowed() {
 		return t, fmt.Errorf("%w: by: that makes over %d groups; give a kind or an area", rpc.ErrRefused, maxGroups)
 	}
 	t = ask.present(whole, chosen.Names)
@@ -121,6 +130,34 @@ func (r *Reader) Totals(ctx context.Context, req TotalsRequest) (t answer.Totals
 	}
 	t.Warnings, err = r.warnings(ctx, doubted, false, req.Stale)
 	return t, err
+}
+
+// commonKinds returns the kinds of the census and, if they are few, those that have something to sum.
+func (r *Reader) commonKinds(ctx context.Context, summed map[string]bool) (map[string]bool, error) {
+	kinds, err := r.Kinds(ctx)
+	named := map[string]bool{"": true}
+	for name := range kinds {
+		named[name] = true
+	}
+	if len(summed) <= censusKinds {
+		for name := range summed {
+			named[record.Fold(name)] = true
+		}
+	}
+	return named, err
+}
+
+// kindOf returns the kind of a thing's group.
+func (ask *totalsAsk) kindOf(thing string) string {
+	switch kind := record.KindOf(thing); {
+	case !ask.ByKind && !ask.SummedKinds:
+		return ""
+	case ask.Named == nil:
+		return kind
+	case ask.Named[record.Fold(kind)]:
+		return record.Fold(kind)
+	}
+	return answer.OtherKinds
 }
 
 func (ask *totalsAsk) present(counted totalsPart, names []string) answer.Totals {
@@ -199,10 +236,7 @@ func (ask *totalsAsk) count(v picture.View, policy *verdict.Policy, part *totals
 	var places []int
 	homeOnly := false
 	end := func() {
-		kind := ""
-		if ask.ByKind || ask.SummedKinds {
-			kind = record.KindOf(thing.Name())
-		}
+		kind := ask.kindOf(thing.Name())
 		if thing.HasSummed() && !part.Summed[kind] && len(part.Summed) <= maxGroups {
 			part.Summed[strings.Clone(kind)] = true
 		}
