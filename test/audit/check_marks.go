@@ -11,8 +11,12 @@ func (c *checker) checkMark(read *Read) {
 	rests := slices.ContainsFunc(a.Rows, func(row Row) bool { return row.HomeOnly })
 	excused := func() bool {
 		twin := twinOf(read.Thing)
-		return a.Position != nil && c.movedAtHome(read, read.Thing) || slices.Contains(a.Reasons, "twin") &&
-			(c.movedAtHome(read, twin) || slices.ContainsFunc(c.byThing[twin], func(r *Report) bool { return r.Attribute == read.Attribute && keptBy(r, read) }))
+		kept := slices.ContainsFunc(c.byThing[twin], func(r *Report) bool { return r.Attribute == read.Attribute && keptBy(r, read) })
+		// What is kept at home can put a twin's doubt on a fact, or take off one that a shared report puts there.
+		lifted := kept && a.Rank == 0 && slices.ContainsFunc(c.byThing[twin], func(r *Report) bool {
+			return r.Attribute == read.Attribute && !r.HomeOnly && !r.Withdrawn && r.Value != a.Value && sentBy(r, read.End)
+		})
+		return a.Position != nil && c.movedAtHome(read, read.Thing) || lifted || slices.Contains(a.Reasons, "twin") && (kept || c.movedAtHome(read, twin))
 	}
 	c.expect(staysHome, a.HomeOnly == rests || a.HomeOnly && excused(), "%v is marked home-only: %v", read, a.HomeOnly)
 }

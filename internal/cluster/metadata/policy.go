@@ -72,8 +72,14 @@ func (s *State) earlier() (all, own []*treaty.Treaty) {
 // to keep the old one when nothing has changed.
 func (s *State) Policy(order *timeline.Order) *verdict.Policy {
 	earlier, own := s.earlier()
+	partial := map[string][]string{}
+	for _, origin := range s.others {
+		if kinds := s.sharing.PartialShown(origin, s.Home()); len(kinds) > 0 {
+			partial[origin] = kinds
+		}
+	}
 	return verdict.NewPolicy(verdict.Basis{
 		Treaty: s.Treaty(), Earlier: earlier, Own: own, Revoked: s.Revoked(), Withheld: s.withheld, Overdrawn: s.Overdrawn(),
-		Overlaps: s.Overlaps(), Kept: s.kept, Sharing: MarksOf(s), Order: order, Version: s.PolicyVersion(order),
+		Overlaps: s.Overlaps(), Kept: s.kept, Sharing: MarksOf(s), Partial: partial, Order: order, Version: s.PolicyVersion(order),
 	})
 }

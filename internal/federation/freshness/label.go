@@ -39,6 +39,15 @@ func (m *Meter) Label(r Reach) map[string]answer.Import {
 	return out
 }
 
+// Marked gives a label the partial kinds under which an answer's rows were marked, since a rule may have come meanwhile.
+func Marked(imports map[string]answer.Import, partial func(origin string) []string) map[string]answer.Import {
+	for origin, shown := range imports {
+		shown.Partial = partial(origin)
+		imports[origin] = shown
+	}
+	return imports
+}
+
 func noLater(p, bound watermark.Point) watermark.Point {
 	if p != (watermark.Point{}) && bound != (watermark.Point{}) && p.Era == bound.Era {
 		p.MS = min(p.MS, bound.MS)
@@ -62,7 +71,7 @@ func (m *Meter) NoLaterThan(own, others map[string]answer.Import) (map[string]an
 		r.SetCourse(origin, both)
 		r.Pictures[origin] = picture
 	}
-	return m.Label(r), nil
+	return Marked(m.Label(r), func(origin string) []string { return own[origin].Partial }), nil
 }
 
 // Join labels an answer that shows what two reads found, and so rests on the records and summaries of both.
@@ -75,7 +84,7 @@ func (m *Meter) Join(own, others map[string]answer.Import) (map[string]answer.Im
 	both := m.Label(m.Together(a, b))
 	for origin, shown := range both {
 		x, y := own[origin], others[origin]
-		shown.Carried = x.Carried || y.Carried
+		shown.Carried, shown.Partial = x.Carried || y.Carried, x.Partial
 		shown.HistoryToCome = max(x.HistoryToCome, y.HistoryToCome) // both may have read one partition
 		both[origin] = shown
 	}

@@ -18,8 +18,9 @@ type Layout struct {
 
 // A Field is the column of an attribute's value. Two more follow it: who reported that, and why to doubt it.
 type Field struct {
-	Name, Attribute string
-	Type            record.Kind
+	Name      string
+	Attribute string // folded, since the column is that of every spelling
+	Type      record.Kind
 }
 
 const bySuffix, doubtSuffix = "_by", "_doubt"
@@ -61,7 +62,7 @@ func (l *Layout) Add(attribute string, of record.Kind) {
 		name, key = name+"_", key+"_"
 	}
 	l.taken[key], l.taken[key+bySuffix], l.taken[key+doubtSuffix] = true, true, true
-	l.Fields = append(l.Fields, Field{name, attribute, of})
+	l.Fields = append(l.Fields, Field{name, record.FoldName(attribute), of})
 }
 
 // JSONType returns the field's type in JSON Schema.
@@ -90,6 +91,7 @@ func (l *Layout) Properties(yield func(name, jsonType string) bool) {
 }
 
 // AppendRow is Append for a whole thing. A fact that has no column, or not its column's type, is listed in other_facts.
+// Of several spellings of an attribute, the column has the first that is a hazard, or else the first.
 func (f *Features) AppendRow(dst []byte, id string, l *Layout, row *answer.Row, links []byte) []byte {
 	lead, cells := row.Summary, make([]*answer.Summary, len(l.Fields))
 	lists := [len(listColumns)][]string{sameAs: row.SameAs}
@@ -101,11 +103,13 @@ func (f *Features) AppendRow(dst []byte, id string, l *Layout, row *answer.Row, 
 		}
 	}
 	for i := range facts {
-		fact := &facts[i]
-		column := slices.IndexFunc(l.Fields, func(f Field) bool { return f.Attribute == fact.Attribute })
-		if column >= 0 {
-			cells[column] = fact
+		if column := l.columnOf(&facts[i]); column >= 0 && (cells[column] == nil || facts[i].Hazard && !cells[column].Hazard) {
+			cells[column] = &facts[i]
 		}
+	}
+	for i := range facts {
+		fact := &facts[i]
+		column := slices.Index(cells, fact)
 		if fact.Value.Kind < record.Withdrawn && (column < 0 || !l.Fields[column].holds(fact.Value)) {
 			lists[others] = append(lists[others], fact.Attribute+": "+fact.Value.String()+", by "+reporter(fact))
 		}
@@ -125,6 +129,11 @@ func (f *Features) AppendRow(dst []byte, id string, l *Layout, row *answer.Row, 
 		dst = appendText(dst, name, strings.Join(lists[i], " | "))
 	}
 	return append(f.appendCells(append(dst, ','), &lead, lastColumns), "}}"...)
+}
+
+func (l *Layout) columnOf(fact *answer.Summary) int {
+	folded := record.FoldName(fact.Attribute)
+	return slices.IndexFunc(l.Fields, func(f Field) bool { return f.Attribute == folded })
 }
 
 func (f Field) holds(v record.Value) bool {

@@ -38,6 +38,8 @@ type Basis struct {
 	Kept []Overlap
 	// Sharing says which kinds are partial here, or guarded. It changes no verdict, only what a read says of one.
 	Sharing sharing.Marks
+	// Partial has, for each other network, the kinds that answers list beside its import point.
+	Partial map[string][]string
 	Order   *timeline.Order
 	Version string // stands for all of the above, and for RuleVersion
 }

@@ -87,46 +87,54 @@ type caseQuery struct {
 	StaleParam
 }
 
-// renderCase judges a thing from its receipts, so that verdicts and records agree
-// whatever is written meanwhile. A busy thing takes much memory, so cases take turns.
+// renderCase writes the case of a thing, found under the name where its reports were saved.
 func (s *Server) renderCase(ctx context.Context, out io.Writer, in *caseQuery, most int, render func(*evidence.Case) ([]byte, error)) error {
 	if err := intake.CheckThing(in.Thing); err != nil {
 		return err
 	}
-	s.Store.Puller.AwaitRecords(ctx, in.Thing)
-	file, err := func() ([]byte, error) {
-		if err := s.cases.Acquire(ctx, 1); err != nil {
-			return nil, err
+	var file []byte
+	err := s.readLanded(ctx, answer.Key{Thing: in.Thing}, false, in.Stale, func(at answer.Key) error {
+		in.Thing = at.Thing
+		s.Store.Puller.AwaitRecords(ctx, in.Thing)
+		if err := s.cases.Acquire(ctx, 1); err != nil { // a busy thing takes much memory, so cases take turns
+			return err
 		}
 		defer s.cases.Release(1)
-		if !in.KnownAt.IsZero() {
-			c, err := s.caseKnownAt(ctx, in, most)
-			if err != nil {
-				return nil, err
-			}
-			return render(c)
+		c, err := s.caseOf(ctx, in, most)
+		if err == nil {
+			file, err = render(c)
 		}
-		proofs, fresh, err := s.reader.Receipts(ctx, query.ReceiptsRequest{Thing: in.Thing, Most: most, Stale: in.Stale})
-		if fresh = fresh.Unpictured(); err != nil {
-			return nil, missing(err, fresh)
-		}
-		now, _ := s.Keeper.Estimate()
-		c, err := judgeCase(s.Board.State(), evidence.Moment{At: now}, in, proofs.Receipts, fresh)
-		if err != nil {
-			return nil, err
-		}
-		doubts, err := s.reader.Doubts(ctx, in.Thing, proofs, c.Verdicts, !in.HomeOnly, in.Stale, &fresh)
-		if err != nil {
-			return nil, err
-		}
-		c.Freshness = fresh.Unpictured()
-		c.Doubt(doubts)
-		return render(c)
-	}()
-	if err == nil {
+		return err
+	})
+	if p, ok := errors.AsType[*Problem](err); ok && p.Freshness != nil {
+		return missing(err, *p.Freshness) // with the twins that are named
+	} else if err == nil {
 		_, err = out.Write(file)
 	}
 	return err
+}
+
+// caseOf judges a thing from its receipts, so that verdicts and records agree whatever is written meanwhile.
+func (s *Server) caseOf(ctx context.Context, in *caseQuery, most int) (*evidence.Case, error) {
+	if !in.KnownAt.IsZero() {
+		return s.caseKnownAt(ctx, in, most)
+	}
+	proofs, fresh, err := s.reader.Receipts(ctx, query.ReceiptsRequest{Thing: in.Thing, Most: most, Stale: in.Stale})
+	if fresh = fresh.Unpictured(); err != nil {
+		return nil, missing(err, fresh)
+	}
+	now, _ := s.Keeper.Estimate()
+	c, err := judgeCase(s.Board.State(), evidence.Moment{At: now}, in, proofs.Receipts, fresh)
+	if err != nil {
+		return nil, err
+	}
+	doubts, err := s.reader.Doubts(ctx, in.Thing, proofs, c.Verdicts, !in.HomeOnly, in.Stale, &fresh)
+	if err != nil {
+		return nil, err
+	}
+	c.Freshness = fresh.Unpictured()
+	c.Doubt(doubts)
+	return c, nil
 }
 
 // judgeCase judges a thing from its receipts, and leaves out what the request has not asked to see.

@@ -32,6 +32,7 @@ type Problem struct {
 	Progress *float64 `json:"progress,omitempty" doc:"The answer is being worked out, and this share of that is done. Ask again."`
 
 	retryAfter time.Duration
+	cause      error
 }
 
 func problem(status int, format string, args ...any) *Problem {
@@ -39,6 +40,7 @@ func problem(status int, format string, args ...any) *Problem {
 }
 
 func (p *Problem) Error() string { return p.Detail }
+func (p *Problem) Unwrap() error { return p.cause }
 
 // TransformSchema implements huma.SchemaTransformer. What is embedded is there only at times.
 func (*Problem) TransformSchema(_ huma.Registry, s *huma.Schema) *huma.Schema {

@@ -90,7 +90,7 @@ func missing(err error, f answer.Freshness) error {
 		return err
 	}
 	p := problem(http.StatusNotFound, "%v", err)
-	p.Freshness = &f
+	p.Freshness, p.cause = &f, err
 	return p
 }
 

@@ -80,10 +80,11 @@ func layerOf(name string, kind *query.Kind, terms *treaty.Treaty) collection {
 	}
 	c.layout = tabular.NewLayout(reserved...)
 	leading := []string{"status", "name"} // the last is first
-	for _, attribute := range slices.SortedFunc(maps.Keys(kind.Attributes), func(a, b string) int {
+	attributes := kind.Folded()
+	for _, attribute := range slices.SortedFunc(maps.Keys(attributes), func(a, b string) int {
 		return cmp.Or(slices.Index(leading, b)-slices.Index(leading, a), cmp.Compare(a, b))
 	}) {
-		c.layout.Add(attribute, typeOf(terms, name, attribute, kind.Attributes[attribute]))
+		c.layout.Add(attribute, typeOf(terms, name, attribute, attributes[attribute]))
 	}
 	return c
 }

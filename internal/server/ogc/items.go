@@ -2,6 +2,7 @@ package ogc
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"strings"
 
@@ -75,7 +76,20 @@ func (c call) read(req query.ListRequest) (page, error) {
 	return p, err
 }
 
+// items takes a plus sign for a space, as a form sends it, and where that finds nothing for itself, as GDAL sends it.
 func items(c call) (any, error) {
+	found, err := c.items()
+	if err == nil && found.NumberReturned == 0 && strings.Contains(c.URL.RawQuery, "+") {
+		c.Request = c.Clone(c.Context())
+		c.URL.RawQuery = strings.ReplaceAll(c.URL.RawQuery, "+", "%2B")
+		if literal, err := c.items(); err == nil && literal.NumberReturned > 0 || err != nil && !errors.Is(err, rpc.ErrRefused) {
+			return literal, err
+		}
+	}
+	return found, err
+}
+
+func (c call) items() (*featureCollection, error) {
 	req, err := listRequest(c.collection, c.URL.Query())
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", rpc.ErrRefused, err)
@@ -84,7 +98,7 @@ func items(c call) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	out := featureCollection{
+	out := &featureCollection{
 		Type: "FeatureCollection", NumberMatched: page.total, NumberReturned: len(page.ids), Freshness: page.Freshness, Warnings: page.warnings,
 		Links: []link{{origin(c.Request) + c.URL.RequestURI(), "self", tabular.GeoJSONType}}, Features: []json.RawMessage{},
 	}

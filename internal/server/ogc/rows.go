@@ -62,7 +62,7 @@ func (c call) readRows(req query.ListRequest) (page, error) {
 	table, err := c.reader.Table(c.Context(), query.TableRequest{
 		Where: where, Thing: req.Key.Thing, Text: req.Text, Area: req.Area, BBox: req.BBox, Cursor: req.Cursor, Limit: req.Limit, Stale: req.Stale,
 	})
-	p, features := page{Freshness: table.Freshness, total: table.Total, next: table.Next}, c.features(table.Freshness, "")
+	p, features := page{Freshness: table.Freshness, total: table.Total, next: table.Next, warnings: table.Warnings}, c.features(table.Freshness, "")
 	for i := range table.Rows {
 		if p.ids = append(p.ids, c.collection.idOf(table.Rows[i].Key)); c.fromQGIS() {
 			table.Rows[i].Geometry = ""

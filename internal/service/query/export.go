@@ -77,11 +77,8 @@ func (r *Reader) Export(ctx context.Context, req ExportRequest, begin func(f ans
 	if err != nil {
 		return err
 	}
-	if more := len(warnings) - maxWarnings; more > 0 {
-		warnings = append(warnings[:maxWarnings], fmt.Sprintf("and no fact passes %d more parts of the filter", more))
-	}
 	began.Shareable = first.Shareable
-	begin(began, append(warnings, count.warnings()...))
+	begin(began, count.warnings(warnings))
 	return ahead(ctx, parts, yield, func(ctx context.Context, p record.Partition, emit func([]answer.Summary) error) error {
 		for ask := first; ; {
 			pages, fresh, err := listQuery.Continue(ctx, r.store, began, []record.Partition{p}, ask)
@@ -110,7 +107,11 @@ func (n census) refusal(req ExportRequest) error {
 	return nil
 }
 
-func (n census) warnings() (warnings []string) {
+// warnings adds to those about the filter.
+func (n census) warnings(warnings []string) []string {
+	if more := len(warnings) - maxWarnings; more > 0 {
+		warnings = append(warnings[:maxWarnings], fmt.Sprintf("and no fact passes %d more parts of the filter", more))
+	}
 	if n.LeftOut > 0 {
 		warnings = append(warnings, fmt.Sprintf("left out for resting on home-only reports: %d of %d facts, %d of them hazards; ask for home-only data to include them", n.LeftOut, n.Facts, n.Hazards))
 	}

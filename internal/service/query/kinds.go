@@ -88,6 +88,21 @@ func (k *Kind) add(attribute string, more Usage) {
 	k.Facts, *u = k.Facts+more.Facts, Usage{u.Facts + more.Facts, u.Texts + more.Texts, u.Numbers + more.Numbers, u.Booleans + more.Booleans}
 }
 
+// Folded returns the attributes with each one's spellings counted together: under the plainest if that is held, and else under the first.
+func (k *Kind) Folded() map[string]*Usage {
+	var all Kind
+	names := map[string]string{}
+	for _, attribute := range slices.Sorted(maps.Keys(k.Attributes)) {
+		folded := record.FoldName(attribute)
+		if k.Attributes[folded] != nil {
+			names[folded] = folded
+		}
+		names[folded] = cmp.Or(names[folded], attribute)
+		all.add(names[folded], *k.Attributes[attribute])
+	}
+	return all.Attributes
+}
+
 func entryOf[T any](all map[string]*T, name string) *T {
 	entry := all[name]
 	if entry == nil {

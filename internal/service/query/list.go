@@ -254,8 +254,8 @@ func queueOf(v picture.View, filter picture.Filter) iter.Seq2[picture.Row, int] 
 }
 
 // labeller returns a function that gives facts the names of their things, if those are wanted.
-func labeller(v picture.View, wanted bool) func(*answer.Summary) {
-	nameOf := v.Names()
+func labeller(v picture.View, wanted bool, searched string) func(*answer.Summary) {
+	nameOf := v.Names(searched)
 	return func(s *answer.Summary) {
 		if wanted {
 			name := nameOf(s.Thing)
@@ -275,7 +275,7 @@ func (ask listAsk) scan(shards iter.Seq[store.Shard], rows func(store.Shard, pic
 	page, total := ask.newPage(), int64(0)
 	for shard := range shards {
 		shard.Picture.Read(func(v picture.View) {
-			label := labeller(v, ask.Names)
+			label := labeller(v, ask.Names, ask.Filter.Text)
 			past := false // the page, for good: the rest are only counted
 			for row, rank := range rows(shard, v) {
 				if total++; past {

@@ -100,6 +100,10 @@ func (r *Reader) pastLeftOutQuery() survey[pastAsk[listAsk], pastPart[census]] {
 	return ofThePast(r, withAreas(r, leftOutQuery), leftOutQuery.join)
 }
 
+func (r *Reader) pastMatchedQuery() survey[pastAsk[[]term], pastPart[matches]] {
+	return ofThePast(r, matchedQuery.Query, matchedQuery.join)
+}
+
 // exportKnownAt is Export, from what the network held at a time.
 func (r *Reader) exportKnownAt(ctx context.Context, req ExportRequest, first listAsk, begin func(answer.Freshness, []string), yield func([]answer.Summary) error) error {
 	when, charter, known, err := r.Past.Resolve(ctx, req.KnownAt, req.Stale)
@@ -110,7 +114,15 @@ func (r *Reader) exportKnownAt(ctx context.Context, req ExportRequest, first lis
 	if err = cmp.Or(err, count.refusal(req)); err != nil {
 		return err
 	}
-	warnings := count.warnings()
+	var warnings []string
+	if terms := doubtedTerms(first.Filter, count.Facts > 0 && first.Filter.Box == nil); len(terms) > 0 {
+		matched, _, err := askThePast(ctx, r, r.pastMatchedQuery(), nil, charter, known, pastAsk[[]term]{When: when, Request: terms})
+		if err != nil {
+			return err
+		}
+		warnings = matched.warnings(terms)
+	}
+	warnings = count.warnings(warnings)
 	if count.Facts == 0 {
 		warnings = append(warnings, "no fact of that time passes the filter")
 	}

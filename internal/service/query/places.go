@@ -77,7 +77,7 @@ var placesQuery = newSurvey("places",
 	})
 
 func (ask placesAsk) scan(v picture.View, page *topn.Set[nearby]) {
-	nameOf, distance, last := v.Names(), ask.ruler(), ""
+	nameOf, distance, last := v.Names(ask.Filter.Text), ask.ruler(), ""
 	for row := range v.Facts(ask.Filter) {
 		thing := row.Key().Thing
 		if thing == last {

@@ -75,7 +75,7 @@ func (r *Reader) Register(home *http.ServeMux) {
 		withAreas(r, tableQuery), kindsQuery, placesQuery,
 		r.factQuery(), statusQuery, replicasQuery, r.previewQuery(), r.changesQuery(), historyQuery, newestQuery, reportedQuery, saidQuery, listedQuery, pingQuery,
 		receiptsQuery, openCasesQuery, casesQuery, matchedQuery, pairsQuery,
-		closedQuery, r.pastListQuery(), r.laterQuery(), r.pastLeftOutQuery(), r.pastRecordsQuery(), r.mergeQuery(), withAreas(r, watchedQuery), withAreas(r, watchedFactsQuery),
+		closedQuery, r.pastListQuery(), r.laterQuery(), r.pastLeftOutQuery(), r.pastMatchedQuery(), r.pastRecordsQuery(), r.mergeQuery(), withAreas(r, watchedQuery), withAreas(r, watchedFactsQuery),
 	} {
 		q.Register(r.store, home)
 	}

@@ -2,7 +2,10 @@ package query
 
 import (
 	"context"
+	"fmt"
 	"iter"
+	"maps"
+	"slices"
 	"strings"
 
 	"example.org/entente/internal/base/topn"
@@ -27,16 +30,17 @@ type TableRequest struct {
 // Where chooses things by all their facts together.
 type Where struct {
 	Kind   string            // folded
-	Values map[string]string // by attribute: its value, in any letter case
+	Values map[string]string // by folded attribute: its value, in any letter case
 	Hazard *bool             // some fact is one
 	Clear  *bool             // as in Reader.Things
 }
 
 // A Table is a page of things, in byte order. A thing with no place is in every box and area.
 type Table struct {
-	Rows  []answer.Row
-	Total int64 // as the first page counted
-	Next  string
+	Rows     []answer.Row
+	Total    int64 // as the first page counted
+	Next     string
+	Warnings []string // as of Reader.Facts
 	answer.Freshness
 }
 
@@ -75,6 +79,9 @@ func (r *Reader) Table(ctx context.Context, req TableRequest) (table Table, err 
 	if part.End != "" {
 		table.Next = encodeCursor(tableCursor, tableMark{part.End, table.Total})
 	}
+	if err == nil && mark == nil && req.Thing == "" {
+		table.Warnings, err = r.warnOf(ctx, ask.doubted(len(table.Rows) > 0), req.Stale)
+	}
 	return table, err
 }
 
@@ -86,6 +93,19 @@ type tableAsk struct {
 
 func (ask tableAsk) atlases() []*geometry.Atlas { return []*geometry.Atlas{ask.Filter.Area} }
 func (ask tableAsk) spreads() bool              { return ask.Filter.Key.Thing == "" }
+
+// doubted is doubtedTerms. A thing with no place is found in any box.
+func (ask tableAsk) doubted(found bool) []term {
+	if found {
+		return termsOf(picture.Filter{Box: ask.Filter.Box})
+	}
+	terms := termsOf(picture.Filter{Text: ask.Filter.Text, Box: ask.Filter.Box})
+	for _, attribute := range slices.Sorted(maps.Keys(ask.Where.Values)) {
+		value := ask.Where.Values[attribute]
+		terms = append(terms, term{picture.Filter{Attribute: attribute, Value: value, Whole: true}, attribute, fmt.Sprintf("%+.100q: no fact has the value %+.100q", attribute, value)})
+	}
+	return terms
+}
 
 type tablePart struct {
 	Rows  []answer.Row
@@ -120,17 +140,27 @@ var tableQuery = newSurvey("table",
 
 // choose returns the first things of a view that pass and come before a bound. For a first page it counts all that pass.
 func (ask tableAsk) choose(v picture.View, bound **answer.Row) (things []string, total int64) {
-	w, equal, hazard := ask.Where, 0, false
+	type cell struct{ equal, hazard bool } // of the spelling that a row shows
+	w, cells, hazard := ask.Where, map[string]cell{}, false
 	for row := range v.ThingsAfter(ask.Filter, func(fact picture.Row) {
-		if want, tested := w.Values[fact.Key().Attribute]; tested && spells(want, fact.Value()) {
-			equal++
+		attribute := record.FoldName(fact.Key().Attribute)
+		if want, tested := w.Values[attribute]; tested {
+			if shown, filled := cells[attribute]; !filled || fact.Hazard() && !shown.hazard {
+				cells[strings.Clone(attribute)] = cell{spells(want, fact.Value()), fact.Hazard()}
+			}
 		}
 		hazard = hazard || fact.Hazard()
 	}) {
-		thing := row.Key().Thing
+		thing, equal := row.Key().Thing, 0
+		for _, shown := range cells {
+			if shown.equal {
+				equal++
+			}
+		}
+		clear(cells)
 		passes := equal == len(w.Values) && (w.Kind != "" || record.Fold(record.KindOf(thing)) == "") &&
 			(w.Hazard == nil || *w.Hazard == hazard) && (w.Clear == nil || *w.Clear == (row.Clear() && row.Summary().Clear))
-		if equal, hazard = 0, false; !passes {
+		if hazard = false; !passes {
 			continue
 		}
 		if total++; len(things) <= ask.Limit && (bound == nil || thing < (*bound).Thing) {

@@ -175,7 +175,7 @@ var tileQuery = newSurvey("tile",
 		ask.Filter.Box = geometry.Box{bound}
 		for shard := range shards {
 			shard.Picture.Read(func(v picture.View) {
-				label := labeller(v, ask.Names)
+				label := labeller(v, ask.Names, ask.Filter.Text)
 				for row := range v.Things(ask.Filter) {
 					within, _ := row.Place().Within(bound)
 					p := answer.Point{Lon: within.Lon(), Lat: within.Lat()}

@@ -52,17 +52,31 @@ func onlySearches(f picture.Filter) bool {
 
 // warnings names each part of a filter that no fact at all passes, such as a misspelt
 // kind, so that an empty list is not taken for good news. They are in ASCII, to fit a header.
-func (r *Reader) warnings(ctx context.Context, f picture.Filter, found, stale bool) (warnings []string, _ error) {
+func (r *Reader) warnings(ctx context.Context, f picture.Filter, found, stale bool) ([]string, error) {
+	return r.warnOf(ctx, doubtedTerms(f, found), stale)
+}
+
+// doubtedTerms returns the terms of a filter that no fact may pass, given whether some fact passed the whole.
+func doubtedTerms(f picture.Filter, found bool) []term {
 	terms := termsOf(f)
 	if found { // so every part is passed, but perhaps not every item of a list
 		terms = slices.DeleteFunc(terms, func(t term) bool {
 			return !slices.ContainsFunc(fields, func(l field) bool { return l.name == t.Name && strings.Contains(*l.of(&f), ",") })
 		})
 	}
+	return terms
+}
+
+func (r *Reader) warnOf(ctx context.Context, terms []term, stale bool) ([]string, error) {
 	if len(terms) == 0 {
 		return nil, nil
 	}
 	matched, _, err := matchedQuery.ask(ctx, r, nil, stale, terms)
+	return matched.warnings(terms), err
+}
+
+// warnings returns those of the terms that nothing passed.
+func (matched matches) warnings(terms []term) (warnings []string) {
 	oneWord := map[string]bool{}
 	for i, t := range terms {
 		switch {
@@ -72,7 +86,7 @@ func (r *Reader) warnings(ctx context.Context, f picture.Filter, found, stale bo
 			warnings = append(warnings, t.Warning)
 		}
 	}
-	return warnings, err
+	return warnings
 }
 
 // A match says what passes a term.

@@ -28,12 +28,13 @@ type finding struct {
 	reveals    bool // some input is home-only
 	withheld   *withholding
 	leadClaim  int
+	aliases    string
 }
 
 // outcome returns the parts of a row that one verdict gives.
 func (f *finding) outcome() outcome {
 	return outcome{
-		value: f.Value, lead: f.lead, leadSeq: f.leadSeq, leadEra: f.leadEra, hash: f.hash, news: f.news, reportedBy: f.reportedBy,
+		value: f.Value, aliases: f.aliases, lead: f.lead, leadSeq: f.leadSeq, leadEra: f.leadEra, hash: f.hash, news: f.news, reportedBy: f.reportedBy,
 		inputs: f.inputs - f.untold, rank: f.Rank, reasons: f.Reasons, rule: f.Rule, concern: f.Concern, due: f.Due,
 		marks: mark(f.Rank > 0, isEscalated) | mark(f.spansEras, spansEras) | mark(f.Hazard, showsHazard) | mark(f.reveals, revealsHome) |
 			mark(f.summarized, restsOnSummary) | mark(f.Concern == verdict.AllClear, showsClear),
@@ -118,6 +119,9 @@ func (b *bench) find(policy *verdict.Policy, v verdict.Verdict) (f finding) {
 		echoSum -= noNews(claims[lead].Lineage, inputs[lead].Role, details[lead].hash) // a follower is told which input leads
 		f.lead, f.reportedBy = claims[lead].Teller, uint32((run.LabelMS(claims[lead].Stamp)+999)/1000)
 		f.leadSeq, f.leadEra = claims[lead].Seq, claims[lead].Stamp.Era
+	}
+	if key.Attribute == NameAttribute {
+		f.aliases = b.aliases(&f.Verdict)
 	}
 	f.hash = hashVerdict(key, &f.Verdict, sum)
 	if f.news = f.hash; echoes > 0 || echoSum != 0 {

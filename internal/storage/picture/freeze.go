@@ -13,6 +13,9 @@ import (
 
 // freeze returns a cold map of each layer that has a fact. It judges only what some earlier maps leave live.
 func (b *bench) freeze(s *snapshot, key run.Key, e *edition, earlier []coldMap) ([]coldMap, error) {
+	if key.Attribute == NameAttribute { // each input may be an alias
+		return nil, nil
+	}
 	r := &b.cold
 	defer r.clear()
 	b.gatherLive(s, key, e, earlier, false)

@@ -1,10 +1,12 @@
 package picture
 
 import (
+	"slices"
 	"strings"
 
 	"example.org/entente/internal/base/search"
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/verdict"
 	"example.org/entente/internal/storage/run"
 )
 
@@ -20,37 +22,76 @@ type Name struct {
 	HomeOnly bool
 }
 
-// nameAt reads the fact that a cursor is at as a name.
-func nameAt(c *run.Cursor) (n Name) {
-	if c == nil || c.Size() == 0 {
-		return n
+// mostAliases is how many names a thing is found by, besides the one that its verdict shows.
+const mostAliases = 32
+
+// aliasEnd follows each of a row's aliases.
+const aliasEnd = "\x00"
+
+// nameOf returns as much of a value as is searched and shown.
+func nameOf(v record.Value) (text string) {
+	switch v.Kind {
+	case record.Text:
+		text = v.Text
+	case record.Number:
+		text = v.String()
 	}
-	var r row
-	switch r.readVerdict(c); {
-	case r.inputs == 0:
-	case r.value.Kind == record.Text:
-		n.Text = r.value.Text
-	case r.value.Kind == record.Number:
-		n.Text = r.value.String()
+	if len(text) > longestName {
+		text = strings.ToValidUTF8(text[:longestName], "") + "…"
 	}
-	if len(n.Text) > longestName {
-		n.Text = strings.ToValidUTF8(n.Text[:longestName], "") + "…"
-	}
-	n.HomeOnly = n.Text != "" && r.marks&revealsHome != 0
-	return n
+	return text
 }
 
-// Names returns a function that gives each thing's name. It is quickest for things in order.
-func (v View) Names() func(thing string) Name {
+// aliases returns the other names that witnesses still give a thing, since each agency looks for it by its own.
+func (b *bench) aliases(v *verdict.Verdict) string {
+	var names []string
+	for i := range b.entry.Claims {
+		role, value := v.Inputs[i].Role, b.entry.Claims[i].Value
+		if (role.Counted() || role == verdict.RoleSetAside) && value != v.Value && nameOf(value) != "" {
+			names = append(names, nameOf(value)+aliasEnd)
+		}
+	}
+	slices.Sort(names)
+	names = slices.Compact(names)
+	return strings.Join(names[:min(len(names), mostAliases)], "")
+}
+
+// nameAt reads the fact that a cursor is at as a name. It returns the first of the thing's names that has some words
+// of a search, and whether there is one. If there is none, it returns the one that the verdict shows.
+func nameAt(c *run.Cursor, query *search.Query, words search.Words) (n Name, found bool) {
+	if c == nil || c.Size() == 0 {
+		return n, false
+	}
+	var r row
+	if r.readVerdict(c); r.inputs == 0 {
+		return n, false
+	}
+	n.Text = nameOf(r.value)
+	found = query.Lacking(n.Text, words) == 0
+	for rest := r.aliases; !found && rest != ""; {
+		var alias string
+		alias, rest, _ = strings.Cut(rest, aliasEnd)
+		if found = query.Lacking(alias, words) == 0; found {
+			n.Text = alias
+		}
+	}
+	n.HomeOnly = n.Text != "" && r.marks&revealsHome != 0
+	return n, found
+}
+
+// Names returns a function that gives each thing's name: the one by which a search finds it, if that is not empty.
+// It is quickest for things in order.
+func (v View) Names(searched string) func(thing string) Name {
 	var cursors run.Cursors
 	var last string
 	var of *docket
+	query := search.New(searched)
 	return func(thing string) Name {
 		if of != v.docket || thing < last {
 			cursors, of = cursorsOf(v.docket.sheets), v.docket
 		}
 		last = thing
-		n := nameAt(cursors.Find(run.Key{Thing: thing, Attribute: NameAttribute, Fact: true}))
+		n, _ := nameAt(cursors.Find(run.Key{Thing: thing, Attribute: NameAttribute, Fact: true}), query, query.Lacking(thing, query.All()))
 		if err := cursors.Err(); err != nil { // the view cannot be reopened under a scan, so the read is made again
 			v.read.mend(v.generation, err)
 			v.read.note(err)
@@ -87,8 +128,8 @@ func (s *searcher) skip(scan run.Cursors, least *run.Cursor) *run.Cursor {
 			lacking = s.query.Lacking(thing, s.query.All())
 		}
 		if lacking != 0 && c.Key.Attribute == NameAttribute {
-			if n := nameAt(c); !n.HomeOnly || !s.Shareable {
-				lacking = s.query.Lacking(n.Text, lacking)
+			if n, found := nameAt(c, s.query, lacking); found && (!n.HomeOnly || !s.Shareable) {
+				lacking = 0
 			}
 		}
 		if lacking == 0 {

@@ -70,6 +70,7 @@ type row struct {
 
 type outcome struct {
 	value      record.Value
+	aliases    string         // see bench.aliases
 	lead       *record.Teller // of the leading input, or nil
 	leadSeq    uint64
 	leadEra    record.Era
@@ -118,7 +119,9 @@ func (r *row) write(w *run.Writer) {
 		w.Number(uint64(r.rank))
 		w.Number(uint64(r.reasons))
 	}
-	w.Number(uint64(r.inputs))
+	if w.Number(uint64(r.inputs)<<1 | uint64(mark(r.aliases != "", 1))); r.aliases != "" {
+		w.Word(r.aliases)
+	}
 	w.Teller(r.lead)
 	w.Number(r.leadSeq)
 	w.Era(r.leadEra)
@@ -152,7 +155,10 @@ func (r *row) readVerdict(c *run.Cursor) (rest run.Reader) {
 	if r.marks&isEscalated != 0 {
 		r.rank, r.reasons = uint16(in.Number()), verdict.Reasons(in.Number())
 	}
-	r.inputs = uint32(in.Number())
+	counted := in.Number()
+	if r.inputs, r.aliases = uint32(counted>>1), ""; counted&1 != 0 {
+		r.aliases = in.Word()
+	}
 	return in
 }
 

@@ -228,6 +228,11 @@ func TestAMapCopiesWhatWasSavedUnderItsRival(t *testing.T) {
 		if a.readHistory(w.ctx, o.Thing, leaving...) == nil {
 			t.Error("the higher map answers before it has copied from the lower")
 		}
+		for _, m := range leaving { // they have no lease either, which alone would refuse that read
+			if m.running().Store.Ready() {
+				w.history.broke("P1", "%s is ready under the higher map before it has copied from the lower", m.name)
+			}
+		}
 
 		cut(memnet.Whole)
 		for _, m := range lowSide {
