@@ -29,5 +29,5 @@ It goes the way of a kept withdrawal's twin, so races and dead stores are covere
 
 **Its tests.** `homeonly` `TestAnAllClearIsQueuedAbroadWhileAKeptWarningHasTakenItBack`, over 2,000 random histories; `ingest` `TestAnAllClearThatRacesItsKeptClosureGetsANotice`.
 
-**Its cost.** A partner learns that the source said more, and when. Networks hold a record that no client sent, so a checker must allow that source. An acknowledgement does not take such a fact out of the queue.
+**Its cost.** A partner learns that the source said more, and when. An acknowledgement does not take such a fact out of the queue.
 A closure that its sender marked still changes nothing abroad, for the reason in the table.

@@ -15,24 +15,30 @@ import (
 //
 // The notices about one all-clear are those of one witness, which withdraws them once a shareable report has replaced that all-clear.
 
-// NoticeSource is the source of notices. Nobody can be enrolled under this name.
-const NoticeSource = "kept:home"
-
 // MayNeedNotice reports whether a record, if a store keeps it at home for what it cites, may leave an all-clear standing abroad.
 func MayNeedNotice(r *record.Record) bool {
 	return r.Value.Kind != record.Withdrawn && isClaim(r) && len(Citations(r, true)) > 0
 }
 
+// OwedFor returns the notices that a thing's all-clears lack for the warnings that are kept under an agreed id, and the withdrawals of such notices.
+func (t *Thing) OwedFor(agreed *Thing, keptByAStore func(*record.Record) bool) (owed []record.Record) {
+	for claimant, d := range agreed.dossiers {
+		owed = append(owed, t.noticesOwed(t.dossiers[claimant].shared, d, keptByAStore)...)
+	}
+	return owed
+}
+
 // noticesOwed returns the notices that one claimant's all-clears lack, and then the withdrawals of those that have done their work.
-func (t *Thing) noticesOwed(d dossier, keptByAStore func(*record.Record) bool) (owed []record.Record) {
+// It takes the claimant's shareable claims on this thing, and its dossier under the id that may have kept warnings.
+func (t *Thing) noticesOwed(shared []record.Record, d dossier, keptByAStore func(*record.Record) bool) (owed []record.Record) {
 	kept := slices.DeleteFunc(slices.Clone(d.home), func(r record.Record) bool { return !MayNeedNotice(&r) || !keptByAStore(&r) })
-	if len(kept) == 0 {
+	if len(kept) == 0 || len(shared) == 0 {
 		return nil
 	}
 	var ends []record.Record
-	atHome := t.inputs(kept, d.shared)
-	for i, abroad := range t.inputs(d.shared, nil) {
-		allClear := &d.shared[i]
+	there, here := t.inputs(kept, d.shared), t.inputs(kept, shared)
+	for i, abroad := range t.inputs(shared, nil) {
+		allClear := &shared[i]
 		if abroad.Role == verdict.RoleCopy || !Reassures(allClear, t.policy) {
 			continue
 		}
@@ -43,10 +49,10 @@ func (t *Thing) noticesOwed(d dossier, keptByAStore func(*record.Record) bool) (
 		}
 		for k := range kept {
 			said, shown := rule.Read(kept[k].Value), rule.Read(allClear.Value)
-			if !mayBeLatest(atHome[k]) || !said.Sense.Warns() && !rule.RestrictsMore(&said, &shown) {
+			if !mayBeLatest(there[k]) || !mayBeLatest(here[k]) || !said.Sense.Warns() && !rule.RestrictsMore(&said, &shown) {
 				continue
 			}
-			if notice := noticeOf(&kept[k], witness); !t.ids[notice.ID()].shared {
+			if notice := noticeOf(&kept[k], allClear); !t.ids[notice.ID()].shared {
 				owed = append(owed, notice)
 			}
 		}
@@ -58,13 +64,13 @@ func mayBeLatest(in verdict.Input) bool {
 	return stands(in) || in.Flags&(verdict.ReadsLater|verdict.ArrivedLater) != 0
 }
 
-// noticeOf returns the notice for a kept warning. It has the warning's class and time, so it is fresh for as long.
+// noticeOf returns the notice on an all-clear for a kept warning. It has the warning's class and time, so it is fresh for as long.
 // Its number is odd, and the next is that of its withdrawal.
-func noticeOf(kept *record.Record, witness string) record.Record {
-	by := kept.Teller
+func noticeOf(kept, allClear *record.Record) record.Record {
+	by, witness := kept.Teller, allClear.ID().String()
 	return record.Record{
-		Thing: kept.Thing, Attribute: kept.Attribute, Value: record.Value{Kind: record.Withdrawn}, Confidence: record.Doubt,
-		Teller: record.Intern(by.Network, NoticeSource, record.JoinBoot("1", witness), by.Authority, by.Level),
+		Thing: allClear.Thing, Attribute: allClear.Attribute, Value: record.Value{Kind: record.Withdrawn}, Confidence: record.Doubt,
+		Teller: record.Intern(by.Network, record.NoticeSource, record.JoinBoot("1", witness), by.Authority, by.Level),
 		Seq:    2*uint64(max(0, kept.Stamp.Latest)) + 1, Stamp: kept.Stamp, ObservedAt: record.NoReading,
 		Extra: &record.Extra{Note: fmt.Sprintf("The source %q has said more of this since, in a report that stays in its network.", by.Source)},
 	}

@@ -45,7 +45,7 @@ func WithdrawalsOf(r *record.Record) Withdrawals {
 type dossier struct{ shared, home, withdrawals []record.Record }
 
 func (t *Thing) file(r *record.Record) {
-	if by := r.Teller; by.Source == NoticeSource {
+	if by := r.Teller; r.IsNotice() {
 		about := speaker{network: by.Network, witness: by.WitnessName}
 		t.notices[about] = append(t.notices[about], *r)
 		return
@@ -99,7 +99,7 @@ func (t *Thing) Owed(keptByAStore func(*record.Record) bool) (owed []record.Reco
 				owed, d.shared = append(owed, twin), append(d.shared, twin)
 			}
 		}
-		owed = append(owed, t.noticesOwed(d, keptByAStore)...)
+		owed = append(owed, t.noticesOwed(d.shared, d, keptByAStore)...)
 	}
 	return owed
 }

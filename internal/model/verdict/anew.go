@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/timeline"
+	"example.org/entente/internal/model/treaty"
 )
 
 // A warning that comes again under a newer time token is a retry, or its device has restarted its numbering and says it anew.
@@ -24,12 +26,20 @@ func (j *Judge) chooseCopy(copies []identified) int32 {
 	case c.Lineage != FirstHand || !j.rule.Sense(c.Value).Warns() && !j.rule.Restricts(new(j.rule.Read(c.Value))):
 		return kept
 	}
-	from := c.Stamp
-	if s := j.claims[last].Stamp; s.Era != from.Era {
-		from = s.Unbound(record.UnknownWait)
-	}
-	j.widen(last, from.Earliest)
+	j.widen(last, j.startOf(first, last))
 	return last
+}
+
+// startOf returns where a first copy starts in the era of a later one, or else an unknown wait.
+func (j *Judge) startOf(first, last int32) int32 {
+	from, s := &j.entries[first], j.claims[last].Stamp
+	if from.era == j.entries[last].era {
+		return j.claims[first].Stamp.Earliest
+	}
+	if s.Earliest = min(timeline.TickAtOrBefore(j.eras.floor(from.era, from.earliest, j.entries[last].era)), s.Latest); !s.Bounded() {
+		s = s.Unbound(record.UnknownWait)
+	}
+	return s.Earliest
 }
 
 // endsOfCopies returns the first to end of the copies that do not lag, and the last that came again after it, or else the first too.
@@ -63,6 +73,23 @@ func (j *Judge) widenRenumbered(left []int32) {
 			j.widen(i, record.NoEarliest)
 		}
 	}
+}
+
+// mayBeOutdated reports whether the leader's margin could be lost, were such a report as new as it may be.
+func (h *hearing) mayBeOutdated() bool {
+	some, credible := false, false
+	for k := range h.ballots {
+		if b := &h.ballots[k]; h.entries[b.claim].widened && h.isWarier(b) {
+			some, credible = true, credible || h.notes[b.claim].credible
+		}
+	}
+	if !some || credible { // a credible one could set the others aside
+		return some
+	}
+	ballots, split := slices.Clone(h.ballots), h.split
+	stale := h.mayBeStale(h.shown.Sense == treaty.Hazard)
+	h.ballots, h.split = append(h.ballots[:0], ballots...), split
+	return stale
 }
 
 // widen times a report from another lower bound, or wait, than its stamp's.

@@ -32,6 +32,8 @@ func (h *hearing) count(v *Verdict) {
 		v.Rule = NoMargin
 	case h.strongDissent(leader):
 		v.Rule = StrongDissent
+	case h.mayBeOutdated():
+		v.Rule = NoMargin
 	default:
 		v.Rule = Margin
 	}

@@ -22,7 +22,7 @@ type entry struct {
 	crowded  bool  // its witness has other claims of its lineage
 	followed bool  // by one of those, in the order of the claims
 	lasts    bool  // it is live, whatever the treaty in force says
-	widened  bool  // it may be older than its stamp says
+	widened  bool  // it may be a retry, and so older than its stamp says, or may be new
 
 	lag         lag
 	from        int32 // if it is widened, what stands for its stamp's Earliest

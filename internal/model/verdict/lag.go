@@ -36,17 +36,23 @@ func postdates(y, x *Claim) bool {
 	return x.backdated() && int64(x.Stamp.Latest) <= y.reach(kinOf(y) != kinOf(x))
 }
 
-// A kin is the backdated reports that follow each other with no proof: those with dates, or those with ages and one value.
+// A kin is the backdated reports that follow each other with no proof: those with dates of one calendar, or those with ages and one value.
 type kin struct {
 	dated bool
-	value record.Value
+	// A clock that has lost its date orders its own readings, but not those that it made while it had one.
+	farBehind, farAhead bool
+	value               record.Value
 }
 
+// farMS is how far from its report's arrival a date may lie, and still be taken for a true one.
+const farMS = 7 * 24 * 3_600_000
+
 func kinOf(c *Claim) kin {
-	if c.Reading != record.NoReading {
-		return kin{dated: true}
+	if c.Reading == record.NoReading {
+		return kin{value: c.Value}
 	}
-	return kin{value: c.Value}
+	ahead := c.Reading/1000 - c.Stamp.Era.LabelMS(c.Stamp.Latest)
+	return kin{dated: true, farBehind: ahead < -farMS, farAhead: ahead > farMS}
 }
 
 // reach returns the greatest latest bound of a claim that this one can follow, with proof or without.

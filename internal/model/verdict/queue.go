@@ -92,13 +92,17 @@ func (h *hearing) troubles(i int32) bool {
 	return true
 }
 
+func (h *hearing) isWarier(b *ballot) bool {
+	return h.values[b.claim].Compare(&h.shown) < 0 && !h.agrees(b.claim, &h.shown)
+}
+
 // mayBeStale weighs the ballots again, with each that is no more cautious than the value shown as old as its
 // stamp allows, and reports whether the more cautious ones then weigh as much as the rest.
 // Their own weight is already the most that their stamps allow. A vague stamp can hide
 // a number's whole fading, so beside one it is enough that the fact might be contested.
 // A hazard is doubted only beside such a stamp.
 func (h *hearing) mayBeStale(hazard bool) bool {
-	warier := func(b *ballot) bool { return h.values[b.claim].Compare(&h.shown) < 0 && !h.agrees(b.claim, &h.shown) }
+	warier := h.isWarier
 	if h.scale.where(h.ballots, warier) == 0 {
 		return false
 	}

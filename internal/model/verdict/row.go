@@ -30,6 +30,9 @@ const (
 	// Only a repeat is an echo. On a report, that mark says that it is a listing.
 	wasListed = isEcho
 
+	// A report that arrived later has been replaced. On one that has not, that mark says that it may be new.
+	mayBeNew = didArriveLater
+
 	// A token is no claim either. It names an authority whose inputs the row has all left out. No entry has both flags.
 	isToken = didReadLater | didArriveLater
 )
@@ -222,7 +225,7 @@ func (h *hearing) isSoundTelling(i int32) bool {
 func (j *Judge) entryOf(i int32) Claim {
 	c, e := j.claims[i], &j.entries[i]
 	c.Marks = IsEntry | when(e.kind == unheard || e.replaced || e.kind == noEntry && j.inputs[i].Role == RoleReplaced, wasReplaced) | when(e.doubt == ReadsLater, didReadLater) |
-		when(e.doubt == ArrivedLater, didArriveLater) | when(j.now.standings[i]&isRevoked != 0, wasRevoked) | when(e.echo, isEcho) |
+		when(e.doubt == ArrivedLater, didArriveLater) | when(j.now.standings[i]&isRevoked != 0, wasRevoked) | when(e.echo, isEcho) | when(e.widened && (e.kind == report || e.kind == revoked) && e.doubt == 0, mayBeNew) |
 		when(c.Lineage == FirstHand && j.now.isListing(i) || e.toListing != 0, wasListed)
 	if c.Stamp = j.timing(i); c.Stamp.Earliest > c.Stamp.Latest {
 		c.Stamp.Earliest, c.Stamp.Latest = record.NoEarliest, record.NoLatest

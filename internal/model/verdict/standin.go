@@ -21,6 +21,8 @@ func (j *Judge) standIn() {
 			e.replaced = c.Marks&wasReplaced != 0
 		case c.Marks&wasReplaced != 0:
 			in.Role = RoleReplaced
+		case c.Marks&mayBeNew != 0:
+			in.Flags, e.doubt, e.widened, e.from = 0, 0, true, c.Stamp.Earliest
 		}
 	}
 }

@@ -27,7 +27,7 @@ func (s *stream) label(f answer.Freshness) {
 
 type exportQuery struct {
 	Thing     string `query:"thing" doc:"Only this thing's observations."`
-	Format    string `query:"format" enum:"ndjson,rows" default:"ndjson" doc:"rows is the stores' own form, with raw stamps."`
+	Format    string `query:"format" enum:"ndjson,rows" default:"ndjson" doc:"rows is the stores' own form, with raw stamps. It also has the networks' notices, which are no observations."`
 	Shareable bool   `query:"shareable" doc:"Leave home-only observations out, and those of restricted kinds. Otherwise they are in, marked home_only."`
 	ExactParam
 	PartitionParam
@@ -66,8 +66,17 @@ func (s *Server) export(ctx context.Context, out *stream, in *exportQuery) error
 		return out.frames(read)
 	}
 	lines := lineWriter{w: out}
-	if err := read(lines.add); err != nil {
+	if err := read(func(run []record.Record) error { return lines.add(withoutNotices(run)) }); err != nil {
 		return err
 	}
 	return lines.flush(0)
+}
+
+func withoutNotices(run []record.Record) []record.Record {
+	for i := range run {
+		if run[i].IsNotice() {
+			return slices.DeleteFunc(slices.Clone(run), func(r record.Record) bool { return r.IsNotice() })
+		}
+	}
+	return run
 }

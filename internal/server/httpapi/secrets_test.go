@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"example.org/entente/client"
-	"example.org/entente/internal/model/homeonly"
+	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/testkit/lab/labtest"
 )
 
@@ -152,7 +152,7 @@ func alike(t *testing.T, who string, got, want answers) {
 	}
 }
 
-// abroad leaves out the notices, and the queueing of the things that are to have one.
+// abroad returns what the partner is told, and the things that have a sound notice. Of those that are to have one, it leaves out only the notice and that it queues them.
 func (f *fleet) abroad(ended map[string]bool) (_ answers, noticed map[string]bool) {
 	f.Settle()
 	told, partner := answers{}, f.Operator("tessaly")
@@ -164,20 +164,23 @@ func (f *fleet) abroad(ended map[string]bool) (_ answers, noticed map[string]boo
 		if err != nil {
 			return err
 		}
-		if o.Source == homeonly.NoticeSource {
-			noticed[o.Thing] = o.Value == nil && o.Cites == nil && !fact.Clear
-			status.Observations["norvale"]--
-			return nil
+		var inputs []string
+		notices := 0
+		for _, in := range fact.Inputs {
+			if in.Source != record.NoticeSource {
+				inputs = append(inputs, fmt.Sprint(in.ID, in.Flags)) // which telling stands for a bulletin depends on its stamp
+				continue
+			}
+			notices++
+			noticed[o.Thing] = notices == 1 && !fact.Clear && slices.Contains(fact.Reasons, "unheard") &&
+				in.Value == nil && in.Cites == nil && in.Repeats == nil && in.Bulletin == "" && in.ObservedAt == nil && in.Until == nil && in.Boot == "1"
 		}
 		if ended[o.Thing] {
 			if fact.Rank > 0 {
 				queued[o.Thing] = true
 			}
-			fact.Status, fact.Clear, fact.Rank, fact.Reasons = "", false, 0, nil
-		}
-		var inputs []string
-		for _, in := range slices.DeleteFunc(fact.Inputs, func(in client.Input) bool { return in.Source == homeonly.NoticeSource }) {
-			inputs = append(inputs, fmt.Sprint(in.ID, in.Flags)) // which telling stands for a bulletin depends on its stamp
+			fact.Status, fact.Clear, fact.Rank = "", false, 0
+			fact.Reasons = slices.DeleteFunc(fact.Reasons, func(reason string) bool { return reason == "unheard" || reason == "contested" })
 		}
 		slices.Sort(inputs)
 		told[fmt.Sprint(o.Source, " ", o.Seq, " ", o.ID)] = fmt.Sprint(fact.Status, fact.Value, fact.HomeOnly, fact.Clear, fact.Rank, fact.Reasons, fact.Support, fact.Opposition, inputs)
@@ -205,9 +208,7 @@ func (f *fleet) toHandOn(things map[string]bool, reports []toldReport) answers {
 	}
 	for role, c := range roles {
 		must(f.t, c.Observations(ctx, func(o *client.Saved) error {
-			if o.Source != homeonly.NoticeSource {
-				told[fmt.Sprint(o.ID, " as ", role)] = fmt.Sprint(o.Thing, o.Value, o.Note, o.HomeOnly)
-			}
+			told[fmt.Sprint(o.ID, " as ", role)] = fmt.Sprint(o.Thing, o.Value, o.Note, o.HomeOnly)
 			return nil
 		}, client.Param("shareable", "true")))
 	}

@@ -72,7 +72,7 @@ type Server struct {
 func New(c Config) *Server {
 	s := &Server{
 		Mux: http.NewServeMux(), Config: c, routes: map[string]Access{},
-		reader: c.Reader, ingest: ingest.New(c.Store), roster: enrolment.New(c.Store, c.Identity.Network),
+		reader: c.Reader, ingest: ingest.New(c.Store, c.Reader.Links), roster: enrolment.New(c.Store, c.Identity.Network),
 		speller: c.Reader.Speller, loads: snapshots.New(c.Store), disks: fairshare.NewDisks(c.Store),
 		connections: newConnections(host.OpenFiles(), c.Store.Budget), pools: newPools(c.Store.Budget, c.Store.Cores), gatherings: rate.NewLimiter(4, 1),
 		redemptions: rate.NewLimiter(redemptionRate, redemptionRate),

@@ -11,7 +11,7 @@ import (
 	"example.org/entente/internal/cluster/metadata"
 	"example.org/entente/internal/format/apitypes"
 	"example.org/entente/internal/format/intake"
-	"example.org/entente/internal/model/homeonly"
+	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/rpc"
 	"example.org/entente/internal/platform/trust"
 	"example.org/entente/internal/service/enrolment"
@@ -49,7 +49,7 @@ func (s *Server) claimsOf(e apitypes.Enrolment) (trust.Claims, error) {
 	if err := c.Check(); err != nil {
 		return c, problem(http.StatusBadRequest, "%v", err)
 	}
-	if c.Name == homeonly.NoticeSource {
+	if c.Name == record.NoticeSource {
 		return c, problem(http.StatusBadRequest, "name: %q is the network's own; enrol under another", c.Name)
 	}
 	if ended := s.ended(c); ended != "" {

@@ -19,19 +19,26 @@ const debtsEvery = 30 * time.Second
 // It also releases the held repeats whose originals have come, and keeps up the alarm for the others.
 func (s *Service) SendDebts(ctx context.Context) {
 	var books [record.Partitions]debtBook
+	paid := map[string]debtMark{} // under other ids
 	for host.Sleep(ctx, debtsEvery) {
 		waiting := false
+		var linked []string
 		for shard := range s.store.Held() {
 			// What fails is found again next time.
 			things, _ := books[shard.Partition].owing(shard, s.home)
-			if _ = s.sendOwed(ctx, things); ctx.Err() != nil {
+			if _, _ = s.sendOwed(ctx, things); ctx.Err() != nil {
 				return
 			}
 			for _, d := range books[shard.Partition].things {
-				waiting = waiting || d.waiting > 0
+				if waiting = waiting || d.waiting > 0; d.linked {
+					linked = append(linked, d.thing)
+				}
 			}
 		}
 		s.tellOfHeldRepeats(waiting)
+		round, cancel := context.WithTimeout(ctx, debtsEvery)
+		_ = s.sendOwedAcrossLinks(round, linked, paid)
+		cancel()
 	}
 }
 
@@ -44,7 +51,8 @@ type debtBook struct {
 type debt struct {
 	thing   string // empty until a home-only record of it is found, since a note has only its digest
 	paid    debtMark
-	waiting int // repeats that are held
+	waiting int // as in its account
+	linked  bool
 }
 
 type debtMark struct {
@@ -67,11 +75,11 @@ func (b *debtBook) owing(shard store.Shard, home string) ([]string, error) {
 		if now == d.paid {
 			continue
 		}
-		twins, waiting, err := owedOn(shard, d.thing, home)
+		a, err := owedOn(shard, d.thing, home)
 		if err != nil {
 			return owing, err
 		}
-		if d.waiting = waiting; twins != nil {
+		if d.waiting, d.linked = a.waiting, a.linked; a.owed != nil {
 			owing = append(owing, d.thing)
 		} else {
 			d.paid = now

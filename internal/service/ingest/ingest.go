@@ -38,6 +38,7 @@ import (
 // A Service writes through one store. It is safe for concurrent use.
 type Service struct {
 	store       *store.Store
+	links       Links
 	home        string
 	homeIndexes [record.Partitions]homeIndex
 	highestSeqs [record.Partitions]cursor // see writer.Holding.RaiseRecent
@@ -46,8 +47,8 @@ type Service struct {
 }
 
 // New returns a Service. Every store of the network must have had its own Service's Register called.
-func New(st *store.Store) *Service {
-	s := &Service{store: st, home: st.Identity.Network}
+func New(st *store.Store, links Links) *Service {
+	s := &Service{store: st, links: links, home: st.Identity.Network}
 	for p := range s.homeIndexes {
 		s.homeIndexes[p].turn, s.highestSeqs[p].turn = semaphore.NewWeighted(1), semaphore.NewWeighted(1)
 	}
@@ -60,7 +61,7 @@ func (s *Service) Register(home *http.ServeMux) {
 	for _, q := range []interface {
 		Register(*store.Store, *http.ServeMux)
 	}{
-		s.reviewQuery(), s.citedQuery(), s.withdrawnQuery(), s.exposedQuery(), owedQuery, s.pileQuery(), heldBackQuery, releasedQuery, ballotsQuery,
+		s.reviewQuery(), s.citedQuery(), s.withdrawnQuery(), s.exposedQuery(), owedQuery, s.filesQuery(), s.pileQuery(), heldBackQuery, releasedQuery, ballotsQuery,
 	} {
 		q.Register(s.store, home)
 	}

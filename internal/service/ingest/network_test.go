@@ -20,7 +20,9 @@ func withNetwork(t *testing.T, test func(n *network)) {
 	memcluster.Run(t, 5, func(c *memcluster.Cluster) { test(&network{Cluster: c}) })
 }
 
-func (n *network) at(i int) *ingest.Service { return ingest.New(n.Stores[i].Store) }
+func (n *network) at(i int) *ingest.Service {
+	return ingest.New(n.Stores[i].Store, n.Stores[i].API.Reader.Links)
+}
 
 // report returns a status report whose time overlaps that of every other.
 func (n *network) report(source string, grade int, thing, value string) record.Record {

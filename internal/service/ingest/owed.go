@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"example.org/entente/internal/cluster/writes"
 	"example.org/entente/internal/model/homeonly"
@@ -21,7 +22,9 @@ import (
 // would not do for the withdrawal: it could meet a replica that has neither yet. Each replica of a majority takes the withdrawal, and
 // then looks. One of those is in the all-clear's majority, and whichever it took second finds the other.
 //
-// A warning that is kept at home goes the same way. What is then owed is a notice; see homeonly.NoticeSource.
+// A warning that is kept at home goes the same way. What is then owed is a notice; see package homeonly.
+
+const linkedPatience = 2 * time.Second
 
 // releaseWithdrawals takes that second look for some saved rows. It fails those for which it cannot.
 func (s *Service) releaseWithdrawals(ctx context.Context, saved rows) {
@@ -33,8 +36,14 @@ func (s *Service) releaseWithdrawals(ctx context.Context, saved rows) {
 	for i, row := range unsettled {
 		things[i] = row.Thing
 	}
-	slices.Sort(things)
-	unsettled.fail(s.sendOwed(ctx, slices.Compact(things)))
+	linked, err := s.sendOwed(ctx, things)
+	unsettled.fail(err)
+	if linked != nil {
+		// No write fails or waits long for another id's partition. SendDebts tries again.
+		ctx, cancel := context.WithTimeout(ctx, linkedPatience)
+		defer cancel()
+		_ = s.sendOwedAcrossLinks(ctx, linked, map[string]debtMark{})
+	}
 }
 
 // withdrawnQuery finds the rows that a home-only withdrawal might take back.
@@ -59,65 +68,108 @@ func indexesWhere(rows []*writes.Row, is func(*record.Record) bool) map[int]bool
 	return found
 }
 
-// sendOwed saves the withdrawals and notices that are owed on some things.
-func (s *Service) sendOwed(ctx context.Context, things []string) error {
+// sendOwed saves the withdrawals and notices that are owed on some things. It returns those that may owe more under other ids.
+func (s *Service) sendOwed(ctx context.Context, things []string) (linked []string, _ error) {
 	if len(things) == 0 {
-		return nil
+		return nil, nil
 	}
-	ask := owedAsk{}
-	for _, thing := range things {
-		p := record.PartitionOf(thing)
-		ask[p] = append(ask[p], thing)
-	}
+	ask := byPartition(things)
 	replies, err := owedQuery.AskMajority(ctx, s.store, slices.Sorted(maps.Keys(ask)), ask)
 	var owed []record.Record
-	for _, run := range slices.Concat(replies...) {
-		copies, why := run.Unpack()
-		owed, err = append(owed, copies...), cmp.Or(err, why)
+	for _, reply := range replies {
+		linked = append(linked, reply.Linked...)
+		for _, run := range reply.Runs {
+			copies, why := run.Unpack()
+			owed, err = append(owed, copies...), cmp.Or(err, why)
+		}
 	}
-	return cmp.Or(err, cmp.Or(s.store.Save(ctx, record.Distinct(owed))...))
+	slices.Sort(linked)
+	return slices.Compact(linked), cmp.Or(err, cmp.Or(s.store.Save(ctx, record.Distinct(owed))...))
 }
 
 type owedAsk map[record.Partition][]string
 
-var owedQuery = store.Query[owedAsk, []record.Packed]{
+func byPartition(things []string) owedAsk {
+	ask := owedAsk{}
+	for _, thing := range slices.Compact(slices.Sorted(slices.Values(things))) {
+		p := record.PartitionOf(thing)
+		ask[p] = append(ask[p], thing)
+	}
+	return ask
+}
+
+type owedReply struct {
+	Runs   []record.Packed
+	Linked []string
+}
+
+var owedQuery = store.Query[owedAsk, owedReply]{
 	Name: "owed",
-	Run: func(_ context.Context, shards []store.Shard, ask owedAsk) (runs []record.Packed, _ error) {
+	Run: func(_ context.Context, shards []store.Shard, ask owedAsk) (reply owedReply, _ error) {
 		for _, shard := range shards {
 			for _, thing := range ask[shard.Partition] {
-				twins, _, err := owedOn(shard, thing, "")
+				on, err := owedOn(shard, thing, "")
 				if err != nil {
-					return nil, err
+					return reply, err
 				}
-				if twins != nil {
-					runs = append(runs, record.Pack(twins))
+				if on.owed != nil {
+					reply.Runs = append(reply.Runs, record.Pack(on.owed))
+				}
+				if on.linked {
+					reply.Linked = append(reply.Linked, thing)
 				}
 			}
 		}
-		return runs, nil
+		return reply, nil
 	},
 }
 
-// owedOn returns the records that are owed on a thing, by the records of one network or, if none is given, of all.
-// It also counts the repeats that wait for their originals.
-func owedOn(shard store.Shard, thing, network string) (owed []record.Record, waiting int, _ error) {
+// An account is how a thing with notes of keeping stands.
+type account struct {
+	owed    []record.Record
+	waiting int  // repeats that wait for their originals
+	linked  bool // it has a statement on a link, and a kept report that may need a notice
+}
+
+// owedOn returns a thing's account, by the records of one network or, if none is given, of all.
+func owedOn(shard store.Shard, thing, network string) (a account, _ error) {
 	notes, err := shard.History(keepingsOf(thing))
 	if err != nil || len(notes) == 0 {
-		return nil, 0, err
+		return a, err
 	}
 	history, err := shard.History(thing)
 	if err != nil {
-		return nil, 0, err
+		return a, err
 	}
-	history = slices.DeleteFunc(history, func(r record.Record) bool { return network != "" && r.Teller.Network != network })
-	kept, awaits := map[string]bool{}, map[string]bool{}
+	kept := keptBy(notes)
+	a.linked = slices.ContainsFunc(history, func(r record.Record) bool { return record.IsLink(r.Attribute) }) &&
+		slices.ContainsFunc(history, func(r record.Record) bool { return r.HomeOnly && homeonly.MayNeedNotice(&r) && kept.has(&r) })
+	if network != "" {
+		history = madeBy(network, history)
+	}
+	released, waiting := homeonly.Awaited(history, func(r *record.Record) bool { return kept[r.ID().String()] })
+	a.owed, a.waiting = append(homeonly.NewThing(shard.Picture.Policy(), history).Owed(kept.has), released...), waiting
+	return a, nil
+}
+
+func madeBy(network string, records []record.Record) []record.Record {
+	return slices.DeleteFunc(records, func(r record.Record) bool { return r.Teller.Network != network })
+}
+
+// keptIDs has the id of each report that a store kept at home, and whether it is a repeat that is held.
+type keptIDs map[string]bool
+
+func keptBy(notes []record.Record) keptIDs {
+	kept := keptIDs{}
 	for _, note := range notes {
-		id := note.Value.Text
-		kept[id], awaits[id] = true, awaits[id] || note.Attribute == awaitsOriginal
+		kept[note.Value.Text] = kept[note.Value.Text] || note.Attribute == awaitsOriginal
 	}
-	owed = homeonly.NewThing(shard.Picture.Policy(), history).Owed(func(w *record.Record) bool { return kept[w.ID().String()] })
-	released, waiting := homeonly.Awaited(history, func(r *record.Record) bool { return awaits[r.ID().String()] })
-	return append(owed, released...), waiting, nil
+	return kept
+}
+
+func (k keptIDs) has(r *record.Record) bool {
+	_, has := k[r.ID().String()]
+	return has
 }
 
 // awaitsOriginal is the attribute of the note for a repeat that is held; see lost.go.

@@ -17,7 +17,7 @@ import (
 // because another feed or a counted piece has numbers of its session on both sides of its own.
 // Then it takes back the copies among the imprints, and those that it finds in those pieces.
 type counter struct {
-	count int64      // of distinct observations
+	count int64      // of distinct observations, which notices are not
 	sum   record.Sum // of their distinct stamped copies
 	err   error
 
@@ -48,6 +48,12 @@ type imprint struct {
 	sum          record.Sum
 	session, seq uint32
 }
+
+// ofNotice is set in the identities of notices, and of nothing else.
+const ofNotice = 1 << 63
+
+// counts returns what its record has added to the count.
+func (p imprint) counts() int64 { return int64(1 - p.identity/ofNotice) }
 
 func compareImprints(a, b imprint) int {
 	if a.identity != b.identity {
@@ -115,7 +121,7 @@ func (c *counter) add(p *column.Part) record.Sum {
 	}
 	records, shared := p.Records, c.shared
 	sums, total := c.summer.Sums(records)
-	if c.count, c.sum = c.count+int64(len(records)), c.sum.Plus(total); !p.Shared {
+	if c.count, c.sum = c.count+observations(records), c.sum.Plus(total); !p.Shared {
 		shared = nil
 	}
 	doubts := len(shared)+len(c.doubts) > 0
@@ -136,6 +142,15 @@ func (c *counter) add(p *column.Part) record.Sum {
 		}
 	}
 	return total
+}
+
+func observations(records []record.Record) (n int64) {
+	for i := range records {
+		if !records[i].IsNotice() {
+			n++
+		}
+	}
+	return n
 }
 
 // shareANumber reports whether any two neighbours do.
@@ -197,9 +212,9 @@ func (c *counter) dropCopies() {
 			kept = append(kept, p)
 			c.table[slot] = int32(len(kept))
 		case kept[first-1].sum == p.sum:
-			c.count, c.sum = c.count-1, c.sum.Minus(p.sum)
+			c.count, c.sum = c.count-p.counts(), c.sum.Minus(p.sum)
 		default:
-			c.count, c.twins = c.count-1, append(c.twins, p)
+			c.count, c.twins = c.count-p.counts(), append(c.twins, p)
 		}
 	}
 	// These are the same observations under other stamps, which count in the sum unless they too are there twice.
@@ -268,7 +283,7 @@ func (c *counter) strike(run []record.Record) bool {
 			continue
 		}
 		if !t.struck[at].count {
-			t.struck[at].count, c.count = true, c.count-1
+			t.struck[at].count, c.count = true, c.count-held.counts()
 		}
 		held.sum = r.Sum()
 		if at, same := slices.BinarySearchFunc(imprints, held, compareImprints); same && !t.struck[at].sum {
@@ -306,7 +321,10 @@ func identityOf(r *record.Record, session uint32, attribute uint64) uint64 {
 	if r.Extra != nil {
 		h ^= maphash.Comparable(textSeed, *r.Extra)
 	}
-	return h
+	if r.IsNotice() {
+		return h | ofNotice
+	}
+	return h &^ ofNotice
 }
 
 func fold(a, b uint64) uint64 {

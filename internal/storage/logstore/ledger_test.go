@@ -139,6 +139,9 @@ func (w *world) batch(n int) Batch {
 			Teller: record.Intern("a", fmt.Sprint("s", w.r.IntN(3)), "b", "x", "l"),
 			Value:  record.TextValue("open"), Stamp: record.Stamp{Era: 1, Earliest: int32(w.seq), Latest: int32(w.seq + 1)},
 		}
+		if w.seq%9 == 0 {
+			rec.Teller, rec.Value = record.Intern("a", record.NoticeSource, "b", "x", "l"), record.Value{Kind: record.Withdrawn}
+		}
 		if len(w.written) > 0 && w.r.IntN(4) == 0 {
 			switch rec = w.written[len(w.written)-1-w.r.IntN(min(len(w.written), 1+w.r.IntN(500)))]; w.r.IntN(5) {
 			case 2:
@@ -167,15 +170,19 @@ func (w *world) check(f *fixture) {
 	f.t.Helper()
 	ids, copies := map[record.ID]bool{}, map[record.Sum]bool{}
 	var want record.Sum
+	var observations int64
 	for i := range w.written {
+		if !ids[w.written[i].ID()] && !w.written[i].IsNotice() {
+			observations++
+		}
 		if sum := w.written[i].Sum(); !copies[sum] {
 			copies[sum], want = true, want.Plus(sum)
 		}
 		ids[w.written[i].ID()] = true
 	}
 	for _, trust := range []func(Tally) bool{trustAny, func(Tally) bool { return false }} {
-		if counts, sum, err := f.tally(0, trust); err != nil || counts["a"] != int64(len(ids)) || sum != want {
-			f.t.Fatalf("%s counts %d with digest %s (%v); want %d with %s", f.home, counts["a"], sum, err, len(ids), want)
+		if counts, sum, err := f.tally(0, trust); err != nil || counts["a"] != observations || sum != want {
+			f.t.Fatalf("%s counts %d with digest %s (%v); want %d with %s", f.home, counts["a"], sum, err, observations, want)
 		}
 	}
 	var scanned, looked []record.ID

@@ -78,6 +78,15 @@ func (c *claim) era() Era { return Era{c.Network, c.Stamp.Era} }
 
 func (c *claim) read() bool { return c.ObservedAt != record.NoReading }
 
+// calendar is -1 for a date that is over a week before its stamp ends, 1 for one that is as far after, and otherwise 0.
+func (c *claim) calendar() int {
+	const weekMS = 7 * 24 * 3_600_000
+	if ahead := c.ObservedAt/1000 - c.Stamp.Era.LabelMS(c.Stamp.Latest); max(ahead, -ahead) > weekMS {
+		return cmp.Compare(ahead, 0)
+	}
+	return 0
+}
+
 func (c *claim) bounded() bool { return c.Stamp.Bounded() }
 
 func groupBy[K comparable](claims []*claim, key func(*claim) K) map[K][]*claim {
@@ -228,7 +237,7 @@ func (m *Model) claims(held []Held, r rule) []*claim {
 				}
 				outnumbers := y.Seq > x.Seq && y.Stamp.Start() >= x.Stamp.Start()
 				endsNoEarlier := y.Stamp.Latest >= x.Stamp.Latest
-				kin := x.read() == y.read() && (y.read() || y.Value == x.Value)
+				kin := x.read() == y.read() && (y.read() && y.calendar() == x.calendar() || !y.read() && y.Value == x.Value)
 				postdates := x.Backdated && endsNoEarlier && (kin || y.Stamp.Start() > x.Stamp.Latest)
 				outdoes := outnumbers && y.confidence >= x.confidence && (!y.Backdated || postdates)
 				x.outnumbered, x.outdone = x.outnumbered || outnumbers, x.outdone || outdoes
@@ -271,7 +280,7 @@ func (m *Model) latestOfWitnesses(claims []*claim) {
 			for _, x := range where(renumbered, func(x *claim) bool {
 				return slices.Contains(latest, x) && m.ruleFor(x.Thing, x.Attribute).warning(x.value)
 			}) {
-				x.mayBeRetry = true
+				x.mayBeRetry = x.Stamp.Start() <= x.Stamp.Latest
 			}
 		} else if isRuling(told[0]) {
 			keepReplacedRulings(told)

@@ -154,7 +154,13 @@ func (j *judgement) decideWithoutRulings() {
 	if len(repeats) > 0 && !slices.ContainsFunc(j.inputs, func(c *claim) bool { return c.lineage() != "repeat" }) {
 		j.Status, j.Rule, j.Value = "hearsay", "only-repeats", r.values(repeats)[0]
 	} else if len(j.heard) > 0 {
-		if j.Status, j.Rule = "settled", r.decide(j.counted, len(holding) > 0, j.Value); j.Rule != "unopposed" && j.Rule != "margin" {
+		j.Status, j.Rule = "settled", r.decide(j.counted, len(holding) > 0, j.Value)
+		if j.Rule == "margin" && slices.ContainsFunc(j.counted, func(c *claim) bool {
+			return c.mayBeRetry && r.caution(c.value, j.Value) < 0 && j.disagrees(c) && (j.credible(c, r) || j.mayBeStale(j.counted, r, j.Value))
+		}) {
+			j.Rule = "no-margin"
+		}
+		if j.Rule != "unopposed" && j.Rule != "margin" {
 			j.Status, j.Value = "contested", r.values(j.heard)[0]
 		}
 	}
