@@ -76,7 +76,7 @@ func (j *Judge) widenRenumbered(left []int32) {
 }
 
 // mayBeOutdated reports whether the leader's margin could be lost, were such a report as new as it may be.
-func (h *hearing) mayBeOutdated() bool {
+func mayBeOutdated(h *hearing) bool {
 	some, credible := false, false
 	for k := range h.ballots {
 		if b := &h.ballots[k]; h.entries[b.claim].widened && h.isWarier(b) {

@@ -32,7 +32,7 @@ func (h *hearing) count(v *Verdict) {
 		v.Rule = NoMargin
 	case h.strongDissent(leader):
 		v.Rule = StrongDissent
-	case h.mayBeOutdated():
+	case mayBeOutdated(h):
 		v.Rule = NoMargin
 	default:
 		v.Rule = Margin
