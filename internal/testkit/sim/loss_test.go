@@ -217,6 +217,9 @@ func TestAMapCopiesWhatWasSavedUnderItsRival(t *testing.T) {
 		}
 		cut(memnet.Reset)
 		a.launch(higher)
+		// No store begins a map while it is cut off, so this is the word of one that did so just before.
+		begun := metadata.NewBegun(a.operator.Nodes[leaving[0].name].Identity, a.operator.State.LatestMap().ID)
+		leaving[0].running().Board.Hold(append(a.operator.State.Documents(), begun)...)
 		over := a.trouble(a.allStores()...)
 		w.sleep(5 * time.Second)
 		o := status(w.things[0], "closed")
@@ -228,8 +231,10 @@ func TestAMapCopiesWhatWasSavedUnderItsRival(t *testing.T) {
 		if a.readHistory(w.ctx, o.Thing, leaving...) == nil {
 			t.Error("the higher map answers before it has copied from the lower")
 		}
-		for _, m := range leaving { // they have no lease either, which alone would refuse that read
-			if m.running().Store.Ready() {
+		for _, m := range leaving { // or that read may have been refused for another reason
+			if inForce := m.running().Board.State().Map(a.name).ID; inForce != a.operator.State.LatestMap().ID {
+				t.Fatalf("%s is under the map %s, and not the higher", m.name, inForce)
+			} else if m.running().Store.Ready() {
 				w.history.broke("P1", "%s is ready under the higher map before it has copied from the lower", m.name)
 			}
 		}
