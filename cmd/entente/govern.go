@@ -44,7 +44,7 @@ type takeOverFlag struct {
 // declare signs what the flags say, and adds a line to what a command has said.
 func (f takeOverFlag) declare(n *admin.Network, said string) (string, error) {
 	if f.Rehearsal {
-		return fmt.Sprintf("%s\nThese nodes are a copy of %s. Keep its devices and its partners out of their reach.", said, n.Name()), n.Add(n.State.NewRehearsal(n.Root))
+		return fmt.Sprintf("%s\nThese nodes are a copy of %s. They reach none of its real nodes, partners or webhooks. Keep its devices away from them.", said, n.Name()), n.Add(n.State.NewRehearsal(n.Root))
 	} else if !f.TakeOver {
 		return said, nil
 	}

@@ -108,7 +108,9 @@ func (n *network) moveWhileOff(old ...*machine) []trust.Document {
 		m.stop()
 		n.must(n.operator.Move(admin.Spec{Name: m.name, Role: trust.RoleStore, Address: "new-" + m.name + ":1", URL: "https://new-" + m.name + ":2"}))
 	}
-	n.rehearse()
+	for _, m := range old { // as after an earlier release's rebuilding, the site then waits for no flag
+		n.must(n.operator.Add(n.operator.State.NewRanAt(n.operator.Nodes[m.name].Identity, "new-"+m.name+":1")))
+	}
 	for i, m := range old {
 		n.stores[i] = &machine{name: "new-" + m.name, disk: emptyDisk(i)}
 		n.operator.Nodes[n.stores[i].name] = n.operator.Nodes[m.name]

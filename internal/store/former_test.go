@@ -86,11 +86,18 @@ func (n *network) comeBack(known []trust.Document) (stop func()) {
 // loseSite has a network of three stores go on with three new ones. The old gateway stays off.
 func (n *network) loseSite() (old *network, known []trust.Document) {
 	old, known = n.replaceSite()
-	n.rehearse()
+	known = n.supersedeNeither(known)
 	n.startOn(emptyDisk)
 	n.gateway.stop()
 	n.must(n.api().AcceptLoss(n.Context()))
 	return old, known
+}
+
+// supersedeNeither lets a replaced site and its successor both confirm reports, as they do after an earlier release's rebuilding. It returns the former's documents.
+func (n *network) supersedeNeither(known []trust.Document) []trust.Document {
+	site := n.operator.State.NewSite(n.operator.Root)
+	n.must(n.operator.Add(site...))
+	return append(known, site...)
 }
 
 func TestAFormerSiteIsPagedAndNothingIsTakenFromIt(t *testing.T) {
@@ -178,7 +185,7 @@ func TestNoImportPointPassesAReportWhileANetworkHasTwoSites(t *testing.T) {
 		old, known := a.replaceSite()
 		old.gateway, a.gateway = oldGateway, &machine{name: "new-gateway", targets: oldGateway.targets}
 		w.must(a.operator.Change(admin.Change{Add: []admin.Spec{{Name: a.gateway.name, Role: trust.RoleGateway, Address: a.gateway.name + ":1"}}, Drain: []string{oldGateway.name}}))
-		a.rehearse()
+		known = a.supersedeNeither(known)
 		a.startOn(emptyDisk)
 		w.must(a.api().AcceptLoss(w.Context()))
 		a.populate(1)

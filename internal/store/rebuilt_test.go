@@ -17,7 +17,7 @@ import (
 	"example.org/entente/internal/tool/admin"
 )
 
-// rehearse is the flag of that name. It is the only way to have two sites confirm reports after a rebuilding.
+// rehearse is the flag of that name.
 func (n *network) rehearse() { n.must(n.operator.Add(n.operator.State.NewRehearsal(n.operator.Root))) }
 
 // rebuild moves the first stores, with no flag, to machines with empty disks.

@@ -19,6 +19,8 @@ type addresses struct {
 	Settled placement.ID `json:"settled,omitempty"`
 	// Empty names the stores that start at their new addresses on empty disks.
 	Empty []string `json:"empty,omitempty"`
+	// Ends names the rehearsals that a takeover makes the network.
+	Ends []trust.DocumentID `json:"ends,omitempty"`
 }
 
 func (a *addresses) check() error {
@@ -30,7 +32,11 @@ func (a *addresses) check() error {
 
 // NewAddresses returns the document that gives some nodes a new Address and URL.
 func (s *State) NewAddresses(root *trust.Root, nodes []placement.Node, empty ...string) Document {
-	next := addresses{Number: 1, Nodes: nodes, Empty: empty}
+	return signAddresses(s, root, addresses{Nodes: nodes, Empty: empty})
+}
+
+func signAddresses(s *State, root *trust.Root, next addresses) Document {
+	next.Number = 1
 	for _, e := range s.byKind[kindAddresses] {
 		next.Number = max(next.Number, e.body.(*addresses).Number+1)
 	}

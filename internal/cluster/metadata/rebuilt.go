@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 
 	"example.org/entente/internal/model/placement"
@@ -24,6 +25,12 @@ func (s *State) NewRanAt(id *trust.Identity, address string) Document {
 // stay names a node's present time at an address. That it ran there before it moved away says nothing of the disk that is there now.
 func stay(s *State, name, address string) string {
 	return fmt.Sprintf("%s %d", address, arrival(s, name))
+}
+
+// arrivalOf returns the arrival that a stay names.
+func arrivalOf(stay string) int {
+	number, _ := strconv.Atoi(stay[strings.LastIndex(stay, " ")+1:]) // any other body names none
+	return number
 }
 
 // arrival returns the number of the addresses that brought a home node to where it is, or 0.
@@ -75,28 +82,6 @@ func (s *State) HasMemo(name, kind, body string) bool {
 	return slices.ContainsFunc(s.Statements(kind), func(m Statement) bool { return !m.Shared && m.Node == name && string(m.Body) == body })
 }
 
-// NewRehearsal returns the root's word that the nodes which hold it are a copy of the network. It is a document of
-// addresses that names no node, and so neither crosses a link nor comes with a restore. A later takeover ends it.
-func (s *State) NewRehearsal(root *trust.Root) Document { return s.NewAddresses(root, nil) }
-
-// Rehearses reports whether that word stands.
-func (s *State) Rehearses() bool {
-	takeover := s.takeover()
-	return slices.ContainsFunc(s.byKind[kindAddresses], func(e *entry) bool {
-		a := e.body.(*addresses)
-		return len(a.Nodes) == 0 && a.Number > takeover.Number
-	})
-}
-
-// RehearsesApartFrom reports whether this State is a rehearsal's, and has a move or a map that would displace running stores which may be the real network.
-func (s *State) RehearsesApartFrom(running *State) bool {
-	return s.Rehearses() && !running.Rehearses() && !running.AwaitsTakeover() &&
-		slices.ContainsFunc(slices.Concat(s.byKind[kindAddresses], s.byKind[kindMap]), func(e *entry) bool {
-			a, isAddresses := e.body.(*addresses)
-			return e.Anchor == s.home && !running.Has(e.ID) && (!isAddresses || len(a.Nodes) > 0)
-		})
-}
-
 // takeover returns the addresses of home's latest site, which are empty if it has none, or this State is not of it.
 func (s *State) takeover() *addresses {
 	if latest := s.latestSite(s.Home()); latest != nil {
@@ -109,9 +94,8 @@ func (s *State) takeover() *addresses {
 	return new(addresses)
 }
 
-// LeftByMoves returns the stores that have yet to run whole where they have been moved to, and that no takeover has there.
-// It returns none unless a loss is of the disk of one.
-func (s *State) LeftByMoves(l Loss) (names []string) {
+// yetToRun returns the stores that have yet to run whole where they have been moved to, and that no takeover has there.
+func yetToRun(s *State) (names []string) {
 	for _, m := range s.MapsAhead() {
 		for _, node := range m.Stores {
 			if movedWithoutTakeover(s, node) && !s.RanAt(node.Name, node.Address) {
@@ -119,6 +103,12 @@ func (s *State) LeftByMoves(l Loss) (names []string) {
 			}
 		}
 	}
+	return names
+}
+
+// LeftByMoves returns those stores, if a loss is of the disk of one.
+func (s *State) LeftByMoves(l Loss) []string {
+	names := yetToRun(s)
 	if !slices.ContainsFunc(l.Disks, func(disk string) bool { name, _, _ := strings.Cut(disk, "/"); return slices.Contains(names, name) }) {
 		return nil
 	}

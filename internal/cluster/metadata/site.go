@@ -25,9 +25,13 @@ func (s *site) check() error {
 // NewSite returns the documents by which the nodes of the latest map, at their present addresses, take the network over.
 func (s *State) NewSite(root *trust.Root) []Document {
 	m := s.LatestMap()
-	addresses := s.NewAddresses(root, slices.Concat(m.Stores, m.Gateways))
-	id := addresses.ID()
-	return []Document{addresses, root.Document(kindSite, site{max(s.Site(s.Home())+1, neededSite(s)), id[:]})}
+	next := addresses{Nodes: slices.Concat(m.Stores, m.Gateways)}
+	for _, word := range standingRehearsals(s) {
+		next.Ends = append(next.Ends, word.ID)
+	}
+	placed := signAddresses(s, root, next)
+	id := placed.ID()
+	return []Document{placed, root.Document(kindSite, site{max(s.Site(s.Home())+1, neededSite(s)), id[:]})}
 }
 
 // latestSite returns nil if the network has never been taken over.

@@ -1,12 +1,17 @@
 package rpc
 
 import (
+	"context"
 	"errors"
 	"net/http"
+	"strings"
 )
 
-// toHeader names the node for which a call is meant.
-const toHeader = "Entente-To"
+const (
+	// toHeader names the node for which a call is meant. The caller's mark, if it has one, follows markSign.
+	toHeader = "Entente-To"
+	markSign = ";"
+)
 
 // ErrMisdirected means that a node's address leads to another node. The one that
 // was meant has not been reached, so this is not an answer as Answered counts them.
@@ -24,11 +29,32 @@ func (e Endpoint) Address(r *http.Request) {
 	}
 }
 
-// OnlyFor refuses the calls that are meant for any node but the one named. A process that
-// answered under two names would count twice toward a majority.
-func OnlyFor(name string, next http.Handler) http.Handler {
+// Marked returns an endpoint whose calls carry a mark. A node that knows of no marks takes such a call to be for another node.
+func (e Endpoint) Marked(mark string) Endpoint {
+	e.Node += markSign + mark
+	return e
+}
+
+// Mark returns a copy of a request that carries a mark.
+func Mark(r *http.Request, mark string) *http.Request {
+	marked := r.Clone(r.Context())
+	Endpoint{Node: r.Header.Get(toHeader)}.Marked(mark).Address(marked)
+	return marked
+}
+
+type markKey struct{}
+
+// OnlyFor refuses the calls that are meant for any node but the one named. A process that answered under two names would count twice
+// toward a majority. It also refuses a caller unless admits takes its mark, which is "" if it has none. A call on a trunk has the mark of the trunk's opening.
+func OnlyFor(name string, admits func(mark string) bool, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if to := r.Header.Get(toHeader); to != "" && to != name {
+		to, mark, marked := strings.Cut(r.Header.Get(toHeader), markSign)
+		if marked {
+			r = r.WithContext(context.WithValue(r.Context(), markKey{}, mark))
+		} else {
+			mark, _ = r.Context().Value(markKey{}).(string)
+		}
+		if to != "" && to != name || !admits(mark) {
 			// The address may lead to the right node by the next connection.
 			w.Header().Set("Connection", "close")
 			http.Error(w, "this is "+name, http.StatusMisdirectedRequest)

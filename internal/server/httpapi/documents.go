@@ -35,6 +35,9 @@ func (p publisher) publish(ctx context.Context, in *body[apitypes.Documents]) (n
 	for _, d := range in.Body.Documents {
 		documents = append(documents, d)
 	}
+	if err := metadata.CheckNotDrawnIn(p.Board.State(), documents); err != nil {
+		return none, problem(http.StatusConflict, "documents: %v", err)
+	}
 	for _, step := range []func(context.Context, []metadata.Document) error{p.meetMajority, p.spread, p.endRotations} {
 		if err := step(ctx, documents); err != nil {
 			return none, fmt.Errorf("documents: %w", err)

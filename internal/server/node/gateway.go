@@ -133,7 +133,7 @@ func termsOf(s *metadata.State) gateway.Terms {
 	if t := s.Treaty(); t != nil {
 		terms.TreatyVersion = t.Version
 	}
-	if s.Superseded() {
+	if s.Superseded() || s.Rehearses() {
 		return terms
 	}
 	linked := slices.Clone(s.Partners())

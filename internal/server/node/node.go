@@ -76,6 +76,7 @@ type Node struct {
 
 	Gateway *gateway.Gateway
 
+	fence *fence
 	tasks []func(context.Context) error
 }
 
@@ -86,11 +87,13 @@ func New(c Config) (*Node, error) {
 		open = (*Node).openGateway
 	}
 	n := &Node{Alarms: alarm.New(c.Identity.Node, c.Log)}
+	n.fence = &fence{self: c.Identity, state: func() *metadata.State { return n.Board.State() }}
+	c.Transport, c.Outside = n.fence.home(c.Transport), n.fence.outside(c.Outside)
 	n.run(n.Alarms.Run)
 	if err := open(n, c); err != nil {
 		return nil, fmt.Errorf("open %s %s: %w", c.Identity.Role, c.Identity.Node, err)
 	}
-	n.Home = rpc.OnlyFor(c.Identity.Node, n.Home)
+	n.Home = rpc.OnlyFor(c.Identity.Node, n.fence.admits, n.Home)
 	return n, nil
 }
 

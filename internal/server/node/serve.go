@@ -166,7 +166,8 @@ func (n *Node) serve(ctx context.Context, folder string, setup *nodefolder.Node,
 			return nil
 		})
 	}
-	start(gate.Listener(home, handshakes.Config("")), &http.Server{Handler: rpc.OnlyFor(setup.Node, n.Board.Retirements(rpcmux.Handler(life, gate, n.Home, log))), ReadHeaderTimeout: homeHandshake})
+	calls := rpc.OnlyFor(setup.Node, n.fence.admits, n.Board.Retirements(rpcmux.Handler(life, gate, n.Home, log)))
+	start(gate.Listener(home, handshakes.Config("")), &http.Server{Handler: calls, ReadHeaderTimeout: homeHandshake})
 	if listener, handler, err := listenForProfiles(folder, setup.Debug); err != nil {
 		log.Warn("no profiles", "error", err) // the folder may well be read-only
 	} else {
@@ -220,5 +221,6 @@ func Connect(setup *nodefolder.Node) (http.RoundTripper, *metadata.State, error)
 	if err != nil {
 		return nil, nil, err
 	}
-	return homeTransport(gate, Hooks{}), state, nil
+	fence := &fence{self: setup.Identity, state: func() *metadata.State { return state }}
+	return fence.home(homeTransport(gate, Hooks{})), state, nil
 }

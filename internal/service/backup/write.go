@@ -31,6 +31,9 @@ func (s *Service) Carry(ctx context.Context, w io.Writer, partner string, all bo
 	if !s.Board.State().SignedWith(partner) {
 		return fmt.Errorf("%w: partner: %s has no treaty in force with %.70q, and never had one", rpc.ErrRefused, s.Identity.Network, partner)
 	}
+	if s.Board.State().Rehearses() {
+		return fmt.Errorf("%w: this is a rehearsal, and %s would take its reports for real ones", rpc.ErrRefused, partner)
+	}
 	var theirs []frontier.Span
 	if !all {
 		theirs = s.Catalog.Fresh(ctx, catalog.SharedOf(partner), nil).Spans

@@ -128,6 +128,9 @@ func (s *Session) Fetch(ctx context.Context, urls []string, all bool) error {
 
 // TakeIn saves in the folder the documents that the running network holds.
 func (s *Session) TakeIn(fetched []trust.Document) error {
+	if merged, _ := s.State.Add(fetched...); merged.Rehearses() && !s.State.Rehearses() {
+		return errors.New("the store is of a rehearsal, and this folder is not; use the rehearsal's own copy of the folder")
+	}
 	s.running = fetched
 	rotations := len(s.State.Rotations())
 	withdrawn := s.withdrawRivals(fetched)
@@ -223,14 +226,12 @@ func (s *Session) Unheard(ctx context.Context) (members []string, err error) {
 	return members, err
 }
 
-var errNotOfRehearsal = errors.New("nothing was changed: the store that answered may be of the real network, which a rehearsal's moves would stop. " +
-	"Give the copy its machines with --offline, start them from its folders, and call only them, with --url")
-
 // Commit saves the folder. After Fetch, it then sees that a majority of the stores have all that the folder has decided.
 func (s *Session) Commit(ctx context.Context) error {
 	if s.live != nil && s.State.Rehearses() {
-		if running, _ := metadata.Build(s.State.Anchor(), s.running...); s.State.RehearsesApartFrom(running) {
-			return errNotOfRehearsal
+		running, _ := metadata.Build(s.State.Anchor(), s.running...) // it is usable whatever it left out
+		if err := metadata.CheckNotDrawnIn(running, s.State.Documents()); err != nil {
+			return fmt.Errorf("nothing was changed: %w", err)
 		}
 	}
 	if s.Root != s.first {
