@@ -45,6 +45,7 @@ func (t *Tracker) newLoss(l metadata.Loss) metadata.Document {
 	l.Life, l.At = max(l.Life, uint64(t.WritingLife())), l.At.UTC().Truncate(time.Second)
 	if state := t.Board.State(); !l.RolledBack {
 		l.NeedsSite = max(l.NeedsSite, state.SiteAfter(state.LeftByMoves(l)))
+		l.Site, l.Map = state.Site(state.Home()), state.LatestMap().ID.Root()
 	}
 	return metadata.NewLoss(t.Identity, l)
 }

@@ -19,6 +19,8 @@ type addresses struct {
 	Settled placement.ID `json:"settled,omitempty"`
 	// Empty names the stores that start at their new addresses on empty disks.
 	Empty []string `json:"empty,omitempty"`
+	// Maps is given by a takeover: the root's maps that it knew, from the last that was settled.
+	Maps []placement.ID `json:"maps,omitempty"`
 	// Ends names the rehearsals that a takeover makes the network.
 	Ends []trust.DocumentID `json:"ends,omitempty"`
 }
@@ -72,10 +74,10 @@ func (s *State) FormerAddresses(name string) (former []string) {
 	return former
 }
 
-// FormerStores returns the addresses, by name, of the stores that settled maps have left out.
+// FormerStores returns the addresses, by name, of the stores that settled maps have left out, or that only forsaken maps name.
 func (s *State) FormerStores() map[string]string {
 	former := map[string]string{}
-	for _, m := range s.signed {
+	for _, m := range slices.Concat(s.forsaken, s.signed) {
 		for _, node := range m.Stores {
 			former[node.Name] = node.Address
 		}

@@ -129,7 +129,7 @@ func (s *builder) judge(e *entry) error {
 }
 
 func (s *builder) derive(changed func(kind string) bool) {
-	if changed(kindMap) || changed(kindRoster) || changed(kindSettled) || changed(kindRepair) || changed(kindRepairStep) || changed(kindAddresses) {
+	if slices.ContainsFunc([]string{kindMap, kindRoster, kindSettled, kindRepair, kindRepairStep, kindAddresses, kindSite, kindLoss}, changed) {
 		s.deriveLayouts()
 	}
 	if changed(kindLoss) || changed(kindLossEnd) {

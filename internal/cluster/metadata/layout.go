@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
+	"sync"
 
 	"example.org/entente/internal/model/placement"
 	"example.org/entente/internal/model/record"
@@ -23,6 +24,8 @@ type layout struct {
 	Partitions [][]int          `json:"partitions,omitempty"` // places in Stores
 	// Planned is given in place of Partitions by a map that waits, so that a store of an earlier release refuses it, and does not begin it unsaid.
 	Planned [][]int `json:"planned,omitempty"`
+	// Site is the number of the last takeover of which the root knew.
+	Site uint64 `json:"site,omitempty"`
 
 	m *placement.Map
 }
@@ -50,8 +53,11 @@ func (l *layout) check() error {
 	return l.m.Check()
 }
 
-// NewMap returns the two documents that publish a map.
-func NewMap(root *trust.Root, m *placement.Map) []Document {
+// NewMap returns the two documents that publish a map, for a network that has never been taken over.
+func NewMap(root *trust.Root, m *placement.Map) []Document { return NewMapAt(0, root, m) }
+
+// NewMapAt is NewMap for the site of some number.
+func NewMapAt(site uint64, root *trust.Root, m *placement.Map) []Document {
 	roster := layout{Version: m.Version, Copies: m.Copies, Waits: m.Waits}
 	for _, store := range m.Stores {
 		roster.Stores = append(roster.Stores, placement.Node{Name: store.Name})
@@ -64,7 +70,7 @@ func NewMap(root *trust.Root, m *placement.Map) []Document {
 		roster.Partitions = append(roster.Partitions, places)
 	}
 	whole := roster
-	whole.Stores, whole.Gateways, whole.Weights = m.Stores, m.Gateways, m.Weights
+	whole.Stores, whole.Gateways, whole.Weights, whole.Site = m.Stores, m.Gateways, m.Weights, site
 	if m.Waits {
 		whole.Partitions, whole.Planned = nil, roster.Partitions
 	}
@@ -108,6 +114,8 @@ type layouts struct {
 	signed  []*placement.Map            // home's, by ID: the root's, and the repairs that have begun
 	inUse   []*placement.Map            // part of signed
 	rosters map[string][]*placement.Map // of the other networks
+
+	forsaken []*placement.Map // of a former site, and not among signed
 }
 
 func (s *builder) deriveLayouts() {
@@ -129,6 +137,7 @@ func (s *builder) deriveLayouts() {
 		steps := progressOf(all, done[network])
 		if network == s.Home() {
 			s.readdress(all)
+			all, s.forsaken = s.forsake(all)
 			steps = s.sinceTheLastMove(all, done[network], steps)
 			all = s.withRepairs(all, steps)
 		}
@@ -271,10 +280,17 @@ func OwnerOf(docs []Document) (trust.Anchor, bool) {
 }
 
 // Rivals returns those of docs that publish another home map under a version that is
-// already held, and the later maps that came with it.
+// already held, and the later maps that came with it. A map that they forsake, or that is forsaken here, has no rival.
 func (s *State) Rivals(docs []Document) (rivals []Document) {
 	var offered []*entry
 	first := placement.MaxVersion + 1
+	merged := sync.OnceValue(func() *State {
+		next, _ := s.Add(docs...) // it is usable whatever it left out
+		return next
+	})
+	stands := func(m *placement.Map) bool {
+		return !slices.ContainsFunc(merged().forsaken, func(gone *placement.Map) bool { return gone.ID == m.ID.Root() })
+	}
 	for _, doc := range docs {
 		if s.Has(doc.ID()) {
 			continue
@@ -284,8 +300,8 @@ func (s *State) Rivals(docs []Document) (rivals []Document) {
 			continue
 		}
 		offered = append(offered, e)
-		if v := e.body.(*layout).Version; e.Kind == kindMap && slices.ContainsFunc(s.signed, func(m *placement.Map) bool { return m.Version == v }) {
-			first = min(first, v)
+		if l := e.body.(*layout); e.Kind == kindMap && slices.ContainsFunc(s.signed, func(m *placement.Map) bool { return m.Version == l.Version && stands(m) && stands(l.m) }) {
+			first = min(first, l.Version)
 		}
 	}
 	for _, e := range offered {

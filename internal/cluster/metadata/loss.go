@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.org/entente/internal/model/frontier"
+	"example.org/entente/internal/model/placement"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/trust"
 )
@@ -26,6 +27,8 @@ type Loss struct {
 	At         time.Time          `json:"at"`   // by that store's wall clock
 	Suspicion  *Suspicion         `json:"suspicion,omitempty"`
 	NeedsSite  uint64             `json:"needs_site,omitempty"` // the takeover for which a rebuilt site waits
+	Site       uint64             `json:"site,omitempty"`       // the last takeover of which the store knew
+	Map        placement.ID       `json:"map,omitempty"`        // the root's last map of which it knew
 
 	Ended string `json:"-"` // how, or empty while it is open
 }

@@ -26,6 +26,9 @@ func (s *site) check() error {
 func (s *State) NewSite(root *trust.Root) []Document {
 	m := s.LatestMap()
 	next := addresses{Nodes: slices.Concat(m.Stores, m.Gateways)}
+	for _, known := range s.MapsAhead() {
+		next.Maps = slices.Compact(append(next.Maps, known.ID.Root()))
+	}
 	for _, word := range standingRehearsals(s) {
 		next.Ends = append(next.Ends, word.ID)
 	}

@@ -138,7 +138,7 @@ func (n *Network) Change(c Change) error {
 		return err
 	}
 	maps.Copy(n.Nodes, added)
-	return n.Add(append(docs, metadata.NewMap(n.Root, next)...)...)
+	return n.Add(append(docs, metadata.NewMapAt(n.State.Site(n.Name()), n.Root, next)...)...)
 }
 
 // checkUnused keeps a new, empty store from being taken for one that held data.
