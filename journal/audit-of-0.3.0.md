@@ -22,7 +22,7 @@ recorded clients while nodes failed, and checked that record. It found five faul
 
 The checker uses only what clients sent and were told. Where a rule or a statement may or may not have taken effect, it allows both.
 With `--doctor` it alters one entry of the record for each promise, and that promise's check must then fail. On seed 8, all 40 checks caught their lies.
-On seed 322400, 46 of 48 did, including the seven that were added since. One of the other two had no passing entry to alter. The other, that a merge lists no report from home, missed its lie, and that was not traced.
+On seed 322400, 46 of 48 did, including the seven that were added since. One of the other two had no passing entry to alter. The other, that a merge lists no report from home, missed its lie. Its record is gone, but the code shows how that can happen: the lie named a thing of the last network, and so was none in another network's list, and only about nine entries are altered. Each network's thing is now tried. That has not been run on a new record.
 
 ## The promises, and how they fared
 

@@ -10,4 +10,4 @@ Imported blocks can overlap, as `[0,2)` and `[1,4)` do when two watches cut one 
 | A block that replaced such blocks kept no seam for one that overlapped, so the frontier `[0,4)` could then not be rebuilt either | An overlapping block now divides the parts that it meets. It is still passed over if one of its records is in the larger block twice, and that time is then refused |
 | A comparison that failed after its request had stopped waiting was forgotten, and begun again | A failure stands for four times as long as it took, up to a minute, so that all three replicas can be found to fail |
 
-`TestOverlappingImportsGiveEachEarlierFrontierAndAllThatCameSince` covers the ledger's part in the first two. The third was found by reading the code, and has no test.
+`TestOverlappingImportsGiveEachEarlierFrontierAndAllThatCameSince` covers the ledger's part in the first two. The third was found by reading the code, and `TestAFailedComparisonStandsForFourTimesAsLongAsItTook` covers it.

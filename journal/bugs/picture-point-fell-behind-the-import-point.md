@@ -8,6 +8,6 @@
 
 **Fix.** The import point of that answer is lowered to it.
 
-**Test.** Seed 7 of the simulation showed it once, and does not replay; no test forces it.
+**Test.** Seed 7 of the simulation showed it once, and does not replay. `TestNoPointIsLabelledAheadOfTheNext` labels the three points in every order, and fails without the fix.
 
 **Cost.** None.

@@ -12,8 +12,8 @@ func (c *checker) checkMark(read *Read) {
 	excused := func() bool {
 		twin := twinOf(read.Thing)
 		kept := slices.ContainsFunc(c.byThing[twin], func(r *Report) bool { return r.Attribute == read.Attribute && keptBy(r, read) })
-		// What is kept at home can put a twin's doubt on a fact, or take off one that a shared report puts there.
-		lifted := kept && a.Rank == 0 && slices.ContainsFunc(c.byThing[twin], func(r *Report) bool {
+		// What is kept at home can put a twin's doubt on a fact, or take off one that a shared report puts there. A hazard takes none.
+		lifted := kept && a.Rank == 0 && !a.Hazard && slices.ContainsFunc(c.byThing[twin], func(r *Report) bool {
 			return r.Attribute == read.Attribute && !r.HomeOnly && !r.Withdrawn && r.Value != a.Value && sentBy(r, read.End)
 		})
 		return a.Position != nil && c.movedAtHome(read, read.Thing) || lifted || slices.Contains(a.Reasons, "twin") && (kept || c.movedAtHome(read, twin))

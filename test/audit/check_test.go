@@ -257,6 +257,15 @@ func TestDoctoredRecordsFail(t *testing.T) {
 		{honestAsOf, "had not read", func(s *story) { s.early.Answer.Imports["b"] = Import{AsOf: label("b", 0.5), Era: s.eraBehind("b")} }},
 		{honestAsOf, "names no era", func(s *story) { s.early.Answer.Imports["b"] = Import{AsOf: label("b", 0.5)} }},
 		{staysHome, "is marked", func(s *story) { s.verdictA.Answer.HomeOnly = true }},
+		{staysHome, "is marked", func(s *story) { // a twin that shares nothing has no doubt to lift
+			s.report("a", "desk", 6, Content{Thing: "bridge/1 ", Value: "open", HomeOnly: true})
+			s.verdictA.Answer.HomeOnly = true
+		}},
+		{staysHome, "is marked", func(s *story) { // and no twin casts one on a hazard
+			s.report("a", "desk", 6, Content{Thing: "bridge/1 ", Value: "open"})
+			s.report("a", "desk", 7, Content{Thing: "bridge/1 ", Value: "closed", HomeOnly: true})
+			s.verdictA.Answer.HomeOnly, s.verdictA.Answer.Hazard = true, true
+		}},
 		{staysHome, "is marked", func(s *story) { // a withdrawal that takes back no place excuses nothing
 			s.report("a", "desk", 6, Content{Thing: "bridge/1", Withdrawn: true, HomeOnly: true})
 			s.verdictA.Answer.HomeOnly, s.verdictA.Answer.Position = true, "somewhere"

@@ -20,6 +20,8 @@ type follower struct {
 	kept   map[string]string
 }
 
+const feed = "/v1/changes"
+
 // A page is part of the feed or of the list of facts.
 type page struct {
 	Facts        []json.RawMessage
@@ -47,7 +49,9 @@ func (f *follower) fetch(ctx context.Context, store, path, cursor string, into m
 		if err := errors.Join(json.Unmarshal(raw, &name), json.Unmarshal(raw, &fields)); err != nil {
 			return p, err
 		}
-		delete(fields, "before") // which no list has
+		if path == feed {
+			delete(fields, "before") // which a list must not have
+		}
 		if raw, err = json.Marshal(fields); err != nil {
 			return p, err
 		}
@@ -61,7 +65,7 @@ func (f *follower) fetch(ctx context.Context, store, path, cursor string, into m
 // catchUp follows the feed at one store until it says that there is no more.
 func (f *follower) catchUp(ctx context.Context, store string) error {
 	for {
-		p, err := f.fetch(ctx, store, "/v1/changes", f.cursor, f.kept)
+		p, err := f.fetch(ctx, store, feed, f.cursor, f.kept)
 		if err != nil {
 			return err
 		}

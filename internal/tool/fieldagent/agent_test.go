@@ -31,6 +31,7 @@ type pretendStore struct {
 	tokens  atomic.Int64 // handed out on request
 	// earlier are the reports, by witness, that it had before the test began.
 	earlier map[string][]client.LastReport
+	warning string // if set, each result has it, with the report's number
 
 	mu    sync.Mutex
 	ids   map[record.ID]bool
@@ -83,6 +84,9 @@ func (s *pretendStore) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 			panic(http.ErrAbortHandler)
 		}
 		rec.Teller = record.Intern("norvale", source, record.JoinBoot(batch.Boot, o.Witness), "", "")
+		if s.warning != "" {
+			receipt.Results[i].Warnings = []string{fmt.Sprint(s.warning, ": ", o.Seq)}
+		}
 		if id := rec.ID(); o.Thing == "unwelcome" || o.Note == "unwelcome" {
 			receipt.Results[i].Error = "thing: unwelcome"
 		} else if !s.ids[id] {

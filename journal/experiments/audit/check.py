@@ -304,7 +304,7 @@ def lies(h):
         "a fact past its end is overdue, and not clear": {"clear": True}, "time ends no hazard": {"hazard": False}, "a fact is not overdue early": {"overdue": True},
         "the past has nothing that came later": every_mark, "an unsure past is not clear": {"clear": True}, "a sure past has all that was known": {"inputs": [], "boot": ""},
         "a past export is not clear against a closure": {"clear": True}, "a merge lists all that it changed": {"value": "closed"},
-        "a merge lists no report from home": {"thing": next(r["thing"] for r in h.by_kind["ford"] if r["net"] == NETS[-1])},
+        "a merge lists no report from home": [{"thing": next(r["thing"] for r in h.by_kind["ford"] if r["net"] == net and MARK.search(r["thing"]))} for net in NETS],
         "a cursor lasts": {"status": 410}, "the feed's copy equals a fresh list": {"rank": -1}, "the feed alerts of every hazard": {"hazard": False},
         "a webhook's id has one signed body": {"id": h.events["hook"][0]["id"]}, "a webhook alerts of every hazard": {"thing": "ford/other"},
         "a preview proposes the cautious value": {"value": "open"}, "a ruling is refused if its inputs changed": {"after": {}},
@@ -312,9 +312,10 @@ def lies(h):
 
 
 def catches(h, check, promise, parts, broken):
-    for part in parts[::-1]:
+    told = lies(h)[promise]  # a list, where it depends on the entry which of them is a lie
+    for part, lie in ((part, lie) for part in parts[::-1] for lie in (told if isinstance(told, list) else [told])):
         truth = dict(part)
-        part.update(lies(h)[promise])
+        part.update(lie)
         caught = sum(name == promise and not held for name, held, _, _ in check(h)) > broken
         part.clear()
         part.update(truth)
