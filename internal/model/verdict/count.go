@@ -25,6 +25,14 @@ func (h *hearing) count(v *Verdict) {
 		v.Rule = Unopposed
 		return
 	}
+	if takeMargin(h, v); v.Rule == Margin && (winsByFading(h) || mayBeOutdated(h)) {
+		v.Rule = NoMargin
+	}
+}
+
+// takeMargin decides between the leader, whose support is known, and some ballots that disagree.
+func takeMargin(h *hearing, v *Verdict) {
+	ballots, leader := h.ballots, h.leading
 	v.Opposition = h.scale.of(ballots[:leader.from], ballots[leader.to:])
 	switch {
 	case !h.outweighs(v),
@@ -32,11 +40,32 @@ func (h *hearing) count(v *Verdict) {
 		v.Rule = NoMargin
 	case h.strongDissent(leader):
 		v.Rule = StrongDissent
-	case mayBeOutdated(h):
-		v.Rule = NoMargin
 	default:
 		v.Rule = Margin
 	}
+}
+
+// winsByFading reports whether the leader has its margin only because more cautious numbers have faded behind others yet more so.
+// A report of more danger must not open the way for one of less.
+func winsByFading(h *hearing) bool {
+	exchange := func(wanted func(*ballot) bool) (some bool) {
+		for k := range h.ballots {
+			if b := &h.ballots[k]; wanted(b) {
+				b.halvings, b.aged, some = b.aged, b.halvings, true
+			}
+		}
+		if some {
+			h.vote()
+		}
+		return some
+	}
+	if !exchange(func(b *ballot) bool { return b.halvings > b.aged && h.isWarier(b) }) {
+		return false
+	}
+	unfaded := Verdict{Support: h.scale.of(h.ballots[h.leading.from:h.leading.to])}
+	takeMargin(h, &unfaded)
+	exchange(func(b *ballot) bool { return b.halvings < b.aged })
+	return unfaded.Rule != Margin
 }
 
 // outweighs reports whether the leader has the margin. A witness with two values gives it only an even share,

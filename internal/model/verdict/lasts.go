@@ -8,13 +8,6 @@ import (
 	"example.org/entente/internal/model/treaty"
 )
 
-// ended reports whether the counted claims are provably later than a ruling's stated end.
-func (h *hearing) ended(i int32) bool {
-	lasts, _ := record.Lasts(h.claims[i].Ref)
-	n := &h.notes[i]
-	return lasts > 0 && past(h.row(h.tiers)[n.era], &n.span) > lasts.Milliseconds()
-}
-
 // readClocks returns the live reports and bulletins that have a bound, and makes them the set in hand.
 // The latest, or else the earliest, is a time that has come, whatever they say and however old they may be.
 func (h *hearing) readClocks() (clocks []int32) {
@@ -29,19 +22,38 @@ func (h *hearing) readClocks() (clocks []int32) {
 }
 
 // over returns those of some rulings whose stated end has passed. For one that is no warning, any clock can show that.
+// For a warning it takes a counted claim that is none, since a report of danger must not bring back what the ruling overruled.
 func (h *hearing) over(rulings []int32) (over map[int32]bool) {
-	for _, i := range rulings {
-		lasts, _ := record.Lasts(h.claims[i].Ref)
-		if lasts == 0 {
-			continue
+	for _, warnings := range [...]bool{true, false} {
+		inHand := false
+		for _, i := range rulings {
+			lasts, _ := record.Lasts(h.claims[i].Ref)
+			if lasts == 0 || h.values[i].Sense.Warns() != warnings {
+				continue
+			}
+			if over == nil {
+				over = map[int32]bool{}
+			}
+			if !inHand && warnings {
+				readHarmless(h)
+			} else if !inHand {
+				h.readClocks()
+			}
+			n := &h.notes[i]
+			inHand, over[i] = true, h.later.lead(&h.eras, &n.span) > lasts.Milliseconds() || !warnings && past(h.row(h.tiers)[n.era], &n.span) > lasts.Milliseconds()
 		}
-		if over == nil {
-			over = map[int32]bool{}
-			h.readClocks()
-		}
-		over[i] = h.ended(i) || !h.values[i].Sense.Warns() && h.later.lead(&h.eras, &h.notes[i].span) > lasts.Milliseconds()
 	}
 	return over
+}
+
+// readHarmless makes the counted claims that are no warnings the set in hand.
+func readHarmless(h *hearing) {
+	h.later.reset()
+	for _, k := range h.counted {
+		if !h.values[k].Sense.Warns() {
+			h.later.add(h.notes[k].era, h.notes[k].earliest)
+		}
+	}
 }
 
 // mayBeOver returns the rulings that state an end and are no warning, and do not name some clock that may be any time
@@ -115,3 +127,6 @@ func (h *hearing) spent() map[int32]bool {
 	}
 	return spent
 }
+
+// ended is over for one ruling.
+func (h *hearing) ended(i int32) bool { return h.over([]int32{i})[i] }

@@ -21,6 +21,7 @@ type ballot struct {
 	weight   int64
 	spare    int64 // what of that is above an even share of its witness's vote
 	halvings int64
+	aged     int64 // those of them that age alone gives
 	minor    int64 // with major, the value's place in the order of ballots
 	major    int32
 	fresh    int32 // its weight with no halvings
@@ -113,7 +114,8 @@ func (h *hearing) age(floors []int64) {
 	for k := range ballots {
 		b := &ballots[k]
 		n := &notes[b.claim]
-		b.halvings = max(b.halvings, past(floors[n.era], &n.span)/halfLife)
+		b.aged = past(floors[n.era], &n.span) / halfLife
+		b.halvings = max(b.halvings, b.aged)
 	}
 }
 

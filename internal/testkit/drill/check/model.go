@@ -160,6 +160,9 @@ func (j *judgement) decideWithoutRulings() {
 		}) {
 			j.Rule = "no-margin"
 		}
+		if j.Rule == "margin" && j.winsByFading(j.counted, r, j.Value) {
+			j.Rule = "no-margin"
+		}
 		if j.Rule != "unopposed" && j.Rule != "margin" {
 			j.Status, j.Value = "contested", r.values(j.heard)[0]
 		}

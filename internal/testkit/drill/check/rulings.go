@@ -88,7 +88,10 @@ func (j *judgement) ended(c *claim) bool {
 	lasts, _ := record.Lasts(c.Extra.Ruling)
 	k := j.coarse()
 	_, come := j.clocks()
-	return lasts > 0 && (k.leadOf(j.counted)(c) > lasts.Milliseconds() || !j.rule.warning(c.value) && k.lead(come, come, c) > lasts.Milliseconds())
+	if j.rule.warning(c.value) {
+		return lasts > 0 && k.leadOf(where(j.counted, func(y *claim) bool { return !j.rule.warning(y.value) }))(c) > lasts.Milliseconds()
+	}
+	return lasts > 0 && max(k.leadOf(j.counted)(c), k.lead(come, come, c)) > lasts.Milliseconds()
 }
 
 // mayBeOver reports whether a ruling that is no warning has an end, which a report that it does not name may lie any time after.

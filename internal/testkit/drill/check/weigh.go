@@ -25,6 +25,19 @@ func (m *Model) halvings(counted []*claim, r rule) map[*claim]int64 {
 	return halvings
 }
 
+// winsByFading is the test of faded numbers in step 8. It leaves the weights as they were.
+func (m *Model) winsByFading(counted []*claim, r rule, leader record.Value) bool {
+	k, halvings := m.coarse(), m.halvings(counted, r)
+	defer m.weigh(counted, m.halvings(counted, r))
+	for _, x := range counted {
+		if r.caution(x.value, leader) < 0 && !r.agrees(x.value, leader) {
+			halvings[x] = k.leadOf(counted)(x) / r.HalfLife.Milliseconds()
+		}
+	}
+	m.weigh(counted, halvings)
+	return r.decide(counted, false, leader) != "margin"
+}
+
 // weigh is the rest of step 6.
 func (m *Model) weigh(counted []*claim, halvings map[*claim]int64) {
 	for _, own := range groupBy(counted, func(c *claim) [2]string { return c.witness }) {
