@@ -24,7 +24,7 @@ Today's importer was run against stores of the two releases before it: a blank l
 `TestAHistoryWithACutEndsNoLessCautiousThanWithout` plays each history twice on real nodes, with blanks, unknown words, periods, two lists, rulings and linked ids. Of the seeds 1000 to 2999, 1,998 pass.
 
 The other two, 1723 and 2872, have one cause. A loader that has not seen a value reports it with weight, where with the link up it would only confirm it.
-So the body's newest list settles the fact on what it states, while without the cut an older word of its other list shows. That is still open, as `cut-makes-a-confirmation-a-report`.
+So the body's newest list settles the fact on what it states, while without the cut an older word of its other list shows. The false all-clear that this gave [was mended later](bugs/cut-makes-a-confirmation-a-report.md).
 The rule could date such a listing from the equal one before it, but it cannot tell that from a row whose own time has moved on. That needs a further basis, which was not tried.
 
 The reference storm has no imported lists, so this change cannot move its shares.

@@ -75,12 +75,12 @@ func (j *Judge) widenRenumbered(left []int32) {
 	}
 }
 
-// mayBeOutdated reports whether the leader's margin could be lost, were such a report as new as it may be.
+// mayBeOutdated reports whether the leader's margin could be lost, were each such report as new as it may be if it is the warier, and else as old.
 func mayBeOutdated(h *hearing) bool {
 	some, credible := false, false
 	for k := range h.ballots {
-		if b := &h.ballots[k]; h.entries[b.claim].widened && h.isWarier(b) {
-			some, credible = true, credible || h.notes[b.claim].credible
+		if b := &h.ballots[k]; h.entries[b.claim].widened {
+			some, credible = true, credible || h.notes[b.claim].credible && h.isWarier(b)
 		}
 	}
 	if !some || credible { // a credible one could set the others aside

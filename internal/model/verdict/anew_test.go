@@ -149,3 +149,38 @@ func TestARetryInANewEraTakesNothingAway(t *testing.T) {
 		}
 	}
 }
+
+// Crews give numbers in turn, and one of them is then retried under a newer token. It must not displace a more cautious one.
+func TestARetriedNumberDisplacesNoWarierOne(t *testing.T) {
+	t.Parallel()
+	terms := exampleTreaty(t)
+	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+		w := &world{Rand: rand.New(rand.NewPCG(seed, 16)), seed: seed, thing: "bridge/1", networks: []string{"norvale", "tessaly"}}
+		w.attribute = pick(w, "load_limit_t", "water_depth_cm")
+		c := &chronicle{merge: &merge{world: w, home: pick(w, w.networks...)}, eras: map[string]record.Era{"norvale": 1, "tessaly": 1}}
+		stamp := func() record.Stamp {
+			c.now += pick[int32](w, 3, 45, 200) * ticksPerMinute
+			return record.Stamp{Era: 1, Earliest: c.now - 4, Latest: c.now}
+		}
+		for k := range 2 + w.IntN(2) {
+			network := pick(w, w.networks...)
+			c.records = append(c.records, record.Record{Thing: w.thing, Attribute: w.attribute, Seq: 1, Value: pick(w, sayings[w.attribute]...), ObservedAt: record.NoReading,
+				Teller: record.Intern(network, fmt.Sprint("crew", k), "b", "test", treaty.ExampleLevel(network, 2+w.IntN(3))), Stamp: stamp()})
+		}
+		again := pick(w, c.records...)
+		if again.Stamp = stamp(); !terms.Rule("bridge", w.attribute).Sense(again.Value).Warns() {
+			again.Stamp = again.Stamp.Unbound(record.UnknownWait) // as a store does
+		}
+		c.meet()
+		w.policy = verdict.NewPolicy(verdict.Basis{Treaty: terms, Order: timeline.NewOrder(w.evidence)})
+		rule, want := w.rule(), decide(w.judge(), w.policy, c.records).Value
+		c.records, c.homes, c.rows = append(c.records, again), map[string]*verdict.Policy{}, map[string][]verdict.Entry{}
+		err := errors.Join(c.fetch(c.pruned()), c.equalsWhole(c.records))
+		if was, is := rule.Read(want), rule.Read(decide(w.judge(), w.policy, c.records).Value); is.Value == again.Value && was.Compare(&is) < 0 && !rule.Agrees(&was, &is) {
+			err = fmt.Errorf("it was %v", want)
+		}
+		if err != nil {
+			t.Fatalf("seed %d: %v\n%s", seed, err, c.describe(c.records))
+		}
+	}
+}

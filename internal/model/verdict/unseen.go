@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/treaty"
 )
 
 // An Overlap is a time in which two networks each loaded an outside feed, and neither heard the other.
@@ -17,7 +18,11 @@ type Overlap struct {
 
 // hides reports whether a listing of the overlap's series was made where Other could not see it.
 func (o *Overlap) hides(b *bulletin) bool {
-	return o.From < b.edition.Stated && b.edition.Stated < o.Until && slices.Contains(b.networks, o.Teller) && !slices.Contains(b.networks, o.Other)
+	return o.From < b.edition.Stated && b.edition.Stated < o.Until && o.isTellers(b)
+}
+
+func (o *Overlap) isTellers(b *bulletin) bool {
+	return slices.Contains(b.networks, o.Teller) && !slices.Contains(b.networks, o.Other)
 }
 
 // dropUnseen is the part of step 4.5 that reads overlaps. It takes one issuer's listings from the newest down.
@@ -38,6 +43,7 @@ func (h *hearing) dropUnseen(listings []*bulletin) []*bulletin {
 					seen.add(series, y)
 				}
 			}
+			findRepeated(h, &o, all, unseen)
 			for _, x := range all {
 				if said := &h.values[x.telling]; o.hides(x) {
 					lifts := func(y *bulletin) bool {
@@ -59,6 +65,22 @@ func (h *hearing) dropUnseen(listings []*bulletin) []*bulletin {
 		}
 	}
 	return slices.DeleteFunc(listings, func(b *bulletin) bool { return unseen[b.telling] })
+}
+
+// findRepeated adds to unseen each clear listing that its loader would only have confirmed, had it seen Other's edition just before.
+// It takes one series from the newest down.
+func findRepeated(h *hearing, o *Overlap, all []*bulletin, unseen map[int32]bool) {
+	back := Overlap{Teller: o.Other, Other: o.Teller, From: o.From, Until: o.Until}
+	var later []*bulletin
+	for before := range runsOf(all, func(a, b *bulletin) bool { return a.edition.Compare(b.edition) == 0 }) {
+		for _, x := range later {
+			if y := before[0]; len(before) == 1 && o.isTellers(x) && back.hides(y) && h.values[x.telling].Sense == treaty.Clear &&
+				h.sayTheSame(x.telling, y.telling) && int(y.teller) >= min(int(x.teller), h.rule.CredibleClass) {
+				unseen[x.telling] = true
+			}
+		}
+		later = before
+	}
 }
 
 // Abroad returns the policy without what home-only lists have added, for judging a fact without its home-only claims.

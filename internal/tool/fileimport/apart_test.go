@@ -18,7 +18,6 @@ import (
 	"example.org/entente/internal/base/wire"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/trust"
-	"example.org/entente/internal/testkit/knownissue"
 	"example.org/entente/internal/testkit/lab"
 	"example.org/entente/internal/testkit/lab/labtest"
 	"example.org/entente/internal/tool/fileimport"
@@ -107,8 +106,8 @@ var cuts = map[string]cut{
 		f.roads().other().load(f.day, tuesday, "A,closed")
 		f.roads().load(f.day, thursday, "A,open")
 	}, func(f feed) {
-		shown := f.roads().unqueued("status")
-		knownissue.Shows(f.T, "cut-makes-a-confirmation-a-report", shown == "open", "with the link up it would be queued, and it shows %q", shown)
+		f.roads().bothShow("A,closed,-")
+		f.roads().queued(true, "A")
 	}},
 	"leaving one list opens no road of another": {func(f feed) { f.roads().load(f.partner, monday, "A,closed", "Z,open") }, func(f feed) {
 		f.roads().other().load(f.day, tuesday, "A,flooded", "Z,open")

@@ -111,7 +111,13 @@ func (m *Model) latestLists(listings, others []*claim, r rule) {
 			lifts := func(y *claim) bool {
 				return y != nil && byEdition(x, y) > 0 && (graver(y, x) || withdrawn(x) && r.eases(x, y))
 			}
-			return o.hides(x) && (lifts(y) || lifts(read) && r.needsReading(read) || y == nil && o.Whole && gravity(x) == 2)
+			earlier := where(listings, func(z *claim) bool { return revises(x, z) })
+			before := where(earlier, func(z *claim) bool {
+				return !slices.ContainsFunc(earlier, func(next *claim) bool { return revises(next, z) })
+			})
+			back := Overlap{Series: o.Series, Teller: o.Other, Other: o.Teller, From: o.From, Until: o.Until}
+			repeats := gravity(x) == 2 && len(before) == 1 && back.hides(before[0]) && before[0].value == x.value && before[0].teller >= min(x.teller, r.CredibleClass)
+			return repeats && slices.Contains(x.toldBy, o.Teller) && !slices.Contains(x.toldBy, o.Other) || o.hides(x) && (lifts(y) || lifts(read) && r.needsReading(read) || y == nil && o.Whole && gravity(x) == 2)
 		})
 	})
 	for _, x := range unseen {

@@ -156,7 +156,7 @@ func (j *judgement) decideWithoutRulings() {
 	} else if len(j.heard) > 0 {
 		j.Status, j.Rule = "settled", r.decide(j.counted, len(holding) > 0, j.Value)
 		if j.Rule == "margin" && slices.ContainsFunc(j.counted, func(c *claim) bool {
-			return c.mayBeRetry && r.caution(c.value, j.Value) < 0 && j.disagrees(c) && (j.credible(c, r) || j.mayBeStale(j.counted, r, j.Value))
+			return c.mayBeRetry && (r.caution(c.value, j.Value) < 0 && j.disagrees(c) && j.credible(c, r) || j.mayBeStale(j.counted, r, j.Value))
 		}) {
 			j.Rule = "no-margin"
 		}

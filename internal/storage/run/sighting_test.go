@@ -1,0 +1,29 @@
+package run
+
+import (
+	"testing"
+	"time"
+
+	"example.org/entente/internal/model/geometry"
+	"example.org/entente/internal/model/record"
+)
+
+func TestASensorWhoseClockWasResetStillMovesItsThing(t *testing.T) {
+	zero := time.Date(2027, 1, 2, 0, 0, 0, 0, time.UTC)
+	const before, after = `{"type":"Point","coordinates":[10,60]}`, `{"type":"Point","coordinates":[11,61]}`
+	for back, want := range map[time.Duration]string{time.Hour: before, 27 * 365 * 24 * time.Hour: after} {
+		var d Reducer
+		var all []Sighting
+		for i, location := range []string{before, after} {
+			r := record.Record{
+				Thing: "flood/1", Attribute: "status", Teller: record.Intern("norvale", "sensor", "b", "x", "l"), Seq: uint64(i + 1), Value: record.TextValue("closed"),
+				Stamp:      record.Stamp{Era: record.NewEra(zero, 0), Earliest: record.NoEarliest, Latest: int32(100 + i)},
+				ObservedAt: zero.Add(-back * time.Duration(i)).UnixMicro(), Confidence: record.Backdated, Extra: &record.Extra{Location: location},
+			}
+			all = d.appendSighting(all, &r)
+		}
+		if all = PruneSightings(all); len(all) != 1 || all[0].Place != geometry.PlaceOf(want) {
+			t.Errorf("after a report that is dated %v back, the sightings are %+v", back, all)
+		}
+	}
+}
