@@ -20,7 +20,6 @@ func TestAFollowerEndsEqualToAFreshQuery(t *testing.T) {
 		t.Helper()
 		err := operator.Follow(t.Context(), cursor, func(c *client.Changes) error {
 			for _, f := range c.Facts {
-				f.Before = nil // which no list has
 				held[f.Key] = f
 			}
 			if cursor = c.Cursor; !c.More {

@@ -58,8 +58,7 @@ func (k *rowKeeper) holdsWhatAListGives(things int) {
 		k.Errorf("of %d things, a list has %d and the follower %d", things, len(listed), len(k.rows))
 	}
 	for thing, row := range k.rows {
-		row = maps.Clone(row)
-		if delete(row, "before"); fmt.Sprint(row) != fmt.Sprint(listed[thing]) {
+		if fmt.Sprint(row) != fmt.Sprint(listed[thing]) {
 			k.Errorf("the follower has\n%v, and a list\n%v", row, listed[thing])
 		}
 	}

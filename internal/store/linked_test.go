@@ -179,7 +179,6 @@ func (s *linkStory) checkLists(reader *client.Client, read, queue map[answer.Key
 		changes, err := reader.Changes(s.Context(), client.Cursor(s.cursor), client.Limit(8))
 		s.must(err)
 		for _, f := range changes.Facts {
-			f.Before = nil // which no list has
 			if s.followed[f.Key] = f; f.InputCount == 0 {
 				delete(s.followed, f.Key)
 			}

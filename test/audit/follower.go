@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"math/rand/v2"
 	"net/url"
 	"strings"
@@ -19,8 +18,6 @@ type follower struct {
 	cursor string
 	kept   map[string]string
 }
-
-const feed = "/v1/changes"
 
 // A page is part of the feed or of the list of facts.
 type page struct {
@@ -45,14 +42,7 @@ func (f *follower) fetch(ctx context.Context, store, path, cursor string, into m
 	}
 	for _, raw := range p.Facts {
 		var name Fact
-		var fields map[string]json.RawMessage
-		if err := errors.Join(json.Unmarshal(raw, &name), json.Unmarshal(raw, &fields)); err != nil {
-			return p, err
-		}
-		if path == feed {
-			delete(fields, "before") // which a list must not have
-		}
-		if raw, err = json.Marshal(fields); err != nil {
+		if err := json.Unmarshal(raw, &name); err != nil {
 			return p, err
 		}
 		if strings.Contains(name.Thing, f.run.record.Tag) {
@@ -65,7 +55,7 @@ func (f *follower) fetch(ctx context.Context, store, path, cursor string, into m
 // catchUp follows the feed at one store until it says that there is no more.
 func (f *follower) catchUp(ctx context.Context, store string) error {
 	for {
-		p, err := f.fetch(ctx, store, feed, f.cursor, f.kept)
+		p, err := f.fetch(ctx, store, "/v1/changes", f.cursor, f.kept)
 		if err != nil {
 			return err
 		}

@@ -28,15 +28,15 @@ func TestATreatyThatOnlyMakesAValueAHazardIsNews(t *testing.T) {
 	})
 }
 
-func TestThePlainFeedSaysWhatAHazardWasBefore(t *testing.T) {
+func TestAnAlertSaysWhatAHazardWasBefore(t *testing.T) {
 	withNetwork(t, func(n *network) {
 		depth := n.report("crew", 2, "road/deep", "")
 		depth.Attribute, depth.Value = "water_depth_cm", must(record.ParseNumber("25"))(n)
 		n.save(depth, n.report("crew", 2, "road/old", "open"))
-		cursor, before := n.poll(query.ChangesRequest{}).Cursor, map[string]*answer.State{}
+		cursor, before := n.poll(query.ChangesRequest{On: "hazard"}).Cursor, map[string]*answer.State{}
 		n.save(n.report("crew", 2, "road/old", "closed"), n.report("crew", 2, "road/new", "closed"))
 		n.adopt(bytes.Replace(must(n.Founded.Draft())(n), []byte("hazard_at = 30"), []byte("hazard_at = 20"), 1))
-		for _, f := range n.poll(query.ChangesRequest{Cursor: cursor}).Facts {
+		for _, f := range n.poll(query.ChangesRequest{On: "hazard", Cursor: cursor}).Facts {
 			before[f.Thing] = f.Before
 		}
 		if was := before["road/old"]; len(before) != 3 || was == nil || was.Value != record.TextValue("open") {

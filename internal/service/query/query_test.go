@@ -276,7 +276,6 @@ func TestAFollowerEndsEqualToAnExport(t *testing.T) {
 			for i, more := 0, true; more; i++ {
 				c := must(n.reader(stores[i%len(stores)]).Changes(n.Context(), query.ChangesRequest{Cursor: cursor, Limit: 40}))(n)
 				for _, f := range c.Facts {
-					f.Before = nil // which no list has
 					held[f.Key] = f
 				}
 				if cursor, more, sent = c.Cursor, c.More, sent+len(c.Facts); len(c.Facts) > 40 || len(cursor) > 6000 || i > 100 {

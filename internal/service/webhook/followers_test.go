@@ -34,13 +34,15 @@ func (f *follower) page(c *county) *client.Changes {
 	c.Check(err)
 	for _, fact := range page.Facts {
 		mayHaveEntered := f.on != "" && f.area != "" && fact.Hazard // and have begun elsewhere, before the cursor
-		if was, had := f.held[fact.Key]; had && was.Hazard != fact.Hazard && fact.Before == nil && !fact.Outside && !mayHaveEntered {
+		if was, had := f.held[fact.Key]; f.on != "" && had && was.Hazard != fact.Hazard && fact.Before == nil && !fact.Outside && !mayHaveEntered {
 			c.Errorf("follower %q of %q: %+v does not say what it was before", f.on, f.area, fact)
 		}
 		if fact.Outside && fact.Clear {
 			c.Errorf("the last word on %v is an all-clear", fact.Key)
 		}
-		fact.Before = nil
+		if f.on != "" {
+			fact.Before = nil
+		}
 		if f.held[fact.Key] = fact; fact.Outside || fact.InputCount == 0 {
 			delete(f.held, fact.Key)
 		}

@@ -22,7 +22,6 @@ func (f *follower) follow(r *replica, limit int, toTheEnd bool) {
 			var facts []answer.Summary
 			facts, f.mark, more = v.Changes(f.mark, limit)
 			for _, s := range facts {
-				s.Before = nil // which no list has
 				f.held[s.Key] = s
 			}
 		})

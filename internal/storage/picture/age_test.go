@@ -146,7 +146,6 @@ func TestTimeOnlyTakesClearAwayAndTheFeedTellsOfIt(t *testing.T) {
 				var facts []answer.Summary
 				facts, mark, more = v.Changes(mark, 1+rng.IntN(pick(rng, 3, 40)))
 				for _, s := range facts {
-					s.Before = nil // which no list has
 					held[s.Key] = s
 				}
 			})

@@ -108,11 +108,10 @@ func (in *Interest) tell(r Row, c counted, m *Mark) (_ answer.Summary, told bool
 }
 
 func (in *Interest) summaryOf(r Row, m *Mark) answer.Summary {
-	s, since := r.Summary(), m.alertsFrom()
-	if !in.Alerts() { // what a fact said before a copy was begun is no news
-		since = max(since, m.Began)
+	s := r.Summary()
+	if in.Alerts() { // a copy must equal a list
+		in.tellEarlier(r, &s, m.alertsFrom())
 	}
-	in.tellEarlier(r, &s, since)
 	return s
 }
 
@@ -123,11 +122,7 @@ func (in *Interest) tellEarlier(r Row, s *answer.Summary, since uint64) {
 	} else if t := r.transition; t.count > since {
 		t.value.Text = strings.Clone(t.value.Text)
 		s.Before = &answer.State{Status: t.rule.Status().String(), Value: t.value, Hazard: t.marks&showsHazard != 0, Queued: t.marks&isEscalated != 0}
-		if secret := t.marks&revealsHome != 0 && !s.HomeOnly; secret && in.Alerts() {
-			s.HomeOnly = true
-		} else if secret { // a copy is labelled as a list is
-			s.Before = new(answer.Unreported)
-		}
+		s.HomeOnly = s.HomeOnly || t.marks&revealsHome != 0
 	}
 }
 

@@ -69,7 +69,6 @@ func TestAFollowerEndsEqualToAFreshRead(t *testing.T) {
 				var facts []answer.Summary
 				facts, mark, more = v.Changes(mark, 1+rng.IntN(6))
 				for _, f := range facts {
-					f.Before = nil // which no list has
 					held[f.Key] = f
 				}
 			})
