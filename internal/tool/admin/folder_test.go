@@ -113,6 +113,15 @@ func TestAFolderLoadsWhereverTheMakingOfANodeWasCutShort(t *testing.T) {
 	}
 }
 
+func TestANewStoreWaitsAsLongAsTheOthersBeforeARepair(t *testing.T) {
+	n := must(newFrom(someNodes))
+	n.Nodes["store-1"].RepairAfter = "48h"
+	check(n.Change(Change{Add: []Spec{{Name: "annex", Role: trust.RoleStore, Zone: "annex", Address: "10.2.0.1:7401"}}}))
+	if got := n.Nodes["annex"].RepairAfter; got != "48h" {
+		t.Errorf("its repair_after is %q", got)
+	}
+}
+
 func TestAMoveChangesOnlyAddresses(t *testing.T) {
 	n := must(newFrom(someNodes))
 	old := n.Nodes["store-1"]

@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"net"
 	"net/url"
+	"slices"
 	"strings"
 
 	"golang.org/x/net/idna"
@@ -81,7 +83,21 @@ func (n *Network) newNode(s Spec) (*nodefolder.Node, error) {
 	if node.Identity, err = n.Root.Certify(s.Name, s.Role); err != nil {
 		return nil, err
 	}
+	if s.Role == trust.RoleStore {
+		node.RepairAfter = n.repairAfter()
+	}
 	return node, node.Validate()
+}
+
+// repairAfter returns the longest that any store's folder here has been set to. A store that waited less would repair before the operator meant it to.
+func (n *Network) repairAfter() string {
+	var longest nodefolder.Config
+	for _, name := range slices.Sorted(maps.Keys(n.Nodes)) {
+		if n.Nodes[name].RepairTime() > longest.RepairTime() {
+			longest = n.Nodes[name].Config
+		}
+	}
+	return longest.RepairAfter
 }
 
 // configure makes all of a node but its identity.
