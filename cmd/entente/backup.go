@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/format/archive"
 )
 
@@ -52,6 +53,9 @@ func (c *backupCmd) Run(ctx context.Context) error {
 		refused = fmt.Errorf("%s was not replaced, because %w. If the network has lost data, restore that file. "+
 			"If not, or if backups still fail after that, move it away", c.File, refused)
 	}
+	if label, err := readLabel(path); err == nil && label.Unconfirmed {
+		fmt.Fprintf(os.Stderr, "Warning: this backup is unconfirmed: %s. Take another once the store that is away has come back or been replaced.\n", answer.UnconfirmedNote)
+	}
 	return errors.Join(refused, announceFile(path))
 }
 
@@ -76,6 +80,8 @@ func makeWay(newer, older string) error {
 	// Counts prove nothing across a loss, since what was saved afterwards may make them up.
 	if was.Losses != now.Losses {
 		return setAside(older, "it is from before a loss, and may have the only copy of some reports")
+	} else if now.Unconfirmed && !was.Unconfirmed {
+		return setAside(older, "the new backup is unconfirmed, and may lack some of its reports")
 	}
 	return nil
 }

@@ -44,6 +44,8 @@ type Label struct {
 	Revoked int `cbor:",omitempty"`
 	// Losses differs between two backups of a network that has lost data between them.
 	Losses string `cbor:",omitempty"`
+	// Unconfirmed means that a backup may lack what only a store that was away holds.
+	Unconfirmed bool `cbor:",omitempty"`
 	// Salvaged means that it has what one stopped store held, and so no inventory.
 	Salvaged bool `cbor:",omitempty"`
 	// Owed counts the records that a leaver's last reports are to bring, and Urgent those of them that come first.
@@ -53,6 +55,9 @@ type Label struct {
 func (l Label) String() string {
 	if l.Salvaged {
 		return fmt.Sprintf("a salvage of one store of %.70q", l.Network)
+	}
+	if l.Unconfirmed {
+		return fmt.Sprintf("an unconfirmed backup of %.70q", l.Network)
 	}
 	if l.For == "" {
 		return fmt.Sprintf("a backup of %.70q", l.Network)

@@ -76,6 +76,7 @@ func (s *Service) writeArchive(ctx context.Context, w io.Writer, partner string,
 	if partner == "" {
 		signed := slices.DeleteFunc(slices.Clone(state.Held()), func(h metadata.Held) bool { return h.Anchor != state.Anchor() })
 		label.Extent, label.Revoked, label.Losses = archive.ExtentOf(own.Spans, len(signed)), state.RevocationsMade(), state.LossMark()
+		label.Unconfirmed = slices.ContainsFunc(listings, func(l catalog.Listing) bool { return l.Unconfirmed })
 	}
 	out := &archiver{service: s, backup: partner == "", takes: func(h metadata.Held) bool { return h.Shared || partner == "" }}
 	if out.Writer, err = archive.NewWriter(w, label, s.Identity, state.Recipients(cmp.Or(partner, s.Identity.Network))); err != nil {

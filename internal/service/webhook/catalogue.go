@@ -66,6 +66,9 @@ type catalogue struct {
 	Edits  map[string][]edit
 	Losses map[string]string // the last before the edit that holds
 	Next   uint64            // a number that no record has
+
+	unsure   bool            // a replica that is away may hold a removal
+	narrowed map[string]bool // the hooks from which hooks has taken what stays at home
 }
 
 func (c catalogue) sorted() []hook {
@@ -115,17 +118,23 @@ var hooksQuery = store.Query[struct{}, catalogue]{
 // hooks returns the catalogue, in which no hook that awaits confirmation may name what stays at home.
 func (s *Service) hooks(ctx context.Context) (catalogue, error) {
 	c, err := s.stored(ctx)
+	c.narrowed = map[string]bool{}
 	for name, h := range c.Hooks {
 		if h.HomeOnly && s.unconfirmed(c, name) {
 			h.Account, h.HomeOnly = h.id(), false
-			c.Hooks[name] = h
+			c.Hooks[name], c.narrowed[name] = h, true
 		}
 	}
 	return c, err
 }
 
 func (s *Service) stored(ctx context.Context) (catalogue, error) {
-	return askAbout(ctx, s.store, hooksQuery, hooksThing, struct{}{})
+	parts, fresh, err := hooksQuery.Ask(ctx, s.store, []record.Partition{record.PartitionOf(hooksThing)}, false, struct{}{})
+	if err != nil {
+		return catalogue{}, err
+	}
+	parts[0].unsure = fresh.Unconfirmed
+	return parts[0], nil
 }
 
 // Set adds a hook, in place of any with its name. It warns of each of its kinds that no thing is of.

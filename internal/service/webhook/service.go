@@ -165,7 +165,7 @@ func (s *Service) List(ctx context.Context) ([]apitypes.WebhookState, error) {
 	for i, h := range hooks {
 		states[i] = apitypes.WebhookState{Name: h.Name, URL: h.URL, EverySeconds: h.EverySeconds, HomeOnly: h.HomeOnly, Senders: []apitypes.WebhookSender{}}
 		states[i].On, states[i].Kind, states[i].Area = cmp.Or(h.On, apitypes.OnQueue), h.Kind, h.Area
-		states[i].Unconfirmed = s.unconfirmed(c, h.Name)
+		states[i].Unconfirmed = s.fromBeforeALoss(c, h.Name)
 		if _, warnings, err := s.reader.WatchedArea(brief, h.Area); err == nil { // its senders tell of an error
 			states[i].Warnings = warnings
 		}
