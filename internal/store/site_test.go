@@ -172,7 +172,8 @@ func TestARestoreBringsNoTakeover(t *testing.T) {
 }
 
 // The model: a former site stands down exactly if there was a takeover and the network or a partner is in its reach.
-// The network never does, and after a takeover nothing that the former site confirms reaches a partner or makes a loss.
+// The network never does, and after a takeover nothing that the former site confirms reaches a partner or the network.
+// The network declares no loss. It suspects one exactly if it has seen that it lacks those reports.
 func TestOnlyAFormerSiteStandsDownAndOnlyAfterATakeover(t *testing.T) {
 	for seed := range *siteSeeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -220,7 +221,13 @@ func TestOnlyAFormerSiteStandsDownAndOnlyAfterATakeover(t *testing.T) {
 					w.Errorf("the former site has stood down: %t", down)
 				}
 				n.populate(1)
-				n.isWhole(6)
+				if s := n.status(); !direct {
+					n.isWhole(6)
+				} else if s.Observations[n.name] != 6 || s.Loss == nil || !s.Loss.Suspected || len(n.state().Losses()) > 0 {
+					w.Errorf("the status counts %v, with the loss %+v", s.Observations, s.Loss)
+				} else {
+					w.must(n.api().AcceptLoss(w.Context())) // they were an exercise
+				}
 				w.await(time.Minute, near.holds(counts{n.name: 6}))
 				w.await(time.Minute, far.imported(n, n.now()))
 			})

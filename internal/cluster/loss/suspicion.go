@@ -24,15 +24,19 @@ func (t *Tracker) suspect(q *search) error {
 	slices.Sort(q.away)
 	loss := t.rollbackOf(q)
 	if slices.ContainsFunc(t.Board.State().Suspicions(), func(l metadata.Loss) bool {
-		return slices.Equal(l.Suspicion.Awaited, q.away) && slices.Equal(l.Partitions, loss.Partitions)
+		return l.Suspicion.Former == "" && slices.Equal(l.Suspicion.Awaited, q.away) && slices.Equal(l.Partitions, loss.Partitions)
 	}) {
 		return nil
 	}
-	// It has a name of its own, so that its end ends nothing else.
-	loss.Disks = []string{fmt.Sprintf("%s/suspicion/%016x", t.Peers.Self, rand.Uint64())}
+	loss.Disks = t.nameSuspicion()
 	loss.Suspicion = &metadata.Suspicion{Awaited: q.away, Clue: wire.MustMarshal(q.clue)}
 	t.declare(loss)
 	return errUnexplained
+}
+
+// nameSuspicion returns the Disks of a new one. It has a name of its own, so that its end ends nothing else.
+func (t *Tracker) nameSuspicion() []string {
+	return []string{fmt.Sprintf("%s/suspicion/%016x", t.Peers.Self, rand.Uint64())}
 }
 
 // Suspects reports whether a loss is suspected in any of some partitions.
@@ -70,6 +74,10 @@ func (t *Tracker) allay(end metadata.Document) {
 }
 
 func describeSuspicion(home string, loss metadata.Loss) string {
+	if machine := loss.Suspicion.Former; machine != "" {
+		return fmt.Sprintf("%s may lack saved reports, and its answers say so: its former machine of %.200s holds some that no store has. "+
+			"This ends by itself once that has handed them over, for which run 'entente sync FOLDER --url' with its URL. If they were an exercise, run 'entente accept-loss'", home, machine)
+	}
 	why := "a device holds a time token that none of its stores recalls, and that is dated after they started. It came from a copy or a former site, or else the stores' clocks are slow"
 	if awaited := loss.Suspicion.Awaited; len(awaited) > 0 {
 		why = fmt.Sprintf("a partner or a device holds something of its own that no store in reach has. If %.200s comes back with it, this ends by itself", strings.Join(awaited, " or "))

@@ -38,6 +38,9 @@ type Loss struct {
 type Suspicion struct {
 	Awaited []string `json:"awaited,omitempty"` // the stores that are away, and may have what the others lack
 	Clue    []byte   `json:"clue"`              // what that is, in the stores' own terms
+	// Former is given in their place if a machine that the network has left holds what it lacks. Life is that of its process.
+	Former string `json:"former,omitempty"`
+	Life   uint64 `json:"life,omitempty"`
 }
 
 // Date returns a time after which no life began that the loss took anything from, if the wall clocks are right.

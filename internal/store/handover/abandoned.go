@@ -91,6 +91,8 @@ type looked struct {
 	Withheld   *string `cbor:",omitempty"` // what it does not hand over, and why
 	Emptied    bool    `cbor:",omitempty"` // it would take a dismissal
 	Spent      bool    `cbor:",omitempty"` // it holds no report, or has handed over
+	// Holds is home's reports, unless it hands them over by itself.
+	Holds []frontier.Span `cbor:",omitempty"`
 }
 
 func (g *Giver) serveLook(_ context.Context, site []metadata.Document) (looked, error) {
@@ -98,7 +100,13 @@ func (g *Giver) serveLook(_ context.Context, site []metadata.Document) (looked, 
 	state, self := g.Board.State(), g.Peers.Self
 	serving := !g.isFormer() && (state.AdmitHome(g.Identity.Proof) == nil || len(g.Peers.Layout().Now.Stores) == 1) // a sole store has no peer to refuse its key
 	spent := g.holdsNoReport() || state.HasMemo(self, leftMemo, g.Process.Address()) || state.HasHandedOver(self) && !g.Process.AtFormerAddress()
-	return looked{g.Life, serving, state.Superseded(), g.withheld.Load(), g.emptied(), spent}, nil
+	reply := looked{g.Life, serving, state.Superseded(), g.withheld.Load(), g.emptied(), spent, nil}
+	if reply.Serving || reply.Superseded {
+		for _, p := range record.AllPartitions() {
+			reply.Holds = append(reply.Holds, g.reportsIn(p).Minus(nil)...)
+		}
+	}
+	return reply, nil
 }
 
 func (g *Giver) whoRuns(name, address string) (looked, error) {

@@ -43,9 +43,12 @@ func (g *Giver) noteFounding() {
 }
 
 func (g *Giver) holdsNoReport() bool {
-	return !slices.ContainsFunc(record.AllPartitions(), func(p record.Partition) bool {
-		return len(g.Ledger.View(p, func(log frontier.Log) bool { return g.isHome(log) && log.Lane != frontier.Private })) > 0
-	})
+	return !slices.ContainsFunc(record.AllPartitions(), func(p record.Partition) bool { return len(g.reportsIn(p)) > 0 })
+}
+
+// reportsIn returns what this machine holds of home's reports.
+func (g *Giver) reportsIn(p record.Partition) frontier.Frontier {
+	return g.Ledger.View(p, func(log frontier.Log) bool { return g.isHome(log) && log.Lane != frontier.Private })
 }
 
 // dismiss gives a former machine some documents, unless this site may itself be a copy.

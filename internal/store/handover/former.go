@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.org/entente/internal/cluster/loss"
 	"example.org/entente/internal/cluster/metadata"
 	"example.org/entente/internal/platform/alarm"
 	"example.org/entente/internal/platform/host"
@@ -131,6 +132,7 @@ func (g *Giver) askAfter(name, address string) (remedy string, serving bool) {
 			reply = heard
 		}
 	}
+	g.noteFormer(name, address, reply, err == nil && !retired && reply.Life != g.Life)
 	switch {
 	case retired && (err != nil || reply.Serving || !reply.Spent):
 		return "It may confirm reports that this network lacks. Its key is retired, so it cannot hand them over. " +
@@ -146,4 +148,17 @@ func (g *Giver) askAfter(name, address string) (remedy string, serving bool) {
 		return "It has heard that it has left, and serves nothing.", false
 	}
 	return "It has not heard that it has left, so it may confirm reports that this network lacks, give old answers and serve revoked tokens. " + tell, true
+}
+
+// noteFormer passes on what a look has found, unless this process is itself a former one. A retired key's word counts for nothing.
+func (g *Giver) noteFormer(name, address string, reply looked, believed bool) {
+	state := g.Board.State()
+	found := loss.Former{Store: name, Address: address}
+	found.HandedOver = state.HasMemo(name, leftMemo, address) || state.HasHandedOver(name) && !slices.Contains(state.FormerAddresses(name), address)
+	if believed {
+		found.Life, found.Holds = reply.Life, reply.Holds
+	}
+	if !g.isFormer() && g.Standing.Refilled() {
+		g.CheckFormer(found)
+	}
 }

@@ -21,6 +21,7 @@ import (
 	"time"
 
 	"example.org/entente/internal/cluster/gossip"
+	"example.org/entente/internal/cluster/loss"
 	"example.org/entente/internal/cluster/peers"
 	"example.org/entente/internal/cluster/quorum"
 	"example.org/entente/internal/cluster/standing"
@@ -64,6 +65,8 @@ type Config struct {
 	Audits func() []record.Partition
 	// Testify leaves with the network what a drained store could have said against a rollback.
 	Testify func(context.Context) error
+	// CheckFormer has the network say so while a former machine holds reports that it lacks.
+	CheckFormer func(loss.Former)
 	// GatherDocuments returns once the store has every document that was published before the call.
 	GatherDocuments func(context.Context) error
 }
