@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"example.org/entente/internal/format/intake"
-	"example.org/entente/internal/platform/trust"
 	"example.org/entente/internal/testkit/knownissue"
 )
 
@@ -21,17 +20,5 @@ func TestAReceiptDoesNotConfirmAGuessAtAHomeOnlyReport(t *testing.T) {
 		guess := fmt.Sprintf(`{"boot":"b1","observations":[{"seq":1,"thing":"road/1","attribute":"status","value":"open","cites":"%s"}]}`, secret.ID())
 		a := walk{network: n, at: n.stores[0]}.call(routeEntry{method: http.MethodPost, path: "/v1/observations"}, n.enrol(n.source("guesser")), "", guess)
 		knownissue.Shows(w.T, "receipt-confirms-a-guess", strings.Contains(a.body, intake.KeptHome[:20]), "the receipt is %s", a.body)
-	})
-}
-
-func TestATokenThatAFormerSiteIssuesIsRefusedAfterATakeover(t *testing.T) {
-	inWorld(t, func(w *world) {
-		n := w.found("norvale", 1)
-		w.boot()
-		n.publish(n.state().NewSite(n.operator.Root)...)
-		token, err := n.identity().Token(trust.Claims{Role: trust.RoleReader, Name: "enrolled at the former site"})
-		w.must(err)
-		_, err = n.client(token, n.stores...).Status(w.Context())
-		knownissue.Shows(w.T, "former-sites-tokens-work", err == nil, "a read with it gives the error %v", err)
 	})
 }

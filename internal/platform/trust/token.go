@@ -82,12 +82,36 @@ func tokenPurpose(network string) string { return "token of " + network }
 // Token implements Signer. A token is "ent1_" and then, in unpadded base64url,
 // the signer's KeyID, the four claims with newlines between, and the signature
 // of both. The same signer and claims always give the same token.
-func (k *keyholder) Token(c Claims) (string, error) {
+func (k *keyholder) Token(c Claims) (string, error) { return k.SerialToken(c, "") }
+
+// SerialToken is Token with a serial, which tells it from others of the same claims. That is a fifth line, unless it is empty.
+func (k *keyholder) SerialToken(c Claims, serial string) (string, error) {
 	if err := c.Check(); err != nil {
 		return "", err
 	}
 	signed := fmt.Appendf(nil, "%s%s\n%s\n%s\n%s", k.id[:], c.Role, c.Name, c.Authority, c.Level)
+	if serial != "" {
+		signed = fmt.Appendf(signed, "\n%s", serial)
+	}
 	return tokenPrefix + tokenEncoding.EncodeToString(append(signed, k.Sign(tokenPurpose(k.anchor.Network), signed)...)), nil
+}
+
+// SerialOf returns that of a token which has passed its Check.
+func SerialOf(token string) string {
+	raw, err := tokenEncoding.DecodeString(strings.TrimPrefix(token, tokenPrefix))
+	if err != nil || len(raw) < len(KeyID{})+ed25519.SignatureSize {
+		return ""
+	}
+	_, serial := readClaims(raw)
+	return serial
+}
+
+func readClaims(raw []byte) (c Claims, serial string) {
+	serial = string(raw[len(KeyID{}) : len(raw)-ed25519.SignatureSize])
+	for _, field := range []*string{&c.Role, &c.Name, &c.Authority, &c.Level} {
+		*field, serial, _ = strings.Cut(serial, "\n")
+	}
+	return c, serial
 }
 
 // TokenKeys says whose tokens count.
@@ -131,11 +155,7 @@ func (t *TokenChecker) Check(token string, keys TokenKeys) (Claims, error) {
 	if !verified && !key.Verify(tokenPurpose(keys.Home()), raw[:end], raw[end:]) {
 		return Claims{}, ErrBadToken
 	}
-	var c Claims
-	rest := string(raw[len(KeyID{}):end])
-	c.Role, rest, _ = strings.Cut(rest, "\n")
-	c.Name, rest, _ = strings.Cut(rest, "\n")
-	c.Authority, c.Level, _ = strings.Cut(rest, "\n")
+	c, _ := readClaims(raw)
 	if !verified {
 		if c.Check() != nil {
 			return Claims{}, ErrBadToken

@@ -82,6 +82,6 @@ func (s *Server) redeem(ctx context.Context, in *redemption) (none apitypes.Enro
 		if err := screenOfficers(ctx, []trust.Claims{c}, refusals, in.Body.Secret, s.roster.Bear); err != nil || refusals[0] != nil {
 			return none, cmp.Or(err, refusals[0])
 		}
-		return s.tokenFor(c)
+		return tokenFor(ctx, s, c, in.Body.Secret)
 	}
 }

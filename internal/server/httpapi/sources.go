@@ -110,17 +110,12 @@ func unrefused(all []trust.Claims, refusals []error) (some []trust.Claims, place
 	return some, places
 }
 
-func (s *Server) tokenFor(c trust.Claims) (apitypes.Enrolled, error) {
-	token, err := s.Identity.Token(c)
-	return apitypes.Enrolled{Name: c.Name, Token: token}, err
-}
-
 func (s *Server) enrolOne(ctx context.Context, in *body[apitypes.Enrolling]) (apitypes.Enrolled, error) {
 	enrolled, refusals, err := s.enrol(ctx, []apitypes.Enrolment{in.Body.Enrolment}, in.Body.Request, false)
 	if err != nil || refusals[0] != nil {
 		return apitypes.Enrolled{}, cmp.Or(err, cmp.Or(refusals...))
 	}
-	return s.tokenFor(enrolled[0])
+	return tokenFor(ctx, s, enrolled[0], in.Body.Request)
 }
 
 func (s *Server) enrolMany(ctx context.Context, in *body[apitypes.Enrolments]) (out apitypes.EnrolledList, err error) {
@@ -128,16 +123,17 @@ func (s *Server) enrolMany(ctx context.Context, in *body[apitypes.Enrolments]) (
 	if err != nil {
 		return out, err
 	}
+	tokens, err := tokensFor(ctx, s, enrolled, in.Body.Request)
+	if err != nil {
+		return out, err
+	}
 	out.Results = make([]apitypes.Enrolled, len(refusals))
 	for i, refusal := range refusals {
 		if refusal != nil {
 			out.Results[i] = apitypes.Enrolled{Name: in.Body.Sources[i].Name, Error: refusal.Error()}
-			continue
+		} else {
+			out.Results[i], tokens = tokens[0], tokens[1:]
 		}
-		if out.Results[i], err = s.tokenFor(enrolled[0]); err != nil {
-			return out, err
-		}
-		enrolled = enrolled[1:]
 	}
 	return out, nil
 }

@@ -15,6 +15,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/trust"
@@ -35,6 +36,8 @@ type Roster struct {
 	store  *store.Store
 	teller *record.Teller
 	rolls  [record.Partitions]roll
+
+	vouched sync.Map // the entries of the serials that Vouch has found
 }
 
 // New returns the roster of a store's network.

@@ -1,0 +1,40 @@
+package httpapi
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"slices"
+
+	"example.org/entente/internal/format/apitypes"
+	"example.org/entente/internal/platform/trust"
+	"example.org/entente/internal/service/enrolment"
+)
+
+// tokensFor signs the tokens of some enrolments that stand. request is the same in a retry.
+func tokensFor(ctx context.Context, s *Server, all []trust.Claims, request string) ([]apitypes.Enrolled, error) {
+	serials, err := s.roster.Serials(ctx, all, request)
+	tokens := make([]apitypes.Enrolled, len(all))
+	for i := 0; i < len(all) && err == nil; i++ {
+		tokens[i].Name = all[i].Name
+		tokens[i].Token, err = s.Identity.SerialToken(all[i], serials[i])
+	}
+	return tokens, err
+}
+
+func tokenFor(ctx context.Context, s *Server, c trust.Claims, request string) (apitypes.Enrolled, error) {
+	tokens, err := tokensFor(ctx, s, []trust.Claims{c}, request)
+	return tokens[0], err
+}
+
+// refuseOtherSites refuses a token that a former site or a copy has issued, except for what any source may do.
+func refuseOtherSites(ctx context.Context, s *Server, token string, c trust.Claims, access Access) error {
+	if slices.Contains(access.Roles, trust.RoleSource) {
+		return nil
+	}
+	err := s.roster.Vouch(ctx, c, trust.SerialOf(token))
+	if errors.Is(err, enrolment.ErrOtherSite) {
+		return problem(http.StatusUnauthorized, "Authorization: %v", err)
+	}
+	return err
+}
