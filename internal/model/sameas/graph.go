@@ -18,6 +18,7 @@ type Node struct {
 	Reporters  []string    // the members of the treaty that have reports under it
 	Twins      []string    // names that are spelt like it, or that lead to those
 	Unread     bool        // its partition could not be read, so it may have anything
+	Heavy      bool        // its reports are too large to be judged with those of another id
 	NoPartners bool        // the treaty has one member
 
 	// The rest is of earlier treaties.
@@ -124,7 +125,7 @@ func (n *Node) on(other string) []Statement {
 // A Graph is the ids that one leads to, and which of them are agreed to be one thing.
 type Graph struct {
 	IDs      []string // in order
-	Oversize bool     // the id leads to more than MaxIDs, so it is the only one here
+	Oversize bool     // the id leads to more than MaxIDs, or one of them is Heavy, so it is the only one here
 	nodes    []*Node
 	joint    edges
 	firm     edges // see Firm
@@ -157,7 +158,8 @@ func NewGraph(id string, node func(id string) *Node) Graph {
 // Reset is NewGraph, in the room of a graph that is no longer needed.
 func (g *Graph) Reset(id string, node func(id string) *Node) {
 	*g = Graph{IDs: ReachIn(g.IDs, id, false, node), nodes: g.nodes[:0]}
-	if g.Oversize = len(g.IDs) > MaxIDs; g.Oversize {
+	heavy := func(id string) bool { return node(id).Heavy }
+	if g.Oversize = len(g.IDs) > MaxIDs || len(g.IDs) > 1 && slices.ContainsFunc(g.IDs, heavy); g.Oversize {
 		g.IDs = g.IDs[:1]
 	}
 	slices.Sort(g.IDs)

@@ -28,29 +28,43 @@ func batchFor(memory int64, held int) int {
 // smallestStore is the memory that a store needs for its other work.
 const smallestStore = 256 << 20
 
+// roomFor is the most bytes of claims that such a batch may have. It is well above what usual ids take.
+func roomFor(memory int64) int {
+	return int(min(max(memory/4-smallestStore/8, smallestStore/8), 1<<30))
+}
+
 // amendDirty judges the dirty ids again. What it has done by the time that it fails stays done.
-func (s *Service) amendDirty(ctx context.Context, c *cut, held map[record.Partition]*picture.Partition, atOnce int) error {
+func (s *Service) amendDirty(ctx context.Context, c *cut, held map[record.Partition]*picture.Partition, memory int64) error {
 	var team []*worker
-	var b *batch
 	defer func() {
 		for _, w := range team {
 			w.Close()
 		}
 	}()
+	b, pace := new(batch), paceFor(batchFor(memory, len(held)), roomFor(memory))
+	amend := func(ids byPartition[[]string], count int, whole bool) (heavy []string, err error) {
+		for b.load = pace.loadOf(count); len(team) < sharesOf(count); {
+			team = append(team, &worker{Clerk: picture.NewClerk(s.policy, b.find)})
+		}
+		if heavy, err = s.judge(ctx, b, team, c.Began, ids, whole); err == nil {
+			return heavy, s.amend(b, team, held)
+		}
+		b.empty(team)
+		return nil, err
+	}
 	for {
-		ids, count, more := s.someDirty(atOnce)
+		ids, count, more := s.someDirty(pace.atOnce)
 		if count == 0 {
 			return s.unlessOverflowed()
 		} else if more && s.policy != s.store.Policy() {
 			return errFormerPolicy
 		}
-		for b = cmp.Or(b, new(batch)); len(team) < sharesOf(count); {
-			team = append(team, &worker{Clerk: picture.NewClerk(s.policy, b.find)})
+		heavy, err := amend(ids, count, false)
+		err = pace.heed(count, b.load, err)
+		for i := 0; err == nil && i < len(heavy); i++ {
+			_, err = amend(sorted(heavy[i:i+1]), 1, true)
 		}
-		if err := s.judge(ctx, b, team, c.Began, ids); err != nil {
-			return err
-		}
-		if err := s.amend(b, team, held); err != nil {
+		if err != nil {
 			return err
 		}
 	}
@@ -76,11 +90,19 @@ func inTeam(team []*worker, work func(w *worker, p int)) {
 	})
 }
 
-// judge leaves the amendments of some ids' groups with the workers.
-func (s *Service) judge(ctx context.Context, b *batch, team []*worker, began answer.Freshness, ids byPartition[[]string]) error {
-	due, err := s.pack(ctx, b, team, began, ids)
+// judge leaves the amendments of some ids' groups with the workers. Without whole, it passes over the heavy ids, and returns them.
+func (s *Service) judge(ctx context.Context, b *batch, team []*worker, began answer.Freshness, ids byPartition[[]string], whole bool) (heavy []string, _ error) {
+	due, err := s.pack(ctx, b, team, began, ids, whole)
 	if err != nil {
-		return err
+		return nil, err
+	}
+	for p := range due {
+		due[p] = slices.DeleteFunc(due[p], func(m *picture.Packed) bool {
+			if m.Abridged() {
+				heavy = append(heavy, m.Thing)
+			}
+			return m.Abridged()
+		})
 	}
 	inTeam(team, func(w *worker, p int) {
 		for _, m := range due[p] {
@@ -90,14 +112,14 @@ func (s *Service) judge(ctx context.Context, b *batch, team []*worker, began ans
 		}
 	})
 	for ids = b.lacking(team); ; {
-		if _, err := s.pack(ctx, b, team, began, ids); err != nil {
-			return err
+		if _, err := s.pack(ctx, b, team, began, ids, false); err != nil {
+			return nil, err
 		}
 		inTeam(team, func(w *worker, p int) {
 			due[p] = slices.DeleteFunc(due[p], func(m *picture.Packed) bool { return m.Amended() || s.judgeGroup(w, m) })
 		})
 		if ids = b.lacking(team); len(ids) == 0 {
-			return firstError(team)
+			return heavy, firstError(team)
 		}
 	}
 }
@@ -183,7 +205,17 @@ func (f *follower) amend(b *batch, team []*worker, held map[record.Partition]*pi
 				watch := f.parts[p].at(handle(a.Handle))
 				watch.dirty, watch.spansEras = false, a.SpansEras
 			}
-			w.amendments[p], w.rests[p] = w.amendments[p][:0], w.rests[p][:0]
+		}
+	})
+	b.empty(team)
+	return nil
+}
+
+// empty forgets the batch, and all that some workers have made of it.
+func (b *batch) empty(team []*worker) {
+	inTeam(team, func(_ *worker, p int) {
+		for _, w := range team {
+			w.amendments[p], w.rests[p], w.wishes[p] = w.amendments[p][:0], w.rests[p][:0], w.wishes[p][:0]
 		}
 		clear(b.byID[p])
 	})
@@ -191,18 +223,22 @@ func (f *follower) amend(b *batch, team []*worker, held map[record.Partition]*pi
 		w.Reset()
 		w.dependents = w.dependents[:0]
 	}
-	return nil
 }
 
 // apply changes nothing of any other partition's.
 func (f *follower) apply(part *followed, team []*worker, held *picture.Partition) error {
 	var amendments []*picture.Amendment
+	hubs := map[handle]bool{} // whose many dependents have been gone through
 	for _, w := range team {
 		amendments = append(amendments, w.amendments[part.partition]...)
 		for _, now := range w.rests[part.partition] {
 			// If other rows rest on the label before, the next look must find that changed.
-			if !slices.ContainsFunc(part.dependents(now.id), func(other handle) bool { return !slices.Contains(now.dependents, other) && f.isClean(other) }) {
+			others := part.dependents(now.id)
+			if !hubs[now.id] && !slices.ContainsFunc(others, func(other handle) bool { return !slices.Contains(now.dependents, other) && f.isClean(other) }) {
 				part.at(now.id).label = now.label
+			}
+			if len(others) > manyDependents {
+				hubs[now.id] = true
 			}
 			for _, dependent := range now.dependents {
 				part.addDependent(now.id, dependent)

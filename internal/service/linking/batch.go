@@ -13,6 +13,7 @@ import (
 // A batch is the members that have been fetched for some dirty ids.
 type batch struct {
 	byID [record.Partitions]map[string]*picture.Packed
+	load
 }
 
 func (b *batch) find(id string) *picture.Packed { return b.byID[record.PartitionOf(id)][id] }
@@ -45,25 +46,29 @@ func (b *batch) lacking(team []*worker) (ids byPartition[[]string]) {
 }
 
 // pack adds the members of some ids to a batch, with their handles, and returns those. It takes the ids over.
-func (s *Service) pack(ctx context.Context, b *batch, team []*worker, began answer.Freshness, ids byPartition[[]string]) (added [record.Partitions][]*picture.Packed, _ error) {
+func (s *Service) pack(ctx context.Context, b *batch, team []*worker, began answer.Freshness, ids byPartition[[]string], whole bool) (added [record.Partitions][]*picture.Packed, _ error) {
 	for len(ids) > 0 {
 		asked := byPartition[parcelAsk]{}
 		for p, some := range ids {
 			if !s.parts[p].own {
 				some = some[:min(len(some), roundIDs/len(ids))]
 			}
-			asked[p] = parcelAsk{some, roundBytes / len(ids), s.parts[p].mark}
+			asked[p] = parcelAsk{some, b.round() / len(ids), s.parts[p].mark, whole}
 		}
 		replies, err := ask(ctx, s.store, s.parcelQuery(), began, asked)
 		if err != nil {
 			return added, err
 		}
 		for p, reply := range replies {
+			b.bytes += reply.Parcel.Size()
 			if s.gatheredAt(p, reply.Mark); len(reply.Parcel.Members) == len(ids[p]) {
 				delete(ids, p)
 			} else {
 				ids[p] = ids[p][len(reply.Parcel.Members):]
 			}
+		}
+		if b.bytes > b.room {
+			return added, errTooLarge
 		}
 		inTeam(team, func(_ *worker, p int) {
 			parcel := replies[record.Partition(p)].Parcel
@@ -83,9 +88,10 @@ func (s *Service) pack(ctx context.Context, b *batch, team []*worker, began answ
 }
 
 type parcelAsk struct {
-	IDs  []string
-	Room int
-	Seen picture.Watermark
+	IDs   []string
+	Room  int
+	Seen  picture.Watermark
+	Whole bool
 }
 
 // A parcelReply is not store.Discreet. What a mirror takes in is shown only by a list, which says for itself.
@@ -103,7 +109,7 @@ func (s *Service) parcelQuery() store.Query[byPartition[parcelAsk], byPartition[
 		// The labels come first, so that the claims are no older.
 		var stored []picture.Stored
 		shard.Picture.ReadSince(ask.Seen, func(v picture.View) { stored, reply.Mark = v.Stored(ask.IDs), v.Watermark() })
-		reply.Parcel = shard.Picture.Pack(ask.IDs, ask.Room)
+		reply.Parcel = shard.Picture.Pack(ask.IDs, ask.Room, ask.Whole)
 		anyTwins := twins.Digest() != 0
 		for i := range reply.Parcel.Members {
 			m := &reply.Parcel.Members[i]

@@ -3,6 +3,7 @@ package linking
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"slices"
 
@@ -28,6 +29,7 @@ type Gathering struct {
 	Stale bool // an answer without a majority will do
 
 	mirror *answer.Freshness // that of the list, if it is for one
+	load   load
 }
 
 // NewMembers returns none, for a Gathering. That is judged at the time when it has been gathered.
@@ -36,19 +38,28 @@ func (s *Service) NewMembers(policy *verdict.Policy, room int) *picture.Members 
 }
 
 // Gather adds the members that are missing. Those that cannot be had are added as unread, and it returns why.
+// Heavy ones are whole only if they are among the ids.
 func (s *Service) Gather(ctx context.Context, g *Gathering, ids ...string) (missed error) {
-	for {
+	for wanted := g.Wanted; ; wanted.Brief = true {
 		var next []string
 		if ids, next = g.unfinished(ids); len(next) == 0 {
 			now, _ := s.store.Keeper.Estimate() // the replies may have shown that this store was frozen
 			g.SetNow(now)
 			return missed
 		}
+		if !wanted.Brief {
+			own := slices.DeleteFunc(slices.Clone(ids), func(id string) bool { return g.Member(id) != nil })
+			if wanted.Brief = len(own) == 0; !wanted.Brief {
+				next = own
+			}
+		}
 		missing := sorted(next)
 		if g.mirror == nil && !g.Wanted.IfLinked { // a list has seen to it
 			missed = cmp.Or(missed, s.speller.AwaitIndexed(ctx, slices.Sorted(maps.Keys(missing)), g.Stale))
 		}
-		if err := s.fetch(ctx, g, missing); err != nil {
+		if err := s.fetch(ctx, g, missing, wanted); errors.Is(err, errTooLarge) {
+			return err
+		} else if err != nil {
 			for _, id := range g.Missing(ids, g.judges()) {
 				g.AddUnread(id)
 			}
@@ -71,21 +82,21 @@ func (g *Gathering) unfinished(ids []string) (unfinished, missing []string) {
 }
 
 // fetch adds the members of some ids, which it takes over.
-func (s *Service) fetch(ctx context.Context, g *Gathering, ids byPartition[[]string]) (err error) {
+func (s *Service) fetch(ctx context.Context, g *Gathering, ids byPartition[[]string], wanted picture.Wanted) (err error) {
 	for err == nil && len(ids) > 0 {
-		err = s.fetchFirst(ctx, g, ids)
+		err = s.fetchFirst(ctx, g, ids, wanted)
 	}
 	return err
 }
 
 // fetchFirst adds the members of each partition's first ids, and removes those.
-func (s *Service) fetchFirst(ctx context.Context, g *Gathering, ids byPartition[[]string]) error {
+func (s *Service) fetchFirst(ctx context.Context, g *Gathering, ids byPartition[[]string], wanted picture.Wanted) error {
 	asked, began := byPartition[membersAsk]{}, answer.Freshness{Stale: g.Stale, PolicyVersion: g.Fresh.PolicyVersion}
 	if g.mirror != nil {
 		began = *g.mirror
 	}
 	for p, some := range ids {
-		asked[p] = membersAsk{some[:min(len(some), roundIDs/len(ids))], g.Wanted, roundBytes / len(ids), g.mirror != nil}
+		asked[p] = membersAsk{some[:min(len(some), roundIDs/len(ids))], wanted, g.load.round() / len(ids), g.mirror != nil}
 	}
 	replies, fresh, err := s.membersQuery().Continue(ctx, s.store, began, asked.partitions(), asked)
 	if err == nil {
@@ -97,10 +108,14 @@ func (s *Service) fetchFirst(ctx context.Context, g *Gathering, ids byPartition[
 	for p, reply := range joined(replies) {
 		for _, m := range reply.Members {
 			g.Add(m)
+			g.load.bytes += m.Size()
 		}
 		if ids[p] = ids[p][len(reply.Members):]; len(ids[p]) == 0 {
 			delete(ids, p)
 		}
+	}
+	if g.load.room > 0 && g.load.bytes > g.load.room {
+		return errTooLarge
 	}
 	return nil
 }

@@ -2,6 +2,7 @@
 // partitions. That goes for ids which networks have linked, and for names that are spelt alike.
 //
 //	gather.go  follows links and spellings from some ids, and fetches the claims under each
+//	parts.go   does that for many ids, in parts that fit in memory
 //	mirror.go  keeps a store's rows of such ids up to date, for lists
 //	hold.go    holds the rows that a list is to show, and looks for the twins of new ones
 //	follow.go  finds which of those rows are out of date, by the table in watches.go

@@ -95,7 +95,7 @@ func (s *Service) catchUp(ctx context.Context, done func(), shards []store.Shard
 	}
 	dirty := s.queued()
 	if began = time.Now(); err == nil {
-		err = s.orStartOver(func() error { return s.amendDirty(ctx, c, held, batchFor(shards[0].Memory(), len(held))) })
+		err = s.orStartOver(func() error { return s.amendDirty(ctx, c, held, shards[0].Memory()) })
 	}
 	g := workGroup()
 	for i := 0; err == nil && i < len(shards); i++ {

@@ -2,7 +2,6 @@ package linking
 
 import (
 	"context"
-	"slices"
 
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/verdict"
@@ -14,10 +13,12 @@ func (s *Service) Compare(ctx context.Context, shard store.Shard, draft *verdict
 	if ids, err = s.mayBeGrouped(ctx, shard); err != nil {
 		return nil, 0, err
 	}
-	for some := range slices.Chunk(ids, idsAtOnce/4) { // several partitions are compared at once
-		now := Gathering{Members: s.NewMembers(shard.Picture.Policy(), 2*len(some)), mirror: &answer.Freshness{Stale: stale}}
-		if err := s.Gather(ctx, &now, some...); err != nil {
-			return nil, 0, err
+	begin := func(count int) *Gathering {
+		return &Gathering{Members: s.NewMembers(shard.Picture.Policy(), 2*count), mirror: &answer.Freshness{Stale: stale}}
+	}
+	err = inParts(s, ids, begin, func(now *Gathering, some []string) error {
+		if err := s.Gather(ctx, now, some...); err != nil {
+			return err
 		}
 		then := now.Under(draft)
 		for _, id := range some {
@@ -27,6 +28,7 @@ func (s *Service) Compare(ctx context.Context, shard store.Shard, draft *verdict
 				}
 			}
 		}
-	}
-	return ids, judged, nil
+		return nil
+	})
+	return ids, judged, err
 }

@@ -79,10 +79,10 @@ func (s *Service) Recall(ctx context.Context, shards []store.Shard, marks []pict
 		if err != nil {
 			return err
 		}
-		for changed := range slices.Chunk(slices.Concat(slices.Collect(maps.Values(replies))...), idsAtOnce) {
-			if err := s.recallGroups(ctx, &Gathering{Members: s.NewMembers(policy, 2*len(changed)), mirror: &began}, changed, held); err != nil {
-				return err
-			}
+		begin := func(count int) *Gathering { return &Gathering{Members: s.NewMembers(policy, 2*count), mirror: &began} }
+		recall := func(g *Gathering, changed []changedID) error { return s.recallGroups(ctx, g, changed, held) }
+		if err := inParts(s, slices.Concat(slices.Collect(maps.Values(replies))...), begin, recall); err != nil {
+			return err
 		}
 		for _, p := range parts {
 			s.parts[p].recalled = period{now.Era, wanted.from, now.MS}

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -50,8 +51,7 @@ func (s *Service) Say(ctx context.Context, say Saying) (_ []Outcome, seen string
 	for _, pair := range say.Pairs {
 		ids = append(ids, pair[:]...)
 	}
-	judged := say.DryRun || say.Seen != ""
-	before := Gathering{Members: s.NewMembers(s.store.Policy(), len(ids)), Wanted: picture.Wanted{None: !judged}}
+	before := Gathering{Members: s.NewMembers(s.store.Policy(), len(ids)), Wanted: picture.Wanted{None: true, Brief: true}}
 	if err := s.Gather(ctx, &before, ids...); err != nil {
 		return nil, "", err
 	}
@@ -71,28 +71,29 @@ func (s *Service) Say(ctx context.Context, say Saying) (_ []Outcome, seen string
 		}
 	}
 	after, outcomes := before.Supposing(records), make([]Outcome, len(say.Pairs))
-	final := after
-	if says, _ := sameas.ParseSay(say.Word); judged && says == sameas.Same {
-		final = after.Signed(say.Pairs) // the first to sign is not asked again
-	}
+	pairsOf := map[string][]sameas.Pair{} // one id may be in them all
 	for i, pair := range say.Pairs {
-		pairs := after.Group(pair[0], false).Pairs()
-		if at := slices.IndexFunc(pairs, func(p sameas.Pair) bool { return p.Other == pair[1] }); at >= 0 {
-			outcomes[i].State = pairs[at].State
+		if pairsOf[pair[0]] == nil {
+			pairsOf[pair[0]] = after.Group(pair[0], false).Pairs()
+		}
+		if at := slices.IndexFunc(pairsOf[pair[0]], func(p sameas.Pair) bool { return p.Other == pair[1] }); at >= 0 {
+			outcomes[i].State = pairsOf[pair[0]][at].State
 		}
 		for _, id := range pair {
 			if len(before.Node(id).Reporters) == 0 {
 				outcomes[i].Unreported = append(outcomes[i].Unreported, id)
 			}
 		}
-		if judged {
-			outcomes[i].Opens = before.Opened(final, pair)
+	}
+	if say.DryRun || say.Seen != "" {
+		if err := s.findOpens(ctx, say, records, after, outcomes); err != nil {
+			return nil, "", err
 		}
 	}
 	var opens []string
-	for i := range outcomes {
-		if outcomes[i].Seen = digestOf(outcomes[i].Opens, before.Members); outcomes[i].Seen != "" {
-			opens = append(opens, outcomes[i].Seen)
+	for _, o := range outcomes {
+		if o.Seen != "" {
+			opens = append(opens, o.Seen)
 		}
 	}
 	seen = digestOfTexts(opens)
@@ -109,6 +110,42 @@ func (s *Service) Say(ctx context.Context, say Saying) (_ []Outcome, seen string
 		outcomes[pairOf[n]].Err = cmp.Or(outcomes[pairOf[n]].Err, err)
 	}
 	return outcomes, "", nil
+}
+
+// findOpens gives each outcome what its pair would open. linked has the statements as they would be with the records, and no facts.
+func (s *Service) findOpens(ctx context.Context, say Saying, records []record.Record, linked *picture.Members, outcomes []Outcome) error {
+	policy := s.store.Policy()
+	begin := func(count int) *Gathering { return &Gathering{Members: s.NewMembers(policy, 2*count)} }
+	return inParts(s, say.Pairs, begin, func(before *Gathering, pairs [][2]string) error {
+		var ids []string
+		joined := map[string]bool{}
+		for _, pair := range pairs {
+			ids = append(ids, pair[:]...)
+		}
+		if err := s.Gather(ctx, before, ids...); err != nil {
+			return err
+		}
+		for _, id := range ids { // a pair of another part may lengthen a chain
+			for _, near := range before.Reach(id, true) {
+				for _, other := range linked.Reach(near, true) {
+					joined[other] = true
+				}
+			}
+		}
+		if err := s.Gather(ctx, before, slices.Collect(maps.Keys(joined))...); err != nil {
+			return err
+		}
+		final := before.Supposing(records)
+		if says, _ := sameas.ParseSay(say.Word); says == sameas.Same {
+			final = final.Signed(say.Pairs) // the first to sign is not asked again
+		}
+		for i, pair := range pairs {
+			outcomes[i].Opens = before.Opened(final, pair)
+			outcomes[i].Seen = digestOf(outcomes[i].Opens, before.Members)
+		}
+		outcomes = outcomes[len(pairs):]
+		return nil
+	})
 }
 
 // digestOf stands for some facts that would open, and is empty if there are none. It has

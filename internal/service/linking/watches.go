@@ -34,10 +34,14 @@ type watches struct {
 	all        []watch
 	slots      []handle
 	more       map[handle][]handle // all the dependents of those that have over two
+	late       map[[2]handle]bool  // each id with those of its dependents that came after the first manyDependents
 	queue      []handle            // the dirty ids, and some that were
 	unsorted   bool                // the queue is
 	overflowed bool                // some id has been given no handle
 }
+
+// manyDependents is more than any group has, and so those of an id that thousands may be linked to.
+const manyDependents = 64
 
 var slotSeed = maphash.MakeSeed()
 
@@ -118,14 +122,16 @@ func (t *watches) dependents(h handle) []handle {
 func (t *watches) addDependent(h, dependent handle) {
 	had, w := t.dependents(h), t.at(h)
 	switch {
-	case slices.Contains(had, dependent):
+	case slices.Contains(had[:min(len(had), manyDependents)], dependent) || t.late[[2]handle{h, dependent}]:
 	case len(had) < len(w.dependents):
 		w.dependents[len(had)] = dependent
 	default:
 		if t.more == nil {
-			t.more = map[handle][]handle{}
+			t.more, t.late = map[handle][]handle{}, map[[2]handle]bool{}
 		}
-		t.more[h] = append(had, dependent)
+		if t.more[h] = append(had, dependent); len(had) >= manyDependents {
+			t.late[[2]handle{h, dependent}] = true
+		}
 	}
 }
 

@@ -12,15 +12,22 @@ type Clerk struct {
 	unpacker
 	find           func(id string) *Packed
 	group          *Members
-	members        []*Member // room for the group's
-	packed         []*Packed // the group's
+	members        []*Member           // room for the group's
+	packed         []*Packed           // the group's
+	hubs           map[*Packed]*Member // each is decoded once, since thousands of groups may lead to it
 	inHand         Group
 	reach, missing []string
 }
 
 // NewClerk returns a clerk who gets members from find, or nil for one that has not been fetched. Close it.
 func NewClerk(policy *verdict.Policy, find func(id string) *Packed) *Clerk {
-	return &Clerk{drafter: drafter{bench: takeFrom(&poolingBenches)}, find: find, group: NewMembers(policy, timeline.Instant{}, 0)}
+	return &Clerk{drafter: drafter{bench: takeFrom(&poolingBenches)}, find: find, hubs: map[*Packed]*Member{}, group: NewMembers(policy, timeline.Instant{}, 0)}
+}
+
+// Reset ends the use of all the members and Amendments so far.
+func (c *Clerk) Reset() {
+	c.drafter.Reset()
+	clear(c.hubs)
 }
 
 // Close ends the clerk's work.
@@ -69,9 +76,30 @@ func (c *Clerk) add(packed *Packed) {
 	if len(c.packed) == len(c.members) {
 		c.members = append(c.members, new(Member))
 	}
+	if packed.isHub() && len(c.packed) > 0 {
+		c.packed = append(c.packed, packed)
+		c.group.addDerived(c.hub(packed))
+		return
+	}
 	m := c.members[len(c.packed)]
 	c.packed = append(c.packed, packed)
 	statements := m.node.Statements
 	c.unpack(m, packed)
 	c.group.add(m, statements)
+}
+
+func (c *Clerk) hub(packed *Packed) *Member {
+	const most = 4 * sameas.MaxIDs
+	m := c.hubs[packed]
+	if m == nil {
+		if len(c.hubs) == most {
+			clear(c.hubs)
+		}
+		room := c.claims
+		m, c.claims = new(Member), nil
+		c.unpack(m, packed)
+		c.group.derive(m, nil)
+		c.hubs[packed], c.claims = m, room
+	}
+	return m
 }

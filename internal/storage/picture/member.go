@@ -23,6 +23,8 @@ type Member struct {
 	HomeOnly                     bool     // some of its Facts, or its place, rest on a home-only report
 	Twins                        []string // its odd spellings, if it is a folded name that has twins
 	Stored                       Stored   // if that was asked for
+	Load                         int      // of all its facts, wanted or not; see heavyLoad
+	Abridged                     bool     // it is Heavy, and its Facts lack their long texts
 
 	// Members.Add derives the rest.
 	node          sameas.Node
@@ -35,6 +37,7 @@ type Wanted struct {
 	None      bool
 	IfLinked  bool   // nothing at all, unless it has links
 	Attribute string // if given, only those that are spelt like this
+	Brief     bool   // a heavy member may be abridged, and with None no shape is needed
 }
 
 func (w Wanted) has(attribute string) bool {
@@ -46,13 +49,13 @@ func (p *Partition) Members(things []string, wanted Wanted, room int) (members [
 	var claims slab[run.Claim]
 	p.eachThing(things, func(w *thingWalk) (bool, error) {
 		m := &Member{Thing: w.thing}
-		if !wanted.IfLinked || p.HasLinks(m.Thing) {
+		if !wanted.IfLinked || wanted.Brief || p.HasLinks(m.Thing) {
 			m.read(w, wanted, &claims)
 		}
 		if err := w.failure(); err != nil {
 			return false, err
 		}
-		members, room = append(members, m), room-m.size()
+		members, room = append(members, m), room-m.Size()
 		return room > 0, nil
 	})
 	return members
@@ -63,13 +66,22 @@ func (m *Member) read(w *thingWalk, wanted Wanted, room *slab[run.Claim]) {
 	for key := range w.facts {
 		if _, err := w.gather(e, key); err != nil {
 			return
-		} else if record.IsLink(key.Attribute) || wanted.has(key.Attribute) {
-			m.add(key, room.clone(e.Claims), wanted)
-		} else {
+		}
+		load := loadOf(e.Claims)
+		switch m.Load += load; {
+		case !record.IsLink(key.Attribute) && !wanted.has(key.Attribute):
 			m.add(key, e.Claims, wanted)
+		case load > 0: // the slab would keep long texts alive
+			m.add(key, slices.Clone(e.Claims), wanted)
+		default:
+			m.add(key, room.clone(e.Claims), wanted)
 		}
 	}
-	m.situate(w.place)
+	if m.situate(w.place); wanted.Brief {
+		if m.abridge(); wanted.None {
+			m.Place.Shape, m.SharedPlace.Shape = "", ""
+		}
+	}
 }
 
 func (m *Member) situate(c rankedChoice) {
@@ -127,12 +139,16 @@ func homeOnlyAmong(claims []run.Claim) (n int) {
 	return n
 }
 
-func (m *Member) size() int {
+// Size returns about how many bytes the member takes.
+func (m *Member) Size() int {
 	const claimBytes = 128
-	size := claimBytes + len(m.Place.Shape) + len(m.SharedPlace.Shape) + claimBytes*len(m.Links)
+	size := claimBytes + len(m.Place.Shape) + len(m.SharedPlace.Shape) + claimBytes*(len(m.Links)+len(m.Facts))
 	for _, e := range m.Facts {
 		for i := range e.Claims {
 			size += claimBytes + len(e.Claims[i].Value.Text) + len(e.Claims[i].Ref)
+			if extra := e.Claims[i].Extra; extra != nil {
+				size += len(extra.Cites)
+			}
 		}
 	}
 	return size

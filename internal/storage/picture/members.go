@@ -34,6 +34,10 @@ func (all *Members) Add(m *Member) { all.add(m, nil) }
 // add takes room for the member's statements.
 func (all *Members) add(m *Member, room []sameas.Statement) {
 	all.derive(m, room)
+	all.addDerived(m)
+}
+
+func (all *Members) addDerived(m *Member) {
 	all.byID[m.Thing] = m
 	all.matchSpelling(m)
 }
@@ -57,7 +61,7 @@ func (all *Members) matchSpelling(added *Member) {
 }
 
 func (all *Members) derive(m *Member, room []sameas.Statement) {
-	m.node, m.oddAttributes = sameas.Node{Statements: room[:0]}, oddAttributesOf(m.Facts)
+	m.node, m.oddAttributes = sameas.Node{Statements: room[:0], Heavy: m.Heavy()}, oddAttributesOf(m.Facts)
 	for _, e := range m.Links {
 		claims := e.Claims
 		if slices.ContainsFunc(claims, isHomeOnly) {
@@ -76,6 +80,7 @@ func (all *Members) derive(m *Member, room []sameas.Statement) {
 		return
 	}
 	m.shared = &Member{Thing: m.Thing, Place: m.SharedPlace, SharedPlace: m.SharedPlace, Reporters: m.SharedReporters, node: m.node}
+	m.shared.Load, m.shared.Abridged = m.Load, m.Abridged
 	m.shared.PlaceClass, m.shared.SharedPlaceClass = m.SharedPlaceClass, m.SharedPlaceClass
 	m.shared.node.Govern(all.policy, m.SharedReporters)
 	for _, e := range m.Facts {
@@ -100,17 +105,19 @@ func oddAttributesOf(facts Entries) (odd map[string][]string) {
 	return odd
 }
 
-// Supposing returns the members as they would be with some unsaved records, each under the id of one of them.
+// Supposing returns the members as they would be with those of some unsaved records that are under their ids.
 func (all *Members) Supposing(records []record.Record) *Members {
 	return all.again(all.policy, records)
 }
 
-// Signed returns the members as they would be if every network linked some pairs of them.
+// Signed returns the members as they would be if every network linked those of some pairs that are of them.
 func (all *Members) Signed(pairs [][2]string) *Members {
 	then := all.again(all.policy, nil)
 	for _, pair := range pairs {
-		then.Node(pair[0]).Sign(all.policy.Treaty, pair[1])
-		then.Node(pair[1]).Sign(all.policy.Treaty, pair[0])
+		if a, b := then.Node(pair[0]), then.Node(pair[1]); a != nil && b != nil {
+			a.Sign(all.policy.Treaty, pair[1])
+			b.Sign(all.policy.Treaty, pair[0])
+		}
 	}
 	return then
 }
@@ -125,7 +132,9 @@ func (all *Members) again(policy *verdict.Policy, records []record.Record) *Memb
 	}
 	var t run.Table
 	for i := range records {
-		t.Add(records[i:i+1], 0)
+		if all.byID[records[i].Thing] != nil {
+			t.Add(records[i:i+1], 0)
+		}
 	}
 	for row := range t.Rows() {
 		if m := then.byID[row.Key.Thing]; row.Key.Fact {
@@ -207,7 +216,7 @@ func (g *Group) reset(all *Members, id string, abroad bool) *Group {
 		}
 	}
 	g.joint = g.graph.Joint(g.place)
-	g.findKin(member)
+	g.findKin(func(other string) *Member { return member(other).seenByOthers() })
 	return g
 }
 

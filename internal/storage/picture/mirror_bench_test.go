@@ -62,7 +62,7 @@ func BenchmarkMirror(b *testing.B) {
 		var amendments [2][]*Amendment
 		for p := range ids {
 			part := pic.Partition(record.Partition(p))
-			parcel := part.Pack(ids[p], 1<<30)
+			parcel := part.Pack(ids[p], 1<<30, true)
 			part.Read(func(v View) {
 				for i, stored := range v.Stored(ids[p]) {
 					m := &parcel.Members[i]

@@ -61,7 +61,7 @@ func storedOf(p *Partition) (stored []Stored) {
 }
 
 func byClerk(t *testing.T, p *Partition, sent bool) (amendments []Amendment) {
-	parcel := p.Pack(mirroredIDs, 1<<30)
+	parcel := p.Pack(mirroredIDs, 1<<30, true)
 	for i, stored := range storedOf(p) {
 		parcel.Members[i].Stored = stored
 	}

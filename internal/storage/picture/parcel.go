@@ -18,6 +18,8 @@ type Parcel struct {
 	parts   []packedPart
 	clips   run.Clips
 	room    int
+
+	looseBytes int
 }
 
 // Packed is a Member in a Parcel.
@@ -30,6 +32,7 @@ type Packed struct {
 	parcel   *Parcel
 	from, to uint32  // among its parts
 	loose    *Member // all of it that lies in no run, or nil
+	weighed  bool    // loose is all of it, and has its Load
 }
 
 type packedPart struct {
@@ -38,20 +41,19 @@ type packedPart struct {
 	isRow bool // of a summary
 }
 
-// Pack returns a parcel of some things, which are in order, until it has about so many bytes.
-func (p *Partition) Pack(things []string, room int) *Parcel {
+// Pack returns a parcel of some things, which are in order, until it has about so many bytes. Unless they are wanted whole, the heavy may be abridged.
+func (p *Partition) Pack(things []string, room int, whole bool) *Parcel {
 	const usualParts = 5
 	all := &Parcel{Members: make([]Packed, 0, len(things)), parts: make([]packedPart, 0, usualParts*len(things)), room: room}
 	defer all.clips.Detach()
 	p.eachThing(things, func(w *thingWalk) (bool, error) {
 		m := &all.Members[:len(all.Members)+1][len(all.Members)]
 		m.Thing, m.parcel, m.from, m.loose = w.thing, all, uint32(len(all.parts)), nil
-		for key := range w.facts {
-			for _, row := range w.parts(key, func(c *run.Cursor, isRow bool) {
-				all.parts = append(all.parts, packedPart{key.Attribute, all.clips.Add(c), isRow})
-			}) {
-				m.Loose().add(key, row.Claims, Wanted{})
-			}
+		if w.mayBeHeavy() {
+			m.loose, m.weighed = &Member{Thing: w.thing}, true
+			m.loose.read(w, Wanted{Brief: !whole}, new(slab[run.Claim]))
+		} else {
+			all.clip(m, w)
 		}
 		if err := w.failure(); err != nil {
 			return false, err
@@ -60,9 +62,34 @@ func (p *Partition) Pack(things []string, room int) *Parcel {
 			m.Loose().situate(w.place)
 		}
 		m.to, all.Members = uint32(len(all.parts)), all.Members[:len(all.Members)+1]
-		return all.clips.Size() < room, nil
+		if m.loose != nil {
+			all.looseBytes += m.loose.Size()
+		}
+		return all.Size() < room, nil
 	})
 	return all
+}
+
+func (all *Parcel) clip(m *Packed, w *thingWalk) {
+	m.weighed = false
+	for key := range w.facts {
+		for _, row := range w.parts(key, func(c *run.Cursor, isRow bool) {
+			all.parts = append(all.parts, packedPart{key.Attribute, all.clips.Add(c), isRow})
+		}) {
+			m.Loose().add(key, row.Claims, Wanted{})
+		}
+	}
+}
+
+// Size returns about how many bytes the parcel takes.
+func (all *Parcel) Size() int { return all.clips.Size() + all.looseBytes }
+
+// Abridged reports whether the member must be fetched whole for its own rows.
+func (m *Packed) Abridged() bool { return m.loose != nil && m.loose.Abridged }
+
+// isHub reports whether the member may have statements on more ids than a group can have.
+func (m *Packed) isHub() bool {
+	return m.to-m.from > 4*sameas.MaxIDs || m.loose != nil && len(m.loose.Links) > 4*sameas.MaxIDs
 }
 
 // Loose returns the part of the member that is not packed, which may be given Twins.
@@ -134,6 +161,15 @@ func (u *unpacker) unpack(m *Member, from *Packed) {
 		}
 		first = len(u.claims)
 	}
+	if from.weighed {
+		m.Load, m.Abridged = from.loose.Load, from.loose.Abridged
+		return
+	}
+	for _, entries := range [...]Entries{m.Facts, m.Links} {
+		for i := range entries {
+			m.Load += loadOf(entries[i].Claims)
+		}
+	}
 }
 
 // MarshalCBOR spells the members for another store. They then take more room, so it may leave out the last.
@@ -143,7 +179,7 @@ func (all *Parcel) MarshalCBOR() ([]byte, error) {
 	for room := all.room; len(members) < len(all.Members) && room > 0; u.claims = u.claims[len(u.claims):] {
 		m := new(Member)
 		u.unpack(m, &all.Members[len(members)])
-		members, room = append(members, m), room-m.size()
+		members, room = append(members, m), room-m.Size()
 	}
 	if err := u.Err(); err != nil {
 		return nil, err
@@ -157,7 +193,8 @@ func (all *Parcel) UnmarshalCBOR(b []byte) error {
 	err := wire.Unmarshal(b, &members)
 	all.Members = slices.Grow(all.Members[:0], len(members))
 	for i := range members {
-		all.Members = append(all.Members, Packed{Thing: members[i].Thing, Stored: members[i].Stored, loose: &members[i]})
+		all.Members = append(all.Members, Packed{Thing: members[i].Thing, Stored: members[i].Stored, loose: &members[i], weighed: true})
+		all.looseBytes += members[i].Size()
 	}
 	return err
 }
