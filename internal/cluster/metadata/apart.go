@@ -2,6 +2,7 @@ package metadata
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"fmt"
 	"slices"
 	"strconv"
@@ -46,9 +47,16 @@ type spellKey struct {
 	loader                   Loader
 }
 
+// A spender is a source in whose name statements are signed, by its digest.
+type spender struct {
+	source string
+	loader Loader
+}
+
 type spells struct {
 	byLoader   map[spellKey][]spell // each by From
 	spellBytes [loaders]int         // of home's statements
+	spentFor   map[spender]int      // the same, by source
 	overlaps   []verdict.Overlap    // sorted
 	kept       []verdict.Overlap    // the others, which only home knows
 }
@@ -57,7 +65,7 @@ type spells struct {
 func (s *State) Overlaps() []verdict.Overlap { return slices.Concat(s.overlaps, s.kept) }
 
 func (s *builder) deriveSpells() {
-	s.spells = spells{byLoader: map[spellKey][]spell{}}
+	s.spells = spells{byLoader: map[spellKey][]spell{}, spentFor: map[spender]int{}}
 	all := s.byLoader
 	for _, st := range s.Statements(apartStatement) {
 		var p spell
@@ -72,6 +80,7 @@ func (s *builder) deriveSpells() {
 		}
 		if all[key] = append(all[key], p); st.Network == s.Home() {
 			s.spellBytes[key.loader] += len(st.Document)
+			s.spentFor[spender{st.For, key.loader}] += len(st.Document)
 		}
 	}
 	for key, list := range all {
@@ -123,6 +132,14 @@ type Load struct {
 	Whole    bool      // it is a snapshot
 	Newest   bool      // no list that it sees may be newer
 	By       Loader
+	Source   string `json:",omitempty"` // that loads it
+}
+
+func (l Load) spender() spender {
+	if l.Source == "" {
+		return spender{"", l.By}
+	}
+	return spender{fmt.Sprintf("%.6x", sha256.Sum256([]byte(l.Source))), l.By}
 }
 
 // leastReach is how far past a list its spell is said to go. That covers two networks' clocks, and spares the next lists a statement.
@@ -133,9 +150,21 @@ func (s *State) share(by Loader) int {
 	return s.budget(&kinds[rankOf(kindStatement)]) / [loaders]int{8, 32, 32}[by]
 }
 
-// wear is 0 until half of a share is spent, and then rises to 16. Statements are never freed, so from
+// partOf returns what a load's source has spent of its kind's share, and the most that it may: three quarters of what the others have left.
+func (s *State) partOf(l Load) (spent, most int) {
+	if l.Source == "" {
+		return s.spellBytes[l.By], s.share(l.By)
+	}
+	spent = s.spentFor[l.spender()]
+	return spent, (s.share(l.By) - s.spellBytes[l.By] + spent) / 4 * 3
+}
+
+// wear is 0 until half of a part is spent, and then rises to 16. Statements are never freed, so from
 // there on no spell is ended early and each step doubles their reach: what is left then lasts for ever.
-func (s *State) wear(by Loader) int { return min(max(0, s.spellBytes[by]*32/s.share(by)-15), 16) }
+func (s *State) wear(l Load) int {
+	spent, most := s.partOf(l)
+	return min(max(0, spent*32/max(most, 1)-15), 16)
+}
 
 // spellOf returns home's spells for a load, and the one that it belongs to, which is open if it is the last of them.
 func (s *State) spellOf(l Load, partner string) (held []spell, p spell, open bool) {
@@ -156,7 +185,7 @@ func (s *State) spellOf(l Load, partner string) (held []spell, p spell, open boo
 // With ErrBudget, it has said so much of the kind that crossings need the rest.
 func (s *State) StatementOn(id *trust.Identity, l Load, partner string, heard bool) (Document, error) {
 	_, p, open := s.spellOf(l, partner)
-	edition, latest, wear := l.From.UnixMicro(), l.To.UnixMicro(), s.wear(l.By)
+	edition, latest, wear := l.From.UnixMicro(), l.To.UnixMicro(), s.wear(l)
 	switch reach := leastReach.Microseconds(); {
 	case heard && (!open || !l.Newest || edition < p.Last || edition >= p.Until || wear > 0), !heard && open && latest+reach <= p.Until:
 		return nil, nil
@@ -165,7 +194,7 @@ func (s *State) StatementOn(id *trust.Identity, l Load, partner string, heard bo
 	default: // each reaches further than the last, so a long cut takes few
 		p.Last, p.Until, p.Whole = max(p.Last+1, edition), latest+reach+max(reach/2<<wear, (edition-p.First)/4), p.Whole || l.Whole
 	}
-	return s.tell(id, p, l.By)
+	return s.tell(id, p, l)
 }
 
 // StatementOnUnreceived is StatementOn for a list that was loaded in a partner's hearing, and may not have reached it.
@@ -176,19 +205,19 @@ func (s *State) StatementOnUnreceived(id *trust.Identity, l Load, partner string
 	switch {
 	case after >= latest || slices.ContainsFunc(held, func(q spell) bool { return q.From <= after && latest <= q.Until }):
 		return nil, nil
-	case s.wear(l.By) > 0:
+	case s.wear(l) > 0:
 		return s.StatementOn(id, l, partner, false)
 	case open && p.From > after: // a later list has begun one meanwhile
 		p.From, p.First = after, edition
 	}
 	p.Last, p.Until, p.Whole = max(p.Last+1, edition), max(p.Until, latest+1), p.Whole || l.Whole
-	return s.tell(id, p, l.By)
+	return s.tell(id, p, l)
 }
 
-func (s *State) tell(id *trust.Identity, p spell, by Loader) (Document, error) {
-	if s.spellBytes[by] >= s.share(by) {
-		return nil, fmt.Errorf("%w: such lists that were loaded in cuts have had their share of that of statements; a new treaty can raise budget_scale", ErrBudget)
+func (s *State) tell(id *trust.Identity, p spell, l Load) (Document, error) {
+	if spent, most := s.partOf(l); spent >= most {
+		return nil, fmt.Errorf("%w: this source's lists that were loaded in cuts have had their share of that of statements; a new treaty can raise budget_scale", ErrBudget)
 	}
-	doc := NewStatement(id, apartStatement, wire.MustMarshal(p), by != HomeOnly)
+	doc := (&statement{Kind: apartStatement, Body: wire.MustMarshal(p), For: l.spender().source}).sign(id, l.By != HomeOnly)
 	return doc, s.MaySign(doc)
 }

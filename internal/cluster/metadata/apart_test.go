@@ -132,3 +132,32 @@ func TestAListThatDidNotCrossHoldsBackOnlyOlderOnes(t *testing.T) {
 		}
 	}
 }
+
+// One source spends by naming new feeds, and another by new times of one feed.
+func TestSourcesThatSpendAllTheyMayLeaveRoomForAnother(t *testing.T) {
+	a, b := allies()
+	long := strings.Repeat("x", 64<<10)
+	say := func(load metadata.Load) error {
+		doc, err := a.State.StatementOn(store(a), load, b.State.Home(), false)
+		if err == nil {
+			err = a.Add(doc)
+		}
+		return err
+	}
+	for _, source := range []string{"feeds", "times"} {
+		var err error
+		for n := 0; err == nil; n++ {
+			load := metadata.Load{Series: fmt.Sprint(n, long), From: cutAt, To: cutAt, Source: source}
+			if at := cutAt.AddDate(10*n, 0, 0); source == "times" {
+				load.Series, load.After, load.From, load.To = long, at, at, at
+			}
+			err = say(load)
+		}
+		if !errors.Is(err, metadata.ErrBudget) {
+			t.Fatal(err)
+		}
+	}
+	if err := say(metadata.Load{Series: "roads@", From: cutAt, To: cutAt, Source: "officer"}); err != nil {
+		t.Errorf("an officer's load: %v", err)
+	}
+}

@@ -45,13 +45,17 @@ func (s *State) Budgets(network string) (all []Budget) {
 
 // MaySign says why a store or an operator should not publish a document that it has just signed.
 // They stop at three quarters of a budget, so that those who sign at the same
-// moment cannot make their network overdrawn.
+// moment cannot make their network overdrawn. Most of the last quarter is kept for sharing rules that only narrow, of which there can be few in a row.
 func (s *State) MaySign(doc Document) error {
 	e, err := open(doc)
 	if err != nil {
 		return err
 	}
-	if limit := s.budget(e.rules()); limit > 0 && s.spent[budgetKey{e.Anchor, e.rank}]+len(doc) > limit/4*3 {
+	limit, sixteenths := s.budget(e.rules()), 12
+	if edit, is := e.body.(*shareRule); is && s.sharing.Narrows(e.Anchor.Network, &edit.Rule) {
+		sixteenths = 15
+	}
+	if limit > 0 && s.spent[budgetKey{e.Anchor, e.rank}]+len(doc) > limit/16*sixteenths {
 		return e.refuse(fmt.Errorf("%w: a network signs only up to three quarters of %d MiB; a new treaty can raise budget_scale", ErrBudget, limit>>20))
 	}
 	return nil

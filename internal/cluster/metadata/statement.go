@@ -15,6 +15,7 @@ type statement struct {
 	Kind  string `json:"kind"`
 	Body  []byte `json:"body"`
 	About string `json:"about,omitempty"` // the network that made its author publish it
+	For   string `json:"for,omitempty"`   // a digest of the source that did
 
 	heads atomic.Pointer[[]block.Head] // see sealedHeads
 }
@@ -26,6 +27,7 @@ func (*statement) check() error { return nil }
 type Statement struct {
 	Network, Node string
 	Body          []byte
+	For           string   // a digest of the source on whose word it was signed, if any
 	Shared        bool     // partners hold it too
 	Document      Document // the proof of it
 }
@@ -33,10 +35,14 @@ type Statement struct {
 // NewStatement returns a store's statement. One that is not shared stays home.
 // The body may be up to 700 KiB.
 func NewStatement(id *trust.Identity, kind string, body []byte, shared bool) Document {
+	return (&statement{Kind: kind, Body: body}).sign(id, shared)
+}
+
+func (st *statement) sign(id *trust.Identity, shared bool) Document {
 	if shared {
-		return id.Document(kindStatement, &statement{Kind: kind, Body: body})
+		return id.Document(kindStatement, st)
 	}
-	return id.Document(kindMemo, &statement{Kind: kind, Body: body})
+	return id.Document(kindMemo, st)
 }
 
 // NewStatementAbout returns a shared statement that counts toward what another network has Provoked.
@@ -53,7 +59,7 @@ func (s *builder) deriveStatements() {
 		}
 		if s.counts(e) && !s.overdrafts[e.Anchor.Network] {
 			node := s.parties[e.Anchor].nodes[e.signer.ID()].Node
-			s.statements[b.Kind] = append(s.statements[b.Kind], Statement{e.Anchor.Network, node, b.Body, e.Shared, e.Document})
+			s.statements[b.Kind] = append(s.statements[b.Kind], Statement{e.Anchor.Network, node, b.Body, b.For, e.Shared, e.Document})
 		}
 	}
 	for _, list := range s.statements {

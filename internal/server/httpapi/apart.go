@@ -30,7 +30,7 @@ func (s *Server) noteLoad(ctx context.Context, in *body[answer.Load]) (noted ans
 	}
 	source, policy := ctx.Value(claimsKey{}).(trust.Claims), s.Store.Policy()
 	credible := policy.MayBeCredible(record.Intern(s.Identity.Network, source.Name, record.ListBoot+b.Feed, source.Authority, source.Level))
-	load := metadata.Load{Series: record.FeedSeries(b.Issuer, b.Feed), After: b.After, From: b.From, To: b.To, Whole: b.Whole, Newest: b.Newest}
+	load := metadata.Load{Series: record.FeedSeries(b.Issuer, b.Feed), After: b.After, From: b.From, To: b.To, Whole: b.Whole, Newest: b.Newest, Source: source.Name}
 	// The first is the list's own kind. In a partner's hearing it ends the spells of the others too.
 	kinds := []metadata.Loader{metadata.Credible, metadata.NotCredible, metadata.HomeOnly}
 	switch {

@@ -78,6 +78,18 @@ func (g *Group) Amendments() []Amendment {
 	return d.draft(g, g.all.Reach(g.graph.IDs[g.place], true))
 }
 
+// Rows returns a picture in memory that shows one id as a mirror would, and nothing else. Nothing is Missing for the id.
+func (all *Members) Rows(id string) (*Partition, error) {
+	p := Open(Config{}, all.policy).Partition(record.PartitionOf(id)).At(all.now)
+	amendments := all.Group(id, false).Amendments()
+	own := &amendments[slices.IndexFunc(amendments, func(a Amendment) bool { return a.Thing == id })]
+	own.idle = false // no rows lie beneath
+	p.Settle()
+	err := p.Amend(p.Generation(), []*Amendment{own}, all.policy, true)
+	p.Mirrored()
+	return p, err
+}
+
 // draft is Amendments, given all that the id's links have ever led to.
 func (d *drafter) draft(g *Group, reach []string) []Amendment {
 	abroad := g.abroad()
