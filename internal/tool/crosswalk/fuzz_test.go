@@ -1,0 +1,16 @@
+package crosswalk_test
+
+import (
+	"testing"
+
+	"example.org/entente/internal/tool/crosswalk"
+)
+
+func FuzzAFileOfPairs(f *testing.F) {
+	f.Add("thing,same_as\nroad/1,road/2\nroad/3,#N/A\n", false)
+	f.Add("Pairs;\nours;theirs\n007;1.2E+5\n\"a\nb\";\n", true)
+	f.Add(`[{"thing":"road/1","same_as":2}]`, true)
+	f.Fuzz(func(t *testing.T, text string, kind bool) {
+		read(t, text, crosswalk.Layout{Kind: map[bool]string{true: "road"}[kind]})
+	})
+}
