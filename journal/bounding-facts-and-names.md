@@ -34,3 +34,16 @@ The table of tellers held weak pointers, a cleanup gave each one's dense numbers
 
 The second could be mended table by table, at the risk of a wrong verdict for each one missed. That would free only the names of refused blocks and of reads.
 The rest needs a rule by which a source's later boot spends its earlier ones' claims.
+
+## A crowd that says the same waits
+
+A model later tried to bound the hazards of thousands of sources at intake. Once all sources but the largest had a part of a fact's room, a report of the value that the fact already showed was told to retry, unless it was among its source's first.
+Piles were also counted one at a time. The test was 4,000 sources with 128 closures each, on one fact and a store of 256 MiB.
+
+| | Claims saved | Peak, MiB | After a restart |
+| --- | --- | --- | --- |
+| As it is | 149,000 to 181,000 | 501 to 677 | 550 to 609 |
+| Three variants, one run each | 63,000 to 84,000 | 345 to 396 | 285 to 330 |
+
+A lower threshold saved no fewer, probably because reports go on being taken while a count is under way. It also had busy facts counted twice as often as `TestAPileIsSeldomCountedAndNeverMissed` allows. It was not kept.
+The next thing to try is to hold a fact's reports while it is being counted.
