@@ -82,6 +82,10 @@ type Listing struct {
 	ID string `json:"id,omitempty"`
 	// Export is when the export that it edits was made, if it says.
 	Export string `json:"export,omitempty"`
+	// Until is the end that it states.
+	Until record.Until `json:"until,omitempty"`
+	// Was is the harmless value whose place it took, if it has no reading.
+	Was Earlier `json:"was,omitzero"`
 	// OnlyAbroad says that a home-only report has replaced it here.
 	OnlyAbroad bool `json:"only_abroad,omitempty"`
 	// Unseen says that it does not count, since a partner's list that never saw it may be the newer.
@@ -96,6 +100,29 @@ type Listing struct {
 // HasGone reports whether the claim says that its thing has left the list. A summary's entry has only its name to show that.
 func (l *Listing) HasGone() bool {
 	return l.Seq&record.GoneBit != 0 || record.BasisOf(l.Bulletin) == record.NoRow
+}
+
+// An Earlier is a value that a feed has had, and the time at which it was reported.
+type Earlier struct {
+	Value record.Value `json:"value"`
+	At    time.Time    `json:"at"`
+}
+
+// Cite returns it as an item of a report's cites, in JSON.
+func (e Earlier) Cite() []byte {
+	value, _ := e.Value.MarshalJSON() // no value or text fails
+	item, _ := json.Marshal(wasCite + e.At.UTC().Format(time.RFC3339Nano) + " " + string(value))
+	return item
+}
+
+func earlierOf(text string) (e Earlier) {
+	at, value, _ := strings.Cut(text, " ")
+	t, err := time.Parse(time.RFC3339Nano, at)
+	if err != nil || json.Unmarshal([]byte(value), &e.Value) != nil {
+		return Earlier{}
+	}
+	e.At = t
+	return e
 }
 
 // A List is one file of a feed, as the reports that it made cite it.
@@ -122,7 +149,7 @@ const (
 	ExportCite = "exported=" // goes before Listing.Export
 )
 
-const listCite, rowCite = "list=", "updated="
+const listCite, rowCite, wasCite = "list=", "updated=", "was="
 
 // CiteIssuer returns the item of a trace's cites, as JSON, that says whose feed it is of. Feeds of two issuers may have one name.
 func CiteIssuer(issuer string) string { return `"issuer=` + url.QueryEscape(issuer) + `"` }
@@ -148,10 +175,13 @@ func (l *Listing) ReadCites(cites string) {
 	if len(items) == 0 {
 		return
 	}
-	l.List = listOf(items)
+	l.List, l.Until = listOf(items), record.UntilIn(cites)
 	for _, item := range items {
 		if id, cited := strings.CutPrefix(item, IDCite); cited {
 			l.ID = id
+		}
+		if text, cited := strings.CutPrefix(item, wasCite); cited {
+			l.Was = earlierOf(text)
 		}
 		if made, cited := strings.CutPrefix(item, ExportCite); cited {
 			l.Export = made

@@ -9,6 +9,7 @@ import (
 
 	"example.org/entente/client"
 	"example.org/entente/internal/format/intake"
+	"example.org/entente/internal/tool/fileimport/mapping"
 )
 
 // A Message is an observation that is handed to the agent.
@@ -26,7 +27,8 @@ type Message struct {
 	overdue  time.Duration // it was made this long before it came
 	dateLost bool          // its mapping expects a date, and it has none that can be read
 
-	mayBeNewest bool // no other report of its message is known to follow it
+	mayBeNewest bool          // no other report of its message is known to follow it
+	skipped     mapping.Skips // what its message had on its fact that could not be read, and that may be the newest
 }
 
 // Check says why the network would never save the message.

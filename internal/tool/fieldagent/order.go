@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/treaty"
 	"example.org/entente/internal/tool/fileimport/mapping"
 )
 
@@ -42,6 +43,36 @@ func markNewest(all []Message, m *mapping.Mapping, directed bool) {
 			l.exact = at
 		}
 		seen[fact] = l
+	}
+}
+
+// markSkipped gives each of some ordered reports the skipped words that no report on its fact is known to follow.
+func markSkipped(all []Message, m *mapping.Mapping, skips mapping.Skips) {
+	if len(skips) == 0 {
+		return
+	}
+	later := map[string]mapping.Skips{}
+	for i := range slices.Backward(all) {
+		o := &all[i].Observation
+		fact := string(factOf(o))
+		if _, seen := later[fact]; !seen {
+			later[fact] = skips.MayFollow(m, o)
+		}
+		all[i].skipped = later[fact]
+	}
+}
+
+// doubtOutranked makes a doubt of each report but a hazard, if a skipped word may be both newer and a warning. It then ends nothing.
+func (t *txn) doubtOutranked(all []Message) {
+	for i := range all {
+		o := &all[i].Observation
+		if len(all[i].skipped) == 0 {
+			continue
+		} else if terms := t.treaty(); terms == nil {
+			o.Doubt = true
+		} else if rule := terms.Rule(record.KindOf(o.Thing), o.Attribute); rule.Sense(o.Value) != treaty.Hazard {
+			o.Doubt = rule.Graded() && all[i].skipped.MayWarn(rule, o.Value)
+		}
 	}
 }
 

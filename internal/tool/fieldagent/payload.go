@@ -53,6 +53,7 @@ func readMapped(m *mapping.Mapping, topic string, payload []byte) (messages []Me
 		shape[i].Optional = true
 	}
 	stated := m.File.Field
+	var skips mapping.Skips
 	takeRow := func(row *table.Row) error {
 		for i, cell := range fixed {
 			row.Cells[i] = cell
@@ -61,7 +62,10 @@ func readMapped(m *mapping.Mapping, topic string, payload []byte) (messages []Me
 		err := row.Err
 		if err == nil {
 			err = m.ReadMessage(&r, row.Cells, never)
+		} else {
+			r.Skips = mapping.Skips{{Thing: m.ThingOf(row.Cells)}}
 		}
+		skips.Add(r.Skips...)
 		for _, o := range r.Observations {
 			if o.ObservedAt.IsZero() && stated != "" {
 				if at, unreadable := m.When(table.Find(payload, stated), never); unreadable == nil {
@@ -72,6 +76,8 @@ func readMapped(m *mapping.Mapping, topic string, payload []byte) (messages []Me
 			if err = cmp.Or(err, wrong); wrong == nil {
 				lost := o.ObservedAt.IsZero() && (stated != "" || m.TimesRows())
 				messages = append(messages, Message{Observation: o, Accuracy: m.Accuracy, dateLost: lost})
+			} else {
+				skips.Add(mapping.Skip{Thing: o.Thing, Attribute: o.Attribute, At: o.ObservedAt})
 			}
 		}
 		if err != nil && problems == nil {
@@ -87,11 +93,14 @@ func readMapped(m *mapping.Mapping, topic string, payload []byte) (messages []Me
 	}
 	if errors.Is(err, table.ErrTwoIDs) {
 		return nil, err
+	} else if err != nil { // the rest of it is unread
+		skips.Add(mapping.Skip{})
 	}
 	if err == nil && problems == nil && len(messages) == 0 {
 		err = errors.New("it has none of the mapping's attributes")
 	}
 	markNewest(messages, m, oldestFirst(messages))
+	markSkipped(messages, m, skips)
 	return messages, cmp.Or(err, problems)
 }
 

@@ -103,3 +103,39 @@ func TestABadFieldCostsAMessageOnlyThatField(t *testing.T) {
 		f.store.forget()
 	}
 }
+
+func TestARowThatCannotBeReadLetsNoOlderOneEndAWarning(t *testing.T) {
+	f := newFeed(t, mapped(t, "#", `thing = {prefix = "road/", id = "id"}
+		time = {column = "ts", zone = "UTC", accuracy = "1m"}
+		attribute = [{name = "status", column = "v", values = ["open", "restricted", "closed"]}]`))
+	for rows, want := range map[string]string{ // each has an id, a value and an hour
+		"a open 1, a shut 2":               "open?",
+		"a shut 2, a restricted 1":         "restricted?",
+		"a closed 1, a open 2, a shut 3":   "closed open?",
+		"a open 1, a shut x":               "open?",
+		"a open 1, 7.0 closed 2":           "open?",
+		"a open 1, 7.0 shut 2":             "open?",
+		"a shut 1, a open 2":               "open",
+		"a open 1, a shut 2, a open 3":     "open open",
+		"a open 1, b shut 2":               "open",
+		"a open 1, 7.0 open 2":             "open",
+		"7.0 closed 1, a open 2, b open 3": "open open",
+	} {
+		var list, got []string
+		for row := range strings.SplitSeq(rows, ", ") {
+			cells := strings.Fields(row)
+			list = append(list, fmt.Sprintf(`{"id":%q,"v":%q,"ts":"2027-01-02 0%s:00"}`, cells[0], cells[1], cells[2]))
+		}
+		if f.deliver(paho.Publish{Topic: rows, Payload: []byte("[" + strings.Join(list, ",") + "]")}, f.mark()) == nil {
+			t.Errorf("nobody is told of %s", rows)
+		}
+		must(t, f.Send(t.Context()))
+		for _, s := range slices.SortedFunc(slices.Values(f.store.all()), func(a, b saved) int { return cmp.Compare(a.Seq, b.Seq) }) {
+			got = append(got, s.Value.Text+map[bool]string{true: "?"}[s.Doubt])
+		}
+		if strings.Join(got, " ") != want {
+			t.Errorf("%s was sent as %q, want %s", rows, got, want)
+		}
+		f.store.forget()
+	}
+}

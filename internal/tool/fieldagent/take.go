@@ -143,6 +143,7 @@ func (l *listener) takeOne(t *txn, a arrival) error {
 		return nil
 	}
 	messages, problems := l.read(p.Topic, p.Payload)
+	t.doubtOutranked(messages)
 	t.cautiousLast(messages)
 	for i := range messages {
 		m := &messages[i]

@@ -114,6 +114,9 @@ func (p *pass) missing(h *answer.Listed) (Report, error) {
 	if len(d.said) == 0 && !d.isAwaited() && (h.Ended == nil || d.says(h.Ended)) {
 		return Report{}, nil
 	}
+	if p.yieldToPlan(&d.Observation); slices.ContainsFunc(d.standing, func(l answer.Listing) bool { return l.HasGone() && d.movesTheEndOf(&l) }) {
+		d.absent = false // it went with an earlier list
+	}
 	if d.settle(); d.Outcome == Unchanged || d.Outcome == Older {
 		d.Outcome = ""
 	}
@@ -160,7 +163,7 @@ func (d *decision) settle() {
 		d.noteGap()
 	case d.isShown():
 		d.restate(inDoubt)
-	case d.hasAWrongRow() && (lifts || d.rule.Sense(d.value) == treaty.Clear):
+	case d.hasAWrongRow(lifts) && (lifts || d.rule.Sense(d.value) == treaty.Clear):
 		d.hold(true)
 		d.Outcome = Rivalled
 	case !inDoubt || !lifts:
@@ -184,7 +187,17 @@ func (d *decision) hold(unproven bool) {
 }
 
 // hasAWrongRow reports whether another row of the thing has been left out. That one may be the newest, and the more cautious.
-func (d *decision) hasAWrongRow() bool {
+// A row whose id is wrong may be any thing's. Where a file has one row for each thing, only a warning of the feed's is held for that.
+func (d *decision) hasAWrongRow(lifts bool) bool {
+	if lifts && len(d.said) > 0 || d.mapping.TimesRows() || d.original != nil {
+		row := intake.Observation{Thing: d.Thing, Attribute: d.Attribute}
+		if d.timed {
+			row.ObservedAt = d.ObservedAt
+		}
+		if d.nameless.MayFollow(d.mapping, &row).MayWarn(d.rule, d.value) {
+			return true
+		}
+	}
 	_, has := d.misread.Load(d.Thing)
 	return (has || d.jumble.MayName(d.Thing)) && !d.Own
 }
@@ -232,7 +245,7 @@ func (d *decision) standsFor(l *answer.Listing) bool {
 	case !d.says(l) || l.HomeOnly && !d.HomeOnly || d.mayGoUnseen(l) && d.place(l) == earlier:
 		return false
 	case d.Outcome == Gone || d.Withdrawn:
-		return true
+		return !d.movesTheEndOf(l)
 	case d.followsAGap():
 		return false
 	case l.Seq == 0: // a summary's entry has no seq
@@ -243,6 +256,12 @@ func (d *decision) standsFor(l *answer.Listing) bool {
 	// A row's own later time is a new sighting. A new file's is not, or every poll would report all its rows.
 	mended := d.mapping.Snapshot && !l.List.At.IsZero() && d.ObservedAt.Before(l.ObservedAt)
 	return !d.timed || !d.ObservedAt.After(l.ObservedAt) && !mended
+}
+
+// movesTheEndOf reports whether a thing that has gone has a claim's value, and has since had a row planned, moved or called off.
+func (d *decision) movesTheEndOf(l *answer.Listing) bool {
+	until, _ := record.UntilOf(d.Until)
+	return !d.Withdrawn && l.Value == d.value && l.Until != until && (until != 0 || l.HasGone())
 }
 
 // isDescribedBy reports whether a claim was of the same row. Earlier releases left a period's start out of that.

@@ -15,6 +15,9 @@ func (f *File) cite(r *Report, list answer.List) []byte {
 	if until, stated := record.UntilOf(r.Until); stated { // a store would put it last, where readers look for the list
 		items = bytes.TrimPrefix(fmt.Appendf(nil, "%s,%q", items, until.Cite()), []byte(","))
 	}
+	if !r.was.At.IsZero() {
+		items = bytes.TrimPrefix(fmt.Appendf(nil, "%s,%s", items, r.was.Cite()), []byte(","))
+	}
 	if r.Row == 0 {
 		return citesOf(f.Digest+"#missing", items, list)
 	}

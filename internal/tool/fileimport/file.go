@@ -70,11 +70,13 @@ type File struct {
 
 	misread   sync.Map       // the things of the wrong rows
 	jumble    mapping.Jumble // of those whose cells cannot be told apart
+	nameless  mapping.Skips  // what those say whose ids are wrong
 	numbering numbering
 	made      making
 	showed    map[int]*intake.Reference // by row: see mapping.Reading
 	terms     map[int]mapping.Term      // likewise
 	unordered rowSet                    // likewise
+	planned   map[answer.Key]time.Time  // when the first of a fact's rows begins that is yet to
 
 	asOf     time.Time // zero if it is unknown, or now
 	dateOnly bool      // asOf was given with no time of day
@@ -117,6 +119,7 @@ func (f *File) Close() { f.spool.close() }
 
 func read(ctx context.Context, in io.Reader, name string, o Options) (f *File, err error) {
 	f = &File{Name: name, options: o, mapping: o.Mapping, showed: map[int]*intake.Reference{}, terms: map[int]mapping.Term{}, kinds: map[string]bool{}}
+	f.planned = map[answer.Key]time.Time{}
 	if f.spool, err = newSpool(); err != nil {
 		return nil, err
 	}
@@ -161,8 +164,7 @@ func (f *File) readRows(ctx context.Context, in io.Reader, now time.Time) (err e
 			f.totals.passed()
 		case err != nil:
 			if f.Problems.add(row.Number, err); !f.Own {
-				f.misread.Store(m.ThingOf(row.Cells), true)
-				f.jumble.Add(m, row.Jumbled)
+				f.noteWrong(m, row, now)
 			}
 		case f.Own || !f.totals.holds(row.Number, &reading):
 			return cmp.Or(f.keep(row.Number, &reading), ctx.Err())
@@ -211,6 +213,16 @@ func (f *File) readRows(ctx context.Context, in io.Reader, now time.Time) (err e
 	return nil
 }
 
+// noteWrong keeps what shows which things a wrong row may be of.
+func (f *File) noteWrong(m *mapping.Mapping, row *table.Row, now time.Time) {
+	f.jumble.Add(m, row.Jumbled)
+	if thing := m.ThingOf(row.Cells); thing != "" {
+		f.misread.Store(thing, true)
+	} else if row.Jumbled == "" {
+		f.nameless.Add(m.SkipsOf(row.Cells, now)...)
+	}
+}
+
 func (f *File) readOwn(r *mapping.Reading, row *table.Row) error {
 	if err := mapping.ReadOwn(r, row); err != nil {
 		return err
@@ -241,6 +253,10 @@ func (f *File) keep(row int, r *mapping.Reading) error {
 	}
 	if r.Term != (mapping.Term{}) {
 		f.terms[row] = r.Term
+	}
+	for _, p := range r.Planned {
+		key := answer.Key{Thing: p.Thing, Attribute: p.Attribute}
+		f.planned[key] = earliest(p.Begins, cmp.Or(f.planned[key], p.Begins))
 	}
 	if r.Showed != nil {
 		f.showed[row] = r.Showed

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/treaty"
 	"example.org/entente/internal/tool/fileimport/mapping"
@@ -36,16 +37,30 @@ func (c *comparison) reassures(s *statement) bool {
 func (c *comparison) inForce(sh share) ([]*statement, error) {
 	statements, err := c.load(sh)
 	return slices.DeleteFunc(statements, func(s *statement) bool {
+		c.yieldToPlan(s)
 		term := c.termOf(int(s.Seq), s.Attribute)
 		if term == (mapping.Term{}) || !c.reassures(s) {
 			return false
 		} else if term.Unsure {
 			s.Value, s.Withdrawn, s.Until, s.Location, s.Note = record.Value{}, true, time.Time{}, nil, ""
-		} else if _, fits := record.UntilOf(term.Ends); fits && (s.Until.IsZero() || term.Ends.Before(s.Until)) {
-			s.Until = term.Ends
+		} else {
+			endBy(s, term.Ends)
 		}
 		return term.Outside
 	}), err
+}
+
+// yieldToPlan makes what is no warning fall due when another row of its fact begins, since no list may come by then.
+func (c *comparison) yieldToPlan(s *statement) {
+	if begins, planned := c.planned[answer.Key{Thing: s.Thing, Attribute: s.Attribute}]; planned && c.ruleOf(s).Sense(valueOf(s)) == treaty.Clear {
+		endBy(s, begins)
+	}
+}
+
+func endBy(s *statement, end time.Time) {
+	if _, fits := record.UntilOf(end); fits && (s.Until.IsZero() || end.Before(s.Until)) {
+		s.Until = end
+	}
 }
 
 // outlasts reports whether a row still holds beside a later one that would lift it: one with no reading, or of another period.

@@ -47,11 +47,12 @@ type Report struct {
 	Row     int     `json:"row,omitempty"`
 
 	dating   dating
-	original []byte   // the id that a crosswalk replaced, as it is cited
-	more     []Report // what is sent with it, or in its place
-	absent   bool     // the feed has listed it, and the file has no row for it
-	stranded bool     // see Summary
-	beyond   bool     // see Summary
+	original []byte         // the id that a crosswalk replaced, as it is cited
+	was      answer.Earlier // what it leaves with no reading
+	more     []Report       // what is sent with it, or in its place
+	absent   bool           // the feed has listed it, and the file has no row for it
+	stranded bool           // see Summary
+	beyond   bool           // see Summary
 	// It takes some caution out of what the feed says: at home, and for a partner.
 	liftsHere, liftsAbroad bool
 	milder                 bool // and is less cautious than that, which a blank in the place of a limit is not
@@ -99,22 +100,59 @@ func (d *decision) tell() {
 	}
 	sighted := d.isNewSighting()
 	since := d.untouchedSince()
-	d.ObservedAt = cmp.Or(since, d.ObservedAt)
+	d.ObservedAt, d.was = cmp.Or(since, d.ObservedAt), d.interrupts()
 	d.finishOn(basis)
 	d.doubtItsTime(sighted, !since.IsZero())
 }
 
-// untouchedSince returns the time at which the feed reported a harmless value that it still has, by the loader's clock, or zero.
-// To report that again for another note, place or loader is no new sighting, and must end nothing that a crew has seen since.
+// untouchedSince returns the time at which the feed reported a harmless value that it still has, or has again after lists with no reading,
+// by the loader's clock, or zero. To report that again is no new sighting, and must end nothing that a crew has seen since.
 func (d *decision) untouchedSince() (since time.Time) {
-	if d.timed || d.Own || d.Outcome == Gone || d.rule.Sense(d.value) != treaty.Clear ||
-		slices.ContainsFunc(d.said, func(l answer.Listing) bool { return l.Value != d.value || l.Unseen || l.HasGone() }) {
+	if d.timed || d.Own || d.rule.Sense(d.value) != treaty.Clear {
 		return since
 	}
-	for i := range d.standing {
-		since = latest(since, cmp.Or(d.standing[i].ObservedAt, d.listOf(&d.standing[i]).At))
+	for _, l := range d.lastWords() {
+		was := d.harmlessIn(&l)
+		if was.At.IsZero() && !l.Doubt || d.rule.Read(was.Value) != d.rule.Read(d.value) || l.Unseen || l.HasGone() && l.Value == d.value && d.Outcome != Gone {
+			return time.Time{}
+		} else if !l.Doubt {
+			since = latest(since, was.At)
+		}
 	}
 	return earliest(since, d.listTime())
+}
+
+// lastWords returns what the feed says or, if none of its claims stands, its last and its doubts.
+func (d *decision) lastWords() []answer.Listing {
+	if len(d.standing) == 0 && d.history.Ended != nil {
+		return append(slices.Clone(d.said), *d.history.Ended)
+	}
+	return d.said
+}
+
+// harmlessIn returns the harmless value that a claim has or has interrupted, if any.
+func (d *decision) harmlessIn(l *answer.Listing) answer.Earlier {
+	if d.rule.Sense(l.Value) == treaty.Clear {
+		return answer.Earlier{Value: l.Value, At: cmp.Or(l.ObservedAt, d.listOf(l).At)}
+	} else if l.Partners && l.Value.Kind != record.Withdrawn { // it warns, and the rule would spare it beside a report of an earlier time
+		return answer.Earlier{}
+	}
+	return l.Was
+}
+
+// interrupts returns the harmless value of the feed's whose place a report with no reading takes.
+// The report cites it, since the network keeps no more of it for the list that brings it back.
+func (d *decision) interrupts() (was answer.Earlier) {
+	const longest = 200
+	if d.Own || !d.Withdrawn && (!d.rule.Graded() || d.rule.Sense(d.value) != treaty.Unlisted) {
+		return was
+	}
+	for _, l := range d.lastWords() {
+		if e := d.harmlessIn(&l); !l.Doubt && !l.Weak && (d.HomeOnly || !l.HomeOnly) && e.At.After(was.At) && len(e.Value.Text) <= longest {
+			was = e
+		}
+	}
+	return was
 }
 
 // edition returns the first that the report's list can have. Where each row is a list to itself,

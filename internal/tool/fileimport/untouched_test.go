@@ -372,6 +372,43 @@ var untouched = map[string]func(f feed){
 		f.load(f.night, thursday, "X,closed", "C,open")
 		f.shows("A,closed?,-")
 	},
+	"an all-clear comes back after lists that had no reading": func(f feed) {
+		f = f.bridges().with(noGoneValue...)
+		for _, gap := range [][]string{{"A,"}, {"C,open"}, {"A,tbc"}, {"A,", "C,open", "A,tbc", "A,"}} {
+			f = f.elsewhere()
+			f.load(f.day, monday, "A,open", "B,open")
+			f.saw(f.night, "closed", 60)
+			for i, row := range gap {
+				f.load(f.day, ago(40-3*i), row, "B,open")
+			}
+			f.load(f.day, thursday, "A,Open", "B,open")
+			f.isNotOpen()
+		}
+	},
+	"and shows again if nobody has said otherwise": func(f feed) {
+		f = f.bridges().with(noGoneValue...)
+		f.load(f.day, monday, "A,open", "B,open")
+		f.load(f.day, tuesday, "A,", "B,open")
+		f.load(f.day, thursday, "A,open", "B,open")
+		f.shows("A,open,-")
+	},
+	"though a partner loaded the blank": func(f feed) {
+		f = f.bridges().with(noGoneValue...)
+		f.load(f.day, monday, "A,open", "B,open")
+		f.crossed("AB")
+		f.load(f.partner, tuesday, "A,", "B,open")
+		f.crossed("AB")
+		f.load(f.day, thursday, "A,open", "B,open")
+		f.shows("A,open,-")
+	},
+	"or its row goes after a blank": func(f feed) {
+		f = f.bridges().with(`gone = "closed"`, `gone = "open"`)
+		f.load(f.day, monday, "A,open", "B,open")
+		f.saw(f.night, "closed", 60)
+		f.load(f.day, ago(40), "A,", "B,open")
+		f.load(f.day, thursday, "B,open")
+		f.isNotOpen()
+	},
 	"a confirmed restriction outlasts an older all-clear": func(f feed) {
 		f = f.bridges()
 		f.load(f.day, monday, "A,restricted")

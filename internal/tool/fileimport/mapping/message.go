@@ -22,7 +22,10 @@ func (m *Mapping) ReadMessage(r *Reading, cells []table.Cell, now time.Time) (fa
 		}
 		bad, inCell := errors.AsType[cellError](err)
 		if !inCell || slices.Contains(m.id, bad.column) || slices.Contains(dropped, bad.column) {
-			r.Observations = nil
+			r.Observations, r.Skips = nil, m.SkipsOf(cells, now)
+			if len(dropped) > 0 {
+				r.Skips = Skips{m.skipOf(cells, now)}
+			}
 			return err
 		}
 		cells[bad.column], dropped = table.Cell{}, append(dropped, bad.column)
@@ -30,6 +33,13 @@ func (m *Mapping) ReadMessage(r *Reading, cells []table.Cell, now time.Time) (fa
 	for i, o := range r.Observations {
 		if slices.ContainsFunc(m.attributes, func(a attribute) bool { return a.name == o.Attribute && slices.Contains(dropped, a.until) }) {
 			r.Observations[i].Until = time.Unix(1, 0) // no end is earlier
+		}
+	}
+	for _, a := range m.attributes {
+		if slices.Contains(dropped, a.column) {
+			s := m.skipOf(cells, now)
+			s.Attribute = a.name
+			r.Skips.Add(s)
 		}
 	}
 	if !m.place.lenient {

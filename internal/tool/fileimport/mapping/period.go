@@ -76,6 +76,14 @@ type Term struct {
 	Ended   time.Time // its last end, if all have passed
 	// BegunBy is the latest that it can have begun, in any zone, if it has.
 	BegunBy time.Time
+	// Begins is the earliest that it can begin, in any zone, if it is yet to.
+	Begins time.Time
+}
+
+// A Plan says that a list gives a fact another value from some time on.
+type Plan struct {
+	Thing, Attribute string
+	Begins           time.Time
 }
 
 // Periodic reports whether an attribute holds only within its row's period.
@@ -96,12 +104,12 @@ func (m *Mapping) phaseOf(cells []table.Cell, now time.Time) (phase, Term, error
 	switch status := p.inForce[record.Fold(at(cells, p.status).Text)]; {
 	case status == record.BoolValue(true):
 		return current, Term{Period: term.Period, Running: true, Began: term.Began, BegunBy: term.BegunBy}, nil
+	case err == nil && s.beginsAfter(now):
+		return outside, Term{Begins: s.begins()}, nil
 	case status == record.BoolValue(false):
 		return outside, Term{}, nil
 	case err != nil:
 		return current, Term{}, fmt.Errorf("its period: %w", err)
-	case s.beginsAfter(now):
-		return outside, Term{}, nil
 	case !s.endsBefore(now):
 		return current, term, nil
 	case p.asOf.IsZero():

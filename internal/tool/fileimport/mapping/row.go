@@ -27,7 +27,9 @@ type Reading struct {
 	Unlisted     bool   // there is a crosswalk, and the id is not in it
 	Lapsed       bool   // it is outside its period, so some of its values are left out
 	Term         Term
-	Unplaced     error // why its location was left out
+	Planned      []Plan // of its attributes whose period is yet to begin
+	Skips        Skips  // what a message's row had that is left out
+	Unplaced     error  // why its location was left out
 	Point        orb.Point
 	Pointed      bool              // its location is that one point
 	MaybeTotal   bool              // it has no place or state, and is named as a row of totals might be
@@ -71,11 +73,16 @@ func (m *Mapping) Read(r *Reading, cells []table.Cell, now time.Time) (err error
 		}
 	}
 	phase, term, err := m.phaseOf(cells, now)
-	if r.Term = term; err != nil {
+	if err != nil {
 		return err
+	} else if phase != outside {
+		r.Term = term
 	}
 	for i := range m.attributes {
 		if a := &m.attributes[i]; a.periodic && phase != current && cells[a.column].Text != "" {
+			if v, err := m.value(a, cells[a.column]); !term.Begins.IsZero() && (err != nil || v != a.gone) {
+				r.Planned = append(r.Planned, Plan{o.Thing, a.name, term.Begins})
+			}
 			cells[a.column], r.Lapsed = table.Cell{}, true
 		}
 	}
@@ -120,7 +127,10 @@ func (m *Mapping) Read(r *Reading, cells []table.Cell, now time.Time) (err error
 func (m *Mapping) ThingOf(cells []table.Cell) string {
 	cells = slices.Clone(cells)
 	for _, column := range m.id {
-		cells[column], _ = m.tidy(cells[column])
+		var err error
+		if cells[column], err = m.tidy(cells[column]); err != nil {
+			return ""
+		}
 	}
 	id, err := m.readID(cells)
 	if err != nil {

@@ -1,0 +1,37 @@
+package fileimport_test
+
+import "testing"
+
+func TestARowWithAWrongIDLetsNoOlderOneLiftAWarning(t *testing.T) {
+	t.Parallel()
+	newRoom(t).tell(t, map[string]func(feed){
+		"it may be any thing's": func(f feed) {
+			f = f.bridges().with(timedRows...)
+			for row, want := range map[string]string{
+				",closed,," + ago(20):      "closed",
+				"7.0,closed,," + ago(20):   "closed",
+				"#REF!,closed,," + ago(20): "closed",
+				"7.0,closed,,soon":         "closed",
+				"7.0,closed,," + ago(40):   "open",
+				"7.0,open,," + ago(20):     "open",
+			} {
+				f = f.elsewhere()
+				f.load(f.day, monday, "A,closed,,"+monday)
+				f.load(f.day, ago(10), "A,open,,"+ago(30), row)
+				if shown := f.status().Value.String(); shown != want {
+					f.Errorf("beside %q it is %s", row, shown)
+				}
+			}
+		},
+		"nor end a crew's closure": func(f feed) {
+			f = f.bridges().with(timedRows...)
+			f.saw(f.night, "closed", 60)
+			f.load(f.day, ago(10), "A,open,,"+ago(30), ",closed,,"+ago(20))
+			f.isNotOpen()
+		},
+		"a file with one row for each thing still reports the others": func(f feed) {
+			f.load(f.day, monday, "A,open", ",closed")
+			f.shows("A,open,-")
+		},
+	})
+}
