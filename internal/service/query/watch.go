@@ -29,11 +29,11 @@ type Aside uint8
 // The reasons.
 const (
 	AsideLinked  Aside = iota + 1 // it counts under another id
-	AsideOutside                  // its thing is in none of the areas
+	AsideOutside                  // its thing is in none of the areas, or of none of the kinds
 	AsideAtHome                   // it passes only without its home-only reports
 )
 
-// A watchAsk finds the facts of a watch wherever they are.
+// A watchAsk finds the facts of a watch wherever they are, and of whatever kind: a webhook may have told of them under another filter.
 type watchAsk struct {
 	List listAsk
 	Area *geometry.Atlas
@@ -84,8 +84,8 @@ func (r *Reader) CheckWatch(ctx context.Context, w Watch) (warnings []string, _ 
 // rows yields the facts that pass the watch or are aside.
 func (ask watchAsk) rows(v picture.View) iter.Seq2[picture.Row, OpenCase] {
 	wide := ask.List.Filter
-	wide.Shareable = ask.List.Shareable
-	inside := picture.Filter{Area: ask.Area}.OfNames()
+	inside := picture.Filter{Area: ask.Area, Kind: wide.Kind}.OfNames()
+	wide.Shareable, wide.Kind = ask.List.Shareable, ""
 	return func(yield func(picture.Row, OpenCase) bool) {
 		for row := range v.Facts(wide) {
 			c, within := OpenCase{ID: row.Key().CaseID(), Rank: WatchedRank}, inside(row.Key(), row.Place())
@@ -174,7 +174,11 @@ func (r *Reader) WatchedFacts(ctx context.Context, w Watch, req CasesRequest) (f
 var watchedFactsQuery = newSurvey("watched-facts",
 	func(ask watchedFactsAsk, shards iter.Seq[store.Shard]) (found []WatchedFact, _ error) {
 		add := func(row picture.Row, c OpenCase) {
-			if s, ok := ask.Watch.List.summary(row); ok || c.Withheld {
+			s, ok := ask.Watch.List.summary(row)
+			if !ok && c.Rank == 0 && ask.Watch.List.Shareable { // it has ended with its home-only reports and without, if in different ways
+				s, ok, _ = row.Shareable()
+			}
+			if ok || c.Withheld {
 				if s.Geometry = ""; c.Withheld {
 					s = answer.Summary{}
 				}

@@ -127,3 +127,38 @@ func TestAnotherStoreTakesOverFromOneThatCannotCallItsPeers(t *testing.T) {
 		})
 	}
 }
+
+func TestAHookWhoseFilterChangesCarriesOn(t *testing.T) {
+	inCounty(t, 3, func(c *county) {
+		c.say("closed", inWest, "bridge/1", "bridge/2", "road/1")
+		c.say("closed", inEast, "road/2")
+		before := c.expect("bridge/1", "bridge/2", "road/1")
+		hook := c.hook()
+		hook.EverySeconds = 3600
+		c.Check(c.operator.SetWebhook(c.Context(), hook))
+		time.Sleep(10 * time.Second)
+		c.say("open", nowhere, "bridge/1", "road/1")
+		hook.EverySeconds, hook.Area, hook.Kind = 1, "", "road"
+		c.Check(c.operator.SetWebhook(c.Context(), hook))
+		if m := c.expect("road/2"); m.Number != before.Number+1 || len(m.Ended) != 2 || len(m.Outside) != 1 || m.Outside[0].Thing != "bridge/2" {
+			c.Errorf("the message is %+v", m)
+		}
+	})
+}
+
+func TestAWithdrawnClosureEndsBesideAHomeOnlyReport(t *testing.T) {
+	inCounty(t, 3, func(c *county) {
+		say := func(seq uint64, boot string, o client.Observation) {
+			o.Seq, o.Thing, o.Attribute = seq, "road/1", "status"
+			_, err := c.officer.Report(c.Context(), &client.Batch{Header: client.Header{Boot: boot}, Observations: []client.Observation{o}})
+			c.Check(err)
+		}
+		say(1, "radio", client.Observation{Witness: "crew", Value: client.Text("closed")})
+		c.expect("road/1")
+		say(1, "desk", client.Observation{Value: client.Text("open"), HomeOnly: true})
+		say(2, "radio", client.Observation{Witness: "crew", Withdrawn: true, Shareable: true})
+		if m := c.expect(); len(m.Ended) != 1 || m.Ended[0].Value == client.Text("open") {
+			c.Errorf("the message is %+v", m)
+		}
+	})
+}

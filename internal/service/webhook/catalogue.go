@@ -186,7 +186,7 @@ func (s *Service) change(ctx context.Context, name, nonce string, next func(hook
 	}
 	e := edit{h, mvregister.Replace(mvregister.Standing(edits)), time.Now().UnixMilli(), change.Above(last), ordering.LastLoss(s.store.Board.State())}
 	e.Nonce = cmp.Or(nonce, e.Nonce)
-	if was := c.Hooks[h.Name]; h.URL != "" && was.URL == h.URL && was.On == h.On && was.Kind == h.Kind && was.Area == h.Area {
+	if was := c.Hooks[h.Name]; h.URL != "" && was.URL == h.URL && was.On == h.On {
 		e.Hook.Account, e.Hook.Losses = was.id(), was.Losses
 	} else if h.URL != "" {
 		e.Hook.Account, e.Hook.Losses = fmt.Sprintf("%.12x", sha256.Sum256([]byte(h.Name+"\n"+h.URL+"\n"+e.Nonce))), s.reader.Losses()
