@@ -37,18 +37,18 @@ func sizeOf(e *Entry) int {
 func heavy(e *Entry) bool { return sizeOf(e) > heavyBytes }
 
 // choose returns which entries, from the first, fit in a batch and can share the first one's header. Entries are in
-// the order made, so its token was held before all of them. Those of other boots are left for batches of their own.
+// the order made, so its token was held before all of them. Those of other boots, and those that must stay, are left for batches of their own.
 func (s *batchSize) choose(entries []Entry, stays func(*Entry) bool) (chosen []int, bytes int) {
 	first := &entries[0]
 	timed, others := first.timedFromToken(), lane{}
 	chosen, bytes = append(make([]int, 0, min(len(entries), s.rows)), 0), sizeOf(first)
 	for i := 1; i < len(entries) && len(chosen) < s.rows && !heavy(first); i++ {
 		e := &entries[i]
-		if e.Boot != first.Boot {
+		if e.Boot != first.Boot || stays(e) || others.mustFollow(e) {
 			others.leave(e)
 			continue
 		}
-		if heavy(e) || bytes+sizeOf(e) > s.bytes || stays(e) || others.mustFollow(e) {
+		if heavy(e) || bytes+sizeOf(e) > s.bytes {
 			break
 		}
 		if e.Steady != first.Steady || e.Waited != first.Waited || e.Accuracy != first.Accuracy || e.timedFromToken() != timed ||

@@ -78,7 +78,16 @@ type lane struct {
 	after uint64 // the place of the last entry that it has sent or left behind
 	// behind has the things of the entries that it has left, and whether one of those may be home-only.
 	behind map[string]bool
+	facts  map[voice]bool // of the small ones among them
 }
+
+// A voice is one witness's reports on a fact, in one boot.
+type voice struct{ boot, witness, thing, attribute string }
+
+func voiceOf(e *Entry) voice { return voice{e.Boot, e.Witness, e.Thing, e.Attribute} }
+
+// An entry of up to smallBytes is taken not to fail for its size, so the later ones on its fact lose nothing by waiting for it.
+const smallBytes = 2 << 10
 
 // leans reports whether a store reads the entry in the light of earlier ones on its thing.
 func leans(e *Entry) bool {
@@ -87,14 +96,19 @@ func leans(e *Entry) bool {
 
 func (l *lane) leave(e *Entry) {
 	if l.behind == nil {
-		l.behind = map[string]bool{}
+		l.behind, l.facts = map[string]bool{}, map[voice]bool{}
+	}
+	if sizeOf(e) <= smallBytes && !l.mayKeepHome(e) { // or it may be waiting for a heavy one
+		l.facts[voiceOf(e)] = true
 	}
 	thing := record.FoldThing(e.Thing)
 	l.behind[thing] = l.behind[thing] || e.HomeOnly || leans(e) && !e.Withdrawn
 }
 
-// mustFollow reports whether an entry would overtake one that decides if it may leave the network.
-func (l *lane) mustFollow(e *Entry) bool {
+// mustFollow reports whether an entry would overtake one that it corrects, or that decides if it may leave the network.
+func (l *lane) mustFollow(e *Entry) bool { return l.facts[voiceOf(e)] || l.mayKeepHome(e) }
+
+func (l *lane) mayKeepHome(e *Entry) bool {
 	if l.behind == nil || !leans(e) {
 		return false
 	}

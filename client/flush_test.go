@@ -36,6 +36,25 @@ func TestNothingOvertakesTheReportThatKeepsItAtHome(t *testing.T) {
 	})
 }
 
+func TestNoCorrectionOvertakesWhatItCorrects(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n, c := newNetwork(t)
+		d, err := NewDevice(c, DeviceConfig{})
+		must(t, err, d.Observe(sample("road/wrong")))
+		n.judge = func(o *Observation) Result {
+			return map[bool]Result{true: {Error: "no majority", Retry: true}}[o.Seq == 1]
+		}
+		if order, err := flushed(t, d); err == nil || order != nil {
+			t.Fatalf("saved %v, with %v", order, err)
+		}
+		must(t, d.Observe(sample("road/other"), sample("road/wrong"), sample("road/last")))
+		n.judge = nil
+		if order, err := flushed(t, d); err != nil || !slices.Equal(order, []uint64{2, 4, 1, 3}) {
+			t.Errorf("sent in the order %v, with %v", order, err)
+		}
+	})
+}
+
 func TestAHeavyReportIsNotStarvedByAStream(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		_, c := newNetwork(t)
