@@ -1,12 +1,12 @@
 """A console's tab follows the hazards of Kent, with the very call that alerts/follow.ts makes. Far away, 300 bridges have long been closed, and have never been in Kent.
-The stores restart, and five roads close in Kent. The tab lists the last 200 alerts, each as "Hazard began", so it may not be sent the far bridges.
-CONTROL=1: no store is killed. LINKED=1: the bridges have second ids, and only the store that was followed is killed."""
+They have second ids. The followed store dies, and five roads close in Kent. The follower may not be sent the far bridges.
+CONTROL=1: no store is killed. ALL=1, which is mended: the bridges have one id each, and all stores restart."""
 import os, sys
 from morning import *
 
 with lab("--networks", "norvale") as c:
     n, = c.networks
-    op, crew, officer, ALL = Caller(n), Caller(n, "crew"), Caller(n, "officer", -2, role="officer"), not os.environ.get("LINKED")
+    op, crew, officer, ALL = Caller(n), Caller(n, "crew"), Caller(n, "officer", -2, role="officer"), bool(os.environ.get("ALL"))
     op.sure("/v1/areas", counties(Kent=(10, 10, 11, 11)))
     crew.save([say(f"bridge/{i}", "closed", at=[30, 30]) for i in range(300)])
     ALL or officer.sure("/v1/same", {"say": "same", "pairs": [[f"bridge/{i}", f"bridge/t{i}"] for i in range(300)]})

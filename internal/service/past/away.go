@@ -1,6 +1,8 @@
 package past
 
 import (
+	"context"
+
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/verdict"
@@ -8,6 +10,22 @@ import (
 	"example.org/entente/internal/storage/run"
 	"example.org/entente/internal/store"
 )
+
+// Away returns those of some things, which are in order, that no replica can have shown in a filter's area since a time, or for the zero time ever.
+// A thing that is linked or has a twin may have had another's place, so it is never among them.
+func (s *Service) Away(ctx context.Context, shard store.Shard, things []string, since Time, f picture.Filter, stale bool) (map[string]bool, error) {
+	grouped, err := s.Grouped(ctx, shard, stale)
+	if things = thingsBut(things, grouped); err != nil || len(things) == 0 {
+		return nil, err
+	}
+	var then []Change
+	if last, err := find(shard, since); err == nil && len(last.Held) > 0 && len(last.Held.Minus(shard.Frontier())) == 0 {
+		if then, err = s.factsAt(shard, last.Held, things); err != nil {
+			return nil, err
+		}
+	}
+	return awaySince(shard, things, then, f)
+}
 
 // awaySince returns those of some things, which are in order, that no replica can have shown in a filter's area since
 // they had some facts. A thing's place is that of one of its records, or else it has none, and is in every area.

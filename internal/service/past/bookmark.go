@@ -103,20 +103,18 @@ func endOf(f frontier.Frontier, log frontier.Log) uint64 {
 	return 0
 }
 
-// Lacked fills in what a follower may lack, whose bookmark was made at about some time. It reports false if it cannot tell.
-func (s *Service) Lacked(ctx context.Context, shard store.Shard, mark Bookmark, made Time, stale bool, in *picture.Interest) (ok bool) {
+// Lacked fills in what a follower may lack, whose bookmark was made at about some time.
+// It returns, in order, the things that have had records since. It reports false if it cannot tell.
+func (s *Service) Lacked(ctx context.Context, shard store.Shard, mark Bookmark, made Time, stale bool, in *picture.Interest) (things []string, ok bool) {
 	seen, things, ok := s.thingsSince(shard, mark, made)
 	if !ok {
-		return false
+		return nil, false
 	}
 	grouped, err := s.Grouped(ctx, shard, stale) // whose rows rest on other partitions too
 	if in.Among = union(things, grouped); err != nil || len(things) == 0 {
-		return err == nil
+		return things, err == nil
 	}
-	alone := slices.DeleteFunc(slices.Clone(things), func(thing string) bool {
-		_, is := slices.BinarySearch(grouped, thing)
-		return is
-	})
+	alone := thingsBut(things, grouped)
 	then, err := s.factsAt(shard, seen, alone)
 	in.Held = map[answer.Key]answer.State{}
 	for _, f := range then {
@@ -129,7 +127,15 @@ func (s *Service) Lacked(ctx context.Context, shard store.Shard, mark Bookmark, 
 	if err == nil && in.Filter.Bounded() && len(alone) > 0 {
 		in.Away, err = awaySince(shard, alone, then, in.Filter)
 	}
-	return err == nil
+	return things, err == nil
+}
+
+// thingsBut returns the things that are not among some others, which are in order.
+func thingsBut(things, others []string) []string {
+	return slices.DeleteFunc(slices.Clone(things), func(thing string) bool {
+		_, is := slices.BinarySearch(others, thing)
+		return is
+	})
 }
 
 func union(a, b []string) []string {

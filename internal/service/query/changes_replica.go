@@ -57,7 +57,7 @@ func (r *Reader) changesQuery() store.Query[changesAsk, []stretch] {
 				if s.Mark = v.Now(); ask.FromNow {
 					return
 				}
-				after, had, wanted := r.resume(ctx, shard, v, &ask)
+				after, had, wanted, reported := r.resume(ctx, shard, v, &ask)
 				if wanted.HearsOfEnds() && v.Resends(after) {
 					wanted.Held = map[answer.Key]answer.State{}
 					err = past.AddHazards(wanted.Held, shard, nil)
@@ -67,6 +67,9 @@ func (r *Reader) changesQuery() store.Query[changesAsk, []stretch] {
 				var n int
 				if n, bytes = fitting(s.Facts, bytes, summarySize); n < len(s.Facts) {
 					s.Facts, s.Mark, s.More = v.ChangesOf(wanted, after, n)
+				}
+				if wanted.Alerts() && (after.Pass.TakenOver || v.Resends(after)) {
+					s.Facts = r.siftAlerts(ctx, shard, &ask, s.Facts, after.Pass.TakenOver, reported)
 				}
 				if s.More {
 					s.Bookmark = had
@@ -79,18 +82,19 @@ func (r *Reader) changesQuery() store.Query[changesAsk, []stretch] {
 	return withAreas(r, survey[changesAsk, []stretch]{Query: store.Query[changesAsk, []stretch]{Name: "changes", Run: run}})
 }
 
-// resume returns where a follower is in a view. If another picture has counted its changes so far, its bookmark says which things it may lack.
-func (r *Reader) resume(ctx context.Context, shard store.Shard, v picture.View, ask *changesAsk) (picture.Mark, past.Bookmark, picture.Interest) {
+// resume returns where a follower is in a view. If another picture has counted its changes so far, its bookmark says which things it may lack,
+// and which of those have had records since.
+func (r *Reader) resume(ctx context.Context, shard store.Shard, v picture.View, ask *changesAsk) (_ picture.Mark, _ past.Bookmark, _ picture.Interest, reported []string) {
 	mark, bookmark, wanted := ask.Marks[shard.Partition], ask.Bookmarks[shard.Partition], ask.Interest
 	if !v.NeedsThings(mark) {
-		return mark, bookmark, wanted
+		return mark, bookmark, wanted, nil
 	}
 	taken, ok := v.TakeOver(mark)
 	if ok {
-		ok = r.Past.Lacked(ctx, shard, bookmark, past.Time{Era: mark.Aged.Era, MS: mark.Aged.MS}, ask.Stale, &wanted)
+		reported, ok = r.Past.Lacked(ctx, shard, bookmark, past.Time{Era: mark.Aged.Era, MS: mark.Aged.MS}, ask.Stale, &wanted)
 	}
 	if !ok {
-		return mark.Forgotten(), past.Bookmark{}, ask.Interest
+		return mark.Forgotten(), past.Bookmark{}, ask.Interest, nil
 	}
-	return taken, bookmark, wanted
+	return taken, bookmark, wanted, reported
 }

@@ -95,7 +95,9 @@ func (v View) TakeOver(m Mark) (Mark, bool) {
 }
 
 // Forgotten returns a mark from which the whole partition is sent again.
-func (m Mark) Forgotten() Mark { return Mark{Count: 1, OnSummary: m.OnSummary} }
+func (m Mark) Forgotten() Mark {
+	return Mark{Count: 1, OnSummary: m.OnSummary, Pass: Pass{Redrawn: m.Pass.Redrawn}}
+}
 
 // resume returns a mark in the terms of this picture and this read.
 func (v View) resume(m Mark) Mark {
@@ -105,7 +107,7 @@ func (v View) resume(m Mark) Mark {
 	case m.State == now.State && now.State != 0:
 		m.Life, m.Count = now.Life, now.Count
 	case m.Life != now.Life:
-		m = Mark{Life: now.Life, OnSummary: m.OnSummary, Aged: now.Aged, Pass: Pass{Again: true}}
+		m = Mark{Life: now.Life, OnSummary: m.OnSummary, Aged: now.Aged, Pass: Pass{Again: true, Redrawn: m.Pass.Redrawn}}
 	case !m.Pass.TakenOver && !v.read.Counted(m):
 		m.Aged, m.Pass = Clock{}, Pass{Again: true, AllClears: m.Pass.AllClears, Redrawn: m.Pass.Redrawn}
 	case m.Pass.Done > 0 && m.Pass.Began.Frame != now.Aged.Frame:
