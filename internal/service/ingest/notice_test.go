@@ -54,6 +54,9 @@ func (a *agreements) Agreed(_ context.Context, _ bool, ids ...string) (groups []
 
 // The all-clear, the kept closure and the link come in any order. The crew then reports again.
 func TestAnAllClearUnderAnAgreedIDHasANoticeUntilItIsReplaced(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it simulates twenty minutes of five stores")
+	}
 	withNetwork(t, func(n *network) {
 		secret := n.report("scout", 2, "substation/4", "damaged")
 		secret.HomeOnly = true
