@@ -64,7 +64,7 @@ A model that had written none of these read each check that was known to be ease
 These gaps remain:
 
 - **A picture point that moves before its patch has come.** With `Renew` called for every patch as it is asked for, 14 simulated seeds and the store's tests of summaries all passed.
-  New reports may simply have crossed first in those stories. That was not shown.
+  New reports may simply have crossed first in those stories. That was not shown. `TestAPicturePointWaitsForItsPatch` has since closed this gap for a direct link, and fails with that change.
 - The drill's model skips the largest facts, and compares less on those with several eras. It shares the reading of a serial with the product.
 - The simulation excuses what an unwitnessed rollback hides. The known issue `unwitnessed-rollback` has a test of its own.
 - Two audit failures, whose [records were lost](audit.md#a-third-check-whose-records-were-lost), and seed 28106 of an earlier rule, stay unexplained.
@@ -116,3 +116,18 @@ A model that had written none of them read the checks that the next fixes change
 The retry's property fails at seeds 16057, 18940 and 19112, beyond those that CI runs. A backdated copy with an earlier start is listed as an input there, where the first was superseded. That was [mended in the rule](bugs/wider-copy-became-an-input.md).
 
 `TestColdEntriesChangeNothing` fails at seed 11028, before that change and after. Judged with no entry cold, a fact that a ruling with an end settles is also queued for `unknown-age`. That is not mended.
+
+## Before release 0.4.0
+
+A model that had written none of them read these checks.
+
+| Check | As strict? | Done |
+| --- | --- | --- |
+| The audit excuses a home-only mark where a home-only report has lifted a twin's doubt | No. It also excused a mark on a hazard, which takes no doubt. | A hazard is not excused. |
+| The test of a dead partition waits for the first backfill | Its assertions are unchanged. | The story that it no longer meets has a test that is expected to fail. |
+| The scenario of rival maps gives a store the word that the higher map has begun | Stricter. It also demands that this map is in force. | |
+| The drill's model of cold doubts knows which reports may be retries | Yes. It follows step 3.5, which takes such a report's earliest away before the test for cold entries. | |
+| The drill's check of linked ids skips other ids' records | Yes. Each id is read in turn, so every record is still taken once. | |
+| The simulation accepts any `unconfirmed` answer | No. A store that never ended the label would have passed. | A store must have started while another was away. |
+| The test of the past takes from the arrivals what had come by a merge's end | No. It still does. | `TestArrivalsCountWhatHadComeByEachTime` holds the arrivals to what the link carried, though only to the grain of checkpoints. |
+| The test of a read's calls runs between two checkpoints | Yes. It counts every call in that time, and marking the read's own would count fewer. | |

@@ -3,7 +3,6 @@ package sim
 import (
 	"context"
 	"fmt"
-	"math"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -22,12 +21,28 @@ type device struct {
 	network *network
 	claims  trust.Claims
 	client  *client.Client
-	outbox  *client.MemoryOutbox
+	outbox  *outbox
 	clock   *clock
 	steady  bool
 	boot    string
 	boots   atomic.Int64
 	random  *rand.Rand
+}
+
+// An outbox tells of entries as they are numbered, before a flush can send or remove them.
+type outbox struct {
+	client.MemoryOutbox
+	entered func([]client.Entry) // if set
+}
+
+func (o *outbox) Update(change func(*client.State) []client.Entry) error {
+	return o.MemoryOutbox.Update(func(s *client.State) []client.Entry {
+		entries := change(s)
+		if len(entries) > 0 && o.entered != nil {
+			o.entered(entries)
+		}
+		return entries
+	})
 }
 
 // enrol adds a device. Its clock may be decades out, and as fast or slow as a steady one can be.
@@ -39,7 +54,7 @@ func (n *network) enrol(steady bool) *device {
 	}}
 	d.clock = w.newClock(oneOf[int64](w.random, 0, timeline.DevicePPM-1, 1-timeline.DevicePPM),
 		oneOf(w.random, between(w.random, -40*time.Minute, 40*time.Minute), -30*year, 5*year))
-	d.client, d.outbox = n.client(d.claims, n.allStores()...), new(client.MemoryOutbox)
+	d.client, d.outbox = n.client(d.claims, n.allStores()...), new(outbox)
 	var err error
 	d.Device, err = client.NewDevice(d.client, client.DeviceConfig{Clock: d.clock.Wall, Steady: steady, Boot: d.boot, Outbox: d.outbox})
 	w.must(err)
@@ -50,14 +65,15 @@ func (n *network) enrol(steady bool) *device {
 // observe numbers reports, and puts them in the outbox, and in the history.
 func (d *device) observe(observations ...client.Observation) {
 	h, began := d.network.w.history, d.network.w.now()
+	d.outbox.entered = func(entries []client.Entry) {
+		for i, e := range entries {
+			observations[i] = e.Observation
+			h.made(d, e.Observation, began)
+		}
+	}
+	defer func() { d.outbox.entered = nil }()
 	if err := d.Observe(observations...); err != nil {
 		h.broke("story", "observe: %v", err)
-		return
-	}
-	entries, _ := d.outbox.Oldest(math.MaxInt) // one in memory never fails
-	for i, e := range entries[len(entries)-len(observations):] {
-		observations[i] = e.Observation
-		h.made(d, e.Observation, began)
 	}
 }
 

@@ -256,7 +256,7 @@ func TestAMapCopiesWhatWasSavedUnderItsRival(t *testing.T) {
 func (d *device) connect(stores ...*machine) {
 	var err error
 	d.boot, d.client = fmt.Sprint(d.boots.Add(1)), d.network.client(d.claims, stores...)
-	d.outbox = new(client.MemoryOutbox)
+	d.outbox = new(outbox)
 	d.Device, err = client.NewDevice(d.client, client.DeviceConfig{Clock: d.clock.Wall, Steady: true, Boot: d.boot, Outbox: d.outbox})
 	d.network.w.must(err)
 }

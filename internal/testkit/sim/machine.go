@@ -37,6 +37,7 @@ type machine struct {
 	down       int // faults that keep it from running
 	paused     int
 	diskPaused int
+	away       *absence // since it stopped, if it is a store
 	host       *memnet.Host
 	cancel     context.CancelFunc
 	node       *node.Node // nil until the process has opened
@@ -53,6 +54,7 @@ func (m *machine) start() {
 	if m.host != nil {
 		m.host.Kill()
 	}
+	m.noteStart()
 	h := m.w.net.Start(m.name, m.identity.Proof.Peer())
 	ctx, cancel := context.WithCancel(m.w.ctx)
 	m.host, m.cancel = h, cancel
@@ -109,6 +111,7 @@ func (m *machine) stop(powerCut bool) {
 	m.w.mu.Lock()
 	defer m.w.mu.Unlock()
 	m.down++
+	m.noteStop()
 	if m.node = nil; m.host == nil {
 		return
 	}

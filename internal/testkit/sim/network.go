@@ -42,6 +42,7 @@ type network struct {
 	settledDocuments []metadata.Document   // as of the last map that settled
 	reserved         bool                  // by a fault that must have the network to itself
 	troubled         map[*machine]*trouble // for judging whether a majority was well
+	absences         []*absence            // for judging whether an answer may be unconfirmed
 }
 
 // A link is two gateways, of which the first dials.

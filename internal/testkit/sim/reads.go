@@ -132,6 +132,9 @@ func importPoints(imports map[string]answer.Import) (points []point) {
 // began, and notes what it lacks of other networks. The caller holds h.mu.
 func (h *history) covers(what string, n *network, began time.Duration, unconfirmed bool, points []point, reflects func(*report) bool) {
 	h.tally.Reads++
+	if unconfirmed && !n.mayBeUnconfirmed(began) {
+		h.breach("P5", "%s: is unconfirmed, though no store has started while another was away", what)
+	}
 	s := sighting{what, h.w.now(), points, map[string]time.Duration{}}
 	for _, p := range points {
 		s.omits[p.origin] = never

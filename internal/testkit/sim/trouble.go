@@ -30,7 +30,15 @@ func (n *network) trouble(stores ...*machine) (over func()) {
 		}
 	}
 	mark(1)
-	return func() { mark(-1) }
+	n.w.mu.Lock()
+	defer n.w.mu.Unlock()
+	away := n.absent(stores...)
+	return func() {
+		mark(-1)
+		n.w.mu.Lock()
+		defer n.w.mu.Unlock()
+		away.to = time.Since(n.w.began)
+	}
 }
 
 // refused judges a call that failed on every store (P5). Only trouble with more
