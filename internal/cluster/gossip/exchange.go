@@ -38,8 +38,12 @@ func homeCaller(ctx context.Context) peer {
 	return peer{gateway: rpc.Caller(ctx).Role != trust.RoleStore}
 }
 
-func (p peer) adder() adder {
+func (b *Board) adder(p peer) adder {
 	switch {
+	case p.partner != "" && b.c.Identity.Role == trust.RoleStore:
+		return func(s *metadata.State, docs ...metadata.Document) (*metadata.State, error) {
+			return s.AddReturned(b.c.Identity, docs...)
+		}
 	case p.partner != "":
 		return (*metadata.State).AddShared
 	case p.gateway:
@@ -82,7 +86,7 @@ func (b *Board) receive(ctx context.Context, docs []metadata.Document, from peer
 			return false, fmt.Errorf("%w: some documents of %s cannot be judged without a majority of the stores", rpc.ErrUnavailable, from.partner)
 		}
 	}
-	in := b.take(docs, from.adder())
+	in := b.take(docs, b.adder(from))
 	if in.refused != nil && !errors.Is(in.refused, metadata.ErrUnknownKey) {
 		b.c.Log.Warn("refused documents", "partner", from.partner, "error", in.refused)
 	}

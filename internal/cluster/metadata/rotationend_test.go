@@ -1,6 +1,7 @@
 package metadata_test
 
 import (
+	"maps"
 	"slices"
 	"testing"
 
@@ -68,6 +69,51 @@ func TestWhatOutlastsARotationPassesADoorThatHeardOfTheRotationFirst(t *testing.
 	for name, s := range map[string]*metadata.State{"a rebuilt site": rebuilt, "a partner": partner} {
 		if !s.Has(rule.ID()) || !s.Has(retirement.ID()) || s.Has(late.ID()) {
 			t.Errorf("%s has the rule: %v, the retirement: %v, the former root's later rule: %v", name, s.Has(rule.ID()), s.Has(retirement.ID()), s.Has(late.ID()))
+		}
+	}
+}
+
+// rebuiltAndRotated returns what stores hold that were started from an old folder, and whose root was then replaced.
+func rebuiltAndRotated(old *metadata.State, root *trust.Root, id *trust.Identity, lost, ended bool) *metadata.State {
+	if lost {
+		old = must(old.Admit(metadata.NewLoss(id, metadata.Loss{Disks: []string{"disk"}, Documents: true})))
+	}
+	_, rotation := old.Rotate(root)
+	s := must(old.Admit(rotation))
+	if ended {
+		s = must(s.Admit(s.EndRotations(id, s.Rotations())...))
+	}
+	return s
+}
+
+func TestWhatALossTookBeforeARotationComesBack(t *testing.T) {
+	a, b := allies()
+	id := store(a)
+	old := must(a.State.Admit(metadata.NewShareRule(a.Root, a.State.Sharing().Next(a.Name(), "vault", false, nil))))
+	docs := map[string]metadata.Document{
+		"narrower rule": metadata.NewShareRule(a.Root, old.Sharing().Next(a.Name(), "substation", false, nil)),
+		"wider rule":    metadata.NewShareRule(a.Root, old.Sharing().Next(a.Name(), "vault", false, []string{b.Name()})),
+		"credential":    must(a.Root.Certify("rekeyed", trust.RoleStore)).Proof.Documents[0],
+		"retirement":    old.Retire(a.Root, must(a.Root.Certify("stolen", trust.RoleStore)).PublicKey(), true),
+	}
+	before := must(old.Admit(slices.Collect(maps.Values(docs))...))
+	for story := range 8 {
+		lost, ended, byBackup := story&1 > 0, story&2 > 0, story&4 > 0
+		rebuilt := rebuiltAndRotated(old, a.Root, id, lost, ended)
+		back, _ := rebuilt.AddReturned(id, before.SharedDocuments()...) // each may leave some out
+		if byBackup {
+			back, _ = rebuilt.Restore(id, before.Documents()...)
+		}
+		published := must(rebuilt.Admit(back.Documents()...))
+		published = must(published.Admit(published.EndRotations(id, published.Rotations())...))
+		restarted := must(metadata.Build(id.Anchor(), published.Documents()...))
+		partner, _ := must(b.State.AddShared(rebuilt.Rotations()...)).AddShared(published.SharedDocuments()...)
+		for name, doc := range docs {
+			harmless := name == "narrower rule" || name == "credential"
+			want := lost && byBackup || harmless && (lost || byBackup)
+			if restarted.Has(doc.ID()) != want || partner.Has(doc.ID()) != want {
+				t.Errorf("lost %v, ended %v, by backup %v: home has the %s: %v; a partner: %v", lost, ended, byBackup, name, restarted.Has(doc.ID()), partner.Has(doc.ID()))
+			}
 		}
 	}
 }

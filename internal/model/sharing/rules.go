@@ -144,6 +144,17 @@ func (r *Rules) Supposing(network string, edit *Rule) *Rules {
 	return New(signed)
 }
 
+// Widens reports whether some edits of a network's rule for a kind, taken together, would name anybody whom it does not name now.
+func (r *Rules) Widens(network, kind string, edits []*Rule) bool {
+	now := r.setting(network, kind)
+	if now.all {
+		return false
+	}
+	held := slices.DeleteFunc(slices.Clone(r.signed.Rules[network]), func(e *Rule) bool { return e.Kind != kind })
+	next := settingOf(append(held, edits...))
+	return next.all || slices.ContainsFunc(next.with, func(reader string) bool { return !slices.Contains(now.with, reader) })
+}
+
 // Audience returns whom a network's rule for a kind names. Of rival edits, each must name them.
 func (r *Rules) Audience(network, kind string) (all bool, with []string) {
 	s := r.setting(network, kind)

@@ -1,0 +1,104 @@
+package metadata
+
+import (
+	"slices"
+
+	"example.org/entente/internal/model/sharing"
+	"example.org/entente/internal/platform/trust"
+)
+
+// The end of a rotation lists what the stores held of the replaced root. Stores that had lost documents could not list those.
+// So when one comes back, from a backup or from a partner, the store that meets it adds it to the list.
+
+// AddReturned is AddShared at a store. After a loss of documents, it also takes
+// those of a replaced root of home's that a thief of that root could gain nothing by.
+func (s *State) AddReturned(by *trust.Identity, docs ...Document) (*State, error) {
+	if !s.lostDocuments() || len(s.parties[s.home].rotations) == 0 {
+		return s.AddShared(docs...)
+	}
+	var offered []*entry
+	for _, doc := range docs {
+		if s.Has(doc.ID()) {
+			continue
+		}
+		if e, err := open(doc); err == nil && e.Anchor == s.home {
+			offered = append(offered, e)
+		}
+	}
+	s, _ = s.Add(s.keepAfterAll(by, s.harmless(s.unlisted(offered)))...) // if they are left out, AddShared says so of what they name
+	return s.AddShared(docs...)
+}
+
+// keepRestored returns the words that let in what a backup has of a root that was replaced after it was taken.
+func (s *State) keepRestored(by trust.Signer, backup []Document, offered []*entry) []Document {
+	unlisted := s.unlisted(offered)
+	for _, rotation := range s.parties[s.home].rotations {
+		if slices.ContainsFunc(backup, func(doc Document) bool { return slices.Equal(doc, rotation.Document) }) {
+			unlisted = slices.DeleteFunc(unlisted, func(e *entry) bool { return e.signer == rotation.signer })
+		}
+	}
+	if !s.lostDocuments() {
+		unlisted = s.harmless(unlisted)
+	}
+	return s.keepAfterAll(by, unlisted)
+}
+
+func (s *State) lostDocuments() bool {
+	return slices.ContainsFunc(slices.Concat(s.Losses(), s.Suspicions()), func(l Loss) bool { return l.Documents })
+}
+
+// unlisted returns those of home's entries that would have lasted, had the stores held them when their root was replaced.
+func (s *State) unlisted(offered []*entry) []*entry {
+	p := s.parties[s.home]
+	return slices.DeleteFunc(slices.Clone(offered), func(e *entry) bool {
+		replaced := slices.ContainsFunc(p.rotations, func(r *entry) bool { return r.signer == e.signer })
+		return !replaced || !e.rules().lasting || !p.disowns(e)
+	})
+}
+
+// harmless returns the credentials, whose keys will count as stolen, and the sharing rules that give nobody more.
+// They stop at half of a budget, so that the present root can still sign.
+func (s *State) harmless(unlisted []*entry) (some []*entry) {
+	edits, spent := map[string][]*sharing.Rule{}, map[int]int{}
+	for _, e := range unlisted {
+		_, isKey := e.body.(*credential)
+		rule, isRule := e.body.(*shareRule)
+		if spent[e.rank] += len(e.Document); !isKey && !isRule || s.spent[budgetKey{s.home, e.rank}]+spent[e.rank] > s.budget(e.rules())/2 {
+			continue
+		}
+		if some = append(some, e); isRule {
+			edits[rule.Kind] = append(edits[rule.Kind], &rule.Rule)
+		}
+	}
+	widens := map[string]bool{}
+	for kind := range edits {
+		widens[kind] = s.sharing.Widens(s.Home(), kind, edits[kind])
+	}
+	return slices.DeleteFunc(some, func(e *entry) bool {
+		rule, isRule := e.body.(*shareRule)
+		return isRule && widens[rule.Kind]
+	})
+}
+
+// keepAfterAll returns what the ends of their rotations would have said of some entries. A rotation with no end yet will list them itself.
+func (s *State) keepAfterAll(by trust.Signer, unlisted []*entry) (words []Document) {
+	p := s.parties[s.home]
+	for _, rotation := range p.rotations {
+		var keeps []trust.DocumentID
+		for _, e := range unlisted {
+			if e.signer != rotation.signer {
+				continue
+			}
+			if p.cameLate(e) {
+				keeps = append(keeps, e.ID)
+			}
+			if !isKept(s, e) {
+				words = append(words, by.Document(kindStatement, &statement{Kind: Kept, Body: e.ID[:]}))
+			}
+		}
+		if keeps != nil {
+			words = append(words, by.Document(kindRotationEnd, rotationEnd{rotation.ID, append(s.leftOutBy(rotation), keeps...)}))
+		}
+	}
+	return words
+}
