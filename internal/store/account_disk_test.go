@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"bytes"
 	"encoding/hex"
 	"fmt"
 	"math/rand/v2"
@@ -28,6 +29,23 @@ func TestAStoreWithALargerDiskKeepsToItsPeersQuota(t *testing.T) {
 			m.disk.SetSize(100 * size)
 		}
 		w.await(3*time.Minute, home.holds(counts{partner.name: 600}))
+	})
+}
+
+func TestADriveKeepsToTheQuotaOfTheSmallerDisks(t *testing.T) {
+	inWorld(t, func(w *world) {
+		home, partner := w.pair(3)
+		for _, m := range home.stores[1:] {
+			m.disk.SetSize(1 << 20)
+		}
+		for i := range 30 {
+			partner.notes(20, 8000, 20, fmt.Sprint("road/", i, "-%d"))
+			time.Sleep(5 * time.Second)
+		}
+		loaded, err := home.api().CarryIn(w.Context(), bytes.NewReader(partner.carryOut(home, true)))
+		if loaded.Added > 0 || len(loaded.Refused) == 0 {
+			w.Errorf("past a full account, a drive added %d records, and %d were refused (%v)", loaded.Added, len(loaded.Refused), err)
+		}
 	})
 }
 

@@ -142,7 +142,7 @@ func (a Archives) unlessCarriable(maker string, b block.Block) error {
 	case b.Seal != nil && s.verifier.ByStolenKey(b.Span, b.Seal):
 		return fmt.Errorf("%s %w", b.Span, verify.ErrUnvouched)
 	}
-	return s.Account(origin).Check()
+	return s.accountOpen(origin)
 }
 
 // loadQuery admits blocks of one partition.

@@ -143,4 +143,11 @@ def end(ok, text):
     sys.exit(not ok)
 
 
+@atexit.register
+def clean_up():
+    [node.kill() for node in Node.all]
+    subprocess.run(["umount", "-l", *(node.disk for node in Node.all)], capture_output=True)
+    shutil.rmtree(TOP, ignore_errors=True)
+
+
 signal.signal(signal.SIGTERM, lambda *_: sys.exit(124))
