@@ -56,6 +56,7 @@ type heldBackReleaseCmd struct {
 func (*heldBackReleaseCmd) Help() string {
 	return `A report that was saved before release 0.3.0 is listed even if its sender marked it home-only, since nothing tells the two apart. Read each before you release it.
 Then list again: a report that mentions the id of a released one is listed only now.
+An officer sees and releases only what is held after a loss of data. The rest needs an operator.
 
 Example:
 
@@ -75,7 +76,7 @@ func (c *heldBackReleaseCmd) Run(ctx context.Context) error {
 		if slices.Contains(released.IDs, id) {
 			fmt.Println("released", id)
 		} else {
-			err = fmt.Errorf("%v is not held back: it has been released already, or speaks of a home-only report, or is no such id", id)
+			err = fmt.Errorf("%v is not held back: it has been released already, or speaks of a home-only report, or needs an operator, or is no such id", id)
 		}
 	}
 	return err

@@ -65,6 +65,10 @@ func TestTheOperatorReleasesWhatWasHeldBack(t *testing.T) {
 			a.keptOnSuspicion("bridge/7", "crew"), a.keptOnSuspicion("refuge/1", "desk"), a.keptOnSuspicion("refuge/2", "desk"), saved[0].ID, saved[1].ID,
 		}
 		a.keptOnSuspicion("bridge/8", "crew")
+		byOfficer, err := a.officer().Release(w.Context(), ids...)
+		if w.must(err); len(byOfficer.IDs) > 0 {
+			w.Errorf("an officer released %v, which no loss had held", byOfficer.IDs)
+		}
 		a.holdsBack("bridge/7", "bridge/8")
 		for _, want := range [][]client.ID{ids[:1], nil} {
 			released, err := a.api().Release(w.Context(), ids...)
@@ -183,6 +187,58 @@ func TestARepeatIsHeldOnlyIfItsOriginalMayHaveBeenLost(t *testing.T) {
 		time.Sleep(2 * time.Minute)
 		w.must(b.hasFromDesk("bridge/1", "bridge/2", "bridge/3", "bridge/4", "bridge/5")())
 		if a.holdsBack(); a.alarmed("A repeat is held")() == nil {
+			w.Error("the alarm stands")
+		}
+	})
+}
+
+func TestAWithdrawalOfWhatALossMayHaveTakenNamesNoThingAbroad(t *testing.T) {
+	inWorld(t, func(w *world) {
+		a, b := w.pair(3)
+		desk := a.sender(w, "desk")
+		_, err := desk("b", closureOf(1, "bridge/1", nil))
+		w.must(err)
+		file := a.backup()
+		secret := closureOf(2, "refuge/2", nil)
+		secret.HomeOnly = true
+		_, err = desk("b", secret)
+		w.must(err)
+		a.loseEveryDisk()
+		a.refusesAsLost("may have lost")
+		a.restore(file)
+
+		var rows []client.Observation
+		for i, thing := range []string{"bridge/1", "refuge/2", "bridge/3", "refuge/4", "bridge/5"} {
+			rows = append(rows, client.Observation{Seq: uint64(11 + i), Thing: thing, Attribute: "status", Withdrawn: true})
+		}
+		var saved []client.Result
+		for range 2 { // the second is a retry
+			saved, err = desk("b", rows...)
+			w.must(err)
+			for i, result := range saved {
+				if !result.Saved() || slices.Contains(result.Warnings, intake.HeldForItsOriginal) != (i > 0) {
+					w.Errorf("the withdrawal on %s gets %+v", rows[i].Thing, result)
+				}
+			}
+		}
+		time.Sleep(time.Minute)
+		w.must(b.hasFromDesk("bridge/1", "bridge/1")())
+		w.must(a.alarmed("A repeat is held")())
+
+		allClear, late := closureOf(3, "bridge/3", nil), closureOf(4, "refuge/4", nil)
+		allClear.Value, late.HomeOnly = client.Text("open"), true
+		_, err = desk("b", allClear, late)
+		w.must(err)
+		officer := a.officer()
+		_, err = officer.Release(w.Context(), saved[4].ID)
+		w.must(err)
+		_, err = officer.Rule(w.Context(), client.Decision{
+			Thing: "refuge/2", Attribute: "status", Value: new(client.Text("closed")), Reason: "a secret", HomeOnly: new(true), Seen: a.fact("refuge/2").InputsDigest,
+		})
+		w.must(err)
+		time.Sleep(2 * time.Minute)
+		w.must(b.hasFromDesk("bridge/1", "bridge/1", "bridge/3", "bridge/3", "bridge/5")())
+		if a.alarmed("A repeat is held")() == nil {
 			w.Error("the alarm stands")
 		}
 	})

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/verdict"
 )
 
 // OriginalOf names the report that a record repeats, if that is of the record's own network.
@@ -27,10 +28,10 @@ func HasSecretOriginal(r *record.Record, history []record.Record) bool {
 	})
 }
 
-// Awaited looks at those of a thing's repeats that were kept at home only because their originals may have been lost.
+// Awaited looks at those of a thing's repeats and withdrawals that were kept at home only because their originals may have been lost.
 // It returns a shareable twin of each whose original has come and is shareable. It counts those that still wait:
 // the original has not come, and nobody has released the repeat or ruled on its fact since. A home-only ruling counts only if partners know nothing of the fact.
-func Awaited(history []record.Record, awaits func(*record.Record) bool) (twins []record.Record, waiting int) {
+func Awaited(policy *verdict.Policy, history []record.Record, awaits func(*record.Record) bool) (twins []record.Record, waiting int) {
 	names := &Thing{ids: map[record.ID]presence{}, reports: map[record.Reference]presence{}}
 	var rulings []record.Record
 	for i := range history {
@@ -50,7 +51,11 @@ func Awaited(history []record.Record, awaits func(*record.Record) bool) (twins [
 				(at.Era > r.Stamp.Era || at.Era == r.Stamp.Era && at.Latest >= r.Stamp.Latest)
 		}
 		c, _ := OriginalOf(&r)
-		switch original := names.reports[record.Reference{Network: r.Teller.Network, Source: c.Source, Boot: c.Boot, Seq: c.Seq}]; {
+		original := names.reports[record.Reference{Network: r.Teller.Network, Source: c.Source, Boot: c.Boot, Seq: c.Seq}]
+		if Withdraws(&r) {
+			original = takenBack(policy, r, slices.DeleteFunc(slices.Clone(history), func(o record.Record) bool { return o.HomeOnly && awaits(&o) }))
+		}
+		switch {
 		case original.home:
 		case original.shared:
 			r.HomeOnly = false
@@ -60,4 +65,10 @@ func Awaited(history []record.Record, awaits func(*record.Record) bool) (twins [
 		}
 	}
 	return twins, waiting
+}
+
+// takenBack says where a held withdrawal belongs, now that its thing has some other records. It crosses once partners know of the thing, unless it would be kept if it were sent now.
+func takenBack(policy *verdict.Policy, w record.Record, others []record.Record) presence {
+	w.HomeOnly = false
+	return presence{home: NewThing(policy, others).keeps(&w, false), shared: slices.ContainsFunc(others, func(o record.Record) bool { return !o.HomeOnly })}
 }

@@ -7,6 +7,7 @@ import (
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/format/apitypes"
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/platform/trust"
 )
 
 func (s *Server) routeHeldBack() {
@@ -14,14 +15,14 @@ func (s *Server) routeHeldBack() {
 	route(s, "POST /v1/held-back/release", Staff, "Let some of those cross", s.release)
 }
 
-// eachHeldBack visits them a partition at a time.
+// eachHeldBack visits, a partition at a time, those that the caller may release. An officer may release only a repeat that is held after a loss.
 func (s *Server) eachHeldBack(ctx context.Context, visit func([]record.Record) error) error {
 	since, err := s.reader.Past.FirstEra(ctx)
 	if err != nil {
 		return err
 	}
 	for p := range record.Partitions {
-		held, err := s.ingest.HeldBack(ctx, record.Partition(p), since)
+		held, err := s.ingest.HeldBack(ctx, record.Partition(p), since, ctx.Value(claimsKey{}).(trust.Claims).Role != trust.RoleOperator)
 		if err == nil {
 			err = visit(held)
 		}

@@ -16,11 +16,14 @@ import (
 //
 // From the era since on, it lists only what a store has noted that it kept. Before that era, an earlier release may
 // have kept reports on suspicion, and nothing tells them from those that their senders marked.
-func (s *Service) HeldBack(ctx context.Context, p record.Partition, since record.Era) ([]record.Record, error) {
+//
+// With onlyAfterLoss, it lists only what is held because its original may have been lost.
+func (s *Service) HeldBack(ctx context.Context, p record.Partition, since record.Era, onlyAfterLoss bool) ([]record.Record, error) {
 	replies, _, err := heldBackQuery.Ask(ctx, s.store, []record.Partition{p}, false, since)
 	if err != nil {
 		return nil, err
 	}
+	replies[0] = slices.DeleteFunc(replies[0], func(h heldRecord) bool { return onlyAfterLoss && !h.Awaits })
 	var cited []homeonly.Citation
 	for _, h := range replies[0] {
 		cited = append(cited, h.Elsewhere...)
@@ -57,6 +60,7 @@ func (s *Service) HeldBack(ctx context.Context, p record.Partition, since record
 type heldRecord struct {
 	Record    record.Packed
 	Elsewhere []homeonly.Citation
+	Awaits    bool `cbor:",omitempty"` // see lost.go
 }
 
 func mayBeHeldBack(r record.Record) bool {
@@ -95,13 +99,10 @@ var heldBackQuery = store.Query[record.Era, []heldRecord]{
 		err := eachHeldThing(shards[0], func(history []record.Record) {
 			notes, err := shards[0].History(keepingsOf(history[0].Thing))
 			unread = cmp.Or(unread, err)
-			kept := map[string]bool{}
-			for i := range notes {
-				kept[notes[i].Value.Text] = true
-			}
+			kept := keptBy(notes)
 			for _, which := range []func(record.Record) bool{mayBeHeldBack, mayFollowHeldBack} {
-				all = append(all, heldBackOf(shards[0], history, func(r record.Record) bool {
-					return which(r) && (r.Stamp.Era < since || kept[r.ID().String()])
+				all = append(all, heldBackOf(shards[0], history, kept, func(r record.Record) bool {
+					return which(r) && (r.Stamp.Era < since || kept.has(&r))
 				})...)
 			}
 		})
@@ -133,7 +134,7 @@ var releasedQuery = store.Query[struct{}, []record.ID]{
 }
 
 // heldBackOf admits some of a thing's home-only reports again, unmarked, after all its other records.
-func heldBackOf(shard store.Shard, history []record.Record, which func(record.Record) bool) (all []heldRecord) {
+func heldBackOf(shard store.Shard, history []record.Record, awaits keptIDs, which func(record.Record) bool) (all []heldRecord) {
 	var held, unmarked, others []record.Record
 	shared := map[record.ID]bool{}
 	for _, r := range history {
@@ -147,7 +148,7 @@ func heldBackOf(shard store.Shard, history []record.Record, which func(record.Re
 	}
 	for i, a := range homeonly.NewThing(shard.Picture.Policy(), others).Admit(unmarked, make([]bool, len(unmarked))) {
 		if !a.Kept && !shared[unmarked[i].ID()] {
-			all = append(all, heldRecord{record.Pack(held[i : i+1]), a.Elsewhere})
+			all = append(all, heldRecord{record.Pack(held[i : i+1]), a.Elsewhere, awaits[held[i].ID().String()]})
 		}
 	}
 	return all

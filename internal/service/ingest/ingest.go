@@ -61,7 +61,7 @@ func (s *Service) Register(home *http.ServeMux) {
 	for _, q := range []interface {
 		Register(*store.Store, *http.ServeMux)
 	}{
-		s.reviewQuery(), s.citedQuery(), s.withdrawnQuery(), s.exposedQuery(), owedQuery, s.filesQuery(), s.pileQuery(), heldBackQuery, releasedQuery, ballotsQuery,
+		s.reviewQuery(), s.citedQuery(), s.withdrawnQuery(), s.unknownQuery(), s.exposedQuery(), owedQuery, s.filesQuery(), s.pileQuery(), heldBackQuery, releasedQuery, ballotsQuery,
 	} {
 		q.Register(s.store, home)
 	}
@@ -71,10 +71,12 @@ func (s *Service) Register(home *http.ServeMux) {
 // A row that has an Err afterwards is not known to be saved.
 func (s *Service) Write(ctx context.Context, batch []Row) {
 	rows := pending(batch)
-	if referred := s.submit(ctx, rows); referred != nil {
+	orphans, others := s.findOrphans(ctx, rows)
+	if referred := s.submit(ctx, others); referred != nil {
 		s.review(ctx, rows, referred)
 		s.save(ctx, referred)
 	}
+	s.holdOrphans(ctx, rows, orphans)
 	s.releaseWithdrawals(ctx, rows)
 	s.findExposed(ctx, rows)
 }

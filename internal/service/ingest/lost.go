@@ -97,18 +97,15 @@ func (m missing) isSparedBy(r *record.Record) bool {
 	return r.Seq == m.Name.Seq || r.Seq < m.Name.Seq && at.Bounded() && at.Era.LabelMS(at.Earliest) > m.Loss
 }
 
-// apartFromHeld parts a thing's history into its held repeats and the rest. Such a repeat is no known secret, so it keeps nothing else at home.
+// apartFromHeld parts a thing's history into its held repeats and withdrawals, and the rest. Such a report is no known secret, so it keeps nothing else at home.
 func apartFromHeld(shard store.Shard, history []record.Record) (held, rest []record.Record, _ error) {
-	if !slices.ContainsFunc(history, isHomeOnlyRepeat) {
+	if !slices.ContainsFunc(history, mayAwait) {
 		return nil, history, nil
 	}
 	notes, err := shard.History(keepingsOf(history[0].Thing))
-	awaits := map[string]bool{}
-	for _, note := range notes {
-		awaits[note.Value.Text] = awaits[note.Value.Text] || note.Attribute == awaitsOriginal
-	}
+	awaits := keptBy(notes)
 	for _, r := range history {
-		if isHomeOnlyRepeat(r) && awaits[r.ID().String()] && !homeonly.HasSecretOriginal(&r, history) {
+		if mayAwait(r) && awaits[r.ID().String()] && !homeonly.HasSecretOriginal(&r, history) {
 			held = append(held, r)
 		} else {
 			rest = append(rest, r)
@@ -117,8 +114,8 @@ func apartFromHeld(shard store.Shard, history []record.Record) (held, rest []rec
 	return held, rest, err
 }
 
-func isHomeOnlyRepeat(r record.Record) bool {
-	return r.HomeOnly && r.Extra != nil && r.Extra.Repeats != ""
+func mayAwait(r record.Record) bool {
+	return r.HomeOnly && (r.Extra != nil && r.Extra.Repeats != "" || homeonly.Withdraws(&r))
 }
 
 // heldRepeats names those of a partition.
@@ -141,5 +138,5 @@ func (s *Service) tellOfHeldRepeats(some bool) {
 		return
 	}
 	s.store.Alarms.Raise(alarmRepeatHeld, subject,
-		"A repeat is held at home, since its original may have been a home-only report that was lost. Read 'entente held-back list', and release each repeat or rule on its fact.")
+		"A repeat is held at home, or a withdrawal, since its original may have been a home-only report that was lost. Read 'entente held-back list', and release each or rule on its fact.")
 }

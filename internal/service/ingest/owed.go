@@ -147,8 +147,11 @@ func owedOn(shard store.Shard, thing, network string) (a account, _ error) {
 	if network != "" {
 		history = madeBy(network, history)
 	}
-	released, waiting := homeonly.Awaited(history, func(r *record.Record) bool { return kept[r.ID().String()] })
-	a.owed, a.waiting = append(homeonly.NewThing(shard.Picture.Policy(), history).Owed(kept.has), released...), waiting
+	policy, awaits := shard.Picture.Policy(), func(r *record.Record) bool { return kept[r.ID().String()] }
+	released, waiting := homeonly.Awaited(policy, history, awaits)
+	// A held withdrawal is released whole, and needs no bare twin.
+	owed := homeonly.NewThing(policy, history).Owed(func(r *record.Record) bool { return kept.has(r) && (!awaits(r) || !homeonly.Withdraws(r)) })
+	a.owed, a.waiting = append(owed, released...), waiting
 	return a, nil
 }
 

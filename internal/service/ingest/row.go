@@ -19,7 +19,7 @@ type Row struct {
 	Err      error    // it is refused, could not be checked, or is not known to be saved
 
 	Kept     bool // it has been marked home-only
-	Awaits   bool // and that only because it repeats a report which may have been lost
+	Awaits   bool // and that only because it repeats or withdraws a report which may have been lost
 	Unplaced bool // its location has been taken off
 	Exposed  bool // it is home-only, and other networks get what it says all the same
 
