@@ -10,4 +10,4 @@
 
 **Test.** `api` `TestRulingsThatHaveAPartAtHome`.
 
-**Cost** (`private-rulings-retry-is-refused`). A true retry of a home-only ruling can get that 409 too, if its author has a shared ruling of the same value, and the closure that reopened that is withdrawn between the tries. The first try stays saved. Comparing the two rulings' ends might tell them apart, and was not tried.
+**Cost.** A true retry could get that 409 too, until [a later fix](private-rulings-retry-is-refused.md).

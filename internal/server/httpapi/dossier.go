@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"slices"
@@ -32,6 +33,7 @@ type dossier struct {
 
 	own, others []answer.Input // the author's rulings and withdrawals of them, and all other inputs
 	former      []answer.Input // the reports in Weighed that are inputs no longer, or are a twin's
+	hidden      []answer.Input // the inputs abroad that are none at home
 	changed     bool           // the inputs are not those that Seen stands for
 	onSummary   bool
 	urgent      bool
@@ -65,7 +67,7 @@ func (s *Server) dossier(ctx context.Context, d *apitypes.Decision, author trust
 		if req.Offset = fact.NextOffset; req.Offset == 0 {
 			f.followOwn()
 			f.recall(s.grain())
-			return f, s.findFormer(ctx, f)
+			return f, cmp.Or(s.findFormer(ctx, f), s.findHidden(ctx, f))
 		}
 	}
 }

@@ -6,12 +6,38 @@ import (
 	"slices"
 
 	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/format/intake"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/treaty"
 )
 
 // The other networks never hear a home-only decision. They must not go on by an all-clear that its author
 // has given up, and must not lose a closure or a restriction that the author has not lifted for good.
+
+// findHidden looks for the reports that still count abroad, since only home-only ones have superseded them.
+func (s *Server) findHidden(ctx context.Context, f *dossier) error {
+	if f.Withdrawn || !slices.ContainsFunc(f.others, isHomeOnly) {
+		return nil
+	}
+	abroad, err := s.reader.InputsAbroad(ctx, answer.Key{Thing: f.Thing, Attribute: f.Attribute})
+	atHome := idSet(idsOf(f.others, true))
+	f.hidden = slices.DeleteFunc(abroad, func(in answer.Input) bool { return in.Network != f.network || in.Ruling != nil || atHome[in.ID] })
+	return err
+}
+
+// withHidden adds to what a ruling weighs each hidden report whose home-only successor it weighs. Its author has seen
+// that witness's later word, and the ruling would hold abroad if that word had crossed.
+func (f *dossier) withHidden(weighed []answer.Input) []answer.Input {
+	all := slices.Clip(weighed)
+	for _, old := range f.hidden {
+		if len(all) < intake.MaxWeighed && slices.ContainsFunc(weighed, func(in answer.Input) bool {
+			return in.HomeOnly && in.Thing == old.Thing && in.Source == old.Source && in.Witness == old.Witness && in.Boot == old.Boot && in.Seq > old.Seq
+		}) {
+			all = append(all, old)
+		}
+	}
+	return all
+}
 
 // givenUp returns the author's shareable records that a home-only decision takes back, or nil if it leaves the last as it is.
 func (f *dossier) givenUp() []answer.Input {

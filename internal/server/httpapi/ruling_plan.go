@@ -44,6 +44,8 @@ type basis struct {
 	Request string `json:"request,omitempty"` // see dossier.request
 	// AfterLoss keeps it apart from a ruling that the network has lost, and that a partner may hand back.
 	AfterLoss string `json:"after_loss,omitempty"`
+	// Alone says that it shares nothing, where it could pass for the home part of its author's shared ruling.
+	Alone bool `json:"alone,omitempty"`
 	answer.RuledWith
 }
 
@@ -105,7 +107,7 @@ func isHomeOnly(in answer.Input) bool { return in.HomeOnly }
 
 // parts returns the parts of the decision, the shareable one first, and what it shares.
 func (f *dossier) parts(weighed []answer.Input) (parts []part, shares string) {
-	abroad := part{value: f.value.Value, note: f.Reason, weighed: weighed, own: f.own}
+	abroad := part{value: f.value.Value, note: f.Reason, weighed: f.withHidden(weighed), own: f.own}
 	home := part{homeOnly: true, value: f.value.Value, note: f.Reason, weighed: weighed, own: f.own}
 	ruledAbroad := slices.ContainsFunc(f.own, func(in answer.Input) bool { return !in.HomeOnly })
 	asked := f.HomeOnly != nil
@@ -118,6 +120,7 @@ func (f *dossier) parts(weighed []answer.Input) (parts []part, shares string) {
 		if givenUp := f.givenUp(); givenUp != nil {
 			parts = []part{{value: record.Value{Kind: record.Withdrawn}, own: givenUp}}
 		}
+		home.Alone = f.sharedAlike() != nil
 		return append(parts, home), apitypes.SharesNothing
 	case asked && *f.HomeOnly: // a withdrawal, of which only the reason can stay
 	case !slices.ContainsFunc(slices.Concat(f.others, f.own, f.former), isHomeOnly):
@@ -186,6 +189,14 @@ func (f *dossier) last(homeOnly bool) (last *answer.Input) {
 	return last
 }
 
+// sharedAlike returns the author's last shareable ruling if it has the decision's value, or else nil.
+func (f *dossier) sharedAlike() *answer.Input {
+	if shared := f.last(false); shared != nil && shared.Value != nil && f.rule.Read(*shared.Value) == f.value {
+		return shared
+	}
+	return nil
+}
+
 func (f *dossier) nextSeq(homeOnly bool) uint64 {
 	if last := f.last(homeOnly); last != nil {
 		return last.Seq + 1
@@ -213,7 +224,7 @@ func (f *dossier) record(p part, seq uint64, named []record.ID, treaty int) reco
 		lasts = 0
 	}
 	var cites []byte
-	if p.Seen != "" || p.Request != "" || p.AfterLoss != "" || p.SameAs != nil {
+	if p.Seen != "" || p.Request != "" || p.AfterLoss != "" || p.Alone || p.SameAs != nil {
 		cites, _ = json.Marshal(p.basis) // it holds only text
 	}
 	return record.Record{

@@ -2,7 +2,6 @@ package httpapi
 
 import (
 	"crypto/sha256"
-	"encoding/json"
 	"fmt"
 	"net/http"
 	"slices"
@@ -30,8 +29,7 @@ func (f *dossier) request(shares string) string {
 func (f *dossier) firstTry() (plan, error) {
 	for i := 0; i < len(f.own) && f.RequestID != ""; i++ {
 		own := &f.own[i]
-		p := part{homeOnly: own.HomeOnly, value: f.value.Value, note: f.Reason}
-		_ = json.Unmarshal(own.Cites, &p.basis) // it may cite nothing
+		p := part{homeOnly: own.HomeOnly, value: f.value.Value, note: f.Reason, basis: basisOf(*own)}
 		shares, found := strings.CutPrefix(p.Request, f.request(""))
 		if !found {
 			continue
@@ -80,7 +78,7 @@ func (f *dossier) savedAtHome(parts []part) *answer.Input {
 		return nil
 	}
 	abroad, named := parts[0], idSet(saved[0].Ruling.Weighed)
-	if shared := f.last(false); shared != nil && named[shared.ID] && shared.Value != nil && f.rule.Read(*shared.Value) == f.value {
+	if shared := f.sharedAlike(); shared != nil && named[shared.ID] && !basisOf(*saved[0]).Alone {
 		return nil // it may be the home part of a ruling that stands abroad
 	}
 	abroad.AfterLoss, abroad.SameAs = f.lossMark, f.sameAs
@@ -100,9 +98,8 @@ func (f *dossier) isRetry(p part, own *answer.Input) bool {
 	if f.Seen != "" && !f.changed || slices.Contains(f.Weighed, own.ID) {
 		return false // the author had seen it
 	}
-	var made basis
-	_ = json.Unmarshal(own.Cites, &made) // it may cite nothing
-	p.AfterLoss, p.SameAs = made.AfterLoss, made.SameAs
+	made := basisOf(*own)
+	p.AfterLoss, p.Alone, p.SameAs = made.AfterLoss, made.Alone, made.SameAs
 	if again := f.record(p, own.Seq, own.Ruling.Weighed, own.Ruling.Treaty); again.ID() != own.ID {
 		return false
 	}

@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"example.org/entente/client"
-	"example.org/entente/internal/testkit/knownissue"
 	"example.org/entente/internal/testkit/lab/labtest"
 )
 
@@ -39,10 +38,11 @@ func TestRulingsThatHaveAPartAtHome(t *testing.T) {
 		tell(client.Observation{Seq: 1, Value: client.Text("closed")})
 		d := c.seen(t, "bridge/4", "open")
 		d.Lasts, d.HomeOnly = 36000, new(true)
-		rule(t, c.chief, d, "by a ruling")
+		first := rule(t, c.chief, d, "by a ruling")
 		tell(client.Observation{Seq: 2, Withdrawn: true})
-		_, err := c.chief.Rule(t.Context(), d)
-		knownissue.Shows(t, "private-rulings-retry-is-refused", err != nil, "%v", err)
+		if again, err := c.chief.Rule(t.Context(), d); err != nil || again.ID != first.ID || again.Shares != client.SharesNothing {
+			t.Errorf("the retry of %+v gave %+v, %v", first, again, err)
+		}
 	})
 	t.Run("a late retry renews nothing", func(t *testing.T) {
 		say(c.home, "bridge/2", "open", false)
@@ -54,21 +54,29 @@ func TestRulingsThatHaveAPartAtHome(t *testing.T) {
 		say(guard, "bridge/2", "open", true)
 		refused(t, c.chief, d, 409, first.ID.String())
 	})
+	ruleAbroad := func(t *testing.T, d client.Decision) *client.Fact {
+		d.HomeOnly = new(false)
+		_, err := c.chief.Rule(t.Context(), d)
+		must(t, err)
+		l.Settle()
+		return c.fact(t, "tessaly", d.Thing)
+	}
 	t.Run("a closure that only a secret has replaced", func(t *testing.T) {
-		say(c.home, "bridge/3", "closed", false)
-		hidden := c.fact(t, "norvale", "bridge/3").Inputs[0].ID
-		say(c.home, "bridge/3", "closed", true)
-		abroad := func(also ...client.ID) *client.Fact {
-			d := c.weighing(t, "bridge/3", "open")
-			d.HomeOnly, d.Weighed = new(false), append(d.Weighed, also...)
-			rule(t, c.chief, d, "by a ruling")
-			l.Settle()
-			return c.fact(t, "tessaly", "bridge/3")
+		for thing, decide := range map[string]func(*testing.T, string, string) client.Decision{"bridge/3": c.weighing, "bridge/5": c.seen} {
+			say(c.home, thing, "closed", false)
+			say(c.home, thing, "closed", true)
+			if f := ruleAbroad(t, decide(t, thing, "open")); !f.Clear {
+				t.Errorf("abroad: %s", f.Sentence)
+			}
 		}
-		f := abroad()
-		knownissue.Shows(t, "shared-ruling-reopens-abroad", f.Hazard, "%s", f.Sentence)
-		if f = abroad(hidden); !f.Clear {
-			t.Errorf("with the closure named: %s", f.Sentence)
+	})
+	t.Run("a closure whose secret successor came after the officer had looked", func(t *testing.T) {
+		say(guard, "bridge/6", "open", false)
+		d := c.weighing(t, "bridge/6", "open")
+		say(c.home, "bridge/6", "closed", false)
+		say(c.home, "bridge/6", "closed", true)
+		if f := ruleAbroad(t, d); !f.Hazard {
+			t.Errorf("abroad: %s", f.Sentence)
 		}
 	})
 }
