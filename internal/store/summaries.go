@@ -13,6 +13,7 @@ import (
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/placement"
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/sharing"
 	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/platform/rpc"
 	"example.org/entente/internal/platform/trust"
@@ -20,7 +21,10 @@ import (
 
 func (s *Store) openSummaries() (err error) {
 	stolen := func(origin string, key trust.KeyID) bool { return s.Board.State().IsStolen(origin, key) }
-	s.summaries, err = summarysync.Open(summarysync.Config{Disk: s.Disk, Logs: s.ledger, Picture: s.picture, Policy: s.Policy, Later: s.standing.Later, Stolen: stolen, Left: func(origin string) bool { return s.Board.State().HasLeft(origin) }})
+	s.summaries, err = summarysync.Open(summarysync.Config{Disk: s.Disk, Logs: s.ledger, Picture: s.picture, Policy: s.Policy, Later: s.standing.Later, Stolen: stolen,
+		Left:     func(origin string) bool { return s.Board.State().HasLeft(origin) },
+		Withheld: func(log frontier.Log) bool { return s.Board.State().Sharing().Access(log, s.home) != sharing.Given },
+	})
 	return err
 }
 

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"example.org/entente/client"
-	"example.org/entente/internal/testkit/knownissue"
 	"example.org/entente/internal/testkit/memnet"
 )
 
@@ -40,7 +39,34 @@ func TestASummarysDoubtEndsOnceItsReportHasComeAndBeenReplaced(t *testing.T) {
 		w.await(15*time.Minute, hears("crew"))
 		origin.save(origin.report("crew", 3, "road/1", "open"))
 		w.await(15*time.Minute, n.imported(origin, origin.now()))
-		f := n.fact("road/1")
-		knownissue.Shows(w.T, "doubt-outlives-its-own-report", f.Hazard, "after the reopening: %s", f.Sentence)
+		if f := n.fact("road/1"); f.Hazard || f.Rank > 0 {
+			w.Errorf("after the reopening: %s", f.Sentence)
+		}
+	})
+}
+
+func TestARuleOnAnotherKindDuringASummaryLeavesNoDoubt(t *testing.T) {
+	inWorld(t, func(w *world) {
+		origin, n := w.summarised(func(origin, _ *network) {
+			origin.save(origin.report("crew", 3, "road/1", "closed"), origin.report("crew", 3, "road/2", "closed"))
+		})
+		w.cut(origin, n, memnet.Reset)
+		origin.save(origin.report("crew", 3, "road/1", "open"))
+		origin.share("shelter", "nobody")
+		time.Sleep(10 * time.Second)
+		w.cut(origin, n, memnet.Whole)
+		merged := n.imported(origin, origin.now())
+		w.await(30*time.Minute, func() error {
+			if f := n.fact("road/2"); !f.Hazard {
+				w.Fatalf("the road that is still closed shows: %s", f.Sentence)
+			} else if n.status().Imports[origin.name].Summary {
+				return errors.New("a summary stands")
+			}
+			return merged()
+		})
+		time.Sleep(time.Minute)
+		if w.must(n.holds(counts{origin.name: 3})()); n.fact("road/1").Rank > 0 {
+			w.Errorf("the reopened road shows: %s", n.fact("road/1").Sentence)
+		}
 	})
 }

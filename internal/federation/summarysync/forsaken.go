@@ -49,6 +49,12 @@ func (h *Holder) outrun(c *Chain, imported watermark.Point) bool {
 	return imported.Era >= by.Era && !h.Later(c.Opening.Key.Origin, by, imported)
 }
 
+// wasCopied reports whether a chain lacks only logs that a sharing rule withholds, and their copies have had time to come.
+func (h *Holder) wasCopied(c *Chain, imported watermark.Point) bool {
+	lacking := c.cut.Minus(h.Logs.Frontier(c.Opening.Key.Partition))
+	return h.outrun(c, imported) && !slices.ContainsFunc(lacking, func(s frontier.Span) bool { return !h.Withheld(s.Log) })
+}
+
 // forgets reports whether a chain lacks some of an earlier one's cut because that is no longer offered.
 // Unless a sharing rule has changed the offer, two importers may merely have heard it at different moments.
 func (h *Holder) forgets(c, earlier *Chain) bool {
@@ -80,12 +86,13 @@ func (h *Holder) Bequeath(key Key, standing func(Key) Standing, save func([]Warn
 			chains = append(chains, d.Chain)
 		}
 	}
-	if c := s.chain.Load(); c != nil && s.ending {
-		chains = append(chains, c)
+	stands := s.chain.Load()
+	if stands != nil && s.ending {
+		chains, stands = append(chains, stands), nil
 	}
 	release()
 	for _, c := range chains {
-		warnings, unread := h.warnings(c)
+		warnings, unread := h.warnings(c, stands, h.wasCopied(c, st.Imported))
 		if why := errors.Join(unread, save(warnings)); why != nil {
 			err = why
 			continue

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	format "example.org/entente/internal/format/summary"
+	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/verdict"
 	"example.org/entente/internal/model/watermark"
@@ -27,6 +28,8 @@ type Config struct {
 	Stolen func(origin string, key trust.KeyID) bool
 	// Left reports whether an origin is a member no longer.
 	Left func(origin string) bool
+	// Withheld reports whether a sharing rule keeps a log from this network. What it may have of that log comes in copies.
+	Withheld func(frontier.Log) bool
 }
 
 // A Holder is one replica's summaries of other networks. It is safe for concurrent use.

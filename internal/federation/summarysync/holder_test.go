@@ -128,10 +128,11 @@ func (r *replica) start() {
 	var err error
 	r.Holder, err = Open(Config{
 		Disk: r.disk, Logs: &r.logs, Picture: picture.Open(picture.Config{Logs: &r.logs}, r.policy),
-		Policy: func() *verdict.Policy { return r.policy },
-		Later:  func(_ string, a, b watermark.Point) bool { return a.MS > b.MS },
-		Stolen: func(string, trust.KeyID) bool { return r.stolen },
-		Left:   func(string) bool { return r.left },
+		Policy:   func() *verdict.Policy { return r.policy },
+		Later:    func(_ string, a, b watermark.Point) bool { return a.MS > b.MS },
+		Stolen:   func(string, trust.KeyID) bool { return r.stolen },
+		Left:     func(string) bool { return r.left },
+		Withheld: func(frontier.Log) bool { return false },
 	})
 	r.must(err)
 }

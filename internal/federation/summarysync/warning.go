@@ -19,11 +19,14 @@ type Warning struct {
 	Fact answer.Key
 	verdict.Claim
 
-	last *verdict.Claim // the newest that is held of its witness's, and may be no later
+	last     *verdict.Claim // the newest that is held of its witness's, and may be no later
+	matched  bool           // some record that is held may be its own
+	outdated bool           // or has ended it
 }
 
-// warnings returns a chain's, as far as it can be read.
-func (h *Holder) warnings(c *Chain) (all []Warning, err error) {
+// warnings returns a chain's, as far as it can be read. It leaves out those that the chain which now stands has too, if there is one.
+// With copied, the records that it lacks have come in copies, except those of kinds that are partial.
+func (h *Holder) warnings(c, standing *Chain, copied bool) (all []Warning, err error) {
 	key, policy := c.Opening.Key, h.Policy()
 	rows, err := h.rowsOf(c)
 	found, cleared := map[answer.Key][]Warning{}, map[answer.Key]bool{}
@@ -47,11 +50,15 @@ func (h *Holder) warnings(c *Chain) (all []Warning, err error) {
 	if unread != nil {
 		return nil, unread
 	}
+	var later map[answer.Key][]verdict.Entry
+	if standing != nil {
+		later, _ = h.rowsOf(standing) // what cannot be read bears out nothing
+	}
 	for fact, some := range found {
-		rule := policy.Rule(fact.Thing, fact.Attribute)
+		rule, whole := policy.Rule(fact.Thing, fact.Attribute), copied && !policy.Sharing.Of(fact.Thing).Partial
 		all = append(all, slices.DeleteFunc(some, func(w Warning) bool {
 			// An unlisted value may be a mere name. It matters where a clear one could take its place.
-			return w.last != nil && w.last.Value == w.Value && w.last.Stamp.Earliest >= w.Stamp.Earliest ||
+			return w.outdated || w.matched && whole || w.last != nil && w.fits(w.last) || slices.ContainsFunc(later[fact], w.isOrPrecedes) ||
 				rule.Sense(w.Value) == treaty.Unlisted && !cleared[fact] && (rule.Misfit(w.Value) == nil || !h.Picture.Partition(key.Partition).HasLinks(fact.Thing))
 		})...)
 	}
@@ -60,12 +67,26 @@ func (h *Holder) warnings(c *Chain) (all []Warning, err error) {
 
 // meet takes a claim that is held on the warning's fact.
 func (w *Warning) meet(c verdict.Claim) {
-	if c.Teller.Witness != w.Teller.Witness || c.Lineage != w.Lineage || c.Stamp.Era != w.Stamp.Era || c.Stamp.Earliest > w.Stamp.Latest {
+	if w.outdated = w.outdated || c.Outdates(&w.Claim); !w.isOfStream(&c) || c.Stamp.Earliest > w.Stamp.Latest {
 		return
 	}
-	if w.last == nil || cmp.Or(cmp.Compare(c.Stamp.Latest, w.last.Stamp.Latest), cmp.Compare(c.Seq, w.last.Seq)) > 0 {
+	if w.matched = w.matched || w.fits(&c); w.last == nil || cmp.Or(cmp.Compare(c.Stamp.Latest, w.last.Stamp.Latest), cmp.Compare(c.Seq, w.last.Seq)) > 0 {
 		w.last = &c
 	}
+}
+
+func (w *Warning) isOfStream(c *verdict.Claim) bool {
+	return c.Teller.Witness == w.Teller.Witness && c.Lineage == w.Lineage && c.Stamp.Era == w.Stamp.Era
+}
+
+// fits reports whether a claim of its stream, which does not start after it, may be the one that it stands for.
+func (w *Warning) fits(c *verdict.Claim) bool {
+	return c.Value == w.Value && c.Stamp.Earliest >= w.Stamp.Earliest
+}
+
+// isOrPrecedes reports whether an entry of a later summary is the warning's own, or has ended it.
+func (w *Warning) isOrPrecedes(e verdict.Entry) bool {
+	return e.Marks.IsClaim() && (w.isOfStream(&e.Claim) && e.Value == w.Value && e.Stamp == w.Stamp && e.Ref == w.Ref || e.Outdates(&w.Claim))
 }
 
 // rowsOf returns the entries of each fact, after all of a chain's patches that can be read.
@@ -120,7 +141,7 @@ func (w *Warning) Doubt(policy *verdict.Policy, home string, now timeline.Readin
 	}
 	return record.Record{
 		Thing: w.Fact.Thing, Attribute: w.Fact.Attribute, Value: w.Value, Confidence: record.Doubt, ObservedAt: record.NoReading, Stamp: stamp,
-		Teller: record.Intern(home, "summary:"+origin, "1", w.Teller.Authority, level),
+		Teller: record.Intern(home, verdict.ProxySource+origin, record.JoinBoot("1", verdict.ProxyWitness(&w.Claim)), w.Teller.Authority, level),
 		Seq:    uint64(crc32.ChecksumIEEE(fmt.Append(nil, w.Stamp, w.Teller.WitnessName))),
 		Extra:  &record.Extra{Note: fmt.Sprintf("A summary that %s signed had this from its source %q. The report itself had not come when the summary ended.", origin, w.Teller.Source)},
 	}
