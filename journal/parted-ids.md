@@ -14,6 +14,6 @@ The other id's leading input is lent as a doubt instead. The guess was that the 
 
 On a summary, the origin could give ids to every entry of a linked thing. That is 16 bytes an entry, for most entries between agencies with their own ids, so such facts are queued instead.
 
-`TestOnlyEvidenceOrASignatureEasesALinkedID` failed the first version on 24 of 600 seeds. An id with only a withdrawal was lent no doubt, nor was one whose ruling lay in a summary. And a ruling from before a treaty joined the ids ended that doubt.
+The seeded test, now `TestOnlyEvidenceOrAPreviewedSignatureEasesALinkedID`, failed the first version on 24 of 600 seeds. An id with only a withdrawal was lent no doubt, nor was one whose ruling lay in a summary. And a ruling from before a treaty joined the ids ended that doubt.
 
 None of this was timed.

@@ -57,16 +57,18 @@ func (d Doubt) Raise(c Caution) Caution {
 	return c
 }
 
-// Flag queues a fact, unless it shows a hazard itself.
+// Flag queues a fact, unless it shows a hazard itself. Even that may be wrong if a summary leaves its links in doubt.
 func (d Doubt) Flag(s *Summary) {
-	if s.Hazard {
+	if s.Hazard && (!d.Summary || d.Link == "") {
 		return
 	}
 	if s.Rank == 0 {
 		s.Case = s.CaseID().String()
 	}
 	c := d.Raise(s.Caution())
-	s.Rank, s.Clear, s.HomeOnly, s.Reasons = c.Rank, c.Clear, c.HomeOnly, append(slices.Clip(s.Reasons), d.Reason())
+	if s.Rank, s.Clear, s.HomeOnly = c.Rank, c.Clear, c.HomeOnly; !slices.Contains(s.Reasons, d.Reason()) {
+		s.Reasons = append(slices.Clip(s.Reasons), d.Reason())
+	}
 }
 
 // Explain is Flag for a verdict, whose sentence then says why.

@@ -14,7 +14,7 @@ func (h *hearing) applyRulings(v *Verdict) {
 		h.reasons, h.danger = h.reasons|ReasonEarlierTreaty, true
 	}
 	for _, i := range h.disempowered {
-		if h.flagUnanswered(i); h.restricts(i) {
+		if h.flagUnanswered(i); h.isMissed(i) {
 			h.reasons, h.danger = h.reasons|ReasonEarlierTreaty, true
 		}
 	}
@@ -132,11 +132,17 @@ func (h *hearing) cautions(i int32) bool { return h.grave(i) || h.restricts(i) }
 // restricts reports whether a ruling is more cautious than what the reports give.
 func (h *hearing) restricts(i int32) bool { return h.rule.RestrictsMore(&h.values[i], &h.shown) }
 
+// isMissed reports whether a ruling that has lost its power restricts the fact's value, or is a restriction or limit where that has none.
+func (h *hearing) isMissed(i int32) bool {
+	said := &h.values[i]
+	return h.restricts(i) || h.shown.Sense == treaty.NoValue && (h.rule.IsLimit(said) || h.rule.IsListedRestriction(said))
+}
+
 // lapsedRulings returns the rulings of warning or restriction that only a revocation or an overdraft has ended. No report answers one.
 func (h *hearing) lapsedRulings() map[int32]bool {
 	var revoked []int32
 	for _, i := range h.others {
-		if h.notes[i].reason&(ReasonRevoked|ReasonOverdrawn) != 0 && h.claims[i].Lineage == Ruling && (h.values[i].Sense.Warns() || h.restricts(i)) && h.mandates().lastMandate(i) >= 0 {
+		if h.notes[i].reason&(ReasonRevoked|ReasonOverdrawn) != 0 && h.claims[i].Lineage == Ruling && (h.values[i].Sense.Warns() || h.isMissed(i)) && h.mandates().lastMandate(i) >= 0 {
 			revoked = append(revoked, i)
 		}
 	}

@@ -39,9 +39,7 @@ var poolingBenches freelist.List[bench]
 func (g *Group) pool(b *bench, ids sameas.Set, attribute string) bool {
 	g.poolOwn(b, ids, attribute)
 	g.inherit(b, ids)
-	if ids == g.joint {
-		g.recallWarnings(b)
-	}
+	g.recallWarnings(b, ids)
 	return len(b.entry.Claims) > 0
 }
 
@@ -118,7 +116,7 @@ func (g *Group) Linked() []string {
 	linked := g.graph.Linked(g.place)
 	ids := g.idsOf(linked)
 	if slices.ContainsFunc(g.Attributes(), func(attribute string) bool { return g.rulingsOver(linked, attribute) != nil }) {
-		for _, place := range g.formerly(false) {
+		for _, place := range g.formerly(g.joint, false) {
 			if !linked.Has(place) {
 				ids = append(ids, strings.Clone(g.kinIDs[place]))
 			}
@@ -208,7 +206,8 @@ func (g *Group) Opened(after *Group) (opened []answer.Difference) {
 	had := g.Attributes()
 	for d := range g.Differences(after) {
 		now, then := d.Now, d.Draft
-		eased := restricts(g.policy.Rule(d.Thing, d.Attribute), now.Value, then.Value)
+		rule := g.policy.Rule(d.Thing, d.Attribute)
+		eased := restricts(rule, now.Value, then.Value) || then.Value.Kind == record.Withdrawn && warnsOrLimits(rule, now.Value)
 		if _, own := slices.BinarySearch(had, d.Attribute); own && (eased || now.Hazard && !then.Hazard || !now.Clear && then.Clear || now.Queued && !then.Queued && !then.Hazard) {
 			opened = append(opened, d)
 		}

@@ -94,10 +94,10 @@ func warnsOrLimits(rule *treaty.Rule, value record.Value) bool {
 	return rule.Graded() && (said.Sense.Warns() || rule.IsLimit(&said) || rule.IsListedRestriction(&said))
 }
 
-// formerly returns the places of the other ids that may once have been judged as one with this. With
+// formerly returns the places of the other ids that may once have been judged as one with some. With
 // suspended, it follows only the links that still warn, which the networks have not all given up.
-func (g *Group) formerly(suspended bool) []int {
-	places := slices.Collect(g.joint.All)
+func (g *Group) formerly(ids sameas.Set, suspended bool) []int {
+	places := slices.Collect(ids.All)
 	own := len(places)
 	for i := 0; i < len(places); i++ {
 		for other, id := range g.kinIDs {
@@ -109,13 +109,13 @@ func (g *Group) formerly(suspended bool) []int {
 	return places[own:]
 }
 
-// recallWarnings adds doubts to a fact that has no value, so that it is queued and not gone. They are the leading input of
-// each warning or limit that it had by a suspended link, and each ruling of a summary under a former id.
-func (g *Group) recallWarnings(b *bench) {
-	if len(g.kin) == bits.OnesCount16(uint16(g.joint)) {
+// recallWarnings adds doubts to a fact that has no value, so that it is queued and not gone. They are each warning or limit
+// that leads or queues the fact under an id whose link is suspended, and each ruling of a summary under a former id.
+func (g *Group) recallWarnings(b *bench, ids sameas.Set) {
+	if len(g.kin) == bits.OnesCount16(uint16(ids)) {
 		return
 	}
-	key, former := b.entry.Key, g.formerly(false)
+	key, former := b.entry.Key, g.formerly(ids, false)
 	if len(former) == 0 || b.weigh(g.policy).Status != verdict.Unknown {
 		return
 	}
@@ -127,11 +127,15 @@ func (g *Group) recallWarnings(b *bench) {
 			b.addUnder(place, c)
 		}
 	}
-	for _, place := range g.formerly(true) {
+	for _, place := range g.formerly(ids, true) {
 		g.clearBench(other, place, key.Attribute)
 		other.addUnder(place, g.kin[place].Facts.on(key.Attribute)...)
-		if f := other.weigh(g.policy); f.Status != verdict.Unknown && !isSummarysRuling(other.entry.Claims[f.leadClaim]) {
-			recall(place, other.entry.Claims[f.leadClaim])
+		f := other.weigh(g.policy)
+		for i, c := range other.entry.Claims {
+			leads, queues := f.Status != verdict.Unknown && i == f.leadClaim, f.Rank > 0 && f.Inputs[i].Flags&verdict.Unanswered != 0 && c.Lineage != verdict.Repeat
+			if (leads || queues) && !isSummarysRuling(c) {
+				recall(place, c)
+			}
 		}
 	}
 	for _, place := range former {
@@ -179,10 +183,26 @@ func (g *Group) hasSplitSince(place uint8, cites string) bool {
 	})
 }
 
-// mayHaveSplitRulings reports whether the ids may have been parted from others, and a summary has a ruling under any of them.
-// A summary says neither what a ruling cites, nor what it has replaced.
+// mayHaveSplitRulings reports whether the ids or their rivals may have been parted from others, and they have both a ruling and a summary's entry.
+// A summary says neither what a ruling cites, nor what it has replaced or weighed.
 func (g *Group) mayHaveSplitRulings(attribute string) bool {
-	return slices.ContainsFunc(g.kin, func(m *Member) bool {
-		return slices.ContainsFunc(m.Facts.on(attribute), isSummarysRuling)
-	}) && len(g.formerly(false)) > 0
+	var ruled, summarised bool
+	for _, m := range g.kin {
+		for _, c := range m.Facts.on(attribute) {
+			ruled, summarised = ruled || c.Lineage == verdict.Ruling, summarised || c.Marks != 0
+		}
+	}
+	return ruled && summarised && g.hasParted()
+}
+
+// hasParted reports whether any id of the graph may once have been judged as one with another, and is no longer.
+func (g *Group) hasParted() bool {
+	for place, m := range g.members {
+		for other, id := range g.kinIDs {
+			if agreed, _ := m.node.Formerly(id); agreed && (other >= len(g.members) || !g.graph.Joint(place).Has(other)) {
+				return true
+			}
+		}
+	}
+	return false
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"example.org/entente/internal/format/answer"
@@ -15,7 +16,7 @@ import (
 	"example.org/entente/internal/storage/run"
 )
 
-const idA, idB, idC = "bridge/a", "bridge/b", "bridge/c"
+const idA, idB, idC, twinOfA = "bridge/a", "bridge/b", "bridge/c", "bridge/A"
 
 var threeNetworks = []string{"norvale", "tessaly", "ormond"}
 
@@ -34,16 +35,20 @@ func newSaga(t *testing.T, attribute string) *saga {
 	return s
 }
 
-func (s *saga) sign(names ...string) {
+func (s *saga) sign(names ...string) { s.treaties = append(s.treaties, s.draft(names)) }
+
+// draft returns the next treaty: the example after some edits, each old text then new.
+func (s *saga) draft(names []string, edits ...string) *treaty.Treaty {
 	var members []treaty.Member
 	for _, name := range names {
 		members = append(members, treaty.Member{Name: name, RootKey: name})
 	}
-	terms, err := treaty.Parse(treaty.Example(members))
+	terms, err := treaty.Parse([]byte(strings.NewReplacer(edits...).Replace(string(treaty.Example(members)))))
 	if err != nil {
 		s.Fatal(err)
 	}
-	terms.Version, s.treaties = len(s.treaties)+1, append(s.treaties, terms)
+	terms.Version = len(s.treaties) + 1
+	return terms
 }
 
 func (s *saga) add(network int, source string, grade int, r record.Record) *record.Record {
@@ -69,13 +74,15 @@ func (s *saga) say(network int, id string, value any) *record.Record {
 }
 
 // rule names all that the id shows, as a store does.
-func (s *saga) rule(id string, value any) {
+func (s *saga) rule(id string, value any) { s.ruleAs(0, "chief", id, value) }
+
+func (s *saga) ruleAs(network int, author, id string, value any) {
 	var named []record.ID
 	for _, in := range s.read(id).Inputs {
 		named = append(named, in.ID)
 	}
 	cites, _ := json.Marshal(answer.RuledWith{SameAs: s.group(id).SameAs()})
-	s.add(0, "chief", 4, record.Record{Thing: id, Attribute: s.attribute, Value: valueFor(value), Extra: &record.Extra{Cites: string(cites), Ruling: record.NewRuling(named)}})
+	s.add(network, author, 4, record.Record{Thing: id, Attribute: s.attribute, Value: valueFor(value), Extra: &record.Extra{Cites: string(cites), Ruling: record.NewRuling(named)}})
 }
 
 func (s *saga) link(author, word, a, b string, networks ...int) {
@@ -96,11 +103,15 @@ func (s *saga) policy() *verdict.Policy {
 	return verdict.NewPolicy(verdict.Basis{Treaty: s.treaties[last], Earlier: s.treaties[:last], Revoked: s.revoked, Order: timeline.NewOrder(e)})
 }
 
-func (s *saga) members(id string) *Members {
+func (s *saga) members(ids ...string) *Members {
 	p := filled(s.policy(), s.records...)
 	all := NewMembers(p.Policy(), timeline.Instant{}, 0)
-	for missing := []string{id}; len(missing) > 0; missing = all.Missing([]string{id}, true) {
-		all.Add(p.Members(missing[:1], Wanted{}, 1)[0])
+	for missing := ids; len(missing) > 0; missing = all.Missing(ids, true) {
+		m := p.Members(missing[:1], Wanted{}, 1)[0]
+		if m.Thing == idA && slices.ContainsFunc(s.records, func(r record.Record) bool { return r.Thing == twinOfA }) {
+			m.Twins = []string{twinOfA}
+		}
+		all.Add(m)
 	}
 	return all
 }
@@ -249,16 +260,16 @@ func TestALowerLimitUnderAnotherIDWarns(t *testing.T) {
 	}
 }
 
-// summarised returns an id's group as a partner has it, while the first network's rows stand in for its claims.
-func (s *saga) summarised(id string) *Group {
-	all, b := s.members(id), takeBench()
+// summarised returns the members as a partner has them, while one network's rows stand in for its claims.
+func (s *saga) summarised(origin int, ids ...string) *Members {
+	all, b := s.members(ids...), takeBench()
 	defer benches.GiveBack(b)
 	for _, m := range all.byID {
 		for i, e := range m.Facts {
 			b.entry.Reset(e.Key)
 			m.Facts[i].Claims = nil
 			for _, c := range e.Claims {
-				if c.Teller.Network == threeNetworks[0] {
+				if c.Teller.Network == threeNetworks[origin] {
 					b.entry.Claims = append(b.entry.Claims, c)
 				} else {
 					m.Facts[i].Claims = append(m.Facts[i].Claims, c)
@@ -273,7 +284,7 @@ func (s *saga) summarised(id string) *Group {
 			}
 		}
 	}
-	return all.Group(id, false)
+	return all
 }
 
 func TestOnASummaryARulingOnLinkedIDsHoldsOrSaysThatItMayNot(t *testing.T) {
@@ -284,7 +295,7 @@ func TestOnASummaryARulingOnLinkedIDsHoldsOrSaysThatItMayNot(t *testing.T) {
 		s.link("duty", "same", idA, idB, 0, 1)
 		s.rule(idB, values[1])
 		for range 2 {
-			if got, want := s.readIn(s.summarised(idA)), s.read(idA); (got.Value != want.Value || got.Status != want.Status) && !slices.Contains(got.Reasons, "incomplete-summary") {
+			if got, want := s.readIn(s.summarised(0, idA).Group(idA, false)), s.read(idA); (got.Value != want.Value || got.Status != want.Status) && !slices.Contains(got.Reasons, "incomplete-summary") {
 				t.Errorf("a summary gives %q, and the records %q", got.Sentence, want.Sentence)
 			}
 			s.link("duty", "undo", idA, idB, 0, 1)
@@ -353,5 +364,16 @@ func TestARulingThatLoosenedEndsNoWarningOfADisputedLink(t *testing.T) {
 			s.rule(idA, values[1])
 			s.shows(idB, values[1], false)
 		}
+	}
+}
+
+func TestAPlaceOfALowerClassUnderTheFirstIDMovesNothing(t *testing.T) {
+	t.Parallel()
+	s := newSaga(t, "status")
+	s.say(1, idB, "closed").Extra = &record.Extra{Location: `{"type":"Point","coordinates":[10,50]}`}
+	s.add(0, "passer-by", 0, record.Record{Thing: idA, Attribute: "status", Value: valueFor("closed"), Extra: &record.Extra{Location: `{"type":"Point","coordinates":[40,50]}`}})
+	s.link("duty", "same", idA, idB, 0, 1)
+	if at := s.read(idB).Position; at.Lon != 10 {
+		t.Errorf("it is at %v", at)
 	}
 }

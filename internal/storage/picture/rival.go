@@ -9,6 +9,7 @@ import (
 	"example.org/entente/internal/model/sameas"
 	"example.org/entente/internal/model/treaty"
 	"example.org/entente/internal/model/verdict"
+	"example.org/entente/internal/storage/run"
 )
 
 // A fact's rivals are the other verdicts that may be the truth about it: that on each twin, on each id whose
@@ -25,6 +26,7 @@ type gist struct {
 	answer.Caution
 	settled, queued bool
 	unsafe          bool // see Row.Unsafe
+	incomplete      bool // a summary lacks something that could change it
 }
 
 // A settling is a ruling that settles a fact.
@@ -36,7 +38,7 @@ type settling struct {
 }
 
 func (b *bench) gist(f *finding) gist {
-	return gist{Caution: f.caution(), settled: f.Status == verdict.Settled, queued: f.Rank > 0, unsafe: leavesRoom(f.Concern)}
+	return gist{Caution: f.caution(), settled: f.Status == verdict.Settled, queued: f.Rank > 0, unsafe: leavesRoom(f.Concern), incomplete: f.Reasons&verdict.ReasonIncompleteSummary != 0}
 }
 
 func (b *bench) settlings(f *finding) (rulings []settling) {
@@ -54,7 +56,8 @@ func (g *Group) eachRival(attribute string, visit func(ids sameas.Set, attribute
 	folded := record.FoldName(attribute)
 	for place, m := range g.members {
 		ids := g.graph.Joint(place)
-		if _, held := m.Facts.find(folded); held && (ids != g.joint || folded != attribute) {
+		_, held := m.Facts.find(folded)
+		if (held || ids.First() == place && len(g.formerly(ids, false)) > 0) && (ids != g.joint || folded != attribute) { // an id may have only what former ones lend it
 			visit(ids, folded)
 		}
 		for _, other := range m.oddAttributes[folded] {
@@ -127,10 +130,13 @@ func restricts(rule *treaty.Rule, value, than record.Value) bool {
 
 // doubt returns what the rest of the group holds against a verdict of this id's.
 func (g *Group) doubt(attribute string, own answer.Caution, rulings []settling) (d answer.Doubt, doubted bool) {
-	if own.Hazard {
+	id := g.graph.IDs[g.place]
+	rank := func() int { return verdict.RankOfDanger(g.policy.Treaty, record.FoldKind(record.KindOf(id))) }
+	if g.mayHaveSplitRulings(attribute) {
+		return answer.Doubt{Summary: true, Link: answer.LinkSplit, Rank: rank()}, true
+	} else if own.Hazard {
 		return d, false
 	}
-	id := g.graph.IDs[g.place]
 	rule := func() *treaty.Rule { return g.policy.Rule(record.FoldThing(id), attribute) }
 	best := 0 // a shareable rival comes first, so that a partner is told of it, and then a hazard
 	consider := func(rival gist, doubt answer.Doubt) {
@@ -140,7 +146,13 @@ func (g *Group) doubt(attribute string, own answer.Caution, rulings []settling) 
 		}
 	}
 	considerRival := func(ids sameas.Set, attribute string, doubt answer.Doubt) {
-		consider(g.rival(ids, attribute), doubt)
+		rival := g.rival(ids, attribute)
+		if rival.incomplete {
+			consider(gist{Caution: answer.Caution{Hazard: true, HomeOnly: rival.HomeOnly}}, answer.Doubt{Summary: true})
+		}
+		// A summary does not say which of its entries a ruling has weighed, or on which ids it was made.
+		doubt.Summary = len(rulings) > 0 && g.restsOnSummary(ids|g.joint, attribute)
+		consider(rival, doubt)
 		if without, split := g.withoutSplitRulings(ids, attribute, own.Value); split {
 			consider(without, doubt)
 		}
@@ -174,18 +186,24 @@ func (g *Group) doubt(attribute string, own answer.Caution, rulings []settling) 
 		without.queued = without.queued || !without.settled
 		consider(without, answer.Doubt{Link: answer.LinkSplit})
 	}
-	if own.Rank == 0 && g.mayHaveSplitRulings(attribute) {
-		consider(gist{Caution: answer.Caution{Hazard: true}}, answer.Doubt{Summary: true})
-	}
 	if g.graph.Oversize {
 		consider(gist{queued: true}, answer.Doubt{Link: answer.LinkTooMany})
 	} else if slices.ContainsFunc(g.kin, func(m *Member) bool { return m.node.Unread }) {
 		consider(gist{queued: true}, answer.Doubt{Link: answer.LinkUnread})
 	}
 	if best > 0 {
-		d.Rank = verdict.RankOfDanger(g.policy.Treaty, record.FoldKind(record.KindOf(id)))
+		d.Rank = rank()
 	}
 	return d, best > 0
+}
+
+func (g *Group) restsOnSummary(ids sameas.Set, attribute string) bool {
+	for place := range ids.All {
+		if slices.ContainsFunc(g.members[place].Facts.on(attribute), func(c run.Claim) bool { return c.Marks != 0 }) {
+			return true
+		}
+	}
+	return false
 }
 
 func (g *Group) doubtOf(ids sameas.Set, attribute string) (d answer.Doubt) {
@@ -200,8 +218,9 @@ func (g *Group) RivalInputs(attribute string, most int) (inputs []answer.Input) 
 	b := takeFrom(&poolingBenches)
 	defer poolingBenches.GiveBack(b)
 	g.eachRival(attribute, func(ids sameas.Set, other string) {
-		g.pool(b, ids, other)
-		inputs = append(inputs, b.explain(g.policy, Span{Limit: most}).Inputs...)
+		if g.pool(b, ids, other) {
+			inputs = append(inputs, b.explain(g.policy, Span{Limit: most}).Inputs...)
+		}
 	})
 	slices.SortStableFunc(inputs, func(a, b answer.Input) int { return cmp.Compare(a.Thing, b.Thing) })
 	return inputs

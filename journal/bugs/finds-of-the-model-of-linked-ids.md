@@ -1,0 +1,19 @@
+# Six faults that the model of linked ids found
+
+**Found by** a model that widened the seeded test to twins, bulletins, withdrawals, revoked crews, edited treaties, previews and a summary of each network. Its first run failed on 119 of 300 seeds, some of them by its own mistakes.
+
+| What | Cause | Fix |
+| --- | --- | --- |
+| A ruled limit vanished, in no queue, when its author's network left. | A ruling that lost its power queued a fact only if it restricted some value, and this fact had none. | A limit or restriction also queues a fact with no value. So it does if its author is revoked. |
+| An id lost the closure that a suspended link had lent it, when the crew was revoked. | Only the other id's leading input was lent. | So is each input that queues the other id. |
+| A twin was clear beside an id that had a closure only through a former link. | An id with no reports of its own was no rival. | It is judged with what it is lent. |
+| On a summary, an id's verdict differed from the whole merge's, and gave only the reason `link`, or none. | `incomplete-summary` was given only to an unqueued, harmless fact whose own id had been parted. | It is given whatever the fact shows, and passes from a rival. |
+| A dry run left out a limit that a link would take away. | It compared two values, and one was null. | It lists that too. |
+| A dry run listed only the two ids of a pair. This one was found by reading, while the model was written. | A word can change a whole chain. | It lists every id that the pair leads to. |
+
+**What the model allows.** A hazard may give way to a lesser hazard. A treaty may let a report count that is newer than all those of the former value, if its preview said so. A ruling ends the doubt that its fact had lent to an id with no reports.
+It does not try a treaty that makes a value no hazard, which changes no value and is in the preview.
+
+**Test.** `picture` `TestOnlyEvidenceOrAPreviewedSignatureEasesALinkedID`, with `-sagas` and `-first-saga` for more seeds.
+
+**Cost.** More facts of parted ids are queued while a summary stands.
