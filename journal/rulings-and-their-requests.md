@@ -18,3 +18,18 @@ whoever wrote them. A ruling has no id until it is planned, so its retry is know
 
 They turned out to be the racing counters of lean consensus, and the argument is now beside `Agree`. It needs only that a read shows all that was saved before it, and nothing unsaved. Like any such
 protocol it need not end, so rivals in step are parted by a wait that grows with the round.
+
+## Two tries across a loss, with no id
+
+A model wrote this proof for `two-tries-make-two-rulings`. Nobody else has yet tried to refute it.
+
+An officer rules a bridge closed. The ruling crosses, and the network is then restored from an earlier backup while the link is down. The same request arrives again, with no `request_id`. There are two stories:
+
+1. It is a retry, because the first answer was lost.
+2. The officer had withdrawn the first ruling, that withdrawal crossed and was lost too, and this is a new decision in the same words.
+
+Every store in reach holds the same bytes in both, and so does the request. So the store does the same in both. If it saves the first try's record, then in the second story the withdrawal comes back and names it, and a confirmed closure ends in no queue. If it saves any other record, the first story has two rulings.
+
+To refuse would mend it only if it went on until every partner had been heard, and a network must take rulings while it is cut off. To refuse only requests with no id would stop every released client after a loss. To queue the fact removes neither record. So the store saves the second ruling, which has its twin's value and author and adds no weight.
+
+This does not cover requests that have an id. Those can be told apart, and [three rare cases](bugs/two-tries-make-two-rulings.md) of them are still open.

@@ -31,7 +31,7 @@ The note lists the losses that it came after. A partition that loses its data lo
 - The first report under an odd name needs two partitions. So does its import, and a block waits whole: where every id has capitals, one partition with no majority holds up all blocks that bring new names for it.
   A name that is already held needs only its own.
 - The sweep lowered an all-clear's import points to those of the whole network, for the sake of a twin that was still crossing. A store now lowers them to those of its own partitions, which takes no call.
-  That is the same with three stores. With more, a new twin can for a moment be behind the label. The verdict is no different.
+  That is the same with three stores. With more, a new twin could for a moment be behind the label, until [a later fix](bugs/all-clears-point-passes-a-crossing-twin.md).
 - A store that does not hold a partition asks it once in a while whether it has any odd name, and for each write if it has.
 
 A first guess was that a store could skip the look-up, and save a pointer whenever its own cache lacked the name. Every store would then save every pointer in each of its lives.

@@ -28,3 +28,7 @@ after the summary was made, and the row would not differ by a byte. A name that 
 | Send ids with the entries that are hazards | Every merge would pay 16 bytes for each, where a whole entry takes a few. |
 | The store rules again when the records come, if they [match the mark](bugs/ruling-on-a-summary-is-refused-after-the-history.md) | The ruling would still not hold while the link is down. And a store would sign in an officer's name, hours later. |
 | Match an entry by its grain, and a record by the picture point | The summary would then give an all-clear that the same records do not. |
+
+So while a row has no ids, no fix is possible for a report of its last grain. Take two origins with one closure each. At the second, the crew says "closed" again after the summary was signed, within the same grain, and the link then drops. The importer holds the same bytes in both, and so saves the same ruling.
+That ruling must hold at the first origin and reopen at the second. There the restatement has superseded the closure, and differs from it only in its number and exact stamp, neither of which is in the row. The fact is queued, as it should be where the answer cannot be known.
+This proves nothing against a second format of summaries, with ids for hazards, rulings and repeats. Nobody has tried one, and partners on earlier releases would go on sending the first.

@@ -9,6 +9,7 @@ import (
 	"example.org/entente/internal/federation/divide"
 	"example.org/entente/internal/federation/export"
 	"example.org/entente/internal/federation/fetch"
+	"example.org/entente/internal/federation/freshness"
 	"example.org/entente/internal/federation/pull"
 	"example.org/entente/internal/federation/summarysync"
 	"example.org/entente/internal/federation/tables"
@@ -34,6 +35,7 @@ func federate(s *Store) {
 	s.copier = &divide.Copier{Ledger: s.ledger, Writer: s.writer, State: s.Board.State}
 	s.clerk = newClerk(s)
 	s.Freshness = newMeter(s)
+	s.survey = freshness.Survey{Meter: s.Freshness, Later: s.standing.Later, Held: func() []record.Partition { return s.standing.AllReady(s.layout()) }}
 	s.fetcher, s.tables = fetch.NewClient(s.Board, s.Routes, s.Budget), tables.NewHolder(s.peers, s.Budget, s.Log)
 	s.verifier = verify.New(s.ctx, verify.Config{
 		Identity: s.Identity, Board: s.Board, Keeper: s.Keeper, Ledger: s.ledger, Fetcher: s.fetcher, Alarms: s.Alarms, Log: s.Log,

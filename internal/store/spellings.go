@@ -65,11 +65,5 @@ func HeldShard(s *Store, p record.Partition) (Shard, bool) {
 	return s.shard(p), true
 }
 
-// HeldImports returns the import points that all of a store's own partitions have reached, or nil if it answers for none. It makes no call.
-func HeldImports(s *Store) map[string]Import {
-	held := s.standing.AllReady(s.layout())
-	if len(held) == 0 {
-		return nil
-	}
-	return s.Freshness.Glance(held)
-}
+// WholeImports returns import points that every partition has reached, which are null if it has not heard any. It makes no call.
+func WholeImports(s *Store) (_ map[string]Import, heard bool) { return s.survey.Imports() }

@@ -59,6 +59,15 @@ type Config struct {
 	// Address returns where this process runs, and Admit fails if it, or a caller that runs at from, is no longer its store.
 	Address func() string
 	Admit   func(ctx context.Context, from string) error
+	Rider   Rider // or nil
+}
+
+// A Rider uses the waves to put a question to all the stores. Each wave gathers an answer, and the next spreads it.
+type Rider interface {
+	// Gather returns this store's answer, joined with those of the stores below it.
+	Gather(below [][]byte) []byte
+	// Learn takes what a wave has gathered.
+	Learn([]byte)
 }
 
 // A Holder keeps one store's lease. It is safe for concurrent use.
@@ -72,6 +81,7 @@ type Holder struct {
 	waved        latest                    // the same, by the waves alone
 	relayed      atomic.Bool               // Run last got a lease
 	refusedSince atomic.Pointer[time.Time] // when a relay had no quorum, if none has given a lease since
+	gathered     atomic.Pointer[[]byte]    // by the last wave that this store began
 	renewals     singleflight.Group
 	polls        singleflight.Group
 

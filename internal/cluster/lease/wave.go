@@ -22,11 +22,12 @@ const (
 const callWave rpc.Method[wave, echo] = "lease/wave"
 
 type wave struct {
-	From   string // the caller's address
-	Digest digest // the caller's
-	Ticket ticket // one of the callee's, since whose arrival the caller has been current
-	Rank   int    // of the relay that began the wave
-	Below  []string
+	From     string // the caller's address
+	Digest   digest // the caller's
+	Ticket   ticket // one of the callee's, since whose arrival the caller has been current
+	Rank     int    // of the relay that began the wave
+	Below    []string
+	Gathered []byte `cbor:",omitempty"` // by an earlier wave: see Rider
 }
 
 // An echo says that the callee has the documents which some stores held after the call began. It names itself too.
@@ -34,6 +35,7 @@ type echo struct {
 	Digest         digest
 	Ticket         ticket
 	Sound, Doubted []string
+	Gathered       []byte `cbor:",omitempty"`
 }
 
 // lead begins the waves, for as long as this store is a relay and gets none from one of an earlier rank.
@@ -74,7 +76,10 @@ func (h *Holder) sinceWaveBefore(rank int) time.Duration {
 
 func (h *Holder) beginWave(w wave) {
 	began := h.notePoll()
-	h.spread(w, h.others(), func(e echo) {
+	if last := h.gathered.Load(); last != nil {
+		w.Gathered = *last
+	}
+	gathered := h.ride(w, h.others(), func(e echo) {
 		for _, name := range e.Sound {
 			h.Synced(name, began, false)
 		}
@@ -85,6 +90,24 @@ func (h *Holder) beginWave(w wave) {
 			h.waved.advance(began)
 		}
 	})
+	h.gathered.Store(&gathered)
+}
+
+// ride is spread, and also returns what the Rider has gathered. It calls hear for one echo at a time.
+func (h *Holder) ride(w wave, stores []string, hear func(echo)) []byte {
+	var mu sync.Mutex
+	var below [][]byte
+	h.spread(w, stores, func(e echo) {
+		mu.Lock()
+		defer mu.Unlock()
+		below = append(below, e.Gathered)
+		hear(e)
+	})
+	if h.Rider == nil {
+		return nil
+	}
+	h.Rider.Learn(w.Gathered)
+	return h.Rider.Gather(below)
 }
 
 func (h *Holder) serveWave(ctx context.Context, w wave) (all echo, err error) {
@@ -101,10 +124,7 @@ func (h *Holder) serveWave(ctx context.Context, w wave) (all echo, err error) {
 	}
 	h.mu.Unlock()
 
-	var mu sync.Mutex
-	h.spread(w, w.Below, func(e echo) {
-		mu.Lock()
-		defer mu.Unlock()
+	all.Gathered = h.ride(w, w.Below, func(e echo) {
 		all.Sound, all.Doubted = append(all.Sound, e.Sound...), append(all.Doubted, e.Doubted...)
 	})
 	if all.Digest, err = h.serveDigest(ctx, request{From: w.From}); all.Digest.Doubted {
@@ -122,7 +142,7 @@ func (h *Holder) spread(w wave, stores []string, hear func(echo)) {
 	var wg sync.WaitGroup
 	for branch := range slices.Chunk(stores, max(1, (len(stores)+branches-1)/branches)) {
 		wg.Go(func() {
-			if e, err := h.awaitEcho(h.Peers.Get(branch[0]), wave{Rank: w.Rank, Below: branch[1:]}); err == nil {
+			if e, err := h.awaitEcho(h.Peers.Get(branch[0]), wave{Rank: w.Rank, Below: branch[1:], Gathered: w.Gathered}); err == nil {
 				hear(e)
 			} else {
 				h.spread(w, branch[1:], hear)

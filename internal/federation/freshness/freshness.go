@@ -91,9 +91,13 @@ func (m *Meter) Look(parts []record.Partition) (r Reach, tallies Tallies) {
 
 // Glance labels the reach of some partitions. It never waits, and is for reports that show no verdict.
 func (m *Meter) Glance(parts []record.Partition) map[string]answer.Import {
+	return m.Label(m.glance(parts))
+}
+
+func (m *Meter) glance(parts []record.Partition) Reach {
 	r := m.ImportPoints(parts)
 	r.Pictures, _ = m.pictures(parts, m.Summaries.Glance)
-	return m.Label(r)
+	return r
 }
 
 // A looking is the Look or Glance of Summaries.

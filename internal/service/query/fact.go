@@ -134,8 +134,9 @@ func (r *Reader) readThing(ctx context.Context, stale bool, ask factAsk) (thingR
 		return r.readKnownAt(ctx, stale, ask)
 	}
 	thing, p := ask.Key.Thing, record.PartitionOf(ask.Key.Thing)
-	// A new twin has no pointer until it has crossed, and may be bound for any partition. This store knows how far its own have come.
-	indexed, crossed := r.Speller.Indexed(p), answer.Freshness{Imports: store.HeldImports(r.store)}
+	// A new twin has no pointer until it has crossed, and may be bound for any partition.
+	crossed, heard := store.WholeImports(r.store)
+	indexed := r.Speller.Indexed(p)
 	replies, fresh, err := r.factQuery().Ask(ctx, r.store, []record.Partition{p}, stale, ask)
 	if err != nil {
 		return thingRead{Freshness: fresh}, err
@@ -153,8 +154,9 @@ func (r *Reader) readThing(ctx context.Context, stale bool, ask factAsk) (thingR
 		fresh.Stale = read.Stale
 		read, err = r.judgeGroup(ctx, ask, member, stale, fresh)
 	}
-	if err == nil && !ask.alone && slices.ContainsFunc(read.verdicts, r.mayClear) {
-		read.Freshness, err = r.Links.Heed(read.Freshness, crossed)
+	// A stale answer promises nothing of twins, and keeps its last points.
+	if err == nil && !ask.alone && (heard || !read.Stale) && slices.ContainsFunc(read.verdicts, r.mayClear) {
+		read.Freshness, err = r.Links.Heed(read.Freshness, answer.Freshness{Imports: crossed})
 	}
 	for i := 0; i < len(read.verdicts) && read.Unconfirmed; i++ {
 		read.verdicts[i].ExplainUnconfirmed()
