@@ -23,7 +23,7 @@ func (n *Node) Formerly(other string) (agreed, warns bool) {
 	return signatures > 1 || signatures == 1 && n.WasAlone, warns
 }
 
-// Firm returns the part of an id's Joint that no change of treaty can have joined to it.
+// Firm returns the part of an id's Joint that no change of treaty, and no revocation, can have joined to it.
 func (g *Graph) Firm(place int) Set { return g.firm.component(place) & g.Joint(place) }
 
 // Govern gives a node what follows from the treaties, and from the networks that have reports under its id.
@@ -53,12 +53,24 @@ func Revived(policy *verdict.Policy, kind string, teller *record.Teller) bool {
 	return false
 }
 
-// strict returns the node as the most demanding of the treaties had it, or nil if that is how it is.
+// strict returns the node as the most demanding of the treaties had it, before any of its links lapsed, or nil if that is how it is.
+// A link that lapses can take a reporter out of a chain, and so complete the agreement on the rest.
 func (n *Node) strict() *Node {
-	if n.Departed == nil && !n.Revived && (!n.NoPartners || !n.HadPartners) {
+	statements := n.Statements
+	wasSame := func(s Statement) bool { return s.Says == Lapsed && !s.wasApart }
+	lapsed := slices.ContainsFunc(statements, wasSame)
+	if lapsed {
+		statements = slices.Clone(statements)
+		for i, s := range statements {
+			if wasSame(s) {
+				statements[i].Says = Same
+			}
+		}
+	}
+	if !lapsed && n.Departed == nil && !n.Revived && (!n.NoPartners || !n.HadPartners) {
 		return nil
 	}
-	return &Node{Statements: n.Statements, Reporters: slices.Concat(n.Reporters, n.Departed), Unread: n.Unread || n.Revived, NoPartners: n.NoPartners && !n.HadPartners}
+	return &Node{Statements: statements, Reporters: slices.Concat(n.Reporters, n.Departed), Unread: n.Unread || n.Revived, NoPartners: n.NoPartners && !n.HadPartners}
 }
 
 // agreeFirmly follows agree.

@@ -173,10 +173,11 @@ func (s *randomSaga) decide(network int, id string, value any) licence {
 	before := s.members(sagaIDs...)
 	s.ruleAs(network, s.name(network, "chief"), id, value)
 	trial := s.readIn(before.Supposing(s.records[len(s.records)-1:]).Group(id, false))
-	named, shown := append(trial.SameAs, id), maps.Clone(s.shown)
+	named, shown := append(before.Group(id, false).SameAs(), id), maps.Clone(s.shown)
 	return func(other string, now answer.Verdict) bool {
 		lent := slices.ContainsFunc(shown[other].Inputs, func(in answer.Input) bool { return in.Role == "doubt" && slices.Contains(named, in.Thing) })
-		return slices.Contains(named, other) && now.Value == trial.Value || lent && now.Value.Kind == record.Withdrawn
+		gone := now.Value.Kind == record.Withdrawn // as a named id may be, if the ruling suspends its link
+		return (slices.Contains(named, other) || slices.Contains(trial.SameAs, other)) && now.Value == trial.Value || gone && (lent || slices.Contains(named, other))
 	}
 }
 

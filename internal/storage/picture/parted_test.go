@@ -377,3 +377,17 @@ func TestAPlaceOfALowerClassUnderTheFirstIDMovesNothing(t *testing.T) {
 		t.Errorf("it is at %v", at)
 	}
 }
+
+func TestARevocationThatCompletesAnAgreementQueuesWhatThatOpens(t *testing.T) {
+	t.Parallel()
+	s := newSaga(t, "status")
+	s.say(2, idB, "open")
+	s.link("duty", "same", idA, idC, 0, 1)
+	s.link("duty", "same", idB, idC, 0, 1, 2)
+	s.say(0, idC, "closed")
+	s.say(1, idA, "open")
+	s.shows(idB, "closed", false)
+	s.revoked = []verdict.Source{{Network: "ormond", Name: "duty"}}
+	s.shows(idB, "open", true)
+	s.shows(idC, "open", true)
+}

@@ -174,11 +174,11 @@ func (g *Group) doubt(attribute string, own answer.Caution, rulings []settling) 
 			}
 		}
 	}
-	for place := range g.joint.All {
+	for place := range g.members {
 		apart := func(r settling) bool {
 			return int(r.place) != place && !slices.Contains(ruledWith(r.cites), g.graph.IDs[place])
 		}
-		if ids := g.graph.Firm(place); ids != g.joint && ids.First() == place && (slices.ContainsFunc(rulings, apart) || !g.weighed(rulings, ids, attribute)) {
+		if ids := g.graph.Firm(place); ids != g.graph.Joint(place) && ids.First() == place && (g.joint.Has(place) && slices.ContainsFunc(rulings, apart) || !g.weighed(rulings, ids, attribute)) {
 			considerRival(ids, attribute, answer.Doubt{Link: answer.LinkByTreaty, Twin: answer.Key{Thing: g.graph.IDs[place], Attribute: attribute}})
 		}
 	}
