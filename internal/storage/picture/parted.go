@@ -132,7 +132,8 @@ func (g *Group) recallWarnings(b *bench, ids sameas.Set) {
 		other.addUnder(place, g.kin[place].Facts.on(key.Attribute)...)
 		f := other.weigh(g.policy)
 		for i, c := range other.entry.Claims {
-			leads, queues := f.Status != verdict.Unknown && i == f.leadClaim, f.Rank > 0 && f.Inputs[i].Flags&verdict.Unanswered != 0 && c.Lineage != verdict.Repeat
+			in, leads := f.Inputs[i], f.Status != verdict.Unknown && i == f.leadClaim
+			queues := f.Rank > 0 && (in.Flags&verdict.Unanswered != 0 && c.Lineage != verdict.Repeat || in.Role == verdict.RolePending)
 			if (leads || queues) && !isSummarysRuling(c) {
 				recall(place, c)
 			}

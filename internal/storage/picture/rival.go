@@ -151,7 +151,7 @@ func (g *Group) doubt(attribute string, own answer.Caution, rulings []settling) 
 			consider(gist{Caution: answer.Caution{Hazard: true, HomeOnly: rival.HomeOnly}}, answer.Doubt{Summary: true})
 		}
 		// A summary does not say which of its entries a ruling has weighed, or on which ids it was made.
-		doubt.Summary = len(rulings) > 0 && g.restsOnSummary(ids|g.joint, attribute)
+		doubt.Summary = (len(rulings) > 0 || doubt.Link == answer.LinkByTreaty) && g.restsOnSummary(g.graph.Joint(ids.First())|ids|g.joint, attribute)
 		consider(rival, doubt)
 		if without, split := g.withoutSplitRulings(ids, attribute, own.Value); split {
 			consider(without, doubt)
