@@ -49,7 +49,7 @@ func (k *rowKeeper) catchUp(m *machine) {
 	}
 }
 
-// holdsWhatAListGives compares whole rows, but for the feed's before.
+// holdsWhatAListGives compares whole rows.
 func (k *rowKeeper) holdsWhatAListGives(things int) {
 	k.Helper()
 	k.catchUp(k.stores[0])
