@@ -2,11 +2,13 @@ package store_test
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/testkit/memnet"
 	"example.org/entente/internal/tool/admin"
 )
@@ -34,6 +36,17 @@ func TestNoMergeGoesOnWhileNothingCanCome(t *testing.T) {
 		healed := a.now()
 		w.cut(a, b, memnet.Whole)
 		w.await(time.Minute, a.holds(counts{b.name: 1}))
+		w.await(time.Minute, func() error {
+			page, err := a.api().Merges(w.Context())
+			if err != nil || len(page.Merges) == 0 || page.Merges[0].Linked.Before(healed) {
+				return fmt.Errorf("while one of the partner's stores is away, the merges are %+v, %w", page, err)
+			}
+			changes, err := a.api().MergeChanges(w.Context(), page.Merges[0].ID, nil)
+			if err != nil || changes.Merge.Ended != nil || changes.Counts[answer.ChangeHazardBegan] != 1 {
+				return fmt.Errorf("while one of the partner's stores is away, the merge has %+v, %w", changes, err)
+			}
+			return nil
+		})
 		b.launch(b.stores[1], b.operator.State.Documents()) // until it is heard, the import point stands, and so the merge cannot end
 		if m, changes := a.lastMerge(healed); m.Linked.Before(healed) || changes[thing] != answer.ChangeHazardBegan {
 			w.Errorf("after a heal at %s, the merge %+v changed %v", healed, m, changes)
@@ -95,6 +108,25 @@ func TestACutThatNoSocketShowsIsAMerge(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The closure's partition is at another store than the journal, or at the same. The silence begins at each phase of a heartbeat.
+func TestASilenceOfThreeSecondsIsAMerge(t *testing.T) {
+	inWorld(t, func(w *world) {
+		a, b := w.pair(3)
+		for i := range 6 {
+			time.Sleep(20*time.Second + time.Duration(i)*400*time.Millisecond)
+			road := thingsOfPartition(record.Partition(i), "road", 1)[0]
+			w.cut(a, b, memnet.Silent)
+			b.save(b.report("crew", 2, road, "closed"))
+			time.Sleep(3 * time.Second)
+			healed := a.now()
+			w.cut(a, b, memnet.Whole)
+			if m, changes := a.lastMerge(healed); len(changes) != 1 || changes[road] != answer.ChangeHazardBegan {
+				w.Errorf("merge %d, %+v, changed %v", i, m, changes)
+			}
+		}
+	})
 }
 
 func TestALongCutEndsTheMergeThatItOvertakes(t *testing.T) {

@@ -137,8 +137,12 @@ type Held struct {
 	ID       trust.DocumentID
 	Anchor   trust.Anchor // whose it is
 	Kind     string
-	Shared   bool // it may cross a link
+	Shared   bool   // it may cross a link
+	About    string // the network that made its author publish it, if it is a Statement
 }
+
+// Revokes reports whether the document revokes sources for every network.
+func (h Held) Revokes() bool { return h.Kind == kindRevocation }
 
 // Governs reports whether the document is anything but a Statement.
 func (h Held) Governs() bool { return h.Kind != kindStatement && h.Kind != kindMemo }
@@ -171,6 +175,9 @@ func open(doc Document) (*entry, error) {
 		}
 		if err != nil {
 			return nil, e.refuse(err)
+		}
+		if b, is := e.body.(*statement); is {
+			e.About = b.About
 		}
 		return e, nil
 	}

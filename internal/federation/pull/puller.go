@@ -25,6 +25,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"example.org/entente/internal/cluster/gossip"
 	"example.org/entente/internal/cluster/peers"
@@ -100,6 +101,7 @@ type Puller struct {
 	importers  sync.Map // partner -> *importer
 	borrowers  sync.Map // origin -> *borrower
 	expected   sync.Map // origin -> [2]int64; see Expect
+	heldUp     sync.Map // partner -> time.Time; see HeldUp
 }
 
 // New returns a Puller that works until ctx ends.
@@ -122,6 +124,16 @@ func (pl *Puller) Run() {
 	wg.Go(pl.runJoins)
 	pl.runImports()
 	wg.Wait()
+}
+
+// HeldUp returns the partners from which news has come late since the last call, each with the time at which it was due.
+func (pl *Puller) HeldUp() map[string]time.Time {
+	due := map[string]time.Time{}
+	for partner, at := range pl.heldUp.Range {
+		due[partner.(string)] = at.(time.Time)
+		pl.heldUp.Delete(partner)
+	}
+	return due
 }
 
 // Backlogs returns how many records each partner has offered that are not yet held, and how many of those are urgent.

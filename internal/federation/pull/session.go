@@ -173,6 +173,7 @@ func (se *session) watch(gateway string) error {
 	im.far = far
 	im.mu.Unlock()
 	inbox, failure := watch.Read(ctx, attested, se.room, patience, overdue)
+	var governance uint64
 	for first := true; ; first = false {
 		d, ok := <-inbox
 		if !ok {
@@ -200,7 +201,10 @@ func (se *session) watch(gateway string) error {
 		if err := se.receive(from, d, first); err != nil {
 			return err
 		}
-		if se.room < watch.MostRoom && time.Since(began) > crampedFor {
+		if !d.HeldUp.IsZero() && (len(d.Wants) > 0 || d.Governance != governance) {
+			pl.heldUp.LoadOrStore(im.partner, d.HeldUp)
+		}
+		if governance = d.Governance; se.room < watch.MostRoom && time.Since(began) > crampedFor {
 			return errRenew
 		}
 	}

@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -35,6 +36,8 @@ type Delivery struct {
 	At      watermark.Point
 	Except  []record.Partition
 	Opening bool // it has some of the first offers, which come before any point
+	// HeldUp is when it was due, if the link held it up for longer than ordinary delay does. It is otherwise zero.
+	HeldUp time.Time
 	notices
 }
 
@@ -71,7 +74,7 @@ func (b *Bulletin) Open() (Delivery, error) {
 // Absorb adds the delivery that came next.
 func (d *Delivery) Absorb(next Delivery) {
 	d.Blocks, d.Wants = append(d.Blocks, next.Blocks...), append(d.Wants, next.Wants...)
-	d.Coming, d.notices = append(d.Coming, next.Coming...), next.notices
+	d.Coming, d.notices, d.HeldUp = append(d.Coming, next.Coming...), next.notices, cmp.Or(d.HeldUp, next.HeldUp)
 	if next.At != (watermark.Point{}) {
 		d.At, d.Except = next.At, next.Except
 	}
@@ -100,6 +103,9 @@ func Read(ctx context.Context, stream io.Reader, room int64, patience time.Durat
 			if *failure = err; err != nil {
 				return
 			}
+			if due := asked.Add(time.Duration(b.GapMS) * time.Millisecond); t.begun && time.Since(due) > heldUpAfter {
+				d.HeldUp = due
+			}
 			d.notices, *failure = said, t.note(&b, time.Since(asked))
 			select {
 			case inbox <- d:
@@ -127,6 +133,9 @@ func receiveBulletin(in io.Reader, b *Bulletin, said *notices) error {
 	}
 	return rpc.Receive(in, b)
 }
+
+// heldUpAfter is how much longer a bulletin may take to come than the one before it took, on a link that has only lost a packet.
+const heldUpAfter = 2 * time.Second
 
 // A tempo follows a watch by its sender's clock, so that a slow link is not held against the sender.
 type tempo struct {

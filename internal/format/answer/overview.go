@@ -52,9 +52,10 @@ type Cell struct {
 // A Tile is what one square of the map shows: single things if it has few
 // enough, or else cells.
 type Tile struct {
-	Things []Summary `json:"things" doc:"For each thing, the fact most in need of attention."`
-	Cells  []Cell    `json:"cells"`
-	Total  int64     `json:"total" doc:"How many things the tile has."`
+	Things   []Summary `json:"things" doc:"For each thing, the fact most in need of attention."`
+	Cells    []Cell    `json:"cells"`
+	Total    int64     `json:"total" doc:"How many things the tile has."`
+	Unplaced int64     `json:"unplaced,omitempty" doc:"How many more pass the filter, are not known to be safe, and have no place, so that they may be in any tile. GET /v1/facts lists them."`
 	Freshness
 }
 

@@ -10,7 +10,7 @@ import (
 type Known struct {
 	At         time.Time  `json:"at" doc:"The time that was asked for, on this network's timeline."`
 	Checkpoint *time.Time `json:"checkpoint" doc:"The last time before that at which the network noted anything new in the partitions that were read. Null if they were empty."`
-	Unsure     bool       `json:"unsure,omitempty" doc:"Something that bears on the answer arrived about then, and is left out. No fact that it could bear on is clear."`
+	Unsure     bool       `json:"unsure,omitempty" doc:"Something that bears on the answer arrived about then and is left out, or the network cannot tell just what it then held. No fact that it could bear on is clear."`
 	Summary    bool       `json:"summary,omitempty" doc:"A partner's summary stood in for some of the records that this answer rests on."`
 	OtherRule  bool       `json:"other_rule,omitempty" doc:"The network then ran a release with another verdict rule. This answer is by today's."`
 }
@@ -36,12 +36,12 @@ type Merge struct {
 	Began   time.Time  `json:"began" doc:"When its reports stopped coming, on this network's timeline."`
 	Linked  time.Time  `json:"linked" doc:"When they first began to come again."`
 	Ended   *time.Time `json:"ended" doc:"When all had come. Null while the merge goes on."`
-	Records int64      `json:"records,omitempty" doc:"How many came. Absent while the merge goes on."`
+	Records int64      `json:"records,omitempty" doc:"How many came. Absent while the merge goes on, or if only documents came."`
 }
 
 // Merges is a page of a network's merges.
 type Merges struct {
-	Merges []Merge `json:"merges" doc:"Newest first. Those that brought no record are left out."`
+	Merges []Merge `json:"merges" doc:"Newest first. Those that brought no record, and no document that bears on the facts, are left out."`
 	Next   string  `json:"next,omitempty" doc:"The cursor of the next page. Absent on the last."`
 	Freshness
 }

@@ -41,7 +41,12 @@ func (s *Service) Arrivals(ctx context.Context, req ArrivalsRequest) (answer.Arr
 		}
 		parts = divided(things).partitions()
 	}
-	replies, fresh, err := arrivalsQuery.AskAt(ctx, s.store, s.FirstReplica, parts, req.Stale, arrivalsAsk{req, s.store.Identity.Network, first})
+	ask := arrivalsAsk{req, s.store.Identity.Network, first, Time{}, endOfTime}
+	if now, timed := s.store.Keeper.Estimate(); timed {
+		eras := s.stretches(now)
+		ask.Since, ask.Until = eras.onset(req.From), eras.last(req.To)
+	}
+	replies, fresh, err := arrivalsQuery.AskAt(ctx, s.store, s.FirstReplica, parts, req.Stale, ask)
 	return answer.Arrivals{Arrivals: joinArrivals(slices.Concat(append(replies, documents)...)), Freshness: fresh}, err
 }
 
@@ -68,6 +73,8 @@ type arrivalsAsk struct {
 	ArrivalsRequest
 	Home  string
 	First Time
+	// Since and Until lie round every time whose label is asked for.
+	Since, Until Time
 }
 
 var arrivalsQuery = store.Query[arrivalsAsk, []answer.Arrival]{
@@ -115,7 +122,7 @@ func journalled(shard store.Shard, things []string) (entries []arrival.Entry, _ 
 
 // appendNoted adds what each of a partition's checkpoints had of each other network, and none before it had.
 func (ask arrivalsAsk) appendNoted(entries []arrival.Entry, shard store.Shard) ([]arrival.Entry, error) {
-	chains, err := chainsOf(shard, func(t Time) bool { return t.Label().Before(ask.From) }, ask.covers)
+	chains, err := chainsOf(shard, func(t Time) bool { return t.compare(ask.Since) < 0 }, func(t Time) bool { return t.compare(ask.Until) < 0 })
 	if err != nil {
 		return nil, err
 	}

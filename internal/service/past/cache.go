@@ -65,7 +65,9 @@ type batch struct {
 
 // batch returns one that is being made or has been.
 func (s *Service) batch(ctx context.Context, shard store.Shard, w When, after Position, share int, afresh bool) *batch {
-	c, key := &s.changes, batchKey{string(wire.MustMarshal(When{At: w.At, Policy: w.Policy, Without: w.Without, Cuts: w.Cuts})), shard.Partition, after}
+	name := w
+	name.Stale = false
+	c, key := &s.changes, batchKey{string(wire.MustMarshal(name)), shard.Partition, after}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.expiry == nil {

@@ -10,6 +10,7 @@ import (
 	"unsafe"
 
 	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/geometry"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/treaty"
@@ -35,7 +36,7 @@ func (s *Service) Comparison(ctx context.Context, id string, stale bool) (m Merg
 		if err != nil {
 			return m, w, err
 		}
-		w.At, w.Policy = m.Ended, c.Policy.Version
+		w.At, w.Policy, w.Unsure = m.Ended, c.Policy.Version, c.inexact
 	}
 	for _, other := range all {
 		// Records that come through a relay may be seconds ahead of the first sign of a link.
@@ -124,30 +125,36 @@ func (s *Service) compare(ctx context.Context, shard store.Shard, w When) ([]Cha
 	if err != nil {
 		return nil, err
 	}
-	whole := When{At: w.At, Policy: w.Policy, Stale: w.Stale}
+	whole := When{At: w.At, Policy: w.Policy, Stale: w.Stale, Rough: w.Rough}
 	policy, err := s.Policy(ctx, whole)
-	former, errFormer := s.Policy(ctx, w)
-	if err = cmp.Or(err, errFormer); err != nil {
+	if err != nil {
+		return nil, err
+	}
+	former, err := s.formerOf(ctx, w, policy)
+	if err != nil {
 		return nil, err
 	}
 	grouped, err := s.Grouped(ctx, shard, w.Stale)
 	if err != nil {
 		return nil, err
 	}
-	things, err := thingsIn(shard, brought, nil)
-	if things = union(things, grouped); err != nil || end.Partial || len(former.Revoked) != len(policy.Revoked) {
-		things = nil // a summary or a revocation may bear on any
+	things, err := thingsAround(shard, brought)
+	if former.reordered && err == nil {
+		things, err = thingsOfTheCut(shard, restsOn(end.Checkpoint), w)
+	}
+	if things = union(things, grouped); err != nil || end.Partial || former.rejudged {
+		things = nil // a summary, a revocation or a treaty may bear on any
 	} else if len(things) == 0 {
 		return nil, nil
 	}
-	before, _, err := s.rebuild(ctx, shard, w, things, grouped)
+	before, earlier, err := s.rebuild(ctx, shard, w, things, grouped)
 	if err != nil {
 		return nil, err
 	}
 	was, agreedBefore, err := statesOf(before, things, grouped)
-	after := shard.Picture
+	after, later := shard.Picture, Label{}
 	if w.At != endOfTime && err == nil {
-		after, _, err = s.rebuild(ctx, shard, whole, things, grouped)
+		after, later, err = s.rebuild(ctx, shard, whole, things, grouped)
 	}
 	if err != nil {
 		return nil, err
@@ -158,8 +165,20 @@ func (s *Service) compare(ctx context.Context, shard store.Shard, w When) ([]Cha
 	}
 	nameOthers(was, agreedBefore, agreedAfter)
 	nameOthers(is, agreedBefore, agreedAfter)
-	changes, err := s.allowForUnsure(ctx, shard, w, former, policy, grouped, is, differences(policy, was, is))
-	return underFirstIDs(changes), err
+	changes, err := s.allowForUnsure(ctx, shard, w, former.Policy, policy, grouped, is, differences(policy, was, is))
+	for i := 0; i < len(changes) && w.Unsure; i++ {
+		changes[i].unsure = true
+	}
+	return underFirstIDs(allowForGuesses(changes, is, union(earlier.guessed, later.guessed))), err
+}
+
+// thingsAround returns, in order, the things of some records and of any that cannot be told from them.
+func thingsAround(shard store.Shard, some frontier.Frontier) ([]string, error) {
+	around, err := shard.Around(some)
+	if err != nil {
+		return nil, err
+	}
+	return thingsIn(shard, around, nil)
 }
 
 // statesOf returns the facts of some things in order of name, each as if it were new, and what is agreed of those that are Grouped.

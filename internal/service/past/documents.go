@@ -1,13 +1,10 @@
 package past
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
-	"time"
 
 	"example.org/entente/internal/base/wire"
 	"example.org/entente/internal/cluster/metadata"
@@ -16,7 +13,6 @@ import (
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/timeline"
 	"example.org/entente/internal/model/verdict"
-	"example.org/entente/internal/platform/rpc"
 	"example.org/entente/internal/store"
 )
 
@@ -36,6 +32,11 @@ type documentsEntry struct {
 }
 
 type shortID [8]byte
+
+func shortIDOf(doc metadata.Document) shortID {
+	id := doc.ID()
+	return shortID(id[:])
+}
 
 var journalQuery = store.Query[string, []journalRecord]{
 	Name: "past/journal",
@@ -88,6 +89,7 @@ type registrar struct {
 	saved  map[shortID]bool // nil until the journal has been read
 	rule   int              // of its last entry
 	policy string           // likewise
+	at     Time             // likewise
 	state  *metadata.State  // all of whose documents are saved
 	since  Time             // when that was last the board's
 }
@@ -106,8 +108,8 @@ func (r *registrar) look(ctx context.Context, s *Service) error {
 	state := s.store.Board.State()
 	if r.saved == nil {
 		saved := map[shortID]bool{}
-		if _, err := readJournal(ctx, s.store, documentsThing, documentsFormat, false, func(e documentsEntry, _ *record.Record) {
-			r.rule, r.policy = e.Rule, e.Policy
+		if _, err := readJournal(ctx, s.store, documentsThing, documentsFormat, false, func(e documentsEntry, entry *record.Record) {
+			r.rule, r.policy, r.at = e.Rule, e.Policy, timeOf(entry)
 			e.addTo(saved)
 		}); err != nil {
 			return err
@@ -117,9 +119,14 @@ func (r *registrar) look(ctx context.Context, s *Service) error {
 	if len(r.saved) == 0 {
 		now, err := s.now(ctx)
 		if err == nil {
-			err = r.save(ctx, s, r.entryOf(s.opened.documents, timekeeper.OrderOf(s.opened.documents)), s.resumed(now))
+			err = r.save(ctx, s, r.entryOf(s.opened.documents, timekeeper.OrderOf(s.opened.documents)), Time{}, s.resumed(now))
 		}
 		if err != nil {
+			return err
+		}
+	}
+	if r.state != nil {
+		if err := s.keepVoided(ctx, r.state.Voided(state)); err != nil {
 			return err
 		}
 	}
@@ -129,16 +136,31 @@ func (r *registrar) look(ctx context.Context, s *Service) error {
 	}
 	// The last entry may be that of a store which lacked some documents of the one before.
 	if e := r.entryOf(state, order); len(e.IDs) > 0 || e.Rule != r.rule || e.Policy != r.policy {
-		now, err := s.now(ctx)
-		if err == nil {
-			err = r.save(ctx, s, e, now)
-		}
-		if err != nil {
+		if err := r.add(ctx, s, state, e); err != nil {
 			return err
 		}
 	}
 	r.state, r.since = state, looked
 	return nil
+}
+
+// add saves an entry as of now, with the time since which its documents came.
+func (r *registrar) add(ctx context.Context, s *Service, state *metadata.State, e documentsEntry) error {
+	now, err := s.now(ctx)
+	if err != nil {
+		return err
+	}
+	since := r.since
+	if since.Era != now.Era {
+		since = slices.MaxFunc([]Time{since, r.stoodUntil(ctx, s, state, e.IDs)}, Time.compare)
+	}
+	// A stamp lies in one era, so it takes an empty entry to say that nothing had come by some time of an earlier one.
+	if since.Era < now.Era && since.compare(r.at) > 0 {
+		if err := r.save(ctx, s, documentsEntry{Policy: r.policy, Rule: r.rule}, since, since); err != nil {
+			return err
+		}
+	}
+	return r.save(ctx, s, e, since, now)
 }
 
 func (r *registrar) entryOf(state *metadata.State, order *timeline.Order) documentsEntry {
@@ -151,11 +173,11 @@ func (r *registrar) entryOf(state *metadata.State, order *timeline.Order) docume
 	return e
 }
 
-func (r *registrar) save(ctx context.Context, s *Service, e documentsEntry, by Time) error {
-	err := s.save(ctx, s.entry(documentsThing, documentsFormat, uint64(len(r.saved)), wire.MustMarshal(e), r.since, by))
+func (r *registrar) save(ctx context.Context, s *Service, e documentsEntry, since, by Time) error {
+	err := s.save(ctx, s.entry(documentsThing, documentsFormat, uint64(len(r.saved)), wire.MustMarshal(e), since, by))
 	if err == nil {
 		e.addTo(r.saved)
-		r.rule, r.policy = e.Rule, e.Policy
+		r.rule, r.policy, r.at = e.Rule, e.Policy, by
 	}
 	return err
 }
@@ -168,76 +190,4 @@ func (e documentsEntry) addTo(ids map[shortID]bool) {
 
 func (s *Service) save(ctx context.Context, r record.Record) error {
 	return errors.Join(s.store.Save(ctx, []record.Record{r})...)
-}
-
-// A Charter is the documents that the network held at some time, and the policy that they give today.
-type Charter struct {
-	State  *metadata.State
-	Policy *verdict.Policy
-}
-
-// policies are the last few charters that were built, by the version of their policy.
-type policies struct {
-	mu     sync.Mutex
-	recent []Charter
-}
-
-func (p *policies) find(version string) (Charter, bool) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if i := slices.IndexFunc(p.recent, func(c Charter) bool { return c.Policy.Version == version }); i >= 0 {
-		return p.recent[i], true
-	}
-	return Charter{}, false
-}
-
-func (p *policies) add(c Charter) {
-	const most = 8
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.recent = slices.Insert(p.recent[:min(len(p.recent), most-1)], 0, c)
-}
-
-// charterAt also says in known how sure it is.
-func (s *Service) charterAt(ctx context.Context, t Time, stale bool, known *answer.Known) (Charter, error) {
-	var last documentsEntry
-	var first *time.Time
-	held, closed := map[shortID]bool{}, false
-	_, err := readJournal(ctx, s.store, documentsThing, documentsFormat, stale, func(e documentsEntry, r *record.Record) {
-		switch {
-		case timeOf(r).compare(t) <= 0:
-			last = e
-			e.addTo(held)
-		case !closed:
-			first, known.Unsure = cmp.Or(first, new(timeOf(r).Label())), known.Unsure || e.Policy != last.Policy && mayPrecede(r, t)
-			closed = !mayPrecede(r, t) || readAfter(timeOf(r), t)
-		}
-	})
-	known.Unsure = known.Unsure || !closed && s.store.Policy().Version != last.Policy // its entry has yet to be saved
-	switch known.OtherRule = last.Rule != verdict.RuleVersion; {
-	case err != nil:
-		return Charter{}, err
-	case len(held) == 0 && first == nil:
-		return Charter{}, fmt.Errorf("%w: the network has yet to save its first checkpoint", rpc.ErrUnavailable)
-	case len(held) == 0:
-		return Charter{}, fmt.Errorf("%w: known_at: this network's checkpoints begin at %s", rpc.ErrRefused, first.Format(time.RFC3339Nano))
-	}
-	if c, kept := s.policies.find(last.Policy); kept {
-		return c, nil
-	}
-	now := s.store.Board.State()
-	var documents []metadata.Document
-	for _, h := range now.Held() {
-		if held[shortID(h.ID[:])] {
-			documents = append(documents, h.Document)
-		}
-	}
-	state, _ := metadata.Build(now.Anchor(), documents...) // any that matters shows in the version
-	order := timekeeper.OrderOf(state)
-	if state.PolicyVersionOf(last.Rule, order) != last.Policy {
-		return Charter{}, fmt.Errorf("%w: the documents that are held do not give the policy that was in force at %s", rpc.ErrUnavailable, t.Label().Format(time.RFC3339))
-	}
-	c := Charter{state, state.Policy(order)}
-	s.policies.add(c)
-	return c, nil
 }

@@ -20,9 +20,9 @@ type found struct {
 	at Time
 	// maybe are the records of later checkpoints that may have come before that time.
 	maybe           []frontier.Span
-	maybeSummarised []frontier.Span // those of them for which a summary stood in
-	followed        bool            // there is a next
-	closed          bool            // and nothing that came before that time can be in no checkpoint yet
+	maybeSummarised []frontier.Span        // those of them for which a summary stood in
+	next            *checkpoint.Checkpoint // or nil
+	closed          bool                   // nothing that came before that time can be in no checkpoint yet
 }
 
 // find returns a partition's last checkpoint by a time.
@@ -61,7 +61,7 @@ type pending struct {
 // A step's stamp speaks only for what no earlier checkpoint has, whichever store saved that.
 func (f *found) doubt(later []pending, t Time) error {
 	var until Time
-	for f.followed = len(later) > 0; len(later) > 0; {
+	for len(later) > 0 {
 		slices.SortFunc(later, func(a, b pending) int { return byTime(a.steps[0], b.steps[0]) })
 		next, step := &later[0], &later[0].steps[0]
 		at := timeOf(step)
@@ -70,6 +70,9 @@ func (f *found) doubt(later []pending, t Time) error {
 		}
 		if err := apply(next.chain, *step); err != nil {
 			return err
+		}
+		if f.next == nil {
+			f.next = new(next.chain.Checkpoint())
 		}
 		if mayPrecede(step, t) {
 			f.allow(next.chain.Checkpoint())

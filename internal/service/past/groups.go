@@ -110,7 +110,11 @@ func (s *Service) packUnsure(reply *membersReply, shard store.Shard, w When, ids
 
 // Gather adds to some members the past claims of some ids, and of all that those lead to. It returns the freshness of an answer from them.
 func (s *Service) Gather(ctx context.Context, members *picture.Members, w When, c Charter, known *answer.Known, wanted picture.Wanted, ids ...string) (answer.Freshness, error) {
-	fresh, err := s.gather(ctx, members, nil, w, known, wanted, ids)
+	var fresh answer.Freshness
+	err := Roughly(w, func(w When) (err error) {
+		fresh, err = s.gather(ctx, members, nil, w, known, wanted, ids)
+		return err
+	})
 	return c.nameWithheld(fresh), err
 }
 

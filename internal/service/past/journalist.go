@@ -7,7 +7,6 @@ import (
 	"maps"
 	"slices"
 
-	"example.org/entente/internal/base/wire"
 	"example.org/entente/internal/federation/watch"
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/frontier"
@@ -285,11 +284,7 @@ func (j *journalist) update(ctx context.Context, p *partner, m Merge, change fun
 	}
 	var entries []record.Record
 	for _, m := range append([]Merge{m}, next...) {
-		stage := uint64(0)
-		if m.linked() {
-			stage++
-		}
-		entries = append(entries, j.entry(mergesThing, mergeFormat, stage, wire.MustMarshal(m), now, now))
+		entries = append(entries, j.mergeEntry(m, now))
 	}
 	if err = errors.Join(j.store.Save(ctx, entries)...); err == nil {
 		p.open = m
@@ -300,6 +295,9 @@ func (j *journalist) update(ctx context.Context, p *partner, m Merge, change fun
 // end closes a partner's merge, with checkpoints of all that it brought, if every partition has caught up.
 func (j *journalist) end(ctx context.Context, p *partner, caughtUp func(answer.Freshness) bool) error {
 	if _, fresh, err := importedQuery.AskAt(ctx, j.store, j.FirstReplica, nil, false, When{}); err != nil || !caughtUp(fresh) {
+		return err
+	}
+	if err := j.documents.look(ctx, j.Service); err != nil { // some may have come since this look began
 		return err
 	}
 	at, fresh, err := j.record(ctx, nil)
@@ -317,7 +315,10 @@ func (j *journalist) endAt(ctx context.Context, p *partner, at Time, next ...Mer
 		for _, n := range counts {
 			m.Records += n
 		}
-		return err
+		if err != nil || m.Records > 0 {
+			return err
+		}
+		return j.noteDocuments(ctx, m)
 	}, next...)
 	if err == nil {
 		p.relist(listed{ended: at, open: cmp.Or(next...)})

@@ -46,6 +46,14 @@ func (m *Merge) opening() bool { return m.Linked == m.Began }
 
 func (m *Merge) over() bool { return m.Ended != Time{} }
 
+func (s *Service) mergeEntry(m Merge, now Time) record.Record {
+	stage := uint64(0)
+	if m.linked() {
+		stage++
+	}
+	return s.entry(mergesThing, mergeFormat, stage, wire.MustMarshal(m), now, now)
+}
+
 // allMerges returns them newest first.
 func (s *Service) allMerges(ctx context.Context, stale bool) ([]Merge, answer.Freshness, error) {
 	var entries []Merge
@@ -76,8 +84,14 @@ func mergesOf(entries []Merge) (all []Merge) {
 	return all
 }
 
-// Merges returns those that go on or brought some record, newest first.
+// Merges returns those that go on, or brought a record or a document that bears on the facts, newest first.
 func (s *Service) Merges(ctx context.Context, stale bool) ([]Merge, answer.Freshness, error) {
 	all, fresh, err := s.allMerges(ctx, stale)
-	return slices.DeleteFunc(all, func(m Merge) bool { return !m.linked() || m.over() && m.Records == 0 }), fresh, err
+	if err != nil {
+		return nil, fresh, err
+	}
+	rejudged, err := s.rejudged(ctx, stale)
+	return slices.DeleteFunc(all, func(m Merge) bool {
+		return !m.linked() || m.over() && m.Records == 0 && !rejudged[Since{m.Network, m.Began}]
+	}), fresh, err
 }

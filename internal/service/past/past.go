@@ -2,16 +2,23 @@
 //
 //	recorder.go   the first live replica of a partition saves a checkpoint when the partition has changed
 //	documents.go  that of the journal's partition saves when each document came
+//	lacked.go     which, if it did not see that, the other stores can tell it
+//	voided.go     and keeps those that a retirement voids
 //	journalist.go and when each partner's reports stopped, came again and had all come
 //	inflow.go     which it tells from the import point
+//	heldup.go     after a cut too short for that, any store that gets late news opens a merge
 //	merges.go     those entries give the list of merges, whichever stores saved them
 //	points.go     the journal also has the import points of partitions that did not change
 //	cuts.go       while its partition has no majority, other stores note cuts for it
 //	resume.go     after all stores were down, these begin with what the disks held
+//	labels.go     a time that is asked for is found among the eras
+//	charter.go    and the journal gives its documents
 //	find.go       a replica finds its partition's last checkpoint before a time
 //	rebuild.go    and judges exactly those records, under the documents of that time
+//	blurred.go    if its blocks cannot tell those from later ones, their stamps may
 //	groups.go     with those of linked ids and twins
 //	changes.go    a merge's changes are the difference between two such pictures
+//	former.go     the earlier of which lacks the merge's documents too, and
 //	linked.go     in which ids that are one thing count once
 //	unsure.go     if no checkpoint says just what had come before it, some records are unsure
 //	suppose.go    and their facts are judged with each subset of them
@@ -24,7 +31,7 @@
 //     they are replicated, moved and backed up with it, and never cross a link.
 //   - A checkpoint's time is read after its ranges, so nothing in it came later.
 //   - Its stamp begins at a time before which all that a majority held is in earlier checkpoints. One replica's own logs cannot show that.
-//   - A past picture has exactly the records of its checkpoint, or the replica refuses.
+//   - A past picture has exactly the records of its checkpoint, or the replica refuses. If all do, it is unsure.
 //   - An idle network writes nothing here, and makes no calls.
 package past
 
@@ -56,6 +63,7 @@ type Service struct {
 	speller   *spelling.Speller
 	opened    *baseline
 	policies  policies
+	lacks     lacks
 	changes   changeCache
 	bookmarks bookmarks
 	pace      pace
@@ -63,7 +71,7 @@ type Service struct {
 
 // New returns the Service of a store that has yet to run.
 func New(s *store.Store, speller *spelling.Speller) *Service {
-	return &Service{store: s, speller: speller, opened: baselineOf(s), changes: newChangeCache(s)}
+	return &Service{store: s, speller: speller, opened: baselineOf(s), lacks: lacks{started: time.Now()}, changes: newChangeCache(s)}
 }
 
 // Register lets other stores ask this one.
@@ -72,6 +80,8 @@ func (s *Service) Register(home *http.ServeMux) {
 	arrivalsQuery.Register(s.store, home)
 	cutsQuery.Register(s.store, home)
 	importedQuery.Register(s.store, home)
+	s.changedQuery().Register(s.store, home)
+	s.lackedQuery().Register(s.store, home)
 	s.heldQuery().Register(s.store, home)
 	s.membersQuery().Register(s.store, home)
 	s.twinnedQuery().Register(s.store, home)
@@ -80,18 +90,19 @@ func (s *Service) Register(home *http.ServeMux) {
 
 // Run saves checkpoints until ctx ends. links gives this store's view of its partners.
 func (s *Service) Run(ctx context.Context, links func() answer.Links) {
-	r := &recorder{Service: s, cuts: map[string]seenCut{}}
+	r := &recorder{Service: s, cuts: map[string]seenCut{}, heldUp: map[string]Merge{}}
 	var j *journalist
 	for linked := 0; s.awaitLook(ctx, &linked); {
 		led := s.store.LedShards()
 		s.pace.sample(led)
+		s.lookAtDocuments()
 		if !leads(led, journalPartition) {
 			j = nil
 		} else if j == nil {
 			j = &journalist{recorder: r, links: links, appointed: s.lately()}
 		}
 		r.lookForCuts(ctx, led)
-		for _, look := range []func(context.Context, []store.Shard) error{j.look, r.look, r.lookForCarried} {
+		for _, look := range []func(context.Context, []store.Shard) error{j.look, r.look, r.lookForCarried, r.lookForHeldUp} {
 			ctx, cancel := context.WithTimeout(ctx, callTimeout)
 			if err := look(ctx, led); err != nil {
 				s.store.Log.Debug("save checkpoints", "error", err)

@@ -3,10 +3,14 @@ package past
 import (
 	"context"
 	"maps"
+	"slices"
 
 	"example.org/entente/internal/base/wire"
 	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/format/checkpoint"
+	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/timeline"
 	"example.org/entente/internal/model/watermark"
 	"example.org/entente/internal/store"
 )
@@ -76,6 +80,51 @@ func (s *Service) readingAt(ctx context.Context, t Time, stale bool) (last Readi
 		}
 	})
 	return last, err
+}
+
+// flowingAt returns the When's Flowing. A point that was over a minute old would have begun a merge.
+func (s *Service) flowingAt(ctx context.Context, w When) (Points, error) {
+	merges, _, err := s.allMerges(ctx, w.Stale)
+	flowing, then := Points{}, s.Instant(w.At)
+	for network, noted := range w.Noted.Points {
+		ms, related := s.store.Keeper.Order().Floor(then.EraKey, then.MS-(stalledAfter+callTimeout).Milliseconds(), timeline.EraKey{Network: network, Era: noted.Era})
+		if related && ms > noted.MS && !slices.ContainsFunc(merges, func(m Merge) bool {
+			return m.Network == network && m.Began.compare(w.At) <= 0 && (!m.over() || !longAfter(w.At, m.Ended))
+		}) {
+			flowing[network] = watermark.Point{Era: noted.Era, MS: ms}
+		}
+	}
+	return flowing, err
+}
+
+// pointsAt returns a partition's import points, given its checkpoint. One that stayed quiet has noted none for long.
+// It had come as far as the journal's, if all that came next had been saved later.
+func (s *Service) pointsAt(shard store.Shard, w When, f found) Points {
+	points := Points{}
+	maps.Copy(points, Reading{f.at, f.Imports}.orLater(w.Noted).Points)
+	next := f.next
+	if next == nil && len(w.Flowing) > 0 {
+		imports := pointsOf(store.ImportsOf(s.store, shard.Partition)) // before the ranges
+		next = &checkpoint.Checkpoint{Imports: imports, Held: shard.Frontier()}
+	}
+	for network, point := range w.Flowing {
+		line := watermark.Line{Order: s.store.Keeper.Order(), Origin: network}
+		point = line.Shared(point, next.Imports[network])
+		came := next.Held.Only(func(log frontier.Log) bool { return log.Origin == network }).Minus(f.Held)
+		if line.Covers(points[network], point) || frontier.Count(came) > recordsPerCheckpoint {
+			continue
+		}
+		around, err := shard.Around(frontier.Of(came))
+		if err == nil {
+			err = eachRecord(shard, around, nil, func(r *record.Record) {
+				point = line.Shared(point, watermark.Point{Era: r.Stamp.Era, MS: timeOf(r).MS - lookEvery.Milliseconds()})
+			})
+		}
+		if err == nil && line.Covers(point, points[network]) {
+			points[network] = point
+		}
+	}
+	return points
 }
 
 // orLater returns the later of two readings. That need not be the further, since a loss takes points back.

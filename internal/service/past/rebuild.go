@@ -30,9 +30,13 @@ type When struct {
 	Stale bool    `cbor:",omitempty"` // the journal may be read without a majority
 	// Noted is the journal's last reading of all partitions by then.
 	Noted Reading
+	// Flowing are points that the journal's partition had reached by then, of the partners that were in no merge.
+	Flowing Points `cbor:",omitempty"`
+	Unsure  bool   `cbor:",omitempty"` // some of the documents that then made the policy are gone
+	Rough   bool   `cbor:",omitempty"` // see Roughly
 }
 
-// Since is all of a network's records and revocations that came after a time.
+// Since is all of a network's records and documents that came after a time.
 type Since struct {
 	Network string
 	After   Time
@@ -46,18 +50,18 @@ func (s *Service) Resolve(ctx context.Context, label time.Time, stale bool) (w W
 	now, timed := s.store.Keeper.Estimate()
 	if !timed {
 		return w, c, nil, fmt.Errorf("%w: this store does not know the time", rpc.ErrUnavailable)
-	} else if label.After(now.Label()) {
+	}
+	var bearers int
+	if w.At, bearers = s.stretches(now).first(label); bearers == 0 && label.After(now.Label()) {
 		return w, c, nil, fmt.Errorf("%w: known_at: is still to come; this network's time is %s", rpc.ErrRefused, now.Label().Format(time.RFC3339))
 	}
-	for e := range s.eras(now.EraKey) {
-		if zero := e.Era.Label(0); e.Era > w.At.Era && !zero.After(label) {
-			w.At = Time{Era: e.Era, MS: label.Sub(zero).Milliseconds()}
-		}
+	known = &answer.Known{At: label.UTC(), Unsure: bearers > 1}
+	if c, err = s.charterAt(ctx, w.At, stale, known); err != nil {
+		return w, c, known, err
 	}
-	known = &answer.Known{At: label.UTC()}
-	if c, err = s.charterAt(ctx, w.At, stale, known); err == nil {
-		w.Policy, w.Stale = c.Policy.Version, stale
-		w.Noted, err = s.readingAt(ctx, w.At, stale)
+	w.Policy, w.Stale = c.Policy.Version, stale
+	if w.Noted, err = s.readingAt(ctx, w.At, stale); err == nil {
+		w.Flowing, err = s.flowingAt(ctx, w)
 	}
 	return w, c, known, err
 }
@@ -74,33 +78,16 @@ func (s *Service) Policy(ctx context.Context, w When) (_ *verdict.Policy, err er
 			return nil, fmt.Errorf("%w: the policy changed during the read", rpc.ErrUnavailable)
 		}
 	}
-	basis := c.Policy.Basis
-	for _, since := range w.Without {
-		if !slices.ContainsFunc(basis.Revoked, func(r verdict.Source) bool { return r.Network == since.Network }) {
-			continue
-		}
-		before, err := s.charterAt(ctx, since.After, w.Stale, new(answer.Known))
-		if errors.Is(err, rpc.ErrRefused) { // it began before the first checkpoint, so it may have brought any
-			before.Policy = new(verdict.Policy)
-		} else if err != nil {
-			return nil, err
-		}
-		known := map[verdict.Source]bool{}
-		for _, source := range before.Policy.Revoked {
-			known[source] = true
-		}
-		basis.Revoked = slices.DeleteFunc(slices.Clone(basis.Revoked), func(r verdict.Source) bool { return r.Network == since.Network && !known[r] })
-	}
-	if len(basis.Revoked) == len(c.Policy.Revoked) {
-		return c.Policy, nil
-	}
-	return verdict.NewPolicy(basis), nil
+	f, err := s.formerOf(ctx, w, c.Policy)
+	return f.Policy, err
 }
 
 // A Label says what one partition's past picture rests on.
 type Label struct {
 	Known   answer.Known
-	Imports Reading
+	Imports Points
+
+	guessed []string // the things whose records of that time could not be told from later ones
 }
 
 // rebuildAlone is Rebuild, with each thing judged by itself.
@@ -142,7 +129,7 @@ func (s *Service) label(fresh answer.Freshness, w When, known *answer.Known, lab
 		line := watermark.Line{Order: s.store.Keeper.Order(), Origin: network}
 		var shared watermark.Course
 		for i, label := range labels {
-			if own := (watermark.Course{At: label.Imports.orLater(w.Noted).Points[network]}); i == 0 {
+			if own := (watermark.Course{At: label.Imports[network]}); i == 0 {
 				shared = own
 			} else {
 				shared = line.SharedCourse(shared, own)
@@ -169,34 +156,33 @@ func (s *Service) Excerpts(shard store.Shard, w When, things []string) (excerpts
 		return nil, label, err
 	}
 	held, _, err := without(shard, restsOn(f.Checkpoint), w.Without)
-	if err == nil {
-		excerpts, err = excerptsOf(shard, held, things, f.Summarised)
-	}
 	if err != nil {
 		return nil, label, err
 	}
-	label = Label{answer.Known{At: w.At.Label(), Summary: len(f.Summarised) > 0, Unsure: f.Partial || len(f.maybe) > 0}, Reading{f.at, f.Imports}}
+	if excerpts, err = shard.Excerpts(held, things); errors.Is(err, logstore.ErrInexact) {
+		excerpts, label.guessed, err = s.excerptsByStamps(shard, w, held, things)
+	}
+	if err != nil {
+		return nil, label, whyInexact(shard, f.Summarised, err)
+	}
+	unsure := f.Partial || len(label.guessed) > 0 || len(f.maybe) > 0 && s.mayHaveCome(shard, f.maybe, things, w.At)
+	label.Known, label.Imports = answer.Known{At: w.At.Label(), Summary: len(f.Summarised) > 0, Unsure: unsure}, s.pointsAt(shard, w, f)
 	if f.at != (Time{}) {
 		label.Known.Checkpoint = new(f.at.Label())
-	}
-	if things != nil && !f.Partial && len(f.maybe) > 0 {
-		named, err := thingsIn(shard, frontier.Of(f.maybe), things)
-		label.Known.Unsure = err != nil || len(named) > 0
 	}
 	return excerpts, label, nil
 }
 
-// excerptsOf says why, if a replica cannot give exactly some records.
-func excerptsOf(shard store.Shard, held frontier.Frontier, things []string, summarised []frontier.Span) ([]logstore.Excerpt, error) {
-	excerpts, err := shard.Excerpts(held, things)
-	if errors.Is(err, logstore.ErrInexact) {
-		why := "it lacks some of those records, or cannot tell them from later ones"
-		if len(shard.Frontier().Lacks(summarised...)) > 0 {
-			why = "a partner's summary stood in for records that have yet to come"
-		}
-		err = fmt.Errorf("%w: %s cannot rebuild the picture of that time: %s", rpc.ErrUnavailable, shard.Store, why)
+// whyInexact says why, if an error means that a replica cannot give exactly some records.
+func whyInexact(shard store.Shard, summarised []frontier.Span, err error) error {
+	if !errors.Is(err, logstore.ErrInexact) {
+		return err
 	}
-	return excerpts, err
+	why := lacksRecords
+	if len(shard.Frontier().Lacks(summarised...)) > 0 {
+		why = "a partner's summary stood in for records that have yet to come"
+	}
+	return fmt.Errorf("%w: %s cannot rebuild the picture of that time: %s", rpc.ErrUnavailable, shard.Store, why)
 }
 
 // find also allows for what has come since the last checkpoint. For endOfTime it returns what is held now.
@@ -206,7 +192,7 @@ func (s *Service) find(shard store.Shard, t Time) (found, error) {
 		return found{Checkpoint: now}, nil
 	}
 	f, err := find(shard, t)
-	if lately := s.lately(); !f.closed && (f.followed || lately.Era != t.Era || lately.MS-t.MS < 2*coarse.every.Milliseconds()) {
+	if lately := s.lately(); !f.closed && (f.next != nil || lately.Era != t.Era || lately.MS-t.MS < 2*coarse.every.Milliseconds()) {
 		f.allow(now)
 	}
 	return f, err

@@ -32,6 +32,7 @@ type recorder struct {
 	*Service
 	partitions [record.Partitions]recording
 	cuts       map[string]seenCut
+	heldUp     map[string]Merge // that no merge is known to have
 
 	noted        Points // the last that it saved in the journal
 	carried      Points // that carried files gave, and that have yet to be noted

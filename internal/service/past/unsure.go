@@ -24,7 +24,7 @@ func (s *Service) unsureRecords(shard store.Shard, w When, things []string) (all
 		if err != nil {
 			return nil, err
 		}
-		order, began := s.store.Keeper.Order(), s.lastRunning(cut.After)
+		began := s.lastRunning(cut.After)
 		unsure := frontier.Of(before.maybe).Only(func(log frontier.Log) bool { return log.Origin == cut.Network })
 		if s.Instant(before.at) == began || len(unsure) == 0 {
 			continue
@@ -42,18 +42,43 @@ func (s *Service) unsureRecords(shard store.Shard, w When, things []string) (all
 		if unsure, err = shard.Around(unsure); err != nil {
 			return nil, err
 		}
-		excerpts, err := excerptsOf(shard, unsure, things, nil)
+		excerpts, err := shard.Excerpts(unsure, things)
 		if err != nil {
-			return nil, err
+			return nil, whyInexact(shard, nil, err)
 		}
 		for _, e := range excerpts {
-			all = append(all, only(e, func(r *record.Record) bool {
-				saved, related := order.Floor(timeline.EraKey{Network: cut.Network, Era: r.Stamp.Era}, timeOf(r).MS, began.EraKey)
-				return !related || saved <= began.MS+lookEvery.Milliseconds()
-			}))
+			all = append(all, s.savedBy(e, began))
 		}
 	}
 	return all, nil
+}
+
+// savedBy leaves out the records whose stamps show that they had not been saved by some time, even at their origin.
+func (s *Service) savedBy(e logstore.Excerpt, t timeline.Instant) logstore.Excerpt {
+	order := s.store.Keeper.Order()
+	return only(e, func(r *record.Record) bool { return !savedAfter(order, e.Log.Origin, r, t) })
+}
+
+// savedAfter reports whether a record's stamp shows that. A stamp ends no later than the report's arrival at its origin.
+func savedAfter(order *timeline.Order, origin string, r *record.Record, t timeline.Instant) bool {
+	saved, related := order.Floor(timeline.EraKey{Network: origin, Era: r.Stamp.Era}, timeOf(r).MS, t.EraKey)
+	return related && saved > t.MS+lookEvery.Milliseconds() && r.Stamp.Latest != record.NoLatest
+}
+
+// mayHaveCome reports whether any of some records that no checkpoint dates may have come by a time. Unless things is nil, it looks only at theirs.
+func (s *Service) mayHaveCome(shard store.Shard, undated []frontier.Span, things []string, t Time) (may bool) {
+	around, err := shard.Around(frontier.Of(undated))
+	if err != nil {
+		return true
+	}
+	excerpts, err := shard.Excerpts(around, things)
+	for i := 0; i < len(excerpts) && err == nil && !may; i++ {
+		err = s.savedBy(excerpts[i], s.Instant(t)).Things(func([]record.Record) bool {
+			may = true
+			return false
+		})
+	}
+	return may || err != nil
 }
 
 // unsureRevocations returns the sources that a When's policy trusts, though they may have been revoked before its merges.

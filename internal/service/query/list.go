@@ -26,6 +26,7 @@ type ListRequest struct {
 	Mapped     bool               // no thing with no place is listed; a warning tells of those that BBox would pass
 	Sort       geometry.Sort      // if given, only things whose shapes have such parts
 	Chosen     bool               // a thing passes only if the fact that stands for it with no filter does
+	Once       bool               // agreed ids are listed only under the first, as totals count them
 	Numbers    bool               // only facts whose value is a number
 	Names      bool               // give each fact its thing's Name, as a search does anyway
 	Shareable  bool               // only what another network may be shown, as it would be shown
@@ -96,6 +97,7 @@ type listAsk struct {
 	Limit     int
 	Counted   bool // the total is known, so a list by name need read only this page's rows
 	Shapes    bool
+	Once      bool `cbor:",omitempty"`
 	Names     bool
 	Shareable bool // see picture.Row.Shareable
 	// Guards are today's, for the census of an earlier time whose rules may have guarded less.
@@ -115,7 +117,7 @@ const totalMark = "."
 type fetch func(ctx context.Context, r *Reader, parts []record.Partition, stale bool, ask listAsk) (listPart, answer.Freshness, error)
 
 func (r *Reader) list(ctx context.Context, kind listKind, req ListRequest, read fetch) (page answer.Page, err error) {
-	ask, format := listAsk{Kind: kind, Shapes: req.Shapes, Shareable: req.Shareable}, byte(nameCursor)
+	ask, format := listAsk{Kind: kind, Shapes: req.Shapes, Once: req.Once, Shareable: req.Shareable}, byte(nameCursor)
 	if kind == listOfEscalated {
 		format = rankCursor
 	}
@@ -236,7 +238,7 @@ func (ask listAsk) rows(_ store.Shard, v picture.View) iter.Seq2[picture.Row, in
 		rows = v.Things(ask.Filter)
 	}
 	return func(yield func(picture.Row, int) bool) {
-		rows(func(row picture.Row) bool { return yield(row, 0) })
+		rows(func(row picture.Row) bool { return ask.Once && row.Secondary() || yield(row, 0) })
 	}
 }
 

@@ -79,8 +79,13 @@ func (r *Reader) MergeChanges(ctx context.Context, req MergeChangesRequest) (pag
 	if merge, ask.When, err = r.Past.Comparison(ctx, req.ID, req.Stale); err != nil {
 		return page, err
 	}
-	parts, fresh, err := askMirrored(ctx, r, r.mergeQuery(), r.Past.FirstReplica, nil, req.Stale, ask)
-	if err != nil {
+	var parts []mergePart
+	var fresh answer.Freshness
+	if err := past.Roughly(ask.When, func(w past.When) (err error) {
+		ask.When = w
+		parts, fresh, err = askMirrored(ctx, r, r.mergeQuery(), r.Past.FirstReplica, nil, req.Stale, ask)
+		return err
+	}); err != nil {
 		return page, err
 	}
 	all := joinMergeParts(ask, parts)

@@ -39,7 +39,7 @@ type TileRequest struct {
 // one, in order of name, if there are at most MaxTileThings, and otherwise counts
 // by status in a grid of cells. A point is in exactly one tile at each zoom, unless
 // it is nearer a pole than the projection reaches. A line or area is in each tile that
-// it enters, with a position on its part there.
+// it enters, with a position on its part there. A thing with no place is in none, and is counted by all unless it is known to be harmless.
 func (r *Reader) Tile(ctx context.Context, req TileRequest) (answer.Tile, error) {
 	if req.Z < 0 || req.Z > MaxZoom || min(req.X, req.Y) < 0 || max(req.X, req.Y) >= 1<<req.Z {
 		return answer.Tile{}, fmt.Errorf("%w: tile: z must be from 0 to %d, and x and y from 0 to below 2^z", rpc.ErrRefused, MaxZoom)
@@ -48,10 +48,9 @@ func (r *Reader) Tile(ctx context.Context, req TileRequest) (answer.Tile, error)
 	if err != nil {
 		return answer.Tile{}, err
 	}
-	filter.Unplaced = picture.NoUnplaced // nothing says where to draw them
 	ask := tileAsk{Filter: filter, Names: req.Names || filter.Text != "", Tile: maptile.New(uint32(req.X), uint32(req.Y), maptile.Zoom(req.Z))}
 	part, fresh, err := tileQuery.ask(ctx, r, nil, req.Stale, ask)
-	tile := answer.Tile{Things: []answer.Summary{}, Cells: []answer.Cell{}, Total: part.Total, Freshness: fresh}
+	tile := answer.Tile{Things: []answer.Summary{}, Cells: []answer.Cell{}, Total: part.Total, Unplaced: part.Unplaced, Freshness: fresh}
 	if part.Total <= MaxTileThings {
 		tile.Things = filled(part.Things)
 		slices.SortFunc(tile.Things, func(a, b answer.Summary) int { return compareKeys(a.Key, b.Key) })
@@ -79,6 +78,7 @@ type tilePart struct {
 	Things   []answer.Summary // complete only while Total is at most MaxTileThings
 	Cells    []cell           // those that are not empty, in order
 	Total    int64
+	Unplaced int64
 	HomeOnly bool // some thing's fact or place is, or its kind is restricted
 }
 
@@ -177,6 +177,10 @@ var tileQuery = newSurvey("tile",
 			shard.Picture.Read(func(v picture.View) {
 				label := labeller(v, ask.Names, ask.Filter.Text)
 				for row := range v.Things(ask.Filter) {
+					if !row.Place().Known() && !row.Secondary() {
+						g.Unplaced, g.HomeOnly = g.Unplaced+1, g.HomeOnly || !row.Shared()
+						continue
+					}
 					within, _ := row.Place().Within(bound)
 					p := answer.Point{Lon: within.Lon(), Lat: within.Lat()}
 					at, inside := edges.cellAt(p)
@@ -210,7 +214,7 @@ var tileQuery = newSurvey("tile",
 	func(_ tileAsk, parts []tilePart) tilePart {
 		g := new(grid)
 		for _, part := range parts {
-			g.HomeOnly = g.HomeOnly || part.HomeOnly
+			g.Unplaced, g.HomeOnly = g.Unplaced+part.Unplaced, g.HomeOnly || part.HomeOnly
 			for _, c := range part.Cells {
 				g.add(c)
 			}

@@ -45,6 +45,9 @@ func TestABoxKeepsTheDangersThatItCannotPlace(t *testing.T) {
 		if tile := must(r.Tile(n.Context(), query.TileRequest{}))(n); tile.Total != 2 {
 			n.Errorf("the world's tile has %d things, of which two have a place", tile.Total)
 		}
+		if tile := must(r.Tile(n.Context(), query.TileRequest{Z: 1, Y: 1}))(n); tile.Total != 0 || tile.Unplaced != 5 {
+			n.Errorf("an empty tile has %d things, and warns of %d of the five dangers that have no place", tile.Total, tile.Unplaced)
+		}
 
 		swapped := query.Filter{BBox: []float64{59, 9, 61, 11}}
 		_, exported := n.exportOf(swapped)

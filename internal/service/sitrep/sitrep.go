@@ -13,6 +13,7 @@ import (
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/treaty"
 	"example.org/entente/internal/service/query"
+	"example.org/entente/internal/storage/picture"
 )
 
 const defaultHazards, listedDecisions = 200, 25
@@ -28,12 +29,13 @@ type Request struct {
 // A Figure is one sum, by area.
 type Figure struct {
 	Title, Sum, Where string
+	Kind              string // the only one that it is about, if any
 	answer.Totals
 }
 
 // usual are the figures of a report, as far as the treaty names their attributes and somebody has reported on them.
 var usual = []Figure{
-	{Title: "Free beds in open shelters", Sum: "free_beds", Where: "status:open"},
+	{Title: "Free beds in open shelters", Sum: "free_beds", Where: "status:open", Kind: "shelter"},
 	{Title: "Population", Sum: "population"},
 	{Title: "Customers without supply", Sum: "customers_out"},
 }
@@ -58,7 +60,7 @@ type Report struct {
 func Read(ctx context.Context, reader *query.Reader, terms *treaty.Treaty, req Request) (r Report, err error) {
 	r.Request = req
 	count := func(into *answer.Totals, ask query.TotalsRequest) {
-		if ask.Kind, ask.Area, ask.Stale = req.Kind, req.Area, req.Stale; err == nil {
+		if ask.Kind, ask.Area, ask.Stale = cmp.Or(ask.Kind, req.Kind), req.Area, req.Stale; err == nil {
 			*into, err = reader.Totals(ctx, ask)
 			r.note(into.Freshness, into.HomeOnly)
 		}
@@ -71,7 +73,7 @@ func Read(ctx context.Context, reader *query.Reader, terms *treaty.Treaty, req R
 		count(&r.Areas, query.TotalsRequest{By: by, Quiet: true})
 	}
 	for _, f := range req.figures(terms) {
-		if count(&f.Totals, query.TotalsRequest{Sum: f.Sum, Where: f.Where, By: by, Quiet: req.Sum == ""}); f.All.Things() > 0 || slices.ContainsFunc(f.Groups, hasThings) || req.Sum != "" {
+		if count(&f.Totals, query.TotalsRequest{Kind: f.Kind, Sum: f.Sum, Where: f.Where, By: by, Quiet: req.Sum == ""}); f.All.Things() > 0 || slices.ContainsFunc(f.Groups, hasThings) || req.Sum != "" {
 			r.Figures = append(r.Figures, f)
 		}
 	}
@@ -91,7 +93,10 @@ func (req Request) figures(terms *treaty.Treaty) []Figure {
 	if req.Sum != "" {
 		return []Figure{{Title: req.Sum, Sum: req.Sum, Where: req.Where}}
 	}
-	return slices.DeleteFunc(slices.Clone(usual), func(f Figure) bool { return terms == nil || terms.Rules[f.Sum] == nil })
+	return slices.DeleteFunc(slices.Clone(usual), func(f Figure) bool {
+		chosen := f.Kind == "" || req.Kind == "" || slices.ContainsFunc(picture.Items(req.Kind), func(kind string) bool { return record.Fold(kind) == f.Kind })
+		return !chosen || terms == nil || terms.Rules[f.Sum] == nil
+	})
 }
 
 func (r *Report) readLists(ctx context.Context, reader *query.Reader) (err error) {
@@ -100,7 +105,7 @@ func (r *Report) readLists(ctx context.Context, reader *query.Reader) (err error
 		return err
 	}
 	r.note(r.Queue.Freshness, slices.ContainsFunc(r.Queue.Facts, func(e answer.QueueEntry) bool { return e.HomeOnly }))
-	list.Hazard, list.Limit = true, cmp.Or(r.Limit, defaultHazards)
+	list.Hazard, list.Once, list.Limit = true, true, cmp.Or(r.Limit, defaultHazards)
 	if r.Hazards, err = reader.Facts(ctx, list); err == nil && r.Hazards.Next != "" {
 		err = r.shareAmongKinds(ctx, reader, list)
 	}

@@ -1,7 +1,7 @@
 import { Map, prewarm, ScaleControl, setWorkerUrl, type GeoJSONSource, type MapMouseEvent } from "maplibre-gl";
 import type { FeatureCollection } from "geojson";
 import { messageOf } from "../api";
-import { count, listed } from "../format";
+import { count, listed, plural } from "../format";
 import { repeat } from "../live";
 import { whyHref } from "../route";
 import { themeChanges } from "../theme";
@@ -22,7 +22,7 @@ type Listener = {
 
 const cameraKey = "entente.camera";
 const markRadius = 8;
-const nothing: Contents = { things: [], cells: [], stale: false, imports: [] };
+const nothing: Contents = { things: [], cells: [], unplaced: 0, stale: false, imports: [] };
 
 setWorkerUrl(new URL("console/map-worker.js", location.href).href);
 prewarm(); // the workers then outlive each map, and the store that served their code
@@ -194,7 +194,9 @@ export class Chart {
     this.contents = contents;
     this.draw();
     const inView = ({ position: p }: { position?: Point }) => p && p.lat >= south && p.lat <= north && (from <= to ? p.lon >= from && p.lon <= to : p.lon >= from || p.lon <= to);
-    this.listener.notice(contents.cells.length > 0 || contents.things.some(inView) ? "" : "Nothing in this view. Fit goes to what passes the filters.");
+    const empty = contents.cells.length > 0 || contents.things.some(inView) ? "" : "Nothing in this view. Fit goes to what passes the filters.";
+    const undrawn = contents.unplaced ? `The table has ${plural(contents.unplaced, "thing")} with no place that may be unsafe.` : "";
+    this.listener.notice(`${empty} ${undrawn}`.trim());
   }
 
   /** Returns what is drawn nearest to the pointer, if it is near. Icons have wide clear margins, so the topmost counts only among those that the pointer is on. */

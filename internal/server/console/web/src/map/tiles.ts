@@ -4,7 +4,7 @@ import type { Cell, Imports, Summary, Tile } from "../types";
 
 /** An area as fractions of the projected world, from its north-west corner. */
 export type Area = { left: number; top: number; right: number; bottom: number };
-export type Contents = { things: Summary[]; cells: Cell[]; stale: boolean; imports: Imports[] };
+export type Contents = { things: Summary[]; cells: Cell[]; unplaced: number; stale: boolean; imports: Imports[] };
 
 const maxZoom = 24;
 const cellsAcross = 32;
@@ -32,7 +32,7 @@ export function cover(area: Area, zoom: number) {
 
 export async function read(tiles: ReturnType<typeof cover>, filter: Record<string, string>, signal?: AbortSignal): Promise<Contents> {
   const parts = await Promise.all(tiles.map((tile) => call<Tile>("/v1/tile", { params: { ...filter, ...tile, stale: true }, signal })));
-  return { things: parts.flatMap((t) => t.things), cells: parts.flatMap((t) => t.cells), stale: parts.some((t) => t.stale), imports: parts.map((t) => t.imports) };
+  return { things: parts.flatMap((t) => t.things), cells: parts.flatMap((t) => t.cells), unplaced: Math.max(0, ...parts.map((t) => t.unplaced ?? 0)), stale: parts.some((t) => t.stale), imports: parts.map((t) => t.imports) };
 }
 
 /** Finds where the things that pass a filter are, by closing in on the cells that hold them. */

@@ -40,7 +40,7 @@ export function Totals({ params }: { params: Route["params"] }) {
       </header>
       <nav class="tabs" aria-label="Usual questions">
         {usual.map(({ title, ...q }) => (!q.sum || terms?.scales[q.sum]) && (
-          <a key={title} href={href("totals", { ...q, in: area, by: params.by })} aria-current={q.sum === sum && q.where === where ? "page" : undefined}>{title}</a>
+          <a key={title} href={href("totals", { ...q, in: area, by: params.by })} aria-current={q.sum === sum && q.where === where && (!q.kind || q.kind === kind) ? "page" : undefined}>{title}</a>
         ))}
       </nav>
       <div class="card">
