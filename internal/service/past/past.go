@@ -42,6 +42,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/timeline"
@@ -67,11 +69,15 @@ type Service struct {
 	changes   changeCache
 	bookmarks bookmarks
 	pace      pace
+	replays   *semaphore.Weighted
 }
 
 // New returns the Service of a store that has yet to run.
 func New(s *store.Store, speller *spelling.Speller) *Service {
-	return &Service{store: s, speller: speller, opened: baselineOf(s), lacks: lacks{started: time.Now()}, changes: newChangeCache(s)}
+	return &Service{
+		store: s, speller: speller, opened: baselineOf(s), lacks: lacks{started: time.Now()},
+		changes: newChangeCache(s), replays: semaphore.NewWeighted(replaysAtOnce(s.Budget)),
+	}
 }
 
 // Register lets other stores ask this one.

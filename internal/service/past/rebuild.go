@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
 	"strings"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/verdict"
 	"example.org/entente/internal/model/watermark"
+	"example.org/entente/internal/platform/budget"
 	"example.org/entente/internal/platform/rpc"
 	"example.org/entente/internal/storage/logstore"
 	"example.org/entente/internal/storage/picture"
@@ -96,11 +98,22 @@ func (s *Service) rebuildAlone(ctx context.Context, shard store.Shard, w When, t
 	if err != nil {
 		return nil, Label{}, err
 	}
+	if err := s.replays.Acquire(ctx, 1); err != nil {
+		return nil, Label{}, err
+	}
+	defer s.replays.Release(1)
 	excerpts, label, err := s.Excerpts(shard, w, things)
 	if err != nil {
 		return nil, label, err
 	}
-	return s.pictureOf(shard.Partition, excerpts, things, policy).At(s.Instant(w.At)), label, nil
+	then := s.pictureOf(shard.Partition, excerpts, things, policy).At(s.Instant(w.At))
+	then.Pull()
+	return then, label, nil
+}
+
+// replaysAtOnce is how many histories a store goes through together. Each takes a core, and tens of megabytes while it lasts.
+func replaysAtOnce(b *budget.Budget) int64 {
+	return max(1, min(b.Limit()/(256<<20), int64(runtime.GOMAXPROCS(0))))
 }
 
 // pictureOf returns one in memory.

@@ -118,24 +118,32 @@ func (r *Report) shareAmongKinds(ctx context.Context, reader *query.Reader, list
 	const mostKinds = 8
 	hazards := map[string]int64{}
 	for _, g := range r.Kinds.Groups {
-		if g.Hazards() > 0 {
-			hazards[g.Kind] += g.Hazards()
-		}
+		hazards[g.Kind] += g.Hazards()
 	}
+	named := maps.Clone(hazards)
+	groupOf := func(thing string) string {
+		for _, kind := range []string{record.KindOf(thing), record.Fold(record.KindOf(thing))} {
+			if _, has := named[kind]; has {
+				return kind
+			}
+		}
+		return answer.OtherKinds
+	}
+	maps.DeleteFunc(hazards, func(_ string, count int64) bool { return count == 0 })
 	kinds := slices.SortedFunc(maps.Keys(hazards), func(a, b string) int { return cmp.Or(cmp.Compare(hazards[b], hazards[a]), cmp.Compare(a, b)) })
 	kinds = kinds[:min(len(kinds), mostKinds, list.Limit)]
 	first, room := r.Hazards.Facts, list.Limit
 	r.Hazards.Facts = nil
 	for i, kind := range slices.Backward(kinds) { // what a rare kind does not need goes to the rest
 		facts := slices.Clone(first)
-		if list.Kind, list.Limit = kind, room/(i+1); kind != "" { // no filter chooses things of no kind
+		if list.Kind, list.Limit = kind, room/(i+1); kind != "" && kind != answer.OtherKinds { // no filter chooses those
 			page, err := reader.Facts(ctx, list)
 			if facts = page.Facts; err != nil {
 				return err
 			}
 			r.note(page.Freshness, false)
 		}
-		facts = slices.DeleteFunc(facts, func(s answer.Summary) bool { return record.KindOf(s.Thing) != kind })
+		facts = slices.DeleteFunc(facts, func(s answer.Summary) bool { return groupOf(s.Thing) != kind })
 		facts = facts[:min(len(facts), list.Limit)]
 		r.Hazards.Facts, room = append(r.Hazards.Facts, facts...), room-len(facts)
 	}
