@@ -63,7 +63,9 @@ func (s *Service) charterWithout(ctx context.Context, w When) (Charter, error) {
 		if err != nil {
 			return Charter{}, err
 		}
-		end = charterOf(end, documents).State
+		if slices.ContainsFunc(documents, func(doc metadata.Document) bool { return !end.Has(doc.ID()) }) {
+			end = charterOf(end, documents).State
+		}
 	}
 	brought := map[shortID]bool{}
 	for _, h := range end.Held() {

@@ -1,6 +1,7 @@
 package past
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -72,18 +73,21 @@ func (r *recorder) lookForCarried(ctx context.Context, led []store.Shard) (err e
 	return err
 }
 
-// readingAt returns the journal's last by a time.
-func (s *Service) readingAt(ctx context.Context, t Time, stale bool) (last Reading, _ error) {
+// readingAt returns the journal's last by a time, and the points of its next, if any.
+func (s *Service) readingAt(ctx context.Context, t Time, stale bool) (last Reading, next Points, _ error) {
 	_, err := readJournal(ctx, s.store, pointsThing, pointsFormat, stale, func(points Points, r *record.Record) {
 		if timeOf(r).compare(t) <= 0 {
 			last = Reading{timeOf(r), points}
+		} else if next == nil {
+			next = points
 		}
 	})
-	return last, err
+	return last, next, err
 }
 
 // flowingAt returns the When's Flowing. A point that was over a minute old would have begun a merge.
-func (s *Service) flowingAt(ctx context.Context, w When) (Points, error) {
+// That takes a moment, in which the clocks may leap, so none is past those that were noted next.
+func (s *Service) flowingAt(ctx context.Context, w When, next Points) (Points, error) {
 	merges, _, err := s.allMerges(ctx, w.Stale)
 	flowing, then := Points{}, s.Instant(w.At)
 	for network, noted := range w.Noted.Points {
@@ -91,7 +95,8 @@ func (s *Service) flowingAt(ctx context.Context, w When) (Points, error) {
 		if related && ms > noted.MS && !slices.ContainsFunc(merges, func(m Merge) bool {
 			return m.Network == network && m.Began.compare(w.At) <= 0 && (!m.over() || !longAfter(w.At, m.Ended))
 		}) {
-			flowing[network] = watermark.Point{Era: noted.Era, MS: ms}
+			point := watermark.Point{Era: noted.Era, MS: ms}
+			flowing[network] = watermark.Line{Order: s.store.Keeper.Order(), Origin: network}.Shared(point, cmp.Or(next[network], point))
 		}
 	}
 	return flowing, err

@@ -62,8 +62,9 @@ func (s *Service) Resolve(ctx context.Context, label time.Time, stale bool) (w W
 		return w, c, known, err
 	}
 	w.Policy, w.Stale = c.Policy.Version, stale
-	if w.Noted, err = s.readingAt(ctx, w.At, stale); err == nil {
-		w.Flowing, err = s.flowingAt(ctx, w)
+	var next Points
+	if w.Noted, next, err = s.readingAt(ctx, w.At, stale); err == nil {
+		w.Flowing, err = s.flowingAt(ctx, w, next)
 	}
 	return w, c, known, err
 }
