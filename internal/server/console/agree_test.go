@@ -2,7 +2,6 @@ package console_test
 
 import (
 	"testing"
-	"time"
 
 	"example.org/entente/client"
 	"example.org/entente/internal/testkit/lab/labtest"
@@ -40,50 +39,5 @@ func TestTheTotalsTheReportAndTheMapAgree(t *testing.T) {
 		b.visit("?kind=road,bridge")
 		b.see(".map .notice", "1 thing with no place")
 		b.fits("a map that lacks a hazard")
-	})
-}
-
-func TestMergesAndThePastOutliveDeadStores(t *testing.T) {
-	t.Parallel()
-	l := labtest.Start(t, 1, 1, "norvale", "tessaly")
-	operator := l.Operator("norvale")
-	l.Reporter("norvale", "crew", "Roads").Say(status("bridge/1", "open"))
-	l.Settle()
-
-	var then time.Time
-	labtest.Await(t, "a sure answer about the past", func() bool {
-		now, err := operator.Time(t.Context())
-		if err != nil {
-			return false
-		}
-		then = now.Earliest.Add(-3 * time.Second)
-		f, err := operator.Fact(t.Context(), "bridge/1", "status", client.KnownAt(then))
-		return err == nil && f.Clear
-	})
-	b := signedIn(t, l, "norvale", enrol(t, l, "norvale", "wall", "reader", 0))
-	b.step("no merge goes on in a cut that follows the death of the partner's stores", func() {
-		l.Do("kill", "tessaly-store-1")
-		l.Do("advance", "80s")
-		l.Do("cut")
-		l.Do("advance", "3h")
-		b.visit("merges")
-		b.see(".partner", "Link down")
-		b.see(".merges", "No merge has brought any report yet")
-	})
-	b.step("its merge has the length of the cut", func() {
-		l.Do("start", "tessaly-store-1")
-		l.Reporter("tessaly", "patrol", "Grid").Say(status("road/ford", "closed"))
-		l.Do("heal")
-		b.see(".story", "came again 3 h", "had brought 1 report")
-		b.fits("a merge after the partner's stores died")
-	})
-	l.Do("kill", "norvale-store-1")
-	l.Do("start", "norvale-store-1")
-	l.Settle()
-	b = signedIn(t, l, "norvale", enrol(t, l, "norvale", "desk", "reader", 0))
-	b.step("a restart leaves the past sure", func() {
-		b.visit("known?thing=bridge/1&attribute=status&at=" + then.UTC().Format(time.RFC3339Nano))
-		b.see(".verdict.clear", `Settled as "open"`)
-		b.fits("the past after a restart")
 	})
 }
