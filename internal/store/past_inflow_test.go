@@ -129,6 +129,47 @@ func TestASilenceOfThreeSecondsIsAMerge(t *testing.T) {
 	})
 }
 
+// Aldmoor's news reaches Tessaly alone. Tessaly passes it on later, when it has no point of Aldmoor's to give.
+func TestWhatARelayPassesOnFromACutIsAMerge(t *testing.T) {
+	for _, how := range []string{"a drive", "a link", "a revocation"} {
+		t.Run(how, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				a, b, c := w.triangle()
+				road := thingsOfPartition(1, "road", 1)[0] // which the journal's store does not lead
+				c.save(c.report("crew", 2, road, "closed"))
+				time.Sleep(20 * time.Second)
+				w.cutRow([]*network{a, b, c, a}, memnet.Reset)
+				time.Sleep(20 * time.Second)
+				want := answer.ChangeHazardEnded
+				if how == "a revocation" {
+					w.must(c.stores[0].Store.Revoke(w.Context(), "crew", true, true))
+				} else {
+					c.save(c.report("crew", 2, road, "open"))
+					want = answer.ChangeCleared
+				}
+				if how == "a drive" {
+					b.carryIn(c.carryOut(b, true))
+				} else {
+					w.cut(b, c, memnet.Whole)
+					time.Sleep(30 * time.Second)
+					w.cut(b, c, memnet.Reset)
+				}
+				time.Sleep(2 * time.Minute)
+				for i, heal := range [][]*network{{a, b}, {a, c}} {
+					healed := a.now()
+					w.cutRow(heal, memnet.Whole)
+					time.Sleep(90 * time.Second)
+					if m, changes := a.lastMerge(healed); m.Network != c.name || changes[road] != want {
+						w.Errorf("merge %d, %+v, changed %v", i, m, changes)
+					}
+					c.save(c.report("patrol", 3, road, "closed"))
+					want = answer.ChangeHazardBegan
+				}
+			})
+		})
+	}
+}
+
 func TestALongCutEndsTheMergeThatItOvertakes(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.between = memnet.Path{Delay: 20 * time.Millisecond}

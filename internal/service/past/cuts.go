@@ -25,6 +25,7 @@ type seenCut struct {
 	began  Time // when reports were last seen to come
 	probes int  // that are still to be made
 	inflow inflow
+	held   int // of its records, in the partitions that the store leads
 }
 
 // lookForCuts takes the partitions that this store leads.

@@ -91,7 +91,9 @@ type registrar struct {
 	policy string           // likewise
 	at     Time             // likewise
 	state  *metadata.State  // all of whose documents are saved
-	since  Time             // when that was last the board's
+	// rejudging has when it last saved a revocation of each network's, or its part in a treaty.
+	rejudging map[string]Time
+	since     Time // when that was last the board's
 }
 
 func (r *registrar) look(ctx context.Context, s *Service) error {
@@ -114,7 +116,7 @@ func (r *registrar) look(ctx context.Context, s *Service) error {
 		}); err != nil {
 			return err
 		}
-		r.saved = saved
+		r.saved, r.rejudging = saved, map[string]Time{}
 	}
 	if len(r.saved) == 0 {
 		now, err := s.now(ctx)
@@ -158,6 +160,12 @@ func (r *registrar) add(ctx context.Context, s *Service, state *metadata.State, 
 	if since.Era < now.Era && since.compare(r.at) > 0 {
 		if err := r.save(ctx, s, documentsEntry{Policy: r.policy, Rule: r.rule}, since, since); err != nil {
 			return err
+		}
+	}
+	for _, h := range state.Held() {
+		if !r.saved[shortID(h.ID[:])] && (h.Revokes() || h.OfTreaty()) {
+			r.rejudging[h.Anchor.Network] = now
+			s.trickled.Store(h.Anchor.Network, true)
 		}
 	}
 	return r.save(ctx, s, e, since, now)

@@ -30,12 +30,13 @@ type journalist struct {
 // A partner is what a journalist knows of another network.
 type partner struct {
 	listed
-	unseen  Time            // since when nobody has followed it, or zero
-	stopped Time            // when its reports were last seen not to come
-	inflow  inflow          // at the last look
-	cut     Time            // of the checkpoints of a cut that has overtaken its merge, or zero
-	from    watermark.Point // where its point stood before its reports came again, or zero if this store did not see that
-	target  watermark.Point // which every partition must reach; zero until this store has caught up
+	unseen   Time            // since when nobody has followed it, or zero
+	stopped  Time            // when its reports were last seen not to come
+	inflow   inflow          // at the last look
+	trickled Time            // when some of its merge last came, if all of that has come while its point stood; or zero
+	cut      Time            // of the checkpoints of a cut that has overtaken its merge, or zero
+	from     watermark.Point // where its point stood before its reports came again, or zero if this store did not see that
+	target   watermark.Point // which every partition must reach; zero until this store has caught up
 }
 
 // listed is what the journal says of a partner.
@@ -100,6 +101,8 @@ func (j *journalist) takeOver(ctx context.Context) (err error) {
 	for network, p := range j.partners {
 		if !p.merging() {
 			p.unseen = j.unseenSince(network, p.ended, cuts)
+		} else {
+			j.trickled.Store(network, true) // another store may have been told
 		}
 	}
 	return nil
@@ -144,7 +147,7 @@ func (p *partner) adopt(l listed) {
 
 // relist forgets what was known of the merge before.
 func (p *partner) relist(l listed) {
-	p.listed, p.target, p.from, p.cut = l, watermark.Point{}, watermark.Point{}, Time{}
+	p.listed, p.target, p.from, p.cut, p.trickled = l, watermark.Point{}, watermark.Point{}, Time{}, Time{}
 }
 
 // follow takes a partner's merge as far as it has come.
@@ -155,13 +158,17 @@ func (j *journalist) follow(ctx context.Context, network string, p *partner, sho
 		}
 	}
 	was, is := p.inflow, j.inflowOf(network, shown, p.inflow)
+	if inHand, err := j.followTrickle(ctx, p, was, is); inHand {
+		p.inflow, p.stopped = is, j.lately()
+		return err
+	}
 	if p.open.linked() && (is.cutOff && !is.point.Carried || p.cut != Time{}) {
 		err = j.interrupt(ctx, p, was, is)
 	} else if !p.merging() && (is.stopped() || is.leaptFrom(was)) {
 		err = j.begin(ctx, network, p, was, is)
 	}
 	if err == nil && p.merging() && !p.open.linked() && j.comeAgain(&p.open, was, is) {
-		err = j.update(ctx, p, p.open, func(m *Merge, now Time) error { m.Linked = now; return nil })
+		err = j.link(ctx, p)
 		p.from = was.point
 	}
 	if is.stopped() {
@@ -187,6 +194,11 @@ func (j *journalist) follow(ctx context.Context, network string, p *partner, sho
 		p.target = is.point
 	}
 	return j.end(ctx, p, reached(network, p.target))
+}
+
+// link saves that a merge's reports have begun to come.
+func (j *journalist) link(ctx context.Context, p *partner) error {
+	return j.update(ctx, p, p.open, func(m *Merge, now Time) error { m.Linked = now; return nil })
 }
 
 // interrupt follows a cut that has overtaken a merge. Unless it is only a flap, the merge ends at the cut and the next begins there,
@@ -310,11 +322,9 @@ func (j *journalist) end(ctx context.Context, p *partner, caughtUp func(answer.F
 // endAt may open the next merge in the same save, so that no reader finds all merges ended while a backlog comes.
 func (j *journalist) endAt(ctx context.Context, p *partner, at Time, next ...Merge) error {
 	err := j.update(ctx, p, p.open, func(m *Merge, _ Time) error {
-		counts, _, err := importedQuery.AskAt(ctx, j.store, j.FirstReplica, nil, false, When{At: at, Without: []Since{{m.Network, m.Began}}})
+		var err error
 		m.Ended = at
-		for _, n := range counts {
-			m.Records += n
-		}
+		m.Records, err = j.recordsOf(ctx, m, at)
 		if err != nil || m.Records > 0 {
 			return err
 		}
@@ -324,6 +334,15 @@ func (j *journalist) endAt(ctx context.Context, p *partner, at Time, next ...Mer
 		p.relist(listed{ended: at, open: cmp.Or(next...)})
 	}
 	return err
+}
+
+// recordsOf returns how many a merge had brought by a time of which every partition has a checkpoint.
+func (s *Service) recordsOf(ctx context.Context, m *Merge, at Time) (records int64, _ error) {
+	counts, _, err := importedQuery.AskAt(ctx, s.store, s.FirstReplica, nil, false, When{At: at, Without: []Since{{m.Network, m.Began}}})
+	for _, n := range counts {
+		records += n
+	}
+	return records, err
 }
 
 // importedQuery counts the records that a When leaves out.

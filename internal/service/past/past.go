@@ -7,6 +7,7 @@
 //	journalist.go and when each partner's reports stopped, came again and had all come
 //	inflow.go     which it tells from the import point
 //	heldup.go     after a cut too short for that, any store that gets late news opens a merge
+//	trickle.go    and any that gets records while a point stands tells the journalist
 //	merges.go     those entries give the list of merges, whichever stores saved them
 //	points.go     the journal also has the import points of partitions that did not change
 //	cuts.go       while its partition has no majority, other stores note cuts for it
@@ -39,6 +40,7 @@ import (
 	"cmp"
 	"context"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -66,6 +68,7 @@ type Service struct {
 	opened    *baseline
 	policies  policies
 	lacks     lacks
+	trickled  sync.Map // the partners of which something may have come since the journalist last asked
 	changes   changeCache
 	bookmarks bookmarks
 	pace      pace
@@ -87,6 +90,7 @@ func (s *Service) Register(home *http.ServeMux) {
 	cutsQuery.Register(s.store, home)
 	importedQuery.Register(s.store, home)
 	s.changedQuery().Register(s.store, home)
+	s.trickleQuery().Register(s.store, home)
 	s.lackedQuery().Register(s.store, home)
 	s.heldQuery().Register(s.store, home)
 	s.membersQuery().Register(s.store, home)
@@ -108,7 +112,7 @@ func (s *Service) Run(ctx context.Context, links func() answer.Links) {
 			j = &journalist{recorder: r, links: links, appointed: s.lately()}
 		}
 		r.lookForCuts(ctx, led)
-		for _, look := range []func(context.Context, []store.Shard) error{j.look, r.look, r.lookForCarried, r.lookForHeldUp} {
+		for _, look := range []func(context.Context, []store.Shard) error{j.look, r.look, r.lookForCarried, r.lookForHeldUp, r.lookForTrickles} {
 			ctx, cancel := context.WithTimeout(ctx, callTimeout)
 			if err := look(ctx, led); err != nil {
 				s.store.Log.Debug("save checkpoints", "error", err)
