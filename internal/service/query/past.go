@@ -63,7 +63,13 @@ func askThePast[Req, Part any](ctx context.Context, r *Reader, s survey[pastAsk[
 	for _, thing := range ask.Things {
 		parts = append(slices.Clip(parts), record.PartitionOf(thing))
 	}
-	replies, fresh, err := s.AskAt(ctx, r.store, r.Past.FirstReplica, distinct(parts), ask.When.Stale, ask)
+	var replies []pastPart[Part]
+	var fresh answer.Freshness
+	err := past.Roughly(ask.When, func(w past.When) (err error) {
+		ask.When = w
+		replies, fresh, err = s.AskAt(ctx, r.store, r.Past.FirstReplica, distinct(parts), w.Stale, ask)
+		return err
+	})
 	all := s.join(ask, replies)
 	return all.Part, r.Past.Label(fresh, ask.When, charter, known, all.Labels...), err
 }
