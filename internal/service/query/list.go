@@ -40,13 +40,13 @@ type ListRequest struct {
 // name listed, so a fact that passes the filter throughout is on exactly one
 // page, whatever is written meanwhile.
 func (r *Reader) Facts(ctx context.Context, req ListRequest) (answer.Page, error) {
-	return r.list(ctx, listOfFacts, req, listQuery.ask)
+	return r.list(ctx, listOfFacts, req, fetchFacts)
 }
 
 // Things is Facts with one entry for each thing: of its facts that pass the
 // filter, the one most in need of attention.
 func (r *Reader) Things(ctx context.Context, req ListRequest) (answer.Page, error) {
-	return r.list(ctx, listOfThings, req, listQuery.ask)
+	return r.list(ctx, listOfThings, req, fetchFacts)
 }
 
 // Escalated lists the escalated facts, most urgent first and then by name. Every
@@ -54,7 +54,7 @@ func (r *Reader) Things(ctx context.Context, req ListRequest) (answer.Page, erro
 // reason. A fact whose rank changes between pages may be passed
 // over or listed twice; the change feed misses nothing.
 func (r *Reader) Escalated(ctx context.Context, req ListRequest) (answer.Page, error) {
-	return r.list(ctx, listOfEscalated, req, listQuery.ask)
+	return r.list(ctx, listOfEscalated, req, fetchFacts)
 }
 
 type listKind uint8
