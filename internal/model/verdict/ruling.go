@@ -14,7 +14,7 @@ func (h *hearing) applyRulings(v *Verdict) {
 		h.reasons, h.danger = h.reasons|ReasonEarlierTreaty, true
 	}
 	for _, i := range h.disempowered {
-		if h.flagUnanswered(i); h.isMissed(i) {
+		if h.flagUnanswered(i); isMissed(h, i) {
 			h.reasons, h.danger = h.reasons|ReasonEarlierTreaty, true
 		}
 	}
@@ -133,7 +133,7 @@ func (h *hearing) cautions(i int32) bool { return h.grave(i) || h.restricts(i) }
 func (h *hearing) restricts(i int32) bool { return h.rule.RestrictsMore(&h.values[i], &h.shown) }
 
 // isMissed reports whether a ruling that has lost its power restricts the fact's value, or is a restriction or limit where that has none.
-func (h *hearing) isMissed(i int32) bool {
+func isMissed(h *hearing, i int32) bool {
 	said := &h.values[i]
 	return h.restricts(i) || h.shown.Sense == treaty.NoValue && (h.rule.IsLimit(said) || h.rule.IsListedRestriction(said))
 }
@@ -142,7 +142,7 @@ func (h *hearing) isMissed(i int32) bool {
 func (h *hearing) lapsedRulings() map[int32]bool {
 	var revoked []int32
 	for _, i := range h.others {
-		if h.notes[i].reason&(ReasonRevoked|ReasonOverdrawn) != 0 && h.claims[i].Lineage == Ruling && (h.values[i].Sense.Warns() || h.isMissed(i)) && h.mandates().lastMandate(i) >= 0 {
+		if h.notes[i].reason&(ReasonRevoked|ReasonOverdrawn) != 0 && h.claims[i].Lineage == Ruling && (h.values[i].Sense.Warns() || isMissed(h, i)) && h.mandates().lastMandate(i) >= 0 {
 			revoked = append(revoked, i)
 		}
 	}

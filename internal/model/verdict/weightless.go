@@ -131,7 +131,7 @@ func (f *fact) ruledAs(i int32) record.ID { return f.idOf(int(i + f.entries[i].t
 
 // weighDoubts takes the live doubts, between steps 9 and 10.
 func (h *hearing) weighDoubts(v *Verdict) {
-	h.endProxies()
+	endProxies(h)
 	shown, holding := h.shown, len(h.holding)
 	var scope uint8
 	listings, enders := h.standingListings(scope)
