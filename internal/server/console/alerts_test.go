@@ -1,7 +1,10 @@
 package console_test
 
 import (
+	"fmt"
+	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"example.org/entente/internal/testkit/lab/labtest"
@@ -46,5 +49,32 @@ func TestATabFollowsHazardsThroughAMergeAReloadAndADeadStore(t *testing.T) {
 		home.Say(status("road/ford", "closed"))
 		b.see(".alerts tbody tr.unread:first-child", "road/ford", "Hazard began")
 		b.until(`document.querySelectorAll(".alerts tbody tr").length === 2`)
+	})
+}
+
+func TestOldAlertsThatComeAgainBuryNoNews(t *testing.T) {
+	t.Parallel()
+	l := labtest.Start(t, 1, 1, "norvale")
+	front := newProxy(t, l, "norvale")
+	b := browse(t, front.url+"/")
+	b.fill("[name=token]", enrol(t, l, "norvale", "wall", "reader", 0)+"\r")
+	b.see(".brand", "norvale")
+	const alert = `{"thing":%q,"attribute":"status","status":"settled","value":"closed","hazard":true,"input_count":1,"again":%v}`
+	facts := []string{fmt.Sprintf(alert, "road/new", false)}
+	for i := range 300 {
+		facts = append(facts, fmt.Sprintf(alert, fmt.Sprint("bridge/", i), true))
+	}
+	var sent atomic.Bool
+	defer front.with(func(w http.ResponseWriter, r *http.Request) bool {
+		cursor := r.URL.Query().Get("cursor")
+		return r.URL.Path == "/v1/changes" && r.URL.Query().Has("on") && cursor != "" && !sent.Swap(true) &&
+			answerWith(w, http.StatusOK, "application/json", fmt.Sprintf(`{"cursor":%q,"facts":[%s]}`, cursor, strings.Join(facts, ",")))
+	})()
+	b.step("the news is first, and alone is counted", func() {
+		b.press("a")
+		b.click("button", "Follow")
+		b.see(".alerts tbody tr.unread:first-child", "road/new", "Hazard began")
+		b.see(".alerts tbody tr:nth-child(2):not(.unread)", "bridge/", "may be old")
+		b.until(`document.title.startsWith("(1)")`)
 	})
 }

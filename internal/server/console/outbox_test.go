@@ -57,6 +57,16 @@ func TestNoReportHoldsUpTheJavaScriptClientsOthers(t *testing.T) {
 		let changed; box.addEventListener("change", () => changed = true);
 		await flush(); if (changed) return "a page would flush again at once"`, "waiting shelter/9")
 
+	closureIsLost := func(w http.ResponseWriter, _ *http.Request, body string) bool {
+		return strings.Contains(body, "closed") && noMajority(w)
+	}
+	story("no correction overtakes what it corrects", closureIsLost, `await close("road/wrong"); await flush();
+		for (const thing of ["road/other", "road/wrong"]) await close(thing, {value: "open"}); await flush()`, "waiting road/wrong,waiting road/wrong")
+	var uploads atomic.Int32
+	story("and one upload takes both", func(w http.ResponseWriter, _ *http.Request, body string) bool {
+		return (!strings.Contains(body, `"open"`) || uploads.Add(1) > 1) && noMajority(w)
+	}, `await close("road/both"); await flush(); await close("road/both", {value: "open"}); await flush()`, "")
+
 	backlog := `await close("road/huge", {note: "x".repeat(40000)}); for (let i = 0; i < 20; i++) await close("road/" + i, {note: "x".repeat(1000)}); await flush()`
 	story("a proxy's limit", func(w http.ResponseWriter, _ *http.Request, body string) bool {
 		return len(body) > 3000 && answerWith(w, http.StatusRequestEntityTooLarge, "text/html", "too large")

@@ -4,8 +4,8 @@ import { call, mayPass } from "../api";
 import { keep, recall } from "../kept";
 import type { Key, Outcome, Summary } from "../types";
 
-/** A fact whose hazard began or ended. `n` counts the alerts of this tab, and `heard` is by the network's clock. */
-export type Alert = Summary & { before?: Pick<Outcome, "status" | "value" | "hazard" | "queued">; outside?: boolean; n: number; heard?: string | null };
+/** A fact whose hazard began or ended. `n` counts the alerts of this tab, but is 0 for one that may be old, and `heard` is by the network's clock. */
+export type Alert = Summary & { before?: Pick<Outcome, "status" | "value" | "hazard" | "queued">; outside?: boolean; again?: boolean; n: number; heard?: string | null };
 
 export type Interest = { area: string; kind: string };
 
@@ -19,16 +19,21 @@ export const FollowerContext = createContext<Follower>(undefined as never);
 const mostListed = 200;
 const nothing: Following = { alerts: [], total: 0, seen: 0 };
 
-const keyOf = (f: Key) => JSON.stringify([f.thing, f.attribute]);
+export const keyOf = (f: Key) => JSON.stringify([f.thing, f.attribute]);
 
 /** A fact's alert replaces its earlier one, so no ended hazard stays listed once it has begun again. */
 function withNews(last: Following, news: Omit<Alert, "n">[], cursor: string, heard: Alert["heard"]): Following {
   // That a thing has left the area is news only of a fact that is listed.
   const listed = new Set([...last.alerts, ...news.filter((f) => !f.outside)].map(keyOf));
   const facts = news.filter((f) => !f.outside || listed.has(keyOf(f)));
-  const fresh = new Map(facts.map((f, i) => [keyOf(f), { ...f, n: last.total + i + 1, heard }]));
-  const alerts = [...[...fresh.values()].reverse(), ...last.alerts.filter((f) => !fresh.has(keyOf(f)))];
-  return { ...last, cursor, alerts: alerts.slice(0, mostListed), total: last.total + facts.length };
+  // What a store sends again is news only if the list says otherwise. The rest goes below all news, so that it buries none.
+  const shown = new Map(last.alerts.map((f) => [keyOf(f), f]));
+  const differs = (f: Omit<Alert, "n">, was = shown.get(keyOf(f))) => !!was && (!was.hazard !== !f.hazard || !was.outside !== !f.outside);
+  const sure = facts.filter((f) => !f.again || differs(f));
+  const fresh = new Map(sure.map((f, i) => [keyOf(f), { ...f, n: last.total + i + 1, heard }]));
+  const old = facts.filter((f) => !fresh.has(keyOf(f)) && !shown.has(keyOf(f))).map((f) => ({ ...f, n: 0, heard }));
+  const alerts = [...[...fresh.values()].reverse(), ...last.alerts.filter((f) => !fresh.has(keyOf(f))), ...old];
+  return { ...last, cursor, alerts: alerts.slice(0, mostListed), total: last.total + sure.length };
 }
 
 /** Follows the change feed, even while the tab is hidden, and through a reload. It gives up on a refusal, which is then its error. */

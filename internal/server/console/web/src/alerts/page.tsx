@@ -5,7 +5,7 @@ import { Name, Origin, Shown } from "../marks";
 import { kindsIn } from "../meaning";
 import { whyHref } from "../route";
 import { useSituation } from "../situation";
-import { FollowerContext, type Alert, type Follower } from "./follow";
+import { FollowerContext, keyOf, type Alert, type Follower } from "./follow";
 
 /** Returns what the top bar and the tab's title say of a follower. */
 export const badgeOf = ({ error, total, seen }: Follower) => `${total > seen ? count(total - seen) : ""}${error ? "!" : ""}`;
@@ -26,9 +26,10 @@ export function Alerts() {
         )}
       </header>
       {!interest && <Choose follow={follow} />}
+      {interest && !cursor && <p class="notice" role="status">This tab is not following yet. A hazard that begins before a store answers will not be listed here: see the Picture.</p>}
       {!!error && (
         <p class="notice bad" role="alert">
-          <b>{mayPass(error) ? "Alerts are held up, and will come when a store answers." : "Alerts have stopped, and some may be missed. Stop following, and begin again."}</b> {messageOf(error)}
+          <b>{mayPass(error) ? `Alerts are held up, and will ${cursor ? "come" : "begin"} when a store answers.` : "Alerts have stopped, and some may be missed. Stop following, and begin again."}</b> {messageOf(error)}
         </p>
       )}
       {interest && cursor && !error && (
@@ -38,11 +39,11 @@ export function Alerts() {
         </p>
       )}
       {warnings?.map((warning) => <p key={warning} class="notice">When you began to follow: {warning}</p>)}
-      {total > 0 && (
+      {alerts.length > 0 && (
         <div class="card">
           <table>
             <thead><tr><th>Fact</th><th>Was</th><th>Became</th><th>Change</th></tr></thead>
-            <tbody>{alerts.map((f) => <Row key={f.n} fact={f} unseen={f.n > seen} />)}</tbody>
+            <tbody>{alerts.map((f) => <Row key={keyOf(f)} fact={f} unseen={f.n > seen} />)}</tbody>
           </table>
           <p class="pager small">
             Each fact's last alert, newest first. Open one to see what it says now.
@@ -76,13 +77,19 @@ function Choose({ follow }: Pick<Follower, "follow">) {
   );
 }
 
+function changeOf(f: Alert) {
+  if (f.outside) return "Now outside your area";
+  if (f.n === 0) return `${f.hazard ? "Hazard stands" : "Hazard is over"}; may be old news`;
+  return f.hazard ? "Hazard began" : "Hazard ended";
+}
+
 function Row({ fact: f, unseen }: { fact: Alert; unseen: boolean }) {
   return (
     <tr class={unseen ? "unread" : undefined}>
       <th scope="row"><a href={whyHref(f)} data-row><Name of={f.thing} /></a> <Name class="quiet" of={f.attribute} />{f.home_only && <span class="quiet small"> home-only</span>}</th>
       <td>{f.before && <Shown outcome={{ ...f.before, rule: "" }} />}</td>
       <td><Shown outcome={f} /> <Origin of={f} /></td>
-      <td class="kind">{unseen && <span class="badge">new</span>} {f.outside ? "Now outside your area" : f.hazard ? "Hazard began" : "Hazard ended"} {f.heard && <span class="quiet small">heard {moment(f.heard)}</span>}</td>
+      <td class="kind">{unseen && <span class="badge">new</span>} {changeOf(f)} {f.heard && <span class="quiet small">heard {moment(f.heard)}</span>}</td>
     </tr>
   );
 }

@@ -1,4 +1,4 @@
-// Which of the waiting reports go next. It follows the Go client: none holds up the others, and none overtakes one that keeps it at home.
+// Which of the waiting reports go next. It follows the Go client: none holds up the others, and none overtakes one that it corrects, or that keeps it at home.
 import type { Observation, Report } from "./outbox";
 
 export type TimeToken = { time_token: string; time_token_at: string };
@@ -33,7 +33,7 @@ const thingOf = ({ observation }: Stored) =>
   String(observation?.thing).normalize("NFKD").toLowerCase().toUpperCase().replace(/[^\p{L}\p{N}]|[0\p{Lm}\p{Default_Ignorable_Code_Point}]/gu, "");
 
 /** Leaves out each report that must wait for an earlier one, which decides whether it may leave the network. */
-export function freeToGo(waiting: Stored[]) {
+function freeToGo(waiting: Stored[]) {
   const earlier = new Map<string, boolean>(); // whether one of a thing's reports may be home-only
   return waiting.filter((report) => {
     const o = { ...report.observation }, thing = thingOf(report), secret = earlier.get(thing);
@@ -42,14 +42,34 @@ export function freeToGo(waiting: Stored[]) {
   });
 }
 
-/** Returns the next batch of some reports. Light ones go first, and of those the ones that have failed least. */
-export function nextBatch(reports: Stored[], bytes: number) {
-  const queue = reports.map((report) => ({ report, size: sizeOf(report) }))
-    .sort((a, b) => Number(a.size > mostBytes) - Number(b.size > mostBytes) || (a.report.failures ?? 0) - (b.report.failures ?? 0));
+/** A report of up to this size is taken not to fail for its size, so the later ones on its fact lose nothing by waiting for it. */
+const smallBytes = 2 << 10;
+
+/** A correction that is made within so many milliseconds goes under the time token of the report that it corrects. */
+const soonAfter = 60_000;
+
+/** Gives each report the last small one before it on its fact, and the most failures of all those that it must follow. */
+function inLine(free: Stored[]) {
+  const last = new Map<string, { report: Stored; failures: number }>();
+  return free.map((report) => {
+    const fact = `${report.observation?.thing}\n${report.observation?.attribute}`, size = sizeOf(report), ahead = last.get(fact);
+    const place = { report, size, ahead: ahead?.report, failures: Math.max(report.failures ?? 0, ahead?.failures ?? 0) };
+    if (size <= smallBytes) last.set(fact, place);
+    return place;
+  });
+}
+
+/** Returns the next batch of the wanted reports among all that wait. Light ones go first, and of those the ones that have failed least. */
+export function nextBatch(waiting: Stored[], wanted: (report: Stored) => boolean, bytes: number) {
   const batch: Stored[] = [];
-  for (const { report, size } of queue) {
+  const queue = inLine(freeToGo(waiting)).filter(({ report }) => wanted(report))
+    .sort((a, b) => Number(a.size > mostBytes) - Number(b.size > mostBytes) || a.failures - b.failures);
+  for (const { report, size, ahead } of queue) {
+    // One that arrived after its correction would look like the first report of a device that had restarted.
+    if (ahead && !batch.includes(ahead)) continue;
     // A batch has one time token, which the device held before it made any of the reports.
-    if (batch[0] && JSON.stringify(report.held) !== JSON.stringify(batch[0].held)) continue;
+    const corrects = ahead && batch[0]?.held && Math.abs(report.made - batch[0].made) < soonAfter;
+    if (batch[0] && !corrects && JSON.stringify(report.held) !== JSON.stringify(batch[0].held)) continue;
     if (batch[0] && (size > bytes || batch.length === mostRows)) break;
     batch.push(report);
     bytes -= size;

@@ -1,6 +1,6 @@
 // The JavaScript client. A report is numbered, timed and stored in one transaction, and never changes afterwards.
 // So however often it is sent, by whichever tab or worker, the network saves it once.
-import { freeToGo, isHeavy, mostBytes, nextBatch, rowOf, sizeOf, type Stored, type TimeToken } from "./batch";
+import { isHeavy, mostBytes, nextBatch, rowOf, sizeOf, type Stored, type TimeToken } from "./batch";
 import { read, type Clock } from "./clock";
 import { result, transact, type Tables } from "./database";
 import { lane } from "./lane";
@@ -180,7 +180,7 @@ export class Outbox extends EventTarget {
     for (let bytes = mostBytes, unanswered = 0; ; ) {
       const { all, device, sent_at } = await this.#update(async (device, tables) => ({ all: await inState(tables, "waiting"), device, sent_at: read(device.clock) }));
       const waiting = all.filter((report) => report.seq <= last);
-      const batch = nextBatch(freeToGo(waiting).filter((report) => !tried.has(report.seq) && wanted(report)), bytes);
+      const batch = nextBatch(waiting, (report) => !tried.has(report.seq) && wanted(report), bytes);
       if (batch.length === 0 || unanswered === mostUnanswered) return waiting;
       let results: Result[];
       try {
@@ -211,17 +211,20 @@ export class Outbox extends EventTarget {
   }
 
   async #settle(batch: Stored[], results: Result[]) {
+    let settled = false;
     await this.#update(async (_, tables) => {
       for (const [i, { seq }] of batch.entries()) {
         const { id, warnings, error, retry } = results[i] ?? { retry: true };
         const stored = await result<Stored | undefined>(tables.reports.get(seq)); // another tab may have had its answer first
         if (retry && stored?.state === "waiting") tables.reports.put({ ...stored, error, failures: (stored.failures ?? 0) + 1 });
-        if (!retry && stored && stored.state !== "saved") tables.reports.put({ ...stored, state: id ? "saved" : "refused", id, warnings, error });
+        if (retry || !stored || stored.state === "saved") continue;
+        tables.reports.put({ ...stored, state: id ? "saved" : "refused", id, warnings, error });
+        settled = true;
       }
       for (const old of (await result<number[]>(tables.reports.index("state").getAllKeys("saved"))).slice(0, -savedKept)) tables.reports.delete(old);
     });
     // A page that flushes at each change would otherwise send a report that must wait again and again.
-    if (results.some((r) => !r.retry)) this.#changed();
+    if (settled) this.#changed();
   }
 
   async #renew() {
