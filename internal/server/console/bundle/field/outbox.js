@@ -20,11 +20,25 @@ function freeToGo(waiting) {
     return secret === void 0 || !leans(o) || !(secret || o.withdrawn);
   });
 }
-function nextBatch(reports, bytes) {
-  const queue = reports.map((report) => ({ report, size: sizeOf(report) })).sort((a, b) => Number(a.size > mostBytes) - Number(b.size > mostBytes) || (a.report.failures ?? 0) - (b.report.failures ?? 0));
+var smallBytes = 2 << 10;
+var soonAfter = 6e4;
+function inLine(free) {
+  const last = /* @__PURE__ */ new Map();
+  return free.map((report) => {
+    const fact = `${report.observation?.thing}
+${report.observation?.attribute}`, size = sizeOf(report), ahead = last.get(fact);
+    const place = { report, size, ahead: ahead?.report, failures: Math.max(report.failures ?? 0, ahead?.failures ?? 0) };
+    if (size <= smallBytes) last.set(fact, place);
+    return place;
+  });
+}
+function nextBatch(waiting, wanted, bytes) {
   const batch = [];
-  for (const { report, size } of queue) {
-    if (batch[0] && JSON.stringify(report.held) !== JSON.stringify(batch[0].held)) continue;
+  const queue = inLine(freeToGo(waiting)).filter(({ report }) => wanted(report)).sort((a, b) => Number(a.size > mostBytes) - Number(b.size > mostBytes) || a.failures - b.failures);
+  for (const { report, size, ahead } of queue) {
+    if (ahead && !batch.includes(ahead)) continue;
+    const corrects = ahead && batch[0]?.held && Math.abs(report.made - batch[0].made) < soonAfter;
+    if (batch[0] && !corrects && JSON.stringify(report.held) !== JSON.stringify(batch[0].held)) continue;
     if (batch[0] && (size > bytes || batch.length === mostRows)) break;
     batch.push(report);
     bytes -= size;
@@ -258,7 +272,7 @@ var Outbox = class extends EventTarget {
     for (let bytes = mostBytes, unanswered = 0; ; ) {
       const { all, device, sent_at } = await this.#update(async (device2, tables) => ({ all: await inState(tables, "waiting"), device: device2, sent_at: read(device2.clock) }));
       const waiting = all.filter((report) => report.seq <= last);
-      const batch = nextBatch(freeToGo(waiting).filter((report) => !tried.has(report.seq) && wanted(report)), bytes);
+      const batch = nextBatch(waiting, (report) => !tried.has(report.seq) && wanted(report), bytes);
       if (batch.length === 0 || unanswered === mostUnanswered) return waiting;
       let results;
       try {
@@ -286,16 +300,19 @@ var Outbox = class extends EventTarget {
     return (await this.#call("/v1/observations", { body, slowness, sound: (answer) => answer.results?.length === batch.length }, device)).results;
   }
   async #settle(batch, results) {
+    let settled = false;
     await this.#update(async (_, tables) => {
       for (const [i, { seq }] of batch.entries()) {
         const { id, warnings, error, retry } = results[i] ?? { retry: true };
         const stored = await result(tables.reports.get(seq));
         if (retry && stored?.state === "waiting") tables.reports.put({ ...stored, error, failures: (stored.failures ?? 0) + 1 });
-        if (!retry && stored && stored.state !== "saved") tables.reports.put({ ...stored, state: id ? "saved" : "refused", id, warnings, error });
+        if (retry || !stored || stored.state === "saved") continue;
+        tables.reports.put({ ...stored, state: id ? "saved" : "refused", id, warnings, error });
+        settled = true;
       }
       for (const old of (await result(tables.reports.index("state").getAllKeys("saved"))).slice(0, -savedKept)) tables.reports.delete(old);
     });
-    if (results.some((r) => !r.retry)) this.#changed();
+    if (settled) this.#changed();
   }
   async #renew() {
     const time = await this.#call("/v1/time", { sound: (answer) => answer.token });
