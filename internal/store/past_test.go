@@ -336,7 +336,6 @@ func TestACursorOutlivesItsStore(t *testing.T) {
 			alerts, err := a.api().Changes(w.Context(), client.Cursor(cursors[1]), client.Limit(limit), client.Param("on", "hazard,cleared"), client.Param("kind", "road"))
 			w.must(err)
 			for _, f := range all.Facts {
-				f.Before = nil // which no list has
 				held[f.Key] = f
 			}
 			for _, f := range alerts.Facts {

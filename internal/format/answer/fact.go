@@ -106,7 +106,7 @@ type Summary struct {
 	InputCount  int            `json:"input_count" doc:"Lists and the change feed count at most eight repeats. A verdict that lists its inputs counts them all."`
 	SameAs      []string       `json:"same_as,omitempty" doc:"The thing's other ids, on which the networks agree. Their reports count here too."`
 	HomeOnly    bool           `json:"home_only,omitempty" doc:"An input or the position is home-only, so this may reveal it, and other networks may have another verdict."`
-	Before      *State         `json:"before,omitempty" doc:"Only in the change feed and in an alert: what the fact said until its hazard began or ended."`
+	Before      *State         `json:"before,omitempty" doc:"Only in an alert: what the fact said until its hazard began or ended."`
 	Outside     bool           `json:"outside,omitempty" doc:"Only in the change feed and in an alert: the thing is not in the area that you follow, so forget this fact. It is never clear."`
 	Again       bool           `json:"again,omitempty" doc:"Only in the change feed, with on: a store that did not count your changes knows of no report under this id since your cursor, so this alert may be an old one."`
 	Position    *Point         `json:"position,omitempty" doc:"Where the thing is, or a point on its shape."`

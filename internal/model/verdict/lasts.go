@@ -127,6 +127,3 @@ func (h *hearing) spent() map[int32]bool {
 	}
 	return spent
 }
-
-// ended is over for one ruling.
-func (h *hearing) ended(i int32) bool { return h.over([]int32{i})[i] }

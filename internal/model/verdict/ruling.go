@@ -24,9 +24,10 @@ func (h *hearing) applyRulings(v *Verdict) {
 // treaty here empowers. It may have been made under one of that network's own, and still hold there.
 func (h *hearing) joinerHasRuled() bool {
 	var unauthorised []int32
+	over := h.over(h.rulings)
 	for _, i := range h.rulings {
 		network := h.claims[i].Teller.Network
-		if h.inputs[i].Role == RoleUnauthorised && h.values[i].Sense == treaty.Hazard && !h.ended(i) &&
+		if h.inputs[i].Role == RoleUnauthorised && h.values[i].Sense == treaty.Hazard && !over[i] &&
 			slices.ContainsFunc(h.mandates().treaties(), func(t *treaty.Treaty) bool { return t.Member(network) == nil }) {
 			unauthorised = append(unauthorised, i)
 			h.flagUnanswered(i)
