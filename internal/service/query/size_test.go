@@ -2,8 +2,10 @@ package query_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
+	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/service/query"
 	"example.org/entente/internal/service/sitrep"
@@ -54,6 +56,9 @@ func TestTotalsAndTheSituationReportComeAmongAnyNumberOfKinds(t *testing.T) {
 		}
 		if things != meters+4 || hazards != 3 || report.Kinds.All.Things() != things {
 			t.Errorf("the kinds add up to %d things and %d hazards, of %+v", things, hazards, report.Kinds.All)
+		}
+		if !slices.ContainsFunc(report.Hazards.Facts, func(s answer.Summary) bool { return s.Thing == "Road/1" }) {
+			t.Errorf("the report lists %+v", report.Hazards.Facts)
 		}
 		if all := report.Figures[0].All; all.Things() != 1 || all.Settled.Sum != 7 {
 			t.Errorf("the beds are %+v", all)
