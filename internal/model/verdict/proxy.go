@@ -12,7 +12,7 @@ import (
 // A proxy is a doubt that an importer has saved for an entry of a summary whose records did not come.
 // If they come after all, they speak for themselves, and it ends.
 
-// ProxySource, followed by the name of the entry's network, is the source of a proxy.
+// ProxySource begins the source of a proxy, which goes on with the name of the entry's network.
 const ProxySource = "summary:"
 
 // ProxyWitness returns the witness of the proxy for an entry.
