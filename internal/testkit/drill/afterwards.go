@@ -36,7 +36,11 @@ func (d *drill) afterwards(ctx context.Context) error {
 			}
 		}
 	}
-	return nil
+	if !d.Faults {
+		return nil
+	}
+	d.say("withholding a kind")
+	return d.withhold(ctx)
 }
 
 func (d *drill) linkBytes(ctx context.Context) (sum int64, err error) {

@@ -116,6 +116,17 @@ func (l *Lab) AwaitMap(ctx context.Context, network string, drained ...Node) err
 	})
 }
 
+// Withhold has a network sign and publish a rule that shares a kind with nobody.
+func (l *Lab) Withhold(ctx context.Context, network, kind string) error {
+	return l.govern(ctx, network, func(n *admin.Network, operator *client.Client) error {
+		rule, err := n.ShareRule(kind, []string{admin.WithNobody})
+		if err != nil {
+			return err
+		}
+		return keepTrying(ctx, func() error { return operator.Publish(ctx, metadata.NewShareRule(n.Root, rule)) })
+	})
+}
+
 // govern does something as a network's operator, and saves its folder.
 func (l *Lab) govern(ctx context.Context, network string, do func(*admin.Network, *client.Client) error) error {
 	n, err := admin.Load(l.Networks[network].Folder)

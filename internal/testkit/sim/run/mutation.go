@@ -35,6 +35,10 @@ var mutations = map[string]mutation{
 	"no-rivals": {"maps[:len(maps)-1]}", "maps[:min(1, len(maps)-1)]}"},
 	// A relay gives a lease without having polled for it.
 	"no-poll": {"for !h.polled.reaches(arrived) {", "for false {"},
+	// A log of a withheld kind is given to every member.
+	"no-withholding": {"case r.Withholds(log.Origin, apart[n], reader):", "case false:"},
+	// A log from before a sharing rule is given whole.
+	"no-sifting": {"if !slices.Contains(apart, kind) && r.Withholds(log.Origin, kind, reader) {", "if false && kind == reader {"},
 	// A device's clock is trusted not to drift.
 	"no-drift": {"(1e6 + DevicePPM)", "1e6"},
 }
