@@ -42,7 +42,7 @@ func (b *Board) adder(p peer) adder {
 	switch {
 	case p.partner != "" && b.c.Identity.Role == trust.RoleStore:
 		return func(s *metadata.State, docs ...metadata.Document) (*metadata.State, error) {
-			return s.AddReturned(b.c.Identity, docs...)
+			return metadata.AddReturned(s, b.c.Identity, docs...)
 		}
 	case p.partner != "":
 		return (*metadata.State).AddShared

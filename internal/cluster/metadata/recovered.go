@@ -12,8 +12,8 @@ import (
 
 // AddReturned is AddShared at a store. After a loss of documents, it also takes
 // those of a replaced root of home's that a thief of that root could gain nothing by.
-func (s *State) AddReturned(by *trust.Identity, docs ...Document) (*State, error) {
-	if !s.lostDocuments() || len(s.parties[s.home].rotations) == 0 {
+func AddReturned(s *State, by *trust.Identity, docs ...Document) (*State, error) {
+	if !lostDocuments(s) || len(s.parties[s.home].rotations) == 0 {
 		return s.AddShared(docs...)
 	}
 	var offered []*entry
@@ -25,30 +25,30 @@ func (s *State) AddReturned(by *trust.Identity, docs ...Document) (*State, error
 			offered = append(offered, e)
 		}
 	}
-	s, _ = s.Add(s.keepAfterAll(by, s.harmless(s.unlisted(offered)))...) // if they are left out, AddShared says so of what they name
+	s, _ = s.Add(keepAfterAll(s, by, harmless(s, unlistedOf(s, offered)))...) // if they are left out, AddShared says so of what they name
 	return s.AddShared(docs...)
 }
 
 // keepRestored returns the words that let in what a backup has of a root that was replaced after it was taken.
-func (s *State) keepRestored(by trust.Signer, backup []Document, offered []*entry) []Document {
-	unlisted := s.unlisted(offered)
+func keepRestored(s *State, by trust.Signer, backup []Document, offered []*entry) []Document {
+	unlisted := unlistedOf(s, offered)
 	for _, rotation := range s.parties[s.home].rotations {
 		if slices.ContainsFunc(backup, func(doc Document) bool { return slices.Equal(doc, rotation.Document) }) {
 			unlisted = slices.DeleteFunc(unlisted, func(e *entry) bool { return e.signer == rotation.signer })
 		}
 	}
-	if !s.lostDocuments() {
-		unlisted = s.harmless(unlisted)
+	if !lostDocuments(s) {
+		unlisted = harmless(s, unlisted)
 	}
-	return s.keepAfterAll(by, unlisted)
+	return keepAfterAll(s, by, unlisted)
 }
 
-func (s *State) lostDocuments() bool {
+func lostDocuments(s *State) bool {
 	return slices.ContainsFunc(slices.Concat(s.Losses(), s.Suspicions()), func(l Loss) bool { return l.Documents })
 }
 
-// unlisted returns those of home's entries that would have lasted, had the stores held them when their root was replaced.
-func (s *State) unlisted(offered []*entry) []*entry {
+// unlistedOf returns those of home's entries that would have lasted, had the stores held them when their root was replaced.
+func unlistedOf(s *State, offered []*entry) []*entry {
 	p := s.parties[s.home]
 	return slices.DeleteFunc(slices.Clone(offered), func(e *entry) bool {
 		replaced := slices.ContainsFunc(p.rotations, func(r *entry) bool { return r.signer == e.signer })
@@ -58,7 +58,7 @@ func (s *State) unlisted(offered []*entry) []*entry {
 
 // harmless returns the credentials, whose keys will count as stolen, and the sharing rules that give nobody more.
 // They stop at half of a budget, so that the present root can still sign.
-func (s *State) harmless(unlisted []*entry) (some []*entry) {
+func harmless(s *State, unlisted []*entry) (some []*entry) {
 	edits, spent := map[string][]*sharing.Rule{}, map[int]int{}
 	for _, e := range unlisted {
 		_, isKey := e.body.(*credential)
@@ -81,7 +81,7 @@ func (s *State) harmless(unlisted []*entry) (some []*entry) {
 }
 
 // keepAfterAll returns what the ends of their rotations would have said of some entries. A rotation with no end yet will list them itself.
-func (s *State) keepAfterAll(by trust.Signer, unlisted []*entry) (words []Document) {
+func keepAfterAll(s *State, by trust.Signer, unlisted []*entry) (words []Document) {
 	p := s.parties[s.home]
 	for _, rotation := range p.rotations {
 		var keeps []trust.DocumentID

@@ -44,7 +44,7 @@ func (s *State) Restore(by trust.Signer, docs ...Document) (*State, error) {
 			memos = append(memos, by.Document(kindMemo, statement{Kind: leftOut, Body: e.ID[:]}))
 		}
 	}
-	next, refused := s.Admit(append(wanted, s.keepRestored(by, docs, entries)...)...)
+	next, refused := s.Admit(append(wanted, keepRestored(s, by, docs, entries)...)...)
 	var void []Document
 	for _, e := range entries {
 		if next.parties[s.home].disowns(e) {

@@ -100,7 +100,7 @@ func TestWhatALossTookBeforeARotationComesBack(t *testing.T) {
 	for story := range 8 {
 		lost, ended, byBackup := story&1 > 0, story&2 > 0, story&4 > 0
 		rebuilt := rebuiltAndRotated(old, a.Root, id, lost, ended)
-		back, _ := rebuilt.AddReturned(id, before.SharedDocuments()...) // each may leave some out
+		back, _ := metadata.AddReturned(rebuilt, id, before.SharedDocuments()...) // each may leave some out
 		if byBackup {
 			back, _ = rebuilt.Restore(id, before.Documents()...)
 		}

@@ -120,7 +120,7 @@ func (u *unloader) documents(ctx context.Context, docs []trust.Document) error {
 	var next *metadata.State
 	var refused error
 	if u.carried {
-		next, refused = state.AddReturned(u.service.Identity, docs...)
+		next, refused = metadata.AddReturned(state, u.service.Identity, docs...)
 	} else {
 		next, refused = state.Restore(u.service.Identity, docs...)
 		if err := u.service.unlessShutOut(state, next, refused); err != nil {
