@@ -77,6 +77,15 @@ func TestNoDecisionLandsOnWhatItsOfficerDidNotSee(t *testing.T) {
 		b.press("c")
 		b.see(".selection", "2 selected")
 	})
+	b.step("nor is it when a report brings the entry back", func() {
+		rule("bridge/elm-2", "restricted")
+		b.see(".selection", "1 selected")
+		l.Reporter("tessaly", "second", "Grid").Say(status("bridge/elm-2", "closed"))
+		b.see(".selection", "2 selected")
+		b.click("button", "Rule on these")
+		b.see("dialog", "ruled on since you ticked it", "Save 1 ruling")
+		b.click("dialog button", "Cancel")
+	})
 	b.step("a colleague's ruling is not overruled", func() {
 		b.visit("contested?text=elm-")
 		b.tick("bridge/elm-1", "bridge/elm-2", "bridge/elm-3")

@@ -91,3 +91,9 @@ export function Caveat({ live }: { live: Live<{ stale?: boolean }> }) {
   if (!live.data) return <p class="empty loading" role="status">Loading…</p>;
   return live.data.stale ? <p class="notice hatched"><Tag name="stale" /> No majority of stores confirmed this, so it may lack saved reports.</p> : null;
 }
+
+/** Shows what a 404 goes on to say, such as another id under which a thing is closed. */
+export function Leads({ error }: { error: Error }) {
+  const from = error.message.search(/; (also read|that is unconfirmed)/);
+  return from < 0 ? null : <p><b>But note:</b> <Name of={error.message.slice(from + 2)} />.</p>;
+}

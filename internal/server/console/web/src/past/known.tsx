@@ -1,7 +1,7 @@
 import { download } from "../api";
 import { moment, zone } from "../format";
 import { useAction, useLive } from "../live";
-import { Caveat, Icon, Name, Problem, Tag } from "../marks";
+import { Caveat, Icon, Leads, Name, Problem, Tag } from "../marks";
 import { markOf } from "../meaning";
 import { adjust, whyHref, type Route } from "../route";
 import { useRestricted } from "../sharing";
@@ -43,7 +43,14 @@ export function Known({ params: { thing = "", attribute = "", at, offset } }: { 
         <label>What {me.network} knew at <input key={at} type="datetime-local" name="at" step="1" required defaultValue={local(at ?? "")} max={local(links.data?.now ?? "")} /> {zone}</label>
         <button>Show</button>
       </form>
-      {at && (live.error?.status === 404 ? <p class="notice hatched">No report on this had reached {me.network} by then.</p> : <Caveat live={live} />)}
+      {at && (live.error?.status === 404 ? (
+        <div class="notice hatched">
+          {live.error.unsure
+            ? <p><b>Unsure:</b> {me.network} cannot tell whether a report on this had reached it by then. More arrived at about that time, and is left out. Read the thing's history.</p>
+            : <p>No report on this had reached {me.network} by then.</p>}
+          <Leads error={live.error} />
+        </div>
+      ) : <Caveat live={live} />)}
       {fact && (
         <>
           <p class="notice hatched">

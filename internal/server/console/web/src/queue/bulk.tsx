@@ -24,7 +24,7 @@ function sharedValues(terms: Terms | undefined, entries: BulkEntry[]) {
   return (lists[0] ?? []).filter((v) => typeof v === "string").filter((v) => lists.every((list) => list.includes(v)));
 }
 
-/** Leaves out an entry that has been settled or ruled on since the queue last showed it. */
+/** Leaves out an entry that has been settled or ruled on since it was ticked. */
 function unlessDecided(result: BulkResult, inputs: number | undefined): BulkResult {
   const { before } = result;
   if (inputs === undefined || !before || (before.rank && (before.input_count === inputs || !before.inputs.some((i) => i.ruling)))) return result;

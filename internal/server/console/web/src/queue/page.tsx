@@ -66,7 +66,8 @@ function useSelection(list: string, page: QueuePage | undefined) {
   const shown = new Map(page?.facts.map((e) => [whyHref(e), e])), entries = new Map<string, Entry>();
   for (const e of state?.list === list ? state.ticked : []) {
     const now = shown.get(whyHref(e));
-    if (now || shown.size !== page?.total) entries.set(whyHref(e), now ?? e); // or else it has left the list
+    // It keeps the inputs that it was ticked with, by which a bulk ruling tells that it has been ruled on since.
+    if (now || shown.size !== page?.total) entries.set(whyHref(e), { ...(now ?? e), input_count: e.input_count }); // or else it has left the list
   }
   const save = (ticked: Entry[]) => {
     setState({ list, ticked });

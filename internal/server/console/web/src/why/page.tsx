@@ -1,7 +1,7 @@
 import { useState } from "preact/hooks";
 import { count, listed, moment } from "../format";
 import { useLive } from "../live";
-import { Caveat, Icon, Name, Said, Shown, Tag } from "../marks";
+import { Caveat, Icon, Leads, Name, Said, Shown, Tag } from "../marks";
 import { isOfKind, markOf, own, reasonsOf } from "../meaning";
 import { Progress } from "../queue/assign";
 import type { QueuePage } from "../queue/types";
@@ -34,7 +34,7 @@ export function Why({ params: { thing = "", attribute, treaty, offset } }: { par
         {live.data?.next && <span class="quiet">The picture's table lists its other attributes.</span>}
       </nav>
       {open !== undefined ? <Fact key={open} thing={thing} attribute={open} treaty={treaty} offset={Number(offset) || 0} />
-        : live.error?.status === 404 ? <Unreported thing={thing} /> : <Caveat live={live} />}
+        : live.error?.status === 404 ? <Unreported thing={thing} error={live.error} /> : <Caveat live={live} />}
     </article>
   );
 }
@@ -56,7 +56,7 @@ function Fact({ thing, attribute, treaty, offset }: { thing: string; attribute: 
     setAsked({ ids, at: Date.now() });
   }
 
-  if (live.error?.status === 404) return <Unreported thing={thing} />;
+  if (live.error?.status === 404) return <Unreported thing={thing} error={live.error} />;
   return (
     <>
       <Caveat live={live} />
@@ -91,7 +91,7 @@ function Fact({ thing, attribute, treaty, offset }: { thing: string; attribute: 
   );
 }
 
-function Unreported({ thing }: { thing: string }) {
+function Unreported({ thing, error }: { thing: string; error: Error }) {
   const { me, overview } = useSituation();
   const withholding = Object.entries(overview.data?.imports ?? {}).filter(([, point]) => point.partial?.some((kind) => isOfKind(thing, kind))).map(([name]) => name);
   return (
@@ -99,6 +99,7 @@ function Unreported({ thing }: { thing: string }) {
       <Icon name="unknown" />
       <div>
         <p class="sentence">Unknown: no report on this has reached {me.network}. That does not mean all is well.</p>
+        <Leads error={error} />
         {withholding.length > 0 && <p><b>It is partial:</b> this network does not get the reports of {listed(withholding)} on this kind of thing.</p>}
         <Gaps />
       </div>
