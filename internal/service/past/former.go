@@ -114,7 +114,7 @@ func (j *journalist) noteDocuments(ctx context.Context, m *Merge) error {
 	since := Since{m.Network, m.Began}
 	w := When{At: m.Ended, Policy: c.Policy.Version, Without: []Since{since}}
 	f, err := j.formerOf(ctx, w, c.Policy)
-	if err != nil || !f.rejudged && !(f.reordered && j.mayHaveChanged(ctx, w)) {
+	if err != nil || !f.rejudged && (!f.reordered || !j.mayHaveChanged(ctx, w)) {
 		return err
 	}
 	return j.save(ctx, j.entry(rejudgedThing, rejudgedFormat, uint64(m.Began.MS)>>1, wire.MustMarshal(since), m.Ended, m.Ended))
