@@ -6,8 +6,8 @@
 
 **Cause.** Any counted report after its end ended a ruled hazard.
 
-**Fix.** Only a counted report that is no warning does.
+**Fix.** Unless the reports give a warning anyway, only a counted report that is no warning does. The first fix lacked that exception, and a tester found that an ended ruling then came back with the next flood, and went on overruling a deeper one.
 
 **Test.** `TestScripts` (rulings.txt). `TestARulingOfHazardStandsUntilItIsEnded` now demands this too.
 
-**Cost.** A timed ruling of hazard stands while later reports are hazards too, and is reopened if they differ from it. The change is within the unreleased rule 6.
+**Cost.** A timed ruling of hazard stands while the only later reports are hazards too weak to be shown. The change is within the unreleased rule 6.

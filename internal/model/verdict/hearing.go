@@ -64,6 +64,7 @@ type hearing struct {
 	undisputed horizon // see endInSeries
 
 	shown    treaty.Reading
+	warned   bool // step 8's value is a warning
 	reasons  Reasons
 	danger   bool // something that queues the fact is a hazard
 	borrowed bool // only a lent weight has settled the fact
@@ -186,7 +187,7 @@ func (h *hearing) hear(v *Verdict) {
 	if h.hearOnLoan(v); len(h.untold) > 0 {
 		h.doubtRetimed()
 	}
-	if len(h.rulings) > 0 {
+	if h.warned = h.shown.Sense.Warns(); len(h.rulings) > 0 {
 		h.applyRulings(v)
 	}
 	if len(h.doubts) > 0 {

@@ -22,7 +22,7 @@ func (h *hearing) readClocks() (clocks []int32) {
 }
 
 // over returns those of some rulings whose stated end has passed. For one that is no warning, any clock can show that.
-// For a warning it takes a counted claim that is none, since a report of danger must not bring back what the ruling overruled.
+// For a warning it takes a counted claim: one that is no warning unless step 8 gives one, since a report of danger must not bring back what the ruling overruled.
 func (h *hearing) over(rulings []int32) (over map[int32]bool) {
 	for _, warnings := range [...]bool{true, false} {
 		inHand := false
@@ -40,7 +40,7 @@ func (h *hearing) over(rulings []int32) (over map[int32]bool) {
 				h.readClocks()
 			}
 			n := &h.notes[i]
-			inHand, over[i] = true, h.later.lead(&h.eras, &n.span) > lasts.Milliseconds() || !warnings && past(h.row(h.tiers)[n.era], &n.span) > lasts.Milliseconds()
+			inHand, over[i] = true, h.later.lead(&h.eras, &n.span) > lasts.Milliseconds() || (!warnings || h.warned) && past(h.row(h.tiers)[n.era], &n.span) > lasts.Milliseconds()
 		}
 	}
 	return over

@@ -204,7 +204,7 @@ func (w *world) standsUnder(t *treaty.Treaty, v verdict.Verdict, x *record.Recor
 		y := &records[i]
 		withdraws := lineage(y) == verdict.Ruling && y.Teller.Session == x.Teller.Session && y.Seq > x.Seq && y.Value.Kind == record.Withdrawn
 		copied := y != x && y.ID() == x.ID()
-		if (names(y, x) || withdraws) && !w.overdrawn(y) || copied || lasts > 0 && v.Inputs[i].Role.Counted() && !w.sense(y).Warns() && w.lead(y, x) > lasts {
+		if (names(y, x) || withdraws) && !w.overdrawn(y) || copied || lasts > 0 && v.Inputs[i].Role.Counted() && (!w.sense(y).Warns() || w.policy.Rule(w.thing, w.attribute).Sense(v.Value).Warns()) && w.lead(y, x) > lasts {
 			return false
 		}
 	}

@@ -24,6 +24,7 @@ type judgement struct {
 	Verdict
 	rule      rule
 	restores  bool // it counts the revoked hazards that have no credible class
+	warned    bool // step 8's value is a warning
 	borrowed  bool // only a lent weight has settled it
 	overtaken func(c *claim, class int) bool
 
@@ -79,6 +80,7 @@ func (m *Model) hearReports(held []Held, restores bool, lends string) (*judgemen
 	j.inputs = left(all)
 	j.count(lends)
 	j.decideWithoutRulings()
+	j.warned = j.rule.warning(j.Value)
 	return j, all
 }
 

@@ -89,7 +89,7 @@ func (j *judgement) ended(c *claim) bool {
 	k := j.coarse()
 	_, come := j.clocks()
 	if j.rule.warning(c.value) {
-		return lasts > 0 && k.leadOf(where(j.counted, func(y *claim) bool { return !j.rule.warning(y.value) }))(c) > lasts.Milliseconds()
+		return lasts > 0 && k.leadOf(where(j.counted, func(y *claim) bool { return j.warned || !j.rule.warning(y.value) }))(c) > lasts.Milliseconds()
 	}
 	return lasts > 0 && max(k.leadOf(j.counted)(c), k.lead(come, come, c)) > lasts.Milliseconds()
 }
