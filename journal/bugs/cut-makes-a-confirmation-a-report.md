@@ -6,7 +6,7 @@
 
 **Cause.** A loader that has not seen a value reports it with weight.
 
-**Fix.** The rule already knows when two networks loaded a feed apart. A clear listing that repeats the other network's edition just before it, if that one is of such an overlap, is replaced and flagged, so the earlier one stands at its own time.
+**Fix.** The rule already knows when two networks loaded a feed apart. A clear listing that repeats the other network's edition just before it, if that one is of such an overlap, is replaced and flagged, so the earlier one stands at its own time. A tester found that this also dropped a fresh limit, and the end that a planned closure gives an all-clear, so a listing with either now stays.
 
 **Test.** `fileimport` `TestListsThatAreLoadedInACut`, and the drill's model over random lists with overlaps.
 

@@ -68,13 +68,14 @@ func (h *hearing) dropUnseen(listings []*bulletin) []*bulletin {
 }
 
 // findRepeated adds to unseen each clear listing that its loader would only have confirmed, had it seen Other's edition just before.
-// It takes one series from the newest down.
+// It takes one series from the newest down. A limit, a restriction and a new end only add caution, so those stay.
 func findRepeated(h *hearing, o *Overlap, all []*bulletin, unseen map[int32]bool) {
 	back := Overlap{Teller: o.Other, Other: o.Teller, From: o.From, Until: o.Until}
 	var later []*bulletin
 	for before := range runsOf(all, func(a, b *bulletin) bool { return a.edition.Compare(b.edition) == 0 }) {
 		for _, x := range later {
 			if y := before[0]; len(before) == 1 && o.isTellers(x) && back.hides(y) && h.values[x.telling].Sense == treaty.Clear &&
+				!h.withholds(x) && (h.claims[x.telling].Until == 0 || h.claims[x.telling].Until == h.claims[y.telling].Until) &&
 				h.sayTheSame(x.telling, y.telling) && int(y.teller) >= min(int(x.teller), h.rule.CredibleClass) {
 				unseen[x.telling] = true
 			}

@@ -117,6 +117,7 @@ func (m *Model) latestLists(listings, others []*claim, r rule) {
 			})
 			back := Overlap{Series: o.Series, Teller: o.Other, Other: o.Teller, From: o.From, Until: o.Until}
 			repeats := gravity(x) == 2 && len(before) == 1 && back.hides(before[0]) && before[0].value == x.value && before[0].teller >= min(x.teller, r.CredibleClass)
+			repeats = repeats && !r.withholds(x.value) && (x.Extra.Until() == 0 || x.Extra.Until() == before[0].Extra.Until())
 			return repeats && slices.Contains(x.toldBy, o.Teller) && !slices.Contains(x.toldBy, o.Other) || o.hides(x) && (lifts(y) || lifts(read) && r.needsReading(read) || y == nil && o.Whole && gravity(x) == 2)
 		})
 	})
