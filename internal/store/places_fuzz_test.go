@@ -68,7 +68,9 @@ func FuzzWhatIsSavedCanBeRead(f *testing.F) {
 		inWorld(t, func(w *world) {
 			n, o := w.found("norvale", 1), oddities{rand.New(rand.NewPCG(seed, 57))}
 			w.boot()
-			post := func(token, path, body string) { n.callWithoutFault(token, http.MethodPost, path, strings.NewReader(body)) }
+			post := func(token, path, body string) {
+				n.callWithoutFault(token, http.MethodPost, path, strings.NewReader(body))
+			}
 			for i := range 4 {
 				post(n.operator.OperatorToken(), fmt.Sprint("/v1/areas?name=a", i), o.area())
 			}

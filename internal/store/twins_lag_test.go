@@ -80,9 +80,9 @@ func TestAnAllClearsPointWaitsForATwinThatIsCrossingToAnotherStore(t *testing.T)
 				w.boot()
 				n.save(n.report("crew", 4, plain, "open"))
 				reader := n.at(n.stores[slices.IndexFunc(n.stores, func(m *machine) bool { return !slices.Contains(replicas(odd), m.name) })])
-				passes := func(at time.Time, clear bool) error {
+				passes := func(at time.Time, wantClear bool) error {
 					f, err := reader.Fact(w.Context(), plain, "status")
-					if err == nil && (f.Clear != clear || f.Imports[origin.name].AsOf == nil || !f.Imports[origin.name].AsOf.After(at)) {
+					if err == nil && (f.Clear != wantClear || f.Imports[origin.name].AsOf == nil || !f.Imports[origin.name].AsOf.After(at)) {
 						err = errors.New("its point is behind, or it shows: " + f.Sentence)
 					}
 					return err

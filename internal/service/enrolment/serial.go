@@ -46,7 +46,7 @@ func (r *Roster) Serials(ctx context.Context, all []trust.Claims, request string
 	if err != nil {
 		return nil, err
 	}
-	serials, ofRequest := make([]string, len(all)), digest("serial of "+cmp.Or(request, rand.Text()))[:16]
+	serials, ofRequest := make([]string, len(all)), digest("serial of " + cmp.Or(request, rand.Text()))[:16]
 	var entries []entry
 	for i, c := range all {
 		if !reads(c) {

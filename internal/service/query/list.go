@@ -124,7 +124,7 @@ func (r *Reader) list(ctx context.Context, kind listKind, req ListRequest, read 
 	if ask.Filter, err = r.compile(ctx, req.Filter, req.Stale); err != nil {
 		return page, err
 	}
-	ask.Filter.Sort, ask.Filter.Numbers, ask.Filter.Chosen = req.Sort, req.Numbers, req.Chosen
+	ask.Filter.Sort, ask.Filter.Numbers, ask.Filter.Chosen, ask.Filter.SharedNames = req.Sort, req.Numbers, req.Chosen, req.Shareable
 	ask.Names = req.Names || ask.Filter.Text != ""
 	// An empty part of the network says nothing of a filter.
 	doubt := req.Cursor == "" && len(req.Partitions) == 0 && req.Key == answer.Key{}
@@ -256,11 +256,13 @@ func queueOf(v picture.View, filter picture.Filter) iter.Seq2[picture.Row, int] 
 }
 
 // labeller returns a function that gives facts the names of their things, if those are wanted.
-func labeller(v picture.View, wanted bool, searched string) func(*answer.Summary) {
-	nameOf := v.Names(searched)
+func labeller(v picture.View, wanted bool, f *picture.Filter) func(*answer.Summary) {
+	nameOf := v.Names(f.Text)
 	return func(s *answer.Summary) {
-		if wanted {
-			name := nameOf(s.Thing)
+		if !wanted {
+			return
+		}
+		if name := nameOf(s.Thing); !name.HomeOnly || !f.SharedNames {
 			s.Name, s.HomeOnly = name.Text, s.HomeOnly || name.HomeOnly
 		}
 	}
@@ -277,7 +279,7 @@ func (ask listAsk) scan(shards iter.Seq[store.Shard], rows func(store.Shard, pic
 	page, total := ask.newPage(), int64(0)
 	for shard := range shards {
 		shard.Picture.Read(func(v picture.View) {
-			label := labeller(v, ask.Names, ask.Filter.Text)
+			label := labeller(v, ask.Names, &ask.Filter)
 			past := false // the page, for good: the rest are only counted
 			for row, rank := range rows(shard, v) {
 				if total++; past {

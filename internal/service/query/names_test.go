@@ -31,3 +31,17 @@ func TestAThingIsFoundByEachNameThatAWitnessStillGivesIt(t *testing.T) {
 		}
 	})
 }
+
+func TestAShareableListHasNoHomeOnlyName(t *testing.T) {
+	withNetwork(t, func(n *network) {
+		secret := n.report("office", 2, "shelter/1", "Rose House refuge")
+		secret.Attribute, secret.HomeOnly = "name", true
+		n.save(secret, n.report("crew", 2, "shelter/1", "open"))
+		for text, want := range map[string]int{"": 1, "shelter": 1, "rose": 0} {
+			page := must(n.reader(0).Facts(n.Context(), query.ListRequest{Filter: query.Filter{Text: text}, Names: true, Shareable: true}))(n)
+			if len(page.Facts) != want || want > 0 && (page.Facts[0].Name != "" || page.Facts[0].HomeOnly) {
+				n.Errorf("a search for %q gives %+v", text, page.Facts)
+			}
+		}
+	})
+}

@@ -175,7 +175,7 @@ var tileQuery = newSurvey("tile",
 		ask.Filter.Box = geometry.Box{bound}
 		for shard := range shards {
 			shard.Picture.Read(func(v picture.View) {
-				label := labeller(v, ask.Names, ask.Filter.Text)
+				label := labeller(v, ask.Names, &ask.Filter)
 				for row := range v.Things(ask.Filter) {
 					if !row.Place().Known() && !row.Secondary() {
 						g.Unplaced, g.HomeOnly = g.Unplaced+1, g.HomeOnly || !row.Shared()

@@ -32,6 +32,8 @@ type Filter struct {
 	Unplaced  Unplaced         // which facts of a thing with no place pass Box and Area
 	// Shareable also yields the rows that may pass only without their home-only reports. See Row.Shareable.
 	Shareable bool
+	// SharedNames has Text pass over home-only names, as Shareable does.
+	SharedNames bool
 	// Chosen has View.Things choose among all of a thing's facts, and only then apply the filter.
 	Chosen bool
 	// Gone also yields the rows, with no inputs, of facts that an id had only by a link or a summary.

@@ -128,7 +128,7 @@ func (s *searcher) skip(scan run.Cursors, least *run.Cursor) *run.Cursor {
 			lacking = s.query.Lacking(thing, s.query.All())
 		}
 		if lacking != 0 && c.Key.Attribute == NameAttribute {
-			if n, found := nameAt(c, s.query, lacking); found && (!n.HomeOnly || !s.Shareable) {
+			if n, found := nameAt(c, s.query, lacking); found && (!n.HomeOnly || !s.Shareable && !s.SharedNames) {
 				lacking = 0
 			}
 		}

@@ -22,7 +22,7 @@ var mutations = map[string]mutation{
 	// A default read shows what one replica holds.
 	"no-ensure": {"if !req.Stale && err == nil {", "if false {"},
 	// A store answers the calls that are meant for another.
-	"no-names": {`to != "" && to != name {`, `false && to != name {`},
+	"no-names": {`to != "" && to != name ||`, `false && to != name ||`},
 	// An import point moves when records are offered, not when they are held.
 	"early-import": {"len(g.needs) == 0 {", "true {"},
 	// picture_as_of moves when a summary's first piece has come, not its last.
