@@ -55,7 +55,7 @@ Places went by the ends of stamps, and within a boot by numbers. A dated report'
 
 An age gives no date. Such a place counts from the end of its stamp, as a plain one does, and such a withdrawal from the start, so that it takes no place which may be newer.
 
-**Cost.** A sensor whose clock is set back by under a year keeps its last place until its dates catch up. An aged withdrawal with no time token takes no place.
+**Cost.** A sensor whose clock is set back keeps its last place until its dates catch up. An aged withdrawal with no time token takes no place.
 
 ## A clock that is set back
 

@@ -31,3 +31,13 @@ Each is a pair of histories that give the deciding store the same bytes, and tha
 | A lying relay bends the order | Relay a round trip that both ends sign | It needs a new message, and released partners would go on trusting the relay |
 | A summary leaves out a hazard | Compare each fact's hazards with the records, also under another policy and past an uneven cut | It was not tried |
 | Two histories of a log are kept | Keep both histories' hazards | The second would have to be stored at positions that are taken |
+
+## An attempt to refute these
+
+A model that had not written the proofs read them, and three do not stand as written.
+
+- **The mention of an id** can be mended for new reports, by a keyed tag in a home-only id.
+- **A former root's retirement** can be mended against a thief of the root key alone, if stores countersign.
+- **The try in a paused store** has two histories that differ, and keeping the try at home is a third choice.
+
+It did not refute the other three. It also noted that a withdrawal ends nothing under another id, so linked ids are no reason to let one cross.

@@ -10,7 +10,7 @@ That excuses a fault only if queueing or refusing both breaks another promise, s
 | A clone of a running device says "open" under a higher number than its original's "closed". | One device says both. If the two use one number, the twins are already contested. | As in the first row. | [Yes, in the agent](agent-judges-nothing.md#what-is-left). Having each report name its predecessor would part them only after both had spoken, and was not built. |
 | A report with no reading is held, and then sent under a newer token. | A prompt report under that token. | Every plain sender's all-clear would have no lower bound, so none could ever answer a hazard, or be clear by its age. | No |
 | A sensor's clock falls back by less than a week, and it then sends a stored "open" with a later date. | A backlog of dated reports, in order. | A dated sensor could not end its own closure within a backlog. | [On paper](devices.md#an-age-or-a-date) |
-| A sensor's clock is set back by less than a year, and its new place has an earlier date. | An older place that is sent late. | A place is not a fact, and has no queue. Taking the higher number would move a hazard back to where it once was. | [That was the first design](places.md#a-backdated-reports-place) |
+| A sensor's clock is set back, and its new place has an earlier date. | An older place that is sent late. | A place is not a fact, and has no queue. Taking the higher number would move a hazard back to where it once was. | [That was the first design](places.md#a-backdated-reports-place) |
 | A broker replays a retained message, or a retained all-clear returns byte for byte. | The sensor says it again, or a bridge replays it. | One must count again, and the other once. Both faults err toward the closure. | [Yes](agent-judges-nothing.md#what-is-left) |
 | An earlier release stored a retry with no token under a new stamp. | A restarted device's closure. | The fault is that the fact is queued. To clear it would drop that closure. | Not needed |
 
@@ -27,3 +27,7 @@ That excuses a fault only if queueing or refusing both breaks another promise, s
 | A retry of a report that 0.1.0 saved gets a second id if it is spelt otherwise. | Look for the first copy by boot and number, on facts that have a record of that release. |
 | Imports that overlap save one change twice. | Leave the file and row out of an observation's id, which changes a released format. |
 | A sole store that freezes in a cut can reverse two reports' order. | Give such a store's stamps no order past its last crossing, until the next bears them out. |
+
+## An attempt to refute these
+
+A model that had not written them read the table. The first, third to eighth rows stood, on paper only. The second stands only under the same token: under a newer one the same bytes contest a report but not a ruling, so that half is not excused. It did not examine the three arguments that nobody in reach has what is needed.

@@ -6,8 +6,8 @@
 
 **Cause.** A boot's dated places are ordered by their dates.
 
-**Fix.** A place whose date is over a year before its stamp's end counts from its arrival.
+**Fix.** Not mended. A place whose date was over a year before its stamp's end was made to count from its arrival. A tester then showed that a truly dated place of 400 days ago moved today's hazard, which takes no fault, so that was undone.
 
-**Test.** `run` `TestASensorWhoseClockWasResetStillMovesItsThing`.
+**Test.** `run` `TestASensorWhoseClockWasResetStillMovesItsThing`, expected to fail.
 
-**Cost.** A clock that is set back by less [cannot be told from a backlog](../what-a-device-does-not-say.md), and still keeps its last place until its dates catch up.
+**Cost.** None. A clock that is set back [looks like a backlog](../what-a-device-does-not-say.md).

@@ -1,4 +1,4 @@
-# Restarted former sites closure is missing unsaid
+# Restarted former site's closure is missing unsaid
 
 **What.** If a former site confirms a closure after the network's restore, and is then restarted, the network does not say that it lacks it.
 

@@ -1,4 +1,4 @@
-# Sensors repeat refuses a link after its dry run
+# A sensor's repeat refuses a link after its dry run
 
 **What.** A link that would open a fact is refused if any report on it has come since the dry run, even a sensor's repeat.
 

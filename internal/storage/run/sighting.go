@@ -45,11 +45,8 @@ func LabelMS(s record.Stamp) int64 {
 	return max(0, s.Era.LabelMS(s.Latest))
 }
 
-// resetMS is how long before its stamp's end a date must lie to be that of a clock which was reset.
-const resetMS = 366 * 24 * 3_600_000
-
 // seenAt estimates, as a label, when a record's thing was seen. That is the end of its stamp, unless it is backdated. A date
-// then counts for as far as the stamp allows, unless a reset clock gave it to a place. A withdrawal with an age takes only what is surely older.
+// then counts for as far as the stamp allows, and a withdrawal with an age takes only what is surely older.
 func seenAt(r *record.Record) int64 {
 	var start int64
 	if r.Stamp.Bounded() {
@@ -57,8 +54,6 @@ func seenAt(r *record.Record) int64 {
 	}
 	switch end := LabelMS(r.Stamp); {
 	case !record.IsBackdated(r.Confidence):
-		return end
-	case r.ObservedAt != record.NoReading && r.Value.Kind != record.Withdrawn && r.ObservedAt/1000 < end-resetMS:
 		return end
 	case r.ObservedAt != record.NoReading:
 		return min(max(start, time.UnixMicro(r.ObservedAt).UnixMilli()), end)
