@@ -22,11 +22,12 @@ func TestAMachineThatHasHandedOverPagesNobodyOnceItsKeyIsRetired(t *testing.T) {
 	url := fmt.Sprintf("http://127.0.0.1:%d", port+1)
 	person.env = append(person.env, "ENTENTE_URL="+url, "ENTENTE_TOKEN="+l.Networks["norvale"].OperatorToken, "N="+l.Networks["norvale"].Folder)
 	l.Do("kill", "norvale-store-1")
-	// The gateway tells the old machine of the move.
+	// The gateway tells the old machine of the move, once the new one has taken over.
 	person.must(fmt.Sprintf(`printf '[[store]]\nname="norvale-store-1"\naddress="127.0.0.1:%d"\nurl="%s"\ndata="data"\n' > site.toml
 		cp -r $N apart; entente node move apart site.toml --offline
 		entente serve $N/nodes/norvale-store-1 2> old.log &
 		entente serve apart/nodes/norvale-store-1 2> new.log & new=$!
+		until entente sync apart --take-over; do sleep 0.2; done
 		until entente accept-loss; do sleep 0.2; done
 		until grep "handed everything over" old.log; do sleep 0.2; done
 		kill $new; wait $new || true

@@ -26,7 +26,7 @@ func (r *Reader) siftAlerts(ctx context.Context, shard store.Shard, ask *changes
 		read := past.Time{Era: mark.Aged.Era, MS: mark.Aged.MS - clockStep}
 		before := past.Time{Era: read.Era, MS: read.MS - lookBack.Milliseconds()}
 		if mark.Pass.Again { // it has the time of the pass, and no longer the follower's
-			read, before = before, past.Time{}
+			return r.withoutAway(ctx, shard, ask, alerts, past.Time{})
 		}
 		alerts = r.withoutAway(ctx, shard, ask, alerts, before)
 		var known bool

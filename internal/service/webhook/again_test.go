@@ -56,3 +56,34 @@ func TestOldAlertsThatComeAgainAreMarkedAndNoOtherAreas(t *testing.T) {
 		})
 	}
 }
+
+func TestAClosureSinceTheCursorIsNeverMarkedAsOld(t *testing.T) {
+	inCounty(t, 3, func(c *county) {
+		ids, f := neighbours("road/", 12), &follower{on: "hazard,cleared", limit: 2, held: facts{}}
+		c.say("open", inWest, ids...)
+		time.Sleep(time.Minute)
+		f.catchUp(c)
+		c.say("closed", inWest, ids...)
+		time.Sleep(2 * time.Minute)
+		for _, m := range c.Stores {
+			m.Stop()
+		}
+		for _, m := range c.Stores {
+			c.Start(m)
+			m.Host.Serve("2", m.API)
+		}
+		c.AwaitReady()
+		time.Sleep(30 * time.Second)
+		news := map[string]bool{}
+		for more := true; more; {
+			page := f.page(c)
+			for _, fact := range page.Facts {
+				news[fact.Thing] = news[fact.Thing] || !fact.Again
+			}
+			more = page.More
+		}
+		if old := slices.DeleteFunc(ids, func(id string) bool { return news[id] }); len(old) > 0 {
+			c.Errorf("%q came only as old alerts", old)
+		}
+	})
+}
