@@ -37,6 +37,7 @@ func TestASummarysDoubtEndsOnceItsReportHasComeAndBeenReplaced(t *testing.T) {
 		w.await(2*time.Minute, hears("summary:"+origin.name))
 		origin.share("road", "all")
 		w.await(15*time.Minute, hears("crew"))
+		time.Sleep(5 * time.Second) // only a report that is provably later than the doubt can end it
 		origin.save(origin.report("crew", 3, "road/1", "open"))
 		w.await(15*time.Minute, n.imported(origin, origin.now()))
 		if f := n.fact("road/1"); f.Hazard || f.Rank > 0 {

@@ -75,8 +75,8 @@ func TestEveryRouteTellsOfLinks(t *testing.T) {
 	shown("with a ruling that was made on both", theirs, "open", true)
 
 	say(norvale, "same", "proposed", false)
-	s.Settle()
-	if opens := say(tessaly, "same", "agreed", true).Opens; len(opens) != 1 || opens[0].Thing != theirs {
+	shown("with a proposal, and a ruling from before the parting", ours, "open", true)
+	if opens := say(tessaly, "same", "agreed", true).Opens; len(opens) != 2 || opens[0].Thing != ours || opens[1].Thing != theirs {
 		t.Errorf("a dry run would open %+v", opens)
 	}
 	shown("after a dry run", theirs, "open", true)
