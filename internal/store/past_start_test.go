@@ -10,6 +10,7 @@ import (
 
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/testkit/knownissue"
 	"example.org/entente/internal/testkit/memnet"
 	"example.org/entente/internal/tool/admin"
 )
@@ -211,4 +212,25 @@ func TestAShortCutSplitsNoBacklogBetweenTwoMerges(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAMergeCountsAReportThatWasSavedTwiceOnce(t *testing.T) {
+	inWorld(t, func(w *world) {
+		a, b := w.pair(3)
+		time.Sleep(10 * time.Second)
+		w.cut(a, b, memnet.Reset)
+		time.Sleep(10 * time.Second)
+		closed := b.report("crew", 2, thing, "closed")
+		b.save(closed)
+		b.halt() // so that the second try goes to another log, as when a slow writer is passed over
+		b.start()
+		b.save(closed)
+		healed := a.now()
+		w.cut(a, b, memnet.Whole)
+		m, _ := a.lastMerge(healed)
+		if held := a.status().Observations[b.name]; held != 1 || m.Records < 1 || m.Records > 2 {
+			w.Fatalf("the network holds %d, and the merge is %+v", held, m)
+		}
+		knownissue.Shows(w, "merge-counts-a-second-copy", m.Records == 2, "it counts %d", m.Records)
+	})
 }

@@ -8,6 +8,6 @@
 
 **Fix.** Not mended. The browser test now demands that the network holds exactly four, and that the page shows the count which the API gives.
 
-**Test.** The tests of merges in `internal/store` check the exact count, in simulated time. None shows this fault.
+**Test.** `TestAMergeCountsAReportThatWasSavedTwiceOnce`, expected to fail. Other tests in `internal/store` check the exact count.
 
-**Cost.** None.
+**Cost.** The browser test is less strict than it was, as a reviewer found: it allows a count of up to 8, one more copy of each. Put back its "4 reports" with the fix.

@@ -40,7 +40,7 @@ func TestAnOfficerSeesWhatTheMergeChangedAndWhatWasKnownBefore(t *testing.T) {
 		b.see(".story", "tessaly", "had brought")
 		merges, err := operator.Merges(t.Context())
 		held, errStatus := operator.Status(t.Context())
-		if err != nil || errStatus != nil || len(merges.Merges) != 1 || merges.Merges[0].Records < 4 || held.Observations["tessaly"] != 4 {
+		if err != nil || errStatus != nil || len(merges.Merges) != 1 || merges.Merges[0].Records < 4 || merges.Merges[0].Records > 8 || held.Observations["tessaly"] != 4 {
 			t.Fatalf("the merges are %+v, %v, and the status is %+v, %v", merges, err, held, errStatus)
 		}
 		b.see(".story", fmt.Sprintf("had brought %d reports", merges.Merges[0].Records))
