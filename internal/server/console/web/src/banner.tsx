@@ -90,7 +90,7 @@ function PartnerState({ name, partner: p }: { name: string; partner: Partner }) 
   const behind = isBehind(p);
   const doubtful = isAlone(situation);
   const { merging } = p;
-  const merged = useJustMerged(behind || merging || isBehind(p, point) || !!p.summary || !!point.summary, p.link === "up");
+  const merged = useJustMerged(name, behind || merging || isBehind(p, point) || !!p.summary || !!point.summary, p.link === "up");
   const moving = useMoving(`${p.link} ${p.backlog} ${p.as_of} ${p.picture_as_of} ${p.urgent_as_of} ${own(overview?.observations, name)}`);
   const progress = moving && p.backlog > 0 ? "Merging" : `Link up, waiting for ${name}`;
   const state = p.relayed ? "Relayed by another member" : p.link === "down" ? "Link down" : p.link === "paused" ? "Link paused" : merging || behind ? progress : "Link up";
@@ -132,14 +132,17 @@ function useMoving(sign: string) {
   return Date.now() - last.current.at < 10_000;
 }
 
+/** The last cut that this page saw of each partner. It outlives the partner's line, which one failed read takes away. */
+const cuts = new Map<string, { over?: number }>();
+
 /** Reports whether the network has lately caught up after a cut that this page saw. */
-function useJustMerged(behind: boolean, up: boolean) {
-  const cut = useRef<{ over?: number } | undefined>(undefined);
+function useJustMerged(partner: string, behind: boolean, up: boolean) {
   useEffect(() => void refresh(), [behind]);
-  if (!up) cut.current = {};
-  if (!cut.current || behind) return false;
-  cut.current.over ??= Date.now();
-  return Date.now() - cut.current.over < 30_000;
+  if (!up) cuts.set(partner, {});
+  const cut = cuts.get(partner);
+  if (!cut || behind) return false;
+  cut.over ??= Date.now();
+  return Date.now() - cut.over < 30_000;
 }
 
 /** Says that the network has caught up, with the figure of the Merges page if the last merge has only just ended. */

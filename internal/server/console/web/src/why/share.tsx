@@ -41,7 +41,8 @@ export function Share({ thing, known }: { thing: string; known?: Thing }) {
         <button key={file.path} title={file.hint} disabled={action.busy} onClick={() => (allShareable ? save(file, false) : setAsking(file))}>{file.label}</button>
       ))}
       {asking && (
-        <Dialog title={`${asking.label}: ${restricted ? "this kind of thing is restricted" : "with home-only reports, or without?"}`} closed={() => setAsking(undefined)}>
+        // A dialog tells of its closing late, by when the next may have been asked for.
+        <Dialog key={asking.path} title={`${asking.label}: ${restricted ? "this kind of thing is restricted" : "with home-only reports, or without?"}`} closed={() => setAsking((now) => (now === asking ? undefined : now))}>
           {restricted
             ? <p>A sharing rule covers all its reports, so they are treated as home-only.</p>
             : <p><b>Without them</b>, the file may go to a partner. Its verdicts may differ from those on this page, and an evidence bundle says so where they do.</p>}
