@@ -7,6 +7,7 @@ import (
 	"example.org/entente/internal/format/block"
 	"example.org/entente/internal/platform/rpc"
 	"example.org/entente/internal/store"
+	"example.org/entente/internal/testkit/knownissue"
 	"example.org/entente/internal/testkit/memnet"
 )
 
@@ -78,9 +79,30 @@ func TestNetworksThatWereGivenTwoHistoriesBelieveOnlyTheirHazards(t *testing.T) 
 				}
 				a.publish(forker.state().Retire(forker.operator.Root, forker.identity().PublicKey(), true))
 				w.await(time.Minute, b.raised("partner_overdrawn", false))
+				ours, theirs := a.fact(thing), b.fact(thing)
+				knownissue.Shows(w.T, "forged-history-counts-again", theirs.Rank == 0 && !theirs.Hazard, "with the key retired, the other says %q", theirs.Sentence)
+				knownissue.Shows(w.T, "forks-are-kept", ours.Value != theirs.Value, "one has %v, and the other %v", ours.Value, theirs.Value)
 			})
 		})
 	}
+}
+
+func TestANetworkFromWhichAKindIsWithheldFindsAFork(t *testing.T) {
+	inWorld(t, func(w *world) {
+		a, forker, b := w.found("norvale", 1), w.found("tessaly", 1), w.found("aldmoor", 1)
+		w.link(a, b)
+		w.boot()
+		w.cut(a, b, memnet.Reset)
+		forker.share("substation", "nobody")
+		for n, value := range map[*network]string{a: "closed", b: "open"} {
+			n.publish(forker.operator.State.ShareRules()...)
+			n.plant(n.stores[0], forker.seal(1, 0, forker.report("crew", 2, thing, value)))
+		}
+		w.cut(a, b, memnet.Whole)
+		time.Sleep(8 * time.Minute) // the test above finds it within that
+		unfound := b.raised("partner_overdrawn", true)()
+		knownissue.Shows(w.T, "withheld-kind-hides-a-fork", unfound != nil, "%v", unfound)
+	})
 }
 
 // plant has one of the network's stores take a block, as from its importer.

@@ -17,6 +17,7 @@ import (
 	"example.org/entente/internal/format/archive"
 	"example.org/entente/internal/platform/rpc"
 	"example.org/entente/internal/platform/trust"
+	"example.org/entente/internal/testkit/knownissue"
 	"example.org/entente/internal/testkit/memnet"
 )
 
@@ -162,26 +163,52 @@ func TestAReplicaTakesARevocationBeforeTheReportsThatCameWithIt(t *testing.T) {
 	})
 }
 
+// behindASilentRelay boots three networks in a row. Once lying is set, the middle one exchanges no documents with the last.
+func (w *world) behindASilentRelay() (origin, far *network, lying *atomic.Bool) {
+	origin, relay, far := w.found("norvale", 1), w.found("tessaly", 1), w.found("ostia", 1)
+	lying = new(atomic.Bool)
+	exchangesNothing := http.NewServeMux()
+	rpc.Method[struct{}, struct{}]("docs").Handle(exchangesNothing, func(context.Context, struct{}) (none struct{}, _ error) { return none, nil })
+	for _, n := range []*network{relay, far} {
+		n.wrap = func(honest http.Handler) http.Handler {
+			return http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
+				if lying.Load() && isPartnersForDocuments(r) && r.Header.Get(route.CallerHeader) != origin.name {
+					exchangesNothing.ServeHTTP(out, r)
+				} else {
+					honest.ServeHTTP(out, r)
+				}
+			})
+		}
+	}
+	w.link(origin, relay)
+	w.link(relay, far)
+	w.boot()
+	return origin, far, lying
+}
+
+// retiresAThief retires a key of the network as stolen.
+func (n *network) retiresAThief() (by time.Time) {
+	thief, err := n.operator.Root.Certify("thief", trust.RoleStore)
+	n.must(err)
+	n.publish(append(thief.Proof.Documents, n.state().Retire(n.operator.Root, thief.PublicKey(), true))...)
+	return n.now()
+}
+
+func TestARelayCannotPassOnAPointWithoutItsStolenKeys(t *testing.T) {
+	inWorld(t, func(w *world) {
+		origin, far, lying := w.behindASilentRelay()
+		w.await(time.Minute, far.imported(origin, origin.now()))
+		lying.Store(true)
+		retired := origin.retiresAThief()
+		time.Sleep(time.Minute)
+		passed, known := far.imported(origin, retired)() == nil, len(far.state().StolenKeys(origin.name))
+		knownissue.Shows(w.T, "relay-withholds-a-retirement", passed && known == 0, "the point has passed it: %t; %d stolen keys are known", passed, known)
+	})
+}
+
 func TestARelayCannotPassOnAPointWithoutItsRevocations(t *testing.T) {
 	inWorld(t, func(w *world) {
-		origin, relay, far := w.found("norvale", 1), w.found("tessaly", 1), w.found("ostia", 1)
-		var lying atomic.Bool
-		exchangesNothing := http.NewServeMux()
-		rpc.Method[struct{}, struct{}]("docs").Handle(exchangesNothing, func(context.Context, struct{}) (none struct{}, _ error) { return none, nil })
-		for _, n := range []*network{relay, far} {
-			n.wrap = func(honest http.Handler) http.Handler {
-				return http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
-					if lying.Load() && isPartnersForDocuments(r) && r.Header.Get(route.CallerHeader) != origin.name {
-						exchangesNothing.ServeHTTP(out, r)
-					} else {
-						honest.ServeHTTP(out, r)
-					}
-				})
-			}
-		}
-		w.link(origin, relay)
-		w.link(relay, far)
-		w.boot()
+		origin, far, lying := w.behindASilentRelay()
 		origin.opensABridge()
 		far.clearsUntil(origin, origin.now())
 		lying.Store(true)
@@ -211,13 +238,8 @@ func TestANameThatIsRevokedInSecretHoldsUpNoRelayedPoint(t *testing.T) {
 
 func TestARelaysDriveCannotPassOnAPointWithoutItsRevocations(t *testing.T) {
 	for name, revoke := range map[string]func(origin *network) time.Time{
-		"of a source": (*network).revokesCrew,
-		"of a stolen key": func(origin *network) time.Time {
-			thief, err := origin.operator.Root.Certify("thief", trust.RoleStore)
-			origin.must(err)
-			origin.publish(append(thief.Proof.Documents, origin.state().Retire(origin.operator.Root, thief.PublicKey(), true))...)
-			return origin.now()
-		},
+		"of a source":     (*network).revokesCrew,
+		"of a stolen key": (*network).retiresAThief,
 	} {
 		t.Run(name, func(t *testing.T) {
 			inWorld(t, func(w *world) {

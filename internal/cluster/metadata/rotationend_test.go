@@ -7,6 +7,7 @@ import (
 
 	"example.org/entente/internal/cluster/metadata"
 	"example.org/entente/internal/platform/trust"
+	"example.org/entente/internal/testkit/knownissue"
 )
 
 func TestAStoreThatLostItsDocumentsKeepsNothingFromAFormerRoot(t *testing.T) {
@@ -113,6 +114,9 @@ func TestWhatALossTookBeforeARotationComesBack(t *testing.T) {
 			want := lost && byBackup || harmless && (lost || byBackup)
 			if restarted.Has(doc.ID()) != want || partner.Has(doc.ID()) != want {
 				t.Errorf("lost %v, ended %v, by backup %v: home has the %s: %v; a partner: %v", lost, ended, byBackup, name, restarted.Has(doc.ID()), partner.Has(doc.ID()))
+			}
+			if lost && !byBackup && !harmless {
+				knownissue.Shows(t, "rotation-after-a-loss-drops-a-retirement", !restarted.Has(doc.ID()), "the %s that a partner hands back is refused", name)
 			}
 		}
 	}

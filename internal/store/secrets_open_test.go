@@ -1,0 +1,81 @@
+package store_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"example.org/entente/client"
+	"example.org/entente/internal/federation/fetch"
+	"example.org/entente/internal/format/block"
+	"example.org/entente/internal/platform/rpc"
+	"example.org/entente/internal/testkit/knownissue"
+)
+
+func TestWhatSpeaksOfALostHomeOnlyReportStaysAtHome(t *testing.T) {
+	inWorld(t, func(w *world) {
+		a, b := w.pair(3)
+		desk := a.sender(w, "desk")
+		a.save(a.report("crew", 2, "refuge/1", "open"))
+		file := a.backup()
+		secret := closureOf(1, "refuge/1", nil)
+		secret.HomeOnly, secret.Bulletin = true, "police:17"
+		saved, err := desk("b", secret)
+		w.must(err)
+		a.loseEveryDisk()
+		a.refusesAsLost("may have lost")
+		a.restore(file)
+
+		byID, byNumber, retelling := closureOf(2, "road/1", nil), closureOf(3, "road/2", nil), closureOf(4, "refuge/1", nil)
+		byID.Cites = fmt.Appendf(nil, "%q", saved[0].ID)
+		byNumber.Cites = fmt.Appendf(nil, `{"network":%q,"source":"desk","boot":"b","seq":1}`, a.name)
+		retelling.Bulletin = secret.Bulletin
+		for _, o := range []client.Observation{{Seq: 5, Thing: "refuge/1", Attribute: "status", Withdrawn: true}, byID, byNumber, retelling} {
+			before := b.status().Observations[a.name]
+			_, err = desk("b", o)
+			w.must(err)
+			w.await(time.Minute, b.imported(a, a.now()))
+			crossed := b.status().Observations[a.name] - max(before, 1)
+			knownissue.Shows(w.T, "citation-of-a-lost-secret-crosses", crossed > 0, "report %d has crossed %d times", o.Seq, crossed)
+		}
+	})
+}
+
+func TestAGatewayCannotReadWhatIsForAPartner(t *testing.T) {
+	inWorld(t, func(w *world) {
+		n, trusted, excluded := w.found("norvale", 1), w.found("tessaly", 1), w.found("ostia", 1)
+		w.boot()
+		n.share("substation", trusted.name)
+		trusted.share("substation", n.name)
+		n.publish(trusted.operator.State.ShareRules()...)
+		n.confide("substation/1")
+		time.Sleep(10 * time.Second)
+		held := n.ownSpans()
+		gateway := w.net.Start("a gateway that is taken over", n.operator.Nodes[n.gateway.name].Identity.Proof.Peer())
+		reads := func(as *network) (got bool) {
+			to := rpc.Endpoint{Transport: forwarded{gateway, as.name}, URL: "https://" + n.stores[0].name + ":1"}
+			s := n.stores[0].Store
+			w.must(fetch.NewClient(s.Board, s.Routes, s.Budget).Blocks(w.Context(), to, held, func(blocks []block.Block) error {
+				got = got || len(blocks) > 0
+				return nil
+			}))
+			return got
+		}
+		if reads(excluded) {
+			w.Fatal("the rule is not in force")
+		}
+		got := reads(trusted)
+		knownissue.Shows(w.T, "gateway-poses-as-any-partner", got, "in the name of a partner that has never called, it reads the restricted report: %t", got)
+	})
+}
+
+func TestARepeatThatItsSenderMarkedUnderAnEarlierReleaseIsNotOfferedForRelease(t *testing.T) {
+	inWorld(t, func(w *world) {
+		n := w.found("norvale", 1)
+		w.boot()
+		n.keptOnSuspicion("refuge/1", "crew") // those releases stored a marked repeat just so
+		held, err := n.api().HeldBack(w.Context())
+		w.must(err)
+		knownissue.Shows(w.T, "old-marked-repeat-is-listed", len(held.Observations) > 0, "%d are listed", len(held.Observations))
+	})
+}
