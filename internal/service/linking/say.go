@@ -149,15 +149,12 @@ func (s *Service) findOpens(ctx context.Context, say Saying, records []record.Re
 }
 
 // digestOf stands for some facts that would open, and is empty if there are none. It has
-// their inputs, since an officer who would lift one closure may not know of a second.
+// the inputs that they would lift, since an officer who would lift one closure may not know of a second.
 func digestOf(opens []answer.Difference, before *picture.Members) string {
 	var lines []string
 	for _, d := range opens {
-		line := fmt.Sprintf("%q %q %q", d.Thing, d.Attribute, d.Draft.Value)
-		for _, v := range before.Group(d.Thing, false).Verdicts([]string{d.Attribute}, picture.Span{Limit: 1}) {
-			line += v.InputsDigest
-		}
-		lines = append(lines, line)
+		lifted := before.Group(d.Thing, false).Lifted(d.Attribute, d.Draft.Value)
+		lines = append(lines, fmt.Sprintf("%q %q %q %t %t %v", d.Thing, d.Attribute, d.Draft.Value, d.Draft.Queued, d.Draft.Hazard, lifted))
 	}
 	if slices.Sort(lines); lines == nil {
 		return ""

@@ -1,6 +1,7 @@
 package picture
 
 import (
+	"bytes"
 	"cmp"
 	"iter"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/sameas"
 	"example.org/entente/internal/model/timeline"
+	"example.org/entente/internal/model/treaty"
 	"example.org/entente/internal/model/verdict"
 	"example.org/entente/internal/storage/run"
 )
@@ -213,4 +215,21 @@ func (g *Group) Opened(after *Group) (opened []answer.Difference) {
 		}
 	}
 	return opened
+}
+
+// Lifted returns, in order, the ids of those inputs of a fact that would speak against another value: all that differ from it and may be more cautious.
+func (g *Group) Lifted(attribute string, value record.Value) (ids []record.ID) {
+	b := takeFrom(&poolingBenches)
+	defer poolingBenches.GiveBack(b)
+	g.pool(b, g.joint, attribute)
+	rule := g.policy.Rule(g.graph.IDs[g.place], attribute)
+	shown := rule.Read(value)
+	for i, in := range b.weigh(g.policy).Inputs {
+		said := rule.Read(b.entry.Claims[i].Value)
+		if in.Role.IsInput() && !rule.Agrees(&said, &shown) && (said.Sense == treaty.Unlisted || !rule.Graded() || rule.Lifts(value, said.Value)) {
+			ids = append(ids, b.id(i))
+		}
+	}
+	slices.SortFunc(ids, func(x, y record.ID) int { return bytes.Compare(x[:], y[:]) })
+	return ids
 }

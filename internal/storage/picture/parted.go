@@ -111,18 +111,27 @@ func (g *Group) formerly(ids sameas.Set, suspended bool) []int {
 
 // recallWarnings adds doubts to a fact that has no value, so that it is queued and not gone. They are each warning or limit
 // that leads or queues the fact under an id whose link is suspended, and each ruling of a summary under a former id.
+// An id that is judged alone only for its group's size gets those that are graver than its own value.
 func (g *Group) recallWarnings(b *bench, ids sameas.Set) {
 	if len(g.kin) == bits.OnesCount16(uint16(ids)) {
 		return
 	}
 	key, former := b.entry.Key, g.formerly(ids, false)
-	if len(former) == 0 || b.weigh(g.policy).Status != verdict.Unknown {
+	if len(former) == 0 {
+		return
+	}
+	own := b.weigh(g.policy)
+	if own.Status != verdict.Unknown && !g.graph.Oversize {
 		return
 	}
 	rule, other := g.policy.Rule(key.Thing, key.Attribute), takeFrom(&poolingBenches)
 	defer poolingBenches.GiveBack(other)
 	recall := func(place int, c run.Claim) {
-		if (warnsOrLimits(rule, c.Value) || isSummarysRuling(c)) && rule.Sense(c.Value) != treaty.Unlisted { // as a name is
+		cautions := warnsOrLimits(rule, c.Value) || isSummarysRuling(c)
+		if own.Status != verdict.Unknown {
+			cautions = cautions && rule.Lifts(own.Value, c.Value)
+		}
+		if cautions && rule.Sense(c.Value) != treaty.Unlisted { // as a name is
 			c.Lineage, c.Ref, c.Marks = verdict.Doubt, "", c.Marks&verdict.IsEntry
 			b.addUnder(place, c)
 		}

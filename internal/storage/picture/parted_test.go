@@ -391,3 +391,59 @@ func TestARevocationThatCompletesAnAgreementQueuesWhatThatOpens(t *testing.T) {
 	s.shows(idB, "open", true)
 	s.shows(idC, "open", true)
 }
+
+func TestIDsThatAreTooLargeToJudgeTogetherKeepEachOthersWarnings(t *testing.T) {
+	t.Parallel()
+	heavy := func(s *saga, id string) {
+		for n := range 20 {
+			s.add(0, "passer-by", 0, record.Record{Thing: id, Attribute: fmt.Sprint("photo_", n), Value: record.TextValue(strings.Repeat("x", 60_000))})
+		}
+	}
+	many := func(s *saga, id string) {
+		for n := range sameas.MaxIDs {
+			s.link("duty", "same", id, fmt.Sprint("bridge/x", n), 2)
+		}
+	}
+	for _, of := range sagaValues {
+		for _, overload := range []func(*saga, string){heavy, many} {
+			for _, under := range []string{idA, idB} {
+				for _, looser := range of.values[1:] {
+					s := newSaga(t, of.attribute)
+					s.say(0, idA, looser)
+					s.say(1, idB, of.values[0])
+					s.link("duty", "same", idA, idB, 0, 1)
+					overload(s, under)
+					s.shows(idA, of.values[0], true)
+					s.rule(idA, looser)
+					if v := s.read(idA); v.Value != valueFor(looser) || v.Clear {
+						t.Errorf("after a ruling of %v: %s", looser, v.Sentence)
+					}
+				}
+			}
+		}
+	}
+}
+
+func TestWhatALinkLiftsChangesOnlyWithAWarierReport(t *testing.T) {
+	t.Parallel()
+	for _, of := range sagaValues {
+		s := newSaga(t, of.attribute)
+		lifted := func() []record.ID { return s.group(idA).Lifted(of.attribute, valueFor(of.values[2])) }
+		tell := func(source string, value any) {
+			s.add(0, source, 0, record.Record{Thing: idA, Attribute: of.attribute, Value: valueFor(value)})
+		}
+		s.say(0, idA, of.values[0])
+		seen := lifted()
+		for range 2 {
+			if tell("sensor", of.values[2]); len(seen) != 1 || !slices.Equal(lifted(), seen) {
+				t.Errorf("a report of %v changes %v to %v", of.values[2], seen, lifted())
+			}
+		}
+		for _, value := range []any{of.values[0], of.values[0], of.values[1], "swept away"} {
+			if tell("passer-by", value); slices.Equal(lifted(), seen) {
+				t.Errorf("a report of %v changes nothing", value)
+			}
+			seen = lifted()
+		}
+	}
+}
