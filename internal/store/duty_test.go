@@ -22,6 +22,11 @@ func (t mutable) RoundTrip(r *http.Request) (*http.Response, error) {
 	if t.machine.mute.Load() && r.URL.Hostname() != t.gateway.name {
 		return nil, syscall.EHOSTUNREACH
 	}
+	if gate := t.machine.gate.Load(); gate != nil {
+		if err := (*gate)(r); err != nil {
+			return nil, err
+		}
+	}
 	return t.RoundTripper.RoundTrip(r)
 }
 

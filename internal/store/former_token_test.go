@@ -66,6 +66,17 @@ func TestATokenThatAnotherSiteIssuesReadsNothing(t *testing.T) {
 				}
 				_, err := n.client(officer, n.stores...).Time(w.Context())
 				knownissue.Shows(w.T, "former-sites-tokens-report", err == nil, "a call that any source may make gives %v", err)
+
+				for _, m := range n.stores[1:] {
+					m.stop()
+				}
+				n.restart(n.stores[0], asItIs) // so that it remembers no token
+				time.Sleep(time.Minute)
+				for i, token := range slices.Concat(works, refused) {
+					if _, err := n.client(token, n.stores[0]).Status(w.Context(), client.Stale()); (err == nil) != (i < len(works)) {
+						w.Errorf("with no lease, token %d gets %v", i, err)
+					}
+				}
 			})
 		})
 	}

@@ -77,8 +77,9 @@ type machine struct {
 	folder  *memdisk.Disk // if it has one
 	targets []gateway.Target
 	stop    func()
-	leapt   atomic.Int64 // by its clock alone
-	mute    atomic.Bool  // it can call no store
+	leapt   atomic.Int64                              // by its clock alone
+	mute    atomic.Bool                               // it can call no store
+	gate    atomic.Pointer[func(*http.Request) error] // if set, it stands for the handshake of each call that the machine makes
 }
 
 func inWorld(t *testing.T, story func(w *world)) {

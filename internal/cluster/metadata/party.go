@@ -246,11 +246,18 @@ func (s *State) RivalRoots() []string {
 // ErrKeyRetired means that a node has shown a key that its network has retired.
 var ErrKeyRetired = errors.New("has been retired")
 
+// ErrKeyStolen is the ErrKeyRetired of a key that may be in other hands.
+var ErrKeyStolen = fmt.Errorf("%w", ErrKeyRetired)
+
 // admit says why a node may not connect. Its proof may run ahead of what is
 // known here, which is how a link returns after rotations during a cut.
 func (p *party) admit(proof *trust.Proof) error {
 	if k := p.nodes[proof.Key.ID()]; k != nil && k.Retired {
-		return fmt.Errorf("key %s of %s %w", proof.Key.ID(), proof.Node, ErrKeyRetired)
+		why := ErrKeyRetired
+		if k.Stolen {
+			why = ErrKeyStolen
+		}
+		return fmt.Errorf("key %s of %s %w", proof.Key.ID(), proof.Node, why)
 	}
 	theirs := proof.Documents[:len(proof.Documents)-1]
 	for i, known := range p.rotations {

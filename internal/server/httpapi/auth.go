@@ -114,10 +114,8 @@ func (s *Server) authorize(w http.ResponseWriter, r *http.Request, access Access
 		return claims, problem(http.StatusServiceUnavailable, "%v", behind)
 	} else if behind != nil && access.Unleased == OwnView {
 		w.Header().Set(answer.StaleHeader, "1")
-	} else if behind == nil { // a store with no lease cannot ask, and shows nothing home-only or restricted
-		return claims, refuseOtherSites(r.Context(), s, token, claims, access)
 	}
-	return claims, nil
+	return claims, refuseOtherSites(r.Context(), s, token, claims, access, behind == nil)
 }
 
 func bearerOf(r *http.Request) (token string, ok bool) {

@@ -28,11 +28,11 @@ func tokenFor(ctx context.Context, s *Server, c trust.Claims, request string) (a
 }
 
 // refuseOtherSites refuses a token that a former site or a copy has issued, except for what any source may do.
-func refuseOtherSites(ctx context.Context, s *Server, token string, c trust.Claims, access Access) error {
+func refuseOtherSites(ctx context.Context, s *Server, token string, c trust.Claims, access Access, leased bool) error {
 	if slices.Contains(access.Roles, trust.RoleSource) {
 		return nil
 	}
-	err := s.roster.Vouch(ctx, c, trust.SerialOf(token))
+	err := s.roster.Vouch(ctx, c, trust.SerialOf(token), leased)
 	if errors.Is(err, enrolment.ErrOtherSite) {
 		return problem(http.StatusUnauthorized, "Authorization: %v", err)
 	}

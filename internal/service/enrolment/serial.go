@@ -25,6 +25,8 @@ import (
 const (
 	serialAttribute = "serial 1"
 	serialFormat    = "%x %d " // the addressing and the Unix time, and then a digest of the request
+
+	replicaPatience = 2 * time.Second
 )
 
 // ErrOtherSite is why Vouch refuses a token.
@@ -68,7 +70,7 @@ func addressing(state *metadata.State) placement.Addressing { return state.Lates
 
 // Vouch fails for a token that another site has issued. It asks the roster only about one from under other addresses, and only once.
 // A token that is older than a loss works, since that may have taken its serial.
-func (r *Roster) Vouch(ctx context.Context, c trust.Claims, serial string) error {
+func (r *Roster) Vouch(ctx context.Context, c trust.Claims, serial string, leased bool) error {
 	var under placement.Addressing
 	var issued int64
 	state, e := r.store.Board.State(), entry{key: key{sourcePrefix + c.Name, serialAttribute}, Value: serial}
@@ -83,19 +85,32 @@ func (r *Roster) Vouch(ctx context.Context, c trust.Claims, serial string) error
 	}) {
 		return nil
 	}
-	// Any one replica can show that it was recorded, and only a majority that it was not.
-	for _, stale := range []bool{true, false} {
+	recorded := func(ctx context.Context, stale bool) (found, unconfirmed bool, _ error) {
 		answers, fresh, err := lookUp.Ask(ctx, r.store, []record.Partition{p}, stale, names{p: {e.Thing}})
-		switch {
-		case slices.Contains(slices.Concat(answers...), e):
+		if found = slices.Contains(slices.Concat(answers...), e); found {
 			r.vouched.Store(e, true)
-			return nil
-		case stale:
-		case err != nil:
-			return err
-		case fresh.Unconfirmed:
-			return fmt.Errorf("%w: the token is not known, but %s", rpc.ErrUnavailable, answer.UnconfirmedNote)
 		}
+		return found, fresh.Unconfirmed, err
+	}
+	// Any one replica can show that it was recorded, and only a majority that it was not.
+	soon, cancel := context.WithTimeout(ctx, replicaPatience)
+	defer cancel()
+	switch found, _, err := recorded(soon, true); {
+	case found:
+		return nil
+	case leased:
+	case err != nil && state.LatestMap().Knows(under):
+		return nil // the network has had those addresses, and its own readers keep their stale reads
+	default:
+		return fmt.Errorf("%w: this store does not know the token, but has no majority", rpc.ErrUnavailable)
+	}
+	switch found, unconfirmed, err := recorded(ctx, false); {
+	case found:
+		return nil
+	case err != nil:
+		return err
+	case unconfirmed:
+		return fmt.Errorf("%w: the token is not known, but %s", rpc.ErrUnavailable, answer.UnconfirmedNote)
 	}
 	return ErrOtherSite
 }

@@ -98,10 +98,11 @@ type looked struct {
 func (g *Giver) serveLook(_ context.Context, site []metadata.Document) (looked, error) {
 	g.Board.HearOfSite(site)
 	state, self := g.Board.State(), g.Peers.Self
-	serving := !g.isFormer() && (state.AdmitHome(g.Identity.Proof) == nil || len(g.Peers.Layout().Now.Stores) == 1) // a sole store has no peer to refuse its key
+	admitted := state.AdmitHome(g.Identity.Proof) == nil
+	serving := !g.isFormer() && (admitted || len(g.Peers.Layout().Now.Stores) == 1) // a sole store has no peer to refuse its key
 	spent := g.holdsNoReport() || state.HasMemo(self, leftMemo, g.Process.Address()) || state.HasHandedOver(self) && !g.Process.AtFormerAddress()
 	reply := looked{g.Life, serving, state.Superseded(), g.withheld.Load(), g.emptied(), spent, nil}
-	if reply.Serving || reply.Superseded {
+	if reply.Serving || reply.Superseded || !spent && (!admitted || reply.Withheld != nil) {
 		for _, p := range record.AllPartitions() {
 			reply.Holds = append(reply.Holds, g.reportsIn(p).Minus(nil)...)
 		}

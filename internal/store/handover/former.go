@@ -124,7 +124,7 @@ func (g *Giver) alarmsFor(machines []*formerMachine, since map[string]time.Time)
 func (g *Giver) askAfter(name, address string) (remedy string, serving bool) {
 	const tell = "Unless either is a copy, tell it with 'entente sync FOLDER --url' and its URL: it then hands over, and serves no more."
 	reply, err := g.whoRuns(name, address)
-	retired := errors.Is(err, metadata.ErrKeyRetired)
+	retired, stolen := errors.Is(err, metadata.ErrKeyRetired), errors.Is(err, metadata.ErrKeyStolen)
 	if retired {
 		reply, err = g.dismiss(name, address, g.Board.State().Retirements())
 	} else if err == nil && reply.Life != g.Life && reply.Serving && reply.Emptied {
@@ -132,7 +132,7 @@ func (g *Giver) askAfter(name, address string) (remedy string, serving bool) {
 			reply = heard
 		}
 	}
-	g.noteFormer(name, address, reply, err == nil && !retired && reply.Life != g.Life)
+	g.noteFormer(name, address, reply, err == nil && !stolen && reply.Life != g.Life)
 	switch {
 	case retired && (err != nil || reply.Serving || !reply.Spent):
 		return "It may confirm reports that this network lacks. Its key is retired, so it cannot hand them over. " +
@@ -150,7 +150,7 @@ func (g *Giver) askAfter(name, address string) (remedy string, serving bool) {
 	return "It has not heard that it has left, so it may confirm reports that this network lacks, give old answers and serve revoked tokens. " + tell, true
 }
 
-// noteFormer passes on what a look has found, unless this process is itself a former one. A retired key's word counts for nothing.
+// noteFormer passes on what a look has found, unless this process is itself a former one. A stolen key's word counts for nothing.
 func (g *Giver) noteFormer(name, address string, reply looked, believed bool) {
 	state := g.Board.State()
 	found := loss.Former{Store: name, Address: address}
