@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"bytes"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -119,6 +120,7 @@ func TestAFormerSitesClosureIsSaidToBeMissingAfterARestartOrARetirement(t *testi
 					}
 				}
 				n.sync()
+				file := n.backup()
 				time.Sleep(10 * time.Second) // for every store to hear
 				n.save(n.report("patrol", 4, thing, "open"))
 				old.save(old.report("crew", 4, thing, "closed"))
@@ -131,6 +133,9 @@ func TestAFormerSitesClosureIsSaidToBeMissingAfterARestartOrARetirement(t *testi
 				}
 				n.reachOf(old, memnet.Whole)
 				time.Sleep(30 * time.Second)
+				_, err := n.api().Restore(w.Context(), bytes.NewReader(file)) // which brings nothing of the former site's
+				w.must(err)
+				time.Sleep(10 * time.Second)
 				if fact := n.fact(thing); fact.Clear != (way == "stolen") || fact.Loss.Suspected == fact.Clear {
 					w.Fatalf("the bridge is clear: %t, with the loss %+v", fact.Clear, fact.Loss)
 				}

@@ -77,7 +77,7 @@ func describeSuspicion(home string, loss metadata.Loss) string {
 	if machine := loss.Suspicion.Former; machine != "" {
 		return fmt.Sprintf("%s may lack saved reports, and its answers say so: its former machine of %.200s holds some that no store has. "+
 			"This ends by itself once that has handed them over, for which run 'entente sync FOLDER --url' with its URL. "+
-			"If its key is retired, restore what 'entente node salvage' finds there. If they were an exercise, run 'entente accept-loss'", home, machine)
+			"If its key is retired, restore what 'entente node salvage' finds there. After that, or if they were an exercise, run 'entente accept-loss'", home, machine)
 	}
 	why := "a device holds a time token that none of its stores recalls, and that is dated after they started. It came from a copy or a former site, or else the stores' clocks are slow"
 	if awaited := loss.Suspicion.Awaited; len(awaited) > 0 {

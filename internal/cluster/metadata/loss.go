@@ -86,10 +86,13 @@ func (e *lossEnd) check() error {
 func NewLoss(id *trust.Identity, l Loss) Document { return id.Document(kindLoss, l) }
 
 // EndLosses returns the document that ends every open loss and suspicion, or nothing if there is none.
+// A restore ends no suspicion about a former machine, since no backup has what that confirmed.
 func (s *losses) EndLosses(id *trust.Identity, how string) []Document {
 	end := lossEnd{How: how}
 	for _, l := range slices.Concat(s.openLosses, s.suspicions) {
-		end.Disks = append(end.Disks, l.Disks...)
+		if how != Restored || l.Suspicion == nil || l.Suspicion.Former == "" {
+			end.Disks = append(end.Disks, l.Disks...)
+		}
 	}
 	if slices.Sort(end.Disks); end.Disks == nil {
 		return nil
