@@ -5,12 +5,16 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"os"
+	"slices"
 	"sync"
 	"time"
 
 	"example.org/entente/internal/cluster/nodefolder"
+	"example.org/entente/internal/federation/catalog"
 	"example.org/entente/internal/federation/gateway"
+	"example.org/entente/internal/model/placement"
 	"example.org/entente/internal/platform/rpc"
 	"example.org/entente/internal/server/node"
 	"example.org/entente/internal/tool/terminal"
@@ -28,7 +32,8 @@ type linkTestCmd struct {
 }
 
 func (*linkTestCmd) Help() string {
-	return `Exits non-zero unless every link is up.
+	return `Exits non-zero unless every link is up. A member that your gateways do not dial, and
+that has not dialled them, needs no link while its reports come through a relay.
 
 Example:
 
@@ -67,20 +72,54 @@ func (c *linkTestCmd) Run(ctx context.Context) error {
 			}
 		})
 	}
+	relayed := askRelayed(ctx, transport, layout.Stores)
 	wg.Wait()
+	markRelayed(reports, relayed)
 	if c.JSON {
 		return errors.Join(terminal.JSON(os.Stdout, reports), printLinks(io.Discard, reports))
 	}
 	return printLinks(os.Stdout, reports)
 }
 
-// printLinks writes a row for each link, and returns an error unless all are up.
+// askRelayed returns the members whose reports a few of the stores say that they get through a relay.
+func askRelayed(ctx context.Context, transport http.RoundTripper, stores []placement.Node) []string {
+	const few, patience = 5, 2 * time.Second
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	answers := make([][]string, min(few, len(stores)))
+	var wg sync.WaitGroup
+	for i, s := range stores[:len(answers)] {
+		// With no answer, a relayed member counts as one whose link is missing.
+		wg.Go(func() {
+			answers[i], _ = catalog.CallRelayed.Call(ctx, rpc.At(transport, s.Name, s.Address), struct{}{})
+		})
+	}
+	wg.Wait()
+	return slices.Concat(answers...)
+}
+
+// kindRelayed stands for the link to a relayed member that neither side has dialled.
+const kindRelayed gateway.Kind = "relayed"
+
+func markRelayed(reports []gatewayReport, relayed []string) {
+	for _, r := range reports {
+		for _, p := range r.Partners {
+			for i, l := range p.Links {
+				if l.Address == "" && l.Trouble.Kind == gateway.Waiting && slices.Contains(relayed, p.Network) {
+					p.Links[i].Trouble = gateway.Trouble{Kind: kindRelayed, Detail: "neither side has dialled, and its reports come through another member"}
+				}
+			}
+		}
+	}
+}
+
+// printLinks writes a row for each link, and returns an error unless all are up or relayed.
 func printLinks(w io.Writer, reports []gatewayReport) (problem error) {
 	table := terminal.NewTable(w)
 	table.Row("GATEWAY", "PARTNER", "ADDRESS", "STATE", "DETAIL")
 	row := func(name, partner, address, state, detail string) {
 		table.Row(name, partner, address, state, detail)
-		if state != "up" {
+		if state != "up" && state != string(kindRelayed) {
 			problem = errors.New("not every link is up")
 		}
 	}
@@ -93,7 +132,9 @@ func printLinks(w io.Writer, reports []gatewayReport) (problem error) {
 		unheard := r.Error == "" && len(r.Partners) == 0
 		for _, p := range r.Partners {
 			for _, l := range p.Links {
-				if l.Address == "" {
+				if l.Trouble.Kind == kindRelayed {
+					l.Address = "-"
+				} else if l.Address == "" {
 					l.Address = "(dials us)"
 					unheard = unheard || l.Gateway == ""
 				}

@@ -32,3 +32,24 @@ func TestLinkTestSaysWhatIsWrong(t *testing.T) {
 		}
 	}
 }
+
+func TestLinkTestPassesOnlyARelayedMemberThatNobodyDials(t *testing.T) {
+	waiting := gateway.Trouble{Kind: gateway.Waiting}
+	for _, c := range []struct {
+		link    gateway.LinkStats
+		relayed string
+		passes  bool
+	}{
+		{gateway.LinkStats{Trouble: waiting}, "ostia", true},
+		{gateway.LinkStats{Trouble: waiting}, "tessaly", false},
+		{gateway.LinkStats{Address: "far:1", Trouble: waiting}, "ostia", false},
+		{gateway.LinkStats{Trouble: gateway.Trouble{Kind: gateway.Lost}}, "ostia", false},
+	} {
+		reports := []gatewayReport{{Gateway: "g", Stats: gateway.Stats{Partners: []gateway.PartnerStats{{Network: "ostia", Links: []gateway.LinkStats{c.link}}}}}}
+		markRelayed(reports, []string{c.relayed})
+		var out strings.Builder
+		if err := printLinks(&out, reports); (err == nil) != c.passes || strings.Contains(out.String(), "relayed") != c.passes {
+			t.Errorf("%+v gives %v and\n%s", c, err, &out)
+		}
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.org/entente/client"
+	"example.org/entente/internal/testkit/knownissue"
 )
 
 func TestAnEndCountsFromWhenTheThingWasSeenByTheNetworksDate(t *testing.T) {
@@ -37,4 +38,18 @@ func TestAnEndCountsFromWhenTheThingWasSeenByTheNetworksDate(t *testing.T) {
 			t.Errorf("%+v ends at %v, and is keyed by %q", c, o.Until, typed)
 		}
 	}
+}
+
+func TestADurationThatIsTypedOutOfReachDoesNotEndEarly(t *testing.T) {
+	t.Parallel()
+	const slip = 2 * time.Hour
+	labelled := time.Date(2027, 1, 2, 10, 40, 0, 0, time.UTC)
+	end := func(known client.Time) time.Time {
+		o, args := client.Observation{}, observationArgs{Until: "1h"}
+		args.placeEnd(&o, &known, labelled.Add(slip))
+		return o.Until
+	}
+	// Out of reach, the agent has the network's labels from its last token, and no slip.
+	inReach, outOfReach := end(client.Time{Earliest: labelled, Slip: int64(slip.Seconds())}), end(client.Time{Earliest: labelled})
+	knownissue.Shows(t, "slow-labels-end-a-duration-early", outOfReach.Before(inReach), "it ends at %v, and not %v", outOfReach, inReach)
 }

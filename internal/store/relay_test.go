@@ -200,12 +200,17 @@ func TestRelayedPointsGoOnWhenTheFirstStoreReachesNoGateway(t *testing.T) {
 func TestAMemberIsShownAsRelayedOnlyWhileItIsInReach(t *testing.T) {
 	inWorld(t, func(w *world) {
 		a, relay, far := w.triangle()
+		store := rpc.At(w.net.Start("", a.operator.Nodes[a.gateway.name].Identity.Proof.Peer()), a.stores[2].name, a.stores[2].name+":1")
 		shows := func(want string) {
 			time.Sleep(30 * time.Second)
 			for range 6 {
 				time.Sleep(5 * time.Second)
 				if got := a.status().Imports[far.name]; got.LinkState() != want {
 					w.Fatalf("the link is %s, want %s", got.LinkState(), want)
+				}
+				relayed, err := catalog.CallRelayed.Call(w.Context(), store, struct{}{})
+				if w.must(err); slices.Equal(relayed, []string{far.name}) != (want == "down but relayed") {
+					w.Fatalf("the link is %s, and a gateway is told that %v are relayed", want, relayed)
 				}
 			}
 		}
@@ -253,5 +258,31 @@ func TestRelayedPointsGoOnBesideAPartitionWithNoMajority(t *testing.T) {
 			}
 		}
 		w.await(time.Minute, far.imported(origin, origin.now()))
+	})
+}
+
+func TestARelayedPointThatStandsRaisesAnAlarm(t *testing.T) {
+	inWorld(t, func(w *world) {
+		origin, relay, far := w.found("norvale", 3), w.found("tessaly", 1), w.found("ostia", 1)
+		w.link(origin, relay)
+		w.link(relay, far)
+		w.boot()
+		w.await(time.Minute, far.imported(origin, origin.now()))
+		origin.save(origin.report("crew", 3, thing, "open"))
+		origin.unconfirm()
+		time.Sleep(15 * time.Second)
+		w.must(far.raised("import_stalled", false)())
+		w.await(time.Minute, far.raised("import_stalled", true))
+
+		w.cut(origin, relay, memnet.Reset) // a cut is no stall
+		w.await(time.Minute, far.raised("import_stalled", false))
+		w.cut(origin, relay, memnet.Whole)
+		time.Sleep(15 * time.Second)
+		w.must(far.raised("import_stalled", false)())
+		w.await(time.Minute, far.raised("import_stalled", true))
+
+		origin.reconfirm()
+		w.await(time.Minute, far.imported(origin, origin.now()))
+		w.await(5*time.Second, far.raised("import_stalled", false))
 	})
 }

@@ -14,6 +14,7 @@ import (
 	"example.org/entente/internal/cluster/gossip"
 	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/server/node"
+	"example.org/entente/internal/testkit/knownissue"
 	"example.org/entente/internal/testkit/memdisk"
 )
 
@@ -58,6 +59,9 @@ func TestReadsThatFailOnEveryDiskLoseNothing(t *testing.T) {
 						m.disk.FailReads(nil)
 					}
 					if n.rollBack(n.snapshot()); fault.declared {
+						time.Sleep(time.Minute)
+						_, err := n.api().Status(w.Context())
+						knownissue.Shows(w.T, "read-errors-leave-a-loss-open", err != nil && n.raised("data_lost", true)() == nil, "with every disk whole again, the status gives %v", err)
 						w.must(n.api().AcceptLoss(w.Context()))
 					} else {
 						n.isWhole(20)
@@ -103,6 +107,9 @@ func TestAStartThatCannotReadItsDocumentsChangesNothing(t *testing.T) {
 			_, err := node.New(node.Config{Identity: n.identity(), Disk: m.disk.Mount(), Folder: m.folder.Mount(), Clock: host.SystemClock(), Log: slog.New(slog.DiscardHandler)})
 			if disk.FailReads(nil); !errors.Is(err, syscall.EIO) || !reflect.DeepEqual(before, disk.Copy()) {
 				w.Errorf("without %s a start gives %v, or changes the disk", name, err)
+			}
+			if name == gossip.FileName {
+				knownissue.Shows(w.T, "unreadable-documents-stop-a-start", err != nil, "a start gives %v", err)
 			}
 		}
 	})

@@ -10,6 +10,7 @@ import (
 	"example.org/entente/internal/model/treaty"
 	"example.org/entente/internal/platform/trust"
 	"example.org/entente/internal/testkit/flood"
+	"example.org/entente/internal/testkit/knownissue"
 	"example.org/entente/internal/tool/admin"
 )
 
@@ -72,6 +73,8 @@ func TestAnOperatorSignsNoSharingRuleThatAPartnerWouldRefuse(t *testing.T) {
 	if err := b.Share(rule); !errors.Is(err, metadata.ErrBudget) || len(b.State.ShareRules()) != 1 {
 		t.Fatalf("with its budget nearly spent: %v", err)
 	}
+	spent := b.Share(rule)
+	knownissue.Shows(t, "sharing-edits-run-out", spent != nil, "signing gives %v", spent)
 	check(admin.Agree(append([]byte("budget_scale = 2\n"), draft(a, "")...), a, b))
 	check(b.Share(rule))
 	if !must(a.State.AddShared(b.State.ShareRules()...)).Sharing().Withholds(b.Name(), "vault", a.Name()) {

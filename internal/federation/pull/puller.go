@@ -100,6 +100,7 @@ type Puller struct {
 	home, name string
 	importers  sync.Map // partner -> *importer
 	borrowers  sync.Map // origin -> *borrower
+	relayings  sync.Map // each *relaying, by origin
 	expected   sync.Map // origin -> [2]int64; see Expect
 	heldUp     sync.Map // partner -> time.Time; see HeldUp
 }

@@ -1,7 +1,9 @@
 package pull
 
 import (
+	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.org/entente/internal/format/inventory"
@@ -16,6 +18,36 @@ type relaying struct {
 	seen   *inventory.Inventory
 	losses [record.Partitions]int
 	debts  [record.Partitions]debt
+
+	silentSince [record.Partitions]time.Time // zero unless every inventory since has said nothing of the partition
+	stalled     atomic.Int64                 // the partitions of which that has lasted for stallAfter
+}
+
+// noteSilences counts the partitions of which an origin that is in reach has long given no point.
+func (r *relaying) noteSilences(silent *[record.Partitions]bool) {
+	var stalled int64
+	for p := range silent {
+		if !silent[p] {
+			r.silentSince[p] = time.Time{}
+		} else if r.silentSince[p].IsZero() {
+			r.silentSince[p] = time.Now()
+		} else if time.Since(r.silentSince[p]) >= stallAfter {
+			stalled++
+		}
+	}
+	r.stalled.Store(stalled)
+}
+
+// relayedStall says why a relayed origin's import point stands still, or is empty.
+func (pl *Puller) relayedStall(origin string) string {
+	r, known := pl.relayings.Load(origin)
+	if !known || !pl.Catalog.IsRelayed(origin) {
+		return ""
+	}
+	if stalled := r.(*relaying).stalled.Load(); stalled > 0 {
+		return fmt.Sprintf("%s is heard through a relay, but gives no import point for %d partitions. Have its operator run `entente health`.", origin, stalled)
+	}
+	return ""
 }
 
 func (pl *Puller) runRelayed() {
@@ -33,6 +65,7 @@ func (pl *Puller) runRelayed() {
 		for _, origin := range pl.Catalog.Unlinked() {
 			if origins[origin] == nil {
 				origins[origin] = new(relaying)
+				pl.relayings.Store(origin, origins[origin])
 				b := &borrower{puller: pl, origin: origin}
 				pl.borrowers.Store(origin, b)
 				borrowers.Go(b.run)
@@ -57,12 +90,16 @@ func (pl *Puller) earn(origin string, r *relaying) {
 	losses := pl.Losses()
 	of := pl.owedBy(origin)
 	pl.Catalog.Refresh(of)
+	if !pl.Catalog.IsRelayed(origin) {
+		r.noteSilences(new([record.Partitions]bool))
+	}
 	if v := pl.Catalog.Known(of); v != r.seen {
 		if r.seen != nil && r.seen.Head.Signature != nil { // the first may be one that the relay has long held
 			pl.Catalog.NoteRelayed(origin)
 		}
 		r.seen = v
 		listed, silent := v.Partitions(pl.Board.State().Sharing(), pl.home)
+		r.noteSilences(&silent)
 		for p, spans := range listed {
 			if r.losses[p] != losses[p] {
 				r.losses[p], r.debts[p] = losses[p], debt{}

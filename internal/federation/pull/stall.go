@@ -193,7 +193,7 @@ func (pl *Puller) watchImports() {
 		if stall := im.report().Stall; stall != "" {
 			return stall + ". Run `entente link test`, and check the stores that this names."
 		}
-		return ""
+		return pl.relayedStall(im.partner)
 	})
 	watch(alarmGatewaysUnreached, func(im *importer) string {
 		if peer := im.linkedPeer(); peer != "" {

@@ -1,0 +1,13 @@
+# A relayed import point stood still with no alarm
+
+**What.** While a network's answers were `unconfirmed`, its import point stood still everywhere. Its direct partners raised `import_stalled`, and a member that heard of it only through a relay raised nothing.
+
+**Found by** a model.
+
+**Cause.** Only the importer of a direct link watched for a point that stands.
+
+**Fix.** A store also raises `import_stalled` for a relayed member whose inventories keep coming, and have said nothing of some partition for 30 s. A cut ends the alarm, and starts that time again.
+
+**Test.** `TestARelayedPointThatStandsRaisesAnAlarm`.
+
+**Cost.** None.
