@@ -40,7 +40,8 @@ func federate(s *Store) {
 	s.verifier = verify.New(s.ctx, verify.Config{
 		Identity: s.Identity, Board: s.Board, Keeper: s.Keeper, Ledger: s.ledger, Fetcher: s.fetcher, Alarms: s.Alarms, Log: s.Log,
 		Core: s.cores.take, CoreFor: s.busyWith, LinkOpen: s.linkOpen, AccountOpen: s.accountOpen, CheckReturned: s.Losses.CheckReturned,
-		Put: s.put, PutPieces: s.putPieces, Arriving: s.judging.Arriving, Fault: s.notePartnerFault, Publish: s.publishOwn,
+		CheckUnvouched: s.Losses.CheckUnvouched,
+		Put:            s.put, PutPieces: s.putPieces, Arriving: s.judging.Arriving, Fault: s.notePartnerFault, Publish: s.publishOwn,
 		IndexNames: func(ctx context.Context, odd []string) error { return pointAll(ctx, s.Spellings, odd) },
 	})
 	s.auditor = &verify.Auditor{

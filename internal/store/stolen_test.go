@@ -15,11 +15,15 @@ import (
 )
 
 // loseKey gives the network's first store a new key, and retires its old one as stolen.
-func (n *network) loseKey() {
+func (n *network) loseKey() { n.loseKeysOf(n.stores[0]) }
+
+func (n *network) loseKeysOf(stores ...*machine) {
 	n.halt()
-	n.must(n.operator.Rekey(n.stores[0].name))
-	_, err := n.operator.Retire(n.stores[0].name, true)
-	n.must(err)
+	for _, m := range stores {
+		n.must(n.operator.Rekey(m.name))
+		_, err := n.operator.Retire(m.name, true)
+		n.must(err)
+	}
 	n.start()
 }
 
@@ -106,6 +110,32 @@ func TestAnEmptiedNetworkTakesBackWhatItsStolenKeySealedOnlyOnItsOperatorsWord(t
 		_, err := a.api().CarryInStolen(w.Context(), bytes.NewReader(file))
 		w.must(err)
 		w.await(time.Minute, a.holds(counts{a.name: 5}))
+	})
+}
+
+func TestNothingIsClearWhileAPartnerHoldsALostClosureUnderAStolenSeal(t *testing.T) {
+	inWorld(t, func(w *world) {
+		a, b := w.pair(3)
+		a.save(a.report("crew", 4, thing, "closed"))
+		w.await(time.Minute, b.holds(counts{a.name: 1}))
+		w.cut(a, b, memnet.Reset)
+		a.loseKeysOf(a.stores...)
+		a.loseEveryDisk()
+		w.await(time.Minute, func() error { return a.api().AcceptLoss(w.Context()) })
+		file := a.backup()
+		a.save(a.report("patrol", 4, thing, "open"))
+		w.cut(a, b, memnet.Whole)
+		time.Sleep(time.Minute)
+		a.restore(file)
+		time.Sleep(10 * time.Second)
+		if fact := a.fact(thing); fact.Clear || !fact.Loss.Suspected {
+			w.Fatalf("the bridge is clear: %t, with the loss %+v", fact.Clear, fact.Loss)
+		}
+		w.must(a.alarmed("--trust-stolen-seals")())
+		w.must(a.api().AcceptLoss(w.Context())) // it may be forged
+		time.Sleep(2 * time.Minute)
+		w.must(a.raised("data_lost", false)())
+		w.must(a.holds(counts{a.name: 1})())
 	})
 }
 

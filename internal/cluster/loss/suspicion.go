@@ -24,7 +24,7 @@ func (t *Tracker) suspect(q *search) error {
 	slices.Sort(q.away)
 	loss := t.rollbackOf(q)
 	if slices.ContainsFunc(t.Board.State().Suspicions(), func(l metadata.Loss) bool {
-		return l.Suspicion.Former == "" && slices.Equal(l.Suspicion.Awaited, q.away) && slices.Equal(l.Partitions, loss.Partitions)
+		return !l.HeldOutside() && slices.Equal(l.Suspicion.Awaited, q.away) && slices.Equal(l.Partitions, loss.Partitions)
 	}) {
 		return nil
 	}
@@ -78,6 +78,10 @@ func describeSuspicion(home string, loss metadata.Loss) string {
 		return fmt.Sprintf("%s may lack saved reports, and its answers say so: its former machine of %.200s holds some that no store has. "+
 			"This ends by itself once that has handed them over, for which run 'entente sync FOLDER --url' with its URL. "+
 			"If its key is retired, restore what 'entente node salvage' finds there. After that, or if they were an exercise, run 'entente accept-loss'", home, machine)
+	}
+	if loss.Suspicion.Unvouched {
+		return home + " may lack saved reports, and its answers say so: a partner holds some under a key that was retired as stolen, or that a rotation did not know. " +
+			"Unless they may be forged, load that partner's file with 'entente carry import --trust-stolen-seals'. Either way, then run 'entente accept-loss'"
 	}
 	why := "a device holds a time token that none of its stores recalls, and that is dated after they started. It came from a copy or a former site, or else the stores' clocks are slow"
 	if awaited := loss.Suspicion.Awaited; len(awaited) > 0 {

@@ -41,6 +41,13 @@ type Suspicion struct {
 	// Former is given in their place if a machine that the network has left holds what it lacks. Life is that of its process.
 	Former string `json:"former,omitempty"`
 	Life   uint64 `json:"life,omitempty"`
+	// Unvouched is given in their place if a partner holds what the network lacks, under a key that counts as stolen.
+	Unvouched bool `json:"unvouched,omitempty"`
+}
+
+// HeldOutside reports whether the loss is a suspicion of reports that are known to be outside the network, and so in none of its backups.
+func (l *Loss) HeldOutside() bool {
+	return l.Suspicion != nil && (l.Suspicion.Former != "" || l.Suspicion.Unvouched)
 }
 
 // Date returns a time after which no life began that the loss took anything from, if the wall clocks are right.
@@ -86,11 +93,11 @@ func (e *lossEnd) check() error {
 func NewLoss(id *trust.Identity, l Loss) Document { return id.Document(kindLoss, l) }
 
 // EndLosses returns the document that ends every open loss and suspicion, or nothing if there is none.
-// A restore ends no suspicion about a former machine, since no backup has what that confirmed.
+// A restore ends none that is HeldOutside.
 func (s *losses) EndLosses(id *trust.Identity, how string) []Document {
 	end := lossEnd{How: how}
 	for _, l := range slices.Concat(s.openLosses, s.suspicions) {
-		if how != Restored || l.Suspicion == nil || l.Suspicion.Former == "" {
+		if how != Restored || !l.HeldOutside() {
 			end.Disks = append(end.Disks, l.Disks...)
 		}
 	}

@@ -90,6 +90,9 @@ func (v *Verifier) admitChecked(partner string, from rpc.Endpoint, checks []*blo
 	// Vetting may wait for the sender, so it is over before any span is claimed.
 	vetted, err := sift(v, partner, checks, func(c *block.Check) error {
 		if err := v.Vet(from, c, reseals[c.Block.Span]); err != nil {
+			if errors.Is(err, ErrUnvouched) && c.Block.Span.Log.Origin == v.home {
+				v.CheckUnvouched(c.Block.Span)
+			}
 			return err
 		}
 		return v.CheckReturned(cmp.Or(partner, from.Node), c.Block)

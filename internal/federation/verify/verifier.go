@@ -52,6 +52,8 @@ type Config struct {
 	LinkOpen, AccountOpen func(network string) error
 	// CheckReturned looks into a verified block, in case it is one that home has lost.
 	CheckReturned func(from string, b *block.Block) error
+	// CheckUnvouched does the same for one of home's that is refused for its stolen seal.
+	CheckUnvouched func(frontier.Span)
 	// IndexNames saves odd names in the index of spellings.
 	IndexNames func(ctx context.Context, odd []string) error
 

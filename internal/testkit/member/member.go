@@ -84,11 +84,11 @@ func open(tb testing.TB, n *admin.Network) *Member {
 	m.Verifier = verify.New(ctx, verify.Config{
 		Identity: m.Identity, Board: m.Board, Keeper: m.Keeper, Ledger: m.Ledger, Fetcher: m.Fetcher, Log: log,
 		Core: core, CoreFor: forSpan, Arriving: forSpan, LinkOpen: open, AccountOpen: open,
-		CheckReturned: func(string, *block.Block) error { return nil },
-		IndexNames:    func(context.Context, []string) error { return nil },
-		Put:           func(c verify.Consignment, _ *sync.WaitGroup) error { return m.Ledger.Put(c.Blocks...) },
-		Fault:         func(string, error) {},
-		Publish:       func(context.Context, metadata.Document) error { return nil },
+		CheckReturned: func(string, *block.Block) error { return nil }, CheckUnvouched: func(frontier.Span) {},
+		IndexNames: func(context.Context, []string) error { return nil },
+		Put:        func(c verify.Consignment, _ *sync.WaitGroup) error { return m.Ledger.Put(c.Blocks...) },
+		Fault:      func(string, error) {},
+		Publish:    func(context.Context, metadata.Document) error { return nil },
 	})
 	return m
 }
