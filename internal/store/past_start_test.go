@@ -2,6 +2,7 @@ package store_test
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"slices"
 	"strings"
@@ -10,7 +11,6 @@ import (
 
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/record"
-	"example.org/entente/internal/testkit/knownissue"
 	"example.org/entente/internal/testkit/memnet"
 	"example.org/entente/internal/tool/admin"
 )
@@ -217,20 +217,26 @@ func TestAShortCutSplitsNoBacklogBetweenTwoMerges(t *testing.T) {
 func TestAMergeCountsAReportThatWasSavedTwiceOnce(t *testing.T) {
 	inWorld(t, func(w *world) {
 		a, b := w.pair(3)
-		time.Sleep(10 * time.Second)
-		w.cut(a, b, memnet.Reset)
-		time.Sleep(10 * time.Second)
-		closed := b.report("crew", 2, thing, "closed")
-		b.save(closed)
-		b.halt() // so that the second try goes to another log, as when a slow writer is passed over
-		b.start()
-		b.save(closed)
-		healed := a.now()
-		w.cut(a, b, memnet.Whole)
-		m, _ := a.lastMerge(healed)
-		if held := a.status().Observations[b.name]; held != 1 || m.Records < 1 || m.Records > 2 {
-			w.Fatalf("the network holds %d, and the merge is %+v", held, m)
+		random := rand.New(rand.NewPCG(1, 1))
+		for round := range 3 {
+			time.Sleep(10 * time.Second)
+			w.cut(a, b, memnet.Reset)
+			time.Sleep(10 * time.Second)
+			var reports []record.Record
+			for i := range 1 + 20*round {
+				reports = append(reports, b.report("crew", 2, fmt.Sprint("road/", i%7), "closed"))
+				b.save(reports[i])
+			}
+			b.halt() // so that the second tries go to other logs, as when a slow writer is passed over
+			b.start()
+			for range 1 + 10*round {
+				b.save(reports[random.IntN(len(reports))])
+			}
+			healed := a.now()
+			w.cut(a, b, memnet.Whole)
+			if m, _ := a.lastMerge(healed); m.Records != int64(len(reports)) {
+				w.Errorf("%d reports made the merge %+v", len(reports), m)
+			}
 		}
-		knownissue.Shows(w, "merge-counts-a-second-copy", m.Records == 2, "it counts %d", m.Records)
 	})
 }

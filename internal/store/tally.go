@@ -5,6 +5,7 @@ import (
 	"maps"
 	"sync/atomic"
 
+	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/rpc"
 	"example.org/entente/internal/storage/picture"
@@ -43,4 +44,13 @@ func (s Shard) Totals() (counts map[string]int64, sum record.Sum, verdicts pictu
 		}
 	}
 	return maps.Clone(c.counts), c.sum, c.verdicts, nil
+}
+
+// Surplus returns how many of one origin's records in some spans are notices, or second copies of others among them.
+func (s Shard) Surplus(origin string, spans []frontier.Span) (int64, error) {
+	n, err := s.ledger.Surplus(s.Partition, origin, spans)
+	if err != nil {
+		return 0, fmt.Errorf("%w: count partition %d: %w", rpc.ErrUnavailable, s.Partition, err)
+	}
+	return n, nil
 }

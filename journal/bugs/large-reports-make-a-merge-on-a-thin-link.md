@@ -4,9 +4,9 @@
 
 **Found by** a model acting as a tester, on the real programs.
 
-**Cause.** Probably that a bulletin's time in transit counts as a hold-up. It came with the fix for short cuts, which is kept because those lifted closures in no merge.
+**Cause.** A trace shows that no bulletin was late. The burst takes over four seconds to cross, so the import point stands for five, and that begins a merge.
 
-**Fix.** Not mended yet.
+**Fix.** Not mended. A model had the gateway say whether bytes had kept coming, which changed nothing here and was taken out. To overlook a point that stands while bytes flow would contradict the rule that a merge is whatever makes the point stand and catch up. It would also list no merge for a partner whose stores stall behind a busy link.
 
 **Test.** `test/open/large-reports-make-a-merge-on-a-thin-link.py`, expected to fail.
 

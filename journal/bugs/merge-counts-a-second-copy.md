@@ -1,13 +1,13 @@
-# A merge counts a second copy of a report
+# A merge counted a second copy of a report
 
 **What.** On a crowded machine the console said that a merge of four reports had brought five.
 
 **Found by** `TestAnOfficerSeesWhatTheMergeChangedAndWhatWasKnownBefore`, and traced by a model.
 
-**Cause.** A merge counts places in logs. The stores held four observations in five places, so one had been saved twice, presumably by a write that was tried again.
+**Cause.** A merge counted places in logs, and a write that is tried again can take two.
 
-**Fix.** Not mended. The browser test now demands that the network holds exactly four, and that the page shows the count which the API gives.
+**Fix.** As a merge ends, the counter behind the status goes through what it brought. Second copies and notices are taken off. The browser test demands its four reports again.
 
-**Test.** `TestAMergeCountsAReportThatWasSavedTwiceOnce`, expected to fail. Other tests in `internal/store` check the exact count.
+**Test.** `TestAMergeCountsAReportThatWasSavedTwiceOnce`, which is seeded.
 
-**Cost.** The browser test is less strict than it was, as a reviewer found: it allows a count of up to 8, one more copy of each. Put back its "4 reports" with the fix.
+**Cost.** One replica of each partition reads a merge's records once more, unless its last tally covers just those. So a large merge is listed as ended a little later. A copy still counts if only a summary stands for it as the merge ends, or if its block also holds records from outside the merge.

@@ -1,13 +1,13 @@
-# Paused store makes a merge on a healthy link
+# A paused store made a merge on a healthy link
 
-**What.** A store that is paused for a few seconds lists a merge on a healthy link.
+**What.** A store that was paused for a few seconds listed a merge on a healthy link.
 
 **Found by** a model acting as a tester, on the real programs.
 
-**Cause.** The receiver times a bulletin by its own clock, so its own stall is blamed on the link.
+**Cause.** The store blamed its own stop on others, in two places. Its call to its gateway had timed out when it resumed, so it took the link for down. It also timed a bulletin by its own clock.
 
-**Fix.** Not mended yet.
+**Fix.** A process notes when it last resumed from a stop. A call to a gateway that fails across a stop is made once more, and a bulletin is late only from that moment.
 
-**Test.** `test/open/paused-store-makes-a-merge-on-a-healthy-link.py`, expected to fail.
+**Test.** `TestAStoresOwnStopCutsNoLink`, `TestAWatchersOwnStopIsNotHeldAgainstTheLink` and `TestAProcessKnowsOfItsStopAsSoonAsItResumes`. The tester's script passes.
 
-**Cost.** None.
+**Cost.** A store that resumes takes 2.25 s longer to give up on a gateway that has died meanwhile.

@@ -14,6 +14,7 @@ import (
 
 	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/platform/rpc"
+	"example.org/entente/internal/platform/schedlag"
 )
 
 // retry is the wait before asking again a gateway that did not answer.
@@ -25,6 +26,7 @@ type Table struct {
 	log       *slog.Logger
 	changed   host.Signal
 	listed    host.Signal
+	resumed   func() time.Time // see schedlag.Resumed
 
 	mu        sync.Mutex
 	addresses map[string]string
@@ -41,7 +43,7 @@ type contact struct {
 
 // New returns an empty table that calls gateways over the home transport.
 func New(transport http.RoundTripper, log *slog.Logger) *Table {
-	return &Table{transport: transport, log: log, alive: map[string]contact{}}
+	return &Table{transport: transport, log: log, resumed: schedlag.Resumed, alive: map[string]contact{}}
 }
 
 // SetGateways gives the host:port of each home gateway, by name.
@@ -195,15 +197,20 @@ func (t *Table) follow(ctx context.Context, name, address string) {
 	to := rpc.At(t.transport, name, address)
 	// No gateway has these links, so the first answer comes at once.
 	known := Links{"": Down}
-	for {
+	for excused := false; ; {
 		// Giving up on a gateway breaks every call through it. With many gateways,
 		// a dead one costs less than a busy store that keeps dropping live ones.
 		t.mu.Lock()
 		patience := Patience * time.Duration(max(1, len(t.addresses)/4))
 		t.mu.Unlock()
 		call, cancel := context.WithTimeout(ctx, patience)
+		asked := time.Now()
 		links, err := Watch.Call(call, to, known)
 		cancel()
+		// A stop of this process's own is not held against the gateway, unless the next call fails too.
+		if excused = err != nil && !excused && t.resumed().After(asked); excused {
+			continue
+		}
 		if err != nil {
 			if t.forget(run, name) && ctx.Err() == nil {
 				t.log.Warn("gateway stopped answering", "gateway", name, "error", err)

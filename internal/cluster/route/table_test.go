@@ -1,7 +1,11 @@
 package route
 
 import (
+	"context"
 	"fmt"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -36,6 +40,40 @@ func TestTheRestOfTheLinksAreAwaitedOnlyJustAfterTheFirst(t *testing.T) {
 			start := time.Now()
 			if table.AwaitRest(t.Context(), "tessaly", patience); time.Since(start) != c.waits {
 				t.Errorf("%s: waited %v, want %v", c.name, time.Since(start), c.waits)
+			}
+		})
+	}
+}
+
+type transportFunc func(*http.Request) (*http.Response, error)
+
+func (f transportFunc) RoundTrip(r *http.Request) (*http.Response, error) { return f(r) }
+
+func TestAStoresOwnStopCutsNoLink(t *testing.T) {
+	for _, c := range []struct {
+		unanswered int // calls in a row
+		stopped    bool
+		want       string
+	}{{1, true, Up}, {1, false, Down}, {2, true, Down}} {
+		synctest.Test(t, func(t *testing.T) {
+			gateway, calls := http.NewServeMux(), 0
+			Watch.Handle(gateway, func(context.Context, Links) (Links, error) { return Links{"tessaly": Up}, nil })
+			table := New(transportFunc(func(r *http.Request) (*http.Response, error) {
+				if calls++; calls > 1 {
+					<-r.Context().Done()
+					return nil, r.Context().Err()
+				}
+				answer := httptest.NewRecorder()
+				gateway.ServeHTTP(answer, r)
+				return answer.Result(), nil
+			}), slog.New(slog.DiscardHandler))
+			if c.stopped {
+				table.resumed = time.Now
+			}
+			table.SetGateways(map[string]string{"gateway": "gateway:1"})
+			go table.Run(t.Context())
+			if time.Sleep(time.Duration(c.unanswered)*Patience + Hold); table.Link("tessaly") != c.want {
+				t.Errorf("after %+v, the link is %s", c, table.Link("tessaly"))
 			}
 		})
 	}

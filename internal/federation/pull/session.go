@@ -19,6 +19,7 @@ import (
 	"example.org/entente/internal/model/watermark"
 	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/platform/rpc"
+	"example.org/entente/internal/platform/schedlag"
 	"example.org/entente/internal/platform/trust"
 )
 
@@ -172,7 +173,7 @@ func (se *session) watch(gateway string) error {
 	im.mu.Lock()
 	im.far = far
 	im.mu.Unlock()
-	inbox, failure := watch.Read(ctx, attested, se.room, patience, overdue)
+	inbox, failure := watch.Read(ctx, attested, se.room, patience, overdue, schedlag.Resumed)
 	var governance uint64
 	for first := true; ; first = false {
 		d, ok := <-inbox

@@ -36,7 +36,7 @@ type Delivery struct {
 	At      watermark.Point
 	Except  []record.Partition
 	Opening bool // it has some of the first offers, which come before any point
-	// HeldUp is when it was due, if the link held it up for longer than ordinary delay does. It is otherwise zero.
+	// HeldUp is when it was due, if it came later than ordinary delay explains. It is otherwise zero.
 	HeldUp time.Time
 	notices
 }
@@ -81,7 +81,8 @@ func (d *Delivery) Absorb(next Delivery) {
 }
 
 // Read reads a little ahead, and runs overdue while it waits for the link. The error is set before the channel closes.
-func Read(ctx context.Context, stream io.Reader, room int64, patience time.Duration, overdue *time.Timer) (<-chan Delivery, *error) {
+// A wait is not held against the link until this process has resumed from any stop of its own.
+func Read(ctx context.Context, stream io.Reader, room int64, patience time.Duration, overdue *time.Timer, resumed func() time.Time) (<-chan Delivery, *error) {
 	const ahead = 8
 	inbox, failure := make(chan Delivery, ahead), new(error)
 	go func() {
@@ -103,7 +104,7 @@ func Read(ctx context.Context, stream io.Reader, room int64, patience time.Durat
 			if *failure = err; err != nil {
 				return
 			}
-			if due := asked.Add(time.Duration(b.GapMS) * time.Millisecond); t.begun && time.Since(due) > heldUpAfter {
+			if due := asked.Add(time.Duration(b.GapMS) * time.Millisecond); t.begun && min(time.Since(due), time.Since(resumed())) > heldUpAfter {
 				d.HeldUp = due
 			}
 			d.notices, *failure = said, t.note(&b, time.Since(asked))

@@ -17,6 +17,28 @@ var late atomic.Int64
 
 var watching atomic.Int32
 
+// A pulse is when Watch last ran, and when it last did so after a stop.
+type pulse struct{ ran, resumed time.Time }
+
+var lastPulse atomic.Pointer[pulse]
+
+// stopAfter is the gap between two of Watch's timers that shows a stop.
+const stopAfter = 500 * time.Millisecond
+
+// Resumed returns when this process last went on after a stop, such as a pause or a wait for swap. It is zero if Watch has seen none.
+func Resumed() time.Time { return lastPulse.Load().at(time.Now()).resumed }
+
+// at returns the pulse that follows. So a goroutine that wakes before Watch does still learns of the stop.
+func (p *pulse) at(now time.Time) *pulse {
+	switch {
+	case p == nil:
+		return &pulse{ran: now}
+	case now.Sub(p.ran) > stopAfter:
+		return &pulse{now, now}
+	}
+	return &pulse{now, p.resumed}
+}
+
 // Late returns how late a timer has lately fired, on average. It is zero unless Watch is running.
 func Late() time.Duration { return time.Duration(late.Load()) }
 
@@ -35,7 +57,9 @@ func Watch(ctx context.Context) {
 	defer late.Store(0)
 	watching.Add(1)
 	defer watching.Add(-1)
+	defer lastPulse.Store(nil)
 	for {
+		lastPulse.Store(lastPulse.Load().at(time.Now()))
 		// A fixed wait would fall into step with a cgroup's quota, and always end on time.
 		wait, start := 50*time.Millisecond+rand.N(100*time.Millisecond), time.Now()
 		if !host.Sleep(ctx, wait) {

@@ -1,7 +1,6 @@
 package console_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -36,14 +35,7 @@ func TestAnOfficerSeesWhatTheMergeChangedAndWhatWasKnownBefore(t *testing.T) {
 	b.see(".merges", "No merge has brought any report yet")
 	l.Do("heal")
 	b.step("merges", func() {
-		// A write that was tried again on a slow machine can leave a second copy, which a merge counts. Package store checks the count in simulated time.
-		b.see(".story", "tessaly", "had brought")
-		merges, err := operator.Merges(t.Context())
-		held, errStatus := operator.Status(t.Context())
-		if err != nil || errStatus != nil || len(merges.Merges) != 1 || merges.Merges[0].Records < 4 || merges.Merges[0].Records > 8 || held.Observations["tessaly"] != 4 {
-			t.Fatalf("the merges are %+v, %v, and the status is %+v, %v", merges, err, held, errStatus)
-		}
-		b.see(".story", fmt.Sprintf("had brought %d reports", merges.Merges[0].Records))
+		b.see(".story", "tessaly", "4 reports")
 		b.see(".merges tbody tr:first-child", "road/ford", "closed", "open", "Hazard became an all-clear")
 		b.see(".merges tbody", "road/<b>mill</b>", "line/3")
 		b.until(`/^All\s*3$/.test(document.querySelector(".tabs a").textContent.trim())`)

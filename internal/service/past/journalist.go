@@ -9,7 +9,6 @@ import (
 
 	"example.org/entente/internal/federation/watch"
 	"example.org/entente/internal/format/answer"
-	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/watermark"
 	"example.org/entente/internal/platform/host"
@@ -306,7 +305,7 @@ func (j *journalist) update(ctx context.Context, p *partner, m Merge, change fun
 
 // end closes a partner's merge, with checkpoints of all that it brought, if every partition has caught up.
 func (j *journalist) end(ctx context.Context, p *partner, caughtUp func(answer.Freshness) bool) error {
-	if _, fresh, err := importedQuery.AskAt(ctx, j.store, j.FirstReplica, nil, false, When{}); err != nil || !caughtUp(fresh) {
+	if _, fresh, err := importedQuery.AskAt(ctx, j.store, j.FirstReplica, nil, false, importedAsk{}); err != nil || !caughtUp(fresh) {
 		return err
 	}
 	if err := j.documents.look(ctx, j.Service); err != nil { // some may have come since this look began
@@ -324,7 +323,7 @@ func (j *journalist) endAt(ctx context.Context, p *partner, at Time, next ...Mer
 	err := j.update(ctx, p, p.open, func(m *Merge, _ Time) error {
 		var err error
 		m.Ended = at
-		m.Records, err = j.recordsOf(ctx, m, at)
+		m.Records, err = j.recordsOf(ctx, m, at, true)
 		if err != nil || m.Records > 0 {
 			return err
 		}
@@ -334,32 +333,4 @@ func (j *journalist) endAt(ctx context.Context, p *partner, at Time, next ...Mer
 		p.relist(listed{ended: at, open: cmp.Or(next...)})
 	}
 	return err
-}
-
-// recordsOf returns how many a merge had brought by a time of which every partition has a checkpoint.
-func (s *Service) recordsOf(ctx context.Context, m *Merge, at Time) (records int64, _ error) {
-	counts, _, err := importedQuery.AskAt(ctx, s.store, s.FirstReplica, nil, false, When{At: at, Without: []Since{{m.Network, m.Began}}})
-	for _, n := range counts {
-		records += n
-	}
-	return records, err
-}
-
-// importedQuery counts the records that a When leaves out.
-var importedQuery = store.Query[When, int64]{
-	Name: "past/imported",
-	Run: func(_ context.Context, shards []store.Shard, w When) (n int64, _ error) {
-		for i := 0; i < len(shards) && len(w.Without) > 0; i++ {
-			end, err := find(shards[i], w.At)
-			if err != nil {
-				return 0, err
-			}
-			_, brought, err := without(shards[i], restsOn(end.Checkpoint), w.Without)
-			if err != nil {
-				return 0, err
-			}
-			n += int64(frontier.Count(brought.Spans()))
-		}
-		return n, nil
-	},
 }

@@ -76,7 +76,7 @@ func (j *journalist) linkIfBrought(ctx context.Context, p *partner) error {
 	if err != nil {
 		return err
 	}
-	records, err := j.recordsOf(ctx, &p.open, at)
+	records, err := j.recordsOf(ctx, &p.open, at, false)
 	if err != nil || records == 0 && j.documents.rejudging[p.open.Network].compare(p.open.Began) <= 0 {
 		return err
 	}

@@ -29,6 +29,7 @@ type reckoning struct {
 	counted int // of those
 	tally   Tally
 	offers  []Tally // whose spans may not all be held yet
+	apart   Tally   // the last that Surplus made
 }
 
 func (p *partition) reckoning(origin string) *reckoning {
@@ -148,9 +149,31 @@ func (l *Ledger) count(p record.Partition, origin string, trust func(Tally) bool
 	return l.countStock(part, s, trust)
 }
 
-// countStock starts from the largest tally that it can trust and use.
-func (l *Ledger) countStock(of *partition, s stock, trust func(Tally) bool) (t Tally, counted []part, err error) {
-	r, all, starts := s.reckoning, s.parts, s.starts
+// Surplus returns how many of one origin's records at some positions are notices, or second copies of others among them.
+// It passes over those that are not held, or cannot be told from the rest of their block. It goes on from its last count where it can.
+func (l *Ledger) Surplus(p record.Partition, origin string, spans []frontier.Span) (int64, error) {
+	part := &l.partitions[p]
+	part.countTurn <- struct{}{}
+	defer func() { <-part.countTurn }()
+	defer l.readers.enter()()
+	part.mu.Lock()
+	s := part.stock(origin)
+	s.starts = append(s.starts, s.reckoning.apart)
+	part.mu.Unlock()
+	s.parts, _, _ = divide(s.parts, spans)
+	t, _, err := l.countParts(s, trustAny)
+	if err != nil {
+		return 0, err
+	}
+	part.mu.Lock()
+	defer part.mu.Unlock()
+	s.reckoning.apart = t
+	return int64(frontier.Count(t.Spans)) - t.Count, nil
+}
+
+// countParts starts from the largest tally that it can trust and use.
+func (l *Ledger) countParts(s stock, trust func(Tally) bool) (t Tally, counted []part, err error) {
+	all, starts := s.parts, s.starts
 	fresh := all
 	slices.SortStableFunc(starts, func(a, b Tally) int { return frontier.Count(b.Spans) - frontier.Count(a.Spans) })
 	for _, start := range starts {
@@ -176,9 +199,16 @@ func (l *Ledger) countStock(of *partition, s stock, trust func(Tally) bool) (t T
 		}
 		counted, fresh = append(counted, fresh[:n]...), fresh[n:]
 	}
+	return t, counted, nil
+}
 
+// countStock keeps what it has counted, for the next count to start from.
+func (l *Ledger) countStock(of *partition, s stock, trust func(Tally) bool) (t Tally, counted []part, err error) {
+	if t, counted, err = l.countParts(s, trust); err != nil {
+		return Tally{}, nil, err
+	}
 	// If the partition has been emptied meanwhile, nothing refers to r any more.
-	size := frontier.Count(t.Spans)
+	r, size := s.reckoning, frontier.Count(t.Spans)
 	of.mu.Lock()
 	defer of.mu.Unlock()
 	before := r.counted
