@@ -6,8 +6,8 @@
 
 **Cause.** Both dates lie over a week behind their arrival, so the rule takes them to be of one calendar.
 
-**Fix.** Not mended yet.
+**Fix.** A calendar ends each time that the distance between a date and its arrival doubles: at one week, two, four and so on. Calendars of a week each were rejected, since the backlog of a sensor with a wrong date would often cross one's end and be queued.
 
-**Test.** `test/open/open-of-last-week-ends-a-closure-with-a-lost-date.py`, expected to fail.
+**Test.** `TestALostDateDoesNotOrderAReportThatWasStoredLongAgo` in `internal/model/verdict/lostdate_test.go`.
 
-**Cost.** None.
+**Cost.** A backlog that spans the end of a calendar can queue its fact. A clock that falls back by less than the age of the stored report can still look like a backlog.

@@ -6,8 +6,8 @@
 
 **Cause.** The report that carries the plan keeps the value's first time, and not that of its last confirmation.
 
-**Fix.** Not mended yet.
+**Fix.** The import says that confirmation again, as of its own time and with the new end. The plan renews nothing.
 
-**Test.** `test/open/plan-makes-a-confirmed-road-overdue.py`, expected to fail.
+**Test.** `TestAnAllClearFallsDueWhenItsListedClosureBegins` in `internal/tool/fileimport/planned_test.go`.
 
-**Cost.** None.
+**Cost.** One more doubt when a plan is made, moved or called off.

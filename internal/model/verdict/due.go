@@ -1,6 +1,8 @@
 package verdict
 
 import (
+	"slices"
+
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/timeline"
 )
@@ -28,7 +30,7 @@ func (h expiry) due(v *Verdict) timeline.Instant {
 		*at, credible, ends = max(*at, h.deadlineOf(i, fresh, end)), credible || counts, ends || end != noLatest
 	}
 	last := h.lastOf(h.deadlines[eras*count(credible):][:eras])
-	if ends && !h.shown.Sense.Warns() {
+	if !h.shown.Sense.Warns() && (ends || slices.ContainsFunc(h.live, h.listsAnEnd)) {
 		last = h.boundByEnds(last, credible, v.Rule == Ruled)
 	}
 	if last.ms == noEarliest || last.ms == noLatest {
@@ -73,6 +75,15 @@ func (h expiry) boundByEnds(last deadline, anyCredible, ruled bool) deadline {
 		lapses := ruled && h.inputs[i].Role == RoleRuling // what it overrules may count again then
 		if heard && h.comesAfter(last, end) && (lapses || h.later.lead(&h.eras, &n.span) == 0) {
 			last = end
+		}
+	}
+	// A list may know of what is to come, such as a planned closure. Nothing that is seen before then answers that.
+	for _, i := range h.live {
+		if role := h.inputs[i].Role; h.listsAnEnd(i) && (role.Counted() || role == RoleSetAside) && last.ms != noEarliest {
+			end, heard := deadline{h.statedEnd(i), h.notes[i].era}, !anyCredible || h.isCredible(h.standings[i].class(), 100)
+			if heard && h.comesAfter(last, end) && h.later.lead(&h.eras, &span{era: end.era, earliest: end.ms, latest: end.ms}) == 0 {
+				last = end
+			}
 		}
 	}
 	return last

@@ -109,3 +109,31 @@ func TestAStatedEndIsNotPutOffBySlowLabels(t *testing.T) {
 		t.Errorf("it is due at %v", due.Label())
 	}
 }
+
+// The same must hold of each network's row, so the listing may not go cold.
+func TestAListsStatedEndStandsUntilAReportFollowsThatEnd(t *testing.T) {
+	t.Parallel()
+	const end = 10 * time.Hour
+	at := func(d time.Duration) record.Stamp {
+		return record.Stamp{Era: datedEra, Earliest: int32(d / record.Tick), Latest: int32(d/record.Tick) + 1}
+	}
+	p := verdict.NewPolicy(verdict.Basis{Treaty: exampleTreaty(t)})
+	until, _ := record.UntilOf(datedEra.Label(end))
+	for _, bulletin := range []string{"", "urn:bulletin:met:roads@20270102T010000Z"} {
+		listed := openRoad("loader", 1<<record.RevisionShift, at(64*time.Minute))
+		listed.Teller, listed.Extra = record.Intern("norvale", "loader", record.ListBoot+"roads", "test", "officer"), &record.Extra{Cites: until.AddTo(""), Bulletin: bulletin}
+		for seen := 80 * time.Minute; seen < 2*end; seen += 48 * time.Minute {
+			want := end
+			if seen > end {
+				want = seen + roadsLast
+			}
+			records := []record.Record{listed, openRoad("crew", 1, at(seen))}
+			claims := []verdict.Claim{verdict.ClaimOf(&records[0]), verdict.ClaimOf(&records[1])}
+			idOf := func(i int) record.ID { return record.ID{byte(i + 1)} }
+			row := new(verdict.Judge).Row(p, "road/1", "status", claims, idOf, verdict.Question{})
+			if due := time.Duration(row.Verdict.Due.MS) * time.Millisecond; due != want || len(row.Entries) != 2 {
+				t.Errorf("beside %q and a report of %v it is due at %v, want %v; its row has %d entries", bulletin, seen, due, want, len(row.Entries))
+			}
+		}
+	}
+}

@@ -3,6 +3,7 @@ package verdict
 import (
 	"cmp"
 	"math"
+	"math/bits"
 	"slices"
 	"sort"
 
@@ -40,8 +41,9 @@ func postdates(y, x *Claim) bool {
 type kin struct {
 	dated bool
 	// A clock that has lost its date orders its own readings, but not those that it made while it had one.
-	farBehind, farAhead bool
-	value               record.Value
+	// This is 0 for a date near its report's arrival, and moves away from 0 by one each time that the distance doubles.
+	calendar int
+	value    record.Value
 }
 
 // farMS is how far from its report's arrival a date may lie, and still be taken for a true one.
@@ -52,7 +54,7 @@ func kinOf(c *Claim) kin {
 		return kin{value: c.Value}
 	}
 	ahead := c.Reading/1000 - c.Stamp.Era.LabelMS(c.Stamp.Latest)
-	return kin{dated: true, farBehind: ahead < -farMS, farAhead: ahead > farMS}
+	return kin{dated: true, calendar: cmp.Compare(ahead, 0) * bits.Len64(uint64(max(ahead, -ahead)/farMS))}
 }
 
 // reach returns the greatest latest bound of a claim that this one can follow, with proof or without.

@@ -24,6 +24,11 @@ func (h *hearing) isListing(i int32) bool {
 	return c.feed() != "" || c.Lineage == FirstHand && (h.standings[i]&isLister != 0 || c.Marks&wasListed != 0)
 }
 
+// listsAnEnd reports whether a claim or an entry is a listing of a clear value, with a stated end.
+func (h *hearing) listsAnEnd(i int32) bool {
+	return h.claims[i].Until != 0 && h.isListing(i) && h.rule.Sense(h.claims[i].Value) == treaty.Clear
+}
+
 // isImported is isOwnListing, but is also true of what earlier releases imported.
 func (j *Judge) isImported(i int32) bool {
 	return j.now.standings[i]&isImporter != 0 && j.claims[i].Lineage == FirstHand && j.claims[i].Marks == 0

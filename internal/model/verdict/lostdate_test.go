@@ -63,3 +63,26 @@ func TestALostDateOrdersNoReportThatHasATrueOne(t *testing.T) {
 		}
 	}
 }
+
+// A sensor that has been off for long starts with no date. It says closed, and then sends the open that it had stored.
+func TestALostDateDoesNotOrderAReportThatWasStoredLongAgo(t *testing.T) {
+	t.Parallel()
+	const day, now = 24 * time.Hour, 30 * time.Hour
+	for _, behind := range []time.Duration{57 * 365 * day, 27 * 365 * day, 2 * 365 * day, 90 * day} {
+		for stored := 8 * day; 2*stored < behind; stored += stored / 3 {
+			w := &world{Rand: rand.New(rand.NewPCG(1, 13)), thing: "road/1", attribute: "status"}
+			w.policy = verdict.NewPolicy(verdict.Basis{Treaty: exampleTreaty(t), Order: timeline.NewOrder(timeline.Evidence{})})
+			var records []record.Record
+			for k, age := range []time.Duration{behind, stored} {
+				device := timeline.DeviceTimes{Dated: true, ObservedAt: datedEra.Label(now).Add(-age)}
+				r := openRoad("sensor", uint64(k+1), timeline.Bracket(nil, timeline.Reading{Era: datedEra, Earliest: now.Milliseconds(), Latest: now.Milliseconds()}, device))
+				r.Value, r.ObservedAt = record.TextValue([]string{"closed", "open"}[k]), device.ObservedAt.UnixMicro()
+				r.Backdate(false)
+				records = append(records, r)
+			}
+			if got, err := w.decide(records), w.agreesWithTheModel(records); !got.Hazard && got.Rank == 0 || err != nil {
+				t.Fatalf("a clock that is %v behind and an open of %v ago leave it %s: %v", behind, stored, gist(got), err)
+			}
+		}
+	}
+}

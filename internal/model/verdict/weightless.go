@@ -150,13 +150,13 @@ func (h *hearing) weighDoubts(v *Verdict) {
 			n.credible = n.credible && (int(teller) >= h.least || h.values[i].Sense == treaty.Hazard)
 			var ended bool
 			if confirms, ended = h.amongListings(i, teller, listings[edition.Series], enders); ended {
-				h.inputs[i].Role = RoleReplaced
+				h.inputs[i].Role, n.confirms = RoleReplaced, i
 				continue
 			}
 		}
 		n.confirms, open = confirms, append(open, i)
 	}
-	h.markAnswered(v, open)
+	h.markAnswered(v, h.doubts) // one that has ended may still hold under an earlier treaty
 	for _, i := range open {
 		n, said := &h.notes[i], &h.values[i]
 		if !h.fresh(i) {

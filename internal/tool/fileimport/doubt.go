@@ -129,6 +129,23 @@ func (d *decision) confirm() {
 	}
 }
 
+// confirmedAt returns when a list that is no later last confirmed the report's value, by the loader's clock, or zero.
+func (d *decision) confirmedAt() (at time.Time) {
+	for _, l := range d.said {
+		if list := d.listOf(&l); l.Doubt && l.Value == d.value && !l.Weak && (d.HomeOnly || !l.HomeOnly) && d.place(&l) <= same {
+			at = latest(at, cmp.Or(l.ObservedAt, list.At.Add(-list.Ahead)))
+		}
+	}
+	return earliest(at, d.listTime())
+}
+
+// confirmAsOf says again a confirmation that the report ends. A thing that has gone is no sighting, so it gets no newer one.
+func (d *decision) confirmAsOf(at time.Time) {
+	d.doubt(d.value)
+	r := &d.more[len(d.more)-1]
+	r.Outcome, r.ObservedAt, r.dating = Confirmed, at, stated
+}
+
 // mayFollowALostList reports whether a list that the network has lost may lie between the feed's last word and this one, and have lifted it.
 func (d *decision) mayFollowALostList(last time.Time) bool {
 	return last.Before(d.lost) && !d.Own && !d.Withdrawn && d.rule.Graded() && !d.rule.AllClear(d.value) && d.rule.Sense(d.value) != treaty.Unlisted &&

@@ -45,6 +45,29 @@ func TestAnAllClearFallsDueWhenItsListedClosureBegins(t *testing.T) {
 			f.load(f.day, ago(1), "A,open", from(2))
 			f.isDueBy(2, true)
 		},
+		"whatever a crew has seen before it begins": func(f feed) {
+			for _, hours := range []float64{4, 0.5} {
+				f := closures(f).elsewhere()
+				f.load(f.day, monday, "A,closed", "B,closed")
+				f.load(f.day, ago(7), "B,closed")
+				f.saw(f.night, "open", hours)
+				f.load(f.day, ago(2), from(2), "B,closed")
+				f.isDueBy(2, true)
+				f.load(f.day, ago(1), "B,closed")
+				f.isDueBy(2, false)
+			}
+		},
+		"a plan takes no confirmation away, and gives none": func(f feed) {
+			f = closures(f).with(`"bridge/`, `"road/`)
+			f.kind = "road" // which is fresh for 12 hours
+			f.load(f.day, monday, "A,open", "B,closed")
+			f.load(f.day, ago(5), "A,open", "B,closed")
+			for i, plan := range []string{from(100), from(200), "C,closed"} {
+				f.load(f.day, ago(3-i), plan, "B,closed")
+				f.isDueBy(5, false)
+				f.isDueBy(8, true)
+			}
+		},
 		"a plan for a thing that had gone ends no crew's closure": func(f feed) {
 			f = closures(f)
 			f.load(f.day, monday, "A,closed", "B,closed")

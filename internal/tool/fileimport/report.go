@@ -99,10 +99,12 @@ func (d *decision) tell() {
 		d.more, d.said = append(d.more, end.Report), append(d.said, answer.Listing{Bulletin: end.Bulletin})
 	}
 	sighted := d.isNewSighting()
-	since := d.untouchedSince()
+	since, vouched := d.untouchedSince(), d.confirmedAt()
 	d.ObservedAt, d.was = cmp.Or(since, d.ObservedAt), d.interrupts()
 	d.finishOn(basis)
-	d.doubtItsTime(sighted, !since.IsZero())
+	if d.doubtItsTime(sighted, !since.IsZero()); d.Outcome == Gone && !since.IsZero() && vouched.After(since) {
+		d.confirmAsOf(vouched)
+	}
 }
 
 // untouchedSince returns the time at which the feed reported a harmless value that it still has, or has again after lists with no reading,
@@ -132,7 +134,7 @@ func (d *decision) lastWords() []answer.Listing {
 
 // harmlessIn returns the harmless value that a claim has or has interrupted, if any.
 func (d *decision) harmlessIn(l *answer.Listing) answer.Earlier {
-	if d.rule.Sense(l.Value) == treaty.Clear {
+	if interrupted := l.HasGone() && !l.Was.At.IsZero() && l.Value != d.value; d.rule.Sense(l.Value) == treaty.Clear && !interrupted {
 		return answer.Earlier{Value: l.Value, At: cmp.Or(l.ObservedAt, d.listOf(l).At)}
 	} else if l.Partners && l.Value.Kind != record.Withdrawn { // it warns, and the rule would spare it beside a report of an earlier time
 		return answer.Earlier{}
@@ -140,15 +142,16 @@ func (d *decision) harmlessIn(l *answer.Listing) answer.Earlier {
 	return l.Was
 }
 
-// interrupts returns the harmless value of the feed's whose place a report with no reading takes.
+// interrupts returns the harmless value of the feed's whose place is taken by a report with no reading, or by the more cautious value of a thing that has gone.
 // The report cites it, since the network keeps no more of it for the list that brings it back.
 func (d *decision) interrupts() (was answer.Earlier) {
 	const longest = 200
-	if d.Own || !d.Withdrawn && (!d.rule.Graded() || d.rule.Sense(d.value) != treaty.Unlisted) {
+	unread := d.Withdrawn || d.rule.Graded() && d.rule.Sense(d.value) == treaty.Unlisted
+	if d.Own || !unread && d.Outcome != Gone {
 		return was
 	}
 	for _, l := range d.lastWords() {
-		if e := d.harmlessIn(&l); !l.Doubt && !l.Weak && (d.HomeOnly || !l.HomeOnly) && e.At.After(was.At) && len(e.Value.Text) <= longest {
+		if e := d.harmlessIn(&l); !l.Doubt && !l.Weak && (d.HomeOnly || !l.HomeOnly) && e.At.After(was.At) && len(e.Value.Text) <= longest && (unread || d.graver(d.value, e.Value)) {
 			was = e
 		}
 	}

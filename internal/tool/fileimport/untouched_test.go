@@ -385,6 +385,23 @@ var untouched = map[string]func(f feed){
 			f.isNotOpen()
 		}
 	},
+	"or after lists that lacked it, where to go is to close": func(f feed) {
+		f = f.bridges()
+		for _, hours := range []float64{60, 20} {
+			f = f.elsewhere()
+			f.load(f.day, monday, "A,open", "B,open")
+			f.load(f.day, ago(40), "B,open")
+			f.saw(f.night, "closed", hours)
+			f.load(f.day, thursday, "A,open", "B,open")
+			f.isNotOpen()
+		}
+		f = f.elsewhere()
+		f.load(f.day, monday, "A,open", "B,open")
+		f.load(f.day, ago(40), "B,open")
+		f.load(f.day, ago(1), "A,open", "B,open")
+		f.shows("A,open,-")
+		f.isDueBy(6*24, false)
+	},
 	"and shows again if nobody has said otherwise": func(f feed) {
 		f = f.bridges().with(noGoneValue...)
 		f.load(f.day, monday, "A,open", "B,open")

@@ -78,13 +78,13 @@ func (c *claim) era() Era { return Era{c.Network, c.Stamp.Era} }
 
 func (c *claim) read() bool { return c.ObservedAt != record.NoReading }
 
-// calendar is -1 for a date that is over a week before its stamp ends, 1 for one that is as far after, and otherwise 0.
-func (c *claim) calendar() int {
-	const weekMS = 7 * 24 * 3_600_000
-	if ahead := c.ObservedAt/1000 - c.Stamp.Era.LabelMS(c.Stamp.Latest); max(ahead, -ahead) > weekMS {
-		return cmp.Compare(ahead, 0)
+// calendar counts how many of 1, 2, 4, 8 and so on weeks lie between a date and its stamp's end. It is negative if the date is the earlier.
+func (c *claim) calendar() (n int) {
+	ahead := c.ObservedAt/1000 - c.Stamp.Era.LabelMS(c.Stamp.Latest)
+	for ms := int64(7 * 24 * 3_600_000); ms <= max(ahead, -ahead); ms *= 2 {
+		n += cmp.Compare(ahead, 0)
 	}
-	return 0
+	return n
 }
 
 func (c *claim) bounded() bool { return c.Stamp.Bounded() }
@@ -382,7 +382,8 @@ func (m *Model) cool(inputs []*claim, r rule) {
 		covering = where(covering, func(y *claim) bool { return y.Stamp.Era >= g.era.ID })
 		lead, leadOfListed := k.leadOf(covering), k.leadOf(where(covering, r.lists))
 		for _, x := range alike {
-			x.cold = lead(x) > r.Window.Milliseconds() && (!r.takesAnyValue() || !r.lists(x) || leadOfListed(x) > r.Window.Milliseconds())
+			listsAnEnd := isOwnListing(x) && x.Extra.Until() != 0 && x.value.Kind != record.Withdrawn && !r.hazard(x.value) && !r.unlisted(x.value)
+			x.cold = !listsAnEnd && lead(x) > r.Window.Milliseconds() && (!r.takesAnyValue() || !r.lists(x) || leadOfListed(x) > r.Window.Milliseconds())
 		}
 	}
 	give("set-aside", where(left(firstHand), func(c *claim) bool { return c.cold }))
