@@ -96,7 +96,7 @@ func (p *pass) asTheFeedSpells(s *statement, h *answer.Listed) record.Value {
 // missing decides about a fact that the feed has reported, and on which the file has no row.
 // That a thing has gone is said once: it is no sighting, so it answers no other witness.
 func (p *pass) missing(h *answer.Listed) (Report, error) {
-	if !p.isWhole() { // a wrong row may be that of any thing that seems to have gone
+	if !p.isWhole() && !p.onlyBringsAnEndForward(h) { // a wrong row may be that of any thing that seems to have gone
 		return p.unmentioned(h), nil
 	}
 	d := p.decide(Report{Outcome: Gone, absent: len(h.Standing) > 0 || h.Ended != nil, Observation: intake.Observation{
@@ -114,13 +114,23 @@ func (p *pass) missing(h *answer.Listed) (Report, error) {
 	if len(d.said) == 0 && !d.isAwaited() && (h.Ended == nil || d.says(h.Ended)) {
 		return Report{}, nil
 	}
-	if p.yieldToPlan(&d.Observation); slices.ContainsFunc(d.standing, func(l answer.Listing) bool { return l.HasGone() && d.movesTheEndOf(&l) }) {
-		d.absent = false // it went with an earlier list
+	if p.yieldToPlan(&d.Observation); slices.ContainsFunc(d.standing, func(l answer.Listing) bool { return l.HasGone() && d.movesTheEndOf(&l) }) || !p.isWhole() {
+		d.absent = false // it went with an earlier list, or may not have gone
 	}
 	if d.settle(); d.Outcome == Unchanged || d.Outcome == Older {
 		d.Outcome = ""
 	}
 	return d.Report, nil
+}
+
+// onlyBringsAnEndForward reports whether the feed already says what a thing's going would, and the file plans an earlier end for that.
+func (p *pass) onlyBringsAnEndForward(h *answer.Listed) bool {
+	gone := statement{Thing: h.Thing, Attribute: h.Attribute, Value: p.mapping.Gone(h.Attribute)}
+	p.yieldToPlan(&gone)
+	until, planned := record.UntilOf(gone.Until)
+	return planned && len(h.Standing) > 0 && !slices.ContainsFunc(slices.Concat(h.Standing, h.Doubts), func(l answer.Listing) bool {
+		return l.Value != gone.Value || !l.Doubt && l.Until != 0 && l.Until <= until
+	})
 }
 
 func (d *decision) say(v record.Value) {

@@ -23,6 +23,7 @@ import (
 
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/format/intake"
+	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/sharing"
 	"example.org/entente/internal/tool/fileimport/mapping"
 	"example.org/entente/internal/tool/fileimport/table"
@@ -73,10 +74,10 @@ type File struct {
 	nameless  mapping.Skips  // what those say whose ids are wrong
 	numbering numbering
 	made      making
-	showed    map[int]*intake.Reference // by row: see mapping.Reading
-	terms     map[int]mapping.Term      // likewise
-	unordered rowSet                    // likewise
-	planned   map[answer.Key]time.Time  // when the first of a fact's rows begins that is yet to
+	showed    map[int]*intake.Reference     // by row: see mapping.Reading
+	terms     map[int]mapping.Term          // likewise
+	unordered rowSet                        // likewise
+	planned   map[answer.Key][]mapping.Plan // by the folded thing
 
 	asOf     time.Time // zero if it is unknown, or now
 	dateOnly bool      // asOf was given with no time of day
@@ -119,7 +120,7 @@ func (f *File) Close() { f.spool.close() }
 
 func read(ctx context.Context, in io.Reader, name string, o Options) (f *File, err error) {
 	f = &File{Name: name, options: o, mapping: o.Mapping, showed: map[int]*intake.Reference{}, terms: map[int]mapping.Term{}, kinds: map[string]bool{}}
-	f.planned = map[answer.Key]time.Time{}
+	f.planned = map[answer.Key][]mapping.Plan{}
 	if f.spool, err = newSpool(); err != nil {
 		return nil, err
 	}
@@ -255,8 +256,8 @@ func (f *File) keep(row int, r *mapping.Reading) error {
 		f.terms[row] = r.Term
 	}
 	for _, p := range r.Planned {
-		key := answer.Key{Thing: p.Thing, Attribute: p.Attribute}
-		f.planned[key] = earliest(p.Begins, cmp.Or(f.planned[key], p.Begins))
+		key := answer.Key{Thing: record.FoldThing(p.Thing), Attribute: p.Attribute}
+		f.planned[key] = append(f.planned[key], p)
 	}
 	if r.Showed != nil {
 		f.showed[row] = r.Showed

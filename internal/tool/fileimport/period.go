@@ -50,10 +50,15 @@ func (c *comparison) inForce(sh share) ([]*statement, error) {
 	}), err
 }
 
-// yieldToPlan makes what is no warning fall due when another row of its fact begins, since no list may come by then.
+// yieldToPlan makes what is no warning fall due when a row of its fact begins that says otherwise, since no list may come by then.
 func (c *comparison) yieldToPlan(s *statement) {
-	if begins, planned := c.planned[answer.Key{Thing: s.Thing, Attribute: s.Attribute}]; planned && c.ruleOf(s).Sense(valueOf(s)) == treaty.Clear {
-		endBy(s, begins)
+	if len(c.planned) == 0 {
+		return
+	}
+	for _, p := range c.planned[answer.Key{Thing: record.FoldThing(s.Thing), Attribute: s.Attribute}] {
+		if p.Value != valueOf(s) && p.By.After(earliest(c.list.At.Add(-c.list.Ahead), c.read.Earliest)) && c.ruleOf(s).Sense(valueOf(s)) == treaty.Clear {
+			endBy(s, p.Begins)
+		}
 	}
 }
 

@@ -47,7 +47,7 @@ func TestAnAllClearFallsDueWhenItsListedClosureBegins(t *testing.T) {
 		},
 		"whatever a crew has seen before it begins": func(f feed) {
 			for _, hours := range []float64{4, 0.5} {
-				f := closures(f).elsewhere()
+				f = closures(f).elsewhere()
 				f.load(f.day, monday, "A,closed", "B,closed")
 				f.load(f.day, ago(7), "B,closed")
 				f.saw(f.night, "open", hours)
@@ -58,7 +58,7 @@ func TestAnAllClearFallsDueWhenItsListedClosureBegins(t *testing.T) {
 			}
 		},
 		"a plan takes no confirmation away, and gives none": func(f feed) {
-			f = closures(f).with(`"bridge/`, `"road/`)
+			f = closures(f.with(`"shelter/`, `"road/`))
 			f.kind = "road" // which is fresh for 12 hours
 			f.load(f.day, monday, "A,open", "B,closed")
 			f.load(f.day, ago(5), "A,open", "B,closed")
@@ -68,6 +68,34 @@ func TestAnAllClearFallsDueWhenItsListedClosureBegins(t *testing.T) {
 				f.isDueBy(8, true)
 			}
 		},
+		"a row that is not in force has a start with no offset": func(f feed) {
+			f = f.bridges().with(`gone = "closed"`, `gone = "open"`, "[thing]", "[period]\nattributes = ['status']\nstart = 'start'\nstatus = 'ended'\nin_force = {no = false}\n[thing]")
+			for hours, due := range map[int]bool{2: true, -1: true, -5: false} {
+				f = f.elsewhere()
+				f.load(f.day, monday, "A,open", "B,closed")
+				f.load(f.day, ago(3), "A,closed,,,,"+hoursAgo(float64(-hours)).UTC().Format(time.DateTime)+",,no", "B,closed")
+				f.isDueBy(float64(max(hours, 0)), due)
+				f.isDueBy(1, due && hours < 1)
+			}
+		},
+		"another row is wrong": func(f feed) {
+			f = closures(f)
+			f.load(f.day, monday, "A,open", "B,closed")
+			for _, plan := range []string{from(2), from(5), "C,closed"} { // the wrong row may be what keeps the first plan
+				f.load(f.day, ago(1), plan, "B,closed,many")
+				f.isDueBy(2, true)
+			}
+		},
+		"the plan is for what a thing that has gone would be": func(f feed) {
+			f = f.bridges().with(periodic...)
+			f.load(f.day, ago(1), "A,open", from(2))
+			f.isDueBy(2, true)
+		},
+		"the plan has other capitals": func(f feed) {
+			f = closures(f)
+			f.load(f.day, ago(1), "A,open", "a"+from(2)[1:])
+			f.isDueBy(2, true)
+		},
 		"a plan for a thing that had gone ends no crew's closure": func(f feed) {
 			f = closures(f)
 			f.load(f.day, monday, "A,closed", "B,closed")
@@ -75,6 +103,18 @@ func TestAnAllClearFallsDueWhenItsListedClosureBegins(t *testing.T) {
 			f.saw(f.night, "closed", 25)
 			f.load(f.day, thursday, from(2), "B,closed")
 			f.isNotOpen()
+		},
+		"nor does calling a plan off, or a row that returns": func(f feed) {
+			for _, gap := range [][]string{{from(100)}, {"A,", "C,closed"}} {
+				f = closures(f).elsewhere()
+				f.load(f.day, monday, "A,open", "B,closed")
+				f.saw(f.night, "closed", 25)
+				for i, row := range gap {
+					f.load(f.day, ago(9-3*i), row, "B,closed")
+				}
+				f.load(f.day, thursday, "A,open", "B,closed")
+				f.isNotOpen()
+			}
 		},
 	})
 }

@@ -115,7 +115,7 @@ func (d *decision) untouchedSince() (since time.Time) {
 	}
 	for _, l := range d.lastWords() {
 		was := d.harmlessIn(&l)
-		if was.At.IsZero() && !l.Doubt || d.rule.Read(was.Value) != d.rule.Read(d.value) || l.Unseen || l.HasGone() && l.Value == d.value && d.Outcome != Gone {
+		if was.At.IsZero() && !l.Doubt || d.rule.Read(was.Value) != d.rule.Read(d.value) || l.Unseen {
 			return time.Time{}
 		} else if !l.Doubt {
 			since = latest(since, was.At)

@@ -76,14 +76,27 @@ type Term struct {
 	Ended   time.Time // its last end, if all have passed
 	// BegunBy is the latest that it can have begun, in any zone, if it has.
 	BegunBy time.Time
-	// Begins is the earliest that it can begin, in any zone, if it is yet to.
-	Begins time.Time
 }
 
-// A Plan says that a list gives a fact another value from some time on.
+// A Plan says that a list gives a fact a value from some time on.
 type Plan struct {
 	Thing, Attribute string
-	Begins           time.Time
+	Value            record.Value // zero if it cannot be read
+	Begins           time.Time    // at the earliest
+	By               time.Time    // a list that is any later shows that it did not begin, or is over
+}
+
+// plansOf returns the starts of a row that is not in force. One that may have passed in another zone goes by the mapping's.
+func (m *Mapping) plansOf(cells []table.Cell, now time.Time) (plans []Plan) {
+	s, err := m.scheduleOf(cells)
+	for _, i := range s {
+		if err == nil && i.start.first.After(now) {
+			plans = append(plans, Plan{Begins: i.start.first, By: i.start.last})
+		} else if i.start.given() && m.period.inForce[record.Fold(at(cells, m.period.status).Text)] == record.BoolValue(false) {
+			plans = append(plans, Plan{Begins: i.start.from.Add(-m.Accuracy), By: i.start.to.Add(m.Accuracy)})
+		}
+	}
+	return plans
 }
 
 // Periodic reports whether an attribute holds only within its row's period.
@@ -104,9 +117,7 @@ func (m *Mapping) phaseOf(cells []table.Cell, now time.Time) (phase, Term, error
 	switch status := p.inForce[record.Fold(at(cells, p.status).Text)]; {
 	case status == record.BoolValue(true):
 		return current, Term{Period: term.Period, Running: true, Began: term.Began, BegunBy: term.BegunBy}, nil
-	case err == nil && s.beginsAfter(now):
-		return outside, Term{Begins: s.begins()}, nil
-	case status == record.BoolValue(false):
+	case err == nil && s.beginsAfter(now), status == record.BoolValue(false):
 		return outside, Term{}, nil
 	case err != nil:
 		return current, Term{}, fmt.Errorf("its period: %w", err)

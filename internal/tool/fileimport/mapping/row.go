@@ -75,13 +75,19 @@ func (m *Mapping) Read(r *Reading, cells []table.Cell, now time.Time) (err error
 	phase, term, err := m.phaseOf(cells, now)
 	if err != nil {
 		return err
-	} else if phase != outside {
-		r.Term = term
+	}
+	var plans []Plan
+	if r.Term = term; phase == outside {
+		plans = m.plansOf(cells, now)
 	}
 	for i := range m.attributes {
 		if a := &m.attributes[i]; a.periodic && phase != current && cells[a.column].Text != "" {
-			if v, err := m.value(a, cells[a.column]); !term.Begins.IsZero() && (err != nil || v != a.gone) {
-				r.Planned = append(r.Planned, Plan{o.Thing, a.name, term.Begins})
+			for _, p := range plans {
+				if v, err := m.value(a, cells[a.column]); err == nil {
+					p.Value = v
+				}
+				p.Thing, p.Attribute = o.Thing, a.name
+				r.Planned = append(r.Planned, p)
 			}
 			cells[a.column], r.Lapsed = table.Cell{}, true
 		}

@@ -92,10 +92,6 @@ func (s schedule) beginsAfter(t time.Time) bool {
 	return len(s) > 0 && !slices.ContainsFunc(s, func(i interval) bool { return !i.start.first.After(t) })
 }
 
-func (s schedule) begins() time.Time {
-	return slices.MinFunc(s, func(a, b interval) int { return a.start.first.Compare(b.start.first) }).start.first
-}
-
 func (s schedule) endsBefore(t time.Time) bool {
 	return len(s) > 0 && !slices.ContainsFunc(s, func(i interval) bool { return !i.end.given() || !i.end.last.Before(t) })
 }
