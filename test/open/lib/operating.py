@@ -192,6 +192,15 @@ class World:
             f.write(text)
         return f.name
 
+    def release(self, commit):
+        """The program of an earlier release: entente-COMMIT on the PATH, or else built from the repository's history."""
+        if found := shutil.which("entente-" + commit):
+            return found
+        folder = tempfile.mkdtemp(dir=self.top)
+        done = subprocess.run(f"git archive {commit} | tar -xC {folder} && go build -C {folder} -o entente ./cmd/entente", shell=True, capture_output=True, text=True)
+        need(done.returncode == 0, f"set-up: building {commit}: {said(done)[-300:]}")
+        return folder + "/entente"
+
     def found(self, name, stores=3, dials=(), binary=NEW, gateway=True):
         return Network(self, name, stores, list(dials), binary, gateway)
 
