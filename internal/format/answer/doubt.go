@@ -13,7 +13,7 @@ const reasonIncompleteSummary = "incomplete-summary"
 // A Doubt is what a verdict does not know of, and what queues it: a twin, a link or, if it is on records alone, a summary.
 type Doubt struct {
 	Twin     Key    `json:"twin,omitzero"`    // that shows more danger
-	Summary  bool   `json:"summary,omitzero"` // in place of a twin, a partner's summary has reports on the fact
+	Summary  bool   `json:"summary,omitzero"` // a partner's summary has reports on the fact, or on the Twin
 	Link     string `json:"link,omitzero"`    // if it comes of a link, how: see LinkNotAgreed
 	Rank     int    `json:"rank"`
 	HomeOnly bool   `json:"home_only,omitzero"` // only twins that rest on home-only reports do
@@ -51,15 +51,15 @@ func (s *Summary) Caution() Caution {
 	return Caution{Value: s.Value, Rank: s.Rank, Hazard: s.Hazard, Clear: s.ClearButForAge(), HomeOnly: s.HomeOnly}
 }
 
-// Raise returns what the doubt makes of an answer that shows no hazard.
+// Raise returns what the doubt makes of an answer.
 func (d Doubt) Raise(c Caution) Caution {
 	c.Rank, c.Clear, c.HomeOnly = cmp.Or(c.Rank, d.Rank), false, c.HomeOnly || d.HomeOnly
 	return c
 }
 
-// Flag queues a fact, unless it shows a hazard itself. Even that may be wrong if a summary leaves its links in doubt.
+// Flag queues a fact. One that shows a hazard is spared a doubt that comes of no twin or link.
 func (d Doubt) Flag(s *Summary) {
-	if s.Hazard && (!d.Summary || d.Link == "") {
+	if s.Hazard && d.Twin == (Key{}) && d.Link == "" {
 		return
 	}
 	if s.Rank == 0 {
@@ -74,7 +74,7 @@ func (d Doubt) Flag(s *Summary) {
 // Explain is Flag for a verdict, whose sentence then says why.
 func (d Doubt) Explain(v *Verdict) {
 	switch d.Flag(&v.Summary); {
-	case v.Hazard:
+	case v.Hazard && d.Summary:
 	case d.Summary:
 		v.Sentence += " It is queued because a partner's summary has reports on it, whose records have not come."
 	case d.Link == LinkNotAgreed:

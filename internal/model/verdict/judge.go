@@ -105,7 +105,7 @@ func (j *Judge) decideLive() Verdict {
 			j.now.heed(&j.then, &v)
 		}
 	}
-	if len(j.now.weak) > 0 && j.now.showsNoHazard(&v) {
+	if len(j.now.weak) > 0 && v.Rule != Ruled && j.now.shown.Sense != treaty.NoValue {
 		j.then.begin(&j.fact, j.policy.terms)
 		j.hearAgain(true)
 		j.now.heedRestored(&j.then)

@@ -87,7 +87,7 @@ func (h *hearing) troubles(i int32) bool {
 	case ReasonRepeatedHazard:
 		return h.values[i].Sense == treaty.Hazard || h.shown.Sense == treaty.Clear && (h.values[i].Sense.Warns() || h.restricts(i))
 	case ReasonRevoked, ReasonOverdrawn:
-		return h.shown.Sense != treaty.Hazard
+		return h.shown.Sense != treaty.Hazard || h.restricts(i)
 	}
 	return true
 }
@@ -180,9 +180,9 @@ func (h *hearing) showsNoHazard(v *Verdict) bool {
 	return v.Rule != Ruled && h.shown.Sense != treaty.Hazard && h.shown.Sense != treaty.NoValue
 }
 
-// heedRestored queues the fact if it would show a hazard, but for the revocation of sources that are not credible.
+// heedRestored queues the fact if it would show a hazard, or a graver one, but for the revocation of sources that are not credible.
 func (h *hearing) heedRestored(then *hearing) {
-	if then.shown.Sense != treaty.Hazard {
+	if then.shown.Sense != treaty.Hazard || h.shown.Sense == treaty.Hazard && !h.rule.RestrictsMore(&then.shown, &h.shown) {
 		return
 	}
 	h.reasons, h.danger = h.reasons|ReasonRevoked, true

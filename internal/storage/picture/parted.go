@@ -139,12 +139,15 @@ func (g *Group) recallWarnings(b *bench, ids sameas.Set) {
 	for _, place := range g.formerly(ids, true) {
 		g.clearBench(other, place, key.Attribute)
 		other.addUnder(place, g.kin[place].Facts.on(key.Attribute)...)
+		if place < len(g.members) {
+			g.inherit(other, sameas.Only(place))
+		}
 		f := other.weigh(g.policy)
 		for i, c := range other.entry.Claims {
 			in, leads := f.Inputs[i], f.Status != verdict.Unknown && i == f.leadClaim
 			queues := f.Rank > 0 && (in.Flags&verdict.Unanswered != 0 && c.Lineage != verdict.Repeat || in.Role == verdict.RolePending)
 			if (leads || queues) && !isSummarysRuling(c) {
-				recall(place, c)
+				recall(int(c.Place()), c)
 			}
 		}
 	}

@@ -45,6 +45,7 @@ type randomSaga struct {
 	*saga
 	*rand.Rand
 	values []any
+	edits  []string // of the treaty in force
 	told   []string
 	shown  map[string]answer.Verdict
 	faults []string
@@ -67,9 +68,9 @@ func (s *randomSaga) ease(v record.Value) int {
 	return (at + len(s.values)) % len(s.values)
 }
 
-// easedUnseen reports whether a fact has become less cautious, and neither shows a hazard nor is in the queue.
+// easedUnseen reports whether a fact has become less cautious, and is not in the queue.
 func (s *randomSaga) easedUnseen(before, after answer.Verdict) bool {
-	return s.ease(after.Value) > s.ease(before.Value) && after.Rank == 0 && !after.Hazard
+	return s.ease(after.Value) > s.ease(before.Value) && after.Rank == 0
 }
 
 // name returns a source of a network that has not been revoked.
@@ -99,12 +100,28 @@ func (s *randomSaga) step() licence {
 		source := verdict.Source{Network: threeNetworks[network], Name: s.name(network, pick(s.Rand, "officer", "officer", "chief", "crew"))}
 		s.tell("revocation of", source)
 		s.revoked = append(s.revoked, source)
+		return s.endedOpposition()
 	case choice < 27:
-		return s.amend(threeNetworks[:2+s.IntN(2)], pick(s.Rand, sagaEdits...))
+		members := len(s.treaties[len(s.treaties)-1].Members)
+		if s.IntN(2) == 0 {
+			return s.amend(threeNetworks[:members], pick(s.Rand, sagaEdits...))
+		}
+		s.amend(threeNetworks[:5-members], s.edits) // the third leaves or returns, which licenses nothing
 	default:
 		s.echo(network, a)
 	}
 	return nothing
+}
+
+// endedOpposition licenses a ruled hazard that only a less cautious ruling, now revoked, had kept from settling its fact.
+func (s *randomSaga) endedOpposition() licence {
+	shown := maps.Clone(s.shown)
+	return func(id string, now answer.Verdict) bool {
+		graver := func(in answer.Input) bool {
+			return in.Ruling != nil && in.Role == "revoked" && in.Value != nil && s.ease(*in.Value) < s.ease(now.Value)
+		}
+		return shown[id].Rule == "opposing-rulings" && now.Rule == "ruled" && now.Hazard && !slices.ContainsFunc(now.Inputs, graver)
+	}
 }
 
 // report is evidence, which may ease a fact as far as its own value.
@@ -177,7 +194,7 @@ func (s *randomSaga) decide(network int, id string, value any) licence {
 	return func(other string, now answer.Verdict) bool {
 		lent := slices.ContainsFunc(shown[other].Inputs, func(in answer.Input) bool { return in.Role == "doubt" && slices.Contains(named, in.Thing) })
 		gone := now.Value.Kind == record.Withdrawn // as a named id may be, if the ruling suspends its link
-		return (slices.Contains(named, other) || slices.Contains(trial.SameAs, other)) && now.Value == trial.Value || gone && (lent || slices.Contains(named, other))
+		return (slices.Contains(named, other) || slices.Contains(trial.SameAs, other) || lent) && now.Value == trial.Value || gone && (lent || slices.Contains(named, other))
 	}
 }
 
@@ -186,7 +203,7 @@ func (s *randomSaga) amend(members, edits []string) licence {
 	s.tell("a treaty of", members, edits)
 	before, draft := s.members(sagaIDs...), s.draft(members, edits...)
 	supposed := before.Under(before.policy.WithTreaty(draft, "draft"))
-	s.treaties = append(s.treaties, draft)
+	s.treaties, s.edits = append(s.treaties, draft), edits
 	after := s.members(sagaIDs...)
 	for _, id := range sagaIDs {
 		was, now := s.shown[id], s.readIn(after.Group(id, false))

@@ -447,3 +447,40 @@ func TestWhatALinkLiftsChangesOnlyWithAWarierReport(t *testing.T) {
 		}
 	}
 }
+
+func TestARevocationThatLeavesAMilderHazardQueuesIt(t *testing.T) {
+	t.Parallel()
+	for name, revoked := range map[string]string{"the link": "duty", "the report": "gauge", "the ruling": "chief", "a weak report": "passer-by"} {
+		t.Run(name, func(t *testing.T) {
+			s := newSaga(t, "water_depth_cm")
+			s.add(1, "crew", 2, record.Record{Thing: idA, Attribute: s.attribute, Value: valueFor(80)})
+			s.link("duty", "same", idA, idB, 0, 1)
+			if revoked == "chief" {
+				s.rule(idB, 150)
+			} else {
+				s.add(0, strings.Replace(revoked, "duty", "gauge", 1), 2*count(revoked != "passer-by"), record.Record{Thing: idB, Attribute: s.attribute, Value: valueFor(150)})
+			}
+			if v := s.read(idA); v.Value != valueFor(150) {
+				t.Fatal(v.Sentence)
+			}
+			s.revoked = []verdict.Source{{Network: "norvale", Name: revoked}}
+			s.shows(idA, 80, true)
+			s.ruleAs(0, "deputy", idB, 80)
+			s.ruleAs(0, "deputy", idA, 80)
+			s.shows(idA, 80, false)
+		})
+	}
+}
+
+func TestAClosureThatAWithdrawalRestoredIsLentAfterAParting(t *testing.T) {
+	t.Parallel()
+	s := newSaga(t, "status")
+	s.rule(idC, "closed")
+	s.ruleAs(2, "chief", idC, "open")
+	s.link("duty", "same", idA, idB, 0, 1, 2)
+	s.link("duty", "same", idA, idC, 0, 1, 2)
+	s.ruleAs(2, "chief", idA, nil)
+	s.shows(idB, "closed", false)
+	s.revoked = []verdict.Source{{Network: "tessaly", Name: "duty"}}
+	s.shows(idB, "closed", true)
+}

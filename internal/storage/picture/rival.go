@@ -112,9 +112,11 @@ func (g *Group) weighed(rulings []settling, ids sameas.Set, attribute string) bo
 	return true
 }
 
-// threatens reports whether a rival shows more danger than a fact that shows no hazard.
+// threatens reports whether a rival shows more danger than a fact.
 func threatens(rule *treaty.Rule, rival *gist, own answer.Caution) bool {
 	switch {
+	case own.Hazard:
+		return restricts(rule, rival.Value, own.Value)
 	case rival.Hazard, own.Rank == 0 && restricts(rule, rival.Value, own.Value):
 		return true
 	case own.Clear:
@@ -134,21 +136,26 @@ func (g *Group) doubt(attribute string, own answer.Caution, rulings []settling) 
 	rank := func() int { return verdict.RankOfDanger(g.policy.Treaty, record.FoldKind(record.KindOf(id))) }
 	if g.mayHaveSplitRulings(attribute) {
 		return answer.Doubt{Summary: true, Link: answer.LinkSplit, Rank: rank()}, true
-	} else if own.Hazard {
+	} else if own.Hazard && own.Rank > 0 {
 		return d, false
 	}
 	rule := func() *treaty.Rule { return g.policy.Rule(record.FoldThing(id), attribute) }
 	best := 0 // a shareable rival comes first, so that a partner is told of it, and then a hazard
-	consider := func(rival gist, doubt answer.Doubt) {
-		if n := 1 + int(mark(!rival.HomeOnly, 2)|mark(rival.Hazard, 1)); n > best && threatens(rule(), &rival, own) {
+	take := func(homeOnly, hazard bool, doubt answer.Doubt) {
+		if n := 1 + int(mark(!homeOnly, 2)|mark(hazard, 1)); n > best {
 			best, d = n, doubt
-			d.HomeOnly = rival.HomeOnly
+			d.HomeOnly = homeOnly
+		}
+	}
+	consider := func(rival gist, doubt answer.Doubt) {
+		if threatens(rule(), &rival, own) {
+			take(rival.HomeOnly, rival.Hazard, doubt)
 		}
 	}
 	considerRival := func(ids sameas.Set, attribute string, doubt answer.Doubt) {
 		rival := g.rival(ids, attribute)
 		if rival.incomplete {
-			consider(gist{Caution: answer.Caution{Hazard: true, HomeOnly: rival.HomeOnly}}, answer.Doubt{Summary: true})
+			take(rival.HomeOnly, true, answer.Doubt{Summary: true, Twin: doubt.Twin})
 		}
 		// A summary does not say which of its entries a ruling has weighed, or on which ids it was made.
 		doubt.Summary = (len(rulings) > 0 || doubt.Link == answer.LinkByTreaty) && g.restsOnSummary(g.graph.Joint(ids.First())|ids|g.joint, attribute)

@@ -44,9 +44,9 @@ type judgement struct {
 func (m *Model) Decide(held []Held) Verdict {
 	j, all := m.hear(held, false)
 	opened := false
-	if j.Rule != "ruled" && j.Value.Kind != record.Withdrawn && !j.rule.hazard(j.Value) && slices.ContainsFunc(j.inputs, j.weak) {
+	if j.Rule != "ruled" && j.Value.Kind != record.Withdrawn && slices.ContainsFunc(j.inputs, j.weak) {
 		restored, _ := m.hear(held, true)
-		opened = j.rule.hazard(restored.Value)
+		opened = j.rule.hazard(restored.Value) && (!j.rule.hazard(j.Value) || j.rule.restricts(restored.Value, j.Value))
 	}
 	j.rank(held[0].Thing, all, opened)
 	return j.Verdict

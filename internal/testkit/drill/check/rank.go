@@ -16,7 +16,7 @@ func (j *judgement) causes() []*claim {
 		return !j.echoes(c) && (r.warning(c.value) || !j.overtaken(c, max(c.class, 0)))
 	}
 	revoked := func(c *claim) bool {
-		return c.role == "revoked" && c.lineage() != "repeat" && !r.hazard(j.Value) && c.class >= r.CredibleClass &&
+		return c.role == "revoked" && c.lineage() != "repeat" && (!r.hazard(j.Value) || r.restricts(c.value, j.Value)) && c.class >= r.CredibleClass &&
 			((isRuling(c) || !c.cold) && !j.overtaken(c, c.class) || j.lapsed(c))
 	}
 	unsure := func(c *claim) bool {

@@ -1,0 +1,14 @@
+# A revocation left a milder hazard, in no queue
+
+**What.** A flood of 150 cm became one of 80 cm, settled and in no queue, when its source, its ruling's author or the officer who had linked its id was revoked. A leaver or an echo that parted ids did the same.
+Apart from that, an id lost a ruled closure altogether when its link lapsed, if the closure stood only because a ruling of open had been withdrawn under a third id.
+
+**Found by** the seeded model of linked ids, after a model that had not written it found it too lenient. It had let any hazard give way to a lesser one, and gave a leaver the allowance of an amendment.
+
+**Cause.** The reasons `revoked`, `twin` and `link` were given only to a fact that showed no hazard. And a former id was judged without the rulings that it inherits before it lent its warning.
+
+**Fix.** Those reasons are also given to a hazard if the revoked entry or the rival is graver, by more than the tolerance. A former id lends what it shows.
+
+**Test.** `picture` `TestARevocationThatLeavesAMilderHazardQueuesIt`, `TestAClosureThatAWithdrawalRestoredIsLentAfterAParting`, and the model.
+
+**Cost.** More hazards are queued beside twins and links that only warn.
