@@ -2,10 +2,17 @@ package summarysync
 
 import (
 	"errors"
+	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
+	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/timeline"
+	"example.org/entente/internal/model/treaty"
 	"example.org/entente/internal/model/watermark"
+	"example.org/entente/internal/storage/picture"
 )
 
 func (r *replica) standingOf(Key) Standing { return r.known }
@@ -73,6 +80,71 @@ func TestAPointThatHasOnlyJustReachedASummaryLeavesNoDoubt(t *testing.T) {
 		r.receive(0, 6)
 		if got, _ := r.Look(key, r.known); got.Summary || len(r.bequeath()) > 0 {
 			t.Errorf("once its records have come, it claims %+v", got)
+		}
+	}
+}
+
+// judged returns the verdict on the bridge from some records.
+func (r *replica) judged(records []record.Record) answer.Verdict {
+	p := picture.New(r.policy).Partition(key.Partition)
+	for i := range records {
+		p.Apply(records[i : i+1])
+	}
+	v, _ := p.Fact(r.policy, answer.Key{Thing: bridge, Attribute: "status"}, picture.Span{Limit: 100})
+	return v
+}
+
+// randomHistory has reports, rulings, their withdrawals and notices on the bridge, seconds or minutes apart.
+func (r *replica) randomHistory(rng *rand.Rand) (records []record.Record, told string) {
+	var now int32
+	for n := range 2 + rng.IntN(4) {
+		now += []int32{8, 8, 600, 6000}[rng.IntN(4)]
+		source, grade := []string{"crew", "crew", "other crew", "chief", "chief", record.NoticeSource}[rng.IntN(6)], 3
+		said := record.Record{
+			Thing: bridge, Attribute: "status", Seq: uint64(n + 1), ObservedAt: record.NoReading, Stamp: record.Stamp{Era: era, Earliest: now, Latest: now + 4},
+			Value: []record.Value{record.TextValue("closed"), record.TextValue("restricted"), record.TextValue("open"), record.TextValue("open"), {Kind: record.Withdrawn}}[rng.IntN(5)],
+		}
+		switch {
+		case source == "chief":
+			var named []record.ID
+			for _, in := range r.judged(records).Inputs {
+				named = append(named, in.ID)
+			}
+			said.Extra, grade = &record.Extra{Ruling: record.NewRuling(named)}, 4
+		case source == record.NoticeSource:
+			said.Value, said.Confidence = record.Value{Kind: record.Withdrawn}, record.Doubt
+		case rng.IntN(3) == 0:
+			said.Stamp.Earliest = record.NoEarliest
+		}
+		said.Teller = record.Intern(origin, source, "b1", "roads", treaty.ExampleLevel(origin, grade))
+		records, told = append(records, said), told+fmt.Sprintln(source, said.Value, said.Stamp.Earliest, said.Stamp.Latest)
+	}
+	return records, told
+}
+
+func TestTheEndOfASummaryWithoutItsRecordsEasesNothingUnseen(t *testing.T) {
+	truth := history
+	defer func() { history = truth }()
+	ease := func(v answer.Verdict) int { return slices.Index([]string{"closed", "restricted", "", "open"}, v.Value.Text) }
+	for seed := range uint64(400) {
+		r, rng := newReplica(t), rand.New(rand.NewPCG(seed, 58))
+		var told string
+		history, told = r.randomHistory(rng)
+		all := uint64(len(history))
+		held := 1 + rng.Uint64N(all-1)
+		r.receive(0, held)
+		r.keep(r.opening(All, held, all))
+		r.Look(key, r.known)
+		before, left := r.verdict(bridge), slices.Clone(history[:held])
+		r.left = true
+		r.must(r.Bequeath(key, r.standingOf, func(warnings []Warning) error {
+			for _, w := range warnings {
+				left = append(left, w.Doubt(r.policy, "norvale", timeline.Reading{Era: era + 1}))
+			}
+			return nil
+		}))
+		if after := r.judged(left); after.Rank == 0 && ease(after) > ease(before) {
+			t.Errorf("seed %d: with %d records held, %q becomes %q, after\n%s", seed, held, before.Sentence, after.Sentence, told)
 		}
 	}
 }

@@ -12,9 +12,10 @@ import (
 	"example.org/entente/internal/model/timeline"
 	"example.org/entente/internal/model/treaty"
 	"example.org/entente/internal/model/verdict"
+	"example.org/entente/internal/storage/picture"
 )
 
-// A Warning is an entry of a summary that calls for caution, and that no record held bears out.
+// A Warning is an entry of a summary that calls for caution, and for which the records held do not stand in.
 type Warning struct {
 	Fact answer.Key
 	verdict.Claim
@@ -33,14 +34,18 @@ func (h *Holder) warnings(c, standing *Chain, copied bool) (all []Warning, err e
 	for fact, entries := range rows {
 		rule := policy.Rule(fact.Thing, fact.Attribute)
 		for _, e := range entries {
-			if said := rule.Read(e.Value); e.Speaks() && !record.IsLink(fact.Attribute) && (said.Sense.Warns() || rule.IsListedRestriction(&said) || rule.IsLimit(&said)) {
+			if said := rule.Read(e.Value); e.Speaks() && !record.IsLink(fact.Attribute) && (said.Sense == treaty.NoValue || said.Sense.Warns() || rule.IsListedRestriction(&said) || rule.IsLimit(&said)) {
 				found[fact] = append(found[fact], Warning{Fact: fact, Claim: e.Claim})
 			}
 		}
 	}
+	records := picture.New(policy).Partition(key.Partition) // those facts as they will be without any summary
 	unread := h.eachRun(h.Logs.Frontier(key.Partition).Spans(), func(run []record.Record) {
 		for i := range run {
 			fact := answer.Key{Thing: run[i].Thing, Attribute: run[i].Attribute}
+			if found[fact] != nil {
+				records.Apply(run[i : i+1])
+			}
 			for k := range found[fact] {
 				found[fact][k].meet(verdict.ClaimOf(&run[i]))
 				cleared[fact] = cleared[fact] || policy.Rule(fact.Thing, fact.Attribute).Sense(run[i].Value) == treaty.Clear
@@ -56,10 +61,24 @@ func (h *Holder) warnings(c, standing *Chain, copied bool) (all []Warning, err e
 	}
 	for fact, some := range found {
 		rule, whole := policy.Rule(fact.Thing, fact.Attribute), copied && !policy.Sharing.Of(fact.Thing).Partial
+		live := h.Picture.Partition(key.Partition)
+		left, held := records.Fact(policy, fact, picture.Span{Limit: 1})
+		var eased, unqueued bool
+		if held {
+			shown, _ := live.Fact(policy, fact, picture.Span{Limit: 1})
+			eased, unqueued = rule.Graded() && rule.Lifts(left.Value, shown.Value), shown.Rank > 0 && left.Rank == 0 && !left.Hazard
+		}
 		all = append(all, slices.DeleteFunc(some, func(w Warning) bool {
-			// An unlisted value may be a mere name. It matters where a clear one could take its place.
-			return w.outdated || w.matched && whole || w.last != nil && w.fits(w.last) || slices.ContainsFunc(later[fact], w.isOrPrecedes) ||
-				rule.Sense(w.Value) == treaty.Unlisted && !cleared[fact] && (rule.Misfit(w.Value) == nil || !h.Picture.Partition(key.Partition).HasLinks(fact.Thing))
+			switch sense := rule.Sense(w.Value); {
+			case w.outdated || w.matched && whole || slices.ContainsFunc(later[fact], w.isOrPrecedes):
+				return true
+			case sense == treaty.NoValue: // a withdrawal or a notice matters only if the fact is less cautious without it
+				return w.isHeld(policy) || !eased && !unqueued
+			case sense == treaty.Unlisted && !cleared[fact] && (rule.Misfit(w.Value) == nil || !live.HasLinks(fact.Thing)):
+				return true // it may be a mere name, and matters only where a clear value could take its place
+			default: // whatever has ended the record that is held may not have ended the entry
+				return w.isHeld(policy) && (!eased || !rule.Lifts(left.Value, w.Value))
+			}
 		})...)
 	}
 	return all, err
@@ -82,6 +101,11 @@ func (w *Warning) isOfStream(c *verdict.Claim) bool {
 // fits reports whether a claim of its stream, which does not start after it, may be the one that it stands for.
 func (w *Warning) fits(c *verdict.Claim) bool {
 	return c.Value == w.Value && c.Stamp.Earliest >= w.Stamp.Earliest
+}
+
+// isHeld reports whether its witness's newest record fits it, and ends in its grain.
+func (w *Warning) isHeld(policy *verdict.Policy) bool {
+	return w.last != nil && w.fits(w.last) && int64(w.last.Stamp.Latest)+policy.GrainTicks() > int64(w.Stamp.Latest)
 }
 
 // isOrPrecedes reports whether an entry of a later summary is the warning's own, or has ended it.
