@@ -142,7 +142,7 @@ var watchedQuery = newSurvey("watched",
 		return slices.Collect(slices.Chunk(all, 1<<20)), nil
 	}, concat)
 
-// A WatchedFact is a fact, and how it stands in a watch. Watched is zero if it has ceased to pass, and the Summary is if it is withheld.
+// A WatchedFact is a fact, and how it stands in a watch. Watched has no Rank if it has ceased to pass, and the Summary is zero if it is withheld.
 type WatchedFact struct {
 	answer.Summary
 	Watched OpenCase
@@ -177,6 +177,11 @@ var watchedFactsQuery = newSurvey("watched-facts",
 			s, ok := ask.Watch.List.summary(row)
 			if !ok && c.Rank == 0 && ask.Watch.List.Shareable { // it has ended with its home-only reports and without, if in different ways
 				s, ok, _ = row.Shareable()
+				// Others may see a harmless value where home has a warning.
+				ok = ok && (s.Hazard || s.Status == answer.Unreported.Status || row.Summary().Clear)
+				if id := row.Key().CaseID(); !ok && ask.Closed[id] {
+					c = OpenCase{ID: id, Withheld: true}
+				}
 			}
 			if ok || c.Withheld {
 				if s.Geometry = ""; c.Withheld {

@@ -84,7 +84,7 @@ func (n *news) alertOf(found query.WatchedFacts, head answer.Notice, on string) 
 	})
 	a := &answer.Alert{On: on, Began: []answer.Summary{}, Ended: []answer.Summary{}, Warnings: found.Warnings, Freshness: found.Freshness}
 	var raised []answer.Summary
-	overtaken := map[answer.CaseID]bool{}
+	overtaken, untold := map[answer.CaseID]bool{}, map[answer.CaseID]bool{}
 	for _, f := range found.Facts {
 		id, s := cmp.Or(f.Watched.ID, f.CaseID()), asSent(f.Summary)
 		if on == apitypes.OnOverdue {
@@ -93,7 +93,9 @@ func (n *news) alertOf(found query.WatchedFacts, head answer.Notice, on string) 
 		switch {
 		case n.describe[id]:
 			a.Began, raised = append(a.Began, s), append(raised, answer.Summary{Key: f.Key, Rank: query.WatchedRank})
-		case !n.outside[id] && f.Watched.Rank == 0:
+		case f.Watched.Rank == 0 && f.Watched.Withheld && !n.countedOut[id]:
+			untold[id] = true
+		case !n.outside[id] && f.Watched.Rank == 0 && !f.Watched.Withheld:
 			a.Ended = append(a.Ended, s)
 		case n.outside[id] && f.Watched.Aside == query.AsideOutside && !f.Watched.Withheld:
 			s.Outside = true
@@ -106,6 +108,7 @@ func (n *news) alertOf(found query.WatchedFacts, head answer.Notice, on string) 
 	}
 	n.describedAs(raised)
 	n.retract(overtaken)
+	n.keepAside(untold)
 	head.Type = answer.AlertType
 	a.Notice, a.Linked, a.Moved = n.counted(head), n.linked, n.moved
 	return a

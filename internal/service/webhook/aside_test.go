@@ -162,3 +162,52 @@ func TestAWithdrawnClosureEndsBesideAHomeOnlyReport(t *testing.T) {
 		}
 	})
 }
+
+// report has the officer say something of road/1.
+func (c *county) report(o client.Observation) {
+	o.Seq, o.Thing, o.Attribute = c.seq.Add(1), "road/1", "status"
+	_, err := c.officer.Report(c.Context(), &client.Batch{Header: client.Header{Boot: "radio"}, Observations: []client.Observation{o}})
+	c.Check(err)
+}
+
+func TestAWebhookGivesNoAllClearThatHomeLacks(t *testing.T) {
+	for on, atHome := range map[string]string{"hazard": "restricted", "overdue": "closed"} {
+		t.Run(on, func(t *testing.T) {
+			inCounty(t, 3, func(c *county) {
+				hook, first := c.hook(), client.Observation{Value: client.Text("closed")}
+				if hook.On, hook.EverySeconds = on, 5; on == "overdue" {
+					first = client.Observation{Value: client.Text("open"), Until: time.Now().Add(time.Second)}
+				}
+				c.Check(c.operator.SetWebhook(c.Context(), hook))
+				c.report(first)
+				before := c.expect("road/1")
+				c.report(client.Observation{Value: client.Text("open")})
+				c.report(client.Observation{Value: client.Text(atHome), HomeOnly: true})
+				if m := c.expect("road/1"); m.Number != before.Number+1 || m.Closed != 1 || len(m.Ended) > 0 {
+					c.Errorf("the message is %+v", m)
+				}
+				c.report(client.Observation{Value: client.Text("open"), Shareable: true})
+				c.expect()
+			})
+		})
+	}
+}
+
+func TestAHomeOnlyHazardThatEndsWhileUnconfirmedIsNamedLater(t *testing.T) {
+	inCounty(t, 3, func(c *county) {
+		hook := c.hook()
+		hook.HomeOnly = true
+		c.Check(c.operator.SetWebhook(c.Context(), hook))
+		c.report(client.Observation{Value: client.Text("closed"), HomeOnly: true})
+		c.expect("road/1")
+		c.Stores[2].Stop()
+		c.Stores[1].Stop()
+		c.Start(c.Stores[1])
+		time.Sleep(30 * time.Second)
+		c.report(client.Observation{Value: client.Text("open"), HomeOnly: true})
+		c.expect("road/1")
+		c.Start(c.Stores[2])
+		time.Sleep(30 * time.Second)
+		c.expect()
+	})
+}

@@ -72,11 +72,12 @@ type news struct {
 	// These are only of a watch.
 	linked, moved int
 	outside       map[answer.CaseID]bool // the told cases that have left its areas, and may be said to have
+	countedOut    map[answer.CaseID]bool // those to resolve that were aside already
 }
 
 // news halves, so many times, the number of cases that a message may name.
 func (t told) news(queue []query.OpenCase, halvings int) news {
-	n := news{outside: map[answer.CaseID]bool{}, describe: map[answer.CaseID]bool{}, closedIDs: []string{}, resolve: map[answer.CaseID]bool{}}
+	n := news{countedOut: map[answer.CaseID]bool{}, outside: map[answer.CaseID]bool{}, describe: map[answer.CaseID]bool{}, closedIDs: []string{}, resolve: map[answer.CaseID]bool{}}
 	urgent := topn.New(max(1, maxCases>>halvings), func(a, b query.OpenCase) int { return cmp.Or(b.Rank-a.Rank, cmp.Compare(a.ID, b.ID)) })
 	still := 0
 	for _, c := range queue {
@@ -150,6 +151,15 @@ func (n *news) retract(ids map[answer.CaseID]bool) {
 	}
 }
 
+// keepAside has the account keep some named cases that the news closes, so that their ends are named once they may be.
+func (n *news) keepAside(ids map[answer.CaseID]bool) {
+	for i, c := range n.changes {
+		if ids[c.id] {
+			n.changes[i].to = named
+		}
+	}
+}
+
 // close adds the cases that have left the queue. A receiver may hold a ticket for
 // each that was named, so those that do not fit wait for the next message.
 func (n *news) close(t told, queue []query.OpenCase, halvings int) {
@@ -157,7 +167,10 @@ func (n *news) close(t told, queue []query.OpenCase, halvings int) {
 	for _, c := range queue {
 		open[c.ID] = !n.outside[c.ID]
 	}
-	listed, others := topn.New(max(1, maxClosed>>halvings), cmp.Compare[answer.CaseID]), topn.New(max(1, maxCases>>halvings), cmp.Compare[answer.CaseID])
+	// Those that are aside may stay so for long, and must hold up no other.
+	last := map[standing]int{named: 1}
+	inTurn := func(a, b answer.CaseID) int { return cmp.Or(last[t[a]]-last[t[b]], cmp.Compare(a, b)) }
+	listed, others := topn.New(max(1, maxClosed>>halvings), inTurn), topn.New(max(1, maxCases>>halvings), cmp.Compare[answer.CaseID])
 	for id, was := range t {
 		if !open[id] && was&named != 0 {
 			listed.Add(id)
@@ -173,7 +186,7 @@ func (n *news) close(t told, queue []query.OpenCase, halvings int) {
 	for _, id := range listed.Sorted() {
 		n.changes, n.closedIDs = append(n.changes, change{id: id}), append(n.closedIDs, id.String())
 		*n.tally(id)++
-		n.resolve[id] = true
+		n.resolve[id], n.countedOut[id] = true, t[id] == named
 	}
 }
 
