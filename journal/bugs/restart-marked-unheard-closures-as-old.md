@@ -10,4 +10,4 @@
 
 **Test.** `TestAClosureSinceTheCursorIsNeverMarkedAsOld`.
 
-**Cost.** Old alerts on such a page look like news.
+**Cost.** Old alerts on such a page looked like news, until [the cursor kept the follower's time](restart-buried-an-alert-under-linked-things-elsewhere.md).

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -77,4 +78,31 @@ func TestOldAlertsThatComeAgainBuryNoNews(t *testing.T) {
 		b.see(".alerts tbody tr:nth-child(2):not(.unread)", "bridge/", "may be old")
 		b.until(`document.title.startsWith("(1)")`)
 	})
+}
+
+func TestAClosureIsListedThoughNoStoreAnswersAsATabBeginsToFollow(t *testing.T) {
+	t.Parallel()
+	l := labtest.Start(t, 1, 1, "norvale")
+	crew := l.Reporter("norvale", "crew", "County Roads")
+	b, front := behindProxy(t, l, "norvale", enrol(t, l, "norvale", "wall", "reader", 0))
+	b.see(".partner", "No other network")
+	answer := make(chan struct{})
+	release := sync.OnceFunc(func() { close(answer) })
+	defer release()
+	defer front.with(func(_ http.ResponseWriter, r *http.Request) bool {
+		if r.URL.Path == "/v1/changes" && r.URL.Query().Has("on") {
+			<-answer
+		}
+		return false
+	})()
+	b.press("a")
+	b.click("button", "Follow")
+	b.see(".alerts .notice", "not following yet")
+	crew.Say(status("bridge/1", "closed"))
+	b.until(`Date.now() - JSON.parse(sessionStorage["entente.alerts"]).start?.at > 3000`)
+	release()
+	b.see(".alerts tbody tr.unread", "bridge/1", "Hazard began")
+	crew.Say(status("bridge/2", "closed"))
+	b.see(".alerts tbody tr.unread:first-child", "bridge/2")
+	b.until(`document.title.startsWith("(2)")`)
 }

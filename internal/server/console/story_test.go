@@ -30,8 +30,10 @@ func TestCutConflictHealRuleReopen(t *testing.T) {
 	tessaly.see(".verdict", `Settled as "open"`, "Reports from norvale since")
 
 	norvale.click("button", "Heal the link")
-	for _, b := range both {
+	for _, b := range both { // first, since a banner says so for only half a minute
 		b.see(".partner", "Link up", "Merged: 1 report arrived")
+	}
+	for _, b := range both {
 		// By keyboard: the queue, its first row, and why.
 		b.press("c")
 		b.see(".queue .rows tr", "bridge/1207")

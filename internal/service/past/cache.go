@@ -4,6 +4,7 @@ import (
 	"container/list"
 	"context"
 	"errors"
+	"math/rand/v2"
 	"runtime"
 	"slices"
 	"sync"
@@ -66,7 +67,7 @@ type batch struct {
 // batch returns one that is being made or has been.
 func (s *Service) batch(ctx context.Context, shard store.Shard, w When, after Position, share int, afresh bool) *batch {
 	name := w
-	name.Stale = false
+	name.Stale, name.Moment = false, 0
 	c, key := &s.changes, batchKey{string(wire.MustMarshal(name)), shard.Partition, after}
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -171,6 +172,9 @@ type Selection struct {
 // If they are not all compared within some time, it visits none and fails with ErrComparing, and the work goes on. It returns how many are.
 func (s *Service) Changes(ctx context.Context, shards []store.Shard, w When, chosen Selection, patience time.Duration, counts *Counts, visit func(*Change)) (compared int, _ error) {
 	afresh := chosen.After == Position{}
+	if w.At == endOfTime {
+		w.Moment = rand.Uint64() | 1
+	}
 	share := s.changes.limit * 7 / 8 / len(shards)
 	firsts := make([]*batch, len(shards))
 	for i, shard := range shards {

@@ -117,7 +117,7 @@ func placeOfChange(rule *treaty.Rule, before, after answer.State) (kind uint8, c
 
 // compare returns, in order, all that a partition's facts owe to what a When leaves out.
 func (s *Service) compare(ctx context.Context, shard store.Shard, w When) ([]Change, error) {
-	end, err := s.find(shard, w.At)
+	end, err := s.end(shard, w)
 	if err != nil {
 		return nil, err
 	}
@@ -125,7 +125,7 @@ func (s *Service) compare(ctx context.Context, shard store.Shard, w When) ([]Cha
 	if err != nil {
 		return nil, err
 	}
-	whole := When{At: w.At, Policy: w.Policy, Stale: w.Stale, Rough: w.Rough}
+	whole := When{At: w.At, Policy: w.Policy, Stale: w.Stale, Rough: w.Rough, Moment: w.Moment}
 	policy, err := s.Policy(ctx, whole)
 	if err != nil {
 		return nil, err
@@ -152,22 +152,29 @@ func (s *Service) compare(ctx context.Context, shard store.Shard, w When) ([]Cha
 		return nil, err
 	}
 	was, agreedBefore, err := statesOf(before, things, grouped)
-	after, later := shard.Picture, Label{}
-	if w.At != endOfTime && err == nil {
+	// Only the live picture has what a summary says.
+	live := w.At == endOfTime && (end.Partial || len(end.Summarised) > 0)
+	after, later, unseen := shard.Picture, Label{}, shard.Picture.SinceHold(end.Held)
+	if !live && err == nil {
 		after, later, err = s.rebuild(ctx, shard, whole, things, grouped)
 	}
 	if err != nil {
 		return nil, err
 	}
 	is, agreedAfter, err := statesOf(after, things, grouped)
+	var moving []string
+	if live && err == nil {
+		moving, err = stirred(shard, w, end.Held, unseen)
+	}
 	if err != nil {
 		return nil, err
 	}
 	nameOthers(was, agreedBefore, agreedAfter)
 	nameOthers(is, agreedBefore, agreedAfter)
 	changes, err := s.allowForUnsure(ctx, shard, w, former.Policy, policy, grouped, is, differences(policy, was, is))
-	for i := 0; i < len(changes) && w.Unsure; i++ {
-		changes[i].unsure = true
+	for i := range changes {
+		_, moves := slices.BinarySearch(moving, changes[i].Key.Thing)
+		changes[i].unsure = changes[i].unsure || w.Unsure || moves
 	}
 	return underFirstIDs(allowForGuesses(changes, is, union(earlier.guessed, later.guessed))), err
 }

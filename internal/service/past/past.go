@@ -70,6 +70,7 @@ type Service struct {
 	lacks     lacks
 	trickled  sync.Map // the partners of which something may have come since the journalist last asked
 	changes   changeCache
+	moments   moments
 	bookmarks bookmarks
 	pace      pace
 	replays   *semaphore.Weighted
@@ -91,6 +92,7 @@ func (s *Service) Register(home *http.ServeMux) {
 	importedQuery.Register(s.store, home)
 	s.changedQuery().Register(s.store, home)
 	s.trickleQuery().Register(s.store, home)
+	s.reportedQuery().Register(s.store, home)
 	s.lackedQuery().Register(s.store, home)
 	s.heldQuery().Register(s.store, home)
 	s.membersQuery().Register(s.store, home)

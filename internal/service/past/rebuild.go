@@ -36,6 +36,7 @@ type When struct {
 	Flowing Points `cbor:",omitempty"`
 	Unsure  bool   `cbor:",omitempty"` // some of the documents that then made the policy are gone
 	Rough   bool   `cbor:",omitempty"` // see Roughly
+	Moment  uint64 `cbor:",omitempty"` // names one comparison of a merge that goes on
 }
 
 // Since is all of a network's records and documents that came after a time.
@@ -165,7 +166,7 @@ func (s *Service) label(fresh answer.Freshness, w When, known *answer.Known, lab
 
 // Excerpts returns the records from which Rebuild makes its picture.
 func (s *Service) Excerpts(shard store.Shard, w When, things []string) (excerpts []logstore.Excerpt, label Label, err error) {
-	f, err := s.find(shard, w.At)
+	f, err := s.end(shard, w)
 	if err != nil {
 		return nil, label, err
 	}

@@ -15,12 +15,17 @@ import (
 
 // ThingsSince returns, in order, the things of the records that a partition may have got after a time. It reports false if any thing may have changed.
 func ThingsSince(s *store.Store, shard store.Shard, t Time) (things []string, known bool) {
+	return ThingsAmong(s, shard, t, nil)
+}
+
+// ThingsAmong is ThingsSince for some things, which are in order, or for nil all.
+func ThingsAmong(s *store.Store, shard store.Shard, t Time, among []string) (things []string, known bool) {
 	now := store.CheckpointOf(s, shard.Partition)
 	then, err := find(shard, t)
 	if err != nil || len(then.Held) == 0 || then.Partial || now.Partial || len(then.Summarised)+len(now.Summarised) > 0 {
 		return nil, false
 	}
-	things, err = thingsIn(shard, frontier.Of(now.Held.Minus(then.Held)), nil)
+	things, err = thingsIn(shard, frontier.Of(now.Held.Minus(then.Held)), among)
 	return things, err == nil
 }
 

@@ -29,7 +29,7 @@ func (s *Service) unsureRecords(shard store.Shard, w When, things []string) (all
 		if s.Instant(before.at) == began || len(unsure) == 0 {
 			continue
 		}
-		end, err := s.find(shard, w.At)
+		end, err := s.end(shard, w)
 		if err != nil {
 			return nil, err
 		}

@@ -82,6 +82,9 @@ func (r *Reader) Changes(ctx context.Context, req ChangesRequest) (changes answe
 		_, bytes = fitting(s.Facts, bytes, summarySize)
 		changes.Facts, changes.More = append(changes.Facts, s.Facts...), changes.More || s.More
 		next.Marks[s.Partition], next.Bookmarks[s.Partition], next.Stores[s.Partition] = s.Mark, s.Bookmark, s.Store
+		if next.Heard[s.Partition] = (picture.Clock{}); s.Mark.Pass.Again {
+			next.Heard[s.Partition] = ask.heard(s.Partition)
+		}
 		next.OnTrust[s.Partition] = next.OnTrust[s.Partition] || s.Broken
 		if len(s.Facts) > 0 {
 			next.Turn = s.Partition + 1
@@ -122,6 +125,8 @@ type feed struct {
 	Marks     [record.Partitions]picture.Mark
 	Bookmarks [record.Partitions]past.Bookmark
 	Stores    [record.Partitions]string // that made the marks
+	// Heard keeps the follower's own time during a pass that sends everything again.
+	Heard [record.Partitions]picture.Clock
 	// OnTrust marks where it has gone on with a picture that could not say which facts went with a summary.
 	OnTrust [record.Partitions]bool
 	Turn    record.Partition // is read first, so that a busy partition starves no other

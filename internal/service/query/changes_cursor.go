@@ -35,6 +35,7 @@ const (
 	atPassFrom
 	atFlags
 	atCheckpoint
+	atHeard
 	markFields
 )
 
@@ -126,7 +127,8 @@ func (f *feed) encode() (cursor string) {
 
 func (f *feed) packed() packedFeed {
 	packed := packedFeed{Turn: f.Turn, Ground: f.Ground}
-	for _, m := range f.Marks {
+	for p, m := range f.Marks {
+		packed.note(f.Heard[p])
 		packed.note(m.Aged)
 		packed.note(m.Pass.Began)
 	}
@@ -145,6 +147,7 @@ func (f *feed) packed() packedFeed {
 		marks.put(p, [markFields]uint64{
 			atCounter: uint64(slices.Index(packed.Counters, c)), atFlags: flags, atCount: m.Count, atState: m.State, atCheckpoint: uint64(f.Bookmarks[p].Checkpoint),
 			atBegan: m.Began, atAged: packed.pack(m.Aged), atDone: m.Pass.Done, atPassBegan: packed.pack(m.Pass.Began), atPassFrom: m.Pass.From,
+			atHeard: packed.pack(f.Heard[p]),
 		})
 	}
 	packed.Marks = marks.columns()
@@ -210,6 +213,7 @@ func decodeFeed(cursor string) (f feed, err error) {
 			Pass: picture.Pass{Done: marks[atDone][p], Began: packed.unpack(marks[atPassBegan][p]), From: marks[atPassFrom][p]},
 		}
 		f.Stores[p], f.Bookmarks[p].Checkpoint = c.Store, uint32(marks[atCheckpoint][p])
+		f.Heard[p] = packed.unpack(marks[atHeard][p])
 		for bit, flag := range f.flagsOf(p) {
 			*flag = marks[atFlags][p]>>bit&1 != 0
 		}

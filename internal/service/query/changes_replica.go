@@ -20,6 +20,8 @@ type changesAsk struct {
 	FromNow  bool
 	Limit    int
 	Stale    bool
+
+	rejudged map[past.Time]bool // see rejudgedSince
 }
 
 func (ask changesAsk) atlases() []*geometry.Atlas { return []*geometry.Atlas{ask.Interest.Filter.Area} }
@@ -35,7 +37,7 @@ type stretch struct {
 	Broken    bool // see picture.View.Continues
 }
 
-// longestStretches ends a page that has some facts. A follower from another picture can have whole logs read.
+// longestStretches ends a page that has some facts, or has left some out. A follower from another picture can have whole logs read.
 const longestStretches = 3 * time.Second
 
 // changesQuery reads partitions in turn, and leaves out those past the limit.
@@ -46,9 +48,9 @@ func (r *Reader) changesQuery() store.Query[changesAsk, []stretch] {
 		}
 		var stretches []stretch
 		var err error
-		room, bytes, due := ask.Limit, maxPageBytes, time.Now().Add(longestStretches)
+		room, bytes, due, found := ask.Limit, maxPageBytes, time.Now().Add(longestStretches), false
 		for _, shard := range slices.SortedFunc(slices.Values(shards), func(a, b store.Shard) int { return ask.inTurn(a.Partition, b.Partition) }) {
-			if room == 0 || bytes <= 0 || ctx.Err() != nil || err != nil || room < ask.Limit && time.Now().After(due) {
+			if room == 0 || bytes <= 0 || ctx.Err() != nil || err != nil || found && time.Now().After(due) {
 				break
 			}
 			// The bookmark comes first, so that the view reflects all that it names.
@@ -68,7 +70,7 @@ func (r *Reader) changesQuery() store.Query[changesAsk, []stretch] {
 				if n, bytes = fitting(s.Facts, bytes, summarySize); n < len(s.Facts) {
 					s.Facts, s.Mark, s.More = v.ChangesOf(wanted, after, n)
 				}
-				if wanted.Alerts() && (after.Pass.TakenOver || v.Resends(after)) {
+				if found = found || len(s.Facts) > 0; wanted.Alerts() && (after.Pass.TakenOver || v.Resends(after)) {
 					s.Facts = r.siftAlerts(ctx, shard, &ask, s.Facts, after.Pass.TakenOver, reported)
 				}
 				if s.More {

@@ -9,14 +9,19 @@ export type Alert = Summary & { before?: Pick<Outcome, "status" | "value" | "haz
 
 export type Interest = { area: string; kind: string };
 
+/** When its reader asked a tab to follow, by this computer's clock and by the network's. It is kept until the tab has caught up. */
+type Start = { at: number; now: Alert["heard"] };
+
 /** What a tab follows, and what it has heard. Its reader has seen the alerts up to number `seen`. */
-type Following = { interest?: Interest; cursor?: string; warnings?: string[]; alerts: Alert[]; total: number; seen: number };
+type Following = { interest?: Interest; start?: Start; cursor?: string; warnings?: string[]; alerts: Alert[]; total: number; seen: number };
 
 export type Follower = Following & { error?: unknown; follow: (interest?: Interest) => void; markSeen: () => void };
 
 export const FollowerContext = createContext<Follower>(undefined as never);
 
 const mostListed = 200;
+/** How long after the reader's request a cursor may come, and still stand for that moment. */
+const promptly = 3000;
 const nothing: Following = { alerts: [], total: 0, seen: 0 };
 
 export const keyOf = (f: Key) => JSON.stringify([f.thing, f.attribute]);
@@ -36,23 +41,34 @@ function withNews(last: Following, news: Omit<Alert, "n">[], cursor: string, hea
   return { ...last, cursor, alerts: alerts.slice(0, mostListed), total: last.total + sure.length };
 }
 
+/** A tab that gets no cursor in time reads the feed from its beginning. What was reported since its start is news, and any other hazard may be. */
+function sinceStart(facts: Summary[], { now }: Start) {
+  const isNews = (f: Summary) => !!now && !!f.reported_by && Date.parse(f.reported_by) >= Date.parse(now);
+  return facts.filter((f) => f.hazard || isNews(f)).map((f) => ({ ...f, again: !isNews(f) }));
+}
+
 /** Follows the change feed, even while the tab is hidden, and through a reload. It gives up on a refusal, which is then its error. */
 export function useFollower(now: Alert["heard"]): Follower {
   const [following, setFollowing] = useState(() => recall<Following>("alerts") ?? nothing);
   const [error, setError] = useState<unknown>();
-  const latest = useRef({ now, cursor: following.cursor });
-  latest.current = { now, cursor: following.cursor };
+  const latest = useRef({ now, following });
+  latest.current = { now, following };
   const { interest } = following;
   useEffect(() => {
     const life = new AbortController();
     const follow = async ({ signal }: AbortController) => {
-      for (let { cursor } = latest.current, rest = 0; !signal.aborted; await new Promise((rested) => setTimeout(rested, rest))) {
+      for (let { cursor, start } = latest.current.following, rest = 0; !signal.aborted; await new Promise((rested) => setTimeout(rested, rest))) {
         try {
-          const params = { ...interest, on: "hazard,cleared", cursor, from_now: true, wait: rest === 1000 ? 10 : 0, limit: 1000 };
+          const late = () => !!start && (!!cursor || Date.now() - start.at > promptly);
+          const fromNow = !late();
+          const params = { ...interest, on: "hazard,cleared", cursor, from_now: fromNow, wait: rest === 1000 ? 10 : 0, limit: 1000 };
           const news = await call<{ facts: Summary[]; cursor: string; more?: boolean; warnings?: string[] }>("/v1/changes", { params, signal, patience: 25_000 });
           if (signal.aborted) return;
+          if (fromNow && late()) continue;
+          const facts = start ? sinceStart(news.facts, start) : news.facts;
+          const left = (start = news.more && !fromNow ? start : undefined);
           [cursor, rest] = [news.cursor, news.more ? 100 : 1000];
-          setFollowing((last) => withNews({ ...last, warnings: news.warnings ?? last.warnings }, news.facts.map(asText), news.cursor, latest.current.now));
+          setFollowing((last) => withNews({ ...last, start: left, warnings: news.warnings ?? last.warnings }, facts.map(asText), news.cursor, latest.current.now));
           setError(undefined);
         } catch (failure) {
           if (!signal.aborted) setError(failure);
@@ -69,7 +85,7 @@ export function useFollower(now: Alert["heard"]): Follower {
   return {
     ...following,
     error,
-    follow: (next) => setFollowing({ ...nothing, interest: next }),
+    follow: (next) => setFollowing({ ...nothing, interest: next, start: next && { at: Date.now(), now } }),
     markSeen: () => setFollowing((last) => ({ ...last, seen: following.total })),
   };
 }

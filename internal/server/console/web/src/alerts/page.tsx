@@ -26,10 +26,10 @@ export function Alerts() {
         )}
       </header>
       {!interest && <Choose follow={follow} />}
-      {interest && !cursor && <p class="notice" role="status">This tab is not following yet. A hazard that begins before a store answers will not be listed here: see the Picture.</p>}
+      {interest && !cursor && <p class="notice" role="status">This tab is not following yet. It will list what begins meanwhile once a store answers.</p>}
       {!!error && (
         <p class="notice bad" role="alert">
-          <b>{mayPass(error) ? `Alerts are held up, and will ${cursor ? "come" : "begin"} when a store answers.` : "Alerts have stopped, and some may be missed. Stop following, and begin again."}</b> {messageOf(error)}
+          <b>{mayPass(error) ? "Alerts are held up, and will come when a store answers." : "Alerts have stopped, and some may be missed. Stop following, and begin again."}</b> {messageOf(error)}
         </p>
       )}
       {interest && cursor && !error && (
