@@ -108,7 +108,9 @@ func TestAClosureWithNoReportUnderItsIDIsNotMarkedAsOld(t *testing.T) {
 				}
 				time.Sleep(2 * time.Minute)
 				if name == "a revocation" {
-					_, err := c.officer.Rule(c.Context(), client.Decision{Thing: "road/1", Attribute: "status", Value: new(client.Text("open")), Reason: "seen"})
+					closed, err := c.officer.Fact(c.Context(), "road/1", "status")
+					c.Check(err)
+					_, err = c.officer.Rule(c.Context(), client.Decision{Thing: "road/1", Attribute: "status", Value: new(client.Text("open")), Reason: "seen", Seen: closed.InputsDigest})
 					c.Check(err)
 				} else {
 					c.say("open", inWest, "road/1")

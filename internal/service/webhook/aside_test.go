@@ -164,9 +164,11 @@ func TestAWithdrawnClosureEndsBesideAHomeOnlyReport(t *testing.T) {
 }
 
 // report has the officer say something of road/1.
-func (c *county) report(o client.Observation) {
-	o.Seq, o.Thing, o.Attribute = c.seq.Add(1), "road/1", "status"
-	_, err := c.officer.Report(c.Context(), &client.Batch{Header: client.Header{Boot: "radio"}, Observations: []client.Observation{o}})
+func (c *county) report(all ...client.Observation) {
+	for i := range all {
+		all[i].Seq, all[i].Thing, all[i].Attribute = c.seq.Add(1), "road/1", "status"
+	}
+	_, err := c.officer.Report(c.Context(), &client.Batch{Header: client.Header{Boot: "radio"}, Observations: all})
 	c.Check(err)
 }
 
@@ -181,8 +183,7 @@ func TestAWebhookGivesNoAllClearThatHomeLacks(t *testing.T) {
 				c.Check(c.operator.SetWebhook(c.Context(), hook))
 				c.report(first)
 				before := c.expect("road/1")
-				c.report(client.Observation{Value: client.Text("open")})
-				c.report(client.Observation{Value: client.Text(atHome), HomeOnly: true})
+				c.report(client.Observation{Value: client.Text("open")}, client.Observation{Value: client.Text(atHome), HomeOnly: true})
 				if m := c.expect("road/1"); m.Number != before.Number+1 || m.Closed != 1 || len(m.Ended) > 0 {
 					c.Errorf("the message is %+v", m)
 				}
