@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.org/entente/client"
+	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/treaty"
 	"example.org/entente/internal/platform/trust"
 	"example.org/entente/internal/testkit/memnet"
@@ -82,6 +83,48 @@ func TestARulingOnASummaryHoldsWithTheLinkDown(t *testing.T) {
 				w.await(time.Minute, origin.imported(n, n.now()))
 				for _, side := range []*network{n, origin} {
 					if f := side.fact("bridge/1"); f.FromSummary || f.Clear == restated || f.Hazard != restated {
+						w.Errorf("from the records, %s has: %s", side.name, f.Sentence)
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestARulingWithTheLinkDownOverrulesASummarysRulingsRepeatsAndEarlierEras(t *testing.T) {
+	for name, report := range map[string]func(origin *network){
+		"a ruling": func(origin *network) {
+			_, err := origin.officer().Rule(origin.Context(), decisionToClose("bridge/1", ""))
+			origin.must(err)
+		},
+		"a repeat": func(origin *network) {
+			heard := origin.report("radio", 2, "bridge/1", "closed")
+			heard.Extra = &record.Extra{Repeats: `{"network":"westmark","source":"crew","boot":"b","seq":1}`}
+			origin.save(heard)
+		},
+		"an earlier era": (*network).cutPower,
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				origin, n := w.summarised(func(origin, n *network) {
+					closedBridge(origin, n)
+					report(origin)
+					time.Sleep(2 * treaty.DefaultGrain)
+				})
+				officer := n.officer()
+				w.cut(origin, n, memnet.Reset)
+				time.Sleep(10 * time.Second)
+				ruled, err := officer.Rule(w.Context(), opening(n.fact("bridge/1").InputsDigest))
+				if w.must(err); !ruled.Clear || !n.fact("bridge/1").FromSummary || ruled.Warning != "" {
+					w.Errorf("%s %s", ruled.Sentence, ruled.Warning)
+				}
+				w.cut(origin, n, memnet.Whole)
+				time.Sleep(10 * time.Second)
+				n.stores[0].Store.Puller.AwaitRecords(w.Context(), "bridge/1")
+				w.await(time.Minute, n.imported(origin, origin.now()))
+				w.await(time.Minute, origin.imported(n, n.now()))
+				for _, side := range []*network{n, origin} {
+					if f := side.fact("bridge/1"); f.FromSummary || !f.Clear {
 						w.Errorf("from the records, %s has: %s", side.name, f.Sentence)
 					}
 				}

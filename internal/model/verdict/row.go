@@ -258,6 +258,7 @@ func toGrain(s record.Stamp, grain int64) record.Stamp {
 }
 
 // giveIDs gives theirs to the entries that the row's own rulings name, and to those asked for.
+// Rulings and repeated hazards get theirs too, since an importer's ruling cannot name them by likeness.
 func (j *Judge) giveIDs(q Question) {
 	names := slices.Clip(q.Names)
 	for _, i := range j.odd {
@@ -269,11 +270,12 @@ func (j *Judge) giveIDs(q Question) {
 		}
 	}
 	wanted := setOf(names)
-	if wanted == nil {
-		return
-	}
 	for k, i := range j.row.Of {
-		if id := j.ruledAs(i); wanted[prefixOf(id)] {
+		c := &j.claims[i]
+		always := c.Lineage == Ruling || c.Lineage == Repeat && !j.entries[i].echo && j.rule.Sense(c.Value) == treaty.Hazard
+		if !always && wanted == nil {
+			continue
+		} else if id := j.ruledAs(i); always || wanted[prefixOf(id)] {
 			j.row.Entries[k].ID = id
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/format/apitypes"
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/timeline"
 	"example.org/entente/internal/model/verdict"
 	"example.org/entente/internal/model/watermark"
 	"example.org/entente/internal/platform/trust"
@@ -57,7 +58,7 @@ func (s *Server) recordedDossier(ctx context.Context, d *apitypes.Decision, auth
 		f.changed = false
 	}
 	if len(d.Weighed) == 0 { // such a list cannot say that an entry was seen
-		f.nameByLikeness(s.grain())
+		f.nameByLikeness(s.grain(), s.Store.Policy().Order)
 	}
 	if slices.ContainsFunc(f.others, unnamed) {
 		warning = mayReopen
@@ -66,16 +67,18 @@ func (s *Server) recordedDossier(ctx context.Context, d *apitypes.Decision, auth
 }
 
 // nameByLikeness gives a name to each entry whose grain ended before the picture point, so that no unseen restatement can share it.
-func (f *dossier) nameByLikeness(grain time.Duration) {
+func (f *dossier) nameByLikeness(grain time.Duration, order *timeline.Order) {
 	for i := range f.others {
 		in := &f.others[i]
-		point := pointFor(f.imports[in.Network], in, f.urgent)
+		imported := f.imports[in.Network]
+		point, _ := watermark.Parse(pointOf(imported, f.urgent), imported.PictureEra)
 		latest, _ := watermark.Parse(in.Latest, in.Era) // an era's name is a number
-		if !unnamed(*in) || in.Value == nil || in.Ruling != nil || in.Repeats != nil || in.Latest == nil || point == nil {
+		if !unnamed(*in) || in.Value == nil || in.Ruling != nil || in.Repeats != nil || in.Latest == nil {
 			continue
 		}
 		until := time.Duration(latest.MS) * time.Millisecond
-		if until += (grain - until%grain) % grain; !latest.Era.Label(until).After(*point) {
+		until += (grain - until%grain) % grain
+		if (watermark.Line{Order: order, Origin: in.Network}).Covers(point, watermark.Point{Era: latest.Era, MS: until.Milliseconds()}) {
 			like := record.LikenessOf(in.Network, in.Source, in.Witness, in.Authority, in.Level, in.Bulletin, *in.Value, in.StoredConfidence(), latest.Era)
 			in.ID = like.Until(int32(until / record.Tick))
 		}
@@ -129,10 +132,14 @@ func (f *dossier) standsFor(entry, in *answer.Input) bool {
 
 // pointFor returns the picture point that speaks for an input's fact, or nil if there is none in its era.
 func pointFor(point answer.Import, in *answer.Input, urgent bool) *time.Time {
-	switch {
-	case point.PictureEra != in.Era:
+	if point.PictureEra != in.Era {
 		return nil
-	case urgent:
+	}
+	return pointOf(point, urgent)
+}
+
+func pointOf(point answer.Import, urgent bool) *time.Time {
+	if urgent {
 		return point.UrgentAsOf
 	}
 	return point.PictureAsOf
