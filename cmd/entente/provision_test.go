@@ -7,6 +7,7 @@ import (
 
 	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/platform/trust"
+	"example.org/entente/internal/testkit/knownissue"
 	"example.org/entente/internal/tool/admin"
 )
 
@@ -57,4 +58,23 @@ func TestAnInitContainerProvisionsNoDiskOfARebuiltSite(t *testing.T) {
 			t.Errorf("in spite of %s, an empty disk was marked as complete", sign)
 		}
 	}
+}
+
+// Its folder has the very bytes of one that was never synced, and whose site is being rebuilt.
+func TestAnInitContainerProvisionsAFounderThatWasMoved(t *testing.T) {
+	spec := admin.Spec{Name: "store", Role: trust.RoleStore, Address: "127.0.0.1:7401", Data: t.TempDir()}
+	n, err := admin.New("norvale", 3, spec)
+	if err == nil {
+		err = n.Move(admin.Spec{Name: spec.Name, Role: spec.Role, Address: "127.0.0.2:7401"})
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	setup, cmd := n.Nodes[spec.Name], provisionCmd{Folder: t.TempDir(), IfNew: true}
+	setup.Documents = n.State.Documents()
+	if err := errors.Join(setup.Save(cmd.Folder), cmd.Run()); err != nil {
+		t.Fatal(err)
+	}
+	files, _ := host.Dir(spec.Data).List()
+	knownissue.Shows(t, "moved-founder-is-passed-over", len(files) == 0, "its disk has %q", files)
 }

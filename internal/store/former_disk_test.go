@@ -10,6 +10,7 @@ import (
 	"example.org/entente/internal/cluster/metadata"
 	"example.org/entente/internal/model/placement"
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/testkit/knownissue"
 	"example.org/entente/internal/testkit/memnet"
 )
 
@@ -40,6 +41,7 @@ func (move wayToMove) finish(n *network, id placement.ID, reports int64) {
 	knowable := move.keepsDisk || move.syncsFolder || move.saysEmpty
 	if !knowable {
 		n.finishesOnlyOnAcceptance(id)
+		knownissue.Shows(n, "unsaid-empty-move-waits", len(n.state().Losses()) > 0, "the losses are %v", n.state().Losses())
 	}
 	n.await(time.Minute, n.settledOn(id))
 	n.await(time.Minute, n.allReady)

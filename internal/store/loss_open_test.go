@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.org/entente/internal/format/archive"
+	"example.org/entente/internal/testkit/knownissue"
 )
 
 func TestAReportThatAnEarlierReleaseSentUnsavedComesBackAsNoRollback(t *testing.T) {
@@ -20,5 +21,6 @@ func TestAReportThatAnEarlierReleaseSentUnsavedComesBackAsNoRollback(t *testing.
 		if losses := a.state().Losses(); len(losses) > 0 || a.fact(thing).Value.Text != "closed" {
 			w.Errorf("%d losses are declared, or the report is not back", len(losses))
 		}
+		knownissue.Shows(w.T, "unsaved-report-is-suspected", len(a.state().Suspicions()) > 0, "%d losses are suspected", len(a.state().Suspicions()))
 	})
 }

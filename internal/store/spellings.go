@@ -67,3 +67,6 @@ func HeldShard(s *Store, p record.Partition) (Shard, bool) {
 
 // WholeImports returns import points that every partition has reached, which are null if it has not heard any. It makes no call.
 func WholeImports(s *Store) (_ map[string]Import, heard bool) { return s.survey.Imports() }
+
+// FirstRun reports whether the store was provisioned as new, and has never run before.
+func FirstRun(s *Store) bool { return s.standing.FirstRun }

@@ -14,6 +14,7 @@
 package standing
 
 import (
+	"bytes"
 	"sync"
 	"time"
 
@@ -62,6 +63,9 @@ type Config struct {
 // A Standing is safe for concurrent use.
 type Standing struct {
 	Config
+	// FirstRun is set by Load if the disk is as Provisioned left it.
+	FirstRun bool
+
 	ledger      Ledger
 	successions sync.Map // origin -> *succession
 
@@ -107,6 +111,7 @@ func (st *Standing) Load(ledger Ledger, found logstore.Found, documentsDamaged b
 		}
 	} else if ledger.Mark() == (logstore.Mark{}) {
 		st.confirmations.done = record.SetOf(record.AllPartitions())
+		st.FirstRun = bytes.Equal(found.Notes, Provisioned())
 	}
 	for _, damage := range found.Damage {
 		st.noteDamage(damage)

@@ -16,6 +16,7 @@ import (
 	"example.org/entente/internal/platform/alarm"
 	"example.org/entente/internal/platform/trust"
 	"example.org/entente/internal/storage/logstore"
+	"example.org/entente/internal/testkit/knownissue"
 	"example.org/entente/internal/tool/admin"
 )
 
@@ -134,4 +135,8 @@ func TestAMemoryOfAnEarlierDiskIsNoNewsToAnEmptiedOne(t *testing.T) {
 	if st.Confront("b", away); st.LossCounts() != doubts {
 		t.Error("the disk is put in doubt again for what its predecessor held")
 	}
+	slow := emptiedAt(500)
+	doubts = slow.LossCounts()
+	slow.Confront("b", away)
+	knownissue.Shows(t, "slow-clock-reopens-a-loss", slow.LossCounts() != doubts, "a disk that was emptied under a slow clock has had %d doubts", slow.LossCounts()[0])
 }

@@ -85,7 +85,7 @@ func (s *Speller) AwaitIndexed(ctx context.Context, parts []record.Partition, st
 
 // awaitIndexed waits for a backfill for up to patience, or without limit if that is zero.
 func (s *Speller) awaitIndexed(ctx context.Context, parts []record.Partition, patience time.Duration) error {
-	if s.Indexed(parts...) {
+	if s.Indexed(parts...) || s.foundedIndexed() {
 		return nil
 	}
 	if patience > 0 {

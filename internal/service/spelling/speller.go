@@ -66,6 +66,7 @@ func (s *Speller) Run(ctx context.Context) {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	tasks.Go(func() { s.keepIndexed(ctx) })
+	tasks.Go(func() { s.noteFounding(ctx) })
 	tasks.Go(func() { s.followLists(ctx) })
 	for host.Sleep(ctx, schedlag.Stretch(time.Second, 8*time.Second)) {
 		for shard := range s.store.Held() {
