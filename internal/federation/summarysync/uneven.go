@@ -122,33 +122,79 @@ func (h *Holder) inventions(said *format.Rows, spans []frontier.Span, of func(th
 		s.authority, s.level, s.era = c.Teller.Authority, c.Teller.Level, 0
 		return maphash.Comparable(seed, s), when
 	}
+	raise := func(key uint64, to int32) {
+		if earliest, known := newest[key]; !known || earliest < to {
+			newest[key] = to
+		}
+	}
 	err := h.eachRun(spans, func(run []record.Record) {
 		for i := 0; i < len(run) && of(run[0].Thing); i++ {
 			c := verdict.ClaimOf(&run[i])
 			who, when := keys(run[i].Thing, run[i].Attribute, &c)
-			for _, key := range [...]uint64{who, when} {
-				if earliest, known := newest[key]; !known || earliest < c.Stamp.Earliest {
-					newest[key] = c.Stamp.Earliest
+			raise(who, c.Stamp.Earliest)
+			raise(when, c.Stamp.Earliest)
+		}
+	})
+	unborne := func(yield func(thing, attribute string, e *verdict.Entry) bool) {
+		reader := said.Read()
+		for t := reader.Next(); t != nil; t = reader.Next() {
+			for _, row := range t.Rows {
+				i := slices.IndexFunc(row.Entries, func(e verdict.Entry) bool {
+					who, when := keys(t.Name, row.Attribute, &e.Claim)
+					_, made := newest[who]
+					earliest, then := newest[when]
+					return e.Marks.IsClaim() && (!made || !then || earliest < e.Stamp.Earliest)
+				})
+				if i >= 0 && of(t.Name) && !yield(t.Name, row.Attribute, &row.Entries[i]) {
+					return
 				}
 			}
 		}
-	})
-	reader := said.Read()
-	for t := reader.Next(); t != nil && err == nil && len(found) < mostShown; t = reader.Next() {
-		for _, row := range t.Rows {
-			i := slices.IndexFunc(row.Entries, func(e verdict.Entry) bool {
-				who, when := keys(t.Name, row.Attribute, &e.Claim)
-				_, made := newest[who]
-				earliest, then := newest[when]
-				return e.Marks.IsClaim() && (!made || !then || earliest < e.Stamp.Earliest)
-			})
-			if i >= 0 && of(t.Name) {
-				found = append(found, format.Difference{Thing: t.Name, Attribute: row.Attribute, Said: format.Describe(&row.Entries[i]), Recorded: "no such thing"})
-			}
-		}
+	}
+	suspect := map[string]bool{}
+	unborne(func(thing, _ string, _ *verdict.Entry) bool { suspect[thing] = true; return true })
+	if err == nil && len(suspect) > 0 {
+		// The rule carries a first copy's earliest into the era of a later one. How far depends on the policy, but never past that copy's end.
+		err = h.eachLaterCopy(spans, suspect, func(r *record.Record) {
+			_, when := keys(r.Thing, r.Attribute, new(verdict.ClaimOf(r)))
+			raise(when, r.Stamp.Latest)
+		})
 	}
 	if err != nil {
 		return nil, fmt.Errorf("read the records: %w", err)
+	} else if len(suspect) == 0 {
+		return nil, nil
 	}
-	return found[:min(len(found), mostShown)], nil
+	unborne(func(thing, attribute string, e *verdict.Entry) bool {
+		found = append(found, format.Difference{Thing: thing, Attribute: attribute, Said: format.Describe(e), Recorded: "no such thing"})
+		return len(found) < mostShown
+	})
+	return found, nil
+}
+
+// eachLaterCopy yields the first-hand reports on some things that also have a copy in an earlier era.
+func (h *Holder) eachLaterCopy(spans []frontier.Span, things map[string]bool, yield func(*record.Record)) error {
+	first := map[record.ID]record.Era{}
+	each := func(visit func(*record.Record, record.ID)) error {
+		return h.eachRun(spans, func(run []record.Record) {
+			for i := 0; i < len(run) && things[run[0].Thing]; i++ {
+				if lineage, _ := verdict.LineageOf(&run[i]); lineage == verdict.FirstHand {
+					visit(&run[i], run[i].ID())
+				}
+			}
+		})
+	}
+	err := each(func(r *record.Record, id record.ID) {
+		if era, known := first[id]; !known || r.Stamp.Era < era {
+			first[id] = r.Stamp.Era
+		}
+	})
+	if err != nil {
+		return err
+	}
+	return each(func(r *record.Record, id record.ID) {
+		if era, known := first[id]; known && era < r.Stamp.Era {
+			yield(r)
+		}
+	})
 }

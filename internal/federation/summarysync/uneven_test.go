@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/timeline"
 	"example.org/entente/internal/model/treaty"
 	"example.org/entente/internal/model/verdict"
 	"example.org/entente/internal/model/watermark"
@@ -225,5 +226,49 @@ func TestABulletinThatIsToldAgainIsNoInvention(t *testing.T) {
 	r.Look(key, r.known)
 	if lie, err := r.compared(); lie != nil || err != nil {
 		t.Error(lie, err)
+	}
+}
+
+// A warning that is retried in a later era has its first copy's earliest there, which no record of that era has.
+func TestARetryInALaterEraIsNoInvention(t *testing.T) {
+	const closure, retry = 3, 6
+	truth := history
+	defer func() { history = truth }()
+	next := record.NewEra(era.Label(time.Hour), 2)
+	policy := func(revoked ...verdict.Source) *verdict.Policy {
+		from, to := timeline.EraKey{Network: origin, Era: era}, timeline.EraKey{Network: origin, Era: next}
+		crossing := timeline.Crossing{A: from, B: to, Sent: time.Hour.Milliseconds(), Back: time.Hour.Milliseconds() + 10, Latest: 10}
+		order := timeline.NewOrder(timeline.Evidence{Crossings: []timeline.Crossing{crossing}})
+		return verdict.NewPolicy(verdict.Basis{Treaty: policyOf(t).Treaty, Revoked: revoked, Order: order, Version: fmt.Sprint(revoked)})
+	}
+	for name, c := range map[string]struct {
+		signedUnder *verdict.Policy
+		seq         uint64 // of the second closure, in the records
+		laterBy     int32  // in the summary
+	}{
+		"a retry, in a block across the cut": {policy(), closure, 0},
+		"a retry, under another policy":      {policy(verdict.Source{Network: origin, Name: "thief"}), closure, 0},
+		"a lie: it was no retry":             {policy(), retry, 0},
+		"a lie: it came later":               {policy(), closure, 50000},
+	} {
+		history = slices.Clone(truth)
+		history[retry] = history[closure]
+		history[retry].Seq, history[retry].Stamp = c.seq, record.Stamp{Era: next, Latest: 8}.Unbound(record.UnknownWait)
+		history = append(history[:retry+1], history[0])
+		history[retry+1].Attribute, history[retry+1].Seq = "deck", retry+1
+		r := newReplica(t)
+		r.policy = policy()
+		r.start()
+		r.keep(lying(func(h []record.Record) {
+			if h[retry].Seq = closure; c.laterBy > 0 {
+				h[retry].Stamp = record.Stamp{Era: next, Earliest: c.laterBy, Latest: c.laterBy}
+				h[retry].Seq = retry
+			}
+		}, func() *Piece { return r.signed(c.signedUnder, *r.opening(All, 0, retry+1)) }))
+		r.receive(0, retry+2)
+		r.Look(key, r.known)
+		if lie, err := r.compared(); err != nil || (lie != nil) != strings.HasPrefix(name, "a lie") {
+			t.Errorf("%s: %+v, %v", name, lie, err)
+		}
 	}
 }
