@@ -21,7 +21,7 @@ import (
 
 func (s *Store) openSummaries() (err error) {
 	stolen := func(origin string, key trust.KeyID) bool { return s.Board.State().IsStolen(origin, key) }
-	s.summaries, err = summarysync.Open(summarysync.Config{Disk: s.Disk, Logs: s.ledger, Picture: s.picture, Policy: s.Policy, Later: s.standing.Later, Stolen: stolen,
+	s.summaries, err = summarysync.Open(summarysync.Config{Disk: s.Disk, Logs: s.ledger, Picture: s.picture, Policy: s.Policy, Later: s.standing.Later, Heard: s.standing.Heard, Stolen: stolen,
 		Left:     func(origin string) bool { return s.Board.State().HasLeft(origin) },
 		Withheld: func(log frontier.Log) bool { return s.Board.State().Sharing().Access(log, s.home) != sharing.Given },
 	})

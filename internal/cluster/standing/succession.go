@@ -104,3 +104,11 @@ func (su *succession) follows(a, b record.Era) bool {
 func (st *Standing) HearPoint(origin string, p watermark.Point, fresh bool) {
 	st.successionOf(origin).hear(p, fresh)
 }
+
+// Heard returns the newest point that has been heard of in what seems to be an origin's present era, or zero.
+func (st *Standing) Heard(origin string) watermark.Point {
+	su := st.successionOf(origin)
+	su.mu.Lock()
+	defer su.mu.Unlock()
+	return watermark.Point{Era: su.present, MS: su.reached[su.present]}
+}

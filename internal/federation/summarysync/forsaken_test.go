@@ -125,7 +125,9 @@ func (r *replica) randomHistory(rng *rand.Rand) (records []record.Record, told s
 func TestTheEndOfASummaryWithoutItsRecordsEasesNothingUnseen(t *testing.T) {
 	truth := history
 	defer func() { history = truth }()
-	ease := func(v answer.Verdict) int { return slices.Index([]string{"closed", "restricted", "", "open"}, v.Value.Text) }
+	ease := func(v answer.Verdict) int {
+		return slices.Index([]string{"closed", "restricted", "", "open"}, v.Value.Text)
+	}
 	for seed := range uint64(400) {
 		r, rng := newReplica(t), rand.New(rand.NewPCG(seed, 58))
 		var told string

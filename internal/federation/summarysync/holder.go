@@ -24,7 +24,9 @@ type Config struct {
 	Picture *picture.Picture
 	Policy  func() *verdict.Policy
 	// Later reports whether one of an origin's points should replace another. It may guess.
-	Later  func(origin string, a, b watermark.Point) bool
+	Later func(origin string, a, b watermark.Point) bool
+	// Heard returns the newest of an origin's points that the store has heard of, whether or not it has reached it.
+	Heard  func(origin string) watermark.Point
 	Stolen func(origin string, key trust.KeyID) bool
 	// Left reports whether an origin is a member no longer.
 	Left func(origin string) bool

@@ -108,6 +108,7 @@ type replica struct {
 	logs   logs
 	policy *verdict.Policy
 	known  Standing
+	heard  watermark.Point
 	stolen bool
 	left   bool
 }
@@ -130,6 +131,7 @@ func (r *replica) start() {
 		Disk: r.disk, Logs: &r.logs, Picture: picture.Open(picture.Config{Logs: &r.logs}, r.policy),
 		Policy:   func() *verdict.Policy { return r.policy },
 		Later:    func(_ string, a, b watermark.Point) bool { return a.MS > b.MS },
+		Heard:    func(string) watermark.Point { return r.heard },
 		Stolen:   func(string, trust.KeyID) bool { return r.stolen },
 		Left:     func(string) bool { return r.left },
 		Withheld: func(frontier.Log) bool { return false },

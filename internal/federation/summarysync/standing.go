@@ -19,7 +19,8 @@ type standing struct {
 	reached watermark.Point // by the records alone, as a retired chain showed
 
 	inPicture bool
-	began     watermark.Point   // the import point when it first stood
+	began     time.Time         // when it first stood
+	lentBy    watermark.Point   // see Holder.dated
 	outdated  bool              // its rows are marked as made under a treaty that set more aside
 	links     int               // of the chain, that have been stood in
 	beside    frontier.Frontier // the chain's cut, and what has been put beside it
@@ -103,13 +104,13 @@ func (h *Holder) look(key Key, s *slot, st Standing) watermark.Picture {
 	}
 	stolen := slices.ContainsFunc(c.signers, func(signer trust.KeyID) bool { return h.Stolen(key.Origin, signer) })
 	if s.links == 0 {
-		s.began = floor()
+		s.began, s.lentBy = time.Now(), watermark.Point{}
 	}
 	if outdated := stolen || slices.ContainsFunc(c.links, func(l link) bool { return !now.suffices(l.basis) }); outdated != s.outdated {
 		s.outdated, s.links = outdated, 0
 	}
-	pointless := c.At == watermark.Point{}
-	passed := pointless && floor() != s.began || !pointless && !h.Later(key.Origin, c.At, floor())
+	pointless, dated := c.At == watermark.Point{}, h.dated(s, c)
+	passed := dated != nil && !h.Later(key.Origin, dated.At, floor())
 	// An origin that has lost records, withholds them or has left will never send all of the cut.
 	ends := stolen || passed || h.Left(key.Origin)
 	var err error
@@ -117,7 +118,7 @@ func (h *Holder) look(key Key, s *slot, st Standing) watermark.Picture {
 	if len(lacking) > 0 {
 		err = h.stand(key, s, c, held)
 		lingers = (ends || s.inPicture && errors.Is(err, errCrowded)) && s.bequeathed != c.state()
-		s.ending = lingers && (!passed || pointless || stolen || h.Left(key.Origin) || h.outrun(c, floor()))
+		s.ending = lingers && (!passed || stolen || h.Left(key.Origin) || h.outrun(dated, floor()))
 	}
 	switch {
 	case len(lacking) == 0:
@@ -149,6 +150,26 @@ func (h *Holder) look(key Key, s *slot, st Standing) watermark.Picture {
 	s.ended.Store(c)
 	h.setAside(s)
 	return watermark.Imported(floor())
+}
+
+// hearWithin is how long a replica is given to hear of an inventory as new as one that another replica has.
+const hearWithin = 30 * time.Second
+
+// dated returns a slot's chain with a point that the import point has to pass before the chain is given up, or nil if none is known yet.
+// A lent chain has no point of its own. But its cut is older than the inventory that its fetcher had, and so than any heard of later.
+func (h *Holder) dated(s *slot, c *Chain) *Chain {
+	if c.At != (watermark.Point{}) {
+		return c
+	}
+	if s.lentBy == (watermark.Point{}) && time.Since(s.began) >= hearWithin {
+		s.lentBy = h.Heard(c.Opening.Key.Origin)
+	}
+	if s.lentBy == (watermark.Point{}) {
+		return nil
+	}
+	lent := *c
+	lent.At = s.lentBy
+	return &lent
 }
 
 var errCrowded = errors.New("too many records lie beyond the cut")

@@ -175,6 +175,38 @@ func TestALentSummaryHasNoPointUntilItIsPatched(t *testing.T) {
 	r.claims(8, 8, true)
 }
 
+// The import point may move through old points while the newer records of a lent cut are still on their way.
+func TestALentSummaryOutlastsPointsThatAreOlderThanItsCut(t *testing.T) {
+	const minute = 60_000
+	for _, lost := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			r := newReplica(t)
+			r.known.Imported, r.heard = at(1), at(1) // another replica fetched it, and this one has yet to hear of that inventory
+			lent := r.opening(All, 0, 6)
+			lent.At = watermark.Point{}
+			r.keep(lent)
+			for _, ms := range []int64{1, 2, minute, 2 * minute, 3 * minute, 10 * minute} {
+				r.known.Imported = at(ms)
+				if saved := r.bequeath(); len(saved) > 0 || !r.verdict(bridge).Hazard {
+					t.Fatalf("at %d, it saves %q and shows %v", ms, saved, r.verdict(bridge).Value)
+				}
+				r.heard.MS = max(r.heard.MS+slackMS, 10*minute)
+				time.Sleep(hearWithin * 2 / 3)
+			}
+			var want []string
+			if r.known.Imported = r.heard; lost {
+				want = []string{bridge, roads[0]}
+			} else {
+				r.receive(0, 6)
+			}
+			saved := r.bequeath()
+			if got, _ := r.Look(key, r.known); got.Summary || !slices.Equal(saved, want) {
+				t.Errorf("lost %t: it saves %q and claims %+v", lost, saved, got)
+			}
+		})
+	}
+}
+
 // The crew's all-clear has set a passer-by's closure aside. Then a policy frees it, and the store forgets the one before.
 func TestALaterPolicyAccusesNoHonestSummary(t *testing.T) {
 	const closure = 2
