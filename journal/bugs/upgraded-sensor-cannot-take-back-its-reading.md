@@ -12,5 +12,6 @@
 
 **Cost.** Nothing records which topic made an old claim, so any topic ends it, as under 0.1.0. Each new fact of such a folder gets one needless withdrawal. A folder that 46fe55e had already upgraded cannot be told from a new one, and is not helped.
 
-**What is left.** The withdrawal is sent once the report has its receipt, so the fact is contested for that one round trip. A model traced a case that failed 9 runs of 50 to this: it reads as soon as the report is counted. With a wait of one second before the read, it passed 50 of 50.
-Sending both in one batch would close the gap, but a report that was refused or kept at home would then still lift the closure. That was not built.
+**A second fix.** The withdrawal was sent once the report had its receipt, so the fact was contested for that round trip. A model traced a case that failed 9 runs of 50 to this.
+The withdrawal now goes first if the report is a plain, shared all-clear or withdrawal, since it can then leave the fact no less cautious than the report will. `TestWhatFormat1SaidGoesJustBeforeAnAllClearAndAfterAnythingElse` tests that.
+Any other report must still be saved first: if it were refused or kept at home, the withdrawal would have lifted a closure for nothing. So its fact can be contested for a moment, on the more cautious value.

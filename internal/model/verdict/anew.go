@@ -92,6 +92,16 @@ func mayBeOutdated(h *hearing) bool {
 	return stale
 }
 
+// mayBeSaidSince reports whether one of some claims may be new, is more cautious than a ruling, and last came after it.
+// Its id is then no sign that the ruling has weighed it.
+func mayBeSaidSince(h *hearing, ruling int32, claims []int32) bool {
+	return slices.ContainsFunc(claims, func(i int32) bool {
+		n := &h.notes[i]
+		return h.entries[i].widened && n.latest != noLatest && h.values[i].Compare(&h.values[ruling]) < 0 &&
+			h.eras.lead(&span{era: n.era, earliest: n.latest - h.grain + 1, latest: n.latest}, &h.notes[ruling].span) > 0
+	})
+}
+
 // widen times a report from another lower bound, or wait, than its stamp's.
 func (j *Judge) widen(i, earliest int32) {
 	if e, s := &j.entries[i], j.claims[i].Stamp; s.Earliest <= s.Latest {

@@ -79,7 +79,7 @@ func (h expiry) boundByEnds(last deadline, anyCredible, ruled bool) deadline {
 	}
 	// A list may know of what is to come, such as a planned closure. Nothing that is seen before then answers that.
 	for _, i := range h.live {
-		if role := h.inputs[i].Role; h.listsAnEnd(i) && (role.Counted() || role == RoleSetAside) && last.ms != noEarliest {
+		if role := h.inputs[i].Role; h.listsAnEnd(i) && (role.Counted() || role == RoleSetAside || h.notes[i].unseenEnd) && last.ms != noEarliest {
 			end, heard := deadline{h.statedEnd(i), h.notes[i].era}, !anyCredible || h.isCredible(h.standings[i].class(), 100)
 			if heard && h.comesAfter(last, end) && h.later.lead(&h.eras, &span{era: end.era, earliest: end.ms, latest: end.ms}) == 0 {
 				last = end

@@ -90,6 +90,7 @@ type note struct {
 	wavers     bool    // its witness has told its name with another value too
 	end        uint8   // which ends of its strand it is
 	named      bool    // by a ruling that settles the fact
+	unseenEnd  bool    // it is a listing, and what follows it was made where a partner's newer list may have confirmed it
 }
 
 func (h *hearing) begin(f *fact, t *terms) {

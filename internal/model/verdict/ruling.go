@@ -59,7 +59,9 @@ func (h *hearing) settleByRulings(v *Verdict) {
 
 	contrary := slices.DeleteFunc(slices.Clone(heard), func(i int32) bool { return h.agrees(i, &ruled) })
 	byID := h.byID(contrary)
-	current := slices.DeleteFunc(slices.Clone(left), func(i int32) bool { return len(h.named(i, byID)) < len(contrary) })
+	current := slices.DeleteFunc(slices.Clone(left), func(i int32) bool {
+		return len(h.named(i, byID)) < len(contrary) || mayBeSaidSince(h, i, contrary)
+	})
 	giveRole(h.inputs, left, RoleReopened)
 	grave := h.grave(left[0])
 	if h.mandates().suffice(current, grave) {

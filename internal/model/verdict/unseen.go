@@ -51,6 +51,9 @@ func (h *hearing) dropUnseen(listings []*bulletin) []*bulletin {
 					}
 					least := min(int(x.teller), h.rule.CredibleClass)
 					y, found := seen.all.over(series, least)
+					if found && x.edition.Revises(y.edition) {
+						h.notes[y.telling].unseenEnd = true
+					}
 					last, read := seen.read.over(series, least)
 					if found && lifts(y) || read && h.needsReading(last) && lifts(last) || !found && o.Whole && null.Graver(said) {
 						unseen[x.telling] = true

@@ -27,3 +27,24 @@ func TestAListingThatRepeatsAnUnseenEditionStaysOnlyIfItAddsCaution(t *testing.T
 		}
 	}
 }
+
+// One side's list puts a planned closure off. The other's, which may be the newer, has it as before and so reports nothing.
+func TestAnUnseenEditionPutsOffNoStatedEnd(t *testing.T) {
+	const series = "urn:bulletin:dot:roads@"
+	day := time.Date(2027, 1, 2, 0, 0, 0, 0, time.UTC)
+	overlap := verdict.Overlap{Series: series, Teller: "norvale", Other: "tessaly", From: day.Add(90 * time.Minute).UnixMicro(), Until: day.Add(24 * time.Hour).UnixMicro()}
+	end, _ := record.UntilOf(datedEra.Label(5 * time.Hour))
+	var records []record.Record
+	for k, cites := range []string{end.AddTo(""), ""} {
+		at := int32(time.Duration(k+1) * time.Hour / record.Tick)
+		r := openRoad("loader", uint64(k+1)<<record.RevisionShift, record.Stamp{Era: datedEra, Earliest: at, Latest: at + 1})
+		r.Teller, r.Extra = record.Intern("norvale", "loader", "import:2:roads", "test", "officer"), &record.Extra{Bulletin: series + []string{"20270102T010000Z", "20270102T020000Z"}[k], Cites: cites}
+		records = append(records, r)
+	}
+	for _, overlaps := range [][]verdict.Overlap{nil, {overlap}} {
+		v := decide(new(verdict.Judge), verdict.NewPolicy(verdict.Basis{Treaty: exampleTreaty(t), Overlaps: overlaps}), records)
+		if binds := v.Due.MS == 5*time.Hour.Milliseconds(); binds != (overlaps != nil) {
+			t.Errorf("with the overlaps %v it is due at %v", overlaps, v.Due.Label())
+		}
+	}
+}

@@ -184,6 +184,9 @@ func (l *listener) takeOne(t *txn, a arrival) error {
 				t.warn("a message on %.100q has no time that its mapping can read, so it was sent as of any age: %.200s", p.Topic, p.Payload)
 			}
 		default:
+			if kind != ofAnyAge && boot == "" {
+				t.endPoolBefore(&m)
+			}
 			problems = cmp.Or(problems, t.enter(m, a.timing, boot))
 			if kind == ofAnyAge {
 				t.sparePool(factOf(&m.Observation))

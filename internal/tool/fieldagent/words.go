@@ -61,9 +61,7 @@ func (t *txn) wordOf(place uint64, e *client.Entry, r *client.Result) word {
 		Token: e.Token.Text != "", Shared: !e.HomeOnly && !keptHome,
 	}
 	w.Fresh = e.Age == 0 && !w.inDoubt()
-	if w.Abroad = w.Shared; !e.Withdrawn {
-		w.Value = fmt.Sprintf("%.8x", digestOf(client.Observation{Value: e.Value}))
-	}
+	w.Abroad, w.Value = w.Shared, valueDigest(&e.Observation)
 	if e.Dated {
 		w.Date, w.Accuracy = e.ObservedAt, e.Accuracy+e.Waited
 		return w
@@ -163,6 +161,28 @@ func (t *txn) sparePool(fact []byte) {
 		words[i].Place = t.Last
 		t.remember(wordsTable, fact, t.marshal(words))
 	}
+}
+
+// endPoolBefore withdraws what format 1 said of a fact ahead of its sensor's plain all-clear or withdrawal, so that the two never stand together.
+// Any other report must be saved first: until then, the withdrawal could leave the fact less cautious than the report would.
+func (t *txn) endPoolBefore(m *Message) {
+	o := &m.Observation
+	plain := !o.HomeOnly && !o.Doubt && o.Repeats == nil && o.Ruling == nil && o.Bulletin == "" && len(o.Cites) == 0 && o.Age == 0 && m.overdue == 0 && o.ObservedAt.IsZero()
+	if !t.Pool.Pooled || !plain || !o.Withdrawn && (!t.isClear(o) || t.isLimit(o)) {
+		return
+	}
+	if fact := factOf(o); t.get(heardTable, fact) == nil && t.get(wordsTable, fact) == nil {
+		t.withdraw(&client.Entry{Observation: *o}, &t.Pool, &word{Value: valueDigest(o)}, "", false)
+		t.remember(wordsTable, fact, t.marshal([]word{}))
+	}
+}
+
+// valueDigest returns a word's Value.
+func valueDigest(o *client.Observation) string {
+	if o.Withdrawn {
+		return ""
+	}
+	return fmt.Sprintf("%.8x", digestOf(client.Observation{Value: o.Value}))
 }
 
 // stand notes a report that has been saved, and withdraws the words of other boots that it replaces.

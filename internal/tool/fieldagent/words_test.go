@@ -14,6 +14,7 @@ import (
 	"example.org/entente/client"
 	"example.org/entente/internal/cluster/timekeeper"
 	"example.org/entente/internal/platform/uptime"
+	"example.org/entente/internal/testkit/knownissue"
 	"example.org/entente/internal/testkit/lab/labtest"
 )
 
@@ -153,6 +154,33 @@ func TestATopicsFirstReportWithdrawsWhatFormat1SaidOfItsFact(t *testing.T) {
 		return strings.TrimSpace(saying(s) + map[bool]string{true: " 8"}[s.Boot == "old" && s.Seq == 8])
 	},
 		"a open of any age", "a closed of any age", "radio open of any age", "withdrawn 8")
+}
+
+func TestWhatFormat1SaidGoesJustBeforeAnAllClearAndAfterAnythingElse(t *testing.T) {
+	for said, want := range map[string][]string{
+		`"value":"open"`:                  {" withdrawn", "a open"},
+		`"withdrawn":true`:                {" withdrawn", "a withdrawn"},
+		`"value":"closed"`:                {"a closed", " withdrawn"},
+		`"value":"restricted"`:            {"a restricted", " withdrawn"},
+		`"value":"open","home_only":true`: {"a open", " withdrawn"},
+		`"value":"open","cites":["x"]`:    {"a open", " withdrawn"},
+	} {
+		f := newFeedOfFormat1(t)
+		must(t, f.Refresh(t.Context()))
+		for id := range uint16(2) {
+			f.live(paho.Publish{Topic: "a", QoS: 1, PacketID: id + 1, Payload: []byte(`{"thing":"road/1","attribute":"status",` + said + `}`)})
+			f.expect(saying, want...)
+			want = slices.DeleteFunc(want, func(s string) bool { return s == " withdrawn" })
+		}
+	}
+}
+
+func TestAWarningIsSavedWhileWhatFormat1SaidStillStands(t *testing.T) {
+	f := newFeedOfFormat1(t)
+	must(t, f.Refresh(t.Context()))
+	f.live(status("a", "flooded", 1, false))
+	must(t, f.Send(t.Context()))
+	knownissue.Shows(t, "first-warning-contests-an-old-reading", !f.store.all()[0].Withdrawn, "the old reading is withdrawn in a later request")
 }
 
 func TestAMessageThatMayHaveBeenRetainedLongAgoEndsNothingOfFormat1(t *testing.T) {

@@ -83,6 +83,14 @@ func (j *judgement) clocks() ([]*claim, map[Era]int64) {
 	})
 }
 
+// mayBeSaidSince reports whether a report that may be new is more cautious than a ruling, and came after it.
+func (j *judgement) mayBeSaidSince(ruling, c *claim) bool {
+	k := j.coarse()
+	end, ends := k.latest(c)
+	came := map[Era]int64{c.era(): end - k.grain + 1}
+	return c.mayBeRetry && ends && j.rule.caution(c.value, ruling.value) < 0 && k.lead(came, came, ruling) > 0
+}
+
 // ended reports whether a ruling's stated end has passed.
 func (j *judgement) ended(c *claim) bool {
 	lasts, _ := record.Lasts(c.Extra.Ruling)
@@ -187,7 +195,9 @@ func (j *judgement) applyRulings() {
 	}
 	value := standing[0].value
 	give("reopened", where(standing, func(c *claim) bool {
-		return slices.ContainsFunc(j.heard, func(h *claim) bool { return !j.rule.agrees(h.value, value) && !j.weighs(c, h) })
+		return slices.ContainsFunc(j.heard, func(h *claim) bool {
+			return !j.rule.agrees(h.value, value) && (!j.weighs(c, h) || j.mayBeSaidSince(c, h))
+		})
 	}))
 	current := left(standing)
 	if mandate.suffice(current) {
