@@ -70,7 +70,7 @@ In each row the store gets the same bytes, in the same order and at the same tim
 
 Queueing the first was tried: a milder report ended a graver one of its boot only under a newer token. The model failed at its third seed, where a faithful device's road stayed closed after its own reopening, and so did four of the rule's scripts.
 That breaks the rule's first promise, and no sender without time tokens could ever end its own closure. Refusing is no better, since the store cannot tell which request to refuse.
-Queueing the second would let a retry reopen a ruling, and was not tried.
+The second [now reopens the ruling](bugs/closure-said-anew-stayed-ruled-open.md) if it comes under a newer token.
 
 The model leaves these out: a device restarts only once its requests have landed, tells only of what it has seen since, and steps its clock by over 10 s. A new boot name at each restart avoids all three, and the agent and the Go client take one.
 

@@ -30,4 +30,4 @@ That excuses a fault only if queueing or refusing both breaks another promise, s
 
 ## An attempt to refute these
 
-A model that had not written them read the table. The first, third to eighth rows stood, on paper only. The second stands only under the same token: under a newer one the same bytes contest a report but not a ruling, so that half is not excused. It did not examine the three arguments that nobody in reach has what is needed.
+A model that had not written them read the table. The first, third to eighth rows stood, on paper only. The second stands only under the same token: under a newer one the same bytes contest a report but not a ruling, so that half is not excused. It has since been [mended](bugs/closure-said-anew-stayed-ruled-open.md). It did not examine the three arguments that nobody in reach has what is needed.

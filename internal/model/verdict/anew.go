@@ -96,8 +96,8 @@ func mayBeOutdated(h *hearing) bool {
 // Its id is then no sign that the ruling has weighed it.
 func mayBeSaidSince(h *hearing, ruling int32, claims []int32) bool {
 	return slices.ContainsFunc(claims, func(i int32) bool {
-		n := &h.notes[i]
-		return h.entries[i].widened && n.latest != noLatest && h.values[i].Compare(&h.values[ruling]) < 0 &&
+		n, e := &h.notes[i], &h.entries[i]
+		return e.widened && e.kind == report && e.doubt == 0 && n.latest != noLatest && h.values[i].Compare(&h.values[ruling]) < 0 &&
 			h.eras.lead(&span{era: n.era, earliest: n.latest - h.grain + 1, latest: n.latest}, &h.notes[ruling].span) > 0
 	})
 }

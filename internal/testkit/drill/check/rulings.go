@@ -88,7 +88,7 @@ func (j *judgement) mayBeSaidSince(ruling, c *claim) bool {
 	k := j.coarse()
 	end, ends := k.latest(c)
 	came := map[Era]int64{c.era(): end - k.grain + 1}
-	return c.mayBeRetry && ends && j.rule.caution(c.value, ruling.value) < 0 && k.lead(came, came, ruling) > 0
+	return c.mayBeRetry && c.flag == "" && ends && j.rule.caution(c.value, ruling.value) < 0 && k.lead(came, came, ruling) > 0
 }
 
 // ended reports whether a ruling's stated end has passed.
