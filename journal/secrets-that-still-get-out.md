@@ -1,6 +1,6 @@
 # What still gets out, and why
 
-A model went through the known issues about secrets and keys. This page says for each whether a fix can exist. Nobody but its author has yet tried to refute these proofs.
+A model went through the known issues about secrets and keys. This page says for each whether a fix can exist. Another model has since [refuted three of the proofs](#an-attempt-to-refute-these).
 
 ## No fix exists
 
@@ -21,7 +21,7 @@ Each is a pair of histories that give the deciding store the same bytes, and tha
 | --- | --- | --- |
 | A receipt confirms a guess | Salt the id of a home-only report with a secret of the network, so that no guess can be computed | Every store needs that secret, through restores and rotations, and a retry of a report from before the change must keep its id. Dropping the warning is no fix: the receipt's id also shows the lane, and an honest sender must be told that its closure stays at home |
 | A citation by source, boot and number of a lost home-only report | Hold it as a repeat is held | The cited report may be on any thing, and a store can look only through a boot's newest reports. Without an index of them all, a closure that cites an old shareable report would be held |
-| A withdrawal of a lost home-only report, on a thing that has other records | Hold it until a claim of its source comes | It may take back an all-clear under a linked id, so the look must cover the whole group |
+| A withdrawal of a lost home-only report, on a thing that has shareable records | Hold it until a claim of its source comes | After any loss, every withdrawal of nothing would raise an alarm for ever. It tells partners only that its source had spoken of a thing that they know |
 | A relay withholds the retirement of a stolen key | Have the link's inventory name stolen keys | Released partners would take a new note for a revocation or record that they lack, and stall. The note could be the revocation of a reserved name, which they ignore, but that changes the policy version |
 | A forker's history counts again once its key is retired | Keep the forked spans in doubt | A verdict knows records by source, and not by span |
 | A gateway that is taken over ignores a pause | Have the partner's store prove its own key to home's store | It needs a new step in the link's protocol |
@@ -41,3 +41,13 @@ A model that had not written the proofs read them, and three do not stand as wri
 - **The try in a paused store** has two histories that differ, and keeping the try at home is a third choice.
 
 It did not refute the other three. It also noted that a withdrawal ends nothing under another id, so linked ids are no reason to let one cross.
+
+None of those three mends is built, so each is an open bug with a test, and not a limit:
+
+| Issue | Its test's name | What the mend needs |
+| --- | --- | --- |
+| The mention of an id | `citation-of-a-lost-secret-crosses` | A new form of id, and a secret that every store keeps through restores and rotations. With a salt it would also mend `receipt-confirms-a-guess` |
+| A former root's retirement | `rotation-after-a-loss-drops-a-retirement` | A new document, by which a store countersigns each retirement and rule, and which released partners would have to keep and hand back |
+| The try in a paused store | `two-tries-get-two-lanes` | A way to take a sealed record out of a shareable log, which can have no holes, or else [ballots before the write](bugs/two-tries-get-two-lanes.md) |
+
+One variant of the withdrawal could be told apart, and [is mended](bugs/withdrawal-after-a-loss-names-a-secret-thing.md).

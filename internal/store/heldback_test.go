@@ -243,3 +243,48 @@ func TestAWithdrawalOfWhatALossMayHaveTakenNamesNoThingAbroad(t *testing.T) {
 		}
 	})
 }
+
+func TestAWithdrawalAfterALossNamesNoThingThatOnlyOthersSecretsSpeakOf(t *testing.T) {
+	inWorld(t, func(w *world) {
+		a, b := w.pair(3)
+		desk, crew := a.sender(w, "desk"), a.sender(w, "crew")
+		secretOf := func(seq uint64, thing string) client.Observation {
+			o := closureOf(seq, thing, nil)
+			o.HomeOnly = true
+			return o
+		}
+		send := func(from func(string, ...client.Observation) ([]client.Result, error), rows ...client.Observation) []client.Result {
+			results, err := from("b", rows...)
+			w.must(err)
+			return results
+		}
+		send(crew, secretOf(1, "refuge/1"), secretOf(2, "refuge/2"))
+		send(desk, secretOf(1, "refuge/2"))
+		file := a.backup()
+		send(desk, secretOf(2, "refuge/1"), secretOf(3, "refuge/3"))
+		a.loseEveryDisk()
+		a.refusesAsLost("may have lost")
+		a.restore(file)
+
+		var rows []client.Observation
+		for i, thing := range []string{"refuge/1", "refuge/2", "refuge/3"} {
+			rows = append(rows, client.Observation{Seq: uint64(11 + i), Thing: thing, Attribute: "status", Withdrawn: true})
+		}
+		first := send(desk, rows...)
+		send(crew, secretOf(3, "refuge/3"))
+		for i, retry := range send(desk, rows...) {
+			// What the second takes back is at hand, so it stays at home for good.
+			if !retry.Saved() || retry.ID != first[i].ID || slices.Contains(retry.Warnings, intake.HeldForItsOriginal) != (i != 1) {
+				w.Errorf("the withdrawal on %s gets %+v, and then %+v", rows[i].Thing, first[i], retry)
+			}
+		}
+		time.Sleep(time.Minute)
+		w.must(b.hasFromDesk()())
+		a.holdsBack("refuge/1", "refuge/3")
+
+		allClear := closureOf(4, "refuge/1", nil)
+		allClear.Value, allClear.Shareable = client.Text("open"), true
+		send(desk, allClear)
+		w.await(2*time.Minute, b.hasFromDesk("refuge/1", "refuge/1"))
+	})
+}
