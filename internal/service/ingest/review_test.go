@@ -41,7 +41,7 @@ func TestATryThatIsKeptAtHomeIsToldThatTheOtherCrosses(t *testing.T) {
 		n.Check(errors.Join(first.Err, second.Err))
 		n.save(first.Record)
 		n.save(second.Record)
-		knownissue.Shows(t, "two-tries-get-two-lanes", first.HomeOnly != second.HomeOnly, "it is saved as %v and as %v", first.Record.ID(), second.Record.ID())
+		knownissue.Shows(t, "two-tries-get-two-lanes", first.HomeOnly != second.HomeOnly, "it is saved as %v and as %v", first.ID(), second.ID())
 		for i, row := range n.at(1).FindExposed(n.Context(), rowsOf(first.Record, second.Record, n.telling("liaison", true)[0])) {
 			if row.Exposed != (i == 1) {
 				t.Errorf("row %d gets the warning: %t, and the kept try is 1", i, row.Exposed)
