@@ -20,7 +20,7 @@ import (
 // Its role does not depend on the crossings, unless it is Straddling.
 
 // FrostVersion rises with any change to ties, or to what is frozen and what that needs.
-const FrostVersion = 3
+const FrostVersion = 4
 
 // A Frost is how new a fact's credible reports need to be, for some claims to stay frozen.
 type Frost []Need

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"reflect"
+	"slices"
 	"testing"
 
 	"example.org/entente/internal/format/answer"
@@ -97,6 +98,25 @@ func liveClaims(tb testing.TB, p *Partition, key answer.Key) (n int) {
 
 func TestJudgingTheLiveClaimsEqualsJudgingAll(t *testing.T) {
 	t.Parallel()
+	compareLiveWithAll(t, history)
+}
+
+func TestASummarysDoubtEndsAlikeWhetherOrNotItsOriginalIsFrozen(t *testing.T) {
+	t.Parallel()
+	compareLiveWithAll(t, func(rng *rand.Rand) []record.Record {
+		records := history(rng)
+		for n := range 12 {
+			of := pick(rng, records...)
+			claim, home := verdict.ClaimOf(&of), tellerOf(0, 0, 4)
+			doubt := report(record.Intern(home.Network, verdict.ProxySource+of.Teller.Network, record.JoinBoot("1", verdict.ProxyWitness(&claim)), home.Authority, home.Level), uint64(n), 0, "")
+			doubt.Thing, doubt.Value, doubt.Confidence, doubt.Stamp.Earliest = of.Thing, of.Value, record.Doubt, record.NoEarliest
+			records = slices.Insert(records, rng.IntN(len(records)), doubt)
+		}
+		return records
+	})
+}
+
+func compareLiveWithAll(t *testing.T, history func(*rand.Rand) []record.Record) {
 	all, frozen := policies(t), map[string]int{}
 	first := policyWith(t, "1", inStep())
 	stricter := new(*first.Treaty)
