@@ -11,6 +11,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"example.org/entente/internal/testkit/knownissue"
 )
 
 func withdrawal(thing string) Observation {
@@ -52,6 +54,17 @@ func TestNoCorrectionOvertakesWhatItCorrects(t *testing.T) {
 		if order, err := flushed(t, d); err != nil || !slices.Equal(order, []uint64{2, 4, 1, 3}) {
 			t.Errorf("sent in the order %v, with %v", order, err)
 		}
+	})
+}
+
+func TestACorrectionOfALargeReport(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, c := newNetwork(t)
+		d, err := NewDevice(c, DeviceConfig{})
+		must(t, err, d.Observe(noted("road/wrong", 90_000), sample("road/wrong")))
+		order, err := flushed(t, d)
+		must(t, err)
+		knownissue.Shows(t, "correction-overtakes-a-large-report", slices.Equal(order, []uint64{2, 1}), "they are sent in the order %v", order)
 	})
 }
 

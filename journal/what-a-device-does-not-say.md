@@ -28,6 +28,11 @@ That excuses a fault only if queueing or refusing both breaks another promise, s
 | Imports that overlap save one change twice. | Leave the file and row out of an observation's id, which changes a released format. |
 | A sole store that freezes in a cut can reverse two reports' order. | Give such a store's stamps no order past its last crossing, until the next bears them out. |
 
+A model then read the code for the first of these, and built none of the three. A store looks for a first copy by its id alone, which covers the spelling, so a look by number needs another call between stores.
+The second would also take the file and row out of the history of a fact.
+
+It also weighed having a correction wait for a report of any size. A client does not know which of two values is the closure, so a closure would then wait behind an outline that no link can carry. That was not built.
+
 ## An attempt to refute these
 
 A model that had not written them read the table. The first, third to eighth rows stood, on paper only. The second stands only under the same token: under a newer one the same bytes contest a report but not a ruling, so that half is not excused. It has since been [mended](bugs/closure-said-anew-stayed-ruled-open.md). It did not examine the three arguments that nobody in reach has what is needed.

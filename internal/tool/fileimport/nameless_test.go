@@ -1,6 +1,10 @@
 package fileimport_test
 
-import "testing"
+import (
+	"testing"
+
+	"example.org/entente/internal/testkit/knownissue"
+)
 
 func TestARowWithAWrongIDLetsNoOlderOneLiftAWarning(t *testing.T) {
 	t.Parallel()
@@ -28,6 +32,14 @@ func TestARowWithAWrongIDLetsNoOlderOneLiftAWarning(t *testing.T) {
 			f.saw(f.night, "closed", 60)
 			f.load(f.day, ago(10), "A,open,,"+ago(30), ",closed,,"+ago(20))
 			f.isNotOpen()
+		},
+		"but with no times it holds back no first all-clear": func(f feed) {
+			f = f.bridges()
+			f.saw(f.night, "closed", 60)
+			f.load(f.day, ago(10), "A,open", ",closed")
+			if f.issuer == "self" {
+				knownissue.Shows(f.T, "nameless-row-holds-back-no-new-all-clear", f.unqueued("status") == "open", "the row that says open has ended a crew's closure")
+			}
 		},
 		"a file with one row for each thing still reports the others": func(f feed) {
 			f.load(f.day, monday, "A,open", ",closed")
