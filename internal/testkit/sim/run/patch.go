@@ -55,6 +55,18 @@ func simToss() bool {
 }
 
 // forcePreemptNS is the time slice`},
+	// A context's children are in a map by their addresses, which differ from run to run. So it cancels the oldest first.
+	{"context/context.go", "\t\"sync\"\n", "\t\"slices\"\n\t\"sync\"\n"},
+	{"context/context.go", "children map[canceler]struct{} //", "born int\n\tchildren map[canceler]int //"},
+	{"context/context.go", "make(map[canceler]struct{})", "make(map[canceler]int)"},
+	{"context/context.go", "p.children[child] = struct{}{}", "p.born++\n\t\t\tp.children[child] = p.born"},
+	{"context/context.go", "\tfor child := range c.children {\n", `	var children []canceler
+	for child := range c.children {
+		children = append(children, child)
+	}
+	slices.SortFunc(children, func(a, b canceler) int { return c.children[a] - c.children[b] })
+	for _, child := range children {
+`},
 }
 
 // writeOverlay writes the patched files under names that start with prefix, and returns the file that lists them.
