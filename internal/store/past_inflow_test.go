@@ -129,6 +129,26 @@ func TestASilenceOfThreeSecondsIsAMerge(t *testing.T) {
 	})
 }
 
+func TestASilenceInWhichAStoreRestartsIsAMerge(t *testing.T) {
+	inWorld(t, func(w *world) {
+		a, b := w.pair(3)
+		for i := range 6 {
+			time.Sleep(30 * time.Second)
+			road, m := thingsOfPartition(record.Partition(i), "road", 1)[0], a.stores[i%3]
+			w.cut(a, b, memnet.Silent)
+			b.save(b.report("crew", 2, road, "closed"))
+			m.stop()
+			a.launch(m, a.operator.State.Documents())
+			time.Sleep(4500 * time.Millisecond)
+			healed := a.now()
+			w.cut(a, b, memnet.Whole)
+			if m, changes := a.lastMerge(healed); changes[road] != answer.ChangeHazardBegan {
+				w.Errorf("merge %d, %+v, changed %v", i, m, changes)
+			}
+		}
+	})
+}
+
 // Aldmoor's news reaches Tessaly alone. Tessaly passes it on later, when it has no point of Aldmoor's to give.
 func TestWhatARelayPassesOnFromACutIsAMerge(t *testing.T) {
 	for _, how := range []string{"a drive", "a link", "a revocation"} {

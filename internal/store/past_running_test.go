@@ -16,7 +16,15 @@ import (
 
 // Each call that a comparison makes to another store is held up, while home reports the opposite of what it did before.
 func TestOwnReportsAreNoChangeOfAMergeThatGoesOn(t *testing.T) {
+	t.Run("records", func(t *testing.T) { reportDuringAComparison(t, false) })
+	t.Run("a summary", func(t *testing.T) { reportDuringAComparison(t, true) })
+}
+
+func reportDuringAComparison(t *testing.T, summarised bool) {
 	inWorld(t, func(w *world) {
+		if summarised {
+			w.lingering(time.Hour)
+		}
 		b, a := w.found("tessaly", 1), w.found("norvale", 5)
 		w.between = memnet.Path{Delay: 50 * time.Millisecond, BytesPerSecond: 2000, Fair: true}
 		var slow atomic.Bool
@@ -40,7 +48,7 @@ func TestOwnReportsAreNoChangeOfAMergeThatGoesOn(t *testing.T) {
 		w.cut(a, b, memnet.Reset)
 		time.Sleep(10 * time.Second)
 		w.must(b.stores[0].Store.Revoke(w.Context(), "rogue", true, true)) // so that every thing is compared
-		b.populate(20_000)
+		b.populate(map[bool]int{false: 20_000, true: 500}[summarised])
 		w.cut(a, b, memnet.Whole)
 		time.Sleep(15 * time.Second)
 		merges, err := a.api().Merges(w.Context())

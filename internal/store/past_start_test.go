@@ -76,6 +76,30 @@ func TestWhatCameWhileAllStoresWereDownIsAMerge(t *testing.T) {
 	})
 }
 
+func TestWhatWaitedThroughAMeasuredStopIsAMerge(t *testing.T) {
+	inWorld(t, func(w *world) {
+		a, b := w.found("norvale", 3), w.found("tessaly", 1)
+		a.staysUp = true
+		w.link(a, b)
+		w.boot()
+		b.save(b.report("crew", 2, thing, "closed"))
+		for _, step := range [][2]string{{"open", answer.ChangeCleared}, {"closed", answer.ChangeHazardBegan}} {
+			time.Sleep(30 * time.Second)
+			a.halt()
+			time.Sleep(20 * time.Second)
+			b.save(b.report("crew", 2, thing, step[0]))
+			down := b.now()
+			a.start()
+			if m, changes := a.lastMerge(down); m.Records != 1 || changes[thing] != step[1] {
+				w.Errorf("the merge %+v changed %v", m, changes)
+			}
+			if gaps := a.stores[0].Keeper.Order().Gaps(a.name); len(gaps) == 0 || !gaps[0].Measured {
+				w.Fatalf("the gaps are %+v", gaps)
+			}
+		}
+	})
+}
+
 // haltOnceItHolds cuts the power as soon as a report of some origin is shown.
 func (n *network) haltOnceItHolds(origin *network) {
 	for start := time.Now(); n.status().Observations[origin.name] == 0 && time.Since(start) < time.Minute; {

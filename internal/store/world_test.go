@@ -24,6 +24,7 @@ import (
 	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/platform/rpc"
 	"example.org/entente/internal/platform/trust"
+	"example.org/entente/internal/platform/uptime"
 	"example.org/entente/internal/server/node"
 	"example.org/entente/internal/store"
 	"example.org/entente/internal/testkit/memdisk"
@@ -53,6 +54,13 @@ type leapingClock struct {
 func (c leapingClock) Mono() time.Duration { return c.Clock.Mono() + time.Duration(c.leapt.Load()) }
 func (c leapingClock) Wall() time.Time     { return c.Clock.Wall().Add(time.Duration(c.leapt.Load())) }
 
+type rootedClock struct {
+	host.Clock
+	zero uptime.Reading
+}
+
+func (c rootedClock) Zero() uptime.Reading { return c.zero }
+
 // leap moves every clock on, and waits for the nodes to agree on the time again.
 func (w *world) leap(d time.Duration) {
 	w.leapt.Add(int64(d))
@@ -68,6 +76,7 @@ type network struct {
 	clients  *memnet.Host
 	wrap     func(http.Handler) http.Handler // around its stores' calls, if set
 	seq      uint64
+	staysUp  bool // its machines never reboot, so that a stop of their stores can be measured
 }
 
 type machine struct {
@@ -195,6 +204,9 @@ func (n *network) launch(m *machine, documents []trust.Document) {
 	c := node.Config{
 		Identity: identity, Documents: documents, Transport: mutable{h, m, n.gateway}, Log: slog.New(slog.DiscardHandler),
 		Clock: leapingClock{leapingClock{host.SystemClock(), &m.leapt}, &n.leapt}, Dial: h.Dial, Targets: m.targets, Pool: 3, Summaries: n.summaries, Budget: n.budget, RepairAfter: n.repairAfter,
+	}
+	if n.staysUp {
+		c.Clock = rootedClock{c.Clock, uptime.Reading{Boot: m.name, Elapsed: time.Duration(time.Now().UnixNano())}}
 	}
 	if m == n.gateway {
 		c.Listener = h.Listen()

@@ -10,4 +10,4 @@
 
 **Test.** `TestOwnReportsAreNoChangeOfAMergeThatGoesOn`.
 
-**Cost.** A running merge's comparison rebuilds two pictures, as an ended one's does. While a summary stands, only the live picture has its facts, so that is still used, and a thing that is reported on meanwhile is marked `unsure`.
+**Cost.** A running merge's comparison rebuilds two pictures, as an ended one's does. While a summary stands, only the live picture has its facts, so that is still used, except for a thing that is reported on meanwhile. The tester's script, which shows that case, passes.

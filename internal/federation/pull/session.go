@@ -159,7 +159,7 @@ func (se *session) watch(gateway string) error {
 		return cmp.Or(context.Cause(ctx), err)
 	}
 	defer stream.Close()
-	answered := time.Since(began)
+	answered, openedInACut := time.Since(began), watch.HeldUp(began, schedlag.Resumed())
 	var signer trust.KeyID
 	attested, err := challenge.Open(watchdog.Watch(stream), req.Attested(pl.home), func(key trust.KeyID, purpose string, msg, sig []byte) error {
 		signer = key
@@ -182,6 +182,9 @@ func (se *session) watch(gateway string) error {
 		}
 		if d.Governance == 0 {
 			return rpc.ErrTooOld
+		}
+		if first && openedInACut {
+			d.HeldUp = began
 		}
 		if first && time.Since(began) > chokedAfter {
 			im.mu.Lock()

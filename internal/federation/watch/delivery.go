@@ -104,7 +104,7 @@ func Read(ctx context.Context, stream io.Reader, room int64, patience time.Durat
 			if *failure = err; err != nil {
 				return
 			}
-			if due := asked.Add(time.Duration(b.GapMS) * time.Millisecond); t.begun && min(time.Since(due), time.Since(resumed())) > heldUpAfter {
+			if due := asked.Add(time.Duration(b.GapMS) * time.Millisecond); t.begun && HeldUp(due, resumed()) {
 				d.HeldUp = due
 			}
 			d.notices, *failure = said, t.note(&b, time.Since(asked))
@@ -134,6 +134,9 @@ func receiveBulletin(in io.Reader, b *Bulletin, said *notices) error {
 	}
 	return rpc.Receive(in, b)
 }
+
+// HeldUp reports whether the link has held up what was due at some time. resumed is when this process last went on after a stop.
+func HeldUp(due, resumed time.Time) bool { return min(time.Since(due), time.Since(resumed)) > heldUpAfter }
 
 // heldUpAfter is how much longer a bulletin may take to come than the one before it took, on a link that has only lost a packet.
 const heldUpAfter = 2 * time.Second

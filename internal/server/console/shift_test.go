@@ -43,6 +43,7 @@ func (b *tab) fits(name string) {
 		b.do(chromedp.EmulateViewport(width, 800))
 		b.until(`innerWidth == %s && [...document.querySelectorAll("html, main, .scroll, dialog")].every((e) => e.scrollWidth <= e.clientWidth)`, fmt.Sprint(width))
 		b.until(`[...document.querySelectorAll(".who .small")].every((e) => e.getBoundingClientRect().right <= e.closest("td").getBoundingClientRect().right + 1)`)
+		b.until(`[...document.querySelectorAll(".rows .shown .value")].every((e) => e.scrollWidth <= e.clientWidth + 1)`)
 		b.shoot(fmt.Sprint(name, " at ", width))
 	}
 }

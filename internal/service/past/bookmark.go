@@ -111,7 +111,7 @@ func (s *Service) Lacked(ctx context.Context, shard store.Shard, mark Bookmark, 
 		return nil, false
 	}
 	grouped, err := s.Grouped(ctx, shard, stale) // whose rows rest on other partitions too
-	if in.Among = union(things, grouped); err != nil || len(things) == 0 {
+	if in.Among = union(things, grouped); err != nil || len(things) == 0 || !in.Alerts() && !in.Filter.Bounded() {
 		return things, err == nil
 	}
 	alone := thingsBut(things, grouped)
@@ -121,7 +121,7 @@ func (s *Service) Lacked(ctx context.Context, shard store.Shard, mark Bookmark, 
 		in.Held[f.Key] = f.after.Value()
 	}
 	// The follower may have seen more than its bookmark names. And the mirror recalls nothing of a twin that is in no doubt.
-	if err == nil && in.HearsOfEnds() {
+	if err == nil && in.Ended {
 		err = AddHazards(in.Held, shard, things)
 	}
 	if err == nil && in.Filter.Bounded() && len(alone) > 0 {
@@ -136,6 +136,11 @@ func thingsBut(things, others []string) []string {
 		_, is := slices.BinarySearch(others, thing)
 		return is
 	})
+}
+
+// thingsAmong returns the rest.
+func thingsAmong(things, others []string) []string {
+	return thingsBut(things, thingsBut(things, others))
 }
 
 func union(a, b []string) []string {

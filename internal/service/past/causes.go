@@ -24,7 +24,7 @@ func (s *Service) RejudgedSince(ctx context.Context, t Time, stale bool) bool {
 // it says whether any id that it may have been judged with may have had a record after a time.
 func (s *Service) StirredSince(ctx context.Context, shard store.Shard, things []string, t Time, stale bool) (map[string]bool, error) {
 	grouped, err := s.Grouped(ctx, shard, stale)
-	if things = thingsBut(things, thingsBut(things, grouped)); err != nil || len(things) == 0 {
+	if things = thingsAmong(things, grouped); err != nil || len(things) == 0 {
 		return nil, err
 	}
 	ctx, policy := store.Mirroring(ctx, nil), s.store.Policy()

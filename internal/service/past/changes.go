@@ -38,16 +38,25 @@ func (s *Service) Comparison(ctx context.Context, id string, stale bool) (m Merg
 		}
 		w.At, w.Policy, w.Unsure = m.Ended, c.Policy.Version, c.inexact
 	}
+	w.Without, w.Cuts = runningWith(m, w.At, all)
+	return m, w, nil
+}
+
+// runningWith returns a When's Without and Cuts, for a merge that ended at some time.
+func runningWith(m Merge, end Time, all []Merge) (without, cuts []Since) {
 	for _, other := range all {
+		if other.Network == m.Network && other != m { // one partner's merges may touch, but never overlap
+			continue
+		}
 		// Records that come through a relay may be seconds ahead of the first sign of a link.
-		if other.Began.compare(w.At) <= 0 && (!other.over() || other.Ended.compare(m.Linked) >= 0) {
-			w.Without = append(w.Without, Since{other.Network, other.Began})
+		if other.Began.compare(end) <= 0 && (!other.over() || other.Ended.compare(m.Linked) >= 0) {
+			without = append(without, Since{other.Network, other.Began})
 			if slices.ContainsFunc(all, func(m Merge) bool { return m.Network == other.Network && m.Began.compare(other.Began) < 0 }) {
-				w.Cuts = append(w.Cuts, Since{other.Network, other.Began})
+				cuts = append(cuts, Since{other.Network, other.Began})
 			}
 		}
 	}
-	return m, w, nil
+	return without, cuts
 }
 
 // ErrNoMerge means that no merge has an id.
@@ -152,19 +161,20 @@ func (s *Service) compare(ctx context.Context, shard store.Shard, w When) ([]Cha
 		return nil, err
 	}
 	was, agreedBefore, err := statesOf(before, things, grouped)
-	// Only the live picture has what a summary says.
-	live := w.At == endOfTime && (end.Partial || len(end.Summarised) > 0)
-	after, later, unseen := shard.Picture, Label{}, shard.Picture.SinceHold(end.Held)
-	if !live && err == nil {
-		after, later, err = s.rebuild(ctx, shard, whole, things, grouped)
-	}
 	if err != nil {
 		return nil, err
 	}
-	is, agreedAfter, err := statesOf(after, things, grouped)
-	var moving []string
-	if live && err == nil {
-		moving, err = stirred(shard, w, end.Held, unseen)
+	var (
+		is          []Change
+		agreedAfter agreed
+		moving      []string
+		after       *picture.Partition
+		later       Label
+	)
+	if w.At == endOfTime && (end.Partial || len(end.Summarised) > 0) {
+		is, agreedAfter, moving, err = s.liveStates(ctx, shard, whole, w.Without, things, grouped)
+	} else if after, later, err = s.rebuild(ctx, shard, whole, things, grouped); err == nil {
+		is, agreedAfter, err = statesOf(after, things, grouped)
 	}
 	if err != nil {
 		return nil, err

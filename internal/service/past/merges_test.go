@@ -51,3 +51,14 @@ func TestEachCutIsOneMergeWhoeverFollowedIt(t *testing.T) {
 		}
 	}
 }
+
+func TestAMergeIsNotComparedWithTheTimeBeforeTheOneThatItTouches(t *testing.T) {
+	at := func(ms int64) Time { return Time{Era: 1, MS: ms} }
+	first := Merge{Network: "tessaly", Began: at(10), Linked: at(20), Ended: at(30)}
+	second := Merge{Network: "tessaly", Began: at(30), Linked: at(30), Ended: at(40)}
+	beside := Merge{Network: "aldmoor", Began: at(5), Linked: at(35), Ended: at(50)}
+	without, _ := runningWith(second, second.Ended, []Merge{beside, second, first})
+	if want := []Since{{"aldmoor", at(5)}, {"tessaly", at(30)}}; !slices.Equal(without, want) {
+		t.Errorf("it is compared without %v, want %v", without, want)
+	}
+}

@@ -1,6 +1,7 @@
 package past
 
 import (
+	"context"
 	"slices"
 	"sync"
 
@@ -32,6 +33,9 @@ func (s *Service) end(shard store.Shard, w When) (found, error) {
 	if w.Moment != 0 {
 		f.Checkpoint = s.moments.note(w.Moment, shard.Partition, f.Checkpoint)
 	}
+	if w.Moment != 0 && len(w.Without) == 0 { // the picture with the merge is of the records that have come
+		f.Summarised = nil
+	}
 	return f, err
 }
 
@@ -51,11 +55,36 @@ func (all *moments) note(name uint64, p record.Partition, now checkpoint.Checkpo
 	return m.held[p]
 }
 
-// stirred returns, in order, the things in which the live picture may differ from some records through no merge's doing.
-// It takes those of the records that the picture may not have reflected when it was read.
-func stirred(shard store.Shard, w When, held frontier.Frontier, unseen []frontier.Span) ([]string, error) {
-	since := frontier.Of(append(shard.Frontier().Minus(held), unseen...)).Only(func(log frontier.Log) bool {
-		return log.Lane != frontier.Private && !slices.ContainsFunc(w.Without, func(m Since) bool { return m.Network == log.Origin })
+// liveStates is statesOf the live picture, which alone has what a summary says. It takes the When of the picture with a merge that goes on.
+// A thing that has had other reports since the moment has the states of its records of then, and is returned among the stirred.
+func (s *Service) liveStates(ctx context.Context, shard store.Shard, w When, merges []Since, things, grouped []string) (all []Change, others agreed, stirred []string, _ error) {
+	end, err := s.end(shard, w)
+	if err != nil {
+		return nil, others, nil, err
+	}
+	unseen := shard.Picture.SinceHold(end.Held)
+	if all, others, err = statesOf(shard.Picture, things, grouped); err != nil {
+		return nil, others, nil, err
+	}
+	stirred, err = thingsAround(shard, frontier.Of(shard.Frontier().Minus(end.Held), unseen).Only(func(log frontier.Log) bool {
+		return log.Lane != frontier.Private && !slices.ContainsFunc(merges, func(m Since) bool { return m.Network == log.Origin })
+	}))
+	if things != nil {
+		stirred = thingsAmong(stirred, things)
+	}
+	if err != nil || len(stirred) == 0 {
+		return all, others, nil, err
+	}
+	then, _, err := s.rebuild(ctx, shard, w, stirred, thingsAmong(grouped, stirred))
+	if err != nil {
+		return nil, others, nil, err
+	}
+	steady, _, err := statesOf(then, stirred, nil)
+	all = slices.DeleteFunc(all, func(c Change) bool {
+		_, is := slices.BinarySearch(stirred, c.Key.Thing)
+		return is
 	})
-	return thingsAround(shard, since)
+	all = append(all, steady...)
+	slices.SortFunc(all, func(a, b Change) int { return a.Compare(b.Position) })
+	return all, others, stirred, err
 }

@@ -49,12 +49,17 @@ func (s *Service) eras(now timeline.EraKey) map[timeline.EraKey]bool {
 	return eras
 }
 
-// resumed returns the time since which the network has run with no gap of unknown length, given the present.
+// resumed returns the time since which the network has run with no stop, given the present.
 func (s *Service) resumed(now Time) Time {
 	present, first := s.Instant(now).EraKey, now.Era
 	for e := range s.eras(present) {
 		if _, measured := s.store.Keeper.Order().Floor(e, 0, present); measured {
 			first = min(first, e.Era)
+		}
+	}
+	for _, gap := range s.store.Keeper.Order().Gaps(present.Network) { // the eras on either side of one may be related, if it was measured
+		if gap.To.Era <= now.Era {
+			first = max(first, gap.To.Era)
 		}
 	}
 	if first == now.Era && now.MS <= 0 { // an era begins below zero if the wall clocks were set back

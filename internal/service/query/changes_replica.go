@@ -60,7 +60,7 @@ func (r *Reader) changesQuery() store.Query[changesAsk, []stretch] {
 					return
 				}
 				after, had, wanted, reported := r.resume(ctx, shard, v, &ask)
-				if wanted.HearsOfEnds() && v.Resends(after) {
+				if wanted.Ended && v.Resends(after) {
 					wanted.Held = map[answer.Key]answer.State{}
 					err = past.AddHazards(wanted.Held, shard, nil)
 				}

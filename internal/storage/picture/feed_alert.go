@@ -31,9 +31,6 @@ type Interest struct {
 // Alerts reports whether the follower wants only some kinds of change.
 func (in *Interest) Alerts() bool { return in.Began || in.Ended || in.FellDue }
 
-// HearsOfEnds reports whether the follower is to be told that a hazard has ended.
-func (in *Interest) HearsOfEnds() bool { return in.Ended || !in.Alerts() }
-
 // OfNames returns the test of a fact's thing, attribute and place. A thing with no place may be anywhere, and passes.
 func (f Filter) OfNames() func(answer.Key, geometry.Place) bool {
 	return sieveOfNames(f).names
