@@ -53,8 +53,11 @@ func (a Archives) summaryQuery() Query[summarysync.Key, []*summarysync.Piece] {
 	}}
 }
 
-func (a Archives) loadSummaryQuery() Query[[]*summarysync.Piece, struct{}] {
-	return Query[[]*summarysync.Piece, struct{}]{"load-summary", func(ctx context.Context, _ []Shard, pieces []*summarysync.Piece) (struct{}, error) {
-		return struct{}{}, a.store.verifier.RestorePieces(ctx, pieces)
+// written is the response of a query that only writes. It stands though the picture loses rows meanwhile, as when a summary ends at once.
+type written struct{}
+
+func (a Archives) loadSummaryQuery() Query[[]*summarysync.Piece, written] {
+	return Query[[]*summarysync.Piece, written]{"load-summary", func(ctx context.Context, _ []Shard, pieces []*summarysync.Piece) (written, error) {
+		return written{}, a.store.verifier.RestorePieces(ctx, pieces)
 	}}
 }

@@ -91,6 +91,9 @@ func TestARehearsalLeavesTheRealNetworkAndItsPartnerAlone(t *testing.T) {
 					if room.api().CarryOut(w.Context(), new(bytes.Buffer), partner.name, true) == nil {
 						w.Error("the rehearsal writes a file for the partner")
 					}
+					if room.api().Backup(w.Context(), new(bytes.Buffer)) == nil {
+						w.Error("the rehearsal writes a backup")
+					}
 				}
 				if admin.Publish(w.Context(), n.api(), room.operator.State.Documents()) == nil {
 					w.Error("a real store takes the rehearsal's documents")

@@ -22,6 +22,9 @@ import (
 
 // Backup writes an archive of everything that the network had saved before the call.
 func (s *Service) Backup(ctx context.Context, w io.Writer) error {
+	if s.Board.State().Rehearses() {
+		return fmt.Errorf("%w: this is a rehearsal, and its backup would pass for one of the real network", rpc.ErrRefused)
+	}
 	return s.writeArchive(ctx, w, "", inventory.Whole, nil)
 }
 
