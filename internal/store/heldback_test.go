@@ -244,7 +244,7 @@ func TestAWithdrawalOfWhatALossMayHaveTakenNamesNoThingAbroad(t *testing.T) {
 	})
 }
 
-func TestAWithdrawalAfterALossNamesNoThingThatOnlyOthersSecretsSpeakOf(t *testing.T) {
+func TestAWithdrawalAfterALossNamesNoThingThatOnlySecretsSpeakOf(t *testing.T) {
 	inWorld(t, func(w *world) {
 		a, b := w.pair(3)
 		desk, crew := a.sender(w, "desk"), a.sender(w, "crew")
@@ -259,7 +259,9 @@ func TestAWithdrawalAfterALossNamesNoThingThatOnlyOthersSecretsSpeakOf(t *testin
 			return results
 		}
 		send(crew, secretOf(1, "refuge/1"), secretOf(2, "refuge/2"))
-		send(desk, secretOf(1, "refuge/2"))
+		ofAnotherFact := secretOf(9, "refuge/1")
+		ofAnotherFact.Attribute = "description"
+		send(desk, secretOf(1, "refuge/2"), ofAnotherFact)
 		file := a.backup()
 		send(desk, secretOf(2, "refuge/1"), secretOf(3, "refuge/3"))
 		a.loseEveryDisk()

@@ -6,8 +6,8 @@
 
 **Cause.** A withdrawal was held only if its thing had no record at all. Another source's secret says nothing about what the withdrawal takes back, nor that partners know of the thing.
 
-**Fix.** It is held unless the thing has a shareable record, or one of the withdrawal's own source. It is released as before.
+**Fix.** It is held unless the thing has a shareable record, or it stays at home for good. It is released as before. The first fix also let it cross beside any record of its own source, and a tester got it out beside one on another attribute.
 
-**Test.** `TestAWithdrawalAfterALossNamesNoThingThatOnlyOthersSecretsSpeakOf`.
+**Test.** `TestAWithdrawalAfterALossNamesNoThingThatOnlySecretsSpeakOf`.
 
 **Cost.** After a loss, more withdrawals of nothing wait for an officer, and raise `repeat_held`.

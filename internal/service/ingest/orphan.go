@@ -10,7 +10,7 @@ import (
 	"example.org/entente/internal/store"
 )
 
-// An orphan is a withdrawal on a thing of which nothing is held but other sources' home-only reports, in a partition that has lost data. What it
+// An orphan is a withdrawal on a thing of which nothing shareable is held, in a partition that has lost data. What it
 // takes back may have been home-only, and it would tell partners that the thing exists. So it is held as a repeat is; see lost.go.
 
 // findOrphans parts a batch's rows into its orphans and the rest. It fails those of which it cannot tell.
@@ -46,7 +46,7 @@ func (s *Service) holdOrphans(ctx context.Context, batch, orphans rows) {
 	s.save(ctx, orphans)
 }
 
-// unknownQuery finds the rows whose things have no record but held ones, and other sources' home-only ones.
+// unknownQuery finds the rows whose things have no shareable record.
 func (s *Service) unknownQuery() rowQuery[bool] {
 	return newRowQuery("unknown-things", s.home, func(ctx context.Context, shard store.Shard, asked []*writes.Row, _ bool) (map[int]bool, error) {
 		held, err := s.replica(ctx, shard)
@@ -54,8 +54,7 @@ func (s *Service) unknownQuery() rowQuery[bool] {
 		for i := 0; i < len(asked) && err == nil; i++ {
 			thing := asked[i].Thing
 			histories, why := held.histories([]string{thing})
-			places := func(r record.Record) bool { return !r.HomeOnly || r.Teller.Source == asked[i].Teller.Source }
-			unknown[i], err = !slices.ContainsFunc(histories[thing], places), why
+			unknown[i], err = !slices.ContainsFunc(histories[thing], func(r record.Record) bool { return !r.HomeOnly }), why
 		}
 		return unknown, err
 	})
