@@ -12,7 +12,7 @@
 | A dry run left out a limit that a link would take away. | It compared two values, and one was null. | It lists that too. |
 | A dry run listed only the two ids of a pair. This one was found by reading, while the model was written. | A word can change a whole chain. | It lists every id that the pair leads to. |
 
-**What the model allows.** A treaty that changes the rule, and no member, may let a report count that is newer than all those of the former value, if its preview said so. A ruling ends the doubt that its fact had lent to an id with no reports, which may then show the ruled value. A ruled hazard settles its fact once a less cautious ruling that opposed it is revoked.
+**What the model allows.** A treaty that changes the rule, and no member, may let a report count that is newer than all those of the former value, if its preview said so. A ruling ends the doubt that its fact had lent to an id with no reports, which may then show the ruled value.
 It does not try a treaty that makes a value no hazard, which changes no value and is in the preview.
 
 **Test.** `picture` `TestOnlyEvidenceOrAPreviewedSignatureEasesALinkedID`, with `-sagas` and `-first-saga` for more seeds.

@@ -87,7 +87,9 @@ func (h *hearing) troubles(i int32) bool {
 	case ReasonRepeatedHazard:
 		return h.values[i].Sense == treaty.Hazard || h.shown.Sense == treaty.Clear && (h.values[i].Sense.Warns() || h.restricts(i))
 	case ReasonRevoked, ReasonOverdrawn:
-		return h.shown.Sense != treaty.Hazard || h.restricts(i)
+		// A ruling that is opposed or reopened keeps the gravest counted claim in sight.
+		return h.shown.Sense != treaty.Hazard || h.restricts(i) ||
+			h.claims[i].Lineage == Ruling && slices.ContainsFunc(h.ballots, func(b ballot) bool { return h.restricts(b.claim) })
 	}
 	return true
 }

@@ -146,6 +146,7 @@ func (g *Group) recallWarnings(b *bench, ids sameas.Set) {
 		for i, c := range other.entry.Claims {
 			in, leads := f.Inputs[i], f.Status != verdict.Unknown && i == f.leadClaim
 			queues := f.Rank > 0 && (in.Flags&verdict.Unanswered != 0 && c.Lineage != verdict.Repeat || in.Role == verdict.RolePending)
+			queues = queues || f.Reasons&verdict.ReasonIncompleteSummary != 0 && c.Lineage == verdict.Ruling // it may hold once the records come
 			if (leads || queues) && !isSummarysRuling(c) {
 				recall(int(c.Place()), c)
 			}
@@ -208,9 +209,12 @@ func (g *Group) mayHaveSplitRulings(attribute string) bool {
 	return ruled && summarised && g.hasParted()
 }
 
-// hasParted reports whether any id of the graph may once have been judged as one with another, and is no longer.
+// hasParted reports whether any id of the graph may once have been judged as one with another, and is no longer, or is also judged as it was before a treaty or a revocation.
 func (g *Group) hasParted() bool {
 	for place, m := range g.members {
+		if g.graph.Firm(place) != g.graph.Joint(place) {
+			return true
+		}
 		for other, id := range g.kinIDs {
 			if agreed, _ := m.node.Formerly(id); agreed && (other >= len(g.members) || !g.graph.Joint(place).Has(other)) {
 				return true

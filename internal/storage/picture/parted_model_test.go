@@ -100,7 +100,6 @@ func (s *randomSaga) step() licence {
 		source := verdict.Source{Network: threeNetworks[network], Name: s.name(network, pick(s.Rand, "officer", "officer", "chief", "crew"))}
 		s.tell("revocation of", source)
 		s.revoked = append(s.revoked, source)
-		return s.endedOpposition()
 	case choice < 27:
 		members := len(s.treaties[len(s.treaties)-1].Members)
 		if s.IntN(2) == 0 {
@@ -111,17 +110,6 @@ func (s *randomSaga) step() licence {
 		s.echo(network, a)
 	}
 	return nothing
-}
-
-// endedOpposition licenses a ruled hazard that only a less cautious ruling, now revoked, had kept from settling its fact.
-func (s *randomSaga) endedOpposition() licence {
-	shown := maps.Clone(s.shown)
-	return func(id string, now answer.Verdict) bool {
-		graver := func(in answer.Input) bool {
-			return in.Ruling != nil && in.Role == "revoked" && in.Value != nil && s.ease(*in.Value) < s.ease(now.Value)
-		}
-		return shown[id].Rule == "opposing-rulings" && now.Rule == "ruled" && now.Hazard && !slices.ContainsFunc(now.Inputs, graver)
-	}
 }
 
 // report is evidence, which may ease a fact as far as its own value.
@@ -255,7 +243,11 @@ func (s *randomSaga) check(may licence) {
 
 func TestOnlyEvidenceOrAPreviewedSignatureEasesALinkedID(t *testing.T) {
 	t.Parallel()
-	for seed := *firstSaga; seed < *firstSaga+*sagaSeeds; seed++ {
+	seeds := []uint64{140, 701437, 701523, 800760, 801413, 900737, 1000574, 1000590, 1001315} // each of these has found a rare fault
+	for n := range *sagaSeeds {
+		seeds = append(seeds, *firstSaga+n)
+	}
+	for _, seed := range seeds {
 		of := sagaValues[seed%uint64(len(sagaValues))]
 		s := randomSaga{saga: newSaga(t, of.attribute), Rand: rand.New(rand.NewPCG(seed, 58)), values: of.values, shown: map[string]answer.Verdict{}}
 		for _, id := range sagaIDs {

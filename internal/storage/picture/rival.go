@@ -159,6 +159,9 @@ func (g *Group) doubt(attribute string, own answer.Caution, rulings []settling) 
 		}
 		// A summary does not say which of its entries a ruling has weighed, or on which ids it was made.
 		doubt.Summary = (len(rulings) > 0 || doubt.Link == answer.LinkByTreaty) && g.restsOnSummary(g.graph.Joint(ids.First())|ids|g.joint, attribute)
+		if doubt.Link == answer.LinkByTreaty && own.Value.Kind == record.Withdrawn && (rival.queued || warnsOrLimits(rule(), rival.Value)) {
+			take(rival.HomeOnly, rival.Hazard, doubt) // the joining has let a withdrawal take its value away
+		}
 		consider(rival, doubt)
 		if without, split := g.withoutSplitRulings(ids, attribute, own.Value); split {
 			consider(without, doubt)
@@ -190,6 +193,9 @@ func (g *Group) doubt(attribute string, own answer.Caution, rulings []settling) 
 		}
 	}
 	if without, split := g.withoutSplitRulings(g.joint, attribute, own.Value); split && len(rulings) == 0 {
+		if own.Hazard && without.queued && without.Value.Kind == record.Withdrawn { // as when its own reports have been revoked
+			take(without.HomeOnly, false, answer.Doubt{Link: answer.LinkSplit})
+		}
 		without.queued = without.queued || !without.settled
 		consider(without, answer.Doubt{Link: answer.LinkSplit})
 	}

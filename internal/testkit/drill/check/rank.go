@@ -15,8 +15,9 @@ func (j *judgement) causes() []*claim {
 		}
 		return !j.echoes(c) && (r.warning(c.value) || !j.overtaken(c, max(c.class, 0)))
 	}
+	graver := func(c *claim) bool { return r.restricts(c.value, j.Value) }
 	revoked := func(c *claim) bool {
-		return c.role == "revoked" && c.lineage() != "repeat" && (!r.hazard(j.Value) || r.restricts(c.value, j.Value)) && c.class >= r.CredibleClass &&
+		return c.role == "revoked" && c.lineage() != "repeat" && (!r.hazard(j.Value) || graver(c) || isRuling(c) && slices.ContainsFunc(j.counted, graver)) && c.class >= r.CredibleClass &&
 			((isRuling(c) || !c.cold) && !j.overtaken(c, c.class) || j.lapsed(c))
 	}
 	unsure := func(c *claim) bool {
