@@ -87,11 +87,14 @@ func (h *hearing) troubles(i int32) bool {
 	case ReasonRepeatedHazard:
 		return h.values[i].Sense == treaty.Hazard || h.shown.Sense == treaty.Clear && (h.values[i].Sense.Warns() || h.restricts(i))
 	case ReasonRevoked, ReasonOverdrawn:
-		// A ruling that is opposed or reopened keeps the gravest counted claim in sight.
-		return h.shown.Sense != treaty.Hazard || h.restricts(i) ||
-			h.claims[i].Lineage == Ruling && slices.ContainsFunc(h.ballots, func(b ballot) bool { return h.restricts(b.claim) })
+		return h.shown.Sense != treaty.Hazard || h.restricts(i) || h.claims[i].Lineage == Ruling && countsWarier(h)
 	}
 	return true
+}
+
+// countsWarier reports whether some counted claim restricts the value shown. A ruling that was opposed or reopened would have kept that in sight.
+func countsWarier(h *hearing) bool {
+	return slices.ContainsFunc(h.ballots, func(b ballot) bool { return h.restricts(b.claim) })
 }
 
 func (h *hearing) isWarier(b *ballot) bool {

@@ -14,7 +14,7 @@ func (h *hearing) applyRulings(v *Verdict) {
 		h.reasons, h.danger = h.reasons|ReasonEarlierTreaty, true
 	}
 	for _, i := range h.disempowered {
-		if h.flagUnanswered(i); isMissed(h, i) {
+		if h.flagUnanswered(i); isMissed(h, i) || v.Rule != Ruled && countsWarier(h) {
 			h.reasons, h.danger = h.reasons|ReasonEarlierTreaty, true
 		}
 	}
