@@ -6,7 +6,7 @@
 
 **Cause.** The store blamed its own stop on others, in two places. Its call to its gateway had timed out when it resumed, so it took the link for down. It also timed a bulletin by its own clock.
 
-**Fix.** A process notes when it last resumed from a stop. A call to a gateway that fails across a stop is made once more, and a bulletin is late only from that moment.
+**Fix.** A process notes its own stops. A call to a gateway that fails across a stop is made once more, and their length is taken off a bulletin's delay. A first version counted the delay only from the last stop, and a tester showed that a stop of 0.7 s then hid a real cut.
 
 **Test.** `TestAStoresOwnStopCutsNoLink`, `TestAWatchersOwnStopIsNotHeldAgainstTheLink` and `TestAProcessKnowsOfItsStopAsSoonAsItResumes`. The tester's script passes.
 

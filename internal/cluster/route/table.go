@@ -26,7 +26,7 @@ type Table struct {
 	log       *slog.Logger
 	changed   host.Signal
 	listed    host.Signal
-	resumed   func() time.Time // see schedlag.Resumed
+	stopped   func(since time.Time) time.Duration // see schedlag.Stopped
 
 	mu        sync.Mutex
 	addresses map[string]string
@@ -43,7 +43,7 @@ type contact struct {
 
 // New returns an empty table that calls gateways over the home transport.
 func New(transport http.RoundTripper, log *slog.Logger) *Table {
-	return &Table{transport: transport, log: log, resumed: schedlag.Resumed, alive: map[string]contact{}}
+	return &Table{transport: transport, log: log, stopped: schedlag.Stopped, alive: map[string]contact{}}
 }
 
 // SetGateways gives the host:port of each home gateway, by name.
@@ -208,7 +208,7 @@ func (t *Table) follow(ctx context.Context, name, address string) {
 		links, err := Watch.Call(call, to, known)
 		cancel()
 		// A stop of this process's own is not held against the gateway, unless the next call fails too.
-		if excused = err != nil && !excused && t.resumed().After(asked); excused {
+		if excused = err != nil && !excused && t.stopped(asked) > 0; excused {
 			continue
 		}
 		if err != nil {

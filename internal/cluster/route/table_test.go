@@ -68,7 +68,7 @@ func TestAStoresOwnStopCutsNoLink(t *testing.T) {
 				return answer.Result(), nil
 			}), slog.New(slog.DiscardHandler))
 			if c.stopped {
-				table.resumed = time.Now
+				table.stopped = time.Since
 			}
 			table.SetGateways(map[string]string{"gateway": "gateway:1"})
 			go table.Run(t.Context())

@@ -159,7 +159,7 @@ func (se *session) watch(gateway string) error {
 		return cmp.Or(context.Cause(ctx), err)
 	}
 	defer stream.Close()
-	answered, openedInACut := time.Since(began), watch.HeldUp(began, schedlag.Resumed())
+	answered, openedInACut := time.Since(began), watch.HeldUp(began, schedlag.Stopped)
 	var signer trust.KeyID
 	attested, err := challenge.Open(watchdog.Watch(stream), req.Attested(pl.home), func(key trust.KeyID, purpose string, msg, sig []byte) error {
 		signer = key
@@ -173,7 +173,7 @@ func (se *session) watch(gateway string) error {
 	im.mu.Lock()
 	im.far = far
 	im.mu.Unlock()
-	inbox, failure := watch.Read(ctx, attested, se.room, patience, overdue, schedlag.Resumed)
+	inbox, failure := watch.Read(ctx, attested, se.room, patience, overdue, schedlag.Stopped)
 	var governance uint64
 	for first := true; ; first = false {
 		d, ok := <-inbox

@@ -81,8 +81,8 @@ func (d *Delivery) Absorb(next Delivery) {
 }
 
 // Read reads a little ahead, and runs overdue while it waits for the link. The error is set before the channel closes.
-// A wait is not held against the link until this process has resumed from any stop of its own.
-func Read(ctx context.Context, stream io.Reader, room int64, patience time.Duration, overdue *time.Timer, resumed func() time.Time) (<-chan Delivery, *error) {
+// stopped is as in HeldUp.
+func Read(ctx context.Context, stream io.Reader, room int64, patience time.Duration, overdue *time.Timer, stopped func(time.Time) time.Duration) (<-chan Delivery, *error) {
 	const ahead = 8
 	inbox, failure := make(chan Delivery, ahead), new(error)
 	go func() {
@@ -104,7 +104,7 @@ func Read(ctx context.Context, stream io.Reader, room int64, patience time.Durat
 			if *failure = err; err != nil {
 				return
 			}
-			if due := asked.Add(time.Duration(b.GapMS) * time.Millisecond); t.begun && HeldUp(due, resumed()) {
+			if due := asked.Add(time.Duration(b.GapMS) * time.Millisecond); t.begun && HeldUp(due, stopped) {
 				d.HeldUp = due
 			}
 			d.notices, *failure = said, t.note(&b, time.Since(asked))
@@ -135,8 +135,10 @@ func receiveBulletin(in io.Reader, b *Bulletin, said *notices) error {
 	return rpc.Receive(in, b)
 }
 
-// HeldUp reports whether the link has held up what was due at some time. resumed is when this process last went on after a stop.
-func HeldUp(due, resumed time.Time) bool { return min(time.Since(due), time.Since(resumed)) > heldUpAfter }
+// HeldUp reports whether the link has held up what was due at some time. It leaves out the time for which this process has stopped since.
+func HeldUp(due time.Time, stopped func(since time.Time) time.Duration) bool {
+	return time.Since(due)-stopped(due) > heldUpAfter
+}
 
 // heldUpAfter is how much longer a bulletin may take to come than the one before it took, on a link that has only lost a packet.
 const heldUpAfter = 2 * time.Second

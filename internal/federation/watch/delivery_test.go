@@ -19,8 +19,7 @@ func TestAWatchersOwnStopIsNotHeldAgainstTheLink(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			in, out := io.Pipe()
 			defer out.Close()
-			resumed := time.Now().Add(c.stopped)
-			inbox, failure := Read(t.Context(), in, MostRoom, time.Hour, time.NewTimer(time.Hour), func() time.Time { return resumed })
+			inbox, failure := Read(t.Context(), in, MostRoom, time.Hour, time.NewTimer(time.Hour), func(time.Time) time.Duration { return c.stopped })
 			packed, _ := zstd.NewWriter(out, zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(window)) // the options are valid
 			var last Delivery
 			for _, wait := range []time.Duration{0, c.wait} {

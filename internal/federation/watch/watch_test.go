@@ -110,7 +110,7 @@ func (r *replica) follow(t *testing.T, x Exporter, held frontier.Frontier, bulle
 	if err != nil {
 		t.Fatal(err)
 	}
-	inbox, failure := Read(ctx, stream, MostRoom, time.Hour, time.NewTimer(time.Hour), schedlag.Resumed)
+	inbox, failure := Read(ctx, stream, MostRoom, time.Hour, time.NewTimer(time.Hour), schedlag.Stopped)
 	for range bulletins {
 		d, ok := <-inbox
 		if !ok {

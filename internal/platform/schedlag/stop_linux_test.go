@@ -22,8 +22,8 @@ func TestAProcessKnowsOfItsStopAsSoonAsItResumes(t *testing.T) {
 		t.Fatal(err)
 	}
 	for range 2 { // before Watch has run again, perhaps, and after
-		if stopped := Resumed().Sub(before); stopped < time.Second {
-			t.Errorf("it resumed %v after a stop of a second began", stopped)
+		if stopped := Stopped(before); stopped < time.Second {
+			t.Errorf("a stop of a second counts as %v", stopped)
 		}
 		time.Sleep(stopAfter)
 	}

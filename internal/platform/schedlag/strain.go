@@ -17,26 +17,37 @@ var late atomic.Int64
 
 var watching atomic.Int32
 
-// A pulse is when Watch last ran, and when it last did so after a stop.
-type pulse struct{ ran, resumed time.Time }
+// A pulse is when Watch last ran, and the last few stops that it has seen.
+type pulse struct {
+	ran   time.Time
+	stops []stop
+}
+
+type stop struct{ from, to time.Time }
 
 var lastPulse atomic.Pointer[pulse]
 
 // stopAfter is the gap between two of Watch's timers that shows a stop.
 const stopAfter = 500 * time.Millisecond
 
-// Resumed returns when this process last went on after a stop, such as a pause or a wait for swap. It is zero if Watch has seen none.
-func Resumed() time.Time { return lastPulse.Load().at(time.Now()).resumed }
+// Stopped returns for how long this process has stood still since a recent time, as in a pause or a wait for swap. It is zero unless Watch is running.
+func Stopped(since time.Time) (total time.Duration) {
+	for _, s := range lastPulse.Load().at(time.Now()).stops {
+		total += max(0, min(s.to.Sub(s.from), s.to.Sub(since)))
+	}
+	return total
+}
 
 // at returns the pulse that follows. So a goroutine that wakes before Watch does still learns of the stop.
 func (p *pulse) at(now time.Time) *pulse {
+	const kept = 16
 	switch {
 	case p == nil:
 		return &pulse{ran: now}
 	case now.Sub(p.ran) > stopAfter:
-		return &pulse{now, now}
+		return &pulse{now, append([]stop{{p.ran, now}}, p.stops[:min(len(p.stops), kept-1)]...)}
 	}
-	return &pulse{now, p.resumed}
+	return &pulse{now, p.stops}
 }
 
 // Late returns how late a timer has lately fired, on average. It is zero unless Watch is running.
