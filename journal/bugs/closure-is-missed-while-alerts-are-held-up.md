@@ -6,7 +6,7 @@
 
 **Cause.** The tab had no cursor until then, and asked only for what came later.
 
-**Fix.** If no cursor comes within three seconds, the tab reads the feed from its beginning. What was reported since the press is news, and other hazards are listed below as perhaps old.
+**Fix.** If the first call fails, or no cursor comes within three seconds, the tab reads the feed from its beginning. What was reported since the press is news, and other hazards are listed below as perhaps old.
 
 **Test.** `TestAClosureIsListedThoughNoStoreAnswersAsATabBeginsToFollow`.
 

@@ -13,7 +13,7 @@ export type Interest = { area: string; kind: string };
 type Start = { at: number; now: Alert["heard"] };
 
 /** What a tab follows, and what it has heard. Its reader has seen the alerts up to number `seen`. */
-type Following = { interest?: Interest; start?: Start; cursor?: string; warnings?: string[]; alerts: Alert[]; total: number; seen: number };
+type Following = { interest?: Interest; start?: Start; beganLate?: boolean; cursor?: string; warnings?: string[]; alerts: Alert[]; total: number; seen: number };
 
 export type Follower = Following & { error?: unknown; follow: (interest?: Interest) => void; markSeen: () => void };
 
@@ -57,9 +57,9 @@ export function useFollower(now: Alert["heard"]): Follower {
   useEffect(() => {
     const life = new AbortController();
     const follow = async ({ signal }: AbortController) => {
-      for (let { cursor, start } = latest.current.following, rest = 0; !signal.aborted; await new Promise((rested) => setTimeout(rested, rest))) {
+      for (let { cursor, start } = latest.current.following, rest = 0, failed = false; !signal.aborted; await new Promise((rested) => setTimeout(rested, rest))) {
         try {
-          const late = () => !!start && (!!cursor || Date.now() - start.at > promptly);
+          const late = () => !!start && (!!cursor || failed || Date.now() - start.at > promptly);
           const fromNow = !late();
           const params = { ...interest, on: "hazard,cleared", cursor, from_now: fromNow, wait: rest === 1000 ? 10 : 0, limit: 1000 };
           const news = await call<{ facts: Summary[]; cursor: string; more?: boolean; warnings?: string[] }>("/v1/changes", { params, signal, patience: 25_000 });
@@ -68,12 +68,12 @@ export function useFollower(now: Alert["heard"]): Follower {
           const facts = start ? sinceStart(news.facts, start) : news.facts;
           const left = (start = news.more && !fromNow ? start : undefined);
           [cursor, rest] = [news.cursor, news.more ? 100 : 1000];
-          setFollowing((last) => withNews({ ...last, start: left, warnings: news.warnings ?? last.warnings }, facts.map(asText), news.cursor, latest.current.now));
+          setFollowing((last) => withNews({ ...last, start: left, beganLate: last.beganLate || !fromNow, warnings: news.warnings ?? last.warnings }, facts.map(asText), news.cursor, latest.current.now));
           setError(undefined);
         } catch (failure) {
           if (!signal.aborted) setError(failure);
           if (!mayPass(failure)) return;
-          rest = 2000;
+          [rest, failed] = [2000, true];
         }
       }
     };
