@@ -30,8 +30,11 @@ func (h expiry) due(v *Verdict) timeline.Instant {
 		*at, credible, ends = max(*at, h.deadlineOf(i, fresh, end)), credible || counts, ends || end != noLatest
 	}
 	last := h.lastOf(h.deadlines[eras*count(credible):][:eras])
-	if !h.shown.Sense.Warns() && (ends || slices.ContainsFunc(h.live, h.listsAnEnd)) {
+	if ends && !h.shown.Sense.Warns() {
 		last = h.boundByEnds(last, credible, v.Rule == Ruled)
+	}
+	if last.ms != noEarliest && !h.shown.Sense.Warns() && slices.ContainsFunc(h.live, h.listsAnEnd) {
+		last = h.boundByLists(last, credible)
 	}
 	if last.ms == noEarliest || last.ms == noLatest {
 		return timeline.Instant{}
@@ -77,13 +80,32 @@ func (h expiry) boundByEnds(last deadline, anyCredible, ruled bool) deadline {
 			last = end
 		}
 	}
-	// A list may know of what is to come, such as a planned closure. Nothing that is seen before then answers that.
+	return last
+}
+
+// boundByLists brings a deadline forward to each end that a list states. A list may know of what is to come,
+// such as a planned closure, so nothing that is seen before then answers that.
+func (h expiry) boundByLists(last deadline, anyCredible bool) deadline {
+	h.later.reset()
+	for i, credible := range h.vouchers {
+		if n := &h.notes[i]; credible == anyCredible && (n.earliest != noEarliest || h.timing(i).Wait() == 0) {
+			h.later.add(n.era, h.madeFrom(i))
+		}
+	}
 	for _, i := range h.live {
-		if role := h.inputs[i].Role; h.listsAnEnd(i) && (role.Counted() || role == RoleSetAside || h.notes[i].unseenEnd) && last.ms != noEarliest {
-			end, heard := deadline{h.statedEnd(i), h.notes[i].era}, !anyCredible || h.isCredible(h.standings[i].class(), 100)
-			if heard && h.comesAfter(last, end) && h.later.lead(&h.eras, &span{era: end.era, earliest: end.ms, latest: end.ms}) == 0 {
-				last = end
+		role, heard := h.inputs[i].Role, !anyCredible || h.isCredible(h.standings[i].class(), 100)
+		if !heard || !h.listsAnEnd(i) || !role.Counted() && role != RoleSetAside && !h.notes[i].unseenEnd {
+			continue
+		}
+		end := deadline{h.statedEnd(i), h.notes[i].era}
+		// After a gap of unknown length, only the new era's labels can say when that date is.
+		for _, era := range h.later.anchorsOf(&h.eras) {
+			if from, to := h.eras.at(end.era), h.eras.at(era); to.Network == from.Network && to.Era > from.Era && h.eras.floor(h.notes[i].era, h.statedEnd(i), era) == noEarliest {
+				end = deadline{h.untilIn(i, era), era}
 			}
+		}
+		if h.comesAfter(last, end) && h.later.lead(&h.eras, &span{era: end.era, earliest: end.ms, latest: end.ms}) == 0 {
+			last = end
 		}
 	}
 	return last
@@ -114,8 +136,7 @@ func (h expiry) madeFrom(i int32) int64 {
 func (h expiry) statedEnd(i int32) int64 {
 	c, end := &h.claims[i], int64(noLatest)
 	if c.Until != 0 {
-		slip := when(!h.shown.Sense.Warns(), h.eras.order.Slip(h.eras.at(h.notes[i].era).EraKey))
-		end = min(max(1000*int64(c.Until)-c.Stamp.Era.Label(0).UnixMilli()-slip, -timeline.MaxMS), timeline.MaxMS)
+		end = h.untilIn(i, h.notes[i].era)
 	}
 	if c.Lineage == Ruling {
 		if lasts, _ := record.Lasts(c.Ref); lasts > 0 {
@@ -123,6 +144,13 @@ func (h expiry) statedEnd(i int32) int64 {
 		}
 	}
 	return end
+}
+
+// untilIn places a claim's until by its label in an era.
+func (h expiry) untilIn(i, era int32) int64 {
+	key := h.eras.at(era).EraKey
+	slip := when(!h.shown.Sense.Warns(), h.eras.order.Slip(key))
+	return min(max(1000*int64(h.claims[i].Until)-key.Era.Label(0).UnixMilli()-slip, -timeline.MaxMS), timeline.MaxMS)
 }
 
 // lastOf returns the last of one deadline in each era.

@@ -137,3 +137,21 @@ func TestAListsStatedEndStandsUntilAReportFollowsThatEnd(t *testing.T) {
 		}
 	}
 }
+
+func TestAListsStatedEndOutlastsAGapAndYieldsToAPlainSender(t *testing.T) {
+	t.Parallel()
+	next := record.NewEra(datedEra.Label(2*time.Hour), 2)
+	gap := timeline.Crossing{A: timeline.EraKey{Network: "norvale", Era: datedEra}, B: timeline.EraKey{Network: "norvale", Era: next}, Sent: 7_000_000, Back: 7_000_000, OneWay: true}
+	p := verdict.NewPolicy(verdict.Basis{Treaty: exampleTreaty(t), Order: timeline.NewOrder(timeline.Evidence{Crossings: []timeline.Crossing{gap}})})
+	until, _ := record.UntilOf(datedEra.Label(5 * time.Hour))
+	listed := openRoad("loader", 1<<record.RevisionShift, record.Stamp{Era: datedEra, Earliest: 1, Latest: 2})
+	listed.Teller, listed.Extra = record.Intern("norvale", "loader", record.ListBoot+"roads", "test", "officer"), &record.Extra{Cites: until.AddTo("")}
+	records := []record.Record{listed, openRoad("crew", 1, record.Stamp{Era: next, Earliest: 60 * ticksPerMinute, Latest: 61 * ticksPerMinute})}
+	if due := decide(new(verdict.Judge), p, records).Due; due.Era != next || !due.Label().Equal(*until.Time()) {
+		t.Errorf("after a gap it is due at %+v", due)
+	}
+	records = append(records, openRoad("plain", 1, record.Stamp{Era: next, Earliest: record.NoEarliest, Latest: 240 * ticksPerMinute}))
+	if due := decide(new(verdict.Judge), p, records).Due; due.MS < roadsLast.Milliseconds() {
+		t.Errorf("after a plain report that follows the end it is due at %+v", due)
+	}
+}

@@ -42,6 +42,7 @@ func (p *pass) decide(r Report, h *answer.Listed) *decision {
 // row compares a statement with what the feed says of its fact.
 func (p *pass) row(s *statement, h *answer.Listed, rivals ...*statement) Report {
 	r := Report{Observation: *s, Row: int(s.Seq), Outcome: Changed, original: s.Cites}
+	p.keepEnd(&r.Observation, h)
 	r.ObservedAt, r.Value = p.withSeconds(s, h), p.asTheFeedSpells(s, h)
 	d := p.decide(r, h)
 	switch d.rivals = rivals; {

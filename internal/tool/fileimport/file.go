@@ -72,6 +72,7 @@ type File struct {
 	misread   sync.Map       // the things of the wrong rows
 	jumble    mapping.Jumble // of those whose cells cannot be told apart
 	nameless  mapping.Skips  // what those say whose ids are wrong
+	lostAnID  bool           // there is such a row, even if it says nothing yet
 	numbering numbering
 	made      making
 	showed    map[int]*intake.Reference     // by row: see mapping.Reading
@@ -220,6 +221,7 @@ func (f *File) noteWrong(m *mapping.Mapping, row *table.Row, now time.Time) {
 	if thing := m.ThingOf(row.Cells); thing != "" {
 		f.misread.Store(thing, true)
 	} else if row.Jumbled == "" {
+		f.lostAnID = true
 		f.nameless.Add(m.SkipsOf(row.Cells, now)...)
 	}
 }

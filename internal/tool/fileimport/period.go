@@ -62,6 +62,21 @@ func (c *comparison) yieldToPlan(s *statement) {
 	}
 }
 
+// keepEnd leaves what is no warning the feed's end, if that is still to come and a wrong row may be the plan that gave it.
+func (p *pass) keepEnd(s *statement, h *answer.Listed) {
+	if !p.mapping.Periodic(s.Attribute) || p.isWhole() || p.ruleOf(s).Sense(valueOf(s)) != treaty.Clear {
+		return
+	}
+	if _, misread := p.misread.Load(s.Thing); !misread && !p.lostAnID && !p.jumble.MayName(s.Thing) {
+		return
+	}
+	for _, l := range h.Standing {
+		if end := l.Until.Time(); end != nil && end.After(p.read.Earliest) && !l.Weak {
+			endBy(s, *end)
+		}
+	}
+}
+
 func endBy(s *statement, end time.Time) {
 	if _, fits := record.UntilOf(end); fits && (s.Until.IsZero() || end.Before(s.Until)) {
 		s.Until = end

@@ -86,6 +86,12 @@ func TestAnAllClearFallsDueWhenItsListedClosureBegins(t *testing.T) {
 				f.isDueBy(2, true)
 			}
 		},
+		"the plan's own row has lost its id": func(f feed) {
+			f = closures(f)
+			f.load(f.day, ago(2), "A,open", from(2))
+			f.load(f.day, ago(1), "A,open", from(2)[1:])
+			f.isDueBy(2, true)
+		},
 		"the plan is for what a thing that has gone would be": func(f feed) {
 			f = f.bridges().with(periodic...)
 			f.load(f.day, ago(1), "A,open", from(2))
@@ -102,6 +108,15 @@ func TestAnAllClearFallsDueWhenItsListedClosureBegins(t *testing.T) {
 			f.load(f.day, tuesday, "B,closed")
 			f.saw(f.night, "closed", 25)
 			f.load(f.day, thursday, from(2), "B,closed")
+			f.isNotOpen()
+		},
+		"nor a row that returns after a milder gone and a plan": func(f feed) {
+			f = f.bridges().with(periodic...).with(`gone = "closed"`, `gone = "restricted"`)
+			f.load(f.day, monday, "A,open", "B,closed")
+			f.saw(f.night, "closed", 5)
+			f.load(f.day, ago(9), "B,closed")
+			f.load(f.day, ago(7), from(100), "B,closed")
+			f.load(f.day, ago(1), "A,open", "B,closed")
 			f.isNotOpen()
 		},
 		"nor does calling a plan off, or a row that returns": func(f feed) {

@@ -151,7 +151,11 @@ func (d *decision) interrupts() (was answer.Earlier) {
 		return was
 	}
 	for _, l := range d.lastWords() {
-		if e := d.harmlessIn(&l); !l.Doubt && !l.Weak && (d.HomeOnly || !l.HomeOnly) && e.At.After(was.At) && len(e.Value.Text) <= longest && (unread || d.graver(d.value, e.Value)) {
+		e := d.harmlessIn(&l)
+		if l.HasGone() && l.Value == d.value && d.rule.Sense(l.Value) == treaty.Clear { // it is said again, for another end
+			e = l.Was
+		}
+		if !l.Doubt && !l.Weak && (d.HomeOnly || !l.HomeOnly) && e.At.After(was.At) && len(e.Value.Text) <= longest && (unread || d.graver(d.value, e.Value)) {
 			was = e
 		}
 	}
