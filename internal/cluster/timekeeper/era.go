@@ -156,9 +156,8 @@ func (k *Keeper) adopt(e era) {
 		k.former, k.current.idle = k.current, time.Now()
 	}
 	k.current = k.trackOf(e)
-	k.unsaved = true
+	k.saveAtOnce()
 	k.mu.Unlock()
-	k.wantSave.send()
 	k.c.Log.Info("entered era", "era", e.ID.Label(0), "members", e.Members)
 }
 

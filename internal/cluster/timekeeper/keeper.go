@@ -85,6 +85,7 @@ type Keeper struct {
 	shown     map[Backer]map[Moment]bool
 
 	wantNow, wantTend, wantSave nudge
+	hurrySave                   nudge       // ends the gap between two saves
 	tended                      host.Signal // after each good poll of the era
 	challenging                 chan struct{}
 
@@ -117,6 +118,7 @@ func New(c Config) (*Keeper, error) {
 		wantNow:     make(nudge, 1),
 		wantTend:    make(nudge, 1),
 		wantSave:    make(nudge, 1),
+		hurrySave:   make(nudge, 1),
 		challenging: make(chan struct{}, 1),
 	}
 	if err := k.recall(); err != nil {

@@ -24,7 +24,7 @@ const FileName = "time"
 const format = 1
 
 const (
-	// saveGap is the least time between saves. After a power cut, the old era's
+	// saveGap is the least time between saves in one era. After a power cut, the old era's
 	// last reports, this many, are not provably earlier than the new era's first.
 	saveGap = time.Second
 	// idleSaveGap is how far an era may run on unsaved while nothing is stamped. With a poll's period it is within tokenLead.
@@ -92,6 +92,14 @@ func (k *Keeper) recall() error {
 	return nil
 }
 
+// saveAtOnce is for the start of an era. No tokenLead reaches into it from the last, so until the
+// file has it, another store's tokens would show this disk to be old. The caller holds k.mu.
+func (k *Keeper) saveAtOnce() {
+	k.unsaved = true
+	k.wantSave.send()
+	k.hurrySave.send()
+}
+
 // remember saves in the background, so that a slow or full disk delays no stamp.
 func (k *Keeper) remember(ctx context.Context) {
 	var saved time.Duration
@@ -126,6 +134,6 @@ func (k *Keeper) remember(ctx context.Context) {
 		}
 		k.mu.Unlock()
 		saved = floor
-		host.Sleep(ctx, gap)
+		await(ctx, gap, k.hurrySave, nil)
 	}
 }

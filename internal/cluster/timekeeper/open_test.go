@@ -47,3 +47,13 @@ func TestOneFaultyClockOfThreeStretchesNoGap(t *testing.T) {
 		w.locked(func() { w.seen = nil }) // checkOrder would find the same
 	})
 }
+
+// A signer backs its tokens once its own disk has the era, and does not wait for another's.
+func TestAStoreRecallsAnEraThatItIsStillSaving(t *testing.T) {
+	t.Parallel()
+	var forgot []string
+	for seed := range uint64(20) {
+		forgot = append(forgot, cutPowerInANewEra(t, seed, 0)...)
+	}
+	knownissue.Shows(t, "unsaved-era-is-suspected", len(forgot) > 0, "%d stores told the time in an era that they do not recall", len(forgot))
+}

@@ -293,6 +293,9 @@ func (k *Keeper) read(ctx context.Context, id record.Era, stores []string, s sty
 		k.mu.Lock()
 		if t := k.tracks[id]; t != nil {
 			t.raiseFloor(r.agreed().Lo)
+			if !t.heard && t == k.current {
+				k.saveAtOnce()
+			}
 			t.heard = true
 		}
 		k.mu.Unlock()

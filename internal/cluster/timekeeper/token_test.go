@@ -69,3 +69,43 @@ func BenchmarkToken(b *testing.B) {
 		must(k.ReadToken(k.Token(), 1))
 	}
 }
+
+// A token of an era that only its signer has saved would show the others to be old, if the signer then lost its disk.
+func TestAStoreRecallsAnEraThatBeganJustBeforeAPowerCut(t *testing.T) {
+	for seed := range uint64(10) {
+		if forgot := cutPowerInANewEra(t, seed, saveGap/10); len(forgot) > 0 {
+			t.Errorf("seed %d: %v told the time in an era that they do not recall", seed, forgot)
+		}
+	}
+}
+
+// cutPowerInANewEra cuts it some time after two stores have first told the time in one. It returns those that then do not recall it.
+func cutPowerInANewEra(t *testing.T, seed uint64, after time.Duration) (forgot []string) {
+	simulate(t, seed, []int{3}, func(w *world) {
+		stores := w.sites[0].stores
+		time.Sleep(3*time.Second + time.Duration(seed)*saveGap/10)
+		was := stores[0].now().Era
+		stores[2].kill()
+		stores[1].kill()
+		stores[1].start()
+		stores = stores[:2]
+		var m Moment
+		for _, s := range stores {
+			o, ok := s.try()
+			for ; !ok || o.Era == was; o, ok = s.try() {
+				time.Sleep(10 * time.Millisecond)
+			}
+			m = Moment{o.Era, o.Earliest}
+		}
+		time.Sleep(after)
+		for _, s := range stores {
+			s.kill()
+		}
+		for _, s := range stores {
+			if s.start(); s.keeper.Recalls(m) != Recalled {
+				forgot = append(forgot, s.node)
+			}
+		}
+	})
+	return forgot
+}
