@@ -139,6 +139,30 @@ func TestNothingIsClearWhileAPartnerHoldsALostClosureUnderAStolenSeal(t *testing
 	})
 }
 
+func TestARollbackThatOnlyAStolenSealShowsIsSuspected(t *testing.T) {
+	inWorld(t, func(w *world) {
+		a, b := w.pair(3)
+		images := a.snapshot()
+		a.save(a.report("crew", 4, thing, "closed"))
+		w.await(time.Minute, b.holds(counts{a.name: 1}))
+		w.cut(a, b, memnet.Reset)
+		a.rollBack(images)
+		a.loseKeysOf(a.stores...)
+		a.save(a.report("patrol", 4, thing, "open"))
+		w.cut(a, b, memnet.Whole)
+		time.Sleep(time.Minute)
+		if fact := a.fact(thing); fact.Clear || fact.Loss == nil || !fact.Loss.Suspected {
+			w.Fatalf("the bridge is clear: %t, with the loss %+v", fact.Clear, fact.Loss)
+		}
+		_, err := a.api().CarryInStolen(w.Context(), bytes.NewReader(b.carryOut(a, true)))
+		w.must(err)
+		w.must(a.api().AcceptLoss(w.Context()))
+		w.await(time.Minute, a.holds(counts{a.name: 2}))
+		time.Sleep(time.Minute)
+		w.must(a.raised("data_lost", false)())
+	})
+}
+
 func TestAFileHandsBackNothingThatAStolenKeyHasForged(t *testing.T) {
 	inWorld(t, func(w *world) {
 		a, b := w.pair(1)

@@ -79,7 +79,7 @@ func describeSuspicion(home string, loss metadata.Loss) string {
 			"This ends by itself once that has handed them over, for which run 'entente sync FOLDER --url' with its URL. "+
 			"If its key is retired, restore what 'entente node salvage' finds there. After that, or if they were an exercise, run 'entente accept-loss'", home, machine)
 	}
-	if loss.Suspicion.Unvouched {
+	if loss.Suspicion.Stolen > 0 {
 		return home + " may lack saved reports, and its answers say so: a partner holds some under a key that was retired as stolen, or that a rotation did not know. " +
 			"Unless they may be forged, load that partner's file with 'entente carry import --trust-stolen-seals'. Either way, then run 'entente accept-loss'"
 	}

@@ -41,13 +41,13 @@ type Suspicion struct {
 	// Former is given in their place if a machine that the network has left holds what it lacks. Life is that of its process.
 	Former string `json:"former,omitempty"`
 	Life   uint64 `json:"life,omitempty"`
-	// Unvouched is given in their place if a partner holds what the network lacks, under a key that counts as stolen.
-	Unvouched bool `json:"unvouched,omitempty"`
+	// Stolen is given in their place if a partner holds what the network lacks, under a key that counts as stolen. It is how many did.
+	Stolen int `json:"stolen,omitempty"`
 }
 
 // HeldOutside reports whether the loss is a suspicion of reports that are known to be outside the network, and so in none of its backups.
 func (l *Loss) HeldOutside() bool {
-	return l.Suspicion != nil && (l.Suspicion.Former != "" || l.Suspicion.Unvouched)
+	return l.Suspicion != nil && (l.Suspicion.Former != "" || l.Suspicion.Stolen > 0)
 }
 
 // Date returns a time after which no life began that the loss took anything from, if the wall clocks are right.

@@ -91,7 +91,7 @@ func (v *Verifier) admitChecked(partner string, from rpc.Endpoint, checks []*blo
 	vetted, err := sift(v, partner, checks, func(c *block.Check) error {
 		if err := v.Vet(from, c, reseals[c.Block.Span]); err != nil {
 			if errors.Is(err, ErrUnvouched) && c.Block.Span.Log.Origin == v.home {
-				v.CheckUnvouched(c.Block.Span)
+				v.CheckUnvouched(c.Block)
 			}
 			return err
 		}

@@ -53,7 +53,7 @@ type Config struct {
 	// CheckReturned looks into a verified block, in case it is one that home has lost.
 	CheckReturned func(from string, b *block.Block) error
 	// CheckUnvouched does the same for one of home's that is refused for its stolen seal.
-	CheckUnvouched func(frontier.Span)
+	CheckUnvouched func(*block.Block)
 	// IndexNames saves odd names in the index of spellings.
 	IndexNames func(ctx context.Context, odd []string) error
 

@@ -39,7 +39,7 @@ type Loading struct {
 // Every block is verified as if it had come over a link.
 func (s *Service) Load(ctx context.Context, r io.Reader, how Loading) (answer.Loaded, error) {
 	carried := how.Carried
-	if how.Stolen && len(s.Board.State().Losses()) == 0 {
+	if state := s.Board.State(); how.Stolen && len(state.Losses())+len(state.Suspicions()) == 0 {
 		return answer.Loaded{}, errNothingLost
 	}
 	in, err := archive.NewReader(r)

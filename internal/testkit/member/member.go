@@ -84,7 +84,7 @@ func open(tb testing.TB, n *admin.Network) *Member {
 	m.Verifier = verify.New(ctx, verify.Config{
 		Identity: m.Identity, Board: m.Board, Keeper: m.Keeper, Ledger: m.Ledger, Fetcher: m.Fetcher, Log: log,
 		Core: core, CoreFor: forSpan, Arriving: forSpan, LinkOpen: open, AccountOpen: open,
-		CheckReturned: func(string, *block.Block) error { return nil }, CheckUnvouched: func(frontier.Span) {},
+		CheckReturned: func(string, *block.Block) error { return nil }, CheckUnvouched: func(*block.Block) {},
 		IndexNames: func(context.Context, []string) error { return nil },
 		Put:        func(c verify.Consignment, _ *sync.WaitGroup) error { return m.Ledger.Put(c.Blocks...) },
 		Fault:      func(string, error) {},
