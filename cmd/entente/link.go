@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"example.org/entente/internal/cluster/nodefolder"
-	"example.org/entente/internal/federation/catalog"
 	"example.org/entente/internal/federation/gateway"
+	"example.org/entente/internal/federation/pull"
 	"example.org/entente/internal/model/placement"
 	"example.org/entente/internal/platform/rpc"
 	"example.org/entente/internal/server/node"
@@ -91,7 +91,7 @@ func askRelayed(ctx context.Context, transport http.RoundTripper, stores []place
 	for i, s := range stores[:len(answers)] {
 		// With no answer, a relayed member counts as one whose link is missing.
 		wg.Go(func() {
-			answers[i], _ = catalog.CallRelayed.Call(ctx, rpc.At(transport, s.Name, s.Address), struct{}{})
+			answers[i], _ = pull.CallRelayed.Call(ctx, rpc.At(transport, s.Name, s.Address), struct{}{})
 		})
 	}
 	wg.Wait()

@@ -11,7 +11,9 @@ import (
 	"time"
 
 	"example.org/entente/internal/federation/catalog"
+	"example.org/entente/internal/federation/pull"
 	"example.org/entente/internal/format/inventory"
+	"example.org/entente/internal/model/quota"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/rpc"
 	"example.org/entente/internal/store"
@@ -208,7 +210,7 @@ func TestAMemberIsShownAsRelayedOnlyWhileItIsInReach(t *testing.T) {
 				if got := a.status().Imports[far.name]; got.LinkState() != want {
 					w.Fatalf("the link is %s, want %s", got.LinkState(), want)
 				}
-				relayed, err := catalog.CallRelayed.Call(w.Context(), store, struct{}{})
+				relayed, err := pull.CallRelayed.Call(w.Context(), store, struct{}{})
 				if w.must(err); slices.Equal(relayed, []string{far.name}) != (want == "down but relayed") {
 					w.Fatalf("the link is %s, and a gateway is told that %v are relayed", want, relayed)
 				}
@@ -285,4 +287,34 @@ func TestARelayedPointThatStandsRaisesAnAlarm(t *testing.T) {
 		w.await(time.Minute, far.imported(origin, origin.now()))
 		w.await(5*time.Second, far.raised("import_stalled", false))
 	})
+}
+
+func TestAMemberWhoseReportsDoNotComeIsNotNamedAsRelayed(t *testing.T) {
+	for name, hinder := range map[string]func(origin, relay, far *network){
+		"it has paused us":  func(a, _, b *network) { a.publish(a.state().NewPause(a.operator.Root, b.name, true)) },
+		"we have paused it": func(a, _, b *network) { b.publish(b.state().NewPause(b.operator.Root, a.name, true)) },
+		"the relay is full": func(a, relay, _ *network) {
+			relay.publish(relay.state().NewLimits(relay.operator.Root, a.name, quota.Amount{Bytes: 100}))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				origin, relay, far := w.found("norvale", 1), w.found("tessaly", 1), w.found("ostia", 1)
+				w.withLateDocuments(origin, relay, far)
+				store := rpc.At(w.net.Start("", far.identity().Proof.Peer()), far.stores[0].name, far.stores[0].name+":1")
+				names := func(want ...string) {
+					origin.populate(5)
+					time.Sleep(time.Minute)
+					relayed, err := pull.CallRelayed.Call(w.Context(), store, struct{}{})
+					if w.must(err); !slices.Equal(relayed, want) {
+						w.Fatalf("%v are relayed, want %v", relayed, want)
+					}
+				}
+				names(origin.name)
+				hinder(origin, relay, far)
+				time.Sleep(30 * time.Second)
+				names()
+			})
+		})
+	}
 }

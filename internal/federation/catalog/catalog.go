@@ -111,7 +111,6 @@ func Open(ctx context.Context, config Config) *Catalog {
 func (c *Catalog) Register(home, partner *http.ServeMux) {
 	Call.Handle(home, peers.FromStore(c.serve))
 	Call.Handle(partner, c.serve)
-	CallRelayed.Handle(home, c.serveRelayed)
 }
 
 // An inquiry is a subject, and the network or home store that is asked about it.

@@ -1,12 +1,10 @@
 package catalog
 
 import (
-	"context"
 	"slices"
 	"time"
 
 	"example.org/entente/internal/federation/watch"
-	"example.org/entente/internal/platform/rpc"
 )
 
 // Unlinked returns the other members, present and former, to which no gateway has a link, if any has one to a third.
@@ -26,13 +24,6 @@ func (c *Catalog) IsRelayed(origin string) bool {
 	at, ever := c.relayed[origin]
 	c.mu.Unlock()
 	return ever && time.Since(at) < lately && slices.Contains(c.Unlinked(), origin)
-}
-
-// CallRelayed asks a store which members are relayed, from any node of its own network.
-const CallRelayed rpc.Method[struct{}, []string] = "store/relayed"
-
-func (c *Catalog) serveRelayed(context.Context, struct{}) ([]string, error) {
-	return slices.DeleteFunc(c.Unlinked(), func(origin string) bool { return !c.IsRelayed(origin) }), nil
 }
 
 // NoteRelayed records that a network's own word has just come through another.

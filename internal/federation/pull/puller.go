@@ -113,6 +113,7 @@ func New(ctx context.Context, c Config) *Puller {
 // Register adds the calls that home stores and other networks may make.
 func (pl *Puller) Register(home, partner *http.ServeMux) {
 	callHasten.Handle(home, peers.FromStore(pl.serveHasten))
+	CallRelayed.Handle(home, pl.serveRelayed)
 	callNeedTable.Handle(home, peers.FromStore(pl.serveNeedTable))
 	callUntabled.Handle(home, peers.FromStore(pl.serveUntabled))
 	callHasten.Handle(partner, pl.servePartnerHasten)

@@ -1,14 +1,18 @@
 package pull
 
 import (
+	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"example.org/entente/internal/federation/summarysync"
 	"example.org/entente/internal/format/inventory"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/host"
+	"example.org/entente/internal/platform/rpc"
 )
 
 // A relaying earns import points for a network whose records come through others.
@@ -48,6 +52,22 @@ func (pl *Puller) relayedStall(origin string) string {
 		return fmt.Sprintf("%s is heard through a relay, but gives no import point for %d partitions. Have its operator run `entente health`.", origin, stalled)
 	}
 	return ""
+}
+
+// CallRelayed asks a store which members' reports come through a relay, from any node of its own network.
+const CallRelayed rpc.Method[struct{}, []string] = "store/relayed"
+
+// serveRelayed leaves out a member that is paused at either end, or whose import point has fallen behind its inventories.
+func (pl *Puller) serveRelayed(context.Context, struct{}) ([]string, error) {
+	state, led := pl.Board.State(), record.PartitionsWhere(pl.Leads)
+	return slices.DeleteFunc(pl.Catalog.Unlinked(), func(origin string) bool {
+		heard := pl.Catalog.Known(pl.owedBy(origin)).Head.Point()
+		behind := func(p record.Partition) bool {
+			at := pl.ImportPoint(summarysync.Key{Origin: origin, Partition: p}).Imported
+			return at.Era != heard.Era || heard.MS-at.MS > stallAfter.Milliseconds()
+		}
+		return !pl.Catalog.IsRelayed(origin) || state.Paused(origin) || state.Withholds(origin, pl.home) || len(led) == 0 || slices.ContainsFunc(led, behind)
+	}), nil
 }
 
 func (pl *Puller) runRelayed() {
