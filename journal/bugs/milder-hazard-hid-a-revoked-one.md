@@ -10,7 +10,7 @@ Apart from that, an id lost a ruled closure altogether when its link lapsed, if 
 **Fix.** Those reasons are also given to a hazard if the revoked entry or the rival is graver, by more than the tolerance. A revoked ruling also queues a hazard while a counted report is graver, since a contest over it had shown that report. So does a ruling whose network has left, whatever the fact shows. A former id lends what it shows.
 New seeds then found two cases in which a summary differed from the whole merge and did not say so. A former id that is queued as `incomplete-summary` now lends its ruled warnings, and ids that a treaty has joined get that reason beside a ruling, as parted ones do.
 They also found a fact that a treaty's joining left with no value, and a ruled hazard that a parted id inherited over its own revoked report. Both are now queued.
-And a link's preview now supposes that a former member's lapsed word is renewed, since that could complete the agreement unseen.
+And a link's preview now supposes that former members sign too, since that could complete the agreement unseen.
 
 **Test.** `picture` `TestARevocationThatLeavesAMilderHazardQueuesIt`, `TestAClosureThatAWithdrawalRestoredIsLentAfterAParting`, and the model.
 

@@ -96,14 +96,8 @@ func (n *Node) eachNeighbour(says Say, yield func(string) bool) {
 func (n *Node) Of(other, network string) Statement { return by(n.on(other), network) }
 
 // Sign has a node say that each member of a treaty links its id with another. It is for a preview.
-// So does a former member whose word has lapsed, since its next may still be on its way.
 func (n *Node) Sign(t *treaty.Treaty, other string) {
 	n.Statements = slices.DeleteFunc(n.Statements, func(s Statement) bool { return s.Other == other && t.Member(s.Network) != nil })
-	for i, s := range n.Statements {
-		if s.Other == other && s.Says&Lapsed != 0 {
-			n.Statements[i].Says = Same
-		}
-	}
 	at := sort.Search(len(n.Statements), func(i int) bool { return n.Statements[i].Other >= other })
 	for _, m := range t.Members {
 		n.Statements = slices.Insert(n.Statements, at, Statement{Other: other, Network: m.Name, Says: Same})

@@ -115,8 +115,10 @@ func (all *Members) Signed(pairs [][2]string) *Members {
 	then := all.again(all.policy, nil)
 	for _, pair := range pairs {
 		if a, b := then.Node(pair[0]), then.Node(pair[1]); a != nil && b != nil {
-			a.Sign(all.policy.Treaty, pair[1])
-			b.Sign(all.policy.Treaty, pair[0])
+			for _, t := range append(slices.Clip(all.policy.Earlier), all.policy.Treaty) { // a former member's word may still be on its way
+				a.Sign(t, pair[1])
+				b.Sign(t, pair[0])
+			}
 		}
 	}
 	return then

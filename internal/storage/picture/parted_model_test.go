@@ -243,7 +243,7 @@ func (s *randomSaga) check(may licence) {
 
 func TestOnlyEvidenceOrAPreviewedSignatureEasesALinkedID(t *testing.T) {
 	t.Parallel()
-	seeds := []uint64{140, 701437, 701523, 800760, 801413, 900737, 1000574, 1000590, 1001315, 1101157, 1201571} // each of these has found a rare fault
+	seeds := []uint64{140, 701437, 701523, 800760, 801413, 900737, 1000574, 1000590, 1001315, 1101157, 1201571, 1400181} // each of these has found a rare fault
 	for n := range *sagaSeeds {
 		seeds = append(seeds, *firstSaga+n)
 	}
