@@ -9,6 +9,7 @@ import (
 
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/sameas"
 	"example.org/entente/internal/model/timeline"
 	"example.org/entente/internal/model/treaty"
 	"example.org/entente/internal/model/watermark"
@@ -147,6 +148,29 @@ func TestTheEndOfASummaryWithoutItsRecordsEasesNothingUnseen(t *testing.T) {
 		}))
 		if after := r.judged(left); after.Rank == 0 && ease(after) > ease(before) {
 			t.Errorf("seed %d: with %d records held, %q becomes %q, after\n%s", seed, held, before.Sentence, after.Sentence, told)
+		}
+	}
+}
+
+func TestALostWordOnALinkQueuesItsThing(t *testing.T) {
+	truth := history
+	defer func() { history = truth }()
+	for held, want := range map[uint64]bool{1: false, 2: true} {
+		word := sameas.Record(bridge, "bridge/2", "apart", 2)
+		word.Teller, word.Stamp = record.Intern(origin, "chief", "b1", "roads", treaty.ExampleLevel(origin, 4)), truth[1].Stamp
+		history = []record.Record{truth[0], word, truth[1]}
+		r, left := newReplica(t), slices.Clone(history[:held])
+		r.receive(0, held)
+		r.keep(r.opening(All, held, 3))
+		r.left = true
+		r.must(r.Bequeath(key, r.standingOf, func(warnings []Warning) error {
+			for _, w := range warnings {
+				left = append(left, w.Doubt(r.policy, "norvale", timeline.Reading{Era: era + 1}))
+			}
+			return nil
+		}))
+		if v := r.judged(left); (v.Rank == 0) != want {
+			t.Errorf("with %d records held: %s", held, v.Sentence)
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"slices"
+	"strings"
 
 	"example.org/entente/internal/format/answer"
 	format "example.org/entente/internal/format/summary"
@@ -31,20 +32,29 @@ func (h *Holder) warnings(c, standing *Chain, copied bool) (all []Warning, err e
 	key, policy := c.Opening.Key, h.Policy()
 	rows, err := h.rowsOf(c)
 	found, cleared := map[answer.Key][]Warning{}, map[answer.Key]bool{}
+	linked := map[string][]string{} // the things with words on links, and their attributes that have been clear or a hazard
 	for fact, entries := range rows {
 		rule := policy.Rule(fact.Thing, fact.Attribute)
 		for _, e := range entries {
-			if said := rule.Read(e.Value); e.Speaks() && !record.IsLink(fact.Attribute) && (said.Sense == treaty.NoValue || said.Sense.Warns() || rule.IsListedRestriction(&said) || rule.IsLimit(&said)) {
+			if said := rule.Read(e.Value); e.Speaks() && (record.IsLink(fact.Attribute) || said.Sense == treaty.NoValue || said.Sense.Warns() || rule.IsListedRestriction(&said) || rule.IsLimit(&said)) {
 				found[fact] = append(found[fact], Warning{Fact: fact, Claim: e.Claim})
 			}
+		}
+		if record.IsLink(fact.Attribute) {
+			linked[fact.Thing] = nil
 		}
 	}
 	records := picture.New(policy).Partition(key.Partition) // those facts as they will be without any summary
 	unread := h.eachRun(h.Logs.Frontier(key.Partition).Spans(), func(run []record.Record) {
 		for i := range run {
 			fact := answer.Key{Thing: run[i].Thing, Attribute: run[i].Attribute}
-			if found[fact] != nil {
+			if found[fact] != nil && !record.IsLink(fact.Attribute) {
 				records.Apply(run[i : i+1])
+			}
+			if had, ok := linked[fact.Thing]; ok && !record.IsLink(fact.Attribute) && !slices.Contains(had, fact.Attribute) {
+				if sense := policy.Rule(fact.Thing, fact.Attribute).Sense(run[i].Value); sense == treaty.Clear || sense == treaty.Hazard {
+					linked[strings.Clone(fact.Thing)] = append(had, strings.Clone(fact.Attribute))
+				}
 			}
 			for k := range found[fact] {
 				found[fact][k].meet(verdict.ClaimOf(&run[i]))
@@ -60,6 +70,10 @@ func (h *Holder) warnings(c, standing *Chain, copied bool) (all []Warning, err e
 		later, _ = h.rowsOf(standing) // what cannot be read bears out nothing
 	}
 	for fact, some := range found {
+		if record.IsLink(fact.Attribute) {
+			all = append(all, lostWords(some, later[fact], linked[fact.Thing])...)
+			continue
+		}
 		rule, whole := policy.Rule(fact.Thing, fact.Attribute), copied && !policy.Sharing.Of(fact.Thing).Partial
 		live := h.Picture.Partition(key.Partition)
 		left, held := records.Fact(policy, fact, picture.Span{Limit: 1})
@@ -82,6 +96,21 @@ func (h *Holder) warnings(c, standing *Chain, copied bool) (all []Warning, err e
 		})...)
 	}
 	return all, err
+}
+
+// lostWords returns a warning with no value on some attributes of a thing, for each word on one of its links that is neither held nor in a later summary.
+// Without that word the ids may be joined again, or one may miss the other's hazard. It counts as a ruling, since no report so far answers it.
+func lostWords(words []Warning, later []verdict.Entry, attributes []string) (all []Warning) {
+	for _, w := range words {
+		if w.matched || w.outdated || slices.ContainsFunc(later, w.isOrPrecedes) {
+			continue
+		}
+		w.Value, w.Lineage = record.Value{Kind: record.Withdrawn}, verdict.Ruling
+		for _, w.Fact.Attribute = range attributes {
+			all = append(all, w)
+		}
+	}
+	return all
 }
 
 // meet takes a claim that is held on the warning's fact.
