@@ -17,6 +17,7 @@ import (
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/rpc"
 	"example.org/entente/internal/store"
+	"example.org/entente/internal/testkit/knownissue"
 	"example.org/entente/internal/testkit/memnet"
 )
 
@@ -313,7 +314,10 @@ func TestAMemberWhoseReportsDoNotComeIsNotNamedAsRelayed(t *testing.T) {
 				names(origin.name)
 				hinder(origin, relay, far)
 				time.Sleep(30 * time.Second)
-				names()
+				if names(); name == "the relay is full" {
+					silent := far.raised("import_stalled", true)()
+					knownissue.Shows(w.T, "full-relay-stalls-with-no-alarm-beyond", silent != nil, "%v", silent)
+				}
 			})
 		})
 	}
