@@ -6,8 +6,8 @@
 
 **Cause.** A rehearsal refused to write a file for a partner, but wrote backups, and nothing in one tells it from the real network's.
 
-**Fix.** It writes no backup.
+**Fix.** It writes no backup. Nor does `node salvage` read its disk, which a second tester showed to do the same harm.
 
-**Test.** `TestARehearsalLeavesTheRealNetworkAndItsPartnerAlone`.
+**Test.** `TestARehearsalLeavesTheRealNetworkAndItsPartnerAlone` and `TestARehearsalsDiskIsNotSalvaged`.
 
-**Cost.** Taking a backup cannot be rehearsed on a copy. `node salvage` still reads a copy's disk, since an operator names that disk by hand.
+**Cost.** Taking a backup cannot be rehearsed on a copy.

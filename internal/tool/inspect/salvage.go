@@ -28,6 +28,9 @@ func Salvage(w io.Writer, from host.Disk, id *trust.Identity, known []metadata.D
 		unread = append(unread, err)
 	}
 	keys, _ := metadata.Build(id.Anchor(), slices.Concat(trust.Split(file), known, id.Proof.Documents)...) // the rest count without the void ones
+	if keys.Rehearses() {
+		return 0, nil, errors.New("this store is of a rehearsal, and the real network would take its reports for real ones")
+	}
 	l, found, err := openLedger(disk, keys, id, func(error) {})
 	if err != nil {
 		return 0, nil, err
