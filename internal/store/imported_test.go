@@ -341,3 +341,42 @@ func TestAReadOfImportsThatTheReplicasAgreeOnMakesNoFurtherCall(t *testing.T) {
 		}
 	})
 }
+
+// A restarted replica has to meet both others, and here the second has a backlog that it lacks.
+func TestAReplicaThatIsBehindWithImportsCallsNoReadUnconfirmed(t *testing.T) {
+	inWorld(t, func(w *world) {
+		a, b, h := w.hindered(3)
+		b.step(1)
+		w.await(2*time.Minute, a.holds(counts{b.name: 1}))
+		replicas := a.writerOf(thing)
+		ahead, restarted := replicas[1], replicas[2]
+		a.wrap = func(honest http.Handler) http.Handler {
+			return http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
+				if strings.HasSuffix(r.URL.Path, "store/put") {
+					host.Sleep(r.Context(), time.Minute)
+				}
+				honest.ServeHTTP(out, r)
+			})
+		}
+		w.sever(restarted, ahead, memnet.Reset)
+		a.restart(restarted, asItIs)
+		w.await(time.Minute, func() error {
+			if fact, err := a.at(restarted).Fact(w.Context(), thing, "status"); err != nil || !fact.Unconfirmed {
+				return fmt.Errorf("it is not yet unconfirmed: %v", err) //nolint:errorlint // it may be nil
+			}
+			return nil
+		})
+		h.mute.Store(true)
+		b.backlog(2)
+		for ahead.Store.Imported(thing) < 2 {
+			time.Sleep(time.Millisecond)
+		}
+		w.sever(restarted, ahead, memnet.Whole)
+		// The read may fail, since no majority has the backlog yet.
+		if fact, err := a.at(restarted).Fact(w.Context(), thing, "status"); err == nil && fact.Unconfirmed {
+			w.Error("the read is unconfirmed, though every replica answers")
+		} else {
+			w.Log(err)
+		}
+	})
+}

@@ -126,6 +126,8 @@ func (b *Barrier) meetMajority(ctx context.Context, l peers.Layout, parts []reco
 		if giveUp, ask := p.LastResort(); ask {
 			if o := attend(p, giveUp); o.err == nil {
 				count(o)
+			} else if errors.Is(o.err, errBehind) { // it is not away, and can serve the read
+				return nil, o.err
 			}
 		}
 	}
