@@ -12,7 +12,7 @@
 | A dry run left out a limit that a link would take away. | It compared two values, and one was null. | It lists that too. |
 | A dry run listed only the two ids of a pair. This one was found by reading, while the model was written. | A word can change a whole chain. | It lists every id that the pair leads to. |
 
-**What the model allows.** A treaty that changes the rule, and no member, may let a report count that is newer than all those of the former value, if its preview said so. A ruling ends the doubt that its fact had lent to an id with no reports, which may then show the ruled value.
+**What the model allows.** A treaty that changes the rule, and no member, may let a report count that is newer than all those of the former value, if its preview said so. A ruling ends the doubt that its fact had lent to an id with no reports. If those doubts were all that the id had, it may then show the ruled value, but only by a ruling, and only if each id that is now joined to it and had inputs showed that value before.
 About one seed in 1,500 still fails it, such as 1400351, 1401536 and 1500296. In each, a leaver or a revocation lets a ruling settle a fact, and that ruling had named the graver input. That was judged right, and the model was not loosened for it.
 It does not try a treaty that makes a value no hazard, which changes no value and is in the preview.
 

@@ -182,7 +182,10 @@ func (s *randomSaga) decide(network int, id string, value any) licence {
 	return func(other string, now answer.Verdict) bool {
 		lent := slices.ContainsFunc(shown[other].Inputs, func(in answer.Input) bool { return in.Role == "doubt" && slices.Contains(named, in.Thing) })
 		gone := now.Value.Kind == record.Withdrawn // as a named id may be, if the ruling suspends its link
-		return (slices.Contains(named, other) || slices.Contains(trial.SameAs, other) || lent) && now.Value == trial.Value || gone && (lent || slices.Contains(named, other))
+		// Such an id, with no input of its own, may be joined instead to one that an earlier ruling has settled on the same value.
+		rejoined := lent && now.Rule == "ruled" && !slices.ContainsFunc(shown[other].Inputs, func(in answer.Input) bool { return in.Role != "doubt" || !slices.Contains(named, in.Thing) }) &&
+			!slices.ContainsFunc(now.SameAs, func(id string) bool { return shown[id].Value != now.Value && len(shown[id].Inputs) > 0 })
+		return (slices.Contains(named, other) || slices.Contains(trial.SameAs, other) || rejoined) && now.Value == trial.Value || gone && (lent || slices.Contains(named, other))
 	}
 }
 
@@ -243,7 +246,7 @@ func (s *randomSaga) check(may licence) {
 
 func TestOnlyEvidenceOrAPreviewedSignatureEasesALinkedID(t *testing.T) {
 	t.Parallel()
-	seeds := []uint64{140, 701437, 701523, 800760, 801413, 900737, 1000574, 1000590, 1001315, 1101157, 1201571, 1400181} // each of these has found a rare fault
+	seeds := []uint64{140, 1449, 701437, 701523, 800760, 801413, 900737, 1000574, 1000590, 1001315, 1101157, 1201571, 1400181} // each of these has found a rare fault
 	for n := range *sagaSeeds {
 		seeds = append(seeds, *firstSaga+n)
 	}
