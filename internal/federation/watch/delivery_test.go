@@ -18,7 +18,7 @@ func TestAWatchersOwnStopIsNotHeldAgainstTheLink(t *testing.T) {
 	}{{time.Second, 0, false}, {3 * time.Second, 0, true}, {3 * time.Second, 3 * time.Second, false}, {4 * time.Second, time.Second, true}} {
 		synctest.Test(t, func(t *testing.T) {
 			in, out := io.Pipe()
-			defer out.Close()
+			defer func() { _ = out.Close() }()
 			inbox, failure := Read(t.Context(), in, MostRoom, time.Hour, time.NewTimer(time.Hour), func(time.Time) time.Duration { return c.stopped })
 			packed, _ := zstd.NewWriter(out, zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(window)) // the options are valid
 			var last Delivery

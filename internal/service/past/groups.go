@@ -121,11 +121,15 @@ func (s *Service) Gather(ctx context.Context, members *picture.Members, w When, 
 // gather names no withheld kinds. It adds the ids' unsure records to a map by thing, unless that is nil.
 func (s *Service) gather(ctx context.Context, members *picture.Members, unsure map[string][]record.Record, w When, known *answer.Known, wanted picture.Wanted, ids []string) (fresh answer.Freshness, _ error) {
 	var labels []Label
+	var prefer func(record.Partition) string
+	if w.Moment != 0 { // each store notes a moment for itself, so both pictures must ask the same
+		prefer = s.FirstReplica
+	}
 	for missing := divided(ids); len(missing) > 0; missing = divided(members.Missing(ids, true)) {
 		if err := s.speller.AwaitIndexed(ctx, missing.partitions(), w.Stale); err != nil {
 			return fresh, err
 		}
-		replies, theirs, err := s.membersQuery().Ask(ctx, s.store, missing.partitions(), w.Stale, membersAsk{w, missing, wanted, roundBytes / len(missing), unsure != nil})
+		replies, theirs, err := s.membersQuery().AskAt(ctx, s.store, prefer, missing.partitions(), w.Stale, membersAsk{w, missing, wanted, roundBytes / len(missing), unsure != nil})
 		if err != nil {
 			return fresh, err
 		}

@@ -57,6 +57,7 @@ func (all *moments) note(name uint64, p record.Partition, now checkpoint.Checkpo
 
 // liveStates is statesOf the live picture, which alone has what a summary says. It takes the When of the picture with a merge that goes on.
 // A thing that has had other reports since the moment has the states of its records of then, and is returned among the stirred.
+// So has any that is Grouped, since its other ids may have had some.
 func (s *Service) liveStates(ctx context.Context, shard store.Shard, w When, merges []Since, things, grouped []string) (all []Change, others agreed, stirred []string, _ error) {
 	end, err := s.end(shard, w)
 	if err != nil {
@@ -69,7 +70,7 @@ func (s *Service) liveStates(ctx context.Context, shard store.Shard, w When, mer
 	stirred, err = thingsAround(shard, frontier.Of(shard.Frontier().Minus(end.Held), unseen).Only(func(log frontier.Log) bool {
 		return log.Lane != frontier.Private && !slices.ContainsFunc(merges, func(m Since) bool { return m.Network == log.Origin })
 	}))
-	if things != nil {
+	if stirred = union(stirred, grouped); things != nil {
 		stirred = thingsAmong(stirred, things)
 	}
 	if err != nil || len(stirred) == 0 {
