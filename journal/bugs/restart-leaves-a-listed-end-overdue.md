@@ -6,8 +6,8 @@
 
 **Cause.** The end stayed in the era before the gap, so no present time could be proved to precede it.
 
-**Fix.** Once a report of a later era vouches for the fact, the end is placed by that era's labels. A plain sender counts from its arrival, as it does for age.
+**Fix.** Once a report of a later era vouches for the fact, the end is placed by that era's labels. A plain sender counts from its arrival, as it does for age. Beside a partner's report, the end is carried into that report's era.
 
 **Test.** `TestAListsStatedEndOutlastsAGapAndYieldsToAPlainSender` in `internal/model/verdict/due_test.go`.
 
-**Cost.** A partner's report alone does not renew such a fact in the network that had the gap.
+**Cost.** Beside a partner's report, the fact falls due early by the drift that the two eras may have.

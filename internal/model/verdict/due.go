@@ -92,6 +92,7 @@ func (h expiry) boundByLists(last deadline, anyCredible bool) deadline {
 			h.later.add(n.era, h.madeFrom(i))
 		}
 	}
+	vouched := last.era
 	for _, i := range h.live {
 		role, heard := h.inputs[i].Role, !anyCredible || h.isCredible(h.standings[i].class(), 100)
 		if !heard || !h.listsAnEnd(i) || !role.Counted() && role != RoleSetAside && !h.notes[i].unseenEnd {
@@ -108,7 +109,15 @@ func (h expiry) boundByLists(last deadline, anyCredible bool) deadline {
 			last = end
 		}
 	}
-	return last
+	return h.carry(last, vouched)
+}
+
+// carry returns a deadline in another network's era, if it can. Its own may since have ended in a gap.
+func (h expiry) carry(d deadline, era int32) deadline {
+	if ms := h.eras.floor(d.era, d.ms, era); ms != noEarliest && h.eras.at(era).Network != h.eras.at(d.era).Network {
+		return deadline{ms, era}
+	}
+	return d
 }
 
 // deadlineOf returns when a supporter falls due, or noLatest if it never does.

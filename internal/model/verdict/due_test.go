@@ -155,3 +155,18 @@ func TestAListsStatedEndOutlastsAGapAndYieldsToAPlainSender(t *testing.T) {
 		t.Errorf("after a plain report that follows the end it is due at %+v", due)
 	}
 }
+
+// The list's own era may have ended in a gap, which its network's present cannot be measured from.
+func TestAListsStatedEndIsCarriedIntoTheEraOfAPartnersReport(t *testing.T) {
+	t.Parallel()
+	ours, theirs := timeline.EraKey{Network: "norvale", Era: datedEra}, timeline.EraKey{Network: "tessaly", Era: datedEra}
+	p := verdict.NewPolicy(verdict.Basis{Treaty: exampleTreaty(t), Order: timeline.NewOrder(timeline.Evidence{Crossings: []timeline.Crossing{crossing(ours, theirs, 0)}})})
+	until, _ := record.UntilOf(datedEra.Label(5 * time.Hour))
+	listed, seen := openRoad("loader", 1<<record.RevisionShift, record.Stamp{Era: datedEra, Earliest: 1, Latest: 2}), openRoad("crew", 1, record.Stamp{Era: datedEra, Earliest: 60 * ticksPerMinute, Latest: 61 * ticksPerMinute})
+	listed.Teller, listed.Extra = record.Intern("norvale", "loader", record.ListBoot+"roads", "test", "officer"), &record.Extra{Cites: until.AddTo("")}
+	seen.Teller = record.Intern("tessaly", "crew", "1", "test", "supervisor")
+	due := decide(new(verdict.Judge), p, []record.Record{listed, seen}).Due
+	if early := 5*time.Hour - time.Duration(due.MS)*time.Millisecond; due.EraKey != theirs || early < 0 || early > time.Minute {
+		t.Errorf("it is due at %+v", due)
+	}
+}
