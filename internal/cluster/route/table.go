@@ -207,8 +207,11 @@ func (t *Table) follow(ctx context.Context, name, address string) {
 		asked := time.Now()
 		links, err := Watch.Call(call, to, known)
 		cancel()
-		// A stop of this process's own is not held against the gateway, unless the next call fails too.
-		if excused = err != nil && !excused && t.stopped(asked) > 0; excused {
+		// A short stop of this process's own is not held against the gateway, unless the next call fails too.
+		// After a long one, what has waited for this store is a backlog like that of a cut.
+		const short = 5 * time.Second
+		stopped := t.stopped(asked)
+		if excused = err != nil && !excused && 0 < stopped && stopped < short; excused {
 			continue
 		}
 		if err != nil {

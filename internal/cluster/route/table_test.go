@@ -52,9 +52,9 @@ func (f transportFunc) RoundTrip(r *http.Request) (*http.Response, error) { retu
 func TestAStoresOwnStopCutsNoLink(t *testing.T) {
 	for _, c := range []struct {
 		unanswered int // calls in a row
-		stopped    bool
+		stopped    time.Duration
 		want       string
-	}{{1, true, Up}, {1, false, Down}, {2, true, Down}} {
+	}{{1, 3 * time.Second, Up}, {1, 0, Down}, {2, 3 * time.Second, Down}, {1, 15 * time.Second, Down}} {
 		synctest.Test(t, func(t *testing.T) {
 			gateway, calls := http.NewServeMux(), 0
 			Watch.Handle(gateway, func(context.Context, Links) (Links, error) { return Links{"tessaly": Up}, nil })
@@ -67,9 +67,7 @@ func TestAStoresOwnStopCutsNoLink(t *testing.T) {
 				gateway.ServeHTTP(answer, r)
 				return answer.Result(), nil
 			}), slog.New(slog.DiscardHandler))
-			if c.stopped {
-				table.stopped = time.Since
-			}
+			table.stopped = func(time.Time) time.Duration { return c.stopped }
 			table.SetGateways(map[string]string{"gateway": "gateway:1"})
 			go table.Run(t.Context())
 			if time.Sleep(time.Duration(c.unanswered)*Patience + Hold); table.Link("tessaly") != c.want {

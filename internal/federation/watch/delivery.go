@@ -135,9 +135,10 @@ func receiveBulletin(in io.Reader, b *Bulletin, said *notices) error {
 	return rpc.Receive(in, b)
 }
 
-// HeldUp reports whether the link has held up what was due at some time. It leaves out the time for which this process has stopped since.
+// HeldUp reports whether the link has held up what was due at some time. It leaves out the time for which this process has stopped since,
+// unless the wait was as long as an import point may stand: all the network's stores may have stopped, and then nothing else shows that.
 func HeldUp(due time.Time, stopped func(since time.Time) time.Duration) bool {
-	return time.Since(due)-stopped(due) > heldUpAfter
+	return time.Since(due)-stopped(due) > heldUpAfter || time.Since(due) > 2*Heartbeat
 }
 
 // heldUpAfter is how much longer a bulletin may take to come than the one before it took, on a link that has only lost a packet.

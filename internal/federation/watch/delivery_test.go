@@ -15,7 +15,7 @@ func TestAWatchersOwnStopIsNotHeldAgainstTheLink(t *testing.T) {
 	for _, c := range []struct {
 		wait, stopped time.Duration
 		heldUp        bool
-	}{{time.Second, 0, false}, {3 * time.Second, 0, true}, {3 * time.Second, 3 * time.Second, false}, {4 * time.Second, time.Second, true}} {
+	}{{time.Second, 0, false}, {3 * time.Second, 0, true}, {3 * time.Second, 3 * time.Second, false}, {4 * time.Second, time.Second, true}, {time.Minute, time.Minute, true}} {
 		synctest.Test(t, func(t *testing.T) {
 			in, out := io.Pipe()
 			defer func() { _ = out.Close() }()

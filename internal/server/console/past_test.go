@@ -35,7 +35,12 @@ func TestAnOfficerSeesWhatTheMergeChangedAndWhatWasKnownBefore(t *testing.T) {
 	b.see(".merges", "No merge has brought any report yet")
 	l.Do("heal")
 	b.step("merges", func() {
-		b.see(".story", "tessaly", "4 reports")
+		b.see(".story", "tessaly", "had brought 4 reports")
+		merges, err := operator.Merges(t.Context())
+		held, errStatus := operator.Status(t.Context())
+		if err != nil || errStatus != nil || len(merges.Merges) != 1 || merges.Merges[0].Records != 4 || held.Observations["tessaly"] != 4 {
+			t.Fatalf("the merges are %+v, %v, and the status is %+v, %v", merges, err, held, errStatus)
+		}
 		b.see(".merges tbody tr:first-child", "road/ford", "closed", "open", "Hazard became an all-clear")
 		b.see(".merges tbody", "road/<b>mill</b>", "line/3")
 		b.until(`/^All\s*3$/.test(document.querySelector(".tabs a").textContent.trim())`)

@@ -151,6 +151,9 @@ func (p *partner) relist(l listed) {
 
 // follow takes a partner's merge as far as it has come.
 func (j *journalist) follow(ctx context.Context, network string, p *partner, shown answer.Import) (err error) {
+	if stood := j.standstill.lately(); !p.merging() && stood.compare(p.ended) > 0 && (p.unseen == Time{} || stood.compare(p.unseen) < 0) {
+		p.unseen = stood
+	}
 	if p.unseen != (Time{}) { // all that came while nobody looked is a merge
 		if err := j.open(ctx, p, Merge{Network: network, Began: p.unseen, Linked: p.unseen}); err != nil {
 			return err

@@ -105,6 +105,7 @@ func (s *Service) Run(ctx context.Context, links func() answer.Links) {
 	r := &recorder{Service: s, cuts: map[string]seenCut{}, heldUp: map[string]Merge{}}
 	var j *journalist
 	for linked := 0; s.awaitLook(ctx, &linked); {
+		r.standstill.look(s.lately())
 		led := s.store.LedShards()
 		s.pace.sample(led)
 		s.lookAtDocuments()

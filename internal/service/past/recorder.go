@@ -33,6 +33,7 @@ type recorder struct {
 	partitions [record.Partitions]recording
 	cuts       map[string]seenCut
 	heldUp     map[string]Merge // that no merge is known to have
+	standstill standstill
 
 	noted        Points // the last that it saved in the journal
 	carried      Points // that carried files gave, and that have yet to be noted
