@@ -197,3 +197,19 @@ func TestAFullBudgetOfRostersKeepsOutNoTrueOne(t *testing.T) {
 		})
 	}
 }
+
+// Each store that stays has yet to copy some partitions, but no two the same one, so every partition has a majority that is sure.
+func TestAPowerCutInASlowDrainLeavesNoAnswerUnconfirmed(t *testing.T) {
+	inWorld(t, func(w *world) {
+		_, drainer := w.drainsSlowly(12, 100_000, 100)
+		drainer.halt()
+		for _, m := range append(slices.Clip(drainer.stores), drainer.gateway) {
+			drainer.launch(m, drainer.operator.State.Documents())
+		}
+		time.Sleep(20 * time.Second)
+		if drainer.status().Unconfirmed {
+			w.Error("the status is unconfirmed")
+		}
+		drainer.isStillMoving()
+	})
+}

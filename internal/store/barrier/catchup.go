@@ -62,20 +62,21 @@ func (b *Barrier) meetMajority(ctx context.Context, l peers.Layout, parts []reco
 	replicas := l.Now.Replicas(parts[0])
 	need := placement.Majority(len(replicas))
 	// A majority may have saved what this read will lack, for as long as it can be made of replicas that are unmet or unconfirmed.
-	unmet, unsure := len(replicas), 0
+	unmet, unsure := len(replicas), map[record.Partition]int{}
 	count := func(o outcome) {
-		if unmet--; o.unconfirmed {
-			unsure++
+		unmet--
+		for _, p := range o.unconfirmed {
+			unsure[p]++
 		}
 	}
-	inDoubt := func() bool {
-		return (unmet > 0 || !l.Settled()) && unmet+unsure >= placement.Majority(len(replicas))
+	inDoubt := func(p record.Partition) bool {
+		return (unmet > 0 || !l.Settled()) && unmet+unsure[p] >= placement.Majority(len(replicas))
 	}
 	var healthy, slow, doubtful, stalled []*peer
 	for _, name := range replicas {
 		switch p := b.peer(name); {
 		case p.Self():
-			count(outcome{unconfirmed: len(b.Unconfirmed(parts)) > 0})
+			count(outcome{unconfirmed: b.Unconfirmed(parts)})
 			need--
 		case !p.Suspect() && p.Lagging():
 			slow = append(slow, p)
@@ -89,7 +90,9 @@ func (b *Barrier) meetMajority(ctx context.Context, l peers.Layout, parts []reco
 	}
 	others := slices.Concat(healthy, slow, doubtful)
 	attend := func(p *peer, giveUp peers.GiveUp) (o outcome) {
-		o.unconfirmed, o.err = peers.Attend(ctx, p.Peer, giveUp, func(ctx context.Context) (bool, error) { return b.meet(ctx, l, p, parts, scope) })
+		o.unconfirmed, o.err = peers.Attend(ctx, p.Peer, giveUp, func(ctx context.Context) ([]record.Partition, error) {
+			return b.meet(ctx, l, p, parts, scope)
+		})
 		return o
 	}
 	outcomes := make(chan outcome, len(others))
@@ -120,7 +123,7 @@ func (b *Barrier) meetMajority(ctx context.Context, l peers.Layout, parts []reco
 		}
 	}
 	for _, p := range append(others, stalled...) {
-		if !inDoubt() {
+		if !slices.ContainsFunc(parts, inDoubt) {
 			break
 		}
 		if giveUp, ask := p.LastResort(); ask {
@@ -131,15 +134,17 @@ func (b *Barrier) meetMajority(ctx context.Context, l peers.Layout, parts []reco
 			}
 		}
 	}
-	if inDoubt() {
-		return slices.Clip(parts), nil
+	for _, p := range parts {
+		if inDoubt(p) {
+			unconfirmed = append(unconfirmed, p)
+		}
 	}
-	return nil, nil
+	return unconfirmed, nil
 }
 
 // An outcome is that of meeting one replica.
 type outcome struct {
-	unconfirmed bool
+	unconfirmed []record.Partition
 	err         error
 }
 
@@ -172,13 +177,13 @@ func (b *Barrier) keepUnlessStuck(ctx context.Context, l peers.Layout, blocks []
 }
 
 // meet catches up with one replica.
-func (b *Barrier) meet(ctx context.Context, l peers.Layout, p *peer, parts []record.Partition, scope catchUpScope) (unconfirmed bool, _ error) {
+func (b *Barrier) meet(ctx context.Context, l peers.Layout, p *peer, parts []record.Partition, scope catchUpScope) (unconfirmed []record.Partition, _ error) {
 	m, err := p.compare(ctx, parts)
 	if err != nil {
-		return false, err
+		return nil, err
 	}
 	mine := record.SetOf(parts)
-	return slices.ContainsFunc(m.reply.Unconfirmed, func(p record.Partition) bool { return mine[p] }), b.take(ctx, l, p, &m.reply, &mine, scope)
+	return m.reply.Unconfirmed, b.take(ctx, l, p, &m.reply, &mine, scope)
 }
 
 // take gets what a comparison has found at a replica, in some partitions.
