@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/record"
@@ -162,6 +163,45 @@ func TestHiddenCopiesExcuseOnlyWhatTheyCanCause(t *testing.T) {
 			if problems := judge(t, world{}, all, c.spoil); strings.Contains(problems, "model") == c.sound {
 				t.Errorf("first %s, %s: the checker said %q", first, name, problems)
 			}
+		}
+	}
+}
+
+// These are the counted reports of a line's load in a storm. The inspector's has no earliest, and came again.
+func TestACopyExcusesOnlyAContestThatItsInputShows(t *testing.T) {
+	load := func(network, source string, grade int, tenths int64, minutes int32) Held {
+		h := held(network, source, grade, "line/1", "", 60*minutes)
+		h.Attribute, h.Value = "load_amps", record.NumberValue(tenths, -1)
+		return h
+	}
+	all := []Held{load("tessaly", "inspector", 4, 3953, 174), load("norvale", "early", 1, 3990, 0), load("norvale", "passer-by", 0, 3866, 164),
+		load("tessaly", "sensor", 1, 4046, 354), load("tessaly", "meter", 1, 3443, 384), load("norvale", "crew", 1, 3596, 386)}
+	all[0].Stamp.Earliest, all[4].Confidence = record.NoEarliest, 65
+	m := model(t, world{})
+	if v := m.Decide(all); v.Rule != "margin" {
+		t.Fatalf("with no copy, it is %s %v by %s", v.Status, v.Value, v.Rule)
+	}
+	again := slices.Clone(all)
+	again[0].cameAgain = true
+	for name, c := range map[string]struct {
+		source string // whose input ends later than its export
+		spoil  func(*answer.Verdict)
+		sound  bool
+	}{
+		"the inspector's copy": {"inspector", unspoilt, true},
+		"no copy":              {"", unspoilt, false},
+		"another weight":       {"inspector", func(v *answer.Verdict) { v.Inputs[0].Weight++ }, false},
+		"another value":        {"inspector", func(v *answer.Verdict) { v.Value = record.NumberValue(3596, -1) }, false},
+		"in no queue":          {"inspector", func(v *answer.Verdict) { v.Rank = 0 }, false},
+	} {
+		got := &answerOf(m.Decide(again)).Verdict
+		for i := range got.Inputs {
+			if in := &got.Inputs[i]; in.Source == c.source {
+				in.Era, in.Latest = all[0].Stamp.Era.Name(), new(all[0].Stamp.Era.Label(0).Add(24*time.Hour))
+			}
+		}
+		if c.spoil(got); m.Decide(all).differs(got) == "" || m.isContestedByACopy(all, got) != c.sound {
+			t.Errorf("%s: %s %v by %s is judged wrongly", name, got.Status, got.Value, got.Rule)
 		}
 	}
 }

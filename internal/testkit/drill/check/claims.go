@@ -18,6 +18,8 @@ type Held struct {
 
 	ID      record.ID // needed only where the fact has rulings
 	Revoked bool      // its source is
+
+	cameAgain bool // see isContestedByACopy
 }
 
 // A Model is internal/model/verdict/README.md written out plainly, with no thought for speed. It
@@ -53,7 +55,7 @@ type claim struct {
 	mayHold              bool   // it is a telling that step 4 has flagged, and that can hold
 	outrun               bool   // an earlier name of its series was told after it
 	start                *int64 // a bulletin's from step 5 on, if step 4.2 has lowered it
-	mayBeRetry           bool   // it is a renumbered warning, and so has no start after step 3.5
+	mayBeRetry           bool   // it is a renumbered warning, or came again, and so has no start after step 3.5
 	unlistedIssuer       bool
 	lowered              bool // from its issuer's class
 	lent                 bool // it has that class, and no credible teller
@@ -281,6 +283,9 @@ func (m *Model) latestOfWitnesses(claims []*claim) {
 				return slices.Contains(latest, x) && m.ruleFor(x.Thing, x.Attribute).warning(x.value)
 			}) {
 				x.mayBeRetry = x.Stamp.Start() <= x.Stamp.Latest
+			}
+			for _, x := range latest {
+				x.mayBeRetry = x.mayBeRetry || x.cameAgain && m.ruleFor(x.Thing, x.Attribute).graded()
 			}
 		} else if isRuling(told[0]) {
 			keepReplacedRulings(told)

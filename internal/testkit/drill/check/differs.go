@@ -17,6 +17,20 @@ func (m *Model) mayHaveCopy(c *claim) bool {
 	return c.outnumbered && !c.bounded()
 }
 
+// isContestedByACopy reports whether an answer is just what the model gives once it knows which reports came again.
+// Such a report may have been said anew, and so can take a margin away. An export shows its first copy, and an input its last.
+func (m *Model) isContestedByACopy(held []Held, got *answer.Verdict) bool {
+	held = slices.Clone(held)
+	for i := range held {
+		h := &held[i]
+		_, latest := h.Stamp.Labels()
+		h.cameAgain = latest != nil && slices.ContainsFunc(got.Inputs, func(in answer.Input) bool {
+			return nameOf(&in) == (&claim{Held: h}).name() && in.Latest != nil && (in.Era != h.Stamp.Era.Name() || in.Latest.After(*latest))
+		})
+	}
+	return got.Rule == "no-margin" && m.Decide(held).differs(got) == ""
+}
+
 // A name is an input's identity, and a line all that is compared of it.
 type (
 	name struct {
@@ -32,6 +46,10 @@ type (
 )
 
 func (c *claim) name() name { return name{c.Network, c.Authority, c.Level, c.Source, c.Boot, c.Seq} }
+
+func nameOf(in *answer.Input) name {
+	return name{in.Network, in.Authority, in.Level, in.Source, in.Boot, in.Seq}
+}
 
 func (v Verdict) allowsRank(rank int) bool {
 	return rank == v.Rank || v.rankInDoubt && (rank > 0 || !v.mustEscalate)
@@ -59,7 +77,7 @@ func (v Verdict) differs(got *answer.Verdict) string {
 		return fmt.Sprintf("has rank %d; the model says %d", got.Rank, v.Rank)
 	}
 	for _, in := range got.Inputs {
-		l := line{name{in.Network, in.Authority, in.Level, in.Source, in.Boot, in.Seq}, in.Role, in.Weight,
+		l := line{nameOf(&in), in.Role, in.Weight,
 			slices.Contains(in.Flags, "reads-later") || slices.Contains(in.Flags, "arrived-later")}
 		switch {
 		case lines[l] > 0:

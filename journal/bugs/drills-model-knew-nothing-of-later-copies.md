@@ -1,0 +1,13 @@
+# The drill's model knew nothing of a retry's later copy
+
+**What.** Two fault drills failed their check, on seeds 861004 and 861005. In each, one fact was contested on its more cautious value, where the model had it settled.
+
+**Found by** the drill, on crowded cores. A model traced both from the stores' files.
+
+**Cause.** The checker was wrong. The rule times a warning or limit that came again as both a retry and news, which can take a margin away. The model reads an export, which shows only the first copy. In both facts one input ended later than its exported report, in one of them in a later era.
+
+**Fix.** If an answer is contested for want of a margin, and differs from the model, the model judges once more, told which inputs show a later copy. Status, value, rule, rank, roles and weights must then all be equal. It can excuse no settled answer.
+
+**Test.** `TestACopyExcusesOnlyAContestThatItsInputShows` has the first fact's counted reports. The second fact was only read against the model's code.
+
+**Cost.** The check now accepts a second verdict for such a fact, and takes the product's word that the copy exists. It would miss a product that invented a later copy, and so contested a fact needlessly.
