@@ -1,7 +1,5 @@
 """Four ids are agreed in a chain, and only those at its ends have reports, so Ostia's "open" has ended Norvale's closure. In a cut, Ostia parts the two in the middle. Norvale sees that
 in a summary, and shows its closure again. Ostia is then lost, and the others go on without it. The road must stay closed or queued. CONTROL=1: the history has come first."""
-import os, sys
-sys.path.insert(0, "../shared/cases/lib")  # test/open/lib has no helpers for summaries
 from sharing import *
 
 PARTS = range(24)
