@@ -10,4 +10,4 @@
 
 **Test.** `TestACopyExcusesOnlyAContestThatItsInputShows` has the first fact's counted reports. The second fact was only read against the model's code.
 
-**Cost.** The check now accepts a second verdict for such a fact, and takes the product's word that the copy exists. It would miss a product that invented a later copy, and so contested a fact needlessly.
+**Cost.** The check now accepts a second verdict for such a fact, and takes the product's word that the copy exists. A model that had not written it agreed that the checker had been wrong, but found it slightly looser than before: it would miss a product that invented a later copy, and it drops the report's start where the rule keeps the first copy's. Either could excuse a needless contest. It also marked all-clears, which is mended.

@@ -206,6 +206,16 @@ func TestACopyExcusesOnlyAContestThatItsInputShows(t *testing.T) {
 	}
 }
 
+func TestOnlyAWarningOrRestrictionThatCameAgainMayBeNews(t *testing.T) {
+	m := model(t, world{})
+	for value, want := range map[string]bool{"closed": true, "restricted": true, "open": false} {
+		h := held("norvale", "a", 2, "road/1", value, 10)
+		if h.cameAgain = true; m.Decide([]Held{h}).inputs[0].mayBeRetry != want {
+			t.Errorf("%q is judged wrongly", value)
+		}
+	}
+}
+
 func TestModel(t *testing.T) {
 	m := model(t, world{})
 	for _, c := range []struct {

@@ -285,7 +285,8 @@ func (m *Model) latestOfWitnesses(claims []*claim) {
 				x.mayBeRetry = x.Stamp.Start() <= x.Stamp.Latest
 			}
 			for _, x := range latest {
-				x.mayBeRetry = x.mayBeRetry || x.cameAgain && m.ruleFor(x.Thing, x.Attribute).graded()
+				r := m.ruleFor(x.Thing, x.Attribute)
+				x.mayBeRetry = x.mayBeRetry || x.cameAgain && r.graded() && !r.AllClear(x.value)
 			}
 		} else if isRuling(told[0]) {
 			keepReplacedRulings(told)
