@@ -92,7 +92,8 @@ func (m *merge) followStore(ctx context.Context, n lab.Node) error {
 		for at := range stages {
 			claimed[at] = m.reached(at, n.Network, s.Store.Imports)
 		}
-		done, urgent := claimed[wholeHistory], sum(s.Store.UrgentBacklog)
+		// Others wait for each stage, and would wait for ever for one that its last answer lacked.
+		done, urgent := !slices.Contains(claimed[:], false), sum(s.Store.UrgentBacklog)
 		m.mu.Lock()
 		c.claimed, c.policy = claimed, s.Store.PolicyVersion
 		c.partitions, c.seconds = s.Store.Partitions, time.Since(m.linkUp).Seconds()
