@@ -14,11 +14,19 @@
 | Saving, once, s | 28.7 | 28.5 |
 
 The host disturbed the first run. Three runs cannot rule out a cost of several percent, or say whether the later runs' slower calls are real.
-No fix was timed alone, and neither the full storm nor a linked one was timed.
+No fix was timed alone.
+
+**The full storm.** A model then timed `d0eb733d`, which has every change to the stores, in turn with `cfa23309`. [Performance](../docs/performance.md#this-release) has the figures, and every check passed.
+In the two pairs that the host did not disturb, no cost shows in the merge's time or processor time. The 99th percentile of writes was 6 and 21 ms higher, which two runs cannot tell from noise. Saving ran once each, so its gain is not shown either.
+Of 500 sampled things, both builds queued 12.6% of status facts and 2.4% of numeric ones, settled 2.8% wrongly, and gave 0.20% false all-clears.
+
+The linked storm was timed without `cfa23309`, since two snapshots of it filled the machine's disk. Its one undisturbed run took 79 s, where `cfa1b61e` once took 81.5 s.
+Loading a list of 2,000 rows took about 15% longer than with `cfa23309`, in 15 loads each on a busy machine.
 
 **Availability.** Each bug's file has its own cost. These are the largest:
 
 - With one store of three dead, restarting another takes every `clear` away until the dead one returns or is replaced.
+- A former machine, or a partner's copy under a stolen key, that has reports which the network lacks takes every `clear` away until they are taken in or the loss is accepted.
 - A store with no lease sends partners nothing, and gives no backup.
 - A site that is rebuilt on empty disks serves nothing until it is told whether it takes over or rehearses.
 
