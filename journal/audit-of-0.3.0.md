@@ -82,7 +82,7 @@ All ran on three to seven cores of a machine that was busy with other work. An e
 | B | One merge's changes never came, since two imported blocks overlapped. Most answers said "96%; ask again". | [Fixed](bugs/overlapping-blocks-hid-the-past.md). The same stores then answered. |
 | C | A network declared a rollback that had not happened, and refused reads and writes. After a power cut its three disks had been wiped in turn, and an old time token came while its signer was starting. | Fixed in `a3e3d700` |
 | D | An answer with `known_at` does not list the withheld kinds beside its import points. Its rows are marked partial, but a missing row is not explained. | It did not show in the last three runs. |
-| E | All four stores refused one merge's changes for the 215 s that they were asked, since they lacked its records or could not tell them from later ones. It had come by a relay after a first sharing rule, and disks had been wiped and repaired. | Not traced. It is in [the known issues](../README.md#known-issues). |
+| E | All four stores refused one merge's changes for the 215 s that they were asked, since they lacked its records or could not tell them from later ones. It had come by a relay after a first sharing rule, and disks had been wiped and repaired. | Not traced. It is in [the known issues](../docs/reference/known-issues.md). |
 
 Three more things were seen, and not explained:
 

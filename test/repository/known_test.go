@@ -1,40 +1,88 @@
 package repository
 
 import (
+	"maps"
 	"path"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
+
+	"example.org/entente/internal/testkit/reference"
 )
 
-var (
-	expectedFailure = regexp.MustCompile(`knownissue\.Shows\([\w.]+, "([^"]+)"`)
-	issueName       = regexp.MustCompile("(?m)\\| `([a-z0-9-]+)` \\|$")
+const (
+	issuesFolder = "test/known/"
+	untested     = "No test shows this yet."
 )
 
-func TestEachKnownIssueHasATestAndALine(t *testing.T) {
-	_, issues, _ := strings.Cut(files(t, ".md")["README.md"], "\n## Known issues\n")
-	listed, shown := map[string]bool{}, map[string]bool{}
-	for _, m := range issueName.FindAllStringSubmatch(issues, -1) {
-		listed[m[1]] = true
-	}
+// issueClasses are the folders of issuesFolder, worst first.
+var issueClasses = []struct{ folder, heading string }{
+	{"wrong", "A report can be lost, or an answer wrong"},
+	{"leaks", "Something restricted can get out, or a key keeps some power"},
+	{"unavoidable", "The stores cannot tell a fault from normal use"},
+	{"stops", "Service can stop or wait"},
+	{"cautious", "An answer can be too cautious, or is labelled as uncertain"},
+	{"old-releases", "Data or partners from before release 0.3.0"},
+	{"missing", "A feature is missing"},
+}
+
+var expectedFailure = regexp.MustCompile(`knownissue\.Shows\([\w.]+, "([^"]+)"`)
+
+// knownIssues returns the text of each issue, by its file.
+func knownIssues(t *testing.T) map[string]string {
+	issues := files(t, ".md")
+	maps.DeleteFunc(issues, func(file, _ string) bool { return !strings.HasPrefix(file, issuesFolder) })
+	return issues
+}
+
+func baseName(file string) string { return strings.TrimSuffix(path.Base(file), path.Ext(file)) }
+
+func TestEachKnownIssueHasAFileAndATest(t *testing.T) {
+	shownBy := map[string]string{}
 	for file, source := range files(t, "_test.go") {
 		for _, m := range expectedFailure.FindAllStringSubmatch(source, -1) {
-			if shown[m[1]] = true; !listed[m[1]] {
-				t.Errorf("%s shows %q, which the docs do not list", file, m[1])
-			}
+			shownBy[m[1]] = file
 		}
 	}
 	for file := range files(t, ".py") {
-		if name := strings.TrimSuffix(path.Base(file), ".py"); path.Dir(file) == "test/open" {
-			if shown[name] = true; !listed[name] {
-				t.Errorf("the docs do not list %s", file)
+		if path.Dir(file) == "test/open" {
+			shownBy[baseName(file)] = file
+		}
+	}
+	for file, text := range knownIssues(t) {
+		if test := shownBy[baseName(file)]; (test == "") != strings.Contains(text, untested) {
+			t.Errorf("%s must say %q if, and only if, that is so. Its test is %q", file, untested, test)
+		}
+		delete(shownBy, baseName(file))
+	}
+	for name, test := range shownBy {
+		t.Errorf("%s shows %q, which has no file in %s", test, name, issuesFolder)
+	}
+}
+
+func TestTheReferenceOfKnownIssuesIsCurrent(t *testing.T) {
+	var page strings.Builder
+	page.WriteString("# Known issues\n\nThese are the faults that Entente is known to have, with the worst class first. " +
+		"What no system could do better is in [the guarantees](../guarantees.md#what-no-system-can-avoid) instead.\n" +
+		"Each name is that of [a test that shows the fault](../development.md#known-issues), unless its line says otherwise.\n")
+	issues := knownIssues(t)
+	for _, class := range issueClasses {
+		var rows strings.Builder
+		for _, file := range slices.Sorted(maps.Keys(issues)) {
+			if path.Dir(file) == issuesFolder+class.folder {
+				// An issue's file lies one folder deeper than the page.
+				text := strings.ReplaceAll(strings.Join(strings.Fields(issues[file]), " "), "](../../../", "](../../")
+				rows.WriteString(reference.Row(text, "`"+baseName(file)+"`"))
+				delete(issues, file)
 			}
 		}
-	}
-	for name := range listed {
-		if !shown[name] {
-			t.Errorf("the docs list %q, which no test shows", name)
+		if rows.Len() > 0 {
+			page.WriteString("\n## " + class.heading + "\n\n" + reference.Table("What goes wrong", "Name") + rows.String())
 		}
 	}
+	for file := range issues {
+		t.Errorf("%s is in no class's folder", file)
+	}
+	reference.Check(t, "known-issues.md", page.String())
 }

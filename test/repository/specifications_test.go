@@ -18,7 +18,7 @@ func TestTheReferenceOfSpecificationsIsCurrent(t *testing.T) {
 	index.WriteString(reference.Table("Subject", "File"))
 	pages := files(t, ".md")
 	for _, name := range slices.Sorted(maps.Keys(pages)) {
-		if folder, _, _ := strings.Cut(name, "/"); slices.Contains([]string{"client", "internal", "test"}, folder) {
+		if folder, _, _ := strings.Cut(name, "/"); slices.Contains([]string{"client", "internal", "test"}, folder) && !strings.HasPrefix(name, issuesFolder) {
 			index.WriteString(reference.Row(heading.FindStringSubmatch(pages[name])[1], "["+name+"](../../"+name+")"))
 		}
 	}

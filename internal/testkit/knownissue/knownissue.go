@@ -6,14 +6,14 @@ import (
 	"testing"
 )
 
-// Shows records that a test has met the open bug which the README's known issues list under name.
+// Shows records that a test has met the open bug which test/known describes under name.
 // The test sets up as any other, and wrong says whether the product then misbehaved. Once it no
-// longer does, the test fails, so that the mark and its line go when the bug does.
+// longer does, the test fails, so that the mark and its file go when the bug does.
 func Shows(t testing.TB, name string, wrong bool, format string, args ...any) {
 	t.Helper()
 	seen := fmt.Sprintf(format, args...)
 	if !wrong {
-		t.Errorf("the known issue %q did not show (%s). If it is mended, assert the right outcome here, and take it out of the docs", name, seen)
+		t.Errorf("the known issue %q did not show (%s). If it is mended, assert the right outcome here, and delete its file in test/known", name, seen)
 		return
 	}
 	t.Logf("expected failure, known issue %q: %s", name, seen)
