@@ -30,7 +30,7 @@ func TestThePastBeginsAtAnUpgrade(t *testing.T) {
 		labtest.Await(t, "a merge of only what came after the upgrade", func() bool {
 			merges := decode[answer.Merges](t, s.call("norvale", token, "/v1/merges", "")).Merges
 			listed := 1
-			if s.release == "cfa23309" { // which listed its first meeting itself
+			if s.release == "cfa23309" || s.release == "df37a1cc" { // which listed its first meeting itself
 				listed++
 			}
 			return len(merges) == listed && merges[0].Ended != nil && merges[0].Records == imported()-before

@@ -10,9 +10,16 @@ import (
 // Earlier releases had none of this state.
 func TestLinksAreasMarksAndSharingRulesOutliveAnUpgrade(t *testing.T) {
 	t.Parallel()
+	for _, release := range []string{"cfa23309", "df37a1cc"} {
+		t.Run(release, func(t *testing.T) { stateOutlivesAnUpgrade(t, release) })
+	}
+}
+
+func stateOutlivesAnUpgrade(t *testing.T, release string) {
+	t.Parallel()
 	labtest.Install(t)
 	ownprocess.WithOwnPorts(t, func() {
-		s := copySite(t, "corpus", "cfa23309")
+		s := copySite(t, "corpus", release)
 		s.start()
 		s.expect(`entente same list bridge/n60`, "bridge/t60", "agreed")
 		s.expect(`entente why bridge/n60 status`, "closed (SETTLED", "duty-officer")
@@ -22,7 +29,7 @@ func TestLinksAreasMarksAndSharingRulesOutliveAnUpgrade(t *testing.T) {
 		s.expect(`! entente area list | grep Former && ! entente webhook list | grep former`)
 		s.expect(`entente export --area Coast`, "road/70")
 
-		// That release saved Lakeside, and then could not index it.
+		// Release 0.3.0 saved Lakeside, and then could not index it.
 		s.expect(`entente carry import for-norvale.entente && entente export --area Lakeside && entente queue list`, "bridge/51", "bridge/40")
 		s.expect(`entente area remove Lakeside && ! entente area list | grep Lakeside`)
 	})
