@@ -33,7 +33,7 @@ func (s *State) SignTreaty(root *trust.Root, text []byte, without ...string) ([]
 			return nil, fmt.Errorf("it still names %s: remove that [[member]] first", network)
 		}
 	}
-	docs := []Document{root.Document(kindTreaty, t), root.Document(kindSignature, vote{Treaty: t.digest, Without: without, Parts: t.treaty.Member(s.Home()) == nil, Marks: true})}
+	docs := []Document{root.Document(kindTreaty, t), root.Document(kindSignature, vote{Treaty: t.digest, Without: without, Parts: t.treaty.Member(s.Home()) == nil, Protocol: LatestProtocol})}
 	d, dropping := s.Draft(t.digest), s.droppedBy(t.treaty)
 	switch {
 	case d != nil && (d.Status == Refused || d.Status == Withdrawn):

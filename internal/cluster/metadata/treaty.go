@@ -48,8 +48,8 @@ type vote struct {
 	Without []string `json:"without,omitempty"`
 	// Parts means that the treaty leaves out this signer, who will hand over its last reports. Earlier releases did not.
 	Parts bool `json:"parts,omitempty"`
-	// Marks means that the signer's release reads the mark of a backdated report. Earlier releases did not.
-	Marks bool `json:"marks,omitempty"`
+	// Protocol is the latest that the signer speaks. Releases up to 0.4.0 gave none.
+	Protocol Protocol `json:"protocol,omitempty"`
 }
 
 func (v *vote) check() error {
@@ -170,7 +170,7 @@ func (s *State) votes(kind string) map[voter]vote {
 	for _, e := range s.byKind[kind] {
 		v := e.body.(*vote)
 		earlier := votes[voter{e.Anchor, v.Treaty}]
-		votes[voter{e.Anchor, v.Treaty}] = vote{v.Treaty, max(earlier.Reason, v.Reason), slices.Concat(earlier.Without, v.Without), earlier.Parts || v.Parts, earlier.Marks || v.Marks}
+		votes[voter{e.Anchor, v.Treaty}] = vote{v.Treaty, max(earlier.Reason, v.Reason), slices.Concat(earlier.Without, v.Without), earlier.Parts || v.Parts, max(earlier.Protocol, v.Protocol)}
 	}
 	return votes
 }
