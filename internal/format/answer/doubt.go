@@ -43,12 +43,12 @@ func (d Doubt) Reason() string {
 type Caution struct {
 	Value                   record.Value
 	Rank                    int
-	Hazard, Clear, HomeOnly bool // Clear is so whatever its age
+	Hazard, Clear, HomeOnly bool // Clear is so whatever its caveats
 }
 
 // Caution returns that of a fact.
 func (s *Summary) Caution() Caution {
-	return Caution{Value: s.Value, Rank: s.Rank, Hazard: s.Hazard, Clear: s.ClearButForAge(), HomeOnly: s.HomeOnly}
+	return Caution{Value: s.Value, Rank: s.Rank, Hazard: s.Hazard, Clear: s.ClearButForCaveats(), HomeOnly: s.HomeOnly}
 }
 
 // Raise returns what the doubt makes of an answer.
@@ -66,7 +66,8 @@ func (d Doubt) Flag(s *Summary) {
 		s.Case = s.CaseID().String()
 	}
 	c := d.Raise(s.Caution())
-	if s.Rank, s.Clear, s.HomeOnly = c.Rank, c.Clear, c.HomeOnly; !slices.Contains(s.Reasons, d.Reason()) {
+	s.SetAllClear(c.Clear)
+	if s.Rank, s.HomeOnly = c.Rank, c.HomeOnly; !slices.Contains(s.Reasons, d.Reason()) {
 		s.Reasons = append(slices.Clip(s.Reasons), d.Reason())
 	}
 }

@@ -89,7 +89,7 @@ type Summary struct {
 	Due         *time.Time     `json:"due,omitempty" doc:"When the value needs a new report, or was said to end, on the timeline of the network that reported it. Absent if it never does."`
 	Overdue     bool           `json:"overdue,omitempty" doc:"That time has passed, or no clock can tell that it has not. The value stands, but is not clear."`
 	Partial     bool           `json:"partial,omitempty" doc:"Some member does not share this kind of thing with this network, so it may know of a hazard. The value stands, but is not clear."`
-	WasClear    bool           `json:"-" cbor:"was_clear,omitempty"` // see ClearButForAge
+	Clearance   Clearance      `json:"-" cbor:"clearance,omitzero"` // from which SetAllClear and Qualify derive Clear
 	Rule        string         `json:"rule" doc:"The rule that decided."`
 	Rank        int            `json:"rank,omitempty" doc:"How urgently an escalated fact needs a decision. Higher is more urgent."`
 	Reasons     []string       `json:"reasons,omitempty" doc:"Why the fact is in the queue: contested, pending-ruling, unmapped, unreadable, unheard, repeated-hazard, unlisted-issuer, revoked, overdrawn, unknown-age, earlier-treaty, incomplete-summary, unsure-hazard, borrowed-weight, withheld, twin or link."`

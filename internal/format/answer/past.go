@@ -101,13 +101,3 @@ type MergeChanges struct {
 	Next     string           `json:"next,omitempty" doc:"The cursor of the next page. Absent on the last."`
 	Freshness
 }
-
-// Flag takes clear from a fact that may lack what had arrived. k may be nil.
-func (k *Known) Flag(s *Summary) { s.Clear = s.Clear && (k == nil || !k.Unsure) }
-
-// Explain is Flag for a verdict, whose sentence then says why.
-func (k *Known) Explain(v *Verdict) {
-	if k.Flag(&v.Summary); k != nil && k.Unsure {
-		v.Sentence += " More arrived at about that time, and is left out."
-	}
-}

@@ -184,7 +184,7 @@ func (c *Case) heed(doubts map[string]answer.Doubt) {
 		if d, ok := doubts[spelt(c.Verdicts[i].Attribute)]; ok {
 			d.Explain(&c.Verdicts[i])
 		}
-		c.Qualify(&c.Verdicts[i])
+		c.Verdicts[i].Explain(c.Caveats())
 	}
 }
 

@@ -158,8 +158,8 @@ func (r *Reader) readThing(ctx context.Context, stale bool, ask factAsk) (thingR
 	if err == nil && !ask.alone && (heard || !read.Stale) && slices.ContainsFunc(read.verdicts, r.mayClear) {
 		read.Freshness, err = r.Links.Heed(read.Freshness, answer.Freshness{Imports: crossed})
 	}
-	for i := 0; i < len(read.verdicts) && read.Unconfirmed; i++ {
-		read.verdicts[i].ExplainUnconfirmed()
+	for i := range read.verdicts {
+		read.verdicts[i].Explain(read.Caveats())
 	}
 	return read, err
 }

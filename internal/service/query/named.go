@@ -56,8 +56,8 @@ func (r *Reader) listGroups(ctx context.Context, ids []string, ask listAsk) (par
 		}
 	}
 	part = ask.join(parts)
-	for i := 0; i < len(part.Facts) && fresh.Unconfirmed; i++ {
-		part.Facts[i].MarkUnconfirmed()
+	for i := range part.Facts {
+		part.Facts[i].Qualify(fresh.Caveats())
 	}
 	return part, fresh, nil
 }

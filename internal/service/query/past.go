@@ -93,7 +93,7 @@ func (r *Reader) readKnownAt(ctx context.Context, stale bool, ask factAsk) (read
 	fresh.PolicyVersion = policy.Version
 	read = ask.readFrom(members.Group(ask.Key.Thing, false), fresh)
 	for i := range read.verdicts {
-		fresh.Qualify(&read.verdicts[i])
+		read.verdicts[i].Explain(fresh.Caveats())
 	}
 	return read, nil
 }
@@ -144,9 +144,7 @@ func (r *Reader) exportKnownAt(ctx context.Context, req ExportRequest, first lis
 				return err
 			}
 			for i := range part.Facts {
-				if fresh.Known.Flag(&part.Facts[i]); began.Unconfirmed || fresh.Unconfirmed {
-					part.Facts[i].MarkUnconfirmed()
-				}
+				part.Facts[i].Qualify(fresh.Caveats() | began.Caveats()&answer.Unconfirmed)
 			}
 			ask.After = part.End
 			if err := emit(part.Facts); err != nil || ask.After == nil {

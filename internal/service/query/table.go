@@ -159,7 +159,7 @@ func (ask tableAsk) choose(v picture.View, bound **answer.Row) (things []string,
 		}
 		clear(cells)
 		passes := equal == len(w.Values) && (w.Kind != "" || record.Fold(record.KindOf(thing)) == "") &&
-			(w.Hazard == nil || *w.Hazard == hazard) && (w.Clear == nil || *w.Clear == (row.Clear() && row.Summary().Clear))
+			(w.Hazard == nil || *w.Hazard == hazard) && (w.Clear == nil || *w.Clear == row.Clear())
 		if hazard = false; !passes {
 			continue
 		}

@@ -218,7 +218,7 @@ func TestNamesFromBeforeAnUpgradeHideNoTwin(t *testing.T) {
 	withNetwork(t, func(n *network) {
 		n.saveAsAnEarlierRelease(n.report("office", 2, "road/a1", "open"), n.report("crew", 2, "road/A1", "closed"))
 		for i := range n.Stores {
-			if f := must(n.Stores[i].API.Reader.Fact(n.Context(), query.FactRequest{Thing: "road/a1", Attribute: "status"}))(n); f.ClearButForAge() {
+			if f := must(n.Stores[i].API.Reader.Fact(n.Context(), query.FactRequest{Thing: "road/a1", Attribute: "status"}))(n); f.ClearButForCaveats() {
 				n.Errorf("store %d gives an all-clear", i)
 			}
 		}
@@ -265,7 +265,7 @@ func TestNoValueThatIsHarmlessStandsBesideATwinThatWarns(t *testing.T) {
 				n.Errorf("it shows %+v", f.Summary)
 			}
 		}
-		if v := must(n.reader(0).Trial(n.Context(), []record.Record{n.report("office", 2, "road/a1", "open")}))(n); v.ClearButForAge() {
+		if v := must(n.reader(0).Trial(n.Context(), []record.Record{n.report("office", 2, "road/a1", "open")}))(n); v.ClearButForCaveats() {
 			n.Errorf("a trial shows %+v", v.Summary)
 		}
 	})
@@ -304,7 +304,7 @@ func TestATwinThatThePictureHasYetToPullIsFound(t *testing.T) {
 		}
 		n.save(many...)
 		for i := range n.Stores {
-			if f := must(n.Stores[i].API.Reader.Fact(n.Context(), query.FactRequest{Thing: "road/a1", Attribute: "status"}))(n); f.ClearButForAge() {
+			if f := must(n.Stores[i].API.Reader.Fact(n.Context(), query.FactRequest{Thing: "road/a1", Attribute: "status"}))(n); f.ClearButForCaveats() {
 				n.Errorf("store %d gives an all-clear", i)
 			}
 		}

@@ -98,7 +98,7 @@ func (n *news) alertOf(found query.WatchedFacts, head answer.Notice, on string) 
 		case !n.outside[id] && f.Watched.Rank == 0 && !f.Watched.Withheld:
 			a.Ended = append(a.Ended, s)
 		case n.outside[id] && f.Watched.Aside == query.AsideOutside && !f.Watched.Withheld:
-			s.Outside = true
+			s.Qualify(answer.Outside)
 			a.Outside = append(a.Outside, s)
 		default:
 			if overtaken[id] = true; f.Watched.Rank > 0 && f.Watched.Aside == 0 {

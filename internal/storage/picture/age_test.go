@@ -124,7 +124,7 @@ func TestTimeOnlyTakesClearAwayAndTheFeedTellsOfIt(t *testing.T) {
 				for key, s := range list(serving) {
 					want := before[key]
 					if s.Overdue && !want.Overdue {
-						want.MarkOverdue()
+						want.Qualify(answer.Overdue)
 						fellDue++
 					}
 					v, _ := serving.Partition(0).Fact(serving.Policy(), key, allOf)

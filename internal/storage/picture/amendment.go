@@ -216,15 +216,13 @@ func (g *Group) sharedRow(b *bench, attribute string) (s sharedRow) {
 
 // of returns the shared row of one of the ids for which it was made, as a list shows and filters it.
 func (s *sharedRow) of(r Row) (answer.Summary, *listed) {
-	shown, l := *s.Summary, &listed{view: r.view}
+	shown, l := *s.Summary, &listed{view: r.view, key: r.key}
 	l.authorities, l.outcome = s.Authorities, outcome{
-		value: shown.Value, rule: s.Rule, concern: s.Concern, rank: uint16(shown.Rank), due: s.Due, marks: mark(shown.Hazard, showsHazard) | mark(shown.Clear, showsClear),
+		value: shown.Value, rule: s.Rule, concern: s.Concern, rank: uint16(shown.Rank), due: s.Due, marks: mark(shown.Hazard, showsHazard) | mark(shown.ClearButForCaveats(), showsClear),
 	}
 	if shown.Thing, shown.SameAs = strings.Clone(r.key.Thing), r.view.memoOf(r.key.Thing).SameAs; shown.Rank > 0 {
 		shown.Case = shown.CaseID().String()
 	}
-	if (Row{l}).Overdue() {
-		shown.MarkOverdue()
-	}
+	Row{l}.qualify(&shown)
 	return shown, l
 }

@@ -136,7 +136,8 @@ func (b *bench) present(policy *verdict.Policy, f *finding, span Span) answer.Ve
 	if span.Limit > 0 { // otherwise it is for a list, which counts few repeats
 		v.InputCount = int(f.inputs)
 	}
-	v.HomeOnly, v.Hazard, v.Clear = f.reveals, f.Hazard, f.Concern == verdict.AllClear
+	v.HomeOnly, v.Hazard = f.reveals, f.Hazard
+	v.SetAllClear(f.Concern == verdict.AllClear)
 	if w := f.withheld; w != nil {
 		v.Withheld = &answer.Withheld{Abroad: w.abroad, Mark: w.mark}
 		v.Withheld.Abroad.Text = strings.Clone(w.abroad.Text)
@@ -196,10 +197,11 @@ func summaryOf(key answer.Key, o *outcome) answer.Summary {
 }
 
 func (b *bench) outcome(policy *verdict.Policy, now timeline.Present) answer.Outcome {
-	v, partial := b.weigh(policy), policy.Sharing.Of(b.entry.Key.Thing).Partial
+	v := b.weigh(policy)
+	c := answer.Clearance{AllClear: v.Concern == verdict.AllClear, Caveats: caveatsOf(policy, &now, b.entry.Key.Thing, v.Due)}
 	return answer.Outcome{
 		Status: v.Status.String(), Value: v.Value, Rule: v.Rule.String(), Queued: v.Rank > 0,
-		Hazard: v.Hazard, Clear: v.Concern == verdict.AllClear && !now.MayBePast(v.Due) && !partial, Partial: partial,
+		Hazard: v.Hazard, Clear: c.Clear(), Partial: c.Caveats&answer.Partial != 0,
 	}
 }
 

@@ -47,7 +47,7 @@ func (m *Mark) heldFrom() uint64 { return max(m.Pass.From, m.Began) }
 
 // Now returns the mark of a follower who holds all that the view shows.
 func (v View) Now() Mark {
-	return Mark{Life: v.read.picture.life, Count: v.feed.Changes, State: v.feed.News % (1 << StateBits), OnSummary: v.onSummary, Aged: v.clock(), Unconfirmed: v.read.unconfirmed}
+	return Mark{Life: v.read.picture.life, Count: v.feed.Changes, State: v.feed.News % (1 << StateBits), OnSummary: v.onSummary, Aged: v.clock(), Unconfirmed: v.read.Unconfirmed()}
 }
 
 // Continues reports whether Changes can bring a follower up to date, whatever a summary said. Only the picture that

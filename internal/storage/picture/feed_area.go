@@ -114,6 +114,6 @@ func (in *Interest) tellOutside(r Row, c counted, m *Mark) (s answer.Summary, to
 	if s = in.summaryOf(r, m); !in.Alerts() {
 		s = answer.Summary{Key: s.Key, Status: answer.Unreported.Status, Value: answer.Unreported.Value, Rule: goneRow.rule.String(), HomeOnly: s.HomeOnly}
 	}
-	s.Outside, s.Clear, s.WasClear = true, false, false
+	s.Qualify(answer.Outside)
 	return s, true
 }

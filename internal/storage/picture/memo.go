@@ -176,8 +176,8 @@ func (r Row) annotate(s *answer.Summary) {
 	if reason := r.Doubt(); reason != "" {
 		s.Reasons = append(s.Reasons, reason)
 	}
-	if s.SameAs = m.SameAs; r.ofThing && s.Clear && m.Unsafe {
-		s.Clear, s.HomeOnly = false, s.HomeOnly || m.UnsafeAtHome
+	if s.SameAs = m.SameAs; r.ofThing && r.marks&showsClear != 0 && !r.unsafe && m.Unsafe {
+		s.HomeOnly = s.HomeOnly || m.UnsafeAtHome // which is all that keeps it from being clear
 	}
 }
 

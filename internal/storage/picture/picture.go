@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"example.org/entente/internal/base/freelist"
+	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/timeline"
@@ -175,7 +176,7 @@ type Partition struct {
 	now         atomic.Pointer[timeline.Instant] // see present
 	mirrored    bool
 	held        heldVerdicts
-	unconfirmed bool
+	caveats     answer.Caveats // of every fact that it reads
 	dropsBefore uint64
 	failure     atomic.Pointer[error]
 	sessions    sync.Map // see sessionsOf

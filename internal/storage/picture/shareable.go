@@ -76,12 +76,9 @@ func (r Row) WithoutHomeOnly() (s answer.Summary, passes, alike bool) {
 		}
 		f := b.weigh(policy.Abroad())
 		alike = f.Status == r.Status() && f.Value == s.Value && (f.Rank > 0) == (s.Rank > 0)
-		shared = &listed{view: r.view}
+		shared = &listed{view: r.view, key: r.key}
 		shared.outcome, shared.authorities = f.outcome(), slices.Clone(b.authorities.names)
 		s = r.view.read.age(policy, b.present(policy, &f, Span{Offset: int(f.inputs)})).Summary
-	}
-	if shared.key = r.key; r.Partial() {
-		s.MarkPartial()
 	}
 	place := detached(r.place.shared)
 	s.Position, s.Geometry, s.HomeOnly = nil, place.Shape, false

@@ -137,16 +137,9 @@ func detached(p geometry.Place) geometry.Place {
 // Summary returns the verdict. It outlives the view.
 func (r Row) Summary() answer.Summary {
 	s := summaryOf(r.Key(), &r.whole().outcome)
-	s.HomeOnly, s.Hazard, s.Clear = r.marks&revealsHome != 0, r.Hazard(), r.marks&showsClear != 0 && !r.unsafe
-	if r.annotate(&s); r.Overdue() {
-		s.MarkOverdue()
-	}
-	if r.Partial() {
-		s.MarkPartial()
-	}
-	if r.view.read.unconfirmed {
-		s.MarkUnconfirmed()
-	}
+	s.HomeOnly, s.Hazard = r.marks&revealsHome != 0, r.Hazard()
+	r.annotate(&s)
+	r.qualify(&s)
 	r.place.situate(&s)
 	return s
 }
