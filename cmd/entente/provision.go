@@ -13,6 +13,7 @@ import (
 	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/platform/trust"
 	"example.org/entente/internal/server/node"
+	"example.org/entente/internal/storage/logstore"
 	"example.org/entente/internal/store"
 )
 
@@ -55,14 +56,22 @@ func (c *provisionCmd) Run() error {
 	}
 	switch err := c.provision(setup); {
 	case c.IfNew && errors.Is(err, errNotNew):
+		if err := c.remember(); err != nil && !c.hasRun(setup) {
+			return err
+		}
 		fmt.Printf("%s has had a disk before, so there is nothing to do.\n", setup.Node)
 	case err != nil:
 		return err
 	default:
 		fmt.Printf("%s is ready for %s.\n", setup.DataDir(c.Folder), setup.Node)
 	}
-	if err := nodefolder.WriteFiles(c.Folder, nodefolder.File{Name: provisionedFile, Bytes: []byte("This store has had a disk. Keep this file.\n")}); err != nil && c.IfNew {
-		return fmt.Errorf("the folder must be writable, to tell a replaced disk from the first: %w", err)
+	return nil
+}
+
+// remember notes in the folder that the store has had a disk.
+func (c *provisionCmd) remember() error {
+	if err := nodefolder.WriteFiles(c.Folder, nodefolder.File{Name: provisionedFile, Bytes: []byte("This store has had a disk. Keep this file.\n")}); err != nil {
+		return fmt.Errorf("nothing was changed, as the folder must be writable to tell a replaced disk from the first: %w", err)
 	}
 	return nil
 }
@@ -104,7 +113,15 @@ func (c *provisionCmd) provision(setup *nodefolder.Node) error {
 	if len(files) > 0 {
 		return fmt.Errorf("%s is not empty, so %s is %w", dir, setup.Node, errNotNew)
 	}
+	// The folder comes first. After a crash between the two, the store takes its disk for a lost one, which is safe.
+	if err := c.remember(); err != nil && c.IfNew {
+		return err
+	}
 	if err := store.Provision(host.Dir(dir)); err != nil {
+		// A disk that may have been marked must stay the store's first.
+		if notes, unread := logstore.ReadNotes(host.Dir(dir)); notes == nil && unread == nil {
+			_ = os.Remove(filepath.Join(c.Folder, provisionedFile)) // if it stays, that is safe too
+		}
 		return fmt.Errorf("provision %s: %w", dir, err)
 	}
 	return nil
