@@ -85,7 +85,7 @@ func (g *governed) remap(ctx context.Context, how remapFlags, plan func(*admin.N
 		for _, m := range n.State.MapsAhead() {
 			if stuck := m.WithoutMajority(down); stuck > 0 {
 				return "", fmt.Errorf("nothing was changed: without %s, %d partitions have no majority in map %d, so the move could never finish. "+
-					"Start those stores again first, on empty disks if theirs are gone; 'entente node move' gives them other machines",
+					"Start those stores again first, on empty disks if theirs are gone; 'entente node move --take-over' gives them other machines",
 					strings.Join(down, ", "), stuck, m.Version)
 			}
 		}

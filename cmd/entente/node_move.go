@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 
@@ -16,19 +17,26 @@ type nodeMoveCmd struct {
 
 func (*nodeMoveCmd) Help() string {
 	return `The nodes keep their keys and their disks. If they have already left their old addresses, add --offline: they learn of the move from their folders.
-If the old machines may come back, add --take-over. For a copy in a test room, add --rehearsal. A site that is rebuilt on empty disks needs one of the two.
+The old machines then hear nothing of it, so say what the new ones are: --take-over if they are the network, or --rehearsal if they are a copy in a test room.
 
 Examples:
 
   entente node move norvale new-site.toml --offline --take-over`
 }
 
+var errUnsaidSite = errors.New("nothing was changed: after a move with --offline, the old machines could come back and confirm reports. " +
+	"If the new ones are the network, add --take-over. If they are a copy, add --rehearsal, and use a copy of the folder")
+
 func (c *nodeMoveCmd) Run(ctx context.Context) error {
 	specs, err := readSpecs(c.Nodes)
 	if err != nil {
 		return err
 	}
-	c.site = c.takeOverFlag
+	// With neither flag, a majority of the old machines must hear of the move, or they could go on serving.
+	c.site, c.final = c.takeOverFlag, c.takeOverFlag == takeOverFlag{}
+	if c.final && c.Offline {
+		return errUnsaidSite
+	}
 	return c.change(ctx, func(n *admin.Network) (string, error) {
 		lines := []string{fmt.Sprintf("Nodes moved: %d. Do not provision them again.", len(specs))}
 		for _, s := range specs {
@@ -38,9 +46,6 @@ func (c *nodeMoveCmd) Run(ctx context.Context) error {
 				lines = append(lines, fmt.Sprintf("The folder of %s is not here. Copy %s/documents into it, put the new addresses in its node.toml, "+
 					"and restart it. Its api.pem names the old host.", s.Name, c.Folder))
 			}
-		}
-		if c.Offline && c.site == (takeOverFlag{}) {
-			lines = append(lines, "If most stores start on empty disks, they take no report until you run 'entente sync' with --take-over or --rehearsal.")
 		}
 		if c.Offline && !n.State.HasRun() {
 			lines = append(lines, "Only if the network has never started: give each store a plain 'entente provision' first, as --if-new passes over a moved store.")

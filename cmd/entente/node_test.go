@@ -52,8 +52,8 @@ func TestMovingReplacingAndSalvagingStores(t *testing.T) {
 	expect(`! entente status`, "ALARM", "norvale-store-2 does not answer")
 	l.Do("kill", "norvale-store-1")
 
-	expect(`! entente node move $N new.toml --offline`, "has no store of this name")
-	expect(`entente node move $N site.toml --offline
+	expect(`! entente node move $N new.toml --offline --take-over`, "has no store of this name")
+	expect(`entente node move $N site.toml --offline --take-over
 		entente serve $N/nodes/norvale-store-1 2> 1.log &
 		entente serve $N/nodes/norvale-store-2 2> 2.log &`, "Nodes moved: 3")
 	person.env = append(person.env, "ENTENTE_DIR=", "ENTENTE_TOKEN="+l.Networks["norvale"].OperatorToken)
@@ -124,9 +124,10 @@ func TestANetworkSaysThatAnOldMachineRunsUnderARetiredKey(t *testing.T) {
 	person.env = append(person.env, "ENTENTE_URL="+url, "ENTENTE_TOKEN="+l.Networks["norvale"].OperatorToken, "N="+l.Networks["norvale"].Folder)
 	l.Do("kill", "norvale-store-1")
 	person.must(fmt.Sprintf(`printf '[[store]]\nname="norvale-store-1"\naddress="127.0.0.1:%d"\nurl="%s"\ndata="data"\n' > site.toml
-		cp -r $N apart; entente node move apart site.toml --offline; entente node rekey apart norvale-store-1 --offline
-		entente node retire apart norvale-store-1 --offline
-		entente serve apart/nodes/norvale-store-1 2> new.log &`, port, url))
+		cp -r $N apart`, port, url))
+	moveUnsaid(t, person.dir, "apart")
+	person.must(`entente node rekey apart norvale-store-1 --offline; entente node retire apart norvale-store-1 --offline
+		entente serve apart/nodes/norvale-store-1 2> new.log &`)
 	l.Do("start", "norvale-store-1")
 	person.must(`until entente status 2>&1 | grep "Its key is retired"; do sleep 1; done`)
 }

@@ -8,6 +8,7 @@ import (
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/trust"
 	"example.org/entente/internal/testkit/knownissue"
+	"example.org/entente/internal/testkit/memnet"
 )
 
 // The two that answer have the very bytes of a plain restart beside a dead store.
@@ -32,15 +33,18 @@ func TestARevocationThatOnlyAnAbsentStoreHoldsStands(t *testing.T) {
 	})
 }
 
-// A copy that was taken while the network was off has the very bytes of this move, and must not depose it.
-func TestASiteThatWasLeftWithNoFlagConfirmsNothing(t *testing.T) {
+// The former site has the very bytes of a network that is cut off, which must go on saving.
+func TestAFormerSiteOutOfReachConfirmsNothing(t *testing.T) {
 	inWorld(t, func(w *world) {
 		n := w.found("norvale", 3)
 		w.boot()
 		old, known := n.leaveSite()
+		n.takeOver()
+		n.gateway.stop() // which would tell it
+		n.reachOf(old, memnet.Reset)
 		defer old.comeBack(known)()
 		time.Sleep(30 * time.Second)
 		refused := old.stores[0].Store.Save(w.Context(), []record.Record{old.report("crew", 3, thing, "closed")})
-		knownissue.Shows(w.T, "former-site-serves-until-told", refused == nil, "saving gives %v", refused)
+		knownissue.Shows(w.T, "former-site-out-of-reach", refused == nil, "saving gives %v", refused)
 	})
 }

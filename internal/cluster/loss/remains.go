@@ -147,7 +147,7 @@ func mapForRemains(ahead []*placement.Map, found map[string]remains, past *metad
 		return ahead[i], nil
 	case stuck:
 		return nil, fmt.Errorf("%w: some partitions have no majority without %.200s. Start them, on empty directories if need be; "+
-			"if their machines are gone, 'entente node move --offline' gives them others. Empty no disk that is intact", rpc.ErrUnavailable, strings.Join(gone(ahead[0]), ", "))
+			"if their machines are gone, 'entente node move --offline --take-over' gives them others. Empty no disk that is intact", rpc.ErrUnavailable, strings.Join(gone(ahead[0]), ", "))
 	}
 	return nil, nil
 }
