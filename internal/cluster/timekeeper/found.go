@@ -111,12 +111,14 @@ type surveyAnswer struct {
 	WallMS  int64          // since 1970
 	Counter time.Duration
 	Gained  time.Duration `cbor:",omitempty"` // by the counter, on Era
+	Wall    wallGain
 }
 
 func (k *Keeper) serveSurvey(context.Context, struct{}) (a surveyAnswer, _ error) {
 	a.WallMS, a.Counter = k.c.Clock.Wall().UnixMilli(), k.c.Clock.Mono()
 	k.mu.Lock()
 	defer k.mu.Unlock()
+	a.Wall = k.wall.Gain
 	if t := k.current; t != nil {
 		a.Era, a.Gained = new(t.era), k.gained(t.era.ID)
 		if t.hasFloor {

@@ -81,6 +81,7 @@ type Keeper struct {
 	unsaved   bool
 	past      past
 	anchors   []anchor
+	wall      wallWatch
 	onDisk    mark // the floor in the time file
 	shown     map[Backer]map[Moment]bool
 
@@ -140,7 +141,7 @@ func (k *Keeper) Register(home, partner *http.ServeMux) {
 func (k *Keeper) Run(ctx context.Context) {
 	var loops sync.WaitGroup
 	for _, loop := range []func(context.Context){
-		k.confirmBatches, k.upkeep, k.remember, k.followBoard, k.relateEras, k.meetPartners, k.auditClaims, k.watchLabels,
+		k.confirmBatches, k.upkeep, k.remember, k.followBoard, k.relateEras, k.meetPartners, k.auditClaims, k.watchLabels, k.watchWalls,
 	} {
 		loops.Go(func() { loop(ctx) })
 	}

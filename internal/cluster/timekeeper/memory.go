@@ -44,6 +44,7 @@ type memory struct {
 	// Renewed is how many of each origin's Claims are no longer charged to its account.
 	Renewed map[string]quota.Renewal `cbor:",omitempty"`
 	Anchors []anchor                 `cbor:",omitempty"`
+	Wall    wallWatch                `cbor:",omitzero"`
 }
 
 func withChecksum(b []byte) []byte { return binary.BigEndian.AppendUint32(b, crc32.ChecksumIEEE(b)) }
@@ -80,7 +81,7 @@ func (k *Keeper) recall() error {
 		k.past.born.Era = k.past.lived.firstEra()
 	}
 	maps.Copy(k.renewed, m.Renewed)
-	k.anchors = m.Anchors
+	k.anchors, k.wall = m.Anchors, m.Wall
 	if m.Era != nil {
 		k.current = k.trackOf(*m.Era)
 		if m.Floor != nil {
@@ -107,7 +108,7 @@ func (k *Keeper) remember(ctx context.Context) {
 		running = await(ctx, 0, k.wantSave, k.tended.Wait())
 		k.mu.Lock()
 		k.noteFloor()
-		m, floor := memory{Format: format, Claims: k.claims, Lived: k.past.lived, Born: k.past.born, Renewed: k.renewed, Anchors: k.anchors}, saved
+		m, floor := memory{Format: format, Claims: k.claims, Lived: k.past.lived, Born: k.past.born, Renewed: k.renewed, Anchors: k.anchors, Wall: k.wall}, saved
 		if t := k.current; t != nil {
 			m.Era = new(t.era)
 			if t.hasFloor {

@@ -36,6 +36,7 @@ type statement struct {
 	Meeting *meeting      `cbor:",omitempty"`
 	Ceiling *ceiling      `cbor:",omitempty"`
 	Slip    *slip         `cbor:",omitempty"`
+	Lost    *lostTime     `cbor:",omitempty"`
 }
 
 // A homeCrossing is a timeline.Crossing from the statement's era to another of its network.
@@ -99,6 +100,8 @@ func (s statement) open(state *metadata.State, network string) (e timeline.Evide
 		}}
 	case s.Slip != nil:
 		e.Slips = []timeline.Slip{{Era: own, At: s.Slip.At, MS: s.Slip.MS}}
+	case s.Lost != nil:
+		e.LostTimes = []timeline.LostTime{{Era: own, At: s.Lost.At, Since: s.Lost.Since, Total: s.Lost.Total}}
 	case s.Meeting != nil:
 		return s.Meeting.open(state, own)
 	}
@@ -250,6 +253,7 @@ func (v *evidence) update(state *metadata.State, log *slog.Logger) *timeline.Ord
 		}
 		all.Crossings = append(all.Crossings, e.Crossings...)
 		all.Slips = append(all.Slips, e.Slips...)
+		all.LostTimes = append(all.LostTimes, e.LostTimes...)
 		all.Caps = append(all.Caps, e.Caps...)
 		all.Ceilings = append(all.Ceilings, e.Ceilings...)
 	}

@@ -163,11 +163,12 @@ func (k *Keeper) poll(ctx context.Context, e era) health {
 // can have. A clock that moves toward the median, and not past it, leaves it unchanged.
 // It reports false if this store is a member and still has no clock.
 func (k *Keeper) steer(t *track, r *round, mono time.Duration) (placed bool) {
-	now := r.at(mono)
+	now, stated := r.at(mono), k.statedLostTime()
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	t.anchor, t.anchoredAt, t.anchored = now, mono, true
 	k.noteAnchor(t)
+	k.noteWall(t, stated)
 	if now.width() > time.Second {
 		// This store was paused, or time jumped, in mid-round.
 		k.wantTend.send()

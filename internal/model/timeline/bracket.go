@@ -55,6 +55,11 @@ func (d DeviceTimes) Aged() bool { return d.Age > leastAge }
 // differences between the device's own readings count, a date is placed by two
 // clocks, and readings that cannot all be true narrow nothing.
 func Bracket(token *Reading, arrival Reading, device DeviceTimes) record.Stamp {
+	return (*Order)(nil).Bracket("", token, arrival, device)
+}
+
+// Bracket is the function of that name for a network whose timeline may have lost time, which a device's clock has counted.
+func (o *Order) Bracket(network string, token *Reading, arrival Reading, device DeviceTimes) record.Stamp {
 	if token != nil && (token.Era != arrival.Era || token.Earliest > arrival.Latest) {
 		token, device.TokenLost = nil, true
 	}
@@ -69,6 +74,9 @@ func Bracket(token *Reading, arrival Reading, device DeviceTimes) record.Stamp {
 	}
 	age := device.Age.Milliseconds()
 	earliest, latest = earliest-age-age/10, latest-age+age/10
+	if device.Accuracy == 0 || age > 0 { // a date has been placed by its label too, which a standstill makes late
+		latest = min(latest+o.LostSince(EraKey{network, arrival.Era}, latest), arrival.Latest)
+	}
 	stamp := record.Stamp{Era: arrival.Era, Earliest: TickAtOrBefore(earliest), Latest: TickAtOrAfter(latest)}
 	if !stamp.Bounded() {
 		return stamp.Unbound(device.wait(token, arrival, latest))

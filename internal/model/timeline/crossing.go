@@ -91,5 +91,6 @@ type Evidence struct {
 	Crossings []Crossing
 	Caps      []Cap
 	Ceilings  []Ceiling
-	Slips     []Slip `json:",omitempty"`
+	Slips     []Slip     `json:",omitempty"`
+	LostTimes []LostTime `json:",omitempty"`
 }

@@ -143,6 +143,15 @@ type view struct {
 	lastSeen int64
 	// met says that the era has crossed with the other network, or one has from which no gap of unknown length parts it.
 	met bool
+	// lost has the time that was found to be lost after each crossing, or is nil if none ever was.
+	lost []int64
+}
+
+func (v *view) lostAfter(crossing int32) int64 {
+	if v.lost == nil {
+		return 0
+	}
+	return v.lost[crossing]
 }
 
 // bounds say that an era had reached low before some instant, and had not passed high after it. Either may be noBound.
@@ -168,6 +177,9 @@ func (o *Order) viewOf(e *eraNode, partner string) view {
 				}
 			}
 			v.crossings[i], v.met = b, v.met || b.low != noBound && b.high != noBound
+			if len(o.stalls[e.Network]) > 0 {
+				v.lost = append(v.lost, o.lostAfter(e.Era, Instant{c.A, c.Sent}))
+			}
 		}
 		v.readings = inOrder(v.crossings)
 		v.lastSeen = o.lastSeen(e.EraKey)
@@ -220,22 +232,33 @@ var joiners = sync.Pool{New: func() any { return new(joiner) }}
 
 // join leaves in j.knots those that relate two eras by the crossings between their networks, and any more between themselves.
 func (j *joiner) join(o *Order, from, to *eraNode, more ...Crossing) (breaks int) {
-	ours, theirs := o.viewOf(from, to.Network), o.viewOf(to, from.Network).crossings
-	all, n := slices.Grow(j.sightings[:0], len(theirs))[:len(theirs)], 0
+	ours, theirs := o.viewOf(from, to.Network), o.viewOf(to, from.Network)
+	all, n := slices.Grow(j.sightings[:0], len(theirs.crossings))[:len(theirs.crossings)], 0
 	for _, i := range ours.readings {
-		our, their := ours.crossings[i/2], theirs[i/2]
+		our, their := ours.crossings[i/2], theirs.crossings[i/2]
 		below, above := our.high != noBound && their.low != noBound, our.low != noBound && their.high != noBound
 		if below == (i%2 == 1) && (below || above) { // as in sighting.at
 			s := &all[n]
 			s.below, s.above, s.hasBelow, s.hasAbove, n = point{our.high, their.low}, point{our.low, their.high}, below, above, n+1
+			s.lost = lostAfter{ours.lostAfter(i / 2), theirs.lostAfter(i / 2)}
 		}
 	}
 	j.sightings = all[:n]
 	for _, c := range more {
-		j.sightings = append(j.sightings, sighting{c.forward(), point{c.Sent, c.Latest}, true, true})
+		lost := lostAfter{o.LostSince(c.A, c.Sent), o.LostSince(c.B, c.Earliest)}
+		j.sightings = append(j.sightings, sighting{c.forward(), point{c.Sent, c.Latest}, true, true, lost})
 	}
 	j.knots, breaks = relate(j.knots[:0], j.sightings)
 	return breaks
+}
+
+// relationOf copies the knots from one era to another network's.
+func (o *Order) relationOf(from EraKey, knots []knot) *Relation {
+	r := &Relation{knots: slices.Clone(knots)}
+	if len(o.stalls[from.Network]) > 0 {
+		r.lostSince = func(ms int64) int64 { return o.LostSince(from, ms) }
+	}
+	return r
 }
 
 // direct relates two eras that have crossings. It also counts how often those left the cone.
@@ -243,7 +266,7 @@ func (o *Order) direct(from, to EraKey, more ...Crossing) (r *Relation, breaks i
 	j := joiners.Get().(*joiner)
 	defer joiners.Put(j)
 	if breaks = j.join(o, o.eras[from], o.eras[to], more...); len(j.knots) > 0 {
-		r = &Relation{knots: slices.Clone(j.knots)}
+		r = o.relationOf(from, j.knots)
 	}
 	return r, breaks
 }
@@ -259,7 +282,7 @@ func (o *Order) abridged(from, to *eraNode) *Relation {
 	}
 	past := func(x int64) int { return sort.Search(len(j.knots), func(i int) bool { return j.knots[i].x > x }) }
 	first, end := max(past(-leeway)-1, 0), min(past(o.viewOf(from, to.Network).lastSeen+leeway)+1, len(j.knots))
-	r := &Relation{knots: slices.Clone(j.knots[first:end])}
+	r := o.relationOf(from.EraKey, j.knots[first:end])
 	if len(r.knots) < len(j.knots) {
 		r.rest = &otherKnots{before: first > 0, after: end < len(j.knots), order: o, from: from, to: to}
 	}

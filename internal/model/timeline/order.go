@@ -27,6 +27,7 @@ type Order struct {
 	ceilings map[EraKey][]Ceiling
 	skews    Skews
 	slips    []Slip
+	stalls   map[string][]stall // by network
 
 	// Pairs are worked out when first asked for: most never are.
 	eras    map[EraKey]*eraNode
@@ -70,6 +71,10 @@ func NewOrder(e Evidence) *Order {
 	o.slips = latestSlips(e.Slips)
 	for _, s := range o.slips {
 		fmt.Fprintf(hash, "slip %q %d %d %d\n", s.Era.Network, s.Era.Era, s.At, s.MS)
+	}
+	o.stalls = stallsOf(e.LostTimes)
+	for _, l := range o.LostTimes() {
+		fmt.Fprintf(hash, "lost %q %d %d %d %d\n", l.Era.Network, l.Era.Era, l.At, l.Since, l.Total)
 	}
 	hash.Sum(o.digest[:0])
 	o.numberEras()

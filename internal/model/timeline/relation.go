@@ -29,9 +29,13 @@ func (p point) reach(y int64) int64 {
 // A knot is a point of a Relation.
 type knot struct {
 	point
-	// broke says that a clock left the cone between the last knot and this one.
+	// broke says that a clock left the cone between the last knot and this one, or may have.
 	broke bool
+	lost  lostAfter
 }
+
+// lostAfter is the time that each of two eras' networks was found to have lost after some crossing.
+type lostAfter struct{ from, to int64 }
 
 // A Relation is what one era's reading proves about another's. A nil *Relation
 // proves nothing. It is immutable.
@@ -40,6 +44,8 @@ type Relation struct {
 	routes   [][2]*Relation // to a third network and on from it; or none, for an era and itself
 	ceilings []point        // up to x, the floor is at most y
 	rest     *otherKnots    // nil unless some are left out
+	// lostSince is Order.LostSince for the first era, or nil if no time was lost.
+	lostSince func(ms int64) int64
 }
 
 var identity = &Relation{}
@@ -88,15 +94,20 @@ func (r *Relation) cone(t int64) int64 {
 	}
 	switch i {
 	case 0:
-		return r.knots[0].floor(t)
+		first := &r.knots[0]
+		if r.lostSince == nil {
+			return first.floor(t)
+		}
+		return first.floor(t) - max(r.lostSince(t)-first.lost.from, 0)
 	case len(r.knots):
-		return r.knots[i-1].floor(t)
+		last := &r.knots[i-1]
+		return max(last.floor(t)-last.lost.to, last.y)
 	}
-	last, next := r.knots[i-1], r.knots[i]
+	last, next := &r.knots[i-1], &r.knots[i]
 	floor := max(last.floor(t), next.floor(t))
 	if next.broke {
-		// The break may have come at any moment of the gap.
-		floor = min(last.floor(t), next.floor(t))
+		// The break may have come at any moment of the gap. If both eras stood still, the second crossing shows only the difference.
+		floor = min(last.floor(t), next.floor(t)) - max(min(last.lost.from-next.lost.from, last.lost.to-next.lost.to), 0)
 	}
 	return min(max(floor, last.y), next.y)
 }
@@ -107,6 +118,7 @@ func (r *Relation) cone(t int64) int64 {
 type sighting struct {
 	below, above       point
 	hasBelow, hasAbove bool
+	lost               lostAfter
 }
 
 func (s *sighting) at() point {
@@ -143,7 +155,7 @@ func (r *run) add(s *sighting) {
 	for n := len(r.knots); n > 0 && s.below.floor(r.knots[n-1].x) >= r.knots[n-1].y; n-- {
 		r.knots = r.knots[:n-1]
 	}
-	r.knots = append(r.knots, knot{point: s.below})
+	r.knots = append(r.knots, knot{point: s.below, lost: s.lost})
 }
 
 // relate joins sightings into knots, which are none if no sighting bounds from below. It builds them in
@@ -168,6 +180,8 @@ func relate(knots []knot, sightings []sighting) (_ []knot, breaks int) {
 				// All that is left is that no era runs backward.
 				s.below, s.hasBelow = point{s.above.x, min(s.above.y, knots[len(knots)-1].y)}, true
 			}
+		} else if s.hasBelow && len(current.knots) > 0 && current.knots[0].lost != s.lost {
+			finish() // lost time can hide within the cone
 		}
 		current.add(s)
 	}

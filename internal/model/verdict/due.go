@@ -127,7 +127,13 @@ func (h expiry) deadlineOf(i int32, fresh, stated int64) int64 {
 	}
 	wait := h.timing(i).Wait()
 	left := when(wait != record.UnknownWait, fresh-wait.Milliseconds())
-	return min(h.madeFrom(i)+left, stated, timeline.MaxMS)
+	return min(h.after(i, left), stated, timeline.MaxMS)
+}
+
+// after returns the least that a claim's era can read when some time has truly passed since the claim was made.
+func (h expiry) after(i int32, ms int64) int64 {
+	made := h.madeFrom(i)
+	return made + ms - h.eras.lostSince(h.notes[i].era, made)
 }
 
 // madeFrom returns the time from which a claim's age counts.
@@ -149,7 +155,7 @@ func (h expiry) statedEnd(i int32) int64 {
 	}
 	if c.Lineage == Ruling {
 		if lasts, _ := record.Lasts(c.Ref); lasts > 0 {
-			end = min(end, h.madeFrom(i)+lasts.Milliseconds())
+			end = min(end, h.after(i, lasts.Milliseconds()))
 		}
 	}
 	return end
@@ -158,7 +164,8 @@ func (h expiry) statedEnd(i int32) int64 {
 // untilIn places a claim's until by its label in an era.
 func (h expiry) untilIn(i, era int32) int64 {
 	key := h.eras.at(era).EraKey
-	slip := when(!h.shown.Sense.Warns(), h.eras.order.Slip(key))
+	lost := when(era == h.notes[i].era, h.eras.lostSince(era, h.notes[i].earliest)) // a later era may have found it
+	slip := when(!h.shown.Sense.Warns(), max(h.eras.order.Slip(key), lost))
 	return min(max(1000*int64(h.claims[i].Until)-key.Era.Label(0).UnixMilli()-slip, -timeline.MaxMS), timeline.MaxMS)
 }
 

@@ -137,7 +137,9 @@ func (h *hearing) mayBeStale(hazard bool) bool {
 			if from, to := h.eras.floor(n.era, n.earliest, era), h.later.marks[era].newest; from == noEarliest || to == noLatest {
 				b.halvings = weightless
 			} else {
-				b.halvings = max(b.halvings, (to-from)/halfLife)
+				// Between networks, the floor has allowed for lost time.
+				lost := when(h.eras.at(era).Network == h.eras.at(n.era).Network, h.eras.lostSince(era, from))
+				b.halvings = max(b.halvings, (to-from+lost)/halfLife)
 			}
 		}
 	}

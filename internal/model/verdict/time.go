@@ -186,6 +186,9 @@ func (p *pair) ask(ms int64) {
 	}
 }
 
+// lostSince returns the most that an era's network may have lost since the era read ms.
+func (e *eras) lostSince(era int32, ms int64) int64 { return e.order.LostSince(e.at(era).EraKey, ms) }
+
 // lead returns by how many milliseconds y is provably later than x, or 0.
 func (e *eras) lead(y, x *span) int64 { return past(e.floor(y.era, y.earliest, x.era), x) }
 

@@ -19,6 +19,7 @@ type stamper struct {
 	header  *intake.Header
 	token   *timeline.Reading // nil if the batch has none that proves anything
 	arrival timeline.Reading
+	order   *timeline.Order
 	teller  *record.Teller // of the next record
 	terms   *treaty.Treaty // may be nil
 
@@ -44,7 +45,7 @@ func (s *Server) newStamper(ctx context.Context, h *intake.Header) (*stamper, er
 	if err != nil {
 		return nil, err
 	}
-	st := &stamper{header: h, arrival: arrival}
+	st := &stamper{header: h, arrival: arrival, order: s.Keeper.Order()}
 	if h.TimeToken != "" && h.TimeToken != intake.UnknownTime {
 		const effect = ", so this report can be provably later than no other"
 		// A token that is damaged, foreign or too old to relate only fails to narrow the stamp.
@@ -87,7 +88,7 @@ func (s *stamper) backdates(device timeline.DeviceTimes) bool {
 // stamp fills in the teller and stamp of an observation's record, and returns any warning.
 func (s *stamper) stamp(r *record.Record, o *intake.Observation) []string {
 	device := s.times(r, o)
-	r.Teller, r.Stamp = s.teller, timeline.Bracket(s.token, s.arrival, device)
+	r.Teller, r.Stamp = s.teller, s.order.Bracket(s.teller.Network, s.token, s.arrival, device)
 	if lineage, _ := verdict.LineageOf(r); lineage == verdict.FirstHand && s.backdates(device) {
 		r.Backdate(device.Aged())
 	}

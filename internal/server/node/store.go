@@ -101,6 +101,7 @@ func (n *Node) openStore(c Config) (err error) {
 	metrics.Mount(n.API, c.DataDir)
 
 	home, partner := http.NewServeMux(), http.NewServeMux()
+	n.Alarms.Watch(timekeeper.AlarmLostTime, n.Keeper.LostTimeAlarms)
 	n.Alarms.Watch(alarmRivalTreaties, n.treatyAlarms)
 	n.Alarms.Watch(alarmMemoryShort, func() map[string]string {
 		if err := c.Budget.Room(); err != nil {

@@ -53,6 +53,9 @@ func newEdition(policy *verdict.Policy, number uint64) *edition {
 	if slips := policy.Order.Slips(); len(slips) > 0 {
 		terms = append(terms, slips)
 	}
+	if lost := policy.Order.LostTimes(); len(lost) > 0 {
+		terms = append(terms, lost)
+	}
 	s := &stance{Terms: xxh3.Hash(wire.MustMarshal(terms)), Order: policy.Order.Digest(), Caps: policy.Order.Caps(), Skews: policy.Order.Skews()}
 	revoked := map[string]revocations{}
 	for _, source := range policy.Revoked {

@@ -39,6 +39,8 @@ var mutations = map[string]mutation{
 	"no-withholding": {"case r.Withholds(log.Origin, apart[n], reader):", "case false:"},
 	// A log from before a sharing rule is given whole.
 	"no-sifting": {"if !slices.Contains(apart, kind) && r.Withholds(log.Origin, kind, reader) {", "if false && kind == reader {"},
+	// Wall clocks that gain on their counters are taken to have been slow.
+	"no-lost-time": {"return total-k.statedLostTime() > slipStep.Milliseconds()", "return false"},
 	// A device's clock is trusted not to drift.
 	"no-drift": {"(1e6 + DevicePPM)", "1e6"},
 }

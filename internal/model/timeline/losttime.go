@@ -1,0 +1,88 @@
+package timeline
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"example.org/entente/internal/model/record"
+)
+
+// LostTime says that most of a committee's wall clocks have gained on their counters, as they do once machines
+// that were frozen together have their clocks set. The network's timeline may have stood still for that long, at any
+// moment from the era Since until At. It only ever weakens what can be proved.
+type LostTime struct {
+	Era   EraKey
+	At    int64
+	Since record.Era `json:",string"`
+	// Total is all that the network may have lost so far, so that two stores which tell of one gain do not double it.
+	Total int64
+}
+
+// A stall is what one LostTime adds to those before it.
+type stall struct {
+	LostTime
+	ms int64
+}
+
+// stallsOf returns each network's stalls, in order of time.
+func stallsOf(all []LostTime) map[string][]stall {
+	stalls := map[string][]stall{}
+	for _, l := range slices.SortedFunc(slices.Values(all), func(a, b LostTime) int {
+		return cmp.Or(a.instant().compare(b.instant()), cmp.Compare(b.Total, a.Total), cmp.Compare(a.Since, b.Since))
+	}) {
+		before, total := stalls[l.Era.Network], int64(0)
+		if len(before) > 0 {
+			total = before[len(before)-1].Total
+		}
+		if inRange(l.At) && l.Total > total {
+			stalls[l.Era.Network] = append(before, stall{l, min(l.Total-total, MaxMS)})
+		}
+	}
+	return stalls
+}
+
+func (l LostTime) instant() Instant { return Instant{l.Era, l.At} }
+
+// LostTimes returns those that count, by network and then in order of time.
+func (o *Order) LostTimes() (all []LostTime) {
+	if o == nil {
+		return nil
+	}
+	for _, network := range slices.Sorted(maps.Keys(o.stalls)) {
+		for _, s := range o.stalls[network] {
+			all = append(all, s.LostTime)
+		}
+	}
+	return all
+}
+
+// LastLostTime returns a network's latest, and the milliseconds that it added. Both are zero if there is none.
+func (o *Order) LastLostTime(network string) (last LostTime, ms int64) {
+	if o == nil || len(o.stalls[network]) == 0 {
+		return LostTime{}, 0
+	}
+	s := o.stalls[network][len(o.stalls[network])-1]
+	return s.LostTime, s.ms
+}
+
+// LostSince returns the most that a network's timeline may have lost since an era of it read ms.
+func (o *Order) LostSince(era EraKey, ms int64) int64 {
+	if o == nil || len(o.stalls) == 0 {
+		return 0
+	}
+	return o.lostAfter(era.Era, Instant{era, ms})
+}
+
+// lostAfter returns what was found to be lost after an instant, and may bear on an era of that network.
+func (o *Order) lostAfter(era record.Era, t Instant) (ms int64) {
+	for _, s := range slices.Backward(o.stalls[t.Network]) {
+		if s.instant().compare(t) < 0 {
+			break
+		}
+		if s.Since <= era {
+			ms = min(ms+s.ms, MaxMS)
+		}
+	}
+	return ms
+}
