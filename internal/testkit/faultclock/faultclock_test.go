@@ -49,6 +49,7 @@ func TestFaults(t *testing.T) {
 		t.Fatal(err)
 	}
 	near(t, "the date after a restart", time.Until(again.Clock(0).Wall()), 101*time.Hour)
+	near(t, "a fast clock's lead after a restart", again.Clock(1).Wall().Sub(again.Clock(0).Wall()), 101*time.Hour/100)
 }
 
 func TestAHeldClockIsNextReadAfterTheAdvance(t *testing.T) {
