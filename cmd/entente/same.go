@@ -209,8 +209,8 @@ func (t *sayTally) finish(dryRun bool) error {
 
 type sameListCmd struct {
 	Thing    string `arg:"" optional:"" help:"Only the pairs of this id."`
-	State    string `enum:",agreed,proposed,disputed,apart" default:"" help:"Only those that are agreed, proposed, disputed or apart."`
-	Awaiting bool   `help:"Only the proposals that your network has not answered."`
+	State    string `enum:",agreed,proposed,disputed,apart,ambiguous" default:"" help:"Only those that are agreed, proposed, disputed, apart or ambiguous."`
+	Awaiting bool   `help:"Only the pairs that wait for an officer: the proposals that your network has not answered, and the ambiguous."`
 	readFlags
 }
 

@@ -89,12 +89,12 @@ func TestLinkedIDsWithLongValuesAreListedAsTheyAreRead(t *testing.T) {
 	})
 }
 
-// A chain's two pairs lie far apart in the file, and only both together open its closed end.
+// The pairs of three ids lie far apart in the file, and the first two open the closed id only with the last.
 func TestADryRunInPartsOpensWhatItWouldWhole(t *testing.T) {
 	const chains = 60
 	inWorld(t, func(w *world) {
 		a := w.small(1)
-		pairs := make([][]string, 2*chains)
+		pairs := make([][]string, 3*chains)
 		for n := range chains {
 			closed, middle, open := fmt.Sprint("road/a", n), fmt.Sprint("road/b", n), fmt.Sprint("road/c", n)
 			records := []record.Record{a.report("volunteer", 0, closed, "closed"), a.report("engineer", 4, open, "open")}
@@ -104,7 +104,7 @@ func TestADryRunInPartsOpensWhatItWouldWhole(t *testing.T) {
 				records = append(records, r)
 			}
 			a.save(records...)
-			pairs[n], pairs[chains+n] = []string{closed, middle}, []string{middle, open}
+			pairs[n], pairs[chains+n], pairs[2*chains+n] = []string{closed, middle}, []string{middle, open}, []string{closed, open}
 		}
 		time.Sleep(5 * time.Second)
 		officer := a.officer()
@@ -118,7 +118,7 @@ func TestADryRunInPartsOpensWhatItWouldWhole(t *testing.T) {
 		}
 		together := opens(pairs...)
 		for n := range chains {
-			if alone := opens(pairs[n], pairs[chains+n]); alone[0] == "[]" || alone[0] != together[n] || alone[1] != together[chains+n] {
+			if alone := opens(pairs[n], pairs[chains+n], pairs[2*chains+n]); alone[0] == "[]" || alone[0] != together[n] || alone[1] != together[chains+n] {
 				w.Fatalf("chain %d opens %v by itself, and %v and %v with the others", n, alone, together[n], together[chains+n])
 			}
 		}

@@ -5,8 +5,6 @@ import (
 	"slices"
 	"sort"
 	"strings"
-
-	"example.org/entente/internal/model/treaty"
 )
 
 // MaxIDs is the most ids that are followed from one. With more, each is judged alone and none is clear.
@@ -95,12 +93,12 @@ func (n *Node) eachNeighbour(says Say, yield func(string) bool) {
 // Of returns a network's statement on the pair with another id, or the zero Statement.
 func (n *Node) Of(other, network string) Statement { return by(n.on(other), network) }
 
-// Sign has a node say that each member of a treaty links its id with another. It is for a preview.
-func (n *Node) Sign(t *treaty.Treaty, other string) {
-	n.Statements = slices.DeleteFunc(n.Statements, func(s Statement) bool { return s.Other == other && t.Member(s.Network) != nil })
+// Sign has a node say that some networks link its id with another. It is for a preview.
+func (n *Node) Sign(networks []string, other string) {
+	n.Statements = slices.DeleteFunc(n.Statements, func(s Statement) bool { return s.Other == other && slices.Contains(networks, s.Network) })
 	at := sort.Search(len(n.Statements), func(i int) bool { return n.Statements[i].Other >= other })
-	for _, m := range t.Members {
-		n.Statements = slices.Insert(n.Statements, at, Statement{Other: other, Network: m.Name, Says: Same})
+	for _, network := range networks {
+		n.Statements = slices.Insert(n.Statements, at, Statement{Other: other, Network: network, Says: Same})
 	}
 }
 
@@ -124,14 +122,15 @@ func (n *Node) on(other string) []Statement {
 
 // A Graph is the ids that one leads to, and which of them are agreed to be one thing.
 type Graph struct {
-	IDs      []string // in order
-	Oversize bool     // the id leads to more than MaxIDs, or one of them is Heavy, so it is the only one here
-	nodes    []*Node
-	joint    edges
-	firm     edges // see Firm
+	IDs       []string // in order
+	Oversize  bool     // the id leads to more than MaxIDs, or one of them is Heavy, so it is the only one here
+	nodes     []*Node
+	joint     edges
+	firm      edges // see Firm
+	ambiguous edges // see splitAmbiguous
 }
 
-// edges has, for each place, itself and its neighbours.
+// edges has the neighbours of each place.
 type edges [MaxIDs]Set
 
 func (e *edges) join(a, b int) { e[a], e[b] = e[a]|Only(b), e[b]|Only(a) }
@@ -195,6 +194,9 @@ func (g *Graph) agree() {
 			}
 		}
 	}
+	if len(g.IDs) > 2 {
+		g.splitAmbiguous()
+	}
 }
 
 // agreed reports whether a pair may be judged as one, within a chain. A lapsed statement may be an "apart", or have replaced one.
@@ -207,15 +209,17 @@ func (g *Graph) agreed(a, b int, chain Set) bool {
 			return false
 		}
 	}
-	// Every member reads the verdict, so none may open anything for the others by its word alone.
 	signatures := 0
 	for _, s := range here {
 		if signed(s.Network) {
 			signatures++
 		}
 	}
-	return signatures > 1 || signatures == 1 && g.nodes[a].NoPartners
+	return g.nodes[a].suffice(signatures)
 }
+
+// suffice reports whether so many networks can agree a link. Every member reads the verdict, so none may open anything for the others by its word alone.
+func (n *Node) suffice(signatures int) bool { return signatures > 1 || signatures == 1 && n.NoPartners }
 
 func (g *Graph) setOf(id string) Set {
 	if place, found := slices.BinarySearch(g.IDs, id); found {

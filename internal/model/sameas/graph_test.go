@@ -66,7 +66,7 @@ func (r *registry) say(network, source string, grade int, word, a, b string, end
 func TestOnlyALinkThatEveryReporterHasSignedJoinsIDs(t *testing.T) {
 	t.Parallel()
 	ids, empty, joined := []string{"road/a", "road/b", "road/c", "road/d"}, newRegistry(t), 0
-	for seed := range uint64(3000) {
+	for seed := range uint64(3600) {
 		random, r := rand.New(rand.NewPCG(seed, 0)), empty()
 		for _, id := range ids {
 			r.reporters[id] = slices.DeleteFunc(slices.Clone(networks), func(string) bool { return random.IntN(3) > 0 })
@@ -149,7 +149,7 @@ func TestAChainThatIsTooLongJoinsNothing(t *testing.T) {
 	t.Parallel()
 	r := newRegistry(t)()
 	for n := 1; n <= sameas.MaxIDs; n++ {
-		for _, network := range networks {
+		for _, network := range networks[n%2:][:2] { // no two networks sign two steps in a row
 			r.say(network, "chief", 4, "same", fmt.Sprint("road/", n-1), fmt.Sprint("road/", n), 2)
 		}
 		g, tooLong := sameas.NewGraph("road/0", r.node), n == sameas.MaxIDs

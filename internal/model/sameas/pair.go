@@ -14,11 +14,12 @@ const (
 	Agreed                 // the ids are judged as one
 	Disputed               // some say same, and some apart
 	KeptApart              // some say apart, and none same
+	Ambiguous              // its signers have paired one of its ids with several, so it joins nothing
 )
 
 // String returns the state as the API spells it.
 func (s State) String() string {
-	return [...]string{"unlinked", "proposed", "agreed", "disputed", "apart"}[s]
+	return [...]string{"unlinked", "proposed", "agreed", "disputed", "apart", "ambiguous"}[s]
 }
 
 // A Pair is what the networks say of one id and another.
@@ -29,6 +30,11 @@ type Pair struct {
 	Same, Apart []string // the networks that say so
 	// Listed means that a list of all pairs takes it from this id: the lesser, unless only the other has it.
 	Listed bool
+}
+
+// Awaits reports whether an officer of a network has something to decide about the pair.
+func (p Pair) Awaits(network string) bool {
+	return p.State == Ambiguous || p.State == Proposed && !slices.Contains(p.Same, network)
 }
 
 // Pairs returns the pairs of one of the graph's ids on which a statement stands under it, in order. node is as for Reach.
@@ -56,6 +62,8 @@ func (g *Graph) PairsIn(room []Pair, place int, node func(id string) *Node) []Pa
 			pair.State = KeptApart
 		case says&Apart != 0:
 			pair.State = Disputed
+		case g.ambiguous[place]&g.setOf(other) != 0:
+			pair.State = Ambiguous
 		default:
 			pair.State = Proposed
 		}

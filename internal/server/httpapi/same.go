@@ -112,8 +112,8 @@ func mayLink(t *treaty.Treaty, kind, network, level string) error {
 type pairsQuery struct {
 	Thing    string `query:"thing" doc:"Only the pairs of this id."`
 	Kind     string `query:"kind"`
-	State    string `query:"state" enum:"agreed,proposed,disputed,apart"`
-	Awaiting bool   `query:"awaiting" doc:"Only the proposals that this network has not answered."`
+	State    string `query:"state" enum:"agreed,proposed,disputed,apart,ambiguous"`
+	Awaiting bool   `query:"awaiting" doc:"Only the pairs that wait for an officer: the proposals that this network has not answered, and the ambiguous."`
 	PageParams
 	StaleParam
 }

@@ -135,12 +135,13 @@ func (s *Service) findOpens(ctx context.Context, say Saying, records []record.Re
 		if err := s.Gather(ctx, before, slices.Collect(maps.Keys(joined))...); err != nil {
 			return err
 		}
-		final := before.Supposing(records)
+		var signing [][2]string
 		if says, _ := sameas.ParseSay(say.Word); says == sameas.Same {
-			final = final.Signed(say.Pairs) // the first to sign is not asked again
+			signing = say.Pairs
 		}
+		preview := before.Preview(before.Supposing(records), signing)
 		for i, pair := range pairs {
-			outcomes[i].Opens = before.Opened(final, pair)
+			outcomes[i].Opens = preview.Opened(pair)
 			outcomes[i].Seen = digestOf(outcomes[i].Opens, before.Members)
 		}
 		outcomes = outcomes[len(pairs):]

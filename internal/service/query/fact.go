@@ -118,7 +118,7 @@ type thingRead struct {
 // notFound adds to an error the ids under which the reader may find what it lacks.
 func (read *thingRead) notFound(err error) error {
 	for _, p := range read.links[:min(len(read.links), sameas.MaxIDs)] {
-		if p.State == sameas.Proposed.String() || p.State == sameas.Disputed.String() {
+		if p.State != sameas.Agreed.String() && p.State != sameas.KeptApart.String() {
 			err = fmt.Errorf("%w; also read %+.200q, which may be the same thing", err, p.Things[1])
 		}
 	}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"iter"
-	"slices"
 	"strings"
 
 	"example.org/entente/internal/base/topn"
@@ -18,7 +17,7 @@ import (
 // A PairsRequest asks for a page of the pairs of ids on which a statement stands. A pair must pass every field that is set.
 type PairsRequest struct {
 	Thing, Kind, State string
-	Awaiting           bool // it is proposed, and this network has said nothing of it
+	Awaiting           bool // see sameas.Pair.Awaits
 	Cursor             string
 	Limit              int // DefaultLimit if zero
 	Stale              bool
@@ -58,7 +57,7 @@ type pairsAsk struct {
 func (ask *pairsAsk) passes(thing string, p sameas.Pair) bool {
 	return (p.Listed || ask.Thing != "") && compareIDs([2]string{thing, p.Other}, ask.After) > 0 &&
 		(ask.Kind == "" || strings.EqualFold(record.KindOf(thing), ask.Kind)) && (ask.State == "" || p.State.String() == ask.State) &&
-		(!ask.Awaiting || p.State == sameas.Proposed && !slices.Contains(p.Same, ask.Home))
+		(!ask.Awaiting || p.Awaits(ask.Home))
 }
 
 func compareIDs(a, b [2]string) int { return cmp.Or(cmp.Compare(a[0], b[0]), cmp.Compare(a[1], b[1])) }

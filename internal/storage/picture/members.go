@@ -4,7 +4,6 @@ import (
 	"maps"
 	"slices"
 
-	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/sameas"
 	"example.org/entente/internal/model/timeline"
@@ -108,20 +107,6 @@ func oddAttributesOf(facts Entries) (odd map[string][]string) {
 // Supposing returns the members as they would be with those of some unsaved records that are under their ids.
 func (all *Members) Supposing(records []record.Record) *Members {
 	return all.again(all.policy, records)
-}
-
-// Signed returns the members as they would be if every network linked those of some pairs that are of them.
-func (all *Members) Signed(pairs [][2]string) *Members {
-	then := all.again(all.policy, nil)
-	for _, pair := range pairs {
-		if a, b := then.Node(pair[0]), then.Node(pair[1]); a != nil && b != nil {
-			for _, t := range append(slices.Clip(all.policy.Earlier), all.policy.Treaty) { // a former member's word may still be on its way
-				a.Sign(t, pair[1])
-				b.Sign(t, pair[0])
-			}
-		}
-	}
-	return then
 }
 
 // Under returns the members as they would be under another policy.
@@ -233,16 +218,4 @@ func (p *Picture) Gather(id string, now timeline.Instant) *Members {
 		}
 	}
 	return all
-}
-
-// Opened is Group.Opened for each id that a pair leads to, since a word on the pair can change them all.
-func (all *Members) Opened(after *Members, pair [2]string) (opened []answer.Difference) {
-	var done []string
-	for _, id := range slices.Concat(pair[:], all.Reach(pair[0], true), all.Reach(pair[1], true)) {
-		// The far end of a chain that is too long has not been gathered, and is clear neither before nor after.
-		if ids := []string{id}; !slices.Contains(done, id) && all.Missing(ids, false) == nil && after.Missing(ids, false) == nil {
-			done, opened = append(done, id), append(opened, all.Group(id, false).Opened(after.Group(id, false))...)
-		}
-	}
-	return opened
 }

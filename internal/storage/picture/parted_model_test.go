@@ -146,12 +146,12 @@ func (s *randomSaga) sayLink(word, a, b string, signers ...int) licence {
 	for _, network := range signers {
 		before, saved := s.members(sagaIDs...), len(s.records)
 		s.link(s.name(network, "officer"), word, a, b, network)
-		final := before.Supposing(s.records[saved:])
+		var signing [][2]string
 		if word == "same" {
-			final = final.Signed([][2]string{{a, b}})
+			signing = [][2]string{{a, b}}
 		}
 		previewed := map[string]bool{}
-		for _, d := range before.Opened(final, [2]string{a, b}) {
+		for _, d := range before.Preview(before.Supposing(s.records[saved:]), signing).Opened([2]string{a, b}) {
 			previewed[d.Thing] = true
 		}
 		// The rest sign with no report in between, so this signer has held all that they do.

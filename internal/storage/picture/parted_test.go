@@ -148,12 +148,12 @@ func TestARuledWarningOrLimitHoldsForEachIDAfterAParting(t *testing.T) {
 		for _, word := range []string{"apart", "undo"} {
 			s := newSaga(t, attribute)
 			s.say(0, idA, values[0])
-			s.say(1, idB, values[0])
+			s.say(0, idB, values[0])
 			s.link("duty", "same", idA, idB, 0, 1)
-			s.link("duty", "same", idB, idC, 0, 1)
+			s.link("duty", "same", idB, idC, 0, 2)
 			s.rule(idA, values[1])
 			s.link("duty", word, idA, idB, 0, 1)
-			s.link("duty", word, idB, idC, 0, 1)
+			s.link("duty", word, idB, idC, 0, 2)
 			s.shows(idB, values[1], false)
 			s.shows(idC, values[1], attribute != "status") // nothing else bears out a limit there
 			s.rule(idB, nil)
@@ -194,9 +194,9 @@ func TestRevokingWhoSaidApartJoinsNothing(t *testing.T) {
 	s := newSaga(t, "status")
 	s.say(0, idA, "closed")
 	s.link("duty", "same", idA, idC, 0, 1)
-	s.link("duty", "same", idB, idC, 0, 1)
+	s.link("duty", "same", idB, idC, 0, 2)
 	s.link("engineer", "apart", idA, idB, 0)
-	s.say(1, idB, "open")
+	s.add(0, "other crew", 3, record.Record{Thing: idB, Attribute: "status", Value: valueFor("open")})
 	s.revoked = []verdict.Source{{Network: "norvale", Name: "engineer"}}
 	s.shows(idA, "closed", false)
 	s.link("duty", "undo", idA, idB, 0)
@@ -333,7 +333,7 @@ func TestTheFirstSignerIsShownWhatAllSignaturesWouldOpen(t *testing.T) {
 	s.say(0, idA, "closed")
 	s.link("duty", "same", idA, idB, 0)
 	s.say(1, idB, "open")
-	if opened := s.group(idA).Opened(s.members(idA).Signed([][2]string{{idA, idB}}).Group(idA, false)); len(opened) != 1 {
+	if opened := s.group(idA).Opened(s.members(idA).signed([][2]string{{idA, idB}}, threeNetworks).Group(idA, false)); len(opened) != 1 {
 		t.Errorf("the preview lists %v", opened)
 	}
 }
@@ -383,9 +383,9 @@ func TestARevocationThatCompletesAnAgreementQueuesWhatThatOpens(t *testing.T) {
 	s := newSaga(t, "status")
 	s.say(2, idB, "open")
 	s.link("duty", "same", idA, idC, 0, 1)
-	s.link("duty", "same", idB, idC, 0, 1, 2)
+	s.link("duty", "same", idB, idC, 0, 2)
 	s.say(0, idC, "closed")
-	s.say(1, idA, "open")
+	s.add(0, "other crew", 3, record.Record{Thing: idA, Attribute: "status", Value: valueFor("open")})
 	s.shows(idB, "closed", false)
 	s.revoked = []verdict.Source{{Network: "ormond", Name: "duty"}}
 	s.shows(idB, "open", true)
@@ -479,6 +479,7 @@ func TestAClosureThatAWithdrawalRestoredIsLentAfterAParting(t *testing.T) {
 	s.ruleAs(2, "chief", idC, "open")
 	s.link("duty", "same", idA, idB, 0, 1, 2)
 	s.link("duty", "same", idA, idC, 0, 1, 2)
+	s.link("duty", "same", idB, idC, 0, 1, 2)
 	s.ruleAs(2, "chief", idA, nil)
 	s.shows(idB, "closed", false)
 	s.revoked = []verdict.Source{{Network: "tessaly", Name: "duty"}}

@@ -21,7 +21,9 @@ func (d *drill) linkIDs(ctx context.Context) error {
 	things := d.workload(0)
 	for i := 0; i < things.Things && d.Linked > 0; i++ {
 		for name, network := things.ThingName(i), 1; things.IsLinked(name) && network < len(d.Networks); network++ {
-			rows = append(rows, crosswalk.Row{Pair: []string{name, things.IDIn(network, name)}})
+			for other := range network { // ids that are paired only through a third would not be joined
+				rows = append(rows, crosswalk.Row{Pair: []string{things.IDIn(other, name), things.IDIn(network, name)}})
+			}
 		}
 	}
 	if rows == nil {
