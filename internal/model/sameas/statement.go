@@ -1,12 +1,13 @@
 // Package sameas decides which ids are one thing. It is pure. internal/model/sameas/README.md states the rules.
 //
 // A network says that two ids are the same or apart, or undoes that, in a record under each of
-// them. Its statement of the highest generation stands, so no clock matters. A Graph is the ids that
+// them. Its statement of the highest generation stands, and no other network's clock matters. A Graph is the ids that
 // one id leads to, by anyone's "same" or by spelling. Those on which every reporting network agrees
 // are judged as one. The rest can only warn.
 package sameas
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -42,13 +43,14 @@ const Boot = "entente:links"
 const MaxID = 256 - len(record.LinkPrefix)
 
 // A Statement is what stands of one network's word on a pair, under one of its ids.
-// Officers who did not hear of each other can leave several Says in one generation.
+// Officers who did not hear of each other can leave several Says, if no date tells them apart.
 type Statement struct {
 	Other      string // the pair's other id
 	Network    string
 	Says       Say
 	Generation uint32
-	Made       int64 // in Unix milliseconds of its network's timeline. It decides nothing here.
+	Made       int64 // in Unix milliseconds of its network's timeline
+	date       int64 // its record's own, which orders the words of one generation, or record.NoReading
 	wasApart   bool  // a word of its generation that withheld the signature has lapsed
 }
 
@@ -123,9 +125,10 @@ func Add(statements []Statement, policy *verdict.Policy, thing, attribute string
 		return statements
 	}
 	least, anyone := LeastClass(policy.Treaty, record.KindOf(thing))
+	said := make([]Statement, 0, 4)
 	for i := range n {
 		c := claim(i)
-		s := Statement{Other: other, Network: c.Teller.Network}
+		s := Statement{Other: other, Network: c.Teller.Network, date: c.Reading}
 		if s.Says, s.Generation = parse(c.Value); s.Says == 0 || c.Lineage != verdict.FirstHand || c.Marks != 0 && !c.Marks.IsClaim() {
 			continue
 		}
@@ -137,15 +140,21 @@ func Add(statements []Statement, policy *verdict.Policy, thing, attribute string
 				continue
 			}
 		}
+		said = append(said, s)
+	}
+	slices.SortFunc(said, func(a, b Statement) int { return cmp.Compare(b.date, a.date) })
+	for _, s := range said {
 		statements = s.addTo(statements)
 	}
 	return statements
 }
 
+// addTo takes the words on a pair from the latest date down.
 func (s Statement) addTo(statements []Statement) []Statement {
 	for i := len(statements) - 1; i >= 0 && statements[i].Other == s.Other; i-- {
 		if held := &statements[i]; held.Network == s.Network {
-			if held.Generation == s.Generation {
+			overtaken := s.date != record.NoReading && s.date < held.date && s.Generation < math.MaxUint32
+			if held.Generation == s.Generation && !overtaken {
 				held.Says, held.Made = held.Says|s.Says, max(held.Made, s.Made)
 				held.wasApart = held.wasApart || s.wasApart
 			} else if held.Generation < s.Generation {

@@ -179,13 +179,9 @@ func statementsOn(change *ordering.Change, members *picture.Members, pair [2]str
 	} else if stands && min(a.Generation, b.Generation) >= sinceLoss && (says == sameas.Same || made >= change.Date.UnixMilli()) {
 		return nil, 0 // any later parting is saved, since it must also outrank a link that is on its way
 	}
-	date := int64(record.NoReading)
-	if says != sameas.Same || generation > 1 || sinceLoss > 0 { // first links come by the million, and are kept small
-		generation, date = max(generation, own), change.Date.UnixMicro()
-	}
 	for end, id := range pair {
-		r := sameas.Record(id, pair[1-end], word, generation)
-		r.ObservedAt = date
+		r := sameas.Record(id, pair[1-end], word, max(generation, own))
+		r.ObservedAt = change.Date.UnixMicro()
 		records = append(records, r)
 	}
 	return records, replaced

@@ -70,7 +70,7 @@ func loadCrosswalk(ctx context.Context, n fleet.Network, rows []crosswalk.Row) (
 			r := sameas.Record(id, row.Pair[1-end], "same", 1)
 			told.Add(&check.Observation{
 				Network: n.Name, Authority: officer.Authority, Level: officer.Level, Source: officer.Name, Boot: sameas.Boot,
-				Seq: r.Seq, Thing: r.Thing, Attribute: r.Attribute, Value: r.Value, ObservedAt: r.ObservedAt,
+				Thing: r.Thing, Attribute: r.Attribute, Value: r.Value,
 			})
 		}
 	})

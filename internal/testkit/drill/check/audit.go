@@ -137,7 +137,7 @@ type reading struct{ trueMS, deviceUS int64 }
 func (a *Audit) Take(h *Held, id func() record.ID) {
 	a.begin()
 	if record.IsLink(h.Attribute) { // it is no fact, and no device made it
-		a.findings.Held.Add(&h.Observation)
+		a.findings.Held.Add(undated(h.Observation))
 		return
 	}
 	f, when := a.keep(h, id)
@@ -148,6 +148,15 @@ func (a *Audit) Take(h *Held, id func() record.ID) {
 	if addEdges(a.minutes, when.TrueMS/sliceMS, edgesOf(h.Stamp, when.TrueMS)); when.Storm && !a.NoFigures {
 		a.findings.addWidth(h.Stamp, when.Covered)
 	}
+}
+
+// undated returns a link without the generation and the date that its store gave it, of which its sender is not told.
+// One that lacks either, or whose value and number differ, stays as it is, and so matches nothing that was sent.
+func undated(link Observation) *Observation {
+	if link.Value.Text == fmt.Sprint("same ", link.Seq) && link.ObservedAt != record.NoReading {
+		link.Seq, link.Value.Text, link.ObservedAt = 0, "same", 0
+	}
+	return &link
 }
 
 // Borrow gives the model an observation that was made under another id of its thing, and that another audit takes.
