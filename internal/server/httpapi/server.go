@@ -141,9 +141,13 @@ func (s *Server) Run(ctx context.Context) {
 
 var noSniff = []string{"nosniff"}
 
+// noStore is on every answer, unless its handler says otherwise. Some shared caches disregard Authorization, and
+// would give one reader's answer to anybody, and an all-clear after it has ended.
+var noStore = []string{"no-store"}
+
 // ServeHTTP implements http.Handler.
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	w.Header()["X-Content-Type-Options"] = noSniff
+	w.Header()["X-Content-Type-Options"], w.Header()["Cache-Control"] = noSniff, noStore
 	if s.Store.PassedOver() {
 		w.Header().Set(answer.SlowHeader, "1")
 	}
