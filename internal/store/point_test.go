@@ -81,7 +81,7 @@ func TestEveryPageOfAStreamBearsOutItsImportPoint(t *testing.T) {
 			return r.Records(ctx, query.ObservationsRequest{}, begin, func(run []record.Record) error { *rows += len(run); return nil })
 		},
 		"facts": func(r *query.Reader, ctx context.Context, begin func(answer.Freshness), rows *int) error {
-			return r.Export(ctx, query.ExportRequest{}, func(f answer.Freshness, _ []string) { begin(f) }, func(page []answer.Summary) error { *rows += len(page); return nil })
+			return r.Export(ctx, query.ExportRequest{}, func(f answer.Freshness, _ []string) { begin(f) }, func(page answer.Page) error { *rows += len(page.Facts); return nil })
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

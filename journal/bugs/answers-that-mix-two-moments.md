@@ -6,8 +6,8 @@
 
 **Cause.** By reading: the rows of confirmed replies keep their `clear` when another reply is unconfirmed; an export keeps one policy; and `past/rebuild.go` takes `partial` from the documents of the time, but the point from an older checkpoint. The last is untraced.
 
-**Fix.** Not mended, and not tried.
+**Fix.** The first two are mended: see [one moment for an answer](../one-moment-for-an-answer.md), which also corrects the first cause.
 
-**Test.** None.
+**Test.** `internal/service/query/moment_test.go`, for those two.
 
 **Cost.** None.

@@ -43,6 +43,9 @@ func (s *Summary) Qualify(c Caveats) {
 	s.SetAllClear(allClear)
 }
 
+// Qualify is Summary.Qualify for an outcome.
+func (o *Outcome) Qualify(c Caveats) { o.Clear = Clearance{AllClear: o.Clear, Caveats: c}.Clear() }
+
 // ClearButForCaveats reports whether the fact is clear, or would be if it had no caveats. The queue goes by this, so that time
 // never changes it. JSON carries no Clearance, so a fact that was read from it is known to be so only if it is clear.
 func (s *Summary) ClearButForCaveats() bool { return s.Clearance.AllClear || s.Clear }

@@ -202,8 +202,10 @@ func instant(t *time.Time, none string) string {
 
 func degrees(d float64) string { return strconv.FormatFloat(d, 'f', -1, 64) }
 
-// A Writer writes one file. Whatever it is given has one Freshness.
+// A Writer writes one file.
 type Writer interface {
+	// Relabel gives the rows that follow another Freshness than the file began with.
+	Relabel(answer.Freshness)
 	Write(facts []answer.Summary) error
 	// Close ends the file. It does not close what the file is written to.
 	Close() error

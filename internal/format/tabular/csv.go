@@ -37,6 +37,8 @@ func NewCSV(w io.Writer, f answer.Freshness, token string) Writer {
 	return c
 }
 
+func (c *csvWriter) Relabel(f answer.Freshness) { c.row = rowOf(f, c.row.token) }
+
 func (c *csvWriter) Write(facts []answer.Summary) error {
 	for i := range facts {
 		c.row.Summary, c.cells = &facts[i], c.cells[:0]

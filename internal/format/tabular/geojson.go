@@ -106,6 +106,8 @@ func NewGeoJSON(w io.Writer, f answer.Freshness, token string) Writer {
 	return &geoWriter{w: w, features: NewFeatures(f, token), buf: head, gap: "\n"}
 }
 
+func (g *geoWriter) Relabel(f answer.Freshness) { g.features.row = rowOf(f, g.features.row.token) }
+
 func (g *geoWriter) Write(facts []answer.Summary) error {
 	for i := range facts {
 		g.buf, g.gap = g.features.Append(append(g.buf, g.gap...), FeatureID(facts[i].Key), &facts[i], nil), ",\n"

@@ -62,7 +62,10 @@ func (s *Server) exportFacts(ctx context.Context, out *stream, in *factsFileQuer
 			out.label(f)
 			out.w.Header()[answer.WarningHeader], file = warnings, start(out, f, token)
 		},
-		func(facts []answer.Summary) error { return file.Write(facts) })
+		func(page answer.Page) error {
+			file.Relabel(page.Freshness)
+			return file.Write(page.Facts)
+		})
 	if err != nil {
 		return err
 	}

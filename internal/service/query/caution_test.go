@@ -38,7 +38,7 @@ func TestAnExportOfThePastCountsWhatHasBeenRestrictedSince(t *testing.T) {
 		n.Check(n.Founded.Share(must(n.Founded.ShareRule("bridge", []string{admin.WithNobody}))(n)))
 		n.Check(n.Stores[0].Board.Publish(n.Context(), n.Founded.State.ShareRules()...))
 		time.Sleep(5 * time.Second)
-		err := n.Stores[0].API.Reader.Export(n.Context(), query.ExportRequest{KnownAt: then.Label()}, func(answer.Freshness, []string) {}, func([]answer.Summary) error { return nil })
+		err := n.Stores[0].API.Reader.Export(n.Context(), query.ExportRequest{KnownAt: then.Label()}, func(answer.Freshness, []string) {}, func(answer.Page) error { return nil })
 		if !errors.Is(err, query.ErrWhoseFile) {
 			n.Errorf("a file that lacks the closure gave %v", err)
 		}

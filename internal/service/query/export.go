@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"maps"
 	"slices"
 	"time"
 
@@ -37,14 +38,14 @@ var ErrWhoseFile = errors.New("a file for your own crews needs them, so ask for 
 
 // Export streams facts in bounded memory, by partition and then by name, which is
 // far cheaper than paging through Facts. It calls begin once, before any yield,
-// and stops at yield's first error. It finishes under the policy that it began with. If that
-// has changed and a store has forgotten it, it fails with rpc.ErrOutdated, rather than mix two.
+// and stops at yield's first error. Each page is judged under the policy in force when it is read,
+// since an older one cannot place newer reports. So each has its own Freshness, which bears out the first's import points.
 //
 // Without HomeOnly the facts are fit for another network. Each is as it would be
 // without home-only reports, and the filter is applied to that. It is left out
 // if that is no hazard, and not what readers here see.
 // The warnings say so, and are not for the other network. Only under Shareable is a hazard left out.
-func (r *Reader) Export(ctx context.Context, req ExportRequest, begin func(f answer.Freshness, warnings []string), yield func([]answer.Summary) error) error {
+func (r *Reader) Export(ctx context.Context, req ExportRequest, begin func(f answer.Freshness, warnings []string), yield func(answer.Page) error) error {
 	filter, err := r.compile(ctx, req.Filter, req.Stale)
 	if err != nil {
 		return err
@@ -59,8 +60,9 @@ func (r *Reader) Export(ctx context.Context, req ExportRequest, begin func(f ans
 		if first.Shareable {
 			first.Guards = r.store.Policy().Sharing
 		}
-		return r.exportKnownAt(ctx, req, first, begin, func(facts []answer.Summary) error {
-			return yield(slices.DeleteFunc(facts, func(s answer.Summary) bool { return first.Guards.Of(s.Thing).Guarded }))
+		return r.exportKnownAt(ctx, req, first, begin, func(page answer.Page) error {
+			page.Facts = slices.DeleteFunc(page.Facts, func(s answer.Summary) bool { return first.Guards.Of(s.Thing).Guarded })
+			return yield(page)
 		})
 	}
 	if ctx, _, err = r.Links.Mirrored(ctx, parts, req.Stale); err != nil {
@@ -79,22 +81,36 @@ func (r *Reader) Export(ctx context.Context, req ExportRequest, begin func(f ans
 	}
 	began.Shareable = first.Shareable
 	begin(began, count.warnings(warnings))
-	return ahead(ctx, parts, yield, func(ctx context.Context, p record.Partition, emit func([]answer.Summary) error) error {
+	least := began
+	least.PolicyVersion = ""
+	return ahead(ctx, parts, yield, func(ctx context.Context, p record.Partition, emit func(answer.Page) error) error {
 		for ask := first; ; {
-			pages, fresh, err := listQuery.Continue(ctx, r.store, began, []record.Partition{p}, ask)
+			pages, fresh, err := listQuery.Continue(ctx, r.store, least, []record.Partition{p}, ask)
 			if err != nil {
 				return err
 			}
-			if fresh.PolicyVersion != began.PolicyVersion {
-				return fmt.Errorf("%w: the policy changed during the export; start it again", rpc.ErrOutdated)
-			}
 			part := listQuery.join(ask, pages)
 			ask.After = part.End
-			if err := emit(part.Facts); err != nil || ask.After == nil {
+			if err := emit(answer.Page{Facts: part.Facts, Freshness: labelOfPage(began, fresh)}); err != nil || ask.After == nil {
 				return err
 			}
 		}
 	})
+}
+
+// labelOfPage returns the Freshness of a page that was read with some. Its import points stay those that the export began with,
+// unless they would hide that it is partial or rests on a summary.
+func labelOfPage(began, read answer.Freshness) answer.Freshness {
+	label := began
+	label.PolicyVersion, label.Loss, label.Unconfirmed = read.PolicyVersion, read.Loss, began.Unconfirmed || read.Unconfirmed
+	label.Imports = make(map[string]answer.Import, len(read.Imports))
+	maps.Copy(label.Imports, read.Imports)
+	for network, first := range began.Imports {
+		if now := read.Imports[network]; (first.Summary || !now.Summary) && slices.Equal(first.Partial, now.Partial) {
+			label.Imports[network] = first
+		}
+	}
+	return label
 }
 
 // A census counts the facts of an export, and those that home-only reports change.

@@ -9,6 +9,7 @@ import (
 
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/platform/rpc"
 	"example.org/entente/internal/store"
 )
 
@@ -57,7 +58,7 @@ func (r *Reader) Records(ctx context.Context, req ObservationsRequest, begin fun
 		}
 	}
 	_, began, err := pingQuery.Ask(ctx, r.store, parts, req.Stale, struct{}{})
-	if began.Stale = began.Stale || linked.Stale; err != nil {
+	if began.Stale, began.Unconfirmed = began.Stale || linked.Stale, began.Unconfirmed || linked.Unconfirmed; err != nil {
 		return err
 	}
 	begin(began)
@@ -85,11 +86,16 @@ func (r *Reader) Records(ctx context.Context, req ObservationsRequest, begin fun
 	})
 }
 
+var errBecameUnconfirmed = fmt.Errorf("%w: a store restarted during this read, so the rest may lack saved reports; start it again", rpc.ErrUnavailable)
+
 func (r *Reader) pageThrough(ctx context.Context, began answer.Freshness, p record.Partition, ask historyAsk, emit func([]record.Packed) error) error {
 	for {
-		pages, _, err := historyQuery.Continue(ctx, r.store, began, []record.Partition{p}, ask)
+		pages, fresh, err := historyQuery.Continue(ctx, r.store, began, []record.Partition{p}, ask)
 		if err != nil {
 			return err
+		}
+		if fresh.Unconfirmed && !began.Unconfirmed { // records carry no label of their own
+			return errBecameUnconfirmed
 		}
 		page := pages[0]
 		if err := emit(page.Runs); err != nil || !page.More {

@@ -74,8 +74,8 @@ func thingName(i int) string { return fmt.Sprintf("%s/%04d", [...]string{"bridge
 
 func (n *network) export(i int) map[answer.Key]answer.Summary {
 	all := map[answer.Key]answer.Summary{}
-	n.Check(n.reader(i).Export(n.Context(), query.ExportRequest{Shareable: true}, func(answer.Freshness, []string) {}, func(facts []answer.Summary) error {
-		for _, f := range facts {
+	n.Check(n.reader(i).Export(n.Context(), query.ExportRequest{Shareable: true}, func(answer.Freshness, []string) {}, func(page answer.Page) error {
+		for _, f := range page.Facts {
 			if _, twice := all[f.Key]; twice {
 				n.Errorf("%v is exported twice", f.Key)
 			}

@@ -111,7 +111,7 @@ func (r *Reader) pastMatchedQuery() survey[pastAsk[[]term], pastPart[matches]] {
 }
 
 // exportKnownAt is Export, from what the network held at a time.
-func (r *Reader) exportKnownAt(ctx context.Context, req ExportRequest, first listAsk, begin func(answer.Freshness, []string), yield func([]answer.Summary) error) error {
+func (r *Reader) exportKnownAt(ctx context.Context, req ExportRequest, first listAsk, begin func(answer.Freshness, []string), yield func(answer.Page) error) error {
 	when, charter, known, err := r.Past.Resolve(ctx, req.KnownAt, req.Stale)
 	if err != nil {
 		return err
@@ -137,17 +137,19 @@ func (r *Reader) exportKnownAt(ctx context.Context, req ExportRequest, first lis
 	}
 	began.Shareable = first.Shareable
 	begin(began, warnings)
-	return ahead(ctx, eachPartition(req.Partitions), yield, func(ctx context.Context, p record.Partition, emit func([]answer.Summary) error) error {
+	return ahead(ctx, eachPartition(req.Partitions), yield, func(ctx context.Context, p record.Partition, emit func(answer.Page) error) error {
 		for ask := first; ; {
 			part, fresh, err := askThePast(ctx, r, r.pastListQuery(), []record.Partition{p}, charter, known, pastAsk[listAsk]{When: when, Request: ask})
 			if err != nil {
 				return err
 			}
+			label := began
+			label.Unconfirmed = began.Unconfirmed || fresh.Unconfirmed
 			for i := range part.Facts {
-				part.Facts[i].Qualify(fresh.Caveats() | began.Caveats()&answer.Unconfirmed)
+				part.Facts[i].Qualify(fresh.Caveats() | label.Caveats()&answer.Unconfirmed)
 			}
 			ask.After = part.End
-			if err := emit(part.Facts); err != nil || ask.After == nil {
+			if err := emit(answer.Page{Facts: part.Facts, Freshness: label}); err != nil || ask.After == nil {
 				return err
 			}
 		}

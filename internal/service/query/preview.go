@@ -43,6 +43,10 @@ func (r *Reader) Preview(ctx context.Context, req PreviewRequest) (preview answe
 		}
 	}
 	preview.Facts, preview.Freshness = filled(preview.Facts), fresh.Unpictured()
+	for i := range preview.Facts { // only now, so that a draft which changes nothing but clear is still listed
+		preview.Facts[i].Now.Qualify(fresh.Caveats())
+		preview.Facts[i].Draft.Qualify(fresh.Caveats())
+	}
 	if len(preview.Facts) > ask.Limit {
 		preview.Facts = preview.Facts[:ask.Limit]
 		preview.Next = encodeCursor(nameCursor, listOfFacts.position(0, preview.Facts[ask.Limit-1].Key))

@@ -2,7 +2,8 @@
 // one up-to-date replica of every partition concerned, and joins their parts.
 //
 // Every answer carries its answer.Freshness and is wholly under the policy that
-// it names. A read reflects everything saved at home before it began; without a
+// it names, as is each page of an export. One that says unconfirmed vouches for nothing.
+// A read reflects everything saved at home before it began; without a
 // majority it fails with rpc.ErrUnavailable, unless its request sets Stale and
 // so accepts an answer labelled stale. An error that wraps rpc.ErrRefused names
 // the field of the request that is wrong. Cursors are opaque, safe in a URL, and
@@ -163,11 +164,17 @@ func askMirrored[Req, Resp any](ctx context.Context, r *Reader, q store.Query[Re
 	if err != nil {
 		return nil, answer.Freshness{}, err
 	}
-	replies, fresh, err := q.AskAt(ctx, r.store, prefer, parts, stale, req)
+	replies, fresh, err := q.AskWith(ctx, r.store, parts, store.ReadOptions{Prefer: prefer, Stale: stale, Unconfirmed: before.Unconfirmed}, req)
 	if err == nil {
 		fresh, err = r.Links.Heed(fresh, before.Freshness)
 	}
 	return replies, fresh, err
+}
+
+// Together returns a context for several reads that make one answer. If the network is unconfirmed now, all of them will be.
+func (r *Reader) Together(ctx context.Context, stale bool) (context.Context, error) {
+	ctx, _, err := r.Links.Mirrored(ctx, nil, stale)
+	return ctx, err
 }
 
 // distinct returns partitions in order and once each, or nil, meaning all, for none.

@@ -167,7 +167,7 @@ func TestHistoryHasEachObservationOnceAndFlagsTwins(t *testing.T) {
 func TestAnExportThatLosesItsMajorityFails(t *testing.T) {
 	withNetwork(t, func(n *network) {
 		n.populate(300)
-		err := n.reader(0).Export(n.Context(), query.ExportRequest{}, func(answer.Freshness, []string) {}, func([]answer.Summary) error {
+		err := n.reader(0).Export(n.Context(), query.ExportRequest{}, func(answer.Freshness, []string) {}, func(answer.Page) error {
 			for _, m := range n.Stores[1:] {
 				if m.Stop != nil {
 					m.Stop()
@@ -177,27 +177,6 @@ func TestAnExportThatLosesItsMajorityFails(t *testing.T) {
 		})
 		if !errors.Is(err, rpc.ErrUnavailable) {
 			n.Errorf("the export ended with %v", err)
-		}
-	})
-}
-
-func TestAnExportFinishesUnderThePolicyThatItBeganWith(t *testing.T) {
-	withNetwork(t, func(n *network) {
-		n.populate(300)
-		before, got := n.export(0), map[answer.Key]answer.Summary{}
-		n.Check(n.reader(0).Export(n.Context(), query.ExportRequest{}, func(answer.Freshness, []string) {
-			n.adopt(n.lenientDraft())
-			if reflect.DeepEqual(n.export(1), before) {
-				n.Error("the new treaty changes no verdict")
-			}
-		}, func(facts []answer.Summary) error {
-			for _, f := range facts {
-				got[f.Key] = f
-			}
-			return nil
-		}))
-		if !reflect.DeepEqual(got, before) {
-			n.Error("the export differs from one under the first treaty")
 		}
 	})
 }

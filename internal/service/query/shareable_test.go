@@ -23,8 +23,8 @@ func homeOnly(r record.Record) record.Record {
 }
 
 func (n *network) exportOf(filter query.Filter) (things, warnings []string) {
-	n.Check(n.reader(0).Export(n.Context(), query.ExportRequest{Filter: filter, Shareable: true}, func(_ answer.Freshness, w []string) { warnings = w }, func(facts []answer.Summary) error {
-		for _, f := range facts {
+	n.Check(n.reader(0).Export(n.Context(), query.ExportRequest{Filter: filter, Shareable: true}, func(_ answer.Freshness, w []string) { warnings = w }, func(page answer.Page) error {
+		for _, f := range page.Facts {
 			things = append(things, f.Thing)
 		}
 		return nil
@@ -69,7 +69,7 @@ func TestOnlyAFileThatIsKnownToBeForAPartnerLacksAHomeOnlyClosure(t *testing.T) 
 		for kind, want := range map[string]error{"": query.ErrWhoseFile, "road": query.ErrWhoseFile, "shelter": query.ErrWhoseFile, "bridge": nil} {
 			begun := false
 			err := n.reader(0).Export(n.Context(), query.ExportRequest{Filter: query.Filter{Kind: kind}},
-				func(answer.Freshness, []string) { begun = true }, func([]answer.Summary) error { return nil })
+				func(answer.Freshness, []string) { begun = true }, func(answer.Page) error { return nil })
 			if !errors.Is(err, want) || begun != (want == nil) {
 				n.Errorf("a file of %q for nobody in particular gives %v, want %v", kind, err, want)
 			}

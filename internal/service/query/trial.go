@@ -50,5 +50,9 @@ func (r *Reader) trial(ctx context.Context, of answer.Key, records []record.Reco
 		return nil, nil, missed
 	}
 	group := g.Supposing(records).Group(thing, abroad)
-	return group, group.Verdicts([]string{attribute}, picture.Span{Limit: MaxLimit}), missed
+	verdicts := group.Verdicts([]string{attribute}, picture.Span{Limit: MaxLimit})
+	for i := range verdicts {
+		verdicts[i].Explain(g.Fresh.Caveats())
+	}
+	return group, verdicts, missed
 }

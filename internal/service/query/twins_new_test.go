@@ -17,8 +17,8 @@ func TestATwinThatComesDuringAnExportIsNotClear(t *testing.T) {
 					closed, open := fmt.Sprint(spellings[0], round), fmt.Sprint(spellings[1], round)
 					n.save(n.report("first", 2, closed, "closed"))
 					begun, shown := func(answer.Freshness, []string) { n.save(n.report("second", 2, open, "open")) }, answer.Summary{}
-					n.Check(n.Stores[0].API.Reader.Export(n.Context(), query.ExportRequest{HomeOnly: true}, begun, func(facts []answer.Summary) error {
-						for _, s := range facts {
+					n.Check(n.Stores[0].API.Reader.Export(n.Context(), query.ExportRequest{HomeOnly: true}, begun, func(page answer.Page) error {
+						for _, s := range page.Facts {
 							if s.Thing == open {
 								shown = s
 							}

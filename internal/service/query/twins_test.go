@@ -45,8 +45,8 @@ func (n *network) shown(i int, key answer.Key, followed map[answer.Key]answer.Su
 	pick("things", must(r.Things(ctx, query.ListRequest{Filter: query.Filter{Value: "open"}}))(n).Facts)
 	pick("tile", must(r.Tile(ctx, query.TileRequest{Filter: query.Filter{Value: "open"}}))(n).Things)
 	pick("queue", must(r.Escalated(ctx, query.ListRequest{}))(n).Facts)
-	n.Check(r.Export(ctx, query.ExportRequest{HomeOnly: true}, func(answer.Freshness, []string) {}, func(facts []answer.Summary) error {
-		pick("export", facts)
+	n.Check(r.Export(ctx, query.ExportRequest{HomeOnly: true}, func(answer.Freshness, []string) {}, func(page answer.Page) error {
+		pick("export", page.Facts)
 		return nil
 	}))
 	if slices.ContainsFunc(must(r.OpenCases(ctx, true))(n), func(c query.OpenCase) bool { return c.ID == key.CaseID() && c.Rank > 4000 }) {

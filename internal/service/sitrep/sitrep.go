@@ -5,6 +5,7 @@ package sitrep
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/treaty"
+	"example.org/entente/internal/platform/rpc"
 	"example.org/entente/internal/service/query"
 	"example.org/entente/internal/storage/picture"
 )
@@ -54,10 +56,26 @@ type Report struct {
 	Queue        answer.Queue
 	HomeOnly     bool
 	Warnings     []string
+
+	someConfirmed bool
 }
 
 // Read fills in all but a report's Network, Author, Made and Partners.
-func Read(ctx context.Context, reader *query.Reader, terms *treaty.Treaty, req Request) (r Report, err error) {
+// It reads again if the network becomes unconfirmed meanwhile, since the figures so far would count as settled.
+func Read(ctx context.Context, reader *query.Reader, terms *treaty.Treaty, req Request) (Report, error) {
+	const tries = 3
+	for range tries {
+		if r, err := read(ctx, reader, terms, req); err != nil || !r.Unconfirmed || !r.someConfirmed {
+			return r, err
+		}
+	}
+	return Report{}, fmt.Errorf("%w: stores keep leaving and returning while the report is read; ask again", rpc.ErrUnavailable)
+}
+
+func read(ctx context.Context, reader *query.Reader, terms *treaty.Treaty, req Request) (r Report, err error) {
+	if ctx, err = reader.Together(ctx, req.Stale); err != nil {
+		return r, err
+	}
 	r.Request = req
 	count := func(into *answer.Totals, ask query.TotalsRequest) {
 		if ask.Kind, ask.Area, ask.Stale = cmp.Or(ask.Kind, req.Kind), req.Area, req.Stale; err == nil {
@@ -154,6 +172,6 @@ func (r *Report) note(fresh answer.Freshness, homeOnly bool) {
 	if r.PolicyVersion == "" {
 		r.Freshness = fresh
 	}
-	r.Unconfirmed = r.Unconfirmed || fresh.Unconfirmed
+	r.Unconfirmed, r.someConfirmed = r.Unconfirmed || fresh.Unconfirmed, r.someConfirmed || !fresh.Unconfirmed
 	r.Freshness.Stale, r.HomeOnly = r.Freshness.Stale || fresh.Stale, r.HomeOnly || homeOnly
 }
