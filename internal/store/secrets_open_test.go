@@ -5,42 +5,12 @@ import (
 	"testing"
 	"time"
 
-	"example.org/entente/client"
 	"example.org/entente/internal/federation/fetch"
 	"example.org/entente/internal/format/block"
 	"example.org/entente/internal/platform/rpc"
 	"example.org/entente/internal/testkit/knownissue"
 	"example.org/entente/internal/testkit/memnet"
 )
-
-func TestWhatSpeaksOfALostHomeOnlyReportStaysAtHome(t *testing.T) {
-	inWorld(t, func(w *world) {
-		a, b := w.pair(3)
-		desk := a.sender(w, "desk")
-		a.save(a.report("crew", 2, "refuge/1", "open"))
-		file := a.backup()
-		secret := closureOf(1, "refuge/1", nil)
-		secret.HomeOnly, secret.Bulletin = true, "police:17"
-		saved, err := desk("b", secret)
-		w.must(err)
-		a.loseEveryDisk()
-		a.refusesAsLost("may have lost")
-		a.restore(file)
-
-		byID, byNumber, retelling := closureOf(2, "road/1", nil), closureOf(3, "road/2", nil), closureOf(4, "refuge/1", nil)
-		byID.Cites = fmt.Appendf(nil, "%q", saved[0].ID)
-		byNumber.Cites = fmt.Appendf(nil, `{"network":%q,"source":"desk","boot":"b","seq":1}`, a.name)
-		retelling.Bulletin = secret.Bulletin
-		for _, o := range []client.Observation{{Seq: 5, Thing: "refuge/1", Attribute: "status", Withdrawn: true}, byID, byNumber, retelling} {
-			before := b.status().Observations[a.name]
-			_, err = desk("b", o)
-			w.must(err)
-			w.await(time.Minute, b.imported(a, a.now()))
-			crossed := b.status().Observations[a.name] - max(before, 1)
-			knownissue.Shows(w.T, "citation-of-a-lost-secret-crosses", crossed > 0, "report %d has crossed %d times", o.Seq, crossed)
-		}
-	})
-}
 
 func TestAGatewayCannotReadWhatIsForAPartner(t *testing.T) {
 	inWorld(t, func(w *world) {

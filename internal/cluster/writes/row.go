@@ -49,6 +49,9 @@ const (
 	CheckAgain
 	// Referred is set by a writer that has not saved it.
 	Referred
+
+	// Blind means that its sender must not learn from its lane what values its fact has at home.
+	Blind
 )
 
 // Has reports whether any of some flags is set.

@@ -44,6 +44,9 @@ func Size(r *record.Record) int {
 			n += len(*field)
 		}
 	}
+	if r.IsSalted() {
+		n += len(r.Extra.Salt)
+	}
 	return n
 }
 

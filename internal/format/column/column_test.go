@@ -124,6 +124,9 @@ func awkward(seed uint64, n int) []record.Record {
 				*r.Extra.Fields()[c.IntN(record.ExtraFields)] = "x" + c.name("text", 50)
 			}
 		}
+		if i%2 == 0 {
+			*r = record.SaltKey{}.Salted(*r)
+		}
 	}
 	return sorted(records)
 }

@@ -233,5 +233,12 @@ func (e *encoder) rareParts(r *record.Record, p place) {
 			e.text(pageExtra+stream(i)*textStreams, "", *field)
 		}
 	}
-	e.byte(pageExtras, present)
+	if !r.IsSalted() {
+		e.byte(pageExtras, present)
+		return
+	}
+	e.byte(pageExtras, present|record.HasSalt)
+	for _, b := range r.Extra.Salt {
+		e.bits(uint64(b), 8)
+	}
 }

@@ -164,7 +164,14 @@ func (d *decoder) rareParts(r *record.Record, flags byte) {
 			bytes += len(*field)
 		}
 	}
-	if d.charge(bytes); bytes == 0 || present>>record.ExtraFields != 0 {
+	salted := present&record.HasSalt != 0
+	if salted {
+		for i := range r.Extra.Salt {
+			r.Extra.Salt[i] = byte(d.bits(8))
+		}
+		bytes += len(r.Extra.Salt)
+	}
+	if d.charge(bytes); bytes == 0 || salted && (!r.HomeOnly || !r.IsSalted()) {
 		d.fail(errRange)
 	}
 }

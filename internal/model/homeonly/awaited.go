@@ -32,7 +32,7 @@ func HasSecretOriginal(r *record.Record, history []record.Record) bool {
 // It returns a shareable twin of each whose original has come and is shareable. It counts those that still wait:
 // the original has not come, and nobody has released the repeat or ruled on its fact since. A home-only ruling counts only if partners know nothing of the fact.
 func Awaited(policy *verdict.Policy, history []record.Record, awaits func(*record.Record) bool) (twins []record.Record, waiting int) {
-	names := &Thing{ids: map[record.ID]presence{}, reports: map[record.Reference]presence{}}
+	names := NewThing(policy, nil)
 	var rulings []record.Record
 	for i := range history {
 		r := &history[i]
@@ -58,8 +58,7 @@ func Awaited(policy *verdict.Policy, history []record.Record, awaits func(*recor
 		switch {
 		case original.home:
 		case original.shared:
-			r.HomeOnly = false
-			twins = append(twins, r)
+			twins = append(twins, r.Shareable())
 		case !slices.ContainsFunc(rulings, follows):
 			waiting++
 		}
@@ -69,6 +68,6 @@ func Awaited(policy *verdict.Policy, history []record.Record, awaits func(*recor
 
 // takenBack says where a held withdrawal belongs, now that its thing has some other records. It crosses once partners know of the thing, unless it would be kept if it were sent now.
 func takenBack(policy *verdict.Policy, w record.Record, others []record.Record) presence {
-	w.HomeOnly = false
+	w = w.Shareable()
 	return presence{home: NewThing(policy, others).keeps(&w, false), shared: slices.ContainsFunc(others, func(o record.Record) bool { return !o.HomeOnly })}
 }

@@ -67,9 +67,8 @@ func (t *Thing) overtaken(r *record.Record) bool {
 	if d.withdrawals == nil || !Reassures(r, t.policy) {
 		return false
 	}
-	kept, alone := *r, []record.Record{*r}
-	kept.HomeOnly = true
-	return t.ids[kept.ID()].home || !stands(t.inputs(alone, d.withdrawals)[0]) && stands(t.inputs(alone, d.shared)[0])
+	alone := []record.Record{*r}
+	return t.atHome[r.ID()] || !stands(t.inputs(alone, d.withdrawals)[0]) && stands(t.inputs(alone, d.shared)[0])
 }
 
 // inputs returns what the verdict rule makes of some claims of one fact, beside some others.

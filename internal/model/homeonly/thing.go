@@ -30,9 +30,11 @@ type telling struct{ bulletin, attribute string }
 type Thing struct {
 	policy *verdict.Policy
 	judge  verdict.Judge
+	blind  bool // see Blindly
 
 	tellings map[telling]presence
 	ids      map[record.ID]presence
+	atHome   map[record.ID]bool // the ids that its home-only records would have if they were shareable
 	reports  map[record.Reference]presence
 	sources  map[speaker]presence
 	claims   map[speaker]presence        // by claimant, withdrawals aside
@@ -44,12 +46,18 @@ type Thing struct {
 // NewThing returns a thing with the records that are held of it, of any network.
 func NewThing(policy *verdict.Policy, held []record.Record) *Thing {
 	t := &Thing{
-		policy, verdict.Judge{}, map[telling]presence{}, map[record.ID]presence{}, map[record.Reference]presence{},
+		policy, verdict.Judge{}, false, map[telling]presence{}, map[record.ID]presence{}, map[record.ID]bool{}, map[record.Reference]presence{},
 		map[speaker]presence{}, map[speaker]presence{}, map[string]*Values{}, map[speaker]dossier{}, map[speaker][]record.Record{},
 	}
 	for i := range held {
 		t.add(&held[i])
 	}
+	return t
+}
+
+// Blindly says whether the records to be admitted come from a sender who could use their lanes to test guesses at a home-only value.
+func (t *Thing) Blindly(blind bool) *Thing {
+	t.blind = blind
 	return t
 }
 
@@ -75,7 +83,9 @@ func (t *Thing) add(r *record.Record) {
 
 func (t *Thing) addNames(r *record.Record) {
 	by := r.Teller
-	note(t.ids, r.ID(), r)
+	if note(t.ids, r.ID(), r); r.HomeOnly {
+		t.atHome[r.ShareableID()] = true
+	}
 	note(t.reports, record.Reference{Network: by.Network, Source: by.Source, Boot: by.Boot, Seq: r.Seq}, r)
 }
 
@@ -131,12 +141,11 @@ func (t *Thing) keeps(r *record.Record, vouched bool) bool {
 	if t.overtaken(r) {
 		return true
 	}
-	kept, references := *r, referencesOf(r)
-	kept.HomeOnly = true
+	references := referencesOf(r)
 	switch {
 	case !NeedsCheck(r):
 		return false
-	case t.ids[kept.ID()].home, slices.ContainsFunc(references, t.isHome), !vouched && t.mayRepeatASecret(r):
+	case t.atHome[r.ID()], slices.ContainsFunc(references, t.isHome), !vouched && t.mayRepeatASecret(r):
 		return true
 	case isTelling(r) && !vouched && t.tellings[telling{r.Extra.Bulletin, r.Attribute}].onlyHome():
 		return true
@@ -144,13 +153,13 @@ func (t *Thing) keeps(r *record.Record, vouched bool) bool {
 		return true
 	case slices.ContainsFunc(references, isUnnamed):
 		// A system that writes the picture back may be echoing any report.
-		return t.values[r.Attribute].Private(r.Value, rule)
+		return t.values[r.Attribute].private(r.Value, rule, t.blind)
 	case r.Extra == nil || r.Extra.Ruling == "":
 		return false
 	}
 	weighed, _ := record.Weighed(r.Extra.Ruling)
 	return slices.ContainsFunc(weighed, func(id record.ID) bool { return t.ids[id].home }) ||
-		r.Value.Kind != record.Withdrawn && t.values[r.Attribute].Private(r.Value, rule)
+		r.Value.Kind != record.Withdrawn && t.values[r.Attribute].private(r.Value, rule, t.blind)
 }
 
 // withdrawsAtHome reports whether a withdrawal takes back only home-only claims. One

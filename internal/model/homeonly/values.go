@@ -22,11 +22,16 @@ func (v *Values) Add(value record.Value, homeOnly bool) {
 // Private reports whether a ruling or an echo may have its value from home-only reports
 // alone. A value that the treaty does not list may be one of theirs, reworded.
 func (v *Values) Private(value record.Value, rule *treaty.Rule) bool {
+	return v.private(value, rule, false)
+}
+
+// private takes every value for an unlisted one if it is blind. Its answer then rests on no home-only value.
+func (v *Values) private(value record.Value, rule *treaty.Rule, blind bool) bool {
 	if v == nil || len(v.home) == 0 {
 		return false
 	}
 	ruled := rule.Read(value)
 	says := func(said record.Value) bool { return rule.Read(said) == ruled }
 	listed := slices.Contains(rule.Hazards, ruled.Value) || slices.Contains(rule.Clear, ruled.Value)
-	return !slices.ContainsFunc(v.shared, says) && (len(v.shared) == 0 || !listed || slices.ContainsFunc(v.home, says))
+	return !slices.ContainsFunc(v.shared, says) && (len(v.shared) == 0 || !listed || blind || slices.ContainsFunc(v.home, says))
 }

@@ -40,28 +40,28 @@ func (id *ID) UnmarshalText(text []byte) error {
 // An ExtraDigest stands for an Extra inside an ID. It is zero for none.
 type ExtraDigest [sha256.Size]byte
 
-// Digest returns the SHA-256 of the fields as a row spells them, or zero for nil.
+// Digest returns the SHA-256 of the fields as a row spells them, or zero for nil. That of one with a salt ends in the mark.
 func (e *Extra) Digest() ExtraDigest {
 	if e == nil {
 		return ExtraDigest{}
 	}
 	var buf [256]byte
-	return sha256.Sum256(e.appendTo(buf[:0]))
+	sum := sha256.Sum256(e.appendTo(buf[:0]))
+	if e.Salt != (Salt{}) {
+		mark(sum[:])
+	}
+	return sum
 }
 
 // ID returns the observation's ID.
 func (r *Record) ID() ID { return r.IDWith(r.Extra.Digest()) }
 
 // ShareableID returns the ID that the observation has, or would have, if it were not home-only.
-func (r *Record) ShareableID() ID {
-	shareable := *r
-	shareable.HomeOnly = false
-	return shareable.ID()
-}
+func (r *Record) ShareableID() ID { return new(r.Shareable()).ID() }
 
 // IDWith returns the ID for a caller that kept only the digest of the Extra. It
 // is the first half of the SHA-256 of "entente id 1\n", network, source, joined boot,
-// thing, attribute, seq, value, reading, confidence, home-only and that digest.
+// thing, attribute, seq, value, reading, confidence, home-only and that digest. That of a salted record ends in the mark.
 func (r *Record) IDWith(extra ExtraDigest) ID {
 	var buf [256]byte
 	b := append(buf[:0], "entente id 1\n"...)
@@ -71,6 +71,9 @@ func (r *Record) IDWith(extra ExtraDigest) ID {
 	b = r.Value.appendTo(binary.AppendUvarint(b, r.Seq))
 	b = append(binary.AppendVarint(b, r.ObservedAt), Percent(r.Confidence), bit(r.HomeOnly, 1))
 	sum := sha256.Sum256(append(b, extra[:]...))
+	if r.HomeOnly && isMarked(extra[:]) {
+		mark(sum[:len(ID{})])
+	}
 	return ID(sum[:len(ID{})])
 }
 

@@ -69,12 +69,16 @@ type Extra struct {
 	Repeats  string // the observation that the report retells, as compact JSON
 	Ruling   string // marks a ruling; see NewRuling
 	Unknown  string // fields of a later format; such a record carries no weight
+	Salt     Salt   // only of a home-only report
 }
 
-// ExtraFields is the number of fields in an Extra.
+// ExtraFields is the number of texts in an Extra.
 const ExtraFields = 7
 
-// Fields returns the fields in the order in which formats store them.
+// HasSalt is the bit for the salt, above those of the texts, in a byte that says which parts of an Extra are present.
+const HasSalt = 1 << ExtraFields
+
+// Fields returns the texts in the order in which formats store them.
 func (e *Extra) Fields() [ExtraFields]*string {
 	return [...]*string{&e.Note, &e.Location, &e.Cites, &e.Bulletin, &e.Repeats, &e.Ruling, &e.Unknown}
 }
@@ -91,6 +95,10 @@ func (e *Extra) appendTo(dst []byte) []byte {
 			dst[at] |= 1 << i
 			dst = appendText(dst, *field)
 		}
+	}
+	if e.Salt != (Salt{}) {
+		dst[at] |= HasSalt
+		dst = append(dst, e.Salt[:]...)
 	}
 	return dst
 }

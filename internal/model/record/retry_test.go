@@ -24,7 +24,7 @@ func TestARetryIsKnownByEitherOfItsIDs(t *testing.T) {
 		}
 		return found, nil
 	})
-	want := map[ID]FirstCopy{records[0].ID(): {Stamp{Latest: 1}, false}, records[2].ID(): {Stamp{Latest: 2}, true}}
+	want := map[ID]FirstCopy{records[0].ID(): {Stamp{Latest: 1}, 0}, records[2].ID(): {Stamp{Latest: 2}, AsTold}}
 	if err != nil || !maps.Equal(got, want) {
 		t.Errorf("got %v, %v; want %v", got, err, want)
 	}

@@ -171,7 +171,7 @@ func (r *reader) row(out *Record) {
 		out.Confidence = r.byte()
 	}
 	if flags&hasExtra != 0 {
-		out.Extra = r.extra()
+		out.Extra = r.extra(out.HomeOnly)
 	}
 	r.bad = r.bad || flags >= isHomeOnly<<1
 }
@@ -201,14 +201,20 @@ func (r *reader) value() Value {
 	return v
 }
 
-func (r *reader) extra() *Extra {
+func (r *reader) extra(homeOnly bool) *Extra {
 	e, present := new(Extra), r.byte()
 	for i, field := range e.Fields() {
 		if present&(1<<i) != 0 {
 			*field = r.text()
 		}
 	}
-	r.bad = r.bad || *e == Extra{} || present >= 1<<ExtraFields
+	if present&HasSalt != 0 {
+		for i := range e.Salt {
+			e.Salt[i] = r.byte()
+		}
+		r.bad = r.bad || !homeOnly || e.Salt == Salt{}
+	}
+	r.bad = r.bad || *e == Extra{}
 	return e
 }
 

@@ -51,10 +51,10 @@ func (s *Server) acknowledge(ctx context.Context, in *body[apitypes.Acknowledgem
 	var stamped record.Record
 	stamper.stamp(&stamped, new(intake.Observation))
 	cites, _ := json.Marshal(map[string]any{"abroad": fact.Withheld.Abroad}) // a value always encodes
-	if err := cmp.Or(s.Store.Save(ctx, []record.Record{{
+	if err := cmp.Or(s.Store.Save(ctx, []record.Record{s.Board.State().SaltKey().Salted(record.Record{
 		Thing: at.Thing, Attribute: at.Attribute, Teller: stamper.teller, Seq: 1, Value: record.Value{Kind: record.Withdrawn}, ObservedAt: record.NoReading,
 		Stamp: stamped.Stamp, HomeOnly: true, Extra: &record.Extra{Note: a.Reason, Cites: string(cites), Ruling: record.NewTimedRuling(nil, 0)},
-	}})...); err != nil {
+	})})...); err != nil {
 		return out, err
 	}
 	return s.reader.Fact(ctx, read)

@@ -20,6 +20,7 @@ import (
 type dossier struct {
 	*apitypes.Decision
 	network string
+	saltKey record.SaltKey
 	author  trust.Claims
 	terms   *treaty.Treaty
 	rule    *treaty.Rule
@@ -43,7 +44,7 @@ type dossier struct {
 
 func (s *Server) dossier(ctx context.Context, d *apitypes.Decision, author trust.Claims) (*dossier, error) {
 	policy := s.Store.Policy()
-	f := &dossier{Decision: d, network: s.Identity.Network, author: author, terms: policy.Treaty, rule: policy.Rule(d.Thing, d.Attribute)}
+	f := &dossier{Decision: d, network: s.Identity.Network, saltKey: s.Board.State().SaltKey(), author: author, terms: policy.Treaty, rule: policy.Rule(d.Thing, d.Attribute)}
 	if f.value = f.rule.Read(record.Value{Kind: record.Withdrawn}); d.Value != nil {
 		f.value = f.rule.Read(*d.Value)
 	}

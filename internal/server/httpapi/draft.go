@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"example.org/entente/internal/cluster/writes"
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/format/intake"
 	"example.org/entente/internal/model/geometry"
@@ -72,7 +73,9 @@ func (d *draft) read(batch *intake.Reader, stamper *stamper, source trust.Claims
 		}
 		if err == nil {
 			row.Warnings = stamper.stamp(r, &o)
-			row.Flags = stamper.flags(r, &o)
+			if row.Flags = stamper.flags(r, &o); d.mayProbe(source, r) {
+				row.Flags |= writes.Blind
+			}
 			d.inspect(row, &o)
 		} else if _, ok := errors.AsType[*intake.FieldError](err); ok {
 			row.Err = rejection{why: err.Error()}
@@ -83,6 +86,15 @@ func (d *draft) read(batch *intake.Reader, stamper *stamper, source trust.Claims
 		}
 	}
 	return nil
+}
+
+// mayProbe reports whether a record's lane could tell a source that may not read what home-only reports say.
+// A ruling that the treaty empowers is exempt, since it must cross if it can.
+func (d *draft) mayProbe(source trust.Claims, r *record.Record) bool {
+	if r.Extra == nil || mayRead(source) {
+		return false
+	}
+	return r.Extra.Ruling == "" || d.terms == nil || !d.terms.MayRule(record.KindOf(r.Thing), r.Teller.Network, r.Teller.Level)
 }
 
 // inspect looks over a row that has just been made of o.

@@ -54,8 +54,7 @@ func (s *Server) release(ctx context.Context, in *body[apitypes.Release]) (apity
 		var twins []record.Record
 		for _, r := range held {
 			if id := r.ID(); wanted[id] {
-				r.HomeOnly = false
-				twins, released.IDs = append(twins, r), append(released.IDs, id)
+				twins, released.IDs = append(twins, r.Shareable()), append(released.IDs, id)
 			}
 		}
 		return errors.Join(s.Store.Save(ctx, twins)...)

@@ -227,9 +227,9 @@ func (f *dossier) record(p part, seq uint64, named []record.ID, treaty int) reco
 	if p.Seen != "" || p.Request != "" || p.AfterLoss != "" || p.Alone || p.SameAs != nil {
 		cites, _ = json.Marshal(p.basis) // it holds only text
 	}
-	return record.Record{
+	return f.saltKey.Salted(record.Record{
 		Thing: f.Thing, Attribute: f.Attribute, Seq: seq, Value: p.value, ObservedAt: record.NoReading, Stamp: f.stamp, HomeOnly: p.homeOnly,
 		Teller: record.Intern(f.network, f.author.Name, bootOf(p.homeOnly), f.author.Authority, f.author.Level),
 		Extra:  &record.Extra{Note: p.note, Cites: string(cites), Ruling: record.NewRulingUnder(treaty, sortedIDs(named), lasts)},
-	}
+	})
 }

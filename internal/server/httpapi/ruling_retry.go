@@ -35,12 +35,17 @@ func (f *dossier) firstTry() (plan, error) {
 			continue
 		}
 		first, again := plan{id: own.ID, shares: shares}, f.record(p, own.Seq, own.Ruling.Weighed, own.Ruling.Treaty)
-		if again.ID() != own.ID {
+		if !isSavedAs(&again, own.ID) {
 			return first, problem(http.StatusConflict, "request_id: is that of your %s %s, which says something else; make up a new one", kindOf(own), own.ID)
 		}
 		return first, nil
 	}
 	return plan{}, nil
+}
+
+// isSavedAs reports whether a record has some id, or had it under a release that gave no salts.
+func isSavedAs(r *record.Record, id record.ID) bool {
+	return r.ID() == id || r.In(record.Unsalted).ID() == id
 }
 
 // alreadySaved returns the author's records that are the first parts of this very request, while they hold.
@@ -100,7 +105,7 @@ func (f *dossier) isRetry(p part, own *answer.Input) bool {
 	}
 	made := basisOf(*own)
 	p.AfterLoss, p.Alone, p.SameAs = made.AfterLoss, made.Alone, made.SameAs
-	if again := f.record(p, own.Seq, own.Ruling.Weighed, own.Ruling.Treaty); again.ID() != own.ID {
+	if again := f.record(p, own.Seq, own.Ruling.Weighed, own.Ruling.Treaty); !isSavedAs(&again, own.ID) {
 		return false
 	}
 	named := idSet(own.Ruling.Weighed)

@@ -14,21 +14,36 @@ import (
 	"example.org/entente/internal/store"
 )
 
-// CitedAtHome returns those of some citations that name a home-only report. A citation
-// does not name the thing, so every partition is asked.
+// CitedAtHome returns those of some citations that name a home-only report. A salted id does, though
+// its report may have been lost. Any other citation does not name the thing, so every partition is asked.
 func (s *Service) CitedAtHome(ctx context.Context, cited []homeonly.Citation) (map[homeonly.Citation]bool, error) {
 	if len(cited) == 0 {
 		return nil, nil
 	}
-	home := map[homeonly.Citation]bool{}
+	home, others := map[homeonly.Citation]bool{}, map[homeonly.Citation]bool{}
 	for _, c := range cited {
-		home[c] = false
+		if c.ID.IsSalted() {
+			home[c] = true
+		} else {
+			others[c] = true
+		}
 	}
-	found, _, err := s.citedQuery().Ask(ctx, s.store, nil, false, citedRequest{slices.Collect(maps.Keys(home)), true})
+	if len(home) > 0 && len(s.store.Board.State().Losses()) > 0 {
+		held, _, err := s.citedQuery().Ask(ctx, s.store, nil, false, citedRequest{Cited: slices.Collect(maps.Keys(home)), Held: true})
+		if err != nil {
+			return nil, err
+		}
+		for _, c := range slices.Concat(held...) {
+			delete(home, c)
+		}
+	}
+	if len(others) == 0 {
+		return home, nil
+	}
+	found, _, err := s.citedQuery().Ask(ctx, s.store, nil, false, citedRequest{Cited: slices.Collect(maps.Keys(others)), Screen: true})
 	if held := slices.Concat(found...); err == nil && len(held) > 0 {
-		found, _, err = s.citedQuery().Ask(ctx, s.store, nil, false, citedRequest{held, false})
+		found, _, err = s.citedQuery().Ask(ctx, s.store, nil, false, citedRequest{Cited: held})
 	}
-	clear(home)
 	for _, c := range slices.Concat(found...) {
 		home[c] = true
 	}
@@ -85,7 +100,8 @@ func (s *Service) followCitations(ctx context.Context, batch, unsaved rows, cita
 		if !thorough {
 			return true // it may be held as shareable already
 		}
-		c.HomeOnly, c.Kept, again = true, true, true // its id has changed, and its thing's other rows may speak of it
+		s.keep(c.Row)
+		again = true // its id has changed, and its thing's other rows may speak of it
 		if c.Awaits = !secret; secret {
 			marked.Add(&c.Record)
 		}
@@ -112,6 +128,7 @@ func putOff(unsaved rows, unchecked []citing, err error) {
 type citedRequest struct {
 	Cited  []homeonly.Citation
 	Screen bool // costs far less. What it does not find is not saved, but what it finds may not be either
+	Held   bool // asks for the held repeats, which are otherwise left out
 }
 
 // ScreensHomeOnly lets a store answer with no barrier.
@@ -138,7 +155,9 @@ func (s *Service) citedQuery() store.Query[citedRequest, []homeonly.Citation] {
 					if err != nil {
 						return nil, err
 					}
-					here = slices.DeleteFunc(here, repeats.Has)
+					here = slices.DeleteFunc(here, func(c homeonly.Citation) bool { return repeats.Has(c) != req.Held })
+				} else if req.Held {
+					continue
 				}
 				found = append(found, here...)
 			}

@@ -13,6 +13,8 @@ import (
 
 // holdings are what one replica holds of one partition.
 type holdings interface {
+	// saltKey returns the network's.
+	saltKey() record.SaltKey
 	// homeOnly reports whether a citation names a home-only record.
 	homeOnly(homeonly.Citation) bool
 	// shareable reports whether a citation is known to name a shareable record of a thing.
@@ -30,7 +32,7 @@ type decision struct {
 	Kept      bool                `cbor:",omitempty"` // it is to be home-only
 	Cites     []homeonly.Citation `cbor:",omitempty"` // it is to be if any of these is, in whatever partition
 	Stamp     *record.Stamp       `cbor:",omitempty"` // it is a retry
-	AsTold    bool                `cbor:",omitempty"` // an earlier release saved it, in the form of Record.AsTold
+	Form      record.Form         `cbor:",omitempty"` // in which an earlier release saved it
 	Unplaced  bool                `cbor:",omitempty"` // it is to lose its location, and be decided again
 	Overloads bool                `cbor:",omitempty"`
 }
@@ -50,7 +52,7 @@ func (all *decisions) of(row int) *decision {
 
 // checksOf says which of the held records could change how a row is saved.
 func checksOf(row *writes.Row, policy *verdict.Policy) (checks writes.Flags) {
-	if needsFirstStamp(row) || run.IsLong(&row.Record) {
+	if needsFirstCopy(row) || run.IsLong(&row.Record) {
 		checks = writes.CheckAll
 	}
 	if homeonly.Reassures(&row.Record, policy) {
@@ -106,13 +108,13 @@ func (all *decisions) lanes(held holdings, rows []*writes.Row, policy *verdict.P
 	}
 	rows = writes.Clone(rows)
 	for thing, some := range doubtful {
-		vouched := make([]bool, len(some))
+		vouched, blind := make([]bool, len(some)), false
 		for n, i := range some {
-			vouched[n] = rows[i].Flags.Has(writes.Vouched)
+			vouched[n], blind = rows[i].Flags.Has(writes.Vouched), blind || rows[i].Flags.Has(writes.Blind)
 		}
-		for n, a := range homeonly.NewThing(policy, histories[thing]).Admit(recordsOf(rows, some), vouched) {
+		for n, a := range homeonly.NewThing(policy, histories[thing]).Blindly(blind).Admit(recordsOf(rows, some), vouched) {
 			if delete(*all, some[n]); a.Kept {
-				rows[some[n]].HomeOnly, all.of(some[n]).Kept = true, true
+				rows[some[n]].Record, all.of(some[n]).Kept = held.saltKey().Kept(rows[some[n]].Record), true
 			} else if len(a.Elsewhere) > 0 {
 				all.of(some[n]).Cites = a.Elsewhere
 			}

@@ -142,9 +142,7 @@ func heldBackOf(shard store.Shard, history []record.Record, awaits keptIDs, whic
 			others, shared[r.ID()] = append(others, r), !r.HomeOnly
 			continue
 		}
-		held = append(held, r)
-		r.HomeOnly = false
-		unmarked = append(unmarked, r)
+		held, unmarked = append(held, r), append(unmarked, r.Shareable())
 	}
 	for i, a := range homeonly.NewThing(shard.Picture.Policy(), others).Admit(unmarked, make([]bool, len(unmarked))) {
 		if !a.Kept && !shared[unmarked[i].ID()] {

@@ -71,6 +71,7 @@ func (s *Service) Register(home *http.ServeMux) {
 // A row that has an Err afterwards is not known to be saved.
 func (s *Service) Write(ctx context.Context, batch []Row) {
 	rows := pending(batch)
+	s.salt(rows)
 	orphans, others := s.findOrphans(ctx, rows)
 	if referred := s.submit(ctx, others); referred != nil {
 		s.review(ctx, rows, referred)
@@ -80,6 +81,20 @@ func (s *Service) Write(ctx context.Context, batch []Row) {
 	s.releaseWithdrawals(ctx, rows)
 	s.findExposed(ctx, rows)
 }
+
+func (s *Service) saltKey() record.SaltKey { return s.store.Board.State().SaltKey() }
+
+// salt gives those of some rows that their senders marked their salts.
+func (s *Service) salt(all rows) {
+	for _, row := range all {
+		if row.HomeOnly {
+			row.Record = s.saltKey().Salted(row.Record)
+		}
+	}
+}
+
+// keep makes a row home-only, which changes its id.
+func (s *Service) keep(row *Row) { row.Record, row.Kept = s.saltKey().Kept(row.Record), true }
 
 // submit has rows decided and saved by their writers, and returns those that were referred back.
 func (s *Service) submit(ctx context.Context, all rows) (referred rows) {

@@ -43,10 +43,13 @@ func (s *Service) refuse(row *Row) {
 	}
 }
 
-func withoutLocation(r record.Record) record.Record {
+func withoutLocation(key func() record.SaltKey, r record.Record) record.Record {
 	extra := *r.Extra
 	if extra.Location, r.Extra = "", &extra; extra == (record.Extra{}) {
 		r.Extra = nil
+	}
+	if r.IsSalted() {
+		return key().Salted(r)
 	}
 	return r
 }
@@ -83,7 +86,7 @@ func (all *decisions) load(held holdings, records []record.Record, indexes []int
 	var sought []record.Record
 	for _, r := range records {
 		if run.HasLongLocation(&r) {
-			sought = append(sought, r, withoutLocation(r))
+			sought = append(sought, r, withoutLocation(held.saltKey, r))
 		} else if over && run.IsLong(&r) {
 			sought = append(sought, r)
 		}
@@ -102,7 +105,7 @@ func (all *decisions) load(held holdings, records []record.Record, indexes []int
 			if over { // so that it adds nothing
 				all.of(i).Stamp = new(retries[r.ID()].Stamp)
 			}
-		case run.HasLongLocation(&r) && (over || isHeld(withoutLocation(r))):
+		case run.HasLongLocation(&r) && (over || isHeld(withoutLocation(held.saltKey, r))):
 			all.of(i).Unplaced, unplaced = true, true
 		case over:
 			overloading = append(overloading, i)

@@ -37,12 +37,10 @@ func (s *Service) holdOrphans(ctx context.Context, batch, orphans rows) {
 	s.review(ctx, batch, orphans)
 	held := orphans.where(func(row *Row) bool { return !row.Kept })
 	for _, row := range held {
-		row.HomeOnly, row.Kept = true, true
-	}
-	s.review(ctx, held, held) // their ids have changed, and a retry keeps its first stamp
-	for _, row := range held {
+		s.keep(row)
 		row.Awaits = true
 	}
+	s.findFirstCopies(ctx, held)
 	s.save(ctx, orphans)
 }
 

@@ -75,11 +75,12 @@ type replica struct {
 	*homeIndex
 	ctx   context.Context
 	shard store.Shard
+	key   func() record.SaltKey
 }
 
 func (s *Service) replica(ctx context.Context, shard store.Shard) (replica, error) {
 	x := &s.homeIndexes[shard.Partition]
-	return replica{x, ctx, shard}, x.catchUp(ctx, shard)
+	return replica{x, ctx, shard, s.saltKey}, x.catchUp(ctx, shard)
 }
 
 // withRoom waits for the memory to read any one of some things.
@@ -91,6 +92,8 @@ func withRoom[T any](r replica, things []string, read func() (T, error)) (found 
 	defer release()
 	return read()
 }
+
+func (r replica) saltKey() record.SaltKey { return r.key() }
 
 func (replica) shareable(string, homeonly.Citation) bool { return false }
 

@@ -14,20 +14,26 @@ func needsFirstStamp(row *writes.Row) bool {
 	return row.Flags.Has(writes.UnstableStamp) || row.Stamp.MayPrecedeItsEra()
 }
 
-// stamps gives the retries among some rows their stamps.
+// needsFirstCopy reports whether a held copy could change how a row is saved. That of a salted one may have no salt.
+func needsFirstCopy(row *writes.Row) bool { return needsFirstStamp(row) || row.IsSalted() }
+
+// stamps gives the retries among some rows their stamps and forms.
 func (all *decisions) stamps(held holdings, rows []*writes.Row, policy *verdict.Policy) error {
 	var sought []record.Record
 	for _, row := range rows {
-		if needsFirstStamp(row) {
+		if needsFirstCopy(row) {
 			sought = append(sought, row.Record)
 		}
 	}
 	retries, err := record.Retries(sought, held.stamps)
 	for i := 0; i < len(rows) && len(retries) > 0; i++ {
-		if row := rows[i]; needsFirstStamp(row) {
-			if first, is := retries[row.ID()]; is {
-				d := all.of(i)
-				d.Stamp, d.AsTold = new(stampOfCopy(policy, &row.Record, first.Stamp)), first.AsTold
+		if row := rows[i]; needsFirstCopy(row) {
+			first, is := retries[row.ID()]
+			if is && needsFirstStamp(row) {
+				all.of(i).Stamp = new(stampOfCopy(policy, &row.Record, first.Stamp))
+			}
+			if first.Form != 0 {
+				all.of(i).Form = first.Form
 			}
 		}
 	}

@@ -37,7 +37,8 @@ func (s *Service) review(ctx context.Context, batch, some rows) {
 				row.Err = s.store.Lost(row.Partition)
 			}
 		}
-		if !s.followCitations(ctx, batch, some, citations, thorough) && !unplaced {
+		again := s.followCitations(ctx, batch, some, citations, thorough)
+		if s.findFirstCopies(ctx, asked.where(func(row *Row) bool { return row.Awaits })); !again && !unplaced {
 			return
 		}
 	}
@@ -45,23 +46,30 @@ func (s *Service) review(ctx context.Context, batch, some rows) {
 	some.where(needsCheck).fail(errTangled)
 }
 
+// findFirstCopies looks again at rows that have just been held. Their ids have changed, and a retry keeps its first stamp and form.
+func (s *Service) findFirstCopies(ctx context.Context, held rows) {
+	decided, unanswered, why := s.reviewQuery().ask(ctx, s.store, held, false)
+	unanswered.fail(why)
+	for row, d := range decided {
+		s.carryOut(d, row)
+	}
+}
+
 func needsCheck(row *Row) bool { return homeonly.NeedsCheck(&row.Record) }
 
 func (s *Service) carryOut(d *decision, row *Row) {
 	if d.Kept {
-		row.HomeOnly, row.Kept = true, true
+		s.keep(row)
 	}
 	if d.Stamp != nil {
 		row.Stamp = *d.Stamp
 	}
-	if d.AsTold {
-		row.Record = *row.AsTold()
-	}
+	row.Record = *row.In(d.Form)
 	if d.Overloads {
 		s.refuse(row)
 	}
 	if d.Unplaced {
-		row.Record, row.Unplaced = withoutLocation(row.Record), true
+		row.Record, row.Unplaced = withoutLocation(s.saltKey, row.Record), true
 	}
 }
 

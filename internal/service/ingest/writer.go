@@ -24,7 +24,7 @@ type checker struct {
 
 // Before lets a writer change nothing but a stamp. Any other decision must rest on saved records alone, so it is left to review.
 func (c checker) Before(ctx context.Context, at writer.Holding, rows []*writes.Row, found *writer.Findings) {
-	held := atWriter{&c.homeIndexes[at.Partition], &c.highestSeqs[at.Partition], ctx, at, c.shard}
+	held := atWriter{&c.homeIndexes[at.Partition], &c.highestSeqs[at.Partition], ctx, at, c.shard, c.saltKey}
 	if isDecided := func(row *writes.Row) bool { return !row.Flags.Has(writes.Undecided) }; slices.ContainsFunc(rows, isDecided) {
 		rows = slices.DeleteFunc(slices.Clone(rows), isDecided)
 	}
@@ -45,7 +45,7 @@ func (c checker) Before(ctx context.Context, at writer.Holding, rows []*writes.R
 }
 
 func (d *decision) onlyRestamps() bool {
-	return d.Stamp != nil && !d.Kept && d.Cites == nil && !d.AsTold && !d.Unplaced && !d.Overloads
+	return d.Stamp != nil && !d.Kept && d.Cites == nil && d.Form == 0 && !d.Unplaced && !d.Overloads
 }
 
 // After returns the all-clears that no home-only withdrawal can take back.
@@ -64,6 +64,7 @@ type atWriter struct {
 	ctx         context.Context
 	at          writer.Holding
 	shard       func(record.Partition) store.Shard
+	key         func() record.SaltKey
 }
 
 func (w *atWriter) catchUp() error {
@@ -73,6 +74,8 @@ func (w *atWriter) catchUp() error {
 func (w *atWriter) shareable(thing string, c homeonly.Citation) bool {
 	return w.at.Recent.HasShareable(thing, c)
 }
+
+func (w *atWriter) saltKey() record.SaltKey { return w.key() }
 
 func (*atWriter) histories([]string) (map[string][]record.Record, error) { return nil, errNeedsReview }
 

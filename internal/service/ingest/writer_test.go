@@ -3,6 +3,7 @@ package ingest_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"reflect"
 	"sync"
 	"testing"
 	"time"
@@ -117,7 +118,7 @@ type story struct {
 
 // tell sends a store some batches of new reports, repeats and retries, each beside an all-clear that races its withdrawal.
 func (s *story) tell(store, batches int) {
-	service := s.at(store)
+	service, key := s.at(store), s.Stores[store].Board.State().SaltKey()
 	for range batches {
 		var sent, want []record.Record
 		for range 8 {
@@ -141,7 +142,7 @@ func (s *story) tell(store, batches int) {
 		for i, row := range rows {
 			if row.Err != nil {
 				continue
-			} else if s.checked++; row.Record != want[i] {
+			} else if s.checked++; !reflect.DeepEqual(row.Record, key.Salted(want[i])) {
 				s.Fatalf("%+v was saved as %+v", want[i], row.Record)
 			} else if i < fresh {
 				s.saved = append(s.saved, row.Record)

@@ -63,9 +63,22 @@ var holdsQuery = store.Query[questions[answer.Key], found[answer.Key]]{
 	},
 }
 
-// Saved returns the ids of those home records that the network already holds.
+// Saved returns the ids of those home records that the network already holds. They have yet to be salted.
 func (s *Speller) Saved(ctx context.Context, records []record.Record) (map[record.ID]bool, error) {
-	return s.which(ctx, savedQuery, records)
+	salted := slices.Clone(records)
+	for i, r := range records {
+		if r.HomeOnly {
+			salted[i] = s.store.Board.State().SaltKey().Salted(r)
+		}
+	}
+	held, err := s.which(ctx, savedQuery, salted)
+	saved := make(map[record.ID]bool, len(held))
+	for i := 0; i < len(records) && len(held) > 0; i++ {
+		if held[salted[i].ID()] {
+			saved[records[i].ID()] = true
+		}
+	}
+	return saved, err
 }
 
 // which returns the ids of those records that a query picks out.

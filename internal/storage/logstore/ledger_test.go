@@ -367,10 +367,10 @@ func TestAMarkCoversPacksToo(t *testing.T) {
 
 func TestALaterFormatIsRefused(t *testing.T) {
 	disk := memdisk.New(1, 0).Mount()
-	if err := host.WriteFile(disk, StateFile, []byte{5, 0xa2, 0x68, 0x1b, 0x02}); err != nil {
+	if err := host.WriteFile(disk, StateFile, []byte{6, 0x3b, 0x61, 0x4a, 0xb8}); err != nil {
 		t.Fatal(err)
 	}
-	if _, _, err := Open(Config{Disk: disk}); StateFormat != 4 || err == nil || !strings.Contains(err.Error(), "format 5") {
+	if _, _, err := Open(Config{Disk: disk}); StateFormat != 5 || err == nil || !strings.Contains(err.Error(), "format 6") {
 		t.Fatalf("Open gave %v", err)
 	}
 }
