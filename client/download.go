@@ -51,14 +51,26 @@ func (c *Client) ExportLabelled(ctx context.Context, w io.Writer, format string,
 
 // Evidence copies a thing's signed evidence bundle to w.
 func (c *Client) Evidence(ctx context.Context, w io.Writer, thing string, options ...ReadOption) error {
-	_, err := c.download(ctx, w, "/v1/evidence", query(options, About(thing)), readJSON)
+	_, err := c.EvidenceWithWarnings(ctx, w, thing, options...)
 	return err
+}
+
+// EvidenceWithWarnings is Evidence, and also says whether home-only reports are left out, which the bundle does not.
+func (c *Client) EvidenceWithWarnings(ctx context.Context, w io.Writer, thing string, options ...ReadOption) ([]string, error) {
+	header, err := c.download(ctx, w, "/v1/evidence", query(options, About(thing)), readJSON)
+	return header.Values(answer.WarningHeader), err
 }
 
 // Prov copies a thing's lineage to w, as W3C PROV-JSON.
 func (c *Client) Prov(ctx context.Context, w io.Writer, thing string, options ...ReadOption) error {
-	_, err := c.download(ctx, w, "/v1/prov", query(options, About(thing)), readJSON)
+	_, err := c.ProvWithWarnings(ctx, w, thing, options...)
 	return err
+}
+
+// ProvWithWarnings is to Prov as EvidenceWithWarnings is to Evidence.
+func (c *Client) ProvWithWarnings(ctx context.Context, w io.Writer, thing string, options ...ReadOption) ([]string, error) {
+	header, err := c.download(ctx, w, "/v1/prov", query(options, About(thing)), readJSON)
+	return header.Values(answer.WarningHeader), err
 }
 
 func readJSON(r io.Reader) error {

@@ -175,9 +175,12 @@ func (c *evidenceCmd) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		get := reader.EvidenceWithWarnings
 		if c.Prov {
-			return reader.Prov(ctx, w, c.Thing, options...)
+			get = reader.ProvWithWarnings
 		}
-		return reader.Evidence(ctx, w, c.Thing, options...)
+		warnings, err := get(ctx, w, c.Thing, options...)
+		printWarnings(warnings)
+		return err
 	})
 }

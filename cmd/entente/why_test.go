@@ -36,8 +36,8 @@ func TestWhyAndVerifyShowTheProvenOrder(t *testing.T) {
 	const order = `(?s)1 +open .*#2, by at least (19m5|20m\d).*2 +closed \(hazard\) +set-aside`
 	for _, step := range [][2]string{
 		{`entente why bridge/1`, order},
-		{`entente evidence bridge/1 -o bundle && ` + verify, order + `.*there are none`},
-		{`entente evidence bridge/2 -o bundle && ` + verify, `(?s)open \(SETTLED.*closed \(hazard\) +superseded.*LEFT OUT.*NOT WHAT norvale SHOWED.*"status"`},
+		{`entente evidence bridge/1 -o bundle && ` + verify, order + `.*left out, if there are any`},
+		{`entente evidence bridge/2 -o bundle 2>&1 && ` + verify, `(?s)not what this network shows.*"status".*open \(SETTLED.*closed \(hazard\) +superseded.*left out, if there are any`},
 	} {
 		if out := person.must(step[0]); !regexp.MustCompile(step[1]).MatchString(out) {
 			t.Errorf("%s\nprinted %s\nwant a match for %s", step[0], out, step[1])

@@ -88,6 +88,7 @@ type object = map[string]any
 
 // A reply is the bytes of an answer, and every object in it, whatever its format.
 type reply struct {
+	warning string
 	status  int
 	text    string
 	objects []object
@@ -157,7 +158,7 @@ func (s site) read(w way, thing, more string) (r reply) {
 	body, err := io.ReadAll(resp.Body)
 	s.must(err)
 	label := resp.Header.Get(answer.FreshnessHeader)
-	r.status, r.text = resp.StatusCode, string(body)
+	r.status, r.text, r.warning = resp.StatusCode, string(body), resp.Header.Get(answer.WarningHeader)
 	switch {
 	case strings.HasPrefix(resp.Header.Get("Content-Type"), "text/csv"):
 		rows, err := csv.NewReader(strings.NewReader(strings.TrimPrefix(r.text, "\uFEFF"))).ReadAll()
@@ -248,7 +249,7 @@ func TestEveryRouteTellsOfTwins(t *testing.T) {
 			}
 		case w.shows != shareable && (isSet(v["clear"]) || !isSet(v["rank"]) || !isSet(v["home_only"])):
 			t.Errorf("%v shows the twin of a home-only closure as %v", w, v)
-		case w.shows == shareable && (strings.Contains(r.text, "SECRET") || v != nil && !r.says("shown_otherwise")):
+		case w.shows == shareable && (strings.Contains(r.text, "SECRET") || r.says("shown_otherwise") || v != nil && !strings.Contains(r.warning, "another verdict")):
 			t.Errorf("%v gives a home-only twin away, or hides that it counts at home: %s", w, r.text)
 		}
 	}

@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -31,8 +30,11 @@ func (s *Server) routeFiles() {
 	described.Headers = map[string]*huma.Param{answer.FreshnessHeader: freshnessHeader, answer.WarningHeader: {
 		Description: "One for each part of the filter that no fact passes, and for what is left out as home-only.", Schema: &huma.Schema{Type: "string"},
 	}}
-	routeStream(s, "GET /v1/evidence", Readers, "Get a thing's signed evidence bundle", s.evidence, jsonType)
-	routeStream(s, "GET /v1/prov", Readers, "Get a thing's lineage as W3C PROV-JSON", s.prov, jsonType)
+	leftOut := map[string]*huma.Param{answer.WarningHeader: {
+		Description: "Says that home-only reports are left out, and whether they change a verdict. The file does not.", Schema: &huma.Schema{Type: "string"},
+	}}
+	routeStream(s, "GET /v1/evidence", Readers, "Get a thing's signed evidence bundle", s.evidence, jsonType).Headers = leftOut
+	routeStream(s, "GET /v1/prov", Readers, "Get a thing's lineage as W3C PROV-JSON", s.prov, jsonType).Headers = leftOut
 }
 
 type factsFileQuery struct {
@@ -91,11 +93,12 @@ type caseQuery struct {
 }
 
 // renderCase writes the case of a thing, found under the name where its reports were saved.
-func (s *Server) renderCase(ctx context.Context, out io.Writer, in *caseQuery, most int, render func(*evidence.Case) ([]byte, error)) error {
+func (s *Server) renderCase(ctx context.Context, out *stream, in *caseQuery, most int, render func(*evidence.Case) ([]byte, error)) error {
 	if err := intake.CheckThing(in.Thing); err != nil {
 		return err
 	}
 	var file []byte
+	var warnings []string
 	err := s.readLanded(ctx, answer.Key{Thing: in.Thing}, false, in.Stale, func(at answer.Key) error {
 		in.Thing = at.Thing
 		s.Store.Puller.AwaitRecords(ctx, in.Thing)
@@ -105,6 +108,7 @@ func (s *Server) renderCase(ctx context.Context, out io.Writer, in *caseQuery, m
 		defer s.cases.Release(1)
 		c, err := s.caseOf(ctx, in, most)
 		if err == nil {
+			warnings = c.Warnings()
 			file, err = render(c)
 		}
 		return err
@@ -112,6 +116,7 @@ func (s *Server) renderCase(ctx context.Context, out io.Writer, in *caseQuery, m
 	if p, ok := errors.AsType[*Problem](err); ok && p.Freshness != nil {
 		return missing(err, *p.Freshness) // with the twins that are named
 	} else if err == nil {
+		out.w.Header()[answer.WarningHeader] = warnings
 		_, err = out.Write(file)
 	}
 	return err

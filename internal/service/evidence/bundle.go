@@ -59,7 +59,8 @@ type Contents struct {
 	LaterDocuments []int    `json:"later_documents,omitempty"`
 	// HomeOnly says that home-only reports are included. Without them, the verdicts
 	// are those that a partner reaches.
-	HomeOnly bool      `json:"home_only"`
+	HomeOnly bool `json:"home_only"`
+	// Omission is only in the bundles of releases 0.2.0 to 0.4.0. It tells whoever gets one that there are home-only reports.
 	Omission *Omission `json:"omission,omitzero"`
 	// Doubts is what twins held against the verdicts, by attribute. It is nil in a bundle that is too old to say.
 	Doubts map[string]answer.Doubt `json:"doubts"`
@@ -115,7 +116,7 @@ func (c *Case) Findings() (all []Finding) {
 // Bundle returns the case as a bundle, signed by a store of the network that judged it.
 func (c *Case) Bundle(by block.Signer) ([]byte, error) {
 	contents := Contents{
-		Thing: c.Thing, Linked: c.Linked, At: c.At, Exporter: c.state.Anchor().String(), HomeOnly: c.HomeOnly, Omission: c.Omission, Doubts: c.Doubts, Freshness: c.Freshness,
+		Thing: c.Thing, Linked: c.Linked, At: c.At, Exporter: c.state.Anchor().String(), HomeOnly: c.HomeOnly, Doubts: c.Doubts, Freshness: c.Freshness,
 		RuleVersion: verdict.RuleVersion, Verdicts: c.Findings(), Treaty: treatyText(cmp.Or(c.Documents, c.state)),
 	}
 	contents.LaterRecords = slices.Sorted(maps.Keys(c.Lacked))

@@ -28,7 +28,7 @@ type Case struct {
 	Moment
 	HomeOnly bool                    // home-only reports are included
 	Store    string                  // that signed the bundle, if the case came from one
-	Omission *Omission               // nil if the bundle is too old to say
+	Omission *Omission               // nil if the case came from a bundle that does not say
 	Doubts   map[string]answer.Doubt // that twins, links and summaries cast on the verdicts, by attribute; nil if that is not known
 	answer.Freshness
 	Verdicts []answer.Verdict // each with all its inputs
@@ -124,13 +124,24 @@ func Judge(state *metadata.State, at Moment, thing string, homeOnly bool, receip
 	return c, nil
 }
 
-// An Omission says what a case lacks of all that its network holds on the thing. It
-// gives no home-only value, source or attribute away.
+// An Omission says what a case lacks of all that its network holds on the thing. That is
+// a secret too, so it is only for whoever asks for the case, and goes into no file.
 type Omission struct {
 	HomeOnly bool `json:"home_only"` // there are home-only reports, and they are left out
 	// ShownOtherwise lists the attributes whose verdicts at home, where those
 	// reports count, have another status or value, or only there are queued or not.
 	ShownOtherwise []string `json:"shown_otherwise,omitempty"`
+}
+
+// Warnings tells whoever has asked for the case what it leaves out.
+func (c *Case) Warnings() (all []string) {
+	if otherwise := c.Omission.ShownOtherwise; len(otherwise) > 0 {
+		all = append(all, fmt.Sprintf("not what this network shows: with its home-only reports, %d of the facts have another verdict, such as %+.60q", len(otherwise), otherwise[0]))
+	}
+	if c.Omission.HomeOnly {
+		all = append(all, "home-only reports are left out, and the file does not say whether there are any; ask for home-only data to include them")
+	}
+	return all
 }
 
 // Shareable returns the case without its home-only reports, noting what that changes. Of a kind that a sharing rule guards, no report is left.
@@ -161,7 +172,7 @@ func (c *Case) Shareable() (*Case, error) {
 }
 
 // Doubt queues the verdicts that are in doubt, as every other read does. Of a doubt
-// that rests on home-only reports, a case without those says only that it is left out.
+// that rests on home-only reports, a case without those has only an Omission.
 func (c *Case) Doubt(all map[string]answer.Doubt) {
 	shown := map[string]answer.Doubt{}
 	for _, v := range c.Verdicts {

@@ -87,7 +87,8 @@ func TestEvidence(t *testing.T) {
 	must(t, operator.Revoke(t.Context(), "prankster"))
 	l.Settle()
 	var shared bytes.Buffer
-	must(t, operator.Evidence(t.Context(), &shared, thing))
+	warnings, err := operator.EvidenceWithWarnings(t.Context(), &shared, thing)
+	must(t, err)
 	if *keep != "" {
 		must(t, os.WriteFile(*keep, shared.Bytes(), 0o644))
 	}
@@ -109,11 +110,11 @@ func TestEvidence(t *testing.T) {
 			t.Errorf("a thing with no reports gave %v", err)
 		}
 	})
-	t.Run("it says what it leaves out, and gives none of that away", func(t *testing.T) {
+	t.Run("only its caller is told what it leaves out", func(t *testing.T) {
 		c, err := evidence.Verify(shared.Bytes())
 		must(t, err)
-		if !c.Omission.HomeOnly || len(c.Omission.ShownOtherwise) > 0 || bytes.Contains(shared.Bytes(), []byte("secret")) {
-			t.Errorf("it omits %+v", c.Omission)
+		if c.Omission != nil || len(warnings) != 1 || !strings.Contains(warnings[0], "left out") || bytes.Contains(shared.Bytes(), []byte("secret")) {
+			t.Errorf("it omits %+v, and comes with %q", c.Omission, warnings)
 		}
 		crew.Say(client.Observation{Thing: "refuge/1", Value: client.Text("open"), HomeOnly: true})
 		if err := operator.Evidence(t.Context(), new(bytes.Buffer), "refuge/1"); !client.NotFound(err) || !strings.Contains(err.Error(), "home-only") {

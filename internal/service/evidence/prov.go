@@ -3,7 +3,6 @@ package evidence
 import (
 	"fmt"
 	"net/url"
-	"slices"
 	"strings"
 	"time"
 
@@ -204,9 +203,8 @@ func (d Document) verdict(c *Case, v *answer.Verdict, policy string) {
 	if c.Loss != nil {
 		circumstances["entente:loss"] = typed(c.Loss.At.Format(time.RFC3339Nano), "xsd:dateTime")
 	}
-	if c.Omission != nil && c.Omission.HomeOnly {
-		circumstances["entente:home_only_left_out"] = true
-		circumstances["entente:shown_otherwise"] = slices.Contains(c.Omission.ShownOtherwise, v.Attribute)
+	if !c.HomeOnly {
+		circumstances["entente:home_only_left_out"] = true // whether or not there are any
 	}
 	for network, point := range c.Imports {
 		if len(point.Partial) > 0 {
