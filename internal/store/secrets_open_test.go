@@ -9,7 +9,6 @@ import (
 	"example.org/entente/internal/format/block"
 	"example.org/entente/internal/platform/rpc"
 	"example.org/entente/internal/testkit/knownissue"
-	"example.org/entente/internal/testkit/memnet"
 )
 
 func TestAGatewayCannotReadWhatIsForAPartner(t *testing.T) {
@@ -48,36 +47,5 @@ func TestARepeatThatItsSenderMarkedUnderAnEarlierReleaseIsNotOfferedForRelease(t
 		held, err := n.api().HeldBack(w.Context())
 		w.must(err)
 		knownissue.Shows(w.T, "old-marked-repeat-is-listed", len(held.Observations) > 0, "%d are listed", len(held.Observations))
-	})
-}
-
-func TestTheDoubtsOfAnEntrustedKindReachNoMemberThatItsOriginExcludes(t *testing.T) {
-	inWorld(t, func(w *world) {
-		w.lingering(10 * time.Minute)
-		trusted, origin, excluded := w.triangle()
-		origin.share("substation", trusted.name)
-		trusted.share("substation", origin.name)
-		w.await(2*time.Minute, trusted.imported(origin, origin.now()))
-		time.Sleep(time.Minute)
-		w.cutRow([]*network{trusted, origin, excluded}, memnet.Reset)
-		origin.confide("substation/1")
-		time.Sleep(10 * time.Second)
-		w.cut(origin, trusted, memnet.Whole)
-		w.await(time.Minute, trusted.shows("substation/1"))
-		origin.loseEveryDisk()
-		w.await(time.Minute, func() error { return origin.api().AcceptLoss(w.Context()) })
-		w.await(2*time.Minute, func() error {
-			if inputs := trusted.fact("substation/1").Inputs; inputs[0].Source != "summary:"+origin.name {
-				return fmt.Errorf("the inputs are %+v", inputs)
-			}
-			return nil
-		})
-		if excluded.shows("substation/1")() == nil {
-			w.Fatal("it has crossed under both rules")
-		}
-		trusted.share("substation", "all")
-		time.Sleep(time.Minute)
-		err := excluded.shows("substation/1")()
-		knownissue.Shows(w.T, "lost-summary-leaks-an-entrusted-kind", err == nil, "a read at the excluded member gives %v", err)
 	})
 }

@@ -1,4 +1,4 @@
-# A lost summary's doubts leak an entrusted kind (open)
+# A lost summary's doubts leak an entrusted kind
 
 **What.** Norvale entrusts substations to Tessaly alone. A summary of them ends without its records, so Tessaly saves its warnings as doubts. Tessaly later lifts its own rule, and a member that Norvale still excludes gets each thing's id, value and source.
 
@@ -9,3 +9,5 @@
 **Considered, and not built.** A home-only doubt would not leak. But it would not reach the origin either, which has just lost that closure and would show its earlier all-clear. A fix that keeps both needs a lane that follows another network's rule, which changes what partners must know.
 
 **Test.** `TestTheDoubtsOfAnEntrustedKindReachNoMemberThatItsOriginExcludes`, expected to fail.
+
+**Mended since.** See [a lost summary keeps everything](../lost-summaries-keep-everything.md).

@@ -8,6 +8,8 @@
 
 **Fix.** None yet, and none was tried. The comparison that `Holder.warnings` makes could take in every entry that restricts or has an end.
 
-**Test.** `summarysync` `TestTheEndOfASummaryTakesBackNoReadingShortOfAHazard` shows the depth, as a known issue.
+**Test.** `summarysync` `TestALostSummaryTakesBackNoHarmlessReport`.
 
 **Cost.** None.
+
+**Mended since.** See [a lost summary keeps everything](../lost-summaries-keep-everything.md).

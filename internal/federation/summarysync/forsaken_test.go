@@ -53,7 +53,7 @@ func TestAForsakenSummaryShowsItsHazardsUntilTheyAreSaved(t *testing.T) {
 		if got, _ := r.Look(key, r.known); !errors.Is(err, full) || !got.Summary || got.All != (watermark.Point{}) || !r.verdict(bridge).Hazard {
 			t.Errorf("when %s and nothing is saved, it claims %+v, shows %v and says %v", name, got, r.verdict(bridge).Value, err)
 		}
-		if saved := r.bequeath(); !slices.Equal(saved, []string{bridge, roads[0]}) || r.verdict(bridge).Hazard || len(r.bequeath()) > 0 {
+		if saved := r.bequeath(); !slices.Equal(saved, []string{bridge, roads[0], roads[1]}) || r.verdict(bridge).Hazard || len(r.bequeath()) > 0 {
 			t.Errorf("when %s, it saves %q and then shows %v", name, saved, r.verdict(bridge).Value)
 		}
 	}
@@ -62,9 +62,9 @@ func TestAForsakenSummaryShowsItsHazardsUntilTheyAreSaved(t *testing.T) {
 func TestAHazardWhoseRecordHasComeLeavesNoDoubt(t *testing.T) {
 	r := newReplica(t)
 	r.keep(r.opening(All, 0, 8))
-	r.receive(0, 6) // with an earlier closure of the second road, and its end
+	r.receive(0, 6) // with the first road's closure, and an earlier one of the second road, and its end
 	r.left = true
-	if saved := r.bequeath(); !slices.Equal(saved, roads[1:]) {
+	if saved := r.bequeath(); !slices.Equal(saved, []string{bridge, roads[1]}) {
 		t.Errorf("it saves %q", saved)
 	}
 }

@@ -1,13 +1,10 @@
 package summarysync
 
 import (
-	"slices"
 	"testing"
 
-	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/verdict"
-	"example.org/entente/internal/storage/picture"
 	"example.org/entente/internal/testkit/knownissue"
 )
 
@@ -35,23 +32,4 @@ func TestASummaryThatLeavesOutOneOfTwoHazardsIsFoundOut(t *testing.T) {
 		knownissue.Shows(t, "summary-leaves-out-a-second-hazard", lie == nil && err == nil, "the comparison gives %v and %v", lie, err)
 		return nil
 	})
-}
-
-func TestTheEndOfASummaryTakesBackNoReadingShortOfAHazard(t *testing.T) {
-	truth := history
-	defer func() { history = truth }()
-	history = slices.Clone(truth[:2])
-	for i, depth := range []int64{5, 25} {
-		history[i].Thing, history[i].Attribute, history[i].Value = bridge, "water_depth_cm", record.NumberValue(depth, 0)
-	}
-	r, doubts := newReplica(t), 0
-	r.receive(0, 1)
-	r.keep(r.opening(All, 1, 2))
-	r.left = true
-	r.must(r.Bequeath(key, r.standingOf, func(warnings []Warning) error {
-		doubts += len(warnings)
-		return nil
-	}))
-	v, _ := r.Picture.Partition(key.Partition).Fact(r.policy, answer.Key{Thing: bridge, Attribute: "water_depth_cm"}, picture.Span{Limit: 1})
-	knownissue.Shows(t, "lost-summary-takes-back-a-harmless-report", doubts == 0 && v.Value == history[0].Value, "with %d doubts: %s", doubts, v.Sentence)
 }

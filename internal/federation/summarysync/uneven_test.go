@@ -195,7 +195,7 @@ func TestALentSummaryOutlastsPointsThatAreOlderThanItsCut(t *testing.T) {
 			}
 			var want []string
 			if r.known.Imported = r.heard; lost {
-				want = []string{bridge, roads[0]}
+				want = []string{bridge, roads[0], roads[1]}
 			} else {
 				r.receive(0, 6)
 			}

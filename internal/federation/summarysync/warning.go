@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"hash/crc32"
 	"slices"
-	"strings"
 
 	"example.org/entente/internal/format/answer"
 	format "example.org/entente/internal/format/summary"
@@ -16,49 +15,29 @@ import (
 	"example.org/entente/internal/storage/picture"
 )
 
-// A Warning is an entry of a summary that calls for caution, and for which the records held do not stand in.
+// A Warning is an entry of a summary that no record held bears out, or a word that the entry did more than its value says.
 type Warning struct {
 	Fact answer.Key
 	verdict.Claim
-
-	last     *verdict.Claim // the newest that is held of its witness's, and may be no later
-	matched  bool           // some record that is held may be its own
-	outdated bool           // or has ended it
+	timeless bool // no report so far has set it aside
 }
 
 // warnings returns a chain's, as far as it can be read. It leaves out those that the chain which now stands has too, if there is one.
 // With copied, the records that it lacks have come in copies, except those of kinds that are partial.
 func (h *Holder) warnings(c, standing *Chain, copied bool) (all []Warning, err error) {
-	key, policy := c.Opening.Key, h.Policy()
+	key, now := c.Opening.Key, h.basis(c.Opening.Key.Origin)
 	rows, err := h.rowsOf(c)
-	found, cleared := map[answer.Key][]Warning{}, map[answer.Key]bool{}
-	linked := map[string][]string{} // the things with words on links, and their attributes that have been clear or a hazard
-	for fact, entries := range rows {
-		rule := policy.Rule(fact.Thing, fact.Attribute)
-		for _, e := range entries {
-			if said := rule.Read(e.Value); e.Speaks() && (record.IsLink(fact.Attribute) || said.Sense == treaty.NoValue || said.Sense.Warns() || rule.IsListedRestriction(&said) || rule.IsLimit(&said)) {
-				found[fact] = append(found[fact], Warning{Fact: fact, Claim: e.Claim})
-			}
+	things := map[string]*remains{}
+	for fact := range rows {
+		if things[fact.Thing] == nil {
+			things[fact.Thing] = &remains{facts: map[string]*remnant{}}
 		}
-		if record.IsLink(fact.Attribute) {
-			linked[fact.Thing] = nil
-		}
+		things[fact.Thing].linked = things[fact.Thing].linked || record.IsLink(fact.Attribute)
 	}
-	records := picture.New(policy).Partition(key.Partition) // those facts as they will be without any summary
 	unread := h.eachRun(h.Logs.Frontier(key.Partition).Spans(), func(run []record.Record) {
 		for i := range run {
-			fact := answer.Key{Thing: run[i].Thing, Attribute: run[i].Attribute}
-			if found[fact] != nil && !record.IsLink(fact.Attribute) {
-				records.Apply(run[i : i+1])
-			}
-			if had, ok := linked[fact.Thing]; ok && !record.IsLink(fact.Attribute) && !slices.Contains(had, fact.Attribute) {
-				if sense := policy.Rule(fact.Thing, fact.Attribute).Sense(run[i].Value); sense == treaty.Clear || sense == treaty.Hazard {
-					linked[strings.Clone(fact.Thing)] = append(had, strings.Clone(fact.Attribute))
-				}
-			}
-			for k := range found[fact] {
-				found[fact][k].meet(verdict.ClaimOf(&run[i]))
-				cleared[fact] = cleared[fact] || policy.Rule(fact.Thing, fact.Attribute).Sense(run[i].Value) == treaty.Clear
+			if t := things[run[i].Thing]; t != nil {
+				t.take(&run[i], key.Origin, now.policy)
 			}
 		}
 	})
@@ -69,77 +48,20 @@ func (h *Holder) warnings(c, standing *Chain, copied bool) (all []Warning, err e
 	if standing != nil {
 		later, _ = h.rowsOf(standing) // what cannot be read bears out nothing
 	}
-	for fact, some := range found {
-		if record.IsLink(fact.Attribute) {
-			all = append(all, lostWords(some, later[fact], linked[fact.Thing])...)
-			continue
+	judge, live := new(verdict.Judge), h.Picture.Partition(key.Partition)
+	outdated := slices.ContainsFunc(c.links, func(l link) bool { return !now.suffices(l.basis) })
+	for fact, entries := range rows {
+		l := loss{
+			policy: now.policy, rule: now.policy.Rule(fact.Thing, fact.Attribute), fact: fact, thing: things[fact.Thing], held: things[fact.Thing].of(fact.Attribute),
+			row: entries, later: later[fact], whole: copied && !now.policy.Sharing.Of(fact.Thing).Partial, outdated: outdated,
+			overdue: func() bool {
+				shown, _ := live.Fact(now.policy, fact, picture.Span{Limit: 1})
+				return shown.Overdue
+			},
 		}
-		rule, whole := policy.Rule(fact.Thing, fact.Attribute), copied && !policy.Sharing.Of(fact.Thing).Partial
-		live := h.Picture.Partition(key.Partition)
-		left, held := records.Fact(policy, fact, picture.Span{Limit: 1})
-		var eased, unqueued bool
-		if held {
-			shown, _ := live.Fact(policy, fact, picture.Span{Limit: 1})
-			eased, unqueued = rule.Graded() && rule.Lifts(left.Value, shown.Value), shown.Rank > 0 && left.Rank == 0 && !left.Hazard
-		}
-		all = append(all, slices.DeleteFunc(some, func(w Warning) bool {
-			switch sense := rule.Sense(w.Value); {
-			case w.outdated || w.matched && whole || slices.ContainsFunc(later[fact], w.isOrPrecedes):
-				return true
-			case sense == treaty.NoValue: // a withdrawal or a notice matters only if the fact is less cautious without it
-				return w.isHeld(policy) || !eased && !unqueued
-			case sense == treaty.Unlisted && !cleared[fact] && (rule.Misfit(w.Value) == nil || !live.HasLinks(fact.Thing)):
-				return true // it may be a mere name, and matters only where a clear value could take its place
-			default: // whatever has ended the record that is held may not have ended the entry
-				return w.isHeld(policy) && (!eased || !rule.Lifts(left.Value, w.Value))
-			}
-		})...)
+		all = append(all, l.warnings(judge)...)
 	}
 	return all, err
-}
-
-// lostWords returns a warning with no value on some attributes of a thing, for each word on one of its links that is neither held nor in a later summary.
-// Without that word the ids may be joined again, or one may miss the other's hazard. It counts as a ruling, since no report so far answers it.
-func lostWords(words []Warning, later []verdict.Entry, attributes []string) (all []Warning) {
-	for _, w := range words {
-		if w.matched || w.outdated || slices.ContainsFunc(later, w.isOrPrecedes) {
-			continue
-		}
-		w.Value, w.Lineage = record.Value{Kind: record.Withdrawn}, verdict.Ruling
-		for _, w.Fact.Attribute = range attributes {
-			all = append(all, w)
-		}
-	}
-	return all
-}
-
-// meet takes a claim that is held on the warning's fact.
-func (w *Warning) meet(c verdict.Claim) {
-	if w.outdated = w.outdated || c.Outdates(&w.Claim); !w.isOfStream(&c) || c.Stamp.Earliest > w.Stamp.Latest {
-		return
-	}
-	if w.matched = w.matched || w.fits(&c); w.last == nil || cmp.Or(cmp.Compare(c.Stamp.Latest, w.last.Stamp.Latest), cmp.Compare(c.Seq, w.last.Seq)) > 0 {
-		w.last = &c
-	}
-}
-
-func (w *Warning) isOfStream(c *verdict.Claim) bool {
-	return c.Teller.Witness == w.Teller.Witness && c.Lineage == w.Lineage && c.Stamp.Era == w.Stamp.Era
-}
-
-// fits reports whether a claim of its stream, which does not start after it, may be the one that it stands for.
-func (w *Warning) fits(c *verdict.Claim) bool {
-	return c.Value == w.Value && c.Stamp.Earliest >= w.Stamp.Earliest
-}
-
-// isHeld reports whether its witness's newest record fits it, and ends in its grain.
-func (w *Warning) isHeld(policy *verdict.Policy) bool {
-	return w.last != nil && w.fits(w.last) && int64(w.last.Stamp.Latest)+policy.GrainTicks() > int64(w.Stamp.Latest)
-}
-
-// isOrPrecedes reports whether an entry of a later summary is the warning's own, or has ended it.
-func (w *Warning) isOrPrecedes(e verdict.Entry) bool {
-	return e.Marks.IsClaim() && (w.isOfStream(&e.Claim) && e.Value == w.Value && e.Stamp == w.Stamp && e.Ref == w.Ref || e.Outdates(&w.Claim))
 }
 
 // rowsOf returns the entries of each fact, after all of a chain's patches that can be read.
@@ -189,7 +111,7 @@ func (w *Warning) Doubt(policy *verdict.Policy, home string, now timeline.Readin
 		level = topLevel(policy.Earlier, home)
 	}
 	stamp := record.Stamp{Era: now.Era, Earliest: record.NoEarliest, Latest: timeline.TickAtOrAfter(now.Latest)}
-	if w.Lineage != verdict.Ruling && w.Lineage != verdict.Repeat { // which no report so far has set aside
+	if !w.timeless {
 		stamp.Latest = min(stamp.Latest, max(0, policy.Order.Translate(origin, w.Stamp, timeline.EraKey{Network: home, Era: now.Era}).Latest))
 	}
 	return record.Record{

@@ -46,9 +46,9 @@ func (a *Auditor) saveDoubts(key summarysync.Key, warnings []summarysync.Warning
 	for some := range slices.Chunk(warnings, atOnce) {
 		doubts := make([]record.Record, len(some))
 		for i := range some {
-			// If the origin gives home a kind that it restricts, home's own rule is as strict.
+			// Home's own rule cannot guard a kind that the origin restricts, since home may widen it.
 			doubts[i] = some[i].Doubt(policy, state.Home(), now)
-			doubts[i].HomeOnly = confined || state.Sharing().Withholds(key.Origin, state.Sharing().Spell(sharing.KindOf(doubts[i].Thing)), state.Home())
+			doubts[i].HomeOnly = confined || sharing.Among(state.Sharing().Restricted(key.Origin), doubts[i].Thing) >= 0
 		}
 		if err := a.Save(ctx, key.Partition, doubts); err != nil {
 			return err

@@ -129,14 +129,20 @@ func Add(statements []Statement, policy *verdict.Policy, thing, attribute string
 	for i := range n {
 		c := claim(i)
 		s := Statement{Other: other, Network: c.Teller.Network, date: c.Reading}
-		if s.Says, s.Generation = parse(c.Value); s.Says == 0 || c.Lineage != verdict.FirstHand || c.Marks != 0 && !c.Marks.IsClaim() {
+		if s.Says, s.Generation = parse(c.Value); s.Says == 0 || c.Marks != 0 && !c.Marks.IsClaim() {
+			continue
+		}
+		origin, lost := lostWord(policy, c, n, claim)
+		if lost {
+			s.Network = origin
+		} else if c.Lineage != verdict.FirstHand {
 			continue
 		}
 		if s.Made = c.Reading / 1000; c.Reading == record.NoReading {
 			s.Made = c.Stamp.Era.LabelMS(c.Stamp.Latest - 1)
 		}
-		if class, counts := policy.Counts(c.Teller); !counts || !anyone || int(class) < least {
-			if s.Says, s.wasApart = Lapsed, s.Says != Same && s.Generation < math.MaxUint32; !everEmpowered(policy, record.KindOf(thing), c.Teller) {
+		if class, counts := policy.Counts(c.Teller); lost || !counts || !anyone || int(class) < least {
+			if s.Says, s.wasApart = Lapsed, s.Says != Same && s.Generation < math.MaxUint32; !lost && !everEmpowered(policy, record.KindOf(thing), c.Teller) {
 				continue
 			}
 		}

@@ -63,8 +63,8 @@ func (all *Members) derive(m *Member, room []sameas.Statement) {
 	m.node, m.oddAttributes = sameas.Node{Statements: room[:0], Heavy: m.Heavy()}, oddAttributesOf(m.Facts)
 	for _, e := range m.Links {
 		claims := e.Claims
-		if slices.ContainsFunc(claims, isHomeOnly) {
-			claims = slices.DeleteFunc(slices.Clone(claims), isHomeOnly)
+		if slices.ContainsFunc(claims, isHomeOnlyWord) {
+			claims = slices.DeleteFunc(slices.Clone(claims), isHomeOnlyWord)
 		}
 		m.node.Statements = sameas.Add(m.node.Statements, all.policy, m.Thing, e.Key.Attribute, len(claims), func(i int) *verdict.Claim { return &claims[i].Claim })
 		for i := 0; i < len(claims) && len(all.policy.Earlier) > 1; i++ {
@@ -91,6 +91,9 @@ func (all *Members) derive(m *Member, room []sameas.Statement) {
 }
 
 func isHomeOnly(c run.Claim) bool { return c.HomeOnly }
+
+// isHomeOnlyWord leaves out the doubt of a lost word, which stays at home if its kind is restricted, and must still warn there.
+func isHomeOnlyWord(c run.Claim) bool { return c.HomeOnly && c.Lineage != verdict.Doubt }
 
 func oddAttributesOf(facts Entries) (odd map[string][]string) {
 	for _, e := range facts {
