@@ -29,19 +29,22 @@ func (s *Store) Account(origin string) quota.Account {
 	}
 }
 
-// accountOpen says why an origin's records must wait, whoever offers them.
+// accountOpen says why an origin's records must wait, whoever offers them. Its warnings may pass if the error wraps quota.ErrFull.
 func (s *Store) accountOpen(origin string) error {
 	if origin == s.home {
 		return nil
 	}
-	err := cmp.Or(s.Account(origin).Check(), s.Budget.Room())
+	err := s.Account(origin).Check()
 	// What one replica imports, the others copy.
 	for peer, v := range s.governing.filled.Range {
 		if word := v.(filledWord); time.Since(word.at) < filledLasts && slices.Contains(word.origins, origin) {
 			err = cmp.Or(err, fmt.Errorf("imports from %s wait, as %w at %s", origin, quota.ErrFull, peer))
 		}
 	}
-	return err
+	if err != nil && s.governing.diskShort.Load() {
+		err = fmt.Errorf("%s; nor has %s room on its disk for warnings", err.Error(), s.name)
+	}
+	return cmp.Or(s.Budget.Room(), err)
 }
 
 // A filledWord is what a peer has said of the origins that have filled their share of its disk.
@@ -83,7 +86,8 @@ func (s *Store) measure() {
 		usage[origin] = u
 	}
 	s.governing.usage.Store(&usage)
-	_, size := s.Disk.Space()
+	free, size := s.Disk.Space()
+	s.governing.diskShort.Store(free < size/20) // the last is kept for home's own reports
 	s.governing.diskBytes.Store(size)
 }
 

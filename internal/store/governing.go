@@ -18,6 +18,7 @@ type governing struct {
 	meter       *logstore.Meter
 	usage       atomic.Pointer[map[string]logstore.Usage]
 	diskBytes   atomic.Int64
+	diskShort   atomic.Bool
 	neededNames atomic.Pointer[map[string]int64] // see NameBytes
 	filled      sync.Map                         // peer -> filledWord
 

@@ -101,7 +101,7 @@ func (b *borrower) run() {
 	for pl, wait := b.puller, lookEvery; host.Pause(pl.ctx, wait, nil); {
 		var got, failed bool
 		// The asks would tell the origin what has been said here.
-		if slices.Contains(pl.Catalog.Unlinked(), b.origin) && !pl.Board.State().Withholds(pl.home, b.origin) {
+		if slices.Contains(pl.Catalog.Unlinked(), b.origin) && !pl.Board.State().Withholds(pl.home, b.origin) && !pl.isFull(b.origin) {
 			got, failed = b.round()
 		} else {
 			b.places.Store(nil)

@@ -93,6 +93,7 @@ func (im *importer) summarise() {
 	if awaited == 0 && now.Sub(im.began) > im.took+lastVerdicts && now.Sub(im.patching.began) >= pl.Limits.PatchEvery(im.patching.bytes, forecast.Rate) {
 		r.patch, im.patching = true, patching{began: now}
 	}
+	r.full = pl.isFull(im.partner)
 	var places schedule.Places
 	im.awaitsPoint = false
 	borrowed := slices.Contains(pl.Catalog.Unlinked(), im.partner)
@@ -164,6 +165,7 @@ type planning struct {
 	now                            time.Time
 	worth, needless, slight, brief bool
 	patch                          bool // a round of patches is due
+	full                           bool // the partner's account is, so no piece can be kept
 }
 
 func (im *importer) plan(p record.Partition, backlog schedule.Backlog, r planning) schedule.Place {
@@ -171,10 +173,10 @@ func (im *importer) plan(p record.Partition, backlog schedule.Backlog, r plannin
 	const pointPatience = 3 * time.Second
 	pl, sh, key := im.puller, &im.shares[p], summarysync.Key{Origin: im.partner, Partition: p}
 	chain := pl.Summaries.Chain(key)
-	if sh.commission != nil && sh.commission.opening && r.needless && (chain == nil || chain.Patchable()) {
+	if sh.commission != nil && (r.full || sh.commission.opening && r.needless && (chain == nil || chain.Patchable())) {
 		sh.commission, im.abandoned = nil, true
 	}
-	free := sh.commission == nil && r.now.After(sh.retryAt)
+	free := sh.commission == nil && !r.full && r.now.After(sh.retryAt)
 	wanted := free && chain == nil && r.now.After(sh.bulkyUntil) && r.worth && pl.Limits.Most(backlog.All) > 0 && len(sh.debt.lacking) > 0
 	if wanted || free && chain != nil {
 		im.assign(key, chain, backlog, r)

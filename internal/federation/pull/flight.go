@@ -13,6 +13,7 @@ import (
 	"example.org/entente/internal/federation/verify"
 	"example.org/entente/internal/format/block"
 	"example.org/entente/internal/model/frontier"
+	"example.org/entente/internal/model/quota"
 	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/platform/rpc"
 )
@@ -62,11 +63,14 @@ func (im *importer) step(ctx context.Context) {
 // claim is a schedule.Claim. The caller holds im.mu.
 func (im *importer) claim(span frontier.Span, overdue bool) ([]frontier.Span, bool) {
 	pl := im.puller
-	if pl.Verifier.AccountOpen(span.Log.Origin) != nil {
+	shut := pl.Verifier.AccountOpen(span.Log.Origin)
+	if shut != nil && !errors.Is(shut, quota.ErrFull) {
 		return nil, false
 	}
 	spans, ok := pl.Fetcher.Claims.Claim(span, pl.Ledger)
-	if ok || !overdue {
+	if ok && shut != nil {
+		return im.unskimmed(spans), true
+	} else if ok || !overdue {
 		return spans, ok
 	}
 	if im.flying(span, 0) {
@@ -102,7 +106,11 @@ func (im *importer) fly(ctx context.Context, f *schedule.Flight) {
 	var storing sync.WaitGroup
 	var mu sync.Mutex
 	var unstored error
+	var deferred []deferral
 	table := im.table()
+	if slices.ContainsFunc(spans, func(span frontier.Span) bool { return pl.isFull(span.Log.Origin) }) {
+		table = nil // restoring a recoded block would take memory for its names
+	}
 	err := pl.Fetcher.BlocksBy(ctx, call, from, spans, table, f.Received, func(blocks []block.Block) error {
 		const overhead = 256 << 10
 		size := int64(overhead)
@@ -113,10 +121,11 @@ func (im *importer) fly(ctx context.Context, f *schedule.Flight) {
 			return err
 		}
 		storing.Go(func() {
-			err := im.admitRecoded(table, from, blocks, func() { im.room.Release(size) })
+			blocks, unrestored := im.restore(table, blocks)
+			later, err := im.admit(from, blocks, f.Job, func() { im.room.Release(size) })
 			mu.Lock()
 			defer mu.Unlock()
-			unstored = errors.Join(unstored, err)
+			unstored, deferred = errors.Join(unstored, err, unrestored), append(deferred, later...)
 		})
 		return nil
 	})
@@ -127,7 +136,7 @@ func (im *importer) fly(ctx context.Context, f *schedule.Flight) {
 	pl.Fetcher.Claims.Release(spans)
 	im.mu.Lock()
 	im.blame(table, errors.Join(err, unstored))
-	im.putBack(f, err, unstored, recalled)
+	im.putBack(f, im.putOff(f.Job, deferred), err, unstored, recalled)
 	im.flights[f]()
 	delete(im.flights, f)
 	im.advance(frontier.Partitions(spans))
@@ -152,7 +161,7 @@ func (im *importer) land(f *schedule.Flight, err error, recalled bool) {
 
 // putBack queues what a flight has left lacking. What the partner spoilt, or this network could
 // not store, waits longer each time; what a broken link lost does not. The caller holds im.mu.
-func (im *importer) putBack(f *schedule.Flight, unfetched, unstored error, recalled bool) {
+func (im *importer) putBack(f *schedule.Flight, job schedule.Job, unfetched, unstored error, recalled bool) {
 	const mostRefusals, mostMishaps = 10, 5 // after which the wait stops doubling
 	const fruitless = 3                     // fetches that bring nothing, after which it is not the link's doing
 	pl, bad, empty := im.puller, errors.Is(unstored, verify.ErrBadBlock), !recalled && f.Bytes() == 0
@@ -160,7 +169,7 @@ func (im *importer) putBack(f *schedule.Flight, unfetched, unstored error, recal
 	if why == nil {
 		why = fetch.ErrWithheld
 	}
-	for _, whole := range f.Job {
+	for _, whole := range job {
 		for _, span := range im.divide(pl.Ledger.Lacks(whole.Span)) {
 			w := whole.Part(span)
 			if empty {

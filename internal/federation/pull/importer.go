@@ -71,6 +71,7 @@ type importer struct {
 	sessions  map[string]*session // by the partner's store
 	scheduler schedule.Scheduler
 	flights   map[*schedule.Flight]context.CancelFunc // until stored or put back
+	passages  map[string]*passage                     // by origin
 	heardTime heardTime
 	repairs   repairs
 	health
@@ -81,7 +82,7 @@ type importer struct {
 func (pl *Puller) newImporter(partner string) *importer {
 	return &importer{
 		puller: pl, partner: partner, room: semaphore.NewWeighted(pl.importRoom()),
-		sessions: map[string]*session{}, flights: map[*schedule.Flight]context.CancelFunc{},
+		sessions: map[string]*session{}, flights: map[*schedule.Flight]context.CancelFunc{}, passages: map[string]*passage{},
 	}
 }
 
@@ -155,8 +156,9 @@ func (im *importer) arrange(ctx context.Context) (again time.Duration) {
 		im.recall(im.scheduler.Drop(func(w schedule.Want) bool { return !im.wants(w) }))
 	}
 	im.summarise()
+	reoffer := im.mustReoffer()
 	for from, old := range im.sessions {
-		if !old.plan.equal(plans[from]) {
+		if reoffer || !old.plan.equal(plans[from]) {
 			old.stop()
 			delete(im.sessions, from)
 		}

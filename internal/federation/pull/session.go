@@ -230,7 +230,7 @@ func (se *session) receive(from rpc.Endpoint, d watch.Delivery, first bool) erro
 	}
 	if len(d.Blocks) > 0 {
 		// Whatever fails here stays lacking, and joins the backlog below.
-		_ = pl.Verifier.Admit(im.partner, from, d.Blocks, func() {})
+		_, _ = im.admit(from, d.Blocks, nil, func() {})
 	}
 	im.mu.Lock()
 	defer im.mu.Unlock()
@@ -241,6 +241,9 @@ func (se *session) receive(from rpc.Endpoint, d watch.Delivery, first bool) erro
 		im.scheduler.Queue.Drop(func(w schedule.Want) bool { return watched[w.Span.Log.Partition] && w.Kind == schedule.Records })
 		for _, p := range se.plan.parts {
 			im.shares[p].debt = debt{}
+		}
+		for _, p := range im.passages {
+			p.allowance.ForgetTurns()
 		}
 		se.overflowed, se.foretold, se.mixed.spans = false, false, nil
 	}

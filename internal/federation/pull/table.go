@@ -145,10 +145,9 @@ func (im *importer) table() *tables.Table {
 	return pl.Tables.Get(im.tableKey(im.tableName))
 }
 
-// admitRecoded restores the blocks of a fetch that named a table, or none, and admits them.
-func (im *importer) admitRecoded(t *tables.Table, from rpc.Endpoint, blocks []block.Block, done func()) error {
+// restore returns the blocks of a fetch that named a table, or none, as far as they can be restored.
+func (im *importer) restore(t *tables.Table, blocks []block.Block) (_ []block.Block, unrestored error) {
 	pl := im.puller
-	var unrestored error
 	for i := range blocks {
 		if b := &blocks[i]; t != nil && recode.IsRecoded(b.Body) {
 			free := pl.Verifier.CoreFor(b.Span)
@@ -160,7 +159,7 @@ func (im *importer) admitRecoded(t *tables.Table, from rpc.Endpoint, blocks []bl
 			pl.Recoded.Add(int64(b.Span.Len()))
 		}
 	}
-	return errors.Join(pl.Verifier.Admit(im.partner, from, blocks, done), unrestored)
+	return blocks, unrestored
 }
 
 // blame gives up a table after a fetch that named it was refused or brought a bad

@@ -31,6 +31,15 @@ var ErrBadBlock = errors.New("block refused")
 // them, which may be after it returns. Blocks from an archive have no partner, and
 // their endpoint only names the archive's maker: it cannot be asked for an unknown key.
 func (v *Verifier) Admit(partner string, from rpc.Endpoint, blocks []block.Block, done func()) error {
+	return v.admit(partner, from, blocks, v.AccountOpen, done)
+}
+
+// AdmitPastAccount is Admit for blocks that have been allowed past their origin's full account.
+func (v *Verifier) AdmitPastAccount(partner string, from rpc.Endpoint, blocks []block.Block) error {
+	return v.admit(partner, from, blocks, func(string) error { return nil }, func() {})
+}
+
+func (v *Verifier) admit(partner string, from rpc.Endpoint, blocks []block.Block, accountOpen func(origin string) error, done func()) error {
 	var users sync.WaitGroup
 	defer func() { go func() { users.Wait(); done() }() }()
 	if partner != "" {
@@ -38,7 +47,7 @@ func (v *Verifier) Admit(partner string, from rpc.Endpoint, blocks []block.Block
 			return err
 		}
 	}
-	blocks, err := sift(v, partner, blocks, func(b block.Block) error { return v.screen(from, b) })
+	blocks, err := sift(v, partner, blocks, func(b block.Block) error { return v.screen(from, b, accountOpen) })
 	for i := range blocks {
 		// No seal covers them, so only home's own word on its own blocks will do.
 		if b := &blocks[i]; partner != "" || from.Node != v.home || !b.HasSeams() && (b.Span.Log.Origin != v.home || !b.HasPositions()) {
@@ -51,7 +60,7 @@ func (v *Verifier) Admit(partner string, from rpc.Endpoint, blocks []block.Block
 }
 
 // screen refuses a block from a link that is not to be unpacked at all.
-func (v *Verifier) screen(from rpc.Endpoint, b block.Block) error {
+func (v *Verifier) screen(from rpc.Endpoint, b block.Block, accountOpen func(origin string) error) error {
 	if from.Transport == nil {
 		return nil
 	}
@@ -61,7 +70,7 @@ func (v *Verifier) screen(from rpc.Endpoint, b block.Block) error {
 	if origin := b.Span.Log.Origin; v.Board.State().Paused(origin) {
 		return fmt.Errorf("%w: %s has paused %s", rpc.ErrUnavailable, v.home, origin)
 	}
-	return v.AccountOpen(b.Span.Log.Origin)
+	return accountOpen(b.Span.Log.Origin)
 }
 
 func checksOf(blocks []block.Block) []*block.Check {

@@ -1,7 +1,7 @@
 // Package quota bounds what another network can cost this one: the disk, memory
 // and work that its records take at each store, and what it makes this network
 // publish. An account is kept by origin, whoever relayed the records. At a limit,
-// that origin's imports wait. Nothing that is held is dropped.
+// that origin's imports wait, but for what a Passage lets through. Nothing that is held is dropped.
 package quota
 
 import (

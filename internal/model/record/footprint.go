@@ -10,17 +10,22 @@ func charge(t *Teller) int64 {
 	bytes := int64(tellerBytes + len(t.row) + (witnesses-tellers.charged)*witnessBytes)
 	tellers.sourceBytes = append(tellers.sourceBytes, make([]int64, max(int(t.SourceIndex)+1-len(tellers.sourceBytes), 0))...)
 	tellers.charged, tellers.total = witnesses, tellers.total+bytes
-	tellers.bytes[t.Network] += bytes
+	if t.Boot == "" {
+		tellers.bootless[t.Network] += bytes
+	} else {
+		tellers.bytes[t.Network] += bytes
+	}
 	tellers.sourceBytes[t.SourceIndex] += bytes
 	return bytes
 }
 
 // Footprint returns about how much of this process's memory a source's tellers take or, with no source, a whole network's.
+// A summary names each witness with no boot, and gives way to the records that name it again. So only the larger of those two sets counts.
 func Footprint(network, source string) int64 {
 	tellers.mu.Lock()
 	defer tellers.mu.Unlock()
 	if source == "" {
-		return tellers.bytes[network] + tellers.networks[network].lasting
+		return max(tellers.bytes[network], tellers.bootless[network]) + tellers.networks[network].lasting
 	}
 	if s := tellers.sources.find(hashOf(network, source, ""), func(u *Teller) bool { return u.Source == source && u.Network == network }); s.after != 0 {
 		return tellers.sourceBytes[peek(s.after-1).SourceIndex]

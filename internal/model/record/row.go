@@ -138,6 +138,9 @@ func (r *RowReader) Name(record *Record) bool {
 	return record.Teller != nil
 }
 
+// Source returns that of the record which was last passed. It is for a reader that names none.
+func (r *RowReader) Source() string { return (&reader{rest: r.unnamed}).text() }
+
 // A reader takes fields off the front of a string, and remembers any failure.
 type reader struct {
 	rest    string

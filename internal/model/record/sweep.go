@@ -52,7 +52,7 @@ func sweep() {
 			g.adopt(s)
 		}
 	}
-	tellers.census = census{bytes: map[string]int64{}}
+	tellers.census = newCensus()
 	for i, slabs := 0, g.directory(); i < len(slabs); i++ {
 		if s := slabs[i].Load(); s != nil {
 			recount(s)

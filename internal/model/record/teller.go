@@ -85,7 +85,7 @@ type registry struct {
 }
 
 func newRegistry() *registry {
-	r := &registry{previous: newGeneration(0), networks: map[string]origin{}, authorities: map[string]uint32{}, census: census{bytes: map[string]int64{}}}
+	r := &registry{previous: newGeneration(0), networks: map[string]origin{}, authorities: map[string]uint32{}, census: newCensus()}
 	r.current.Store(newGeneration(1))
 	return r
 }
@@ -106,10 +106,13 @@ type census struct {
 	rows strings.Builder // the latest tellers'; allocated together, they are one object to collect
 
 	total       int64
-	bytes       map[string]int64 // by network
+	bytes       map[string]int64 // by network, of those that have a boot
+	bootless    map[string]int64 // and of those that have none
 	sourceBytes []int64          // by SourceIndex
 	charged     int              // sources and witnesses
 }
+
+func newCensus() census { return census{bytes: map[string]int64{}, bootless: map[string]int64{}} }
 
 // Intern returns the one Teller with these names. The boot is one from JoinBoot.
 func Intern(network, source, boot, authority, level string) *Teller {
