@@ -27,12 +27,9 @@ func tokenFor(ctx context.Context, s *Server, c trust.Claims, request string) (a
 	return tokens[0], err
 }
 
-// refuseOtherSites refuses a token that a former site or a copy has issued, except for what any source may do.
+// refuseOtherSites refuses a token that a former site or a copy has issued.
 func refuseOtherSites(ctx context.Context, s *Server, token string, c trust.Claims, access Access, leased bool) error {
-	if slices.Contains(access.Roles, trust.RoleSource) {
-		return nil
-	}
-	err := s.roster.Vouch(ctx, c, trust.SerialOf(token), leased)
+	err := s.roster.Vouch(ctx, c, trust.SerialOf(token), leased, slices.Contains(access.Roles, trust.RoleSource))
 	if errors.Is(err, enrolment.ErrOtherSite) {
 		return problem(http.StatusUnauthorized, "Authorization: %v", err)
 	}

@@ -15,7 +15,6 @@ import (
 	"net/http"
 	"slices"
 	"strings"
-	"sync"
 
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/trust"
@@ -37,7 +36,7 @@ type Roster struct {
 	teller *record.Teller
 	rolls  [record.Partitions]roll
 
-	vouched sync.Map // the entries of the serials that Vouch has found
+	vouched serialSet
 }
 
 // New returns the roster of a store's network.
