@@ -40,7 +40,7 @@ func (b *Broker) read(topic string, payload []byte) ([]Message, error) {
 func readMapped(m *mapping.Mapping, topic string, payload []byte) (messages []Message, problems error) {
 	payload = bytes.TrimPrefix(payload, []byte("\ufeff"))
 	// A path finds whatever it can in a message that was cut short.
-	byPath := m.File.Field != "" || slices.ContainsFunc(m.Shape, func(c table.Column) bool { return strings.HasPrefix(c.Name, "$.") })
+	byPath := len(m.File.Fields) > 0 || slices.ContainsFunc(m.Shape, func(c table.Column) bool { return strings.HasPrefix(c.Name, "$.") })
 	if byPath && !jsontext.Value(payload).IsValid() {
 		return nil, errors.New("it is not whole JSON, or has a name twice")
 	}
@@ -52,7 +52,12 @@ func readMapped(m *mapping.Mapping, topic string, payload []byte) (messages []Me
 		// A sensor leaves out what it did not measure. A row with no id is still an error.
 		shape[i].Optional = true
 	}
-	stated := m.File.Field
+	stated := "" // the first path at which the message has a time, or else the last
+	for _, stated = range m.File.Fields {
+		if table.Find(payload, stated).Text != "" {
+			break
+		}
+	}
 	var skips mapping.Skips
 	takeRow := func(row *table.Row) error {
 		for i, cell := range fixed {

@@ -85,7 +85,7 @@ func (s *sender) header(ctx context.Context, by dating) (client.Header, error) {
 			}
 			s.token = client.TimeToken{Text: now.Token, At: time.Now()}
 		}
-		h.TimeToken, h.TimeTokenAt, h.SentAt, h.Accuracy = s.token.Text, s.token.At, time.Now(), s.mapping.Accuracy.Seconds()
+		h.TimeToken, h.TimeTokenAt, h.SentAt, h.Accuracy = s.token.Text, s.token.At, time.Now(), s.accuracy().Seconds()
 	}
 	return h, nil
 }

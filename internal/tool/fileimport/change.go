@@ -174,7 +174,7 @@ func (d *decision) settle() {
 		d.noteGap()
 	case d.isShown():
 		d.restate(inDoubt)
-	case d.hasAWrongRow(lifts) && (lifts || d.rule.Sense(d.value) == treaty.Clear):
+	case (lifts || d.rule.Sense(d.value) == treaty.Clear) && d.hasAWrongRow():
 		d.hold(true)
 		d.Outcome = Rivalled
 	case !inDoubt || !lifts:
@@ -198,16 +198,14 @@ func (d *decision) hold(unproven bool) {
 }
 
 // hasAWrongRow reports whether another row of the thing has been left out. That one may be the newest, and the more cautious.
-// A row whose id is wrong may be any thing's. Where a file has one row for each thing, only a warning of the feed's is held for that.
-func (d *decision) hasAWrongRow(lifts bool) bool {
-	if lifts && len(d.said) > 0 || d.mapping.TimesRows() || d.original != nil {
-		row := intake.Observation{Thing: d.Thing, Attribute: d.Attribute}
-		if d.timed {
-			row.ObservedAt = d.ObservedAt
-		}
-		if d.nameless.MayFollow(d.mapping, &row).MayWarn(d.rule, d.value) {
-			return true
-		}
+// A row whose id is wrong may be any thing's.
+func (d *decision) hasAWrongRow() bool {
+	row := intake.Observation{Thing: d.Thing, Attribute: d.Attribute}
+	if d.timed {
+		row.ObservedAt = d.ObservedAt
+	}
+	if d.nameless.MayFollow(d.mapping, &row).MayWarn(d.rule, d.value) {
+		return true
 	}
 	_, has := d.misread.Load(d.Thing)
 	return (has || d.jumble.MayName(d.Thing)) && !d.Own

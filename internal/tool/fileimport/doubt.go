@@ -45,7 +45,7 @@ func (d *decision) vouchesUntil() time.Time {
 	if !d.timed || d.Own || d.Withdrawn || fresh == 0 || !d.Until.IsZero() && d.rule.Sense(d.value).Warns() {
 		return d.Until
 	}
-	due := latest(latest(d.ObservedAt, d.began()).Add(fresh-d.mapping.Accuracy), time.Unix(1, 0)) // no end is earlier
+	due := latest(latest(d.ObservedAt, d.began()).Add(fresh-d.accuracy()), time.Unix(1, 0)) // no end is earlier
 	return earliest(due, cmp.Or(d.Until, due))
 }
 

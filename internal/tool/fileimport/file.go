@@ -80,10 +80,12 @@ type File struct {
 	unordered rowSet                        // likewise
 	planned   map[answer.Key][]mapping.Plan // by the folded thing
 
-	asOf     time.Time // zero if it is unknown, or now
-	dateOnly bool      // asOf was given with no time of day
-	untimed  int       // the first row with no time of its own
-	values   int       // cells that are not blank
+	asOf time.Time // zero if it is unknown, or now
+	// spread is how long before asOf the file may have been true, as when one of its sources has fallen behind.
+	spread   time.Duration
+	dateOnly bool // asOf was given with no time of day
+	untimed  int  // the first row with no time of its own
+	values   int  // cells that are not blank
 	things   int
 	kinds    map[string]bool // of those, as sharing rules name them
 }
@@ -303,19 +305,28 @@ func idCite(id string) []byte {
 
 // date settles when the file was true. That is never assumed to be now: yesterday's
 // file would then set aside what crews have seen since.
-func (f *File) date(now time.Time) (err error) {
+func (f *File) date(now time.Time) error {
 	const advice = "say when the file was true, with --as-of '2027-01-31 14:30' or --as-of now"
-	m, from, field := f.mapping, f.mapping.File.Field, f.about.Field
+	m, from, times := f.mapping, strings.Join(f.mapping.File.Fields, " or "), f.about.Fields
 	if asOf := f.options.AsOf; asOf != "" {
-		field, from = table.Cell{Text: asOf}, "--as-of"
+		times, from = []table.Cell{{Text: asOf}}, "--as-of"
 	}
 	switch {
 	case f.options.AsOf == Now || f.Own && f.options.AsOf == "":
-	case field.Text != "":
-		if f.asOf, err = m.When(field, now); err != nil {
-			return fmt.Errorf("%s: %w", from, err)
+	case len(times) > 0:
+		first := now
+		for _, c := range times {
+			t, err := m.When(c, now)
+			if err != nil {
+				return fmt.Errorf("%s: %w", from, err)
+			}
+			if first = earliest(first, t); t.After(f.asOf) {
+				f.asOf, f.dateOnly = t, m.IsDate(c)
+			}
 		}
-		f.dateOnly = m.IsDate(field)
+		if len(times) > 1 {
+			f.spread = f.asOf.Sub(first)
+		}
 	case from != "":
 		return fmt.Errorf("it has no time in %q: %s", from, advice)
 	case !m.TimesRows():
@@ -326,4 +337,9 @@ func (f *File) date(now time.Time) (err error) {
 		return fmt.Errorf("row %d has no time: fill it in, or %s", f.untimed, advice)
 	}
 	return nil
+}
+
+// accuracy is how far from its stated time a report of the file may have been true.
+func (f *File) accuracy() time.Duration {
+	return min(f.mapping.Accuracy+min(f.spread, mapping.MaxAccuracy), mapping.MaxAccuracy)
 }

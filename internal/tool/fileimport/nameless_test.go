@@ -1,10 +1,6 @@
 package fileimport_test
 
-import (
-	"testing"
-
-	"example.org/entente/internal/testkit/knownissue"
-)
+import "testing"
 
 func TestARowWithAWrongIDLetsNoOlderOneLiftAWarning(t *testing.T) {
 	t.Parallel()
@@ -33,16 +29,17 @@ func TestARowWithAWrongIDLetsNoOlderOneLiftAWarning(t *testing.T) {
 			f.load(f.day, ago(10), "A,open,,"+ago(30), ",closed,,"+ago(20))
 			f.isNotOpen()
 		},
-		"but with no times it holds back no first all-clear": func(f feed) {
+		"nor in a file with no times": func(f feed) {
 			f = f.bridges()
 			f.saw(f.night, "closed", 60)
 			f.load(f.day, ago(10), "A,open", ",closed")
-			if f.issuer == "self" {
-				knownissue.Shows(f.T, "nameless-row-holds-back-no-new-all-clear", f.unqueued("status") == "open", "the row that says open has ended a crew's closure")
-			}
+			f.isNotOpen()
 		},
-		"a file with one row for each thing still reports the others": func(f feed) {
-			f.load(f.day, monday, "A,open", ",closed")
+		"the other rows' warnings are still reported, and so is all beside a harmless one": func(f feed) {
+			f.load(f.day, monday, "A,closed", ",closed")
+			f.shows("A,closed,-")
+			f = f.elsewhere()
+			f.load(f.day, monday, "A,open", ",open")
 			f.shows("A,open,-")
 		},
 	})

@@ -62,7 +62,7 @@ func (c *comparison) yieldToPlan(s *statement) {
 	}
 }
 
-// keepEnd leaves what is no warning the feed's end, if that is still to come and a wrong row may be the plan that gave it.
+// keepEnd leaves what is no warning the feed's end, if a wrong row may be the plan that gave it.
 func (p *pass) keepEnd(s *statement, h *answer.Listed) {
 	if !p.mapping.Periodic(s.Attribute) || p.isWhole() || p.ruleOf(s).Sense(valueOf(s)) != treaty.Clear {
 		return
@@ -71,7 +71,7 @@ func (p *pass) keepEnd(s *statement, h *answer.Listed) {
 		return
 	}
 	for _, l := range h.Standing {
-		if end := l.Until.Time(); end != nil && end.After(p.read.Earliest) && !l.Weak {
+		if end := l.Until.Time(); end != nil && !l.Weak {
 			endBy(s, *end)
 		}
 	}

@@ -55,6 +55,7 @@ func TestAWorkZoneClosesItsRoadOnlyWhileItIsInForce(t *testing.T) {
 func TestARoadEventHasTheStateOfItsWorstRoadWhileItIsInForce(t *testing.T) {
 	t.Parallel()
 	const closed, active = `{"state": "CLOSED"}`, `"status": "ACTIVE"`
+	const lastWeek = `"recurring_schedules": [{"start_date": %q, "end_date": %q}]`
 	local := func(hours int) string { return ago(hours)[:len("2027-01-31T14:30")] }
 	day := func(days int) string { return ago(24 * days)[:len(time.DateOnly)] }
 	schedule := func(format string, times ...any) string {
@@ -72,6 +73,9 @@ func TestARoadEventHasTheStateOfItsWorstRoadWhileItIsInForce(t *testing.T) {
 		"now, in another zone":   {closed, schedule(`"intervals": ["%s/%s"]`, local(-9), local(-11)), "CLOSED"},
 		"daily, until today":     {closed, schedule(`"recurring_schedules": [{"start_date": %q, "end_date": %q}]`, day(9), day(0)), "CLOSED"},
 		"daily, with no end":     {closed, schedule(`"recurring_schedules": [{"start_date": %q, "end_date": %q}, {"start_date": %[2]q}]`, day(9), day(5)), "CLOSED"},
+		"on a day more":          {closed, schedule(lastWeek+`, "exceptions": ["%s", "%s 00:00-11:00 11:00-24:00"]`, day(9), day(5), day(7), day(0)), "CLOSED"},
+		"overnight, a day early": {closed, schedule(lastWeek+`, "exceptions": ["%s 23:59-23:59"]`, day(-5), day(-9), day(1)), "CLOSED"},
+		"not on a day more":      {closed, schedule(lastWeek+`, "exceptions": ["%s", "%s 09:00-17:00"]`, day(9), day(5), day(0), day(4)), ""},
 		"daily, from next month": {closed, schedule(`"recurring_schedules": [{"start_date": %q}]`, day(-30)), ""},
 	} {
 		feed := fmt.Sprintf(`{"events": [{"id": "A", "updated": %q, "event_type": "INCIDENT", "severity": "MAJOR", "roads": [%s], %s}]}`, ago(1), c.roads, c.more)

@@ -53,7 +53,7 @@ type Book struct {
 	Name        func(sheet, name string) (meaning string, defined bool)
 	TableColumn func(sheet, table, header string) (column int, known bool)
 	DayZero     time.Time // the date that the number 0 stands for, in UTC
-	Now         time.Time
+	Now         time.Time // in the workbook's zone, or zero if that is not known
 
 	sheets       map[string]*sheet
 	reads, depth int
@@ -155,7 +155,9 @@ type scope struct {
 	sheet  *sheet
 	at     Address
 	arrays bool // what takes one value is applied to each of a range
-	named  bool // the expression is a name's meaning
+	// forGrid says that the value is for a function that takes ranges. Some of those have their arguments worked out as arrays.
+	forGrid bool
+	named   bool // the expression is a name's meaning
 }
 
 func (s scope) result() (v any) {

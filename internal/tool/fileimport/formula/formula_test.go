@@ -160,7 +160,8 @@ func TestAFormulaGivesWhatASpreadsheetDoesOrNothing(t *testing.T) {
 
 func TestWhatIsNotKnownFailsWhateverIsAroundIt(t *testing.T) {
 	for _, f := range []string{`OFFSET(A1,1,1)`, `J20`, `Nameless`, `A3=A12`, `VLOOKUP("mill",E1:F4,2)`, `"1,5"+1`, `COUNTIF(A1:A9,12)`, `SUMPRODUCT(IF(G1:G6>1,1,0))`, `A1 B1`,
-		`SUBTOTAL(9,G1:G6)`, `SUBTOTAL(1,A4:H4)`, `CHAR(128)`, `FLOOR(-1,2)`, `TEXT(1,"mmm")`} {
+		`SUBTOTAL(9,G1:G6)`, `SUBTOTAL(1,A4:H4)`, `CHAR(128)`, `FLOOR(-1,2)`, `TEXT(1,"mmm")`,
+		`MATCH(1,INDEX((E1:E30="mill")*(F1:F30="scour"),0),0)`, `LOOKUP(2,1/(E1:E30="mill"),F1:F30)`, `MAX(INDEX(LEN(E1:E30),0))`, `SUM(IF(G1:G30>1,1,0))`} {
 		for _, around := range []string{"%s", `IFERROR(%s,"open")`, "ISERROR(%s)"} {
 			if got, err := workOut(fmt.Sprintf(around, f)); err == nil {
 				t.Errorf(around+" gives %v", f, got)

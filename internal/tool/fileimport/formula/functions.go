@@ -17,7 +17,18 @@ const many = 255
 
 // eager is a function of values and grids, any of which may be a Fault.
 func eager(least, most int, f func(scope, []any) any) function {
-	return function{least, most, func(s scope, args []expression) any { return f(s, s.evalAll(args)) }}
+	return function{least, most, func(s scope, args []expression) any {
+		inner := s
+		inner.forGrid = true
+		return f(s, inner.evalAll(args))
+	}}
+}
+
+// elementwise is a function of single values, which an array formula applies to each place of its ranges.
+func elementwise(least, most int, f func(scope, []any) any) function {
+	return function{least, most, func(s scope, args []expression) any {
+		return s.each(s.evalAll(args), func(v []any) any { return f(s, v) })
+	}}
 }
 
 func (s scope) evalAll(args []expression) []any {
@@ -38,13 +49,12 @@ func (s scope) attempt(e expression) any {
 
 // single is a function of single values. Its last arguments have defaults.
 func single(least int, f func([]any) any, defaults ...any) function {
-	apply := func(v []any) any {
-		if len(v) > 1 && slices.ContainsFunc(v, is[Fault]) { // another argument may fail first
+	return elementwise(least, least+len(defaults), func(_ scope, v []any) any {
+		if v = append(v[:len(v):len(v)], defaults[len(v)-least:]...); len(v) > 1 && slices.ContainsFunc(v, is[Fault]) { // another argument may fail first
 			return anyFault
 		}
 		return f(v)
-	}
-	return eager(least, least+len(defaults), func(s scope, args []any) any { return s.each(append(args, defaults[len(args)-least:]...), apply) })
+	})
 }
 
 // functions are all that are known. Each must be in testdata/formulas.txt.
@@ -103,7 +113,7 @@ var functions = map[string]function{
 	"ROW":     eager(0, 1, rowOf),
 
 	"CONCAT":      eager(1, many, concat),
-	"CONCATENATE": eager(1, many, func(s scope, v []any) any { return s.each(v, join) }),
+	"CONCATENATE": elementwise(1, many, func(_ scope, v []any) any { return join(v) }),
 	"EXACT":       single(2, func(v []any) any { return text(v[0]) == text(v[1]) }),
 	"FIND":        single(2, finding(false), 1.0),
 	"SEARCH":      single(2, finding(true), 1.0),
@@ -116,11 +126,11 @@ var functions = map[string]function{
 	"SUBSTITUTE":  single(3, substitute),
 	"PROPER":      single(1, casing(proper)),
 	"CHAR":        single(1, character),
-	"HYPERLINK":   eager(1, 2, func(s scope, v []any) any { return s.each(v, label) }),
-	"TEXT":        eager(2, 2, func(s scope, v []any) any { return s.each(v, s.formatted) }),
+	"HYPERLINK":   elementwise(1, 2, func(_ scope, v []any) any { return label(v) }),
+	"TEXT":        elementwise(2, 2, scope.formatted),
 	"TRIM":        single(1, trim),
 
-	"DATE":  eager(3, 3, func(s scope, v []any) any { return s.each(v, s.date) }),
+	"DATE":  elementwise(3, 3, scope.date),
 	"TODAY": eager(0, 0, func(s scope, _ []any) any { return math.Floor(s.now()) }),
 	"NOW":   eager(0, 0, func(s scope, _ []any) any { return s.now() }),
 	"YEAR":  ofDate(time.Time.Year),

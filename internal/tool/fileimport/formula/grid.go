@@ -90,14 +90,14 @@ func element(v any, row, column int) any {
 	return g.at(row%g.rows, column%g.columns)
 }
 
-// one returns a single value. Of a column, that is the one in the formula's own row.
+// one returns a single value. Of a column, that is the one in the formula's own row, where every spreadsheet takes it so.
 func (s scope) one(v any) any {
 	if !isSeveral(v) {
 		return element(v, 0, 0)
 	}
 	g := gridOf(v)
 	row := s.at.Row - g.first.Row
-	if s.arrays || g.sheet == nil || g.columns > 1 || row < 0 || row >= g.rows {
+	if s.arrays || s.forGrid || g.sheet == nil || g.columns > 1 || row < 0 || row >= g.rows {
 		panic(unsure("it has several values where one is needed"))
 	}
 	return g.at(row, 0)

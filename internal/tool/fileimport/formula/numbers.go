@@ -174,12 +174,15 @@ func (b *Book) date(v []any) any {
 }
 
 func (b *Book) now() float64 {
+	if b.Now.IsZero() {
+		panic(unsure("it reads the clock, and nothing says in which zone"))
+	}
 	_, offset := b.Now.Zone()
 	return float64(b.Now.Unix()+int64(offset)-b.DayZero.Unix()) / secondsPerDay
 }
 
 func ofDate(part func(time.Time) int) function {
-	return eager(1, 1, func(s scope, args []any) any {
-		return s.each(args, func(v []any) any { return float64(part(modern(s.DayZero.AddDate(0, 0, whole(v[0]))))) })
+	return elementwise(1, 1, func(s scope, v []any) any {
+		return float64(part(modern(s.DayZero.AddDate(0, 0, whole(v[0])))))
 	})
 }

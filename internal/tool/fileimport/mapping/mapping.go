@@ -88,7 +88,7 @@ func read(top tomlfile.Setting, folder string) *Mapping {
 		m.readAttribute(s, seen)
 	}
 	if s := top.Get("period"); s.Present() {
-		m.readPeriod(s.Table("attributes", "start", "end", "intervals", "end_verified", "status", "in_force"))
+		m.readPeriod(s.Table("attributes", "start", "end", "intervals", "exceptions", "end_verified", "status", "in_force"))
 	}
 	return m
 }
@@ -189,6 +189,9 @@ func (m *Mapping) joinedIDs() (a, b string, joined bool) {
 	return "", "", false
 }
 
+// MaxAccuracy is the vaguest that a time may be.
+const MaxAccuracy = 365 * 24 * time.Hour
+
 func (m *Mapping) readTime(s tomlfile.Setting) {
 	zone := s.Get("zone")
 	text, _ := zone.Value.(string)
@@ -197,11 +200,20 @@ func (m *Mapping) readTime(s tomlfile.Setting) {
 	if m.Calendar.Zone, err = time.LoadLocation(text); err != nil || text == "" || text == "Local" {
 		zone.Want(`a time zone such as "UTC" or "America/New_York"`)
 	}
-	if m.Accuracy = s.Get("accuracy").Duration(time.Second); m.Accuracy > 365*24*time.Hour {
+	if m.Accuracy = s.Get("accuracy").Duration(time.Second); m.Accuracy > MaxAccuracy {
 		s.Get("accuracy").Fail("is more than a year")
 	}
 	m.Calendar.Dates = choice(s.Get("dates"), cell.DayFirst, cell.MonthFirst, cell.UnixSeconds, cell.UnixMilliseconds)
-	m.time, m.File.Field = m.column(s.Get("column"), false), optional(s.Get("field"))
+	m.time, m.File.Zone = m.column(s.Get("column"), false), m.Calendar.Zone
+	paths := []tomlfile.Setting{s.Get("field")}
+	if _, several := paths[0].Value.([]any); several {
+		paths = paths[0].List(1, tomlfile.Unlimited)
+	}
+	for _, path := range paths {
+		if path.Present() {
+			m.File.Fields = append(m.File.Fields, path.Text())
+		}
+	}
 }
 
 func (m *Mapping) readFile(s tomlfile.Setting) {

@@ -13,7 +13,7 @@ import (
 
 // A period says when some of a row's attributes hold, as a closure does between its dates.
 type period struct {
-	start, end, intervals, verified, status int // columns
+	start, end, intervals, exceptions, verified, status int // columns
 
 	inForce map[string]record.Value // by folded status; the dates decide for any other
 	asOf    time.Time               // the list's time, once that is known
@@ -43,7 +43,7 @@ func (m *Mapping) readPeriod(s tomlfile.Setting) {
 		}
 	}
 	column := func(key string) int { return m.sparseColumn(s.Get(key)) }
-	m.period = &period{start: column("start"), end: column("end"), intervals: column("intervals"), verified: column("end_verified"), status: column("status")}
+	m.period = &period{start: column("start"), end: column("end"), intervals: column("intervals"), exceptions: column("exceptions"), verified: column("end_verified"), status: column("status")}
 	if m.period.status != none || s.Get("in_force").Present() {
 		m.period.inForce, _ = readWords(s.Get("in_force"))
 	}

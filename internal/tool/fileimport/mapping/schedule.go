@@ -51,7 +51,43 @@ func (m *Mapping) scheduleOf(cells []table.Cell) (s schedule, err error) {
 		start, end, _ := strings.Cut(both.Text, "/")
 		add(table.Cell{Text: start}, table.Cell{Text: end}, false)
 	}
+	if len(s) == 0 {
+		return nil, err // it is always in force, so an exception can add nothing
+	}
+	for _, exception := range at(cells, m.period.exceptions).Items() {
+		times, bad := hoursOf(exception.Text)
+		err = errors.Join(err, bad)
+		for pair := range slices.Chunk(times, 2) {
+			add(pair[0], pair[1], false)
+		}
+	}
 	return s, err
+}
+
+// hoursOf returns each start and end in an exception, which is a date and then any number of HH:MM-HH:MM.
+func hoursOf(exception string) (times []table.Cell, _ error) {
+	bad := fmt.Errorf("%.40q is not an exception such as 2027-01-31 09:00-17:00", exception)
+	date, hours, _ := strings.Cut(exception, " ")
+	day, err := time.Parse(time.DateOnly, date)
+	if err != nil {
+		return nil, bad
+	}
+	for both := range strings.FieldsSeq(hours) {
+		first, second, _ := strings.Cut(strings.Replace(both, "-24:00", "-00:00", 1), "-")
+		start, badStart := time.Parse("15:04", first)
+		end, badEnd := time.Parse("15:04", second)
+		if badStart != nil || badEnd != nil {
+			return nil, bad
+		}
+		if !end.After(start) {
+			end = end.AddDate(0, 0, 1)
+		}
+		for _, t := range []time.Time{start, end} {
+			on := day.Add(t.Sub(start.Truncate(24 * time.Hour)))
+			times = append(times, table.Cell{Text: on.Format("2006-01-02T15:04")})
+		}
+	}
+	return times, nil
 }
 
 var furthestEast, furthestWest = time.FixedZone("", 14*60*60), time.FixedZone("", -12*60*60)

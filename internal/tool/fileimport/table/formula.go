@@ -28,7 +28,7 @@ func (s *sheet) checkResults() map[address]error {
 		return faults
 	}
 	in, err := newInputs(s.book)
-	book := in.forFormulas(s.from1904)
+	book := in.forFormulas(s.from1904, s.zone)
 	for i := 0; i < len(cells) && err == nil; i++ {
 		at := cells[i]
 		switch result, why := book.Result(s.name, at.inFormulas()); {

@@ -51,8 +51,11 @@ func newInputs(book *excelize.File) (*inputs, error) {
 	return in, err
 }
 
-func (in *inputs) forFormulas(from1904 bool) *formula.Book {
-	book := &formula.Book{Sheet: in.sheet, Name: in.meaning, TableColumn: in.tableColumn, Now: time.Now(), DayZero: time.Date(1899, 12, 30, 0, 0, 0, 0, time.UTC)}
+func (in *inputs) forFormulas(from1904 bool, zone *time.Location) *formula.Book {
+	book := &formula.Book{Sheet: in.sheet, Name: in.meaning, TableColumn: in.tableColumn, DayZero: time.Date(1899, 12, 30, 0, 0, 0, 0, time.UTC)}
+	if zone != nil {
+		book.Now = time.Now().In(zone)
+	}
 	if from1904 {
 		book.DayZero = time.Date(1904, 1, 1, 0, 0, 0, 0, time.UTC)
 	}

@@ -67,8 +67,10 @@ func (d *document) read() (err error) {
 		case '{':
 			var rest []byte
 			lists, rows := d.listed, d.row.Number
-			if rest, err = d.object(""); err == nil && d.Field != "" && d.about.Field.Text == "" {
-				d.about.Field = Find(rest, d.Field)
+			if rest, err = d.object(""); err == nil && d.about.Fields == nil {
+				for _, path := range d.Fields {
+					d.about.Fields = append(d.about.Fields, Find(rest, path).Items()...)
+				}
 			}
 			// A row may have an empty list under the name that an envelope gives to its rows.
 			if err == nil && (d.listed == 0 || d.row.Number == rows && d.hasColumns(rest, 1+d.listed-lists)) {

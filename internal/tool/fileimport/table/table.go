@@ -30,7 +30,8 @@ type Options struct {
 	Encoding encoding.Encoding // of CSV and JSON with no byte order mark; nil is UTF-8
 	Sheet    string            // of a workbook; "" is the only visible one that has the columns
 	Rows     string            // the path of a JSON file's list; "" is the top, or "features"
-	Field    string            // the path of one value outside a JSON file's list, to return
+	Fields   []string          // the paths of values outside a JSON file's list, to return
+	Zone     *time.Location    // in which a workbook's formulas read the clock; with nil they cannot
 }
 
 // A Column is a header, or a path in a JSON row. Letter case and spacing do not
@@ -105,7 +106,7 @@ type LastCell struct{ Name, Text string }
 
 // About is what a file says besides its rows.
 type About struct {
-	Field     Cell     // the one that Options.Field names
+	Fields    []Cell   // all that Options.Fields lead to
 	Ends      bool     // its format marks the end of its rows
 	Page      string   // the member that shows it to be one page of a longer list
 	CRS       string   // the coordinate system that it names

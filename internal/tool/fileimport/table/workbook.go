@@ -27,6 +27,7 @@ type sheet struct {
 	header    *header
 	headerRow int
 	from1904  bool
+	zone      *time.Location
 
 	*worksheet
 	faults    map[address]error // of formulas' results
@@ -83,7 +84,7 @@ func readWorkbook(r io.Reader, o Options, shapes []Shape, yield func(*Row) error
 	if err != nil {
 		return About{}, err
 	}
-	s.from1904 = is(properties.Date1904, true)
+	s.from1904, s.zone = is(properties.Date1904, true), o.Zone
 	for _, listed := range book.WorkBook.Sheets.Sheet {
 		if listed.Name == s.name {
 			s.worksheet, err = readWorksheet(book, listed.ID, func(column int) bool { return slices.Contains(s.header.places, column) }, false)
