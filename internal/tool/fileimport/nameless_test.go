@@ -35,7 +35,7 @@ func TestARowWithAWrongIDLetsNoOlderOneLiftAWarning(t *testing.T) {
 			f.load(f.day, ago(10), "A,open", ",closed")
 			f.isNotOpen()
 		},
-		"the other rows' warnings are still reported, and so is all beside a harmless one": func(f feed) {
+		"the rest is still reported": func(f feed) {
 			f.load(f.day, monday, "A,closed", ",closed")
 			f.shows("A,closed,-")
 			f = f.elsewhere()
