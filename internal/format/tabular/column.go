@@ -39,6 +39,7 @@ type kind uint8
 const (
 	foreign kind = iota // text that somebody else wrote
 	label               // text that this program wrote
+	list                // a label that is empty text, and never null, when it lists nothing
 	digits              // a whole number that is text, since it may not fit a float
 	integer
 	decimal
@@ -102,12 +103,25 @@ var columns = []column{
 	{"loss", label, func(r *row) string { return r.loss }},
 	{"omits", label, func(r *row) string { return r.omits }},
 	{TokenColumn, label, func(r *row) string { return r.token }},
-	{"reasons", label, func(r *row) string { return strings.Join(r.Reasons, " ") }},
+	{"reasons", list, func(r *row) string { return strings.Join(r.Reasons, " ") }},
 	{"due", label, func(r *row) string { return instant(r.Due, "") }},
 	{"overdue", boolean, func(r *row) string { return strconv.FormatBool(r.Overdue) }},
 	{"known_at", label, func(r *row) string { return r.known }},
 	{"partial", boolean, func(r *row) string { return strconv.FormatBool(r.Partial) }},
 	{"witness", foreign, func(r *row) string { return r.Witness }},
+	{"safety", label, (*row).safety},
+}
+
+// safety says in one word what hazard, clear and the reasons against them do. It is text, and
+// is never empty, since ArcGIS drops a column of booleans, and any that its first rows lack.
+func (r *row) safety() string {
+	switch {
+	case r.Hazard:
+		return "hazard"
+	case r.Clear:
+		return "clear"
+	}
+	return "not clear"
 }
 
 // decimalOf spells a number with a point. Without one, a first page of whole numbers would make the field an integer.

@@ -75,7 +75,7 @@ func (f *Features) appendCells(dst []byte, fact *answer.Summary, columns []colum
 		}
 		dst = append(append(append(dst, '"'), c.name...), `":`...)
 		switch cell := c.cell(&f.row); {
-		case cell == "" && (c.kind != value || !f.row.hasValue()):
+		case cell == "" && c.kind != list && (c.kind != value || !f.row.hasValue()):
 			dst = append(dst, "null"...)
 		case jsonTypes[c.kind] != "":
 			dst = append(dst, cell...)

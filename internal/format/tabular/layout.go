@@ -28,7 +28,7 @@ const bySuffix, doubtSuffix = "_by", "_doubt"
 // The columns that a thing's row shares with a fact's, and those that list some of its facts.
 var (
 	firstColumns = columnsNamed("thing", "hazard", "clear")
-	lastColumns  = columnsNamed("home_only", "imports", "policy_version", "stale", "loss")
+	lastColumns  = columnsNamed("home_only", "imports", "policy_version", "stale", "loss", "safety")
 	listColumns  = [...]string{hazards: "hazards", doubts: "doubts", others: "other_facts", sameAs: "same_as"}
 )
 
@@ -126,7 +126,7 @@ func (f *Features) AppendRow(dst []byte, id string, l *Layout, row *answer.Row, 
 		dst = field.append(dst, cells[i])
 	}
 	for i, name := range listColumns {
-		dst = appendText(dst, name, strings.Join(lists[i], " | "))
+		dst = appendList(dst, name, strings.Join(lists[i], " | "))
 	}
 	return append(f.appendCells(append(dst, ','), &lead, lastColumns), "}}"...)
 }
@@ -144,7 +144,7 @@ func (f Field) append(dst []byte, fact *answer.Summary) []byte {
 	dst = append(appendString(append(dst, ','), f.Name), ':')
 	switch {
 	case fact == nil:
-		return appendText(appendText(append(dst, "null"...), f.Name+bySuffix, ""), f.Name+doubtSuffix, "")
+		return appendList(appendText(append(dst, "null"...), f.Name+bySuffix, ""), f.Name+doubtSuffix, "")
 	case !f.holds(fact.Value):
 		dst = append(dst, "null"...)
 	case f.Type == record.Number:
@@ -154,7 +154,12 @@ func (f Field) append(dst []byte, fact *answer.Summary) []byte {
 	default:
 		dst = appendString(dst, fact.Value.String())
 	}
-	return appendText(appendText(dst, f.Name+bySuffix, reporter(fact)), f.Name+doubtSuffix, doubtOf(fact))
+	return appendList(appendText(dst, f.Name+bySuffix, reporter(fact)), f.Name+doubtSuffix, doubtOf(fact))
+}
+
+// appendList appends a further property that lists warnings. It is never null, since ArcGIS drops a column that its first rows lack.
+func appendList(dst []byte, name, text string) []byte {
+	return appendString(append(appendString(append(dst, ','), name), ':'), text)
 }
 
 // appendText appends a further property, which is null if its text is empty.

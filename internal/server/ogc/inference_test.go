@@ -3,53 +3,50 @@ package ogc_test
 import (
 	"encoding/json"
 	"fmt"
-	"net/http"
+	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"example.org/entente/client"
 	"example.org/entente/internal/testkit/knownissue"
 )
 
-type qgisFeature struct {
-	Geometry   struct{ Type string }
-	Properties struct{ Number *float64 }
-}
-
-// askAsQGIS returns the first page of a layer.
-func (s site) askAsQGIS(t *testing.T, layer string) []qgisFeature {
-	t.Helper()
-	req, err := http.NewRequestWithContext(t.Context(), http.MethodGet, s.url+"/ogc/collections/"+layer+"/items", nil)
-	if err != nil {
-		t.Fatal(err)
-	}
-	req.Header = http.Header{"Authorization": {"Bearer " + s.token}, "User-Agent": {"Mozilla/5.0 QGIS/34407/Debian"}}
-	resp, err := http.DefaultClient.Do(req)
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer resp.Body.Close()
-	var page struct{ Features []qgisFeature }
-	if err := json.NewDecoder(resp.Body).Decode(&page); err != nil {
-		t.Fatal(err)
-	}
-	return page.Features
-}
-
-// QGIS draws only the type of a layer's first features, and nothing if they have none.
-func TestQGISGetsOneTypeOfShapeInEachLayer(t *testing.T) {
+// A layer's first features are all that QGIS and ArcGIS learn from. They drop each feature of another type
+// of geometry, and ArcGIS drops each column that is a boolean, or null in all of the first five.
+func TestAProgramThatLearnsFromTheFirstFeaturesLosesNoWarning(t *testing.T) {
 	t.Parallel()
 	s, crew := startSite(t, 1)
-	crew.Say(client.Observation{Thing: "bridge/1", Value: client.Text("closed")}, shaped("depot/1", "open", depot), shaped("road/1", "closed", road), shaped("zone/1", "flooded", flood))
-	for layer, want := range map[string][]string{
-		"facts": {"Point", "Point", "Point", "Point"}, "things": {"Point", "Point", "Point"}, "lines": {"MultiLineString", "MultiLineString"},
-	} {
-		var got []string
-		for _, f := range s.askAsQGIS(t, layer) {
-			got = append(got, f.Geometry.Type)
+	places, r := []string{"", depot, road, flood, `{"type":"Point","coordinates":[10,60]}`}, rand.New(rand.NewPCG(1, 1))
+	var said []client.Observation
+	for i := range 120 {
+		o := client.Observation{Thing: fmt.Sprintf("%s/%d", []string{"road", "bridge", "zone", "line"}[r.IntN(4)], i), Value: client.Text([]string{"open", "open", "closed"}[r.IntN(3)])}
+		if place := places[r.IntN(len(places))]; place != "" {
+			o.Location = []byte(place)
 		}
-		if !slices.Equal(got, want) {
-			t.Errorf("%s has %q, want %q", layer, got, want)
+		said = append(said, o)
+	}
+	crew.Say(said...)
+	for _, layer := range s.read(t, s.url+"/ogc/collections").Collections {
+		types := map[string]bool{}
+		for _, f := range s.read(t, layer.link("items")+"?limit=1000").Features {
+			var shape struct{ Type string }
+			if err := json.Unmarshal(f.Geometry, &shape); err != nil {
+				t.Fatal(err)
+			}
+			types[shape.Type] = true
+			safety := f.Properties["safety"]
+			if _, is := safety.(string); !is || (safety == "hazard") != f.Properties["hazard"] || (safety == "clear") != f.Properties["clear"] {
+				t.Errorf("%s has %v", layer.ID, f.Properties)
+			}
+			for name, value := range f.Properties {
+				if value == nil && (strings.Contains(name, "doubt") || name == "hazards" || name == "reasons") {
+					t.Errorf("%s has a null in %s", layer.ID, name)
+				}
+			}
+		}
+		if layer.ID != "shapes" && (len(types) > 1 || types[""]) {
+			t.Errorf("%s has the geometries %v", layer.ID, types)
 		}
 	}
 }
@@ -63,7 +60,7 @@ func TestQGISFindsANumberAmongTheFirstFacts(t *testing.T) {
 		said = append(said, client.Observation{Thing: fmt.Sprint("bridge/", i), Value: client.Text("closed")})
 	}
 	crew.Say(said...)
-	first := s.askAsQGIS(t, "facts")
-	typed := slices.ContainsFunc(first, func(f qgisFeature) bool { return f.Properties.Number != nil })
+	first := s.read(t, s.url+"/ogc/collections/facts/items").Features
+	typed := slices.ContainsFunc(first, func(f document) bool { return f.Properties["number"] != nil })
 	knownissue.Shows(t, "qgis-types-number-as-text", len(first) > 0 && !typed, "some of the first %d features have a number: %t", len(first), typed)
 }

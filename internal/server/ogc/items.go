@@ -33,13 +33,9 @@ func (c collection) idOf(k answer.Key) string {
 	return tabular.FeatureID(k)
 }
 
-// fromQGIS reports whether the caller draws only the type of geometry that it meets first, and nothing if that is null.
-// It gets every feature of a mixed layer as a point.
-func (c call) fromQGIS() bool { return strings.Contains(c.UserAgent(), "QGIS") }
-
-func (c call) features(fresh answer.Freshness, token string) *tabular.Features {
+func features(fresh answer.Freshness, token string) *tabular.Features {
 	f := tabular.NewFeatures(fresh, token)
-	f.EmptyPoints = c.fromQGIS()
+	f.EmptyPoints = true // a layer whose first geometries are null would draw nothing
 	return f
 }
 
@@ -59,20 +55,19 @@ func (c call) read(req query.ListRequest) (page, error) {
 	}
 	token := c.timeToken(c.Context(), req.Stale)
 	req.Mapped = !req.Unplaced
-	req.Shapes = req.Shapes && (req.Sort != 0 || !c.fromQGIS())
 	list := c.reader.Facts
 	if c.collection.perThing {
 		// GDAL hands a filter on a column to the parameter of that name, so it must change no feature.
 		list, req.Chosen = c.reader.Things, true
 	}
 	got, err := list(c.Context(), req)
-	p, features := page{Freshness: got.Freshness, total: got.Total, next: got.Next, warnings: got.Warnings}, c.features(got.Freshness, token)
+	p, out := page{Freshness: got.Freshness, total: got.Total, next: got.Next, warnings: got.Warnings}, features(got.Freshness, token)
 	for i := range got.Facts {
 		if p.ids = append(p.ids, c.collection.idOf(got.Facts[i].Key)); req.Sort != 0 {
 			got.Facts[i].Geometry = got.Facts[i].Geometry.Only(req.Sort)
 		}
 	}
-	p.feature = func(i int, links []byte) []byte { return features.Append(nil, p.ids[i], &got.Facts[i], links) }
+	p.feature = func(i int, links []byte) []byte { return out.Append(nil, p.ids[i], &got.Facts[i], links) }
 	return p, err
 }
 

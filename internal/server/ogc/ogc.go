@@ -40,16 +40,17 @@ type collection struct {
 	layout *tabular.Layout
 }
 
-// QGIS takes a layer's type of geometry, and of each field, from its first few features,
-// and draws no other type. So after the two that are whole come layers of one type each.
+// QGIS and ArcGIS take a layer's type of geometry from its first few features, and silently
+// drop any other type. So every layer has one type, but for shapes, which is for other programs.
 var collections = []collection{
-	{id: "facts", title: "Facts", description: "Every attribute of every thing, with its verdict. A thing with no place has no geometry.",
-		asks: query.ListRequest{Shapes: true, Unplaced: true}}, // the standard has bbox match a feature with no geometry
-	{id: "things", title: "Things", description: "Each thing that has a place, in its own shape, with the fact that tells most of danger.",
-		perThing: true, asks: query.ListRequest{Shapes: true}},
-	{id: "markers", title: "Things as points", description: "Things, each as one point.", perThing: true},
+	{id: "facts", title: "Facts", description: "Every attribute of every thing, with its verdict, as a point. That is empty if the thing has no place.",
+		asks: query.ListRequest{Unplaced: true}}, // the standard has bbox match a feature with no geometry
+	{id: "things", title: "Things", description: "Each thing that has a place, as a point, with the fact that tells most of danger.", perThing: true},
+	{id: "markers", title: "Things as points", description: "The same as things.", perThing: true},
 	{id: "lines", title: "Lines", description: "The things that are lines, such as roads.", perThing: true, asks: query.ListRequest{Shapes: true, Sort: geometry.Lines}},
 	{id: "areas", title: "Areas", description: "The things that are areas.", perThing: true, asks: query.ListRequest{Shapes: true, Sort: geometry.Areas}},
+	{id: "shapes", title: "Mixed shapes (not for QGIS or ArcGIS)", description: "Things, each in its own shape. A program that draws one type of geometry in a layer drops the rest.",
+		perThing: true, asks: query.ListRequest{Shapes: true}},
 	{id: "numbers", title: "Numbers", description: "Each fact whose value is a number, as a point on its thing.", asks: query.ListRequest{Numbers: true}},
 }
 
@@ -111,7 +112,7 @@ func Mount(s *httpapi.Server) {
 				return
 			}
 			w.Header().Set("Content-Type", res.mediaType)
-			w.Header().Add("Vary", "User-Agent, X-Forwarded-Host, X-Forwarded-Prefix, X-Forwarded-Proto")
+			w.Header().Add("Vary", "X-Forwarded-Host, X-Forwarded-Prefix, X-Forwarded-Proto")
 			out := json.NewEncoder(w)
 			out.SetEscapeHTML(false)
 			_ = out.Encode(body) // fails only if the client has gone

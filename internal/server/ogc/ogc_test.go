@@ -82,7 +82,7 @@ func TestFeatures(t *testing.T) {
 		}
 		for i, c := range s.read(t, landing.link("data")).Collections {
 			page := s.read(t, s.read(t, c.link("self")).link("items"))
-			if want := []int{6, 3, 3, 0, 0, 2, 1, 2, 1}[i]; len(page.Features) != want || page.NumberMatched != want || page.link("self") == "" || page.link("next") != "" {
+			if want := []int{6, 3, 3, 0, 0, 3, 2, 1, 2, 1}[i]; len(page.Features) != want || page.NumberMatched != want || page.link("self") == "" || page.link("next") != "" {
 				t.Errorf("%s has %+v", c.ID, page)
 			}
 			for _, f := range page.Features {

@@ -62,14 +62,12 @@ func (c call) readRows(req query.ListRequest) (page, error) {
 	table, err := c.reader.Table(c.Context(), query.TableRequest{
 		Where: where, Thing: req.Key.Thing, Text: req.Text, Area: req.Area, BBox: req.BBox, Cursor: req.Cursor, Limit: req.Limit, Stale: req.Stale,
 	})
-	p, features := page{Freshness: table.Freshness, total: table.Total, next: table.Next, warnings: table.Warnings}, c.features(table.Freshness, "")
+	p, out := page{Freshness: table.Freshness, total: table.Total, next: table.Next, warnings: table.Warnings}, features(table.Freshness, "")
 	for i := range table.Rows {
-		if p.ids = append(p.ids, c.collection.idOf(table.Rows[i].Key)); c.fromQGIS() {
-			table.Rows[i].Geometry = ""
-		}
+		p.ids, table.Rows[i].Geometry = append(p.ids, c.collection.idOf(table.Rows[i].Key)), ""
 	}
 	p.feature = func(i int, links []byte) []byte {
-		return features.AppendRow(nil, p.ids[i], c.collection.layout, &table.Rows[i], links)
+		return out.AppendRow(nil, p.ids[i], c.collection.layout, &table.Rows[i], links)
 	}
 	return p, err
 }

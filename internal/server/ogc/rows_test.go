@@ -49,7 +49,7 @@ func TestEachKindHasALayer(t *testing.T) {
 	t.Run("a row has all of a thing's facts", func(t *testing.T) {
 		rows := s.read(t, shelters).Features
 		for i, want := range []map[string]any{
-			{"name": "Ash School, north", "status": "open", "free_beds": 40.0, "free_beds_by": "Red Cross (norvale)", "clear": true, "hazard": false, "doubts": nil, "home_only": false},
+			{"name": "Ash School, north", "status": "open", "free_beds": 40.0, "free_beds_by": "Red Cross (norvale)", "clear": true, "hazard": false, "doubts": "", "home_only": false},
 			{"name": nil, "status": "open", "clear": false, "hazard": true, "hazards": "free_beds: 0", "limit_": true, "home_only": true},
 			{"status": "closed", "status_by": "Police (tessaly)", "status_doubt": "contested", "free_beds": nil, "other_facts": "free_beds: a few, by Red Cross (norvale)", "clear": false},
 		} {

@@ -48,10 +48,10 @@ func TestShapes(t *testing.T) {
 	crew.Say(shaped("road/1", "closed", road), shaped("zone/1", "flooded", flood), shaped("depot/1", "open", depot),
 		shaped("road/1", "closed", `{"type":"Point","coordinates":[0,0,null]}`), shaped("road/2", "closed", `{"type":"Polygon","coordinates":[]}`))
 	for url, want := range map[string][]string{
-		"things/items":                            {"GeometryCollection", "LineString", "MultiPolygon"},
-		"things/items?bbox=10.3,59.9,10.35,60.1":  {"LineString"},
-		"things/items?bbox=-179.5,-17,-179.4,-16": {"MultiPolygon"},
-		"things/items?bbox=20,-20,170,0":          nil,
+		"shapes/items":                            {"GeometryCollection", "LineString", "MultiPolygon"},
+		"shapes/items?bbox=10.3,59.9,10.35,60.1":  {"LineString"},
+		"shapes/items?bbox=-179.5,-17,-179.4,-16": {"MultiPolygon"},
+		"shapes/items?bbox=20,-20,170,0":          nil,
 		"markers/items":                           {"Point", "Point", "Point"},
 		"lines/items":                             {"MultiLineString", "MultiLineString"},
 		"areas/items":                             {"MultiPolygon"},
@@ -104,7 +104,7 @@ func TestPagesOfLongShapesEndEarlyAndMissNothing(t *testing.T) {
 		crew.Say(shaped(want[i], "open", long))
 	}
 	pages := 0
-	for next := s.url + "/ogc/collections/things/items?limit=10000"; next != ""; pages++ {
+	for next := s.url + "/ogc/collections/shapes/items?limit=10000"; next != ""; pages++ {
 		page := s.read(t, next)
 		got, next = append(got, page.things()...), page.link("next")
 	}
