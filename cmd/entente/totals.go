@@ -79,7 +79,7 @@ func (c *totalsCmd) tally(t answer.Tally) string {
 	if c.Sum == "" || t.Things == 0 {
 		return fmt.Sprint(t.Things)
 	}
-	return fmt.Sprintf("%s at %d", strconv.FormatFloat(t.Sum, 'f', -1, 64), t.Things)
+	return fmt.Sprintf("%s at %d", t.SpellSum(strconv.FormatFloat(t.Sum, 'f', -1, 64)), t.Things)
 }
 
 func (c *totalsCmd) unknown(t answer.Tally) string {

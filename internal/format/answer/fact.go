@@ -85,11 +85,13 @@ type Summary struct {
 	Status      string         `json:"status" doc:"settled, contested, hearsay or unknown."`
 	Value       record.Value   `json:"value" doc:"For a contested fact, its most cautious value. Null when there is none."`
 	Hazard      bool           `json:"hazard,omitempty" doc:"The treaty counts the value as a danger."`
+	Unlisted    bool           `json:"unlisted,omitempty" doc:"The treaty gives the attribute hazards, and does not list the value, which may be one."`
 	Clear       bool           `json:"clear,omitempty" doc:"The fact is settled on its all-clear value, such as open, is in no queue, and is neither overdue nor partial."`
 	Due         *time.Time     `json:"due,omitempty" doc:"When the value needs a new report, or was said to end, on the timeline of the network that reported it. Absent if it never does."`
 	Overdue     bool           `json:"overdue,omitempty" doc:"That time has passed, or no clock can tell that it has not. The value stands, but is not clear."`
 	Partial     bool           `json:"partial,omitempty" doc:"Some member does not share this kind of thing with this network, so it may know of a hazard. The value stands, but is not clear."`
 	Clearance   Clearance      `json:"-" cbor:"clearance,omitzero"` // from which SetAllClear and Qualify derive Clear
+	Digest      uint64         `json:"-" cbor:"digest,omitempty"`   // only in a page of the queue: see QueueEntry.InputsDigest
 	Rule        string         `json:"rule" doc:"The rule that decided."`
 	Rank        int            `json:"rank,omitempty" doc:"How urgently an escalated fact needs a decision. Higher is more urgent."`
 	Reasons     []string       `json:"reasons,omitempty" doc:"Why the fact is in the queue: contested, pending-ruling, unmapped, unreadable, unheard, repeated-hazard, unlisted-issuer, revoked, overdrawn, unknown-age, earlier-treaty, incomplete-summary, unsure-hazard, borrowed-weight, withheld, twin or link."`

@@ -39,10 +39,11 @@ type Hidden struct {
 // A QueueEntry is a queued fact, and how this network's work on it stands.
 type QueueEntry struct {
 	Summary
-	Mark    string      `json:"mark" doc:"Stands for its value, rank and reasons. Send it to put the entry off."`
-	Taken   *Assignment `json:"taken,omitempty"`
-	PutOff  *Assignment `json:"put_off,omitempty"`
-	Pending *Pending    `json:"pending,omitempty"`
+	Mark         string      `json:"mark" doc:"Stands for its value, rank and reasons. Send it to put the entry off."`
+	InputsDigest string      `json:"inputs_digest" doc:"The fact's own inputs_digest begins with this for as long as its inputs stay the same."`
+	Taken        *Assignment `json:"taken,omitempty"`
+	PutOff       *Assignment `json:"put_off,omitempty"`
+	Pending      *Pending    `json:"pending,omitempty"`
 }
 
 // An Assignment says who has taken an entry of the queue, or put it off.
@@ -57,6 +58,8 @@ type Pending struct {
 	Value  record.Value `json:"value"`
 	By     []string     `json:"by"`
 	Awaits []string     `json:"awaits"`
+
+	Withholding []string `json:"withholding,omitempty" cbor:",omitempty" doc:"Those awaited that withhold this kind of thing from this network, so that their rulings cannot reach it."`
 }
 
 // PendingAmong returns the ruling among a fact's inputs that awaits some of these networks, or nil.
@@ -76,5 +79,14 @@ func PendingAmong(inputs []Input, together []string) *Pending {
 }
 
 func (p *Pending) String() string {
-	return fmt.Sprintf("ruled %.40s by %s, and awaits %s", p.Value, strings.Join(p.By, " and "), strings.Join(p.Awaits, " and "))
+	text := fmt.Sprintf("ruled %.40s by %s, and awaits %s", p.Value, strings.Join(p.By, " and "), strings.Join(p.Awaits, " and "))
+	if p.Withholding != nil {
+		text += "; but " + CannotHear(p.Withholding)
+	}
+	return text
+}
+
+// CannotHear says that the rulings of some networks are withheld from this one.
+func CannotHear(withholding []string) string {
+	return "rulings by " + strings.Join(withholding, " and ") + " on this kind of thing are withheld, and cannot reach this network"
 }

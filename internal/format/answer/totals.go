@@ -55,4 +55,17 @@ type Tally struct {
 	Things  int64   `json:"things"`
 	Hazards int64   `json:"hazards" doc:"Those of which a fact that the question asks about shows a hazard."`
 	Sum     float64 `json:"sum" doc:"Of the values shown, each to a millionth. A contested fact shows its most cautious."`
+
+	Unsummed int64 `json:"unsummed,omitempty" doc:"Those that show no number that fits, or lack the attribute to sum. They add nothing to sum."`
+}
+
+// SpellSum returns a tally's sum for a person, given how its number is spelt. What cannot be summed is no 0.
+func (t Tally) SpellSum(number string) string {
+	switch t.Unsummed {
+	case 0:
+		return number
+	case t.Things:
+		return "?"
+	}
+	return number + " + ?"
 }

@@ -46,6 +46,7 @@ type Ruled struct {
 	Status   string       `json:"status,omitempty" doc:"The fact's status with the ruling counted."`
 	Value    record.Value `json:"value,omitzero"`
 	Hazard   bool         `json:"hazard,omitempty"`
+	Unlisted bool         `json:"unlisted,omitempty"`
 	Clear    bool         `json:"clear,omitempty"`
 	Partial  bool         `json:"partial,omitempty" doc:"Some member withholds its kind from this network."`
 	Queued   bool         `json:"queued,omitempty" doc:"The fact still needs a decision."`

@@ -94,6 +94,7 @@ type Thing struct {
 	any, fails bool
 	class      Class
 	hazard     bool
+	summed     bool // it has a number to sum
 	millionths big.Int
 	mantissa   big.Int
 }
@@ -120,7 +121,7 @@ func (t *Thing) Begin(name string) {
 			t.terms = append(t.terms, termOf(asked, t.ruleOf(name, asked.Attribute)))
 		}
 	}
-	t.name, t.met, t.any, t.fails, t.class, t.hazard = name, 0, false, false, Settled, false
+	t.name, t.met, t.any, t.fails, t.class, t.hazard, t.summed = name, 0, false, false, Settled, false, false
 	t.millionths.SetInt64(0)
 }
 
@@ -164,6 +165,8 @@ func (t *Thing) Add(f Fact) bool {
 		t.fails = t.fails || f.Class <= Overdue && !t.terms[i].accepts(f.Value)
 		if t.question.Terms[i].Summed && !t.setNumber(f.Value, t.terms[i].rule) {
 			f.Class = max(f.Class, Unknown)
+		} else if t.question.Terms[i].Summed {
+			t.summed = true
 		}
 	}
 	t.any, t.class, t.hazard = true, max(t.class, f.Class), t.hazard || f.Hazard
@@ -202,6 +205,7 @@ func (t *Thing) Counts() bool { return t.any && !t.fails }
 type Tally struct {
 	_               struct{} `cbor:",toarray"`
 	Things, Hazards int64
+	Unsummed        int64 // the things that have no number for the sum, if one is asked for
 	Millionths      big.Int
 }
 
@@ -223,6 +227,9 @@ func (g *Group) Count(t *Thing) {
 	if tally.Things++; t.hazard {
 		tally.Hazards++
 	}
+	if !t.summed && len(t.terms) > 0 && t.question.Terms[0].Summed {
+		tally.Unsummed++
+	}
 	if t.millionths.Sign() != 0 {
 		tally.Millionths.Add(&tally.Millionths, &t.millionths)
 	}
@@ -232,6 +239,7 @@ func (g *Group) Count(t *Thing) {
 func (g *Group) Add(more *Group) {
 	for i := range g {
 		g[i].Things, g[i].Hazards = g[i].Things+more[i].Things, g[i].Hazards+more[i].Hazards
+		g[i].Unsummed += more[i].Unsummed
 		g[i].Millionths.Add(&g[i].Millionths, &more[i].Millionths)
 	}
 }

@@ -65,6 +65,8 @@ func TestNoDecisionLandsOnWhatItsOfficerDidNotSee(t *testing.T) {
 		b.fits("left out")
 		b.click("[name=read]", "")
 		b.save("Inspected")
+		b.see("dialog", "1 of 2 saved", "bridge/ash-2")
+		b.click("dialog button", "Close")
 		b.gone("dialog")
 		if fact, err := colleague.Fact(t.Context(), "bridge/ash-2", "status"); err != nil || !fact.Hazard {
 			b.t.Errorf("the bridge with a new closure is %+v, %v", fact, err)

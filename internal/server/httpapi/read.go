@@ -17,7 +17,7 @@ func (s *Server) routeReads() {
 	route(s, "GET /v1/fact", Readers, "Read a fact's verdict and inputs", s.fact)
 	route(s, "GET /v1/thing", Readers, "Read the verdicts on a thing", s.thing)
 	route(s, "GET /v1/facts", Readers, "List facts", s.facts)
-	route(s, "GET /v1/things", Readers, "List things, each by its fact most in need of attention", list(s.reader.Things))
+	route(s, "GET /v1/things", Readers, "List things, each by its fact most in need of attention", things(s.reader))
 	route(s, "GET /v1/places", Finders, "Find things by name or nearness, without their facts", s.places)
 	route(s, "GET /v1/contested", Readers, "List the facts that need a person's attention, most urgent first", s.contested)
 	route(s, "GET /v1/changes", Readers, "Follow changes to facts", s.changes)
@@ -62,6 +62,8 @@ type FilterParams struct {
 	BBox      []float64 `query:"bbox" doc:"West, south, east and north, in degrees. It touches the thing's shape. A thing with no place may be in it, so its facts pass unless they are known to be harmless."`
 	Area      string    `query:"area" doc:"Any of these of the network's areas, with commas between. They pass things as bbox does."`
 	Hazard    bool      `query:"hazard" doc:"Only facts whose value is a danger."`
+
+	MayBeHazard bool `query:"may_be_hazard" doc:"Only facts whose value is a danger, or is unlisted."`
 }
 
 // NamesParam labels the facts of a list.
@@ -183,6 +185,20 @@ func list(read func(context.Context, query.ListRequest) (answer.Page, error)) fu
 		return read(ctx, query.ListRequest{
 			Filter: query.Filter(in.FilterParams), Names: in.Names, Partitions: parts, Cursor: in.Cursor, Limit: in.Limit, Stale: in.Stale,
 		})
+	}
+}
+
+type thingsQuery struct {
+	ListParams
+	AsTotals bool `query:"as_totals" doc:"List things as totals count them: agreed ids once, and in an area only those that have a place."`
+}
+
+func things(reader *query.Reader) func(context.Context, *thingsQuery) (answer.Page, error) {
+	return func(ctx context.Context, in *thingsQuery) (answer.Page, error) {
+		return list(func(ctx context.Context, req query.ListRequest) (answer.Page, error) {
+			req.Once, req.Placed = in.AsTotals, in.AsTotals
+			return reader.Things(ctx, req)
+		})(ctx, &in.ListParams)
 	}
 }
 

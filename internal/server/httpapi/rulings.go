@@ -71,6 +71,11 @@ func (s *Server) rule(ctx context.Context, in *body[apitypes.Decision]) (out api
 		return out, err
 	}
 	out = apitypes.Ruled{ID: plan.id, Shares: plan.shares, NotTold: s.keptFrom(d.Thing), Warning: warning}
+	if m := s.Board.State().Treaty().Mandate(record.KindOf(d.Thing)); !d.Withdrawn && m != nil && m.Together {
+		if withholding := s.reader.Withholding(d.Thing, m.By); withholding != nil {
+			out.Warning = strings.TrimSpace(warning + " It cannot take effect here: " + answer.CannotHear(withholding) + ".")
+		}
+	}
 	if d.Withdrawn && !mayRead(author) {
 		return out, cmp.Or(s.Store.Save(ctx, plan.records)...)
 	}
@@ -82,7 +87,7 @@ func (s *Server) rule(ctx context.Context, in *body[apitypes.Decision]) (out api
 	}
 	// A source that may not read learns whether its ruling holds, and no value but its own.
 	if out.Status, out.Rule = v.Status, v.Rule; mayRead(author) || v.Value == dossier.value.Value && v.Rule == verdict.Ruled.String() {
-		out.Value, out.Hazard, out.Clear = v.Value, v.Hazard, v.Clear
+		out.Value, out.Hazard, out.Unlisted, out.Clear = v.Value, v.Hazard, v.Unlisted, v.Clear
 	}
 	if mayRead(author) {
 		out.Sentence, out.Queued, out.Partial = v.Sentence, v.Rank > 0, v.Partial

@@ -99,7 +99,8 @@ func (s *Server) ruleEntry(ctx context.Context, b *apitypes.Bulk, result *apityp
 	if err != nil {
 		return err
 	}
-	if m := s.Board.State().Treaty().Mandate(record.KindOf(d.Thing)); !b.Undo && m != nil && m.Together && ruled.Rule != verdict.Ruled.String() {
+	if m := s.Board.State().Treaty().Mandate(record.KindOf(d.Thing)); !b.Undo && m != nil && m.Together && ruled.Rule != verdict.Ruled.String() &&
+		s.reader.Withholding(d.Thing, m.By) == nil { // or it has a warning that it will not
 		ruled.Warning = strings.TrimSpace(ruled.Warning + " It takes effect only once " + strings.Join(m.By, " and ") + " have ruled alike.")
 	}
 	result.After = &ruled

@@ -3,6 +3,7 @@ package httpapi
 import (
 	"context"
 	"net/http"
+	"time"
 
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/platform/trust"
@@ -32,6 +33,7 @@ type sitrepQuery struct {
 	Sum   string `query:"sum" doc:"An attribute to add up, in place of the usual ones."`
 	Where string `query:"where" doc:"Conditions for that sum, as in /v1/totals."`
 	Limit int    `query:"limit" minimum:"0" doc:"The most hazards to list: 200 by default, and at most 10,000."`
+	Zone  string `query:"zone" doc:"The time zone to show times in, such as Europe/Oslo. The default is UTC, as for a zone that the store does not know."`
 	StaleParam
 }
 
@@ -48,6 +50,7 @@ func (s *Server) sitrep(ctx context.Context, out *stream, in *sitrepQuery) error
 	if leave(); err != nil {
 		return err
 	}
+	report.Zone, _ = time.LoadLocation(in.Zone) // every time on the page names its zone
 	report.Network, report.Author, report.Made, report.Partners = s.Identity.Network, ctx.Value(claimsKey{}).(trust.Claims).Name, links.Now, links.Partners
 	out.label(report.Freshness)
 	out.markEnd()

@@ -20,7 +20,7 @@ import (
 const maxItems = 100
 
 // A Filter chooses facts. A fact must pass every field that is set. All but Text,
-// Hazard and BBox are lists with commas between, as picture.Items reads them.
+// BBox and the flags are lists with commas between, as picture.Items reads them.
 type Filter struct {
 	Text      string // each of its words occurs in the thing's id or name
 	Thing     string // the thing's whole name, in its own letter case
@@ -36,6 +36,8 @@ type Filter struct {
 	BBox   []float64
 	Area   string // some of the network's areas, which pass things as BBox does
 	Hazard bool   // the verdict's value is a danger
+	// MayBeHazard also passes a value that the treaty does not list, of an attribute that has hazards.
+	MayBeHazard bool
 }
 
 var statuses = []verdict.Status{verdict.Settled, verdict.Contested, verdict.Hearsay, verdict.Unknown}
@@ -56,7 +58,7 @@ var fields = []field{
 
 // compile checks a filter, and finds its areas. Register a query that takes it with withAreas.
 func (r *Reader) compile(ctx context.Context, f Filter, stale bool) (out picture.Filter, err error) {
-	out = picture.Filter{Text: strings.TrimSpace(f.Text), Hazard: f.Hazard, Thing: f.Thing, Kind: f.Kind, Attribute: f.Attribute, Value: f.Value, Authority: f.Authority, Unplaced: picture.WaryUnplaced}
+	out = picture.Filter{Text: strings.TrimSpace(f.Text), Hazard: f.Hazard, MayBeHazard: f.MayBeHazard, Thing: f.Thing, Kind: f.Kind, Attribute: f.Attribute, Value: f.Value, Authority: f.Authority, Unplaced: picture.WaryUnplaced}
 	if len(search.Split(f.Text)) > search.MaxWords {
 		return out, fmt.Errorf("%w: text: may have %d words", rpc.ErrRefused, search.MaxWords)
 	}

@@ -23,6 +23,7 @@ type ListRequest struct {
 	Key        answer.Key         // if given, exactly this thing, or this fact
 	Shapes     bool               // give each fact its thing's Geometry; a page may then end before Limit
 	Unplaced   bool               // every fact of a thing with no place passes BBox
+	Placed     bool               // no thing with no place passes BBox or Area
 	Mapped     bool               // no thing with no place is listed; a warning tells of those that BBox would pass
 	Sort       geometry.Sort      // if given, only things whose shapes have such parts
 	Chosen     bool               // a thing passes only if the fact that stands for it with no filter does
@@ -99,6 +100,7 @@ type listAsk struct {
 	Shapes    bool
 	Once      bool `cbor:",omitempty"`
 	Names     bool
+	Digests   bool `cbor:",omitempty"`
 	Shareable bool // see picture.Row.Shareable
 	// Guards are today's, for the census of an earlier time whose rules may have guarded less.
 	Guards sharing.Marks
@@ -133,6 +135,8 @@ func (r *Reader) list(ctx context.Context, kind listKind, req ListRequest, read 
 		if ask.Filter.Unplaced = picture.NoUnplaced; ask.Filter.Box == nil {
 			ask.Filter.Box, _ = geometry.NewBox(-180, -90, 180, 90) // it is on the globe
 		}
+	case req.Placed:
+		ask.Filter.Unplaced = picture.NoUnplaced
 	case req.Unplaced || kind == listOfEscalated: // a twin may queue a fact that looks harmless
 		ask.Filter.Unplaced = picture.AllUnplaced
 	}
@@ -297,7 +301,9 @@ func (ask listAsk) scan(shards iter.Seq[store.Shard], rows func(store.Shard, pic
 					continue
 				}
 				if s, ok := ask.summary(row); ok {
-					label(&s)
+					if label(&s); ask.Digests {
+						s.Digest = row.InputsDigest()
+					}
 					page.Add(&s)
 				}
 			}

@@ -91,6 +91,7 @@ func (r *Reader) Queue(ctx context.Context, req QueueRequest) (q answer.Queue, e
 	page, err := r.list(ctx, listOfEscalated, req.ListRequest,
 		func(ctx context.Context, r *Reader, parts []record.Partition, stale bool, list listAsk) (_ listPart, fresh answer.Freshness, err error) {
 			ask.List = list
+			ask.List.Digests = true
 			whole, fresh, err = queueQuery.ask(ctx, r, parts, stale, ask)
 			return whole.List, fresh, err
 		})
@@ -107,7 +108,11 @@ func (r *Reader) Queue(ctx context.Context, req QueueRequest) (q answer.Queue, e
 	for _, s := range page.Facts {
 		fact := assignments.FactOf(s.FirstID(), s.Attribute)
 		mark := markOf(s, s.Rank, s.Reasons)
-		e := answer.QueueEntry{Summary: s, Mark: fmt.Sprintf("%016x", mark), Pending: whole.Pending[fact]}
+		e := answer.QueueEntry{Summary: s, Mark: fmt.Sprintf("%016x", mark), InputsDigest: fmt.Sprintf("%016x", s.Digest)}
+		if pending := whole.Pending[fact]; pending != nil {
+			e.Pending = new(*pending)
+			e.Pending.Withholding = r.Withholding(s.Thing, pending.Awaits)
+		}
 		if all := live[fact]; all != nil && !all[0].PutOff {
 			e.Taken = all[0].Shown()
 		} else if all != nil && all[0].Mark == mark {
@@ -116,6 +121,17 @@ func (r *Reader) Queue(ctx context.Context, req QueueRequest) (q answer.Queue, e
 		q.Facts = append(q.Facts, e)
 	}
 	return q, nil
+}
+
+// Withholding returns those of some networks that keep their reports and rulings on a thing from this one.
+func (r *Reader) Withholding(thing string, networks []string) (withholding []string) {
+	rules, kind := r.store.Board.State().Sharing(), record.FoldKind(record.KindOf(thing))
+	for _, network := range networks {
+		if network != r.store.Identity.Network && rules.Withholds(network, kind, r.store.Identity.Network) {
+			withholding = append(withholding, network)
+		}
+	}
+	return withholding
 }
 
 func (ask queueAsk) check() error {

@@ -195,7 +195,7 @@ func (ask *totalsAsk) present(counted totalsPart, names []string) answer.Totals 
 
 func shownGroup(g *totals.Group) answer.Group {
 	shown := func(class totals.Class) answer.Tally {
-		return answer.Tally{Things: g[class].Things, Hazards: g[class].Hazards, Sum: g[class].Sum()}
+		return answer.Tally{Things: g[class].Things, Hazards: g[class].Hazards, Sum: g[class].Sum(), Unsummed: g[class].Unsummed}
 	}
 	return answer.Group{Settled: shown(totals.Settled), Contested: shown(totals.Contested), Overdue: shown(totals.Overdue), Unknown: shown(totals.Unknown)}
 }

@@ -1,6 +1,7 @@
 package sitrep
 
 import (
+	"cmp"
 	"crypto/sha256"
 	_ "embed" // the page
 	"encoding/base64"
@@ -22,8 +23,12 @@ var source string
 
 var page = template.Must(template.New("page").Funcs(template.FuncMap{
 	"count": humanize.Comma, "sum": humanize.Commaf, "plain": plain, "reasons": reasons,
-	"time": func(t time.Time) string { return t.UTC().Format("2 Jan 2006 15:04") },
 }).Parse(source))
+
+// Time spells a time in the report's zone, which it names.
+func (r *Report) Time(t time.Time) string {
+	return t.In(cmp.Or(r.Zone, time.UTC)).Format("2 Jan 2006 15:04 MST")
+}
 
 // WriteHTML writes the report as a page that needs no other file, and has no script.
 func (r *Report) WriteHTML(w io.Writer) error { return page.Execute(w, r) }

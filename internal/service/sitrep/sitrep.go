@@ -26,6 +26,7 @@ type Request struct {
 	Sum, Where string // one figure, in place of the usual ones
 	Limit      int    // hazards to list
 	Stale      bool
+	Zone       *time.Location // of the times on the page; UTC if nil
 }
 
 // A Figure is one sum, by area.

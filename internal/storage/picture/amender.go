@@ -110,7 +110,8 @@ func (w *amender) amendRow(given *amendedRow) {
 	if old != nil {
 		was.glance(old)
 	}
-	if r.hash, r.changed, w.News = r.news, was.changed, w.News+r.news-was.news; old == nil || was.news != r.news {
+	r.marks |= mark(r.hash != r.news, hasOwnNews) // its hash stays the verdict's, for Row.InputsDigest
+	if r.changed, w.News = was.changed, w.News+r.news-was.news; old == nil || was.news != r.news {
 		w.Changes++
 		r.changed = w.Changes
 	} else if isLabelled(old, label) && w.hides(key, was.changed) {

@@ -136,7 +136,7 @@ func (b *bench) present(policy *verdict.Policy, f *finding, span Span) answer.Ve
 	if span.Limit > 0 { // otherwise it is for a list, which counts few repeats
 		v.InputCount = int(f.inputs)
 	}
-	v.HomeOnly, v.Hazard = f.reveals, f.Hazard
+	v.HomeOnly, v.Hazard, v.Unlisted = f.reveals, f.Hazard, isUnlisted(policy, key, f.Concern, f.Value)
 	v.SetAllClear(f.Concern == verdict.AllClear)
 	if w := f.withheld; w != nil {
 		v.Withheld = &answer.Withheld{Abroad: w.abroad, Mark: w.mark}

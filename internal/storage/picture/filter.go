@@ -13,23 +13,24 @@ import (
 // A Filter chooses facts. A fact must pass every field that is set. Thing, Kind,
 // Attribute, Value and Authority are lists: see Items.
 type Filter struct {
-	Key       answer.Key       // exactly this thing and, if it is given, this attribute
-	Thing     string           // the thing's whole name, in its own letter case
-	From      string           // the thing's name is this or later, in byte order
-	Text      string           // each of its words occurs in the thing's id or Name
-	Kind      string           // the thing's kind; see record.KindOf
-	Attribute string           // the fact's attribute
-	Value     string           // the verdict's value, as a string, number or boolean is written
-	Authority string           // the authority of some input
-	Statuses  []verdict.Status // any of these
-	Box       geometry.Box     // touches the thing's place
-	Area      *geometry.Atlas  // some region touches it
-	Hazard    bool             // the verdict's value is one
-	Sort      geometry.Sort    // the thing's shape has such parts
-	Numbers   bool             // the verdict's value is a number
-	Overdue   *bool            // the fact is past its due time, or is not
-	Whole     bool             // each list is only one word, commas and all
-	Unplaced  Unplaced         // which facts of a thing with no place pass Box and Area
+	Key         answer.Key       // exactly this thing and, if it is given, this attribute
+	Thing       string           // the thing's whole name, in its own letter case
+	From        string           // the thing's name is this or later, in byte order
+	Text        string           // each of its words occurs in the thing's id or Name
+	Kind        string           // the thing's kind; see record.KindOf
+	Attribute   string           // the fact's attribute
+	Value       string           // the verdict's value, as a string, number or boolean is written
+	Authority   string           // the authority of some input
+	Statuses    []verdict.Status // any of these
+	Box         geometry.Box     // touches the thing's place
+	Area        *geometry.Atlas  // some region touches it
+	Hazard      bool             // the verdict's value is one
+	MayBeHazard bool             // it is one, or is unlisted: see Row.Unlisted
+	Sort        geometry.Sort    // the thing's shape has such parts
+	Numbers     bool             // the verdict's value is a number
+	Overdue     *bool            // the fact is past its due time, or is not
+	Whole       bool             // each list is only one word, commas and all
+	Unplaced    Unplaced         // which facts of a thing with no place pass Box and Area
 	// Shareable also yields the rows that may pass only without their home-only reports. See Row.Shareable.
 	Shareable bool
 	// SharedNames has Text pass over home-only names, as Shareable does.
@@ -169,6 +170,7 @@ func (r *listed) harmless() bool {
 func (s *sieve) verdict(r *listed) bool {
 	return (len(s.Statuses) == 0 || slices.Contains(s.Statuses, r.rule.Status())) &&
 		(!s.Hazard || Row{r}.Hazard()) &&
+		(!s.MayBeHazard || Row{r}.Hazard() || Row{r}.Unlisted()) &&
 		(s.Overdue == nil || *s.Overdue == Row{r}.Overdue()) &&
 		(!s.Numbers || r.value.Kind == record.Number) &&
 		(s.values == nil || s.hasValue(r.value)) &&

@@ -8,6 +8,7 @@ import (
 	"example.org/entente/internal/model/geometry"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/timeline"
+	"example.org/entente/internal/model/treaty"
 	"example.org/entente/internal/model/verdict"
 	"example.org/entente/internal/storage/run"
 )
@@ -126,6 +127,16 @@ func (r Row) Reasons() verdict.Reasons { return r.reasons }
 // Hazard reports whether the verdict's value is a danger.
 func (r Row) Hazard() bool { return r.marks&showsHazard != 0 }
 
+// Unlisted reports whether the treaty gives the fact's attribute hazards, and does not list its value.
+func (r Row) Unlisted() bool { return isUnlisted(r.view.edition.policy, r.Key(), r.concern, r.value) }
+
+func isUnlisted(policy *verdict.Policy, key answer.Key, concern verdict.Concern, value record.Value) bool {
+	return concern == verdict.Unlisted && policy.Rule(key.Thing, key.Attribute).Sense(value) == treaty.Unlisted
+}
+
+// InputsDigest returns the number that an answer.Verdict's spells.
+func (r Row) InputsDigest() uint64 { return r.hash }
+
 // Place returns where the fact's thing is. It outlives the view.
 func (r Row) Place() geometry.Place { return detached(r.place.shown) }
 
@@ -137,7 +148,7 @@ func detached(p geometry.Place) geometry.Place {
 // Summary returns the verdict. It outlives the view.
 func (r Row) Summary() answer.Summary {
 	s := summaryOf(r.Key(), &r.whole().outcome)
-	s.HomeOnly, s.Hazard = r.marks&revealsHome != 0, r.Hazard()
+	s.HomeOnly, s.Hazard, s.Unlisted = r.marks&revealsHome != 0, r.Hazard(), r.Unlisted()
 	r.annotate(&s)
 	r.qualify(&s)
 	r.place.situate(&s)

@@ -1,12 +1,12 @@
 import { leaveStore, storeInUse } from "./stores";
-import { Decimal, type Value } from "./types";
+import { Decimal, type Imports, type Value } from "./types";
 
 export type Params = Record<string, string | number | boolean | undefined>;
 type Options = { params?: Params; signal?: AbortSignal; body?: string | Blob; token?: string; patience?: number; madeAt?: string };
 
-/** A call that failed. Its status is 0 if the store did not answer. A 404 of the past may be unsure. */
+/** A call that failed. Its status is 0 if the store did not answer. A 404 has import points, and one of the past may be unsure. */
 export class Failure extends Error {
-  constructor(readonly status: number, message: string, readonly progress?: number, readonly unsure?: boolean) {
+  constructor(readonly status: number, message: string, readonly progress?: number, readonly unsure?: boolean, readonly imports?: Imports) {
     super(message);
   }
 }
@@ -77,9 +77,9 @@ async function send(path: string, options: Options): Promise<{ content: Blob; he
   const text = await content.text();
   const own = content.type.includes("problem+json");
   if (!own && path.startsWith("/v1/")) throw new Failure(0, `The store did not answer; something on the way to it said ${response.status}.`);
-  const { detail, progress, known } = own ? (JSON.parse(text) as { detail: string; progress?: number; known?: { unsure?: boolean } }) : { detail: text.trim() };
+  const { detail, progress, known, imports } = own ? (JSON.parse(text) as { detail: string; progress?: number; known?: { unsure?: boolean }; imports?: Imports }) : { detail: text.trim() };
   if (response.status === 401 && token === undefined) credentials.refused?.(detail);
-  throw new Failure(response.status, detail, progress, known?.unsure);
+  throw new Failure(response.status, detail, progress, known?.unsure, imports);
 }
 
 /** Calls the store that served the page: a GET, or with a body a POST. */

@@ -92,7 +92,9 @@ function PartnerState({ name, partner: p }: { name: string; partner: Partner }) 
   const { merging } = p;
   const merged = useJustMerged(name, behind || merging || isBehind(p, point) || !!p.summary || !!point.summary, p.link === "up");
   const moving = useMoving(`${p.link} ${p.backlog} ${p.as_of} ${p.picture_as_of} ${p.urgent_as_of} ${own(overview?.observations, name)}`);
-  const progress = moving && p.backlog > 0 ? "Merging" : `Link up, waiting for ${name}`;
+  const stalled = doubtful ? "home" : p.stalled;
+  const progress = stalled === "home" ? "Link up, but this network's stores cannot take reports in" : stalled === "backlog" ? "Link up, but the merge stands still"
+    : !stalled && moving && p.backlog > 0 ? "Merging" : `Link up, waiting for ${name}`;
   const state = p.relayed ? "Relayed by another member" : p.link === "down" ? "Link down" : p.link === "paused" ? "Link paused" : merging || behind ? progress : "Link up";
   return (
     <div class={`partner ${behind || doubtful ? "hatched" : ""}`} data-partner={name}>

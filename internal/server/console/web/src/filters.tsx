@@ -8,18 +8,21 @@ import { useSituation } from "./situation";
 import type { Summary } from "./types";
 
 // In an address, a named area is `in`, since `area` is the map's box.
-const fields = ["text", "kind", "attribute", "value", "status", "authority", "hazard", "overdue", "in"];
+// `counted` asks for the things that a total has counted, among which an unlisted value is no hazard.
+const fields = ["text", "kind", "attribute", "value", "status", "authority", "hazard", "overdue", "in", "counted"];
 
 /** Returns the parameters of a page that choose facts, as the API takes them. */
-export const filterOf = (params: Route["params"]): Record<string, string> =>
-  Object.fromEntries(Object.entries(params).filter(([name]) => fields.includes(name)).map(([name, value]) => [name === "in" ? "area" : name, value]));
+export function filterOf({ counted, ...params }: Route["params"]): Record<string, string> {
+  const renamed: Record<string, string> = { in: "area", hazard: counted ? "hazard" : "may_be_hazard" };
+  return Object.fromEntries(Object.entries(params).filter(([name]) => fields.includes(name)).map(([name, value]) => [renamed[name] ?? name, value]));
+}
 
 export function setFilter(filter: Record<string, string | undefined>) {
   adjust({ ...Object.fromEntries(fields.map((name) => [name, filter[name]])), reason: undefined, cursor: undefined });
 }
 
 /** Another area moves the map, so a box that the map gave is asked for again. */
-const set = (name: string, value: string) => adjust({ [name]: value, cursor: undefined, ...(name === "in" && current().params.area && { area: "map" }) });
+const set = (name: string, value: string) => adjust({ [name]: value, cursor: undefined, counted: undefined, ...(name === "in" && current().params.area && { area: "map" }) });
 
 type Counts = Record<string, number>;
 type Props = { params: Route["params"]; rows: Summary[] | undefined; counts?: { kinds: Counts; areas: Counts }; children?: ComponentChildren };
@@ -60,12 +63,12 @@ export function Choice({ name, value = "", options, counts, none = "any" }: Fiel
   return (
     <label>{name}
       <input ref={input} name={name} list={`all-${name}`} placeholder={none} autocomplete="off" onChange={(e) => set(name, e.currentTarget.value)} />
-      <datalist id={`all-${name}`}>{[...new Set(options)].filter(Boolean).sort().map((o) => <option key={o} value={o}>{counts && !value && counted(o, own(counts, o))}</option>)}</datalist>
+      <datalist id={`all-${name}`}>{[...new Set(options)].filter(Boolean).sort().map((o) => <option key={o} value={o}>{counts && !value && withCount(o, own(counts, o))}</option>)}</datalist>
     </label>
   );
 }
 
-const counted = (text: string, n = 0) => `${text} (${count(n)})`;
+const withCount = (text: string, n = 0) => `${text} (${count(n)})`;
 
 /** A parameter of the page that takes one of some values. */
 export function Select({ name, label = name, value = "", options, counts, say = plain, required }: Field & { label?: string; say?: (option: string) => string; required?: boolean }) {
@@ -73,7 +76,7 @@ export function Select({ name, label = name, value = "", options, counts, say = 
     <label>{label}
       <select name={`filter-${name}`} value={value} onChange={(e) => set(name, e.currentTarget.value)}>
         {!required && <option value="">any</option>}
-        {[...new Set([...options, value])].filter(Boolean).map((o) => <option key={o} value={o}>{counts && !value ? counted(say(o), own(counts, o)) : say(o)}</option>)}
+        {[...new Set([...options, value])].filter(Boolean).map((o) => <option key={o} value={o}>{counts && !value ? withCount(say(o), own(counts, o)) : say(o)}</option>)}
       </select>
     </label>
   );

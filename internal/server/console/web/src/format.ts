@@ -26,11 +26,18 @@ const formatter = (options: Intl.DateTimeFormatOptions) => {
   return (at: string | number) => f.format(new Date(at));
 };
 
+/** Is formatter for a date, which has its year unless that is this computer's. */
+const dated = (options: Intl.DateTimeFormatOptions) => {
+  const [thisYear, another] = [formatter(options), formatter({ ...options, year: "numeric" })];
+  return (at: string | number) => (new Date(at).getFullYear() === new Date().getFullYear() ? thisYear : another)(at);
+};
+
 // All in the browser's time zone.
 export const clock = formatter({ timeStyle: "medium" });
 export const minute = formatter({ timeStyle: "short" });
-export const day = formatter({ day: "numeric", month: "short" });
-export const moment = formatter({ day: "numeric", month: "short", hour: "2-digit", minute: "2-digit", second: "2-digit" });
+export const day = dated({ day: "numeric", month: "short" });
+export const moment = dated({ day: "numeric", month: "short", hour: "2-digit", minute: "2-digit", second: "2-digit" });
+export const zoneName = new Intl.DateTimeFormat().resolvedOptions().timeZone;
 export const zone = new Intl.DateTimeFormat("en-GB", { timeZoneName: "short" }).formatToParts().find((p) => p.type === "timeZoneName")?.value;
 
 /** Says when a report was made, claiming no more than its stamp does. */

@@ -13,6 +13,7 @@ const ring = (r: number) => `M8 ${8 - r}a${r} ${r} 0 1 0 0 ${2 * r}a${r} ${r} 0 
 export const symbols: Record<Sign, { body: string; inner: string; solid?: boolean; dashed?: boolean }> = {
   contested: { body: "M8 .8 15.2 8 8 15.2.8 8z", inner: "M8 4.6v4M8 11.2v.1", solid: true },
   hazard: { body: "M2.2 2.2h11.6v11.6H2.2z", inner: "M5.5 5.5l5 5m0-5-5 5", solid: true },
+  unlisted: { body: "M8 1.4 15.2 14.2H.8z", inner: "M8 6v3.6M8 11.9v.1", solid: true },
   clear: { body: ring(6), inner: "M5.3 8.2l1.9 1.9 3.5-4" },
   overdue: { body: ring(6), inner: "M8 4.5V8h3" },
   other: { body: ring(3), inner: "", solid: true },

@@ -1,13 +1,14 @@
 // What the treaty and the verdict rule mean, for display. Nothing here decides a fact.
 import { listed } from "./format";
-import type { Glossary, Key, Mandate, Outcome, Scale, Summary, Terms } from "./types";
+import type { Glossary, Imports, Key, Mandate, Outcome, Scale, Summary, Terms } from "./types";
 
 /** The shape that stands for a verdict. Only a settled all-clear is ever "clear". */
-export type Mark = "contested" | "unknown" | "hearsay" | "hazard" | "overdue" | "clear" | "other";
+export type Mark = "contested" | "unknown" | "hearsay" | "hazard" | "unlisted" | "overdue" | "clear" | "other";
 
 export const markNames: Record<Mark, string> = {
   contested: "Contested",
   hazard: "Hazard",
+  unlisted: "May be a hazard",
   clear: "All clear",
   overdue: "Overdue",
   other: "Other value",
@@ -23,6 +24,10 @@ export const kindOf = (thing: string) => (thing.includes("/") ? thing.slice(0, t
 /** Reports whether a thing is of a kind, as a sharing rule spells that. */
 export const isOfKind = (thing: string, kind: string) => kindOf(thing).localeCompare(kind, "en", { sensitivity: "accent", ignorePunctuation: true }) === 0;
 
+/** Returns the networks whose import points say nothing of a thing's kind. */
+export const partialIn = (imports: Imports | undefined, thing: string) =>
+  Object.entries(imports ?? {}).filter(([, point]) => point.partial?.some((kind) => isOfKind(thing, kind))).map(([name]) => name);
+
 /** Returns the kinds that a treaty names. */
 export const kindsIn = (terms: Terms | undefined) => [...(terms?.urgent ?? []), ...Object.values(terms?.scales ?? {}).flat().flatMap((s) => s.kinds ?? [])];
 
@@ -35,8 +40,9 @@ export const scaleOf = (terms: Terms | undefined, key: Key): Scale | undefined =
 
 export const mandateOf = (terms: Terms | undefined, thing: string) => covering(terms?.mandates, thing);
 
-/** Only the store says what is a hazard, overdue or all clear. */
-export const markOf = ({ status, hazard, overdue, clear }: Outcome): Mark => (status !== "settled" ? status : hazard ? "hazard" : overdue ? "overdue" : clear ? "clear" : "other");
+/** Only the store says what is a hazard, unlisted, overdue or all clear. */
+export const markOf = ({ status, hazard, unlisted, overdue, clear }: Outcome): Mark =>
+  (status !== "settled" ? status : hazard ? "hazard" : unlisted ? "unlisted" : overdue ? "overdue" : clear ? "clear" : "other");
 
 export function describeMandate(terms: Terms, m: Mandate) {
   const who = m.by.length === 1 ? `only ${m.by[0]}` : m.together ? `${listed(m.by)} together` : listed(m.by, "disjunction");

@@ -31,8 +31,8 @@ export function Picture({ params }: { params: Route["params"] }) {
     if (asked && (byHand || !asked.includes(","))) adjust({ area: bbox });
     view.current = bbox;
   }, []);
-  const query = { ...filter, cursor: params.cursor, limit: pageSize, names: true, stale: true };
-  const live = useLive<Page>("/v1/facts", { ...query, bbox: area }, 3000, JSON.stringify(query));
+  const query = { ...filter, as_totals: params.counted, cursor: params.cursor, limit: pageSize, names: true, stale: true };
+  const live = useLive<Page>(params.counted ? "/v1/things" : "/v1/facts", { ...query, bbox: area }, 3000, JSON.stringify(query));
   const saving = useAction();
   const [omitted, setOmitted] = useState<string>();
   const save = (homeOnly?: true, shareable?: true) => saving.run(async () => {
@@ -53,7 +53,7 @@ export function Picture({ params }: { params: Route["params"] }) {
       </Filters>
       <MapPanel filter={filter} pointed={pointed?.position} area={area ?? areas?.find((a) => a.name === params.in)?.bbox.join()} moved={moved} />
       <FactTable
-        live={live} cursor={params.cursor} noun="fact" pointed={setPointed}
+        live={live} cursor={params.cursor} noun={params.counted ? "thing" : "fact"} pointed={setPointed}
         empty={narrowed ? "No fact passes these filters. That is not an all-clear: a thing that nobody has reported on is not listed." : "Nothing has been reported yet."}
       >
         <label class="check">

@@ -1,8 +1,9 @@
 import { listed, plain } from "./format";
 import { useLive } from "./live";
 import { Caveat } from "./marks";
-import { isOfKind, own } from "./meaning";
+import { isOfKind, own, partialIn } from "./meaning";
 import { useSituation } from "./situation";
+import type { Imports } from "./types";
 
 type Sharing = { rules: { network: string; kind: string; all?: boolean; members: Record<string, string> }[]; unaware?: string[]; stale?: never };
 
@@ -18,6 +19,19 @@ export function useRestricted(thing: string) {
   const { me } = useSituation();
   const rules = useLive<Sharing>("/v1/sharing", {}, 15_000).data?.rules.filter((rule) => isOfKind(thing, rule.kind));
   return rules && rules.some((rule) => !rule.all) && rules.some((rule) => rule.network === me.network);
+}
+
+/** Returns the networks that keep their reports and rulings on a thing from this one. It is undefined until that is known. */
+export function useWithholding(thing: string) {
+  const { me } = useSituation();
+  const rules = useLive<Sharing>("/v1/sharing", {}, 15_000).data?.rules;
+  return rules?.filter((rule) => isOfKind(thing, rule.kind) && ["excluded", "needs-rule"].includes(own(rule.members, me.network) ?? "")).map((rule) => rule.network);
+}
+
+/** Says which partners' reports on a thing an answer lacks, where it has no fact to mark. */
+export function PartialNote({ thing, imports }: { thing: string; imports?: Imports }) {
+  const names = partialIn(imports, thing);
+  return names.length > 0 ? <p><b>It is partial:</b> this network does not get the reports of {listed(names)} on this kind of thing.</p> : null;
 }
 
 /** Who gets each kind that some member has restricted. */

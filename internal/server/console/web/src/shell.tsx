@@ -75,7 +75,7 @@ function Search({ route: { page, params } }: { route: Route }) {
     clearTimeout(timer.current);
     timer.current = undefined;
     const text = input.current?.value;
-    if (listing) adjust({ text, cursor: undefined });
+    if (listing) adjust({ text, cursor: undefined, counted: undefined });
     else location.hash = href("", { text });
   };
   const typed = () => {

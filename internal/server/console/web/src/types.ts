@@ -27,7 +27,7 @@ export type Import = {
 export type Imports = Record<string, Import>;
 export type Loss = { at: string; rolled_back?: boolean; suspected?: boolean; ended?: "restored" | "accepted" };
 export type Freshness = { imports: Imports; policy_version: string; stale?: boolean; unconfirmed?: boolean; loss?: Loss };
-export type Outcome = { status: Status; value: Value | null; hazard?: boolean; clear?: boolean; overdue?: boolean; partial?: boolean; due?: string; rule: string; rank?: number; queued?: boolean };
+export type Outcome = { status: Status; value: Value | null; hazard?: boolean; unlisted?: boolean; clear?: boolean; overdue?: boolean; partial?: boolean; due?: string; rule: string; rank?: number; queued?: boolean };
 export type Interval = { earliest: string | null; latest: string | null };
 
 export type Summary = Key & Outcome & {
@@ -68,7 +68,7 @@ export type Report = Interval & {
 };
 
 export type Input = Report & { thing: string; class: string; weight: number; role: string; aligned?: Interval; from_summary?: boolean };
-export type Verdict = Summary & { sentence: string; support: number; opposition: number; inputs: Input[]; inputs_digest: string; next_offset?: number; withheld?: { abroad: Value }; twins?: Key[]; links?: Pair[] };
+export type Verdict = Summary & { sentence: string; support: number; opposition: number; inputs: Input[]; inputs_digest: string; next_offset?: number; withheld?: { abroad: Value }; texts?: { network: string; value: Value }[]; twins?: Key[]; links?: Pair[] };
 
 /** Two ids, and what the networks say of them. */
 export type Pair = { things: [string, string]; state: "agreed" | "proposed" | "disputed" | "apart"; same?: string[]; apart?: string[] };
@@ -78,7 +78,7 @@ export type History = Freshness & { observations: Report[]; total: number; notes
 export type Cell = Record<Status, number> & { position: Point; hazards: number; overdue: number; partial?: number };
 export type Tile = Freshness & { things: Summary[]; cells: Cell[]; total: number; unplaced?: number };
 export type Overview = Freshness & { observations: Record<string, number>; facts: number; contested: number; twins_unread?: boolean };
-export type Partner = Import & { now: string | null; age_at_least_seconds: number | null; backlog: number; urgent_backlog: number; to_come: number | null; eta_seconds: number | null; linked_at: string | null; merging: boolean; stalls: string[] };
+export type Partner = Import & { now: string | null; age_at_least_seconds: number | null; backlog: number; urgent_backlog: number; to_come: number | null; eta_seconds: number | null; linked_at: string | null; merging: boolean; stalled?: "home" | "partner" | "backlog"; stalls: string[] };
 export type Links = { store: string; now: string | null; era?: string; partners: Record<string, Partner> };
 export type Member = { network: string; name: string; role: "source" | "crew" | "officer" | "reader" | "operator"; authority?: string; level?: string };
 export type Alarm = { node: string; kind: string; severity: "page" | "ticket"; subject: string; message: string };

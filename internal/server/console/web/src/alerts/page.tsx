@@ -3,7 +3,7 @@ import { mayPass, messageOf } from "../api";
 import { count, moment, plain, plural } from "../format";
 import { Name, Origin, Shown } from "../marks";
 import { kindsIn } from "../meaning";
-import { whyHref } from "../route";
+import { Became, FactLink, usePresent, type Present } from "../present";
 import { useSituation } from "../situation";
 import { FollowerContext, keyOf, type Alert, type Follower } from "./follow";
 
@@ -13,6 +13,7 @@ export const badgeOf = ({ error, total, seen }: Follower) => `${total > seen ? c
 /** Hazards that begin or end, which enter no queue unless somebody disputes them. */
 export function Alerts() {
   const { interest, cursor, beganLate, warnings, alerts, total, seen, error, follow, markSeen } = useContext(FollowerContext);
+  const present = usePresent(alerts, total);
   const unlisted = total - seen - alerts.filter((f) => f.n > seen).length;
   return (
     <article class="page alerts changes">
@@ -44,10 +45,10 @@ export function Alerts() {
         <div class="card">
           <table>
             <thead><tr><th>Fact</th><th>Was</th><th>Became</th><th>Change</th></tr></thead>
-            <tbody>{alerts.map((f) => <Row key={keyOf(f)} fact={f} unseen={f.n > seen} />)}</tbody>
+            <tbody>{alerts.map((f) => <Row key={keyOf(f)} fact={f} {...(!f.outside && present(f))} unseen={f.n > seen} />)}</tbody>
           </table>
           <p class="pager small">
-            Each fact's last alert, newest first. Open one to see what it says now.
+            Each fact's last alert, newest first, and what it says now if that differs.
             {unlisted > 0 && ` Not listed: ${plural(unlisted, "earlier alert")}. Merges has all that a merge changed.`}
           </p>
         </div>
@@ -84,12 +85,12 @@ function changeOf(f: Alert) {
   return f.hazard ? "Hazard began" : "Hazard ended";
 }
 
-function Row({ fact: f, unseen }: { fact: Alert; unseen: boolean }) {
+function Row({ fact: f, name, now, unseen }: Present & { fact: Alert; unseen: boolean }) {
   return (
     <tr class={unseen ? "unread" : undefined}>
-      <th scope="row"><a href={whyHref(f)} data-row><Name of={f.thing} /></a> <Name class="quiet" of={f.attribute} />{f.home_only && <span class="quiet small"> home-only</span>}</th>
-      <td>{f.before && <Shown outcome={{ ...f.before, rule: "" }} />}</td>
-      <td><Shown outcome={f} /> <Origin of={f} /></td>
+      <th scope="row"><FactLink fact={f} name={name} row /> <Name class="quiet" of={f.attribute} />{f.home_only && <span class="quiet small"> home-only</span>}</th>
+      <td>{f.before && <Shown outcome={{ ...f.before, partial: f.partial, rule: "" }} />}</td>
+      <td><Became then={f} now={now}><Origin of={f} /></Became></td>
       <td class="kind">{unseen && <span class="badge">new</span>} {changeOf(f)} {f.heard && <span class="quiet small">heard {moment(f.heard)}</span>}</td>
     </tr>
   );

@@ -2,6 +2,7 @@ import { useState } from "preact/hooks";
 import type { Observation } from "../outbox/outbox";
 import { messageOf, outbox } from "./device";
 import { distance } from "./find";
+import { keep, recall } from "./kept";
 import { Known } from "./known";
 import { metres, type Place, type Point } from "./places";
 import { choicesFor, numberOf, words, type Choices } from "./vocabulary";
@@ -10,8 +11,17 @@ type Props = { place: Place; here?: Point; vocabulary: Choices[]; mayRead: boole
 
 const mostNoteBytes = 64 << 10;
 
-/** What has been written of each thing and not yet reported, so that a look at another screen does not lose it. */
-const drafts = new Map<string, { note: string; homeOnly: boolean }>();
+type Draft = { note: string; homeOnly: boolean };
+
+/** What has been written of each thing and not yet reported, so that neither a look at another screen nor a reload loses it. */
+const drafts = () => new Map(recall<[string, Draft][]>("drafts"));
+
+function setDraftOf(thing: string, draft?: Draft) {
+  const all = drafts();
+  if (draft && (draft.note || draft.homeOnly)) all.set(thing, draft);
+  else if (!all.delete(thing)) return;
+  void keep("drafts", [...all]);
+}
 
 /** Makes one report on a thing. */
 export function Form({ place, here, vocabulary, mayRead, done }: Props) {
@@ -19,9 +29,9 @@ export function Form({ place, here, vocabulary, mayRead, done }: Props) {
   const [attribute, setAttribute] = useState<string>();
   const [value, setValue] = useState<Observation["value"]>();
   const [typed, setTyped] = useState("");
-  const [draft, setDraft] = useState(drafts.get(place.thing) ?? { note: "", homeOnly: false });
+  const [draft, setDraft] = useState(drafts().get(place.thing) ?? { note: "", homeOnly: false });
   const write = (change: Partial<typeof draft>) => {
-    drafts.set(place.thing, { ...draft, ...change });
+    setDraftOf(place.thing, { ...draft, ...change });
     setDraft({ ...draft, ...change });
   };
   const [storing, setStoring] = useState(false);
@@ -43,7 +53,7 @@ export function Form({ place, here, vocabulary, mayRead, done }: Props) {
       home_only: draft.homeOnly || undefined,
       location: form.has("here") && here ? { type: "Point", coordinates: [here.lon, here.lat] } : undefined,
     }).then(() => {
-      drafts.delete(place.thing);
+      setDraftOf(place.thing);
       done();
     }, (err) => {
       setStoring(false);

@@ -1,8 +1,8 @@
-// What the page needs with no connection, and could fetch again. It is not in localStorage, which a kill can rob of its last minutes.
+// What the page needs with no connection, and could fetch or be told again. It is not in localStorage, which a kill can rob of its last minutes.
 import { result, transact } from "../outbox/database";
 
 const database = new URL("kept", location.href).href;
-const names = ["places", "recent", "vocabulary", "locate"] as const;
+const names = ["places", "recent", "vocabulary", "locate", "drafts"] as const;
 type Name = (typeof names)[number];
 
 const kept = new Map<Name, unknown>();
@@ -21,5 +21,5 @@ export async function keep(name: Name, value: unknown) {
   await transact(database, "readwrite", ({ settings }) => result(settings.put(value, name))).catch(() => {});
 }
 
-/** Forgets the things. The treaty's values stay, since they are the same for everyone and no report can be made without them. */
+/** Forgets the things, and the notes on them that were not sent. The treaty's values stay, since they are the same for everyone and no report can be made without them. */
 export const forget = () => Promise.all(names.filter((name) => name !== "vocabulary").map((name) => keep(name, undefined)));

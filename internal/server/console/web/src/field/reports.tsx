@@ -32,7 +32,7 @@ export function Reports({ reports, known }: { reports: Report[]; known: Place[] 
           {former && state === "saved" ? <span class="state">Not yours</span> : <span class={`state ${state}`}>{states[state]}</span>}
           <b>{names.get(thing) ?? thing}</b>
           <span>{words(attribute)}: <b>{words(value ?? "withdrawn")}</b></span>
-          <small>{when.format(made)}{note && ` · ${note}`}</small>
+          <small class="note">{when.format(made)}{note && ` · ${note}`}</small>
           {former && state === "saved" && <p class="warning">{former.name} made this report. It no longer counts if that name has been revoked. Report it yourself if you see that it holds.</p>}
           {state === "refused" && <p class="warning">{!former && "The network will not take this report. Make it again, or pass it on by radio."}<small>{error}</small></p>}
           {warnings?.map((text) => <p key={text} class="warning">{text}</p>)}

@@ -1,4 +1,5 @@
 import { useEffect, useState } from "preact/hooks";
+import { twoWays } from "../numbers";
 import { outbox } from "./device";
 import { keep, recall } from "./kept";
 
@@ -46,9 +47,8 @@ export function numberOf(typed: string, { min = -Infinity, max = Infinity, unit 
   const text = typed.trim(), number = Number(text.replace(",", "."));
   if (!/^-?(\d{1,9}|\d{0,9}[.,]\d{1,6})$/.test(text)) return { problem: "Type a plain number, such as 12 or 0.5." };
   // 1,200 could be either. It is a fraction only in a measure, and with the phone's own decimal mark.
-  if (/^-?[1-9]\d{0,2}[.,]\d{3}$/.test(text) && !(unit && text.includes((0.5).toLocaleString().charAt(1)) && !text.endsWith("0"))) {
-    return { problem: `That can be read in two ways. Type ${text.replace(/[.,]/, "")}, with no mark between thousands, or ${text}0 for the fraction.` };
-  }
+  const problem = twoWays(text);
+  if (problem && !(unit && text.includes((0.5).toLocaleString().charAt(1)) && !text.endsWith("0"))) return { problem };
   if (number < min) return { problem: `Type a number from ${min}.` };
   return number > max ? { problem: `Type a number up to ${max}.` } : { number };
 }

@@ -3,7 +3,7 @@ import type { FeatureCollection } from "geojson";
 import { messageOf } from "../api";
 import { count, listed, plural } from "../format";
 import { repeat } from "../live";
-import { whyHref } from "../route";
+import { current, whyHref } from "../route";
 import { themeChanges } from "../theme";
 import type { Imports, Point, Summary } from "../types";
 import { openBasemap, type Basemap } from "./basemap";
@@ -38,6 +38,10 @@ export class Chart {
   private stale: string[] = [];
   private basemap?: Basemap;
   private view?: { bbox: string; camera: string };
+  /** Shows all that was last fitted again. It lasts until the map is moved in any other way. */
+  private refit?: () => void;
+  /** The filter is a new search, whose finds the map goes to unless it shows some already. */
+  private seeking = false;
   private stopReading?: () => void;
 
   constructor(private readonly container: HTMLElement, private readonly listener: Listener) {
@@ -59,6 +63,8 @@ export class Chart {
       themeChanges.addEventListener("change", () => this.paint(), { signal: this.life.signal });
       map.on("move", () => this.rule());
       map.on("movestart", () => listener.hovered());
+      for (const type of ["dragstart", "zoomstart"] as const) map.on(type, () => (this.refit = undefined));
+      map.on("resize", () => this.refit?.()); // as when a notice takes some of its room
       map.on("moveend", () => this.watch());
       map.on("mousemove", (e) => this.hover(e));
       map.on("mouseout", () => listener.hovered());
@@ -74,6 +80,7 @@ export class Chart {
 
   /** Shows the things that pass a filter. */
   follow(filter: Record<string, string>) {
+    this.seeking = !!filter.text && filter.text !== this.filter.text;
     this.filter = filter;
     this.contents = nothing;
     this.whenLoaded(() => {
@@ -86,7 +93,7 @@ export class Chart {
   goTo(area?: string) {
     const [west = NaN, south = NaN, east = NaN, north = NaN] = area?.split(",").map(Number) ?? [];
     if (area === this.view?.bbox || !(Number.isFinite(west + east) && Math.abs(south) <= 90 && Math.abs(north) <= 90)) return;
-    [this.placed, this.view] = [true, undefined];
+    [this.placed, this.view, this.refit] = [true, undefined, undefined];
     this.map.fitBounds([west, south, east < west ? east + 360 : east, north], { animate: false });
   }
 
@@ -175,7 +182,11 @@ export class Chart {
     if (signal.aborted) return;
     if (!area) return this.listener.notice("Nothing here has a position.");
     this.placed = true;
-    this.map.fitBounds([unproject(area.left, area.bottom), unproject(area.right, area.top)], { padding: { top: 36, bottom: 36, left: 48, right: 60 }, maxZoom: 14, animate: false });
+    const fit = () => {
+      this.map.fitBounds([unproject(area.left, area.bottom), unproject(area.right, area.top)], { padding: { top: 36, bottom: 36, left: 48, right: 60 }, maxZoom: 14, animate: false });
+      this.refit = fit;
+    };
+    fit();
   }
 
   private async readView(signal: AbortSignal) {
@@ -195,6 +206,9 @@ export class Chart {
     this.draw();
     const inView = ({ position: p }: { position?: Point }) => p && p.lat >= south && p.lat <= north && (from <= to ? p.lon >= from && p.lon <= to : p.lon >= from || p.lon <= to);
     const empty = contents.cells.length > 0 || contents.things.some(inView) ? "" : "Nothing in this view. Fit goes to what passes the filters.";
+    const seeking = this.seeking;
+    this.seeking = false;
+    if (seeking && empty && !current().params.area) return this.fit();
     const undrawn = contents.unplaced ? `The table has ${plural(contents.unplaced, "thing")} with no place that may be unsafe.` : "";
     this.listener.notice(`${empty} ${undrawn}`.trim());
   }

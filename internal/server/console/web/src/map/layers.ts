@@ -58,7 +58,7 @@ export function label(name: string) {
 }
 
 /** Marks that need attention are drawn over the others. */
-const stacking: Mark[] = ["other", "clear", "overdue", "hearsay", "unknown", "hazard", "contested"];
+const stacking: Mark[] = ["other", "clear", "overdue", "hearsay", "unknown", "unlisted", "hazard", "contested"];
 
 export const heightOf = (fact: Outcome) => stacking.indexOf(markOf(fact));
 

@@ -4,9 +4,9 @@ import { useAction, useLive } from "../live";
 import { Caveat, Icon, Leads, Name, Problem, Tag } from "../marks";
 import { markOf } from "../meaning";
 import { adjust, whyHref, type Route } from "../route";
-import { useRestricted } from "../sharing";
+import { PartialNote, useRestricted } from "../sharing";
 import { staleAfter, useSituation } from "../situation";
-import type { Freshness, Verdict } from "../types";
+import type { Freshness, Page, Verdict } from "../types";
 import { Inputs, inputsPerPage } from "../why/inputs";
 
 type Answer = Verdict & Freshness & { known: { at: string; checkpoint: string | null; summary?: boolean; other_rule?: boolean } };
@@ -22,6 +22,7 @@ export function Known({ params: { thing = "", attribute = "", at, offset } }: { 
   const { me, links } = useSituation();
   const live = useLive<Answer>(at && "/v1/fact", { thing, attribute, known_at: at, offset, limit: inputsPerPage, stale: true }, Infinity);
   const fact = live.data;
+  const name = useLive<Page>(thing && "/v1/things", { thing, names: true, stale: true }, Infinity).data?.facts.find((f) => f.thing === thing)?.name;
   const saving = useAction();
   const ask = (e: Event) => {
     e.preventDefault();
@@ -36,7 +37,7 @@ export function Known({ params: { thing = "", attribute = "", at, offset } }: { 
   return (
     <article class="page known">
       <header>
-        <h1><Name of={thing} /> <Name class="quiet" of={attribute} /></h1>
+        <h1>{name && <><Name of={name} /> </>}<Name class={name ? "quiet" : ""} of={thing} /> <Name class="quiet" of={attribute} /></h1>
         <a class="button" href={whyHref({ thing, attribute })}>What it says now</a>
       </header>
       <form onSubmit={ask}>
@@ -49,6 +50,7 @@ export function Known({ params: { thing = "", attribute = "", at, offset } }: { 
             ? <p><b>Unsure:</b> {me.network} cannot tell whether a report on this had reached it by then. More arrived at about that time, and is left out. Read the thing's history.</p>
             : <p>No report on this had reached {me.network} by then.</p>}
           <Leads error={live.error} />
+          <PartialNote thing={thing} imports={live.error.imports} />
         </div>
       ) : <Caveat live={live} />)}
       {fact && (

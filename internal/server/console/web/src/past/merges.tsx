@@ -2,9 +2,10 @@ import { useEffect, useRef } from "preact/hooks";
 import { AreaChoice, Choice } from "../filters";
 import { count, moment, plural, span, zone } from "../format";
 import { useLive } from "../live";
-import { Caveat, Name, Shown } from "../marks";
-import { kindsIn } from "../meaning";
-import { adjust, href, whyHref, type Route } from "../route";
+import { Caveat, Name, Problem, Shown } from "../marks";
+import { kindsIn, partialIn } from "../meaning";
+import { Became, FactLink, usePresent, type Present } from "../present";
+import { adjust, href, type Route } from "../route";
 import { useSituation } from "../situation";
 import type { Freshness, Key, Outcome, Page } from "../types";
 
@@ -29,9 +30,12 @@ const countOf = (page: Changes, kind: string) => Number(page.counts[kind] ?? 0);
 
 /** What each merge changed. */
 export function Merges({ params }: { params: Route["params"] }) {
-  const live = useLive<Freshness & { merges: Merge[] }>("/v1/merges", { stale: true });
-  const merges = live.data?.merges;
-  const merge = merges?.find((m) => m.id === params.id) ?? merges?.[0];
+  const live = useLive<Freshness & { merges: Merge[]; next?: string }>("/v1/merges", { stale: true });
+  const latest = live.data?.merges;
+  const older = useLive<{ merges: Merge[] }>(params.id && live.data?.next && !latest?.some((m) => m.id === params.id) ? "/v1/merges" : undefined, { limit: 10_000, stale: true }, 60_000);
+  const merges = older.data?.merges ?? latest;
+  const merge = params.id ? merges?.find((m) => m.id === params.id) : merges?.[0];
+  const unknown = !!params.id && !merge && !!merges && (!live.data?.next || !!older.data);
   // A tab or a page that was chosen for one merge would hide what the next one changed.
   const id = merge?.id, shown = useRef(id);
   useEffect(() => {
@@ -42,14 +46,16 @@ export function Merges({ params }: { params: Route["params"] }) {
     <article class="page merges changes">
       <header>
         <h1>What the merge changed</h1>
-        {merges && merges.length > 1 && (
-          <select name="id" aria-label="Merge" value={merge?.id} onChange={(e) => adjust({ id: e.currentTarget.value, cursor: undefined })}>
+        {merge && merges && merges.length > 1 && (
+          <select name="id" aria-label="Merge" value={merge.id} onChange={(e) => adjust({ id: e.currentTarget.value, cursor: undefined })}>
             {merges.map((m) => <option key={m.id} value={m.id}>{m.network}, {moment(m.linked)}</option>)}
           </select>
         )}
       </header>
       <Caveat live={live} />
-      {merges?.length === 0 && <p class="empty">No merge has brought any report yet.</p>}
+      <Problem error={older.error} />
+      {unknown && <p class="notice" role="alert">This network has had no such merge. <a href={href("merges")}>See the latest</a></p>}
+      {merges?.length === 0 && !unknown && <p class="empty">No merge has brought any report yet.</p>}
       {merge && <Changed key={merge.id} merge={merge} params={params} />}
     </article>
   );
@@ -62,6 +68,7 @@ function Changed({ merge, params }: { merge: Merge; params: Route["params"] }) {
   const query = { id: merge.id, change, kind, area, cursor, limit: merge.ended ? 100 : 50, stale: true };
   const live = useLive<Changes>("/v1/merges/changes", query, merge.ended ? Infinity : 30_000, undefined, 60_000);
   const page = live.data;
+  const present = usePresent(page?.facts ?? [], live.at);
   const comparing = live.error?.progress;
   const tab = (name: string | undefined, label: string, n: number) => (
     <a key={name} href={href("merges", { ...params, change: name, cursor: undefined })} aria-current={name === change ? "page" : undefined}>{label} <b>{count(n)}</b></a>
@@ -90,11 +97,11 @@ function Changed({ merge, params }: { merge: Merge; params: Route["params"] }) {
             {page.warnings?.map((warning) => <p key={warning} class="notice">{warning}</p>)}
             <table>
               <thead><tr><th>Fact</th><th>Without the merge</th><th>With it</th><th>Change</th></tr></thead>
-              <tbody>{page.facts.map((f) => <Row key={JSON.stringify([f.thing, f.attribute])} fact={f} />)}</tbody>
+              <tbody>{page.facts.map((f) => <Row key={JSON.stringify([f.thing, f.attribute])} fact={f} {...present(f)} partial={partialIn(page.imports, f.thing).length > 0} />)}</tbody>
             </table>
             {page.facts.length === 0 && <p class="empty">The merge changed no such fact.</p>}
             <p class="pager small">
-              <span>This is how each fact stood at the merge's end. Open one to see what it says now.</span>
+              <span>This is how each fact stood at the merge's end, and what it says now if that differs.</span>
               {cursor && <a href={href("merges", { ...params, cursor: undefined })}>First page</a>}
               {page.next && <a href={href("merges", { ...params, id: merge.id, cursor: page.next })}>Next page</a>}
             </p>
@@ -105,17 +112,18 @@ function Changed({ merge, params }: { merge: Merge; params: Route["params"] }) {
   );
 }
 
-function Row({ fact: f }: { fact: Change }) {
+function Row({ fact: f, name, now, partial }: Present & { fact: Change; partial: boolean }) {
+  const outcome = (state: State) => ({ ...state, partial: partial || now?.partial, rule: "" });
   return (
-    <tr class={f.change}>
-      <th scope="row"><a href={whyHref(f)}><Name of={f.thing} /></a>{f.same_as?.map((id) => <span key={id}> = <Name of={id} /></span>)} <Name class="quiet" of={f.attribute} />{f.home_only && <span class="quiet small"> home-only</span>}</th>
-      <td>{f.unsure && <span class="quiet small" title="Some reports may have come just before the cut">perhaps </span>}<Stated state={f.before} /></td>
-      <td><Stated state={f.after} /></td>
+    <tr class={f.change === "cleared" ? "cleared" : undefined}>
+      <th scope="row"><FactLink fact={f} name={name} />{f.same_as?.map((id) => <span key={id}> = <Name of={id} /></span>)} <Name class="quiet" of={f.attribute} />{f.home_only && <span class="quiet small"> home-only</span>}</th>
+      <td>{f.unsure && <span class="quiet small" title="Some reports may have come just before the cut">perhaps </span>}<Shown outcome={outcome(f.before)} /> <Who of={f.before} /></td>
+      <td><Became then={outcome(f.after)} now={now}><Who of={f.after} /></Became></td>
       <td class="kind">{kinds[f.change]}</td>
     </tr>
   );
 }
 
-function Stated({ state }: { state: State }) {
-  return <><Shown outcome={{ ...state, rule: "" }} /> {state.authority && <span class="quiet small"><Name of={state.authority} />, {state.network}</span>}</>;
+function Who({ of: state }: { of: State }) {
+  return state.authority ? <span class="quiet small"><Name of={state.authority} />, {state.network}</span> : null;
 }

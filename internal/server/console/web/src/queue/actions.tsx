@@ -22,12 +22,12 @@ export function Actions({ selected, total, selectAll, clear }: Props) {
   const { me, terms } = useSituation();
   const action = useAction();
   const [batches, setBatches] = useState(() => recall<Batch[]>("batches") ?? []);
-  const [opened, setOpened] = useState<{ entries: Ticked[]; author: Author; level: string; undoes?: Batch }>();
+  const [opened, setOpened] = useState<{ entries: Ticked[]; author: Author; level: string; undoes?: Batch; earlier: Batch[] }>();
   const remember = (all: Batch[]) => {
     keep("batches", all);
     setBatches(all);
   };
-  const open = (entries: Ticked[], level: string, undoes?: Batch) => action.run(async () => setOpened({ entries, level, undoes, author: await authorFor(me, level) }));
+  const open = (entries: Ticked[], level: string, undoes?: Batch) => action.run(async () => setOpened({ entries, level, undoes, earlier: batches, author: await authorFor(me, level) }));
   const closed = (done: boolean) => {
     if (done && opened?.undoes) remember(batches.filter((b) => b !== opened.undoes));
     else if (done) clear();
@@ -49,7 +49,7 @@ export function Actions({ selected, total, selectAll, clear }: Props) {
           {selected.length < most && <button class="plain" onClick={() => action.run(selectAll)}>{total > most ? `Select the first ${count(most)}` : `Select all ${count(most)}`}</button>}
           <button class="plain" onClick={clear}>Select none</button>
           <Assign entries={selected} done={clear} />
-          {level && <button class="primary" data-key="r" onClick={() => open(selected.map(({ thing, attribute, name, input_count }) => ({ thing, attribute, name, input_count })), level)}>Rule on these…</button>}
+          {level && <button class="primary" data-key="r" onClick={() => open(selected.map(({ thing, attribute, name, inputs_digest }) => ({ thing, attribute, name, inputs_digest })), level)}>Rule on these…</button>}
         </>
       ) : (
         <>
@@ -61,7 +61,7 @@ export function Actions({ selected, total, selectAll, clear }: Props) {
       {opened && (
         <Bulk
           entries={opened.entries} author={opened.author} undo={!!opened.undoes} closed={closed}
-          sending={(entries, reason) => opened.undoes ?? remember([{ at: Date.now(), level: opened.level, reason, entries }, ...batches.slice(0, 9)])}
+          sent={(entries, reason) => opened.undoes ?? remember(entries.length ? [{ at: Date.now(), level: opened.level, reason, entries }, ...opened.earlier.slice(0, 9)] : opened.earlier)}
         />
       )}
     </div>

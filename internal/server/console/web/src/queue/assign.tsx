@@ -18,6 +18,7 @@ export function Progress({ entry: { pending, taken, put_off: putOff } }: { entry
   return (
     <>
       {pending && <div class="progress">{names(pending.by)} {pending.by.length > 1 ? "have" : "has"} ruled <Said value={pending.value} />, and {pending.by.length > 1 ? "await" : "awaits"} {names(pending.awaits)}</div>}
+      {pending?.withholding && <div class="progress">No ruling by {listed(pending.withholding)} can end this here: its rulings on this kind of thing are withheld, and cannot reach your network</div>}
       {held && (
         <div class="progress">
           {taken ? "Taken" : "Put off"} by {held.by === me.name ? "you" : <Name of={held.by} />} until {moment(held.until).slice(0, -3)}{held.note && <>: <Name of={held.note} /></>}

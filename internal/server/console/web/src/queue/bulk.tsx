@@ -5,7 +5,8 @@ import { closeDialog, Dialog } from "../dialog";
 import { count, listed, plain, plural } from "../format";
 import { refresh, useAction } from "../live";
 import { Problem, Tag } from "../marks";
-import { scaleOf } from "../meaning";
+import { own, scaleOf } from "../meaning";
+import { whyHref } from "../route";
 import { staleNetworks, useSituation } from "../situation";
 import { Lasts, Reason } from "../terms";
 import type { Terms } from "../types";
@@ -20,28 +21,33 @@ function send(entries: BulkEntry[], terms: object, token?: string, signal?: Abor
 
 /** Returns the words that the treaty lists for every one of some facts. */
 function sharedValues(terms: Terms | undefined, entries: BulkEntry[]) {
-  const lists = entries.map((e) => scaleOf(terms, e)).map((s) => [...(s?.hazards ?? []), ...(s?.clear ?? [])]);
+  const lists = entries.map((e) => scaleOf(terms, e) ?? (own(terms?.scales, e.attribute) && terms?.default)).map((s) => [...(s?.hazards ?? []), ...(s?.clear ?? [])]);
   return (lists[0] ?? []).filter((v) => typeof v === "string").filter((v) => lists.every((list) => list.includes(v)));
 }
 
-/** Leaves out an entry that has been settled or ruled on since it was ticked. */
-function unlessDecided(result: BulkResult, inputs: number | undefined): BulkResult {
+/** Leaves out an entry whose inputs are not those that it was ticked with. Only its most cautious value heeds a new report, and none heeds a new ruling. */
+function unlessChanged(result: BulkResult, ticked: string | undefined, mostCautious: boolean): BulkResult {
   const { before } = result;
-  if (inputs === undefined || !before || (before.rank && (before.input_count === inputs || !before.inputs.some((i) => i.ruling)))) return result;
-  return { ...result, after: undefined, error: "it has been settled or ruled on since you ticked it" };
+  // The digest of a fact that rests on a summary goes on with more.
+  if (ticked === undefined || !before || (before.rank && before.inputs_digest.startsWith(ticked))) return result;
+  const decided = !before.rank || before.inputs.some((i) => i.ruling);
+  if (mostCautious && !decided) return result;
+  return { ...result, after: undefined, error: decided ? "it has been settled or ruled on since you ticked it" : "a new report has come since you ticked it, so open it and read that" };
 }
+
+const entryOf = ({ thing, attribute, seen }: BulkEntry): BulkEntry => ({ thing, attribute, seen });
 
 type Props = {
   entries: Ticked[];
   author: Author;
   undo?: boolean;
-  /** Is told of the entries before they are sent, since their answer may never come. */
-  sending?: (entries: BulkEntry[], reason: string) => void;
+  /** Is told of all the entries that may have been saved: before each try, since its answer may never come, and again after it. */
+  sent?: (entries: BulkEntry[], reason: string) => void;
   closed: (done: boolean) => void;
 };
 
 /** Rules on many facts, or takes those rulings back, after a preview. */
-export function Bulk({ entries, author, undo = false, sending, closed }: Props) {
+export function Bulk({ entries, author, undo = false, sent, closed }: Props) {
   const situation = useSituation();
   const [value, setValue] = useState("");
   const [lasts, setLasts] = useState("");
@@ -52,6 +58,7 @@ export function Bulk({ entries, author, undo = false, sending, closed }: Props) 
   const action = useAction();
   // Each fact is held to the inputs that it was first shown with: nobody reads a thousand again after changing a term.
   const seen = useRef<(string | undefined)[]>([]);
+  const maybeSaved = useRef(new Map<string, BulkEntry>());
   useEffect(() => {
     const attempt = new AbortController();
     const show = (outcome: typeof preview) => attempt.signal.aborted || setPreview(outcome);
@@ -59,7 +66,7 @@ export function Bulk({ entries, author, undo = false, sending, closed }: Props) 
     send(entries.map((e, i) => ({ ...e, seen: e.seen ?? seen.current[i], value: value || undefined })), { undo, lasts_seconds: Number(lasts), dry_run: true }, author.token, attempt.signal)
       .then((results) => {
         if (!attempt.signal.aborted) results.forEach((r, i) => (seen.current[i] ??= r.seen));
-        show({ results: results.map((r, i) => unlessDecided(r, entries[i]?.input_count)) });
+        show({ results: results.map((r, i) => unlessChanged(r, entries[i]?.inputs_digest, !value)) });
       }, (error: unknown) => show({ error }));
     return () => attempt.abort();
   }, [entries, value, lasts, undo, author.token, tries]);
@@ -74,10 +81,17 @@ export function Bulk({ entries, author, undo = false, sending, closed }: Props) 
   const submit = (e: Event) => {
     e.preventDefault();
     action.run(async () => {
-      if (!unsure) sending?.(ready.map(({ thing, attribute, seen }) => ({ thing, attribute, seen })), reason);
-      const answers = await send(ready, { undo, lasts_seconds: Number(lasts), reason }, author.token);
+      const withEarlier = (some: BulkEntry[]) => new Map([...maybeSaved.current, ...some.map((e) => [whyHref(e), entryOf(e)] as const)]);
+      const settle = (some: BulkEntry[]) => sent?.([...(maybeSaved.current = withEarlier(some)).values()], reason);
+      sent?.([...withEarlier(ready).values()], reason);
+      const answers = await send(ready, { undo, lasts_seconds: Number(lasts), reason }, author.token).catch((error: unknown) => {
+        settle(mayPass(error) ? ready : []);
+        throw error;
+      });
+      settle(ready.filter((_, i) => !answers[i]?.error || answers[i].retry));
       refresh();
-      if (answers.some((r) => r.error)) setSaved(answers);
+      const all = [...(results ?? []).filter((r) => !r.after).map((r) => ({ ...r, retry: false })), ...answers];
+      if (all.some((r) => r.error)) setSaved(all);
       else closed(true);
     });
   };

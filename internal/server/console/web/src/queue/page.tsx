@@ -66,8 +66,8 @@ function useSelection(list: string, page: QueuePage | undefined) {
   const shown = new Map(page?.facts.map((e) => [whyHref(e), e])), entries = new Map<string, Entry>();
   for (const e of state?.list === list ? state.ticked : []) {
     const now = shown.get(whyHref(e));
-    // It keeps the inputs that it was ticked with, by which a bulk ruling tells that it has been ruled on since.
-    if (now || shown.size !== page?.total) entries.set(whyHref(e), { ...(now ?? e), input_count: e.input_count }); // or else it has left the list
+    // It keeps the inputs that it was ticked with, by which a bulk ruling tells that more has come since.
+    if (now || shown.size !== page?.total) entries.set(whyHref(e), { ...(now ?? e), inputs_digest: e.inputs_digest }); // or else it has left the list
   }
   const save = (ticked: Entry[]) => {
     setState({ list, ticked });
@@ -76,7 +76,7 @@ function useSelection(list: string, page: QueuePage | undefined) {
   const select = (some: Entry[], on: boolean) => {
     for (const e of some) {
       if (!on) entries.delete(whyHref(e));
-      else if (entries.size < mostSelected) entries.set(whyHref(e), e);
+      else if (entries.size < mostSelected && !entries.has(whyHref(e))) entries.set(whyHref(e), e);
     }
     save([...entries.values()]);
   };

@@ -7,18 +7,21 @@ import type { BulkResult } from "./types";
 /** Whether a ruling takes caution away, and so must be read before it is made. */
 export const eases = ({ before, after }: BulkResult) => !!after && !after.hazard && (!!after.clear || !!before?.hazard || !!before?.inputs.some((i) => i.hazard));
 
-/** The results of a bulk ruling, in groups that go alike. Those that take caution away come first, and lie open. */
+/** More than this of what is left out would bury what has to be read. */
+const few = 10;
+
+/** The results of a bulk ruling, in groups that go alike. Those that are left out come first, and then those that take caution away, which lie open. */
 export function Preview({ results, names }: { results: BulkResult[]; names: Map<string, string | undefined> }) {
   const shape = (o: BulkResult["after" | "before"]) => o && [o.status, o.hazard, o.clear, o.partial, !!(o.queued ?? o.rank), typeof o.value === "string" && o.value];
   const groups = new Map<string, BulkResult[]>();
-  for (const r of results.toSorted((a, b) => Number(eases(b)) - Number(eases(a)) || Number(!!b.error) - Number(!!a.error))) {
+  for (const r of results.toSorted((a, b) => Number(!!b.error) - Number(!!a.error) || Number(eases(b)) - Number(eases(a)))) {
     const key = r.error ?? JSON.stringify([r.attribute, eases(r), shape(r.before), shape(r.after), r.after?.shares, r.after?.not_told, r.after?.warning]);
     if (!groups.get(key)?.push(r)) groups.set(key, [r]);
   }
   return (
     <div class="preview">
       {[...groups].map(([key, [first, ...rest]]) => first && (
-        <details key={key} open={eases(first) || !!first.error || groups.size === 1}>
+        <details key={key} open={eases(first) || (!!first.error && (rest.length < few || !results.some(eases))) || groups.size === 1}>
           <summary>
             <b>{count(rest.length + 1)} ×</b>{" "}
             {first.error ? <>left out: {first.error.replace(/^\w+: /, "")}</> : <><Name class="quiet" of={first.attribute} /> {rest.length > 0 && typeof first.after?.value !== "string" && "such as "}<Change result={first} /></>}

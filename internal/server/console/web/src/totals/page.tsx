@@ -10,7 +10,7 @@ import { Areas } from "./areas";
 
 const classes = ["settled", "contested", "overdue", "unknown"] as const;
 
-type Tally = { things: number; hazards: number; sum: number };
+type Tally = { things: number; hazards: number; sum: number; unsummed?: number };
 type Group = Record<(typeof classes)[number], Tally> & { area?: string; place?: "outside" | "unplaced"; kind?: string };
 type Answer = Freshness & { all: Group; groups: Group[]; home_only?: boolean; warnings?: string[] };
 
@@ -60,8 +60,8 @@ export function Totals({ params }: { params: Route["params"] }) {
             <table>
               <thead><tr><th>{by.replace(",", " and ")}</th>{classes.map((c) => <th key={c} class="number">{c}</th>)}<th class="number">Things with a hazard</th></tr></thead>
               <tbody>
-                {totals.groups.map((g) => <Row key={JSON.stringify([g.area, g.place, g.kind])} group={g} params={params} />)}
-                <Row group={totals.all} params={params} all />
+                {totals.groups.map((g) => <Row key={JSON.stringify([g.area, g.place, g.kind])} group={g} params={params} by={by} />)}
+                <Row group={totals.all} params={params} by={by} all />
               </tbody>
             </table>
           </div>
@@ -75,18 +75,21 @@ export function Totals({ params }: { params: Route["params"] }) {
   );
 }
 
-function Row({ group: g, params, all }: { group: Group; params: Route["params"]; all?: boolean }) {
+function Row({ group: g, params, by, all }: { group: Group; params: Route["params"]; by: string; all?: boolean }) {
   const scope = { kind: g.kind ?? params.kind, in: g.area ?? params.in };
-  const lists: Record<string, string> = { contested: href("contested", { ...scope, view: "all" }), overdue: href("", { ...scope, overdue: true }) };
+  const attribute = [params.sum, ...(params.where ?? "").split(",").map((condition) => condition.split(":")[0])].filter(Boolean).join();
+  const lists: Record<string, string> = { contested: href("contested", { ...scope, attribute, view: "all" }), overdue: href("", { ...scope, attribute, overdue: true }) };
+  // No filter of a list chooses by place, by another fact of a thing, or by having no kind.
+  const listable = !g.place && !params.where && (all ?? (g.kind ? g.kind !== "(other kinds)" : !by.includes("kind")));
   const hazards = classes.reduce((n, c) => n + g[c].hazards, 0);
-  const figure = (c: (typeof classes)[number], { things, sum } = g[c]) => (!things ? <span class="quiet">–</span> : params.sum ? <>{c === "unknown" ? "?" : count(sum)} <span class="quiet small">at {plural(things, "site")}</span></> : count(things));
+  const figure = (c: (typeof classes)[number], { things, sum, unsummed = 0 } = g[c]) => (!things ? <span class="quiet">–</span> : params.sum ? <>{c === "unknown" || unsummed === things ? "?" : `${count(sum)}${unsummed ? " + ?" : ""}`} <span class="quiet small">at {plural(things, "site")}</span></> : count(things));
   return (
     <tr class={all ? "all" : ""}>
       <th scope="row">{all ? (params.in ? "All with a place there" : "All") : <>{g.place ? <i>{places[g.place]}</i> : <Name of={g.area ?? ""} />} <Name of={g.kind ?? (g.area ?? g.place ? "" : "(no kind)")} /></>}</th>
       {classes.map((c) => (
         <td key={c} class={`number is-${c}`}>{lists[c] && g[c].things && !g.place ? <a href={lists[c]}>{figure(c)}</a> : figure(c)}</td>
       ))}
-      <td class="number">{hazards ? <a class="shown" title="List each hazard. A thing can have several." href={g.place ? undefined : href("", { ...scope, hazard: true })}><Icon name="hazard" />{count(hazards)}</a> : <span class="quiet">–</span>}</td>
+      <td class="number">{hazards ? <a class="shown" href={listable ? href("", { ...scope, attribute, hazard: true, counted: true }) : undefined}><Icon name="hazard" />{count(hazards)}</a> : <span class="quiet">–</span>}</td>
     </tr>
   );
 }

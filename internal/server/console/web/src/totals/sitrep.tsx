@@ -1,6 +1,7 @@
 import { useEffect, useRef, useState } from "preact/hooks";
 import { fetchFile } from "../api";
 import { AreaChoice, Choice } from "../filters";
+import { zoneName } from "../format";
 import { Problem } from "../marks";
 import { kindsIn } from "../meaning";
 import type { Route } from "../route";
@@ -18,7 +19,7 @@ export function Sitrep({ params: { in: area, kind } }: { params: Route["params"]
   useEffect(() => {
     const attempt = new AbortController();
     setReport({});
-    fetchFile("/v1/sitrep", { area, kind, stale: true }, attempt.signal)
+    fetchFile("/v1/sitrep", { area, kind, zone: zoneName, stale: true }, attempt.signal)
       .then(({ content }) => setReport({ url: URL.createObjectURL(content) }), (error: unknown) => attempt.signal.aborted || setReport({ error }));
     return () => attempt.abort();
   }, [area, kind, tries]);

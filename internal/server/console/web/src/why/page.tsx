@@ -2,11 +2,12 @@ import { useState } from "preact/hooks";
 import { count, listed, moment } from "../format";
 import { useLive } from "../live";
 import { Caveat, Icon, Leads, Name, Said, Shown, Tag } from "../marks";
-import { isOfKind, markOf, own, reasonsOf } from "../meaning";
+import { markOf, own, reasonsOf } from "../meaning";
 import { Progress } from "../queue/assign";
 import type { QueuePage } from "../queue/types";
 import { adjust, href, whyHref, type Route } from "../route";
 import { OtherIDs } from "../same";
+import { PartialNote } from "../sharing";
 import { staleNetworks, useSituation } from "../situation";
 import type { Freshness, History as Past, Thing, Treaties, Verdict } from "../types";
 import { History } from "./history";
@@ -17,7 +18,9 @@ import { Share } from "./share";
 /** One fact: what it is, why, and all that was ever said of it. */
 export function Why({ params: { thing = "", attribute, treaty, offset } }: { params: Route["params"] }) {
   const live = useLive<Thing>("/v1/thing", { thing, treaty, limit: 1, stale: true }, 3000, thing);
-  const name = live.data?.facts.find((f) => f.attribute === "name")?.value;
+  const { me } = useSituation();
+  const named = live.data?.facts.find((f) => f.attribute === "name");
+  const name = named?.texts?.find((text) => text.network === me.network)?.value ?? named?.value;
   const open = attribute ?? live.data?.facts[0]?.attribute;
   return (
     <article class="page">
@@ -93,14 +96,13 @@ function Fact({ thing, attribute, treaty, offset }: { thing: string; attribute: 
 
 function Unreported({ thing, error }: { thing: string; error: Error }) {
   const { me, overview } = useSituation();
-  const withholding = Object.entries(overview.data?.imports ?? {}).filter(([, point]) => point.partial?.some((kind) => isOfKind(thing, kind))).map(([name]) => name);
   return (
     <section class="verdict unknown">
       <Icon name="unknown" />
       <div>
         <p class="sentence">Unknown: no report on this has reached {me.network}. That does not mean all is well.</p>
         <Leads error={error} />
-        {withholding.length > 0 && <p><b>It is partial:</b> this network does not get the reports of {listed(withholding)} on this kind of thing.</p>}
+        <PartialNote thing={thing} imports={overview.data?.imports} />
         <Gaps />
       </div>
     </section>

@@ -6,14 +6,17 @@ import { listed, plural } from "../format";
 import { refresh, repeat, useAction } from "../live";
 import { Icon, Name, Problem, Said, Shown, Tag } from "../marks";
 import { mandateOf, scaleOf } from "../meaning";
+import { twoWays } from "../numbers";
+import { useWithholding } from "../sharing";
 import { staleNetworks, useSituation } from "../situation";
 import { Lasts, Reason } from "../terms";
 import { Decimal, type Input, type Ruled, type Value, type Verdict } from "../types";
 import { isSilent, newInputs, News } from "./news";
 import { Brief } from "./report";
 
-/** Reads a typed value as `entente rule` does. */
-function typed(text: string): Value {
+/** Reads a typed value as `entente rule` does. Where a number is expected, a comma may be its decimal mark, as on a crew's phone. */
+function typed(text: string, numeric: boolean): Value {
+  if (numeric && /^-?(0|[1-9]\d*),\d+$/.test(text)) return new Decimal(text.replace(",", "."));
   if (/^-?(0|[1-9]\d*)(\.\d+)?(e[-+]?\d+)?$/i.test(text)) return new Decimal(text);
   return text === "true" || text === "false" ? text === "true" : text;
 }
@@ -104,12 +107,16 @@ export function Ruling({ seen: first, twins, author, now, closed }: { seen: Verd
   const action = useAction();
   const scale = scaleOf(terms, seen);
   const mandate = mandateOf(terms, seen.thing);
-  const awaited = mandate?.together ? mandate.by.filter((network) => network !== me.network) : [];
+  const withholding = useWithholding(seen.thing);
+  const others = mandate?.together ? mandate.by.filter((network) => network !== me.network) : [];
+  const awaited = others.some((network) => withholding?.includes(network) ?? true) ? [] : others; // or else the store's warning says why it will not
   const ruledBefore = seen.inputs.some((i) => ["ruling", "pending", "reopened"].includes(i.role) && i.network === me.network && i.source === author.name);
   const cutOff = staleNetworks(situation);
 
   const withdrawn = choice === "withdraw";
-  const value = choice === "other" ? other && json(typed(other.trim())) : choice;
+  const numeric = scale?.hazard_at !== undefined || seen.inputs.some((i) => i.value instanceof Decimal);
+  const unclear = choice === "other" && (numeric || other.includes(".")) ? twoWays(other.trim()) : undefined;
+  const value = unclear ? "" : choice === "other" ? other && json(typed(other.trim(), numeric)) : choice;
   const what = withdrawn ? '"withdrawn":true' : value ? `"value":${value}` : undefined;
   const weighed = [seen, ...(weighsTwins && !withdrawn ? twins : [])].flatMap((fact) => fact.inputs);
   const request = {
@@ -191,7 +198,7 @@ export function Ruling({ seen: first, twins, author, now, closed }: { seen: Verd
           )}
         </div>
         <div class="result notice" role="status">
-          {!what ? <span class="quiet">Choose a value to see what it would do.</span> : !trial && <span class="quiet">Working out the result…</span>}
+          {unclear ? <span>{unclear}</span> : !what ? <span class="quiet">Choose a value to see what it would do.</span> : !trial && <span class="quiet">Working out the result…</span>}
           {trial?.ruled && <><span><Shown outcome={seen} /> becomes <Shown outcome={trial.ruled} /></span><span>{trial.ruled.sentence} {audienceOf(trial.ruled)} {trial.ruled.warning}</span></>}
           {questioned ? (
             <>

@@ -5,6 +5,7 @@ import { useAction } from "../live";
 import { Problem } from "../marks";
 import { useRestricted } from "../sharing";
 import { useSituation } from "../situation";
+import { home, storeInUse } from "../stores";
 import type { Thing } from "../types";
 
 type File = { label: string; hint: string; path: string; suffix: string };
@@ -22,7 +23,7 @@ export function Share({ thing, known }: { thing: string; known?: Thing }) {
   const [asking, setAsking] = useState<File>();
   const action = useAction();
   const copy = () => action.run(async () => {
-    await navigator.clipboard.writeText(location.href);
+    await navigator.clipboard.writeText(storeInUse() === home ? location.href : `${storeInUse()}/${location.hash}`);
     setCopied(true);
     setTimeout(() => setCopied(false), 2000);
   });
