@@ -376,7 +376,7 @@ func TestAStoreBackFromACutLearnsOfAPauseBeforeItImportsOrExports(t *testing.T) 
 			w.net.Cut(away.name, m.name, memnet.Whole)
 		}
 		behind := w.net.Start("a gateway that is behind", n.operator.Nodes[n.gateway.name].Identity.Proof.Peer())
-		to := rpc.Endpoint{Transport: forwarded{behind, partner.name}, URL: "https://" + away.name + ":1"}
+		to := rpc.Endpoint{Transport: partner.callsThrough(behind, n), URL: "https://" + away.name + ":1"}
 		span := frontier.Span{Log: frontier.Log{Origin: n.name, Lane: frontier.Bulk}, Range: frontier.Range{To: 1}}
 		if _, err := store.CallFetch.Open(w.Context(), to, store.FetchRequest{Spans: []frontier.Span{span}}); !errors.Is(err, rpc.ErrUnavailable) {
 			w.Errorf("a fetch at the instant that the cut healed gave %v", err)

@@ -82,11 +82,11 @@ func TestAStoreGivesAPausedPartnerNothingThoughItsGatewayHasNotHeard(t *testing.
 		w.boot()
 		n.populate(10)
 		gateway := w.net.Start("a gateway that is behind", n.operator.Nodes[n.gateway.name].Identity.Proof.Peer())
-		to := rpc.Endpoint{Transport: forwarded{gateway, partner.name}, URL: "https://" + n.stores[0].name + ":1"}
+		to := rpc.Endpoint{Transport: partner.callsThrough(gateway, n), URL: "https://" + n.stores[0].name + ":1"}
 		log := frontier.Log{Origin: n.name, Lane: frontier.Bulk}
 		calls := map[string]func() (io.ReadCloser, error){
 			"watch": func() (io.ReadCloser, error) {
-				return store.CallWatch.Open(w.Context(), to, store.WatchRequest{Digests: true, Challenge: attest.NewChallenge().Bytes()})
+				return store.CallWatch.Open(w.Context(), to, store.WatchRequest{Digests: true, Shortfalls: true, Challenge: attest.NewChallenge().Bytes()})
 			},
 			"fetch": func() (io.ReadCloser, error) {
 				return store.CallFetch.Open(w.Context(), to, store.FetchRequest{Spans: []frontier.Span{{Log: log, Range: frontier.Range{To: 1}}}})

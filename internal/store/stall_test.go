@@ -217,8 +217,8 @@ func TestAGatewayCannotAdvanceAnImportPoint(t *testing.T) {
 		calls := http.NewServeMux()
 		store.CallWatch.Handle(calls, func(ctx context.Context, req store.WatchRequest, out io.Writer) error {
 			gateway := w.net.Start("", partner.operator.Nodes[partner.gateway.name].Identity.Proof.Peer())
-			to := rpc.Endpoint{Transport: forwarded{gateway, victim.name}, URL: "https://honest:1"}
-			stream, err := store.CallWatch.Open(ctx, to, store.WatchRequest{Digests: true, Challenge: req.Challenge})
+			to := rpc.Endpoint{Transport: victim.callsThrough(gateway, partner), URL: "https://honest:1"}
+			stream, err := store.CallWatch.Open(ctx, to, store.WatchRequest{Digests: true, Shortfalls: true, Challenge: req.Challenge})
 			if err == nil {
 				defer stream.Close()
 				_, err = io.Copy(out, stream)

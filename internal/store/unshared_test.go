@@ -7,7 +7,6 @@ import (
 
 	"example.org/entente/internal/cluster/metadata"
 	"example.org/entente/internal/model/record"
-	"example.org/entente/internal/testkit/knownissue"
 	"example.org/entente/internal/tool/crosswalk"
 )
 
@@ -87,15 +86,5 @@ func TestARuleThatIsSetAfterALossOutlastsALostWidening(t *testing.T) {
 		if origin.publish(lost); len(origin.state().Sharing().Restricted(origin.name)) == 0 {
 			w.Error("the kind is shared with all")
 		}
-	})
-}
-
-func TestAnOlderPartnerMarksAKindThatWasGivenWithoutItsAccents(t *testing.T) {
-	inWorld(t, func(w *world) {
-		origin := w.found("norvale", 1)
-		w.boot()
-		origin.share("ΓΕΦΥΡΑ", "nobody")
-		signed := origin.operator.State.Sharing().Restricted(origin.name)
-		knownissue.Shows(w.T, "older-partner-misses-a-spelling", !slices.Contains(signed, record.FoldKind("γέφυρα")), "it would look for γέφυρα among %q", signed)
 	})
 }

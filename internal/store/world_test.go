@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"example.org/entente/client"
+	"example.org/entente/internal/federation/envelope"
 	"example.org/entente/internal/federation/gateway"
 	"example.org/entente/internal/federation/summarysync"
 	"example.org/entente/internal/model/record"
@@ -221,7 +222,7 @@ func (n *network) launch(m *machine, documents []trust.Document) {
 	home := running.Home
 	if m != n.gateway {
 		if h.Serve("2", running.API); n.wrap != nil {
-			home = n.wrap(home)
+			home = envelope.Open(n.wrap(home))
 		}
 	}
 	h.Serve("1", home)

@@ -22,6 +22,9 @@ const retry = 200 * time.Millisecond
 
 // A Table follows the home gateways. Its methods may be called concurrently.
 type Table struct {
+	// Enclose, if it is set before the table is used, wraps the transport of every call to a partner.
+	Enclose func(partner string, next http.RoundTripper) http.RoundTripper
+
 	transport http.RoundTripper
 	log       *slog.Logger
 	changed   host.Signal
@@ -124,8 +127,12 @@ func (t *Table) Changed() <-chan struct{} { return t.changed.Wait() }
 // named home gateway. An empty store means any live one. Calls end with an
 // error when either gateway, the link or that store is found dead.
 func (t *Table) Endpoint(gateway, partner, store string) rpc.Endpoint {
+	var transport http.RoundTripper = through{t, gateway}
+	if t.Enclose != nil {
+		transport = t.Enclose(partner, transport)
+	}
 	return rpc.Endpoint{
-		Transport: through{t, gateway},
+		Transport: transport,
 		URL:       "https://gateway" + Prefix + url.PathEscape(partner) + "/" + url.PathEscape(cmp.Or(store, AnyStore)),
 	}
 }

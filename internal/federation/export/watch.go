@@ -11,8 +11,12 @@ import (
 )
 
 func (x *Server) serveWatch(ctx context.Context, req watch.Request, w io.Writer) error {
-	if !req.Digests {
+	if !req.Shortfalls {
 		return rpc.ErrTooOld
+	}
+	watcher := rpc.Caller(ctx).Network
+	if err := x.Fetcher.CheckRelease(ctx, watcher); err != nil {
+		return err
 	}
 	if err := req.Holding.Check(); err != nil {
 		return err
@@ -23,5 +27,18 @@ func (x *Server) serveWatch(ctx context.Context, req watch.Request, w io.Writer)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(x.ctx, cancel)()
-	return watch.Exporter{Name: x.name, Identity: x.Identity, Logs: x.Ledger, Replica: x.Replica, Press: &x.press}.Serve(ctx, rpc.Caller(ctx).Network, req, w)
+	return watch.Exporter{Name: x.name, Identity: x.Identity, Logs: x.Ledger, Replica: watched{x.Replica, x}, Press: &x.press}.Serve(ctx, watcher, req, w)
+}
+
+// A watched replica also ends the watch of a partner that turns out to run too old a release.
+type watched struct {
+	watch.Replica
+	server *Server
+}
+
+func (r watched) MayServe(watcher string) error {
+	if err := r.server.Fetcher.CheckRelease(r.server.ctx, watcher); err != nil {
+		return err
+	}
+	return r.Replica.MayServe(watcher)
 }

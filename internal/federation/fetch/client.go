@@ -16,6 +16,7 @@
 package fetch
 
 import (
+	"sync"
 	"sync/atomic"
 
 	"example.org/entente/internal/cluster/gossip"
@@ -32,6 +33,7 @@ type Client struct {
 	SummaryBytes atomic.Int64 // that it has fetched
 
 	partials  partials
+	releases  sync.Map     // partner -> *release
 	sealCalls atomic.Int64 // which go to gateways and stores in turn
 }
 

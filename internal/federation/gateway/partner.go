@@ -40,7 +40,7 @@ type partner struct {
 	refusedAt         atomic.Pointer[time.Time] // when a store last refused its watch for its release; nil if one has been served since
 }
 
-// hear notes a store's answer to one of the partner's calls. Only stores can tell release 46fe55e from the next.
+// hear notes a store's answer to one of the partner's calls. Only stores can tell its release.
 func (p *partner) hear(method string, status int) {
 	if status == rpc.Status(rpc.ErrTooOld) {
 		p.refusedAt.Store(new(time.Now()))

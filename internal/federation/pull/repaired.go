@@ -49,7 +49,7 @@ func (im *importer) askAfterRepairs(ctx context.Context, theirs *placement.Map) 
 	im.tasks.Go(func() {
 		ctx, cancel := context.WithTimeout(ctx, stallAfter)
 		defer cancel()
-		if named, err := fetch.CallRepaired.Call(ctx, anyStore, parts); err == nil { // an earlier release has no such call, and no repairs
+		if named, err := fetch.CallRepaired.Call(ctx, anyStore, parts); err == nil {
 			im.hearRepairs(theirs, named)
 		}
 	})

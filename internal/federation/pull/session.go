@@ -182,6 +182,8 @@ func (se *session) watch(gateway string) error {
 		}
 		if d.Governance == 0 {
 			return rpc.ErrTooOld
+		} else if err := pl.Fetcher.CheckRelease(ctx, im.partner); err != nil {
+			return err
 		}
 		if first && openedInACut {
 			d.HeldUp = began

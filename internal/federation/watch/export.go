@@ -123,7 +123,7 @@ func (e *export) tellGovernance(out io.Writer) error {
 
 func (e *export) tellShortfall(out io.Writer) error {
 	unserved := e.asked(func(p record.Partition) bool { return !e.served[p] || e.unconfirmed[p] })
-	if !e.Shortfalls || slices.Equal(unserved, e.shortfall.Unserved) {
+	if slices.Equal(unserved, e.shortfall.Unserved) {
 		return nil
 	}
 	e.shortfall = shortfall{unserved}

@@ -28,7 +28,7 @@ func (e *export) heedRules(b *Bulletin) error {
 	if changed && b.seals() > 0 {
 		return fmt.Errorf("%w: the sharing rules of %s have changed", rpc.ErrUnavailable, e.Logs.Home)
 	}
-	// The watcher must know of all that the point leaves out. One that does not, such as one on 1d8e3fed, still gets its records.
+	// The watcher must know of all that the point leaves out. One that does not still gets its records.
 	if changed || !sharing.Covers(e.Without, omitted) {
 		b.Except = e.Holding.Partitions
 	}

@@ -34,11 +34,8 @@ type Request struct {
 	Relay     []string // third networks to which the watcher has no link of its own
 	Room      int64    // bytes a second of blocks to enclose, up to MostRoom; the rest are only offered
 	Challenge []byte   // see package attest
-	// Digests is always set. Release 46fe55e, which is refused, is known by leaving it out, and 1d8e3fed sends no digest without it.
-	Digests bool `cbor:",omitempty"`
-	// Shortfalls asks for a shortfall ahead of each bulletin for which it has changed. Release 1d8e3fed
-	// does not, and learns only that those partitions have no point.
-	Shortfalls bool `cbor:",omitempty"`
+	// Digests and Shortfalls are always set. A watcher that leaves out either runs too old a release.
+	Digests, Shortfalls bool `cbor:",omitempty"`
 	// Site is the latest of the sender's network that the watcher knows of. An earlier one gives it nothing.
 	Site uint64 `cbor:",omitempty"`
 	// Without is what the watcher knows to be withheld from it, and so marks as partial. It gets no point that leaves out more.
@@ -52,7 +49,7 @@ type shortfall struct{ Unserved []record.Partition }
 
 // Attested returns what the answer to a watcher's request is bound to.
 func (req Request) Attested(watcher string) []byte {
-	req.Digests, req.Shortfalls, req.Site = false, false, 0 // 1d8e3fed attests none of them, and a watcher is safe without
+	req.Digests, req.Shortfalls, req.Site = false, false, 0 // the protocol leaves these out, and a watcher is safe without
 	return wire.MustMarshal([]any{watcher, req})
 }
 

@@ -19,11 +19,10 @@ const (
 	sharedRevocationLife
 	theftLife
 	omissionLife
-	partialLife
+	partialLife // which only release 0.4.0 and earlier ones write, and which says nothing
 )
 
-// notesOrigin is the origin of the notes in an inventory of the Shared scope. It is no network's name,
-// so release 1d8e3fed, which knows no such notes, takes them for a stranger's records and passes over them.
+// notesOrigin is the origin of the notes in an inventory of the Shared scope. It is no network's name.
 const notesOrigin = "#"
 
 // Silence returns the note that nothing is said of a partition.

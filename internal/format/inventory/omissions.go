@@ -8,16 +8,10 @@ import (
 	"example.org/entente/internal/model/sharing"
 )
 
-// Omit returns the notes that some kinds are left out. Every partition gets one, so that a reader on 1d8e3fed takes no import point.
+// Omit returns the notes that some kinds are left out.
 func Omit(network string, omitted []sharing.Omission) (notes []frontier.Span) {
-	if len(omitted) == 0 {
-		return nil
-	}
 	for _, o := range slices.Compact(slices.Sorted(slices.Values(omitted))) {
 		notes = append(notes, frontier.Span{Log: frontier.Log{Origin: network, Life: omissionLife}, Range: frontier.Range{From: uint64(o), To: uint64(o) + 1}})
-	}
-	for _, p := range record.AllPartitions() {
-		notes = append(notes, frontier.Span{Log: frontier.Log{Origin: network, Life: partialLife, Partition: p}, Range: frontier.Range{To: 1}})
 	}
 	return notes
 }

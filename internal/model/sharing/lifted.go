@@ -7,7 +7,7 @@ import (
 )
 
 // awaited is Pending, less the grants that differ from one that has been caught up only by the reader's edits, while the origin's
-// rule is for all. No edit of the reader's can then have left the kind out. The origin still dates them, for readers on cfa23309.
+// rule is for all. No edit of the reader's can then have left the kind out.
 func (r *Rules) awaited(origin, reader string) []Grant {
 	return slices.DeleteFunc(r.Pending(origin, reader), func(g Grant) bool {
 		rule := r.setting(origin, g.Kind)

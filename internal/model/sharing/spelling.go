@@ -5,9 +5,6 @@ import (
 	"slices"
 	"strings"
 
-	"golang.org/x/text/cases"
-	"golang.org/x/text/language"
-
 	"example.org/entente/internal/model/record"
 )
 
@@ -45,17 +42,10 @@ func (r *Rules) Spell(kind string) string {
 	return record.FoldKind(kind)
 }
 
-// Spellings returns, sorted, all under which an edit of a kind's rule is to be signed. Release 0.3.0 marks as partial only a spelling that is signed.
-// They are the one given, those that any member has signed, and its capitals if its letters show it to be Turkish or Greek.
+// Spellings returns, sorted, all under which an edit of a kind's rule is to be signed: the one given, and those that any member has signed.
 func (r *Rules) Spellings(kind string) []string {
 	typed := record.FoldKind(kind)
-	all := append(r.signedKinds(), typed, record.FoldName(typed))
-	if strings.ContainsAny(typed, "ığş\u0307") {
-		small := cases.Lower(language.Turkish).String(kind)
-		all = append(all, record.FoldKind(small),
-			record.FoldKind(cases.Upper(language.Turkish).String(small)), record.FoldKind(cases.Title(language.Turkish).String(small)))
-	}
-	all = slices.DeleteFunc(all, func(other string) bool { return record.FoldName(other) != record.FoldName(typed) })
+	all := slices.DeleteFunc(append(r.signedKinds(), typed), func(other string) bool { return record.FoldName(other) != record.FoldName(typed) })
 	slices.Sort(all)
 	return slices.Compact(all)
 }

@@ -21,7 +21,7 @@ var (
 	// ErrOutdated means that the caller acted on old knowledge. Refresh it and try again.
 	ErrOutdated = errors.New("outdated")
 	// ErrTooOld means that one of two networks runs a release with which the other exchanges no reports. The operators of both read it.
-	ErrTooOld = errors.New("no reports cross until the network that runs Entente 46fe55e or earlier is upgraded")
+	ErrTooOld = errors.New("no reports cross until the network that runs Entente 0.3.0 or earlier is upgraded to 0.4.0 or later")
 )
 
 var errTooLarge = fmt.Errorf("message is over %d MiB", MaxMessage>>20)

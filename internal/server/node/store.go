@@ -15,6 +15,7 @@ import (
 	"example.org/entente/internal/cluster/selfrepair"
 	"example.org/entente/internal/cluster/standing"
 	"example.org/entente/internal/cluster/timekeeper"
+	"example.org/entente/internal/federation/envelope"
 	"example.org/entente/internal/model/placement"
 	"example.org/entente/internal/platform/alarm"
 	"example.org/entente/internal/platform/host"
@@ -61,6 +62,8 @@ func (n *Node) openStore(c Config) (err error) {
 	}); err != nil {
 		return err
 	}
+	guard := &envelope.Guard{Identity: c.Identity, State: n.Board.State}
+	routes.Enclose = guard.Transport
 	if n.Keeper, err = timekeeper.New(timekeeper.Config{
 		Identity: c.Identity, Clock: c.Clock, Disk: disk,
 		Transport: c.Transport, Board: n.Board, Routes: routes, Log: c.Log,
@@ -118,7 +121,7 @@ func (n *Node) openStore(c Config) (err error) {
 	n.API.Register(home)
 	hooks.Register(home)
 	n.Backups.Register(home)
-	n.Home = divide(home, n.Backups.ForPartners(partner))
+	n.Home = envelope.Open(divide(home, n.Backups.ForPartners(guard.Require(partner))))
 
 	n.follow(func() {
 		routes.SetGateways(addresses(n.Board.State(), func(m *placement.Map) []placement.Node { return m.Gateways }))

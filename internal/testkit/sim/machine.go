@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.org/entente/internal/cluster/metadata"
+	"example.org/entente/internal/federation/envelope"
 	"example.org/entente/internal/federation/gateway"
 	"example.org/entente/internal/platform/trust"
 	"example.org/entente/internal/server/node"
@@ -90,7 +91,7 @@ func (m *machine) run(ctx context.Context, h *memnet.Host, c node.Config) error 
 	}
 	home := n.Home
 	if m.w.meddler != nil && n.Store != nil {
-		home = m.w.meddler(m, n)
+		home = envelope.Open(m.w.meddler(m, n))
 	}
 	h.Serve(homePort, home)
 	if n.API != nil {
