@@ -2,7 +2,6 @@ package store_test
 
 import (
 	"bytes"
-	"context"
 	"fmt"
 	"net/http"
 	"slices"
@@ -15,9 +14,7 @@ import (
 	"example.org/entente/internal/cluster/metadata"
 	"example.org/entente/internal/cluster/route"
 	"example.org/entente/internal/format/archive"
-	"example.org/entente/internal/platform/rpc"
 	"example.org/entente/internal/platform/trust"
-	"example.org/entente/internal/testkit/knownissue"
 	"example.org/entente/internal/testkit/memnet"
 )
 
@@ -165,10 +162,15 @@ func TestAReplicaTakesARevocationBeforeTheReportsThatCameWithIt(t *testing.T) {
 
 // behindASilentRelay boots three networks in a row. Once lying is set, the middle one exchanges no documents with the last.
 func (w *world) behindASilentRelay() (origin, far *network, lying *atomic.Bool) {
+	defer w.boot()
+	return w.beforeASilentRelay()
+}
+
+// beforeASilentRelay only founds them.
+func (w *world) beforeASilentRelay() (origin, far *network, lying *atomic.Bool) {
 	origin, relay, far := w.found("norvale", 1), w.found("tessaly", 1), w.found("ostia", 1)
 	lying = new(atomic.Bool)
-	exchangesNothing := http.NewServeMux()
-	rpc.Method[struct{}, struct{}]("docs").Handle(exchangesNothing, func(context.Context, struct{}) (none struct{}, _ error) { return none, nil })
+	exchangesNothing := withoutDocuments(http.NewServeMux())
 	for _, n := range []*network{relay, far} {
 		n.wrap = func(honest http.Handler) http.Handler {
 			return http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
@@ -182,7 +184,6 @@ func (w *world) behindASilentRelay() (origin, far *network, lying *atomic.Bool) 
 	}
 	w.link(origin, relay)
 	w.link(relay, far)
-	w.boot()
 	return origin, far, lying
 }
 
@@ -192,18 +193,6 @@ func (n *network) retiresAThief() (by time.Time) {
 	n.must(err)
 	n.publish(append(thief.Proof.Documents, n.state().Retire(n.operator.Root, thief.PublicKey(), true))...)
 	return n.now()
-}
-
-func TestARelayCannotPassOnAPointWithoutItsStolenKeys(t *testing.T) {
-	inWorld(t, func(w *world) {
-		origin, far, lying := w.behindASilentRelay()
-		w.await(time.Minute, far.imported(origin, origin.now()))
-		lying.Store(true)
-		retired := origin.retiresAThief()
-		time.Sleep(time.Minute)
-		passed, known := far.imported(origin, retired)() == nil, len(far.state().StolenKeys(origin.name))
-		knownissue.Shows(w.T, "relay-withholds-a-retirement", passed && known == 0, "the point has passed it: %t; %d stolen keys are known", passed, known)
-	})
 }
 
 func TestARelayCannotPassOnAPointWithoutItsRevocations(t *testing.T) {

@@ -231,8 +231,10 @@ func (c *Catalog) pursue(ctx context.Context, q inquiry, path []string) error {
 		case err == nil && v.LacksRevocations(c.Board.State()):
 			return inventory.ErrWithheld
 		case err == nil:
-			c.Note(v)
-			return nil
+			if err = c.ruleOutThefts(ctx, v, q, path); err == nil {
+				c.Note(v)
+			}
+			return err
 		case errors.Is(err, metadata.ErrUnknownKey):
 			return err
 		case len(base.Spans) == 0:

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.org/entente/internal/cluster/gossip"
+	"example.org/entente/internal/cluster/metadata"
 	"example.org/entente/internal/cluster/peers"
 	"example.org/entente/internal/cluster/timekeeper"
 	"example.org/entente/internal/format/inventory"
@@ -59,7 +60,12 @@ func (t *Taker) ToTell(ctx context.Context, scope inventory.Scope) (*inventory.I
 			return nil, err
 		}
 	}
-	return inventory.Sign(t.Identity, v.Subject, v.Head.Era, v.Head.MS, append(v.Spans, inventory.Revocations(t.Board.State(), v.Subject)...)), nil
+	state = t.Board.State()
+	spans := append(v.Spans, inventory.Revocations(state, v.Subject)...) //nolint:gocritic // v is not kept
+	if len(state.PartnersBefore(metadata.Protocol3)) == 0 {
+		spans = append(spans, inventory.Thefts(state, v.Subject)...)
+	}
+	return inventory.Sign(t.Identity, v.Subject, v.Head.Era, v.Head.MS, spans), nil
 }
 
 // Take signs what this network holds now, and says which stores listed it. If it is for some readers, it has only their sharing.Rules.Listing.
