@@ -1,12 +1,12 @@
 package timekeeper
 
 import (
-	"bytes"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -51,12 +51,12 @@ func (k *Keeper) serveCross(ctx context.Context, c challenge) (signedReading, er
 	return signedReading{Body: body, Key: k.c.Identity.KeyID(), Signature: k.c.Identity.Sign(readingPurpose, body)}, nil
 }
 
-// cross makes a round trip to a partner, through the gateway whose turn it is,
+// cross makes a round trip to a partner, through the gateway whose turn it is or through relays,
 // and records it if it is worth recording. The exhibit may be nil.
 func (k *Keeper) cross(ctx context.Context, partner string, turn int, exhibit []byte) error {
-	gateways := k.c.Routes.Gateways(partner)
-	if len(gateways) == 0 {
-		return fmt.Errorf("%w: no link", rpc.ErrUnavailable)
+	ways := k.waysTo(partner, nil)
+	if len(ways) == 0 {
+		return errNoWay
 	}
 	var c challenge
 	rand.Read(c.Nonce[:])
@@ -70,9 +70,7 @@ func (k *Keeper) cross(ctx context.Context, partner string, turn int, exhibit []
 	if err != nil {
 		return err
 	}
-	call, cancel := context.WithTimeout(ctx, crossTimeout)
-	defer cancel()
-	signed, err := crossCall.Call(call, k.c.Routes.Endpoint(gateways[turn%len(gateways)], partner, ""), c)
+	signed, _, err := k.ask(ctx, relayedChallenge{Of: partner, Challenge: c}, ways, turn)
 	if err != nil {
 		return err
 	}
@@ -86,12 +84,9 @@ func (k *Keeper) cross(ctx context.Context, partner string, turn int, exhibit []
 
 	state := k.c.Board.State()
 	m := &meeting{Partner: partner, Sent: before.Earliest, Back: after.Latest, Reading: signed, Exhibit: exhibit}
-	r, err := m.reading(state, k.c.Identity.Network)
+	r, err := signed.open(state, partner)
 	if err != nil {
 		return err
-	}
-	if r.Challenge.Nonce != c.Nonce || !bytes.Equal(r.Challenge.Exhibit, c.Exhibit) {
-		return errors.New("reading answers another challenge")
 	}
 	if exhibit != nil && m.convicts(state, r) != nil {
 		m.Exhibit = nil
@@ -129,7 +124,7 @@ func (k *Keeper) meetPartners(ctx context.Context) {
 	}
 }
 
-// keepMeeting crosses when the link comes up, when the era changes, and now and
+// keepMeeting crosses when a link that may lead to the partner comes up, when the era changes, and now and
 // then. Only members do, each after those before it have had their turn.
 func (k *Keeper) keepMeeting(ctx context.Context, partner string) {
 	var (
@@ -137,6 +132,7 @@ func (k *Keeper) keepMeeting(ctx context.Context, partner string) {
 		metAt    time.Duration // by its counter, which sees time jump as timers do not
 		owed     time.Time     // since when a crossing has been due
 		failures int
+		ways     []string
 	)
 	for {
 		routes, tended := k.c.Routes.Changed(), k.tended.Wait()
@@ -151,11 +147,16 @@ func (k *Keeper) keepMeeting(ctx context.Context, partner string) {
 		if k.c.Identity.Network > partner {
 			delay += yield
 		}
+		was := ways
+		if ways = k.waysTo(partner, nil); rank < 0 || !slices.Equal(ways, was) {
+			met, owed, failures = 0, time.Time{}, 0
+		}
+		if !slices.Contains(ways, partner) {
+			delay += yield // a link of its own may be coming up, which gives a closer bound
+		}
 
 		var wait time.Duration
-		if rank < 0 || len(k.c.Routes.Gateways(partner)) == 0 {
-			met, owed, failures = 0, time.Time{}, 0
-		} else if met != e.ID || k.c.Clock.Mono()-metAt > period {
+		if rank >= 0 && len(ways) > 0 && (met != e.ID || k.c.Clock.Mono()-metAt > period) {
 			if owed.IsZero() {
 				owed = time.Now()
 			}

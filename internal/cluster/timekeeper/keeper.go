@@ -135,6 +135,7 @@ func (k *Keeper) Register(home, partner *http.ServeMux) {
 	joinCall.Handle(home, k.serveJoin)
 	reckonCall.Handle(home, k.serveReckon)
 	crossCall.Handle(partner, k.serveCross)
+	relayCall.Handle(partner, newRelay(k).serve)
 }
 
 // Run keeps time until ctx ends.

@@ -108,23 +108,26 @@ func (s statement) open(state *metadata.State, network string) (e timeline.Evide
 	return e, nil
 }
 
-func (m *meeting) reading(state *metadata.State, asker string) (r reading, err error) {
-	if err := state.Verify(m.Partner, m.Reading.Key, readingPurpose, m.Reading.Body, m.Reading.Signature); err != nil {
+// open verifies a network's reading. Its Asker may be a relay, and proves nothing: a network can misstate only its own clock in a meeting.
+func (s signedReading) open(state *metadata.State, network string) (r reading, err error) {
+	if err := state.Verify(network, s.Key, readingPurpose, s.Body, s.Signature); err != nil {
 		return r, fmt.Errorf("verify reading: %w", err)
 	}
-	if err := wire.Unmarshal(m.Reading.Body, &r); err != nil {
+	if err := wire.Unmarshal(s.Body, &r); err != nil {
 		return r, fmt.Errorf("decode reading: %w", err)
 	}
-	if r.Format != format || r.Asker != asker || m.Partner == asker {
-		return r, fmt.Errorf("reading has format %d and answers %q, not %d and %q", r.Format, r.Asker, format, asker)
+	if r.Format != format {
+		return r, fmt.Errorf("reading has format %d, not %d", r.Format, format)
 	}
 	return r, nil
 }
 
 func (m *meeting) open(state *metadata.State, own timeline.EraKey) (e timeline.Evidence, err error) {
-	r, err := m.reading(state, own.Network)
+	r, err := m.Reading.open(state, m.Partner)
 	if err != nil {
 		return e, err
+	} else if m.Partner == own.Network {
+		return e, errors.New("a network cannot meet itself")
 	}
 	c := timeline.Crossing{
 		A: own, B: timeline.EraKey{Network: m.Partner, Era: r.Era},

@@ -77,7 +77,7 @@ func simulate(t *testing.T, seed uint64, sizes []int, test func(*world)) {
 		})
 		var networks []*admin.Network
 		for i, size := range sizes {
-			s := &site{w: w, name: []string{"norvale", "tessaly", "pelagia"}[i]}
+			s := &site{w: w, name: []string{"norvale", "tessaly", "pelagia", "aldmoor"}[i]}
 			var specs []admin.Spec
 			for j := range size {
 				specs = append(specs, s.addStore(seed, j))

@@ -24,7 +24,7 @@ type eraNode struct {
 	floors atomic.Pointer[[]point]          // by rank
 	views  map[string]*atomic.Pointer[view] // by the other network
 
-	cones, shortests relations
+	cones relations
 }
 
 // A homeStep is a home crossing, as a point from one of its eras to the other.
@@ -57,7 +57,6 @@ func (o *Order) Shed() {
 	for _, e := range o.eras {
 		e.floors.Store(nil)
 		e.cones.row.Store(nil)
-		e.shortests.row.Store(nil)
 		for _, v := range e.views {
 			v.Store(nil)
 		}
@@ -141,8 +140,6 @@ type view struct {
 	// readings has every bound in order, so that no pair need sort them: twice its crossing's place, and one more if it is high.
 	readings []int32
 	lastSeen int64
-	// met says that the era has crossed with the other network, or one has from which no gap of unknown length parts it.
-	met bool
 	// lost has the time that was found to be lost after each crossing, or is nil if none ever was.
 	lost []int64
 }
@@ -176,7 +173,7 @@ func (o *Order) viewOf(e *eraNode, partner string) view {
 					b.high = p.reach(c.Back)
 				}
 			}
-			v.crossings[i], v.met = b, v.met || b.low != noBound && b.high != noBound
+			v.crossings[i] = b
 			if len(o.stalls[e.Network]) > 0 {
 				v.lost = append(v.lost, o.lostAfter(e.Era, Instant{c.A, c.Sent}))
 			}

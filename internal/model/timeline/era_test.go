@@ -132,7 +132,7 @@ func TestRelationsAreThoseOfEachPairByItself(t *testing.T) {
 				relation := plain.relation(from, to)
 				for range 8 {
 					at := rng.Int64N(2<<30) >> rng.IntN(24) * (1 - 2*rng.Int64N(2))
-					got, related := o.shortest(from, to).Floor(at)
+					got, related := o.cone(from, to).Floor(at)
 					if want, ok := relation.Floor(at); got != want || related != ok {
 						t.Fatalf("seed %d: %v at %d gives %v %d, %t; want %d, %t", seed, from, at, to, got, related, want, ok)
 					}

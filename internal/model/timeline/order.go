@@ -17,8 +17,7 @@ import (
 // Two eras of one network are related by that network's crossings alone, so no
 // partner can move them. Two eras of different networks are related by all the
 // crossings between those networks, each carried to the pair through the home
-// crossings of its two ends. Only for an era that none reaches without a gap does
-// a path through other networks count.
+// crossings of its two ends. No third network has a say.
 type Order struct {
 	digest   [32]byte
 	home     map[EraKey][]Crossing            // by each of their two eras

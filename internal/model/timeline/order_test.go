@@ -16,7 +16,7 @@ const (
 	year = 365 * 24 * hour
 )
 
-var n1, n2, t1, t2, p1, q1 = EraKey{"n", 1}, EraKey{"n", 2}, EraKey{"t", 1}, EraKey{"t", 2}, EraKey{"p", 1}, EraKey{"q", 1}
+var n1, n2, t1, t2, p1 = EraKey{"n", 1}, EraKey{"n", 2}, EraKey{"t", 1}, EraKey{"t", 2}, EraKey{"p", 1}
 
 // met is a round trip of 100 ms, halfway through which a read x and b read y.
 func met(a EraKey, x int64, b EraKey, y int64) Crossing {
@@ -109,33 +109,25 @@ func TestAFloodOfErasDropsOnlyTheFloodersOldest(t *testing.T) {
 	}
 }
 
-func TestThirdNetwork(t *testing.T) {
-	viaP := []Crossing{met(n1, 0, p1, 1000), met(p1, 1000, t1, 5*hour)}
-	wantFloor(t, orderOf(viaP...), n1, 0, t1, 5*hour, 200)
+func TestAThirdNetworkHasNoSay(t *testing.T) {
+	viaP := []Crossing{met(n1, 0, p1, 0), met(t1, 0, p1, hour)}
+	if floor, related := orderOf(viaP...).Floor(t1, hour/4, n1); related {
+		t.Errorf("networks that have not met are related, with the floor %d", floor)
+	}
 	wantAlarm(t, orderOf(viaP...), "")
-
-	diamond := append([]Crossing{met(n1, 0, q1, 0), met(q1, 0, t1, 4*hour)}, viaP...)
-	wantFloor(t, orderOf(diamond...), n1, 0, t1, 4*hour, 200)
-	wantFloor(t, orderOf(diamond...), t1, 5*hour, n1, 0, 200)
-	wantAlarm(t, orderOf(diamond...), "n and t")
-
-	wantFloor(t, orderOf(append(diamond, met(n1, 0, t1, 7*hour))...), n1, 0, t1, 7*hour, 100)
+	wantFloor(t, orderOf(append(viaP, met(n1, 0, t1, 7*hour))...), n1, 0, t1, 7*hour, 100)
 }
 
 // n and t met once. Then their link was lost, and t's power was off for ten hours.
-func TestARelayRelatesAnEraThatItsNetworkHasNotShown(t *testing.T) {
-	before := []Crossing{met(n1, 0, t1, 0), met(n1, 0, p1, 0), met(p1, 0, t1, 0), {A: t1, B: t2, Sent: hour, OneWay: true}}
+func TestOnlyItsOwnCrossingRelatesAnEraThatFollowsAGap(t *testing.T) {
+	before := []Crossing{met(n1, 0, t1, 0), met(n1, 0, p1, 0), met(p1, 0, t1, 0), {A: t1, B: t2, Sent: hour, OneWay: true}, met(p1, 0, t2, year)}
 	if _, ok := orderOf(before...).Floor(n1, 35*hour, t2); ok {
-		t.Error("nothing has crossed with the new era, and it is related")
+		t.Error("only a third network has crossed with the new era, and it is related")
 	}
 	wantFloor(t, orderOf(before...), t2, hour, n1, 2*hour, 10_000)
-	relayed := append(before, met(p1, 11*hour, t2, 0))
-	wantFloor(t, orderOf(relayed...), n1, 35*hour, t2, 24*hour, 100_000)
-	wantFloor(t, orderOf(relayed...), t2, hour, n1, 12*hour, 100_000)
-	// The relay has no say between eras that have met.
-	lying := append(before, met(p1, 0, t2, year), met(n1, 11*hour, t2, 0))
-	wantFloor(t, orderOf(lying...), n1, 12*hour, t2, hour, 10_000)
-	wantFloor(t, orderOf(lying...), t2, hour, n1, 12*hour, 10_000)
+	after := append(before, met(n1, 11*hour, t2, 0))
+	wantFloor(t, orderOf(after...), n1, 12*hour, t2, hour, 10_000)
+	wantFloor(t, orderOf(after...), t2, hour, n1, 12*hour, 10_000)
 }
 
 func TestCeilingOnlyLowers(t *testing.T) {
@@ -226,7 +218,9 @@ func TestFloorIsTrueAndMonotonic(t *testing.T) {
 			if ok && float64(floor) > to.at(when) || again != floor || later < floor {
 				t.Fatalf("seed %d: floor %d (shuffled %d, later %d), truth %.0f", seed, floor, again, later, to.at(when))
 			}
-			if !gaps && (!ok || to.at(when)-float64(floor) > 10*60_000) {
+			if met := from.Network == to.Network || len(o.between[from.Network][to.Network]) > 0; !met && ok {
+				t.Fatalf("seed %d: %v and %v are related by a third network", seed, from, to)
+			} else if met && !gaps && (!ok || to.at(when)-float64(floor) > 10*60_000) {
 				t.Fatalf("seed %d: floor %d, %t is far below the truth %.0f", seed, floor, ok, to.at(when))
 			}
 		}

@@ -2,7 +2,6 @@ package timeline
 
 import (
 	"cmp"
-	"math"
 	"slices"
 )
 
@@ -40,10 +39,9 @@ type lostAfter struct{ from, to int64 }
 // A Relation is what one era's reading proves about another's. A nil *Relation
 // proves nothing. It is immutable.
 type Relation struct {
-	knots    []knot         // by x; or none, and then:
-	routes   [][2]*Relation // to a third network and on from it; or none, for an era and itself
-	ceilings []point        // up to x, the floor is at most y
-	rest     *otherKnots    // nil unless some are left out
+	knots    []knot      // by x; or none, for an era and itself
+	ceilings []point     // up to x, the floor is at most y
+	rest     *otherKnots // nil unless some are left out
 	// lostSince is Order.LostSince for the first era, or nil if no time was lost.
 	lostSince func(ms int64) int64
 }
@@ -73,14 +71,6 @@ func clamped(t int64) int64 { return min(max(t, -4*MaxMS), 4*MaxMS) }
 
 // cone is Floor by the crossings alone.
 func (r *Relation) cone(t int64) int64 {
-	if len(r.knots) == 0 {
-		// Routes that disagree are all covered by the lowest.
-		floor := int64(math.MaxInt64)
-		for _, route := range r.routes {
-			floor = min(floor, route[1].cone(route[0].cone(t)))
-		}
-		return floor
-	}
 	if r.rest != nil && (r.rest.before && t < r.knots[0].x || r.rest.after && t >= r.knots[len(r.knots)-1].x) {
 		r = r.rest.whole()
 	}

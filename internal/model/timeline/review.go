@@ -61,28 +61,13 @@ func (o *Order) Alarms() (alarms []string) {
 	return slices.Compact(alarms)
 }
 
-// broke reports whether the newest eras of two networks are related by crossings
-// or routes that contradict each other.
+// broke reports whether the newest eras of two networks are related by crossings that contradict each other.
 func (o *Order) broke(a, b string) bool {
-	from, to := o.newest(a), o.newest(b)
-	if len(o.between[a][b]) > 0 {
-		_, breaks := o.direct(from, to)
-		return breaks > 0
-	}
-	there, back := o.cone(from, to), o.cone(to, from)
-	if there == nil || back == nil {
+	if len(o.between[a][b]) == 0 {
 		return false
 	}
-	// Out by one route and back by another must not arrive in the future.
-	t := o.lastSeen(from)
-	for _, out := range there.routes {
-		for _, in := range back.routes {
-			if in[1].cone(in[0].cone(out[1].cone(out[0].cone(t)))) > t {
-				return true
-			}
-		}
-	}
-	return false
+	_, breaks := o.direct(o.newest(a), o.newest(b))
+	return breaks > 0
 }
 
 // newest returns the greatest era of a network that has met another network.
