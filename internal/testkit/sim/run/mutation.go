@@ -41,6 +41,12 @@ var mutations = map[string]mutation{
 	"no-sifting": {"if !slices.Contains(apart, kind) && r.Withholds(log.Origin, kind, reader) {", "if false && kind == reader {"},
 	// Wall clocks that gain on their counters are taken to have been slow.
 	"no-lost-time": {"return total-k.statedLostTime() > slipStep.Milliseconds()", "return false"},
+	// A gateway is believed when it names the caller.
+	"no-envelope": {"} else if !isOpen(callOf(r)) &&", "} else if false &&"},
+	// A reading of the time need not name its challenge.
+	"no-challenge": {"if err == nil && (r.Challenge.Nonce !=", "if false && (r.Challenge.Nonce !="},
+	// A relay is believed that no key has been stolen.
+	"no-thefts": {"for _, key := range state.StolenKeys(of.Network) {", "for _, key := range state.StolenKeys(of.Network)[:0] {"},
 	// A device's clock is trusted not to drift.
 	"no-drift": {"(1e6 + DevicePPM)", "1e6"},
 }
