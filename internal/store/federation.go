@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"sync"
 
+	"example.org/entente/internal/federation/crosscheck"
 	"example.org/entente/internal/federation/divide"
 	"example.org/entente/internal/federation/export"
 	"example.org/entente/internal/federation/fetch"
@@ -23,6 +24,7 @@ type federation struct {
 	exporter *export.Server
 	verifier *verify.Verifier
 	auditor  *verify.Auditor
+	checker  *crosscheck.Checker
 	fetcher  *fetch.Client
 	tables   *tables.Holder
 	copier   *divide.Copier
@@ -44,6 +46,7 @@ func federate(s *Store) {
 		Put:            s.put, PutPieces: s.putPieces, Arriving: s.judging.Arriving, Fault: s.notePartnerFault, Publish: s.publishOwn,
 		IndexNames: func(ctx context.Context, odd []string) error { return pointAll(ctx, s.Spellings, odd) },
 	})
+	s.checker = &crosscheck.Checker{Board: s.Board, Ledger: s.ledger, Fetcher: s.fetcher, MayServe: exporter{s}.MayServe, Look: s.verifier.LookForForks}
 	s.auditor = &verify.Auditor{
 		Identity: s.Identity, Board: s.Board, Keeper: s.Keeper, Peers: s.peers, Summaries: s.summaries, Save: s.saveAndJudge, Alarms: s.Alarms, Log: s.Log,
 		Core: s.cores.take, Merging: s.activity.merging, ImportPoint: s.importPoint, Losses: s.standing.LossCounts, Keeps: s.keeps, DiskRefused: s.standing.NoteRefusal,
@@ -69,13 +72,14 @@ func federate(s *Store) {
 	s.exporter = export.New(s.ctx, export.Config{
 		Identity: s.Identity, Board: s.Board, Peers: s.peers, Ledger: s.ledger, Replica: exporter{s}, Summaries: s.summaries, Tables: s.tables, Fetcher: s.fetcher,
 		Budget: s.Budget, Log: s.Log, Cores: s.bulkCores(), Core: s.cores.take, Policy: s.Policy, Sending: s.activity.bulk, AwaitsTiers: s.Puller.AwaitsTiers,
-		Reserve: s.cores.reserve, Author: &summarysync.Author{Picture: s.picture, Signer: s.Identity},
+		Shows: s.checker.Shows, Reserve: s.cores.reserve, Author: &summarysync.Author{Picture: s.picture, Signer: s.Identity},
 	})
 }
 
 func (f *federation) registerFederation(home, partner *http.ServeMux) {
 	f.Puller.Register(home, partner)
 	f.exporter.Register(home, partner)
+	f.checker.Register(home, partner)
 	f.auditor.Register(home)
 	f.tables.Register(home)
 }

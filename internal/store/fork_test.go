@@ -87,24 +87,6 @@ func TestNetworksThatWereGivenTwoHistoriesBelieveOnlyTheirHazards(t *testing.T) 
 	}
 }
 
-func TestANetworkFromWhichAKindIsWithheldFindsAFork(t *testing.T) {
-	inWorld(t, func(w *world) {
-		a, forker, b := w.found("norvale", 1), w.found("tessaly", 1), w.found("aldmoor", 1)
-		w.link(a, b)
-		w.boot()
-		w.cut(a, b, memnet.Reset)
-		forker.share("substation", "nobody")
-		for n, value := range map[*network]string{a: "closed", b: "open"} {
-			n.publish(forker.operator.State.ShareRules()...)
-			n.plant(n.stores[0], forker.seal(1, 0, forker.report("crew", 2, thing, value)))
-		}
-		w.cut(a, b, memnet.Whole)
-		time.Sleep(8 * time.Minute) // the test above finds it within that
-		unfound := b.raised("partner_overdrawn", true)()
-		knownissue.Shows(w.T, "withheld-kind-hides-a-fork", unfound != nil, "%v", unfound)
-	})
-}
-
 // plant has one of the network's stores take a block, as from its importer.
 func (n *network) plant(m *machine, b block.Block) {
 	n.Helper()

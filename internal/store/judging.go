@@ -33,7 +33,7 @@ func newScheduler(s *Store) *judging.Scheduler {
 func newComparer(s *Store) *judging.Comparer {
 	return &judging.Comparer{
 		Picture: s.picture, Merging: s.activity.merging, ToRebuild: s.busy,
-		Records: func(p record.Partition) uint64 { return s.fingerprint(p).Records },
+		Records: func(p record.Partition) uint64 { return s.checker.Records(p) },
 	}
 }
 

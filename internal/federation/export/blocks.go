@@ -18,7 +18,7 @@ func (x *Server) serveHomeFetch(ctx context.Context, req fetch.Request, w io.Wri
 	if err := peers.RequireStore(ctx); err != nil {
 		return err
 	}
-	return x.sendBlocks(ctx, req, w, false)
+	return x.sendBlocks(ctx, req, w, nil)
 }
 
 // ServeFetch answers a partner's fetch of blocks, of a summary's pieces, or of parts of a table.
@@ -32,7 +32,14 @@ func (x *Server) ServeFetch(ctx context.Context, req fetch.Request, w io.Writer)
 	if err := checkExportable(req.Spans); err != nil {
 		return err
 	}
-	return x.sendBlocks(ctx, req, w, true)
+	return x.sendBlocks(ctx, req, w, func(span frontier.Span) bool { return x.gives(ctx, span) })
+}
+
+func (x *Server) serveToCompare(ctx context.Context, req fetch.Request, w io.Writer) error {
+	if err := checkExportable(req.Spans); err != nil {
+		return err
+	}
+	return x.sendBlocks(ctx, fetch.Request{Spans: req.Spans, Resume: req.Resume}, w, func(span frontier.Span) bool { return x.Shows(span, rpc.Caller(ctx).Network) })
 }
 
 // gives reports whether the sharing rules let the caller have a span. The store must first have made sure of its lease.
@@ -48,7 +55,8 @@ func checkExportable(spans []frontier.Span) error {
 	return nil
 }
 
-func (x *Server) sendBlocks(ctx context.Context, req fetch.Request, w io.Writer, export bool) error {
+// sendBlocks sends a partner only what it is allowed. For a home store that test is nil.
+func (x *Server) sendBlocks(ctx context.Context, req fetch.Request, w io.Writer, allowed func(frontier.Span) bool) error {
 	recode, err := x.recoder(ctx, req)
 	if err != nil {
 		return err
@@ -59,12 +67,12 @@ func (x *Server) sendBlocks(ctx context.Context, req fetch.Request, w io.Writer,
 			if err := ctx.Err(); err != nil {
 				return err
 			}
-			blocks, err := x.cutOut(ctx, span, export)
+			blocks, err := x.cutOut(ctx, span, allowed)
 			if err != nil {
 				return err
 			}
 			for _, b := range blocks {
-				if x.Sending(b.Span.Len()); export {
+				if x.Sending(b.Span.Len()); allowed != nil {
 					err = out.Export(b)
 				} else {
 					err = out.Send(b)
@@ -80,10 +88,11 @@ func (x *Server) sendBlocks(ctx context.Context, req fetch.Request, w io.Writer,
 
 // cutOut is ledger.Serve. For a partner it waits its turn, as a span that ends
 // inside a large block takes some 100 MB to repack.
-func (x *Server) cutOut(ctx context.Context, span frontier.Span, export bool) ([]block.Block, error) {
+func (x *Server) cutOut(ctx context.Context, span frontier.Span, allowed func(frontier.Span) bool) ([]block.Block, error) {
+	export := allowed != nil
 	if export {
 		partner := rpc.Caller(ctx).Network
-		if err := x.Replica.MayServe(partner); err != nil || x.Board.State().Withholds(span.Log.Origin, partner) || !x.gives(ctx, span) {
+		if err := x.Replica.MayServe(partner); err != nil || x.Board.State().Withholds(span.Log.Origin, partner) || !allowed(span) {
 			return nil, err
 		}
 		packers := x.rationOf(ctx).packers

@@ -12,6 +12,7 @@
 //   - Only shared lanes leave.
 //   - No record, piece or table goes to a partner that is paused or has left, or from which its origin withholds.
 //   - Nor does any, or any seal, that is made of a log which the sharing rules keep from it.
+//     Only to look for a fork is it shown such a log, and only one that has no record of a withheld kind.
 //   - A store without a lease gives none of those, since it may have missed a rule.
 //   - One partner's calls can take only its ration of the store (ration.go).
 package export
@@ -54,6 +55,8 @@ type Config struct {
 	// Reserve waits for the memory that work on one core takes.
 	Reserve func() (release func())
 	Policy  func() *verdict.Policy
+	// Shows reports whether a partner may be sent a span to compare with its own.
+	Shows func(span frontier.Span, partner string) bool
 	// Sending is told how many records each block or piece stands for.
 	Sending func(records int)
 	// AwaitsTiers reports whether this network is fetching the first pieces of an origin's summary.
@@ -86,6 +89,7 @@ func (x *Server) Register(home, partner *http.ServeMux) {
 	fetch.Call.Handle(partner, rationed(x, x.ServeFetch))
 	fetch.CallUrgent.Handle(partner, rationed(x, x.ServeFetch))
 	fetch.CallSummary.Handle(partner, rationed(x, x.ServeFetch))
+	fetch.CallToCompare.Handle(partner, rationed(x, x.serveToCompare))
 	fetch.CallMakeTable.Handle(partner, rationed(x, x.serveMakeTable))
 	fetch.CallLendable.Handle(partner, x.serveLendable)
 	fetch.CallRepaired.Handle(partner, x.serveRepaired)

@@ -28,6 +28,9 @@ const CallUrgent rpc.Stream[Request] = route.UrgentCall
 // may ask for pieces in place of spans. Each then comes as a pieceHeader and its body.
 const CallSummary rpc.Stream[Request] = route.SummaryCall
 
+// CallToCompare is Call for a partner that holds the same spans, and only looks for a fork. See package crosscheck.
+const CallToCompare rpc.Stream[Request] = "store/fetch-to-compare"
+
 // Stall is how long a fetch waits for its next byte.
 const Stall = 30 * time.Second
 
