@@ -38,7 +38,8 @@ func TestMiddlemenUnderFaults(t *testing.T) {
 		relay.silent.Store(true)
 		thief, err := origin.operator.Root.Certify("thief", trust.RoleStore)
 		w.must(err)
-		w.must(origin.operatorClient().Publish(w.ctx, trust.Join(append(thief.Proof.Documents, origin.operator.State.Retire(origin.operator.Root, thief.PublicKey(), true)))))
+		w.must(origin.operator.Add(append(thief.Proof.Documents, origin.operator.State.Retire(origin.operator.Root, thief.PublicKey(), true))...))
+		origin.publish()
 		retired, err := origin.allStores()[0].running().Keeper.Now(w.ctx)
 		w.must(err)
 		passed := func() bool {
