@@ -122,6 +122,7 @@ type syncCmd struct {
 
 func (*syncCmd) Help() string {
 	return `It publishes what was signed with --offline, and copies the running network's documents into the folder and its nodes' folders.
+Stores that have lost their disks then take reports again, so use the network's latest folder.
 
 Examples:
 
@@ -140,11 +141,14 @@ func (c *syncCmd) Run(ctx context.Context) error {
 	if c.From != "" && c.takeOverFlag != (takeOverFlag{}) {
 		return errors.New("--take-over and --rehearsal need a running store, so they cannot go with --from")
 	} else if c.From != "" {
-		return c.takeInFile(s)
+		return c.takeInFile(ctx, s)
 	}
 	var said string
 	if err = s.Fetch(ctx, c.URL, false); err == nil {
 		said, err = c.declare(s.Network, "")
+	}
+	if err == nil {
+		err = s.Claim()
 	}
 	if err == nil {
 		err = s.Commit(ctx)
@@ -155,7 +159,7 @@ func (c *syncCmd) Run(ctx context.Context) error {
 	return err
 }
 
-func (c *syncCmd) takeInFile(s *admin.Session) error {
+func (c *syncCmd) takeInFile(ctx context.Context, s *admin.Session) error {
 	docs, err := readDocuments(c.From)
 	if err != nil {
 		return err
@@ -164,6 +168,9 @@ func (c *syncCmd) takeInFile(s *admin.Session) error {
 		return fmt.Errorf("%s was not written from a store of this network", c.From)
 	}
 	if err = s.TakeIn(docs); err == nil {
+		err = errors.Join(s.Claim(), s.Commit(ctx))
+	}
+	if err == nil {
 		fmt.Printf("The folder holds %d documents.\n", len(s.State.Held()))
 	}
 	return err

@@ -128,6 +128,7 @@ func TestBackupBringsBackANetworkThatLostEveryDisk(t *testing.T) {
 		}
 
 		a.loseEveryDisk()
+		a.claim()
 		a.populate(10)
 		if loaded := a.restore(file); loaded.Added < 751 || loaded.Documents == 0 {
 			w.Errorf("restored %+v", loaded)

@@ -37,6 +37,7 @@ func (w *world) drop(gone *network, stay ...*network) {
 // sync is the command of that name.
 func (n *network) sync() {
 	_ = n.operator.Add(n.state().Documents()...) // what the folder has voided is left out
+	n.must(n.operator.Claim())
 	n.publish(n.operator.State.Documents()...)
 }
 

@@ -48,5 +48,8 @@ func (s *Store) beginRead(ctx context.Context, l layout, parts []record.Partitio
 		return false, err
 	}
 	s.Keeper.AwaitEstimate(ctx)
-	return s.barrier.BeginRead(ctx, l, parts, insist)
+	// A suspicion may end during the barrier, by a hand-over that the barrier has missed.
+	suspected := s.Losses.Suspects(parts)
+	unconfirmed, err := s.barrier.BeginRead(ctx, l, parts, insist)
+	return unconfirmed || suspected, err
 }

@@ -81,10 +81,9 @@ func (r *exportRound) Intact() error {
 func (r *exportRound) Confirm(ctx context.Context, parts []record.Partition) (except, unconfirmed []record.Partition, ok bool) {
 	s, l := r.store, r.layout
 	confirms := func(parts []record.Partition) bool {
+		suspected := s.Losses.Suspected(parts) // see beginRead
 		unsure, err := s.barrier.CatchUp(ctx, l, parts)
-		if unconfirmed = unsure; s.Losses.Suspects(parts) {
-			unconfirmed = append(unconfirmed, slices.DeleteFunc(slices.Clone(parts), func(p record.Partition) bool { return !s.Losses.Suspects([]record.Partition{p}) })...)
-		}
+		unconfirmed = slices.Concat(unsure, suspected, s.Losses.Suspected(parts))
 		return err == nil && s.Losses.UnlessWhole(parts) == nil
 	}
 	if confirms(parts) {

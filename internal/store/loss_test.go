@@ -92,6 +92,7 @@ func TestAnEmptiedNetworkSaysSoUntilItIsRestored(t *testing.T) {
 				if _, err := dismissed.Status(w.Context(), client.Stale()); err == nil {
 					w.Error("a revoked reader is back in")
 				}
+				a.claim()
 				a.populate(2)
 				w.await(time.Minute, b.holds(counts{a.name: 52}))
 				if now := b.status().Imports[a.name].AsOf; now != nil && now.After(*point) {

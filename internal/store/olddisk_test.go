@@ -57,6 +57,8 @@ func TestAnOldDiskBesideAnAbsentStoreGivesNoAllClear(t *testing.T) {
 					n.install(n.add(1, absent.name)[0])
 					n.settle(2)
 					n.save(n.report("crew", 4, thing, "open"))
+					w.must(n.confirms(false, n.stores...)())
+					w.must(n.api().AcceptLoss(w.Context()))
 				}
 				w.await(10*time.Second, n.confirms(true, n.stores...))
 			})

@@ -11,8 +11,8 @@ import (
 
 	"example.org/entente/internal/format/archive"
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/platform/rpc"
 	"example.org/entente/internal/platform/trust"
-	"example.org/entente/internal/testkit/knownissue"
 	"example.org/entente/internal/testkit/memnet"
 	"example.org/entente/internal/tool/admin"
 )
@@ -73,7 +73,7 @@ func TestARebuiltSiteConfirmsNothingUntilItIsToldWhatItIs(t *testing.T) {
 	}
 }
 
-func TestALossLongAfterAMoveWithTheDisksStopsNoWrite(t *testing.T) {
+func TestALossLongAfterAMoveWithTheDisksNeedsNoTakeover(t *testing.T) {
 	inWorld(t, func(w *world) {
 		n := w.found("norvale", 3)
 		w.boot()
@@ -82,6 +82,7 @@ func TestALossLongAfterAMoveWithTheDisksStopsNoWrite(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		n.sync()
 		n.loseEveryDisk()
+		n.claim()
 		n.populate(5)
 	})
 }
@@ -186,6 +187,8 @@ func TestWipedMachinesOutOfReachConfirmNothing(t *testing.T) {
 		defer old.comeBack(known)()
 		time.Sleep(time.Minute)
 		refused := old.stores[0].Store.Save(w.Context(), []record.Record{closure})
-		knownissue.Shows(w.T, "wiped-machines-out-of-reach", refused == nil, "saving gives %v", refused)
+		if !errors.Is(errors.Join(refused...), rpc.ErrUnavailable) {
+			w.Errorf("saving gives %v", refused)
+		}
 	})
 }

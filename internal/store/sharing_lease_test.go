@@ -127,6 +127,7 @@ func TestEmptiedStoresKnowFromTheirFoldersWhatMayNotCross(t *testing.T) {
 				}
 				w.cut(origin, partner, memnet.Whole)
 				time.Sleep(time.Minute)
+				origin.claim()
 				origin.confide("substation/1")
 				time.Sleep(time.Minute)
 				partner.content()

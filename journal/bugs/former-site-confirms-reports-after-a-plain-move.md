@@ -8,6 +8,6 @@
 
 **Fix.** A loss that follows the move or drain of most stores names the site number that it waits for. Until the root signs that or a rehearsal, the site confirms no report, and gives no default read or import point. See [the options](../rebuilt-sites.md).
 
-**Test.** `TestARebuiltSiteConfirmsNothingUntilItIsToldWhatItIs`, `TestALossLongAfterAMoveWithTheDisksStopsNoWrite`.
+**Test.** `TestARebuiltSiteConfirmsNothingUntilItIsToldWhatItIs`, `TestALossLongAfterAMoveWithTheDisksNeedsNoTakeover`.
 
 **Cost.** A rebuilding with no flag needs one more command. Each store signs one memo for each address.

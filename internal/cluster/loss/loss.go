@@ -43,7 +43,7 @@ func (t *Tracker) newLoss(l metadata.Loss) metadata.Document {
 		l.At = now
 	}
 	l.Life, l.At = max(l.Life, uint64(t.WritingLife())), l.At.UTC().Truncate(time.Second)
-	if state := t.Board.State(); !l.RolledBack {
+	if state := t.Board.State(); !l.RolledBack && !l.OfAbsentStore() {
 		l.NeedsSite = max(l.NeedsSite, state.SiteAfter(state.LeftByMoves(l)))
 		l.Site, l.Map = state.Site(state.Home()), state.LatestMap().ID.Root()
 	}
@@ -93,13 +93,15 @@ func (t *Tracker) lossAlarms() map[string]string {
 	}
 	if t.Board.State().AwaitsTakeover() {
 		said = append(said, "No report is taken, as "+metadata.ErrRebuilt.Error()+".")
+	} else if t.Board.State().AwaitsClaim(record.AllPartitions()...) {
+		said = append(said, "No report is taken in those partitions, as "+metadata.ErrUnclaimed.Error()+".")
 	}
 	if len(said) > 0 {
 		return map[string]string{t.Identity.Network: strings.Join(said, " ")}
 	} else if err := t.UnlessStranded(); err != nil {
 		return map[string]string{t.Identity.Network: strings.TrimPrefix(err.Error(), rpc.ErrUnavailable.Error()+": ") + "."}
 	} else if suspected := t.Board.State().Suspicions(); len(suspected) > 0 {
-		return map[string]string{t.Identity.Network: describeSuspicion(t.Identity.Network, suspected[0]) + "."}
+		return map[string]string{t.Identity.Network: describeSuspicions(t.Identity.Network, suspected)}
 	}
 	return nil
 }

@@ -24,7 +24,7 @@ func (t *Tracker) suspect(q *search) error {
 	slices.Sort(q.away)
 	loss := t.rollbackOf(q)
 	if slices.ContainsFunc(t.Board.State().Suspicions(), func(l metadata.Loss) bool {
-		return !l.HeldOutside() && slices.Equal(l.Suspicion.Awaited, q.away) && slices.Equal(l.Partitions, loss.Partitions)
+		return !l.HeldOutside() && !l.OfAbsentStore() && slices.Equal(l.Suspicion.Awaited, q.away) && slices.Equal(l.Partitions, loss.Partitions)
 	}) {
 		return nil
 	}
@@ -44,6 +44,14 @@ func (t *Tracker) Suspects(parts []record.Partition) bool {
 	return slices.ContainsFunc(t.Board.State().Suspicions(), func(l metadata.Loss) bool {
 		return slices.ContainsFunc(parts, func(p record.Partition) bool { return slices.Contains(l.Partitions, p) })
 	})
+}
+
+// Suspected returns those of some partitions in which one is.
+func (t *Tracker) Suspected(parts []record.Partition) []record.Partition {
+	if !t.Suspects(parts) {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(parts), func(p record.Partition) bool { return !t.Suspects([]record.Partition{p}) })
 }
 
 // watchSuspicions answers each that awaits this store as it arrives, which is before a repair can bring the clue.
@@ -73,11 +81,27 @@ func (t *Tracker) allay(end metadata.Document) {
 	}
 }
 
+// describeSuspicions gives a few, since accepting one loss accepts them all.
+func describeSuspicions(home string, suspected []metadata.Loss) string {
+	const most = 4
+	var said []string
+	for _, loss := range suspected {
+		if text := describeSuspicion(home, loss) + "."; len(said) < most && !slices.Contains(said, text) {
+			said = append(said, text)
+		}
+	}
+	return strings.Join(said, " ")
+}
+
 func describeSuspicion(home string, loss metadata.Loss) string {
 	if machine := loss.Suspicion.Former; machine != "" {
 		return fmt.Sprintf("%s may lack saved reports, and its answers say so: its former machine of %.200s holds some that no store has. "+
 			"This ends by itself once that has handed them over, for which run 'entente sync FOLDER --url' with its URL. "+
 			"If its key is retired, restore what 'entente node salvage' finds there. After that, or if they were an exercise, run 'entente accept-loss'", home, machine)
+	}
+	if store := loss.Suspicion.Absent; store != "" {
+		return fmt.Sprintf("%s may lack saved reports, and its answers say so: %.200s was away while its partitions were copied from a store that had restarted, "+
+			"and only it could show that this store's disk was not an old one. Start it, and this ends by itself. If it is gone for good, run 'entente accept-loss'", home, store)
 	}
 	if loss.Suspicion.Stolen > 0 {
 		return home + " may lack saved reports, and its answers say so: a partner holds some under a key that was retired as stolen, or that a rotation did not know. " +

@@ -19,6 +19,7 @@ import (
 	"net/http"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"example.org/entente/internal/cluster/gossip"
 	"example.org/entente/internal/cluster/metadata"
@@ -29,6 +30,7 @@ import (
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/watermark"
 	"example.org/entente/internal/platform/alarm"
+	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/platform/trust"
 )
 
@@ -57,6 +59,8 @@ type Config struct {
 	AwaitReplicas func(context.Context) error
 	// GatherDocuments returns once the store has every document that was published before the call.
 	GatherDocuments func(context.Context) error
+	// Current is GatherDocuments for the documents that govern. It makes no call while the store has a lease.
+	Current func(context.Context) error
 }
 
 // A Tracker is one store's part in finding, declaring and ending losses. It is safe for concurrent use.
@@ -94,5 +98,16 @@ func (t *Tracker) Run() {
 	wg.Go(t.runLosses)
 	wg.Go(t.runWitnesses)
 	wg.Go(t.noteStart)
+	wg.Go(t.noteCurrent)
 	wg.Wait()
+}
+
+// noteCurrent tells the standing once the store has learnt of every map that had begun before it started.
+func (t *Tracker) noteCurrent() {
+	for wait := 100 * time.Millisecond; t.Current(t.Peers.Context) != nil; wait = min(2*wait, 2*time.Second) {
+		if !host.Sleep(t.Peers.Context, wait) {
+			return
+		}
+	}
+	t.Standing.NoteCurrent()
 }

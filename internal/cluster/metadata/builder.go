@@ -132,7 +132,7 @@ func (s *builder) derive(changed func(kind string) bool) {
 	if slices.ContainsFunc([]string{kindMap, kindRoster, kindSettled, kindRepair, kindRepairStep, kindAddresses, kindSite, kindLoss}, changed) {
 		s.deriveLayouts()
 	}
-	if changed(kindLoss) || changed(kindLossEnd) {
+	if changed(kindLoss) || changed(kindLossEnd) || changed(kindLossClaim) {
 		s.deriveLosses()
 	}
 	overdrafts := s.deriveOverdrafts()

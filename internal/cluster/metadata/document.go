@@ -31,6 +31,7 @@ const (
 	kindSite             = "site"
 	kindLoss             = "loss"
 	kindLossEnd          = "loss-end"
+	kindLossClaim        = "loss-claim"
 	kindRevocation       = "revocation"
 	kindHomeRevocation   = "home-revocation"
 	kindTokenRevocation  = "token-revocation"
@@ -86,6 +87,7 @@ var kinds = []kind{
 	{name: kindSite, newBody: fresh[site], byRoot: true, places: true, budgetMiB: 1, vital: true},
 	{name: kindLoss, newBody: fresh[Loss], byStore: true, homeOnly: true},
 	{name: kindLossEnd, newBody: fresh[lossEnd], byStore: true, homeOnly: true},
+	{name: kindLossClaim, newBody: fresh[lossClaim], byRoot: true, homeOnly: true},
 	{name: kindHomeRevocation, newBody: fresh[homeRevocation], byRoot: true, byStore: true, homeOnly: true},
 	{name: kindRevocation, newBody: fresh[revocation], byRoot: true, byStore: true, budgetMiB: 32, overdraws: true},
 	{name: kindTokenRevocation, newBody: fresh[revocation], byRoot: true, byStore: true, homeOnly: true},

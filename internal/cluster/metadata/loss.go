@@ -22,6 +22,7 @@ type Loss struct {
 	Disks      []string           `json:"disks"`
 	Partitions []record.Partition `json:"partitions"`
 	Documents  bool               `json:"documents,omitempty"` // revocations may be gone too
+	Emptied    bool               `json:"emptied,omitempty"`   // the store that declared it had lost its documents; see AwaitsClaim
 	RolledBack bool               `json:"rolled_back,omitempty"`
 	Life       uint64             `json:"life"` // that of the store which declared it, or a later one that it took
 	At         time.Time          `json:"at"`   // by that store's wall clock
@@ -43,12 +44,17 @@ type Suspicion struct {
 	Life   uint64 `json:"life,omitempty"`
 	// Stolen is given in their place if a partner holds what the network lacks, under a key that counts as stolen. It is how many did.
 	Stolen int `json:"stolen,omitempty"`
+	// Absent is given in their place if partitions were copied without that store, from a replica whose disk it alone could show to be old.
+	Absent string `json:"absent,omitempty"`
 }
 
 // HeldOutside reports whether the loss is a suspicion of reports that are known to be outside the network, and so in none of its backups.
 func (l *Loss) HeldOutside() bool {
 	return l.Suspicion != nil && (l.Suspicion.Former != "" || l.Suspicion.Stolen > 0)
 }
+
+// OfAbsentStore reports whether the loss is a suspicion that the store of Suspicion.Absent can end.
+func (l *Loss) OfAbsentStore() bool { return l.Suspicion != nil && l.Suspicion.Absent != "" }
 
 // Date returns a time after which no life began that the loss took anything from, if the wall clocks are right.
 func (l *Loss) Date() time.Time {
@@ -58,7 +64,7 @@ func (l *Loss) Date() time.Time {
 	return l.At
 }
 
-// Allay returns the document by which an awaited store says that it has the clue of a suspicion.
+// Allay returns the document by which a store ends a suspicion that it has answered.
 func (l *Loss) Allay(id *trust.Identity) Document {
 	return id.Document(kindLossEnd, lossEnd{Disks: l.Disks, How: allayed})
 }
@@ -108,10 +114,12 @@ func (s *losses) EndLosses(id *trust.Identity, how string) []Document {
 	return []Document{id.Document(kindLossEnd, end)}
 }
 
-// OfLoss reports whether the document declares or ends a loss.
-func (h Held) OfLoss() bool { return h.Kind == kindLoss || h.Kind == kindLossEnd }
+// OfLoss reports whether the document declares, claims or ends a loss.
+func (h Held) OfLoss() bool {
+	return h.Kind == kindLoss || h.Kind == kindLossEnd || h.Kind == kindLossClaim
+}
 
-// WithoutLosses returns the documents that do neither.
+// WithoutLosses returns the other documents.
 func WithoutLosses(docs []Document) []Document {
 	return slices.DeleteFunc(slices.Clone(docs), func(doc Document) bool {
 		e, err := open(doc)
@@ -121,6 +129,7 @@ func WithoutLosses(docs []Document) []Document {
 
 type losses struct {
 	allLosses, openLosses, suspicions []Loss
+	unclaimed, allayed                []Loss
 	lastLoss                          time.Time
 }
 
@@ -143,6 +152,7 @@ func (s *builder) deriveLosses() {
 		}
 		switch {
 		case l.Suspicion != nil && l.Ended == allayed:
+			s.allayed = append(s.allayed, l)
 		case l.Suspicion != nil && l.Ended == "":
 			s.suspicions = append(s.suspicions, l)
 		case l.Ended == "":
@@ -151,6 +161,13 @@ func (s *builder) deriveLosses() {
 			s.allLosses = append(s.allLosses, l)
 		}
 	}
+	s.unclaimed = s.unclaimedOf(s.openLosses)
+}
+
+// HasSuspected reports whether a suspicion of some name has been raised for a partition, even if it has ended.
+func (s *losses) HasSuspected(disk string, p record.Partition) bool {
+	names := func(l Loss) bool { return slices.Contains(l.Disks, disk) && slices.Contains(l.Partitions, p) }
+	return slices.ContainsFunc(s.suspicions, names) || slices.ContainsFunc(s.allayed, names) || slices.ContainsFunc(s.allLosses, names)
 }
 
 // Suspicions returns the suspected losses that have not ended. They are not among Losses.

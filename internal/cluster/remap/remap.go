@@ -80,7 +80,8 @@ func (c *Conductor) serveMoved(_ context.Context, wanted replica.Copy) ([]record
 		return record.PartitionsWhere(func(p record.Partition) bool { return c.Standing.Ready(l, p) }), nil
 	}
 	// Once a map names it, its empty disk would pass for a lost one. Until then package handover can clear it.
-	if !l.Names(c.Peers.Self) && !c.Standing.Refilled() {
+	// And its replicas would pass for restarted ones, unless it has seen that they are new.
+	if !l.Names(c.Peers.Self) && (!c.Standing.Refilled() || !c.Standing.IsCurrent()) {
 		return nil, peers.NotReady(c.Peers.Self)
 	}
 	return nil, c.Process.Moved()

@@ -22,6 +22,8 @@ type Durable struct {
 	Refilled bool
 	// Blank means that the disk has lost its documents, and has had no Source since. The map in its folder may be long past.
 	Blank bool
+	// Emptied is set with Blank, and lasts until Refilled.
+	Emptied bool `cbor:",omitempty"`
 }
 
 // Copy returns the last that a replica finished.
@@ -105,12 +107,14 @@ func (s *Set) SuspectDisk() {
 // NoteRefill brings Durable.Refilled up to date, and reports whether that changed it.
 func (s *Set) NoteRefill() bool {
 	news := !s.durable.Refilled && !slices.Contains(s.durable.Recovering[:], true)
-	s.durable.Refilled = s.durable.Refilled || news
+	if news {
+		s.durable.Refilled, s.durable.Emptied = true, false
+	}
 	return news
 }
 
-// SetBlank sets Durable.Blank when the documents are found lost, or clears it on an operator's word.
-func (s *Set) SetBlank(blank bool) { s.durable.Blank = blank }
+// SetBlank sets Durable.Blank and Durable.Emptied when the documents are found lost, or clears them on an operator's word.
+func (s *Set) SetBlank(blank bool) { s.durable.Blank, s.durable.Emptied = blank, blank }
 
 // AddSource notes that a replica now holds all that a peer had. The caller sees that no Suspect came between.
 func (s *Set) AddSource(p record.Partition, name string, source Source) {
@@ -125,13 +129,13 @@ func (s *Set) Recover(p record.Partition) { s.durable.Recovering[p] = false }
 
 // Own is what a store knows of itself as a Source, besides what its Set does.
 type Own struct {
-	Name, Disk string
-	MapUnsaved bool
+	Name, Disk              string
+	MapUnsaved, Unconfirmed bool
 }
 
 func (s *Set) evidenceWith(own Own, l peers.Layout, p record.Partition) evidence {
 	e := s.evidence(l, p)
-	e.sources[own.Name] = Source{Recovering: s.durable.Recovering[p], Copied: s.durable.Copy(p), MapUnsaved: own.MapUnsaved, Disk: own.Disk}
+	e.sources[own.Name] = Source{Recovering: s.durable.Recovering[p], Copied: s.durable.Copy(p), MapUnsaved: own.MapUnsaved, Unconfirmed: own.Unconfirmed, Disk: own.Disk}
 	return e
 }
 

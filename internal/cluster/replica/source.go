@@ -14,6 +14,7 @@ type Source struct {
 	CalledUnder placement.Addressing // likewise: under another, the name may mean another machine
 	MapUnsaved  bool                 // so after a restart it could take writes under an earlier one
 	Recovering  bool
+	Unconfirmed bool // it has restarted, and a replica that could show its disk to be old is yet to be heard
 	Copied      Copy
 	Disk        string // how a declared loss names its disk
 }

@@ -9,11 +9,13 @@ import (
 
 // A disk that has gone back to a snapshot looks like one that has only restarted. Whatever it has forgotten was saved with other
 // replicas, so a replica is confirmed once it has caught up with each of them in this life. So is one that has been refilled
-// or gained in this life from confirmed ones, and each of a store that has never run before.
+// from confirmed ones, and one that no map had given to the store when this life began. A disk that has never run is no exception,
+// since a snapshot can be that old.
 
 type confirmations struct {
 	done     record.PartitionSet
-	borrowed record.PartitionSet             // refilled or copied from one that was unconfirmed
+	current  bool                            // NoteCurrent has been called
+	borrowed record.PartitionSet             // refilled from one that was unconfirmed
 	caughtUp map[string]*record.PartitionSet // by peer
 }
 
@@ -29,7 +31,7 @@ func (st *Standing) CaughtUpWith(l peers.Layout, p record.Partition, peer string
 		c.caughtUp[peer] = new(record.PartitionSet)
 	}
 	c.caughtUp[peer][p] = true
-	if unconfirmed && (st.replicas.Durable().Recovering[p] || st.gains(l, p)) {
+	if unconfirmed && st.replicas.Durable().Recovering[p] {
 		c.done[p], c.borrowed[p] = false, true
 	}
 	st.confirm(l, p)
@@ -41,10 +43,29 @@ func (st *Standing) confirm(l peers.Layout, p record.Partition) {
 	if c.done[p] {
 		return
 	}
-	informed, _ := st.replicas.Started()
-	c.done[p] = informed && !l.Holds(self, p) || l.Holds(self, p) && !slices.ContainsFunc(l.Holders(p), func(name string) bool {
+	c.done[p] = l.Holds(self, p) && !slices.ContainsFunc(l.Holders(p), func(name string) bool {
 		return name != self && (c.caughtUp[name] == nil || !c.caughtUp[name][p])
 	})
+}
+
+// NoteCurrent confirms the partitions that are not the store's, once it has all the documents that were published before
+// it started. It has acknowledged nothing in them that a later map would need it to remember.
+func (st *Standing) NoteCurrent() {
+	l := st.layout()
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	c := &st.confirmations
+	for _, p := range record.AllPartitions() {
+		c.done[p] = c.done[p] || !l.Holds(st.Identity.Node, p)
+	}
+	c.current = true
+}
+
+// IsCurrent reports whether NoteCurrent has been called.
+func (st *Standing) IsCurrent() bool {
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	return st.confirmations.current
 }
 
 // Unconfirmed returns those of some partitions in which another replica may know of more than this one remembers.

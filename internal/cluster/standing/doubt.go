@@ -120,7 +120,7 @@ func (st *Standing) lossOf(self string, p record.Partition) *metadata.Loss {
 	disks, all := st.replicas.LostDisks(p)
 	disks = append(disks, DiskName(self, st.Incarnation))
 	slices.Sort(disks)
-	return &metadata.Loss{Disks: disks, Documents: all}
+	return &metadata.Loss{Disks: disks, Documents: all, Emptied: st.replicas.Durable().Emptied}
 }
 
 func declared(state *metadata.State, disk string, p record.Partition) bool {
@@ -129,7 +129,7 @@ func declared(state *metadata.State, disk string, p record.Partition) bool {
 	})
 }
 
-// TakeUndeclared returns the losses that keep replicas recovering until they are declared. Hear finds each again until it is.
+// TakeUndeclared returns the losses that keep replicas recovering or copying until they are declared. Hear finds each again until it is.
 func (st *Standing) TakeUndeclared() []metadata.Loss {
 	losses := map[string]*metadata.Loss{}
 	st.mu.Lock()
@@ -145,7 +145,12 @@ func (st *Standing) TakeUndeclared() []metadata.Loss {
 	st.mu.Unlock()
 	var all []metadata.Loss
 	for _, key := range slices.Sorted(maps.Keys(losses)) {
-		all = append(all, *losses[key])
+		loss := *losses[key]
+		// Each round of declarations keeps its partitions waiting, so one covers all that the store held.
+		if loss.Suspicion != nil {
+			loss.Partitions = slices.Compact(slices.Sorted(slices.Values(append(heldBefore(st.layout(), loss.Suspicion.Absent), loss.Partitions...))))
+		}
+		all = append(all, loss)
 	}
 	return all
 }

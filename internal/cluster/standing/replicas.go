@@ -86,13 +86,9 @@ func (st *Standing) Gained(l peers.Layout) (set record.PartitionSet) {
 	st.mu.Lock()
 	defer st.mu.Unlock()
 	for _, p := range record.AllPartitions() {
-		set[p] = st.gains(l, p)
+		set[p] = !l.Settled() && !l.Before[0].Holds(st.Identity.Node, p) && !st.replicas.HasCopied(l.Now, p)
 	}
 	return set
-}
-
-func (st *Standing) gains(l peers.Layout, p record.Partition) bool {
-	return !l.Settled() && !l.Before[0].Holds(st.Identity.Node, p) && !st.replicas.HasCopied(l.Now, p)
 }
 
 // Hear notes a source for a partition, if one is named, and takes the replica as far toward ready as its sources allow.
@@ -121,7 +117,7 @@ func (st *Standing) Hear(l peers.Layout, p record.Partition, losses int, name st
 			st.confirm(l, p)
 		}
 	}
-	if replicas.FinishCopy(l, st.own(l), p, st.gone(p)) {
+	if !st.awaitsAbsent(l, p) && replicas.FinishCopy(l, st.own(l, p), p, st.gone(p)) {
 		st.dirty = true
 	}
 	if replicas.Whole(l, p) {
@@ -130,8 +126,8 @@ func (st *Standing) Hear(l peers.Layout, p record.Partition, losses int, name st
 	}
 }
 
-func (st *Standing) own(l peers.Layout) replica.Own {
-	return replica.Own{Name: st.Identity.Node, Disk: DiskName(st.Identity.Node, st.Incarnation), MapUnsaved: !st.HasSaved(l)}
+func (st *Standing) own(l peers.Layout, p record.Partition) replica.Own {
+	return replica.Own{Name: st.Identity.Node, Disk: DiskName(st.Identity.Node, st.Incarnation), MapUnsaved: !st.HasSaved(l), Unconfirmed: !st.confirmations.done[p]}
 }
 
 func (st *Standing) gone(p record.Partition) replica.Gone {
@@ -144,7 +140,7 @@ func (st *Standing) HeldUp(l peers.Layout) (parts []record.Partition, disks []st
 	st.mu.Lock()
 	defer st.mu.Unlock()
 	for _, p := range unready {
-		if by := st.replicas.HeldUpBy(l, st.own(l), p, st.gone(p)); len(by) > 0 {
+		if by := st.replicas.HeldUpBy(l, st.own(l, p), p, st.gone(p)); len(by) > 0 {
 			parts, disks = append(parts, p), append(disks, by...)
 		}
 	}

@@ -90,8 +90,9 @@ type Standing struct {
 
 	caughtAt time.Time // when a clue showed the disk to be old, until a peer too has noticed
 
-	seen       quorum.Incarnations
-	undeclared [record.Partitions]*metadata.Loss // all that keeps a replica recovering
+	seen        quorum.Incarnations
+	undeclared  [record.Partitions]*metadata.Loss // all that keeps a replica recovering or copying
+	absentSince [record.Partitions]time.Time      // since when a copy has waited for nothing but an unheard store
 }
 
 // New returns a Standing that is yet to be loaded.
@@ -110,7 +111,6 @@ func (st *Standing) Load(ledger Ledger, found logstore.Found, documentsDamaged b
 			st.replicas.SetBlank(true)
 		}
 	} else if ledger.Mark() == (logstore.Mark{}) {
-		st.confirmations.done = record.SetOf(record.AllPartitions())
 		st.FirstRun = bytes.Equal(found.Notes, Provisioned())
 	}
 	for _, damage := range found.Damage {

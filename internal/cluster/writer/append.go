@@ -91,7 +91,11 @@ func (w *Writer) serveAppend(ctx context.Context, req appendRequest) (summedRece
 	if req.Map > w.Peers.Layout().ID() {
 		w.Replica.CatchUpMap(ctx, caller)
 	}
-	return w.acceptBatch(req.Map, batch, req.Writer)
+	receipt, err := w.acceptBatch(req.Map, batch, req.Writer)
+	if err == nil { // last, since a replica may begin to count during the append
+		err = w.unlessOutcastIn(batch.Spans)
+	}
+	return receipt, err
 }
 
 func (w *Writer) acceptBatch(under placement.ID, batch logstore.Batch, writer frontier.Life) (summedReceipt, error) {

@@ -70,6 +70,9 @@ func (g *Giver) runHandOver() {
 				why = fmt.Errorf("partition %d: %w", p, err)
 			}
 		}
+		if why == nil {
+			why = g.allay(l)
+		}
 		if left {
 			g.noteWithheld(why)
 		}

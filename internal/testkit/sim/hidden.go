@@ -1,13 +1,11 @@
 package sim
 
 import (
-	"slices"
 	"strings"
 	"time"
 
 	"example.org/entente/client"
 	"example.org/entente/internal/format/answer"
-	"example.org/entente/internal/model/record"
 )
 
 // hide notes that what a network has saved since some time may be only on a store that is away, until the function returned is called.
@@ -17,7 +15,7 @@ func (h *history) hide(away *machine, since time.Duration) (show func()) {
 	var hidden []*report
 	for _, r := range h.reports {
 		if r.network == away.network.name && r.saved >= since {
-			r.hiddenUntil, r.heldBy, hidden = never, away, append(hidden, r)
+			r.hiddenUntil, hidden = never, append(hidden, r)
 		}
 	}
 	return func() {
@@ -29,13 +27,9 @@ func (h *history) hide(away *machine, since time.Duration) (show func()) {
 	}
 }
 
-// mayLack reports whether an answer may lack a hidden report. At home it must say so, and abroad no import point may pass it, unless
-// the store that is away has been replaced in the report's partition. The caller holds h.mu.
+// mayLack reports whether an answer may lack a hidden report. At home it must say so, and abroad no import point may pass it. The caller holds h.mu.
 func (n *network) mayLack(r *report, began time.Duration, unconfirmed bool) bool {
-	return began < r.hiddenUntil && (r.network == n.name && unconfirmed || slices.ContainsFunc(r.heldBy.network.allStores(), func(m *machine) bool {
-		running, p := m.running(), record.PartitionOf(r.Thing)
-		return running != nil && slices.Contains(running.Board.State().EverHeld(p), r.heldBy.name) && !running.Board.State().MapsInUse()[0].Holds(r.heldBy.name, p)
-	}))
+	return began < r.hiddenUntil && r.network == n.name && unconfirmed
 }
 
 // confirmed checks that an unconfirmed fact is not clear. It returns the verdict as it would

@@ -32,7 +32,6 @@ type report struct {
 	shown            time.Duration // when a default read at home first showed it; 0 if none has
 	id               client.ID
 	hiddenUntil      time.Duration // see hide
-	heldBy           *machine      // likewise
 	wait             time.Duration // that its receipt gave it, as far as the story bears that out
 	device           *device
 	strayed          time.Duration // its device's clock, by when it was made

@@ -77,5 +77,8 @@ func (n *Network) moveNode(spec Spec) (*nodefolder.Node, error) {
 	return &moved, moved.Validate()
 }
 
+// Claim tells the stores that have lost their disks that they are the network's, as far as this folder knows.
+func (n *Network) Claim() error { return n.Add(n.State.Claim(n.Root)...) }
+
 // TakeOver makes the nodes of the latest map, where they now are, the network's only site. Any other that hears of it stands down.
 func (n *Network) TakeOver() error { return n.Add(n.State.NewSite(n.Root)...) }

@@ -31,6 +31,10 @@ var mutations = map[string]mutation{
 	"no-void": {"if v.Incarnation.endedBy(by.Seen[v.from]) {", "if false {"},
 	// A store deletes a partition without asking whether its replicas have all of it.
 	"no-hand-over": {"err := g.handOver(l, p); err == nil", "err := error(nil); err == nil"},
+	// A partition is copied from a restarted replica while another is away, and no loss is suspected.
+	"no-suspicion": {"!st.awaitsAbsent(l, p) &&", "(true || !st.awaitsAbsent(l, p)) &&"},
+	// Stores that have lost their disks confirm reports before they are claimed.
+	"no-claim": {"case state.AwaitsClaim(p):", "case false && state.AwaitsClaim(p):"},
 	// A store copies from the last settled map, and not from its rivals.
 	"no-rivals": {"maps[:len(maps)-1]}", "maps[:min(1, len(maps)-1)]}"},
 	// A relay gives a lease without having polled for it.

@@ -1,0 +1,25 @@
+package sim
+
+import (
+	"slices"
+
+	"example.org/entente/internal/cluster/metadata"
+)
+
+// giveUpDestroyed does what an operator must once a loss is suspected for want of a store that was destroyed.
+// It leaves alone a suspicion that a living store has yet to end.
+func (n *network) giveUpDestroyed() error {
+	running := n.allStores()[0].running()
+	if running == nil {
+		return nil
+	}
+	suspected := running.Board.State().Suspicions()
+	canEnd := func(l metadata.Loss) bool {
+		return !l.OfAbsentStore() || slices.ContainsFunc(n.allStores(), func(m *machine) bool { return m.name == l.Suspicion.Absent })
+	}
+	if len(suspected) == 0 || slices.ContainsFunc(suspected, canEnd) {
+		return nil
+	}
+	n.w.note("accept the loss", "network", n.name, "store", suspected[0].Suspicion.Absent)
+	return n.operatorClient().AcceptLoss(n.w.ctx)
+}
