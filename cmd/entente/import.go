@@ -232,6 +232,7 @@ func importNotes(f *fileimport.File, s fileimport.Summary, clocksApart time.Dura
 		{f.Problems.Count(), "Wrong rows skipped"},
 		{f.Asides, "Totals and remarks passed over"},
 		{f.Lapsed, "Rows that are not in force, by their own dates or status"},
+		{s.Planned, "Planned starts that are new, moved or called off"},
 		{f.Unplaced.Count(), "Wrong locations left out"},
 		{f.Strays.Count(), "Points far from the others"},
 		{f.Warned.Count(), "Rows saved with a warning"},

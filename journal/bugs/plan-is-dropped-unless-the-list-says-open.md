@@ -1,13 +1,11 @@
-# A plan is dropped unless the list says open
+# A plan was dropped unless the list said open
 
-**What.** A road that a list first has as a planned closure stays clear on a crew's earlier "open" when that closure begins. So does one of which the list's last word is a blank or a closure.
+**What.** A road that a list first had as a planned closure stayed clear on a crew's earlier "open" when that closure began. So did one of which the list's last word was a blank or a closure.
 
 **Found by** a model acting as a tester, on the real programs.
 
-**Cause.** A plan is carried as the end of the feed's harmless value, and here the feed has none.
+**Cause.** A plan was carried as the end of the feed's harmless value, and here the feed had none.
 
-**Fix.** Not mended. To report `gone` for such a row would be an all-clear that nobody has seen. The rule could read an end on a withdrawal, and the import send one for each such plan, but that was not built.
+**Fix.** Every plan is now a listing with no value and an end, and step 11.5 reads any listing that is no warning. [The design](../plans-of-their-own.md) says why it has a boot of its own.
 
-**Test.** `test/open/plan-is-dropped-unless-the-list-says-open.py`, expected to fail.
-
-**Cost.** None.
+**Test.** `fileimport` `TestAPlanBoundsEveryEarlierAllClear`, `TestOnlyAWholeNewerListPutsAPlanOff`; `verdict` `TestAListsStatedEndStandsUntilAReportFollowsThatEnd`.

@@ -95,7 +95,7 @@ func (h expiry) boundByLists(last deadline, anyCredible bool) deadline {
 	vouched := last.era
 	for _, i := range h.live {
 		role, heard := h.inputs[i].Role, !anyCredible || h.isCredible(h.standings[i].class(), 100)
-		if !heard || !h.listsAnEnd(i) || !role.Counted() && role != RoleSetAside && !h.notes[i].unseenEnd {
+		if !heard || !h.listsAnEnd(i) || !role.Counted() && role != RoleSetAside && role != RoleWithdrawal && !h.notes[i].unseenEnd {
 			continue
 		}
 		end := deadline{h.statedEnd(i), h.notes[i].era}

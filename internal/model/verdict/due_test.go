@@ -2,6 +2,7 @@ package verdict_test
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -119,8 +120,11 @@ func TestAListsStatedEndStandsUntilAReportFollowsThatEnd(t *testing.T) {
 	}
 	p := verdict.NewPolicy(verdict.Basis{Treaty: exampleTreaty(t)})
 	until, _ := record.UntilOf(datedEra.Label(end))
-	for _, bulletin := range []string{"", "urn:bulletin:met:roads@20270102T010000Z"} {
+	for n, bulletin := range slices.Repeat([]string{"", "urn:bulletin:met:roads@20270102T010000Z"}, 2) {
 		listed := openRoad("loader", 1<<record.RevisionShift, at(64*time.Minute))
+		if n >= 2 { // a plan
+			listed.Value = record.Value{Kind: record.Withdrawn}
+		}
 		listed.Teller, listed.Extra = record.Intern("norvale", "loader", record.ListBoot+"roads", "test", "officer"), &record.Extra{Cites: until.AddTo(""), Bulletin: bulletin}
 		for seen := 80 * time.Minute; seen < 2*end; seen += 48 * time.Minute {
 			want := end

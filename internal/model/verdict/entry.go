@@ -118,7 +118,7 @@ func (j *Judge) findEntries() {
 		}
 		// What a telling, ruling or repeat means depends on other networks, so it never goes cold.
 		e.lasts = e.lasts || e.kind == repeat || e.kind != noEntry && (j.claims[i].Lineage == Ruling || j.claims[i].Lineage == Bulletin) ||
-			e.kind == weightless && j.claims[i].Ref != "" || e.kind == report && j.now.listsAnEnd(i) // nor may what step 11 reads
+			e.kind == weightless && j.claims[i].Ref != "" || (e.kind == report || e.kind == withdrawal) && j.now.listsAnEnd(i) // nor may what step 11 reads
 		e.echo = e.kind == repeat && (j.claims[i].Marks&isEcho != 0 || !j.mayQueue(j.claims[i].Value))
 		warned = warned || e.kind == repeat && !e.echo
 	}

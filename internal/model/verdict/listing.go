@@ -24,9 +24,9 @@ func (h *hearing) isListing(i int32) bool {
 	return c.feed() != "" || c.Lineage == FirstHand && (h.standings[i]&isLister != 0 || c.Marks&wasListed != 0)
 }
 
-// listsAnEnd reports whether a claim or an entry is a listing of a clear value, with a stated end.
+// listsAnEnd reports whether a claim or an entry is a listing that gives no warning, and states an end.
 func (h *hearing) listsAnEnd(i int32) bool {
-	return h.claims[i].Until != 0 && h.isListing(i) && h.rule.Sense(h.claims[i].Value) == treaty.Clear
+	return h.claims[i].Until != 0 && h.isListing(i) && !h.rule.Sense(h.claims[i].Value).Warns()
 }
 
 // isImported is isOwnListing, but is also true of what earlier releases imported.

@@ -75,6 +75,8 @@ func (s *sender) header(ctx context.Context, by dating) (client.Header, error) {
 	switch by {
 	case imported:
 		h.TimeToken = s.read.Token
+	case planning:
+		h.Boot, h.TimeToken = s.plansBoot(), s.read.Token
 	case typed:
 		h = s.typedHeader(h)
 	case stated:

@@ -56,7 +56,7 @@ func (c *comparison) yieldToPlan(s *statement) {
 		return
 	}
 	for _, p := range c.planned[answer.Key{Thing: record.FoldThing(s.Thing), Attribute: s.Attribute}] {
-		if p.Value != valueOf(s) && p.By.After(earliest(c.list.At.Add(-c.list.Ahead), c.read.Earliest)) && c.ruleOf(s).Sense(valueOf(s)) == treaty.Clear {
+		if p.Value != valueOf(s) && c.isAhead(p.By) && c.ruleOf(s).Sense(valueOf(s)) == treaty.Clear {
 			endBy(s, p.Begins)
 		}
 	}

@@ -28,6 +28,7 @@ const (
 	Rivalled  Outcome = "rivalled" // less cautious than another row, and not known to be newer
 	Unread    Outcome = "unread"   // no reading, where the feed has a hazard or a limit
 	Gap       Outcome = "gap"      // the trace of that
+	Planned   Outcome = "planned"  // when a row that is not yet in force begins, or that none does any longer
 )
 
 // A dating is how a report's stamp is to be made. A batch has only one.
@@ -36,6 +37,7 @@ type dating int
 const (
 	stated   dating = iota // from the file's time and the mapping's accuracy
 	imported               // between the time token taken before the file was read, and its arrival
+	planning               // likewise, under the boot of the feed's plans
 	undated                // only before its arrival
 	typed                  // between the making of the export that it edits, and the file's time
 )

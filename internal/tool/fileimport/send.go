@@ -62,7 +62,7 @@ func (f *File) Send(ctx context.Context, source *client.Client) (Summary, error)
 	if err := c.announce(ctx, s); err != nil {
 		return Summary{}, err
 	}
-	total, err := c.sendUntilShown(ctx, s)
+	total, err := c.sendWithPlans(ctx, s)
 	total.Moved = c.moved
 	return total, cmp.Or(err, c.unnoted)
 }
@@ -112,7 +112,9 @@ func (f *File) Preview(ctx context.Context, source *client.Client, show func(*Re
 		}
 		return p.run(ctx, statements)
 	})
-	total.Moved = c.moved
+	if total.Moved = c.moved; err == nil {
+		total.Planned, err = c.previewPlans(ctx, show)
+	}
 	return total, cmp.Or(err, total.held())
 }
 

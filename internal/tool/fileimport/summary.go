@@ -18,6 +18,8 @@ type Summary struct {
 	Held      int `json:"held"`
 	Rivalled  int `json:"rivalled,omitempty"`
 	Unread    int `json:"unread,omitempty"`
+	// Planned counts the facts for which the start of a row that is not yet in force is new, has moved or is called off.
+	Planned int `json:"planned,omitempty"`
 	// Gaps counts the traces that are left of cells with no reading.
 	Gaps int `json:"-"`
 	// Moved counts the rows that lie far from where the feed had their ids, or where it had another.

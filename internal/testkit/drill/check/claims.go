@@ -388,7 +388,7 @@ func (m *Model) cool(inputs []*claim, r rule) {
 		covering = where(covering, func(y *claim) bool { return y.Stamp.Era >= g.era.ID })
 		lead, leadOfListed := k.leadOf(covering), k.leadOf(where(covering, r.lists))
 		for _, x := range alike {
-			listsAnEnd := isOwnListing(x) && x.Extra.Until() != 0 && x.value.Kind != record.Withdrawn && !r.hazard(x.value) && !r.unlisted(x.value)
+			listsAnEnd := isOwnListing(x) && x.Extra.Until() != 0 && !r.warning(x.value)
 			x.cold = !listsAnEnd && lead(x) > r.Window.Milliseconds() && (!r.takesAnyValue() || !r.lists(x) || leadOfListed(x) > r.Window.Milliseconds())
 		}
 	}

@@ -99,6 +99,9 @@ func (m *Mapping) plansOf(cells []table.Cell, now time.Time) (plans []Plan) {
 	return plans
 }
 
+// HasPeriod reports whether rows can be yet to begin, or over.
+func (m *Mapping) HasPeriod() bool { return m.period != nil }
+
 // Periodic reports whether an attribute holds only within its row's period.
 func (m *Mapping) Periodic(name string) bool {
 	return m.period != nil && slices.ContainsFunc(m.attributes, func(a attribute) bool { return a.name == name && a.periodic })
