@@ -81,7 +81,7 @@ const ReasonTwin = "twin"
 // A Summary is a fact's verdict without its inputs.
 type Summary struct {
 	Key
-	Name        string         `json:"name,omitempty" doc:"The value of the thing's attribute name. Only in the queue, in a search, and in a list or tile that asks for names."`
+	Name        string         `json:"name,omitempty" doc:"The thing's attribute name, as this network has it. Only in the queue, in a search, and in a list or tile that asks for names."`
 	Status      string         `json:"status" doc:"settled, contested, hearsay or unknown."`
 	Value       record.Value   `json:"value" doc:"For a contested fact, its most cautious value. Null when there is none."`
 	Hazard      bool           `json:"hazard,omitempty" doc:"The treaty counts the value as a danger."`
@@ -126,6 +126,7 @@ type Verdict struct {
 	InputsDigest string  `json:"inputs_digest" doc:"Covers the verdict and all its inputs. Pages with one digest belong together."`
 	NextOffset   int     `json:"next_offset,omitempty" doc:"The offset of the next page of inputs. Absent on the last."`
 
+	Texts    []Text    `json:"texts,omitempty" doc:"Each network's own value, if the rule is described. Show your network's."`
 	Withheld *Withheld `json:"withheld,omitempty" doc:"Present while the fact is queued as withheld."`
 
 	DueAt timeline.Instant `json:"-"` // Due, until the picture has compared it with the time of the read

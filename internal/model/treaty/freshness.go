@@ -6,15 +6,27 @@ import (
 	"example.org/entente/internal/model/tomlfile"
 )
 
-// DefaultFreshness is how long a report is fresh, if its attribute has hazards and the treaty does not say.
-const DefaultFreshness = 7 * 24 * time.Hour
+// How long a report is fresh if the treaty does not say.
+const (
+	DefaultFreshness = 7 * 24 * time.Hour // where the attribute has hazards
+	ReadingFreshness = 24 * time.Hour     // of a number or a clear value, where it has none
+)
 
-// Freshness returns how long after a report the fact needs another, or zero if it never does.
-func (r *Rule) Freshness() time.Duration {
-	if r.FreshFor == 0 && r.hasHazards() {
+// never is the FreshFor of an attribute whose values stand, as the treaty spells it.
+const never, neverWord = -1, "never"
+
+// Freshness returns how long after a report of a value the fact needs another, or zero if it never does. listed says that an imported list gave it.
+// Nothing tells a low limit, which stands, from a reading such as a voltage. So one stands unless it is a list's, whose feed may have died.
+func (r *Rule) Freshness(x *Reading, listed bool) time.Duration {
+	switch {
+	case r.FreshFor != 0:
+		return max(r.FreshFor, 0)
+	case r.hasHazards():
 		return DefaultFreshness
+	case x.Sense == Clear && (listed || !r.IsLimit(x) || !r.LowIsCautious):
+		return ReadingFreshness
 	}
-	return r.FreshFor
+	return 0
 }
 
 // hasHazards reports whether a value that fits the attribute can be a hazard. A load limit
@@ -25,9 +37,14 @@ func (r *Rule) hasHazards() bool {
 
 // readFreshness reads fresh_for. An attribute with no hazards, such as a name, takes none from the default.
 func (r *Rule) readFreshness(table tomlfile.Setting) {
-	if s := table.Get("fresh_for"); s.Present() {
+	switch s := table.Get("fresh_for"); {
+	case s.Value == neverWord && r.hasHazards():
+		s.Fail(`cannot be "never" where there are hazards: an all-clear must grow old`)
+	case s.Value == neverWord:
+		r.FreshFor = never
+	case s.Present():
 		r.FreshFor = s.Duration(time.Minute)
-	} else if !r.hasHazards() {
+	case !r.hasHazards() || r.FreshFor == never:
 		r.FreshFor = 0
 	}
 }

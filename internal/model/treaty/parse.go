@@ -31,14 +31,15 @@ func Check(text []byte) error {
 }
 
 // Successor returns the text from which to draft the next version: the same
-// treaty, comments and all, in the newest format, with the next number and this one as its parent.
+// treaty, comments and all, with the next number and this one as its parent. Its format is 2
+// at least, and no higher than it was, since a member may not yet read a higher one.
 func Successor(text []byte) ([]byte, error) {
 	t, err := Parse(text)
 	if err != nil {
 		return nil, err
 	}
 	next := tomlfile.Replace(normal(text), "version", strconv.Itoa(t.Version+1))
-	next = tomlfile.Replace(next, "format", strconv.Itoa(Format))
+	next = tomlfile.Replace(next, "format", strconv.Itoa(max(t.Format, 2)))
 	return tomlfile.Replace(next, "parent", quote(Digest(text))), nil
 }
 
@@ -49,6 +50,7 @@ func readTreaty(top tomlfile.Setting, words speller) *Treaty {
 	top.Table("format", "version", "parent", "urgent", "classes", "credible_class", "credible_confidence", "budget_scale", "grain",
 		"default", "attribute", "issuer", "ruling", "member")
 	t := &Treaty{Version: top.Get("version").Whole(tomlfile.Unlimited), Rules: map[string][]Rule{}, kinds: lexicon{}, attributes: lexicon{}}
+	t.Format = top.Get("format").Whole(Format)
 	t.readParent(top.Get("parent"))
 	t.UrgentKinds = t.readKinds(top.Get("urgent"), 0, map[string]bool{}, words)
 	t.readClasses(top.Get("classes"))
@@ -182,7 +184,7 @@ func (t *Treaty) readRules(top tomlfile.Setting, words speller) {
 	t.Default = t.readRule(top.Get("default").Table(ruleKeys...), nil, words)
 	covered := map[string]map[string]bool{}
 	for _, entry := range top.Get("attribute").List(0, tomlfile.Unlimited) {
-		entry.Table(slices.Concat([]string{"name", "kinds"}, vocabularyKeys, ruleKeys)...)
+		entry.Table(slices.Concat([]string{"name", "kinds", "descriptive"}, vocabularyKeys, ruleKeys)...)
 		name, rule := words.attribute(entry.Get("name")), t.readRule(entry, &t.Default, words)
 		t.attributes.learn(entry.Get("name"), name, words)
 		if covered[name] == nil {
@@ -232,7 +234,9 @@ func (t *Treaty) readRule(table tomlfile.Setting, base *Rule, words speller) Rul
 	r.Numeric = r.HazardAt != nil || states("tolerance") || states("tolerance_percent") || states("cautious")
 	r.Worded = !r.Numeric && states("clear") && len(r.Clear) > 0
 	r.readVocabulary(table, words)
+	r.readDescriptive(table)
 	r.readFreshness(table)
+	t.checkFormat(table)
 	r.prepare()
 	for _, v := range r.Clear {
 		if slices.Contains(r.Hazards, v) {
@@ -241,6 +245,17 @@ func (t *Treaty) readRule(table tomlfile.Setting, base *Rule, words speller) Rul
 	}
 	words.distinct(table, &r)
 	return r
+}
+
+// checkFormat refuses a rule's settings that are newer than the treaty's format, which is how a member on an earlier release learns what it needs.
+func (t *Treaty) checkFormat(table tomlfile.Setting) {
+	const advice = "needs format = 3 at the top, which every member must run release 0.5.0 or later to read"
+	if s := table.Get("descriptive"); t.Format < 3 && s.Present() {
+		s.Fail(advice)
+	}
+	if s := table.Get("fresh_for"); t.Format < 3 && s.Value == neverWord {
+		s.Fail(`is "never", so it ` + advice)
+	}
 }
 
 func readValues(s tomlfile.Setting, words speller) []record.Value {

@@ -17,7 +17,8 @@ import (
 )
 
 // Format is the newest layout of the file. Format 2 added the vocabulary, and the checks of spelling.
-const Format = 2
+// Format 3 added descriptive, and fresh_for = "never". Release 0.4.0 cannot read it.
+const Format = 3
 
 // Limits on a treaty. They also keep every sum in a verdict inside 63 bits.
 const (
@@ -34,6 +35,7 @@ const DefaultGrain = 64 * time.Second
 
 // A Treaty is one version of the merge rules. It never changes once parsed.
 type Treaty struct {
+	Format  int `cbor:"-"` // as it states
 	Version int
 	Parent  string // the Digest of the version before, or "" for version 1
 
@@ -86,13 +88,14 @@ type Rule struct {
 
 	Window   time.Duration // how much later a report must be to set another aside
 	HalfLife time.Duration
-	FreshFor time.Duration // as stated, or zero: see Freshness
+	FreshFor time.Duration // as stated, or zero, or never: see Freshness
 	Margin   Hundredths    // how many times its opposition the leader must weigh
 	Cap      Hundredths    // one network's class weighs at most this many times its heaviest report
 	Dissent  Hundredths    // lower classes contest at this many times the leader's weight, both uncapped
 
 	CredibleClass   int  // the treaty's, unless the attribute states its own
 	AnyClassAnswers bool // a credible report of any class can end a hazard's hold
+	Descriptive     bool `cbor:",omitempty"` // it is never contested or overdue
 
 	Hazards []record.Value // most dangerous first
 	Clear   []record.Value // most cautious first

@@ -77,7 +77,7 @@ func TestLookups(t *testing.T) {
 func TestErrorsNameTheLine(t *testing.T) {
 	// In each new text, ^ marks the line that the error must name.
 	for _, c := range []struct{ old, new, problem string }{
-		{"format = 2", "^format = 3\nnovelty = 1", "reads only up to format 2"},
+		{"format = 3", "^format = 4\nnovelty = 1", "reads only up to format 3"},
 		{"version = 1\n", "^version = 0\n", "version must be a whole number from 1"},
 		{"version = 1\nparent", "version = 2\n^parent", "64 hexadecimal digits"},
 		{`parent = ""`, `^parent = "abc"`, `must be "" in version 1`},
@@ -168,7 +168,7 @@ func TestFilesAsPeopleSaveThem(t *testing.T) {
 }
 
 func TestDigestIsPinned(t *testing.T) {
-	if got := treaty.Digest([]byte("format = 1\n")); got != "7b308d211d1a0c4f57b6176d449c53eeb2b3b6e49b25f97130a8950eac902e75" || treaty.Format != 2 {
+	if got := treaty.Digest([]byte("format = 1\n")); got != "7b308d211d1a0c4f57b6176d449c53eeb2b3b6e49b25f97130a8950eac902e75" || treaty.Format != 3 {
 		t.Errorf("digest %s: signatures on existing treaties would no longer verify", got)
 	}
 }

@@ -49,7 +49,7 @@ func TestAMisfitIsNamedAndNeverClear(t *testing.T) {
 }
 
 func TestASignedTreatyKeepsItsMisspellings(t *testing.T) {
-	old := strings.NewReplacer("format = 2", "format = 1", `kinds = ["bridge"]`, `kinds = ["Ferry"]`, `["closed"]`, `["sunk "]`).Replace(example)
+	old := strings.NewReplacer("format = 3", "format = 1", "descriptive = true", "", `fresh_for = "never"`, "", `kinds = ["bridge"]`, `kinds = ["Ferry"]`, `["closed"]`, `["sunk "]`).Replace(example)
 	if sense := parse(t, old).Rule("ferry", "status").Sense(record.TextValue("sunk")); sense != treaty.Hazard {
 		t.Errorf("its hazard has sense %d", sense)
 	}

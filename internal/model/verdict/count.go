@@ -18,15 +18,21 @@ type candidate struct {
 
 // count is steps 7 and 8, apart from holds, for a fact with at least one counted claim.
 func (h *hearing) count(v *Verdict) {
-	h.scale.prepare(len(h.policy.networks), h.rule.Cap)
-	ballots, leader := h.ballots, h.leader()
-	h.leading, h.shown, v.Support = leader, *h.valueAt(leader.value), leader.support
-	if leader.to-leader.from == len(ballots) {
-		v.Rule = Unopposed
+	if h.findLeader(v); v.Rule == Unopposed {
 		return
 	}
 	if takeMargin(h, v); v.Rule == Margin && (winsByFading(h) || mayBeOutdated(h)) {
 		v.Rule = NoMargin
+	}
+}
+
+// findLeader is step 7. It decides the fact if that is unopposed.
+func (h *hearing) findLeader(v *Verdict) {
+	h.scale.prepare(len(h.policy.networks), h.rule.Cap)
+	leader := h.leader()
+	h.leading, h.shown, v.Support = leader, *h.valueAt(leader.value), leader.support
+	if leader.to-leader.from == len(h.ballots) {
+		v.Rule = Unopposed
 	}
 }
 
@@ -187,6 +193,9 @@ func (h *hearing) answeredByAnyClass(n *note) bool {
 
 // heard returns the claims that a ruling has to answer: the counted and the holding.
 func (h *hearing) heard() []int32 {
+	if h.rule.Descriptive {
+		return nil
+	}
 	heard := slices.Concat(h.counted, h.holding)
 	slices.Sort(heard)
 	return slices.Compact(heard)

@@ -18,14 +18,19 @@ type expiry struct{ *hearing }
 
 // due is step 11. It reads only what a summary's row has of each entry, so rows and records give one time.
 func (h expiry) due(v *Verdict) timeline.Instant {
+	if h.rule.Descriptive {
+		return timeline.Instant{}
+	}
 	// By era, the latest of the supporters that are not credible, and after those of the ones that are.
 	eras := len(h.eras.here)
 	resize(&h.deadlines, 2*eras)
 	for i := range h.deadlines {
 		h.deadlines[i] = noEarliest
 	}
-	fresh, credible, ends := h.rule.Freshness().Milliseconds(), false, false
+	told, listed := h.rule.Freshness(&h.shown, false).Milliseconds(), h.rule.Freshness(&h.shown, true).Milliseconds()
+	credible, ends := false, false
 	for i, counts := range h.vouchers {
+		fresh := either(told != listed && (h.isListing(i) || h.claims[i].Lineage == Doubt), listed, told)
 		end, at := h.statedEnd(i), &h.deadlines[int(h.notes[i].era)+eras*count(counts)]
 		*at, credible, ends = max(*at, h.deadlineOf(i, fresh, end)), credible || counts, ends || end != noLatest
 	}

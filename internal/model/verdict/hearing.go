@@ -67,6 +67,7 @@ type hearing struct {
 	warned   bool // step 8's value is a warning
 	reasons  Reasons
 	danger   bool // something that queues the fact is a hazard
+	lends    bool // some bulletin has a class above its tellers'
 	borrowed bool // only a lent weight has settled the fact
 	pending  bool // some ruling is
 	anyClear bool // step 8, or some ruling, gives a clear value
@@ -199,13 +200,18 @@ func (h *hearing) hear(v *Verdict) {
 	h.queue(v)
 }
 
-// hearReports is steps 4.7 to 8.
-func (h *hearing) hearReports(v *Verdict, lends loan) {
-	v.Rule, v.Support, v.Opposition, h.lowered, h.lent = NoEvidence, 0, 0, h.lowered[:0], h.lent[:0]
+// standBulletins is step 4.7, under one loan.
+func (h *hearing) standBulletins(v *Verdict, lends loan) {
+	v.Rule, v.Support, v.Opposition, h.lowered, h.lent, h.lends = NoEvidence, 0, 0, h.lowered[:0], h.lent[:0], false
 	for _, b := range h.bulletins {
 		h.lend(b, lends)
 		h.stand(b)
 	}
+}
+
+// hearReports is steps 4.7 to 8.
+func (h *hearing) hearReports(v *Verdict, lends loan) {
+	h.standBulletins(v, lends)
 	if h.setAside(); len(h.tellings) > 1 && len(h.others) > 0 {
 		h.keepFlaggedFresh()
 	}

@@ -1,25 +1,32 @@
 package verdict
 
-import "slices"
+import (
+	"slices"
 
-// Anyone can name an issuer. So its weight goes to a bulletin with no credible teller only in the
-// cause of caution, and a fact that nothing but such a loan has settled is queued.
+	"example.org/entente/internal/model/treaty"
+)
 
-// A loan says which bulletins with no credible teller keep their issuer's class.
+// Anyone can name an issuer. So a bulletin weighs more than its tellers only in the cause of caution,
+// and never as an all-clear. A fact that only a loan to tellers who are not credible has settled is queued.
+
+// A loan says which bulletins keep an issuer's class that is above their tellers'.
 type loan uint8
 
 const (
 	toNone loan = iota
 	toWarnings
-	toAll
+	toRestrictions // and warnings: all but the all-clear
 )
 
 // lend lists a bulletin that is left, if its issuer's class is more than its teller can vouch for.
 func (h *hearing) lend(b *bulletin, lends loan) {
 	switch in := &h.inputs[b.telling]; {
-	case int(b.teller) >= min(int(in.Class), h.rule.CredibleClass) || h.withdraws(b):
-	case lends == toAll || lends == toWarnings && h.warns(b):
-		h.lent = append(h.lent, b.telling)
+	case b.teller >= in.Class || h.withdraws(b):
+	case int(b.teller) >= h.rule.CredibleClass && h.values[b.telling].Sense == treaty.Hazard: // whatever it outweighs, the fact shows a hazard
+	case lends == toWarnings && h.warns(b) || lends == toRestrictions && !h.rule.AllClear(h.values[b.telling].Value):
+		if h.lends = true; int(b.teller) < h.rule.CredibleClass {
+			h.lent = append(h.lent, b.telling)
+		}
 	default:
 		in.Class, h.lowered = b.teller, append(h.lowered, b.telling)
 	}
@@ -32,12 +39,16 @@ func (h *hearing) hearOnLoan(v *Verdict) {
 		h.recallBulletins()
 		h.reports, h.doubted = append(h.reports[:0], h.counted...), len(h.others)
 	}
+	if h.borrowed = false; h.rule.Descriptive {
+		h.describe(v)
+		return
+	}
 	loan := toWarnings
 	h.hearReports(v, loan)
-	if h.borrowed = false; slices.ContainsFunc(h.lowered, h.restricts) {
-		loan, _ = h.hearIfWarier(v, toAll, loan)
+	if slices.ContainsFunc(h.lowered, h.restricts) {
+		loan, _ = h.hearIfWarier(v, toRestrictions, loan)
 	}
-	if len(h.lent) == 0 {
+	if !h.lends {
 		return
 	}
 	slices.Sort(h.lent)

@@ -49,7 +49,9 @@ func (h *hearing) queue(v *Verdict) {
 	if !v.Hazard && v.Rule != Ruled && (slices.ContainsFunc(h.ballots, h.mayBeSure) || v.Status == Settled && h.showsNoReading()) {
 		h.reasons, h.danger = h.reasons|ReasonUnsureHazard, true
 	}
-	if v.Rule == Ruled {
+	if h.rule.Descriptive {
+		h.reasons &^= disagreements
+	} else if v.Rule == Ruled {
 		h.doubtEnds()
 	}
 	if v.Rule == Margin && h.mayBeStale(v.Hazard) {

@@ -32,6 +32,7 @@ func eachFederation(t *testing.T, property func(m *merge, records []record.Recor
 type merge struct {
 	*world
 	home   string
+	asked  int
 	homes  map[string]*verdict.Policy
 	rows   map[string][]verdict.Entry
 	beside []record.Record // and its own
@@ -232,18 +233,25 @@ func (m *merge) hidesNoLimit(records []record.Record) error {
 	return nil
 }
 
+// endsAsTheWholeMerge fetches the partners' rows, and asks what they lack if the verdict says so.
+func (m *merge) endsAsTheWholeMerge(records []record.Record) error {
+	if err := m.fetch(records); err != nil {
+		return err
+	}
+	if m.early().Reasons&verdict.ReasonIncompleteSummary == 0 {
+		return m.equalsWhole(records)
+	}
+	m.asked++
+	return errors.Join(m.ask(records), m.equalsWhole(records))
+}
+
 func TestEarlyPictureEqualsTheWholeMerge(t *testing.T) {
 	t.Parallel()
 	waited := 0
 	eachFederation(t, func(m *merge, records []record.Record) error {
-		if err := m.fetch(records); err != nil {
-			return err
-		}
-		if m.early().Reasons&verdict.ReasonIncompleteSummary == 0 {
-			return m.equalsWhole(records)
-		}
-		waited++
-		return errors.Join(m.ask(records), m.equalsWhole(records))
+		err := m.endsAsTheWholeMerge(records)
+		waited += m.asked
+		return err
 	})
 	if waited == 0 {
 		t.Error("no fact waited for an answer")

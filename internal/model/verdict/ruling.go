@@ -53,7 +53,9 @@ func (h *hearing) settleByRulings(v *Verdict) {
 	}
 	if slices.ContainsFunc(left, func(i int32) bool { return h.values[i] != ruled }) {
 		giveRole(h.inputs, left, RoleRuling)
-		contest(OpposingRulings)
+		if contest(OpposingRulings); h.rule.Descriptive {
+			v.Rule = Described
+		}
 		return
 	}
 

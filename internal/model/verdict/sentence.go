@@ -37,6 +37,8 @@ func (v Verdict) Sentence() string {
 		sentence = fmt.Sprintf("Settled as %s: every report that still counts agrees", value)
 	case Margin:
 		sentence = fmt.Sprintf("Settled as %s: the reports for it weigh %d, against %d for all others", value, v.Support, v.Opposition)
+	case Described:
+		sentence = fmt.Sprintf("Settled as %s: others have their own words for it, which needs no decision", value)
 	case Ruled:
 		sentence = fmt.Sprintf("Settled as %s by a ruling", value)
 	}

@@ -57,12 +57,13 @@ const (
 	StrongDissent               // contested: lower classes disagree in force
 	OpposingRulings             // contested
 	Reopened                    // contested: there is contrary evidence that the ruling did not weigh
+	Described                   // settled: the attribute is descriptive, and its texts differ
 )
 
 // String returns the rule as the API spells it.
 func (r Rule) String() string {
 	return [...]string{"no-evidence", "only-repeats", "unopposed", "margin", "ruled",
-		"no-margin", "hazard-held", "strong-dissent", "opposing-rulings", "reopened"}[r]
+		"no-margin", "hazard-held", "strong-dissent", "opposing-rulings", "reopened", "described"}[r]
 }
 
 // Status returns the status of every verdict that the rule decides.
@@ -72,7 +73,7 @@ func (r Rule) Status() Status {
 		return Unknown
 	case OnlyRepeats:
 		return Hearsay
-	case Unopposed, Margin, Ruled:
+	case Unopposed, Margin, Ruled, Described:
 		return Settled
 	default:
 		return Contested

@@ -109,7 +109,9 @@ func (h *hearing) age(floors []int64) {
 	if len(h.ballots) > 1 && !h.alike {
 		h.ageNumbers(floors)
 	}
-	h.toFloors(floors, false)
+	if h.toFloors(floors, false); h.rule.Descriptive {
+		return
+	}
 	ballots, notes, halfLife := h.ballots, h.notes, h.rule.HalfLife.Milliseconds()
 	for k := range ballots {
 		b := &ballots[k]

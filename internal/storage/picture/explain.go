@@ -130,7 +130,7 @@ func (b *bench) present(policy *verdict.Policy, f *finding, span Span) answer.Ve
 	v := answer.Verdict{
 		Summary:  summaryOf(key, new(f.outcome())),
 		Sentence: f.Sentence(), Support: f.Support, Opposition: f.Opposition,
-		InputsDigest: fmt.Sprintf("%016x", f.hash), Inputs: []answer.Input{}, DueAt: f.Due,
+		InputsDigest: fmt.Sprintf("%016x", f.hash), Inputs: []answer.Input{}, DueAt: f.Due, Texts: b.ownTexts(&f.Verdict),
 	}
 	scale := policy.Rule(key.Thing, key.Attribute)
 	if span.Limit > 0 { // otherwise it is for a list, which counts few repeats

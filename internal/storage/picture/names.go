@@ -1,10 +1,12 @@
 package picture
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
 	"example.org/entente/internal/base/search"
+	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/verdict"
 	"example.org/entente/internal/storage/run"
@@ -25,8 +27,10 @@ type Name struct {
 // mostAliases is how many names a thing is found by, besides the one that its verdict shows.
 const mostAliases = 32
 
-// aliasEnd follows each of a row's aliases.
-const aliasEnd = "\x00"
+// aliasEnd follows each of a row's aliases. One that is a network's own text starts with that network's name and ownerEnd.
+const aliasEnd, ownerEnd = "\x00", "\x01"
+
+var withoutEnds = strings.NewReplacer(aliasEnd, " ", ownerEnd, " ")
 
 // nameOf returns as much of a value as is searched and shown.
 func nameOf(v record.Value) (text string) {
@@ -42,23 +46,54 @@ func nameOf(v record.Value) (text string) {
 	return text
 }
 
-// aliases returns the other names that witnesses still give a thing, since each agency looks for it by its own.
+// ownTexts returns each network's weightiest text for a descriptive attribute on which they differ, in the order of the networks.
+// If rulings differ, those are the texts.
+func (b *bench) ownTexts(v *verdict.Verdict) (texts []answer.Text) {
+	if v.Rule != verdict.Described {
+		return nil
+	}
+	claims, ruled := b.entry.Claims, slices.ContainsFunc(v.Inputs, func(in verdict.Input) bool { return in.Role == verdict.RoleRuling })
+	var said []int
+	for i := range claims {
+		if role := v.Inputs[i].Role; role == verdict.RoleRuling || role.Counted() && !ruled {
+			said = append(said, i)
+		}
+	}
+	slices.SortFunc(said, func(x, y int) int {
+		return cmp.Or(strings.Compare(claims[x].Teller.Network, claims[y].Teller.Network), cmp.Compare(v.Inputs[y].Weight, v.Inputs[x].Weight),
+			strings.Compare(claims[x].Value.String(), claims[y].Value.String()), cmp.Compare(claims[x].Value.Kind, claims[y].Value.Kind))
+	})
+	for _, i := range slices.CompactFunc(said, func(x, y int) bool { return claims[x].Teller.Network == claims[y].Teller.Network }) {
+		value := claims[i].Value
+		value.Text = strings.Clone(value.Text)
+		texts = append(texts, answer.Text{Network: claims[i].Teller.Network, Value: value})
+	}
+	return texts
+}
+
+// aliases returns the other names that witnesses still give a thing, since each agency shows it and looks for it by its own.
 func (b *bench) aliases(v *verdict.Verdict) string {
+	var own string
+	for _, t := range b.ownTexts(v) {
+		if t.Value != v.Value && nameOf(t.Value) != "" {
+			own += t.Network + ownerEnd + withoutEnds.Replace(nameOf(t.Value)) + aliasEnd
+		}
+	}
 	var names []string
 	for i := range b.entry.Claims {
 		role, value := v.Inputs[i].Role, b.entry.Claims[i].Value
 		if (role.Counted() || role == verdict.RoleSetAside) && value != v.Value && nameOf(value) != "" {
-			names = append(names, nameOf(value)+aliasEnd)
+			names = append(names, withoutEnds.Replace(nameOf(value))+aliasEnd)
 		}
 	}
 	slices.Sort(names)
 	names = slices.Compact(names)
-	return strings.Join(names[:min(len(names), mostAliases)], "")
+	return own + strings.Join(names[:min(len(names), mostAliases)], "")
 }
 
 // nameAt reads the fact that a cursor is at as a name. It returns the first of the thing's names that has some words
-// of a search, and whether there is one. If there is none, it returns the one that the verdict shows.
-func nameAt(c *run.Cursor, query *search.Query, words search.Words) (n Name, found bool) {
+// of a search, and whether there is one. The first, which it also returns if there is none, is home's own, or else the verdict's.
+func nameAt(c *run.Cursor, home string, query *search.Query, words search.Words) (n Name, found bool) {
 	if c == nil || c.Size() == 0 {
 		return n, false
 	}
@@ -67,12 +102,20 @@ func nameAt(c *run.Cursor, query *search.Query, words search.Words) (n Name, fou
 		return n, false
 	}
 	n.Text = nameOf(r.value)
-	found = query.Lacking(n.Text, words) == 0
-	for rest := r.aliases; !found && rest != ""; {
-		var alias string
-		alias, rest, _ = strings.Cut(rest, aliasEnd)
-		if found = query.Lacking(alias, words) == 0; found {
-			n.Text = alias
+	for alias := range strings.SplitSeq(r.aliases, aliasEnd) {
+		if owner, text, owned := strings.Cut(alias, ownerEnd); owned && owner == home {
+			n.Text = text
+		}
+	}
+	try := func(name string) {
+		if !found && query.Lacking(name, words) == 0 {
+			n.Text, found = name, true
+		}
+	}
+	if try(n.Text); r.aliases != "" {
+		try(nameOf(r.value))
+		for alias := range strings.SplitSeq(r.aliases, aliasEnd) {
+			try(alias[1+strings.Index(alias, ownerEnd):])
 		}
 	}
 	n.HomeOnly = n.Text != "" && r.marks&revealsHome != 0
@@ -91,7 +134,7 @@ func (v View) Names(searched string) func(thing string) Name {
 			cursors, of = cursorsOf(v.docket.sheets), v.docket
 		}
 		last = thing
-		n, _ := nameAt(cursors.Find(run.Key{Thing: thing, Attribute: NameAttribute, Fact: true}), query, query.Lacking(thing, query.All()))
+		n, _ := nameAt(cursors.Find(run.Key{Thing: thing, Attribute: NameAttribute, Fact: true}), v.read.picture.Home, query, query.Lacking(thing, query.All()))
 		if err := cursors.Err(); err != nil { // the view cannot be reopened under a scan, so the read is made again
 			v.read.mend(v.generation, err)
 			v.read.note(err)
@@ -104,6 +147,7 @@ func (v View) Names(searched string) func(thing string) Name {
 type searcher struct {
 	*Filter
 	query   *search.Query
+	home    string
 	cursors run.Cursors
 }
 
@@ -112,7 +156,7 @@ func (v View) searcher(f *Filter) *searcher {
 	if f.Text == "" {
 		return nil
 	}
-	return &searcher{f, search.New(f.Text), cursorsOf(v.docket.sheets)}
+	return &searcher{f, search.New(f.Text), v.read.picture.Home, cursorsOf(v.docket.sheets)}
 }
 
 // skip moves a scan's cursors, whose least has just come to a new thing, on to the next thing found. It returns their least, or nil.
@@ -128,7 +172,7 @@ func (s *searcher) skip(scan run.Cursors, least *run.Cursor) *run.Cursor {
 			lacking = s.query.Lacking(thing, s.query.All())
 		}
 		if lacking != 0 && c.Key.Attribute == NameAttribute {
-			if n, found := nameAt(c, s.query, lacking); found && (!n.HomeOnly || !s.Shareable && !s.SharedNames) {
+			if n, found := nameAt(c, s.home, s.query, lacking); found && (!n.HomeOnly || !s.Shareable && !s.SharedNames) {
 				lacking = 0
 			}
 		}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/pelletier/go-toml/v2"
 
@@ -58,6 +59,11 @@ func (n *Network) draftAlone(current *metadata.Draft) ([]byte, error) {
 // Sign signs a treaty. It is in force here once Adopt has brought the others' signatures,
 // except those of the former members that it goes without.
 func (n *Network) Sign(text []byte, without ...string) error {
+	behind := slices.DeleteFunc(n.State.PartnersBefore(metadata.Protocol3), func(partner string) bool { return slices.Contains(without, partner) })
+	if t, err := treaty.Parse(text); err == nil && t.Format >= 3 && len(behind) > 0 {
+		return fmt.Errorf("sign treaty: its format is %d, which needs every member on release 0.5.0 or later, and no word of an upgrade has come from %s",
+			t.Format, strings.Join(behind, " or "))
+	}
 	docs, err := n.State.SignTreaty(n.Root, text, without...)
 	if err != nil {
 		return fmt.Errorf("sign treaty: %w", err)

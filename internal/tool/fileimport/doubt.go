@@ -41,7 +41,7 @@ func (d *decision) doubt(v record.Value) {
 // vouchesUntil returns the end that a doubt of the report's value states. A row with its own time is as old as that,
 // or as its period's start, so its doubt at the list's time must not renew it.
 func (d *decision) vouchesUntil() time.Time {
-	fresh := d.rule.Freshness()
+	fresh := d.rule.Freshness(new(d.rule.Read(d.value)), true)
 	if !d.timed || d.Own || d.Withdrawn || fresh == 0 || !d.Until.IsZero() && d.rule.Sense(d.value).Warns() {
 		return d.Until
 	}

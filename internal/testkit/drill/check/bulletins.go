@@ -311,12 +311,12 @@ func (m *Model) bulletinsOnce(tellings []*claim, r rule, lends string) {
 		m.latestLists(listings, left(issued), r)
 		rest := left(slices.Concat(listings, issued))
 		vouched := slices.ContainsFunc(rest, func(y *claim) bool { return warns(y) && y.teller >= r.CredibleClass })
-		for _, x := range where(rest, func(x *claim) bool { return !withdrawn(x) && x.teller < r.CredibleClass }) {
+		for _, x := range where(rest, func(x *claim) bool { return !withdrawn(x) }) {
 			switch {
-			case vouched && !warns(x):
+			case vouched && !warns(x) && x.teller < r.CredibleClass:
 				x.role, x.flag = "replaced", "arrived-later"
-			case x.teller >= x.class:
-			case lends == "to all" || lends == "to warnings" && warns(x):
+			case x.teller >= x.class, x.teller >= r.CredibleClass && r.hazard(x.value):
+			case lends == "to restrictions" && !r.allClear(x.value) || lends == "to warnings" && warns(x):
 				x.lent = true
 			default:
 				x.class, x.lowered = x.teller, true

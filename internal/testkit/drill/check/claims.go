@@ -58,7 +58,7 @@ type claim struct {
 	mayBeRetry           bool   // it is a renumbered warning, or came again, and so has no start after step 3.5
 	unlistedIssuer       bool
 	lowered              bool // from its issuer's class
-	lent                 bool // it has that class, and no credible teller
+	lent                 bool // it has that class, which is above its teller class
 
 	weighed        []record.ID // by a ruling
 	markedReplaced bool

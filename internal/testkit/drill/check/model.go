@@ -56,14 +56,14 @@ func (m *Model) Decide(held []Held) Verdict {
 func (m *Model) hear(held []Held, restores bool) (*judgement, []*claim) {
 	j, all := m.hearReports(held, restores, "to warnings")
 	if slices.ContainsFunc(all, func(c *claim) bool { return c.lowered && j.rule.restricts(c.value, j.Value) }) {
-		if lent, itsClaims := m.hearReports(held, restores, "to all"); j.rule.restricts(lent.Value, j.Value) {
+		if lent, itsClaims := m.hearReports(held, restores, "to restrictions"); j.rule.restricts(lent.Value, j.Value) {
 			j, all = lent, itsClaims
 		}
 	}
 	if slices.ContainsFunc(all, func(c *claim) bool { return c.lent }) {
 		if unlent, itsClaims := m.hearReports(held, restores, "to none"); j.rule.restricts(unlent.Value, j.Value) {
 			j, all = unlent, itsClaims
-		} else if j.Status == "settled" && slices.ContainsFunc(j.counted, func(c *claim) bool { return c.lent }) {
+		} else if j.Status == "settled" && slices.ContainsFunc(j.counted, func(c *claim) bool { return c.lent && c.teller < j.rule.CredibleClass }) {
 			j.borrowed = unlent.Status != "settled" || !j.rule.agrees(unlent.Value, j.Value)
 		}
 	}
@@ -73,9 +73,12 @@ func (m *Model) hear(held []Held, restores bool) (*judgement, []*claim) {
 	return j, all
 }
 
-// hearReports is steps 1 to 8. Lends says which bulletins with no credible teller keep their issuer's class.
+// hearReports is steps 1 to 8. Lends says which bulletins keep an issuer's class that is above their teller class.
 func (m *Model) hearReports(held []Held, restores bool, lends string) (*judgement, []*claim) {
 	j := &judgement{Model: m, rule: m.ruleFor(held[0].Thing, held[0].Attribute), restores: restores}
+	if j.rule.Descriptive {
+		lends = "to none"
+	}
 	all := m.claims(slices.DeleteFunc(slices.Clone(held), isDoubt), j.rule)
 	j.inputs = left(all)
 	j.count(lends)
@@ -109,12 +112,16 @@ func (j *judgement) count(lends string) {
 		standing = append(standing, where(j.inputs, j.weak)...)
 	}
 	j.overtaken = j.overtakenBy(standing, j.rule)
-	giveUnlessAll("set-aside", standing, func(c *claim) bool { return j.overtaken(c, c.class) })
+	giveUnlessAll("set-aside", standing, func(c *claim) bool { return !j.rule.Descriptive && j.overtaken(c, c.class) })
 	if j.rule.takesAnyValue() {
 		answered := j.overtakenBy(where(standing, j.rule.lists), j.rule)
 		give("", where(standing, func(c *claim) bool { return j.credible(c, j.rule) && j.rule.hazard(c.value) && !answered(c, c.class) }))
 	}
 	j.counted = left(standing)
+	if j.rule.Descriptive {
+		j.weigh(j.counted, nil)
+		return
+	}
 	j.weigh(j.counted, j.halvings(j.counted, j.rule))
 
 	// A flagged report, or an unlisted issuer's bulletin at its teller's class, is heard even if it is not counted.
@@ -155,6 +162,10 @@ func (j *judgement) decideWithoutRulings() {
 	repeats := where(j.inputs, func(c *claim) bool { return c.role == "repeat" })
 	if len(repeats) > 0 && !slices.ContainsFunc(j.inputs, func(c *claim) bool { return c.lineage() != "repeat" }) {
 		j.Status, j.Rule, j.Value = "hearsay", "only-repeats", r.values(repeats)[0]
+	} else if r.Descriptive && len(j.counted) > 0 {
+		if j.Status, j.Rule, j.heard = "settled", "unopposed", nil; slices.ContainsFunc(j.counted, j.disagrees) {
+			j.Rule = "described"
+		}
 	} else if len(j.heard) > 0 {
 		j.Status, j.Rule = "settled", r.decide(j.counted, len(holding) > 0, j.Value)
 		if j.Rule == "margin" && slices.ContainsFunc(j.counted, func(c *claim) bool {

@@ -73,8 +73,11 @@ func (j *judgement) rank(thing string, all []*claim, opened bool) {
 	give("supports", supporting)
 	give("opposes", opposing)
 
+	if r.Descriptive {
+		j.doubting = nil
+	}
 	causes, contested := append(j.causes(), j.doubting...), j.Status == "contested"
-	stale := j.Rule == "margin" && j.mayBeStale(j.counted, r, j.Value) || slices.ContainsFunc(j.settling, j.mayBeOver) ||
+	stale := j.Rule == "margin" && j.mayBeStale(j.counted, r, j.Value) || !r.Descriptive && slices.ContainsFunc(j.settling, j.mayBeOver) ||
 		j.showsNoReading(supporting) || opened
 	pending := j.awaited != nil && j.Rule != "reopened" && (j.Status != "settled" || !r.agrees(j.Value, *j.awaited))
 	inDoubt := contested || stale || pending || j.borrowed && j.Rule != "ruled"

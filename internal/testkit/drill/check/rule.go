@@ -56,7 +56,7 @@ func (r rule) hazard(v record.Value) bool {
 }
 
 func (r rule) isNumber(v record.Value) bool {
-	return v.Kind == record.Number && (r.hazard(v) || !r.Worded && r.Misfit(v) == nil)
+	return v.Kind == record.Number && (r.hazard(v) || !r.Worded && (r.Type == "" || r.Numeric) && r.Misfit(v) == nil)
 }
 
 func (r rule) unlisted(v record.Value) bool {

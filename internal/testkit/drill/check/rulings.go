@@ -190,7 +190,9 @@ func (j *judgement) applyRulings() {
 	}
 	if len(j.rule.values(standing)) > 1 {
 		give("ruling", standing)
-		contest("opposing-rulings")
+		if contest("opposing-rulings"); j.rule.Descriptive {
+			j.Status, j.Rule = "settled", "described"
+		}
 		return
 	}
 	value := standing[0].value
