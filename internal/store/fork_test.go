@@ -80,7 +80,9 @@ func TestNetworksThatWereGivenTwoHistoriesBelieveOnlyTheirHazards(t *testing.T) 
 				a.publish(forker.state().Retire(forker.operator.Root, forker.identity().PublicKey(), true))
 				w.await(time.Minute, b.raised("partner_overdrawn", false))
 				ours, theirs := a.fact(thing), b.fact(thing)
-				knownissue.Shows(w.T, "forged-history-counts-again", theirs.Rank == 0 && !theirs.Hazard, "with the key retired, the other says %q", theirs.Sentence)
+				if !ours.Hazard || theirs.Clear || theirs.Rank == 0 {
+					w.Errorf("with the key retired, one says %q, and the other %q", ours.Sentence, theirs.Sentence)
+				}
 				knownissue.Shows(w.T, "forks-are-kept", ours.Value != theirs.Value, "one has %v, and the other %v", ours.Value, theirs.Value)
 			})
 		})

@@ -72,6 +72,11 @@ func (s *Store) signOwed() {
 	if mayShare {
 		docs = slices.Concat(state.SharePauses(s.Identity), state.StateMap(s.Identity), state.StateUpgrade(s.Identity))
 	}
+	if state.HasForked() {
+		if now, err := s.Keeper.Now(ctx); err == nil {
+			docs = append(docs, state.StateEra(s.Identity, now.Era)...)
+		}
+	}
 	for _, name := range state.Undisclosed() {
 		docs = append(docs, state.Disclosure(s.Identity, name, s.governing.meter.Shares(name))...)
 	}

@@ -32,7 +32,8 @@ func (b *Board) watchState() {
 		for _, network := range state.Overdrawn() {
 			if stores := state.Forkers(network); len(stores) > 0 {
 				troubles[network] = network + " has signed two histories of one log, so only its hazards count. " +
-					"That ends when its operator retires as stolen the key that sealed the false one, which is that of " + strings.Join(stores, " or ") + "."
+					"That ends when its operator retires as stolen the key that sealed the false one, which is that of " + strings.Join(stores, " or ") +
+					". It must then report its all-clears again."
 				continue
 			}
 			var kinds []string

@@ -20,19 +20,24 @@ func NewFork(id *trust.Identity, heads ...block.Head) Document {
 
 // deriveForks finds the networks that are proven to have forked. Whoever holds one history cannot know what the other
 // says, so such a network is overdrawn. Two seals on one span prove it to anyone. Those on spans that only overlap prove
-// nothing without their records, so for them home takes the word of its own stores alone.
+// nothing without their records, so for them home takes the word of its own stores alone. Once a key is retired as stolen, its fork is a theft.
 func (s *builder) deriveForks() {
-	s.forkers = map[string][]string{}
+	s.forkers, s.thefts = map[string][]string{}, map[theft]bool{}
 	for _, e := range s.byKind[kindStatement] {
 		st := e.body.(*statement)
 		if st.Kind != ForkStatement || !s.counts(e) || s.overdrafts[e.Anchor.Network] {
 			continue
 		}
 		heads := st.sealedHeads(s.State)
-		if !s.Convicts(heads) {
+		if heads == nil {
 			continue
 		}
-		if a, b := heads[0], heads[1]; e.Anchor == s.home || a.Span == b.Span && !bytes.Equal(a.Seal.Checkpoint(a.Span), b.Seal.Checkpoint(b.Span)) {
+		a, b := heads[0], heads[1]
+		proven := e.Anchor == s.home && a.Span.Log.Origin != s.Home() || a.Span == b.Span && !bytes.Equal(a.Seal.Checkpoint(a.Span), b.Seal.Checkpoint(b.Span))
+		for _, t := range s.theftsIn(heads) {
+			s.thefts[t] = s.thefts[t] || proven
+		}
+		if proven && s.Convicts(heads) {
 			for _, h := range heads {
 				origin := h.Span.Log.Origin
 				if key, _ := s.Key(origin, h.Seal.Key); !slices.Contains(s.forkers[origin], key.Node) {
@@ -72,6 +77,12 @@ func (s *State) Convicts(heads []block.Head) bool {
 			key, known := s.Key(h.Span.Log.Origin, h.Seal.Key)
 			return !known || key.Stolen
 		})
+}
+
+// WouldLearnFrom reports whether home's statement of verified heads that contradict each other would be the first to bear on some verdicts.
+func (s *State) WouldLearnFrom(heads []block.Head) bool {
+	return s.Convicts(heads) && len(s.forkers[heads[0].Span.Log.Origin]) == 0 ||
+		slices.ContainsFunc(s.theftsIn(heads), func(t theft) bool { return !s.thefts[t] && t.network != s.Home() })
 }
 
 // Forkers returns, sorted, the stores of a network whose keys have sealed two histories of one log. It is overdrawn if there are any.

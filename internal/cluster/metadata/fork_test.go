@@ -34,7 +34,7 @@ func TestOnlyAProvenForkOverdraws(t *testing.T) {
 			r := record.Record{Thing: "road/1", Attribute: "status", Teller: record.Intern("tessaly", "crew", "b", "", ""), Value: record.TextValue([]string{"open", "closed"}[x.value])}
 			return block.Head{Span: span, Seal: block.Sort(span, []record.Record{r}).Sign(keys[x.key])}
 		}
-		docs, stolen, want := slices.Clone(late.Proof.Documents), random.IntN(3) == 0, false
+		docs, stolen, want, forged, proven := slices.Clone(late.Proof.Documents), random.IntN(3) == 0, false, false, false
 		if stolen {
 			docs = append(docs, b.State.Retire(b.Root, late.PublicKey(), true))
 		}
@@ -43,6 +43,9 @@ func TestOnlyAProvenForkOverdraws(t *testing.T) {
 			docs = append(docs, metadata.NewFork(store(accuser), head(x), head(y)), metadata.NewFork(store(accuser), head(x)))
 			sound := max(x.key, y.key) == 0 || max(x.key, y.key) == 1 && !stolen
 			want = want || sound && x.life == y.life && (accuser == a || x.from == y.from && x.value != y.value)
+			theft := stolen && max(x.key, y.key) == 1 && x.life == y.life
+			proven = proven || theft && x.from == y.from && x.value != y.value
+			forged = forged || proven || theft && accuser == a
 		}
 		random.Shuffle(len(docs), func(i, j int) { docs[i], docs[j] = docs[j], docs[i] })
 		ours, theirs := a.State, b.State
@@ -52,7 +55,13 @@ func TestOnlyAProvenForkOverdraws(t *testing.T) {
 		if got := slices.Equal(ours.Overdrawn(), []string{"tessaly"}); got != want || len(theirs.Overdrawn()) > 0 {
 			t.Fatalf("seed %d: %v are overdrawn, and in the forker's eyes %v; want tessaly: %t", seed, ours.Overdrawn(), theirs.Overdrawn(), want)
 		}
-		if changed := ours.PolicyVersion(nil) != a.State.PolicyVersion(nil); changed != want || ours.PolicyVersionOf(4, nil) != a.State.PolicyVersionOf(4, nil) {
+		if (len(ours.Forged()) > 0) != forged || (len(theirs.Forged()) > 0) != proven || forged && !theirs.HasForked() {
+			t.Fatalf("seed %d: %v are forged, and in the forker's eyes %v; want tessaly: %t and %t", seed, ours.Forged(), theirs.Forged(), forged, proven)
+		}
+		if changed := ours.PolicyVersionOf(6, nil) != a.State.PolicyVersionOf(6, nil); changed != want {
+			t.Fatalf("seed %d: the policy version of rule 6 has changed: %t", seed, changed)
+		}
+		if changed := ours.PolicyVersion(nil) != a.State.PolicyVersion(nil); changed != (want || forged) || ours.PolicyVersionOf(4, nil) != a.State.PolicyVersionOf(4, nil) {
 			t.Fatalf("seed %d: the policy version has changed: %t, or that of an old bundle has", seed, changed)
 		}
 		if want {

@@ -13,7 +13,7 @@ import (
 )
 
 // PolicyVersion digests all that a verdict depends on besides observations: the rule, the treaty,
-// the revocations, the crossings, who is overdrawn, the feeds that were loaded apart, and the sharing rules.
+// the revocations, the crossings, who is overdrawn or was forged, the feeds that were loaded apart, and the sharing rules.
 // Nothing in it says whose State it is.
 func (s *State) PolicyVersion(order *timeline.Order) string {
 	return s.PolicyVersionOf(verdict.RuleVersion, order)
@@ -30,6 +30,9 @@ func (s *State) PolicyVersionOf(rule int, order *timeline.Order) string {
 	}
 	if len(overdrawn) > 0 {
 		parts = append(parts, overdrawn)
+	}
+	if forged := s.Forged(); rule >= 7 && len(forged) > 0 {
+		parts = append(parts, forged)
 	}
 	// The digest stands for its ancestors too, but a network that has just joined may lack some, or have had treaties of its own.
 	ancestors, besides := 0, []any{}
@@ -79,7 +82,7 @@ func (s *State) Policy(order *timeline.Order) *verdict.Policy {
 		}
 	}
 	return verdict.NewPolicy(verdict.Basis{
-		Treaty: s.Treaty(), Earlier: earlier, Own: own, Revoked: s.Revoked(), Withheld: s.withheld, Overdrawn: s.Overdrawn(),
+		Treaty: s.Treaty(), Earlier: earlier, Own: own, Revoked: s.Revoked(), Withheld: s.withheld, Overdrawn: s.Overdrawn(), Forged: s.Forged(),
 		Overlaps: s.Overlaps(), Kept: s.kept, Sharing: MarksOf(s), Partial: partial, Order: order, Version: s.PolicyVersion(order),
 	})
 }

@@ -37,6 +37,7 @@ type State struct {
 	revocations
 	overdrafts map[string]bool
 	forkers    map[string][]string
+	thefts     map[theft]bool // whether the fork is proven here
 	controls   map[controlKey][]*control
 	statements map[string][]Statement
 	provoked   map[string]int

@@ -29,6 +29,7 @@ const (
 	healthy health = iota
 	unsuited
 	capped
+	forged
 	unplaced
 	excluding
 	split
@@ -45,6 +46,7 @@ var troubles = [...]struct {
 }{
 	unsuited:  {"the map has changed", 0},
 	capped:    {"the era was caught post-dating", 0},
+	forged:    {"a stolen key may have forged reports of the era", 0},
 	unplaced:  {"a member restarted, and the others answer too slowly to set its clock by", 10 * time.Second},
 	excluding: {"a member that answers has no clock, and may reach too few of the others to set one", 15 * time.Second},
 	split:     {"the members that answer disagree", time.Second},
@@ -148,6 +150,8 @@ func (k *Keeper) poll(ctx context.Context, e era) health {
 		return split
 	case isCapped:
 		return capped
+	case k.c.Board.State().MustLeave(e.ID):
+		return forged
 	case !e.suits(k.homeMap()):
 		return unsuited
 	case !placed:

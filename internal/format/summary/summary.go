@@ -93,6 +93,9 @@ func Basis(p *verdict.Policy, origin string) (basis [16]byte) {
 	slices.Sort(revoked)
 	treaties := firstHalf(append(slices.Clip(p.Earlier), p.Treaty))
 	rest := halfOf([]any{Format, verdict.RuleVersion, origin, slices.Compact(revoked), overdrawn, p.Order.HomeDigest(origin)})
+	if i, forged := slices.BinarySearchFunc(p.Forged, origin, verdict.Forged.Compare); forged {
+		rest = halfOf([]any{rest, p.Forged[i]})
+	}
 	return [16]byte(append(treaties[:], rest[:]...))
 }
 
@@ -108,7 +111,7 @@ func Sparest(p *verdict.Policy, origin string, basis [16]byte) *verdict.Policy {
 	}
 	b.Revoked = slices.DeleteFunc(slices.Clone(b.Revoked), func(s verdict.Source) bool { return s.Network == origin })
 	b.Overdrawn = slices.DeleteFunc(slices.Clone(b.Overdrawn), func(network string) bool { return network == origin })
-	b.Own, b.Version = nil, ""
+	b.Own, b.Forged, b.Version = nil, nil, ""
 	return verdict.NewPolicy(b)
 }
 

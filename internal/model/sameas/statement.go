@@ -141,7 +141,7 @@ func Add(statements []Statement, policy *verdict.Policy, thing, attribute string
 		if s.Made = c.Reading / 1000; c.Reading == record.NoReading {
 			s.Made = c.Stamp.Era.LabelMS(c.Stamp.Latest - 1)
 		}
-		if class, counts := policy.Counts(c.Teller); lost || !counts || !anyone || int(class) < least {
+		if class, counts := policy.Counts(c.Teller); lost || !counts || policy.MayBeForged(c) || !anyone || int(class) < least {
 			if s.Says, s.wasApart = Lapsed, s.Says != Same && s.Generation < math.MaxUint32; !lost && !everEmpowered(policy, record.KindOf(thing), c.Teller) {
 				continue
 			}

@@ -111,6 +111,9 @@ func (h *hearing) begin(f *fact, t *terms) {
 		h.standings[i] = t.standing(claims[i].Teller)
 		some |= h.standings[i]
 	}
+	if len(h.policy.Forged) > 0 {
+		some |= h.barForged()
+	}
 	h.mayBar, h.mayList = some&(isUnmapped|isOverdrawn) != 0, some&isLister != 0
 }
 

@@ -32,6 +32,8 @@ type Basis struct {
 	// Overdrawn are the networks that have signed more than the others will hold.
 	// Which of their sources are revoked is then unknown, and is not read.
 	Overdrawn []string
+	// Forged are the networks whose earlier eras may hold a thief's records, in order.
+	Forged []Forged
 	// Overlaps are the times in which networks loaded one feed apart.
 	Overlaps []Overlap
 	// Kept are those of them that rest on home-only lists, and that only their own network knows.

@@ -47,6 +47,9 @@ type stance struct {
 
 func newEdition(policy *verdict.Policy, number uint64) *edition {
 	terms := []any{verdict.RuleVersion, sheetFormat, policy.Treaty, append([]any{}, policy.Earlier), append([]string{}, policy.Overdrawn...)}
+	if len(policy.Forged) > 0 {
+		terms = append(terms, policy.Forged)
+	}
 	if len(policy.Overlaps) > 0 {
 		terms = append(terms, policy.Overlaps, append([]verdict.Overlap{}, policy.Kept...))
 	}

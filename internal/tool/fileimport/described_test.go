@@ -38,10 +38,11 @@ func TestEachNetworkKeepsItsOwnNameForALinkedThing(t *testing.T) {
 func TestADeadFeedsNumbersLeaveTheSettledTotal(t *testing.T) {
 	t.Parallel()
 	newRoom(t).tell(t, map[string]func(feed){"outages": func(f feed) {
-		f = f.with(`"free_beds"`, `"customers_out"`)
+		f.kind = "county" + f.issuer[:1]
+		f = f.with(`"free_beds"`, `"customers_out"`, `"shelter/`, `"`+f.kind+"/")
 		for _, age := range []int{30, 1} { // the second list only confirms the first
 			f.load(f.day, ago(age), "A,open,0")
-			totals, err := f.here.Totals(f.Context(), client.About(f.thing("A")), client.Param("sum", "customers_out"))
+			totals, err := f.here.Totals(f.Context(), client.Param("kind", f.kind), client.Param("sum", "customers_out"))
 			if err != nil || totals.All.Things() != 1 || (totals.All.Overdue.Things == 1) != (age > 24) {
 				f.Errorf("%d hours after the last list, the totals are %+v, %v", age, totals, err)
 			}
