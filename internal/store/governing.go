@@ -72,9 +72,9 @@ func (s *Store) signOwed() {
 	if mayShare {
 		docs = slices.Concat(state.SharePauses(s.Identity), state.StateMap(s.Identity), state.StateUpgrade(s.Identity))
 	}
-	if state.HasForked() {
+	if thefts := metadata.TheftsOf(state); thefts.HasForked() {
 		if now, err := s.Keeper.Now(ctx); err == nil {
-			docs = append(docs, state.StateEra(s.Identity, now.Era)...)
+			docs = append(docs, thefts.StateEra(s.Identity, now.Era)...)
 		}
 	}
 	for _, name := range state.Undisclosed() {

@@ -34,7 +34,7 @@ func (s *builder) deriveForks() {
 		}
 		a, b := heads[0], heads[1]
 		proven := e.Anchor == s.home && a.Span.Log.Origin != s.Home() || a.Span == b.Span && !bytes.Equal(a.Seal.Checkpoint(a.Span), b.Seal.Checkpoint(b.Span))
-		for _, t := range s.theftsIn(heads) {
+		for _, t := range TheftsOf(s.State).shownBy(heads) {
 			s.thefts[t] = s.thefts[t] || proven
 		}
 		if proven && s.Convicts(heads) {
@@ -77,12 +77,6 @@ func (s *State) Convicts(heads []block.Head) bool {
 			key, known := s.Key(h.Span.Log.Origin, h.Seal.Key)
 			return !known || key.Stolen
 		})
-}
-
-// WouldLearnFrom reports whether home's statement of verified heads that contradict each other would be the first to bear on some verdicts.
-func (s *State) WouldLearnFrom(heads []block.Head) bool {
-	return s.Convicts(heads) && len(s.forkers[heads[0].Span.Log.Origin]) == 0 ||
-		slices.ContainsFunc(s.theftsIn(heads), func(t theft) bool { return !s.thefts[t] && t.network != s.Home() })
 }
 
 // Forkers returns, sorted, the stores of a network whose keys have sealed two histories of one log. It is overdrawn if there are any.

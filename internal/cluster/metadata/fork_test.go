@@ -55,8 +55,8 @@ func TestOnlyAProvenForkOverdraws(t *testing.T) {
 		if got := slices.Equal(ours.Overdrawn(), []string{"tessaly"}); got != want || len(theirs.Overdrawn()) > 0 {
 			t.Fatalf("seed %d: %v are overdrawn, and in the forker's eyes %v; want tessaly: %t", seed, ours.Overdrawn(), theirs.Overdrawn(), want)
 		}
-		if (len(ours.Forged()) > 0) != forged || (len(theirs.Forged()) > 0) != proven || forged && !theirs.HasForked() {
-			t.Fatalf("seed %d: %v are forged, and in the forker's eyes %v; want tessaly: %t and %t", seed, ours.Forged(), theirs.Forged(), forged, proven)
+		if (len(metadata.TheftsOf(ours).Forged()) > 0) != forged || (len(metadata.TheftsOf(theirs).Forged()) > 0) != proven || forged && !metadata.TheftsOf(theirs).HasForked() {
+			t.Fatalf("seed %d: %v are forged, and in the forker's eyes %v; want tessaly: %t and %t", seed, metadata.TheftsOf(ours).Forged(), metadata.TheftsOf(theirs).Forged(), forged, proven)
 		}
 		if changed := ours.PolicyVersionOf(6, nil) != a.State.PolicyVersionOf(6, nil); changed != want {
 			t.Fatalf("seed %d: the policy version of rule 6 has changed: %t", seed, changed)

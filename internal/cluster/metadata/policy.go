@@ -31,7 +31,7 @@ func (s *State) PolicyVersionOf(rule int, order *timeline.Order) string {
 	if len(overdrawn) > 0 {
 		parts = append(parts, overdrawn)
 	}
-	if forged := s.Forged(); rule >= 7 && len(forged) > 0 {
+	if forged := TheftsOf(s).Forged(); rule >= 7 && len(forged) > 0 {
 		parts = append(parts, forged)
 	}
 	// The digest stands for its ancestors too, but a network that has just joined may lack some, or have had treaties of its own.
@@ -82,7 +82,7 @@ func (s *State) Policy(order *timeline.Order) *verdict.Policy {
 		}
 	}
 	return verdict.NewPolicy(verdict.Basis{
-		Treaty: s.Treaty(), Earlier: earlier, Own: own, Revoked: s.Revoked(), Withheld: s.withheld, Overdrawn: s.Overdrawn(), Forged: s.Forged(),
+		Treaty: s.Treaty(), Earlier: earlier, Own: own, Revoked: s.Revoked(), Withheld: s.withheld, Overdrawn: s.Overdrawn(), Forged: TheftsOf(s).Forged(),
 		Overlaps: s.Overlaps(), Kept: s.kept, Sharing: MarksOf(s), Partial: partial, Order: order, Version: s.PolicyVersion(order),
 	})
 }

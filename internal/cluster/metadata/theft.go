@@ -28,10 +28,21 @@ type theft struct {
 	key     trust.KeyID
 }
 
-// theftsIn returns those that verified heads show.
-func (s *State) theftsIn(heads []block.Head) (thefts []theft) {
+// Thefts are those that a State knows of.
+type Thefts struct{ state *State }
+
+// TheftsOf returns them.
+func TheftsOf(s *State) Thefts { return Thefts{s} }
+
+// WouldLearnFrom reports whether home's statement of verified heads that contradict each other would prove one.
+func (s Thefts) WouldLearnFrom(heads []block.Head) bool {
+	return slices.ContainsFunc(s.shownBy(heads), func(t theft) bool { return !s.state.thefts[t] && t.network != s.state.Home() })
+}
+
+// shownBy returns those that verified heads show.
+func (s Thefts) shownBy(heads []block.Head) (thefts []theft) {
 	for _, h := range heads {
-		if origin := h.Span.Log.Origin; len(heads) == 2 && heads[0].Span.Log == heads[1].Span.Log && h.Seal != nil && s.IsStolen(origin, h.Seal.Key) {
+		if origin := h.Span.Log.Origin; len(heads) == 2 && heads[0].Span.Log == heads[1].Span.Log && h.Seal != nil && s.state.IsStolen(origin, h.Seal.Key) {
 			thefts = append(thefts, theft{origin, h.Seal.Key})
 		}
 	}
@@ -39,8 +50,8 @@ func (s *State) theftsIn(heads []block.Head) (thefts []theft) {
 }
 
 // erasSince returns, sorted, the eras that a theft's network has named for it. The first may have begun before the theft was known, and the others did not.
-func (s *State) erasSince(t theft) (eras []record.Era) {
-	for _, st := range s.Statements(theftStatement) {
+func (s Thefts) erasSince(t theft) (eras []record.Era) {
+	for _, st := range s.state.Statements(theftStatement) {
 		var said eraSinceTheft
 		if st.Shared && st.Network == t.network && wire.Unmarshal(st.Body, &said) == nil && said.Key == t.key {
 			eras = append(eras, said.Era)
@@ -51,8 +62,8 @@ func (s *State) erasSince(t theft) (eras []record.Era) {
 }
 
 // Forged returns, by name, the networks in which a stolen key is proven to have forked. Home can be among them, so that all members judge alike.
-func (s *State) Forged() (all []verdict.Forged) {
-	for t, proven := range s.thefts {
+func (s Thefts) Forged() (all []verdict.Forged) {
+	for t, proven := range s.state.thefts {
 		if !proven {
 			continue
 		}
@@ -67,22 +78,22 @@ func (s *State) Forged() (all []verdict.Forged) {
 	return all
 }
 
-// ownThefts returns home's. It takes even a partner's bare word for a fork, since that partner goes by it.
-func (s *State) ownThefts() (own []theft) {
-	for t := range s.thefts {
-		if t.network == s.Home() {
-			own = append(own, t)
+// own returns home's. It takes even a partner's bare word for a fork, since that partner goes by it.
+func (s Thefts) own() (thefts []theft) {
+	for t := range s.state.thefts {
+		if t.network == s.state.Home() {
+			thefts = append(thefts, t)
 		}
 	}
-	return own
+	return thefts
 }
 
 // HasForked reports whether some member says that a key of home's forked, and that key has been retired as stolen.
-func (s *State) HasForked() bool { return len(s.ownThefts()) > 0 }
+func (s Thefts) HasForked() bool { return len(s.own()) > 0 }
 
-// StateEra returns what partners have yet to be told of home's era, which must have been read after s was.
-func (s *State) StateEra(id *trust.Identity, now record.Era) (docs []Document) {
-	for _, t := range s.ownThefts() {
+// StateEra returns what partners have yet to be told of home's era, which must have been read after the State was.
+func (s Thefts) StateEra(id *trust.Identity, now record.Era) (docs []Document) {
+	for _, t := range s.own() {
 		if !slices.Contains(s.erasSince(t), now) {
 			docs = append(docs, NewStatement(id, theftStatement, wire.MustMarshal(eraSinceTheft{Key: t.key, Era: now}), true))
 		}
@@ -91,8 +102,8 @@ func (s *State) StateEra(id *trust.Identity, now record.Era) (docs []Document) {
 }
 
 // MustLeave reports whether an era of home's may hold the forgeries of a key that forked.
-func (s *State) MustLeave(era record.Era) bool {
-	return slices.ContainsFunc(s.ownThefts(), func(t theft) bool {
+func (s Thefts) MustLeave(era record.Era) bool {
+	return slices.ContainsFunc(s.own(), func(t theft) bool {
 		eras := s.erasSince(t)
 		return len(eras) > 0 && era <= eras[0]
 	})

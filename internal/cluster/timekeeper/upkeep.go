@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"example.org/entente/internal/cluster/metadata"
 	"example.org/entente/internal/model/placement"
 	"example.org/entente/internal/platform/host"
 )
@@ -150,7 +151,7 @@ func (k *Keeper) poll(ctx context.Context, e era) health {
 		return split
 	case isCapped:
 		return capped
-	case k.c.Board.State().MustLeave(e.ID):
+	case metadata.TheftsOf(k.c.Board.State()).MustLeave(e.ID):
 		return forged
 	case !e.suits(k.homeMap()):
 		return unsuited

@@ -37,7 +37,7 @@ func (v *Verifier) reportFork(heads ...block.Head) {
 	v.Alarms.Note(alarmFork, "fork "+log.Origin, "%s has signed two histories of log %s; the first is kept. Tell its operator: a key may be stolen.", log.Origin, log)
 	// A network cannot use up its share of home's statements first, and then fork unpunished.
 	state := v.Board.State()
-	convicts := state.WouldLearnFrom(heads)
+	convicts := state.Convicts(heads) && len(state.Forkers(log.Origin)) == 0 || metadata.TheftsOf(state).WouldLearnFrom(heads)
 	_, seen := v.forks.LoadOrStore(log, true)
 	if spent, limit := state.Provoked(log.Origin); !convicts && (seen || v.forkReports.Add(1) > mostReports || spent >= limit) {
 		return

@@ -18,7 +18,7 @@ type candidate struct {
 
 // count is steps 7 and 8, apart from holds, for a fact with at least one counted claim.
 func (h *hearing) count(v *Verdict) {
-	if h.findLeader(v); v.Rule == Unopposed {
+	if findLeader(h, v); v.Rule == Unopposed {
 		return
 	}
 	if takeMargin(h, v); v.Rule == Margin && (winsByFading(h) || mayBeOutdated(h)) {
@@ -27,7 +27,7 @@ func (h *hearing) count(v *Verdict) {
 }
 
 // findLeader is step 7. It decides the fact if that is unopposed.
-func (h *hearing) findLeader(v *Verdict) {
+func findLeader(h *hearing, v *Verdict) {
 	h.scale.prepare(len(h.policy.networks), h.rule.Cap)
 	leader := h.leader()
 	h.leading, h.shown, v.Support = leader, *h.valueAt(leader.value), leader.support

@@ -7,15 +7,15 @@ package verdict
 const disagreements = ReasonUnheard | ReasonUnlistedIssuer
 
 // describe is steps 4.7 to 8 for such an attribute.
-func (h *hearing) describe(v *Verdict) {
-	h.standBulletins(v, toNone)
+func describe(h *hearing, v *Verdict) {
+	standBulletins(h, v, toNone)
 	h.findFloors(h.counted)
 	h.weigh()
 	if h.holding = h.holding[:0]; len(h.counted) == 0 {
 		h.hearsay(v)
 		return
 	}
-	if h.findLeader(v); v.Rule != Unopposed {
+	if findLeader(h, v); v.Rule != Unopposed {
 		v.Rule, v.Opposition = Described, h.scale.of(h.ballots[:h.leading.from], h.ballots[h.leading.to:])
 	}
 }

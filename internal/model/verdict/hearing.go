@@ -112,7 +112,7 @@ func (h *hearing) begin(f *fact, t *terms) {
 		some |= h.standings[i]
 	}
 	if len(h.policy.Forged) > 0 {
-		some |= h.barForged()
+		some |= barForged(h)
 	}
 	h.mayBar, h.mayList = some&(isUnmapped|isOverdrawn) != 0, some&isLister != 0
 }
@@ -204,7 +204,7 @@ func (h *hearing) hear(v *Verdict) {
 }
 
 // standBulletins is step 4.7, under one loan.
-func (h *hearing) standBulletins(v *Verdict, lends loan) {
+func standBulletins(h *hearing, v *Verdict, lends loan) {
 	v.Rule, v.Support, v.Opposition, h.lowered, h.lent, h.lends = NoEvidence, 0, 0, h.lowered[:0], h.lent[:0], false
 	for _, b := range h.bulletins {
 		h.lend(b, lends)
@@ -214,7 +214,7 @@ func (h *hearing) standBulletins(v *Verdict, lends loan) {
 
 // hearReports is steps 4.7 to 8.
 func (h *hearing) hearReports(v *Verdict, lends loan) {
-	h.standBulletins(v, lends)
+	standBulletins(h, v, lends)
 	if h.setAside(); len(h.tellings) > 1 && len(h.others) > 0 {
 		h.keepFlaggedFresh()
 	}

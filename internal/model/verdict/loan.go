@@ -40,7 +40,7 @@ func (h *hearing) hearOnLoan(v *Verdict) {
 		h.reports, h.doubted = append(h.reports[:0], h.counted...), len(h.others)
 	}
 	if h.borrowed = false; h.rule.Descriptive {
-		h.describe(v)
+		describe(h, v)
 		return
 	}
 	loan := toWarnings
