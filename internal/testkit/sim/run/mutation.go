@@ -51,6 +51,8 @@ var mutations = map[string]mutation{
 	"no-challenge": {"if err == nil && (r.Challenge.Nonce !=", "if false && (r.Challenge.Nonce !="},
 	// A relay is believed that no key has been stolen.
 	"no-thefts": {"for _, key := range state.StolenKeys(of.Network) {", "for _, key := range state.StolenKeys(of.Network)[:0] {"},
+	// What a forker's stolen key may have forged counts again.
+	"no-theft": {"_, sound := slices.BinarySearch(p.Forged[i].Sound, c.Stamp.Era)", "sound := i >= 0"},
 	// A device's clock is trusted not to drift.
 	"no-drift": {"(1e6 + DevicePPM)", "1e6"},
 }
