@@ -8,7 +8,7 @@ import (
 )
 
 type (
-	// A Statement is an officer's word on whether each of some pairs of ids is one thing.
+	// A Statement is an officer's word on whether each of some pairs of ids is one thing, or the first a part of the second.
 	Statement = apitypes.Statement
 	// Stated is the answer to one.
 	Stated = apitypes.Stated

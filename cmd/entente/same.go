@@ -25,16 +25,16 @@ import (
 )
 
 func init() {
-	register("same", groupUse, "Say which ids are one thing.", &sameCmd{})
+	register("same", groupUse, "Say which ids are one thing, or parts of one.", &sameCmd{})
 }
 
 type sameCmd struct {
-	Add     sameSayCmd     `cmd:"" help:"Say that two ids are one thing. That only warns, until every network that reports on them says so."`
+	Add     sameAddCmd     `cmd:"" help:"Say that two ids are one thing. That only warns, until every network that reports on them says so."`
 	Apart   sameSayCmd     `cmd:"" help:"Say that two ids are different things."`
 	Undo    sameSayCmd     `cmd:"" help:"Take back what your network has said of two ids."`
 	Load    sameLoadCmd    `cmd:"" help:"Say it of every pair in a CSV, XLSX or JSON file."`
 	List    sameListCmd    `cmd:"" help:"List the pairs of which some network has spoken."`
-	Suggest sameSuggestCmd `cmd:"" help:"Print, as CSV, pairs that are of one kind, near each other and alike in name."`
+	Suggest sameSuggestCmd `cmd:"" help:"Print, as CSV, pairs that are of one kind, near each other and alike in name, and things that lie along a larger one."`
 }
 
 // sayFlags is the flags of every command that makes statements.
@@ -51,13 +51,26 @@ type sameSayCmd struct {
 }
 
 func (c *sameSayCmd) Run(ctx context.Context, parsed *kong.Context) error {
-	word := strings.Replace(parsed.Selected().Name, "add", "same", 1)
-	return c.say(ctx, word, []crosswalk.Row{{Pair: []string{typedText(c.Thing), typedText(c.Other)}}})
+	return c.say(ctx, parsed.Selected().Name, "", []crosswalk.Row{c.row(false)})
+}
+
+func (c *sameSayCmd) row(part bool) crosswalk.Row {
+	return crosswalk.Row{Pair: []string{typedText(c.Thing), typedText(c.Other)}, Part: part}
+}
+
+type sameAddCmd struct {
+	sameSayCmd
+	Part bool `help:"Say instead that the first id is a part of the other, as a segment is of a road. A part's hazard shows on the whole, and the whole's warns each part."`
+}
+
+func (c *sameAddCmd) Run(ctx context.Context) error {
+	return c.say(ctx, "same", "", []crosswalk.Row{c.row(c.Part)})
 }
 
 type sameLoadCmd struct {
-	File     string   `arg:"" help:"It has the columns thing and same_as, or only two columns."`
-	Say      string   `default:"same" enum:"same,apart,undo" help:"What to say of each pair: ${enum}."`
+	File     string   `arg:"" help:"It has the column thing, with same_as or part_of, or only two columns."`
+	Say      string   `default:"same" enum:"same,part,apart,undo" help:"What to say of each pair: ${enum}. With part, the first id is a part of the second."`
+	Several  string   `default:"" enum:",parts,same" placeholder:"parts|same" help:"What is meant where the file pairs one id with several: that they are its parts, or all the same thing."`
 	Columns  []string `placeholder:"A,B" help:"The headers of the two columns that have the ids."`
 	Kind     string   `help:"The kind of the things, if the ids leave it out."`
 	Sheet    string   `help:"The sheet of a workbook."`
@@ -71,11 +84,12 @@ func (*sameLoadCmd) Help() string {
 Examples:
 
   entente same load --dir demo pairs.csv --dry-run
+  entente same load --dir demo segments.csv --several parts
   entente same load --dir demo bridges.xlsx --columns "NBI number,Asset id" --kind bridge`
 }
 
 func (c *sameLoadCmd) Run(ctx context.Context) (err error) {
-	layout := crosswalk.Layout{Columns: c.Columns, Kind: c.Kind, AsWritten: c.Say != "same"}
+	layout := crosswalk.Layout{Columns: c.Columns, Kind: c.Kind, AsWritten: c.Say == "apart" || c.Say == "undo"}
 	if layout.Sheet = c.Sheet; c.Encoding != "" {
 		if layout.Encoding, err = htmlindex.Get(c.Encoding); err != nil {
 			return fmt.Errorf("--encoding: %w", err)
@@ -91,13 +105,15 @@ func (c *sameLoadCmd) Run(ctx context.Context) (err error) {
 	if len(rows) == 0 {
 		return fmt.Errorf("%s has no pairs", c.File)
 	}
-	return c.say(ctx, c.Say, rows)
+	return c.say(ctx, c.Say, c.Several, rows)
 }
 
-func (f *sayFlags) say(ctx context.Context, word string, rows []crosswalk.Row) error {
+// say takes what is meant by several rows with one id. With the word "same", a row may say "part" instead.
+func (f *sayFlags) say(ctx context.Context, word, several string, rows []crosswalk.Row) error {
 	caller, err := (&officerFlags{Level: f.Level, remote: f.remote}).officer(ctx)
 	if err == nil && word == "same" {
 		err = crosswalk.RefuseHubs(ctx, caller, rows)
+		rows = crosswalk.Resolve(rows, several)
 	}
 	if err != nil {
 		return err
@@ -106,12 +122,27 @@ func (f *sayFlags) say(ctx context.Context, word string, rows []crosswalk.Row) e
 	if err != nil {
 		return err
 	}
-	path := f.dryRunsFile(me.Network, word)
+	t := sayTally{total: len(rows), opened: map[string]bool{}, states: map[string]int{}, shown: time.Now()}
+	isPart := func(row crosswalk.Row) bool { return row.Part && word == "same" }
+	parts := slices.DeleteFunc(slices.Clone(rows), func(row crosswalk.Row) bool { return !isPart(row) })
+	if err := f.send(ctx, caller, me.Network, "part", parts, &t); err != nil {
+		return err
+	} else if err := f.send(ctx, caller, me.Network, word, slices.DeleteFunc(rows, isPart), &t); err != nil {
+		return err
+	}
+	return t.finish(f.DryRun)
+}
+
+func (f *sayFlags) send(ctx context.Context, caller *client.Client, network, word string, rows []crosswalk.Row, t *sayTally) error {
+	if len(rows) == 0 {
+		return nil
+	}
+	path := f.dryRunsFile(network, word)
 	shown, err := crosswalk.ReadShown(path)
 	if err != nil {
 		return fmt.Errorf("read what earlier dry runs showed: %w; delete %s, and read another", err, path)
 	}
-	t, known := sayTally{total: len(rows), states: map[string]int{}, shown: time.Now()}, len(shown)
+	known := len(shown)
 	if err := crosswalk.Send(ctx, caller, crosswalk.Saying{Word: word, DryRun: f.DryRun, Shown: shown}, rows, func(row crosswalk.Row, r client.PairResult) {
 		t.take(row, r)
 		shown.Note(row.Pair, r, f.DryRun)
@@ -123,7 +154,7 @@ func (f *sayFlags) say(ctx context.Context, word string, rows []crosswalk.Row) e
 			fmt.Fprintln(os.Stderr, "warning: a later run will not be checked against this one:", err)
 		}
 	}
-	return t.finish(f.DryRun)
+	return nil
 }
 
 // dryRunsFile names the file that has what this user's dry runs of a word have shown, or none if the user has no cache.
@@ -149,9 +180,10 @@ func keepShown(path string, shown crosswalk.Shown) error {
 
 // A sayTally prints what became of each pair that needs a look, and counts the rest.
 type sayTally struct {
-	total, done, failed, warned, opened int
-	states                              map[string]int
-	shown                               time.Time
+	total, done, failed, warned int
+	opened                      map[string]bool // the lines printed, since several pairs may lead to one fact
+	states                      map[string]int
+	shown                       time.Time
 }
 
 // mostNamed is how many errors, and how many warnings, are printed.
@@ -172,8 +204,10 @@ func (t *sayTally) take(row crosswalk.Row, r client.PairResult) {
 		complain(&t.warned, "warning: "+strings.Join(r.Warnings, "; "))
 	}
 	for _, d := range r.Opens {
-		t.opened++
-		fmt.Println(terminal.Text(fmt.Sprintf("would open: %s %s: from %s to %s", d.Thing, d.Attribute, describeOutcome(d.Now), describeOutcome(d.Draft))))
+		if line := fmt.Sprintf("would open: %s %s: from %s to %s", d.Thing, d.Attribute, describeOutcome(d.Now), describeOutcome(d.Draft)); !t.opened[line] {
+			t.opened[line] = true
+			fmt.Println(terminal.Text(line))
+		}
 	}
 	if t.done++; time.Since(t.shown) > 2*time.Second {
 		t.shown = time.Now()
@@ -199,9 +233,12 @@ func (t *sayTally) finish(dryRun bool) error {
 		line += fmt.Sprintf("; with warnings: %d", t.warned)
 	}
 	if dryRun {
-		line += fmt.Sprintf("; facts that would open: %d. Nothing was saved.", t.opened)
+		line += fmt.Sprintf("; facts that would open: %d. Nothing was saved.", len(t.opened))
 	}
-	if fmt.Println(line); t.failed > 0 {
+	if fmt.Println(line); t.states["ambiguous"] > 0 {
+		fmt.Fprintln(os.Stderr, "An id that is paired with several joins none of them. If they are its parts, say so with 'entente same add --part'. If all are one thing, link them with each other too.")
+	}
+	if t.failed > 0 {
 		return fmt.Errorf("%d of %d pairs failed", t.failed, t.total)
 	}
 	return nil
@@ -209,8 +246,8 @@ func (t *sayTally) finish(dryRun bool) error {
 
 type sameListCmd struct {
 	Thing    string `arg:"" optional:"" help:"Only the pairs of this id."`
-	State    string `enum:",agreed,proposed,disputed,apart,ambiguous" default:"" help:"Only those that are agreed, proposed, disputed, apart or ambiguous."`
-	Awaiting bool   `help:"Only the pairs that wait for an officer: the proposals that your network has not answered, and the ambiguous."`
+	State    string `enum:",agreed,proposed,disputed,apart,ambiguous,part" default:"" help:"Only those whose state is agreed, proposed, disputed, apart, ambiguous or part."`
+	Awaiting bool   `help:"Only the pairs that wait for an officer: the proposals that your network has not answered, the ambiguous, and those that it calls the same and another a part."`
 	readFlags
 }
 
@@ -226,9 +263,9 @@ func (c *sameListCmd) Run(ctx context.Context) error {
 		return terminal.JSON(os.Stdout, pairs)
 	}
 	t := terminal.NewTable(os.Stdout)
-	t.Row("THING", "OTHER", "STATE", "SAME", "APART")
+	t.Row("THING", "OTHER", "STATE", "SAME", "APART", "PART OF OTHER", "WHOLE OF OTHER")
 	for _, p := range pairs.Pairs {
-		t.Row(p.Things[0], p.Things[1], p.State, strings.Join(p.Same, ", "), strings.Join(p.Apart, ", "))
+		t.Row(p.Things[0], p.Things[1], p.State, strings.Join(p.Same, ", "), strings.Join(p.Apart, ", "), strings.Join(p.Part, ", "), strings.Join(p.Whole, ", "))
 	}
 	return t.Flush()
 }
@@ -270,7 +307,7 @@ func (c *sameSuggestCmd) Run(ctx context.Context) error {
 		return err
 	}
 	refused := map[[2]string]bool{}
-	for _, state := range []string{"apart", "disputed"} {
+	for _, state := range []string{"apart", "disputed", "part"} {
 		pairs, err := allPairs(ctx, reader, client.Param("state", state))
 		if err != nil {
 			return err

@@ -24,6 +24,8 @@ const (
 	LinkNotAgreed = "not-agreed" // the Twin is a fact of an id that some network says is the same thing
 	LinkSplit     = "split"      // only a ruling on ids that are no longer judged as one makes the fact harmless
 	LinkByTreaty  = "by-treaty"  // the Twin is a fact of an id that a change of treaty or a revocation may have joined to others
+	LinkPart      = "part"       // the Twin is a fact of one of the thing's parts
+	LinkWhole     = "whole"      // or of a whole that it is a part of
 	LinkTooMany   = "too-many"   // the id leads to more than are followed
 	LinkUnread    = "unread"     // it leads to one that cannot be read
 )
@@ -84,6 +86,10 @@ func (d Doubt) Explain(v *Verdict) {
 		v.Sentence += " It is queued because its ruling was made on it and another id together, and they are no longer agreed to be one thing."
 	case d.Link == LinkByTreaty:
 		v.Sentence += fmt.Sprintf(" It is queued because %+.200q was kept apart until a treaty or a revocation, and there is more danger under that id.", d.Twin.Thing)
+	case d.Link == LinkPart:
+		v.Sentence += fmt.Sprintf(" It is queued because its part %+.200q shows more danger.", d.Twin.Thing)
+	case d.Link == LinkWhole:
+		v.Sentence += fmt.Sprintf(" It is queued because it is a part of %+.200q, which shows more danger.", d.Twin.Thing)
 	case d.Link == LinkTooMany:
 		v.Sentence += " It is queued because its links and spellings lead to too many ids to judge."
 	case d.Link == LinkUnread:

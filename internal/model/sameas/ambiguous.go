@@ -42,13 +42,18 @@ func (g *Graph) pairedAlike(hub, x, y int) bool {
 }
 
 // pairers adds to a list the networks that pair two ids under either. A lapsed word counts, so that no revocation joins the rest.
+// So does one that makes them a part and a whole, while another network still says that they are the same.
 func (g *Graph) pairers(networks []string, a, b int) []string {
+	var said Say
 	for _, statements := range [...][]Statement{g.nodes[a].on(g.IDs[b]), g.nodes[b].on(g.IDs[a])} {
 		for _, s := range statements {
-			if s.Says&(Same|Lapsed) != 0 && !slices.Contains(networks, s.Network) {
+			if said |= s.Says; s.Says&(Same|Lapsed|Part|Whole) != 0 && !slices.Contains(networks, s.Network) {
 				networks = append(networks, s.Network)
 			}
 		}
+	}
+	if said&(Same|Lapsed) == 0 {
+		return nil
 	}
 	return networks
 }

@@ -44,14 +44,28 @@ func (s Set) All(yield func(place int) bool) {
 	}
 }
 
-// Reach returns the ids that one leads to, itself first, and stops at one more than MaxIDs. It does not
-// go on from an id for which node gives nil. With former, it then fills up by links that no longer stand.
-func Reach(id string, former bool, node func(id string) *Node) []string {
-	return ReachIn(make([]string, 0, 2), id, former, node)
+// Reach returns the ids that one leads to, itself first, and stops at one more than MaxIDs. It does not go on from an id
+// for which node gives nil. With judging, it has all that the id's verdicts may rest on: its kin, its relatives and theirs.
+func Reach(id string, judging bool, node func(id string) *Node) []string {
+	return ReachIn(make([]string, 0, 2), id, judging, node)
 }
 
 // ReachIn is Reach, in the room of a list that is no longer needed.
-func ReachIn(room []string, id string, former bool, node func(id string) *Node) []string {
+func ReachIn(room []string, id string, judging bool, node func(id string) *Node) []string {
+	ids, related := reach(room, id, judging, node)
+	if related && judging {
+		return addRelatives(ids, node)
+	}
+	return ids
+}
+
+// KinIn is ReachIn, but fills up only by the pairs that may once have been links.
+func KinIn(room []string, id string, node func(id string) *Node) []string {
+	ids, _ := reach(room, id, true, node)
+	return ids
+}
+
+func reach(room []string, id string, former bool, node func(id string) *Node) (_ []string, related bool) {
 	ids := append(room[:0], id)
 	var nodes [2 * MaxIDs]*Node
 	follow := func(says Say, most int) {
@@ -69,9 +83,11 @@ func ReachIn(room []string, id string, former bool, node func(id string) *Node) 
 		}
 	}
 	if follow(Same|Lapsed, MaxIDs+1); former {
+		related = slices.ContainsFunc(nodes[:len(ids)], (*Node).hasRelatives)
+		follow(^(Part | Whole), len(nodes)) // first, since a road's segments could crowd them out
 		follow(^Say(0), len(nodes))
 	}
-	return ids
+	return ids, related
 }
 
 func (n *Node) eachNeighbour(says Say, yield func(string) bool) {
@@ -205,7 +221,7 @@ func (g *Graph) agreed(a, b int, chain Set) bool {
 	signed := func(network string) bool { return by(here, network).Says == Same && by(there, network).Says == Same }
 	for i := range chain.All {
 		if n := g.nodes[i]; n.Unread || slices.ContainsFunc(n.Reporters, func(network string) bool { return !signed(network) }) ||
-			slices.ContainsFunc(n.Statements, func(s Statement) bool { return s.Says&(Apart|Lapsed) != 0 && chain&g.setOf(s.Other) != 0 }) {
+			slices.ContainsFunc(n.Statements, func(s Statement) bool { return s.Says&(Apart|Lapsed|Part|Whole) != 0 && chain&g.setOf(s.Other) != 0 }) {
 			return false
 		}
 	}

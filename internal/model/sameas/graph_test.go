@@ -158,3 +158,21 @@ func TestAChainThatIsTooLongJoinsNothing(t *testing.T) {
 		}
 	}
 }
+
+// Release 0.4.0 knows neither word of a part, so it goes by the other records.
+func TestAnOlderReleaseTakesAPartForADisputeWhateverWasSaidBefore(t *testing.T) {
+	t.Parallel()
+	r := newRegistry(t)()
+	for _, network := range networks {
+		r.say(network, "chief", 4, "same", "road/1", "road/a", 2)
+	}
+	teller := record.Intern("norvale", "deputy", sameas.Boot, "norvale", treaty.ExampleLevel("norvale", 4))
+	r.records = append(r.records, sameas.Records([2]string{"road/1", "road/a"}, "part", 2, 0, teller)...)
+	if pair := r.pair("road/1", "road/a"); !slices.Equal(pair.Part, []string{"norvale"}) || len(pair.Same) != 2 || pair.Apart != nil || len(r.joint("road/a")) > 1 {
+		t.Errorf("the pair is %+v", pair)
+	}
+	r.records = slices.DeleteFunc(r.records, func(one record.Record) bool { return one.Teller.Boot == sameas.PartBoot })
+	if pair := r.pair("road/1", "road/a"); pair.State != sameas.Disputed || r.node("road/a").Of("road/1", "norvale").Says != sameas.Same {
+		t.Errorf("without its new words the pair is %+v", pair)
+	}
+}

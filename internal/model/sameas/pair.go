@@ -12,14 +12,15 @@ const (
 	Unlinked  State = iota // no statement stands
 	Proposed               // some say same, and others have yet to
 	Agreed                 // the ids are judged as one
-	Disputed               // some say same, and some apart
+	Disputed               // they say several things, and one of those warns
 	KeptApart              // some say apart, and none same
 	Ambiguous              // its signers have paired one of its ids with several, so it joins nothing
+	PartOf                 // all that speak say that one id is a part of the other
 )
 
 // String returns the state as the API spells it.
 func (s State) String() string {
-	return [...]string{"unlinked", "proposed", "agreed", "disputed", "apart", "ambiguous"}[s]
+	return [...]string{"unlinked", "proposed", "agreed", "disputed", "apart", "ambiguous", "part"}[s]
 }
 
 // A Pair is what the networks say of one id and another.
@@ -28,13 +29,15 @@ type Pair struct {
 	Other       string
 	State       State
 	Same, Apart []string // the networks that say so
-	// Listed means that a list of all pairs takes it from this id: the lesser, unless only the other has it.
+	Part, Whole []string // those that say that this id is a part of the other, and the reverse
+	// Listed means that a list of all pairs takes it from this id: the part or else the lesser, unless only the other has it.
 	Listed bool
 }
 
 // Awaits reports whether an officer of a network has something to decide about the pair.
 func (p Pair) Awaits(network string) bool {
-	return p.State == Ambiguous || p.State == Proposed && !slices.Contains(p.Same, network)
+	saysSame := slices.Contains(p.Same, network)
+	return p.State == Ambiguous || p.State == Proposed && !saysSame || saysSame && len(p.Part)+len(p.Whole) > 0
 }
 
 // Pairs returns the pairs of one of the graph's ids on which a statement stands under it, in order. node is as for Reach.
@@ -54,27 +57,35 @@ func (g *Graph) PairsIn(room []Pair, place int, node func(id string) *Node) []Pa
 		if n := len(pairs); n < len(room) {
 			pair.Same = room[n].Same[:0]
 		}
-		here, there := pair.take(g.nodes[place], other), pair.take(node(other), id)
-		switch says := here | there; {
+		here, there := pair.take(g.nodes[place], other, false), pair.take(node(other), id, true)
+		says := here | there
+		switch {
 		case g.Joint(place)&g.setOf(other) != 0:
 			pair.State = Agreed
 		case says == Apart:
 			pair.State = KeptApart
-		case says&Apart != 0:
+		case says == Part || says == Whole:
+			pair.State = PartOf
+		case says&(Apart|Part|Whole) != 0:
 			pair.State = Disputed
 		case g.ambiguous[place]&g.setOf(other) != 0:
 			pair.State = Ambiguous
 		default:
 			pair.State = Proposed
 		}
-		pair.Listed = id < other || there == 0
+		switch pair.Listed = id < other || there == 0; says & (Part | Whole) {
+		case Part:
+			pair.Listed = true
+		case Whole:
+			pair.Listed = there == 0 && node(other) != nil // a whole may have more parts than are gathered
+		}
 		pairs = append(pairs, pair)
 	}
 	return pairs
 }
 
-// take notes the statements under one end of the pair, and returns all that they say.
-func (p *Pair) take(n *Node, other string) (says Say) {
+// take notes the statements under one end of the pair, and returns all that they say of the near end.
+func (p *Pair) take(n *Node, other string, far bool) (says Say) {
 	if n == nil {
 		return 0
 	}
@@ -84,11 +95,14 @@ func (p *Pair) take(n *Node, other string) (says Say) {
 		}
 	}
 	for _, s := range n.on(other) {
-		if says |= s.Says &^ Undo; s.Says&Same != 0 {
-			add(&p.Same, s.Network)
+		if far {
+			s.Says = s.Says.Reversed()
 		}
-		if s.Says&Apart != 0 {
-			add(&p.Apart, s.Network)
+		says |= s.Says &^ Undo
+		for i, networks := range [...]*[]string{&p.Same, &p.Apart, &p.Part, &p.Whole} {
+			if s.Says&[...]Say{Same, Apart, Part, Whole}[i] != 0 {
+				add(networks, s.Network)
+			}
 		}
 	}
 	return says

@@ -1,9 +1,9 @@
 // Package sameas decides which ids are one thing. It is pure. internal/model/sameas/README.md states the rules.
 //
-// A network says that two ids are the same or apart, or undoes that, in a record under each of
+// A network says that two ids are the same or apart, or that one is a part of the other, or undoes that, in a record under each of
 // them. Its statement of the highest generation stands, and no other network's clock matters. A Graph is the ids that
 // one id leads to, by anyone's "same" or by spelling. Those on which every reporting network agrees
-// are judged as one. The rest can only warn.
+// are judged as one. The rest can only warn, and so can the parts and wholes of its Family.
 package sameas
 
 import (
@@ -29,15 +29,21 @@ const (
 	Undo
 	// Lapsed is any statement whose author has since been revoked or lost the class for it. It only warns.
 	Lapsed
+	// Part says that the id under which it stands is a part of the other, and Whole the reverse. Neither lapses, since both only warn.
+	Part
+	Whole
 )
 
-var words = map[string]Say{"same": Same, "apart": Apart, "undo": Undo}
+var words = map[string]Say{"same": Same, "apart": Apart, "undo": Undo, "part": Part, "whole": Whole}
 
-// ParseSay returns the Say of a word, or false.
-func ParseSay(word string) (Say, bool) { return words[word], words[word] != 0 }
+// ParseSay returns the Say of a word that an officer may say of a pair, or false.
+func ParseSay(word string) (Say, bool) { return words[word] &^ Whole, words[word]&^Whole != 0 }
 
-// Boot is that of the records of statements. Each is numbered by its generation.
-const Boot = "entente:links"
+// Reversed returns what is said as it stands under the pair's other id.
+func (s Say) Reversed() Say { return s&^(Part|Whole) | s&Part<<1 | s&Whole>>1 }
+
+// Boot is that of the records of statements, and PartBoot of those that say Part or Whole. Each is numbered by its generation.
+const Boot, PartBoot = "entente:links", "entente:parts"
 
 // MaxID bounds the bytes of a linked id after its kind, since it goes into an attribute.
 const MaxID = 256 - len(record.LinkPrefix)
@@ -79,7 +85,27 @@ func Check(a, b string) error {
 	return nil
 }
 
-// Record returns the record of a statement under one id, without its teller and stamp. The word is one that ParseSay takes.
+// Records returns those of a statement on a pair, without their stamps. The word is one that ParseSay takes, and the teller's boot is Boot.
+// Its generation is own, unless it must be more to be at least next.
+//
+// Release 0.4.0 passes over "part" and "whole", and would go by an earlier "same". So they follow a word that it reads as
+// a dispute, which joins nothing, and has the part warn the whole. They have a boot of their own, so that they do not replace that word's records.
+func Records(pair [2]string, word string, next, own uint32, teller *record.Teller) (records []record.Record) {
+	add := func(first, second string, generation uint32, teller *record.Teller) {
+		records = append(records, Record(pair[0], pair[1], first, generation), Record(pair[1], pair[0], second, generation))
+		records[len(records)-2].Teller, records[len(records)-1].Teller = teller, teller
+	}
+	if words[word] != Part {
+		add(word, word, max(next, own), teller)
+		return records
+	}
+	generation := max(Statement{Generation: next}.Next(), own)
+	add("apart", "same", generation-1, teller)
+	add("part", "whole", generation, record.Intern(teller.Network, teller.Source, PartBoot, teller.Authority, teller.Level))
+	return records
+}
+
+// Record returns the record of a word under one id, without its teller and stamp.
 func Record(thing, other, word string, generation uint32) record.Record {
 	if generation > 1 {
 		word += " " + strconv.FormatUint(uint64(generation), 10)
@@ -142,7 +168,7 @@ func Add(statements []Statement, policy *verdict.Policy, thing, attribute string
 			s.Made = c.Stamp.Era.LabelMS(c.Stamp.Latest - 1)
 		}
 		if class, counts := policy.Counts(c.Teller); lost || !counts || policy.MayBeForged(c) || !anyone || int(class) < least {
-			if s.Says, s.wasApart = Lapsed, s.Says != Same && s.Generation < math.MaxUint32; !lost && !everEmpowered(policy, record.KindOf(thing), c.Teller) {
+			if s.lapse(); !lost && !everEmpowered(policy, record.KindOf(thing), c.Teller) {
 				continue
 			}
 		}
@@ -153,6 +179,13 @@ func Add(statements []Statement, policy *verdict.Policy, thing, attribute string
 		statements = s.addTo(statements)
 	}
 	return statements
+}
+
+// lapse leaves a word that only warns. One of the last generation cannot be outranked, so it must not stand in another's way.
+func (s *Statement) lapse() {
+	if last := s.Generation == math.MaxUint32; last || s.Says&(Part|Whole) == 0 {
+		s.Says, s.wasApart = Lapsed, s.Says != Same && !last
+	}
 }
 
 // addTo takes the words on a pair from the latest date down.

@@ -19,7 +19,7 @@ import (
 )
 
 func (s *Server) routeSame() {
-	route(s, "POST /v1/same", Sources, "Say whether pairs of ids are one thing", s.say)
+	route(s, "POST /v1/same", Sources, "Say whether pairs of ids are one thing, or a part and its whole", s.say)
 	route(s, "GET /v1/same", Readers, "List the pairs of ids of which some network has spoken", s.pairs)
 }
 
@@ -28,7 +28,7 @@ func (s *Server) say(ctx context.Context, in *body[apitypes.Statement]) (out api
 	says, _ := sameas.ParseSay(st.Say)
 	switch {
 	case says == 0:
-		return out, problem(http.StatusBadRequest, "say: must be same, apart or undo")
+		return out, problem(http.StatusBadRequest, "say: must be same, part, apart or undo")
 	case len(st.Pairs) == 0 || len(st.Pairs) > apitypes.MaxPairs:
 		return out, problem(http.StatusBadRequest, "pairs: give from 1 to %d", apitypes.MaxPairs)
 	case st.Seen != "" && !mayRead(author):
@@ -83,7 +83,7 @@ func (s *Server) resultOf(o linking.Outcome, reads bool, says sameas.Say) (r api
 	}
 	r.State, r.Opens, r.Seen = o.State.String(), o.Opens, o.Seen
 	for _, id := range o.Unreported {
-		if says == sameas.Same {
+		if says == sameas.Same || says == sameas.Part {
 			r.Warnings = append(r.Warnings, fmt.Sprintf("nothing has been reported under %+.200q", id))
 		}
 	}
@@ -112,8 +112,8 @@ func mayLink(t *treaty.Treaty, kind, network, level string) error {
 type pairsQuery struct {
 	Thing    string `query:"thing" doc:"Only the pairs of this id."`
 	Kind     string `query:"kind"`
-	State    string `query:"state" enum:"agreed,proposed,disputed,apart,ambiguous"`
-	Awaiting bool   `query:"awaiting" doc:"Only the pairs that wait for an officer: the proposals that this network has not answered, and the ambiguous."`
+	State    string `query:"state" enum:"agreed,proposed,disputed,apart,ambiguous,part"`
+	Awaiting bool   `query:"awaiting" doc:"Only the pairs that wait for an officer: the proposals that this network has not answered, the ambiguous, and those that it calls the same and another a part."`
 	PageParams
 	StaleParam
 }

@@ -63,10 +63,10 @@ func (s *Service) Say(ctx context.Context, say Saying) (_ []Outcome, seen string
 	var pairOf []int
 	var replaced int64
 	for i, pair := range say.Pairs {
-		statements, made := statementsOn(change, before.Members, pair, say.Word, stamped.Teller.Network)
+		statements, made := statementsOn(change, before.Members, pair, say.Word, stamped.Teller)
 		replaced = max(replaced, made)
 		for _, r := range statements {
-			r.Teller, r.Stamp = stamped.Teller, stamped.Stamp
+			r.Stamp, r.ObservedAt = stamped.Stamp, change.Date.UnixMicro()
 			records, pairOf = append(records, r), append(pairOf, i)
 		}
 	}
@@ -169,20 +169,15 @@ func digestOfTexts(texts []string) string {
 
 // statementsOn returns the records that make a word a network's on a pair. If they replace
 // another word that was said since the last loss, it also returns when that was Made.
-func statementsOn(change *ordering.Change, members *picture.Members, pair [2]string, word, network string) (records []record.Record, replaced int64) {
+func statementsOn(change *ordering.Change, members *picture.Members, pair [2]string, word string, teller *record.Teller) (records []record.Record, replaced int64) {
 	says, _ := sameas.ParseSay(word)
-	a, b := members.Node(pair[0]).Of(pair[1], network), members.Node(pair[1]).Of(pair[0], network)
+	a, b := members.Node(pair[0]).Of(pair[1], teller.Network), members.Node(pair[1]).Of(pair[0], teller.Network)
 	sinceLoss, own := change.Generations()
 	generation, made := max(a.Next(), b.Next()), max(a.Made, b.Made)
-	if stands := a.Says == says && b.Says == says; !stands && generation > sinceLoss {
+	if stands := a.Says == says && b.Says == says.Reversed(); !stands && generation > sinceLoss {
 		replaced = made
-	} else if stands && min(a.Generation, b.Generation) >= sinceLoss && (says == sameas.Same || made >= change.Date.UnixMilli()) {
+	} else if stands && min(a.Generation, b.Generation) >= sinceLoss && (says&(sameas.Same|sameas.Part) != 0 || made >= change.Date.UnixMilli()) {
 		return nil, 0 // any later parting is saved, since it must also outrank a link that is on its way
 	}
-	for end, id := range pair {
-		r := sameas.Record(id, pair[1-end], word, max(generation, own))
-		r.ObservedAt = change.Date.UnixMicro()
-		records = append(records, r)
-	}
-	return records, replaced
+	return sameas.Records(pair, word, generation, own, teller), replaced
 }

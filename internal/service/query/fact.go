@@ -118,7 +118,9 @@ type thingRead struct {
 // notFound adds to an error the ids under which the reader may find what it lacks.
 func (read *thingRead) notFound(err error) error {
 	for _, p := range read.links[:min(len(read.links), sameas.MaxIDs)] {
-		if p.State != sameas.Agreed.String() && p.State != sameas.KeptApart.String() {
+		if p.State == sameas.PartOf.String() {
+			err = fmt.Errorf("%w; also read %+.200q, which is its part or its whole", err, p.Things[1])
+		} else if p.State != sameas.Agreed.String() && p.State != sameas.KeptApart.String() {
 			err = fmt.Errorf("%w; also read %+.200q, which may be the same thing", err, p.Things[1])
 		}
 	}

@@ -251,17 +251,23 @@ func (ask *totalsAsk) count(v picture.View, policy *verdict.Policy, part *totals
 			part.group(groupKey{Place: at, Kind: kind}).Count(thing)
 		}
 	}
+	asked := ask.Attributes()
 	for row := range v.Facts(ask.Filter) {
-		if row.Secondary() {
+		coverage := row.Coverage()
+		if row.Secondary() || !coverage.Counts(asked) {
+			part.HomeOnly = part.HomeOnly || coverage != nil && coverage.HomeOnly
 			continue
 		}
-		key := row.Key()
+		key, value := row.Key(), row.Value()
+		if !coverage.Owns(key.Attribute) {
+			value = record.Value{Kind: record.Withdrawn}
+		}
 		if key.Thing != thing.Name() {
 			end()
 			thing.Begin(key.Thing)
 			place, homeOnly = row.Place(), false
 		}
-		if thing.Add(totals.Fact{Attribute: key.Attribute, Value: row.Value(), Hazard: row.Hazard(), Class: ask.classOf(row)}) {
+		if thing.Add(totals.Fact{Attribute: key.Attribute, Value: value, Hazard: row.Hazard(), Class: ask.classOf(row)}) {
 			homeOnly = homeOnly || !row.Shared()
 		}
 	}

@@ -102,6 +102,7 @@ func (d *drafter) draft(g *Group, reach []string) []Amendment {
 		d.addRow(&a, &notes, g, abroad, attribute)
 	}
 	notes.Unsafe, notes.UnsafeAtHome = g.othersLeaveRoom()
+	notes.Coverage = g.coverage(d.bench)
 	ids, counted := g.joint, g.joint.First()
 	if abroad != nil && abroad.joint != g.joint {
 		ids, counted = sameas.Only(g.place), abroad.joint.First()
@@ -124,7 +125,7 @@ func (d *drafter) draft(g *Group, reach []string) []Amendment {
 // spansEras reports whether the reports under the group's ids are of several networks or eras.
 func (g *Group) spansEras() bool {
 	var first *run.Claim
-	for _, m := range g.kin {
+	for m := range g.allKin {
 		for _, e := range m.Facts {
 			first = cmp.Or(first, &e.Claims[0])
 			for i := range e.Claims {
@@ -146,6 +147,11 @@ func (g *Group) othersLeaveRoom() (unsafe, atHome bool) {
 					unsafe, atHome = true, atHome || r.HomeOnly
 				}
 			}
+		}
+	}
+	for _, r := range g.relatives() {
+		for _, f := range r.facts {
+			unsafe, atHome = unsafe || f.unsafe, atHome || f.unsafe && f.HomeOnly
 		}
 	}
 	return unsafe, atHome
@@ -185,6 +191,7 @@ func (d *drafter) addRow(a *Amendment, notes *memo, g, abroad *Group, attribute 
 	exists, queued := true, r.rank > 0
 	if abroad != nil {
 		shared := abroad.sharedRow(b, attribute)
+		r.marks |= mark(g.borrowsOtherwise(abroad, attribute), revealsHome)
 		if exists = shared.Summary != nil; r.marks&revealsHome != 0 || shared.Doubted != (fact.Reason != "") || abroad.joint != g.joint {
 			fact.Abroad = &shared
 		}

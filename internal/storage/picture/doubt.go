@@ -1,7 +1,6 @@
 package picture
 
 import (
-	"slices"
 	"strings"
 
 	"example.org/entente/internal/format/answer"
@@ -13,19 +12,26 @@ import (
 
 // Heed queues a verdict on the id for what the rest of the group holds against it.
 func (g *Group) Heed(v *answer.Verdict) {
+	abroad := g.abroad()
 	if d, doubted := g.Doubt(v); doubted {
 		d.Explain(v)
-	} else if abroad := g.abroad(); abroad != nil && !v.HomeOnly {
+	} else if abroad != nil && !v.HomeOnly {
 		_, v.HomeOnly = abroad.Doubt(v) // a home-only report has taken the doubt away
 	}
+	v.HomeOnly = v.HomeOnly || g.borrowsOtherwise(abroad, v.Attribute)
 }
 
 // abroad returns the group as it is without home-only reports, or nil if it has none.
 func (g *Group) abroad() *Group {
-	if len(g.policy.Kept) == 0 && !slices.ContainsFunc(g.kin, func(m *Member) bool { return m.shared != m }) {
-		return nil
+	for m := range g.allKin {
+		if m.shared != m || len(g.policy.Kept) > 0 {
+			if g.asAbroad == nil {
+				g.asAbroad = g.all.Group(g.graph.IDs[g.place], true)
+			}
+			break
+		}
 	}
-	return g.all.Group(g.graph.IDs[g.place], true)
+	return g.asAbroad
 }
 
 // Doubt returns what the rest of the group holds against a verdict on the id, which need not be the group's own.

@@ -32,6 +32,10 @@ type Group struct {
 	// The graph's ids and members, and after them those that only former links lead to.
 	kinIDs []string
 	kin    []*Member
+
+	isAbroad bool
+	asAbroad *Group // see abroad
+	family   family
 }
 
 // poolingBenches are kept apart from the others, since decoding a run into a bench's claims does not clear their Under.
@@ -39,10 +43,17 @@ var poolingBenches freelist.List[bench]
 
 // pool lays on a bench the claims by which some ids are judged on an attribute, and reports whether there are any.
 func (g *Group) pool(b *bench, ids sameas.Set, attribute string) bool {
+	if g.poolAlone(b, ids, attribute); ids == g.joint {
+		g.borrow(b, attribute)
+	}
+	return len(b.entry.Claims) > 0
+}
+
+// poolAlone is pool, but draws on no part or whole.
+func (g *Group) poolAlone(b *bench, ids sameas.Set, attribute string) {
 	g.poolOwn(b, ids, attribute)
 	g.inherit(b, ids)
 	g.recallWarnings(b, ids)
-	return len(b.entry.Claims) > 0
 }
 
 // poolOwn lays on a bench the claims that were made under some ids.
@@ -114,6 +125,7 @@ func (g *Group) idsOf(set sameas.Set) (ids []string) {
 func (g *Group) SameAs() []string { return g.idsOf(g.joint &^ sameas.Only(g.place)) }
 
 // Linked returns this id and all that its links lead to, agreed or not. If it has a ruling from an id that it has been parted from, those of former links follow.
+// Last come those of its parts and wholes.
 func (g *Group) Linked() []string {
 	linked := g.graph.Linked(g.place)
 	ids := g.idsOf(linked)
@@ -122,6 +134,11 @@ func (g *Group) Linked() []string {
 			if !linked.Has(place) {
 				ids = append(ids, strings.Clone(g.kinIDs[place]))
 			}
+		}
+	}
+	for _, r := range g.relatives() {
+		if r.Sure {
+			ids = append(ids, slices.DeleteFunc(r.group.Linked(), func(id string) bool { return slices.Contains(ids, id) })...)
 		}
 	}
 	return ids
@@ -151,10 +168,15 @@ func (g *Group) Attributes() []string {
 	attributes := g.attributes(g.joint)
 	b := takeFrom(&poolingBenches)
 	defer poolingBenches.GiveBack(b)
-	for _, m := range g.kin {
+	var lacked []string
+	for m := range g.allKin {
 		for _, e := range m.Facts {
-			if at, own := slices.BinarySearch(attributes, e.Key.Attribute); !own && g.pool(b, g.joint, e.Key.Attribute) {
+			if at, own := slices.BinarySearch(attributes, e.Key.Attribute); own || slices.Contains(lacked, e.Key.Attribute) {
+				continue
+			} else if g.pool(b, g.joint, e.Key.Attribute) {
 				attributes = slices.Insert(attributes, at, e.Key.Attribute)
+			} else if len(lacked) < sameas.MaxRelatives {
+				lacked = append(lacked, e.Key.Attribute)
 			}
 		}
 	}
@@ -170,6 +192,7 @@ func (g *Group) Verdicts(attributes []string, inputs Span) (verdicts []answer.Ve
 		if g.pool(b, g.joint, attribute) {
 			v := agedAt(g.policy, timeline.Present{Now: g.all.now, Order: g.policy.Order}, b.explain(g.policy, inputs))
 			v.Thing, v.SameAs = g.graph.IDs[g.place], others
+			g.explainLender(b, &v)
 			if place.situate(&v.Summary); v.Rank > 0 {
 				v.Case = v.CaseID().String()
 			}

@@ -163,21 +163,21 @@ func (all *Members) Node(id string) *sameas.Node {
 func (all *Members) Member(id string) *Member { return all.byID[id] }
 
 // Reach is sameas.Reach among the members.
-func (all *Members) Reach(id string, former bool) []string {
-	return sameas.Reach(id, former, all.Node)
+func (all *Members) Reach(id string, judging bool) []string {
+	return sameas.Reach(id, judging, all.Node)
 }
 
 // Missing returns the next ids that are needed to judge some, perhaps more than once each.
-func (all *Members) Missing(ids []string, former bool) []string {
-	_, missing := all.Unfinished(ids, former)
+func (all *Members) Missing(ids []string, judging bool) []string {
+	_, missing := all.Unfinished(ids, judging)
 	return missing
 }
 
 // Unfinished returns those of some ids for which any is Missing, and the missing.
-func (all *Members) Unfinished(ids []string, former bool) (unfinished, missing []string) {
+func (all *Members) Unfinished(ids []string, judging bool) (unfinished, missing []string) {
 	for _, id := range ids {
 		before := len(missing)
-		for _, other := range all.Reach(id, former) {
+		for _, other := range all.Reach(id, judging) {
 			if all.byID[other] == nil {
 				missing = append(missing, other)
 			}
@@ -194,11 +194,24 @@ func (all *Members) Group(id string, abroad bool) *Group { return new(Group).res
 
 // reset is Members.Group, in the room of a group that is no longer needed.
 func (g *Group) reset(all *Members, id string, abroad bool) *Group {
-	g.all, g.policy, g.members, g.rivals = all, all.policy, g.members[:0], g.rivals[:0]
-	member := func(id string) *Member { return all.byID[id] }
+	g.policy, g.isAbroad, g.asAbroad, g.family = all.policy, abroad, nil, family{}
 	if abroad {
-		g.policy, member = g.policy.Abroad(), func(id string) *Member { return all.byID[id].shared }
+		g.policy = g.policy.Abroad()
 	}
+	return g.gather(all, id, func(id string) *Member { return all.seen(id, abroad) })
+}
+
+// seen returns a member as it is at home, or as a partner has it.
+func (all *Members) seen(id string, abroad bool) *Member {
+	if abroad {
+		return all.byID[id].shared
+	}
+	return all.byID[id]
+}
+
+// gather gives a group that has its policy the members that an id leads to.
+func (g *Group) gather(all *Members, id string, member func(id string) *Member) *Group {
+	g.all, g.members, g.rivals = all, g.members[:0], g.rivals[:0]
 	g.graph.Reset(id, func(id string) *sameas.Node { return &member(id).node })
 	for i, other := range g.graph.IDs {
 		if g.members = append(g.members, member(other)); other == id {

@@ -22,6 +22,7 @@ type memo struct {
 	// Unsafe says that another id which may be this thing leaves room for danger, and UnsafeAtHome that it rests on home-only reports.
 	Unsafe, UnsafeAtHome bool
 	Facts                []factMemo // in order
+	Coverage             *sameas.Coverage
 	pairs                memoText
 }
 
@@ -59,10 +60,15 @@ func (m *memo) appendFor(b []byte, g *Group, place int, pairs []sameas.Pair) (_ 
 	} else {
 		text(string(wire.MustMarshal(m.Facts)))
 	}
+	if m.Coverage == nil {
+		text("")
+	} else {
+		text(string(wire.MustMarshal(m.Coverage)))
+	}
 	for _, pair := range pairs {
 		text(pair.Other)
 		b = append(b, uint8(pair.State), mark(pair.Listed, 1))
-		for _, networks := range [...][]string{pair.Same, pair.Apart} {
+		for _, networks := range [...][]string{pair.Same, pair.Apart, pair.Part, pair.Whole} {
 			for _, network := range networks {
 				text(network)
 			}
@@ -109,9 +115,17 @@ func memoAt(c *run.Cursor) (m memo) {
 		_ = wire.Unmarshal([]byte(text), &facts) // see memoText
 		m.Facts = facts
 	}
+	if text := t.text(); text != "" {
+		coverage := new(sameas.Coverage)
+		_ = wire.Unmarshal([]byte(text), coverage)
+		m.Coverage = coverage
+	}
 	m.pairs = t
 	return m
 }
+
+// isPooled reports whether the thing's verdicts may be of claims under other ids.
+func (m *memo) isPooled() bool { return m.SameAs != nil || m.Coverage != nil }
 
 func (m *memo) fact(attribute string) factMemo {
 	if at, found := slices.BinarySearchFunc(m.Facts, attribute, func(f factMemo, attribute string) int { return cmp.Compare(f.Attribute, attribute) }); found {
@@ -192,7 +206,7 @@ func (v View) Pairs(from string) iter.Seq2[string, sameas.Pair] {
 				continue
 			}
 			for t := memoAt(c).pairs; t != ""; {
-				pair := sameas.Pair{Other: t.text(), State: sameas.State(t.number()), Listed: t.number() != 0, Same: t.texts(), Apart: t.texts()}
+				pair := sameas.Pair{Other: t.text(), State: sameas.State(t.number()), Listed: t.number() != 0, Same: t.texts(), Apart: t.texts(), Part: t.texts(), Whole: t.texts()}
 				if !yield(c.Key.Thing, pair) {
 					return
 				}

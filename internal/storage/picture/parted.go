@@ -19,7 +19,7 @@ import (
 
 // findKin follows the graph's making. It leaves out the former ids that have not been gathered.
 func (g *Group) findKin(member func(id string) *Member) {
-	g.kinIDs = slices.DeleteFunc(sameas.ReachIn(g.kinIDs, g.graph.IDs[g.place], true, g.all.Node), func(id string) bool {
+	g.kinIDs = slices.DeleteFunc(sameas.KinIn(g.kinIDs, g.graph.IDs[g.place], g.all.Node), func(id string) bool {
 		return slices.Contains(g.graph.IDs, id) || g.all.byID[id] == nil
 	})
 	slices.Sort(g.kinIDs)
@@ -132,8 +132,7 @@ func (g *Group) recallWarnings(b *bench, ids sameas.Set) {
 			cautions = cautions && rule.Lifts(own.Value, c.Value)
 		}
 		if cautions && rule.Sense(c.Value) != treaty.Unlisted { // as a name is
-			c.Lineage, c.Ref, c.Marks = verdict.Doubt, "", c.Marks&verdict.IsEntry
-			b.addUnder(place, c)
+			b.addUnder(place, asDoubt(c))
 		}
 	}
 	for _, place := range g.formerly(ids, true) {
@@ -159,6 +158,11 @@ func (g *Group) recallWarnings(b *bench, ids sameas.Set) {
 			}
 		}
 	}
+}
+
+func asDoubt(c run.Claim) run.Claim {
+	c.Lineage, c.Ref, c.Marks = verdict.Doubt, "", c.Marks&verdict.IsEntry
+	return c
 }
 
 func isSummarysRuling(c run.Claim) bool { return c.Lineage == verdict.Ruling && c.Marks != 0 }

@@ -21,7 +21,7 @@ func (b *bench) pending(policy *verdict.Policy, f *finding) *answer.Pending {
 
 // Pending returns the ruling on the row's fact that awaits other networks, under any of its ids, or nil.
 func (r Row) Pending() *answer.Pending {
-	if r.view.memoOf(r.key.Thing).SameAs != nil {
+	if r.view.memoOf(r.key.Thing).isPooled() {
 		return r.memo().Pending
 	}
 	b, policy := takeBench(), r.view.edition.policy

@@ -199,9 +199,20 @@ func (g *Group) doubt(attribute string, own answer.Caution, rulings []settling) 
 		without.queued = without.queued || !without.settled
 		consider(without, answer.Doubt{Link: answer.LinkSplit})
 	}
-	if g.graph.Oversize {
+	g.eachRelativeFact(attribute, func(r *relative, f *relativeFact) {
+		if r.group.weighed(rulings, r.group.joint, f.attribute) {
+			return
+		}
+		doubt := r.doubtOf(f)
+		if f.incomplete {
+			take(f.HomeOnly, true, answer.Doubt{Summary: true, Twin: doubt.Twin})
+		}
+		doubt.Summary = len(rulings) > 0 && (g.restsOnSummary(g.joint, attribute) || r.group.restsOnSummary(r.group.joint, f.attribute))
+		consider(f.beside(rule(), own), doubt)
+	})
+	if g.graph.Oversize || g.family.tooMany {
 		consider(gist{queued: true}, answer.Doubt{Link: answer.LinkTooMany})
-	} else if slices.ContainsFunc(g.kin, func(m *Member) bool { return m.node.Unread }) {
+	} else if g.hasUnread() || g.family.unread {
 		consider(gist{queued: true}, answer.Doubt{Link: answer.LinkUnread})
 	}
 	if best > 0 {
@@ -226,7 +237,7 @@ func (g *Group) doubtOf(ids sameas.Set, attribute string) (d answer.Doubt) {
 	return d
 }
 
-// RivalInputs returns the inputs of a fact's twins and of the ids that may be its own, for a ruling to name.
+// RivalInputs returns the inputs of a fact's twins, of the ids that may be its own, and of its parts and wholes, for a ruling to name.
 func (g *Group) RivalInputs(attribute string, most int) (inputs []answer.Input) {
 	b := takeFrom(&poolingBenches)
 	defer poolingBenches.GiveBack(b)
@@ -234,6 +245,10 @@ func (g *Group) RivalInputs(attribute string, most int) (inputs []answer.Input) 
 		if g.pool(b, ids, other) {
 			inputs = append(inputs, b.explain(g.policy, Span{Limit: most}).Inputs...)
 		}
+	})
+	g.eachRelativeFact(attribute, func(r *relative, f *relativeFact) {
+		r.group.pool(b, r.group.joint, f.attribute)
+		inputs = append(inputs, b.explain(g.policy, Span{Limit: most}).Inputs...)
 	})
 	slices.SortStableFunc(inputs, func(a, b answer.Input) int { return cmp.Compare(a.Thing, b.Thing) })
 	return inputs

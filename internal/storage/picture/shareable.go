@@ -23,7 +23,7 @@ func (r Row) Passes() bool {
 
 // OnlyLoadedBack reports whether all that is home-only in the row is what an export said of it, and that changes nothing.
 func (r Row) OnlyLoadedBack() bool {
-	if !r.HomeOnly() || r.place.shown != r.place.shared || r.Doubt() != "" || r.view.memoOf(r.key.Thing).SameAs != nil {
+	if !r.HomeOnly() || r.place.shown != r.place.shared || r.Doubt() != "" || r.view.memoOf(r.key.Thing).isPooled() {
 		return false
 	}
 	b := takeBench()

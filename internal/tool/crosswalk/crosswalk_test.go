@@ -30,6 +30,8 @@ func read(t *testing.T, text string, l crosswalk.Layout) string {
 			lines[len(lines)-1] = fmt.Sprint(row.Line, " header")
 		} else if row.Err != nil {
 			lines[len(lines)-1] = fmt.Sprint(row.Line, " bad")
+		} else if row.Part {
+			lines[len(lines)-1] += " part"
 		}
 	}
 	return strings.Join(lines, ", ")

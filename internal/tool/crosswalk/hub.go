@@ -17,7 +17,7 @@ func RefuseHubs(ctx context.Context, c *client.Client, rows []Row) error {
 	partner, hubs := map[string]string{}, map[string]bool{}
 	var trials []Row
 	for _, row := range rows {
-		for i := 0; i < len(row.Pair) && row.Err == nil; i++ {
+		for i := 0; i < len(row.Pair) && row.Err == nil && !row.Part; i++ {
 			if id, other := row.Pair[i], row.Pair[1-i]; partner[id] == "" {
 				partner[id] = other
 			} else if partner[id] != other && !hubs[id] {
@@ -31,7 +31,7 @@ func RefuseHubs(ctx context.Context, c *client.Client, rows []Row) error {
 		case r.Error != "":
 			refused[id] = fmt.Errorf("%.80q is in several rows, of which one fails: %s", id, r.Error)
 		case slices.ContainsFunc(r.Warnings, func(w string) bool { return strings.Contains(w, fmt.Sprintf("reported under %+.200q", id)) }):
-			refused[id] = fmt.Errorf("%.80q is in several rows, and nothing has been reported under it; if they are all one thing, link them with entente same add", id)
+			refused[id] = fmt.Errorf("%.80q is in several rows, and nothing has been reported under it; if it is an id, link it with entente same add", id)
 		}
 	})
 	if denied, is := errors.AsType[*client.Error](err); is && denied.Status == http.StatusForbidden {
@@ -42,7 +42,7 @@ func RefuseHubs(ctx context.Context, c *client.Client, rows []Row) error {
 	}
 	for i := range rows {
 		for _, id := range rows[i].Pair {
-			if rows[i].Err == nil {
+			if rows[i].Err == nil && !rows[i].Part {
 				rows[i].Err = refused[id]
 			}
 		}

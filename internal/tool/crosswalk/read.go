@@ -2,6 +2,7 @@
 package crosswalk
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"regexp"
@@ -17,6 +18,7 @@ import (
 type Row struct {
 	Line   int
 	Pair   []string
+	Part   bool  // the first id is a part of the second
 	Header bool  // it has been taken for a header or a title, though nothing says that it is one
 	Err    error // why it is no pair
 
@@ -32,20 +34,23 @@ type Layout struct {
 }
 
 // The headers under which suggestions are written.
-const thingColumn, otherColumn = "thing", "same_as"
+const thingColumn, otherColumn, wholeColumn = "thing", "same_as", "part_of"
 
 // Read returns the rows of a CSV, XLSX or JSON file.
 func Read(path string, l Layout) (rows []Row, _ error) {
-	shapes := []table.Shape{{{Name: thingColumn}, {Name: otherColumn}}}
+	thing, other, whole := table.Column{Name: thingColumn}, table.Column{Name: otherColumn}, table.Column{Name: wholeColumn}
+	shapes := []table.Shape{{thing, other, whole}, {thing, whole}, {thing, other}}
 	if len(l.Columns) == 2 {
 		shapes = []table.Shape{{{Name: l.Columns[0]}, {Name: l.Columns[1]}}}
 	} else if l.Columns != nil {
 		return nil, errors.New("give the headers of two columns")
 	}
 	take := func(r *table.Row) error {
-		row := l.row(r.Number, r.Cells...)
-		if r.Err != nil {
-			row.Err = r.Err
+		cells, last := r.Cells, len(r.Cells)-1
+		part := shapes[r.Shape][last].Name == wholeColumn && cells[last].Text != ""
+		row := l.row(r.Number, cells[0], cmp.Or(cells[1], cells[last]))
+		if row.Part, row.Err = part, cmp.Or(r.Err, row.Err); part && last > 1 && cells[1].Text != "" {
+			row.Err = fmt.Errorf("it has an id under both %s and %s", otherColumn, wholeColumn)
 		}
 		rows = append(rows, row)
 		return nil
@@ -54,8 +59,8 @@ func Read(path string, l Layout) (rows []Row, _ error) {
 	if !errors.Is(err, table.ErrColumns) || l.Columns != nil {
 		return rows, err
 	}
-	rows = nil
-	about, err := table.Read(path, l.Options, []table.Shape{{{Name: "first id", Place: 1}, {Name: "second id", Place: 2}}}, take)
+	rows, shapes = nil, []table.Shape{{{Name: "first id", Place: 1}, {Name: "second id", Place: 2}}}
+	about, err := table.Read(path, l.Options, shapes, take)
 	switch header := about.Header; {
 	case err != nil:
 		return nil, err

@@ -13,6 +13,7 @@ import (
 	"example.org/entente/client"
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/format/tabular"
+	"example.org/entente/internal/model/geometry"
 	"example.org/entente/internal/model/record"
 )
 
@@ -20,7 +21,8 @@ import (
 type Thing struct {
 	ID, Name string
 	At       answer.Point
-	Networks []string // those whose reports lead its facts
+	Shape    geometry.Shape // if it is more than a point
+	Networks []string       // those whose reports lead its facts
 }
 
 // Things reads those that have a place and no agreed link, of one kind or for "" of all. A suggestion
@@ -47,14 +49,15 @@ func Things(ctx context.Context, c *client.Client, kind string) (things []Thing,
 			}
 		}
 		if cursor = page.Next; cursor == "" {
-			return things, nil
+			return things, addShapes(ctx, c, kind, things)
 		}
 	}
 }
 
-// A Suggestion is two ids that may be one thing.
+// A Suggestion is two ids that may be one thing, or a part and its whole.
 type Suggestion struct {
 	A, B     *Thing
+	Part     bool // A is a part of B
 	Metres   float64
 	likeness float64 // of their names, from 0 to 1; 0 if either has none
 }
@@ -79,6 +82,7 @@ func inSpace(p answer.Point) [3]float64 {
 
 // Suggest pairs things of one kind that different networks report, within some metres of each other.
 // Their names, if both have one, must be alike. Each must be the other's best match: by name, and then by being under half as far as the next.
+// It also suggests parts, and does not take a part for its whole.
 func Suggest(things []Thing, within float64) (all []Suggestion) {
 	cells, places, homes := map[cell][]int{}, make([][3]float64, len(things)), make([]cell, len(things))
 	for i, t := range things {
@@ -105,12 +109,18 @@ func Suggest(things []Thing, within float64) (all []Suggestion) {
 			best[&things[i]] = matches[0]
 		}
 	}
+	parts := suggestParts(things, within)
+	for _, s := range parts {
+		if best[s.A].B == s.B {
+			delete(best, s.A)
+		}
+	}
 	for i := range things {
 		if s, matched := best[&things[i]]; matched && best[s.B].B == s.A && s.A.ID < s.B.ID {
 			all = append(all, s)
 		}
 	}
-	return all
+	return append(all, parts...)
 }
 
 // near returns the things of a cell and of its 26 neighbours, or none if they are too many.
@@ -125,9 +135,13 @@ func (c cell) near(cells map[cell][]int) (near []int) {
 	return near
 }
 
+func (s *Suggestion) shareANetwork() bool {
+	return slices.ContainsFunc(s.A.Networks, func(network string) bool { return slices.Contains(s.B.Networks, network) })
+}
+
 // fits also finds the likeness.
 func (s *Suggestion) fits() bool {
-	if slices.ContainsFunc(s.A.Networks, func(network string) bool { return slices.Contains(s.B.Networks, network) }) {
+	if s.shareANetwork() {
 		return false
 	}
 	if s.A.Name == "" || s.B.Name == "" {
@@ -151,12 +165,21 @@ func bigrams(name string) map[[2]rune]bool {
 	return all
 }
 
-// Write writes suggestions as a CSV file that Read takes.
+// Write writes suggestions as a CSV file that Read takes. It has a column for wholes only if it needs one.
 func Write(w io.Writer, all []Suggestion) error {
-	rows := [][]string{{thingColumn, otherColumn, "metres", "name", "other_name"}}
+	rows := [][]string{{thingColumn, otherColumn, "metres", "name", "other_name", wholeColumn}}
 	for _, s := range all {
 		text := tabular.Guard
-		rows = append(rows, []string{text(s.A.ID), text(s.B.ID), strconv.FormatFloat(s.Metres, 'f', 0, 64), text(s.A.Name), text(s.B.Name)})
+		other, whole := text(s.B.ID), ""
+		if s.Part {
+			other, whole = whole, other
+		}
+		rows = append(rows, []string{text(s.A.ID), other, strconv.FormatFloat(s.Metres, 'f', 0, 64), text(s.A.Name), text(s.B.Name), whole})
+	}
+	if !slices.ContainsFunc(all, func(s Suggestion) bool { return s.Part }) {
+		for i, row := range rows {
+			rows[i] = row[:len(row)-1]
+		}
 	}
 	return csv.NewWriter(w).WriteAll(rows)
 }

@@ -53,6 +53,10 @@ var mutations = map[string]mutation{
 	"no-thefts": {"for _, key := range state.StolenKeys(of.Network) {", "for _, key := range state.StolenKeys(of.Network)[:0] {"},
 	// What a forker's stolen key may have forged counts again.
 	"no-theft": {"_, sound := slices.BinarySearch(p.Forged[i].Sound, c.Stamp.Era)", "sound := i >= 0"},
+	// A road that is paired with its segments is one thing with them all.
+	"join-segments": {"g.splitAmbiguous()", "_ = g"},
+	// A whole does not show its part's hazard.
+	"no-parts": {"case part != nil && (", "case false && ("},
 	// A device's clock is trusted not to drift.
 	"no-drift": {"(1e6 + DevicePPM)", "1e6"},
 }

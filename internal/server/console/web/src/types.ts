@@ -71,7 +71,7 @@ export type Input = Report & { thing: string; class: string; weight: number; rol
 export type Verdict = Summary & { sentence: string; support: number; opposition: number; inputs: Input[]; inputs_digest: string; next_offset?: number; withheld?: { abroad: Value }; texts?: { network: string; value: Value }[]; twins?: Key[]; links?: Pair[] };
 
 /** Two ids, and what the networks say of them. */
-export type Pair = { things: [string, string]; state: "agreed" | "proposed" | "disputed" | "apart"; same?: string[]; apart?: string[] };
+export type Pair = { things: [string, string]; state: "agreed" | "proposed" | "disputed" | "apart" | "ambiguous" | "part"; same?: string[]; apart?: string[]; part?: string[]; whole?: string[] };
 export type Thing = Freshness & { thing: string; facts: Verdict[]; next?: string };
 export type Page<T = Summary> = Freshness & { facts: T[]; total: number; next?: string; warnings?: string[] };
 export type History = Freshness & { observations: Report[]; total: number; notes: Record<string, string> };

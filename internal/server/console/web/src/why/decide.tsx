@@ -30,7 +30,7 @@ async function asSeen(shown: Verdict & Freshness, me: Member, author: Author): P
 async function twinsOf(fact: Verdict): Promise<Verdict[]> {
   const read = ({ thing, attribute }: Key) =>
     call<Verdict>("/v1/fact", { params: { thing, attribute, exact_names: true, limit: 10_000, records: true }, patience: 40_000 });
-  const linked = (fact.links ?? []).filter((p) => p.state === "proposed" || p.state === "disputed").map((p) => ({ thing: p.things[1], attribute: fact.attribute }));
+  const linked = (fact.links ?? []).filter((p) => p.state !== "agreed" && p.state !== "apart").map((p) => ({ thing: p.things[1], attribute: fact.attribute }));
   // One that cannot be read is not weighed, and keeps the fact in the queue.
   const all = await Promise.allSettled(fact.reasons?.some((reason) => reason === "twin" || reason === "link") ? [...(fact.twins ?? []), ...linked].map(read) : []);
   return all.flatMap((twin) => (twin.status === "fulfilled" ? [twin.value] : []));

@@ -1,0 +1,90 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"example.org/entente/client"
+	"example.org/entente/internal/model/treaty"
+	"example.org/entente/internal/platform/trust"
+)
+
+// Two networks pair one road with its segments, and say that another's are its parts, while one of them is in trouble.
+// The first segment of each is closed. From then on neither road may be clear, whatever is reported of it or of the other segments.
+func TestARoadAndItsSegmentsUnderFaults(t *testing.T) {
+	eachSeed(t, "1-2", func(w *world) {
+		r := w.random
+		if r.IntN(2) == 0 {
+			w.summariseAlways(between(r, 0, 15*time.Second))
+		}
+		w.build(pair, small)
+		id := func(word string, n int) string { return fmt.Sprintf("road/%s-%d", word, n) } // 0 is the road
+		crews := []*device{w.networks[0].enrol(true), w.networks[1].enrol(true)}
+		report := func(word string, n int, value string) {
+			d := crews[min(n, 1)]
+			d.observe(client.Observation{Thing: id(word, n), Attribute: "status", Value: client.Text(value)})
+			w.must(w.await(time.Minute, d.flush))
+		}
+		words := []string{"same", "part"}
+		for _, word := range words {
+			for n, value := range []string{"open", "closed", "open", "open"} {
+				report(word, n, value)
+			}
+		}
+		for _, turn := range r.Perm(12) {
+			n, word := w.networks[turn%2], words[turn/2%2]
+			w.inflict(oneOf(r, faults...), w.networks[0], between(r, 0, oneOf(r, time.Second, 8*time.Second)))
+			w.must(w.await(2*time.Minute, func() error { return n.say(word, id(word, 1+turn/4), id(word, 0)) }))
+			report(word, oneOf(r, 0, 2, 3), "open")
+			w.sleep(between(r, 0, 2*time.Second))
+		}
+		w.faults.Wait()
+		for _, n := range w.networks {
+			for _, m := range n.allStores() {
+				if err := w.await(promised, func() error { return errors.Join(m.showsSegments(n, "same"), m.showsSegments(n, "part")) }); err != nil {
+					w.history.broke("P6", "%s: %v", m.name, err)
+				}
+			}
+		}
+	})
+}
+
+func (n *network) say(word, a, b string) error {
+	levels := treaty.ExampleLevels(n.name)
+	officer := n.client(trust.Claims{Role: trust.RoleOfficer, Name: "registrar", Authority: "Roads", Level: levels[len(levels)-1]}, n.allStores()...)
+	stated, err := officer.Same(n.w.ctx, client.Statement{Say: word, Pairs: [][]string{{a, b}}})
+	if err == nil && stated.Results[0].Error != "" {
+		err = errors.New(stated.Results[0].Error)
+	}
+	return err
+}
+
+// showsSegments says what is wrong with a store's list of one road and its segments, once it has every statement.
+func (m *machine) showsSegments(n *network, word string) error {
+	reader, isPart := n.reader(m), word == "part"
+	pairs, err := reader.Pairs(n.w.ctx, client.About("road/"+word+"-0"))
+	if err != nil {
+		return err
+	}
+	signatures := 0
+	for _, p := range pairs.Pairs {
+		signatures += len(p.Same) + len(p.Whole)
+	}
+	if signatures != 6 {
+		return fmt.Errorf("the pairs are %+v", pairs.Pairs)
+	}
+	for at := range 4 {
+		page, err := reader.Facts(n.w.ctx, client.About(fmt.Sprintf("road/%s-%d", word, at)))
+		if err != nil {
+			return err
+		} else if len(page.Facts) != 1 {
+			return fmt.Errorf("%s-%d has the facts %+v", word, at, page.Facts)
+		}
+		if f, closed := page.Facts[0], at == 1 || at == 0 && isPart; f.SameAs != nil || f.Hazard != closed || !closed && f.Rank > 0 == isPart {
+			return fmt.Errorf("it shows %+v", f)
+		}
+	}
+	return nil
+}
