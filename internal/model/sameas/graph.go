@@ -83,7 +83,7 @@ func reach(room []string, id string, former bool, node func(id string) *Node) (_
 		}
 	}
 	if follow(Same|Lapsed, MaxIDs+1); former {
-		related = slices.ContainsFunc(nodes[:len(ids)], (*Node).hasRelatives)
+		related = slices.ContainsFunc(nodes[:len(ids)], (*Node).HasRelatives)
 		follow(^(Part | Whole), len(nodes)) // first, since a road's segments could crowd them out
 		follow(^Say(0), len(nodes))
 	}

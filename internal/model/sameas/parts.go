@@ -16,8 +16,8 @@ const MaxRelatives = 256
 type Relative struct {
 	ID     string // the first of those that are judged as one
 	IsPart bool
-	// Sure means that the way to it passes no twin, and no link that only warns.
-	Sure bool
+	// Linked means that the way to it passes no twin, and Sure that it passes no link that only warns either.
+	Linked, Sure bool
 	// Counted means that totals count it in place of the id. Of things that are said to be parts of each other, that is only the last.
 	Counted bool
 }
@@ -29,12 +29,13 @@ type Family struct {
 	Unread    bool // some have not been gathered
 }
 
-func (n *Node) hasRelatives() bool {
+// HasRelatives reports whether the id is said to be a part or a whole.
+func (n *Node) HasRelatives() bool {
 	return n != nil && slices.ContainsFunc(n.Statements, func(s Statement) bool { return s.Says&(Part|Whole) != 0 })
 }
 
 // HasRelatives reports whether any of the graph's ids is said to be a part or a whole.
-func (g *Graph) HasRelatives() bool { return slices.ContainsFunc(g.nodes, (*Node).hasRelatives) }
+func (g *Graph) HasRelatives() bool { return slices.ContainsFunc(g.nodes, (*Node).HasRelatives) }
 
 // mayBe returns, in order, an id and those that may be the same thing. If they are too many, it is alone.
 func mayBe(id string, node func(id string) *Node) []string {
@@ -89,36 +90,50 @@ func addRelatives(reach []string, node func(id string) *Node) []string {
 	return reach
 }
 
+// graphs has those that have been made, by id. It has nil for one whose ids have not all been gathered.
+type graphs struct {
+	byID map[string]*Graph
+	node func(id string) *Node
+}
+
+// idsOf returns those of a set that an id's graph gives it, or nil if there is no graph.
+func (all graphs) idsOf(id string, set func(g *Graph, place int) Set) (ids []string) {
+	g, known := all.byID[id]
+	if !known && !slices.ContainsFunc(Reach(id, false, all.node), func(id string) bool { return all.node(id) == nil }) {
+		g = new(NewGraph(id, all.node))
+	}
+	if all.byID[id] = g; g == nil {
+		return nil
+	}
+	for place := range set(g, g.setOf(id).First()).All {
+		ids = append(ids, g.IDs[place])
+	}
+	return ids
+}
+
 // FamilyOf returns that of an id. node must know the ids of its graph.
 func FamilyOf(id string, node func(id string) *Node) (f Family) {
-	joints := map[string][]string{}
-	jointOf := func(id string) []string { // or nil, if it cannot be told
-		joint, known := joints[id]
-		if !known && !slices.ContainsFunc(Reach(id, false, node), func(id string) bool { return node(id) == nil }) {
-			g := NewGraph(id, node)
-			for place := range g.Joint(g.setOf(id).First()).All {
-				joint = append(joint, g.IDs[place])
-			}
-		}
-		joints[id] = joint
-		return slices.Clip(joint)
-	}
-	first := jointOf(id)[0]
+	all := graphs{map[string]*Graph{}, node}
+	first := all.idsOf(id, (*Graph).Joint)[0]
 	for _, says := range [...]Say{Whole, Part} {
 		possible, own, tooMany := follow(id, says, node, func(id string) []string { return mayBe(id, node) })
-		sure, _, _ := follow(id, says, node, func(id string) []string {
-			if !slices.Contains(possible, id) {
-				return nil
-			}
-			return jointOf(id)
-		})
+		through := func(set func(*Graph, int) Set) []string {
+			ids, _, _ := follow(id, says, node, func(id string) []string {
+				if !slices.Contains(possible, id) {
+					return nil
+				}
+				return all.idsOf(id, set)
+			})
+			return ids
+		}
+		linked, sure := through((*Graph).Linked), through((*Graph).Joint)
 		f.TooMany = f.TooMany || tooMany
 		for i, other := range possible {
 			r := Relative{ID: other, IsPart: says == Whole, Sure: slices.Contains(sure, other)}
-			if joint := jointOf(other); joint == nil {
+			if joint := all.idsOf(other, (*Graph).Joint); joint == nil {
 				f.Unread = true
 			} else if joint[0] == other && other != first && (r.Sure || i >= own) {
-				r.Counted = r.IsPart && r.Sure
+				r.Linked, r.Counted = r.Sure || slices.Contains(linked, other), r.IsPart && r.Sure
 				f.Relatives = append(f.Relatives, r)
 			}
 		}

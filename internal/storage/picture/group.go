@@ -137,7 +137,7 @@ func (g *Group) Linked() []string {
 		}
 	}
 	for _, r := range g.relatives() {
-		if r.Sure {
+		if r.Linked {
 			ids = append(ids, slices.DeleteFunc(r.group.Linked(), func(id string) bool { return slices.Contains(ids, id) })...)
 		}
 	}

@@ -141,12 +141,8 @@ func (g *Group) recallWarnings(b *bench, ids sameas.Set) {
 		if place < len(g.members) {
 			g.inherit(other, sameas.Only(place))
 		}
-		f := other.weigh(g.policy)
-		for i, c := range other.entry.Claims {
-			in, leads := f.Inputs[i], f.Status != verdict.Unknown && i == f.leadClaim
-			queues := f.Rank > 0 && (in.Flags&verdict.Unanswered != 0 && c.Lineage != verdict.Repeat || in.Role == verdict.RolePending)
-			queues = queues || f.Reasons&verdict.ReasonIncompleteSummary != 0 && c.Lineage == verdict.Ruling // it may hold once the records come
-			if (leads || queues) && !isSummarysRuling(c) {
+		for _, c := range other.leadingOrQueuing(new(other.weigh(g.policy))) {
+			if !isSummarysRuling(c) {
 				recall(int(c.Place()), c)
 			}
 		}
@@ -158,6 +154,19 @@ func (g *Group) recallWarnings(b *bench, ids sameas.Set) {
 			}
 		}
 	}
+}
+
+// leadingOrQueuing returns the claims that lead the fact which the bench has just weighed, or that queue it.
+func (b *bench) leadingOrQueuing(f *finding) (claims []run.Claim) {
+	for i, c := range b.entry.Claims {
+		in, leads := f.Inputs[i], f.Status != verdict.Unknown && i == f.leadClaim
+		queues := f.Rank > 0 && (in.Flags&verdict.Unanswered != 0 && c.Lineage != verdict.Repeat || in.Role == verdict.RolePending)
+		queues = queues || f.Reasons&verdict.ReasonIncompleteSummary != 0 && c.Lineage == verdict.Ruling // it may hold once the records come
+		if leads || queues {
+			claims = append(claims, c)
+		}
+	}
+	return claims
 }
 
 func asDoubt(c run.Claim) run.Claim {

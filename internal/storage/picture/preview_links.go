@@ -38,9 +38,9 @@ func (p *LinkPreview) Opened(pair [2]string) (opened []answer.Difference) {
 	if !p.linking || p.final.Missing(pair[:1], false) != nil {
 		return opened
 	}
-	// With every signature the pair may be ambiguous, and with fewer be agreed.
+	// With every signature the pair may be ambiguous, and with fewer be agreed. With fewer, ids that were a part and a whole may be neither.
 	graph := sameas.NewGraph(pair[0], p.final.Node)
-	if !graph.HasAmbiguous() {
+	if !graph.HasAmbiguous() && !p.before.Node(pair[0]).HasRelatives() {
 		return opened
 	}
 	near := p.said.around(ids)

@@ -1,6 +1,7 @@
 package picture
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -9,6 +10,7 @@ import (
 	"example.org/entente/internal/model/sameas"
 	"example.org/entente/internal/model/treaty"
 	"example.org/entente/internal/model/verdict"
+	"example.org/entente/internal/storage/run"
 )
 
 // A whole and its parts are each judged by themselves. The whole then shows the verdict of a part that has
@@ -31,6 +33,8 @@ type relative struct {
 type relativeFact struct {
 	attribute string
 	gist
+	warnings []run.Claim  // see hazardsOf
+	worst    record.Value // the gravest of those and of its value, if that is a hazard; or null
 }
 
 // relatives judges them at first use.
@@ -65,11 +69,26 @@ func (g *Group) relatives() []relative {
 func (r *relative) judge(b *bench, attribute string) relativeFact {
 	r.group.pool(b, r.group.joint, attribute)
 	f := b.weigh(r.group.policy)
-	own := b.gist(&f)
+	rule := r.group.policy.Rule(r.ID, attribute)
+	own := relativeFact{attribute: attribute, gist: b.gist(&f), warnings: b.hazardsOf(rule, &f)}
+	own.worst = own.hazard()
+	for _, c := range own.warnings {
+		if own.worst.Kind == record.Withdrawn || own.queued && restricts(rule, c.Value, own.worst) {
+			own.worst = c.Value
+		}
+	}
 	if d, doubted := r.group.doubt(attribute, own.Caution, b.settlings(&f)); doubted {
 		own.Caution, own.queued, own.incomplete = d.Raise(own.Caution), true, own.incomplete || d.Summary
 	}
-	return relativeFact{attribute, own}
+	return own
+}
+
+// hazard returns the fact's value if that is one, and otherwise null.
+func (f *relativeFact) hazard() record.Value {
+	if f.Hazard {
+		return f.Value
+	}
+	return record.Value{Kind: record.Withdrawn}
 }
 
 func (g *Group) hasUnread() bool {
@@ -88,52 +107,67 @@ func (g *Group) eachRelativeFact(attribute string, visit func(*relative, *relati
 	}
 }
 
-// gravest returns the sure part, or else whole, that has the gravest hazard on an attribute, or nil. Of equals it takes one that a partner may see, and then one that is not queued.
-func (g *Group) gravest(attribute string, parts bool) (which *relative, worst *relativeFact) {
+// gravest returns the sure part that shows the gravest hazard on an attribute or, with anyWarning, the linked relative with the
+// gravest warning; or nil. Of equals it takes one that a partner may see, and then one that is not queued.
+func (g *Group) gravest(attribute string, anyWarning bool) (which *relative, worst *relativeFact) {
 	merit := func(f *relativeFact) uint8 { return mark(!f.HomeOnly, 2) | mark(!f.queued, 1) }
+	var most treaty.Reading
 	g.eachRelativeFact(attribute, func(r *relative, f *relativeFact) {
-		if !r.Sure || r.IsPart != parts || f.attribute != attribute || !f.Hazard {
-			return
-		} else if worst != nil {
-			rule := g.policy.Rule(r.ID, attribute)
-			if order := new(rule.Read(f.Value)).Compare(new(rule.Read(worst.Value))); order > 0 || order == 0 && merit(f) <= merit(worst) {
-				return
-			}
+		value := f.hazard()
+		if anyWarning {
+			value = f.worst
 		}
-		which, worst = r, f
+		if !r.Linked || !anyWarning && (!r.Sure || !r.IsPart) || f.attribute != attribute || value.Kind == record.Withdrawn {
+			return
+		}
+		said := g.policy.Rule(r.ID, attribute).Read(value)
+		if worst == nil || cmp.Or(said.Compare(&most), cmp.Compare(merit(worst), merit(f))) < 0 {
+			which, worst, most = r, f, said
+		}
 	})
 	return which, worst
 }
 
-// borrow takes a bench that has the id's own claims. It lays there instead those of a part with a graver hazard. If the
-// id has no value, it adds as a doubt the input that leads a whole's hazard. It returns the relative that it drew on, or nil.
-func (g *Group) borrow(b *bench, attribute string) *relative {
-	part, hazard := g.gravest(attribute, true)
-	whole, _ := g.gravest(attribute, false)
-	if part == nil && whole == nil {
-		return nil
+// borrow takes a bench that has the id's own claims, and lays there instead those of a part with a graver hazard. If that would hide a
+// graver one that queues the id, or if the id has no value, it adds a relative's hazards as doubts. It returns the relative that it drew on, and whether that one's verdict is shown.
+func (g *Group) borrow(b *bench, attribute string) (from *relative, shown bool) {
+	warner, warning := g.gravest(attribute, true)
+	if warner == nil {
+		return nil, false
 	}
-	own := b.weigh(g.policy)
-	switch {
-	case part != nil && (!own.Hazard || restricts(g.policy.Rule(part.ID, attribute), hazard.Value, own.Value)):
-		part.group.pool(b, part.group.joint, attribute)
-		return part
-	case whole == nil || own.Status != verdict.Unknown:
-		return nil
+	rule, own := g.policy.Rule(warner.ID, attribute), b.weigh(g.policy)
+	part, hazard := g.gravest(attribute, false)
+	if part != nil && (!own.Hazard || restricts(rule, hazard.Value, own.Value)) {
+		if !slices.ContainsFunc(b.hazardsOf(rule, &own), func(c run.Claim) bool { return restricts(rule, c.Value, hazard.Value) }) {
+			part.group.pool(b, part.group.joint, attribute)
+			return part, true
+		}
+		warner, warning = part, hazard
+	} else if own.Status != verdict.Unknown {
+		return nil, false
 	}
-	other := takeFrom(&poolingBenches)
-	defer poolingBenches.GiveBack(other)
-	whole.group.pool(other, whole.group.joint, attribute)
-	c := other.entry.Claims[other.weigh(g.policy).leadClaim]
-	b.things = append(slices.Clip(b.things), other.things[c.Place()])
-	b.addUnder(len(b.things)-1, asDoubt(c))
-	return whole
+	for _, c := range warning.warnings {
+		id := warner.group.kinIDs[c.Place()]
+		if !slices.Contains(b.things, id) {
+			b.things = append(slices.Clip(b.things), id)
+		}
+		b.addUnder(slices.Index(b.things, id), asDoubt(c))
+	}
+	return warner, false
 }
 
-// lender returns the relative on which the id's verdict draws, or nil. It uses the bench.
-func (g *Group) lender(b *bench, attribute string) *relative {
+// hazardsOf returns the hazards that lead the fact which the bench has just weighed, or that queue it.
+func (b *bench) hazardsOf(rule *treaty.Rule, f *finding) []run.Claim {
+	if hazards := slices.DeleteFunc(b.leadingOrQueuing(f), func(c run.Claim) bool { return rule.Sense(c.Value) != treaty.Hazard }); len(hazards) > 0 {
+		return hazards
+	}
+	return nil
+}
+
+// lender returns what borrow does for the id's verdict. It uses the bench.
+func (g *Group) lender(b *bench, attribute string) (from *relative, shown bool) {
 	if g.relatives() == nil {
-		return nil
+		return nil, false
 	}
 	g.poolAlone(b, g.joint, attribute)
 	return g.borrow(b, attribute)
@@ -146,26 +180,43 @@ func (g *Group) borrowsOtherwise(abroad *Group, attribute string) bool {
 	}
 	b := takeFrom(&poolingBenches)
 	defer poolingBenches.GiveBack(b)
-	home, away := g.lender(b, attribute), abroad.lender(b, attribute)
+	home, shownAtHome := g.lender(b, attribute)
+	away, shownAway := abroad.lender(b, attribute)
 	if home == nil || away == nil {
 		return home != away
 	}
-	return home.ID != away.ID || slices.ContainsFunc(home.facts, func(f relativeFact) bool { return f.attribute == attribute && f.HomeOnly })
+	return home.ID != away.ID || shownAtHome != shownAway || slices.ContainsFunc(home.facts, func(f relativeFact) bool { return f.attribute == attribute && f.HomeOnly })
 }
 
 // explainLender has a verdict's sentence name the relative on which it draws. It uses the bench.
 func (g *Group) explainLender(b *bench, v *answer.Verdict) {
-	if r := g.lender(b, v.Attribute); r != nil && r.IsPart {
+	switch r, shown := g.lender(b, v.Attribute); {
+	case shown:
 		v.Sentence += fmt.Sprintf(" That is the verdict on its part %+.200q.", r.ID)
-	} else if r != nil {
-		v.Sentence += fmt.Sprintf(" It is a part of %+.200q, which shows that hazard.", r.ID)
+	case r == nil:
+	case r.IsPart:
+		v.Sentence += fmt.Sprintf(" A hazard has been reported of its part %+.200q.", r.ID)
+	default:
+		v.Sentence += fmt.Sprintf(" A hazard has been reported of %+.200q, of which it is a part.", r.ID)
 	}
+}
+
+// awaitsRecords returns the doubt that a relative's incomplete summary casts on a fact.
+func (g *Group) awaitsRecords(attribute string) (d answer.Doubt, doubted bool) {
+	g.eachRelativeFact(attribute, func(r *relative, f *relativeFact) {
+		if f.incomplete && (!doubted || d.HomeOnly) {
+			d, doubted = answer.Doubt{Summary: true, Twin: r.doubtOf(f).Twin, HomeOnly: f.HomeOnly}, true
+		}
+	})
+	return d, doubted
 }
 
 // beside returns the fact as it bears on a relative's. Numbers such as beds differ between a whole and its parts, so only limits and hazards are compared.
 func (f *relativeFact) beside(rule *treaty.Rule, own answer.Caution) gist {
 	rival := f.gist
-	if rule.Numeric && !rule.HasLimits() && !f.Hazard {
+	if own.Hazard && f.worst.Kind != record.Withdrawn {
+		rival.Value = f.worst
+	} else if rule.Numeric && !rule.HasLimits() && !f.Hazard {
 		rival.Value = own.Value
 	}
 	return rival
@@ -194,7 +245,7 @@ func (g *Group) allKin(yield func(*Member) bool) {
 
 // coverage returns nil for an id that is no part and no whole.
 func (g *Group) coverage(b *bench) *sameas.Coverage {
-	if !slices.ContainsFunc(g.relatives(), func(r relative) bool { return r.Sure }) {
+	if !slices.ContainsFunc(g.relatives(), func(r relative) bool { return r.Linked }) {
 		return nil
 	}
 	c := new(sameas.Coverage)

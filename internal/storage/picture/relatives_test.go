@@ -15,12 +15,14 @@ import (
 )
 
 // part has some networks say that one id is a part of another.
-func (s *saga) part(part, whole string, networks ...int) {
+func (s *saga) part(part, whole string, networks ...int) { s.partAs("duty", part, whole, networks...) }
+
+func (s *saga) partAs(author, part, whole string, networks ...int) {
 	for _, network := range networks {
 		next := s.members(part).Node(part).Of(whole, threeNetworks[network]).Next()
 		for _, r := range sameas.Records([2]string{part, whole}, "part", next, 0, record.Intern("", "", sameas.Boot, "", "")) {
-			boot, saved := r.Teller.Boot, s.add(network, "duty", 4, r)
-			saved.Teller = record.Intern(saved.Teller.Network, "duty", boot, saved.Teller.Authority, saved.Teller.Level)
+			boot, saved := r.Teller.Boot, s.add(network, author, 4, r)
+			saved.Teller = record.Intern(saved.Teller.Network, author, boot, saved.Teller.Authority, saved.Teller.Level)
 		}
 	}
 }

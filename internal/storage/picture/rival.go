@@ -136,6 +136,9 @@ func (g *Group) doubt(attribute string, own answer.Caution, rulings []settling) 
 	rank := func() int { return verdict.RankOfDanger(g.policy.Treaty, record.FoldKind(record.KindOf(id))) }
 	if g.mayHaveSplitRulings(attribute) {
 		return answer.Doubt{Summary: true, Link: answer.LinkSplit, Rank: rank()}, true
+	} else if d, doubted = g.awaitsRecords(attribute); doubted {
+		d.Rank = rank()
+		return d, true
 	} else if own.Hazard && own.Rank > 0 {
 		return d, false
 	}
@@ -204,9 +207,6 @@ func (g *Group) doubt(attribute string, own answer.Caution, rulings []settling) 
 			return
 		}
 		doubt := r.doubtOf(f)
-		if f.incomplete {
-			take(f.HomeOnly, true, answer.Doubt{Summary: true, Twin: doubt.Twin})
-		}
 		doubt.Summary = len(rulings) > 0 && (g.restsOnSummary(g.joint, attribute) || r.group.restsOnSummary(r.group.joint, f.attribute))
 		consider(f.beside(rule(), own), doubt)
 	})
