@@ -95,7 +95,7 @@ func TestTheSummaryOfAMemberThatHasLeftEndsAtOnce(t *testing.T) {
 	r.bequeath()
 	r.claims(0, 0, false)
 	due := r.Due(func(Key) watermark.Point { return watermark.Point{} })
-	if want := []string{bridge + " status", roads[0] + " status"}; len(due) != 1 || !due[0].Lost || !slices.Equal(r.Hazards(due[0]), want) {
+	if want := []string{bridge + " status, by crew", roads[0] + " status, by crew"}; len(due) != 1 || !due[0].Lost || !slices.Equal(r.Hazards(due[0]), want) {
 		t.Errorf("%+v is due, and should have told of %v", due, want)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	format "example.org/entente/internal/format/summary"
@@ -230,7 +231,7 @@ func (h *Holder) silence(again *remaker, d Due, p *Piece, f *fit) error {
 	return fmt.Errorf("%w, such as %.120q", ErrSilent, untold[:min(len(untold), mostShown)])
 }
 
-// Hazards returns the facts on which some piece of a chain has a hazard, as far as the pieces can be read.
+// Hazards returns each fact on which some piece of a chain has a hazard, with who told of that, as far as the pieces can be read.
 func (h *Holder) Hazards(d Due) (facts []string) {
 	policy := h.Policy()
 	for _, l := range d.links {
@@ -251,8 +252,10 @@ func hazardsOf(rows *format.Rows, policy *verdict.Policy) (facts []string) {
 	for t := reader.Next(); t != nil; t = reader.Next() {
 		for _, row := range t.Rows {
 			rule := policy.Rule(t.Name, row.Attribute)
-			if slices.ContainsFunc(row.Entries, func(e verdict.Entry) bool { return rule.Sense(e.Value) == treaty.Hazard }) {
-				facts = append(facts, t.Name+" "+row.Attribute)
+			for _, e := range row.Entries {
+				if e.Marks.IsClaim() && rule.Sense(e.Value) == treaty.Hazard {
+					facts = append(facts, fmt.Sprintf("%s %s, by %s", t.Name, row.Attribute, strings.TrimSpace(e.Teller.Source+" "+e.Teller.WitnessName)))
+				}
 			}
 		}
 	}

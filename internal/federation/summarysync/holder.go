@@ -122,6 +122,18 @@ func (h *Holder) basis(origin string) basisUnder {
 	return now
 }
 
+// OfOtherPolicy reports whether a summary of any of some partitions was made, in whole or in part, under another rule or policy than the one in force.
+func (h *Holder) OfOtherPolicy(parts []record.Partition) bool {
+	for origin := range h.Origins {
+		for _, p := range parts {
+			if c := h.Chain(Key{Origin: origin, Partition: p}); c != nil && c.Basis != h.Basis(origin) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // slot returns nil for an origin that has never sent a summary.
 func (h *Holder) slot(key Key) *slot {
 	if all, ok := h.origins.Load(key.Origin); ok {

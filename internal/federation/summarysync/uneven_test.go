@@ -238,7 +238,7 @@ func TestALaterPolicyAccusesNoHonestSummary(t *testing.T) {
 			r.start()
 			r.receive(0, 6)
 			r.Look(key, r.known)
-			if lie, err := r.compared(); lie != nil || (err != nil) != lies || lies && !strings.HasSuffix(err.Error(), fmt.Sprintf("[%q]", roads[0]+" status")) {
+			if lie, err := r.compared(); lie != nil || (err != nil) != lies || lies && !strings.HasSuffix(err.Error(), fmt.Sprintf("[%q]", roads[0]+" status, by crew")) {
 				t.Error(name, lies, lie, err)
 			}
 		}

@@ -14,10 +14,14 @@ const (
 	Unconfirmed                     // the read may lack saved reports
 	UnsafeThing                     // it stands for a thing, and another fact of that leaves room for danger
 	Outside                         // its follower will hear no more of it
+	OtherPolicy                     // it rests on a summary that was made under another rule or policy
 )
 
 // UnconfirmedNote says what Freshness.Unconfirmed means.
 const UnconfirmedNote = "some stores' disks may be older than they seem, so saved reports may be missing"
+
+// OtherPolicyNote ends the sentence of a verdict that would be clear but for OtherPolicy.
+const OtherPolicyNote = " It is not clear, since it rests on a summary that was made under another rule or policy."
 
 // A Clearance is all that decides whether a fact is clear.
 type Clearance struct {
@@ -74,6 +78,8 @@ func (v *Verdict) sentenceOf(c Caveats, timed bool) string {
 		return " It is partial: some member does not share this kind of thing with this network."
 	case c == Unsure:
 		return " More arrived at about that time, and is left out."
+	case c == OtherPolicy && v.Clear:
+		return OtherPolicyNote
 	case c == Unconfirmed && v.Clear:
 		return " It is unconfirmed: " + UnconfirmedNote + "."
 	}

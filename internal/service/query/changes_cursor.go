@@ -42,7 +42,7 @@ const (
 // flagsOf returns a partition's flags, in the order of their bits.
 func (f *feed) flagsOf(p int) []*bool {
 	m := &f.Marks[p]
-	return []*bool{&m.OnSummary, &f.OnTrust[p], &m.Pass.TakenOver, &m.Unconfirmed, &m.Pass.AllClears, &m.Pass.Again, &m.Pass.Redrawn, &f.Bookmarks[p].Exact}
+	return []*bool{&m.OnSummary, &f.OnTrust[p], &m.Pass.TakenOver, &m.Unconfirmed, &m.Pass.AllClears, &m.Pass.Again, &m.Pass.Redrawn, &f.Bookmarks[p].Exact, &m.OtherPolicy}
 }
 
 // A markTable has each field of each partition's mark.

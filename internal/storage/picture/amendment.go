@@ -81,7 +81,9 @@ func (g *Group) Amendments() []Amendment {
 // Rows returns a picture in memory that shows one id as a mirror would, and nothing else. Nothing is Missing for the id.
 func (all *Members) Rows(id string) (*Partition, error) {
 	p := Open(Config{}, all.policy).Partition(record.PartitionOf(id)).At(all.now)
-	amendments := all.Group(id, false).Amendments()
+	g := all.Group(id, false)
+	amendments := g.Amendments()
+	p.otherPolicy = g.hasOtherPolicy()
 	own := &amendments[slices.IndexFunc(amendments, func(a Amendment) bool { return a.Thing == id })]
 	own.idle = false // no rows lie beneath
 	p.Settle()

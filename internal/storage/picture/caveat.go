@@ -17,6 +17,16 @@ func (p *Partition) Unconfirm() { p.caveats |= answer.Unconfirmed }
 // Unconfirmed reports whether Unconfirm has been called.
 func (p *Partition) Unconfirmed() bool { return p.caveats&answer.Unconfirmed != 0 }
 
+// NoteOtherPolicy has a read that has not begun show nothing as clear that rests on a summary, since one was made under another rule or policy.
+func (p *Partition) NoteOtherPolicy() { p.otherPolicy = true }
+
+func summaryCaveats(onSummary, otherPolicy bool) answer.Caveats {
+	if onSummary && otherPolicy {
+		return answer.OtherPolicy
+	}
+	return 0
+}
+
 // caveatsOf returns those that a policy and the time put on a fact of a thing. Those of the whole read come on top.
 func caveatsOf(policy *verdict.Policy, now *timeline.Present, thing string, due timeline.Instant) (c answer.Caveats) {
 	if now.MayBePast(due) {
@@ -31,7 +41,7 @@ func caveatsOf(policy *verdict.Policy, now *timeline.Present, thing string, due 
 // age gives a verdict its caveats at the time of the read.
 func (p *Partition) age(policy *verdict.Policy, v answer.Verdict) answer.Verdict {
 	v = agedAt(policy, p.present(policy), v)
-	v.Explain(p.caveats)
+	v.Explain(p.caveats | summaryCaveats(v.FromSummary, p.otherPolicy))
 	return v
 }
 
@@ -44,7 +54,7 @@ func agedAt(policy *verdict.Policy, now timeline.Present, v answer.Verdict) answ
 
 // caveats returns the fact's own, whether or not it stands for its thing.
 func (r Row) caveats() answer.Caveats {
-	return caveatsOf(r.view.edition.policy, &r.view.present, r.key.Thing, r.due) | r.view.read.caveats
+	return caveatsOf(r.view.edition.policy, &r.view.present, r.key.Thing, r.due) | r.view.read.caveats | summaryCaveats(r.marks&restsOnSummary != 0, r.view.read.otherPolicy)
 }
 
 func (r Row) clearance() answer.Clearance {

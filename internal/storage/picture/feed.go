@@ -24,6 +24,8 @@ type Mark struct {
 	Aged Clock
 	// Unconfirmed means that the follower's last read was, and so showed nothing as clear.
 	Unconfirmed bool `cbor:",omitempty"`
+	// OtherPolicy means that it showed nothing as clear that rested on a summary.
+	OtherPolicy bool `cbor:",omitempty"`
 	// Pass is how far it has got since, if it is between two pages.
 	Pass Pass
 }
@@ -37,7 +39,7 @@ type Pass struct {
 	Began     Clock
 	From      uint64 // the mark's Count when it began
 	TakenOver bool   // see TakeOver
-	AllClears bool   `cbor:",omitempty"` // every all-clear is sent again, since reads have become unconfirmed or ceased to be
+	AllClears bool   `cbor:",omitempty"` // every all-clear is sent again, since Unconfirmed or OtherPolicy has changed
 	Again     bool   `cbor:",omitempty"` // every fact is, by a picture that does not know what the follower was shown
 	Redrawn   bool   `cbor:",omitempty"` // every fact is looked at, since the follower's area has another boundary
 }
@@ -47,7 +49,7 @@ func (m *Mark) heldFrom() uint64 { return max(m.Pass.From, m.Began) }
 
 // Now returns the mark of a follower who holds all that the view shows.
 func (v View) Now() Mark {
-	return Mark{Life: v.read.picture.life, Count: v.feed.Changes, State: v.feed.News % (1 << StateBits), OnSummary: v.onSummary, Aged: v.clock(), Unconfirmed: v.read.Unconfirmed()}
+	return Mark{Life: v.read.picture.life, Count: v.feed.Changes, State: v.feed.News % (1 << StateBits), OnSummary: v.onSummary, Aged: v.clock(), Unconfirmed: v.read.Unconfirmed(), OtherPolicy: v.read.otherPolicy}
 }
 
 // Continues reports whether Changes can bring a follower up to date, whatever a summary said. Only the picture that
@@ -89,7 +91,7 @@ func (v View) NeedsThings(m Mark) bool {
 func (v View) TakeOver(m Mark) (Mark, bool) {
 	now := v.Now()
 	if m.Life != now.Life {
-		m = Mark{Life: now.Life, Count: now.Count, OnSummary: m.OnSummary, Aged: m.Aged, Unconfirmed: m.Unconfirmed, Pass: Pass{TakenOver: true, AllClears: m.Pass.AllClears, Redrawn: m.Pass.Redrawn}}
+		m = Mark{Life: now.Life, Count: now.Count, OnSummary: m.OnSummary, Aged: m.Aged, Unconfirmed: m.Unconfirmed, OtherPolicy: m.OtherPolicy, Pass: Pass{TakenOver: true, AllClears: m.Pass.AllClears, Redrawn: m.Pass.Redrawn}}
 	}
 	return m, m.Aged.Policy == now.Aged.Policy && !m.OnSummary && !now.OnSummary
 }
@@ -131,7 +133,8 @@ func (v View) changes(wanted *Interest, after Mark, limit int) (facts []answer.S
 		return nil, after, true, nil // the feed has gone on under a later policy than this read's
 	}
 	m, next := v.resume(after), v.Now()
-	if m.Unconfirmed = next.Unconfirmed; after.Unconfirmed != next.Unconfirmed && !wanted.Alerts() {
+	m.Unconfirmed, m.OtherPolicy = next.Unconfirmed, next.OtherPolicy
+	if (after.Unconfirmed != next.Unconfirmed || after.OtherPolicy != next.OtherPolicy) && !wanted.Alerts() {
 		m.Pass.Done, m.Pass.AllClears = 0, true
 	}
 	changed, err := v.lacking(wanted, m, limit+1)

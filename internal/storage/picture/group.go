@@ -191,6 +191,7 @@ func (g *Group) Verdicts(attributes []string, inputs Span) (verdicts []answer.Ve
 	for _, attribute := range attributes {
 		if g.pool(b, g.joint, attribute) {
 			v := agedAt(g.policy, timeline.Present{Now: g.all.now, Order: g.policy.Order}, b.explain(g.policy, inputs))
+			v.Explain(summaryCaveats(v.FromSummary, g.hasOtherPolicy()))
 			v.Thing, v.SameAs = g.graph.IDs[g.place], others
 			g.explainLender(b, &v)
 			if place.situate(&v.Summary); v.Rank > 0 {

@@ -25,6 +25,7 @@ type Member struct {
 	Stored                       Stored   // if that was asked for
 	Load                         int      // of all its facts, wanted or not; see heavyLoad
 	Abridged                     bool     // it is Heavy, and its Facts lack their long texts
+	OtherPolicy                  bool     `cbor:",omitempty"` // see Partition.NoteOtherPolicy
 
 	// Members.Add derives the rest.
 	node          sameas.Node
@@ -48,7 +49,7 @@ func (w Wanted) has(attribute string) bool {
 func (p *Partition) Members(things []string, wanted Wanted, room int) (members []*Member) {
 	var claims slab[run.Claim]
 	p.eachThing(things, func(w *thingWalk) (bool, error) {
-		m := &Member{Thing: w.thing}
+		m := &Member{Thing: w.thing, OtherPolicy: p.otherPolicy}
 		if !wanted.IfLinked || wanted.Brief || p.HasLinks(m.Thing) {
 			m.read(w, wanted, &claims)
 		}

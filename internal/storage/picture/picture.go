@@ -177,6 +177,7 @@ type Partition struct {
 	mirrored    bool
 	held        heldVerdicts
 	caveats     answer.Caveats // of every fact that it reads
+	otherPolicy bool           // see NoteOtherPolicy
 	dropsBefore uint64
 	failure     atomic.Pointer[error]
 	sessions    sync.Map // see sessionsOf

@@ -60,6 +60,12 @@ func (h *history) ageless(what string, n *network, began time.Duration, v answer
 	if supported != (v.Due != nil) || v.Overdue && (v.Clear || untimed && !mayBeUntimed || !untimed && !mayBeDue) || !v.Overdue && supported && !mayBeFresh {
 		h.breach("P4", "%s: is due at %v, overdue %t and clear %t, which its inputs' true times do not bear out: %s", what, v.Due, v.Overdue, v.Clear, v.Sentence)
 	}
+	if sentence, was := strings.CutSuffix(v.Sentence, answer.OtherPolicyNote); was { // one store may have fetched the summary again, and another not yet
+		if v.Clear || !v.FromSummary {
+			h.breach("P4", "%s: is clear %t, and from a summary %t: %s", what, v.Clear, v.FromSummary, v.Sentence)
+		}
+		v.Sentence, v.Clear = sentence, true
+	}
 	if v.Overdue {
 		v.Overdue, v.Sentence = false, ageSentence.ReplaceAllString(v.Sentence, "")
 		v.Clear = v.Status == "settled" && v.Rank == 0 && exampleTreaty.Rule(record.KindOf(v.Thing), v.Attribute).AllClear(v.Value)

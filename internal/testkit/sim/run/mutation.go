@@ -27,6 +27,10 @@ var mutations = map[string]mutation{
 	"early-import": {"len(g.needs) == 0 {", "true {"},
 	// picture_as_of moves when a summary's first piece has come, not its last.
 	"early-picture": {"c.Tiers == All {", "true {"},
+	// Nothing passes a full account.
+	"no-passage": {"return d, passes && !splits, nil", "return d, false, nil"},
+	// A lost summary leaves doubts only of its hazards.
+	"few-doubts": {"!e.Speaks() || l.bearsOut(&e)", "!e.Speaks() || l.bearsOut(&e) || l.rule.Sense(e.Value) != treaty.Hazard"},
 	// A receipt counts though its disk has been lost.
 	"no-void": {"if v.Incarnation.endedBy(by.Seen[v.from]) {", "if false {"},
 	// A store deletes a partition without asking whether its replicas have all of it.
