@@ -126,12 +126,12 @@ var momentReads = []struct {
 		}
 		return report.Freshness, settled
 	}},
-	{"an export", func(n *network, r *query.Reader) (label answer.Freshness, clear int64) {
+	{"an export", func(n *network, r *query.Reader) (label answer.Freshness, vouched int64) {
 		n.Check(r.Export(n.Context(), query.ExportRequest{}, func(f answer.Freshness, _ []string) { label = f }, func(page answer.Page) error {
-			clear += clearAmong(page.Facts)
+			vouched += clearAmong(page.Facts)
 			return nil
 		}))
-		return label, clear
+		return label, vouched
 	}},
 }
 
