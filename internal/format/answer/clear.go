@@ -25,9 +25,8 @@ const OtherPolicyNote = " It is not clear, since it rests on a summary that was 
 
 // A Clearance is all that decides whether a fact is clear.
 type Clearance struct {
-	_        struct{} `cbor:",toarray"`
-	AllClear bool     // the verdict is settled on its all-clear value, and is in no queue
-	Caveats  Caveats
+	AllClear bool    `cbor:"1,keyasint,omitempty"` // the verdict is settled on its all-clear value, and is in no queue
+	Caveats  Caveats `cbor:"2,keyasint,omitempty"`
 }
 
 // Clear reports whether the fact may be shown as clear. Nothing else decides that.
