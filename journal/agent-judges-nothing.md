@@ -55,6 +55,14 @@ and the other again. Of the two errors, the agent makes the one that keeps a clo
 
 A clone has the same boot id, files and hardware as its original, and both may ask before either writes. Only a write that the store refuses unless it names its witness's last report would end it. That needs a consensus for each report, and was not built.
 
+That is too strong: a clone does not know of the closure that it ends, so a report could show what its sender knew. A model weighed three ways to do so for version 7 of the rule, and built none. The fault is still open, and is no true limit.
+
+| Way | What stands in it |
+| --- | --- |
+| A new field names the hazard that a milder report ends | Release 0.4.0 calls a report with an unknown field unreadable, so every reopening would be queued there. And step 1 drops claims with no policy at hand, so it cannot know which are hazards. It would need chains of names that survive pruning. |
+| A hazard takes a number far above the last | A clone that has had its own hazard jumps too, and is then above or below by chance. |
+| Each onset of a hazard begins a random boot, which only a withdrawal in that boot ends; step 3.3 would spare it | This needs no field, and the agent already withdraws across boots. It is the likeliest to work. But every boot is a name that partners charge to the network's account, stays an input for ever, and needs a batch of its own. A flapping sensor could fill that account, so boots must first be able to lapse. |
+
 - `old-refusals-leave-the-status`: a disk is finite, and a sensor's refusals are not. To keep them all would fill it, and so stop the outbox. A flood [pushes out only its own](bugs/flood-of-refusals-hid-a-closure.md), and all are counted and logged.
 - `pooled-claims-after-format-2`: once [the last sign of format 1](bugs/sensor-upgraded-twice-contests-itself.md) is gone, the first boot's bare claims are a sensor's if the folder had been of that format, and a person's if not. A topic's withdrawal ends such an
   all-clear, which errs on the safe side. To end a closure could be one witness opening what another had closed, so that waits for a later report or a ruling.

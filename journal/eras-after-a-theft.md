@@ -18,7 +18,7 @@ Whichever of the statements a member lacks, it bars more and never less.
 Where only the holder's own word proves the fork, that difference stays, as it does for an overdraft.
 
 **Tests.** A seeded story forges all-clears in the true era, an earlier one, the next number and a far later one, and restarts the forker afterwards. Properties on random facts hold a wholly suspect network to the verdicts of an overdrawn one, and rows to the whole merge.
-The simulation has no stolen keys, so this has not joined it.
+In the simulation, the key is retired in a cut, beside a kill, a power cut, an isolation or a pause.
 
 **Cost.** After a proven fork, every all-clear and link of that network's lapses, and its credible ones queue their facts until they are reported again. A thief can bring that about once for each key, even after the retirement.
 Each later era of that network takes one statement, and has every member judge all facts again. An all-clear of a new era counts a few seconds late. A forker on 0.4.0 names no era, so its all-clears count again only once it upgrades.

@@ -56,7 +56,7 @@ var mutations = map[string]mutation{
 	// A relay is believed that no key has been stolen.
 	"no-thefts": {"for _, key := range state.StolenKeys(of.Network) {", "for _, key := range state.StolenKeys(of.Network)[:0] {"},
 	// What a forker's stolen key may have forged counts again.
-	"no-theft": {"_, sound := slices.BinarySearch(p.Forged[i].Sound, c.Stamp.Era)", "sound := i >= 0"},
+	"no-forgery": {"_, sound := slices.BinarySearch(p.Forged[i].Sound, c.Stamp.Era)", "sound := i >= 0"},
 	// A road that is paired with its segments is one thing with them all.
 	"join-segments": {"g.splitAmbiguous()", "_ = g"},
 	// A whole does not show its part's hazard.
