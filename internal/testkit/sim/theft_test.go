@@ -41,7 +41,7 @@ func TestAForkerReportsAgainAfterATheft(t *testing.T) {
 		w.converge()
 		for _, n := range w.networks {
 			if before, after := n.fact("bridge/before", "status"), n.fact("bridge/after", "status"); before.Status != "unknown" || after.Status != "settled" || after.Rank > 0 {
-				w.t.Errorf("%s says %q of the earlier all-clear, and %q of the later", n.name, before.Sentence, after.Sentence)
+				w.history.broke("P6", "%s says %q of the earlier all-clear, and %q of the later", n.name, before.Sentence, after.Sentence)
 			}
 		}
 	})
