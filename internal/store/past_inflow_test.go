@@ -85,9 +85,9 @@ func TestACutThatNoSocketShowsIsAMerge(t *testing.T) {
 				w.link(a, b)
 				w.link(b, c)
 				w.boot()
-				near, far, how, lasting := b, c, memnet.Reset, 8*time.Second
+				near, far, how, lasting := b, c, memnet.Reset, 17*time.Second
 				if cut == "silent" {
-					near, far, how, lasting = a, b, memnet.Silent, 6*time.Second
+					near, far, how, lasting = a, b, memnet.Silent, 13*time.Second
 				}
 				time.Sleep(20 * time.Second)
 				for range 10 {
@@ -111,7 +111,7 @@ func TestACutThatNoSocketShowsIsAMerge(t *testing.T) {
 }
 
 // The closure's partition is at another store than the journal, or at the same. The silence begins at each phase of a heartbeat.
-func TestASilenceOfThreeSecondsIsAMerge(t *testing.T) {
+func TestASilenceOfThirteenSecondsIsAMerge(t *testing.T) {
 	inWorld(t, func(w *world) {
 		a, b := w.pair(3)
 		for i := range 6 {
@@ -119,7 +119,7 @@ func TestASilenceOfThreeSecondsIsAMerge(t *testing.T) {
 			road := thingsOfPartition(record.Partition(i), "road", 1)[0]
 			w.cut(a, b, memnet.Silent)
 			b.save(b.report("crew", 2, road, "closed"))
-			time.Sleep(3 * time.Second)
+			time.Sleep(13 * time.Second)
 			healed := a.now()
 			w.cut(a, b, memnet.Whole)
 			if m, changes := a.lastMerge(healed); len(changes) != 1 || changes[road] != answer.ChangeHazardBegan {
@@ -139,7 +139,7 @@ func TestASilenceInWhichAStoreRestartsIsAMerge(t *testing.T) {
 			b.save(b.report("crew", 2, road, "closed"))
 			m.stop()
 			a.launch(m, a.operator.State.Documents())
-			time.Sleep(4500 * time.Millisecond)
+			time.Sleep(13 * time.Second)
 			healed := a.now()
 			w.cut(a, b, memnet.Whole)
 			if m, changes := a.lastMerge(healed); changes[road] != answer.ChangeHazardBegan {

@@ -85,9 +85,9 @@ func TestThePastHasTheLinksAndMembersOfItsTime(t *testing.T) {
 	}
 }
 
-// One thing had reports before the merge, and one had none. If stores are down at the cut, the change of the first is unsure.
+// One thing had reports before the merge, and one had none. If most of their replicas are down at the cut, the change of the first is unsure.
 func TestAMergeListsAThingWithTwoIDsOnce(t *testing.T) {
-	for _, whose := range []string{"", "another"} {
+	for _, whose := range []string{"", "another", "road"} {
 		t.Run("down:"+whose, func(t *testing.T) {
 			inWorld(t, func(w *world) {
 				a, b := w.pair(5)
@@ -108,7 +108,7 @@ func TestAMergeListsAThingWithTwoIDsOnce(t *testing.T) {
 					b.save(b.report("crew", 2, theirs[0], "closed"), b.report("crew", 2, theirs[1], "closed"))
 				})
 				for i := range ours {
-					if c := changes[ours[i]]; len(changes) != len(ours) || c.Change != answer.ChangeHazardBegan || !slices.Equal(c.SameAs, theirs[i:i+1]) || c.Unsure != (i == 0 && down != nil) {
+					if c := changes[ours[i]]; len(changes) != len(ours) || c.Change != answer.ChangeHazardBegan || !slices.Equal(c.SameAs, theirs[i:i+1]) || c.Unsure != (i == 0 && whose == "road") {
 						w.Errorf("the merge changed %+v", changes)
 					}
 				}

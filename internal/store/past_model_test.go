@@ -94,9 +94,9 @@ func (h *chronicle) stalls() []stall {
 	heal := cut(a, b, memnet.Whole, 0)
 	return []stall{
 		{name: "a cut", partner: b, begin: cut(a, b, memnet.Reset, 3*time.Second), end: heal},
-		{name: "a silence", partner: b, begin: cut(a, b, memnet.Silent, 10*time.Second), end: heal},
+		{name: "a silence", partner: b, begin: cut(a, b, memnet.Silent, 14*time.Second), end: heal},
 		{name: "a cut behind a relay", partner: c, begin: cut(b, c, memnet.Reset, 15*time.Second), end: cut(b, c, memnet.Whole, 0)},
-		{name: "a short silence", partner: b, begin: cut(a, b, memnet.Silent, 0), end: func() { time.Sleep(3 * time.Second); heal() }, brief: true, short: true},
+		{name: "a short silence", partner: b, begin: cut(a, b, memnet.Silent, 0), end: func() { time.Sleep(13 * time.Second); heal() }, brief: true, short: true},
 		{name: "a drive", partner: b, begin: cut(a, b, memnet.Reset, 3*time.Second), end: func() {
 			a.carryIn(b.carryOut(a, true))
 			time.Sleep(20 * time.Second)

@@ -91,7 +91,7 @@ func TestEveryStoreTellsThePastAsItWas(t *testing.T) {
 				known, changes := map[time.Time]map[string]answer.State{}, map[string][2]map[string]answer.State{}
 				note := func() {
 					time.Sleep(3 * time.Second)
-					w.leapt.Add(int64(40 * time.Second)) // in two steps, which no partner takes for a stall
+					w.leapt.Add(int64(40 * time.Second))
 					time.Sleep(7 * time.Second)
 					w.leapt.Add(int64(20 * time.Second))
 					time.Sleep(3 * time.Second)
@@ -126,9 +126,9 @@ func TestEveryStoreTellsThePastAsItWas(t *testing.T) {
 							continue
 						}
 						w.cut(a, b, memnet.Whole)
-						w.await(time.Minute, func() error {
-							return map[bool]error{false: fmt.Errorf("no link")}[a.stores[0].Store.Routes.Link(b.name) == "up"]
-						})
+						for a.stores[0].Store.Routes.Link(b.name) != "up" { // the cut must come before the network has caught up
+							time.Sleep(100 * time.Microsecond)
+						}
 						w.cut(a, b, memnet.Reset)
 					}
 					for range 30 {

@@ -31,7 +31,7 @@ func (n *network) useUpCheckpoints(p record.Partition) {
 	}
 }
 
-// mergeUnrecorded has a cut while some stores are down, so that it gets no checkpoint. It returns the merge's changes by thing.
+// mergeUnrecorded has a cut while some stores are down, so that a partition of which they are the majority gets no checkpoint of it. It returns the merge's changes by thing.
 func (n *network) mergeUnrecorded(partner *network, down []*machine, during func()) map[string]answer.Change {
 	n.cut(n, partner, memnet.Reset)
 	time.Sleep(10 * time.Second)
@@ -120,7 +120,7 @@ func gravity(change string) int {
 func TestAMergeListsAValueThatItChangedBack(t *testing.T) {
 	inWorld(t, func(w *world) {
 		a, b := w.pair(5)
-		down, p := a.storesToStop("another")
+		down, p := a.storesToStop("road")
 		depots := thingsOfPartition(p, "depot", 2)
 		time.Sleep(10 * time.Second)
 		b.save(b.report("crew", 2, depots[0], "stocked"), b.report("crew", 2, depots[1], "stocked"))
@@ -167,7 +167,7 @@ func TestAMergeListsTheLiftingOfAClosureThatAnUnrecordedRevocationRestored(t *te
 }
 
 func TestAMergeListsAHazardThatWentWithALink(t *testing.T) {
-	for _, whose := range []string{"", "another"} {
+	for _, whose := range []string{"", "another", "road"} {
 		t.Run("down:"+whose, func(t *testing.T) {
 			inWorld(t, func(w *world) {
 				a, b := w.pair(5)
@@ -192,7 +192,7 @@ func TestAMergeListsAHazardThatWentWithALink(t *testing.T) {
 				say(a, "undo") // the hazard stays while either network's link does
 				stopAndWait(down)
 				changes := a.mergeUnrecorded(b, down, func() { say(b, "apart") })
-				if c := changes[pair[0]]; c.Change != answer.ChangeHazardEnded || c.After != answer.Unreported || c.Unsure != (down != nil) {
+				if c := changes[pair[0]]; c.Change != answer.ChangeHazardEnded || c.After != answer.Unreported || c.Unsure != (whose == "road") {
 					w.Errorf("the merge changed %+v", changes)
 				}
 			})

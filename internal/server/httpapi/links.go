@@ -1,15 +1,12 @@
 package httpapi
 
 import (
-	"cmp"
 	"context"
 	"slices"
-	"strconv"
 	"time"
 
 	"example.org/entente/internal/format/answer"
-	"example.org/entente/internal/model/record"
-	"example.org/entente/internal/model/timeline"
+	"example.org/entente/internal/service/past"
 	"example.org/entente/internal/store"
 )
 
@@ -28,7 +25,7 @@ func (s *Server) routeLinks() {
 
 // Links returns this store's Links.
 func (s *Server) Links() answer.Links {
-	stats, order := s.Store.Stats(), s.Keeper.Order()
+	stats := s.Store.Stats()
 	if stats.Partitions == 0 {
 		ctx, cancel := context.WithTimeout(context.Background(), time.Second)
 		defer cancel()
@@ -36,39 +33,16 @@ func (s *Server) Links() answer.Links {
 			stats.Imports = imports
 		}
 	}
-	label := func(era record.Era, ms int64) *time.Time { return new(era.Label(time.Duration(ms) * time.Millisecond)) }
 	out := answer.Links{Store: s.Identity.Node, Partners: map[string]answer.Partner{}}
-	now, timed := s.Keeper.Floor()
-	if timed {
-		out.Now, out.Era = label(now.Era, now.Earliest), now.Era.Name()
+	var now past.Time
+	if floor, timed := s.Keeper.Floor(); timed {
+		now = past.Time{Era: floor.Era, MS: floor.Earliest}
+		out.Now, out.Era = new(now.Label()), now.Era.Name()
 	}
 	for network, point := range stats.Imports {
-		p := answer.Partner{Import: point, Backlog: stats.Backlog[network], UrgentBacklog: stats.UrgentBacklog[network]}
-		if era, err := strconv.ParseUint(cmp.Or(point.Era, point.PictureEra), 10, 64); timed && err == nil {
-			theirs := timeline.EraKey{Network: network, Era: record.Era(era)}
-			ours := timeline.EraKey{Network: s.Identity.Network, Era: now.Era}
-			if ms, ok := order.Floor(ours, now.Earliest, theirs); ok {
-				if point.AsOf != nil {
-					p.LeastAge = new(max(0, label(theirs.Era, ms).Sub(*point.AsOf).Seconds()))
-				}
-				// A gap that no clock survived is crossed one way only, and may have been of any length.
-				if order.Relation(theirs, ours) != nil {
-					p.Now = label(theirs.Era, ms)
-				}
-			}
-		}
-		if linked, up := s.Store.Puller.LinkedFor(network); up {
-			const late = 15 * time.Second // several heartbeats, over the longest link
-			returned, heard, watching := s.Store.Puller.PartnerTime(network)
-			sameEra := heard.Label() != nil && heard.Era.Name() == cmp.Or(point.Era, point.PictureEra)
-			if sameEra && p.Now != nil && heard.Label().After(*p.Now) {
-				p.Now = heard.Label()
-			}
-			if p.Now != nil {
-				p.LinkedAt = new(p.Now.Add(-linked).Truncate(time.Millisecond))
-			}
-			p.Merging = p.AsOf == nil || p.Now == nil || p.Now.Sub(*p.AsOf) > min(linked, late) || watching && (!sameEra || p.AsOf.Before(*returned.Label()))
-		}
+		p := s.reader.Past.Partner(network, point, now)
+		p.Backlog, p.UrgentBacklog = stats.Backlog[network], stats.UrgentBacklog[network]
+		p.Stalled = s.reader.Past.Stalled(network, p)
 		p.Stalls = append([]string{}, s.Store.Puller.Stalls(network)...)
 		out.Partners[network] = p
 	}

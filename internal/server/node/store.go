@@ -128,8 +128,7 @@ func (n *Node) openStore(c Config) (err error) {
 	})
 	n.noteMaps(c, inFolder)
 	n.run(routes.Run, n.Board.Run, n.Keeper.Run, n.API.Run, hooks.Run, n.Backups.Run)
-	n.run(monitor.Run, repairer.Run, reader.Links.Run)
-	n.run(func(ctx context.Context) { reader.Past.Run(ctx, n.API.Links) })
+	n.run(monitor.Run, repairer.Run, reader.Links.Run, reader.Past.Run)
 	n.tasks = append(n.tasks, n.Store.Run)
 	return nil
 }

@@ -3,37 +3,43 @@ package past
 import (
 	"cmp"
 	"context"
+	"errors"
 
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/store"
 )
 
-// recordsOf returns how many a merge had brought by a time of which every partition has a checkpoint.
+// recordsOf returns how many a merge had brought by a time of which every partition has a checkpoint, or for endOfTime so far.
 // To count only distinct observations, it must read them. Then notices count only if nothing else came, so that the merge is still listed.
 func (s *Service) recordsOf(ctx context.Context, m *Merge, at Time, distinct bool) (int64, error) {
-	counts, _, err := importedQuery.AskAt(ctx, s.store, s.FirstReplica, nil, false, importedAsk{Since{m.Network, m.Began}, at, distinct})
+	counts, _, err := s.importedQuery().AskAt(ctx, s.store, s.FirstReplica, nil, false, importedAsk{Since{m.Network, m.Began}, at, distinct})
 	var all imported
 	for _, n := range counts {
-		all.Records, all.Surplus = all.Records+n.Records, all.Surplus+n.Surplus
+		if all.Records, all.Surplus = all.Records+n.Records, all.Surplus+n.Surplus; n.Unsaved {
+			err = errors.New("some checkpoints of the cut have yet to be saved")
+		}
 	}
 	return cmp.Or(all.Records-all.Surplus, all.Records), err
 }
 
-// An importedAsk is about what came from a network between two times. The zero value asks only for the answer's freshness.
+// An importedAsk is about what came from a network between two times.
 type importedAsk struct {
 	From     Since
 	Until    Time
 	Distinct bool
 }
 
-type imported struct{ Records, Surplus int64 }
+type imported struct {
+	Records, Surplus int64
+	Unsaved          bool // some snapshot has yet to become a checkpoint, so the count may change
+}
 
 // A count that runs out of time is not lost: the next goes on from the partitions that it has read.
-var importedQuery = store.Query[importedAsk, imported]{
-	Name: "past/imported",
-	Run: func(ctx context.Context, shards []store.Shard, ask importedAsk) (n imported, _ error) {
-		for i := 0; i < len(shards) && ask.From.Network != "" && ctx.Err() == nil; i++ {
-			end, err := find(shards[i], ask.Until)
+func (s *Service) importedQuery() store.Query[importedAsk, imported] {
+	run := func(ctx context.Context, shards []store.Shard, ask importedAsk) (n imported, _ error) {
+		for i := 0; i < len(shards) && ctx.Err() == nil; i++ {
+			n.Unsaved = n.Unsaved || len(s.snapshots.waiting(shards[i].Partition, nil)) > 0
+			end, err := s.find(shards[i], ask.Until)
 			if err != nil {
 				return n, err
 			}
@@ -42,6 +48,9 @@ var importedQuery = store.Query[importedAsk, imported]{
 				return n, err
 			}
 			records := int64(frontier.Count(brought.Spans()))
+			if ask.Until == endOfTime && store.ImportsOf(s.store, shards[i].Partition)[ask.From.Network].Summary {
+				records = max(records, 1) // its first tiers stand for no records
+			}
 			if n.Records += records; ask.Distinct && records > 0 {
 				surplus, err := shards[i].Surplus(ask.From.Network, brought.Spans())
 				if n.Surplus += surplus; err != nil {
@@ -50,5 +59,6 @@ var importedQuery = store.Query[importedAsk, imported]{
 			}
 		}
 		return n, ctx.Err()
-	},
+	}
+	return store.Query[importedAsk, imported]{Name: "past/imported", Run: run}
 }

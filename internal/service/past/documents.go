@@ -165,7 +165,7 @@ func (r *registrar) add(ctx context.Context, s *Service, state *metadata.State, 
 	for _, h := range state.Held() {
 		if !r.saved[shortID(h.ID[:])] && (h.Revokes() || h.OfTreaty()) {
 			r.rejudging[h.Anchor.Network] = now
-			s.trickled.Store(h.Anchor.Network, true)
+			s.inbox.add(h.Anchor.Network, news{Came: true})
 		}
 	}
 	return r.save(ctx, s, e, since, now)

@@ -106,18 +106,18 @@ const rejudgedFormat = "rejudged 1"
 var rejudgedThing = thingIn(journalPartition, "rejudged")
 
 // noteDocuments sees to it that an ended merge of no records is listed, if its documents may have changed a fact.
-func (j *journalist) noteDocuments(ctx context.Context, m *Merge) error {
-	c, err := j.charterAt(ctx, m.Ended, false, new(answer.Known))
+func (k *keeper) noteDocuments(ctx context.Context, m *Merge) error {
+	c, err := k.charterAt(ctx, m.Ended, false, new(answer.Known))
 	if err != nil {
 		return err
 	}
 	since := Since{m.Network, m.Began}
 	w := When{At: m.Ended, Policy: c.Policy.Version, Without: []Since{since}}
-	f, err := j.formerOf(ctx, w, c.Policy)
-	if err != nil || !f.rejudged && (!f.reordered || !j.mayHaveChanged(ctx, w)) {
+	f, err := k.formerOf(ctx, w, c.Policy)
+	if err != nil || !f.rejudged && (!f.reordered || !k.mayHaveChanged(ctx, w)) {
 		return err
 	}
-	return j.save(ctx, j.entry(rejudgedThing, rejudgedFormat, uint64(m.Began.MS)>>1, wire.MustMarshal(since), m.Ended, m.Ended))
+	return k.save(ctx, k.entry(rejudgedThing, rejudgedFormat, uint64(m.Began.MS)>>1, wire.MustMarshal(since), m.Ended, m.Ended))
 }
 
 // mayHaveChanged compares the pictures of a merge that brought only crossings. Each restart gives one, and few change anything.

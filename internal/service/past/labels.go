@@ -87,3 +87,35 @@ func (all stretches) onset(label time.Time) Time {
 	}
 	return last
 }
+
+// eras returns this network's own, among them one that is given.
+func (s *Service) eras(now timeline.EraKey) map[timeline.EraKey]bool {
+	eras := map[timeline.EraKey]bool{now: true}
+	for _, crossing := range s.store.Keeper.Evidence().Crossings {
+		for _, e := range []timeline.EraKey{crossing.A, crossing.B} {
+			if e.Network == now.Network {
+				eras[e] = true
+			}
+		}
+	}
+	return eras
+}
+
+// resumed returns the time since which the network has run with no stop, given the present.
+func (s *Service) resumed(now Time) Time {
+	present, first := s.Instant(now).EraKey, now.Era
+	for e := range s.eras(present) {
+		if _, measured := s.store.Keeper.Order().Floor(e, 0, present); measured {
+			first = min(first, e.Era)
+		}
+	}
+	for _, gap := range s.store.Keeper.Order().Gaps(present.Network) { // the eras on either side of one may be related, if it was measured
+		if gap.To.Era <= now.Era {
+			first = max(first, gap.To.Era)
+		}
+	}
+	if first == now.Era && now.MS <= 0 { // an era begins below zero if the wall clocks were set back
+		return Time{Era: first, MS: now.MS - callTimeout.Milliseconds()}
+	}
+	return Time{Era: first}
+}

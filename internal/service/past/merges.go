@@ -41,9 +41,6 @@ func (m *Merge) Answer() answer.Merge {
 
 func (m *Merge) linked() bool { return m.Linked != Time{} }
 
-// opening reports whether no cut was seen before the merge, since the network was down or the partner is new.
-func (m *Merge) opening() bool { return m.Linked == m.Began }
-
 func (m *Merge) over() bool { return m.Ended != Time{} }
 
 func (s *Service) mergeEntry(m Merge, now Time) record.Record {

@@ -4,14 +4,13 @@
 //	documents.go  that of the journal's partition saves when each document came
 //	lacked.go     which, if it did not see that, the other stores can tell it
 //	voided.go     and keeps those that a retirement voids
-//	journalist.go and when each partner's reports stopped, came again and had all come
-//	inflow.go     which it tells from the import point
-//	heldup.go     after a cut too short for that, any store that gets late news opens a merge
-//	trickle.go    and any that gets records while a point stands tells the journalist
-//	merges.go     those entries give the list of merges, whichever stores saved them
+//	partner.go    a partner is behind if its link is down, or its import point is ten seconds late
+//	lag.go        each store notes when that begins and ends
+//	snapshot.go   and what it then held, which becomes a checkpoint
+//	marks.go      unless another store denies the lag, it saves that checkpoint's date
+//	settle.go     the journal's first live replica makes merges of those dates
+//	merges.go     and its entries give their list, whichever stores saved them
 //	points.go     the journal also has the import points of partitions that did not change
-//	cuts.go       while its partition has no majority, other stores note cuts for it
-//	resume.go     after all stores were down, these begin with what the disks held
 //	labels.go     a time that is asked for is found among the eras
 //	charter.go    and the journal gives its documents
 //	find.go       a replica finds its partition's last checkpoint before a time
@@ -46,9 +45,10 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/cluster/peers"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/timeline"
+	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/service/spelling"
 	"example.org/entente/internal/store"
 )
@@ -68,7 +68,10 @@ type Service struct {
 	opened    *baseline
 	policies  policies
 	lacks     lacks
-	trickled  sync.Map // the partners of which something may have come since the journalist last asked
+	lags      lags
+	snapshots snapshots
+	inbox     inbox
+	wake      host.Signal // there are snapshots to save, or marks to read
 	changes   changeCache
 	moments   moments
 	bookmarks bookmarks
@@ -80,6 +83,7 @@ type Service struct {
 func New(s *store.Store, speller *spelling.Speller) *Service {
 	return &Service{
 		store: s, speller: speller, opened: baselineOf(s), lacks: lacks{started: time.Now()},
+		lags: lags{of: map[string]*lag{}}, inbox: inbox{unread: map[string]news{}},
 		changes: newChangeCache(s), replays: semaphore.NewWeighted(replaysAtOnce(s.Budget)),
 	}
 }
@@ -88,10 +92,10 @@ func New(s *store.Store, speller *spelling.Speller) *Service {
 func (s *Service) Register(home *http.ServeMux) {
 	journalQuery.Register(s.store, home)
 	arrivalsQuery.Register(s.store, home)
-	cutsQuery.Register(s.store, home)
-	importedQuery.Register(s.store, home)
+	callLag.Handle(home, peers.FromStore(s.serveLag))
+	marksQuery.Register(s.store, home)
+	s.importedQuery().Register(s.store, home)
 	s.changedQuery().Register(s.store, home)
-	s.trickleQuery().Register(s.store, home)
 	s.reportedQuery().Register(s.store, home)
 	s.lackedQuery().Register(s.store, home)
 	s.heldQuery().Register(s.store, home)
@@ -100,22 +104,25 @@ func (s *Service) Register(home *http.ServeMux) {
 	s.progressQuery().Register(s.store, home)
 }
 
-// Run saves checkpoints until ctx ends. links gives this store's view of its partners.
-func (s *Service) Run(ctx context.Context, links func() answer.Links) {
-	r := &recorder{Service: s, cuts: map[string]seenCut{}, heldUp: map[string]Merge{}}
-	var j *journalist
-	for linked := 0; s.awaitLook(ctx, &linked); {
-		r.standstill.look(s.lately())
+// Run saves checkpoints until ctx ends.
+func (s *Service) Run(ctx context.Context) {
+	var beside sync.WaitGroup
+	defer beside.Wait()
+	beside.Go(func() { s.followLags(ctx) })
+	beside.Go(func() { s.markLags(ctx) })
+	r := &recorder{Service: s}
+	var k *keeper
+	for wake := s.wake.Wait(); host.Pause(ctx, lookEvery, wake); {
+		wake = s.wake.Wait()
 		led := s.store.LedShards()
 		s.pace.sample(led)
 		s.lookAtDocuments()
 		if !leads(led, journalPartition) {
-			j = nil
-		} else if j == nil {
-			j = &journalist{recorder: r, links: links, appointed: s.lately()}
+			k = nil
+		} else if k == nil {
+			k = &keeper{recorder: r}
 		}
-		r.lookForCuts(ctx, led)
-		for _, look := range []func(context.Context, []store.Shard) error{j.look, r.look, r.lookForCarried, r.lookForHeldUp, r.lookForTrickles} {
+		for _, look := range []func(context.Context, []store.Shard) error{r.look, k.look} {
 			ctx, cancel := context.WithTimeout(ctx, callTimeout)
 			if err := look(ctx, led); err != nil {
 				s.store.Log.Debug("save checkpoints", "error", err)

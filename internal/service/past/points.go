@@ -5,6 +5,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"time"
 
 	"example.org/entente/internal/base/wire"
 	"example.org/entente/internal/format/answer"
@@ -53,26 +54,6 @@ func (r *recorder) notePoints(ctx context.Context, all Reading) error {
 	return err
 }
 
-// lookForCarried records every partition after a carried file has moved an import point, since no merge ends then.
-// Until they have all reached that point, it tries again after twice as long each time.
-func (r *recorder) lookForCarried(ctx context.Context, led []store.Shard) (err error) {
-	if !leads(led, journalPartition) {
-		return nil
-	}
-	imports := store.ImportsOf(r.store, journalPartition)
-	unnoted := pointsOf(imports)
-	maps.DeleteFunc(unnoted, func(network string, p watermark.Point) bool {
-		return !imports[network].Carried || p == r.noted[network]
-	})
-	if !maps.Equal(unnoted, r.carried) {
-		r.carried, r.carriedLooks = unnoted, 0
-	}
-	if r.carriedLooks++; len(unnoted) > 0 && r.carriedLooks&(r.carriedLooks-1) == 0 {
-		_, _, err = r.record(ctx, nil)
-	}
-	return err
-}
-
 // readingAt returns the journal's last by a time, and the points of its next, if any.
 func (s *Service) readingAt(ctx context.Context, t Time, stale bool) (last Reading, next Points, _ error) {
 	_, err := readJournal(ctx, s.store, pointsThing, pointsFormat, stale, func(points Points, r *record.Record) {
@@ -85,7 +66,10 @@ func (s *Service) readingAt(ctx context.Context, t Time, stale bool) (last Readi
 	return last, next, err
 }
 
-// flowingAt returns the When's Flowing. A point that was over a minute old would have begun a merge.
+// stalledAfter is the age at which an import point has begun a merge, in every release.
+const stalledAfter = time.Minute
+
+// flowingAt returns the When's Flowing. A point that was older than that would have begun a merge.
 // That takes a moment, in which the clocks may leap, so none is past those that were noted next.
 func (s *Service) flowingAt(ctx context.Context, w When, next Points) (Points, error) {
 	merges, _, err := s.allMerges(ctx, w.Stale)

@@ -9,8 +9,6 @@ import (
 	"strconv"
 	"sync"
 
-	"example.org/entente/internal/cluster/route"
-	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/format/checkpoint"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
@@ -31,18 +29,13 @@ func chainThing(p record.Partition, id uint64) string { return thingIn(p, strcon
 type recorder struct {
 	*Service
 	partitions [record.Partitions]recording
-	cuts       map[string]seenCut
-	heldUp     map[string]Merge // that no merge is known to have
-	standstill standstill
-
-	noted        Points // the last that it saved in the journal
-	carried      Points // that carried files gave, and that have yet to be noted
-	carriedLooks int    // since they came
+	noted      Points // the last that it saved in the journal
 }
 
 // A recording is what a recorder knows of one partition.
 type recording struct {
 	last      *checkpoint.Checkpoint // that is known to be saved, or nil
+	at        Time                   // its date
 	unchanged frontier.Frontier      // the last that was found to add nothing to it
 	since     Time                   // all that a majority held before then is in some checkpoint
 	allowance allowance
@@ -59,7 +52,7 @@ func alike(a, b *checkpoint.Checkpoint) bool {
 // look saves a checkpoint of each partition that has changed, and is due one.
 func (r *recorder) look(ctx context.Context, led []store.Shard) error {
 	var due []record.Partition
-	now, summaries := r.lately(), store.HoldsSummaries(r.store)
+	now, summaries, unsettled := r.lately(), store.HoldsSummaries(r.store), r.lags.unsettled()
 	for _, shard := range led {
 		until := r.caughtUp(shard.Partition) // before the ranges are read
 		p, held := &r.partitions[shard.Partition], shard.Frontier()
@@ -70,13 +63,15 @@ func (r *recorder) look(ctx context.Context, led []store.Shard) error {
 			next = new(store.CheckpointOf(r.store, shard.Partition))
 		}
 		switch {
+		case len(r.snapshots.waiting(shard.Partition, func(c *snapshot) bool { return alike(&c.Checkpoint, last) })) > 0:
+			due = append(due, shard.Partition)
 		case next == last || alike(next, last):
 			if until.compare(p.since) > 0 {
 				p.since = until
 				r.recordedUntil[shard.Partition].Store(&until)
 			}
 			p.unchanged = held
-		case now.Era != 0 && p.allowance.allows(now, frontier.Count(restsOn(*next).Minus(restsOn(*last)))):
+		case now.Era != 0 && !unsettled && p.allowance.allows(now, frontier.Count(restsOn(*next).Minus(restsOn(*last)))):
 			due = append(due, shard.Partition)
 		default:
 			p.unchanged = nil
@@ -85,7 +80,7 @@ func (r *recorder) look(ctx context.Context, led []store.Shard) error {
 	if len(due) == 0 {
 		return nil
 	}
-	_, _, err := r.record(ctx, due)
+	_, err := r.record(ctx, due)
 	return err
 }
 
@@ -103,8 +98,7 @@ type holding struct {
 	// Baseline is what it held when the network Resumed, unless a checkpoint says so.
 	Baseline *checkpoint.Checkpoint
 	Resumed  Time
-	Since    *Time    `cbor:",omitempty"` // see Service.recordedUntil
-	Linked   []string `cbor:",omitempty"` // the partners to which its store had a link, after it had read its ranges
+	Since    *Time `cbor:",omitempty"` // see Service.recordedUntil
 }
 
 // heldQuery compares the partitions that it is given with their last checkpoints.
@@ -131,21 +125,15 @@ func (s *Service) heldQuery() store.Query[[]record.Partition, map[record.Partiti
 				}
 				all[shard.Partition] = h
 			}
-			linked := s.linked()
-			for p, h := range all {
-				h.Linked = linked
-				all[p] = h
-			}
 			return all, nil
 		},
 	}
 }
 
-var errUndated = errors.New("the ranges were read too long ago to be dated")
+var errUndated = errors.New("the ranges were read too long ago to be dated, or just as a link was cut")
 
 // record sees to it that some partitions, or for nil all, have checkpoints of what they hold. It returns a time by which they had.
-// In its freshness, a link is up if it was at any store that answered.
-func (r *recorder) record(ctx context.Context, parts []record.Partition) (at Time, fresh answer.Freshness, err error) {
+func (r *recorder) record(ctx context.Context, parts []record.Partition) (at Time, err error) {
 	var unknown []record.Partition
 	for p := range r.partitions {
 		if r.partitions[p].last == nil {
@@ -157,24 +145,16 @@ func (r *recorder) record(ctx context.Context, parts []record.Partition) (at Tim
 	if err == nil {
 		at, err = r.now(ctx)
 	}
-	if err == nil && asked.Era != 0 && longAfter(at, asked) {
-		err = errUndated
-	}
 	if err != nil {
-		return at, fresh, err
+		return at, err
 	}
-	imports := pointsOf(fresh.Imports)
+	imports, undated := pointsOf(fresh.Imports), asked.Era != 0 && longAfter(at, asked) || r.lags.unsettled()
+	var saved [record.Partitions][]snapshot
 	var records []record.Record
 	var since [record.Partitions]Time
 	for _, reply := range replies {
 		for _, p := range slices.Sorted(maps.Keys(reply)) {
 			h := reply[p]
-			for _, partner := range h.Linked {
-				if shown, known := fresh.Imports[partner]; known {
-					shown.Link = route.Up
-					fresh.Imports[partner] = shown
-				}
-			}
 			if h.Since != nil && h.Since.compare(r.partitions[p].since) > 0 {
 				r.partitions[p].since = *h.Since
 			}
@@ -184,8 +164,16 @@ func (r *recorder) record(ctx context.Context, parts []record.Partition) (at Tim
 				r.partitions[p].since = Time{} // other replicas may have held more
 			}
 			h.Held, h.Imports = frontier.Of(h.Held.Spans()), imports
-			records = append(records, r.extend(p, h, at)...)
-			since[p], r.partitions[p].since = r.partitions[p].since, asked
+			since[p], saved[p] = r.partitions[p].since, r.snapshots.waiting(p, nil)
+			for _, c := range saved[p] {
+				if kept, taken := &r.partitions[p], c.dated(at); !h.Recorded && kept.at.compare(taken) <= 0 {
+					records = append(records, r.extend(p, holding{Checkpoint: c.within(&h.Checkpoint, orEmpty(kept.last))}, taken)...)
+				}
+			}
+			if !undated {
+				records = append(records, r.extend(p, h, later(at, r.partitions[p].at))...)
+				r.partitions[p].since = asked
+			}
 		}
 	}
 	var failures []error
@@ -195,13 +183,20 @@ func (r *recorder) record(ctx context.Context, parts []record.Partition) (at Tim
 	for i, failure := range failures {
 		if failure != nil { // it may or may not be saved, so nothing can follow it
 			p := record.PartitionOf(records[i].Thing)
-			r.partitions[p] = recording{since: since[p], allowance: r.partitions[p].allowance}
+			r.partitions[p], saved[p] = recording{at: r.partitions[p].at, since: since[p], allowance: r.partitions[p].allowance}, nil
 		}
 	}
-	if err = errors.Join(failures...); err == nil && parts == nil {
+	for p, some := range saved {
+		if len(some) > 0 {
+			r.snapshots.waiting(record.Partition(p), func(c *snapshot) bool { return !c.at.own.After(some[len(some)-1].at.own) })
+		}
+	}
+	if err = errors.Join(failures...); err == nil && undated {
+		err = errUndated
+	} else if err == nil && parts == nil {
 		err = r.notePoints(ctx, Reading{at, imports})
 	}
-	return at, fresh, err
+	return at, err
 }
 
 // extend returns the records that add a checkpoint to a partition's chain, or begin a new chain with it.
@@ -216,6 +211,7 @@ func (r *recorder) extend(partition record.Partition, h holding, at Time) (recor
 		p.chain, p.thing = checkpoint.Chain{}, chainThing(partition, id)
 		records = append(records, r.entry(indexOf(partition), chainFormat, id, nil, p.since, at))
 	}
+	p.at = at
 	step := p.chain.Step(h.Checkpoint)
 	records = append(records, r.entry(p.thing, stepFormat, uint64(p.chain.Len()), step, p.since, at))
 	_, _ = p.chain.Apply(step) // it was made for this chain

@@ -1,0 +1,104 @@
+package past
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"example.org/entente/internal/cluster/metadata"
+	"example.org/entente/internal/format/checkpoint"
+	"example.org/entente/internal/model/frontier"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/store"
+)
+
+// A partner's backlog can come before a checkpoint can be saved, since that takes calls. So a store notes at once what it holds
+// when a lag begins, and when it starts. Those become checkpoints under their own dates.
+
+// A snapshot is what one replica held at the beginning of a lag.
+type snapshot struct {
+	checkpoint.Checkpoint
+	at clocks
+}
+
+// snapshots have yet to be saved. They are safe for concurrent use.
+type snapshots struct {
+	mu sync.Mutex
+	of [record.Partitions][]snapshot
+}
+
+// canSnapshot reports whether this store has kept up with some of the partitions that it leads, or leads none.
+func (s *Service) canSnapshot(led []store.Shard, now clocks) bool {
+	return len(led) == 0 || slices.ContainsFunc(led, func(shard store.Shard) bool { return s.keptUp(shard.Partition, now) })
+}
+
+// keptUp reports whether a replica has all that is in any checkpoint, but for those that find joins with one of the present.
+func (s *Service) keptUp(p record.Partition, now clocks) bool {
+	return !longAfter(Time{Era: now.Era, MS: now.MS + callTimeout.Milliseconds()/2}, s.caughtUp(p))
+}
+
+func (s *Service) takeSnapshots(led []store.Shard, now clocks) {
+	s.snapshots.mu.Lock()
+	defer s.snapshots.mu.Unlock()
+	for _, shard := range led {
+		if p := shard.Partition; s.keptUp(p, now) {
+			imports := pointsOf(store.ImportsOf(s.store, p)) // before the ranges
+			c := store.CheckpointOf(s.store, p)
+			c.Imports = imports
+			s.snapshots.of[p] = append(s.snapshots.of[p], snapshot{c, now})
+		}
+	}
+	s.wake.Raise()
+}
+
+// waiting returns a partition's, oldest first. It drops those that are done with, and those that are too old to be added to the past.
+func (all *snapshots) waiting(p record.Partition, done func(*snapshot) bool) []snapshot {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	all.of[p] = slices.DeleteFunc(all.of[p], func(c snapshot) bool { return time.Since(c.at.own) > callTimeout || done != nil && done(&c) })
+	return slices.Clone(all.of[p])
+}
+
+// dated returns when a snapshot was taken, given the agreed time.
+func (c *snapshot) dated(now Time) Time {
+	then := Time{Era: now.Era, MS: now.MS - time.Since(c.at.own).Truncate(record.Tick).Milliseconds()}
+	if c.at.noLaterThan(then) != c.at.Time {
+		return then
+	}
+	return c.at.Time
+}
+
+// within returns the checkpoint of a snapshot, given what a majority has since been found to hold, and the partition's last.
+func (c *snapshot) within(confirmed, last *checkpoint.Checkpoint) checkpoint.Checkpoint {
+	kept := c.Checkpoint
+	held := c.Held.Plus(last.Held.Spans()...)
+	kept.Held = frontier.Of(held.Minus(frontier.Of(held.Minus(confirmed.Held))))
+	kept.Summarised = frontier.Of(c.Summarised).Minus(kept.Held)
+	return kept
+}
+
+// A baseline is what a store found on its disk, before it took anything from others.
+type baseline struct {
+	era        record.Era // in which the disk was last written
+	documents  *metadata.State
+	partitions [record.Partitions]checkpoint.Checkpoint
+}
+
+func baselineOf(s *store.Store) *baseline {
+	b := &baseline{era: s.Keeper.LastEra(), documents: s.Board.State()}
+	for p := range b.partitions {
+		b.partitions[p] = store.CheckpointOf(s, record.Partition(p))
+	}
+	return b
+}
+
+// at returns what a partition held when the network resumed. It is nil if that adds nothing to its last checkpoint, or if this store has run since.
+func (b *baseline) at(resumed Time, p record.Partition, last found) *checkpoint.Checkpoint {
+	c := b.partitions[p]
+	if b.era >= resumed.Era || last.at.compare(resumed) >= 0 || len(restsOn(c).Minus(restsOn(last.Checkpoint))) == 0 {
+		return nil
+	}
+	c.Held, c.Imports = last.Held.Plus(c.Held.Spans()...), last.Imports
+	c.Summarised = frontier.Of(c.Summarised, last.Summarised).Minus(c.Held)
+	return &c
+}
