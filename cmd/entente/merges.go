@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,16 +26,25 @@ type knownAtFlag struct {
 	At string `help:"Answer from what the network held at this time: 03:10 in this machine's zone, or RFC 3339." placeholder:"TIME"`
 }
 
-// knownAt adds the option that the flag asks for. A time of day is the last that the network's clock has passed.
+// knownAt adds the option that the flag asks for.
 func (f knownAtFlag) knownAt(ctx context.Context, reader *client.Client, options ...client.ReadOption) ([]client.ReadOption, error) {
-	if f.At == "" {
-		return options, nil
+	at, err := pastTime(ctx, reader, "--at", f.At)
+	if err != nil || at.IsZero() {
+		return options, err
 	}
-	at, err := time.Parse(time.RFC3339, strings.TrimSpace(f.At))
-	if clock, notClock := time.Parse("15:04", strings.TrimSpace(f.At)); notClock == nil {
+	return append(slices.Clip(options), client.KnownAt(at)), nil
+}
+
+// pastTime reads a flag, which gives the zero time if it is empty. A time of day is the last that the network's clock has passed.
+func pastTime(ctx context.Context, reader *client.Client, flag, text string) (time.Time, error) {
+	if text == "" {
+		return time.Time{}, nil
+	}
+	at, err := time.Parse(time.RFC3339, strings.TrimSpace(text))
+	if clock, notClock := time.Parse("15:04", strings.TrimSpace(text)); notClock == nil {
 		now := time.Now()
 		if links, err := reader.Links(ctx); err != nil {
-			return nil, err
+			return at, err
 		} else if links.Now != nil {
 			now = links.Now.Local()
 		}
@@ -42,9 +52,9 @@ func (f knownAtFlag) knownAt(ctx context.Context, reader *client.Client, options
 			at = at.AddDate(0, 0, -1)
 		}
 	} else if err != nil {
-		return nil, fmt.Errorf("--at: %.40q is neither like 03:10 nor like 2027-01-02T03:10:00+01:00", f.At)
+		return at, fmt.Errorf("%s: %.40q is neither like 03:10 nor like 2027-01-02T03:10:00+01:00", flag, text)
 	}
-	return append(slices.Clip(options), client.KnownAt(at)), nil
+	return at, nil
 }
 
 func printKnown(t terminal.Table, k *answer.Known) {
@@ -95,7 +105,9 @@ func endOf(m answer.Merge) string {
 }
 
 type changesCmd struct {
-	Merge     string   `arg:"" optional:"" help:"A merge's id, or a partner for its last merge. The default is the last of all."`
+	Merge     string   `arg:"" optional:"" help:"A merge's id, or a partner for its last merge. The default is the last of all. Beside --from, the only network whose reports count."`
+	From      string   `help:"In place of a merge, all that came after this time: 03:10 in this machine's zone, or RFC 3339." placeholder:"TIME"`
+	To        string   `help:"Beside --from, only what had come by this time." placeholder:"TIME"`
 	Change    []string `help:"Only these: cleared, hazard-ended, hazard-began, value, status, new, unsure." sep:"none"`
 	Kind      []string `help:"Only things of these kinds, such as road,bridge." sep:"none"`
 	Attribute []string `help:"Only these attributes." sep:"none"`
@@ -108,7 +120,8 @@ func (*changesCmd) Help() string {
 	return `Examples:
 
   entente changes --dir demo
-  entente changes --dir demo tessaly --change cleared --kind road,bridge --json`
+  entente changes --dir demo tessaly --change cleared --kind road,bridge --json
+  entente changes --dir demo --from 22:00 --to 06:00`
 }
 
 func (c *changesCmd) Run(ctx context.Context) error {
@@ -128,7 +141,7 @@ func (c *changesCmd) Run(ctx context.Context) error {
 		counts = append(counts, fmt.Sprint(all.Counts[kind], " ", kind))
 	}
 	t := terminal.NewTable(os.Stdout)
-	t.Row(fmt.Sprintf("The merge with %s. Began: %s. Ended: %s", all.Merge.Network, all.Merge.Began.Format(timeLayout), endOf(all.Merge)))
+	t.Row(headingOf(all.Merge))
 	t.Row(strings.Join(counts, ", "))
 	if from, partner := all.Imports[all.Merge.Network]; partner && from.Link != route.Up && !from.Relayed {
 		t.Row(fmt.Sprintf("THE LINK IS DOWN NOW. This list has nothing of what %s has reported during this cut.", all.Merge.Network))
@@ -148,6 +161,17 @@ func (c *changesCmd) Run(ctx context.Context) error {
 	return t.Flush()
 }
 
+func headingOf(m answer.Merge) string {
+	if m.ID != "" {
+		return fmt.Sprintf("The merge with %s. Began: %s. Ended: %s", m.Network, m.Began.Format(timeLayout), endOf(m))
+	}
+	until := "now"
+	if m.Ended != nil {
+		until = endOf(m)
+	}
+	return fmt.Sprintf("The reports of %s that came from %s until %s", cmp.Or(m.Network, "every network"), m.Began.Format(timeLayout), until)
+}
+
 func stateOf(s answer.State) string {
 	if answer.ValueOf(s.Value) == nil {
 		return "-"
@@ -155,10 +179,25 @@ func stateOf(s answer.State) string {
 	return fmt.Sprintf("%.40s (%s%s, %s)", s.Value, s.Status, marked(s.Queued, ", QUEUED"), s.Network)
 }
 
-// read returns as many pages as the limit allows, as one.
-func (c *changesCmd) read(ctx context.Context, reader *client.Client) (*client.MergeChanges, error) {
-	const longestPage = 10_000
-	merges, err := reader.Merges(ctx, c.options(client.Limit(longestPage))...)
+const longestChangesPage = 10_000
+
+func tellCompared(share float64) { fmt.Fprintf(os.Stderr, "compared %.0f%%\n", 100*share) }
+
+// pager returns what reads a page of the merge, or of the times, that the command names.
+func (c *changesCmd) pager(ctx context.Context, reader *client.Client) (func(...client.ReadOption) (*client.MergeChanges, error), error) {
+	if c.From != "" {
+		from, errFrom := pastTime(ctx, reader, "--from", c.From)
+		to, errTo := pastTime(ctx, reader, "--to", c.To)
+		return func(options ...client.ReadOption) (*client.MergeChanges, error) {
+			if c.Merge != "" {
+				options = append(options, client.Param("network", c.Merge))
+			}
+			return reader.ChangesBetween(ctx, from, to, tellCompared, options...)
+		}, cmp.Or(errFrom, errTo)
+	} else if c.To != "" {
+		return nil, errors.New("--to needs --from")
+	}
+	merges, err := reader.Merges(ctx, c.options(client.Limit(longestChangesPage))...)
 	if err != nil {
 		return nil, err
 	}
@@ -166,7 +205,18 @@ func (c *changesCmd) read(ctx context.Context, reader *client.Client) (*client.M
 	if i := slices.IndexFunc(merges.Merges, func(m answer.Merge) bool { return id == "" || m.Network == id }); i >= 0 {
 		id = merges.Merges[i].ID
 	} else if id == "" {
-		return nil, errors.New("this network has had no merge that brought any report")
+		return nil, errors.New("this network has had no merge that brought any report; --from lists the changes since any time")
+	}
+	return func(options ...client.ReadOption) (*client.MergeChanges, error) {
+		return reader.MergeChanges(ctx, id, tellCompared, options...)
+	}, nil
+}
+
+// read returns as many pages as the limit allows, as one.
+func (c *changesCmd) read(ctx context.Context, reader *client.Client) (*client.MergeChanges, error) {
+	readPage, err := c.pager(ctx, reader)
+	if err != nil {
+		return nil, err
 	}
 	options := c.options()
 	for name, list := range map[string][]string{"change": c.Change, "kind": c.Kind, "attribute": c.Attribute, "area": c.Area} {
@@ -174,11 +224,10 @@ func (c *changesCmd) read(ctx context.Context, reader *client.Client) (*client.M
 			options = append(options, client.Param(name, strings.Join(list, ",")))
 		}
 	}
-	tell := func(share float64) { fmt.Fprintf(os.Stderr, "compared %.0f%%\n", 100*share) }
-	all, err := reader.MergeChanges(ctx, id, tell, append(options, client.Limit(min(c.Limit, longestPage)))...)
+	all, err := readPage(append(options, client.Limit(min(c.Limit, longestChangesPage)))...)
 	for err == nil && all.Next != "" && len(all.Facts) < c.Limit {
 		var page *client.MergeChanges
-		if page, err = reader.MergeChanges(ctx, id, tell, append(options, client.Limit(min(c.Limit-len(all.Facts), longestPage)), client.Cursor(all.Next))...); err == nil {
+		if page, err = readPage(append(options, client.Limit(min(c.Limit-len(all.Facts), longestChangesPage)), client.Cursor(all.Next))...); err == nil {
 			all.Facts, all.Next = append(all.Facts, page.Facts...), page.Next
 		}
 	}

@@ -157,3 +157,27 @@ func TestIDsThatWereLinkedJustBeforeACutAreListedOnceThoughTheStoresAreSlow(t *t
 		})
 	}
 }
+
+func TestLinksSayWhoHoldsUpAMerge(t *testing.T) {
+	for _, want := range []string{answer.StalledPartner, answer.StalledHome} {
+		t.Run(want, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				a, b := w.pair(3)
+				partner := func() answer.Partner {
+					links, err := a.at(a.stores[0]).Links(w.Context())
+					w.must(err)
+					return links.Partners[b.name]
+				}
+				time.Sleep(time.Minute)
+				if p := partner(); p.Merging || p.Stalled != "" {
+					w.Errorf("an idle partner is %+v", p)
+				}
+				stopAndWait(map[string][]*machine{answer.StalledPartner: b.stores, answer.StalledHome: a.stores[1:]}[want])
+				w.leap(30 * time.Minute)
+				if p := partner(); !p.Merging || p.Stalled != want {
+					w.Errorf("after half an hour, the partner is %+v", p)
+				}
+			})
+		})
+	}
+}

@@ -410,7 +410,9 @@ func TestAMergeSaysHowLongItStillNeeds(t *testing.T) {
 		w.cut(a, b, memnet.Whole)
 		var promised time.Time
 		w.await(5*time.Minute, func() error {
-			if p := partner(); promised.IsZero() && p.ETA != nil && *p.ToCome > 0 && *p.ToCome < 20_000 {
+			if p := partner(); p.Stalled != "" {
+				w.Errorf("while its reports come, the partner is %+v", p)
+			} else if promised.IsZero() && p.ETA != nil && *p.ToCome > 0 && *p.ToCome < 20_000 {
 				promised = time.Now().Add(time.Duration(*p.ETA) * time.Second)
 				w.Logf("%d records need %v s", *p.ToCome, *p.ETA)
 			}

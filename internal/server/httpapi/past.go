@@ -35,8 +35,11 @@ func (p SubjectParams) filter() query.Filter {
 }
 
 type mergeChangesQuery struct {
-	ID     string `query:"id" required:"true" doc:"One of GET /v1/merges."`
-	Change string `query:"change" doc:"Any of cleared, hazard-ended, hazard-began, value, status, new and unsure, with commas between."`
+	ID      string    `query:"id" doc:"One of GET /v1/merges. Give this or from."`
+	From    time.Time `query:"from" doc:"In place of a merge, take all that came after this time, on this network's timeline."`
+	To      time.Time `query:"to" doc:"Beside from, take only what had come by this time. The default is the present."`
+	Network string    `query:"network" doc:"Beside from, take only this network's reports and documents. The default is those of every network, this one included."`
+	Change  string    `query:"change" doc:"Any of cleared, hazard-ended, hazard-began, value, status, new and unsure, with commas between."`
 	SubjectParams
 	PageParams
 }
@@ -46,7 +49,9 @@ func (s *Server) merges(ctx context.Context, in *PageParams) (answer.Merges, err
 }
 
 func (s *Server) mergeChanges(ctx context.Context, in *mergeChangesQuery) (answer.MergeChanges, error) {
-	page, err := s.reader.MergeChanges(ctx, query.MergeChangesRequest{ID: in.ID, Filter: in.filter(), Change: in.Change, Cursor: in.Cursor, Limit: in.Limit, Stale: in.Stale})
+	page, err := s.reader.MergeChanges(ctx, query.MergeChangesRequest{
+		ID: in.ID, From: in.From, To: in.To, Network: in.Network, Filter: in.filter(), Change: in.Change, Cursor: in.Cursor, Limit: in.Limit, Stale: in.Stale,
+	})
 	if comparing, is := errors.AsType[query.Comparing](err); is {
 		p := problem(http.StatusServiceUnavailable, "%v", err)
 		p.Progress = &comparing.Done

@@ -2,6 +2,7 @@ package past
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"example.org/entente/internal/format/checkpoint"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/platform/rpc"
 	"example.org/entente/internal/storage/picture"
 	"example.org/entente/internal/store"
 )
@@ -74,10 +76,8 @@ func (s *Service) Bookmark(shard store.Shard, exact bool) Bookmark {
 		if err != nil {
 			return Bookmark{}
 		}
-		var c checkpoint.Chain
-		_, _ = c.Apply(c.Step(last.Checkpoint)) // it was made for this chain
 		if b == nil || len(last.Held.Minus(now.Held)) == 0 {
-			b = &base{shortDigest(&c), last.Held, private, time.Now()}
+			b = &base{digestOf(last.Checkpoint), last.Held, private, time.Now()}
 			s.bookmarks[shard.Partition].Store(b)
 		}
 	}
@@ -94,6 +94,37 @@ func (s *Service) Bookmark(shard store.Shard, exact bool) Bookmark {
 	mark.Exact = len(mark.Grown) > 0 && (exact || store.TakesBacklog(s.store))
 	slices.SortStableFunc(mark.Grown, func(a, b Growth) int { return int(b.Records) - int(a.Records) })
 	return mark.Shortened(MostGrown)
+}
+
+// Since returns the time of a label for a follower of the change feed, and whether the policy is still that of then. Of two such times it is the first.
+func (s *Service) Since(ctx context.Context, label time.Time, stale bool) (t Time, samePolicy bool, _ error) {
+	s.store.Keeper.AwaitEstimate(ctx)
+	now, timed := s.store.Keeper.Estimate()
+	if !timed {
+		return t, false, fmt.Errorf("%w: this store does not know the time", rpc.ErrUnavailable)
+	}
+	eras := s.stretches(now)
+	if _, bearers := eras.first(label); bearers == 0 && label.After(now.Label()) {
+		return t, false, fmt.Errorf("%w: since: is still to come; this network's time is %s", rpc.ErrRefused, now.Label().Format(time.RFC3339))
+	}
+	t, known := eras.onset(label), new(answer.Known)
+	then, err := s.charterAt(ctx, t, stale, known)
+	return t, err == nil && !known.Unsure && then.Policy.Version == s.store.Policy().Version, nil
+}
+
+// BookmarkAt names a partition's last checkpoint by some time.
+func BookmarkAt(shard store.Shard, t Time) Bookmark {
+	then, err := find(shard, t)
+	if err != nil || then.Partial || len(then.Summarised) > 0 {
+		return Bookmark{}
+	}
+	return Bookmark{Checkpoint: digestOf(then.Checkpoint)}
+}
+
+func digestOf(held checkpoint.Checkpoint) uint32 {
+	var c checkpoint.Chain
+	_, _ = c.Apply(c.Step(held)) // it was made for this chain
+	return shortDigest(&c)
 }
 
 func endOf(f frontier.Frontier, log frontier.Log) uint64 {

@@ -134,7 +134,12 @@ func (s *Service) compare(ctx context.Context, shard store.Shard, w When) ([]Cha
 	if err != nil {
 		return nil, err
 	}
-	whole := When{At: w.At, Policy: w.Policy, Stale: w.Stale, Rough: w.Rough, Moment: w.Moment}
+	whole := When{At: w.At, Policy: w.Policy, Stale: w.Stale, Rough: w.Rough, Moment: w.Moment, Undated: w.Undated}
+	undated, err := s.undatedThings(shard, w, end)
+	if err != nil {
+		return nil, whyInexact(shard, nil, err)
+	}
+	w.Undated = nil
 	policy, err := s.Policy(ctx, whole)
 	if err != nil {
 		return nil, err
@@ -151,7 +156,7 @@ func (s *Service) compare(ctx context.Context, shard store.Shard, w When) ([]Cha
 	if former.reordered && err == nil {
 		things, err = thingsOfTheCut(shard, restsOn(end.Checkpoint), w)
 	}
-	if things = union(things, grouped); err != nil || end.Partial || former.rejudged {
+	if things = union(things, slices.Concat(grouped, undated)); err != nil || end.Partial || former.rejudged {
 		things = nil // a summary, a revocation or a treaty may bear on any
 	} else if len(things) == 0 {
 		return nil, nil
@@ -186,7 +191,7 @@ func (s *Service) compare(ctx context.Context, shard store.Shard, w When) ([]Cha
 		_, moves := slices.BinarySearch(moving, changes[i].Key.Thing)
 		changes[i].unsure = changes[i].unsure || w.Unsure || moves
 	}
-	return underFirstIDs(allowForGuesses(changes, is, union(earlier.guessed, later.guessed))), err
+	return underFirstIDs(allowForGuesses(changes, is, union(earlier.guessed, slices.Concat(later.guessed, undated)))), err
 }
 
 // thingsAround returns, in order, the things of some records and of any that cannot be told from them.

@@ -2,6 +2,7 @@ package past
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -85,6 +86,8 @@ func (s *Service) registerAt(ctx context.Context, t Time, stale bool) (register,
 	return g, err
 }
 
+var errTooEarly = errors.New("this network's checkpoints begin")
+
 // charterAt also says in known how sure it is.
 func (s *Service) charterAt(ctx context.Context, t Time, stale bool, known *answer.Known) (Charter, error) {
 	g, err := s.registerAt(ctx, t, stale)
@@ -94,7 +97,7 @@ func (s *Service) charterAt(ctx context.Context, t Time, stale bool, known *answ
 	case len(g.held) == 0 && g.next == nil:
 		return Charter{}, fmt.Errorf("%w: the network has yet to save its first checkpoint", rpc.ErrUnavailable)
 	case len(g.held) == 0:
-		return Charter{}, fmt.Errorf("%w: known_at: this network's checkpoints begin at %s", rpc.ErrRefused, g.next.Label().Format(time.RFC3339Nano))
+		return Charter{}, fmt.Errorf("%w at %s", errTooEarly, g.next.Label().Format(time.RFC3339Nano))
 	}
 	if c, kept := s.policies.find(g.last.Policy); kept {
 		return c, nil

@@ -70,7 +70,7 @@ func (s *Service) charterWithout(ctx context.Context, w When) (Charter, error) {
 	brought := map[shortID]bool{}
 	for _, h := range end.Held() {
 		from := h.Anchor.Network
-		if from == end.Home() {
+		if _, own := before[from]; from == end.Home() && (!own || !h.Governs()) {
 			from = h.About
 		}
 		if g, merged := before[from]; merged && g.lacks(h) {

@@ -18,7 +18,8 @@
 //	blurred.go    if its blocks cannot tell those from later ones, their stamps may
 //	groups.go     with those of linked ids and twins
 //	changes.go    a merge's changes are the difference between two such pictures
-//	former.go     the earlier of which lacks the merge's documents too, and
+//	between.go    as are those between any two times
+//	former.go     the earlier picture lacks the merge's documents too, and
 //	linked.go     in which ids that are one thing count once
 //	unsure.go     if no checkpoint says just what had come before it, some records are unsure
 //	suppose.go    and their facts are judged with each subset of them

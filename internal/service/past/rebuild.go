@@ -28,8 +28,10 @@ type When struct {
 	// Without leaves out what some partners' merges brought.
 	Without []Since `cbor:",omitempty"`
 	// Cuts are those of them before which the partner's reports had been coming.
-	Cuts  []Since `cbor:",omitempty"`
-	Stale bool    `cbor:",omitempty"` // the journal may be read without a majority
+	Cuts []Since `cbor:",omitempty"`
+	// Undated are the origins of which the picture also has whatever may have come by then, and is in no checkpoint of that time.
+	Undated []string `cbor:",omitempty"`
+	Stale   bool     `cbor:",omitempty"` // the journal may be read without a majority
 	// Noted is the journal's last reading of all partitions by then.
 	Noted Reading
 	// Flowing are points that the journal's partition had reached by then, of the partners that were in no merge.
@@ -46,7 +48,12 @@ type Since struct {
 }
 
 // Resolve returns the When of a label on this network's timeline, its documents, and the label of an answer from it.
-func (s *Service) Resolve(ctx context.Context, label time.Time, stale bool) (w When, c Charter, known *answer.Known, err error) {
+func (s *Service) Resolve(ctx context.Context, label time.Time, stale bool) (When, Charter, *answer.Known, error) {
+	return s.resolve(ctx, "known_at", label, stale)
+}
+
+// resolve takes the name of the label's parameter.
+func (s *Service) resolve(ctx context.Context, name string, label time.Time, stale bool) (w When, c Charter, known *answer.Known, err error) {
 	if !stale {
 		s.store.Keeper.AwaitEstimate(ctx)
 	}
@@ -56,10 +63,12 @@ func (s *Service) Resolve(ctx context.Context, label time.Time, stale bool) (w W
 	}
 	var bearers int
 	if w.At, bearers = s.stretches(now).first(label); bearers == 0 && label.After(now.Label()) {
-		return w, c, nil, fmt.Errorf("%w: known_at: is still to come; this network's time is %s", rpc.ErrRefused, now.Label().Format(time.RFC3339))
+		return w, c, nil, fmt.Errorf("%w: %s: is still to come; this network's time is %s", rpc.ErrRefused, name, now.Label().Format(time.RFC3339))
 	}
 	known = &answer.Known{At: label.UTC(), Unsure: bearers > 1}
-	if c, err = s.charterAt(ctx, w.At, stale, known); err != nil {
+	if c, err = s.charterAt(ctx, w.At, stale, known); errors.Is(err, errTooEarly) {
+		return w, c, known, fmt.Errorf("%w: %s: %w", rpc.ErrRefused, name, err)
+	} else if err != nil {
 		return w, c, known, err
 	}
 	w.Policy, w.Stale = c.Policy.Version, stale
@@ -179,6 +188,12 @@ func (s *Service) Excerpts(shard store.Shard, w When, things []string) (excerpts
 	}
 	if err != nil {
 		return nil, label, whyInexact(shard, f.Summarised, err)
+	}
+	if len(w.Undated) > 0 {
+		more, err := s.undated(shard, w, f, things)
+		if excerpts = append(excerpts, more...); err != nil {
+			return nil, label, whyInexact(shard, nil, err)
+		}
 	}
 	unsure := f.Partial || len(label.guessed) > 0 || len(f.maybe) > 0 && s.mayHaveCome(shard, f.maybe, things, w.At)
 	label.Known, label.Imports = answer.Known{At: w.At.Label(), Summary: len(f.Summarised) > 0, Unsure: unsure}, s.pointsAt(shard, w, f)

@@ -67,18 +67,27 @@ func savedAfter(order *timeline.Order, origin string, r *record.Record, t timeli
 
 // mayHaveCome reports whether any of some records that no checkpoint dates may have come by a time. Unless things is nil, it looks only at theirs.
 func (s *Service) mayHaveCome(shard store.Shard, undated []frontier.Span, things []string, t Time) (may bool) {
-	around, err := shard.Around(frontier.Of(undated))
-	if err != nil {
-		return true
-	}
-	excerpts, err := shard.Excerpts(around, things)
+	excerpts, err := s.unlessSavedAfter(shard, frontier.Of(undated), things, t)
 	for i := 0; i < len(excerpts) && err == nil && !may; i++ {
-		err = s.savedBy(excerpts[i], s.Instant(t)).Things(func([]record.Record) bool {
+		err = excerpts[i].Things(func([]record.Record) bool {
 			may = true
 			return false
 		})
 	}
 	return may || err != nil
+}
+
+// unlessSavedAfter returns some records, and any that cannot be told from them, but for those that savedBy leaves out.
+func (s *Service) unlessSavedAfter(shard store.Shard, some frontier.Frontier, things []string, t Time) ([]logstore.Excerpt, error) {
+	around, err := shard.Around(some)
+	if err != nil {
+		return nil, err
+	}
+	excerpts, err := shard.Excerpts(around, things)
+	for i := range excerpts {
+		excerpts[i] = s.savedBy(excerpts[i], s.Instant(t))
+	}
+	return excerpts, err
 }
 
 // unsureRevocations returns the sources that a When's policy trusts, though they may have been revoked before its merges.

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -25,8 +26,10 @@ type ChangesRequest struct {
 	// Beside a Cursor it means nothing, so a follower may send it at every poll.
 	// To follow a list, take that cursor first and read the list afterwards.
 	FromNow bool
-	Limit   int // MaxLimit if zero
-	Stale   bool
+	// Since is FromNow for an earlier time, on the network's timeline. Some changes from before it may follow too.
+	Since time.Time
+	Limit int // MaxLimit if zero
+	Stale bool
 
 	// Filter chooses among things and attributes. A fact's verdict plays no part in it, or the follower would never hear that one has ceased to pass.
 	// The facts of a thing that leaves its area are sent once more, as Outside.
@@ -44,8 +47,13 @@ type ChangesRequest struct {
 // beyond the cursor's bookmark, or failing that the whole partition. Changes
 // does not wait for news: poll it.
 func (r *Reader) Changes(ctx context.Context, req ChangesRequest) (changes answer.Changes, err error) {
-	req.FromNow = req.FromNow && req.Cursor == ""
-	ask := changesAsk{FromNow: req.FromNow, Stale: req.Stale}
+	ask := changesAsk{FromNow: (req.FromNow || !req.Since.IsZero()) && req.Cursor == "", Stale: req.Stale}
+	if ask.FromNow && !req.Since.IsZero() {
+		ask.Late = new(lateStart)
+		if ask.Late.At, ask.Late.SamePolicy, err = r.Past.Since(ctx, req.Since, req.Stale); err != nil {
+			return changes, err
+		}
+	}
 	if ask.Limit, err = pageSize(req.Limit, MaxLimit); err != nil {
 		return changes, err
 	}
@@ -72,7 +80,7 @@ func (r *Reader) Changes(ctx context.Context, req ChangesRequest) (changes answe
 		return changes, ErrStartAgain
 	}
 	slices.SortFunc(stretches, func(a, b stretch) int { return ask.inTurn(a.Partition, b.Partition) })
-	changes = answer.Changes{Facts: []answer.Summary{}, More: len(stretches) < record.Partitions, Freshness: fresh}
+	changes = answer.Changes{Facts: []answer.Summary{}, More: len(stretches) < record.Partitions || ask.Late != nil, Freshness: fresh}
 	next, bytes := ask.feed, maxPageBytes
 	for _, s := range stretches {
 		if len(changes.Facts)+len(s.Facts) > ask.Limit || bytes <= 0 {

@@ -18,6 +18,7 @@ type changesAsk struct {
 	feed
 	Interest picture.Interest
 	FromNow  bool
+	Late     *lateStart `cbor:",omitempty"`
 	Limit    int
 	Stale    bool
 
@@ -77,6 +78,9 @@ func (r *Reader) changesQuery() store.Query[changesAsk, []stretch] {
 					s.Bookmark = had
 				}
 			})
+			if ask.Late != nil {
+				ask.Late.backdate(&s, shard)
+			}
 			stretches, room = append(stretches, s), room-len(s.Facts)
 		}
 		return stretches, cmp.Or(err, ctx.Err())

@@ -43,6 +43,9 @@ func (r *Reader) Merges(ctx context.Context, cursor string, limit int, stale boo
 // A MergeChangesRequest asks for a page of the facts that a merge changed. Of its Filter, only what concerns things and attributes counts.
 type MergeChangesRequest struct {
 	ID string
+	// From, To and Network are as in past.Service.Between, and stand in place of ID.
+	From, To time.Time
+	Network  string
 	Filter
 	Change string // a list of answer.ChangeKinds; all if empty
 	Cursor string
@@ -75,8 +78,8 @@ func (r *Reader) MergeChanges(ctx context.Context, req MergeChangesRequest) (pag
 	if ask.Filter, err = r.compile(ctx, req.Filter, req.Stale); err != nil {
 		return page, err
 	}
-	var merge past.Merge
-	if merge, ask.When, err = r.Past.Comparison(ctx, req.ID, req.Stale); err != nil {
+	var merge answer.Merge
+	if merge, ask.When, err = r.comparison(ctx, req); err != nil {
 		return page, err
 	}
 	var parts []mergePart
@@ -93,7 +96,7 @@ func (r *Reader) MergeChanges(ctx context.Context, req MergeChangesRequest) (pag
 		return page, Comparing{float64(all.Compared) / record.Partitions}
 	}
 	fresh.PolicyVersion = ask.When.Policy
-	page = answer.MergeChanges{Merge: merge.Answer(), Facts: filled(all.Changes), Counts: map[string]int64{}, Freshness: fresh}
+	page = answer.MergeChanges{Merge: merge, Facts: filled(all.Changes), Counts: map[string]int64{}, Freshness: fresh}
 	for i, kind := range answer.ChangeKinds {
 		if page.Counts[kind] = all.Counts[i]; ask.wants(uint8(i)) {
 			page.Total += all.Counts[i]
@@ -106,6 +109,17 @@ func (r *Reader) MergeChanges(ctx context.Context, req MergeChangesRequest) (pag
 		page.Warnings, err = r.warnings(ctx, ask.Filter, len(all.Changes) > 0, req.Stale)
 	}
 	return page, err
+}
+
+func (r *Reader) comparison(ctx context.Context, req MergeChangesRequest) (answer.Merge, past.When, error) {
+	switch {
+	case req.ID == "" && !req.From.IsZero():
+		return r.Past.Between(ctx, req.From, req.To, req.Network, req.Stale)
+	case req.ID == "" || !req.From.IsZero() || !req.To.IsZero() || req.Network != "":
+		return answer.Merge{}, past.When{}, fmt.Errorf("%w: id: give either a merge's id, or from with perhaps to and network", rpc.ErrRefused)
+	}
+	merge, when, err := r.Past.Comparison(ctx, req.ID, req.Stale)
+	return merge.Answer(), when, err
 }
 
 type mergeAsk struct {

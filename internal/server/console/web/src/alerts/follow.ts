@@ -9,11 +9,11 @@ export type Alert = Summary & { before?: Pick<Outcome, "status" | "value" | "haz
 
 export type Interest = { area: string; kind: string };
 
-/** When its reader asked a tab to follow, by this computer's clock and by the network's. It is kept until the tab has caught up. */
+/** When its reader asked a tab to follow, by this computer's clock and by the network's. It is kept until the tab has a cursor. */
 type Start = { at: number; now: Alert["heard"] };
 
 /** What a tab follows, and what it has heard. Its reader has seen the alerts up to number `seen`. */
-type Following = { interest?: Interest; start?: Start; beganLate?: boolean; cursor?: string; warnings?: string[]; alerts: Alert[]; total: number; seen: number };
+type Following = { interest?: Interest; start?: Start; cursor?: string; warnings?: string[]; alerts: Alert[]; total: number; seen: number };
 
 export type Follower = Following & { error?: unknown; follow: (interest?: Interest) => void; markSeen: () => void };
 
@@ -41,11 +41,8 @@ function withNews(last: Following, news: Omit<Alert, "n">[], cursor: string, hea
   return { ...last, cursor, alerts: alerts.slice(0, mostListed), total: last.total + sure.length };
 }
 
-/** A tab that gets no cursor in time reads the feed from its beginning. What was reported since its start is news, and any other hazard may be. */
-function sinceStart(facts: Summary[], { now }: Start) {
-  const isNews = (f: Summary) => !!now && !!f.reported_by && Date.parse(f.reported_by) >= Date.parse(now);
-  return facts.filter((f) => f.hazard || isNews(f)).map((f) => ({ ...f, again: !isNews(f) }));
-}
+/** Returns a start by the network's clock. If the tab did not know that then, it counts back from the present, and a little further. */
+const timeOf = (start: Start, now: Alert["heard"]) => start.now ?? (now && new Date(Date.parse(now) - (Date.now() - start.at) - promptly).toISOString());
 
 /** Follows the change feed, even while the tab is hidden, and through a reload. It gives up on a refusal, which is then its error. */
 export function useFollower(now: Alert["heard"]): Follower {
@@ -57,18 +54,18 @@ export function useFollower(now: Alert["heard"]): Follower {
   useEffect(() => {
     const life = new AbortController();
     const follow = async ({ signal }: AbortController) => {
-      for (let { cursor, start } = latest.current.following, rest = 0, failed = false; !signal.aborted; await new Promise((rested) => setTimeout(rested, rest))) {
+      const { start } = latest.current.following;
+      for (let { cursor } = latest.current.following, rest = 0, failed = false; !signal.aborted; await new Promise((rested) => setTimeout(rested, rest))) {
         try {
-          const late = () => !!start && (!!cursor || failed || Date.now() - start.at > promptly);
-          const fromNow = !late();
-          const params = { ...interest, on: "hazard,cleared", cursor, from_now: fromNow, wait: rest === 1000 ? 10 : 0, limit: 1000 };
+          const late = () => !cursor && !!start && (failed || Date.now() - start.at > promptly);
+          const since = late() ? timeOf(start!, latest.current.now) : undefined;
+          const params = { ...interest, on: "hazard,cleared", cursor, since: since ?? undefined, from_now: true, wait: rest === 1000 ? 10 : 0, limit: 1000 };
           const news = await call<{ facts: Summary[]; cursor: string; more?: boolean; warnings?: string[] }>("/v1/changes", { params, signal, patience: 25_000 });
           if (signal.aborted) return;
-          if (fromNow && late()) continue;
-          const facts = start ? sinceStart(news.facts, start) : news.facts;
-          const left = (start = news.more && !fromNow ? start : undefined);
-          [cursor, rest] = [news.cursor, news.more ? 100 : 1000];
-          setFollowing((last) => withNews({ ...last, start: left, beganLate: last.beganLate || !fromNow, warnings: news.warnings ?? last.warnings }, facts.map(asText), news.cursor, latest.current.now));
+          rest = news.more ? 100 : 1000;
+          if (!since && late()) continue;
+          cursor = news.cursor;
+          setFollowing((last) => withNews({ ...last, start: undefined, warnings: news.warnings ?? last.warnings }, news.facts.map(asText), news.cursor, latest.current.now));
           setError(undefined);
         } catch (failure) {
           if (!signal.aborted) setError(failure);

@@ -12,7 +12,7 @@ export const badgeOf = ({ error, total, seen }: Follower) => `${total > seen ? c
 
 /** Hazards that begin or end, which enter no queue unless somebody disputes them. */
 export function Alerts() {
-  const { interest, cursor, beganLate, warnings, alerts, total, seen, error, follow, markSeen } = useContext(FollowerContext);
+  const { interest, cursor, warnings, alerts, total, seen, error, follow, markSeen } = useContext(FollowerContext);
   const present = usePresent(alerts, total);
   const unlisted = total - seen - alerts.filter((f) => f.n > seen).length;
   return (
@@ -27,7 +27,7 @@ export function Alerts() {
         )}
       </header>
       {!interest && <Choose follow={follow} />}
-      {interest && !cursor && <p class="notice" role="status">This tab is not following yet. A hazard that begins before a store answers may not be listed here: see the Picture.</p>}
+      {interest && !cursor && <p class="notice" role="status">This tab is not following yet. It will list what begins meanwhile once a store answers.</p>}
       {!!error && (
         <p class="notice bad" role="alert">
           <b>{mayPass(error) ? "Alerts are held up, and will come when a store answers." : "Alerts have stopped, and some may be missed. Stop following, and begin again."}</b> {messageOf(error)}
@@ -39,7 +39,6 @@ export function Alerts() {
           {total === 0 && " No hazard has begun or ended yet."}
         </p>
       )}
-      {beganLate && <p class="notice">No store answered at first. A hazard that came meanwhile with an earlier date is not counted, and may not be listed: see the Picture.</p>}
       {warnings?.map((warning) => <p key={warning} class="notice">When you began to follow: {warning}</p>)}
       {alerts.length > 0 && (
         <div class="card">
