@@ -66,7 +66,7 @@ func hitchesOf(a, b *network, rng *rand.Rand) []hitch {
 		{"a long silence", true, cut(memnet.Silent, 13*time.Second, 20*time.Second, rng.IntN(len(a.stores)))},
 		{"a short silence", false, cut(memnet.Silent, time.Second, 3*time.Second, 0)},
 		{"large reports", false, func(report func()) {
-			for i := range 10 {
+			for i := range 6 { // which fill the link for six seconds
 				r := b.report("crew", 2, fmt.Sprint("site/", i), "")
 				photo := make([]byte, 25_000)
 				for k := range photo {
