@@ -25,7 +25,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"example.org/entente/internal/cluster/gossip"
 	"example.org/entente/internal/cluster/peers"
@@ -102,7 +101,6 @@ type Puller struct {
 	borrowers  sync.Map // origin -> *borrower
 	relayings  sync.Map // each *relaying, by origin
 	expected   sync.Map // origin -> [2]int64; see Expect
-	heldUp     sync.Map // partner -> time.Time; see HeldUp
 }
 
 // New returns a Puller that works until ctx ends.
@@ -126,16 +124,6 @@ func (pl *Puller) Run() {
 	wg.Go(pl.runJoins)
 	pl.runImports()
 	wg.Wait()
-}
-
-// HeldUp returns the partners from which news has come late since the last call, each with the time at which it was due.
-func (pl *Puller) HeldUp() map[string]time.Time {
-	due := map[string]time.Time{}
-	for partner, at := range pl.heldUp.Range {
-		due[partner.(string)] = at.(time.Time)
-		pl.heldUp.Delete(partner)
-	}
-	return due
 }
 
 // Backlogs returns how many records each partner has offered that are not yet held, and how many of those are urgent.

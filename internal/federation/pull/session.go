@@ -19,7 +19,6 @@ import (
 	"example.org/entente/internal/model/watermark"
 	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/platform/rpc"
-	"example.org/entente/internal/platform/schedlag"
 	"example.org/entente/internal/platform/trust"
 )
 
@@ -159,7 +158,7 @@ func (se *session) watch(gateway string) error {
 		return cmp.Or(context.Cause(ctx), err)
 	}
 	defer stream.Close()
-	answered, openedInACut := time.Since(began), watch.HeldUp(began, schedlag.Stopped)
+	answered := time.Since(began)
 	var signer trust.KeyID
 	attested, err := challenge.Open(watchdog.Watch(stream), req.Attested(pl.home), func(key trust.KeyID, purpose string, msg, sig []byte) error {
 		signer = key
@@ -173,8 +172,7 @@ func (se *session) watch(gateway string) error {
 	im.mu.Lock()
 	im.far = far
 	im.mu.Unlock()
-	inbox, failure := watch.Read(ctx, attested, se.room, patience, overdue, schedlag.Stopped)
-	var governance uint64
+	inbox, failure := watch.Read(ctx, attested, se.room, patience, overdue)
 	for first := true; ; first = false {
 		d, ok := <-inbox
 		if !ok {
@@ -184,9 +182,6 @@ func (se *session) watch(gateway string) error {
 			return rpc.ErrTooOld
 		} else if err := pl.Fetcher.CheckRelease(ctx, im.partner); err != nil {
 			return err
-		}
-		if first && openedInACut {
-			d.HeldUp = began
 		}
 		if first && time.Since(began) > chokedAfter {
 			im.mu.Lock()
@@ -207,10 +202,7 @@ func (se *session) watch(gateway string) error {
 		if err := se.receive(from, d, first); err != nil {
 			return err
 		}
-		if !d.HeldUp.IsZero() && (len(d.Wants) > 0 || d.Governance != governance) {
-			pl.heldUp.LoadOrStore(im.partner, d.HeldUp)
-		}
-		if governance = d.Governance; se.room < watch.MostRoom && time.Since(began) > crampedFor {
+		if se.room < watch.MostRoom && time.Since(began) > crampedFor {
 			return errRenew
 		}
 	}

@@ -1,7 +1,6 @@
 package watch
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -36,8 +35,6 @@ type Delivery struct {
 	At      watermark.Point
 	Except  []record.Partition
 	Opening bool // it has some of the first offers, which come before any point
-	// HeldUp is when it was due, if it came later than ordinary delay explains. It is otherwise zero.
-	HeldUp time.Time
 	notices
 }
 
@@ -74,15 +71,14 @@ func (b *Bulletin) Open() (Delivery, error) {
 // Absorb adds the delivery that came next.
 func (d *Delivery) Absorb(next Delivery) {
 	d.Blocks, d.Wants = append(d.Blocks, next.Blocks...), append(d.Wants, next.Wants...)
-	d.Coming, d.notices, d.HeldUp = append(d.Coming, next.Coming...), next.notices, cmp.Or(d.HeldUp, next.HeldUp)
+	d.Coming, d.notices = append(d.Coming, next.Coming...), next.notices
 	if next.At != (watermark.Point{}) {
 		d.At, d.Except = next.At, next.Except
 	}
 }
 
 // Read reads a little ahead, and runs overdue while it waits for the link. The error is set before the channel closes.
-// stopped is as in HeldUp.
-func Read(ctx context.Context, stream io.Reader, room int64, patience time.Duration, overdue *time.Timer, stopped func(time.Time) time.Duration) (<-chan Delivery, *error) {
+func Read(ctx context.Context, stream io.Reader, room int64, patience time.Duration, overdue *time.Timer) (<-chan Delivery, *error) {
 	const ahead = 8
 	inbox, failure := make(chan Delivery, ahead), new(error)
 	go func() {
@@ -103,9 +99,6 @@ func Read(ctx context.Context, stream io.Reader, room int64, patience time.Durat
 			d, err := b.Open()
 			if *failure = err; err != nil {
 				return
-			}
-			if due := asked.Add(time.Duration(b.GapMS) * time.Millisecond); t.begun && HeldUp(due, stopped) {
-				d.HeldUp = due
 			}
 			d.notices, *failure = said, t.note(&b, time.Since(asked))
 			select {
@@ -134,15 +127,6 @@ func receiveBulletin(in io.Reader, b *Bulletin, said *notices) error {
 	}
 	return rpc.Receive(in, b)
 }
-
-// HeldUp reports whether the link has held up what was due at some time. It leaves out the time for which this process has stopped since,
-// unless the wait was as long as an import point may stand: all the network's stores may have stopped, and then nothing else shows that.
-func HeldUp(due time.Time, stopped func(since time.Time) time.Duration) bool {
-	return time.Since(due)-stopped(due) > heldUpAfter || time.Since(due) > 2*Heartbeat
-}
-
-// heldUpAfter is how much longer a bulletin may take to come than the one before it took, on a link that has only lost a packet.
-const heldUpAfter = 2 * time.Second
 
 // A tempo follows a watch by its sender's clock, so that a slow link is not held against the sender.
 type tempo struct {

@@ -16,7 +16,6 @@ import (
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/sharing"
 	"example.org/entente/internal/model/watermark"
-	"example.org/entente/internal/platform/schedlag"
 	"example.org/entente/internal/platform/trust"
 	"example.org/entente/internal/storage/logstore"
 	"example.org/entente/internal/testkit/memdisk"
@@ -110,7 +109,7 @@ func (r *replica) follow(t *testing.T, x Exporter, held frontier.Frontier, bulle
 	if err != nil {
 		t.Fatal(err)
 	}
-	inbox, failure := Read(ctx, stream, MostRoom, time.Hour, time.NewTimer(time.Hour), schedlag.Stopped)
+	inbox, failure := Read(ctx, stream, MostRoom, time.Hour, time.NewTimer(time.Hour))
 	for range bulletins {
 		d, ok := <-inbox
 		if !ok {
