@@ -39,67 +39,73 @@ func TestThePastCallsAKindPartialUntilItHasItsReports(t *testing.T) {
 	})
 }
 
-// The cut has no checkpoint. Each road had many reports long before it, and perhaps one on each of many attributes just before.
-func TestAnEndedMergesChangesStayAsTheyWere(t *testing.T) {
-	for name, c := range map[string]struct {
-		busy  bool
-		later func(a, b *network, roads []string)
-	}{
-		"the disks are refilled by the partner": {false, func(a, b *network, _ []string) {
+// staysAsItWas checks that the last merge surely closed some roads, and that it is still said to have after something has happened.
+func (n *network) staysAsItWas(roads []string, happen func()) {
+	m, _ := n.lastMerge(time.Time{})
+	changes := func() []answer.Change {
+		page, err := n.api().MergeChanges(n.Context(), m.ID, nil, client.Param("attribute", "status"))
+		n.must(err)
+		return page.Facts
+	}
+	was := changes()
+	if len(was) != len(roads) || was[0].Change != answer.ChangeHazardBegan || was[0].Unsure {
+		n.Fatalf("at first, the merge changed %+v", was)
+	}
+	happen()
+	time.Sleep(30 * time.Second)
+	if is := changes(); !reflect.DeepEqual(was, is) {
+		n.Errorf("the merge changed %+v, and had been said to have changed %+v", is, was)
+	}
+}
+
+func (n *network) sayOfEach(things []string, attribute, value string) {
+	for _, thing := range things {
+		r := n.report("crew", 2, thing, value)
+		r.Attribute = attribute
+		n.save(r)
+	}
+}
+
+// The cut has no checkpoint, and each road had a report on each of many attributes just before it.
+func TestALaterTwinMakesNoChangeOfAMergeUnsure(t *testing.T) {
+	inWorld(t, func(w *world) {
+		a, b := w.pair(5)
+		down, p := a.storesToStop("road")
+		roads := thingsOfPartition(p, "road", 2)
+		time.Sleep(10 * time.Second)
+		b.sayOfEach(roads, "status", "open")
+		b.useUpCheckpoints(p)
+		for i := range 10 {
+			b.sayOfEach(roads, fmt.Sprint("part", i), "fine")
+		}
+		time.Sleep(2 * time.Second)
+		stopAndWait(down)
+		a.mergeUnrecorded(b, down, func() { b.sayOfEach(roads, "status", "closed") })
+		a.staysAsItWas(roads, func() {
+			b.sayOfEach([]string{strings.ToUpper(roads[0])}, "status", "open")
+			a.cutPower() // so that no store has kept the list
+		})
+	})
+}
+
+// A minute passes between two looks, so the merge's beginning has no checkpoint. The new disk takes the partner's whole log in one block.
+func TestARefillMakesNoChangeOfAMergeUnsure(t *testing.T) {
+	inWorld(t, func(w *world) {
+		a, b := w.pair(1)
+		roads := thingsOfPartition(7, "road", 2)
+		time.Sleep(10 * time.Second)
+		for range 10 {
+			b.sayOfEach(roads, "status", "open")
+		}
+		time.Sleep(10 * time.Second)
+		w.leapt.Add(int64(time.Minute))
+		b.sayOfEach(roads, "status", "closed")
+		time.Sleep(30 * time.Second)
+		a.staysAsItWas(roads, func() {
 			backup := a.backup()
 			a.loseEveryDisk()
 			a.carryIn(b.carryOut(a, true))
 			a.restore(backup)
-		}},
-		"the roads get twins": {true, func(a, b *network, roads []string) {
-			for _, road := range roads {
-				b.save(b.report("crew", 2, strings.ToUpper(road), "open"))
-			}
-			a.cutPower() // so that no store has kept the list
-		}},
-	} {
-		t.Run(name, func(t *testing.T) {
-			inWorld(t, func(w *world) {
-				a, b := w.pair(5)
-				down, p := a.storesToStop("road")
-				roads := thingsOfPartition(p, "road", 2)
-				say := func(attribute, value string) {
-					for _, road := range roads {
-						r := b.report("crew", 2, road, value)
-						r.Attribute = attribute
-						b.save(r)
-					}
-				}
-				time.Sleep(10 * time.Second)
-				for range 10 {
-					say("status", "open")
-				}
-				if time.Sleep(10 * time.Second); c.busy {
-					b.useUpCheckpoints(p)
-					say("status", "open")
-					for i := range 10 {
-						say(fmt.Sprint("part", i), "fine")
-					}
-					time.Sleep(2 * time.Second)
-				}
-				stopAndWait(down)
-				a.mergeUnrecorded(b, down, func() { say("status", "closed") })
-				m, _ := a.lastMerge(time.Time{})
-				changes := func() []answer.Change {
-					page, err := a.api().MergeChanges(w.Context(), m.ID, nil, client.Param("attribute", "status"))
-					w.must(err)
-					return page.Facts
-				}
-				was := changes()
-				if len(was) != len(roads) || was[0].Change != answer.ChangeHazardBegan || was[0].Unsure {
-					w.Fatalf("at first, the merge changed %+v", was)
-				}
-				c.later(a, b, roads)
-				time.Sleep(30 * time.Second)
-				if is := changes(); !reflect.DeepEqual(was, is) {
-					w.Errorf("the merge changed %+v, and had been said to have changed %+v", is, was)
-				}
-			})
 		})
-	}
+	})
 }

@@ -96,7 +96,8 @@ type registrar struct {
 	since     Time // when that was last the board's
 }
 
-func (r *registrar) look(ctx context.Context, s *Service) error {
+func (r *registrar) look(ctx context.Context, checkpoints *recorder) error {
+	s := checkpoints.Service
 	// A document is published on a majority of all the stores, which may include none of the journal's. Only a lease rules that out.
 	until := slices.MinFunc([]Time{s.caughtUp(journalPartition), tickBefore(store.CurrentAsOf(s.store))}, Time.compare)
 	looked := slices.MaxFunc([]Time{r.since, until}, Time.compare)
@@ -132,6 +133,12 @@ func (r *registrar) look(ctx context.Context, s *Service) error {
 			return err
 		}
 	}
+	// A picture whose documents say that a kind is no longer partial must have that kind's records.
+	if state.Sharing() != nil && (r.state == nil || endsPartial(r.state, state)) {
+		if _, err := checkpoints.record(ctx, nil); err != nil && r.state != nil {
+			return err
+		}
+	}
 	order := s.store.Keeper.Order()
 	if s.store.Board.State() != state {
 		order = timekeeper.OrderOf(state)
@@ -144,6 +151,13 @@ func (r *registrar) look(ctx context.Context, s *Service) error {
 	}
 	r.state, r.since = state, looked
 	return nil
+}
+
+// endsPartial reports whether a kind of some member's was partial, and is no longer.
+func endsPartial(was, is *metadata.State) bool {
+	return slices.ContainsFunc(was.Others(), func(origin string) bool {
+		return len(thingsBut(was.Sharing().Partial(origin, was.Home()), is.Sharing().Partial(origin, is.Home()))) > 0
+	})
 }
 
 // add saves an entry as of now, with the time since which its documents came.

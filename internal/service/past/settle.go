@@ -47,7 +47,7 @@ func (k *keeper) look(ctx context.Context, led []store.Shard) error {
 	if k == nil {
 		return nil
 	}
-	if err := k.documents.look(ctx, k.Service); err != nil || k.lags.unsettled() {
+	if err := k.documents.look(ctx, k.recorder); err != nil || k.lags.unsettled() {
 		return err
 	}
 	if k.partners == nil {
@@ -239,7 +239,7 @@ func (k *keeper) link(ctx context.Context, a *account, seen *lag) error {
 
 // end closes a merge with checkpoints of all that it brought. If the partner still lags, the next begins there.
 func (k *keeper) end(ctx context.Context, a *account, current span) error {
-	if err := k.documents.look(ctx, k.Service); err != nil { // some may have come since this look began
+	if err := k.documents.look(ctx, k.recorder); err != nil { // some may have come since this look began
 		return err
 	}
 	at, err := k.record(ctx, nil)

@@ -9,6 +9,7 @@ import (
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/treaty"
+	"example.org/entente/internal/storage/logstore"
 	"example.org/entente/internal/storage/picture"
 	"example.org/entente/internal/store"
 )
@@ -66,6 +67,13 @@ func (s *Service) ValuesSince(shard store.Shard, t Time, things []string) ([]Lat
 // eachRecord visits every report in a frontier on some things, or for nil on all.
 func eachRecord(shard store.Shard, held frontier.Frontier, things []string, visit func(*record.Record)) error {
 	excerpts, err := shard.Excerpts(held.Only(func(log frontier.Log) bool { return log.Lane != frontier.Private }), things)
+	if err != nil {
+		return err
+	}
+	return eachIn(excerpts, visit)
+}
+
+func eachIn(excerpts []logstore.Excerpt, visit func(*record.Record)) (err error) {
 	for i := 0; i < len(excerpts) && err == nil; i++ {
 		err = excerpts[i].Things(func(run []record.Record) bool {
 			for k := range run {

@@ -144,8 +144,13 @@ func (u *unsureness) around(id string) (near *picture.Members, members []*pictur
 // factsOf returns those of an id on which anything unsure bears.
 func (u *unsureness) factsOf(id string) (facts []unsureFact) {
 	near, members := u.around(id)
+	// A twin that was first reported after the merge is among them too, and bears on nothing.
+	members = slices.DeleteFunc(members, func(m *picture.Member) bool { return len(m.Facts)+len(m.Links)+len(u.records[m.Thing]) == 0 })
+	if len(members) == 0 || members[0].Thing != id {
+		return nil
+	}
 	// A report under a linked id can bear on whether the link is agreed, and so on every attribute.
-	together := len(members) > 1
+	together := len(members) > 1 || len(members[0].Links)+len(u.linkedTo(id)) > 0
 	bearing, attributes := map[string]*unsureFact{}, map[string]*unsureFact{}
 	on := func(attribute string) *unsureFact {
 		var name string

@@ -2,6 +2,7 @@ package past
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"example.org/entente/internal/format/answer"
@@ -38,11 +39,10 @@ func (s *Service) unsureRecords(shard store.Shard, w When, things []string) (all
 		} else if _, unsure, err = without(shard, end.Held, []Since{cut}); err != nil { // a summary may end inside a block, so only the stamps tell
 			return nil, err
 		}
-		// To doubt a few more can only add to the list.
-		if unsure, err = shard.Around(unsure); err != nil {
-			return nil, err
-		}
 		excerpts, err := shard.Excerpts(unsure, things)
+		if errors.Is(err, logstore.ErrInexact) {
+			excerpts, err = s.unsureAround(shard, w, before.Held, unsure, began, things)
+		}
 		if err != nil {
 			return nil, whyInexact(shard, nil, err)
 		}
@@ -51,6 +51,35 @@ func (s *Service) unsureRecords(shard store.Shard, w When, things []string) (all
 		}
 	}
 	return all, nil
+}
+
+// unsureAround returns the unsure records of a replica whose blocks mix them with others, as after it was refilled.
+// So that a merge's changes are the same whoever gives them, it doubts more than those only if no replica can do better.
+func (s *Service) unsureAround(shard store.Shard, w When, before, unsure frontier.Frontier, began timeline.Instant, things []string) ([]logstore.Excerpt, error) {
+	around, err := shard.Around(unsure)
+	if err != nil {
+		return nil, err
+	}
+	earlier, _, err := s.excerptsByStamps(shard, w, frontier.Of(around.Minus(frontier.Of(around.Minus(before)))), things)
+	had := map[stamped]bool{}
+	if err == nil {
+		err = eachIn(earlier, func(r *record.Record) { had[stamped{r.Sum(), r.Stamp}] = true })
+	}
+	if err != nil {
+		return nil, err
+	}
+	excerpts, err := shard.Excerpts(around, things)
+	for i := range excerpts {
+		excerpts[i] = s.savedBy(only(excerpts[i], func(r *record.Record) bool { return !had[stamped{r.Sum(), r.Stamp}] }), began)
+	}
+	if err != nil || w.Rough {
+		return excerpts, err
+	}
+	left, err := thingsOf(excerpts)
+	if len(left) > 0 {
+		err = logstore.ErrInexact
+	}
+	return nil, err
 }
 
 // savedBy leaves out the records whose stamps show that they had not been saved by some time, even at their origin.
