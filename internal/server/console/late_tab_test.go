@@ -27,13 +27,18 @@ func TestALateTabCountsBackdatedClosures(t *testing.T) {
 	b, front := behindProxy(t, l, "norvale", enrol(t, l, "norvale", "wall", "reader", 0))
 	b.see(".partner", "No other network")
 	b.until(`performance.now() > 6000`) // by when the tab knows of a time at which the standing ones had their checkpoints
-	var answers atomic.Bool
+	var refused, answers atomic.Bool
 	defer front.with(func(w http.ResponseWriter, r *http.Request) bool {
-		return r.URL.Path == "/v1/changes" && r.URL.Query().Has("on") && !answers.Load() && answerWith(w, http.StatusServiceUnavailable, "text/plain", "away")
+		if r.URL.Path != "/v1/changes" || !r.URL.Query().Has("on") || answers.Load() {
+			return false
+		}
+		refused.Store(true)
+		return answerWith(w, http.StatusServiceUnavailable, "text/plain", "away")
 	})()
 	b.press("a")
 	b.click("button", "Follow")
 	b.see(".alerts .notice", "not following yet")
+	labtest.Await(t, "the tab's first call", refused.Load)
 	crew.Say(backdated...)
 	answers.Store(true)
 	b.until(`[...document.querySelectorAll(".alerts tbody tr.unread")].filter((row) => row.textContent.includes("bridge/")).length === 5`)

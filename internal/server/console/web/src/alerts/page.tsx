@@ -27,7 +27,7 @@ export function Alerts() {
         )}
       </header>
       {!interest && <Choose follow={follow} />}
-      {interest && !cursor && <p class="notice" role="status">This tab is not following yet. It will list what begins meanwhile once a store answers.</p>}
+      {interest && !cursor && <p class="notice" role="status">This tab is not following yet. If no store answers at once, it will catch up when one does.</p>}
       {!!error && (
         <p class="notice bad" role="alert">
           <b>{mayPass(error) ? "Alerts are held up, and will come when a store answers." : "Alerts have stopped, and some may be missed. Stop following, and begin again."}</b> {messageOf(error)}
