@@ -21,7 +21,7 @@ func TestWhatACutHoldsUpIsInAMergeUnderFaults(t *testing.T) {
 		w.build(oneOf(r, pair, pair, chain), oneOf(r, small, small, shape{5, 3, 2}))
 		home, far := w.networks[0], w.networks[len(w.networks)-1]
 		atHome := slices.DeleteFunc(slices.Clone(faults), func(f fault) bool { return f.scope == elsewhere && f.name != "advance" })
-		d, stop := far.enrol(true), w.load()
+		stop, d := w.load(), far.enrol(true) // which the load leaves alone
 		var roads []string
 		for round := range 3 {
 			for range 2 {
