@@ -21,17 +21,17 @@ func TestWhatACutHoldsUpIsInAMergeUnderFaults(t *testing.T) {
 		w.build(oneOf(r, pair, pair, chain), oneOf(r, small, small, shape{5, 3, 2}))
 		home, far := w.networks[0], w.networks[len(w.networks)-1]
 		atHome := slices.DeleteFunc(slices.Clone(faults), func(f fault) bool { return f.scope == elsewhere && f.name != "advance" })
+		roads := []string{"road/cut-1", "road/cut-2", "road/cut-3"}
+		w.things, w.still = slices.Concat(roads, w.things), w.still+len(roads)
 		stop, d := w.load(), far.enrol(true) // which the load leaves alone
-		var roads []string
-		for round := range 3 {
+		for _, road := range roads {
 			for range 2 {
 				w.sleep(between(r, time.Second, 4*time.Second))
 				w.inflict(oneOf(r, atHome...), home, between(r, 0, 12*time.Second))
 			}
 			w.cutLinks(oneOf(r, memnet.Reset, memnet.Silent))
 			w.sleep(2 * time.Second) // for what is under way
-			roads = append(roads, fmt.Sprint("road/cut-", round))
-			d.observe(client.Observation{Thing: roads[round], Attribute: "status", Value: client.Text("closed")})
+			d.observe(client.Observation{Thing: road, Attribute: "status", Value: client.Text("closed")})
 			w.must(w.await(time.Minute, d.flush))
 			w.sleep(between(r, 12*time.Second, 15*time.Second))
 			w.inflict(oneOf(r, atHome...), home, between(r, 0, 5*time.Second))
