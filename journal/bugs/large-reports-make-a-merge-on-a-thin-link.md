@@ -8,6 +8,8 @@
 
 **Fix.** Not mended. A model had the gateway say whether bytes had kept coming, which changed nothing here and was taken out. To overlook a point that stands while bytes flow would contradict the rule that a merge is whatever makes the point stand and catch up. It would also list no merge for a partner whose stores stall behind a busy link.
 
-**Test.** `test/open/large-reports-make-a-merge-on-a-thin-link.py`, expected to fail.
+**Mended later.** A point must now be ten seconds late; see [merges from checkpoints](../merges-from-checkpoints.md).
+
+**Test.** `TestAMergeIsALinkThatWasDownOrTenSecondsLate`.
 
 **Cost.** None.

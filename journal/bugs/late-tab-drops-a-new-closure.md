@@ -8,6 +8,8 @@
 
 **Fix.** Only in part. A first call that fails now always has the tab catch up, and the page says what it may lack. The rest needs a cursor for an earlier time, which the feed does not give.
 
-**Test.** `test/open/late-tab-drops-a-new-closure.py`, expected to fail.
+**Mended later.** `since` now gives that cursor, from the checkpoints.
+
+**Test.** `TestALateTabCountsBackdatedClosures`.
 
 **Cost.** None.

@@ -1,0 +1,62 @@
+# Merges from checkpoints
+
+## The problem
+
+Six detectors guessed at merges: a point that stood for five looks, a point that leapt, a bulletin that was two seconds late, a long stop of the process, records that came while a point stood, and a cut that the journal could not be told of.
+Each had its own threshold and memory, and all went by one store's view of one partition. Five known issues came of that, and a dozen mended bugs.
+
+`TestAMergeIsALinkThatWasDownOrTenSecondsLate` draws twelve hitches in a random order, on three or five stores. On the old code all four seeds that were tried failed.
+A store that was away gave a merge five times, and one that reached no gateway twice. A short silence gave one three times, which is wrong only by the new meaning.
+The cuts beside failing stores passed on the old code too, so that issue was not reproduced. Nor did the test's burst of large reports make a merge there. The old script for that issue, on a real thin link, passes now.
+
+## The design
+
+One test, in `partner.go` and `lag.go`, says whether a partner lags: its link is down, or the whole network's import point is ten seconds later than it was due. `GET /v1/links` uses the same ages and the same limit.
+When a lag begins, a store copies the ranges of the partitions that it leads, in memory and with no call. They become checkpoints under that date. It then saves the date, as a mark, unless another store denies the lag.
+The journal's keeper makes merges of the saved marks. It remembers nothing that a successor needs.
+
+| Option | Why it was not taken |
+| --- | --- |
+| Tell a merge from the times and points of checkpoints alone | An idle network saves none, so an idle hour and an hour's cut leave the same checkpoints. |
+| Have each partition mark the beginning and the end, and join the marks at every read | That is 512 records a cut, and each list reads them all. A count of distinct reports reads the whole backlog, so ended merges must be saved anyway. And an ended merge could change when a partition came back. |
+| Have the importer wait for a checkpoint before it takes anything late | It is exact, but a warning then waits for a save and for the time, and a checkpoint's barrier itself waits for imports. A copy in memory gives the same ranges and holds nothing up. |
+| Believe one store | A store that was paused sees an old point and a dead link. That was `paused-store-merge`. |
+| Keep the lags only in memory, and have the keeper ask | A cut is then lost if the journal has no majority and the others restart. |
+
+None of those was built, so the reasons are argued and not measured.
+
+The last store to see a lag dates it, since the others are denied until then. So the date is no earlier than any of their snapshots.
+For a second after a cut, a store that stores more of the partner's records moves its date, so that what was on its way counts as before the cut. No ordinary checkpoint is dated for a second and a half, since one with some of the backlog could share that date.
+
+## Ids that were listed twice
+
+The earlier mend took checkpoints when a link went down, but by calls to every store. If the link was back before they answered, the merge was taken to begin at the look before. A link between two ids that had come in that second was then unsure, and so each id had a row.
+`TestIDsThatWereLinkedJustBeforeACutAreListedOnceThoughTheStoresAreSlow` delays those calls by 450 ms, and failed in four of four on the old code. Eighteen merges of the outside script had shown nothing. A snapshot needs no call.
+
+## Rows that gained `unsure`
+
+There were two causes, and each has a test that failed first.
+
+- Twins are found by today's index. One that was first reported after a merge made the thing count as a group, so the unsure reports of all its attributes were pooled, and were too many to try.
+- A refilled replica gives a whole block where it cannot cut one. The reports from long before the cut that came with it were taken to be unsure.
+
+If every replica is refilled and the stamps do not tell the records apart, the rows still become `unsure`. Nothing then holds the answer.
+
+## `partial` in the past
+
+The statement that a kind has been caught up with reached the journal in a second, while a busy partition's checkpoint waited a minute. The keeper now has every partition recorded before it notes such a statement.
+
+## Wrong guesses
+
+- A store's own estimate of the time seemed good enough to date a mark. It is an upper bound, and was 6.5 s ahead after the clocks had leapt six hours. The backlog's checkpoint was then dated before the cut, and no merge had it. A date that is well ahead of the agreed time is now brought back to it.
+- The property's first burst filled its link for ten seconds, and the point really was 12.7 s old. That is a merge by the definition, so the burst is now six seconds. The old code had missed it, since it watched only the journal's partition.
+- A link that comes up, lets the network catch up and goes down again within a second gives two merges. An older test's flap did that, and now cuts sooner.
+
+## What it costs
+
+- A silence of under about ten seconds is no merge. `changes` takes any two times, so what it held up can still be listed.
+- A burst that delays the import point by over ten seconds is a merge, on a link that was never cut. So is the time for which some partition, on either side, has no majority.
+- A cut costs up to one small record for each store that leads a partition. While a partner lags and its reports come, each such store makes three calls a second. An idle network makes none.
+- A merge that a cut overtakes before it has caught up is shown as going on for a minute.
+- The code is no shorter: about 800 lines went, and about 900 came. The checkpoint of what a disk held at a start is kept, since nothing else tells a backlog from what came before a power cut.
+- The time of a merge was not measured.
