@@ -66,11 +66,11 @@ func (s *Store) signOwed() {
 	defer cancel()
 	// A store that was away may hold a pause or a map that has ended since.
 	state := s.Board.State()
-	mayShare := (len(state.SharePauses(s.Identity)) > 0 || state.OwesMap() || state.OwesUpgrade()) && s.GatherDocuments(ctx) == nil
+	mayShare := (len(state.SharePauses(s.Identity))+len(state.Countersign(s.Identity)) > 0 || state.OwesMap() || state.OwesUpgrade()) && s.GatherDocuments(ctx) == nil
 	state = s.Board.State()
 	var docs []metadata.Document
 	if mayShare {
-		docs = slices.Concat(state.SharePauses(s.Identity), state.StateMap(s.Identity), state.StateUpgrade(s.Identity))
+		docs = slices.Concat(state.SharePauses(s.Identity), state.StateMap(s.Identity), state.StateUpgrade(s.Identity), state.Countersign(s.Identity))
 	}
 	if thefts := metadata.TheftsOf(state); thefts.HasForked() {
 		if now, err := s.Keeper.Now(ctx); err == nil {

@@ -50,6 +50,8 @@ type Board struct {
 	writing chan struct{} // held while the file is written; a channel, as it spans disk calls
 	file    *file
 	saved   atomic.Pointer[metadata.State] // what a restart would find
+	// savedUnchecked is how many rotations a restart would check again.
+	savedUnchecked atomic.Int32
 
 	mu      sync.Mutex
 	flights map[string]*flight
@@ -69,6 +71,10 @@ func Open(c Config) (*Board, error) {
 		if stored, b.damage, err = b.file.read(); err != nil {
 			return nil, fmt.Errorf("open board: %w", err)
 		}
+		// A rotation that was saved unchecked goes through the door again.
+		if unchecked := b.file.extents.Unchecked; len(unchecked) > 0 {
+			c.Documents, stored = slices.Concat(c.Documents, stored), without(stored, unchecked)
+		}
 	}
 	// What was stored comes first, so that it stands against any rival.
 	state, err := metadata.Build(c.Identity.Anchor(), stored...)
@@ -82,8 +88,11 @@ func Open(c Config) (*Board, error) {
 		return nil, fmt.Errorf("open board: %w", err)
 	}
 	state = b.reinstate(state, slices.Concat(stored, c.Documents))
-	b.now.Store(newSnapshot(state, b.c.Identity.Node))
+	unchecked := uncheckedOf(b.stored, state)
+	b.now.Store(newSnapshot(state, b.c.Identity.Node, unchecked))
 	if b.file != nil {
+		b.file.unchecked = unchecked
+		b.savedUnchecked.Store(int32(len(unchecked)))
 		// Word of home's leaving is saved only by Run, with what the store has listed on hearing it.
 		if slices.ContainsFunc(state.Partings(), func(p metadata.Parting) bool { return p.Leaving && !slices.Contains(b.stored.Partings(), p) }) && len(stored) > 0 {
 			state = b.stored
@@ -191,7 +200,7 @@ func (b *Board) take(docs []metadata.Document, add adder) (in intake) {
 		for _, f := range b.changing {
 			f(old.state, state)
 		}
-		b.now.Store(newSnapshot(state, b.c.Identity.Node))
+		b.now.Store(newSnapshot(state, b.c.Identity.Node, old.unchecked))
 	}
 	if len(in.added) > 0 {
 		b.changed.Raise()
@@ -207,8 +216,14 @@ func (b *Board) Hold(docs ...metadata.Document) { b.take(docs, (*metadata.State)
 // run out. They go on to the other nodes and to partners behind it. If any
 // is invalid the error wraps rpc.ErrRefused, and the valid ones still spread.
 func (b *Board) Publish(ctx context.Context, docs ...metadata.Document) error {
+	if len(without(docs, b.now.Load().unchecked)) < len(docs) {
+		if err := b.check(ctx); err != nil {
+			return err
+		}
+	}
 	before := b.State()
 	in := b.take(docs, (*metadata.State).Admit)
+	b.pass(docs)
 	state := b.State()
 	var held []metadata.Document
 	for _, doc := range docs {
@@ -259,6 +274,7 @@ func (b *Board) Run(ctx context.Context) {
 	b.life = ctx
 	b.mu.Unlock()
 	var wg sync.WaitGroup
+	wg.Go(func() { b.keepChecking(ctx) })
 	if b.c.Identity.Role == trust.RoleGateway {
 		wg.Go(func() { b.follow(ctx) })
 	} else {

@@ -76,6 +76,7 @@ type view struct {
 // A snapshot is a State and its views, which are made when first needed.
 type snapshot struct {
 	state        *metadata.State
+	unchecked    []trust.DocumentID // rotations that no view or digest has
 	home, shared func() *view
 	lossless     func() *view // see omitsLosses
 	governance   func() uint64
@@ -84,18 +85,22 @@ type snapshot struct {
 	sharedGovernance func() map[string]uint64 // by network
 }
 
-func newSnapshot(state *metadata.State, node string) *snapshot {
+func newSnapshot(state *metadata.State, node string, unchecked []trust.DocumentID) *snapshot {
+	shown := func(h metadata.Held) bool { return !slices.Contains(unchecked, h.ID) }
 	_, present := state.Map(state.Home()).Node(node)
 	_, leaving := state.PreviousMap().Node(node)
 	return &snapshot{
-		drained:  !present && !leaving,
-		state:    state,
-		home:     sync.OnceValue(func() *view { return newView(state, maxHomeBatch, func(metadata.Held) bool { return true }) }),
-		lossless: sync.OnceValue(func() *view { return newView(state, maxHomeBatch, func(h metadata.Held) bool { return !h.OfLoss() }) }),
-		shared:   sync.OnceValue(func() *view { return newSharedView(state) }),
+		drained:   !present && !leaving,
+		state:     state,
+		unchecked: unchecked,
+		home:      sync.OnceValue(func() *view { return newView(state, maxHomeBatch, shown) }),
+		lossless: sync.OnceValue(func() *view {
+			return newView(state, maxHomeBatch, func(h metadata.Held) bool { return !h.OfLoss() && shown(h) })
+		}),
+		shared: sync.OnceValue(func() *view { return newSharedView(state, unchecked) }),
 		governance: sync.OnceValue(func() (sum uint64) {
 			for _, h := range state.Held() {
-				if h.Governs() {
+				if h.Governs() && shown(h) {
 					sum += tagOf(h.ID)
 				}
 			}
@@ -104,7 +109,7 @@ func newSnapshot(state *metadata.State, node string) *snapshot {
 		sharedGovernance: sync.OnceValue(func() map[string]uint64 {
 			sums := map[string]uint64{}
 			for _, h := range state.Held() {
-				if h.Shared && h.Governs() {
+				if h.Shared && h.Governs() && shown(h) {
 					sums[h.Anchor.Network] += tagOf(h.ID)
 				}
 			}
@@ -113,8 +118,8 @@ func newSnapshot(state *metadata.State, node string) *snapshot {
 	}
 }
 
-func newSharedView(state *metadata.State) *view {
-	return newView(state, maxBatch, func(h metadata.Held) bool { return h.Shared })
+func newSharedView(state *metadata.State, unchecked []trust.DocumentID) *view {
+	return newView(state, maxBatch, func(h metadata.Held) bool { return h.Shared && !slices.Contains(unchecked, h.ID) })
 }
 
 func newView(state *metadata.State, batch int, shows func(metadata.Held) bool) *view {

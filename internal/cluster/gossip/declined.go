@@ -47,7 +47,7 @@ type terms struct {
 }
 
 func termsOf(state *metadata.State) terms {
-	t := terms{treaty: state.TreatyDigest(), rotations: state.RotationsHeld(), kept: len(state.Statements(metadata.Kept))}
+	t := terms{treaty: state.TreatyDigest(), rotations: state.RotationsHeld(), kept: len(state.Statements(metadata.Kept)) + len(state.Statements(metadata.Countersigned))}
 	for _, lacking := range state.RefusedRosters() {
 		for _, id := range lacking {
 			t.rosters ^= xxh3.HashString(string(id))
@@ -99,7 +99,7 @@ func (d *declined) view(now *snapshot, partner string) *view {
 		return now.shared()
 	}
 	if r.of != now {
-		r.of, r.view = now, newSharedView(now.state)
+		r.of, r.view = now, newSharedView(now.state, now.unchecked)
 		for id, network := range r.networks {
 			if i := slices.IndexFunc(r.view.shelves, func(s *shelf) bool { return s.network == network }); i >= 0 && !now.state.Has(id) {
 				r.view.shelves[i].add(tagOf(id), nowhere)

@@ -86,7 +86,7 @@ func (b *Board) receive(ctx context.Context, docs []metadata.Document, from peer
 			return false, fmt.Errorf("%w: some documents of %s cannot be judged without a majority of the stores", rpc.ErrUnavailable, from.partner)
 		}
 	}
-	in := b.take(docs, b.adder(from))
+	in := b.takeFromPeer(docs, from)
 	if in.refused != nil && !errors.Is(in.refused, metadata.ErrUnknownKey) {
 		b.c.Log.Warn("refused documents", "partner", from.partner, "error", in.refused)
 	}

@@ -33,6 +33,8 @@ type extents struct {
 	Any []extent
 	// Damaged stays set, across restarts, from when damage is found until it is mended.
 	Damaged bool
+	// Unchecked names the rotations in the file that count only for this store; see unchecked.go.
+	Unchecked []trust.DocumentID `cbor:",omitempty"`
 }
 
 // An extent is the length and SHA-256 of a file's beginning.
@@ -59,6 +61,8 @@ type file struct {
 	// shedAt is the size past which it is next written whole.
 	shedAt  int64
 	extents extents
+	// unchecked is what the next note is to say.
+	unchecked []trust.DocumentID
 }
 
 // read returns the documents, and describes the damage if any that was saved may be gone.
@@ -125,7 +129,7 @@ func (f *file) save(state *metadata.State, added []metadata.Held) (err error) {
 	switch {
 	case f.open == nil || f.size > f.shedAt:
 		err = f.rewrite(state)
-	case len(added) > 0:
+	case len(added) > 0 || len(f.unchecked) != len(f.extents.Unchecked):
 		if err = f.append(documentsOf(added)); err == nil {
 			err = f.note(f.extent())
 		}
@@ -174,7 +178,7 @@ func (f *file) extent() extent { return extent{f.size, f.hash.Sum(nil)} }
 
 // note saves what the file may begin with.
 func (f *file) note(possible ...extent) error {
-	next := extents{extentFormat, possible, f.extents.Damaged}
+	next := extents{extentFormat, possible, f.extents.Damaged, f.unchecked}
 	if err := host.WriteFile(f.disk, ExtentFile, wire.MustMarshal(next)); err != nil {
 		return err
 	}

@@ -209,7 +209,7 @@ func (b *Board) push(ctx context.Context, to rpc.Endpoint, docs []metadata.Docum
 }
 
 func (b *Board) servePush(ctx context.Context, docs []metadata.Document) (pushReply, error) {
-	in := b.take(docs, b.adder(homeCaller(ctx)))
+	in := b.takeFromPeer(docs, homeCaller(ctx))
 	if err := b.Save(ctx); err != nil {
 		return pushReply{}, fmt.Errorf("%w: save documents: %w", rpc.ErrUnavailable, err)
 	}

@@ -12,7 +12,7 @@ func (b *Board) Saved() *metadata.State { return b.saved.Load() }
 
 // Save returns once all that is held now is on disk. A hung disk holds it up only until ctx ends.
 func (b *Board) Save(ctx context.Context) error {
-	if b.file == nil || b.Saved() == b.State() {
+	if b.file == nil || b.Saved() == b.State() && int(b.savedUnchecked.Load()) == len(b.now.Load().unchecked) {
 		return nil
 	}
 	select {
@@ -23,10 +23,12 @@ func (b *Board) Save(ctx context.Context) error {
 	done := make(chan error, 1)
 	go func() {
 		defer func() { <-b.writing }()
-		state := b.State()
-		err := b.file.save(state, state.Since(b.Saved()))
+		now := b.now.Load()
+		b.file.unchecked = now.unchecked
+		err := b.file.save(now.state, now.state.Since(b.Saved()))
 		if err == nil {
-			b.saved.Store(state)
+			b.saved.Store(now.state)
+			b.savedUnchecked.Store(int32(len(now.unchecked)))
 		}
 		done <- err
 	}()

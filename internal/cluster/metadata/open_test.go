@@ -48,16 +48,6 @@ func TestANetworkThatHasAPartnerCanJoinAnother(t *testing.T) {
 	knownissue.Shows(t, "one-treaty-at-a-time", err != nil, "signing gives %v", err)
 }
 
-func TestAnEmptyStoreLetsInNoRotationFromBehind(t *testing.T) {
-	a, _ := allies()
-	emptied := a.State
-	_, behind := a.State.Rotate(a.Root)
-	check(a.Change(admin.Change{Add: []admin.Spec{storeSpec("s4")}}))
-	check(a.Add(must(emptied.Admit(behind)).Documents()...))
-	err := a.State.AdmitHome(a.Nodes["s4"].Identity.Proof)
-	knownissue.Shows(t, "former-root-at-an-empty-store", err != nil, "the newest store gets %v", err)
-}
-
 func TestNetworksThatRanAloneComeToOnePolicy(t *testing.T) {
 	host, joiner := ranAlone(bytes.Clone)
 	ours, theirs := host.State.PolicyVersion(nil), joiner.State.PolicyVersion(nil)

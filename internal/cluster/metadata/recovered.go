@@ -11,7 +11,7 @@ import (
 // So when one comes back, from a backup or from a partner, the store that meets it adds it to the list.
 
 // AddReturned is AddShared at a store. After a loss of documents, it also takes
-// those of a replaced root of home's that a thief of that root could gain nothing by.
+// those of a replaced root of home's that its stores had countersigned, or that a thief of that root could gain nothing by.
 func AddReturned(s *State, by *trust.Identity, docs ...Document) (*State, error) {
 	if !lostDocuments(s) || len(s.parties[s.home].rotations) == 0 {
 		return s.AddShared(docs...)
@@ -25,8 +25,41 @@ func AddReturned(s *State, by *trust.Identity, docs ...Document) (*State, error)
 			offered = append(offered, e)
 		}
 	}
-	s, _ = s.Add(keepAfterAll(s, by, harmless(s, unlistedOf(s, offered)))...) // if they are left out, AddShared says so of what they name
+	s, _ = s.AddShared(documentsOf(slices.DeleteFunc(slices.Clone(offered), func(e *entry) bool { return e.Kind != kindStatement }))...) // the countersignatures
+	signers := s.countersignatures()
+	s = s.takeBack(by, slices.DeleteFunc(unlistedOf(s, offered), func(e *entry) bool { return signers[e.ID] == nil }))
+	// Each rule is weighed against those that it replaces, or a thief's would pass for harmless beside the owner's stricter one.
+	for held := 0; held < len(s.held); {
+		held = len(s.held)
+		s = s.takeBack(by, harmless(s, slices.DeleteFunc(unlistedOf(s, offered), func(e *entry) bool { return s.Has(e.ID) || s.lacksReplaced(e) })))
+	}
 	return s.AddShared(docs...)
+}
+
+// takeBack lets in some entries that a rotation has left out. If it cannot, AddReturned's last step says why.
+func (s *State) takeBack(by trust.Signer, unlisted []*entry) *State {
+	s, _ = s.Add(keepAfterAll(s, by, unlisted)...)
+	s, _ = s.AddShared(documentsOf(unlisted)...)
+	return s
+}
+
+func documentsOf(entries []*entry) []Document {
+	docs := make([]Document, len(entries))
+	for i, e := range entries {
+		docs[i] = e.Document
+	}
+	return docs
+}
+
+// lacksReplaced reports whether an entry is a sharing rule that lets somebody have its kind, in place of a rule that is not held.
+func (s *State) lacksReplaced(e *entry) bool {
+	rule, is := e.body.(*shareRule)
+	return is && (rule.All || len(rule.With) > 0) && slices.ContainsFunc(rule.Replaces, func(nonce string) bool {
+		return !slices.ContainsFunc(s.byKind[kindShare], func(o *entry) bool {
+			held := o.body.(*shareRule)
+			return o.Anchor == s.home && held.Kind == rule.Kind && held.Nonce == nonce
+		})
+	})
 }
 
 // keepRestored returns the words that let in what a backup has of a root that was replaced after it was taken.

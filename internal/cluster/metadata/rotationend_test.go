@@ -98,8 +98,12 @@ func TestWhatALossTookBeforeARotationComesBack(t *testing.T) {
 		"retirement":    old.Retire(a.Root, must(a.Root.Certify("stolen", trust.RoleStore)).PublicKey(), true),
 	}
 	before := must(old.Admit(slices.Collect(maps.Values(docs))...))
-	for story := range 8 {
-		lost, ended, byBackup := story&1 > 0, story&2 > 0, story&4 > 0
+	signed := must(before.Admit(before.Countersign(id)...))
+	for story := range 16 {
+		lost, ended, byBackup, countersigned, before := story&1 > 0, story&2 > 0, story&4 > 0, story&8 > 0, before
+		if countersigned {
+			before = signed
+		}
 		rebuilt := rebuiltAndRotated(old, a.Root, id, lost, ended)
 		back, _ := metadata.AddReturned(rebuilt, id, before.SharedDocuments()...) // each may leave some out
 		if byBackup {
@@ -111,12 +115,12 @@ func TestWhatALossTookBeforeARotationComesBack(t *testing.T) {
 		partner, _ := must(b.State.AddShared(rebuilt.Rotations()...)).AddShared(published.SharedDocuments()...)
 		for name, doc := range docs {
 			harmless := name == "narrower rule" || name == "credential"
-			want := lost && byBackup || harmless && (lost || byBackup)
+			want := lost && (byBackup || countersigned) || harmless && (lost || byBackup)
 			if restarted.Has(doc.ID()) != want || partner.Has(doc.ID()) != want {
 				t.Errorf("lost %v, ended %v, by backup %v: home has the %s: %v; a partner: %v", lost, ended, byBackup, name, restarted.Has(doc.ID()), partner.Has(doc.ID()))
 			}
-			if lost && !byBackup && !harmless {
-				knownissue.Shows(t, "rotation-after-a-loss-drops-a-retirement", !restarted.Has(doc.ID()), "the %s that a partner hands back is refused", name)
+			if lost && !byBackup && !harmless && !countersigned {
+				knownissue.Shows(t, "retirement-that-no-store-signed-is-dropped", !restarted.Has(doc.ID()), "the %s that a partner hands back is refused", name)
 			}
 		}
 	}

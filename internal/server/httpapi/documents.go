@@ -21,7 +21,7 @@ func (p publisher) documents(ctx context.Context, in *StaleParam) (out apitypes.
 			return out, err
 		}
 	}
-	for _, d := range p.Board.State().Documents() {
+	for _, d := range p.Board.Documents() {
 		out.Documents = append(out.Documents, d)
 	}
 	return out, nil
