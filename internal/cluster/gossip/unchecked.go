@@ -76,17 +76,17 @@ func (b *Board) check(ctx context.Context) error {
 	if err := b.takeHistory(ctx); err != nil {
 		return err
 	}
-	var behind error
+	dropped := false
 	b.take(nil, func(s *metadata.State, _ ...metadata.Document) (*metadata.State, error) {
 		before, _ := metadata.Build(s.Anchor(), without(s.Documents(), b.now.Load().unchecked)...) // what the new root has signed is left out
 		if _, err := before.Admit(s.Rotations()...); errors.Is(err, metadata.ErrBehind) {
-			behind = err
+			dropped = true
+			b.c.Log.Error("left out a rotation in this node's folder", "error", err)
 			return before, nil
 		}
 		return s, nil
 	})
-	if behind != nil {
-		b.c.Log.Error("left out a rotation in this node's folder", "error", behind)
+	if dropped {
 		b.changed.Raise()
 		return nil
 	}

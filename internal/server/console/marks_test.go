@@ -141,8 +141,8 @@ func TestMarksAreTheStores(t *testing.T) {
 			})
 		}
 		without, err := evidence.Verify([]byte(save("Evidence", "Without them")))
-		if err != nil || !without.Omission.HomeOnly || len(without.Omission.ShownOtherwise) != 1 {
-			b.t.Errorf("the bundle does not say that the page showed another verdict: %+v, %v", without, err)
+		if err != nil || without.HomeOnly || without.Omission != nil || without.Verdicts[0].Status == "contested" {
+			b.t.Errorf("the bundle shows a partner that there are home-only reports: %+v, %v", without, err)
 		}
 		if with, err := evidence.Verify([]byte(save("Evidence", "With them"))); err != nil || with.Verdicts[0].Status != "contested" {
 			b.t.Errorf("the whole bundle gave %+v, %v", with, err)

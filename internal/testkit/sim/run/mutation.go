@@ -39,6 +39,10 @@ var mutations = map[string]mutation{
 	"no-suspicion": {"!st.awaitsAbsent(l, p) &&", "(true || !st.awaitsAbsent(l, p)) &&"},
 	// Stores that have lost their disks confirm reports before they are claimed.
 	"no-claim": {"case state.AwaitsClaim(p):", "case false && state.AwaitsClaim(p):"},
+	// A rotation in a node's folder spreads unchecked.
+	"no-rotation-check": {"if !stored.Has(rotation.ID()) {", "if false {"},
+	// Each try of a home-only report gets another salt.
+	"unsteady-salt": {"mac.Write(id[:])", "mac.Write(append(id[:], byte(r.Stamp.Latest)))"},
 	// A store copies from the last settled map, and not from its rivals.
 	"no-rivals": {"maps[:len(maps)-1]}", "maps[:min(1, len(maps)-1)]}"},
 	// A relay gives a lease without having polled for it.
