@@ -18,7 +18,7 @@ func (g *Giver) allay(l peers.Layout) error {
 		}
 	}
 	// A machine that the store has left cannot speak for its present one.
-	if len(ends) == 0 || g.Process.Moved() != nil || g.Process.AtFormerAddress() {
+	if left := g.Process.Moved() != nil || g.Process.AtFormerAddress(); left || len(ends) == 0 {
 		return nil
 	}
 	if err := g.swapDocuments(l); err != nil {

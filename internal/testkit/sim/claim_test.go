@@ -27,7 +27,8 @@ func TestEmptiedStoresSaveNothingUntilTheyAreClaimed(t *testing.T) {
 		b.enrol(true).report(5)
 		for end := time.Now().Add(20 * time.Second); time.Now().Before(end); w.sleep(between(w.random, 0, time.Second)) {
 			if d.flush() == nil {
-				w.t.Fatal("the report is saved before the stores are claimed")
+				w.history.broke("P1", "%s saves a report before its emptied stores are claimed", n.name)
+				return
 			}
 		}
 		w.must(n.operator.Add(n.allStores()[0].running().Board.State().Claim(n.operator.Root)...))
