@@ -115,7 +115,9 @@ func (l *loss) words(lost []verdict.Entry) (all []Warning) {
 
 // bearsOut reports whether what is held, or a later summary, stands in for an entry or has ended it.
 func (l *loss) bearsOut(e *verdict.Entry) bool {
-	if slices.ContainsFunc(l.later, func(next verdict.Entry) bool { return next.Marks.IsClaim() && (alike(&next, e) || next.Outdates(&e.Claim)) }) ||
+	if slices.ContainsFunc(l.later, func(next verdict.Entry) bool {
+		return next.Marks.IsClaim() && (alike(&next, e) || next.Outdates(&e.Claim))
+	}) ||
 		slices.ContainsFunc(l.claims, func(c verdict.Claim) bool { return c.Outdates(&e.Claim) || l.whole && fits(&c, e) }) {
 		return true
 	}

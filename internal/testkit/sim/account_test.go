@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -14,7 +15,7 @@ import (
 	"example.org/entente/internal/testkit/memnet"
 )
 
-// One network's account for the first is full. The last must still get each closure and each report on a bridge, and no point may claim the rest.
+// One network's account for the first is full. It and the last must still get each closure and each report on a bridge, and no point may claim the rest.
 func TestAFullAccountUnderFaults(t *testing.T) {
 	eachSeed(t, "1-2", func(w *world) {
 		r := w.random
@@ -40,7 +41,7 @@ func TestAFullAccountUnderFaults(t *testing.T) {
 		}
 		w.faults.Wait()
 		w.must(w.await(time.Minute, d.flush))
-		if err := w.await(promised, last.holdsWarnings); err != nil {
+		if err := w.await(promised, func() error { return cmp.Or(full.holdsWarnings(), last.holdsWarnings()) }); err != nil {
 			w.history.broke("P2", "%v", err)
 		}
 		w.readEverything()
