@@ -67,7 +67,7 @@ func TestAStricterTreatyQueuesWhatASummaryShowsClear(t *testing.T) {
 		w.cut(origin, n, memnet.Reset)
 		w.agree(nil, n, origin)
 		time.Sleep(5 * time.Second)
-		if f := n.fact("bridge/1"); !f.Clear || !f.FromSummary {
+		if f := n.fact("bridge/1"); f.Clear || f.Rank > 0 || f.Value.Text != "open" || !f.FromSummary {
 			w.Fatalf("under a treaty that weighs alike: %s", f.Sentence)
 		}
 		w.agree(n.withLongerWindow(), n, origin)

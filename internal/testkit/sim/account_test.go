@@ -41,7 +41,7 @@ func TestAFullAccountUnderFaults(t *testing.T) {
 		}
 		w.faults.Wait()
 		w.must(w.await(time.Minute, d.flush))
-		if err := w.await(promised, func() error { return cmp.Or(full.holdsWarnings(), last.holdsWarnings()) }); err != nil {
+		if err := w.await(2*time.Minute, func() error { return cmp.Or(full.holdsWarnings(), last.holdsWarnings()) }); err != nil {
 			w.history.broke("P2", "%v", err)
 		}
 		w.readEverything()

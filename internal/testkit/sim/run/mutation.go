@@ -28,7 +28,7 @@ var mutations = map[string]mutation{
 	// picture_as_of moves when a summary's first piece has come, not its last.
 	"early-picture": {"c.Tiers == All {", "true {"},
 	// Nothing passes a full account.
-	"no-passage": {"return d, passes && !splits, nil", "return d, false, nil"},
+	"no-passage": {"case len(load.Sources) == 0 ||", "case true ||"},
 	// A lost summary leaves doubts only of its hazards.
 	"few-doubts": {"!e.Speaks() || l.bearsOut(&e)", "!e.Speaks() || l.bearsOut(&e) || l.rule.Sense(e.Value) != treaty.Hazard"},
 	// A receipt counts though its disk has been lost.
