@@ -21,6 +21,7 @@ func (world) When(o *Observation) Moment {
 }
 func (world) Sample(string) Sample        { return Scored }
 func (world) Status(string, int64) string { return "closed" }
+func (world) LostSince(Era, int64) int64  { return 0 }
 func (world) Cap(Era) (int64, bool)       { return 0, false }
 
 func (w world) Floor(from Era, ms int64, to Era) (int64, bool) {

@@ -26,6 +26,8 @@ type Order interface {
 	Floor(from Era, ms int64, to Era) (int64, bool)
 	// Cap is the latest that any stamp of the era counts as, if there is a limit.
 	Cap(Era) (ms int64, capped bool)
+	// LostSince returns the most that a network's time may have lost since an era of it read ms.
+	LostSince(era Era, ms int64) int64
 }
 
 // A bound is one end of a stamp, beside the true time of its observation. Both

@@ -92,6 +92,8 @@ func (m *Model) mayBeStale(counted []*claim, r rule, shown record.Value) bool {
 			case !isAnchor(era, newest):
 			case !starts || !related || to == math.MaxInt64:
 				halvings[x] = 63
+			case era.Network == x.era().Network:
+				halvings[x] = max(halvings[x], (to-floor+k.LostSince(era, floor))/halfLife)
 			default:
 				halvings[x] = max(halvings[x], (to-floor)/halfLife)
 			}

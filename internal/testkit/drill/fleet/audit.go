@@ -64,6 +64,9 @@ func (o Order) Floor(from check.Era, ms int64, to check.Era) (int64, bool) {
 	return o.Of.Floor(eraKey(from), ms, eraKey(to))
 }
 
+// LostSince implements check.Order.
+func (o Order) LostSince(e check.Era, ms int64) int64 { return o.Of.LostSince(eraKey(e), ms) }
+
 // Cap implements check.Order.
 func (o Order) Cap(e check.Era) (int64, bool) { return o.Of.Cap(eraKey(e)) }
 
