@@ -61,6 +61,7 @@ var ways = []way{
 	{"/ogc/collections/facts/items", "", verdicts},
 	{"/ogc/collections/things/items", "", verdicts},
 	{"/ogc/collections/markers/items", "", verdicts},
+	{"/ogc/collections/shapes/items", "", verdicts},
 	{"/ogc/collections/lines/items", "", verdicts},
 	{"/ogc/collections/areas/items", "", verdicts},
 	{"/ogc/collections/numbers/items", "", labels},
