@@ -45,6 +45,8 @@ var mutations = map[string]mutation{
 	"unsteady-salt": {"mac.Write(id[:])", "mac.Write(append(id[:], byte(r.Stamp.Latest)))"},
 	// A store copies from the last settled map, and not from its rivals.
 	"no-rivals": {"maps[:len(maps)-1]}", "maps[:min(1, len(maps)-1)]}"},
+	// A store that sees a partner lag saves no mark of it.
+	"no-mark": {"due = l.markDue(s.clocks())", "due = l == nil"},
 	// A relay gives a lease without having polled for it.
 	"no-poll": {"for !h.polled.reaches(arrived) {", "for false {"},
 	// A log of a withheld kind is given to every member.
