@@ -35,12 +35,15 @@ The earlier mend took checkpoints when a link went down, but by calls to every s
 
 ## Rows that gained `unsure`
 
-There were two causes, and each has a test that failed first.
+Two causes are mended, and each has a test that failed first.
 
 - Twins are found by today's index. One that was first reported after a merge made the thing count as a group, so the unsure reports of all its attributes were pooled, and were too many to try.
 - A refilled replica gives a whole block where it cannot cut one. The reports from long before the cut that came with it were taken to be unsure.
 
 If every replica is refilled and the stamps do not tell the records apart, the rows still become `unsure`. Nothing then holds the answer.
+
+A third is open, as `ended-merge-gains-unsure`. In one of two recorded loads, one row of 77 gained `unsure` in a merge during which another partner had begun to lag.
+By reading, `runningWith` takes in every merge that began before this one's end, and that merge may reach the journal only afterwards. That was not confirmed by a test. To save with a merge those that it is compared beside would mend it.
 
 ## `partial` in the past
 
@@ -51,6 +54,7 @@ The statement that a kind has been caught up with reached the journal in a secon
 - A store's own estimate of the time seemed good enough to date a mark. It is an upper bound, and was 6.5 s ahead after the clocks had leapt six hours. The backlog's checkpoint was then dated before the cut, and no merge had it. A date that is well ahead of the agreed time is now brought back to it.
 - The property's first burst filled its link for ten seconds, and the point really was 12.7 s old. That is a merge by the definition, so the burst is now six seconds. The old code had missed it, since it watched only the journal's partition.
 - A link that comes up, lets the network catch up and goes down again within a second gives two merges. An older test's flap did that, and now cuts sooner.
+- The simulation's story first passed with every mark taken out. Its first cut came before the merge of the first meeting had ended, so that one merge had all the closures.
 
 ## What it costs
 

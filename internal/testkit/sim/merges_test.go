@@ -19,6 +19,7 @@ func TestWhatACutHoldsUpIsInAMergeUnderFaults(t *testing.T) {
 			w.summariseAlways(between(r, 0, 15*time.Second))
 		}
 		w.build(oneOf(r, pair, pair, chain), oneOf(r, small, small, shape{5, 3, 2}))
+		w.sleep(20 * time.Second) // or the merge of the first meeting would take in the cuts
 		home, far := w.networks[0], w.networks[len(w.networks)-1]
 		atHome := slices.DeleteFunc(slices.Clone(faults), func(f fault) bool { return f.scope == elsewhere && f.name != "advance" })
 		roads := []string{"road/cut-1", "road/cut-2", "road/cut-3"}
