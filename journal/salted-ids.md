@@ -53,3 +53,8 @@ Three variants of the lost secret are true limits (`retelling-of-a-lost-secret-c
 | A withdrawal that takes back nothing, on a thing with shareable records | It takes back a shareable all-clear that was lost, and that a partner still shows. |
 
 A repeat is held in such a case, since it carries the original's value, and its original's source can send that again. These three carry only their sender's own words, and holding them would keep closures from partners.
+
+## What went wrong
+
+The block's reader first checked a salt against its record's `HomeOnly`. That is unset when the reader only skims or passes over a record, so a search of a packed home-only block failed.
+The fuzz tests showed it once their records had salts, but the package had not been run again after that change. The reader now goes by the record's flags.

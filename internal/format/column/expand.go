@@ -171,7 +171,7 @@ func (d *decoder) rareParts(r *record.Record, flags byte) {
 		}
 		bytes += len(r.Extra.Salt)
 	}
-	if d.charge(bytes); bytes == 0 || salted && (!r.HomeOnly || !r.IsSalted()) {
+	if d.charge(bytes); bytes == 0 || salted && (flags&isHomeOnly == 0 || !r.IsSalted()) {
 		d.fail(errRange)
 	}
 }
