@@ -278,6 +278,9 @@ func (c *Catalog) serve(ctx context.Context, req Request) (*inventory.Update, er
 		return nil, fmt.Errorf("%w: only the shared logs of a member are listed", rpc.ErrRefused)
 	}
 	if caller != c.Identity.Network {
+		if c.Board.State().Paused(caller) { // whatever the gateway does
+			return nil, fmt.Errorf("%w: the link to %s is paused", rpc.ErrUnavailable, caller)
+		}
 		if c.HoldsPoint(of.Network) {
 			return nil, nil // it would give the caller the point that this network holds back
 		}

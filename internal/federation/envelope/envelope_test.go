@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"net/http"
@@ -167,6 +168,21 @@ func TestCallsGoOnAsEachEndHearsOfTheOthersUpgrade(t *testing.T) {
 	try(2, false)
 	check(t, asker.Adopt(asked.State.StateUpgrade(asked.guard.Identity)...))
 	try(1, false)
+}
+
+func BenchmarkCall(b *testing.B) {
+	for _, size := range []int{16, 1 << 20} {
+		for _, upgraded := range []bool{false, true} {
+			b.Run(fmt.Sprintf("%d bytes, envelope %t", size, upgraded), func(b *testing.B) {
+				all, body := members(b, upgraded), make([]byte, size)
+				to := (&gateway{to: all[1], as: all[0].Name()}).from(all[0])
+				for b.Loop() {
+					_, err := callEcho.Call(b.Context(), to, body)
+					check(b, err)
+				}
+			})
+		}
+	}
 }
 
 func FuzzRequests(f *testing.F) {
