@@ -1,12 +1,12 @@
 package store_test
 
 import (
-	"slices"
 	"testing"
 	"time"
 
 	"example.org/entente/internal/cluster/metadata"
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/sharing"
 	"example.org/entente/internal/tool/crosswalk"
 )
 
@@ -48,8 +48,7 @@ func TestNoPairIsSuggestedOfWhatMayNotLeave(t *testing.T) {
 	})
 }
 
-// Release 0.3.0 looks a thing's kind up among the signed ones, by record.FoldKind alone.
-func TestARuleIsSignedInTheSpellingsThatAnOlderPartnerNeeds(t *testing.T) {
+func TestARuleIsSetAndLiftedInAnySpellingOfItsKind(t *testing.T) {
 	inWorld(t, func(w *world) {
 		origin, _ := w.pair(1)
 		for _, kind := range []string{"sığınak", "istasyon", "İstasyon", "γέφυρα", "işlik"} {
@@ -57,7 +56,7 @@ func TestARuleIsSignedInTheSpellingsThatAnOlderPartnerNeeds(t *testing.T) {
 		}
 		signed := origin.operator.State.Sharing().Restricted(origin.name)
 		for _, kind := range []string{"SIĞINAK", "Sığınak", "İSTASYON", "İstasyon", "ΓΕΦΥΡΑ", "Γέφυρα", "İşlik", "İŞLİK"} {
-			if !slices.Contains(signed, record.FoldKind(kind)) {
+			if sharing.Among(signed, kind+"/1") < 0 {
 				w.Errorf("%s is not among %+q", kind, signed)
 			}
 		}

@@ -8,6 +8,6 @@
 
 **Fix.** Kinds fold as ids do. `share set` signs the rule in each spelling: the one given, those already signed, and the capitals that its letters call for.
 
-**Test.** `TestARuleIsSignedInTheSpellingsThatAnOlderPartnerNeeds`.
+**Test.** `TestARuleIsSetAndLiftedInAnySpellingOfItsKind`.
 
 **Cost.** Each spelling counts as a kind. One in plain letters, such as `istasyon`, must be given once in its capitals, or every English kind with an i would get two more rules. A rule that 0.3.0 signed must be set again.
