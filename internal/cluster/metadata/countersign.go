@@ -32,7 +32,7 @@ func NewCountersignature(id *trust.Identity, docs ...Document) Document {
 }
 
 // countersignatures returns the names of home's stores that have signed for each document.
-func (s *State) countersignatures() map[trust.DocumentID][]string {
+func countersignatures(s *State) map[trust.DocumentID][]string {
 	const size = len(trust.DocumentID{})
 	signers := map[trust.DocumentID][]string{}
 	for _, st := range s.Statements(Countersigned) {
@@ -50,8 +50,8 @@ func (s *State) Countersign(id *trust.Identity) []Document {
 	if len(s.others) == 0 {
 		return nil // nobody could hand anything back
 	}
-	signers, own := s.countersignatures(), s.firstMapOf(id.Node)
-	asOld := func(node string) bool { return s.firstMapOf(node) <= own }
+	signers, own := countersignatures(s), firstMapOf(s, id.Node)
+	asOld := func(node string) bool { return firstMapOf(s, node) <= own }
 	var owed []Document
 	for _, e := range slices.Concat(s.byKind[kindRetirement], s.byKind[kindShare]) {
 		if e.Anchor != s.home || s.parties[s.home].disowns(e) || len(owed) == mostCountersigned {
@@ -68,7 +68,7 @@ func (s *State) Countersign(id *trust.Identity) []Document {
 }
 
 // firstMapOf returns the version of the first map that names a store.
-func (s *State) firstMapOf(store string) int {
+func firstMapOf(s *State, store string) int {
 	for _, m := range s.signed {
 		if _, named := m.Store(store); named {
 			return m.Version

@@ -24,7 +24,7 @@ func (s *State) admit(docs []Document, by way) (*State, error) {
 	if len(next.RefusedRosters()) > 0 || len(next.Statements(Kept)) > len(s.Statements(Kept)) {
 		next, refused = next.add(docs, by) // the word that names a roster, or keeps a document, is taken after it
 	}
-	why := s.undoneBy(next)
+	why := undoneBy(s, next)
 	if why == nil {
 		return next, refused
 	}
@@ -65,13 +65,13 @@ func (s *State) isNewRotation(doc Document) bool {
 var ErrBehind = errors.New("the root was rotated in a folder that was behind")
 
 // undoneBy says what a rotation that next has gained would undo, and no store could sign again.
-func (s *State) undoneBy(next *State) error {
+func undoneBy(s *State, next *State) error {
 	before, after := s.parties[s.home], next.parties[s.home]
 	if before.root == after.root {
 		return nil
 	}
 	for _, h := range s.Held() {
-		if e := s.held[h.ID]; e.Anchor == s.home && before.roots[e.signer] && !before.disowns(e) && after.disowns(e) && s.dependsOn(e) {
+		if e := s.held[h.ID]; e.Anchor == s.home && before.roots[e.signer] && !before.disowns(e) && after.disowns(e) && dependsOn(s, e) {
 			return fmt.Errorf("%w, and would void a document of the kind %q that is in use; "+
 				"run 'entente rotate' on that folder once more, without --offline, which keeps all that the stores hold", ErrBehind, e.Kind)
 		}
@@ -79,7 +79,7 @@ func (s *State) undoneBy(next *State) error {
 	return nil
 }
 
-func (s *State) dependsOn(e *entry) bool {
+func dependsOn(s *State, e *entry) bool {
 	switch b := e.body.(type) {
 	case *layout, *addresses, *site:
 		return true

@@ -26,18 +26,18 @@ func AddReturned(s *State, by *trust.Identity, docs ...Document) (*State, error)
 		}
 	}
 	s, _ = s.AddShared(documentsOf(slices.DeleteFunc(slices.Clone(offered), func(e *entry) bool { return e.Kind != kindStatement }))...) // the countersignatures
-	signers := s.countersignatures()
-	s = s.takeBack(by, slices.DeleteFunc(unlistedOf(s, offered), func(e *entry) bool { return signers[e.ID] == nil }))
+	signers := countersignatures(s)
+	s = takeBack(s, by, slices.DeleteFunc(unlistedOf(s, offered), func(e *entry) bool { return signers[e.ID] == nil }))
 	// Each rule is weighed against those that it replaces, or a thief's would pass for harmless beside the owner's stricter one.
 	for held := 0; held < len(s.held); {
 		held = len(s.held)
-		s = s.takeBack(by, harmless(s, slices.DeleteFunc(unlistedOf(s, offered), func(e *entry) bool { return s.Has(e.ID) || s.lacksReplaced(e) })))
+		s = takeBack(s, by, harmless(s, slices.DeleteFunc(unlistedOf(s, offered), func(e *entry) bool { return s.Has(e.ID) || lacksReplaced(s, e) })))
 	}
 	return s.AddShared(docs...)
 }
 
 // takeBack lets in some entries that a rotation has left out. If it cannot, AddReturned's last step says why.
-func (s *State) takeBack(by trust.Signer, unlisted []*entry) *State {
+func takeBack(s *State, by trust.Signer, unlisted []*entry) *State {
 	s, _ = s.Add(keepAfterAll(s, by, unlisted)...)
 	s, _ = s.AddShared(documentsOf(unlisted)...)
 	return s
@@ -52,7 +52,7 @@ func documentsOf(entries []*entry) []Document {
 }
 
 // lacksReplaced reports whether an entry is a sharing rule that lets somebody have its kind, in place of a rule that is not held.
-func (s *State) lacksReplaced(e *entry) bool {
+func lacksReplaced(s *State, e *entry) bool {
 	rule, is := e.body.(*shareRule)
 	return is && (rule.All || len(rule.With) > 0) && slices.ContainsFunc(rule.Replaces, func(nonce string) bool {
 		return !slices.ContainsFunc(s.byKind[kindShare], func(o *entry) bool {
@@ -130,7 +130,7 @@ func keepAfterAll(s *State, by trust.Signer, unlisted []*entry) (words []Documen
 			}
 		}
 		if keeps != nil {
-			words = append(words, by.Document(kindRotationEnd, rotationEnd{rotation.ID, append(s.leftOutBy(rotation), keeps...)}))
+			words = append(words, by.Document(kindRotationEnd, rotationEnd{rotation.ID, append(leftOutBy(s, rotation), keeps...)}))
 		}
 	}
 	return words

@@ -31,7 +31,7 @@ func (s *State) OpenRotations(docs []Document) []Document {
 // EndRotations returns the end of each of OpenRotations. A majority must have taken those before s took a majority's documents.
 func (s *State) EndRotations(id *trust.Identity, docs []Document) (ends []Document) {
 	for _, rotation := range s.OpenRotations(docs) {
-		keeps := s.leftOutBy(s.held[rotation.ID()])
+		keeps := leftOutBy(s, s.held[rotation.ID()])
 		ends = append(ends, id.Document(kindRotationEnd, rotationEnd{rotation.ID(), keeps}))
 		for _, kept := range keeps {
 			if s.held[kept].Shared {
@@ -53,7 +53,7 @@ func isKept(s *State, e *entry) bool {
 	})
 }
 
-func (s *State) leftOutBy(rotation *entry) []trust.DocumentID {
+func leftOutBy(s *State, rotation *entry) []trust.DocumentID {
 	return slices.DeleteFunc(s.signedBy(rotation.signer), func(id trust.DocumentID) bool { return !s.parties[s.home].disowns(s.held[id]) })
 }
 
@@ -82,7 +82,7 @@ var errElsewhere = errors.New("other stores took that rotation")
 // agreesWith reports whether an end is one that a store could sign here.
 func (s *State) agreesWith(end *rotationEnd) bool {
 	rotation := s.held[end.Rotation]
-	return rotation != nil && !slices.ContainsFunc(s.leftOutBy(rotation), func(id trust.DocumentID) bool { return !slices.Contains(end.Keeps, id) })
+	return rotation != nil && !slices.ContainsFunc(leftOutBy(s, rotation), func(id trust.DocumentID) bool { return !slices.Contains(end.Keeps, id) })
 }
 
 // outvoted finds, among some of home's entries, a rotation that a majority has taken, and the rival of it that s holds instead.
