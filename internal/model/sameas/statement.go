@@ -42,8 +42,11 @@ func ParseSay(word string) (Say, bool) { return words[word] &^ Whole, words[word
 // Reversed returns what is said as it stands under the pair's other id.
 func (s Say) Reversed() Say { return s&^(Part|Whole) | s&Part<<1 | s&Whole>>1 }
 
-// Boot is that of the records of statements, and PartBoot of those that say Part or Whole. Each is numbered by its generation.
-const Boot, PartBoot = "entente:links", "entente:parts"
+// The boots of the records of statements. Each record is numbered by its generation.
+const (
+	Boot     = "entente:links"
+	PartBoot = "entente:parts" // for Part and Whole
+)
 
 // MaxID bounds the bytes of a linked id after its kind, since it goes into an attribute.
 const MaxID = 256 - len(record.LinkPrefix)

@@ -75,6 +75,8 @@ type history struct {
 	breaches  int
 	tally     tally
 
+	linking bool // the story saves statements on ids, whose records no client can count, and checks those ids itself
+
 	deserved    string // the alarm that the story's lie should raise
 	accusations map[string]int
 }

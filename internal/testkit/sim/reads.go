@@ -260,7 +260,7 @@ func (n *network) status(ctx context.Context, stores ...*machine) (*client.Statu
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for origin, count := range status.Observations {
-		if count > made[origin] {
+		if count > made[origin] && !h.linking {
 			h.breach("P3", "%s: counts %d observations of %s, which has made %d", what, count, origin, made[origin])
 		}
 		if _, labelled := status.Imports[origin]; !labelled && origin != n.name && count > 0 {

@@ -15,17 +15,16 @@ import (
 // The first segment of each is closed. From then on neither road may be clear, whatever is reported of it or of the other segments.
 func TestARoadAndItsSegmentsUnderFaults(t *testing.T) {
 	eachSeed(t, "1-2", func(w *world) {
-		r := w.random
-		if r.IntN(2) == 0 {
+		r, seq := w.random, uint64(0)
+		if w.history.linking = true; r.IntN(2) == 0 {
 			w.summariseAlways(between(r, 0, 15*time.Second))
 		}
 		w.build(pair, small)
 		id := func(word string, n int) string { return fmt.Sprintf("road/%s-%d", word, n) } // 0 is the road
-		crews := []*device{w.networks[0].enrol(true), w.networks[1].enrol(true)}
 		report := func(word string, n int, value string) {
-			d := crews[min(n, 1)]
-			d.observe(client.Observation{Thing: id(word, n), Attribute: "status", Value: client.Text(value)})
-			w.must(w.await(time.Minute, d.flush))
+			seq++
+			o := client.Observation{Seq: seq, Thing: id(word, n), Attribute: "status", Value: client.Text(value)}
+			w.must(w.await(2*time.Minute, func() error { return w.networks[min(n, 1)].inspect(o) }))
 		}
 		words := []string{"same", "part"}
 		for _, word := range words {
@@ -51,10 +50,22 @@ func TestARoadAndItsSegmentsUnderFaults(t *testing.T) {
 	})
 }
 
-func (n *network) say(word, a, b string) error {
+func (n *network) registrar() *client.Client {
 	levels := treaty.ExampleLevels(n.name)
-	officer := n.client(trust.Claims{Role: trust.RoleOfficer, Name: "registrar", Authority: "Roads", Level: levels[len(levels)-1]}, n.allStores()...)
-	stated, err := officer.Same(n.w.ctx, client.Statement{Say: word, Pairs: [][]string{{a, b}}})
+	return n.client(trust.Claims{Role: trust.RoleOfficer, Name: "registrar", Authority: "Roads", Level: levels[len(levels)-1]}, n.allStores()...)
+}
+
+// inspect saves a report outside the history, whose checks take each id by itself.
+func (n *network) inspect(o client.Observation) error {
+	receipt, err := n.registrar().Report(n.w.ctx, &client.Batch{Header: client.Header{Boot: "inspections"}, Observations: []client.Observation{o}})
+	if err == nil && receipt.Results[0].Error != "" {
+		err = errors.New(receipt.Results[0].Error)
+	}
+	return err
+}
+
+func (n *network) say(word, a, b string) error {
+	stated, err := n.registrar().Same(n.w.ctx, client.Statement{Say: word, Pairs: [][]string{{a, b}}})
 	if err == nil && stated.Results[0].Error != "" {
 		err = errors.New(stated.Results[0].Error)
 	}

@@ -25,7 +25,7 @@ func addShapes(ctx context.Context, c *client.Client, kind string, things []Thin
 		byID[things[i].ID] = &things[i]
 	}
 	file, w := io.Pipe()
-	defer file.Close()
+	defer func() { _ = file.Close() }() // which cannot fail, and ends the export
 	go func() {
 		_, err := c.Export(ctx, w, "geojson", client.Param("kind", kind), client.Param("shareable", "true"))
 		w.CloseWithError(err)
