@@ -66,7 +66,7 @@ var mutations = map[string]mutation{
 	// A road that is paired with its segments is one thing with them all.
 	"join-segments": {"g.splitAmbiguous()", "_ = g"},
 	// A whole does not show its part's hazard.
-	"no-parts": {"case part != nil && (", "case false && ("},
+	"no-parts": {"if part != nil && (!own.Hazard", "if false && (!own.Hazard"},
 	// A device's clock is trusted not to drift.
 	"no-drift": {"(1e6 + DevicePPM)", "1e6"},
 }
