@@ -38,5 +38,7 @@ Its first form read exactly ten seconds after the restart, which is when the res
 | Keep the treaty, and take the newest crossings | The rows would name a version under which nothing else was ever judged. |
 | Judge each page under the policy in force | Chosen. Each row already has a `policy_version` cell. |
 
+A recorded load then showed an export whose header called a kind partial, and whose later rows of that kind were clear, since the rule had been widened meanwhile. So what the header calls partial or unconfirmed now stays so in every row.
+
 It weakens a promise: one file can now have rows of two versions, and the header names only the first. `TestEachPageOfAnExportIsOfOneMoment` has a treaty, a revocation, a new era and a restart happen after some page. All four failed before the fix.
 It replaces `TestAnExportFinishesUnderThePolicyThatItBeganWith`, which asserted the old promise.

@@ -14,6 +14,7 @@ import (
 
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/sharing"
 	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/platform/rpc"
 	"example.org/entente/internal/storage/picture"
@@ -81,7 +82,7 @@ func (r *Reader) Export(ctx context.Context, req ExportRequest, begin func(f ans
 	}
 	began.Shareable = first.Shareable
 	begin(began, count.warnings(warnings))
-	least := began
+	least, partial := began, partialIn(began.Imports)
 	least.PolicyVersion = ""
 	return ahead(ctx, parts, yield, func(ctx context.Context, p record.Partition, emit func(answer.Page) error) error {
 		for ask := first; ; {
@@ -90,6 +91,11 @@ func (r *Reader) Export(ctx context.Context, req ExportRequest, begin func(f ans
 				return err
 			}
 			part := listQuery.join(ask, pages)
+			for i := range part.Facts { // a kind that is shared again meanwhile is no clearer than the first label says
+				if partial.Of(part.Facts[i].Thing).Partial {
+					part.Facts[i].Qualify(answer.Partial)
+				}
+			}
 			ask.After = part.End
 			if err := emit(answer.Page{Facts: part.Facts, Freshness: labelOfPage(began, fresh)}); err != nil || ask.After == nil {
 				return err
@@ -99,18 +105,33 @@ func (r *Reader) Export(ctx context.Context, req ExportRequest, begin func(f ans
 }
 
 // labelOfPage returns the Freshness of a page that was read with some. Its import points stay those that the export began with,
-// unless they would hide that it is partial or rests on a summary.
+// unless they would hide that it rests on a summary. They leave out the kinds that either does.
 func labelOfPage(began, read answer.Freshness) answer.Freshness {
 	label := began
 	label.PolicyVersion, label.Loss, label.Unconfirmed = read.PolicyVersion, read.Loss, began.Unconfirmed || read.Unconfirmed
 	label.Imports = make(map[string]answer.Import, len(read.Imports))
 	maps.Copy(label.Imports, read.Imports)
 	for network, first := range began.Imports {
-		if now := read.Imports[network]; (first.Summary || !now.Summary) && slices.Equal(first.Partial, now.Partial) {
-			label.Imports[network] = first
+		now := read.Imports[network]
+		point := first
+		if now.Summary && !first.Summary {
+			point = now
 		}
+		point.Partial = slices.Compact(slices.Sorted(slices.Values(slices.Concat(first.Partial, now.Partial))))
+		label.Imports[network] = point
 	}
 	return label
+}
+
+// partialIn marks the kinds that some import points leave out.
+func partialIn(imports map[string]answer.Import) sharing.Marks {
+	marks := sharing.Marks{}
+	for _, point := range imports {
+		for _, kind := range point.Partial {
+			marks[record.FoldName(kind)] = sharing.Mark{Partial: true}
+		}
+	}
+	return marks
 }
 
 // A census counts the facts of an export, and those that home-only reports change.
