@@ -21,6 +21,7 @@ export function Share({ thing, known }: { thing: string; known?: Thing }) {
   const { me } = useSituation();
   const [copied, setCopied] = useState(false);
   const [asking, setAsking] = useState<File>();
+  const [warning, setWarning] = useState<string>();
   const action = useAction();
   const copy = () => action.run(async () => {
     await navigator.clipboard.writeText(storeInUse() === home ? location.href : `${storeInUse()}/${location.hash}`);
@@ -30,13 +31,15 @@ export function Share({ thing, known }: { thing: string; known?: Thing }) {
   const save = ({ path, suffix }: File, homeOnly: boolean) => {
     closeDialog();
     const choice = path === "/v1/observations" ? { shareable: !homeOnly } : { home_only: homeOnly };
-    action.run(() => download(thing.slice(0, 100) + (homeOnly ? ".home-only" : "") + suffix, path, { thing, ...choice }));
+    setWarning(undefined);
+    action.run(() => download(thing.slice(0, 100) + (homeOnly ? ".home-only" : "") + suffix, path, { thing, ...choice }).then(setWarning));
   };
   const restricted = useRestricted(thing);
   const allShareable = restricted === false && known && !known.next && !known.facts.some((f) => f.home_only);
   return (
     <div class="actions">
       <Problem error={action.error} />
+      {warning && <p class="notice" role="status">Saved, with a warning: {warning}</p>}
       <button onClick={copy} aria-live="polite">{copied ? "Copied" : "Copy link"}</button>
       {files.map((file) => (
         <button key={file.path} title={file.hint} disabled={action.busy} onClick={() => (allShareable ? save(file, false) : setAsking(file))}>{file.label}</button>
@@ -46,7 +49,7 @@ export function Share({ thing, known }: { thing: string; known?: Thing }) {
         <Dialog key={asking.path} title={`${asking.label}: ${restricted ? "this kind of thing is restricted" : "with home-only reports, or without?"}`} closed={() => setAsking((now) => (now === asking ? undefined : now))}>
           {restricted
             ? <p>A sharing rule covers all its reports, so they are treated as home-only.</p>
-            : <p><b>Without them</b>, the file may go to a partner. Its verdicts may differ from those on this page, and an evidence bundle says so where they do.</p>}
+            : <p><b>Without them</b>, the file may go to a partner. Its verdicts may differ from those on this page, and the file does not say so.</p>}
           <p><b>With them</b>, it bears out this page, and must stay in {me.network}.</p>
           <footer>
             <button onClick={closeDialog}>Cancel</button>
