@@ -34,7 +34,7 @@ func TestATabFollowsHazardsThroughAMergeAReloadAndADeadStore(t *testing.T) {
 		l.Do("heal")
 		b.click("nav a", "Alerts2")
 		b.see(".alerts tbody tr:nth-child(1)", "road/<b>mill</b>", "closed", "Grid", "tessaly", "Hazard began")
-		b.see(".alerts tbody tr:nth-child(2):not(:has(.icon.clear))", "road/ford", "closed", "open", "Hazard ended")
+		b.see(".alerts tbody tr:nth-child(2):has(.icon.clear)", "road/ford", "closed", "open", "Hazard ended") // by a read of the present
 		b.until(`document.querySelector(".alerts tbody").offsetHeight > 40`)
 		b.fits("alerts")
 	})

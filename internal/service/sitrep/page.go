@@ -22,7 +22,7 @@ import (
 var source string
 
 var page = template.Must(template.New("page").Funcs(template.FuncMap{
-	"count": humanize.Comma, "sum": humanize.Commaf, "plain": plain, "reasons": reasons,
+	"count": humanize.Comma, "sum": humanize.Commaf, "plain": plain, "reasons": reasons, "progress": progress,
 }).Parse(source))
 
 // Time spells a time in the report's zone, which it names.
@@ -56,6 +56,23 @@ func plain(v any) string {
 		}
 	}
 	return b.String()
+}
+
+// progress goes on from the state of a partner's link. A link that is up may bring nothing, which is no merge.
+func progress(p answer.Partner) string {
+	switch {
+	case !p.Merging:
+		return ""
+	case p.Stalled == answer.StalledHome:
+		return ", but this network's own stores cannot take its reports in"
+	case p.Stalled == answer.StalledBacklog:
+		return ", but the reports that it has offered have stopped coming"
+	case p.Stalled == "" && (p.Backlog > 0 || p.ToCome != nil && *p.ToCome > 0):
+		return ", and a merge is under way"
+	case p.Stalled == answer.StalledPartner && p.LeastAge != nil && *p.LeastAge >= 120:
+		return fmt.Sprintf(", but it has sent nothing for at least %s minutes", humanize.Comma(int64(*p.LeastAge/60)))
+	}
+	return ", but nothing is coming from it just now"
 }
 
 func reasons(s answer.Summary) string {
