@@ -65,7 +65,7 @@ func (s *State) isNewRotation(doc Document) bool {
 var ErrBehind = errors.New("the root was rotated in a folder that was behind")
 
 // undoneBy says what a rotation that next has gained would undo, and no store could sign again.
-func undoneBy(s *State, next *State) error {
+func undoneBy(s, next *State) error {
 	before, after := s.parties[s.home], next.parties[s.home]
 	if before.root == after.root {
 		return nil
@@ -130,7 +130,7 @@ func (s *builder) door(e *entry) error {
 	if word, ok := e.body.(*settled); ok && e.way == overLink && e.Anchor == s.home && !s.before.bearsOut(word, s.before.signed) {
 		return errNotMoved
 	}
-	if end, ok := e.body.(*rotationEnd); ok && !s.before.agreesWith(end) {
+	if end, ok := e.body.(*rotationEnd); ok && !agreesWith(s.before, end) {
 		return errElsewhere
 	}
 	// A partner that holds a sharing rule of home's takes no import point until home obeys it too. Only home's root can sign one.

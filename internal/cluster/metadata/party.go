@@ -33,7 +33,7 @@ func (*retirement) check() error { return nil }
 // Whatever the old root signed that s does not hold becomes void. running is what the stores
 // hold, if that is known: what counts there, and a rotation which they lack has left out, is kept after all.
 func (s *State) Rotate(root *trust.Root, running ...Document) (*trust.Root, Document) {
-	keeps, here := s.signedBy(root.PublicKey()), s.parties[s.home]
+	keeps, here := signedBy(s, root.PublicKey()), s.parties[s.home]
 	stores, _ := Build(s.home, running...) // it is usable whatever it left out
 	for _, h := range stores.Held() {
 		if e := stores.held[h.ID]; e.Anchor == s.home && here.roots[e.signer] && here.disowns(e) && !stores.parties[s.home].disowns(e) {
@@ -48,12 +48,12 @@ func (s *State) Rotate(root *trust.Root, running ...Document) (*trust.Root, Docu
 func (s *State) Retire(root *trust.Root, key trust.PublicKey, stolen bool) Document {
 	r := retirement{Key: key, Stolen: stolen}
 	if stolen {
-		r.Keeps = s.signedBy(key)
+		r.Keeps = signedBy(s, key)
 	}
 	return root.Document(kindRetirement, r)
 }
 
-func (s *State) signedBy(key trust.PublicKey) []trust.DocumentID {
+func signedBy(s *State, key trust.PublicKey) []trust.DocumentID {
 	ids := []trust.DocumentID{}
 	for _, h := range s.Held() {
 		if h.Anchor == s.home && s.held[h.ID].signer == key {

@@ -31,7 +31,7 @@ func (s *State) Restore(by trust.Signer, docs ...Document) (*State, error) {
 		}
 	}
 	offered := entries
-	entries = s.withoutHandOvers(s.withoutOtherMachines(slices.Clone(offered)))
+	entries = withoutHandOvers(s, withoutOtherMachines(s, slices.Clone(offered)))
 	kept := map[*entry]bool{}
 	for _, e := range entries {
 		kept[e] = true
@@ -57,7 +57,7 @@ func (s *State) Restore(by trust.Signer, docs ...Document) (*State, error) {
 
 // withoutOtherMachines drops repairs, new addresses and their sites, each map that does not follow on from those held or
 // that moves a partition, a store or a gateway, and the word of a move that has not been made here.
-func (s *State) withoutOtherMachines(entries []*entry) []*entry {
+func withoutOtherMachines(s *State, entries []*entry) []*entry {
 	var offered []*placement.Map
 	for _, e := range entries {
 		if e.Kind == kindMap {
@@ -90,7 +90,7 @@ func (s *State) withoutOtherMachines(entries []*entry) []*entry {
 }
 
 // withoutHandOvers drops the word that a store has handed everything over, if it is still to be drained here.
-func (s *State) withoutHandOvers(entries []*entry) []*entry {
+func withoutHandOvers(s *State, entries []*entry) []*entry {
 	var docs []Document
 	for _, e := range entries {
 		docs = append(docs, e.Document)

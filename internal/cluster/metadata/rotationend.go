@@ -54,7 +54,7 @@ func isKept(s *State, e *entry) bool {
 }
 
 func leftOutBy(s *State, rotation *entry) []trust.DocumentID {
-	return slices.DeleteFunc(s.signedBy(rotation.signer), func(id trust.DocumentID) bool { return !s.parties[s.home].disowns(s.held[id]) })
+	return slices.DeleteFunc(signedBy(s, rotation.signer), func(id trust.DocumentID) bool { return !s.parties[s.home].disowns(s.held[id]) })
 }
 
 // noteEnds takes those that are held.
@@ -80,7 +80,7 @@ func (p *party) cameLate(e *entry) bool {
 var errElsewhere = errors.New("other stores took that rotation")
 
 // agreesWith reports whether an end is one that a store could sign here.
-func (s *State) agreesWith(end *rotationEnd) bool {
+func agreesWith(s *State, end *rotationEnd) bool {
 	rotation := s.held[end.Rotation]
 	return rotation != nil && !slices.ContainsFunc(leftOutBy(s, rotation), func(id trust.DocumentID) bool { return !slices.Contains(end.Keeps, id) })
 }
