@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"example.org/entente/internal/cluster/metadata"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/testkit/memnet"
 	"example.org/entente/internal/tool/admin"
@@ -278,5 +279,5 @@ func TestStoresThatHaveLostMostDisksConfirmNothingUntilTheyAreTold(t *testing.T)
 // claim is the part of a sync that lets emptied stores take reports. It gives them no other document.
 func (n *network) claim() {
 	n.Helper()
-	n.publish(n.state().Claim(n.operator.Root)...)
+	n.publish(metadata.Claim(n.state(), n.operator.Root)...)
 }

@@ -93,7 +93,7 @@ func (t *Tracker) lossAlarms() map[string]string {
 	}
 	if t.Board.State().AwaitsTakeover() {
 		said = append(said, "No report is taken, as "+metadata.ErrRebuilt.Error()+".")
-	} else if t.Board.State().AwaitsClaim(record.AllPartitions()...) {
+	} else if metadata.AwaitsClaim(t.Board.State(), record.AllPartitions()...) {
 		said = append(said, "No report is taken in those partitions, as "+metadata.ErrUnclaimed.Error()+".")
 	}
 	if len(said) > 0 {

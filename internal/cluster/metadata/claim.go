@@ -29,7 +29,7 @@ var ErrUnclaimed = errors.New("stores have lost their disks, and cannot tell whe
 	"Run 'entente sync FOLDER' with the network's latest folder, or end the loss")
 
 // Claim returns the document that claims the disks of every open loss that waits for one, or nothing if none does.
-func (s *State) Claim(root *trust.Root) []Document {
+func Claim(s *State, root *trust.Root) []Document {
 	var claim lossClaim
 	for _, l := range s.unclaimed {
 		claim.Disks = append(claim.Disks, l.Disks...)
@@ -43,7 +43,7 @@ func (s *State) Claim(root *trust.Root) []Document {
 
 // AwaitsClaim reports whether any of some partitions is in an open loss of emptied disks that the root has not claimed.
 // None waits while most of the stores, and a replica of each partition, have kept their disks, or in a rehearsal, which has been told what it is.
-func (s *State) AwaitsClaim(parts ...record.Partition) bool {
+func AwaitsClaim(s *State, parts ...record.Partition) bool {
 	return slices.ContainsFunc(s.unclaimed, func(l Loss) bool {
 		return slices.ContainsFunc(parts, func(p record.Partition) bool { return slices.Contains(l.Partitions, p) })
 	}) && mayHaveForgottenLeaving(s) && !s.Rehearses()

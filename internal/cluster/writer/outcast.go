@@ -39,7 +39,7 @@ func (w *Writer) outcast(p record.Partition) error {
 	switch state := w.State(); {
 	case state.AwaitsTakeover():
 		return fmt.Errorf("%w: %w", rpc.ErrUnavailable, metadata.ErrRebuilt)
-	case state.AwaitsClaim(p):
+	case metadata.AwaitsClaim(state, p):
 		return fmt.Errorf("%w: %w", rpc.ErrUnavailable, metadata.ErrUnclaimed)
 	}
 	return nil

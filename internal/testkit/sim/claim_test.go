@@ -3,6 +3,8 @@ package sim
 import (
 	"testing"
 	"time"
+
+	"example.org/entente/internal/cluster/metadata"
 )
 
 // Most of a network's disks are emptied while it is linked. It could then be a former site, so its devices keep their reports until it is claimed.
@@ -31,7 +33,7 @@ func TestEmptiedStoresSaveNothingUntilTheyAreClaimed(t *testing.T) {
 				return
 			}
 		}
-		w.must(n.operator.Add(n.allStores()[0].running().Board.State().Claim(n.operator.Root)...))
+		w.must(n.operator.Add(metadata.Claim(n.allStores()[0].running().Board.State(), n.operator.Root)...))
 		n.publish()
 		w.must(w.await(time.Minute, d.flush))
 		w.must(n.operatorClient().AcceptLoss(w.ctx))

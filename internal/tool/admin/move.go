@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"example.org/entente/internal/cluster/metadata"
 	"example.org/entente/internal/cluster/nodefolder"
 	"example.org/entente/internal/model/placement"
 	"example.org/entente/internal/platform/trust"
@@ -78,7 +79,7 @@ func (n *Network) moveNode(spec Spec) (*nodefolder.Node, error) {
 }
 
 // Claim tells the stores that have lost their disks that they are the network's, as far as this folder knows.
-func (n *Network) Claim() error { return n.Add(n.State.Claim(n.Root)...) }
+func (n *Network) Claim() error { return n.Add(metadata.Claim(n.State, n.Root)...) }
 
 // TakeOver makes the nodes of the latest map, where they now are, the network's only site. Any other that hears of it stands down.
 func (n *Network) TakeOver() error { return n.Add(n.State.NewSite(n.Root)...) }

@@ -38,7 +38,7 @@ var mutations = map[string]mutation{
 	// A partition is copied from a restarted replica while another is away, and no loss is suspected.
 	"no-suspicion": {"!st.awaitsAbsent(l, p) &&", "(true || !st.awaitsAbsent(l, p)) &&"},
 	// Stores that have lost their disks confirm reports before they are claimed.
-	"no-claim": {"case state.AwaitsClaim(p):", "case false && state.AwaitsClaim(p):"},
+	"no-claim": {"case metadata.AwaitsClaim(state, p):", "case false && metadata.AwaitsClaim(state, p):"},
 	// A rotation in a node's folder spreads unchecked.
 	"no-rotation-check": {"if !stored.Has(rotation.ID()) {", "if false {"},
 	// Each try of a home-only report gets another salt.
