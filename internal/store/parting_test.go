@@ -162,7 +162,7 @@ func TestALeaversLastReportsCrossALinkThatKeepsDropping(t *testing.T) {
 		for ; connections < 20 && parted(a, leaver)() != nil; connections++ {
 			w.cut(a, leaver, memnet.Whole)
 			w.await(time.Minute, func() error {
-				if a.unlinked(leaver)() == nil {
+				if a.unlinked(leaver)() == nil && parted(a, leaver)() != nil { // the last connection can end between two looks
 					return errors.New("the link is down")
 				}
 				return nil
