@@ -19,6 +19,8 @@ func eraKey(e check.Era) timeline.EraKey { return timeline.EraKey{Network: e.Net
 
 func (m modelOrder) Cap(e check.Era) (int64, bool) { return m.order.Cap(eraKey(e)) }
 
+func (m modelOrder) LostSince(e check.Era, ms int64) int64 { return m.order.LostSince(eraKey(e), ms) }
+
 func (m modelOrder) Floor(from check.Era, ms int64, to check.Era) (int64, bool) {
 	return m.order.Floor(eraKey(from), ms, eraKey(to))
 }
