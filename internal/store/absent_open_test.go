@@ -29,7 +29,7 @@ func TestARevocationThatOnlyAnAbsentStoreHoldsStands(t *testing.T) {
 		n.launch(n.stores[2], n.operator.State.Documents())
 		time.Sleep(30 * time.Second)
 		_, err := n.client(token, n.stores[0]).Status(w.Context())
-		knownissue.Shows(w.T, "absent-store-holds-a-revocation", err == nil, "a read with the revoked token gives %v", err)
+		knownissue.Limit(w.T, "absent-store-holds-a-revocation", err == nil, "a read with the revoked token gives %v", err)
 	})
 }
 
@@ -45,6 +45,6 @@ func TestAFormerSiteOutOfReachConfirmsNothing(t *testing.T) {
 		defer old.comeBack(known)()
 		time.Sleep(30 * time.Second)
 		refused := old.stores[0].Store.Save(w.Context(), []record.Record{old.report("crew", 3, thing, "closed")})
-		knownissue.Shows(w.T, "former-site-out-of-reach", refused == nil, "saving gives %v", refused)
+		knownissue.Limit(w.T, "former-site-out-of-reach", refused == nil, "saving gives %v", refused)
 	})
 }

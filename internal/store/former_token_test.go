@@ -169,6 +169,6 @@ func TestATokenThatAnotherSiteIssuedBeforeALossDoesNotWork(t *testing.T) {
 		n.refusesAsLost("may have lost")
 		n.restore(file)
 		_, err := n.client(token, n.stores...).Time(w.Context())
-		knownissue.Shows(w.T, "token-from-before-a-loss-works", err == nil, "a call with it gives %v", err)
+		knownissue.Shows(w.T, "other-sites-token-goes-unchecked", err == nil, "a call with it gives %v", err)
 	})
 }

@@ -104,7 +104,9 @@ func TestAGatewayCannotReadWhatIsForAPartnerOnceItsUpgradeIsKnown(t *testing.T) 
 		time.Sleep(10 * time.Second)
 		gateway := w.net.Start("a gateway that is taken over", n.operator.Nodes[n.gateway.name].Identity.Proof.Peer())
 		got := n.blocksRead(forwarded{gateway, partner.name})
-		knownissue.Shows(w.T, "gateway-poses-as-an-older-partner", got > 0, "it reads %d blocks", got)
+		// The stores do not know of the partner's upgrade, so they answer as they must for one that has had none.
+		knownissue.Limit(w.T, "gateway-poses-as-an-older-partner", got > 0, "it reads %d blocks", got)
+		knownissue.Shows(w.T, "gateway-hides-an-upgrade", got > 0, "it reads %d blocks", got)
 		n.publish(partner.state().Statements("protocol")[0].Document)
 		if got := n.blocksRead(forwarded{gateway, partner.name}); got > 0 {
 			w.Errorf("it still reads %d blocks", got)

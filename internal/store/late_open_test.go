@@ -23,6 +23,6 @@ func TestAHeldUpRequestWithNoDateUndoesNoLaterChange(t *testing.T) {
 		late, err := n.clients.RoundTrip(proxy.kept[0])
 		w.must(err)
 		late.Body.Close()
-		knownissue.Shows(w.T, "undated-request-undoes-a-later-one", area.get() == 1, "the area is of version %d", area.get())
+		knownissue.Limit(w.T, "undated-request-undoes-a-later-one", area.get() == 1, "the area is of version %d", area.get())
 	})
 }

@@ -21,7 +21,7 @@ func TestARelayThatHasNotHeardOfAPausePassesNothingOn(t *testing.T) {
 		w.cut(relay, paused, memnet.Whole)
 		time.Sleep(time.Minute)
 		held := paused.status().Observations[a.name]
-		knownissue.Shows(w.T, "pauses-leak", held > 0, "%d reports have reached it since the pause", held)
+		knownissue.Limit(w.T, "pauses-leak", held > 0, "%d reports have reached it since the pause", held)
 	})
 }
 

@@ -35,7 +35,7 @@ func TestAStoreThatIsCutOffShowsARevokedReaderNothingHomeOnly(t *testing.T) {
 					w.Errorf("a stale read of a home-only fact gives the error %v", err)
 				}
 				fact, err := press.Fact(w.Context(), thing, "status", client.Stale())
-				knownissue.Shows(w.T, "stale-reads-outlive-a-revocation", err == nil, "a stale read of a shareable fact gives the error %v", err)
+				knownissue.Limit(w.T, "stale-reads-outlive-a-revocation", err == nil, "a stale read of a shareable fact gives the error %v", err)
 				if err == nil && !fact.Stale {
 					w.Error("it is not labelled stale")
 				}

@@ -20,14 +20,16 @@ const (
 var issueClasses = []struct{ folder, heading string }{
 	{"wrong", "A report can be lost, or an answer wrong"},
 	{"leaks", "Something restricted can get out, or a key keeps some power"},
-	{"unavoidable", "The stores cannot tell a fault from normal use"},
 	{"stops", "Service can stop or wait"},
 	{"cautious", "An answer can be too cautious, or is labelled as uncertain"},
 	{"old-releases", "Data or partners from before release 0.3.0"},
 	{"missing", "A feature is missing"},
 }
 
-var expectedFailure = regexp.MustCompile(`knownissue\.Shows\([\w.]+, "([^"]+)"`)
+var (
+	expectedFailure = regexp.MustCompile(`knownissue\.Shows\([\w.]+, "([^"]+)"`)
+	limitMark       = regexp.MustCompile(`knownissue\.Limit\(`)
+)
 
 // knownIssues returns the text of each issue, by its file.
 func knownIssues(t *testing.T) map[string]string {
@@ -58,6 +60,17 @@ func TestEachKnownIssueHasAFileAndATest(t *testing.T) {
 	}
 	for name, test := range shownBy {
 		t.Errorf("%s shows %q, which has no file in %s", test, name, issuesFolder)
+	}
+}
+
+func TestTheGuaranteesNameTheTestOfEachLimit(t *testing.T) {
+	guarantees := files(t, "guarantees.md")["docs/guarantees.md"]
+	for file, source := range files(t, "_test.go") {
+		for function := range strings.SplitSeq(source, "\nfunc ") {
+			if test, _, _ := strings.Cut(function, "("); limitMark.MatchString(function) && !strings.Contains(guarantees, "`"+test+"`") {
+				t.Errorf("%s marks a limit in %q, which docs/guarantees.md does not name", file, test)
+			}
+		}
 	}
 }
 

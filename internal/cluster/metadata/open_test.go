@@ -18,7 +18,7 @@ func TestMembersThatAreShownRivalRotationsComeToAgree(t *testing.T) {
 	}
 	_, _ = a.Adopt(b.Public()...), b.Adopt(a.Public()...) // each refuses the other's rotation
 	ours, theirs := a.State.PolicyVersion(nil), b.State.PolicyVersion(nil)
-	knownissue.Shows(t, "rival-rotations", ours != theirs, "the policy versions are %s and %s", ours, theirs)
+	knownissue.Limit(t, "rival-rotations", ours != theirs, "the policy versions are %s and %s", ours, theirs)
 }
 
 func TestALaterJoinerHasThePictureThatADroppedMemberLeft(t *testing.T) {
@@ -36,7 +36,7 @@ func TestAWithdrawnDraftNeverComesIntoForce(t *testing.T) {
 	check(a.Refuse(text, "on second thoughts"))
 	check(b.Sign(text))
 	meet(a, b)
-	knownissue.Shows(t, "withdrawn-draft-comes-into-force", a.State.Treaty().Version == 2, "version %d is in force", a.State.Treaty().Version)
+	knownissue.Limit(t, "withdrawn-draft-comes-into-force", a.State.Treaty().Version == 2, "version %d is in force", a.State.Treaty().Version)
 }
 
 func TestANetworkThatHasAPartnerCanJoinAnother(t *testing.T) {

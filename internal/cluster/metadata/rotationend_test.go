@@ -120,7 +120,7 @@ func TestWhatALossTookBeforeARotationComesBack(t *testing.T) {
 				t.Errorf("lost %v, ended %v, by backup %v: home has the %s: %v; a partner: %v", lost, ended, byBackup, name, restarted.Has(doc.ID()), partner.Has(doc.ID()))
 			}
 			if lost && !byBackup && !harmless && !countersigned {
-				knownissue.Shows(t, "retirement-that-no-store-signed-is-dropped", !restarted.Has(doc.ID()), "the %s that a partner hands back is refused", name)
+				knownissue.Limit(t, "retirement-that-no-store-signed-is-dropped", !restarted.Has(doc.ID()), "the %s that a partner hands back is refused", name)
 			}
 		}
 	}

@@ -23,7 +23,7 @@ func TestASoleStoreThatFrozeInACutGivesNoFalseOrder(t *testing.T) {
 		time.Sleep(time.Minute)
 		second := theirs.now()
 		floor, related := w.order().Floor(first.era, first.Earliest, second.era)
-		knownissue.Shows(w.t, "faulty-clock-bends-an-era", related && floor > second.Latest, "the earlier reading is provably later, by %d ms", floor-second.Latest)
+		knownissue.Limit(w.t, "frozen-stores-lose-time", related && floor > second.Latest, "the earlier reading is provably later, by %d ms", floor-second.Latest)
 		w.locked(func() { w.seen = nil }) // checkOrder would find the same
 	})
 }

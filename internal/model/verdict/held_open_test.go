@@ -21,7 +21,7 @@ func TestAnAllClearThatWasHeldAndSentUnderANewerToken(t *testing.T) {
 	closed, open := openRoad("crew", 1, sentAt(time.Hour)), openRoad("patrol", 1, sentAt(2*time.Hour))
 	closed.Value = record.TextValue("closed")
 	v := decide(new(verdict.Judge), verdict.NewPolicy(verdict.Basis{Treaty: exampleTreaty(t)}), []record.Record{closed, open})
-	knownissue.Shows(t, "held-report-looks-newer", !v.Hazard && v.Rank == 0, "the road is %s, in no queue", gist(v))
+	knownissue.Limit(t, "held-report-looks-newer", !v.Hazard && v.Rank == 0, "the road is %s, in no queue", gist(v))
 }
 
 // An own feed reports and confirms one number after another.

@@ -15,5 +15,5 @@ func TestAnUnknownCallerCannotBorrowAnIssuersWeight(t *testing.T) {
 		return decide(new(verdict.Judge), p, []record.Record{timed("caller", 0, "closed", 1, extra)}).Inputs[0].Weight
 	}
 	own, lent := weight(nil), weight(&record.Extra{Bulletin: "urn:bulletin:roads:17"})
-	knownissue.Shows(t, "anyone-borrows-an-issuers-weight", lent > own, "its closure weighs %d, and as a bulletin %d", own, lent)
+	knownissue.Limit(t, "anyone-borrows-an-issuers-weight", lent > own, "its closure weighs %d, and as a bulletin %d", own, lent)
 }

@@ -15,5 +15,5 @@ func TestAClosureThatOvertakesAnAllClearFromBeforeItsDevicesRestart(t *testing.T
 	open, closed := openRoad("sensor", 900, record.Stamp{Era: datedEra, Earliest: 4, Latest: 24}), openRoad("sensor", 1, record.Stamp{Era: datedEra, Earliest: 4, Latest: 20})
 	closed.Value = record.TextValue("closed")
 	v := decide(new(verdict.Judge), verdict.NewPolicy(verdict.Basis{Treaty: exampleTreaty(t)}), []record.Record{open, closed})
-	knownissue.Shows(t, "renumbered-closure-is-dropped", !v.Hazard && v.Rank == 0, "the road is %s, in no queue", gist(v))
+	knownissue.Limit(t, "renumbered-closure-is-dropped", !v.Hazard && v.Rank == 0, "the road is %s, in no queue", gist(v))
 }

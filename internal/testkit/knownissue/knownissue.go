@@ -1,4 +1,4 @@
-// Package knownissue marks a test as expected to fail.
+// Package knownissue marks a test that shows a fault or a limit.
 package knownissue
 
 import (
@@ -17,4 +17,15 @@ func Shows(t testing.TB, name string, wrong bool, format string, args ...any) {
 		return
 	}
 	t.Logf("expected failure, known issue %q: %s", name, seen)
+}
+
+// Limit is Shows for what no system can avoid. The calling test must have a row in docs/guarantees.md, and needs no file in test/known.
+func Limit(t testing.TB, name string, wrong bool, format string, args ...any) {
+	t.Helper()
+	seen := fmt.Sprintf(format, args...)
+	if !wrong {
+		t.Errorf("the limit %q did not show (%s). Check that the harmless story in journal/true-limits.md still gets its answer, and then correct docs/guarantees.md", name, seen)
+		return
+	}
+	t.Logf("the limit %q: %s", name, seen)
 }

@@ -15,5 +15,9 @@ func TestAMarkFailsOnlyOnceItsBugIsMended(t *testing.T) {
 		if Shows(s, "example", wrong, "nothing"); s.failed == wrong {
 			t.Errorf("with wrong = %v, failed = %v", wrong, s.failed)
 		}
+		s = &spy{TB: t}
+		if Limit(s, "example", wrong, "nothing"); s.failed == wrong {
+			t.Errorf("for a limit with wrong = %v, failed = %v", wrong, s.failed)
+		}
 	}
 }
