@@ -62,7 +62,10 @@ func (w *world) agreed() error {
 	want := w.history.shareable()
 	var first *client.Status
 	for _, n := range w.networks {
-		if err := cmp.Or(n.ready(), n.giveUpDestroyed()); err != nil {
+		if err := n.ready(); err != nil {
+			return err
+		}
+		if err := n.giveUpDestroyed(); err != nil {
 			return err
 		}
 		n.readTime(n.allStores()[0])

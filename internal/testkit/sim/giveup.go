@@ -6,8 +6,8 @@ import (
 	"example.org/entente/internal/cluster/metadata"
 )
 
-// giveUpDestroyed does what an operator must once a loss is suspected for want of a store that was destroyed.
-// It leaves alone a suspicion that a living store has yet to end.
+// giveUpDestroyed does what an operator must once a loss is suspected for want of a store that was destroyed before it was drained.
+// It leaves alone a suspicion that a store has yet to end, or should have ended by handing over.
 func (n *network) giveUpDestroyed() error {
 	running := n.allStores()[0].running()
 	if running == nil {
@@ -15,7 +15,9 @@ func (n *network) giveUpDestroyed() error {
 	}
 	suspected := running.Board.State().Suspicions()
 	canEnd := func(l metadata.Loss) bool {
-		return !l.OfAbsentStore() || slices.ContainsFunc(n.allStores(), func(m *machine) bool { return m.name == l.Suspicion.Absent })
+		n.w.mu.Lock()
+		defer n.w.mu.Unlock()
+		return !l.OfAbsentStore() || !slices.Contains(n.dead, l.Suspicion.Absent)
 	}
 	if len(suspected) == 0 || slices.ContainsFunc(suspected, canEnd) {
 		return nil

@@ -39,6 +39,7 @@ type network struct {
 	made             int // stores so far
 	disturbances     int // faults at home that are in force
 	reshaping        bool
+	dead             []string              // the stores that were destroyed before they were drained
 	settledDocuments []metadata.Document   // as of the last map that settled
 	reserved         bool                  // by a fault that must have the network to itself
 	troubled         map[*machine]*trouble // for judging whether a majority was well

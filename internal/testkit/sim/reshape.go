@@ -58,6 +58,9 @@ func (n *network) reshape(c reshaping) {
 	if c.dead {
 		replaced = n.trouble(c.drain)
 		n.destroy(c.drain)
+		w.mu.Lock()
+		n.dead = append(n.dead, c.drain.name)
+		w.mu.Unlock()
 	}
 	w.must(n.operator.Add(n.settledDocuments...))
 	n.change(change)
