@@ -64,6 +64,9 @@ func (h *history) ageless(what string, n *network, began time.Duration, v answer
 		if v.Clear || !v.FromSummary {
 			h.breach("P4", "%s: is clear %t, and from a summary %t: %s", what, v.Clear, v.FromSummary, v.Sentence)
 		}
+		if !h.hasSeenTwoPolicies() {
+			h.breach("P4", "%s: speaks of another policy, though there has been only one: %s", what, v.Sentence)
+		}
 		v.Sentence, v.Clear = sentence, true
 	}
 	if v.Overdue {
@@ -71,6 +74,22 @@ func (h *history) ageless(what string, n *network, began time.Duration, v answer
 		v.Clear = v.Status == "settled" && v.Rank == 0 && exampleTreaty.Rule(record.KindOf(v.Thing), v.Attribute).AllClear(v.Value)
 	}
 	return v
+}
+
+// hasSeenTwoPolicies reports whether facts have been read under several. The last may be at a store that has not been read since. The caller holds h.mu.
+func (h *history) hasSeenTwoPolicies() bool {
+	versions := map[string]bool{}
+	for _, g := range h.glimpses {
+		versions[g.policy] = true
+	}
+	for _, n := range h.w.networks {
+		for _, m := range n.allStores() {
+			if running := m.running(); running != nil && running.Keeper != nil && running.Store.Ready() {
+				versions[running.Board.State().PolicyVersion(running.Keeper.Order())] = true
+			}
+		}
+	}
+	return len(versions) > 1
 }
 
 // longestWait returns the most that a store can so far have had cause to age a report by. The caller holds h.mu.
