@@ -118,8 +118,8 @@ func TestADryRunInPartsOpensWhatItWouldWhole(t *testing.T) {
 		}
 		together := opens(pairs...)
 		for n := range chains {
-			if alone := opens(pairs[n], pairs[chains+n], pairs[2*chains+n]); alone[0] == "[]" || alone[0] != together[n] || alone[1] != together[chains+n] {
-				w.Fatalf("chain %d opens %v by itself, and %v and %v with the others", n, alone, together[n], together[chains+n])
+			if alone := opens(pairs[n], pairs[chains+n], pairs[2*chains+n]); alone[0] == "[]" || alone[0] != together[n] || alone[1] != together[chains+n] || alone[2] != together[2*chains+n] {
+				w.Fatalf("chain %d opens %v by itself, and %v, %v and %v with the others", n, alone, together[n], together[chains+n], together[2*chains+n])
 			}
 		}
 	})
