@@ -23,6 +23,7 @@ func TestValuesAndTimesAreReadAsTheyAreMeant(t *testing.T) {
 		b.click("button", "Rule on these")
 		b.see("[name=as] option", "blocked", "safe")
 		b.click("dialog button", "Cancel")
+		b.gone("dialog")
 	})
 	b.step("a typed number is read as on the phone", func() {
 		b.why("road/ford", "water_depth_cm")
@@ -34,6 +35,7 @@ func TestValuesAndTimesAreReadAsTheyAreMeant(t *testing.T) {
 		b.set(`[aria-label="The value"]`, "45,5")
 		b.see("dialog .result .shown:last-child", "45.5")
 		b.click("dialog button", "Cancel")
+		b.gone("dialog")
 	})
 	b.step("the report is in the console's zone, and another year is named", func() {
 		if _, err := chromedp.Call(b.ctx, emulation.SetTimezoneOverride, emulation.SetTimezoneOverrideParams{TimezoneID: "Asia/Tokyo"}); err != nil {

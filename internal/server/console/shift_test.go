@@ -134,6 +134,7 @@ func TestAShiftWorksThroughTheQueue(t *testing.T) {
 		b.save("Until inspected")
 		b.see("dialog", "30 of 31 saved", "bridge/1020", "inputs have changed")
 		b.click("dialog button", "Close")
+		b.gone("dialog")
 		b.until(`/^1 escalated/.test(document.querySelector(".pager").textContent)`)
 		b.click("button", "Undo")
 		b.see("dialog button", "Take back 30 rulings")

@@ -18,7 +18,7 @@ func TestALinkThatBringsNothingIsNoMerge(t *testing.T) {
 	const report = `document.querySelector("iframe")?.contentDocument?.body?.innerText`
 	reportSays := func(text string) {
 		b.visit("sitrep")
-		b.until(report+`?.includes("The link to tessaly")`)
+		b.until(report + `?.includes("The link to tessaly")`)
 		if got := b.run(report); b.run(report+`.includes(%s) && !`+report+`.includes("under way")`, text) != "true" {
 			b.t.Errorf("the report should say %q: %.500s", text, got)
 		}

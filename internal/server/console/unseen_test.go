@@ -87,6 +87,7 @@ func TestNoDecisionLandsOnWhatItsOfficerDidNotSee(t *testing.T) {
 		b.click("button", "Rule on these")
 		b.see("dialog", "ruled on since you ticked it", "Save 1 ruling")
 		b.click("dialog button", "Cancel")
+		b.gone("dialog")
 	})
 	b.step("a colleague's ruling is not overruled", func() {
 		b.visit("contested?text=elm-")
@@ -98,6 +99,7 @@ func TestNoDecisionLandsOnWhatItsOfficerDidNotSee(t *testing.T) {
 		b.click("button", "Rule on these")
 		b.see("dialog", "ruled on since you ticked it", "Save 2 rulings")
 		b.click("dialog button", "Cancel")
+		b.gone("dialog")
 		thaw()
 		b.see(".selection", "2 selected")
 	})
