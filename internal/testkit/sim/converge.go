@@ -82,7 +82,7 @@ func (w *world) agreed() error {
 			if !maps.Equal(status.Observations, want) {
 				return fmt.Errorf("%s counts %v, and devices made %v", m.name, status.Observations, want)
 			}
-			if status.HoldingsDigest != first.HoldingsDigest || status.PolicyVersion != first.PolicyVersion || status.PictureDigest != first.PictureDigest {
+			if !showTheSame(status, first) {
 				return fmt.Errorf("%s has %+v, and the first store %+v", m.name, *status, *first)
 			}
 			for origin := range want {
@@ -93,6 +93,10 @@ func (w *world) agreed() error {
 		}
 	}
 	return nil
+}
+
+func showTheSame(a, b *client.Status) bool {
+	return a.HoldingsDigest == b.HoldingsDigest && a.PolicyVersion == b.PolicyVersion && a.PictureDigest == b.PictureDigest
 }
 
 // imported says which store has yet to import everything itself. Its status does not

@@ -75,7 +75,7 @@ type history struct {
 	breaches  int
 	tally     tally
 
-	linking bool // the story saves statements on ids, whose records no client can count, and checks those ids itself
+	outside map[string]int64 // how many records a story has sent outside the history, by origin
 
 	deserved    string // the alarm that the story's lie should raise
 	accusations map[string]int
@@ -91,6 +91,7 @@ func newHistory(w *world) *history {
 	return &history{
 		w: w, byKey: map[key]*report{}, verdicts: map[string]string{},
 		orders: map[[32]byte]*timeline.Order{}, eras: map[timeline.EraKey]span{}, accusations: map[string]int{},
+		outside: map[string]int64{},
 	}
 }
 
@@ -125,6 +126,13 @@ func (h *history) made(d *device, o client.Observation, began time.Duration) {
 		device: d, strayed: d.clock.hasStrayed(),
 	}
 	h.reports, h.byKey[r.key] = append(h.reports, r), r
+}
+
+// sendsOutside notes records that a network is about to be sent, and that the story checks itself.
+func (h *history) sendsOutside(n *network, records int64) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.outside[n.name] += records
 }
 
 func (h *history) answered(k key, result client.Result) {

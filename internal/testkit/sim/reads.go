@@ -260,8 +260,8 @@ func (n *network) status(ctx context.Context, stores ...*machine) (*client.Statu
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for origin, count := range status.Observations {
-		if count > made[origin] && !h.linking {
-			h.breach("P3", "%s: counts %d observations of %s, which has made %d", what, count, origin, made[origin])
+		if most := made[origin] + h.outside[origin]; count > most {
+			h.breach("P3", "%s: counts %d observations of %s, which has made %d", what, count, origin, most)
 		}
 		if _, labelled := status.Imports[origin]; !labelled && origin != n.name && count > 0 {
 			h.breach("P5", "%s: has no import point for %s", what, origin)

@@ -1,8 +1,10 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"testing"
 	"time"
 
@@ -16,7 +18,7 @@ import (
 func TestARoadAndItsSegmentsUnderFaults(t *testing.T) {
 	eachSeed(t, "1-2", func(w *world) {
 		r, seq := w.random, uint64(0)
-		if w.history.linking = true; r.IntN(2) == 0 {
+		if r.IntN(2) == 0 {
 			w.summariseAlways(between(r, 0, 15*time.Second))
 		}
 		w.build(pair, small)
@@ -24,6 +26,7 @@ func TestARoadAndItsSegmentsUnderFaults(t *testing.T) {
 		report := func(word string, n int, value string) {
 			seq++
 			o := client.Observation{Seq: seq, Thing: id(word, n), Attribute: "status", Value: client.Text(value)}
+			w.history.sendsOutside(w.networks[min(n, 1)], 1)
 			w.must(w.await(2*time.Minute, func() error { return w.networks[min(n, 1)].inspect(o) }))
 		}
 		words := []string{"same", "part"}
@@ -47,7 +50,27 @@ func TestARoadAndItsSegmentsUnderFaults(t *testing.T) {
 				}
 			}
 		}
+		if err := w.await(promised, w.sameDigests); err != nil {
+			w.history.broke("P2", "%s after healing, %v", promised, err)
+		}
 	})
+}
+
+// sameDigests says which store differs from the first in what it holds or shows.
+func (w *world) sameDigests() error {
+	var first *client.Status
+	for _, n := range w.networks {
+		for _, m := range n.allStores() {
+			status, err := n.status(w.ctx, m)
+			if err != nil {
+				return fmt.Errorf("%s: %w", m.name, err)
+			}
+			if first = cmp.Or(first, status); !maps.Equal(status.Observations, first.Observations) || !showTheSame(status, first) {
+				return fmt.Errorf("%s has %+v, and the first store %+v", m.name, *status, *first)
+			}
+		}
+	}
+	return nil
 }
 
 func (n *network) registrar() *client.Client {
@@ -65,6 +88,7 @@ func (n *network) inspect(o client.Observation) error {
 }
 
 func (n *network) say(word, a, b string) error {
+	n.w.history.sendsOutside(n, map[string]int64{"same": 2, "part": 4}[word]) // see sameas.Records
 	stated, err := n.registrar().Same(n.w.ctx, client.Statement{Say: word, Pairs: [][]string{{a, b}}})
 	if err == nil && stated.Results[0].Error != "" {
 		err = errors.New(stated.Results[0].Error)
