@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"fmt"
 	"io"
 	"maps"
 	"slices"
@@ -143,6 +144,17 @@ func TestBackupBringsBackANetworkThatLostEveryDisk(t *testing.T) {
 		if _, err := a.api().Enrol(w.Context(), client.Enrolment{Name: "crew-7", Authority: "Other", Level: treaty.ExampleLevel(a.name, 4)}); err == nil {
 			w.Error("an enrolment is lost")
 		}
+		// The backup has each store's word that it has run, which the store has since said again, and that may still be spreading.
+		w.await(time.Minute, func() error {
+			for _, m := range a.stores {
+				for _, other := range a.stores {
+					if !m.Board.State().RanAt(other.name, other.name+":1") {
+						return fmt.Errorf("%s has not heard that %s has run", m.name, other.name)
+					}
+				}
+			}
+			return nil
+		})
 		if again := a.restore(file); again.Added != 0 || again.Documents != 0 {
 			w.Errorf("a second restore gave %+v", again)
 		}

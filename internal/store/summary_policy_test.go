@@ -24,8 +24,8 @@ func TestNothingIsClearOnASummaryOfAnotherPolicy(t *testing.T) {
 		})
 		var cursor string
 		followed := map[string]bool{}
-		shows := func(clear bool) error {
-			want := map[string]bool{"road/ours": true, "road/theirs": clear, "road/theirs-too": clear, "road/linked": clear}
+		shows := func(wantClear bool) error {
+			want := map[string]bool{"road/ours": true, "road/theirs": wantClear, "road/theirs-too": wantClear, "road/linked": wantClear}
 			routes := map[string]map[string]bool{"reads": {}, "facts": {}, "things": {}, "feed": followed}
 			for thing := range want {
 				f := n.fact(thing)
@@ -51,7 +51,7 @@ func TestNothingIsClearOnASummaryOfAnotherPolicy(t *testing.T) {
 			}
 			for route, got := range routes {
 				if _, listed := got["road/theirs-too"]; route == "things" && !listed {
-					got["road/theirs-too"] = clear // agreed ids are listed once
+					got["road/theirs-too"] = wantClear // agreed ids are listed once
 				}
 				if !maps.Equal(got, want) {
 					return fmt.Errorf("%s: %v are clear, want %v", route, got, want)
