@@ -2,7 +2,7 @@
 
 These are trials that the journal's entries refer to. They are a record, and are not kept building.
 
-The folders all built and passed the linter at `df37a1cc`, so check that commit out to run one. Each patch applies to the commit beside it. That is where it was added, or else the nearest before that takes it.
+The folders all built and passed the linter at `df37a1cc`, so check that commit out to run one. A patch inside a folder belongs to the commit that added it. Each patch applies to the commit beside it. That is where it was added, or else the nearest before that takes it.
 
 | Patch | Applies to |
 | --- | --- |
