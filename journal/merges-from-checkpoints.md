@@ -33,6 +33,10 @@ For a second after a cut, a store that stores more of the partner's records move
 The earlier mend took checkpoints when a link went down, but by calls to every store. If the link was back before they answered, the merge was taken to begin at the look before. A link between two ids that had come in that second was then unsure, and so each id had a row.
 `TestIDsThatWereLinkedJustBeforeACutAreListedOnceThoughTheStoresAreSlow` delays those calls by 450 ms, and failed in four of four on the old code. Eighteen merges of the outside script had shown nothing. A snapshot needs no call.
 
+That did not end it. On the merged code, beside a full build, the outside script listed one merge of six twice. The likely cause, read and not run, is that the stores first saw the cut after the clocks had leapt six hours. `keptUp` then refuses a snapshot, and the merge begins at the look before. It stays a known issue.
+
+A leap also dated a cut just after a time that a console test then asked about, so that the past took the import point as still flowing. `flowingAt` now allows for the two seconds in which a look finds a cut. Only that test, which had failed once under load, covers it.
+
 ## Rows that gained `unsure`
 
 Two causes are mended, and each has a test that failed first.
