@@ -33,7 +33,9 @@ func TestStoresThatWereFrozenTogetherGiveNoOldAllClear(t *testing.T) {
 		well()
 		for _, thing := range []string{"road/ours", "road/theirs"} {
 			if fact := a.fact(thing, "status"); fact.Clear || !fact.Overdue {
-				w.t.Errorf("%v after its last report, %s is %+v", lost, thing, fact)
+				w.history.mu.Lock()
+				w.history.breach("P7", "%v after its last report, %s is %+v", lost, thing, fact)
+				w.history.mu.Unlock()
 			}
 		}
 		w.advance(ageSlack) // a report counts from the start of its grain
