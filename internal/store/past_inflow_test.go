@@ -89,6 +89,7 @@ func TestACutThatNoSocketShowsIsAMerge(t *testing.T) {
 				if cut == "silent" {
 					near, far, how, lasting = a, b, memnet.Silent, 13*time.Second
 				}
+				w.await(time.Minute, a.imported(far, time.Time{})) // until then it lags, and a report would be part of that first merge
 				time.Sleep(20 * time.Second)
 				for range 10 {
 					far.save(far.report("crew", 2, thing, "closed"))
