@@ -318,7 +318,8 @@ func TestDefaultReadsNeverGoBack(t *testing.T) {
 func TestAReadOfImportsThatTheReplicasAgreeOnMakesNoFurtherCall(t *testing.T) {
 	inWorld(t, func(w *world) {
 		// Each second the stores make reads of their own, for checkpoints. The steps fit between two such beats, so every call counted is theirs.
-		afterABeat := time.After(1200 * time.Millisecond)
+		// By then the stores have also saved what they note of the first meeting.
+		afterABeat := time.After(30*time.Second + 1200*time.Millisecond)
 		a, b, h := w.hindered(3)
 		<-afterABeat
 		for step := 1; step < 10; step++ {
