@@ -28,14 +28,14 @@ type federation struct {
 	fetcher  *fetch.Client
 	tables   *tables.Holder
 	copier   *divide.Copier
-	clerk    *divide.Clerk
+	divider  *divide.Worker
 }
 
 // federate makes those parts, once the store's files are open.
 func federate(s *Store) {
 	s.catalog, s.leaving = openCatalog(s), newLister(s)
 	s.copier = &divide.Copier{Ledger: s.ledger, Writer: s.writer, State: s.Board.State}
-	s.clerk = newClerk(s)
+	s.divider = newDivider(s)
 	s.Freshness = newMeter(s)
 	s.survey = freshness.Survey{Meter: s.Freshness, Later: s.standing.Later, Held: func() []record.Partition { return s.standing.AllReady(s.layout()) }}
 	s.fetcher, s.tables = fetch.NewClient(s.Board, s.Routes, s.Budget), tables.NewHolder(s.peers, s.Budget, s.Log)
@@ -86,7 +86,7 @@ func (f *federation) registerFederation(home, partner *http.ServeMux) {
 
 func (f *federation) runFederation() {
 	var wg sync.WaitGroup
-	for _, loop := range []func(){f.Puller.Run, f.auditor.Run, f.auditor.RunBequests, f.tables.Run, f.clerk.Run} {
+	for _, loop := range []func(){f.Puller.Run, f.auditor.Run, f.auditor.RunBequests, f.tables.Run, f.divider.Run} {
 		wg.Go(loop)
 	}
 	wg.Wait()

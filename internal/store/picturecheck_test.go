@@ -41,7 +41,7 @@ func TestAReplicaWhosePictureDiffersPagesKeepsItsFilesAndRebuilds(t *testing.T) 
 					w.must(n.alarmed(m.name + " has rebuilt it")())
 					names := slices.Collect(maps.Keys(m.disk.Copy()))
 					if len(slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !strings.HasPrefix(name, picture.WrongPrefix) })) < 3 {
-						w.Errorf("it has not kept a manifest, a layer and a sheet: %q", names)
+						w.Errorf("it has not kept a manifest, a layer and a verdict run: %q", names)
 					}
 				})
 			})

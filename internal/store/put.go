@@ -74,17 +74,17 @@ func (p *peer) put(ctx context.Context, req putRequest) (receipt, error) {
 const callPut rpc.Method[putRequest, receipt] = "store/put"
 
 type putRequest struct {
-	rpc.Cargo  `cbor:"-"` // each parcel's body
+	rpc.Cargo  `cbor:"-"` // each block's body
 	From       string     // see checkEnds
 	Map        placement.ID
 	Governance uint64 // the importer's
-	Parcels    []parcel
+	Headers    []blockHeader
 	Pass       bool `cbor:",omitempty"` // the blocks are those of one pass
 	Unfinished bool `cbor:",omitempty"`
 }
 
-// A parcel is a block without its body.
-type parcel struct {
+// A blockHeader is a block without its body.
+type blockHeader struct {
 	_      struct{} `cbor:",toarray"`
 	Block  block.Block
 	Agreed record.Sum
@@ -93,14 +93,14 @@ type parcel struct {
 
 func (req *putRequest) add(b block.Block) {
 	req.Load(b.Body)
-	p := parcel{Block: b, Agreed: b.Agreed, Body: len(b.Body)}
+	p := blockHeader{Block: b, Agreed: b.Agreed, Body: len(b.Body)}
 	p.Block.Body = nil
-	req.Parcels = append(req.Parcels, p)
+	req.Headers = append(req.Headers, p)
 }
 
 func (req *putRequest) consignment() (c verify.Consignment, _ error) {
 	c.Unfinished = req.Unfinished
-	for _, p := range req.Parcels {
+	for _, p := range req.Headers {
 		body, whole := req.Unload(p.Body)
 		if !whole {
 			return c, fmt.Errorf("%w: a put is cut short", rpc.ErrRefused)

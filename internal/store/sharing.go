@@ -12,8 +12,8 @@ import (
 	"example.org/entente/internal/platform/host"
 )
 
-func newClerk(s *Store) *divide.Clerk {
-	return &divide.Clerk{
+func newDivider(s *Store) *divide.Worker {
+	return &divide.Worker{
 		Context: s.ctx, Identity: s.Identity, Board: s.Board, Keeper: s.Keeper, Catalog: s.catalog, Copier: s.copier, Alarms: s.Alarms, Publish: s.publishOwn,
 		Led: func() (parts []record.Partition) {
 			for _, shard := range s.LedShards() {

@@ -2,7 +2,7 @@
 //
 // A [Copier] writes again, into divided logs, what some member lacks of logs that it may not have (copy.go).
 // For the last reports of a leaver, it copies only what had been saved by then (substitute.go).
-// A [Clerk] has that done in the background, and signs the statements that the rules leave to the stores (clerk.go).
+// A [Worker] has that done in the background, and signs the statements that the rules leave to the stores (worker.go).
 //
 // Invariants:
 //

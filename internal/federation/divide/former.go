@@ -12,7 +12,7 @@ import (
 
 // formerGrants returns what home should now state as caught up, of the kinds that former members gave to all.
 // Such an origin can date no grant. So a member that has caught up vouches for what it holds, and one that holds the same has caught up too.
-func (c *Clerk) formerGrants(ctx context.Context, state *metadata.State) (caughtUp []sharing.Grant, _ error) {
+func (c *Worker) formerGrants(ctx context.Context, state *metadata.State) (caughtUp []sharing.Grant, _ error) {
 	const lookEvery = 10 * time.Second
 	rules, home := state.Sharing(), state.Home()
 	var open []sharing.Grant

@@ -60,16 +60,16 @@ type refusal struct {
 	astray bool // no way led to the origin, so a newer inventory ends the wait
 }
 
-// A loan is a piece to be fetched.
-type loan struct {
+// A relayedRequest is a piece to be fetched.
+type relayedRequest struct {
 	summarysync.Piece // lacks only the origin's answer
 	basis             summarysync.Basis
 	most              int64
 	fresh             bool // its scope has yet to get its asks, or to give way to a relay's
 }
 
-// stage says in which round a loan is fetched. Patches go with whole summaries, after all first pieces.
-func (l *loan) stage() summarysync.Tiers {
+// stage says in which round a relayed request is fetched. Patches go with whole summaries, after all first pieces.
+func (l *relayedRequest) stage() summarysync.Tiers {
 	if l.Scope.IsPatch() {
 		return summarysync.All
 	}
@@ -119,12 +119,12 @@ func (b *borrower) run() {
 }
 
 // place puts last the history that a summary stands in for, and withholds it while first pieces are crossing.
-func (b *borrower) place(led []record.Partition, loans []*loan, opening bool) {
+func (b *borrower) place(led []record.Partition, relayed []*relayedRequest, opening bool) {
 	places, last := new(schedule.Places), schedule.Deferred
 	if opening {
 		last = schedule.Withheld
 	}
-	for _, l := range loans {
+	for _, l := range relayed {
 		if !l.Scope.IsPatch() {
 			places[l.Scope.Key.Partition] = last
 		}
@@ -168,22 +168,22 @@ func (b *borrower) round() (got, failed bool) {
 	led := record.PartitionsWhere(pl.Leads)
 	f := b.forecast(led)
 	patch := time.Since(b.patched) >= pl.Limits.PatchEvery(b.patchBytes, max(f.Rate, b.rate))
-	var loans []*loan
+	var relayed []*relayedRequest
 	for _, p := range led {
-		if l := b.loan(p, f, patch); l != nil && (time.Now().After(b.refusals[p].until) || b.refusals[p].bulky && l.Scope.IsPatch()) {
-			loans = append(loans, l)
+		if l := b.relayedRequest(p, f, patch); l != nil && (time.Now().After(b.refusals[p].until) || b.refusals[p].bulky && l.Scope.IsPatch()) {
+			relayed = append(relayed, l)
 		}
 	}
 	tiers := summarysync.All
-	for _, l := range loans {
+	for _, l := range relayed {
 		tiers = min(tiers, l.stage())
 	}
-	if b.place(led, loans, b.peersOpening() || tiers != summarysync.All); len(loans) == 0 {
+	if b.place(led, relayed, b.peersOpening() || tiers != summarysync.All); len(relayed) == 0 {
 		return false, false
 	}
 	start := time.Now()
-	ways := map[fetch.Way][]*loan{}
-	for _, l := range loans {
+	ways := map[fetch.Way][]*relayedRequest{}
+	for _, l := range relayed {
 		if next, ok := pl.Fetcher.WayTo(l.Scope.Key, nil, b.turn); ok && l.stage() == tiers {
 			ways[next] = append(ways[next], l)
 		}
@@ -288,14 +288,14 @@ func bytesOf(spans []frontier.Span) (bytes int64) {
 	return bytes
 }
 
-// loan returns a partition's next piece, or nil.
-func (b *borrower) loan(p record.Partition, f summarysync.Forecast, patch bool) *loan {
+// relayedRequest returns a partition's next piece, or nil.
+func (b *borrower) relayedRequest(p record.Partition, f summarysync.Forecast, patch bool) *relayedRequest {
 	pl, key, at := b.puller, summarysync.Key{Origin: b.origin, Partition: p}, b.seen.Head.Point()
 	// In this order, a record that comes meanwhile is in both lists. In the other it would be in neither, though the point claims it.
 	lacking := pl.Ledger.Lacks(b.listed[p]...)
 	chain, held := pl.Summaries.Chain(key), pl.Ledger.View(p, key.Owns)
 	basis, hopeful := pl.Summaries.Basis(b.origin), b.refusals[p].times < hopeless
-	l := &loan{Piece: summarysync.Piece{Tiers: summarysync.All, At: at}, most: pl.Limits.Most(b.weigh(p, lacking)), fresh: true}
+	l := &relayedRequest{Piece: summarysync.Piece{Tiers: summarysync.All, At: at}, most: pl.Limits.Most(b.weigh(p, lacking)), fresh: true}
 	switch {
 	case !pl.Later(b.origin, at, pl.ImportPoint(key).Imported) || pl.HoldsPoint(b.origin) || b.silent[p]:
 		return nil
@@ -324,19 +324,19 @@ func (b *borrower) loan(p record.Partition, f summarysync.Forecast, patch bool) 
 	return l
 }
 
-// fetch runs some loans of one tier, and returns how many pieces it has kept.
-func (b *borrower) fetch(next fetch.Way, loans []*loan) (kept int, err error) {
+// fetch runs some relayed requests of one tier, and returns how many pieces it has kept.
+func (b *borrower) fetch(next fetch.Way, relayed []*relayedRequest) (kept int, err error) {
 	pl, from := b.puller, b.puller.Fetcher.Endpoint(next)
-	if loans, err = b.prepare(next, loans); err != nil || len(loans) == 0 {
+	if relayed, err = b.prepare(next, relayed); err != nil || len(relayed) == 0 {
 		return 0, err
 	}
 	var requests []summarysync.Request
-	for _, l := range loans {
+	for _, l := range relayed {
 		requests = append(requests, summarysync.Request{Scope: l.Scope, Tiers: l.Tiers, Basis: l.basis, Most: l.most})
 	}
 	var astray error
 	err = pl.Fetcher.Pieces(pl.ctx, from, requests, nil, func(i int, signed summarysync.Signed, why error) error {
-		p := verify.Piece{Piece: &loans[i].Piece}
+		p := verify.Piece{Piece: &relayed[i].Piece}
 		if p.Signed, p.By = signed, pl.name; why == nil {
 			why = pl.Verifier.VetPiece(from, &p)
 		}
@@ -356,11 +356,11 @@ func (b *borrower) fetch(next fetch.Way, loans []*loan) (kept int, err error) {
 	return kept, cmp.Or(err, astray)
 }
 
-// prepare gives each fresh loan its scope, and returns those that need a call now.
-func (b *borrower) prepare(next fetch.Way, loans []*loan) (ready []*loan, err error) {
+// prepare gives each fresh relayed request its scope, and returns those that need a call now.
+func (b *borrower) prepare(next fetch.Way, relayed []*relayedRequest) (ready []*relayedRequest, err error) {
 	pl := b.puller
 	var parts []record.Partition
-	for _, l := range loans {
+	for _, l := range relayed {
 		if l.fresh && l.stage() == summarysync.Urgent {
 			parts = append(parts, l.Scope.Key.Partition)
 		}
@@ -371,7 +371,7 @@ func (b *borrower) prepare(next fetch.Way, loans []*loan) (ready []*loan, err er
 			return nil, err
 		}
 	}
-	for _, l := range loans {
+	for _, l := range relayed {
 		key := l.Scope.Key
 		i := slices.IndexFunc(theirs.Scopes, func(scope summarysync.Scope) bool { return scope.Key == key })
 		switch {

@@ -54,7 +54,7 @@ func (im *importer) step(ctx context.Context) {
 		case schedule.TablePart:
 			im.tasks.Go(func() { im.flyTable(ctx, f) })
 		default:
-			im.tasks.Go(func() { im.flyCommissions(ctx, f) })
+			im.tasks.Go(func() { im.flySummaryRequests(ctx, f) })
 		}
 	}
 	im.recall(recall)

@@ -94,7 +94,7 @@ type share struct {
 	losses int    // the standing's count when the debt was begun
 	debt   debt   // of the partner's own logs; for relayed ones see relay.go
 	progress
-	commissions
+	summaryRequests
 }
 
 func (im *importer) run(ctx context.Context) {
@@ -149,7 +149,7 @@ func (im *importer) arrange(ctx context.Context) (again time.Duration) {
 			sh.led, sh.progress = led, progress{told: im.linkTime, shunned: sh.shunned}
 		}
 		if from != sh.from || losses[p] != sh.losses {
-			sh.from, sh.losses, sh.debt, sh.commissions, moved = from, losses[p], debt{}, commissions{}, true
+			sh.from, sh.losses, sh.debt, sh.summaryRequests, moved = from, losses[p], debt{}, summaryRequests{}, true
 		}
 	}
 	if moved {
@@ -177,10 +177,10 @@ func (im *importer) arrange(ctx context.Context) (again time.Duration) {
 	return schedlag.Stretch(250*time.Millisecond, time.Second)
 }
 
-// wants reports whether a want is of the store that its partition is taken from, and of its commission if of any. The caller holds im.mu.
+// wants reports whether a want is of the store that its partition is taken from, and of its summary request if of any. The caller holds im.mu.
 func (im *importer) wants(w schedule.Want) bool {
 	sh := &im.shares[w.Span.Log.Partition]
-	return w.Kind == schedule.TablePart || sh.from == w.From && (w.Kind == schedule.Records || w.Commission == sh.commission)
+	return w.Kind == schedule.TablePart || sh.from == w.From && (w.Kind == schedule.Records || w.Tag == sh.summaryRequest)
 }
 
 // distances orders the partner's stores for this one. Each home store starts from a

@@ -17,14 +17,14 @@ import (
 	"example.org/entente/internal/platform/rpc"
 )
 
-// A fetched is a piece that has crossed, and the commission that it is for.
+// A fetched is a piece that has crossed, and the summary request that it is for.
 type fetched struct {
-	checked    verify.Piece
-	commission *commission
+	checked        verify.Piece
+	summaryRequest *summaryRequest
 }
 
-// flyCommissions fetches a job of pieces. They are checked and stored while the link moves on.
-func (im *importer) flyCommissions(ctx context.Context, f *schedule.Flight) {
+// flySummaryRequests fetches a job of pieces. They are checked and stored while the link moves on.
+func (im *importer) flySummaryRequests(ctx context.Context, f *schedule.Flight) {
 	pl := im.puller
 	from := pl.Routes.Endpoint(f.Link, im.partner, f.Job[0].From)
 	arrivals := make(chan fetched, len(f.Job))
@@ -50,7 +50,7 @@ func (im *importer) flyCommissions(ctx context.Context, f *schedule.Flight) {
 	defer im.mu.Unlock()
 	for _, w := range f.Job {
 		const fruitless, steady = 3, 5 * time.Second
-		c := w.Commission.(*commission)
+		c := w.Tag.(*summaryRequest)
 		if !im.wants(w) || c.missing&c.tiersOf(w.Kind) == 0 {
 			continue
 		}
@@ -71,18 +71,18 @@ func (im *importer) flyCommissions(ctx context.Context, f *schedule.Flight) {
 	im.summarise()
 }
 
-// requests returns what a job's commissions ask for. A patch that would change nothing needs no call.
+// requests returns what a job's summary requests ask for. A patch that would change nothing needs no call.
 func (im *importer) requests(job schedule.Job) (wants []schedule.Want, requests []summarysync.Request) {
 	pl := im.puller
 	var asking errgroup.Group
 	asking.SetLimit(pl.Cores)
 	unasked := make([]error, len(job))
 	for i, w := range job {
-		asking.Go(func() error { unasked[i] = pl.fillAsks(w.Commission.(*commission)); return nil })
+		asking.Go(func() error { unasked[i] = pl.fillAsks(w.Tag.(*summaryRequest)); return nil })
 	}
 	_ = asking.Wait()
 	for i, w := range job {
-		c := w.Commission.(*commission)
+		c := w.Tag.(*summaryRequest)
 		req := summarysync.Request{Scope: c.piece.Scope, Tiers: c.tiersOf(w.Kind), Basis: c.basis, Most: c.most}
 		idle := len(req.Scope.New)+len(req.Scope.Asks) == 0
 		if idle && unasked[i] == nil {
@@ -102,7 +102,7 @@ func (im *importer) requests(job schedule.Job) (wants []schedule.Want, requests 
 	return wants, requests
 }
 
-func (pl *Puller) fillAsks(c *commission) (err error) {
+func (pl *Puller) fillAsks(c *summaryRequest) (err error) {
 	c.asking <- struct{}{}
 	defer func() { <-c.asking }()
 	if scope := &c.piece.Scope; !c.asked {
@@ -139,7 +139,7 @@ func (im *importer) fetchPieces(ctx context.Context, f *schedule.Flight, from rp
 		}()
 	}
 	return pl.Fetcher.Pieces(ctx, from, requests, f.Received, func(i int, signed summarysync.Signed, declined error) error {
-		c := wants[i].Commission.(*commission)
+		c := wants[i].Tag.(*summaryRequest)
 		if declined != nil {
 			im.mu.Lock()
 			defer im.mu.Unlock()
@@ -171,7 +171,7 @@ func (im *importer) admitPieces(from rpc.Endpoint, some []fetched) error {
 			if err := pl.Verifier.VetPiece(from, &some[i].checked); err != nil {
 				im.mu.Lock()
 				defer im.mu.Unlock()
-				im.decline(p.commission, err)
+				im.decline(p.summaryRequest, err)
 				some[i].checked.Piece = nil
 			}
 			return nil
@@ -189,7 +189,7 @@ func (im *importer) admitPieces(from rpc.Endpoint, some []fetched) error {
 	im.mu.Lock()
 	defer im.mu.Unlock()
 	for _, p := range some {
-		im.finish(p.commission, p.checked.Tiers)
+		im.finish(p.summaryRequest, p.checked.Tiers)
 	}
 	return nil
 }

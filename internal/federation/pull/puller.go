@@ -4,7 +4,7 @@
 //
 //  1. arrange finds the partitions that this store leads, and one of the partner's replicas for each (importer.go, handover.go).
 //  2. A session watches that replica. It has new reports admitted at once, and queues the offers that are lacking (session.go).
-//  3. If the backlog would take long, summarise queues a summary ahead of it (commission.go), and a table of sources is ordered (table.go).
+//  3. If the backlog would take long, summarise queues a summary ahead of it (summaryrequest.go), and a table of sources is ordered (table.go).
 //  4. Package schedule divides the queue among the links. A flight fetches one job, and hands its blocks to package verify (flight.go).
 //  5. Once all that was offered before a reading of the partner's clock is held, settle makes that the import point (debt.go).
 //

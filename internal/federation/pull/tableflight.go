@@ -16,7 +16,7 @@ import (
 // flyTable fetches a job of parts of a table, and queues again those that do not come.
 func (im *importer) flyTable(ctx context.Context, f *schedule.Flight) {
 	const fruitless = 3
-	o := f.Job[0].Commission.(*order)
+	o := f.Job[0].Tag.(*order)
 	im.mu.Lock()
 	o.begun = true
 	im.mu.Unlock()

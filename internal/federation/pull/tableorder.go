@@ -98,7 +98,7 @@ func (im *importer) fillOrders(ctx context.Context) {
 			im.puller.Log.Info("table of sources", "partner", im.partner, "bytes", o.name.Size, "error", err)
 			im.mu.Lock()
 			o.packed, o.err, o.endedAt = nil, err, time.Now()
-			im.recall(im.scheduler.Drop(func(w schedule.Want) bool { return w.Commission == o }))
+			im.recall(im.scheduler.Drop(func(w schedule.Want) bool { return w.Tag == o }))
 			im.mu.Unlock()
 		}
 		if !host.Pause(ctx, time.Hour, ordered) {
@@ -126,7 +126,7 @@ func (im *importer) fill(ctx context.Context, o *order) error {
 	o.name, o.packed, o.missing = name, make([]byte, name.Size), name.Parts()
 	for i := range uint64(name.Parts()) {
 		part := frontier.Span{Range: frontier.Range{From: i, To: i + 1}}
-		im.scheduler.Put(schedule.Want{Span: part, From: o.from, Bytes: tables.PartSize, After: time.Now(), Kind: schedule.TablePart, Commission: o})
+		im.scheduler.Put(schedule.Want{Span: part, From: o.from, Bytes: tables.PartSize, After: time.Now(), Kind: schedule.TablePart, Tag: o})
 	}
 	im.mu.Unlock()
 	im.wake.Raise()

@@ -19,8 +19,8 @@ type Want struct {
 	After time.Time // it is not asked for before this
 
 	// A want of any Kind but Records is for a piece of a summary. Its Span then only names it, and is never claimed.
-	Kind       Kind
-	Commission any // the caller's
+	Kind Kind
+	Tag  any // the caller's
 
 	Refusals int // fetches that its sender spoilt. After one it goes alone, so that it holds up no other.
 	Mishaps  int // fetches that brought nothing, or could not be stored

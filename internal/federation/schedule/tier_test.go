@@ -8,8 +8,8 @@ import (
 	"example.org/entente/internal/model/record"
 )
 
-// commission wants a piece of each of 85 partitions.
-func (m *model) commission(kind Kind, bytes float64) {
+// summary request wants a piece of each of 85 partitions.
+func (m *model) summaryRequest(kind Kind, bytes float64) {
 	for p := range record.Partition(85) {
 		span := frontier.Span{Log: frontier.Log{Life: frontier.Life(kind), Partition: p}, Range: frontier.Range{To: 1}}
 		m.Put(Want{Span: span, From: "far", Bytes: int64(bytes), After: m.now, Kind: kind})
@@ -25,7 +25,7 @@ func dishes(t *testing.T) *model {
 
 func TestTheUrgentTierIsAskedForInOneRound(t *testing.T) {
 	m := dishes(t)
-	m.commission(UrgentRows, 12*kB)
+	m.summaryRequest(UrgentRows, 12*kB)
 	if m.run(tick); m.Len() > 0 || m.calls != m.streams {
 		t.Errorf("%d calls have left %d pieces for a second round", m.calls, m.Len())
 	}
@@ -36,7 +36,7 @@ func TestPatchesThatAreSlowToComeAreNotAskedForAgain(t *testing.T) {
 	m.offer(300, frontier.Bulk, 50*kB)
 	m.run(time.Hour)
 	m.calls, m.trip = 0, 8*time.Second
-	m.commission(Patch, kB)
+	m.summaryRequest(Patch, kB)
 	if m.run(time.Hour); m.calls != 1 {
 		t.Errorf("a round of patches took %d calls", m.calls)
 	}
@@ -50,7 +50,7 @@ func TestPiecesThatAreSmallerThanGuessedAreNoTrickle(t *testing.T) {
 		m := newModel(t, map[string]float64{"a": c.rate})
 		m.trip = time.Second
 		m.Choked()
-		m.commission(HazardRows, 6*kB)
+		m.summaryRequest(HazardRows, 6*kB)
 		for span := range m.lacking {
 			m.lacking[span] = 150
 		}

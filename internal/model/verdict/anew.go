@@ -76,7 +76,7 @@ func (j *Judge) widenRenumbered(left []int32) {
 }
 
 // mayBeOutdated reports whether the leader's margin could be lost, were each such report as new as it may be if it is the warier, and else as old.
-func mayBeOutdated(h *hearing) bool {
+func mayBeOutdated(h *evaluation) bool {
 	some, credible := false, false
 	for k := range h.ballots {
 		if b := &h.ballots[k]; h.entries[b.claim].widened {
@@ -94,7 +94,7 @@ func mayBeOutdated(h *hearing) bool {
 
 // mayBeSaidSince reports whether one of some claims may be new, is more cautious than a ruling, and last came after it.
 // Its id is then no sign that the ruling has weighed it.
-func mayBeSaidSince(h *hearing, ruling int32, claims []int32) bool {
+func mayBeSaidSince(h *evaluation, ruling int32, claims []int32) bool {
 	return slices.ContainsFunc(claims, func(i int32) bool {
 		n, e := &h.notes[i], &h.entries[i]
 		return e.widened && e.kind == report && e.doubt == 0 && n.latest != noLatest && h.values[i].Compare(&h.values[ruling]) < 0 &&

@@ -6,10 +6,10 @@ import "cmp"
 // have read when some set of entries was complete. Row 0 is for the credible
 // ones, and each next row leaves out their lowest class. Those are the tiers, and one
 // more follows them, for the counted claims.
-func (h *hearing) row(n int) []int64 { return h.floors[n*len(h.eras.here):][:len(h.eras.here)] }
+func (h *evaluation) row(n int) []int64 { return h.floors[n*len(h.eras.here):][:len(h.eras.here)] }
 
 // clearFloors makes the rows those of empty sets.
-func (h *hearing) clearFloors() {
+func (h *evaluation) clearFloors() {
 	resize(&h.floors, (h.tiers+1)*len(h.eras.here))
 	floors := h.floors
 	for at := range floors {
@@ -18,7 +18,7 @@ func (h *hearing) clearFloors() {
 }
 
 // carryDown carries each class down to the rows below, and returns the tiers' rows.
-func (h *hearing) carryDown() []int64 {
+func (h *evaluation) carryDown() []int64 {
 	eras := len(h.eras.here)
 	rows := h.floors[:h.tiers*eras]
 	above := rows[eras:]
@@ -30,7 +30,7 @@ func (h *hearing) carryDown() []int64 {
 }
 
 // findLive lists the entries that are not cold under this treaty.
-func (h *hearing) findLive() {
+func (h *evaluation) findLive() {
 	if h.mayBar {
 		h.barAll()
 	}
@@ -41,7 +41,7 @@ func (h *hearing) findLive() {
 }
 
 // findUncovered lists the entries that last, or that the credible reports leave live. If covers is set, it chooses among those reports.
-func (h *hearing) findUncovered(covers func(int32) bool) {
+func (h *evaluation) findUncovered(covers func(int32) bool) {
 	h.clearFloors()
 	resize(&h.live, len(h.entries))
 	h.cover(h.live)
@@ -70,7 +70,7 @@ func (h *hearing) findUncovered(covers func(int32) bool) {
 }
 
 // barAll gives their roles to the entries whose tellers are unmapped or overdrawn.
-func (h *hearing) barAll() {
+func (h *evaluation) barAll() {
 	for i := range h.entries {
 		if e := &h.entries[i]; h.standings[i]&(isUnmapped|isOverdrawn) != 0 && e.kind != noEntry {
 			barred := h.barred(int32(i))
@@ -81,7 +81,7 @@ func (h *hearing) barAll() {
 }
 
 // cover enters the credible reports in the rows, and gives each entry the place of its own floor.
-func (h *hearing) cover(cells []int32) {
+func (h *evaluation) cover(cells []int32) {
 	entries, floors, eras := h.entries[:len(cells)], h.floors, len(h.eras.here)
 	standings := h.standings[:len(cells)]
 	for i := range entries {
@@ -107,18 +107,18 @@ func keepLive(entries []entry, floors []int64, cells []int32) (n int) {
 }
 
 // overtaken reports whether the entries of a row lead one by more than the window.
-func (h *hearing) overtaken(n *note, tier uint8) bool {
+func (h *evaluation) overtaken(n *note, tier uint8) bool {
 	return past(h.floors[int(tier)*len(h.eras.here)+int(n.era)], &n.span) > h.window
 }
 
 // fresh reports whether step 5 would leave an entry standing.
-func (h *hearing) fresh(i int32) bool {
+func (h *evaluation) fresh(i int32) bool {
 	n := &h.notes[i]
 	return n.retimes || !h.overtaken(n, n.tier)
 }
 
 // setAside is step 5. It leaves the floors for later steps.
-func (h *hearing) setAside() {
+func (h *evaluation) setAside() {
 	standing := h.counted
 	h.findFloors(standing)
 	if kept := h.freshFirst(standing); kept > 0 { // see keepOrAll
@@ -130,7 +130,7 @@ func (h *hearing) setAside() {
 }
 
 // findFloors makes the tiers' rows those of the credible ones of some standing claims.
-func (h *hearing) findFloors(standing []int32) {
+func (h *evaluation) findFloors(standing []int32) {
 	h.clearFloors()
 	enterCredible(standing, h.notes, h.floors, len(h.eras.here))
 	h.toFloors(h.carryDown(), false)
@@ -145,7 +145,7 @@ func enterCredible(list []int32, notes []note, floors []int64, eras int) {
 }
 
 // freshFirst moves the fresh entries of a list to its front, in order, and returns their number.
-func (h *hearing) freshFirst(list []int32) (kept int) {
+func (h *evaluation) freshFirst(list []int32) (kept int) {
 	notes, floors, eras := h.notes, h.floors, len(h.eras.here)
 	for at, i := range list {
 		n := &notes[i]

@@ -13,7 +13,7 @@ import (
 // or on a row that is missing, and the rule sees to it that neither ends what only evidence can.
 
 // needsReading reports whether a listing or a doubt outlasts a cell with no reading. That a thing had gone does not: it is back.
-func (h *hearing) needsReading(x *bulletin) bool {
+func (h *evaluation) needsReading(x *bulletin) bool {
 	return x.basis == record.Stated && h.rule.NeedsEvidence(&h.values[x.telling])
 }
 
@@ -30,7 +30,7 @@ func (e enders) add(key string, y *bulletin) {
 }
 
 // newestOver returns the newest listing that could end x. A loader that is not credible holds no senior's blank back.
-func (h *hearing) newestOver(e enders, key string, x *bulletin) (*bulletin, bool) {
+func (h *evaluation) newestOver(e enders, key string, x *bulletin) (*bulletin, bool) {
 	least := min(int(x.teller), h.rule.CredibleClass)
 	if !h.needsReading(x) {
 		return e.all.over(key, least)
@@ -44,7 +44,7 @@ func (h *hearing) newestOver(e enders, key string, x *bulletin) (*bulletin, bool
 
 // dropUnread keeps in sight each of the listings that are left which the treaty cannot read, if it has left one of its feed standing.
 // With a vote, it would set that one aside.
-func (h *hearing) dropUnread(kept []*bulletin) []*bulletin {
+func (h *evaluation) dropUnread(kept []*bulletin) []*bulletin {
 	unread := func(b *bulletin) bool { return b.basis == record.Unread && !h.withdraws(b) }
 	if !slices.ContainsFunc(kept, unread) {
 		return kept
@@ -72,7 +72,7 @@ type term struct {
 
 // withdrawLeavers ends step 4.6. That a thing has left one list is no all-clear while any of its issuer's is more cautious,
 // under any of its ids. Nor does it become one when that other list falls silent.
-func (h *hearing) withdrawLeavers() {
+func (h *evaluation) withdrawLeavers() {
 	const mostCompared = 64 // so that no lists make this quadratic; with more, all are withdrawn
 	clears := func(b *bulletin) bool { return b.basis == record.NoRow && h.values[b.telling].Sense == treaty.Clear }
 	if !slices.ContainsFunc(h.bulletins, clears) {
@@ -92,12 +92,12 @@ func (h *hearing) withdrawLeavers() {
 	})
 }
 
-func (h *hearing) byFeed(a, b *bulletin) int {
+func (h *evaluation) byFeed(a, b *bulletin) int {
 	return cmp.Or(strings.Compare(a.edition.Series, b.edition.Series), cmp.Compare(h.claims[a.telling].scope(), h.claims[b.telling].scope()))
 }
 
 // listedTerms returns one for each of the fact's listings that has a cell's value.
-func (h *hearing) listedTerms() (terms []term) {
+func (h *evaluation) listedTerms() (terms []term) {
 	var listings []*bulletin
 	for k := range h.room {
 		if isListed(&h.room[k]) {

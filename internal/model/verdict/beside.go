@@ -83,8 +83,8 @@ func (j *Judge) decideOthers(thing string) Verdict {
 	return b.judge.Decide(j.policy, thing, j.attribute, b.otherClaims, func(k int) record.ID { return j.idOf(int(b.others[k])) })
 }
 
-// graverThan reports whether a hearing shows a danger or a restriction that another does not.
-func (h *hearing) graverThan(other *hearing) bool {
+// graverThan reports whether an evaluation shows a danger or a restriction that another does not.
+func (h *evaluation) graverThan(other *evaluation) bool {
 	now, was := &h.shown, &other.shown
 	if h.danger && !other.danger && was.Sense != treaty.Hazard {
 		return true

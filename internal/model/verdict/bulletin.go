@@ -39,7 +39,7 @@ type bulletin struct {
 func hasEdition(b *bulletin) bool { return b.edition != record.Edition{} }
 
 // findBulletins is steps 4.1 to 4.6, which leave the bulletins that stand. They read exact stamps.
-func (h *hearing) findBulletins() {
+func (h *evaluation) findBulletins() {
 	h.sortTellings(h.tellings)
 	// Each telling makes a bulletin or is retold, so these never move.
 	h.bulletins, h.room = h.bulletins[:0], slices.Grow(h.room[:0], 2*len(h.tellings))
@@ -81,7 +81,7 @@ func (h *hearing) findBulletins() {
 }
 
 // byIssuer brings together the bulletins that can end each other.
-func (h *hearing) byIssuer(a, b *bulletin) int {
+func (h *evaluation) byIssuer(a, b *bulletin) int {
 	if c := strings.Compare(a.issuer.Prefix, b.issuer.Prefix); c != 0 {
 		return c
 	}
@@ -89,7 +89,7 @@ func (h *hearing) byIssuer(a, b *bulletin) int {
 }
 
 // placeAll gives each bulletin its place, while those of one name are together.
-func (h *hearing) placeAll() {
+func (h *evaluation) placeAll() {
 	for k, b := range h.bulletins {
 		if first := h.bulletins[b.name]; int32(k) != b.name {
 			b.place, b.seriesKey, b.basis = first.place, first.seriesKey, first.basis
@@ -123,15 +123,15 @@ func (f *fact) placeOf(name string) place {
 
 func sameName(a, b *Claim) bool { return a.Ref == b.Ref && a.scope() == b.scope() }
 
-func (h *hearing) sayTheSame(x, y int32) bool { return h.values[x].Compare(&h.values[y]) == 0 }
+func (h *evaluation) sayTheSame(x, y int32) bool { return h.values[x].Compare(&h.values[y]) == 0 }
 
 func (f *fact) hashName(i int32) uint64 { return xxh3.HashString(f.claims[i].Ref) }
 
 // sortTellings brings those of each name together, by value and era, and then from the first.
-func (h *hearing) sortTellings(tellings []int32) { h.group(tellings, h.hashName, h.byTelling) }
+func (h *evaluation) sortTellings(tellings []int32) { h.group(tellings, h.hashName, h.byTelling) }
 
 // dropOutdated is steps 4.3 to 4.6, for one issuer's bulletins.
-func (h *hearing) dropOutdated(issued []*bulletin) []*bulletin {
+func (h *evaluation) dropOutdated(issued []*bulletin) []*bulletin {
 	var listings []*bulletin
 	for _, b := range issued {
 		if isListed(b) {
@@ -148,12 +148,12 @@ func (h *hearing) dropOutdated(issued []*bulletin) []*bulletin {
 }
 
 // isUnvouched reports whether a bulletin gives no warning, and has no credible teller. Anyone can name an issuer.
-func (h *hearing) isUnvouched(b *bulletin) bool {
+func (h *evaluation) isUnvouched(b *bulletin) bool {
 	return h.values[b.telling].Sense == treaty.Clear && int(b.teller) < h.rule.CredibleClass
 }
 
 // dropUnvouched is step 4.7: such a bulletin casts no vote against a warning of its issuer that a credible teller has passed on.
-func (h *hearing) dropUnvouched(issued []*bulletin) []*bulletin {
+func (h *evaluation) dropUnvouched(issued []*bulletin) []*bulletin {
 	if !slices.ContainsFunc(issued, func(b *bulletin) bool { return h.warns(b) && int(b.teller) >= h.rule.CredibleClass }) {
 		return issued
 	}
@@ -171,9 +171,9 @@ type message struct {
 	value record.Value
 }
 
-func (h *hearing) messageOf(i int32) message { return message{h.claims[i].Ref, h.values[i].Value} }
+func (h *evaluation) messageOf(i int32) message { return message{h.claims[i].Ref, h.values[i].Value} }
 
-func (h *hearing) byMessage(x, y int32) int {
+func (h *evaluation) byMessage(x, y int32) int {
 	if c := strings.Compare(h.claims[x].Ref, h.claims[y].Ref); c != 0 {
 		return c
 	}
@@ -183,7 +183,7 @@ func (h *hearing) byMessage(x, y int32) int {
 	return h.values[x].Compare(&h.values[y])
 }
 
-func (h *hearing) byTelling(x, y int32) int {
+func (h *evaluation) byTelling(x, y int32) int {
 	if c := h.byMessage(x, y); c != 0 {
 		return c
 	} else if a, b := &h.claims[x], &h.claims[y]; h.entries[x].era != h.entries[y].era {
@@ -205,14 +205,14 @@ func (f *fact) byName(x, y int32) int {
 	return bytes.Compare(idA[:], idB[:])
 }
 
-func (h *hearing) newBulletin(telling int32) *bulletin {
+func (h *evaluation) newBulletin(telling int32) *bulletin {
 	h.room = append(h.room, bulletin{telling: telling, span: h.entries[telling].span})
 	h.bulletins = append(h.bulletins, &h.room[len(h.room)-1])
 	return &h.room[len(h.room)-1]
 }
 
 // addBulletin is step 4.1, for the sorted tellings of one name and value.
-func (h *hearing) addBulletin(tellings []int32) *bulletin {
+func (h *evaluation) addBulletin(tellings []int32) *bulletin {
 	b := h.newBulletin(tellings[0])
 	for _, i := range tellings {
 		held, x := &h.entries[b.telling], &h.entries[i]
@@ -230,7 +230,7 @@ func (h *hearing) addBulletin(tellings []int32) *bulletin {
 
 // doubtRetimed keeps in sight a revoked telling that may be the first of a bulletin which still stands. An echo
 // times that bulletin now, so it may seem to have answered a warning or a restriction that is the newer.
-func (h *hearing) doubtRetimed() {
+func (h *evaluation) doubtRetimed() {
 	stands, atRisk := map[message]int32{}, false
 	for _, i := range h.live {
 		if kind := h.entries[i].kind; kind == report || kind == telling || kind == unheard {
@@ -256,7 +256,7 @@ func (h *hearing) doubtRetimed() {
 }
 
 // stand makes a bulletin its issuer's claim.
-func (h *hearing) stand(b *bulletin) {
+func (h *evaluation) stand(b *bulletin) {
 	i := b.telling
 	if h.values[i].Sense == treaty.NoValue {
 		h.inputs[i].Role = RoleWithdrawal

@@ -18,7 +18,7 @@ const (
 )
 
 // concern is that of the value shown, except that only a settled value in no queue is safe.
-func (h *hearing) concern(v *Verdict) Concern {
+func (h *evaluation) concern(v *Verdict) Concern {
 	rule, shown := h.rule, &h.shown
 	switch sure := v.Rank == 0 && v.Status == Settled; {
 	case shown.Sense == treaty.Hazard:

@@ -17,7 +17,7 @@ type candidate struct {
 }
 
 // count is steps 7 and 8, apart from holds, for a fact with at least one counted claim.
-func (h *hearing) count(v *Verdict) {
+func (h *evaluation) count(v *Verdict) {
 	if findLeader(h, v); v.Rule == Unopposed {
 		return
 	}
@@ -27,7 +27,7 @@ func (h *hearing) count(v *Verdict) {
 }
 
 // findLeader is step 7. It decides the fact if that is unopposed.
-func findLeader(h *hearing, v *Verdict) {
+func findLeader(h *evaluation, v *Verdict) {
 	h.scale.prepare(len(h.policy.networks), h.rule.Cap)
 	leader := h.leader()
 	h.leading, h.shown, v.Support = leader, *h.valueAt(leader.value), leader.support
@@ -37,7 +37,7 @@ func findLeader(h *hearing, v *Verdict) {
 }
 
 // takeMargin decides between the leader, whose support is known, and some ballots that disagree.
-func takeMargin(h *hearing, v *Verdict) {
+func takeMargin(h *evaluation, v *Verdict) {
 	ballots, leader := h.ballots, h.leading
 	v.Opposition = h.scale.of(ballots[:leader.from], ballots[leader.to:])
 	switch {
@@ -53,7 +53,7 @@ func takeMargin(h *hearing, v *Verdict) {
 
 // winsByFading reports whether the leader has its margin only because more cautious numbers have faded behind others yet more so.
 // A report of more danger must not open the way for one of less.
-func winsByFading(h *hearing) bool {
+func winsByFading(h *evaluation) bool {
 	exchange := func(wanted func(*ballot) bool) (some bool) {
 		for k := range h.ballots {
 			if b := &h.ballots[k]; wanted(b) {
@@ -76,7 +76,7 @@ func winsByFading(h *hearing) bool {
 
 // outweighs reports whether the leader has the margin. A witness with two values gives it only an even share,
 // so that none settles by itself what it cannot order.
-func (h *hearing) outweighs(v *Verdict) bool {
+func (h *evaluation) outweighs(v *Verdict) bool {
 	support := v.Support
 	if h.split {
 		even := slices.Clone(h.ballots[h.leading.from:h.leading.to])
@@ -88,7 +88,7 @@ func (h *hearing) outweighs(v *Verdict) bool {
 	return support > 0 && 100*support >= int64(h.rule.Margin)*v.Opposition
 }
 
-func (h *hearing) leader() candidate {
+func (h *evaluation) leader() candidate {
 	if h.alike {
 		return candidate{0, 0, len(h.ballots), h.scale.of(h.ballots)}
 	}
@@ -110,7 +110,7 @@ func (h *hearing) leader() candidate {
 
 // median returns the candidate of the numbers, which are ballots[from:]. It compares
 // strengths and not sums, or a crowd could slip the cap by varying its last digit.
-func (h *hearing) median(from int) candidate {
+func (h *evaluation) median(from int) candidate {
 	ballots := h.ballots
 	resize(&h.strengths, len(ballots))
 	after := h.strengths
@@ -137,7 +137,7 @@ func (h *hearing) median(from int) candidate {
 	return c
 }
 
-func (h *hearing) strongDissent(leader candidate) bool {
+func (h *evaluation) strongDissent(leader candidate) bool {
 	var agreeing, dissenting int64
 	var highest int8
 	for _, b := range h.ballots[leader.from:leader.to] {
@@ -152,7 +152,7 @@ func (h *hearing) strongDissent(leader candidate) bool {
 }
 
 // hold is the rest of step 8: it finds the warnings that still hold, and what a contested fact shows.
-func (h *hearing) hold(v *Verdict) {
+func (h *evaluation) hold(v *Verdict) {
 	h.holding = h.holding[:0]
 	for k := range h.ballots {
 		if b := &h.ballots[k]; b.sense.Warns() {
@@ -180,19 +180,19 @@ func (h *hearing) hold(v *Verdict) {
 }
 
 // holdIfUnanswered takes a warning or a restriction that step 5 has left. An unlisted value holds against no other.
-func (h *hearing) holdIfUnanswered(i int32) {
+func (h *evaluation) holdIfUnanswered(i int32) {
 	n := &h.notes[i]
 	if n.credible && !h.answeredByAnyClass(n) && (h.values[i].Sense == treaty.Hazard || h.shown.Sense != treaty.Unlisted) {
 		n.holds, h.holding = true, append(h.holding, i)
 	}
 }
 
-func (h *hearing) answeredByAnyClass(n *note) bool {
+func (h *evaluation) answeredByAnyClass(n *note) bool {
 	return h.rule.AnyClassAnswers && h.overtaken(n, uint8(h.tierOf(int8(h.terms.CredibleClass))))
 }
 
 // heard returns the claims that a ruling has to answer: the counted and the holding.
-func (h *hearing) heard() []int32 {
+func (h *evaluation) heard() []int32 {
 	if h.rule.Descriptive {
 		return nil
 	}

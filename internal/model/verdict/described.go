@@ -7,7 +7,7 @@ package verdict
 const disagreements = ReasonUnheard | ReasonUnlistedIssuer
 
 // describe is steps 4.7 to 8 for such an attribute.
-func describe(h *hearing, v *Verdict) {
+func describe(h *evaluation, v *Verdict) {
 	standBulletins(h, v, toNone)
 	h.findFloors(h.counted)
 	h.weigh()

@@ -13,8 +13,8 @@ type deadline struct {
 	era int32
 }
 
-// An expiry finds when the value of a finished hearing needs a new report. It changes nothing that the hearing has decided.
-type expiry struct{ *hearing }
+// An expiry finds when the value of a finished evaluation needs a new report. It changes nothing that the evaluation has decided.
+type expiry struct{ *evaluation }
 
 // due is step 11. It reads only what a summary's row has of each entry, so rows and records give one time.
 func (h expiry) due(v *Verdict) timeline.Instant {

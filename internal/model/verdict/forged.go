@@ -28,7 +28,7 @@ func (p *Policy) MayBeForged(c *Claim) bool {
 }
 
 // barForged gives those claims the standing of an overdrawn network's, and returns that if there are any.
-func barForged(h *hearing) (some standing) {
+func barForged(h *evaluation) (some standing) {
 	for i := range h.claims {
 		if h.policy.MayBeForged(&h.claims[i]) {
 			h.standings[i], some = h.standings[i]|isOverdrawn, isOverdrawn

@@ -17,8 +17,8 @@ type Judge struct {
 	SameID func(i, k int) bool
 
 	fact
-	now, then hearing // under the treaty in force, and under an earlier one
-	inputs    []Input // by claim; those of now
+	now, then evaluation // under the treaty in force, and under an earlier one
+	inputs    []Input    // by claim; those of now
 
 	// For steps 1 to 3.
 	rule       *treaty.Rule
@@ -97,32 +97,32 @@ func (j *Judge) findLive() {
 // decideLive is steps 4 to 10.
 func (j *Judge) decideLive() Verdict {
 	v := Verdict{Inputs: j.inputs}
-	j.now.hear(&v)
+	j.now.evaluate(&v)
 	v.Due = expiry{&j.now}.due(&v)
 	for _, t := range j.policy.past {
 		if j.then.begin(&j.fact, t); j.then.anyWarns() {
-			j.hearAgain(false)
+			j.evaluateAgain(false)
 			j.now.heed(&j.then, &v)
 		}
 	}
 	if len(j.now.weak) > 0 && v.Rule != Ruled && j.now.shown.Sense != treaty.NoValue {
 		j.then.begin(&j.fact, j.policy.terms)
-		j.hearAgain(true)
+		j.evaluateAgain(true)
 		j.now.heedRestored(&j.then)
 	}
 	j.now.conclude(&v, len(j.summarized) > 0 && j.incomplete(&v))
 	return v
 }
 
-// hearAgain takes the live entries through a second hearing, which has begun.
-func (j *Judge) hearAgain(restores bool) {
+// evaluateAgain takes the live entries through a second evaluation, which has begun.
+func (j *Judge) evaluateAgain(restores bool) {
 	j.then.forget()
 	j.then.restores = restores
-	j.then.hear(new(Verdict))
+	j.then.evaluate(new(Verdict))
 }
 
 // conclude gives a verdict its rank and concern. It may be called again, to say that it is incomplete.
-func (h *hearing) conclude(v *Verdict, incomplete bool) {
+func (h *evaluation) conclude(v *Verdict, incomplete bool) {
 	h.reasons |= when(incomplete, ReasonIncompleteSummary)
 	h.rank(v)
 	v.Concern = h.concern(v)

@@ -10,7 +10,7 @@ import (
 
 // readClocks returns the live reports and bulletins that have a bound, and makes them the set in hand.
 // The latest, or else the earliest, is a time that has come, whatever they say and however old they may be.
-func (h *hearing) readClocks() (clocks []int32) {
+func (h *evaluation) readClocks() (clocks []int32) {
 	h.later.reset()
 	for _, k := range h.live {
 		if n, lineage := &h.notes[k], h.claims[k].Lineage; (lineage == FirstHand || lineage == Bulletin && h.inputs[k].Role != RoleRetelling) && (n.latest != noLatest || n.earliest != noEarliest) {
@@ -23,7 +23,7 @@ func (h *hearing) readClocks() (clocks []int32) {
 
 // over returns those of some rulings whose stated end has passed. For one that is no warning, any clock can show that.
 // For a warning it takes a counted claim: one that is no warning unless step 8 gives one, since a report of danger must not bring back what the ruling overruled.
-func (h *hearing) over(rulings []int32) (over map[int32]bool) {
+func (h *evaluation) over(rulings []int32) (over map[int32]bool) {
 	for _, warnings := range [...]bool{true, false} {
 		inHand := false
 		for _, i := range rulings {
@@ -47,7 +47,7 @@ func (h *hearing) over(rulings []int32) (over map[int32]bool) {
 }
 
 // readHarmless makes the counted claims that are no warnings the set in hand.
-func readHarmless(h *hearing) {
+func readHarmless(h *evaluation) {
 	h.later.reset()
 	for _, k := range h.counted {
 		if !h.values[k].Sense.Warns() {
@@ -58,7 +58,7 @@ func readHarmless(h *hearing) {
 
 // mayBeOver returns the rulings that state an end and are no warning, and do not name some clock that may be any time
 // later, as after a gap of unknown length. It also returns the clocks of such eras.
-func (h *hearing) mayBeOver() (unsure map[int32]bool, beyond []int32) {
+func (h *evaluation) mayBeOver() (unsure map[int32]bool, beyond []int32) {
 	timed := slices.DeleteFunc(slices.Clone(h.rulings), func(i int32) bool {
 		lasts, _ := record.Lasts(h.claims[i].Ref)
 		return lasts == 0 || h.values[i].Sense.Warns()
@@ -93,7 +93,7 @@ func (h *hearing) mayBeOver() (unsure map[int32]bool, beyond []int32) {
 }
 
 // doubtEnds queues a fact that is settled by a ruling which may be over.
-func (h *hearing) doubtEnds() {
+func (h *evaluation) doubtEnds() {
 	unsure, beyond := h.mayBeOver()
 	if slices.ContainsFunc(h.rulings, func(i int32) bool { return unsure[i] && h.inputs[i].Role == RoleRuling }) {
 		h.reasons, h.danger = h.reasons|ReasonUnknownAge, true
@@ -104,7 +104,7 @@ func (h *hearing) doubtEnds() {
 }
 
 // spent returns the rulings that are or may be over, and those that their authors have corrected by such a one.
-func (h *hearing) spent() map[int32]bool {
+func (h *evaluation) spent() map[int32]bool {
 	over := h.over(h.rulings)
 	if over == nil {
 		return nil

@@ -19,13 +19,13 @@ func (j *Judge) isOwnListing(i int32) bool {
 }
 
 // isListing reports whether a claim or an entry is a listing, of an own feed or an outside one.
-func (h *hearing) isListing(i int32) bool {
+func (h *evaluation) isListing(i int32) bool {
 	c := &h.claims[i]
 	return c.feed() != "" || c.Lineage == FirstHand && (h.standings[i]&isLister != 0 || c.Marks&wasListed != 0)
 }
 
 // listsAnEnd reports whether a claim or an entry is a listing that gives no warning, and states an end.
-func (h *hearing) listsAnEnd(i int32) bool {
+func (h *evaluation) listsAnEnd(i int32) bool {
 	return h.claims[i].Until != 0 && h.isListing(i) && !h.rule.Sense(h.claims[i].Value).Warns()
 }
 
@@ -139,7 +139,7 @@ func (p *Policy) MayRelist(kind, attribute string, y, x *record.Teller) bool {
 func isListed(b *bulletin) bool { return b.edition.OfFeed() }
 
 // dropRelisted is steps 4.5 and 4.6, for one issuer's listings, and those of its other bulletins that are left.
-func (h *hearing) dropRelisted(listings, others []*bulletin) []*bulletin {
+func (h *evaluation) dropRelisted(listings, others []*bulletin) []*bulletin {
 	slices.SortFunc(listings, func(a, b *bulletin) int {
 		if c := b.edition.Compare(a.edition); c != 0 {
 			return c
@@ -197,7 +197,7 @@ func (h *hearing) dropRelisted(listings, others []*bulletin) []*bulletin {
 // Two more listings of a series are therefore asked: the newest of a claim's own network, and the newest withdrawal.
 
 // addEnder takes listings from the newest down.
-func (h *hearing) addEnder(enders enders, y *bulletin) {
+func (h *evaluation) addEnder(enders enders, y *bulletin) {
 	enders.add(y.edition.Series, y)
 	if enders.add(y.edition.Series+"\x00"+h.claims[y.telling].Teller.Network, y); h.values[y.telling].Sense == treaty.NoValue {
 		enders.add(y.edition.Series+"\x00", y)
@@ -205,7 +205,7 @@ func (h *hearing) addEnder(enders enders, y *bulletin) {
 }
 
 // hasEnded reports whether one of those is a later edition than a listing or a doubt, and does not spare it.
-func (h *hearing) hasEnded(enders enders, x *bulletin, at *span) bool {
+func (h *evaluation) hasEnded(enders enders, x *bulletin, at *span) bool {
 	own, spoke := h.newestOver(enders, x.edition.Series+"\x00"+h.claims[x.telling].Teller.Network, x)
 	null, withdrew := h.newestOver(enders, x.edition.Series+"\x00", x)
 	return spoke && own.edition.Revises(x.edition) || withdrew && null.edition.Revises(x.edition) && h.eras.lead(at, &h.entries[null.telling].span) == 0
@@ -213,7 +213,7 @@ func (h *hearing) hasEnded(enders enders, x *bulletin, at *span) bool {
 
 // dropStranded is the end of step 4.6, for the listings that are left from the newest down. A withdrawal
 // that has not ended a clear value of its feed, of its own edition or an earlier one, is kept in sight.
-func (h *hearing) dropStranded(kept []*bulletin) []*bulletin {
+func (h *evaluation) dropStranded(kept []*bulletin) []*bulletin {
 	isNull := func(b *bulletin) bool { return isListed(b) && h.values[b.telling].Sense == treaty.NoValue }
 	if !slices.ContainsFunc(kept, isNull) {
 		return kept
@@ -256,7 +256,7 @@ func (l leaders) over(key string, class int) (*bulletin, bool) {
 
 // standingListings returns, by series, the listings of outside feeds that step 4 has left in a scope, each with its teller class.
 // It also returns the enders among all their tellings.
-func (h *hearing) standingListings(scope uint8) (map[string][]*bulletin, enders) {
+func (h *evaluation) standingListings(scope uint8) (map[string][]*bulletin, enders) {
 	tellers, standing := map[message]int8{}, map[string][]*bulletin{}
 	var all []*bulletin
 	for _, i := range slices.Sorted(slices.Values(h.tellings)) {
@@ -287,7 +287,7 @@ func (h *hearing) standingListings(scope uint8) (map[string][]*bulletin, enders)
 
 // amongListings takes a doubt of an outside feed, and that feed's standing listings from the newest down.
 // It returns the one that the doubt confirms, or the doubt itself, and whether one has ended it as in step 4.6.
-func (h *hearing) amongListings(doubt int32, teller int8, listings []*bulletin, enders enders) (confirms int32, ended bool) {
+func (h *evaluation) amongListings(doubt int32, teller int8, listings []*bulletin, enders enders) (confirms int32, ended bool) {
 	const mostCompared = 64 // so that no list makes this quadratic; to read fewer only queues more
 	edition, said := h.claims[doubt].edition(), &h.values[doubt]
 	x := &bulletin{telling: doubt, place: place{edition: edition}, teller: teller}

@@ -19,7 +19,7 @@ const (
 )
 
 // lend lists a bulletin that is left, if its issuer's class is more than its teller can vouch for.
-func (h *hearing) lend(b *bulletin, lends loan) {
+func (h *evaluation) lend(b *bulletin, lends loan) {
 	switch in := &h.inputs[b.telling]; {
 	case b.teller >= in.Class || h.withdraws(b):
 	case int(b.teller) >= h.rule.CredibleClass && h.values[b.telling].Sense == treaty.Hazard: // whatever it outweighs, the fact shows a hazard
@@ -32,8 +32,8 @@ func (h *hearing) lend(b *bulletin, lends loan) {
 	}
 }
 
-// hearOnLoan is steps 4 to 8, under the loan that step 4.7 chooses.
-func (h *hearing) hearOnLoan(v *Verdict) {
+// evaluateOnLoan is steps 4 to 8, under the loan that step 4.7 chooses.
+func (h *evaluation) evaluateOnLoan(v *Verdict) {
 	h.sort()
 	if h.bulletins = h.bulletins[:0]; len(h.tellings) > 0 {
 		h.recallBulletins()
@@ -46,7 +46,7 @@ func (h *hearing) hearOnLoan(v *Verdict) {
 	loan := toWarnings
 	h.hearReports(v, loan)
 	if slices.ContainsFunc(h.lowered, h.restricts) {
-		loan, _ = h.hearIfWarier(v, toRestrictions, loan)
+		loan, _ = h.evaluateIfWarier(v, toRestrictions, loan)
 	}
 	if !h.lends {
 		return
@@ -57,14 +57,14 @@ func (h *hearing) hearOnLoan(v *Verdict) {
 		return lent
 	})
 	if leans || h.anyRestricts() {
-		loan, alike := h.hearIfWarier(v, toNone, loan)
+		loan, alike := h.evaluateIfWarier(v, toNone, loan)
 		h.borrowed = leans && loan != toNone && !alike
 	}
 }
 
-// hearIfWarier hears the reports under another loan, and goes back to the last unless that shows a more cautious value.
+// evaluateIfWarier evaluates the reports under another loan, and goes back to the last unless that shows a more cautious value.
 // It returns the one that stands, and whether the other settles the fact on a value that agrees with the last's.
-func (h *hearing) hearIfWarier(v *Verdict, other, last loan) (stands loan, alike bool) {
+func (h *evaluation) evaluateIfWarier(v *Verdict, other, last loan) (stands loan, alike bool) {
 	before := h.shown
 	h.unhear()
 	h.hearReports(v, other)
@@ -79,7 +79,7 @@ func (h *hearing) hearIfWarier(v *Verdict, other, last loan) (stands loan, alike
 }
 
 // unhear takes back what hearReports has done.
-func (h *hearing) unhear() {
+func (h *evaluation) unhear() {
 	for _, i := range h.counted {
 		h.inputs[i].Weight = 0
 	}
@@ -93,7 +93,7 @@ func (h *hearing) unhear() {
 }
 
 // anyRestricts reports whether any live entry restricts the value shown.
-func (h *hearing) anyRestricts() bool {
+func (h *evaluation) anyRestricts() bool {
 	return slices.ContainsFunc(h.live, func(i int32) bool {
 		h.readValue(i)
 		return h.restricts(i)

@@ -13,7 +13,7 @@ type mandates struct {
 	terms *terms
 }
 
-func (h *hearing) mandates() mandates { return mandates{h.fact, h.terms} }
+func (h *evaluation) mandates() mandates { return mandates{h.fact, h.terms} }
 
 // treaties returns those that have been in force, up to this one.
 func (m mandates) treaties() []*treaty.Treaty { return m.policy.history[:m.terms.place+1] }

@@ -53,8 +53,8 @@ func (j *Judge) Follow(p *Precedent) (stop func() *Precedent) {
 	}
 }
 
-// recallBulletins is findBulletins, by way of a precedent if the hearing keeps one.
-func (h *hearing) recallBulletins() {
+// recallBulletins is findBulletins, by way of a precedent if the evaluation keeps one.
+func (h *evaluation) recallBulletins() {
 	switch {
 	case h.precedent == nil:
 		h.findBulletins()
@@ -65,7 +65,7 @@ func (h *hearing) recallBulletins() {
 	}
 }
 
-func (h *hearing) fits(p *Precedent) bool {
+func (h *evaluation) fits(p *Precedent) bool {
 	if p == nil || p.terms != h.terms || p.rule != h.rule || len(p.tellings) != len(h.tellings) {
 		return false
 	}
@@ -77,7 +77,7 @@ func (h *hearing) fits(p *Precedent) bool {
 	return true
 }
 
-func (h *hearing) follow(p *Precedent) {
+func (h *evaluation) follow(p *Precedent) {
 	for k, i := range h.tellings {
 		h.inputs[i], h.notes[i] = p.tellings[k].after, p.tellings[k].note
 	}
@@ -92,7 +92,7 @@ func (h *hearing) follow(p *Precedent) {
 }
 
 // setPrecedent is findBulletins. It returns nil if that needed an id, which a claim alone does not give.
-func (h *hearing) setPrecedent() *Precedent {
+func (h *evaluation) setPrecedent() *Precedent {
 	p := &Precedent{terms: h.terms, rule: h.rule, tellings: make([]heardTelling, len(h.tellings))}
 	tellings, places, doubted := slices.Clone(h.tellings), make([]int32, len(h.claims)), len(h.others)
 	for k, i := range tellings {

@@ -32,7 +32,7 @@ func (c *Claim) Outdates(entry *Claim) bool {
 }
 
 // endProxies takes out of the doubts each proxy whose witness has reported since, or whose telling, ruling or repeat has come.
-func endProxies(h *hearing) {
+func endProxies(h *evaluation) {
 	type name struct {
 		source, witness string
 		under           uint8

@@ -16,7 +16,7 @@ const (
 )
 
 // label gives each counted claim its role.
-func (h *hearing) label(v *Verdict) {
+func (h *evaluation) label(v *Verdict) {
 	best, showsLeader := int8(NoClass), v.Rule == Unopposed || v.Rule == Margin
 	for k := range h.ballots {
 		i, supports := h.ballots[k].claim, uint(k-h.leading.from) < uint(h.leading.to-h.leading.from)
@@ -30,7 +30,7 @@ func (h *hearing) label(v *Verdict) {
 }
 
 // queue is step 10: it finds the reasons for a person to look, under this treaty.
-func (h *hearing) queue(v *Verdict) {
+func (h *evaluation) queue(v *Verdict) {
 	h.reasons |= when(v.Status == Contested, ReasonContested) | when(h.borrowed && v.Rule != Ruled, ReasonBorrowedWeight)
 	lapsed := h.lapsedRulings()
 	for _, i := range h.others {
@@ -60,7 +60,7 @@ func (h *hearing) queue(v *Verdict) {
 }
 
 // mayBeSure reports whether a ballot is a hazard that would hold, but for a confidence of 1. That is how JavaScript writes 1.0.
-func (h *hearing) mayBeSure(b ballot) bool {
+func (h *evaluation) mayBeSure(b ballot) bool {
 	n := &h.notes[b.claim]
 	return b.isHazard() && n.confidence == 1 && int(n.voice) >= h.least && !h.answeredByAnyClass(n)
 }
@@ -68,7 +68,7 @@ func (h *hearing) mayBeSure(b ballot) bool {
 // showsNoReading reports whether an attribute that has hazards shows a value that does not fit it, or that the treaty lists as
 // neither hazard nor clear. That may be a hazard misspelt, or a mark for no reading, and has replaced its own witness's hazard
 // whatever its class. A list's word for no reading is left out, since the importer ends no hazard by one.
-func (h *hearing) showsNoReading() bool {
+func (h *evaluation) showsNoReading() bool {
 	if h.shown.Sense != treaty.Unlisted || len(h.rule.Hazards) == 0 && h.rule.HazardAt == nil {
 		return false
 	}
@@ -76,13 +76,13 @@ func (h *hearing) showsNoReading() bool {
 		slices.ContainsFunc(h.ballots, func(b ballot) bool { return !h.isListing(b.claim) && h.agrees(b.claim, &h.shown) })
 }
 
-func (h *hearing) flagUnanswered(i int32) {
+func (h *evaluation) flagUnanswered(i int32) {
 	in := &h.inputs[i]
 	in.Flags |= when(!in.Role.Counted(), Unanswered)
 }
 
 // troubles reports whether an entry in doubt speaks against the value shown.
-func (h *hearing) troubles(i int32) bool {
+func (h *evaluation) troubles(i int32) bool {
 	switch h.notes[i].reason {
 	case ReasonUnheard, ReasonUnlistedIssuer:
 		return !h.agrees(i, &h.shown)
@@ -95,11 +95,11 @@ func (h *hearing) troubles(i int32) bool {
 }
 
 // countsWarier reports whether some counted claim restricts the value shown. A ruling that was opposed or reopened would have kept that in sight.
-func countsWarier(h *hearing) bool {
+func countsWarier(h *evaluation) bool {
 	return slices.ContainsFunc(h.ballots, func(b ballot) bool { return h.restricts(b.claim) })
 }
 
-func (h *hearing) isWarier(b *ballot) bool {
+func (h *evaluation) isWarier(b *ballot) bool {
 	return h.values[b.claim].Compare(&h.shown) < 0 && !h.agrees(b.claim, &h.shown)
 }
 
@@ -108,7 +108,7 @@ func (h *hearing) isWarier(b *ballot) bool {
 // Their own weight is already the most that their stamps allow. A vague stamp can hide
 // a number's whole fading, so beside one it is enough that the fact might be contested.
 // A hazard is doubted only beside such a stamp.
-func (h *hearing) mayBeStale(hazard bool) bool {
+func (h *evaluation) mayBeStale(hazard bool) bool {
 	warier := h.isWarier
 	if h.scale.where(h.ballots, warier) == 0 {
 		return false
@@ -150,9 +150,9 @@ func (h *hearing) mayBeStale(hazard bool) bool {
 	return doubt >= rest || vague && (100*rest < int64(h.rule.Margin)*doubt || !hazard && rest < clearMargin*h.scale.where(h.ballots, (*ballot).isHazard))
 }
 
-// heed queues the fact for what a hearing under an earlier treaty left unanswered,
+// heed queues the fact for what an evaluation under an earlier treaty left unanswered,
 // unless it shows a hazard by either treaty.
-func (h *hearing) heed(then *hearing, v *Verdict) {
+func (h *evaluation) heed(then *evaluation, v *Verdict) {
 	quiet := h.shown.Sense != treaty.Hazard && then.rule.Sense(h.shown.Value) != treaty.Hazard
 	take := func(i int32, troubles bool) {
 		n := &h.notes[i]
@@ -185,12 +185,12 @@ func (h *hearing) heed(then *hearing, v *Verdict) {
 }
 
 // showsNoHazard reports whether reports alone have given the fact a value that is no hazard.
-func (h *hearing) showsNoHazard(v *Verdict) bool {
+func (h *evaluation) showsNoHazard(v *Verdict) bool {
 	return v.Rule != Ruled && h.shown.Sense != treaty.Hazard && h.shown.Sense != treaty.NoValue
 }
 
 // heedRestored queues the fact if it would show a hazard, or a graver one, but for the revocation of sources that are not credible.
-func (h *hearing) heedRestored(then *hearing) {
+func (h *evaluation) heedRestored(then *evaluation) {
 	if then.shown.Sense != treaty.Hazard || h.shown.Sense == treaty.Hazard && !h.rule.RestrictsMore(&then.shown, &h.shown) {
 		return
 	}
@@ -200,7 +200,7 @@ func (h *hearing) heedRestored(then *hearing) {
 	}
 }
 
-func (h *hearing) rank(v *Verdict) {
+func (h *evaluation) rank(v *Verdict) {
 	if v.Reasons = h.reasons; v.Reasons == 0 {
 		return
 	}

@@ -18,7 +18,7 @@ import (
 const firstEnd, newestEnd = 1, 2
 
 // findEnds notes which of one name's sorted tellings are at the ends of their strands. Listings have no newest.
-func (h *hearing) findEnds(tellings []int32) {
+func (h *evaluation) findEnds(tellings []int32) {
 	listed := h.claims[tellings[0]].feed() != ""
 	h.findWavering(tellings, listed)
 	owner := func(i int32) int64 { return either(h.notes[i].wavers, int64(h.witnesses[i]), -1) }
@@ -53,12 +53,12 @@ func (h *hearing) findEnds(tellings []int32) {
 	}
 }
 
-func (h *hearing) sayTheSameInOneEra(x, y int32) bool {
+func (h *evaluation) sayTheSameInOneEra(x, y int32) bool {
 	return h.entries[x].era == h.entries[y].era && h.sayTheSame(x, y)
 }
 
 // findWavering begins findEnds.
-func (h *hearing) findWavering(tellings []int32, listed bool) {
+func (h *evaluation) findWavering(tellings []int32, listed bool) {
 	h.keys = h.keys[:0]
 	for _, i := range tellings {
 		if h.notes[i].wavers, h.notes[i].end = false, 0; h.entries[i].crowded && !listed {
@@ -86,7 +86,7 @@ func (f *fact) byEnd(x, y int32, direction int) int {
 }
 
 // addRetold is step 4.2, for the tellings of one name. Its bulletins are the last from a place on, and it adds to them.
-func (h *hearing) addRetold(tellings []int32, from int) {
+func (h *evaluation) addRetold(tellings []int32, from int) {
 	end, k := len(h.bulletins), from
 	for _, i := range tellings {
 		// A telling of another era may be the true first, if the eras are related loosely or not at all.
@@ -124,7 +124,7 @@ func (h *hearing) addRetold(tellings []int32, from int) {
 }
 
 // lastValue returns the telling of the bulletin that was first told provably after every telling of its name's other values, or -1.
-func (h *hearing) lastValue(tellings []int32, named []*bulletin) int32 {
+func (h *evaluation) lastValue(tellings []int32, named []*bulletin) int32 {
 	last := named[0]
 	isLater := func(b *bulletin) bool { return h.eras.lead(&b.span, &last.span) > 0 }
 	for _, b := range named {
@@ -141,7 +141,7 @@ func (h *hearing) lastValue(tellings []int32, named []*bulletin) int32 {
 }
 
 // findDisputed takes a name's bulletins from the most cautious down. Under one name only its own teller takes a graver one back, unless it insists on that again.
-func (h *hearing) findDisputed(named, retold []*bulletin) {
+func (h *evaluation) findDisputed(named, retold []*bulletin) {
 	sourceOf := func(b *bulletin) Source {
 		return Source{h.claims[b.telling].Teller.Network, h.claims[b.telling].Teller.Source}
 	}

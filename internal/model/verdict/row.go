@@ -218,7 +218,7 @@ func (j *Judge) middleTellings(live []int32) map[int32]bool {
 }
 
 // isSoundTelling reports whether an entry is a telling whose teller is neither unmapped nor overdrawn.
-func (h *hearing) isSoundTelling(i int32) bool {
+func (h *evaluation) isSoundTelling(i int32) bool {
 	return h.entries[i].kind == telling && h.standings[i]&(isUnmapped|isOverdrawn) == 0
 }
 

@@ -8,7 +8,7 @@ import (
 )
 
 // applyRulings is step 9.
-func (h *hearing) applyRulings(v *Verdict) {
+func (h *evaluation) applyRulings(v *Verdict) {
 	h.settleByRulings(v)
 	if h.shown.Sense != treaty.Hazard && h.joinerHasRuled() {
 		h.reasons, h.danger = h.reasons|ReasonEarlierTreaty, true
@@ -22,7 +22,7 @@ func (h *hearing) applyRulings(v *Verdict) {
 
 // joinerHasRuled reports whether a network that was not always a member has an unanswered ruling of hazard that no
 // treaty here empowers. It may have been made under one of that network's own, and still hold there.
-func (h *hearing) joinerHasRuled() bool {
+func (h *evaluation) joinerHasRuled() bool {
 	var unauthorised []int32
 	over := h.over(h.rulings)
 	for _, i := range h.rulings {
@@ -41,7 +41,7 @@ func (h *hearing) joinerHasRuled() bool {
 	})
 }
 
-func (h *hearing) settleByRulings(v *Verdict) {
+func (h *evaluation) settleByRulings(v *Verdict) {
 	left := h.rulingsLeft()
 	if len(left) == 0 {
 		return
@@ -83,7 +83,7 @@ func (h *hearing) settleByRulings(v *Verdict) {
 }
 
 // rulingsLeft is steps 9.1 to 9.4.
-func (h *hearing) rulingsLeft() []int32 {
+func (h *evaluation) rulingsLeft() []int32 {
 	byID := h.byID(h.rulings)
 	h.disempowered = h.disempowered[:0]
 	var given []int32
@@ -132,19 +132,19 @@ func (h *hearing) rulingsLeft() []int32 {
 }
 
 // cautions reports whether the loss of a ruling could open something. Only an act that says so, or its own end, takes such a one out.
-func (h *hearing) cautions(i int32) bool { return h.grave(i) || h.restricts(i) }
+func (h *evaluation) cautions(i int32) bool { return h.grave(i) || h.restricts(i) }
 
 // restricts reports whether a ruling is more cautious than what the reports give.
-func (h *hearing) restricts(i int32) bool { return h.rule.RestrictsMore(&h.values[i], &h.shown) }
+func (h *evaluation) restricts(i int32) bool { return h.rule.RestrictsMore(&h.values[i], &h.shown) }
 
 // isMissed reports whether a ruling that has lost its power restricts the fact's value, or is a restriction or limit where that has none.
-func isMissed(h *hearing, i int32) bool {
+func isMissed(h *evaluation, i int32) bool {
 	said := &h.values[i]
 	return h.restricts(i) || h.shown.Sense == treaty.NoValue && (h.rule.IsLimit(said) || h.rule.IsListedRestriction(said))
 }
 
 // lapsedRulings returns the rulings of warning or restriction that only a revocation or an overdraft has ended. No report answers one.
-func (h *hearing) lapsedRulings() map[int32]bool {
+func (h *evaluation) lapsedRulings() map[int32]bool {
 	var revoked []int32
 	for _, i := range h.others {
 		if h.notes[i].reason&(ReasonRevoked|ReasonOverdrawn) != 0 && h.claims[i].Lineage == Ruling && (h.values[i].Sense.Warns() || isMissed(h, i)) && h.mandates().lastMandate(i) >= 0 {
@@ -165,7 +165,7 @@ func (h *hearing) lapsedRulings() map[int32]bool {
 }
 
 // withdraw ends those of its author's rulings that a withdrawal names.
-func (h *hearing) withdraw(withdrawal int32, rulings index) {
+func (h *evaluation) withdraw(withdrawal int32, rulings index) {
 	if h.inputs[withdrawal].Role = RoleWithdrawal; h.entries[withdrawal].replaced {
 		h.inputs[withdrawal].Role = RoleReplaced
 	}
@@ -178,7 +178,7 @@ func (h *hearing) withdraw(withdrawal int32, rulings index) {
 
 // grave reports whether a ruling is one of hazard: under any treaty, or by being
 // unlisted where an all-clear would take its place.
-func (h *hearing) grave(i int32) bool {
+func (h *evaluation) grave(i int32) bool {
 	return h.values[i].Sense == treaty.Unlisted && h.anyClear || slices.ContainsFunc(h.mandates().treaties(), func(t *treaty.Treaty) bool {
 		return t.Rule(h.kind, h.attribute).Sense(h.claims[i].Value) == treaty.Hazard
 	})
@@ -186,7 +186,7 @@ func (h *hearing) grave(i int32) bool {
 
 // overruled reports whether the rulings that name one end it. Where all must rule
 // together, no network alone can strike out another's ruling.
-func (h *hearing) overruled(i int32, namers []int32, spent map[int32]bool) bool {
+func (h *evaluation) overruled(i int32, namers []int32, spent map[int32]bool) bool {
 	namers = slices.DeleteFunc(slices.Clone(namers), func(by int32) bool { return h.standings[by]&isOverdrawn != 0 })
 	grave := h.grave(i)
 	guarded := grave || !slices.ContainsFunc(namers, h.grave) // a change of treaty could open something by them
@@ -205,7 +205,7 @@ func (h *hearing) overruled(i int32, namers []int32, spent map[int32]bool) bool 
 }
 
 // markNamed notes the live entries that the rulings which settle the fact have weighed.
-func (h *hearing) markNamed(rulings []int32) {
+func (h *evaluation) markNamed(rulings []int32) {
 	asked := h.others // unless another treaty is heard, nothing asks about the rest
 	if len(h.policy.past) > 0 {
 		asked = h.live

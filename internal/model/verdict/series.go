@@ -46,7 +46,7 @@ func sameSeries(a, b *bulletin) bool {
 func samePlace(a, b *bulletin) bool { return a.place == b.place }
 
 // byPlace brings each series together, from the newest name down, and then from the least cautious value up.
-func (h *hearing) byPlace(a, b *bulletin) int {
+func (h *evaluation) byPlace(a, b *bulletin) int {
 	if a.seriesKey != b.seriesKey {
 		return cmp.Compare(a.seriesKey, b.seriesKey)
 	} else if a.name != b.name && !samePlace(a, b) {
@@ -59,7 +59,7 @@ func (h *hearing) byPlace(a, b *bulletin) int {
 }
 
 // lastWords is steps 4.3 and 4.4, for one issuer's bulletins that are no listings, and what has been retold of them.
-func (h *hearing) lastWords(issued []*bulletin) []*bulletin {
+func (h *evaluation) lastWords(issued []*bulletin) []*bulletin {
 	slices.SortFunc(issued, h.byPlace)
 	words := issued[:0]
 	for series := range runsOf(issued, sameSeries) {
@@ -91,7 +91,7 @@ func (h *hearing) lastWords(issued []*bulletin) []*bulletin {
 }
 
 // flagUnproven keeps in sight what only a milder value of its own name has ended. That may be an old message, told late.
-func (h *hearing) flagUnproven(list []*bulletin, gone func(*bulletin) bool) {
+func (h *evaluation) flagUnproven(list []*bulletin, gone func(*bulletin) bool) {
 	someLeft := slices.ContainsFunc(list, func(b *bulletin) bool { return !gone(b) })
 	for _, b := range list {
 		if gone(b) && b.unproven && someLeft && h.inputs[b.telling].Flags&ArrivedLater == 0 {
@@ -114,7 +114,7 @@ func isEnded(b *bulletin) bool { return b.ended }
 func isOut(b *bulletin) bool { return b.out }
 
 // endInSeries is step 4.3, for those of a sorted series that have one teller class.
-func (h *hearing) endInSeries(series []*bulletin, class int8) {
+func (h *evaluation) endInSeries(series []*bulletin, class int8) {
 	all, undisputed, newest := &h.later, &h.undisputed, (*bulletin)(nil)
 	all.reset()
 	undisputed.reset()
@@ -150,7 +150,7 @@ func (h *hearing) endInSeries(series []*bulletin, class int8) {
 }
 
 // findLifters begins step 4.4, for the last words that have one teller class, or any credible one.
-func (h *hearing) findLifters(words []*bulletin, class int) {
+func (h *evaluation) findLifters(words []*bulletin, class int) {
 	guards := func(x *bulletin) bool { return int(x.teller) >= class && h.withholds(x) }
 	var gravest *bulletin
 	for _, x := range words {
@@ -172,7 +172,7 @@ func (h *hearing) findLifters(words []*bulletin, class int) {
 }
 
 // endEarlier goes on with it.
-func (h *hearing) endEarlier(words []*bulletin) {
+func (h *evaluation) endEarlier(words []*bulletin) {
 	for classes := tellerClasses(words); classes != 0; classes &= classes - 1 {
 		class := int8(bits.TrailingZeros64(classes))
 		later := h.horizonWhere(words, func(y *bulletin) bool { return y.teller >= class && !y.out })
@@ -191,7 +191,7 @@ func (h *hearing) endEarlier(words []*bulletin) {
 
 // flagNewerNames ends it, for sorted words. One that has no vote stays in sight if its name puts it after one that has.
 // So does one that such an earlier name was told after, since step 5 may set it aside for that.
-func (h *hearing) flagNewerNames(words []*bulletin) {
+func (h *evaluation) flagNewerNames(words []*bulletin) {
 	for series := range runsOf(words, sameSeries) {
 		if len(series) == 1 {
 			continue
@@ -218,7 +218,7 @@ func (h *hearing) flagNewerNames(words []*bulletin) {
 }
 
 // horizonWhere returns the horizon of some of a list. It lasts until the fact's horizon is next used.
-func (h *hearing) horizonWhere(list []*bulletin, member func(*bulletin) bool) *horizon {
+func (h *evaluation) horizonWhere(list []*bulletin, member func(*bulletin) bool) *horizon {
 	h.later.reset()
 	for _, b := range list {
 		if member(b) {
@@ -229,27 +229,27 @@ func (h *hearing) horizonWhere(list []*bulletin, member func(*bulletin) bool) *h
 }
 
 // leads reports whether a set, which may have grown since it was last asked, is provably later than a bulletin.
-func (h *hearing) leads(set *horizon, x *bulletin) bool {
+func (h *evaluation) leads(set *horizon, x *bulletin) bool {
 	return past(set.ask(&h.eras, x.era), &x.span) > 0
 }
 
-func (h *hearing) warns(b *bulletin) bool { return h.values[b.telling].Sense.Warns() }
+func (h *evaluation) warns(b *bulletin) bool { return h.values[b.telling].Sense.Warns() }
 
-func (h *hearing) withdraws(b *bulletin) bool { return h.values[b.telling].Sense == treaty.NoValue }
+func (h *evaluation) withdraws(b *bulletin) bool { return h.values[b.telling].Sense == treaty.NoValue }
 
 // withholds reports whether a bulletin is a warning, a listed value short of the all-clear, or a limit: a number of an attribute with no hazard_at.
-func (h *hearing) withholds(b *bulletin) bool {
+func (h *evaluation) withholds(b *bulletin) bool {
 	v := &h.values[b.telling]
 	return v.Sense.Warns() || h.rule.IsListedRestriction(v) || h.rule.IsLimit(v)
 }
 
 // lifts reports whether y, which is no warning, would take away what x withholds.
-func (h *hearing) lifts(y, x *bulletin) bool {
+func (h *evaluation) lifts(y, x *bulletin) bool {
 	return !h.warns(y) && h.withholds(x) && h.values[x.telling].Compare(&h.values[y.telling]) < 0 && !h.agrees(x.telling, &h.values[y.telling])
 }
 
 // setOutOfTurn keeps in sight a telling that has no vote, and may yet be its issuer's newest word.
-func (h *hearing) setOutOfTurn(b *bulletin) {
+func (h *evaluation) setOutOfTurn(b *bulletin) {
 	in, n := &h.inputs[b.telling], &h.notes[b.telling]
 	in.Role, in.Flags = RoleReplaced, in.Flags|cmp.Or(when(b.insisted, ReadsLater), ArrivedLater)
 	n.confidence, n.mayHold = 100, b.insisted || !b.retold && !isListed(b)
@@ -258,7 +258,7 @@ func (h *hearing) setOutOfTurn(b *bulletin) {
 }
 
 // keepFlaggedFresh ends step 5. An old bulletin that was told late must not set aside what its issuer may have said since.
-func (h *hearing) keepFlaggedFresh() {
+func (h *evaluation) keepFlaggedFresh() {
 	told := func(i int32) bool { return h.notes[i].issuer > 0 && h.claims[i].feed() == "" }
 	list := h.list[:0] // a flagged one is there as its complement
 	for _, i := range h.counted {

@@ -80,7 +80,7 @@ const (
 	isImporter // its boot names a feed
 	isLister   // and is one of listings
 
-	isBarred standing = 1 << 31 // in a hearing, of one claim; see barred
+	isBarred standing = 1 << 31 // in an evaluation, of one claim; see barred
 	anyClass standing = 0xff    // and the boot's key, which lies below the class
 
 	bootKeys = 1 << bootBits

@@ -11,12 +11,12 @@ import (
 
 // A Tie is a hash of something that claims can have in common, through which one can change
 // another's role. Claims with no tie meet only as live entries. Zero is no tie.
-// Ties are stored, so a change to them needs another FrostVersion.
+// Ties are stored, so a change to them needs another SkipVersion.
 type Tie uint32
 
-// Ties say which frozen claims cannot be left out beside a claim.
+// Ties say which skippable claims cannot be left out beside a claim.
 type Ties struct {
-	Has     [4]Tie // a frozen claim is found by these
+	Has     [4]Tie // a skippable claim is found by these
 	Needs   [3]Tie // a claim is judged with all that have these
 	Unseats Tie    // and when it arrives, with those that have this
 }

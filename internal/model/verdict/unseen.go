@@ -26,7 +26,7 @@ func (o *Overlap) isTellers(b *bulletin) bool {
 }
 
 // dropUnseen is the part of step 4.5 that reads overlaps. It takes one issuer's listings from the newest down.
-func (h *hearing) dropUnseen(listings []*bulletin) []*bulletin {
+func (h *evaluation) dropUnseen(listings []*bulletin) []*bulletin {
 	if len(h.policy.overlaps) == 0 {
 		return listings
 	}
@@ -72,7 +72,7 @@ func (h *hearing) dropUnseen(listings []*bulletin) []*bulletin {
 
 // findRepeated adds to unseen each clear listing that its loader would only have confirmed, had it seen Other's edition just before.
 // It takes one series from the newest down. A limit, a restriction and a new end only add caution, so those stay.
-func findRepeated(h *hearing, o *Overlap, all []*bulletin, unseen map[int32]bool) {
+func findRepeated(h *evaluation, o *Overlap, all []*bulletin, unseen map[int32]bool) {
 	back := Overlap{Teller: o.Other, Other: o.Teller, From: o.From, Until: o.Until}
 	var later []*bulletin
 	for before := range runsOf(all, func(a, b *bulletin) bool { return a.edition.Compare(b.edition) == 0 }) {

@@ -32,11 +32,11 @@ type ballot struct {
 }
 
 // valueAt returns the value of a ballot, by its place among the sorted ones.
-func (h *hearing) valueAt(k int) *treaty.Reading { return &h.values[h.ballots[k].claim] }
+func (h *evaluation) valueAt(k int) *treaty.Reading { return &h.values[h.ballots[k].claim] }
 
 // weigh is step 6. It leaves the ballots sorted: first the values that are not
 // numbers and then the numbers, each from the most cautious.
-func (h *hearing) weigh() {
+func (h *evaluation) weigh() {
 	floors := h.row(h.tiers)
 	for era := range floors {
 		floors[era] = noEarliest
@@ -57,7 +57,7 @@ func (h *hearing) weigh() {
 }
 
 // cast makes a ballot of each counted claim, and enters it in a row.
-func (h *hearing) cast(row []int64) {
+func (h *evaluation) cast(row []int64) {
 	const numbersLast = 1 << 24
 	ballots := h.ballots[:len(h.counted)]
 	for k, i := range h.counted {
@@ -75,7 +75,7 @@ func (h *hearing) cast(row []int64) {
 }
 
 // sortBallots also tells whether they all have one value.
-func (h *hearing) sortBallots() {
+func (h *evaluation) sortBallots() {
 	const few = 12
 	ballots := h.ballots
 	for k := 1; k < len(ballots); k++ {
@@ -94,7 +94,7 @@ func (b *ballot) before(other *ballot) bool {
 	return b.major < other.major || b.major == other.major && b.minor < other.minor
 }
 
-func (h *hearing) byValue(a, b *ballot) int {
+func (h *evaluation) byValue(a, b *ballot) int {
 	switch {
 	case a.major != b.major:
 		return int(a.major - b.major)
@@ -105,7 +105,7 @@ func (h *hearing) byValue(a, b *ballot) int {
 }
 
 // age gives the ballots their halvings, and turns the row of their earliest bounds into floors.
-func (h *hearing) age(floors []int64) {
+func (h *evaluation) age(floors []int64) {
 	if len(h.ballots) > 1 && !h.alike {
 		h.ageNumbers(floors)
 	}
@@ -123,7 +123,7 @@ func (h *hearing) age(floors []int64) {
 
 // ageNumbers halves each number behind the more cautious ones that it does not
 // agree with. Those only grow in number as the values grow less cautious.
-func (h *hearing) ageNumbers(counted []int64) {
+func (h *evaluation) ageNumbers(counted []int64) {
 	graver, last := 0, len(h.ballots)-1
 	if !h.valueAt(last).IsNumber() {
 		return
@@ -157,7 +157,7 @@ func (h *hearing) ageNumbers(counted []int64) {
 
 // vote weighs the ballots by their halvings. A witness has one vote for each of its
 // values, that of its heaviest claim, divided by the number of those values unless it is for the most cautious.
-func (h *hearing) vote() {
+func (h *evaluation) vote() {
 	ballots, sharing := h.ballots, 0
 	for k := range ballots {
 		b := &ballots[k]
@@ -194,7 +194,7 @@ func (h *hearing) vote() {
 }
 
 // witness returns a number that only the ballots of one witness share.
-func (h *hearing) witness(b *ballot) int64 {
+func (h *evaluation) witness(b *ballot) int64 {
 	if issuer := h.notes[b.claim].issuer; issuer != 0 {
 		return -int64(issuer)
 	}
@@ -202,7 +202,7 @@ func (h *hearing) witness(b *ballot) int64 {
 }
 
 // byVote sorts by witness and value, and puts first the claim that carries the vote.
-func (h *hearing) byVote(a, b *ballot) int {
+func (h *evaluation) byVote(a, b *ballot) int {
 	if c := cmp.Compare(h.witness(a), h.witness(b)); c != 0 {
 		return c
 	}

@@ -130,7 +130,7 @@ func (j *Judge) endDoubts() {
 func (f *fact) ruledAs(i int32) record.ID { return f.idOf(int(i + f.entries[i].toListing)) }
 
 // weighDoubts takes the live doubts, between steps 9 and 10.
-func (h *hearing) weighDoubts(v *Verdict) {
+func (h *evaluation) weighDoubts(v *Verdict) {
 	endProxies(h)
 	shown, holding := h.shown, len(h.holding)
 	var scope uint8
@@ -195,7 +195,7 @@ func (h *hearing) weighDoubts(v *Verdict) {
 }
 
 // warier reports whether a value is safer to act on than another. None is warier than a clear value, and any but the all-clear than none.
-func (h *hearing) warier(x, than *treaty.Reading) bool {
+func (h *evaluation) warier(x, than *treaty.Reading) bool {
 	switch {
 	case !h.rule.Graded() || x.Sense == treaty.Unlisted && than.Sense == treaty.Unlisted:
 		return false
@@ -207,7 +207,7 @@ func (h *hearing) warier(x, than *treaty.Reading) bool {
 
 // markAnswered notes the doubts that are named by rulings which settle the fact, or which did until reports took over their value.
 // A ruling answers none that comes after its stated end.
-func (h *hearing) markAnswered(v *Verdict, doubts []int32) {
+func (h *evaluation) markAnswered(v *Verdict, doubts []int32) {
 	rulings := slices.DeleteFunc(slices.Clone(h.rulings), func(i int32) bool {
 		role := h.inputs[i].Role
 		return (role != RoleRuling || v.Rule != Ruled) && (role != RoleSetAside || !h.agrees(i, &h.shown))

@@ -44,7 +44,7 @@ func (s *Service) amendDirty(ctx context.Context, c *cut, held map[record.Partit
 	b, pace := new(batch), paceFor(batchFor(memory, len(held)), roomFor(memory))
 	amend := func(ids byPartition[[]string], count int, whole bool) (heavy []string, err error) {
 		for b.load = pace.loadOf(count); len(team) < sharesOf(count); {
-			team = append(team, &worker{Clerk: picture.NewClerk(s.policy, b.find)})
+			team = append(team, &worker{GroupEvaluator: picture.NewGroupEvaluator(s.policy, b.find)})
 		}
 		if heavy, err = s.judge(ctx, b, team, c.Began, ids, whole); err == nil {
 			return heavy, s.amend(b, team, held)
@@ -72,7 +72,7 @@ func (s *Service) amendDirty(ctx context.Context, c *cut, held map[record.Partit
 
 // A worker keeps what one goroutine has found, by partition.
 type worker struct {
-	*picture.Clerk
+	*picture.GroupEvaluator
 	wishes     wishes
 	amendments [record.Partitions][]*picture.Amendment
 	rests      [record.Partitions][]rest

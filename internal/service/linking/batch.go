@@ -48,38 +48,38 @@ func (b *batch) lacking(team []*worker) (ids byPartition[[]string]) {
 // pack adds the members of some ids to a batch, with their handles, and returns those. It takes the ids over.
 func (s *Service) pack(ctx context.Context, b *batch, team []*worker, began answer.Freshness, ids byPartition[[]string], whole bool) (added [record.Partitions][]*picture.Packed, _ error) {
 	for len(ids) > 0 {
-		asked := byPartition[parcelAsk]{}
+		asked := byPartition[packAsk]{}
 		for p, some := range ids {
 			if !s.parts[p].own {
 				some = some[:min(len(some), roundIDs/len(ids))]
 			}
-			asked[p] = parcelAsk{some, b.round() / len(ids), s.parts[p].mark, whole}
+			asked[p] = packAsk{some, b.round() / len(ids), s.parts[p].mark, whole}
 		}
-		replies, err := ask(ctx, s.store, s.parcelQuery(), began, asked)
+		replies, err := ask(ctx, s.store, s.packQuery(), began, asked)
 		if err != nil {
 			return added, err
 		}
 		for p, reply := range replies {
-			b.bytes += reply.Parcel.Size()
-			if s.gatheredAt(p, reply.Mark); len(reply.Parcel.Members) == len(ids[p]) {
+			b.bytes += reply.PackedBatch.Size()
+			if s.gatheredAt(p, reply.Mark); len(reply.PackedBatch.Members) == len(ids[p]) {
 				delete(ids, p)
 			} else {
-				ids[p] = ids[p][len(reply.Parcel.Members):]
+				ids[p] = ids[p][len(reply.PackedBatch.Members):]
 			}
 		}
 		if b.bytes > b.room {
 			return added, errTooLarge
 		}
 		inTeam(team, func(_ *worker, p int) {
-			parcel := replies[record.Partition(p)].Parcel
-			if parcel == nil {
+			packedBatch := replies[record.Partition(p)].PackedBatch
+			if packedBatch == nil {
 				return
 			} else if b.byID[p] == nil {
-				b.byID[p] = make(map[string]*picture.Packed, 2*len(parcel.Members))
+				b.byID[p] = make(map[string]*picture.Packed, 2*len(packedBatch.Members))
 			}
-			added[p] = slices.Grow(added[p], len(parcel.Members))
-			for i := range parcel.Members {
-				m := &parcel.Members[i]
+			added[p] = slices.Grow(added[p], len(packedBatch.Members))
+			for i := range packedBatch.Members {
+				m := &packedBatch.Members[i]
 				m.Handle, b.byID[p][m.Thing], added[p] = uint32(s.parts[p].intern(m.Thing)), m, append(added[p], m)
 			}
 		})
@@ -87,21 +87,21 @@ func (s *Service) pack(ctx context.Context, b *batch, team []*worker, began answ
 	return added, s.unlessOverflowed()
 }
 
-type parcelAsk struct {
+type packAsk struct {
 	IDs   []string
 	Room  int
 	Seen  picture.Watermark
 	Whole bool
 }
 
-// A parcelReply is not store.Discreet. What a mirror takes in is shown only by a list, which says for itself.
-type parcelReply struct {
-	Parcel *picture.Parcel
-	Mark   picture.Watermark // from before it was packed
+// A packReply is not store.Discreet. What a mirror takes in is shown only by a list, which says for itself.
+type packReply struct {
+	PackedBatch *picture.PackedBatch
+	Mark        picture.Watermark // from before it was packed
 }
 
-func (s *Service) parcelQuery() store.Query[byPartition[parcelAsk], byPartition[parcelReply]] {
-	return eachPartition("parcel", func(ctx context.Context, shard store.Shard, ask parcelAsk) (reply parcelReply, _ error) {
+func (s *Service) packQuery() store.Query[byPartition[packAsk], byPartition[packReply]] {
+	return eachPartition("parcel", func(ctx context.Context, shard store.Shard, ask packAsk) (reply packReply, _ error) {
 		twins, err := s.speller.Twins(ctx, shard)
 		if err != nil {
 			return reply, err
@@ -109,10 +109,10 @@ func (s *Service) parcelQuery() store.Query[byPartition[parcelAsk], byPartition[
 		// The labels come first, so that the claims are no older.
 		var stored []picture.Stored
 		shard.Picture.ReadSince(ask.Seen, func(v picture.View) { stored, reply.Mark = v.Stored(ask.IDs), v.Watermark() })
-		reply.Parcel = shard.Picture.Pack(ask.IDs, ask.Room, ask.Whole)
+		reply.PackedBatch = shard.Picture.Pack(ask.IDs, ask.Room, ask.Whole)
 		anyTwins := twins.Digest() != 0
-		for i := range reply.Parcel.Members {
-			m := &reply.Parcel.Members[i]
+		for i := range reply.PackedBatch.Members {
+			m := &reply.PackedBatch.Members[i]
 			if m.Stored = stored[i]; !anyTwins {
 				continue
 			} else if odd, twinned := twins.Of(m.Thing); twinned {

@@ -66,7 +66,7 @@ func (s *Service) Register(home *http.ServeMux) {
 	s.touchedQuery().Register(s.store, home)
 	s.hazardsQuery().Register(s.store, home)
 	s.shownQuery().Register(s.store, home)
-	s.parcelQuery().Register(s.store, home)
+	s.packQuery().Register(s.store, home)
 	shiftedQuery.Register(s.store, home)
 	storedQuery.Register(s.store, home)
 }

@@ -20,11 +20,11 @@ import (
 
 // A follower knows which rows of a store's mirrors rest on which ids, and how far it has followed each partition's changes.
 type follower struct {
-	policy    *verdict.Policy
-	stance    picture.Stance // of that
-	upsets    int            // how often what had been followed was put in doubt
-	parts     [record.Partitions]followed
-	unaudited [record.Partitions]atomic.Bool // amended since it was last compared; needs no turn
+	policy      *verdict.Policy
+	fingerprint picture.Fingerprint // of that
+	upsets      int                 // how often what had been followed was put in doubt
+	parts       [record.Partitions]followed
+	unaudited   [record.Partitions]atomic.Bool // amended since it was last compared; needs no turn
 }
 
 // followed is what a follower knows of one partition.

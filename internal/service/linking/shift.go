@@ -20,7 +20,7 @@ func (s *Service) shiftTo(ctx context.Context, c *cut, read *picture.Partition) 
 	} else if s.watching() > idsAtOnce && policy != s.store.Policy() {
 		return errFormerPolicy
 	}
-	shift, asked := read.Stance().Since(s.stance), byPartition[picture.Shift]{}
+	shift, asked := read.Fingerprint().Since(s.fingerprint), byPartition[picture.Shift]{}
 	for p := range s.parts {
 		if part := &s.parts[p]; shift.NamesClaims() && len(part.all) > 0 {
 			asked[part.partition] = shift
@@ -30,7 +30,7 @@ func (s *Service) shiftTo(ctx context.Context, c *cut, read *picture.Partition) 
 	if err != nil {
 		return err
 	}
-	s.policy, s.stance = policy, read.Stance()
+	s.policy, s.fingerprint = policy, read.Fingerprint()
 	s.soilWhere(func(w *watch) bool { return shift.All || shift.Crossings && w.spansEras })
 	for p, reply := range replies {
 		for _, id := range reply.Things {

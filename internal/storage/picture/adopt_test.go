@@ -94,7 +94,7 @@ func TestAWrongRunIsFoundOutAndRebuilt(t *testing.T) {
 	}
 }
 
-// A replica's earlier judgement may be at fault too: here, by another treaty than its stance says.
+// A replica's earlier judgement may be at fault too: here, by another treaty than its fingerprint says.
 func TestWrongVerdictsAreFoundOutAndRebuilt(t *testing.T) {
 	r, imported := awaitingImport(t)
 	sound := r.Policy()

@@ -11,11 +11,11 @@ import (
 	"example.org/entente/internal/storage/run"
 )
 
-// An amender writes a sheet over those of a mirror, of the entries that differ. Each entry's label is a hash of all that it shows.
+// An amender writes a verdict run over those of a mirror, of the entries that differ. Each entry's label is a hash of all that it shows.
 type amender struct {
 	*run.Writer
-	old, beneath run.Cursors // of the mirror's sheets, and of the partition's own
-	standing
+	old, beneath run.Cursors // of the mirror's verdict runs, and of the partition's own
+	rollup
 
 	thing  *Amendment
 	seed   uint64      // of its rows' news
@@ -129,7 +129,7 @@ func (w *amender) amendRow(given *amendedRow) {
 	w.End(key, label)
 }
 
-// hides reports whether the partition's own row has not changed since a count. The change feed passes over older sheets, and would find it.
+// hides reports whether the partition's own row has not changed since a count. The change feed passes over older verdict runs, and would find it.
 func (w *amender) hides(key run.Key, count uint64) bool {
 	var own row
 	if c := unlessEmpty(w.beneath.Find(key)); c != nil {

@@ -51,7 +51,7 @@ type sharedRow struct {
 
 // A drafter makes Amendments, in room of its own.
 type drafter struct {
-	bench      *bench
+	workspace  *workspace
 	amendments slab[Amendment]
 	rows       slab[amendedRow]
 	names      slab[string]
@@ -73,8 +73,8 @@ func (d *drafter) Reset() {
 
 // Amendments returns that of the group's id, and of each id that is judged as one with it and leads to the same group.
 func (g *Group) Amendments() []Amendment {
-	d := drafter{bench: takeFrom(&poolingBenches)}
-	defer poolingBenches.GiveBack(d.bench)
+	d := drafter{workspace: takeFrom(&poolingWorkspaces)}
+	defer poolingWorkspaces.GiveBack(d.workspace)
 	return d.draft(g, g.all.Reach(g.graph.IDs[g.place], true))
 }
 
@@ -104,7 +104,7 @@ func (d *drafter) draft(g *Group, reach []string) []Amendment {
 		d.addRow(&a, &notes, g, abroad, attribute)
 	}
 	notes.Unsafe, notes.UnsafeAtHome = g.othersLeaveRoom()
-	notes.Coverage = g.coverage(d.bench)
+	notes.Coverage = g.coverage(d.workspace)
 	ids, counted := g.joint, g.joint.First()
 	if abroad != nil && abroad.joint != g.joint {
 		ids, counted = sameas.Only(g.place), abroad.joint.First()
@@ -174,7 +174,7 @@ func (g *Group) everAttributes(attributes, reach []string) []string {
 }
 
 func (d *drafter) addRow(a *Amendment, notes *memo, g, abroad *Group, attribute string) {
-	b := d.bench
+	b := d.workspace
 	if !g.pool(b, g.joint, attribute) {
 		a.rows = append(a.rows, amendedRow{attribute: attribute, outcome: goneRow.outcome})
 		return
@@ -209,7 +209,7 @@ func (d *drafter) addRow(a *Amendment, notes *memo, g, abroad *Group, attribute 
 // goneRow is that of a fact with no inputs, which no list shows.
 var goneRow = row{outcome: outcome{value: record.Value{Kind: record.Withdrawn}}}
 
-func (g *Group) sharedRow(b *bench, attribute string) (s sharedRow) {
+func (g *Group) sharedRow(b *workspace, attribute string) (s sharedRow) {
 	if !g.pool(b, g.joint, attribute) {
 		return s
 	}

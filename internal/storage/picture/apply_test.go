@@ -131,8 +131,8 @@ func TestRecordsInTheirSourcesOrderLeakNothing(t *testing.T) {
 		p.Apply([]record.Record{r})
 		p.Settle()
 	}
-	if claims, sheets := held(t, p), len(p.docket.sheets); claims != 3 || sheets != 1 {
-		t.Errorf("holding %d claims and %d sheets", claims, sheets)
+	if claims, verdictRuns := held(t, p), len(p.verdictSet.verdictRuns); claims != 3 || verdictRuns != 1 {
+		t.Errorf("holding %d claims and %d verdict runs", claims, verdictRuns)
 	}
 }
 

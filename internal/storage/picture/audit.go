@@ -44,7 +44,7 @@ func (p *Partition) Audit() error {
 		}
 		d, err := p.settle(p.picture.edition.Load(), true)
 		if err == nil {
-			release(d.sheets)
+			release(d.verdictRuns)
 		}
 		return err
 	})

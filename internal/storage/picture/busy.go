@@ -22,7 +22,7 @@ type busy struct {
 type busyMaps struct {
 	all           []coldMap
 	epoch, serial uint64
-	before        *busyMaps // for a snapshot that is older, as a hearing's is by the time that it comes to the fact
+	before        *busyMaps // for a snapshot that is older, as a refresh pass's is by the time that it comes to the fact
 }
 
 // of returns the newest maps that hold for a snapshot, or nil.
@@ -48,7 +48,7 @@ func (m *busyMaps) with(made busyMaps) *busyMaps {
 	return &made
 }
 
-// A summons calls a key to a bench.
+// A summons calls a key to a workspace.
 type summons struct {
 	key    run.Key
 	policy *verdict.Policy
@@ -79,7 +79,7 @@ type work struct{ live, unmapped int }
 
 func (w work) total() int { return w.live + w.unmapped }
 
-// workOf takes a map for none if a change of policy has thawed some of its claims.
+// workOf takes a map for none if a change of policy has revived some of its claims.
 func (s *snapshot) workOf(key run.Key, e *edition, maps []coldMap) (w work) {
 	s.parts(key, func(c *run.Cursor, _ bool) {
 		l := s.ownLayer(c)
@@ -112,13 +112,13 @@ func (p *Picture) mapped(policy *verdict.Policy) *edition {
 	if policy == now.policy {
 		return now
 	}
-	if e := p.former.find(policy.Version); e != nil && e.policy == policy && e.coldTerms == now.coldTerms && slices.Equal(e.stance.Revoked, now.stance.Revoked) {
+	if e := p.former.find(policy.Version); e != nil && e.policy == policy && e.coldTerms == now.coldTerms && slices.Equal(e.fingerprint.Revoked, now.fingerprint.Revoked) {
 		return e
 	}
 	return nil
 }
 
-func (p *partition) plan(b *bench, s *snapshot, call summons) plan {
+func (p *partition) plan(b *workspace, s *snapshot, call summons) plan {
 	var e *edition
 	size := s.size(call.key)
 	if size >= p.picture.mappedClaims() && !call.whole {
@@ -149,7 +149,7 @@ func (p *plan) consider(s *snapshot, key run.Key, maps []coldMap) {
 }
 
 // refresh gives a busy fact new maps, if many of its claims have none.
-func (p *plan) refresh(b *bench, s *snapshot, key run.Key, slack int) error {
+func (p *plan) refresh(b *workspace, s *snapshot, key run.Key, slack int) error {
 	due := func() bool { return p.unmapped > slack+p.live/4 }
 	if !due() {
 		return nil
@@ -164,8 +164,8 @@ func (p *plan) refresh(b *bench, s *snapshot, key run.Key, slack int) error {
 }
 
 // remake makes a busy fact's maps from some earlier ones. The caller has its turn.
-func (p *plan) remake(b *bench, s *snapshot, key run.Key, earlier []coldMap) (err error) {
-	if p.maps, err = b.freeze(s, key, p.edition, earlier); err != nil {
+func (p *plan) remake(b *workspace, s *snapshot, key run.Key, earlier []coldMap) (err error) {
+	if p.maps, err = b.mapCold(s, key, p.edition, earlier); err != nil {
 		return err
 	}
 	p.busy.maps.Store(p.busy.maps.Load().with(busyMaps{all: p.maps, epoch: s.cold.epoch, serial: s.serial}))
@@ -196,9 +196,9 @@ func (f *busy) lend(j *verdict.Judge) (done func()) {
 	}
 }
 
-// seat puts a fact of a snapshot on a bench and calls use. If the live claims turn out
-// not to keep the others frozen, it does so again with the whole fact.
-func (p *partition) seat(b *bench, s *snapshot, call summons, use func()) error {
+// seat puts a fact of a snapshot in a workspace and calls use. If the live claims turn out
+// not to keep the others skippable, it does so again with the whole fact.
+func (p *partition) seat(b *workspace, s *snapshot, call summons, use func()) error {
 	if plan := p.plan(b, s, call); plan.edition != nil {
 		if plan.busy != nil && call.admit {
 			if err := plan.refresh(b, s, call.key, p.picture.BusyClaims/8); err != nil {
@@ -217,7 +217,7 @@ func (p *partition) seat(b *bench, s *snapshot, call summons, use func()) error 
 	return err
 }
 
-// flushIfCrowded makes layers of the recent claims if a fact has many, since only those of a layer can be frozen.
+// flushIfCrowded makes layers of the recent claims if a fact has many, since only those of a layer can be skippable.
 func (p *partition) flushIfCrowded(key run.Key) {
 	most := p.picture.BusyClaims / 2
 	p.mu.Lock()
@@ -233,10 +233,10 @@ func (p *partition) flushIfCrowded(key run.Key) {
 }
 
 // seatLive reports whether what use found counts.
-func (p *plan) seatLive(b *bench, s *snapshot, key run.Key, use func()) bool {
+func (p *plan) seatLive(b *workspace, s *snapshot, key run.Key, use func()) bool {
 	defer b.cold.clear()
 	summarized := b.gatherLive(s, key, p.edition, p.maps, true)
-	// What a ruling names must be asked of a row's origin unless it is held, and it may be frozen or spent.
+	// What a ruling names must be asked of a row's origin unless it is held, and it may be skippable or spent.
 	if s.err() != nil || summarized && slices.ContainsFunc(b.entry.Claims, func(c run.Claim) bool { return c.Lineage == verdict.Ruling }) {
 		return false
 	}

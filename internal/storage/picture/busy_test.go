@@ -76,11 +76,11 @@ func history(rng *rand.Rand) []record.Record {
 	return records
 }
 
-// withLiveClaims shows a bench that has what a read of a fact would judge.
-func withLiveClaims(tb testing.TB, p *Partition, key answer.Key, use func(*bench, *snapshot)) {
+// withLiveClaims shows a workspace that has what a read of a fact would judge.
+func withLiveClaims(tb testing.TB, p *Partition, key answer.Key, use func(*workspace, *snapshot)) {
 	tb.Helper()
-	b := takeBench()
-	defer benches.GiveBack(b)
+	b := takeWorkspace()
+	defer workspaces.GiveBack(b)
 	s, err := p.at(keyOf(key))
 	if err == nil {
 		defer s.close()
@@ -92,7 +92,7 @@ func withLiveClaims(tb testing.TB, p *Partition, key answer.Key, use func(*bench
 }
 
 func liveClaims(tb testing.TB, p *Partition, key answer.Key) (n int) {
-	withLiveClaims(tb, p, key, func(b *bench, _ *snapshot) { n = len(b.entry.Claims) })
+	withLiveClaims(tb, p, key, func(b *workspace, _ *snapshot) { n = len(b.entry.Claims) })
 	return n
 }
 
@@ -101,7 +101,7 @@ func TestJudgingTheLiveClaimsEqualsJudgingAll(t *testing.T) {
 	compareLiveWithAll(t, history)
 }
 
-func TestASummarysDoubtEndsAlikeWhetherOrNotItsOriginalIsFrozen(t *testing.T) {
+func TestASummarysDoubtEndsAlikeWhetherOrNotItsOriginalIsSkipped(t *testing.T) {
 	t.Parallel()
 	compareLiveWithAll(t, func(rng *rand.Rand) []record.Record {
 		records := history(rng)
@@ -117,7 +117,7 @@ func TestASummarysDoubtEndsAlikeWhetherOrNotItsOriginalIsFrozen(t *testing.T) {
 }
 
 func compareLiveWithAll(t *testing.T, history func(*rand.Rand) []record.Record) {
-	all, frozen := policies(t), map[string]int{}
+	all, skippable := policies(t), map[string]int{}
 	first := policyWith(t, "1", inStep())
 	stricter := new(*first.Treaty)
 	stricter.Version, stricter.CredibleConfidence, stricter.CredibleClass = 2, 90, stricter.CredibleClass+1
@@ -171,13 +171,13 @@ func compareLiveWithAll(t *testing.T, history func(*rand.Rand) []record.Record) 
 			if rng.IntN(10) == 0 { // so that the index is used
 				live.crowd.facts[keyOf(bridge)].maps.Store(nil)
 			}
-			withLiveClaims(t, live.Partition(0), bridge, func(b *bench, s *snapshot) {
+			withLiveClaims(t, live.Partition(0), bridge, func(b *workspace, s *snapshot) {
 				for _, part := range b.cold.parts {
 					for g, group := range part.groups {
 						for n, kind := range group.kinds {
 							if kind > 0 && part.taken[g].read>>n&1 == 0 {
-								frozen[part.cold.kinds[kind-1].lineage.String()]++
-								frozen["beside a summary"] += len(s.replaced)
+								skippable[part.cold.kinds[kind-1].lineage.String()]++
+								skippable["beside a summary"] += len(s.replaced)
 							}
 						}
 					}
@@ -185,13 +185,13 @@ func compareLiveWithAll(t *testing.T, history func(*rand.Rand) []record.Record) 
 			})
 			if at := live.crowd.facts[run.Key{Thing: bridge.Thing}]; at != nil {
 				at.place.shrinkAt *= rng.IntN(2)
-				frozen["sighting"] += int(mark(at.place.best.Sighting != nil, 1))
+				skippable["sighting"] += int(mark(at.place.best.Sighting != nil, 1))
 			}
 		}
 	}
 	for _, sort := range []string{"first-hand", "repeat", "bulletin", "sighting", "beside a summary"} {
-		if frozen[sort] == 0 {
-			t.Errorf("nothing was frozen of the sort %q", sort)
+		if skippable[sort] == 0 {
+			t.Errorf("nothing was skippable of the sort %q", sort)
 		}
 	}
 }
@@ -240,7 +240,7 @@ func TestAHazardOfABusyFactReturnsOnceNoListedValueAnswersIt(t *testing.T) {
 	}
 }
 
-// Reads keep their policies, and hearings their snapshots, while later ones make maps of their own.
+// Reads keep their policies, and refresh passs their snapshots, while later ones make maps of their own.
 func TestAReaderThatIsOvertakenJudgesAsIfItJudgedAll(t *testing.T) {
 	t.Parallel()
 	all, spared := policies(t), 0
@@ -248,7 +248,7 @@ func TestAReaderThatIsOvertakenJudgesAsIfItJudgedAll(t *testing.T) {
 		rng := rand.New(rand.NewPCG(seed+*firstBusySeed, 2))
 		past := []*verdict.Policy{pick(rng, all...)}
 		pic := Open(Config{Limits: Limits{BusyClaims: 1, RecentBytes: 1 << 10}}, past[0])
-		p, b := pic.Partition(0), takeBench()
+		p, b := pic.Partition(0), takeWorkspace()
 		var snapshots []*snapshot
 		for i, r := range history(rng) {
 			if rng.IntN(20) == 0 {
@@ -278,6 +278,6 @@ func TestAReaderThatIsOvertakenJudgesAsIfItJudgedAll(t *testing.T) {
 		}
 	}
 	if spared == 0 {
-		t.Error("no read under an earlier policy left any claim frozen")
+		t.Error("no read under an earlier policy left any claim skippable")
 	}
 }

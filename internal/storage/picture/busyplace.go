@@ -83,7 +83,7 @@ func (f *busy) chooseLive(e *run.Entry, s *snapshot, call summons) (c rankedChoi
 }
 
 // choose returns where the thing of a snapshot is. With a nil f it weighs every sighting.
-func (f *busy) choose(b *bench, s *snapshot, call summons) (rankedChoice, error) {
+func (f *busy) choose(b *workspace, s *snapshot, call summons) (rankedChoice, error) {
 	e := &b.entry
 	if f != nil {
 		if c, chosen, err := f.chooseLive(e, s, call); chosen || err != nil {

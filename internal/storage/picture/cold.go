@@ -10,22 +10,22 @@ import (
 	"example.org/entente/internal/storage/run"
 )
 
-// A coldMap says which of one layer's claims on a fact are frozen, and what those add to each finding.
+// A coldMap says which of one layer's claims on a fact are skippable, and what those add to each finding.
 // The claims themselves stay in the layer. It never changes, and holds for any snapshot that has the
 // layer and is no older than the one that it was made from, until a rebuild. journal/cold-claims.md gives the reasons.
 type coldMap struct {
 	layer uint64 // its run's Sum
 	basis
 	sums
-	live   int // the claims that are neither frozen nor spent
-	frost  verdict.Frost
-	cited  []citation
-	kinds  []coldKind
-	groups []byte // a coldGroup for each group of the layer's entry
-	ties   []byte // of a tieTable
+	live      int // the claims that are neither skippable nor spent
+	condition verdict.SkipCondition
+	cited     []citation
+	kinds     []coldKind
+	groups    []byte // a coldGroup for each group of the layer's entry
+	ties      []byte // of a tieTable
 }
 
-// A basis is hashes of what the roles of one network's frozen claims depend on.
+// A basis is hashes of what the roles of one network's skippable claims depend on.
 type basis struct {
 	terms   uint64 // bear on all of them
 	revoked uint64 // the network's sources that are
@@ -50,7 +50,7 @@ func (s sums) plus(t sums) sums {
 	return sums{s.inputs + t.inputs, s.echoes + t.echoes, s.sum + t.sum, s.echoSum + t.echoSum}
 }
 
-// A coldKind is the part that some frozen claims play, and which changes of policy they must be judged again for.
+// A coldKind is the part that some skippable claims play, and which changes of policy they must be judged again for.
 type coldKind struct {
 	role      verdict.Role
 	class     int8
@@ -67,16 +67,16 @@ func (k coldKind) input() verdict.Input {
 type coldGroup struct {
 	offset [4]byte // in the entry's body
 	live   [2]byte // a bit for each claim
-	// None of its frozen inputs is listed before one with these.
+	// None of its skippable inputs is listed before one with these.
 	rank   uint8 // see billing
 	era    [8]byte
 	latest [4]byte
-	kinds  [run.GroupClaims]uint8 // one more than the place of each claim's kind, or 0 if it is not frozen
+	kinds  [run.GroupClaims]uint8 // one more than the place of each claim's kind, or 0 if it is not skippable
 }
 
 const coldGroupBytes = int(unsafe.Sizeof(coldGroup{}))
 
-// noRank is that of a group with no frozen input.
+// noRank is that of a group with no skippable input.
 const noRank = math.MaxUint8
 
 func (m *coldMap) groupList() []coldGroup {
@@ -96,7 +96,7 @@ func (g *coldGroup) bound() listing {
 	}
 }
 
-// lowerBound has the bound cover one more frozen input.
+// lowerBound has the bound cover one more skippable input.
 func (g *coldGroup) lowerBound(billing uint32, stamp record.Stamp) {
 	if (listing{billing: billing, era: stamp.Era, latest: stamp.Latest}).compare(g.bound()) < 0 {
 		g.rank = uint8(billing / (heaviest + 1))
@@ -107,7 +107,7 @@ func (g *coldGroup) lowerBound(billing uint32, stamp record.Stamp) {
 
 func (m *coldMap) bytes() int {
 	return int(unsafe.Sizeof(*m)) + cap(m.groups) + cap(m.ties) + cap(m.kinds)*int(unsafe.Sizeof(coldKind{})) +
-		cap(m.frost)*int(unsafe.Sizeof(verdict.Need{})) + cap(m.cited)*int(unsafe.Sizeof(citation{}))
+		cap(m.condition)*int(unsafe.Sizeof(verdict.Need{})) + cap(m.cited)*int(unsafe.Sizeof(citation{}))
 }
 
 // A coldWriter makes a run of cold maps.
@@ -122,10 +122,10 @@ func (w *coldWriter) put(key run.Key, maps []coldMap) {
 		for _, word := range [...]uint64{m.layer, m.terms, m.revoked, m.order, m.sum, m.echoSum} {
 			w.Bits(word)
 		}
-		for _, n := range [...]int{int(m.inputs), int(m.echoes), m.live, len(m.frost), len(m.cited), len(m.kinds)} {
+		for _, n := range [...]int{int(m.inputs), int(m.echoes), m.live, len(m.condition), len(m.cited), len(m.kinds)} {
 			w.Number(uint64(n))
 		}
-		for _, need := range m.frost {
+		for _, need := range m.condition {
 			w.Number(uint64(need.Treaty))
 			w.Number(uint64(need.Tier)<<1 | uint64(mark(need.Listed, 1)))
 			w.Word(need.Era.Network)
@@ -162,12 +162,12 @@ func readColdMaps(c *run.Cursor, maps []coldMap) []coldMap {
 		m.layer, m.terms, m.revoked, m.order, m.sum, m.echoSum = in.Bits(), in.Bits(), in.Bits(), in.Bits(), in.Bits(), in.Bits()
 		m.inputs, m.echoes, m.live = uint32(in.Number()), uint32(in.Number()), int(in.Number())
 		needs, cited, kinds := in.Number(), in.Number(), in.Number()
-		m.frost, m.cited, m.kinds = m.frost[:0], m.cited[:0], m.kinds[:0]
+		m.condition, m.cited, m.kinds = m.condition[:0], m.cited[:0], m.kinds[:0]
 		for range needs {
 			treaty, tier := in.Number(), in.Number()
 			need := verdict.Need{Treaty: int(treaty), Tier: int(tier >> 1), Listed: tier&1 != 0}
 			need.Era.Network, need.Era.Era, need.MS = in.Word(), in.Era(), in.Signed()
-			m.frost = append(m.frost, need)
+			m.condition = append(m.condition, need)
 		}
 		for range cited {
 			m.cited = append(m.cited, citation{in.Teller(), int(in.Number())})

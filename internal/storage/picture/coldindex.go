@@ -55,7 +55,7 @@ func (p *partition) mapCold(generation uint64) error {
 	if len(s.following) > 0 {
 		index.runs = hold(slices.Clone(s.cold.runs))
 	}
-	if index.runs, err = p.addColdRun(index.runs, func(w *coldWriter) error { return p.freezeLed(w, s, e) }); err == nil {
+	if index.runs, err = p.addColdRun(index.runs, func(w *coldWriter) error { return p.mapLeading(w, s, e) }); err == nil {
 		index.runs, err = p.joinCold(index.runs, index.Layers)
 	}
 	if err != nil {
@@ -72,16 +72,16 @@ func (p *partition) mapCold(generation uint64) error {
 	return err
 }
 
-// freezeLed writes the maps of the facts that a snapshot's leading layers have.
-func (p *partition) freezeLed(w *coldWriter, s *snapshot, e *edition) error {
-	b := takeBench()
-	defer benches.GiveBack(b)
+// mapLeading writes the maps of the facts that a snapshot's leading layers have.
+func (p *partition) mapLeading(w *coldWriter, s *snapshot, e *edition) error {
+	b := takeWorkspace()
+	defer workspaces.GiveBack(b)
 	least := p.picture.mappedClaims()
 	for key, ok := s.next(); ok; key, ok = s.next() {
 		if key.Fact && s.size(key) >= least {
 			maps := b.storedMaps(s, key)
 			if work := s.workOf(key, e, maps); work.unmapped > least/4+work.live/16 {
-				maps, err := b.freeze(s, key, e, maps)
+				maps, err := b.mapCold(s, key, e, maps)
 				if err != nil {
 					return err
 				}
@@ -129,7 +129,7 @@ func (p *partition) joinCold(runs []*run.Run, layers []uint64) ([]*run.Run, erro
 }
 
 // storedMaps returns what the index has of a fact. They are valid until the next call.
-func (b *bench) storedMaps(s *snapshot, key run.Key) []coldMap {
+func (b *workspace) storedMaps(s *snapshot, key run.Key) []coldMap {
 	for _, r := range s.cold.runs[len(s.coldCursors):] {
 		s.coldCursors = append(s.coldCursors, s.cursor(r))
 	}

@@ -99,7 +99,7 @@ func TestRevivedColdClaimsGiveThePagesThatJudgingAllWould(t *testing.T) {
 				}
 				same(t, look(r.read()), look(whole.Partition(0)))
 				was := cold
-				withLiveClaims(t, r.read(), bridge, func(b *bench, _ *snapshot) { cold = int(b.cold.inputs) })
+				withLiveClaims(t, r.read(), bridge, func(b *workspace, _ *snapshot) { cold = int(b.cold.inputs) })
 				revived.Add(int64(mark(cold < was, 1)))
 			}
 			for _, k := range piecesOf(rng, records) {

@@ -43,7 +43,7 @@ func (all *textHashes) near(text string) *textHash {
 	return &all[uint32(uintptr(unsafe.Pointer(unsafe.StringData(text))))*0x9e3779b1>>26]
 }
 
-func (b *bench) hashOf(c *run.Claim, in *verdict.Input) uint64 {
+func (b *workspace) hashOf(c *run.Claim, in *verdict.Input) uint64 {
 	return hashInput(c, in, b.texts.near(c.Value.Text).of(c.Value.Text))
 }
 

@@ -38,8 +38,8 @@ func (g *Group) abroad() *Group {
 func (g *Group) Doubt(v *answer.Verdict) (answer.Doubt, bool) {
 	var rulings []settling
 	if v.Rule == verdict.Ruled.String() {
-		b := takeFrom(&poolingBenches)
-		defer poolingBenches.GiveBack(b)
+		b := takeFrom(&poolingWorkspaces)
+		defer poolingWorkspaces.GiveBack(b)
 		g.pool(b, g.joint, v.Attribute)
 		rulings = b.settlings(new(b.weigh(g.policy)))
 	}
@@ -48,8 +48,8 @@ func (g *Group) Doubt(v *answer.Verdict) (answer.Doubt, bool) {
 	return d, doubted
 }
 
-// heededRow returns the row of the fact that the bench has just weighed, and the doubt that it has heeded.
-func (g *Group) heededRow(b *bench, attribute string, f *finding) (o outcome, d answer.Doubt, doubted bool) {
+// heededRow returns the row of the fact that the workspace has just weighed, and the doubt that it has heeded.
+func (g *Group) heededRow(b *workspace, attribute string, f *finding) (o outcome, d answer.Doubt, doubted bool) {
 	o = f.outcome()
 	if d, doubted = g.doubt(attribute, f.caution(), b.settlings(f)); !doubted {
 		return o, d, false

@@ -26,7 +26,7 @@ func (s Span) end() int { return s.Offset + min(s.Limit, math.MaxInt-s.Offset) }
 // waits for Settle.
 func (p *Partition) Fact(policy *verdict.Policy, key answer.Key, inputs Span) (answer.Verdict, bool) {
 	p.flushIfCrowded(keyOf(key))
-	verdicts, err := p.picture.sittings.answer(question{partition: p.partition, policy: policy, key: key, inputs: inputs}, p.fact)
+	verdicts, err := p.picture.coalescer.answer(question{partition: p.partition, policy: policy, key: key, inputs: inputs}, p.fact)
 	if p.note(err); len(verdicts) == 0 {
 		return answer.Verdict{}, false
 	}
@@ -34,16 +34,16 @@ func (p *Partition) Fact(policy *verdict.Policy, key answer.Key, inputs Span) (a
 }
 
 // fact returns one verdict or none.
-func (p *partition) fact(q question, sitting bool) (verdicts []answer.Verdict, err error) {
-	b := takeBench()
-	defer benches.GiveBack(b)
+func (p *partition) fact(q question, coalescedRead bool) (verdicts []answer.Verdict, err error) {
+	b := takeWorkspace()
+	defer workspaces.GiveBack(b)
 	err = p.attempt(func() error {
 		s, err := p.at(keyOf(q.key))
 		if err != nil {
 			return err
 		}
 		defer s.close()
-		verdicts, err = q.appendVerdict(nil, b, s, keyOf(q.key), sitting)
+		verdicts, err = q.appendVerdict(nil, b, s, keyOf(q.key), coalescedRead)
 		return err
 	})
 	if err != nil || verdicts == nil {
@@ -52,15 +52,15 @@ func (p *partition) fact(q question, sitting bool) (verdicts []answer.Verdict, e
 	return p.situated(b, q.policy, verdicts)
 }
 
-// appendVerdict adds that on a fact, if it has any claims. Outside a sitting, it fails with errLarge for one that would take long.
-func (q *question) appendVerdict(verdicts []answer.Verdict, b *bench, s *snapshot, key run.Key, sitting bool) ([]answer.Verdict, error) {
-	// A fact with so many times the claims of a busy one, and those not frozen, takes over a millisecond.
-	const longSitting = 8
+// appendVerdict adds that on a fact, if it has any claims. Outside a coalesced read, it fails with errLarge for one that would take long.
+func (q *question) appendVerdict(verdicts []answer.Verdict, b *workspace, s *snapshot, key run.Key, coalescedRead bool) ([]answer.Verdict, error) {
+	// A fact with so many times the claims of a busy one, and those not skippable, takes over a millisecond.
+	const longRead = 8
 	p, call := q.partition, summons{key: key, policy: q.policy, admit: true}
 	if s.label(key) == 0 {
 		return verdicts, s.cursors.Err()
 	}
-	if large := longSitting * p.picture.BusyClaims; !sitting && s.size(key) >= large && p.plan(b, s, call).total() >= large {
+	if large := longRead * p.picture.BusyClaims; !coalescedRead && s.size(key) >= large && p.plan(b, s, call).total() >= large {
 		return verdicts, errLarge
 	}
 	var v answer.Verdict
@@ -73,7 +73,7 @@ func (q *question) appendVerdict(verdicts []answer.Verdict, b *bench, s *snapsho
 // Thing is Fact for a thing's first n facts, in order of attribute, that come
 // after the given attribute.
 func (p *Partition) Thing(policy *verdict.Policy, name, after string, n int, inputs Span) []answer.Verdict {
-	verdicts, err := p.picture.sittings.answer(question{p.partition, policy, answer.Key{Thing: name, Attribute: after}, max(1, n), inputs}, p.thing)
+	verdicts, err := p.picture.coalescer.answer(question{p.partition, policy, answer.Key{Thing: name, Attribute: after}, max(1, n), inputs}, p.thing)
 	for i := range verdicts {
 		verdicts[i] = p.age(policy, verdicts[i])
 	}
@@ -81,16 +81,16 @@ func (p *Partition) Thing(policy *verdict.Policy, name, after string, n int, inp
 	return verdicts
 }
 
-func (p *partition) thing(q question, sitting bool) ([]answer.Verdict, error) {
-	b := takeBench()
-	defer benches.GiveBack(b)
+func (p *partition) thing(q question, coalescedRead bool) ([]answer.Verdict, error) {
+	b := takeWorkspace()
+	defer workspaces.GiveBack(b)
 	verdicts, after := []answer.Verdict{}, q.key.Attribute
 	err := p.keys(thingFrom(q.key.Thing, after), func(s *snapshot, key run.Key) (_ bool, err error) {
 		if after != "" && key.Attribute == after {
 			return true, s.cursors.Err()
 		}
 		p.flushIfCrowded(key)
-		verdicts, err = q.appendVerdict(verdicts, b, s, key, sitting)
+		verdicts, err = q.appendVerdict(verdicts, b, s, key, coalescedRead)
 		return len(verdicts) < q.following, err
 	})
 	if err != nil || len(verdicts) == 0 {
@@ -100,7 +100,7 @@ func (p *partition) thing(q question, sitting bool) ([]answer.Verdict, error) {
 }
 
 // situated gives the verdicts on one thing its place.
-func (p *partition) situated(b *bench, policy *verdict.Policy, verdicts []answer.Verdict) ([]answer.Verdict, error) {
+func (p *partition) situated(b *workspace, policy *verdict.Policy, verdicts []answer.Verdict) ([]answer.Verdict, error) {
 	var c rankedChoice
 	call := summons{key: run.Key{Thing: verdicts[0].Thing}, policy: policy, admit: true}
 	if err := p.attempt(func() error {
@@ -121,11 +121,11 @@ func (p *partition) situated(b *bench, policy *verdict.Policy, verdicts []answer
 	return verdicts, nil
 }
 
-func (b *bench) explain(policy *verdict.Policy, inputs Span) answer.Verdict {
+func (b *workspace) explain(policy *verdict.Policy, inputs Span) answer.Verdict {
 	return b.present(policy, new(b.weigh(policy)), inputs)
 }
 
-func (b *bench) present(policy *verdict.Policy, f *finding, span Span) answer.Verdict {
+func (b *workspace) present(policy *verdict.Policy, f *finding, span Span) answer.Verdict {
 	key := b.key()
 	v := answer.Verdict{
 		Summary:  summaryOf(key, new(f.outcome())),
@@ -156,7 +156,7 @@ func (b *bench) present(policy *verdict.Policy, f *finding, span Span) answer.Ve
 			page.Add(b.listing(i))
 		}
 	}
-	b.listFrozen(page, f)
+	b.listSkippable(page, f)
 	v.Inputs = make([]answer.Input, end-span.Offset)
 	listings := page.Sorted()
 	first := b.record(listings[0].claim)
@@ -196,7 +196,7 @@ func summaryOf(key answer.Key, o *outcome) answer.Summary {
 	return s
 }
 
-func (b *bench) outcome(policy *verdict.Policy, now timeline.Present) answer.Outcome {
+func (b *workspace) outcome(policy *verdict.Policy, now timeline.Present) answer.Outcome {
 	v := b.weigh(policy)
 	c := answer.Clearance{AllClear: v.Concern == verdict.AllClear, Caveats: caveatsOf(policy, &now, b.entry.Key.Thing, v.Due)}
 	return answer.Outcome{
@@ -209,8 +209,8 @@ func (b *bench) outcome(policy *verdict.Policy, now timeline.Present) answer.Out
 // outcomes differ in more than the rule that decided. It returns how many it judged.
 // It leaves out some things, which are in order.
 func (p *Partition) Compare(now, draft *verdict.Policy, differs func(answer.Difference), except ...string) (judged int) {
-	b := takeBench()
-	defer benches.GiveBack(b)
+	b := takeWorkspace()
+	defer workspaces.GiveBack(b)
 	p.note(p.facts(&b.entry, walk{leads: everyLayer}, func() bool {
 		if _, left := slices.BinarySearch(except, b.entry.Key.Thing); left || record.IsLink(b.entry.Key.Attribute) {
 			return true

@@ -129,7 +129,7 @@ type counted struct {
 }
 
 func (v View) changes(wanted *Interest, after Mark, limit int) (facts []answer.Summary, next Mark, more bool, _ error) {
-	if v.docket.Changes != v.feed.Changes {
+	if v.verdictSet.Changes != v.feed.Changes {
 		return nil, after, true, nil // the feed has gone on under a later policy than this read's
 	}
 	m, next := v.resume(after), v.Now()
@@ -166,7 +166,7 @@ func (v View) lacking(wanted *Interest, m Mark, limit int) ([]counted, error) {
 		quiet.changes = v.feed.Changes
 	}
 	whole := m.Pass.TakenOver || m.Pass.AllClears || m.Pass.Redrawn || m.Pass.Again
-	cursors := cursorsOf(slices.DeleteFunc(slices.Clone(v.docket.sheets), func(s *sheet) bool { return s.Changes <= min(m.Count, quiet.changes) && !whole }))
+	cursors := cursorsOf(slices.DeleteFunc(slices.Clone(v.verdictSet.verdictRuns), func(s *verdictRun) bool { return s.Changes <= min(m.Count, quiet.changes) && !whole }))
 	cursors.Seek(run.Key{})
 	r, remarked := listed{view: v}, v.remarkedSince(m.Aged)
 	for c := cursors.Least(); c != nil; c = cursors.After(c) {
@@ -199,7 +199,7 @@ func (v View) lacking(wanted *Interest, m Mark, limit int) ([]counted, error) {
 func (v View) summariesOf(wanted *Interest, m Mark, changed []counted) (facts []answer.Summary, _ error) {
 	byKey, summaries := slices.Clone(changed), make(map[uint64]answer.Summary, len(changed))
 	slices.SortFunc(byKey, func(a, b counted) int { return a.key.Compare(b.key) })
-	all, r := cursorsOf(v.docket.sheets), listed{view: v, sieve: sieveOfNames(wanted.Filter)}
+	all, r := cursorsOf(v.verdictSet.verdictRuns), listed{view: v, sieve: sieveOfNames(wanted.Filter)}
 	for i, change := range byKey {
 		if place := (run.Key{Thing: change.key.Thing}); i == 0 || byKey[i-1].key.Thing != place.Thing {
 			all.Seek(place)

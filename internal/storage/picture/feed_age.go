@@ -31,7 +31,7 @@ func (v View) clock() Clock {
 }
 
 func digestOf(e *edition) uint32 {
-	sum := e.stance.hash
+	sum := e.fingerprint.hash
 	for kind, mark := range e.policy.Sharing {
 		if mark.Partial {
 			sum += xxh3.HashString(kind)

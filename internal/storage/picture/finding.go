@@ -41,8 +41,8 @@ func (f *finding) outcome() outcome {
 	}
 }
 
-// weigh judges the fact. The finding's Inputs are valid until the bench judges again.
-func (b *bench) weigh(policy *verdict.Policy) (f finding) {
+// weigh judges the fact. The finding's Inputs are valid until the workspace judges again.
+func (b *workspace) weigh(policy *verdict.Policy) (f finding) {
 	if len(b.entry.Claims) == 0 {
 		b.authorities.clear()
 		f.Value.Kind = record.Withdrawn
@@ -63,7 +63,7 @@ func (b *bench) weigh(policy *verdict.Policy) (f finding) {
 }
 
 // find goes through the inputs of the verdict that was decided last.
-func (b *bench) find(policy *verdict.Policy, v verdict.Verdict) (f finding) {
+func (b *workspace) find(policy *verdict.Policy, v verdict.Verdict) (f finding) {
 	claims, key := b.entry.Claims, b.key()
 	b.authorities.clear()
 	f.Verdict = v
@@ -156,7 +156,7 @@ func (t *tally) add(d *detail, in *verdict.Input, i int, hash uint64) {
 
 // addPlain tallies the claims from one on, and returns the first that is more than a plain input with a known text
 // and authority. It calls nothing, so that its variables stay in registers.
-func (b *bench) addPlain(t *tally, from int) int {
+func (b *workspace) addPlain(t *tally, from int) int {
 	claims := b.entry.Claims
 	inputs, details := b.inputs[:len(claims)], b.details[:len(claims)]
 	i := from
@@ -195,7 +195,7 @@ func noNews(lineage verdict.Lineage, role verdict.Role, hash uint64) uint64 {
 
 // firstToSay returns the first input listed that says the value shown. That may
 // come from a ruling in dispute, or from a warning that holds without being counted.
-func (b *bench) firstToSay(rule *treaty.Rule, f *finding) (first int) {
+func (b *workspace) firstToSay(rule *treaty.Rule, f *finding) (first int) {
 	found := false
 	for i, in := range f.Inputs {
 		if in.Role.IsInput() && rule.Read(b.claims[i].Value).Value == f.Value &&
@@ -208,7 +208,7 @@ func (b *bench) firstToSay(rule *treaty.Rule, f *finding) (first int) {
 
 // oldestRepeat returns the oldest repeat of the value shown, or else the claim given. A new lead is news, so
 // if the newest led, a system that writes back what it reads would wake the feed for ever.
-func (b *bench) oldestRepeat(rule *treaty.Rule, f *finding, oldest int) int {
+func (b *workspace) oldestRepeat(rule *treaty.Rule, f *finding, oldest int) int {
 	byAge := func(i, k int) int {
 		x, y := &b.claims[i], &b.claims[k]
 		return cmp.Or(cmp.Compare(x.Stamp.Era, y.Stamp.Era), cmp.Compare(x.Stamp.Latest, y.Stamp.Latest), cmp.Compare(x.Seq, y.Seq),
@@ -217,7 +217,7 @@ func (b *bench) oldestRepeat(rule *treaty.Rule, f *finding, oldest int) int {
 	found, first := false, b.details[oldest].billing
 	for i, in := range f.Inputs {
 		if f.Status != verdict.Hearsay && b.details[i].billing != first {
-			continue // it may be an echo, and those can be frozen
+			continue // it may be an echo, and those can be skippable
 		}
 		if in.Role == verdict.RoleRepeat && rule.Read(b.claims[i].Value).Value == f.Value && (!found || byAge(i, oldest) < 0) {
 			oldest, found = i, true
@@ -265,11 +265,11 @@ type listing struct {
 	latest  int32
 	era     record.Era
 	hash    uint64
-	claim   int            // on the bench
+	claim   int            // in the workspace
 	vote    *verdict.Claim // if it has any weight
 }
 
-func (b *bench) listing(i int) listing {
+func (b *workspace) listing(i int) listing {
 	stamp, d := &b.claims[i].Stamp, &b.details[i]
 	x := listing{billing: d.billing, latest: stamp.Latest, era: stamp.Era, hash: d.hash, claim: i}
 	if d.billing%(heaviest+1) < heaviest {

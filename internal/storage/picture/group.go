@@ -38,11 +38,11 @@ type Group struct {
 	family   family
 }
 
-// poolingBenches are kept apart from the others, since decoding a run into a bench's claims does not clear their Under.
-var poolingBenches freelist.List[bench]
+// poolingWorkspaces are kept apart from the others, since decoding a run into a workspace's claims does not clear their Under.
+var poolingWorkspaces freelist.List[workspace]
 
-// pool lays on a bench the claims by which some ids are judged on an attribute, and reports whether there are any.
-func (g *Group) pool(b *bench, ids sameas.Set, attribute string) bool {
+// pool lays in a workspace the claims by which some ids are judged on an attribute, and reports whether there are any.
+func (g *Group) pool(b *workspace, ids sameas.Set, attribute string) bool {
 	if g.poolAlone(b, ids, attribute); ids == g.joint {
 		g.borrow(b, attribute)
 	}
@@ -50,27 +50,27 @@ func (g *Group) pool(b *bench, ids sameas.Set, attribute string) bool {
 }
 
 // poolAlone is pool, but draws on no part or whole.
-func (g *Group) poolAlone(b *bench, ids sameas.Set, attribute string) {
+func (g *Group) poolAlone(b *workspace, ids sameas.Set, attribute string) {
 	g.poolOwn(b, ids, attribute)
 	g.inherit(b, ids)
 	g.recallWarnings(b, ids)
 }
 
-// poolOwn lays on a bench the claims that were made under some ids.
-func (g *Group) poolOwn(b *bench, ids sameas.Set, attribute string) {
-	g.clearBench(b, ids.First(), attribute)
+// poolOwn lays in a workspace the claims that were made under some ids.
+func (g *Group) poolOwn(b *workspace, ids sameas.Set, attribute string) {
+	g.clearWorkspace(b, ids.First(), attribute)
 	for place := range ids.All {
 		b.addUnder(place, g.kin[place].Facts.on(attribute)...)
 	}
 	g.policy.Pool(len(b.entry.Claims), func(i int) *verdict.Claim { return &b.entry.Claims[i].Claim })
 }
 
-func (g *Group) clearBench(b *bench, place int, attribute string) {
+func (g *Group) clearWorkspace(b *workspace, place int, attribute string) {
 	b.entry.Reset(run.Key{Thing: g.kinIDs[place], Attribute: attribute, Fact: true})
 	b.things = g.kinIDs
 }
 
-func (b *bench) addUnder(place int, claims ...run.Claim) {
+func (b *workspace) addUnder(place int, claims ...run.Claim) {
 	e, from := &b.entry, len(b.entry.Claims)
 	for e.Claims = append(e.Claims, claims...); from < len(e.Claims); from++ {
 		e.Claims[from].Under = uint8(place)
@@ -166,8 +166,8 @@ func (g *Group) Twins(attribute string) (twins []answer.Key) {
 // Attributes returns those on which the id has a verdict, in order.
 func (g *Group) Attributes() []string {
 	attributes := g.attributes(g.joint)
-	b := takeFrom(&poolingBenches)
-	defer poolingBenches.GiveBack(b)
+	b := takeFrom(&poolingWorkspaces)
+	defer poolingWorkspaces.GiveBack(b)
 	var lacked []string
 	for m := range g.allKin {
 		for _, e := range m.Facts {
@@ -185,8 +185,8 @@ func (g *Group) Attributes() []string {
 
 // Verdicts is Partition.Thing for those of some attributes on which the id has a verdict. They do not heed its Doubts.
 func (g *Group) Verdicts(attributes []string, inputs Span) (verdicts []answer.Verdict) {
-	b := takeFrom(&poolingBenches)
-	defer poolingBenches.GiveBack(b)
+	b := takeFrom(&poolingWorkspaces)
+	defer poolingWorkspaces.GiveBack(b)
 	place, others := g.choice(g.joint), g.SameAs()
 	for _, attribute := range attributes {
 		if g.pool(b, g.joint, attribute) {
@@ -243,8 +243,8 @@ func (g *Group) Opened(after *Group) (opened []answer.Difference) {
 
 // Lifted returns, in order, the ids of those inputs of a fact that would speak against another value: all that differ from it and may be more cautious.
 func (g *Group) Lifted(attribute string, value record.Value) (ids []record.ID) {
-	b := takeFrom(&poolingBenches)
-	defer poolingBenches.GiveBack(b)
+	b := takeFrom(&poolingWorkspaces)
+	defer poolingWorkspaces.GiveBack(b)
 	g.pool(b, g.joint, attribute)
 	rule := g.policy.Rule(g.graph.IDs[g.place], attribute)
 	shown := rule.Read(value)

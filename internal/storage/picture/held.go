@@ -7,7 +7,7 @@ import "example.org/entente/internal/model/frontier"
 
 // heldVerdicts are those of one moment.
 type heldVerdicts struct {
-	*docket
+	*verdictSet
 	generation uint64
 	logs       frontier.Frontier // records that they all reflect
 }
@@ -27,7 +27,7 @@ func (p *Partition) Hold() {
 
 // SinceHold returns those of some records that came after Hold, and so may be in none of the read's views.
 func (p *Partition) SinceHold(records frontier.Frontier) []frontier.Span {
-	if p.held.docket == nil {
+	if p.held.verdictSet == nil {
 		return nil
 	}
 	return records.Minus(p.held.logs)
@@ -35,24 +35,24 @@ func (p *Partition) SinceHold(records frontier.Frontier) []frontier.Span {
 
 // LetGo undoes Hold, if there was one.
 func (p *Partition) LetGo() {
-	if p.held.docket != nil {
-		release(p.held.sheets)
+	if p.held.verdictSet != nil {
+		release(p.held.verdictRuns)
 		p.held = heldVerdicts{}
 	}
 }
 
 // verdicts is settle for a view.
-func (p *Partition) verdicts(e *edition) (*docket, error) {
+func (p *Partition) verdicts(e *edition) (*verdictSet, error) {
 	p.mu.Lock()
-	d := p.held.docket
+	d := p.held.verdictSet
 	if d == nil || p.held.generation != p.generation.Load() || d.edition < e.number {
 		p.mu.Unlock()
 		return p.settle(e, false)
 	}
 	defer p.mu.Unlock()
-	if p.docket.Serial == d.Serial && p.docket.edition == d.edition {
-		d = p.docket // it has counted the mirror's changes too
+	if p.verdictSet.Serial == d.Serial && p.verdictSet.edition == d.edition {
+		d = p.verdictSet // it has counted the mirror's changes too
 	}
-	hold(d.sheets)
+	hold(d.verdictRuns)
 	return d, nil
 }

@@ -19,8 +19,8 @@ import (
 // Listed returns what a feed says in the partition. The recall's teller has the boot under which it would import.
 // Which claims stand is the verdict's to say, so that an import leaves out only what the picture already shows.
 func (p *Partition) Listed(ask Recall) answer.FeedPage {
-	b := takeBench()
-	defer benches.GiveBack(b)
+	b := takeWorkspace()
+	defer workspaces.GiveBack(b)
 	r := newFeedRecall(ask, p.Policy(), b)
 	leads := func(l *layer) (bool, error) {
 		// A summary's entries have no boots, but its bulletins have their names.
@@ -46,7 +46,7 @@ func (p *Partition) Listed(ask Recall) answer.FeedPage {
 
 type feedRecall struct {
 	recall
-	*bench
+	*workspace
 	feed     string
 	series   string // of an outside feed's bulletins
 	counts   bool   // the caller's claims do
@@ -56,8 +56,8 @@ type feedRecall struct {
 	page     answer.FeedPage
 }
 
-func newFeedRecall(ask Recall, policy *verdict.Policy, b *bench) *feedRecall {
-	r := &feedRecall{recall: recall{Recall: ask, policy: policy}, bench: b, lists: map[answer.List]bool{}}
+func newFeedRecall(ask Recall, policy *verdict.Policy, b *workspace) *feedRecall {
+	r := &feedRecall{recall: recall{Recall: ask, policy: policy}, workspace: b, lists: map[answer.List]bool{}}
 	r.feed, _, _ = record.FeedOf(ask.Teller)
 	r.page.Places = map[string][2]float64{}
 	r.class, r.counts = policy.Counts(ask.Teller)

@@ -11,8 +11,8 @@ import (
 // Widen adds to what a feed says of one of the id's facts all that bears on it from under the agreed ids:
 // the lists of the same body, and the rulings that have passed their ends.
 func (g *Group) Widen(ask Recall, f *answer.Listed) {
-	b := takeFrom(&poolingBenches)
-	defer poolingBenches.GiveBack(b)
+	b := takeFrom(&poolingWorkspaces)
+	defer poolingWorkspaces.GiveBack(b)
 	r := newFeedRecall(ask, g.policy, b)
 	r.rule = g.policy.Rule(f.Thing, f.Attribute)
 	for place := range (g.joint &^ sameas.Only(g.place)).All {

@@ -10,8 +10,8 @@ import (
 
 func TestAFeedIsRecalledBesideASummary(t *testing.T) {
 	const issuer = "urn:bulletin:county:"
-	clerk := tellerOf(0, 1, 3)
-	loader := record.Intern(clerk.Network, clerk.Source, record.ListBoot+"bridges", clerk.Authority, clerk.Level)
+	evaluator := tellerOf(0, 1, 3)
+	loader := record.Intern(evaluator.Network, evaluator.Source, record.ListBoot+"bridges", evaluator.Authority, evaluator.Level)
 	p := filled(policyWith(t, "1", inStep()), report(loader, 1<<record.RevisionShift, 10, "closed"))
 	own := Recall{Teller: loader, Issuer: answer.SelfIssuer, Era: eraOf(0, 0)}
 	if facts := p.Listed(own).Facts; len(facts) != 1 || len(facts[0].Standing) != 1 {

@@ -9,39 +9,39 @@ import (
 	"example.org/entente/internal/storage/run"
 )
 
-// A remainder is the frozen claims of the fact on a bench, which have been left in their layers.
+// A remainder is the skippable claims of the fact in a workspace, which have been left in their layers.
 type remainder struct {
-	mapped bool // some layer has a cold map; otherwise the bench has the whole fact
+	mapped bool // some layer has a cold map; otherwise the workspace has the whole fact
 	sums
 	cited citations
 
-	parts  []part
-	seats  []seat    // of the bench's claims that lie in those parts, which are its last
-	thawed []thaw    // those of them that were frozen
-	wanted []seat    // groups that have claims to be read, each by its place among groups
-	sought tieSet    // the ties that have led to many claims
-	sieve  tieSieve  // of the maps, if many claims have none
-	stored []coldMap // room for those of the index
+	parts   []part
+	seats   []seat    // of the workspace's claims that lie in those parts, which are its last
+	revived []revival // those of them that were skippable
+	wanted  []seat    // groups that have claims to be read, each by its place among groups
+	sought  tieSet    // the ties that have led to many claims
+	sieve   tieSieve  // of the maps, if many claims have none
+	stored  []coldMap // room for those of the index
 }
 
 // A part is one layer's claims on the fact.
 type part struct {
 	cursor *run.Cursor
 	layer  *layer
-	cold   *coldMap // or nil, if they are all on the bench
+	cold   *coldMap // or nil, if they are all in the workspace
 	groups []coldGroup
 	ties   tieTable
 	taken  []takenClaims // by group
 }
 
-// takenClaims has a bit for each claim of a group that is on the bench, and for each that is wanted there.
+// takenClaims has a bit for each claim of a group that is in the workspace, and for each that is wanted there.
 type takenClaims struct{ read, wanted uint16 }
 
 // A seat is a claim's place in a part.
 type seat struct{ part, place int32 }
 
-// A thaw is a claim on the bench, and what it added to its cold map.
-type thaw struct {
+// A revival is a claim in the workspace, and what it added to its cold map.
+type revival struct {
 	claim int
 	role  verdict.Role
 	hash  uint64
@@ -64,7 +64,7 @@ func (r *remainder) clear() {
 	for i := range r.parts {
 		r.parts[i] = part{taken: r.parts[i].taken[:0]}
 	}
-	r.mapped, r.sums, r.parts, r.seats, r.thawed, r.wanted, r.sought = false, sums{}, r.parts[:0], r.seats[:0], r.thawed[:0], r.wanted[:0], nil
+	r.mapped, r.sums, r.parts, r.seats, r.revived, r.wanted, r.sought = false, sums{}, r.parts[:0], r.seats[:0], r.revived[:0], r.wanted[:0], nil
 	r.cited.clear()
 	r.sieve = tieSieve{}
 }
@@ -84,9 +84,9 @@ func mapOf(maps []coldMap, l *layer, e *edition) *coldMap {
 	return nil
 }
 
-// gatherLive puts a fact on the bench, but for the frozen claims that nothing is tied to. It takes the rows
+// gatherLive puts a fact in the workspace, but for the skippable claims that nothing is tied to. It takes the rows
 // of summaries, and the claims beside those, only with guests. It reports whether it took any.
-func (b *bench) gatherLive(s *snapshot, key run.Key, e *edition, maps []coldMap, guests bool) (summarized bool) {
+func (b *workspace) gatherLive(s *snapshot, key run.Key, e *edition, maps []coldMap, guests bool) (summarized bool) {
 	r := &b.cold
 	r.clear()
 	b.entry.Reset(key)
@@ -157,7 +157,7 @@ func (r *remainder) meet(claims []run.Claim, firstHand bool) {
 	}
 }
 
-// mayConcern reports whether a frozen claim may be tied to a first-hand one of an origin. Only a repeat is, across networks.
+// mayConcern reports whether a skippable claim may be tied to a first-hand one of an origin. Only a repeat is, across networks.
 func (r *remainder) mayConcern(origin string) bool {
 	return slices.ContainsFunc(r.parts, func(p part) bool {
 		return p.cold != nil && (p.layer.Origin == origin || slices.ContainsFunc(p.cold.kinds, func(k coldKind) bool { return k.lineage == verdict.Repeat }))
@@ -173,7 +173,7 @@ func (r *remainder) addPart(c *run.Cursor, l *layer, m *coldMap) {
 	p.cursor, p.layer, p.cold = c, l, m
 }
 
-// open counts a part's frozen claims. It wants the live ones, and those that may have another role by now.
+// open counts a part's skippable claims. It wants the live ones, and those that may have another role by now.
 func (r *remainder) open(n int, e *edition, summarized bool) {
 	p := &r.parts[n]
 	m, now := p.cold, e.basisOf(p.layer.Origin)
@@ -233,8 +233,8 @@ func (r *remainder) wantTied(ties ...verdict.Tie) {
 	}
 }
 
-// takeWanted puts a group's wanted claims on the bench, and wants what the frozen ones among them need.
-func (b *bench) takeWanted(group seat) {
+// takeWanted puts a group's wanted claims in the workspace, and wants what the skippable ones among them need.
+func (b *workspace) takeWanted(group seat) {
 	r := &b.cold
 	p := &r.parts[group.part]
 	t := &p.taken[group.place]
@@ -247,7 +247,7 @@ func (b *bench) takeWanted(group seat) {
 		c := &b.entry.Claims[i]
 		if kind.role.IsInput() {
 			hash := b.hashOf(c, new(kind.input()))
-			r.thawed = append(r.thawed, thaw{i, kind.role, hash})
+			r.revived = append(r.revived, revival{i, kind.role, hash})
 			r.add(c.Lineage, kind.role, hash, -1)
 			r.cited.add(c.Teller, -1)
 		}
@@ -255,8 +255,8 @@ func (b *bench) takeWanted(group seat) {
 	})
 }
 
-// pick adds some of a group's claims to the entry. It yields each one's place there and in its part, and its kind if it is frozen.
-func (b *bench) pick(p *part, group int, claims uint16, yield func(i, place int, kind *coldKind)) {
+// pick adds some of a group's claims to the entry. It yields each one's place there and in its part, and its kind if it is skippable.
+func (b *workspace) pick(p *part, group int, claims uint16, yield func(i, place int, kind *coldKind)) {
 	g, i := &p.groups[group], len(b.entry.Claims)
 	for b.entry.Claims = p.cursor.Pick(b.entry.Claims, g.at(), claims); i < len(b.entry.Claims); i, claims = i+1, claims&(claims-1) {
 		var kind *coldKind
@@ -268,19 +268,19 @@ func (b *bench) pick(p *part, group int, claims uint16, yield func(i, place int,
 	}
 }
 
-// borne reports whether the claims that a judge has just decided keep the remainder frozen.
+// borne reports whether the claims that a judge has just decided keep the remainder skippable.
 func (r *remainder) borne(j *verdict.Judge, claims []verdict.Claim) bool {
-	return !r.mapped || j.Bears(claims, func(yield func(verdict.Frost) bool) {
+	return !r.mapped || j.Bears(claims, func(yield func(verdict.SkipCondition) bool) {
 		for i := range r.parts {
-			if m := r.parts[i].cold; m != nil && !yield(m.frost) {
+			if m := r.parts[i].cold; m != nil && !yield(m.condition) {
 				return
 			}
 		}
 	})
 }
 
-// listFrozen offers a page the frozen inputs that may belong on it, and puts those on the bench beside a finding's.
-func (b *bench) listFrozen(page *topn.Set[listing], f *finding) {
+// listSkippable offers a page the skippable inputs that may belong on it, and puts those in the workspace beside a finding's.
+func (b *workspace) listSkippable(page *topn.Set[listing], f *finding) {
 	type candidate struct {
 		bound listing
 		part  *part

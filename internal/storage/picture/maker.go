@@ -23,10 +23,10 @@ type CutRuns struct {
 // follow from the claims, the asks and the policy's summary.Basis, however the claims are divided among runs.
 func MakeBodies(policy *verdict.Policy, cut CutRuns, tiers ...summary.Tiers) (map[summary.Tiers][]byte, error) {
 	m := &maker{
-		policy: policy, bench: takeBench(),
+		policy: policy, workspace: takeWorkspace(),
 		earlier: scans(cut.Earlier), news: scans(cut.New), claims: scans(slices.Concat(cut.Before, cut.Added)), before: len(cut.Before),
 	}
-	defer benches.GiveBack(m.bench)
+	defer workspaces.GiveBack(m.workspace)
 	for _, some := range tiers {
 		m.bodies = append(m.bodies, tierWriter{summary.NewWriter(policy), some})
 	}
@@ -56,11 +56,11 @@ type maker struct {
 	earlier, news, claims run.Cursors
 	before                int // of the claims' cursors, how many are of Before
 
-	bench   *bench
-	added   run.Entry // of the key whose earlier claims are on the bench
-	thing   summary.Thing
-	entries []verdict.Entry // of its rows
-	tier    summary.Tiers   // its own, so far
+	workspace *workspace
+	added     run.Entry // of the key whose earlier claims are in the workspace
+	thing     summary.Thing
+	entries   []verdict.Entry // of its rows
+	tier      summary.Tiers   // its own, so far
 }
 
 func (m *maker) isUrgent(thing string) bool {
@@ -158,7 +158,7 @@ func gatherShareable(e *run.Entry, key run.Key, cursors run.Cursors) bool {
 
 // take adds to the thing in hand what some claims change of a key, and the answer to a question on it.
 func (m *maker) take(key run.Key, before, added run.Cursors, q verdict.Question) {
-	e := &m.bench.entry
+	e := &m.workspace.entry
 	isNew := gatherShareable(&m.added, key, added)
 	if !isNew && (q.Empty() || !key.Fact) {
 		return
@@ -167,9 +167,9 @@ func (m *maker) take(key run.Key, before, added run.Cursors, q verdict.Question)
 	case !key.Fact:
 		m.move(e.Sightings, m.added.Sightings)
 	case held:
-		was := summary.DraftOf(m.row(verdict.Question{}), m.bench.idOf)
+		was := summary.DraftOf(m.row(verdict.Question{}), m.workspace.idOf)
 		e.Claims = append(e.Claims, m.added.Claims...)
-		m.thing.Rows = append(m.thing.Rows, summary.Diff(key.Attribute, was, summary.DraftOf(m.row(q), m.bench.idOf)))
+		m.thing.Rows = append(m.thing.Rows, summary.Diff(key.Attribute, was, summary.DraftOf(m.row(q), m.workspace.idOf)))
 	case isNew:
 		from := len(m.entries)
 		e.Claims, m.added.Claims = m.added.Claims, e.Claims
@@ -185,9 +185,9 @@ func (m *maker) move(before, added []run.Sighting) {
 	m.thing.Sightings, m.thing.Placed = now, isPlaced != wasPlaced || !slices.Equal(old, now)
 }
 
-// row returns that of the fact on the bench.
+// row returns that of the fact in the workspace.
 func (m *maker) row(q verdict.Question) verdict.Row {
-	b := m.bench
+	b := m.workspace
 	r := b.judge.Row(m.policy, b.entry.Key.Thing, b.entry.Key.Attribute, b.lay(), b.idOf, q)
 	if r.Verdict.Hazard || r.Verdict.Rank > 0 {
 		m.tier = summary.Hazards

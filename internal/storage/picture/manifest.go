@@ -29,42 +29,42 @@ type manifest struct {
 	Seen      []frontier.Span // all that the verdicts may rest on, which the logs must still hold
 	Serial    uint64
 	Layers    []savedLayer
-	Sheets    []savedSheet
+	Sheets    []savedVerdictRun
 	Cold      []run.Ref
 	ColdScope coldScope
-	standing
+	rollup
 }
 
-var formats = [3]int{manifestFormat, run.Format, sheetFormat}
+var formats = [3]int{manifestFormat, run.Format, verdictRunFormat}
 
 type savedLayer struct {
 	Run run.Ref
 	contents
 }
 
-type savedSheet struct {
+type savedVerdictRun struct {
 	Run run.Ref
 	extent
 }
 
 // A checkpoint is what the manifest on disk names. It holds those runs, so that their files stay.
 type checkpoint struct {
-	layers []*layer
-	docket *docket
-	cold   coldIndex
+	layers     []*layer
+	verdictSet *verdictSet
+	cold       coldIndex
 }
 
 func (c checkpoint) release() {
 	release(c.cold.runs)
-	if release(c.layers); c.docket != nil {
-		release(c.docket.sheets)
+	if release(c.layers); c.verdictSet != nil {
+		release(c.verdictSet.verdictRuns)
 	}
 }
 
 func (c checkpoint) runs() []*run.Run {
 	runs := append(runsOf(c.layers), c.cold.runs...)
-	for i := 0; c.docket != nil && i < len(c.docket.sheets); i++ {
-		runs = append(runs, c.docket.sheets[i].Run)
+	for i := 0; c.verdictSet != nil && i < len(c.verdictSet.verdictRuns); i++ {
+		runs = append(runs, c.verdictSet.verdictRuns[i].Run)
 	}
 	return runs
 }
@@ -86,18 +86,18 @@ func (p *partition) checkpoint(always bool) error {
 		return nil
 	}
 	p.mu.Lock()
-	now := checkpoint{layers: p.layers, docket: p.docket}
-	if !p.unsaved && (!always || len(now.layers) == 0 || now.docket == p.saved.docket) {
+	now := checkpoint{layers: p.layers, verdictSet: p.verdictSet}
+	if !p.unsaved && (!always || len(now.layers) == 0 || now.verdictSet == p.saved.verdictSet) {
 		p.mu.Unlock()
 		return nil
 	}
 	if p.unsaved = false; len(now.layers) == 0 {
-		now.docket = nil
+		now.verdictSet = nil
 	} else {
 		now.cold = *p.cold
 		hold(now.cold.runs)
 		hold(now.layers)
-		hold(now.docket.sheets)
+		hold(now.verdictSet.verdictRuns)
 	}
 	m := manifest{Formats: formats, Seen: p.seen.spans(), Serial: p.serial}
 	p.mu.Unlock()
@@ -127,15 +127,15 @@ func (p *partition) write(m manifest, c checkpoint) error {
 			return err
 		}
 	}
-	m.standing, m.ColdScope = c.docket.standing, c.cold.coldScope
+	m.rollup, m.ColdScope = c.verdictSet.rollup, c.cold.coldScope
 	for _, r := range c.cold.runs {
 		m.Cold = append(m.Cold, r.Ref())
 	}
 	for _, l := range c.layers {
 		m.Layers = append(m.Layers, savedLayer{l.Ref(), l.contents})
 	}
-	for _, s := range c.docket.sheets {
-		m.Sheets = append(m.Sheets, savedSheet{s.Ref(), s.extent})
+	for _, s := range c.verdictSet.verdictRuns {
+		m.Sheets = append(m.Sheets, savedVerdictRun{s.Ref(), s.extent})
 	}
 	b := wire.MustMarshal(m)
 	if err := run.WriteFile(disk, name+".new", binary.LittleEndian.AppendUint64(b, xxh3.Hash(b))); err != nil {
@@ -159,7 +159,7 @@ func (p *partition) readManifest() (m manifest) {
 		m.Cold, m.ColdScope = nil, coldScope{}
 	}
 	if m.Overlaid || m.Formats != formats {
-		m.Sheets, m.standing = nil, standing{Changes: m.Changes}
+		m.Sheets, m.rollup = nil, rollup{Changes: m.Changes}
 	}
 	return m
 }
@@ -179,7 +179,7 @@ func (p *partition) open() {
 	if slices.Contains(names, manifestName(p.number)) {
 		m = p.readManifest()
 	}
-	c := checkpoint{docket: &docket{standing: m.standing}, cold: coldIndex{coldScope: m.ColdScope}}
+	c := checkpoint{verdictSet: &verdictSet{rollup: m.rollup}, cold: coldIndex{coldScope: m.ColdScope}}
 	for _, ref := range m.Cold {
 		c.cold.runs = append(c.cold.runs, p.picture.dir.Find(ref))
 	}
@@ -187,7 +187,7 @@ func (p *partition) open() {
 		c.layers = append(c.layers, &layer{p.picture.dir.Find(l.Run), l.contents})
 	}
 	for _, s := range m.Sheets {
-		c.docket.sheets = append(c.docket.sheets, &sheet{p.picture.dir.Find(s.Run), s.extent})
+		c.verdictSet.verdictRuns = append(c.verdictSet.verdictRuns, &verdictRun{p.picture.dir.Find(s.Run), s.extent})
 	}
 	for _, name := range names {
 		named := func(r *run.Run) bool { return r.Ref().Name == name }
@@ -198,9 +198,9 @@ func (p *partition) open() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.saved = c; p.generation.Load() == generation {
-		hold(c.docket.sheets)
+		hold(c.verdictSet.verdictRuns)
 		p.cold = &coldIndex{hold(c.cold.runs), c.cold.coldScope, p.cold.epoch}
-		p.layers, p.docket, p.serial, p.seen = hold(c.layers), c.docket, m.Serial, coverageOf(c.layers)
+		p.layers, p.verdictSet, p.serial, p.seen = hold(c.layers), c.verdictSet, m.Serial, coverageOf(c.layers)
 	}
 	p.opened.Store(true)
 }

@@ -63,7 +63,7 @@ func (p *Partition) Members(things []string, wanted Wanted, room int) (members [
 }
 
 func (m *Member) read(w *thingWalk, wanted Wanted, room *slab[run.Claim]) {
-	e := &w.bench.entry
+	e := &w.workspace.entry
 	for key := range w.facts {
 		if _, err := w.gather(e, key); err != nil {
 			return

@@ -136,20 +136,20 @@ func (m *memo) fact(attribute string) factMemo {
 
 // memos finds those of a view's things, quickest in order of name.
 type memos struct {
-	sheets  []*sheet
-	cursors run.Cursors
-	thing   string // the last that was sought
-	found   memo
+	verdictRuns []*verdictRun
+	cursors     run.Cursors
+	thing       string // the last that was sought
+	found       memo
 }
 
 // memoOf returns a thing's memo, which is empty if it is not mirrored. It is valid until the next call.
 func (v *view) memoOf(thing string) *memo {
 	m := &v.memos
-	if len(m.sheets) == 0 || thing == m.thing {
+	if len(m.verdictRuns) == 0 || thing == m.thing {
 		return &m.found
 	}
 	if m.cursors == nil || thing < m.thing {
-		m.cursors = cursorsOf(m.sheets)
+		m.cursors = cursorsOf(m.verdictRuns)
 	}
 	m.thing, m.found = thing, memo{}
 	if c := m.cursors.Find(memoKey(thing)); c != nil {
@@ -198,7 +198,7 @@ func (r Row) annotate(s *answer.Summary) {
 // Pairs yields the pairs of each mirrored thing, from one on and in order.
 func (v View) Pairs(from string) iter.Seq2[string, sameas.Pair] {
 	return func(yield func(string, sameas.Pair) bool) {
-		cursors := cursorsOf(v.memos.sheets)
+		cursors := cursorsOf(v.memos.verdictRuns)
 		defer func() { v.read.note(cursors.Err()) }()
 		cursors.Seek(run.Key{Thing: from})
 		for c := cursors.Least(); c != nil; c = cursors.After(c) {

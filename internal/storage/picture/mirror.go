@@ -8,10 +8,10 @@ import (
 	"example.org/entente/internal/model/verdict"
 )
 
-// A mirror is sheets of Amendments, which lie over a partition's own in a Mirrored view. It never changes, no
-// checkpoint holds it, and no digest covers it. Its rows take their counts of changes from the partition's docket.
+// A mirror is verdict runs of Amendments, which lie over a partition's own in a Mirrored view. It never changes, no
+// checkpoint holds it, and no digest covers it. Its rows take their counts of changes from the partition's verdict set.
 type mirror struct {
-	docket     // its Totals and News are what it adds to the partition's
+	verdictSet // its Totals and News are what it adds to the partition's
 	generation uint64
 	policy     *verdict.Policy // under which all its rows were made, or nil while they are being made again
 }
@@ -25,14 +25,14 @@ func (p *Partition) IsMirrored() bool { return p.mirrored }
 // Generation changes whenever the partition is rebuilt, and so loses its mirror.
 func (p *Partition) Generation() uint64 { return p.generation.Load() }
 
-// heldMirror returns the mirror, whose sheets the caller releases.
+// heldMirror returns the mirror, whose verdict runs the caller releases.
 func (p *partition) heldMirror() *mirror {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.mirror == nil || p.mirror.generation != p.generation.Load() {
 		return &mirror{generation: p.generation.Load()}
 	}
-	hold(p.mirror.sheets)
+	hold(p.mirror.verdictRuns)
 	return p.mirror
 }
 
@@ -48,25 +48,25 @@ func (p *Partition) Amend(generation uint64, amendments []*Amendment, policy *ve
 	if whole {
 		most = mostUntidy
 	}
-	if len(amendments) == 0 && policy == old.policy && generation == old.generation && len(old.sheets) <= most {
-		release(old.sheets)
+	if len(amendments) == 0 && policy == old.policy && generation == old.generation && len(old.verdictRuns) <= most {
+		release(old.verdictRuns)
 		return nil
 	}
-	return p.addSheet(old, generation, policy, most, func(w *amender) {
+	return p.addVerdictRun(old, generation, policy, most, func(w *amender) {
 		for _, a := range amendments {
 			w.amend(a)
 		}
 	})
 }
 
-// So many sheets are left unjoined: in a whole mirror, and while batches add theirs, which seldom overlap.
+// So many verdict runs are left unjoined: in a whole mirror, and while batches add theirs, which seldom overlap.
 const mostUntidy, mostInTheMaking = 7, 40
 
-// worthJoining returns the bytes of the newest sheets: two at least, and each before those that is no larger than all after it.
+// worthJoining returns the bytes of the newest verdict runs: two at least, and each before those that is no larger than all after it.
 // So a mirror that is made in many batches has each row written a few times, and not once for every few batches.
-func worthJoining(sheets []*sheet) (bytes int) {
-	for i, s := range slices.Backward(sheets) {
-		if i < len(sheets)-2 && s.Size() > bytes {
+func worthJoining(verdictRuns []*verdictRun) (bytes int) {
+	for i, s := range slices.Backward(verdictRuns) {
+		if i < len(verdictRuns)-2 && s.Size() > bytes {
 			break
 		}
 		bytes += s.Size()
@@ -74,23 +74,23 @@ func worthJoining(sheets []*sheet) (bytes int) {
 	return bytes
 }
 
-// addSheet lays what write gives over a mirror, and takes over the hold on that. The caller has the turn to settle.
-func (p *partition) addSheet(old *mirror, generation uint64, policy *verdict.Policy, mostSheets int, write func(*amender)) error {
+// addVerdictRun lays what write gives over a mirror, and takes over the hold on that. The caller has the turn to settle.
+func (p *partition) addVerdictRun(old *mirror, generation uint64, policy *verdict.Policy, mostRuns int, write func(*amender)) error {
 	p.mu.Lock()
-	own := p.docket
-	defer release(hold(own.sheets))
+	own := p.verdictSet
+	defer release(hold(own.verdictRuns))
 	p.mu.Unlock()
-	w := amender{Writer: writers.Take(), old: cursorsOf(old.sheets), beneath: cursorsOf(own.sheets), standing: old.standing}
+	w := amender{Writer: writers.Take(), old: cursorsOf(old.verdictRuns), beneath: cursorsOf(own.verdictRuns), rollup: old.rollup}
 	defer writers.GiveBack(w.Writer)
 	w.Changes = own.Changes
 	write(&w)
-	d := &docket{sheets: slices.Clip(old.sheets), standing: w.standing}
+	d := &verdictSet{verdictRuns: slices.Clip(old.verdictRuns), rollup: w.rollup}
 	if !w.Empty() {
-		d.sheets = append(d.sheets, &sheet{p.spill(w.Finish(p.picture.dir)), extent{Changes: w.Changes}})
+		d.verdictRuns = append(d.verdictRuns, &verdictRun{p.spill(w.Finish(p.picture.dir)), extent{Changes: w.Changes}})
 	}
 	var err error
-	if len(d.sheets) > mostSheets {
-		d, err = p.tidied(d, min(worthJoining(d.sheets), p.mostMerged()))
+	if len(d.verdictRuns) > mostRuns {
+		d, err = p.tidied(d, min(worthJoining(d.verdictRuns), p.mostMerged()))
 	}
 	if err == nil {
 		err = p.installMirror(&mirror{*d, generation, policy}, cmp.Or(w.old.Err(), w.beneath.Err()))
@@ -99,36 +99,36 @@ func (p *partition) addSheet(old *mirror, generation uint64, policy *verdict.Pol
 	return err
 }
 
-// installMirror takes over the hold on a mirror's sheets, and uses it unless it was made with an error.
+// installMirror takes over the hold on a mirror's verdict runs, and uses it unless it was made with an error.
 func (p *partition) installMirror(m *mirror, err error) error {
 	p.mu.Lock()
 	if p.generation.Load() != m.generation {
 		err = errReset
 	} else if err == nil {
-		counted := *p.docket
+		counted := *p.verdictSet
 		counted.Changes = m.Changes
-		p.docket, p.mirror, m = &counted, m, cmp.Or(p.mirror, new(mirror))
+		p.verdictSet, p.mirror, m = &counted, m, cmp.Or(p.mirror, new(mirror))
 	}
 	p.mu.Unlock()
-	release(m.sheets)
+	release(m.verdictRuns)
 	return err
 }
 
 var errUnmirrored = errors.New("the rows of linked things are being made again")
 
-// showMirror lays the mirror over the view's docket. It fails with errReset if the docket is from before the mirror's last change, and is not held.
+// showMirror lays the mirror over the view's verdict set. It fails with errReset if the verdict set is from before the mirror's last change, and is not held.
 func (v *view) showMirror() error {
 	m := v.read.heldMirror()
-	if m.policy != v.edition.policy || m.Changes > v.feed.Changes && v.read.held.docket == nil {
-		release(m.sheets)
-		if release(v.docket.sheets); m.policy != v.edition.policy {
+	if m.policy != v.edition.policy || m.Changes > v.feed.Changes && v.read.held.verdictSet == nil {
+		release(m.verdictRuns)
+		if release(v.verdictSet.verdictRuns); m.policy != v.edition.policy {
 			return errUnmirrored
 		}
 		return errReset
 	}
-	d := *v.docket
-	d.sheets, d.Totals = slices.Concat(d.sheets, m.sheets), d.Totals.Plus(m.Totals)
-	v.docket, v.feed.News, v.memos = &d, v.feed.News+m.News, memos{sheets: m.sheets}
+	d := *v.verdictSet
+	d.verdictRuns, d.Totals = slices.Concat(d.verdictRuns, m.verdictRuns), d.Totals.Plus(m.Totals)
+	v.verdictSet, v.feed.News, v.memos = &d, v.feed.News+m.News, memos{verdictRuns: m.verdictRuns}
 	return nil
 }
 
@@ -138,7 +138,7 @@ func (p *Partition) MirrorTotals() Totals {
 		return Totals{}
 	}
 	m := p.heldMirror()
-	if release(m.sheets); m.policy != p.Policy() {
+	if release(m.verdictRuns); m.policy != p.Policy() {
 		p.note(errUnmirrored)
 	}
 	return m.Totals

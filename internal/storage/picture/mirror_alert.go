@@ -33,7 +33,7 @@ func (p *Partition) SamePolicy(m Mark) bool { return m.Aged.Policy == digestOf(p
 func (p *Partition) Recall(keys []answer.Key) error {
 	defer p.settling.take()()
 	old := p.heldMirror()
-	return p.addSheet(old, old.generation, old.policy, mostUntidy, func(w *amender) {
+	return p.addVerdictRun(old, old.generation, old.policy, mostUntidy, func(w *amender) {
 		var r row
 		for _, key := range keys {
 			if c := w.old.Find(keyOf(key)); c != nil {

@@ -56,22 +56,22 @@ func linkedStorm(tb testing.TB, blocks []block) (pic *Picture, ids [2][]string) 
 func BenchmarkMirror(b *testing.B) {
 	pic, ids := linkedStorm(b, stormBlocks(record.Partitions))
 	packed := map[string]*Packed{}
-	clerk := NewClerk(pic.Policy(), func(id string) *Packed { return packed[id] })
-	defer clerk.Close()
+	evaluator := NewGroupEvaluator(pic.Policy(), func(id string) *Packed { return packed[id] })
+	defer evaluator.Close()
 	for b.Loop() {
 		var amendments [2][]*Amendment
 		for p := range ids {
 			part := pic.Partition(record.Partition(p))
-			parcel := part.Pack(ids[p], 1<<30, true)
+			packedBatch := part.Pack(ids[p], 1<<30, true)
 			part.Read(func(v View) {
 				for i, stored := range v.Stored(ids[p]) {
-					m := &parcel.Members[i]
+					m := &packedBatch.Members[i]
 					m.Stored, m.Handle, packed[m.Thing] = stored, uint32(p), m
 				}
 			})
 		}
 		for _, id := range ids[0] {
-			both, _, _ := clerk.Judge(packed[id])
+			both, _, _ := evaluator.Judge(packed[id])
 			for i := range 2 {
 				amendments[both[i].Handle] = append(amendments[both[i].Handle], &both[i])
 			}
@@ -81,10 +81,10 @@ func BenchmarkMirror(b *testing.B) {
 			if err := part.Amend(part.Generation(), amendments[p], pic.Policy(), true); err != nil {
 				b.Fatal(err)
 			}
-			release(part.mirror.sheets)
+			release(part.mirror.verdictRuns)
 			part.mirror = nil
 		}
-		clerk.Reset()
+		evaluator.Reset()
 	}
 	b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(ids[0])), "ns/pair")
 }

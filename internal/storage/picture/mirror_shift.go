@@ -8,11 +8,11 @@ import (
 	"example.org/entente/internal/storage/run"
 )
 
-// A Stance is as much of a policy as tells which groups another policy may change. The zero Stance differs from every other in all.
-type Stance struct{ of *stance }
+// A Fingerprint is as much of a policy as tells which groups another policy may change. The zero Fingerprint differs from every other in all.
+type Fingerprint struct{ of *fingerprint }
 
-// Stance returns that of the read's policy.
-func (p *Partition) Stance() Stance { return Stance{p.edition().stance} }
+// Fingerprint returns that of the read's policy.
+func (p *Partition) Fingerprint() Fingerprint { return Fingerprint{p.edition().fingerprint} }
 
 // A Shift says which groups a change of policy may show differently, besides those whose ids it moves.
 type Shift struct {
@@ -23,8 +23,8 @@ type Shift struct {
 	Eras    map[record.Era]bool
 }
 
-// Since returns the shift from another stance.
-func (s Stance) Since(before Stance) Shift {
+// Since returns the shift from another fingerprint.
+func (s Fingerprint) Since(before Fingerprint) Shift {
 	between := shiftBetween(before.of, s.of)
 	return Shift{between.all, between.crossings, between.sources, between.eras}
 }
@@ -34,8 +34,8 @@ func (s Shift) NamesClaims() bool { return len(s.Sources)+len(s.Eras) > 0 }
 
 // Shifted returns, in order, the things that have a claim of one of a shift's sources or eras.
 func (p *Partition) Shifted(by Shift) (things []string) {
-	b, s := takeBench(), shift{sources: by.Sources, eras: by.Eras}
-	defer benches.GiveBack(b)
+	b, s := takeWorkspace(), shift{sources: by.Sources, eras: by.Eras}
+	defer workspaces.GiveBack(b)
 	p.note(p.facts(&b.entry, walk{leads: s.reaches}, func() bool {
 		if s.touches(b.entry.Claims, nil) {
 			things = append(things, strings.Clone(b.entry.Key.Thing))

@@ -16,7 +16,7 @@ import (
 
 var mirroredIDs = []string{"bridge/1", "bridge/2", "bridge/3", "bridge/4"}
 
-func TestAMirrorAmendedFromParcelsShowsWhatOneMadeAfreshFromMembersDoes(t *testing.T) {
+func TestAMirrorAmendedFromPackedBatchesShowsWhatOneMadeAfreshFromMembersDoes(t *testing.T) {
 	t.Parallel()
 	policy := policyWith(t, "1", inStep())
 	for seed := range uint64(60) {
@@ -36,7 +36,7 @@ func TestAMirrorAmendedFromParcelsShowsWhatOneMadeAfreshFromMembersDoes(t *testi
 			}
 			all = append(all, records...)
 			model := filled(policy, all...)
-			if got, want := mirrorOf(t, p, byClerk(t, p, seed%3 == 0)), mirrorOf(t, model, byGroups(model)); !reflect.DeepEqual(got, want) {
+			if got, want := mirrorOf(t, p, byEvaluator(t, p, seed%3 == 0)), mirrorOf(t, model, byGroups(model)); !reflect.DeepEqual(got, want) {
 				t.Fatalf("seed %d, round %d: the mirror shows\n%+v\nwant\n%+v", seed, round, got, want)
 			}
 		}
@@ -60,21 +60,21 @@ func storedOf(p *Partition) (stored []Stored) {
 	return stored
 }
 
-func byClerk(t *testing.T, p *Partition, sent bool) (amendments []Amendment) {
-	parcel := p.Pack(mirroredIDs, 1<<30, true)
+func byEvaluator(t *testing.T, p *Partition, sent bool) (amendments []Amendment) {
+	packedBatch := p.Pack(mirroredIDs, 1<<30, true)
 	for i, stored := range storedOf(p) {
-		parcel.Members[i].Stored = stored
+		packedBatch.Members[i].Stored = stored
 	}
 	if sent {
-		if err := wire.Unmarshal(wire.MustMarshal(parcel), parcel); err != nil {
+		if err := wire.Unmarshal(wire.MustMarshal(packedBatch), packedBatch); err != nil {
 			t.Fatal(err)
 		}
 	}
-	clerk := NewClerk(p.Policy(), func(id string) *Packed { return &parcel.Members[slices.Index(mirroredIDs, id)] })
-	defer clerk.Close()
-	for i := range parcel.Members {
-		if m := &parcel.Members[i]; !m.Amended() {
-			given, _, _ := clerk.Judge(m)
+	evaluator := NewGroupEvaluator(p.Policy(), func(id string) *Packed { return &packedBatch.Members[slices.Index(mirroredIDs, id)] })
+	defer evaluator.Close()
+	for i := range packedBatch.Members {
+		if m := &packedBatch.Members[i]; !m.Amended() {
+			given, _, _ := evaluator.Judge(m)
 			amendments = append(amendments, given...)
 		}
 	}

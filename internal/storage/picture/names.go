@@ -48,7 +48,7 @@ func nameOf(v record.Value) (text string) {
 
 // ownTexts returns each network's weightiest text for a descriptive attribute on which they differ, in the order of the networks.
 // If rulings differ, those are the texts.
-func (b *bench) ownTexts(v *verdict.Verdict) (texts []answer.Text) {
+func (b *workspace) ownTexts(v *verdict.Verdict) (texts []answer.Text) {
 	if v.Rule != verdict.Described {
 		return nil
 	}
@@ -72,7 +72,7 @@ func (b *bench) ownTexts(v *verdict.Verdict) (texts []answer.Text) {
 }
 
 // aliases returns the other names that witnesses still give a thing, since each agency shows it and looks for it by its own.
-func (b *bench) aliases(v *verdict.Verdict) string {
+func (b *workspace) aliases(v *verdict.Verdict) string {
 	var own string
 	for _, t := range b.ownTexts(v) {
 		if t.Value != v.Value && nameOf(t.Value) != "" {
@@ -127,11 +127,11 @@ func nameAt(c *run.Cursor, home string, query *search.Query, words search.Words)
 func (v View) Names(searched string) func(thing string) Name {
 	var cursors run.Cursors
 	var last string
-	var of *docket
+	var of *verdictSet
 	query := search.New(searched)
 	return func(thing string) Name {
-		if of != v.docket || thing < last {
-			cursors, of = cursorsOf(v.docket.sheets), v.docket
+		if of != v.verdictSet || thing < last {
+			cursors, of = cursorsOf(v.verdictSet.verdictRuns), v.verdictSet
 		}
 		last = thing
 		n, _ := nameAt(cursors.Find(run.Key{Thing: thing, Attribute: NameAttribute, Fact: true}), v.read.picture.Home, query, query.Lacking(thing, query.All()))
@@ -156,7 +156,7 @@ func (v View) searcher(f *Filter) *searcher {
 	if f.Text == "" {
 		return nil
 	}
-	return &searcher{f, search.New(f.Text), v.read.picture.Home, cursorsOf(v.docket.sheets)}
+	return &searcher{f, search.New(f.Text), v.read.picture.Home, cursorsOf(v.verdictSet.verdictRuns)}
 }
 
 // skip moves a scan's cursors, whose least has just come to a new thing, on to the next thing found. It returns their least, or nil.

@@ -68,9 +68,9 @@ func (s *snapshot) dropOverlays() {
 	s.following = s.cursors
 }
 
-// takeGone removes the overlays that have gone and that a docket has been through. The caller
+// takeGone removes the overlays that have gone and that a verdict set has been through. The caller
 // holds the lock, and releases them.
-func (p *partition) takeGone(d *docket) (gone []*layer) {
+func (p *partition) takeGone(d *verdictSet) (gone []*layer) {
 	spent := func(o overlay) bool { return o.use == hasGone && o.Serial <= d.Serial }
 	if slices.ContainsFunc(p.overlays, spent) {
 		gone = layersOf(slices.DeleteFunc(slices.Clone(p.overlays), func(o overlay) bool { return !spent(o) }))

@@ -64,7 +64,7 @@ func (g *Group) rulingsOver(ids sameas.Set, attribute string) (rulings []run.Cla
 }
 
 // inherit adds to some ids' own claims the withdrawals of rulingsOver, and those of its warnings and limits that loosen nothing.
-func (g *Group) inherit(b *bench, ids sameas.Set) {
+func (g *Group) inherit(b *workspace, ids sameas.Set) {
 	key := b.entry.Key
 	rulings, own := g.rulingsOver(ids, key.Attribute), len(b.entry.Claims)
 	if len(rulings) == 0 {
@@ -112,7 +112,7 @@ func (g *Group) formerly(ids sameas.Set, suspended bool) []int {
 // recallWarnings adds doubts to a fact that has no value, so that it is queued and not gone. They are each warning or limit
 // that leads or queues the fact under an id whose link is suspended, and each ruling of a summary under a former id.
 // An id that is judged alone only for its group's size gets those that are graver than its own value.
-func (g *Group) recallWarnings(b *bench, ids sameas.Set) {
+func (g *Group) recallWarnings(b *workspace, ids sameas.Set) {
 	if len(g.kin) == bits.OnesCount16(uint16(ids)) {
 		return
 	}
@@ -124,8 +124,8 @@ func (g *Group) recallWarnings(b *bench, ids sameas.Set) {
 	if own.Status != verdict.Unknown && !g.graph.Oversize {
 		return
 	}
-	rule, other := g.policy.Rule(key.Thing, key.Attribute), takeFrom(&poolingBenches)
-	defer poolingBenches.GiveBack(other)
+	rule, other := g.policy.Rule(key.Thing, key.Attribute), takeFrom(&poolingWorkspaces)
+	defer poolingWorkspaces.GiveBack(other)
 	recall := func(place int, c run.Claim) {
 		cautions := warnsOrLimits(rule, c.Value) || isSummarysRuling(c)
 		if own.Status != verdict.Unknown {
@@ -136,7 +136,7 @@ func (g *Group) recallWarnings(b *bench, ids sameas.Set) {
 		}
 	}
 	for _, place := range g.formerly(ids, true) {
-		g.clearBench(other, place, key.Attribute)
+		g.clearWorkspace(other, place, key.Attribute)
 		other.addUnder(place, g.kin[place].Facts.on(key.Attribute)...)
 		if place < len(g.members) {
 			g.inherit(other, sameas.Only(place))
@@ -156,8 +156,8 @@ func (g *Group) recallWarnings(b *bench, ids sameas.Set) {
 	}
 }
 
-// leadingOrQueuing returns the claims that lead the fact which the bench has just weighed, or that queue it.
-func (b *bench) leadingOrQueuing(f *finding) (claims []run.Claim) {
+// leadingOrQueuing returns the claims that lead the fact which the workspace has just weighed, or that queue it.
+func (b *workspace) leadingOrQueuing(f *finding) (claims []run.Claim) {
 	for i, c := range b.entry.Claims {
 		in, leads := f.Inputs[i], f.Status != verdict.Unknown && i == f.leadClaim
 		queues := f.Rank > 0 && (in.Flags&verdict.Unanswered != 0 && c.Lineage != verdict.Repeat || in.Role == verdict.RolePending)
@@ -192,8 +192,8 @@ func (g *Group) withoutSplitRulings(ids sameas.Set, attribute string, shown reco
 	if !split && len(g.rulingsOver(ids, attribute)) == 0 {
 		return gist{}, false
 	}
-	b := takeFrom(&poolingBenches)
-	defer poolingBenches.GiveBack(b)
+	b := takeFrom(&poolingWorkspaces)
+	defer poolingWorkspaces.GiveBack(b)
 	g.poolOwn(b, ids, attribute)
 	g.inherit(b, ids)
 	if !slices.ContainsFunc(b.entry.Claims, isSplit) {

@@ -262,8 +262,8 @@ func TestALowerLimitUnderAnotherIDWarns(t *testing.T) {
 
 // summarised returns the members as a partner has them, while one network's rows stand in for its claims.
 func (s *saga) summarised(origin int, ids ...string) *Members {
-	all, b := s.members(ids...), takeBench()
-	defer benches.GiveBack(b)
+	all, b := s.members(ids...), takeWorkspace()
+	defer workspaces.GiveBack(b)
 	for _, m := range all.byID {
 		for i, e := range m.Facts {
 			b.entry.Reset(e.Key)

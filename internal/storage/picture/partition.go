@@ -24,12 +24,12 @@ type partition struct {
 	number  record.Partition
 
 	// The turns, in the order in which they are taken.
-	tending  turn // merges, checkpoints and audits; guards saved
-	settling turn
-	standing turn // guards standIns
-	pulling  turn
-	saved    checkpoint
-	standIns map[string]standIn // by origin
+	tending     turn // merges, checkpoints and audits; guards saved
+	settling    turn
+	standInTurn turn // guards standIns
+	pulling     turn
+	saved       checkpoint
+	standIns    map[string]standIn // by origin
 
 	// generation counts the resets. Work that began before one is thrown away.
 	generation atomic.Uint64
@@ -41,26 +41,26 @@ type partition struct {
 	wary       atomic.Bool          // a run was damaged, so new ones stay in memory until a checkpoint
 
 	// mu guards the rest. It is never held across a call to the disk, or while a fact is judged.
-	mu       sync.Mutex
-	layers   []*layer  // replaced, and never changed
-	overlays []overlay // likewise
-	recent   map[string]*table
-	seen     coverage          // what the layers and the recent tables hold
-	caughtUp frontier.Frontier // the last that was found within seen
-	serial   uint64            // of the last layer or recent claim
-	docket   *docket
-	cold     *coldIndex
-	mirror   *mirror // or nil
+	mu         sync.Mutex
+	layers     []*layer  // replaced, and never changed
+	overlays   []overlay // likewise
+	recent     map[string]*table
+	seen       coverage          // what the layers and the recent tables hold
+	caughtUp   frontier.Frontier // the last that was found within seen
+	serial     uint64            // of the last layer or recent claim
+	verdictSet *verdictSet
+	cold       *coldIndex
+	mirror     *mirror // or nil
 	// The records seen since the last settle, and the claims that it judged again.
 	unjudged, rework int
-	unsaved          bool // the layers, or a large sheet, have changed since the last checkpoint
+	unsaved          bool // the layers, or a large verdict run, have changed since the last checkpoint
 }
 
 func newPartition(picture *Picture, n record.Partition) *partition {
 	p := &partition{
-		picture: picture, number: n, recent: map[string]*table{}, seen: coverage{}, docket: new(docket), cold: new(coldIndex),
+		picture: picture, number: n, recent: map[string]*table{}, seen: coverage{}, verdictSet: new(verdictSet), cold: new(coldIndex),
 		tending: make(turn, 1), settling: make(turn, 1), pulling: make(turn, 1),
-		standing: make(turn, 1), standIns: map[string]standIn{},
+		standInTurn: make(turn, 1), standIns: map[string]standIn{},
 	}
 	p.opened.Store(picture.Logs == nil)
 	return p
@@ -153,14 +153,14 @@ func (p *partition) reset(generation uint64) bool {
 		p.mu.Unlock()
 		return false
 	}
-	layers, sheets, cold := slices.Concat(p.layers, layersOf(p.overlays)), p.docket.sheets, p.voidCold()
+	layers, verdictRuns, cold := slices.Concat(p.layers, layersOf(p.overlays)), p.verdictSet.verdictRuns, p.voidCold()
 	p.layers, p.recent, p.seen, p.caughtUp = nil, map[string]*table{}, coverage{}, nil
 	p.unsaved, p.overlays = true, nil
-	p.remembers.Store(p.docket.Changes + 1)
-	p.docket = &docket{standing: standing{Changes: p.docket.Changes}} // so that no Mark is used twice
+	p.remembers.Store(p.verdictSet.Changes + 1)
+	p.verdictSet = &verdictSet{rollup: rollup{Changes: p.verdictSet.Changes}} // so that no Mark is used twice
 	p.mu.Unlock()
 	release(layers)
-	release(sheets)
+	release(verdictRuns)
 	release(cold)
 	return true
 }

@@ -7,7 +7,7 @@ import (
 )
 
 // pending returns the ruling on the fact in hand that awaits other networks, or nil.
-func (b *bench) pending(policy *verdict.Policy, f *finding) *answer.Pending {
+func (b *workspace) pending(policy *verdict.Policy, f *finding) *answer.Pending {
 	const searched = 1000 // inputs; only those that count come before it
 	if !verdict.RanksRulings(int(f.Rank)) {
 		return nil
@@ -24,8 +24,8 @@ func (r Row) Pending() *answer.Pending {
 	if r.view.memoOf(r.key.Thing).isPooled() {
 		return r.memo().Pending
 	}
-	b, policy := takeBench(), r.view.edition.policy
-	defer benches.GiveBack(b)
+	b, policy := takeWorkspace(), r.view.edition.policy
+	defer workspaces.GiveBack(b)
 	found, err := r.view.read.entry(&b.entry, r.key)
 	if r.view.read.note(err); !found || len(b.entry.Claims) == 0 {
 		return nil

@@ -4,7 +4,7 @@
 //
 // The logs are the truth. Before it answers, a partition pulls whatever they hold
 // that it has not seen, so Note and AddRun only spare it that work. Its claims lie in
-// layers, each of one origin, under a table of recent ones. Its verdicts lie in sheets,
+// layers, each of one origin, under a table of recent ones. Its verdicts lie in verdict runs,
 // of which the newest to have a fact counts. journal/picture-on-disk.md gives the reasons.
 package picture
 
@@ -93,15 +93,15 @@ type Picture struct {
 	layouts    sync.Map // see Expect
 	judged     atomic.Int64
 	crowd      crowd
-	sittings   *sittings
+	coalescer  *coalescer
 	reading    *semaphore.Weighted // see RoomFor
 	rebuilding turn                // for pulling many records; half the cores may have it
 }
 
 var (
-	benches  freelist.List[bench]
-	builders freelist.List[run.Builder]
-	writers  freelist.List[run.Writer]
+	workspaces freelist.List[workspace]
+	builders   freelist.List[run.Builder]
+	writers    freelist.List[run.Writer]
 )
 
 // New returns an empty picture in memory.
@@ -110,7 +110,7 @@ func New(policy *verdict.Policy) *Picture { return Open(Config{}, policy) }
 // Open returns the picture of some logs. It reads nothing until a partition is used.
 func Open(c Config, policy *verdict.Policy) *Picture {
 	c.Limits = c.orDefaults()
-	p := &Picture{Config: c, life: rand.Uint64() | 1, dir: run.NewDir(c.Disk, c.CacheBytes), sittings: newSittings()}
+	p := &Picture{Config: c, life: rand.Uint64() | 1, dir: run.NewDir(c.Disk, c.CacheBytes), coalescer: newCoalescer()}
 	p.crowd.limit, p.crowd.facts = c.CacheBytes, map[run.Key]*busy{}
 	p.reading = semaphore.NewWeighted(int64(c.CacheBytes))
 	p.rebuilding = make(turn, max(1, runtime.GOMAXPROCS(0)/2))

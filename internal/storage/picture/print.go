@@ -20,14 +20,14 @@ type Print struct {
 // Print returns that of the stored verdicts, unless some are yet to be judged or may rest on a summary. It touches no disk.
 func (p *Partition) Print() Print {
 	p.mu.Lock()
-	d, seen := p.docket, p.seen.spans()
+	d, seen := p.verdictSet, p.seen.spans()
 	whole := d.edition > 0 && d.Serial == p.serial && !d.Overlaid && len(p.overlays) == 0
 	p.mu.Unlock()
 	if !whole {
 		return Print{}
 	}
 	hash := func(parts ...any) uint64 { return xxh3.Hash(wire.MustMarshal(parts)) }
-	return Print{hash(seen, d.Stance.hash), hash(d.Totals, d.News)}
+	return Print{hash(seen, d.Fingerprint.hash), hash(d.Totals, d.News)}
 }
 
 // WrongPrefix starts the names of the files that Discard keeps. No store reads them.

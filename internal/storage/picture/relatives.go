@@ -52,8 +52,8 @@ func (g *Group) relatives() []relative {
 		return &member(id).node
 	})
 	g.family.tooMany, g.family.unread = found.TooMany, found.Unread
-	b := takeFrom(&poolingBenches)
-	defer poolingBenches.GiveBack(b)
+	b := takeFrom(&poolingWorkspaces)
+	defer poolingWorkspaces.GiveBack(b)
 	for _, one := range found.Relatives {
 		r := relative{Relative: one, group: &Group{policy: g.policy, family: family{known: true}}}
 		r.group.gather(g.all, one.ID, func(id string) *Member { return member(id).seenByOthers() })
@@ -66,7 +66,7 @@ func (g *Group) relatives() []relative {
 	return g.family.relatives
 }
 
-func (r *relative) judge(b *bench, attribute string) relativeFact {
+func (r *relative) judge(b *workspace, attribute string) relativeFact {
 	r.group.pool(b, r.group.joint, attribute)
 	f := b.weigh(r.group.policy)
 	rule := r.group.policy.Rule(r.ID, attribute)
@@ -128,9 +128,9 @@ func (g *Group) gravest(attribute string, anyWarning bool) (which *relative, wor
 	return which, worst
 }
 
-// borrow takes a bench that has the id's own claims, and lays there instead those of a part with a graver hazard. If that would hide a
+// borrow takes a workspace that has the id's own claims, and lays there instead those of a part with a graver hazard. If that would hide a
 // graver one that queues the id, or if the id has no value, it adds a relative's hazards as doubts. It returns the relative that it drew on, and whether that one's verdict is shown.
-func (g *Group) borrow(b *bench, attribute string) (from *relative, shown bool) {
+func (g *Group) borrow(b *workspace, attribute string) (from *relative, shown bool) {
 	warner, warning := g.gravest(attribute, true)
 	if warner == nil {
 		return nil, false
@@ -156,16 +156,16 @@ func (g *Group) borrow(b *bench, attribute string) (from *relative, shown bool) 
 	return warner, false
 }
 
-// hazardsOf returns the hazards that lead the fact which the bench has just weighed, or that queue it.
-func (b *bench) hazardsOf(rule *treaty.Rule, f *finding) []run.Claim {
+// hazardsOf returns the hazards that lead the fact which the workspace has just weighed, or that queue it.
+func (b *workspace) hazardsOf(rule *treaty.Rule, f *finding) []run.Claim {
 	if hazards := slices.DeleteFunc(b.leadingOrQueuing(f), func(c run.Claim) bool { return rule.Sense(c.Value) != treaty.Hazard }); len(hazards) > 0 {
 		return hazards
 	}
 	return nil
 }
 
-// lender returns what borrow does for the id's verdict. It uses the bench.
-func (g *Group) lender(b *bench, attribute string) (from *relative, shown bool) {
+// lender returns what borrow does for the id's verdict. It uses the workspace.
+func (g *Group) lender(b *workspace, attribute string) (from *relative, shown bool) {
 	if g.relatives() == nil {
 		return nil, false
 	}
@@ -178,8 +178,8 @@ func (g *Group) borrowsOtherwise(abroad *Group, attribute string) bool {
 	if abroad == nil || g.relatives() == nil {
 		return false
 	}
-	b := takeFrom(&poolingBenches)
-	defer poolingBenches.GiveBack(b)
+	b := takeFrom(&poolingWorkspaces)
+	defer poolingWorkspaces.GiveBack(b)
 	home, shownAtHome := g.lender(b, attribute)
 	away, shownAway := abroad.lender(b, attribute)
 	if home == nil || away == nil {
@@ -188,8 +188,8 @@ func (g *Group) borrowsOtherwise(abroad *Group, attribute string) bool {
 	return home.ID != away.ID || shownAtHome != shownAway || slices.ContainsFunc(home.facts, func(f relativeFact) bool { return f.attribute == attribute && f.HomeOnly })
 }
 
-// explainLender has a verdict's sentence name the relative on which it draws. It uses the bench.
-func (g *Group) explainLender(b *bench, v *answer.Verdict) {
+// explainLender has a verdict's sentence name the relative on which it draws. It uses the workspace.
+func (g *Group) explainLender(b *workspace, v *answer.Verdict) {
 	switch r, shown := g.lender(b, v.Attribute); {
 	case shown:
 		v.Sentence += fmt.Sprintf(" That is the verdict on its part %+.200q.", r.ID)
@@ -244,7 +244,7 @@ func (g *Group) allKin(yield func(*Member) bool) {
 }
 
 // coverage returns nil for an id that is no part and no whole.
-func (g *Group) coverage(b *bench) *sameas.Coverage {
+func (g *Group) coverage(b *workspace) *sameas.Coverage {
 	if !slices.ContainsFunc(g.relatives(), func(r relative) bool { return r.Linked }) {
 		return nil
 	}

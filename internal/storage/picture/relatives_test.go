@@ -86,8 +86,8 @@ func TestHazardsPassBetweenPartsAndWholesAndNothingElseDoes(t *testing.T) {
 }
 
 func (s *partStory) check(ids []string) {
-	b, counted, summarised := takeFrom(&poolingBenches), map[string]bool{}, s.summarised(1, ids...)
-	defer poolingBenches.GiveBack(b)
+	b, counted, summarised := takeFrom(&poolingWorkspaces), map[string]bool{}, s.summarised(1, ids...)
+	defer poolingWorkspaces.GiveBack(b)
 	for _, id := range ids {
 		value, queued := s.want(id)
 		if v := s.read(id); value == nil && v.Status != "" {
@@ -216,8 +216,8 @@ func TestSegmentsThatWerePairedBecomePartsAndJoinNothingMeanwhile(t *testing.T) 
 
 func TestIDsThatArePartsOfEachOtherAreCountedOnce(t *testing.T) {
 	t.Parallel()
-	s, b, ids, counted := newSaga(t, "status"), takeFrom(&poolingBenches), segmentsOf(3), 0
-	defer poolingBenches.GiveBack(b)
+	s, b, ids, counted := newSaga(t, "status"), takeFrom(&poolingWorkspaces), segmentsOf(3), 0
+	defer poolingWorkspaces.GiveBack(b)
 	for i, id := range ids {
 		s.say(0, id, []string{"open", "closed", "open"}[i])
 		s.part(id, ids[(i+1)%len(ids)], 0)

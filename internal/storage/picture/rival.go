@@ -37,11 +37,11 @@ type settling struct {
 	cites   string
 }
 
-func (b *bench) gist(f *finding) gist {
+func (b *workspace) gist(f *finding) gist {
 	return gist{Caution: f.caution(), settled: f.Status == verdict.Settled, queued: f.Rank > 0, unsafe: leavesRoom(f.Concern), incomplete: f.Reasons&verdict.ReasonIncompleteSummary != 0}
 }
 
-func (b *bench) settlings(f *finding) (rulings []settling) {
+func (b *workspace) settlings(f *finding) (rulings []settling) {
 	for i := 0; f.Rule == verdict.Ruled && i < len(b.entry.Claims); i++ {
 		if c := &b.entry.Claims[i]; f.Inputs[i].Role == verdict.RoleRuling {
 			weighed, _ := record.Weighed(c.Ref)
@@ -76,8 +76,8 @@ func (g *Group) rival(ids sameas.Set, attribute string) gist {
 			return r.gist
 		}
 	}
-	b := takeFrom(&poolingBenches)
-	defer poolingBenches.GiveBack(b)
+	b := takeFrom(&poolingWorkspaces)
+	defer poolingWorkspaces.GiveBack(b)
 	g.pool(b, ids, attribute)
 	s, place := b.gist(new(b.weigh(g.policy))), g.choice(ids)
 	if s.HomeOnly = s.HomeOnly || place.shown != place.shared; len(g.rivals) < remembered {
@@ -91,8 +91,8 @@ func (g *Group) weighed(rulings []settling, ids sameas.Set, attribute string) bo
 	if len(rulings) == 0 {
 		return false
 	}
-	b := takeFrom(&poolingBenches)
-	defer poolingBenches.GiveBack(b)
+	b := takeFrom(&poolingWorkspaces)
+	defer poolingWorkspaces.GiveBack(b)
 	g.pool(b, ids, attribute)
 	inputs := b.weigh(g.policy).Inputs
 	for _, ruling := range rulings {
@@ -239,8 +239,8 @@ func (g *Group) doubtOf(ids sameas.Set, attribute string) (d answer.Doubt) {
 
 // RivalInputs returns the inputs of a fact's twins, of the ids that may be its own, and of its parts and wholes, for a ruling to name.
 func (g *Group) RivalInputs(attribute string, most int) (inputs []answer.Input) {
-	b := takeFrom(&poolingBenches)
-	defer poolingBenches.GiveBack(b)
+	b := takeFrom(&poolingWorkspaces)
+	defer poolingWorkspaces.GiveBack(b)
 	g.eachRival(attribute, func(ids sameas.Set, other string) {
 		if g.pool(b, ids, other) {
 			inputs = append(inputs, b.explain(g.policy, Span{Limit: most}).Inputs...)

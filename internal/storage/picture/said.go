@@ -17,8 +17,8 @@ import (
 // A graver one that is unanswered comes before the value shown, since to withdraw the boot would end both.
 // But one that another boot has ended hides none that still counts.
 func (p *Partition) Said(key answer.Key, network, source, witness string) (all []answer.LastReport) {
-	b, policy := takeBench(), p.Policy()
-	defer benches.GiveBack(b)
+	b, policy := takeWorkspace(), p.Policy()
+	defer workspaces.GiveBack(b)
 	_, err := p.entry(&b.entry, keyOf(key))
 	p.note(err)
 	var own []run.Claim
@@ -73,7 +73,7 @@ func (p *Partition) Said(key answer.Key, network, source, witness string) (all [
 }
 
 // inSight marks those of a witness's claims that stand or may be the later, at home or else abroad.
-func (b *bench) inSight(policy *verdict.Policy, own []run.Claim, atHome bool) []bool {
+func (b *workspace) inSight(policy *verdict.Policy, own []run.Claim, atHome bool) []bool {
 	marks := make([]bool, len(own))
 	var places []int
 	b.entry.Claims = b.entry.Claims[:0]

@@ -11,7 +11,7 @@ import (
 func (p *Partition) Settle() {
 	d, err := p.settle(p.edition(), false)
 	if p.note(err); err == nil {
-		release(d.sheets)
+		release(d.verdictRuns)
 	}
 }
 
@@ -22,12 +22,12 @@ func (p *Partition) Behind() bool {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.docket.edition < p.edition().number || lastSerial(p.allLayers()) > p.docket.Serial
+	return p.verdictSet.edition < p.edition().number || lastSerial(p.allLayers()) > p.verdictSet.Serial
 }
 
 // settle returns the verdicts on all that the logs held at the call, under an edition or a
-// later one. The caller releases their sheets. With again, it judges every fact afresh.
-func (p *partition) settle(e *edition, again bool) (d *docket, err error) {
+// later one. The caller releases their verdict runs. With again, it judges every fact afresh.
+func (p *partition) settle(e *edition, again bool) (d *verdictSet, err error) {
 	err = p.attempt(func() error {
 		generation, err := p.catchUp()
 		if err != nil {
@@ -36,23 +36,23 @@ func (p *partition) settle(e *edition, again bool) (d *docket, err error) {
 		if d = p.settled(generation, e); d != nil && !again {
 			return nil
 		} else if d != nil {
-			release(d.sheets)
+			release(d.verdictRuns)
 		}
-		d, err = p.advance(generation, &hearing{edition: e, again: again})
+		d, err = p.advance(generation, &refreshPass{edition: e, again: again})
 		return err
 	})
 	return d, err
 }
 
-// advance holds a hearing on the partition's docket, under that docket's edition if it is the later, and installs the outcome.
-func (p *partition) advance(generation uint64, h *hearing) (*docket, error) {
+// advance makes a refresh pass over the partition's verdict set, under that verdict set's edition if it is the later, and installs the outcome.
+func (p *partition) advance(generation uint64, h *refreshPass) (*verdictSet, error) {
 	defer p.settling.take()()
 	p.mu.Lock()
-	from := p.docket
+	from := p.verdictSet
 	if from.edition > h.edition.number {
 		h.edition = p.picture.edition.Load()
 	}
-	hold(from.sheets)
+	hold(from.verdictRuns)
 	p.mu.Unlock()
 	d, err := p.judge(generation, from, h)
 	if err != nil {
@@ -79,21 +79,21 @@ func (p *Partition) Totals(still Stillness) (t Totals) {
 		if err != nil {
 			return err
 		}
-		d, err := p.advance(generation, &hearing{edition: e, still: still})
+		d, err := p.advance(generation, &refreshPass{edition: e, still: still})
 		if err == nil && d.edition > e.number {
-			d, err = p.judge(generation, d, &hearing{edition: e, still: still})
+			d, err = p.judge(generation, d, &refreshPass{edition: e, still: still})
 		}
 		if err == nil {
 			t = d.Totals
-			release(d.sheets)
+			release(d.verdictRuns)
 		}
 		return err
 	}))
 	return t
 }
 
-// snapshot gives a hearing its claims.
-func (h *hearing) snapshot(generation uint64) (err error) {
+// snapshot gives a refresh pass its claims.
+func (h *refreshPass) snapshot(generation uint64) (err error) {
 	p := h.partition
 	look := func() { h.claims, err = p.snapshotOf(generation, (*run.Run).Scan, h.chooseRecent) }
 	if h.still == nil {
@@ -112,45 +112,45 @@ func (h *hearing) snapshot(generation uint64) (err error) {
 	return cmp.Or(failure, err)
 }
 
-// settled returns the docket, held, if it needs no work.
-func (p *partition) settled(generation uint64, e *edition) *docket {
+// settled returns the verdict set, held, if it needs no work.
+func (p *partition) settled(generation uint64, e *edition) *verdictSet {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if d := p.docket; d.Serial == p.serial && d.edition >= e.number && p.generation.Load() == generation {
-		hold(d.sheets)
+	if d := p.verdictSet; d.Serial == p.serial && d.edition >= e.number && p.generation.Load() == generation {
+		hold(d.verdictRuns)
 		return d
 	}
 	return nil
 }
 
-// install makes a docket the partition's. The caller has the turn to settle, and keeps
-// its own hold on the sheets unless this fails.
-func (p *partition) install(generation uint64, d *docket) error {
+// install makes a verdict set the partition's. The caller has the turn to settle, and keeps
+// its own hold on the verdict runs unless this fails.
+func (p *partition) install(generation uint64, d *verdictSet) error {
 	p.mu.Lock()
 	if p.generation.Load() != generation {
 		p.mu.Unlock()
-		release(d.sheets)
+		release(d.verdictRuns)
 		return errReset
 	}
-	old := p.docket
-	hold(d.sheets)
-	p.docket = d
-	p.unsaved = p.unsaved || slices.ContainsFunc(d.sheets, func(s *sheet) bool { return s.Saved() && !slices.Contains(old.sheets, s) })
+	old := p.verdictSet
+	hold(d.verdictRuns)
+	p.verdictSet = d
+	p.unsaved = p.unsaved || slices.ContainsFunc(d.verdictRuns, func(s *verdictRun) bool { return s.Saved() && !slices.Contains(old.verdictRuns, s) })
 	gone := p.takeGone(d)
 	p.mu.Unlock()
-	release(old.sheets)
+	release(old.verdictRuns)
 	release(gone)
 	return nil
 }
 
-// judge returns a docket brought up to date. It takes over the hold on the docket's sheets, even if it fails.
-func (p *partition) judge(generation uint64, from *docket, h *hearing) (*docket, error) {
-	h.writer, h.bench = writers.Take(), takeBench()
+// judge returns a verdict set brought up to date. It takes over the hold on the verdict set's verdict runs, even if it fails.
+func (p *partition) judge(generation uint64, from *verdictSet, h *refreshPass) (*verdictSet, error) {
+	h.writer, h.workspace = writers.Take(), takeWorkspace()
 	defer writers.GiveBack(h.writer)
-	defer benches.GiveBack(h.bench)
-	h.partition, h.from, h.standing, h.shift = p, from, from.standing, shiftBetween(from.Stance, h.edition.stance)
+	defer workspaces.GiveBack(h.workspace)
+	h.partition, h.from, h.rollup, h.shift = p, from, from.rollup, shiftBetween(from.Fingerprint, h.edition.fingerprint)
 	h.shift.crossings = h.shift.crossings && from.Spanning > 0
-	h.sheets = cursorsOf(from.sheets)
+	h.verdictRuns = cursorsOf(from.verdictRuns)
 
 	err := h.snapshot(generation)
 	if err == nil {
@@ -160,14 +160,14 @@ func (p *partition) judge(generation uint64, from *docket, h *hearing) (*docket,
 	p.picture.judged.Add(h.judged)
 	if err != nil {
 		h.writer.Close()
-		release(from.sheets)
+		release(from.verdictRuns)
 		return nil, err
 	}
-	h.Stance, h.Serial = h.edition.stance, h.claims.serial
+	h.Fingerprint, h.Serial = h.edition.fingerprint, h.claims.serial
 	h.Overlaid = slices.ContainsFunc(h.claims.overlays, func(o overlay) bool { return o.use != hasGone })
-	d := &docket{slices.Clip(from.sheets), h.edition.number, h.standing}
+	d := &verdictSet{slices.Clip(from.verdictRuns), h.edition.number, h.rollup}
 	if !h.writer.Empty() {
-		d.sheets = append(d.sheets, &sheet{p.spill(h.writer.Finish(p.picture.dir)), extent{Serial: h.Serial, Changes: h.Changes}})
+		d.verdictRuns = append(d.verdictRuns, &verdictRun{p.spill(h.writer.Finish(p.picture.dir)), extent{Serial: h.Serial, Changes: h.Changes}})
 	}
 	return d, nil
 }

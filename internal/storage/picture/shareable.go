@@ -26,8 +26,8 @@ func (r Row) OnlyLoadedBack() bool {
 	if !r.HomeOnly() || r.place.shown != r.place.shared || r.Doubt() != "" || r.view.memoOf(r.key.Thing).isPooled() {
 		return false
 	}
-	b := takeBench()
-	defer benches.GiveBack(b)
+	b := takeWorkspace()
+	defer workspaces.GiveBack(b)
 	_, err := r.view.read.entry(&b.entry, r.key)
 	r.view.read.note(err)
 	loaded := false
@@ -67,8 +67,8 @@ func (r Row) WithoutHomeOnly() (s answer.Summary, passes, alike bool) {
 		s, shared = abroad.of(r)
 		alike = s.Status == home.Status && s.Value == home.Value && ((s.Rank > 0) == (home.Rank > 0) || abroad.Doubted)
 	} else if r.marks&revealsHome != 0 {
-		b, policy := takeBench(), r.view.edition.policy
-		defer benches.GiveBack(b)
+		b, policy := takeWorkspace(), r.view.edition.policy
+		defer workspaces.GiveBack(b)
 		found, err := r.view.read.entry(&b.entry, r.key)
 		r.view.read.note(err)
 		if b.keepShareable(); !found || len(b.entry.Claims) == 0 {

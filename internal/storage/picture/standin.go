@@ -26,7 +26,7 @@ func (p *Partition) StandIn(origin string, rows *summary.Rows, beside []record.R
 		if err != nil {
 			return err
 		}
-		defer p.standing.take()()
+		defer p.standInTurn.take()()
 		if p.overlaid.Load() != generation {
 			return errReset
 		}
@@ -68,7 +68,7 @@ func (p *Partition) Overdue(origin string) error {
 		if err != nil {
 			return err
 		}
-		defer p.standing.take()()
+		defer p.standInTurn.take()()
 		if p.overlaid.Load() != generation {
 			return errReset
 		}
@@ -102,7 +102,7 @@ func (p *partition) overdueRows(origin string, held []*layer, beside []byte) (*l
 
 // Retire ends an origin's summary, in one step. Its facts are judged from the logs again.
 func (p *Partition) Retire(origin string) {
-	defer p.standing.take()()
+	defer p.standInTurn.take()()
 	delete(p.standIns, origin)
 	generation := p.generation.Load()
 	if gone := p.standingOverlays(origin); len(gone) > 0 {
@@ -116,7 +116,7 @@ func (p *partition) overlayAgain(generation uint64) error {
 	if p.overlaid.Load() == generation {
 		return nil
 	}
-	defer p.standing.take()()
+	defer p.standInTurn.take()()
 	if p.generation.Load() != generation {
 		return errReset
 	}

@@ -11,8 +11,8 @@ import (
 // A thingWalk goes through the claims of one thing after another.
 type thingWalk struct {
 	*snapshot
-	read  *Partition
-	bench *bench
+	read      *Partition
+	workspace *workspace
 
 	thing    string
 	place    rankedChoice // once its facts have been gone through
@@ -31,8 +31,8 @@ func (p *Partition) eachThing(things []string, visit func(*thingWalk) (more bool
 	if len(things) == 1 {
 		among = func(t *run.Table) iter.Seq[*run.Row] { return t.RowsOf(things[0]) }
 	}
-	w := thingWalk{read: p, bench: takeBench()}
-	defer benches.GiveBack(w.bench)
+	w := thingWalk{read: p, workspace: takeWorkspace()}
+	defer workspaces.GiveBack(w.workspace)
 	p.note(p.attempt(func() (err error) {
 		w.snapshot, err = p.snapshot(cursor, func() []run.Row {
 			return p.recentWhere(among, func(row *run.Row) bool {
@@ -67,7 +67,7 @@ func (w *thingWalk) facts(yield func(run.Key) bool) {
 	for key, ok := w.next(); ok && key.Thing == w.thing && w.unplaced == nil; key, ok = w.next() {
 		if !key.Fact {
 			call := summons{key: key, policy: w.read.Policy()}
-			w.place, w.unplaced = w.read.busy(w.snapshot, call).choose(w.bench, w.snapshot, call)
+			w.place, w.unplaced = w.read.busy(w.snapshot, call).choose(w.workspace, w.snapshot, call)
 		} else if !yield(key) {
 			return
 		}

@@ -10,7 +10,7 @@ import (
 )
 
 // A tieTable finds claims by their ties. It is sorted numbers of one width, each the high bits of
-// a tie above a claim's place. The fewer the claims, the fewer bits are kept: a chance match only thaws a claim.
+// a tie above a claim's place. The fewer the claims, the fewer bits are kept: a chance match only revives a claim.
 type tieTable struct {
 	bytes            []byte // with room after the last for a whole word
 	width, placeBits int

@@ -11,7 +11,7 @@ import (
 	"example.org/entente/internal/model/verdict"
 )
 
-func TestARepeatThawsWhenItsUnreadableOriginalIsSuperseded(t *testing.T) {
+func TestARepeatIsRevivedWhenItsUnreadableOriginalIsSuperseded(t *testing.T) {
 	policy, source := policyWith(t, "1", inStep()), tellerOf(0, 1, 3)
 	first, later := report(source, 1, 0, "closed"), report(source, 2, 30, "closed")
 	first.Extra, later.Extra = &record.Extra{Unknown: "?"}, &record.Extra{Unknown: "?"}

@@ -17,7 +17,7 @@ func (v View) Version() uint64 { return mix(v.feed.News, v.feed.Totals.Digest.Hi
 
 // HasLinks reports whether the partition may have a statement on a link. It reads no page.
 func (v View) HasLinks() bool {
-	return slices.ContainsFunc(v.docket.sheets, func(s *sheet) bool {
+	return slices.ContainsFunc(v.verdictSet.verdictRuns, func(s *verdictRun) bool {
 		has, err := s.HasLinks()
 		return has || err != nil
 	})
@@ -35,13 +35,13 @@ func (v View) Watermark() Watermark {
 func (p *Partition) ReadSince(mark Watermark, look func(View)) {
 	v := &view{read: p, edition: p.edition()}
 	p.mu.Lock()
-	v.docket, v.feed, v.generation = p.docket, p.docket.standing, p.generation.Load()
-	hold(v.docket.sheets)
+	v.verdictSet, v.feed, v.generation = p.verdictSet, p.verdictSet.rollup, p.generation.Load()
+	hold(v.verdictSet.verdictRuns)
 	// A summary may go before it is judged, and no label would then tell that it had been read.
-	fleeting := slices.ContainsFunc(p.overlays, func(o overlay) bool { return o.use == standsIn && o.Serial > v.docket.Serial })
+	fleeting := slices.ContainsFunc(p.overlays, func(o overlay) bool { return o.use == standsIn && o.Serial > v.verdictSet.Serial })
 	p.mu.Unlock()
-	defer func() { release(v.docket.sheets) }()
-	if !fleeting && mark.Life == p.picture.life && v.docket.edition == v.edition.number {
+	defer func() { release(v.verdictSet.verdictRuns) }()
+	if !fleeting && mark.Life == p.picture.life && v.verdictSet.edition == v.edition.number {
 		look(View{v})
 	} else {
 		p.Read(look)
@@ -70,7 +70,7 @@ func (v View) touched(after Watermark, linked bool) (t Touched, _ error) {
 	if t.All = after.Life != t.Next.Life || after.Count < v.read.remembers.Load(); t.All && (!linked || !v.HasLinks()) {
 		return t, nil
 	}
-	cursors := cursorsOf(slices.DeleteFunc(slices.Clone(v.docket.sheets), func(s *sheet) bool { return !t.All && s.Serial <= after.Serial }))
+	cursors := cursorsOf(slices.DeleteFunc(slices.Clone(v.verdictSet.verdictRuns), func(s *verdictRun) bool { return !t.All && s.Serial <= after.Serial }))
 	add := func(things *[]string, thing string) {
 		if n := len(*things); n == 0 || (*things)[n-1] != thing {
 			*things = append(*things, strings.Clone(thing))
@@ -106,7 +106,7 @@ type Stored struct {
 // Stored returns that of each of some things, which are in order.
 func (v View) Stored(things []string) []Stored {
 	for {
-		all, cursors := make([]Stored, len(things)), cursorsOf(v.docket.sheets)
+		all, cursors := make([]Stored, len(things)), cursorsOf(v.verdictSet.verdictRuns)
 		var r row
 		for i, thing := range things {
 			cursors.Seek(run.Key{Thing: thing})

@@ -31,7 +31,7 @@ func (p *Partition) Tend(tidy bool) error {
 		if tidy {
 			p.flushIfLarge()
 		}
-		if err := cmp.Or(p.mergeLayers(generation, tidy), p.mergeSheets(generation, tidy)); err != nil {
+		if err := cmp.Or(p.mergeLayers(generation, tidy), p.mergeVerdictRuns(generation, tidy)); err != nil {
 			return err
 		}
 		if tidy {
@@ -74,7 +74,7 @@ func (p *Partition) Untended(tidy bool) bool {
 	if tidy {
 		return len(p.layers) > 0 || p.isWorthAFile() || p.unsaved
 	}
-	return p.unsaved || len(p.docket.sheets) >= manyRuns
+	return p.unsaved || len(p.verdictSet.verdictRuns) >= manyRuns
 }
 
 // isWorthAFile also counts the logs, since a replay reads a block of each, however little is in it.
@@ -172,24 +172,24 @@ func (p *partition) replace(generation uint64, old, fresh []*layer, rebuilt bool
 	return nil
 }
 
-func (p *partition) mergeSheets(generation uint64, tidy bool) error {
+func (p *partition) mergeVerdictRuns(generation uint64, tidy bool) error {
 	p.mu.Lock()
-	sheets := len(p.docket.sheets)
+	verdictRuns := len(p.verdictSet.verdictRuns)
 	p.mu.Unlock()
-	if sheets < 2 || sheets < manyRuns && !tidy {
+	if verdictRuns < 2 || verdictRuns < manyRuns && !tidy {
 		return nil
 	}
 	defer p.settling.take()()
 	p.mu.Lock()
-	before := p.docket
-	hold(before.sheets)
+	before := p.verdictSet
+	hold(before.verdictRuns)
 	p.mu.Unlock()
 	d, err := p.tidied(before, p.mostMerged())
 	if err == nil && d != before {
 		err = p.install(generation, d)
 	}
 	if err == nil {
-		release(d.sheets)
+		release(d.verdictRuns)
 	}
 	return err
 }

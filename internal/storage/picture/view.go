@@ -20,8 +20,8 @@ type view struct {
 	read       *Partition
 	edition    *edition
 	generation uint64
-	docket     *docket
-	feed       standing // of the partition's own docket, which may be under a later policy
+	verdictSet *verdictSet
+	feed       rollup // of the partition's own verdict set, which may be under a later policy
 	present    timeline.Present
 	reopened   int
 	memos      memos
@@ -33,7 +33,7 @@ func (p *Partition) Read(look func(View)) {
 	v := &view{read: p, edition: p.edition()}
 	v.present = p.present(v.edition.policy)
 	v.open()
-	defer func() { release(v.docket.sheets) }()
+	defer func() { release(v.verdictSet.verdictRuns) }()
 	look(View{v})
 }
 
@@ -44,13 +44,13 @@ func (v *view) open() (ok bool) {
 	defer func() { v.onSummary = v.onSummary || p.hasOverlays() }()
 	err := p.attempt(func() (err error) {
 		v.generation = p.generation.Load()
-		if v.docket, err = p.verdicts(v.edition); err != nil {
+		if v.verdictSet, err = p.verdicts(v.edition); err != nil {
 			return err
 		}
-		v.onSummary = v.onSummary || v.docket == p.held.docket && v.docket.Overlaid
+		v.onSummary = v.onSummary || v.verdictSet == p.held.verdictSet && v.verdictSet.Overlaid
 		// A read that a later policy has overtaken judges the difference for itself.
-		if v.feed = v.docket.standing; v.docket.edition > v.edition.number {
-			v.docket, err = p.judge(v.generation, v.docket, &hearing{edition: v.edition})
+		if v.feed = v.verdictSet.rollup; v.verdictSet.edition > v.edition.number {
+			v.verdictSet, err = p.judge(v.generation, v.verdictSet, &refreshPass{edition: v.edition})
 		}
 		if err == nil && p.mirrored {
 			err = v.showMirror()
@@ -58,19 +58,19 @@ func (v *view) open() (ok bool) {
 		return err
 	})
 	if p.note(err); err != nil {
-		v.docket, v.memos = new(docket), memos{}
+		v.verdictSet, v.memos = new(verdictSet), memos{}
 	}
 	return err == nil
 }
 
-// reopen has a view whose sheets gave an error go on with rebuilt ones, and reports whether it can.
+// reopen has a view whose verdict runs gave an error go on with rebuilt ones, and reports whether it can.
 func (v *view) reopen(err error) bool {
 	const most = 3
 	if v.reopened++; v.reopened > most || !v.read.mend(v.generation, err) {
 		v.read.note(err)
 		return false
 	}
-	release(v.docket.sheets)
+	release(v.verdictSet.verdictRuns)
 	return v.open()
 }
 
@@ -78,11 +78,11 @@ func (v *view) reopen(err error) bool {
 func (p *Partition) LastTotals() Totals {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.docket.Totals
+	return p.verdictSet.Totals
 }
 
 // Totals returns the partition's totals.
-func (v View) Totals() Totals { return v.docket.Totals }
+func (v View) Totals() Totals { return v.verdictSet.Totals }
 
 // A Row is one fact in a View. It is valid until the next is yielded.
 type Row struct{ *listed }
@@ -186,7 +186,7 @@ func (v View) rows(s *sieve, marks uint8) iter.Seq[*listed] {
 
 // scan goes on after the key of r, which it fills with each row in turn.
 func (v View) scan(s *sieve, marks uint8, r *listed, yield func(*listed) bool) error {
-	cursors, after := cursorsOf(v.docket.sheets), r.key
+	cursors, after := cursorsOf(v.verdictSet.verdictRuns), r.key
 	for _, c := range cursors {
 		c.LoadTellers()
 	}
@@ -226,7 +226,7 @@ func (v View) scan(s *sieve, marks uint8, r *listed, yield func(*listed) bool) e
 		}
 		if sifted && !passes {
 			c.Overlook(0)
-		} else if marks != 0 && c == cursors[0] { // a later sheet's row may hide one that has the marks
+		} else if marks != 0 && c == cursors[0] { // a later verdict run's row may hide one that has the marks
 			c.Overlook(marks)
 		}
 	}

@@ -13,8 +13,8 @@ import (
 // are held here may name its claims. Before it has any rows, that takes a pass through the other claims.
 // No question comes of the claims of some networks, which are not for the origin to know.
 func (p *Partition) Wanting(origin string, secret ...string) ([]summary.Ask, error) {
-	a := asker{bench: takeBench(), policy: p.Policy(), origin: origin, secret: secret}
-	defer benches.GiveBack(a.bench)
+	a := asker{workspace: takeWorkspace(), policy: p.Policy(), origin: origin, secret: secret}
+	defer workspaces.GiveBack(a.workspace)
 	held := p.overlaysOf(origin, standsIn)
 	if release(held); len(held) > 0 {
 		p.Read(a.aboutQueued)
@@ -35,7 +35,7 @@ func (p *Partition) Wanting(origin string, secret ...string) ([]summary.Ask, err
 }
 
 type asker struct {
-	*bench
+	*workspace
 	policy *verdict.Policy
 	origin string
 	secret []string

@@ -24,7 +24,7 @@ type withholding struct {
 
 // withhold completes the verdict on a fact that has home-only claims, and whose leading input is a claim.
 // It returns nil unless it has queued the fact.
-func (b *bench) withhold(policy *verdict.Policy, v *verdict.Verdict, lead int) *withholding {
+func (b *workspace) withhold(policy *verdict.Policy, v *verdict.Verdict, lead int) *withholding {
 	key, abroad := b.key(), b.valueAbroad(policy)
 	if !policy.Withholds(key.Thing, key.Attribute, v.Value, abroad) {
 		return nil
@@ -53,7 +53,7 @@ func isAcknowledgement(c *run.Claim) bool {
 
 // hideAcknowledgements takes them from the inputs, which would otherwise keep the fact home-only for good.
 // One whose author no longer counts stays, and acknowledges nothing.
-func (b *bench) hideAcknowledgements(inputs []verdict.Input) (some bool) {
+func (b *workspace) hideAcknowledgements(inputs []verdict.Input) (some bool) {
 	for i := range b.entry.Claims {
 		if isAcknowledgement(&b.entry.Claims[i]) && inputs[i].Role == verdict.RoleWithdrawal {
 			inputs[i].Role, some = verdict.RoleSuperseded, true
@@ -62,11 +62,11 @@ func (b *bench) hideAcknowledgements(inputs []verdict.Input) (some bool) {
 	return some
 }
 
-// valueAbroad judges the fact without its home-only claims, and leaves the bench as it is.
-func (b *bench) valueAbroad(policy *verdict.Policy) record.Value {
-	list := &benches
+// valueAbroad judges the fact without its home-only claims, and leaves the workspace as it is.
+func (b *workspace) valueAbroad(policy *verdict.Policy) record.Value {
+	list := &workspaces
 	if b.things != nil {
-		list = &poolingBenches
+		list = &poolingWorkspaces
 	}
 	other := takeFrom(list)
 	defer list.GiveBack(other)

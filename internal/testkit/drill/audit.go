@@ -18,7 +18,7 @@ import (
 )
 
 // audit checks every promise that the networks' final state can show.
-func (d *drill) audit(ctx context.Context, m *Merge, sittings [][]fleet.Sitting) error {
+func (d *drill) audit(ctx context.Context, m *Merge, polls [][]fleet.Poll) error {
 	d.say("checking")
 	start := time.Now()
 	broke := func(promise string, problems ...string) {
@@ -61,7 +61,7 @@ func (d *drill) audit(ctx context.Context, m *Merge, sittings [][]fleet.Sitting)
 	}
 	findings, orders := make([]*check.Findings, len(d.lab.Order)), make([]fleet.Order, len(d.lab.Order))
 	if err := each(d.lab.Order, func(i int, _ string) (err error) {
-		findings[i], orders[i], err = d.examine(ctx, i, sittings[i])
+		findings[i], orders[i], err = d.examine(ctx, i, polls[i])
 		return err
 	}); err != nil {
 		return err
@@ -107,7 +107,7 @@ func (d *drill) countFetched(ctx context.Context, c *Check) error {
 }
 
 // examine has a network's swarms export all that it holds, each a share.
-func (d *drill) examine(ctx context.Context, network int, sittings []fleet.Sitting) (*check.Findings, fleet.Order, error) {
+func (d *drill) examine(ctx context.Context, network int, polls []fleet.Poll) (*check.Findings, fleet.Order, error) {
 	operator, err := client.New(d.world.Networks[network].Access)
 	if err != nil {
 		return nil, fleet.Order{}, err
@@ -131,7 +131,7 @@ func (d *drill) examine(ctx context.Context, network int, sittings []fleet.Sitti
 		var share *check.Findings
 		if err := fleet.Persist(ctx, func() (err error) {
 			share, err = part.Audit.Call(ctx, s.Endpoint, fleet.Assignment{
-				Share: s.Share, World: &d.world, Treaty: rules, Evidence: *evidence, Sample: d.Sample, Sittings: sittingsOf(s.Share, sittings),
+				Share: s.Share, World: &d.world, Treaty: rules, Evidence: *evidence, Sample: d.Sample, Polls: pollsOf(s.Share, polls),
 			})
 			if err != nil && ctx.Err() == nil {
 				d.say("checker %s: %v", s.Address, err)
@@ -151,13 +151,13 @@ func (d *drill) examine(ctx context.Context, network int, sittings []fleet.Sitti
 	return found, fleet.Order{Of: timeline.NewOrder(*evidence)}, err
 }
 
-// sittingsOf keeps the glimpses that one swarm checks. To send all to each would grow with the square of a drill.
-func sittingsOf(share fleet.Share, all []fleet.Sitting) (own []fleet.Sitting) {
-	for _, sitting := range all {
-		sitting.Glimpses = slices.DeleteFunc(slices.Clone(sitting.Glimpses), func(g check.Glimpse) bool {
+// pollsOf keeps the glimpses that one swarm checks. To send all to each would grow with the square of a drill.
+func pollsOf(share fleet.Share, all []fleet.Poll) (own []fleet.Poll) {
+	for _, poll := range all {
+		poll.Glimpses = slices.DeleteFunc(slices.Clone(poll.Glimpses), func(g check.Glimpse) bool {
 			return int(record.PartitionOf(g.Thing))%share.Count != share.Index
 		})
-		own = append(own, sitting)
+		own = append(own, poll)
 	}
 	return own
 }

@@ -52,11 +52,11 @@ func (m *merge) glimpse(ctx context.Context, network int, at stage, things []str
 		return err
 	}
 	defer operator.Close()
-	sitting := fleet.Sitting{Glimpses: make([]check.Glimpse, len(things))}
+	poll := fleet.Poll{Glimpses: make([]check.Glimpse, len(things))}
 	noteOrder := func() error {
 		evidence, err := operator.Crossings(ctx)
 		if err == nil {
-			sitting.Orders = append(sitting.Orders, *evidence)
+			poll.Orders = append(poll.Orders, *evidence)
 		}
 		return err
 	}
@@ -71,7 +71,7 @@ func (m *merge) glimpse(ctx context.Context, network int, at stage, things []str
 			defer reader.Close()
 			for i := first; i < len(things) && err == nil; i += readers {
 				err = fleet.Persist(ctx, func() (err error) {
-					sitting.Glimpses[i], err = m.readThing(ctx, reader, n.Name, things[i], at)
+					poll.Glimpses[i], err = m.readThing(ctx, reader, n.Name, things[i], at)
 					return err
 				})
 			}
@@ -83,7 +83,7 @@ func (m *merge) glimpse(ctx context.Context, network int, at stage, things []str
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.sittings[network] = append(m.sittings[network], sitting)
+	m.polls[network] = append(m.polls[network], poll)
 	return nil
 }
 
@@ -148,9 +148,9 @@ func (m *merge) delay(at stage, thing string) {
 // allowForSaving turns the times by which reports had to be saved into times by which they had to be made.
 func (m *merge) allowForSaving() {
 	slack := m.tolerance().Milliseconds()
-	for _, sitting := range slices.Concat(m.sittings...) {
-		for i := range sitting.Glimpses {
-			g := &sitting.Glimpses[i]
+	for _, poll := range slices.Concat(m.polls...) {
+		for i := range poll.Glimpses {
+			g := &poll.Glimpses[i]
 			g.EndedMS += slack
 			for network := range g.OwedMS {
 				g.OwedMS[network] -= int64(m.Write.SlowestMS) + 2*slack

@@ -35,7 +35,7 @@ func (d *drill) merges(ctx context.Context) error {
 			// A large check is long, and its machines may not last it.
 			d.report.printMerge(m.Merge, func(label, format string, args ...any) { d.say(label+": "+format, args...) })
 		}
-		if err := d.audit(ctx, m.Merge, m.sittings); err != nil {
+		if err := d.audit(ctx, m.Merge, m.polls); err != nil {
 			return err
 		}
 		if err := within(ctx, func(ctx context.Context) error { return d.lab.Start(ctx, d.doomedZone()...) }); err != nil {
@@ -61,7 +61,7 @@ type merge struct {
 	marks    map[string]time.Time // marked, on each network's own timeline
 	markEras map[string]string    // of those
 	arrivals [stages]float64      // in seconds from link-up
-	sittings [][]fleet.Sitting    // by network
+	polls    [][]fleet.Poll       // by network
 	courses  map[string]*course
 	down     []lab.Node // taken out during the merge
 	onStrike []func()   // what to call then
@@ -75,7 +75,7 @@ func (d *drill) newMerge(link string, round int) *merge {
 	m := &merge{
 		drill: d, Merge: &Merge{Link: link, LinksUp: d.Links}, round: round, quality: quality,
 		marks: map[string]time.Time{}, markEras: map[string]string{},
-		courses: map[string]*course{}, sittings: make([][]fleet.Sitting, len(d.lab.Order)),
+		courses: map[string]*course{}, polls: make([][]fleet.Poll, len(d.lab.Order)),
 	}
 	for _, store := range d.lab.Select("", lab.Store) {
 		m.courses[store.Name] = &course{importedBefore: -1, urgentOwed: true}

@@ -26,11 +26,11 @@ type Assignment struct {
 	Treaty   []byte
 	Evidence timeline.Evidence
 	Sample   int // how many things to draw for the model
-	Sittings []Sitting
+	Polls    []Poll
 }
 
-// A Sitting is what a network said of some things, at a moment in the merge.
-type Sitting struct {
+// A Poll is what a network said of some things, at a moment in the merge.
+type Poll struct {
 	Glimpses []check.Glimpse
 	Orders   []timeline.Evidence // just before and after
 }
@@ -40,12 +40,12 @@ func (a Assignment) glimpses() (of [record.Partitions]map[string][]check.Glimpse
 	for p := range of {
 		of[p] = map[string][]check.Glimpse{}
 	}
-	for _, sitting := range a.Sittings {
+	for _, poll := range a.Polls {
 		var orders []check.Order
-		for _, evidence := range sitting.Orders {
+		for _, evidence := range poll.Orders {
 			orders = append(orders, Order{timeline.NewOrder(evidence)})
 		}
-		for _, g := range sitting.Glimpses {
+		for _, g := range poll.Glimpses {
 			things := of[record.PartitionOf(g.Thing)]
 			g.Orders = orders
 			things[g.Thing] = append(things[g.Thing], g)

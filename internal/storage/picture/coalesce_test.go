@@ -13,7 +13,7 @@ import (
 func TestReadersShareOnlyJudgementsThatBeganAfterTheyAsked(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const readers, cost = 1000, 10 * time.Millisecond
-		all := newSittings()
+		all := newCoalescer()
 		all.turns = make(chan struct{}, 1)
 		var writes, judged atomic.Int64
 		judge := func() ([]answer.Verdict, error) {

@@ -8,8 +8,8 @@ import (
 	"example.org/entente/internal/model/treaty"
 )
 
-// A hearing takes a fact's entries through the steps that read one treaty.
-type hearing struct {
+// An evaluation takes a fact's entries through the steps that read one treaty.
+type evaluation struct {
 	*fact
 	terms    *terms
 	rule     *treaty.Rule
@@ -74,7 +74,7 @@ type hearing struct {
 	best     int8 // the highest class that supports the value shown
 }
 
-// A note is what a hearing makes of an entry.
+// A note is what an evaluation makes of an entry.
 type note struct {
 	span               // to the grain
 	issuer     int32   // a bulletin's, numbered from 1 within the fact
@@ -94,7 +94,7 @@ type note struct {
 	unseenEnd  bool    // it is a listing, and what follows it was made where a partner's newer list may have confirmed it
 }
 
-func (h *hearing) begin(f *fact, t *terms) {
+func (h *evaluation) begin(f *fact, t *terms) {
 	h.fact, h.terms, h.rule = f, t, h.rules.of(t, f.kind, f.attribute)
 	h.grain, h.window = h.policy.terms.Grain.Milliseconds(), h.rule.Window.Milliseconds()
 	h.least, h.sure, h.restores = h.rule.CredibleClass, t.CredibleConfidence, false
@@ -117,7 +117,7 @@ func (h *hearing) begin(f *fact, t *terms) {
 	h.mayBar, h.mayList = some&(isUnmapped|isOverdrawn) != 0, some&isLister != 0
 }
 
-func (h *hearing) readValue(i int32) {
+func (h *evaluation) readValue(i int32) {
 	if v := &h.claims[i].Value; v.Kind == record.Text {
 		h.values[i] = *h.read(v)
 	} else {
@@ -133,7 +133,7 @@ type recentReading struct {
 }
 
 // read returns what the rule makes of a value, which lasts until the next call. Most claims have one of a few texts.
-func (h *hearing) read(v *record.Value) *treaty.Reading {
+func (h *evaluation) read(v *record.Value) *treaty.Reading {
 	hint := len(v.Text)
 	if v.Text != "" {
 		hint += 8 * int(v.Text[0])
@@ -153,13 +153,13 @@ var idleRoles = [...]Role{
 }
 
 // tierOf returns the row of the claims that can set aside one of a class.
-func (h *hearing) tierOf(class int8) int { return max(int(class)-h.least, 0) }
+func (h *evaluation) tierOf(class int8) int { return max(int(class)-h.least, 0) }
 
-func (h *hearing) isCredible(class int8, confidence uint8) bool {
+func (h *evaluation) isCredible(class int8, confidence uint8) bool {
 	return (int(class)-h.least)|(int(confidence)-h.sure) >= 0
 }
 
-func (h *hearing) speakAs(n *note, class int8) {
+func (h *evaluation) speakAs(n *note, class int8) {
 	n.voice = class
 	n.tier = uint8(h.tierOf(class))
 	n.credible = h.isCredible(class, n.confidence)
@@ -167,7 +167,7 @@ func (h *hearing) speakAs(n *note, class int8) {
 
 // barred returns the role of an entry that cannot count because its teller is
 // unmapped or overdrawn, or else undecided.
-func (h *hearing) barred(i int32) Role {
+func (h *evaluation) barred(i int32) Role {
 	kind, value := h.entries[i].kind, h.claims[i].Value
 	switch {
 	case h.standings[i]&(isOverdrawn|isUnmapped) == 0, kind == repeat || kind == revoked || kind == unreadable || kind == weightless:
@@ -180,16 +180,16 @@ func (h *hearing) barred(i int32) Role {
 	return when(kind == report || kind == telling, RoleUnmapped)
 }
 
-// anyWarns reports whether any entry could be left unanswered by this hearing.
-func (h *hearing) anyWarns() bool {
+// anyWarns reports whether any entry could be left unanswered by this evaluation.
+func (h *evaluation) anyWarns() bool {
 	return slices.ContainsFunc(h.live, func(i int32) bool {
 		return h.entries[i].kind == revoked || h.barred(i) != undecided || h.rule.Sense(h.claims[i].Value).Warns()
 	})
 }
 
-// hear is steps 4 to 10, short of the rank.
-func (h *hearing) hear(v *Verdict) {
-	if h.hearOnLoan(v); len(h.untold) > 0 {
+// evaluate is steps 4 to 10, short of the rank.
+func (h *evaluation) evaluate(v *Verdict) {
+	if h.evaluateOnLoan(v); len(h.untold) > 0 {
 		h.doubtRetimed()
 	}
 	if h.warned = h.shown.Sense.Warns(); len(h.rulings) > 0 {
@@ -204,7 +204,7 @@ func (h *hearing) hear(v *Verdict) {
 }
 
 // standBulletins is step 4.7, under one loan.
-func standBulletins(h *hearing, v *Verdict, lends loan) {
+func standBulletins(h *evaluation, v *Verdict, lends loan) {
 	v.Rule, v.Support, v.Opposition, h.lowered, h.lent, h.lends = NoEvidence, 0, 0, h.lowered[:0], h.lent[:0], false
 	for _, b := range h.bulletins {
 		h.lend(b, lends)
@@ -213,7 +213,7 @@ func standBulletins(h *hearing, v *Verdict, lends loan) {
 }
 
 // hearReports is steps 4.7 to 8.
-func (h *hearing) hearReports(v *Verdict, lends loan) {
+func (h *evaluation) hearReports(v *Verdict, lends loan) {
 	standBulletins(h, v, lends)
 	if h.setAside(); len(h.tellings) > 1 && len(h.others) > 0 {
 		h.keepFlaggedFresh()
@@ -227,8 +227,8 @@ func (h *hearing) hearReports(v *Verdict, lends loan) {
 	h.hold(v)
 }
 
-// forget readies the live entries for another hearing.
-func (h *hearing) forget() {
+// forget readies the live entries for another evaluation.
+func (h *evaluation) forget() {
 	for _, i := range h.live {
 		in := &h.inputs[i]
 		in.Role, in.Class, in.Weight = RoleSetAside, h.standings[i].class(), 0
@@ -236,7 +236,7 @@ func (h *hearing) forget() {
 }
 
 // sort notes each live entry's time and class, and lists it for the step that takes it up.
-func (h *hearing) sort() {
+func (h *evaluation) sort() {
 	h.tellings, h.rulings, h.others, h.untold = h.tellings[:0], h.rulings[:0], h.others[:0], h.untold[:0]
 	h.reasons, h.danger, h.pending, h.weak, h.doubts = 0, false, false, h.weak[:0], h.doubts[:0]
 	resize(&h.counted, len(h.live))
@@ -250,7 +250,7 @@ func (h *hearing) sort() {
 }
 
 // note makes the notes of the live entries. It fills a list with the plain reports, and from its end with the others.
-func (h *hearing) note(list []int32) (plain int) {
+func (h *evaluation) note(list []int32) (plain int) {
 	entries, end := h.entries, len(list)-1
 	notes, standings := h.notes[:len(entries)], h.standings[:len(entries)]
 	for _, i := range h.live {
@@ -272,7 +272,7 @@ func (h *hearing) note(list []int32) (plain int) {
 }
 
 // sortOdd takes an entry that is not a plain report.
-func (h *hearing) sortOdd(i int32) {
+func (h *evaluation) sortOdd(i int32) {
 	e, n, barred := &h.entries[i], &h.notes[i], h.barred(i)
 	h.readValue(i)
 	h.inputs[i].Role = cmp.Or(barred, idleRoles[e.kind])
@@ -301,7 +301,7 @@ func (h *hearing) sortOdd(i int32) {
 	}
 }
 
-func (h *hearing) sortRevoked(i int32) {
+func (h *evaluation) sortRevoked(i int32) {
 	c, n := &h.claims[i], &h.notes[i]
 	hazard := n.voice != NoClass && h.values[i].Sense == treaty.Hazard
 	if hazard && c.Lineage == Bulletin {
@@ -322,14 +322,14 @@ func (h *hearing) sortRevoked(i int32) {
 }
 
 // doubt notes a reason, if there is one, for which an entry may queue the fact.
-func (h *hearing) doubt(i int32, reason Reasons) {
+func (h *evaluation) doubt(i int32, reason Reasons) {
 	if reason != 0 {
 		h.notes[i].reason, h.others = reason, append(h.others, i)
 	}
 }
 
 // hearsay is the first line of step 8.
-func (h *hearing) hearsay(v *Verdict) {
+func (h *evaluation) hearsay(v *Verdict) {
 	h.shown = h.rule.Read(record.Value{Kind: record.Withdrawn})
 	if !h.onlyRetold() {
 		return
@@ -351,7 +351,7 @@ func (f *fact) onlyRetold() bool {
 }
 
 // showCautious shows the most cautious of some entries' values, if it is more so than the one shown.
-func (h *hearing) showCautious(list ...int32) {
+func (h *evaluation) showCautious(list ...int32) {
 	for _, i := range list {
 		if h.values[i].Compare(&h.shown) < 0 {
 			h.shown = h.values[i]
@@ -359,4 +359,4 @@ func (h *hearing) showCautious(list ...int32) {
 	}
 }
 
-func (h *hearing) agrees(i int32, v *treaty.Reading) bool { return h.rule.Agrees(&h.values[i], v) }
+func (h *evaluation) agrees(i int32, v *treaty.Reading) bool { return h.rule.Agrees(&h.values[i], v) }

@@ -9,12 +9,12 @@ import (
 	"example.org/entente/internal/storage/run"
 )
 
-// sheetFormat is the version of a sheet's rows, and of cold maps. It rises with any change to them, or
-// to what a finding makes of a verdict. Sheets of another are judged again.
-const sheetFormat = 8
+// verdictRunFormat is the version of a verdict run's rows, and of cold maps. It rises with any change to them, or
+// to what a finding makes of a verdict. Runs of another are judged again.
+const verdictRunFormat = 8
 
-// A sheet is a run of verdicts and places. A row's label is that of the claims that it was judged on.
-type sheet struct {
+// A verdictRun is a run of verdicts and places. A row's label is that of the claims that it was judged on.
+type verdictRun struct {
 	*run.Run
 	extent
 }
@@ -24,26 +24,26 @@ type extent struct {
 	Changes uint64 // nor changed later
 }
 
-// A docket is a partition's verdicts. It never changes.
-type docket struct {
-	sheets  []*sheet // the oldest first
-	edition uint64   // its number, or 0 for one of an earlier life
-	standing
+// A verdictSet is a partition's verdicts. It never changes.
+type verdictSet struct {
+	verdictRuns []*verdictRun // the oldest first
+	edition     uint64        // its number, or 0 for one of an earlier life
+	rollup
 }
 
-// A standing is what a docket's rows add up to, and what they rest on.
-type standing struct {
-	Stance   *stance
-	Serial   uint64 // every claim up to this has been judged
-	Changes  uint64 // told to the change feed
-	Totals   Totals
-	News     uint64 // like Totals.Digest, but of all that this network's change feed tells
-	Spanning int64  // the facts that lie in several eras
-	Overlaid bool   // some may rest on a summary, which no checkpoint holds
+// A rollup is what a verdict set's rows add up to, and what they rest on.
+type rollup struct {
+	Fingerprint *fingerprint `cbor:"Stance"`
+	Serial      uint64       // every claim up to this has been judged
+	Changes     uint64       // told to the change feed
+	Totals      Totals
+	News        uint64 // like Totals.Digest, but of all that this network's change feed tells
+	Spanning    int64  // the facts that lie in several eras
+	Overlaid    bool   // some may rest on a summary, which no checkpoint holds
 }
 
-func cursorsOf(sheets []*sheet) (cursors run.Cursors) {
-	for _, s := range sheets {
+func cursorsOf(verdictRuns []*verdictRun) (cursors run.Cursors) {
+	for _, s := range verdictRuns {
 		cursors = append(cursors, s.Scan())
 	}
 	return cursors
@@ -63,14 +63,14 @@ func unlessEmpty(c *run.Cursor) *run.Cursor {
 type row struct {
 	outcome
 	authorities []string // of its inputs
-	changed     uint64   // the docket's count of changes when this last changed
+	changed     uint64   // the verdict set's count of changes when this last changed
 	transition  transition
 	trail       trail
 }
 
 type outcome struct {
 	value      record.Value
-	aliases    string         // see bench.aliases
+	aliases    string         // see workspace.aliases
 	lead       *record.Teller // of the leading input, or nil
 	leadSeq    uint64
 	leadEra    record.Era
@@ -131,7 +131,7 @@ func (r *row) write(w *run.Writer) {
 	}
 }
 
-// glance reads only what a row adds to its docket's standing, which needs no table of tellers.
+// glance reads only what a row adds to its verdict set's rollup, which needs no table of tellers.
 func (r *row) glance(c *run.Cursor) (rest run.Reader) {
 	in := c.Body()
 	r.marks, r.changed, r.hash = in.Byte(), in.Number(), in.Bits()
@@ -213,11 +213,11 @@ func (c *choice) read(cursor *run.Cursor) {
 	}
 }
 
-// joinSheets makes one sheet of some that follow each other.
-func (p *partition) joinSheets(sheets []*sheet) (*sheet, error) {
+// joinVerdictRuns makes one verdict run of some that follow each other.
+func (p *partition) joinVerdictRuns(verdictRuns []*verdictRun) (*verdictRun, error) {
 	w := writers.Take()
 	defer writers.GiveBack(w)
-	cursors := cursorsOf(sheets)
+	cursors := cursorsOf(verdictRuns)
 	cursors.Seek(run.Key{})
 	var r row
 	for c := range cursors.Each {
@@ -232,12 +232,12 @@ func (p *partition) joinSheets(sheets []*sheet) (*sheet, error) {
 		}
 		w.End(key, c.Label)
 	}
-	joined, last := w.Finish(p.picture.dir), sheets[len(sheets)-1]
+	joined, last := w.Finish(p.picture.dir), verdictRuns[len(verdictRuns)-1]
 	if err := cursors.Err(); err != nil {
 		joined.Release()
 		return nil, err
 	}
-	return &sheet{p.spill(joined), extent{Serial: last.Serial, Changes: last.Changes}}, nil
+	return &verdictRun{p.spill(joined), extent{Serial: last.Serial, Changes: last.Changes}}, nil
 }
 
 // joinFrom returns from where on the newest of some runs are of about one size, and together under some bytes.
@@ -254,18 +254,18 @@ func joinFrom[R interface{ Size() int }](runs []R, most int) int {
 	return from
 }
 
-// tidied returns the docket with its newest sheets joined while they are of about one size,
-// and together under some bytes. It takes over the hold on the docket's sheets, even if it fails.
-func (p *partition) tidied(d *docket, most int) (*docket, error) {
-	from := joinFrom(d.sheets, most)
-	if from >= len(d.sheets)-1 {
+// tidied returns the verdict set with its newest verdict runs joined while they are of about one size,
+// and together under some bytes. It takes over the hold on the verdict set's verdict runs, even if it fails.
+func (p *partition) tidied(d *verdictSet, most int) (*verdictSet, error) {
+	from := joinFrom(d.verdictRuns, most)
+	if from >= len(d.verdictRuns)-1 {
 		return d, nil
 	}
-	joined, err := p.joinSheets(d.sheets[from:])
+	joined, err := p.joinVerdictRuns(d.verdictRuns[from:])
 	if err != nil {
-		release(d.sheets)
+		release(d.verdictRuns)
 		return nil, err
 	}
-	release(d.sheets[from:])
-	return &docket{append(d.sheets[:from:from], joined), d.edition, d.standing}, nil
+	release(d.verdictRuns[from:])
+	return &verdictSet{append(d.verdictRuns[:from:from], joined), d.edition, d.rollup}, nil
 }

@@ -25,8 +25,8 @@ import (
 
 var alarmStalled = alarm.Declare("sharing_stalled", alarm.Ticket)
 
-// A Clerk does for one store what the sharing rules leave to the stores. With no rule it only waits.
-type Clerk struct {
+// A Worker does for one store what the sharing rules leave to the stores. With no rule it only waits.
+type Worker struct {
 	Context  context.Context // ends when the store stops
 	Identity *trust.Identity
 	Board    *gossip.Board
@@ -46,7 +46,7 @@ type Clerk struct {
 }
 
 // Run works until the store stops.
-func (c *Clerk) Run() {
+func (c *Worker) Run() {
 	var wg sync.WaitGroup
 	wg.Go(func() { c.repeat("sign what the sharing rules ask of it", c.signOwed) })
 	wg.Go(func() { c.repeat("give every partner its import point", c.checkAware) })
@@ -64,7 +64,7 @@ func (c *Clerk) Run() {
 }
 
 // repeat takes a step each second, and whenever the documents change, for as long as there is a rule.
-func (c *Clerk) repeat(what string, step func(context.Context) error) {
+func (c *Worker) repeat(what string, step func(context.Context) error) {
 	for worked := time.Now(); ; {
 		changed, wait := c.Board.Changed(), time.Hour
 		var err error
@@ -85,7 +85,7 @@ func (c *Clerk) repeat(what string, step func(context.Context) error) {
 }
 
 // signOwed states this store's division. One store also speaks for the network.
-func (c *Clerk) signOwed(ctx context.Context) error {
+func (c *Worker) signOwed(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, 2*peers.CallTimeout)
 	defer cancel()
 	say := func(word metadata.SharingWord) error { return c.Publish(ctx, word.Sign(c.Identity)) }
@@ -131,7 +131,7 @@ func (c *Clerk) signOwed(ctx context.Context) error {
 }
 
 // checkAware fails while a partner that has a link, and from which something is withheld, has not said that it obeys the rules.
-func (c *Clerk) checkAware(context.Context) error {
+func (c *Worker) checkAware(context.Context) error {
 	state := c.Board.State()
 	for _, partner := range state.Partners() {
 		if rules := state.Sharing(); !rules.Aware(partner) && len(rules.Withheld(state.Home(), partner)) > 0 && len(c.Catalog.Routes.Gateways(partner)) > 0 {
@@ -152,7 +152,7 @@ type reader struct {
 }
 
 // copyFor copies only what a partner lacks, urgent kinds first. So a rule costs next to nothing if its partners were up to date.
-func (c *Clerk) copyFor(ctx context.Context, r *reader) (err error) {
+func (c *Worker) copyFor(ctx context.Context, r *reader) (err error) {
 	const askEvery, patience, turn = 30 * time.Second, 30 * time.Second, 2 * time.Second
 	led := slices.DeleteFunc(c.Led(), func(p record.Partition) bool { return len(c.Copier.Wanted(p, r.name, nil)) == 0 })
 	if len(led) == 0 {

@@ -6,8 +6,8 @@ import (
 	"example.org/entente/internal/model/verdict"
 )
 
-// A Clerk judges the groups of packed members, one at a time, for a mirror. Several may share the members.
-type Clerk struct {
+// A GroupEvaluator judges the groups of packed members, one at a time, for a mirror. Several may share the members.
+type GroupEvaluator struct {
 	drafter
 	unpacker
 	find           func(id string) *Packed
@@ -19,24 +19,24 @@ type Clerk struct {
 	reach, missing []string
 }
 
-// NewClerk returns a clerk who gets members from find, or nil for one that has not been fetched. Close it.
-func NewClerk(policy *verdict.Policy, find func(id string) *Packed) *Clerk {
-	return &Clerk{drafter: drafter{bench: takeFrom(&poolingBenches)}, find: find, hubs: map[*Packed]*Member{}, group: NewMembers(policy, timeline.Instant{}, 0)}
+// NewGroupEvaluator returns an evaluator that gets members from find, or nil for one that has not been fetched. Close it.
+func NewGroupEvaluator(policy *verdict.Policy, find func(id string) *Packed) *GroupEvaluator {
+	return &GroupEvaluator{drafter: drafter{workspace: takeFrom(&poolingWorkspaces)}, find: find, hubs: map[*Packed]*Member{}, group: NewMembers(policy, timeline.Instant{}, 0)}
 }
 
 // Reset ends the use of all the members and Amendments so far.
-func (c *Clerk) Reset() {
+func (c *GroupEvaluator) Reset() {
 	c.drafter.Reset()
 	clear(c.hubs)
 }
 
-// Close ends the clerk's work.
-func (c *Clerk) Close() { poolingBenches.GiveBack(c.bench) }
+// Close ends the evaluator's work.
+func (c *GroupEvaluator) Close() { poolingWorkspaces.GiveBack(c.workspace) }
 
 // Judge returns Group.Amendments for a member, which are valid until Reset, and all the members that those rest on.
 // If it lacks some, it returns their ids instead. Those two lists are valid until the next call.
 // Nothing counts unless Err then returns nil.
-func (c *Clerk) Judge(first *Packed) (amendments []Amendment, basis []*Packed, missing []string) {
+func (c *GroupEvaluator) Judge(first *Packed) (amendments []Amendment, basis []*Packed, missing []string) {
 	clear(c.group.byID)
 	clear(c.group.odd)
 	c.claims, c.packed, c.missing = c.claims[:0], c.packed[:0], c.missing[:0]
@@ -62,7 +62,7 @@ func (c *Clerk) Judge(first *Packed) (amendments []Amendment, basis []*Packed, m
 	return amendments, c.packed, nil
 }
 
-func (c *Clerk) need(id string) {
+func (c *GroupEvaluator) need(id string) {
 	if c.group.Member(id) != nil {
 		return
 	} else if packed := c.find(id); packed != nil {
@@ -72,7 +72,7 @@ func (c *Clerk) need(id string) {
 	}
 }
 
-func (c *Clerk) add(packed *Packed) {
+func (c *GroupEvaluator) add(packed *Packed) {
 	if len(c.packed) == len(c.members) {
 		c.members = append(c.members, new(Member))
 	}
@@ -88,7 +88,7 @@ func (c *Clerk) add(packed *Packed) {
 	c.group.add(m, statements)
 }
 
-func (c *Clerk) hub(packed *Packed) *Member {
+func (c *GroupEvaluator) hub(packed *Packed) *Member {
 	const most = 4 * sameas.MaxIDs
 	m := c.hubs[packed]
 	if m == nil {

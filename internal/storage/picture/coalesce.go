@@ -11,15 +11,15 @@ import (
 	"example.org/entente/internal/model/verdict"
 )
 
-// sittings keeps readers of facts with many live claims from taking over a store's cores and memory.
+// A coalescer keeps readers of facts with many live claims from taking over a store's cores and memory.
 // The busiest facts have the most claims and the most readers, so their cost grows with the
 // square of the network. They get a third of the cores, and when that is not
 // enough, those who wait with the same question share one judgement.
-type sittings struct {
+type coalescer struct {
 	turns chan struct{} // one for each core, which rests twice as long as it has worked, up to a limit
 
 	mu      sync.Mutex
-	waiting map[question]*sitting
+	waiting map[question]*coalescedRead
 }
 
 type question struct {
@@ -30,21 +30,21 @@ type question struct {
 	inputs    Span
 }
 
-// A sitting is one judgement, which begins after all who share it have asked.
-type sitting struct {
+// A coalescedRead is one judgement, which begins after all who share it have asked.
+type coalescedRead struct {
 	done     chan struct{}
 	verdicts []answer.Verdict
 	err      error
 }
 
-func newSittings() *sittings {
-	return &sittings{turns: make(chan struct{}, min(runtime.GOMAXPROCS(0), runtime.NumCPU())), waiting: map[question]*sitting{}}
+func newCoalescer() *coalescer {
+	return &coalescer{turns: make(chan struct{}, min(runtime.GOMAXPROCS(0), runtime.NumCPU())), waiting: map[question]*coalescedRead{}}
 }
 
 var errLarge = errors.New("the fact has many claims to judge")
 
-// answer judges at once, or in a sitting if that fails with errLarge.
-func (all *sittings) answer(q question, judge func(q question, sitting bool) ([]answer.Verdict, error)) ([]answer.Verdict, error) {
+// answer judges at once, or in a coalesced read if that fails with errLarge.
+func (all *coalescer) answer(q question, judge func(q question, coalescedRead bool) ([]answer.Verdict, error)) ([]answer.Verdict, error) {
 	if verdicts, err := judge(q, false); !errors.Is(err, errLarge) {
 		return verdicts, err
 	}
@@ -52,11 +52,11 @@ func (all *sittings) answer(q question, judge func(q question, sitting bool) ([]
 }
 
 // share returns what judge returns, from a call that began after this one.
-func (all *sittings) share(q question, judge func() ([]answer.Verdict, error)) ([]answer.Verdict, error) {
+func (all *coalescer) share(q question, judge func() ([]answer.Verdict, error)) ([]answer.Verdict, error) {
 	all.mu.Lock()
 	s, joined := all.waiting[q]
 	if !joined {
-		s = &sitting{done: make(chan struct{})}
+		s = &coalescedRead{done: make(chan struct{})}
 		all.waiting[q] = s
 	}
 	all.mu.Unlock()
@@ -71,8 +71,8 @@ func (all *sittings) share(q question, judge func() ([]answer.Verdict, error)) (
 	return verdicts, s.err
 }
 
-func (all *sittings) hold(q question, s *sitting, judge func() ([]answer.Verdict, error)) {
-	// A longer sitting has mostly mapped what a merge brought, which the partition's own judging is then spared.
+func (all *coalescer) hold(q question, s *coalescedRead, judge func() ([]answer.Verdict, error)) {
+	// A longer coalesced read has mostly mapped what a merge brought, which the partition's own judging is then spared.
 	const longestRest = time.Second / 2
 	all.turns <- struct{}{}
 	all.mu.Lock()

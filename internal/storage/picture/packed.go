@@ -11,9 +11,9 @@ import (
 	"example.org/entente/internal/storage/run"
 )
 
-// A Parcel is many Members of one partition, with their claims still as the runs spell them. A batch for
+// A PackedBatch is many Members of one partition, with their claims still as the runs spell them. A batch for
 // a mirror waits long before it is judged, and decoded it would outgrow every cache and keep the collector busy.
-type Parcel struct {
+type PackedBatch struct {
 	Members []Packed
 	parts   []packedPart
 	clips   run.Clips
@@ -22,17 +22,17 @@ type Parcel struct {
 	looseBytes int
 }
 
-// Packed is a Member in a Parcel.
+// Packed is a Member in a PackedBatch.
 type Packed struct {
 	Thing  string
 	Stored Stored
 	Handle uint32 // for whoever has gathered it to know it by
 
-	amended  atomic.Bool
-	parcel   *Parcel
-	from, to uint32  // among its parts
-	loose    *Member // all of it that lies in no run, or nil
-	weighed  bool    // loose is all of it, and has its Load
+	amended     atomic.Bool
+	packedBatch *PackedBatch
+	from, to    uint32  // among its parts
+	loose       *Member // all of it that lies in no run, or nil
+	weighed     bool    // loose is all of it, and has its Load
 }
 
 type packedPart struct {
@@ -41,14 +41,14 @@ type packedPart struct {
 	isRow bool // of a summary
 }
 
-// Pack returns a parcel of some things, which are in order, until it has about so many bytes. Unless they are wanted whole, the heavy may be abridged.
-func (p *Partition) Pack(things []string, room int, whole bool) *Parcel {
+// Pack returns a packed batch of some things, which are in order, until it has about so many bytes. Unless they are wanted whole, the heavy may be abridged.
+func (p *Partition) Pack(things []string, room int, whole bool) *PackedBatch {
 	const usualParts = 5
-	all := &Parcel{Members: make([]Packed, 0, len(things)), parts: make([]packedPart, 0, usualParts*len(things)), room: room}
+	all := &PackedBatch{Members: make([]Packed, 0, len(things)), parts: make([]packedPart, 0, usualParts*len(things)), room: room}
 	defer all.clips.Detach()
 	p.eachThing(things, func(w *thingWalk) (bool, error) {
 		m := &all.Members[:len(all.Members)+1][len(all.Members)]
-		m.Thing, m.parcel, m.from, m.loose = w.thing, all, uint32(len(all.parts)), nil
+		m.Thing, m.packedBatch, m.from, m.loose = w.thing, all, uint32(len(all.parts)), nil
 		if w.mayBeHeavy() {
 			m.loose, m.weighed = &Member{Thing: w.thing}, true
 			m.loose.read(w, Wanted{Brief: !whole}, new(slab[run.Claim]))
@@ -70,7 +70,7 @@ func (p *Partition) Pack(things []string, room int, whole bool) *Parcel {
 	return all
 }
 
-func (all *Parcel) clip(m *Packed, w *thingWalk) {
+func (all *PackedBatch) clip(m *Packed, w *thingWalk) {
 	m.weighed = false
 	for key := range w.facts {
 		for _, row := range w.parts(key, func(c *run.Cursor, isRow bool) {
@@ -81,8 +81,8 @@ func (all *Parcel) clip(m *Packed, w *thingWalk) {
 	}
 }
 
-// Size returns about how many bytes the parcel takes.
-func (all *Parcel) Size() int { return all.clips.Size() + all.looseBytes }
+// Size returns about how many bytes the packed batch takes.
+func (all *PackedBatch) Size() int { return all.clips.Size() + all.looseBytes }
 
 // Abridged reports whether the member must be fetched whole for its own rows.
 func (m *Packed) Abridged() bool { return m.loose != nil && m.loose.Abridged }
@@ -100,7 +100,7 @@ func (m *Packed) Loose() *Member {
 	return m.loose
 }
 
-// Amended reports whether some Clerk has given the member's Amendment.
+// Amended reports whether some GroupEvaluator has given the member's Amendment.
 func (m *Packed) Amended() bool { return m.amended.Load() }
 
 // Leads yields the first few ids that the member's statements name. Its group is likely to need them.
@@ -115,7 +115,7 @@ func (m *Packed) Leads() iter.Seq[string] {
 			return yield(sameas.Other(m.Thing, attribute)) && left > 0
 		}
 		for i := m.from; i < m.to; i++ {
-			if !lead(m.parcel.parts[i].attribute) {
+			if !lead(m.packedBatch.parts[i].attribute) {
 				return
 			}
 		}
@@ -142,8 +142,8 @@ func (u *unpacker) unpack(m *Member, from *Packed) {
 	}
 	m.Stored = from.Stored
 	for i, first := from.from, len(u.claims); i < from.to; i++ {
-		part, before := &from.parcel.parts[i], len(u.claims)
-		if body := u.Body(&from.parcel.clips, part.Clip); part.isRow {
+		part, before := &from.packedBatch.parts[i], len(u.claims)
+		if body := u.Body(&from.packedBatch.clips, part.Clip); part.isRow {
 			u.claims = body.Entries(u.claims)
 		} else {
 			u.claims = body.Claims(u.claims)
@@ -152,7 +152,7 @@ func (u *unpacker) unpack(m *Member, from *Packed) {
 		if !isLink && len(u.claims) > before { // a layer has one origin
 			m.noteReporter(u.claims[before:])
 		}
-		if i+1 < from.to && from.parcel.parts[i+1].attribute == part.attribute || first == len(u.claims) {
+		if i+1 < from.to && from.packedBatch.parts[i+1].attribute == part.attribute || first == len(u.claims) {
 			continue
 		} else if isLink {
 			m.Links.add(key, u.claims[first:])
@@ -173,7 +173,7 @@ func (u *unpacker) unpack(m *Member, from *Packed) {
 }
 
 // MarshalCBOR spells the members for another store. They then take more room, so it may leave out the last.
-func (all *Parcel) MarshalCBOR() ([]byte, error) {
+func (all *PackedBatch) MarshalCBOR() ([]byte, error) {
 	var u unpacker
 	var members []*Member
 	for room := all.room; len(members) < len(all.Members) && room > 0; u.claims = u.claims[len(u.claims):] {
@@ -188,7 +188,7 @@ func (all *Parcel) MarshalCBOR() ([]byte, error) {
 }
 
 // UnmarshalCBOR undoes MarshalCBOR.
-func (all *Parcel) UnmarshalCBOR(b []byte) error {
+func (all *PackedBatch) UnmarshalCBOR(b []byte) error {
 	var members []Member
 	err := wire.Unmarshal(b, &members)
 	all.Members = slices.Grow(all.Members[:0], len(members))

@@ -9,21 +9,21 @@ import (
 	"example.org/entente/internal/storage/run"
 )
 
-// A hearing goes once through the keys whose rows may be out of date, and writes a sheet of those that are.
-type hearing struct {
+// A refreshPass goes once through the keys whose rows may be out of date, and writes a verdict run of those that are.
+type refreshPass struct {
 	edition *edition
 	again   bool      // judge every fact, and fail with ErrWrong if a row that was up to date differs
 	still   Stillness // or nil, if any recent snapshot will do
 
-	partition *partition
-	from      *docket
-	shift     shift
-	claims    *snapshot
-	reached   run.Cursors // of the layers with claims that the shift touches
-	sheets    run.Cursors
-	bench     *bench
-	writer    *run.Writer
-	standing
+	partition   *partition
+	from        *verdictSet
+	shift       shift
+	claims      *snapshot
+	reached     run.Cursors // of the layers with claims that the shift touches
+	verdictRuns run.Cursors
+	workspace   *workspace
+	writer      *run.Writer
+	rollup
 	rework int // the claims judged, of facts that had verdicts
 
 	moved    string         // the last thing whose place changed
@@ -33,12 +33,12 @@ type hearing struct {
 	was, now row
 }
 
-func (h *hearing) everything() bool {
+func (h *refreshPass) everything() bool {
 	return h.again || h.shift.all || h.shift.crossings || h.shift.skews
 }
 
 // chooseRecent runs under the partition's lock. A key that a layer leads to needs its recent rows too.
-func (h *hearing) chooseRecent() []run.Row {
+func (h *refreshPass) chooseRecent() []run.Row {
 	p := h.partition
 	all := h.everything() || h.shift.readsClaims() ||
 		slices.ContainsFunc(p.layers, h.isNew) || slices.ContainsFunc(layersOf(p.overlays), h.isNew)
@@ -57,9 +57,9 @@ func (h *hearing) chooseRecent() []run.Row {
 	return rows
 }
 
-func (h *hearing) isNew(l *layer) bool { return l.Serial > h.from.Serial }
+func (h *refreshPass) isNew(l *layer) bool { return l.Serial > h.from.Serial }
 
-func (h *hearing) hear() error {
+func (h *refreshPass) hear() error {
 	err := h.claims.lead(run.Key{}, h.leads)
 	if err != nil {
 		return err
@@ -76,21 +76,21 @@ func (h *hearing) hear() error {
 				h.was.leave(h.left, h.Changes+1)
 				h.emit(key, c.Label, &h.was, true)
 			}
-			h.sheets.Pass(key)
+			h.verdictRuns.Pass(key)
 			continue
 		} else if !ok {
 			break
 		}
 		err = h.hearKey(key)
 		h.claims.pass(key)
-		h.sheets.PassFound()
+		h.verdictRuns.PassFound()
 	}
-	return cmp.Or(h.claims.cursors.Err(), h.sheets.Err(), h.claims.leading.Err(), err)
+	return cmp.Or(h.claims.cursors.Err(), h.verdictRuns.Err(), h.claims.leading.Err(), err)
 }
 
 // leads reports whether a layer's keys are to be visited. Even a new layer may hold claims that
 // have been judged: a checkpoint saves the verdicts on recent claims, which a restart then replays.
-func (h *hearing) leads(l *layer) (bool, error) {
+func (h *refreshPass) leads(l *layer) (bool, error) {
 	reached, err := h.shift.reaches(l)
 	if reached {
 		h.reached = append(h.reached, h.claims.cursors[slices.Index(h.claims.layers, l)])
@@ -99,8 +99,8 @@ func (h *hearing) leads(l *layer) (bool, error) {
 }
 
 // hearKey gives a key a row with the label of its claims.
-func (h *hearing) hearKey(key run.Key) error {
-	old, label := unlessEmpty(h.sheets.Find(key)), h.claims.label(key)
+func (h *refreshPass) hearKey(key run.Key) error {
+	old, label := unlessEmpty(h.verdictRuns.Find(key)), h.claims.label(key)
 	if key.Fact {
 		return h.hearFact(key, old, label)
 	}
@@ -109,7 +109,7 @@ func (h *hearing) hearKey(key run.Key) error {
 
 // dropSpared leaves only the recent keys that are new or touched, so that a revocation
 // of a source that never reported reads no page.
-func (h *hearing) dropSpared() {
+func (h *refreshPass) dropSpared() {
 	if h.everything() || !h.shift.readsClaims() {
 		return
 	}
@@ -122,11 +122,11 @@ func (h *hearing) dropSpared() {
 	h.claims.recent = slices.DeleteFunc(h.claims.recent, func(row run.Row) bool { return !due[row.Key] })
 }
 
-func (h *hearing) movedRow() *run.Cursor {
+func (h *refreshPass) movedRow() *run.Cursor {
 	if !h.hasMoved {
 		return nil
 	}
-	c := h.sheets.Least()
+	c := h.verdictRuns.Least()
 	if c == nil || c.Key.Thing != h.moved {
 		return nil
 	}
@@ -134,14 +134,14 @@ func (h *hearing) movedRow() *run.Cursor {
 }
 
 // current reports whether the row that a cursor is at still stands.
-func (h *hearing) current(old *run.Cursor, key run.Key, label uint64, spansEras bool) (bool, error) {
+func (h *refreshPass) current(old *run.Cursor, key run.Key, label uint64, spansEras bool) (bool, error) {
 	switch {
 	case old == nil || old.Label != label || h.shift.all || h.shift.crossings && spansEras || h.shift.skews && !key.Fact:
 		return false, nil
 	case !h.shift.readsClaims():
 		return true, nil
 	}
-	e := &h.bench.entry
+	e := &h.workspace.entry
 	e.Reset(key)
 	recent := h.claims.parts(key, func(c *run.Cursor, isRow bool) {
 		if slices.Contains(h.reached, c) {
@@ -153,7 +153,7 @@ func (h *hearing) current(old *run.Cursor, key run.Key, label uint64, spansEras 
 	return !touched, h.claims.cursors.Err()
 }
 
-func (h *hearing) hearFact(key run.Key, old *run.Cursor, label uint64) error {
+func (h *refreshPass) hearFact(key run.Key, old *run.Cursor, label uint64) error {
 	if h.was.outcome = (outcome{}); old != nil {
 		h.was.glance(old)
 	} else if label == 0 { // only an overlay that does not count has it
@@ -192,32 +192,32 @@ func (h *hearing) hearFact(key run.Key, old *run.Cursor, label uint64) error {
 	return nil
 }
 
-// replace puts h.now in the place of h.was in the standing, and reports whether that is news.
-func (h *hearing) replace() bool {
+// replace puts h.now in the place of h.was in the rollup, and reports whether that is news.
+func (h *refreshPass) replace() bool {
 	h.Totals, h.News = h.Totals.minus(h.was.totals()).Plus(h.now.totals()), h.News+h.now.told()-h.was.told()
 	h.Spanning += int64(h.now.marks&spansEras)/spansEras - int64(h.was.marks&spansEras)/spansEras
 	h.now.changed = h.was.changed
 	return h.now.told() != h.was.told()
 }
 
-func (h *hearing) summon(key run.Key) summons {
+func (h *refreshPass) summon(key run.Key) summons {
 	// What single writes have changed will be written to again. What only a merge has changed need not be.
 	admit := len(h.claims.leading) == 0 || len(h.claims.rowsAt(key)) > 0
 	return summons{key: key, policy: h.edition.policy, exact: true, admit: admit, whole: h.again}
 }
 
 // decide fills h.now from the claims.
-func (h *hearing) decide(key run.Key) error {
+func (h *refreshPass) decide(key run.Key) error {
 	h.judged++
-	return h.partition.seat(h.bench, h.claims, h.summon(key), func() {
+	return h.partition.seat(h.workspace, h.claims, h.summon(key), func() {
 		if h.was.news != 0 {
-			h.rework += len(h.bench.entry.Claims)
+			h.rework += len(h.workspace.entry.Claims)
 		}
-		h.bench.fill(&h.now, h.edition.policy)
+		h.workspace.fill(&h.now, h.edition.policy)
 	})
 }
 
-func (h *hearing) emit(key run.Key, label uint64, r *row, isNews bool) {
+func (h *refreshPass) emit(key run.Key, label uint64, r *row, isNews bool) {
 	if isNews {
 		h.Changes++
 		r.changed = h.Changes
@@ -226,14 +226,14 @@ func (h *hearing) emit(key run.Key, label uint64, r *row, isNews bool) {
 	h.writer.End(key, label)
 }
 
-func (h *hearing) hearPlace(key run.Key, old *run.Cursor, label uint64) error {
+func (h *refreshPass) hearPlace(key run.Key, old *run.Cursor, label uint64) error {
 	current, err := h.current(old, key, label, false)
 	if err != nil || current && !h.again {
 		return err
 	}
 	was := choiceAt(old)
 	call := h.summon(key)
-	ranked, err := h.partition.busy(h.claims, call).choose(h.bench, h.claims, call)
+	ranked, err := h.partition.busy(h.claims, call).choose(h.workspace, h.claims, call)
 	if err != nil {
 		return err
 	}

@@ -9,8 +9,8 @@ import (
 	"example.org/entente/internal/model/timeline"
 )
 
-// A claim is *frozen* if it changes nothing, and keeps its role, until a claim that is tied to it
-// arrives or the frost recedes. So a busy fact can be judged without such claims. They are:
+// A claim is *skippable* if it changes nothing, and keeps its role, until a claim that is tied to it
+// arrives or its skip condition fails. So a busy fact can be judged without such claims. They are:
 //
 //   - a first-hand claim in no doubt and of no feed, far behind the credible reports of its own era;
 //   - an echo that is not frail, while its era has a credible report;
@@ -19,11 +19,11 @@ import (
 //
 // Its role does not depend on the crossings, unless it is Straddling.
 
-// FrostVersion rises with any change to ties, or to what is frozen and what that needs.
-const FrostVersion = 4
+// SkipVersion rises with any change to ties, or to what is skippable and what that needs.
+const SkipVersion = 4
 
-// A Frost is how new a fact's credible reports need to be, for some claims to stay frozen.
-type Frost []Need
+// A SkipCondition is how new a fact's credible reports need to be, for some claims to stay skippable.
+type SkipCondition []Need
 
 // A Need is that for a credible report of an era and tier, under one treaty of a policy, whose earliest bound is at least MS.
 type Need struct {
@@ -33,17 +33,17 @@ type Need struct {
 	MS           int64
 }
 
-// A freezer finds what one sort of report freezes under the treaty of one hearing. No verdict depends on it.
-type freezer struct {
-	*hearing
+// A skipFinder finds what one sort of report makes skippable under the treaty of one evaluation. No verdict depends on it.
+type skipFinder struct {
+	*evaluation
 	listed bool // where a rule takes any value, only a listed one makes another cold
 }
 
-// eachFreezer visits the claims that were decided last, under each treaty and for each sort of report.
-func (j *Judge) eachFreezer(claims []Claim, visit func(freezer)) {
-	sorts := func(h *hearing) {
-		if visit(freezer{h, false}); h.takesAnyValue() {
-			visit(freezer{h, true})
+// eachSkipFinder visits the claims that were decided last, under each treaty and for each sort of report.
+func (j *Judge) eachSkipFinder(claims []Claim, visit func(skipFinder)) {
+	sorts := func(h *evaluation) {
+		if visit(skipFinder{h, false}); h.takesAnyValue() {
+			visit(skipFinder{h, true})
 		}
 	}
 	j.claims = claims
@@ -55,42 +55,42 @@ func (j *Judge) eachFreezer(claims []Claim, visit func(freezer)) {
 	j.claims = nil
 }
 
-// Frozen reports of each of the claims that were decided last whether it is frozen.
-func (j *Judge) Frozen(claims []Claim, idOf func(i int) record.ID) []bool {
+// Skippable reports of each of the claims that were decided last whether it is skippable.
+func (j *Judge) Skippable(claims []Claim, idOf func(i int) record.ID) []bool {
 	j.idOf = idOf
 	defer func() { j.idOf = nil }()
-	frozen := make([]bool, len(claims))
-	for i := range frozen {
+	skippable := make([]bool, len(claims))
+	for i := range skippable {
 		e := &j.entries[i]
-		frozen[i] = claims[i].Lineage == FirstHand && e.doubt == 0 && j.now.standings[i]&isImporter == 0
+		skippable[i] = claims[i].Lineage == FirstHand && e.doubt == 0 && j.now.standings[i]&isImporter == 0
 	}
 	for _, i := range j.live {
-		frozen[i] = false
+		skippable[i] = false
 	}
 	var tellings []int32
 	// A copy of a repeat or telling makes no entry, and is tied to the one that does.
-	for i := range frozen {
+	for i := range skippable {
 		if e, lineage := &j.entries[i], claims[i].Lineage; lineage == Repeat || lineage == Bulletin {
-			frozen[i] = (e.kind == noEntry || e.kind == repeat && e.echo && !e.frail || e.kind == telling) && claims[i].feed() == ""
+			skippable[i] = (e.kind == noEntry || e.kind == repeat && e.echo && !e.frail || e.kind == telling) && claims[i].feed() == ""
 		}
 		if claims[i].Lineage == Bulletin && claims[i].feed() == "" {
 			tellings = append(tellings, int32(i))
 		}
 	}
-	j.eachFreezer(claims, func(h freezer) {
+	j.eachSkipFinder(claims, func(h skipFinder) {
 		newest := h.newest()
-		for i := range frozen {
-			if frozen[i] {
-				// With some to spare, or a withdrawal of the newest report would thaw them all.
+		for i := range skippable {
+			if skippable[i] {
+				// With some to spare, or a withdrawal of the newest report would revive them all.
 				cell, need := h.need(i)
-				frozen[i] = need == noEarliest || newest[cell] != noEarliest && newest[cell]-h.window/4 >= need
+				skippable[i] = need == noEarliest || newest[cell] != noEarliest && newest[cell]-h.window/4 >= need
 			}
 		}
 		if !h.listed {
-			h.keepTellings(frozen, tellings)
+			h.keepTellings(skippable, tellings)
 		}
 	})
-	return frozen
+	return skippable
 }
 
 // Spent reports of each of the claims that were decided last whether it is superseded, and so can never matter again.
@@ -121,15 +121,15 @@ func (j *Judge) Straddling() []bool {
 	return straddling
 }
 
-// Chill raises a frost to what some frozen claims need, of those that were decided last.
-func (j *Judge) Chill(f Frost, claims []Claim, frozen []int32) Frost {
-	j.eachFreezer(claims, func(h freezer) { f = h.chill(f, frozen) })
+// Tighten raises a skip condition to what some skippable claims need, of those that were decided last.
+func (j *Judge) Tighten(f SkipCondition, claims []Claim, skippable []int32) SkipCondition {
+	j.eachSkipFinder(claims, func(h skipFinder) { f = h.tighten(f, skippable) })
 	return f
 }
 
-func (h freezer) chill(f Frost, frozen []int32) Frost {
-	needs := h.noFrost()
-	for _, i := range frozen {
+func (h skipFinder) tighten(f SkipCondition, skippable []int32) SkipCondition {
+	needs := h.emptyCondition()
+	for _, i := range skippable {
 		cell, need := h.need(int(i))
 		needs[cell] = max(needs[cell], need)
 	}
@@ -146,16 +146,16 @@ func (h freezer) chill(f Frost, frozen []int32) Frost {
 	return f
 }
 
-// Bears reports whether the claims that were decided last meet all the needs of some frosts.
-func (j *Judge) Bears(claims []Claim, frosts iter.Seq[Frost]) bool {
+// Bears reports whether the claims that were decided last meet all the needs of some skip conditions.
+func (j *Judge) Bears(claims []Claim, conditions iter.Seq[SkipCondition]) bool {
 	met := true
-	j.eachFreezer(claims, func(h freezer) { met = met && h.bears(frosts) })
+	j.eachSkipFinder(claims, func(h skipFinder) { met = met && h.bears(conditions) })
 	return met
 }
 
-func (h freezer) bears(frosts iter.Seq[Frost]) bool {
+func (h skipFinder) bears(conditions iter.Seq[SkipCondition]) bool {
 	newest := h.newest()
-	for f := range frosts {
+	for f := range conditions {
 		for k := range f {
 			if need := &f[k]; need.Treaty == h.terms.place && need.Listed == h.listed {
 				if cell, here := h.cellOfNeed(need); !here || newest[cell] < need.MS {
@@ -167,26 +167,26 @@ func (h freezer) bears(frosts iter.Seq[Frost]) bool {
 	return true
 }
 
-// noFrost returns the tiers' rows, empty. They last until the hearing next uses its floors.
-func (h freezer) noFrost() []int64 {
+// emptyCondition returns the tiers' rows, empty. They last until the evaluation next uses its floors.
+func (h skipFinder) emptyCondition() []int64 {
 	h.clearFloors()
 	return h.floors[:h.tiers*len(h.eras.here)]
 }
 
 // cellOfNeed also reports whether the fact has the need's era.
-func (h freezer) cellOfNeed(need *Need) (cell int, here bool) {
+func (h skipFinder) cellOfNeed(need *Need) (cell int, here bool) {
 	i, known := h.eras.byKey[need.Era]
 	place := h.eras.all[i].place
 	return need.Tier*len(h.eras.here) + int(place), known && place != nowhere
 }
 
-func (h freezer) cellOf(i int) int {
+func (h skipFinder) cellOf(i int) int {
 	return h.tierOf(h.standings[i].class())*len(h.eras.here) + int(h.entries[i].era)
 }
 
-// newest returns the frost that there is, by cell.
-func (h freezer) newest() []int64 {
-	newest := h.noFrost()
+// newest returns the skip condition that the claims meet, by cell.
+func (h skipFinder) newest() []int64 {
+	newest := h.emptyCondition()
 	for i := range h.entries {
 		if e, s := &h.entries[i], h.standings[i]; e.kind == report && s&(isUnmapped|isOverdrawn) == 0 && h.isCredible(s.class(), e.confidence) &&
 			(!h.listed || h.hasListedValue(int32(i))) {
@@ -196,8 +196,8 @@ func (h freezer) newest() []int64 {
 	return h.carryDown()
 }
 
-// need returns the least frost that would freeze a claim, or noEarliest if it needs none.
-func (h freezer) need(i int) (cell int, ms int64) {
+// need returns the least skip condition that would let a claim be skipped, or noEarliest if it needs none.
+func (h skipFinder) need(i int) (cell int, ms int64) {
 	switch e := &h.entries[i]; {
 	case h.listed && (h.claims[i].Lineage != FirstHand || !h.hasListedValue(int32(i))):
 		return 0, noEarliest
@@ -212,9 +212,9 @@ func (h freezer) need(i int) (cell int, ms int64) {
 	}
 }
 
-// keepTellings leaves unfrozen all that step 4 could use. Of the tellings of one name and value in one
+// keepTellings keeps live all that step 4 could use. Of the tellings of one name and value in one
 // era, that is the earliest and one of the highest class. Of a disputed name, it is also each strand's ends.
-func (h freezer) keepTellings(frozen []bool, tellings []int32) {
+func (h skipFinder) keepTellings(skippable []bool, tellings []int32) {
 	for _, i := range tellings {
 		h.readValue(i)
 	}
@@ -222,17 +222,17 @@ func (h freezer) keepTellings(frozen []bool, tellings []int32) {
 	for named := range h.runs(slices.Clone(tellings), sameName) {
 		disputed := !h.sayTheSame(named[0], named[len(named)-1])
 		for _, i := range named {
-			frozen[i] = frozen[i] && (h.entries[i].kind != telling || h.isSoundTelling(i))
+			skippable[i] = skippable[i] && (h.entries[i].kind != telling || h.isSoundTelling(i))
 		}
 		if named = slices.DeleteFunc(named, func(i int32) bool { return !h.isSoundTelling(i) }); disputed && len(named) > 0 {
 			h.findEnds(named)
 			for _, i := range named {
-				frozen[i] = frozen[i] && h.notes[i].end == 0
+				skippable[i] = skippable[i] && h.notes[i].end == 0
 			}
 		}
 		for alike := range runsOf(named, h.sayTheSameInOneEra) {
 			highest := slices.MaxFunc(alike, func(x, y int32) int { return cmp.Compare(h.standings[x].class(), h.standings[y].class()) })
-			frozen[alike[0]], frozen[highest] = false, false
+			skippable[alike[0]], skippable[highest] = false, false
 		}
 	}
 }

@@ -23,16 +23,16 @@ func TestTheWorkOnEachLinkToOneIDDoesNotGrowWithTheOthers(t *testing.T) {
 			}
 		}
 		slices.Sort(ids)
-		parcel := p.Pack(ids, 1<<30, true)
-		clerk := NewClerk(policy, func(id string) *Packed {
+		packedBatch := p.Pack(ids, 1<<30, true)
+		evaluator := NewGroupEvaluator(policy, func(id string) *Packed {
 			at, _ := slices.BinarySearch(ids, id)
-			return &parcel.Members[at]
+			return &packedBatch.Members[at]
 		})
-		defer clerk.Close()
+		defer evaluator.Close()
 		return testing.AllocsPerRun(1, func() {
-			clerk.Reset()
+			evaluator.Reset()
 			for i := range links {
-				if amendments, _, _ := clerk.Judge(&parcel.Members[i]); len(amendments) != 1 || amendments[0].rows[0].marks&showsHazard == 0 {
+				if amendments, _, _ := evaluator.Judge(&packedBatch.Members[i]); len(amendments) != 1 || amendments[0].rows[0].marks&showsHazard == 0 {
 					t.Fatalf("%s gets %+v", ids[i], amendments)
 				}
 			}

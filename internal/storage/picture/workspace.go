@@ -10,8 +10,8 @@ import (
 	"example.org/entente/internal/storage/run"
 )
 
-// A bench is where one fact at a time is judged.
-type bench struct {
+// A workspace is where one fact at a time is judged.
+type workspace struct {
 	entry  run.Entry // the fact
 	things []string  // if it pools the claims of several ids, those ids by each claim's Under
 	judge  verdict.Judge
@@ -23,7 +23,7 @@ type bench struct {
 	inputs  []verdict.Input
 
 	cold    remainder // what the entry leaves out
-	receded bool      // some of that may not be frozen, so what was found does not count
+	receded bool      // some of that may not be skippable, so what was found does not count
 
 	authorities authorities // of the last finding
 	texts       textHashes
@@ -35,9 +35,9 @@ type detail struct {
 	billing uint32 // see billingOf
 }
 
-func takeBench() *bench { return takeFrom(&benches) }
+func takeWorkspace() *workspace { return takeFrom(&workspaces) }
 
-func takeFrom(list *freelist.List[bench]) *bench {
+func takeFrom(list *freelist.List[workspace]) *workspace {
 	b := list.Take()
 	if b.idOf == nil {
 		b.idOf, b.judge.SameID = b.id, b.sameID
@@ -47,17 +47,17 @@ func takeFrom(list *freelist.List[bench]) *bench {
 
 func keyOf(k answer.Key) run.Key { return run.Key{Thing: k.Thing, Attribute: k.Attribute, Fact: true} }
 
-func (b *bench) key() answer.Key {
+func (b *workspace) key() answer.Key {
 	return answer.Key{Thing: b.entry.Key.Thing, Attribute: b.entry.Key.Attribute}
 }
 
 // keepShareable drops the fact's home-only claims.
-func (b *bench) keepShareable() {
+func (b *workspace) keepShareable() {
 	b.entry.Claims = slices.DeleteFunc(b.entry.Claims, func(c run.Claim) bool { return c.HomeOnly })
 }
 
 // record returns the record behind claim i, with only the lineage of its Extra.
-func (b *bench) record(i int) record.Record {
+func (b *workspace) record(i int) record.Record {
 	c := &b.entry.Claims[i]
 	r := record.Record{
 		Thing: b.entry.Key.Thing, Attribute: b.entry.Key.Attribute, Teller: c.Teller, Seq: c.Seq, Value: c.Value,
@@ -76,7 +76,7 @@ func (b *bench) record(i int) record.Record {
 }
 
 // id returns the ID of claim i. That of a summary's entry is mostly zero.
-func (b *bench) id(i int) record.ID {
+func (b *workspace) id(i int) record.ID {
 	c := &b.entry.Claims[i]
 	if c.Marks != 0 {
 		return c.Entry().ID
@@ -85,14 +85,14 @@ func (b *bench) id(i int) record.ID {
 }
 
 // sameID compares all that the ids of two claims of one session and number cover.
-func (b *bench) sameID(i, k int) bool {
+func (b *workspace) sameID(i, k int) bool {
 	x, y := &b.entry.Claims[i], &b.entry.Claims[k]
 	return x.Value == y.Value && x.Reading == y.Reading && record.Percent(x.Confidence) == record.Percent(y.Confidence) && x.HomeOnly == y.HomeOnly &&
 		(x.Extra == y.Extra || x.Extra != nil && y.Extra != nil && *x.Extra == *y.Extra)
 }
 
 // lay returns the fact's claims as a judge takes them.
-func (b *bench) lay() []verdict.Claim {
+func (b *workspace) lay() []verdict.Claim {
 	held := b.entry.Claims
 	b.claims = slices.Grow(b.claims[:0], len(held))[:len(held)]
 	for i := range held {
@@ -101,12 +101,12 @@ func (b *bench) lay() []verdict.Claim {
 	return b.claims
 }
 
-func (b *bench) decide(policy *verdict.Policy) verdict.Verdict {
+func (b *workspace) decide(policy *verdict.Policy) verdict.Verdict {
 	return b.judge.Decide(policy, b.entry.Key.Thing, b.entry.Key.Attribute, b.lay(), b.idOf)
 }
 
 // fill judges the fact, and writes all of a row but its count of changes.
-func (b *bench) fill(r *row, policy *verdict.Policy) {
+func (b *workspace) fill(r *row, policy *verdict.Policy) {
 	f := b.weigh(policy)
 	r.authorities = append(r.authorities[:0], b.authorities.names...)
 	r.outcome = f.outcome()

@@ -15,9 +15,9 @@ import (
 
 // An edition is a policy that has been in force. Later ones have higher numbers.
 type edition struct {
-	policy *verdict.Policy
-	number uint64
-	stance *stance
+	policy      *verdict.Policy
+	number      uint64
+	fingerprint *fingerprint
 
 	coldTerms uint64                 // see basis
 	revoked   map[string]revocations // by network
@@ -30,12 +30,12 @@ type revocations struct {
 }
 
 func (e *edition) basisOf(network string) basis {
-	return basis{e.coldTerms, e.revoked[network].hash, binary.LittleEndian.Uint64(e.stance.Order[:])}
+	return basis{e.coldTerms, e.revoked[network].hash, binary.LittleEndian.Uint64(e.fingerprint.Order[:])}
 }
 
-// A stance is as much of a policy as tells which verdicts another policy may change.
+// A fingerprint is as much of a policy as tells which verdicts another policy may change.
 // It means the same after a restart, and on another replica.
-type stance struct {
+type fingerprint struct {
 	Terms   uint64       // a hash of all that bears on every fact
 	Revoked []run.Source // in order
 	Order   [32]byte     // its digest
@@ -46,7 +46,7 @@ type stance struct {
 }
 
 func newEdition(policy *verdict.Policy, number uint64) *edition {
-	terms := []any{verdict.RuleVersion, sheetFormat, policy.Treaty, append([]any{}, policy.Earlier), append([]string{}, policy.Overdrawn...)}
+	terms := []any{verdict.RuleVersion, verdictRunFormat, policy.Treaty, append([]any{}, policy.Earlier), append([]string{}, policy.Overdrawn...)}
 	if len(policy.Forged) > 0 {
 		terms = append(terms, policy.Forged)
 	}
@@ -59,7 +59,7 @@ func newEdition(policy *verdict.Policy, number uint64) *edition {
 	if lost := policy.Order.LostTimes(); len(lost) > 0 {
 		terms = append(terms, lost)
 	}
-	s := &stance{Terms: xxh3.Hash(wire.MustMarshal(terms)), Order: policy.Order.Digest(), Caps: policy.Order.Caps(), Skews: policy.Order.Skews()}
+	s := &fingerprint{Terms: xxh3.Hash(wire.MustMarshal(terms)), Order: policy.Order.Digest(), Caps: policy.Order.Caps(), Skews: policy.Order.Skews()}
 	revoked := map[string]revocations{}
 	for _, source := range policy.Revoked {
 		hash, others := run.SourceOf(source.Network, source.Name), revoked[source.Network]
@@ -68,10 +68,10 @@ func newEdition(policy *verdict.Policy, number uint64) *edition {
 	slices.Sort(s.Revoked)
 	s.Revoked = slices.Compact(s.Revoked)
 	s.hash = xxh3.Hash(wire.MustMarshal(s))
-	return &edition{policy, number, s, xxh3.Hash(wire.MustMarshal([]any{verdict.FrostVersion, s.Terms, s.Caps})), revoked}
+	return &edition{policy, number, s, xxh3.Hash(wire.MustMarshal([]any{verdict.SkipVersion, s.Terms, s.Caps})), revoked}
 }
 
-// A shift is how two stances differ.
+// A shift is how two fingerprints differ.
 type shift struct {
 	all       bool
 	crossings bool // which reach only the facts that lie in several eras
@@ -88,7 +88,7 @@ type mention struct {
 	asked, named bool
 }
 
-func shiftBetween(a, b *stance) (s shift) {
+func shiftBetween(a, b *fingerprint) (s shift) {
 	if a == b {
 		return s
 	}

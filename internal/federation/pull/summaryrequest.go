@@ -17,8 +17,8 @@ import (
 	"example.org/entente/internal/storage/logstore"
 )
 
-// A commission is the pieces of one scope that are to be fetched. It outlasts a link, so that they resume at the byte.
-type commission struct {
+// A summaryRequest is the pieces of one scope that are to be fetched. It outlasts a link, so that they resume at the byte.
+type summaryRequest struct {
 	piece   summarysync.Piece // lacks only the asks, the origin's answer and, if it is an opening, the tiers
 	basis   summarysync.Basis // see summary.Request
 	most    int64
@@ -32,15 +32,15 @@ type commission struct {
 	asked  bool
 }
 
-// commissions is an importer's business with one partition's summary.
-type commissions struct {
-	commission *commission
-	declines   int       // in a row
-	retryAt    time.Time // after one
-	bulkyUntil time.Time // no first pieces are asked for before this, since some would save too little
-	patched    time.Time // when its chain was last to be brought to a later point
-	since      time.Time // when its history began to wait for a summary
-	hastened   time.Time // until when somebody waits for its history
+// summaryRequests is an importer's business with one partition's summary.
+type summaryRequests struct {
+	summaryRequest *summaryRequest
+	declines       int       // in a row
+	retryAt        time.Time // after one
+	bulkyUntil     time.Time // no first pieces are asked for before this, since some would save too little
+	patched        time.Time // when its chain was last to be brought to a later point
+	since          time.Time // when its history began to wait for a summary
+	hastened       time.Time // until when somebody waits for its history
 }
 
 // summarising is an importer's business with the partner's summary as a whole.
@@ -48,7 +48,7 @@ type summarising struct {
 	far         bool // the last watch took as long to answer as by satellite
 	awaitsPoint bool // some partition's summary can be asked for as soon as it has one
 	gauging     bool // the links' rate is about to decide whether there is a summary
-	abandoned   bool // some queued wants are of commissions that have been given up
+	abandoned   bool // some queued wants are of summary requests that have been given up
 	patching    patching
 	wire        summarysync.Wire
 
@@ -82,7 +82,7 @@ func (im *importer) summarise() {
 		if pl.Summaries.Chain(summarysync.Key{Origin: im.partner, Partition: record.Partition(p)}) != nil {
 			forecast.Begun = true
 		}
-		if c := im.shares[p].commission; c != nil && c.opening {
+		if c := im.shares[p].summaryRequest; c != nil && c.opening {
 			awaited |= c.missing
 		}
 	}
@@ -173,17 +173,17 @@ func (im *importer) plan(p record.Partition, backlog schedule.Backlog, r plannin
 	const pointPatience = 3 * time.Second
 	pl, sh, key := im.puller, &im.shares[p], summarysync.Key{Origin: im.partner, Partition: p}
 	chain := pl.Summaries.Chain(key)
-	if sh.commission != nil && (r.full || sh.commission.opening && r.needless && (chain == nil || chain.Patchable())) {
-		sh.commission, im.abandoned = nil, true
+	if sh.summaryRequest != nil && (r.full || sh.summaryRequest.opening && r.needless && (chain == nil || chain.Patchable())) {
+		sh.summaryRequest, im.abandoned = nil, true
 	}
-	free := sh.commission == nil && !r.full && r.now.After(sh.retryAt)
+	free := sh.summaryRequest == nil && !r.full && r.now.After(sh.retryAt)
 	wanted := free && chain == nil && r.now.After(sh.bulkyUntil) && r.worth && pl.Limits.Most(backlog.All) > 0 && len(sh.debt.lacking) > 0
 	if wanted || free && chain != nil {
 		im.assign(key, chain, backlog, r)
 	}
 	// History need not hurry while a whole summary stands, unless that is of another policy and cannot be had again.
 	whole := chain != nil && chain.Tiers == summarysync.All && (sh.declines == 0 || chain.Basis == pl.Summaries.Basis(im.partner))
-	deferred := whole || sh.commission != nil && !sh.commission.piece.Scope.IsPatch()
+	deferred := whole || sh.summaryRequest != nil && !sh.summaryRequest.piece.Scope.IsPatch()
 	if !deferred && !wanted {
 		sh.since = time.Time{}
 	} else if sh.since.IsZero() {
@@ -206,7 +206,7 @@ func (im *importer) plan(p record.Partition, backlog schedule.Backlog, r plannin
 // After so many declines, it is not that the partner's store is behind. It has lost some of the cut.
 const hopeless = 3
 
-// assign gives a partition its next commission, if one is due.
+// assign gives a partition its next summary request, if one is due.
 func (im *importer) assign(key summarysync.Key, chain *summarysync.Chain, backlog schedule.Backlog, r planning) {
 	pl, sh := im.puller, &im.shares[key.Partition]
 	most := pl.Limits.Most(backlog.All)
@@ -217,7 +217,7 @@ func (im *importer) assign(key summarysync.Key, chain *summarysync.Chain, backlo
 			return // it is another store's work so far, and nothing has been offered here to weigh the rest against
 		}
 		if !r.needless || !chain.Patchable() {
-			c := &commission{piece: summarysync.Piece{Scope: chain.Opening, At: chain.At}, most: most, missing: summarysync.All &^ chain.Tiers, opening: true, asked: true}
+			c := &summaryRequest{piece: summarysync.Piece{Scope: chain.Opening, At: chain.At}, most: most, missing: summarysync.All &^ chain.Tiers, opening: true, asked: true}
 			im.send(c, backlog)
 			return
 		}
@@ -225,7 +225,7 @@ func (im *importer) assign(key summarysync.Key, chain *summarysync.Chain, backlo
 	basis := pl.Summaries.Basis(key.Origin)
 	patchable := chain != nil && chain.Patchable() && chain.Basis == basis && sh.declines < hopeless
 	if patchable && chain.Halved() {
-		im.send(&commission{piece: chain.Patch(nil, nil, watermark.Point{}), basis: basis, most: summarysync.MostBody, missing: summarysync.Later, kind: schedule.HazardRows, asked: true}, backlog)
+		im.send(&summaryRequest{piece: chain.Patch(nil, nil, watermark.Point{}), basis: basis, most: summarysync.MostBody, missing: summarysync.Later, kind: schedule.HazardRows, asked: true}, backlog)
 		return
 	}
 	// The goal's proof carries over: all that was saved before its point is held or offered, unless something has been lost since.
@@ -236,7 +236,7 @@ func (im *importer) assign(key summarysync.Key, chain *summarysync.Chain, backlo
 	if pl.HeardFresh(key.Origin, at); !pl.Later(key.Origin, at, pl.ImportPoint(key).Imported) {
 		return
 	}
-	c := &commission{piece: summarysync.Piece{At: at, Tiers: summarysync.All}, most: most, missing: summarysync.All, kind: schedule.OtherRows}
+	c := &summaryRequest{piece: summarysync.Piece{At: at, Tiers: summarysync.All}, most: most, missing: summarysync.All, kind: schedule.OtherRows}
 	switch {
 	case chain == nil:
 		c.piece.Scope, c.opening, c.brief = pl.opening(key, held, sh.debt.lacking), true, r.brief
@@ -266,8 +266,8 @@ func (im *importer) assign(key summarysync.Key, chain *summarysync.Chain, backlo
 	}
 }
 
-// tiersOf returns the tiers that a kind of want is for, or none if the commission has no such want.
-func (c *commission) tiersOf(kind schedule.Kind) summarysync.Tiers {
+// tiersOf returns the tiers that a kind of want is for, or none if the summary request has no such want.
+func (c *summaryRequest) tiersOf(kind schedule.Kind) summarysync.Tiers {
 	type byKind [schedule.Patch + 1]summarysync.Tiers
 	switch {
 	case !c.opening && kind == c.kind:
@@ -280,26 +280,26 @@ func (c *commission) tiersOf(kind schedule.Kind) summarysync.Tiers {
 	return byKind{schedule.UrgentRows: summarysync.Urgent, schedule.HazardRows: summarysync.Hazards, schedule.OtherRows: summarysync.Rest}[kind]
 }
 
-// send queues a commission's wants, sized by the history that they stand in for.
-func (im *importer) send(c *commission, history schedule.Backlog) {
+// send queues a summary request's wants, sized by the history that they stand in for.
+func (im *importer) send(c *summaryRequest, history schedule.Backlog) {
 	const overhead = 512
 	key, other := c.piece.Scope.Key, history.All-history.Urgent
 	sh := &im.shares[key.Partition]
-	sh.commission, c.asking = c, make(chan struct{}, 1)
+	sh.summaryRequest, c.asking = c, make(chan struct{}, 1)
 	standsFor := [...]int64{summarysync.Urgent: history.Urgent, summarysync.Hazards: other * 3 / 4, summarysync.Rest: other / 4, summarysync.Later: other, summarysync.All: history.All}
 	for kind := schedule.UrgentRows; kind <= schedule.Patch; kind++ {
 		if tiers := c.tiersOf(kind); c.missing&tiers != 0 {
-			im.scheduler.Put(schedule.Want{Span: fetch.PieceName(key, tiers), From: sh.from, Bytes: overhead + standsFor[tiers]/summarysync.Shrinkage, After: time.Now(), Kind: kind, Commission: c})
+			im.scheduler.Put(schedule.Want{Span: fetch.PieceName(key, tiers), From: sh.from, Bytes: overhead + standsFor[tiers]/summarysync.Shrinkage, After: time.Now(), Kind: kind, Tag: c})
 		}
 	}
 }
 
-// decline gives up a partition's commission for a while, and so lets its history cross. The caller holds im.mu.
-func (im *importer) decline(c *commission, why error) {
-	if sh := &im.shares[c.piece.Scope.Key.Partition]; sh.commission == c {
+// decline gives up a partition's summary request for a while, and so lets its history cross. The caller holds im.mu.
+func (im *importer) decline(c *summaryRequest, why error) {
+	if sh := &im.shares[c.piece.Scope.Key.Partition]; sh.summaryRequest == c {
 		im.puller.Log.Debug("summary", "partner", im.partner, "partition", c.piece.Scope.Key.Partition, "error", why)
 		im.declined++
-		sh.commission, im.abandoned = nil, true
+		sh.summaryRequest, im.abandoned = nil, true
 		if until := time.Now().Add(afterDecline(sh.declines, why)); c.opening && c.most < summarysync.MostBody && errors.Is(why, summarysync.ErrBulky) {
 			sh.bulkyUntil = until // any tier that has come is still patched
 		} else {
@@ -317,11 +317,11 @@ func afterDecline(others int, why error) time.Duration {
 	return 5 * time.Second << min(others, mostDoublings)
 }
 
-// finish notes that some tiers of a commission are kept. The caller holds im.mu.
-func (im *importer) finish(c *commission, tiers summarysync.Tiers) {
+// finish notes that some tiers of a summary request are kept. The caller holds im.mu.
+func (im *importer) finish(c *summaryRequest, tiers summarysync.Tiers) {
 	c.missing &^= tiers
-	if sh := &im.shares[c.piece.Scope.Key.Partition]; sh.commission == c && c.missing == 0 {
-		sh.commission, sh.declines = nil, 0
+	if sh := &im.shares[c.piece.Scope.Key.Partition]; sh.summaryRequest == c && c.missing == 0 {
+		sh.summaryRequest, sh.declines = nil, 0
 	}
 }
 
@@ -329,7 +329,7 @@ func (im *importer) finish(c *commission, tiers summarysync.Tiers) {
 func (im *importer) divide(spans []frontier.Span) (parts []frontier.Span) {
 	for _, span := range spans {
 		edges := im.puller.Summaries.Chain(summarysync.Key{Origin: span.Log.Origin, Partition: span.Log.Partition}).Owed()
-		if c := im.shares[span.Log.Partition].commission; c != nil {
+		if c := im.shares[span.Log.Partition].summaryRequest; c != nil {
 			edges = append(edges, c.piece.Scope.New...)
 		}
 		parts = append(parts, span.Divide(edges)...)
@@ -342,7 +342,7 @@ func (im *importer) afterSummary(span frontier.Span) bool {
 	var first []frontier.Span
 	if chain := im.puller.Summaries.Chain(summarysync.Key{Origin: span.Log.Origin, Partition: span.Log.Partition}); chain != nil {
 		first = chain.Opening.New
-	} else if c := im.shares[span.Log.Partition].commission; c != nil && span.Log.Origin == im.partner {
+	} else if c := im.shares[span.Log.Partition].summaryRequest; c != nil && span.Log.Origin == im.partner {
 		first = c.piece.Scope.New
 	}
 	return len(first) > 0 && !slices.ContainsFunc(first, func(other frontier.Span) bool { return other.Overlaps(span) })
@@ -354,7 +354,7 @@ func (pl *Puller) summarised(log frontier.Log) bool {
 		im := v.(*importer)
 		im.mu.Lock()
 		defer im.mu.Unlock()
-		if im.shares[log.Partition].commission != nil {
+		if im.shares[log.Partition].summaryRequest != nil {
 			return true
 		}
 	}

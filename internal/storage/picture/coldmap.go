@@ -11,8 +11,8 @@ import (
 	"example.org/entente/internal/storage/run"
 )
 
-// freeze returns a cold map of each layer that has a fact. It judges only what some earlier maps leave live.
-func (b *bench) freeze(s *snapshot, key run.Key, e *edition, earlier []coldMap) ([]coldMap, error) {
+// mapCold returns a cold map of each layer that has a fact. It judges only what some earlier maps leave live.
+func (b *workspace) mapCold(s *snapshot, key run.Key, e *edition, earlier []coldMap) ([]coldMap, error) {
 	if key.Attribute == NameAttribute { // each input may be an alias
 		return nil, nil
 	}
@@ -23,25 +23,25 @@ func (b *bench) freeze(s *snapshot, key run.Key, e *edition, earlier []coldMap) 
 		return nil, err
 	}
 	b.receded = false
-	frozen, spent := b.findFrozen(e.policy)
+	skippable, spent := b.findSkippable(e.policy)
 	if b.receded {
-		return b.freeze(s, key, e, nil)
-	} else if frozen == nil {
+		return b.mapCold(s, key, e, nil)
+	} else if skippable == nil {
 		return nil, nil
 	}
-	b.keepNeeded(frozen, spent)
+	b.keepNeeded(skippable, spent)
 	drafts, straddling := make([]coldDraft, len(r.parts)), b.judge.Straddling()
 	for n := range drafts {
 		drafts[n].begin(&r.parts[n], e)
 	}
 	recent := len(b.entry.Claims) - len(r.seats)
-	for _, t := range r.thawed {
+	for _, t := range r.revived {
 		drafts[r.seats[t.claim-recent].part].count(&b.entry.Claims[t.claim], t.role, t.hash, -1)
 	}
 	for k, at := range r.seats {
 		i, d := recent+k, &drafts[at.part]
-		if d.set(int(at.place), 0, !spent[i]); frozen[i] {
-			d.freeze(b, i, int(at.place), straddling[i])
+		if d.set(int(at.place), 0, !spent[i]); skippable[i] {
+			d.mapCold(b, i, int(at.place), straddling[i])
 		}
 	}
 	maps := make([]coldMap, len(drafts))
@@ -54,42 +54,42 @@ func (b *bench) freeze(s *snapshot, key run.Key, e *edition, earlier []coldMap) 
 	return maps, s.err()
 }
 
-// findFrozen weighs the fact, and tells of each claim whether it is frozen and whether it is spent, both with home-only claims and without.
-func (b *bench) findFrozen(policy *verdict.Policy) (frozen, spent []bool) {
-	look := func(policy *verdict.Policy) (frozen, spent []bool) {
+// findSkippable weighs the fact, and tells of each claim whether it is skippable and whether it is spent, both with home-only claims and without.
+func (b *workspace) findSkippable(policy *verdict.Policy) (skippable, spent []bool) {
+	look := func(policy *verdict.Policy) (skippable, spent []bool) {
 		if b.weigh(policy); len(b.entry.Claims) == 0 {
 			return nil, nil
 		}
-		return b.judge.Frozen(b.claims, b.idOf), b.judge.Spent(b.claims)
+		return b.judge.Skippable(b.claims, b.idOf), b.judge.Spent(b.claims)
 	}
 	if !slices.ContainsFunc(b.entry.Claims, func(c run.Claim) bool { return c.HomeOnly }) {
 		return look(policy)
 	}
 	all := slices.Clone(b.entry.Claims)
 	b.keepShareable()
-	frozenToo, spentToo := look(policy.Abroad())
-	shared := slices.Clone(b.inputs[:len(frozenToo)])
+	skippableToo, spentToo := look(policy.Abroad())
+	shared := slices.Clone(b.inputs[:len(skippableToo)])
 	b.entry.Claims = append(b.entry.Claims[:0], all...)
-	frozen, spent = look(policy)
+	skippable, spent = look(policy)
 	for i, k := 0, 0; i < len(all); i++ {
 		if all[i].HomeOnly {
-			frozen[i] = false // a map's sums serve the verdict without it too
+			skippable[i] = false // a map's sums serve the verdict without it too
 		} else {
-			frozen[i], spent[i] = frozen[i] && frozenToo[k] && shared[k] == b.inputs[i], spent[i] && spentToo[k]
+			skippable[i], spent[i] = skippable[i] && skippableToo[k] && shared[k] == b.inputs[i], spent[i] && spentToo[k]
 			k++
 		}
 	}
-	return frozen, spent
+	return skippable, spent
 }
 
-// keepNeeded takes from the frozen claims those that are spent, and those that a live one needs.
-func (b *bench) keepNeeded(frozen, spent []bool) {
+// keepNeeded takes from the skippable claims those that are spent, and those that a live one needs.
+func (b *workspace) keepNeeded(skippable, spent []bool) {
 	claims := b.entry.Claims
 	table := tieTableOf(nil, len(claims))
 	var links []uint64
 	var live []int
 	for i := range claims {
-		if frozen[i] = frozen[i] && !spent[i]; frozen[i] {
+		if skippable[i] = skippable[i] && !spent[i]; skippable[i] {
 			links = table.appendLinks(links, &claims[i].Claim, i)
 		} else if !spent[i] {
 			live = append(live, i)
@@ -100,8 +100,8 @@ func (b *bench) keepNeeded(frozen, spent []bool) {
 	keep := func(tie verdict.Tie) {
 		sought.search(tie, func() int {
 			return table.find(tie, func(i int) {
-				if frozen[i] {
-					frozen[i], live = false, append(live, i)
+				if skippable[i] {
+					skippable[i], live = false, append(live, i)
 				}
 			})
 		})
@@ -127,13 +127,13 @@ type coldDraft struct {
 	coldMap
 	table       tieTable
 	authorities citations
-	frozen      []int32  // the claims on the bench that it adds
+	skippable   []int32  // the claims in the workspace that it adds
 	links       []uint64 // theirs
 }
 
 func (d *coldDraft) begin(p *part, e *edition) {
 	if old := p.cold; old != nil {
-		d.sums, d.frost, d.kinds, d.groups, d.table = old.sums, slices.Clone(old.frost), slices.Clone(old.kinds), slices.Clone(old.groups), p.ties
+		d.sums, d.condition, d.kinds, d.groups, d.table = old.sums, slices.Clone(old.condition), slices.Clone(old.kinds), slices.Clone(old.groups), p.ties
 		for _, c := range old.cited {
 			d.authorities.add(c.teller, c.inputs)
 		}
@@ -162,8 +162,8 @@ func (d *coldDraft) set(place, kind int, live bool) *coldGroup {
 	return g
 }
 
-// freeze takes claim i of a bench, which has been weighed.
-func (d *coldDraft) freeze(b *bench, i, place int, straddles bool) {
+// mapCold takes claim i of a workspace, which has been weighed.
+func (d *coldDraft) mapCold(b *workspace, i, place int, straddles bool) {
 	c, in := &b.entry.Claims[i], &b.inputs[i]
 	kind := coldKind{in.Role, in.Class, in.Flags, c.Lineage, straddles}
 	at := slices.Index(d.kinds, kind)
@@ -174,14 +174,14 @@ func (d *coldDraft) freeze(b *bench, i, place int, straddles bool) {
 		g.lowerBound(b.details[i].billing, c.Stamp)
 		d.count(c, in.Role, b.details[i].hash, +1)
 	}
-	d.frozen, d.links = append(d.frozen, int32(i)), d.table.appendLinks(d.links, &c.Claim, place)
+	d.skippable, d.links = append(d.skippable, int32(i)), d.table.appendLinks(d.links, &c.Claim, place)
 }
 
 // finish returns a map that is no part of a page.
-func (d *coldDraft) finish(b *bench, p *part) coldMap {
-	d.frost = b.judge.Chill(d.frost, b.claims, d.frozen)
-	for i := range d.frost {
-		d.frost[i].Era.Network = strings.Clone(d.frost[i].Era.Network)
+func (d *coldDraft) finish(b *workspace, p *part) coldMap {
+	d.condition = b.judge.Tighten(d.condition, b.claims, d.skippable)
+	for i := range d.condition {
+		d.condition[i].Era.Network = strings.Clone(d.condition[i].Era.Network)
 	}
 	d.ties = d.table.with(d.links, func(place int) bool {
 		return p.taken[place/run.GroupClaims].read&(1<<(place%run.GroupClaims)) == 0
