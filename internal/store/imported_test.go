@@ -1,7 +1,9 @@
 package store_test
 
 import (
+	"bytes"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
@@ -98,6 +100,12 @@ func (w *world) hindered(stores int) (a, b *network, h *hindrance) {
 		return http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
 			var delay time.Duration
 			_, call, _ := strings.Cut(r.URL.Path, "store/")
+			if call == "holds" || call == "fetch" {
+				body, _ := io.ReadAll(r.Body) // a short body fails the call itself
+				if r.Body = io.NopCloser(bytes.NewReader(body)); !bytes.Contains(body, []byte(b.name)) {
+					call += " of home logs" // in which the stores save checkpoints whenever they like
+				}
+			}
 			h.mu.Lock()
 			handsOver := call == "put" || call == "keep-pieces"
 			if h.calls[call]++; handsOver {

@@ -9,9 +9,14 @@ import (
 	"strconv"
 	"testing"
 	"time"
+
+	"example.org/entente/internal/testkit/ownprocess"
 )
 
-func TestContractUpAndFault(t *testing.T) {
+// Its lab stops and starts again on the same ports, which another test could take meanwhile.
+func TestContractUpAndFault(t *testing.T) { ownprocess.WithOwnPorts(t, func() { upAndFault(t) }) }
+
+func upAndFault(t *testing.T) {
 	dir := t.TempDir() + "/not yet there"
 	flags := []string{"--empty", "--networks", "east,west,north", "--stores", "3", "--gateways", "1"}
 	l, err := startLab(t.Context(), binary(t), dir, flags...)

@@ -12,6 +12,7 @@ import (
 	"example.org/entente/internal/testkit/lab/labtest"
 	"example.org/entente/internal/testkit/lab/machine"
 	"example.org/entente/internal/testkit/lab/sample"
+	"example.org/entente/internal/testkit/ownprocess"
 )
 
 func must[T any](v T, err error) func(*testing.T) T {
@@ -83,7 +84,10 @@ func TestActions(t *testing.T) {
 	}
 }
 
-func TestResume(t *testing.T) {
+// Its lab stops and starts again on the same ports, which another test could take meanwhile.
+func TestResume(t *testing.T) { ownprocess.WithOwnPorts(t, func() { resume(t) }) }
+
+func resume(t *testing.T) {
 	ctx, l := t.Context(), labtest.Start(t, 3, 1, "norvale", "tessaly")
 	must(sample.New(ctx, l.Cluster, true))(t)
 	before := l.Settle()
