@@ -17,7 +17,8 @@ The old rule asked "ends later" only of devices with no clock. A reset clock the
 | **Compare with the plain higher number that ends last** | Chosen. It is a running maximum. |
 | No slack for "ends later" | On paper. A steady clock's stamp ends late by its request's time on the way, so a burst in two requests would be contested at random. |
 | A flat slack of 10 s | The old store had that, and a restart within it was lost. |
-| **Slack only with readings, less the gap between them** | Chosen. A slow request is late by a few seconds in all. A reset clock adds its step, so it shows within a tick. |
+| Slack only with readings, less the gap between them | A slow request is late by a few seconds in all, and a reset clock adds its step. But a steady device's restart within ten seconds was lost. |
+| **That slack, but none for a graver report** | Chosen. See [below](#quick-restarts). |
 | Flag a milder report with only backdated successors too | On paper. A gauge that gives ages is never provably past its last reading, so each rise would be queued. |
 
 The rule knows nothing of lanes, and needs nothing: each side judges what it holds. One flag is left for reports, since `arrived-later` differed only in not holding.
@@ -66,13 +67,27 @@ In each row the store gets the same bytes, in the same order and at the same tim
 | --- | --- | --- |
 | Open as number 900 is held up on its way. The device restarts, keeps its token, and says closed as number 1, which arrives first. | Closed as 1, and later open as 900, under one token. | It is every reopening that is made before a new token has come, as in any offline batch. |
 | After a restart the device says closed again under the number, and with the reading, that a ruling has weighed. | A retry of that report. | A retry must count once, or no ruling would last. A newer token does not part them: clients fetch one before they retry. |
-| A device with a steady clock restarts, keeps its token and the reading at which it got it, and reports again. That report's lateness and the step of its clock add up to under 10 s. | One request took a few seconds longer than the next. | It is a steady device's ordinary burst. Other clocks [are told apart](bugs/closure-after-a-quick-restart.md), unless the two reports read within half a second of each other. |
 
 Queueing the first was tried: a milder report ended a graver one of its boot only under a newer token. The model failed at its third seed, where a faithful device's road stayed closed after its own reopening, and so did four of the rule's scripts.
 That breaks the rule's first promise, and no sender without time tokens could ever end its own closure. Refusing is no better, since the store cannot tell which request to refuse.
 The second [now reopens the ruling](bugs/closure-said-anew-stayed-ruled-open.md) if it comes under a newer token.
 
-The model leaves these out: a device restarts only once its requests have landed, tells only of what it has seen since, and steps its clock by over 10 s. A new boot name at each restart avoids all three, and the agent and the Go client take one.
+The model leaves these out: a device restarts only once its requests have landed, and tells only of what it has seen since. A new boot name at each restart avoids both, and the agent and the Go client take one.
+
+## Quick restarts
+
+Two thresholds hid a restart that the records showed, and [neither was a true limit](true-limits.md#renumbering).
+
+**Beside a higher number.** A steady device's closure was forgiven for ending up to 10 s after its all-clear, and any device's for starting so. A graver report now has no slack.
+A milder one keeps it, since to lose that opens nothing, and a rising gauge would otherwise be queued whenever one request was slow.
+`TestAGraverReportThatMayFollowAHigherNumberIsHeard` failed at its first seed. The model's steady clocks now step back by a few seconds too.
+
+**Beside a ruling.** A closure that came again reopened a ruling only from the next grain on, since summaries round their stamps. Rulings and such reports now keep their exact ends in a summary, which its format could already say.
+I first thought of reopening whatever is not a grain older than the ruling. But then an officer who ruled within a minute of a retry would have to rule again.
+Across networks the crossing's doubt now counts against the ruling. `TestARulingSettlesAClosureThatCameAgainOnlyIfItWasMadeSince` failed at its third seed.
+
+**Cost.** A steady device that eases its own warning within seconds, in a request that is quicker than the warning's by more than that gap, is contested until its next report. The model used to require that a faithful device is never queued, and now excepts just this.
+Two reports whose stamps agree to the tick, under one token, remain the first row above.
 
 ## Size and figures
 

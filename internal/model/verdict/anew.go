@@ -92,14 +92,23 @@ func mayBeOutdated(h *evaluation) bool {
 	return stale
 }
 
-// mayBeSaidSince reports whether one of some claims may be new, is more cautious than a ruling, and last came after it.
+// mayBeSaidSince reports whether one of some claims may be new, is more cautious than a ruling, and may have last come after it.
 // Its id is then no sign that the ruling has weighed it.
 func mayBeSaidSince(h *evaluation, ruling int32, claims []int32) bool {
 	return slices.ContainsFunc(claims, func(i int32) bool {
-		n, e := &h.notes[i], &h.entries[i]
-		return e.widened && e.kind == report && e.doubt == 0 && n.latest != noLatest && h.values[i].Compare(&h.values[ruling]) < 0 &&
-			h.eras.lead(&span{era: n.era, earliest: n.latest - h.grain + 1, latest: n.latest}, &h.notes[ruling].span) > 0
+		e := &h.entries[i]
+		return e.widened && e.kind == report && e.doubt == 0 && h.values[i].Compare(&h.values[ruling]) < 0 && h.eras.mayEndLater(&e.span, &h.entries[ruling].span)
 	})
+}
+
+// mayEndLater reports whether y ends after x, or may do so for all that the relation of their eras shows.
+func (e *eras) mayEndLater(y, x *span) bool {
+	if y.latest == noLatest || x.latest == noLatest {
+		return false
+	} else if end := e.floor(x.era, x.latest, y.era); end != noEarliest {
+		return end < y.latest
+	}
+	return e.floor(y.era, y.latest, x.era) > x.latest
 }
 
 // widen times a report from another lower bound, or wait, than its stamp's.

@@ -110,7 +110,7 @@ func (d *device) restart() {
 	if d.IntN(2) == 0 {
 		d.offset -= 11*time.Second + d.some(time.Minute, 100*time.Hour)
 	}
-	if d.hasty && !d.Steady {
+	if d.hasty {
 		d.setBackALittle()
 	}
 	if d.IntN(3) == 0 {
@@ -188,7 +188,8 @@ func (s *deviceStore) save(r deviceReport, at time.Duration) {
 }
 
 // After each request, at home and abroad, the fact shows what was seen last or is queued. A graver value may stand
-// quietly only if it is backdated. A device that keeps its promises is never queued.
+// quietly only if it is backdated, or a steady clock was set back. A device that keeps its promises is queued only
+// while a graver report has a later bound than the last, as it would after a restart.
 func TestADevicesLastSightingIsShownOrQueued(t *testing.T) {
 	t.Parallel()
 	terms, judge := exampleTreaty(t), new(verdict.Judge)
@@ -225,9 +226,14 @@ func TestADevicesLastSightingIsShownOrQueued(t *testing.T) {
 					records = append(records, r.Record)
 				}
 				v, last := decide(judge, p, records), slices.MaxFunc(view, func(a, b deviceReport) int { return cmp.Compare(a.seen, b.seen) })
-				excused := rule.Lifts(last.Value, v.Value) && slices.ContainsFunc(view, func(r deviceReport) bool { return r.Value == v.Value && r.times.Backdated() })
+				excused := rule.Lifts(last.Value, v.Value) && slices.ContainsFunc(view, func(r deviceReport) bool {
+					return r.Value == v.Value && (r.times.Backdated() || d.hasty && d.Steady && d.restarted > 0)
+				})
+				overtaken := slices.ContainsFunc(view, func(r deviceReport) bool {
+					return rule.Lifts(last.Value, r.Value) && (r.Stamp.Latest > last.Stamp.Latest || r.Stamp.Start() > last.Stamp.Start())
+				})
 				tied := slices.ContainsFunc(view, func(r deviceReport) bool { return r.seen == last.seen && r.Value == v.Value })
-				if answers++; v.Rank > 0 && !d.faithful {
+				if answers++; v.Rank > 0 && (!d.faithful || overtaken) {
 					queued++
 				} else if v.Rank > 0 || !tied && !excused {
 					t.Fatalf("seed %d: it last saw %v, but the fact is %s with the rank %d:\n%s", seed, last.Value, gist(v), v.Rank, describeReports(view, v))

@@ -230,8 +230,10 @@ func (j *Judge) entryOf(i int32) Claim {
 	if c.Stamp = j.timing(i); c.Stamp.Earliest > c.Stamp.Latest {
 		c.Stamp.Earliest, c.Stamp.Latest = record.NoEarliest, record.NoLatest
 	}
-	if e.kind != telling {
-		c.Stamp = toGrain(c.Stamp, j.policy.GrainTicks())
+	if coarse := toGrain(c.Stamp, j.policy.GrainTicks()); e.kind == ruling || e.widened {
+		c.Stamp.Earliest = coarse.Earliest // step 9.5 reads their exact ends
+	} else if e.kind != telling {
+		c.Stamp = coarse
 	}
 	if c.Lineage == Repeat {
 		if _, sought := j.originalOf(i); !sought {

@@ -41,7 +41,7 @@ func (j *Judge) flagUnordered(session []int32, proof *horizon) {
 			first := j.narrowest(i)
 			switch x, e := &j.claims[first], &j.entries[first]; {
 			case j.inputs[i].Role != RoleReplaced || j.entries[i].doubt != 0 || next == nil:
-			case proof.lead(&j.eras, &e.span) == 0 && (j.looksLater(x, next, e.era, nextEra) || next.backdated() && higher.lifts(x, j.rule)):
+			case proof.lead(&j.eras, &e.span) == 0 && j.looksLater(x, next, e.era, nextEra, higher.lifts(x, j.rule)):
 				j.keepInSight(i)
 			case first != i && max(j.entries[i].lag, e.lag) < outdone:
 				j.inputs[first].Role, j.inputs[first].Flags, run[k] = RoleReplaced, j.inputs[i].Flags, first
@@ -69,13 +69,15 @@ func bySuccession(a, b *Claim) int {
 }
 
 // looksLater reports whether x reads, starts or ends later than y, which has a higher number. The eras are their places.
-func (j *Judge) looksLater(x, y *Claim, xEra, yEra int32) bool {
+// If x is graver than a higher number, no slack is given, and a backdated y shows nothing.
+func (j *Judge) looksLater(x, y *Claim, xEra, yEra int32, graver bool) bool {
+	slack := either(graver, 0, slackMS)
 	read := x.Reading != record.NoReading && y.Reading != record.NoReading
 	bounded := x.Stamp.Bounded() && y.Stamp.Bounded()
 	switch ms := func(ticks int32) int64 { return int64(ticks) * tickMS }; {
-	case read && x.Reading > y.Reading, x.Stamp.Era > y.Stamp.Era:
+	case read && x.Reading > y.Reading, x.Stamp.Era > y.Stamp.Era, graver && y.backdated():
 		return true
-	case bounded && !y.backdated() && j.eras.floor(xEra, ms(x.Stamp.Start()), yEra) > ms(y.Stamp.Start())+slackMS:
+	case bounded && !y.backdated() && j.eras.floor(xEra, ms(x.Stamp.Start()), yEra) > ms(y.Stamp.Start())+slack:
 		return true
 	case x.Stamp.Era < y.Stamp.Era && ms(y.Stamp.Latest) >= -slackMS:
 		return false // y ends in an era that began after x had come
@@ -85,7 +87,7 @@ func (j *Judge) looksLater(x, y *Claim, xEra, yEra int32) bool {
 		// Its stamps also start as far apart as its readings, which those of no other clock do.
 		gap := y.Reading/1000 - x.Reading/1000
 		steady := read && bounded && ms(y.Stamp.Earliest)-ms(x.Stamp.Earliest) > gap-2*tickMS
-		overtaken := steady && ms(x.Stamp.Latest)+gap-slackMS <= end
+		overtaken := steady && ms(x.Stamp.Latest)+gap-slack <= end
 		return ms(x.Stamp.Latest) > end && !overtaken
 	}
 }

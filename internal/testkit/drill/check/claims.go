@@ -314,8 +314,11 @@ func (m *Model) flag(told []*claim) {
 				cmp.Compare(a.Stamp.Start(), b.Stamp.Start()), cmp.Compare(a.ObservedAt, b.ObservedAt))
 		})
 		readsLater := x.read() && successor.read() && x.ObservedAt > successor.ObservedAt
-		unproven := successor.Backdated && slices.ContainsFunc(higher, func(y *claim) bool { return r.liftedBy(x, y) })
-		if readsLater || unproven || m.startsLater(x, successor) || m.endsLater(x, successor) {
+		graver, slack := slices.ContainsFunc(higher, func(y *claim) bool { return r.liftedBy(x, y) }), int64(slackMS)
+		if graver {
+			slack = 0
+		}
+		if readsLater || graver && successor.Backdated || m.startsLater(x, successor, slack) || m.endsLater(x, successor, slack) {
 			x.flag = "reads-later"
 		}
 	}
@@ -337,19 +340,19 @@ func (r rule) liftedBy(x, y *claim) bool { return r.saysWorse(x, y) || withdrawn
 
 const slackMS = 10_000
 
-func (m *Model) startsLater(x, y *claim) bool {
+func (m *Model) startsLater(x, y *claim, slack int64) bool {
 	start, related := m.Order.Floor(x.era(), int64(x.Stamp.Start())*tickMS, y.era())
-	return x.bounded() && y.bounded() && !y.Backdated && related && start > int64(y.Stamp.Start())*tickMS+slackMS
+	return x.bounded() && y.bounded() && !y.Backdated && related && start > int64(y.Stamp.Start())*tickMS+slack
 }
 
-func (m *Model) endsLater(x, y *claim) bool {
+func (m *Model) endsLater(x, y *claim, slack int64) bool {
 	end, itsEnd := int64(x.Stamp.Latest)*tickMS, int64(y.Stamp.Latest)*tickMS
 	if x.Stamp.Era > y.Stamp.Era || x.Stamp.Era < y.Stamp.Era && itsEnd >= -slackMS {
 		return x.Stamp.Era > y.Stamp.Era
 	}
 	itsEnd, related := m.Order.Floor(y.era(), itsEnd, x.era())
 	gap, apart := y.ObservedAt/1000-x.ObservedAt/1000, (int64(y.Stamp.Earliest)-int64(x.Stamp.Earliest))*tickMS
-	overtaken := x.read() && y.read() && x.bounded() && y.bounded() && end-itsEnd+gap <= slackMS && gap-apart < 500
+	overtaken := x.read() && y.read() && x.bounded() && y.bounded() && end-itsEnd+gap <= slack && gap-apart < 500
 	return !related || end > itsEnd && !overtaken
 }
 

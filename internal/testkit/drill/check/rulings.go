@@ -85,10 +85,16 @@ func (j *judgement) clocks() ([]*claim, map[Era]int64) {
 
 // mayBeSaidSince reports whether a report that may be new is more cautious than a ruling, and came after it.
 func (j *judgement) mayBeSaidSince(ruling, c *claim) bool {
-	k := j.coarse()
-	end, ends := k.latest(c)
-	came := map[Era]int64{c.era(): end - k.grain + 1}
-	return c.mayBeRetry && c.flag == "" && ends && j.rule.caution(c.value, ruling.value) < 0 && k.lead(came, came, ruling) > 0
+	k := j.exact()
+	came, ends := k.latest(c)
+	ruled, itEnds := k.latest(ruling)
+	if !c.mayBeRetry || c.flag != "" || !ends || !itEnds || j.rule.caution(c.value, ruling.value) >= 0 {
+		return false
+	} else if floor, related := k.Floor(ruling.era(), ruled, c.era()); related {
+		return floor < came
+	}
+	floor, related := k.Floor(c.era(), came, ruling.era())
+	return related && floor > ruled
 }
 
 // ended reports whether a ruling's stated end has passed.
