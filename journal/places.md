@@ -55,7 +55,24 @@ Places went by the ends of stamps, and within a boot by numbers. A dated report'
 
 An age gives no date. Such a place counts from the end of its stamp, as a plain one does, and such a withdrawal from the start, so that it takes no place which may be newer.
 
-**Cost.** A sensor whose clock is set back keeps its last place until its dates catch up. An aged withdrawal with no time token takes no place.
+**Cost.** An aged withdrawal with no time token takes no place.
+
+### A sensor's clock is set back
+
+A dated sensor whose clock was reset kept its last place until its dates caught up, so its hazard was missing where it now was. The same bytes come from an old place that is sent late.
+
+| Option | Result |
+| --- | --- |
+| Believe the numbers, or the dates | Each is wrong in one of the two stories. |
+| Join the witness's two places, at the later date | On paper. It needs no new field, but another source's place from between that date and the arrival hides both. And a clock is mostly reset by a reboot, where numbers relate nothing. |
+| Join them, at the arrival | On paper. In the harmless story two old places then hide another source's newer one. |
+| **Choose as before, and add each such place that would lead by its arrival** | Chosen. The thing is at the place of each story. |
+
+A post keeps its highest number too, and a dated sighting its arrival. A withdrawal with a later date no longer takes a place that was told after it: the rule lets that closure stand, and it was on no map.
+`TestAThingIsShownWhereASensorLastSawItWhateverItsClock` moves a sensor whose clock steps back, beside a crew. On the old code it failed at its first seeds.
+
+**Cost.** After a late old report, a hazard is also shown where it once was, until that witness's next place or anyone's later one. A busy thing keeps all its dated witnesses' sightings in memory.
+A summary joins the place to its origin's best. So until the records come, it is hidden by a third network's sighting from between the two.
 
 ## A clock that is set back
 

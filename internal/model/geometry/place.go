@@ -117,3 +117,25 @@ func (s *Shape) UnmarshalJSON(text []byte) error {
 	}
 	return err
 }
+
+// Join returns the place that is all of several, which must be known.
+func Join(places ...Place) Place {
+	var points orb.MultiPoint
+	var all orb.Collection
+	for _, p := range places {
+		if p.Shape == "" {
+			points, all = append(points, p.Point), append(all, p.Point)
+		} else if members, nested := p.Shape.Geometry().(orb.Collection); nested {
+			all = append(all, members...)
+		} else {
+			all = append(all, p.Shape.Geometry())
+		}
+	}
+	switch {
+	case len(places) == 1:
+		return places[0]
+	case len(points) == len(all):
+		return Place{partsOf(points).anchor(), shapeOf(points)}
+	}
+	return Place{partsOf(all).anchor(), shapeOf(all)}
+}

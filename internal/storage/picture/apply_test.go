@@ -100,6 +100,7 @@ func TestVerdictsAreThoseOfEveryRecordUnpruned(t *testing.T) {
 				t.Errorf("%v counts %d inputs of %d", key, fact.InputCount, len(want))
 			}
 			fact.InputCount -= max(0, repeats-countedEchoes) // as a list counts them
+			fact.Geometry = ""                               // and a list gives only a position
 			if !reflect.DeepEqual(got.Stored[key], fact.Summary) || got.Escalated[key] != (v.Rank > 0 || isWithheld(fact.Summary)) {
 				t.Errorf("stored %+v, but judged afresh %+v", got.Stored[key], fact.Summary)
 			}

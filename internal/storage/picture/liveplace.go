@@ -20,11 +20,12 @@ type livePlace struct {
 	best      bid                       // the best that is a point, withdrawn or not
 	highest   map[*record.Teller]uint64 // each teller's highest number. It holds those whose voiceKeys are below.
 	withdrawn lasts[uint32]             // the last withdrawal, by voiceKey
+	heard     map[uint32]bool           // by voiceKey. None of those has a dated sighting.
 }
 
 func (p *livePlace) bytes() int {
 	const entryBytes = 32
-	return cap(p.warm)*int(unsafe.Sizeof(run.Sighting{})) + entryBytes*(len(p.highest)+len(p.withdrawn))
+	return cap(p.warm)*int(unsafe.Sizeof(run.Sighting{})) + entryBytes*(len(p.highest)+len(p.withdrawn)+len(p.heard))
 }
 
 // voiceKey is shared by all sightings that one withdrawal could take back.
@@ -40,7 +41,7 @@ func (p *livePlace) admits(policy *verdict.Policy, sightings []run.Sighting) boo
 	for i := range sightings {
 		s := &sightings[i]
 		seq, heard := p.highest[s.Teller]
-		if heard && (s.Seq <= seq || s.Backdated && !s.IsPoint()) || s.Shape != "" && p.mayHaveWithdrawn(s, timeOf(policy, s)) {
+		if heard && (s.Seq <= seq || s.Backdated && !s.IsPoint()) || s.Arrived != 0 && p.heard[voiceKey(s)] || s.Shape != "" && p.mayHaveWithdrawn(s, timeOf(policy, s)) {
 			return false
 		}
 	}
@@ -68,7 +69,7 @@ func (p *livePlace) take(policy *verdict.Policy, sightings []run.Sighting) (ok b
 	return true
 }
 
-// shrink returns the shapes, the home-only sightings, those of lists and the best few others, with whatever
+// shrink returns the shapes, the home-only sightings, those of lists and of dated witnesses, and the best few others, with whatever
 // could replace or withdraw those. It notes the rest.
 func (p *livePlace) shrink(policy *verdict.Policy, all []run.Sighting) (kept []run.Sighting) {
 	const few = 16
@@ -82,7 +83,7 @@ func (p *livePlace) shrink(policy *verdict.Policy, all []run.Sighting) (kept []r
 		}
 	}
 	floor := first.Sorted()
-	tellers, voices := map[*record.Teller]bool{}, map[uint32]bool{}
+	tellers, voices, dated := map[*record.Teller]bool{}, map[uint32]bool{}, map[uint32]bool{}
 	keep := func(s *run.Sighting) { tellers[s.Teller], voices[voiceKey(s)] = true, true }
 	for _, b := range bids {
 		if b.Known() && (len(floor) < few || b.compare(floor[few-1]) >= 0) {
@@ -93,15 +94,18 @@ func (p *livePlace) shrink(policy *verdict.Policy, all []run.Sighting) (kept []r
 		if s := &all[i]; s.Shape != "" || s.HomeOnly || feedOf(s) != "" {
 			keep(s)
 		}
+		if all[i].Arrived != 0 {
+			dated[voiceKey(&all[i])] = true
+		}
 	}
 	// A point can cancel its own teller's withdrawal, so a teller's sightings stay together.
 	for i := range all {
-		if s := &all[i]; !s.Known() && voices[voiceKey(s)] {
+		if s := &all[i]; !s.Known() && voices[voiceKey(s)] || dated[voiceKey(s)] {
 			tellers[s.Teller] = true
 		}
 	}
 	if p.highest == nil {
-		p.highest, p.withdrawn = map[*record.Teller]uint64{}, lasts[uint32]{}
+		p.highest, p.withdrawn, p.heard = map[*record.Teller]uint64{}, lasts[uint32]{}, map[uint32]bool{}
 	}
 	for i := range all {
 		s := &all[i]
@@ -109,7 +113,7 @@ func (p *livePlace) shrink(policy *verdict.Policy, all []run.Sighting) (kept []r
 			kept = append(kept, *s)
 			continue
 		}
-		p.highest[s.Teller] = max(p.highest[s.Teller], s.Seq)
+		p.highest[s.Teller], p.heard[voiceKey(s)] = max(p.highest[s.Teller], s.Seq), true
 		if at := timeOf(policy, s); !s.Known() {
 			p.withdrawn.note(voiceKey(s), at)
 		} else if class, counts := policy.Trust(s.Teller, s.Lineage, s.Bulletin); counts && (p.best.Sighting == nil || (bid{s, class, at}).compare(p.best) > 0) {

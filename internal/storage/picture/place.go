@@ -112,7 +112,7 @@ func bidsOf(policy *verdict.Policy, sightings []run.Sighting) []bid {
 	for i := range sightings {
 		s := &sightings[i]
 		// A teller's later point takes the place of its shape, unless it lies on it.
-		if i > 0 && sightings[i-1].Post == s.Post && (s.Shape == "" || !liesOn(sightings[i-1].Place, s.Place)) {
+		if i > 0 && sightings[i-1].Post == s.Post && (s.Shape == "" || !sightings[i-1].IsPoint() || !liesOn(sightings[i-1].Place, s.Place)) {
 			continue
 		}
 		if class, counts := policy.Trust(s.Teller, s.Lineage, s.Bulletin); counts {
@@ -127,13 +127,15 @@ func choose(policy *verdict.Policy, sightings []run.Sighting) (c rankedChoice, l
 	if !slices.ContainsFunc(sightings, func(s run.Sighting) bool { return s.Known() }) {
 		return c, leaders // withdrawals are all that many things have
 	}
+	sightings, maybe, maybeShared := setBack(policy, sightings)
 	bids := bidsOf(policy, sightings)
 	c.shown, leaders[0] = best(policy, bids)
 	c.shared, leaders[1] = c.shown, leaders[0]
 	if open := slices.DeleteFunc(bids, func(b bid) bool { return b.HomeOnly }); len(open) < len(bids) {
 		c.shared, leaders[1] = best(policy, open)
 	}
-	c.shownClass, c.sharedClass = leaders[0].class, leaders[1].class
+	c.shown, c.shownClass = alsoAt(maybe, c.shown, leaders[0])
+	c.shared, c.sharedClass = alsoAt(maybeShared, c.shared, leaders[1])
 	return c, leaders
 }
 

@@ -102,9 +102,9 @@ func TestAThingIsWhereItsBestReportSays(t *testing.T) {
 		"said again at home":     {all{withdrawn(report(officer, 1, 1, "")), atHome(said(officer, 2, 1, here))}, here},
 		"and withdrawn again":    {all{withdrawn(report(officer, 1, 3, "")), atHome(said(officer, 2, 1, here)), withdrawn(report(rebooted, 1, 2, ""))}, ""},
 		"another's withdrawal":   {all{said(crew, 1, 0, here), withdrawn(report(officer, 1, 2, ""))}, here},
-		"an older dated place":   {all{said(crew, 1, 20, here), dated(said(crew, 2, 60, there), 10)}, here},
+		"an older dated place":   {all{said(crew, 1, 20, here), dated(said(crew, 2, 60, there), 10)}, hereAndThere},
 		"a newer dated place":    {all{said(otherCrew, 1, 20, there), dated(said(crew, 2, 60, here), 30)}, here},
-		"dates against numbers":  {all{dated(said(crew, 1, 60, here), 30), dated(said(crew, 2, 60, there), 10)}, here},
+		"dates against numbers":  {all{dated(said(crew, 1, 60, here), 30), dated(said(crew, 2, 60, there), 10)}, hereAndThere},
 		"a date after arrival":   {all{dated(said(crew, 1, 10, there), 900), said(otherCrew, 1, 20, here)}, here},
 		"withdrawn by a date":    {all{said(officer, 1, 20, there), dated(withdrawn(report(rebooted, 1, 60, "")), 30)}, ""},
 		"by an older date":       {all{said(officer, 1, 20, here), dated(withdrawn(report(rebooted, 1, 60, "")), 10)}, here},
@@ -112,7 +112,7 @@ func TestAThingIsWhereItsBestReportSays(t *testing.T) {
 		"with a date too":        {all{dated(said(officer, 1, 60, here), 20), dated(withdrawn(report(officer, 2, 60, "")), 10)}, here},
 		"withdrawn by an age":    {all{said(officer, 1, 20, there), aged(withdrawn(report(officer, 2, 60, "")), 30)}, ""},
 		"by an age in doubt":     {all{said(officer, 1, 20, here), aged(withdrawn(report(officer, 2, 60, "")), 10)}, here},
-		"a dated place, taken":   {all{dated(said(officer, 1, 60, there), 1), withdrawn(report(rebooted, 1, 10, ""))}, ""},
+		"a dated place, taken":   {all{dated(said(officer, 1, 9, there), 1), withdrawn(report(rebooted, 1, 10, ""))}, ""},
 		"a dated place, spared":  {all{dated(said(officer, 1, 60, here), 30), withdrawn(report(rebooted, 1, 10, ""))}, here},
 		"a dated place follows":  {all{dated(said(officer, 1, 60, there), 30), following}, ""},
 		"a bulletin withdrawn": {all{
@@ -251,10 +251,11 @@ func TestAThingIsWhereItWasLastSeenWhateverTheClocks(t *testing.T) {
 func TestWhatIsShareableIsWhatAPartnerSees(t *testing.T) {
 	policy := policyWith(t, "1", inStep())
 	eachTangle(t, func(t *testing.T, _ *rand.Rand, records []record.Record) {
-		partner := look(filled(policy, slices.DeleteFunc(slices.Clone(records), func(r record.Record) bool { return r.HomeOnly })...)).Stored
+		partner := look(filled(policy, slices.DeleteFunc(slices.Clone(records), func(r record.Record) bool { return r.HomeOnly })...))
 		filled(policy, records...).Read(func(v View) {
 			for row := range v.Facts(Filter{}) {
-				seen, theirs := row.Summary(), partner[row.Key()]
+				seen, theirs := row.Summary(), partner.Stored[row.Key()]
+				theirs.Geometry = partner.Verdicts[row.Key()].Geometry
 				if !seen.HomeOnly && seen.Position != nil && !reflect.DeepEqual(seen.Position, theirs.Position) {
 					t.Errorf("%v is at %v and not marked, but a partner has it at %v", seen.Key, seen.Position, theirs.Position)
 				}

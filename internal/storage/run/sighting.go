@@ -20,12 +20,13 @@ type Sighting struct {
 	geometry.Place
 	Seq      uint64
 	At       int64  // see seenAt
+	Arrived  int64  // the label of its stamp's end, if it has a date, which may be from a clock that was set back
 	EraZero  int64  // the label at which its era began; zero in a summary, where At is unfolded
 	Bulletin string // if that is its lineage
 }
 
-// A Post keeps at most two sightings: its last shape or withdrawal, and a later
-// point, since a teller's point on its own line leaves the line standing.
+// A Post keeps its last shape or withdrawal, and a later point, since a teller's point on its own line
+// leaves the line standing. A backdated one also keeps its highest number, in case its clock was set back.
 type Post struct {
 	Attribute string
 	Teller    *record.Teller
@@ -88,6 +89,8 @@ func (d *Reducer) appendSighting(all []Sighting, r *record.Record) []Sighting {
 	s := Sighting{Post: Post{r.Attribute, r.Teller, lineage, r.HomeOnly, record.IsBackdated(r.Confidence)}, Seq: r.Seq, At: seenAt(r), EraZero: LabelMS(record.Stamp{Era: r.Stamp.Era})}
 	if lineage == verdict.Bulletin {
 		s.Bulletin = ref
+	} else if s.Backdated && r.ObservedAt != record.NoReading {
+		s.Arrived = LabelMS(r.Stamp)
 	}
 	if r.Value.Kind != record.Withdrawn {
 		if r.Extra.Location != d.location {
@@ -107,7 +110,7 @@ func ComparePlaces(a, b geometry.Place) int {
 	return cmp.Or(slices.Compare(a.Point[:], b.Point[:]), cmp.Compare(a.Shape, b.Shape))
 }
 
-// PruneSightings leaves, in place, those that each post keeps: together, and a point first.
+// PruneSightings leaves, in place, those that each post keeps: together, a point first, and one that is kept for its number last.
 func PruneSightings(all []Sighting) []Sighting {
 	slices.SortFunc(all, func(a, b Sighting) int {
 		if a.Teller != b.Teller {
@@ -116,12 +119,25 @@ func PruneSightings(all []Sighting) []Sighting {
 		// Of two copies the earlier stands, so that a retry does not make a sighting newer.
 		return cmp.Or(strings.Compare(a.Attribute, b.Attribute),
 			cmp.Compare(a.marks(), b.marks()), cmp.Compare(b.turn(), a.turn()), cmp.Compare(b.Seq, a.Seq), cmp.Compare(bit(a.IsPoint(), 1), bit(b.IsPoint(), 1)),
-			cmp.Compare(a.EraZero, b.EraZero), cmp.Compare(a.At, b.At), ComparePlaces(a.Place, b.Place), strings.Compare(a.Bulletin, b.Bulletin))
+			cmp.Compare(a.EraZero, b.EraZero), cmp.Compare(a.At, b.At), cmp.Compare(a.Arrived, b.Arrived), ComparePlaces(a.Place, b.Place), strings.Compare(a.Bulletin, b.Bulletin))
 	})
 	kept := all[:0]
-	for _, s := range all {
-		if n := len(kept); n == 0 || kept[n-1].Post != s.Post || kept[n-1].IsPoint() && !s.IsPoint() {
-			kept = append(kept, s)
+	for from, to := 0, 1; from < len(all); from, to = to, to+1 {
+		shape, highest := from, from
+		for ; to < len(all) && all[to].Post == all[from].Post; to++ {
+			if all[shape].IsPoint() && !all[to].IsPoint() {
+				shape = to
+			}
+			if all[to].Seq > all[highest].Seq {
+				highest = to
+			}
+		}
+		lastTold := all[highest]
+		if kept = append(kept, all[from]); shape != from {
+			kept = append(kept, all[shape])
+		}
+		if highest != from && highest != shape {
+			kept = append(kept, lastTold)
 		}
 	}
 	return kept
@@ -169,7 +185,9 @@ func (w *Writer) Sightings(all []Sighting) {
 		w.Teller(s.Teller)
 		w.Number(s.Seq)
 		w.Number(uint64(s.At))
-		w.Number(uint64(s.EraZero))
+		if w.Number(uint64(s.EraZero)); s.Backdated {
+			w.Number(uint64(s.Arrived))
+		}
 		if w.Place(s.Place); s.Lineage == verdict.Bulletin {
 			w.Text(s.Bulletin)
 		}
@@ -182,6 +200,9 @@ func (r *Reader) Sightings(all []Sighting) []Sighting {
 		marks := r.Byte()
 		post := Post{r.Word(), r.Teller(), verdict.Lineage(marks &^ postBackdated >> 1), marks&postHomeOnly != 0, marks&postBackdated != 0}
 		s := Sighting{Post: post, Seq: r.Number(), At: int64(r.Number()), EraZero: int64(r.Number())}
+		if s.Backdated {
+			s.Arrived = int64(r.Number())
+		}
 		if r.Place(&s.Place); s.Lineage == verdict.Bulletin {
 			s.Bulletin = r.Text()
 		}

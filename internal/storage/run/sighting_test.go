@@ -6,14 +6,12 @@ import (
 
 	"example.org/entente/internal/model/geometry"
 	"example.org/entente/internal/model/record"
-	"example.org/entente/internal/testkit/knownissue"
 )
 
-func TestASensorWhoseClockWasResetStillMovesItsThing(t *testing.T) {
+func TestASensorWhoseClockWasSetBackKeepsBothPlaces(t *testing.T) {
 	zero := time.Date(2027, 1, 2, 0, 0, 0, 0, time.UTC)
 	const before, after = `{"type":"Point","coordinates":[10,60]}`, `{"type":"Point","coordinates":[11,61]}`
-	const reset = 27 * 365 * 24 * time.Hour
-	for back, want := range map[time.Duration]string{time.Hour: before, 400 * 24 * time.Hour: before, reset: after} {
+	for _, back := range []time.Duration{time.Hour, 400 * 24 * time.Hour, 27 * 365 * 24 * time.Hour} {
 		var d Reducer
 		var all []Sighting
 		for i, location := range []string{before, after} {
@@ -24,10 +22,7 @@ func TestASensorWhoseClockWasResetStillMovesItsThing(t *testing.T) {
 			}
 			all = d.appendSighting(all, &r)
 		}
-		all = PruneSightings(all)
-		if wrong := len(all) != 1 || all[0].Place != geometry.PlaceOf(want); back == reset {
-			knownissue.Shows(t, "reset-clock-keeps-an-old-place", wrong, "the sightings are %+v", all)
-		} else if wrong {
+		if all = PruneSightings(all); len(all) != 2 || all[0].Place != geometry.PlaceOf(before) || all[1].Place != geometry.PlaceOf(after) {
 			t.Errorf("after a report that is dated %v back, the sightings are %+v", back, all)
 		}
 	}

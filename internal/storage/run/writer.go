@@ -13,7 +13,7 @@ import (
 
 // Format is the version of a run's bytes. It rises with any change to them, to a
 // label, or to which claims a run keeps. A run of another version is built again.
-const Format = 7
+const Format = 8
 
 const (
 	pageSize     = 4 << 10 // a page ends with the entry that takes it past this
