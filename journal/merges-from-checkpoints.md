@@ -68,3 +68,9 @@ The statement that a kind has been caught up with reached the journal in a secon
 - A merge that a cut overtakes before it has caught up is shown as going on for a minute.
 - The code is no shorter: about 800 lines went, and about 900 came. The checkpoint of what a disk held at a start is kept, since nothing else tells a backlog from what came before a power cut.
 - The time of a merge was not measured.
+
+## The time that a merge still needs
+
+`TestAMergeSaysHowLongItStillNeeds` failed in two of six runs on a busy machine. It runs in simulated time, so only the order of goroutines differed. With about 5.5 s to go, the estimates were 2, 5, 5, 6, 13 and 18 s.
+Records come in pieces of about 2,500, to one store at a time. Each store measured its rate from its own first piece, and the rates were added: three first pieces made three times the link's rate. And a store's rate was up to a second older than its count of what was to come, so a piece could have left the count and be in no rate.
+Now a store samples when it is asked, and the network's rate is all that has come over the longest of the stores' times. In 24 runs the estimates were 4 to 9 s. The test is unchanged.
