@@ -293,6 +293,9 @@ func TestCommitteeFollowsTheMap(t *testing.T) {
 }
 
 func TestHundredStores(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes many seconds")
+	}
 	t.Parallel()
 	simulate(t, 10, []int{100}, func(w *world) {
 		site := w.sites[0]

@@ -83,6 +83,9 @@ func TestTellerNumbersChangeNothing(t *testing.T) {
 // Crossings that contradict each other can make each of two claims provably the
 // later. Neither then replaces the other, and at least one counts, whether they are of one source or of two.
 func TestClaimsThatAreEachTheLaterLeaveOneCounted(t *testing.T) {
+	if testing.Short() {
+		t.Skip("needs many worlds to meet such crossings")
+	}
 	t.Parallel()
 	circles := 0
 	eachWorld(t, func(w *world, _ []record.Record) error {

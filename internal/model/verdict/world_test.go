@@ -67,7 +67,7 @@ func eachWorld(t *testing.T, property func(w *world, records []record.Record) er
 func eachWorldOf(t *testing.T, networks []string, treaties []*treaty.Treaty, property func(w *world, records []record.Record) error) {
 	count, judge := *seeds, new(verdict.Judge)
 	if testing.Short() {
-		count /= 4
+		count /= 16
 	}
 	for seed := *firstSeed; seed < *firstSeed+count; seed += 2 {
 		w := newWorld(judge, seed&^1, networks, treaties)

@@ -182,6 +182,9 @@ func (n *network) restartAll() {
 
 // Something happens after some page of an export. Each later page is what an export that began afterwards has, with the same labels.
 func TestEachPageOfAnExportIsOfOneMoment(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes many seconds")
+	}
 	events := map[string]func(n *network){
 		"a treaty": func(n *network) { n.adopt(n.lenientDraft()) },
 		"a revocation": func(n *network) {

@@ -65,6 +65,9 @@ func (n *network) located(source string, key answer.Key, value string) record.Re
 
 // The records are saved as an import's are, past the API's check of spelling.
 func TestNoReadGivesAnAllClearBesideAClosedTwin(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes many seconds")
+	}
 	status := func(thing string) answer.Key { return answer.Key{Thing: thing, Attribute: "status"} }
 	withNetwork(t, func(n *network) {
 		followed, cursor := map[answer.Key]answer.Summary{}, ""
@@ -312,6 +315,9 @@ func TestATwinThatThePictureHasYetToPullIsFound(t *testing.T) {
 }
 
 func TestAFollowerKeepsNoDoubtThatCameAndWentBetweenItsLastPages(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes many seconds")
+	}
 	withNetwork(t, func(n *network) {
 		key, ranks, page := answer.Key{Thing: "road/A1", Attribute: "status"}, map[answer.Key]uint32{}, answer.Changes{}
 		follow := func(limit int, until func() bool) {
@@ -414,6 +420,9 @@ func TestAStoreThatHasJustStartedLandsANameWhereItIsHeld(t *testing.T) {
 }
 
 func TestACutOffStoreFindsANameWhereItWasSaved(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes many seconds")
+	}
 	withNetwork(t, func(n *network) {
 		sent := answer.Key{Thing: "Road/5", Attribute: "status"}
 		secret := n.report("crew", 2, "road/5", "a secret")
@@ -474,6 +483,9 @@ func TestAFilterFindsAClosureWhoseNameHasAStraySpace(t *testing.T) {
 
 // Slow paths stand for a backfill that is too large for the time that a write waits.
 func TestAStoreThatHasYetToReadTheNamesChoosesNoSecondSpelling(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes many seconds")
+	}
 	withNetwork(t, func(n *network) {
 		var records []record.Record
 		var sent []answer.Key

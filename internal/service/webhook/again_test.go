@@ -94,6 +94,9 @@ func TestAClosureSinceTheCursorIsNeverMarkedAsOld(t *testing.T) {
 }
 
 func TestAClosureWithNoReportUnderItsIDIsNotMarkedAsOld(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes many seconds")
+	}
 	for name, cause := range map[string]func(*county){
 		"a revocation": func(c *county) { c.Check(c.Stores[0].Store.Revoke(c.Context(), "chief", true, true)) },
 		"a linked id":  func(c *county) { c.say("closed", nowhere, "road/other") },

@@ -30,6 +30,9 @@ func (f *follower) follow(r *replica, limit int, toTheEnd bool) {
 
 // The replica may lack any block: a live write, a home-only one, or a third network's.
 func TestAdoptingRunsGivesWhatBuildingThemWould(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes many seconds")
+	}
 	all := policies(t)
 	eachTangle(t, func(t *testing.T, rng *rand.Rand, records []record.Record) {
 		policy := pick(rng, all...)

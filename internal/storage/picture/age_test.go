@@ -81,6 +81,9 @@ func TestWhenAFactIsDue(t *testing.T) {
 
 // Time passes, eras end with and without a gap, and crossings come, between any two pages of a follower who changes replicas.
 func TestTimeOnlyTakesClearAwayAndTheFeedTellsOfIt(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes many seconds")
+	}
 	t.Parallel()
 	fellDue := 0
 	for seed := range uint64(150) {

@@ -102,6 +102,9 @@ func TestJudgingTheLiveClaimsEqualsJudgingAll(t *testing.T) {
 }
 
 func TestASummarysDoubtEndsAlikeWhetherOrNotItsOriginalIsSkipped(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes many seconds")
+	}
 	t.Parallel()
 	compareLiveWithAll(t, func(rng *rand.Rand) []record.Record {
 		records := history(rng)

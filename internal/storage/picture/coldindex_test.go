@@ -60,6 +60,9 @@ func withdrawalsOf(records []record.Record) (later []record.Record) {
 }
 
 func TestRevivedColdClaimsGiveThePagesThatJudgingAllWould(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes many seconds")
+	}
 	t.Parallel()
 	var spared, revived atomic.Int64
 	t.Cleanup(func() {

@@ -38,6 +38,9 @@ func listedApart(thing string) (records []record.Record) {
 }
 
 func TestAKeptPictureEqualsARebuiltOneAfterEachStart(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes many seconds")
+	}
 	t.Parallel()
 	all := keptPolicies(t)
 	for seed := range *keptSeeds {

@@ -245,6 +245,9 @@ func (s *randomSaga) check(may licence) {
 }
 
 func TestOnlyEvidenceOrAPreviewedSignatureEasesALinkedID(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes many seconds")
+	}
 	t.Parallel()
 	seeds := []uint64{140, 1449, 701437, 701523, 800760, 801413, 900737, 1000574, 1000590, 1001315, 1101157, 1201571, 1400181} // each of these has found a rare fault
 	for n := range *sagaSeeds {

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"runtime/debug"
 	"runtime/pprof"
+	"slices"
 	"strings"
 	"testing"
 	"testing/cryptotest"
@@ -34,6 +35,9 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
+// quickStories are told under -short too, with one seed each.
+var quickStories = []string{"TestSeeds", "TestAReceiptDoesNotOutliveItsDisk", "TestAWithheldKindUnderFaults", "TestStoresThatWereFrozenTogetherGiveNoOldAllClear"}
+
 // TestSeeds tells the story of each seed.
 func TestSeeds(t *testing.T) { eachSeed(t, "1-4", anyStory) }
 
@@ -44,7 +48,9 @@ func eachSeed(t *testing.T, usual string, story func(*world)) {
 		t.Fatalf("-seeds %q is not N or FIRST-LAST", *seeds)
 	}
 	if testing.Short() {
-		t.Skip("simulates whole networks")
+		if last = first; !slices.Contains(quickStories, t.Name()) {
+			t.Skip("simulates whole networks")
+		}
 	}
 	sideBySide(t)
 	for seed := first; seed <= max(first, last); seed++ {

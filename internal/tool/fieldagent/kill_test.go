@@ -59,6 +59,9 @@ func live(t *testing.T, life time.Duration, feed func(io.Writer), args ...string
 
 // A producer goes on from its last acknowledged line, so it repeats what it is unsure of.
 func TestAThousandKillsLoseAndDoubleNothing(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes many seconds")
+	}
 	const agents, killsEach = 8, 125
 	for agent := range uint64(agents) {
 		t.Run(fmt.Sprint("seed ", agent), func(t *testing.T) {
