@@ -73,7 +73,10 @@ func (d *drill) timeRestart(ctx context.Context) error {
 		_, err := d.lab.Agreement(ctx, store)
 		return err
 	})
-	d.report.RestartSeconds = time.Since(start).Seconds()
+	if d.report.RestartSeconds = time.Since(start).Seconds(); err == nil {
+		err = d.firstLists(ctx, store)
+	}
+	d.report.RestartListSeconds = time.Since(start).Seconds()
 	return err
 }
 

@@ -20,7 +20,8 @@ type Options struct {
 	Seed     uint64        `default:"1" group:"The storm:" help:"Chooses the storm, and any faults."`
 	Workload storm.Variant `default:"reference" group:"The storm:" help:"reference, uuid, floats, notes, lopsided, loud or field."`
 	Restrict string        `group:"The storm:" placeholder:"KIND" help:"Before the cut, each network signs a rule that shares this kind only with the others."`
-	Linked   float64       `group:"The storm:" placeholder:"SHARE" help:"This share of the things has another id in each network, linked and agreed before the cut."`
+	Linked   float64       `group:"The storm:" placeholder:"SHARE" help:"This share of the things has another id in each network, and a crosswalk links them."`
+	Pairing  string        `name:"crosswalk" default:"before" enum:"before,cut,undone" group:"The storm:" help:"When those ids are linked: before the cut, in the cut, or before it once a wrong crosswalk has been undone."`
 	Storms   int           `default:"1" group:"The storm:" help:"How many storms, each with its merge, on the same stores. The figures are those of the last."`
 	Merges   int           `placeholder:"N" group:"The storm:" help:"Merge only after the first N storms and the last N, and leave the link cut in between. The default is all."`
 	Sources  int           `group:"The storm:" placeholder:"N" help:"Field nodes a side. The default is 4,000, or fewer below a scale of 0.01."`

@@ -132,7 +132,7 @@ func (r *Report) printAfterwards(line lineFunc) {
 		line("idle link", "%.2f kbit/s, all links and both directions", r.IdleKbits)
 	}
 	if r.RestartSeconds > 0 {
-		line("restart of a store", "%.2f s", r.RestartSeconds)
+		line("restart of a store", "%.2f s, and its first lists by %.2f s", r.RestartSeconds, r.RestartListSeconds)
 	}
 	if r.TreatyRead != nil {
 		line("new treaty", "%.2f s", r.TreatySeconds)

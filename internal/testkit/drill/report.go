@@ -39,6 +39,8 @@ type Report struct {
 	TreatySeconds  float64  `json:"treaty_seconds,omitempty"`
 	TreatyRead     *Latency `json:"treaty_read,omitempty"`
 	BurstPerSecond float64  `json:"burst_per_second,omitempty"`
+
+	RestartListSeconds float64 `json:"restart_list_seconds,omitempty"`
 }
 
 // Setting is what the storm and the networks were.

@@ -136,7 +136,7 @@ func (m *merge) awaitPicture(ctx context.Context, at stage, things []string) err
 	return err
 }
 
-// awaitStatus returns once every live store's status claims a stage, all under one policy version.
+// awaitStatus returns once every live store's status claims a stage, all under one policy version, and lists have then been answered.
 func (m *merge) awaitStatus(ctx context.Context, at stage) error {
 	for {
 		asking, stop := context.WithCancel(ctx)
@@ -156,6 +156,9 @@ func (m *merge) awaitStatus(ctx context.Context, at stage) error {
 			}
 			return nil
 		})
+		if err == nil {
+			err = m.firstLists(asking, slices.DeleteFunc(m.lab.Select("", lab.Store), m.isDown))
+		}
 		struck := errors.Is(asking.Err(), context.Canceled) && ctx.Err() == nil
 		if stop(); err == nil || !struck {
 			return err

@@ -156,7 +156,10 @@ func (d *drill) beforeStep(ctx context.Context, b beat) error {
 		return nil
 	}
 	d.say("cutting the link")
-	return d.lab.Fault(ctx, "cut")
+	if err := d.lab.Fault(ctx, "cut"); err != nil {
+		return err
+	}
+	return d.linkIDsApart(ctx)
 }
 
 // restart kills nodes, does something to their disks if asked, and waits until they answer again.

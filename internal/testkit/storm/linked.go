@@ -3,6 +3,7 @@ package storm
 import (
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 
 	"github.com/zeebo/xxh3"
@@ -14,10 +15,18 @@ func (w Workload) IsLinked(name string) bool {
 }
 
 // IDIn returns a network's id for the thing with a ThingName. The first network's is that name.
+// Another's has an agency's capitals, and the name backwards in other digits. So no two networks' ids sort alike, and all compress alike.
 func (w Workload) IDIn(network int, name string) string {
 	if network == 0 || !w.IsLinked(name) {
 		return name
 	}
 	n := strings.IndexByte(name, '/') + 1
-	return fmt.Sprintf("%sown%d-%s", name[:n], network, name[n:])
+	own := []rune(name[n:])
+	slices.Reverse(own)
+	for i, r := range own {
+		if '0' <= r && r <= '9' {
+			own[i] = '0' + (3*(r-'0')+rune(network*(i+1)))%10
+		}
+	}
+	return fmt.Sprintf("%s%c%c-%s", name[:n], 'A'+network*19%26, 'G'+network/26%20, string(own))
 }

@@ -153,8 +153,8 @@ func (a *Audit) Take(h *Held, id func() record.ID) {
 // undated returns a link without the generation and the date that its store gave it, of which its sender is not told.
 // One that lacks either, or whose value and number differ, stays as it is, and so matches nothing that was sent.
 func undated(link Observation) *Observation {
-	if link.Value.Text == fmt.Sprint("same ", link.Seq) && link.ObservedAt != record.NoReading {
-		link.Seq, link.Value.Text, link.ObservedAt = 0, "same", 0
+	if word, dated := strings.CutSuffix(link.Value.Text, fmt.Sprint(" ", link.Seq)); dated && link.ObservedAt != record.NoReading {
+		link.Seq, link.Value.Text, link.ObservedAt = 0, word, 0
 	}
 	return &link
 }
