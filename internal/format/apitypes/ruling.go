@@ -40,7 +40,7 @@ const (
 )
 
 // Ruled is the answer to a Decision. A source's token may not read, so it gets no
-// sentence, no value but that of its own ruling once it settles the fact, and no verdict for a withdrawal.
+// sentence, no value but that of its own ruling once it settles the fact, and no verdict for a withdrawal or beside another's home-only report.
 type Ruled struct {
 	ID       record.ID    `json:"id" doc:"The ruling, as an observation."`
 	Status   string       `json:"status,omitempty" doc:"The fact's status with the ruling counted."`

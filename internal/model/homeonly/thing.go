@@ -153,13 +153,24 @@ func (t *Thing) keeps(r *record.Record, vouched bool) bool {
 		return true
 	case slices.ContainsFunc(references, isUnnamed):
 		// A system that writes the picture back may be echoing any report.
-		return t.values[r.Attribute].private(r.Value, rule, t.blind)
+		return t.values[r.Attribute].private(r.Value, rule, t.suspicion(false))
 	case r.Extra == nil || r.Extra.Ruling == "":
 		return false
 	}
 	weighed, _ := record.Weighed(r.Extra.Ruling)
 	return slices.ContainsFunc(weighed, func(id record.ID) bool { return t.ids[id].home }) ||
-		r.Value.Kind != record.Withdrawn && t.values[r.Attribute].private(r.Value, rule, t.blind)
+		r.Value.Kind != record.Withdrawn && t.values[r.Attribute].private(r.Value, rule, t.suspicion(vouched))
+}
+
+// suspicion goes by no home-only value for a blind sender.
+func (t *Thing) suspicion(vouched bool) suspicion {
+	switch {
+	case !t.blind:
+		return ifSaidAtHome
+	case vouched:
+		return never
+	}
+	return always
 }
 
 // withdrawsAtHome reports whether a withdrawal takes back only home-only claims. One

@@ -22,16 +22,30 @@ func (v *Values) Add(value record.Value, homeOnly bool) {
 // Private reports whether a ruling or an echo may have its value from home-only reports
 // alone. A value that the treaty does not list may be one of theirs, reworded.
 func (v *Values) Private(value record.Value, rule *treaty.Rule) bool {
-	return v.private(value, rule, false)
+	return v.private(value, rule, ifSaidAtHome)
 }
 
-// private takes every value for an unlisted one if it is blind. Its answer then rests on no home-only value.
-func (v *Values) private(value record.Value, rule *treaty.Rule, blind bool) bool {
+// PrivateBlindly is Private for a sender who must not learn from the answer what home-only reports say.
+func (v *Values) PrivateBlindly(value record.Value, rule *treaty.Rule) bool {
+	return v.private(value, rule, always)
+}
+
+// A suspicion says when a listed value that no shareable report has is taken to come from a home-only one.
+type suspicion int
+
+const (
+	ifSaidAtHome suspicion = iota
+	always
+	never
+)
+
+func (v *Values) private(value record.Value, rule *treaty.Rule, suspect suspicion) bool {
 	if v == nil || len(v.home) == 0 {
 		return false
 	}
 	ruled := rule.Read(value)
 	says := func(said record.Value) bool { return rule.Read(said) == ruled }
 	listed := slices.Contains(rule.Hazards, ruled.Value) || slices.Contains(rule.Clear, ruled.Value)
-	return !slices.ContainsFunc(v.shared, says) && (len(v.shared) == 0 || !listed || blind || slices.ContainsFunc(v.home, says))
+	suspected := suspect == always || suspect == ifSaidAtHome && slices.ContainsFunc(v.home, says)
+	return !slices.ContainsFunc(v.shared, says) && (len(v.shared) == 0 || !listed || suspected)
 }

@@ -123,7 +123,9 @@ func (f *dossier) checkValue() error {
 	}
 	const question = "value: the treaty does not list %.60q, so it would be shown as neither a hazard nor clear. It %v. If it is meant, set allow_unlisted"
 	misfit := f.rule.Misfit(*f.Value)
-	reported := func(in answer.Input) bool { return in.Value != nil && f.rule.Read(*in.Value) == f.value }
+	reported := func(in answer.Input) bool {
+		return in.Value != nil && f.rule.Read(*in.Value) == f.value && !f.isSecret(in)
+	}
 	switch {
 	case misfit != nil && (f.rule.Numeric || f.rule.Type != "" && f.rule.Type != treaty.TypeText):
 		return problem(http.StatusBadRequest, "value: %v", misfit)
@@ -135,6 +137,11 @@ func (f *dossier) checkValue() error {
 		return problem(http.StatusUnprocessableEntity, question, f.Value, "is in no report either")
 	}
 	return nil
+}
+
+// isSecret reports whether no answer to the author may depend on what an input says.
+func (f *dossier) isSecret(in answer.Input) bool {
+	return in.HomeOnly && in.Source != f.author.Name && !mayRead(f.author)
 }
 
 // stands reports whether an input is a ruling that has not ended.
@@ -190,7 +197,7 @@ func (f *dossier) weighed() (pressing []answer.Input, _ error) {
 		switch {
 		case f.Withdrawn || f.changed || len(listed) > 0 && !listed[in.ID] && (!onlyOwn || !f.outdoes(&in)):
 		case len(listed) == 0 && f.Seen == "" && !f.outdoes(&in):
-			if presses {
+			if presses && !f.isSecret(in) { // a secret stays unweighed, and reopens the ruling
 				return nil, problem(http.StatusConflict, "weighed: this would overrule a ruling, or a report that may be more cautious, without saying that you saw it. %s", howToSay)
 			}
 		case presses:

@@ -152,6 +152,9 @@ func (f *dossier) privateAmong(inputs []answer.Input) bool {
 		}
 		values.Add(value, in.HomeOnly)
 	}
+	if !mayRead(f.author) {
+		return values.PrivateBlindly(f.value.Value, f.rule)
+	}
 	return values.Private(f.value.Value, f.rule)
 }
 

@@ -76,7 +76,10 @@ func (s *Server) rule(ctx context.Context, in *body[apitypes.Decision]) (out api
 			out.Warning = strings.TrimSpace(warning + " It cannot take effect here: " + answer.CannotHear(withholding) + ".")
 		}
 	}
-	if d.Withdrawn && !mayRead(author) {
+	if !mayRead(author) && d.HomeOnly == nil && dossier.staysHome() && !d.Withdrawn {
+		out.Warning = strings.TrimSpace(out.Warning + ` Other networks are not told, since the fact has home-only reports. To tell them, rule again with "home_only": false.`)
+	}
+	if d.Withdrawn && !mayRead(author) || slices.ContainsFunc(dossier.others, dossier.isSecret) {
 		return out, cmp.Or(s.Store.Save(ctx, plan.records)...)
 	}
 	v, err := s.carryOut(ctx, d, plan.records)

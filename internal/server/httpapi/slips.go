@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"example.org/entente/internal/cluster/writes"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/treaty"
 	"example.org/entente/internal/service/query"
@@ -27,7 +28,7 @@ func (d *draft) refuseSlips(ctx context.Context) {
 		if row.Err != nil {
 			continue
 		}
-		if hides, err := d.hidesHazard(ctx, &row.Record); err != nil {
+		if hides, err := d.hidesHazard(ctx, &row.Record, row.Flags.Has(writes.Blind)); err != nil {
 			d.putOff(row, err)
 		} else if hides {
 			misfit := d.terms.Rule(record.KindOf(row.Thing), row.Attribute).Misfit(row.Value)
@@ -36,11 +37,12 @@ func (d *draft) refuseSlips(ctx context.Context) {
 	}
 }
 
-func (d *draft) hidesHazard(ctx context.Context, r *record.Record) (bool, error) {
+// hidesHazard takes any home-only input for a hazard if the sender is blind, or a refusal would tell it which is one.
+func (d *draft) hidesHazard(ctx context.Context, r *record.Record, blind bool) (bool, error) {
 	fact, err := d.reader.Fact(ctx, query.FactRequest{Thing: r.Thing, Attribute: r.Attribute, Limit: 1, Alone: true})
 	if errors.Is(err, query.ErrNotFound) {
 		return false, nil
-	} else if err != nil || !fact.Hazard {
+	} else if err != nil || !fact.Hazard && (!blind || !fact.HomeOnly) {
 		return false, err
 	}
 	kept := *r
