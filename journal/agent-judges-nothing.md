@@ -55,7 +55,7 @@ and the other again. Of the two errors, the agent makes the one that keeps a clo
 
 A clone has the same boot id, files and hardware as its original, and both may ask before either writes. Only a write that the store refuses unless it names its witness's last report would end it. That needs a consensus for each report, and was not built.
 
-That is too strong: a clone does not know of the closure that it ends, so a report could show what its sender knew. A model weighed three ways to do so for version 7 of the rule, and built none. The fault is still open, and is no true limit.
+That is too strong: a clone does not know of the closure that it ends, so a report could show what its sender knew. A model weighed three ways to do so for version 7 of the rule, and built none. It was mended later, [in a fourth way](guesses-and-clones.md).
 
 | Way | What stands in it |
 | --- | --- |

@@ -72,6 +72,13 @@ A hand-over is the operator's word that the site's enrolments are the network's.
 **Falls** (`other-sites-token-goes-unchecked`). The old test's token is issued before the backup, which would have had its serial. So the test did not show the story of its proof. A store's token with no serial, for a name that was never enrolled, can be looked up too.
 `Roster.Vouch` also skips the look for a token from under the present addresses, so a copy in a closed test room that keeps them issues tokens that work. No issue had listed that. These last two were read in the code, and not run.
 
+### Clones
+
+**Stands** (`rebooted-clone-shares-a-witness`; nobody has tried to refute it yet). A clone with the same hardware ids that reboots has the files, the ids and the new boot of one device whose disk was restored. If only its original reboots, the stores see two live boots of one source, as they do from a crew with a phone and a laptop.
+In each harmless story the witness's provably later report must end its own closure, by the rule's first promise, and nothing else could, short of a ruling or another witness.
+
+**Fell** (`running-clone-shares-a-witness`). Within one boot the numbers tell the two apart; see [two ways to misuse a name](guesses-and-clones.md).
+
 ## What the faulty proofs had in common
 
 Several showed that the extreme story has a harmless twin, and then claimed the milder ones with it: an original after ten minutes for one after a second, a token from after the backup for one from before it. Two tests showed only such a milder story, so each of those limits has a new test.

@@ -39,6 +39,7 @@ const (
 	isDoubt
 	hasOriginalsWitness
 	hasUntil
+	hasFollows
 	unknownFlag
 )
 
@@ -73,7 +74,8 @@ func (b *Batch) AppendCompact(dst []byte) []byte {
 			flag(len(o.Note)+len(o.Location)+len(o.Cites)+len(o.Bulletin) > 0, hasTexts) |
 			flag(o.Repeats != nil, hasRepeats) | flag(o.Ruling != nil, hasRuling) |
 			flag(o.Witness != "", hasWitness) | flag(o.Dated, isDated) | flag(o.Age != 0, hasAge) | flag(o.Shareable, isShareable) |
-			flag(o.Doubt, isDoubt) | flag(o.Repeats != nil && o.Repeats.Witness != "", hasOriginalsWitness) | flag(!o.Until.IsZero(), hasUntil)
+			flag(o.Doubt, isDoubt) | flag(o.Repeats != nil && o.Repeats.Witness != "", hasOriginalsWitness) | flag(!o.Until.IsZero(), hasUntil) |
+			flag(o.Follows != nil, hasFollows)
 		dst = binary.AppendVarint(binary.AppendUvarint(dst, flags), int64(o.Seq-seq))
 		seq = o.Seq
 		dst = append(appendText(appendText(dst, o.Thing), o.Attribute), byte(o.Value.Kind))
@@ -117,6 +119,9 @@ func (o *Observation) appendRare(dst []byte, flags uint64) []byte {
 	}
 	if flags&hasUntil != 0 {
 		dst = binary.AppendVarint(dst, Reading(o.Until))
+	}
+	if flags&hasFollows != 0 {
+		dst = binary.AppendUvarint(dst, o.Seq-*o.Follows)
 	}
 	return dst
 }
@@ -197,6 +202,9 @@ func (c *cursor) observation(o *Observation) {
 	}
 	if flags&hasUntil != 0 {
 		o.Until = Instant(c.varint())
+	}
+	if flags&hasFollows != 0 {
+		o.Follows = new(o.Seq - c.uvarint())
 	}
 }
 

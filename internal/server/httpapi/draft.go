@@ -28,6 +28,8 @@ type draft struct {
 	doubtful []*ingest.Row // the reports whose names may be misspelt
 	slips    []*ingest.Row // the rulings whose values may be
 	respelt  []respelt
+
+	followers []follower
 }
 
 // A rejection is the Err of a row that is turned away before any store is asked to save it.
@@ -73,7 +75,7 @@ func (d *draft) read(batch *intake.Reader, stamper *stamper, source trust.Claims
 		}
 		if err == nil {
 			row.Warnings = stamper.stamp(r, &o)
-			if row.Flags = stamper.flags(r, &o); d.mayProbe(source, r) {
+			if row.Flags = stamper.flags(r, &o); r.Extra != nil && !mayRead(source) {
 				row.Flags |= writes.Blind
 			}
 			d.inspect(row, &o)
@@ -86,15 +88,6 @@ func (d *draft) read(batch *intake.Reader, stamper *stamper, source trust.Claims
 		}
 	}
 	return nil
-}
-
-// mayProbe reports whether a record's lane could tell a source that may not read what home-only reports say.
-// A ruling that the treaty empowers is exempt, since it must cross if it can.
-func (d *draft) mayProbe(source trust.Claims, r *record.Record) bool {
-	if r.Extra == nil || mayRead(source) {
-		return false
-	}
-	return r.Extra.Ruling == "" || d.terms == nil || !d.terms.MayRule(record.KindOf(r.Thing), r.Teller.Network, r.Teller.Level)
 }
 
 // inspect looks over a row that has just been made of o.
@@ -110,6 +103,9 @@ func (d *draft) inspect(row *ingest.Row, o *intake.Observation) {
 	}
 	if r.Extra != nil && r.Extra.Location != "" && !geometry.PlaceOf(r.Extra.Location).Known() {
 		warn(row, "location: is empty or 0,0, so it does not place the thing")
+	}
+	if o.Follows != nil {
+		d.followers = append(d.followers, follower{row, *o.Follows})
 	}
 	d.noteSpelling(row, o)
 }

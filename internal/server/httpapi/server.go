@@ -20,6 +20,7 @@ import (
 	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/platform/trust"
 	"example.org/entente/internal/service/backup"
+	"example.org/entente/internal/service/clones"
 	"example.org/entente/internal/service/enrolment"
 	"example.org/entente/internal/service/fairshare"
 	"example.org/entente/internal/service/ingest"
@@ -56,6 +57,7 @@ type Server struct {
 	speller *spelling.Speller
 	loads   *snapshots.Memory
 	disks   *fairshare.Disks
+	clones  *clones.Guard
 
 	connections *connections
 	pools       pools
@@ -73,7 +75,7 @@ func New(c Config) *Server {
 	s := &Server{
 		Mux: http.NewServeMux(), Config: c, routes: map[string]Access{},
 		reader: c.Reader, ingest: ingest.New(c.Store, c.Reader.Links), roster: enrolment.New(c.Store, c.Identity.Network),
-		speller: c.Reader.Speller, loads: snapshots.New(c.Store), disks: fairshare.NewDisks(c.Store),
+		speller: c.Reader.Speller, loads: snapshots.New(c.Store), disks: fairshare.NewDisks(c.Store), clones: clones.New(c.Store),
 		connections: newConnections(host.OpenFiles(), c.Store.Budget), pools: newPools(c.Store.Budget, c.Store.Cores), gatherings: rate.NewLimiter(4, 1),
 		redemptions: rate.NewLimiter(redemptionRate, redemptionRate),
 		cases:       semaphore.NewWeighted(1), meters: newMeters(),
@@ -108,6 +110,7 @@ func (s *Server) Register(home *http.ServeMux) {
 	s.roster.Register(home)
 	s.loads.Register(home)
 	s.disks.Register(home)
+	s.clones.Register(home)
 }
 
 // Attach makes h serve the API, with its limits and its watch on connections.

@@ -121,6 +121,7 @@ func (s *Server) save(ctx context.Context, source trust.Claims, stamper *stamper
 		d.putOffCitations()
 	}
 	d.putOffOvergrown(ctx)
+	d.putOffClones(ctx)
 	if first := d.firstPending(); first != nil {
 		s.meters.stamped(first.Stamp)
 		s.ingest.Write(ctx, d.rows)

@@ -7,20 +7,6 @@ import (
 	"example.org/entente/internal/testkit/knownissue"
 )
 
-// The clone of a running machine has the same boot, files and hardware, so here it is the same folder put back.
-func TestACloneOfARunningMachine(t *testing.T) {
-	store := newStore(t)
-	d := store.device(t)
-	restore := d.image()
-	d.say("bridge/1", "closed").send()
-	restore()
-	d.say("road/1", "open").say("bridge/1", "open").send()
-	all := store.all()
-	closed, open := all[0], all[len(all)-1]
-	knownissue.Shows(t, "running-clone-shares-a-witness", closed.Witness == open.Witness && closed.Boot == open.Boot && open.Seq > closed.Seq,
-		"the original's closure is %s %d, and the clone's all-clear %s %d", closed.Boot, closed.Seq, open.Boot, open.Seq)
-}
-
 func TestABridgesReplayOfATopicsLastMessage(t *testing.T) {
 	f := newFeed(t)
 	f.live(status("a", "closed", 1, true))

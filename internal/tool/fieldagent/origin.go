@@ -42,7 +42,8 @@ func (t *txn) settleIn(o *outbox) {
 
 // becomeCopy leaves to the original its name as a witness, and its session at the broker.
 func (t *txn) becomeCopy() {
-	t.Witness, t.Session, t.Pool = "copy-"+strings.ToLower(t.State.Boot[:6]), t.State.Boot, word{}
+	t.takeNewWitness()
+	t.Session = t.State.Boot
 	left := ""
 	if t.get(metaTable, []byte(topicsKey)) != nil {
 		left = ". It leaves its session at the broker to the original: if there is none, the messages queued there are lost"
@@ -54,6 +55,9 @@ func (t *txn) becomeCopy() {
 		t.remove(metaTable, []byte(key))
 	}
 }
+
+// takeNewWitness is for a boot that has just begun.
+func (t *txn) takeNewWitness() { t.Witness, t.Pool = "copy-"+strings.ToLower(t.State.Boot[:6]), word{} }
 
 // identifiers are the kinds by which a machine is known, from the surest down. A board keeps its serial number when a card
 // is changed. Makers give many machines one firmware id, so that needs the cards to agree. A stateless system makes up a

@@ -43,6 +43,10 @@ type memory struct {
 	// Pool stands for the reports of a folder of format 1 that listened to a broker. If it is not Pooled, it is only a boot that may be theirs.
 	Pool word `json:"pool,omitzero"`
 
+	// Forgotten is the highest number that may be saved on a fact whose words do not say so. It means nothing until Numbered.
+	Forgotten uint64 `json:"forgotten,omitzero"`
+	Numbered  bool   `json:"numbered,omitzero"`
+
 	Spare spare `json:"spare,omitzero"`
 
 	counts
@@ -91,7 +95,9 @@ func (o *outbox) change(do func(*txn) error) error {
 		t.committed = t.Last
 		t.Clock.advance(o.uptime(), t.wall, t.Waiting == 0, &t.State.Token)
 		t.now, o.now = t.Clock.Reads, t.Clock.Reads
-		t.settleIn(o)
+		if t.settleIn(o); !t.Numbered {
+			t.forgetNumbers()
+		}
 		if err := do(t); err != nil || t.err != nil || !t.changed && t.State == before.State && t.counts == before.counts {
 			return err
 		}

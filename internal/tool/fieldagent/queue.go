@@ -71,7 +71,9 @@ func (q *queue) Page(after uint64, limit int) (p client.Stretch, err error) {
 				break
 			}
 			if place := binary.BigEndian.Uint64(key); !sent[place] {
-				p.Entries, p.Places, size = append(p.Entries, t.entry(value)), append(p.Places, place), size+len(value)
+				e := t.entry(value)
+				e.Follows = t.follows(&e)
+				p.Entries, p.Places, size = append(p.Entries, e), append(p.Places, place), size+len(value)
 				q.page = append(q.page, settlement{place: place, sum: crc32.ChecksumIEEE(value)})
 			}
 		}
@@ -87,7 +89,7 @@ func (q *queue) Page(after uint64, limit int) (p client.Stretch, err error) {
 func (q *queue) Settle(results []client.Result) error {
 	q.mu.Lock()
 	for i, r := range results {
-		if !r.Retry {
+		if !r.Retry || mayShowClone(&r) {
 			q.page[i].result = r
 			q.unwritten = append(q.unwritten, q.page[i])
 		}
@@ -118,9 +120,14 @@ func (q *queue) write() error {
 
 func (t *txn) settle(all []settlement) {
 	refused := map[uint64]bool{}
+	var unfollowed []settlement
 	for _, s := range all {
 		value := t.get(outboxTable, number(s.place))
 		if value == nil || crc32.ChecksumIEEE(value) != s.sum {
+			continue
+		}
+		if s.result.Retry {
+			unfollowed = append(unfollowed, s)
 			continue
 		}
 		e := t.entry(value)
@@ -128,13 +135,14 @@ func (t *txn) settle(all []settlement) {
 		if t.Waiting--; s.result.Saved() {
 			t.stand(s.place, &e, &s.result)
 		} else {
-			refused[e.Seq] = true
+			refused[e.Seq], t.Forgotten = true, max(t.Forgotten, e.Seq) // a store may remember that it let it through
 			t.refuse(Refusal{Seq: e.Seq, Reason: s.result.Error, Report: string(t.marshal(e.Observation))})
 		}
 		for _, warning := range s.result.Warnings {
 			t.warn("report %d was saved, but: %s", e.Seq, warning)
 		}
 	}
+	t.renameIfCloned(unfollowed)
 	if len(refused) > 0 {
 		t.freeKeys(func(seq uint64) bool { return refused[seq] })
 	}

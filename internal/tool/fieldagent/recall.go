@@ -135,7 +135,12 @@ func (t *txn) endAllClears(r *reminder, waiting map[string]bool) {
 		}
 		t.withdraw(&e, &word{Boot: x.Boot, Seq: x.Seq}, &r.By, r.Witness, x.HomeOnly || !r.By.Shared)
 		if waiting[string(fact)+x.Boot] = true; r.By.Shared && words != nil {
-			words = slices.DeleteFunc(words, func(w word) bool { return w.Boot == x.Boot })
+			highest := through(words)
+			if words = slices.DeleteFunc(words, func(w word) bool { return w.Boot == x.Boot }); len(words) > 0 {
+				words[len(words)-1].Through = highest
+			} else {
+				t.Forgotten = max(t.Forgotten, highest)
+			}
 			t.remember(wordsTable, r.Fact, t.marshal(words))
 		}
 	}

@@ -39,6 +39,7 @@ func (t *tables) upgradeFormat2() {
 			m.Pool = poolOf(&m)
 		}
 	}
+	m.Numbered = false // it kept no words
 	t.putJSON(metaTable, memoryKey, m)
 }
 

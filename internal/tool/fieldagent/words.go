@@ -23,6 +23,7 @@ type word struct {
 	Place    uint64        `json:"place"` // that it had in the outbox
 	Boot     string        `json:"boot"`
 	Seq      uint64        `json:"seq"`               // the boot's highest
+	Through  uint64        `json:"through,omitzero"`  // in the last word: the highest of any boot that is not in doubt
 	Value    string        `json:"value,omitzero"`    // a digest; none if it is a withdrawal
 	Date     time.Time     `json:"date,omitzero"`     // if its producer gave one
 	Accuracy time.Duration `json:"accuracy,omitzero"` // the most that Date may be ahead
@@ -185,16 +186,24 @@ func valueDigest(o *client.Observation) string {
 	return fmt.Sprintf("%.8x", digestOf(client.Observation{Value: o.Value}))
 }
 
+// isWord reports whether an entry is a producer's own report. Only the withdrawals that are made here have no reading.
+func isWord(e *client.Entry) bool {
+	return !e.Doubt && e.Repeats == nil && e.Ruling == nil && e.Bulletin == "" && !e.ObservedAt.IsZero()
+}
+
 // stand notes a report that has been saved, and withdraws the words of other boots that it replaces.
 func (t *txn) stand(place uint64, e *client.Entry, r *client.Result) {
-	// Only the withdrawals that are made here have no reading.
-	if e.Doubt || e.Repeats != nil || e.Ruling != nil || e.Bulletin != "" || e.ObservedAt.IsZero() {
+	if !isWord(e) {
 		return
 	}
 	fact, next := factOf(&e.Observation), t.wordOf(place, e, r)
 	next.Clear, next.Limit = t.isClear(&e.Observation), t.isLimit(&e.Observation)
 	next.Unread = t.terms == nil
 	words := t.wordsOn(fact)
+	highest := through(words)
+	if !next.inDoubt() {
+		highest = max(highest, e.Seq)
+	}
 	for _, x := range words {
 		switch {
 		case x.Pooled || x.Place > next.Place:
@@ -236,6 +245,7 @@ func (t *txn) stand(place uint64, e *client.Entry, r *client.Result) {
 		}
 		return true
 	})
+	words[len(words)-1].Through = highest
 	t.remember(wordsTable, fact, t.marshal(words[max(len(words)-wordsKept, 0):]))
 }
 
@@ -251,9 +261,12 @@ func (t *txn) withdraw(fact *client.Entry, w, later *word, witness string, homeO
 const factsKept = 200_000
 
 // remember puts a value that the agent can do without, at the price of a contested fact.
-func (t *tables) remember(of tableID, fact, value []byte) {
+func (t *txn) remember(of tableID, fact, value []byte) {
 	if t.get(of, fact) == nil {
 		if oldest := t.push(factOrderTable, append([]byte{byte(of)}, fact...), factsKept); oldest != nil {
+			if tableID(oldest[0]) == wordsTable {
+				t.Forgotten = max(t.Forgotten, through(t.wordsOn(oldest[1:])))
+			}
 			t.remove(tableID(oldest[0]), oldest[1:])
 		}
 	}

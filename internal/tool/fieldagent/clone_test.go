@@ -1,0 +1,121 @@
+package fieldagent
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"example.org/entente/client"
+	"example.org/entente/internal/testkit/knownissue"
+	"example.org/entente/internal/testkit/lab/labtest"
+)
+
+// A twin is one of two running machines with the same boot, files and hardware. They take turns at one folder.
+type twin struct {
+	*device
+	resume func()
+	last   map[string]string // by thing
+}
+
+func (w *twin) do(act func()) {
+	w.resume()
+	act()
+	w.resume = w.image()
+}
+
+func TestNoCloneOfARunningMachineEndsTheOthersClosure(t *testing.T) {
+	l := labtest.Start(t, 3, 1, "norvale")
+	for seed := range uint64(12) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		d := enrolDevice(t, l, fmt.Sprint("crew-", seed))
+		thing := func() string { return fmt.Sprint("bridge/", seed, "-", random.IntN(3)) }
+		reports := 0
+		say := func(thing, value string) {
+			o := client.Observation{Thing: thing, Attribute: "status", Value: client.Text(value), HomeOnly: random.IntN(8) == 0, Note: fmt.Sprint(reports)}
+			if reports++; random.IntN(5) == 0 {
+				o.ObservedAt = time.Now().Add(d.skipped)
+			}
+			_, err := d.open().Accept(Message{Observation: o})
+			must(t, err)
+		}
+		value := func() string { return []string{"closed", "open"}[random.IntN(2)] }
+		for range random.IntN(4) {
+			if say(thing(), value()); random.IntN(2) == 0 {
+				d.send()
+			}
+		}
+		twins := []*twin{{d, d.image(), map[string]string{}}, {d, d.image(), map[string]string{}}}
+		for range 10 {
+			w := twins[random.IntN(2)]
+			w.do(func() {
+				on, said := thing(), value()
+				say(on, said)
+				if w.last[on] = said; random.IntN(2) == 0 {
+					d.send()
+				}
+			})
+		}
+		for _, w := range twins {
+			w.do(d.send)
+		}
+		for _, w := range twins {
+			for on, said := range w.last {
+				if fact, err := l.Operator("norvale").Fact(t.Context(), on, "status"); err != nil || said == "closed" && fact.Value.Text != said {
+					t.Errorf("seed %d: one machine last said that %s is closed, and it is %s %s, %v", seed, on, fact.Status, fact.Value.Text, err)
+				}
+			}
+		}
+		saved := 0
+		must(t, l.Operator("norvale").Observations(t.Context(), func(o *client.Saved) error {
+			if o.Source == fmt.Sprint("crew-", seed) && !o.Withdrawn {
+				saved++
+			}
+			return nil
+		}))
+		if saved != reports {
+			t.Errorf("seed %d: %d reports were saved as %d", seed, reports, saved)
+		}
+	}
+
+	// Two reports are on their way at once, through different stores.
+	token, err := l.Operator("norvale").Enrol(t.Context(), client.Enrolment{Name: "racer", Authority: "Roads", Level: "officer"})
+	must(t, err)
+	for n := range 40 {
+		saved := make([]bool, 2)
+		var both sync.WaitGroup
+		for i, value := range []string{"closed", "open"} {
+			access := l.Networks["norvale"].Access()
+			access.Token, access.URLs = token, access.URLs[i:i+1]
+			c, err := client.New(access)
+			must(t, err)
+			both.Go(func() {
+				defer c.Close()
+				o := client.Observation{Seq: uint64(i + 1), Thing: fmt.Sprint("road/", n), Attribute: "status", Value: client.Text(value), Follows: new(uint64(0))}
+				receipt, err := c.Report(t.Context(), &client.Batch{Header: client.Header{Boot: "b"}, Observations: []client.Observation{o}})
+				saved[i] = err == nil && receipt.Results[0].Saved()
+			})
+		}
+		if both.Wait(); !slices.Contains(saved, false) {
+			t.Errorf("round %d: neither report met the other", n)
+		}
+	}
+}
+
+// The stores hold the same bytes as for one device whose disk was restored, which must be able to end its closure.
+func TestACloneThatHasRebooted(t *testing.T) {
+	l := labtest.Start(t, 1, 1, "norvale")
+	d := enrolDevice(t, l, "crew")
+	restore := d.image()
+	d.say("bridge/1", "closed").send()
+	restore()
+	d.boot = "second"
+	d.pass(l, time.Minute)
+	must(t, d.open().Refresh(t.Context()))
+	d.say("bridge/1", "open").send()
+	fact, err := l.Operator("norvale").Fact(t.Context(), "bridge/1", "status")
+	must(t, err)
+	knownissue.Limit(t, "rebooted-clone-shares-a-witness", fact.Value.Text == "open", "the bridge is %s %s", fact.Status, fact.Value.Text)
+}
