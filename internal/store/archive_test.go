@@ -324,7 +324,7 @@ func TestArchivesGoOnlyWhereTheyBelong(t *testing.T) {
 		w.boot()
 		a.populate(5)
 		ctx, backup, carried := w.Context(), a.backup(), a.carryOut(b, false)
-		token, err := a.identity().Token(trust.Claims{Role: trust.RoleReader, Name: "screen"})
+		token, err := a.operator.Root.Token(trust.Claims{Role: trust.RoleReader, Name: "screen"})
 		w.must(err)
 		reader := a.client(token, a.stores...)
 		failure := func(_ client.Loaded, err error) error { return err }

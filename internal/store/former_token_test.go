@@ -13,9 +13,9 @@ import (
 	"example.org/entente/client"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/treaty"
+	"example.org/entente/internal/platform/rpc"
 	"example.org/entente/internal/platform/trust"
 	"example.org/entente/internal/store"
-	"example.org/entente/internal/testkit/knownissue"
 	"example.org/entente/internal/testkit/memnet"
 )
 
@@ -35,6 +35,7 @@ func TestATokenThatAnotherSiteIssuesDoesNothing(t *testing.T) {
 			old.comeBack(known)
 			return n, old
 		},
+		"copied with its addresses": func(n *network) (_, _ *network) { return n, n.closedCopy() },
 		"rehearsed": func(n *network) (_, _ *network) {
 			room := n.testRoom()
 			for i, m := range n.stores {
@@ -52,6 +53,27 @@ func TestATokenThatAnotherSiteIssuesDoesNothing(t *testing.T) {
 			})
 		}
 	}
+}
+
+// closedCopy starts the stores' disks in a room that has the network's addresses, and no way out.
+func (n *network) closedCopy() *network {
+	w := &world{T: n.T, net: memnet.New(2, func(_, _ string) memnet.Path { return n.between })}
+	room := &network{world: w, name: n.name, operator: n.operator, clients: w.net.Start("room-clients", rpc.Peer{}), gateway: new(machine)}
+	for _, m := range n.stores {
+		to := &machine{name: m.name, disk: emptyDisk(0)}
+		to.disk.Restore(m.disk.Copy())
+		room.stores = append(room.stores, to)
+	}
+	n.networks = append(n.networks, room) // so that it ends with the story
+	room.comeBack(n.operator.State.Documents())
+	return room
+}
+
+// withoutSerial returns the token that an earlier release's store would have signed.
+func (n *network) withoutSerial(role, name string, grade int) string {
+	token, err := n.identity().Token(trust.Claims{Role: role, Name: name, Authority: "Roads", Level: treaty.ExampleLevel(n.name, grade)})
+	n.must(err)
+	return token
 }
 
 // anyToken enrols a name in the role that it begins with, directly or by a code.
@@ -81,10 +103,17 @@ func tokensOfTwoSites(w *world, random *rand.Rand, part func(*network) (actual, 
 		}
 	}
 	enrol(n, "early", true)
-	withNoSerial, err := n.identity().Token(trust.Claims{Role: trust.RoleCrew, Name: "veteran", Authority: "Roads", Level: treaty.ExampleLevel(n.name, 2)})
-	w.must(err)
-	honest[withNoSerial] = true
+	var neverEnrolled []string
+	for i, role := range roles[1:] {
+		name := fmt.Sprint(role, "-veteran")
+		n.anyToken(random, name)
+		honest[n.withoutSerial(role, name, 2)] = true
+		neverEnrolled = append(neverEnrolled, n.withoutSerial(role, name, 3), n.withoutSerial(roles[1+(i+1)%3], name, 2), n.withoutSerial(role, role+"-unknown", 2))
+	}
 	n, other := part(n)
+	for _, token := range neverEnrolled {
+		honest[token] = len(n.state().Losses()) > 0 // with no backup, they look like the veterans'
+	}
 	defer func() {
 		for _, m := range other.stores {
 			m.stop()
@@ -155,20 +184,85 @@ func TestAfterAMoveACrewReportsThoughItsEnrolmentIsOutOfReach(t *testing.T) {
 	})
 }
 
-func TestATokenThatAnotherSiteIssuedBeforeALossDoesNotWork(t *testing.T) {
-	inWorld(t, func(w *world) {
-		n := w.found("norvale", 3)
-		w.boot()
+// Two sites enrol in turns, among backups and losses. The network's own tokens always work. Another site's
+// work only if they were issued before a loss, and after the newest backup that was then restored.
+func TestALossExcusesOnlyTheTokensThatItMayHaveTaken(t *testing.T) {
+	for seed := range uint64(4) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			inWorld(t, func(w *world) { tokensAmongLosses(w, rand.New(rand.NewPCG(seed, 5)), seed%2 == 0) })
+		})
+	}
+}
+
+func tokensAmongLosses(w *world, random *rand.Rand, moved bool) {
+	n := w.found("norvale", 3)
+	w.boot()
+	var other *network
+	if moved {
 		old, known := n.leaveSite()
 		n.reachOf(old, memnet.Reset)
 		defer old.comeBack(known)()
-		token := old.enrol(old.source("stranger"))
+		other = old
+	} else {
+		other = n.closedCopy()
+	}
+	works, names := map[string]bool{}, 0
+	enrol := func(excused bool) {
 		time.Sleep(10 * time.Second)
+		for _, at := range []*network{n, other} {
+			names++
+			works[at.anyToken(random, fmt.Sprint([]string{"crew-", "reader-"}[random.IntN(2)], names))] = at == n || excused
+		}
+		time.Sleep(10 * time.Second)
+	}
+	// The backups are all of a release that gives serials.
+	works[n.withoutSerial(trust.RoleCrew, "unknown", 2)] = false
+	for range 2 {
+		enrol(false)
 		file := n.backup()
+		enrol(true)
 		n.loseEveryDisk()
 		n.refusesAsLost("may have lost")
+		if random.IntN(2) == 0 {
+			w.must(n.api().AcceptLoss(w.Context()))
+		}
 		n.restore(file)
-		_, err := n.client(token, n.stores...).Time(w.Context())
-		knownissue.Shows(w.T, "other-sites-token-goes-unchecked", err == nil, "a call with it gives %v", err)
+		enrol(false)
+		for _, token := range slices.Sorted(maps.Keys(works)) {
+			_, err := n.client(token, n.stores[random.IntN(3)]).Time(w.Context())
+			if claims, _ := n.stores[0].Board.CheckToken(token); works[token] && err != nil || !works[token] && !hasStatus(err, http.StatusUnauthorized) {
+				w.Errorf("the token of %s, which should work: %t, gets %v", claims.Name, works[token], err)
+			}
+		}
+	}
+}
+
+func TestACrewWhoseEnrolmentIsCutOffReportsWithoutDelay(t *testing.T) {
+	inWorld(t, func(w *world) {
+		n := w.found("norvale", 9)
+		w.boot()
+		tokens := []string{n.enrol(n.source("crew")), n.withoutSerial(trust.RoleSource, "crew", 2)}
+		holders := n.state().Map(n.name).Partitions[record.PartitionOf(store.PrivatePrefix+"source/crew")]
+		var rest []*machine
+		for _, m := range n.stores {
+			if !slices.Contains(holders, m.name) {
+				rest = append(rest, m)
+			}
+		}
+		for _, m := range rest {
+			for _, name := range holders {
+				w.net.Cut(m.name, name, memnet.Silent)
+				w.net.Cut(name, m.name, memnet.Silent)
+			}
+		}
+		time.Sleep(30 * time.Second)
+		for _, m := range rest {
+			for _, token := range tokens {
+				began := time.Now()
+				if _, err := n.client(token, m).Time(w.Context()); err != nil || time.Since(began) > time.Second {
+					w.Errorf("%s takes %v, and answers %v", m.name, time.Since(began), err)
+				}
+			}
+		}
 	})
 }

@@ -32,6 +32,7 @@ const (
 	kindLoss             = "loss"
 	kindLossEnd          = "loss-end"
 	kindLossClaim        = "loss-claim"
+	kindRestoration      = "restoration"
 	kindRevocation       = "revocation"
 	kindHomeRevocation   = "home-revocation"
 	kindTokenRevocation  = "token-revocation"
@@ -88,6 +89,7 @@ var kinds = []kind{
 	{name: kindLoss, newBody: fresh[Loss], byStore: true, homeOnly: true},
 	{name: kindLossEnd, newBody: fresh[lossEnd], byStore: true, homeOnly: true},
 	{name: kindLossClaim, newBody: fresh[lossClaim], byRoot: true, homeOnly: true},
+	{name: kindRestoration, newBody: fresh[Restoration], byStore: true, homeOnly: true},
 	{name: kindHomeRevocation, newBody: fresh[homeRevocation], byRoot: true, byStore: true, homeOnly: true},
 	{name: kindRevocation, newBody: fresh[revocation], byRoot: true, byStore: true, budgetMiB: 32, overdraws: true},
 	{name: kindTokenRevocation, newBody: fresh[revocation], byRoot: true, byStore: true, homeOnly: true},

@@ -116,7 +116,7 @@ func (s *losses) EndLosses(id *trust.Identity, how string) []Document {
 
 // OfLoss reports whether the document declares, claims or ends a loss.
 func (h Held) OfLoss() bool {
-	return h.Kind == kindLoss || h.Kind == kindLossEnd || h.Kind == kindLossClaim
+	return h.Kind == kindLoss || h.Kind == kindLossEnd || h.Kind == kindLossClaim || h.Kind == kindRestoration
 }
 
 // WithoutLosses returns the other documents.

@@ -44,6 +44,8 @@ type Label struct {
 	Revoked int `cbor:",omitempty"`
 	// Losses differs between two backups of a network that has lost data between them.
 	Losses string `cbor:",omitempty"`
+	// Version is the cluster version at which a backup was made.
+	Version int `cbor:",omitempty"`
 	// Unconfirmed means that a backup may lack what only a store that was away holds.
 	Unconfirmed bool `cbor:",omitempty"`
 	// Salvaged means that it has what one stopped store held, and so no inventory.

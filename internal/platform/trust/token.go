@@ -96,14 +96,14 @@ func (k *keyholder) SerialToken(c Claims, serial string) (string, error) {
 	return tokenPrefix + tokenEncoding.EncodeToString(append(signed, k.Sign(tokenPurpose(k.anchor.Network), signed)...)), nil
 }
 
-// SerialOf returns that of a token which has passed its Check.
-func SerialOf(token string) string {
+// IssueOf returns the signer and the serial of a token which has passed its Check.
+func IssueOf(token string) (signer KeyID, serial string) {
 	raw, err := tokenEncoding.DecodeString(strings.TrimPrefix(token, tokenPrefix))
 	if err != nil || len(raw) < len(KeyID{})+ed25519.SignatureSize {
-		return ""
+		return signer, ""
 	}
-	_, serial := readClaims(raw)
-	return serial
+	_, serial = readClaims(raw)
+	return KeyID(raw), serial
 }
 
 func readClaims(raw []byte) (c Claims, serial string) {

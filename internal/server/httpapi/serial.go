@@ -29,7 +29,7 @@ func tokenFor(ctx context.Context, s *Server, c trust.Claims, request string) (a
 
 // refuseOtherSites refuses a token that a former site or a copy has issued.
 func refuseOtherSites(ctx context.Context, s *Server, token string, c trust.Claims, access Access, leased bool) error {
-	err := s.roster.Vouch(ctx, c, trust.SerialOf(token), leased, slices.Contains(access.Roles, trust.RoleSource))
+	err := s.roster.Vouch(ctx, c, token, leased, slices.Contains(access.Roles, trust.RoleSource))
 	if errors.Is(err, enrolment.ErrOtherSite) {
 		return problem(http.StatusUnauthorized, "Authorization: %v", err)
 	}

@@ -55,7 +55,7 @@ func (s *Service) Load(ctx context.Context, r io.Reader, how Loading) (answer.Lo
 	if err := in.Unlock(func(key []byte) ([]byte, error) { return s.decrypt(ctx, key) }); err != nil {
 		return answer.Loaded{}, err
 	}
-	u := &unloader{service: s, maker: in.Label.Network, carried: carried, backup: !carried && !in.Label.Salvaged, damaged: how.Damaged, stolen: how.Stolen}
+	u := &unloader{service: s, label: in.Label, maker: in.Label.Network, carried: carried, backup: !carried && !in.Label.Salvaged, damaged: how.Damaged, stolen: how.Stolen}
 	u.progressed = func() {
 		if done := u.result.Added + u.result.Held; how.toCome != nil {
 			how.toCome(max(in.Label.Owed, done)-done, max(in.Label.Urgent, done)-done)
@@ -92,6 +92,7 @@ func (s *Service) Load(ctx context.Context, r io.Reader, how Loading) (answer.Lo
 // An unloader loads one archive.
 type unloader struct {
 	service *Service
+	label   archive.Label
 	maker   string
 	carried bool
 	backup  bool
@@ -99,6 +100,7 @@ type unloader struct {
 	stolen  bool
 
 	progressed func()
+	lostBefore []string // the disks of the losses that a backup knows of
 
 	waiting [record.Partitions][]block.Block
 	size    int
@@ -111,6 +113,7 @@ func (u *unloader) refuse(why error) { u.result.Add(answer.Loaded{Refused: []str
 // documents leaves out, as an exchange with a partner does, those that do not count here.
 func (u *unloader) documents(ctx context.Context, docs []trust.Document) error {
 	if !u.carried {
+		u.lostBefore = append(u.lostBefore, metadata.LostDisks(docs)...)
 		past, _ := u.service.Board.State().Add(docs...) // only to learn how far its partitions had moved
 		if err := u.service.Store.BeginRestore(ctx, past); err != nil {
 			return err
@@ -270,7 +273,7 @@ func (u *unloader) inventory(ctx context.Context, v *inventory.Inventory) error 
 		u.result.Order = s.describeOrder(of.Network, v.Head.Point())
 		return u.countUnreturned(ctx, v)
 	} else if u.result.Lacking == 0 && !damaged {
-		return s.Store.EndRestore(ctx)
+		return u.endRestore(ctx, v.Head)
 	}
 	return nil
 }

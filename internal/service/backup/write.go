@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"example.org/entente/internal/base/version"
 	"example.org/entente/internal/cluster/metadata"
 	"example.org/entente/internal/federation/catalog"
 	"example.org/entente/internal/format/archive"
@@ -79,6 +80,7 @@ func (s *Service) writeArchive(ctx context.Context, w io.Writer, partner string,
 	if partner == "" {
 		signed := slices.DeleteFunc(slices.Clone(state.Held()), func(h metadata.Held) bool { return h.Anchor != state.Anchor() })
 		label.Extent, label.Revoked, label.Losses = archive.ExtentOf(own.Spans, len(signed)), state.RevocationsMade(), state.LossMark()
+		label.Version = version.Newest
 		label.Unconfirmed = slices.ContainsFunc(listings, func(l catalog.Listing) bool { return l.Unconfirmed })
 	}
 	out := &archiver{service: s, backup: partner == "", takes: func(h metadata.Held) bool { return h.Shared || partner == "" }}

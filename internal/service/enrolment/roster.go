@@ -36,7 +36,7 @@ type Roster struct {
 	teller *record.Teller
 	rolls  [record.Partitions]roll
 
-	vouched serialSet
+	vouched tokenSet
 }
 
 // New returns the roster of a store's network.

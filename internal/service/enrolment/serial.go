@@ -21,13 +21,15 @@ import (
 	"example.org/entente/internal/platform/trust"
 )
 
-// A former site and a rehearsal have the stores' keys, so their tokens are as well signed as the network's. Each has its own roster, though.
+// A former site and a copy have the stores' keys, so their tokens are as well signed as the network's. Each has its own roster, though.
 // So each token that a store issues has a serial, which the roster records. It says when the token was issued, and under which addresses of the nodes.
 
 const (
 	serialAttribute = "serial 1"
-	serialFormat    = "%x %d " // the addressing and the Unix time, and then a digest of the request
+	serialFormat    = "%x %d %d " // the addressing, the Unix times by the store's clock and the network's, and then a digest of the request
 
+	// savedWithin is how long after its date a serial may have been saved, and so be missing from a backup.
+	savedWithin     = 5 * time.Second
 	replicaPatience = 2 * time.Second
 )
 
@@ -44,6 +46,11 @@ func (r *Roster) Serials(ctx context.Context, all []trust.Claims, request string
 	if err != nil {
 		return nil, err
 	}
+	now, err := r.store.Keeper.Now(ctx)
+	if err != nil {
+		return nil, err
+	}
+	dated := now.Era.Label(time.Duration(now.Latest) * time.Millisecond)
 	serials, ofRequest := make([]string, len(all)), digest("serial of " + cmp.Or(request, rand.Text()))[:16]
 	var entries []entry
 	for i, c := range all {
@@ -51,7 +58,7 @@ func (r *Roster) Serials(ctx context.Context, all []trust.Claims, request string
 		if at := slices.IndexFunc(given, func(serial string) bool { return strings.HasSuffix(serial, ofRequest) }); at >= 0 {
 			serials[i] = given[at]
 		} else {
-			serials[i] = fmt.Sprintf(serialFormat, addressing(r.store.Board.State()), time.Now().Unix()) + ofRequest
+			serials[i] = fmt.Sprintf(serialFormat, addressing(r.store.Board.State()), time.Now().Unix(), dated.Unix()) + ofRequest
 		}
 		// It is saved again in a retry, since the first attempt may have reached no majority.
 		entries = append(entries, entry{key: key{sourcePrefix + c.Name, serialAttribute}, Value: serials[i]})
@@ -61,66 +68,95 @@ func (r *Roster) Serials(ctx context.Context, all []trust.Claims, request string
 
 func addressing(state *metadata.State) placement.Addressing { return state.LatestMap().Addressing() }
 
-// Vouch fails for a token that another site has issued. It asks the roster only about one from under other addresses, and only once.
-// A token that is older than a loss works, since that may have taken its serial. toReport says that the call is one which any source may make.
-func (r *Roster) Vouch(ctx context.Context, c trust.Claims, serial string, leased, toReport bool) error {
+// An issuance is what a store's token says of its making, and what that left in the roster.
+type issuance struct {
+	entry       entry
+	under       placement.Addressing
+	wall, dated time.Time // by the store's clock and the network's; zero if it has no serial
+}
+
+// issuanceOf reads what serialFormat wrote, or release 0.4.0, which gave one time. Earlier releases gave no serials, and left only the enrolment.
+func issuanceOf(c trust.Claims, serial string, present placement.Addressing) (_ issuance, ok bool) {
 	if serial == "" {
-		return nil // it is the root's, or an earlier release's
+		return issuance{entry: entry{key: key{sourcePrefix + c.Name, standingAttribute}, Value: standingOf(c)}, under: present}, true
 	}
-	under, issued, ok := parseSerial(serial)
+	fields := strings.Split(serial, " ")
+	if len(fields) < 3 {
+		return issuance{}, false
+	}
+	under, err := strconv.ParseUint(fields[0], 16, 64)
+	wall, second := strconv.ParseInt(fields[1], 10, 64)
+	dated, third := strconv.ParseInt(fields[len(fields)-2], 10, 64)
+	return issuance{
+		entry: entry{key: key{sourcePrefix + c.Name, serialAttribute}, Value: serial},
+		under: placement.Addressing(under), wall: time.Unix(wall, 0), dated: time.Unix(dated, 0),
+	}, cmp.Or(err, second, third) == nil
+}
+
+func (i issuance) isOlderThan(loss time.Time) bool {
+	return !i.wall.After(loss) || !i.dated.After(loss)
+}
+
+func (i issuance) isIn(backup *metadata.Restoration) bool {
+	if i.dated.IsZero() {
+		return backup.Version > 0 // by then every token had a serial
+	}
+	return i.dated.Add(savedWithin).Before(backup.At)
+}
+
+// Vouch fails for a token that another site has issued. It asks the roster once for each token that is the network's own.
+// One whose record a loss may have taken works. toReport says that the call is one which any source may make.
+func (r *Roster) Vouch(ctx context.Context, c trust.Claims, token string, leased, toReport bool) error {
+	if r.vouched.has(token) {
+		return nil
+	}
 	state := r.store.Board.State()
+	signer, serial := trust.IssueOf(token)
+	if state.WasRoot(signer) {
+		return nil
+	}
+	i, ok := issuanceOf(c, serial, addressing(state))
 	if !ok {
 		return ErrOtherSite
-	} else if under == addressing(state) {
+	}
+	p := record.PartitionOf(i.entry.Thing)
+	if state.MayHaveLost(p, i.isOlderThan, i.isIn) {
 		return nil
 	}
-	e := entry{key: key{sourcePrefix + c.Name, serialAttribute}, Value: serial}
-	p := record.PartitionOf(e.Thing)
-	if r.vouched.has(e) || slices.ContainsFunc(state.Losses(), func(l metadata.Loss) bool {
-		return issued <= l.Date().Unix() && slices.Contains(l.Partitions, p)
-	}) {
-		return nil
-	}
-	recorded := func(ctx context.Context, stale bool) (found, unconfirmed bool, _ error) {
-		answers, fresh, err := lookUp.Ask(ctx, r.store, []record.Partition{p}, stale, names{p: {e.Thing}})
-		if found = slices.Contains(slices.Concat(answers...), e); found {
-			r.vouched.add(e)
+	recorded := func(ctx context.Context, stale bool) (found bool, _ answer.Freshness, _ error) {
+		answers, fresh, err := lookUp.Ask(ctx, r.store, []record.Partition{p}, stale, names{p: {i.entry.Thing}})
+		if found = slices.ContainsFunc(slices.Concat(answers...), func(e entry) bool { return e.key == i.entry.key && e.Value == i.entry.Value }); found {
+			r.vouched.add(token)
 		}
-		return found, fresh.Unconfirmed, err
+		return found, fresh, err
 	}
 	// Any one replica can show that it was recorded, and only a majority that it was not.
 	soon, cancel := context.WithTimeout(ctx, replicaPatience)
 	defer cancel()
-	switch found, _, err := recorded(soon, true); {
+	here := i.under == addressing(state)
+	switch found, fresh, err := recorded(soon, true); {
 	case found:
 		return nil
-	case err != nil && (toReport || !leased) && state.LatestMap().Knows(under):
+	case err != nil && (here || (toReport || !leased) && state.LatestMap().Knows(i.under)):
 		return nil // the network has had those addresses, and its own sources and readers keep their writes and stale reads
+	case fresh.Stale && here && toReport:
+		return nil // the replica that is left may never have had it
 	case !leased:
 		return fmt.Errorf("%w: this store does not know the token, but has no majority", rpc.ErrUnavailable)
 	}
-	switch found, unconfirmed, err := recorded(ctx, false); {
+	switch found, fresh, err := recorded(ctx, false); {
 	case found:
 		return nil
 	case err != nil:
 		return err
-	case unconfirmed:
+	case fresh.Unconfirmed:
 		return fmt.Errorf("%w: the token is not known, but %s", rpc.ErrUnavailable, answer.UnconfirmedNote)
 	}
 	return ErrOtherSite
 }
 
-// parseSerial reads what serialFormat wrote. Every request comes here, and fmt.Sscanf is slow.
-func parseSerial(serial string) (under placement.Addressing, issued int64, ok bool) {
-	first, rest, _ := strings.Cut(serial, " ")
-	second, _, whole := strings.Cut(rest, " ")
-	digest, err := strconv.ParseUint(first, 16, 64)
-	issued, again := strconv.ParseInt(second, 10, 64)
-	return placement.Addressing(digest), issued, whole && err == nil && again == nil
-}
-
-// A serialSet has digests of the serials that Vouch has found in the roster.
-type serialSet struct {
+// A tokenSet has digests of the tokens that Vouch has found in the roster.
+type tokenSet struct {
 	mu      sync.RWMutex
 	digests map[[16]byte]struct{}
 }
@@ -128,24 +164,24 @@ type serialSet struct {
 // mostFound bounds their memory, at about 70 MB.
 const mostFound = 1 << 21
 
-func digestOf(e entry) [16]byte {
-	sum := sha256.Sum256([]byte(e.Thing + "\n" + e.Value))
+func digestOf(token string) [16]byte {
+	sum := sha256.Sum256([]byte(token))
 	return [16]byte(sum[:])
 }
 
-func (f *serialSet) has(e entry) bool {
-	id := digestOf(e)
+func (f *tokenSet) has(token string) bool {
+	id := digestOf(token)
 	f.mu.RLock()
 	defer f.mu.RUnlock()
 	_, has := f.digests[id]
 	return has
 }
 
-func (f *serialSet) add(e entry) {
+func (f *tokenSet) add(token string) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.digests == nil || len(f.digests) >= mostFound {
 		f.digests = map[[16]byte]struct{}{}
 	}
-	f.digests[digestOf(e)] = struct{}{}
+	f.digests[digestOf(token)] = struct{}{}
 }

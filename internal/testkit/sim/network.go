@@ -27,6 +27,7 @@ type network struct {
 	operator *admin.Network // used by one goroutine at a time
 	wrongBy  time.Duration  // all its wall clocks
 	minter   *trust.Identity
+	root     trust.Signer // of the clients' tokens
 	clients  *memnet.Host
 	devices  []*device
 	saved    host.Signal // raised when a device hears "saved"
@@ -73,6 +74,7 @@ func (w *world) found(name string, stores, copies, gateways int) *network {
 		n.install(spec.Name)
 	}
 	n.victim, n.minter = oneOf(w.random, n.stores...), n.stores[0].identity
+	n.root = n.operator.Root
 	w.networks = append(w.networks, n)
 	return n
 }
@@ -199,7 +201,7 @@ const patience = 10 * time.Second
 
 // client returns a client that calls the given stores.
 func (n *network) client(claims trust.Claims, stores ...*machine) *client.Client {
-	token, err := n.minter.Token(claims)
+	token, err := n.root.Token(claims)
 	config := client.Config{Token: token, Timeout: patience, Transport: freshnessNoter{n.clients}}
 	for _, m := range stores {
 		config.URLs = append(config.URLs, m.url())

@@ -285,6 +285,11 @@ func TestKeysRotateTwiceDuringACut(t *testing.T) {
 			n.devices[0].report(5)
 			w.must(n.operator.Add(n.stores[0].running().Board.State().Documents()...))
 			w.must(n.operator.RotateRoot())
+			n.publish()
+			n.root = n.operator.Root // the rotation has ended the former one's tokens
+			for _, d := range n.devices {
+				d.connect(n.allStores()...)
+			}
 			for _, m := range n.machines() {
 				w.must(n.operator.Rekey(m.name))
 				n.publish()
