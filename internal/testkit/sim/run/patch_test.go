@@ -7,17 +7,12 @@ import (
 
 // A mutation names the product's text, so an edit there can leave it behind.
 func TestPatchesFitTheProduct(t *testing.T) {
-	for name, m := range mutations {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			p, err := m.locate(t.Context())
-			if err == nil {
-				_, err = writeOverlay(t.Context(), filepath.Join(t.TempDir(), "overlay"), []patch{p})
-			}
-			if err != nil {
-				t.Error(err)
-			}
-		})
+	patches, err := switchesFor(t.Context(), mutations)
+	if err == nil {
+		_, err = writeOverlay(t.Context(), filepath.Join(t.TempDir(), "overlay"), patches)
+	}
+	if err != nil {
+		t.Error(err)
 	}
 }
 
