@@ -19,8 +19,21 @@ One side often hears of the other's upgrade first. It then answers 401, and the 
 
 I did not run the seeded test on the old code, which cannot make the partner's own signed call. Its unsigned half is the old marked test, which showed the leak, and the mutation `no-envelope` fails at its first try.
 
-**What remains** (`gateway-poses-as-an-older-partner`). A store of 0.4.0 signs no request, so the gateway's own request has the bytes of that partner's. The partner must go on linking, so it must be served. A gateway that drops the one document in which a partner states its upgrade, and makes unsigned calls for it, leaves the stores with the bytes of that same harmless story.
-Any other gateway, relay or drive that brings the document ends this, and so does the next treaty.
+**What remains** (`gateway-poses-as-an-older-partner`). A store of 0.4.0 signs no request, so the gateway's own request has the bytes of that partner's. The partner must go on linking, so it must be served.
+
+### A gateway hid an upgrade
+
+At first the stores took silence for 0.4.0, so a gateway that dropped the partner's one statement of its upgrade read on for ever. They now want proof of the old release, and not of the new one.
+
+| Option | Outcome |
+| --- | --- |
+| The basis of a summary, which already tells 0.3.0 from 0.4.0 | It names no nonce, so the gateway could keep an old answer. |
+| A mark in the nonce of a reading of the time | It takes bits from the nonce, which must not be foreseen. |
+| An exhibit hash of five bytes in that challenge | Chosen. Release 0.4.0 signs any of up to 32 bytes, and a later one only 32 or none. |
+| A question for every call | It would leave no window, and add a round trip to each fetch of a partner on 0.4.0. |
+
+An answer admits calls for 20 s from when it was asked for, and an open call renews it. That second part matters: the old code judged a call only as it began, so a watch that the gateway had opened in time outlived even the statement.
+The gateway keeps what it had for at most 20 s after the upgrade for new calls, and 65 s for open ones, if it holds the last answer back. It costs each store one reading every 15 s beside a partner on 0.4.0, and nothing beside a later one. Such a partner gets no reports while it cannot tell its own time.
 
 ## A relay withheld a retirement
 
@@ -68,5 +81,21 @@ So they are compared one by one, and fetched once if they differ in any way. A h
 
 My first version took a `View` of the logs in common, and found no fork in them. A view's scope is asked only about origins and lanes, and a sharing rule goes by lives.
 
-**What remains** (`withheld-kind-hides-a-fork`). Take a log with a record that is withheld from both its holders. To learn that their copies differ, one must first send the other some function of its copy. It cannot know that the other holds that log: a member that only says so sends the same request. Any function by which a holder can test its own copy lets that member test a guess at the withheld record, which the rule forbids.
+**What remained.** Take a log with a record that is withheld from both its holders. To learn that their copies differ, one must first send the other some function of its copy. It cannot know that the other holds that log: a member that only says so sends the same request. Any function by which a holder can test its own copy lets that member test a guess at the withheld record, which the rule forbids.
 A fingerprint of only the other records would show a difference, but a proof needs the seal and the block's hashes, which cover the withheld record too. Without a proof, one member's word would take another's all-clears away. Showing single blocks in place of whole logs would tell where in the log the withheld records lie, and a forker would put one in each block.
+
+### Comparing the other records
+
+[A second reader](true-limits.md) pointed out that an alarm needs no proof. So the holder of such a log now lists a fingerprint of its other records, and gives their hashes if that differs.
+
+| Option | Outcome |
+| --- | --- |
+| A digest of the origin's signature on each seal | True copies may have other seals, from another store or over joined blocks, so it shows no fork. |
+| A fingerprint alone | It compares only equal ranges, and these logs are no longer relayed, so a forker would give one member a record more. |
+| Hashes, with no ranges: one copy must contain the other | A closure that is replaced by a withheld report looks like a shorter copy. |
+| A password-authenticated exchange on the withheld records, and then the blocks | It gives a proof, but lets a stranger test one guess at each run, and a forker need only vary the withheld record too. |
+| Hashes and ranges: true copies differ by no more records than positions | Chosen. The ranges are those that inventories name already, less any blocks at either end that are wholly withheld. |
+
+It costs 9 bytes a record, at most once a day for each partition, and only for logs from before a rule that two members hold unevenly. The seeded test has 32 stories, of random blocks and lengths, about half of them forked.
+The origin is not convicted, and its all-clears still count: a member that invents hashes sends the same bytes, and could otherwise make any other overdrawn. A fork among the withheld reports alone is not found, and none of that kind is clear at either member.
+Nor is one found that hides a report from a member which also holds less of the log. That is a true copy with the report further on, which is plain withholding.

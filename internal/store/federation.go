@@ -46,7 +46,7 @@ func federate(s *Store) {
 		Put:            s.put, PutPieces: s.putPieces, Arriving: s.judging.Arriving, Fault: s.notePartnerFault, Publish: s.publishOwn,
 		IndexNames: func(ctx context.Context, odd []string) error { return pointAll(ctx, s.Spellings, odd) },
 	})
-	s.checker = &crosscheck.Checker{Board: s.Board, Ledger: s.ledger, Fetcher: s.fetcher, MayServe: exporter{s}.MayServe, Look: s.verifier.LookForForks}
+	s.checker = &crosscheck.Checker{Board: s.Board, Ledger: s.ledger, Fetcher: s.fetcher, MayServe: exporter{s}.MayServe, Look: s.verifier.LookForForks, Suspect: s.verifier.SuspectFork}
 	s.auditor = &verify.Auditor{
 		Identity: s.Identity, Board: s.Board, Keeper: s.Keeper, Peers: s.peers, Summaries: s.summaries, Save: s.saveAndJudge, Alarms: s.Alarms, Log: s.Log,
 		Core: s.cores.take, Merging: s.activity.merging, ImportPoint: s.importPoint, Losses: s.standing.LossCounts, Keeps: s.keeps, DiskRefused: s.standing.NoteRefusal,

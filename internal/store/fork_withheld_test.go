@@ -14,7 +14,6 @@ import (
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/rpc"
-	"example.org/entente/internal/testkit/knownissue"
 	"example.org/entente/internal/testkit/memnet"
 )
 
@@ -124,7 +123,79 @@ func TestNoMemberIsShownALogThatHasAKindWhichIsWithheldFromIt(t *testing.T) {
 		if a.plant(a.stores[0], forker.seal(1, 2, secret)); listed(w.Context()) != before || len(before) < 20 {
 			w.Errorf("the fingerprints were %x, and are now %x", before, listed(w.Context()))
 		}
-		unfound := b.raised("partner_overdrawn", true)()
-		knownissue.Shows(w.T, "withheld-kind-hides-a-fork", unfound != nil, "%v", unfound)
+		for _, n := range []*network{a, b} {
+			w.must(n.raised("fork", true)())
+		}
+		w.must(b.alarmed(thing)())
 	})
+}
+
+// In each story both hold a part of one log, which has a report that is withheld from both. Some positions differ, or none does.
+func TestAForkBesideAWithheldReportRaisesAnAlarmAndNoTrueCopyDoes(t *testing.T) {
+	seeds := uint64(4)
+	if testing.Short() {
+		seeds = 1
+	}
+	for seed := range seeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				random := rand.New(rand.NewPCG(seed, 1))
+				a, forker, b := w.besideAForker(false)
+				var forked, honest []frontier.Log
+				const stories = 8
+				for turn := range record.Partition(stories) { // each turn examines one partition of 32
+					near, p := "bridge/0", 32*turn
+					for i := 0; record.PartitionOf(near) != p; i++ {
+						near = fmt.Sprint("bridge/", i)
+					}
+					report := func(kind, value string) record.Record {
+						return forker.report("crew", 2, inThePartitionOf(near, kind), value)
+					}
+					one := []record.Record{report("substation", "closed"), report("road", "closed")}
+					for range 2 + random.IntN(8) {
+						one = append(one, report([]string{"road", "bridge", "substation"}[random.IntN(3)], "open"))
+					}
+					other, forks := slices.Clone(one), random.IntN(2) == 0
+					if forks { // the closure becomes an all-clear, or hides as a withheld report
+						other[1] = report([]string{"road", "substation"}[random.IntN(2)], "open")
+					}
+					// The one that lacks the closure may hold more of the log. If it was told of an all-clear instead, it may also hold less.
+					ends := []int{2 + random.IntN(len(one)-1), 2 + random.IntN(len(one)-1)}
+					if record.KindOf(other[1].Thing) == "substation" {
+						slices.Sort(ends)
+					}
+					var log frontier.Log
+					first := random.IntN(2)
+					for i, history := range [][]record.Record{one, other} {
+						n := []*network{a, b}[(first+i)%2]
+						for from, to := 0, 0; from < ends[i]; from = to {
+							to = from + 1 + random.IntN(ends[i]-from)
+							sealed := forker.seal(1, uint64(from), slices.Clone(history[from:to])...)
+							n.plant(n.stores[0], sealed)
+							log = sealed.Span.Log
+						}
+					}
+					if forks {
+						forked = append(forked, log)
+					} else {
+						honest = append(honest, log)
+					}
+				}
+				w.cut(a, b, memnet.Whole)
+				told := map[frontier.Log]bool{}
+				for range 2*stories + 2 {
+					time.Sleep(time.Minute)
+					for _, log := range slices.Concat(forked, honest) {
+						told[log] = told[log] || a.alarmed(log.String()+".")() == nil || b.alarmed(log.String()+".")() == nil
+					}
+				}
+				for _, log := range slices.Concat(forked, honest) {
+					if told[log] != slices.Contains(forked, log) {
+						w.Errorf("%s: alarm %t", log, told[log])
+					}
+				}
+				w.must(a.raised("partner_overdrawn", false)())
+			})
+		})
+	}
 }

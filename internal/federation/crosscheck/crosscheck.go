@@ -1,11 +1,12 @@
 // Package crosscheck finds two histories of one log that went to different stores.
 //
 // Every exchange compares ranges, and not what is in them, so those histories would never meet. Stores therefore compare
-// fingerprints, and where those differ, one fetches the other's blocks and looks. Only signed blocks raise an alarm.
+// fingerprints, and where those differ, one fetches the other's blocks and looks. Only signed blocks convict their origin.
 //
 // The logs that both may have come to have the same ranges, so they share one fingerprint for each partition.
 // Those that a sharing rule keeps from either do not, and are compared one by one (withheld.go).
 // A fingerprint would let its reader test a guess, so none covers a record that is withheld from it.
+// Nor is the block of such a record shown, so a log that has one is compared by its other records, and a difference only raises an alarm (sifted.go).
 package crosscheck
 
 import (
@@ -52,11 +53,14 @@ type Checker struct {
 	MayServe func(partner string) error
 	// Look reports each of some blocks that contradicts what is held.
 	Look func([]block.Block) error
+	// Suspect reports that a partner's copy of a log contradicts what is held, by that partner's word. Things has some that the partner lacks.
+	Suspect func(log frontier.Log, partner string, things []string)
 
 	examined [record.Partitions]time.Time
 	compared map[listKey]comparison
 	tallies  sync.Map // tallyKey -> logstore.Tally, where some of the origin's logs are left out
 	surveys  sync.Map // frontier.Log -> survey
+	sifting  sync.Mutex
 }
 
 type tallyKey struct {
@@ -69,6 +73,7 @@ func (c *Checker) Register(home, partner *http.ServeMux) {
 	callFingerprints.Handle(home, peers.FromStore(c.serveFingerprints))
 	callFingerprints.Handle(partner, c.serveFingerprints)
 	callLists.Handle(partner, c.serveLists)
+	callSifted.Handle(partner, c.serveSifted)
 }
 
 // common returns the test for logs that both home and another network may have. For home itself, that is all the shared ones.

@@ -14,19 +14,34 @@ import (
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/sharing"
 	"example.org/entente/internal/platform/rpc"
-	"example.org/entente/internal/storage/logstore"
 )
 
 // callLists asks for the list of each of some partitions, unless it has the digest that is given.
 const callLists rpc.Method[map[record.Partition]uint64, map[record.Partition]list] = "store/log-fingerprints"
 
-// A list has each log of a third network that a store Shows to a partner, and that they do not have in common.
+// A list has each log of a third network that a store and a partner do not have in common, and in which is a record that the partner may have.
 type list []logFingerprint
 
 type logFingerprint struct {
 	_       struct{} `cbor:",toarray"`
 	Spans   []frontier.Span
 	Records uint64
+	// Without has the kinds that are left out, if the log has a record of one of them. Such a log cannot be shown (sifted.go).
+	Without []string
+}
+
+func fingerprintOf(s survey, withheld []string) logFingerprint {
+	rest := s.without(withheld)
+	f := logFingerprint{Records: rest.sum.Lo}
+	for _, span := range s.spans {
+		if span.Range = span.Range.Within(rest.reach); span.Len() > 0 {
+			f.Spans = append(f.Spans, span)
+		}
+	}
+	if s.hasAny(withheld) {
+		f.Without = withheld
+	}
+	return f
 }
 
 func (l list) digest() uint64 {
@@ -47,58 +62,24 @@ type comparison struct {
 	at     time.Time
 }
 
-// A survey is what one log was found to hold.
-type survey struct {
-	tally      logstore.Tally
-	restricted []string // the kinds that were looked for
-	found      []string
-}
-
-// survey reads a log only if it has grown, or its origin's restricted kinds have changed.
-func (c *Checker) survey(rules *sharing.Rules, log frontier.Log) (survey, error) {
-	kept, _ := c.surveys.Load(log)
-	was, _ := kept.(survey)
-	s := survey{restricted: rules.Restricted(log.Origin)}
-	if slices.Equal(was.restricted, s.restricted) && slices.Equal(was.tally.Spans, c.Ledger.Frontier(log.Partition).Held(log).Spans(log)) {
-		return was, nil
-	}
-	var err error
-	if s.tally, err = c.Ledger.TallyOf(log.Partition, log.Origin, func(other frontier.Log) bool { return other == log }, was.tally); err != nil {
-		return s, err
-	}
-	for _, span := range s.tally.Spans {
-		if err := c.Ledger.Replay(span, func(_ frontier.Span, things logstore.Things) error {
-			return things(func(records []record.Record) bool {
-				if i := sharing.Among(s.restricted, records[0].Thing); i >= 0 && !slices.Contains(s.found, s.restricted[i]) {
-					s.found = append(s.found, s.restricted[i])
-				}
-				return true
-			})
-		}); err != nil {
-			return s, err
-		}
-	}
-	c.surveys.Store(log, s)
-	return s, nil
-}
-
-// shown returns what a partner may be shown of a third network's log: all that is held if it may have the log, or if the
-// log is from before a rule and proves to have nothing that is withheld from it. The partner can tell that much by the copies that it gets.
-func (c *Checker) shown(state *metadata.State, log frontier.Log, partner string) logstore.Tally {
+// surveyFor returns what a third network's log holds, if a partner may be told of it at all, and those of its kinds that are withheld from the partner.
+func (c *Checker) surveyFor(state *metadata.State, log frontier.Log, partner string) (s survey, withheld []string) {
 	rules := state.Sharing()
 	if !log.Lane.Shared() || log.Origin == state.Home() || log.Origin == partner || state.Withholds(log.Origin, partner) || !rules.MayName(log, partner) {
-		return logstore.Tally{}
+		return survey{}, nil
 	}
 	s, err := c.survey(rules, log)
-	if err != nil || slices.ContainsFunc(s.found, func(kind string) bool { return rules.Withholds(log.Origin, kind, partner) }) {
-		return logstore.Tally{}
+	if err != nil {
+		return survey{}, nil
 	}
-	return s.tally
+	return s, slices.DeleteFunc(slices.Clone(s.restricted), func(kind string) bool { return !rules.Withholds(log.Origin, kind, partner) })
 }
 
-// Shows reports whether a partner may be sent a span so that it can compare it with its own.
+// Shows reports whether a partner may be sent a span so that it can compare it with its own: if it may have the log, or if the
+// log is from before a rule and proves to have nothing that is withheld from it. The partner can tell that much by the copies that it gets.
 func (c *Checker) Shows(span frontier.Span, partner string) bool {
-	return slices.ContainsFunc(c.shown(c.Board.State(), span.Log, partner).Spans, func(held frontier.Span) bool { return held.Range.Contains(span.Range) })
+	s, withheld := c.surveyFor(c.Board.State(), span.Log, partner)
+	return !s.hasAny(withheld) && slices.ContainsFunc(s.spans, func(held frontier.Span) bool { return held.Range.Contains(span.Range) })
 }
 
 func (c *Checker) serveLists(ctx context.Context, known map[record.Partition]uint64) (map[record.Partition]list, error) {
@@ -113,8 +94,8 @@ func (c *Checker) serveLists(ctx context.Context, known map[record.Partition]uin
 		for _, e := range c.Ledger.Frontier(p).Only(func(log frontier.Log) bool { return !inCommon(log) }) {
 			if err := ctx.Err(); err != nil {
 				return nil, err
-			} else if t := c.shown(state, e.Log, partner); len(t.Spans) > 0 {
-				l = append(l, logFingerprint{Spans: t.Spans, Records: t.Sum.Lo})
+			} else if f := fingerprintOf(c.surveyFor(state, e.Log, partner)); len(f.Spans) > 0 {
+				l = append(l, f)
 			}
 		}
 		if l.digest() != digest {
@@ -153,13 +134,13 @@ func (c *Checker) checkWithheld(ctx context.Context, partner string, store rpc.E
 		if !changed {
 			continue
 		}
-		spans := c.unlike(state.Sharing(), p, l)
-		if len(spans) > 0 && time.Since(c.examined[p]) < lookAgainAfter {
+		unlike := c.unlike(state.Sharing(), p, l)
+		if len(unlike) > 0 && time.Since(c.examined[p]) < lookAgainAfter {
 			continue
-		} else if err := c.examine(ctx, fetch.CallToCompare, store, spans); err != nil {
+		} else if err := c.examineListed(ctx, partner, store, unlike); err != nil {
 			return err
 		}
-		if c.compared[listKey{p, partner}] = (comparison{l.digest(), time.Now()}); len(spans) > 0 {
+		if c.compared[listKey{p, partner}] = (comparison{l.digest(), time.Now()}); len(unlike) > 0 {
 			c.examined[p] = time.Now()
 			return nil
 		}
@@ -167,20 +148,31 @@ func (c *Checker) checkWithheld(ctx context.Context, partner string, store rpc.E
 	return nil
 }
 
-// unlike returns a list's spans of the logs of which this store holds some part, but not the same.
-func (c *Checker) unlike(rules *sharing.Rules, p record.Partition, theirs list) (spans []frontier.Span) {
+// unlike returns those of a list's logs of which this store holds some part, but not the same records.
+func (c *Checker) unlike(rules *sharing.Rules, p record.Partition, theirs list) list {
 	held := c.Ledger.Frontier(p)
-	for _, f := range theirs {
+	return slices.DeleteFunc(slices.Clone(theirs), func(f logFingerprint) bool {
 		if len(f.Spans) == 0 {
-			continue
+			return true
 		}
 		log := f.Spans[0].Log
 		if log.Origin == c.Ledger.Home || !log.Lane.Shared() || len(held.Held(log)) == 0 {
-			continue
+			return true
 		}
-		if ours, err := c.survey(rules, log); err == nil && (ours.tally.Sum.Lo != f.Records || !slices.Equal(ours.tally.Spans, f.Spans)) {
-			spans = append(spans, f.Spans...)
+		ours, err := c.survey(rules, log)
+		return err != nil || ours.without(f.Without).sum.Lo == f.Records
+	})
+}
+
+// examineListed fetches the blocks of the logs that can be shown, and compares the others by their records' hashes.
+func (c *Checker) examineListed(ctx context.Context, partner string, store rpc.Endpoint, logs list) error {
+	var shown []frontier.Span
+	for _, f := range logs {
+		if len(f.Without) == 0 {
+			shown = append(shown, f.Spans...)
+		} else if err := c.examineSifted(ctx, partner, store, f.Spans[0].Log); err != nil {
+			return err
 		}
 	}
-	return spans
+	return c.examine(ctx, fetch.CallToCompare, store, shown)
 }

@@ -50,6 +50,17 @@ func (v *Verifier) reportFork(heads ...block.Head) {
 	}
 }
 
+// SuspectFork tells of a fork for which there is only a partner's word. That convicts nobody.
+func (v *Verifier) SuspectFork(log frontier.Log, partner string, things []string) {
+	var about string
+	if len(things) > 0 {
+		about = fmt.Sprintf(" It lacks reports on %q.", things)
+	}
+	v.Alarms.Note(alarmFork, "word of "+partner,
+		"%s says that it holds another history of log %s.%s A sharing rule keeps the proof from crossing, so the all-clears of %s still count. Ask both operators, and cap its weight if in doubt.",
+		partner, log, about, log.Origin)
+}
+
 // LookForForks reports each of some blocks that its origin signed, and that contradicts what is held.
 func (v *Verifier) LookForForks(blocks []block.Block) error {
 	for _, c := range checksOf(blocks) {
