@@ -2,21 +2,28 @@ package store_test
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"io"
 	"math/rand/v2"
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"example.org/entente/internal/base/wire"
+	"example.org/entente/internal/cluster/metadata"
 	"example.org/entente/internal/cluster/route"
+	"example.org/entente/internal/federation/attest"
 	"example.org/entente/internal/federation/envelope"
 	"example.org/entente/internal/federation/fetch"
 	"example.org/entente/internal/format/block"
 	"example.org/entente/internal/platform/rpc"
+	"example.org/entente/internal/store"
 	"example.org/entente/internal/testkit/knownissue"
+	"example.org/entente/internal/testkit/memnet"
 )
 
 // callsThrough is the transport of the network's own calls to another, as that one's gateway hands them on.
@@ -96,20 +103,82 @@ func (e *eavesdropper) RoundTrip(r *http.Request) (_ *http.Response, err error) 
 	return e.RoundTripper.RoundTrip(r)
 }
 
-func TestAGatewayCannotReadWhatIsForAPartnerOnceItsUpgradeIsKnown(t *testing.T) {
+// tellsTheTimeAsAnOldRelease makes calls sign a reading over any challenge, as release 0.4.0 does, for as long as old says so.
+func (n *network) tellsTheTimeAsAnOldRelease(calls *http.ServeMux, old func() bool) {
+	type challenge struct {
+		_              struct{} `cbor:",toarray"`
+		Nonce, Exhibit []byte
+	}
+	rpc.Method[challenge, []any]("time/cross").Handle(calls, func(ctx context.Context, c challenge) ([]any, error) {
+		now, err := n.stores[0].Keeper.Now(ctx)
+		if !old() && len(c.Exhibit) > 0 {
+			err = rpc.ErrRefused
+		}
+		body := wire.MustMarshal([]any{1, rpc.Caller(ctx).Network, c, now.Era, now.Earliest, now.Latest})
+		return []any{body, n.identity().KeyID(), n.identity().Sign("time reading", body)}, err
+	})
+}
+
+func TestAGatewayCannotReadWhatIsForAPartnerOnceItHasUpgraded(t *testing.T) {
+	for seed := range uint64(4) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				random := rand.New(rand.NewPCG(seed, 0))
+				n, partner := w.found("norvale", 1), w.found("tessaly", 1)
+				var upgraded atomic.Bool
+				calls := withoutDocuments(http.NewServeMux())
+				partner.tellsTheTimeAsAnOldRelease(calls, func() bool { return !upgraded.Load() })
+				partner.intercept(calls)
+				n.intercept(withoutDocuments(http.NewServeMux()))
+				w.link(n, partner)
+				w.bootUnderAnOldTreaty()
+				n.populate(1)
+				time.Sleep(time.Duration(10+random.IntN(60)) * time.Second)
+				gateway := forwarded{w.net.Start("a gateway that is taken over", n.operator.Nodes[n.gateway.name].Identity.Proof.Peer()), partner.name}
+				got := n.blocksRead(gateway)
+				knownissue.Limit(w.T, "gateway-poses-as-an-older-partner", got > 0, "it reads %d blocks", got)
+				watch, err := store.CallWatch.Open(w.Context(), rpc.Endpoint{Transport: gateway, URL: "https://" + n.stores[0].name + ":1"},
+					store.WatchRequest{Digests: true, Shortfalls: true, Challenge: attest.NewChallenge().Bytes()})
+				w.must(err)
+				defer watch.Close()
+				var ended atomic.Bool
+				go func() {
+					_, _ = io.Copy(io.Discard, watch)
+					ended.Store(true)
+				}()
+				if time.Sleep(time.Duration(60+random.IntN(60)) * time.Second); ended.Load() {
+					w.Fatal("the watch of a partner on 0.4.0 was broken off")
+				}
+
+				// The gateway passes on the partner's refusals, or drops every question.
+				if upgraded.Store(true); seed%2 == 1 {
+					w.cut(n, partner, memnet.Reset)
+				}
+				time.Sleep(20 * time.Second)
+				if got := n.blocksRead(gateway); got > 0 {
+					w.Errorf("it still reads %d blocks", got)
+				}
+				if time.Sleep(45 * time.Second); !ended.Load() || len(n.state().PartnersBefore(metadata.Protocol3)) == 0 {
+					w.Errorf("its watch has ended: %t; the partners that have stated no upgrade are %v", ended.Load(), n.state().PartnersBefore(metadata.Protocol3))
+				}
+			})
+		})
+	}
+}
+
+func TestUpgradedPartnersLinkThoughNeitherHearsOfTheOthersUpgrade(t *testing.T) {
 	inWorld(t, func(w *world) {
 		n, partner := w.found("norvale", 1), w.found("tessaly", 1)
+		for _, each := range w.networks {
+			each.intercept(withoutDocuments(http.NewServeMux()))
+		}
+		w.link(n, partner)
 		w.bootUnderAnOldTreaty()
 		n.populate(1)
-		time.Sleep(10 * time.Second)
+		w.await(time.Minute, partner.holds(counts{n.name: 1}))
 		gateway := w.net.Start("a gateway that is taken over", n.operator.Nodes[n.gateway.name].Identity.Proof.Peer())
-		got := n.blocksRead(forwarded{gateway, partner.name})
-		// The stores do not know of the partner's upgrade, so they answer as they must for one that has had none.
-		knownissue.Limit(w.T, "gateway-poses-as-an-older-partner", got > 0, "it reads %d blocks", got)
-		knownissue.Shows(w.T, "gateway-hides-an-upgrade", got > 0, "it reads %d blocks", got)
-		n.publish(partner.state().Statements("protocol")[0].Document)
 		if got := n.blocksRead(forwarded{gateway, partner.name}); got > 0 {
-			w.Errorf("it still reads %d blocks", got)
+			w.Errorf("the gateway reads %d blocks", got)
 		}
 	})
 }

@@ -37,7 +37,7 @@ type challenge struct {
 
 // serveCross signs this network's time. It vouches for nothing in the challenge.
 func (k *Keeper) serveCross(ctx context.Context, c challenge) (signedReading, error) {
-	if len(c.Exhibit) > sha256.Size {
+	if len(c.Exhibit) != 0 && len(c.Exhibit) != sha256.Size { // see oldReleaseMark
 		return signedReading{}, fmt.Errorf("%w: exhibit hash has %d bytes", rpc.ErrRefused, len(c.Exhibit))
 	}
 	now, err := k.Now(ctx)

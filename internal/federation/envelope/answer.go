@@ -50,7 +50,7 @@ func Open(next http.Handler) http.Handler {
 	})
 }
 
-// Require refuses a partner's call unless one of that partner's stores has signed it. Only a partner that has never stated Protocol3 need not sign.
+// Require refuses a partner's call unless one of that partner's stores has signed it. Only a partner that proves to run release 0.4.0 need not sign.
 func (g *Guard) Require(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		state, partner := g.State(), rpc.Caller(r.Context()).Network
@@ -60,8 +60,8 @@ func (g *Guard) Require(next http.Handler) http.Handler {
 				rpc.WriteError(w, fmt.Errorf("%w: the call is not proved to be from %.70q: %w", rpc.ErrUnavailable, partner, err))
 				return
 			}
-		} else if !isOpen(callOf(r)) && state.ProtocolWith(partner) >= metadata.Protocol3 {
-			http.Error(w, partner+" has stated that it runs Entente 0.5.0 or later, and the call is of an earlier release: upgrade all of its nodes", http.StatusUnauthorized)
+		} else if !isOpen(callOf(r)) {
+			g.serveUnsigned(w, r, partner, next)
 			return
 		}
 		next.ServeHTTP(w, r)

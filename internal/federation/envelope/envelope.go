@@ -11,6 +11,7 @@
 package envelope
 
 import (
+	"context"
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/ecdh"
@@ -20,6 +21,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 
 	"example.org/entente/internal/base/wire"
 	"example.org/entente/internal/cluster/metadata"
@@ -37,6 +39,10 @@ const (
 type Guard struct {
 	Identity *trust.Identity
 	State    func() *metadata.State
+	// AskIfOld returns nil if a partner has just proved that it runs release 0.4.0, and rpc.ErrRefused if it runs a later one. Each turn tries another way.
+	AskIfOld func(ctx context.Context, partner string, turn int) error
+
+	inquiries sync.Map // partner -> *inquiry
 }
 
 // A head goes before the body of a request.

@@ -46,6 +46,7 @@ func members(t testing.TB, upgraded bool) (all []*member) {
 		check(t, err)
 		m, mux := &member{Network: n}, http.NewServeMux()
 		m.guard = &envelope.Guard{Identity: n.Nodes["s"].Identity, State: func() *metadata.State { return n.State }}
+		m.guard.AskIfOld = func(context.Context, string, int) error { return nil }
 		callEcho.Handle(mux, func(_ context.Context, b []byte) ([]byte, error) { m.served++; return b, nil })
 		streamEcho.Handle(mux, func(_ context.Context, b []byte, w io.Writer) error {
 			m.served++

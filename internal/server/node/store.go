@@ -70,6 +70,7 @@ func (n *Node) openStore(c Config) (err error) {
 	}); err != nil {
 		return err
 	}
+	guard.AskIfOld = n.Keeper.AskIfOld
 	if n.Store, err = store.Open(store.Config{
 		Identity: c.Identity, Address: c.address(), Disk: disk,
 		Transport: c.Transport, Board: n.Board, Keeper: n.Keeper, Routes: routes, Log: c.Log, Alarms: n.Alarms, Cores: c.Cores, Budget: c.Budget,
