@@ -38,21 +38,16 @@ func (s *Server) acknowledge(ctx context.Context, in *body[apitypes.Acknowledgem
 	case fact.InputsDigest != a.Seen:
 		return out, problem(http.StatusConflict, "seen: the fact has changed since you read it; read it again")
 	}
-	stamper, err := s.newStamper(ctx, &header)
-	if err == nil {
-		err = s.turnTo(stamper, author, fact.Withheld.Mark, nil)
-	}
+	stamped, err := s.stampNow(ctx, author, &header, fact.Withheld.Mark)
 	if err != nil {
 		return out, err
 	}
-	if _, counts := s.Store.Policy().Counts(stamper.teller); !counts {
+	if _, counts := s.Store.Policy().Counts(stamped.Teller); !counts {
 		return out, problem(http.StatusForbidden, "the treaty does not map level %q", author.Level)
 	}
-	var stamped record.Record
-	stamper.stamp(&stamped, new(intake.Observation))
 	cites, _ := json.Marshal(map[string]any{"abroad": fact.Withheld.Abroad}) // a value always encodes
 	if err := cmp.Or(s.Store.Save(ctx, []record.Record{s.Board.State().SaltKey().Salted(record.Record{
-		Thing: at.Thing, Attribute: at.Attribute, Teller: stamper.teller, Seq: 1, Value: record.Value{Kind: record.Withdrawn}, ObservedAt: record.NoReading,
+		Thing: at.Thing, Attribute: at.Attribute, Teller: stamped.Teller, Seq: 1, Value: record.Value{Kind: record.Withdrawn}, ObservedAt: record.NoReading,
 		Stamp: stamped.Stamp, HomeOnly: true, Extra: &record.Extra{Note: a.Reason, Cites: string(cites), Ruling: record.NewTimedRuling(nil, 0)},
 	})})...); err != nil {
 		return out, err

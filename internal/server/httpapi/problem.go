@@ -18,6 +18,7 @@ import (
 	"example.org/entente/internal/platform/rpc"
 	"example.org/entente/internal/service/ordering"
 	"example.org/entente/internal/service/query"
+	"example.org/entente/internal/service/rulings"
 )
 
 // A Problem is the body of every failure (RFC 9457).
@@ -70,6 +71,9 @@ func (p *Problem) GetHeaders() http.Header {
 func (s *Server) problemOf(err error) *Problem {
 	if p, ok := errors.AsType[*Problem](err); ok {
 		return p
+	}
+	if r, ok := errors.AsType[*rulings.Refusal](err); ok {
+		return problem(refusalStatus[r.Cause], "%s", r.Detail)
 	}
 	if full, ok := errors.AsType[admission.Full](err); ok {
 		p := problem(http.StatusTooManyRequests, "this store is full, or this source has its share of it; nothing was done, so send the request again later")

@@ -124,7 +124,7 @@ func (s *Server) fact(ctx context.Context, in *factQuery) (answer.Fact, error) {
 	if text != nil || awaitsHistory(fact.Verdict) {
 		fact.Freshness = fact.Unpictured()
 	}
-	s.mark(ctx, &fact.Verdict, fact.Freshness)
+	s.rulings.Mark(ctx, &fact.Verdict, fact.Freshness)
 	tellOfTwins(&fact.Verdict, fact.Twins)
 	return fact, missing(err, fact.Freshness)
 }
@@ -155,7 +155,7 @@ func (s *Server) thing(ctx context.Context, in *thingQuery) (answer.Thing, error
 		thing.Freshness = thing.Unpictured()
 	}
 	for i := range thing.Facts {
-		s.mark(ctx, &thing.Facts[i], thing.Freshness)
+		s.rulings.Mark(ctx, &thing.Facts[i], thing.Freshness)
 		tellOfTwins(&thing.Facts[i], thing.Twins)
 	}
 	return thing, missing(err, thing.Freshness)

@@ -25,6 +25,7 @@ import (
 	"example.org/entente/internal/service/fairshare"
 	"example.org/entente/internal/service/ingest"
 	"example.org/entente/internal/service/query"
+	"example.org/entente/internal/service/rulings"
 	"example.org/entente/internal/service/snapshots"
 	"example.org/entente/internal/service/spelling"
 	"example.org/entente/internal/service/webhook"
@@ -53,6 +54,7 @@ type Server struct {
 	routes  map[string]Access
 	reader  *query.Reader
 	ingest  *ingest.Service
+	rulings *rulings.Service
 	roster  *enrolment.Roster
 	speller *spelling.Speller
 	loads   *snapshots.Memory
@@ -80,6 +82,7 @@ func New(c Config) *Server {
 		redemptions: rate.NewLimiter(redemptionRate, redemptionRate),
 		cases:       semaphore.NewWeighted(1), meters: newMeters(),
 	}
+	s.rulings = newRulings(s)
 	s.api = describe(s.Mux)
 	s.routeWrites()
 	s.routeReads()

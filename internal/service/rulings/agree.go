@@ -1,4 +1,4 @@
-package httpapi
+package rulings
 
 import (
 	"context"
@@ -17,7 +17,7 @@ type proposal struct {
 
 // agreeOn returns the plan that every try of a request carries out. Tries that overlap may find different inputs, and what a
 // ruling names is part of its id. A request with seen needs none of this, since it is refused if the inputs differ.
-func (s *Server) agreeOn(ctx context.Context, f *dossier, own plan) (plan, error) {
+func (s *Service) agreeOn(ctx context.Context, f *dossier, own plan) (plan, error) {
 	if f.Seen != "" || f.DryRun || len(own.records) == 0 {
 		return own, nil
 	}
@@ -26,7 +26,7 @@ func (s *Server) agreeOn(ctx context.Context, f *dossier, own plan) (plan, error
 		return own, err
 	}
 	proposed, _ := json.Marshal(proposal{own.shares, len(own.records), record.AppendRows(nil, stampedAs(own.records, record.Stamp{}))}) // it holds only text and numbers
-	agreed, err := s.ingest.Agree(ctx, f.Thing, own.records[0].Teller, question, string(proposed))
+	agreed, err := s.Ingest.Agree(ctx, f.Thing, own.records[0].Teller, question, string(proposed))
 	if err != nil || agreed == string(proposed) {
 		return own, err
 	}

@@ -1,4 +1,4 @@
-package httpapi
+package rulings
 
 import (
 	"context"
@@ -42,14 +42,14 @@ func tagOf(network string) string { return fmt.Sprintf("%016x", xxh3.HashString(
 // mostMarked bounds the inputs of a fact that gets a mark, since each read of it must then fetch them all.
 const mostMarked = 1000
 
-// mark lengthens the digest of a verdict on a summary, unless no picture point vouches for its entries.
-func (s *Server) mark(ctx context.Context, v *answer.Verdict, fresh answer.Freshness) {
+// Mark lengthens the digest of a verdict on a summary, unless no picture point vouches for its entries.
+func (s *Service) Mark(ctx context.Context, v *answer.Verdict, fresh answer.Freshness) {
 	if !v.FromSummary || v.InputCount > mostMarked {
 		return
 	}
 	inputs := v.Inputs
 	if len(inputs) < v.InputCount {
-		whole, err := s.reader.Fact(ctx, query.FactRequest{Thing: v.Thing, Attribute: v.Attribute, Limit: query.MaxLimit, Alone: true, Stale: fresh.Stale})
+		whole, err := s.Reader.Fact(ctx, query.FactRequest{Thing: v.Thing, Attribute: v.Attribute, Limit: query.MaxLimit, Alone: true, Stale: fresh.Stale})
 		if inputs = whole.Inputs; err != nil || whole.InputsDigest != v.InputsDigest || whole.NextOffset > 0 {
 			return // a ruling on it is then refused once the records have come
 		}
@@ -57,11 +57,11 @@ func (s *Server) mark(ctx context.Context, v *answer.Verdict, fresh answer.Fresh
 	v.InputsDigest += markOf(inputs, fresh.Imports, s.isUrgent(v.Thing), s.grain())
 }
 
-func (s *Server) isUrgent(thing string) bool {
-	return s.Board.State().Treaty().Urgent(record.KindOf(thing))
+func (s *Service) isUrgent(thing string) bool {
+	return s.Store.Board.State().Treaty().Urgent(record.KindOf(thing))
 }
 
-func (s *Server) grain() time.Duration {
+func (s *Service) grain() time.Duration {
 	return time.Duration(s.Store.Policy().GrainTicks()) * record.Tick
 }
 

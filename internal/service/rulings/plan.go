@@ -1,11 +1,10 @@
-package httpapi
+package rulings
 
 import (
 	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
-	"net/http"
 	"slices"
 	"time"
 
@@ -101,7 +100,7 @@ func (f *dossier) versionFor(p part) int {
 	return f.treaty
 }
 
-var errNoRuling = problem(http.StatusConflict, "withdrawn: you have made no ruling on this fact")
+var errNoRuling = refuse(Conflict, "withdrawn: you have made no ruling on this fact")
 
 func isHomeOnly(in answer.Input) bool { return in.HomeOnly }
 
@@ -152,23 +151,23 @@ func (f *dossier) privateAmong(inputs []answer.Input) bool {
 		}
 		values.Add(value, in.HomeOnly)
 	}
-	if !mayRead(f.author) {
+	if !f.author.MayRead {
 		return values.PrivateBlindly(f.value.Value, f.rule)
 	}
 	return values.Private(f.value.Value, f.rule)
 }
 
 // checkWords refuses a ruling whose reason or value would take the id of a home-only report abroad.
-func (s *Server) checkWords(ctx context.Context, records []record.Record) error {
+func (s *Service) checkWords(ctx context.Context, records []record.Record) error {
 	for _, r := range records {
 		if r.HomeOnly {
 			continue
 		}
 		for _, words := range [][2]string{{"reason", r.Extra.Note}, {"value", r.Value.Text}} {
-			if cited, err := s.ingest.CitedAtHome(ctx, homeonly.IDsIn(words[1])); err != nil {
+			if cited, err := s.Ingest.CitedAtHome(ctx, homeonly.IDsIn(words[1])); err != nil {
 				return err
 			} else if len(cited) > 0 {
-				return problem(http.StatusBadRequest, "%s: has the id of a home-only report, which must not leave this network; leave it out, or set home_only", words[0])
+				return refuse(Malformed, "%s: has the id of a home-only report, which must not leave this network; leave it out, or set home_only", words[0])
 			}
 		}
 	}

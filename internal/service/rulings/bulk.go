@@ -1,10 +1,9 @@
-package httpapi
+package rulings
 
 import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"net/http"
 	"slices"
 	"strings"
 
@@ -15,7 +14,6 @@ import (
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/treaty"
 	"example.org/entente/internal/model/verdict"
-	"example.org/entente/internal/platform/trust"
 	"example.org/entente/internal/service/query"
 )
 
@@ -29,14 +27,13 @@ const (
 	maxPreviewed = 16 << 10
 )
 
-// ruleBulk sends each entry the way of a single ruling.
-func (s *Server) ruleBulk(ctx context.Context, in *body[apitypes.Bulk]) (out apitypes.BulkRuled, _ error) {
-	b := &in.Body
+// RuleBulk sends each entry the way of a single ruling.
+func (s *Service) RuleBulk(ctx context.Context, b *apitypes.Bulk, author Author) (out apitypes.BulkRuled, _ error) {
 	switch {
 	case len(b.Rulings) == 0 || len(b.Rulings) > apitypes.MaxBulk:
-		return out, problem(http.StatusBadRequest, "rulings: give from 1 to %d", apitypes.MaxBulk)
+		return out, refuse(Malformed, "rulings: give from 1 to %d", apitypes.MaxBulk)
 	case treaty.Fold(b.Reason) == "" && !b.DryRun || len(b.Reason) > maxBulkReason:
-		return out, problem(http.StatusBadRequest, "reason: is required, and may have %d bytes", maxBulkReason)
+		return out, refuse(Malformed, "reason: is required, and may have %d bytes", maxBulkReason)
 	}
 	out.Results = make([]apitypes.BulkResult, len(b.Rulings))
 	var workers errgroup.Group
@@ -50,9 +47,8 @@ func (s *Server) ruleBulk(ctx context.Context, in *body[apitypes.Bulk]) (out api
 		}
 		given[key] = true
 		workers.Go(func() error {
-			if err := s.ruleEntry(ctx, b, result); err != nil {
-				p := s.problemOf(err)
-				result.Error, result.Retry = p.Detail, p.Status >= http.StatusTooManyRequests
+			if err := s.ruleEntry(ctx, b, author, result); err != nil {
+				result.Error, result.Retry = s.Explain(err)
 			}
 			return nil
 		})
@@ -61,30 +57,30 @@ func (s *Server) ruleBulk(ctx context.Context, in *body[apitypes.Bulk]) (out api
 }
 
 // factsOf returns each entry's fact under the first of its agreed ids.
-func (s *Server) factsOf(ctx context.Context, entries []apitypes.BulkEntry) (facts []answer.Key) {
+func (s *Service) factsOf(ctx context.Context, entries []apitypes.BulkEntry) (facts []answer.Key) {
 	var things []string
 	for _, entry := range entries {
 		things = append(things, entry.Thing)
 	}
-	agreed, _, _ := s.reader.Links.Agreed(ctx, true, things...) // an entry that cannot be read fails by itself
+	agreed, _, _ := s.Reader.Links.Agreed(ctx, true, things...) // an entry that cannot be read fails by itself
 	for i, entry := range entries {
 		facts = append(facts, answer.Key{Thing: agreed[i][0], Attribute: entry.Attribute})
 	}
 	return facts
 }
 
-func (s *Server) ruleEntry(ctx context.Context, b *apitypes.Bulk, result *apitypes.BulkResult) (err error) {
+func (s *Service) ruleEntry(ctx context.Context, b *apitypes.Bulk, author Author, result *apitypes.BulkResult) (err error) {
 	d := apitypes.Decision{Reason: cmp.Or(b.Reason, "preview"), DryRun: b.DryRun, RequestID: b.RequestID}
 	switch {
 	case (b.Undo || !b.DryRun) && result.Seen == "":
-		err = problem(http.StatusBadRequest, "seen: is required; a dry run gives it")
+		err = refuse(Malformed, "seen: is required; a dry run gives it")
 	case b.Undo:
 		d.Withdrawn = true
-		d.Seen, err = s.toUndo(ctx, b.RequestID, result)
+		d.Seen, err = s.toUndo(ctx, b.RequestID, author, result)
 	case b.DryRun:
 		err = s.previewEntry(ctx, result)
 	case result.Value == nil:
-		err = problem(http.StatusBadRequest, "value: is required; a dry run proposes one")
+		err = refuse(Malformed, "value: is required; a dry run proposes one")
 	}
 	if !b.DryRun {
 		result.Before = nil
@@ -95,12 +91,12 @@ func (s *Server) ruleEntry(ctx context.Context, b *apitypes.Bulk, result *apityp
 	if d.Thing, d.Attribute = result.Thing, result.Attribute; !b.Undo {
 		d.Value, d.Seen, d.Lasts = result.Value, result.Seen, b.Lasts
 	}
-	ruled, err := s.rule(ctx, &body[apitypes.Decision]{d})
+	ruled, err := s.Rule(ctx, &d, author)
 	if err != nil {
 		return err
 	}
-	if m := s.Board.State().Treaty().Mandate(record.KindOf(d.Thing)); !b.Undo && m != nil && m.Together && ruled.Rule != verdict.Ruled.String() &&
-		s.reader.Withholding(d.Thing, m.By) == nil { // or it has a warning that it will not
+	if m := s.Store.Board.State().Treaty().Mandate(record.KindOf(d.Thing)); !b.Undo && m != nil && m.Together && ruled.Rule != verdict.Ruled.String() &&
+		s.Reader.Withholding(d.Thing, m.By) == nil { // or it has a warning that it will not
 		ruled.Warning = strings.TrimSpace(ruled.Warning + " It takes effect only once " + strings.Join(m.By, " and ") + " have ruled alike.")
 	}
 	result.After = &ruled
@@ -108,8 +104,8 @@ func (s *Server) ruleEntry(ctx context.Context, b *apitypes.Bulk, result *apityp
 }
 
 // readEntry gives a result its fact, with no inputs, and returns those.
-func (s *Server) readEntry(ctx context.Context, result *apitypes.BulkResult) ([]answer.Input, error) {
-	fact, err := s.fact(ctx, &factQuery{Thing: result.Thing, Attribute: result.Attribute, Limit: query.MaxLimit})
+func (s *Service) readEntry(ctx context.Context, result *apitypes.BulkResult) ([]answer.Input, error) {
+	fact, err := s.Fact(ctx, answer.Key{Thing: result.Thing, Attribute: result.Attribute})
 	if err != nil {
 		return nil, err
 	}
@@ -125,11 +121,11 @@ func (s *Server) readEntry(ctx context.Context, result *apitypes.BulkResult) ([]
 var errTooLong = byItself("it has too much to preview")
 
 func byItself(why string) error {
-	return problem(http.StatusConflict, "%s, so open it and decide it by itself", why)
+	return refuse(Conflict, "%s, so open it and decide it by itself", why)
 }
 
 // previewEntry completes an entry, and lists the inputs that its author must see.
-func (s *Server) previewEntry(ctx context.Context, result *apitypes.BulkResult) error {
+func (s *Service) previewEntry(ctx context.Context, result *apitypes.BulkResult) error {
 	inputs, err := s.readEntry(ctx, result)
 	if err != nil {
 		return err
@@ -155,7 +151,7 @@ func (s *Server) previewEntry(ctx context.Context, result *apitypes.BulkResult) 
 	}
 	var history answer.History
 	if ids != nil {
-		history, err = s.reader.Newest(ctx, query.NewestRequest{Key: fact.Key, Limit: 1, NotesOf: ids})
+		history, err = s.Reader.Newest(ctx, query.NewestRequest{Key: fact.Key, Limit: 1, NotesOf: ids})
 	}
 	listed := append(graver, others[:min(len(others), previewedInputs)]...)
 	if err != nil || lengthOf(listed, history.Notes) > maxPreviewed {
@@ -201,14 +197,14 @@ func mostCautious(rule *treaty.Rule, shown record.Value, inputs []answer.Input) 
 }
 
 // toUndo returns the present mark of an entry's fact, if the caller's last ruling on it was made with the entry. If that is withdrawn already, it completes the result.
-func (s *Server) toUndo(ctx context.Context, requestID string, result *apitypes.BulkResult) (seen string, _ error) {
+func (s *Service) toUndo(ctx context.Context, requestID string, author Author, result *apitypes.BulkResult) (seen string, _ error) {
 	inputs, err := s.readEntry(ctx, result)
 	if err != nil {
 		return "", err
 	}
-	author, fact := ctx.Value(claimsKey{}).(trust.Claims), result.Before
+	fact := result.Before
 	own := slices.DeleteFunc(inputs, func(in answer.Input) bool {
-		return in.Ruling == nil || in.Network != s.Identity.Network || in.Source != author.Name || in.Witness != ""
+		return in.Ruling == nil || in.Network != s.Network || in.Source != author.Name || in.Witness != ""
 	})
 	f := &dossier{Decision: &apitypes.Decision{RequestID: requestID}, own: own}
 	last := f.lastWords()
@@ -220,13 +216,13 @@ func (s *Server) toUndo(ctx context.Context, requestID string, result *apitypes.
 		return "", nil
 	}
 	if len(last) != 1 || last[0].Withdrawn || basisOf(last[0]).Seen != result.Seen {
-		return "", problem(http.StatusConflict, "your last word on it is not a ruling that this entry made")
+		return "", refuse(Conflict, "your last word on it is not a ruling that this entry made")
 	}
 	if len(slices.DeleteFunc(own, func(in answer.Input) bool { return in.Withdrawn })) == 1 {
 		return fact.InputsDigest, nil
 	}
 	// A withdrawal takes its author's earlier rulings too, and one of those may be all that holds a closure.
-	after, err := s.rule(ctx, &body[apitypes.Decision]{apitypes.Decision{Thing: fact.Thing, Attribute: fact.Attribute, Withdrawn: true, Seen: fact.InputsDigest, Reason: "preview", DryRun: true}})
+	after, err := s.Rule(ctx, &apitypes.Decision{Thing: fact.Thing, Attribute: fact.Attribute, Withdrawn: true, Seen: fact.InputsDigest, Reason: "preview", DryRun: true}, author)
 	if err == nil && !after.Hazard && !after.Queued {
 		err = byItself("that would take back your earlier ruling too, and leave it in no queue")
 	}

@@ -1,9 +1,8 @@
-package httpapi
+package rulings
 
 import (
 	"cmp"
 	"context"
-	"net/http"
 	"slices"
 
 	"example.org/entente/internal/format/answer"
@@ -12,7 +11,6 @@ import (
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/treaty"
 	"example.org/entente/internal/model/verdict"
-	"example.org/entente/internal/platform/trust"
 	"example.org/entente/internal/service/query"
 )
 
@@ -21,7 +19,7 @@ type dossier struct {
 	*apitypes.Decision
 	network string
 	saltKey record.SaltKey
-	author  trust.Claims
+	author  Author
 	terms   *treaty.Treaty
 	rule    *treaty.Rule
 	treaty  int            // the version that its ruling must state, if any
@@ -42,17 +40,17 @@ type dossier struct {
 	stamp       record.Stamp // of the decision
 }
 
-func (s *Server) dossier(ctx context.Context, d *apitypes.Decision, author trust.Claims) (*dossier, error) {
+func (s *Service) dossier(ctx context.Context, d *apitypes.Decision, author Author) (*dossier, error) {
 	policy := s.Store.Policy()
-	f := &dossier{Decision: d, network: s.Identity.Network, saltKey: s.Board.State().SaltKey(), author: author, terms: policy.Treaty, rule: policy.Rule(d.Thing, d.Attribute)}
+	f := &dossier{Decision: d, network: s.Network, saltKey: s.Store.Board.State().SaltKey(), author: author, terms: policy.Treaty, rule: policy.Rule(d.Thing, d.Attribute)}
 	if f.value = f.rule.Read(record.Value{Kind: record.Withdrawn}); d.Value != nil {
 		f.value = f.rule.Read(*d.Value)
 	}
 	f.treaty = policy.VersionToState(d.Thing, f.network, author.Level)
-	f.lossMark = s.Board.State().LossMark()
+	f.lossMark = s.Store.Board.State().LossMark()
 	f.urgent = s.isUrgent(d.Thing)
 	for req := (query.FactRequest{Thing: d.Thing, Attribute: d.Attribute, Limit: query.MaxLimit, Alone: true}); ; {
-		fact, err := s.reader.Fact(ctx, req)
+		fact, err := s.Reader.Fact(ctx, req)
 		if err != nil {
 			return nil, err
 		}
@@ -87,7 +85,7 @@ func (f *dossier) followOwn() {
 
 // findFormer looks in the fact's history for the weighed reports that have since been superseded. They are named
 // all the same, so that every try of one request gives one record. So are the inputs of its twins. Other ids are not, since they may be home-only.
-func (s *Server) findFormer(ctx context.Context, f *dossier) error {
+func (s *Service) findFormer(ctx context.Context, f *dossier) error {
 	wanted := idSet(f.Weighed)
 	for _, in := range slices.Concat(f.own, f.others) {
 		delete(wanted, in.ID)
@@ -96,7 +94,7 @@ func (s *Server) findFormer(ctx context.Context, f *dossier) error {
 		return nil
 	}
 	// Twins that cannot be read now stay unnamed, and keep the fact in the queue.
-	twins, _ := s.reader.RivalInputs(ctx, answer.Key{Thing: f.Thing, Attribute: f.Attribute})
+	twins, _ := s.Reader.RivalInputs(ctx, answer.Key{Thing: f.Thing, Attribute: f.Attribute})
 	for _, in := range twins {
 		if wanted[in.ID] && !unnamed(in) {
 			f.former = append(f.former, in)
@@ -106,7 +104,7 @@ func (s *Server) findFormer(ctx context.Context, f *dossier) error {
 	if len(wanted) == 0 {
 		return nil
 	}
-	return s.reader.Records(ctx, query.ObservationsRequest{Thing: f.Thing}, func(answer.Freshness) {}, func(run []record.Record) error {
+	return s.Reader.Records(ctx, query.ObservationsRequest{Thing: f.Thing}, func(answer.Freshness) {}, func(run []record.Record) error {
 		for i := range run {
 			if r := &run[i]; r.Attribute == f.Attribute && wanted[r.ID()] {
 				f.former = append(f.former, answer.Input{Provenance: answer.ProvenanceOf(r, r.ID())})
@@ -128,20 +126,20 @@ func (f *dossier) checkValue() error {
 	}
 	switch {
 	case misfit != nil && (f.rule.Numeric || f.rule.Type != "" && f.rule.Type != treaty.TypeText):
-		return problem(http.StatusBadRequest, "value: %v", misfit)
+		return refuse(Malformed, "value: %v", misfit)
 	case f.AllowUnlisted:
 	case misfit != nil:
-		return problem(http.StatusUnprocessableEntity, question, f.Value, misfit)
+		return refuse(Unlisted, question, f.Value, misfit)
 	case f.value.Sense == treaty.Unlisted && f.rule.Type == "" && len(f.rule.Values) == 0 &&
 		!slices.ContainsFunc(f.others, reported) && !slices.ContainsFunc(f.own, reported):
-		return problem(http.StatusUnprocessableEntity, question, f.Value, "is in no report either")
+		return refuse(Unlisted, question, f.Value, "is in no report either")
 	}
 	return nil
 }
 
 // isSecret reports whether no answer to the author may depend on what an input says.
 func (f *dossier) isSecret(in answer.Input) bool {
-	return in.HomeOnly && in.Source != f.author.Name && !mayRead(f.author)
+	return in.HomeOnly && in.Source != f.author.Name && !f.author.MayRead
 }
 
 // stands reports whether an input is a ruling that has not ended.
@@ -198,7 +196,7 @@ func (f *dossier) weighed() (pressing []answer.Input, _ error) {
 		case f.Withdrawn || f.changed || len(listed) > 0 && !listed[in.ID] && (!onlyOwn || !f.outdoes(&in)):
 		case len(listed) == 0 && f.Seen == "" && !f.outdoes(&in):
 			if presses && !f.isSecret(in) { // a secret stays unweighed, and reopens the ruling
-				return nil, problem(http.StatusConflict, "weighed: this would overrule a ruling, or a report that may be more cautious, without saying that you saw it. %s", howToSay)
+				return nil, refuse(Conflict, "weighed: this would overrule a ruling, or a report that may be more cautious, without saying that you saw it. %s", howToSay)
 			}
 		case presses:
 			pressing = append(pressing, in)

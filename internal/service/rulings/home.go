@@ -1,8 +1,7 @@
-package httpapi
+package rulings
 
 import (
 	"context"
-	"net/http"
 	"slices"
 
 	"example.org/entente/internal/format/answer"
@@ -15,11 +14,11 @@ import (
 // has given up, and must not lose a closure or a restriction that the author has not lifted for good.
 
 // findHidden looks for the reports that still count abroad, since only home-only ones have superseded them.
-func (s *Server) findHidden(ctx context.Context, f *dossier) error {
+func (s *Service) findHidden(ctx context.Context, f *dossier) error {
 	if f.Withdrawn || !slices.ContainsFunc(f.others, isHomeOnly) {
 		return nil
 	}
-	abroad, err := s.reader.InputsAbroad(ctx, answer.Key{Thing: f.Thing, Attribute: f.Attribute})
+	abroad, err := s.Reader.InputsAbroad(ctx, answer.Key{Thing: f.Thing, Attribute: f.Attribute})
 	atHome := idSet(idsOf(f.others, true))
 	f.hidden = slices.DeleteFunc(abroad, func(in answer.Input) bool { return in.Network != f.network || in.Ruling != nil || atHome[in.ID] })
 	return err
@@ -73,7 +72,7 @@ func (f *dossier) checkAbroad() error {
 	if !f.rule.Graded() || f.beneath == nil || f.shownAbroad == nil || !eased(f.shownAbroad) || !eased(&f.value) || f.givenUp() == nil {
 		return nil
 	}
-	return problem(http.StatusBadRequest, "home_only: this ruling would stay at home and take back your earlier one, so other networks would go from "+
+	return refuse(Malformed, "home_only: this ruling would stay at home and take back your earlier one, so other networks would go from "+
 		"a contested value to a less cautious one. Share it, or first share a ruling that they may go by, or withdraw your earlier one")
 }
 
@@ -83,7 +82,7 @@ func (f *dossier) tightens(ruled treaty.Reading) bool {
 }
 
 // lookAbroad finds the values that the other networks show, if any, with and without those of its author's rulings that a home-only decision tightens.
-func (s *Server) lookAbroad(ctx context.Context, f *dossier) (err error) {
+func (s *Service) lookAbroad(ctx context.Context, f *dossier) (err error) {
 	tightened := slices.DeleteFunc(slices.Clone(f.own), func(in answer.Input) bool {
 		return in.HomeOnly || in.Value == nil || !f.tightens(f.rule.Read(*in.Value))
 	})
@@ -92,7 +91,7 @@ func (s *Server) lookAbroad(ctx context.Context, f *dossier) (err error) {
 	}
 	withdrawal := f.record(part{value: record.Value{Kind: record.Withdrawn}}, f.nextSeq(false), idsOf(tightened, false), 0)
 	shown := func() (*treaty.Reading, error) {
-		v, err := s.reader.TrialAbroad(ctx, []record.Record{withdrawal})
+		v, err := s.Reader.TrialAbroad(ctx, []record.Record{withdrawal})
 		if v.Status == "" || v.Value.Kind == record.Withdrawn {
 			return nil, err
 		}

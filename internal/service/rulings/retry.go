@@ -1,9 +1,8 @@
-package httpapi
+package rulings
 
 import (
 	"crypto/sha256"
 	"fmt"
-	"net/http"
 	"slices"
 	"strings"
 	"time"
@@ -36,7 +35,7 @@ func (f *dossier) firstTry() (plan, error) {
 		}
 		first, again := plan{id: own.ID, shares: shares}, f.record(p, own.Seq, own.Ruling.Weighed, own.Ruling.Treaty)
 		if !isSavedAs(&again, own.ID) {
-			return first, problem(http.StatusConflict, "request_id: is that of your %s %s, which says something else; make up a new one", kindOf(own), own.ID)
+			return first, refuse(Conflict, "request_id: is that of your %s %s, which says something else; make up a new one", kindOf(own), own.ID)
 		}
 		return first, nil
 	}
@@ -129,7 +128,7 @@ func (f *dossier) holds(own *answer.Input) bool {
 // became what it now is. What the decision has itself already saved is exempt.
 func (f *dossier) checkSeen(parts []part, saved []*answer.Input) error {
 	if f.changed {
-		return problem(http.StatusConflict, "seen: the fact's inputs have changed since you read it, so read it again")
+		return refuse(Conflict, "seen: the fact's inputs have changed since you read it, so read it again")
 	}
 	if f.Seen != "" {
 		return nil
@@ -147,7 +146,7 @@ func (f *dossier) checkSeen(parts []part, saved []*answer.Input) error {
 	})
 	for _, in := range f.lastWords() {
 		if !known[in.ID] && (!adds || f.undoes(&in)) {
-			return problem(http.StatusConflict, "weighed: this would replace your %s %s, which it does not name. %s", kindOf(&in), in.ID, howToSay)
+			return refuse(Conflict, "weighed: this would replace your %s %s, which it does not name. %s", kindOf(&in), in.ID, howToSay)
 		}
 	}
 	return nil

@@ -1,4 +1,4 @@
-package httpapi
+package rulings
 
 import (
 	"strings"
