@@ -82,3 +82,5 @@ In each harmless story the witness's provably later report must end its own clos
 ## What the faulty proofs had in common
 
 Several showed that the extreme story has a harmless twin, and then claimed the milder ones with it: an original after ten minutes for one after a second, a token from after the backup for one from before it. Two tests showed only such a milder story, so each of those limits has a new test.
+
+The three about home-only reports have since been mended in part. What is left of `early-repeat-of-a-secret-crosses` and `two-tries-get-two-lanes` has [new proofs](a-last-look-before-the-write.md#what-stands).

@@ -218,12 +218,10 @@ func TestWhatSpeaksOfALostHomeOnlyReportStaysAtHome(t *testing.T) {
 			w.must(err)
 			w.await(time.Minute, b.imported(a, a.now()))
 			crossed := b.status().Observations[a.name] - max(before, 1)
-			if o.Withdrawn {
-				knownissue.Shows(w.T, "withdrawal-of-a-lost-secret-crosses", crossed > 0, "it has crossed %d times", crossed)
-			} else if o.Seq != byID.Seq {
+			if !o.Withdrawn && o.Seq != byID.Seq {
 				knownissue.Limit(w.T, "retelling-of-a-lost-secret-crosses", crossed > 0, "report %d has crossed %d times", o.Seq, crossed)
 			} else if crossed > 0 {
-				w.Error("the mention of its id has crossed")
+				w.Errorf("report %d has crossed", o.Seq)
 			}
 		}
 	})

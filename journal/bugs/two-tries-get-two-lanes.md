@@ -1,4 +1,4 @@
-# Two tries of one report get two lanes (open)
+# Two tries of one report get two lanes
 
 **What.** A store checks a report, and is paused. The home-only report that it speaks of is saved, and a retry elsewhere is kept at home. The first try then crosses, under another id. The two share one vote.
 
@@ -16,4 +16,4 @@
 
 Every all-clear, bulletin, repeat and withdrawal would be stored with two more records, for good. That would give one id, and would not stop the crossing: a first try that is paused after its last ballot has won, rightly, since nothing was secret when it came. So it was left out.
 
-**Test.** `query` `TestTwoTriesAtOnceGetOneLane`, expected to fail.
+**Since then** a try is checked again before it is written, and one that has been written is a limit. See [the last look](../a-last-look-before-the-write.md).

@@ -12,6 +12,7 @@ The folders all built and passed the linter at `df37a1cc`, so check that commit 
 | `fence-the-tail-in-a-merge.patch` | `022c743a` |
 | `first-replica-first.patch` | `c948d7e4` |
 | `head-without-strings.patch` | `22d3ca39` |
+| `hold-early-repeats.patch` | `86e5f985` |
 | `idle-cores.patch` | `92acd741` |
 | `judging-in-stages.patch` | `b1c29a27` |
 | `kernels.patch` | `d618f9a3` |

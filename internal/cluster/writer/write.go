@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"example.org/entente/internal/cluster/peers"
 	"example.org/entente/internal/cluster/writes"
@@ -43,8 +44,7 @@ func (w *Writer) Write(rows []*writes.Row, brief bool) (failed []record.Partitio
 		}
 		return err != nil
 	})
-	newCheck(w, l).before(groups)
-	slots := w.dropSaved(l, slotsOf(groups, len(rows), w.State().Treaty()))
+	slots := w.admit(l, groups, len(rows))
 	if len(slots) == 0 {
 		return failed, why
 	}
@@ -61,6 +61,23 @@ func (w *Writer) Write(rows []*writes.Row, brief bool) (failed []record.Partitio
 	}
 	again.after(slots)
 	return failed, why
+}
+
+// heldUp is how long a check may take before it is out of date. Uploads go to another writer only after a longer silence.
+const heldUp = 500 * time.Millisecond
+
+// admit takes steps 2 and 3. A writer that is held up in them may have been passed over, and another may have kept a retry
+// at home. So it takes them again, though not for ever: a store that is always that slow must still write.
+func (w *Writer) admit(l peers.Layout, groups [][]*writes.Row, rows int) []slot {
+	const mostChecks = 3
+	for checks := 1; ; checks++ {
+		began := time.Now()
+		newCheck(w, l).before(groups)
+		slots := w.dropSaved(l, slotsOf(groups, rows, w.State().Treaty()))
+		if time.Since(began) < heldUp || checks == mostChecks || !slices.ContainsFunc(slots, func(at slot) bool { return at.Flags.Has(writes.CheckHomeOnly) }) {
+			return slots
+		}
+	}
 }
 
 func (w *Writer) canWrite(l peers.Layout, p record.Partition, hopeless map[string]bool) error {

@@ -27,6 +27,9 @@ type Row struct {
 	record.Record
 	Partition record.Partition
 	Flags     Flags
+	// Review is zero unless the row has been decided behind a read barrier. It is then one more than the homeonly.Bearing that was
+	// found, and CheckHomeOnly asks its writer only whether that has risen.
+	Review uint8
 }
 
 // Flags are what a request says of a record that the record does not, and what is asked of its writer.
@@ -60,17 +63,19 @@ func (f Flags) Has(flags Flags) bool { return f&flags != 0 }
 // Packed is rows as they travel between the stores of a network.
 type Packed struct {
 	_       struct{} `cbor:",toarray"`
-	Heads   []byte   // the partition and flags of each row
+	Heads   []byte   // the partition, flags and review of each row
 	Records wire.Shared
 }
+
+const headBytes = 3
 
 // Pack encodes rows of one network.
 func Pack(rows []*Row) Packed {
 	const usualRow = 80
-	p := Packed{Heads: make([]byte, 0, 2*len(rows)), Records: make([]byte, 0, usualRow*len(rows))}
+	p := Packed{Heads: make([]byte, 0, headBytes*len(rows)), Records: make([]byte, 0, usualRow*len(rows))}
 	var previous *record.Record
 	for _, row := range rows {
-		p.Heads = append(p.Heads, byte(row.Partition), byte(row.Flags))
+		p.Heads = append(p.Heads, byte(row.Partition), byte(row.Flags), row.Review)
 		p.Records, previous = record.AppendRow(p.Records, previous, &row.Record), &row.Record
 	}
 	return p
@@ -81,10 +86,10 @@ func (p Packed) Unpack(network string) ([]*Row, error) {
 	if len(p.Heads) > len(p.Records) {
 		return nil, record.ErrBadRow
 	}
-	rows, records := make([]Row, len(p.Heads)/2), record.NewRowReader(network, p.Records)
+	rows, records := make([]Row, len(p.Heads)/headBytes), record.NewRowReader(network, p.Records)
 	for i := range rows {
-		row := &rows[i]
-		*row = Row{rows[max(i-1, 0)].Record, record.Partition(p.Heads[2*i]), Flags(p.Heads[2*i+1])}
+		row, head := &rows[i], p.Heads[headBytes*i:]
+		*row = Row{rows[max(i-1, 0)].Record, record.Partition(head[0]), Flags(head[1]), head[2]}
 		if !records.Next(&row.Record) {
 			return nil, record.ErrBadRow
 		}

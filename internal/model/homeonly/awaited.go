@@ -52,11 +52,12 @@ func Awaited(policy *verdict.Policy, history []record.Record, awaits func(*recor
 		}
 		c, _ := OriginalOf(&r)
 		original := names.reports[record.Reference{Network: r.Teller.Network, Source: c.Source, Boot: c.Boot, Seq: c.Seq}]
+		moot := false
 		if Withdraws(&r) {
-			original = takenBack(policy, r, slices.DeleteFunc(slices.Clone(history), func(o record.Record) bool { return o.HomeOnly && awaits(&o) }))
+			original, moot = takenBack(policy, r, slices.DeleteFunc(slices.Clone(history), func(o record.Record) bool { return o.HomeOnly && awaits(&o) }))
 		}
 		switch {
-		case original.home:
+		case original.home, moot:
 		case original.shared:
 			twins = append(twins, r.Shareable())
 		case !slices.ContainsFunc(rulings, follows):
@@ -66,8 +67,21 @@ func Awaited(policy *verdict.Policy, history []record.Record, awaits func(*recor
 	return twins, waiting
 }
 
-// takenBack says where a held withdrawal belongs, now that its thing has some other records. It crosses once partners know of the thing, unless it would be kept if it were sent now.
-func takenBack(policy *verdict.Policy, w record.Record, others []record.Record) presence {
+// takenBack says where a held withdrawal belongs, now that its thing has some other records.
+// It is moot if its witness has only later shareable claims, which end all that it could.
+func takenBack(policy *verdict.Policy, w record.Record, others []record.Record) (_ presence, moot bool) {
+	t := NewThing(policy, others)
 	w = w.Shareable()
-	return presence{home: NewThing(policy, others).keeps(&w, false), shared: slices.ContainsFunc(others, func(o record.Record) bool { return !o.HomeOnly })}
+	p := presence{home: t.keeps(&w, false), shared: t.TakesBackShareable(&w)}
+	return p, !p.shared && t.dossiers[t.claimant(&w)].shared != nil
+}
+
+// TakesBackShareable reports whether a withdrawal is held as shareable, or speaks of a shareable claim: one of its witness, issuer or list that does not replace it.
+func (t *Thing) TakesBackShareable(w *record.Record) bool {
+	if feed, lists := feedOf(w); t.ids[w.ID()].shared || lists && t.claims[feed].shared {
+		return true
+	}
+	return slices.ContainsFunc(t.dossiers[t.claimant(w)].shared, func(claim record.Record) bool {
+		return claim.Value.Kind != record.Withdrawn && stands(t.inputs([]record.Record{*w}, []record.Record{claim})[0])
+	})
 }

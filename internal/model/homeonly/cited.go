@@ -9,9 +9,10 @@ import (
 )
 
 // A Citation names home-only reports of the citing record's own network: one by its id, one by its source, boot and seq,
-// all on a thing, one source's on a thing, the tellings of a bulletin on a thing, or the withdrawals on a fact.
+// all on a thing, one source's on a thing, the tellings of a bulletin on a thing, the withdrawals on a fact, or the kept try of a report.
 type Citation struct {
 	ID              record.ID
+	KeptTry         record.ID `cbor:",omitzero"` // the id that it would have if it were shareable; no sender can cite this
 	Source, Boot    string
 	Seq             uint64
 	Thing, Bulletin string
@@ -96,7 +97,7 @@ func (x *Index) Add(r *record.Record) {
 	if !r.HomeOnly {
 		return
 	}
-	names := []Citation{{ID: r.ID()}, {Source: r.Teller.Source, Boot: r.Teller.Boot, Seq: r.Seq}, {Thing: r.Thing}, {Thing: r.Thing, Source: r.Teller.Source}}
+	names := []Citation{{ID: r.ID()}, {KeptTry: r.ShareableID()}, {Source: r.Teller.Source, Boot: r.Teller.Boot, Seq: r.Seq}, {Thing: r.Thing}, {Thing: r.Thing, Source: r.Teller.Source}}
 	if isTelling(r) {
 		names = append(names, TellingsOf(r))
 	}

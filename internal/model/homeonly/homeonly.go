@@ -42,6 +42,27 @@ func MayKeep(r *record.Record, policy *verdict.Policy, atHome func(Citation) boo
 		}))
 }
 
+// Bearing counts the names of home-only records that could bear on a shareable record's lane. Records only accrue,
+// so a decision to share it is out of date if the count has risen. A try of it that was kept at home always raises it.
+func Bearing(r *record.Record, atHome func(Citation) bool) (n int) {
+	var names []Citation
+	if atHome(Citation{Thing: r.Thing}) {
+		names = []Citation{{Thing: r.Thing}, {KeptTry: r.ID()}, {Thing: r.Thing, Source: r.Teller.Source}, {Withdrawals: WithdrawalsOf(r)}}
+		if isTelling(r) {
+			names = append(names, TellingsOf(r))
+		}
+	}
+	if Refers(r) {
+		names = append(names, Citations(r, false)...)
+	}
+	for _, name := range names {
+		if atHome(name) {
+			n++
+		}
+	}
+	return n
+}
+
 func isUnnamed(ref record.Reference) bool { return ref.Network == record.Unnamed }
 
 func referencesOf(r *record.Record) []record.Reference {

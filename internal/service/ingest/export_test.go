@@ -10,6 +10,11 @@ func (s *Service) Review(ctx context.Context, batch []Row) []Row {
 	return batch
 }
 
+// SaveReviewed sends reviewed rows to their writers, and returns how many were referred back.
+func (s *Service) SaveReviewed(ctx context.Context, batch []Row) int {
+	return len(s.save(ctx, pending(batch), true))
+}
+
 // FindExposed is the last step of Write.
 func (s *Service) FindExposed(ctx context.Context, saved []Row) []Row {
 	s.findExposed(ctx, pending(saved))

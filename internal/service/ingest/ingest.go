@@ -10,6 +10,7 @@
 //     For nearly all rows, that is the end.
 //  2. review takes those that a writer referred back, because it might lack a record or found something. It has them decided
 //     behind a read barrier, and looks in every partition for what they cite. Then save sends them to their writers again.
+//     Those take a last look, and refer back any that a home-only record has overtaken, such as its own retry.
 //  3. releaseWithdrawals looks again at kept withdrawals and warnings, and at the all-clears for which the writer's receipts did not suffice.
 //  4. findExposed tells the sender of a home-only report if it has crossed all the same.
 //
@@ -61,7 +62,7 @@ func (s *Service) Register(home *http.ServeMux) {
 	for _, q := range []interface {
 		Register(*store.Store, *http.ServeMux)
 	}{
-		s.reviewQuery(), s.citedQuery(), s.withdrawnQuery(), s.unknownQuery(), s.exposedQuery(), owedQuery, s.filesQuery(), s.pileQuery(), heldBackQuery, releasedQuery, ballotsQuery,
+		s.reviewQuery(), s.citedQuery(), s.withdrawnQuery(), s.orphanQuery(), s.exposedQuery(), owedQuery, s.filesQuery(), s.pileQuery(), heldBackQuery, releasedQuery, ballotsQuery,
 	} {
 		q.Register(s.store, home)
 	}
@@ -73,9 +74,9 @@ func (s *Service) Write(ctx context.Context, batch []Row) {
 	rows := pending(batch)
 	s.salt(rows)
 	orphans, others := s.findOrphans(ctx, rows)
-	if referred := s.submit(ctx, others); referred != nil {
+	for referred, reviews := s.submit(ctx, others), 1; referred != nil; reviews++ {
 		s.review(ctx, rows, referred)
-		s.save(ctx, referred)
+		referred = s.save(ctx, referred, reviews < mostReviews)
 	}
 	s.holdOrphans(ctx, rows, orphans)
 	s.releaseWithdrawals(ctx, rows)
@@ -103,11 +104,17 @@ func (s *Service) submit(ctx context.Context, all rows) (referred rows) {
 		row.Flags |= writes.Undecided | checksOf(&row.Row, policy)
 	}
 	s.send(ctx, all)
-	return all.where(func(row *Row) bool { return row.Flags.Has(writes.Referred) })
+	return all.where(isReferred)
 }
 
+func isReferred(row *Row) bool { return row.Flags.Has(writes.Referred) }
+
+// mostReviews bounds how often a row is reviewed. A writer that cannot check it, as when its disk is full, refers it every time.
+const mostReviews = 3
+
 // save saves rows that have been reviewed. One that is kept at home first gets a note, so that none is saved without one.
-func (s *Service) save(ctx context.Context, reviewed rows) {
+// With lastLook, their writers refer back the shareable ones whose reviews are out of date, and it returns those.
+func (s *Service) save(ctx context.Context, reviewed rows, lastLook bool) (referred rows) {
 	kept := reviewed.where(func(row *Row) bool { return row.Kept })
 	notes := make([]record.Record, len(kept))
 	for i, row := range kept {
@@ -120,9 +127,13 @@ func (s *Service) save(ctx context.Context, reviewed rows) {
 		kept[i].Err = err
 	}
 	for _, row := range reviewed {
-		row.Flags &^= writes.Undecided | writes.CheckHomeOnly | writes.CheckAll | writes.Referred
+		row.Flags, row.Review = row.Flags&^(writes.CheckAll|writes.Referred), max(row.Review, 1)
+		if row.HomeOnly || !lastLook {
+			row.Flags &^= writes.Undecided | writes.CheckHomeOnly
+		}
 	}
 	s.send(ctx, reviewed)
+	return reviewed.where(isReferred)
 }
 
 func (s *Service) send(ctx context.Context, all rows) {

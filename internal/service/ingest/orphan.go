@@ -10,23 +10,21 @@ import (
 	"example.org/entente/internal/store"
 )
 
-// An orphan is a withdrawal on a thing of which nothing shareable is held, in a partition that has lost data. What it
-// takes back may have been home-only, and it would tell partners that the thing exists. So it is held as a repeat is; see lost.go.
+// An orphan is a withdrawal that takes back no shareable report which is held, in a partition that has lost data. What it takes back may
+// have been home-only. If that was shareable and a partner has it, the partner hands it back. So an orphan is held as a repeat is; see lost.go.
 
 // findOrphans parts a batch's rows into its orphans and the rest. It fails those of which it cannot tell.
 func (s *Service) findOrphans(ctx context.Context, all rows) (orphans, rest rows) {
 	if len(s.store.Board.State().Losses()) == 0 {
 		return nil, all
 	}
-	claimed := map[string]bool{}
-	for _, row := range all {
-		claimed[row.Thing] = claimed[row.Thing] || !homeonly.Withdraws(&row.Record)
+	doubtful := func(row *Row) bool {
+		return homeonly.Withdraws(&row.Record) && !row.HomeOnly && !row.Flags.Has(writes.Vouched) && !s.lastLoss(row.Partition).IsZero()
 	}
-	unknown, unanswered, why := s.unknownQuery().ask(ctx, s.store, all.where(func(row *Row) bool {
-		return !claimed[row.Thing] && !row.HomeOnly && !row.Flags.Has(writes.Vouched) && !s.lastLoss(row.Partition).IsZero()
-	}), false)
-	unanswered.fail(why)
-	return all.where(func(row *Row) bool { return unknown[row] }), all.where(func(row *Row) bool { return !unknown[row] })
+	found, unanswered, why := s.orphanQuery().ask(ctx, s.store, all.ofThingsWhere(doubtful), false)
+	unanswered.where(doubtful).fail(why)
+	isOrphan := func(row *Row) bool { return found[row] && doubtful(row) }
+	return all.where(isOrphan), all.where(func(row *Row) bool { return !isOrphan(row) })
 }
 
 // holdOrphans saves them at home. One that speaks of a known secret stays there for good.
@@ -41,19 +39,32 @@ func (s *Service) holdOrphans(ctx context.Context, batch, orphans rows) {
 		row.Awaits = true
 	}
 	s.findFirstCopies(ctx, held)
-	s.save(ctx, orphans)
+	s.save(ctx, orphans, false)
 }
 
-// unknownQuery finds the rows whose things have no shareable record.
-func (s *Service) unknownQuery() rowQuery[bool] {
-	return newRowQuery("unknown-things", s.home, func(ctx context.Context, shard store.Shard, asked []*writes.Row, _ bool) (map[int]bool, error) {
+// orphanQuery finds the withdrawals that take back nothing shareable, of what is held or among the rows.
+func (s *Service) orphanQuery() rowQuery[bool] {
+	return newRowQuery("orphans", s.home, func(ctx context.Context, shard store.Shard, asked []*writes.Row, _ bool) (map[int]bool, error) {
 		held, err := s.replica(ctx, shard)
-		unknown := map[int]bool{}
-		for i := 0; i < len(asked) && err == nil; i++ {
-			thing := asked[i].Thing
-			histories, why := held.histories([]string{thing})
-			unknown[i], err = !slices.ContainsFunc(histories[thing], func(r record.Record) bool { return !r.HomeOnly }), why
+		if err != nil {
+			return nil, err
 		}
-		return unknown, err
+		byThing, orphans := map[string][]int{}, map[int]bool{}
+		for i, row := range asked {
+			byThing[row.Thing] = append(byThing[row.Thing], i)
+		}
+		for name, some := range byThing {
+			histories, err := held.histories([]string{name})
+			if err != nil {
+				return nil, err
+			}
+			// A report that needs a check may yet be kept at home.
+			claims := slices.DeleteFunc(recordsOf(asked, some), func(r record.Record) bool { return homeonly.NeedsCheck(&r) })
+			thing := homeonly.NewThing(shard.Picture.Policy(), append(histories[name], claims...))
+			for _, i := range some {
+				orphans[i] = homeonly.Withdraws(&asked[i].Record) && !thing.TakesBackShareable(&asked[i].Record)
+			}
+		}
+		return orphans, nil
 	})
 }

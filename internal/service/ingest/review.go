@@ -3,9 +3,11 @@ package ingest
 import (
 	"context"
 	"fmt"
+	"math"
 
 	"example.org/entente/internal/cluster/writes"
 	"example.org/entente/internal/model/homeonly"
+	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/rpc"
 	"example.org/entente/internal/store"
 )
@@ -64,7 +66,7 @@ func (s *Service) carryOut(d *decision, row *Row) {
 	if d.Stamp != nil {
 		row.Stamp = *d.Stamp
 	}
-	row.Record = *row.In(d.Form)
+	row.Record, row.Review = *row.In(d.Form), d.Review
 	if d.Overloads {
 		s.refuse(row)
 	}
@@ -79,6 +81,21 @@ func (s *Service) reviewQuery() rowQuery[*decision] {
 		if err != nil {
 			return nil, err
 		}
-		return decide(held, rows, shard.Picture.Policy(), thorough)
+		// This comes first, so that it counts nothing which the decisions may have missed.
+		reviews := make([]uint8, len(rows))
+		for i, row := range rows {
+			reviews[i] = reviewOf(&row.Record, held.homeOnly)
+		}
+		all, err := decide(held, rows, shard.Picture.Policy(), thorough)
+		for i, review := range reviews {
+			if review > 1 {
+				all.of(i).Review = review
+			}
+		}
+		return all, err
 	})
+}
+
+func reviewOf(r *record.Record, atHome func(homeonly.Citation) bool) uint8 {
+	return uint8(min(1+homeonly.Bearing(r, atHome), math.MaxUint8))
 }

@@ -25,11 +25,16 @@ type checker struct {
 // Before lets a writer change nothing but a stamp. Any other decision must rest on saved records alone, so it is left to review.
 func (c checker) Before(ctx context.Context, at writer.Holding, rows []*writes.Row, found *writer.Findings) {
 	held := atWriter{&c.homeIndexes[at.Partition], &c.highestSeqs[at.Partition], ctx, at, c.shard, c.saltKey}
-	if isDecided := func(row *writes.Row) bool { return !row.Flags.Has(writes.Undecided) }; slices.ContainsFunc(rows, isDecided) {
+	err := held.catchUp()
+	if isDecided := func(row *writes.Row) bool { return !row.Flags.Has(writes.Undecided) || row.Review > 0 }; slices.ContainsFunc(rows, isDecided) {
+		for _, row := range rows {
+			if row.Review > 0 && row.Flags.Has(writes.CheckHomeOnly) && (err != nil || reviewOf(&row.Record, held.homeOnly) > row.Review) {
+				found.Referred = append(found.Referred, row)
+			}
+		}
 		rows = slices.DeleteFunc(slices.Clone(rows), isDecided)
 	}
 	var decided decisions
-	err := held.catchUp()
 	if err == nil {
 		decided, err = decide(&held, rows, at.Policy, false)
 	}
