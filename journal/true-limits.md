@@ -43,7 +43,7 @@ A steady device's closure that arrives 15 s after its higher-numbered all-clear 
 **Stands** (`frozen-stores-lose-time`). Stores that froze together, and whose wall clocks nobody has set, hold the bytes of stores for which no time passed. A device's readings may disagree, but any one source could then make a network's all-clears overdue.
 To trust no time since the last crossing would leave nothing clear in a cut, when P5 matters most. P7 states this condition.
 
-**Falls** (`faulty-clock-bends-an-era`). One faulty clock of three is within P7's condition, and no proof was given for it. The timeline's README states a bound on the error, and what has a known bound can be added to the stamps.
+**Falls** (`faulty-clock-bends-an-era`). One faulty clock of three is within P7's condition, and no proof was given for it. The timeline's README states a bound on the error, and what has a known bound can be added to the stamps. [It now is](covering-healthy-clocks.md).
 
 ### Early repeats
 

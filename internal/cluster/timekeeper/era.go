@@ -9,8 +9,7 @@ import (
 	"example.org/entente/internal/model/timeline"
 )
 
-// margin widens every reading. The median can pass from one healthy clock to
-// another, and they agree only to within a round trip.
+// margin widens every reading, since a member that restarts can set its clock only to within a round trip.
 const margin = 15 * time.Millisecond
 
 // An era is what stores tell each other of one. It never changes. Of two eras,
@@ -90,6 +89,20 @@ type interval struct{ Lo, Hi time.Duration }
 
 func (i interval) width() time.Duration { return i.Hi - i.Lo }
 
+func instant(at time.Duration) interval { return interval{at, at} }
+
+func (i interval) overlaps(j interval) bool { return i.Lo <= j.Hi && j.Lo <= i.Hi }
+
+func (i interval) union(j interval) interval { return interval{min(i.Lo, j.Lo), max(i.Hi, j.Hi)} }
+
+// within returns the part of the interval that lies in j, or all of j if none does.
+func (i interval) within(j interval) interval {
+	if !i.overlaps(j) {
+		return j
+	}
+	return interval{max(i.Lo, j.Lo), min(i.Hi, j.Hi)}
+}
+
 // after returns the interval once a healthy clock has counted d.
 func (i interval) after(d time.Duration) interval {
 	drift := d / (1e6 / (2 * timeline.DriftPPM))
@@ -107,6 +120,7 @@ type track struct {
 	hasClock  bool
 	offset    time.Duration // this member's clock, less its monotonic counter
 	checkedAt time.Duration // the counter when the clock was last set, or compared with more than a bare majority
+	watch     watch
 
 	anchored   bool
 	anchor     interval // held the era's time when the counter read anchoredAt
@@ -117,6 +131,12 @@ type track struct {
 	heard    bool          // a majority has confirmed a time since this store started
 
 	idle time.Time // when it was last current, or tried
+}
+
+// setClock gives this member a clock that reads at when its counter reads mono. The healthy ones then lie in healthy.
+func (t *track) setClock(at, mono time.Duration, healthy interval) {
+	t.offset, t.hasClock, t.checkedAt = at-mono, true, mono
+	t.watch = watch{healthy: healthy, healthyAt: mono}
 }
 
 func (t *track) raiseFloor(to time.Duration) {

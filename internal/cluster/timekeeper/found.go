@@ -25,6 +25,8 @@ const (
 	// sameWall is how far ahead of a founder's a member's wall clock may be and
 	// still count as the same clock, read a little later.
 	sameWall = 200 * time.Millisecond
+	// joinSpread bounds how far apart the members' clocks start: each is set within half a second of an answer to the survey.
+	joinSpread = 4*maxDiscord + callTimeout
 	// maxRest bounds the wait between eras while two clocks keep parting and no
 	// third can settle it. Readings meanwhile are true, only wider.
 	maxRest = 30 * time.Minute
@@ -288,6 +290,11 @@ func (k *Keeper) serveJoin(ctx context.Context, req joinRequest) (struct{}, erro
 		start = min(own, start+max(mono-due, 0))
 	}
 	t := k.trackOf(req.Era)
-	t.offset, t.hasClock, t.checkedAt = start-mono, true, mono
+	t.setClock(start, mono, interval{start - joinSpread, start + joinSpread})
+	for i, store := range req.Era.Members {
+		if _, surveyed := req.Counters[store]; !surveyed {
+			t.watch.dropped |= 1 << i // it cannot join
+		}
+	}
 	return struct{}{}, nil
 }

@@ -5,6 +5,7 @@
 // definition the median of those clocks. Any majority of members brackets the
 // median, so no single store matters: one that dies, freezes or drifts is only
 // an outlier, and moves its clock back toward the median without changing it.
+// A reading covers all the healthy clocks, so a faulty one cannot choose among them.
 // Other stores track the era as an interval that widens at the drift bound. A
 // new era starts only when no majority can read the old one tightly.
 //
@@ -60,30 +61,31 @@ type Keeper struct {
 
 	recalled []mark // reached before this store started; only relateEras uses them from then on
 
-	mu        sync.Mutex
-	tracks    map[record.Era]*track
-	current   *track // nil until this store has heard of an era
-	former    *track // the era that it last left, for a while
-	rival     *era   // a later era that another store is in, not yet tried
-	promised  time.Time
-	rank      int // live members before this one, or -1 if it is no working member
-	width     time.Duration
-	steered   time.Duration // the sum of the corrections to its clock in steeredIn
-	steeredIn record.Era
-	trouble   string        // why the era cannot be read, if it cannot
-	corrected time.Time     // when this store's clock was last found far off
-	hurriedAt time.Duration // the counter when a call last brought a poll forward
-	next      *batch
-	gates     map[string]chan struct{}
-	claims    map[string]map[record.Era]int32 // the greatest lower bound admitted, by origin
-	renewed   map[string]quota.Renewal        // of each origin's count of claims
-	renewedAt map[string]time.Duration        // the counter when that was worked out
-	unsaved   bool
-	past      past
-	anchors   []anchor
-	wall      wallWatch
-	onDisk    mark // the floor in the time file
-	shown     map[Backer]map[Moment]bool
+	mu          sync.Mutex
+	tracks      map[record.Era]*track
+	current     *track // nil until this store has heard of an era
+	former      *track // the era that it last left, for a while
+	rival       *era   // a later era that another store is in, not yet tried
+	promised    time.Time
+	rank        int // live members before this one, or -1 if it is no working member
+	width       time.Duration
+	steered     time.Duration // the sum of the corrections to its clock in steeredIn
+	steeredIn   record.Era
+	trouble     string        // why the era cannot be read, if it cannot
+	corrected   time.Time     // when this store's clock was last found far off
+	hurriedAt   time.Duration // the counter when a call last brought a poll forward
+	recheckedAt time.Time     // when a call from a dropped member last did
+	next        *batch
+	gates       map[string]chan struct{}
+	claims      map[string]map[record.Era]int32 // the greatest lower bound admitted, by origin
+	renewed     map[string]quota.Renewal        // of each origin's count of claims
+	renewedAt   map[string]time.Duration        // the counter when that was worked out
+	unsaved     bool
+	past        past
+	anchors     []anchor
+	wall        wallWatch
+	onDisk      mark // the floor in the time file
+	shown       map[Backer]map[Moment]bool
 
 	wantNow, wantTend, wantSave nudge
 	hurrySave                   nudge       // ends the gap between two saves

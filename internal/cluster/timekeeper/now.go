@@ -132,6 +132,7 @@ type confirmer struct {
 	of        *placement.Map
 	witnesses []string
 	shunned   time.Time     // until
+	vague     time.Time     // since when its rounds have been, or zero
 	usual     time.Duration // the running mean of how long a confirmation takes
 }
 
@@ -153,7 +154,13 @@ func (c *confirmer) confirm(ctx context.Context) (timeline.Reading, bool) {
 	if !r.ok() || r.agreed().width() > tight || k.c.Clock.Mono()-r.sent > time.Second {
 		k.wantTend.send()
 	}
-	if !r.ok() {
+	// After a jump, the next polls will hear the member that is missing, or drop it.
+	if !r.vague() {
+		c.vague = time.Time{}
+	} else if c.vague.IsZero() {
+		c.vague = time.Now()
+	}
+	if !r.ok() || time.Since(c.vague) < settling {
 		return timeline.Reading{}, false
 	}
 	reading := r.agreed().reading(e.ID)

@@ -28,26 +28,6 @@ func TestASoleStoreThatFrozeInACutGivesNoFalseOrder(t *testing.T) {
 	})
 }
 
-// The healthy clocks drift apart between polls, and the faulty one passes from behind both to ahead of both.
-func TestOneFaultyClockOfThreeStretchesNoGap(t *testing.T) {
-	t.Parallel()
-	simulate(t, 1, []int{3}, func(w *world) {
-		stores := w.sites[0].stores
-		stores[0].now()
-		time.Sleep(10 * time.Second)
-		stores[0].setRate(0.99991)
-		stores[1].setRate(1.00009)
-		stores[2].setRate(0.99991)
-		w.advance(time.Hour)
-		first := stores[0].now()
-		w.locked(func() { stores[2].count += stores[1].countLocked() - stores[0].countLocked() })
-		second := stores[1].now()
-		gap, truth := time.Duration(second.Earliest-first.Latest)*time.Millisecond, second.returned-first.called
-		knownissue.Shows(w.t, "faulty-clock-bends-an-era", first.era == second.era && gap > 2*truth, "a gap of at most %v is called at least %v", truth, gap)
-		w.locked(func() { w.seen = nil }) // checkOrder would find the same
-	})
-}
-
 // A signer backs its tokens once its own disk has the era, and does not wait for another's.
 func TestAStoreRecallsAnEraThatItIsStillSaving(t *testing.T) {
 	t.Parallel()

@@ -136,6 +136,7 @@ type readAnswer struct {
 	Later *era      // the store's own era, if later than the one asked for
 	// Unchecked is how long a member's clock has run since it was last compared with more than a bare majority.
 	Unchecked time.Duration
+	Spread    *spread // with a member's clock
 }
 
 func (k *Keeper) serveRead(ctx context.Context, req readRequest) (a readAnswer, _ error) {
@@ -150,7 +151,11 @@ func (k *Keeper) serveRead(ctx context.Context, req readRequest) (a readAnswer, 
 	case req.Tracked && t.anchored:
 		a.Time = new(t.tracked(mono))
 	case !req.Tracked && t.hasClock:
-		a.Time, a.Unchecked = &interval{mono + t.offset, mono + t.offset}, mono-t.checkedAt
+		a.Time, a.Unchecked, a.Spread = new(instant(mono+t.offset)), mono-t.checkedAt, t.spread(mono)
+		if t.watch.dropped&setOf(t.era.Members, rpc.Caller(ctx).Node) != 0 && time.Since(k.recheckedAt) > settling/4 {
+			k.recheckedAt = time.Now() // it is back, and waits to be seen without its clock
+			k.wantTend.send()
+		}
 	}
 	if a.Time != nil && req.Floor != nil && a.Time.Hi+margin < *req.Floor ||
 		req.Tracked && a.Later == nil && (a.Time == nil || a.Time.width() > tight) {
@@ -171,24 +176,30 @@ type sample struct {
 	store     string
 	got       time.Duration
 	unchecked time.Duration
+	spread    *spread // nil for a tracked interval
 }
 
 // A round is the readings of one era that a group of stores gave to one request.
 type round struct {
 	sent    time.Duration // this store's counter before the request
-	size    int           // of the group
+	group   []string
 	samples []sample
-	lacking int // stores that answered that they have no reading
+	lacking int // stores that answered that they have no reading, or have been dropped
 	left    int // stores that have one, but have entered a later era
+
+	answered, clockless memberSet
+	dropped             memberSet // by any that answered
 }
 
-func (r *round) ok() bool { return len(r.samples) >= placement.Majority(r.size) }
+func (r *round) ok() bool { return len(r.samples) >= placement.Majority(len(r.group)) }
 
 // lost reports whether so many stores lack the era that no majority can have it.
-func (r *round) lost() bool { return r.size-r.lacking < placement.Majority(r.size) }
+func (r *round) lost() bool { return len(r.group)-r.lacking < placement.Majority(len(r.group)) }
 
 // hopeless reports whether too few stores remain for a majority.
-func (r *round) hopeless() bool { return r.size-r.lacking-r.left < placement.Majority(r.size) }
+func (r *round) hopeless() bool {
+	return len(r.group)-r.lacking-r.left < placement.Majority(len(r.group))
+}
 
 // across returns the greatest Lo that a majority reached, and the least Hi that
 // a majority did not pass, of the samples as adjust gives them.
@@ -200,7 +211,7 @@ func (r *round) across(adjust func(sample) interval) interval {
 	}
 	slices.Sort(los)
 	slices.Sort(his)
-	return interval{los[len(los)-placement.Majority(r.size)], his[placement.Majority(r.size)-1]}
+	return interval{los[len(los)-placement.Majority(len(r.group))], his[placement.Majority(len(r.group))-1]}
 }
 
 // confirmed bounds the era's time at the round's end from below, and at its
@@ -209,16 +220,23 @@ func (r *round) confirmed() interval {
 	return r.across(func(s sample) interval { return s.interval })
 }
 
-// agreed is confirmed, made safe to stamp with. While healthy clocks are apart,
-// a faulty one between them is the median and sets the era's pace. So this spans
-// a majority that agrees closely, or failing that every sample.
+// agreed is confirmed, made safe to stamp with: it holds every healthy member's clock.
+// A healthy witness's interval does so by itself.
 func (r *round) agreed() interval {
+	if r.samples[0].spread == nil {
+		return r.closest()
+	}
+	return r.closest().union(r.healthy())
+}
+
+// closest spans a majority that agrees closely, or failing that every sample.
+func (r *round) closest() interval {
 	samples := slices.SortedFunc(slices.Values(r.samples), func(a, b sample) int { return cmp.Compare(a.Lo, b.Lo) })
 	span := func(samples []sample) interval {
 		return interval{samples[0].Lo, slices.MaxFunc(samples, func(a, b sample) int { return cmp.Compare(a.Hi, b.Hi) }).Hi}
 	}
 	best := span(samples)
-	for n := placement.Majority(r.size); len(samples) >= n; samples = samples[1:] {
+	for n := placement.Majority(len(r.group)); len(samples) >= n; samples = samples[1:] {
 		if i := span(samples[:n]); i.width() <= min(tight, best.width()) {
 			best = i
 		}
@@ -226,27 +244,29 @@ func (r *round) agreed() interval {
 	return best
 }
 
-// carried returns what a sample says of the instant when this store's counter read mono.
-func (r *round) carried(s sample, mono time.Duration) interval {
-	return interval{s.after(mono - s.got).Lo, s.after(mono - r.sent).Hi}
+// carry returns what an interval of a sample says of the instant when this store's counter read mono.
+func (r *round) carry(i interval, s sample, mono time.Duration) interval {
+	return interval{i.after(mono - s.got).Lo, i.after(mono - r.sent).Hi}
 }
 
 // at bounds the era's time when this store's counter read mono, if that counter is healthy.
 func (r *round) at(mono time.Duration) interval {
-	return r.across(func(s sample) interval { return r.carried(s, mono) })
+	return r.across(func(s sample) interval { return r.carry(s.interval, s, mono) })
 }
 
 // discord is by how much, at least, the closest majority disagrees. Delay on the
 // way, or time that passed for everyone in mid-round, does not add to it.
 func (r *round) discord(mono time.Duration) time.Duration {
 	return r.across(func(s sample) interval {
-		i := r.carried(s, mono)
+		i := r.carry(s.interval, s, mono)
 		return interval{i.Hi, i.Lo}
 	}).width()
 }
 
 // suspect reports whether the closest majority disagrees by more than healthy drift explains.
-func (r *round) suspect(mono time.Duration) bool { return r.discord(mono) > r.healthyDiscord() }
+func (r *round) suspect(mono time.Duration) bool {
+	return r.discord(mono) > r.healthyDiscord() || r.common(mono).width() < 0
+}
 
 func (r *round) healthyDiscord() time.Duration {
 	unchecked := slices.MinFunc(r.samples, func(a, b sample) int { return cmp.Compare(a.unchecked, b.unchecked) }).unchecked
@@ -274,16 +294,20 @@ func (k *Keeper) read(ctx context.Context, id record.Era, stores []string, s sty
 
 	stop := make(chan struct{})
 	defer close(stop)
-	r := &round{sent: k.c.Clock.Mono(), size: len(stores)}
+	r := &round{sent: k.c.Clock.Mono(), group: stores}
 	gather(ctx, ask(ctx, k, stop, stores[:len(stores)-s.spares], readCall, k.serveRead, req), s.patience, func(a reply[readAnswer]) (enough, done bool) {
+		if a.err == nil {
+			r.answered |= setOf(stores, a.store)
+		}
 		switch {
 		case a.err != nil:
 		case a.resp.Time == nil:
 			r.lacking++
+			r.clockless |= setOf(stores, a.store)
 		case a.resp.Later != nil && !s.ended:
 			r.left++
 		default:
-			r.samples = append(r.samples, sample{*a.resp.Time, a.store, a.got, a.resp.Unchecked})
+			r.add(sample{*a.resp.Time, a.store, a.got, a.resp.Unchecked, a.resp.Spread})
 		}
 		k.hearOf(a.resp.Later)
 		// Witnesses have the committee to fall back on, so they get only patience.

@@ -133,6 +133,12 @@ func (k *Keeper) poll(ctx context.Context, e era) health {
 	t := k.trackOf(e)
 	k.mu.Unlock()
 	r := k.read(ctx, e.ID, e.Members, style{thorough: true, patience: tight})
+	dropped := r.dropped&setOf(e.Members, k.c.Identity.Node) != 0
+	if dropped {
+		k.mu.Lock()
+		t.hasClock = false // the others' readings no longer cover it
+		k.mu.Unlock()
+	}
 	switch {
 	case r.lost():
 		return lost
@@ -142,7 +148,7 @@ func (k *Keeper) poll(ctx context.Context, e era) health {
 		return cutOff
 	}
 	mono := k.c.Clock.Mono()
-	placed := k.steer(t, r, mono)
+	placed := k.steer(t, r, mono, dropped)
 	_, isCapped := k.Order().Cap(k.key(e.ID))
 	switch {
 	case r.lacking > 0 && r.suspect(mono):
@@ -167,11 +173,17 @@ func (k *Keeper) poll(ctx context.Context, e era) health {
 // steer moves this store's clock only as far as the nearest time that the median
 // can have. A clock that moves toward the median, and not past it, leaves it unchanged.
 // It reports false if this store is a member and still has no clock.
-func (k *Keeper) steer(t *track, r *round, mono time.Duration) (placed bool) {
-	now, stated := r.at(mono), k.statedLostTime()
+func (k *Keeper) steer(t *track, r *round, mono time.Duration, dropped bool) (placed bool) {
+	now, healthy, stated := r.at(mono), r.healthyAt(mono), k.statedLostTime()
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	t.anchor, t.anchoredAt, t.anchored = now, mono, true
+	if t.hasClock {
+		if t.watch.note(r, mono) {
+			k.wantTend.send()
+		}
+		healthy = t.watch.healthy
+	}
+	t.anchor, t.anchoredAt, t.anchored = now.union(healthy), mono, true
 	k.noteAnchor(t)
 	k.noteWall(t, stated)
 	if now.width() > time.Second {
@@ -182,23 +194,29 @@ func (k *Keeper) steer(t *track, r *round, mono time.Duration) (placed bool) {
 
 	me := slices.Index(t.era.Members, k.c.Identity.Node)
 	switch {
-	case me < 0:
+	case me < 0 || dropped:
+	case t.hasClock && mono-r.sent > callTimeout && instant(mono+t.offset).overlaps(healthy):
+		// The others may have forgotten where their clocks were.
 	case t.hasClock:
 		clock := mono + t.offset
-		step := min(max(clock, now.Lo), now.Hi) - clock
-		k.noteStep(t.era.ID, step)
-		if t.offset += step; len(r.samples) > placement.Majority(r.size) {
+		by := min(max(clock, now.Lo), now.Hi) - clock
+		k.noteStep(t.era.ID, by)
+		if by != 0 && instant(clock).overlaps(healthy) {
+			t.watch.steps = append(t.watch.steps, step{t.offset, mono})
+		}
+		if t.offset += by; len(r.samples) > placement.Majority(len(r.group)) {
 			t.checkedAt = mono
 		}
-		if step.Abs() > farOff {
+		if by.Abs() > farOff {
 			k.corrected = time.Now()
-			k.c.Log.Warn("corrected this store's clock", "by", step)
+			k.c.Log.Warn("corrected this store's clock", "by", by)
 		}
 	case now.width() <= r.healthyDiscord()+margin && !r.suspect(mono):
 		// A restarted member takes its place again, between the others. It is then
 		// the median, so half the error of a broken clock would stay in the era for good.
 		// A slow round could hide that error.
-		t.offset, t.hasClock, t.checkedAt = now.Lo+now.width()/2-mono, true, mono
+		common := r.common(mono)
+		t.setClock(common.Lo+common.width()/2, mono, t.anchor)
 	}
 
 	k.rank = -1
