@@ -65,6 +65,8 @@ type course struct {
 	summaryBytes                      int64
 	urgentOwed                        bool
 	claimed                           [stages]bool
+	claimedAt                         [stages]float64 // seconds from link-up, or 0 until it has
+	judgedAt                          float64         // likewise, until its status had the history
 	policy                            string
 	partitions                        int
 	seconds                           float64 // from link-up until it last answered
@@ -97,6 +99,11 @@ func (m *merge) followStore(ctx context.Context, n lab.Node) error {
 		m.mu.Lock()
 		c.claimed, c.policy = claimed, s.Store.PolicyVersion
 		c.partitions, c.seconds = s.Store.Partitions, time.Since(m.linkUp).Seconds()
+		for at := range stages {
+			if claimed[at] && c.claimedAt[at] == 0 {
+				c.claimedAt[at] = c.seconds
+			}
+		}
 		if c.importedBefore < 0 {
 			c.importedBefore, c.summaryBytes = s.Store.Imported, s.Store.SummaryBytes
 		}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"example.org/entente/internal/testkit/lab"
 )
@@ -74,4 +75,41 @@ func slowest(stores []lab.Node, all []lab.View, wrong error) string {
 		text += "; " + wrong.Error()
 	}
 	return text
+}
+
+// owes reports whether a store knows of records that it has yet to fetch.
+func (m *merge) owes(store string) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.courses[store].backlog > 0 && !m.courses[store].claimed[wholeHistory]
+}
+
+// noteJudged takes the views that end the merge, as soon as the last has come.
+func (m *merge) noteJudged(stores []lab.Node, all []lab.View) {
+	asked := time.Since(m.linkUp) - slices.MaxFunc(all, func(a, b lab.View) int { return cmp.Compare(a.Took, b.Took) }).Took
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for i, store := range stores {
+		m.courses[store.Name].judgedAt = (asked + all[i].Took).Seconds()
+	}
+}
+
+// endings returns when the live stores finished each phase that was timed.
+func (m *merge) endings() (all []ending) {
+	for _, phase := range []string{"urgent things", "picture", "import", "verdicts"} {
+		all = append(all, ending{phase, map[string]float64{}})
+	}
+	live := slices.DeleteFunc(m.lab.Select("", lab.Store), m.isDown)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, n := range live {
+		c := m.courses[n.Name]
+		for i, at := range slices.Concat(c.claimedAt[:], []float64{c.judgedAt}) {
+			all[i].at[n.Name] = at
+		}
+	}
+	if m.Until == "picture" {
+		return all[:wholeHistory]
+	}
+	return all
 }

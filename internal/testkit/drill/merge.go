@@ -106,6 +106,8 @@ func (m *merge) run(ctx context.Context) (err error) {
 
 	m.say("link up (%s)", m.Link)
 	m.linkUp = time.Now()
+	stopSampling := (&sampler{lab: m.lab, began: m.linkUp, linkRate: float64(m.quality.BitsPerSecond*int64(m.Links)) / 8, owes: m.owes}).start(ctx)
+	defer stopSampling()
 	if err := m.heal(ctx); err != nil {
 		return err
 	}
@@ -142,6 +144,7 @@ func (m *merge) run(ctx context.Context) (err error) {
 		probes.abandon()
 		return err
 	}
+	m.Phases = phasesOf(stopSampling(), m.endings()...)
 	m.PictureSeconds = min(m.arrivals[wholePicture], m.arrivals[wholeHistory])
 	m.UrgentPictureSeconds = min(m.arrivals[urgentPicture], m.PictureSeconds)
 	if m.Until != "picture" {

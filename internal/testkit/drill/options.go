@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/testkit/drill/fleet"
 	"example.org/entente/internal/testkit/lab"
 	"example.org/entente/internal/testkit/linksim"
@@ -27,6 +28,8 @@ type Options struct {
 	Sources  int           `group:"The storm:" placeholder:"N" help:"Field nodes a side. The default is 4,000, or fewer below a scale of 0.01."`
 	Step     time.Duration `default:"5m" group:"The storm:" help:"How much time passes between uploads."`
 	History  int           `group:"The storm:" placeholder:"DAYS" help:"Spread the storm over this many days with the link up and daily restarts, then cut only its last 12 minutes."`
+
+	Partitions int `group:"The storm:" placeholder:"N" help:"Give the things ids that lie in only N of the 256 partitions. With --scale N/256 those are as large as in the full storm."`
 
 	Networks  []string `default:"norvale,tessaly" group:"The networks:" help:"The networks' names."`
 	Stores    int      `default:"3" group:"The networks:" help:"Stores in each network."`
@@ -84,6 +87,8 @@ func (o *Options) complete() error {
 		return errors.New("--step must be from 1m to 36h")
 	case !(o.Linked >= 0 && o.Linked <= 1):
 		return errors.New("--linked must be from 0 to 1")
+	case o.Partitions < 0 || o.Partitions > record.Partitions:
+		return errors.New("--partitions must be from 1 to 256")
 	case o.Storms < 1 || o.Storms > 243:
 		return errors.New("--storms must be from 1 to 243, which is a year of them")
 	case o.Merges < 0:
@@ -152,7 +157,7 @@ func (o *Options) layout() lab.Layout {
 
 func (o *Options) workload(network int) storm.Workload {
 	return storm.Config{
-		Seed: o.Seed, Network: network, Sources: o.Sources, MoreStorms: o.Storms - 1, Linked: o.Linked,
+		Seed: o.Seed, Network: network, Sources: o.Sources, MoreStorms: o.Storms - 1, Linked: o.Linked, Partitions: o.Partitions,
 		Things: int(math.Round(fullThings * o.Scale)), Observations: int(math.Round(fullObservations * o.Scale)),
 	}.With(o.Workload)
 }

@@ -25,6 +25,7 @@ func (r *Report) Print(w io.Writer) {
 	}
 	line("ingest", "%.1f s, then %.1f s until packed; the stores took %.1f core-seconds, or %.1f µs an observation",
 		r.Storm.IngestSeconds, r.Storm.PackWaitSeconds, r.Storm.StoreCPUSeconds, 1e6*r.Storm.StoreCPUSeconds/float64(max(r.Storm.Observations, 1)))
+	printPhases(r.Storm.Phases, line)
 	if r.Storm.RebalanceSeconds > 0 {
 		line("rebalanced", "in %.1f s, before link-up", r.Storm.RebalanceSeconds)
 	}
@@ -91,6 +92,7 @@ func (r *Report) printMerge(m *Merge, line lineFunc) {
 		bytes("summaries and patches", m.SummaryBytes, 0, 0)
 		bytes("all else", m.LinkBytes-m.SummaryBytes, 0, 0)
 	}
+	printPhases(m.Phases, line)
 	line("writes", "%v", m.Write)
 	line("reads", "%v", m.Read)
 	line("new reports cross", "%v", m.Crossing)

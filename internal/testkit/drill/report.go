@@ -65,6 +65,7 @@ type Storm struct {
 	StoreCPUSeconds float64 `json:"saving_cpu_seconds"` // of all stores, until all was packed
 
 	RebalanceSeconds float64 `json:"rebalance_seconds,omitempty"`
+	Phases           []Phase `json:"phases,omitempty"`
 }
 
 // A Merge is one timed merge and its check. Memory and disk are the largest of any node, in bytes.
@@ -86,6 +87,7 @@ type Merge struct {
 	LastThing            string  `json:"last_thing,omitempty"` // whose answer held a picture's time back
 	PictureWireSeconds   float64 `json:"picture_wire_seconds,omitempty"`
 
+	Phases      []Phase    `json:"phases,omitempty"`
 	LastStores  []Finisher `json:"last_stores,omitempty"` // to finish importing, the last first
 	MedianStore *Finisher  `json:"median_store,omitempty"`
 

@@ -154,6 +154,9 @@ func (m *merge) awaitStatus(ctx context.Context, at stage) error {
 					return fmt.Errorf("%s and %s have different policy versions", stores[i].Name, stores[0].Name)
 				}
 			}
+			if at == wholeHistory {
+				m.noteJudged(stores, all)
+			}
 			return nil
 		})
 		if err == nil {

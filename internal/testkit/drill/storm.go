@@ -28,6 +28,8 @@ func (d *drill) storm(ctx context.Context) error {
 	}
 	d.saving.start(ctx, d.lab)
 	start := time.Now()
+	stopSampling := (&sampler{lab: d.lab, began: start}).start(ctx)
+	defer stopSampling()
 	during, end := context.WithCancel(ctx)
 	var showing sync.WaitGroup
 	defer showing.Wait()
@@ -75,7 +77,13 @@ func (d *drill) storm(ctx context.Context) error {
 	if err := d.rebalance(ctx); err != nil {
 		return err
 	}
-	if err := errors.Join(d.awaitPacking(ctx), d.profile(ctx, "")); err != nil || len(d.Link) == 1 && d.Dir == "" {
+	packed, err := d.awaitPacking(ctx)
+	saving, packing := ending{"saving", map[string]float64{}}, ending{"packing", map[string]float64{}}
+	for store, at := range packed {
+		saving.at[store], packing.at[store] = d.report.Storm.IngestSeconds, at.Sub(start).Seconds()
+	}
+	d.report.Storm.Phases = phasesOf(stopSampling(), saving, packing)
+	if err := errors.Join(err, d.profile(ctx, "")); err != nil || len(d.Link) == 1 && d.Dir == "" {
 		return err
 	}
 	return d.snapshot(ctx)
@@ -83,7 +91,7 @@ func (d *drill) storm(ctx context.Context) error {
 
 // mergeBetweenStorms runs a merge that only the last one's check covers.
 func (d *drill) mergeBetweenStorms(ctx context.Context, step int) error {
-	if err := d.awaitPacking(ctx); err != nil {
+	if _, err := d.awaitPacking(ctx); err != nil {
 		return err
 	}
 	defer d.saving.start(ctx, d.lab)
@@ -195,16 +203,25 @@ func (d *drill) settle(ctx context.Context) error {
 	})
 }
 
-// awaitPacking stands in for the 36 hours in which stores would have packed at leisure.
-func (d *drill) awaitPacking(ctx context.Context) error {
+// awaitPacking stands in for the 36 hours in which stores would have packed at leisure. It returns when each had.
+func (d *drill) awaitPacking(ctx context.Context) (packed map[string]time.Time, _ error) {
 	start, stores := time.Now(), d.lab.Select("", lab.Store)
-	err := within(ctx, func(ctx context.Context) error { return d.follow(ctx, stores, isPacked) })
-	if err != nil {
-		return fmt.Errorf("wait for packing: %w", err)
+	answered := make([]time.Time, len(stores))
+	if err := within(ctx, func(ctx context.Context) error {
+		return d.follow(ctx, stores, func(i int, s *storeState) bool {
+			answered[i] = time.Now()
+			return isPacked(i, s)
+		})
+	}); err != nil {
+		return nil, fmt.Errorf("wait for packing: %w", err)
+	}
+	packed = map[string]time.Time{}
+	for i, store := range stores {
+		packed[store.Name] = answered[i]
 	}
 	d.report.Storm.PackWaitSeconds = time.Since(start).Seconds()
 	d.report.Storm.StoreCPUSeconds = d.saving.stop(ctx, d.lab).Seconds()
-	return nil
+	return packed, nil
 }
 
 func isPacked(_ int, s *storeState) bool { return s.Store.Unpacked == 0 }

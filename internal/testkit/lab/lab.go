@@ -254,10 +254,22 @@ func (l *Lab) Advance(ctx context.Context, d time.Duration) error {
 // Measure returns the state of every node and link on the sites that answer, and
 // the sites that answer but have lost their nodes.
 func (l *Lab) Measure(ctx context.Context) (all machine.Meter, blank []int, err error) {
+	return l.meter(ctx, machine.Measure)
+}
+
+// Sample is Measure without the sizes of the disks. It leaves out a machine that is away.
+func (l *Lab) Sample(ctx context.Context) machine.Meter {
+	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+	defer cancel()
+	all, _, _ := l.meter(ctx, machine.Sample)
+	return all
+}
+
+func (l *Lab) meter(ctx context.Context, verb machine.Verb) (all machine.Meter, blank []int, err error) {
 	all = machine.Meter{Nodes: map[string]machine.Usage{}, Links: map[string]machine.LinkMeter{}}
 	var mu sync.Mutex
 	err = each(l.sites, func(i int, site Site) error {
-		meter, err := site.Do(ctx, machine.Task{Verb: machine.Measure})
+		meter, err := site.Do(ctx, machine.Task{Verb: verb})
 		mu.Lock()
 		defer mu.Unlock()
 		maps.Copy(all.Nodes, meter.Nodes)

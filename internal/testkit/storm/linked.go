@@ -28,5 +28,5 @@ func (w Workload) IDIn(network int, name string) string {
 			own[i] = '0' + (3*(r-'0')+rune(network*(i+1)))%10
 		}
 	}
-	return fmt.Sprintf("%s%c%c-%s", name[:n], 'A'+network*19%26, 'G'+network/26%20, string(own))
+	return w.confine(fmt.Sprintf("%s%c%c-%s", name[:n], 'A'+network*19%26, 'G'+network/26%20, string(own)))
 }

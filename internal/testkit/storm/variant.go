@@ -63,11 +63,11 @@ func (c Config) With(v Variant) Workload {
 func (w Workload) ThingName(thing int) string {
 	switch w.Variant {
 	case UUID:
-		return w.uuidName(thing)
+		return w.confine(w.uuidName(thing))
 	case Field:
-		return w.fieldName(thing)
+		return w.confine(w.fieldName(thing))
 	}
-	return w.Config.ThingName(thing)
+	return w.confine(w.Config.ThingName(thing))
 }
 
 func (w Workload) uuidName(thing int) string {

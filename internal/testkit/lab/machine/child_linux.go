@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"syscall"
@@ -40,7 +41,7 @@ func awaitPause(pid int) {
 	}
 }
 
-// usageOf reads proc_pid_stat(5) and proc_pid_status(5). A process that is gone has used nothing.
+// usageOf reads proc_pid_stat(5), proc_pid_status(5) and the scheduler's statistics. A process that is gone has used nothing.
 func usageOf(pid int) (u Usage) {
 	const tick = time.Second / 100 // USER_HZ
 	stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
@@ -48,6 +49,16 @@ func usageOf(pid int) (u Usage) {
 		user, _ := strconv.Atoi(fields[11])
 		system, _ := strconv.Atoi(fields[12])
 		u.CPU = time.Duration(user+system) * tick
+	}
+	threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*", pid))
+	for _, thread := range threads {
+		var ran, queued time.Duration
+		schedule, _ := os.ReadFile(thread + "/schedstat")
+		_, _ = fmt.Sscan(string(schedule), &ran, &queued) // some kernels keep none
+		u.Queued += queued
+		if stat, _ := os.ReadFile(thread + "/stat"); strings.Contains(string(stat), ") D ") {
+			u.Blocked++
+		}
 	}
 	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
 	for line := range strings.Lines(string(status)) {

@@ -104,8 +104,8 @@ func (m *Machine) Close() {
 // Do implements Host. It returns once the task has taken effect.
 func (m *Machine) Do(ctx context.Context, t Task) (Meter, error) {
 	switch t.Verb {
-	case Measure:
-		return m.measure(), nil
+	case Measure, Sample:
+		return m.measure(t.Verb == Measure), nil
 	case Hold:
 		m.clocks.Hold()
 		return Meter{}, nil
@@ -181,13 +181,17 @@ func (m *Machine) add(t Task) error {
 	return nil
 }
 
-func (m *Machine) measure() Meter {
+func (m *Machine) measure(disks bool) Meter {
 	m.mu.Lock()
 	nodes, links := maps.Clone(m.nodes), maps.Clone(m.links)
 	m.mu.Unlock()
 	meter := Meter{Nodes: map[string]Usage{}, Links: map[string]LinkMeter{}}
 	for name, p := range nodes {
-		meter.Nodes[name] = p.usage()
+		u := p.usage()
+		if disks {
+			u.Disk = sizeOf(m.dir.Data(name))
+		}
+		meter.Nodes[name] = u
 	}
 	for name, l := range links {
 		meter.Links[name] = LinkMeter{Up: l.Up(), Bytes: [2]int64{l.Bytes(linksim.A), l.Bytes(linksim.B)}}

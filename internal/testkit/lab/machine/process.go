@@ -128,7 +128,9 @@ func (p *process) spawn() (child *Child, err error) {
 // take every core for theirs spend much of it spinning and collecting garbage.
 func (p *process) cores() int {
 	all := runtime.GOMAXPROCS(0)
-	if !p.store {
+	if os.Getenv("GOMAXPROCS") != "" {
+		return all // it inherits that
+	} else if !p.store {
 		return min(max(all/16, 1), 2)
 	}
 	stores := int(p.machine.stores.Load())
@@ -213,7 +215,7 @@ func (p *process) usage() Usage {
 	} else if child != nil {
 		u.State, u.LastWords = Crashed, fmt.Sprintf("%s\n(%v)", p.lastWords(), cmp.Or(child.err, errors.New("exit status 0")))
 	}
-	u.Disk = sizeOf(p.machine.dir.Data(p.name))
+	u.Cores = p.cores()
 	return u
 }
 

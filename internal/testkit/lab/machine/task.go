@@ -53,6 +53,7 @@ const (
 	Hold    Verb = "hold"    // stall all clock readings until the next Advance
 	Advance Verb = "advance" // make Duration pass
 	Measure Verb = "measure" // fill in the Meter
+	Sample  Verb = "sample"  // the same, without the sizes of the disks, which are slow to find
 )
 
 // A Task is a verb and the fields that it reads.
@@ -93,6 +94,9 @@ const (
 type Usage struct {
 	State      State         `json:"state"`
 	CPU        time.Duration `json:"cpu_ns"`
+	Queued     time.Duration `json:"queued_ns"` // for which its threads were ready, and had no core
+	Blocked    int           `json:"blocked"`   // how many of its threads wait for a disk just now
+	Cores      int           `json:"cores"`     // its share of the machine
 	Memory     int64         `json:"memory"`
 	PeakMemory int64         `json:"peak_memory"`
 	Disk       int64         `json:"disk"`
