@@ -26,6 +26,7 @@ Two members that miss only each other drop nobody, or the third would have no ma
 
 - A member that is being set may go to where another was a moment ago. So each also reports where its clock was in the last second, and a round that took longer sets no healthy clock. This was reasoned, and no test showed it.
 - The first version failed 3 of 600 seeds, by up to 115 ms. A dropped member came back, and set its clock between a healthy one and a faulty one that had just jumped. It now sets its clock only where both take it for healthy. If there is no such time, a new era begins.
+  One seed in 800 still failed, by 25 ms, since the faulty clock had jumped within a bound that was wide after a leap in time. Only drift that the members have followed from poll to poll is now shared with one that restarts.
 
 ## What it costs
 

@@ -151,7 +151,7 @@ func (k *Keeper) serveRead(ctx context.Context, req readRequest) (a readAnswer, 
 	case req.Tracked && t.anchored:
 		a.Time = new(t.tracked(mono))
 	case !req.Tracked && t.hasClock:
-		a.Time, a.Unchecked, a.Spread = new(instant(mono+t.offset)), mono-t.checkedAt, t.spread(mono)
+		a.Time, a.Unchecked, a.Spread = new(instant(mono+t.offset)), t.unchecked(mono), t.spread(mono)
 		if t.watch.dropped&setOf(t.era.Members, rpc.Caller(ctx).Node) != 0 && time.Since(k.recheckedAt) > settling/4 {
 			k.recheckedAt = time.Now() // it is back, and waits to be seen without its clock
 			k.wantTend.send()

@@ -66,6 +66,15 @@ func (t *track) spread(mono time.Duration) *spread {
 	return s
 }
 
+// unchecked returns for how long the members may have drifted apart in this member's sight. What it has not
+// followed from poll to poll could as well be a faulty clock's jump, and must not be shared with a member that restarts.
+func (t *track) unchecked(mono time.Duration) time.Duration {
+	if (interval{}).after(mono-t.watch.healthyAt).width() > margin {
+		return 0
+	}
+	return mono - t.checkedAt
+}
+
 // add counts a sample, unless it or another shows that one of the two has been dropped.
 func (r *round) add(s sample) {
 	r.samples = append(r.samples, s)

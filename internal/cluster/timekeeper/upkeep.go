@@ -178,6 +178,9 @@ func (k *Keeper) steer(t *track, r *round, mono time.Duration, dropped bool) (pl
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if t.hasClock {
+		if t.watch.healthy.after(mono-t.watch.healthyAt).width() > healthy.width()+margin {
+			t.checkedAt = mono // see unchecked
+		}
 		if t.watch.note(r, mono) {
 			k.wantTend.send()
 		}
