@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"context"
+	"math"
 	"net/http"
 
 	"example.org/entente/internal/cluster/writes"
@@ -104,7 +105,9 @@ func (s *stamper) flags(r *record.Record, o *intake.Observation) (flags writes.F
 		flags = writes.Vouched
 	}
 	device := s.times(r, o)
-	if timeline.Fickle(s.token, device, r.Stamp) || timeline.EndsLate(s.token, s.arrival, device) || s.backdates(device) || record.IsDoubt(r.Confidence) {
+	// Lost time may have been stated since an earlier try.
+	stretched := s.order.LostSince(timeline.EraKey{Network: s.teller.Network, Era: s.arrival.Era}, math.MinInt64) > 0 && r.Stamp != timeline.Bracket(s.token, s.arrival, device)
+	if stretched || timeline.Fickle(s.token, device, r.Stamp) || timeline.EndsLate(s.token, s.arrival, device) || s.backdates(device) || record.IsDoubt(r.Confidence) {
 		flags |= writes.UnstableStamp
 	}
 	return flags
