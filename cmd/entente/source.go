@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"os"
+	"time"
 
 	"example.org/entente/client"
 	"example.org/entente/internal/platform/trust"
@@ -42,11 +44,12 @@ func (r *remote) operate(call func(*client.Client) error) error {
 }
 
 type sourceEnrolCmd struct {
-	Name      string `arg:"" help:"The source's name, which stays on all that it reports."`
-	Authority string `help:"Whom it reports for. Only a reader needs none."`
-	Level     string `help:"One of the network's own levels, as the treaty spells it. Only a reader needs none."`
-	Role      string `help:"A crew is a source that may also find things by name and place. An officer is a source that may also read, and so can rule in the console. A relay is a system that reads, and only retells. A reader only reads." enum:"source,crew,officer,relay,reader" default:"source"`
-	Unmapped  bool   `help:"The level is meant, although the treaty does not map it yet."`
+	Name      string        `arg:"" help:"The source's name, which stays on all that it reports."`
+	Authority string        `help:"Whom it reports for. Only a reader needs none."`
+	Level     string        `help:"One of the network's own levels, as the treaty spells it. Only a reader needs none."`
+	Role      string        `help:"A crew is a source that may also find things by name and place. An officer is a source that may also read, and so can rule in the console. A relay is a system that reads, and only retells. A reader only reads." enum:"source,crew,officer,relay,reader" default:"source"`
+	Unmapped  bool          `help:"The level is meant, although the treaty does not map it yet."`
+	For       time.Duration `help:"The token expires after this long, such as 720h. The default is never."`
 	remote
 }
 
@@ -64,7 +67,7 @@ func (c *sourceEnrolCmd) Validate() error {
 
 func (c *sourceEnrolCmd) Run(ctx context.Context) error {
 	return c.operate(func(api *client.Client) error {
-		token, err := api.Enrol(ctx, client.Enrolment{Name: c.Name, Authority: c.Authority, Level: c.Level, Role: c.Role, Unmapped: c.Unmapped})
+		token, err := api.Enrol(ctx, client.Enrolment{Name: c.Name, Authority: c.Authority, Level: c.Level, Role: c.Role, Unmapped: c.Unmapped, Lasts: int64(math.Ceil(c.For.Seconds()))})
 		if err == nil {
 			fmt.Println(terminal.Text(token))
 		}

@@ -43,6 +43,7 @@ const (
 	kindCap              = "cap-2"
 	kindLimits           = "limits"
 	kindShare            = "share"
+	kindSignOn           = "sign-on"
 	kindStatement        = "statement"
 	kindMemo             = "memo"
 )
@@ -100,6 +101,7 @@ var kinds = []kind{
 	{name: kindCap, newBody: fresh[control], byRoot: true, byStore: true, homeOnly: true},
 	{name: kindLimits, newBody: fresh[control], byRoot: true, byStore: true, homeOnly: true},
 	{name: kindShare, newBody: fresh[shareRule], byRoot: true, lasting: true, budgetMiB: 1, vital: true},
+	{name: kindSignOn, newBody: fresh[signOn], byRoot: true, homeOnly: true},
 	{name: kindStatement, newBody: fresh[statement], byStore: true, budgetMiB: 32, overdraws: true},
 	{name: kindMemo, newBody: fresh[statement], byStore: true, homeOnly: true},
 }

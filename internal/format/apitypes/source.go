@@ -12,6 +12,7 @@ type Enrolment struct {
 	Level     string `json:"level,omitempty" doc:"One of the network's own levels. Required for a source."`
 	Role      string `json:"role,omitempty" enum:"source,crew,officer,relay,reader" doc:"The default is source. A crew is a source that may also list the names and places of things. An officer is a source that may also read. A relay reads, and only retells."`
 	Unmapped  bool   `json:"allow_unmapped,omitempty" doc:"The level is meant, although the treaty does not map it. Its reports weigh nothing until a treaty does."`
+	Lasts     int64  `json:"lasts_seconds,omitempty" doc:"The token expires after so long, by the network's time. The default is never. Not for a one-time code."`
 }
 
 // Enrolling is a request to enrol one.
@@ -72,6 +73,7 @@ type Retirement struct {
 type Member struct {
 	Network string `json:"network"`
 	Source
+	EndsIn *int64 `json:"ends_in_seconds,omitempty" doc:"How long the token still lasts. Absent if it never expires."`
 }
 
 // A Code is the answer to one enrolment by code: a one-time code or an error.

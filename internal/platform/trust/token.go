@@ -49,6 +49,13 @@ type Claims struct {
 	// Name is the source, or a label by which another kind of token is revoked.
 	Name             string
 	Authority, Level string // required of a source
+	Ends             Deadline
+}
+
+// A Deadline is a moment on the network's own timeline. The zero Deadline never comes.
+type Deadline struct {
+	Era uint64
+	MS  int64 // since the era's zero
 }
 
 // Reports is whether the holder is a source, with an authority and a level.
@@ -90,7 +97,9 @@ func (k *keyholder) SerialToken(c Claims, serial string) (string, error) {
 		return "", err
 	}
 	signed := fmt.Appendf(nil, "%s%s\n%s\n%s\n%s", k.id[:], c.Role, c.Name, c.Authority, c.Level)
-	if serial != "" {
+	if c.Ends != (Deadline{}) {
+		signed = fmt.Appendf(signed, "\n%s\n%d %d", serial, c.Ends.Era, c.Ends.MS)
+	} else if serial != "" {
 		signed = fmt.Appendf(signed, "\n%s", serial)
 	}
 	return tokenPrefix + tokenEncoding.EncodeToString(append(signed, k.Sign(tokenPurpose(k.anchor.Network), signed)...)), nil
@@ -111,7 +120,21 @@ func readClaims(raw []byte) (c Claims, serial string) {
 	for _, field := range []*string{&c.Role, &c.Name, &c.Authority, &c.Level} {
 		*field, serial, _ = strings.Cut(serial, "\n")
 	}
+	serial, ends, expires := strings.Cut(serial, "\n")
+	if expires {
+		if _, err := fmt.Sscanf(ends, "%d %d", &c.Ends.Era, &c.Ends.MS); err != nil {
+			c.Ends = Deadline{Era: 1} // long ago
+		}
+	}
 	return c, serial
+}
+
+// ClaimsOf returns those of a token whose signature has been checked.
+func ClaimsOf(token string) (c Claims) {
+	if raw, err := tokenEncoding.DecodeString(strings.TrimPrefix(token, tokenPrefix)); err == nil && len(raw) >= len(KeyID{})+ed25519.SignatureSize {
+		c, _ = readClaims(raw)
+	}
+	return c
 }
 
 // TokenKeys says whose tokens count.

@@ -58,7 +58,7 @@ func (s *Server) confirm(ctx context.Context, access Access) error {
 	if err := s.Store.Current(ctx); err != nil || access.Open {
 		return err
 	}
-	if _, err := s.Board.CheckToken(ctx.Value(tokenKey{}).(string)); err != nil {
+	if _, err := s.checkToken(ctx.Value(tokenKey{}).(string)); err != nil {
 		return problem(http.StatusUnauthorized, "Authorization: %v", err)
 	}
 	return nil
@@ -93,15 +93,15 @@ func (s *Server) authorize(w http.ResponseWriter, r *http.Request, access Access
 		return trust.Claims{}, problem(http.StatusUnauthorized, "Authorization: send the header as: Bearer TOKEN")
 	}
 	behind := s.Store.Current(r.Context())
-	claims, err := s.Board.CheckToken(token)
+	claims, err := s.checkToken(token)
 	if errors.Is(err, trust.ErrTokenKey) {
 		// The key may be among the documents that have yet to arrive, and no client fails over from a 401.
 		if !s.Store.Ready() || s.gatherDocuments() != nil {
 			return claims, problem(http.StatusServiceUnavailable, "this store does not know the token, but is catching up or has no majority")
 		}
-		claims, err = s.Board.CheckToken(token)
+		claims, err = s.checkToken(token)
 	}
-	if err != nil {
+	if noteCaller(r.Context(), token, claims, err); err != nil {
 		return claims, problem(http.StatusUnauthorized, "Authorization: %v", err)
 	}
 	if c, ok := r.Context().Value(connectionKey{}).(*connection); ok {
@@ -126,7 +126,7 @@ func bearerOf(r *http.Request) (token string, ok bool) {
 // checkingAgain has each query of an authorized request check its token once more, after its barrier.
 func (s *Server) checkingAgain(ctx context.Context, token string) context.Context {
 	return store.ForReader(ctx, func() error {
-		claims, err := s.Board.CheckToken(token)
+		claims, err := s.checkToken(token)
 		if err != nil {
 			return problem(http.StatusUnauthorized, "Authorization: %v", err)
 		}

@@ -4,10 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"net"
 	"net/http"
-
-	"github.com/danielgtaylor/huma/v2"
 
 	"example.org/entente/internal/format/apitypes"
 	"example.org/entente/internal/platform/trust"
@@ -43,19 +40,7 @@ func (s *Server) issueCodes(ctx context.Context, in *body[apitypes.Enrolments]) 
 	return out, nil
 }
 
-// A redemption has no token yet, so its share is that of its address. Callers with one address take turns.
-type redemption struct {
-	Body    apitypes.Redemption
-	address string
-}
-
-// Resolve implements huma.Resolver.
-func (r *redemption) Resolve(ctx huma.Context) []error {
-	r.address, _, _ = net.SplitHostPort(ctx.RemoteAddr())
-	return nil
-}
-
-func (s *Server) redeem(ctx context.Context, in *redemption) (none apitypes.Enrolled, _ error) {
+func (s *Server) redeem(ctx context.Context, in *stranger[apitypes.Redemption]) (none apitypes.Enrolled, _ error) {
 	const shortestSecret = 16
 	if len(in.Body.Secret) < shortestSecret {
 		return none, problem(http.StatusBadRequest, "secret: must be at least %d random characters", shortestSecret)

@@ -134,10 +134,15 @@ func route[In, Out any](s *Server, pattern string, access Access, summary string
 		return serve(ctx, in)
 	}
 	huma.Register(s.api, op, func(ctx context.Context, in *In) (*body[Out], error) {
+		if !access.ReadOnly {
+			trailOf(ctx).subjects = subjectsOf(in)
+		}
 		for began := time.Now(); ; {
 			out, err := inTurn(ctx, in)
 			if err != nil {
-				return nil, s.problemOf(err)
+				p := s.problemOf(err)
+				trailOf(ctx).reason = p.Detail
+				return nil, p
 			}
 			if patient, is := any(in).(patientRequest[Out]); !is || !patient.await(ctx, began, out) {
 				return &body[Out]{out}, nil

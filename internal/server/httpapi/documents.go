@@ -35,6 +35,13 @@ func (p publisher) publish(ctx context.Context, in *body[apitypes.Documents]) (n
 	for _, d := range in.Body.Documents {
 		documents = append(documents, d)
 	}
+	for _, d := range documents {
+		if !p.Board.State().Has(d.ID()) {
+			if c, err := d.Open(); err == nil {
+				trailOf(ctx).subjects = append(trailOf(ctx).subjects, clipped(fmt.Sprintf("%s of %s, %x", c.Kind, c.Anchor.Network, d.ID())))
+			}
+		}
+	}
 	if err := metadata.CheckNotDrawnIn(p.Board.State(), documents); err != nil {
 		return none, problem(http.StatusConflict, "documents: %v", err)
 	}

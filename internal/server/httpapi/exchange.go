@@ -31,6 +31,8 @@ type exchange struct {
 	refuse func(http.ResponseWriter, error)
 	status int
 	room   *admission.Pass
+
+	trail trail
 }
 
 type exchangeKey struct{}

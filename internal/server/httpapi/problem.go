@@ -105,6 +105,9 @@ func (s *Server) problemOf(err error) *Problem {
 // WriteError answers a request with err, as every route of the API does.
 func (s *Server) WriteError(w http.ResponseWriter, err error) {
 	p := s.problemOf(err)
+	if x, ok := w.(*exchange); ok {
+		x.trail.reason = p.Detail
+	}
 	for name, values := range p.GetHeaders() {
 		w.Header()[name] = values
 	}

@@ -6,6 +6,7 @@ import (
 	"context"
 	"log/slog"
 	"net/http"
+	"path/filepath"
 	"sync"
 	"time"
 
@@ -17,6 +18,7 @@ import (
 	"example.org/entente/internal/cluster/gossip"
 	"example.org/entente/internal/cluster/timekeeper"
 	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/platform/auditlog"
 	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/platform/trust"
 	"example.org/entente/internal/service/backup"
@@ -24,6 +26,7 @@ import (
 	"example.org/entente/internal/service/enrolment"
 	"example.org/entente/internal/service/fairshare"
 	"example.org/entente/internal/service/ingest"
+	"example.org/entente/internal/service/provider"
 	"example.org/entente/internal/service/query"
 	"example.org/entente/internal/service/rulings"
 	"example.org/entente/internal/service/snapshots"
@@ -41,6 +44,7 @@ type Config struct {
 	Reader   *query.Reader
 	Webhooks *webhook.Service
 	Backups  *backup.Service
+	DataDir  string // where the audit log is kept; with none, there is no log
 	Log      *slog.Logger
 }
 
@@ -64,6 +68,10 @@ type Server struct {
 	connections *connections
 	pools       pools
 	redemptions *rate.Limiter
+	signIns     *rate.Limiter
+	provider    provider.Client
+	auditLog    *auditlog.Log
+	repeats     repeats
 	gathering   singleflight.Group
 	gatherings  *rate.Limiter
 	cases       *semaphore.Weighted // evidence that is being put together
@@ -79,8 +87,11 @@ func New(c Config) *Server {
 		reader: c.Reader, ingest: ingest.New(c.Store, c.Reader.Links), roster: enrolment.New(c.Store, c.Identity.Network),
 		speller: c.Reader.Speller, loads: snapshots.New(c.Store), disks: fairshare.NewDisks(c.Store), clones: clones.New(c.Store),
 		connections: newConnections(host.OpenFiles(), c.Store.Budget), pools: newPools(c.Store.Budget, c.Store.Cores), gatherings: rate.NewLimiter(4, 1),
-		redemptions: rate.NewLimiter(redemptionRate, redemptionRate),
-		cases:       semaphore.NewWeighted(1), meters: newMeters(),
+		redemptions: rate.NewLimiter(redemptionRate, redemptionRate), signIns: rate.NewLimiter(signInRate, signInRate),
+		cases: semaphore.NewWeighted(1), meters: newMeters(),
+	}
+	if c.DataDir != "" {
+		s.auditLog = auditlog.New(filepath.Join(c.DataDir, "audit"), c.Store.Alarms)
 	}
 	s.rulings = newRulings(s)
 	s.api = describe(s.Mux)
@@ -91,6 +102,8 @@ func New(c Config) *Server {
 	s.routeSaid()
 	s.routeSources()
 	s.routeCodes()
+	s.routeSignOn()
+	s.routeAudit()
 	s.routeNetwork()
 	s.routeRulings()
 	s.routeQueue()
@@ -134,6 +147,9 @@ func (s *Server) Run(ctx context.Context) {
 	tasks.Go(func() { s.speller.Run(ctx) })
 	tasks.Go(func() { s.disks.Run(ctx) })
 	tasks.Go(func() { s.followLists(ctx) })
+	if s.auditLog != nil {
+		tasks.Go(func() { s.keepAudit(ctx) })
+	}
 	for {
 		changed := s.Board.Changed()
 		s.connections.end(s.Board.CheckToken)
@@ -168,6 +184,7 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		s.WriteError(x, err)
 		return
 	}
+	defer s.audit(x, r) // a stream that is cut off panics
 	s.Mux.ServeHTTP(x, r)
 	s.meters.answered(r.Pattern, start)
 }

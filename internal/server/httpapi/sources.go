@@ -25,7 +25,8 @@ func (s *Server) routeSources() {
 	route(s, "POST /v1/retirements", Operators, "End a name's tokens, and keep its reports", s.retire)
 	route(s, "GET /v1/accounts", Operators.Reading(OwnView), "Read what each other network uses of this store", s.accounts)
 	route(s, "GET /v1/me", Members.Reading(OwnView), "Read what the token says of its holder", func(ctx context.Context, _ *struct{}) (apitypes.Member, error) {
-		return apitypes.Member{Network: s.Identity.Network, Source: s.sourceOf(ctx.Value(claimsKey{}).(trust.Claims))}, nil
+		c := ctx.Value(claimsKey{}).(trust.Claims)
+		return apitypes.Member{Network: s.Identity.Network, Source: s.sourceOf(c), EndsIn: s.secondsLeft(c)}, nil
 	})
 }
 
@@ -40,6 +41,9 @@ func (s *Server) ended(c trust.Claims) string {
 	return ""
 }
 
+// longestLife is that of a token which expires, in seconds.
+const longestLife = 10 * 366 * 24 * 3600
+
 // claimsOf returns what an enrolment's token will say, or why it cannot have one.
 func (s *Server) claimsOf(e apitypes.Enrolment) (trust.Claims, error) {
 	c := trust.Claims{Role: cmp.Or(e.Role, trust.RoleSource), Name: e.Name, Authority: e.Authority, Level: e.Level}
@@ -48,6 +52,9 @@ func (s *Server) claimsOf(e apitypes.Enrolment) (trust.Claims, error) {
 	}
 	if err := c.Check(); err != nil {
 		return c, problem(http.StatusBadRequest, "%v", err)
+	}
+	if e.Lasts < 0 || e.Lasts > longestLife {
+		return c, problem(http.StatusBadRequest, "lasts_seconds: must be from 1 to %d", longestLife)
 	}
 	if c.Name == record.NoticeSource {
 		return c, problem(http.StatusBadRequest, "name: %q is the network's own; enrol under another", c.Name)
@@ -83,6 +90,12 @@ func (s *Server) enrol(ctx context.Context, all []apitypes.Enrolment, request st
 		if claims[i], refusals[i] = s.claimsOf(e); refusals[i] == nil {
 			refusals[i] = checkDeputy(ctx, claims[i])
 		}
+		if later && e.Lasts > 0 {
+			refusals[i] = problem(http.StatusBadRequest, "lasts_seconds: is not for a one-time code")
+		}
+	}
+	if err := cmp.Or(s.limit(ctx, claims, func(i int) int64 { return all[i].Lasts }), s.screenPeople(ctx, claims, refusals)); err != nil {
+		return nil, nil, err
 	}
 	if err := screenOfficers(ctx, claims, refusals, request, s.roster.Unborne); err != nil {
 		return nil, nil, err

@@ -34,6 +34,7 @@ func routeStream[In any](s *Server, pattern string, access Access, summary strin
 				s.WriteError(w, errNoChunks)
 				return
 			}
+			trailOf(ctx).streamed = true
 			leave, err := admit(ctx, oneOf(s.pools.streams))
 			if err != nil {
 				s.WriteError(w, err)

@@ -7,6 +7,7 @@ import { own } from "./meaning";
 import { TimeLeft } from "./past/left";
 import type { Merge } from "./past/merges";
 import { href } from "./route";
+import { ShiftEnds } from "./signin";
 import { ageOn, isAlone, isBehind, useSituation } from "./situation";
 import { hasStandby, home, leaveStore, storeInUse } from "./stores";
 import type { Alarm, Import, Loss, Partner } from "./types";
@@ -36,6 +37,7 @@ export function Banner() {
         {!silent && storeInUse() !== home && (
           <div class="partner standby"><span>This page has moved to {links.data?.store}. If it will not reload, sign in at<a href={`${storeInUse()}/${location.hash}`}>{new URL(storeInUse()).host}</a></span></div>
         )}
+        <ShiftEnds me={me} />
         {loss && <Lost loss={loss} />}
         {situation.overview.data?.unconfirmed && (!loss || !!loss.ended) && <Unconfirmed />}
         {!silent && <Alarms />}

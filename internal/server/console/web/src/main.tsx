@@ -2,7 +2,7 @@ import { render } from "preact";
 import { useEffect, useState } from "preact/hooks";
 import { credentials } from "./api";
 import { Shell } from "./shell";
-import { forget, resume, Resuming, signedOutElsewhere, SignIn, signOutEverywhere } from "./signin";
+import { forget, resume, Resuming, shiftEnded, signedOutElsewhere, SignIn, signOutEverywhere } from "./signin";
 import { applyTheme } from "./theme";
 import type { Member } from "./types";
 
@@ -18,7 +18,7 @@ function App() {
     setSession({ error });
   };
   useEffect(() => {
-    credentials.refused = () => signOut("You were signed out, because the network no longer accepts your token.");
+    credentials.refused = (why) => signOut(why.includes("expired") ? shiftEnded : "You were signed out, because the network no longer accepts your token.");
     // A sign-in link pasted into an open console changes only the fragment.
     addEventListener("hashchange", () => location.hash.startsWith("#token=") && location.reload());
     const follow = () => signedOutElsewhere() && signOut("You signed out in another tab.");

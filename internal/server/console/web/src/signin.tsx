@@ -1,7 +1,9 @@
 import { useState } from "preact/hooks";
 import { call, credentials, Failure, mayPass } from "./api";
-import { useAction } from "./live";
+import { useAction, useLive } from "./live";
 import { Problem } from "./marks";
+import { leaveForProvider, returnFromProvider, useProvider } from "./provider";
+import { storeInUse } from "./stores";
 import type { Member } from "./types";
 
 const key = "entente.token";
@@ -14,11 +16,13 @@ export const signedOutElsewhere = () => (sessionStorage.getItem(epochKey) ?? epo
 
 export const signOutEverywhere = () => localStorage.setItem(epochKey, String(Math.random()));
 
+export const shiftEnded = "Your sign-in has expired. Sign in again.";
+
 async function signIn(token: string, keep: Storage, signal?: AbortSignal) {
   const refused = new Error("This network does not accept that token. It may be mistyped, revoked, or another network's.");
   if (!/^[!-~]+$/.test(token)) throw refused;
   const me = await call<Member>("/v1/me", { token, signal }).catch((err: unknown) => {
-    throw err instanceof Failure && err.status === 401 ? refused : err;
+    throw err instanceof Failure && err.status === 401 ? (err.message.includes("expired") ? new Error(shiftEnded) : refused) : err;
   });
   signal?.throwIfAborted();
   if (me.role === "source") throw new Error("That is a device's token, which can report but not read. Ask an operator for an officer's or a reader's.");
@@ -32,8 +36,13 @@ async function signIn(token: string, keep: Storage, signal?: AbortSignal) {
 export async function resume(signal: AbortSignal, waiting: (error: unknown) => void) {
   const linked = /^#token=(.+)/.exec(location.hash)?.[1];
   if (linked) history.replaceState(null, "", "#/");
+  const returned = await returnFromProvider(storeInUse(), "read").catch((error: unknown) => {
+    if (!sessionStorage.getItem(key) || signedOutElsewhere()) throw error;
+    return undefined; // the shift that it was to renew goes on, and the banner still says when that ends
+  });
   if (signedOutElsewhere()) sessionStorage.clear();
-  const token = linked ?? sessionStorage.getItem(key) ?? localStorage.getItem(key);
+  if (returned?.stay) localStorage.setItem(key, returned.token);
+  const token = linked ?? returned?.token ?? sessionStorage.getItem(key) ?? localStorage.getItem(key);
   if (!token) return undefined;
   for (;;) {
     try {
@@ -67,10 +76,28 @@ export function Resuming({ error, signOut }: { error: unknown; signOut: () => vo
   );
 }
 
+/** Warns of the end of a shift in time to finish what is being typed. */
+export function ShiftEnds({ me }: { me: Member }) {
+  const left = useLive<Member>(me.ends_in_seconds === undefined ? undefined : "/v1/me", {}, 30_000).data?.ends_in_seconds;
+  return left !== undefined && left < 30 * 60 ? <Renew minutes={Math.ceil(left / 60)} /> : null;
+}
+
+function Renew({ minutes }: { minutes: number }) {
+  const provider = useProvider(storeInUse()), action = useAction();
+  return (
+    <div class="partner standby" role="status">
+      <b>Your sign-in ends in {minutes} min</b>
+      {provider ? <button disabled={action.busy} onClick={() => action.run(() => leaveForProvider(storeInUse(), !!localStorage.getItem(key)))}>Sign in again</button> : <span>Ask an operator for another token.</span>}
+      <Problem error={action.error} />
+    </div>
+  );
+}
+
 export function SignIn({ error, signedIn }: { error: unknown; signedIn: (me: Member) => void }) {
   const [token, setToken] = useState("");
   const [stay, setStay] = useState(false);
   const action = useAction();
+  const provider = useProvider(storeInUse());
   const submit = (e: Event) => {
     e.preventDefault();
     action.run(() => signIn(token.trim(), stay ? localStorage : sessionStorage).then(signedIn));
@@ -79,13 +106,14 @@ export function SignIn({ error, signedIn }: { error: unknown; signedIn: (me: Mem
     <main class="signin">
       <form class="card" onSubmit={submit}>
         <h1><img src="console/icon.svg" alt="" /> Entente</h1>
+        {provider && <button type="button" class="primary" disabled={action.busy} onClick={() => action.run(() => leaveForProvider(storeInUse(), stay))}>Sign in with {provider}</button>}
         <input hidden autocomplete="username" value="entente" readOnly />
-        <label class="field">Your token
+        <label class="field">{provider ? "Or use a token" : "Your token"}
           <input type="password" name="token" autocomplete="current-password" required autofocus value={token} onInput={(e) => setToken(e.currentTarget.value)} />
         </label>
         <label class="check"><input type="checkbox" checked={stay} onChange={(e) => setStay(e.currentTarget.checked)} /> Stay signed in on this computer</label>
         <Problem error={action.error ?? error} />
-        <button class="primary" disabled={action.busy}>Sign in</button>
+        <button class={provider ? "" : "primary"} disabled={action.busy}>Sign in</button>
         <dl class="roles">
           <dt>Reader</dt><dd>Sees the picture and asks why.</dd>
           <dt>Officer</dt><dd>Also rules, where the treaty allows.</dd>

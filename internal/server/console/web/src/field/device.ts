@@ -11,9 +11,12 @@ export const outbox = new Outbox(page);
 
 export const messageOf = (err: unknown) => (err instanceof Error ? err.message : String(err));
 
+export const hasExpired = (err: unknown) => err instanceof Refusal && err.status === 401 && err.message.includes("expired");
+
 /** Says why a call failed, in words for a crew. A store's own words follow, for them to read out to an operator. */
 export function explain(err: unknown) {
   if (err instanceof Silence) return "The network cannot be reached from here.";
+  if (hasExpired(err)) return "Your sign-in has expired. Reports are kept on this phone until you sign in again.";
   if (err instanceof Refusal && err.status === 401) return "The network no longer accepts this phone. Ask your operator for a new code.";
   return `The network could not do this. If that goes on, tell your operator: “${messageOf(err)}”`;
 }

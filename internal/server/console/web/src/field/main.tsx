@@ -1,8 +1,8 @@
 import { render } from "preact";
 import { useEffect, useMemo, useRef, useState } from "preact/hooks";
 import type { Member } from "../outbox/outbox";
-import { explain, useDevice, type Device } from "./device";
-import { Enrol } from "./enrol";
+import { explain, hasExpired, useDevice, type Device } from "./device";
+import { Enrol, finishSignIn } from "./enrol";
 import { Find } from "./find";
 import { Form } from "./form";
 import { keep, load, recall } from "./kept";
@@ -74,7 +74,8 @@ function Crew({ device, member, route, installed }: { device: Device; member: Me
   };
   return (
     <>
-      {device.trouble?.status === 401
+      {hasExpired(device.trouble) ? <p class="warning">Your sign-in has expired. Reports are kept on this phone until you <a href="#code=">sign in again.</a></p>
+        : device.trouble?.status === 401
         ? <p class="warning">The network no longer accepts this phone, so nothing is being sent. <a href="#code=">Enrol with a new code.</a></p>
         : device.trouble && device.reports.some((report) => report.state === "waiting") && <p>Nobody else has these reports yet. Open this page when you have coverage.</p>}
       <p>{member.name}: {ready ? "ready to work without coverage." : "getting ready. Stay in coverage."}</p>
@@ -115,4 +116,4 @@ function App() {
 }
 
 ignoreDoubleTaps();
-void load().then(() => render(<App />, document.getElementById("app")!));
+void finishSignIn().then(load).then(() => render(<App />, document.getElementById("app")!));

@@ -1,0 +1,44 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+
+	"example.org/entente/internal/format/apitypes"
+)
+
+// The two steps of a sign-in through the network's OpenID provider, and an entry of a store's audit log.
+type (
+	SignInStart   = apitypes.SignInStart
+	SignInStarted = apitypes.SignInStarted
+	SignInEnd     = apitypes.SignInEnd
+	AuditEntry    = apitypes.AuditEntry
+)
+
+// StartSignIn returns where a person signs in. It needs no token.
+func (c *Client) StartSignIn(ctx context.Context, start SignInStart) (*SignInStarted, error) {
+	return post[SignInStarted](ctx, c, "/v1/sign-on/start", start)
+}
+
+// FinishSignIn trades the provider's code for a token that lasts one shift.
+func (c *Client) FinishSignIn(ctx context.Context, end SignInEnd) (*Enrolled, error) {
+	return post[Enrolled](ctx, c, "/v1/sign-on/finish", end)
+}
+
+// Audit yields the audit log of one store, so give the client one URL. Its parameters are from, name and kind.
+func (c *Client) Audit(ctx context.Context, yield func(AuditEntry), options ...ReadOption) error {
+	_, err := c.download(ctx, io.Discard, "/v1/audit", query(options), func(r io.Reader) error {
+		for lines := json.NewDecoder(r); ; {
+			var e AuditEntry
+			if err := lines.Decode(&e); errors.Is(err, io.EOF) {
+				return nil
+			} else if err != nil {
+				return err
+			}
+			yield(e)
+		}
+	})
+	return err
+}

@@ -1,0 +1,70 @@
+package httpapi
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/timeline"
+	"example.org/entente/internal/platform/trust"
+)
+
+var errExpired = errors.New("token has expired; sign in again, or ask an operator for another")
+
+// checkToken is Board.CheckToken, for a token that may also have expired.
+func (s *Server) checkToken(token string) (trust.Claims, error) {
+	c, err := s.Board.CheckToken(token)
+	if err != nil || c.Ends == (trust.Deadline{}) {
+		return c, err
+	} else if s.timeLeft(c.Ends) <= 0 {
+		return trust.Claims{}, errExpired
+	}
+	// An operator who has signed on is enrolled, and is shut out as any other.
+	return c, s.Board.State().TokenEnded(trust.Claims{Role: trust.RoleOfficer, Name: c.Name})
+}
+
+// timeLeft needs no majority. It counts no time while every store was off, so a power cut signs nobody out.
+// Only where the network's time cannot be related to the deadline does it go by wall clocks.
+func (s *Server) timeLeft(d trust.Deadline) time.Duration {
+	issuer := timeline.EraKey{Network: s.Identity.Network, Era: record.Era(d.Era)}
+	if now, known := s.Keeper.ExactEstimate(); known {
+		if reached, related := s.Keeper.Order().Floor(now.EraKey, now.MS, issuer); related {
+			return time.Duration(d.MS-reached) * time.Millisecond
+		}
+	}
+	return time.Until(issuer.Era.Label(time.Duration(d.MS) * time.Millisecond))
+}
+
+// deadline returns the moment at which so long will have passed.
+func (s *Server) deadline(ctx context.Context, after time.Duration) (trust.Deadline, error) {
+	now, err := s.Keeper.Now(ctx)
+	return trust.Deadline{Era: uint64(now.Era), MS: now.Latest + after.Milliseconds()}, err
+}
+
+// secondsLeft returns nil for a token that never expires.
+func (s *Server) secondsLeft(c trust.Claims) *int64 {
+	if c.Ends == (trust.Deadline{}) {
+		return nil
+	}
+	return new(int64(s.timeLeft(c.Ends) / time.Second))
+}
+
+// limit gives each of some enrolments its deadline. An operator's deputy ends with the operator's own token.
+func (s *Server) limit(ctx context.Context, claims []trust.Claims, seconds func(int) int64) error {
+	var now trust.Deadline
+	for i := range claims {
+		if isDeputy(claims[i]) {
+			claims[i].Ends = ctx.Value(claimsKey{}).(trust.Claims).Ends
+		} else if seconds(i) > 0 {
+			var err error
+			if now == (trust.Deadline{}) {
+				if now, err = s.deadline(ctx, 0); err != nil {
+					return err
+				}
+			}
+			claims[i].Ends = trust.Deadline{Era: now.Era, MS: now.MS + 1000*seconds(i)}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,154 @@
+package httpapi
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/http"
+	"net/url"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"example.org/entente/internal/cluster/metadata"
+	"example.org/entente/internal/format/apitypes"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/signon"
+	"example.org/entente/internal/platform/trust"
+	"example.org/entente/internal/service/enrolment"
+	"example.org/entente/internal/service/provider"
+)
+
+// signInRate is how many steps of sign-ins one store takes to the provider in a second.
+const signInRate = 50
+
+func (s *Server) routeSignOn() {
+	route(s, "GET /v1/sign-on", Anyone.Reading(OwnView), "Say whether people can sign in through a provider", s.signOn)
+	route(s, "POST /v1/sign-on/start", Anyone.Reading(OwnView), "Get the address at which a person signs in", s.startSignIn)
+	route(s, "POST /v1/sign-on/finish", Anyone, "Trade the provider's code for a shift's token", s.finishSignIn)
+}
+
+func (s *Server) signOn(context.Context, *struct{}) (out apitypes.SignOn, _ error) {
+	if t := metadata.SignOn(s.Board.State()); t != nil {
+		u, _ := url.Parse(t.Issuer) // it was checked
+		out.Provider = u.Host
+	}
+	return out, nil
+}
+
+// A stranger's request has no token yet, so its share is that of its address.
+type stranger[T any] struct {
+	Body    T
+	address string
+}
+
+// Resolve implements huma.Resolver.
+func (r *stranger[T]) Resolve(ctx huma.Context) []error {
+	r.address, _, _ = net.SplitHostPort(ctx.RemoteAddr())
+	return nil
+}
+
+// tableFor returns the table in force, once it is a stranger's turn to have the provider called.
+func (s *Server) tableFor(ctx context.Context, address string, in apitypes.SignInStart) (*signon.Table, error) {
+	t := metadata.SignOn(s.Board.State())
+	if t == nil {
+		return nil, problem(http.StatusNotFound, "this network has no sign-on; ask an operator for a token")
+	} else if err := signon.CheckURL(in.Redirect); err != nil {
+		return nil, problem(http.StatusBadRequest, "redirect_uri: %v", err)
+	}
+	pass, err := s.pools.codes.Enter(ctx, address, 1)
+	if err != nil {
+		return nil, err
+	}
+	defer pass.Leave()
+	return t, s.signIns.Wait(ctx)
+}
+
+func providersProblem(err error) error {
+	if errors.Is(err, provider.ErrRefused) || errors.Is(err, enrolment.ErrReplayed) {
+		return problem(http.StatusUnauthorized, "%v", err)
+	}
+	return problem(http.StatusBadGateway, "the provider cannot be used just now, though tokens go on working: %v", err)
+}
+
+func (s *Server) startSignIn(ctx context.Context, in *stranger[apitypes.SignInStart]) (out apitypes.SignInStarted, _ error) {
+	t, err := s.tableFor(ctx, in.address, in.Body)
+	if err != nil {
+		return out, err
+	}
+	if out.URL, out.State, out.Verifier, err = s.provider.Begin(ctx, t, in.Body.Redirect); err != nil {
+		return out, providersProblem(err)
+	}
+	return out, nil
+}
+
+func (s *Server) finishSignIn(ctx context.Context, in *stranger[apitypes.SignInEnd]) (none apitypes.Enrolled, _ error) {
+	t, err := s.tableFor(ctx, in.address, in.Body.SignInStart)
+	if err != nil {
+		return none, err
+	}
+	person, err := s.provider.Finish(ctx, t, in.Body.Redirect, in.Body.Code, in.Body.Verifier)
+	if err != nil {
+		return none, providersProblem(err)
+	}
+	noteCaller(ctx, "", trust.Claims{Name: person.Name}, nil)
+	group, member := t.Match(person.Groups, func(g signon.Group) bool {
+		return (in.Body.Use != "report" || g.Reports()) && (in.Body.Use != "read" || mayRead(trust.Claims{Role: g.Role}))
+	})
+	if !member {
+		return none, problem(http.StatusForbidden, "%.200q is in no group that may use this; ask your operator", person.Name)
+	}
+	if err := s.roster.Spend(ctx, person.Nonce); errors.Is(err, enrolment.ErrReplayed) {
+		return none, providersProblem(err)
+	} else if err != nil {
+		return none, err
+	}
+	c, err := s.admitPerson(ctx, t, person, group)
+	if err != nil {
+		return none, err
+	}
+	noteCaller(ctx, "", c, nil)
+	return tokenFor(ctx, s, c, "")
+}
+
+// admitPerson enrols a person with a group's standing, and returns the claims for one shift.
+func (s *Server) admitPerson(ctx context.Context, t *signon.Table, p provider.Person, g signon.Group) (c trust.Claims, _ error) {
+	first, err := s.roster.NameOf(ctx, p.Subject)
+	if err != nil {
+		return c, err
+	} else if first == "" {
+		first = p.Name
+	}
+	c = trust.Claims{Role: g.Role, Name: t.Rename(first), Authority: g.Authority, Level: g.Level}
+	if err := c.Check(); err != nil || c.Name == record.NoticeSource || isDeputy(c) {
+		return c, problem(http.StatusForbidden, "the name %.200q cannot be used here; ask your operator", c.Name)
+	}
+	// A change of group must not let anybody back in.
+	for _, role := range []string{trust.RoleOfficer, trust.RoleOperator} {
+		if ended := s.ended(trust.Claims{Role: role, Name: c.Name}); ended != "" {
+			return c, problem(http.StatusForbidden, "%q has been %s; ask your operator for a new name", c.Name, ended)
+		}
+	}
+	if err := s.roster.Admit(ctx, p.Subject, first, c); errors.Is(err, enrolment.ErrTaken) {
+		return c, problem(http.StatusForbidden, "%v; ask your operator for a new name", err)
+	} else if err != nil {
+		return c, err
+	}
+	c.Ends, err = s.deadline(ctx, time.Duration(g.ShiftMS)*time.Millisecond)
+	return c, err
+}
+
+// screenPeople adds a refusal for each enrolment whose name is that of a person who signs on. Nobody else is given their token.
+func (s *Server) screenPeople(ctx context.Context, all []trust.Claims, refusals []error) error {
+	if !metadata.HasHadSignOn(s.Board.State()) {
+		return nil
+	}
+	valid, places := unrefused(all, refusals)
+	taken, err := s.roster.People(ctx, valid)
+	for i, refusal := range taken {
+		if refusal != nil {
+			refusals[places[i]] = problem(http.StatusConflict, "%v", refusal)
+		}
+	}
+	return err
+}

@@ -1,0 +1,201 @@
+// Package provider asks an OpenID Connect provider who a person is, by the authorization code flow with PKCE.
+//
+// It keeps nothing between the two steps, so any store can finish what another began. The browser holds the verifier,
+// from which the nonce follows too. A store calls the provider only during a sign-in.
+package provider
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/coreos/go-oidc/v3/oidc"
+	"github.com/tidwall/gjson"
+	"golang.org/x/oauth2"
+
+	"example.org/entente/internal/model/signon"
+)
+
+const (
+	patience  = 10 * time.Second
+	maxAnswer = 1 << 20
+	// keptFor is how long the provider's description of itself is used.
+	keptFor = 10 * time.Minute
+)
+
+// ErrRefused means that the provider does not vouch for a sign-in. With any other error, it may not have been reached.
+var ErrRefused = errors.New("the sign-in was refused")
+
+// A Client calls the provider of whichever table it is given. Its zero value is ready, and it is safe for concurrent use.
+type Client struct {
+	mu   sync.Mutex
+	last *discovery
+}
+
+type discovery struct {
+	*oidc.Provider
+	table *signon.Table
+	http  *http.Client
+	at    time.Time
+}
+
+func (c *Client) discover(ctx context.Context, t *signon.Table) (*discovery, error) {
+	c.mu.Lock()
+	d := c.last
+	c.mu.Unlock()
+	if d != nil && d.table == t && time.Since(d.at) < keptFor {
+		return d, nil
+	}
+	transport := &http.Transport{Proxy: http.ProxyFromEnvironment, DisableKeepAlives: true}
+	if t.CA != "" {
+		transport.TLSClientConfig = &tls.Config{RootCAs: x509.NewCertPool()}
+		transport.TLSClientConfig.RootCAs.AppendCertsFromPEM([]byte(t.CA))
+	}
+	d = &discovery{table: t, http: &http.Client{Transport: guarded{transport}, Timeout: patience}, at: time.Now()}
+	var err error
+	if d.Provider, err = oidc.NewProvider(oidc.ClientContext(ctx, d.http), t.Issuer); err == nil {
+		err = signon.CheckURL(d.Endpoint().AuthURL) // a browser is sent there
+	}
+	if err != nil {
+		return nil, fmt.Errorf("ask %s: %.300s", t.Issuer, err.Error())
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.last = d
+	return d, nil
+}
+
+// guarded makes no call in the clear, wherever the provider points, and reads only so much of an answer.
+type guarded struct{ http.RoundTripper }
+
+func (g guarded) RoundTrip(r *http.Request) (*http.Response, error) {
+	if err := signon.CheckURL(r.URL.String()); err != nil {
+		return nil, err
+	}
+	answer, err := g.RoundTripper.RoundTrip(r)
+	if err == nil {
+		answer.Body = http.MaxBytesReader(nil, answer.Body, maxAnswer)
+	}
+	return answer, err
+}
+
+func (d *discovery) config(redirect string) *oauth2.Config {
+	c := &oauth2.Config{
+		ClientID: d.table.ClientID, ClientSecret: d.table.ClientSecret, Endpoint: d.Endpoint(), RedirectURL: redirect,
+		Scopes: append([]string{oidc.ScopeOpenID}, slices.DeleteFunc(slices.Clone(d.table.Scopes), func(s string) bool { return s == oidc.ScopeOpenID })...),
+	}
+	// Left to itself the library tries each way in turn, and a provider may take the second try for a replay.
+	var described struct {
+		Methods []string `json:"token_endpoint_auth_methods_supported"`
+	}
+	_ = d.Claims(&described) // with none, the standard's default holds
+	if c.Endpoint.AuthStyle = oauth2.AuthStyleInParams; c.ClientSecret != "" && (described.Methods == nil || slices.Contains(described.Methods, "client_secret_basic")) {
+		c.Endpoint.AuthStyle = oauth2.AuthStyleInHeader
+	}
+	return c
+}
+
+func nonceOf(verifier string) string {
+	return fmt.Sprintf("%.16x", sha256.Sum256([]byte("nonce of "+verifier)))
+}
+
+// Begin returns where to send a browser, the state with which it must come back, and the verifier that Finish needs.
+func (c *Client) Begin(ctx context.Context, t *signon.Table, redirect string) (url, state, verifier string, _ error) {
+	d, err := c.discover(ctx, t)
+	if err != nil {
+		return "", "", "", err
+	}
+	state, verifier = rand.Text(), oauth2.GenerateVerifier()
+	return d.config(redirect).AuthCodeURL(state, oauth2.S256ChallengeOption(verifier), oidc.Nonce(nonceOf(verifier))), state, verifier, nil
+}
+
+// A Person is somebody for whom the provider has vouched.
+type Person struct {
+	Subject string // with its issuer
+	Name    string
+	Groups  []string
+	Nonce   string // of this sign-in
+}
+
+// Finish trades the code that a browser brought back for the provider's word.
+func (c *Client) Finish(ctx context.Context, t *signon.Table, redirect, code, verifier string) (none Person, _ error) {
+	d, err := c.discover(ctx, t)
+	if err != nil {
+		return none, err
+	}
+	ctx = oidc.ClientContext(ctx, d.http)
+	token, err := d.config(redirect).Exchange(ctx, code, oauth2.VerifierOption(verifier))
+	if said, is := errors.AsType[*oauth2.RetrieveError](err); is && said.ErrorCode != "" && said.Response.StatusCode < http.StatusInternalServerError {
+		return none, fmt.Errorf("%w: the provider says %.60q, %.200q", ErrRefused, said.ErrorCode, said.ErrorDescription)
+	} else if is {
+		return none, fmt.Errorf("ask %s: %s", t.Issuer, said.Response.Status)
+	} else if err != nil {
+		return none, fmt.Errorf("ask %s: %w", t.Issuer, err)
+	}
+	raw, _ := token.Extra("id_token").(string)
+	id, err := d.Verifier(&oidc.Config{ClientID: t.ClientID}).Verify(ctx, raw)
+	switch _, expired := errors.AsType[*oidc.TokenExpiredError](err); {
+	case expired:
+		return none, fmt.Errorf("%w: it has expired, or this store's wall clock is ahead of the provider's", ErrRefused)
+	case err != nil:
+		return none, fmt.Errorf("%w: %.200s", ErrRefused, err.Error())
+	case id.Nonce != nonceOf(verifier) || id.Subject == "":
+		return none, fmt.Errorf("%w: the provider's answer is for another sign-in", ErrRefused)
+	}
+	var claims json.RawMessage
+	if err := id.Claims(&claims); err != nil {
+		return none, fmt.Errorf("%w: %w", ErrRefused, err)
+	}
+	if party := claim(claims, "azp"); party.Exists() && party.Str != t.ClientID {
+		return none, fmt.Errorf("%w: the provider's answer is for another client", ErrRefused)
+	}
+	sources := []json.RawMessage{claims}
+	// Many providers leave the name or the groups to a second call.
+	if (!claim(claims, t.NameClaim).Exists() || !claim(claims, t.GroupsClaim).Exists()) && d.UserInfoEndpoint() != "" {
+		info, err := d.UserInfo(ctx, oauth2.StaticTokenSource(token))
+		if err != nil {
+			return none, fmt.Errorf("ask %s for the person's groups: %.200s", t.Issuer, err.Error())
+		}
+		if sources = append(sources, nil); info.Subject != id.Subject || info.Claims(&sources[1]) != nil {
+			return none, fmt.Errorf("%w: the provider describes another person", ErrRefused)
+		}
+	}
+	return personOf(t, id, sources)
+}
+
+// personOf takes each claim from the first source that has it.
+func personOf(t *signon.Table, id *oidc.IDToken, sources []json.RawMessage) (Person, error) {
+	first := func(name string) (found gjson.Result) {
+		for i := 0; i < len(sources) && !found.Exists(); i++ {
+			found = claim(sources[i], name)
+		}
+		return found
+	}
+	p := Person{Subject: t.Issuer + "\n" + id.Subject, Name: first(t.NameClaim).Str, Nonce: id.Nonce}
+	for _, group := range first(t.GroupsClaim).Array() {
+		p.Groups = append(p.Groups, group.String())
+	}
+	if verified := first("email_verified"); t.NameClaim == "email" && verified.Exists() && !verified.Bool() {
+		return p, fmt.Errorf("%w: the provider has not verified your e-mail address", ErrRefused)
+	} else if p.Name == "" {
+		return p, fmt.Errorf("%w: the provider gave no %q, so check the table's name_claim and scopes", ErrRefused, t.NameClaim)
+	}
+	return p, nil
+}
+
+// claim finds one by its whole name, which may be a URL, or else by a path with dots.
+func claim(claims json.RawMessage, name string) gjson.Result {
+	if whole := gjson.GetBytes(claims, gjson.Escape(name)); whole.Exists() {
+		return whole
+	}
+	return gjson.GetBytes(claims, name)
+}
