@@ -39,4 +39,5 @@ What the folder has forgotten is covered by one number, below which everything i
 `TestNoCloneOfARunningMachineEndsTheOthersClosure` lets two such machines report and send at random. With `follows` left out, three of its twelve seeds lost a closure.
 
 **What remains.** A warning is saved unchecked if the look fails and the write does not. A replica that restarts between two looks forgets the first. Each needs a fault at the moment at which two clones meet on one fact, and the next report of the machine with the lower number parts them.
-Once either has rebooted, it is [a true limit](true-limits.md#clones).
+Only the saved reports of related boots are looked at, so two that are on their way at the same moment from different boots are not seen either.
+A clone that reboots after the closure is [a true limit](true-limits.md#clones). To see the other reboots, a report also says how long its boot has run, in 1 to 4 bytes.

@@ -74,10 +74,11 @@ A hand-over is the operator's word that the site's enrolments are the network's.
 
 ### Clones
 
-**Stands** (`rebooted-clone-shares-a-witness`; nobody has tried to refute it yet). A clone with the same hardware ids that reboots has the files, the ids and the new boot of one device whose disk was restored. If only its original reboots, the stores see two live boots of one source, as they do from a crew with a phone and a laptop.
-In each harmless story the witness's provably later report must end its own closure, by the rule's first promise, and nothing else could, short of a ruling or another witness.
+**Stands** (`rebooted-clone-shares-a-witness`). A clone with the same hardware ids that reboots after the other's closure has the files, the ids and the new boot of one device whose disk was restored.
+That witness's provably later report must end its own closure, by the rule's first promise.
 
-**Fell** (`running-clone-shares-a-witness`). Within one boot the numbers tell the two apart; see [two ways to misuse a name](guesses-and-clones.md).
+**Fell** (`running-clone-shares-a-witness`). Within one boot the numbers tell the two apart; see [guesses and clones](guesses-and-clones.md).
+The first proof also claimed the story in which only the original reboots, as the twin of a crew with two devices. A second model refuted that: one folder's boots can be related by name, and two of them cannot run at once.
 
 ## What the faulty proofs had in common
 

@@ -7,8 +7,8 @@ const unfollowed = "follows: this boot has made report %d on the fact, which the
 // Unfollowed is the error of a report whose boot has made another on its fact, above the number that it follows.
 func Unfollowed(seq uint64) string { return fmt.Sprintf(unfollowed, seq) }
 
-// NumberedTwice is Unfollowed where that other has the number of a report of the batch, and so cannot be its sender's.
-const NumberedTwice = "follows: this boot has made another report on the fact under a number of the batch"
+// Cloned is Unfollowed where that other cannot be its sender's: it has the number of a report of the batch, or is of a boot that ran at the same time.
+const Cloned = "follows: another machine has reported on the fact under this one's name"
 
 // ReadUnfollowed is the inverse of Unfollowed.
 func ReadUnfollowed(text string) (seq uint64, ok bool) {

@@ -78,7 +78,9 @@ func (d *draft) read(batch *intake.Reader, stamper *stamper, source trust.Claims
 			if row.Flags = stamper.flags(r, &o); r.Extra != nil && !mayRead(source) {
 				row.Flags |= writes.Blind
 			}
-			d.inspect(row, &o)
+			if d.inspect(row, &o); o.Follows != nil {
+				d.followers = append(d.followers, followerOf(row, &o, stamper))
+			}
 		} else if _, ok := errors.AsType[*intake.FieldError](err); ok {
 			row.Err = rejection{why: err.Error()}
 		} else if errors.Is(err, errTooManyNames) || errors.Is(err, fairshare.ErrDiskShare) {
@@ -103,9 +105,6 @@ func (d *draft) inspect(row *ingest.Row, o *intake.Observation) {
 	}
 	if r.Extra != nil && r.Extra.Location != "" && !geometry.PlaceOf(r.Extra.Location).Known() {
 		warn(row, "location: is empty or 0,0, so it does not place the thing")
-	}
-	if o.Follows != nil {
-		d.followers = append(d.followers, follower{row, *o.Follows})
 	}
 	d.noteSpelling(row, o)
 }

@@ -3,6 +3,8 @@ package httpapi
 import (
 	"context"
 
+	"example.org/entente/internal/format/intake"
+	"example.org/entente/internal/model/timeline"
 	"example.org/entente/internal/model/verdict"
 	"example.org/entente/internal/service/clones"
 	"example.org/entente/internal/service/ingest"
@@ -12,6 +14,17 @@ import (
 type follower struct {
 	*ingest.Row
 	follows uint64
+	began   timeline.Instant
+}
+
+// followerOf allows for a steady clock that runs 2% fast.
+func followerOf(row *ingest.Row, o *intake.Observation, st *stamper) follower {
+	f := follower{Row: row, follows: *o.Follows}
+	if o.BootAge != nil {
+		f.began.EraKey = timeline.EraKey{Network: row.Teller.Network, Era: st.arrival.Era}
+		f.began.MS = st.arrival.Latest - 980*int64(min(*o.BootAge, longestLife))
+	}
+	return f
 }
 
 // putOffClones leaves unsaved the reports that would end one which their sender does not know of.
@@ -21,7 +34,7 @@ func (d *draft) putOffClones(ctx context.Context) {
 	var reports []clones.Report
 	for _, f := range d.followers {
 		if lineage, _ := verdict.LineageOf(&f.Record); f.Err == nil && lineage == verdict.FirstHand {
-			rows, reports = append(rows, f.Row), append(reports, clones.Report{Record: &f.Record, Follows: f.follows})
+			rows, reports = append(rows, f.Row), append(reports, clones.Report{Record: &f.Record, Follows: f.follows, Began: f.began})
 		}
 	}
 	if reports == nil {

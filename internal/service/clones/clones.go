@@ -3,6 +3,7 @@
 // The clone of a running machine has its original's boot and numbering, so the higher number would replace a report that
 // its sender never knew of. A report may therefore say which number it follows on its fact. If its boot has a higher one
 // there that the batch lacks, it is not saved, and its sender takes another name as a witness.
+// The boots of one device are related by their names, so one that has run beside the sender's own shows a clone too.
 //
 // Two such reports may be on their way at once. So the look goes to a majority of the fact's replicas, and each remembers
 // for a while what it has let through. Two majorities overlap, and the later look sees the earlier.
@@ -22,6 +23,7 @@ import (
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/format/intake"
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/timeline"
 	"example.org/entente/internal/model/verdict"
 	"example.org/entente/internal/store"
 )
@@ -30,6 +32,7 @@ import (
 type Report struct {
 	*record.Record
 	Follows uint64
+	Began   timeline.Instant // the latest that its boot can have begun, if that is still running
 
 	Refusal   string // for its sender, if it must not be saved
 	Unchecked error  // why no majority could look
@@ -62,6 +65,12 @@ func lifeOf(boot string) string {
 	return life
 }
 
+// deviceOf leaves out what follows a full stop, by which the boots of one device differ.
+func deviceOf(life string) string {
+	device, _, _ := strings.Cut(life, ".")
+	return device
+}
+
 // A mark tells one report of a stream from another.
 type mark struct {
 	_           struct{} `cbor:",toarray"`
@@ -82,6 +91,7 @@ type run struct {
 	Boot, Authority, Level string
 	Index                  int // among the batch's
 	Follows                uint64
+	Began                  timeline.Instant
 	Marks                  []mark // in order
 }
 
@@ -91,7 +101,7 @@ func (r *run) refusal(other mark) string {
 	case other.Seq <= r.Follows || numbered && r.Marks[i] == other:
 		return ""
 	case numbered:
-		return intake.NumberedTwice
+		return intake.Cloned
 	}
 	return intake.Unfollowed(other.Seq)
 }
@@ -113,7 +123,7 @@ func (g *Guard) Check(ctx context.Context, reports []Report) {
 		of := stream{answer.Key{Thing: report.Thing, Attribute: report.Attribute}, t.Source, lifeOf(t.Boot), t.WitnessName}
 		r := byStream[of]
 		if r == nil {
-			r = &run{Stream: of, Boot: t.JoinedBoot, Authority: t.Authority, Level: t.Level, Index: len(members), Follows: report.Follows}
+			r = &run{Stream: of, Boot: t.JoinedBoot, Authority: t.Authority, Level: t.Level, Index: len(members), Follows: report.Follows, Began: report.Began}
 			p := record.PartitionOf(report.Thing)
 			byStream[of], asked[p], members = r, append(asked[p], r), append(members, nil)
 		}
@@ -172,10 +182,17 @@ func (g *Guard) savedBeside(shard store.Shard, r *run) string {
 	for c := range shard.Picture.Witnessed(r.Stream.Key, teller) {
 		// A device ends a word of an earlier boot with such a withdrawal, under the very next number.
 		tidies := c.Value.Kind == record.Withdrawn && c.Reading == record.NoReading
-		if c.Seq > r.Follows && c.Lineage == verdict.FirstHand && !tidies && lifeOf(c.Teller.Boot) == r.Stream.Life {
-			if why := r.refusal(markOf(c)); why != "" {
-				return why
+		life := lifeOf(c.Teller.Boot)
+		switch {
+		case c.Lineage != verdict.FirstHand || tidies || deviceOf(life) != deviceOf(r.Stream.Life):
+		case life != r.Stream.Life && !r.Began.IsZero(): // a restored disk has forgotten boots too, but they ended before it began
+			made := timeline.EraKey{Network: r.Began.Network, Era: c.Stamp.Era}
+			at, related := g.store.Keeper.Order().Floor(made, int64(c.Stamp.Earliest)*record.Tick.Milliseconds(), r.Began.EraKey)
+			if c.Stamp.Bounded() && related && at > r.Began.MS {
+				return intake.Cloned
 			}
+		case c.Seq > r.Follows && r.refusal(markOf(c)) != "":
+			return r.refusal(markOf(c))
 		}
 	}
 	return ""

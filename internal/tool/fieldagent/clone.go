@@ -2,6 +2,8 @@ package fieldagent
 
 import (
 	"regexp"
+	"strings"
+	"time"
 
 	"example.org/entente/client"
 	"example.org/entente/internal/format/intake"
@@ -18,6 +20,16 @@ func (t *txn) follows(e *client.Entry) *uint64 {
 	return new(max(t.Forgotten, through(t.wordsOn(factOf(&e.Observation)))))
 }
 
+// bootAge returns how long an entry's boot has at least run, or nil if it has ended.
+func (t *txn) bootAge(e *client.Entry) *uint64 {
+	if life, _, _ := strings.Cut(e.Boot, "@"); life != t.State.Boot || !isWord(e) {
+		return nil
+	} else if t.Began == nil { // an earlier release began it
+		return new(uint64(0))
+	}
+	return new(uint64(max(t.Clock.Uptime.Elapsed-*t.Began, 0) / time.Second))
+}
+
 func through(words []word) (seq uint64) {
 	for _, w := range words {
 		seq = max(seq, w.Through)
@@ -31,7 +43,7 @@ func (t *txn) forgetNumbers() { t.Forgotten, t.Numbered = t.State.Seq, true }
 // mayShowClone reports whether a result says that the entry's boot has made a report which its batch lacked.
 func mayShowClone(r *client.Result) bool {
 	_, is := intake.ReadUnfollowed(r.Error)
-	return is || r.Error == intake.NumberedTwice
+	return is || r.Error == intake.Cloned
 }
 
 // A numberOnFact names a report of this folder.
@@ -61,7 +73,6 @@ func (t *txn) renameIfCloned(unsaved []settlement) {
 			outer, inner = parts[1], parts[2]
 		}
 		if outer == t.Witness {
-			t.State.Boot = client.NewBoot()
 			t.takeNewWitness()
 			t.notify("another machine reports with this folder's boot and numbers, or this one was put back as it ran, so it now reports as the witness %q; enrol each device under a name of its own", t.Witness)
 		}

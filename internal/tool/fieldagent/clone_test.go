@@ -104,6 +104,33 @@ func TestNoCloneOfARunningMachineEndsTheOthersClosure(t *testing.T) {
 	}
 }
 
+func TestACloneWhoseOriginalHasRebooted(t *testing.T) {
+	l := labtest.Start(t, 1, 1, "norvale")
+	for i, late := range []string{"", "in its boot", "after another reboot"} {
+		d, thing := enrolDevice(t, l, fmt.Sprint("crew-", i)), fmt.Sprint("bridge/", i)
+		d.say("road/1", "open").send()
+		original, clone := &twin{device: d, resume: d.image()}, &twin{device: d, resume: d.image()}
+		report := func(value string) {
+			d.pass(l, 2*time.Minute)
+			must(t, d.open().Refresh(t.Context()))
+			d.pass(l, 2*time.Minute)
+			must(t, d.open().Refresh(t.Context()))
+			d.say(thing, value)
+		}
+		original.do(func() {
+			d.boot = "second"
+			if report("closed"); late == "" {
+				d.send()
+			}
+		})
+		clone.do(func() { d.boot = "first"; report("open"); d.send() })
+		original.do(func() { d.boot = map[bool]string{false: "second", true: "third"}[i == 2]; d.send() })
+		if fact, err := l.Operator("norvale").Fact(t.Context(), thing, "status"); err != nil || fact.Value.Text != "closed" {
+			t.Errorf("with the closure sent late %q, the bridge is %s %s, %v", late, fact.Status, fact.Value.Text, err)
+		}
+	}
+}
+
 // The stores hold the same bytes as for one device whose disk was restored, which must be able to end its closure.
 func TestACloneThatHasRebooted(t *testing.T) {
 	l := labtest.Start(t, 1, 1, "norvale")

@@ -31,7 +31,8 @@ func (t *txn) settleIn(o *outbox) {
 	now.Folder, now.Hardware = birthOf(o.dir), o.hardware()
 	// The clock may have stood still, so the token is older than it seems.
 	t.Origin, t.OldToken, t.DatesApart, t.changed = now, t.State.Token.Text, true, true
-	t.State.Boot, t.State.Steady, t.State.OneClock = client.NewBoot(), true, true
+	t.State.Steady, t.State.OneClock = true, true
+	t.beginBoot(t.State.Boot)
 	if t.Session == "" {
 		t.Session = t.State.Boot
 	}
@@ -56,8 +57,18 @@ func (t *txn) becomeCopy() {
 	}
 }
 
-// takeNewWitness is for a boot that has just begun.
-func (t *txn) takeNewWitness() { t.Witness, t.Pool = "copy-"+strings.ToLower(t.State.Boot[:6]), word{} }
+// beginBoot names one that is related to an earlier one, unless that is "". A store can then tell if two of them run at once.
+func (t *txn) beginBoot(earlier string) {
+	t.State.Boot, t.Began = client.NewBoot(), new(t.Clock.Uptime.Elapsed)
+	if device, _, _ := strings.Cut(earlier, "."); device != "" {
+		t.State.Boot = device + "." + t.State.Boot[:8]
+	}
+}
+
+func (t *txn) takeNewWitness() {
+	t.beginBoot("")
+	t.Witness, t.Pool = "copy-"+strings.ToLower(t.State.Boot[:6]), word{}
+}
 
 // identifiers are the kinds by which a machine is known, from the surest down. A board keeps its serial number when a card
 // is changed. Makers give many machines one firmware id, so that needs the cards to agree. A stateless system makes up a

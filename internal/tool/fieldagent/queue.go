@@ -72,7 +72,7 @@ func (q *queue) Page(after uint64, limit int) (p client.Stretch, err error) {
 			}
 			if place := binary.BigEndian.Uint64(key); !sent[place] {
 				e := t.entry(value)
-				e.Follows = t.follows(&e)
+				e.Follows, e.BootAge = t.follows(&e), t.bootAge(&e)
 				p.Entries, p.Places, size = append(p.Entries, e), append(p.Places, place), size+len(value)
 				q.page = append(q.page, settlement{place: place, sum: crc32.ChecksumIEEE(value)})
 			}
