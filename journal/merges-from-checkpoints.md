@@ -33,9 +33,20 @@ For a second after a cut, a store that stores more of the partner's records move
 The earlier mend took checkpoints when a link went down, but by calls to every store. If the link was back before they answered, the merge was taken to begin at the look before. A link between two ids that had come in that second was then unsure, and so each id had a row.
 `TestIDsThatWereLinkedJustBeforeACutAreListedOnceThoughTheStoresAreSlow` delays those calls by 450 ms, and failed in four of four on the old code. Eighteen merges of the outside script had shown nothing. A snapshot needs no call.
 
-That did not end it. On the merged code, beside a full build, the outside script listed one merge of six twice. The likely cause, read and not run, is that the stores first saw the cut after the clocks had leapt six hours. `keptUp` then refuses a snapshot, and the merge begins at the look before. It stays a known issue.
+That did not end it. On the merged code, beside a full build, the outside script listed one merge of six twice, where the clocks leapt six hours just after the cut.
+`TestAMergeBeginsWithWhatWasHeldWhenTheClocksLeapt` lets the stores see the cut before the leap or after it, and failed on 7 seeds of 12: all but one of those in which they saw it after. There were two outcomes.
+If the first look after the leap found the link up, or no round of repair had run, there was no snapshot, and the link between the ids was unsure. Otherwise the merge began after the leap, and the past of those six hours lacked what had come just before them.
+The two seconds of slack in `flowingAt` had hidden one corner of the second.
 
-A leap also dated a cut just after a time that a console test then asked about, so that the past took the import point as still flowing. `flowingAt` now allows for the two seconds in which a look finds a cut. Only that test, which had failed once under load, covers it.
+The cause was that a snapshot bore the date of the look that took it. A store now notes when it last stored a partner's records. If that was before it was suspended, it still holds of them just what it held then, so the snapshot takes that date, with the store's own records as of its last look. The slack is gone.
+
+| Option | Why it was not taken |
+| --- | --- |
+| Take what was stamped just before the leap to have come before it | A lifted closure that was held up for six hours would be in no merge. |
+| Note the frontiers at each change of the ledger, in the background | It is late by a goroutine's turn, which is the same race, and it costs most under load. |
+| List ids once even if their link is unsure | It would also mend a cut with no majority. But both partitions must then agree which of them lists the row, from unsure records that differ, and a mistake loses the row. |
+
+A store that has stored something of a partner's since it woke, or that holds a summary, still takes no snapshot. Its rows are then unsure, as the specification says. The cost is two readings of the clock for each import.
 
 ## Rows that gained `unsure`
 

@@ -135,6 +135,8 @@ func (s *Store) servePut(ctx context.Context, req putRequest) (receipt, error) {
 func (s *Store) keep(blocks []block.Block) error { return s.unload(verify.Consignment{Blocks: blocks}) }
 
 func (s *Store) unload(c verify.Consignment) error {
+	s.noteImport(c.Blocks)
+	defer s.noteImport(c.Blocks)
 	for _, b := range c.Blocks {
 		s.activity.bulk(b.Span.Len())
 		defer s.judging.Arriving(b.Span)()

@@ -32,7 +32,12 @@ func (s *Service) clocks() clocks {
 	if !known {
 		return clocks{own: time.Now()}
 	}
-	return clocks{Time{Era: now.Era, MS: int64(timeline.TickAtOrAfter(now.MS)) * timeline.TickMS}, time.Now()}
+	return clocks{tickFrom(now), time.Now()}
+}
+
+// tickFrom returns the first whole tick that is no earlier than an instant.
+func tickFrom(t timeline.Instant) Time {
+	return Time{Era: t.Era, MS: int64(timeline.TickAtOrAfter(t.MS)) * timeline.TickMS}
 }
 
 // since goes by the timeline too, since a machine's own clock may stand while it is suspended.
@@ -82,8 +87,8 @@ type lag struct {
 	news news
 }
 
-// look reports whether a lag has just begun, so that snapshots are due. They cannot be had of a time that this store did not see.
-func (l *lag) look(s sighting, canSnapshot bool) (snapshot bool) {
+// look reports whether a lag has just begun, so that snapshots are due. It takes the date that they would bear, or zero if none can be had.
+func (l *lag) look(s sighting, dated Time) (snapshot bool) {
 	for _, t := range []*Time{&l.current.Since, &l.current.Until, &l.unmarked, &l.down, &l.late} {
 		*t = t.noLaterThan(s.at.Time)
 	}
@@ -101,10 +106,10 @@ func (l *lag) look(s sighting, canSnapshot bool) (snapshot bool) {
 	caughtUp := !late && point != l.stood && s.passed(l.down, 0) && s.passed(l.late, dueAfter(s.Import))
 	switch settles := s.at.own.Sub(l.began.own) < settling+settling/2 && down; {
 	case l.current.Lasts && (down || late), dropped && caughtUp:
-		l.began, snapshot = s.at, canSnapshot && (down || !unseen && s.AsOf != nil)
+		l.began, snapshot = s.at, dated != Time{} && (down || s.AsOf != nil)
 		from := was.at.noLaterThan(s.at.Time)
 		if snapshot {
-			from = s.at.Time
+			from = dated
 		}
 		if l.current.Lasts {
 			from = later(from, l.current.Until)
@@ -117,8 +122,8 @@ func (l *lag) look(s sighting, canSnapshot bool) (snapshot bool) {
 		l.current.Until = later(l.current.Until, s.at.Time)
 	case caughtUp && !down && !s.Merging:
 		l.current = span{s.at.Time, s.at.Time, true}
-	case settles && came && canSnapshot && l.unmarked == l.current.Until && l.unmarked != (Time{}):
-		l.unmarked, l.current.Until, snapshot = s.at.Time, s.at.Time, true
+	case settles && came && l.unmarked == l.current.Until && l.unmarked != (Time{}) && dated.compare(l.unmarked) >= 0 && !longAfter(dated, l.unmarked):
+		l.unmarked, l.current.Until, snapshot = dated, dated, true
 	default:
 		l.news.Came = l.news.Came || came || moved && !settles
 		l.news.Carried = l.news.Carried || moved && point.Carried && down
@@ -164,7 +169,7 @@ func (l *lag) heed(others []span, agreed Time) Time {
 type lags struct {
 	mu      sync.Mutex
 	of      map[string]*lag
-	looked  clocks
+	looked  survey
 	changed host.Signal // a mark is owed, or there is news
 }
 
@@ -188,10 +193,14 @@ func (all *lags) quietFor(network string, now clocks) (quiet time.Duration) {
 	return quiet
 }
 
-// unsettled reports whether the date of some cut may still move. A checkpoint that had some of its backlog might then be dated no later.
-func (all *lags) unsettled() bool {
+// unsettled reports whether the date of some cut may still move, or a lag has yet to be seen. A checkpoint that had some of its backlog might then be dated no later.
+func (s *Service) unsettled() bool {
+	now, all := s.clocks(), &s.lags
 	all.mu.Lock()
 	defer all.mu.Unlock()
+	if all.looked.missed(now) {
+		return true
+	}
 	for _, l := range all.of {
 		if time.Since(l.began.own) < settling+settling/2 {
 			return true
@@ -215,7 +224,7 @@ func (s *Service) lookAtLags() time.Duration {
 		return again
 	}
 	led := s.store.LedShards()
-	held, canSnapshot := s.heldIn(led), s.canSnapshot(led, now)
+	held, present := s.heldIn(led), s.survey(led, now, imports)
 	sightings := map[string]sighting{}
 	for network, shown := range imports {
 		p := s.Partner(network, shown, now.Time)
@@ -226,7 +235,7 @@ func (s *Service) lookAtLags() time.Duration {
 	}
 	s.lags.mu.Lock()
 	defer s.lags.mu.Unlock()
-	snapshot := false
+	snapshot, source := false, s.snapshotSource(s.lags.looked, present)
 	for network, seen := range sightings {
 		l := s.lags.of[network]
 		if l == nil {
@@ -234,12 +243,12 @@ func (s *Service) lookAtLags() time.Duration {
 			l = &lag{last: sighting{at: now, held: seen.held}, moved: now, stirred: now, unmarked: s.lags.looked.Time}
 			s.lags.of[network] = l
 		}
-		if snapshot = l.look(seen, canSnapshot) || snapshot; l.markDue(now) || l.news != (news{}) {
+		if snapshot = l.look(seen, source.Time) || snapshot; l.markDue(now) || l.news != (news{}) {
 			s.lags.changed.Raise()
 		}
 	}
-	if s.lags.looked = now; snapshot {
-		s.takeSnapshots(led, now)
+	if s.lags.looked = present; snapshot {
+		s.takeSnapshots(source)
 	}
 	return again
 }

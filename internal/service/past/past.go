@@ -63,6 +63,7 @@ const (
 type Service struct {
 	// recordedUntil has, for each partition, a time before which a majority held no more than its checkpoints say.
 	recordedUntil [record.Partitions]atomic.Pointer[Time]
+	lastDated     atomic.Pointer[Time] // the date of the last checkpoint that this store made
 
 	store     *store.Store
 	speller   *spelling.Speller
@@ -82,11 +83,13 @@ type Service struct {
 
 // New returns the Service of a store that has yet to run.
 func New(s *store.Store, speller *spelling.Speller) *Service {
-	return &Service{
+	service := &Service{
 		store: s, speller: speller, opened: baselineOf(s), lacks: lacks{started: time.Now()},
 		lags: lags{of: map[string]*lag{}}, inbox: inbox{unread: map[string]news{}},
 		changes: newChangeCache(s), replays: semaphore.NewWeighted(replaysAtOnce(s.Budget)),
 	}
+	service.lastDated.Store(new(Time))
+	return service
 }
 
 // Register lets other stores ask this one.

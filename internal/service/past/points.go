@@ -74,11 +74,10 @@ const stalledAfter = time.Minute
 func (s *Service) flowingAt(ctx context.Context, w When, next Points) (Points, error) {
 	merges, _, err := s.allMerges(ctx, w.Stale)
 	flowing, then := Points{}, s.Instant(w.At)
-	seenBy := Time{Era: w.At.Era, MS: w.At.MS + 2*lookEvery.Milliseconds()} // a cut is dated by the look that finds it
 	for network, noted := range w.Noted.Points {
 		ms, related := s.store.Keeper.Order().Floor(then.EraKey, then.MS-(stalledAfter+callTimeout).Milliseconds(), timeline.EraKey{Network: network, Era: noted.Era})
 		if related && ms > noted.MS && !slices.ContainsFunc(merges, func(m Merge) bool {
-			return m.Network == network && m.Began.compare(seenBy) <= 0 && (!m.over() || !longAfter(w.At, m.Ended))
+			return m.Network == network && m.Began.compare(w.At) <= 0 && (!m.over() || !longAfter(w.At, m.Ended))
 		}) {
 			point := watermark.Point{Era: noted.Era, MS: ms}
 			flowing[network] = watermark.Line{Order: s.store.Keeper.Order(), Origin: network}.Shared(point, cmp.Or(next[network], point))

@@ -52,7 +52,7 @@ func alike(a, b *checkpoint.Checkpoint) bool {
 // look saves a checkpoint of each partition that has changed, and is due one.
 func (r *recorder) look(ctx context.Context, led []store.Shard) error {
 	var due []record.Partition
-	now, summaries, unsettled := r.lately(), store.HoldsSummaries(r.store), r.lags.unsettled()
+	now, summaries, unsettled := r.lately(), store.HoldsSummaries(r.store), r.unsettled()
 	for _, shard := range led {
 		until := r.caughtUp(shard.Partition) // before the ranges are read
 		p, held := &r.partitions[shard.Partition], shard.Frontier()
@@ -148,7 +148,7 @@ func (r *recorder) record(ctx context.Context, parts []record.Partition) (at Tim
 	if err != nil {
 		return at, err
 	}
-	imports, undated := pointsOf(fresh.Imports), asked.Era != 0 && longAfter(at, asked) || r.lags.unsettled()
+	imports, undated := pointsOf(fresh.Imports), asked.Era != 0 && longAfter(at, asked) || r.unsettled()
 	var saved [record.Partitions][]snapshot
 	var records []record.Record
 	var since [record.Partitions]Time
@@ -212,6 +212,7 @@ func (r *recorder) extend(partition record.Partition, h holding, at Time) (recor
 		records = append(records, r.entry(indexOf(partition), chainFormat, id, nil, p.since, at))
 	}
 	p.at = at
+	r.lastDated.Store(new(later(at, *r.lastDated.Load())))
 	step := p.chain.Step(h.Checkpoint)
 	records = append(records, r.entry(p.thing, stepFormat, uint64(p.chain.Len()), step, p.since, at))
 	_, _ = p.chain.Apply(step) // it was made for this chain

@@ -47,7 +47,7 @@ func (k *keeper) look(ctx context.Context, led []store.Shard) error {
 	if k == nil {
 		return nil
 	}
-	if err := k.documents.look(ctx, k.recorder); err != nil || k.lags.unsettled() {
+	if err := k.documents.look(ctx, k.recorder); err != nil || k.unsettled() {
 		return err
 	}
 	if k.partners == nil {

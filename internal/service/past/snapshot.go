@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.org/entente/internal/cluster/metadata"
+	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/format/checkpoint"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
@@ -27,9 +28,23 @@ type snapshots struct {
 	of [record.Partitions][]snapshot
 }
 
-// canSnapshot reports whether this store has kept up with some of the partitions that it leads, or leads none.
-func (s *Service) canSnapshot(led []store.Shard, now clocks) bool {
-	return len(led) == 0 || slices.ContainsFunc(led, func(shard store.Shard) bool { return s.keptUp(shard.Partition, now) })
+// A survey is what one look found of the partitions that a store leads.
+type survey struct {
+	clocks
+	led    int
+	held   map[record.Partition]frontier.Frontier // of those with which it had kept up
+	points Points
+	former bool // it is not of the present
+}
+
+func (s *Service) survey(led []store.Shard, now clocks, imports map[string]answer.Import) survey {
+	v := survey{clocks: now, led: len(led), held: make(map[record.Partition]frontier.Frontier, len(led)), points: pointsOf(imports)}
+	for _, shard := range led {
+		if s.keptUp(shard.Partition, now) {
+			v.held[shard.Partition] = shard.Frontier()
+		}
+	}
+	return v
 }
 
 // keptUp reports whether a replica has all that is in any checkpoint, but for those that find joins with one of the present.
@@ -37,16 +52,46 @@ func (s *Service) keptUp(p record.Partition, now clocks) bool {
 	return !longAfter(Time{Era: now.Era, MS: now.MS + callTimeout.Milliseconds()/2}, s.caughtUp(p))
 }
 
-func (s *Service) takeSnapshots(led []store.Shard, now clocks) {
+func (v *survey) usable() bool { return v.Era != 0 && (v.led == 0 || len(v.held) > 0) }
+
+// missed reports whether so long has passed since a survey that a lag may have begun unseen.
+func (v *survey) missed(now clocks) bool { return v.Era != 0 && now.since(v.clocks) > lateAfter }
+
+// snapshotSource returns the survey from which snapshots would now be taken, under their date. It is zero if none can be.
+//
+// A store that has been suspended finds a lag hours after it began. If it has stored nothing of a partner's since it woke,
+// it still holds of them just what it held then.
+func (s *Service) snapshotSource(last, present survey) survey {
+	if present.usable() && !last.missed(present.clocks) {
+		return present
+	}
+	imported := store.LastImport(s.store)
+	at := later(last.Time, later(tickFrom(imported), *s.lastDated.Load()))
+	if !last.usable() || at.Era != last.Era || at.MS-last.MS > callTimeout.Milliseconds()/2 || store.HoldsSummaries(s.store) {
+		return survey{}
+	}
+	last.clocks, last.former = clocks{at, present.own}, true
+	return last
+}
+
+func (s *Service) takeSnapshots(source survey) {
+	taken := map[record.Partition]checkpoint.Checkpoint{}
+	for p, held := range source.held {
+		imports := pointsOf(store.ImportsOf(s.store, p)) // before the ranges
+		c := store.CheckpointOf(s.store, p)
+		if c.Imports = imports; source.former {
+			since := frontier.Of(c.Held.Minus(held)).Only(func(log frontier.Log) bool { return log.Origin == s.store.Identity.Network })
+			c.Held, c.Imports = frontier.Of(c.Held.Minus(since)), source.points
+		}
+		taken[p] = c
+	}
+	if source.former && tickFrom(store.LastImport(s.store)).compare(source.Time) > 0 {
+		return
+	}
 	s.snapshots.mu.Lock()
 	defer s.snapshots.mu.Unlock()
-	for _, shard := range led {
-		if p := shard.Partition; s.keptUp(p, now) {
-			imports := pointsOf(store.ImportsOf(s.store, p)) // before the ranges
-			c := store.CheckpointOf(s.store, p)
-			c.Imports = imports
-			s.snapshots.of[p] = append(s.snapshots.of[p], snapshot{c, now})
-		}
+	for p, c := range taken {
+		s.snapshots.of[p] = append(s.snapshots.of[p], snapshot{c, source.clocks})
 	}
 	s.wake.Raise()
 }
