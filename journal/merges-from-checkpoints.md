@@ -57,8 +57,9 @@ Two causes are mended, and each has a test that failed first.
 
 If every replica is refilled and the stamps do not tell the records apart, the rows still become `unsure`. Nothing then holds the answer.
 
-A third is open, as `ended-merge-gains-unsure`. In one of two recorded loads, one row of 77 gained `unsure` in a merge during which another partner had begun to lag.
-By reading, `runningWith` takes in every merge that began before this one's end, and that merge may reach the journal only afterwards. That was not confirmed by a test. To save with a merge those that it is compared beside would mend it.
+A third showed in one of two recorded loads: one row of 77 gained `unsure` in a merge during which another partner had begun to lag.
+`runningWith` took in every merge that began before this one's end, and that merge may reach the journal only afterwards. An ended merge is now compared beside those that the journal had when its end was saved, by the entries' own dates, so no format changed.
+`TestAnEndedMergeIsComparedBesideTheSameMerges` shows that on the journal alone. The load's own interleaving was not reproduced, so that this was its cause is still by reading.
 
 ## `partial` in the past
 

@@ -25,7 +25,8 @@ import (
 // What other partners' merges brought at the same time is left out too. Otherwise two partners that both
 // opened a road would each hide that from the other's list.
 func (s *Service) Comparison(ctx context.Context, id string, stale bool) (m Merge, w When, err error) {
-	all, _, err := s.allMerges(ctx, stale)
+	journal, _, err := s.readStages(ctx, stale)
+	all := journal.merges()
 	i := slices.IndexFunc(all, func(m Merge) bool { return m.ID() == id && m.linked() })
 	if err != nil || i < 0 {
 		return m, w, cmp.Or(err, ErrNoMerge)
@@ -38,7 +39,7 @@ func (s *Service) Comparison(ctx context.Context, id string, stale bool) (m Merg
 		}
 		w.At, w.Policy, w.Unsure = m.Ended, c.Policy.Version, c.inexact
 	}
-	w.Without, w.Cuts = runningWith(m, w.At, all)
+	w.Without, w.Cuts = runningWith(m, w.At, journal.beside(m))
 	return m, w, nil
 }
 

@@ -51,11 +51,52 @@ func (s *Service) mergeEntry(m Merge, now Time) record.Record {
 	return s.entry(mergesThing, mergeFormat, stage, wire.MustMarshal(m), now, now)
 }
 
+// stages are the journal's entries on merges, in order of their dates. One that is saved after a merge's end has a later date than that.
+type stages []stage
+
+type stage struct {
+	Merge
+	saved Time
+}
+
+func (s *Service) readStages(ctx context.Context, stale bool) (all stages, _ answer.Freshness, _ error) {
+	fresh, err := readJournal(ctx, s.store, mergesThing, mergeFormat, stale, func(m Merge, r *record.Record) { all = append(all, stage{m, timeOf(r)}) })
+	return all, fresh, err
+}
+
+// merges returns them newest first.
+func (all stages) merges() []Merge {
+	entries := make([]Merge, len(all))
+	for i := range all {
+		entries[i] = all[i].Merge
+	}
+	return mergesOf(entries)
+}
+
+// beside returns the merges with which one is compared. Another partner's lag can reach the journal seconds after it began,
+// so once a merge has ended they are those that the journal had then, and its changes stay as they were first listed.
+func (all stages) beside(m Merge) []Merge {
+	if i := slices.IndexFunc(all, func(s stage) bool { return s.Merge == m }); i >= 0 && m.over() {
+		ended := all[i].saved
+		all = slices.DeleteFunc(slices.Clone(all), func(s stage) bool { return s.Network != m.Network && s.saved.compare(ended) > 0 })
+	}
+	return all.merges()
+}
+
+// lastEnd returns the date of the last entry that ends a merge, or zero.
+func (all stages) lastEnd() (saved Time) {
+	for _, s := range all {
+		if s.over() {
+			saved = s.saved
+		}
+	}
+	return saved
+}
+
 // allMerges returns them newest first.
 func (s *Service) allMerges(ctx context.Context, stale bool) ([]Merge, answer.Freshness, error) {
-	var entries []Merge
-	fresh, err := readJournal(ctx, s.store, mergesThing, mergeFormat, stale, func(m Merge, _ *record.Record) { entries = append(entries, m) })
-	return mergesOf(entries), fresh, err
+	all, fresh, err := s.readStages(ctx, stale)
+	return all.merges(), fresh, err
 }
 
 // mergesOf returns the merges that the journal's entries tell of, newest first. No two of one partner overlap.

@@ -62,3 +62,32 @@ func TestAMergeIsNotComparedWithTheTimeBeforeTheOneThatItTouches(t *testing.T) {
 		t.Errorf("it is compared without %v, want %v", without, want)
 	}
 }
+
+// Three partners' merges reach the journal up to five seconds after the times that they tell of.
+func TestAnEndedMergeIsComparedBesideTheSameMerges(t *testing.T) {
+	for seed := range uint64(200) {
+		rng := rand.New(rand.NewPCG(seed, 2))
+		var journal stages
+		for _, network := range []string{"a", "b", "c"} {
+			at, saved := Time{Era: 1, MS: 1}, Time{Era: 1}
+			for range 4 {
+				m := Merge{Network: network}
+				for _, reached := range []*Time{&m.Began, &m.Linked, &m.Ended} {
+					at.MS += 1 + rng.Int64N(4000)
+					*reached, saved.MS = at, max(saved.MS+1, at.MS+rng.Int64N(5000))
+					journal = append(journal, stage{m, Time{Era: 1, MS: 3*saved.MS + int64(network[0]-'a')}})
+				}
+			}
+		}
+		slices.SortFunc(journal, func(a, b stage) int { return a.saved.compare(b.saved) })
+		for i, s := range journal {
+			if !s.over() {
+				continue
+			}
+			without, cuts := runningWith(s.Merge, s.Ended, journal[:i+1].beside(s.Merge))
+			if w, c := runningWith(s.Merge, s.Ended, journal.beside(s.Merge)); !slices.Equal(w, without) || !slices.Equal(c, cuts) {
+				t.Fatalf("seed %d: %+v was compared without %v, and later without %v", seed, s.Merge, without, w)
+			}
+		}
+	}
+}

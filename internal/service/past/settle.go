@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/timeline"
 	"example.org/entente/internal/store"
 )
 
@@ -23,6 +24,7 @@ type keeper struct {
 	documents registrar
 	partners  map[string]*account // nil until the journal has been read
 	private   int                 // how many private records its replica held before it last read the journal
+	lastEnd   Time                // see stages
 }
 
 // An account is what is stored of one partner, and what a keeper has been told of it.
@@ -62,7 +64,15 @@ func (k *keeper) look(ctx context.Context, led []store.Shard) error {
 		k.private = private
 	}
 	var failures []error
+	var merging []string // come last, so that a merge which ends is compared beside those that have just begun
 	for _, network := range k.lags.partners() {
+		if a := k.account(network); a.merging() {
+			merging = append(merging, network)
+		} else {
+			failures = append(failures, k.settle(ctx, network, a))
+		}
+	}
+	for _, network := range merging {
 		failures = append(failures, k.settle(ctx, network, k.account(network)))
 	}
 	return errors.Join(failures...)
@@ -118,12 +128,13 @@ func (s *Service) firstStart(ended, now Time) (first Time) {
 
 // reread goes on from what the journal says, whichever store saved that.
 func (k *keeper) reread(ctx context.Context) error {
-	all, _, err := k.allMerges(ctx, false)
+	all, _, err := k.readStages(ctx, false)
 	if err != nil {
 		return err
 	}
+	k.lastEnd = all.lastEnd()
 	journal := map[string]listed{}
-	for _, m := range all {
+	for _, m := range all.merges() {
 		l := journal[m.Network]
 		if !m.over() {
 			l.open = m
@@ -286,6 +297,9 @@ func (k *keeper) update(ctx context.Context, a *account, stages ...Merge) error 
 	known := a.listed
 	if err := k.reread(ctx); err != nil || a.listed != known {
 		return cmp.Or(err, errors.New("the journal of merges has changed"))
+	}
+	if now.Era == k.lastEnd.Era {
+		now.MS = max(now.MS, k.lastEnd.MS+timeline.TickMS)
 	}
 	var entries []record.Record
 	for _, m := range stages {
