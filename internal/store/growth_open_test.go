@@ -160,7 +160,7 @@ func TestManyTwinsAreReadAPartAtATime(t *testing.T) {
 }
 
 func asksAfterIDs(r *http.Request) bool {
-	return strings.HasSuffix(r.URL.Path, "query/members") || strings.HasSuffix(r.URL.Path, "query/parcel") || strings.HasSuffix(r.URL.Path, "query/stored")
+	return strings.HasSuffix(r.URL.Path, "query/members") || strings.HasSuffix(r.URL.Path, "query/parcel")
 }
 
 type countedBody struct {

@@ -205,30 +205,40 @@ func TestALinkThatCrossesInASummaryWarns(t *testing.T) {
 	})
 }
 
-func TestAWrongMirrorIsFoundAndMadeAgain(t *testing.T) {
-	inWorld(t, func(w *world) {
-		a := w.found("norvale", 3)
-		w.boot()
-		a.save(a.report("crew", 2, "road/1", "closed"), a.report("crew", 2, "road/2", "open"))
-		a.sayOf(a.officer(), "same", "road/1", "road/2")
-		at := a.stores[1]
-		listed := func() error {
-			page, err := a.at(at).Facts(w.Context(), client.Param("thing", "road/2"))
-			if w.must(err); len(page.Facts) != 1 || !page.Facts[0].Hazard {
-				return fmt.Errorf("the list has %+v", page.Facts)
-			}
-			return nil
+func TestWrongRowsOfLinkedIDsAreFoundAndMadeAgain(t *testing.T) {
+	for _, spoilt := range []string{"road/1", "road/2"} {
+		for _, part := range []string{"rows", "claims"} {
+			t.Run(part+" of "+spoilt, func(t *testing.T) {
+				inWorld(t, func(w *world) {
+					a := w.found("norvale", 3)
+					w.boot()
+					a.save(a.report("crew", 2, "road/1", "closed"), a.report("crew", 2, "road/2", "open"))
+					a.sayOf(a.officer(), "same", "road/1", "road/2")
+					at := a.stores[1]
+					listed := func() error {
+						page, err := a.at(at).Facts(w.Context(), client.Param("thing", spoilt))
+						if w.must(err); len(page.Facts) != 1 || !page.Facts[0].Hazard || page.Facts[0].InputCount != 2 {
+							return fmt.Errorf("the list has %+v", page.Facts)
+						}
+						return nil
+					}
+					w.must(listed())
+					time.Sleep(10 * time.Second)
+					if shard, _ := store.HeldShard(at.Store, record.PartitionOf(spoilt)); part == "rows" {
+						w.must(shard.Picture.Amend([]*picture.Amendment{{Thing: spoilt}}))
+					} else {
+						at.Store.Imagine(a.report("ghost", 2, spoilt, "open"))
+					}
+					if listed() == nil {
+						w.Fatal("nothing has been spoilt")
+					}
+					w.await(3*time.Minute, func() error { // replicas compare every two
+						time.Sleep(time.Second)
+						a.save(a.report("crew", 2, "road/busy", "open"))
+						return listed()
+					})
+				})
+			})
 		}
-		w.must(listed())
-		shard, _ := store.HeldShard(at.Store, record.PartitionOf("road/2"))
-		w.must(shard.Picture.Amend(shard.Picture.Generation(), []*picture.Amendment{{Thing: "road/2"}}, at.Store.Policy(), true))
-		if listed() == nil {
-			w.Fatal("the mirror has not been spoilt")
-		}
-		w.await(2*time.Minute, func() error {
-			time.Sleep(time.Second)
-			a.save(a.report("crew", 2, "road/busy", "open"))
-			return listed()
-		})
-	})
+	}
 }

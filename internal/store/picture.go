@@ -16,7 +16,7 @@ var alarmPictureWrong = alarm.Declare("picture_wrong", alarm.Page)
 // openPicture gives a store its picture, and what keeps that up to date.
 func openPicture(s *Store) {
 	s.picture = picture.Open(picture.Config{
-		Disk: s.Disk, Logs: pictureLogs{s}, Home: s.home, Limits: s.PictureLimits.Scaled(s.Budget.Scale),
+		Disk: s.Disk, Logs: pictureLogs{s}, Home: s.home, Groups: true, Limits: s.PictureLimits.Scaled(s.Budget.Scale),
 		Spoiled: func(p record.Partition, why error) { noteSpoiled(s.Config, p, why) },
 		Now:     func() timeline.Instant { now, _ := s.Keeper.Estimate(); return now },
 	}, s.Board.State().Policy(s.Keeper.Order()))

@@ -59,7 +59,7 @@ type picturePrint struct {
 // against reports whether two prints are of the same records and policy, and then whether they differ.
 func (a picturePrint) against(b picturePrint) (alike, differ bool) {
 	alike = a.Basis != 0 && a.Basis == b.Basis && a.Records == b.Records
-	return alike, alike && a.Verdicts != b.Verdicts
+	return alike, alike && a.Differs(b.Print)
 }
 
 func (c *Comparer) print(p record.Partition, settle bool) picturePrint {

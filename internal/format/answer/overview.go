@@ -10,6 +10,7 @@ type Status struct {
 	PictureDigest  string           `json:"picture_digest" doc:"A digest of the verdicts and their inputs."`
 	Facts          int64            `json:"facts"`
 	Contested      int64            `json:"contested" doc:"The facts in the queue, for any reason."`
+	Settling       bool             `json:"settling,omitempty" doc:"Reports arrived while linked ids or twins were being counted, so picture_digest, facts and contested may not be those of exactly holdings_digest."`
 	TwinsUnread    bool             `json:"twins_unread,omitempty" doc:"The answer is stale because the store is still reading names, so contested may lack facts that are queued only for a twin."`
 	Freshness
 }

@@ -85,7 +85,7 @@ func (n *Node) openStore(c Config) (err error) {
 		Identity: c.Identity, Board: n.Board, Monitor: monitor, Alarms: n.Alarms, Log: c.Log, After: n.Store.RepairAfter,
 	}
 	reader := query.New(n.Store)
-	n.Store.Spellings, n.Store.Mirrors = reader.Speller, reader.Links
+	n.Store.Spellings, n.Store.Groups = reader.Speller, reader.Links
 	hooks := webhook.New(n.Store, reader, c.Outside)
 	archives := store.ArchivesOf(n.Store)
 	n.Backups = backup.New(backup.Config{

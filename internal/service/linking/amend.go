@@ -186,7 +186,7 @@ func (f *follower) judgeGroup(w *worker, m *picture.Packed) bool {
 	}
 	for _, m := range basis {
 		h := handle(m.Handle)
-		w.rests[h.partition()] = append(w.rests[h.partition()], rest{h, m.Stored.Label, w.dependents[from:]})
+		w.rests[h.partition()] = append(w.rests[h.partition()], rest{h, m.Label, w.dependents[from:]})
 	}
 	return missing == nil
 }
@@ -248,7 +248,6 @@ func (f *follower) apply(part *followed, team []*worker, held *picture.Partition
 	if len(amendments) == 0 {
 		return nil
 	}
-	f.unaudited[part.partition].Store(true)
 	slices.SortFunc(amendments, func(a, b *picture.Amendment) int { return strings.Compare(a.Thing, b.Thing) })
-	return held.Amend(part.generation, slices.CompactFunc(amendments, func(a, b *picture.Amendment) bool { return a.Thing == b.Thing }), f.policy, false)
+	return held.AmendIn(part.generation, slices.CompactFunc(amendments, func(a, b *picture.Amendment) bool { return a.Thing == b.Thing }))
 }

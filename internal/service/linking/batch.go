@@ -53,7 +53,7 @@ func (s *Service) pack(ctx context.Context, b *batch, team []*worker, began answ
 			if !s.parts[p].own {
 				some = some[:min(len(some), roundIDs/len(ids))]
 			}
-			asked[p] = packAsk{some, b.round() / len(ids), s.parts[p].mark, whole}
+			asked[p] = packAsk{some, b.round() / len(ids), whole}
 		}
 		replies, err := ask(ctx, s.store, s.packQuery(), began, asked)
 		if err != nil {
@@ -90,7 +90,6 @@ func (s *Service) pack(ctx context.Context, b *batch, team []*worker, began answ
 type packAsk struct {
 	IDs   []string
 	Room  int
-	Seen  picture.Watermark
 	Whole bool
 }
 
@@ -106,14 +105,11 @@ func (s *Service) packQuery() store.Query[byPartition[packAsk], byPartition[pack
 		if err != nil {
 			return reply, err
 		}
-		// The labels come first, so that the claims are no older.
-		var stored []picture.Stored
-		shard.Picture.ReadSince(ask.Seen, func(v picture.View) { stored, reply.Mark = v.Stored(ask.IDs), v.Watermark() })
-		reply.PackedBatch = shard.Picture.Pack(ask.IDs, ask.Room, ask.Whole)
+		reply.PackedBatch, reply.Mark = shard.Picture.Pack(ask.IDs, ask.Room, ask.Whole)
 		anyTwins := twins.Digest() != 0
 		for i := range reply.PackedBatch.Members {
 			m := &reply.PackedBatch.Members[i]
-			if m.Stored = stored[i]; !anyTwins {
+			if !anyTwins {
 				continue
 			} else if odd, twinned := twins.Of(m.Thing); twinned {
 				m.Loose().Twins = odd

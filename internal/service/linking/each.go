@@ -94,7 +94,7 @@ func ask[Q, A any](ctx context.Context, s *store.Store, q store.Query[byPartitio
 	}
 	ctx, cancel := context.WithTimeout(ctx, 30*time.Second) // a mirror's work outlasts its reader
 	defer cancel()
-	replies, err := q.ForMirror(ctx, s, began, asked.partitions(), asked)
+	replies, err := q.ForGroups(ctx, s, began, asked.partitions(), asked)
 	return joined(replies), err
 }
 

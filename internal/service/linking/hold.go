@@ -18,56 +18,85 @@ import (
 
 // A vetting is what a store has learnt by that.
 type vetting struct {
-	mu    sync.Mutex
-	marks [record.Partitions]picture.Watermark // the twins of all earlier rows have been asked after
-	twins [record.Partitions]uint64            // as in a version
-	news  [record.Partitions]bool              // the follower has yet to hear of those
-	some  bool                                 // some partition has twins
+	mu     sync.Mutex
+	marks  [record.Partitions]picture.Watermark // the twins of all earlier rows have been asked after
+	twins  [record.Partitions]uint64            // as in a version
+	news   [record.Partitions]bool              // the follower has yet to hear of those
+	times  uint64                               // how often there has been news
+	some   bool                                 // some partition has twins
+	groups bool                                 // or any group
 }
 
-// Hold implements store.Mirrors.
-func (s *Service) Hold(ctx context.Context, shards []store.Shard, packed []byte) ([]byte, error) {
+// Hold implements store.Groups.
+func (s *Service) Hold(ctx context.Context, shards []store.Shard, packed []byte, open func() (context.Context, error)) error {
 	var c cut
 	if err := wire.Unmarshal(packed, &c); err != nil {
-		return nil, err
+		return err
 	}
-	g, touched := workGroup(), make([]picture.Touched, len(shards))
+	if err := s.vet(ctx, &c, shards, (*picture.Partition).Hold); err != nil {
+		return outOfDate(err)
+	}
+	if twinned := s.vetting.anyTwins(); !slices.ContainsFunc(c.Versions[:], func(v version) bool { return v.hasGroups() || v.Odd && twinned }) {
+		return nil
+	}
+	ctx, err := open()
+	if err != nil {
+		return err
+	}
+	// What is held with the groups may have newer rows, and those need the same care. It is held again only if they have twins.
+	for h := new(holding); ; {
+		fresh, err := s.catchUpAndHold(ctx, shards, c, h)
+		if err == nil && len(fresh) > 0 {
+			err = s.vet(ctx, &c, fresh, func(*picture.Partition) {})
+		}
+		if err != nil || len(fresh) == 0 || s.vetting.learnt() == h.learnt {
+			return outOfDate(err)
+		}
+	}
+}
+
+// A holding says what was known of twins when a read's shards were last held.
+type holding struct {
+	learnt uint64                    // see vetting
+	stirs  [record.Partitions]uint64 // one more than each partition's, or zero
+}
+
+// vet prepares each of some shards, and then brings into a cut their versions, and those of the partitions that may know of their twins.
+func (s *Service) vet(ctx context.Context, c *cut, shards []store.Shard, prepare func(*picture.Partition)) error {
+	g, touched := workGroup(), make([]picture.Labels, len(shards))
 	for i, shard := range shards {
 		g.Go(host.Contained(func() (err error) {
-			shard.Picture.Hold()
+			prepare(shard.Picture)
 			if c.Versions[shard.Partition], err = s.versionOf(ctx, shard); c.Versions[shard.Partition].Odd {
-				shard.Picture.Read(func(v picture.View) { touched[i] = v.Touched(s.vetting.mark(shard.Partition), false) })
+				touched[i] = shard.Picture.Touched(s.vetting.mark(shard.Partition))
 			}
 			return err
 		}))
 	}
 	if err := g.Wait(); err != nil {
-		return nil, outOfDate(err)
+		return err
 	}
 	versions, whole, err := s.askAfterTwins(ctx, touched, c.Began.Stale)
 	if err != nil && !c.Began.Stale {
-		return nil, outOfDate(err)
+		return err
 	}
 	for p, v := range versions {
 		c.Versions[p] = v
 	}
-	twinned := s.vetting.learn(versions)
+	s.vetting.learn(&c.Versions)
 	for i := 0; whole && i < len(shards); i++ {
 		s.vetting.pass(shards[i].Partition, touched[i].Next)
 	}
-	if !slices.ContainsFunc(c.Versions[:], func(v version) bool { return v.isMirrored() || v.Odd && twinned }) {
-		return nil, nil
-	}
-	return wire.Marshal(&c)
+	return nil
 }
 
 // askAfterTwins returns the versions of the partitions that know of some things' twins, and whether each had a majority.
-func (s *Service) askAfterTwins(ctx context.Context, touched []picture.Touched, stale bool) (_ byPartition[version], whole bool, _ error) {
+func (s *Service) askAfterTwins(ctx context.Context, touched []picture.Labels, stale bool) (_ byPartition[version], whole bool, _ error) {
 	var knows [record.Partitions]bool
 	all := false
 	for _, t := range touched {
 		all = all || t.All
-		for _, thing := range t.Things {
+		for thing := range t.Each {
 			if folded := record.FoldThing(thing); folded != thing {
 				knows[record.PartitionOf(folded)] = true
 			}
@@ -98,15 +127,33 @@ func (v *vetting) pass(p record.Partition, mark picture.Watermark) {
 	v.marks[p] = mark
 }
 
-// learn reports whether any partition is known to have twins.
-func (v *vetting) learn(versions byPartition[version]) (twinned bool) {
+func (v *vetting) learn(versions *[record.Partitions]version) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	for p, now := range versions {
-		v.twins[p], v.news[p] = now.Twins, v.news[p] || now.Twins != v.twins[p]
-		v.some = v.some || now.Twins != 0
+		if now.Picture != 0 && now.Twins != v.twins[p] {
+			v.twins[p], v.news[p], v.times = now.Twins, true, v.times+1
+		}
+		v.some, v.groups = v.some || now.Twins != 0, v.groups || now.hasGroups()
 	}
+}
+
+func (v *vetting) anyTwins() bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
 	return v.some
+}
+
+func (v *vetting) anyGroups() bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.groups
+}
+
+func (v *vetting) learnt() uint64 {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.times
 }
 
 // takeNews reports whether a partition's twins may be newer than any cut says.

@@ -9,7 +9,7 @@
 //	shift.go   finds those that a new policy may change
 //	amend.go   judges them again, from the claims that batch.go fetches
 //	recall.go  finds the hazards that those rows may have shown before this store made them
-//	audit.go   compares those rows with another replica's, and has both make them again if they differ
+//	background.go does all that while nobody lists
 //	preview.go judges groups under a draft treaty
 //	say.go     saves a network's statements
 //
@@ -21,7 +21,6 @@ package linking
 import (
 	"context"
 	"net/http"
-	"sync/atomic"
 
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/service/spelling"
@@ -35,7 +34,6 @@ type Service struct {
 	turn    chan struct{}   // guards the follower
 	life    context.Context // ends with Run
 	stop    context.CancelFunc
-	listed  atomic.Bool // for a reader, since the last audit
 	vetting vetting
 	follower
 }
@@ -65,8 +63,7 @@ func (s *Service) Register(home *http.ServeMux) {
 	s.versionsQuery().Register(s.store, home)
 	s.touchedQuery().Register(s.store, home)
 	s.hazardsQuery().Register(s.store, home)
-	s.shownQuery().Register(s.store, home)
+	judgedQuery.Register(s.store, home)
 	s.packQuery().Register(s.store, home)
 	shiftedQuery.Register(s.store, home)
-	storedQuery.Register(s.store, home)
 }

@@ -1,15 +1,12 @@
 package linking
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
-	"sync/atomic"
 	"time"
 
-	"example.org/entente/internal/base/wire"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/verdict"
 	"example.org/entente/internal/platform/host"
@@ -24,7 +21,6 @@ type follower struct {
 	fingerprint picture.Fingerprint // of that
 	upsets      int                 // how often what had been followed was put in doubt
 	parts       [record.Partitions]followed
-	unaudited   [record.Partitions]atomic.Bool // amended since it was last compared; needs no turn
 }
 
 // followed is what a follower knows of one partition.
@@ -32,34 +28,37 @@ type followed struct {
 	watches
 	own        bool   // the store mirrors it
 	generation uint64 // of its picture, if so
+	adopted    bool   // its grouped things have yet to be watched
 	gathered   bool   // some of its ids have been
 	seen       version
 	mark       picture.Watermark
 	twins      map[string]int // how many odd spellings each twinned name has
 	retwinned  bool           // those may have changed; see vetting
+	stirs      uint64         // how often some of its ids have got twins
 	recalled   period
 }
 
-// CatchUp implements store.Mirrors.
-func (s *Service) CatchUp(ctx context.Context, shards []store.Shard, packed []byte) error {
-	var c cut
-	if err := wire.Unmarshal(packed, &c); err != nil {
-		return err
-	}
-	if !c.Audit {
-		s.listed.Store(true)
-	}
+// catchUpAndHold judges what a cut calls for. It then has those shards hold their groups that do not, or that have got twins since, and returns them.
+func (s *Service) catchUpAndHold(ctx context.Context, shards []store.Shard, c cut, h *holding) (fresh []store.Shard, _ error) {
 	done, err := s.takeTurn(ctx)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	// A large mirror takes longer to make than one reader waits, so the work goes on for the next.
-	work, cancel := context.WithCancel(store.Mirroring(context.WithoutCancel(ctx), nil))
-	ended := make(chan error, 1)
+	// Many groups take longer to judge than one reader waits, so the work goes on for the next.
+	work, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	ended, held := make(chan error), make(chan struct{})
+	defer close(held)
+	learnt := s.vetting.learnt()
 	go func() {
 		defer cancel()
 		defer context.AfterFunc(s.life, cancel)()
-		ended <- s.catchUp(work, done, shards, &c)
+		s.catchUp(work, done, shards, &c, func(err error) {
+			select {
+			case ended <- err:
+				<-held
+			case <-held:
+			}
+		})
 	}()
 	select {
 	case err = <-ended:
@@ -67,14 +66,17 @@ func (s *Service) CatchUp(ctx context.Context, shards []store.Shard, packed []by
 		err = ctx.Err()
 	}
 	for i := 0; err == nil && i < len(shards); i++ {
-		shards[i].Picture.Mirrored()
+		if p := shards[i].Partition; h.stirs[p] != s.parts[p].stirs+1 {
+			h.stirs[p], fresh, err = s.parts[p].stirs+1, append(fresh, shards[i]), shards[i].Picture.HoldGroups()
+		}
 	}
-	return err
+	h.learnt = learnt
+	return fresh, err
 }
 
 // catchUp takes over the turn. It gives that up between finding the dirty ids and judging them. Readers who came at about
 // the same time then share one pass, where each would otherwise have to judge all that changed during the one before.
-func (s *Service) catchUp(ctx context.Context, done func(), shards []store.Shard, c *cut) error {
+func (s *Service) catchUp(ctx context.Context, done func(), shards []store.Shard, c *cut, end func(error)) {
 	began := time.Now()
 	var held map[record.Partition]*picture.Partition
 	find := func() (err error) {
@@ -87,7 +89,8 @@ func (s *Service) catchUp(ctx context.Context, done func(), shards []store.Shard
 		done, err = s.takeTurn(ctx)
 	}
 	if err != nil {
-		return outOfDate(err)
+		end(err)
+		return
 	}
 	defer done()
 	if s.upsets != upsets {
@@ -97,17 +100,15 @@ func (s *Service) catchUp(ctx context.Context, done func(), shards []store.Shard
 	if began = time.Now(); err == nil {
 		err = s.orStartOver(func() error { return s.amendDirty(ctx, c, held, shards[0].Memory()) })
 	}
-	g := workGroup()
-	for i := 0; err == nil && i < len(shards); i++ {
-		g.Go(host.Contained(func() error {
-			return shards[i].Picture.Amend(s.parts[shards[i].Partition].generation, nil, s.policy, true)
-		}))
+	for p, part := range held {
+		if err == nil {
+			err = part.JudgedUnder(s.parts[p].generation, s.fingerprint)
+		}
 	}
-	err = cmp.Or(err, g.Wait())
 	if took := time.Since(began); finding+took > time.Second {
 		s.store.Log.Info("judged linked ids for lists", "ids", dirty, "finding", finding.Round(time.Millisecond), "judging", took.Round(time.Millisecond), "error", err)
 	}
-	return outOfDate(err)
+	end(err)
 }
 
 // orStartOver does work that holds the turn. If that panics, the next reader adopts every partition anew.
@@ -138,8 +139,16 @@ func (f *follower) queued() (ids int) {
 // findDirty marks every id that a read needs judged again, and returns the partitions to mirror.
 func (s *Service) findDirty(ctx context.Context, shards []store.Shard, c *cut) (map[record.Partition]*picture.Partition, error) {
 	held := s.adopt(shards)
-	if err := s.shiftTo(ctx, c, shards[0].Picture); err != nil {
+	if err := s.shiftTo(ctx, c, shards[0].Picture, held); err != nil {
 		return nil, err
+	}
+	for p, part := range held {
+		due, err := part.TakeDue(s.parts[p].generation, s.parts[p].adopted)
+		if err != nil {
+			return nil, err
+		}
+		s.soil(due...)
+		s.parts[p].adopted = false
 	}
 	return held, s.follow(ctx, c)
 }
@@ -169,6 +178,7 @@ func (s *Service) adopt(asked []store.Shard) map[record.Partition]*picture.Parti
 			s.disown(part)
 		} else if now != nil && (!part.own || part.generation != now.Generation()) {
 			part.own, part.generation, part.seen, part.mark, grown = true, now.Generation(), version{}, picture.Watermark{}, true
+			part.adopted = true
 			s.upsets++
 		}
 	}

@@ -3,6 +3,7 @@ package linking
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"math"
 	"slices"
@@ -51,6 +52,18 @@ func periodOf(now *picture.Partition, era record.Era, marks []picture.Mark) peri
 // Recall has the mirrors, which have just caught up for a read of some shards, tell of each hazard that may have ended since
 // some marks of another picture. What it has done by the time that it fails stays done.
 func (s *Service) Recall(ctx context.Context, shards []store.Shard, marks []picture.Mark, stale bool) error {
+	learnt := s.vetting.learnt()
+	err := s.recall(ctx, shards, marks, stale)
+	if err == nil { // the shards hold their rows anew
+		err = s.vet(ctx, &cut{Began: answer.Freshness{Stale: stale}}, shards, func(*picture.Partition) {})
+	}
+	if err == nil && s.vetting.learnt() != learnt {
+		err = errors.New("some have just got twins")
+	}
+	return outOfDate(err)
+}
+
+func (s *Service) recall(ctx context.Context, shards []store.Shard, marks []picture.Mark, stale bool) error {
 	const partitionsAtOnce = 32
 	done, err := s.takeTurn(ctx)
 	if err != nil {
@@ -88,7 +101,10 @@ func (s *Service) Recall(ctx context.Context, shards []store.Shard, marks []pict
 			s.parts[p].recalled = period{now.Era, wanted.from, now.MS}
 		}
 	}
-	return nil
+	for i := 0; err == nil && i < len(shards); i++ {
+		err = shards[i].Picture.HoldGroups()
+	}
+	return err
 }
 
 func (s *Service) recallGroups(ctx context.Context, g *Gathering, changed []changedID, held map[record.Partition]*picture.Partition) error {
@@ -149,9 +165,9 @@ func (s *Service) hazardsQuery() store.Query[byPartition[past.Time], byPartition
 // mayBeGrouped returns, in order, a partition's ids that have ever been linked, or may have a twin.
 func (s *Service) mayBeGrouped(ctx context.Context, shard store.Shard) ([]string, error) {
 	twins, err := s.speller.Twins(ctx, shard)
-	ids := slices.Collect(maps.Keys(twins.All()))
+	ids := slices.AppendSeq(shard.Picture.Linked(), maps.Keys(twins.All()))
 	shard.Picture.Read(func(v picture.View) {
-		if ids = append(ids, v.Touched(picture.Watermark{}, true).Linked...); !twins.HoldsOddNames() {
+		if !twins.HoldsOddNames() {
 			return
 		}
 		for row := range v.Facts(picture.Filter{}) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 
+	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/rpc"
 	"example.org/entente/internal/storage/picture"
 	"example.org/entente/internal/store"
@@ -13,7 +14,7 @@ import (
 var errFormerPolicy = fmt.Errorf("%w: the policy has changed since the read began", rpc.ErrUnavailable)
 
 // shiftTo takes up the policy of a read, and marks the ids whose rows that may change.
-func (s *Service) shiftTo(ctx context.Context, c *cut, read *picture.Partition) error {
+func (s *Service) shiftTo(ctx context.Context, c *cut, read *picture.Partition, held map[record.Partition]*picture.Partition) error {
 	policy := read.Policy()
 	if c.Began.PolicyVersion = policy.Version; policy == s.policy {
 		return nil
@@ -30,6 +31,11 @@ func (s *Service) shiftTo(ctx context.Context, c *cut, read *picture.Partition) 
 	if err != nil {
 		return err
 	}
+	for p, part := range held {
+		if err := part.JudgedUnder(s.parts[p].generation, picture.Fingerprint{}); err != nil {
+			return err
+		}
+	}
 	s.policy, s.fingerprint = policy, read.Fingerprint()
 	s.soilWhere(func(w *watch) bool { return shift.All || shift.Crossings && w.spansEras })
 	for p, reply := range replies {
@@ -39,9 +45,6 @@ func (s *Service) shiftTo(ctx context.Context, c *cut, read *picture.Partition) 
 		if reply.Life != s.parts[p].mark.Life { // it may lack claims that were read from another replica
 			s.soilDependentsIn(&s.parts[p])
 		}
-	}
-	for p := range s.parts { // the policy may have moved a thing since the cut
-		s.parts[p].seen.Picture = 0
 	}
 	s.upsets++
 	return nil

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"slices"
 
 	"example.org/entente/internal/base/wire"
@@ -19,46 +20,46 @@ type version struct {
 	_       struct{} `cbor:",toarray"`
 	Picture uint64
 	Twins   uint64 // zero if it has none
-	Links   bool   // it has statements on links
+	Groups  bool   // it has things with links or twins
 	Odd     bool   // it has names whose twins only other partitions know of
 }
 
-func (v version) isMirrored() bool { return v.Twins != 0 || v.Links }
+func (v version) hasGroups() bool { return v.Twins != 0 || v.Groups }
 
 // A cut is what a list has learnt of the whole network before it begins.
 type cut struct {
 	Versions [record.Partitions]version
 	Began    answer.Freshness
-	Audit    bool // no reader asked for it
 }
 
 // A Prelude is what a list must heed of the reads that came before it.
 type Prelude struct {
 	answer.Freshness
 	TwinsUnread bool // it is stale only because names are still being indexed
+	versions    byPartition[version]
 }
 
 type preludeKey struct{}
 
-// Mirrored returns a context for queries of some partitions, or for nil of all, whose views show linked ids
+// Grouped returns a context for queries of some partitions, or for nil of all, whose views show linked ids
 // and twins as reads of one thing do. With a context that it has returned before, it asks nothing.
-func (s *Service) Mirrored(ctx context.Context, parts []record.Partition, stale bool) (context.Context, Prelude, error) {
+func (s *Service) Grouped(ctx context.Context, parts []record.Partition, stale bool) (context.Context, Prelude, error) {
 	if before, done := ctx.Value(preludeKey{}).(Prelude); done {
 		return ctx, before, nil
 	}
 	versions, before, err := s.versions(ctx, parts, stale)
-	related := slices.ContainsFunc(parts, func(p record.Partition) bool { return versions[p].isMirrored() || versions[p].Odd })
+	related := slices.ContainsFunc(parts, func(p record.Partition) bool { return versions[p].hasGroups() || versions[p].Odd })
 	if err == nil && len(parts) < record.Partitions && related {
 		versions, before, err = s.versions(ctx, nil, stale)
 	}
 	if err != nil {
 		return ctx, before, err
 	}
-	c := cut{Began: answer.Freshness{Imports: before.Imports, Stale: stale}, Audit: ctx.Value(auditKey{}) != nil}
+	c := cut{Began: answer.Freshness{Imports: before.Imports, Stale: stale}}
 	for p, v := range versions {
 		c.Versions[p] = v
 	}
-	ctx = store.Mirroring(ctx, wire.MustMarshal(&c))
+	ctx = store.WithCut(ctx, wire.MustMarshal(&c))
 	return context.WithValue(ctx, preludeKey{}, before), before, nil
 }
 
@@ -72,7 +73,21 @@ func (s *Service) versions(ctx context.Context, parts []record.Partition, stale 
 	if err = cmp.Or(err, unindexed); stale && err != nil {
 		before.Stale, before.TwinsUnread, err = true, !fresh.Stale && errors.Is(err, spelling.ErrBehind), nil
 	}
-	return joined(replies), before, err
+	before.versions = joined(replies)
+	return before.versions, before, err
+}
+
+// MovedSince reports whether some things are grouped, and any partition may have changed since a prelude of them all.
+// If not, the rows that were read in between are those of exactly the records that were held then.
+func (s *Service) MovedSince(ctx context.Context, before Prelude, stale bool) (bool, error) {
+	grouped := func(all byPartition[version]) bool {
+		return slices.ContainsFunc(slices.Collect(maps.Values(all)), version.hasGroups)
+	}
+	if !grouped(before.versions) && !s.vetting.anyGroups() {
+		return false, nil
+	}
+	now, _, err := s.versions(ctx, nil, stale)
+	return len(now) < record.Partitions || !maps.Equal(now, before.versions), err
 }
 
 func (s *Service) versionsQuery() store.Query[byPartition[struct{}], byPartition[version]] {
@@ -83,8 +98,7 @@ func (s *Service) versionsQuery() store.Query[byPartition[struct{}], byPartition
 
 func (s *Service) versionOf(ctx context.Context, shard store.Shard) (now version, _ error) {
 	twins, err := s.speller.Twins(ctx, shard)
-	shard.Picture.Read(func(v picture.View) {
-		now = version{Picture: v.Version(), Twins: twins.Digest(), Links: v.HasLinks(), Odd: twins.HoldsOddNames()}
-	})
+	now = version{Picture: shard.Picture.Version(), Twins: twins.Digest(), Odd: twins.HoldsOddNames()}
+	shard.Picture.Read(func(v picture.View) { now.Groups = v.HasGroups() })
 	return now, err
 }

@@ -151,7 +151,7 @@ func (s *Service) Lacked(ctx context.Context, shard store.Shard, mark Bookmark, 
 	for _, f := range then {
 		in.Held[f.Key] = f.after.Value()
 	}
-	// The follower may have seen more than its bookmark names. And the mirror recalls nothing of a twin that is in no doubt.
+	// The follower may have seen more than its bookmark names. And nothing is recalled of a twin that has yet to be grouped.
 	if err == nil && in.Ended {
 		err = AddHazards(in.Held, shard, things)
 	}

@@ -27,7 +27,7 @@ func (s *Service) StirredSince(ctx context.Context, shard store.Shard, things []
 	if things = thingsAmong(things, grouped); err != nil || len(things) == 0 {
 		return nil, err
 	}
-	ctx, policy := store.Mirroring(ctx, nil), s.store.Policy()
+	ctx, policy := store.WithCut(ctx, nil), s.store.Policy()
 	members := picture.NewMembers(policy, s.Instant(endOfTime), 2*len(things))
 	if _, err := s.gather(ctx, members, nil, When{At: endOfTime, Policy: policy.Version, Stale: stale}, new(answer.Known), picture.Wanted{}, things); err != nil {
 		return nil, err

@@ -170,7 +170,7 @@ func (s *Service) rebuild(ctx context.Context, shard store.Shard, w When, things
 		return then, label, err
 	}
 	then.Settle()
-	ctx = store.Mirroring(ctx, nil)
+	ctx = store.WithCut(ctx, nil)
 	for ids := range slices.Chunk(grouped, idsAtOnce) {
 		members := picture.NewMembers(then.Policy(), s.Instant(w.At), 2*len(ids))
 		fresh, err := s.gather(ctx, members, nil, w, &label.Known, picture.Wanted{}, ids)
@@ -185,18 +185,17 @@ func (s *Service) rebuild(ctx context.Context, shard store.Shard, w When, things
 				}
 			}
 		}
-		if err := then.Amend(then.Generation(), amendments, then.Policy(), true); err != nil {
+		if err := then.Amend(amendments); err != nil {
 			return nil, label, err
 		}
 		label.Known = *fresh.Known
 	}
-	then.Mirrored()
 	return then, label, nil
 }
 
 // Grouped returns, in order, a partition's things that have ever been linked or had a twin.
 func (s *Service) Grouped(ctx context.Context, shard store.Shard, stale bool) (ids []string, _ error) {
-	ctx = store.Mirroring(ctx, nil)
+	ctx = store.WithCut(ctx, nil)
 	if err := s.speller.AwaitIndexed(ctx, []record.Partition{shard.Partition}, stale); err != nil {
 		return nil, err
 	}
@@ -205,8 +204,9 @@ func (s *Service) Grouped(ctx context.Context, shard store.Shard, stale bool) (i
 		return nil, err
 	}
 	odd := map[string][]string{} // by folded name
+	ids = shard.Picture.Linked()
 	shard.Picture.Read(func(v picture.View) {
-		if ids = v.Touched(picture.Watermark{}, true).Linked; !twins.HoldsOddNames() {
+		if !twins.HoldsOddNames() {
 			return
 		}
 		for row := range v.Facts(picture.Filter{}) {

@@ -69,7 +69,7 @@ func (r *Reader) Changes(ctx context.Context, req ChangesRequest) (changes answe
 	ask.Interest.Reach = ask.Ground.Reach
 	began := r.Losses()
 	prefer := func(p record.Partition) string { return ask.Stores[p] }
-	parts, fresh, err := askMirrored(ctx, r, r.changesQuery(), prefer, nil, req.Stale, ask)
+	parts, fresh, err := askGrouped(ctx, r, r.changesQuery(), prefer, nil, req.Stale, ask)
 	if err != nil {
 		return changes, err
 	}

@@ -11,7 +11,7 @@ import (
 func (r *Reader) recallLinked(ctx context.Context, shards []store.Shard, ask *changesAsk) error {
 	var foreign []picture.Mark
 	for _, shard := range shards {
-		if m := ask.Marks[shard.Partition]; ask.Interest.Ended && shard.Picture.IsMirrored() && !shard.Picture.Counted(m) {
+		if m := ask.Marks[shard.Partition]; ask.Interest.Ended && shard.Picture.HoldsGroups() && !shard.Picture.Counted(m) {
 			foreign = append(foreign, m)
 		}
 	}

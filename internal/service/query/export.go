@@ -66,7 +66,7 @@ func (r *Reader) Export(ctx context.Context, req ExportRequest, begin func(f ans
 			return yield(page)
 		})
 	}
-	if ctx, _, err = r.Links.Mirrored(ctx, parts, req.Stale); err != nil {
+	if ctx, _, err = r.Links.Grouped(ctx, parts, req.Stale); err != nil {
 		return err
 	}
 	count, began, err := leftOutQuery.ask(ctx, r, parts, req.Stale, first)

@@ -86,7 +86,7 @@ func (r *Reader) MergeChanges(ctx context.Context, req MergeChangesRequest) (pag
 	var fresh answer.Freshness
 	if err := past.Roughly(ask.When, func(w past.When) (err error) {
 		ask.When = w
-		parts, fresh, err = askMirrored(ctx, r, r.mergeQuery(), r.Past.FirstReplica, nil, req.Stale, ask)
+		parts, fresh, err = askGrouped(ctx, r, r.mergeQuery(), r.Past.FirstReplica, nil, req.Stale, ask)
 		return err
 	}); err != nil {
 		return page, err

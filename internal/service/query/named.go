@@ -13,7 +13,7 @@ import (
 	"example.org/entente/internal/store"
 )
 
-// fetchFacts is the fetch of a plain list. A mirror needs every partition. If that cannot be had, the rows of
+// fetchFacts is the fetch of a plain list. That needs every partition. If that cannot be had, the rows of
 // a list that names its ids are made from their groups, which need only the partitions that they lead to.
 func fetchFacts(ctx context.Context, r *Reader, parts []record.Partition, stale bool, ask listAsk) (listPart, answer.Freshness, error) {
 	part, fresh, err := listQuery.ask(ctx, r, parts, stale, ask)

@@ -136,7 +136,7 @@ func (s survey[Req, Part]) ask(ctx context.Context, r *Reader, parts []record.Pa
 	if scan, ok := any(req).(spreadable); ok && scan.spreads() {
 		prefer = r.firstReplicas()
 	}
-	replies, fresh, err := askMirrored(ctx, r, s.Query, prefer, distinct(parts), stale, req)
+	replies, fresh, err := askGrouped(ctx, r, s.Query, prefer, distinct(parts), stale, req)
 	return s.join(req, replies), fresh, err
 }
 
@@ -156,11 +156,11 @@ func (r *Reader) firstReplicas() func(record.Partition) string {
 	return func(p record.Partition) string { return m.Replicas(p)[0] }
 }
 
-// askMirrored is store.Query.AskAt on such views.
-func askMirrored[Req, Resp any](ctx context.Context, r *Reader, q store.Query[Req, Resp], prefer func(record.Partition) string,
+// askGrouped is store.Query.AskAt on such views.
+func askGrouped[Req, Resp any](ctx context.Context, r *Reader, q store.Query[Req, Resp], prefer func(record.Partition) string,
 	parts []record.Partition, stale bool, req Req,
 ) ([]Resp, answer.Freshness, error) {
-	ctx, before, err := r.Links.Mirrored(ctx, parts, stale)
+	ctx, before, err := r.Links.Grouped(ctx, parts, stale)
 	if err != nil {
 		return nil, answer.Freshness{}, err
 	}
@@ -173,7 +173,7 @@ func askMirrored[Req, Resp any](ctx context.Context, r *Reader, q store.Query[Re
 
 // Together returns a context for several reads that make one answer. If the network is unconfirmed now, all of them will be.
 func (r *Reader) Together(ctx context.Context, stale bool) (context.Context, error) {
-	ctx, _, err := r.Links.Mirrored(ctx, nil, stale)
+	ctx, _, err := r.Links.Grouped(ctx, nil, stale)
 	return ctx, err
 }
 

@@ -9,7 +9,6 @@ import (
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/budget"
 	"example.org/entente/internal/platform/rpc"
-	"example.org/entente/internal/storage/picture"
 	"example.org/entente/internal/store"
 )
 
@@ -89,13 +88,7 @@ var receiptsQuery = store.Query[receiptsAsk, Proofs]{
 	Name: "receipts",
 	Run: func(_ context.Context, shards []store.Shard, ask receiptsAsk) (proofs Proofs, _ error) {
 		// This comes first, since a summary is retired once its records are held.
-		shards[0].Picture.Read(func(v picture.View) {
-			for row := range v.Facts(picture.Filter{Key: answer.Key{Thing: ask.Thing}}) {
-				if s := row.Summary(); s.FromSummary {
-					proofs.Summarised = append(proofs.Summarised, s.Attribute)
-				}
-			}
-		})
+		proofs.Summarised = shards[0].Picture.Summarised(ask.Thing)
 		proofs.thing, proofs.Linked = ask.Thing, shards[0].Picture.HasLinks(ask.Thing)
 		records, size, memory := 0, int64(0), min(ask.Memory, shards[0].Memory())
 		err := shards[0].Receipts(ask.Thing, func(r block.Receipt) error {

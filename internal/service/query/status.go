@@ -20,11 +20,15 @@ type StatusRequest struct{ Stale bool }
 // observations that are counted, so Status first judges any facts that the
 // background work has not reached. Otherwise it only adds up 256 totals.
 func (r *Reader) Status(ctx context.Context, req StatusRequest) (answer.Status, error) {
-	ctx, before, err := r.Links.Mirrored(ctx, nil, req.Stale)
+	ctx, before, err := r.Links.Grouped(ctx, nil, req.Stale)
 	if err != nil {
 		return answer.Status{}, err
 	}
 	t, fresh, err := statusQuery.ask(ctx, r, nil, req.Stale, struct{}{})
+	if err != nil {
+		return answer.Status{}, err
+	}
+	moved, err := r.Links.MovedSince(ctx, before, req.Stale)
 	if err != nil {
 		return answer.Status{}, err
 	}
@@ -35,7 +39,7 @@ func (r *Reader) Status(ctx context.Context, req StatusRequest) (answer.Status, 
 	}
 	return answer.Status{
 		Observations: t.Observations, HoldingsDigest: t.Holdings.String(), PictureDigest: t.Picture.Digest.String(),
-		Facts: t.Picture.Facts, Contested: t.Picture.Contested, TwinsUnread: before.TwinsUnread, Freshness: fresh,
+		Facts: t.Picture.Facts, Contested: t.Picture.Contested, Settling: moved, TwinsUnread: before.TwinsUnread, Freshness: fresh,
 	}, nil
 }
 
@@ -73,7 +77,6 @@ var statusQuery = inAnyOrder(newSurvey("status",
 			if t.Observations, t.Holdings, t.Picture, err = shard.Totals(); err != nil {
 				return sum, err
 			}
-			t.Picture = t.Picture.Plus(shard.Picture.MirrorTotals())
 			sum.add(t)
 		}
 		return sum, nil

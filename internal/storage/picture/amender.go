@@ -2,7 +2,7 @@ package picture
 
 import (
 	"cmp"
-	"unsafe"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -11,44 +11,86 @@ import (
 	"example.org/entente/internal/storage/run"
 )
 
-// An amender writes a verdict run over those of a mirror, of the entries that differ. Each entry's label is a hash of all that it shows.
+// An amender writes a verdict run of the entries in which some Amendments differ from a verdict set.
 type amender struct {
 	*run.Writer
-	old, beneath run.Cursors // of the mirror's verdict runs, and of the partition's own
+	old, memos run.Cursors // of the set's runs
 	rollup
 
-	thing  *Amendment
-	seed   uint64      // of its rows' news
-	before *run.Cursor // at the mirror's next entry of that thing, or nil
-
-	left     geometry.Place // by that thing, if it has moved
+	thing    string
+	before   *run.Cursor    // at that thing's next old entry, or nil
+	wasAlone bool           // its old rows are those of a refresh pass
+	left     geometry.Place // by the thing, if it has moved
 	hasMoved bool
+	spelt    []byte
 }
 
-func (w *amender) amend(a *Amendment) {
-	w.old.Seek(run.Key{Thing: a.Thing})
-	if w.thing = a; w.look() == nil && a.idle {
-		return
-	}
-	place := cmp.Or(a.place, new(choice))
-	w.hasMoved = false
-	if key, label := (run.Key{Thing: a.Thing}), place.label(); !isLabelled(w.oldAt(key), label) {
-		old := w.oldAt(key)
-		if old == nil {
-			old = w.beneath.Find(key)
+// Amend gives some things, which are in order, the rows of their groups.
+func (p *Partition) Amend(amendments []*Amendment) error {
+	return p.amending(p.Generation(), func(w *amender) error {
+		for _, a := range amendments {
+			was := w.memoOf(a.Thing)
+			w.amend(a, was, was.ledger)
 		}
-		w.left = detached(choiceAt(unlessEmpty(old)).shown)
-		w.hasMoved = w.left != place.shown
-		place.write(w.Writer)
-		w.End(key, label)
+		return nil
+	})
+}
+
+// AmendIn is Amend, but fails if the partition has been rebuilt since a Generation.
+func (p *Partition) AmendIn(generation uint64, amendments []*Amendment) error {
+	return p.amending(generation, func(w *amender) error {
+		for _, a := range amendments {
+			w.amend(a, w.memoOf(a.Thing), ledger{a.basis, a.SpansEras})
+		}
+		return nil
+	})
+}
+
+// amending adds what write gives to the verdicts of a generation.
+func (p *partition) amending(generation uint64, write func(*amender) error) error {
+	p.open()
+	defer p.settling.take()()
+	p.mu.Lock()
+	from := p.verdictSet
+	hold(from.verdictRuns)
+	p.mu.Unlock()
+	w := amender{Writer: writers.Take(), old: cursorsOf(from.verdictRuns), memos: from.memoCursors(), rollup: from.rollup}
+	defer writers.GiveBack(w.Writer)
+	err := write(&w)
+	if err = cmp.Or(w.old.Err(), w.memos.Err(), err); err != nil {
+		w.Close()
+		release(from.verdictRuns)
+		p.mend(generation, err)
+		return err
 	}
-	w.pass(run.Key{Thing: a.Thing})
-	w.seed = mix(a.sameAs, place.hash(a.Thing))
+	d := &verdictSet{slices.Clip(from.verdictRuns), from.edition, w.rollup}
+	if !w.Empty() {
+		d.Groups.Amended++
+		d.verdictRuns = append(d.verdictRuns, &verdictRun{p.spill(w.Finish(p.picture.dir)), d.extent()})
+	}
+	if d, err = p.tidied(d, p.picture.SmallRun); err == nil {
+		err = p.install(generation, d)
+	}
+	if p.mend(generation, err); err == nil {
+		release(d.verdictRuns)
+	}
+	return err
+}
+
+// memoOf returns that of a later thing than any before, or an empty one. It is valid until the next call.
+func (w *amender) memoOf(thing string) storedMemo { return storedMemoAt(w.memos.Find(memoKey(thing))) }
+
+// amend takes the thing's old memo, and the part of its new one that no reader sees.
+func (w *amender) amend(a *Amendment, was storedMemo, kept ledger) {
+	w.thing, w.wasAlone = a.Thing, !was.judged
+	w.old.Seek(run.Key{Thing: a.Thing})
+	w.look()
+	w.amendPlace(&a.place)
 	rows := a.rows
 	for ; len(rows) > 0 && rows[0].attribute < record.LinkPrefix; rows = rows[1:] {
 		w.amendRow(&rows[0])
 	}
-	w.amendMemo()
+	w.amendMemo(was, storedMemo{held: true, judged: true, totals: a.totals, shown: asText(a.memo), ledger: kept})
 	for i := range rows {
 		w.amendRow(&rows[i])
 	}
@@ -57,24 +99,40 @@ func (w *amender) amend(a *Amendment) {
 	}
 }
 
-// label is a hash of both the choice's places.
-func (c *choice) label() uint64 {
-	return c.hash("shown") + (&choice{c.shared, c.shared}).hash("shared")
+func (w *amender) amendPlace(now *choice) {
+	key := run.Key{Thing: w.thing}
+	defer w.pass(key)
+	was := choiceAt(unlessEmpty(w.oldAt(key)))
+	before, after := was.hash(w.thing), now.hash(w.thing)
+	if w.tell(before, after); before != after {
+		w.left = detached(was.shown)
+	}
+	if w.hasMoved = before != after; was != *now {
+		now.write(w.Writer)
+		w.End(key, 0)
+	}
+}
+
+// tell replaces an entry's part of the news.
+func (w *amender) tell(before, after uint64) {
+	if w.News += after - before; w.wasAlone {
+		before = 0
+	}
+	w.Groups.News += after - before
 }
 
 func isLabelled(c *run.Cursor, label uint64) bool { return c != nil && c.Label == run.Kept(label) }
 
-func (w *amender) look() *run.Cursor {
-	if w.before = w.old.FindLeast(); w.before != nil && w.before.Key.Thing != w.thing.Thing {
+func (w *amender) look() {
+	if w.before = w.old.FindLeast(); w.before != nil && w.before.Key.Thing != w.thing {
 		w.before = nil
 	}
-	return w.before
 }
 
-// oldAt returns the mirror's entry with a key, or nil. The facts that it had before that key have gone.
+// oldAt returns the old entry with a key, or nil. The facts that the thing had before that key have gone.
 func (w *amender) oldAt(key run.Key) *run.Cursor {
-	for ; w.before != nil && w.before.Key.Attribute < key.Attribute; w.endOld() {
-		continue
+	for w.before != nil && w.before.Key.Attribute < key.Attribute {
+		w.endOld()
 	}
 	if w.isAt(key) {
 		return w.before
@@ -98,59 +156,40 @@ func (w *amender) endOld() {
 }
 
 func (w *amender) amendRow(given *amendedRow) {
-	key := run.Key{Thing: w.thing.Thing, Attribute: given.attribute, Fact: true}
+	key := run.Key{Thing: w.thing, Attribute: given.attribute, Fact: true}
 	defer w.pass(key)
-	r, label := row{outcome: given.outcome, authorities: given.authorities}, uint64(0)
-	if r.news != 0 {
-		r.news = fold(mix(mix(mix(r.told(), w.seed), uint64(r.rank)<<8|uint64(r.marks)), given.reason)) | 1
-		label = fold(mix(r.news, given.detail))
-	}
 	var was row
-	old := w.oldAt(key)
+	r, old := row{outcome: given.outcome, authorities: given.authorities}, unlessEmpty(w.oldAt(key))
 	if old != nil {
 		was.glance(old)
 	}
-	r.marks |= mark(r.hash != r.news, hasOwnNews) // its hash stays the verdict's, for Row.InputsDigest
-	if r.changed, w.News = was.changed, w.News+r.news-was.news; old == nil || was.news != r.news {
+	if w.wasAlone {
+		w.Totals, w.Spanning = w.Totals.minus(was.totals()), w.Spanning-int64(was.marks&spansEras)/spansEras
+	}
+	w.tell(was.told(), r.told())
+	if r.changed = was.changed; old == nil || was.told() != r.told() || w.hasMoved {
 		w.Changes++
 		r.changed = w.Changes
-	} else if isLabelled(old, label) && w.hides(key, was.changed) {
+	} else if isLabelled(old, given.label) {
 		return
-	}
-	if old == nil { // views have shown the partition's own row so far
-		if old = unlessEmpty(w.beneath.Find(key)); old != nil {
-			was.glance(old)
-		}
 	}
 	if r.follow(&was, old, r.changed); w.hasMoved && old != nil {
 		r.leave(w.left, r.changed)
 	}
 	r.write(w.Writer)
-	w.End(key, label)
+	w.End(key, given.label)
 }
 
-// hides reports whether the partition's own row has not changed since a count. The change feed passes over older verdict runs, and would find it.
-func (w *amender) hides(key run.Key, count uint64) bool {
-	var own row
-	if c := unlessEmpty(w.beneath.Find(key)); c != nil {
-		own.glance(c)
-	}
-	return own.changed <= count
-}
-
-// amendMemo keeps the addend in the row's hash, which a glance reads.
-func (w *amender) amendMemo() {
-	a, key := w.thing, memoKey(w.thing.Thing)
+func (w *amender) amendMemo(was, now storedMemo) {
+	key := memoKey(w.thing)
 	defer w.pass(key)
-	var r, was row
-	r.hash, r.value = uint64(a.facts)<<32|uint64(uint32(a.contested)), record.TextValue(unsafe.String(unsafe.SliceData(a.memo), len(a.memo)))
-	old, label := w.oldAt(key), xxh3.HashSeed(a.memo, r.hash)
-	if isLabelled(old, label) {
+	if w.oldAt(key); was == now {
 		return
-	} else if old != nil {
-		was.glance(old)
 	}
-	w.Totals = w.Totals.Plus(Totals{Facts: int64(a.facts - int32(was.hash>>32)), Contested: int64(a.contested - int32(was.hash))})
-	r.write(w.Writer)
-	w.End(key, label)
+	g := &w.Groups
+	if !was.judged {
+		g.Some, g.Things, g.Unjudged = true, g.Things+xxh3.HashString(w.thing), g.Unjudged-int64(mark(was.held, 1))
+	}
+	w.Totals, g.Totals, g.Basis = w.Totals.minus(was.totals).Plus(now.totals), g.Totals.minus(was.totals).Plus(now.totals), g.Basis+now.basis-was.basis
+	w.spelt = now.write(w.Writer, w.thing, w.spelt)
 }

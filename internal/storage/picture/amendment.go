@@ -20,24 +20,20 @@ type Amendment struct {
 	Thing     string
 	Handle    uint32 // that of its Packed member
 	SpansEras bool   // a crossing may change it
-	addend
-	place  *choice      // or nil
-	rows   []amendedRow // in order
-	memo   []byte
-	sameAs uint64 // a hash of the memo's
-	idle   bool   // they are just those that it has by itself
+	basis     uint64
+	totals    Totals // that it adds to its partition's
+	place     choice
+	rows      []amendedRow // in order
+	memo      []byte
 }
 
+// An amendedRow is the same under each of the ids that are judged as one.
 type amendedRow struct {
 	attribute string
 	outcome
 	authorities []string
-	reason      uint64 // a hash of its factMemo's
-	detail      uint64 // a hash of what can change without being news, as by an echo
+	label       uint64 // a hash of all that it shows
 }
-
-// An addend is what a thing adds to its partition's totals.
-type addend struct{ facts, contested int32 }
 
 // A sharedRow is a fact as it is without home-only reports. It has no Summary if there is none.
 type sharedRow struct {
@@ -47,6 +43,7 @@ type sharedRow struct {
 	Concern     verdict.Concern
 	Due         timeline.Instant
 	Authorities []string
+	hash        uint64
 }
 
 // A drafter makes Amendments, in room of its own.
@@ -78,27 +75,25 @@ func (g *Group) Amendments() []Amendment {
 	return d.draft(g, g.all.Reach(g.graph.IDs[g.place], true))
 }
 
-// Rows returns a picture in memory that shows one id as a mirror would, and nothing else. Nothing is Missing for the id.
+// Rows returns a picture in memory that shows one id as its partition would, and nothing else. Nothing is Missing for the id.
 func (all *Members) Rows(id string) (*Partition, error) {
 	p := Open(Config{}, all.policy).Partition(record.PartitionOf(id)).At(all.now)
 	g := all.Group(id, false)
 	amendments := g.Amendments()
 	p.otherPolicy = g.hasOtherPolicy()
 	own := &amendments[slices.IndexFunc(amendments, func(a Amendment) bool { return a.Thing == id })]
-	own.idle = false // no rows lie beneath
 	p.Settle()
-	err := p.Amend(p.Generation(), []*Amendment{own}, all.policy, true)
-	p.Mirrored()
-	return p, err
+	return p, p.Amend([]*Amendment{own})
 }
 
 // draft is Amendments, given all that the id's links have ever led to.
 func (d *drafter) draft(g *Group, reach []string) []Amendment {
 	abroad := g.abroad()
 	d.attributes = g.everAttributes(d.attributes[:0], reach)
-	a, notes := Amendment{SpansEras: g.spansEras(), rows: d.rows.take(len(d.attributes))}, memo{}
-	if place := g.choice(g.joint); place != (choice{}) {
-		a.place = new(place)
+	a, notes := Amendment{SpansEras: g.spansEras(), place: g.choice(g.joint), rows: d.rows.take(len(d.attributes))}, memo{}
+	for _, id := range reach {
+		m := g.all.byID[id]
+		a.basis += fold(mix(m.Label, uint64(len(m.node.Twins))))
 	}
 	for _, attribute := range d.attributes {
 		d.addRow(&a, &notes, g, abroad, attribute)
@@ -111,14 +106,13 @@ func (d *drafter) draft(g *Group, reach []string) []Amendment {
 	}
 	all := d.amendments.take(len(g.members))
 	for place := range ids.All {
-		own, m := a, g.members[place]
-		if place != counted {
-			own.addend = addend{}
+		own := a
+		if own.Thing = g.members[place].Thing; place != counted {
+			own.totals = Totals{}
 		}
-		own.Thing, own.facts, own.contested = m.Thing, own.facts-int32(m.Stored.Facts), own.contested-int32(m.Stored.Contested)
 		d.pairs = g.graph.PairsIn(d.pairs, place, g.all.Node)
-		d.spelt, own.sameAs = notes.appendFor(d.spelt[:0], g, place, d.pairs)
-		own.memo, own.idle = d.memos.clone(d.spelt), len(m.Links)+len(notes.Facts) == 0 && !notes.Unsafe
+		d.spelt = notes.appendFor(d.spelt[:0], g, place, d.pairs)
+		own.memo = d.memos.clone(d.spelt)
 		all = append(all, own)
 	}
 	return all
@@ -183,27 +177,37 @@ func (d *drafter) addRow(a *Amendment, notes *memo, g, abroad *Group, attribute 
 	heeded, doubt, doubted := g.heededRow(b, attribute, &f)
 	r, fact := amendedRow{attribute: attribute, outcome: heeded, authorities: d.names.clone(b.authorities.names)}, factMemo{Attribute: attribute}
 	if doubted {
-		fact.Reason, r.reason = doubt.Reason(), xxh3.HashString(doubt.Reason())
+		fact.Reason = doubt.Reason()
 	}
-	r.detail = mix(mix(f.hash, b.details[f.leadClaim].hash), uint64(r.inputs))
+	detail := mix(mix(f.hash, b.details[f.leadClaim].hash), uint64(r.inputs)) // which can change without being news, as by an echo
 	for _, name := range r.authorities {
-		r.detail += xxh3.HashString(name)
+		detail += xxh3.HashString(name)
 	}
 	fact.Pending = b.pending(g.policy, &f)
-	exists, queued := true, r.rank > 0
+	counted := outcome{hash: f.hash, marks: mark(r.rank > 0, countsAsQueued)}
 	if abroad != nil {
 		shared := abroad.sharedRow(b, attribute)
 		r.marks |= mark(g.borrowsOtherwise(abroad, attribute), revealsHome)
-		if exists = shared.Summary != nil; r.marks&revealsHome != 0 || shared.Doubted != (fact.Reason != "") || abroad.joint != g.joint {
+		if r.marks&revealsHome != 0 || shared.Doubted != (fact.Reason != "") || abroad.joint != g.joint {
 			fact.Abroad = &shared
 		}
 		r.marks |= mark(shared.Doubted && !doubted, revealsHome)
-		queued = exists && shared.Summary.Rank > 0
+		counted = outcome{hash: shared.hash, marks: mark(shared.Summary != nil && shared.Summary.Rank > 0, countsAsQueued)}
 	}
-	if fact.Reason != "" || fact.Abroad != nil || fact.Pending != nil {
+	noted := fact.Reason != "" || fact.Abroad != nil || fact.Pending != nil
+	if noted {
 		notes.Facts = append(notes.Facts, fact)
 	}
-	a.rows, a.facts, a.contested = append(a.rows, r), a.facts+int32(mark(exists, 1)), a.contested+int32(mark(queued, 1))
+	if noted || len(g.members[g.place].Links) > 0 { // a twin that casts no doubt is no news
+		r.news = mix(mix(r.news, uint64(r.rank)<<8|uint64(r.marks)), xxh3.HashString(fact.Reason))
+		for place := range g.joint.All {
+			r.news = mix(r.news, xxh3.HashString(g.graph.IDs[place]))
+		}
+		r.news = fold(r.news) | 1
+	}
+	r.marks |= mark(r.hash != r.news, hasOwnNews) // its hash stays the verdict's, for Row.InputsDigest
+	r.label = fold(mix(mix(r.told(), uint64(r.marks)), detail))
+	a.rows, a.totals = append(a.rows, r), a.totals.Plus(counted.totals())
 }
 
 // goneRow is that of a fact with no inputs, which no list shows.
@@ -219,7 +223,7 @@ func (g *Group) sharedRow(b *workspace, attribute string) (s sharedRow) {
 	if s.Doubted = doubted; doubted {
 		d.Flag(s.Summary)
 	}
-	s.Rule, s.Concern, s.Due = r.rule, r.concern, r.due
+	s.Rule, s.Concern, s.Due, s.hash = r.rule, r.concern, r.due, f.hash
 	return s
 }
 

@@ -23,7 +23,7 @@ func TestTheWorkOnEachLinkToOneIDDoesNotGrowWithTheOthers(t *testing.T) {
 			}
 		}
 		slices.Sort(ids)
-		packedBatch := p.Pack(ids, 1<<30, true)
+		packedBatch, _ := p.Pack(ids, 1<<30, true)
 		evaluator := NewGroupEvaluator(policy, func(id string) *Packed {
 			at, _ := slices.BinarySearch(ids, id)
 			return &packedBatch.Members[at]

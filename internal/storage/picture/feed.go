@@ -142,10 +142,7 @@ func (v View) changes(wanted *Interest, after Mark, limit int) (facts []answer.S
 		return nil, after, true, err
 	}
 	if more = len(changed) > limit; more {
-		// A held view lacks the changes between its own last and the mirror's, so no mark may pass them.
-		if changed = slices.DeleteFunc(changed[:limit], func(c counted) bool { return c.count > v.feed.Changes }); len(changed) == 0 {
-			return nil, after, true, nil
-		}
+		changed = changed[:limit]
 		m.Pass.Done = changed[len(changed)-1].count
 		m.Count, m.State, m.OnSummary = max(m.Count, m.Pass.Done), 0, m.OnSummary || next.OnSummary
 		next = m

@@ -71,6 +71,12 @@ func newEdition(policy *verdict.Policy, number uint64) *edition {
 	return &edition{policy, number, s, xxh3.Hash(wire.MustMarshal([]any{verdict.SkipVersion, s.Terms, s.Caps})), revoked}
 }
 
+// equals reports whether two fingerprints, of which the first may be nil, give the same verdicts.
+func (f *fingerprint) equals(other *fingerprint) bool {
+	s := shiftBetween(f, other)
+	return !s.all && !s.crossings && !s.skews && !s.readsClaims()
+}
+
 // A shift is how two fingerprints differ.
 type shift struct {
 	all       bool

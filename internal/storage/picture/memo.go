@@ -5,8 +5,7 @@ import (
 	"encoding/binary"
 	"iter"
 	"slices"
-
-	"github.com/zeebo/xxh3"
+	"strings"
 
 	"example.org/entente/internal/base/wire"
 	"example.org/entente/internal/format/answer"
@@ -15,7 +14,7 @@ import (
 	"example.org/entente/internal/storage/run"
 )
 
-// A memo is what a mirror keeps of a thing besides its rows. Lists read one for each thing, so its usual parts are not in CBOR.
+// A memo is what readers are told of a grouped thing besides its rows. Lists read one for each thing, so its usual parts are not in CBOR.
 type memo struct {
 	SameAs    []string
 	Secondary bool
@@ -23,7 +22,7 @@ type memo struct {
 	Unsafe, UnsafeAtHome bool
 	Facts                []factMemo // in order
 	Coverage             *sameas.Coverage
-	pairs                memoText
+	pairs                packedText
 }
 
 type factMemo struct {
@@ -34,7 +33,7 @@ type factMemo struct {
 	Pending   *answer.Pending
 }
 
-// memoKey is that of the row whose value is a thing's memo. Like a statement on a link, no view shows it.
+// memoKey is that of a thing's storedMemo among its rows. No view shows it.
 func memoKey(thing string) run.Key {
 	return run.Key{Thing: thing, Attribute: record.LinkPrefix, Fact: true}
 }
@@ -46,14 +45,12 @@ const (
 	isUnsafeAtHome
 )
 
-// appendFor spells the memo for one of a group's ids, and returns a hash of its SameAs. The group gives those.
-func (m *memo) appendFor(b []byte, g *Group, place int, pairs []sameas.Pair) (_ []byte, sameAs uint64) {
-	text := func(text string) { b = append(binary.AppendUvarint(b, uint64(len(text))), text...) }
-	b = append(b, record.LinkPrefix...) // which keeps it out of a run's table of words
+// appendFor spells the memo for one of a group's ids. The group gives its SameAs.
+func (m *memo) appendFor(b []byte, g *Group, place int, pairs []sameas.Pair) []byte {
+	text := func(text string) { b = appendText(b, text) }
 	for other := range (g.joint &^ sameas.Only(place)).All {
 		text(g.graph.IDs[other])
 	}
-	sameAs = xxh3.Hash(b)
 	b = append(b, 0, mark(place != g.joint.First(), isSecondary)|mark(m.Unsafe, isUnsafe)|mark(m.UnsafeAtHome, isUnsafeAtHome))
 	if len(m.Facts) == 0 {
 		text("")
@@ -75,44 +72,79 @@ func (m *memo) appendFor(b []byte, g *Group, place int, pairs []sameas.Pair) (_ 
 			text("")
 		}
 	}
-	return b, sameAs
+	return b
 }
 
-// memoText is the unread part of what appendFor gave. This process wrote it, and its page has a checksum.
-type memoText string
-
-func (t *memoText) take(n int) string {
-	taken := (*t)[:min(n, len(*t))]
-	*t = (*t)[len(taken):]
-	return string(taken)
+// A storedMemo is a grouped thing's entry in a verdict run.
+type storedMemo struct {
+	held, judged bool       // it has one, and its rows are its group's
+	totals       Totals     // that it adds to its partition's
+	shown        packedText // see memo.appendFor
+	ledger
 }
 
-func (t *memoText) number() int {
-	n, size := binary.Uvarint([]byte((*t)[:min(len(*t), binary.MaxVarintLen32)]))
-	t.take(max(size, 1))
-	return int(n)
+// A ledger is what the last judgement of a group leaves for the next.
+type ledger struct {
+	basis     uint64 // a hash of the labels that it rested on
+	spansEras bool   // a crossing may change it
 }
 
-func (t *memoText) text() string { return t.take(t.number()) }
+// write uses some room, and returns it.
+func (m *storedMemo) write(w *run.Writer, thing string, room []byte) []byte {
+	b := binary.AppendUvarint(room[:0], uint64(mark(m.judged, 1)|mark(m.spansEras, 2)))
+	b = appendText(m.totals.appendTo(binary.LittleEndian.AppendUint64(b, m.basis)), string(m.shown))
+	w.Byte(0) // in the place of a row's marks
+	w.Bytes(b)
+	w.End(memoKey(thing), 0)
+	return b
+}
 
-func (t *memoText) texts() (all []string) {
-	for text := t.text(); text != ""; text = t.text() {
-		all = append(all, text)
+func memoBytes(c *run.Cursor) []byte {
+	in := c.Body()
+	in.Byte()
+	return in.Bytes()
+}
+
+func copyMemo(w *run.Writer, c *run.Cursor) {
+	w.Byte(0)
+	w.Bytes(memoBytes(c))
+}
+
+// storedMemoAt returns that at a cursor, which is valid until the cursor moves, or an empty one for nil.
+func storedMemoAt(c *run.Cursor) (m storedMemo) {
+	if c == nil {
+		return m
 	}
-	return all
+	t := asText(memoBytes(c))
+	flags := t.number()
+	m.held, m.judged, m.spansEras, m.basis = true, flags&1 != 0, flags&2 != 0, t.bits()
+	m.totals, m.shown = t.totals(), packedText(t.text())
+	return m
 }
 
+func (t Totals) appendTo(b []byte) []byte {
+	if b = binary.AppendUvarint(b, uint64(t.Facts)); t.Facts == 0 {
+		return b
+	}
+	return binary.AppendUvarint(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(b, t.Digest.Hi), t.Digest.Lo), uint64(t.Contested))
+}
+
+func (t *packedText) totals() (sum Totals) {
+	if sum.Facts = int64(t.number()); sum.Facts != 0 {
+		sum.Digest.Hi, sum.Digest.Lo, sum.Contested = t.bits(), t.bits(), int64(t.number())
+	}
+	return sum
+}
+
+// memoAt returns one that outlasts the cursor's place. Its page has a checksum, so what it spells can be read.
 func memoAt(c *run.Cursor) (m memo) {
-	var r row
-	r.readVerdict(c)
-	t := memoText(r.value.Text)
-	t.take(len(record.LinkPrefix))
+	t := packedText(strings.Clone(string(storedMemoAt(c).shown)))
 	m.SameAs = t.texts()
 	flags := t.number()
 	m.Secondary, m.Unsafe, m.UnsafeAtHome = flags&isSecondary != 0, flags&isUnsafe != 0, flags&isUnsafeAtHome != 0
 	if text := t.text(); text != "" {
 		var facts []factMemo
-		_ = wire.Unmarshal([]byte(text), &facts) // see memoText
+		_ = wire.Unmarshal([]byte(text), &facts) // see above
 		m.Facts = facts
 	}
 	if text := t.text(); text != "" {
@@ -136,20 +168,19 @@ func (m *memo) fact(attribute string) factMemo {
 
 // memos finds those of a view's things, quickest in order of name.
 type memos struct {
-	verdictRuns []*verdictRun
-	cursors     run.Cursors
-	thing       string // the last that was sought
-	found       memo
+	cursors run.Cursors
+	thing   string // the last that was sought
+	found   memo
 }
 
-// memoOf returns a thing's memo, which is empty if it is not mirrored. It is valid until the next call.
+// memoOf returns a thing's memo, which is empty if it is not grouped. It is valid until the next call.
 func (v *view) memoOf(thing string) *memo {
 	m := &v.memos
-	if len(m.verdictRuns) == 0 || thing == m.thing {
+	if !v.verdictSet.Groups.Some || thing == m.thing {
 		return &m.found
 	}
 	if m.cursors == nil || thing < m.thing {
-		m.cursors = cursorsOf(m.verdictRuns)
+		m.cursors = v.verdictSet.memoCursors()
 	}
 	m.thing, m.found = thing, memo{}
 	if c := m.cursors.Find(memoKey(thing)); c != nil {
@@ -195,10 +226,10 @@ func (r Row) annotate(s *answer.Summary) {
 	}
 }
 
-// Pairs yields the pairs of each mirrored thing, from one on and in order.
+// Pairs yields the pairs of each thing, from one on and in order.
 func (v View) Pairs(from string) iter.Seq2[string, sameas.Pair] {
 	return func(yield func(string, sameas.Pair) bool) {
-		cursors := cursorsOf(v.memos.verdictRuns)
+		cursors := v.verdictSet.memoCursors()
 		defer func() { v.read.note(cursors.Err()) }()
 		cursors.Seek(run.Key{Thing: from})
 		for c := cursors.Least(); c != nil; c = cursors.After(c) {

@@ -74,7 +74,7 @@ func (p *partition) takeGone(d *verdictSet) (gone []*layer) {
 	spent := func(o overlay) bool { return o.use == hasGone && o.Serial <= d.Serial }
 	if slices.ContainsFunc(p.overlays, spent) {
 		gone = layersOf(slices.DeleteFunc(slices.Clone(p.overlays), func(o overlay) bool { return !spent(o) }))
-		p.overlays = slices.DeleteFunc(slices.Clone(p.overlays), spent)
+		p.overlays, p.forgotten = slices.DeleteFunc(slices.Clone(p.overlays), spent), max(p.forgotten, lastSerial(gone))
 	}
 	return gone
 }

@@ -25,7 +25,7 @@ type PackedBatch struct {
 // Packed is a Member in a PackedBatch.
 type Packed struct {
 	Thing  string
-	Stored Stored
+	Label  uint64
 	Handle uint32 // for whoever has gathered it to know it by
 
 	amended     atomic.Bool
@@ -42,11 +42,14 @@ type packedPart struct {
 }
 
 // Pack returns a packed batch of some things, which are in order, until it has about so many bytes. Unless they are wanted whole, the heavy may be abridged.
-func (p *Partition) Pack(things []string, room int, whole bool) *PackedBatch {
+func (p *Partition) Pack(things []string, room int, whole bool) (_ *PackedBatch, before Watermark) {
 	const usualParts = 5
 	all := &PackedBatch{Members: make([]Packed, 0, len(things)), parts: make([]packedPart, 0, usualParts*len(things)), room: room}
 	defer all.clips.Detach()
 	p.eachThing(things, func(w *thingWalk) (bool, error) {
+		if before.Life == 0 {
+			before = Watermark{p.picture.life, w.generation, w.serial}
+		}
 		m := &all.Members[:len(all.Members)+1][len(all.Members)]
 		m.Thing, m.packedBatch, m.from, m.loose = w.thing, all, uint32(len(all.parts)), nil
 		if w.mayBeHeavy() {
@@ -61,13 +64,14 @@ func (p *Partition) Pack(things []string, room int, whole bool) *PackedBatch {
 		if w.place.choice != (choice{}) {
 			m.Loose().situate(w.place)
 		}
+		m.Label = w.sum
 		m.to, all.Members = uint32(len(all.parts)), all.Members[:len(all.Members)+1]
 		if m.loose != nil {
 			all.looseBytes += m.loose.Size()
 		}
 		return all.Size() < room, nil
 	})
-	return all
+	return all, before
 }
 
 func (all *PackedBatch) clip(m *Packed, w *thingWalk) {
@@ -140,7 +144,7 @@ func (u *unpacker) unpack(m *Member, from *Packed) {
 		m.Facts, m.Links = append(m.Facts, loose.Facts...), append(m.Links, loose.Links...)
 		m.Reporters, m.SharedReporters = append(m.Reporters, loose.Reporters...), append(m.SharedReporters, loose.SharedReporters...)
 	}
-	m.Stored = from.Stored
+	m.Label = from.Label
 	for i, first := from.from, len(u.claims); i < from.to; i++ {
 		part, before := &from.packedBatch.parts[i], len(u.claims)
 		if body := u.Body(&from.packedBatch.clips, part.Clip); part.isRow {
@@ -193,7 +197,7 @@ func (all *PackedBatch) UnmarshalCBOR(b []byte) error {
 	err := wire.Unmarshal(b, &members)
 	all.Members = slices.Grow(all.Members[:0], len(members))
 	for i := range members {
-		all.Members = append(all.Members, Packed{Thing: members[i].Thing, Stored: members[i].Stored, loose: &members[i], weighed: true})
+		all.Members = append(all.Members, Packed{Thing: members[i].Thing, Label: members[i].Label, loose: &members[i], weighed: true})
 		all.looseBytes += members[i].Size()
 	}
 	return err

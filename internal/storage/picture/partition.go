@@ -50,7 +50,7 @@ type partition struct {
 	serial     uint64            // of the last layer or recent claim
 	verdictSet *verdictSet
 	cold       *coldIndex
-	mirror     *mirror // or nil
+	forgotten  uint64 // the serial of the last overlay to have gone and been taken away
 	// The records seen since the last settle, and the claims that it judged again.
 	unjudged, rework int
 	unsaved          bool // the layers, or a large verdict run, have changed since the last checkpoint

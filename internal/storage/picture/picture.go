@@ -50,6 +50,9 @@ type Config struct {
 	// Spoiled is told why a partition is being rebuilt: run.ErrDamaged or ErrWrong.
 	Spoiled func(record.Partition, error)
 
+	// Groups leaves the rows of linked ids to their groups. Without it, an id is judged alone until it is amended.
+	Groups bool
+
 	Limits
 }
 
@@ -174,7 +177,6 @@ type Partition struct {
 	*partition
 	pinned      *edition
 	now         atomic.Pointer[timeline.Instant] // see present
-	mirrored    bool
 	held        heldVerdicts
 	caveats     answer.Caveats // of every fact that it reads
 	otherPolicy bool           // see NoteOtherPolicy

@@ -11,23 +11,44 @@ import (
 )
 
 // A Print is hashes of a partition's verdicts, and of all that they follow from. Two sound pictures
-// with one Basis have one Verdicts. The zero Print says nothing.
+// with one Basis have one Verdicts, and with one GroupBasis too they have one Groups. A zero basis says nothing.
 type Print struct {
-	Basis    uint64 // the ranges of the logs, and the policy
-	Verdicts uint64 // home-only ones and places too
+	Basis    uint64 // the ranges of the logs, the policy, and which things are grouped
+	Verdicts uint64 // of the things that are judged alone, home-only ones and places too; and the labels of the others' claims
+
+	GroupBasis uint64 `cbor:",omitempty"` // the labels that the grouped things were last judged on, in any partition
+	Groups     uint64 `cbor:",omitempty"` // their verdicts
 }
 
-// Print returns that of the stored verdicts, unless some are yet to be judged or may rest on a summary. It touches no disk.
-func (p *Partition) Print() Print {
+// Differs reports whether a print with the same Basis shows that one of the two pictures is wrong.
+func (a Print) Differs(b Print) bool {
+	return a.Verdicts != b.Verdicts || a.GroupBasis != 0 && a.GroupBasis == b.GroupBasis && a.Groups != b.Groups
+}
+
+// Print returns that of the stored verdicts, unless some are yet to be judged or may rest on a summary. It reads no page.
+func (p *Partition) Print() (print Print) {
 	p.mu.Lock()
-	d, seen := p.verdictSet, p.seen.spans()
-	whole := d.edition > 0 && d.Serial == p.serial && !d.Overlaid && len(p.overlays) == 0
+	d, seen, layers := p.verdictSet, p.seen.spans(), hold(p.layers)
+	whole := d.edition > 0 && d.Serial == p.serial && !d.Overlaid && len(p.overlays) == 0 && d.Groups.Unjudged == 0
+	labels := p.recentLabel()
 	p.mu.Unlock()
+	defer release(layers)
+	g, labelled := &d.Groups, d.Groups.Some && !slices.ContainsFunc(layers, isUnchecked)
+	for i := 0; labelled && i < len(layers); i++ {
+		label, err := layers[i].Label()
+		labels, whole = labels+label, whole && err == nil
+	}
 	if !whole {
 		return Print{}
+	} else if !labelled {
+		labels = 0
 	}
 	hash := func(parts ...any) uint64 { return xxh3.Hash(wire.MustMarshal(parts)) }
-	return Print{hash(seen, d.Fingerprint.hash), hash(d.Totals, d.News)}
+	if g.Some && g.under(d.Fingerprint) {
+		print.GroupBasis, print.Groups = hash(g.Basis), hash(g.Totals, g.News)
+	}
+	print.Basis, print.Verdicts = hash(seen, d.Fingerprint.hash, g.Things, labelled), hash(d.Totals.minus(g.Totals), d.News-g.News, labels)
+	return print
 }
 
 // WrongPrefix starts the names of the files that Discard keeps. No store reads them.

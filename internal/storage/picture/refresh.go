@@ -23,6 +23,7 @@ type refreshPass struct {
 	verdictRuns run.Cursors
 	workspace   *workspace
 	writer      *run.Writer
+	groups      groupFinder
 	rollup
 	rework int // the claims judged, of facts that had verdicts
 
@@ -81,11 +82,13 @@ func (h *refreshPass) hear() error {
 		} else if !ok {
 			break
 		}
-		err = h.hearKey(key)
+		if !h.passesOver(key) {
+			err = h.hearKey(key)
+		}
 		h.claims.pass(key)
 		h.verdictRuns.PassFound()
 	}
-	return cmp.Or(h.claims.cursors.Err(), h.verdictRuns.Err(), h.claims.leading.Err(), err)
+	return cmp.Or(h.claims.cursors.Err(), h.verdictRuns.Err(), h.claims.leading.Err(), h.groups.memos.Err(), h.groups.links.Err(), err)
 }
 
 // leads reports whether a layer's keys are to be visited. Even a new layer may hold claims that
@@ -95,7 +98,13 @@ func (h *refreshPass) leads(l *layer) (bool, error) {
 	if reached {
 		h.reached = append(h.reached, h.claims.cursors[slices.Index(h.claims.layers, l)])
 	}
-	return reached || h.isNew(l) || h.everything(), err
+	if !h.isNew(l) && !h.shift.all {
+		return reached || h.everything(), err
+	}
+	if linked, _ := l.HasLinks(); linked { // its cursor meets any failure
+		h.groups.links = append(h.groups.links, l.Scan())
+	}
+	return true, err
 }
 
 // hearKey gives a key a row with the label of its claims.

@@ -84,7 +84,7 @@ func (p *Partition) Totals(still Stillness) (t Totals) {
 			d, err = p.judge(generation, d, &refreshPass{edition: e, still: still})
 		}
 		if err == nil {
-			t = d.Totals
+			t, err = d.Totals, p.unlessGroupsLost(generation, d)
 			release(d.verdictRuns)
 		}
 		return err
@@ -150,7 +150,7 @@ func (p *partition) judge(generation uint64, from *verdictSet, h *refreshPass) (
 	defer workspaces.GiveBack(h.workspace)
 	h.partition, h.from, h.rollup, h.shift = p, from, from.rollup, shiftBetween(from.Fingerprint, h.edition.fingerprint)
 	h.shift.crossings = h.shift.crossings && from.Spanning > 0
-	h.verdictRuns = cursorsOf(from.verdictRuns)
+	h.verdictRuns, h.groups.memos = cursorsOf(from.verdictRuns), from.memoCursors()
 
 	err := h.snapshot(generation)
 	if err == nil {
@@ -164,10 +164,11 @@ func (p *partition) judge(generation uint64, from *verdictSet, h *refreshPass) (
 		return nil, err
 	}
 	h.Fingerprint, h.Serial = h.edition.fingerprint, h.claims.serial
+	h.Groups.Hosts.Due = h.Groups.Hosts.Due.with(h.groups.due)
 	h.Overlaid = slices.ContainsFunc(h.claims.overlays, func(o overlay) bool { return o.use != hasGone })
 	d := &verdictSet{slices.Clip(from.verdictRuns), h.edition.number, h.rollup}
 	if !h.writer.Empty() {
-		d.verdictRuns = append(d.verdictRuns, &verdictRun{p.spill(h.writer.Finish(p.picture.dir)), extent{Serial: h.Serial, Changes: h.Changes}})
+		d.verdictRuns = append(d.verdictRuns, &verdictRun{p.spill(h.writer.Finish(p.picture.dir)), h.extent()})
 	}
 	return d, nil
 }

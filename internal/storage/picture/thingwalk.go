@@ -17,6 +17,7 @@ type thingWalk struct {
 	thing    string
 	place    rankedChoice // once its facts have been gone through
 	unplaced error
+	sum      uint64 // of the labels of the keys that have been gone through
 }
 
 // eachThing visits some things, which are in order, until visit wants no more. It visits one again only if that failed.
@@ -58,20 +59,29 @@ func (p *Partition) eachThing(things []string, visit func(*thingWalk) (more bool
 	}))
 }
 
-// facts yields the key of each of the thing's facts.
-func (w *thingWalk) facts(yield func(run.Key) bool) {
+// keys yields that of the thing's place, and of each of its facts.
+func (w *thingWalk) keys(yield func(run.Key) bool) {
+	w.sum = 0
 	w.leading.Seek(run.Key{Thing: w.thing})
 	for len(w.recent) > 0 && w.recent[0].Key.Thing < w.thing { // of a thing that was passed over
 		w.recent = w.recent[1:]
 	}
-	for key, ok := w.next(); ok && key.Thing == w.thing && w.unplaced == nil; key, ok = w.next() {
+	for key, ok := w.next(); ok && key.Thing == w.thing && yield(key); key, ok = w.next() {
+		w.sum += w.snapshot.label(key)
+		w.pass(key)
+	}
+}
+
+// facts yields the key of each of the thing's facts.
+func (w *thingWalk) facts(yield func(run.Key) bool) {
+	for key := range w.keys {
 		if !key.Fact {
 			call := summons{key: key, policy: w.read.Policy()}
 			w.place, w.unplaced = w.read.busy(w.snapshot, call).choose(w.workspace, w.snapshot, call)
-		} else if !yield(key) {
+		}
+		if w.unplaced != nil || key.Fact && !yield(key) {
 			return
 		}
-		w.pass(key)
 	}
 }
 

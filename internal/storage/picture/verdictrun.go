@@ -11,7 +11,7 @@ import (
 
 // verdictRunFormat is the version of a verdict run's rows, and of cold maps. It rises with any change to them, or
 // to what a finding makes of a verdict. Runs of another are judged again.
-const verdictRunFormat = 8
+const verdictRunFormat = 9
 
 // A verdictRun is a run of verdicts and places. A row's label is that of the claims that it was judged on.
 type verdictRun struct {
@@ -22,6 +22,7 @@ type verdictRun struct {
 type extent struct {
 	Serial  uint64 // no row rests on a later claim
 	Changes uint64 // nor changed later
+	Amended uint64 // nor was amended later
 }
 
 // A verdictSet is a partition's verdicts. It never changes.
@@ -37,10 +38,13 @@ type rollup struct {
 	Serial      uint64       // every claim up to this has been judged
 	Changes     uint64       // told to the change feed
 	Totals      Totals
-	News        uint64 // like Totals.Digest, but of all that this network's change feed tells
-	Spanning    int64  // the facts that lie in several eras
-	Overlaid    bool   // some may rest on a summary, which no checkpoint holds
+	News        uint64      // like Totals.Digest, but of all that this network's change feed tells
+	Spanning    int64       // the facts that lie in several eras
+	Overlaid    bool        // some may rest on a summary, which no checkpoint holds
+	Groups      groupRollup `cbor:",omitzero"`
 }
+
+func (r *rollup) extent() extent { return extent{r.Serial, r.Changes, r.Groups.Amended} }
 
 func cursorsOf(verdictRuns []*verdictRun) (cursors run.Cursors) {
 	for _, s := range verdictRuns {
@@ -224,6 +228,8 @@ func (p *partition) joinVerdictRuns(verdictRuns []*verdictRun) (*verdictRun, err
 		key := c.Key
 		switch {
 		case c.Size() == 0:
+		case key.Attribute == record.LinkPrefix:
+			copyMemo(w, c)
 		case key.Fact:
 			r.read(c)
 			r.write(w)
@@ -237,7 +243,7 @@ func (p *partition) joinVerdictRuns(verdictRuns []*verdictRun) (*verdictRun, err
 		joined.Release()
 		return nil, err
 	}
-	return &verdictRun{p.spill(joined), extent{Serial: last.Serial, Changes: last.Changes}}, nil
+	return &verdictRun{p.spill(joined), last.extent}, nil
 }
 
 // joinFrom returns from where on the newest of some runs are of about one size, and together under some bytes.

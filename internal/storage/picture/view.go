@@ -52,13 +52,11 @@ func (v *view) open() (ok bool) {
 		if v.feed = v.verdictSet.rollup; v.verdictSet.edition > v.edition.number {
 			v.verdictSet, err = p.judge(v.generation, v.verdictSet, &refreshPass{edition: v.edition})
 		}
-		if err == nil && p.mirrored {
-			err = v.showMirror()
-		}
 		return err
 	})
+	v.memos = memos{}
 	if p.note(err); err != nil {
-		v.verdictSet, v.memos = new(verdictSet), memos{}
+		v.verdictSet = new(verdictSet)
 	}
 	return err == nil
 }

@@ -18,6 +18,7 @@ func (p *Partition) Wanting(origin string, secret ...string) ([]summary.Ask, err
 	held := p.overlaysOf(origin, standsIn)
 	if release(held); len(held) > 0 {
 		p.Read(a.aboutQueued)
+		slices.SortFunc(a.asks, func(x, y summary.Ask) int { return strings.Compare(x.Thing, y.Thing) })
 		return a.asks, p.Err()
 	}
 	leads := func(l *layer) (bool, error) {
@@ -43,19 +44,37 @@ type asker struct {
 }
 
 func (a *asker) aboutQueued(v View) {
+	memos := v.verdictSet.memoCursors()
 	for row := range v.Escalated(Filter{}) {
-		if row.reasons&verdict.ReasonIncompleteSummary != 0 {
+		if row.reasons&verdict.ReasonIncompleteSummary != 0 && memos.Find(memoKey(row.key.Thing)) == nil {
 			found, err := v.read.entry(&a.entry, row.key)
 			if v.read.note(err); found {
 				a.ask()
 			}
 		}
 	}
+	if v.read.note(memos.Err()); !v.HasGroups() {
+		return
+	}
+	// An origin answers for one id at a time, so a grouped thing is judged alone for this.
+	memos = v.verdictSet.memoCursors()
+	v.read.note(v.read.facts(&a.entry, walk{leads: (*layer).RefersToClaims}, func() bool {
+		if a.refers() && memos.Find(memoKey(a.entry.Key.Thing)) != nil && a.weigh(a.policy).Reasons&verdict.ReasonIncompleteSummary != 0 {
+			a.ask()
+		}
+		return true
+	}))
+	v.read.note(memos.Err())
+}
+
+// refers reports whether the fact in hand has a claim that may name another.
+func (a *asker) refers() bool {
+	return slices.ContainsFunc(a.entry.Claims, func(c run.Claim) bool { return c.Lineage == verdict.Ruling || c.Lineage == verdict.Repeat })
 }
 
 // ask adds the question on the fact in hand, if there is one.
 func (a *asker) ask() {
-	if !slices.ContainsFunc(a.entry.Claims, func(c run.Claim) bool { return c.Lineage == verdict.Ruling || c.Lineage == verdict.Repeat }) {
+	if !a.refers() {
 		return
 	}
 	// A question tells the origin what has been said here.

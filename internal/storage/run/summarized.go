@@ -14,6 +14,7 @@ func (w *Writer) Entries(entries []verdict.Entry) {
 	var latest int32
 	for i := range entries {
 		e := &entries[i]
+		w.traits |= bit(e.Lineage == verdict.Ruling || e.Lineage == verdict.Repeat, refersToClaims)
 		named := e.ID != record.ID{}
 		w.body = append(w.body, uint8(e.Marks), uint8(e.Lineage)|bit(named, hasID)|bit(e.Ref != "", hasRef)|bit(e.Until != 0, hasUntil), e.Confidence)
 		w.Teller(e.Teller)

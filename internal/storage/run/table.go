@@ -13,8 +13,9 @@ import (
 // A Table is entries in memory, which take records in any order. It is not safe for
 // concurrent use, but an entry that was copied out of it stays as it was.
 type Table struct {
-	rows map[Key]*Row
-	size int
+	rows  map[Key]*Row
+	size  int
+	label uint64
 
 	all, odd []*Row   // in order of arrival; see Key.IsOdd
 	things   []uint32 // a hash of the thing of each of all
@@ -31,6 +32,9 @@ var reducers = sync.Pool{New: func() any { return new(Reducer) }}
 
 // Size returns about how many bytes the table takes.
 func (t *Table) Size() int { return t.size }
+
+// Label returns the sum of the labels of the table's entries.
+func (t *Table) Label() uint64 { return t.label }
 
 // Add takes records of one thing and one network, and keeps nothing that they refer to.
 func (t *Table) Add(records []record.Record, serial uint64) {
@@ -53,6 +57,7 @@ func (t *Table) Add(records []record.Record, serial uint64) {
 			}
 		}
 		row.Label, row.Serial, t.size = row.Label+e.Label, serial, t.size+claimBytes*(len(e.Claims)+len(e.Sightings))
+		t.label += e.Label
 		for i := range e.Claims {
 			c := &e.Claims[i]
 			if own(&c.Value.Text); c.Extra != nil {

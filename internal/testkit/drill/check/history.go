@@ -241,7 +241,7 @@ func (r *review) mayBeCold(w *Write, read *Read) bool {
 
 func (r *review) status(read *Read) {
 	s := read.Status
-	if key := [2]string{s.HoldingsDigest, s.PolicyVersion}; !s.OnSummary() { // which the holdings digest leaves out
+	if key := [2]string{s.HoldingsDigest, s.PolicyVersion}; !s.OnSummary() && !s.Settling { // the holdings digest covers neither
 		if other, ok := r.pictures[key]; ok && other != s.PictureDigest {
 			r.fail("P4", read, "showed picture %s for holdings %s, which under the same policy had given %s", s.PictureDigest, s.HoldingsDigest, other)
 		}

@@ -55,16 +55,8 @@ func someStatements(rng *rand.Rand, generation uint32) (records []record.Record)
 	return records
 }
 
-func storedOf(p *Partition) (stored []Stored) {
-	p.Read(func(v View) { stored = v.Stored(mirroredIDs) })
-	return stored
-}
-
 func byEvaluator(t *testing.T, p *Partition, sent bool) (amendments []Amendment) {
-	packedBatch := p.Pack(mirroredIDs, 1<<30, true)
-	for i, stored := range storedOf(p) {
-		packedBatch.Members[i].Stored = stored
-	}
+	packedBatch, _ := p.Pack(mirroredIDs, 1<<30, true)
 	if sent {
 		if err := wire.Unmarshal(wire.MustMarshal(packedBatch), packedBatch); err != nil {
 			t.Fatal(err)
@@ -82,9 +74,8 @@ func byEvaluator(t *testing.T, p *Partition, sent bool) (amendments []Amendment)
 }
 
 func byGroups(p *Partition) (amendments []Amendment) {
-	members, stored := NewMembers(p.Policy(), timeline.Instant{}, 0), storedOf(p)
-	for i, m := range p.Members(mirroredIDs, Wanted{}, 1<<30) {
-		m.Stored = stored[i]
+	members := NewMembers(p.Policy(), timeline.Instant{}, 0)
+	for _, m := range p.Members(mirroredIDs, Wanted{}, 1<<30) {
 		members.Add(m)
 	}
 	for _, id := range mirroredIDs {
@@ -108,10 +99,10 @@ func mirrorOf(t *testing.T, own *Partition, amendments []Amendment) (r reflectio
 		inOrder = append(inOrder, &amendments[i])
 	}
 	slices.SortFunc(inOrder, func(a, b *Amendment) int { return strings.Compare(a.Thing, b.Thing) })
-	if err := p.Amend(p.Generation(), inOrder, p.Policy(), true); err != nil {
+	p.Settle()
+	if err := p.Amend(inOrder); err != nil {
 		t.Fatal(err)
 	}
-	p.Mirrored()
 	p.Read(func(v View) {
 		r = reflection{Totals: v.Totals(), State: v.Now().State, Pairs: map[string][]sameas.Pair{}}
 		for row := range v.Facts(Filter{}) {

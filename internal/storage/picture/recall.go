@@ -29,14 +29,12 @@ func (p *Partition) Counted(m Mark) bool {
 // SamePolicy reports whether a mark was made under the policy of this read.
 func (p *Partition) SamePolicy(m Mark) bool { return m.Aged.Policy == digestOf(p.edition()) }
 
-// Recall notes that those of some facts which the mirror has may have shown hazards. The keys are in order, and once each.
+// Recall notes that those of some facts which are grouped may have shown hazards. The keys are in order, and once each.
 func (p *Partition) Recall(keys []answer.Key) error {
-	defer p.settling.take()()
-	old := p.heldMirror()
-	return p.addVerdictRun(old, old.generation, old.policy, mostUntidy, func(w *amender) {
+	return p.amending(p.Generation(), func(w *amender) error {
 		var r row
 		for _, key := range keys {
-			if c := w.old.Find(keyOf(key)); c != nil {
+			if c := unlessEmpty(w.old.Find(keyOf(key))); c != nil && !record.IsLink(key.Attribute) && w.memoOf(key.Thing).judged {
 				if r.read(c); r.transition.count == 0 {
 					r.transition = recalled
 					r.write(w.Writer)
@@ -44,6 +42,7 @@ func (p *Partition) Recall(keys []answer.Key) error {
 				}
 			}
 		}
+		return nil
 	})
 }
 

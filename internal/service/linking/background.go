@@ -1,0 +1,54 @@
+package linking
+
+import (
+	"context"
+	"time"
+
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/platform/host"
+	"example.org/entente/internal/store"
+)
+
+// Run judges this store's groups in the background until ctx ends, so that they are ready for a list, and for comparison with
+// another replica's. No answer depends on it. It rests for far longer than it works, and calls nobody unless something is due.
+func (s *Service) Run(ctx context.Context) {
+	defer func() {
+		s.stop()
+		s.turn <- struct{}{} // a reader's work may be going on
+		<-s.turn
+	}()
+	const leastRest, restAfterFailure, mostRest = 2 * time.Second, 15 * time.Second, 2 * time.Minute
+	for rest := leastRest; host.Sleep(ctx, rest); {
+		began := time.Now()
+		if err := s.judgeWhatIsDue(ctx); err != nil {
+			rest = restAfterFailure
+		} else {
+			rest = min(max(leastRest, 20*time.Since(began)), mostRest)
+		}
+	}
+}
+
+// judgeWhatIsDue is a list of this store's partitions that reads nothing.
+func (s *Service) judgeWhatIsDue(ctx context.Context) error {
+	var due []record.Partition
+	for shard := range s.store.Held() {
+		if shard.Picture.GroupsDue() {
+			due = append(due, shard.Partition)
+		}
+	}
+	if len(due) == 0 || store.TakesBacklog(s.store) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, 5*time.Minute)
+	defer cancel()
+	ctx, _, err := s.Grouped(ctx, nil, false)
+	if err == nil {
+		_, _, err = judgedQuery.Ask(ctx, s.store, due, false, struct{}{})
+	}
+	return err
+}
+
+var judgedQuery = store.Query[struct{}, struct{}]{
+	Name: "judged",
+	Run:  func(context.Context, []store.Shard, struct{}) (struct{}, error) { return struct{}{}, nil },
+}

@@ -1,0 +1,124 @@
+package picture
+
+import (
+	"slices"
+	"strings"
+
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/storage/run"
+)
+
+// A thing that has a link or a twin is grouped. It has a memo among its rows, and those rows are Amendments. A
+// refresh pass does not judge it, but only notes that it is due.
+
+// A groupRollup is what a verdict set knows of its grouped things.
+type groupRollup struct {
+	Some     bool   // there are any
+	Unjudged int64  // how many still have the rows that they had alone
+	Amended  uint64 // how often any have been amended
+
+	// These are of the others.
+	Things uint64 // a sum of the hashes of their ids
+	Basis  uint64 // the sum of their ledgers'
+	Totals Totals // their part of the rollup's
+	News   uint64 // likewise
+
+	Hosts agenda
+}
+
+// An agenda is the grouped things that may have to be judged again.
+type agenda struct {
+	Fingerprint *fingerprint // under which the others have been
+	Due         idSet
+}
+
+// under reports whether the rows of every grouped thing that has been judged are those of a policy.
+func (g *groupRollup) under(f *fingerprint) bool { return g.Hosts.Fingerprint.equals(f) }
+
+// settledUnder reports whether no grouped thing awaits judgement under a policy.
+func (g *groupRollup) settledUnder(f *fingerprint) bool {
+	return !g.Some || len(g.Hosts.Due) == 0 && g.under(f)
+}
+
+// GroupsDue reports whether a refresh pass or a new policy has left some groups to be judged. It touches no disk.
+func (p *Partition) GroupsDue() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return !p.verdictSet.Groups.settledUnder(p.edition().fingerprint)
+}
+
+// HasGroups reports whether the partition has any thing with a link or a twin, as far as has been found.
+func (v View) HasGroups() bool { return v.verdictSet.Groups.Some }
+
+// memoCursors returns one for each of the runs that may have memos.
+func (d *verdictSet) memoCursors() run.Cursors { return memoCursorsOf(d.verdictRuns, d.Groups.Some) }
+
+func memoCursorsOf(verdictRuns []*verdictRun, some bool) (cursors run.Cursors) {
+	for i := 0; some && i < len(verdictRuns); i++ {
+		if has, err := verdictRuns[i].HasLinks(); has || err != nil { // the cursor meets the same failure
+			cursors = append(cursors, verdictRuns[i].Scan())
+		}
+	}
+	return cursors
+}
+
+// A groupFinder goes ahead of a refresh pass, and tells it which things are grouped.
+type groupFinder struct {
+	memos, links run.Cursors // of the verdict runs, and of the leading layers
+	thing        string      // the last that was asked about
+	grouped      bool
+	due, spelt   []byte
+}
+
+// passesOver reports whether a key is no business of the pass. It notes each grouped thing, and gives a new one its memo.
+func (h *refreshPass) passesOver(key run.Key) bool {
+	f := &h.groups
+	if key.Thing != f.thing {
+		f.thing, f.grouped = key.Thing, f.memos != nil && f.memos.Find(memoKey(key.Thing)) != nil
+		if !f.grouped && h.partition.picture.Groups && h.hasLinks(key.Thing) {
+			f.grouped, h.Groups.Some, f.spelt = true, true, new(storedMemo).write(h.writer, key.Thing, f.spelt)
+			h.Groups.Unjudged++
+		}
+		if f.grouped {
+			f.due = appendText(f.due, key.Thing)
+		}
+	}
+	return f.grouped || record.IsLink(key.Attribute)
+}
+
+func (h *refreshPass) hasLinks(thing string) bool {
+	for _, c := range h.groups.links {
+		if c.Seek(memoKey(thing)); c.Valid && c.Key.Thing == thing && record.IsLink(c.Key.Attribute) {
+			return true
+		}
+	}
+	for rows := h.claims.recent; len(rows) > 0 && rows[0].Key.Thing == thing; rows = rows[1:] {
+		if record.IsLink(rows[0].Key.Attribute) {
+			return true
+		}
+	}
+	return false
+}
+
+// Linked returns, in order, the things under which any statement on a link has been made.
+func (p *Partition) Linked() (things []string) {
+	p.note(p.keys(walk{leads: (*layer).HasLinks}, func(s *snapshot, key run.Key) (bool, error) {
+		if record.IsLink(key.Attribute) && s.label(key) != 0 {
+			things = append(things, strings.Clone(key.Thing))
+		}
+		return true, s.cursors.Err()
+	}))
+	return slices.Compact(things)
+}
+
+// Summarised returns the attributes of a thing on which a summary's entries stand in for records.
+func (p *Partition) Summarised(thing string) (attributes []string) {
+	p.note(p.keys(thingFrom(thing, ""), func(s *snapshot, key run.Key) (bool, error) {
+		summarised := false
+		if s.parts(key, func(c *run.Cursor, isRow bool) { summarised = summarised || isRow && c.Size() > 0 }); summarised && !record.IsLink(key.Attribute) {
+			attributes = append(attributes, strings.Clone(key.Attribute))
+		}
+		return true, s.cursors.Err()
+	}))
+	return attributes
+}

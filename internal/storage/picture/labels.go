@@ -1,0 +1,162 @@
+package picture
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+
+	"example.org/entente/internal/storage/run"
+)
+
+// A group rests on claims in other partitions. Labels tell its keeper which of those have changed, and no claim is decoded for that.
+
+// A Watermark is how far a partition's Labels have been read. The zero Watermark is before everything.
+type Watermark struct{ Life, Generation, Count uint64 }
+
+// Labels are those of the things that may have changed after a Watermark. A thing's is the same on every replica that holds the same.
+type Labels struct {
+	All     bool   // they are of every thing that has one, since the mark means nothing here
+	Things  []byte // see Each
+	Next    Watermark
+	Version uint64 // as of that mark, if they are of claims
+}
+
+func (l *Labels) add(thing string, label uint64) {
+	l.Things = binary.LittleEndian.AppendUint64(appendText(l.Things, thing), label)
+}
+
+// Each yields each thing and its label, in order.
+func (l *Labels) Each(yield func(thing string, label uint64) bool) {
+	for t := asText(l.Things); t != "" && yield(t.text(), t.bits()); {
+		continue
+	}
+}
+
+// Version returns a number that changes with any claim, and is the same on every replica that holds the same. It is never zero.
+func (p *Partition) Version() (version uint64) {
+	p.note(p.attempt(func() error {
+		s, at, err := p.versioned((*run.Run).Scan, func() []run.Row { return nil })
+		if err == nil {
+			version = at.Version
+			s.close()
+		}
+		return err
+	}))
+	return version
+}
+
+// recentLabel returns the sum of the recent claims' labels. The caller holds the lock.
+func (p *partition) recentLabel() (sum uint64) {
+	for _, t := range p.recent {
+		sum += t.Label()
+	}
+	return sum
+}
+
+// versioned is snapshot, and also returns its watermark and Version.
+func (p *partition) versioned(cursor func(*run.Run) *run.Cursor, choose func() []run.Row) (s *snapshot, at Labels, err error) {
+	s, err = p.snapshot(cursor, func() []run.Row {
+		at.Version = p.recentLabel()
+		return choose()
+	})
+	if err != nil {
+		return nil, at, err
+	}
+	for i, l := range s.layers {
+		label, failure := l.Label()
+		if n := i - len(s.layers) + len(s.overlays); n >= 0 && s.overlays[n].use == hasGone {
+			continue
+		} else if n >= 0 {
+			label = fold(label)
+		}
+		at.Version, err = at.Version+label, cmp.Or(err, failure)
+	}
+	if err != nil {
+		s.close()
+	}
+	at.Version, at.Next = at.Version|1, Watermark{p.picture.life, s.generation, s.serial}
+	return s, at, err
+}
+
+// Labels returns those of the things whose claims may have changed after a mark.
+func (p *Partition) Labels(after Watermark) (l Labels) {
+	p.note(p.attempt(func() (err error) {
+		var all bool
+		var s *snapshot
+		s, l, err = p.versioned((*run.Run).Scan, func() []run.Row {
+			all = after.Life != p.picture.life || after.Generation != p.generation.Load() || after.Count < p.forgotten
+			if !all && after.Count == p.serial {
+				return nil
+			}
+			return p.recentWhere((*run.Table).Rows, func(*run.Row) bool { return true })
+		})
+		if err != nil {
+			return err
+		}
+		defer s.close()
+		l.All = all
+		return s.labels(&l, func(serial uint64) bool { return all || serial > after.Count })
+	}))
+	return l
+}
+
+// labels adds those of the things that have a claim with a new serial number.
+func (s *snapshot) labels(l *Labels, isNew func(serial uint64) bool) error {
+	w := thingWalk{snapshot: s}
+	var things []string
+	if !slices.ContainsFunc(s.layers, func(l *layer) bool { return !isNew(l.Serial) }) {
+		if err := s.lead(run.Key{}, everyLayer); err != nil {
+			return err
+		}
+		for key, ok := s.next(); ok && s.cursors.Err() == nil; key, ok = s.next() {
+			w.thing = key.Thing
+			l.add(w.thing, w.total())
+		}
+		return s.cursors.Err()
+	}
+	for _, row := range s.recent {
+		if isNew(row.Serial) {
+			things = append(things, row.Key.Thing)
+		}
+	}
+	for _, layer := range s.layers {
+		if isNew(layer.Serial) {
+			c := layer.Scan()
+			for c.Seek(run.Key{}); c.Valid; c.Next() {
+				if n := len(things); n == 0 || things[n-1] != c.Key.Thing {
+					things = append(things, c.Key.Thing)
+				}
+			}
+			if err := (run.Cursors{c}).Err(); err != nil {
+				return err
+			}
+		}
+	}
+	if slices.Sort(things); len(things) == 0 {
+		return nil
+	} else if err := s.lead(run.Key{Thing: things[0]}, everyLayer); err != nil {
+		return err
+	}
+	for _, w.thing = range slices.Compact(things) {
+		l.add(w.thing, w.total())
+	}
+	return s.cursors.Err()
+}
+
+// total goes through the thing in hand, and returns the sum of its keys' labels.
+func (w *thingWalk) total() uint64 {
+	for range w.keys {
+		continue
+	}
+	return w.sum
+}
+
+// Touched is Labels, but names no thing if it would name all.
+func (p *Partition) Touched(after Watermark) Labels {
+	if p.open(); after.Life == p.picture.life {
+		return p.Labels(after)
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return Labels{All: true, Next: Watermark{p.picture.life, p.generation.Load(), p.serial}}
+}
