@@ -1,7 +1,10 @@
 package check
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
+	"sort"
 	"time"
 
 	"example.org/entente/internal/model/record"
@@ -94,26 +97,21 @@ func (v Envelope) merge(w Envelope) {
 // within eras and across them, against true time, which is known to slackMS. It
 // returns how many claims it tested, and describes the worst false one of each two eras.
 func (v Envelope) Misorders(order Order, slackMS int64) (tested int64, problems []string) {
-	for from, ys := range v {
-		for to, xs := range v {
-			var latest []bound
-			for _, x := range xs {
-				if x.Latest.Set {
-					latest = append(latest, x.Latest)
-				}
-			}
+	for to, xs := range v {
+		ends := endsOf(xs)
+		for from, ys := range v {
 			worst, problem := slackMS, ""
 			for _, y := range ys {
 				at, known := order.Floor(from, y.Earliest.Stamp, to)
 				if !known || !y.Earliest.Set {
 					continue
 				}
-				for _, x := range latest {
+				earlier := ends[:sort.Search(len(ends), func(i int) bool { return ends[i].Stamp >= at })]
+				if tested += int64(len(earlier)); len(earlier) == 0 || at+earlier[len(earlier)-1].behind-fastest(y.Earliest.True)+1 <= worst {
+					continue
+				}
+				for _, x := range earlier {
 					claimed, truth := at-x.Stamp, y.Earliest.True-x.True
-					if claimed <= 0 {
-						continue
-					}
-					tested++
 					if over := claimed - truth - max(truth, 0)*driftPPM/1e6; over > worst {
 						worst, problem = over, fmt.Sprintf(
 							"a report at true time %d ms (%s, era %x) is called %d ms later than one at %d ms (%s, era %x)",
@@ -127,4 +125,28 @@ func (v Envelope) Misorders(order Order, slackMS int64) (tested int64, problems 
 		}
 	}
 	return tested, problems
+}
+
+// An end is a latest bound, with the most by which it or a lower one is behind the fastest that a timeline may run.
+// That bounds how false any claim about those can be, so that a year's true claims need not be taken in pairs.
+type end struct {
+	bound
+	behind int64
+}
+
+// fastest returns the most that a timeline may have counted in some true time, to within a millisecond.
+func fastest(trueMS int64) int64 { return trueMS + trueMS*driftPPM/1e6 }
+
+// endsOf returns an era's latest bounds, from the lowest.
+func endsOf(minutes map[int64]*Edges) (ends []end) {
+	for _, x := range minutes {
+		if x.Latest.Set {
+			ends = append(ends, end{x.Latest, fastest(x.Latest.True) - x.Latest.Stamp + 1})
+		}
+	}
+	slices.SortFunc(ends, func(a, b end) int { return cmp.Compare(a.Stamp, b.Stamp) })
+	for i := 1; i < len(ends); i++ {
+		ends[i].behind = max(ends[i].behind, ends[i-1].behind)
+	}
+	return ends
 }

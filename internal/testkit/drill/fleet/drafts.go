@@ -10,7 +10,10 @@ type drafts struct {
 	numbers  map[storm.Observation]int32
 }
 
-type draft struct{ shape, trueMS, thing, tenths, seq int32 }
+type draft struct {
+	trueMS                    int64
+	shape, thing, tenths, seq int32
+}
 
 func newDrafts(devices int) *drafts {
 	return &drafts{byDevice: make([][]draft, devices), numbers: map[storm.Observation]int32{}}
@@ -27,12 +30,12 @@ func (d *drafts) add(device int, o *storm.Observation) {
 			d.numbers[shape] = number
 		}
 	}
-	d.byDevice[device] = append(d.byDevice[device], draft{number, int32(o.TrueMS), int32(o.Thing), int32(o.Tenths), int32(o.Seq)})
+	d.byDevice[device] = append(d.byDevice[device], draft{o.TrueMS, number, int32(o.Thing), int32(o.Tenths), int32(o.Seq)})
 }
 
 // whole returns a source's observation, apart from its DeviceMS and UploadMS.
 func (d *drafts) whole(source int, of draft) storm.Observation {
 	o := d.shapes[of.shape]
-	o.Source, o.TrueMS, o.Thing, o.Tenths, o.Seq = source, int64(of.trueMS), int(of.thing), int64(of.tenths), uint64(of.seq)
+	o.Source, o.TrueMS, o.Thing, o.Tenths, o.Seq = source, of.trueMS, int(of.thing), int64(of.tenths), uint64(of.seq)
 	return o
 }
