@@ -94,7 +94,7 @@ type Summary struct {
 	Digest      uint64         `json:"-" cbor:"digest,omitempty"`   // only in a page of the queue: see QueueEntry.InputsDigest
 	Rule        string         `json:"rule" doc:"The rule that decided."`
 	Rank        int            `json:"rank,omitempty" doc:"How urgently an escalated fact needs a decision. Higher is more urgent."`
-	Reasons     []string       `json:"reasons,omitempty" doc:"Why the fact is in the queue: contested, pending-ruling, unmapped, unreadable, unheard, repeated-hazard, unlisted-issuer, revoked, overdrawn, unknown-age, earlier-treaty, incomplete-summary, unsure-hazard, borrowed-weight, withheld, twin or link."`
+	Reasons     []string       `json:"reasons,omitempty" doc:"Why the fact is in the queue: contested, pending-ruling, unmapped, unreadable, unheard, repeated-hazard, unlisted-issuer, revoked, overdrawn, unknown-age, earlier-treaty, incomplete-summary, unsure-hazard, borrowed-weight, lapsed, withheld, twin or link."`
 	Case        string         `json:"case,omitempty" doc:"Names an escalated fact, alike in every network."`
 	Network     string         `json:"network,omitempty" doc:"The origin of the leading input: the weightiest that reports the value."`
 	Authority   string         `json:"authority,omitempty" doc:"The authority of the leading input."`

@@ -83,7 +83,7 @@ func (t *Thing) inputs(some, others []record.Record) []verdict.Input {
 }
 
 func stands(in verdict.Input) bool {
-	return in.Role != verdict.RoleSuperseded && in.Role != verdict.RoleReplaced && in.Role != verdict.RoleCopy
+	return in.Role != verdict.RoleSuperseded && in.Role != verdict.RoleReplaced && in.Role != verdict.RoleCopy && in.Role != verdict.RoleLapsed
 }
 
 // Owed returns the shareable withdrawals and notices for want of which an all-clear stands abroad, though a store has kept at home what ends it.

@@ -24,10 +24,13 @@ func Parse(text []byte) (*Treaty, error) {
 // Check returns the first mistake in a treaty. It holds one of format 1 to today's
 // checks of spelling, which Parse cannot, since such a treaty may be in force.
 func Check(text []byte) error {
-	_, err := tomlfile.Read("treaty", text, MaxBytes, func(top tomlfile.Setting) *Treaty {
+	t, err := tomlfile.Read("treaty", text, MaxBytes, func(top tomlfile.Setting) *Treaty {
 		return readTreaty(top, speller{strict: true})
 	})
-	return err
+	if err != nil {
+		return err
+	}
+	return t.CheckWindows()
 }
 
 // Successor returns the text from which to draft the next version: the same

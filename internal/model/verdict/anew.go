@@ -127,6 +127,8 @@ func (f *fact) timing(i int32) record.Stamp {
 	s := f.claims[i].Stamp
 	if e := &f.entries[i]; e.widened {
 		s.Earliest = e.from
+	} else if e.kind == lapsed && f.claims[i].Lineage == FirstHand && f.claims[i].Marks == 0 {
+		s = record.Stamp{Era: f.eras.at(e.era).Era, Earliest: record.NoEarliest, Latest: e.from}
 	}
 	return s
 }

@@ -23,9 +23,11 @@ type entry struct {
 	followed bool  // by one of those, in the order of the claims
 	lasts    bool  // it is live, whatever the treaty in force says
 	widened  bool  // it may be a retry, and so older than its stamp says, or may be new
+	lapsed   bool  // it skips steps 1 to 3, and is a marker if it is an entry
+	anyValue bool  // it is a marker of the values that are not remembered
 
 	lag         lag
-	from        int32 // if it is widened, what stands for its stamp's Earliest
+	from        int32 // if it is widened, what stands for its stamp's Earliest; for a marker of reports, its Latest
 	toNarrowest int32 // added to the claim's index, gives that of its narrowest copy
 	toListing   int32 // likewise, that of the listing of an own feed that a doubt confirms
 	before      int32 // one more than the index of the claim that it follows, or 0
@@ -44,6 +46,7 @@ const (
 	revoked
 	unreadable
 	weightless // a doubt
+	lapsed     // a marker of reports or tellings
 )
 
 // read notes each claim's time, and the fact's eras. It takes each claim for a
@@ -96,12 +99,21 @@ func (era *era) read(claims []Claim, standings []standing, entries []entry, inpu
 	return len(claims)
 }
 
-// findEntries is steps 1 to 3.
+// findEntries is steps 0 to 3.
 func (j *Judge) findEntries() {
+	j.dropLapsed()
+	j.takeWitnesses()
+}
+
+// takeWitnesses is steps 1 to 3.
+func (j *Judge) takeWitnesses() {
 	if j.findCrowd(); len(j.crowd)+len(j.odd)+len(j.summarized) == 0 && !j.now.mayList {
 		return
 	}
 	j.odd = append(slices.DeleteFunc(j.odd, func(i int32) bool { return j.entries[i].crowded }), j.crowd...)
+	if j.fates != nil || len(j.summarized) > 0 {
+		j.odd = slices.DeleteFunc(j.odd, func(i int32) bool { return j.entries[i].lapsed })
+	}
 	giveRole(j.inputs, j.odd, undecided)
 	if j.takeLatest(); len(j.summarized) > 0 {
 		j.standIn()

@@ -91,6 +91,7 @@ type note struct {
 	wavers     bool    // its witness has told its name with another value too
 	end        uint8   // which ends of its strand it is
 	named      bool    // by a ruling that settles the fact
+	disordered bool    // it is of a series in which a lapsed name has been told again
 	unseenEnd  bool    // it is a listing, and what follows it was made where a partner's newer list may have confirmed it
 }
 
@@ -118,7 +119,7 @@ func (h *evaluation) begin(f *fact, t *terms) {
 }
 
 func (h *evaluation) readValue(i int32) {
-	if v := &h.claims[i].Value; v.Kind == record.Text {
+	if v := h.valueOf(i); v.Kind == record.Text {
 		h.values[i] = *h.read(v)
 	} else {
 		h.rule.ReadInto(&h.values[i], v)
@@ -149,7 +150,7 @@ func (h *evaluation) read(v *record.Value) *treaty.Reading {
 // idleRoles are the roles of entries to which no later step gives another.
 var idleRoles = [...]Role{
 	report: RoleSetAside, telling: RoleRetelling, repeat: RoleRepeat, ruling: RoleUnauthorised,
-	withdrawal: RoleWithdrawal, unheard: RoleReplaced, revoked: RoleRevoked, unreadable: RoleUnreadable, weightless: RoleDoubt,
+	withdrawal: RoleWithdrawal, unheard: RoleReplaced, revoked: RoleRevoked, unreadable: RoleUnreadable, weightless: RoleDoubt, lapsed: RoleLapsed,
 }
 
 // tierOf returns the row of the claims that can set aside one of a class.
@@ -170,7 +171,7 @@ func (h *evaluation) speakAs(n *note, class int8) {
 func (h *evaluation) barred(i int32) Role {
 	kind, value := h.entries[i].kind, h.claims[i].Value
 	switch {
-	case h.standings[i]&(isOverdrawn|isUnmapped) == 0, kind == repeat || kind == revoked || kind == unreadable || kind == weightless:
+	case h.standings[i]&(isOverdrawn|isUnmapped) == 0, kind == repeat || kind == revoked || kind == unreadable || kind == weightless || kind == lapsed:
 		return undecided
 	case h.standings[i]&isUnmapped == 0:
 		return when(h.rule.Sense(value) != treaty.Hazard, RoleOverdrawn)
@@ -183,7 +184,7 @@ func (h *evaluation) barred(i int32) Role {
 // anyWarns reports whether any entry could be left unanswered by this evaluation.
 func (h *evaluation) anyWarns() bool {
 	return slices.ContainsFunc(h.live, func(i int32) bool {
-		return h.entries[i].kind == revoked || h.barred(i) != undecided || h.rule.Sense(h.claims[i].Value).Warns()
+		return h.entries[i].kind == revoked || h.entries[i].kind == lapsed || h.barred(i) != undecided || h.rule.Sense(h.claims[i].Value).Warns()
 	})
 }
 
@@ -298,6 +299,8 @@ func (h *evaluation) sortOdd(i int32) {
 		h.doubt(i, ReasonUnreadable)
 	case e.kind == weightless:
 		h.doubts = append(h.doubts, i)
+	case e.kind == lapsed:
+		h.sortMarker(i)
 	}
 }
 

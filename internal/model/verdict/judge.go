@@ -20,6 +20,9 @@ type Judge struct {
 	now, then evaluation // under the treaty in force, and under an earlier one
 	inputs    []Input    // by claim; those of now
 
+	lapser Lapser
+	fates  []Fate // or nil, if no claim is old enough to lapse
+
 	// For steps 1 to 3.
 	rule       *treaty.Rule
 	seen       []slot

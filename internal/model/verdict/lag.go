@@ -200,8 +200,8 @@ func (r *race) lagOf(x *runner) (worst lag) {
 	return worst
 }
 
-// PlainlySupersedes spots most of the records that a claim Supersedes, without making their claims.
-func (c *Claim) PlainlySupersedes(x *record.Record) bool {
+// PlainlySpares spots most of the records that a claim Spares, without making their claims.
+func (c *Claim) PlainlySpares(x *record.Record) bool {
 	return c.Teller == x.Teller && x.Extra == nil && c.Confidence|uint8(c.Lineage) == 0 && x.Confidence <= 100 && x.Value.Kind <= record.Withdrawn &&
-		c.Seq > x.Seq && c.Stamp.Era == x.Stamp.Era && c.Stamp.Start() >= x.Stamp.Start() && c.Stamp.Latest >= x.Stamp.Latest && c.Reading >= x.ObservedAt
+		c.Seq > x.Seq && c.Stamp.Era == x.Stamp.Era && c.Stamp.Start() >= x.Stamp.Start() && c.Stamp.Latest >= x.Stamp.Latest && c.Reading >= x.ObservedAt && c.saysAsMuch(&x.Value, x.Stamp)
 }

@@ -14,8 +14,8 @@ func TestWhatIsPlainlySupersededIsSuperseded(t *testing.T) {
 	eachWorld(t, func(_ *world, records []record.Record) error {
 		for i := range records {
 			for k := range records {
-				if y, x := verdict.ClaimOf(&records[i]), &records[k]; y.PlainlySupersedes(x) {
-					if spotted = true; !verdict.Supersedes(&y, new(verdict.ClaimOf(x))) {
+				if y, x := verdict.ClaimOf(&records[i]), &records[k]; y.PlainlySpares(x) {
+					if spotted = true; !verdict.Spares(&y, new(verdict.ClaimOf(x))) {
 						return fmt.Errorf("record %d does not supersede %d", i, k)
 					}
 				}

@@ -45,7 +45,7 @@ func (j *Judge) takeLatest() {
 		}
 		j.own = j.own[:0]
 		for i := last; i >= 0; i = j.entries[i].before - 1 {
-			if j.claims[i].Marks == 0 { // its origin has taken an entry of a row through these steps
+			if j.claims[i].Marks == 0 && !j.entries[i].lapsed { // its origin has taken an entry of a row through these steps
 				j.own = append(j.own, i)
 			}
 		}

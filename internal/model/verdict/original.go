@@ -115,7 +115,7 @@ func (j *Judge) mayQueue(v record.Value) bool {
 
 // originalOf returns the original of a repeat that is not known to be an echo, if it names one.
 func (j *Judge) originalOf(i int32) (o original, sought bool) {
-	if e := &j.entries[i]; e.kind != repeat || e.echo {
+	if e := &j.entries[i]; e.kind != repeat || e.echo || e.lapsed {
 		return o, false
 	}
 	o, ok := parseOriginal(j.claims[i].Ref)

@@ -27,6 +27,7 @@ type heardTelling struct {
 	claim         Claim
 	span          span
 	crowded       bool
+	anyValue      bool
 	before, after Input
 	note          note
 }
@@ -70,7 +71,7 @@ func (h *evaluation) fits(p *Precedent) bool {
 		return false
 	}
 	for k, i := range h.tellings {
-		if t, e := &p.tellings[k], &h.entries[i]; t.span != e.span || t.crowded != e.crowded || t.before != h.inputs[i] || t.claim != h.claims[i] {
+		if t, e := &p.tellings[k], &h.entries[i]; t.span != e.span || t.crowded != e.crowded || t.anyValue != e.anyValue || t.before != h.inputs[i] || t.claim != h.claims[i] {
 			return false
 		}
 	}
@@ -98,6 +99,7 @@ func (h *evaluation) setPrecedent() *Precedent {
 	for k, i := range tellings {
 		t := &p.tellings[k]
 		t.claim, t.span, t.crowded, t.before, places[i] = h.claims[i], h.entries[i].span, h.entries[i].crowded, h.inputs[i], int32(k)
+		t.anyValue = h.entries[i].anyValue
 		t.claim.Ref, t.claim.Value.Text = strings.Clone(t.claim.Ref), strings.Clone(t.claim.Value.Text)
 	}
 	idOf, named := h.idOf, false

@@ -3,6 +3,7 @@ package verdict
 import (
 	"slices"
 
+	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/treaty"
 )
 
@@ -32,11 +33,11 @@ func (h *evaluation) label(v *Verdict) {
 // queue is step 10: it finds the reasons for a person to look, under this treaty.
 func (h *evaluation) queue(v *Verdict) {
 	h.reasons |= when(v.Status == Contested, ReasonContested) | when(h.borrowed && v.Rule != Ruled, ReasonBorrowedWeight)
-	lapsed := h.lapsedRulings()
+	voided := h.voidedRulings()
 	for _, i := range h.others {
 		n := &h.notes[i]
-		lasts := n.reason == ReasonUnmapped || n.reason == ReasonRepeatedHazard && h.values[i].Sense.Warns()
-		if !lasts && !h.fresh(i) && !lapsed[i] {
+		lasts := n.reason == ReasonUnmapped || n.reason == ReasonRepeatedHazard && h.values[i].Sense.Warns() && !h.outlived(i)
+		if n.reason == ReasonLapsed && !h.mayCount(i) || n.reason != ReasonLapsed && !lasts && !h.fresh(i) && !voided[i] {
 			n.reason = 0
 			continue
 		}
@@ -46,6 +47,7 @@ func (h *evaluation) queue(v *Verdict) {
 			h.danger = h.danger || h.values[i].Sense == treaty.Hazard
 		}
 	}
+	h.doubtDisordered()
 	if !v.Hazard && v.Rule != Ruled && (slices.ContainsFunc(h.ballots, h.mayBeSure) || v.Status == Settled && h.showsNoReading()) {
 		h.reasons, h.danger = h.reasons|ReasonUnsureHazard, true
 	}
@@ -88,6 +90,8 @@ func (h *evaluation) troubles(i int32) bool {
 		return !h.agrees(i, &h.shown)
 	case ReasonRepeatedHazard:
 		return h.values[i].Sense == treaty.Hazard || h.shown.Sense == treaty.Clear && (h.values[i].Sense.Warns() || h.restricts(i))
+	case ReasonLapsed:
+		return h.mayBeWarier(i)
 	case ReasonRevoked, ReasonOverdrawn:
 		return h.shown.Sense != treaty.Hazard || h.restricts(i) || h.claims[i].Lineage == Ruling && countsWarier(h)
 	}
@@ -180,6 +184,8 @@ func (h *evaluation) heed(then *evaluation, v *Verdict) {
 	for _, i := range then.others {
 		if then.notes[i].reason&(ReasonRevoked|ReasonOverdrawn) != 0 {
 			take(i, true)
+		} else if then.notes[i].reason == ReasonLapsed {
+			take(i, then.troubles(i) && (then.values[i].Sense.Warns() || then.valueOf(i).Kind == record.Number))
 		}
 	}
 }

@@ -33,6 +33,9 @@ const (
 	// A report that arrived later has been replaced. On one that has not, that mark says that it may be new.
 	mayBeNew = didArriveLater
 
+	// Only a listing arrives later and is replaced. On any other report, those marks say that it is a marker.
+	hasLapsed = wasReplaced | didArriveLater
+
 	// A token is no claim either. It names an authority whose inputs the row has all left out. No entry has both flags.
 	isToken = didReadLater | didArriveLater
 )
@@ -95,7 +98,7 @@ func (j *Judge) Row(p *Policy, thing, attribute string, claims []Claim, idOf fun
 	j.findLive()
 	r := &j.row
 	r.Verdict = j.decideLive()
-	r.Entries, r.Of = r.Entries[:0], j.worthSending(append(r.Of[:0], j.live...))
+	r.Entries, r.Of = r.Entries[:0], j.appendFollowers(j.worthSending(append(r.Of[:0], j.live...)))
 	r.RuledAs = r.RuledAs[:0]
 	for _, i := range r.Of {
 		r.Entries, r.RuledAs = append(r.Entries, Entry{Claim: j.entryOf(i)}), append(r.RuledAs, i+j.entries[i].toListing)
@@ -226,20 +229,21 @@ func (j *Judge) entryOf(i int32) Claim {
 	c, e := j.claims[i], &j.entries[i]
 	c.Marks = IsEntry | when(e.kind == unheard || e.replaced || e.kind == noEntry && j.inputs[i].Role == RoleReplaced, wasReplaced) | when(e.doubt == ReadsLater, didReadLater) |
 		when(e.doubt == ArrivedLater, didArriveLater) | when(j.now.standings[i]&isRevoked != 0, wasRevoked) | when(e.echo, isEcho) | when(e.widened && (e.kind == report || e.kind == revoked) && e.doubt == 0, mayBeNew) |
-		when(c.Lineage == FirstHand && j.now.isListing(i) || e.toListing != 0, wasListed)
+		when(c.Lineage == FirstHand && j.now.isListing(i) || e.toListing != 0, wasListed) | when(e.kind == lapsed && c.Lineage == FirstHand, hasLapsed)
 	if c.Stamp = j.timing(i); c.Stamp.Earliest > c.Stamp.Latest {
 		c.Stamp.Earliest, c.Stamp.Latest = record.NoEarliest, record.NoLatest
 	}
 	if coarse := toGrain(c.Stamp, j.policy.GrainTicks()); e.kind == ruling || e.widened {
 		c.Stamp.Earliest = coarse.Earliest // step 9.5 reads their exact ends
-	} else if e.kind != telling {
+	} else if e.kind != telling && (j.fates == nil || c.Lineage != Bulletin) {
 		c.Stamp = coarse
 	}
 	if c.Lineage == Repeat {
 		if _, sought := j.originalOf(i); !sought {
-			c.Ref = ""
+			c.Ref = when(e.lapsed, lapsedOriginal)
 		}
 	}
+	c.Value = *j.now.valueOf(i)
 	c.Seq, c.Reading, c.Confidence = 0, record.NoReading, record.Percent(c.Confidence)
 	c.Until = when(c.Lineage != Unreadable && c.Lineage != Repeat, c.Until)
 	return c

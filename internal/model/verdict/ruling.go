@@ -143,8 +143,8 @@ func isMissed(h *evaluation, i int32) bool {
 	return h.restricts(i) || h.shown.Sense == treaty.NoValue && (h.rule.IsLimit(said) || h.rule.IsListedRestriction(said))
 }
 
-// lapsedRulings returns the rulings of warning or restriction that only a revocation or an overdraft has ended. No report answers one.
-func (h *evaluation) lapsedRulings() map[int32]bool {
+// voidedRulings returns the rulings of warning or restriction that only a revocation or an overdraft has ended. No report answers one.
+func (h *evaluation) voidedRulings() map[int32]bool {
 	var revoked []int32
 	for _, i := range h.others {
 		if h.notes[i].reason&(ReasonRevoked|ReasonOverdrawn) != 0 && h.claims[i].Lineage == Ruling && (h.values[i].Sense.Warns() || isMissed(h, i)) && h.mandates().lastMandate(i) >= 0 {
@@ -155,13 +155,13 @@ func (h *evaluation) lapsedRulings() map[int32]bool {
 		return nil
 	}
 	speaking := slices.DeleteFunc(slices.Clone(h.rulings), func(by int32) bool { return h.values[by].Sense == treaty.NoValue || h.inputs[by].Role == RoleReplaced })
-	namers, lapsed := h.namers(speaking, revoked), map[int32]bool{}
+	namers, voided := h.namers(speaking, revoked), map[int32]bool{}
 	over := h.over(revoked)
 	spent := h.spent()
 	for _, i := range revoked {
-		lapsed[i] = !over[i] && !h.overruled(i, namers[i], spent)
+		voided[i] = !over[i] && !h.overruled(i, namers[i], spent)
 	}
-	return lapsed
+	return voided
 }
 
 // withdraw ends those of its author's rulings that a withdrawal names.
@@ -207,13 +207,15 @@ func (h *evaluation) overruled(i int32, namers []int32, spent map[int32]bool) bo
 // markNamed notes the live entries that the rulings which settle the fact have weighed.
 func (h *evaluation) markNamed(rulings []int32) {
 	asked := h.others // unless another treaty is heard, nothing asks about the rest
-	if len(h.policy.past) > 0 {
+	if len(h.policy.past) > 0 || slices.ContainsFunc(h.tellings, func(i int32) bool { return h.notes[i].disordered }) {
 		asked = h.live
 	}
 	byID := h.byID(asked)
 	for _, ruling := range rulings {
 		for _, i := range h.named(ruling, byID) {
-			h.notes[i].named = true
+			// A marker has the id of one claim, and stands for later ones too.
+			n := &h.notes[i]
+			n.named = n.named || h.entries[i].kind != lapsed || h.eras.lead(&h.notes[ruling].span, &n.span) > 0
 		}
 	}
 }

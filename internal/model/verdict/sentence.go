@@ -70,4 +70,5 @@ var reasonClauses = [...]string{
 	"a report of danger has a confidence of 1, which may have been meant as certainty, or the value is neither a hazard nor clear and may hide a danger",
 	"other networks are not told of its home-only reports, and show a less cautious value",
 	"it rests on an outside body's weight, and no credible source has passed that bulletin on",
+	"an old report has lapsed, and nothing that still stands answers it",
 }

@@ -20,13 +20,15 @@ import (
 // Its role does not depend on the crossings, unless it is Straddling.
 
 // SkipVersion rises with any change to ties, or to what is skippable and what that needs.
-const SkipVersion = 4
+const SkipVersion = 5
 
 // A SkipCondition is how new a fact's credible reports need to be, for some claims to stay skippable.
 type SkipCondition []Need
 
 // A Need is that for a credible report of an era and tier, under one treaty of a policy, whose earliest bound is at least MS.
+// One that has Weeks is of the era's network, and of nothing else.
 type Need struct {
+	Weeks
 	Treaty, Tier int
 	Listed       bool // the report must have a value that the rule lists
 	Era          timeline.EraKey
@@ -77,6 +79,9 @@ func (j *Judge) Skippable(claims []Claim, idOf func(i int) record.ID) []bool {
 			tellings = append(tellings, int32(i))
 		}
 	}
+	for i, doubted := range j.inDoubt(claims) {
+		skippable[i] = skippable[i] && !doubted
+	}
 	j.eachSkipFinder(claims, func(h skipFinder) {
 		newest := h.newest()
 		for i := range skippable {
@@ -93,11 +98,14 @@ func (j *Judge) Skippable(claims []Claim, idOf func(i int) record.ID) []bool {
 	return skippable
 }
 
-// Spent reports of each of the claims that were decided last whether it is superseded, and so can never matter again.
+// Spent reports of each of the claims that were decided last whether it is superseded, and cannot matter again while a condition holds.
 func (j *Judge) Spent(claims []Claim) []bool {
 	spent := make([]bool, len(claims))
 	for i := range spent {
 		spent[i] = j.inputs[i].Role == RoleSuperseded
+	}
+	for i, doubted := range j.inDoubt(claims) {
+		spent[i] = spent[i] && !doubted
 	}
 	return spent
 }
@@ -124,7 +132,7 @@ func (j *Judge) Straddling() []bool {
 // Tighten raises a skip condition to what some skippable claims need, of those that were decided last.
 func (j *Judge) Tighten(f SkipCondition, claims []Claim, skippable []int32) SkipCondition {
 	j.eachSkipFinder(claims, func(h skipFinder) { f = h.tighten(f, skippable) })
-	return f
+	return j.tightenWeeks(f, claims)
 }
 
 func (h skipFinder) tighten(f SkipCondition, skippable []int32) SkipCondition {
@@ -134,13 +142,13 @@ func (h skipFinder) tighten(f SkipCondition, skippable []int32) SkipCondition {
 		needs[cell] = max(needs[cell], need)
 	}
 	for k := range f {
-		if cell, here := h.cellOfNeed(&f[k]); here && f[k].Treaty == h.terms.place && f[k].Listed == h.listed {
+		if cell, here := h.cellOfNeed(&f[k]); here && f[k].Until == 0 && f[k].Treaty == h.terms.place && f[k].Listed == h.listed {
 			f[k].MS, needs[cell] = max(f[k].MS, needs[cell]), noEarliest
 		}
 	}
 	for cell, ms := range needs {
 		if eras := len(h.eras.here); ms != noEarliest {
-			f = append(f, Need{h.terms.place, cell / eras, h.listed, h.eras.at(int32(cell % eras)).EraKey, ms})
+			f = append(f, Need{Weeks{}, h.terms.place, cell / eras, h.listed, h.eras.at(int32(cell % eras)).EraKey, ms})
 		}
 	}
 	return f
@@ -148,7 +156,7 @@ func (h skipFinder) tighten(f SkipCondition, skippable []int32) SkipCondition {
 
 // Bears reports whether the claims that were decided last meet all the needs of some skip conditions.
 func (j *Judge) Bears(claims []Claim, conditions iter.Seq[SkipCondition]) bool {
-	met := true
+	met := withinWeeks(claims, conditions)
 	j.eachSkipFinder(claims, func(h skipFinder) { met = met && h.bears(conditions) })
 	return met
 }
@@ -157,7 +165,7 @@ func (h skipFinder) bears(conditions iter.Seq[SkipCondition]) bool {
 	newest := h.newest()
 	for f := range conditions {
 		for k := range f {
-			if need := &f[k]; need.Treaty == h.terms.place && need.Listed == h.listed {
+			if need := &f[k]; need.Until == 0 && need.Treaty == h.terms.place && need.Listed == h.listed {
 				if cell, here := h.cellOfNeed(need); !here || newest[cell] < need.MS {
 					return false
 				}

@@ -12,6 +12,9 @@ func (j *Judge) standIn() {
 		if row := (rowUnder{c.Teller.Network, c.Place()}); !slices.Contains(j.rows, row) {
 			j.rows = append(j.rows, row)
 		}
+		if e.lapsed {
+			continue
+		}
 		e.doubt = when(c.Marks&didReadLater != 0, ReadsLater) | when(c.Marks&didArriveLater != 0, ArrivedLater)
 		in.Flags, j.now.standings[i] = e.doubt, j.now.standings[i]|when(c.Marks&wasRevoked != 0, isRevoked)
 		switch {

@@ -137,12 +137,13 @@ const (
 	ReasonUnsureHazard              // a hazard has a confidence of 1, which may have been meant as certainty, or the value is a misfit
 	ReasonWithheld                  // other networks have a less cautious value, for lack of home-only reports; Decide never gives it
 	ReasonBorrowedWeight            // only an issuer's weight settles it, and no credible source has told that bulletin
+	ReasonLapsed                    // an old claim has lapsed, and what had answered it no longer stands
 )
 
 // Names returns the reasons as the API spells them.
 func (r Reasons) Names() []string {
 	return namesOf(uint16(r), "contested", "pending-ruling", "unmapped", "unreadable", "unheard", "repeated-hazard",
-		"unlisted-issuer", "revoked", "overdrawn", "unknown-age", "earlier-treaty", "incomplete-summary", "unsure-hazard", "withheld", "borrowed-weight")
+		"unlisted-issuer", "revoked", "overdrawn", "unknown-age", "earlier-treaty", "incomplete-summary", "unsure-hazard", "withheld", "borrowed-weight", "lapsed")
 }
 
 // A Role is what became of a claim.
@@ -152,7 +153,7 @@ type Role uint8
 const (
 	undecided Role = iota
 
-	RoleSuperseded // not an input: see Supersedes
+	RoleSuperseded // not an input: see Supersedes and Lapser
 	RoleCopy       // not an input: another stamped copy stands for this observation
 
 	RoleSupports   // counted, and agrees with the value shown
@@ -175,6 +176,7 @@ const (
 	RoleOverdrawn    // it is no hazard, and its network is overdrawn
 	RoleAwaiting     // it is beside a row, and counts once a patch has come
 	RoleDoubt        // it has no weight, and while it is fresh it queues a fact that disagrees
+	RoleLapsed       // it stands for the old claims of its level that have its value
 )
 
 // IsInput reports whether a claim with this role belongs in the fact's list of
@@ -188,5 +190,5 @@ func (r Role) Counted() bool { return r == RoleSupports || r == RoleOpposes }
 func (r Role) String() string {
 	return [...]string{"undecided", "superseded", "copy", "supports", "opposes", "set-aside", "replaced",
 		"withdrawal", "repeat", "retelling", "revoked", "unmapped", "unreadable",
-		"ruling", "pending", "reopened", "overruled", "unauthorised", "ended", "overdrawn", "awaiting", "doubt"}[r]
+		"ruling", "pending", "reopened", "overruled", "unauthorised", "ended", "overdrawn", "awaiting", "doubt", "lapsed"}[r]
 }

@@ -16,7 +16,7 @@ import (
 const claimRoom = 4 << 10
 
 // A Pile is the claims that sources of home have standing on a fact, beyond one for each session.
-// Each bulletin, repeat and reused number leaves one for good.
+// Each bulletin, repeat and reused number leaves one, until it lapses.
 type Pile struct {
 	Own  map[string]int64 // by source; nil while each has less than is left
 	Left int64            // of twice what a replica's budget allows one source; only with Own

@@ -132,7 +132,8 @@ func TestRecordsInTheirSourcesOrderLeakNothing(t *testing.T) {
 		p.Apply([]record.Record{r})
 		p.Settle()
 	}
-	if claims, verdictRuns := held(t, p), len(p.verdictSet.verdictRuns); claims != 3 || verdictRuns != 1 {
+	// Lapsing remembers 16 values, and one for the rest. The last report is that one.
+	if claims, verdictRuns := held(t, p), len(p.verdictSet.verdictRuns); claims != 3+16 || verdictRuns != 1 {
 		t.Errorf("holding %d claims and %d verdict runs", claims, verdictRuns)
 	}
 }

@@ -203,7 +203,7 @@ func TestAWriteToABusyFactCostsOnlyItsLiveClaims(t *testing.T) {
 	const sources = 5000
 	p := New(policyWith(t, "1", inStep(), verdict.Source{Network: networks[0], Name: "source-7"})).Partition(0)
 	for i := range 2 * sources {
-		if p.Apply([]record.Record{report(tellerOf(i%2, i%sources, i%5), uint64(i), int32(10*i), "open")}); i >= sources && i%100 == 0 {
+		if p.Apply([]record.Record{report(tellerOf(i%2, i%sources, i%5), uint64(i), int32(4*i), "open")}); i >= sources && i%100 == 0 {
 			v, _ := p.Fact(p.Policy(), bridge, Span{Limit: 10})
 			if warm := liveClaims(t, p, bridge); warm > sources/10 || v.InputCount != sources {
 				t.Fatalf("%d claims were judged, for %d inputs", warm, v.InputCount)

@@ -131,6 +131,9 @@ func (w *coldWriter) put(key run.Key, maps []coldMap) {
 			w.Word(need.Era.Network)
 			w.Era(need.Era.Era)
 			w.Signed(need.MS)
+			if w.Signed(int64(need.Until)); need.Until != 0 {
+				w.Signed(int64(need.From))
+			}
 		}
 		for _, c := range m.cited {
 			if w.spokesmen[c.teller.AuthorityIndex] == nil {
@@ -167,6 +170,9 @@ func readColdMaps(c *run.Cursor, maps []coldMap) []coldMap {
 			treaty, tier := in.Number(), in.Number()
 			need := verdict.Need{Treaty: int(treaty), Tier: int(tier >> 1), Listed: tier&1 != 0}
 			need.Era.Network, need.Era.Era, need.MS = in.Word(), in.Era(), in.Signed()
+			if need.Until = int32(in.Signed()); need.Until != 0 {
+				need.From = int32(in.Signed())
+			}
 			m.condition = append(m.condition, need)
 		}
 		for range cited {

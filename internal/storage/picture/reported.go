@@ -32,7 +32,7 @@ func (p *Partition) Reported(ask Recall) (_ []record.Record, relisted bool) {
 	}
 	var e run.Entry
 	p.note(p.facts(&e, walk{logsOnly: true, leads: func(l *layer) (bool, error) { return l.HasTeller(ofFeed) }}, func() bool {
-		r.words = run.PruneClaims(e.Claims)
+		r.words = run.WithoutLapsed(run.PruneClaims(e.Claims))
 		var own *run.Claim
 		for i := range r.words {
 			if w := &r.words[i]; ofFeed(w.Teller) && w.Teller == r.Teller && (own == nil || w.Seq > own.Seq) {

@@ -23,7 +23,7 @@ func (p *Partition) Said(key answer.Key, network, source, witness string) (all [
 	p.note(err)
 	var own []run.Claim
 	boots, highest := map[string][]run.Claim{}, map[string]uint64{}
-	for _, c := range b.entry.Claims {
+	for _, c := range run.WithoutLapsed(b.entry.Claims) {
 		if t := c.Teller; t.Network == network && t.Source == source && t.WitnessName == witness && c.Lineage == verdict.FirstHand {
 			own, boots[t.Boot], highest[t.Boot] = append(own, c), append(boots[t.Boot], c), max(highest[t.Boot], c.Seq)
 		}

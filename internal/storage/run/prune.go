@@ -1,6 +1,7 @@
 package run
 
 import (
+	"bytes"
 	"cmp"
 	"math/bits"
 	"slices"
@@ -14,12 +15,22 @@ import (
 // PruneClaims leaves, in place, each of a fact's claims that can still matter,
 // once. The set is the same however the claims were divided and pruned before.
 func PruneClaims(claims []Claim) []Claim {
-	if len(claims) <= fewClaims && !shareSessions(claims) {
+	var spread verdict.Spread
+	for i := range claims {
+		spread.Add(&claims[i].Claim)
+	}
+	if len(claims) <= fewClaims && !spread.Long() && !shareSessions(claims) {
 		return claims
 	}
 	p := pruners.Get().(*pruner)
 	defer pruners.Put(p)
-	p.link(claims)
+	room := claims
+	if spread.Long() {
+		claims = p.dropLapsed(claims, true)
+		p.link(claims)
+	} else if p.link(claims); p.mayNeedSuperseded(claims) {
+		p.dropLapsed(claims, true) // which drops none
+	}
 	kept, crowded := 0, p.crowded[:0]
 	for i, next := range p.next {
 		if next == 0 { // it is its session's only claim
@@ -39,7 +50,53 @@ func PruneClaims(claims []Claim) []Claim {
 	claims = append(claims[:kept], crowded...)
 	p.crowded = crowded
 	clear(crowded)
+	for i := range room { // a reader fills in what is left of it, field by field
+		room[i].needed = false
+	}
 	return claims
+}
+
+// WithoutLapsed leaves, in place, those of all a fact's claims that have not lapsed. One that is kept only to show what has is no longer its witness's word.
+func WithoutLapsed(claims []Claim) []Claim {
+	p := pruners.Get().(*pruner)
+	defer pruners.Put(p)
+	return p.dropLapsed(claims, false)
+}
+
+// dropLapsed also notes which claims are needed. Shareable claims must lapse alike abroad, so no home-only one follows them here.
+func (p *pruner) dropLapsed(claims []Claim, keepNeeded bool) []Claim {
+	tie := func(i, k int) int {
+		a, b := claims[i].Extra.WholeDigest(), claims[k].Extra.WholeDigest()
+		return bytes.Compare(a[:], b[:])
+	}
+	for _, homeOnly := range [...]bool{false, true} {
+		if !slices.ContainsFunc(claims, func(c Claim) bool { return c.HomeOnly == homeOnly }) {
+			continue
+		}
+		kept := 0
+		for i, fate := range p.lapser.Fates(len(claims), func(i int) *verdict.Claim {
+			if c := &claims[i]; c.HomeOnly == homeOnly && c.Marks == 0 {
+				return &c.Claim
+			}
+			return nil
+		}, tie) {
+			if claims[i].needed = claims[i].needed || keepNeeded && fate&verdict.Needed != 0; fate&verdict.Lapsed == 0 || claims[i].needed {
+				claims[kept], kept = claims[i], kept+1
+			}
+		}
+		claims = claims[:kept]
+	}
+	return claims
+}
+
+// mayNeedSuperseded reports whether some session has two reports, of which lapsing may need the one that is superseded.
+func (p *pruner) mayNeedSuperseded(claims []Claim) bool {
+	for i, next := range p.next {
+		if next > 0 && (claims[i].Lineage == verdict.FirstHand || claims[next-1].Lineage == verdict.FirstHand) {
+			return true
+		}
+	}
+	return false
 }
 
 func shareSessions(claims []Claim) bool {
@@ -57,6 +114,7 @@ type pruner struct {
 	next    []int32 // by claim: one more than the next of its session, or 0
 	table   []lastClaim
 	crowded []Claim // those of the sessions that have several
+	lapser  verdict.Lapser
 }
 
 type lastClaim struct {
@@ -97,18 +155,19 @@ func pruneSession(session []Claim) []Claim {
 		}
 		return c.Ref
 	}
-	order := func(a, b *Claim) int {
-		return cmp.Or(cmp.Compare(bit(a.HomeOnly, 1), bit(b.HomeOnly, 1)), cmp.Compare(a.Lineage, b.Lineage), strings.Compare(refOf(a), refOf(b)))
-	}
-	places := make([]int32, len(session))
+	places, kins := make([]int32, len(session)), make([]verdict.Kin, len(session))
 	for i := range places {
-		places[i] = int32(i)
+		places[i], kins[i] = int32(i), verdict.KinOf(&session[i].Claim)
 	}
-	slices.SortFunc(places, func(a, b int32) int { return order(&session[a], &session[b]) })
+	order := func(x, y int32) int {
+		a, b := &session[x], &session[y]
+		return cmp.Or(cmp.Compare(bit(a.HomeOnly, 1), bit(b.HomeOnly, 1)), cmp.Compare(a.Lineage, b.Lineage), strings.Compare(refOf(a), refOf(b)), kins[x].Compare(kins[y]))
+	}
+	slices.SortFunc(places, order)
 	kept := make([]Claim, 0, len(session))
 	for len(places) > 0 {
 		from := len(kept)
-		for kept = append(kept, session[places[0]]); len(kept)-from < len(places) && order(&session[places[len(kept)-from]], &kept[from]) == 0; {
+		for kept = append(kept, session[places[0]]); len(kept)-from < len(places) && order(places[len(kept)-from], places[0]) == 0; {
 			kept = append(kept, session[places[len(kept)-from]])
 		}
 		alike := kept[from:]
@@ -137,7 +196,8 @@ func pruneFew(session []Claim) []Claim {
 		x := &session[i]
 		for k := range session {
 			if y := &session[k]; k != i && y.HomeOnly == x.HomeOnly {
-				spent[i] = spent[i] || verdict.Supersedes(&y.Claim, &x.Claim) || k < i && y.Seq == x.Seq && y.identity() == x.identity()
+				spent[i] = spent[i] || !x.needed && verdict.Supersedes(&y.Claim, &x.Claim) && verdict.KinOf(&y.Claim) == verdict.KinOf(&x.Claim) ||
+					!x.needed && (y.needed || k < i) && y.Seq == x.Seq && y.identity() == x.identity()
 			}
 		}
 	}
@@ -163,7 +223,9 @@ var judges = sync.Pool{New: func() any { return new(verdict.Judge) }}
 func pruneLarge(session []Claim) []Claim {
 	judge := judges.Get().(*verdict.Judge)
 	defer judges.Put(judge)
-	slices.SortFunc(session, func(a, b Claim) int { return cmp.Compare(a.Seq, b.Seq) })
+	slices.SortFunc(session, func(a, b Claim) int {
+		return cmp.Or(cmp.Compare(a.Seq, b.Seq), cmp.Compare(bit(b.needed, 1), bit(a.needed, 1)))
+	})
 	spent, seen := make([]bool, len(session)), map[identity]bool{}
 	claims := make([]verdict.Claim, len(session))
 	for i := range session {
@@ -175,7 +237,7 @@ func pruneLarge(session []Claim) []Claim {
 		claims[i] = c.Claim
 	}
 	for i, in := range judge.Decide(anyPolicy(), "", "", claims, func(int) record.ID { return record.ID{} }).Inputs {
-		spent[i] = spent[i] || in.Role == verdict.RoleSuperseded
+		spent[i] = spent[i] || in.Role == verdict.RoleSuperseded && !session[i].needed
 	}
 	return without(session, spent)
 }

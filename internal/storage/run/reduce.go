@@ -67,7 +67,7 @@ func (d *Reducer) addPart(records []record.Record, total record.Sum) {
 		}
 		if session < n && claims[session].Teller != r.Teller {
 			session = n
-		} else if session < n && claims[n-1].HomeOnly == r.HomeOnly && claims[n-1].PlainlySupersedes(r) {
+		} else if session < n && claims[n-1].HomeOnly == r.HomeOnly && claims[n-1].PlainlySpares(r) {
 			continue
 		}
 		c := &claims[:n+1][n]
@@ -87,7 +87,7 @@ func isSpent(x *Claim, later []Claim) bool {
 		return false
 	}
 	for i := range later[:min(len(later), most)] {
-		if y := &later[i]; y.HomeOnly == x.HomeOnly && verdict.Supersedes(&y.Claim, &x.Claim) {
+		if y := &later[i]; y.HomeOnly == x.HomeOnly && verdict.Spares(&y.Claim, &x.Claim) {
 			return true
 		}
 	}

@@ -63,6 +63,8 @@ func (n *Network) Sign(text []byte, without ...string) error {
 	if t, err := treaty.Parse(text); err == nil && t.Format >= 3 && len(behind) > 0 {
 		return fmt.Errorf("sign treaty: its format is %d, which needs every member on release 0.5.0 or later, and no word of an upgrade has come from %s",
 			t.Format, strings.Join(behind, " or "))
+	} else if err == nil && t.CheckWindows() != nil {
+		return fmt.Errorf("sign treaty: %w", t.CheckWindows())
 	}
 	docs, err := n.State.SignTreaty(n.Root, text, without...)
 	if err != nil {

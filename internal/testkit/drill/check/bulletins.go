@@ -2,6 +2,7 @@ package check
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -14,13 +15,13 @@ func (j *judgement) retiming() []*claim {
 	r := j.rule
 	if !slices.ContainsFunc(j.inputs, func(c *claim) bool {
 		live := c.lineage() == "bulletin" || c.lineage() == "first-hand" && !c.cold && (c.role != "replaced" || c.flag != "")
-		return live && !c.Revoked && (r.warning(c.value) && j.disagrees(c) || r.restricts(c.value, j.Value))
+		return live && c.standsFor == nil && !c.Revoked && (r.warning(c.value) && j.disagrees(c) || r.restricts(c.value, j.Value))
 	}) {
 		return nil
 	}
 	tellings := where(j.inputs, func(c *claim) bool { return c.lineage() == "bulletin" })
 	return where(tellings, func(x *claim) bool {
-		return x.Revoked && !unmapped(x) && !r.hazard(x.value) && slices.ContainsFunc(tellings, func(y *claim) bool {
+		return x.role == "revoked" && !unmapped(x) && !r.hazard(x.value) && slices.ContainsFunc(tellings, func(y *claim) bool {
 			return y.Extra.Bulletin == x.Extra.Bulletin && y.value == x.value && (y.role == "withdrawal" || slices.Contains(j.counted, y)) &&
 				j.coarse().leadOf([]*claim{x})(y) == 0
 		})
@@ -282,7 +283,7 @@ func (j *judgement) behindItsIssuer(x *claim) bool {
 }
 
 // bulletinsOnce is step 4.
-func (m *Model) bulletinsOnce(tellings []*claim, r rule, lends string) {
+func (m *Model) bulletinsOnce(tellings, markers []*claim, r rule, lends string) {
 	give("unmapped", where(tellings, unmapped))
 	type key struct {
 		name  string
@@ -303,6 +304,7 @@ func (m *Model) bulletinsOnce(tellings []*claim, r rule, lends string) {
 		issuer := left(named)[0].witness
 		words[issuer] = append(words[issuer], m.wordsOf(named, r)...)
 	}
+	m.weighMarkers(markers, slices.Concat(slices.Collect(maps.Values(words))...), r)
 	for issuer, issued := range groupBy(left(tellings), func(c *claim) [2]string { return c.witness }) {
 		warns := func(c *claim) bool { return r.warning(c.value) }
 		listings := where(issued, isListed)

@@ -60,6 +60,10 @@ type claim struct {
 	lowered              bool // from its issuer's class
 	lent                 bool // it has that class, which is above its teller class
 
+	standsFor         *claim // if it is a marker, the last of the claims that it stands for
+	anyNumber         bool   // it is a marker of values that are not remembered, and its rule has no hazards
+	ended, disordered bool   // see weighMarkers
+
 	weighed        []record.ID // by a ruling
 	markedReplaced bool
 }
@@ -195,7 +199,7 @@ func (k clock) lead(newest, anchors map[Era]int64, x *claim) (lead int64) {
 	return lead
 }
 
-// claims is step 1. Those that it leaves without a role are the inputs.
+// claims is steps 0 and 1. Those that it leaves without a role, and the markers, are the inputs.
 func (m *Model) claims(held []Held, r rule) []*claim {
 	var all []*claim
 	for i := range held {
@@ -218,7 +222,8 @@ func (m *Model) claims(held []Held, r rule) []*claim {
 		value                                         record.Value
 		confirms                                      bool
 	}
-	for k, group := range groupBy(all, func(c *claim) key {
+	m.lapse(all)
+	for k, group := range groupBy(left(all), func(c *claim) key {
 		k := key{era: c.era(), source: c.Source, boot: c.Boot, lineage: c.lineage(), name: c.Extra.Repeats}
 		if k.lineage == "bulletin" {
 			k.authority, k.level, k.name, k.value = c.Authority, c.Level, cmp.Or(confirmed(c), c.Extra.Bulletin), c.Value
@@ -386,13 +391,14 @@ func (m *Model) cool(inputs []*claim, r rule) {
 		class int
 	}
 	k := m.coarse()
-	for g, alike := range groupBy(firstHand, func(c *claim) kin { return kin{c.era(), c.class} }) {
+	for g, alike := range groupBy(firstHand, func(c *claim) kin { return kin{cmp.Or(c.standsFor, c).era(), c.class} }) {
 		covering := where(left(firstHand), func(y *claim) bool { return m.credible(y, r) && y.class >= g.class && y.Network == g.era.Network })
 		covering = where(covering, func(y *claim) bool { return y.Stamp.Era >= g.era.ID })
 		lead, leadOfListed := k.leadOf(covering), k.leadOf(where(covering, r.lists))
 		for _, x := range alike {
 			listsAnEnd := isOwnListing(x) && x.Extra.Until() != 0 && !r.warning(x.value)
-			x.cold = !listsAnEnd && lead(x) > r.Window.Milliseconds() && (!r.takesAnyValue() || !r.lists(x) || leadOfListed(x) > r.Window.Milliseconds())
+			timed := cmp.Or(x.standsFor, x)
+			x.cold = !listsAnEnd && lead(timed) > r.Window.Milliseconds() && (!r.takesAnyValue() || !r.lists(x) || leadOfListed(timed) > r.Window.Milliseconds())
 		}
 	}
 	give("set-aside", where(left(firstHand), func(c *claim) bool { return c.cold }))

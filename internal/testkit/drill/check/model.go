@@ -28,16 +28,16 @@ type judgement struct {
 	borrowed  bool // only a lent weight has settled it
 	overtaken func(c *claim, class int) bool
 
-	counted, heard []*claim
-	doubted        []*claim // fresh, and either flagged or of an unlisted issuer
-	rulings        []*claim // those that step 9 takes
-	retimers       []*claim // see retiming
-	settling       []*claim
-	revokedDoubts  []*claim
-	reports        []*claim // those that step 3 has left
-	listings       []*claim // those of outside feeds that step 4 has left
-	doubting       []*claim // the doubts that queue the fact
-	awaited        *record.Value
+	standing, counted, heard []*claim
+	doubted                  []*claim // fresh, and either flagged or of an unlisted issuer
+	rulings                  []*claim // those that step 9 takes
+	retimers                 []*claim // see retiming
+	settling                 []*claim
+	revokedDoubts            []*claim
+	reports                  []*claim // those that step 3 has left
+	listings                 []*claim // those of outside feeds that step 4 has left
+	doubting                 []*claim // the doubts that queue the fact
+	awaited                  *record.Value
 }
 
 // Decide returns the verdict on one fact, given all its observations.
@@ -80,7 +80,7 @@ func (m *Model) hearReports(held []Held, restores bool, lends string) (*judgemen
 		lends = "to none"
 	}
 	all := m.claims(slices.DeleteFunc(slices.Clone(held), isDoubt), j.rule)
-	j.inputs = left(all)
+	j.inputs = where(all, func(c *claim) bool { return c.role != "superseded" })
 	j.count(lends)
 	j.decideWithoutRulings()
 	j.warned = j.rule.warning(j.Value)
@@ -88,14 +88,16 @@ func (m *Model) hearReports(held []Held, restores bool, lends string) (*judgemen
 }
 
 func (j *judgement) weak(c *claim) bool {
-	return c.Revoked && !c.cold && !unmapped(c) && c.class < j.rule.CredibleClass && j.rule.hazard(c.value) && !isRuling(c) && c.lineage() != "repeat"
+	return c.Revoked && c.standsFor == nil && !c.cold && !unmapped(c) && c.class < j.rule.CredibleClass && j.rule.hazard(c.value) && !isRuling(c) && c.lineage() != "repeat"
 }
 
 // count is steps 3 to 6.
 func (j *judgement) count(lends string) {
 	isTelling := func(c *claim) bool { return c.lineage() == "bulletin" }
-	give("revoked", where(j.inputs, func(c *claim) bool { return c.Revoked }))
-	for _, c := range where(j.inputs, func(c *claim) bool { return c.Revoked && isTelling(c) && !unmapped(c) && j.rule.hazard(c.value) }) {
+	give("revoked", where(left(j.inputs), func(c *claim) bool { return c.Revoked }))
+	for _, c := range where(j.inputs, func(c *claim) bool {
+		return c.role == "revoked" && isTelling(c) && !unmapped(c) && j.rule.hazard(c.value)
+	}) {
 		asIssuer := *c
 		j.giveToIssuer(&asIssuer)
 		c.class = max(c.class, asIssuer.class)
@@ -104,14 +106,14 @@ func (j *judgement) count(lends string) {
 	j.latestOfFeeds(j.inputs, j.rule)
 	j.reports = where(left(j.inputs), func(c *claim) bool { return c.lineage() == "first-hand" })
 	j.cool(j.inputs, j.rule)
-	j.bulletinsOnce(where(left(j.inputs), isTelling), j.rule, lends)
+	j.bulletinsOnce(where(left(j.inputs), isTelling), where(j.inputs, func(c *claim) bool { return isTelling(c) && c.role == "lapsed" }), j.rule, lends)
 	j.listings = where(j.inputs, func(c *claim) bool { return isTelling(c) && isListed(c) && (c.role == "" || c.role == "withdrawal") })
 	standing := where(left(j.inputs), func(c *claim) bool { return !isRuling(c) })
 	if j.restores {
 		give("", where(j.inputs, j.weak))
 		standing = append(standing, where(j.inputs, j.weak)...)
 	}
-	j.overtaken = j.overtakenBy(standing, j.rule)
+	j.standing, j.overtaken = standing, j.overtakenBy(standing, j.rule)
 	giveUnlessAll("set-aside", standing, func(c *claim) bool { return !j.rule.Descriptive && j.overtaken(c, c.class) })
 	if j.rule.takesAnyValue() {
 		answered := j.overtakenBy(where(standing, j.rule.lists), j.rule)

@@ -13,12 +13,13 @@ func (j *judgement) causes() []*claim {
 		if c.role != "repeat" || !r.hazard(c.value) && (!r.clear(j.Value) || !r.unlisted(c.value) && !r.restricts(c.value, j.Value)) {
 			return false
 		}
-		return !j.echoes(c) && (r.warning(c.value) || !j.overtaken(c, max(c.class, 0)))
+		outlived := j.coarse().leadOf(where(j.standing, func(y *claim) bool { return j.credible(y, r) }))(c) > max(3*weekMS, r.Window.Milliseconds())
+		return (c.standsFor != nil || !j.echoes(c)) && (r.warning(c.value) && !outlived || !j.overtaken(c, max(c.class, 0)))
 	}
 	graver := func(c *claim) bool { return r.restricts(c.value, j.Value) }
 	revoked := func(c *claim) bool {
 		return c.role == "revoked" && c.lineage() != "repeat" && (!r.hazard(j.Value) || graver(c) || isRuling(c) && slices.ContainsFunc(j.counted, graver)) && c.class >= r.CredibleClass &&
-			((isRuling(c) || !c.cold) && !j.overtaken(c, c.class) || j.lapsed(c))
+			((isRuling(c) || !c.cold) && !j.overtaken(c, c.class) || j.voided(c))
 	}
 	unsure := func(c *claim) bool {
 		return r.hazard(c.value) && !r.hazard(j.Value) && c.confidence == 1 && c.class >= r.CredibleClass &&
@@ -76,7 +77,7 @@ func (j *judgement) rank(thing string, all []*claim, opened bool) {
 	if r.Descriptive {
 		j.doubting = nil
 	}
-	causes, contested := append(j.causes(), j.doubting...), j.Status == "contested"
+	causes, contested := slices.Concat(j.causes(), j.doubting, j.lapsedCauses()), j.Status == "contested"
 	stale := j.Rule == "margin" && j.mayBeStale(j.counted, r, j.Value) || !r.Descriptive && slices.ContainsFunc(j.settling, j.mayBeOver) ||
 		j.showsNoReading(supporting) || opened
 	pending := j.awaited != nil && j.Rule != "reopened" && (j.Status != "settled" || !r.agrees(j.Value, *j.awaited))

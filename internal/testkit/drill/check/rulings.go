@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -75,7 +76,11 @@ func (j *judgement) clocks() ([]*claim, map[Era]int64) {
 		_, ends := k.latest(x)
 		return (starts || ends) && !x.cold && (x.lineage() == "first-hand" && (x.role != "replaced" || x.flag != "") || x.lineage() == "bulletin" && x.role != "retelling")
 	})
-	return reports, greatest(reports, func(x *claim) (int64, bool) {
+	timed := slices.Clone(reports)
+	for i, x := range timed {
+		timed[i] = cmp.Or(x.standsFor, x)
+	}
+	return reports, greatest(timed, func(x *claim) (int64, bool) {
 		if ms, ends := k.latest(x); ends {
 			return ms - k.grain, true
 		}
@@ -135,8 +140,8 @@ func (j *judgement) spent(c *claim) bool {
 	})
 }
 
-// lapsed reports whether a revoked claim is a ruling of warning or restriction that nothing else has ended.
-func (j *judgement) lapsed(c *claim) bool {
+// voided reports whether a revoked claim is a ruling of warning or restriction that nothing else has ended.
+func (j *judgement) voided(c *claim) bool {
 	mandate := j.mandateFor(c.Thing)
 	if !isRuling(c) || !mandate.empowers(c) || !j.rule.warning(c.value) && !j.rule.restricts(c.value, j.Value) {
 		return false

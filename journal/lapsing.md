@@ -1,0 +1,57 @@
+# Letting old claims lapse
+
+**Problem.** The picture kept every claim that its own session had not superseded. After 243 storms a fact had 9 times (reference) to 12 times (`field`) the claims that it had after 20, and judging grew with them. A relay that told a bulletin a minute was in the end refused for good.
+
+Three things must hold. A store must be able to drop claims as they come, in any order, and end with the digest of one that is rebuilt. Dropping must read no policy, or a revocation would need the logs. And no fact may become less cautious in silence.
+No exact rule can be bounded: if every later report is withdrawn, any old one stands again. So something must remember that there was more, and queue the fact.
+
+## What is remembered
+
+| Option | Result |
+| --- | --- |
+| Keep each level's newest claim of each value | An earlier trial. The kept claim can be superseded later, by which time the runner-up is gone, so the order of arrival changed 73 of 300 facts. |
+| Remember nothing, and queue whenever three sources' reports do not stand | On paper. It queues young facts too. And on an attribute that takes any value, it cannot tell an old "down" from an old "muddy", so all of those are queued for ever. |
+| One follower, and the newest lapsed claim of each value | On paper. It has exact times, but must keep a superseded claim for each week, which makes a steady meter's one claim eight. One mistaken report would also cost a quiet fact its past. |
+| A separate table of values and first days | An earlier trial, round the judge. In the product it needs a new kind of entry in runs, rows, linked ids and evidence, and no ruling could name it. |
+| **Keep one real report of each value's first week, even if it is superseded** | Chosen. It is a minimum, so order cannot matter, and it goes wherever claims go. Taking the *newest* of that week means that it is seldom an extra claim. |
+
+The same trick removed the trial's narrowing of step 1, which would have changed the inputs of young facts. The judge supersedes as before. Only the store keeps a few superseded claims, which are no inputs.
+The judge applies step 0 itself, so layers that have not been merged give the same answer as those that have.
+
+A marker of reports is timed by its followers, and not by itself. The trial took four weeks of labels for four weeks. A label that is set forward would then have cut a long window to six hours, so labels between eras now count only for as much as the crossings bear out.
+Weeks replaced days, so that cold maps, which are void once more claims could lapse, last a week.
+
+## The trial's three wrong cases
+
+| Case | Mend |
+| --- | --- |
+| A name that is retold after a month looks new | A telling lapses only behind a later name of its series, and the latest lapsed name is kept. An old name then has no earliest, and one that nothing ends puts its series in doubt. Names in no series cannot be known again, so they never lapse. |
+| A revoked teller makes a hazard lapse | The marker stays in doubt until a bulletin that step 4.3 would accept has ended it. |
+| A source changes level, and its withdrawal lapses | A witness's newest withdrawal never lapses. Enrolment refuses a second level for a name, so this needs a loss or a race. A *report* at the new level still lapses, and its source's older one can then stand again. |
+
+`TestNoFactIsLessCautiousForLapsingAndInNoQueue` tells facts over months, with restarts, labels up to 50 days wrong, revocations, treaties, withdrawals, rulings and retries. A third of its tellings are of old names.
+The first version failed 8 of 100,000 seeds. One was the test's fault, whose rulings named only what lapsing showed. The rest were old names told again, which reordered an issuer's last words in ways that no marker could follow.
+I first queued only fresh tellings of old names, which left 3. Calling the whole series disordered left none.
+
+**A wrong guess.** I meant to have no cap on remembered values, thinking that a distinct text cost one claim before too. But a source that says a new text each time had one claim in all, and an old test caught it keeping a thousand.
+So a group remembers 16, and one more marker stands for any other. They are the shortest, and not the oldest, since a value's rank must not change with what arrives.
+
+## Figures
+
+Claims that a store keeps, for 100 things with 3,000 observations a storm in each network, and 4,000 sources. One seed.
+
+| Storms | 1 | 20 | 61 | 122 | 243 |
+| --- | --- | --- | --- | --- | --- |
+| Reference, before | 2,511 | 15,518 | 40,751 | 76,059 | 140,984 |
+| Reference | 2,788 | 18,027 | 24,541 | 29,045 | 36,871 |
+| `field`, before | 4,165 | 62,178 | 184,687 | 365,842 | 723,234 |
+| `field` | 4,338 | 64,816 | 81,626 | 90,676 | 103,981 |
+
+The same facts showed hazards at every point. After 243 storms the queue had 26 facts of 200 either way, and 176 of 300 on `field` against 174.
+
+**Cost.** A young picture has 4% to 16% more claims. What still grows is bulletins named like `urn:bulletin:8127-41`, whose last number is no serial: they are 39% of the reference's claims after a year. So do rulings and withdrawals.
+
+## Left open
+
+- A row shows its markers of tellings only by their followers, since release 0.4.0 calls any new mark on a telling malformed. If the only follower is a retry that was stamped in the next week, the row carries that copy, and the fact can be queued needlessly until the records come. That was 2 of 40,000 seeds.
+- Places do not lapse.
