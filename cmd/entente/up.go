@@ -23,6 +23,7 @@ func init() {
 type upCmd struct {
 	Dir      string   `required:"" type:"path" placeholder:"D" help:"Where to keep everything. Given again, it resumes."`
 	Networks []string `default:"norvale,tessaly" help:"The networks' names."`
+	Hubs     int      `placeholder:"N" help:"Link the networks only through the first N of them. By default each is linked to every other."`
 	Stores   int      `default:"3" help:"Stores in each network."`
 	Gateways int      `default:"3" help:"Gateways in each network."`
 	Zones    int      `placeholder:"N" help:"Deal each network's nodes to this many zones. By default each has its own."`
@@ -56,7 +57,7 @@ func (c *upCmd) Run(ctx context.Context) error {
 	starting, cancel := context.WithTimeout(ctx, 5*time.Minute)
 	defer cancel()
 	l, err := lab.Open(starting, lab.Config{
-		Layout: lab.Layout{Networks: c.Networks, Stores: c.Stores, Gateways: c.Gateways, Zones: c.Zones},
+		Layout: lab.Layout{Networks: c.Networks, Stores: c.Stores, Gateways: c.Gateways, Zones: c.Zones, Hubs: c.Hubs},
 		Dir:    c.Dir, Port: int(c.Port), Link: profile,
 	})
 	if err != nil {

@@ -94,7 +94,7 @@ func (d *drill) timeTreaty(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := tell(ctx, d.swarms, part.StartTraffic, fleet.Rates{Reads: d.Reads / float64(d.swarms[0].Count)}, nil); err != nil {
+	if err := d.startTraffic(ctx, fleet.Rates{Reads: d.Reads}); err != nil {
 		return err
 	}
 	start := time.Now()

@@ -34,8 +34,8 @@ func (d *drill) audit(ctx context.Context, m *Merge, polls [][]fleet.Poll) error
 		d.told.Merge(told)
 		d.report.Faults, d.report.Problems = summary, append(d.report.Problems, problems...)
 	}
-	if m.Seconds > promised.Seconds() {
-		broke("P2", fmt.Sprintf("the merge took %.0f s, and the promise is %.0f", m.Seconds, promised.Seconds()))
+	if m.slowest() > promised.Seconds() {
+		broke("P2", fmt.Sprintf("the merge took %.0f s, and the promise is %.0f", m.slowest(), promised.Seconds()))
 	}
 	// The last writes have a moment's journey left. If the stores never agree, the exports say why.
 	patient, cancel := context.WithTimeout(ctx, time.Minute+d.Soak)
@@ -54,7 +54,7 @@ func (d *drill) audit(ctx context.Context, m *Merge, polls [][]fleet.Poll) error
 			broke("P3", fmt.Sprintf("status counts %d observations of %s, whose clients saved %d", status.Observations[network], network, told))
 		}
 	}
-	if status != nil && !d.Faults && !d.KillStore && !d.KillZone && d.History == 0 && d.Soak == 0 && len(d.Resize) == 0 {
+	if status != nil && !d.Faults && !d.KillStore && !d.KillZone && !d.KillHub && d.History == 0 && d.Soak == 0 && len(d.Resize) == 0 {
 		if err := d.countFetched(ctx, &m.Check); err != nil {
 			return err
 		}

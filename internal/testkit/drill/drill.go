@@ -160,7 +160,7 @@ func (d *drill) prepare(ctx context.Context) error {
 	for _, b := range d.schedule() {
 		d.world.Steps = append(d.world.Steps, b.Step)
 	}
-	d.say("enrolling %s field nodes in %d swarms", count(int64(d.Sources*len(d.Networks))), len(d.swarms))
+	d.say("enrolling %s field nodes in %d swarms", count(int64(d.fieldNodes())), len(d.swarms))
 	if err := d.muster(ctx, false); err != nil {
 		return err
 	}

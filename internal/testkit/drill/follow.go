@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/store"
 	"example.org/entente/internal/testkit/lab"
@@ -67,6 +68,7 @@ type course struct {
 	claimed                           [stages]bool
 	claimedAt                         [stages]float64 // seconds from link-up, or 0 until it has
 	judgedAt                          float64         // likewise, until its status had the history
+	imports                           map[string]answer.Import
 	policy                            string
 	partitions                        int
 	seconds                           float64 // from link-up until it last answered
@@ -97,7 +99,7 @@ func (m *merge) followStore(ctx context.Context, n lab.Node) error {
 		// Others wait for each stage, and would wait for ever for one that its last answer lacked.
 		done, urgent := !slices.Contains(claimed[:], false), sum(s.Store.UrgentBacklog)
 		m.mu.Lock()
-		c.claimed, c.policy = claimed, s.Store.PolicyVersion
+		c.claimed, c.policy, c.imports = claimed, s.Store.PolicyVersion, s.Store.Imports
 		c.partitions, c.seconds = s.Store.Partitions, time.Since(m.linkUp).Seconds()
 		for at := range stages {
 			if claimed[at] && c.claimedAt[at] == 0 {

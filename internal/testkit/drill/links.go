@@ -3,6 +3,7 @@ package drill
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/testkit/lab"
@@ -10,16 +11,21 @@ import (
 	"example.org/entente/internal/testkit/linksim"
 )
 
-// heal brings up as many links between each two networks as were asked for.
+// heal brings up the links of all but the late networks.
 func (m *merge) heal(ctx context.Context) error {
-	var links []lab.Link
+	isLate := func(link lab.Link) bool { return slices.Contains(m.late(), link.Networks[1]) }
+	return m.lab.OnLinks(ctx, machine.Task{Verb: machine.Heal}, slices.DeleteFunc(m.linksUp(), isLate)...)
+}
+
+// linksUp returns as many links between each two networks as were asked for.
+func (m *merge) linksUp() (links []lab.Link) {
 	between := map[[2]string]int{}
 	for _, link := range m.lab.Links {
 		if between[link.Networks]++; between[link.Networks] <= m.Links {
 			links = append(links, link)
 		}
 	}
-	return m.lab.OnLinks(ctx, machine.Task{Verb: machine.Heal}, links...)
+	return links
 }
 
 // dropLinks breaks every connection at intervals, until during ends.

@@ -89,9 +89,8 @@ func (m *merge) run(ctx context.Context) (err error) {
 	if err := errors.Join(err, m.lab.Rewire(ctx, m.quality)); err != nil {
 		return err
 	}
-	perSwarm := float64(m.swarms[0].Count)
-	rates := fleet.Rates{Writes: m.Writes / perSwarm, Reads: m.Reads / perSwarm, Round: m.round}
-	if err := tell(ctx, m.swarms, part.StartTraffic, rates, nil); err != nil {
+	rates := fleet.Rates{Writes: m.Writes, Reads: m.Reads, Round: m.round}
+	if err := m.startTraffic(ctx, rates); err != nil {
 		return err
 	}
 	probes, err := m.newProbes(ctx, m.round)
@@ -111,7 +110,7 @@ func (m *merge) run(ctx context.Context) (err error) {
 	if err := m.heal(ctx); err != nil {
 		return err
 	}
-	patient, giveUp := context.WithTimeout(ctx, 3*promised)
+	patient, giveUp := context.WithTimeout(ctx, time.Duration(3+m.Late)*promised)
 	defer giveUp()
 	during, end := context.WithCancel(ctx)
 	var helpers sync.WaitGroup
@@ -191,7 +190,7 @@ func (m *merge) soak(ctx context.Context, rates fleet.Rates) error {
 	if m.Soak <= 0 && len(m.Resize) == 0 {
 		return nil
 	}
-	if err := tell(ctx, m.swarms, part.StartTraffic, rates.Again(), nil); err != nil {
+	if err := m.startTraffic(ctx, rates.Again()); err != nil {
 		return err
 	}
 	if err := m.resize(ctx); err != nil {
@@ -237,6 +236,8 @@ func (m *merge) await(ctx context.Context, things [wholeHistory][]string, pictur
 			continue
 		}
 	}()
+	m.pictures.Go(func() error { return m.bringBack(ctx) })
+	m.pictures.Go(func() error { return m.killHub(ctx) })
 	m.pictures.Go(func() error { return m.awaitPicture(ctx, urgentPicture, things[urgentPicture]) })
 	m.pictures.Go(func() error {
 		if err := m.awaitPicture(ctx, wholePicture, things[wholePicture]); err != nil {

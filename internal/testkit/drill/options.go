@@ -31,9 +31,10 @@ type Options struct {
 
 	Partitions int `group:"The storm:" placeholder:"N" help:"Give the things ids that lie in only N of the 256 partitions. With --scale N/256 those are as large as in the full storm."`
 
-	Networks  []string `default:"norvale,tessaly" group:"The networks:" help:"The networks' names."`
-	Stores    int      `default:"3" group:"The networks:" help:"Stores in each network."`
-	Gateways  int      `default:"3" group:"The networks:" help:"Gateways in each network."`
+	Networks  []string `default:"norvale,tessaly" group:"The networks:" help:"The networks' names. A number gives that many of uneven sizes, which share the storm of two."`
+	Hubs      int      `group:"The networks:" placeholder:"N" help:"Link the networks only through the first N of them. By default each is linked to every other."`
+	Stores    int      `group:"The networks:" placeholder:"N" help:"Stores in each network. The default is 3, or 1 for a number of networks."`
+	Gateways  int      `group:"The networks:" placeholder:"N" help:"Gateways in each network. The default is 3, or 1 for a number of networks."`
 	Zones     int      `group:"The networks:" placeholder:"N" help:"Deal each network's stores and gateways to this many zones. By default each has its own."`
 	Rebalance bool     `group:"The networks:" help:"Before link-up, have each network place its partitions by how many records it holds in each."`
 	Link      []string `default:"open" enum:"open,fibre,storm,satellite,thin" group:"The networks:" help:"The quality of each link: ${enum}. A list times one merge for each, from one storm."`
@@ -46,6 +47,9 @@ type Options struct {
 	KillStore   bool          `group:"During the merge:" xor:"store" help:"Kill a store at the peak."`
 	PauseStore  bool          `group:"During the merge:" xor:"store" help:"Pause a store from the peak to the end."`
 	KillZone    bool          `group:"During the merge:" xor:"store" help:"Kill one zone of the first network at the peak, for good. Needs --zones."`
+	KillHub     bool          `group:"During the merge:" xor:"store" help:"Kill every node of the first hub at the peak."`
+	Late        int           `group:"During the merge:" placeholder:"N" help:"The last N networks return one by one, after the others have merged. Needs --hubs."`
+	LateLink    string        `default:"satellite" enum:"open,fibre,storm,satellite,thin" group:"During the merge:" help:"The quality of their links."`
 	DropEvery   time.Duration `group:"During the merge:" placeholder:"20s" help:"Break every link this often."`
 	DropFor     time.Duration `default:"100ms" group:"During the merge:" help:"How long each of those breaks lasts."`
 	PauseEvery  time.Duration `group:"During the merge:" placeholder:"10s" help:"Pause some node for a second, this often, during the storm too."`
@@ -68,6 +72,8 @@ type Options struct {
 	Hosts  []string `group:"Files and machines:" placeholder:"HOST[:PORT]" help:"Run across these machines. Start the same command on each."`
 	Index  int      `group:"Files and machines:" placeholder:"I" help:"Which of --hosts this is, from 0. Machine 0 conducts and reports."`
 	Secret string   `env:"ENTENTE_DRILL_SECRET" group:"Files and machines:" help:"What the machines know each other by: 16 characters or more."`
+
+	sizes []float64 // each network's share of one side's storm, field nodes and traffic
 }
 
 // The full storm, for each network.
@@ -80,7 +86,19 @@ const (
 
 // complete checks the options, and fills in those that depend on others.
 func (o *Options) complete() error {
+	named := len(o.Networks)
+	if named == 0 {
+		return errors.New("--networks needs a number, or at least two names")
+	} else if err := o.nameNetworks(); err != nil {
+		return err
+	}
 	switch {
+	case o.KillHub && (o.Hubs < 2 || o.Late > 0):
+		return errors.New("--kill-hub needs --hubs of at least 2, and does not go with --late")
+	case o.Late < 0 || o.Late > 0 && (o.Hubs < 1 || o.Late > len(o.Networks)-o.Hubs || o.DropEvery != 0 || o.Until == "picture"):
+		return errors.New("--late needs --hubs, counts no hub, and goes with neither --drop-every nor --until picture")
+	case o.Hubs > 0 && o.Faults:
+		return errors.New("--faults needs a link between every two networks, so it does not go with --hubs")
 	case !(o.Scale >= 1e-5 && o.Scale <= 100):
 		return errors.New("--scale must be from 0.00001 to 100")
 	case o.Step < time.Minute || o.Step > 36*time.Hour:
@@ -144,6 +162,9 @@ func (o *Options) complete() error {
 	}
 	if o.Writes < 0 {
 		o.Writes = max(50, fullWrites*min(1, o.Scale/0.1))
+		if named == 1 {
+			o.Writes /= float64(len(o.Networks) - 1) // so that as many are delivered as between two
+		}
 	}
 	if o.Reads < 0 {
 		o.Reads = o.Writes / 5
@@ -152,14 +173,23 @@ func (o *Options) complete() error {
 }
 
 func (o *Options) layout() lab.Layout {
-	return lab.Layout{Networks: o.Networks, Stores: o.Stores, Gateways: o.Gateways, Zones: o.Zones}
+	return lab.Layout{Networks: o.Networks, Stores: o.Stores, Gateways: o.Gateways, Zones: o.Zones, Hubs: o.Hubs}
 }
 
 func (o *Options) workload(network int) storm.Workload {
+	const fewestSources = 5
+	size := o.sizes[network]
 	return storm.Config{
-		Seed: o.Seed, Network: network, Sources: o.Sources, MoreStorms: o.Storms - 1, Linked: o.Linked, Partitions: o.Partitions,
-		Things: int(math.Round(fullThings * o.Scale)), Observations: int(math.Round(fullObservations * o.Scale)),
+		Seed: o.Seed, Network: network, Sources: max(int(float64(o.Sources)*size), min(o.Sources, fewestSources)), MoreStorms: o.Storms - 1, Linked: o.Linked, Partitions: o.Partitions,
+		Things: int(math.Round(fullThings * o.Scale)), Observations: max(1, int(math.Round(fullObservations*o.Scale*size))),
 	}.With(o.Workload)
+}
+
+func (o *Options) fieldNodes() (n int) {
+	for network := range o.Networks {
+		n += o.workload(network).Sources
+	}
+	return n
 }
 
 // A beat is a step of the storm, and what comes before it.

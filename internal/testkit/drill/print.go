@@ -14,6 +14,9 @@ func (r *Report) Print(w io.Writer) {
 	}
 	fmt.Fprintf(w, "\nThe storm (%s, scale %g, seed %d)\n", r.Workload, r.Scale, r.Seed)
 	line("networks", "%s; %d stores and %d gateways each", strings.Join(r.Networks, ", "), r.Stores, r.Gateways)
+	if r.Hubs > 0 {
+		line("linked through", "%s", strings.Join(r.Networks[:r.Hubs], ", "))
+	}
 	if r.Machines > 1 {
 		line("machines", "%d", r.Machines)
 	} else {
@@ -65,6 +68,9 @@ type lineFunc = func(label, format string, args ...any)
 func (r *Report) printMerge(m *Merge, line lineFunc) {
 	bytes := func(label string, n int64, wireSeconds, seconds float64) {
 		text := fmt.Sprintf("%s, or %.2f for each observation of the cut", count(n), share(n, r.Storm.DuringCut))
+		if len(r.Networks) > 2 {
+			text += fmt.Sprintf(" (%.2f for each delivery)", share(n, r.Storm.DuringCut*int64(len(r.Networks)-1)))
+		}
 		if wireSeconds > 0 {
 			text += fmt.Sprintf("; %.2f s on the wire, and it took %.2f times that", wireSeconds, seconds/wireSeconds)
 		}
@@ -87,6 +93,12 @@ func (r *Report) printMerge(m *Merge, line lineFunc) {
 			line("the median store", "%v", m.MedianStore)
 		}
 		bytes("link bytes", m.LinkBytes, m.WireSeconds, m.Seconds)
+	}
+	if len(m.Returns) > 0 {
+		line("the others imported", "in %.2f s", m.EarlySeconds)
+	}
+	for _, back := range m.Returns {
+		line("on its return", "%v", back)
 	}
 	if m.SummaryBytes > 0 {
 		bytes("summaries and patches", m.SummaryBytes, 0, 0)

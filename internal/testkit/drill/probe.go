@@ -29,12 +29,19 @@ type probes struct {
 func (d *drill) newProbes(ctx context.Context, round int) (*probes, error) {
 	p := &probes{told: check.Tally{}}
 	p.given, p.abandon = context.WithCancel(ctx)
-	for i := range d.world.Networks {
+	// Only networks that are linked throughout take part.
+	var probed []int
+	for i, n := range d.world.Networks[:len(d.world.Networks)-d.Late] {
+		if !d.doomed(n.Name) {
+			probed = append(probed, i)
+		}
+	}
+	for at, i := range probed {
 		lives, err := fleet.NewLive(ctx, &d.world, i, &d.clock, fmt.Sprint("probe.", round), 1)
 		if err != nil {
 			return nil, err
 		}
-		reader, err := client.New(d.world.Networks[(i+1)%len(d.world.Networks)].Access)
+		reader, err := client.New(d.world.Networks[probed[(at+1)%len(probed)]].Access)
 		if err != nil {
 			return nil, err
 		}
@@ -46,8 +53,11 @@ func (d *drill) newProbes(ctx context.Context, round int) (*probes, error) {
 // run starts probes until during ends, and waits for them all to cross.
 func (p *probes) run(during context.Context) {
 	var all sync.WaitGroup
+	const atOnce = 2 // networks, in turn
 	for n := 0; n == 0 || host.Sleep(during, 200*time.Millisecond); n++ {
-		for i, writer := range p.writers {
+		for turn := range min(atOnce, len(p.writers)) {
+			i := (n*atOnce + turn) % len(p.writers)
+			writer := p.writers[i]
 			batch := writer.Observe(client.Observation{
 				Thing: fmt.Sprintf("road/probe-%s-%d", writer.Network, n), Attribute: "status", Value: client.Text("open"),
 			})

@@ -49,6 +49,7 @@ type Setting struct {
 	Seed       uint64        `json:"seed"`
 	Workload   storm.Variant `json:"workload"`
 	Networks   []string      `json:"networks"`
+	Hubs       int           `json:"hubs,omitempty"`
 	Stores     int           `json:"stores"`
 	Gateways   int           `json:"gateways"`
 	FieldNodes int           `json:"field_nodes"`
@@ -87,7 +88,10 @@ type Merge struct {
 	LastThing            string  `json:"last_thing,omitempty"` // whose answer held a picture's time back
 	PictureWireSeconds   float64 `json:"picture_wire_seconds,omitempty"`
 
-	Phases      []Phase    `json:"phases,omitempty"`
+	Phases       []Phase  `json:"phases,omitempty"`
+	EarlySeconds float64  `json:"early_seconds,omitempty"` // until all but the late networks had imported each other's reports
+	Returns      []Return `json:"returns,omitempty"`
+
 	LastStores  []Finisher `json:"last_stores,omitempty"` // to finish importing, the last first
 	MedianStore *Finisher  `json:"median_store,omitempty"`
 
@@ -184,8 +188,8 @@ func (c *Check) take(f *check.Figures) {
 
 func newReport(o *Options) *Report {
 	return &Report{Cores: runtime.NumCPU(), Setting: Setting{
-		Scale: o.Scale, Seed: o.Seed, Workload: o.Workload, Networks: o.Networks, Stores: o.Stores, Gateways: o.Gateways,
-		FieldNodes: o.Sources * len(o.Networks), Things: o.workload(0).Things, Machines: max(1, len(o.Hosts)),
+		Scale: o.Scale, Seed: o.Seed, Workload: o.Workload, Networks: o.Networks, Hubs: o.Hubs, Stores: o.Stores, Gateways: o.Gateways,
+		FieldNodes: o.fieldNodes(), Things: o.workload(0).Things, Machines: max(1, len(o.Hosts)),
 	}}
 }
 

@@ -75,12 +75,18 @@ func (m *merge) trueMS(network string, t time.Time) int64 {
 func (m *merge) reached(at stage, network string, imports map[string]answer.Import) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	for partner, mark := range m.marks {
-		if asOf := at.watermark(imports[partner]); partner != network && (asOf == nil || asOf.Before(mark) || precedes(at.era(imports[partner]), m.markEras[partner])) {
+	for partner := range m.marks {
+		if partner != network && !m.passes(at, partner, imports) {
 			return false
 		}
 	}
 	return true
+}
+
+// passes reports whether a stage's watermark for one partner has passed link-up. The caller holds m.mu.
+func (m *merge) passes(at stage, partner string, imports map[string]answer.Import) bool {
+	asOf := at.watermark(imports[partner])
+	return asOf != nil && !asOf.Before(m.marks[partner]) && !precedes(at.era(imports[partner]), m.markEras[partner])
 }
 
 // arrive notes that a stage has taken until now.
@@ -114,7 +120,7 @@ func (m *merge) awaitCourses(ctx context.Context, network string, wanted func(fi
 func (m *merge) awaitPicture(ctx context.Context, at stage, things []string) error {
 	if err := each(m.lab.Order, func(i int, network string) error {
 		err := m.awaitCourses(ctx, network, func(_, c *course) bool { return c.claimed[at] })
-		if err == nil && len(things) > 0 {
+		if err == nil && len(things) > 0 && !m.doomed(network) {
 			m.glimpsing.Go(func() error { return m.glimpse(ctx, i, at, things) })
 		}
 		return err

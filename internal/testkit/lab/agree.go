@@ -42,7 +42,7 @@ func (l *Lab) Connect(ctx context.Context) error {
 		for i, status := range all {
 			for partner, point := range status.Imports {
 				// An operator may have paused a link before the lab last stopped.
-				if point.Link != "paused" && !l.Resumed && (point.AsOf == nil || point.Link != "up") {
+				if point.Link != "paused" && !l.Resumed && (point.AsOf == nil || point.Link != "up" && l.linked(stores[i].Network, partner)) {
 					return fmt.Errorf("%s has yet to hear from %s", stores[i].Name, partner)
 				}
 			}
@@ -50,6 +50,11 @@ func (l *Lab) Connect(ctx context.Context) error {
 		return nil
 	})
 	return err
+}
+
+func (c *Cluster) linked(a, b string) bool {
+	_, err := c.Between(a, b)
+	return err == nil
 }
 
 // A View is what one store shows.

@@ -162,6 +162,11 @@ func (l *Lab) wire(ctx context.Context, links []Link) error {
 	l.mu.Lock()
 	profile := l.profile
 	l.mu.Unlock()
+	return l.Wire(ctx, profile, links...)
+}
+
+// Wire is Rewire for some links.
+func (l *Lab) Wire(ctx context.Context, profile linksim.Profile, links ...Link) error {
 	return each(links, func(_ int, link Link) error {
 		return l.OnLinks(ctx, machine.Task{Verb: machine.Wire, Address: link.Entrance, Addresses: []string{link.Target}, Link: &profile}, link)
 	})

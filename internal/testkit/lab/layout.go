@@ -1,6 +1,7 @@
 package lab
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net"
@@ -16,6 +17,7 @@ type Layout struct {
 	Networks         []string
 	Stores, Gateways int // in each network
 	Zones            int // to which those are dealt; 0 gives each its own
+	Hubs             int // how many of the first networks are linked to all, while the rest are linked only to those; 0 links every two
 }
 
 // Check says why no lab can have this layout.
@@ -28,6 +30,8 @@ func (l Layout) Check() error {
 		return errors.New("two networks have the same name")
 	case l.Stores < 1 || l.Gateways < 1:
 		return errors.New("a network needs at least one store and one gateway")
+	case l.Hubs < 0 || l.Hubs > len(l.Networks):
+		return errors.New("there cannot be more hubs than networks")
 	case l.Zones < 0 || l.Zones > l.Stores:
 		return errors.New("each zone needs a store")
 	case l.Stores > maxNodes || l.Gateways > maxNodes || l.nodes() > 2*maxNodes:
@@ -40,8 +44,12 @@ func (l Layout) nodes() int { return len(l.Networks) * (l.Stores + l.Gateways) }
 
 // Ports is how many a lab on one machine needs.
 func (l Layout) Ports() int {
-	return 2*l.nodes() + len(l.Networks)*(len(l.Networks)-1)/2*l.Gateways
+	hubs := len(l.hubs())
+	return 2*l.nodes() + (hubs*(hubs-1)/2+hubs*(len(l.Networks)-hubs))*l.Gateways
 }
+
+// hubs returns the networks that are linked to all others.
+func (l Layout) hubs() []string { return l.Networks[:cmp.Or(l.Hubs, len(l.Networks))] }
 
 // A Site is a computer that hosts nodes, on ports from Port upward.
 type Site struct {
@@ -76,7 +84,7 @@ func (l Layout) place(sites []Site) *Cluster {
 	for i := range c.Nodes {
 		c.Nodes[i].Address = address(c.Nodes[i].Site)
 	}
-	for i, a := range l.Networks {
+	for i, a := range l.hubs() {
 		for _, b := range l.Networks[i+1:] {
 			far := c.Select(b, Gateway)
 			for g, near := range c.Select(a, Gateway) {
