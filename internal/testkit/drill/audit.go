@@ -61,7 +61,12 @@ func (d *drill) audit(ctx context.Context, m *Merge, polls [][]fleet.Poll) error
 	}
 	findings, orders := make([]*check.Findings, len(d.lab.Order)), make([]fleet.Order, len(d.lab.Order))
 	if err := each(d.lab.Order, func(i int, _ string) (err error) {
-		findings[i], orders[i], err = d.examine(ctx, i, polls[i])
+		// Two networks with no link may cross after the merge. The model and the answers must have had the same crossings.
+		for changed := true; changed && err == nil; {
+			if findings[i], orders[i], err = d.examine(ctx, i, polls[i]); err == nil {
+				changed, err = d.crossedSince(ctx, i, orders[i])
+			}
+		}
 		return err
 	}); err != nil {
 		return err
@@ -149,6 +154,20 @@ func (d *drill) examine(ctx context.Context, network int, polls []fleet.Poll) (*
 		return nil
 	})
 	return found, fleet.Order{Of: timeline.NewOrder(*evidence)}, err
+}
+
+// crossedSince reports whether a network now has another order than the one given.
+func (d *drill) crossedSince(ctx context.Context, network int, was fleet.Order) (bool, error) {
+	operator, err := client.New(d.world.Networks[network].Access)
+	if err != nil {
+		return false, err
+	}
+	defer operator.Close()
+	evidence, err := operator.Crossings(ctx)
+	if err != nil {
+		return false, fmt.Errorf("read crossings: %w", err)
+	}
+	return timeline.NewOrder(*evidence).Digest() != was.Of.Digest(), nil
 }
 
 // pollsOf keeps the glimpses that one swarm checks. To send all to each would grow with the square of a drill.
