@@ -28,8 +28,10 @@ type treatyCmd struct {
 	Preview treatyPreviewCmd `cmd:"" help:"List the facts that a treaty file would change."`
 	Sign    treatySignCmd    `cmd:"" help:"Sign a treaty file."`
 	Refuse  treatyRefuseCmd  `cmd:"" help:"Refuse a draft, or withdraw from one."`
+	Join    treatyJoinCmd    `cmd:"" help:"Ask to be admitted under a treaty that names registrars."`
+	Admit   treatyAdmitCmd   `cmd:"" help:"Sign a newcomer's admission, as a registrar."`
 	Adopt   treatyAdoptCmd   `cmd:"" help:"Take in partners' signatures and refusals from their public files."`
-	Status  treatyStatusCmd  `cmd:"" help:"List versions and drafts, and who has signed each."`
+	Status  treatyStatusCmd  `cmd:"" help:"List versions, drafts and admissions, and who has signed each."`
 	Show    treatyShowCmd    `cmd:"" help:"Print the text of a version or draft."`
 }
 
@@ -61,7 +63,7 @@ func (c *treatyDraftCmd) Run(ctx context.Context) error {
 			if err != nil {
 				return err
 			}
-			if anchor.Network == s.Name() || slices.Contains(s.State.Partners(), anchor.Network) {
+			if anchor.Network == s.Name() || slices.Contains(s.State.Partners(), anchor.Network) && !s.State.IsAdmitted(anchor.Network) {
 				return fmt.Errorf("%s: %s is a member already", path, anchor.Network)
 			}
 			joiners = append(joiners, treaty.Member{Name: anchor.Network, RootKey: anchor.String()})
@@ -142,8 +144,8 @@ func (g *governed) vote(ctx context.Context, path string, act func(n *admin.Netw
 		if err := act(n, text); err != nil {
 			return "", err
 		}
-		return fmt.Sprintf("%s\nGive %s to each member that has no link to you.",
-			standing(n.State.Draft(treaty.Digest(text))), filepath.Join(g.Folder, n.PublicFile())), nil
+		d := n.State.Draft(treaty.Digest(text))
+		return fmt.Sprintf("%s%s\nGive %s to each member that has no link to you.", standing(d), lapsing(n.State, d), filepath.Join(g.Folder, n.PublicFile())), nil
 	})
 }
 
@@ -224,7 +226,10 @@ func treatyStatus(state *metadata.State) string {
 		lines = append(lines, "No treaty is in force.")
 	}
 	for _, d := range state.Drafts() {
-		lines = append(lines, standing(d))
+		lines = append(lines, standing(d)+lapsing(state, d))
+	}
+	for _, a := range state.Applications() {
+		lines = append(lines, applicationStanding(state, a))
 	}
 	for _, alarm := range state.Alarms() {
 		lines = append(lines, "Alarm: "+alarm)

@@ -53,6 +53,9 @@ func termsOf(state *metadata.State) terms {
 			t.rosters ^= xxh3.HashString(string(id))
 		}
 	}
+	for _, a := range state.Applications() {
+		t.votes += 1 + len(a.Signed)
+	}
 	for _, d := range state.Drafts() {
 		if slices.Contains(d.Signed, state.Home()) {
 			t.votes++

@@ -151,6 +151,9 @@ func (s *builder) derive(changed func(kind string) bool) {
 	if overdrafts || changed(kindStatement) || changed(kindShare) {
 		s.deriveSharing()
 	}
+	if overdrafts || changed(kindStatement) || changed(kindPause) {
+		s.deriveCatchUps()
+	}
 	s.trimWaiting()
 	s.list = sync.OnceValue(func() []Held {
 		list := make([]Held, 0, len(s.held))

@@ -22,6 +22,8 @@ const (
 	kindTreaty           = "treaty"
 	kindSignature        = "treaty-signature"
 	kindRefusal          = "treaty-refusal"
+	kindJoinRequest      = "join-request"
+	kindAdmission        = "admission"
 	kindMap              = "map"
 	kindRoster           = "roster"
 	kindSettled          = "settled"
@@ -80,6 +82,8 @@ var kinds = []kind{
 	{name: kindTreaty, newBody: fresh[treatyText], byRoot: true, founding: true, lasting: true, budgetMiB: 8, vital: true},
 	{name: kindSignature, newBody: fresh[vote], byRoot: true, founding: true, lasting: true, budgetMiB: 1, vital: true},
 	{name: kindRefusal, newBody: fresh[vote], byRoot: true, founding: true, lasting: true, budgetMiB: 1, vital: true},
+	{name: kindJoinRequest, newBody: fresh[joinRequest], byRoot: true, founding: true, lasting: true, budgetMiB: 1, vital: true},
+	{name: kindAdmission, newBody: fresh[admission], byRoot: true, founding: true, lasting: true, budgetMiB: 1, vital: true},
 	{name: kindMap, newBody: fresh[layout], byRoot: true, places: true, homeOnly: true},
 	{name: kindRoster, newBody: fresh[layout], byRoot: true, places: true, budgetMiB: 8, vital: true},
 	{name: kindSettled, newBody: fresh[settled], byStore: true, budgetMiB: 4, vital: true},
@@ -153,9 +157,9 @@ func (h Held) Revokes() bool { return h.Kind == kindRevocation }
 // Governs reports whether the document is anything but a Statement.
 func (h Held) Governs() bool { return h.Kind != kindStatement && h.Kind != kindMemo }
 
-// OfTreaty reports whether the document is a treaty's text, or a signature or refusal of one.
+// OfTreaty reports whether the document is a treaty's text, a signature or refusal of one, or part of an admission under one.
 func (h Held) OfTreaty() bool {
-	return h.Kind == kindTreaty || h.Kind == kindSignature || h.Kind == kindRefusal
+	return h.Kind == kindTreaty || h.Kind == kindSignature || h.Kind == kindRefusal || h.Kind == kindJoinRequest || h.Kind == kindAdmission
 }
 
 func (e *entry) rules() *kind { return &kinds[e.rank] }

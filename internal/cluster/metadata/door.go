@@ -130,6 +130,9 @@ func (s *builder) door(e *entry) error {
 	if word, ok := e.body.(*settled); ok && e.way == overLink && e.Anchor == s.home && !s.before.bearsOut(word, s.before.signed) {
 		return errNotMoved
 	}
+	if s.before.takesAName(e) {
+		return errNameTaken
+	}
 	if end, ok := e.body.(*rotationEnd); ok && !agreesWith(s.before, end) {
 		return errElsewhere
 	}
@@ -170,6 +173,8 @@ func treatyOf(e *entry) (digest string) {
 	case *treatyText:
 		return b.digest
 	case *vote:
+		return b.Treaty
+	case *joinRequest:
 		return b.Treaty
 	}
 	return ""

@@ -14,7 +14,7 @@ func (s *State) GoverningDocuments(homeOnly bool) []Document {
 		case *vote:
 			draft = s.Draft(body.Treaty)
 		case *control:
-			return false
+			return h.Kind == kindPause && s.IsAdmitted(body.Partner) && s.counts(s.held[h.ID])
 		case *shareRule:
 			return h.Anchor == s.home || s.counts(s.held[h.ID])
 		case *homeRevocation:

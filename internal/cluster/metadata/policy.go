@@ -12,7 +12,7 @@ import (
 	"example.org/entente/internal/model/verdict"
 )
 
-// PolicyVersion digests all that a verdict depends on besides observations: the rule, the treaty,
+// PolicyVersion digests all that a verdict depends on besides observations: the rule, the treaty, the admissions,
 // the revocations, the crossings, who is overdrawn or was forged, the feeds that were loaded apart, and the sharing rules.
 // Nothing in it says whose State it is.
 func (s *State) PolicyVersion(order *timeline.Order) string {
@@ -54,13 +54,21 @@ func (s *State) PolicyVersionOf(rule int, order *timeline.Order) string {
 	if s.sharing != nil {
 		parts = append(parts, s.sharing.Digest())
 	}
+	if admissions := s.admissionsDigested(); len(admissions) > 0 {
+		parts = append(parts, admissions, s.allBehind())
+	}
 	sum := sha256.Sum256(wire.MustMarshal(parts))
 	return hex.EncodeToString(sum[:16])
 }
 
 // earlier returns the treaties that were in force before, and those of them that are no ancestors of the present one.
+// The first that has admitted anybody is also there as it was signed, since it was in force before they joined.
 func (s *State) earlier() (all, own []*treaty.Treaty) {
+	admits := false
 	for _, d := range s.history {
+		if !admits && len(d.admitted) > 0 && (d == s.inForce || d.Status == Superseded) {
+			all, admits = append(all, d.text.treaty), true
+		}
 		if d == s.inForce {
 			continue
 		}

@@ -26,6 +26,9 @@ const protocolStatement = "protocol"
 // or drive, so a middleman can delay the news of an upgrade and cannot take it back. A member also speaks the version before its own.
 func (s *State) StatedProtocol(network string) Protocol {
 	stated := Protocol2
+	if s.IsAdmitted(network) {
+		stated = Protocol3 // no earlier release could have asked to join
+	}
 	for _, e := range s.byKind[kindSignature] {
 		if e.Anchor == s.members[network] {
 			stated = max(stated, e.body.(*vote).Protocol)

@@ -83,7 +83,7 @@ func (s *State) ShareRules() []Document {
 	return s.documents(func(h Held) bool { return h.Kind == kindShare })
 }
 
-// MarksOf returns home's. Every fact is partial if the members count the reports of a former one, and cannot pass them on to home.
+// MarksOf returns home's. Every fact is partial if the members count the reports of a former one, and cannot pass them on to home, or if home is Behind.
 func MarksOf(s *State) sharing.Marks {
 	home := s.Home()
 	outOfReach := func(former string) bool {
@@ -93,7 +93,7 @@ func MarksOf(s *State) sharing.Marks {
 		holders := slices.DeleteFunc(slices.Clone(s.others), func(network string) bool { return network == former })
 		return s.confined[former] || !s.sharing.Relayable(former, holders...)
 	}
-	if slices.ContainsFunc(s.others, outOfReach) {
+	if behind, _ := s.Behind(home); behind || slices.ContainsFunc(s.others, outOfReach) {
 		return s.sharing.Marks(home).AllPartial()
 	}
 	return s.sharing.Marks(home)

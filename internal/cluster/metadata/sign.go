@@ -119,7 +119,7 @@ func (s *State) checkNames(draft *treatyText, texts map[string]*treatyText) erro
 			}
 		}
 	}
-	for _, a := range slices.Concat(draft.anchors, slices.SortedFunc(maps.Values(s.members), compareAnchors)) {
+	for _, a := range slices.Concat(draft.anchors, slices.SortedFunc(maps.Values(s.members), compareAnchors), s.newcomers(s.trustedTreaties())) {
 		if other, named := last[a.Network]; named && other != a {
 			return fmt.Errorf("the name %s has belonged to a member with another root key; a network that is founded again needs a new name", a.Network)
 		}

@@ -43,6 +43,7 @@ type State struct {
 	provoked   map[string]int
 	sharing    *sharing.Rules
 	statedMaps map[string][]mapInForce
+	catchUps   map[string]catchUp
 	spells
 }
 

@@ -73,23 +73,35 @@ const (
 type Draft struct {
 	Digest, Status string
 	Text           []byte
-	Treaty         *treaty.Treaty
+	Treaty         *treaty.Treaty // with the members that it has by admission
 	// Signed and Unsigned divide the networks that must sign: its members and its parent's.
 	Signed, Unsigned []string
 	// Without has those of its parent's members that it leaves out, and does not wait for.
 	Without  []string
 	Refusals map[string]string // network -> reason
 
-	text     *treatyText
-	complete bool
+	text        *treatyText
+	signedByAll bool
+	complete    bool // and home is among them
+
+	admitted  []*Application
+	names     map[string]trust.Anchor // see deriveAdmissions
+	carriesOn bool                    // see treatyText.carriesOn
+}
+
+// outranks reports whether a draft comes into force in place of another, which may be nil, and whose version is no higher.
+// Two versions of one number are both complete only if a member signed what it had refused. A refusal cannot undo a treaty, but it does decide between them.
+func (d *Draft) outranks(other *Draft) bool {
+	return other == nil || d.Treaty.Version > other.Treaty.Version || len(d.Refusals) < len(other.Refusals)
 }
 
 type treaties struct {
-	drafts   []*Draft // by version, then digest
-	inForce  *Draft
-	members  map[string]trust.Anchor // home, and all who are or were members
-	others   []string                // members but home, sorted
-	partners []string
+	drafts       []*Draft // by version, then digest
+	inForce      *Draft
+	applications []*Application
+	members      map[string]trust.Anchor // home, and all who are or were members
+	others       []string                // members but home, sorted
+	partners     []string
 	// history has the treaty in force, its ancestors, and those that bound home before it joined them, by version.
 	history []*Draft
 	// confined has the former members that never agreed to go on sharing with whoever joins.
@@ -105,10 +117,10 @@ func (s *State) texts() map[string]*treatyText {
 	return texts
 }
 
-// signedLineage returns the digests of the treaties that home has signed, and of their ancestors.
+// signedLineage returns the digests of the treaties that home has signed or asked to join, and of their ancestors.
 func (s *State) signedLineage() map[string]bool {
 	texts, digests := s.texts(), map[string]bool{}
-	for _, e := range s.byKind[kindSignature] {
+	for _, e := range slices.Concat(s.byKind[kindSignature], s.byKind[kindJoinRequest]) {
 		for digest := treatyOf(e); e.Anchor == s.home && digest != "" && !digests[digest]; {
 			if digests[digest] = true; texts[digest] != nil {
 				digest = texts[digest].treaty.Parent
@@ -118,10 +130,15 @@ func (s *State) signedLineage() map[string]bool {
 	return digests
 }
 
-// strangers returns the networks not yet taken in that are named by a treaty
-// which home signed, or by its ancestors. Nobody else can make a network known.
+// strangers returns the networks not yet taken in that are named by a trusted treaty,
+// or admitted under one. Nobody else can make a network known.
 func (s *builder) strangers() []trust.Anchor {
-	signed, found := s.signedLineage(), map[trust.Anchor]bool{}
+	signed, found := s.trustedTreaties(), map[trust.Anchor]bool{}
+	for _, anchor := range s.newcomers(signed) {
+		if s.parties[anchor] == nil {
+			found[anchor] = true
+		}
+	}
 	for digest, t := range s.texts() {
 		for _, anchor := range t.anchors {
 			if signed[digest] && s.parties[anchor] == nil {
@@ -216,20 +233,26 @@ func (s *builder) deriveTreaties() {
 			// Otherwise a draft for a network that never answers would bind its signers for ever.
 			d.Status = Withdrawn
 		}
-		d.complete = err == nil && len(d.Unsigned) == 0 && slices.Contains(signers, s.home)
+		d.signedByAll = err == nil && len(d.Unsigned) == 0
+		d.complete = d.signedByAll && slices.Contains(signers, s.home)
 		s.drafts = append(s.drafts, d)
 	}
 	slices.SortFunc(s.drafts, func(a, b *Draft) int {
 		return cmp.Or(a.Treaty.Version-b.Treaty.Version, strings.Compare(a.Digest, b.Digest))
 	})
-	// Two versions of one number are both complete only if a member signed what it
-	// had refused. A refusal cannot undo a treaty, but it does decide between them.
+	s.deriveAdmissions(signatures)
+	followed, ended := s.followed()
 	for _, d := range s.drafts {
-		if f := s.inForce; d.complete && (f == nil || d.Treaty.Version > f.Treaty.Version || len(d.Refusals) < len(f.Refusals)) {
+		if d.complete && !slices.Contains(ended, d) && d.outranks(s.inForce) {
 			s.inForce = d
 		}
 	}
+	// An admitted member that signs a treaty has been made a founder by it, or has left by it.
+	if s.inForce == nil || slices.Contains(s.lineage(followed), s.inForce) {
+		s.inForce = followed
+	}
 	s.deriveLineage()
+	s.settleApplications()
 }
 
 func (s *builder) deriveLineage() {
@@ -238,14 +261,16 @@ func (s *builder) deriveLineage() {
 		return
 	}
 	for _, d := range s.drafts {
-		if (d.Status == Waiting || d.Status == Withdrawn || d.complete) && d.Treaty.Version <= s.inForce.Treaty.Version {
+		if d.complete || (d.Status == Waiting || d.Status == Withdrawn) && d.Treaty.Version <= s.inForce.Treaty.Version {
 			d.Status = Overtaken
 		}
 	}
 	var child *Draft
 	for d := s.inForce; d != nil; child, d = d, s.Draft(d.Treaty.Parent) {
 		d.Status, s.budgetScale = Superseded, max(s.budgetScale, d.Treaty.BudgetScale)
-		s.takeIntoHistory(d, func(network string) bool { return child == nil || slices.Contains(child.Signed, network) })
+		s.takeIntoHistory(d, func(network string) bool {
+			return child == nil || child.carriesOn || slices.Contains(child.Signed, network)
+		})
 	}
 	for _, last := range slices.Backward(s.drafts) {
 		for d := last; last.complete && d != nil && !slices.Contains(s.history, d); d = s.Draft(d.Treaty.Parent) {
@@ -255,8 +280,8 @@ func (s *builder) deriveLineage() {
 	s.history = slices.DeleteFunc(slices.Clone(s.drafts), func(d *Draft) bool { return !slices.Contains(s.history, d) })
 	s.inForce.Status = InForce
 	s.others = slices.DeleteFunc(slices.Sorted(maps.Keys(s.members)), func(network string) bool { return network == s.Home() })
-	if slices.Contains(s.inForce.text.anchors, s.home) {
-		for _, a := range s.inForce.text.anchors {
+	if anchors := s.inForce.anchors(); slices.Contains(anchors, s.home) {
+		for _, a := range anchors {
 			if a != s.home {
 				s.partners = append(s.partners, a.Network)
 			}
@@ -265,10 +290,10 @@ func (s *builder) deriveLineage() {
 	}
 }
 
-// takeIntoHistory is called for the newest first. agreed says which of a treaty's members signed what came after it.
+// takeIntoHistory is called for the newest first. agreed says which of a treaty's members signed what came after it, or agreed beforehand, as all do under one that admits newcomers.
 func (s *treaties) takeIntoHistory(d *Draft, agreed func(network string) bool) {
 	s.history = append(s.history, d)
-	for _, a := range d.text.anchors {
+	for _, a := range d.anchors() {
 		if _, named := s.members[a.Network]; !named {
 			s.members[a.Network], s.confined[a.Network] = a, !agreed(a.Network)
 		}

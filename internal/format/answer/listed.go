@@ -23,7 +23,7 @@ type FeedPage struct {
 	Lists []List `json:"lists,omitempty"`
 	// Places are where the feed last put its things, as longitude and latitude.
 	Places map[string][2]float64 `json:"places,omitempty"`
-	// Partial are the kinds that some partner does not share, so that its lists do not speak for them here.
+	// Partial are the kinds that some partner does not share, so that its lists do not speak for them here. A lone slash stands for every kind.
 	Partial []string `json:"partial,omitempty"`
 	// Lost is when the network last lost data. The feed may have said more before then, which a partner can hand back.
 	Lost time.Time `json:"lost,omitzero"`

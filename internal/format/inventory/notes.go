@@ -100,6 +100,12 @@ func (v *Inventory) LacksRevocations(state Documents) bool {
 // ErrWithheld is why the time of a genuine inventory that LacksRevocations is no import point.
 var ErrWithheld = errors.New("it came without a revocation that it names")
 
+// Records returns the spans that are no notes, and whether it speaks of every partition.
+func (v *Inventory) Records() (spans []frontier.Span, whole bool) {
+	whole = !slices.ContainsFunc(v.Spans, func(s frontier.Span) bool { return s.Log.Life == silenceLife })
+	return slices.DeleteFunc(slices.Clone(v.Spans), func(s frontier.Span) bool { return s.Log.Life <= partialLife }), whole
+}
+
 // Partitions returns the records that are listed of each partition, and those of which nothing is said to a reader.
 func (v *Inventory) Partitions(rules *sharing.Rules, reader string) (listed [record.Partitions][]frontier.Span, silent [record.Partitions]bool) {
 	for _, s := range v.For(rules, reader) {

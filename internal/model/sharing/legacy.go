@@ -18,12 +18,12 @@ func (r *Rules) Relayable(leaver string, holders ...string) bool {
 	return len(r.Restricted(leaver)) == 0 || slices.ContainsFunc(holders, func(holder string) bool { _, needed := r.Legacy(leaver, holder); return !needed })
 }
 
-// everyKind is the key of the mark that all kinds share. No kind has a slash.
-const everyKind = "/"
+// EveryKind is the key of the mark that all kinds share. No kind has a slash.
+const EveryKind = "/"
 
 // AllPartial returns the marks of a network that may lack reports of any kind, which other members count.
 func (m Marks) AllPartial() Marks {
-	all := Marks{everyKind: {}}
+	all := Marks{EveryKind: {}}
 	maps.Copy(all, m)
 	for kind, mark := range all {
 		all[kind] = Mark{Ruled: true, Partial: true, Guarded: mark.Guarded}

@@ -112,7 +112,7 @@ func (m Marks) Of(thing string) Mark {
 	if mark, ruled := m[KindOf(thing)]; ruled {
 		return mark
 	}
-	return m[everyKind]
+	return m[EveryKind]
 }
 
 // Marks returns those of a network. It guards what it restricts, and what another restricts and may ever have entrusted to it.

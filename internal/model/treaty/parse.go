@@ -51,7 +51,7 @@ func readTreaty(top tomlfile.Setting, words speller) *Treaty {
 		format.Fail("is %d, but this program reads only up to format %d: upgrade it", format.Value, Format)
 	}
 	top.Table("format", "version", "parent", "urgent", "classes", "credible_class", "credible_confidence", "budget_scale", "grain",
-		"default", "attribute", "issuer", "ruling", "member")
+		"default", "attribute", "issuer", "ruling", "member", "admission")
 	t := &Treaty{Version: top.Get("version").Whole(tomlfile.Unlimited), Rules: map[string][]Rule{}, kinds: lexicon{}, attributes: lexicon{}}
 	t.Format = top.Get("format").Whole(Format)
 	t.readParent(top.Get("parent"))
@@ -67,6 +67,7 @@ func readTreaty(top tomlfile.Setting, words speller) *Treaty {
 	t.readIssuers(top.Get("issuer"), words)
 	t.readMembers(top.Get("member"))
 	t.readMandates(top.Get("ruling"), words)
+	t.readAdmission(top.Get("admission"))
 	return t
 }
 
@@ -160,11 +161,7 @@ func (t *Treaty) readIssuers(s tomlfile.Setting, words speller) {
 }
 
 func (t *Treaty) readMandates(s tomlfile.Setting, words speller) {
-	var members []string
-	for _, m := range t.Members {
-		members = append(members, m.Name)
-	}
-	covered := map[string]bool{}
+	members, covered := t.MemberNames(), map[string]bool{}
 	for _, entry := range s.List(0, tomlfile.Unlimited) {
 		entry.Table("kinds", "by", "together", "class")
 		m := Mandate{t.readScope(entry, covered, words), members, entry.Get("together").Flag(), t.readClass(entry.Get("class"))}
@@ -250,14 +247,15 @@ func (t *Treaty) readRule(table tomlfile.Setting, base *Rule, words speller) Rul
 	return r
 }
 
+const needsFormat3 = "needs format = 3 at the top, which every member must run release 0.5.0 or later to read"
+
 // checkFormat refuses a rule's settings that are newer than the treaty's format, which is how a member on an earlier release learns what it needs.
 func (t *Treaty) checkFormat(table tomlfile.Setting) {
-	const advice = "needs format = 3 at the top, which every member must run release 0.5.0 or later to read"
 	if s := table.Get("descriptive"); t.Format < 3 && s.Present() {
-		s.Fail(advice)
+		s.Fail(needsFormat3)
 	}
 	if s := table.Get("fresh_for"); t.Format < 3 && s.Value == neverWord {
-		s.Fail(`is "never", so it ` + advice)
+		s.Fail(`is "never", so it ` + needsFormat3)
 	}
 }
 

@@ -17,13 +17,13 @@ import (
 )
 
 // Format is the newest layout of the file. Format 2 added the vocabulary, and the checks of spelling.
-// Format 3 added descriptive, and fresh_for = "never". Release 0.4.0 cannot read it.
+// Format 3 added admission, descriptive, and fresh_for = "never". Release 0.4.0 cannot read it.
 const Format = 3
 
 // Limits on a treaty. They also keep every sum in a verdict inside 63 bits.
 const (
 	MaxBytes       = 256 << 10
-	MaxMembers     = 32
+	MaxMembers     = 128
 	MaxClasses     = 16
 	MaxBudgetScale = 32
 	MaxWeight      = 10_000
@@ -39,8 +39,10 @@ type Treaty struct {
 	Version int
 	Parent  string // the Digest of the version before, or "" for version 1
 
-	Classes []Class // lowest first; a class is named elsewhere by its index
-	Members []Member
+	Classes []Class  // lowest first; a class is named elsewhere by its index
+	Members []Member // those that it names, and then any that it has been given With
+	// Admission is nil if a network can join only by a new version.
+	Admission *Admission `cbor:",omitempty"`
 
 	// A report is credible if its class and confidence are at least these.
 	CredibleClass      int
@@ -66,11 +68,13 @@ type Class struct {
 	Weight int64
 }
 
-// A Member is a network that signs the treaty.
+// A Member is a network that signs the treaty, or is admitted under it.
 type Member struct {
 	Name    string
 	RootKey string  // opaque here
 	Levels  []Level // lowest first
+	// Admitted members share one cap, and have no mandate.
+	Admitted bool `cbor:",omitempty"`
 }
 
 // A Level is one of a member's own authority levels, and the class it maps to.

@@ -79,7 +79,7 @@ type note struct {
 	span               // to the grain
 	issuer     int32   // a bulletin's, numbered from 1 within the fact
 	confirms   int32   // a doubt's listing, or itself
-	member     uint16  // the bloc's network: standing.member, or 0 for a bulletin
+	member     uint16  // the bloc's network: see terms.blocs; 0 for a bulletin
 	confidence uint8   // 1 to 100
 	tier       uint8   // the row of the claims that can set it aside
 	voice      int8    // the class with which it warns
@@ -258,7 +258,7 @@ func (h *evaluation) note(list []int32) (plain int) {
 		e, n, s := &entries[i], &notes[i], standings[i]
 		*n = note{}
 		n.era = e.era
-		n.member = s.member()
+		n.member = h.terms.blocs[s.member()]
 		n.confidence = e.confidence
 		h.speakAs(n, s.class())
 		n.earliest = roundDown(e.earliest, h.grain)

@@ -156,7 +156,7 @@ func (p *Policy) MayBeCredible(t *record.Teller) bool {
 // after those of lower versions.
 func (p *Policy) WithTreaty(t *treaty.Treaty, version string) *Policy {
 	b := p.Basis
-	b.Treaty, b.Version = t, version
+	b.Treaty, b.Version = t.Keeping(p.Treaty), version
 	b.Earlier = slices.DeleteFunc(append(slices.Clone(p.Earlier), p.Treaty), func(e *treaty.Treaty) bool {
 		return e == nil || e.Version >= t.Version
 	})

@@ -17,6 +17,7 @@ type terms struct {
 	policy  *Policy
 	place   int // in the history
 	classes map[level]int
+	blocs   []uint16 // by standing.member, the member in whose blocs it weighs; the admitted share the first one's
 
 	// standings remembers each teller's standing, by its Index. An entry that is
 	// lost when two goroutines grow the table at once is worked out again.
@@ -50,7 +51,23 @@ func (p *Policy) termsOf(place int) *terms {
 			borrow(later, &later.Members[i])
 		}
 	}
+	t.blocs = p.blocsAt(place)
 	return t
+}
+
+// blocsAt goes by the same entry for each member as termsOf does.
+func (p *Policy) blocsAt(place int) []uint16 {
+	nearest := slices.Clone(p.history)
+	slices.Reverse(nearest[:place+1])
+	blocs, shared := make([]uint16, 1+len(p.networks)), uint16(0)
+	for i, network := range p.networks {
+		names := func(t *treaty.Treaty) bool { return t.Member(network) != nil }
+		if blocs[i+1] = uint16(i + 1); nearest[slices.IndexFunc(nearest, names)].Member(network).Admitted {
+			shared = cmp.Or(shared, blocs[i+1])
+			blocs[i+1] = shared
+		}
+	}
+	return blocs
 }
 
 // classLike returns the class with the name that another treaty gives one, or else with its place.
@@ -66,7 +83,7 @@ func (t *terms) weighsAs(u *terms) bool {
 	settings := func(t *terms) []any {
 		return []any{t.Classes, t.CredibleClass, t.CredibleConfidence, t.Default, t.Rules, t.Issuers}
 	}
-	return maps.Equal(t.classes, u.classes) && reflect.DeepEqual(settings(t), settings(u))
+	return maps.Equal(t.classes, u.classes) && slices.Equal(t.blocs, u.blocs) && reflect.DeepEqual(settings(t), settings(u))
 }
 
 // A standing is what some terms make of a teller. It is zero only if not yet worked out.

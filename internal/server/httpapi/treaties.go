@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"slices"
 
+	"example.org/entente/internal/cluster/metadata"
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/format/apitypes"
 	"example.org/entente/internal/model/record"
@@ -40,8 +41,19 @@ func (s *Server) vocabulary(_ context.Context, in *vocabularyQuery) (apitypes.Vo
 
 // Treaties is every treaty text that a network holds, by version.
 type Treaties struct {
-	InForce  string           `json:"in_force" doc:"The digest of the treaty in force. Empty before there is one."`
-	Treaties []TreatyStanding `json:"treaties"`
+	InForce    string           `json:"in_force" doc:"The digest of the treaty in force. Empty before there is one."`
+	Treaties   []TreatyStanding `json:"treaties"`
+	Admissions []Admission      `json:"admissions,omitempty"`
+}
+
+// An Admission says where one newcomer's request stands.
+type Admission struct {
+	Network  string   `json:"network"`
+	RootKey  string   `json:"root_key"`
+	Status   string   `json:"status" enum:"waiting,in force,ended"`
+	Signed   []string `json:"signed,omitempty" doc:"The registrars that have signed."`
+	Partial  bool     `json:"partial,omitempty" doc:"All its facts are partial: it has yet to catch up, or is paused."`
+	PausedBy []string `json:"paused_by,omitempty"`
 }
 
 // A TreatyStanding says where one treaty text stands.
@@ -59,6 +71,13 @@ func (s *Server) treaties(context.Context, *struct{}) (Treaties, error) {
 	out := Treaties{InForce: state.TreatyDigest(), Treaties: []TreatyStanding{}}
 	for _, d := range state.Drafts() {
 		out.Treaties = append(out.Treaties, TreatyStanding{d.Digest, d.Treaty.Version, d.Status, d.Signed, d.Unsigned, d.Refusals})
+	}
+	for _, a := range state.Applications() {
+		shown := Admission{Network: a.Anchor.Network, RootKey: a.Anchor.String(), Status: a.Status, Signed: a.Signed}
+		if a.Status == metadata.InForce {
+			shown.Partial, shown.PausedBy = state.Behind(shown.Network)
+		}
+		out.Admissions = append(out.Admissions, shown)
 	}
 	return out, nil
 }

@@ -11,6 +11,7 @@ import (
 	"example.org/entente/internal/cluster/timekeeper"
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/sharing"
 	"example.org/entente/internal/model/timeline"
 	"example.org/entente/internal/model/verdict"
 	"example.org/entente/internal/store"
@@ -134,7 +135,7 @@ func (r *registrar) look(ctx context.Context, checkpoints *recorder) error {
 		}
 	}
 	// A picture whose documents say that a kind is no longer partial must have that kind's records.
-	if state.Sharing() != nil && (r.state == nil || endsPartial(r.state, state)) {
+	if (state.Sharing() != nil || state.IsAdmitted(state.Home())) && (r.state == nil || endsPartial(r.state, state)) {
 		if _, err := checkpoints.record(ctx, nil); err != nil && r.state != nil {
 			return err
 		}
@@ -155,7 +156,8 @@ func (r *registrar) look(ctx context.Context, checkpoints *recorder) error {
 
 // endsPartial reports whether a kind of some member's was partial, and is no longer.
 func endsPartial(was, is *metadata.State) bool {
-	return slices.ContainsFunc(was.Others(), func(origin string) bool {
+	every := func(s *metadata.State) bool { return metadata.MarksOf(s)[sharing.EveryKind].Partial }
+	return every(was) && !every(is) || slices.ContainsFunc(was.Others(), func(origin string) bool {
 		return len(thingsBut(was.Sharing().Partial(origin, was.Home()), is.Sharing().Partial(origin, is.Home()))) > 0
 	})
 }

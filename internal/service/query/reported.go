@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"example.org/entente/internal/cluster/metadata"
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/storage/picture"
@@ -33,7 +34,7 @@ func (r *Reader) Reported(ctx context.Context, recall picture.Recall, parts []re
 func (r *Reader) Listed(ctx context.Context, recall picture.Recall, parts []record.Partition, yield func(answer.FeedPage) error) error {
 	state := r.store.Board.State()
 	var partial []string
-	for kind, mark := range state.Sharing().Marks(recall.Teller.Network) {
+	for kind, mark := range metadata.MarksOf(state) {
 		if mark.Partial {
 			partial = append(partial, kind)
 		}

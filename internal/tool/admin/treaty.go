@@ -16,14 +16,14 @@ import (
 
 // Draft returns a treaty to edit and sign: the next version of the one in force,
 // or the example if there is none, with an entry for each joiner. A network that
-// has left gets one for itself alone.
+// has left, or is a member by admission, gets one for itself alone.
 func (n *Network) Draft(joiners ...treaty.Member) ([]byte, error) {
 	current := n.State.Draft(n.State.TreatyDigest())
 	if current == nil {
 		return treaty.Example(append([]treaty.Member{n.Member()}, joiners...)), nil
 	}
 	text, err := treaty.Successor(current.Text)
-	if current.Treaty.Member(n.Name()) == nil {
+	if current.Treaty.Member(n.Name()) == nil || n.State.IsAdmitted(n.Name()) {
 		text, err = n.draftAlone(current)
 	}
 	for _, m := range joiners {
@@ -47,8 +47,13 @@ func (n *Network) draftAlone(current *metadata.Draft) ([]byte, error) {
 		return nil, err
 	}
 	terms["version"], terms["parent"] = current.Treaty.Version+1, current.Digest
+	var levels []map[string]string
+	for _, l := range last.Treaty.NamedLevels(last.Treaty.Member(n.Name())) {
+		levels = append(levels, map[string]string{"name": l.Name, "class": l.Class})
+	}
+	terms["member"] = []map[string]any{{"name": n.Name(), "root_key": n.Member().RootKey, "levels": levels}}
+	delete(terms, "admission")
 	// It parsed as a treaty, so these have the types that a treaty's have.
-	terms["member"] = slices.DeleteFunc(terms["member"].([]any), func(m any) bool { return m.(map[string]any)["name"] != n.Name() })
 	mandates, _ := terms["ruling"].([]any)
 	for _, m := range mandates {
 		delete(m.(map[string]any), "by")

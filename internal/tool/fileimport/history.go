@@ -11,6 +11,7 @@ import (
 	"example.org/entente/client"
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/sharing"
 	"example.org/entente/internal/model/treaty"
 )
 
@@ -31,7 +32,7 @@ func (c *comparison) recall(ctx context.Context, sh share) (recollection, error)
 	err := c.source.Listed(ctx, c.boot(), c.issuer(), sh.first, sh.last, func(page *client.FeedPage) error {
 		maps.Copy(r.points, page.Places)
 		r.lost = latest(r.lost, page.Lost)
-		withheld := slices.ContainsFunc(page.Partial, func(kind string) bool { return c.kinds[kind] })
+		withheld := slices.ContainsFunc(page.Partial, func(kind string) bool { return c.kinds[kind] || kind == sharing.EveryKind })
 		for _, l := range page.Lists {
 			l.Whole = l.Whole && (!l.Partners || !withheld)
 			r.lists[l] = true
