@@ -111,8 +111,8 @@ func stepsOf(t *testing.T, page string) (steps [][2]string) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	who := map[string][]string{"Norvale": {"norvale"}, "Tessaly": {"tessaly"}, "Both": {"norvale", "tessaly"}}
-	for _, block := range regexp.MustCompile("(?s)```sh\n(# (Norvale|Tessaly|Both)\\b.*?)```").FindAllStringSubmatch(string(guide), -1) {
+	who := map[string][]string{"Norvale": {"norvale"}, "Tessaly": {"tessaly"}, "Gulf": {"gulf"}, "Both": {"norvale", "tessaly"}}
+	for _, block := range regexp.MustCompile("(?s)```sh\n(# (Norvale|Tessaly|Gulf|Both)\\b.*?)```").FindAllStringSubmatch(string(guide), -1) {
 		for _, network := range who[block[2]] {
 			steps = append(steps, [2]string{network, strings.ReplaceAll(block[1], "$NETWORK", network)})
 		}

@@ -43,7 +43,8 @@ type onePartner struct {
 
 func (c *onePartner) control(ctx context.Context, sign func(*admin.Network) metadata.Document) error {
 	return c.change(ctx, func(n *admin.Network) (string, error) {
-		if !slices.Contains(n.State.Others(), c.Partner) {
+		applies := func(a *metadata.Application) bool { return a.Anchor.Network == c.Partner && c.Partner != n.Name() }
+		if !slices.Contains(n.State.Others(), c.Partner) && !slices.ContainsFunc(n.State.Applications(), applies) {
 			return "", fmt.Errorf("%s has no partner %q, only %v", n.Name(), c.Partner, n.State.Others())
 		}
 		err := n.Add(sign(n))

@@ -86,7 +86,7 @@ func (f *federation) registerFederation(home, partner *http.ServeMux) {
 
 func (f *federation) runFederation() {
 	var wg sync.WaitGroup
-	for _, loop := range []func(){f.Puller.Run, f.auditor.Run, f.auditor.RunBequests, f.tables.Run, f.divider.Run, f.catalog.RunCatchUp} {
+	for _, loop := range []func(){f.Puller.Run, f.auditor.Run, f.auditor.RunBequests, f.tables.Run, f.divider.Run, f.Puller.Catalog.RunCatchUp} {
 		wg.Go(loop)
 	}
 	wg.Wait()
