@@ -23,7 +23,7 @@ func init() {
 
 type provisionCmd struct {
 	Folder string `arg:"" help:"The store's node folder."`
-	IfNew  bool   `help:"Do nothing, and succeed, if the store has had a disk before. The folder remembers that, so it must be writable and outlive the disk."`
+	IfNew  bool   `help:"Do nothing, and succeed, if the store has had a disk before. The folder remembers that, so it must be writable and outlive the disk. If node.toml sets state, this never provisions."`
 }
 
 func (*provisionCmd) Help() string {
@@ -43,7 +43,7 @@ func loadStore(folder string) (*nodefolder.Node, error) {
 	return setup, err
 }
 
-// provisionedFile, in a store's folder, says that it has had a disk.
+// provisionedFile, in a store's folder or state directory, says that it has had a disk.
 const provisionedFile = "provisioned"
 
 // errNotNew means that a store must not be told that it has missed nothing.
@@ -54,9 +54,14 @@ func (c *provisionCmd) Run() error {
 	if err != nil {
 		return err
 	}
+	// Two volumes can be lost together, and the folder would then be as it was on the first day.
+	if c.IfNew && setup.State != "" {
+		fmt.Printf("%s keeps its state apart from its folder, so an empty disk counts as replaced. If it is a new store, run this once without --if-new.\n", setup.Node)
+		return nil
+	}
 	switch err := c.provision(setup); {
 	case c.IfNew && errors.Is(err, errNotNew):
-		if err := c.remember(); err != nil && !c.hasRun(setup) {
+		if err := c.remember(setup); err != nil && !c.hasRun(setup) {
 			return err
 		}
 		fmt.Printf("%s has had a disk before, so there is nothing to do.\n", setup.Node)
@@ -69,9 +74,9 @@ func (c *provisionCmd) Run() error {
 }
 
 // remember notes in the folder that the store has had a disk.
-func (c *provisionCmd) remember() error {
-	if err := nodefolder.WriteFiles(c.Folder, nodefolder.File{Name: provisionedFile, Bytes: []byte("This store has had a disk. Keep this file.\n")}); err != nil {
-		return fmt.Errorf("nothing was changed, as the folder must be writable to tell a replaced disk from the first: %w", err)
+func (c *provisionCmd) remember(setup *nodefolder.Node) error {
+	if err := nodefolder.WriteFiles(setup.StateDir(c.Folder), nodefolder.File{Name: provisionedFile, Bytes: []byte("This store has had a disk. Keep this file.\n")}); err != nil {
+		return fmt.Errorf("nothing was changed, as the folder or its state directory must be writable to tell a replaced disk from the first: %w", err)
 	}
 	return nil
 }
@@ -79,8 +84,10 @@ func (c *provisionCmd) remember() error {
 // hasRun reports whether the folder shows that the store has had a disk. With --if-new nobody has said that it has not, so a hint is enough.
 func (c *provisionCmd) hasRun(setup *nodefolder.Node) bool {
 	has := func(file string) bool {
-		_, err := os.Stat(filepath.Join(c.Folder, file))
-		return !errors.Is(err, fs.ErrNotExist)
+		return slices.ContainsFunc([]string{c.Folder, setup.StateDir(c.Folder)}, func(dir string) bool {
+			_, err := os.Stat(filepath.Join(dir, file))
+			return !errors.Is(err, fs.ErrNotExist)
+		})
 	}
 	state, _ := metadata.Build(setup.Identity.Anchor(), setup.Documents...) // serve reports what is wrong with them
 	rekeyed := slices.ContainsFunc(state.Keys(), func(key metadata.Key) bool { return key.Node == setup.Node && key.Key != setup.Identity.PublicKey() })
@@ -114,13 +121,13 @@ func (c *provisionCmd) provision(setup *nodefolder.Node) error {
 		return fmt.Errorf("%s is not empty, so %s is %w", dir, setup.Node, errNotNew)
 	}
 	// The folder comes first. After a crash between the two, the store takes its disk for a lost one, which is safe.
-	if err := c.remember(); err != nil && c.IfNew {
+	if err := c.remember(setup); err != nil && (c.IfNew || setup.State != "") {
 		return err
 	}
 	if err := store.Provision(host.Dir(dir)); err != nil {
 		// A disk that may have been marked must stay the store's first.
 		if notes, unread := logstore.ReadNotes(host.Dir(dir)); notes == nil && unread == nil {
-			_ = os.Remove(filepath.Join(c.Folder, provisionedFile)) // if it stays, that is safe too
+			_ = os.Remove(filepath.Join(setup.StateDir(c.Folder), provisionedFile)) // if it stays, that is safe too
 		}
 		return fmt.Errorf("provision %s: %w", dir, err)
 	}

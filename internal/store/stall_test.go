@@ -307,7 +307,7 @@ func TestANodeOfAnotherReleaseIsRefused(t *testing.T) {
 		n := w.found("norvale", 1)
 		w.boot()
 		old := w.net.Start("old", rpc.Peer{Network: n.name, Node: "old-store"})
-		for _, released := range []string{"1", "2", "3"} {
+		for _, released := range []string{"1", "2", "3", "4"} {
 			r, err := http.NewRequestWithContext(w.Context(), http.MethodPost, "https://"+n.stores[0].name+":1/"+released+"/store/ping", nil)
 			w.must(err)
 			resp, err := old.RoundTrip(r)

@@ -12,6 +12,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"example.org/entente/internal/base/version"
 	"example.org/entente/internal/cluster/metadata"
 	"example.org/entente/internal/cluster/route"
 	"example.org/entente/internal/platform/alarm"
@@ -83,6 +84,11 @@ func Open(c Config) (*Board, error) {
 	state, moreErr := state.Admit(slices.Concat(c.Documents, c.Identity.Proof.Documents)...)
 	if err = errors.Join(err, moreErr); err != nil {
 		c.Log.Warn("left out some documents", "error", err)
+	}
+	// This comes before the file is written again, which would drop the documents of a later version.
+	// Without stored ones, a version that is too early may only be that of an old folder.
+	if inForce := state.ClusterVersion(); inForce > version.Newest || inForce < version.Oldest && len(stored) > 0 {
+		return nil, version.Check(inForce)
 	}
 	if err := state.AdmitHome(c.Identity.Proof); err != nil {
 		return nil, fmt.Errorf("open board: %w", err)

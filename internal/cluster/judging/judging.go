@@ -84,6 +84,7 @@ type agenda struct {
 	arrived  atomic.Pointer[time.Time] // when the last of them came
 	deferred atomic.Pointer[time.Time] // since when more have been expected
 	due      atomic.Bool
+	built    atomic.Bool   // it has been judged since the store started
 	turn     chan struct{} // see coreIfBehind
 }
 
@@ -151,11 +152,11 @@ func (s *Scheduler) Run(ctx context.Context) {
 		var again <-chan time.Time
 		for _, p := range record.AllPartitions() {
 			switch a := &s.partitions[p]; {
-			case s.defers(p):
+			case s.defers(p) && a.built.Load():
 				if again == nil {
 					again = time.After(leastDeferral / 3)
 				}
-			case a.arrivals.Load() == 0 && a.due.Swap(false):
+			case (a.arrivals.Load() == 0 || !a.built.Load()) && a.due.Swap(false):
 				s.Prepare(p) // so that a summary is retired before its last records are judged
 				wg.Go(func() { s.judge(ctx, p) })
 			}
@@ -178,7 +179,11 @@ func (s *Scheduler) judge(ctx context.Context, p record.Partition) {
 	if ctx.Err() == nil && part.Behind() {
 		part.Settle()
 	}
+	s.partitions[p].built.Store(true)
 }
+
+// Built reports whether a partition's picture has been opened or rebuilt since the store started.
+func (s *Scheduler) Built(p record.Partition) bool { return s.partitions[p].built.Load() }
 
 // coreIfBehind waits for a partition's turn, and then for a core if it is still behind. Several
 // arrivals may want it judged at once, and must not hold a core each for that.

@@ -46,6 +46,7 @@ const (
 	kindLimits           = "limits"
 	kindShare            = "share"
 	kindSignOn           = "sign-on"
+	kindClusterVersion   = "cluster-version"
 	kindStatement        = "statement"
 	kindMemo             = "memo"
 )
@@ -106,6 +107,7 @@ var kinds = []kind{
 	{name: kindLimits, newBody: fresh[control], byRoot: true, byStore: true, homeOnly: true},
 	{name: kindShare, newBody: fresh[shareRule], byRoot: true, lasting: true, budgetMiB: 1, vital: true},
 	{name: kindSignOn, newBody: fresh[signOn], byRoot: true, homeOnly: true},
+	{name: kindClusterVersion, newBody: fresh[clusterVersion], byRoot: true, lasting: true, budgetMiB: 1, vital: true},
 	{name: kindStatement, newBody: fresh[statement], byStore: true, budgetMiB: 32, overdraws: true},
 	{name: kindMemo, newBody: fresh[statement], byStore: true, homeOnly: true},
 }

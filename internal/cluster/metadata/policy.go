@@ -16,7 +16,7 @@ import (
 // the revocations, the crossings, who is overdrawn or was forged, the feeds that were loaded apart, and the sharing rules.
 // Nothing in it says whose State it is.
 func (s *State) PolicyVersion(order *timeline.Order) string {
-	return s.PolicyVersionOf(verdict.RuleVersion, order)
+	return s.PolicyVersionOf(verdict.RuleAt(s.ClusterVersion()), order)
 }
 
 // PolicyVersionOf is PolicyVersion for any version of the rule, such as the one
@@ -91,6 +91,6 @@ func (s *State) Policy(order *timeline.Order) *verdict.Policy {
 	}
 	return verdict.NewPolicy(verdict.Basis{
 		Treaty: s.Treaty(), Earlier: earlier, Own: own, Revoked: s.Revoked(), Withheld: s.withheld, Overdrawn: s.Overdrawn(), Forged: TheftsOf(s).Forged(),
-		Overlaps: s.Overlaps(), Kept: s.kept, Sharing: MarksOf(s), Partial: partial, Order: order, Version: s.PolicyVersion(order),
+		RuleVersion: verdict.RuleAt(s.ClusterVersion()), Overlaps: s.Overlaps(), Kept: s.kept, Sharing: MarksOf(s), Partial: partial, Order: order, Version: s.PolicyVersion(order),
 	})
 }

@@ -38,9 +38,9 @@ func LostDisks(docs []Document) (disks []string) {
 
 // NoteRestoration returns the document that says so of each loss since a backup, or nothing if there is none.
 // earlier has the LostDisks of the backup's own documents.
-func (s *State) NoteRestoration(id *trust.Identity, r Restoration, earlier []string) []Document {
+func NoteRestoration(s *State, id *trust.Identity, r Restoration, earlier []string) []Document {
 	for _, l := range s.Losses() {
-		if !l.Date().Before(r.At) && !containsAll(earlier, l.Disks) && !s.restored(l, func(old *Restoration) bool { return !old.At.Before(r.At) }) {
+		if !l.Date().Before(r.At) && !containsAll(earlier, l.Disks) && !wasRestored(s, l, func(old *Restoration) bool { return !old.At.Before(r.At) }) {
 			r.Disks = append(r.Disks, l.Disks...)
 		}
 	}
@@ -54,13 +54,13 @@ func (s *State) NoteRestoration(id *trust.Identity, r Restoration, earlier []str
 // MayHaveLost reports whether some loss may have taken a record from a partition for good. began says whether the
 // record can be older than a loss, and backedUp whether it must be in a backup.
 // What only a former machine held was never the network's to lose.
-func (s *State) MayHaveLost(p record.Partition, began func(lost time.Time) bool, backedUp func(*Restoration) bool) bool {
+func MayHaveLost(s *State, p record.Partition, began func(lost time.Time) bool, backedUp func(*Restoration) bool) bool {
 	return slices.ContainsFunc(s.Losses(), func(l Loss) bool {
-		return (l.Suspicion == nil || l.Suspicion.Former == "") && slices.Contains(l.Partitions, p) && began(l.Date()) && !s.restored(l, backedUp)
+		return (l.Suspicion == nil || l.Suspicion.Former == "") && slices.Contains(l.Partitions, p) && began(l.Date()) && !wasRestored(s, l, backedUp)
 	})
 }
 
-func (s *State) restored(l Loss, by func(*Restoration) bool) bool {
+func wasRestored(s *State, l Loss, by func(*Restoration) bool) bool {
 	return slices.ContainsFunc(s.byKind[kindRestoration], func(e *entry) bool {
 		r := e.body.(*Restoration)
 		return containsAll(r.Disks, l.Disks) && by(r)

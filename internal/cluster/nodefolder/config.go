@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"path/filepath"
 	"strconv"
 	"time"
 
@@ -31,6 +32,7 @@ type Config struct {
 	Debug  string `toml:"debug,omitempty" comment:"Where Go's profiler listens. Loopback only."`
 
 	Data  string   `toml:"data,omitempty" comment:"The store's data directory. A relative path starts at this folder."`
+	State string   `toml:"state,omitempty" comment:"Where the node writes what it must remember apart from its data, if not in this folder."`
 	Seeds []string `toml:"seeds,omitempty" comment:"Stores to ask for documents, besides those in the newest map that this node holds."`
 
 	RepairAfter string `toml:"repair_after,omitempty" comment:"How long another store may be dead before its partitions get new copies."`
@@ -90,6 +92,8 @@ func (c *Config) Check() error {
 		return errors.New("only a gateway has a link and partners")
 	case !store && (c.API != "" || c.Data != ""):
 		return errors.New("only a store has an API and data")
+	case store && c.State != "" && isWithin(c.State, c.Data):
+		return errors.New("state: it must outlive the data directory, so it cannot be in it")
 	case c.RepairAfter != "" && (!store || c.RepairTime() < leastRepairAfter || c.RepairTime() > mostRepairAfter):
 		return errors.New(`repair_after: a store may have a duration from "5s" to "8760h", such as "15m"`)
 	case c.Debug != "" && !isLoopback(c.Debug):
@@ -122,4 +126,9 @@ func CheckAddress(key, address string) error {
 func isLoopback(address string) bool {
 	name, _, _ := net.SplitHostPort(address)
 	return host.IsLoopback(name)
+}
+
+func isWithin(path, dir string) bool {
+	way, err := filepath.Rel(dir, path)
+	return err == nil && filepath.IsLocal(way)
 }

@@ -54,11 +54,16 @@ func (n *Node) Validate() error {
 }
 
 // DataDir returns the data directory of the store whose folder this is.
-func (n *Node) DataDir(folder string) string {
-	if filepath.IsAbs(n.Data) {
-		return n.Data
+func (n *Node) DataDir(folder string) string { return from(folder, n.Data) }
+
+// StateDir returns where the node whose folder this is may write. That is the folder itself, unless State is set.
+func (n *Node) StateDir(folder string) string { return from(folder, n.State) }
+
+func from(folder, path string) string {
+	if filepath.IsAbs(path) {
+		return path
 	}
-	return filepath.Join(folder, n.Data)
+	return filepath.Join(folder, path)
 }
 
 // LoadNode reads a node's folder.

@@ -17,9 +17,6 @@ import (
 	"net/http"
 	"slices"
 	"sync"
-	"time"
-
-	"golang.org/x/time/rate"
 
 	"example.org/entente/internal/cluster/route"
 	"example.org/entente/internal/platform/host"
@@ -86,8 +83,6 @@ type Gateway struct {
 	inbound *connQueue  // connections on which partners call
 	changed host.Signal // terms, links, or the state of a link
 
-	otherRelease rate.Sometimes // logs a home node of another release
-
 	mu       sync.Mutex
 	terms    Terms
 	partners map[string]*partner // every network that has been in the terms
@@ -104,8 +99,6 @@ func New(c Config) *Gateway {
 		inbound:  newConnQueue(),
 		partners: map[string]*partner{},
 		troubles: map[Target]Trouble{},
-
-		otherRelease: rate.Sometimes{Interval: time.Minute},
 	}
 }
 
@@ -135,9 +128,6 @@ func (g *Gateway) currentTerms() Terms {
 
 // Register serves the home stores' calls on mux.
 func (g *Gateway) Register(home *http.ServeMux) {
-	rpc.RefuseOtherVersions(home, func(p rpc.Peer) {
-		g.otherRelease.Do(func() { g.Log.Error("refused a call", "caller", p.Node, "error", rpc.ErrVersion) })
-	})
 	route.Watch.Handle(home, g.watch)
 	route.RoundTrip.Handle(home, g.roundTrip)
 	Report.Handle(home, func(context.Context, struct{}) (Stats, error) { return g.Stats(), nil })

@@ -91,8 +91,8 @@ func Basis(p *verdict.Policy, origin string) (basis [16]byte) {
 		}
 	}
 	slices.Sort(revoked)
-	treaties := firstHalf(append(slices.Clip(p.Earlier), p.Treaty))
-	rest := halfOf([]any{Format, verdict.RuleVersion, origin, slices.Compact(revoked), overdrawn, p.Order.HomeDigest(origin)})
+	treaties := firstHalf(p, append(slices.Clip(p.Earlier), p.Treaty))
+	rest := halfOf([]any{Format, p.RuleVersion, origin, slices.Compact(revoked), overdrawn, p.Order.HomeDigest(origin)})
 	if i, forged := slices.BinarySearchFunc(p.Forged, origin, verdict.Forged.Compare); forged {
 		rest = halfOf([]any{rest, p.Forged[i]})
 	}
@@ -105,7 +105,7 @@ func Sparest(p *verdict.Policy, origin string, basis [16]byte) *verdict.Policy {
 	b := p.Shared().Basis
 	all := append(slices.Clip(b.Earlier), b.Treaty)
 	for n := range b.Earlier {
-		if firstHalf(all[:n+1]) == [8]byte(basis[:]) {
+		if firstHalf(p, all[:n+1]) == [8]byte(basis[:]) {
 			b.Earlier, b.Treaty = all[:n], all[n]
 		}
 	}
@@ -116,11 +116,11 @@ func Sparest(p *verdict.Policy, origin string, basis [16]byte) *verdict.Policy {
 }
 
 // ruleMark is long enough that the basis of an earlier rule, which was all hash, does not begin with it.
-var ruleMark = [4]byte{'r', 'u', 'l', verdict.RuleVersion}
+func ruleMark(p *verdict.Policy) []byte { return []byte{'r', 'u', 'l', byte(p.RuleVersion)} }
 
-func firstHalf(treaties any) [8]byte {
+func firstHalf(p *verdict.Policy, treaties any) [8]byte {
 	sum := halfOf(treaties)
-	return [8]byte(append(ruleMark[:], sum[:]...))
+	return [8]byte(append(ruleMark(p), sum[:]...))
 }
 
 func halfOf(v any) [8]byte {
@@ -135,9 +135,9 @@ func Suffices(p *verdict.Policy) func(basis [16]byte) bool {
 	all, needed := append(slices.Clip(p.Earlier), p.Treaty), p.TreatiesThatWeigh()
 	enough := map[[8]byte]bool{}
 	for n := needed; n <= len(all); n++ {
-		enough[firstHalf(all[:n])] = true
+		enough[firstHalf(p, all[:n])] = true
 	}
 	return func(basis [16]byte) bool {
-		return [4]byte(basis[:]) == ruleMark && needed == 1 || enough[[8]byte(basis[:])]
+		return [4]byte(basis[:]) == [4]byte(ruleMark(p)) && needed == 1 || enough[[8]byte(basis[:])]
 	}
 }

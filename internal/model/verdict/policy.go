@@ -43,7 +43,9 @@ type Basis struct {
 	// Partial has, for each other network, the kinds that answers list beside its import point.
 	Partial map[string][]string
 	Order   *timeline.Order
-	Version string // stands for all of the above, and for RuleVersion
+	// RuleVersion chooses among the rules that this program has. Zero stands for the newest.
+	RuleVersion int
+	Version     string // stands for all of the above, and for RuleVersion
 }
 
 // A Policy is a Basis made ready for judging. It is immutable, and safe for concurrent use.
@@ -63,6 +65,7 @@ type Policy struct {
 
 // NewPolicy returns a policy. It keeps the basis's lists, which must not change.
 func NewPolicy(b Basis) *Policy {
+	b.RuleVersion = cmp.Or(b.RuleVersion, RuleVersion)
 	p := &Policy{Basis: b, revoked: map[Source]bool{}, overlaps: map[string][]Overlap{}}
 	for _, o := range b.Overlaps {
 		p.overlaps[o.Series] = append(p.overlaps[o.Series], o)

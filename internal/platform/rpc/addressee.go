@@ -44,6 +44,12 @@ func Mark(r *http.Request, mark string) *http.Request {
 
 type markKey struct{}
 
+// MarkOf returns the mark of a call that has passed OnlyFor, or "" if it has none.
+func MarkOf(r *http.Request) string {
+	mark, _ := r.Context().Value(markKey{}).(string)
+	return mark
+}
+
 // OnlyFor refuses the calls that are meant for any node but the one named. A process that answered under two names would count twice
 // toward a majority. It also refuses a caller unless admits takes its mark, which is "" if it has none. A call on a trunk has the mark of the trunk's opening.
 func OnlyFor(name string, admits func(mark string) bool, next http.Handler) http.Handler {
@@ -52,7 +58,7 @@ func OnlyFor(name string, admits func(mark string) bool, next http.Handler) http
 		if marked {
 			r = r.WithContext(context.WithValue(r.Context(), markKey{}, mark))
 		} else {
-			mark, _ = r.Context().Value(markKey{}).(string)
+			mark = MarkOf(r)
 		}
 		if to != "" && to != name || !admits(mark) {
 			// The address may lead to the right node by the next connection.

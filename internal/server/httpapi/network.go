@@ -23,6 +23,7 @@ func (s *Server) routeNetwork() {
 	route(s, "GET /v1/node/replicas", Operators.Reading(OwnView), "Read the counts and digests of this store's own partitions",
 		func(ctx context.Context, _ *struct{}) (answer.Replicas, error) { return s.reader.Replicas(ctx) })
 	route(s, "GET /v1/alarms", Readers.Reading(OwnView), "List the alarms of every node, with or without a majority", s.alarms)
+	route(s, "GET /v1/upgrade", Operators.Reading(OwnView), "List the release and the cluster versions of every node", s.upgradeStatus)
 	route(s, "GET /v1/documents", Operators.Reading(Relays), "List the signed governance documents", publisher{s.Config}.documents)
 	route(s, "POST /v1/documents", Operators.Changing(Relays), "Publish signed governance documents", publisher{s.Config}.publish)
 	route(s, "POST /v1/pauses", Operators, "Stop all exchange with a partner, until the root key resumes it", s.pause)
@@ -32,7 +33,7 @@ func (s *Server) routeNetwork() {
 		func(context.Context, *struct{}) (timeline.Evidence, error) { return s.Keeper.Evidence(), nil })
 	route(s, "GET /healthz", Anyone.Reading(OwnView), "Succeed while the process runs",
 		func(context.Context, *struct{}) (Health, error) { return Health{true}, nil })
-	route(s, "GET /readyz", Anyone.Reading(OwnView), "Succeed while this store has caught up and reaches a majority", s.ready)
+	route(s, "GET /readyz", Anyone.Reading(OwnView), "Succeed while this store has caught up, reaches a majority, and is not rebuilding its picture beside a store that has one", s.ready)
 }
 
 // Health is the answer of a store that is well.
@@ -49,6 +50,9 @@ func (s *Server) ready(ctx context.Context, _ *struct{}) (Health, error) {
 	}
 	if !s.Store.Majorities.Any() {
 		return Health{}, problem(http.StatusServiceUnavailable, "none of this store's partitions has a majority")
+	}
+	if err := s.Store.Starting(ctx); err != nil {
+		return Health{}, problem(http.StatusServiceUnavailable, "%v", err)
 	}
 	// Telling the time takes a majority. So to a client's probe, a store that is cut
 	// off from its peers is as silent as a paused one, and is passed over as soon.

@@ -26,7 +26,7 @@ var (
 	errLeftBehind = errors.New("this gateway was not moved with the stores, so it is not called until they have run whole or have taken over")
 )
 
-// A fence keeps a node on its own side of any rehearsal.
+// A fence keeps a node on its own side of any rehearsal, and marks its calls with its versions.
 type fence struct {
 	self  *trust.Identity
 	state func() *metadata.State
@@ -38,13 +38,16 @@ type side struct {
 	state      *metadata.State
 	rehearsal  string // the last, or "" if there has been none
 	rehearses  bool
+	versions   versions
+	mark       string   // of its calls
 	leftBehind []string // the addresses that are not to be called
 }
 
 func (f *fence) side() *side {
 	state, s := f.state(), f.last.Load()
 	if s == nil || s.state != state {
-		s = &side{state, metadata.LastRehearsal(state), state.Rehearses(), nil}
+		s = &side{state: state, rehearsal: metadata.LastRehearsal(state), rehearses: state.Rehearses(), versions: versionsAt(state)}
+		s.mark = s.versions.mark() + s.rehearsalMark()
 		if !s.rehearses {
 			s.leftBehind = metadata.GatewaysLeftBehind(state, f.self.Node)
 		}
@@ -53,8 +56,10 @@ func (f *fence) side() *side {
 	return s
 }
 
-func (s *side) mark() string {
-	if s.rehearses {
+func (s *side) rehearsalMark() string {
+	if s.rehearsal == "" {
+		return ""
+	} else if s.rehearses {
 		return markStands + s.rehearsal
 	}
 	return markEnded + s.rehearsal
@@ -63,6 +68,7 @@ func (s *side) mark() string {
 // admits reports whether to answer a caller with a mark. A gateway is never told of a rehearsal by a call: it has no disk, so it cannot know that its site has run.
 func (f *fence) admits(mark string) bool {
 	s := f.side()
+	_, mark = cutVersions(mark)
 	theirs, rehearses := strings.CutPrefix(mark, markStands)
 	switch {
 	case !rehearses && !s.rehearses:
@@ -85,8 +91,8 @@ func (h homeward) RoundTrip(r *http.Request) (*http.Response, error) {
 	s := h.fence.side()
 	if slices.Contains(s.leftBehind, r.URL.Host) {
 		return refuse(r, errLeftBehind)
-	} else if s.rehearsal != "" {
-		r = rpc.Mark(r, s.mark())
+	} else if s.mark != "" {
+		r = rpc.Mark(r, s.mark)
 	}
 	return h.under.RoundTrip(r)
 }
@@ -97,8 +103,8 @@ func (h homeward) Carry(ctx context.Context, to rpc.Endpoint, name string, reque
 	carrier, carries := h.under.(rpc.Carrier)
 	if !carries || len(s.leftBehind) > 0 {
 		return nil, rpc.ErrNotCarried
-	} else if s.rehearsal != "" {
-		to = to.Marked(s.mark())
+	} else if s.mark != "" {
+		to = to.Marked(s.mark)
 	}
 	return carrier.Carry(ctx, to, name, request)
 }

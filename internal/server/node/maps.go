@@ -11,16 +11,16 @@ import (
 	"example.org/entente/internal/platform/trust"
 )
 
-// MapsFile is the file in a store's folder that holds the latest maps and revocations of which it has heard. The folder's own documents
+// MapsFile is the file in a store's folder, or its state directory, that holds the latest maps and revocations of which it has heard. The folder's own documents
 // are as old as its last copying. Emptied stores that started from those would find each other under a map that is long past.
 const MapsFile = "maps"
 
 // notedMaps returns the documents of a folder's MapsFile.
-func (c Config) notedMaps() ([]metadata.Document, error) {
-	if c.Folder == nil {
+func notedMaps(folder host.Disk) ([]metadata.Document, error) {
+	if folder == nil {
 		return nil, nil
 	}
-	text, err := host.ReadFile(c.Folder, MapsFile)
+	text, err := host.ReadFile(folder, MapsFile)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("read the file %s of the node's folder, which may have revocations that its disk lacks: %w", MapsFile, err)
 	}
@@ -41,7 +41,7 @@ func (n *Node) noteMaps(c Config, had []metadata.Document) {
 			return
 		}
 		if err := host.WriteFile(c.Folder, MapsFile, text); err != nil {
-			n.Alarms.Raise(alarmFolderRefuses, "folder", "The store cannot note maps and revocations in its folder (%v). Let it write there: on an empty disk it would start without them.", err)
+			n.Alarms.Raise(alarmFolderRefuses, "folder", "The store cannot note maps and revocations in its folder (%v). Let it write there, or set state in its node.toml: on an empty disk it would start without them.", err)
 			return
 		}
 		n.Alarms.Clear(alarmFolderRefuses, "folder")

@@ -44,7 +44,8 @@ type Config struct {
 	Cores   int // a store's share of the machine; 0 for all of it
 	Budget  *budget.Budget
 	Disk    host.Disk
-	Folder  host.Disk // its own, for MapsFile; may be nil
+	Folder  host.Disk           // its own or its state directory, for MapsFile; may be nil
+	Noted   []metadata.Document // in a MapsFile elsewhere
 	Console console.Config
 	DataDir string            // where Disk is, if on a file system
 	Outside http.RoundTripper // to the receivers of webhooks; nil sends none
@@ -93,7 +94,8 @@ func New(c Config) (*Node, error) {
 	if err := open(n, c); err != nil {
 		return nil, fmt.Errorf("open %s %s: %w", c.Identity.Role, c.Identity.Node, err)
 	}
-	n.Home = rpc.OnlyFor(c.Identity.Node, n.fence.admits, n.Home)
+	n.Home = rpc.OnlyFor(c.Identity.Node, n.fence.admits, n.refuseOtherVersions(n.Home))
+	n.tasks = append(n.tasks, n.untilOutgrown)
 	return n, nil
 }
 

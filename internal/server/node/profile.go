@@ -11,7 +11,7 @@ import (
 	"path/filepath"
 )
 
-// ProfileFile is the file in a running node's folder, or under systemd in its RuntimeDirectory, that holds the URL of its profiles:
+// ProfileFile is the file in a running node's folder or state directory, or under systemd in its RuntimeDirectory, that holds the URL of its profiles:
 //
 //	go tool pprof "$(cat FOLDER/pprof.url)/heap"
 //

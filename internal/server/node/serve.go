@@ -77,6 +77,17 @@ func Serve(ctx context.Context, folder string, memory budget.Size, hooks Hooks) 
 	if c.Clock == nil {
 		c.Clock = uptime.Clock()
 	}
+	if setup.State != "" {
+		if err := host.Dir(setup.StateDir(folder)).Make(); err != nil {
+			return fmt.Errorf("state directory: %w", err)
+		}
+		// What it noted before it had one still counts.
+		noted, err := notedMaps(host.Dir(folder))
+		if err != nil {
+			return err
+		}
+		c.Noted = noted
+	}
 	if setup.Role == trust.RoleStore {
 		// A directory that has gone is a wiped disk, which the store refills.
 		dir := setup.DataDir(folder)
@@ -88,7 +99,7 @@ func Serve(ctx context.Context, folder string, memory budget.Size, hooks Hooks) 
 			return err
 		}
 		defer lock.Close()
-		c.DataDir, c.Folder, c.Outside = dir, host.Dir(folder), outsideTransport()
+		c.DataDir, c.Folder, c.Outside = dir, host.Dir(setup.StateDir(folder)), outsideTransport()
 		if c.Disk = host.Dir(dir); hooks.WrapDisk != nil {
 			c.Disk = hooks.WrapDisk(c.Disk)
 		}
@@ -148,7 +159,7 @@ func (n *Node) serve(ctx context.Context, folder string, setup *nodefolder.Node,
 		return fmt.Errorf("listen: %w", err)
 	}
 	defer home.Close()
-	public, err := listenForClients(ctx, folder, setup)
+	public, err := n.listenForClients(ctx, folder, setup)
 	if err != nil {
 		return fmt.Errorf("api: %w", err)
 	}
@@ -168,7 +179,7 @@ func (n *Node) serve(ctx context.Context, folder string, setup *nodefolder.Node,
 	}
 	calls := rpc.OnlyFor(setup.Node, n.fence.admits, n.Board.Retirements(rpcmux.Handler(life, gate, n.Home, log)))
 	start(gate.Listener(home, handshakes.Config("")), &http.Server{Handler: calls, ReadHeaderTimeout: homeHandshake})
-	if listener, handler, err := listenForProfiles(folder, setup.Debug); err != nil {
+	if listener, handler, err := listenForProfiles(setup.StateDir(folder), setup.Debug); err != nil {
 		log.Warn("no profiles", "error", err) // the folder may well be read-only
 	} else {
 		start(listener, &http.Server{Handler: handler, ReadHeaderTimeout: homeHandshake})
@@ -196,7 +207,7 @@ func (n *Node) serve(ctx context.Context, folder string, setup *nodefolder.Node,
 }
 
 // listenForClients returns nil for a node with no public API.
-func listenForClients(ctx context.Context, folder string, setup *nodefolder.Node) (net.Listener, error) {
+func (n *Node) listenForClients(ctx context.Context, folder string, setup *nodefolder.Node) (net.Listener, error) {
 	config, err := setup.APITLS(folder)
 	if err != nil || setup.API == "" {
 		return nil, err
@@ -207,6 +218,7 @@ func listenForClients(ctx context.Context, folder string, setup *nodefolder.Node
 	if err != nil || config == nil {
 		return listener, err
 	}
+	n.watchExpiry(config)
 	return tls.NewListener(listener, config), nil
 }
 

@@ -49,11 +49,11 @@ func (n *Node) openStore(c Config) (err error) {
 	if err := standing.CheckOwner(c.Disk, c.Identity); err != nil {
 		return err
 	}
-	noted, err := c.notedMaps()
+	noted, err := notedMaps(c.Folder)
 	if err != nil {
 		return err
 	}
-	inFolder := slices.Concat(c.Documents, noted)
+	inFolder := slices.Concat(c.Documents, c.Noted, noted)
 	disk := host.Watch(c.Disk)
 	routes := route.New(c.Transport, c.Log)
 	if n.Board, err = gossip.Open(gossip.Config{
@@ -106,6 +106,7 @@ func (n *Node) openStore(c Config) (err error) {
 
 	home, partner := http.NewServeMux(), http.NewServeMux()
 	n.Alarms.Watch(timekeeper.AlarmLostTime, n.Keeper.LostTimeAlarms)
+	n.Alarms.Watch(backup.AlarmOld, backup.AgeAlarms(n.Board.State))
 	n.Alarms.Watch(alarmRivalTreaties, n.treatyAlarms)
 	n.Alarms.Watch(alarmMemoryShort, func() map[string]string {
 		if err := c.Budget.Room(); err != nil {

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"example.org/entente/internal/base/version"
 	"example.org/entente/internal/cluster/metadata"
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/format/archive"
@@ -47,6 +48,8 @@ func (s *Service) Load(ctx context.Context, r io.Reader, how Loading) (answer.Lo
 		return answer.Loaded{}, fmt.Errorf("%w: %w", rpc.ErrRefused, err)
 	}
 	switch l := in.Label; {
+	case l.Version > version.Newest:
+		return answer.Loaded{}, fmt.Errorf("%w: when the backup was made, %w", rpc.ErrRefused, version.Check(l.Version))
 	case carried && l.For != s.Identity.Network:
 		return answer.Loaded{}, fmt.Errorf("%w: the archive is %s, not one carried to %q", rpc.ErrRefused, l, s.Identity.Network)
 	case !carried && (l.Network != s.Identity.Network || l.For != ""):

@@ -15,7 +15,7 @@ func (u *unloader) endRestore(ctx context.Context, of inventory.Head) error {
 		return err
 	}
 	restored := metadata.Restoration{At: of.Era.Label(time.Duration(of.MS) * time.Millisecond), Version: u.label.Version}
-	if note := s.Board.State().NoteRestoration(s.Identity, restored, u.lostBefore); note != nil {
+	if note := metadata.NoteRestoration(s.Board.State(), s.Identity, restored, u.lostBefore); note != nil {
 		return s.Board.Publish(ctx, note...)
 	}
 	return nil

@@ -9,7 +9,6 @@ import (
 	"slices"
 	"time"
 
-	"example.org/entente/internal/base/version"
 	"example.org/entente/internal/cluster/metadata"
 	"example.org/entente/internal/federation/catalog"
 	"example.org/entente/internal/format/archive"
@@ -26,7 +25,11 @@ func (s *Service) Backup(ctx context.Context, w io.Writer) error {
 	if s.Board.State().Rehearses() {
 		return fmt.Errorf("%w: this is a rehearsal, and its backup would pass for one of the real network", rpc.ErrRefused)
 	}
-	return s.writeArchive(ctx, w, "", inventory.Whole, nil)
+	err := s.writeArchive(ctx, w, "", inventory.Whole, nil)
+	if err == nil {
+		s.noteMade()
+	}
+	return err
 }
 
 // Carry writes an archive of the shareable records that a partner's last known
@@ -80,7 +83,7 @@ func (s *Service) writeArchive(ctx context.Context, w io.Writer, partner string,
 	if partner == "" {
 		signed := slices.DeleteFunc(slices.Clone(state.Held()), func(h metadata.Held) bool { return h.Anchor != state.Anchor() })
 		label.Extent, label.Revoked, label.Losses = archive.ExtentOf(own.Spans, len(signed)), state.RevocationsMade(), state.LossMark()
-		label.Version = version.Newest
+		label.Version = state.ClusterVersion()
 		label.Unconfirmed = slices.ContainsFunc(listings, func(l catalog.Listing) bool { return l.Unconfirmed })
 	}
 	out := &archiver{service: s, backup: partner == "", takes: func(h metadata.Held) bool { return h.Shared || partner == "" }}

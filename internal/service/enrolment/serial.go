@@ -120,7 +120,7 @@ func (r *Roster) Vouch(ctx context.Context, c trust.Claims, token string, leased
 		return ErrOtherSite
 	}
 	p := record.PartitionOf(i.entry.Thing)
-	if state.MayHaveLost(p, i.isOlderThan, i.isIn) {
+	if metadata.MayHaveLost(state, p, i.isOlderThan, i.isIn) {
 		return nil
 	}
 	recorded := func(ctx context.Context, stale bool) (found bool, _ answer.Freshness, _ error) {

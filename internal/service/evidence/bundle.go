@@ -23,7 +23,6 @@ import (
 	"example.org/entente/internal/format/block"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/timeline"
-	"example.org/entente/internal/model/verdict"
 	"example.org/entente/internal/platform/trust"
 )
 
@@ -117,7 +116,7 @@ func (c *Case) Findings() (all []Finding) {
 func (c *Case) Bundle(by block.Signer) ([]byte, error) {
 	contents := Contents{
 		Thing: c.Thing, Linked: c.Linked, At: c.At, Exporter: c.state.Anchor().String(), HomeOnly: c.HomeOnly, Doubts: c.Doubts, Freshness: c.Freshness,
-		RuleVersion: verdict.RuleVersion, Verdicts: c.Findings(), Treaty: treatyText(cmp.Or(c.Documents, c.state)),
+		RuleVersion: c.policy.RuleVersion, Verdicts: c.Findings(), Treaty: treatyText(cmp.Or(c.Documents, c.state)),
 	}
 	contents.LaterRecords = slices.Sorted(maps.Keys(c.Lacked))
 	for i, d := range c.state.GoverningDocuments(c.HomeOnly) {
@@ -183,7 +182,7 @@ func Verify(text []byte) (*Case, error) {
 		return nil, err
 	case then.PolicyVersionOf(contents.RuleVersion, c.policy.Order) != contents.PolicyVersion || treatyText(then) != contents.Treaty:
 		return nil, errors.New("the documents do not give the treaty, revocations and crossings that the bundle was judged under")
-	case contents.RuleVersion != verdict.RuleVersion:
+	case contents.RuleVersion != c.policy.RuleVersion:
 		c.Recorded = &Recorded{contents.RuleVersion, contents.Verdicts}
 	case !slices.Equal(c.Findings(), contents.Verdicts):
 		return nil, errors.New("the records do not give the verdicts that the bundle states")

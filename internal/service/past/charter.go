@@ -91,7 +91,7 @@ var errTooEarly = errors.New("this network's checkpoints begin")
 // charterAt also says in known how sure it is.
 func (s *Service) charterAt(ctx context.Context, t Time, stale bool, known *answer.Known) (Charter, error) {
 	g, err := s.registerAt(ctx, t, stale)
-	switch known.Unsure, known.OtherRule = known.Unsure || g.unsure, g.last.Rule != verdict.RuleVersion; {
+	switch known.Unsure, known.OtherRule = known.Unsure || g.unsure, !verdict.HasRule(g.last.Rule); {
 	case err != nil:
 		return Charter{}, err
 	case len(g.held) == 0 && g.next == nil:

@@ -188,7 +188,7 @@ func (r *registrar) add(ctx context.Context, s *Service, state *metadata.State, 
 }
 
 func (r *registrar) entryOf(state *metadata.State, order *timeline.Order) documentsEntry {
-	e := documentsEntry{Policy: state.PolicyVersion(order), Rule: verdict.RuleVersion}
+	e := documentsEntry{Policy: state.PolicyVersion(order), Rule: verdict.RuleAt(state.ClusterVersion())}
 	for _, h := range state.Held() {
 		if id := shortID(h.ID[:]); !r.saved[id] {
 			e.IDs = append(e.IDs, id)

@@ -18,6 +18,7 @@ type edition struct {
 	policy      *verdict.Policy
 	number      uint64
 	fingerprint *fingerprint
+	next        *verdict.Policy // or nil; see foresee
 
 	coldTerms uint64                 // see basis
 	revoked   map[string]revocations // by network
@@ -41,12 +42,13 @@ type fingerprint struct {
 	Order   [32]byte     // its digest
 	Caps    []timeline.Cap
 	Skews   timeline.Skews
+	Next    uint64 `cbor:",omitempty"` // the Terms that the rows have been tried under too; not in hash
 
 	hash uint64 // of the rest, or zero for one that was read from the disk
 }
 
 func newEdition(policy *verdict.Policy, number uint64) *edition {
-	terms := []any{verdict.RuleVersion, verdictRunFormat, policy.Treaty, append([]any{}, policy.Earlier), append([]string{}, policy.Overdrawn...)}
+	terms := []any{policy.RuleVersion, verdictRunFormat, policy.Treaty, append([]any{}, policy.Earlier), append([]string{}, policy.Overdrawn...)}
 	if len(policy.Forged) > 0 {
 		terms = append(terms, policy.Forged)
 	}
@@ -68,7 +70,9 @@ func newEdition(policy *verdict.Policy, number uint64) *edition {
 	slices.Sort(s.Revoked)
 	s.Revoked = slices.Compact(s.Revoked)
 	s.hash = xxh3.Hash(wire.MustMarshal(s))
-	return &edition{policy, number, s, xxh3.Hash(wire.MustMarshal([]any{verdict.SkipVersion, s.Terms, s.Caps})), revoked}
+	e := &edition{policy, number, s, nil, xxh3.Hash(wire.MustMarshal([]any{verdict.SkipVersion, s.Terms, s.Caps})), revoked}
+	e.foresee(policy.Next())
+	return e
 }
 
 // equals reports whether two fingerprints, of which the first may be nil, give the same verdicts.
@@ -82,6 +86,7 @@ type shift struct {
 	all       bool
 	crossings bool // which reach only the facts that lie in several eras
 	skews     bool // which reach every place
+	foreseen  bool // it is to the next rule, which reaches only the rows that are changesNext
 	sources   []run.Source
 	eras      map[record.Era]bool // whose caps differ
 

@@ -35,7 +35,7 @@ type refreshPass struct {
 }
 
 func (h *refreshPass) everything() bool {
-	return h.again || h.shift.all || h.shift.crossings || h.shift.skews
+	return h.again || h.shift.all || h.shift.crossings || h.shift.skews || h.shift.foreseen
 }
 
 // chooseRecent runs under the partition's lock. A key that a layer leads to needs its recent rows too.
@@ -170,6 +170,7 @@ func (h *refreshPass) hearFact(key run.Key, old *run.Cursor, label uint64) error
 	}
 	moved := h.hasMoved && key.Thing == h.moved
 	current, err := h.current(old, key, label, h.was.marks&spansEras != 0)
+	current = current && !h.changesNow(old)
 	switch {
 	case err != nil:
 		return err
@@ -192,7 +193,7 @@ func (h *refreshPass) hearFact(key run.Key, old *run.Cursor, label uint64) error
 	if current && !same {
 		return fmt.Errorf("%w: the verdict on %.80q of %.80q", ErrWrong, key.Attribute, key.Thing)
 	}
-	if !same || moved {
+	if !same || moved || h.now.changesNext && !h.was.changesNext {
 		if h.now.follow(&h.was, old, h.Changes+1); moved && old != nil {
 			h.now.leave(h.left, h.Changes+1)
 		}
@@ -218,12 +219,13 @@ func (h *refreshPass) summon(key run.Key) summons {
 // decide fills h.now from the claims.
 func (h *refreshPass) decide(key run.Key) error {
 	h.judged++
-	return h.partition.seat(h.workspace, h.claims, h.summon(key), func() {
+	err := h.partition.seat(h.workspace, h.claims, h.summon(key), func() {
 		if h.was.news != 0 {
 			h.rework += len(h.workspace.entry.Claims)
 		}
 		h.workspace.fill(&h.now, h.edition.policy)
 	})
+	return cmp.Or(err, h.tryNext(key))
 }
 
 func (h *refreshPass) emit(key run.Key, label uint64, r *row, isNews bool) {

@@ -148,7 +148,7 @@ func (p *partition) judge(generation uint64, from *verdictSet, h *refreshPass) (
 	h.writer, h.workspace = writers.Take(), takeWorkspace()
 	defer writers.GiveBack(h.writer)
 	defer workspaces.GiveBack(h.workspace)
-	h.partition, h.from, h.rollup, h.shift = p, from, from.rollup, shiftBetween(from.Fingerprint, h.edition.fingerprint)
+	h.partition, h.from, h.rollup, h.shift = p, from, from.rollup, shiftOfRows(from.Fingerprint, h.edition.fingerprint)
 	h.shift.crossings = h.shift.crossings && from.Spanning > 0
 	h.verdictRuns, h.groups.memos = cursorsOf(from.verdictRuns), from.memoCursors()
 

@@ -70,6 +70,7 @@ type row struct {
 	changed     uint64   // the verdict set's count of changes when this last changed
 	transition  transition
 	trail       trail
+	changesNext bool // the next rule may give another verdict; see foresee
 }
 
 type outcome struct {
@@ -118,7 +119,7 @@ func (r *row) write(w *run.Writer) {
 	writeDue(w, r.due)
 	r.transition.write(w)
 	r.trail.write(w)
-	w.Byte(uint8(r.rule)<<3 | uint8(r.concern))
+	w.Byte(mark(r.changesNext, 1<<7) | uint8(r.rule)<<3 | uint8(r.concern))
 	if w.Value(r.value); r.marks&isEscalated != 0 {
 		w.Number(uint64(r.rank))
 		w.Number(uint64(r.reasons))
@@ -155,7 +156,8 @@ func (r *row) read(c *run.Cursor) { r.readInputs(r.readVerdict(c)) }
 func (r *row) readVerdict(c *run.Cursor) (rest run.Reader) {
 	in := r.glance(c)
 	both := in.Byte()
-	r.rule, r.concern, r.value, r.rank, r.reasons = verdict.Rule(both>>3), verdict.Concern(both&7), in.Value(), 0, 0
+	r.changesNext = both>>7 != 0
+	r.rule, r.concern, r.value, r.rank, r.reasons = verdict.Rule(both>>3&15), verdict.Concern(both&7), in.Value(), 0, 0
 	if r.marks&isEscalated != 0 {
 		r.rank, r.reasons = uint16(in.Number()), verdict.Reasons(in.Number())
 	}

@@ -64,6 +64,7 @@ func (n *Network) moveNode(spec Spec) (*nodefolder.Node, error) {
 	old := n.Nodes[spec.Name]
 	if old != nil {
 		spec.Data, spec.Link = cmp.Or(spec.Data, old.Data), cmp.Or(spec.Link, old.Link)
+		spec.State = cmp.Or(spec.State, old.State)
 		if spec.Partners == nil {
 			spec.Partners = old.Partners
 		}
@@ -74,7 +75,7 @@ func (n *Network) moveNode(spec Spec) (*nodefolder.Node, error) {
 	}
 	moved := *old
 	moved.Listen, moved.API, moved.Certificate = node.Listen, node.API, node.Certificate
-	moved.Data, moved.Link, moved.Partners = node.Data, node.Link, node.Partners
+	moved.Data, moved.State, moved.Link, moved.Partners = node.Data, node.State, node.Link, node.Partners
 	return &moved, moved.Validate()
 }
 

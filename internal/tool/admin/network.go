@@ -13,6 +13,7 @@ import (
 	"net/url"
 	"slices"
 
+	"example.org/entente/internal/base/version"
 	"example.org/entente/internal/cluster/metadata"
 	"example.org/entente/internal/cluster/nodefolder"
 	"example.org/entente/internal/model/placement"
@@ -44,6 +45,11 @@ func New(name string, copies int, specs ...Spec) (*Network, error) {
 	}
 	if n.State, err = metadata.Build(root.Anchor()); err != nil {
 		return nil, err
+	}
+	if version.Newest > version.First {
+		if err := n.Add(metadata.NewClusterVersion(root, version.Newest)); err != nil {
+			return nil, err
+		}
 	}
 	return n, n.Change(Change{Add: specs, Copies: copies})
 }

@@ -26,6 +26,8 @@ type Spec struct {
 
 	URL  string `toml:"url"`  // a store's public API: https, or http on loopback
 	Data string `toml:"data"` // a store's data directory; "data" in its folder by default
+	// State is where the node writes, if its folder is read-only.
+	State string `toml:"state,omitempty"`
 	// Empty is for a move: the store starts there on an empty directory, and not on its disk or a copy.
 	Empty bool `toml:"empty,omitempty"`
 
@@ -110,7 +112,7 @@ func (n *Network) configure(s Spec) (*nodefolder.Node, error) {
 	}
 	node := &nodefolder.Node{Config: nodefolder.Config{
 		Format: nodefolder.Format, Network: n.Name(), Node: s.Name, Role: s.Role,
-		Listen: s.Address, Link: s.Link, Data: s.Data, Partners: s.Partners,
+		Listen: s.Address, Link: s.Link, Data: s.Data, State: s.State, Partners: s.Partners,
 	}}
 	if s.Role == trust.RoleStore {
 		node.Data = cmp.Or(s.Data, "data")
