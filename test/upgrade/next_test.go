@@ -30,7 +30,7 @@ var (
 		{"internal/server/node", `return (homeward{f, under})`, "appendSender{homeward{f, under}}"},
 		{"internal/server/node", `n\.refuseOtherVersions\((n\.Home)\)`, "takeBothAppends(n.Home, c.Log)"},
 	}
-	additions = map[string]string{"internal/model/verdict": "testdata/rule.go", "internal/server/node": "testdata/call.go"}
+	additions = map[string]string{"internal/model/verdict": "testdata/rule.go.txt", "internal/server/node": "testdata/call.go.txt"}
 )
 
 // buildNext returns the path of the made-up program. The source is changed only in an overlay.
