@@ -53,7 +53,7 @@ var mutations = map[string]mutation{
 	// Wall clocks that gain on their counters are taken to have been slow.
 	"no-lost-time": {"TestStoresThatWereFrozenTogetherGiveNoOldAllClear", "return total-k.statedLostTime() > slipStep.Milliseconds()", "return false"},
 	// A gateway is believed when it names the caller.
-	"no-envelope": {"TestMiddlemenUnderFaults", "} else if !isOpen(callOf(r)) &&", "} else if false &&"},
+	"no-envelope": {"TestMiddlemenUnderFaults", "} else if !isOpen(callOf(r)) {", "} else if false {"},
 	// A reading of the time need not name its challenge.
 	"no-challenge": {"TestMiddlemenUnderFaults", "if err == nil && (r.Challenge.Nonce !=", "if false && (r.Challenge.Nonce !="},
 	// A relay is believed that no key has been stolen.
