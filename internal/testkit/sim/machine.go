@@ -62,7 +62,7 @@ func (m *machine) start() {
 	c := node.Config{
 		Identity: m.identity, Documents: m.documents, Transport: h, Log: slog.New(whileAlive{alarmWatch{m.w.log.Handler(), m}, ctx}).With("node", m.name),
 		Clock: lifeClock{m.clock, m.clock.Mono()}, Disk: m.disk.Mount(),
-		Dial: h.Dial, Targets: m.targets, Pool: m.w.pool,
+		Dial: h.Dial, Targets: m.targets, Pool: m.w.pool, Outside: m.w.outside,
 		PictureLimits: m.w.runs, Summaries: m.w.summaries, RepairAfter: m.w.repairAfter,
 	}
 	if m.identity.Role == trust.RoleGateway {

@@ -48,6 +48,8 @@ type world struct {
 	zones       int           // over which each network's stores are dealt; 0 gives each store its own
 	repairAfter time.Duration // 0 is the product's
 
+	outside http.RoundTripper // to the receivers of webhooks, if a story has any
+
 	// Stores' thresholds, which a story sets before it builds.
 	runs      picture.Limits
 	summaries summarysync.Limits
