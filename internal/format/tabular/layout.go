@@ -3,6 +3,7 @@ package tabular
 import (
 	"cmp"
 	"slices"
+	"strconv"
 	"strings"
 
 	"example.org/entente/internal/format/answer"
@@ -31,6 +32,9 @@ var (
 	lastColumns  = columnsNamed("home_only", "imports", "policy_version", "stale", "loss", "safety")
 	listColumns  = [...]string{hazards: "hazards", doubts: "doubts", others: "other_facts", sameAs: "same_as"}
 )
+
+// mainColumn is true under just one of a thing's agreed ids, so that a map can draw and count each thing once.
+const mainColumn = "is_main"
 
 const (
 	hazards = iota
@@ -88,6 +92,7 @@ func (l *Layout) Properties(yield func(name, jsonType string) bool) {
 	for _, c := range lastColumns {
 		add(c.name, jsonTypes[c.kind])
 	}
+	add(mainColumn, jsonTypes[boolean])
 }
 
 // AppendRow is Append for a whole thing. A fact that has no column, or not its column's type, is listed in other_facts.
@@ -128,7 +133,8 @@ func (f *Features) AppendRow(dst []byte, id string, l *Layout, row *answer.Row, 
 	for i, name := range listColumns {
 		dst = appendList(dst, name, strings.Join(lists[i], " | "))
 	}
-	return append(f.appendCells(append(dst, ','), &lead, lastColumns), "}}"...)
+	dst = append(f.appendCells(append(dst, ','), &lead, lastColumns), `,"`+mainColumn+`":`...)
+	return append(strconv.AppendBool(dst, row.FirstID() == row.Thing), "}}"...)
 }
 
 func (l *Layout) columnOf(fact *answer.Summary) int {

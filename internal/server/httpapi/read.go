@@ -205,11 +205,12 @@ func things(reader *query.Reader) func(context.Context, *thingsQuery) (answer.Pa
 type factsQuery struct {
 	ListParams
 	Shareable bool `query:"shareable" doc:"List only the rows that another network may be shown: nothing that rests on a home-only report, and no restricted kind. Hazards may be left out, and total still counts them."`
+	Once      bool `query:"once" doc:"List a thing that has several agreed ids only under the first that passes the filter. The others are in same_as."`
 }
 
 func (s *Server) facts(ctx context.Context, in *factsQuery) (answer.Page, error) {
 	return list(func(ctx context.Context, req query.ListRequest) (answer.Page, error) {
-		req.Shareable = in.Shareable
+		req.Shareable, req.Once = in.Shareable, in.Once
 		return s.reader.Facts(ctx, req)
 	})(ctx, &in.ListParams)
 }

@@ -241,18 +241,19 @@ func (ask listAsk) rows(_ store.Shard, v picture.View) iter.Seq2[picture.Row, in
 	case listOfThings:
 		rows = v.Things(ask.Filter)
 	}
+	repeats := repeatsIn(v, &ask.Filter)
 	return func(yield func(picture.Row, int) bool) {
-		rows(func(row picture.Row) bool { return ask.Once && row.Secondary() || yield(row, 0) })
+		rows(func(row picture.Row) bool { return ask.Once && repeats(row) || yield(row, 0) })
 	}
 }
 
 // queueOf yields the rows that pass a filter and are in the queue, each with its rank.
-// Linked ids are listed under the first, unless the filter asks for an id, which may be the other.
+// Linked ids are listed under the first that passes.
 func queueOf(v picture.View, filter picture.Filter) iter.Seq2[picture.Row, int] {
-	byID := filter.Thing != "" || filter.Text != ""
+	repeats := repeatsIn(v, &filter)
 	return func(yield func(picture.Row, int) bool) {
 		for row := range v.Escalated(filter) {
-			if (byID || !row.Secondary()) && !yield(row, row.Rank()) {
+			if !repeats(row) && !yield(row, row.Rank()) {
 				return
 			}
 		}

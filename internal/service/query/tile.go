@@ -175,16 +175,16 @@ var tileQuery = newSurvey("tile",
 		ask.Filter.Box = geometry.Box{bound}
 		for shard := range shards {
 			shard.Picture.Read(func(v picture.View) {
-				label := labeller(v, ask.Names, &ask.Filter)
+				label, repeats := labeller(v, ask.Names, &ask.Filter), repeatsIn(v, &ask.Filter)
 				for row := range v.Things(ask.Filter) {
-					if !row.Place().Known() && !row.Secondary() {
+					if !row.Place().Known() && !repeats(row) {
 						g.Unplaced, g.HomeOnly = g.Unplaced+1, g.HomeOnly || !row.Shared()
 						continue
 					}
 					within, _ := row.Place().Within(bound)
 					p := answer.Point{Lon: within.Lon(), Lat: within.Lat()}
 					at, inside := edges.cellAt(p)
-					if !inside || row.Secondary() || box != nil && !box.Touches(row.Place()) {
+					if !inside || repeats(row) || box != nil && !box.Touches(row.Place()) {
 						continue
 					}
 					g.HomeOnly = g.HomeOnly || !row.Shared()

@@ -89,6 +89,7 @@ function Row<T extends Summary>({ fact: f, stale, clock, first, extra, pointed, 
       <td class="name">
         <a data-row href={whyHref(f)} title={f.name ?? f.thing}><Name of={f.name ?? f.thing} /></a>
         {f.name && <Name class="id quiet small" of={f.thing} />}
+        {f.same_as?.map((id) => <Name key={id} class="id quiet small" of={id} />)}
         {!f.position && <span class="quiet small"> not on map</span>}
       </td>
       <td class="quiet"><Name of={f.attribute} /></td>

@@ -31,7 +31,7 @@ export function Picture({ params }: { params: Route["params"] }) {
     if (asked && (byHand || !asked.includes(","))) adjust({ area: bbox });
     view.current = bbox;
   }, []);
-  const query = { ...filter, as_totals: params.counted, cursor: params.cursor, limit: pageSize, names: true, stale: true };
+  const query = { ...filter, as_totals: params.counted, once: params.counted ? undefined : true, cursor: params.cursor, limit: pageSize, names: true, stale: true };
   const live = useLive<Page>(params.counted ? "/v1/things" : "/v1/facts", { ...query, bbox: area }, 3000, JSON.stringify(query));
   const saving = useAction();
   const [omitted, setOmitted] = useState<string>();

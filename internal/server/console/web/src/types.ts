@@ -40,6 +40,7 @@ export type Summary = Key & Outcome & {
   reported_by?: string;
   reported_era?: string;
   input_count: number;
+  same_as?: string[];
   position?: Point;
 };
 
