@@ -131,16 +131,16 @@ func (s *linkStory) compare(n *network, stores []*machine, atRest bool) (rows, e
 			wrong = append(wrong, fmt.Sprintf("in the feed with on=%q, %s", f.on, f.differs(singles)))
 		}
 	}
-	// The status leaves out what is home-only, as the doubts are that a withheld kind's summary leaves.
-	if facts := len(singles.only(isFirst)); len(singles.only(isHomeOnly)) == 0 && (int(before.Contested) != len(queued) || int(before.Facts) != facts) {
-		wrong = append(wrong, fmt.Sprintf("the status counts %d queued of %d facts, and not %d of %d: %v", before.Contested, before.Facts, len(queued), facts, queued))
-	}
 	after, err := reader().Status(s.ctx)
 	if err != nil {
 		return nil, err
 	}
 	if note(after.Freshness); !still || !showTheSame(before, after) || atRest && before.OnSummary() {
 		return nil, errMoving
+	}
+	// Records may have come during the first status. Its counts leave out what is home-only, as the doubts are that a lost summary leaves.
+	if facts := len(singles.only(isFirst)); len(singles.only(isHomeOnly)) == 0 && (int(after.Contested) != len(queued) || int(after.Facts) != facts) {
+		wrong = append(wrong, fmt.Sprintf("the status counts %d queued of %d facts, and not %d of %d: %v", after.Contested, after.Facts, len(queued), facts, singles))
 	}
 	s.compared++
 	s.keepsClosures(n.name+"'s single reads", singles)

@@ -62,6 +62,8 @@ var mutations = map[string]mutation{
 	"no-forgery": {"TestAForkerReportsAgainAfterATheft", "_, sound := slices.BinarySearch(p.Forged[i].Sound, c.Stamp.Era)", "sound := i >= 0"},
 	// A road that is paired with its segments is one thing with them all.
 	"join-segments": {"TestARoadAndItsSegmentsUnderFaults", "g.splitAmbiguous()", "_ = g"},
+	// A follower who changes stores is not sent what changed under a thing's other ids.
+	"no-linked-news": {"TestLinkedIDsUnderFaults", "in.Among = union(things, grouped);", "in.Among = union(things, nil);"},
 	// A whole does not show its part's hazard.
 	"no-parts": {"TestARoadAndItsSegmentsUnderFaults", "if part != nil && (!own.Hazard", "if false && (!own.Hazard"},
 	// A device's clock is trusted not to drift.
