@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"maps"
 	"net/http"
@@ -26,6 +27,17 @@ func (c *Client) Backup(ctx context.Context, w io.Writer) error {
 	return err
 }
 
+// BackupAfter writes a backup of what an earlier one lacks, which it first reads to its end. To restore the
+// two, give the earlier one to RestoreBase, and then this one to Restore.
+func (c *Client) BackupAfter(ctx context.Context, w io.Writer, earlier io.Reader) error {
+	ending, err := archive.Ending(earlier)
+	if err != nil {
+		return fmt.Errorf("read the earlier backup: %w", err)
+	}
+	_, err = c.copyAnswer(ctx, w, &request{method: http.MethodPost, path: "/v1/backup", contentType: archive.MediaType, body: ending}, archive.ReadToEnd)
+	return err
+}
+
 // CarryOut writes an archive of what a partner was last known to lack, or with
 // all of everything shareable.
 func (c *Client) CarryOut(ctx context.Context, w io.Writer, partner string, all bool) error {
@@ -37,6 +49,11 @@ func (c *Client) CarryOut(ctx context.Context, w io.Writer, partner string, all 
 // how far it got, and calling again is harmless.
 func (c *Client) Restore(ctx context.Context, r io.Reader) (Loaded, error) {
 	return c.load(ctx, r, "/v1/restore", nil)
+}
+
+// RestoreBase is Restore for a backup that a later one adds to. It ends no loss, since more is to come.
+func (c *Client) RestoreBase(ctx context.Context, r io.Reader) (Loaded, error) {
+	return c.load(ctx, r, "/v1/restore", url.Values{"damaged": {"true"}})
 }
 
 // CarryIn is Restore for an archive that a partner's CarryOut wrote.

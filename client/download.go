@@ -79,7 +79,11 @@ func readJSON(r io.Reader) error {
 
 // download copies an answer to w. readToEnd sees it pass, and says if it is not whole: a proxy may make one that broke off look finished.
 func (c *Client) download(ctx context.Context, w io.Writer, path string, q url.Values, readToEnd func(io.Reader) error) (http.Header, error) {
-	r, err := c.stream(ctx, path, q)
+	return c.copyAnswer(ctx, w, &request{method: http.MethodGet, path: path, query: q}, readToEnd)
+}
+
+func (c *Client) copyAnswer(ctx context.Context, w io.Writer, req *request, readToEnd func(io.Reader) error) (http.Header, error) {
+	r, err := c.streamAnswer(ctx, req)
 	if err != nil {
 		return nil, err
 	}
@@ -88,15 +92,20 @@ func (c *Client) download(ctx context.Context, w io.Writer, path string, q url.V
 		_, err = io.Copy(w, r.stream)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("copy %s: %w", path, err)
+		return nil, fmt.Errorf("copy %s: %w", req.path, err)
 	}
 	return r.header, nil
 }
 
 // stream makes a GET whose answer is read as it comes. A read fails once it has waited for twice the client's timeout.
 func (c *Client) stream(ctx context.Context, path string, q url.Values) (reply, error) {
+	return c.streamAnswer(ctx, &request{method: http.MethodGet, path: path, query: q})
+}
+
+func (c *Client) streamAnswer(ctx context.Context, req *request) (reply, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
-	r, err := c.call(ctx, &request{method: http.MethodGet, path: path, query: q, streamed: true})
+	req.streamed = true
+	r, err := c.call(ctx, req)
 	if err != nil {
 		cancel(nil)
 		return r, err
@@ -106,7 +115,7 @@ func (c *Client) stream(ctx context.Context, path string, q url.Values) (reply, 
 		plain, err := gzip.NewReader(r.stream)
 		if err != nil {
 			r.stream.Close()
-			return reply{}, fmt.Errorf("read answer to %s: %w", path, err)
+			return reply{}, fmt.Errorf("read answer to %s: %w", req.path, err)
 		}
 		r.stream = struct {
 			io.Reader

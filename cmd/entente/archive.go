@@ -53,10 +53,14 @@ type loadFlags struct {
 	remote
 }
 
+// A loader is one of the client's ways to load an archive.
+type loader func(*client.Client, context.Context, io.Reader) (client.Loaded, error)
+
 type restoreCmd struct{ loadFlags }
 
 func (*restoreCmd) Help() string {
 	return `It only adds: nothing written since the backup is lost, and running it again is harmless.
+A backup that adds to earlier ones brings those too, from its folder.
 After losing every disk, start the stores on empty directories first.
 If every store has had a new key since the backup, give the network's folder with --keys.
 
@@ -67,7 +71,21 @@ Examples:
 }
 
 func (c *restoreCmd) Run(ctx context.Context) error {
-	if err := c.load(ctx, (*client.Client).Restore); err != nil {
+	var all client.Loaded
+	var failed error
+	chain, gap := chainOf(c.File)
+	for i, file := range chain { // a damaged one does not keep back the rest
+		restore := (*client.Client).RestoreBase
+		if i == len(chain)-1 {
+			restore = (*client.Client).Restore
+		}
+		loaded, err := c.loadFile(ctx, file, restore)
+		all.Add(loaded)
+		if failed = errors.Join(failed, err); ctx.Err() != nil || err != nil && loaded.Added+loaded.Held == 0 && loaded.Shortfall() == nil {
+			break
+		}
+	}
+	if err := c.report(all, errors.Join(gap, failed)); err != nil {
 		return err
 	}
 	api, err := c.connect()
@@ -77,15 +95,27 @@ func (c *restoreCmd) Run(ctx context.Context) error {
 	return err
 }
 
-func (c *loadFlags) load(ctx context.Context, load func(*client.Client, context.Context, io.Reader) (client.Loaded, error)) error {
-	f, err := os.Open(c.File)
-	if err != nil {
+func (c *loadFlags) load(ctx context.Context, load loader) error {
+	return c.report(c.loadFile(ctx, c.File, load))
+}
+
+// report prints what was loaded, unless it failed before it had anything to tell.
+func (c *loadFlags) report(loaded client.Loaded, err error) error {
+	if err != nil && loaded.Added == 0 && loaded.Shortfall() == nil {
 		return err
+	}
+	return errors.Join(err, c.print(loaded))
+}
+
+func (c *loadFlags) loadFile(ctx context.Context, path string, load loader) (loaded client.Loaded, _ error) {
+	f, err := os.Open(path)
+	if err != nil {
+		return loaded, err
 	}
 	defer f.Close()
 	api, err := c.connect()
 	if err != nil {
-		return err
+		return loaded, err
 	}
 	var file io.Reader = f
 	if info, err := f.Stat(); err == nil && info.Mode().IsRegular() {
@@ -96,18 +126,18 @@ func (c *loadFlags) load(ctx context.Context, load func(*client.Client, context.
 		file, err = archive.Readdress(file, ring, stores)
 	}
 	if err != nil {
-		return fmt.Errorf("load %s: %w", c.File, err)
+		return loaded, fmt.Errorf("load %s: %w", path, err)
 	}
-	loaded, err := load(api, ctx, file)
+	loaded, err = load(api, ctx, file)
 	switch {
 	case err != nil && loaded.Added == 0:
-		return fmt.Errorf("load %s: %w", c.File, err)
+		return loaded, fmt.Errorf("load %s: %w", path, err)
 	case err != nil:
-		err = fmt.Errorf("load %s: %w; what was added stays, and loading again is harmless", c.File, err)
+		err = fmt.Errorf("load %s: %w; what was added stays, and loading again is harmless", path, err)
 	case loaded.Shortfall() != nil:
-		err = fmt.Errorf("load %s: %w", c.File, loaded.Shortfall())
+		err = fmt.Errorf("load %s: %w", path, loaded.Shortfall())
 	}
-	return errors.Join(err, c.print(loaded))
+	return loaded, err
 }
 
 func (c *loadFlags) print(loaded client.Loaded) error {

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"example.org/entente/client"
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/format/archive"
 )
@@ -19,7 +20,8 @@ func init() {
 }
 
 type backupCmd struct {
-	File string `arg:"" type:"path" help:"The file to write. It is replaced only by a whole backup that lacks nothing which it has. One that cannot be read, or is from before a loss, is renamed."`
+	File  string `arg:"" type:"path" help:"The file to write. It is replaced only by a whole backup that lacks nothing which it has. One that cannot be read, or is from before a loss, is renamed."`
+	After string `type:"path" placeholder:"FILE" help:"Leave out what this earlier backup has. Both must stay in one folder."`
 	remote
 }
 
@@ -29,7 +31,8 @@ It is encrypted to the network's root, recovery key and stores, so keep that key
 
 Examples:
 
-  entente backup monday.entente && entente verify monday.entente`
+  entente backup monday.entente && entente verify monday.entente
+  entente backup tuesday.entente --after monday.entente`
 }
 
 func (c *backupCmd) Run(ctx context.Context) error {
@@ -39,7 +42,7 @@ func (c *backupCmd) Run(ctx context.Context) error {
 	}
 	var refused error
 	path := c.File
-	err = writeWholeAs(path, func(w io.Writer) error { return api.Backup(ctx, w) }, func(draft, target string) string {
+	err = writeWholeAs(path, func(w io.Writer) error { return c.write(ctx, api, w) }, func(draft, target string) string {
 		if refused = makeWay(draft, target); refused != nil {
 			path = datedName(target)
 			return path
@@ -57,6 +60,21 @@ func (c *backupCmd) Run(ctx context.Context) error {
 		fmt.Fprintf(os.Stderr, "Warning: this backup is unconfirmed: %s. Take another once the store that is away has come back or been replaced.\n", answer.UnconfirmedNote)
 	}
 	return errors.Join(refused, announceFile(path))
+}
+
+func (c *backupCmd) write(ctx context.Context, api *client.Client, w io.Writer) error {
+	if c.After == "" {
+		return api.Backup(ctx, w)
+	}
+	earlier, err := os.Open(c.After)
+	if err != nil {
+		return err
+	}
+	defer earlier.Close()
+	if err := checkBase(c.After, c.File); err != nil {
+		return err
+	}
+	return api.BackupAfter(ctx, w, earlier)
 }
 
 // makeWay fails if a new backup must not take the name of an earlier file. It renames one that it cannot show to be needless.

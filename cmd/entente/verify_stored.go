@@ -37,7 +37,38 @@ func (c *verifyCmd) inspect(info os.FileInfo) (*inspect.Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	return inspect.Archive(f, ring)
+	return inspectChain(c.Path, ring)
+}
+
+// inspectChain checks an archive with the backups that it adds to, and reports on them together.
+func inspectChain(path string, ring trust.Keyring) (*inspect.Report, error) {
+	files, gap := chainOf(path)
+	var chain inspect.Chain
+	all := &inspect.Report{Problems: []string{}}
+	for _, file := range files {
+		f, err := os.Open(file)
+		if err != nil {
+			return nil, err
+		}
+		r, err := chain.Archive(f, ring)
+		if f.Close(); err != nil && len(files) > 1 {
+			return nil, fmt.Errorf("%s: %w", file, err)
+		} else if err != nil {
+			return nil, err
+		}
+		for i := 0; i < len(r.Problems) && len(files) > 1; i++ {
+			r.Problems[i] = file + ": " + r.Problems[i]
+		}
+		r.Blocks, r.Sealed, r.More, r.Problems = all.Blocks+r.Blocks, all.Sealed+r.Sealed, all.More+r.More, append(all.Problems, r.Problems...)
+		r.Roots = append(r.Roots, slices.DeleteFunc(all.Roots, func(root string) bool { return slices.Contains(r.Roots, root) })...)
+		all = r
+	}
+	if gap != nil {
+		all.Problems = append(all.Problems, gap.Error())
+	} else if len(files) > 1 {
+		all.Notes = append(all.Notes, fmt.Sprintf("it was checked with the %d that it adds to, back to %s", len(files)-1, files[0]))
+	}
+	return all, nil
 }
 
 func (c *verifyCmd) printReport(r *inspect.Report) error {

@@ -40,6 +40,8 @@ type Label struct {
 	For     string  `cbor:",omitempty"` // the partner that it is carried to; empty in a backup
 	Extent  *Extent `cbor:",omitempty"` // of a backup
 	Key     []byte  `cbor:",omitempty"` // of the entries, encrypted to those who may read them
+	// After is the ID of the backup that this one adds to. Its Extent and inventory count that one's records too.
+	After string `cbor:",omitempty"`
 	// Revoked counts a backup's revocations by name. The documents that follow a loss make up the Extent's count, and not this.
 	Revoked int `cbor:",omitempty"`
 	// Losses differs between two backups of a network that has lost data between them.
@@ -60,6 +62,9 @@ func (l Label) String() string {
 	}
 	if l.Unconfirmed {
 		return fmt.Sprintf("an unconfirmed backup of %.70q", l.Network)
+	}
+	if l.After != "" {
+		return fmt.Sprintf("an incremental backup of %.70q", l.Network)
 	}
 	if l.For == "" {
 		return fmt.Sprintf("a backup of %.70q", l.Network)

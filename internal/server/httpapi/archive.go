@@ -21,11 +21,14 @@ type carryQuery struct {
 type upload struct {
 	Damaged bool `query:"damaged" doc:"This is a part of an archive, and some of an earlier part was left out. It then ends no loss, and moves no import point."`
 	Stolen  bool `query:"stolen" doc:"Take back this network's own records from a carried archive, though a key that was stolen sealed them. The thief's forgeries come too. It is refused unless the network has lost data."`
-	body    io.Reader
+	Streamed
 }
 
+// Streamed is the body of such a request.
+type Streamed struct{ body io.Reader }
+
 // Resolve implements huma.Resolver.
-func (u *upload) Resolve(ctx huma.Context) []error {
+func (u *Streamed) Resolve(ctx huma.Context) []error {
 	u.body = ctx.BodyReader()
 	return nil
 }
@@ -33,6 +36,10 @@ func (u *upload) Resolve(ctx huma.Context) []error {
 func (s *Server) routeArchives() {
 	routeStream(s, "GET /v1/backup", Operators.Reading(Refuses), "Stream a backup of the whole network",
 		func(ctx context.Context, out *stream, _ *struct{}) error { return s.Backups.Backup(ctx, out) }, archive.MediaType)
+	routeStream(s, "POST /v1/backup", Operators.Reading(Refuses), "Stream a backup that adds to an earlier one, whose ending is the body",
+		func(ctx context.Context, out *stream, in *Streamed) error {
+			return s.Backups.BackupAfter(ctx, out, in.body)
+		}, archive.MediaType)
 	routeStream(s, "GET /v1/carry", Operators.Reading(Refuses), "Stream what a partner was last known to lack",
 		func(ctx context.Context, out *stream, in *carryQuery) error {
 			return s.Backups.Carry(ctx, out, in.Partner, in.All)

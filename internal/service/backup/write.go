@@ -21,11 +21,13 @@ import (
 )
 
 // Backup writes an archive of everything that the network had saved before the call.
-func (s *Service) Backup(ctx context.Context, w io.Writer) error {
+func (s *Service) Backup(ctx context.Context, w io.Writer) error { return s.backup(ctx, w, omission{}) }
+
+func (s *Service) backup(ctx context.Context, w io.Writer, earlier omission) error {
 	if s.Board.State().Rehearses() {
 		return fmt.Errorf("%w: this is a rehearsal, and its backup would pass for one of the real network", rpc.ErrRefused)
 	}
-	err := s.writeArchive(ctx, w, "", inventory.Whole, nil)
+	err := s.writeArchive(ctx, w, "", inventory.Whole, earlier)
 	if err == nil {
 		s.noteMade()
 	}
@@ -45,21 +47,21 @@ func (s *Service) Carry(ctx context.Context, w io.Writer, partner string, all bo
 	if !all {
 		theirs = s.Catalog.Fresh(ctx, catalog.SharedOf(partner), nil).Spans
 	}
-	return s.writeArchive(ctx, w, partner, inventory.Shared, theirs)
+	return s.writeArchive(ctx, w, partner, inventory.Shared, omission{spans: theirs})
 }
 
-func (s *Service) writeArchive(ctx context.Context, w io.Writer, partner string, scope inventory.Scope, theirs []frontier.Span) error {
+func (s *Service) writeArchive(ctx context.Context, w io.Writer, partner string, scope inventory.Scope, theirs omission) error {
 	if err := s.Store.GatherDocuments(ctx); err != nil {
 		return err
 	}
 	omit := inventory.Held{}
-	omit.Add(theirs...)
+	omit.Add(theirs.spans...)
 	var readers []string
 	if partner != "" {
 		readers = []string{partner}
 	}
 	if partner != "" && len(s.Board.State().Sharing().Kinds(s.Identity.Network)) > 0 {
-		if err := s.Store.CopyFor(ctx, partner, theirs); err != nil {
+		if err := s.Store.CopyFor(ctx, partner, theirs.spans); err != nil {
 			return err
 		}
 		if s.Board.State().HasLeft(partner) { // it must be able to pass home's history on
@@ -79,7 +81,7 @@ func (s *Service) writeArchive(ctx context.Context, w io.Writer, partner string,
 	if err != nil {
 		return err
 	}
-	label, state := archive.Label{Network: s.Identity.Network, For: partner}, s.Board.State()
+	label, state := archive.Label{Network: s.Identity.Network, For: partner, After: theirs.after}, s.Board.State()
 	if partner == "" {
 		signed := slices.DeleteFunc(slices.Clone(state.Held()), func(h metadata.Held) bool { return h.Anchor != state.Anchor() })
 		label.Extent, label.Revoked, label.Losses = archive.ExtentOf(own.Spans, len(signed)), state.RevocationsMade(), state.LossMark()

@@ -17,7 +17,16 @@ import (
 
 // Archive checks a backup or a carried archive. With no key to an encrypted one, it checks
 // that the file is as its maker signed it. Otherwise it checks what is in it.
-func Archive(r io.Reader, ring trust.Keyring) (*Report, error) {
+func Archive(r io.Reader, ring trust.Keyring) (*Report, error) { return new(Chain).Archive(r, ring) }
+
+// A Chain checks backups that add to each other, from the full one on. The zero value is ready.
+type Chain struct{ held inventory.Held }
+
+// Archive is that function, for the next file.
+func (c *Chain) Archive(r io.Reader, ring trust.Keyring) (*Report, error) {
+	if c.held == nil {
+		c.held = inventory.Held{}
+	}
 	a, err := archive.NewReader(r)
 	switch {
 	case err != nil:
@@ -28,7 +37,7 @@ func Archive(r io.Reader, ring trust.Keyring) (*Report, error) {
 	if err := a.Unlock(ring.Decrypt); err != nil {
 		return nil, err
 	}
-	return fromInside(a)
+	return fromInside(a, c.held)
 }
 
 func fromOutside(a *archive.Reader) *Report {
@@ -53,8 +62,8 @@ func fromOutside(a *archive.Reader) *Report {
 	}
 }
 
-// fromInside checks every seal, and that a backup has all that its maker's inventory lists.
-func fromInside(a *archive.Reader) (*Report, error) {
+// fromInside checks every seal, and that a backup has all that its maker's inventory lists, or that is held already.
+func fromInside(a *archive.Reader, held inventory.Held) (*Report, error) {
 	first, err := a.Next()
 	if err != nil {
 		return nil, fmt.Errorf("read documents: %w", err)
@@ -66,7 +75,7 @@ func fromInside(a *archive.Reader) (*Report, error) {
 	in := &inspection{Report: Report{Kind: a.Label.String()}}
 	var g errgroup.Group
 	g.SetLimit(runtime.GOMAXPROCS(0))
-	held, signed := inventory.Held{}, false
+	signed := false
 	for err == nil {
 		var e archive.Entry
 		switch e, err = a.Next(); {
