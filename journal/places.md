@@ -69,6 +69,7 @@ A dated sensor whose clock was reset kept its last place until its dates caught 
 | **Choose as before, and add each such place that would lead by its arrival** | Chosen. The thing is at the place of each story. |
 
 A post keeps its highest number too, and a dated sighting its arrival. A withdrawal with a later date no longer takes a place that was told after it: the rule lets that closure stand, and it was on no map.
+The field agent's own test showed one exception. It sends dated reports in a boot of their own, and a steady withdrawal ends when it was made, so a dated place from the same outbox seemed to be told last. Such a withdrawal still takes it, unless its date is a week old.
 `TestAThingIsShownWhereASensorLastSawItWhateverItsClock` moves a sensor whose clock steps back, beside a crew. On the old code it failed at its first seeds.
 
 **Cost.** After a late old report, a hazard is also shown where it once was, until that witness's next place or anyone's later one. A busy thing keeps all its dated witnesses' sightings in memory.

@@ -16,6 +16,9 @@ import (
 // mostAlsoAt bounds how many such places a thing is given.
 const mostAlsoAt = 8
 
+// lostDateMS is how long before its arrival a date must be, for its clock to be taken to have lost the date.
+const lostDateMS = 7 * 24 * 3_600_000
+
 // A timing gives a sighting its moment.
 type timing func(*verdict.Policy, *run.Sighting) moment
 
@@ -69,7 +72,12 @@ func toldOutOfTurn(policy *verdict.Policy, sightings []run.Sighting, time timing
 				last = b
 			}
 		}
-		if last.Arrived != 0 && last.Known() && slices.ContainsFunc(said, func(b bid) bool { return b.Sighting != last.Sighting && b.at.compare(last.at) >= 0 }) {
+		datedLater := func(b bid) bool { return b.Sighting != last.Sighting && b.at.compare(last.at) >= 0 }
+		// A withdrawal with no date ends when it was made, and may have waited in the same outbox. The field agent's take dated places so.
+		takesIt := func(b bid) bool {
+			return !b.Known() && b.Teller != last.Teller && b.Arrived == 0 && datedLater(b) && last.Arrived-last.At < lostDateMS
+		}
+		if last.Arrived != 0 && last.Known() && slices.ContainsFunc(said, datedLater) && !slices.ContainsFunc(said, takesIt) {
 			found = append(found, bid{last.Sighting, last.class, arrived})
 		}
 	}
