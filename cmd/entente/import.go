@@ -12,23 +12,27 @@ import (
 
 	"example.org/entente/client"
 	"example.org/entente/internal/format/tabular"
+	"example.org/entente/internal/tool/capimport"
 	"example.org/entente/internal/tool/fileimport"
 	"example.org/entente/internal/tool/fileimport/mapping"
 	"example.org/entente/internal/tool/terminal"
 )
 
 func init() {
-	register("import", groupUse, "Report what a CSV, XLSX, JSON or GeoJSON file changes.", &importCmd{})
+	register("import", groupUse, "Report what a CSV, XLSX, JSON, GeoJSON or CAP file changes, or watch a feed.", &importCmd{})
 }
 
 type importCmd struct {
-	File        string `arg:"" help:"The file. Its kind is told from its content."`
-	Mapping     string `help:"What its columns mean. Entente's own exports need none." short:"m" placeholder:"FILE"`
+	File        string `arg:"" optional:"" help:"The file. Its kind is told from its content."`
+	Mapping     string `help:"What its columns mean. CAP and Entente's own exports need none." short:"m" placeholder:"FILE"`
 	AsOf        string `help:"When the file was true: a time in the mapping's zone, or now. It overrides the file's own." placeholder:"TIME"`
 	DryRun      bool   `help:"Show what would be reported, and send nothing. With no network, the feed is taken to be new." short:"n"`
 	SkipBadRows bool   `help:"Report the good rows of a file that has wrong ones. No thing is then taken to have gone."`
 	Whole       bool   `help:"The snapshot is known to be complete, so what it lacks has gone. Needed for CSV and NDJSON, which mark no end, and for a list that is empty or has lost most of its things."`
 	Replace     bool   `help:"The snapshot is complete, and is the feed's list although they have next to nothing in common."`
+	Draft       bool   `help:"Print a mapping for the file, for you to finish, and do nothing else."`
+	Issuer      string `help:"For CAP: the prefix under which the treaty lists the senders." default:"urn:bulletin:"`
+	watchFlags
 	remote
 	Level string `help:"With --dir and no token: report as a source of this level. The default is the highest."`
 	JSON  bool   `help:"Print lines of JSON. The last is the summary." name:"json"`
@@ -40,41 +44,86 @@ func (*importCmd) Help() string {
 Examples:
 
   entente import --mapping shelters.toml --as-of now --dry-run shelters.xlsx
-  entente import --dir demo --mapping examples/mappings/wzdx.toml work-zones.geojson`
+  entente import --dir demo --mapping examples/mappings/wzdx.toml work-zones.geojson
+  entente import --dir demo --mapping closures.toml --watch https://roads.example/closures.json --every 5m`
 }
 
-func (c *importCmd) Run(ctx context.Context) error {
-	out := bufio.NewWriter(os.Stdout)
-	err := c.run(ctx, out)
-	if failure := out.Flush(); err == nil {
-		err = failure
+// Validate is called by the parser.
+func (c *importCmd) Validate() error {
+	switch {
+	case (c.File == "") == (c.Watch == ""):
+		return errors.New("give either a file or --watch URL")
+	case c.Watch != "" && (c.Replace || c.AsOf != "" && c.AsOf != fileimport.Now):
+		return errors.New("--replace, and --as-of with a time, are for one file that you have looked at, and not for --watch")
+	case c.Every < time.Second:
+		return errors.New("--every: is less than a second")
 	}
+	return nil
+}
+
+func (c *importCmd) Run(ctx context.Context) (err error) {
+	if c.Draft {
+		return c.draft(ctx)
+	}
+	l := &loading{importCmd: c, out: bufio.NewWriter(os.Stdout), options: fileimport.Options{AsOf: c.AsOf, Whole: c.Whole, Replace: c.Replace}}
+	if c.Mapping != "" {
+		if l.options.Mapping, err = mapping.Load(c.Mapping); err != nil {
+			return err
+		}
+	}
+	if c.Watch != "" {
+		return l.watch(ctx)
+	}
+	return cmp.Or(l.loadFile(ctx), l.out.Flush())
+}
+
+// A loading is one run of the command.
+type loading struct {
+	*importCmd
+	out     *bufio.Writer
+	options fileimport.Options
+	as      *client.Client // nil in a dry run with no network
+	alerts  capimport.Loader
+}
+
+// begin reads the network's time, which must come before the file is read.
+func (l *loading) begin(ctx context.Context) (err error) {
+	if l.DryRun && l.Dir == "" && len(l.URL) == 0 {
+		return nil
+	}
+	if l.as == nil {
+		caller, err := l.connect()
+		if err == nil {
+			caller, err = l.source(ctx, caller, l.Level)
+		}
+		if err != nil {
+			return err
+		}
+		l.as = caller
+	}
+	l.options.Clock, err = fileimport.ReadClock(ctx, l.as)
 	return err
 }
 
-func (c *importCmd) run(ctx context.Context, out io.Writer) (err error) {
-	options := fileimport.Options{AsOf: c.AsOf, Whole: c.Whole, Replace: c.Replace}
-	if c.Mapping != "" {
-		if options.Mapping, err = mapping.Load(c.Mapping); err != nil {
-			return err
-		}
+func (l *loading) loadFile(ctx context.Context) error {
+	if err := l.begin(ctx); err != nil {
+		return err
 	}
-	var source *client.Client
-	if !c.DryRun || c.Dir != "" || len(c.URL) > 0 {
-		if source, err = c.connect(); err != nil {
-			return err
-		}
-		if source, err = c.source(ctx, source, c.Level); err != nil {
-			return err
-		}
-		if options.Clock, err = fileimport.ReadClock(ctx, source); err != nil {
-			return err
-		}
+	if alerts, is, err := readAlerts(l.File); is && err == nil && l.Mapping == "" {
+		return l.loadAlerts(ctx, l.File, alerts.Messages, marked(alerts.Links != nil, "it only links to some alerts, so give its address to --watch"))
+	} else if is && l.Mapping == "" {
+		return fmt.Errorf("%s: %w", l.File, err)
 	}
-	file, err := fileimport.Open(ctx, c.File, options)
+	file, err := fileimport.Open(ctx, l.File, l.options)
 	if err != nil {
 		return err
 	}
+	return l.load(ctx, file)
+}
+
+// load reports a file, and closes it.
+func (l *loading) load(ctx context.Context, file *fileimport.File) (err error) {
+	c, out, source, options := l.importCmd, l.out, l.as, l.options
 	defer file.Close()
 	if err := c.printProblems(out, file); err != nil {
 		return err
@@ -86,6 +135,8 @@ func (c *importCmd) run(ctx context.Context, out io.Writer) (err error) {
 		summary, err = file.Send(ctx, source)
 	}
 	switch {
+	case errors.Is(err, fileimport.ErrCutShort) && options.Polled && c.Whole:
+		return fmt.Errorf("%s: %w, so nothing was reported; if it is complete, download it, and import it once with --whole", file.Name, err)
 	case errors.Is(err, fileimport.ErrCutShort):
 		return fmt.Errorf("%s: %w, so nothing was reported; if the file is complete, --whole takes what it lacks to have gone", file.Name, err)
 	case errors.Is(err, fileimport.ErrCutCell):

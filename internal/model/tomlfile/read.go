@@ -14,13 +14,13 @@ import (
 // table, or the first mistake as an *Error. file is the kind of file, for messages.
 func Read[T any](file string, text []byte, maxBytes int, read func(top Setting) *T) (*T, error) {
 	if len(text) > maxBytes {
-		return nil, &Error{file, lineAt(text, maxBytes), fmt.Sprintf("the file is longer than %d KiB", maxBytes>>10)}
+		return nil, &Error{File: file, Line: lineAt(text, maxBytes), Problem: fmt.Sprintf("the file is longer than %d KiB", maxBytes>>10)}
 	}
 	text = Plain(text)
 	for at := 0; at < len(text); {
 		r, size := utf8.DecodeRune(text[at:])
 		if r == 0 || r == utf8.RuneError && size == 1 {
-			return nil, &Error{file, lineAt(text, at), "the file is not UTF-8 text: save it as plain text with the encoding UTF-8"}
+			return nil, &Error{File: file, Line: lineAt(text, at), Problem: "the file is not UTF-8 text: save it as plain text with the encoding UTF-8"}
 		}
 		at += size
 	}
@@ -30,11 +30,12 @@ func Read[T any](file string, text []byte, maxBytes int, read func(top Setting) 
 		if bad, ok := errors.AsType[*toml.DecodeError](err); ok {
 			line, _ = bad.Position()
 		}
-		return nil, &Error{file, line, strings.TrimPrefix(err.Error(), "toml: ")}
+		return nil, &Error{File: file, Line: line, Problem: strings.TrimPrefix(err.Error(), "toml: ")}
 	}
 	r := &reading{file: file, places: locate(text)}
 	out := read(Setting{reading: r, name: "the " + file, Value: top})
 	if r.err != nil {
+		r.err.Missing = r.missing
 		return nil, r.err
 	}
 	return out, nil

@@ -20,6 +20,7 @@ type Error struct {
 	File    string // the kind of file, such as "treaty"
 	Line    int    // from 1
 	Problem string
+	Missing []string // every other setting that is required and absent, with what it must be
 }
 
 func (e *Error) Error() string { return fmt.Sprintf("%s line %d: %s", e.File, e.Line, e.Problem) }
@@ -29,6 +30,9 @@ type reading struct {
 	file   string
 	places places
 	err    *Error
+
+	missing []string
+	wanted  []string // the paths of all that is missing
 }
 
 // A Setting is one decoded value, and where it stands. Its methods return a
@@ -54,9 +58,13 @@ func (s Setting) Fail(format string, args ...any) {
 func (s Setting) Want(what string) {
 	if s.Present() {
 		s.Fail("must be %s", what)
-	} else {
-		s.Fail("is missing: it must be %s", what)
+		return
 	}
+	if s.err != nil && !slices.Contains(s.wanted, s.path) {
+		s.missing = append(s.missing, fmt.Sprintf("line %d: %s is missing: it must be %s", s.places.line(s.path), s.name, what))
+	}
+	s.wanted = append(s.wanted, s.path)
+	s.Fail("is missing: it must be %s", what)
 }
 
 // Table checks that s is a table with no keys but these.

@@ -70,6 +70,8 @@ func subjectsOf(request any) (subjects []string) {
 		return []string{clipped(in.Body.Name)}
 	case *body[apitypes.WebhookName]:
 		return []string{clipped(in.Body.Name)}
+	case *body[apitypes.FeedName]:
+		return []string{clipped(in.Body.Feed)}
 	case *body[apitypes.Decision]:
 		return []string{clipped(in.Body.Thing + " " + in.Body.Attribute)}
 	}
@@ -98,13 +100,13 @@ func (s *Server) auditKind(pattern string, status int, t *trail) string {
 	case status == http.StatusUnauthorized || status == http.StatusForbidden,
 		access.Open && !access.ReadOnly && (status == http.StatusNotFound || status == http.StatusConflict):
 		return auditRefusal
-	case !declared && !strings.HasPrefix(pattern, "GET /ogc") || t.caller.Name == "" || pattern == "POST /v1/observations":
+	case !declared && !strings.HasPrefix(pattern, "GET /ogc") || t.caller.Name == "" || pattern == "POST /v1/observations" || pattern == "POST /v1/feeds":
 		return ""
 	case declared && !access.ReadOnly && (!machine || access.Open):
 		return auditAct
 	case status >= http.StatusBadRequest:
 		return ""
-	case t.streamed:
+	case t.streamed && !strings.HasPrefix(pattern, "GET /v1/reported"):
 		return auditExport
 	case machine || slices.Contains(routine, pattern):
 		return ""

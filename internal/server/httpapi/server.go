@@ -25,6 +25,7 @@ import (
 	"example.org/entente/internal/service/clones"
 	"example.org/entente/internal/service/enrolment"
 	"example.org/entente/internal/service/fairshare"
+	"example.org/entente/internal/service/feeds"
 	"example.org/entente/internal/service/ingest"
 	"example.org/entente/internal/service/provider"
 	"example.org/entente/internal/service/query"
@@ -44,6 +45,7 @@ type Config struct {
 	Reader   *query.Reader
 	Webhooks *webhook.Service
 	Backups  *backup.Service
+	Feeds    *feeds.Service
 	DataDir  string // where the audit log is kept; with none, there is no log
 	Log      *slog.Logger
 }
@@ -104,6 +106,7 @@ func New(c Config) *Server {
 	s.routeCodes()
 	s.routeSignOn()
 	s.routeAudit()
+	s.routeFeeds()
 	s.routeNetwork()
 	s.routeRulings()
 	s.routeQueue()
@@ -127,6 +130,7 @@ func (s *Server) Register(home *http.ServeMux) {
 	s.loads.Register(home)
 	s.disks.Register(home)
 	s.clones.Register(home)
+	s.Feeds.Register(home)
 }
 
 // Attach makes h serve the API, with its limits and its watch on connections.
@@ -147,6 +151,7 @@ func (s *Server) Run(ctx context.Context) {
 	tasks.Go(func() { s.speller.Run(ctx) })
 	tasks.Go(func() { s.disks.Run(ctx) })
 	tasks.Go(func() { s.followLists(ctx) })
+	tasks.Go(func() { s.Feeds.Run(ctx) })
 	if s.auditLog != nil {
 		tasks.Go(func() { s.keepAudit(ctx) })
 	}

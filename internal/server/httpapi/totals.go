@@ -3,6 +3,7 @@ package httpapi
 import (
 	"context"
 	"net/http"
+	"slices"
 	"time"
 
 	"example.org/entente/internal/format/answer"
@@ -50,6 +51,8 @@ func (s *Server) sitrep(ctx context.Context, out *stream, in *sitrepQuery) error
 	if leave(); err != nil {
 		return err
 	}
+	late, secret := s.lateFeeds(ctx, in.Stale)
+	report.Warnings, report.HomeOnly = slices.Concat(late, report.Warnings), report.HomeOnly || secret
 	report.Zone, _ = time.LoadLocation(in.Zone) // every time on the page names its zone
 	report.Network, report.Author, report.Made, report.Partners = s.Identity.Network, ctx.Value(claimsKey{}).(trust.Claims).Name, links.Now, links.Partners
 	out.label(report.Freshness)

@@ -26,6 +26,7 @@ import (
 	"example.org/entente/internal/server/metrics"
 	"example.org/entente/internal/server/ogc"
 	"example.org/entente/internal/service/backup"
+	"example.org/entente/internal/service/feeds"
 	"example.org/entente/internal/service/health"
 	"example.org/entente/internal/service/query"
 	"example.org/entente/internal/service/webhook"
@@ -86,13 +87,14 @@ func (n *Node) openStore(c Config) (err error) {
 	}
 	reader := query.New(n.Store)
 	n.Store.Spellings, n.Store.Groups = reader.Speller, reader.Links
+	watched := feeds.New(n.Store)
 	hooks := webhook.New(n.Store, reader, c.Outside)
 	archives := store.ArchivesOf(n.Store)
 	n.Backups = backup.New(backup.Config{
 		Identity: c.Identity, Board: n.Board, Keeper: n.Keeper, Routes: routes, Log: c.Log,
 		Peers: archives.Peers, Catalog: archives.Catalog, Leaving: archives.Leaving, Store: archives,
 	})
-	n.API = httpapi.New(httpapi.Config{Store: n.Store, Keeper: n.Keeper, Board: n.Board, Identity: c.Identity, Reader: reader, Webhooks: hooks, Backups: n.Backups, DataDir: c.DataDir, Log: c.Log})
+	n.API = httpapi.New(httpapi.Config{Store: n.Store, Keeper: n.Keeper, Board: n.Board, Identity: c.Identity, Reader: reader, Webhooks: hooks, Backups: n.Backups, Feeds: watched, DataDir: c.DataDir, Log: c.Log})
 	n.API.RouteHealth(&health.Checker{
 		Store: c.Identity.Node, State: n.Board.State, Links: n.API.Links, Monitor: monitor, Transport: c.Transport, RepairAfter: repairer.After,
 		CanWrite: func(ctx context.Context) error {

@@ -61,6 +61,9 @@ func Read(path string, l Layout) (rows []Row, _ error) {
 	}
 	rows, shapes = nil, []table.Shape{{{Name: "first id", Place: 1}, {Name: "second id", Place: 2}}}
 	about, err := table.Read(path, l.Options, shapes, take)
+	for len(about.Header) > 2 && about.Header[0] == "" { // the table starts further right
+		about.Header = about.Header[1:]
+	}
 	switch header := about.Header; {
 	case err != nil:
 		return nil, err

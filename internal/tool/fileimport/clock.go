@@ -30,5 +30,10 @@ func ReadClock(ctx context.Context, source *client.Client) (Clock, error) {
 // Apart returns how far the two clocks disagree.
 func (c Clock) Apart() time.Duration { return c.ahead.Abs() }
 
+// Bounds returns the earlier and the later of the two readings.
+func (c Clock) Bounds() (earliest, latest time.Time) {
+	return time.Now().Add(min(0, c.ahead)), c.latest()
+}
+
 // latest returns the later of the two readings.
 func (c Clock) latest() time.Time { return time.Now().Add(max(0, c.ahead)) }

@@ -39,6 +39,11 @@ type Options struct {
 	Whole   bool             // the caller knows that no row is missing from it
 	Replace bool             // and that it is the feed's list, however little they share
 	Clock   Clock
+
+	// Polled says that nobody has looked at the file. Whole then only means that its end is true, and that it may be empty.
+	Polled bool
+	// Published dates a file in which the mapping looks for no time.
+	Published time.Time
 }
 
 // A File has been read and checked, and nothing of it has been sent. Close it.
@@ -97,7 +102,11 @@ func Open(ctx context.Context, path string, o Options) (*File, error) {
 		return nil, err
 	}
 	defer in.Close()
-	name := strings.ToValidUTF8(filepath.Base(path), "?")
+	return Read(ctx, in, strings.ToValidUTF8(filepath.Base(path), "?"), o)
+}
+
+// Read is Open for a file that is at hand.
+func Read(ctx context.Context, in io.ReadSeeker, name string, o Options) (*File, error) {
 	f, err := read(ctx, in, name, o)
 	// A file may name its coordinate system after its rows.
 	if err == nil && !f.Own && f.mapping.Reproject(f.about.CRS) != f.mapping {
@@ -117,6 +126,9 @@ func Open(ctx context.Context, path string, o Options) (*File, error) {
 	}
 	return f, nil
 }
+
+// AsOf returns when the file was true, or zero if that is now, or only its rows say.
+func (f *File) AsOf() time.Time { return f.asOf }
 
 // Close removes the working file.
 func (f *File) Close() { f.spool.close() }
@@ -139,6 +151,9 @@ func read(ctx context.Context, in io.Reader, name string, o Options) (f *File, e
 	f.area.settle()
 	return f, nil
 }
+
+// ErrNoRows means that a file which is no snapshot has nothing to say.
+var ErrNoRows = errors.New("it has no rows")
 
 var errNoMapping = errors.New("it is not one of Entente's own exports, so it needs a mapping: give --mapping FILE")
 
@@ -202,10 +217,10 @@ func (f *File) readRows(ctx context.Context, in io.Reader, now time.Time) (err e
 	f.Rows, f.Asides = f.Rows-f.totals.count, f.about.Remarks+f.totals.count
 	switch {
 	case f.Rows == 0 && (m == nil || !m.Snapshot):
-		return errors.New("it has no rows")
-	case f.Rows == 0 && !f.options.Whole && !f.options.Replace:
+		return ErrNoRows
+	case f.Rows == 0 && !f.options.Whole && !f.options.Replace && !f.options.Polled: // a poll is refused only if something would go
 		return errors.New("it has no rows; if the list is truly empty, --whole takes everything to have gone")
-	case f.Lapsed > 0 && f.values == 0 && f.Problems.Count() == 0 && !f.options.Whole && !f.options.Replace:
+	case f.Lapsed > 0 && f.values == 0 && f.Problems.Count() == 0 && !f.options.Whole && !f.options.Replace && !f.options.Polled:
 		return fmt.Errorf("none of its %d rows is in force with a value; if that is so, --whole takes those that have ended to have gone", f.Rows)
 	case f.Rows > 0 && f.values+f.Unnamed+f.Lapsed == 0 && f.Problems.Count() == 0:
 		return fmt.Errorf("none of its %d rows has a value to report", f.Rows)
@@ -329,6 +344,10 @@ func (f *File) date(now time.Time) error {
 		}
 	case from != "":
 		return fmt.Errorf("it has no time in %q: %s", from, advice)
+	case !f.options.Published.IsZero() && (!m.TimesRows() || m.Snapshot || f.untimed > 0):
+		if f.asOf = f.options.Published; f.asOf.After(now.Add(m.Accuracy)) {
+			return fmt.Errorf("its publisher dates it %s, which is in the future", f.asOf.UTC().Format(time.RFC3339))
+		}
 	case !m.TimesRows():
 		return errors.New("the mapping finds no time in it: " + advice)
 	case m.Snapshot:

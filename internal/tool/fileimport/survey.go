@@ -218,7 +218,9 @@ func latest(a, b time.Time) time.Time {
 
 // isVouched reports whether the loader has said that the file is the feed's list.
 // --whole is routine for a format that marks no end, so there it vouches for nothing else.
-func (f *File) isVouched() bool { return f.options.Replace || f.options.Whole && f.about.Ends }
+func (f *File) isVouched() bool {
+	return f.options.Replace || f.options.Whole && f.about.Ends && !f.options.Polled
+}
 
 // doubtLikeness returns ErrOtherList if a snapshot has next to nothing in common with its feed.
 func (f *File) doubtLikeness(s *survey, lacked lacking) error {
@@ -241,11 +243,13 @@ func (f *File) doubt(s *survey) error {
 		return nil
 	case unalike != nil:
 		return unalike
-	case f.options.Whole || f.options.Replace:
+	case f.options.Whole && !f.options.Polled || f.options.Replace:
 		return nil
+	case f.values == 0 && !f.options.Whole:
+		return fmt.Errorf("%w: nothing in it is in force, and the feed has %s for %.80q", ErrCutShort, s.lacks.Attribute, s.lacks.Thing)
 	case f.about.Page != "":
 		return fmt.Errorf("%w: its %.80s says that it is one page of a longer list, and it has no %s for %.80q", ErrCutShort, f.about.Page, s.lacks.Attribute, s.lacks.Thing)
-	case !f.about.Ends:
+	case !f.about.Ends && !f.options.Whole:
 		return fmt.Errorf("%w: it has no %s for %.80q", ErrCutShort, s.lacks.Attribute, s.lacks.Thing)
 	case s.going.all >= leastHalved && s.going.all > s.known:
 		return fmt.Errorf("%w, or filtered: it lacks %d of the feed's things, such as %.80q, and has only %d", ErrCutShort, s.going.all, s.lacks.Thing, s.known)

@@ -4,6 +4,7 @@ package mapping
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -62,7 +63,9 @@ func Load(path string) (*Mapping, error) {
 		return nil, fmt.Errorf("read mapping: %w", err)
 	}
 	m, err := tomlfile.Read("mapping", text, maxBytes, func(top tomlfile.Setting) *Mapping { return read(top, filepath.Dir(path)) })
-	if err != nil {
+	if e, is := errors.AsType[*tomlfile.Error](err); is && e.Missing != nil {
+		return nil, fmt.Errorf("%s: %w; also %s. 'entente import --draft FILE' drafts a whole mapping", path, err, strings.Join(e.Missing, "; "))
+	} else if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return m, nil

@@ -42,7 +42,8 @@ func (s *search) try(row []string) (*header, error) {
 		var twice error
 		missing = nil
 		for _, column := range shape {
-			if place := column.Place - 1; place >= 0 {
+			if column.Place > 0 {
+				place := column.Place - 1 + max(slices.IndexFunc(folded, func(name string) bool { return name != "" }), 0)
 				if h.places = append(h.places, place); place >= len(row) || folded[place] == "" {
 					missing = append(missing, column.Name)
 				}

@@ -38,7 +38,7 @@ type Options struct {
 // matter. In a header, a final * stands for any ending.
 type Column struct {
 	Name     string
-	Place    int // if not zero, a grid has it there, from 1, under any header
+	Place    int // if not zero, a grid has it there under any header, counting from 1 at the header's first name
 	Optional bool
 	Paired   bool // though optional, a grid must have it if it has the shape's column before it
 	Sparse   bool // a grid must have it, but JSON rows may all leave it out
@@ -130,11 +130,14 @@ func Read(path string, o Options, shapes []Shape, yield func(*Row) error) (About
 // ReadFrom is Read for a file that is already open. Only the extension of its name counts.
 func ReadFrom(r io.Reader, name string, o Options, shapes []Shape, yield func(*Row) error) (About, error) {
 	raw := bufio.NewReader(r)
-	start, err := raw.Peek(4)
+	start, err := raw.Peek(sniffBytes)
 	if err != nil && !errors.Is(err, io.EOF) {
 		return About{}, err
 	}
-	start = bytes.Clone(start)
+	if err := refuseForeign(start); err != nil {
+		return About{}, err
+	}
+	start = bytes.Clone(start[:min(len(start), 4)])
 	extension := strings.ToLower(filepath.Ext(name))
 	switch {
 	case len(start) == 0:
