@@ -14,7 +14,7 @@ import (
 )
 
 func init() {
-	register("webhook", groupOperate, "Send news of contested facts, or of hazards, to another system.", &webhookCmd{})
+	register("webhook", groupOperate, "Send news of contested facts, or of hazards, to a chat, by e-mail or to another system.", &webhookCmd{})
 }
 
 type webhookCmd struct {
@@ -26,13 +26,17 @@ type webhookCmd struct {
 
 type webhookAddCmd struct {
 	Name     string        `arg:"" help:"Such as duty-desk."`
-	Receiver string        `arg:"" help:"The URL to POST to: https, or http to a loopback address."`
+	Receiver string        `arg:"" help:"The URL to POST to: https, or http to a loopback address. Or mailto: and some addresses, with commas between."`
 	On       string        `help:"What to tell of: queue, hazard (those that begin or end) or overdue." default:"queue"`
 	Kind     []string      `help:"With --on hazard or overdue: only things of these kinds." sep:"none"`
 	Area     []string      `help:"With --on hazard or overdue: only things that touch these areas, or have no place." sep:"none"`
 	Every    time.Duration `help:"The least time between messages." default:"30s"`
 	Secret   string        `help:"The secret that signs messages. The default is a fresh one." env:"ENTENTE_WEBHOOK_SECRET"`
 	HomeOnly bool          `help:"Name cases that rest on home-only reports too. The receiver must then be inside your network."`
+	Format   string        `help:"slack or teams, for a chat. The default is JSON for a program."`
+	Console  string        `help:"For a chat or e-mail: the console's address, for links. The default is the sending store's." placeholder:"URL"`
+	SMTP     string        `help:"For e-mail: the server, as smtp://USER:PASSWORD@HOST:587 or smtps://." name:"smtp" env:"ENTENTE_SMTP" placeholder:"URL"`
+	From     string        `help:"For e-mail: the sender's address."`
 	remote
 }
 
@@ -40,7 +44,8 @@ func (*webhookAddCmd) Help() string {
 	return `Examples:
 
   entente webhook add --dir demo duty-desk https://desk.example/entente
-  entente webhook add --dir demo kent-lines https://desk.example/lines --on hazard --kind line --area Kent`
+  entente webhook add --dir demo kent-lines https://desk.example/lines --on hazard --kind line --area Kent
+  entente webhook add --dir demo channel https://hooks.slack.com/services/T0/B0/X --format slack --on hazard`
 }
 
 func (c *webhookAddCmd) Run(ctx context.Context) error {
@@ -53,12 +58,23 @@ func (c *webhookAddCmd) Run(ctx context.Context) error {
 	}
 	hook := client.Webhook{Name: c.Name, URL: c.Receiver, Secret: cmp.Or(c.Secret, client.NewSecret()), EverySeconds: int(c.Every / time.Second), HomeOnly: c.HomeOnly}
 	hook.On, hook.Kind, hook.Area = c.On, strings.Join(c.Kind, ","), strings.Join(c.Area, ",")
+	if hook.Format, hook.Console, hook.From = c.Format, c.Console, c.From; strings.HasPrefix(c.Receiver, "mailto:") {
+		hook.SMTP = c.SMTP
+	}
+	forPeople := hook.Format+hook.SMTP != ""
+	if forPeople {
+		hook.Secret = c.Secret
+	}
 	warnings, err := operator.AddWebhook(ctx, hook)
 	if err != nil {
 		return err
 	}
 	printWarnings(warnings)
-	fmt.Println(hook.Secret)
+	if forPeople {
+		fmt.Printf("Added %q. 'entente webhook list' shows whether its messages arrive.\n", c.Name)
+	} else {
+		fmt.Println(hook.Secret)
+	}
 	return nil
 }
 

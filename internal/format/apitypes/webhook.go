@@ -10,16 +10,26 @@ const (
 	OnOverdue = "overdue"
 )
 
+// The formats of messages that are for people. A mailto: address gets e-mail.
+const (
+	FormatSlack = "slack"
+	FormatTeams = "teams"
+)
+
 // A Webhook is where a network sends news of escalated facts.
 type Webhook struct {
 	Name         string `json:"name"`
-	URL          string `json:"url" doc:"https, or http to a loopback address."`
-	Secret       string `json:"secret" doc:"whsec_ and then 24 to 64 random bytes in base64. It signs messages, and is never shown again."`
+	URL          string `json:"url" doc:"https, http to a loopback address, or mailto: and some addresses with commas between."`
+	Secret       string `json:"secret" required:"false" doc:"whsec_ and then 24 to 64 random bytes in base64. It signs messages, and is never shown again. A chat or e-mail needs none."`
 	EverySeconds int    `json:"every_seconds,omitempty" doc:"The least time between messages. The default is 30."`
 	HomeOnly     bool   `json:"home_only,omitempty" doc:"Name cases that rest on home-only reports too. The receiver must then be inside this network."`
 	On           string `json:"on,omitempty" doc:"queue, which is the default; hazard, for hazards that begin or end; or overdue."`
 	Kind         string `json:"kind,omitempty" doc:"With hazard or overdue: only things of these kinds, with commas between."`
 	Area         string `json:"area,omitempty" doc:"With hazard or overdue: only things that touch these areas, or have no place."`
+	Format       string `json:"format,omitempty" doc:"slack or teams, for a chat. The default is JSON for a program."`
+	Console      string `json:"console,omitempty" doc:"For a chat or e-mail: the console's address, for links. The default is the sending store's."`
+	SMTP         string `json:"smtp,omitempty" doc:"For e-mail: smtp://USER:PASSWORD@HOST:587, which must offer STARTTLS, or smtps://. It is never shown again."`
+	From         string `json:"from,omitempty" doc:"For e-mail: the sender's address."`
 	Nonce        string `json:"nonce,omitempty" doc:"Any fresh text. A call that is repeated with it, however late, takes effect once."`
 }
 
@@ -42,6 +52,7 @@ type WebhookState struct {
 	EverySeconds int             `json:"every_seconds"`
 	HomeOnly     bool            `json:"home_only,omitempty"`
 	On           string          `json:"on"`
+	Format       string          `json:"format,omitempty"`
 	Kind         string          `json:"kind,omitempty"`
 	Area         string          `json:"area,omitempty"`
 	Unconfirmed  bool            `json:"unconfirmed,omitempty" doc:"It is from before a loss of data, and gets nothing home-only or restricted until it is confirmed."`

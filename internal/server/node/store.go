@@ -95,6 +95,7 @@ func (n *Node) openStore(c Config) (err error) {
 		Peers: archives.Peers, Catalog: archives.Catalog, Leaving: archives.Leaving, Store: archives,
 	})
 	n.API = httpapi.New(httpapi.Config{Store: n.Store, Keeper: n.Keeper, Board: n.Board, Identity: c.Identity, Reader: reader, Webhooks: hooks, Backups: n.Backups, Feeds: watched, DataDir: c.DataDir, Log: c.Log})
+	hooks.Links, hooks.Feeds = n.API.Links, watched
 	n.API.RouteHealth(&health.Checker{
 		Store: c.Identity.Node, State: n.Board.State, Links: n.API.Links, Monitor: monitor, Transport: c.Transport, RepairAfter: repairer.After,
 		CanWrite: func(ctx context.Context) error {

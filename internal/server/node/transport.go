@@ -12,6 +12,7 @@ import (
 	"example.org/entente/internal/platform/rpcmux"
 	"example.org/entente/internal/platform/socket"
 	"example.org/entente/internal/platform/trust"
+	"example.org/entente/internal/service/webhook"
 )
 
 // homeHandshake bounds the opening of a connection inside a network.
@@ -36,6 +37,8 @@ func homeTransport(gate *trust.Gate, hooks Hooks) *http.Transport {
 func outsideTransport() *http.Transport {
 	t := http.DefaultTransport.(*http.Transport).Clone()
 	t.DialContext = socket.Racing(net.Dialer{Timeout: 30 * time.Second})
+	t.RegisterProtocol("smtp", webhook.Mailer{})
+	t.RegisterProtocol("smtps", webhook.Mailer{})
 	return t
 }
 

@@ -6,12 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/format/apitypes"
-	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/service/query"
 )
 
@@ -128,26 +126,21 @@ func withEarlier(a answer.Alert, earlier map[answer.CaseID]answer.State) *answer
 	return &a
 }
 
-func textOfAlert(a *answer.Alert) string {
+func textOfAlert(a *answer.Alert) string { return outlineOfAlert(a).text() }
+
+func outlineOfAlert(a *answer.Alert) outline {
 	counts, began, ended := "Entente, %s: hazards begun %d, ended %d, standing %d.", "Hazard: ", "Hazard ended: "
 	if a.On == apitypes.OnOverdue {
 		counts, began, ended = "Entente, %s: %d fell due, %d reported again, %d overdue.", "Overdue: ", "Reported again: "
 	}
-	var lines []string
+	var lines []line
 	for i, list := range [][]answer.Summary{a.Began, a.Ended, a.Outside} {
 		for _, f := range list[:min(len(list), maxNamed)] {
-			line := []string{began, ended, "Now outside your area: "}[i]
+			lead := []string{began, ended, "Now outside your area: "}[i]
 			if f.InputCount == 0 {
-				line = "No report is left under this id: "
+				lead = "No report is left under this id: "
 			}
-			line += state(f.Key, f.Status, f.Value, f.Hazard, f.FromSummary, f.Overdue, f.Partial)
-			if f.Before != nil && f.Before.Value.Kind < record.Withdrawn {
-				line += " It was " + inert(f.Before.Value.String()) + "."
-			}
-			if f.Rank > 0 {
-				line += why(f)
-			}
-			lines = append(lines, line)
+			lines = append(lines, line{lead, f, f.Rank > 0})
 		}
 	}
 	if a.Moved > 0 {
@@ -156,5 +149,7 @@ func textOfAlert(a *answer.Alert) string {
 	if a.Linked > 0 {
 		counts += fmt.Sprintf(" Now counted under another id: %d.", a.Linked)
 	}
-	return strings.Join(append([]string{framed(&a.Notice, counts, lines, a.Moved)}, a.Warnings...), "\n")
+	o := framed(&a.Notice, counts, lines, a.Moved)
+	o.after = append(o.after, a.Warnings...)
+	return o
 }

@@ -140,6 +140,7 @@ func (s *Service) stored(ctx context.Context) (catalogue, error) {
 // Set adds a hook, in place of any with its name. It warns of each of its kinds that no thing is of.
 func (s *Service) Set(ctx context.Context, w apitypes.Webhook) (warnings []string, err error) {
 	h := hook{Name: w.Name, URL: w.URL, Secret: w.Secret, EverySeconds: cmp.Or(w.EverySeconds, DefaultEvery), HomeOnly: w.HomeOnly, Kind: w.Kind, Area: w.Area}
+	h.Format, h.Console, h.SMTP, h.From = w.Format, strings.TrimSuffix(w.Console, "/"), w.SMTP, w.From
 	if w.On != apitypes.OnQueue {
 		h.On = w.On
 	}

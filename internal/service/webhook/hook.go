@@ -40,6 +40,12 @@ type hook struct {
 	Kind         string `json:"kind,omitempty"`
 	Area         string `json:"area,omitempty"`
 
+	// These are of a hook for people.
+	Format  string `json:"format,omitempty"`
+	Console string `json:"console,omitempty"`
+	SMTP    string `json:"smtp,omitempty"`
+	From    string `json:"from,omitempty"`
+
 	// These last for as long as it has the same URL and subject, and is not removed.
 	Account string `json:"account,omitempty"` // its id
 	Losses  string `json:"losses,omitempty"`  // those that came before it was added
@@ -58,19 +64,33 @@ func (h hook) id() string {
 }
 
 func (h hook) check() error {
-	u, err := url.Parse(h.URL)
-	if err != nil || len(h.URL) > 2048 || u.Hostname() == "" ||
-		u.Scheme != "https" && (u.Scheme != "http" || !host.IsLoopback(u.Hostname())) {
-		return errors.New("url: want https://HOST/PATH, or http to a loopback address, in at most 2,048 bytes")
+	if err := cmp.Or(h.checkReceiver(), h.checkLetters()); err != nil {
+		return err
 	}
 	encoded, prefixed := strings.CutPrefix(h.Secret, apitypes.SecretPrefix)
-	if key, err := base64.StdEncoding.DecodeString(encoded); !prefixed || err != nil || len(key) < 24 || len(key) > 64 {
+	if key, err := base64.StdEncoding.DecodeString(encoded); (!prefixed || err != nil || len(key) < 24 || len(key) > 64) && (h.Secret != "" || !h.isForPeople()) {
 		return fmt.Errorf("secret: want %s and then 24 to 64 random bytes in base64", apitypes.SecretPrefix)
 	}
 	if h.EverySeconds < 1 || h.EverySeconds > maxEvery {
 		return fmt.Errorf("every_seconds: must be from 1 to %d", maxEvery)
 	}
 	return h.checkWatch()
+}
+
+const longestURL = 2048
+
+func (h hook) checkReceiver() error {
+	if h.mails() {
+		return h.checkMail()
+	}
+	u, err := url.Parse(h.URL)
+	if err != nil || len(h.URL) > longestURL || u.Hostname() == "" ||
+		u.Scheme != "https" && (u.Scheme != "http" || !host.IsLoopback(u.Hostname())) {
+		return errors.New("url: want https://HOST/PATH, http to a loopback address, or mailto:ADDRESS, in at most 2,048 bytes")
+	} else if h.SMTP+h.From != "" {
+		return errors.New("smtp: with from, is only for a mailto: address")
+	}
+	return nil
 }
 
 // askAbout runs a query where a private thing is.

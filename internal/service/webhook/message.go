@@ -61,6 +61,10 @@ func (s *Service) compose(ctx context.Context, h hook, a *account, n news, losse
 	if len(n.changes) == 0 && a.heard[losses] {
 		return nil, nil
 	}
+	if forPrograms := m.says; h.isForPeople() {
+		about := s.lookUp(ctx, h, forPrograms(m.draft))
+		m.says = func(d draft) any { return h.render(about.letterOf(forPrograms(d))) }
+	}
 	said, err := json.Marshal(m.says(draft{}))
 	digest := sha256.Sum256(append(said, pack(n.changes)...))
 	m.draft.Digest, m.draft.Made = [16]byte(digest[:]), time.Now().UnixMilli()
@@ -119,16 +123,11 @@ var errTooLarge = errors.New("the receiver answered 413 Request Entity Too Large
 // post makes one attempt, signed as the Standard Webhooks specification says. It
 // follows no redirect. With an error it returns how long the receiver asked for.
 func post(ctx context.Context, transport http.RoundTripper, h hook, m *message) (retryAfter time.Duration, err error) {
-	signer, err := standardwebhooks.NewWebhook(h.Secret)
-	if err != nil {
-		return 0, err
-	}
 	now := time.Now()
-	signature, err := signer.Sign(m.id, now, m.body)
-	if err != nil {
-		return 0, err
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, cmp.Or(h.SMTP, h.URL), bytes.NewReader(m.body))
+	if err == nil && h.Secret != "" {
+		err = sign(req, h.Secret, m, now)
 	}
-	req, err := http.NewRequestWithContext(ctx, http.MethodPost, h.URL, bytes.NewReader(m.body))
 	if err != nil {
 		return 0, err
 	}
@@ -136,8 +135,6 @@ func post(ctx context.Context, transport http.RoundTripper, h hook, m *message) 
 	req.Header.Set("Content-Type", "application/json")
 	req.Header.Set("User-Agent", "entente")
 	req.Header.Set(standardwebhooks.HeaderWebhookID, m.id)
-	req.Header.Set(standardwebhooks.HeaderWebhookTimestamp, strconv.FormatInt(now.Unix(), 10))
-	req.Header.Set(standardwebhooks.HeaderWebhookSignature, signature)
 	caller := http.Client{
 		Transport: transport, Timeout: postTimeout,
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
@@ -155,6 +152,17 @@ func post(ctx context.Context, transport http.RoundTripper, h hook, m *message) 
 		return waitAskedIn(resp.Header, now), fmt.Errorf("the receiver answered %d %s", resp.StatusCode, http.StatusText(resp.StatusCode))
 	}
 	return 0, nil
+}
+
+func sign(req *http.Request, secret string, m *message, now time.Time) error {
+	signer, err := standardwebhooks.NewWebhook(secret)
+	if err != nil {
+		return err
+	}
+	signature, err := signer.Sign(m.id, now, m.body)
+	req.Header.Set(standardwebhooks.HeaderWebhookTimestamp, strconv.FormatInt(now.Unix(), 10))
+	req.Header.Set(standardwebhooks.HeaderWebhookSignature, signature)
+	return err
 }
 
 // waitAskedIn reads Retry-After (RFC 9110, section 10.2.3). A date is by the

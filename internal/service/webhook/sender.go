@@ -40,6 +40,10 @@ type sender struct {
 	failures int
 	since    time.Time // of the first of them
 	trouble  string
+
+	// A notice has failed since then, for that reason.
+	unnoticed     time.Time
+	noticeTrouble string
 }
 
 func (s *sender) status() apitypes.WebhookSender {
@@ -48,6 +52,8 @@ func (s *sender) status() apitypes.WebhookSender {
 	status := apitypes.WebhookSender{Store: s.service.store.Identity.Node, Sent: s.sent, Error: s.trouble}
 	if s.failures > 0 {
 		status.FailingSeconds = int(time.Since(s.since)/time.Second) + 1
+	} else if s.noticeTrouble != "" {
+		status.FailingSeconds, status.Error = int(time.Since(s.unnoticed)/time.Second)+1, s.noticeTrouble
 	}
 	return status
 }

@@ -9,13 +9,16 @@ import (
 	"sync"
 	"time"
 
+	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/format/apitypes"
 	"example.org/entente/internal/model/placement"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/platform/rpc"
 	"example.org/entente/internal/platform/trust"
+	"example.org/entente/internal/service/feeds"
 	"example.org/entente/internal/service/query"
+	"example.org/entente/internal/service/registers"
 	"example.org/entente/internal/store"
 )
 
@@ -37,6 +40,11 @@ type Service struct {
 	store   *store.Store
 	reader  *query.Reader
 	outside http.RoundTripper
+	notices *registers.Table // by hook: the troubles of which people have been told
+
+	// Links and Feeds are where those troubles are seen. Set them before Run.
+	Links func() answer.Links
+	Feeds *feeds.Service
 
 	mu      sync.Mutex
 	senders map[hook]*sender
@@ -44,13 +52,15 @@ type Service struct {
 
 // New returns a store's Service. Without a transport to the outside it sends nothing.
 func New(s *store.Store, reader *query.Reader, outside http.RoundTripper) *Service {
-	return &Service{store: s, reader: reader, outside: outside, senders: map[hook]*sender{}}
+	return &Service{store: s, reader: reader, outside: outside, notices: registers.New(s, "webhook-notices"), senders: map[hook]*sender{}}
 }
 
 // Register adds the calls that other stores make.
 func (s *Service) Register(home *http.ServeMux) {
 	hooksQuery.Register(s.store, home)
 	pageQuery.Register(s.store, home)
+	namesQuery.Register(s.store, home)
+	s.notices.Register(home)
 	callSenders.Handle(home, func(ctx context.Context, _ struct{}) (map[string]apitypes.WebhookSender, error) {
 		if rpc.Caller(ctx).Role != trust.RoleStore {
 			return nil, fmt.Errorf("%w: only a store may ask about webhooks", rpc.ErrForbidden)
@@ -101,6 +111,9 @@ func (s *Service) Run(ctx context.Context) {
 				fresh := &sender{service: s, hook: h, stop: stop, account: newAccount(h)}
 				s.senders[h] = fresh
 				running.Go(func() { fresh.run(life) })
+				if h.isForPeople() {
+					running.Go(func() { fresh.tellOfTroubles(life) })
+				}
 			}
 		}
 		s.mu.Unlock()
@@ -165,7 +178,7 @@ func (s *Service) List(ctx context.Context) ([]apitypes.WebhookState, error) {
 	for i, h := range hooks {
 		states[i] = apitypes.WebhookState{Name: h.Name, URL: h.URL, EverySeconds: h.EverySeconds, HomeOnly: h.HomeOnly, Senders: []apitypes.WebhookSender{}}
 		states[i].On, states[i].Kind, states[i].Area = cmp.Or(h.On, apitypes.OnQueue), h.Kind, h.Area
-		states[i].Unconfirmed = s.fromBeforeALoss(c, h.Name)
+		states[i].Format, states[i].Unconfirmed = h.Format, s.fromBeforeALoss(c, h.Name)
 		if _, warnings, err := s.reader.WatchedArea(brief, h.Area); err == nil { // its senders tell of an error
 			states[i].Warnings = warnings
 		}

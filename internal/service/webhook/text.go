@@ -16,30 +16,54 @@ const (
 	maxWord  = 80
 )
 
-// textOf says what happened to which thing. It never calls a case closed, since
+// An outline is what a message says in words: its counts, a line for each fact that it names, and remarks before and after those.
+type outline struct {
+	counts        string
+	before, after []string
+	lines         []line
+}
+
+// A line is about one fact.
+type line struct {
+	lead string
+	answer.Summary
+	explained bool // it says why the fact is queued
+}
+
+// outlineOf says what happened to which thing. It never calls a case closed, since
 // that is also what a bridge may be.
-func textOf(e *answer.Escalation) string {
-	var lines []string
+func outlineOf(e *answer.Escalation) outline {
+	var lines []line
 	for _, c := range e.Cases[:min(len(e.Cases), maxNamed)] {
-		lines = append(lines, "Needs a decision: "+state(c.Key, c.Status, c.Value, c.Hazard, c.FromSummary, c.Overdue, c.Partial)+why(c))
+		lines = append(lines, line{"Needs a decision: ", c, true})
 	}
 	for _, r := range e.Resolved[:min(len(e.Resolved), maxNamed)] {
-		lines = append(lines, "Left the queue: "+state(r.Key, r.Status, r.Value, r.Hazard, r.FromSummary, r.Overdue, r.Partial))
+		s := answer.Summary{Key: r.Key, Status: r.Status, Value: r.Value, Hazard: r.Hazard, FromSummary: r.FromSummary, Overdue: r.Overdue, Partial: r.Partial}
+		lines = append(lines, line{"Left the queue: ", s, false})
 	}
 	return framed(&e.Notice, "Entente, %s: %d entered the queue or became more urgent, %d left it, %d awaiting a decision.", lines, 0)
 }
 
-// framed puts a message's counts before its lines, one for each fact that it names, and after them how many it does not.
-func framed(n *answer.Notice, counts string, named []string, moved int) string {
-	lines := []string{fmt.Sprintf(counts, n.Network, n.Raised, n.Closed, n.Open)}
+func textOf(e *answer.Escalation) string { return outlineOf(e).text() }
+
+// framed gives some lines a message's counts, and says how many facts they leave out.
+func framed(n *answer.Notice, counts string, named []line, moved int) outline {
+	o := outline{counts: fmt.Sprintf(counts, n.Network, n.Raised, n.Closed, n.Open), lines: named}
 	if n.AfterLoss {
-		lines = append(lines, "The network has lost data. Check any case that you still hold against the console.")
+		o.before = []string{"The network has lost data. Check any case that you still hold against the console."}
 	}
-	lines = append(lines, named...)
 	if unnamed := n.Raised + n.Closed + moved - len(named); unnamed > 0 {
-		lines = append(lines, fmt.Sprintf("Not named here: %d. See the console.", unnamed))
+		o.after = []string{fmt.Sprintf("Not named here: %d. See the console.", unnamed)}
 	}
-	return strings.Join(lines, "\n")
+	return o
+}
+
+func (o outline) text() string {
+	lines := append([]string{o.counts}, o.before...)
+	for _, l := range o.lines {
+		lines = append(lines, l.say(inert(l.Thing), inert))
+	}
+	return strings.Join(append(lines, o.after...), "\n")
 }
 
 // why explains a case that is in the queue although its status is not contested.
@@ -50,24 +74,32 @@ func why(c answer.Summary) string {
 	return " In doubt: " + strings.Join(c.Reasons, ", ") + "."
 }
 
-func state(key answer.Key, status string, v record.Value, hazard, fromSummary, overdue, partial bool) string {
-	value := "without a value"
-	if v.Kind < record.Withdrawn {
-		value = inert(v.String())
+// say spells a line, with what a source wrote made safe by clean.
+func (l line) say(thing string, clean func(string) string) string {
+	value, status := "without a value", l.Status
+	if l.Value.Kind < record.Withdrawn {
+		value = clean(l.Value.String())
 	}
-	if hazard {
+	if l.Hazard {
 		status += ", a hazard"
 	}
-	if overdue {
+	if l.Overdue {
 		status += ", overdue"
 	}
-	if partial {
+	if l.Partial {
 		status += ", partial"
 	}
-	if fromSummary {
+	if l.FromSummary {
 		status += ", on a partner's summary"
 	}
-	return fmt.Sprintf("%s %s is %s (%s).", inert(key.Thing), inert(key.Attribute), value, status)
+	text := fmt.Sprintf("%s%s %s is %s (%s).", l.lead, thing, clean(l.Attribute), value, status)
+	if l.Before != nil && l.Before.Value.Kind < record.Withdrawn {
+		text += " It was " + clean(l.Before.Value.String()) + "."
+	}
+	if l.explained {
+		text += why(l.Summary)
+	}
+	return text
 }
 
 // inert returns what a source wrote with a dot in place of each character that a
