@@ -54,6 +54,9 @@ func Things(ctx context.Context, c *client.Client, kind string) (things []Thing,
 	}
 }
 
+// isNew is whether a phone made up the id, for a thing that its crew found on no list.
+func (t *Thing) isNew() bool { return strings.HasPrefix(t.ID, record.KindOf(t.ID)+"/new-") }
+
 // A Suggestion is two ids that may be one thing, or a part and its whole.
 type Suggestion struct {
 	A, B     *Thing
@@ -82,6 +85,7 @@ func inSpace(p answer.Point) [3]float64 {
 
 // Suggest pairs things of one kind that different networks report, within some metres of each other.
 // Their names, if both have one, must be alike. Each must be the other's best match: by name, and then by being under half as far as the next.
+// A new thing is instead paired with the nearest of any network and name, since each crew names what it finds in its own way.
 // It also suggests parts, and does not take a part for its whole.
 func Suggest(things []Thing, within float64) (all []Suggestion) {
 	cells, places, homes := map[cell][]int{}, make([][3]float64, len(things)), make([]cell, len(things))
@@ -105,7 +109,7 @@ func Suggest(things []Thing, within float64) (all []Suggestion) {
 		slices.SortFunc(matches, func(a, b Suggestion) int {
 			return cmp.Or(cmp.Compare(b.likeness, a.likeness), cmp.Compare(a.Metres, b.Metres))
 		})
-		if len(matches) == 1 || len(matches) > 1 && (matches[0].likeness > matches[1].likeness || 2*matches[0].Metres < matches[1].Metres) {
+		if len(matches) == 1 || len(matches) > 1 && things[i].isNew() || len(matches) > 1 && (matches[0].likeness > matches[1].likeness || 2*matches[0].Metres < matches[1].Metres) {
 			best[&things[i]] = matches[0]
 		}
 	}
@@ -116,7 +120,7 @@ func Suggest(things []Thing, within float64) (all []Suggestion) {
 		}
 	}
 	for i := range things {
-		if s, matched := best[&things[i]]; matched && best[s.B].B == s.A && s.A.ID < s.B.ID {
+		if s, matched := best[&things[i]]; matched && (s.A.isNew() || best[s.B].B == s.A && s.A.ID < s.B.ID) {
 			all = append(all, s)
 		}
 	}
@@ -141,6 +145,12 @@ func (s *Suggestion) shareANetwork() bool {
 
 // fits also finds the likeness.
 func (s *Suggestion) fits() bool {
+	if s.B.isNew() {
+		return s.A.isNew() && s.B.ID < s.A.ID // in one direction only, so that any number of them form a tree
+	}
+	if s.A.isNew() {
+		return true
+	}
 	if s.shareANetwork() {
 		return false
 	}

@@ -89,7 +89,8 @@ export type Features = { basemap: boolean; lab: boolean; stores?: string[] };
 export type Areas = { areas: { name: string; bbox: number[] }[]; warnings?: string[] };
 
 export type Standing = { digest: string; version: number; status: string; signed?: string[]; unsigned?: string[]; refusals?: Record<string, string> };
-export type Treaties = { in_force: string; treaties: Standing[] };
+export type Admission = { network: string; root_key: string; status: string; signed?: string[]; partial?: boolean; paused_by?: string[] };
+export type Treaties = { in_force: string; treaties: Standing[]; admissions?: Admission[] };
 export type Mandate = { kinds?: string[]; by: string[]; together: boolean; class: number };
 export type Scale = { kinds?: string[]; hazards?: Value[]; clear?: Value[]; hazard_at?: Decimal; low_is_cautious: boolean };
 export type Terms = {

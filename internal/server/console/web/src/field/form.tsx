@@ -7,7 +7,7 @@ import { Known } from "./known";
 import { metres, type Place, type Point } from "./places";
 import { choicesFor, numberOf, words, type Choices } from "./vocabulary";
 
-type Props = { place: Place; here?: Point; vocabulary: Choices[]; mayRead: boolean; done: () => void };
+type Props = { place: Place; isNew: boolean; here?: Point; vocabulary: Choices[]; mayRead: boolean; done: () => void };
 
 const mostNoteBytes = 64 << 10;
 
@@ -23,8 +23,8 @@ function setDraftOf(thing: string, draft?: Draft) {
   void keep("drafts", [...all]);
 }
 
-/** Makes one report on a thing. */
-export function Form({ place, here, vocabulary, mayRead, done }: Props) {
+/** Makes one report on a thing. A new thing also gets its name and position, which stay home if the report does. */
+export function Form({ place, isNew, here, vocabulary, mayRead, done }: Props) {
   const all = choicesFor(vocabulary, place.thing);
   const [attribute, setAttribute] = useState<string>();
   const [value, setValue] = useState<Observation["value"]>();
@@ -47,12 +47,11 @@ export function Form({ place, here, vocabulary, mayRead, done }: Props) {
     if (said === undefined || tooLong || storing) return;
     const form = new FormData(event.target as HTMLFormElement);
     setStoring(true);
-    outbox.report({
-      thing: place.thing, attribute: choices.attribute, value: said,
-      note: draft.note.trim() || undefined,
-      home_only: draft.homeOnly || undefined,
-      location: form.has("here") && here ? { type: "Point", coordinates: [here.lon, here.lat] } : undefined,
-    }).then(() => {
+    const at = form.has("here") ? here : isNew ? place.position : undefined;
+    const about = { thing: place.thing, home_only: draft.homeOnly || undefined, location: at && { type: "Point", coordinates: [at.lon, at.lat] } };
+    const report = () => outbox.report({ ...about, attribute: choices.attribute, value: said, note: draft.note.trim() || undefined });
+    // The name goes first, so that an alert has it, and so that a failure of either leaves the report unmade.
+    (isNew ? outbox.report({ ...about, attribute: "name", value: place.name }).then(report) : report()).then(() => {
       setDraftOf(place.thing);
       done();
     }, (err) => {
@@ -98,7 +97,7 @@ export function Form({ place, here, vocabulary, mayRead, done }: Props) {
       <button class="primary" disabled={said === undefined || tooLong || storing}>
         {said === undefined ? "Report" : `Report: ${words(said)} ${choices.number ? (choices.unit ?? words(choices.attribute)) : ""}`}
       </button>
-      {mayRead && <Known thing={place.thing} />}
+      {mayRead && !isNew && <Known thing={place.thing} />}
     </form>
   );
 }

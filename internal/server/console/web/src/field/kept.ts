@@ -2,7 +2,7 @@
 import { result, transact } from "../outbox/database";
 
 const database = new URL("kept", location.href).href;
-const names = ["places", "recent", "vocabulary", "locate", "drafts"] as const;
+const names = ["places", "recent", "vocabulary", "locate", "drafts", "made"] as const;
 type Name = (typeof names)[number];
 
 const kept = new Map<Name, unknown>();

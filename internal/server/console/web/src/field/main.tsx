@@ -1,6 +1,7 @@
 import { render } from "preact";
 import { useEffect, useMemo, useRef, useState } from "preact/hooks";
 import type { Member } from "../outbox/outbox";
+import { Describe } from "./describe";
 import { explain, hasExpired, useDevice, type Device } from "./device";
 import { Enrol, finishSignIn } from "./enrol";
 import { Find } from "./find";
@@ -42,18 +43,29 @@ function Crew({ device, member, route, installed }: { device: Device; member: Me
   const vocabulary = useVocabulary(connected);
   const [recent, setRecent] = useState(() => recall<Place[]>("recent") ?? []);
   const [chosen, setChosen] = useState<Place>();
+  const [made, setMade] = useState(() => recall<Place | null>("made")); // the new thing that has yet to be reported on
+  const hold = (place: Place | null) => (void keep("made", place), setMade(place));
   const known = useMemo(() => [...new Map([...recent, ...(carried ?? [])].map((place) => [place.thing, place])).values()], [recent, carried]);
   const thing = route.get("thing");
+  const addressOf = (place: Place) => `#${new URLSearchParams({ thing: place.thing })}`;
+  const choose = (place: Place) => {
+    setChosen(place);
+    location.hash = addressOf(place);
+  };
 
   if (thing) {
-    const place = [chosen, ...known].find((p) => p?.thing === thing) ?? { thing };
+    const place = [made, chosen, ...known].find((p) => p?.thing === thing) ?? { thing };
     const done = () => {
       const now = [place, ...recent.filter((p) => p.thing !== thing)].slice(0, 200);
       void keep("recent", now);
       setRecent(now);
+      if (place === made) hold(null);
       location.replace("#");
     };
-    return <><Back /><Form key={thing} place={place} here={position.here} vocabulary={vocabulary} mayRead={member.role === "officer"} done={done} /></>;
+    return <><Back /><Form key={thing} place={place} isNew={place === made} here={position.here} vocabulary={vocabulary} mayRead={member.role === "officer"} done={done} /></>;
+  }
+  if (route.has("new")) {
+    return <><Back /><Describe known={known} vocabulary={vocabulary} position={position} choose={choose} make={(place) => (hold(place), location.replace(addressOf(place)))} /></>;
   }
   if (route.has("reports")) {
     return (
@@ -68,10 +80,6 @@ function Crew({ device, member, route, installed }: { device: Device; member: Me
     );
   }
   const ready = installed && vocabulary.length > 0 && (!mayList || (carried && !elsewhere));
-  const choose = (place: Place) => {
-    setChosen(place);
-    location.hash = new URLSearchParams({ thing: place.thing }).toString();
-  };
   return (
     <>
       {hasExpired(device.trouble) ? <p class="warning">Your sign-in has expired. Reports are kept on this phone until you <a href="#code=">sign in again.</a></p>

@@ -33,9 +33,11 @@ export function useVocabulary(connected: boolean) {
   return held?.choices ?? [];
 }
 
+export const kindOf = (thing: string) => /^([^/]*)\//.exec(thing)?.[1]?.toLowerCase();
+
 /** Returns the choices that cover a thing, beginning with its status and those that are meant for its kind. */
 export function choicesFor(all: Choices[], thing: string) {
-  const kind = /^([^/]*)\//.exec(thing)?.[1]?.toLowerCase();
+  const kind = kindOf(thing);
   const own = all.filter((c) => c.kinds?.some((k) => k.toLowerCase() === kind));
   return [...own, ...all.filter((c) => !c.kinds && !own.some((o) => o.attribute === c.attribute))]
     .filter((c) => c.number || c.values)
