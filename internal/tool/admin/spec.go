@@ -24,8 +24,9 @@ type Spec struct {
 	Zone    string `toml:"zone"`
 	Address string `toml:"address"` // host:port at which its own network reaches it
 
-	URL  string `toml:"url"`  // a store's public API: https, or http on loopback
-	Data string `toml:"data"` // a store's data directory; "data" in its folder by default
+	URL  string `toml:"url"`           // a store's public API: https, or http on loopback
+	API  string `toml:"api,omitempty"` // where that listens, if not at its URL
+	Data string `toml:"data"`          // a store's data directory; "data" in its folder by default
 	// State is where the node writes, if its folder is read-only.
 	State string `toml:"state,omitempty"`
 	// Empty is for a move: the store starts there on an empty directory, and not on its disk or a copy.
@@ -126,6 +127,7 @@ func (n *Network) configure(s Spec) (*nodefolder.Node, error) {
 		if u.Port() == "" {
 			node.API = net.JoinHostPort(u.Hostname(), map[string]string{"http": "80", "https": "443"}[u.Scheme])
 		}
+		node.API = cmp.Or(s.API, node.API)
 		if old := n.Nodes[s.Name]; u.Scheme == "https" && old != nil && old.Certificate != nil && old.Certificate.Serves(u.Hostname()) {
 			node.Certificate = old.Certificate // it may be the agency's own
 		} else if u.Scheme == "https" {
