@@ -44,9 +44,14 @@ const slackMS = 5000
 // outrun reports whether an import point is so far past a chain's that what is lacking will not come.
 // One that has only just reached it shows nothing, and nor does one of an earlier era.
 func (h *Holder) outrun(c *Chain, imported watermark.Point) bool {
+	return imported.Era >= c.At.Era && h.pastBy(slackMS, c, imported)
+}
+
+// pastBy reports whether a point is some time past a chain's. Nothing may be known of the time between two eras, so none of it counts.
+func (h *Holder) pastBy(ms int64, c *Chain, p watermark.Point) bool {
 	by := c.At
-	by.MS += slackMS
-	return imported.Era >= by.Era && !h.Later(c.Opening.Key.Origin, by, imported)
+	by.MS += ms
+	return !h.Later(c.Opening.Key.Origin, by, p) && (p.Era == by.Era || p.MS >= ms)
 }
 
 // wasCopied reports whether a chain lacks only logs that a sharing rule withholds, and their copies have had time to come.
@@ -58,11 +63,10 @@ func (h *Holder) wasCopied(c *Chain, imported watermark.Point) bool {
 // forgets reports whether a chain lacks some of an earlier one's cut because that is no longer offered.
 // Unless a sharing rule has changed the offer, two importers may merely have heard it at different moments.
 func (h *Holder) forgets(c, earlier *Chain) bool {
-	by := earlier.At
-	if len(h.Policy().Sharing) == 0 {
-		by.MS += slackMS
+	if len(h.Policy().Sharing) > 0 {
+		return h.pastBy(0, earlier, c.At)
 	}
-	return !h.Later(c.Opening.Key.Origin, by, c.At)
+	return h.pastBy(slackMS, earlier, c.At)
 }
 
 // Used yields the keys that are InUse.

@@ -85,6 +85,29 @@ func TestAPointThatHasOnlyJustReachedASummaryLeavesNoDoubt(t *testing.T) {
 	}
 }
 
+// The origin's time began anew just after a summary's point. That leaves its records no less time to be saved.
+func TestANewEraLeavesNoDoubtAtOnce(t *testing.T) {
+	for name, hear := range map[string]func(*replica, watermark.Point){
+		"an import point": func(r *replica, p watermark.Point) { r.known.Imported = p },
+		"a summary with less": func(r *replica, p watermark.Point) {
+			less := r.opening(All, 0, 2)
+			less.At = p
+			r.keep(less)
+		},
+	} {
+		for ms, doubts := range map[int64]bool{0: false, slackMS - 1: false, slackMS: true} {
+			r := newReplica(t)
+			r.Later = func(_ string, a, b watermark.Point) bool { return a.Era > b.Era || a.Era == b.Era && a.MS > b.MS }
+			r.keep(r.opening(All, 0, 6))
+			r.claims(6, 6, true)
+			hear(r, watermark.Point{Era: at(0).Era + 1, MS: ms})
+			if saved := r.bequeath(); len(saved) > 0 != doubts {
+				t.Errorf("after %s, %d ms into the era, it saves %q", name, ms, saved)
+			}
+		}
+	}
+}
+
 // judged returns the verdict on the bridge from some records.
 func (r *replica) judged(records []record.Record) answer.Verdict {
 	p := picture.New(r.policy).Partition(key.Partition)
