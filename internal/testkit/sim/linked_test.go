@@ -257,12 +257,11 @@ func (s *linkStory) end(hooks *receiver) {
 				return err
 			}
 		}
-		if err := s.sameDigests(); err != nil {
-			return err
-		}
-		return s.agreeAtRest(hooks)
+		return s.sameDigests()
 	}); err != nil {
-		s.history.broke("linked", "%s after healing, %v", promised, err)
+		s.history.broke("P2", "%s after healing, %v", promised, err)
+	} else if err := s.await(time.Minute, func() error { return s.agreeAtRest(hooks) }); err != nil {
+		s.history.broke("linked", "a minute after the digests agreed, %v", err)
 	}
 	s.t.Logf("%d rounds of answers were compared", s.compared)
 }
