@@ -78,7 +78,8 @@ func (s *Store) signOwed() {
 		}
 	}
 	for _, name := range state.Undisclosed() {
-		docs = append(docs, state.Disclosure(s.Identity, name, s.governing.meter.Shares(name))...)
+		byName := s.governing.meter.Shares(name) || state.Disclosure(s.Identity, name, false) != nil && s.anyShares(ctx, name)
+		docs = append(docs, state.Disclosure(s.Identity, name, byName)...)
 	}
 	for _, doc := range docs {
 		if err := s.publishOwn(ctx, doc); err != nil {

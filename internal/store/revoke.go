@@ -14,11 +14,7 @@ func (s *Store) Revoke(ctx context.Context, name string, source, disclose bool) 
 	if err := s.Board.Publish(ctx, s.Board.State().HomeRevocation(s.Identity, name, source)); err != nil {
 		return err
 	}
-	if source && !disclose {
-		// A partition that has no majority is left to its own stores.
-		found, _, _ := s.sharesQuery().Ask(ctx, s, nil, true, name)
-		disclose = slices.Contains(found, shares(true))
-	}
+	disclose = disclose || source && s.anyShares(ctx, name)
 	state := s.Board.State()
 	docs := state.Disclosure(s.Identity, name, disclose)
 	for _, doc := range docs {
@@ -27,6 +23,13 @@ func (s *Store) Revoke(ctx context.Context, name string, source, disclose bool) 
 		}
 	}
 	return s.Board.Publish(ctx, append(docs, state.RevocationsOf(name)...)...)
+}
+
+// anyShares asks the network whether a source has a shareable record. An alias for one that has would leave partners
+// counting its reports under home's policy version. A partition that does not answer is left to its own stores.
+func (s *Store) anyShares(ctx context.Context, source string) bool {
+	found, _, _ := s.sharesQuery().Ask(ctx, s, nil, true, source)
+	return slices.Contains(found, shares(true))
 }
 
 // sharesQuery says whether a source of home has a shareable record.
