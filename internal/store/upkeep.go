@@ -35,14 +35,14 @@ type upkeep struct {
 	flushed, rushed, filled  time.Time
 	counted, listed          time.Time
 	tidy                     int64 // the ledger's Edits when it last had nothing to join or collect
-	scrubbed, foundTidy      time.Time
-	scrubs                   int
+	foundTidy                time.Time
+	scrubber                 scrubber
 	links                    map[string]linkWatch // by partner
 }
 
 func (s *Store) runUpkeep() {
 	now := time.Now()
-	u := upkeep{store: s, looked: now, flushed: now, counted: now, listed: now, scrubbed: now, tidy: -1, links: map[string]linkWatch{}}
+	u := upkeep{store: s, looked: now, flushed: now, counted: now, listed: now, scrubber: newScrubber(now), tidy: -1, links: map[string]linkWatch{}}
 	for wait := time.Duration(0); host.Pause(s.ctx, wait, nil); {
 		worked, err := u.step()
 		switch {
@@ -154,7 +154,7 @@ func (u *upkeep) atEase(now time.Time) (worked bool, err error) {
 			u.tidy = edits
 		}
 	}
-	return u.scrub(now)
+	return u.scrubber.step(s.ledger, now)
 }
 
 func (s *Store) uncounted() (n int) {
@@ -180,20 +180,6 @@ func (u *upkeep) count() error {
 		}
 	}
 	return g.Wait()
-}
-
-// scrub checks the next partition, if that is due. A start reads no pack, so the first round does not wait.
-func (u *upkeep) scrub(now time.Time) (worked bool, err error) {
-	const scrubEvery = threshold.ScrubEvery // one partition, so all in about an hour
-	first, p := u.scrubs < record.Partitions, record.Partition(u.scrubs)
-	if !first && now.Sub(u.scrubbed) <= scrubEvery {
-		return false, nil
-	}
-	u.scrubbed, u.scrubs = now, u.scrubs+1
-	if u.store.ledger.Scrub(p); first {
-		return true, nil
-	}
-	return false, u.store.ledger.Audit(p)
 }
 
 // join joins home logs until something more pressing comes up.

@@ -1,6 +1,7 @@
 package logstore
 
 import (
+	"math"
 	"slices"
 
 	"example.org/entente/internal/base/threshold"
@@ -108,11 +109,19 @@ func (l *Ledger) evacuate(all []*piece, number uint32) error {
 }
 
 // Scrub reads one partition's pieces, so that damage is found while peers can still mend it.
-func (l *Ledger) Scrub(p record.Partition) {
+func (l *Ledger) Scrub(p record.Partition) { l.ScrubSome(p, 0, math.MaxInt64) }
+
+// ScrubSome is Scrub from one piece on, until it has read so many bytes. It returns the next piece, or 0 at the end.
+func (l *Ledger) ScrubSome(p record.Partition, from int, most int64) (read int64, next int) {
 	pieces, _ := l.contents(p, every)
-	for _, piece := range pieces {
-		_, _ = l.payload(piece) // a failure is reported through Lost or Unreadable
+	for next = from; next < len(pieces); next++ {
+		if read >= most {
+			return read, next
+		}
+		_, _ = l.payload(pieces[next]) // a failure is reported through Lost or Unreadable
+		read += int64(pieces[next].place.Load().Size)
 	}
+	return read, 0
 }
 
 // Audit counts afresh whatever part of a partition's tally is another replica's word. A

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -46,11 +47,14 @@ func (o *outbox) Update(change func(*client.State) []client.Entry) error {
 }
 
 // enrol adds a device. Its clock may be decades out, and as fast or slow as a steady one can be.
-func (n *network) enrol(steady bool) *device {
+func (n *network) enrol(steady bool) *device { return n.enrolAt("", steady) }
+
+// enrolAt is enrol with a level, unless that is empty.
+func (n *network) enrolAt(level string, steady bool) *device {
 	w, year := n.w, 365*24*time.Hour
 	d := &device{network: n, steady: steady, boot: "0", random: w.fork(), claims: trust.Claims{
 		Role: trust.RoleSource, Name: fmt.Sprint("crew-", len(n.devices)),
-		Authority: n.name + " authority", Level: oneOf(w.random, treaty.ExampleLevels(n.name)...),
+		Authority: n.name + " authority", Level: cmp.Or(level, oneOf(w.random, treaty.ExampleLevels(n.name)...)),
 	}}
 	d.clock = w.newClock(oneOf[int64](w.random, 0, timeline.DevicePPM-1, 1-timeline.DevicePPM),
 		oneOf(w.random, between(w.random, -40*time.Minute, 40*time.Minute), -30*year, 5*year))

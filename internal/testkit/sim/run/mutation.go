@@ -46,6 +46,8 @@ var mutations = map[string]mutation{
 	"no-mark": {"TestWhatACutHoldsUpIsInAMergeUnderFaults", "due = l.markDue(s.clocks())", "due = l == nil"},
 	// A relay gives a lease without having polled for it.
 	"no-poll": {"TestRelayedLeasesUnderFaults", "for !h.polled.reaches(arrived) {", "for false {"},
+	// Nothing is remembered of the reports that have lapsed.
+	"no-marker": {"TestOldReportsLapseUnderFaults", "l.keepFirstWords(group, bound)", "_ = bound"},
 	// A log of a withheld kind is given to every member.
 	"no-withholding": {"TestAWithheldKindUnderFaults", "case r.Withholds(log.Origin, apart[n], reader):", "case false:"},
 	// A log from before a sharing rule is given whole.
