@@ -36,6 +36,9 @@ I first queued only fresh tellings of old names, which left 3. Calling the whole
 **A wrong guess.** I meant to have no cap on remembered values, thinking that a distinct text cost one claim before too. But a source that says a new text each time had one claim in all, and an old test caught it keeping a thousand.
 So a group remembers 16, and one more marker stands for any other. They are the shortest, and not the oldest, since a value's rank must not change with what arrives.
 
+Texts of over 256 bytes are not remembered at all. They were at first, and a linked id then stayed too heavy to join after short values had replaced its long ones.
+Linked ids also read an id's tellings, to tell whether to take them apart. That read lapsed ones while a store still had them, so replicas could differ. It now passes over them, and a told withdrawal keeps a marker.
+
 ## Figures
 
 Claims that a store keeps, for 100 things with 3,000 observations a storm in each network, and 4,000 sources. One seed.

@@ -68,6 +68,12 @@ func (c *Claim) followingWeek() int32 {
 	return weekOf(c.Stamp.Era, tick)
 }
 
+// isWord reports whether lapsing remembers a value. It keeps no long text alive, which is no word of a treaty.
+func isWord(v *record.Value) bool {
+	const longest = 256
+	return v.Kind != record.Withdrawn && len(v.Text) <= longest
+}
+
 // wordOf returns a value as lapsing remembers it: all numbers are one.
 func wordOf(v *record.Value) record.Value {
 	if v.Kind == record.Number {

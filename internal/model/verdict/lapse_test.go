@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -25,6 +26,8 @@ type longStory struct {
 	eras    map[string]record.Era
 	zeros   map[string]int32 // the true time at which each began
 	records []record.Record
+	long    bool // some texts are too long to be remembered
+	linked  bool // see under
 }
 
 func (s *longStory) era(network string) timeline.EraKey {
@@ -50,7 +53,7 @@ func (s *longStory) value() record.Value {
 	case s.IntN(8) == 0:
 		return record.Value{Kind: record.Withdrawn}
 	case s.seed%8 == 0 && s.IntN(5) > 0: // more texts than are remembered, some shorter than a hazard
-		return record.TextValue(fmt.Sprint("w", s.IntN(1000)))
+		return record.TextValue(fmt.Sprint("w", s.IntN(1000), strings.Repeat("x", 300*count(s.long && s.IntN(4) == 0))))
 	case s.attribute == "status":
 		return record.TextValue(pick(s.world, "open", "open", "restricted", "closed"))
 	case s.attribute == "access" || s.attribute == "name": // the first takes any value, and the second describes
@@ -146,7 +149,7 @@ func eachLongStory(t *testing.T, count uint64, property func(s *longStory) error
 		w.thing, w.attribute = pick(w, "bridge/1", "road/1"), pick(w, "status", "status", "status", "access", "load_limit_t", "water_depth_cm", "name")
 		first := record.NewEra(deviceEpoch, 0)
 		s := &longStory{merge: &merge{world: w, home: pick(w, networks...), homes: map[string]*verdict.Policy{}, rows: map[string][]verdict.Entry{}},
-			eras: map[string]record.Era{networks[0]: first, networks[1]: first + 1}, zeros: map[string]int32{}}
+			eras: map[string]record.Era{networks[0]: first, networks[1]: first + 1}, zeros: map[string]int32{}, long: seed%16 == 0}
 		b := verdict.Basis{Treaty: pick(w, treaties[0], pick(w, treaties...))}
 		if w.IntN(4) == 0 {
 			b.Earlier = append(b.Earlier, pick(w, treaties...))
@@ -171,8 +174,20 @@ func eachLongStory(t *testing.T, count uint64, property func(s *longStory) error
 	}
 }
 
-func (s *longStory) withoutLapsing(records []record.Record) verdict.Verdict {
+// under returns which of two linked ids a record is of, if the story has two.
+func (s *longStory) under(r *record.Record) uint8 { return uint8(count(s.linked && r.Seq%3 == 0)) }
+
+func (s *longStory) claims(records []record.Record) ([]verdict.Claim, func(int) record.ID) {
 	claims, idOf := claimsOf(records)
+	for i := range claims {
+		claims[i].Under = s.under(&records[i])
+	}
+	s.policy.Pool(len(claims), func(i int) *verdict.Claim { return &claims[i] })
+	return claims, idOf
+}
+
+func (s *longStory) withoutLapsing(records []record.Record) verdict.Verdict {
+	claims, idOf := s.claims(records)
 	return new(verdict.Judge).DecideWithoutLapsing(s.policy, s.thing, s.attribute, claims, idOf)
 }
 
@@ -191,14 +206,16 @@ func (s *longStory) laxer(is, was record.Value) bool {
 
 func TestNoFactIsLessCautiousForLapsingAndInNoQueue(t *testing.T) {
 	eachLongStory(t, *seeds*5/2, func(s *longStory) error {
-		got, want := s.decide(s.records), s.withoutLapsing(s.records)
-		if got.Rank > 0 || !s.laxer(got.Value, want.Value) {
+		s.linked = s.seed%4 == 1 && !some(s.records, func(r *record.Record) bool { return lineage(r) == verdict.Ruling }) // those name what one id showed
+		claims, idOf := s.claims(s.records)
+		got, want := s.judge().Decide(s.policy, s.thing, s.attribute, claims, idOf), s.withoutLapsing(s.records)
+		if got.Rank > 0 || len(want.Value.Text) > 256 || !s.laxer(got.Value, want.Value) {
 			return nil
 		}
 		// A witness's own later word may end a report that would otherwise stand again.
 		standing := slices.DeleteFunc(slices.Clone(s.records), func(x record.Record) bool {
 			return lineage(&x) == verdict.FirstHand && some(s.records, func(y *record.Record) bool {
-				return lineage(y) == verdict.FirstHand && y.Teller.Witness == x.Teller.Witness && y.Teller.Level == x.Teller.Level && y.Stamp.Bounded() && y.Stamp.Era >= x.Stamp.Era &&
+				return lineage(y) == verdict.FirstHand && y.Teller.Witness == x.Teller.Witness && s.under(y) == s.under(&x) && y.Teller.Level == x.Teller.Level && y.Stamp.Bounded() && y.Stamp.Era >= x.Stamp.Era &&
 					y.Stamp.Era.LabelMS(y.Stamp.Earliest)-x.Stamp.Era.LabelMS(x.Stamp.Latest) > 28*24*3_600_000
 			})
 		})
@@ -216,9 +233,9 @@ func TestNoFactIsLessCautiousForLapsingAndInNoQueue(t *testing.T) {
 }
 
 // asTheyCome returns the records that a store keeps, if it takes them in lots, in some order, and some twice.
-func (s *longStory) asTheyCome() (kept []record.Record) {
+func (s *longStory) asTheyCome(records []record.Record) (kept []record.Record) {
 	var held []run.Claim
-	all := s.shuffled(append(s.shuffled(s.records)[:s.IntN(len(s.records))], s.records...))
+	all := s.shuffled(append(s.shuffled(records)[:s.IntN(len(records))], records...))
 	for lot := range slices.Chunk(all, 1+s.IntN(pick(s.world, 1, len(all)))) {
 		for i := range lot {
 			held = append(held, run.Claim{Claim: verdict.ClaimOf(&lot[i])})
@@ -226,7 +243,7 @@ func (s *longStory) asTheyCome() (kept []record.Record) {
 		held = run.PruneClaims(held)
 	}
 	for _, c := range held {
-		kept = append(kept, s.records[slices.IndexFunc(s.records, func(r record.Record) bool { return verdict.ClaimOf(&r) == c.Claim })])
+		kept = append(kept, records[slices.IndexFunc(records, func(r record.Record) bool { return verdict.ClaimOf(&r) == c.Claim })])
 	}
 	slices.SortFunc(kept, func(a, b record.Record) int {
 		return cmp.Or(cmp.Compare(a.Seq, b.Seq), cmp.Compare(a.Stamp.Latest, b.Stamp.Latest))
@@ -236,8 +253,8 @@ func (s *longStory) asTheyCome() (kept []record.Record) {
 
 func TestDroppingLapsedClaimsAsTheyComeChangesNothing(t *testing.T) {
 	eachLongStory(t, *seeds, func(s *longStory) error {
-		kept := s.asTheyCome()
-		if other := s.asTheyCome(); !slices.Equal(kept, other) {
+		kept := s.asTheyCome(s.records)
+		if other := s.asTheyCome(s.records); !slices.Equal(kept, other) {
 			return fmt.Errorf("one order keeps %d claims, and another %d", len(kept), len(other))
 		}
 		return errors.Join(s.sameOutcome(s.records, s.policy, kept), s.sameOutcome(s.records, s.policy, s.shuffled(slices.Concat(s.records, kept))))
@@ -292,4 +309,23 @@ func TestWhatStandsAfterFiveYears(t *testing.T) {
 			t.Errorf("%s: it is %s, queued for %v, from %d claims", name, gist(v), v.Reasons.Names(), kept)
 		}
 	}
+}
+
+// Each record is under one of two linked ids, and each id's store drops what it can.
+func TestLinkedIDsLapseEachByItself(t *testing.T) {
+	eachLongStory(t, *seeds, func(s *longStory) error {
+		var ids [2][]record.Record
+		for i, r := range s.records {
+			under := []int{0, 1, s.IntN(2)}[min(i, 2)]
+			if lineage(&r) == verdict.Ruling {
+				r.Extra = nil
+			}
+			ids[under] = append(ids[under], r)
+		}
+		want := s.pooled(ids[:]...)
+		if err := sameVerdict(s.pooled(s.asTheyCome(ids[0]), s.asTheyCome(ids[1])), want); err != nil {
+			return fmt.Errorf("with every claim it is %s, rank %d, and from those kept %w", gist(want), want.Rank, err)
+		}
+		return nil
+	})
 }

@@ -240,7 +240,7 @@ func (l *Lapser) sortEra(era []member, bound *marker) {
 // enter counts a report among the best followers, which are of different sources, from the last.
 func (l *Lapser) enter(y *member) {
 	beats := func(b *member) bool { return y.follows > b.follows || y.follows == b.follows && l.byAge(y, b) < 0 }
-	if y.follows == noWeek || y.Value.Kind == record.Withdrawn || len(l.best) == quorum && !beats(&l.best[quorum-1]) {
+	if y.follows == noWeek || !isWord(&y.Value) || len(l.best) == quorum && !beats(&l.best[quorum-1]) {
 		return
 	}
 	at := slices.IndexFunc(l.best, func(b member) bool { return b.Teller.SourceIndex == y.Teller.SourceIndex })
@@ -265,7 +265,7 @@ func (l *Lapser) limitWords(claims []member) {
 	}
 	l.shortest = l.shortest[:0]
 	for k := range claims {
-		if word := wordOf(&claims[k].Value); word.Kind != record.Withdrawn && (k == 0 || claims[k].Value != claims[k-1].Value) {
+		if word := wordOf(&claims[k].Value); isWord(&word) && (k == 0 || claims[k].Value != claims[k-1].Value) {
 			if at, has := slices.BinarySearchFunc(l.shortest, word, byLength); !has && at <= mostWords {
 				l.shortest = slices.Insert(l.shortest[:min(len(l.shortest), mostWords)], at, word)
 			}
@@ -280,14 +280,14 @@ func (l *Lapser) limitWords(claims []member) {
 func (l *Lapser) numberOf(x *member) (number int32, fresh bool) {
 	word := wordOf(&x.Value)
 	if l.markOf(x)&isAnyValue != 0 {
-		word = record.Value{Kind: record.Withdrawn}
+		word = record.Value{Kind: record.Number, Mant: 1} // which wordOf never gives
 	}
 	return l.words.of(&word)
 }
 
 // markOf returns the fate of a claim that is a marker.
 func (l *Lapser) markOf(x *member) Fate {
-	return Needed | isMarker | when(l.lastWord != nil && byLength(wordOf(&x.Value), *l.lastWord) > 0, isAnyValue)
+	return Needed | isMarker | when(l.lastWord != nil && isWord(&x.Value) && byLength(wordOf(&x.Value), *l.lastWord) > 0, isAnyValue)
 }
 
 // keepFirstWords keeps, of each value, the newest report of its first week. It is a marker if three sources have followed it.
@@ -302,7 +302,7 @@ func (l *Lapser) keepFirstWords(group []member, bound marker) {
 	l.firsts = l.firsts[:0]
 	for k := len(group) - 1; k >= 0; k-- {
 		x := &group[k]
-		if x.Value.Kind == record.Withdrawn {
+		if !isWord(&x.Value) {
 			continue
 		}
 		word, fresh := l.numberOf(x)
@@ -345,7 +345,8 @@ func (l *Lapser) sortRetold(group []member) {
 	}
 	l.limitWords(gone)
 	for k := range gone {
-		if x := &gone[k]; x.Value.Kind != record.Withdrawn {
+		// A told withdrawal is kept too, since it has a linked id's bulletins taken by themselves.
+		if x := &gone[k]; isWord(&x.Value) || x.Value.Kind == record.Withdrawn && x.Lineage == Bulletin {
 			if _, fresh := l.numberOf(x); fresh {
 				l.fates[x.index] |= l.markOf(x)
 			}

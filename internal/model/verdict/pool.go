@@ -19,9 +19,10 @@ func (p *Policy) Pool(n int, claim func(i int) *Claim) {
 		under  uint8
 	}
 	type told struct{ network, issuer, name string }
+	fates := fatesOfTellings(n, claim)
 	tellings := func(yield func(*Claim, scope) bool) {
 		for i := range n {
-			if c := claim(i); (c.Lineage == Bulletin || c.Lineage == Doubt) && c.Ref != "" {
+			if c := claim(i); (c.Lineage == Bulletin || c.Lineage == Doubt) && c.Ref != "" && (fates == nil || fates[i] != Lapsed) {
 				if issuer, _ := p.terms.IssuerOf(c.Ref); !yield(c, scope{issuer.Prefix, c.Under}) {
 					return
 				}
@@ -65,11 +66,32 @@ func (p *Policy) Pool(n int, claim func(i int) *Claim) {
 			together[message{c.Ref, c.Value}] = true
 		}
 	}
+	fates = nil // so that each of two such claims has the scope of the one that is a marker
 	for c, own := range tellings {
 		if split[scope{own.issuer, everyID}] || split[own] && !together[message{c.Ref, c.Value}] {
 			c.Under |= splitByID
 		}
 	}
+}
+
+// fatesOfTellings returns nil if none can have lapsed. A store may have dropped one that has, so it must split nothing.
+func fatesOfTellings(n int, claim func(i int) *Claim) []Fate {
+	var spread Spread
+	telling := func(i int) *Claim {
+		if c := claim(i); c.Lineage == Bulletin {
+			return c
+		}
+		return nil
+	}
+	for i := range n {
+		if c := telling(i); c != nil {
+			spread.Add(c)
+		}
+	}
+	if !spread.Long() {
+		return nil
+	}
+	return new(Lapser).Fates(n, telling, func(int, int) int { return 0 }) // either of two such claims splits the same
 }
 
 // splitByID marks the Under of a claim that step 4 takes by its id. A field would make every claim eight bytes longer.

@@ -43,7 +43,9 @@ func newestFirst(a, b *claim) int {
 		cmp.Compare(a.Authority, b.Authority), cmp.Compare(b.Seq, a.Seq), bytes.Compare(a.ID[:], b.ID[:]))
 }
 
-// byValue groups the claims that are not null by their values, as those are remembered. The ones past the cap are under null.
+func saysAWord(c *claim) bool { return !withdrawn(c) && len(c.Value.Text) <= 256 }
+
+// byValue groups the claims of words by their values, as those are remembered. The ones past the cap are under null.
 func byValue(claims []*claim) map[record.Value][]*claim {
 	word := func(c *claim) record.Value {
 		if c.Value.Kind == record.Number {
@@ -51,7 +53,7 @@ func byValue(claims []*claim) map[record.Value][]*claim {
 		}
 		return c.Value
 	}
-	claims = where(claims, func(c *claim) bool { return !withdrawn(c) })
+	claims = where(claims, saysAWord)
 	words := slices.SortedFunc(maps.Keys(groupBy(claims, word)), func(a, b record.Value) int {
 		return cmp.Or(len(a.Text)-len(b.Text), cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Text, b.Text), cmp.Compare(a.Mant, b.Mant))
 	})
@@ -107,7 +109,7 @@ func (m *Model) lapse(all []*claim) {
 // thirdWeek returns the last week as of which three sources have reported in an era or later ones.
 func thirdWeek(group []*claim, era record.Era) int64 {
 	var weeks []int64
-	for _, own := range groupBy(where(group, func(y *claim) bool { return y.Stamp.Era >= era && !withdrawn(y) }), func(c *claim) string { return c.Source }) {
+	for _, own := range groupBy(where(group, func(y *claim) bool { return y.Stamp.Era >= era && saysAWord(y) }), func(c *claim) string { return c.Source }) {
 		weeks = append(weeks, slices.MaxFunc(own, func(a, b *claim) int { return cmp.Compare(a.asOf(), b.asOf()) }).asOf())
 	}
 	if slices.Sort(weeks); len(weeks) < 3 {
@@ -177,6 +179,9 @@ func (m *Model) lapseRetold(group []*claim) {
 	}
 	if len(gone) > 0 && gone[0].lineage() == "bulletin" {
 		mark(slices.MaxFunc(gone, byPlace))
+		if i := slices.IndexFunc(gone, withdrawn); i >= 0 {
+			mark(gone[i])
+		}
 	}
 }
 
