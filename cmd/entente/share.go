@@ -25,6 +25,8 @@ func init() {
 type shareCmd struct {
 	List    shareListCmd    `cmd:"" help:"Show every member's sharing rules, and who gets what."`
 	Set     shareSetCmd     `cmd:"" help:"Sign who may have your reports of one kind."`
+	Decline shareDeclineCmd `cmd:"" help:"Do without other members' reports of an optional kind."`
+	Accept  shareAcceptCmd  `cmd:"" help:"Take up a kind that you have declined."`
 	Preview sharePreviewCmd `cmd:"" help:"Show which kinds of your reports a partner gets, now or under a rule that you have yet to sign."`
 }
 

@@ -148,7 +148,7 @@ func (s *builder) derive(changed func(kind string) bool) {
 		s.deriveSpells()
 		s.deriveStatedMaps()
 	}
-	if overdrafts || changed(kindStatement) || changed(kindShare) {
+	if overdrafts || changed(kindStatement) || changed(kindShare) || changed(kindDecline) {
 		s.deriveSharing()
 	}
 	if overdrafts || changed(kindStatement) || changed(kindPause) {

@@ -47,6 +47,7 @@ const (
 	kindShare            = "share"
 	kindSignOn           = "sign-on"
 	kindClusterVersion   = "cluster-version"
+	kindDecline          = "decline"
 	kindStatement        = "statement"
 	kindMemo             = "memo"
 )
@@ -108,6 +109,7 @@ var kinds = []kind{
 	{name: kindShare, newBody: fresh[shareRule], byRoot: true, lasting: true, budgetMiB: 1, vital: true},
 	{name: kindSignOn, newBody: fresh[signOn], byRoot: true, homeOnly: true},
 	{name: kindClusterVersion, newBody: fresh[clusterVersion], byRoot: true, lasting: true, budgetMiB: 1, vital: true},
+	{name: kindDecline, newBody: fresh[decline], byRoot: true, lasting: true, budgetMiB: 1, vital: true},
 	{name: kindStatement, newBody: fresh[statement], byStore: true, budgetMiB: 32, overdraws: true},
 	{name: kindMemo, newBody: fresh[statement], byStore: true, homeOnly: true},
 }

@@ -137,7 +137,7 @@ func (s *builder) door(e *entry) error {
 		return errElsewhere
 	}
 	// A partner that holds a sharing rule of home's takes no import point until home obeys it too. Only home's root can sign one.
-	if e.Kind == kindShare && e.Anchor == s.home {
+	if (e.Kind == kindShare || e.Kind == kindDecline) && e.Anchor == s.home {
 		return nil
 	}
 	limit, spent := s.before.budget(e.rules()), s.spent[budgetKey{e.Anchor, e.rank}]

@@ -100,12 +100,14 @@ func MarksOf(s *State) sharing.Marks {
 }
 
 func (s *builder) deriveSharing() {
-	if s.sharing = nil; len(s.byKind[kindShare]) == 0 {
+	optional := s.optionalKinds()
+	if s.sharing = nil; len(s.byKind[kindShare])+len(optional.Now)+len(optional.Until) == 0 {
 		return
 	}
 	signed := sharing.Signed{
 		Rules: map[string][]*sharing.Rule{}, Divisions: map[sharing.Writer]sharing.Division{}, Aware: map[string]bool{},
 		Since: map[sharing.Grant]watermark.Point{}, CaughtUp: map[sharing.Grant]bool{},
+		Optional: optional, Declines: s.declines(), Networks: s.others,
 	}
 	for _, e := range s.byKind[kindShare] {
 		if e.Anchor == s.home || s.counts(e) {

@@ -8,7 +8,7 @@ import (
 
 // StartingDocuments returns those from which it follows where home's nodes are, who is shut out, and what may cross to whom.
 func (s *State) StartingDocuments() []Document {
-	anyones := []string{trust.KindRotation, kindRetirement, kindShare}
+	anyones := []string{trust.KindRotation, kindRetirement, kindShare, kindDecline}
 	homes := append([]string{trust.KindCredential, kindMap, kindSettled, kindRepair, kindRepairStep, kindAddresses, kindSite, kindClusterVersion}, revocationKinds...)
 	arrivals := arrivalMemos(s)
 	return s.documents(func(h Held) bool {

@@ -70,7 +70,8 @@ func (c *Catalog) tryCatchUp(a *catchUp) error {
 	held.Add(own.Spans...)
 	// What a sharing rule keeps back has a mark of its own, and its copies are among the rest.
 	if slices.ContainsFunc(held.Lacks(owed), func(span frontier.Span) bool {
-		return slices.Contains(state.Others(), span.Log.Origin) && !state.Withholds(span.Log.Origin, state.Home()) && state.Sharing().Access(span.Log, state.Home()) == sharing.Given
+		return slices.Contains(state.Others(), span.Log.Origin) && !state.Withholds(span.Log.Origin, state.Home()) &&
+			state.Sharing().Access(span.Log, state.Home()) == sharing.Given && !state.Sharing().Declines(state.Home(), span.Log)
 	}) {
 		return nil
 	}

@@ -82,7 +82,8 @@ func common(state *metadata.State, other string) func(frontier.Log) bool {
 	home := state.Home()
 	return func(log frontier.Log) bool {
 		return log.Lane.Shared() && (other == home ||
-			!state.Withholds(log.Origin, other) && !state.Withholds(log.Origin, home) && state.Sharing().Access(log, home, other) == sharing.Given)
+			!state.Withholds(log.Origin, other) && !state.Withholds(log.Origin, home) && state.Sharing().Access(log, home, other) == sharing.Given &&
+				!state.Sharing().Declines(home, log) && !state.Sharing().Declines(other, log))
 	}
 }
 

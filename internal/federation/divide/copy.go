@@ -165,7 +165,8 @@ func (j *job) flush() error {
 	}
 	// Otherwise the copies would be mixed too, and be copied in their turn for ever.
 	rules := j.State().Sharing()
-	if !slices.Equal(rules.Stated(sharing.Writer{Network: j.Ledger.Home, Life: j.Writer.Life()}), rules.Restricted(j.Ledger.Home)) {
+	stated, restricted := rules.Stated(sharing.Writer{Network: j.Ledger.Home, Life: j.Writer.Life()}), rules.Restricted(j.Ledger.Home)
+	if !slices.Equal(stated, rules.Division(j.Ledger.Home)) || len(stated) < len(restricted) {
 		return errUnstated
 	}
 	spans, err := j.Writer.Copy(j.records)

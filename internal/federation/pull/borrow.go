@@ -158,7 +158,7 @@ func (b *borrower) round() (got, failed bool) {
 	pl := b.puller
 	if v := pl.Catalog.Known(pl.owedBy(b.origin)); v != b.seen {
 		b.seen = v
-		b.listed, b.silent = v.Partitions(pl.Board.State().Sharing(), pl.home)
+		b.listed, b.silent = pl.listedFor(v)
 		for p, r := range b.refusals {
 			if r.astray {
 				b.refusals[p] = refusal{times: r.times}

@@ -128,7 +128,7 @@ func (im *importer) arrange(ctx context.Context) (again time.Duration) {
 	theirs, paused := state.Map(im.partner), state.Paused(im.partner)
 	relay := slices.DeleteFunc(pl.Catalog.Unlinked(), func(network string) bool { return network == im.partner || state.Paused(network) })
 	shut := slices.DeleteFunc(slices.Clone(state.Others()), func(network string) bool { return !state.Paused(network) })
-	without := state.Sharing().Omissions(im.partner, pl.home)
+	without, skipped := state.Sharing().Omissions(im.partner, pl.home), pl.skipped()
 	im.mu.Lock()
 	defer im.mu.Unlock()
 	im.examine()
@@ -142,7 +142,7 @@ func (im *importer) arrange(ctx context.Context) (again time.Duration) {
 			from = sh.choose(im.replicasAt(theirs, p), distance)
 			plan := plans[from]
 			plan.parts, plan.losses, plan.relay, plan.paused = append(plan.parts, p), append(plan.losses, losses[p]), relay, shut
-			plan.without = without
+			plan.without, plan.skipped = without, skipped
 			plans[from] = plan
 		}
 		if led != sh.led {

@@ -36,6 +36,7 @@ import (
 	"example.org/entente/internal/federation/verify"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/sharing"
 	"example.org/entente/internal/model/watermark"
 	"example.org/entente/internal/platform/alarm"
 	"example.org/entente/internal/platform/budget"
@@ -101,11 +102,12 @@ type Puller struct {
 	borrowers  sync.Map // origin -> *borrower
 	relayings  sync.Map // each *relaying, by origin
 	expected   sync.Map // origin -> [2]int64; see Expect
+	needs      needs
 }
 
 // New returns a Puller that works until ctx ends.
 func New(ctx context.Context, c Config) *Puller {
-	return &Puller{Config: c, ctx: ctx, home: c.Identity.Network, name: c.Identity.Node}
+	return &Puller{Config: c, ctx: ctx, home: c.Identity.Network, name: c.Identity.Node, needs: needs{of: map[string][]sharing.Stream{}}}
 }
 
 // Register adds the calls that home stores and other networks may make.
@@ -115,6 +117,7 @@ func (pl *Puller) Register(home, partner *http.ServeMux) {
 	callNeedTable.Handle(home, peers.FromStore(pl.serveNeedTable))
 	callUntabled.Handle(home, peers.FromStore(pl.serveUntabled))
 	callHasten.Handle(partner, pl.servePartnerHasten)
+	callNeeds.Handle(partner, pl.serveNeeds)
 }
 
 // Run imports until the store stops.
@@ -122,6 +125,7 @@ func (pl *Puller) Run() {
 	var wg sync.WaitGroup
 	wg.Go(pl.runRelayed)
 	wg.Go(pl.runJoins)
+	wg.Go(pl.runNeeds)
 	pl.runImports()
 	wg.Wait()
 }

@@ -25,6 +25,7 @@ type relaying struct {
 
 	silentSince [record.Partitions]time.Time // zero unless every inventory since has said nothing of the partition
 	stalled     atomic.Int64                 // the partitions of which that has lasted for stallAfter
+	starving    starving
 }
 
 // noteSilences counts the partitions of which an origin that is in reach has long given no point.
@@ -118,8 +119,9 @@ func (pl *Puller) earn(origin string, r *relaying) {
 			pl.Catalog.NoteRelayed(origin)
 		}
 		r.seen = v
-		listed, silent := v.Partitions(pl.Board.State().Sharing(), pl.home)
+		listed, silent := pl.listedFor(v)
 		r.noteSilences(&silent)
+		pl.noteStarving(&r.starving, origin, &listed)
 		for p, spans := range listed {
 			if r.losses[p] != losses[p] {
 				r.losses[p], r.debts[p] = losses[p], debt{}

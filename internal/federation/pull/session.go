@@ -28,12 +28,13 @@ type plan struct {
 	losses  []int // the standing's count for each
 	relay   []string
 	without []sharing.Omission // see watch.Request
+	skipped []sharing.Stream   // likewise
 	paused  []string           // the networks whose records are taken from nobody
 }
 
 func (p plan) equal(q plan) bool {
 	return slices.Equal(p.parts, q.parts) && slices.Equal(p.losses, q.losses) && slices.Equal(p.relay, q.relay) && slices.Equal(p.paused, q.paused) &&
-		slices.Equal(p.without, q.without)
+		slices.Equal(p.without, q.without) && slices.Equal(p.skipped, q.skipped)
 }
 
 // A session is the receiving end of a watch on one of the partner's stores.
@@ -53,8 +54,9 @@ type session struct {
 }
 
 var (
-	errOverdue = errors.New("another link would be faster")
-	errRenew   = errors.New("it is to be opened afresh")
+	errOverdue  = errors.New("another link would be faster")
+	errOutdated = errors.New("it leaves out a kind that is no longer declined")
+	errRenew    = errors.New("it is to be opened afresh")
 )
 
 // run keeps the watch open, and gives up on the partner's store if that, and
@@ -151,7 +153,7 @@ func (se *session) watch(gateway string) error {
 	challenge := attest.NewChallenge()
 	req := watch.Request{
 		Holding: im.holding(se.plan.parts), Relay: se.plan.relay, Room: se.room,
-		Challenge: challenge.Bytes(), Digests: true, Shortfalls: true, Without: se.plan.without, Site: pl.Board.State().Site(im.partner),
+		Challenge: challenge.Bytes(), Digests: true, Shortfalls: true, Without: se.plan.without, Skipped: se.plan.skipped, Site: pl.Board.State().Site(im.partner),
 	}
 	stream, err := fetch.CallWatch.Open(ctx, from, req)
 	if err != nil {
@@ -198,6 +200,9 @@ func (se *session) watch(gateway string) error {
 		}
 		if key, _ := pl.Board.State().Key(im.partner, signer); key.Stolen {
 			return fmt.Errorf("%w: it is signed by a stolen key", attest.ErrAltered)
+		}
+		if se.plan.isOutdated(pl.Board.State().Sharing().Declined(pl.home)) {
+			return errOutdated
 		}
 		if err := se.receive(from, d, first); err != nil {
 			return err

@@ -13,8 +13,10 @@ import (
 // listing returns the logs that the watcher may have, and the mixed ones of home's for whose copies it must wait.
 func (e *export) listing(p record.Partition, all frontier.Frontier) frontier.Frontier {
 	listed, whole := e.rules.Listing(e.Logs.Home, all, func() frontier.Frontier { return e.Replica.Copied(p, all) }, e.watcher)
-	e.uncopied[p] = !whole
-	return listed
+	if e.uncopied[p] = !whole; len(e.Skipped) == 0 {
+		return listed
+	}
+	return listed.Only(func(log frontier.Log) bool { return !e.rules.IsAmong(e.Skipped, log) })
 }
 
 func (e *export) gives(span frontier.Span) bool {

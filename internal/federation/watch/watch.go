@@ -40,6 +40,8 @@ type Request struct {
 	Site uint64 `cbor:",omitempty"`
 	// Without is what the watcher knows to be withheld from it, and so marks as partial. It gets no point that leaves out more.
 	Without []sharing.Omission `cbor:",omitempty"`
+	// Skipped is what the watcher has declined. It is not offered, and the points say nothing of it.
+	Skipped []sharing.Stream `cbor:",omitempty"`
 }
 
 // A shortfall names the partitions of a watch that its store cannot serve now, because it

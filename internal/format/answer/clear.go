@@ -15,10 +15,14 @@ const (
 	UnsafeThing                     // it stands for a thing, and another fact of that leaves room for danger
 	Outside                         // its follower will hear no more of it
 	OtherPolicy                     // it rests on a summary that was made under another rule or policy
+	NotHeld                         // it is Partial because this network has declined its kind
 )
 
 // UnconfirmedNote says what Freshness.Unconfirmed means.
 const UnconfirmedNote = "some stores' disks may be older than they seem, so saved reports may be missing"
+
+// NotHeldNote says what Freshness.NotHeld means.
+const NotHeldNote = "this network has declined this kind of thing, so other members' reports of it are not held"
 
 // OtherPolicyNote ends the sentence of a verdict that would be clear but for OtherPolicy.
 const OtherPolicyNote = " It is not clear, since it rests on a summary that was made under another rule or policy."
@@ -58,6 +62,9 @@ func (v *Verdict) Explain(c Caveats) { v.ExplainAt(c, true) }
 
 // ExplainAt is Explain for caveats that may include Overdue. timed is false if nothing says how long ago the fact's Due was.
 func (v *Verdict) ExplainAt(c Caveats, timed bool) {
+	if c&NotHeld != 0 {
+		v.Qualify(Partial) // whose sentence would give another reason
+	}
 	for c &^= v.Clearance.Caveats; c != 0; c &= c - 1 {
 		first := c & -c
 		v.Sentence += v.sentenceOf(first, timed)
@@ -75,6 +82,8 @@ func (v *Verdict) sentenceOf(c Caveats, timed bool) string {
 		return " It is overdue: a new report was due by " + v.Due.Format(time.RFC3339) + "."
 	case c == Partial:
 		return " It is partial: some member does not share this kind of thing with this network."
+	case c == NotHeld:
+		return " It is partial: " + NotHeldNote + "."
 	case c == Unsure:
 		return " More arrived at about that time, and is left out."
 	case c == OtherPolicy && v.Clear:

@@ -58,6 +58,7 @@ type Freshness struct {
 	PolicyVersion string            `json:"policy_version" doc:"A digest of the treaty, revocations and crossings that the answer rests on."`
 	Stale         bool              `json:"stale,omitempty" doc:"No majority confirmed this answer, so it may lack saved observations."`
 	Unconfirmed   bool              `json:"unconfirmed,omitempty" doc:"A store has restarted, and a replica that could show its disk to be old is away; or a loss is suspected. The answer may lack saved observations, so nothing in it is clear."`
+	NotHeld       []string          `json:"not_held,omitempty" doc:"The kinds of thing that this network has declined. Other members' reports of them are not held, so none is clear, and no list or count of them is whole."`
 	Loss          *Loss             `json:"loss,omitempty" doc:"The last time that this network lost data, if it ever has."`
 	Known         *Known            `json:"known,omitempty" doc:"Only in an answer from the past."`
 	Shareable     bool              `json:"shareable,omitempty" doc:"Only in an export: it is made for another network, so it may lack closures that are home-only."`

@@ -6,12 +6,17 @@ import (
 	"example.org/entente/internal/model/frontier"
 )
 
-// A Division is the kinds that one life keeps apart, sorted. Each has lanes of its own, and is in no other.
+// A Division is the kinds that one life keeps apart: the restricted ones, and then the optional ones, each sorted. Each has lanes of its own, and is in no other.
 type Division []string
 
 // Division returns that in which a network's stores should write now.
 func (r *Rules) Division(network string) Division {
-	kinds := r.Restricted(network)
+	kinds := slices.Clip(r.Restricted(network))
+	for _, kind := range r.Optional() {
+		if Among(kinds, kind+"/") < 0 {
+			kinds = append(kinds, kind)
+		}
+	}
 	return kinds[:min(len(kinds), frontier.MostApart)]
 }
 
@@ -65,7 +70,7 @@ func (r *Rules) access(log frontier.Log, reader string) Access {
 				return Mixed
 			}
 		}
-	case n >= len(apart) || !r.setting(log.Origin, apart[n]).ever:
+	case n >= len(apart) || !r.setting(log.Origin, apart[n]).ever && !r.signed.Optional.ever(apart[n]):
 		return Mixed
 	case r.Withholds(log.Origin, apart[n], reader):
 		return Omitted

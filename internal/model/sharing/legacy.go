@@ -26,7 +26,7 @@ func (m Marks) AllPartial() Marks {
 	all := Marks{EveryKind: {}}
 	maps.Copy(all, m)
 	for kind, mark := range all {
-		all[kind] = Mark{Ruled: true, Partial: true, Guarded: mark.Guarded}
+		all[kind] = Mark{Ruled: true, Partial: true, NotHeld: mark.NotHeld, Guarded: mark.Guarded}
 	}
 	return all
 }

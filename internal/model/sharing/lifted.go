@@ -15,7 +15,7 @@ func (r *Rules) awaited(origin, reader string) []Grant {
 			g.Edits = digestOf(append(rule.nonces(), theirs...))
 			return r.signed.CaughtUp[g]
 		}
-		return rule.all && (caughtUp() || slices.ContainsFunc(r.signed.Rules[reader], func(edit *Rule) bool {
+		return rule.all && r.takenUp[reader][g.Kind] == nil && (caughtUp() || slices.ContainsFunc(r.signed.Rules[reader], func(edit *Rule) bool {
 			return edit.Kind == g.Kind && (caughtUp(edit.Nonce) || caughtUp(edit.Replaces...))
 		}))
 	})

@@ -11,7 +11,7 @@ import (
 	"example.org/entente/internal/model/watermark"
 )
 
-// A Grant is a kind that an origin has restricted at some time, and now gives to a reader. An import point
+// A Grant is a kind that an origin has restricted at some time, and now gives to a reader; or that the reader has declined, and now takes. An import point
 // from before it says nothing of that kind. Any edit by either network makes it another grant.
 type Grant struct {
 	_                    struct{} `cbor:",toarray"`
@@ -34,11 +34,15 @@ func (s *setting) nonces() (all []string) {
 
 // Pending returns the grants of an origin with which a reader has yet to catch up.
 func (r *Rules) Pending(origin, reader string) (grants []Grant) {
-	for _, kind := range r.Kinds(origin) {
-		if origin == reader || !r.setting(origin, kind).ever || r.Withholds(origin, kind, reader) {
+	if r == nil || origin == reader {
+		return nil
+	}
+	takenUp := r.takenUp[reader]
+	for _, kind := range slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(r.Kinds(origin), maps.Keys(takenUp))))) {
+		if !r.setting(origin, kind).ever && takenUp[kind] == nil || r.Withholds(origin, kind, reader) {
 			continue
 		}
-		nonces := append(r.setting(origin, kind).nonces(), r.setting(reader, kind).nonces()...)
+		nonces := slices.Concat(r.setting(origin, kind).nonces(), r.setting(reader, kind).nonces(), takenUp[kind])
 		if g := (Grant{Origin: origin, Reader: reader, Kind: kind, Edits: digestOf(nonces)}); !r.signed.CaughtUp[g] {
 			grants = append(grants, g)
 		}
@@ -63,7 +67,10 @@ func (r *Rules) Partial(origin, reader string) []string {
 	for _, g := range r.awaited(origin, reader) {
 		kinds = append(kinds, g.Kind)
 	}
-	slices.Sort(kinds)
+	if origin != reader {
+		kinds = append(kinds, r.Declined(reader)...)
+	}
+	kinds = slices.Compact(slices.Sorted(slices.Values(kinds)))
 	r.partial.Store([2]string{origin, reader}, kinds)
 	return kinds
 }
@@ -101,6 +108,7 @@ type Marks map[string]Mark
 type Mark struct {
 	Ruled   bool // it has had a rule
 	Partial bool
+	NotHeld bool // it is partial because the network has declined it
 	Guarded bool // its facts are left out wherever home-only ones are
 }
 
@@ -126,9 +134,10 @@ func (r *Rules) Marks(home string) Marks {
 		for kind, s := range settings {
 			_, lacks := slices.BinarySearch(partial, kind)
 			key := record.FoldName(kind)
-			marks[key] = Mark{true, marks[key].Partial || lacks, marks[key].Guarded || !s.all && r.setting(home, kind).ever}
+			marks[key] = Mark{Ruled: true, Partial: marks[key].Partial || lacks, Guarded: marks[key].Guarded || !s.all && r.setting(home, kind).ever}
 		}
 	}
+	r.markDeclines(home, marks)
 	return marks
 }
 
@@ -138,6 +147,11 @@ func (r *Rules) Digest() [16]byte {
 	for network, edits := range r.signed.Rules {
 		for _, e := range edits {
 			words = append(words, fmt.Sprintf("%q %q %q %q %t %q", network, e.Kind, e.Nonce, e.Replaces, e.All, e.With))
+		}
+	}
+	for network, edits := range r.signed.Declines {
+		for _, e := range edits {
+			words = append(words, fmt.Sprintf("decline %q %q %q %q %t", network, e.Kind, e.Nonce, e.Replaces, e.Declined))
 		}
 	}
 	// Once the reader has caught up again, the digest is that of a release which knows of no losses.

@@ -67,6 +67,10 @@ type Signed struct {
 	Since     map[Grant]watermark.Point // from when its origin has obeyed each
 	CaughtUp  map[Grant]bool            // the reader's import point has passed that time
 	Outdated  []Grant                   // it had, but the reader has lost data since
+
+	Optional Optional
+	Declines map[string][]*Decline // by network, with those that have been replaced
+	Networks []string              // all that are or were members
 }
 
 // A setting is what stands of one network's rules for one kind.
@@ -95,12 +99,14 @@ type Rules struct {
 	signed     Signed
 	settings   map[string]map[string]*setting // by network and kind
 	restricted map[string][]string            // each network's kinds, sorted
+	declined   map[string][]string            // each network's kinds, sorted
+	takenUp    map[string]map[string][]string // by network and kind, what stands for the end of a decline
 	partial    sync.Map                       // origin and reader -> their kinds, since every read asks
 }
 
-// New returns nil if nobody has signed a rule. It keeps the maps.
+// New returns nil if nobody has signed a rule, and no kind has been optional. It keeps the maps.
 func New(signed Signed) *Rules {
-	if len(signed.Rules) == 0 {
+	if len(signed.Rules)+len(signed.Optional.Now)+len(signed.Optional.Until) == 0 {
 		return nil
 	}
 	r := &Rules{signed: signed, settings: map[string]map[string]*setting{}, restricted: map[string][]string{}}
@@ -117,6 +123,7 @@ func New(signed Signed) *Rules {
 			}
 		}
 	}
+	r.deriveDeclines()
 	return r
 }
 
@@ -179,7 +186,8 @@ func (r *Rules) Restricted(network string) []string {
 
 // Aware reports whether a network is known to run a release that obeys rules.
 func (r *Rules) Aware(network string) bool {
-	return r != nil && (r.signed.Aware[network] || r.settings[network] != nil || network == Newcomer)
+	return r != nil && (r.signed.Aware[network] || r.settings[network] != nil || network == Newcomer ||
+		len(r.signed.Optional.Now)+len(r.signed.Optional.Until) > 0) // no earlier release reads such a treaty
 }
 
 // Withholds reports whether an origin keeps a kind from a reader. It does unless its rule names the

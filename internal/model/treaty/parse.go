@@ -50,12 +50,12 @@ func readTreaty(top tomlfile.Setting, words speller) *Treaty {
 	if format := top.Get("format"); format.Whole(tomlfile.Unlimited) > Format {
 		format.Fail("is %d, but this program reads only up to format %d: upgrade it", format.Value, Format)
 	}
-	top.Table("format", "version", "parent", "urgent", "classes", "credible_class", "credible_confidence", "budget_scale", "grain",
+	top.Table("format", "version", "parent", "urgent", "optional", "classes", "credible_class", "credible_confidence", "budget_scale", "grain",
 		"default", "attribute", "issuer", "ruling", "member", "admission")
 	t := &Treaty{Version: top.Get("version").Whole(tomlfile.Unlimited), Rules: map[string][]Rule{}, kinds: lexicon{}, attributes: lexicon{}}
 	t.Format = top.Get("format").Whole(Format)
 	t.readParent(top.Get("parent"))
-	t.UrgentKinds = t.readKinds(top.Get("urgent"), 0, map[string]bool{}, words)
+	t.readKindLists(top, words)
 	t.readClasses(top.Get("classes"))
 	t.CredibleClass = t.readClass(top.Get("credible_class"))
 	t.CredibleConfidence = top.Get("credible_confidence").Whole(100)
@@ -100,6 +100,16 @@ func (t *Treaty) readKinds(s tomlfile.Setting, least int, seen map[string]bool, 
 		kinds = append(kinds, entry.Unique(seen))
 	}
 	return kinds
+}
+
+// readKindLists lets no kind be both urgent and optional.
+func (t *Treaty) readKindLists(top tomlfile.Setting, words speller) {
+	seen, optional := map[string]bool{}, top.Get("optional")
+	if t.UrgentKinds = t.readKinds(top.Get("urgent"), 0, seen, words); optional.Present() && t.Format < 3 {
+		optional.Fail(needsFormat3)
+	}
+	optional.List(0, MaxOptional)
+	t.OptionalKinds = t.readKinds(optional, 0, seen, words)
 }
 
 // readScope reads the kinds that a table covers, none of which may be covered twice.

@@ -17,7 +17,7 @@ import (
 )
 
 // Format is the newest layout of the file. Format 2 added the vocabulary, and the checks of spelling.
-// Format 3 added admission, descriptive, and fresh_for = "never". Release 0.4.0 cannot read it.
+// Format 3 added admission, optional, descriptive, and fresh_for = "never". Release 0.4.0 cannot read it.
 const Format = 3
 
 // Limits on a treaty. They also keep every sum in a verdict inside 63 bits.
@@ -27,6 +27,7 @@ const (
 	MaxClasses     = 16
 	MaxBudgetScale = 32
 	MaxWeight      = 10_000
+	MaxOptional    = 16
 	MaxValues      = 64 // in one list of hazards or of clear values
 )
 
@@ -53,11 +54,12 @@ type Treaty struct {
 	// BudgetScale multiplies each member's budgets of documents. It is 0 if not stated.
 	BudgetScale int
 
-	UrgentKinds []string
-	Default     Rule
-	Rules       map[string][]Rule // by attribute
-	Issuers     []Issuer
-	Mandates    []Mandate
+	UrgentKinds   []string
+	OptionalKinds []string `cbor:",omitempty"` // a member may decline these
+	Default       Rule
+	Rules         map[string][]Rule // by attribute
+	Issuers       []Issuer
+	Mandates      []Mandate
 
 	kinds, attributes lexicon
 }

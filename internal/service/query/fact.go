@@ -10,6 +10,7 @@ import (
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/sameas"
+	"example.org/entente/internal/model/sharing"
 	"example.org/entente/internal/model/treaty"
 	"example.org/entente/internal/model/verdict"
 	"example.org/entente/internal/platform/rpc"
@@ -46,7 +47,7 @@ func (r *Reader) Fact(ctx context.Context, req FactRequest) (answer.Fact, error)
 		Key: answer.Key{Thing: req.Thing, Attribute: req.Attribute}, Inputs: picture.Span{Offset: req.Offset, Limit: limit}, Treaty: req.Treaty, knownAt: req.KnownAt, alone: req.Alone,
 	})
 	if err == nil && len(read.verdicts) == 0 {
-		err = read.notFound(fmt.Errorf("%w on %.100q of %.100q", ErrNotFound, req.Attribute, req.Thing))
+		err = read.notFound(req.Thing, fmt.Errorf("%w on %.100q of %.100q", ErrNotFound, req.Attribute, req.Thing))
 	}
 	if err != nil {
 		return answer.Fact{Freshness: read.Freshness}, err
@@ -83,7 +84,7 @@ func (r *Reader) Thing(ctx context.Context, req ThingRequest) (answer.Thing, err
 	case len(verdicts) > 0:
 		thing.Position, thing.Geometry, verdicts[0].Geometry = verdicts[0].Position, verdicts[0].Geometry, ""
 	case req.After == "":
-		return thing, read.notFound(fmt.Errorf("%w on %.100q", ErrNotFound, req.Thing))
+		return thing, read.notFound(req.Thing, fmt.Errorf("%w on %.100q", ErrNotFound, req.Thing))
 	}
 	if len(verdicts) > n {
 		thing.Facts, thing.Next = verdicts[:n], verdicts[n-1].Attribute
@@ -116,7 +117,10 @@ type thingRead struct {
 }
 
 // notFound adds to an error the ids under which the reader may find what it lacks.
-func (read *thingRead) notFound(err error) error {
+func (read *thingRead) notFound(thing string, err error) error {
+	if sharing.Among(read.NotHeld, thing) >= 0 {
+		err = fmt.Errorf("%w here, but %s", err, answer.NotHeldNote)
+	}
 	for _, p := range read.links[:min(len(read.links), sameas.MaxIDs)] {
 		if p.State == sameas.PartOf.String() {
 			err = fmt.Errorf("%w; also read %+.200q, which is its part or its whole", err, p.Things[1])

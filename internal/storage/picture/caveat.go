@@ -32,7 +32,9 @@ func caveatsOf(policy *verdict.Policy, now *timeline.Present, thing string, due 
 	if now.MayBePast(due) {
 		c |= answer.Overdue
 	}
-	if policy.Sharing.Of(thing).Partial {
+	if mark := policy.Sharing.Of(thing); mark.NotHeld {
+		c |= answer.Partial | answer.NotHeld
+	} else if mark.Partial {
 		c |= answer.Partial
 	}
 	return c

@@ -1,0 +1,49 @@
+package metadata
+
+import (
+	"fmt"
+	"slices"
+
+	"example.org/entente/internal/model/sharing"
+	"example.org/entente/internal/platform/trust"
+)
+
+type decline struct{ sharing.Decline }
+
+func (d *decline) check() error { return d.Check() }
+
+// NewDecline returns the document by which home declines an optional kind, or takes it up again.
+func (s *State) NewDecline(root *trust.Root, kind string, declined bool) (Document, error) {
+	optional := s.sharing.Optional()
+	i := sharing.Among(optional, kind+"/")
+	if i < 0 {
+		return nil, fmt.Errorf("%.64q is not among the kinds that the treaty in force lists as optional, which are %q", kind, optional)
+	}
+	return root.Document(kindDecline, s.sharing.NextDecline(s.Home(), optional[i], declined)), nil
+}
+
+// optionalKinds returns what the treaty in force and its ancestors say of them.
+func (s *treaties) optionalKinds() (o sharing.Optional) {
+	o.Until = map[string]int{}
+	for _, d := range s.lineage(s.inForce) {
+		if d == s.inForce {
+			o.Now = slices.Sorted(slices.Values(d.Treaty.OptionalKinds))
+		}
+		for _, kind := range d.Treaty.OptionalKinds {
+			if !slices.Contains(o.Now, kind) {
+				o.Until[kind] = max(o.Until[kind], d.Treaty.Version)
+			}
+		}
+	}
+	return o
+}
+
+func (s *State) declines() map[string][]*sharing.Decline {
+	byNetwork := map[string][]*sharing.Decline{}
+	for _, e := range s.byKind[kindDecline] {
+		if s.counts(e) {
+			byNetwork[e.Anchor.Network] = append(byNetwork[e.Anchor.Network], &e.body.(*decline).Decline)
+		}
+	}
+	return byNetwork
+}

@@ -1,0 +1,145 @@
+package pull
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.org/entente/internal/federation/fetch"
+	"example.org/entente/internal/format/inventory"
+	"example.org/entente/internal/model/frontier"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/sharing"
+	"example.org/entente/internal/platform/host"
+	"example.org/entente/internal/platform/rpc"
+)
+
+// A network fetches no lane of a kind that it has declined, unless a neighbour has no other way to get it.
+
+// callNeeds asks a neighbour what it can get only from the caller, or from others that have declined it too.
+const callNeeds rpc.Method[struct{}, []sharing.Stream] = "store/needs"
+
+// needs are the neighbours' last answers.
+type needs struct {
+	mu sync.Mutex
+	of map[string][]sharing.Stream
+}
+
+// skipped returns the streams that this store does not fetch.
+func (pl *Puller) skipped() (streams []sharing.Stream) {
+	state := pl.Board.State()
+	pl.needs.mu.Lock()
+	defer pl.needs.mu.Unlock()
+	for _, kind := range state.Sharing().Declined(pl.home) {
+		for _, origin := range state.Others() {
+			stream, needed := sharing.Stream{Origin: origin, Kind: kind}, false
+			for _, theirs := range pl.needs.of {
+				needed = needed || slices.Contains(theirs, stream)
+			}
+			if !needed {
+				streams = append(streams, stream)
+			}
+		}
+	}
+	return streams
+}
+
+// listedFor is inventory.Inventory.Partitions for home, less what it has declined. Its import points say nothing of that.
+func (pl *Puller) listedFor(v *inventory.Inventory) (listed [record.Partitions][]frontier.Span, silent [record.Partitions]bool) {
+	rules := pl.Board.State().Sharing()
+	listed, silent = v.Partitions(rules, pl.home)
+	for p := 0; p < len(listed) && len(rules.Declined(pl.home)) > 0; p++ {
+		listed[p] = slices.DeleteFunc(listed[p], func(span frontier.Span) bool { return rules.Declines(pl.home, span.Log) })
+	}
+	return listed, silent
+}
+
+// isOutdated reports whether a plan leaves out a kind that home has since taken up, so that its points would claim too much.
+func (p plan) isOutdated(declined []string) bool {
+	return slices.ContainsFunc(p.skipped, func(s sharing.Stream) bool { return !slices.Contains(declined, s.Kind) })
+}
+
+func (pl *Puller) serveNeeds(ctx context.Context, _ struct{}) (streams []sharing.Stream, _ error) {
+	state, caller, unlinked := pl.Board.State(), rpc.Caller(ctx).Network, pl.Catalog.Unlinked()
+	rules := state.Sharing()
+	for _, kind := range rules.Declined(caller) {
+		holds := func(other string) bool {
+			return !slices.Contains(unlinked, other) && !slices.Contains(rules.Declined(other), kind)
+		}
+		for _, origin := range unlinked {
+			// A neighbour that holds the kind may itself have no way to that origin, so that none is offered.
+			if stream := (sharing.Stream{Origin: origin, Kind: kind}); !slices.ContainsFunc(state.Partners(), holds) || pl.starves(origin) {
+				streams = append(streams, stream)
+			}
+		}
+	}
+	skipped := pl.skipped()
+	return slices.DeleteFunc(streams, func(s sharing.Stream) bool { return slices.Contains(skipped, s) }), nil
+}
+
+// starving notices that a relayed origin's inventories list optional kinds, and that no neighbour offers them.
+type starving struct {
+	since time.Time
+	until atomic.Int64 // the Unix time until which any neighbour that has declined them should carry them
+}
+
+func (pl *Puller) noteStarving(s *starving, origin string, listed *[record.Partitions][]frontier.Span) {
+	const after, lasts = 30 * time.Second, 24 * time.Hour
+	rules := pl.Board.State().Sharing()
+	if len(rules.Optional()) == 0 {
+		return
+	}
+	offered := pl.offeredBy(origin)
+	unoffered := func(p record.Partition) bool {
+		return offered[p] == 0 && slices.ContainsFunc(listed[p], func(span frontier.Span) bool {
+			return slices.Contains(rules.Optional(), rules.KindOfLane(span.Log)) && len(pl.Ledger.Lacks(span)) > 0 && pl.Leads(p)
+		})
+	}
+	if !slices.ContainsFunc(record.AllPartitions(), unoffered) {
+		s.since = time.Time{}
+	} else if s.since = cmp.Or(s.since, time.Now()); time.Since(s.since) > after {
+		s.until.Store(time.Now().Add(lasts).Unix())
+	}
+}
+
+func (pl *Puller) starves(origin string) bool {
+	r, relayed := pl.relayings.Load(origin)
+	return relayed && time.Now().Unix() < r.(*relaying).starving.until.Load()
+}
+
+// runNeeds keeps asking each neighbour, while home has declined something. One that is cut off keeps its last answer.
+func (pl *Puller) runNeeds() {
+	const askEvery = 15 * time.Second
+	asked := map[string]time.Time{}
+	for turn := 0; ; turn++ {
+		changed, wait := pl.Board.Changed(), time.Hour
+		if state := pl.Board.State(); len(state.Sharing().Declined(pl.home)) > 0 {
+			var calls sync.WaitGroup
+			for _, partner := range state.Partners() {
+				if gateways := pl.Routes.Gateways(partner); len(gateways) > 0 && time.Since(asked[partner]) > askEvery {
+					asked[partner] = time.Now()
+					calls.Go(func() { pl.askNeeds(partner, gateways[turn%len(gateways)]) })
+				}
+			}
+			calls.Wait()
+			wait = time.Second
+		}
+		if !host.Pause(pl.ctx, wait, changed) {
+			return
+		}
+	}
+}
+
+func (pl *Puller) askNeeds(partner, gateway string) {
+	ctx, cancel := context.WithTimeout(pl.ctx, fetch.Stall)
+	defer cancel()
+	streams, err := callNeeds.Call(ctx, pl.Routes.Endpoint(gateway, partner, ""), struct{}{})
+	if state := pl.Board.State(); err == nil && len(streams) <= len(state.Others())*len(state.Sharing().Optional()) {
+		pl.needs.mu.Lock()
+		defer pl.needs.mu.Unlock()
+		pl.needs.of[partner] = streams
+	}
+}
