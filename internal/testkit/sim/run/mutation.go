@@ -68,6 +68,8 @@ var mutations = map[string]mutation{
 	"no-linked-news": {"TestLinkedIDsUnderFaults", "in.Among = union(things, grouped);", "in.Among = union(things, nil);"},
 	// A whole does not show its part's hazard.
 	"no-parts": {"TestARoadAndItsSegmentsUnderFaults", "if part != nil && (!own.Hazard", "if false && (!own.Hazard"},
+	// A kind that is no longer declined is whole at once.
+	"no-take-up": {"TestANewcomerThatDeclinesAKindUnderFaults", "r.takenUp[network][kind] = words", "_ = words"},
 	// A device's clock is trusted not to drift.
 	"no-drift": {anyStory, "(1e6 + DevicePPM)", "1e6"},
 }
