@@ -8,6 +8,7 @@ import (
 
 	"example.org/entente/internal/cluster/metadata"
 	"example.org/entente/internal/model/quota"
+	"example.org/entente/internal/model/treaty"
 	"example.org/entente/internal/platform/alarm"
 )
 
@@ -73,7 +74,13 @@ func filledAt(s *Store) []string {
 
 // limits returns those that an operator can set.
 func (g *governing) limits(state *metadata.State, origin string) quota.Amount {
-	return state.Limits(origin).Or(quota.Defaults(g.diskBytes.Load(), len(state.Others())))
+	usage, others := *g.usage.Load(), make([]int64, 0, treaty.MaxMembers)
+	for _, other := range state.Others() {
+		if other != origin {
+			others = append(others, usage[other].Bytes)
+		}
+	}
+	return state.Limits(origin).Or(quota.Defaults(g.diskBytes.Load(), others...))
 }
 
 // measure brings the accounts up to date.

@@ -9,7 +9,6 @@ import (
 	"example.org/entente/internal/format/inventory"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
-	"example.org/entente/internal/platform/rpc"
 )
 
 func openCatalog(s *Store) *catalog.Catalog {
@@ -33,7 +32,7 @@ func openCatalog(s *Store) *catalog.Catalog {
 		Envoy:       func(origin string) string { return s.Puller.Envoy(origin) },
 		HoldsPoint:  s.sites.MayHaveTwo,
 		Heard:       func(origin string, at point) { s.standing.HearPoint(origin, at, false) },
-		HeedPartner: func(ctx context.Context, from rpc.Endpoint) error { return s.heedPartner(ctx, from, 0) },
+		HeedPartner: s.heedPartner,
 	})
 }
 

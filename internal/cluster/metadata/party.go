@@ -336,6 +336,10 @@ func (s *State) Keys() []Key {
 // Verify checks a signature by a store of the network. Retired keys still
 // verify, because what they signed is kept for ever.
 func (s *State) Verify(network string, key trust.KeyID, purpose string, msg, sig []byte) error {
+	return s.verifyBy(network, key, func(sealer trust.PublicKey) bool { return sealer.Verify(purpose, msg, sig) })
+}
+
+func (s *State) verifyBy(network string, key trust.KeyID, signed func(trust.PublicKey) bool) error {
 	k, ok := s.Key(network, key)
 	if !ok {
 		return fmt.Errorf("%w %s of %.70q", ErrUnknownKey, key, network)
@@ -344,7 +348,7 @@ func (s *State) Verify(network string, key trust.KeyID, purpose string, msg, sig
 	switch {
 	case len(sealers) == 0:
 		return fmt.Errorf("%s of %s is not a store", k.Node, network)
-	case !slices.ContainsFunc(sealers, func(key trust.PublicKey) bool { return key.Verify(purpose, msg, sig) }):
+	case !slices.ContainsFunc(sealers, signed):
 		return fmt.Errorf("signature is not that of %s of %s", k.Node, network)
 	}
 	return nil

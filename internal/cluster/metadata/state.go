@@ -61,23 +61,26 @@ func Build(home trust.Anchor, docs ...Document) (*State, error) {
 // the error is ErrUnknownKey if nothing worse happened.
 func (s *State) Add(docs ...Document) (*State, error) { return s.add(docs, fromHome) }
 
-func (s *State) add(docs []Document, by way) (*State, error) {
+func (s *State) add(docs []Document, by way) (*State, error) { return s.addKnowing(s, docs, by) }
+
+func (s *State) addKnowing(known *State, docs []Document, by way) (*State, error) {
 	refused := &refusals{offered: map[trust.DocumentID]bool{}}
 	var fresh []Document
+	var ids []trust.DocumentID
 	for _, doc := range docs {
 		if id := doc.ID(); s.held[id] == nil && !refused.offered[id] {
-			refused.offered[id], fresh = true, append(fresh, doc)
+			refused.offered[id], fresh, ids = true, append(fresh, doc), append(ids, id)
 		}
 	}
 	var entries []*entry
-	opened, errs := openAll(fresh)
+	opened, errs := known.reopen(fresh, ids)
 	for i, e := range opened {
 		err := errs[i]
 		if err == nil && !e.Shared && (by == overLink || e.Anchor != s.home) {
 			err = e.refuse(errors.New("this kind stays in its own network"))
 		}
 		if err != nil {
-			refused.add(fresh[i].ID(), err)
+			refused.add(ids[i], err)
 			continue
 		}
 		e.way = by

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"example.org/entente/internal/model/treaty"
 	"example.org/entente/internal/platform/trust"
@@ -21,7 +22,14 @@ type treatyText struct {
 	anchors []trust.Anchor // of the members
 }
 
+// lastText spares the reading of a text again for each member that has signed it.
+var lastText atomic.Pointer[treatyText]
+
 func (t *treatyText) check() (err error) {
+	if last := lastText.Load(); last != nil && last.Text == t.Text {
+		*t = *last
+		return nil
+	}
 	if t.treaty, err = treaty.Parse([]byte(t.Text)); err != nil {
 		return err
 	}
@@ -37,6 +45,7 @@ func (t *treatyText) check() (err error) {
 		}
 		t.anchors = append(t.anchors, anchor)
 	}
+	lastText.Store(new(*t))
 	return nil
 }
 

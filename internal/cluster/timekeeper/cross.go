@@ -153,6 +153,8 @@ func (k *Keeper) keepMeeting(ctx context.Context, partner string) {
 		}
 		if !slices.Contains(ways, partner) {
 			delay += yield // a link of its own may be coming up, which gives a closer bound
+			// All the relayed checks together cost about what three would. A stamp that is ahead of its cone has one made at once.
+			period *= time.Duration(max(1, min(len(k.c.Board.State().Partners())/3, 10)))
 		}
 
 		var wait time.Duration

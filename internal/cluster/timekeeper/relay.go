@@ -49,21 +49,26 @@ func (k *Keeper) ask(ctx context.Context, req relayedChallenge, ways []string, t
 		way    string
 		err    error
 	}
-	ctx, cancel := context.WithTimeout(ctx, crossTimeout)
-	defer cancel()
 	req.Asked = slices.Concat(req.Asked, []string{k.c.Identity.Network}, ways)
 	answers := make(chan answer, len(ways))
 	for _, way := range ways {
 		go func() {
+			// One that has lost runs to its end, since a call that is broken off costs a new connection at each hop.
+			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), crossTimeout)
+			defer cancel()
 			signed, err := k.askBy(ctx, req, way, turn)
 			answers <- answer{signed, way, err}
 		}()
 	}
 	err = errNoWay
 	for range ways {
-		a := <-answers
-		if err = a.err; err == nil {
-			return a.signed, a.way, nil
+		select {
+		case a := <-answers:
+			if err = a.err; err == nil {
+				return a.signed, a.way, nil
+			}
+		case <-ctx.Done():
+			return signedReading{}, "", ctx.Err()
 		}
 	}
 	return signedReading{}, "", err

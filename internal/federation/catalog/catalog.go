@@ -21,7 +21,6 @@ import (
 	"example.org/entente/internal/cluster/metadata"
 	"example.org/entente/internal/cluster/peers"
 	"example.org/entente/internal/cluster/route"
-	"example.org/entente/internal/federation/watch"
 	"example.org/entente/internal/format/inventory"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
@@ -61,8 +60,8 @@ type Config struct {
 	Heard func(origin string, at watermark.Point)
 	// Later reports whether a should replace b.
 	Later func(origin string, a, b watermark.Point) bool
-	// HeedPartner takes and saves the documents of another network's store.
-	HeedPartner func(context.Context, rpc.Endpoint) error
+	// HeedPartner takes and saves the documents of another network's store, unless their digest is known.
+	HeedPartner func(ctx context.Context, from rpc.Endpoint, governance uint64) error
 	// SaveDocuments waits for the board's documents to be saved.
 	SaveDocuments func(context.Context)
 	// Fault is told of a partner that gave an inventory which does not verify.
@@ -87,6 +86,11 @@ type Catalog struct {
 	relayed map[string]time.Time // when each network's last came, while it had no link
 	unsaved bool                 // a partner's of the shared scope
 
+	followers map[string]*follower // by relay; mu guards it too
+	noted     host.Signal
+	encodings encodings
+	linkage   atomic.Pointer[linkage]
+
 	saving chan struct{} // held while File is written
 	calls  atomic.Int64  // to other networks, which go to their gateways and stores in turn
 }
@@ -94,7 +98,7 @@ type Catalog struct {
 // Open returns the catalog that is on a store's disk. It works until ctx ends.
 func Open(ctx context.Context, config Config) *Catalog {
 	c := &Catalog{
-		Config: config, ctx: ctx, saving: make(chan struct{}, 1),
+		Config: config, ctx: ctx, saving: make(chan struct{}, 1), followers: map[string]*follower{},
 		newest: map[inventory.Subject]*inventory.Inventory{}, asking: map[inquiry]bool{}, asked: map[inquiry]time.Time{}, relayed: map[string]time.Time{},
 	}
 	known, err := ReadFile(c.Disk, c.Board.State())
@@ -111,6 +115,7 @@ func Open(ctx context.Context, config Config) *Catalog {
 func (c *Catalog) Register(home, partner *http.ServeMux) {
 	Call.Handle(home, peers.FromStore(c.serve))
 	Call.Handle(partner, c.serve)
+	callFollow.Handle(partner, c.serveFollow)
 }
 
 // An inquiry is a subject, and the network or home store that is asked about it.
@@ -137,6 +142,7 @@ func (c *Catalog) Note(v *inventory.Inventory) {
 	old := c.newest[v.Subject]
 	if old == nil || c.Later(v.Subject.Network, v.Head.Point(), old.Head.Point()) {
 		c.newest[v.Subject] = v
+		c.noted.Raise()
 		c.unsaved = c.unsaved || v.Subject.Scope == inventory.Shared && v.Subject.Network != c.Identity.Network
 	}
 }
@@ -182,14 +188,24 @@ func (c *Catalog) inquiries(of inventory.Subject, path []string) (all []inquiry)
 	return all
 }
 
+// isPushed reports whether an inquiry is home's own, of a relay that can push, for the inventories that give import points.
+func (c *Catalog) isPushed(q inquiry, path []string) bool {
+	return len(path) == 0 && q.network != c.Identity.Network && q.network != q.subject.Network && q.subject.Scope != inventory.Shared &&
+		c.Board.State().ProtocolWith(q.network) >= metadata.Protocol3
+}
+
 // inquire starts an inquiry, or returns nil if the same one is running or was made lately.
 func (c *Catalog) inquire(q inquiry, path []string) (done <-chan struct{}) {
 	gap := time.Second
 	if q.network != c.Identity.Network {
-		gap = 2 * watch.Heartbeat
+		gap = pollGap
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if c.isPushed(q, path) {
+		c.follow(q.network, q.subject)
+		return nil
+	}
 	if c.asking[q] || time.Since(c.asked[q]) < gap {
 		return nil
 	}
@@ -224,26 +240,32 @@ func (c *Catalog) pursue(ctx context.Context, q inquiry, path []string) error {
 			return err
 		}
 		v, err := base.Apply(update)
+		genuine := false
 		if err == nil {
-			err = v.Verify(c.Board.State())
+			genuine, err = c.take(ctx, v, q, path)
 		}
-		switch {
-		case err == nil && v.LacksRevocations(c.Board.State()):
-			return inventory.ErrWithheld
-		case err == nil:
-			if err = c.ruleOutThefts(ctx, v, q, path); err == nil {
-				c.Note(v)
-			}
+		if genuine {
 			return err
-		case errors.Is(err, metadata.ErrUnknownKey):
-			return err
-		case len(base.Spans) == 0:
+		} else if len(base.Spans) == 0 {
 			if q.network != c.Identity.Network {
 				c.Fault(q.network, err)
 			}
 			return err
 		}
 	}
+}
+
+// take notes an inventory if it can. One that it cannot may still be genuine, and lack only some document.
+func (c *Catalog) take(ctx context.Context, v *inventory.Inventory, q inquiry, path []string) (genuine bool, _ error) {
+	if err := v.Verify(c.Board.State()); err != nil {
+		return errors.Is(err, metadata.ErrUnknownKey), err
+	} else if v.LacksRevocations(c.Board.State()) {
+		return true, inventory.ErrWithheld
+	} else if err := c.ruleOutThefts(ctx, v, q, path); err != nil {
+		return true, err
+	}
+	c.Note(v)
+	return true, nil
 }
 
 // ask returns an update only with the documents of the store that gave it, since its time may become an import point.
@@ -255,40 +277,48 @@ func (c *Catalog) ask(ctx context.Context, q inquiry, req Request) (update *inve
 		}
 		return update, err
 	}
-	gateways, theirs := c.Routes.Gateways(q.network), c.Board.State().Map(q.network)
-	if len(gateways) == 0 || theirs == nil {
-		return nil, rpc.ErrUnavailable
-	}
-	turn := int(c.calls.Add(1))
-	for i := range theirs.Stores {
-		from := c.Routes.Endpoint(gateways[turn%len(gateways)], q.network, theirs.Stores[(turn/len(gateways)+i)%len(theirs.Stores)].Name)
+	err = c.inTurn(q.network, func(from rpc.Endpoint) (err error) {
 		if update, err = Call.Call(ctx, from, req); update != nil && err == nil {
-			err = c.HeedPartner(ctx, from)
+			err = c.HeedPartner(ctx, from, 0)
 		}
-		if !errors.Is(err, rpc.ErrUnavailable) {
-			break
-		}
-	}
+		return err
+	})
 	return update, err
 }
 
-func (c *Catalog) serve(ctx context.Context, req Request) (*inventory.Update, error) {
-	of, caller := req.Subject, rpc.Caller(ctx).Network
-	if of.Scope == inventory.Whole || of.Scope > inventory.Entrusted || !c.Board.State().EverMember(of.Network) || len(req.Path) > len(c.Board.State().Others()) {
-		return nil, fmt.Errorf("%w: only the shared logs of a member are listed", rpc.ErrRefused)
+// inTurn calls a partner's stores until one is available.
+func (c *Catalog) inTurn(partner string, call func(rpc.Endpoint) error) error {
+	gateways, theirs, err := c.Routes.Gateways(partner), c.Board.State().Map(partner), rpc.ErrUnavailable
+	if len(gateways) == 0 || theirs == nil {
+		return err
 	}
-	if caller != c.Identity.Network {
-		if c.Board.State().Paused(caller) { // whatever the gateway does
-			return nil, fmt.Errorf("%w: the link to %s is paused", rpc.ErrUnavailable, caller)
-		}
-		if c.HoldsPoint(of.Network) {
-			return nil, nil // it would give the caller the point that this network holds back
-		}
+	turn := int(c.calls.Add(1))
+	for i := 0; i < len(theirs.Stores) && errors.Is(err, rpc.ErrUnavailable); i++ {
+		err = call(c.Routes.Endpoint(gateways[turn%len(gateways)], partner, theirs.Stores[(turn/len(gateways)+i)%len(theirs.Stores)].Name))
+	}
+	return err
+}
+
+func (c *Catalog) mayAsk(caller string, req Request) error {
+	state, of := c.Board.State(), req.Subject
+	if of.Scope == inventory.Whole || of.Scope > inventory.Entrusted || !state.EverMember(of.Network) || len(req.Path) > len(state.Others()) {
+		return fmt.Errorf("%w: only the shared logs of a member are listed", rpc.ErrRefused)
+	} else if caller != c.Identity.Network && state.Paused(caller) { // whatever the gateway does
+		return fmt.Errorf("%w: the link to %s is paused", rpc.ErrUnavailable, caller)
+	}
+	return nil
+}
+
+func (c *Catalog) serve(ctx context.Context, req Request) (*inventory.Update, error) {
+	caller := rpc.Caller(ctx).Network
+	if err := c.mayAsk(caller, req); err != nil {
+		return nil, err
+	} else if caller != c.Identity.Network {
 		req.Path = append(req.Path, caller)
 	}
-	if v := c.Fresh(ctx, of, req.Path); c.Later(of.Network, v.Head.Point(), req.Have) &&
-		(caller == c.Identity.Network || v.MayPass(c.Board.State().Sharing(), caller)) {
-		return v.Beyond(req.Summary), nil
+	if v := c.Fresh(ctx, req.Subject, req.Path); c.isNews(v, req.Have, caller) {
+		update, _ := c.encodings.beyond(v, req.Summary)
+		return update, nil
 	}
 	return nil, nil
 }

@@ -19,6 +19,7 @@ import (
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/watermark"
 	"example.org/entente/internal/platform/host"
+	"example.org/entente/internal/platform/schedlag"
 )
 
 // A borrower fetches the summary of a network that is reached only through relays, for the partitions that this store leads.
@@ -35,10 +36,12 @@ type borrower struct {
 
 	seen       *inventory.Inventory
 	listed     [record.Partitions][]frontier.Span
-	silent     [record.Partitions]bool // of which it says nothing
-	began      time.Time               // when a backlog was first seen
-	before     int64                   // what was held then
-	lends      bool                    // see relayLends
+	silent     [record.Partitions]bool              // of which it says nothing
+	began      time.Time                            // when a backlog was first seen
+	before     int64                                // what was held then
+	content    bool                                 // nothing that it lists was lacking, and no summary stood
+	backlog    atomic.Pointer[summarysync.Forecast] // its offered bytes and their rate, or nil
+	lends      bool                                 // see relayLends
 	asked      time.Time
 	patched    time.Time
 	patchBytes int64   // of the last round
@@ -105,6 +108,7 @@ func (b *borrower) run() {
 			got, failed = b.round()
 		} else {
 			b.places.Store(nil)
+			b.backlog.Store(nil)
 		}
 		if wait = lookEvery; failed {
 			b.turn++
@@ -156,7 +160,9 @@ func (b *borrower) peersOpening() (lacking bool) {
 // round fetches the most pressing tier that is lacking, or else any patches that are due.
 func (b *borrower) round() (got, failed bool) {
 	pl := b.puller
-	if v := pl.Catalog.Known(pl.owedBy(b.origin)); v != b.seen {
+	if v := pl.Catalog.Known(pl.owedBy(b.origin)); v == b.seen && b.content {
+		return false, false
+	} else if v != b.seen {
 		b.seen = v
 		b.listed, b.silent = pl.listedFor(v)
 		for p, r := range b.refusals {
@@ -165,8 +171,12 @@ func (b *borrower) round() (got, failed bool) {
 			}
 		}
 	}
-	led := record.PartitionsWhere(pl.Leads)
+	led := pl.led()
 	f := b.forecast(led)
+	if !f.Begun && !pl.Limits.Worth(f) {
+		b.place(led, nil, b.peersOpening())
+		return false, false
+	}
 	patch := time.Since(b.patched) >= pl.Limits.PatchEvery(b.patchBytes, max(f.Rate, b.rate))
 	var relayed []*relayedRequest
 	for _, p := range led {
@@ -218,6 +228,8 @@ func (b *borrower) forecast(led []record.Partition) (f summarysync.Forecast) {
 		}
 		f.Begun = f.Begun || pl.Summaries.Chain(summarysync.Key{Origin: b.origin, Partition: p}) != nil
 	}
+	b.content = f.Partitions == 0 && !f.Begun && len(led) > 0 && !b.peersOpening()
+	b.backlog.Store(nil)
 	var held, weight int64
 	if f.Partitions > 0 {
 		for _, p := range led {
@@ -243,7 +255,30 @@ func (b *borrower) forecast(led []record.Partition) (f summarysync.Forecast) {
 	}
 	f.Begun, f.Measured = f.Begun || b.relayLends(behind), time.Since(b.began)
 	f.Rate = float64(weight-b.before) / max(f.Measured.Seconds(), 1)
+	b.weighBeside(&f)
 	return f
+}
+
+// weighBeside adds the other relayed origins to a forecast. They share the links, so each waits for about as long as all of them take.
+// Only what a relay has offered waits for a link, and a rate says nothing of one while the store is short of processors.
+func (b *borrower) weighBeside(f *summarysync.Forecast) {
+	own := summarysync.Forecast{Rate: f.Rate}
+	for _, bytes := range b.offered {
+		own.Bytes += bytes
+	}
+	if b.backlog.Store(&own); !f.Begun && schedlag.High() {
+		return
+	}
+	all := *f
+	b.puller.borrowers.Range(func(_, other any) bool {
+		if theirs := other.(*borrower).backlog.Load(); other != b && theirs != nil {
+			all.Beside, all.Rate = all.Beside+theirs.Bytes, all.Rate+theirs.Rate
+		}
+		return true
+	})
+	if all.Beside > 0 && (f.Begun || all.IsLong()) {
+		*f = all
+	}
 }
 
 // relayLends reports whether a relay has found the backlog worth a summary.

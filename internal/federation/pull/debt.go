@@ -20,12 +20,15 @@ type goal struct {
 	needs []frontier.Span
 }
 
-// settle strikes what is now held from a debt. Its last arguments are those of Config.Advance.
-func (pl *Puller) settle(d *debt, origin string, p record.Partition, losses int, fresh bool) {
+// settle strikes what is now held from a debt. Losses and fresh are as for Config.Advance, and held is Config.HoldsPoint.
+func (pl *Puller) settle(d *debt, origin string, p record.Partition, losses int, fresh, held bool) {
+	if len(d.lacking) == 0 && d.oldest.at == (watermark.Point{}) && d.newest.at == (watermark.Point{}) {
+		return
+	}
 	d.lacking = pl.Ledger.Lacks(d.lacking...)
 	for _, g := range []*goal{&d.oldest, &d.newest} {
 		if g.needs = pl.Ledger.Lacks(g.needs...); len(g.needs) == 0 {
-			if !pl.HoldsPoint(origin) {
+			if !held {
 				pl.Advance(origin, p, losses, g.at, fresh)
 			}
 			*g = goal{}
@@ -38,10 +41,11 @@ func (pl *Puller) settle(d *debt, origin string, p record.Partition, losses int,
 
 // advance moves the import point of each partition whose goal is met. The caller holds im.mu.
 func (im *importer) advance(parts []record.Partition) {
+	held := im.puller.HoldsPoint(im.partner)
 	for _, p := range parts {
 		sh := &im.shares[p]
 		im.forgetUnowed(sh)
-		im.puller.settle(&sh.debt, im.partner, p, sh.losses, true)
+		im.puller.settle(&sh.debt, im.partner, p, sh.losses, true, held)
 	}
 }
 

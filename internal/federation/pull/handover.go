@@ -191,6 +191,21 @@ func (pl *Puller) leaderOf(l peers.Layout, p record.Partition, fitness map[strin
 	return best
 }
 
+// led returns the partitions that this store Leads.
+func (pl *Puller) led() []record.Partition {
+	var led record.PartitionSet
+	pl.importers.Range(func(_, v any) bool {
+		im := v.(*importer)
+		im.mu.Lock()
+		defer im.mu.Unlock()
+		for p := 0; im.linked && p < len(led); p++ {
+			led[p] = led[p] || im.shares[p].led
+		}
+		return true
+	})
+	return record.PartitionsWhere(func(p record.Partition) bool { return led[p] })
+}
+
 // Leads reports whether this store imports a partition from any partner that it has a link to.
 func (pl *Puller) Leads(p record.Partition) (led bool) {
 	pl.importers.Range(func(_, v any) bool {

@@ -66,6 +66,12 @@ type importer struct {
 	room    *semaphore.Weighted // see importRoom
 	peers   sync.Map            // name -> hearsay
 
+	// Only arrange uses these.
+	everLinked bool
+	unlinked   []string  // the third networks that had no link when it last looked
+	relay      []string  // those that its watches ask for
+	relinked   time.Time // when one of those last got a link
+
 	mu        sync.Mutex
 	shares    [record.Partitions]share
 	sessions  map[string]*session // by the partner's store
@@ -124,9 +130,13 @@ func (im *importer) run(ctx context.Context) {
 // It returns how soon to call it again.
 func (im *importer) arrange(ctx context.Context) (again time.Duration) {
 	pl := im.puller
+	// Most members of a large treaty never have a link.
+	if im.everLinked = im.everLinked || len(pl.Routes.Gateways(im.partner)) > 0; !im.everLinked {
+		return time.Hour
+	}
 	state, l, losses := pl.Board.State(), pl.Peers.Layout(), pl.Losses()
 	theirs, paused := state.Map(im.partner), state.Paused(im.partner)
-	relay := slices.DeleteFunc(pl.Catalog.Unlinked(), func(network string) bool { return network == im.partner || state.Paused(network) })
+	relay := im.toRelay(slices.DeleteFunc(pl.Catalog.Unlinked(), func(network string) bool { return network == im.partner || state.Paused(network) }))
 	shut := slices.DeleteFunc(slices.Clone(state.Others()), func(network string) bool { return !state.Paused(network) })
 	without, skipped := state.Sharing().Omissions(im.partner, pl.home), pl.skipped()
 	im.mu.Lock()
@@ -175,6 +185,19 @@ func (im *importer) arrange(ctx context.Context) (again time.Duration) {
 		return 40 * time.Millisecond
 	}
 	return schedlag.Stretch(250*time.Millisecond, time.Second)
+}
+
+// toRelay returns the networks that the watches should ask the partner for. Each change opens them afresh, and a hub's
+// links come back one after another. So one that gets a link stays on the list until no other has for a moment.
+func (im *importer) toRelay(unlinked []string) []string {
+	const settle = 2 * time.Second
+	if !slices.Equal(unlinked, im.unlinked) {
+		im.unlinked, im.relinked = unlinked, time.Now()
+	}
+	if time.Since(im.relinked) >= settle || slices.ContainsFunc(unlinked, func(network string) bool { return !slices.Contains(im.relay, network) }) {
+		im.relay = unlinked
+	}
+	return im.relay
 }
 
 // wants reports whether a want is of the store that its partition is taken from, and of its summary request if of any. The caller holds im.mu.

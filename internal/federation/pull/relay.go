@@ -60,7 +60,7 @@ const CallRelayed rpc.Method[struct{}, []string] = "store/relayed"
 
 // serveRelayed leaves out a member that is paused at either end, or whose import point has fallen behind its inventories.
 func (pl *Puller) serveRelayed(context.Context, struct{}) ([]string, error) {
-	state, led := pl.Board.State(), record.PartitionsWhere(pl.Leads)
+	state, led := pl.Board.State(), pl.led()
 	return slices.DeleteFunc(pl.Catalog.Unlinked(), func(origin string) bool {
 		heard := pl.Catalog.Known(pl.owedBy(origin)).Head.Point()
 		behind := func(p record.Partition) bool {
@@ -83,6 +83,7 @@ func (pl *Puller) runRelayed() {
 		} else {
 			pl.keepInventories()
 		}
+		led, losses := pl.led(), pl.Losses()
 		for _, origin := range pl.Catalog.Unlinked() {
 			if origins[origin] == nil {
 				origins[origin] = new(relaying)
@@ -91,7 +92,10 @@ func (pl *Puller) runRelayed() {
 				pl.borrowers.Store(origin, b)
 				borrowers.Go(b.run)
 			}
-			pl.earn(origin, origins[origin])
+			pl.earn(origin, origins[origin], led, &losses)
+		}
+		if wait == lookEvery {
+			changed = nil // a merge of many brings hundreds of documents
 		}
 		if !host.Pause(pl.ctx, wait, changed) {
 			return
@@ -107,8 +111,7 @@ func (pl *Puller) owedBy(origin string) inventory.Subject {
 	return inventory.Subject{Network: origin, Scope: inventory.Own}
 }
 
-func (pl *Puller) earn(origin string, r *relaying) {
-	losses := pl.Losses()
+func (pl *Puller) earn(origin string, r *relaying, led []record.Partition, losses *[record.Partitions]int) {
 	of := pl.owedBy(origin)
 	pl.Catalog.Refresh(of)
 	if !pl.Catalog.IsRelayed(origin) {
@@ -132,8 +135,9 @@ func (pl *Puller) earn(origin string, r *relaying) {
 		}
 	}
 	// Only the importer knows that what it holds is on a majority. The others learn from it.
-	for _, p := range record.PartitionsWhere(pl.Leads) {
-		pl.settle(&r.debts[p], origin, p, r.losses[p], false)
+	held := pl.HoldsPoint(origin)
+	for _, p := range led {
+		pl.settle(&r.debts[p], origin, p, r.losses[p], false, held)
 	}
 }
 

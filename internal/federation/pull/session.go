@@ -315,7 +315,7 @@ func (se *session) queue(offers []schedule.Want) (lacking bool) {
 				d.lacking = append(d.lacking, span)
 			case slices.Contains(se.plan.paused, origin):
 				continue
-			case slices.Contains(se.plan.relay, origin):
+			case slices.Contains(se.plan.relay, origin) && len(pl.Routes.Gateways(origin)) == 0:
 			case origin == pl.home:
 				w.After, w.News = now.Add(homeDetour), false
 			case pl.Board.State().EverMember(origin):

@@ -31,6 +31,7 @@ const leastBacklog = 8 * leastHistory
 type Forecast struct {
 	Bytes      int64
 	Urgent     int64         // of those
+	Beside     int64         // the bytes of other origins' backlogs on the same links, which Rate is of too
 	Partitions int           // that they are spread over
 	Stores     int           // that have a share like it
 	Cores      int           // that the store has for bulk work
@@ -47,8 +48,11 @@ type Forecast struct {
 }
 
 func (f Forecast) wait() time.Duration {
-	return time.Duration(min(float64(f.Bytes)/max(f.Rate, 1), 1e6) * float64(time.Second))
+	return time.Duration(min(float64(f.Bytes+f.Beside)/max(f.Rate, 1), 1e6) * float64(time.Second))
 }
+
+// IsLong reports whether many origins' backlogs are worth a summary each. That takes a call to each origin for each partition, so the wait has to be sure, and longer.
+func (f Forecast) IsLong() bool { return f.Measured >= 2*settled && f.wait() > 2*longWait }
 
 // A rate can be guessed after a peek, is roughly known after a glimpse, and well once it has settled. Until then it is too low.
 const peek, glimpse, settled = 650 * time.Millisecond, 900 * time.Millisecond, 2 * time.Second
@@ -100,7 +104,7 @@ func (l Limits) Worth(f Forecast) bool {
 		return false
 	case f.Begun:
 		return !l.Needless(f)
-	case f.Bytes < leastBacklog*int64(f.Partitions):
+	case f.Bytes+f.Beside < leastBacklog*int64(f.Partitions):
 		// Many of them would gain little or nothing, and the picture waits for the last.
 		return false
 	case f.FarLinks > 0 && f.Measured < settled:

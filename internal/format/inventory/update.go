@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync"
 
 	"example.org/entente/internal/base/wire"
 	"example.org/entente/internal/model/frontier"
@@ -33,13 +34,21 @@ func (v *Inventory) frontier() frontier.Frontier {
 // Summary describes the inventory's spans to someone who may have a later one.
 func (v *Inventory) Summary() frontier.Summary { return v.frontier().Summary() }
 
+// Each of the deflaters takes a megabyte.
+var deflaters = sync.Pool{New: func() any {
+	w, _ := flate.NewWriter(nil, flate.DefaultCompression) // the level is valid
+	return w
+}}
+
 // Beyond returns the update for the holder of a Summary.
 func (v *Inventory) Beyond(theirs frontier.Summary) *Update {
 	u := &Update{Head: v.Head}
 	if spans := v.frontier().Beyond(theirs); len(spans) > 0 {
 		var packed bytes.Buffer
-		w, _ := flate.NewWriter(&packed, flate.DefaultCompression) // the level is valid, and a buffer cannot fail
-		_, _ = w.Write(wire.MustMarshal(spans))
+		w := deflaters.Get().(*flate.Writer)
+		defer deflaters.Put(w)
+		w.Reset(&packed)
+		_, _ = w.Write(wire.MustMarshal(spans)) // a buffer cannot fail
 		_ = w.Close()
 		u.Spans = packed.Bytes()
 	}

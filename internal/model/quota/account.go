@@ -53,9 +53,9 @@ const defaultEras = 4096
 // MostEras returns the limit on eras, or its default.
 func (a Amount) MostEras() int64 { return a.Or(Amount{Eras: defaultEras}).Eras }
 
-// Defaults returns the limits on each of so many origins, at a store whose disk
-// has that capacity, or 0 if it is not known. Together they get half of the disk.
-func Defaults(diskBytes int64, origins int) Amount {
+// Defaults returns the limits on one origin at a store whose disk has that capacity, or 0 if it is not known, given the bytes
+// that each other origin takes. Together they get half of the disk. Half of an equal share is kept for each, and the rest goes to whoever needs it.
+func Defaults(diskBytes int64, others ...int64) Amount {
 	const (
 		unknownDisk = 128 << 30
 		// Sixteen boots each of a million devices take about 5 GB of memory.
@@ -64,7 +64,12 @@ func Defaults(diskBytes int64, origins int) Amount {
 	if diskBytes <= 0 {
 		diskBytes = unknownDisk
 	}
-	return Amount{Bytes: diskBytes / 2 / int64(max(origins, 1)), Sources: sources, Eras: defaultEras}
+	room := diskBytes / 2
+	kept := room / 2 / int64(len(others)+1)
+	for _, used := range others {
+		room -= max(used, kept)
+	}
+	return Amount{Bytes: max(room, kept), Sources: sources, Eras: defaultEras}
 }
 
 // An Account is one origin's, at one store.

@@ -31,6 +31,9 @@ type Order struct {
 	// Pairs are worked out when first asked for: most never are.
 	eras    map[EraKey]*eraNode
 	limited sync.Map // [2]EraKey to *Relation, for those that have ceilings
+
+	alarmsFound sync.Once
+	alarms      []string
 }
 
 // NewOrder returns the Order that the evidence gives. The same set gives the

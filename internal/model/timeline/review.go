@@ -37,10 +37,15 @@ func (o *Order) Wants(c Crossing) bool {
 }
 
 // Alarms says, in order, what the evidence shows to have gone wrong.
-func (o *Order) Alarms() (alarms []string) {
+func (o *Order) Alarms() []string {
 	if o == nil {
 		return nil
 	}
+	o.alarmsFound.Do(func() { o.alarms = o.findAlarms() })
+	return slices.Clone(o.alarms)
+}
+
+func (o *Order) findAlarms() (alarms []string) {
 	for era := range o.caps {
 		alarms = append(alarms, fmt.Sprintf("%s signed a stamp ahead of its own time: %s is capped", era.Network, era))
 	}
