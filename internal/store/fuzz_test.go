@@ -134,7 +134,8 @@ func (h hangingUp) Write(p []byte) (int, error) {
 // FuzzPartnerCalls makes each call that a partner may, with any request.
 func FuzzPartnerCalls(f *testing.F) {
 	t := newTarget(f)
-	calls := []string{string(fetch.CallWatch), string(fetch.Call), string(fetch.CallSeal), string(catalog.Call), string(fetch.CallSummary)}
+	calls := []string{string(fetch.CallWatch), string(fetch.Call), string(fetch.CallSeal), string(catalog.Call), string(fetch.CallSummary),
+		"store/inventories", "store/log-hashes"}
 	for _, span := range []frontier.Span{t.own, t.secret} {
 		for i, req := range []any{
 			watch.Request{Holding: watch.HoldingOf(t.ledger, []record.Partition{span.Log.Partition}, isShared), Relay: []string{"ostia"}, Room: watch.MostRoom, Challenge: attest.NewChallenge().Bytes(), Digests: true, Shortfalls: true},
@@ -144,6 +145,8 @@ func FuzzPartnerCalls(f *testing.F) {
 			fetch.Request{Pieces: []summarysync.Request{{
 				Scope: summarysync.Opening(summarysync.Key{Origin: t.home, Partition: span.Log.Partition}, nil, []frontier.Span{span}), Tiers: summarysync.All, Most: 1 << 20,
 			}}},
+			[]catalog.Request{{Subject: inventory.Subject{Network: t.home, Scope: inventory.Scope(span.Log.Lane)}}},
+			span.Log,
 		} {
 			f.Add(uint8(i), wire.MustMarshal(req))
 		}

@@ -99,7 +99,7 @@ func TestARelayCannotAdvanceAnImportPoint(t *testing.T) {
 		var lie atomic.Pointer[func(*inventory.Inventory) *inventory.Update]
 		calls := http.NewServeMux()
 		handleFetches(calls, func(context.Context, store.FetchRequest, io.Writer) error { return nil })
-		catalog.Call.Handle(calls, func(ctx context.Context, req catalog.Request) (*inventory.Update, error) {
+		handleInventories(calls, func(ctx context.Context, req catalog.Request) (*inventory.Update, error) {
 			home := rpc.Endpoint{Transport: w.net.Start("", relay.identity().Proof.Peer()), URL: "https://" + relay.stores[0].name + ":1"}
 			update, err := catalog.Call.Call(ctx, home, catalog.Request{Subject: req.Subject})
 			if err != nil || update == nil || lie.Load() == nil {
@@ -142,7 +142,7 @@ func TestOneHonestRelayIsEnough(t *testing.T) {
 	inWorld(t, func(w *world) {
 		origin, honest, mute, far := w.found("norvale", 3), w.found("tessaly", 1), w.found("aldmoor", 1), w.found("brisca", 3)
 		calls := http.NewServeMux()
-		catalog.Call.Handle(calls, func(ctx context.Context, _ catalog.Request) (*inventory.Update, error) {
+		handleInventories(calls, func(ctx context.Context, _ catalog.Request) (*inventory.Update, error) {
 			<-ctx.Done()
 			return nil, ctx.Err()
 		})

@@ -108,8 +108,7 @@ func (c *Catalog) listen(ctx context.Context, relay string, f *follower, subject
 				bases[u.Request], err = v, c.takePushed(ctx, v, relay)
 			}
 			if whole[of] = err != nil; err != nil && len(base.Spans) == 0 {
-				c.Fault(relay, err)
-				return err
+				c.Fault(relay, err) // the other subjects may be good
 			} else if err != nil {
 				misfit = errReopen
 			}
