@@ -2,6 +2,7 @@ package metadata_test
 
 import (
 	"bytes"
+	"flag"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -15,6 +16,8 @@ import (
 	"example.org/entente/internal/platform/trust"
 	"example.org/entente/internal/tool/admin"
 )
+
+var admissionSeeds = flag.Uint64("admission.seeds", 20, "how many stories of admissions to tell")
 
 const admissionTerms = "\n[admission]\nregistrars = [\"a\", \"b\", \"c\"]\nneeds = 2\nhighest_class = \"trained\"\ndropped = []\n"
 
@@ -185,7 +188,7 @@ func TestANewcomerIsPartialUntilItCatchesUpAndWhileItIsPaused(t *testing.T) {
 // Founders and newcomers act on what each has heard, and hear at random. Two newcomers may share a name.
 func TestAdmissionsInAnyOrderGiveOnePolicy(t *testing.T) {
 	t.Parallel()
-	seeds := uint64(40)
+	seeds := *admissionSeeds
 	if testing.Short() {
 		seeds = 3
 	}

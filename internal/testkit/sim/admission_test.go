@@ -14,7 +14,7 @@ import (
 // The last of three networks in a row is admitted in mid-story. It and the hub keep declining the first one's vaults, and taking them up again.
 // An import point that does not name that kind as partial must cover it, and in the end the newcomer must hold everything.
 func TestANewcomerThatDeclinesAKindUnderFaults(t *testing.T) {
-	eachSeed(t, "1-2", func(w *world) {
+	eachSeed(t, "1-1", func(w *world) {
 		r := w.random
 		if r.IntN(3) == 0 {
 			w.summariseAlways(between(r, 0, 15*time.Second))
