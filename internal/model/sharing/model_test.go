@@ -70,7 +70,7 @@ func newWorld(f flaw, old bool) *world {
 	for _, name := range networks {
 		n := &network{
 			name: name, old: old && name == "ostia", points: map[string]int{}, listings: map[string]listing{}, seen: map[report]bool{},
-			signed: Signed{map[string][]*Rule{}, map[Writer]Division{}, map[string]bool{}, map[Grant]watermark.Point{}, map[Grant]bool{}, nil},
+			signed: Signed{Rules: map[string][]*Rule{}, Divisions: map[Writer]Division{}, Aware: map[string]bool{}, Since: map[Grant]watermark.Point{}, CaughtUp: map[Grant]bool{}},
 		}
 		w.nets = append(w.nets, n)
 		w.restart(n, 0, true)
