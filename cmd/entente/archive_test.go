@@ -43,7 +43,7 @@ func TestBackupCarryAndVerifyFromATerminal(t *testing.T) {
 	}
 	l.Do("kill", "norvale-store-1")
 	expect(`entente verify $DATA`, "observations from norvale 1", digest.HoldingsDigest, "INTACT")
-	expect(`truncate -s 9 $DATA/state; ! entente verify $DATA; rm $DATA/*`, "state is damaged")
+	expect(`truncate -s 9 $DATA/state; ! entente verify $DATA; rm -r $DATA/*`, "state is damaged")
 	l.Do("start", "norvale-store-1")
 	expect(`until entente status --stale; do sleep 0.2; done; entente restore monday; entente status`, "data_lost", "(restored)", "records added", digest.HoldingsDigest)
 }
@@ -60,7 +60,7 @@ func TestABackupOutlivesEveryMachineAndKey(t *testing.T) {
 	person.must(`entente report refuge/1 status open --home-only; entente backup monday; ! grep -c refuge/1 monday
 		entente rotate $FOLDER; entente node rekey $FOLDER norvale-store-1`)
 	l.Do("kill", store.Name)
-	person.must(`rm $DATA/*; entente provision $FOLDER/nodes/norvale-store-1`)
+	person.must(`rm -r $DATA/*; entente provision $FOLDER/nodes/norvale-store-1`)
 	l.Do("start", store.Name)
 
 	person.must(asOperator + `until entente status; do sleep 0.2; done; cp monday before`)

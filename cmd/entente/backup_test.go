@@ -24,7 +24,7 @@ func TestNoBackupFromBeforeALossIsOverwritten(t *testing.T) {
 	person.env = append(person.env, "ENTENTE_URL="+store.URL, "ENTENTE_TOKEN="+l.Networks["norvale"].OperatorToken, "DATA="+store.Dir)
 	person.must(`entente report bridge/1 status closed --token= --dir ` + l.Dir + `; entente backup nightly; cp nightly first`)
 	l.Do("kill", store.Name)
-	person.must(`rm $DATA/*`)
+	person.must(`rm -r $DATA/*`)
 	l.Do("start", store.Name)
 	person.must(`until entente status --stale; do sleep 0.2; done; entente accept-loss`)
 	person.refused(`entente backup nightly`, "that the new backup lacks")
@@ -90,7 +90,7 @@ func TestARestoreListsWhomItLetsIn(t *testing.T) {
 	person.must(`for name in before since; do entente source enrol $name --authority Roads --level responder; done; entente source revoke before
 		entente backup nightly; entente restore nightly 2> said; ! test -s said`)
 	l.Do("kill", store.Name)
-	person.must(`rm $DATA/*`)
+	person.must(`rm -r $DATA/*`)
 	l.Do("start", store.Name)
 	person.must(`until entente status --stale; do sleep 0.2; done; entente restore nightly 2> said; grep '"since" (source)' said && ! grep '"before"' said`)
 }
