@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/chromedp/chromedp"
+
 	"example.org/entente/client"
 	"example.org/entente/internal/testkit/lab/labtest"
 	"example.org/entente/internal/tool/crosswalk"
@@ -32,8 +34,11 @@ func TestACrewReportsSomethingNewWithoutCoverage(t *testing.T) {
 	p.step("field-new", func() { describe("Wire down", "Mill Bridge") })
 	p.click("button.primary", "Next")
 	p.step("field-new-form", func() { p.see("h1", "Wire down") })
-	p.run(`window.before = true, location.reload()`)
-	p.until(`!window.before`)
+	p.checkTroubles()
+	form := p.run("location.href")
+	p.do(chromedp.Navigate("about:blank"))
+	p.url = form
+	p.load()
 	p.see("h1", "Wire down")
 	send("2 waiting")
 	describe("Cable on the road", "Wire down")
