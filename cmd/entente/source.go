@@ -45,9 +45,9 @@ func (r *remote) operate(call func(*client.Client) error) error {
 
 type sourceEnrolCmd struct {
 	Name      string        `arg:"" help:"The source's name, which stays on all that it reports."`
-	Authority string        `help:"Whom it reports for. Only a reader needs none."`
-	Level     string        `help:"One of the network's own levels, as the treaty spells it. Only a reader needs none."`
-	Role      string        `help:"A crew is a source that may also find things by name and place. An officer is a source that may also read, and so can rule in the console. A relay is a system that reads, and only retells. A reader only reads." enum:"source,crew,officer,relay,reader" default:"source"`
+	Authority string        `help:"Whom it reports for. A reader or a map needs none."`
+	Level     string        `help:"One of the network's own levels, as the treaty spells it. A reader or a map needs none."`
+	Role      string        `help:"A crew is a source that may also find things by name and place. An officer is a source that may also read, and so can rule in the console. A relay is a system that reads, and only retells. A reader only reads. A map reads only the shareable layers of a web map." enum:"source,crew,officer,relay,reader,map" default:"source"`
 	Unmapped  bool          `help:"The level is meant, although the treaty does not map it yet."`
 	For       time.Duration `help:"The token expires after this long, such as 720h. The default is never."`
 	remote
@@ -59,7 +59,7 @@ func (*sourceEnrolCmd) Help() string {
 
 // Validate is called by the parser.
 func (c *sourceEnrolCmd) Validate() error {
-	if c.Role != trust.RoleReader && (c.Authority == "" || c.Level == "") {
+	if c.Role != trust.RoleReader && c.Role != trust.RoleMap && (c.Authority == "" || c.Level == "") {
 		return errors.New("missing flags: whoever reports needs --authority and --level")
 	}
 	return nil

@@ -10,7 +10,7 @@ type Enrolment struct {
 	Name      string `json:"name"`
 	Authority string `json:"authority,omitempty" doc:"Whom a source reports for. Required for a source."`
 	Level     string `json:"level,omitempty" doc:"One of the network's own levels. Required for a source."`
-	Role      string `json:"role,omitempty" enum:"source,crew,officer,relay,reader" doc:"The default is source. A crew is a source that may also list the names and places of things. An officer is a source that may also read. A relay reads, and only retells."`
+	Role      string `json:"role,omitempty" enum:"source,crew,officer,relay,reader,map" doc:"The default is source. A crew is a source that may also list the names and places of things. An officer is a source that may also read. A relay reads, and only retells. A map reads only /v1/map."`
 	Unmapped  bool   `json:"allow_unmapped,omitempty" doc:"The level is meant, although the treaty does not map it. Its reports weigh nothing until a treaty does."`
 	Lasts     int64  `json:"lasts_seconds,omitempty" doc:"The token expires after so long, by the network's time. The default is never. Not for a one-time code."`
 }

@@ -19,6 +19,7 @@ const (
 	RoleOfficer  = "officer"  // is a source, and also reads
 	RoleRelay    = "relay"    // reads, and only retells: what it reports is never first-hand
 	RoleReader   = "reader"   // reads
+	RoleMap      = "map"      // reads only the shareable layers of a web map, so its token may be public
 	RoleOperator = "operator" // reads, enrols, revokes and publishes
 )
 
@@ -65,8 +66,8 @@ func (c Claims) Reports() bool {
 
 // Check says why no token may hold these claims.
 func (c Claims) Check() error {
-	if !c.Reports() && c.Role != RoleReader && c.Role != RoleOperator {
-		return fmt.Errorf("role: %.40q is not %s, %s, %s, %s, %s or %s", c.Role, RoleSource, RoleCrew, RoleOfficer, RoleRelay, RoleReader, RoleOperator)
+	if !c.Reports() && c.Role != RoleReader && c.Role != RoleMap && c.Role != RoleOperator {
+		return fmt.Errorf("role: %.40q is not %s, %s, %s, %s, %s, %s or %s", c.Role, RoleSource, RoleCrew, RoleOfficer, RoleRelay, RoleReader, RoleMap, RoleOperator)
 	}
 	for _, f := range [...]struct {
 		name, text string

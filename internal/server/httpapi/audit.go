@@ -95,7 +95,7 @@ var routine = []string{"GET /v1/time", "GET /v1/me", "GET /v1/stores", "GET /v1/
 // auditKind returns the kind of entry that a request has earned, or "".
 func (s *Server) auditKind(pattern string, status int, t *trail) string {
 	access, declared := s.routes[pattern]
-	machine := t.caller.Role == trust.RoleSource || t.caller.Role == trust.RoleRelay
+	machine := t.caller.Role == trust.RoleSource || t.caller.Role == trust.RoleRelay || t.caller.Role == trust.RoleMap
 	switch {
 	case status == http.StatusUnauthorized || status == http.StatusForbidden,
 		access.Open && !access.ReadOnly && (status == http.StatusNotFound || status == http.StatusConflict):
@@ -106,7 +106,7 @@ func (s *Server) auditKind(pattern string, status int, t *trail) string {
 		return auditAct
 	case status >= http.StatusBadRequest:
 		return ""
-	case t.streamed && !strings.HasPrefix(pattern, "GET /v1/reported"):
+	case t.streamed && pattern != webMapRoute && !strings.HasPrefix(pattern, "GET /v1/reported"):
 		return auditExport
 	case machine || slices.Contains(routine, pattern):
 		return ""

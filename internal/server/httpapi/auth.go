@@ -119,6 +119,9 @@ func (s *Server) authorize(w http.ResponseWriter, r *http.Request, access Access
 }
 
 func bearerOf(r *http.Request) (token string, ok bool) {
+	if token = tokenInAddress(r); token != "" {
+		return token, true
+	}
 	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
 	return strings.TrimSpace(token), strings.EqualFold(scheme, "Bearer")
 }

@@ -26,6 +26,7 @@ const (
 )
 
 func (s *Server) routeFiles() {
+	s.routeWebMap()
 	described := routeStream(s, "GET /v1/export", Readers, "Stream every fact as CSV or GeoJSON", s.exportFacts, tabular.CSVType, tabular.GeoJSONType)
 	described.Headers = map[string]*huma.Param{answer.FreshnessHeader: freshnessHeader, answer.WarningHeader: {
 		Description: "One for each part of the filter that no fact passes, and for what is left out as home-only.", Schema: &huma.Schema{Type: "string"},

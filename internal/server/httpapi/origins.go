@@ -13,7 +13,7 @@ import (
 // Any other page may call only what a web map or a reporting page needs. No browser lends it a cookie or a password, so it must hold a token itself.
 
 // forAnyPage matches those paths.
-var forAnyPage = regexp.MustCompile(`^/(ogc(/.*)?|v1/(export|me|time|observations|vocabulary|places|codes/redeem)|field/outbox\.js)$`)
+var forAnyPage = regexp.MustCompile(`^/(ogc(/.*)?|v1/(export|map|me|time|observations|vocabulary|places|codes/redeem)|field/outbox\.js)$`)
 
 // bareURL matches a URL that is no more than an origin, and that a Content-Security-Policy can name.
 var bareURL = regexp.MustCompile(`^(https://[a-z0-9.-]+):443/?$|^(https?://[a-z0-9.-]+(?::\d+)?)/?$`)

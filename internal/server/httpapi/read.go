@@ -231,10 +231,12 @@ type tileQuery struct {
 	FilterParams
 	NamesParam
 	StaleParam
+
+	Shapes bool `query:"shapes" doc:"Give each line and area a geometry for drawing: its lines and edges, and then its areas, simplified and cut to the tile."`
 }
 
 func (s *Server) tile(ctx context.Context, in *tileQuery) (answer.Tile, error) {
-	return s.reader.Tile(ctx, query.TileRequest{Filter: query.Filter(in.FilterParams), Names: in.Names, Z: in.Z, X: in.X, Y: in.Y, Stale: in.Stale})
+	return s.reader.Tile(ctx, query.TileRequest{Filter: query.Filter(in.FilterParams), Names: in.Names, Shapes: in.Shapes, Z: in.Z, X: in.X, Y: in.Y, Stale: in.Stale})
 }
 
 func (s *Server) status(ctx context.Context, in *StaleParam) (answer.Status, error) {

@@ -47,8 +47,8 @@ const longestLife = 10 * 366 * 24 * 3600
 // claimsOf returns what an enrolment's token will say, or why it cannot have one.
 func (s *Server) claimsOf(e apitypes.Enrolment) (trust.Claims, error) {
 	c := trust.Claims{Role: cmp.Or(e.Role, trust.RoleSource), Name: e.Name, Authority: e.Authority, Level: e.Level}
-	if !c.Reports() && c.Role != trust.RoleReader {
-		return c, problem(http.StatusBadRequest, "role: must be source, crew, officer, relay or reader; only the root key makes operators")
+	if !c.Reports() && c.Role != trust.RoleReader && c.Role != trust.RoleMap {
+		return c, problem(http.StatusBadRequest, "role: must be source, crew, officer, relay, reader or map; only the root key makes operators")
 	}
 	if err := c.Check(); err != nil {
 		return c, problem(http.StatusBadRequest, "%v", err)

@@ -25,6 +25,9 @@ const (
 	TileCells     = 1 << cellZoom // along each side
 
 	cellZoom = 5
+
+	tileDetail        = 2048 // steps along each side
+	mostOutlinePoints = 256  // so a tile's shapes come to 8 MiB at most
 )
 
 // A TileRequest asks for one Web Mercator tile, numbered from the north-west.
@@ -32,6 +35,7 @@ type TileRequest struct {
 	Filter
 	Z, X, Y int
 	Names   bool // as in ListRequest
+	Shapes  bool // give each thing its Geometry, without the detail that the tile is too coarse to show
 	Stale   bool
 }
 
@@ -48,7 +52,7 @@ func (r *Reader) Tile(ctx context.Context, req TileRequest) (answer.Tile, error)
 	if err != nil {
 		return answer.Tile{}, err
 	}
-	ask := tileAsk{Filter: filter, Names: req.Names || filter.Text != "", Tile: maptile.New(uint32(req.X), uint32(req.Y), maptile.Zoom(req.Z))}
+	ask := tileAsk{Filter: filter, Shapes: req.Shapes, Names: req.Names || filter.Text != "", Tile: maptile.New(uint32(req.X), uint32(req.Y), maptile.Zoom(req.Z))}
 	part, fresh, err := tileQuery.ask(ctx, r, nil, req.Stale, ask)
 	tile := answer.Tile{Things: []answer.Summary{}, Cells: []answer.Cell{}, Total: part.Total, Unplaced: part.Unplaced, Freshness: fresh}
 	if part.Total <= MaxTileThings {
@@ -72,6 +76,7 @@ type tileAsk struct {
 	Filter picture.Filter
 	Tile   maptile.Tile
 	Names  bool
+	Shapes bool `cbor:",omitempty"`
 }
 
 type tilePart struct {
@@ -202,7 +207,9 @@ var tileQuery = newSurvey("tile",
 					}
 					if g.add(c); g.Total <= MaxTileThings {
 						s := row.Summary()
-						label(&s)
+						if label(&s); ask.Shapes {
+							s.Geometry = row.Place().Shape.Outline(bound, tileDetail, mostOutlinePoints)
+						}
 						s.Position, g.HomeOnly = new(p), g.HomeOnly || s.HomeOnly
 						g.Things = append(g.Things, s)
 					}

@@ -8,7 +8,7 @@ import { Caveat, Problem } from "./marks";
 import { describeMandate } from "./meaning";
 import { WhoGetsWhat } from "./sharing";
 import { useSituation } from "./situation";
-import type { Standing, Terms, Treaties } from "./types";
+import type { Admission, Standing, Terms, Treaties } from "./types";
 
 const draftKey = "entente.edits";
 
@@ -63,6 +63,7 @@ export function Treaty() {
           </table>
         </div>
       </section>
+      {all.data?.admissions && <Admissions all={all.data.admissions} />}
       <Draft
         text={shown?.text ?? ""} edit={(text) => setOpened({ version: 0, original: "", ...shown, text })} mayPreview={me.role === "operator"} inForce={terms?.digest}
         caption={shown?.version ? `${edited ? "Your edits of" : "The text of"} version ${shown.version}${shown.original === terms?.text ? ", which is in force" : ", which is not in force"}.` : ""}
@@ -77,6 +78,29 @@ export function Treaty() {
         </Dialog>
       )}
     </article>
+  );
+}
+
+function Admissions({ all }: { all: Admission[] }) {
+  return (
+    <section>
+      <h2>Admissions</h2>
+      <div class="card wide">
+        <table>
+          <thead><tr><th>Network</th><th>Root key</th><th>Standing</th><th>Signed by</th></tr></thead>
+          <tbody>
+            {all.map((a) => (
+              <tr key={a.network + a.root_key}>
+                <td>{a.network}</td>
+                <td><code title={a.root_key}>{a.root_key.slice(0, 12)}</code></td>
+                <td>{a.status}{a.partial && `; all its facts are partial, since it is ${a.paused_by ? `paused by ${listed(a.paused_by)}` : "catching up"}`}</td>
+                <td>{listed(a.signed ?? [])}</td>
+              </tr>
+            ))}
+          </tbody>
+        </table>
+      </div>
+    </section>
   );
 }
 

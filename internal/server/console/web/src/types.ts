@@ -1,4 +1,5 @@
 // The API's answers, as /v1/openapi.json describes them.
+import type { Geometry } from "geojson";
 
 /** A number as the store spelt it. A float would round some. */
 export class Decimal {
@@ -42,6 +43,7 @@ export type Summary = Key & Outcome & {
   input_count: number;
   same_as?: string[];
   position?: Point;
+  geometry?: Geometry;
 };
 
 export type Report = Interval & {

@@ -200,7 +200,7 @@ export class Chart {
     sessionStorage.setItem(cameraKey, camera);
     const [a, b] = [project(west, north), project(east, south)];
     // At this zoom a cell is 45 to 90 pixels wide, which leaves room for its counts.
-    const contents = await read(cover({ left: a.x, top: a.y, right: b.x, bottom: b.y }, this.map.getZoom() - 1.5), { ...this.filter, names: "true" }, signal);
+    const contents = await read(cover({ left: a.x, top: a.y, right: b.x, bottom: b.y }, this.map.getZoom() - 1.5), { ...this.filter, names: "true", shapes: "true" }, signal);
     if (signal.aborted) return;
     this.contents = contents;
     this.draw();
@@ -218,7 +218,10 @@ export class Chart {
     const distance = (p?: Point) => (p ? Math.max(markRadius, this.map.project([p.lon, p.lat]).dist(point)) : Infinity);
     const hits = (layer: string) => this.map.queryRenderedFeatures(point, { layers: [layer] }).map((f) => f.properties.index as number);
     const facts = hits("things").flatMap((i) => this.contents.things[i] ?? []).sort((a, b) => distance(a.position) - distance(b.position) || heightOf(b) - heightOf(a));
-    return { fact: facts[0], cell: this.contents.cells[hits("cells")[0] ?? -1] };
+    const { x, y } = point, reach = 4;
+    const outlined = this.map.queryRenderedFeatures([[x - reach, y - reach], [x + reach, y + reach]], { layers: ["outlines"] })
+      .flatMap((f) => this.contents.things[f.properties.index as number] ?? []).sort((a, b) => heightOf(b) - heightOf(a));
+    return { fact: facts[0] ?? outlined[0], cell: this.contents.cells[hits("cells")[0] ?? -1] };
   }
 
   private hover(e: MapMouseEvent) {

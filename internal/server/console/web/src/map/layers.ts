@@ -1,6 +1,6 @@
 // How things and groups of things are drawn.
 import type { Feature, FeatureCollection } from "geojson";
-import type { LayerSpecification } from "maplibre-gl";
+import type { ExpressionSpecification, LayerSpecification } from "maplibre-gl";
 import { plain, roughly } from "../format";
 import { symbols, type Sign } from "../marks";
 import { markNames, markOf, type Mark } from "../meaning";
@@ -72,6 +72,7 @@ export function features({ things, cells }: Contents, isStale: (network?: string
       const name = plain((f.name ?? f.thing).slice(0, 40));
       return f.position ? [pointFeature(f.position, { index, image, order: heightOf(f), ...(rightToLeft.test(name) ? { label: labelMark + name } : { name }) })] : [];
     }),
+    ...things.flatMap((f, index): Feature[] => (f.geometry ? [{ type: "Feature", geometry: f.geometry, properties: { index, mark: markOf(f), order: heightOf(f) } }] : [])),
     ...cells.map((c, index) => pointFeature(c.position, {
       index, total: roughly(sizes[index] ?? 0), radius: 12 + 11 * Math.sqrt((sizes[index] ?? 0) / largest),
       ...(c.contested ? { contested: roughly(c.contested) } : {}), ...(c.hazards ? { hazard: roughly(c.hazards) } : {}),
@@ -90,7 +91,17 @@ export function layers(): LayerSpecification[] {
       "icon-image": mark, "icon-size": 0.7, "icon-offset": [-13, 21 * below], "icon-allow-overlap": true,
     },
   });
+  const tone = ["get", ["get", "mark"], ["literal", Object.fromEntries(stacking.map((mark) => [mark, colour(mark)]))]] as ExpressionSpecification;
   return [
+    // Only danger tints an area, so that a large clear one colours nothing that lies in it.
+    {
+      id: "areas", type: "fill", source: "picture", filter: ["all", ["==", ["geometry-type"], "Polygon"], ["in", ["get", "mark"], ["literal", ["hazard", "contested"]]]],
+      paint: { "fill-color": ["to-color", tone], "fill-opacity": 0.12, "fill-antialias": false },
+    },
+    {
+      id: "outlines", type: "line", source: "picture", filter: ["==", ["geometry-type"], "LineString"], layout: { "line-cap": "round", "line-join": "round", "line-sort-key": ["get", "order"] },
+      paint: { "line-color": ["to-color", tone], "line-width": 2.5 },
+    },
     { id: "pointed", type: "circle", source: "pointed", paint: { "circle-radius": 15, "circle-color": colour("wash"), "circle-stroke-width": 2.5, "circle-stroke-color": colour("accent") } },
     {
       id: "cells", type: "circle", source: "picture", filter: ["has", "total"],
