@@ -329,3 +329,35 @@ func TestLinkedIDsLapseEachByItself(t *testing.T) {
 		return nil
 	})
 }
+
+func TestOneLookFindsWhatALapserNeeds(t *testing.T) {
+	told := map[bool]int{}
+	eachLongStory(t, *seeds, func(s *longStory) error {
+		claims, _ := claimsOf(s.records)
+		var young verdict.Spread
+		for i := range claims { // so that it spans a few weeks, in a few sessions
+			c, t := &claims[i], claims[i].Teller
+			c.Teller = record.Intern(t.Network, t.Source, "b", t.Authority, t.Level)
+			c.Stamp = record.Stamp{Era: record.NewEra(deviceEpoch, uint32(c.Stamp.Era%3)), Earliest: c.Stamp.Earliest / 64, Latest: c.Stamp.Latest/64 + s.Int32N(2)}
+			young.Add(c)
+		}
+		at := func(i int) *verdict.Claim { return &claims[i] }
+		for i, fate := range new(verdict.Lapser).Fates(len(claims), at, func(int, int) int { return 0 }) {
+			for k := 0; k < len(claims) && !young.Long(); k++ {
+				x := at(i)
+				if x.Lineage != verdict.FirstHand || !verdict.Supersedes(at(k), x) {
+					continue
+				}
+				if needed, known := verdict.IsNeeded(x, at(k), len(claims), at); known && needed != (fate&verdict.Needed != 0) {
+					return fmt.Errorf("claim %d, under %d, has the fate %d", i, k, fate)
+				} else if known {
+					told[needed]++
+				}
+			}
+		}
+		return nil
+	})
+	if told[true] == 0 || told[false] == 0 {
+		t.Errorf("one look told %v", told)
+	}
+}

@@ -28,7 +28,7 @@ func PruneClaims(claims []Claim) []Claim {
 	if spread.Long() {
 		claims = p.dropLapsed(claims, true)
 		p.link(claims)
-	} else if p.link(claims); p.mayNeedSuperseded(claims) {
+	} else if p.link(claims); !p.noteNeeded(claims) {
 		p.dropLapsed(claims, true) // which drops none
 	}
 	kept, crowded := 0, p.crowded[:0]
@@ -89,14 +89,35 @@ func (p *pruner) dropLapsed(claims []Claim, keepNeeded bool) []Claim {
 	return claims
 }
 
-// mayNeedSuperseded reports whether some session has two reports, of which lapsing may need the one that is superseded.
-func (p *pruner) mayNeedSuperseded(claims []Claim) bool {
+// noteNeeded notes which superseded claims of a young fact are needed, and reports whether it could tell that cheaply.
+func (p *pruner) noteNeeded(claims []Claim) bool {
+	const mostPairs = 256
+	pairs := 0
 	for i, next := range p.next {
-		if next > 0 && (claims[i].Lineage == verdict.FirstHand || claims[next-1].Lineage == verdict.FirstHand) {
-			return true
+		for ; next > 0; next = p.next[next-1] {
+			x, y := &claims[i], &claims[next-1]
+			if x.Seq > y.Seq {
+				x, y = y, x
+			}
+			if pairs++; pairs > mostPairs+len(claims) {
+				return false
+			} else if x.Lineage != verdict.FirstHand || x.HomeOnly != y.HomeOnly || !verdict.Supersedes(&y.Claim, &x.Claim) {
+				continue
+			}
+			needed, known := verdict.IsNeeded(&x.Claim, &y.Claim, len(claims), func(i int) *verdict.Claim {
+				if c := &claims[i]; c.HomeOnly == x.HomeOnly && c.Marks == 0 {
+					return &c.Claim
+				}
+				return nil
+			})
+			// Each look may read the whole fact, so it counts for many pairs.
+			if pairs += len(claims) / 32; !known {
+				return false
+			}
+			x.needed = needed
 		}
 	}
-	return false
+	return true
 }
 
 func shareSessions(claims []Claim) bool {
