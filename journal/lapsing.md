@@ -32,6 +32,7 @@ Weeks replaced days, so that cold maps, which are void once more claims could la
 `TestNoFactIsLessCautiousForLapsingAndInNoQueue` tells facts over months, with restarts, labels up to 50 days wrong, revocations, treaties, withdrawals, rulings and retries. A third of its tellings are of old names.
 The first version failed 8 of 100,000 seeds. One was the test's fault, whose rulings named only what lapsing showed. The rest were old names told again, which reordered an issuer's last words in ways that no marker could follow.
 I first queued only fresh tellings of old names, which left 3. Calling the whole series disordered left none.
+With linked ids one more seed failed. A marker that was long overtaken would still, as a last word, have flagged a bulletin that then held at its teller's class.
 
 **A wrong guess.** I meant to have no cap on remembered values, thinking that a distinct text cost one claim before too. But a source that says a new text each time had one claim in all, and an old test caught it keeping a thousand.
 So a group remembers 16, and one more marker stands for any other. They are the shortest, and not the oldest, since a value's rank must not change with what arrives.
@@ -52,7 +53,8 @@ Claims that a store keeps, for 100 things with 3,000 observations a storm in eac
 
 The same facts showed hazards at every point. After 243 storms the queue had 26 facts of 200 either way, and 176 of 300 on `field` against 174.
 
-**Cost.** A young picture has 4% to 16% more claims. What still grows is bulletins named like `urn:bulletin:8127-41`, whose last number is no serial: they are 39% of the reference's claims after a year. So do rulings and withdrawals.
+**Cost.** A young picture has 4% to 16% more claims. Finding which superseded ones to keep took about 14% of building a run, by one profile on a busy machine, and takes 8% now that one look at the fact mostly tells.
+ What still grows is bulletins named like `urn:bulletin:8127-41`, whose last number is no serial: they are 39% of the reference's claims after a year. So do rulings and withdrawals.
 
 ## Left open
 

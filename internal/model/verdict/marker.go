@@ -207,7 +207,7 @@ func (h *evaluation) mayCount(i int32) bool {
 	switch {
 	case h.rule.Descriptive:
 		return h.shown.Sense == treaty.NoValue
-	case n.disordered, h.claims[i].Lineage == Bulletin && slices.ContainsFunc(h.counted, func(y int32) bool { return h.ofOneIssuer(i, y) }):
+	case n.disordered, h.claims[i].Lineage == Bulletin && slices.ContainsFunc(h.bulletins, func(b *bulletin) bool { return h.mayBlock(i, b) }):
 		return true // as a last word, it could take that one's vote
 	case n.credible && h.values[i].Sense == treaty.Hazard && h.takesAnyValue():
 		return !slices.ContainsFunc(h.counted, func(y int32) bool {
@@ -223,13 +223,11 @@ func (h *evaluation) mayCount(i int32) bool {
 	return past(h.row(h.tiers)[n.era], &n.span)/h.rule.HalfLife.Milliseconds() < int64(bits.Len(uint(weight)))
 }
 
-func (h *evaluation) ofOneIssuer(x, y int32) bool {
-	if h.claims[y].Lineage != Bulletin {
-		return false
-	}
-	a, _ := h.terms.IssuerOf(h.claims[x].Ref)
-	b, _ := h.terms.IssuerOf(h.claims[y].Ref)
-	return a.Prefix == b.Prefix
+// mayBlock reports whether a standing bulletin is of a marker's issuer, and is counted or would be fresh if it were flagged.
+func (h *evaluation) mayBlock(marker int32, b *bulletin) bool {
+	issuer, _ := h.terms.IssuerOf(h.claims[marker].Ref)
+	return issuer.Prefix == b.issuer.Prefix && !h.withdraws(b) &&
+		(h.inputs[b.telling].Role.Counted() || !h.overtaken(&h.notes[b.telling], uint8(h.tierOf(b.teller))))
 }
 
 // appendFollowers adds to a row's claims the tellings that it lacks, and by which its importer finds the markers.

@@ -241,7 +241,9 @@ func (j *judgement) mayCount(marker *claim) bool {
 		return false
 	case r.Descriptive:
 		return j.Value.Kind == record.Withdrawn
-	case marker.disordered || c.lineage() == "bulletin" && slices.ContainsFunc(j.counted, func(y *claim) bool { return y.witness == c.witness }):
+	case marker.disordered || c.lineage() == "bulletin" && slices.ContainsFunc(j.standing, func(y *claim) bool {
+		return y.witness == c.witness && (slices.Contains(j.counted, y) || !j.overtaken(y, y.teller))
+	}):
 		return true
 	case credible && r.hazard(c.value) && r.takesAnyValue():
 		return !j.overtakenBy(where(j.counted, r.lists), r)(c, c.class)
