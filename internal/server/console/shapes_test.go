@@ -10,7 +10,7 @@ func TestTheMapDrawsLinesAndAreas(t *testing.T) {
 	t.Parallel()
 	l := labtest.Start(t, 1, 1, "norvale")
 	road, lane, zone := status("road/1", "closed"), status("road/2", "open"), status("zone/1", "flooded")
-	// The first road passes through the middle of the view, far from its own mark.
+	// The first road passes through the middle of the view, where it has no mark.
 	road.Location = []byte(`{"type":"LineString","coordinates":[[10,60],[10.03,60],[10.03,60.03]]}`)
 	lane.Location = []byte(`{"type":"LineString","coordinates":[[9.99,59.99],[10,59.995],[10.02,59.992]]}`)
 	zone.Location = []byte(`{"type":"Polygon","coordinates":[[[9.99,60.004],[10.01,60.003],[10.015,60.01],[9.995,60.012],[9.99,60.004]]]}`)

@@ -72,7 +72,10 @@ export function features({ things, cells }: Contents, isStale: (network?: string
       const name = plain((f.name ?? f.thing).slice(0, 40));
       return f.position ? [pointFeature(f.position, { index, image, order: heightOf(f), ...(rightToLeft.test(name) ? { label: labelMark + name } : { name }) })] : [];
     }),
-    ...things.flatMap((f, index): Feature[] => (f.geometry ? [{ type: "Feature", geometry: f.geometry, properties: { index, mark: markOf(f), order: heightOf(f) } }] : [])),
+    ...things.flatMap((f, index): Feature[] => {
+      const mark = markOf(f) === "clear" && isStale(f.network) ? "other" : markOf(f); // a line has no room for the sign of staleness
+      return f.geometry ? [{ type: "Feature", geometry: f.geometry, properties: { index, mark, order: heightOf(f) } }] : [];
+    }),
     ...cells.map((c, index) => pointFeature(c.position, {
       index, total: roughly(sizes[index] ?? 0), radius: 12 + 11 * Math.sqrt((sizes[index] ?? 0) / largest),
       ...(c.contested ? { contested: roughly(c.contested) } : {}), ...(c.hazards ? { hazard: roughly(c.hazards) } : {}),
