@@ -3,6 +3,8 @@ package picture
 import (
 	"example.org/entente/internal/model/verdict"
 	"example.org/entente/internal/storage/run"
+	"slices"
+	"strings"
 )
 
 // A new rule comes into force on every replica at once, so none could answer while the others judged everything again.
@@ -45,9 +47,27 @@ func (h *refreshPass) tryNext(key run.Key) error {
 
 // changesNow reports whether the next rule has come, and the row at a cursor is marked.
 func (h *refreshPass) changesNow(old *run.Cursor) bool {
-	if !h.shift.foreseen {
+	if !h.shift.foreseen || old == nil {
 		return false
 	}
 	h.was.readVerdict(old)
 	return h.was.changesNext
+}
+
+// visitMarked has the pass visit each marked row once the next rule has come, by giving its key an empty recent row.
+// Finding those takes only the verdict runs, so it costs about as much as a list.
+func (h *refreshPass) visitMarked() error {
+	if !h.shift.foreseen {
+		return nil
+	}
+	rows := cursorsOf(h.from.verdictRuns)
+	rows.Seek(run.Key{})
+	for c := range rows.Each {
+		if c.Key.Fact && c.Size() > 0 && h.changesNow(c) {
+			key := run.Key{Thing: strings.Clone(c.Key.Thing), Attribute: strings.Clone(c.Key.Attribute), Fact: true}
+			h.claims.recent = append(h.claims.recent, run.Row{Entry: run.Entry{Key: key}})
+		}
+	}
+	slices.SortStableFunc(h.claims.recent, func(a, b run.Row) int { return a.Key.Compare(b.Key) })
+	return rows.Err()
 }

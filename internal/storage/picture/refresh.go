@@ -35,13 +35,13 @@ type refreshPass struct {
 }
 
 func (h *refreshPass) everything() bool {
-	return h.again || h.shift.all || h.shift.crossings || h.shift.skews || h.shift.foreseen
+	return h.again || h.shift.all || h.shift.crossings || h.shift.skews
 }
 
 // chooseRecent runs under the partition's lock. A key that a layer leads to needs its recent rows too.
 func (h *refreshPass) chooseRecent() []run.Row {
 	p := h.partition
-	all := h.everything() || h.shift.readsClaims() ||
+	all := h.everything() || h.shift.readsClaims() || h.shift.foreseen ||
 		slices.ContainsFunc(p.layers, h.isNew) || slices.ContainsFunc(layersOf(p.overlays), h.isNew)
 	rows := p.recentWhere((*run.Table).Rows, func(row *run.Row) bool { return all || row.Serial > h.from.Serial })
 	if all || len(p.recent) < 2 {
@@ -68,6 +68,7 @@ func (h *refreshPass) hear() error {
 	if len(h.claims.leading) == 0 {
 		h.dropSpared()
 	}
+	err = h.visitMarked()
 	for err == nil {
 		key, ok := h.claims.next()
 		// The change feed tells of every fact of a thing that has moved.
@@ -119,7 +120,7 @@ func (h *refreshPass) hearKey(key run.Key) error {
 // dropSpared leaves only the recent keys that are new or touched, so that a revocation
 // of a source that never reported reads no page.
 func (h *refreshPass) dropSpared() {
-	if h.everything() || !h.shift.readsClaims() {
+	if h.everything() || h.shift.foreseen || !h.shift.readsClaims() {
 		return
 	}
 	due := map[run.Key]bool{}
