@@ -53,7 +53,7 @@ A store that starts without its picture of two million records now answers its f
 The made-up release is an overlay on the source, so none of it ships. Its edits are anchored on constants and on three functions, to survive other changes. Linker flags would have needed no second build, but would have put the made-up code in the program.
 That build is most of the test's cost, since nearly everything imports the rule.
 
-A limit of one second on real calls would fail on a loaded machine. So the partner, which nothing disturbs, gets writes too, and the limit grows by ten times its slowest nearby write. The slowest calls took 0.15 to 0.34 s.
+A limit of one second on real calls would fail on a loaded machine. So the partner, which nothing disturbs, gets writes and lists too, and the limit grows by ten times its slowest nearby call. With 150 processes waiting for 32 cores, the slowest call of a run took 0.12 to 0.41 s. With up to 1,000, a list took 11 s, while the partner took 1.2 s over a write.
 
 For shapes, a list of types kept by hand would miss the next one, and reflection cannot reach private types. The test follows the source back from the encoders, and finds about 450 calls, types and formats.
 It binds from the moment that the changelog lists a release, so nobody has to remember to turn it on.

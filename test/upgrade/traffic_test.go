@@ -73,7 +73,7 @@ func (c *calls) keep(stop context.Context, what string, do func(ctx context.Cont
 
 var errLapsed = errors.New("an all-clear is not clear")
 
-// traffic writes, lists and reads some all-clears at home. The partner gets writes too, which show how busy the machine is.
+// traffic writes, lists and reads some all-clears at home. The partner gets writes and lists too, which show how busy the machine is.
 func traffic(home, partner *network, writers [2]*crew, clear []string) (end func() (atHome, atPartner []call)) {
 	stop, cancel := context.WithCancel(home.Context())
 	var ours, theirs calls
@@ -97,6 +97,13 @@ func traffic(home, partner *network, writers [2]*crew, clear []string) (end func
 	running.Go(func() {
 		ours.keep(stop, "a list", func(ctx context.Context, turn int) error {
 			_, err := readers[turn%len(readers)].Contested(ctx)
+			return err
+		})
+	})
+	abroad := partner.client(partner.OperatorToken())
+	running.Go(func() {
+		theirs.keep(stop, "a list", func(ctx context.Context, _ int) error {
+			_, err := abroad.Contested(ctx)
 			return err
 		})
 	})
