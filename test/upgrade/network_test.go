@@ -149,7 +149,7 @@ func (n *network) client(token string, urls ...string) *client.Client {
 }
 
 func (n *network) crew(name string) *crew {
-	levels := treaty.ExampleLevels(n.Network.Name())
+	levels := treaty.ExampleLevels(n.Name())
 	token := must(n.client(n.OperatorToken()).Enrol(n.Context(), client.Enrolment{Name: name, Authority: "Roads", Level: levels[len(levels)-1]}))(n.T)
 	return &crew{Client: n.client(token)}
 }

@@ -74,7 +74,7 @@ func (c *calls) keep(stop context.Context, what string, do func(ctx context.Cont
 var errLapsed = errors.New("an all-clear is not clear")
 
 // traffic writes, lists and reads some all-clears at home. The partner gets writes and lists too, which show how busy the machine is.
-func traffic(home, partner *network, writers [2]*crew, clear []string) (end func() (atHome, atPartner []call)) {
+func traffic(home, partner *network, writers [2]*crew, allClear []string) (end func() (atHome, atPartner []call)) {
 	stop, cancel := context.WithCancel(home.Context())
 	var ours, theirs calls
 	var running sync.WaitGroup
@@ -109,7 +109,7 @@ func traffic(home, partner *network, writers [2]*crew, clear []string) (end func
 	})
 	running.Go(func() {
 		ours.keep(stop, "a read", func(ctx context.Context, turn int) error {
-			fact, err := readers[turn%len(readers)].Fact(ctx, clear[turn%len(clear)], "status")
+			fact, err := readers[turn%len(readers)].Fact(ctx, allClear[turn%len(allClear)], "status")
 			if err == nil && !fact.Clear {
 				err = fmt.Errorf("%w: %+v", errLapsed, fact)
 			}

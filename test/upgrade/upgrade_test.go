@@ -66,7 +66,7 @@ func TestANetworkIsUpgradedOneNodeAtATime(t *testing.T) {
 		operator, killed := s.home.client(s.home.OperatorToken()), s.home.stores[2]
 		var imported int64
 		labtest.Await(t, "the merge to begin", func() bool {
-			imported = int64(must(operator.Status(t.Context()))(t).Observations["tessaly"])
+			imported = must(operator.Status(t.Context()))(t).Observations["tessaly"]
 			return imported > 0
 		})
 		killed.stop(syscall.SIGKILL)
@@ -98,11 +98,11 @@ func begin(t *testing.T, old, next string, link linksim.Profile) *story {
 
 // traffic returns the function that ends it, and checks its calls.
 func (s *story) traffic() (end func(mayLapse bool)) {
-	clear := names("bridge/", 31)
-	check(s.T, s.writers[0].say(s.Context(), "open", append(clear, "spillway/1")...))
+	allClear := names("bridge/", 31)
+	check(s.T, s.writers[0].say(s.Context(), "open", append(allClear, "spillway/1")...))
 	operator := s.home.client(s.home.OperatorToken())
 	labtest.Await(s.T, "the new network to be confirmed", func() bool { return !must(operator.Status(s.Context()))(s.T).Unconfirmed })
-	stop := traffic(s.home, s.partner, s.writers, clear)
+	stop := traffic(s.home, s.partner, s.writers, allClear)
 	return func(mayLapse bool) {
 		atHome, atPartner := stop()
 		var slowest call
@@ -163,7 +163,7 @@ func (s *story) holdsEverything() {
 		var held []string
 		check(s.T, operator.Observations(s.Context(), func(o *client.Saved) error { held = append(held, o.Thing); return nil }))
 		if slices.Sort(held); !slices.Equal(held, confirmed) {
-			s.Errorf("%s holds %d reports, which are not the %d that were confirmed", n.Network.Name(), len(held), len(confirmed))
+			s.Errorf("%s holds %d reports, which are not the %d that were confirmed", n.Name(), len(held), len(confirmed))
 		}
 	}
 	if fact := must(s.partner.client(s.partner.OperatorToken()).Fact(s.Context(), "spillway/1", "status"))(s.T); fact.Status != "settled" {
