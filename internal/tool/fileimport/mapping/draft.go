@@ -156,7 +156,7 @@ func headerOf(name string, file []byte) (names []string, _ error) {
 		names = slices.DeleteFunc(about.Header, func(name string) bool { return name == "" })
 		least = max(least, len(names)) + 1
 	}
-	return names, nil
+	return names, nil //nolint:nilerr // the failure only shows that no row is wider
 }
 
 // fieldsOf returns the path of a JSON file's longest list of objects, and the paths of their values.
