@@ -148,8 +148,8 @@ func (n *network) client(token string, urls ...string) *client.Client {
 	return c
 }
 
-func (n *network) crew(name string) *crew {
+func (n *network) enrol(name, role string) *client.Client {
 	levels := treaty.ExampleLevels(n.Name())
-	token := must(n.client(n.OperatorToken()).Enrol(n.Context(), client.Enrolment{Name: name, Authority: "Roads", Level: levels[len(levels)-1]}))(n.T)
-	return &crew{Client: n.client(token)}
+	e := client.Enrolment{Name: name, Role: role, Authority: "Roads", Level: levels[len(levels)-1]}
+	return n.client(must(n.client(n.OperatorToken()).Enrol(n.Context(), e))(n.T))
 }

@@ -14,6 +14,8 @@ import (
 
 	"example.org/entente/client"
 	"example.org/entente/internal/base/version"
+	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/platform/trust"
 	"example.org/entente/internal/testkit/lab/labtest"
 	"example.org/entente/internal/testkit/linksim"
 )
@@ -35,6 +37,7 @@ func TestANetworkIsUpgradedOneNodeAtATime(t *testing.T) {
 		t.Parallel()
 		s := begin(t, old, next, linksim.Profile{})
 		s.link.Heal()
+		s.linkIDs()
 		end := s.traffic()
 		for _, m := range s.home.stores {
 			s.home.replace(m, next)
@@ -92,8 +95,24 @@ func begin(t *testing.T, old, next string, link linksim.Profile) *story {
 			check(t, os.WriteFile(filepath.Join(s.asFounded, m.name, file), must(os.ReadFile(filepath.Join(m.folder, file)))(t), 0o600))
 		}
 	}
-	s.writers = [2]*crew{s.home.crew("crew"), s.partner.crew("crew")}
+	s.writers = [2]*crew{{Client: s.home.enrol("crew", trust.RoleSource)}, {Client: s.partner.enrol("crew", trust.RoleSource)}}
 	return s
+}
+
+// linkIDs has both networks agree that some things have a second id, so that their claims must cross between stores of either program.
+func (s *story) linkIDs() {
+	var pairs [][]string
+	for _, thing := range append(names("bridge/", 10), "spillway/1") {
+		pairs = append(pairs, []string{thing, thing + "-theirs"})
+	}
+	for _, n := range []*network{s.home, s.partner} {
+		must(n.enrol("registrar", trust.RoleOfficer).Same(s.Context(), client.Statement{Say: "same", Pairs: pairs}))(s.T)
+	}
+	operator := s.home.client(s.home.OperatorToken())
+	labtest.Await(s.T, "the links to be agreed", func() bool {
+		agreed := slices.DeleteFunc(must(operator.Pairs(s.Context()))(s.T).Pairs, func(p answer.Pair) bool { return p.State != "agreed" })
+		return len(agreed) == len(pairs)
+	})
 }
 
 // traffic returns the function that ends it, and checks its calls.
@@ -156,12 +175,20 @@ func (s *story) holdsEverything() {
 	confirmed := slices.Sorted(slices.Values(slices.Concat(s.writers[0].saved, s.writers[1].saved)))
 	for _, n := range []*network{s.home, s.partner} {
 		operator := n.client(n.OperatorToken())
-		labtest.Await(s.T, "every report to cross", func() bool {
-			held := must(operator.Status(s.Context()))(s.T).Observations
-			return int(held["norvale"]+held["tessaly"]) >= len(confirmed)
-		})
 		var held []string
-		check(s.T, operator.Observations(s.Context(), func(o *client.Saved) error { held = append(held, o.Thing); return nil }))
+		labtest.Await(s.T, "every report to cross", func() bool {
+			if counts := must(operator.Status(s.Context()))(s.T).Observations; int(counts["norvale"]+counts["tessaly"]) < len(confirmed) {
+				return false
+			}
+			held = nil
+			check(s.T, operator.Observations(s.Context(), func(o *client.Saved) error {
+				if o.Attribute == "status" { // and not a link
+					held = append(held, o.Thing)
+				}
+				return nil
+			}))
+			return len(held) >= len(confirmed)
+		})
 		if slices.Sort(held); !slices.Equal(held, confirmed) {
 			s.Errorf("%s holds %d reports, which are not the %d that were confirmed", n.Name(), len(held), len(confirmed))
 		}
