@@ -32,7 +32,7 @@ func linkAt(path string) (link, error) {
 // chainOf returns the backups that a file adds to, from the full one, and then the file itself. It finds them in the file's
 // folder, under any names. If one is missing it fails, and returns those that follow the gap. Any other file is a chain by itself.
 func chainOf(path string) ([]string, error) {
-	if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() {
+	if !isRegular(path) {
 		return []string{path}, nil // a pipe can be read only once
 	}
 	last, _ := linkAt(path) // its reader says what is wrong with it
@@ -62,7 +62,7 @@ func backupsIn(folders ...string) map[string]link {
 		entries, _ := os.ReadDir(folder) // what cannot be listed is missing
 		for _, entry := range entries {
 			path := filepath.Join(folder, entry.Name())
-			if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() || strings.HasPrefix(entry.Name(), ".") {
+			if !isRegular(path) || strings.HasPrefix(entry.Name(), ".") {
 				continue
 			}
 			if l, err := linkAt(path); err == nil {
@@ -93,6 +93,11 @@ func checkBase(base, file string) error {
 		}
 	}
 	return nil
+}
+
+func isRegular(path string) bool {
+	info, err := os.Stat(path)
+	return err == nil && info.Mode().IsRegular()
 }
 
 func isSameFile(a, b string) bool {
