@@ -6,9 +6,10 @@ import (
 	"example.org/entente/internal/format/apitypes"
 )
 
-// A watcher's word on one try of a feed, and how the watched feeds are doing.
 type (
-	Poll  = apitypes.Poll
+	// A Poll is a watcher's word on one try of a feed.
+	Poll = apitypes.Poll
+	// Feeds says how the watched feeds are doing.
 	Feeds = apitypes.Feeds
 )
 

@@ -9,12 +9,15 @@ import (
 	"example.org/entente/internal/format/apitypes"
 )
 
-// The two steps of a sign-in through the network's OpenID provider, and an entry of a store's audit log.
 type (
-	SignInStart   = apitypes.SignInStart
+	// A SignInStart begins a sign-in through the network's OpenID provider.
+	SignInStart = apitypes.SignInStart
+	// SignInStarted is the answer to one.
 	SignInStarted = apitypes.SignInStarted
-	SignInEnd     = apitypes.SignInEnd
-	AuditEntry    = apitypes.AuditEntry
+	// A SignInEnd finishes it, with what the provider sent back.
+	SignInEnd = apitypes.SignInEnd
+	// An AuditEntry is one line of a store's audit log.
+	AuditEntry = apitypes.AuditEntry
 )
 
 // StartSignIn returns where a person signs in. It needs no token.

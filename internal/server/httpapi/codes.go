@@ -14,12 +14,16 @@ import (
 // redemptionRate is how many codes one store will look up in a second, for callers without a token.
 const redemptionRate = 500
 
+// codeRoutes issues and redeems one-time codes.
+type codeRoutes struct{ *Server }
+
 func (s *Server) routeCodes() {
-	route(s, "POST /v1/codes", Operators, "Enrol many, and get a one-time code for each", s.issueCodes)
-	route(s, "POST /v1/codes/redeem", Anyone, "Trade a one-time code for a token", s.redeem)
+	h := codeRoutes{s}
+	route(s, "POST /v1/codes", Operators, "Enrol many, and get a one-time code for each", h.issueCodes)
+	route(s, "POST /v1/codes/redeem", Anyone, "Trade a one-time code for a token", h.redeem)
 }
 
-func (s *Server) issueCodes(ctx context.Context, in *body[apitypes.Enrolments]) (out apitypes.Codes, err error) {
+func (s codeRoutes) issueCodes(ctx context.Context, in *body[apitypes.Enrolments]) (out apitypes.Codes, err error) {
 	enrolled, refusals, err := s.enrol(ctx, in.Body.Sources, "", true)
 	if err != nil {
 		return out, err
@@ -40,7 +44,7 @@ func (s *Server) issueCodes(ctx context.Context, in *body[apitypes.Enrolments]) 
 	return out, nil
 }
 
-func (s *Server) redeem(ctx context.Context, in *stranger[apitypes.Redemption]) (none apitypes.Enrolled, _ error) {
+func (s codeRoutes) redeem(ctx context.Context, in *stranger[apitypes.Redemption]) (none apitypes.Enrolled, _ error) {
 	const shortestSecret = 16
 	if len(in.Body.Secret) < shortestSecret {
 		return none, problem(http.StatusBadRequest, "secret: must be at least %d random characters", shortestSecret)
@@ -67,6 +71,6 @@ func (s *Server) redeem(ctx context.Context, in *stranger[apitypes.Redemption]) 
 		if err := screenOfficers(ctx, []trust.Claims{c}, refusals, in.Body.Secret, s.roster.Bear); err != nil || refusals[0] != nil {
 			return none, cmp.Or(err, refusals[0])
 		}
-		return tokenFor(ctx, s, c, in.Body.Secret)
+		return tokenFor(ctx, s.Server, c, in.Body.Secret)
 	}
 }

@@ -10,16 +10,20 @@ import (
 	"example.org/entente/internal/platform/trust"
 )
 
+// feedRoutes hears from the watchers of feeds.
+type feedRoutes struct{ *Server }
+
 func (s *Server) routeFeeds() {
-	route(s, "POST /v1/feeds", Importers, "Say how a poll of a watched feed went", s.notePoll)
+	h := feedRoutes{s}
+	route(s, "POST /v1/feeds", Importers, "Say how a poll of a watched feed went", h.notePoll)
 	route(s, "GET /v1/feeds", Readers.Reading(Refuses), "List the watched feeds", func(ctx context.Context, _ *struct{}) (out apitypes.Feeds, err error) {
 		out.Feeds, err = s.Feeds.List(ctx, false)
 		return out, err
 	})
-	route(s, "POST /v1/feeds/forget", Operators, "Expect no more of a feed", s.forgetFeed)
+	route(s, "POST /v1/feeds/forget", Operators, "Expect no more of a feed", h.forgetFeed)
 }
 
-func (s *Server) notePoll(ctx context.Context, in *body[apitypes.Poll]) (apitypes.FeedName, error) {
+func (s feedRoutes) notePoll(ctx context.Context, in *body[apitypes.Poll]) (apitypes.FeedName, error) {
 	p := in.Body
 	if err := intake.CheckName("feed", p.Feed, intake.MaxName); err != nil {
 		return apitypes.FeedName{}, err
@@ -30,7 +34,7 @@ func (s *Server) notePoll(ctx context.Context, in *body[apitypes.Poll]) (apitype
 	return apitypes.FeedName{Feed: p.Feed}, s.Feeds.Note(ctx, ctx.Value(claimsKey{}).(trust.Claims).Name, p)
 }
 
-func (s *Server) forgetFeed(ctx context.Context, in *body[apitypes.FeedName]) (apitypes.FeedName, error) {
+func (s feedRoutes) forgetFeed(ctx context.Context, in *body[apitypes.FeedName]) (apitypes.FeedName, error) {
 	found, err := s.Feeds.Forget(ctx, in.Body.Feed)
 	if err == nil && !found {
 		err = problem(http.StatusNotFound, "feed: nobody watches %.200q", in.Body.Feed)

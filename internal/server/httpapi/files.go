@@ -25,17 +25,21 @@ const (
 	maxProv     = 50_000
 )
 
+// fileRoutes writes exports, bundles and lineages.
+type fileRoutes struct{ *Server }
+
 func (s *Server) routeFiles() {
+	h := fileRoutes{s}
 	s.routeWebMap()
-	described := routeStream(s, "GET /v1/export", Readers, "Stream every fact as CSV or GeoJSON", s.exportFacts, tabular.CSVType, tabular.GeoJSONType)
+	described := routeStream(s, "GET /v1/export", Readers, "Stream every fact as CSV or GeoJSON", h.exportFacts, tabular.CSVType, tabular.GeoJSONType)
 	described.Headers = map[string]*huma.Param{answer.FreshnessHeader: freshnessHeader, answer.WarningHeader: {
 		Description: "One for each part of the filter that no fact passes, and for what is left out as home-only.", Schema: &huma.Schema{Type: "string"},
 	}}
 	leftOut := map[string]*huma.Param{answer.WarningHeader: {
 		Description: "Says that home-only reports are left out, and whether they change a verdict. The file does not.", Schema: &huma.Schema{Type: "string"},
 	}}
-	routeStream(s, "GET /v1/evidence", Readers, "Get a thing's signed evidence bundle", s.evidence, jsonType).Headers = leftOut
-	routeStream(s, "GET /v1/prov", Readers, "Get a thing's lineage as W3C PROV-JSON", s.prov, jsonType).Headers = leftOut
+	routeStream(s, "GET /v1/evidence", Readers, "Get a thing's signed evidence bundle", h.evidence, jsonType).Headers = leftOut
+	routeStream(s, "GET /v1/prov", Readers, "Get a thing's lineage as W3C PROV-JSON", h.prov, jsonType).Headers = leftOut
 }
 
 type factsFileQuery struct {
@@ -47,7 +51,7 @@ type factsFileQuery struct {
 	StaleParam
 }
 
-func (s *Server) exportFacts(ctx context.Context, out *stream, in *factsFileQuery) error {
+func (s fileRoutes) exportFacts(ctx context.Context, out *stream, in *factsFileQuery) error {
 	start := tabular.NewCSV
 	if in.Format == "geojson" {
 		start = tabular.NewGeoJSON
@@ -94,7 +98,7 @@ type caseQuery struct {
 }
 
 // renderCase writes the case of a thing, found under the name where its reports were saved.
-func (s *Server) renderCase(ctx context.Context, out *stream, in *caseQuery, most int, render func(*evidence.Case) ([]byte, error)) error {
+func (s fileRoutes) renderCase(ctx context.Context, out *stream, in *caseQuery, most int, render func(*evidence.Case) ([]byte, error)) error {
 	if err := intake.CheckThing(in.Thing); err != nil {
 		return err
 	}
@@ -124,7 +128,7 @@ func (s *Server) renderCase(ctx context.Context, out *stream, in *caseQuery, mos
 }
 
 // caseOf judges a thing from its receipts, so that verdicts and records agree whatever is written meanwhile.
-func (s *Server) caseOf(ctx context.Context, in *caseQuery, most int) (*evidence.Case, error) {
+func (s fileRoutes) caseOf(ctx context.Context, in *caseQuery, most int) (*evidence.Case, error) {
 	if !in.KnownAt.IsZero() {
 		return s.caseKnownAt(ctx, in, most)
 	}
@@ -167,10 +171,10 @@ func judgeCase(state *metadata.State, at evidence.Moment, in *caseQuery, receipt
 	return c, nil
 }
 
-func (s *Server) evidence(ctx context.Context, out *stream, in *caseQuery) error {
+func (s fileRoutes) evidence(ctx context.Context, out *stream, in *caseQuery) error {
 	return s.renderCase(ctx, out, in, maxEvidence, func(c *evidence.Case) ([]byte, error) { return c.Bundle(s.Identity) })
 }
 
-func (s *Server) prov(ctx context.Context, out *stream, in *caseQuery) error {
+func (s fileRoutes) prov(ctx context.Context, out *stream, in *caseQuery) error {
 	return s.renderCase(ctx, out, in, maxProv, func(c *evidence.Case) ([]byte, error) { return json.Marshal(c.Prov()) })
 }

@@ -22,13 +22,17 @@ import (
 // signInRate is how many steps of sign-ins one store takes to the provider in a second.
 const signInRate = 50
 
+// signOnRoutes lets people sign in.
+type signOnRoutes struct{ *Server }
+
 func (s *Server) routeSignOn() {
-	route(s, "GET /v1/sign-on", Anyone.Reading(OwnView), "Say whether people can sign in through a provider", s.signOn)
-	route(s, "POST /v1/sign-on/start", Anyone.Reading(OwnView), "Get the address at which a person signs in", s.startSignIn)
-	route(s, "POST /v1/sign-on/finish", Anyone, "Trade the provider's code for a shift's token", s.finishSignIn)
+	h := signOnRoutes{s}
+	route(s, "GET /v1/sign-on", Anyone.Reading(OwnView), "Say whether people can sign in through a provider", h.signOn)
+	route(s, "POST /v1/sign-on/start", Anyone.Reading(OwnView), "Get the address at which a person signs in", h.startSignIn)
+	route(s, "POST /v1/sign-on/finish", Anyone, "Trade the provider's code for a shift's token", h.finishSignIn)
 }
 
-func (s *Server) signOn(context.Context, *struct{}) (out apitypes.SignOn, _ error) {
+func (s signOnRoutes) signOn(context.Context, *struct{}) (out apitypes.SignOn, _ error) {
 	if t := metadata.SignOn(s.Board.State()); t != nil {
 		u, _ := url.Parse(t.Issuer) // it was checked
 		out.Provider = u.Host
@@ -49,7 +53,7 @@ func (r *stranger[T]) Resolve(ctx huma.Context) []error {
 }
 
 // tableFor returns the table in force, once it is a stranger's turn to have the provider called.
-func (s *Server) tableFor(ctx context.Context, address string, in apitypes.SignInStart) (*signon.Table, error) {
+func (s signOnRoutes) tableFor(ctx context.Context, address string, in apitypes.SignInStart) (*signon.Table, error) {
 	t := metadata.SignOn(s.Board.State())
 	if t == nil {
 		return nil, problem(http.StatusNotFound, "this network has no sign-on; ask an operator for a token")
@@ -71,7 +75,7 @@ func providersProblem(err error) error {
 	return problem(http.StatusBadGateway, "the provider cannot be used just now, though tokens go on working: %v", err)
 }
 
-func (s *Server) startSignIn(ctx context.Context, in *stranger[apitypes.SignInStart]) (out apitypes.SignInStarted, _ error) {
+func (s signOnRoutes) startSignIn(ctx context.Context, in *stranger[apitypes.SignInStart]) (out apitypes.SignInStarted, _ error) {
 	t, err := s.tableFor(ctx, in.address, in.Body)
 	if err != nil {
 		return out, err
@@ -82,7 +86,7 @@ func (s *Server) startSignIn(ctx context.Context, in *stranger[apitypes.SignInSt
 	return out, nil
 }
 
-func (s *Server) finishSignIn(ctx context.Context, in *stranger[apitypes.SignInEnd]) (none apitypes.Enrolled, _ error) {
+func (s signOnRoutes) finishSignIn(ctx context.Context, in *stranger[apitypes.SignInEnd]) (none apitypes.Enrolled, _ error) {
 	t, err := s.tableFor(ctx, in.address, in.Body.SignInStart)
 	if err != nil {
 		return none, err
@@ -108,11 +112,11 @@ func (s *Server) finishSignIn(ctx context.Context, in *stranger[apitypes.SignInE
 		return none, err
 	}
 	noteCaller(ctx, "", c, nil)
-	return tokenFor(ctx, s, c, "")
+	return tokenFor(ctx, s.Server, c, "")
 }
 
 // admitPerson enrols a person with a group's standing, and returns the claims for one shift.
-func (s *Server) admitPerson(ctx context.Context, t *signon.Table, p provider.Person, g signon.Group) (c trust.Claims, _ error) {
+func (s signOnRoutes) admitPerson(ctx context.Context, t *signon.Table, p provider.Person, g signon.Group) (c trust.Claims, _ error) {
 	first, err := s.roster.NameOf(ctx, p.Subject)
 	if err != nil {
 		return c, err

@@ -17,13 +17,17 @@ import (
 	"example.org/entente/internal/service/enrolment"
 )
 
+// sourceRoutes enrols, lists and ends sources.
+type sourceRoutes struct{ *Server }
+
 func (s *Server) routeSources() {
-	route(s, "POST /v1/sources", Operators, "Enrol a source or reader", s.enrolOne)
-	route(s, "POST /v1/sources/bulk", Operators, "Enrol many", s.enrolMany)
-	route(s, "GET /v1/sources", Operators.Reading(Refuses), "List enrolments", s.listSources)
-	route(s, "POST /v1/revocations", Operators, "Revoke a source or reader", s.revoke)
-	route(s, "POST /v1/retirements", Operators, "End a name's tokens, and keep its reports", s.retire)
-	route(s, "GET /v1/accounts", Operators.Reading(OwnView), "Read what each other network uses of this store", s.accounts)
+	h := sourceRoutes{s}
+	route(s, "POST /v1/sources", Operators, "Enrol a source or reader", h.enrolOne)
+	route(s, "POST /v1/sources/bulk", Operators, "Enrol many", h.enrolMany)
+	route(s, "GET /v1/sources", Operators.Reading(Refuses), "List enrolments", h.listSources)
+	route(s, "POST /v1/revocations", Operators, "Revoke a source or reader", h.revoke)
+	route(s, "POST /v1/retirements", Operators, "End a name's tokens, and keep its reports", h.retire)
+	route(s, "GET /v1/accounts", Operators.Reading(OwnView), "Read what each other network uses of this store", h.accounts)
 	route(s, "GET /v1/me", Members.Reading(OwnView), "Read what the token says of its holder", func(ctx context.Context, _ *struct{}) (apitypes.Member, error) {
 		c := ctx.Value(claimsKey{}).(trust.Claims)
 		return apitypes.Member{Network: s.Identity.Network, Source: s.sourceOf(c), EndsIn: s.secondsLeft(c)}, nil
@@ -123,20 +127,20 @@ func unrefused(all []trust.Claims, refusals []error) (some []trust.Claims, place
 	return some, places
 }
 
-func (s *Server) enrolOne(ctx context.Context, in *body[apitypes.Enrolling]) (apitypes.Enrolled, error) {
+func (s sourceRoutes) enrolOne(ctx context.Context, in *body[apitypes.Enrolling]) (apitypes.Enrolled, error) {
 	enrolled, refusals, err := s.enrol(ctx, []apitypes.Enrolment{in.Body.Enrolment}, in.Body.Request, false)
 	if err != nil || refusals[0] != nil {
 		return apitypes.Enrolled{}, cmp.Or(err, cmp.Or(refusals...))
 	}
-	return tokenFor(ctx, s, enrolled[0], in.Body.Request)
+	return tokenFor(ctx, s.Server, enrolled[0], in.Body.Request)
 }
 
-func (s *Server) enrolMany(ctx context.Context, in *body[apitypes.Enrolments]) (out apitypes.EnrolledList, err error) {
+func (s sourceRoutes) enrolMany(ctx context.Context, in *body[apitypes.Enrolments]) (out apitypes.EnrolledList, err error) {
 	enrolled, refusals, err := s.enrol(ctx, in.Body.Sources, in.Body.Request, false)
 	if err != nil {
 		return out, err
 	}
-	tokens, err := tokensFor(ctx, s, enrolled, in.Body.Request)
+	tokens, err := tokensFor(ctx, s.Server, enrolled, in.Body.Request)
 	if err != nil {
 		return out, err
 	}
@@ -156,7 +160,7 @@ type sourcesQuery struct {
 	Limit int    `query:"limit" default:"1000" minimum:"1" maximum:"10000"`
 }
 
-func (s *Server) listSources(ctx context.Context, in *sourcesQuery) (apitypes.SourcePage, error) {
+func (s sourceRoutes) listSources(ctx context.Context, in *sourcesQuery) (apitypes.SourcePage, error) {
 	page := apitypes.SourcePage{Sources: []apitypes.Source{}}
 	found, err := s.roster.List(ctx, in.After, in.Limit+1)
 	if len(found) > in.Limit {
@@ -186,7 +190,7 @@ func tokensMayBeUnlisted(state *metadata.State) bool {
 
 // end does something to an enrolled name, and returns it as it then stands. With anyName, or
 // where tokensMayBeUnlisted, any name will do, and one not found has no role.
-func (s *Server) end(ctx context.Context, name string, anyName bool, act func(enrolment.Enrolment) error) (apitypes.Source, error) {
+func (s sourceRoutes) end(ctx context.Context, name string, anyName bool, act func(enrolment.Enrolment) error) (apitypes.Source, error) {
 	if err := intake.CheckName("name", name, intake.MaxName); err != nil {
 		return apitypes.Source{}, err
 	}
@@ -204,7 +208,7 @@ func (s *Server) end(ctx context.Context, name string, anyName bool, act func(en
 	return s.sourceOf(e.Standings[0]), err
 }
 
-func (s *Server) revoke(ctx context.Context, in *body[apitypes.Revocation]) (apitypes.Source, error) {
+func (s sourceRoutes) revoke(ctx context.Context, in *body[apitypes.Revocation]) (apitypes.Source, error) {
 	return s.end(ctx, in.Body.Name, in.Body.Disclose, func(e enrolment.Enrolment) error {
 		err := s.Store.Revoke(ctx, e.Name, e.Reports, in.Body.Disclose)
 		if errors.Is(err, metadata.ErrBudget) {
@@ -214,13 +218,13 @@ func (s *Server) revoke(ctx context.Context, in *body[apitypes.Revocation]) (api
 	})
 }
 
-func (s *Server) retire(ctx context.Context, in *body[apitypes.Retirement]) (apitypes.Source, error) {
+func (s sourceRoutes) retire(ctx context.Context, in *body[apitypes.Retirement]) (apitypes.Source, error) {
 	return s.end(ctx, in.Body.Name, false, func(e enrolment.Enrolment) error {
 		return s.Board.Publish(ctx, metadata.NewSourceRetirement(s.Identity, e.Name))
 	})
 }
 
-func (s *Server) accounts(context.Context, *struct{}) (apitypes.Accounts, error) {
+func (s sourceRoutes) accounts(context.Context, *struct{}) (apitypes.Accounts, error) {
 	out := apitypes.Accounts{Store: s.Identity.Node, Accounts: map[string]apitypes.Account{}}
 	for _, origin := range s.Board.State().Others() {
 		a := s.Store.Account(origin)

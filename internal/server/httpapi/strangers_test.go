@@ -12,7 +12,7 @@ import (
 // checkStrangers pins what a foreign page may call, and where a crew and a source differ.
 func (s site) checkStrangers(t *testing.T, routes []string) {
 	forAnyPage := []string{"/v1/codes/redeem", "/v1/export", "/v1/map", "/v1/me", "/v1/observations", "/v1/places", "/v1/time", "/v1/vocabulary"}
-	forImporters := []string{"GET /v1/reported/feed", "POST /v1/loads", "POST /v1/snapshots"}
+	forImporters := []string{"GET /v1/reported/feed", "POST /v1/feeds", "POST /v1/loads", "POST /v1/snapshots"}
 	enrolment := s.enrolmentOf("stranger-crew")
 	enrolment.Role = trust.RoleCrew
 	crew, err := s.operator.Enrol(t.Context(), enrolment)
