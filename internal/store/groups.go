@@ -2,11 +2,13 @@ package store
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 
 	"example.org/entente/internal/federation/freshness"
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/platform/rpc"
 )
 
 // Groups are judged from the store's own partitions as they stand. The list that shows them passes one barrier for them all, and at its
@@ -99,13 +101,16 @@ func (q Query[Req, Resp]) ForGroups(ctx context.Context, s *Store, began Freshne
 	var responses []Resp
 	if here := slices.DeleteFunc(slices.Clone(parts), func(p record.Partition) bool { return !IsNear(ctx, p) }); len(here) > 0 {
 		reply, err := q.answerer(s)(ctx, queryRequest[Req]{Partitions: here, Stale: true, Policy: began.PolicyVersion, Request: req})
-		if err == nil && len(reply.Unready) == 0 {
+		if err == nil && len(reply.Unready) == 0 && (cutOf(ctx) == nil || reply.Policy == began.PolicyVersion) {
 			responses, parts = append(responses, reply.Response), slices.DeleteFunc(slices.Clone(parts), func(p record.Partition) bool { return IsNear(ctx, p) })
 		}
 	}
 	if len(parts) == 0 {
 		return responses, nil
 	}
-	far, _, err := q.Continue(ctx, s, began, parts, req)
+	far, fresh, err := q.Continue(ctx, s, began, parts, req)
+	if err == nil && cutOf(ctx) != nil && fresh.PolicyVersion != began.PolicyVersion {
+		err = fmt.Errorf("%w: another store has judged its groups under another policy", rpc.ErrUnavailable)
+	}
 	return append(responses, far...), err
 }

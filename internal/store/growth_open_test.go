@@ -160,7 +160,7 @@ func TestManyTwinsAreReadAPartAtATime(t *testing.T) {
 }
 
 func asksAfterIDs(r *http.Request) bool {
-	return strings.HasSuffix(r.URL.Path, "query/members") || strings.HasSuffix(r.URL.Path, "query/parcel")
+	return strings.HasSuffix(r.URL.Path, "query/members") || strings.HasSuffix(r.URL.Path, "query/guests")
 }
 
 type countedBody struct {

@@ -13,7 +13,7 @@ import (
 	"example.org/entente/internal/platform/budget"
 )
 
-func TestAListDuringAMirrorsBatchesShowsAllThatWasSavedBeforeIt(t *testing.T) {
+func TestAListDuringALongRoundShowsAllThatWasSavedBeforeIt(t *testing.T) {
 	t.Parallel()
 	const pairs, readers = 8000, 20 // several batches, in so little memory
 	for seed := range *linkSeeds {

@@ -15,7 +15,7 @@ import (
 )
 
 // A replica whose disk is slow passes reads on, as one does that is behind in a merge.
-func TestAMirrorReadsItsOwnPartitionsWhileItsStorePassesReadsOn(t *testing.T) {
+func TestGuestsComeFromOwnPartitionsWhileAStorePassesReadsOn(t *testing.T) {
 	t.Parallel()
 	const pairs = 16
 	for seed := range *linkSeeds {

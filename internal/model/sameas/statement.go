@@ -71,6 +71,12 @@ func cutKind(thing string) (kindAndSlash, id string) {
 	return thing[:n], thing[n:]
 }
 
+// WithoutKind returns what follows the kind of an id, as a link attribute spells it.
+func WithoutKind(thing string) string {
+	_, id := cutKind(thing)
+	return id
+}
+
 // Check says why two ids cannot be a pair.
 func Check(a, b string) error {
 	kindA, idA := cutKind(a)

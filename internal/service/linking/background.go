@@ -14,8 +14,10 @@ import (
 func (s *Service) Run(ctx context.Context) {
 	defer func() {
 		s.stop()
-		s.turn <- struct{}{} // a reader's work may be going on
-		<-s.turn
+		for _, t := range [...]turn{s.rows.turn, s.claims.turn} { // a reader's work may be going on
+			t <- struct{}{}
+			<-t
+		}
 	}()
 	const leastRest, restAfterFailure, mostRest = 2 * time.Second, 15 * time.Second, 2 * time.Minute
 	for rest := leastRest; host.Sleep(ctx, rest); {
@@ -30,20 +32,19 @@ func (s *Service) Run(ctx context.Context) {
 
 // judgeWhatIsDue is a list of this store's partitions that reads nothing.
 func (s *Service) judgeWhatIsDue(ctx context.Context) error {
-	var due []record.Partition
+	var held []record.Partition
+	due := false
 	for shard := range s.store.Held() {
-		if shard.Picture.GroupsDue() {
-			due = append(due, shard.Partition)
-		}
+		held, due = append(held, shard.Partition), due || shard.Picture.GroupsDue()
 	}
-	if len(due) == 0 || store.TakesBacklog(s.store) {
+	if !due || store.TakesBacklog(s.store) {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, 5*time.Minute)
 	defer cancel()
 	ctx, _, err := s.Grouped(ctx, nil, false)
 	if err == nil {
-		_, _, err = judgedQuery.Ask(ctx, s.store, due, false, struct{}{})
+		_, _, err = judgedQuery.Ask(ctx, s.store, held, false, struct{}{})
 	}
 	return err
 }

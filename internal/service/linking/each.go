@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -36,7 +37,7 @@ func (all byPartition[T]) ShowsHomeOnly() bool {
 }
 
 // workers is how many goroutines share one piece of work. Half the cores are left for writes and short reads.
-func workers() int { return max(1, runtime.GOMAXPROCS(0)/2) }
+var workers = sync.OnceValue(func() int { return max(1, runtime.GOMAXPROCS(0)/2) })
 
 // workGroup returns a group that runs no more than that at once.
 func workGroup() *errgroup.Group {
@@ -65,6 +66,18 @@ func inShares(n, shares int, work func(share, from, to int)) {
 	}
 }
 
+// inTeam has some workers share the partitions. It returns the first error, once each partition has had its work.
+func inTeam(work func(worker int, p record.Partition) error) error {
+	var taken atomic.Int32
+	errs := make([]error, workers())
+	inShares(len(errs), len(errs), func(worker, _, _ int) {
+		for p := taken.Add(1); p <= record.Partitions; p = taken.Add(1) {
+			errs[worker] = cmp.Or(errs[worker], work(worker, record.Partition(p-1)))
+		}
+	})
+	return cmp.Or(errs...)
+}
+
 // eachPartition returns a query that answers each partition's question by itself.
 func eachPartition[Q, A any](name string, answer func(context.Context, store.Shard, Q) (A, error)) store.Query[byPartition[Q], byPartition[A]] {
 	return store.Query[byPartition[Q], byPartition[A]]{
@@ -87,12 +100,12 @@ func eachPartition[Q, A any](name string, answer func(context.Context, store.Sha
 	}
 }
 
-// ask puts a mirror's question to each of its partitions. Other stores must bear out the points with which the list began.
+// ask puts a round's question to each of its partitions. Other stores must bear out the points with which the list began.
 func ask[Q, A any](ctx context.Context, s *store.Store, q store.Query[byPartition[Q], byPartition[A]], began answer.Freshness, asked byPartition[Q]) (byPartition[A], error) {
 	if len(asked) == 0 || ctx.Err() != nil {
 		return nil, ctx.Err()
 	}
-	ctx, cancel := context.WithTimeout(ctx, 30*time.Second) // a mirror's work outlasts its reader
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Minute) // a round outlasts its reader, and the callee may have many hosts to judge
 	defer cancel()
 	replies, err := q.ForGroups(ctx, s, began, asked.partitions(), asked)
 	return joined(replies), err

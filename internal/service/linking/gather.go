@@ -28,8 +28,8 @@ type Gathering struct {
 	Fresh answer.Freshness
 	Stale bool // an answer without a majority will do
 
-	mirror *answer.Freshness // that of the list, if it is for one
-	load   load
+	list *answer.Freshness // that of the list, if it is for one
+	load load
 }
 
 // NewMembers returns none, for a Gathering. That is judged at the time when it has been gathered.
@@ -54,7 +54,7 @@ func (s *Service) Gather(ctx context.Context, g *Gathering, ids ...string) (miss
 			}
 		}
 		missing := sorted(next)
-		if g.mirror == nil && !g.Wanted.IfLinked { // a list has seen to it
+		if g.list == nil && !g.Wanted.IfLinked { // a list has seen to it
 			missed = cmp.Or(missed, s.speller.AwaitIndexed(ctx, slices.Sorted(maps.Keys(missing)), g.Stale))
 		}
 		if err := s.fetch(ctx, g, missing, wanted); errors.Is(err, errTooLarge) {
@@ -69,7 +69,7 @@ func (s *Service) Gather(ctx context.Context, g *Gathering, ids ...string) (miss
 }
 
 // judges reports whether facts will be judged. Former links are then followed too, since a ruling outlasts its link.
-func (g *Gathering) judges() bool { return g.mirror != nil || !g.Wanted.None }
+func (g *Gathering) judges() bool { return g.list != nil || !g.Wanted.None }
 
 // unfinished is Members.Unfinished, on several cores.
 func (g *Gathering) unfinished(ids []string) (unfinished, missing []string) {
@@ -92,11 +92,11 @@ func (s *Service) fetch(ctx context.Context, g *Gathering, ids byPartition[[]str
 // fetchFirst adds the members of each partition's first ids, and removes those.
 func (s *Service) fetchFirst(ctx context.Context, g *Gathering, ids byPartition[[]string], wanted picture.Wanted) error {
 	asked, began := byPartition[membersAsk]{}, answer.Freshness{Stale: g.Stale, PolicyVersion: g.Fresh.PolicyVersion}
-	if g.mirror != nil {
-		began = *g.mirror
+	if g.list != nil {
+		began = *g.list
 	}
 	for p, some := range ids {
-		asked[p] = membersAsk{some[:min(len(some), roundIDs/len(ids))], wanted, g.load.round() / len(ids), g.mirror != nil}
+		asked[p] = membersAsk{some[:min(len(some), roundIDs/len(ids))], wanted, g.load.round() / len(ids), g.list != nil}
 	}
 	replies, fresh, err := s.membersQuery().Continue(ctx, s.store, began, asked.partitions(), asked)
 	if err == nil {
@@ -141,26 +141,26 @@ func lower(own, other answer.Freshness, both func(own, other imports) (imports, 
 }
 
 type membersAsk struct {
-	IDs    []string
-	Wanted picture.Wanted
-	Room   int
-	Mirror bool
+	IDs     []string
+	Wanted  picture.Wanted
+	Room    int
+	ForList bool
 }
 
 type membersReply struct {
 	Members []*picture.Member
-	Mirror  bool
+	ForList bool
 }
 
-// ShowsHomeOnly implements store.Discreet. What a mirror takes in is shown only by a list, which says for itself.
+// ShowsHomeOnly implements store.Discreet. What is gathered for a list is shown only by that, which says for itself.
 func (r membersReply) ShowsHomeOnly() bool {
-	return !r.Mirror && slices.ContainsFunc(r.Members, func(m *picture.Member) bool { return m.HomeOnly })
+	return !r.ForList && slices.ContainsFunc(r.Members, func(m *picture.Member) bool { return m.HomeOnly })
 }
 
 func (s *Service) membersQuery() store.Query[byPartition[membersAsk], byPartition[membersReply]] {
 	return eachPartition("members", func(ctx context.Context, shard store.Shard, ask membersAsk) (membersReply, error) {
 		members, err := s.Members(ctx, shard, ask.IDs, ask.Wanted, ask.Room)
-		return membersReply{members, ask.Mirror}, err
+		return membersReply{members, ask.ForList}, err
 	})
 }
 

@@ -21,7 +21,7 @@ type vetting struct {
 	mu     sync.Mutex
 	marks  [record.Partitions]picture.Watermark // the twins of all earlier rows have been asked after
 	twins  [record.Partitions]uint64            // as in a version
-	news   [record.Partitions]bool              // the follower has yet to hear of those
+	news   [record.Partitions]bool              // the twinTable has yet to hear of those
 	times  uint64                               // how often there has been news
 	some   bool                                 // some partition has twins
 	groups bool                                 // or any group
@@ -32,6 +32,13 @@ func (s *Service) Hold(ctx context.Context, shards []store.Shard, packed []byte,
 	var c cut
 	if err := wire.Unmarshal(packed, &c); err != nil {
 		return err
+	}
+	if c.HostsOnly { // whoever shows those rows has seen to their twins
+		ctx, err := open()
+		if err == nil {
+			_, err = s.catchUp(ctx, shards, c, nil)
+		}
+		return outOfDate(err)
 	}
 	if err := s.vet(ctx, &c, shards, (*picture.Partition).Hold); err != nil {
 		return outOfDate(err)
@@ -45,21 +52,19 @@ func (s *Service) Hold(ctx context.Context, shards []store.Shard, packed []byte,
 	}
 	// What is held with the groups may have newer rows, and those need the same care. It is held again only if they have twins.
 	for h := new(holding); ; {
-		fresh, err := s.catchUpAndHold(ctx, shards, c, h)
+		learnt := s.vetting.learnt()
+		fresh, err := s.catchUp(ctx, shards, c, h)
 		if err == nil && len(fresh) > 0 {
 			err = s.vet(ctx, &c, fresh, func(*picture.Partition) {})
 		}
-		if err != nil || len(fresh) == 0 || s.vetting.learnt() == h.learnt {
+		if err != nil || len(fresh) == 0 || s.vetting.learnt() == learnt {
 			return outOfDate(err)
 		}
 	}
 }
 
-// A holding says what was known of twins when a read's shards were last held.
-type holding struct {
-	learnt uint64                    // see vetting
-	stirs  [record.Partitions]uint64 // one more than each partition's, or zero
-}
+// A holding has, for each partition that a read has held, one more than its twinTable's stirs then.
+type holding [record.Partitions]uint64
 
 // vet prepares each of some shards, and then brings into a cut their versions, and those of the partitions that may know of their twins.
 func (s *Service) vet(ctx context.Context, c *cut, shards []store.Shard, prepare func(*picture.Partition)) error {
@@ -68,7 +73,7 @@ func (s *Service) vet(ctx context.Context, c *cut, shards []store.Shard, prepare
 		g.Go(host.Contained(func() (err error) {
 			prepare(shard.Picture)
 			if c.Versions[shard.Partition], err = s.versionOf(ctx, shard); c.Versions[shard.Partition].Odd {
-				touched[i] = shard.Picture.Touched(s.vetting.mark(shard.Partition))
+				touched[i] = shard.Picture.OddSince(s.vetting.mark(shard.Partition))
 			}
 			return err
 		}))

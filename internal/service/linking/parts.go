@@ -47,7 +47,7 @@ func (p *pace) heed(count int, l load, err error) error {
 // inParts gives work all of some items, a part at a time, with a new Gathering in which heavy ids are abridged. Work must Gather before it does anything else.
 func inParts[T any](s *Service, items []T, begin func(count int) *Gathering, work func(g *Gathering, part []T) error) error {
 	const share = 32 // several may be at work
-	for p := paceFor(idsAtOnce/4, int(min(s.store.Budget.Limit()/share, roundBytes))); len(items) > 0; {
+	for p := paceFor(4<<10, int(min(s.store.Budget.Limit()/share, roundBytes))); len(items) > 0; {
 		count := min(p.atOnce, len(items))
 		g := begin(count)
 		g.load, g.Wanted.Brief = p.loadOf(count), true

@@ -14,7 +14,7 @@ func (s *Service) Compare(ctx context.Context, shard store.Shard, draft *verdict
 		return nil, 0, err
 	}
 	begin := func(count int) *Gathering {
-		return &Gathering{Members: s.NewMembers(shard.Picture.Policy(), 2*count), mirror: &answer.Freshness{Stale: stale}}
+		return &Gathering{Members: s.NewMembers(shard.Picture.Policy(), 2*count), list: &answer.Freshness{Stale: stale}}
 	}
 	err = inParts(s, ids, begin, func(now *Gathering, some []string) error {
 		if err := s.Gather(ctx, now, some...); err != nil {

@@ -17,7 +17,7 @@ import (
 	"example.org/entente/internal/store"
 )
 
-// A mirror knows only of the hazards that it has itself shown, and a follower of the change feed may have been shown others by another replica's.
+// A replica knows only of the hazards that its own groups have shown, and a follower of the change feed may have been shown others by another.
 // No bookmark says which, since a row rests on several partitions. But a verdict's value is some record's. So a hazard can have ended
 // only in a group that has changed since, and has a record of one.
 
@@ -34,6 +34,16 @@ const always = math.MinInt64
 
 func (p period) covers(q period) bool { return p.era == q.era && p.from <= q.from && q.to <= p.to }
 
+// A recollection is how far the changes in one partition have been recalled, and for which of the store's own. The others' rows may have been behind.
+type recollection struct {
+	period
+	held *[record.Partitions]*picture.Partition
+}
+
+func (r recollection) covers(wanted period, shards []store.Shard) bool {
+	return r.held != nil && r.period.covers(wanted) && !slices.ContainsFunc(shards, func(s store.Shard) bool { return r.held[s.Partition] == nil })
+}
+
 // periodOf returns that of some marks. It has always begun if more than records may have changed since.
 func periodOf(now *picture.Partition, era record.Era, marks []picture.Mark) period {
 	const rounding = 2000 // of a mark's clock, and between two stores' estimates
@@ -49,7 +59,7 @@ func periodOf(now *picture.Partition, era record.Era, marks []picture.Mark) peri
 	return p
 }
 
-// Recall has the mirrors, which have just caught up for a read of some shards, tell of each hazard that may have ended since
+// Recall has the groups, which have just caught up for a read of some shards, tell of each hazard that may have ended since
 // some marks of another picture. What it has done by the time that it fails stays done.
 func (s *Service) Recall(ctx context.Context, shards []store.Shard, marks []picture.Mark, stale bool) error {
 	learnt := s.vetting.learnt()
@@ -65,7 +75,7 @@ func (s *Service) Recall(ctx context.Context, shards []store.Shard, marks []pict
 
 func (s *Service) recall(ctx context.Context, shards []store.Shard, marks []picture.Mark, stale bool) error {
 	const partitionsAtOnce = 32
-	done, err := s.takeTurn(ctx)
+	done, err := s.claims.turn.take(ctx)
 	if err != nil {
 		return err
 	}
@@ -77,12 +87,15 @@ func (s *Service) recall(ctx context.Context, shards []store.Shard, marks []pict
 		since = past.Time{Era: now.Era, MS: wanted.from}
 	}
 	var due []record.Partition
-	for p := range s.parts {
-		if !s.parts[p].recalled.covers(wanted) {
+	for p := range s.recalled {
+		if !s.recalled[p].covers(wanted, shards) {
 			due = append(due, record.Partition(p))
 		}
 	}
-	held, began := s.adopt(shards), answer.Freshness{Stale: stale, PolicyVersion: policy.Version}
+	held, began := new([record.Partitions]*picture.Partition), answer.Freshness{Stale: stale, PolicyVersion: policy.Version}
+	for _, shard := range shards {
+		held[shard.Partition] = shards[0].Picture.Beside(shard.Partition)
+	}
 	for parts := range slices.Chunk(due, partitionsAtOnce) {
 		asked := byPartition[past.Time]{}
 		for _, p := range parts {
@@ -92,13 +105,13 @@ func (s *Service) recall(ctx context.Context, shards []store.Shard, marks []pict
 		if err != nil {
 			return err
 		}
-		begin := func(count int) *Gathering { return &Gathering{Members: s.NewMembers(policy, 2*count), mirror: &began} }
+		begin := func(count int) *Gathering { return &Gathering{Members: s.NewMembers(policy, 2*count), list: &began} }
 		recall := func(g *Gathering, changed []changedID) error { return s.recallGroups(ctx, g, changed, held) }
 		if err := inParts(s, slices.Concat(slices.Collect(maps.Values(replies))...), begin, recall); err != nil {
 			return err
 		}
 		for _, p := range parts {
-			s.parts[p].recalled = period{now.Era, wanted.from, now.MS}
+			s.recalled[p] = recollection{period{now.Era, wanted.from, now.MS}, held}
 		}
 	}
 	for i := 0; err == nil && i < len(shards); i++ {
@@ -107,7 +120,7 @@ func (s *Service) recall(ctx context.Context, shards []store.Shard, marks []pict
 	return err
 }
 
-func (s *Service) recallGroups(ctx context.Context, g *Gathering, changed []changedID, held map[record.Partition]*picture.Partition) error {
+func (s *Service) recallGroups(ctx context.Context, g *Gathering, changed []changedID, held *[record.Partitions]*picture.Partition) error {
 	ids := make([]string, len(changed))
 	for i := range changed {
 		ids[i] = changed[i].ID

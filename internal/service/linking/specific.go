@@ -19,5 +19,5 @@ func (all byPartition[T]) ShowsAny(things func(string) bool) bool {
 
 // ShowsAny implements store.Specific.
 func (r membersReply) ShowsAny(things func(string) bool) bool {
-	return !r.Mirror && slices.ContainsFunc(r.Members, func(m *picture.Member) bool { return things(m.Thing) })
+	return !r.ForList && slices.ContainsFunc(r.Members, func(m *picture.Member) bool { return things(m.Thing) })
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"math/rand/v2"
 	"slices"
 
 	"example.org/entente/internal/base/wire"
@@ -28,8 +29,10 @@ func (v version) hasGroups() bool { return v.Twins != 0 || v.Groups }
 
 // A cut is what a list has learnt of the whole network before it begins.
 type cut struct {
-	Versions [record.Partitions]version
-	Began    answer.Freshness
+	Versions  [record.Partitions]version
+	Began     answer.Freshness
+	ID        uint64
+	HostsOnly bool `cbor:",omitempty"` // it comes from a store that wants the rows of hosts
 }
 
 // A Prelude is what a list must heed of the reads that came before it.
@@ -55,7 +58,7 @@ func (s *Service) Grouped(ctx context.Context, parts []record.Partition, stale b
 	if err != nil {
 		return ctx, before, err
 	}
-	c := cut{Began: answer.Freshness{Imports: before.Imports, Stale: stale}}
+	c := cut{ID: rand.Uint64(), Began: answer.Freshness{Imports: before.Imports, Stale: stale}}
 	for p, v := range versions {
 		c.Versions[p] = v
 	}

@@ -14,8 +14,13 @@ import (
 // An amender writes a verdict run of the entries in which some Amendments differ from a verdict set.
 type amender struct {
 	*run.Writer
-	old, memos run.Cursors // of the set's runs
+	from       *verdictSet
+	old, memos run.Cursors // of its runs
 	rollup
+
+	guests      []*run.Run
+	guestWriter *run.Writer // of the next of those
+	joinable    int         // the most bytes of them to join
 
 	thing    string
 	before   *run.Cursor    // at that thing's next old entry, or nil
@@ -36,31 +41,25 @@ func (p *Partition) Amend(amendments []*Amendment) error {
 	})
 }
 
-// AmendIn is Amend, but fails if the partition has been rebuilt since a Generation.
-func (p *Partition) AmendIn(generation uint64, amendments []*Amendment) error {
-	return p.amending(generation, func(w *amender) error {
-		for _, a := range amendments {
-			w.amend(a, w.memoOf(a.Thing), ledger{a.basis, a.SpansEras})
-		}
-		return nil
-	})
-}
-
-// amending adds what write gives to the verdicts of a generation.
-func (p *partition) amending(generation uint64, write func(*amender) error) error {
+// amending adds what write gives to the verdicts and guests of a generation, in one step.
+func (p *partition) amending(generation uint64, write func(*amender) error) (err error) {
 	p.open()
 	defer p.settling.take()()
+	defer func() { p.mend(generation, err) }()
 	p.mu.Lock()
-	from := p.verdictSet
+	from, guests := p.verdictSet, hold(p.guests)
 	hold(from.verdictRuns)
 	p.mu.Unlock()
-	w := amender{Writer: writers.Take(), old: cursorsOf(from.verdictRuns), memos: from.memoCursors(), rollup: from.rollup}
+	w := amender{Writer: writers.Take(), guestWriter: writers.Take(), from: from, rollup: from.rollup, guests: guests}
 	defer writers.GiveBack(w.Writer)
-	err := write(&w)
+	defer writers.GiveBack(w.guestWriter)
+	w.old, w.memos = cursorsOf(from.verdictRuns), from.memoCursors()
+	err = write(&w)
 	if err = cmp.Or(w.old.Err(), w.memos.Err(), err); err != nil {
 		w.Close()
+		w.guestWriter.Close()
 		release(from.verdictRuns)
-		p.mend(generation, err)
+		release(guests)
 		return err
 	}
 	d := &verdictSet{slices.Clip(from.verdictRuns), from.edition, w.rollup}
@@ -68,10 +67,20 @@ func (p *partition) amending(generation uint64, write func(*amender) error) erro
 		d.Groups.Amended++
 		d.verdictRuns = append(d.verdictRuns, &verdictRun{p.spill(w.Finish(p.picture.dir)), d.extent()})
 	}
-	if d, err = p.tidied(d, p.picture.SmallRun); err == nil {
-		err = p.install(generation, d)
+	if !w.guestWriter.Empty() {
+		guests = append(slices.Clip(guests), p.spill(w.guestWriter.Finish(p.picture.dir)))
 	}
-	if p.mend(generation, err); err == nil {
+	if len(guests) >= manyRuns {
+		w.joinable = max(w.joinable, p.picture.SmallRun)
+	}
+	if guests, err = p.joinedGuests(guests, w.joinable); err != nil {
+		release(d.verdictRuns)
+		return err
+	}
+	if d, err = p.tidied(d, p.picture.SmallRun); err == nil {
+		err = p.install(generation, d, &guests)
+	}
+	if release(guests); err == nil {
 		release(d.verdictRuns)
 	}
 	return err
@@ -90,7 +99,9 @@ func (w *amender) amend(a *Amendment, was storedMemo, kept ledger) {
 	for ; len(rows) > 0 && rows[0].attribute < record.LinkPrefix; rows = rows[1:] {
 		w.amendRow(&rows[0])
 	}
-	w.amendMemo(was, storedMemo{held: true, judged: true, totals: a.totals, shown: asText(a.memo), ledger: kept})
+	w.oldAt(memoKey(a.Thing))
+	w.amendMemo(a.Thing, was, storedMemo{judged: true, totals: a.totals, shown: asText(a.memo), ledger: kept})
+	w.pass(memoKey(a.Thing))
 	for i := range rows {
 		w.amendRow(&rows[i])
 	}
@@ -170,26 +181,26 @@ func (w *amender) amendRow(given *amendedRow) {
 	if r.changed = was.changed; old == nil || was.told() != r.told() || w.hasMoved {
 		w.Changes++
 		r.changed = w.Changes
-	} else if isLabelled(old, given.label) {
+	} else if isLabelled(old, given.label()) {
 		return
 	}
 	if r.follow(&was, old, r.changed); w.hasMoved && old != nil {
 		r.leave(w.left, r.changed)
 	}
 	r.write(w.Writer)
-	w.End(key, given.label)
+	w.End(key, given.label())
 }
 
-func (w *amender) amendMemo(was, now storedMemo) {
-	key := memoKey(w.thing)
-	defer w.pass(key)
-	if w.oldAt(key); was == now {
+func (w *amender) amendMemo(thing string, was, now storedMemo) {
+	if now.held = true; was == now {
 		return
 	}
-	g := &w.Groups
-	if !was.judged {
-		g.Some, g.Things, g.Unjudged = true, g.Things+xxh3.HashString(w.thing), g.Unjudged-int64(mark(was.held, 1))
+	g, count := &w.Groups, func(is, was bool) int64 { return int64(mark(is, 1)) - int64(mark(was, 1)) }
+	if now.judged && !was.judged {
+		g.Things += xxh3.HashString(thing)
 	}
+	g.Some, g.Unjudged, g.Twinned = true, g.Unjudged+count(!now.judged, was.held && !was.judged), g.Twinned+count(now.twinned, was.twinned)
+	g.Apart += count(now.hosted && !now.lodges, was.hosted && !was.lodges)
 	w.Totals, g.Totals, g.Basis = w.Totals.minus(was.totals).Plus(now.totals), g.Totals.minus(was.totals).Plus(now.totals), g.Basis+now.basis-was.basis
-	w.spelt = now.write(w.Writer, w.thing, w.spelt)
+	w.spelt = now.write(w.Writer, thing, w.spelt)
 }

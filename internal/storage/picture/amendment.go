@@ -17,14 +17,11 @@ import (
 
 // An Amendment is the rows that a Group gives one of its ids, in place of those that the id has by itself.
 type Amendment struct {
-	Thing     string
-	Handle    uint32 // that of its Packed member
-	SpansEras bool   // a crossing may change it
-	basis     uint64
-	totals    Totals // that it adds to its partition's
-	place     choice
-	rows      []amendedRow // in order
-	memo      []byte
+	Thing  string
+	totals Totals // that it adds to its partition's
+	place  choice
+	rows   []amendedRow // in order
+	memo   []byte
 }
 
 // An amendedRow is the same under each of the ids that are judged as one.
@@ -32,7 +29,30 @@ type amendedRow struct {
 	attribute string
 	outcome
 	authorities []string
-	label       uint64 // a hash of all that it shows
+}
+
+// seal makes a row's news differ with the ids that it is of, and with the reason for any doubt. A twin that casts none is no news.
+func (r *amendedRow) seal(g *Group, reason string, isNews bool) {
+	if isNews {
+		r.news = mix(mix(r.news, uint64(r.rank)<<8|uint64(r.marks)), xxh3.HashString(reason))
+		for place := range g.joint.All {
+			r.news = mix(r.news, xxh3.HashString(g.graph.IDs[place]))
+		}
+		r.news = fold(r.news) | 1
+	}
+	r.marks |= mark(r.hash != r.news, hasOwnNews) // its hash stays the verdict's, for Row.InputsDigest
+}
+
+// label returns a hash of all that the row shows, some of which can change without being news, as by an echo. It is zero for one that has gone.
+func (r *amendedRow) label() uint64 {
+	if r.news == 0 {
+		return 0
+	}
+	h := mix(mix(mix(r.told(), r.hash), uint64(r.inputs)<<8|uint64(r.marks)), r.leadSeq)
+	if r.lead != nil {
+		h = mix(h, r.lead.Hash)
+	}
+	return fold(h)
 }
 
 // A sharedRow is a fact as it is without home-only reports. It has no Summary if there is none.
@@ -90,11 +110,7 @@ func (all *Members) Rows(id string) (*Partition, error) {
 func (d *drafter) draft(g *Group, reach []string) []Amendment {
 	abroad := g.abroad()
 	d.attributes = g.everAttributes(d.attributes[:0], reach)
-	a, notes := Amendment{SpansEras: g.spansEras(), place: g.choice(g.joint), rows: d.rows.take(len(d.attributes))}, memo{}
-	for _, id := range reach {
-		m := g.all.byID[id]
-		a.basis += fold(mix(m.Label, uint64(len(m.node.Twins))))
-	}
+	a, notes := Amendment{place: g.choice(g.joint), rows: d.rows.take(len(d.attributes))}, memo{}
 	for _, attribute := range d.attributes {
 		d.addRow(&a, &notes, g, abroad, attribute)
 	}
@@ -179,10 +195,6 @@ func (d *drafter) addRow(a *Amendment, notes *memo, g, abroad *Group, attribute 
 	if doubted {
 		fact.Reason = doubt.Reason()
 	}
-	detail := mix(mix(f.hash, b.details[f.leadClaim].hash), uint64(r.inputs)) // which can change without being news, as by an echo
-	for _, name := range r.authorities {
-		detail += xxh3.HashString(name)
-	}
 	fact.Pending = b.pending(g.policy, &f)
 	counted := outcome{hash: f.hash, marks: mark(r.rank > 0, countsAsQueued)}
 	if abroad != nil {
@@ -198,15 +210,7 @@ func (d *drafter) addRow(a *Amendment, notes *memo, g, abroad *Group, attribute 
 	if noted {
 		notes.Facts = append(notes.Facts, fact)
 	}
-	if noted || len(g.members[g.place].Links) > 0 { // a twin that casts no doubt is no news
-		r.news = mix(mix(r.news, uint64(r.rank)<<8|uint64(r.marks)), xxh3.HashString(fact.Reason))
-		for place := range g.joint.All {
-			r.news = mix(r.news, xxh3.HashString(g.graph.IDs[place]))
-		}
-		r.news = fold(r.news) | 1
-	}
-	r.marks |= mark(r.hash != r.news, hasOwnNews) // its hash stays the verdict's, for Row.InputsDigest
-	r.label = fold(mix(mix(r.told(), uint64(r.marks)), detail))
+	r.seal(g, fact.Reason, noted || len(g.members[g.place].Links) > 0)
 	a.rows, a.totals = append(a.rows, r), a.totals.Plus(counted.totals())
 }
 

@@ -1,105 +1,131 @@
 package picture
 
 import (
+	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/sameas"
 	"example.org/entente/internal/model/timeline"
 	"example.org/entente/internal/model/verdict"
 )
 
-// A GroupEvaluator judges the groups of packed members, one at a time, for a mirror. Several may share the members.
-type GroupEvaluator struct {
+// Twins returns the odd spellings of a folded name, and whether it is twinned. It is nil if no name is.
+type Twins func(name string) (odd []string, twinned bool)
+
+// A groupEvaluator judges the groups of packed members, one at a time.
+type groupEvaluator struct {
 	drafter
 	unpacker
-	find           func(id string) *Packed
-	group          *Members
-	members        []*Member           // room for the group's
-	packed         []*Packed           // the group's
-	hubs           map[*Packed]*Member // each is decoded once, since thousands of groups may lead to it
-	inHand         Group
-	reach, missing []string
+	guest   func(id string) *Packed // or nil, for one that the partition lacks
+	twins   Twins
+	group   *Members
+	members []*Member           // room for the group's
+	added   int                 // of those
+	hubs    map[*Packed]*Member // each is decoded once, since thousands of groups may lead to it
+	inHand  Group
+	reach   []string // of the group in hand, as far as is known
+	row     row
+	plain   plainness
 }
 
-// NewGroupEvaluator returns an evaluator that gets members from find, or nil for one that has not been fetched. Close it.
-func NewGroupEvaluator(policy *verdict.Policy, find func(id string) *Packed) *GroupEvaluator {
-	return &GroupEvaluator{drafter: drafter{workspace: takeFrom(&poolingWorkspaces)}, find: find, hubs: map[*Packed]*Member{}, group: NewMembers(policy, timeline.Instant{}, 0)}
-}
-
-// Reset ends the use of all the members and Amendments so far.
-func (c *GroupEvaluator) Reset() {
-	c.drafter.Reset()
-	clear(c.hubs)
-}
-
-// Close ends the evaluator's work.
-func (c *GroupEvaluator) Close() { poolingWorkspaces.GiveBack(c.workspace) }
-
-// Judge returns Group.Amendments for a member, which are valid until Reset, and all the members that those rest on.
-// If it lacks some, it returns their ids instead. Those two lists are valid until the next call.
-// Nothing counts unless Err then returns nil.
-func (c *GroupEvaluator) Judge(first *Packed) (amendments []Amendment, basis []*Packed, missing []string) {
-	clear(c.group.byID)
-	clear(c.group.odd)
-	c.claims, c.packed, c.missing = c.claims[:0], c.packed[:0], c.missing[:0]
-	c.add(first)
-	for had := 0; had < len(c.packed); {
-		had, c.reach = len(c.packed), sameas.ReachIn(c.reach, first.Thing, true, c.group.Node)
-		for _, id := range c.reach[1:] {
-			c.need(id)
-		}
-		if len(c.missing) > 0 {
-			return nil, nil, c.missing
-		}
+func newGroupEvaluator(policy *verdict.Policy, twins Twins, guest func(id string) *Packed) *groupEvaluator {
+	return &groupEvaluator{
+		drafter: drafter{workspace: takeFrom(&poolingWorkspaces)}, guest: guest, twins: twins,
+		hubs: map[*Packed]*Member{}, group: NewMembers(policy, timeline.Instant{}, 0),
 	}
-	amendments = c.draft(c.inHand.reset(c.group, first.Thing, false), c.reach)
-	for i := range amendments {
-		for _, m := range c.packed {
-			if m.Thing == amendments[i].Thing {
-				amendments[i].Handle = m.Handle
-				m.amended.Store(true)
+}
+
+func (e *groupEvaluator) close() { poolingWorkspaces.GiveBack(e.workspace) }
+
+// judge returns Group.Amendments for a member, or nil if it lacks some guest, and whether a crossing may change them.
+// They are valid until Reset. Nothing counts unless Err then returns nil.
+func (e *groupEvaluator) judge(first *Packed) (_ []Amendment, spansEras bool) {
+	if amendments, spansEras := e.judgePlain(first); amendments != nil {
+		return amendments, spansEras
+	}
+	return e.judgeAny(first)
+}
+
+func (e *groupEvaluator) judgeAny(first *Packed) (_ []Amendment, spansEras bool) {
+	clear(e.group.byID)
+	clear(e.group.odd)
+	e.claims, e.added = e.claims[:0], 0
+	e.add(first)
+	for had := 0; had < len(e.group.byID); {
+		had, e.reach = len(e.group.byID), sameas.ReachIn(e.reach, first.Thing, true, e.group.Node)
+		lacking := false
+		for _, id := range e.reach[1:] {
+			if e.group.Member(id) != nil {
+				continue
+			} else if packed := e.guest(id); packed != nil {
+				e.add(packed)
+			} else {
+				lacking = true
 			}
 		}
-	}
-	return amendments, c.packed, nil
-}
-
-func (c *GroupEvaluator) need(id string) {
-	if c.group.Member(id) != nil {
-		return
-	} else if packed := c.find(id); packed != nil {
-		c.add(packed)
-	} else {
-		c.missing = append(c.missing, id)
-	}
-}
-
-func (c *GroupEvaluator) add(packed *Packed) {
-	if len(c.packed) == len(c.members) {
-		c.members = append(c.members, new(Member))
-	}
-	if packed.isHub() && len(c.packed) > 0 {
-		c.packed = append(c.packed, packed)
-		c.group.addDerived(c.hub(packed))
-		return
-	}
-	m := c.members[len(c.packed)]
-	c.packed = append(c.packed, packed)
-	statements := m.node.Statements
-	c.unpack(m, packed)
-	c.group.add(m, statements)
-}
-
-func (c *GroupEvaluator) hub(packed *Packed) *Member {
-	const most = 4 * sameas.MaxIDs
-	m := c.hubs[packed]
-	if m == nil {
-		if len(c.hubs) == most {
-			clear(c.hubs)
+		if lacking {
+			return nil, false
 		}
-		room := c.claims
-		m, c.claims = new(Member), nil
-		c.unpack(m, packed)
-		c.group.derive(m, nil)
-		c.hubs[packed], c.claims = m, room
+	}
+	g := e.inHand.reset(e.group, first.Thing, false)
+	return e.draft(g, e.reach), g.spansEras()
+}
+
+// nextMember returns room for one of the group in hand.
+func (e *groupEvaluator) nextMember() *Member {
+	if e.added++; e.added > len(e.members) {
+		e.members = append(e.members, new(Member))
+	}
+	return e.members[e.added-1]
+}
+
+func (e *groupEvaluator) add(packed *Packed) {
+	if len(packed.parts()) > 4*sameas.MaxIDs && e.added > 0 {
+		e.group.addDerived(e.hub(packed))
+		return
+	}
+	m := e.nextMember()
+	e.derive(m, packed, m.node.Statements)
+	e.group.addDerived(m)
+}
+
+// derive takes room for the member's statements.
+func (e *groupEvaluator) derive(m *Member, packed *Packed, room []sameas.Statement) {
+	e.unpack(m, packed)
+	place, _ := choose(e.group.policy, e.sightings)
+	if m.situate(place); e.twins != nil {
+		m.Twins, _ = e.twins(m.Thing)
+	}
+	if e.group.derive(m, room); m.Twins == nil && m.node.Twins != nil && len(e.twins.ofFolded(m.Thing)) == 0 {
+		m.node.Twins, m.shared.node.Twins = nil, nil // its folded name has nothing to add
+	}
+}
+
+func (t Twins) ofFolded(id string) (odd []string) {
+	if t != nil {
+		odd, _ = t(record.FoldThing(id))
+	}
+	return odd
+}
+
+func (e *groupEvaluator) hub(packed *Packed) *Member {
+	const most = 4 * sameas.MaxIDs
+	m := e.hubs[packed]
+	if m == nil {
+		if len(e.hubs) == most {
+			clear(e.hubs)
+		}
+		room := e.claims
+		m, e.claims = new(Member), nil
+		e.derive(m, packed, nil)
+		e.hubs[packed], e.claims = m, room
 	}
 	return m
+}
+
+// touchedBy reports whether a copy has a claim or sighting of a source or era that has shifted.
+func (e *groupEvaluator) touchedBy(s *shift, m *Packed) bool {
+	e.claims, e.sightings = e.claims[:0], e.sightings[:0]
+	for i := range m.parts() {
+		e.decode(m.batch, &m.parts()[i])
+	}
+	return s.touches(e.claims, e.sightings)
 }

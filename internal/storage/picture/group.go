@@ -19,7 +19,7 @@ import (
 )
 
 // A Group is one id, and all that it leads to by links or by spelling. Every read of such an id is
-// answered by its Group: a read of one thing directly, and a list from the mirror.
+// answered by its Group: a read of one thing directly, and a list from the rows that it gave.
 type Group struct {
 	all     *Members
 	policy  *verdict.Policy

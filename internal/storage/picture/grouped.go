@@ -23,28 +23,53 @@ type groupRollup struct {
 	Totals Totals // their part of the rollup's
 	News   uint64 // likewise
 
-	Hosts agenda
+	Twinned int64 // how many had twins
+	Apart   int64 // how many have a host, and not its rows
+
+	Agendas [Cargoes]agenda // of the things that are their own hosts, and of the others
 }
 
 // An agenda is the grouped things that may have to be judged again.
 type agenda struct {
 	Fingerprint *fingerprint // under which the others have been
 	Due         idSet
+	Waiting     idSet // for guests
+	Mixed       bool  // those were last judged under another policy
+	Unheard     bool  // some lodger has changed since the last pass, and its host may not know
 }
 
-// under reports whether the rows of every grouped thing that has been judged are those of a policy.
-func (g *groupRollup) under(f *fingerprint) bool { return g.Hosts.Fingerprint.equals(f) }
+// under reports whether the rows of each of the agenda's things are those of a policy.
+func (a *agenda) under(f *fingerprint) bool { return !a.Mixed && a.Fingerprint.equals(f) }
 
-// settledUnder reports whether no grouped thing awaits judgement under a policy.
-func (g *groupRollup) settledUnder(f *fingerprint) bool {
-	return !g.Some || len(g.Hosts.Due) == 0 && g.under(f)
+func (g *groupRollup) under(f *fingerprint) bool {
+	return g.Agendas[Claims].under(f) && g.Agendas[HostRows].under(f)
+}
+
+// followsBasis reports whether the rows of every grouped thing are what its basis gives under a policy.
+func (g *groupRollup) followsBasis(f *fingerprint) bool {
+	return g.under(f) && len(g.Agendas[Claims].Waiting)+len(g.Agendas[HostRows].Waiting)+len(g.Agendas[HostRows].Due) == 0
 }
 
 // GroupsDue reports whether a refresh pass or a new policy has left some groups to be judged. It touches no disk.
 func (p *Partition) GroupsDue() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return !p.verdictSet.Groups.settledUnder(p.edition().fingerprint)
+	g := &p.verdictSet.Groups
+	return g.Some && (len(g.Agendas[Claims].Due) > 0 || g.Agendas[Claims].Unheard || !g.followsBasis(p.edition().fingerprint))
+}
+
+// HostsUnderOtherPolicy reports whether the partition's hosts were last judged under another policy than the read's.
+func (p *Partition) HostsUnderOtherPolicy() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return !p.verdictSet.Groups.Agendas[Claims].Fingerprint.equals(p.edition().fingerprint)
+}
+
+// Beside begins a read of another partition, under the policy of this one.
+func (p *Partition) Beside(n record.Partition) *Partition {
+	other := p.picture.Partition(n)
+	other.pinned = p.edition()
+	return other
 }
 
 // HasGroups reports whether the partition has any thing with a link or a twin, as far as has been found.
@@ -67,6 +92,7 @@ type groupFinder struct {
 	memos, links run.Cursors // of the verdict runs, and of the leading layers
 	thing        string      // the last that was asked about
 	grouped      bool
+	spared       bool // it is not due, so far
 	due, spelt   []byte
 }
 
@@ -74,14 +100,17 @@ type groupFinder struct {
 func (h *refreshPass) passesOver(key run.Key) bool {
 	f := &h.groups
 	if key.Thing != f.thing {
-		f.thing, f.grouped = key.Thing, f.memos != nil && f.memos.Find(memoKey(key.Thing)) != nil
-		if !f.grouped && h.partition.picture.Groups && h.hasLinks(key.Thing) {
+		memo := f.memos.Find(memoKey(key.Thing))
+		if f.thing, f.grouped = key.Thing, memo != nil; !f.grouped && h.partition.picture.Groups && h.hasLinks(key.Thing) {
 			f.grouped, h.Groups.Some, f.spelt = true, true, new(storedMemo).write(h.writer, key.Thing, f.spelt)
 			h.Groups.Unjudged++
 		}
-		if f.grouped {
+		if f.spared = storedMemoAt(memo).lodges; f.grouped && !f.spared { // a lodger's host hears of its reports, and only a statement can give it another
 			f.due = appendText(f.due, key.Thing)
 		}
+	}
+	if h.Groups.Agendas[Claims].Unheard = h.Groups.Agendas[Claims].Unheard || f.spared; f.spared && record.IsLink(key.Attribute) {
+		f.spared, f.due = false, appendText(f.due, key.Thing)
 	}
 	return f.grouped || record.IsLink(key.Attribute)
 }

@@ -62,13 +62,3 @@ func (m *Member) seenByOthers() *Member {
 	}
 	return seen
 }
-
-// mayBeHeavy reports whether the thing in hand takes much room in the runs. It decodes nothing.
-func (w *thingWalk) mayBeHeavy() bool {
-	bytes := 0
-	for _, l := range w.layers {
-		n, _ := l.Bulk(w.thing) // the walk meets the same failure
-		bytes += n
-	}
-	return bytes > heavyLoad/2
-}

@@ -21,6 +21,8 @@ func appendTexts(b []byte, texts []string) []byte {
 	return b
 }
 
+func appendBits(b []byte, n uint64) []byte { return binary.LittleEndian.AppendUint64(b, n) }
+
 // asText returns some bytes as a text, which is valid until they change.
 func asText(b []byte) packedText { return packedText(unsafe.String(unsafe.SliceData(b), len(b))) }
 

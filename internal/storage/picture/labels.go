@@ -78,17 +78,24 @@ func (p *partition) versioned(cursor func(*run.Run) *run.Cursor, choose func() [
 	return s, at, err
 }
 
-// Labels returns those of the things whose claims may have changed after a mark.
-func (p *Partition) Labels(after Watermark) (l Labels) {
+// Labels returns those of the things whose cargo may have changed after a mark.
+func (p *Partition) Labels(cargo Cargo, after Watermark) (l Labels) {
+	if cargo == HostRows {
+		return p.hostLabels(after)
+	}
 	p.note(p.attempt(func() (err error) {
 		var all bool
 		var s *snapshot
 		s, l, err = p.versioned((*run.Run).Scan, func() []run.Row {
-			all = after.Life != p.picture.life || after.Generation != p.generation.Load() || after.Count < p.forgotten
-			if !all && after.Count == p.serial {
-				return nil
+			all = !p.follows(after)
+			if all || slices.ContainsFunc(p.allLayers(), func(l *layer) bool { return l.Serial > after.Count }) {
+				return p.recentWhere((*run.Table).Rows, func(*run.Row) bool { return true })
 			}
-			return p.recentWhere((*run.Table).Rows, func(*run.Row) bool { return true })
+			touched := map[string]bool{}
+			for _, row := range p.recentWhere((*run.Table).Rows, func(row *run.Row) bool { return row.Serial > after.Count }) {
+				touched[row.Key.Thing] = true
+			}
+			return p.recentWhere((*run.Table).Rows, func(row *run.Row) bool { return touched[row.Key.Thing] })
 		})
 		if err != nil {
 			return err
@@ -151,12 +158,27 @@ func (w *thingWalk) total() uint64 {
 	return w.sum
 }
 
-// Touched is Labels, but names no thing if it would name all.
-func (p *Partition) Touched(after Watermark) Labels {
-	if p.open(); after.Life == p.picture.life {
-		return p.Labels(after)
-	}
+// follows reports whether the partition can tell what has changed after a mark. The caller holds the lock.
+func (p *partition) follows(m Watermark) bool {
+	return m.Life == p.picture.life && m.Generation == p.generation.Load() && m.Count >= p.forgotten
+}
+
+// OddSince is Labels for the things with odd names that the partition has taken in, but gives no labels. If they may be many, it says All and names none.
+func (p *Partition) OddSince(after Watermark) (l Labels) {
+	p.open()
 	p.mu.Lock()
-	defer p.mu.Unlock()
-	return Labels{All: true, Next: Watermark{p.picture.life, p.generation.Load(), p.serial}}
+	l.All, l.Next = !p.follows(after), Watermark{p.picture.life, p.generation.Load(), p.serial}
+	for _, row := range p.recentWhere((*run.Table).OddRows, func(row *run.Row) bool { return row.Serial > after.Count && !l.All }) {
+		l.add(row.Key.Thing, 0)
+	}
+	layers := hold(p.allLayers())
+	p.mu.Unlock()
+	defer release(layers)
+	for i := 0; i < len(layers) && !l.All; i++ {
+		if layers[i].Serial > after.Count {
+			odd, err := layers[i].HasOddNames()
+			l.All = odd || err != nil
+		}
+	}
+	return l
 }

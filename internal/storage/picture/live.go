@@ -85,15 +85,15 @@ func mapOf(maps []coldMap, l *layer, e *edition) *coldMap {
 }
 
 // gatherLive puts a fact in the workspace, but for the skippable claims that nothing is tied to. It takes the rows
-// of summaries, and the claims beside those, only with guests. It reports whether it took any.
-func (b *workspace) gatherLive(s *snapshot, key run.Key, e *edition, maps []coldMap, guests bool) (summarized bool) {
+// of summaries, and the claims beside those, only with summaries. It reports whether it took any.
+func (b *workspace) gatherLive(s *snapshot, key run.Key, e *edition, maps []coldMap, summaries bool) (summarized bool) {
 	r := &b.cold
 	r.clear()
 	b.entry.Reset(key)
 	rows := s.parts(key, func(c *run.Cursor, isRow bool) {
 		if l := s.ownLayer(c); l != nil {
 			r.addPart(c, l, mapOf(maps, l, e))
-		} else if summarized = guests; guests {
+		} else if summarized = summaries; summaries {
 			gatherPart(&b.entry, c, isRow)
 		}
 	})

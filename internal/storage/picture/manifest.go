@@ -32,6 +32,7 @@ type manifest struct {
 	Sheets    []savedVerdictRun
 	Cold      []run.Ref
 	ColdScope coldScope
+	Guests    []run.Ref `cbor:",omitempty"`
 	rollup
 }
 
@@ -52,17 +53,19 @@ type checkpoint struct {
 	layers     []*layer
 	verdictSet *verdictSet
 	cold       coldIndex
+	guests     []*run.Run
 }
 
 func (c checkpoint) release() {
 	release(c.cold.runs)
+	release(c.guests)
 	if release(c.layers); c.verdictSet != nil {
 		release(c.verdictSet.verdictRuns)
 	}
 }
 
 func (c checkpoint) runs() []*run.Run {
-	runs := append(runsOf(c.layers), c.cold.runs...)
+	runs := slices.Concat(runsOf(c.layers), c.cold.runs, c.guests)
 	for i := 0; c.verdictSet != nil && i < len(c.verdictSet.verdictRuns); i++ {
 		runs = append(runs, c.verdictSet.verdictRuns[i].Run)
 	}
@@ -94,7 +97,7 @@ func (p *partition) checkpoint(always bool) error {
 	if p.unsaved = false; len(now.layers) == 0 {
 		now.verdictSet = nil
 	} else {
-		now.cold = *p.cold
+		now.cold, now.guests = *p.cold, hold(p.guests)
 		hold(now.cold.runs)
 		hold(now.layers)
 		hold(now.verdictSet.verdictRuns)
@@ -131,6 +134,9 @@ func (p *partition) write(m manifest, c checkpoint) error {
 	for _, r := range c.cold.runs {
 		m.Cold = append(m.Cold, r.Ref())
 	}
+	for _, r := range c.guests {
+		m.Guests = append(m.Guests, r.Ref())
+	}
 	for _, l := range c.layers {
 		m.Layers = append(m.Layers, savedLayer{l.Ref(), l.contents})
 	}
@@ -159,7 +165,7 @@ func (p *partition) readManifest() (m manifest) {
 		m.Cold, m.ColdScope = nil, coldScope{}
 	}
 	if m.Overlaid || m.Formats != formats {
-		m.Sheets, m.rollup = nil, rollup{Changes: m.Changes}
+		m.Sheets, m.Guests, m.rollup = nil, nil, rollup{Changes: m.Changes}
 	}
 	return m
 }
@@ -183,6 +189,9 @@ func (p *partition) open() {
 	for _, ref := range m.Cold {
 		c.cold.runs = append(c.cold.runs, p.picture.dir.Find(ref))
 	}
+	for _, ref := range m.Guests {
+		c.guests = append(c.guests, p.picture.dir.Find(ref))
+	}
 	for _, l := range m.Layers {
 		c.layers = append(c.layers, &layer{p.picture.dir.Find(l.Run), l.contents})
 	}
@@ -199,6 +208,7 @@ func (p *partition) open() {
 	defer p.mu.Unlock()
 	if p.saved = c; p.generation.Load() == generation {
 		hold(c.verdictSet.verdictRuns)
+		p.guests = hold(c.guests)
 		p.cold = &coldIndex{hold(c.cold.runs), c.cold.coldScope, p.cold.epoch}
 		p.layers, p.verdictSet, p.serial, p.seen = hold(c.layers), c.verdictSet, m.Serial, coverageOf(c.layers)
 	}

@@ -22,7 +22,6 @@ type Member struct {
 	Reporters, SharedReporters   []string
 	HomeOnly                     bool     // some of its Facts, or its place, rest on a home-only report
 	Twins                        []string // its odd spellings, if it is a folded name that has twins
-	Label                        uint64   // see Labels; only of one that was packed
 	Load                         int      // of all its facts, wanted or not; see heavyLoad
 	Abridged                     bool     // it is Heavy, and its Facts lack their long texts
 	OtherPolicy                  bool     `cbor:",omitempty"` // see Partition.NoteOtherPolicy

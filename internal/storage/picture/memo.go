@@ -85,29 +85,40 @@ type storedMemo struct {
 
 // A ledger is what the last judgement of a group leaves for the next.
 type ledger struct {
-	basis     uint64 // a hash of the labels that it rested on
-	spansEras bool   // a crossing may change it
+	basis     uint64     // a hash of the labels that it rested on, or zero
+	spansEras bool       // a crossing may change it
+	twinned   bool       // some of its ids had twins
+	hosted    bool       // another id is the thing's host
+	lodges    bool       // and it has that one's rows
+	wants     packedText // see groupPass.want
+	lodgers   packedText // see lodger
+	label     uint64     // see rowsLabel
 }
 
 // write uses some room, and returns it.
 func (m *storedMemo) write(w *run.Writer, thing string, room []byte) []byte {
-	b := binary.AppendUvarint(room[:0], uint64(mark(m.judged, 1)|mark(m.spansEras, 2)))
-	b = appendText(m.totals.appendTo(binary.LittleEndian.AppendUint64(b, m.basis)), string(m.shown))
+	b := append(room[:0], mark(m.judged, 1)|mark(m.spansEras, 2)|mark(m.twinned, 4)|mark(m.hosted, 8)|mark(m.lodges, 16))
+	b = appendText(appendText(m.totals.appendTo(appendBits(b, m.basis)), string(m.shown)), string(m.wants))
 	w.Byte(0) // in the place of a row's marks
 	w.Bytes(b)
-	w.End(memoKey(thing), 0)
+	w.Text(string(m.lodgers))
+	w.End(memoKey(thing), m.label)
 	return b
 }
 
-func memoBytes(c *run.Cursor) []byte {
+// lodgersAt returns the end of the memo that a cursor is at, which is all that a lodger needs.
+func lodgersAt(c *run.Cursor) run.Reader {
 	in := c.Body()
 	in.Byte()
-	return in.Bytes()
+	in.Bytes()
+	return in
 }
 
 func copyMemo(w *run.Writer, c *run.Cursor) {
-	w.Byte(0)
-	w.Bytes(memoBytes(c))
+	in := c.Body()
+	w.Byte(in.Byte())
+	w.Bytes(in.Bytes())
+	w.Bytes(in.Bytes())
 }
 
 // storedMemoAt returns that at a cursor, which is valid until the cursor moves, or an empty one for nil.
@@ -115,10 +126,13 @@ func storedMemoAt(c *run.Cursor) (m storedMemo) {
 	if c == nil {
 		return m
 	}
-	t := asText(memoBytes(c))
+	in := c.Body()
+	in.Byte()
+	t := asText(in.Bytes())
 	flags := t.number()
-	m.held, m.judged, m.spansEras, m.basis = true, flags&1 != 0, flags&2 != 0, t.bits()
-	m.totals, m.shown = t.totals(), packedText(t.text())
+	m.held, m.judged, m.spansEras, m.twinned, m.hosted, m.lodges = true, flags&1 != 0, flags&2 != 0, flags&4 != 0, flags&8 != 0, flags&16 != 0
+	m.basis, m.totals, m.shown, m.wants = t.bits(), t.totals(), packedText(t.text()), packedText(t.text())
+	m.lodgers, m.label = asText(in.Bytes()), c.Label
 	return m
 }
 
@@ -126,7 +140,7 @@ func (t Totals) appendTo(b []byte) []byte {
 	if b = binary.AppendUvarint(b, uint64(t.Facts)); t.Facts == 0 {
 		return b
 	}
-	return binary.AppendUvarint(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(b, t.Digest.Hi), t.Digest.Lo), uint64(t.Contested))
+	return binary.AppendUvarint(appendBits(appendBits(b, t.Digest.Hi), t.Digest.Lo), uint64(t.Contested))
 }
 
 func (t *packedText) totals() (sum Totals) {

@@ -1,204 +1,279 @@
 package picture
 
 import (
-	"iter"
-	"slices"
-	"sync/atomic"
+	"cmp"
 
 	"example.org/entente/internal/base/wire"
 	"example.org/entente/internal/model/record"
-	"example.org/entente/internal/model/sameas"
+	"example.org/entente/internal/model/verdict"
 	"example.org/entente/internal/storage/run"
 )
 
-// A PackedBatch is many Members of one partition, with their claims still as the runs spell them. A batch for
-// a mirror waits long before it is judged, and decoded it would outgrow every cache and keep the collector busy.
+// A Cargo is what one partition copies of another's things.
+type Cargo uint8
+
+// The cargoes.
+const (
+	Claims   Cargo = iota // all that is held under an id, whatever the policy
+	HostRows              // what a host has judged for the other ids of its group
+	Cargoes  = 2
+)
+
+// key returns that of an id's copy in a run of guests.
+func (c Cargo) key(id string) run.Key { return run.Key{Thing: id, Fact: c == HostRows} }
+
+// A PackedBatch is copies of some things, still as the runs spell them. Decoded they would take ten times the room.
 type PackedBatch struct {
-	Members []Packed
-	parts   []packedPart
-	clips   run.Clips
-	room    int
+	Copies []Packed
+	parts  []packedPart
+	clips  run.Clips
+	loose  []run.Entry // what lies in no run
 
 	looseBytes int
 }
 
-// Packed is a Member in a PackedBatch.
+// Packed is one thing's copy in a PackedBatch. It has no parts if there is nothing to copy.
 type Packed struct {
-	Thing  string
-	Label  uint64
-	Handle uint32 // for whoever has gathered it to know it by
+	Thing string
+	Label uint64
 
-	amended     atomic.Bool
-	packedBatch *PackedBatch
-	from, to    uint32  // among its parts
-	loose       *Member // all of it that lies in no run, or nil
-	weighed     bool    // loose is all of it, and has its Load
+	batch    *PackedBatch
+	from, to uint32 // among its parts
+	load     int    // if it has been abridged; see Member.Load
 }
 
 type packedPart struct {
 	attribute string
 	run.Clip
-	isRow bool // of a summary
+	kind  partKind
+	loose uint32 // one more than its place among the loose entries, or zero
 }
 
-// Pack returns a packed batch of some things, which are in order, until it has about so many bytes. Unless they are wanted whole, the heavy may be abridged.
-func (p *Partition) Pack(things []string, room int, whole bool) (_ *PackedBatch, before Watermark) {
+type partKind uint8
+
+const (
+	ofSightings partKind = iota
+	ofClaims             // of one origin
+	ofEntries            // of a summary
+	ofMemo
+	ofChoice
+	ofRow
+	partKinds
+)
+
+func (m *Packed) parts() []packedPart { return m.batch.parts[m.from:m.to] }
+
+// Size returns about how many bytes the batch takes.
+func (all *PackedBatch) Size() int {
+	const copyBytes, partBytes = 48, 40
+	return all.clips.Size() + all.looseBytes + copyBytes*len(all.Copies) + partBytes*len(all.parts)
+}
+
+func (all *PackedBatch) begin(thing string) Packed {
+	return Packed{Thing: thing, batch: all, from: uint32(len(all.parts)), to: uint32(len(all.parts))}
+}
+
+func (m *Packed) add(part packedPart) {
+	m.batch.parts = append(m.batch.parts[:m.to], part)
+	m.to++
+}
+
+// reset empties a batch whose copies nobody else has, and keeps its room.
+func (all *PackedBatch) reset() {
+	all.clips.Reset()
+	all.Copies, all.parts, all.loose, all.looseBytes = all.Copies[:0], all.parts[:0], all.loose[:0], 0
+}
+
+// takeClaims copies the thing in hand.
+func (all *PackedBatch) takeClaims(w *thingWalk) Packed {
+	m := all.begin(w.thing)
+	for key := range w.keys {
+		kind := partKind(mark(key.Fact, uint8(ofClaims)))
+		for _, row := range w.parts(key, func(c *run.Cursor, isRow bool) {
+			m.add(packedPart{key.Attribute, all.clips.Add(c, c.Body()), kind + partKind(mark(isRow && key.Fact, 1)), 0})
+		}) {
+			const claimBytes = 128
+			all.loose, all.looseBytes = append(all.loose, row.Entry), all.looseBytes+row.Load()+claimBytes*(len(row.Claims)+len(row.Sightings))
+			m.add(packedPart{attribute: key.Attribute, kind: kind, loose: uint32(len(all.loose))})
+		}
+	}
+	m.Label = w.sum
+	return m
+}
+
+// takeGuest copies the entry that a cursor is at, which a repacker wrote.
+func (all *PackedBatch) takeGuest(c *run.Cursor) Packed {
+	m, in := all.begin(c.Key.Thing), c.Body()
+	for m.Label, m.load = c.Label, int(in.Number()); in.More(); {
+		m.add(packedPart{kind: partKind(in.Byte()) % partKinds, attribute: in.Word(), Clip: all.clips.Add(c, in.Part())})
+	}
+	return m
+}
+
+// Pack returns copies of some things, which are in order, until they have about so many bytes. It also returns how far the partition had got before.
+func (p *Partition) Pack(cargo Cargo, things []string, room int) (all *PackedBatch, at Labels) {
 	const usualParts = 5
-	all := &PackedBatch{Members: make([]Packed, 0, len(things)), parts: make([]packedPart, 0, usualParts*len(things)), room: room}
-	defer all.clips.Detach()
+	all = &PackedBatch{Copies: make([]Packed, 0, len(things)), parts: make([]packedPart, 0, usualParts*len(things))}
+	if cargo == HostRows {
+		return all, p.packRows(all, things, room)
+	}
 	p.eachThing(things, func(w *thingWalk) (bool, error) {
-		if before.Life == 0 {
-			before = Watermark{p.picture.life, w.generation, w.serial}
-		}
-		m := &all.Members[:len(all.Members)+1][len(all.Members)]
-		m.Thing, m.packedBatch, m.from, m.loose = w.thing, all, uint32(len(all.parts)), nil
-		if w.mayBeHeavy() {
-			m.loose, m.weighed = &Member{Thing: w.thing}, true
-			m.loose.read(w, Wanted{Brief: !whole}, new(slab[run.Claim]))
-		} else {
-			all.clip(m, w)
-		}
+		m := all.takeClaims(w)
 		if err := w.failure(); err != nil {
 			return false, err
 		}
-		if w.place.choice != (choice{}) {
-			m.Loose().situate(w.place)
+		if len(all.Copies) == 0 {
+			at = w.at
+		} else if at.Next != w.at.Next { // it has been rebuilt meanwhile
+			at = Labels{}
 		}
-		m.Label = w.sum
-		m.to, all.Members = uint32(len(all.parts)), all.Members[:len(all.Members)+1]
-		if m.loose != nil {
-			all.looseBytes += m.loose.Size()
-		}
+		all.Copies = append(all.Copies, m)
 		return all.Size() < room, nil
 	})
-	return all, before
+	return all, at
 }
 
-func (all *PackedBatch) clip(m *Packed, w *thingWalk) {
-	m.weighed = false
-	for key := range w.facts {
-		for _, row := range w.parts(key, func(c *run.Cursor, isRow bool) {
-			all.parts = append(all.parts, packedPart{key.Attribute, all.clips.Add(c), isRow})
-		}) {
-			m.Loose().add(key, row.Claims, Wanted{})
-		}
-	}
-}
-
-// Size returns about how many bytes the packed batch takes.
-func (all *PackedBatch) Size() int { return all.clips.Size() + all.looseBytes }
-
-// Abridged reports whether the member must be fetched whole for its own rows.
-func (m *Packed) Abridged() bool { return m.loose != nil && m.loose.Abridged }
-
-// isHub reports whether the member may have statements on more ids than a group can have.
-func (m *Packed) isHub() bool {
-	return m.to-m.from > 4*sameas.MaxIDs || m.loose != nil && len(m.loose.Links) > 4*sameas.MaxIDs
-}
-
-// Loose returns the part of the member that is not packed, which may be given Twins.
-func (m *Packed) Loose() *Member {
-	if m.loose == nil {
-		m.loose = new(Member)
-	}
-	return m.loose
-}
-
-// Amended reports whether some GroupEvaluator has given the member's Amendment.
-func (m *Packed) Amended() bool { return m.amended.Load() }
-
-// Leads yields the first few ids that the member's statements name. Its group is likely to need them.
-func (m *Packed) Leads() iter.Seq[string] {
-	return func(yield func(string) bool) {
-		last, left := "", sameas.MaxIDs
-		lead := func(attribute string) bool {
-			if !record.IsLink(attribute) || attribute == last {
-				return true
-			}
-			last, left = attribute, left-1
-			return yield(sameas.Other(m.Thing, attribute)) && left > 0
-		}
-		for i := m.from; i < m.to; i++ {
-			if !lead(m.packedBatch.parts[i].attribute) {
-				return
-			}
-		}
-		for i := 0; m.loose != nil && i < len(m.loose.Links) && lead(m.loose.Links[i].Key.Attribute); {
-			i++
-		}
-	}
-}
-
-// An unpacker decodes members into room that it uses again.
+// An unpacker decodes copies into room that it uses again.
 type unpacker struct {
 	run.ClipReader
-	claims []run.Claim
+	claims    []run.Claim
+	sightings []run.Sighting
 }
 
-// unpack reuses the lists of the member that it fills.
-func (u *unpacker) unpack(m *Member, from *Packed) {
-	if m.reset(from.Thing); from.loose != nil {
-		loose := from.loose
-		m.Place, m.SharedPlace, m.HomeOnly, m.Twins = loose.Place, loose.SharedPlace, loose.HomeOnly, loose.Twins
-		m.PlaceClass, m.SharedPlaceClass = loose.PlaceClass, loose.SharedPlaceClass
-		m.Facts, m.Links = append(m.Facts, loose.Facts...), append(m.Links, loose.Links...)
-		m.Reporters, m.SharedReporters = append(m.Reporters, loose.Reporters...), append(m.SharedReporters, loose.SharedReporters...)
+// decode adds a part's claims or sightings to those in hand.
+func (u *unpacker) decode(all *PackedBatch, part *packedPart) {
+	if part.loose > 0 {
+		e := &all.loose[part.loose-1]
+		u.claims, u.sightings = append(u.claims, e.Claims...), append(u.sightings, e.Sightings...)
+		return
 	}
-	m.Label = from.Label
-	for i, first := from.from, len(u.claims); i < from.to; i++ {
-		part, before := &from.packedBatch.parts[i], len(u.claims)
-		if body := u.Body(&from.packedBatch.clips, part.Clip); part.isRow {
-			u.claims = body.Entries(u.claims)
-		} else {
-			u.claims = body.Claims(u.claims)
-		}
+	switch body := u.Body(&all.clips, part.Clip); part.kind {
+	case ofSightings:
+		u.sightings = body.Sightings(u.sightings)
+	case ofClaims:
+		u.claims = body.Claims(u.claims)
+	case ofEntries:
+		u.claims = body.Entries(u.claims)
+	}
+}
+
+// unpack reuses the lists of the member that it fills. It leaves that one's sightings in hand, and does not place it.
+func (u *unpacker) unpack(m *Member, from *Packed) {
+	m.reset(from.Thing)
+	u.sightings = u.sightings[:0]
+	parts, first := from.parts(), len(u.claims)
+	for i := range parts {
+		part, before := &parts[i], len(u.claims)
+		u.decode(from.batch, part)
 		key, isLink := run.Key{Thing: m.Thing, Attribute: part.attribute, Fact: true}, record.IsLink(part.attribute)
-		if !isLink && len(u.claims) > before { // a layer has one origin
+		if !isLink && len(u.claims) > before {
 			m.noteReporter(u.claims[before:])
 		}
-		if i+1 < from.to && from.packedBatch.parts[i+1].attribute == part.attribute || first == len(u.claims) {
+		if i+1 < len(parts) && parts[i+1].attribute == part.attribute || first == len(u.claims) {
 			continue
 		} else if isLink {
 			m.Links.add(key, u.claims[first:])
 		} else {
 			m.keep(key, u.claims[first:])
 		}
-		first = len(u.claims)
+		m.Load, first = m.Load+loadOf(u.claims[first:]), len(u.claims)
 	}
-	if from.weighed {
-		m.Load, m.Abridged = from.loose.Load, from.loose.Abridged
-		return
-	}
-	for _, entries := range [...]Entries{m.Facts, m.Links} {
-		for i := range entries {
-			m.Load += loadOf(entries[i].Claims)
-		}
+	if from.load > 0 {
+		m.Load, m.Abridged = from.load, true
 	}
 }
 
-// MarshalCBOR spells the members for another store. They then take more room, so it may leave out the last.
+// A repacker writes copies into a run.
+type repacker struct {
+	*run.Writer
+	unpacker
+	member  Member
+	row     row
+	entries []verdict.Entry
+}
+
+// put abridges a heavy one, since that is how the groups of other ids see it.
+func (w *repacker) put(key run.Key, m *Packed) {
+	parts, load, bytes := m.parts(), m.load, 0
+	for i := range parts {
+		if bytes += parts[i].Size(); parts[i].loose > 0 {
+			bytes += m.batch.loose[parts[i].loose-1].Load()
+		}
+	}
+	if w.claims = w.claims[:0]; load == 0 && bytes > heavyLoad/2 {
+		if w.unpack(&w.member, m); w.member.Heavy() {
+			load = w.member.Load
+		}
+	}
+	w.Number(uint64(load))
+	for i := range parts {
+		w.Byte(uint8(parts[i].kind))
+		w.Word(parts[i].attribute)
+		begun := w.BeginPart()
+		w.putPart(m.batch, &parts[i], load > 0 && !record.IsLink(parts[i].attribute))
+		w.EndPart(begun)
+	}
+	w.End(key, m.Label)
+}
+
+func (w *repacker) putPart(all *PackedBatch, part *packedPart, abridge bool) {
+	w.claims, w.sightings = w.claims[:0], w.sightings[:0]
+	if part.kind <= ofEntries {
+		w.decode(all, part)
+	}
+	if abridge {
+		w.claims = abridged(w.claims)
+	}
+	switch part.kind {
+	case ofSightings:
+		w.Sightings(w.sightings)
+	case ofClaims:
+		w.Claims(w.claims)
+	case ofEntries:
+		w.entries = w.entries[:0]
+		for i := range w.claims {
+			w.entries = append(w.entries, w.claims[i].Entry())
+		}
+		w.Entries(w.entries)
+	case ofMemo:
+		w.Bytes(new(w.Body(&all.clips, part.Clip)).Bytes())
+	case ofChoice:
+		var c choice
+		c.readFrom(w.Body(&all.clips, part.Clip))
+		c.write(w.Writer)
+	case ofRow:
+		w.row.readFrom(w.Body(&all.clips, part.Clip))
+		w.row.changed, w.row.transition, w.row.trail = 0, transition{}, trail{} // which are one replica's own
+		w.row.write(w.Writer)
+	}
+}
+
+// MarshalCBOR spells the copies for another store, as a run.
 func (all *PackedBatch) MarshalCBOR() ([]byte, error) {
-	var u unpacker
-	var members []*Member
-	for room := all.room; len(members) < len(all.Members) && room > 0; u.claims = u.claims[len(u.claims):] {
-		m := new(Member)
-		u.unpack(m, &all.Members[len(members)])
-		members, room = append(members, m), room-m.Size()
+	w := repacker{Writer: writers.Take()}
+	defer writers.GiveBack(w.Writer)
+	for i := range all.Copies {
+		w.put(run.Key{Thing: all.Copies[i].Thing}, &all.Copies[i])
 	}
-	if err := u.Err(); err != nil {
-		return nil, err
-	}
-	return wire.Marshal(members)
+	b, err := wire.Marshal(w.Close())
+	return b, cmp.Or(w.Err(), err)
 }
 
 // UnmarshalCBOR undoes MarshalCBOR.
 func (all *PackedBatch) UnmarshalCBOR(b []byte) error {
-	var members []Member
-	err := wire.Unmarshal(b, &members)
-	all.Members = slices.Grow(all.Members[:0], len(members))
-	for i := range members {
-		all.Members = append(all.Members, Packed{Thing: members[i].Thing, Label: members[i].Label, loose: &members[i], weighed: true})
-		all.looseBytes += members[i].Size()
+	const cacheBytes = 1 << 20
+	var spelt []byte
+	if err := wire.Unmarshal(b, &spelt); err != nil {
+		return err
 	}
-	return err
+	r, err := run.NewDir(nil, cacheBytes).Load(spelt)
+	if err != nil {
+		return err
+	}
+	*all = PackedBatch{}
+	c := r.Scan()
+	for c.Seek(run.Key{}); c.Valid; c.Next() {
+		all.Copies = append(all.Copies, all.takeGuest(c))
+	}
+	return run.Cursors{c}.Err()
 }

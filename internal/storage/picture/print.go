@@ -26,7 +26,7 @@ func (a Print) Differs(b Print) bool {
 }
 
 // Print returns that of the stored verdicts, unless some are yet to be judged or may rest on a summary. It reads no page.
-func (p *Partition) Print() (print Print) {
+func (p *Partition) Print() (hashes Print) {
 	p.mu.Lock()
 	d, seen, layers := p.verdictSet, p.seen.spans(), hold(p.layers)
 	whole := d.edition > 0 && d.Serial == p.serial && !d.Overlaid && len(p.overlays) == 0 && d.Groups.Unjudged == 0
@@ -44,11 +44,11 @@ func (p *Partition) Print() (print Print) {
 		labels = 0
 	}
 	hash := func(parts ...any) uint64 { return xxh3.Hash(wire.MustMarshal(parts)) }
-	if g.Some && g.under(d.Fingerprint) {
-		print.GroupBasis, print.Groups = hash(g.Basis), hash(g.Totals, g.News)
+	if g.Some && g.followsBasis(d.Fingerprint) {
+		hashes.GroupBasis, hashes.Groups = hash(g.Basis), hash(g.Totals, g.News)
 	}
-	print.Basis, print.Verdicts = hash(seen, d.Fingerprint.hash, g.Things, labelled), hash(d.Totals.minus(g.Totals), d.News-g.News, labels)
-	return print
+	hashes.Basis, hashes.Verdicts = hash(seen, d.Fingerprint.hash, g.Things, labelled), hash(d.Totals.minus(g.Totals), d.News-g.News, labels)
+	return hashes
 }
 
 // WrongPrefix starts the names of the files that Discard keeps. No store reads them.

@@ -64,7 +64,7 @@ func (p *partition) advance(generation uint64, h *refreshPass) (*verdictSet, err
 	if d, err = p.tidied(d, p.picture.SmallRun); err != nil {
 		return nil, err
 	}
-	return d, p.install(generation, d)
+	return d, p.install(generation, d, nil)
 }
 
 // A Stillness calls look at a moment when the logs take nothing in. The slow part of look's work belongs in prepare.
@@ -124,8 +124,8 @@ func (p *partition) settled(generation uint64, e *edition) *verdictSet {
 }
 
 // install makes a verdict set the partition's. The caller has the turn to settle, and keeps
-// its own hold on the verdict runs unless this fails.
-func (p *partition) install(generation uint64, d *verdictSet) error {
+// its own hold on the verdict runs unless this fails. Any guests are swapped with the partition's.
+func (p *partition) install(generation uint64, d *verdictSet, guests *[]*run.Run) error {
 	p.mu.Lock()
 	if p.generation.Load() != generation {
 		p.mu.Unlock()
@@ -136,6 +136,10 @@ func (p *partition) install(generation uint64, d *verdictSet) error {
 	hold(d.verdictRuns)
 	p.verdictSet = d
 	p.unsaved = p.unsaved || slices.ContainsFunc(d.verdictRuns, func(s *verdictRun) bool { return s.Saved() && !slices.Contains(old.verdictRuns, s) })
+	if guests != nil {
+		p.unsaved = p.unsaved || slices.ContainsFunc(*guests, func(r *run.Run) bool { return r.Saved() && !slices.Contains(p.guests, r) })
+		p.guests, *guests = *guests, p.guests
+	}
 	gone := p.takeGone(d)
 	p.mu.Unlock()
 	release(old.verdictRuns)
@@ -164,7 +168,7 @@ func (p *partition) judge(generation uint64, from *verdictSet, h *refreshPass) (
 		return nil, err
 	}
 	h.Fingerprint, h.Serial = h.edition.fingerprint, h.claims.serial
-	h.Groups.Hosts.Due = h.Groups.Hosts.Due.with(h.groups.due)
+	h.Groups.Agendas[Claims].Due = h.Groups.Agendas[Claims].Due.with(h.groups.due)
 	h.Overlaid = slices.ContainsFunc(h.claims.overlays, func(o overlay) bool { return o.use != hasGone })
 	d := &verdictSet{slices.Clip(from.verdictRuns), h.edition.number, h.rollup}
 	if !h.writer.Empty() {

@@ -13,6 +13,7 @@ type thingWalk struct {
 	*snapshot
 	read      *Partition
 	workspace *workspace
+	at        Labels // the snapshot's watermark and version
 
 	thing    string
 	place    rankedChoice // once its facts have been gone through
@@ -22,10 +23,23 @@ type thingWalk struct {
 
 // eachThing visits some things, which are in order, until visit wants no more. It visits one again only if that failed.
 func (p *Partition) eachThing(things []string, visit func(*thingWalk) (more bool, _ error)) {
+	p.note(p.attempt(func() error {
+		return p.walkThings(things, func(w *thingWalk) (bool, error) {
+			more, err := visit(w)
+			if err == nil {
+				things = things[1:]
+			}
+			return more, err
+		})
+	}))
+}
+
+// walkThings is eachThing, but ends at any failure.
+func (p *Partition) walkThings(things []string, visit func(*thingWalk) (more bool, _ error)) (err error) {
 	const few = 16
 	cursor, among := (*run.Run).Scan, (*run.Table).Rows
 	if len(things) == 0 {
-		return
+		return nil
 	} else if len(things) < few {
 		cursor = (*run.Run).Lookup
 	}
@@ -34,29 +48,25 @@ func (p *Partition) eachThing(things []string, visit func(*thingWalk) (more bool
 	}
 	w := thingWalk{read: p, workspace: takeWorkspace()}
 	defer workspaces.GiveBack(w.workspace)
-	p.note(p.attempt(func() (err error) {
-		w.snapshot, err = p.snapshot(cursor, func() []run.Row {
-			return p.recentWhere(among, func(row *run.Row) bool {
-				if row.Key.Thing < things[0] || row.Key.Thing > things[len(things)-1] {
-					return false
-				}
-				_, asked := slices.BinarySearch(things, row.Key.Thing)
-				return asked
-			})
-		})
-		if err != nil {
-			return err
-		}
-		defer w.close()
-		err = w.lead(run.Key{Thing: things[0]}, everyLayer)
-		for more := true; err == nil && more && len(things) > 0; {
-			w.thing, w.place, w.unplaced = things[0], rankedChoice{}, nil
-			if more, err = visit(&w); err == nil {
-				things = things[1:]
+	w.snapshot, w.at, err = p.versioned(cursor, func() []run.Row {
+		return p.recentWhere(among, func(row *run.Row) bool {
+			if row.Key.Thing < things[0] || row.Key.Thing > things[len(things)-1] {
+				return false
 			}
-		}
+			_, asked := slices.BinarySearch(things, row.Key.Thing)
+			return asked
+		})
+	})
+	if err != nil {
 		return err
-	}))
+	}
+	defer w.close()
+	err = w.lead(run.Key{Thing: things[0]}, everyLayer)
+	for more := true; err == nil && more && len(things) > 0; things = things[1:] {
+		w.thing, w.place, w.unplaced = things[0], rankedChoice{}, nil
+		more, err = visit(&w)
+	}
+	return err
 }
 
 // keys yields that of the thing's place, and of each of its facts.
@@ -67,7 +77,7 @@ func (w *thingWalk) keys(yield func(run.Key) bool) {
 		w.recent = w.recent[1:]
 	}
 	for key, ok := w.next(); ok && key.Thing == w.thing && yield(key); key, ok = w.next() {
-		w.sum += w.snapshot.label(key)
+		w.sum += w.label(key)
 		w.pass(key)
 	}
 }

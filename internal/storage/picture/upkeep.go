@@ -31,7 +31,7 @@ func (p *Partition) Tend(tidy bool) error {
 		if tidy {
 			p.flushIfLarge()
 		}
-		if err := cmp.Or(p.mergeLayers(generation, tidy), p.mergeVerdictRuns(generation, tidy)); err != nil {
+		if err := cmp.Or(p.mergeLayers(generation, tidy), p.mergeVerdictRuns(generation, tidy), p.mergeGuests(generation, tidy)); err != nil {
 			return err
 		}
 		if tidy {
@@ -74,7 +74,7 @@ func (p *Partition) Untended(tidy bool) bool {
 	if tidy {
 		return len(p.layers) > 0 || p.isWorthAFile() || p.unsaved
 	}
-	return p.unsaved || len(p.verdictSet.verdictRuns) >= manyRuns
+	return p.unsaved || len(p.verdictSet.verdictRuns) >= manyRuns || len(p.guests) >= manyRuns
 }
 
 // isWorthAFile also counts the logs, since a replay reads a block of each, however little is in it.
@@ -186,7 +186,7 @@ func (p *partition) mergeVerdictRuns(generation uint64, tidy bool) error {
 	p.mu.Unlock()
 	d, err := p.tidied(before, p.mostMerged())
 	if err == nil && d != before {
-		err = p.install(generation, d)
+		err = p.install(generation, d, nil)
 	}
 	if err == nil {
 		release(d.verdictRuns)

@@ -137,8 +137,9 @@ func (r *row) write(w *run.Writer) {
 }
 
 // glance reads only what a row adds to its verdict set's rollup, which needs no table of tellers.
-func (r *row) glance(c *run.Cursor) (rest run.Reader) {
-	in := c.Body()
+func (r *row) glance(c *run.Cursor) (rest run.Reader) { return r.glanceFrom(c.Body()) }
+
+func (r *row) glanceFrom(in run.Reader) (rest run.Reader) {
 	r.marks, r.changed, r.hash = in.Byte(), in.Number(), in.Bits()
 	if r.news = r.hash; r.marks&hasOwnNews != 0 {
 		r.news = in.Bits()
@@ -153,8 +154,11 @@ func (r *row) glance(c *run.Cursor) (rest run.Reader) {
 func (r *row) read(c *run.Cursor) { r.readInputs(r.readVerdict(c)) }
 
 // readVerdict reads what a list needs of every row.
-func (r *row) readVerdict(c *run.Cursor) (rest run.Reader) {
-	in := r.glance(c)
+func (r *row) readVerdict(c *run.Cursor) (rest run.Reader) { return r.readOutcome(r.glance(c)) }
+
+func (r *row) readFrom(in run.Reader) { r.readInputs(r.readOutcome(r.glanceFrom(in))) }
+
+func (r *row) readOutcome(in run.Reader) (rest run.Reader) {
 	both := in.Byte()
 	r.changesNext = both>>7 != 0
 	r.rule, r.concern, r.value, r.rank, r.reasons = verdict.Rule(both>>3&15), verdict.Concern(both&7), in.Value(), 0, 0
@@ -207,8 +211,9 @@ func choiceAt(cursor *run.Cursor) (c choice) {
 	return c
 }
 
-func (c *choice) read(cursor *run.Cursor) {
-	in := cursor.Body()
+func (c *choice) read(cursor *run.Cursor) { c.readFrom(cursor.Body()) }
+
+func (c *choice) readFrom(in run.Reader) {
 	again := in
 	if in.Place(&c.shown); in.More() {
 		in.Place(&c.shared)

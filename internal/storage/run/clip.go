@@ -16,32 +16,37 @@ type Clip struct {
 // Size returns the bytes of the bodies.
 func (all *Clips) Size() int { return all.size }
 
-// Add keeps the body that a cursor is at. A failure is the cursor's error.
-func (all *Clips) Add(c *Cursor) Clip {
+// Size returns the bytes of the clip.
+func (c Clip) Size() int { return int(c.end - c.at) }
+
+// Reset forgets every clip, and keeps some of their room.
+func (all *Clips) Reset() {
+	all.chunks, all.size = all.chunks[max(0, len(all.chunks)-1):], 0
+	for i := range all.chunks {
+		all.chunks[i] = all.chunks[i][:0]
+	}
+}
+
+// Add keeps what is left of a body, or of a part, that a cursor is at. A failure is the cursor's error.
+func (all *Clips) Add(c *Cursor, rest Reader) Clip {
+	size := rest.end - rest.at
 	source := len(all.sources) - 1
-	for source >= 0 && all.sources[source] != c {
+	for source >= 0 && all.sources[source].run != c.run {
 		source--
 	}
 	if source < 0 {
 		c.LoadTellers()
-		source, all.sources = len(all.sources), append(all.sources, c)
+		source, all.sources = len(all.sources), append(all.sources, new(Cursor))
+		all.sources[source].readAs(c)
 	}
 	last := len(all.chunks) - 1
-	if last < 0 || len(all.chunks[last])+c.Size()+slack > cap(all.chunks[last]) {
+	if last < 0 || len(all.chunks[last])+size+slack > cap(all.chunks[last]) {
 		const least, most = 512, 16 << 10
-		last, all.chunks = last+1, append(all.chunks, make([]byte, 0, max(c.Size()+slack, min(max(all.size, least), most))))
+		last, all.chunks = last+1, append(all.chunks, make([]byte, 0, max(size+slack, min(max(all.size, least), most))))
 	}
 	at := len(all.chunks[last])
-	all.chunks[last], all.size = append(all.chunks[last], c.buffer[c.body:c.next]...), all.size+c.Size()
-	return Clip{uint32(source), uint32(last), uint32(at), uint32(at + c.Size())}
-}
-
-// Detach lets go of the cursors, and of the pages that they have read.
-func (all *Clips) Detach() {
-	for i, c := range all.sources {
-		all.sources[i] = new(Cursor)
-		all.sources[i].readAs(c)
-	}
+	all.chunks[last], all.size = append(all.chunks[last], c.buffer[rest.at:rest.end]...), all.size+size
+	return Clip{uint32(source), uint32(last), uint32(at), uint32(at + size)}
 }
 
 // A ClipReader reads one clip at a time. The zero value is ready.

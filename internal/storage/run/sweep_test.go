@@ -46,10 +46,9 @@ func TestClipsKeepTheirTellersThroughSweeps(t *testing.T) {
 	c := r.Scan()
 	for c.Seek(Key{}); c.Valid; c.Next() {
 		if c.Key.Fact {
-			clips = append(clips, all.Add(c))
+			clips = append(clips, all.Add(c, c.Body()))
 		}
 	}
-	all.Detach()
 	renumber()
 	var reader ClipReader
 	var claims []Claim

@@ -66,6 +66,8 @@ var mutations = map[string]mutation{
 	"join-segments": {"TestARoadAndItsSegmentsUnderFaults", "g.splitAmbiguous()", "_ = g"},
 	// A follower who changes stores is not sent what changed under a thing's other ids.
 	"no-linked-news": {"TestLinkedIDsUnderFaults", "in.Among = union(things, grouped);", "in.Among = union(things, nil);"},
+	// A guest is not fetched again when its claims change.
+	"stale-guests": {"TestLinkedIDsUnderFaults", "if w.label != label {\n\t\t\t\ts.wanted", "if w.label != label && now.All {\n\t\t\t\ts.wanted"},
 	// A whole does not show its part's hazard.
 	"no-parts": {"TestARoadAndItsSegmentsUnderFaults", "if part != nil && (!own.Hazard", "if false && (!own.Hazard"},
 	// A kind that is no longer declined is whole at once.

@@ -1,0 +1,263 @@
+package linking
+
+import (
+	"context"
+	"hash/maphash"
+	"slices"
+	"strings"
+
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/storage/picture"
+)
+
+// A courier keeps one cargo of a store's guests up to date. It knows which partitions have a copy of each id, and how far it
+// has followed that id's own. All that it knows comes from those copies, so it saves nothing. Its user has its turn.
+type courier struct {
+	cargo   picture.Cargo
+	turn    turn
+	homes   [record.Partitions]home
+	sources [record.Partitions]source
+}
+
+// A home is one of the store's partitions, as a keeper of guests.
+type home struct {
+	*picture.Partition // a read of it for the round in hand, or nil
+	generation         uint64
+	adopted            bool // the copies of that generation are all watched
+}
+
+// A source is a partition whose ids have been copied.
+type source struct {
+	watches map[uint64]watch              // by keyOf
+	others  map[uint64][]record.Partition // the holders after the first, of those that have any
+	wanted  []string                      // ids whose copies are lacking or out of date
+
+	// Every copy but those is as new as the mark, and is just what the partition had at the version, unless that is zero.
+	mark    picture.Watermark
+	version uint64
+}
+
+// A watch is the label of an id's copies, and one partition that has one.
+type watch struct {
+	label  uint64
+	holder record.Partition
+}
+
+// unknownLabel is that of no copy, since a run keeps no label's last bit.
+const unknownLabel = 1
+
+var keySeed = maphash.MakeSeed()
+
+func keyOf(id string) uint64 { return maphash.String(keySeed, id) }
+
+// watch notes that a partition has a copy with some label.
+func (s *source) watch(key, label uint64, holder record.Partition) {
+	w, known := s.watches[key]
+	switch {
+	case !known:
+		if w = (watch{label, holder}); s.watches == nil {
+			s.watches, s.others = map[uint64]watch{}, map[uint64][]record.Partition{}
+		}
+	case w.holder != holder && !slices.Contains(s.others[key], holder):
+		s.others[key] = append(s.others[key], holder)
+	}
+	if w.label != label {
+		w.label = unknownLabel
+	}
+	s.watches[key] = w
+}
+
+// unwatch notes that it has none.
+func (s *source) unwatch(key uint64, holder record.Partition) {
+	w, known := s.watches[key]
+	others := slices.DeleteFunc(s.others[key], func(p record.Partition) bool { return p == holder })
+	if known && w.holder == holder && len(others) == 0 {
+		delete(s.watches, key)
+	} else if known && w.holder == holder {
+		s.watches[key], others = watch{w.label, others[0]}, others[1:]
+	}
+	if delete(s.others, key); len(others) > 0 {
+		s.others[key] = others
+	}
+}
+
+func (s *source) eachHolder(key uint64, visit func(record.Partition)) {
+	if w, known := s.watches[key]; known {
+		visit(w.holder)
+		for _, p := range s.others[key] {
+			visit(p)
+		}
+	}
+}
+
+func (c *courier) watching() (ids int) {
+	for p := range c.sources {
+		ids += len(c.sources[p].watches)
+	}
+	return ids
+}
+
+// A mention is of an id's copy in one of the store's partitions.
+type mention struct {
+	id     string
+	label  uint64
+	holder record.Partition
+}
+
+// bySource is some mentions, by the partitions of their ids.
+type bySource [record.Partitions][]mention
+
+func (all *bySource) add(m mention) {
+	p := record.PartitionOf(m.id)
+	all[p] = append(all[p], m)
+}
+
+// shuffle has some workers find mentions in each of the store's partitions, and then gives each source its own.
+func (c *courier) shuffle(find func(p record.Partition, found *bySource) error, take func(*source, mention)) error {
+	found := make([]bySource, workers())
+	err := inTeam(func(worker int, p record.Partition) error { return find(p, &found[worker]) })
+	_ = inTeam(func(_ int, p record.Partition) error {
+		for i := range found {
+			for _, m := range found[i][p] {
+				take(&c.sources[p], m)
+			}
+		}
+		return nil
+	})
+	return err
+}
+
+// adopt takes up a round's partitions, and watches the copies of those that are new or have been rebuilt. It returns those.
+func (c *courier) adopt(r *round) (fresh []record.Partition, _ error) {
+	for p := range c.homes {
+		h := &c.homes[p]
+		if h.Partition = r.held[p]; h.Partition != nil && (!h.adopted || h.generation != h.Generation()) {
+			h.generation, h.adopted, fresh = h.Generation(), false, append(fresh, record.Partition(p))
+		}
+	}
+	if fresh == nil {
+		return nil, nil
+	}
+	return fresh, c.shuffle(func(p record.Partition, found *bySource) (err error) {
+		if h := &c.homes[p]; h.Partition != nil && !h.adopted {
+			err = h.Guests(h.generation, c.cargo, func(id string, label uint64) { found.add(mention{id, label, p}) })
+			h.adopted = err == nil
+		}
+		return err
+	}, func(s *source, m mention) {
+		s.watch(keyOf(m.id), m.label, m.holder)
+		s.mark, s.version = picture.Watermark{}, 0
+	})
+}
+
+// order notes what some partitions lack.
+func (c *courier) order(needs *[record.Partitions]picture.Needs) {
+	_ = c.shuffle(func(p record.Partition, found *bySource) error {
+		for _, id := range needs[p].Lacking[c.cargo] {
+			found.add(mention{id, unknownLabel, p})
+		}
+		return nil
+	}, func(s *source, m mention) {
+		if len(s.watches) == 0 {
+			s.mark = unwatched
+		}
+		s.watch(keyOf(m.id), m.label, m.holder)
+		s.wanted = append(s.wanted, m.id)
+	})
+}
+
+// unwatched is the mark of a source whose first copies have yet to come. Nothing before them matters.
+var unwatched = picture.Watermark{Count: 1}
+
+// forget notes that a partition has no copies of some ids.
+func (c *courier) forget(holder record.Partition, ids []string) {
+	for _, id := range ids {
+		c.sources[record.PartitionOf(id)].unwatch(keyOf(id), holder)
+	}
+}
+
+// follow has each copy that differs from its id's at some version fetched, and asks no partition that it has seen at that.
+func (c *courier) follow(ctx context.Context, r *round, isDue func(p record.Partition, seen uint64) bool) error {
+	const wholeAtOnce = 32 // partitions that name all their ids, as those with no mark do
+	asked, whole := byPartition[labelsAsk]{}, 0
+	for _, p := range record.AllPartitions() {
+		if s := &c.sources[p]; len(s.watches) > 0 && s.mark != unwatched && !r.passesOver(p) && isDue(p, s.version) {
+			if asked[p] = (labelsAsk{c.cargo, s.mark}); s.mark.Life == 0 {
+				whole++
+			}
+		}
+		if whole == wholeAtOnce || p == record.Partitions-1 {
+			if err := c.followSome(ctx, r, asked); err != nil {
+				return err
+			}
+			asked, whole = byPartition[labelsAsk]{}, 0
+		}
+	}
+	return c.fetch(ctx, r)
+}
+
+func (c *courier) followSome(ctx context.Context, r *round, asked byPartition[labelsAsk]) error {
+	replies, err := askFor(ctx, r, c.cargo, labelsQuery, asked)
+	if err != nil || len(replies) == 0 {
+		return err
+	}
+	return inTeam(func(_ int, p record.Partition) error {
+		now, replied := replies[p]
+		if !replied {
+			return nil
+		}
+		s := &c.sources[p]
+		if err := c.compare(p, &now); err != nil {
+			return err
+		}
+		s.mark, s.version = now.Next, r.versionOf(c.cargo, &now)
+		return nil
+	})
+}
+
+// compare wants the ids of a source whose labels are not those of their copies.
+func (c *courier) compare(p record.Partition, now *picture.Labels) error {
+	s, unnamed := &c.sources[p], 0
+	if now.All {
+		for _, w := range s.watches {
+			if w.label != 0 {
+				unnamed++
+			}
+		}
+	}
+	for id, label := range now.Each {
+		if w, watched := s.watches[keyOf(id)]; watched {
+			if w.label != 0 {
+				unnamed--
+			}
+			if w.label != label {
+				s.wanted = append(s.wanted, id)
+			}
+		}
+	}
+	if !now.All || unnamed == 0 {
+		return nil
+	}
+	// Some have nothing left, as when a summary has gone. Only their holders know their names.
+	named, holders := map[uint64]bool{}, map[record.Partition]bool{}
+	for id := range now.Each {
+		named[keyOf(id)] = true
+	}
+	for key, w := range s.watches {
+		if w.label != 0 && !named[key] {
+			s.eachHolder(key, func(holder record.Partition) { holders[holder] = true })
+		}
+	}
+	for holder := range holders {
+		if h := &c.homes[holder]; h.Partition != nil {
+			if err := h.Guests(h.generation, c.cargo, func(id string, _ uint64) {
+				if key := keyOf(id); s.watches[key].label != 0 && !named[key] {
+					s.wanted = append(s.wanted, strings.Clone(id))
+				}
+			}); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

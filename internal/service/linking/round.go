@@ -1,0 +1,286 @@
+package linking
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"example.org/entente/internal/base/wire"
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/platform/host"
+	"example.org/entente/internal/platform/rpc"
+	"example.org/entente/internal/storage/picture"
+	"example.org/entente/internal/store"
+)
+
+// A round brings a store's groups up to one cut, in two steps. First the hosts are judged, which takes only claims. Then the other ids take their
+// hosts' rows, for which another store may have to take its first step. Each step has a turn of its own, so no two stores wait for each other.
+type round struct {
+	cut
+	store  *store.Store
+	held   [record.Partitions]*picture.Partition // reads of the store's partitions, under one policy
+	asked  []record.Partition
+	memory int64
+	digest uint64 // of all that hosts' rows rest on
+}
+
+func (s *Service) newRound(shards []store.Shard, c cut) *round {
+	first := shards[0].Picture
+	r := &round{cut: c, store: s.store, memory: shards[0].Memory()}
+	r.Began.PolicyVersion = first.Policy().Version
+	r.digest = xxh3.HashSeed(wire.MustMarshal(&c.Versions), xxh3.HashString(r.Began.PolicyVersion)) | 1
+	for _, p := range record.AllPartitions() {
+		if _, ready := store.HeldShard(s.store, p); ready {
+			r.held[p] = first.Beside(p)
+		}
+	}
+	for _, shard := range shards {
+		r.held[shard.Partition], r.asked = first.Beside(shard.Partition), append(r.asked, shard.Partition)
+	}
+	slices.Sort(r.asked)
+	return r
+}
+
+// passesOver reports whether a stale read found no replica of a partition, and goes by the copies that it has.
+func (r *round) passesOver(p record.Partition) bool {
+	return r.Began.Stale && r.Versions[p].Picture == 0
+}
+
+// versionOf returns that at which a reply shows its partition. Hosts' rows have none of their own.
+func (r *round) versionOf(cargo picture.Cargo, at *picture.Labels) uint64 {
+	if cargo == picture.Claims {
+		return at.Version
+	} else if r.Began.Stale {
+		return 0
+	}
+	return r.digest
+}
+
+// askFor puts a question about some cargo to each of its partitions. A store that is asked for rows first judges its hosts.
+func askFor[Q, A any](ctx context.Context, r *round, cargo picture.Cargo, q store.Query[byPartition[Q], byPartition[A]], asked byPartition[Q]) (byPartition[A], error) {
+	if cargo == picture.HostRows && len(asked) > 0 {
+		c := r.cut
+		c.HostsOnly = true
+		ctx = store.WithCut(ctx, wire.MustMarshal(&c))
+	}
+	return ask(ctx, r.store, q, r.Began, asked)
+}
+
+// errFormerPolicy has a read begin again. Reads under two policies would otherwise take turns at judging many groups.
+var errFormerPolicy = fmt.Errorf("%w: the policy has changed since the read began", rpc.ErrUnavailable)
+
+// catchUp makes a round. It then has those shards hold their groups that do not, or that have got twins since, and returns them.
+// Many groups take longer to judge than one reader waits, so the work goes on for the next.
+func (s *Service) catchUp(ctx context.Context, shards []store.Shard, c cut, h *holding) (fresh []store.Shard, err error) {
+	r, ended, left := s.newRound(shards, c), make(chan error), make(chan struct{})
+	defer close(left)
+	work, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	go func() {
+		defer cancel()
+		defer context.AfterFunc(s.life, cancel)()
+		s.play(work, ctx, r, func(err error) { // it has the turn for claims, unless it has failed
+			select {
+			case ended <- err:
+				<-left
+			case <-left:
+			}
+		})
+	}()
+	select {
+	case err = <-ended:
+	case <-ctx.Done():
+		err = ctx.Err()
+	}
+	for i := 0; err == nil && !c.HostsOnly && i < len(shards); i++ {
+		if p := shards[i].Partition; h[p] != s.twins.stirs[p]+1 {
+			h[p], fresh, err = s.twins.stirs[p]+1, append(fresh, shards[i]), shards[i].Picture.HoldGroups()
+		}
+	}
+	return fresh, err
+}
+
+// play takes a round's steps, and calls end once. It waits for no turn after the reader has gone.
+func (s *Service) play(ctx, reader context.Context, r *round, end func(error)) {
+	began := time.Now()
+	err := s.inTurn(reader, &s.claims, func() error { return s.judgeHosts(ctx, r) })
+	hosts, ended := time.Since(began), false
+	if err == nil && !r.HostsOnly {
+		err = s.inTurn(reader, &s.rows, func() error { return s.lodge(ctx, r, func() { ended = true; end(nil) }) })
+	}
+	if took := time.Since(began); took > time.Second {
+		s.store.Log.Info("judged linked ids for lists", "hosts", hosts.Round(time.Millisecond), "others", (took - hosts).Round(time.Millisecond), "error", err)
+	}
+	if !ended {
+		end(err)
+	}
+}
+
+// inTurn does work with a courier's turn. If that panics, the courier learns everything anew.
+func (s *Service) inTurn(ctx context.Context, c *courier, work func() error) error {
+	done, err := c.turn.take(ctx)
+	if err != nil {
+		return err
+	}
+	defer done()
+	if err = host.Contain(work); errors.Is(err, host.ErrPanicked) {
+		c.homes, c.sources = [record.Partitions]home{}, [record.Partitions]source{}
+	}
+	return err
+}
+
+// adopt has the courier of claims take up a round's partitions.
+func (s *Service) adopt(r *round) error {
+	fresh, err := s.claims.adopt(r)
+	for _, p := range fresh {
+		s.twins.told[p] = false
+	}
+	if fresh != nil {
+		s.recalled, s.followed = [record.Partitions]recollection{}, nil
+	}
+	return err
+}
+
+// judgeHosts is the first step, for every partition that has passed the read's barrier.
+func (s *Service) judgeHosts(ctx context.Context, r *round) error {
+	const many = 16 << 10
+	first := r.held[r.asked[0]]
+	if first.Policy() != s.store.Policy() && first.HostsUnderOtherPolicy() && s.claims.watching() > many {
+		return errFormerPolicy
+	}
+	near := record.PartitionsWhere(func(p record.Partition) bool { return r.held[p] != nil && store.IsNear(ctx, p) })
+	err := s.adopt(r)
+	if err == nil {
+		err = s.followTwins(ctx, r)
+	}
+	if err != nil {
+		return err
+	}
+	again := s.followed.has(r.ID, r.Began.PolicyVersion, near)
+	if err := s.claims.follow(ctx, r, func(p record.Partition, seen uint64) bool {
+		return !again && (seen == 0 || seen != r.Versions[p].Picture)
+	}); err != nil {
+		return err
+	}
+	order := picture.Order{Cargo: picture.Claims, Again: again && r.HostsOnly}
+	for lacking := true; lacking && err == nil; order.Again = true {
+		var needs *[record.Partitions]picture.Needs
+		if needs, err = s.pass(ctx, r, near, order); err == nil {
+			lacking = lacks(needs, picture.Claims)
+		}
+	}
+	if err == nil && !again {
+		s.followed = s.followed.with(r.ID, r.Began.PolicyVersion, near)
+	}
+	return err
+}
+
+// pass makes one over some partitions' groups, and fetches the claims that they lack. Its caller has the turn for those.
+func (s *Service) pass(ctx context.Context, r *round, parts []record.Partition, order picture.Order) (*[record.Partitions]picture.Needs, error) {
+	needs := new([record.Partitions]picture.Needs)
+	order.Twins = s.twins.lookup()
+	err := inTeam(func(_ int, p record.Partition) (err error) {
+		h, order := &s.claims.homes[p], order
+		if _, due := slices.BinarySearch(parts, p); !due {
+			return nil
+		} else if order.Cargo == picture.Claims && !order.Again {
+			h.Settle()
+		}
+		if order.Generation = h.generation; ctx.Err() == nil {
+			needs[p], err = h.JudgeGroups(order)
+		}
+		return errors.Join(err, h.Err(), ctx.Err())
+	})
+	for p := range needs {
+		s.claims.forget(record.Partition(p), needs[p].Dropped)
+	}
+	if !lacks(needs, picture.Claims) {
+		return needs, err
+	}
+	if s.claims.order(needs); err != nil {
+		return needs, err
+	}
+	return needs, s.claims.fetch(ctx, r)
+}
+
+func lacks(needs *[record.Partitions]picture.Needs, cargo picture.Cargo) bool {
+	return slices.ContainsFunc(needs[:], func(n picture.Needs) bool { return len(n.Lacking[cargo]) > 0 })
+}
+
+// lodge is the second step, for the partitions that are asked about. It calls whole, with both turns, unless it fails.
+func (s *Service) lodge(ctx context.Context, r *round, whole func()) error {
+	_, err := s.rows.adopt(r)
+	if err == nil {
+		err = s.rows.follow(ctx, r, func(p record.Partition, seen uint64) bool { return seen != r.digest || store.IsNear(ctx, p) })
+	}
+	order := picture.Order{Cargo: picture.HostRows}
+	if slices.ContainsFunc(record.AllPartitions(), r.passesOver) {
+		order.Unreachable = func(host string) bool { return r.passesOver(record.PartitionOf(host)) }
+	}
+	for lacking := true; lacking && err == nil; order.Again = true {
+		var needs *[record.Partitions]picture.Needs
+		err = s.inTurn(ctx, &s.claims, func() (err error) {
+			if err = s.resume(r); err != nil {
+				return err
+			}
+			needs, err = s.pass(ctx, r, r.asked, order)
+			if lacking = lacks(needs, picture.Claims) || lacks(needs, picture.HostRows); err == nil && !lacking {
+				whole()
+			}
+			return err
+		})
+		if err == nil && lacks(needs, picture.HostRows) {
+			s.rows.order(needs)
+			err = s.rows.fetch(ctx, r)
+		}
+	}
+	return err
+}
+
+var errRebuilt = errors.New("a partition has been rebuilt or has moved")
+
+// resume has the courier of claims go on with a round, after other rounds may have had it.
+func (s *Service) resume(r *round) error {
+	for p := range s.claims.homes {
+		s.claims.homes[p].Partition = r.held[p]
+	}
+	for _, p := range r.asked {
+		if h := &s.claims.homes[p]; !h.adopted || !s.twins.told[p] || h.generation != s.rows.homes[p].generation {
+			return errRebuilt
+		}
+	}
+	return nil
+}
+
+// recentCuts are those that a store's hosts have just been judged for. Every store that takes part in a list asks it for their rows.
+type recentCuts []recentCut
+
+type recentCut struct {
+	id     uint64
+	policy string
+	parts  []record.Partition
+	at     time.Time
+}
+
+// A long export keeps its cut, and its guests must not grow much older than the claims beside them.
+func (c recentCut) isOld() bool { return time.Since(c.at) > time.Second }
+
+func (all recentCuts) has(id uint64, policy string, parts []record.Partition) bool {
+	return slices.ContainsFunc(all, func(c recentCut) bool {
+		return c.id == id && c.policy == policy && slices.Equal(c.parts, parts) && !c.isOld()
+	})
+}
+
+func (all recentCuts) with(id uint64, policy string, parts []record.Partition) recentCuts {
+	return append(slices.DeleteFunc(all, recentCut.isOld), recentCut{id, policy, parts, time.Now()})
+}
+
+func outOfDate(err error) error {
+	if err != nil {
+		return fmt.Errorf("%w: the rows of linked things and twins are not up to date: %s", rpc.ErrUnavailable, err.Error())
+	}
+	return nil
+}

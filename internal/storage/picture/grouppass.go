@@ -1,0 +1,401 @@
+package picture
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"strings"
+
+	"github.com/zeebo/xxh3"
+
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/sameas"
+	"example.org/entente/internal/storage/run"
+)
+
+// An Order asks for one pass over a partition's groups.
+type Order struct {
+	Generation uint64
+	// For Claims, the things that are their own hosts are judged. For HostRows, the others take their rows or are judged. That comes second.
+	Cargo Cargo
+	// Again takes only the things that lacked a guest, so that passes end though writes do not.
+	Again bool
+	Twins Twins
+	// Unreachable, if it is set, reports whether an id's rows may be older than the claims here.
+	Unreachable func(host string) bool
+}
+
+// Needs are what a pass leaves its caller to do.
+type Needs struct {
+	Lacking [Cargoes][]string // ids to fetch before the next, perhaps more than once each
+	Dropped []string          // ids whose claims the partition no longer keeps
+}
+
+var errHostUnreachable = errors.New("a linked thing has changed, and the partition that judges it is out of reach")
+
+// A groupPass goes once through the grouped things that are due, and amends their rows.
+type groupPass struct {
+	Order
+	*amender
+	needs     Needs
+	read      *Partition
+	shift     shift
+	guests    guestFinder
+	evaluator *groupEvaluator
+	own       PackedBatch // of the thing in hand
+	judged    int64
+
+	wants           []want // that have changed
+	waiting, lodged []byte // lists of things
+	wanted, lodgers []byte // of the thing in hand
+}
+
+// JudgeGroups makes a pass under the policy of the read. The partition's guests must be up to date with that read.
+func (p *Partition) JudgeGroups(o Order) (Needs, error) {
+	e := p.edition()
+	p.open()
+	p.mu.Lock()
+	groups := p.verdictSet.Groups
+	p.mu.Unlock()
+	switch agenda := &groups.Agendas[o.Cargo]; {
+	case p.Generation() != o.Generation:
+		return Needs{}, errReset
+	case len(agenda.Waiting) == 0 && agenda.under(e.fingerprint) && (o.Again || len(agenda.Due) == 0 && !agenda.Unheard && o.Unreachable == nil):
+		return Needs{}, nil
+	}
+	pass := groupPass{Order: o, read: p}
+	err := p.amending(o.Generation, func(w *amender) error {
+		pass.amender, pass.guests.runs = w, w.guests
+		pass.evaluator = newGroupEvaluator(e.policy, o.Twins, func(id string) *Packed { return pass.guests.find(Claims, id) })
+		defer pass.evaluator.close()
+		return pass.run(e)
+	})
+	p.picture.judged.Add(pass.judged)
+	return pass.needs, err
+}
+
+func (g *groupPass) run(e *edition) error {
+	agenda := &g.Groups.Agendas[g.Cargo]
+	if g.Cargo == HostRows && !g.Groups.Agendas[Claims].under(e.fingerprint) {
+		return errGroupsLost
+	}
+	things, forced, err := g.takeAgenda(agenda, e)
+	if err == nil && len(things) > 0 {
+		err = g.visitAll(things, forced)
+	}
+	guests := scans(g.guests.runs)
+	g.needs.Dropped = putWants(g.guestWriter, guests, g.wants)
+	agenda.Mixed = len(g.waiting) > 0 && !agenda.under(e.fingerprint)
+	agenda.Fingerprint, agenda.Waiting = e.fingerprint, idSet{}.with(g.waiting)
+	g.Groups.Agendas[HostRows].Due = g.Groups.Agendas[HostRows].Due.with(g.lodged)
+	return cmp.Or(err, guests.Err(), g.guests.err, g.evaluator.Err())
+}
+
+// takeAgenda returns the things to visit, and those of them that must be judged even if their claims are the same. Both are in order.
+func (g *groupPass) takeAgenda(agenda *agenda, e *edition) (things, forced []string, err error) {
+	g.shift = shiftBetween(agenda.Fingerprint, e.fingerprint)
+	if g.shift.all = g.shift.all || g.shift.skews; !g.shift.all && g.shift.readsClaims() {
+		var reached bool
+		if reached, err = g.read.reachedBy(&g.shift); !reached {
+			g.shift.sources, g.shift.eras = nil, nil
+		}
+	}
+	due := agenda.Waiting
+	if !g.Again {
+		due, agenda.Due, agenda.Unheard = slices.Concat(due, agenda.Due), nil, false
+	}
+	if s := &g.shift; (s.all || s.crossings || s.readsClaims()) && (g.Cargo == Claims || g.Groups.Apart > 0) || g.Unreachable != nil {
+		memos := g.from.memoCursors()
+		due = due.with(appendMemoed(nil, memos, func(m *storedMemo) bool {
+			if m.lodges {
+				return g.Unreachable != nil && g.Unreachable(m.host())
+			}
+			return m.hosted == (g.Cargo == HostRows) && (s.all || s.readsClaims() || s.crossings && m.spansEras)
+		}))
+		err = cmp.Or(err, memos.Err())
+	}
+	return due.sorted(), agenda.Waiting.sorted(), err
+}
+
+// reachedBy reports whether the partition, or any guest, may have a claim of a source or era that has shifted.
+func (p *partition) reachedBy(s *shift) (reached bool, err error) {
+	p.mu.Lock()
+	runs := hold(append(runsOf(p.allLayers()), p.guests...))
+	recent := p.recentWhere((*run.Table).Rows, func(*run.Row) bool { return true })
+	p.mu.Unlock()
+	defer release(runs)
+	for i := 0; i < len(runs) && !reached && err == nil; i++ {
+		reached, err = s.reaches(&layer{Run: runs[i]})
+	}
+	return reached || slices.ContainsFunc(recent, func(row run.Row) bool { return s.touches(row.Claims, row.Sightings) }), err
+}
+
+func (g *groupPass) visitAll(things, forced []string) error {
+	const bytesWorthASeek = 8 << 10
+	size := 0
+	for _, r := range g.guests.runs {
+		size += r.Size()
+	}
+	if len(things)*bytesWorthASeek > size {
+		g.guests.loadAll(g.Cargo, len(things))
+	}
+	return g.read.walkThings(things, func(w *thingWalk) (bool, error) {
+		if w.generation != g.Generation {
+			return false, errReset
+		}
+		if g.own.reset(); g.guests.trim() {
+			clear(g.evaluator.hubs)
+		}
+		g.evaluator.Reset()
+		isForced := len(forced) > 0 && forced[0] == w.thing
+		if g.Overlaid = g.Overlaid || len(w.overlays) > 0; isForced {
+			forced = forced[1:]
+		}
+		err := g.visit(w, isForced)
+		return true, cmp.Or(w.failure(), err)
+	})
+}
+
+// visit gives the thing in hand its rows, or leaves it for a later pass.
+func (g *groupPass) visit(w *thingWalk, forced bool) error {
+	was := g.memoOf(w.thing)
+	if g.wanted = g.wanted[:0]; was.lodges && g.Cargo == HostRows && g.Unreachable == nil { // it needs none of its own claims
+		if done, err := g.lodge(&Packed{Thing: w.thing}, was, strings.Clone(was.host())); done {
+			return err
+		}
+		g.wanted = g.wanted[:0]
+	}
+	m := new(g.own.takeClaims(w))
+	host := hostOf(m)
+	if host != "" && g.Cargo == Claims {
+		g.leaveToHost(m.Thing, was, host)
+		return nil
+	}
+	if host != "" {
+		if done, err := g.lodge(m, was, host); done {
+			return err
+		}
+	}
+	basis, twinned := g.basisOf(m, was.wants)
+	if !forced && was.basis == basis && !was.lodges && was.hosted == (host != "") && was.wants.begins(g.wanted) && !g.isShifted(m, was) {
+		return nil
+	}
+	if !was.judged && !forced && g.awaitsNamed(m, was) {
+		return nil
+	}
+	amendments, spansEras := g.evaluator.judge(m)
+	for _, id := range g.evaluator.reach[1:] {
+		g.want(Claims, id)
+	}
+	if amendments == nil {
+		g.wait(m.Thing, was)
+		return nil
+	}
+	kept := ledger{hosted: host != "", spansEras: spansEras, twinned: twinned, wants: asText(g.wanted), basis: basis}
+	if kept.wants != was.wants {
+		kept.basis, kept.twinned = g.basisOf(m, kept.wants)
+	}
+	g.judged += int64(len(amendments[0].rows))
+	g.finish(m.Thing, amendments, was, kept)
+	return nil
+}
+
+// leaveToHost has a thing wait for the second pass, unless it has that host's rows already.
+func (g *groupPass) leaveToHost(thing string, was storedMemo, host string) {
+	if was.lodges && was.host() == host {
+		return
+	}
+	if g.lodged = appendText(g.lodged, thing); was.lodges || was.judged && !was.hosted || !was.held {
+		now := was
+		now.ledger = ledger{hosted: true, twinned: was.twinned, wants: was.wants} // it must no longer answer for any lodger
+		g.amendMemo(thing, was, now)
+	}
+}
+
+// host returns that of a thing that lodges, which is the first that it wants.
+func (l *ledger) host() string {
+	wants := l.wants
+	wants.number()
+	return wants.text()
+}
+
+// finish writes the one of a group's amendments that is a thing's own. A host keeps the others for their ids.
+func (g *groupPass) finish(thing string, amendments []Amendment, was storedMemo, kept ledger) {
+	var own *Amendment
+	g.lodgers = g.lodgers[:0]
+	for i := range amendments {
+		if a := &amendments[i]; a.Thing == thing {
+			own = a
+		} else if !kept.hosted && len(g.evaluator.reach) < 2*sameas.MaxIDs { // past that, what an id leads to depends on where one starts
+			g.lodgers = (&lodger{a.Thing, g.guests.find(Claims, a.Thing).Label, a.totals, asText(a.memo)}).appendTo(g.lodgers)
+		}
+	}
+	kept.lodgers = asText(g.lodgers)
+	kept.label = rowsLabel(own, kept.lodgers)
+	g.changeWants(thing, was.wants, kept.wants)
+	g.amend(own, was, kept)
+}
+
+// lodge gives a thing its host's rows, or has it wait for those. It reports false if the host does not answer for it.
+func (g *groupPass) lodge(m *Packed, was storedMemo, host string) (done bool, _ error) {
+	rows := g.want(HostRows, host)
+	if rows == nil {
+		g.wait(m.Thing, was)
+		return true, nil
+	}
+	kept, unreachable := ledger{hosted: true, lodges: true, basis: rows.Label, wants: asText(g.wanted)}, g.Unreachable != nil && g.Unreachable(host)
+	if was.ledger == kept && !unreachable {
+		return true, nil
+	}
+	a, label, given := g.evaluator.lodge(m.Thing, rows)
+	if given && unreachable && label != m.Label {
+		return true, errHostUnreachable
+	} else if given {
+		g.changeWants(m.Thing, was.wants, kept.wants)
+		g.amend(&a, was, kept)
+	}
+	return given, nil
+}
+
+// awaitsNamed has a new thing wait for the few ids that its statements name, before anything is decoded. It reports whether it must.
+func (g *groupPass) awaitsNamed(m *Packed, was storedMemo) bool {
+	before, lacking, named := len(g.wanted), len(g.needs.Lacking[Claims]), 0
+	for id := range m.named {
+		if named++; named == sameas.MaxIDs {
+			break
+		}
+		g.want(Claims, id)
+	}
+	if len(g.needs.Lacking[Claims]) > lacking {
+		g.wait(m.Thing, was)
+		return true
+	}
+	g.wanted = g.wanted[:before]
+	return false
+}
+
+// named yields the ids that a copy's statements name.
+func (m *Packed) named(yield func(id string) bool) {
+	parts := m.parts()
+	for i := range parts {
+		if a := parts[i].attribute; record.IsLink(a) && (i == 0 || parts[i-1].attribute != a) && !yield(sameas.Other(m.Thing, a)) {
+			return
+		}
+	}
+}
+
+func comparePacked(a, b *Packed) int { return strings.Compare(a.Thing, b.Thing) }
+
+// want notes that the thing in hand needs a copy, and returns that, or nil if it must be fetched.
+func (g *groupPass) want(cargo Cargo, id string) *Packed {
+	g.wanted = appendText(append(g.wanted, uint8(cargo)), id)
+	m := g.guests.find(cargo, id)
+	if m == nil {
+		g.needs.Lacking[cargo] = append(g.needs.Lacking[cargo], id)
+	}
+	return m
+}
+
+// wants yields those of a list that want made.
+func (t packedText) wants(yield func(Cargo, string) bool) {
+	for t != "" && yield(Cargo(t.number()%Cargoes), t.text()) {
+		continue
+	}
+}
+
+func (t packedText) begins(b []byte) bool { return strings.HasPrefix(string(t), string(asText(b))) }
+
+// wait leaves a thing's rows as they are until it has what it wants. It keeps its old wants too, since it is likely to need them then.
+func (g *groupPass) wait(thing string, was storedMemo) {
+	if was.wants != "" {
+		have := wantsOf(asText(slices.Clone(g.wanted)))
+		for cargo, id := range was.wants.wants {
+			if have[id]&cargo.bit() == 0 {
+				g.wanted = appendText(append(g.wanted, uint8(cargo)), id)
+			}
+		}
+	}
+	now := was
+	now.lodges, now.wants, g.waiting = false, asText(g.wanted), appendText(g.waiting, thing)
+	g.changeWants(thing, was.wants, now.wants)
+	g.amendMemo(thing, was, now)
+}
+
+func wantsOf(list packedText) map[string]uint64 {
+	cargoes := map[string]uint64{}
+	for cargo, id := range list.wants {
+		cargoes[id] |= cargo.bit()
+	}
+	return cargoes
+}
+
+// changeWants notes how a thing's differ from before.
+func (g *groupPass) changeWants(thing string, before, after packedText) {
+	if before == after {
+		return
+	}
+	if rest := after; before == "" {
+		if cargo, id := Cargo(rest.number()), rest.text(); rest == "" { // as for each id of a new pair
+			g.wants = append(g.wants, want{id: strings.Clone(id), thing: thing, cargoes: cargo.bit()})
+			return
+		}
+	}
+	had, has := wantsOf(before), wantsOf(after)
+	for id := range had {
+		has[id] |= 0
+	}
+	for id, cargoes := range has {
+		if cargoes != had[id] {
+			g.wants = append(g.wants, want{strings.Clone(id), thing, cargoes, had[id] &^ cargoes})
+		}
+	}
+}
+
+// basisOf returns a hash of all that a group with some wants rests on but the policy, and whether any of its ids has a twin.
+func (g *groupPass) basisOf(m *Packed, wants packedText) (basis uint64, twinned bool) {
+	add := func(id string, label uint64) {
+		twins := g.Twins.hash(id)
+		basis, twinned = basis+fold(mix(mix(xxh3.HashString(id), label), twins)), twinned || twins != 0
+	}
+	add(m.Thing, m.Label)
+	for cargo, id := range wants.wants {
+		if cargo != Claims {
+			continue
+		} else if guest := g.guests.find(Claims, id); guest != nil {
+			add(id, guest.Label)
+		}
+	}
+	return basis | 1, twinned
+}
+
+// hash is zero unless an id, or its folded form, is twinned.
+func (t Twins) hash(id string) (h uint64) {
+	if t == nil {
+		return 0
+	}
+	odd, twinned := t(id)
+	if !twinned {
+		odd = t.ofFolded(id)
+	}
+	for _, name := range odd {
+		h += xxh3.HashString(name)
+	}
+	return h + uint64(mark(twinned, 1))
+}
+
+// isShifted reports whether the change of policy may bear on a group whose claims are the same.
+func (g *groupPass) isShifted(m *Packed, was storedMemo) bool {
+	if g.shift.all || g.shift.crossings && was.spansEras {
+		return true
+	} else if !g.shift.readsClaims() {
+		return false
+	}
+	for cargo, id := range was.wants.wants {
+		if cargo != Claims {
+			continue
+		} else if guest := g.guests.find(Claims, id); guest == nil || g.evaluator.touchedBy(&g.shift, guest) {
+			return true
+		}
+	}
+	return g.evaluator.touchedBy(&g.shift, m)
+}

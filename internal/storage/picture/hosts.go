@@ -1,0 +1,146 @@
+package picture
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/model/sameas"
+	"example.org/entente/internal/storage/run"
+)
+
+// Ids that are judged as one have the same rows, so only one of them need judge. Each id looks to its host for its rows, and
+// judges for itself if those are not also its own. So no answer depends on the ids agreeing on a host.
+
+// hostOf returns the id with the least hash among a thing and those that its statements name, or "" if that is the thing.
+// The ids have one kind, so what follows that is hashed.
+func hostOf(m *Packed) string {
+	host, named, least := "", 0, xxh3.HashString(sameas.WithoutKind(m.Thing))
+	parts := m.parts()
+	for i := range parts {
+		if attribute := parts[i].attribute; record.IsLink(attribute) && (i == 0 || parts[i-1].attribute != attribute) {
+			if hash := xxh3.HashString(attribute[len(record.LinkPrefix):]); hash < least {
+				host, least = attribute, hash
+			}
+			named++
+		}
+	}
+	if host == "" || named >= sameas.MaxIDs {
+		return ""
+	}
+	return sameas.Other(m.Thing, host)
+}
+
+// A lodger is what a host's memo has for another id of its group, besides the host's own rows and place.
+type lodger struct {
+	id     string
+	label  uint64 // of its claims, as the host saw them
+	totals Totals
+	memo   packedText
+}
+
+func (l *lodger) appendTo(b []byte) []byte {
+	return appendText(l.totals.appendTo(appendBits(appendText(b, l.id), l.label)), string(l.memo))
+}
+
+// lodgerAmong returns that of an id, and whether there is one.
+func lodgerAmong(lodgers packedText, id string) (lodger, bool) {
+	for lodgers != "" {
+		if l := (lodger{lodgers.text(), lodgers.bits(), lodgers.totals(), packedText(lodgers.text())}); l.id == id {
+			return l, true
+		}
+	}
+	return lodger{}, false
+}
+
+// readHosts shows look the verdicts as they stand, if the hosts among them have been judged under the policy of the read.
+func (p *Partition) readHosts(look func(d *verdictSet, generation uint64) error) (at Labels) {
+	p.open()
+	p.mu.Lock()
+	d, generation := p.verdictSet, p.generation.Load()
+	defer release(hold(d.verdictRuns))
+	p.mu.Unlock()
+	err := errGroupsLost
+	if d.Groups.Agendas[Claims].under(p.edition().fingerprint) {
+		err = look(d, generation)
+	}
+	p.mend(generation, err)
+	p.note(err)
+	return Labels{Next: Watermark{p.picture.life, generation, d.Groups.Amended}}
+}
+
+// hostLabels is Labels for HostRows.
+func (p *Partition) hostLabels(after Watermark) (l Labels) {
+	l.Next = p.readHosts(func(d *verdictSet, generation uint64) error {
+		l.All = after.Life != p.picture.life || after.Generation != generation
+		memos := memoCursorsOf(slices.DeleteFunc(slices.Clone(d.verdictRuns), func(s *verdictRun) bool { return !l.All && s.Amended <= after.Count }), d.Groups.Some)
+		memos.Seek(run.Key{})
+		for c := memos.Least(); c != nil; c = memos.After(c) {
+			if c.Key.Attribute == record.LinkPrefix && (c.Label != 0 || !l.All) {
+				l.add(c.Key.Thing, c.Label)
+			}
+		}
+		return memos.Err()
+	}).Next
+	return l
+}
+
+// packRows is Pack for HostRows. A thing that has no lodgers has no parts.
+func (p *Partition) packRows(all *PackedBatch, things []string, room int) Labels {
+	return p.readHosts(func(d *verdictSet, _ uint64) error {
+		cursors := cursorsOf(d.verdictRuns)
+		for i := 0; i < len(things) && (i == 0 || all.Size() < room); i++ {
+			m := all.begin(things[i])
+			eachEntryOf(cursors, m.Thing, func(c *run.Cursor) {
+				kind, body := ofRow, c.Body()
+				if !c.Key.Fact {
+					kind = ofChoice
+				} else if c.Key.Attribute == record.LinkPrefix {
+					kind, m.Label, body = ofMemo, c.Label, lodgersAt(c)
+				}
+				if c.Size() > 0 {
+					m.add(packedPart{attribute: c.Key.Attribute, Clip: all.clips.Add(c, body), kind: kind})
+				}
+			})
+			if m.Label == 0 {
+				m.to = m.from
+			}
+			all.Copies = append(all.Copies, m)
+		}
+		return cursors.Err()
+	})
+}
+
+// lodge returns the Amendment that a host's rows give a thing, the label of the thing's claims that they rest on, and whether they give one.
+func (e *groupEvaluator) lodge(thing string, host *Packed) (a Amendment, label uint64, given bool) {
+	parts := host.parts()
+	a.rows = e.rows.take(len(parts))
+	for i := range parts {
+		switch body := e.Body(&host.batch.clips, parts[i].Clip); parts[i].kind {
+		case ofMemo:
+			var l lodger
+			l, given = lodgerAmong(asText(body.Bytes()), thing)
+			a.Thing, a.totals, a.memo, label = thing, l.totals, append(e.memos.take(len(l.memo)), l.memo...), l.label
+		case ofChoice:
+			a.place.readFrom(body)
+		case ofRow:
+			e.row.readFrom(body)
+			a.rows = append(a.rows, amendedRow{attribute: parts[i].attribute, outcome: e.row.outcome, authorities: e.names.clone(e.row.authorities)})
+		}
+	}
+	return a, label, given
+}
+
+// rowsLabel returns a hash of all that a host's lodgers take from it, or zero if it has none.
+func rowsLabel(a *Amendment, lodgers packedText) uint64 {
+	if lodgers == "" {
+		return 0
+	}
+	h := mix(mix(xxh3.HashString(string(lodgers)), a.place.hash("")), (&choice{a.place.shared, a.place.shared}).hash(""))
+	for i := range a.rows {
+		h = mix(mix(h, xxh3.HashString(a.rows[i].attribute)), a.rows[i].label())
+	}
+	return cmp.Or(run.Kept(fold(h)), 1<<63)
+}
