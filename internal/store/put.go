@@ -51,11 +51,18 @@ func (s *Store) putOnce(c verify.Consignment, users *sync.WaitGroup, keep func()
 	}
 	_, err := s.quorum(l, spans, keep, func(ctx context.Context, to *peer, share []int) (receipt, error) {
 		defer users.Done()
-		req := putRequest{Map: l.ID(), Pass: c.Reduction != nil, Unfinished: c.Unfinished}
+		if s.canSpare(l, to.Name, spans) {
+			return receipt{}, peers.ErrNoMajority
+		}
+		req, records := putRequest{Map: l.ID(), Pass: c.Reduction != nil, Unfinished: c.Unfinished}, 0
 		for _, i := range share {
 			req.add(c.Blocks[i])
+			records += spans[i].Len()
 		}
-		return to.put(ctx, req)
+		done := s.Puller.Stragglers.Time(to.Name, records)
+		r, err := to.put(ctx, req)
+		done(err == nil)
+		return r, err
 	})
 	return err
 }

@@ -70,7 +70,7 @@ func (im *importer) claim(span frontier.Span, overdue bool) ([]frontier.Span, bo
 	spans, ok := pl.Fetcher.Claims.Claim(span, pl.Ledger)
 	if ok && shut != nil {
 		return im.unskimmed(spans), true
-	} else if ok || !overdue {
+	} else if ok || !overdue && !im.overtakes(span.Log.Origin) {
 		return spans, ok
 	}
 	if im.flying(span, 0) {

@@ -25,6 +25,10 @@ type Report struct {
 	Stall   string // where and why its backlog stands still
 	// Summarising means that it is fetching the first pieces of a summary.
 	Summarising bool
+	Stragglers  []string // the peers that it finds far slower than the rest
+	Straggles   bool     // some peer finds it so
+	// Crawl is the bytes a second at which its own fetching holds up a long backlog, or else zero.
+	Crawl float64
 }
 
 // Linked reports whether the store reaches a gateway that has a link to the partner.
@@ -47,7 +51,10 @@ func (im *importer) report() Report {
 	if !im.linked {
 		return Report{Fitness: unlinked}
 	}
-	return Report{Fitness: im.ownFitness(), Stall: im.stall, Summarising: im.awaited != 0}
+	return Report{
+		Fitness: im.ownFitness(), Stall: im.stall, Summarising: im.awaited != 0,
+		Stragglers: im.foundSlow(), Straggles: slices.Contains(im.stragglers(), im.puller.name), Crawl: im.crawl(),
+	}
 }
 
 func (im *importer) ownFitness() fitness {
@@ -98,7 +105,7 @@ func (im *importer) fitness() map[string]fitness {
 	for name, report := range im.heard() {
 		all[name] = report.Fitness
 	}
-	for _, name := range im.puller.Restless() {
+	for _, name := range slices.Concat(im.puller.Restless(), im.stragglers()) {
 		all[name] = max(all[name], aside)
 	}
 	return all

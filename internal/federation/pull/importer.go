@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -72,15 +73,19 @@ type importer struct {
 	relay      []string  // those that its watches ask for
 	relinked   time.Time // when one of those last got a link
 
+	overburdened atomic.Bool // the partner's own backlog will take long
+
 	mu        sync.Mutex
 	shares    [record.Partitions]share
 	sessions  map[string]*session // by the partner's store
 	scheduler schedule.Scheduler
 	flights   map[*schedule.Flight]context.CancelFunc // until stored or put back
 	passages  map[string]*passage                     // by origin
+	outruns   map[string]time.Time                    // when this store last found that it could fetch far faster than each of some peers
 	heardTime heardTime
 	repairs   repairs
 	health
+	detours
 	summarising
 	tabling
 }
@@ -89,6 +94,7 @@ func (pl *Puller) newImporter(partner string) *importer {
 	return &importer{
 		puller: pl, partner: partner, room: semaphore.NewWeighted(pl.importRoom()),
 		sessions: map[string]*session{}, flights: map[*schedule.Flight]context.CancelFunc{}, passages: map[string]*passage{},
+		outruns: map[string]time.Time{}, detours: detours{detoured: map[string]bool{}},
 	}
 }
 
@@ -142,6 +148,7 @@ func (im *importer) arrange(ctx context.Context) (again time.Duration) {
 	im.mu.Lock()
 	defer im.mu.Unlock()
 	im.examine()
+	im.outrun()
 	im.askAfterRepairs(ctx, theirs)
 	distance, fitness := pl.distances(l, theirs), im.fitness()
 	plans, moved := map[string]plan{}, false
@@ -166,6 +173,7 @@ func (im *importer) arrange(ctx context.Context) (again time.Duration) {
 		im.recall(im.scheduler.Drop(func(w schedule.Want) bool { return !im.wants(w) }))
 	}
 	im.summarise()
+	im.tendDetours()
 	reoffer := im.mustReoffer()
 	for from, old := range im.sessions {
 		if reoffer || !old.plan.equal(plans[from]) {

@@ -16,6 +16,7 @@
 //   - The store's frontier is the only cursor, so all that is kept here may be lost.
 //   - No import point moves on a relay's word, or past a record that is not held.
 //   - What stands still moves to another store at either end, and raises an alarm (stall.go).
+//   - A slow replica leaves its imports to the others (straggler.go), and a slow link is helped by third parties' (detour.go).
 package pull
 
 import (
@@ -94,7 +95,8 @@ type Config struct {
 // A Puller is one store's imports. It is safe for concurrent use.
 type Puller struct {
 	Config
-	Recoded atomic.Int64 // records that have crossed against a table
+	Recoded    atomic.Int64 // records that have crossed against a table
+	Stragglers Stragglers
 
 	ctx        context.Context // ends when the store stops
 	home, name string

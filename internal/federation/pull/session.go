@@ -292,7 +292,7 @@ func (se *session) receive(from rpc.Endpoint, d watch.Delivery, first bool) erro
 // queue adds what is lacking of some offers to the backlog, and reports whether anything was. The caller holds im.mu.
 func (se *session) queue(offers []schedule.Want) (lacking bool) {
 	// A network's own records and those that it gets directly are taken from
-	// a third party only if they stay lacking.
+	// a third party only if they stay lacking, or their own link is slow (detour.go).
 	const detour = 15 * time.Second
 	// Until it has fetched its own, a network that was rolled back cannot know.
 	const homeDetour = 3 * time.Second
@@ -319,7 +319,7 @@ func (se *session) queue(offers []schedule.Want) (lacking bool) {
 			case origin == pl.home:
 				w.After, w.News = now.Add(homeDetour), false
 			case pl.Board.State().EverMember(origin):
-				w.After, w.News = now.Add(detour), false
+				w.After, w.News, im.detoured[origin] = now.Add(detour), false, true
 			default:
 				continue
 			}

@@ -64,6 +64,7 @@ type Claim func(span frontier.Span, overdue bool) ([]frontier.Span, bool)
 type Queue struct {
 	lines [ranks + 1]line // the last is withheld
 	size  Size
+	own   int64 // the bytes of it that are records of origin
 
 	origin  string // of the logs that places speak of
 	places  Places
@@ -89,6 +90,9 @@ func (q *Queue) count(l *line, w Want, sign int64) {
 	before := q.size.Bytes
 	q.size.add(w, sign)
 	l.bytes += q.size.Bytes - before
+	if w.Kind == Records && w.Span.Log.Origin == q.origin {
+		q.own += q.size.Bytes - before
+	}
 	q.history[w.Span.Log.Partition].add(w, q.size.Bytes-before)
 }
 

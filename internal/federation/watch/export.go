@@ -234,7 +234,7 @@ func (e *export) look(ed *edition, ready record.PartitionSet) (opening, fresh, r
 		} else {
 			opening = append(opening, all.Beyond(e.Holding.Summaries[i])...)
 		}
-		if tellRest || !e.served[p] {
+		if tellRest || !e.served[p] || e.hasMuchOfOthers(all, i) {
 			others := all.Only(func(log frontier.Log) bool { return !e.isPrompt(log) })
 			if e.served[p] {
 				rest = append(rest, others.Minus(e.rest[i])...)
@@ -244,6 +244,13 @@ func (e *export) look(ed *edition, ready record.PartitionSet) (opening, fresh, r
 		e.prompt[i], e.served[p] = prompt, true
 	}
 	return opening, fresh, rest
+}
+
+// hasMuchOfOthers reports whether a partition has gained so much of third networks that the watcher should hear of it now, in case its own links to them are slow.
+func (e *export) hasMuchOfOthers(all frontier.Frontier, i int) bool {
+	const much = 64
+	third := func(log frontier.Log) bool { return !e.isPrompt(log) && log.Origin != e.watcher }
+	return frontier.Count(all.Only(third).Minus(e.rest[i])) >= much
 }
 
 func byLane(x, y frontier.Span) int { return cmp.Compare(x.Log.Lane.Plain(), y.Log.Lane.Plain()) }

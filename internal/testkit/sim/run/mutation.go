@@ -24,6 +24,8 @@ var mutations = map[string]mutation{
 	"early-import": {anyStory, "len(g.needs) == 0 {", "true {"},
 	// picture_as_of moves when a summary's first piece has come, not its last.
 	"early-picture": {"TestThePictureCrossesFirst", "c.Tiers == All {", "true {"},
+	// A replica that fetches slowly keeps its imports.
+	"no-takeover": {"TestASlowImporterUnderFaults", "stragglerFactor*h.Crawl < rate", "rate < 0"},
 	// Nothing passes a full account.
 	"no-passage": {"TestAFullAccountUnderFaults", "case len(load.Sources) == 0 ||", "case true ||"},
 	// A lost summary leaves doubts only of its hazards.
