@@ -176,7 +176,7 @@ type request struct {
 	made         string // its answer.MadeHeader, if any
 	route        *store // to try before the favourite; may be nil
 	streamed     bool   // the caller reads the answer as it comes
-	once         bool   // a round in which the stores say that they are unavailable is the last
+	persistence
 	// fits, if set, reports whether an answer is of the kind that a store gives.
 	fits     func(body []byte) bool
 	progress *progress

@@ -24,6 +24,12 @@ type DeviceConfig struct {
 	MaxBatch int
 	// Forwards says that an entry with no token may have waited for any time before it was made, as in a broker's backlog.
 	Forwards bool
+	// Treaty returns the text of the treaty, or nothing, for a device that keeps its own copy. Any other
+	// fetches it when its outbox is first long. It says which reports are warnings, and so go first.
+	Treaty func() string
+	// InOrder keeps warnings in their turn. That saves a call for each long outbox, and lets a closure wait
+	// behind routine reports, so it is only for loads that nobody waits for. See journal/warnings-first.md.
+	InOrder bool
 }
 
 // A Device is one source that reports through an outbox. It starts no goroutine
@@ -33,11 +39,15 @@ type Device struct {
 	clock    func() time.Time
 	outbox   Outbox
 	forwards bool
+	inOrder  bool
 
 	flushing sync.Mutex
 	size     batchSize
 	retried  entrySet // that a store could not save
 	broken   entrySet // that ended a Flush, until the others have had a turn
+
+	vocabulary vocabulary
+	scanned    uint64 // the place up to which pressing entries have had their chance to overtake
 }
 
 // NewDevice returns a device that reports as c's source.
@@ -49,7 +59,7 @@ func NewDevice(c *Client, config DeviceConfig) (*Device, error) {
 	if config.Outbox == nil {
 		config.Outbox = new(MemoryOutbox)
 	}
-	d := &Device{client: c, clock: config.Clock, outbox: config.Outbox, forwards: config.Forwards}
+	d := &Device{client: c, clock: config.Clock, outbox: config.Outbox, forwards: config.Forwards, inOrder: config.InOrder, vocabulary: vocabulary{own: config.Treaty}}
 	rows := max(1, min(cmp.Or(config.MaxBatch, 32_000), MaxBatch))
 	d.size = batchSize{rows: min(rows, 2000), mostRows: rows, bytes: firstBytes, mostBytes: mostBytes}
 	return d, d.outbox.Update(func(s *State) []Entry {

@@ -42,6 +42,12 @@ const (
 
 var errTimeout = fmt.Errorf("no store answered in time: %w", context.DeadlineExceeded)
 
+// A persistence says which failures a call leaves to its caller.
+type persistence struct {
+	once   bool // a round in which the stores say that they are unavailable is the last
+	yields bool // so is one in which they say that they are full
+}
+
 // call gets an answer from some store, within the client's timeout.
 func (c *Client) call(ctx context.Context, asked *request) (reply, error) {
 	r := new(*asked)
@@ -58,7 +64,7 @@ func (c *Client) call(ctx context.Context, asked *request) (reply, error) {
 			failures++
 		}
 		pause := Backoff(round, err)
-		if failures == maxRounds || r.once && unavailable(err) || pause > r.progress.timeToRetry(c.timeout) || !host.Sleep(ctx, pause) {
+		if failures == maxRounds || r.once && unavailable(err) || r.yields && overloaded(err) || pause > r.progress.timeToRetry(c.timeout) || !host.Sleep(ctx, pause) {
 			return reply{}, err
 		}
 	}

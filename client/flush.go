@@ -19,12 +19,13 @@ import (
 //
 // Entries go in order, but none holds up the others. One that is heavy, or that could
 // not be saved before, is put off: it goes after those that are waiting behind it.
+// If many wait, warnings and tighter limits go first, with the earlier entries on their facts.
 func (d *Device) Flush(ctx context.Context, settled func(*Entry, Result)) error {
 	d.flushing.Lock()
 	defer d.flushing.Unlock()
 	f := &flush{Device: d, settled: settled}
 	if f.pager, _ = d.outbox.(Pager); f.pager == nil {
-		f.pager = &frontPager{Outbox: d.outbox}
+		f.pager, d.scanned = &frontPager{Outbox: d.outbox}, 0 // its places last for one flush
 	}
 	for {
 		found, err := f.sweep(ctx)
@@ -36,7 +37,7 @@ func (d *Device) Flush(ctx context.Context, settled func(*Entry, Result)) error 
 			return err
 		}
 		if !found && f.prompt.behind == nil {
-			d.retried, d.broken = nil, nil // something else may have settled them
+			d.retried, d.broken, d.scanned = nil, nil, 0 // something else may have settled them
 		}
 		switch {
 		case tried, found && f.unsaved == nil:
@@ -68,6 +69,13 @@ type flush struct {
 	unsaved error // why some entry stays
 	rounds  int   // that the late lane has finished
 	failed  int   // batches in a row of which nothing was saved
+	done    int   // entries that it has settled
+
+	refusals  int       // of batches in a row, by full stores
+	refusedAt time.Time // when the first of those was sent
+
+	long      bool // see isLong; of the prompt lane's last page
+	hasLooked bool // for the treaty
 }
 
 // mostFailed is how many batches in a row suggest that the whole network is unavailable, and not just their partitions.
@@ -181,9 +189,18 @@ func (s *entrySet) remove(e *Entry) {
 func (f *flush) sweep(ctx context.Context) (found bool, _ error) {
 	putOff := func(e *Entry) bool { return heavy(e) || f.retried.has(e) }
 	for end := ^uint64(0); f.prompt.after < end; found = true {
+		if f.long {
+			if err := f.overtake(ctx); err != nil {
+				return true, err
+			}
+		}
 		p, err := f.page(&f.prompt, end)
 		if err != nil || len(p.Entries) == 0 {
 			return found, err
+		}
+		was := f.long
+		if f.long = !f.inOrder && isLong(p); f.long && !was {
+			continue
 		}
 		if !p.More {
 			end = p.Places[len(p.Places)-1]
@@ -235,7 +252,7 @@ func (f *flush) page(l *lane, end uint64) (*Stretch, error) {
 	return &p, err
 }
 
-// send makes a batch and settles its entries. If it is too large, the lane stays where it is.
+// send makes a batch and settles its entries. If it is too large, or the stores are full, the lane stays where it is.
 func (f *flush) send(ctx context.Context, l *lane, s selection, now time.Time) error {
 	entries := s.entries
 	batch, err := f.batch(entries, now)
@@ -243,9 +260,15 @@ func (f *flush) send(ctx context.Context, l *lane, s selection, now time.Time) e
 		return err
 	}
 	start := time.Now()
-	receipt, err := f.client.report(ctx, batch, true) // to ask again at once would keep the others waiting
+	// To ask again at once would keep the others waiting.
+	receipt, err := f.client.report(ctx, batch, persistence{once: true, yields: !f.inOrder})
 	f.size.learn(len(entries), s.bytes, time.Since(start), f.client.timeout, err)
+	if !overloaded(err) {
+		f.refusals = 0
+	}
 	switch {
+	case overloaded(err) && !f.inOrder:
+		return f.awaitRoom(ctx, start, err)
 	case tooLarge(err) && len(entries) > 1:
 		return nil
 	case tooLarge(err):
@@ -270,14 +293,30 @@ func (f *flush) send(ctx context.Context, l *lane, s selection, now time.Time) e
 		if e := &entries[i]; result.Retry {
 			f.putOff(l, e)
 			f.unsaved = &Unsaved{e.Thing, cmp.Or(err, errors.New(result.Error))}
-		} else if f.retried.remove(e); f.settled != nil {
-			f.settled(e, result)
+		} else {
+			f.retried.remove(e)
+			if f.done++; f.settled != nil {
+				f.settled(e, result)
+			}
 		}
 	}
 	if l.after = s.through; len(f.retried) == 0 {
 		f.unsaved = nil
 	}
 	return errors.Join(f.pager.Settle(spread(receipt.Results, s.at)), f.hold(receipt.TimeToken))
+}
+
+// awaitRoom waits after full stores have refused a batch, unless they have done so for the client's whole timeout.
+// The next batch is chosen afresh, since a warning may have been made meanwhile.
+func (f *flush) awaitRoom(ctx context.Context, sent time.Time, refusal error) error {
+	if f.refusals == 0 {
+		f.refusedAt = sent
+	}
+	pause := Backoff(f.refusals, refusal)
+	if f.refusals++; time.Since(f.refusedAt)+pause > f.client.timeout || !host.Sleep(ctx, pause) {
+		return refusal
+	}
+	return nil
 }
 
 func (f *flush) putOff(l *lane, e *Entry) {

@@ -62,7 +62,7 @@ func (c *Client) Time(ctx context.Context) (*Time, error) { return get[Time](ctx
 // one that still says Retry is the caller's to keep. After an error any of the
 // batch may have been saved, and sending it again counts nothing twice.
 func (c *Client) Report(ctx context.Context, b *Batch) (*Receipt, error) {
-	receipt, err := c.report(ctx, b, false)
+	receipt, err := c.report(ctx, b, persistence{})
 	for round := 0; err == nil && round < maxRounds; round++ {
 		again, places := Batch{Header: b.Header}, []int(nil)
 		for i := range receipt.Results {
@@ -73,7 +73,7 @@ func (c *Client) Report(ctx context.Context, b *Batch) (*Receipt, error) {
 		if len(places) == 0 || !host.Sleep(ctx, Backoff(round, nil)) {
 			break
 		}
-		second, failure := c.report(ctx, &again, false)
+		second, failure := c.report(ctx, &again, persistence{})
 		if failure != nil {
 			break // the first receipt stands
 		}
@@ -85,7 +85,7 @@ func (c *Client) Report(ctx context.Context, b *Batch) (*Receipt, error) {
 	return receipt, err
 }
 
-func (c *Client) report(ctx context.Context, b *Batch, once bool) (*Receipt, error) {
+func (c *Client) report(ctx context.Context, b *Batch, p persistence) (*Receipt, error) {
 	const usualHeader, usualRow = 256, 48
 	body := b.AppendCompact(make([]byte, 0, usualHeader+usualRow*len(b.Observations)))
 	if len(body) > intake.MaxBody {
@@ -96,7 +96,7 @@ func (c *Client) report(ctx context.Context, b *Batch, once bool) (*Receipt, err
 		receipt, err := intake.ReadReceipt(answer)
 		return err == nil && len(receipt.Results) == len(b.Observations)
 	}
-	answer, err := c.call(ctx, &request{method: http.MethodPost, path: "/v1/observations", contentType: intake.CompactType, body: body, fits: fits, once: once, route: c.routeBatch(b)})
+	answer, err := c.call(ctx, &request{method: http.MethodPost, path: "/v1/observations", contentType: intake.CompactType, body: body, fits: fits, persistence: p, route: c.routeBatch(b)})
 	if err != nil {
 		return nil, err
 	}

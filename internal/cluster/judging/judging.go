@@ -1,10 +1,11 @@
 // Package judging keeps one store's picture up to date in the background, and checks it.
 //
-// A Scheduler does four things:
+// A Scheduler does five things:
 //
 //   - It gives the picture each policy that the documents and the agreed time call for.
 //   - It has a partition judged once its backlog is in, or its policy has changed.
 //   - It sweeps up single writes, and has runs merged and saved.
+//   - It judges uploads as they come, while somebody follows the queue or the change feed (pace.go).
 //   - It audits against the logs each layer that overlapped another.
 //
 // A Comparer compares the picture with a peer's, and has what differs rebuilt.
@@ -70,6 +71,8 @@ type Config struct {
 // A Scheduler is safe for concurrent use.
 type Scheduler struct {
 	Config
+	Pacer Pacer
+
 	partitions [record.Partitions]agenda
 	wake       host.Signal
 
@@ -146,6 +149,7 @@ func (s *Scheduler) Run(ctx context.Context) {
 	for _, loop := range []func(context.Context){s.sweep, s.tend, s.audit} {
 		wg.Go(func() { loop(ctx) })
 	}
+	wg.Go(func() { s.Pacer.Run(ctx, func() { s.judgeUploads(ctx) }) })
 	for {
 		wake, board, keeper := s.wake.Wait(), s.Board.Changed(), s.Keeper.Changed()
 		s.Policy()

@@ -22,6 +22,7 @@ type appendRequest struct {
 	Mark   quorum.Mark
 	Batch  wire.Shared
 	Writer frontier.Life // for which the receipt has sums
+	Upload bool
 }
 
 // A lastAppend is when a writer last sent this store records.
@@ -54,12 +55,13 @@ func (w *Writer) Sending(l peers.Layout, log frontier.Log, lately time.Duration)
 
 const callAppend rpc.Method[appendRequest, summedReceipt] = "store/append"
 
-func (w *Writer) sendBatch(p *peers.Peer, l peers.Layout, batch logstore.Batch, writer frontier.Life) (summedReceipt, error) {
+func (w *Writer) sendBatch(p *peers.Peer, l peers.Layout, batch logstore.Batch, writer frontier.Life, upload bool) (r summedReceipt, _ error) {
+	defer func() { w.rest.hear(p, r.Rest) }()
 	if p.Self() {
 		w.linkTo(p.Name).lastAppend.Store(&lastAppend{writer, time.Now()})
-		return w.acceptBatch(l.ID(), batch, writer)
+		return w.acceptBatch(l.ID(), batch, writer, upload)
 	}
-	return callReplica(w, p, (*peers.Peer).Dead, callAppend, nil, appendRequest{From: w.Replica.Address(), Map: l.ID(), Mark: w.Replica.Mark(), Batch: batch.Bytes, Writer: writer})
+	return callReplica(w, p, (*peers.Peer).Dead, callAppend, nil, appendRequest{From: w.Replica.Address(), Map: l.ID(), Mark: w.Replica.Mark(), Batch: batch.Bytes, Writer: writer, Upload: upload})
 }
 
 // callReplica asks for a receipt. Calls to a peer that has stopped would pile up, so it gets few. It repairs itself when it is back.
@@ -91,18 +93,22 @@ func (w *Writer) serveAppend(ctx context.Context, req appendRequest) (summedRece
 	if req.Map > w.Peers.Layout().ID() {
 		w.Replica.CatchUpMap(ctx, caller)
 	}
-	receipt, err := w.acceptBatch(req.Map, batch, req.Writer)
+	receipt, err := w.acceptBatch(req.Map, batch, req.Writer, req.Upload)
 	if err == nil { // last, since a replica may begin to count during the append
 		err = w.unlessOutcastIn(batch.Spans)
 	}
 	return receipt, err
 }
 
-func (w *Writer) acceptBatch(under placement.ID, batch logstore.Batch, writer frontier.Life) (summedReceipt, error) {
+func (w *Writer) acceptBatch(under placement.ID, batch logstore.Batch, writer frontier.Life, upload bool) (summedReceipt, error) {
 	if err := w.checkTail(2 * writerTailLimit); err != nil {
 		return summedReceipt{}, err
 	}
 	w.Replica.Appending(batch.Records)
 	defer w.Peers.Appends.Begin()()
-	return acceptAndSum(w, under, batch.Spans, writer, func() error { return w.Ledger.Append(batch) })
+	r, err := acceptAndSum(w, under, batch.Spans, writer, func() error { return w.Ledger.Append(batch) })
+	if err == nil && upload {
+		r.Rest = w.Replica.Uploaded(len(batch.Records))
+	}
+	return r, err
 }

@@ -90,6 +90,7 @@ type summedReceipt struct {
 	Receipt quorum.Receipt
 	Sums    []byte          // for each partition: its number, and its sums of the shareable and the home-only logs
 	Own     []frontier.Span // of the writer's home-only logs
+	Rest    time.Duration   // see Replica.Uploaded
 }
 
 const sumBytes = 1 + 8 + 8

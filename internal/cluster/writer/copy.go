@@ -21,7 +21,7 @@ func (w *Writer) Copy(records []record.Record) ([]frontier.Span, error) {
 	for i, at := range slots {
 		placed[i] = at.Record
 	}
-	if short, err := w.replicate(l, spans, placed, newCheck(w, l)); len(short) > 0 {
+	if short, err := w.replicate(l, spans, placed, newCheck(w, l), false); len(short) > 0 {
 		return nil, cmp.Or(err, peers.ErrNoMajority)
 	}
 	return spans, nil

@@ -55,7 +55,7 @@ func (w *Writer) Write(rows []*writes.Row, brief bool) (failed []record.Partitio
 	}
 	defer w.attempts.begin(spans)()
 	w.recent.Add(spans, records, ids)
-	short, err := w.replicate(l, spans, records, again)
+	short, err := w.replicate(l, spans, records, again, !brief)
 	if len(short) > 0 {
 		failed, why = append(failed, short...), err
 	}
@@ -144,7 +144,7 @@ func laneOf(r *record.Record, terms *treaty.Treaty) frontier.Lane {
 
 // replicate sends each replica its share, and returns once every partition has
 // a majority or cannot get one. The slower replicas still get theirs.
-func (w *Writer) replicate(l peers.Layout, spans []frontier.Span, records []record.Record, c *check) ([]record.Partition, error) {
+func (w *Writer) replicate(l peers.Layout, spans []frontier.Span, records []record.Record, c *check, upload bool) ([]record.Partition, error) {
 	starts := make([]int, len(spans)+1)
 	for i, span := range spans {
 		starts[i+1] = starts[i] + span.Len()
@@ -152,13 +152,13 @@ func (w *Writer) replicate(l peers.Layout, spans []frontier.Span, records []reco
 	whole := sync.OnceValue(func() logstore.Batch { return logstore.NewBatch(spans, records) })
 	return c.gather(spans, func(to *peers.Peer, share []int) (summedReceipt, error) {
 		if len(share) == len(spans) {
-			return w.sendBatch(to, l, whole(), c.life)
+			return w.sendBatch(to, l, whole(), c.life, upload)
 		}
 		var some []frontier.Span
 		var rows []record.Record
 		for _, i := range share {
 			some, rows = append(some, spans[i]), append(rows, records[starts[i]:starts[i+1]]...)
 		}
-		return w.sendBatch(to, l, logstore.NewBatch(some, rows), c.life)
+		return w.sendBatch(to, l, logstore.NewBatch(some, rows), c.life, upload)
 	})
 }

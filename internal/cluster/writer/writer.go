@@ -12,6 +12,7 @@ import (
 	"context"
 	"net/http"
 	"sync"
+	"time"
 
 	"example.org/entente/internal/cluster/metadata"
 	"example.org/entente/internal/cluster/peers"
@@ -42,6 +43,8 @@ type Replica interface {
 	Mark() quorum.Mark
 	// Appending is told of records before they are stored.
 	Appending([]record.Record)
+	// Uploaded is told how many records of an upload have been stored. It returns how long the next should wait for them to be judged.
+	Uploaded(records int) time.Duration
 	// Accept stores spans with keep, and gives a receipt under a map.
 	Accept(under placement.ID, spans []frontier.Span, keep func() error) (quorum.Receipt, error)
 }
@@ -66,6 +69,7 @@ type Writer struct {
 	attempts  attempts
 	recent    *writes.Recent
 	links     sync.Map // name -> *link
+	rest      rest
 }
 
 // New returns a Writer, which begins in its ledger's life.

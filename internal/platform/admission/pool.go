@@ -3,10 +3,13 @@
 package admission
 
 import (
+	"cmp"
 	"container/list"
 	"context"
 	"sync"
 	"time"
+
+	"example.org/entente/internal/platform/host"
 )
 
 const (
@@ -18,9 +21,9 @@ const (
 	// A longer wait would spare more refusals, and leave callers away long after there is room again.
 	shortestRetry, longestRetry = time.Second, 4 * time.Second
 
-	// Callers that come straight back can take all of a store with their refusals. So past
-	// quickRefusals in a second, a source that already has a queue hears only after heldRefusal.
-	quickRefusals, heldRefusal = 3000, time.Second
+	// Callers that come straight back can take all of a store with their refusals. So once a second has had
+	// quickRefusals of those beyond two for each pass that left, the rest hear only after heldRefusal.
+	quickRefusals, heldRefusal = 100, 2 * time.Second
 )
 
 // Full is the error of a caller that was refused.
@@ -48,8 +51,8 @@ type Pool struct {
 	newcomersTurn    bool
 	stay             time.Duration // the running mean of how long a pass is held
 	counting         time.Time     // since when refusals have been counted
-	refusals         int
-	booked           time.Time // when the last caller that was refused is due back
+	refusals         int           // less two for each pass that has left
+	booked           time.Time     // when the last caller that was refused is due back
 }
 
 // A share is what one source holds and waits for.
@@ -83,15 +86,16 @@ func (p *Pool) Enter(ctx context.Context, source string, weight int64) (*Pass, e
 		return pass, nil
 	}
 	s := pass.share
-	defer p.forget(s)
 	// Each other source that waits gets as many turns as this one needs.
-	patience := LongestWait
 	if ahead := min(p.waiting, (s.queue.Len()+1)*(p.turns.Len()+p.newcomers.Len())); time.Duration(ahead)*p.pace() > worthWaiting {
-		if !p.refusingMany() || s.queue.Len() == 0 {
-			return nil, p.refuse()
+		if p.forget(s); p.refusingMany() {
+			p.mu.Unlock()
+			host.Sleep(ctx, heldRefusal)
+			p.mu.Lock()
 		}
-		patience = heldRefusal
+		return nil, p.refuse()
 	}
+	defer p.forget(s)
 	pass.called = make(chan struct{})
 	place := s.queue.PushBack(pass)
 	if p.waiting++; s.turn == nil {
@@ -102,7 +106,7 @@ func (p *Pool) Enter(ctx context.Context, source string, weight int64) (*Pass, e
 		}
 	}
 	p.mu.Unlock()
-	timer := time.NewTimer(patience)
+	timer := time.NewTimer(LongestWait)
 	defer timer.Stop()
 	select {
 	case <-pass.called:
@@ -131,11 +135,19 @@ func (p *Pool) TryEnter(source string, weight int64) (*Pass, error) {
 	return pass, nil
 }
 
+// HasRoom reports whether a source would now get in without waiting.
+func (p *Pool) HasRoom(source string) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.hasRoom(cmp.Or(p.shares[source], &share{}))
+}
+
 // Leave gives a pass's room to those who wait.
 func (pass *Pass) Leave() {
 	p := pass.pool
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	p.refusals -= 2
 	p.stay += (time.Since(pass.Admitted) - p.stay) / 8
 	p.used, p.inside, pass.share.held = p.used-pass.weight, p.inside-1, pass.share.held-pass.weight
 	p.forget(pass.share)

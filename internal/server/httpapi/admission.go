@@ -7,17 +7,23 @@ import (
 	"time"
 
 	"example.org/entente/internal/format/intake"
+	"example.org/entente/internal/model/treaty"
 	"example.org/entente/internal/platform/admission"
 	"example.org/entente/internal/platform/budget"
 	"example.org/entente/internal/platform/trust"
+	"example.org/entente/internal/store"
 )
 
 // briefWrite is the largest batch that waits for no upload.
 const briefWrite = 1 << 10
 
+// pressingWrite is the largest batch that is read for warnings before it has been admitted. Each refusal of one costs that reading.
+const pressingWrite = 8 << 10
+
 // pools keep each kind of work from crowding out the others, and each source from crowding out the rest.
 type pools struct {
 	writes   *admission.Brisk // of brief batches
+	warnings *admission.Brisk // of small batches that have a warning, and have found no room among the others
 	calls    *admission.Brisk // reads of one thing, and all else that is brief
 	uploads  *gate            // by bytes
 	readers  chan struct{}    // one for each upload that is being checked and stamped
@@ -34,6 +40,7 @@ func newPools(b *budget.Budget, share int) pools {
 	return pools{
 		// Writes spend most of their time waiting for the beat of the network, and for its disks.
 		writes:   admission.NewBrisk(128*cores, 2048, 200*time.Millisecond),
+		warnings: admission.NewBrisk(32*cores, 1024, 200*time.Millisecond),
 		calls:    admission.NewBrisk(16*cores, 2048, 50*time.Millisecond),
 		uploads:  newGate(b.Scale(maxWindow)),
 		readers:  make(chan struct{}, max(1, cores/2)),
@@ -100,16 +107,39 @@ func admit(ctx context.Context, enter entrance) (leave func(), _ error) {
 	return enter(ctx, claims.Name)
 }
 
-// admitWrite waits for room for a source's batch of so many bytes.
-func (s *Server) admitWrite(ctx context.Context, source string, bytes int) (leave func(), _ error) {
+// admitWrite waits for room for a source's batch, which open can read.
+func (s *Server) admitWrite(ctx context.Context, source string, body []byte, open func([]byte) (*intake.Reader, error)) (leave func(), _ error) {
 	if err := s.Store.Budget.Room(); err != nil {
 		return nil, err
 	}
-	if bytes <= briefWrite {
+	brief, hasRoom := len(body) <= briefWrite, s.pools.uploads.HasRoom
+	if brief {
+		hasRoom = s.pools.writes.HasRoom
+	}
+	if len(body) <= pressingWrite && !hasRoom(source) {
+		// A limit never queues among the warnings, so no number of them holds one up.
+		if p := s.priorityOf(open(body)); p == treaty.Warning || p == treaty.Limiting && s.pools.warnings.HasRoom(source) {
+			return s.pools.warnings.Enter(ctx, source)
+		}
+	}
+	if brief {
 		return s.pools.writes.Enter(ctx, source)
 	}
 	if m := s.Board.State().Map(s.Identity.Network); m != nil {
 		s.pools.uploads.fit(len(m.Stores))
 	}
-	return s.pools.uploads.enter(ctx, source, int64(bytes))
+	return s.pools.uploads.enter(ctx, source, int64(len(body)), func() time.Duration { return store.UploadRest(s.Store) })
+}
+
+// priorityOf returns the highest of a batch's reports.
+func (s *Server) priorityOf(batch *intake.Reader, unreadable error) (highest treaty.Priority) {
+	policy := s.Store.Policy()
+	var o intake.Observation
+	for i := 0; unreadable == nil && i < batch.Count && highest < treaty.Warning; i++ {
+		if batch.Next(&o) == nil && !o.Withdrawn {
+			rule := policy.Rule(o.Thing, o.Attribute)
+			highest = max(highest, rule.Priority(new(rule.Read(o.Value))))
+		}
+	}
+	return highest
 }

@@ -41,16 +41,21 @@ func (g *gate) fit(stores int) { g.stretch.Store(int64(1 + stores/12)) }
 
 // enter waits for room for a source's upload. Its leaving narrows the window by a third, once for
 // each round of slow uploads, and widens it by a quarter for each round of quick ones that others were waiting on.
-func (g *gate) enter(ctx context.Context, source string, bytes int64) (leave func(), _ error) {
+// While judging needs a rest, an upload counts as slow, and keeps its room for that long after its sender has been answered.
+func (g *gate) enter(ctx context.Context, source string, bytes int64, needsRest func() time.Duration) (leave func(), _ error) {
 	pass, err := g.Enter(ctx, source, bytes)
 	if err != nil {
 		return nil, err
 	}
 	return func() {
-		defer pass.Leave()
-		stretch := g.stretch.Load()
+		stretch, rest := g.stretch.Load(), needsRest()
+		if rest > 0 {
+			defer time.AfterFunc(rest, pass.Leave)
+		} else {
+			defer pass.Leave()
+		}
 		g.Resize(func(window int64, crowded bool) int64 {
-			switch slow := time.Since(pass.Admitted) > slowSave*time.Duration(stretch)+time.Duration(bytes)*perByte; {
+			switch slow := rest > 0 || time.Since(pass.Admitted) > slowSave*time.Duration(stretch)+time.Duration(bytes)*perByte; {
 			case slow && !pass.Admitted.Before(g.narrowed):
 				g.narrowed = time.Now()
 				return max(window*2/3, minWindow*min(stretch, mostStretch))

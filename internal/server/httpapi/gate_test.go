@@ -33,7 +33,7 @@ func TestACrowdGetsTheStoresFullRate(t *testing.T) {
 			for device := range devices {
 				crowd.Go(func() {
 					for time.Now().Before(end) {
-						leave, err := g.enter(t.Context(), strconv.Itoa(device), 25*rows)
+						leave, err := g.enter(t.Context(), strconv.Itoa(device), 25*rows, func() time.Duration { return 0 })
 						if err != nil {
 							if p := new(Server).problemOf(err); p.Status != http.StatusTooManyRequests || p.GetHeaders().Get("Retry-After") == "" {
 								t.Errorf("a full gate said %+v", p)
@@ -137,4 +137,18 @@ func TestTheLongestIdleConnectionMakesRoom(t *testing.T) {
 	cs.changed(conns[0], http.StateClosed)
 	open()
 	check(1, 2, 5)
+}
+
+func TestAnUploadKeepsItsRoomWhileJudgingNeedsARest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g, began := newGate(maxWindow), time.Now()
+		for _, want := range []time.Duration{0, time.Second, 2 * time.Second} {
+			leave, err := g.enter(t.Context(), want.String(), firstWindow, func() time.Duration { return time.Second })
+			if err != nil || time.Since(began) != want {
+				t.Fatalf("it got in after %v, not %v: %v", time.Since(began), want, err)
+			}
+			leave()
+		}
+		time.Sleep(time.Second)
+	})
 }

@@ -15,6 +15,7 @@ type meters struct {
 	failures *prometheus.CounterVec
 	widths   prometheus.Histogram
 	unbound  prometheus.Counter
+	overload overload
 }
 
 func newMeters() meters {
@@ -45,6 +46,7 @@ func (m *meters) stamped(s record.Stamp) {
 }
 
 func (m *meters) answered(route string, start time.Time) {
+	m.overload.requests.Add(1)
 	m.requests.WithLabelValues(route).Observe(time.Since(start).Seconds())
 }
 

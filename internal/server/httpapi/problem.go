@@ -78,6 +78,7 @@ func (s *Server) problemOf(err error) *Problem {
 	if full, ok := errors.AsType[admission.Full](err); ok {
 		p := problem(http.StatusTooManyRequests, "this store is full, or this source has its share of it; nothing was done, so send the request again later")
 		p.retryAfter = full.RetryAfter
+		s.meters.overload.refusals.Add(1)
 		return p
 	}
 	_, badField := errors.AsType[*intake.FieldError](err)

@@ -96,6 +96,7 @@ func New(c Config) *Server {
 		s.auditLog = auditlog.New(filepath.Join(c.DataDir, "audit"), c.Store.Alarms)
 	}
 	s.rulings = newRulings(s)
+	c.Store.Alarms.Watch(alarmOverloaded, s.meters.overload.alarms)
 	s.api = describe(s.Mux)
 	s.routeWrites()
 	s.routeReads()

@@ -77,16 +77,16 @@ func (s *Server) write(w http.ResponseWriter, r *http.Request) error {
 
 // take saves a batch that has wholly arrived, once there is room for the work. It also returns the batch's version.
 func (s *Server) take(r *http.Request, source trust.Claims, body []byte) (*intake.Receipt, byte, error) {
-	size := len(body)
-	leave, err := s.admitWrite(r.Context(), source.Name, size)
-	if err != nil {
-		return nil, 0, err
-	}
-	defer leave()
 	open := intake.ReadJSON
 	if strings.HasPrefix(r.Header.Get("Content-Type"), intake.CompactType) {
 		open = intake.ReadCompact
 	}
+	size := len(body)
+	leave, err := s.admitWrite(r.Context(), source.Name, body, open)
+	if err != nil {
+		return nil, 0, err
+	}
+	defer leave()
 	batch, err := open(body)
 	if err == nil {
 		err = batch.Check()

@@ -54,6 +54,7 @@ func (r *Reader) changesQuery() store.Query[changesAsk, []stretch] {
 			if room == 0 || bytes <= 0 || ctx.Err() != nil || err != nil || found && time.Now().After(due) {
 				break
 			}
+			shard.Followed()
 			// The bookmark comes first, so that the view reflects all that it names.
 			s := stretch{Partition: shard.Partition, Store: shard.Store, Bookmark: r.Past.Bookmark(shard, ask.Stale)}
 			shard.Picture.Read(func(v picture.View) {

@@ -283,6 +283,9 @@ var listQuery = newSurvey("list",
 func (ask listAsk) scan(shards iter.Seq[store.Shard], rows func(store.Shard, picture.View) iter.Seq2[picture.Row, int]) listPart {
 	page, total := ask.newPage(), int64(0)
 	for shard := range shards {
+		if ask.Kind == listOfEscalated {
+			shard.Followed()
+		}
 		shard.Picture.Read(func(v picture.View) {
 			label := labeller(v, ask.Names, &ask.Filter)
 			past := false // the page, for good: the rest are only counted

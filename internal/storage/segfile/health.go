@@ -11,6 +11,8 @@ const (
 	// failureLasts is how long one failed write speaks for the disk. On a disk
 	// that is nearly full, small writes succeed in between.
 	failureLasts = 5 * time.Second
+	// A disk is slow once its writes have taken slowWrite on average for slowLasts, and until it has had none for as long.
+	slowWrite, slowLasts = 750 * time.Millisecond, 30 * time.Second
 )
 
 var errHung = fmt.Errorf("the disk has not finished a write in %s", hungAfter)
@@ -19,11 +21,22 @@ var errHung = fmt.Errorf("the disk has not finished a write in %s", hungAfter)
 type health struct {
 	began  time.Time // the one under way, if any
 	failed time.Time // the last that did
+
+	usual     time.Duration // the running mean of how long they take
+	ended     time.Time
+	slowSince time.Time // zero unless usual is over slowWrite
 }
 
 func (h *health) begin() { h.began = time.Now() }
 
 func (h *health) end(err error) {
+	// One long write, as in a pause of the process, is no slow disk.
+	h.ended, h.usual = time.Now(), h.usual+(min(time.Since(h.began), 3*slowWrite)-h.usual)/4
+	if h.usual < slowWrite {
+		h.slowSince = time.Time{}
+	} else if h.slowSince.IsZero() {
+		h.slowSince = h.ended
+	}
 	if h.began = (time.Time{}); err != nil {
 		h.failed = time.Now()
 	}
@@ -45,4 +58,12 @@ func (s *Shelf) Failing() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.health.hung() || time.Since(s.health.failed) < failureLasts
+}
+
+// Slow returns how long writes have lately taken, and whether that has been too long for some time.
+func (s *Shelf) Slow() (usual time.Duration, slow bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	h := &s.health
+	return h.usual, !h.slowSince.IsZero() && h.ended.Sub(h.slowSince) >= slowLasts && time.Since(h.ended) < slowLasts
 }

@@ -21,7 +21,7 @@ import (
 // shown, and writers skip what they find there. So a default read ends by making sure that all which it may have
 // shown is saved. What was once saved stays so, and is not asked about again.
 
-var errUnsaved = fmt.Errorf("%w: this store has reports that no majority of their replicas has taken, for want of stores or of room on their disks, so it gives only stale answers", rpc.ErrUnavailable)
+var errUnsaved = fmt.Errorf("%w: this store has reports that no majority of their replicas has taken, since stores are away or their disks are slow or full, so it gives only stale answers", rpc.ErrUnavailable)
 
 // Shown is what reads may have seen of some partitions.
 type Shown map[record.Partition]frontier.Frontier

@@ -76,7 +76,7 @@ func (a *Agent) connect() (*sender, error) {
 	}
 	// A Device reads its clock only inside Update.
 	q := &queue{outbox: a.outbox, token: m.Token}
-	device, err := client.NewDevice(c, client.DeviceConfig{Outbox: q, Steady: true, Forwards: true, Clock: func() time.Time { return a.outbox.now }})
+	device, err := client.NewDevice(c, client.DeviceConfig{Outbox: q, Steady: true, Forwards: true, Treaty: a.treatyText, Clock: func() time.Time { return a.outbox.now }})
 	if err != nil {
 		return nil, err
 	}

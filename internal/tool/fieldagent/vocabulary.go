@@ -23,6 +23,13 @@ func (a *Agent) fetchVocabulary(ctx context.Context, c *client.Client) error {
 	return a.outbox.update(func(t *tables) error { t.putJSON(metaTable, vocabularyKey, v); return nil })
 }
 
+// treatyText returns the folder's copy, or nothing.
+func (a *Agent) treatyText() string {
+	var held client.Vocabulary
+	_ = a.outbox.look(func(t *txn) error { t.getJSON(metaTable, vocabularyKey, &held); return nil }) // the flush meets the same failure
+	return held.Treaty
+}
+
 // treaty returns the folder's copy, or nil.
 func (t *txn) treaty() *treaty.Treaty {
 	if t.terms == nil {

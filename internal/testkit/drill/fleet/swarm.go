@@ -98,7 +98,7 @@ func (s *Swarm) Deploy(ctx context.Context) error {
 			}
 			return time.UnixMilli(epochMS + n.Storm.DeviceClock(d.index, at) + d.stepMS)
 		}
-		d.Device, err = client.NewDevice(source.Client, client.DeviceConfig{Boot: d.boot, Steady: n.Storm.Steady(d.index), Outbox: &d.outbox, Clock: d.clock})
+		d.Device, err = client.NewDevice(source.Client, client.DeviceConfig{Boot: d.boot, Steady: n.Storm.Steady(d.index), Outbox: &d.outbox, Clock: d.clock, InOrder: true})
 		if err != nil {
 			return err
 		}
