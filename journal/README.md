@@ -78,6 +78,7 @@ An entry is true of the day on which it was written, and uses that day's names. 
 - [Finding differences: frontiers](finding-differences.md)
 - [A default read never lacks an import that an earlier one showed](imports-never-go-back.md)
 - [A store knows the latest revocations, or stands aside](leases.md)
+- [A source that was revoked under an alias](revoked-under-an-alias.md)
 - [A network that has lost its data says so](lost-networks.md)
 - [A map waits for its stores](maps-that-wait.md)
 - [A first start and a new map no longer confirm a replica](no-exceptions-to-confirmation.md)
@@ -149,6 +150,7 @@ An entry is true of the day on which it was written, and uses that day's names. 
 
 - [Dating first links](dating-first-links.md)
 - [One thing under two ids](linked-ids.md)
+- [Testing and showing linked ids](testing-linked-ids.md)
 - [Mirrors from packed claims](mirrors-from-packed-claims.md)
 - [Mirrors in a merge](mirrors-in-a-merge.md)
 - [What parted ids owe to each other](parted-ids.md)

@@ -69,6 +69,7 @@ type linkStory struct {
 	closed   []string // one id of each of the first families, on which nobody reports anything else
 	seq      uint64
 	rules    *sharing.Rules
+	edits    map[*network][][]byte
 	follows  map[*network][]*follower
 	compared int
 }
@@ -77,7 +78,7 @@ type linkStory struct {
 const withheldKind = "depot"
 
 func newLinkStory(w *world) *linkStory {
-	s := &linkStory{world: w, follows: map[*network][]*follower{}}
+	s := &linkStory{world: w, edits: map[*network][][]byte{}, follows: map[*network][]*follower{}}
 	const unopposed = 2
 	for i, kind := range []string{"road", "bridge", "road", "bridge", withheldKind} {
 		number := w.random.IntN(1e4)
@@ -194,7 +195,8 @@ func (s *linkStory) setSharing(n *network, all bool) error {
 	rule := s.rules.Next(n.name, withheldKind, all, nil)
 	s.rules = s.rules.Supposing(n.name, rule)
 	s.note("share", "network", n.name, "all", all)
-	return n.operatorClient().Publish(s.ctx, metadata.NewShareRule(n.operator.Root, rule))
+	s.edits[n] = append(s.edits[n], metadata.NewShareRule(n.operator.Root, rule))
+	return n.operatorClient().Publish(s.ctx, s.edits[n]...) // each names only the one before, which may have been lost
 }
 
 // watch has each network's lists and feeds read at any moment, until the function returned is called.
@@ -253,7 +255,7 @@ func (s *linkStory) end(hooks *receiver) {
 	}
 	if err := s.await(promised, func() error {
 		for _, n := range s.networks {
-			if err := cmp.Or(n.ready(), n.giveUpDestroyed()); err != nil {
+			if err := cmp.Or(n.ready(), n.giveUpDestroyed(), n.lacksNoKind()); err != nil {
 				return err
 			}
 		}
@@ -264,6 +266,20 @@ func (s *linkStory) end(hooks *receiver) {
 		s.history.broke("linked", "a minute after the digests agreed, %v", err)
 	}
 	s.t.Logf("%d rounds of answers were compared", s.compared)
+}
+
+// lacksNoKind says which kind a network has yet to catch up with.
+func (n *network) lacksNoKind() error {
+	status, err := n.reader(n.allStores()...).Status(n.w.ctx)
+	if err != nil {
+		return err
+	}
+	for origin, point := range status.Imports {
+		if len(point.Partial) > 0 {
+			return fmt.Errorf("%s still lacks some of %v from %s: %+v", n.name, point.Partial, origin, point)
+		}
+	}
+	return nil
 }
 
 func (s *linkStory) agreeAtRest(hooks *receiver) error {
