@@ -24,12 +24,14 @@ func TestOldReportsLapseUnderFaults(t *testing.T) {
 		a.enrolAt(levels[4], true).say(status(unanswered, "closed"))
 		a.enrolAt(levels[2], true).say(status(answered, "closed"))
 		crews := []*device{a.enrolAt(levels[2], true), a.enrolAt(levels[2], true), a.enrolAt(levels[2], true)}
-		for range 5 {
+		for round := range 5 {
+			busy := []string{fmt.Sprint("road/of-round-", round)} // the checks of reads allow for no report that has lapsed unmarked
+			w.things = append(w.things, busy...)
 			w.cutLinks(oneOf(r, memnet.Whole, memnet.Reset))
 			w.advance(between(r, 14*24*time.Hour, 20*24*time.Hour))
 			w.sleep(recovery)
 			for _, crew := range append(crews, b.devices[0]) {
-				if crew.invent(4); crew.network == a {
+				if crew.inventOn(busy, 4); crew.network == a {
 					crew.observe(status(unanswered, "open"), status(answered, "open"))
 				}
 				crew.say()
