@@ -14,6 +14,7 @@ import (
 const (
 	issuesFolder = "test/known/"
 	untested     = "No test shows this yet."
+	remedy       = " What to do: "
 )
 
 // issueClasses are the folders of issuesFolder, worst first.
@@ -22,7 +23,7 @@ var issueClasses = []struct{ folder, heading string }{
 	{"leaks", "Something restricted can get out, or a key keeps some power"},
 	{"stops", "Service can stop or wait"},
 	{"cautious", "An answer can be too cautious, or is labelled as uncertain"},
-	{"old-releases", "Data or partners from before release 0.3.0"},
+	{"old-releases", "Data from earlier releases"},
 	{"missing", "A feature is missing"},
 }
 
@@ -78,7 +79,7 @@ func TestTheReferenceOfKnownIssuesIsCurrent(t *testing.T) {
 	var page strings.Builder
 	page.WriteString("# Known issues\n\nThese are the faults that Entente is known to have, with the worst class first. " +
 		"What no system could do better is in [the guarantees](../guarantees.md#what-no-system-can-avoid) instead.\n" +
-		"Each name is that of [a test that shows the fault](../development.md#known-issues), unless its line says otherwise.\n")
+		"Each name is that of [a test that shows the fault](../development.md#known-issues), unless it is marked otherwise.\n")
 	issues := knownIssues(t)
 	for _, class := range issueClasses {
 		var rows strings.Builder
@@ -86,12 +87,21 @@ func TestTheReferenceOfKnownIssuesIsCurrent(t *testing.T) {
 			if path.Dir(file) == issuesFolder+class.folder {
 				// An issue's file lies one folder deeper than the page.
 				text := strings.ReplaceAll(strings.Join(strings.Fields(issues[file]), " "), "](../../../", "](../../")
-				rows.WriteString(reference.Row(text, "`"+baseName(file)+"`"))
+				text, hasNoTest := strings.CutSuffix(text, " "+untested)
+				seen, toDo, ok := strings.Cut(text, remedy)
+				if !ok {
+					t.Errorf("%s has no paragraph that begins %q", file, strings.TrimSpace(remedy))
+				}
+				name := "`" + baseName(file) + "`"
+				if hasNoTest {
+					name += " (no test)"
+				}
+				rows.WriteString(reference.Row(seen, toDo, name))
 				delete(issues, file)
 			}
 		}
 		if rows.Len() > 0 {
-			page.WriteString("\n## " + class.heading + "\n\n" + reference.Table("What goes wrong", "Name") + rows.String())
+			page.WriteString("\n## " + class.heading + "\n\n" + reference.Table("What you see", "What to do", "Name") + rows.String())
 		}
 	}
 	for file := range issues {
