@@ -60,3 +60,5 @@ The same facts showed hazards at every point. After 243 storms the queue had 26 
 
 - A row shows its markers of tellings only by their followers, since release 0.4.0 calls any new mark on a telling malformed. If the only follower is a retry that was stamped in the next week, the row carries that copy, and the fact can be queued needlessly until the records come. That was 2 of 40,000 seeds.
 - Places do not lapse.
+- The comparison with no lapsing pools linked ids as lapsing does. So it cannot show an id's bulletins joining the other's because the name that told them apart has lapsed.
+- The drill passed 40 storms of `field`, at `--scale 0.00002`. A whole year was not run through real stores.

@@ -26,7 +26,7 @@ Eleven issues stood whole, three fell whole, and six fell in part. What stood is
 | Issue | The proof | Why it falls |
 | --- | --- | --- |
 | `two-tries-get-two-lanes` | The first try came before anything was secret, so it is an early repeat. | By the time that it is written, the network holds the secret and the kept retry. That the shareable log can have no holes is a property of this design. An unpaused try would have crossed too, but that is another story, with other bytes. |
-| `reset-clock-keeps-an-old-place` | A new place under a reset clock has the bytes of an old place that is sent late, and a place has no queue. | The bytes are the same, but only one answer was weighed against the other. A third is to keep both places while the numbers and the dates disagree. In the harmless story a hazard is then also shown where it once was, which breaks no promise. |
+| `reset-clock-keeps-an-old-place` | A new place under a reset clock has the bytes of an old place that is sent late, and a place has no queue. | The bytes are the same, but only one answer was weighed against the other. A third is to keep both places while the numbers and the dates disagree. In the harmless story a hazard is then also shown where it once was, which breaks no promise. [That was built](places.md#a-sensors-clock-is-set-back). |
 | `withheld-kind-hides-a-fork` | Any function by which a holder can test its copy lets a stranger test a guess, and a difference without a proof must not take all-clears away. | A fingerprint of the other records shows a difference and tells nothing, as the proof admits. An alarm needs no proof. And a digest of the origin's signature on a seal can be tested by a holder of that seal, but not by a guesser, who cannot sign. |
 
 ## Fell in part
@@ -36,7 +36,7 @@ Eleven issues stood whole, three fell whole, and six fell in part. What stood is
 **Stands.** "Closed" as 1, and then "open" as 900 under one token, is also every honest offline reopening. The same number and value under the same token is a retry, which P3 counts once. A gap in the numbers says nothing, since they may skip.
 
 **Falls** (`quick-restart-drops-a-closure`). Under a token that is newer than a ruling, the closure reopens it after three minutes, but not after half a minute. The stamps are exact enough, and only the rounding to a grain hides the order.
-A steady device's closure that arrives 15 s after its higher-numbered all-clear holds, and one that arrives 5 s after does not. Each has a harmless twin, but if queueing breaks no promise at 15 s, it breaks none at 5. Both thresholds are trade-offs against a longer queue.
+A steady device's closure that arrives 15 s after its higher-numbered all-clear holds, and one that arrives 5 s after does not. Each has a harmless twin, but if queueing breaks no promise at 15 s, it breaks none at 5. Both thresholds are trade-offs against a longer queue. [Both have since gone](devices.md#quick-restarts).
 
 ### Clocks
 
