@@ -111,9 +111,10 @@ func applicationStanding(state *metadata.State, a *metadata.Application) string 
 	}
 	if d := state.Draft(a.Treaty); d != nil && d.Treaty.Admission != nil {
 		t := d.Treaty
-		if a.Status == metadata.InForce {
+		switch a.Status {
+		case metadata.InForce:
 			t = state.Treaty()
-		} else if a.Status == metadata.Waiting {
+		case metadata.Waiting:
 			status += fmt.Sprintf("; it needs %d of %s", t.Admission.Needs, strings.Join(t.Admission.Registrars, ", "))
 		}
 		var levels []string
@@ -122,7 +123,7 @@ func applicationStanding(state *metadata.State, a *metadata.Application) string 
 		}
 		status += "; its levels are " + strings.Join(levels, ", ")
 	}
-	if behind, pausedBy := state.Behind(name); a.Status == metadata.InForce && len(pausedBy) > 0 {
+	if behind, pausedBy := metadata.AdmissionsOf(state).Behind(name); a.Status == metadata.InForce && len(pausedBy) > 0 {
 		status += "; its facts are partial, as it is paused by " + strings.Join(pausedBy, ", ")
 	} else if a.Status == metadata.InForce && behind {
 		status += "; its facts are partial until it has caught up"

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 
+	"example.org/entente/internal/cluster/metadata"
 	"example.org/entente/internal/tool/admin"
 )
 
@@ -14,7 +15,7 @@ type optionalKind struct {
 
 func (c *optionalKind) sign(ctx context.Context, declined bool, outcome string) error {
 	return c.change(ctx, func(n *admin.Network) (string, error) {
-		doc, err := n.State.NewDecline(n.Root, c.Kind, declined)
+		doc, err := metadata.NewDecline(n.State, n.Root, c.Kind, declined)
 		if err != nil {
 			return "", err
 		}

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"example.org/entente/internal/cluster/metadata"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/testkit/memnet"
 	"example.org/entente/internal/tool/admin"
@@ -30,7 +31,7 @@ func (w *world) bootWithOptionalMeters() {
 }
 
 func (n *network) declineMeters(declined bool) {
-	doc, err := n.state().NewDecline(n.operator.Root, "meter", declined)
+	doc, err := metadata.NewDecline(n.state(), n.operator.Root, "meter", declined)
 	n.must(err)
 	n.publish(doc)
 }

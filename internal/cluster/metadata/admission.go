@@ -13,6 +13,12 @@ import (
 	"example.org/entente/internal/platform/trust"
 )
 
+// Admissions is a State's answers about networks that join by its registrars.
+type Admissions struct{ *State }
+
+// AdmissionsOf returns those of a State.
+func AdmissionsOf(s *State) Admissions { return Admissions{s} }
+
 // A joinRequest is a newcomer's consent to a treaty, to the later versions that its founders sign, and to the relaying of its reports to whoever joins.
 type joinRequest struct {
 	Treaty string              `json:"treaty"`
@@ -87,7 +93,7 @@ type Application struct {
 }
 
 // applicationsHeld returns each request that an admission encloses, and home's own. The order depends on nothing but the set.
-func (s *State) applicationsHeld() []*Application {
+func (s Admissions) applicationsHeld() []*Application {
 	byID := map[trust.DocumentID]*Application{}
 	of := func(request *entry) *Application {
 		if r := request.body.(*joinRequest); byID[request.ID] == nil {
@@ -146,7 +152,7 @@ func (t *treatyText) carriesOn(parent *treatyText, signatures map[voter]vote) bo
 }
 
 // trustedTreaties is signedLineage, with the versions that carry on from one which home has asked to join.
-func (s *State) trustedTreaties() map[string]bool {
+func (s Admissions) trustedTreaties() map[string]bool {
 	trusted, texts := s.signedLineage(), s.texts()
 	var follow []string
 	for _, e := range s.byKind[kindJoinRequest] {
@@ -165,7 +171,7 @@ func (s *State) trustedTreaties() map[string]bool {
 }
 
 // newcomers returns the networks that are admitted under some trusted treaties, or whose admission home has signed.
-func (s *State) newcomers(trusted map[string]bool) (anchors []trust.Anchor) {
+func (s Admissions) newcomers(trusted map[string]bool) (anchors []trust.Anchor) {
 	texts := s.texts()
 	for _, a := range s.applicationsHeld() {
 		if trusted[a.Treaty] && (a.isSigned(texts[a.Treaty]) || slices.Contains(a.signers, s.home)) {
@@ -177,7 +183,7 @@ func (s *State) newcomers(trusted map[string]bool) (anchors []trust.Anchor) {
 
 // deriveAdmissions gives each draft the members that it has by admission. The drafts are in order of version.
 func (s *builder) deriveAdmissions(signatures map[voter]vote) {
-	if s.applications = s.applicationsHeld(); len(s.applications) == 0 && !slices.ContainsFunc(s.drafts, func(d *Draft) bool { return d.Treaty.Admission != nil }) {
+	if s.applications = AdmissionsOf(s.State).applicationsHeld(); len(s.applications) == 0 && !slices.ContainsFunc(s.drafts, func(d *Draft) bool { return d.Treaty.Admission != nil }) {
 		return
 	}
 	for _, d := range s.drafts {
@@ -306,7 +312,7 @@ func (s *treaties) admissionsDigested() (words []string) {
 // errNameTaken is why the door refuses a second network under an admitted one's name, which could otherwise take its place.
 var errNameTaken = errors.New("its name belongs to a member with another root key")
 
-func (s *State) takesAName(e *entry) bool {
+func (s Admissions) takesAName(e *entry) bool {
 	a, admits := e.body.(*admission)
 	if !admits {
 		return false

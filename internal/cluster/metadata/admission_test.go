@@ -173,7 +173,9 @@ func TestANewcomerIsPartialUntilItCatchesUpAndWhileItIsPaused(t *testing.T) {
 			t.Error("the policy versions differ")
 		}
 	}
-	arrive := func() { check(gulf.Add(metadata.NewCatchUp(store(gulf), gulf.State.OwedCatchUp()))) }
+	arrive := func() {
+		check(gulf.Add(metadata.NewCatchUp(store(gulf), metadata.AdmissionsOf(gulf.State).OwedCatchUp())))
+	}
 	want(true)
 	arrive()
 	want(false)

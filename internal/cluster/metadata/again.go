@@ -10,13 +10,13 @@ import (
 
 // Among many members, a merge looks at thousands of documents again for each of them. Nothing here is verified twice.
 
-// Of is Build for home. It does not check the signature of a document that s holds.
-func (s *State) Of(docs ...Document) (*State, error) {
-	return (&State{home: s.home}).rebuild(nil, &refusals{}).addKnowing(s, docs, fromHome)
+// Rebuild is Build for the home of s. It does not check the signature of a document that s holds.
+func Rebuild(s *State, docs ...Document) (*State, error) {
+	return addKnowing((&State{home: s.home}).rebuild(nil, &refusals{}), s, docs, fromHome)
 }
 
 // reopen is openAll, but copies the entries that s holds.
-func (s *State) reopen(docs []Document, ids []trust.DocumentID) ([]*entry, []error) {
+func reopen(s *State, docs []Document, ids []trust.DocumentID) ([]*entry, []error) {
 	var unknown []Document
 	for i, doc := range docs {
 		if s.held[ids[i]] == nil {
@@ -36,8 +36,8 @@ func (s *State) reopen(docs []Document, ids []trust.DocumentID) ([]*entry, []err
 }
 
 // VerifyOften is Verify for a signature inside a document, which each State that holds the document has to check.
-func (s *State) VerifyOften(network string, key trust.KeyID, purpose string, msg, sig []byte) error {
-	return s.verifyBy(network, key, func(sealer trust.PublicKey) bool {
+func VerifyOften(s *State, network string, key trust.KeyID, purpose string, msg, sig []byte) error {
+	return verifyBy(s, network, key, func(sealer trust.PublicKey) bool {
 		sum := sha256.Sum256(wire.MustMarshal([]any{sealer[:], purpose, msg, sig}))
 		if verified.has(sum) {
 			return true

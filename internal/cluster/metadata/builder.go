@@ -140,7 +140,7 @@ func (s *builder) derive(changed func(kind string) bool) {
 		s.deriveRevocations()
 	}
 	if slices.ContainsFunc(slices.Collect(maps.Keys(controlKinds)), changed) {
-		s.controls = standingControls(s.controlEntries())
+		s.controls = standingControls(controlEntries(s.State))
 	}
 	if overdrafts || changed(kindStatement) || changed(kindMemo) {
 		s.deriveStatements()

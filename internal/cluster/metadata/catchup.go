@@ -45,13 +45,13 @@ func (s *builder) deriveCatchUps() {
 
 // Behind reports whether an admitted member may lack reports that the others count, so that all its facts are partial.
 // That is so until it has stated that it has caught up, and while some members have paused it.
-func (s *State) Behind(network string) (behind bool, pausedBy []string) {
+func (s Admissions) Behind(network string) (behind bool, pausedBy []string) {
 	a, admitted := s.catchUps[network]
 	return admitted && (!a.stated || len(a.pausedBy) > 0), a.pausedBy
 }
 
 // OwedCatchUp returns the word that home is to state once it holds all that its neighbours do, or nil.
-func (s *State) OwedCatchUp() []byte {
+func (s Admissions) OwedCatchUp() []byte {
 	if a := s.catchUps[s.Home()]; !a.stated && len(a.pausedBy) == 0 {
 		return a.word
 	}
@@ -64,7 +64,7 @@ func NewCatchUp(id *trust.Identity, word []byte) Document {
 }
 
 // allBehind returns, sorted, the members that are Behind.
-func (s *State) allBehind() (names []string) {
+func (s Admissions) allBehind() (names []string) {
 	for name := range s.catchUps {
 		if behind, _ := s.Behind(name); behind {
 			names = append(names, name)

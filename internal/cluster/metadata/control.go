@@ -52,7 +52,7 @@ var controlKinds = map[string]string{
 	kindPause: kindPause, kindFirstPause: kindPause, kindCap: kindCap, kindFirstCap: kindCap, kindLimits: kindLimits,
 }
 
-func (s *State) controlEntries() (all []*entry) {
+func controlEntries(s *State) (all []*entry) {
 	for kind := range controlKinds {
 		all = append(all, s.byKind[kind]...)
 	}

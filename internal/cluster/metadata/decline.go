@@ -13,7 +13,7 @@ type decline struct{ sharing.Decline }
 func (d *decline) check() error { return d.Check() }
 
 // NewDecline returns the document by which home declines an optional kind, or takes it up again.
-func (s *State) NewDecline(root *trust.Root, kind string, declined bool) (Document, error) {
+func NewDecline(s *State, root *trust.Root, kind string, declined bool) (Document, error) {
 	optional := s.sharing.Optional()
 	i := sharing.Among(optional, kind+"/")
 	if i < 0 {
@@ -38,7 +38,7 @@ func (s *treaties) optionalKinds() (o sharing.Optional) {
 	return o
 }
 
-func (s *State) declines() map[string][]*sharing.Decline {
+func declinesOf(s *State) map[string][]*sharing.Decline {
 	byNetwork := map[string][]*sharing.Decline{}
 	for _, e := range s.byKind[kindDecline] {
 		if s.counts(e) {

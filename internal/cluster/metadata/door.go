@@ -130,7 +130,7 @@ func (s *builder) door(e *entry) error {
 	if word, ok := e.body.(*settled); ok && e.way == overLink && e.Anchor == s.home && !s.before.bearsOut(word, s.before.signed) {
 		return errNotMoved
 	}
-	if s.before.takesAName(e) {
+	if AdmissionsOf(s.before).takesAName(e) {
 		return errNameTaken
 	}
 	if end, ok := e.body.(*rotationEnd); ok && !agreesWith(s.before, end) {

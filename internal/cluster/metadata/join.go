@@ -11,7 +11,7 @@ import (
 )
 
 // AskToJoin returns the documents by which home asks to be admitted under a treaty, or says why it must not.
-func (s *State) AskToJoin(root *trust.Root, text []byte, levels []treaty.NamedLevel) ([]Document, error) {
+func (s Admissions) AskToJoin(root *trust.Root, text []byte, levels []treaty.NamedLevel) ([]Document, error) {
 	t := &treatyText{Text: string(text)}
 	if err := t.check(); err != nil {
 		return nil, err
@@ -34,7 +34,7 @@ func (s *State) AskToJoin(root *trust.Root, text []byte, levels []treaty.NamedLe
 }
 
 // AdmitRequest returns home's signature on the request that is among a newcomer's documents, and says whose that is.
-func (s *State) AdmitRequest(root *trust.Root, theirs []Document) (Document, trust.Anchor, error) {
+func (s Admissions) AdmitRequest(root *trust.Root, theirs []Document) (Document, trust.Anchor, error) {
 	var request *entry
 	var rotations []*entry
 	opened, _ := openAll(theirs) // one that does not open is nil
@@ -62,19 +62,19 @@ func (s *State) AdmitRequest(root *trust.Root, theirs []Document) (Document, tru
 }
 
 // isSettled reports whether enough registrars have signed a request already.
-func (s *State) isSettled(request *entry) bool {
+func (s Admissions) isSettled(request *entry) bool {
 	return slices.ContainsFunc(s.applications, func(a *Application) bool { return a.id == request.ID && a.Status != Waiting })
 }
 
 // AdmitApplication returns home's signature on a request that another registrar has signed.
-func (s *State) AdmitApplication(root *trust.Root, a *Application) (Document, error) {
+func (s Admissions) AdmitApplication(root *trust.Root, a *Application) (Document, error) {
 	if a.enclosed == nil {
 		return nil, errors.New("no registrar has signed it")
 	}
 	return s.signAdmission(root, &admission{Request: a.enclosed.Request, Rotations: a.enclosed.Rotations})
 }
 
-func (s *State) signAdmission(root *trust.Root, a *admission) (Document, error) {
+func (s Admissions) signAdmission(root *trust.Root, a *admission) (Document, error) {
 	if err := a.check(); err != nil {
 		return nil, err
 	}

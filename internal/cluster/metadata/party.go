@@ -336,10 +336,10 @@ func (s *State) Keys() []Key {
 // Verify checks a signature by a store of the network. Retired keys still
 // verify, because what they signed is kept for ever.
 func (s *State) Verify(network string, key trust.KeyID, purpose string, msg, sig []byte) error {
-	return s.verifyBy(network, key, func(sealer trust.PublicKey) bool { return sealer.Verify(purpose, msg, sig) })
+	return verifyBy(s, network, key, func(sealer trust.PublicKey) bool { return sealer.Verify(purpose, msg, sig) })
 }
 
-func (s *State) verifyBy(network string, key trust.KeyID, signed func(trust.PublicKey) bool) error {
+func verifyBy(s *State, network string, key trust.KeyID, signed func(trust.PublicKey) bool) error {
 	k, ok := s.Key(network, key)
 	if !ok {
 		return fmt.Errorf("%w %s of %.70q", ErrUnknownKey, key, network)

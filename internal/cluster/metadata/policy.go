@@ -55,7 +55,7 @@ func (s *State) PolicyVersionOf(rule int, order *timeline.Order) string {
 		parts = append(parts, s.sharing.Digest())
 	}
 	if admissions := s.admissionsDigested(); len(admissions) > 0 {
-		parts = append(parts, admissions, s.allBehind())
+		parts = append(parts, admissions, AdmissionsOf(s).allBehind())
 	}
 	sum := sha256.Sum256(wire.MustMarshal(parts))
 	return hex.EncodeToString(sum[:16])

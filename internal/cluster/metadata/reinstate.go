@@ -50,7 +50,7 @@ func (s *State) Reinstate(by trust.Signer, once []Document) (docs []Document) {
 			docs = append(docs, by.Document(kind, revocation{some}))
 		}
 	}
-	for key, standing := range standingControls(append(controls, s.controlEntries()...)) {
+	for key, standing := range standingControls(append(controls, controlEntries(s)...)) {
 		for _, c := range standing {
 			held := slices.ContainsFunc(s.controls[key], func(o *control) bool { return o.Nonce == c.Nonce })
 			if !held && (c.allows() < math.MaxInt64 || c.Limits != quota.Amount{}) {

@@ -50,13 +50,13 @@ func (s *State) EndLosses(id *trust.Identity, how string) []Document {
 
 // StatedLosses returns the marks of the losses that home has stated.
 func (s *State) StatedLosses() (marks []string) {
-	for _, word := range lossesAmong(s.sharingWords()[s.Home()]) {
+	for _, word := range lossesAmong(sharingWords(s)[s.Home()]) {
 		marks = append(marks, word.Lost)
 	}
 	return marks
 }
 
-func (s *State) sharingWords() map[string][]SharingWord {
+func sharingWords(s *State) map[string][]SharingWord {
 	byNetwork := map[string][]SharingWord{}
 	for _, st := range s.Statements(sharingStatement) {
 		if word := (SharingWord{}); wire.Unmarshal(st.Body, &word) == nil {
@@ -93,7 +93,7 @@ func MarksOf(s *State) sharing.Marks {
 		holders := slices.DeleteFunc(slices.Clone(s.others), func(network string) bool { return network == former })
 		return s.confined[former] || !s.sharing.Relayable(former, holders...)
 	}
-	if behind, _ := s.Behind(home); behind || slices.ContainsFunc(s.others, outOfReach) {
+	if behind, _ := AdmissionsOf(s).Behind(home); behind || slices.ContainsFunc(s.others, outOfReach) {
 		return s.sharing.Marks(home).AllPartial()
 	}
 	return s.sharing.Marks(home)
@@ -107,14 +107,14 @@ func (s *builder) deriveSharing() {
 	signed := sharing.Signed{
 		Rules: map[string][]*sharing.Rule{}, Divisions: map[sharing.Writer]sharing.Division{}, Aware: map[string]bool{},
 		Since: map[sharing.Grant]watermark.Point{}, CaughtUp: map[sharing.Grant]bool{},
-		Optional: optional, Declines: s.declines(), Networks: s.others,
+		Optional: optional, Declines: declinesOf(s.State), Networks: s.others,
 	}
 	for _, e := range s.byKind[kindShare] {
 		if e.Anchor == s.home || s.counts(e) {
 			signed.Rules[e.Anchor.Network] = append(signed.Rules[e.Anchor.Network], &e.body.(*shareRule).Rule)
 		}
 	}
-	for network, words := range s.sharingWords() {
+	for network, words := range sharingWords(s.State) {
 		losses := lossesAmong(words)
 		for _, word := range words {
 			word.addTo(&signed, network, losses)

@@ -22,7 +22,7 @@ func ParseTreaty(text []byte) (*treaty.Treaty, error) {
 // must not. A network that joins late first adds a member's documents to s, for
 // the parent's text. Without names members whom it leaves out, and that cannot sign.
 func (s *State) SignTreaty(root *trust.Root, text []byte, without ...string) ([]Document, error) {
-	t, err := s.readDraft(text)
+	t, err := readDraft(s, text)
 	if err != nil {
 		return nil, err
 	}
@@ -34,7 +34,7 @@ func (s *State) SignTreaty(root *trust.Root, text []byte, without ...string) ([]
 		}
 	}
 	docs := []Document{root.Document(kindTreaty, t), root.Document(kindSignature, vote{Treaty: t.digest, Without: without, Parts: t.treaty.Member(s.Home()) == nil, Protocol: LatestProtocol})}
-	d, dropping := s.Draft(t.digest), s.droppedBy(t.treaty)
+	d, dropping := s.Draft(t.digest), droppedBy(s, t.treaty)
 	switch {
 	case d != nil && (d.Status == Refused || d.Status == Withdrawn):
 		return nil, fmt.Errorf("it has been %s: change the text, if only a comment, to propose it again", d.Status)
@@ -60,7 +60,7 @@ func (s *State) SignTreaty(root *trust.Root, text []byte, without ...string) ([]
 }
 
 // droppedBy returns the ancestor of a draft that follows the treaty in force, if that one leaves home out.
-func (s *State) droppedBy(t *treaty.Treaty) *Draft {
+func droppedBy(s *State, t *treaty.Treaty) *Draft {
 	for d := s.Draft(t.Parent); d != nil && s.inForce != nil; d = s.Draft(d.Treaty.Parent) {
 		if d.Treaty.Parent == s.inForce.Digest && d.Treaty.Member(s.Home()) == nil {
 			return d
@@ -82,7 +82,7 @@ func (s *State) RefuseTreaty(root *trust.Root, text []byte, reason string) ([]Do
 	return []Document{root.Document(kindTreaty, t), root.Document(kindRefusal, vote{Treaty: t.digest, Reason: reason})}, nil
 }
 
-func (s *State) readDraft(text []byte) (*treatyText, error) {
+func readDraft(s *State, text []byte) (*treatyText, error) {
 	t := &treatyText{Text: string(text)}
 	if err := t.check(); err != nil {
 		return nil, err
@@ -104,13 +104,13 @@ func (s *State) readDraft(text []byte) (*treatyText, error) {
 	if !slices.Contains(signers, s.home) {
 		return nil, fmt.Errorf("it does not name %s with its root key, %s", s.Home(), s.home)
 	}
-	return t, s.checkNames(t, texts)
+	return t, checkNames(s, t, texts)
 }
 
 // checkNames says why a draft would give one name to two networks. Records, seals and
 // revocations are kept for ever under the name alone, so the second would take over the first one's.
 // Where an earlier release let that happen, the name stays with the last key that had it.
-func (s *State) checkNames(draft *treatyText, texts map[string]*treatyText) error {
+func checkNames(s *State, draft *treatyText, texts map[string]*treatyText) error {
 	last := map[string]trust.Anchor{}
 	for t := texts[draft.treaty.Parent]; t != nil; t = texts[t.treaty.Parent] {
 		for _, a := range t.anchors {
@@ -119,7 +119,7 @@ func (s *State) checkNames(draft *treatyText, texts map[string]*treatyText) erro
 			}
 		}
 	}
-	for _, a := range slices.Concat(draft.anchors, slices.SortedFunc(maps.Values(s.members), compareAnchors), s.newcomers(s.trustedTreaties())) {
+	for _, a := range slices.Concat(draft.anchors, slices.SortedFunc(maps.Values(s.members), compareAnchors), AdmissionsOf(s).newcomers(AdmissionsOf(s).trustedTreaties())) {
 		if other, named := last[a.Network]; named && other != a {
 			return fmt.Errorf("the name %s has belonged to a member with another root key; a network that is founded again needs a new name", a.Network)
 		}

@@ -61,9 +61,9 @@ func Build(home trust.Anchor, docs ...Document) (*State, error) {
 // the error is ErrUnknownKey if nothing worse happened.
 func (s *State) Add(docs ...Document) (*State, error) { return s.add(docs, fromHome) }
 
-func (s *State) add(docs []Document, by way) (*State, error) { return s.addKnowing(s, docs, by) }
+func (s *State) add(docs []Document, by way) (*State, error) { return addKnowing(s, s, docs, by) }
 
-func (s *State) addKnowing(known *State, docs []Document, by way) (*State, error) {
+func addKnowing(s, known *State, docs []Document, by way) (*State, error) {
 	refused := &refusals{offered: map[trust.DocumentID]bool{}}
 	var fresh []Document
 	var ids []trust.DocumentID
@@ -73,7 +73,7 @@ func (s *State) addKnowing(known *State, docs []Document, by way) (*State, error
 		}
 	}
 	var entries []*entry
-	opened, errs := known.reopen(fresh, ids)
+	opened, errs := reopen(known, fresh, ids)
 	for i, e := range opened {
 		err := errs[i]
 		if err == nil && !e.Shared && (by == overLink || e.Anchor != s.home) {

@@ -142,8 +142,8 @@ func (s *State) signedLineage() map[string]bool {
 // strangers returns the networks not yet taken in that are named by a trusted treaty,
 // or admitted under one. Nobody else can make a network known.
 func (s *builder) strangers() []trust.Anchor {
-	signed, found := s.trustedTreaties(), map[trust.Anchor]bool{}
-	for _, anchor := range s.newcomers(signed) {
+	signed, found := AdmissionsOf(s.State).trustedTreaties(), map[trust.Anchor]bool{}
+	for _, anchor := range AdmissionsOf(s.State).newcomers(signed) {
 		if s.parties[anchor] == nil {
 			found[anchor] = true
 		}

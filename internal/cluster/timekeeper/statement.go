@@ -110,7 +110,7 @@ func (s statement) open(state *metadata.State, network string) (e timeline.Evide
 
 // open verifies a network's reading. Its Asker may be a relay, and proves nothing: a network can misstate only its own clock in a meeting.
 func (s signedReading) open(state *metadata.State, network string) (r reading, err error) {
-	if err := state.VerifyOften(network, s.Key, readingPurpose, s.Body, s.Signature); err != nil {
+	if err := metadata.VerifyOften(state, network, s.Key, readingPurpose, s.Body, s.Signature); err != nil {
 		return r, fmt.Errorf("verify reading: %w", err)
 	}
 	if err := wire.Unmarshal(s.Body, &r); err != nil {

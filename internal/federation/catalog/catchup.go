@@ -27,7 +27,7 @@ func (c *Catalog) RunCatchUp() {
 	var a catchUp
 	for {
 		changed, wait := c.Board.Changed(), time.Hour
-		if word := c.Board.State().OwedCatchUp(); word != nil {
+		if word := metadata.AdmissionsOf(c.Board.State()).OwedCatchUp(); word != nil {
 			if wait = time.Second; !bytes.Equal(word, a.word) {
 				a = catchUp{word, map[string]*inventory.Inventory{}, map[string]*inventory.Inventory{}}
 			}
@@ -45,7 +45,7 @@ func (c *Catalog) RunCatchUp() {
 func (c *Catalog) tryCatchUp(a *catchUp) error {
 	state := c.Board.State()
 	neighbours := slices.DeleteFunc(slices.Clone(state.Partners()), func(partner string) bool {
-		behind, _ := state.Behind(partner)
+		behind, _ := metadata.AdmissionsOf(state).Behind(partner)
 		return behind || len(c.Routes.Gateways(partner)) == 0
 	})
 	if len(neighbours) == 0 || c.Envoy(neighbours[0]) != c.Identity.Node {

@@ -75,7 +75,7 @@ func (s *Server) treaties(context.Context, *struct{}) (Treaties, error) {
 	for _, a := range state.Applications() {
 		shown := Admission{Network: a.Anchor.Network, RootKey: a.Anchor.String(), Status: a.Status, Signed: a.Signed}
 		if a.Status == metadata.InForce {
-			shown.Partial, shown.PausedBy = state.Behind(shown.Network)
+			shown.Partial, shown.PausedBy = metadata.AdmissionsOf(state).Behind(shown.Network)
 		}
 		out.Admissions = append(out.Admissions, shown)
 	}

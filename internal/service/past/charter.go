@@ -25,7 +25,7 @@ type Charter struct {
 }
 
 func charterOf(home *metadata.State, documents []metadata.Document) Charter {
-	state, _ := home.Of(documents...) // any that matters shows in the version
+	state, _ := metadata.Rebuild(home, documents...) // any that matters shows in the version
 	return Charter{State: state, Policy: state.Policy(timekeeper.OrderOf(state))}
 }
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.org/entente/client"
+	"example.org/entente/internal/cluster/metadata"
 	"example.org/entente/internal/tool/admin"
 )
 
@@ -36,7 +37,7 @@ func TestANewcomerThatDeclinesAKindUnderFaults(t *testing.T) {
 		toggle := func(n *network) {
 			declined[n] = !declined[n]
 			w.note("decline", "network", n.name, "declined", declined[n])
-			doc, err := n.operator.State.NewDecline(n.operator.Root, "vault", declined[n])
+			doc, err := metadata.NewDecline(n.operator.State, n.operator.Root, "vault", declined[n])
 			w.must(err)
 			w.must(n.operator.Add(doc))
 			n.publish()

@@ -17,7 +17,7 @@ func (n *Network) Join(text []byte, levels []treaty.NamedLevel) error {
 		}
 		levels = own.NamedLevels(own.Member(n.Name()))
 	}
-	docs, err := n.State.AskToJoin(n.Root, text, levels)
+	docs, err := metadata.AdmissionsOf(n.State).AskToJoin(n.Root, text, levels)
 	if err != nil {
 		return fmt.Errorf("ask to join: %w", err)
 	}
@@ -26,7 +26,7 @@ func (n *Network) Join(text []byte, levels []treaty.NamedLevel) error {
 
 // Admit signs, as a registrar, the request that is among a newcomer's Public documents, and takes in the newcomer's own.
 func (n *Network) Admit(theirs ...metadata.Document) (trust.Anchor, error) {
-	doc, newcomer, err := n.State.AdmitRequest(n.Root, theirs)
+	doc, newcomer, err := metadata.AdmissionsOf(n.State).AdmitRequest(n.Root, theirs)
 	if err == nil {
 		err = n.Add(doc)
 	}
@@ -48,7 +48,7 @@ func (n *Network) AdmitByName(name string) (newcomer trust.Anchor, _ error) {
 		} else if len(docs) > 0 && a.Anchor != newcomer {
 			return newcomer, fmt.Errorf("two networks ask to join as %s; admit the right one by its .public file", name)
 		}
-		doc, err := n.State.AdmitApplication(n.Root, a)
+		doc, err := metadata.AdmissionsOf(n.State).AdmitApplication(n.Root, a)
 		if err != nil {
 			return newcomer, err
 		}
