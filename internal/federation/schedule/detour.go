@@ -7,7 +7,7 @@ import (
 
 // TimeLeft returns how long the links would take over the records of the partner itself that are queued or under way, or 0 while their rate is unknown.
 func (s *Scheduler) TimeLeft() time.Duration {
-	if !s.total.knows(linkMemory) {
+	if !s.total.knows() {
 		return 0
 	}
 	bytes := s.own
@@ -42,5 +42,5 @@ func (s *Scheduler) Spare(needless func(*Flight) bool) (recall []*Flight) {
 
 // Lately returns the bytes a second that all links have carried, and whether that is a recent measure.
 func (s *Scheduler) Lately() (rate float64, known bool) {
-	return s.total.rate(), s.total.knows(linkMemory) && slices.ContainsFunc(s.links, func(l *link) bool { return s.measured.Sub(l.used) < staleAfter })
+	return s.total.rate(), s.total.knows() && slices.ContainsFunc(s.links, func(l *link) bool { return s.measured.Sub(l.used) < staleAfter })
 }

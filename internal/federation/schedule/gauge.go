@@ -18,8 +18,8 @@ func (g *gauge) add(bytes int64, took, memory time.Duration) {
 // rate returns bytes a second, and is never zero.
 func (g *gauge) rate() float64 { return max(g.bytes/max(g.seconds, 1e-3), 1) }
 
-// knows reports whether the gauge has seen enough: half of its memory, or many bytes.
-func (g *gauge) knows(memory time.Duration) bool {
+// knows reports whether the gauge has seen enough: half of linkMemory, or many bytes.
+func (g *gauge) knows() bool {
 	const manyBytes = 256 << 10
-	return g.seconds >= memory.Seconds()/2 || g.bytes >= manyBytes
+	return g.seconds >= linkMemory.Seconds()/2 || g.bytes >= manyBytes
 }

@@ -76,7 +76,7 @@ func (l *link) resting(from string, now time.Time) bool { return l.rests[from].u
 
 func (l *link) good() bool { return l.known() && l.gauge.rate() >= goodRate }
 
-func (l *link) known() bool { return l.gauge.knows(linkMemory) }
+func (l *link) known() bool { return l.gauge.knows() }
 
 // best returns the highest rate that has been measured, or 0.
 func (s *Scheduler) best() (rate float64) {

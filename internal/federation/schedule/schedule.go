@@ -192,7 +192,7 @@ func (s *Scheduler) on(links ...*link) (flights []*Flight) {
 // streams returns how many the measured rate earns. With no measure, that is all of them.
 func (s *Scheduler) streams(most int) int {
 	switch {
-	case s.choked && !s.total.knows(linkMemory):
+	case s.choked && !s.total.knows():
 		return 1
 	case s.choked:
 		return min(most, 1+int(s.total.rate()/chokedRate))
