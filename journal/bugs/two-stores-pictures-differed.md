@@ -14,6 +14,6 @@ They still did at a second check. The odd store had restarted with damaged docum
 | Seeds | Further flags | Pictures |
 | --- | --- | --- |
 | 81101 | `--scale 0.005` | Equal at every store, after 170 steps of the clocks, 3 damaged files of documents and 4 of data. The run found [another bug](retry-after-lost-time-ended-later.md). |
-| 81102 to 81104 | `--scale 0.0005 --sample 200 --fault-time 20s` | Equal, and every promise held. |
+| 81102 to 81107 | `--scale 0.0005 --sample 200 --fault-time 20s` | Equal, and every promise held. |
 
 So it did not come again. [A later bug](killed-store-kept-a-revoked-all-clear.md) has the same signs, and needs a revocation and then a restart, which that run had. It is mended, but nothing shows that it was this one.
