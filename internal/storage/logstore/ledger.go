@@ -37,6 +37,9 @@ type Config struct {
 	Picture Picture // may be nil
 	Workers int     // how many cores Flush may use
 
+	// IndexBytes bounds the memory that spares Stamps from unpacking the same pieces again and again.
+	IndexBytes int64
+
 	// Afresh has Open read every pack, and take nothing from the manifest.
 	Afresh bool
 
@@ -61,6 +64,7 @@ type Ledger struct {
 	unlisted, edits        atomic.Int64
 	changed                host.Signal
 	chronicles             chronicles
+	indexes                stampIndexes
 	faults                 faults
 
 	lives     []Mark

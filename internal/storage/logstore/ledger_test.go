@@ -57,7 +57,7 @@ func (f *fixture) reopen() {
 	f.lives++
 	var err error
 	f.Ledger, f.found, err = Open(Config{
-		Home: f.home, Life: frontier.Life(f.lives), Disk: meteredDisk{f.disk.Mount(), &f.read}, Signer: signer{}, Workers: 2,
+		Home: f.home, Life: frontier.Life(f.lives), Disk: meteredDisk{f.disk.Mount(), &f.read}, Signer: signer{}, Workers: 2, IndexBytes: 64 << 10,
 		Busy: func(frontier.Lane) func() { return func() {} },
 		Lost: func(record.Partition, error) { f.lost++ },
 	})

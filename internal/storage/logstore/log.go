@@ -31,6 +31,8 @@ type piece struct {
 	things   atomic.Uint64              // a thingSet
 	fences   fences                     // its partition's mutex guards it
 	survey   atomic.Pointer[keptSurvey] // nil only while Open has yet to describe it
+	index    atomic.Pointer[stampIndex] // or nil
+	searched atomic.Int64               // records that have been unpacked for want of one
 }
 
 func newPiece(b *block.Block, at segfile.Place) *piece {

@@ -47,6 +47,10 @@ func (l *Ledger) Stamps(records []record.Record) (map[record.ID]record.Stamp, er
 
 // recallIn unpacks a piece only for the records that its survey does not rule out.
 func (l *Ledger) recallIn(p *piece, s *recall) error {
+	if x := p.index.Load(); x != nil {
+		s.takeFrom(*x)
+		return nil
+	}
 	surveyed, err := l.surveyOf(p)
 	if err != nil {
 		return err
@@ -68,6 +72,10 @@ func (l *Ledger) recallIn(p *piece, s *recall) error {
 	}
 	if things == nil {
 		return nil
+	} else if l.worthIndexing(p, len(things)) {
+		x, err := l.index(p)
+		s.takeFrom(x)
+		return err
 	}
 	b, err := l.read(p)
 	if err != nil {
@@ -166,6 +174,20 @@ func (s *recall) take(run []record.Record) bool {
 		delete(s.sought, run[0].Thing)
 	}
 	return true
+}
+
+func (s *recall) takeFrom(x stampIndex) {
+	for thing, ids := range s.sought {
+		for id := range ids {
+			if stamp, held := x.find(id); held {
+				s.found[id] = stamp
+				delete(ids, id)
+			}
+		}
+		if len(ids) == 0 {
+			delete(s.sought, thing)
+		}
+	}
 }
 
 func (s *recall) numberOf(r *record.Record) uint64 {
