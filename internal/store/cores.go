@@ -12,8 +12,11 @@ import (
 	"example.org/entente/internal/storage/logstore"
 )
 
-// bulkCores leaves a share of the store's cores to writes and reads.
-func (c Config) bulkCores() int { return (3*cmp.Or(c.Cores, runtime.GOMAXPROCS(0)) + 1) / 4 }
+// bulkCores leaves a share of the store's cores to writes and reads, unless it has too few to spare one.
+func (c Config) bulkCores() int {
+	cores := cmp.Or(c.Cores, runtime.GOMAXPROCS(0))
+	return max((3*cores+1)/4, min(cores, 3))
+}
 
 // packCores is lower still, as joining blocks takes some 100 MB a core.
 func (c Config) packCores() int { return min(c.bulkCores(), 6) }
