@@ -2,6 +2,7 @@ package store
 
 import (
 	"example.org/entente/internal/cluster/judging"
+	"example.org/entente/internal/cluster/peers"
 	"example.org/entente/internal/federation/verify"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/verdict"
@@ -16,6 +17,12 @@ func newScheduler(s *Store) *judging.Scheduler {
 		Arrived: func() int64 { return s.activity.appended.Load() + s.activity.imported.Load() },
 		Holds:   func(p record.Partition) bool { return s.layout().Holds(s.name, p) },
 		Prepare: s.lookAt,
+		Lenders: func(p record.Partition) (lenders []*peers.Peer) {
+			for _, name := range judging.Lenders(s.name, p, s.layout().Now.Replicas(p)) {
+				lenders = append(lenders, s.peers.Get(name))
+			}
+			return lenders
+		},
 		ToJudge: func() func() {
 			release, giveBack := s.activity.hold(), s.cores.takeFor(verdictWork)
 			return func() { giveBack(); release() }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -44,20 +45,23 @@ func (s *Store) put(c verify.Consignment, users *sync.WaitGroup) error {
 
 func (s *Store) putOnce(c verify.Consignment, users *sync.WaitGroup, keep func() error) error {
 	l, spans := s.layout(), block.Spans(c.Blocks)
-	for _, name := range l.Now.ReplicasOfAny(partitionsOf(spans)) {
+	replicas := l.Now.ReplicasOfAny(partitionsOf(spans))
+	seconding := s.newSeconding(c, slices.DeleteFunc(slices.Clone(replicas), func(name string) bool { return name != s.name && s.canSpare(l, name, spans) }))
+	for _, name := range replicas {
 		if name != s.name {
 			users.Add(1)
 		}
 	}
 	_, err := s.quorum(l, spans, keep, func(ctx context.Context, to *peer, share []int) (receipt, error) {
 		defer users.Done()
-		if s.canSpare(l, to.Name, spans) {
-			return receipt{}, peers.ErrNoMajority
-		}
 		req, records := putRequest{Map: l.ID(), Pass: c.Reduction != nil, Unfinished: c.Unfinished}, 0
 		for _, i := range share {
 			req.add(c.Blocks[i])
 			records += spans[i].Len()
+		}
+		defer req.join(seconding, to, c.Reduction)()
+		if s.canSpare(l, to.Name, spans) {
+			return receipt{}, peers.ErrNoMajority
 		}
 		done := s.Puller.Stragglers.Time(to.Name, records)
 		r, err := to.put(ctx, req)
@@ -67,11 +71,13 @@ func (s *Store) putOnce(c verify.Consignment, users *sync.WaitGroup, keep func()
 	return err
 }
 
+const putTimeout = 2 * time.Minute
+
 func (p *peer) put(ctx context.Context, req putRequest) (receipt, error) {
 	if p.StoresNothing() {
 		return receipt{}, peers.ErrNoMajority
 	}
-	ctx, cancel := context.WithTimeout(ctx, 2*time.Minute)
+	ctx, cancel := context.WithTimeout(ctx, putTimeout)
 	defer cancel()
 	req.From, req.Governance = p.store.Process.Address(), p.store.Board.Governance()
 	return peers.Ask(ctx, p.Peer, (*peers.Peer).StoresNothing, callPut, nil, req)
@@ -86,8 +92,9 @@ type putRequest struct {
 	Map        placement.ID
 	Governance uint64 // the importer's
 	Headers    []blockHeader
-	Pass       bool `cbor:",omitempty"` // the blocks are those of one pass
-	Unfinished bool `cbor:",omitempty"`
+	Pass       bool       `cbor:",omitempty"` // the blocks are those of one pass
+	Unfinished bool       `cbor:",omitempty"`
+	Seconding  *seconding `cbor:",omitempty"`
 }
 
 // A blockHeader is a block without its body.
@@ -119,6 +126,7 @@ func (req *putRequest) consignment() (c verify.Consignment, _ error) {
 }
 
 func (s *Store) servePut(ctx context.Context, req putRequest) (receipt, error) {
+	defer s.seconded.tell(req.Seconding, nil)
 	c, err := req.consignment()
 	if err = cmp.Or(err, s.Process.CheckEnds(ctx, req.From)); err != nil {
 		return receipt{}, err
@@ -130,7 +138,8 @@ func (s *Store) servePut(ctx context.Context, req putRequest) (receipt, error) {
 		s.catchUpMap(ctx, rpc.Caller(ctx).Node)
 	}
 	var r receipt
-	err = s.verifier.Follow(ctx, c, req.Pass, func(c verify.Consignment) (err error) {
+	err = s.verifier.Follow(ctx, c, req.Pass, s.borrower(ctx, &req, c), func(c verify.Consignment) (err error) {
+		s.seconded.tell(req.Seconding, c.Reduction)
 		announce(c, s.judging)
 		r, err = s.accept(req.Map, block.Spans(c.Blocks), func() error { return s.unload(c) })
 		return err

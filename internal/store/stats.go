@@ -32,6 +32,8 @@ type Stats struct {
 	Appended          int64                    `json:"appended" doc:"Home records received since this store started, checkpoints aside."`
 	Imported          int64                    `json:"imported" doc:"Records that this store has fetched from other networks since it started."`
 	Recoded           int64                    `json:"recoded" doc:"Of those, how many crossed in fewer bytes, against a table of sources."`
+	BorrowedRecords   int64                    `json:"borrowed_records" doc:"Imported records that it has not unpacked since it started, because two other replicas had, and agreed."`
+	BorrowedVerdicts  int64                    `json:"borrowed_verdicts" doc:"Verdicts that it has not judged, likewise."`
 	SummaryBytes      int64                    `json:"summary_bytes" doc:"Bytes of other networks' summaries that this store has fetched since it started."`
 	SummariesCompared int64                    `json:"summaries_compared" doc:"Partitions whose summary it has since compared with their records."`
 	Unpacked          int64                    `json:"unpacked" doc:"Records that packing has yet to deal with."`
@@ -55,7 +57,8 @@ func (s *Store) Stats() Stats {
 		Name: s.name, MapVersion: l.Now.Version, MapSettled: l.Settled(),
 		Partitions: len(held), NotReady: len(s.standing.Unready(l)),
 		Appended: s.activity.appended.Load(), Imported: s.activity.imported.Load(), Recoded: s.Puller.Recoded.Load(),
-		Unpacked:     tail + int64(s.uncounted()) + int64(s.ledger.Unjoined(atLeisure)),
+		Unpacked:        tail + int64(s.uncounted()) + int64(s.ledger.Unjoined(atLeisure)),
+		BorrowedRecords: s.verifier.Borrowed.Load(), BorrowedVerdicts: s.judging.Borrowed.Load(),
 		SummaryBytes: s.fetcher.SummaryBytes.Load(), SummariesCompared: s.auditor.Compared.Load(),
 		PackCPU: time.Duration(s.activity.packTime.Load()), DiskBytes: s.ledger.DiskBytes() + s.picture.DiskBytes(), DiskFailing: s.failing(),
 		Imports: s.Freshness.Glance(held), PolicyVersion: s.Policy().Version, Alarms: s.Alarms.List(),

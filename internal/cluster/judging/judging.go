@@ -3,7 +3,7 @@
 // A Scheduler does five things:
 //
 //   - It gives the picture each policy that the documents and the agreed time call for.
-//   - It has a partition judged once its backlog is in, or its policy has changed.
+//   - It has a partition judged once its backlog is in, or its policy has changed. One replica of three borrows what the others agree on.
 //   - It sweeps up single writes, and has runs merged and saved.
 //   - It judges uploads as they come, while somebody follows the queue or the change feed (pace.go).
 //   - It audits against the logs each layer that overlapped another.
@@ -26,6 +26,7 @@ import (
 
 	"example.org/entente/internal/base/threshold"
 	"example.org/entente/internal/cluster/metadata"
+	"example.org/entente/internal/cluster/peers"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/timeline"
@@ -61,6 +62,8 @@ type Config struct {
 	Holds func(record.Partition) bool
 	// Prepare brings a partition's picture up to date with its summaries.
 	Prepare func(record.Partition)
+	// Lenders returns the peers that the function of that name does.
+	Lenders func(record.Partition) []*peers.Peer
 
 	// Each of these waits for the cores or memory that one partition's work needs.
 	ToJudge, ToAudit, ToTend func() (done func())
@@ -75,6 +78,9 @@ type Scheduler struct {
 
 	partitions [record.Partitions]agenda
 	wake       host.Signal
+	lateAt     atomic.Pointer[time.Time] // when a lender last was
+	// Borrowed counts the verdicts that two other replicas have spared it.
+	Borrowed atomic.Int64
 
 	mu    sync.Mutex // guards what the policy was last made from
 	state *metadata.State
@@ -83,19 +89,21 @@ type Scheduler struct {
 
 // An agenda is what one partition's verdicts wait for.
 type agenda struct {
-	arrivals atomic.Int32              // large blocks on their way in
-	arrived  atomic.Pointer[time.Time] // when the last of them came
-	deferred atomic.Pointer[time.Time] // since when more have been expected
-	due      atomic.Bool
-	built    atomic.Bool   // it has been judged since the store started
-	turn     chan struct{} // see coreIfBehind
+	arrivals  atomic.Int32              // large blocks on their way in
+	arrived   atomic.Pointer[time.Time] // when the last of them came
+	deferred  atomic.Pointer[time.Time] // since when more have been expected
+	due       atomic.Bool
+	built     atomic.Bool   // it has been judged since the store started
+	turn      chan struct{} // see coreIfBehind
+	borrowing chan struct{} // see borrowOrJudge
 }
 
 // New returns a scheduler, which does nothing unasked until it is Run.
 func New(c Config) *Scheduler {
 	s := &Scheduler{Config: c}
+	s.lateAt.Store(new(time.Time))
 	for p := range s.partitions {
-		s.partitions[p].turn = make(chan struct{}, 1)
+		s.partitions[p].turn, s.partitions[p].borrowing = make(chan struct{}, 1), make(chan struct{}, 1)
 		s.partitions[p].due.Store(true)
 	}
 	return s
@@ -162,7 +170,7 @@ func (s *Scheduler) Run(ctx context.Context) {
 				}
 			case (a.arrivals.Load() == 0 || !a.built.Load()) && a.due.Swap(false):
 				s.Prepare(p) // so that a summary is retired before its last records are judged
-				wg.Go(func() { s.judge(ctx, p) })
+				wg.Go(func() { s.borrowOrJudge(ctx, p) })
 			}
 		}
 		select {

@@ -21,6 +21,7 @@ type Consignment struct {
 	Blocks     []block.Block
 	Reduction  *logstore.Reduction // of exactly those blocks, which are then of one partition; or nil
 	Unfinished bool                // the importer has many more records of that partition to fetch
+	Took       time.Duration       // for the importer to get a core, and make the reduction
 }
 
 // ErrBadBlock means that the sender is at fault, so asking again soon is no use.
@@ -56,7 +57,7 @@ func (v *Verifier) admit(partner string, from rpc.Endpoint, blocks []block.Block
 	}
 	groups, rest := divideIntoPasses(blocks)
 	wait := v.admitInPasses(partner, from, groups, &users)
-	return errors.Join(err, v.admitChecked(partner, from, checksOf(rest), nil, &users), wait())
+	return errors.Join(err, v.admitChecked(partner, from, checksOf(rest), Consignment{}, &users), wait())
 }
 
 // screen refuses a block from a link that is not to be unpacked at all.
@@ -91,7 +92,7 @@ func blocksOf(checks []*block.Check) []block.Block {
 
 // admitChecked finishes some checks, and stores the good blocks. Their reduction, if
 // there is one, goes along only if all of them are good and can be stored together.
-func (v *Verifier) admitChecked(partner string, from rpc.Endpoint, checks []*block.Check, r *logstore.Reduction, users *sync.WaitGroup) error {
+func (v *Verifier) admitChecked(partner string, from rpc.Endpoint, checks []*block.Check, reduced Consignment, users *sync.WaitGroup) error {
 	var reseals map[frontier.Span]*block.Seal
 	if from.Transport != nil {
 		reseals = v.askReseals(blocksOf(checks))
@@ -117,7 +118,7 @@ func (v *Verifier) admitChecked(partner string, from rpc.Endpoint, checks []*blo
 		}
 		c := Consignment{Blocks: blocksOf(good)}
 		if len(good) == len(checks) {
-			c.Reduction = r
+			c.Reduction, c.Took = reduced.Reduction, reduced.Took
 		}
 		if why := v.Put(c, users); why != nil {
 			return errors.Join(err, why)

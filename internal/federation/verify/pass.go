@@ -155,12 +155,13 @@ func (v *Verifier) admitInPass(partner string, from rpc.Endpoint, blocks []block
 	if before != nil {
 		<-before.stored
 	}
+	began := time.Now()
 	done := v.Core(blocks[0].Span.Log.Lane)
 	v.passes.begin(p)
 	checks := checksOf(p.blocks)
 	reduction, _ := v.Ledger.Reduce(checks) // with none, each block is verified by itself, which says what is wrong
 	done()
-	p.err = v.admitChecked(partner, from, checks, reduction, &p.users)
+	p.err = v.admitChecked(partner, from, checks, Consignment{Reduction: reduction, Took: time.Since(began)}, &p.users)
 	return p
 }
 
@@ -179,8 +180,8 @@ func (v *Verifier) admitInPasses(partner string, from rpc.Endpoint, groups [][]b
 }
 
 // Follow readies blocks that another replica has verified, and calls keep with them. If they are those of a pass,
-// this replica makes its own reduction. With none, they are unpacked one by one.
-func (v *Verifier) Follow(ctx context.Context, c Consignment, pass bool, keep func(Consignment) error) error {
+// this replica makes its own reduction, unless borrow is not nil and gives one. With none, they are unpacked one by one.
+func (v *Verifier) Follow(ctx context.Context, c Consignment, pass bool, borrow func() *logstore.Reduction, keep func(Consignment) error) error {
 	for i := range c.Blocks {
 		// The importer may lack a history that a majority holds.
 		if err := v.checkHistory(&c.Blocks[i]); err != nil {
@@ -191,9 +192,16 @@ func (v *Verifier) Follow(ctx context.Context, c Consignment, pass bool, keep fu
 		first := c.Blocks[0].Span
 		defer v.Arriving(first)()
 		defer v.passes.track(ctx, first.Log.Partition)()
-		done := v.Core(first.Log.Lane)
-		c.Reduction, _ = v.Ledger.ReduceVerified(c.Blocks)
-		done()
+		if borrow != nil {
+			c.Reduction = borrow()
+		}
+		if c.Reduction != nil {
+			v.Borrowed.Add(int64(block.Count(c.Blocks)))
+		} else {
+			done := v.Core(first.Log.Lane)
+			c.Reduction, _ = v.Ledger.ReduceVerified(c.Blocks)
+			done()
+		}
 	}
 	return keep(c)
 }

@@ -8,7 +8,7 @@
 //  4. checkHistory compares the block with what is held of its log (fork.go).
 //  5. Its odd names go into the index of spellings, and the store puts it on a majority.
 //
-// The other replicas repeat only steps 2 and 4, in [Verifier.Follow]. A summary's pieces are checked
+// The other replicas repeat only step 4, and one of them step 2, in [Verifier.Follow]. A summary's pieces are checked
 // in pieces.go, and an [Auditor] later compares them with the records that they stood in for.
 //
 // Invariants:
@@ -74,6 +74,9 @@ type Verifier struct {
 	Config
 	ctx  context.Context // ends when the store stops
 	home string
+
+	// Borrowed counts the records that two other replicas have spared it from unpacking.
+	Borrowed atomic.Int64
 
 	passes      passes
 	admitting   fetch.Claims // what is between being checked and being held

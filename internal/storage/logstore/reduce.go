@@ -13,13 +13,14 @@ import (
 // ManyRecords is the number from which some blocks of one partition and origin are worth a Reduction.
 const ManyRecords = threshold.ManyRecords
 
-// A Reduction is all that a replica needs of some blocks besides their bytes. Each makes its own,
-// and their importer does so while it verifies them. See journal/one-pass.md.
+// A Reduction is all that a replica needs of some blocks besides their bytes. Their importer makes one while it
+// verifies them, and another replica makes its own. The rest may Borrow it. See journal/one-pass.md.
 type Reduction struct {
 	Outlines []Outline // one for each block
 	Tally    Tally     // of the blocks, and of all that was held of their origin
 	Run      []byte    // for the picture
 
+	added   Tally    // see SharedReduction
 	tellers []uint32 // see run.Dir.Load
 }
 
@@ -87,6 +88,7 @@ func (l *Ledger) reduce(spans []frontier.Span, feeds []*column.Feed, also func(*
 	if r.tellers, r.Run = builder.Tellers(), builder.Close(); err != nil {
 		return nil, err
 	}
+	r.added = Tally{Spans: held.Spans, Count: r.Tally.Count - held.Count, Sum: r.Tally.Sum.Minus(held.Sum)}
 	for i, f := range feeds {
 		r.Outlines[i].Plain = f.Size()
 	}

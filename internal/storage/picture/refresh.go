@@ -31,6 +31,8 @@ type refreshPass struct {
 	left     geometry.Place // by that thing
 	hasMoved bool
 	judged   int64
+	lenders  *lenders // or nil
+	borrowed int64
 	was, now row
 }
 
@@ -183,8 +185,10 @@ func (h *refreshPass) hearFact(key run.Key, old *run.Cursor, label uint64) error
 		}
 		return nil
 	}
-	if err = h.decide(key); err != nil {
-		return err
+	if !h.borrow(key, label) {
+		if err = h.decide(key); err != nil {
+			return err
+		}
 	}
 	same := old != nil && old.Label == label
 	if same {

@@ -114,7 +114,11 @@ func ComparePlaces(a, b geometry.Place) int {
 func PruneSightings(all []Sighting) []Sighting {
 	slices.SortFunc(all, func(a, b Sighting) int {
 		if a.Teller != b.Teller {
-			return cmp.Compare(a.Teller.Index, b.Teller.Index)
+			// The order is the same in every process, since replicas compare their runs by their bytes.
+			if a.Teller.Hash != b.Teller.Hash {
+				return cmp.Compare(a.Teller.Hash, b.Teller.Hash)
+			}
+			return record.CompareTellers(a.Teller, b.Teller)
 		}
 		// Of two copies the earlier stands, so that a retry does not make a sighting newer.
 		return cmp.Or(strings.Compare(a.Attribute, b.Attribute),
