@@ -51,6 +51,7 @@ An entry is true of the day on which it was written, and uses that day's names. 
 - [A fork's penalty outlasts the key](eras-after-a-theft.md)
 - [The field agent's boot and clock](field-agent-clock.md)
 - [Stores that are frozen together](lost-time.md)
+- [A reading covers every healthy clock](covering-healthy-clocks.md)
 - [A stated time, with no wall clock in charge](stated-times.md)
 - [An operator vouches for a gap](vouching-for-a-gap.md)
 - [Where a report's wait is kept](waits.md)
@@ -63,6 +64,7 @@ An entry is true of the day on which it was written, and uses that day's names. 
 - [Fair shares](fair-shares.md)
 - [Deciding a report at its writer](ingest-at-the-writer.md)
 - [A retry that is not appended](retries.md)
+- [Retries after a change of writer](retries-after-a-change-of-writer.md)
 - [A retry keeps its stamp](retries-keep-their-stamp.md)
 - [Saving a storm of large batches](saving-large-batches.md)
 - [What a default read shows is saved](seen-is-saved.md)
@@ -189,6 +191,7 @@ An entry is true of the day on which it was written, and uses that day's names. 
 - [Unpacking a block once](gists.md)
 - [The import's pass has no peak left](import-pass.md)
 - [An import is judged once](judged-once.md)
+- [Two replicas work, and the third borrows](two-work-and-one-borrows.md)
 - [Looking for judging that need not be done](judging-less.md)
 - [The pass's inner loops in assembly](kernels.md)
 - [Why the second merge cost twice the first](later-storms.md)

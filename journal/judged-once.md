@@ -1,6 +1,6 @@
 # An import is judged once
 
-This was [taken out again](bugs/replicas-showed-a-faulty-importers-verdicts.md).
+This was [taken out again](bugs/replicas-showed-a-faulty-importers-verdicts.md). A replica now [borrows what two others agree on](two-work-and-one-borrows.md).
 
 ## The problem
 
