@@ -73,10 +73,12 @@ func (s *Store) borrower(ctx context.Context, req *putRequest, c verify.Consignm
 		asking, cancel := context.WithTimeout(ctx, sec.Patience)
 		defer cancel()
 		digest, err := peers.Ask(asking, s.peers.Get(sec.Second), (*peers.Peer).Out, callSeconded, s.seconded.await, sec.Number)
-		if err != nil {
+		const onItsWay = 200 * time.Millisecond
+		if err != nil || len(s.ledger.Await(ctx, sec.Reduction.Added.Spans, onItsWay)) > 0 {
 			return nil
 		}
-		return s.ledger.Borrow(ctx, c.Blocks, sec.Reduction, digest)
+		defer s.cores.take(c.Blocks[0].Span.Log.Lane)() // it may have to count what it holds
+		return s.ledger.Borrow(c.Blocks, sec.Reduction, digest)
 	}
 }
 

@@ -1,9 +1,7 @@
 package logstore
 
 import (
-	"context"
 	"slices"
-	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -35,10 +33,9 @@ func (r *Reduction) Digest() record.Sum {
 
 // Borrow returns a reduction of some blocks without unpacking them. It returns nil unless the shared one has
 // the Digest of a second replica's, and is true of what this one holds too.
-func (l *Ledger) Borrow(ctx context.Context, blocks []block.Block, shared *SharedReduction, seconded record.Sum) *Reduction {
-	const onItsWay = 200 * time.Millisecond
+func (l *Ledger) Borrow(blocks []block.Block, shared *SharedReduction, seconded record.Sum) *Reduction {
 	r := &Reduction{Outlines: shared.Outlines, Run: shared.Run, added: shared.Added}
-	if len(r.Outlines) != len(blocks) || r.Digest() != seconded || len(l.Await(ctx, r.added.Spans, onItsWay)) > 0 {
+	if len(r.Outlines) != len(blocks) || r.Digest() != seconded {
 		return nil
 	}
 	defer l.readers.enter()()

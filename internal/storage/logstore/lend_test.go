@@ -1,7 +1,6 @@
 package logstore
 
 import (
-	"context"
 	"slices"
 	"testing"
 
@@ -11,8 +10,6 @@ import (
 // Three replicas hold different parts of an origin's logs, which have many copies. The importer or the second may be faulty.
 func TestABorrowedReductionIsTheOneThatTheReplicaWouldMake(t *testing.T) {
 	t.Parallel()
-	impatient, cancel := context.WithCancel(t.Context())
-	cancel()
 	var borrowed, besideMore int
 	for seed := range uint64(6) {
 		w, origin := newWorld(seed), newFixture(t, "a", seed)
@@ -47,7 +44,7 @@ func TestABorrowedReductionIsTheOneThatTheReplicaWouldMake(t *testing.T) {
 				faulty.Outlines[0].Survey = nil
 			}
 			want := made[2]
-			if got := third.Borrow(impatient, blocks, lent[0].Share(), lent[1].Digest()); got != nil {
+			if got := third.Borrow(blocks, lent[0].Share(), lent[1].Digest()); got != nil {
 				if fault <= 3 || got.Digest() != want.Digest() || got.Tally.Count != want.Tally.Count || got.Tally.Sum != want.Tally.Sum || !slices.Equal(got.Tally.Spans, want.Tally.Spans) {
 					t.Fatalf("seed %d: with fault %d it borrowed the tally %+v, and would make %+v", seed, fault, got.Tally, want.Tally)
 				}
