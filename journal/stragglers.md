@@ -7,13 +7,13 @@ Reading the code showed a second cause. An importer holds a block's memory until
 
 Likewise a direct link of 0.1 Mbit/s was worse than none, since a third network's offers were heard every 10 s, and then left for 15 s.
 
-Times are from a machine with a load average of 150 to 260 on 32 cores, and are of one run each.
+Times are from a machine with a load average of 150 to 260 on 32 cores, and are of one or two runs. The slow store was timed before the sign of slow fetching was added.
 
 | | Before | After |
 | --- | --- | --- |
 | A million reports, beside a dead store | 2.0 s | 1.8 s |
 | Beside one that runs a twentieth of the time | 29.3 s | 2.6 s |
-| 100,000 reports over the slow link, beside a fast relay | 13% had come after 15 s | 7.1 s |
+| 100,000 reports over the slow link, beside a fast relay | 13% had come after 15 s | 7.1 s, 9.1 s |
 
 ## Finding the slow replica
 

@@ -17,7 +17,7 @@ Three stores shared one core. 8,000 gauges each sent eight readings about once a
 | A small batch that finds no room is read, and one with a warning has a pool of its own | 11%, 3%, 6% | 2.1 s, 2.3 s | 14,000 to 20,000 |
 | *Lost:* a call makes way after 200 ms only if some other has been that quick | 0% | 1.0 s | 8,000 |
 | *Lost:* that, with refusals held for 2 s | 0%, 0% | 0.9 s, 0.5 s | 9,000, 14,000 |
-| **Kept:** calls stop making way once the quickest takes 0.8 s, and refusals are held | 1% | 0.5 s | 23,000 |
+| **Kept:** calls stop making way once the quickest takes 0.8 s, and refusals are held | 1%, 2% | 0.5 s | 23,000, 16,000 |
 
 The wrong guess was that a pool would be enough. No closure then got a 429, but they failed with 503. A call that has taken 200 ms makes way for the next, on the view that it waits for a lost replica.
 In an overload all do, so 2,048 got in at each store. Calls between stores then timed out, writes went to a second and a third writer, and no majority confirmed the time.
@@ -25,11 +25,12 @@ In an overload all do, so 2,048 got in at each store. Calls between stores then 
 The first cure was too strict. With few calls inside, the writers' batches were small, and quick refusals brought the gauges straight back: two thirds of the processor went on refusing them.
 Holding a refusal slows a caller that ignores `Retry-After`. The old threshold for that was 3,000 refusals a second, which a small store never reaches, so it is now relative to what the store serves.
 
-**The cost** is about a third of the routine batches that such a store saved. Reading a batch for warnings took 11% of the processor in the run with most refusals.
+The aim of under 1% was missed. In the run that was traced, the closures that failed met a store whose lease had lapsed.
+**The cost** is a third to a half of the routine batches that such a store saved. Reading a batch for warnings took 11% of the processor in the run with most refusals.
 A limit has a lower priority than a warning, because the example treaty's `load_amps` is a limit by the rule, and a utility's meters would fill the pool.
 
 **Cheap refusals of reads were not achieved.** [A generator](experiments/overload-reads.go.txt) offers reads at a fixed rate, whatever the answers. One core answers about 2,750 a second, at 360 µs each, and a refusal costs about 100 µs.
-Over half of that is `net/http` and two system calls. To keep four fifths of the rate at four times capacity, a refusal may cost 24 µs, which is about what those calls alone take. At 12,000 offered, 500 were answered before and 900 with held refusals, only because the generator ran out of connections.
+Over half of that is `net/http` and two system calls. To keep four fifths of the rate at four times capacity, a refusal may cost 24 µs, which is about what those calls alone take. At 12,000 offered, 500 were answered before. The lost variant with held refusals answered 900, only because the generator ran out of connections, and at 4,000 offered it answered fewer than before. The kept one has not been timed on reads.
 So that target needs callers that obey `Retry-After`, as the Go client does, or a store that leaves requests unread. To refuse ahead of the routing layer might save a fifth, and was not built.
 
 ## Uploads wait for judging
