@@ -131,6 +131,9 @@ An entry is true of the day on which it was written, and uses that day's names. 
 - [Warnings pass a full account](past-a-full-account.md)
 - [One version of the protocol for each link](protocol-versions.md)
 - [Refusing partners on 46fe55e](refusing-46fe55e.md)
+- [Thirty networks on two hubs](thirty-networks.md)
+- [Admission by registrars](admission.md)
+- [Declining a kind](declining-a-kind.md)
 - [Import points through a relay](relayed-import-points.md)
 - [Reports and points that still wait](reports-and-points-that-wait.md)
 - [A watch that serves what it can](serving-part-of-a-watch.md)
