@@ -2,7 +2,7 @@
 
 [Three proofs had fallen](true-limits.md), each about a report that gives a home-only one away: a try that was held up, a repeat that came first, and a withdrawal after a loss.
 In each, the network knows or suspects the secret before the report has left. A model looked for one mechanism that ends all three, and found none that keeps the promises.
-It mended what can be told before the write. What can be told only afterwards is a limit again, with the proofs below. **Nobody has yet tried to refute them.**
+It mended what can be told before the write. What can be told only afterwards is a limit again, with the proofs below. Another model has since [refuted both](true-limits.md#the-new-proofs) by reading, for a report that has yet to cross.
 
 ## One mechanism for all three
 

@@ -131,3 +131,28 @@ A model that had written none of them read these checks.
 | The simulation accepts any `unconfirmed` answer | No. A store that never ended the label would have passed. | A store must have started while another was away. |
 | The test of the past takes from the arrivals what had come by a merge's end | No. It still does. | `TestArrivalsCountWhatHadComeByEachTime` holds the arrivals to what the link carried, though only to the grain of checkpoints. |
 | The test of a read's calls runs between two checkpoints | Yes. It counts every call in that time, and marking the read's own would count fewer. | |
+
+## Before release 0.5.0
+
+A model that had written none of them read the checks that changed from `1b992d76` to `0441a8f4`. It changed none, and ran three in a stricter form. It did not compare the drill's model of lapsing with the rule line by line.
+
+| Check | As strict? | The stricter form |
+| --- | --- | --- |
+| The test of a read's calls leaves out those about home logs | No. A read that always made such a call would pass. | Allow them in at most two of its nine steps. Three runs made none in 27 steps. |
+| Wrong rows of linked ids get three minutes to be mended, where a mirror got two | No, though it has four cases for one. | Two minutes, which passed three times. |
+| The drill checks a network again if it crossed meanwhile | No. It does so in every drill and without end, and drops all that the earlier pass found, lost reports too. | Only with `--hubs`, three passes at most, and each pass's holdings are compared with what was saved. |
+| The drill skips a status that says `settling` | No. The promise changed only for linked ids and twins, but any status may say so. | `settling` fails a drill that has neither. |
+| The drill's devices keep their reports in order | The workload is as before, but no longer has the client's default, in which warnings go first. | Give half of the devices the default. |
+| All mutations are in one build | The switch is sound, and a mutation that never takes effect fails. But a scenario now has 400 seeds to notice its mutation, where it had 40. A fault of the product at any of them counts as noticing. | 40 seeds for a named scenario. The seed that noticed must pass with no mutation. |
+| The simulation's root signs its clients' tokens | No. The story of two rotations now gives its devices new tokens after each, so it no longer shows that a store's tokens outlast them. | Enrol that story's devices through a store, and keep their tokens. |
+| A call during an upgrade may take a second, and ten times the partner's slowest | It is new, but has no ceiling, and was widened after a loaded run. On a busy machine a stop of ten seconds passes. | At most three seconds, in a run apart from other tests. |
+| A steady device whose clock was set back may leave a graver value standing | The stories are new, but the excuse also covers reports from after the restart. | Excuse only those from before it, which passed. |
+| A faithful device may be queued behind its own graver report | It follows [the rule](devices.md#quick-restarts). | |
+| The test of an early repeat's warning, and that of two tries, are marked as limits | They rest on [proofs that fell](true-limits.md#the-new-proofs). | Mark them with the known issue. |
+| The test of a silent cut awaits the first import point | Yes. Its assertions are unchanged, and the time before that is a merge by definition. | |
+| The picture holds 16 more claims, and keeps both places of a sensor whose dates run back | They follow the rule, and are still exact. Shapes are left out only of what a list gives. | |
+| The busy fact's reports are four minutes apart, where they were ten | Yes. More fall in the window, under the same bound. The old ones would now lapse. | |
+| The tests of mirrors are gone | Guests are compared with groups that are gathered afresh, on 40 seeds for 60, but with restarts, policies and more ids. The test of work for each link has moved. The other two tested code that is gone. | |
+| The drill's check of the order skips pairs by a bound | Yes. The bound is never below any pair's error. | |
+| Tests of mended issues, of tokens and of a gateway beside an older partner | Stricter, or they follow the promise. | |
+| Skips under `-short` | The full run has lost nothing. | |

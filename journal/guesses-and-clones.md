@@ -40,4 +40,4 @@ What the folder has forgotten is covered by one number, below which everything i
 
 **What remains.** A warning is saved unchecked if the look fails and the write does not. A replica that restarts between two looks forgets the first. Each needs a fault at the moment at which two clones meet on one fact, and the next report of the machine with the lower number parts them.
 Only the saved reports of related boots are looked at, so two that are on their way at the same moment from different boots are not seen either.
-A clone that reboots after the closure is [a true limit](true-limits.md#clones). To see the other reboots, a report also says how long its boot has run, in 1 to 4 bytes.
+A clone that reboots after the other's last report is [a true limit](true-limits.md#clones). The rest are [known issues](true-limits.md#the-new-proofs). To see the other reboots, a report also says how long its boot has run, in 1 to 4 bytes.
