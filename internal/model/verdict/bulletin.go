@@ -40,7 +40,7 @@ func hasEdition(b *bulletin) bool { return b.edition != record.Edition{} }
 
 // findBulletins is steps 4.1 to 4.6, which leave the bulletins that stand. They read exact stamps.
 func (h *evaluation) findBulletins() {
-	markers := h.takeMarkers()
+	markers := markerRule{h}.takeMarkers()
 	h.sortTellings(h.tellings)
 	// Each telling makes a bulletin or is retold, so these never move.
 	h.bulletins, h.room = h.bulletins[:0], slices.Grow(h.room[:0], 2*len(h.tellings))
@@ -63,7 +63,7 @@ func (h *evaluation) findBulletins() {
 		h.placeAll()
 	}
 	if markers != nil {
-		h.weighMarkers(markers)
+		markerRule{h}.weighMarkers(markers)
 	}
 	slices.SortFunc(h.bulletins, h.byIssuer)
 	left := h.bulletins[:0]

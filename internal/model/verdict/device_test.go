@@ -227,7 +227,7 @@ func TestADevicesLastSightingIsShownOrQueued(t *testing.T) {
 				}
 				v, last := decide(judge, p, records), slices.MaxFunc(view, func(a, b deviceReport) int { return cmp.Compare(a.seen, b.seen) })
 				excused := rule.Lifts(last.Value, v.Value) && slices.ContainsFunc(view, func(r deviceReport) bool {
-					return r.Value == v.Value && (r.times.Backdated() || d.hasty && d.Steady && d.restarted > 0)
+					return r.Value == v.Value && (r.times.Backdated() || d.hasty && d.Steady && r.seen < d.restarted)
 				})
 				overtaken := slices.ContainsFunc(view, func(r deviceReport) bool {
 					return rule.Lifts(last.Value, r.Value) && (r.Stamp.Latest > last.Stamp.Latest || r.Stamp.Start() > last.Stamp.Start())

@@ -119,7 +119,7 @@ func (h *evaluation) begin(f *fact, t *terms) {
 }
 
 func (h *evaluation) readValue(i int32) {
-	if v := h.valueOf(i); v.Kind == record.Text {
+	if v := (markerRule{h}).valueOf(i); v.Kind == record.Text {
 		h.values[i] = *h.read(v)
 	} else {
 		h.rule.ReadInto(&h.values[i], v)
@@ -300,7 +300,7 @@ func (h *evaluation) sortOdd(i int32) {
 	case e.kind == weightless:
 		h.doubts = append(h.doubts, i)
 	case e.kind == lapsed:
-		h.sortMarker(i)
+		markerRule{h}.sortMarker(i)
 	}
 }
 

@@ -79,8 +79,11 @@ func (j *Judge) timeMarker(m marker) {
 	e.earliest, e.latest = j.eras.at(place).bounds(record.NoEarliest, e.from)
 }
 
+// A markerRule is the part of an evaluation that weighs markers.
+type markerRule struct{ *evaluation }
+
 // valueOf returns a claim's value. A marker that may stand for any has the gravest hazard, or else a number, which is always in doubt.
-func (h *evaluation) valueOf(i int32) *record.Value {
+func (h markerRule) valueOf(i int32) *record.Value {
 	switch {
 	case !h.entries[i].anyValue:
 		return &h.claims[i].Value
@@ -91,7 +94,7 @@ func (h *evaluation) valueOf(i int32) *record.Value {
 }
 
 // sortMarker lists a marker for the step that takes it up.
-func (h *evaluation) sortMarker(i int32) {
+func (h markerRule) sortMarker(i int32) {
 	if h.claims[i].Lineage == Bulletin {
 		h.tellings = append(h.tellings, i)
 	} else {
@@ -100,7 +103,7 @@ func (h *evaluation) sortMarker(i int32) {
 }
 
 // takeMarkers removes the markers from the tellings, and returns them.
-func (h *evaluation) takeMarkers() (markers []int32) {
+func (h markerRule) takeMarkers() (markers []int32) {
 	h.tellings = slices.DeleteFunc(h.tellings, func(i int32) bool {
 		if h.entries[i].lapsed {
 			markers = append(markers, i)
@@ -118,7 +121,7 @@ type history struct {
 }
 
 // histories takes bulletins that have their places.
-func (h *evaluation) histories(markers []int32) iter.Seq[*history] {
+func (h markerRule) histories(markers []int32) iter.Seq[*history] {
 	type series struct {
 		name        string
 		form, scope uint8
@@ -142,7 +145,7 @@ func (h *evaluation) histories(markers []int32) iter.Seq[*history] {
 }
 
 // weighMarkers is the end of step 4.2. A name is *old* if it is no later than one that has lapsed, so its first telling may have.
-func (h *evaluation) weighMarkers(markers []int32) {
+func (h markerRule) weighMarkers(markers []int32) {
 	for s := range h.histories(markers) {
 		disordered := slices.ContainsFunc(s.kept, func(b *bulletin) bool { return h.isStale(b, s) })
 		for _, i := range s.markers {
@@ -166,7 +169,7 @@ func (h *evaluation) weighMarkers(markers []int32) {
 }
 
 // isStale reports whether an old name may have been told over a week after the latest that has lapsed, and no newer name has ended it.
-func (h *evaluation) isStale(b *bulletin, s *history) bool {
+func (h markerRule) isStale(b *bulletin, s *history) bool {
 	return b.compare(&s.last) <= 0 && slices.ContainsFunc(s.markers, func(i int32) bool {
 		p, e := h.placeOf(h.claims[i].Ref), &h.entries[i]
 		return p.compare(&s.last) == 0 && (b.latest == noLatest || past(h.eras.floor(b.era, b.latest, e.era), &e.span) > weekMS)
@@ -176,7 +179,7 @@ func (h *evaluation) isStale(b *bulletin, s *history) bool {
 }
 
 // isEnded reports whether step 4.3 would end all that a marker stands for. An old name may have been told before, so it must be far later.
-func (h *evaluation) isEnded(marker int32, s *history) bool {
+func (h markerRule) isEnded(marker int32, s *history) bool {
 	c, said := &h.claims[marker], &h.values[marker]
 	own := h.placeOf(c.Ref) // the latest name that has lapsed in its group
 	for _, i := range s.markers {
@@ -191,7 +194,7 @@ func (h *evaluation) isEnded(marker int32, s *history) bool {
 }
 
 // doubtDisordered queues a fact for each bulletin of a disordered series that is more cautious than its value. What has lapsed might have kept it in sight.
-func (h *evaluation) doubtDisordered() {
+func (h markerRule) doubtDisordered() {
 	for _, i := range h.tellings {
 		if n := &h.notes[i]; n.disordered && !h.entries[i].lapsed && !h.rule.Descriptive {
 			if h.flagUnanswered(i); !n.named && h.values[i].Compare(&h.shown) < 0 && !h.agrees(i, &h.shown) {
@@ -202,7 +205,7 @@ func (h *evaluation) doubtDisordered() {
 }
 
 // mayCount reports whether one of the claims that a marker stands for could still count or hold.
-func (h *evaluation) mayCount(i int32) bool {
+func (h markerRule) mayCount(i int32) bool {
 	n := &h.notes[i]
 	switch {
 	case h.rule.Descriptive:
@@ -224,7 +227,7 @@ func (h *evaluation) mayCount(i int32) bool {
 }
 
 // mayBlock reports whether a standing bulletin is of a marker's issuer, and is counted or would be fresh if it were flagged.
-func (h *evaluation) mayBlock(marker int32, b *bulletin) bool {
+func (h markerRule) mayBlock(marker int32, b *bulletin) bool {
 	issuer, _ := h.terms.IssuerOf(h.claims[marker].Ref)
 	return issuer.Prefix == b.issuer.Prefix && !h.withdraws(b) &&
 		(h.inputs[b.telling].Role.Counted() || !h.overtaken(&h.notes[b.telling], uint8(h.tierOf(b.teller))))
@@ -247,12 +250,12 @@ func (j *Judge) appendFollowers(row []int32) []int32 {
 }
 
 // mayBeWarier reports whether one of them could be more cautious than the value shown, or give the fact its only value.
-func (h *evaluation) mayBeWarier(i int32) bool {
+func (h markerRule) mayBeWarier(i int32) bool {
 	return h.shown.Sense == treaty.NoValue || h.valueOf(i).Kind == record.Number || h.values[i].Compare(&h.shown) < 0 && !h.agrees(i, &h.shown)
 }
 
 // outlived reports whether a credible claim is so much later than a repeat that its original may have lapsed.
-func (h *evaluation) outlived(i int32) bool {
+func (h markerRule) outlived(i int32) bool {
 	n := &h.notes[i]
 	return past(h.floors[n.era], &n.span) > max(repeatLastsMS, h.window)
 }

@@ -36,8 +36,8 @@ func (h *evaluation) queue(v *Verdict) {
 	voided := h.voidedRulings()
 	for _, i := range h.others {
 		n := &h.notes[i]
-		lasts := n.reason == ReasonUnmapped || n.reason == ReasonRepeatedHazard && h.values[i].Sense.Warns() && !h.outlived(i)
-		if n.reason == ReasonLapsed && !h.mayCount(i) || n.reason != ReasonLapsed && !lasts && !h.fresh(i) && !voided[i] {
+		lasts := n.reason == ReasonUnmapped || n.reason == ReasonRepeatedHazard && h.values[i].Sense.Warns() && !(markerRule{h}).outlived(i)
+		if n.reason == ReasonLapsed && !(markerRule{h}).mayCount(i) || n.reason != ReasonLapsed && !lasts && !h.fresh(i) && !voided[i] {
 			n.reason = 0
 			continue
 		}
@@ -47,7 +47,7 @@ func (h *evaluation) queue(v *Verdict) {
 			h.danger = h.danger || h.values[i].Sense == treaty.Hazard
 		}
 	}
-	h.doubtDisordered()
+	markerRule{h}.doubtDisordered()
 	if !v.Hazard && v.Rule != Ruled && (slices.ContainsFunc(h.ballots, h.mayBeSure) || v.Status == Settled && h.showsNoReading()) {
 		h.reasons, h.danger = h.reasons|ReasonUnsureHazard, true
 	}
@@ -91,7 +91,7 @@ func (h *evaluation) troubles(i int32) bool {
 	case ReasonRepeatedHazard:
 		return h.values[i].Sense == treaty.Hazard || h.shown.Sense == treaty.Clear && (h.values[i].Sense.Warns() || h.restricts(i))
 	case ReasonLapsed:
-		return h.mayBeWarier(i)
+		return markerRule{h}.mayBeWarier(i)
 	case ReasonRevoked, ReasonOverdrawn:
 		return h.shown.Sense != treaty.Hazard || h.restricts(i) || h.claims[i].Lineage == Ruling && countsWarier(h)
 	}
@@ -185,7 +185,7 @@ func (h *evaluation) heed(then *evaluation, v *Verdict) {
 		if then.notes[i].reason&(ReasonRevoked|ReasonOverdrawn) != 0 {
 			take(i, true)
 		} else if then.notes[i].reason == ReasonLapsed {
-			take(i, then.troubles(i) && (then.values[i].Sense.Warns() || then.valueOf(i).Kind == record.Number))
+			take(i, then.troubles(i) && (then.values[i].Sense.Warns() || (markerRule{then}).valueOf(i).Kind == record.Number))
 		}
 	}
 }

@@ -243,7 +243,7 @@ func (j *Judge) entryOf(i int32) Claim {
 			c.Ref = when(e.lapsed, lapsedOriginal)
 		}
 	}
-	c.Value = *j.now.valueOf(i)
+	c.Value = *(markerRule{&j.now}).valueOf(i)
 	c.Seq, c.Reading, c.Confidence = 0, record.NoReading, record.Percent(c.Confidence)
 	c.Until = when(c.Lineage != Unreadable && c.Lineage != Repeat, c.Until)
 	return c

@@ -15,7 +15,7 @@ func (h *evaluation) takesAnyValue() bool {
 }
 
 func (h *evaluation) hasListedValue(i int32) bool {
-	said := h.read(h.valueOf(i))
+	said := h.read((markerRule{h}).valueOf(i))
 	return said.Sense == treaty.Hazard || said.Sense == treaty.Clear && !said.IsNumber()
 }
 
