@@ -63,7 +63,7 @@ func (v *Verdict) Explain(c Caveats) { v.ExplainAt(c, true) }
 // ExplainAt is Explain for caveats that may include Overdue. timed is false if nothing says how long ago the fact's Due was.
 func (v *Verdict) ExplainAt(c Caveats, timed bool) {
 	if c&NotHeld != 0 {
-		v.Qualify(Partial) // whose sentence would give another reason
+		v.Qualify(c & Partial) // whose sentence would give another reason
 	}
 	for c &^= v.Clearance.Caveats; c != 0; c &= c - 1 {
 		first := c & -c
