@@ -199,8 +199,12 @@ func TestAdmissionsInAnyOrderGiveOnePolicy(t *testing.T) {
 		random := rand.New(rand.NewPCG(seed, 9))
 		a, b, c := registrars()
 		founders, newcomers := []*admin.Network{a, b, c}, []*admin.Network{small("x"), small("y"), small("y"), small("z")}
-		all := slices.Concat(founders, newcomers)
+		certain, certainAt := small("w"), random.IntN(24)
+		all := slices.Concat(founders, newcomers, []*admin.Network{certain})
 		for step := range 24 {
+			if step == certainAt { // so that no story is without an admission
+				admit(certain, a, c)
+			}
 			founder, newcomer := founders[random.IntN(3)], newcomers[random.IntN(4)]
 			// Much of this is refused, and rightly.
 			switch random.IntN(8) {
