@@ -8,7 +8,7 @@ Sixteen members took seven times as long to merge as eight, and a star of 32 did
 A number of networks share the storm of two, so `--scale` keeps its meaning for the total. At each side's usual rate, 30 networks would make 435 times the deliveries of two. So by default they make as many as two do.
 
 Its tenth run failed, with verdicts that differed from the model's. The product was right. Two networks with no link cross a second or two after their reports have, and the check had read the crossings just before.
-It now checks a network again if its order has changed meanwhile. So the merge time does not include the last relayed crossings, though they can change verdicts.
+With hubs, it now checks a network up to three times if its order has changed meanwhile, and the holdings must be right each time. So the merge time does not include the last relayed crossings, though they can change verdicts.
 
 ## What the first profile showed
 

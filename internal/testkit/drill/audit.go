@@ -60,20 +60,25 @@ func (d *drill) audit(ctx context.Context, m *Merge, polls [][]fleet.Poll) error
 		}
 	}
 	findings, orders := make([]*check.Findings, len(d.lab.Order)), make([]fleet.Order, len(d.lab.Order))
+	earlier := make([][]string, len(d.lab.Order)) // what was wrong with the holdings in passes that were made again
 	if err := each(d.lab.Order, func(i int, _ string) (err error) {
 		// Two networks with no link may cross after the merge. The model and the answers must have had the same crossings.
-		for changed := true; changed && err == nil; {
-			if findings[i], orders[i], err = d.examine(ctx, i, polls[i]); err == nil {
-				changed, err = d.crossedSince(ctx, i, orders[i])
+		const mostPasses = 3
+		for pass := 1; ; pass++ {
+			if findings[i], orders[i], err = d.examine(ctx, i, polls[i]); err != nil || d.Hubs == 0 || pass == mostPasses {
+				return err
 			}
+			if changed, err := d.crossedSince(ctx, i, orders[i]); err != nil || !changed {
+				return err
+			}
+			earlier[i] = append(earlier[i], check.Compare(d.told, findings[i].Held)...)
 		}
-		return err
 	}); err != nil {
 		return err
 	}
 	for i, found := range findings {
 		in := " in " + d.lab.Order[i]
-		broke("P1-P3"+in, check.Compare(d.told, found.Held)...)
+		broke("P1-P3"+in, append(earlier[i], check.Compare(d.told, found.Held)...)...)
 		broke("P4, P6"+in, found.Problems...)
 		broke("picture time"+in, found.Premature...)
 		m.Check.Glimpsed.Add(found.Glimpsed)
