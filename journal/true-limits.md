@@ -101,4 +101,3 @@ The mends left new proofs about clones, early repeats, written tries and tokens.
 | A token at a store with no majority | The replica that is left may never have had the serial, and P5 has the store take reports. | A majority is in reach, but the look takes over two seconds. To wait longer breaks no promise. This is the same issue. |
 
 A hand-over stands, as the operator's word.
-The guarantees' row on early repeats still names two tests that show what fell, since they are marked as limits. Their marks should name the issue.

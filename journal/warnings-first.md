@@ -56,7 +56,7 @@ Nothing that speaks of other reports passes one that may be home-only, on any th
 
 The other way was for a store to save only the warnings of an upload that it refuses. That would serve every client, but each refusal would cost the reading of a whole upload.
 
-It costs two more readings of a long outbox, one more call, and one fetch of the treaty an hour. The drill's devices set `InOrder`, so that its workload stays as it was.
+It costs two more readings of a long outbox, one more call, and one fetch of the treaty an hour. Half of the drill's devices set `InOrder`, so that it checks both ways. Its uploads therefore make more calls than under release 0.4.0.
 
 ## Alarms
 

@@ -81,7 +81,7 @@ func TestAHomeOnlyReportWhoseRepeatCameFirstIsWarnedOfThat(t *testing.T) {
 	if !crosses {
 		t.Errorf("the repeat %v was kept at home, though nothing was secret when it came", saved[0].ID)
 	}
-	knownissue.Limit(t, "repeat-crosses-before-its-original", crosses, "the repeat %v is shareable: %t", saved[0].ID, crosses)
+	knownissue.Shows(t, "early-repeat-crosses-after-its-original", crosses, "the repeat %v is shareable: %t", saved[0].ID, crosses)
 }
 
 func TestAnAllClearThatItsHomeOnlyWithdrawalOvertookStaysHome(t *testing.T) {

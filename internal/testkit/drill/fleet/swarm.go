@@ -98,7 +98,7 @@ func (s *Swarm) Deploy(ctx context.Context) error {
 			}
 			return time.UnixMilli(epochMS + n.Storm.DeviceClock(d.index, at) + d.stepMS)
 		}
-		d.Device, err = client.NewDevice(source.Client, client.DeviceConfig{Boot: d.boot, Steady: n.Storm.Steady(d.index), Outbox: &d.outbox, Clock: d.clock, InOrder: true})
+		d.Device, err = client.NewDevice(source.Client, client.DeviceConfig{Boot: d.boot, Steady: n.Storm.Steady(d.index), Outbox: &d.outbox, Clock: d.clock, InOrder: d.inOrder()})
 		if err != nil {
 			return err
 		}
@@ -223,6 +223,9 @@ func (s *Swarm) upload(ctx context.Context, d *device, told check.Tally) error {
 	d.waiting, d.tokenMS = 0, s.clock.NowMS()
 	return s.flush(ctx, d, d.Device, told)
 }
+
+// inOrder reports whether a device sends its outbox in order, as other clients do. Every second one lets warnings go first.
+func (d *device) inOrder() bool { return d.index%2 == 0 }
 
 // flush empties an outbox of d's reports, and counts them in told unless that is nil.
 func (s *Swarm) flush(ctx context.Context, d *device, via *client.Device, told check.Tally) error {

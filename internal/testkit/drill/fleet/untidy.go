@@ -125,7 +125,7 @@ func (s *Swarm) redeliver(ctx context.Context, d *device, told check.Tally) erro
 func (s *Swarm) deliver(ctx context.Context, d *device, via *client.Client, entries []client.Entry, told check.Tally) error {
 	var outbox client.MemoryOutbox
 	_ = outbox.Update(func(state *client.State) []client.Entry { state.Boot = d.boot; return slices.Clone(entries) })
-	courier, err := client.NewDevice(via, client.DeviceConfig{Outbox: &outbox, Clock: d.clock, InOrder: true})
+	courier, err := client.NewDevice(via, client.DeviceConfig{Outbox: &outbox, Clock: d.clock, InOrder: d.inOrder()})
 	if err != nil {
 		return err
 	}
