@@ -82,7 +82,7 @@ var ways = []way{
 // These are open to readers, and say nothing of things.
 var factless = []string{
 	"/v1/alarms", "/v1/areas", "/v1/clocks", "/v1/crossings", "/v1/health", "/v1/links", "/v1/me", "/v1/partitions", "/v1/stores", "/v1/time",
-	"/v1/places", "/v1/sharing", "/v1/treaties", "/v1/treaty", "/v1/vocabulary",
+	"/v1/feeds", "/v1/places", "/v1/sharing", "/v1/treaties", "/v1/treaty", "/v1/vocabulary",
 }
 
 type object = map[string]any
