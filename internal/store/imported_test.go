@@ -330,6 +330,7 @@ func TestAReadOfImportsThatTheReplicasAgreeOnMakesNoFurtherCall(t *testing.T) {
 		afterABeat := time.After(30*time.Second + 1200*time.Millisecond)
 		a, b, h := w.hindered(3)
 		<-afterABeat
+		besideAWrite := 0
 		for step := 1; step < 10; step++ {
 			b.step(step)
 			for _, m := range a.stores {
@@ -345,6 +346,9 @@ func TestAReadOfImportsThatTheReplicasAgreeOnMakesNoFurtherCall(t *testing.T) {
 			h.mu.Lock()
 			if h.calls["compare"] == 0 || h.calls["holds"]+h.calls["fetch"]+h.calls["hold-summaries"] > 0 {
 				w.Errorf("the calls were %v", h.calls)
+			}
+			if besideAWrite += min(1, h.calls["holds of home logs"]+h.calls["fetch of home logs"]); besideAWrite > 2 {
+				w.Errorf("by step %d, the reads of %d steps have asked about home logs", step, besideAWrite)
 			}
 			h.mu.Unlock()
 		}

@@ -47,6 +47,7 @@ func TestARoadAndItsSegmentsUnderFaults(t *testing.T) {
 			for _, m := range n.allStores() {
 				if err := w.await(promised, func() error { return errors.Join(m.showsSegments(n, "same"), m.showsSegments(n, "part")) }); err != nil {
 					w.history.broke("P6", "%s: %v", m.name, err)
+					return // each further store would be awaited as long
 				}
 			}
 		}

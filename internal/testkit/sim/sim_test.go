@@ -11,7 +11,6 @@ import (
 	"path"
 	"path/filepath"
 	"runtime/debug"
-	"runtime/pprof"
 	"slices"
 	"strings"
 	"testing"
@@ -80,12 +79,7 @@ func run(t *testing.T, seed uint64, story func(*world)) {
 			t.Fatal(err)
 		}
 	}
-	// Simulated time stands still while a goroutine spins or waits for a mutex.
-	stuck := time.AfterFunc(5*time.Minute, func() {
-		_ = pprof.Lookup("goroutine").WriteTo(os.Stderr, 1)
-		panic(fmt.Sprintf("seed %d is stuck", seed))
-	})
-	defer stuck.Stop()
+	defer watchdog(seed).Stop()
 	defer func() {
 		if t.Failed() && *records != "" {
 			keep(t, seed, append(kept.Bytes(), record.Bytes()...))
