@@ -36,6 +36,9 @@ I did not measure each change alone.
 
 So the merge of ten shows no gain that the noise could not explain. The two builds also differ by other work of the same hour.
 
+At first only relays pushed, and an origin's neighbours still asked it. An idle link of the simulated diamond then took 11.4 kbit/s, against a limit of 10. The calls' bodies were a quarter of that. I take most of the rest for new connections, since the push holds one and each question needs another.
+An origin now pushes its own inventory too, and the diamond takes at most 7.9. A point crossed three relays in 11.8 s, where it had taken 5.8, in one run each. The table above is from before that change.
+
 ## Summaries by the link's backlog
 
 My first version added up every relayed origin's backlog and rate. Among 16 networks on fibre, the spokes then asked for summaries because their hub was short of processors, and passing the pieces on took a fifth of that hub.

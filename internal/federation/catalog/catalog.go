@@ -188,9 +188,9 @@ func (c *Catalog) inquiries(of inventory.Subject, path []string) (all []inquiry)
 	return all
 }
 
-// isPushed reports whether an inquiry is home's own, of a relay that can push, for the inventories that give import points.
+// isPushed reports whether an inquiry is home's own, of a neighbour that can push, for the inventories that give import points.
 func (c *Catalog) isPushed(q inquiry, path []string) bool {
-	return len(path) == 0 && q.network != c.Identity.Network && q.network != q.subject.Network && q.subject.Scope != inventory.Shared &&
+	return len(path) == 0 && q.network != c.Identity.Network && q.subject.Scope != inventory.Shared &&
 		c.Board.State().ProtocolWith(q.network) >= metadata.Protocol3
 }
 

@@ -66,7 +66,7 @@ func (c *Catalog) runFollower(relay string, f *follower) {
 	}
 }
 
-// listen takes pushes until the call breaks, or some subject is no longer wanted.
+// listen takes pushes until the call breaks, or some subject is no longer wanted. It also ends if none brings news, since another store may have some.
 func (c *Catalog) listen(ctx context.Context, relay string, f *follower, subjects []inventory.Subject, whole map[inventory.Subject]bool) error {
 	bases, reqs := make([]*inventory.Inventory, len(subjects)), make([]Request, len(subjects))
 	for i, of := range subjects {
@@ -88,7 +88,7 @@ func (c *Catalog) listen(ctx context.Context, relay string, f *follower, subject
 		return err
 	}
 	defer stream.Close()
-	for in := watchdog.Watch(stream); !c.hasLapsed(f); {
+	for in, news := watchdog.Watch(stream), time.Now(); !c.hasLapsed(f) && time.Since(news) < 3*pollGap; {
 		var p push
 		if err := rpc.Receive(in, &p); err != nil {
 			return err
@@ -98,6 +98,7 @@ func (c *Catalog) listen(ctx context.Context, relay string, f *follower, subject
 			return err
 		}
 		var misfit error
+		news = time.Now()
 		for _, u := range p.Updates {
 			if u.Request < 0 || u.Request >= len(subjects) || u.Update == nil {
 				return fmt.Errorf("%s pushes an inventory that was not asked for", relay)

@@ -16,8 +16,8 @@ import (
 	"example.org/entente/internal/platform/rpc"
 )
 
-// callFollow is Call for many subjects, and for as long as the caller listens. So a relay's link carries one message for
-// all the origins beyond it, and no question. Release 0.4.0 does not have it.
+// callFollow is Call for many subjects, and for as long as the caller listens. So a link carries one message for
+// the neighbour and all the origins beyond it, and no question. Release 0.4.0 does not have it.
 const callFollow rpc.Stream[[]Request] = "store/inventories"
 
 // A push is one message of that answer. It is sent at least once in a pollGap.
@@ -43,17 +43,24 @@ func (c *Catalog) serveFollow(ctx context.Context, reqs []Request, w io.Writer) 
 	if len(reqs) > 2*len(c.Board.State().Others()) {
 		return fmt.Errorf("%w: more subjects than there are", rpc.ErrRefused)
 	}
-	for sent := (time.Time{}); ; {
+	for sent, signed := (time.Time{}), (time.Time{}); ; {
+		due := time.Since(signed) >= pollGap
+		if due {
+			signed = time.Now()
+		}
 		noted := c.noted.Wait()
 		news, pressing := map[int]*inventory.Inventory{}, false
 		for i, req := range reqs {
 			if err := c.mayAsk(caller, req); err != nil {
 				return err
 			}
-			c.Refresh(req.Subject)
+			own := req.Subject.Network == c.Identity.Network
+			if !own || due || req.Have == (watermark.Point{}) {
+				c.Refresh(req.Subject)
+			}
 			if v := c.Known(req.Subject); c.isNews(v, req.Have, caller) {
-				// The next of a steady series can wait for the others. One that ends a silence cannot.
-				news[i], pressing = v, pressing || v.Head.Era != req.Have.Era || v.Head.MS-req.Have.MS > 2*pollGap.Milliseconds()
+				// The next of a steady series can wait for the others. One that ends a silence cannot, nor home's own, which has further to go.
+				news[i], pressing = v, pressing || own || v.Head.Era != req.Have.Era || v.Head.MS-req.Have.MS > 2*pollGap.Milliseconds()
 			}
 		}
 		if pressing || time.Since(sent) >= pollGap || len(news) > 0 && time.Since(sent) >= pollGap/2 {
