@@ -18,6 +18,7 @@ An entry is true of the day on which it was written, and uses that day's names. 
 - [Making the simulation replay, and making it bite](simulation.md)
 - [How the drill makes 36 hours pass, and what it checks](drill.md)
 - [Which limits are true](true-limits.md)
+- [Where the time goes](where-the-time-goes.md)
 
 ## The verdict rule
 
@@ -51,10 +52,10 @@ An entry is true of the day on which it was written, and uses that day's names. 
 - [A fork's penalty outlasts the key](eras-after-a-theft.md)
 - [The field agent's boot and clock](field-agent-clock.md)
 - [Stores that are frozen together](lost-time.md)
-- [A reading covers every healthy clock](covering-healthy-clocks.md)
 - [A stated time, with no wall clock in charge](stated-times.md)
 - [An operator vouches for a gap](vouching-for-a-gap.md)
 - [Where a report's wait is kept](waits.md)
+- [A reading covers every healthy clock](covering-healthy-clocks.md)
 
 ## Saving reports
 
@@ -64,11 +65,12 @@ An entry is true of the day on which it was written, and uses that day's names. 
 - [Fair shares](fair-shares.md)
 - [Deciding a report at its writer](ingest-at-the-writer.md)
 - [A retry that is not appended](retries.md)
-- [Retries after a change of writer](retries-after-a-change-of-writer.md)
 - [A retry keeps its stamp](retries-keep-their-stamp.md)
 - [Saving a storm of large batches](saving-large-batches.md)
 - [What a default read shows is saved](seen-is-saved.md)
 - [What still stops, doubles or opens](what-still-stops-or-doubles-a-report.md)
+- [Retries after a change of writer](retries-after-a-change-of-writer.md)
+- [Warnings first under overload](warnings-first.md)
 
 ## Replicas, losses and moves
 
@@ -80,7 +82,6 @@ An entry is true of the day on which it was written, and uses that day's names. 
 - [Finding differences: frontiers](finding-differences.md)
 - [A default read never lacks an import that an earlier one showed](imports-never-go-back.md)
 - [A store knows the latest revocations, or stands aside](leases.md)
-- [A source that was revoked under an alias](revoked-under-an-alias.md)
 - [A network that has lost its data says so](lost-networks.md)
 - [A map waits for its stores](maps-that-wait.md)
 - [A first start and a new map no longer confirm a replica](no-exceptions-to-confirmation.md)
@@ -96,6 +97,7 @@ An entry is true of the day on which it was written, and uses that day's names. 
 - [A loss is no longer argued away](witnesses-of-a-rollback.md)
 - [A lost zone, busy partitions, and one report of health](zones-and-health.md)
 - [Four waits that stay open](waits-left-open.md)
+- [Upgrades with no stop](upgrades-with-no-stop.md)
 
 ## Keys and secrets
 
@@ -117,6 +119,7 @@ An entry is true of the day on which it was written, and uses that day's names. 
 - [Signing end to end](signing-end-to-end.md)
 - [The end of a rotation](the-end-of-a-rotation.md)
 - [A last look before the write, and why there is none at the link](a-last-look-before-the-write.md)
+- [A source that was revoked under an alias](revoked-under-an-alias.md)
 
 ## Links and members
 
@@ -131,13 +134,13 @@ An entry is true of the day on which it was written, and uses that day's names. 
 - [Warnings pass a full account](past-a-full-account.md)
 - [One version of the protocol for each link](protocol-versions.md)
 - [Refusing partners on 46fe55e](refusing-46fe55e.md)
-- [Thirty networks on two hubs](thirty-networks.md)
-- [Admission by registrars](admission.md)
-- [Declining a kind](declining-a-kind.md)
 - [Import points through a relay](relayed-import-points.md)
 - [Reports and points that still wait](reports-and-points-that-wait.md)
 - [A watch that serves what it can](serving-part-of-a-watch.md)
 - [Fewer bytes for the history: a table of sources, on the link only](table-of-sources.md)
+- [Admission by registrars](admission.md)
+- [Declining a kind](declining-a-kind.md)
+- [Thirty networks on two hubs](thirty-networks.md)
 
 ## Summaries
 
@@ -155,11 +158,13 @@ An entry is true of the day on which it was written, and uses that day's names. 
 
 - [Dating first links](dating-first-links.md)
 - [One thing under two ids](linked-ids.md)
-- [Testing and showing linked ids](testing-linked-ids.md)
 - [Mirrors from packed claims](mirrors-from-packed-claims.md)
 - [Mirrors in a merge](mirrors-in-a-merge.md)
 - [What parted ids owe to each other](parted-ids.md)
 - [A road and its segments](roads-and-segments.md)
+- [Joint verdicts in the picture's digest](groups-in-the-digest.md)
+- [Guest layers](guest-layers.md)
+- [Testing and showing linked ids](testing-linked-ids.md)
 
 ## The picture and its memory
 
@@ -174,6 +179,8 @@ An entry is true of the day on which it was written, and uses that day's names. 
 - [A place follows from who said so, not from verdicts](places.md)
 - [Where a misspelt report lands](spelling.md)
 - [An index of spellings](spelling-index.md)
+- [Backups, starts and checks that leave old history unread](history-that-is-not-read.md)
+- [Letting old claims lapse](lapsing.md)
 
 ## Reads and the past
 
@@ -194,7 +201,6 @@ An entry is true of the day on which it was written, and uses that day's names. 
 - [Unpacking a block once](gists.md)
 - [The import's pass has no peak left](import-pass.md)
 - [An import is judged once](judged-once.md)
-- [Two replicas work, and the third borrows](two-work-and-one-borrows.md)
 - [Looking for judging that need not be done](judging-less.md)
 - [The pass's inner loops in assembly](kernels.md)
 - [Why the second merge cost twice the first](later-storms.md)
@@ -204,6 +210,8 @@ An entry is true of the day on which it was written, and uses that day's names. 
 - [What single writes and reads cost](single-calls.md)
 - [The busiest store](the-busiest-store.md)
 - [What traffic costs a merge](under-traffic.md)
+- [A slow replica, and a slow link](stragglers.md)
+- [Two replicas work, and the third borrows](two-work-and-one-borrows.md)
 
 ## Many machines
 
@@ -238,6 +246,10 @@ An entry is true of the day on which it was written, and uses that day's names. 
 - [A manual apart from the specifications](the-manual.md)
 - [A layer for each kind](typed-layers.md)
 - [Webhooks send a difference, not events](webhooks.md)
+- [Alerts for people](alerts-for-people.md)
+- [Live feeds](live-feeds.md)
+- [New things, and web maps](new-things-and-web-maps.md)
+- [Sign-on, expiry and the audit log](sign-on.md)
 
 ## Tests and audits
 

@@ -74,3 +74,22 @@ The review proposed to lint `journal/experiments` only when it has changed. But 
 
 One test of the console sleeps for ten seconds, so that its reports are not sent as news. I found nothing to await that is sure to mean the same.
 The audit's four labs run in a row and take no turn, so that the audit shares no code with the product.
+
+## After release 0.4.0
+
+A CI run failed on three tests, and none had a loose limit.
+
+| Test | Cause | Remedy |
+| --- | --- | --- |
+| Two labs, in different packages | One stopped and resumed on the same ports, and the other took them meanwhile | A lab that resumes has a network namespace |
+| A merge's estimate of its time | The product added up the stores' rates | [Mended](merges-from-checkpoints.md) |
+| Calls of a read, 3 runs in 99 | The read had met a record that a store had just saved for itself, and rightly confirmed it. A stack printed at each such call showed this in one run of 100 | Calls about home logs are counted apart, and bounded |
+
+The simulation's watchdog went by the wall clock. Under a load of 270 it ended a story that was about to finish. It now goes by processor time, and by whether any is still being used.
+
+**The short tests** took 907 core-seconds, of which `verdict`, `query`, `picture` and `fieldagent` took 556. They now draw a quarter as many random facts as they did, and leave fourteen slow properties to the full run. Four of the simulation's stories join them, for 51 core-seconds.
+
+**Mutations** each had a build of their own. A mutation is a piece of text, so it cannot simply be put behind a flag. Instead the function that has it begins with a changed copy of its own body, in a closure, and an environment variable chooses. One build now serves all of them. A trial starts with one seed and widens, since most mutations are noticed by their first.
+Two mutations had been missing from CI's list; a mutation now names its own scenario, and CI runs all.
+
+**Where the full run's time goes.** On a cold cache it took 1,005 s on 32 cores, which misses the aim of 15 minutes. The tests took 12,200 core-seconds: `store` 5,000, `fileimport` 1,900, `sim` 1,000 and `verdict` 700. The 100 seeds took 1,800 more. The tests begin only after 460 s, because they must not overlap the drills.
