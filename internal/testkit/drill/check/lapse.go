@@ -37,6 +37,14 @@ func (c *claim) asOf() int64 {
 
 func follows(y, x *claim) bool { return y.Stamp.Era >= x.Stamp.Era && y.asOf() >= x.week()+5 }
 
+// bestFollowers returns the claims that speak last in each era. One of them follows whatever any of the claims does.
+func bestFollowers(claims []*claim) (best []*claim) {
+	for _, era := range groupBy(claims, (*claim).era) {
+		best = append(best, slices.MaxFunc(era, func(a, b *claim) int { return cmp.Compare(a.asOf(), b.asOf()) }))
+	}
+	return best
+}
+
 // newestFirst is the order by which markers are chosen.
 func newestFirst(a, b *claim) int {
 	return cmp.Or(cmp.Compare(b.Stamp.Era, a.Stamp.Era), cmp.Compare(b.Stamp.Latest, a.Stamp.Latest), cmp.Compare(a.Source, b.Source), cmp.Compare(a.Boot, b.Boot),
@@ -98,6 +106,10 @@ func (m *Model) lapse(all []*claim) {
 		series, _ := seriesOf(c)
 		return [4]string{c.Network, c.Level, c.lineage(), series}
 	}) {
+		best := bestFollowers(group)
+		if !slices.ContainsFunc(group, func(x *claim) bool { return slices.ContainsFunc(best, func(y *claim) bool { return follows(y, x) }) }) {
+			continue // as in any one storm, whose busiest facts are too large to take in pairs
+		}
 		if slices.SortFunc(group, newestFirst); group[0].lineage() == "first-hand" {
 			m.lapseReports(group)
 		} else {
@@ -127,9 +139,9 @@ func (m *Model) lapseReports(group []*claim) {
 		}
 	}
 	for _, own := range groupBy(group, voice) {
-		withdrawals := where(own, withdrawn)
+		withdrawals, best := where(own, withdrawn), bestFollowers(own)
 		for _, x := range own {
-			followed := x.week()+5 <= third[x.Stamp.Era] || slices.ContainsFunc(own, func(y *claim) bool { return follows(y, x) })
+			followed := x.week()+5 <= third[x.Stamp.Era] || slices.ContainsFunc(best, func(y *claim) bool { return follows(y, x) })
 			if followed && (withdrawals == nil || x != withdrawals[0]) {
 				x.role = "superseded"
 			}
