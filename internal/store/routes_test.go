@@ -28,7 +28,7 @@ type routeEntry struct {
 }
 
 var roleLetters = map[rune]string{
-	'c': trust.RoleCrew, 's': trust.RoleSource, 'o': trust.RoleOfficer, 'l': trust.RoleRelay, 'r': trust.RoleReader, 'p': trust.RoleOperator,
+	'c': trust.RoleCrew, 's': trust.RoleSource, 'o': trust.RoleOfficer, 'l': trust.RoleRelay, 'r': trust.RoleReader, 'm': trust.RoleMap, 'p': trust.RoleOperator,
 }
 
 // routeEntries fails the test unless each route that a store declares has an entry that says the same.

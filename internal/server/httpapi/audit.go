@@ -179,7 +179,7 @@ type auditQuery struct {
 }
 
 func (s *Server) routeAudit() {
-	routeStream(s, "GET /v1/audit", Operators.Reading(OwnView), "Read this store's audit log", s.readAudit, "application/x-ndjson")
+	routeStream(s, "GET /v1/audit", Operators.Reading(Refuses), "Read this store's audit log", s.readAudit, "application/x-ndjson")
 }
 
 func (s *Server) readAudit(_ context.Context, out *stream, in *auditQuery) error {
