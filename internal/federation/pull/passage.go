@@ -116,7 +116,9 @@ func (im *importer) admit(from rpc.Endpoint, blocks []block.Block, job schedule.
 // skim decides on one block of an origin whose account is full.
 func (im *importer) skim(b block.Block, job schedule.Job) (d deferral, passes bool, err error) {
 	pl, log, n := im.puller, b.Span.Log, b.Span.Len()
-	if d.span = b.Span; len(pl.Ledger.Lacks(b.Span)) == 0 {
+	d.span = b.Span
+	// A new watch may enclose what is partly held, and a warning in that part must not carry the rest through. The rest is offered too.
+	if lacking := frontier.Count(pl.Ledger.Lacks(b.Span)); lacking == 0 || lacking < n && job == nil {
 		return d, false, nil
 	}
 	free, policy := pl.Verifier.CoreFor(b.Span), pl.Picture.Policy()
