@@ -9,9 +9,12 @@ import (
 // An Offer is one replica's newest verdicts in a partition, for another that has yet to judge the same claims.
 // That takes a row only if two replicas offer it alike. See journal/two-work-and-one-borrows.md.
 type Offer struct {
-	Policy uint64   // a hash of its fingerprint
+	Policy uint64   // see ofRows
 	Runs   [][]byte // the oldest first
 }
+
+// ofRows returns a hash of all that a row depends on besides its claims. A row says whether the next rule would change it.
+func (f *fingerprint) ofRows() uint64 { return f.hash + f.Next }
 
 // Unjudged returns the size of the runs that await judgement, if that is enough to borrow verdicts for. It touches no disk.
 func (p *Partition) Unjudged() (bytes int) {
@@ -38,7 +41,7 @@ func (p *Partition) Offer(unjudged int) (o Offer, _ error) {
 	if d.Fingerprint == nil {
 		return o, nil
 	}
-	o.Policy = d.Fingerprint.hash
+	o.Policy = d.Fingerprint.ofRows()
 	room := min(8*unjudged+p.picture.SmallRun, p.picture.CacheBytes/8)
 	for _, r := range slices.Backward(d.verdictRuns) {
 		if room -= r.Size(); room < 0 {
@@ -100,7 +103,7 @@ func (h *refreshPass) borrow(key run.Key, label uint64) bool {
 	for i := range h.lenders {
 		l := &h.lenders[i]
 		c := unlessEmpty(l.runs.Find(key))
-		if l.policy != h.edition.fingerprint.hash || c == nil || c.Label != label {
+		if l.policy != h.edition.fingerprint.ofRows() || c == nil || c.Label != label {
 			return false
 		}
 		if l.row.read(c); l.runs.Err() != nil {
