@@ -80,7 +80,7 @@ func (c *courier) nextAsk(ctx context.Context, d *delivery, room int) byPartitio
 		}
 		if len(ids) > 0 && *left > 0 {
 			ids = ids[:min(len(ids), roundIDs)]
-			asked[p], *left = packAsk{Cargo: c.cargo, IDs: ids}, *left-len(ids)
+			asked[p], *left = packAsk{Cargo: c.cargo, IDs: ids, Formats: picture.OwnFormats}, *left-len(ids)
 		}
 	}
 	for p, ask := range asked {
@@ -149,9 +149,10 @@ var labelsQuery = eachPartition("labels", func(_ context.Context, shard store.Sh
 })
 
 type packAsk struct {
-	Cargo picture.Cargo
-	IDs   []string
-	Room  int
+	Cargo   picture.Cargo
+	IDs     []string
+	Room    int
+	Formats picture.Formats // the asker's
 }
 
 // A packReply is not store.Discreet. A guest is shown only by a list, which says for itself.
@@ -162,5 +163,6 @@ type packReply struct {
 
 var packQuery = eachPartition("guests", func(_ context.Context, shard store.Shard, ask packAsk) (reply packReply, _ error) {
 	reply.Batch, reply.At = shard.Picture.Pack(ask.Cargo, ask.IDs, ask.Room)
+	reply.Batch.SendTo(ask.Formats)
 	return reply, nil
 })

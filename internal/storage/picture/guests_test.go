@@ -94,7 +94,13 @@ func (l *lodging) fetch(cargo Cargo, to record.Partition, ids []string) {
 		}
 		batch, _ := from.Pack(cargo, []string{id}, 1)
 		if must(l.t, from.Err()); l.sent {
-			must(l.t, wire.Unmarshal(wire.MustMarshal(batch), batch))
+			var plainly PackedBatch
+			spelt := wire.MustMarshal(batch)
+			batch.SendTo(Formats{})
+			must(l.t, wire.Unmarshal(wire.MustMarshal(batch), &plainly))
+			if must(l.t, wire.Unmarshal(spelt, batch)); !slices.Equal(wire.MustMarshal(&plainly), wire.MustMarshal(batch)) {
+				l.t.Fatalf("the copy of %q is another once it has been sent plainly", id)
+			}
 		}
 		copies, l.copied[cargo] = append(copies, &batch.Copies[0]), l.copied[cargo]+1
 	}
@@ -359,6 +365,8 @@ func FuzzCopiesFromAnotherStore(f *testing.F) {
 	batch, _ := p.Pack(Claims, []string{"bridge/1", "bridge/2"}, 1<<30)
 	spelt := wire.MustMarshal(batch)
 	f.Add(spelt, batch.clips.Size(), []byte{0, 1, 0, 0})
+	batch.SendTo(Formats{})
+	f.Add(wire.MustMarshal(batch), 0, []byte{})
 	f.Fuzz(func(_ *testing.T, sent []byte, label int, body []byte) {
 		var w run.Writer // which gives the body its checksums
 		for _, b := range body {

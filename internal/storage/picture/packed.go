@@ -30,6 +30,7 @@ type PackedBatch struct {
 	loose  []run.Entry // what lies in no run
 
 	looseBytes int
+	plain      bool // see SendTo
 }
 
 // Packed is one thing's copy in a PackedBatch. It has no parts if there is nothing to copy.
@@ -248,12 +249,16 @@ func (w *repacker) putPart(all *PackedBatch, part *packedPart, abridge bool) {
 	}
 }
 
-// MarshalCBOR spells the copies for another store, as a run.
+// MarshalCBOR spells the copies for another store, as a run unless SendTo has said otherwise.
 func (all *PackedBatch) MarshalCBOR() ([]byte, error) {
 	w := repacker{Writer: writers.Take()}
 	defer writers.GiveBack(w.Writer)
 	for i := range all.Copies {
 		w.put(run.Key{Thing: all.Copies[i].Thing}, &all.Copies[i])
+	}
+	if all.plain {
+		b, err := plainOf(w.Close())
+		return b, cmp.Or(w.Err(), err)
 	}
 	b, err := wire.Marshal(w.Close())
 	return b, cmp.Or(w.Err(), err)
@@ -261,11 +266,23 @@ func (all *PackedBatch) MarshalCBOR() ([]byte, error) {
 
 // UnmarshalCBOR undoes MarshalCBOR.
 func (all *PackedBatch) UnmarshalCBOR(b []byte) error {
-	const cacheBytes = 1 << 20
+	const array = 4 // a major type of CBOR
 	var spelt []byte
-	if err := wire.Unmarshal(b, &spelt); err != nil {
+	var err error
+	if len(b) > 0 && b[0]>>5 == array {
+		spelt, err = runOfPlain(b)
+	} else {
+		err = wire.Unmarshal(b, &spelt)
+	}
+	if err != nil {
 		return err
 	}
+	return all.takeRun(spelt)
+}
+
+// takeRun makes the batch the copies in a run that a repacker wrote.
+func (all *PackedBatch) takeRun(spelt []byte) error {
+	const cacheBytes = 1 << 20
 	r, err := run.NewDir(nil, cacheBytes).Load(spelt)
 	if err != nil {
 		return err
