@@ -1,6 +1,7 @@
 package picture
 
 import (
+	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/verdict"
 	"example.org/entente/internal/storage/run"
 	"slices"
@@ -63,7 +64,7 @@ func (h *refreshPass) visitMarked() error {
 	rows := cursorsOf(h.from.verdictRuns)
 	rows.Seek(run.Key{})
 	for c := range rows.Each {
-		if c.Key.Fact && c.Size() > 0 && h.changesNow(c) {
+		if c.Key.Fact && c.Size() > 0 && !record.IsLink(c.Key.Attribute) && h.changesNow(c) {
 			key := run.Key{Thing: strings.Clone(c.Key.Thing), Attribute: strings.Clone(c.Key.Attribute), Fact: true}
 			h.claims.recent = append(h.claims.recent, run.Row{Entry: run.Entry{Key: key}})
 		}
