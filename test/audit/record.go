@@ -154,6 +154,7 @@ type Answer struct {
 	Counts   map[string]int    `json:"observations,omitempty"`
 	Holdings string            `json:"holdings_digest,omitempty"`
 	Picture  string            `json:"picture_digest,omitempty"`
+	Settling bool              `json:"settling,omitempty"`
 	Facts    []Fact            `json:"facts,omitempty"`
 	Next     string            `json:"next,omitempty"`
 	HomeOnly bool              `json:"home_only,omitempty"`
