@@ -182,7 +182,7 @@ func TestHomeWorksWithAPartnerAtEveryLimit(t *testing.T) {
 		}
 		home.publish(home.state().NewLimits(home.operator.Root, partner.name, quota.Amount{Bytes: 1, Sources: 1, Eras: 1}))
 		flooder := partner.flooder()
-		for _, kind := range flood.Kinds() {
+		for _, kind := range append(flood.Kinds(), flood.FinalKinds()...) {
 			for _, batch := range flooder.Fill(kind, false) {
 				partner.hand(home, 0, batch...)
 			}

@@ -4,9 +4,9 @@ package flood
 import (
 	"encoding/json"
 	"fmt"
-
 	"strings"
 
+	"example.org/entente/internal/base/version"
 	"example.org/entente/internal/cluster/metadata"
 	"example.org/entente/internal/platform/trust"
 	"example.org/entente/internal/tool/admin"
@@ -27,9 +27,14 @@ func New(n *admin.Network) (*Flooder, error) {
 	return &Flooder{*n, store}, err
 }
 
-// Kinds returns the kinds of document that have a budget.
+// Kinds returns the kinds of document that have a budget, and after whose flood a network can go on.
 func Kinds() []string {
 	return []string{"statement", "revocation", "settled", "pause-2", "roster", "treaty", "treaty-signature", "treaty-refusal", "credential", "retirement", "site", "share"}
+}
+
+// FinalKinds returns the other kinds that have a budget. Their documents bind the signer for good: one raises its cluster version past this program's.
+func FinalKinds() []string {
+	return []string{"join-request", "admission", "decline", "cluster-version"}
 }
 
 // Credential returns the documents that certify the Flooder's store key.
@@ -49,6 +54,14 @@ func (f *Flooder) Document(kind string, i int) metadata.Document {
 		body["treaty"] = name
 	case "share":
 		body = map[string]any{"kind": "substation", "nonce": name}
+	case "join-request":
+		body = joinRequest(name)
+	case "admission":
+		body["request"] = string(f.network.Root.Document("join-request", joinRequest(name)))
+	case "decline":
+		body = map[string]any{"kind": "meter", "nonce": name}
+	case "cluster-version":
+		body["version"] = version.Newest + 1
 	case "site":
 		held := state.GoverningDocuments(false)[0].ID() // every node has it, so none stands down
 		body = map[string]any{"number": 1, "addresses": held[:]}
@@ -60,6 +73,10 @@ func (f *Flooder) Document(kind string, i int) metadata.Document {
 	}
 	body["padding"] = name + strings.Repeat("x", size-len(fmt.Sprint(body)))
 	return signer.Document(kind, body)
+}
+
+func joinRequest(treaty string) map[string]any {
+	return map[string]any{"treaty": treaty, "levels": []map[string]string{{"name": "officer"}}}
 }
 
 // Fill returns documents that take the network past its budget of a kind, each in a batch of its own
