@@ -213,6 +213,11 @@ func TestPagesOfThePastAndTotalsAgreeWithThePicture(t *testing.T) {
 	patrol.Say(status("bridge/new, north", "open"), status("bridge/flooded", "open"))
 	l.Do("heal")
 	l.Settle()
+	// What is reported before the merge ends is in both of its columns, and the step needs a report that is in neither.
+	labtest.Await(t, "the merge to end", func() bool {
+		page, err := operator.Merges(t.Context())
+		return err == nil && len(page.Merges) > 0 && page.Merges[0].Ended != nil && page.Merges[0].Linked.Sub(page.Merges[0].Began) > 24*time.Hour
+	})
 	b.step("a merge's all-clears have the picture's marks", func() {
 		b.visit("merges")
 		b.see(".merges tr:has(.icon.overdue)", "bridge/old", "overdue", "Old Mill Bridge")
