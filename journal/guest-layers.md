@@ -70,3 +70,19 @@ Tests do show, by counting, that a restart judges no group and copies no guest, 
 Only the partitions that a read asks about take the second step. Ended hazards were recalled for all that a store holds, and then taken as recalled, though some lacked the rows. A follower who changed stores missed one, on seed 14 of `TestLinkedIDsUnderFaults`. A recollection now names the partitions that it was made for.
 
 Seed 9 once did not come to agree at rest, on an earlier version. It gave no message, and has passed since. It was not traced.
+
+## On idle cores
+
+Mirrors (`52086287`) and guests (`ae4681e6`) took turns on 32 idle cores, three runs each. The later build also has borrowing, which is the likely cause of its gain without links.
+
+    entente drill --scale 0.05 --linked 0|1 --seed 81377 --step 2h --sample 200 --link fibre --writes 1000 --reads 200
+
+| | Mirrors | Guests |
+| --- | --- | --- |
+| The merge, with shared ids | 2.28, 2.12, 2.23 s | 2.17, 2.08, 2.05 s |
+| Its stores' core-seconds | 43.9, 41.8, 42.3 | 40.4, 39.4, 38.6 |
+| The merge, with linked ids | 6.60, 5.98, 5.97 s | 5.59, 5.45, 6.45 s |
+| Its stores' core-seconds | 158, 144, 143 | 140, 133, 155 |
+
+So guests merge no faster than mirrors did, as far as these runs can tell: linked ids still take 2.6 to 3.1 times as long, where 1.25 is the aim. The import ends at about 1.9 s either way, and all of the difference comes after it.
+The earlier build's runs were stopped before their checks ended, since its check was slow. The later one's all passed.
