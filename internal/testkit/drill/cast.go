@@ -136,12 +136,13 @@ func (c *cast) spawn(ctx context.Context, dir, secret string, secure *tls.Config
 // the secret from its standard input, and ends with that input.
 func ServeSwarm(ctx context.Context, dir string) error {
 	var secret string
-	if _, err := fmt.Fscanln(os.Stdin, &secret); err != nil {
+	parent := machine.Parent()
+	if _, err := fmt.Fscanln(parent, &secret); err != nil {
 		return fmt.Errorf("read secret: %w", err)
 	}
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	go func() { _, _ = io.Copy(io.Discard, os.Stdin); stop() }()
+	go func() { _, _ = io.Copy(io.Discard, parent); stop() }()
 	return servePart(ctx, "127.0.0.1:0", secret, dir)
 }
 

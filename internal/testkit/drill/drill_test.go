@@ -36,11 +36,27 @@ func options(t *testing.T, flags string) (o Options) {
 	return o
 }
 
+type lockedBuffer struct {
+	sync.Mutex
+	text strings.Builder
+}
+
+func (b *lockedBuffer) Write(p []byte) (int, error) {
+	b.Lock()
+	defer b.Unlock()
+	return b.text.Write(p)
+}
+
 func pass(t *testing.T, o Options) *Report {
 	t.Helper()
 	labtest.TakeTurn(t)
-	report, err := Run(t.Context(), o, t.Output())
-	if report != nil {
+	// What failed comes first, since a long log may be cut short.
+	var progress lockedBuffer
+	report, err := Run(t.Context(), o, &progress)
+	if report != nil && !report.OK {
+		t.Errorf("the drill failed: %s", strings.Join(report.Problems, "\n"))
+	}
+	if fmt.Fprint(t.Output(), progress.text.String()); report != nil {
 		report.Print(t.Output())
 	}
 	if err != nil || !report.OK {

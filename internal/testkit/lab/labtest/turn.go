@@ -15,11 +15,11 @@ import (
 
 // Real nodes keep real deadlines, and `go test` would start a cluster for each core in each of
 // as many packages. So a test first takes a turn, which is a lock on one of some files that all
-// packages share. There is one for each core. The kernel frees those of a process that dies.
+// packages share. There is one for every two cores, which is what a busy cluster takes. The kernel frees those of a process that dies.
 
 // longestWait is how long a test waits before it goes on without a turn. Every turn
 // could be with a test whose parallel subtests are waiting for this one to end.
-const longestWait = 5 * time.Minute
+const longestWait = 10 * time.Minute
 
 var (
 	turns sync.Map                 // the names of this process's tests that have one
@@ -42,7 +42,7 @@ func TakeTurn(t testing.TB) {
 	queue <- struct{}{}
 	defer func() { <-queue }()
 	for dir := filepath.Join(os.TempDir(), fmt.Sprint("entente-test-turns-", os.Getuid())); ; time.Sleep(20 * time.Millisecond) {
-		lock, err := lockAny(dir, runtime.GOMAXPROCS(0))
+		lock, err := lockAny(dir, max(2, runtime.GOMAXPROCS(0)/2))
 		switch {
 		case err != nil:
 			t.Fatal(err)

@@ -9,22 +9,22 @@ import (
 	"time"
 )
 
-func TestNoMoreTestsHaveATurnThanThereAreCores(t *testing.T) {
-	const cores = 2
+func TestNoMoreTestsHaveATurnThanTheCoresAllow(t *testing.T) {
+	const turns = 2
 	t.Setenv("TMPDIR", t.TempDir())
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(cores))
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2 * turns))
 	var inside, entered atomic.Int32
 	var all sync.WaitGroup
-	for i := range 4 * cores {
+	for i := range 4 * turns {
 		all.Go(func() {
 			t.Run(fmt.Sprint(i), func(t *testing.T) {
 				TakeTurn(t)
-				if n := inside.Add(1); n > cores {
+				if n := inside.Add(1); n > turns {
 					t.Errorf("%d tests have a turn", n)
 				}
 				defer inside.Add(-1)
 				// Each stays until all turns are taken, and then needs no other for a subtest.
-				full := (entered.Add(1) + cores - 1) / cores * cores
+				full := (entered.Add(1) + turns - 1) / turns * turns
 				Await(t, "every turn to be taken", func() bool { return entered.Load() >= full })
 				start := time.Now()
 				if t.Run("within", func(t *testing.T) { TakeTurn(t) }); time.Since(start) >= longestWait {

@@ -93,3 +93,10 @@ func (c *Child) stop() {
 		}
 	}
 }
+
+// Parent is what a Child reads its Input from. It waits in the runtime's poller, as a socket does. A read that
+// blocks in the kernel, and begins just as the runtime stops the world, can keep it stopped for a minute.
+func Parent() io.Reader {
+	_ = syscall.SetNonblock(syscall.Stdin, true) // if it is closed, the read says so
+	return os.NewFile(uintptr(syscall.Stdin), "the parent's pipe")
+}

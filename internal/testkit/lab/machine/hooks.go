@@ -52,7 +52,7 @@ func Serve(ctx context.Context, dir Dir, which string, summaries summarysync.Lim
 		return err
 	}
 	var h hooks
-	input := json.NewDecoder(os.Stdin)
+	input := json.NewDecoder(Parent())
 	if err := h.hear(input, dir.profile(name)); err != nil {
 		return fmt.Errorf("read conditions: %w", err)
 	}
