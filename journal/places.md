@@ -69,11 +69,13 @@ A dated sensor whose clock was reset kept its last place until its dates caught 
 | **Choose as before, and add each such place that would lead by its arrival** | Chosen. The thing is at the place of each story. |
 
 A post keeps its highest number too, and a dated sighting its arrival. A withdrawal with a later date no longer takes a place that was told after it: the rule lets that closure stand, and it was on no map.
-The field agent's own test showed one exception. It sends dated reports in a boot of their own, and a steady withdrawal ends when it was made, so a dated place from the same outbox seemed to be told last. Such a withdrawal still takes it, unless its date is a week old.
+The field agent sends dated reports in a boot of their own, and a steady report ends when it was made. So a dated place from the same outbox seems to be told last, and outlasted the agent's withdrawal.
+The first mend let any undated withdrawal of another boot take a place whose date was under a week old. That took a set-back sensor's place too. But the agent has already said, in the dated boot, that a later report replaced it. That withdrawal is now kept as a sighting, which only says that its boot did not speak last.
 `TestAThingIsShownWhereASensorLastSawItWhateverItsClock` moves a sensor whose clock steps back, beside a crew. On the old code it failed at its first seeds.
 
 **Cost.** After a late old report, a hazard is also shown where it once was, until that witness's next place or anyone's later one. A busy thing keeps all its dated witnesses' sightings in memory.
-A summary joins the place to its origin's best. So until the records come, it is hidden by a third network's sighting from between the two.
+A summary at first joined the place to its origin's best, so another network's sighting from between the two hid both. It now sends the place apart, under a code that release 0.4.0 passes over.
+With undated withdrawals and a second network's crew in its stories, the test failed 79 of 600 seeds for the first fault, and 28 for the second.
 
 ## A clock that is set back
 

@@ -72,8 +72,8 @@ func brief(item string) string { return fmt.Sprintf("%.400s", cmp.Or(item, "noth
 
 func (t *Thing) placing() (items []string) {
 	for _, s := range t.Sightings {
-		items = append(items, fmt.Sprintf("%s places it at %v, at %d ms, on %q (%v %q, shape %x)",
-			who(s.Teller), s.Place.Point, s.At, s.Attribute, s.Lineage, s.Bulletin, string(s.Place.Shape)))
+		items = append(items, fmt.Sprintf("%s%s places it at %v, at %d ms, on %q (%v %q, shape %x)",
+			who(s.Teller), when(s.Also, " also"), s.Place.Point, s.At, s.Attribute, s.Lineage, s.Bulletin, string(s.Place.Shape)))
 	}
 	if t.Placed && items == nil {
 		return []string{"it has no place any more"}

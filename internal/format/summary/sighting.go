@@ -32,6 +32,9 @@ const (
 
 const mostDecimals = 9
 
+// alsoThere is coded in the place of the lineage of a sighting that has Also. Release 0.4.0 calls that unreadable, and passes over it.
+const alsoThere = 8
+
 func (b *body) sightings(in []Sighting) {
 	const tickMS = int64(record.Tick / 1e6)
 	b.beginRow()
@@ -39,7 +42,10 @@ func (b *body) sightings(in []Sighting) {
 		s := at(in, i)
 		s.Attribute, _ = b.word(&b.attributes, &b.sightingAttribute, s.Attribute)
 		s.Teller = b.source(s.Teller, 0, 0).teller
-		if s.Lineage = verdict.Lineage(min(b.small(&b.lineage, int(s.Lineage)), int(verdict.Unreadable))); s.Lineage == verdict.Bulletin {
+		code := b.small(&b.lineage, max(int(s.Lineage), alsoThere*one(s.Also)))
+		if s.Lineage, s.Also = verdict.Lineage(min(code, int(verdict.Unreadable))), code == alsoThere; s.Also {
+			s.Lineage = verdict.FirstHand
+		} else if s.Lineage == verdict.Bulletin {
 			s.Bulletin = b.text(made(&b.refs[verdict.Bulletin]), strings.Clone(s.Bulletin))
 		}
 		b.lastAt += b.Signed(&b.atStep, s.At/tickMS-b.lastAt)

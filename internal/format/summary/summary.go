@@ -34,6 +34,8 @@ type Sighting struct {
 	Bulletin  string // if that is its lineage
 	At        int64  // the unfolded label of its time, in Unix milliseconds: see timeline.Step
 	Place     geometry.Place
+	// Also says that the thing is there beside its best place, unless that is better. Only a first-hand one can say so, and At is then its arrival.
+	Also bool
 }
 
 // A Row is the entries of one fact, in the order in which they are judged.

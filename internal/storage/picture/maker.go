@@ -201,12 +201,11 @@ func placing(policy *verdict.Policy, sightings []run.Sighting) (kept []summary.S
 	if !slices.ContainsFunc(sightings, func(s run.Sighting) bool { return s.Known() || s.Lineage == verdict.Bulletin }) {
 		return nil, len(sightings) > 0
 	}
-	sightings, maybe := setBackAtHome(policy, sightings)
+	sightings, kept = setBackAtHome(policy, sightings)
 	bids := bidsOf(policy, sightings)
 	for i, b := range bids { // a summary may depend on no other network's crossings
 		bids[i].at = timeAtHome(policy, b.Sighting)
 	}
-	bids = withAlsoAt(policy, maybe, bids)
 	stands := standsAmong(policy, bids)
 	slices.SortFunc(bids, func(a, b bid) int {
 		return cmp.Or(b.compare(a), record.CompareTellers(a.Teller, b.Teller), cmp.Compare(a.Attribute, b.Attribute), cmp.Compare(a.Lineage, b.Lineage), cmp.Compare(a.Bulletin, b.Bulletin))

@@ -115,7 +115,7 @@ func bidsOf(policy *verdict.Policy, sightings []run.Sighting) []bid {
 		if i > 0 && sightings[i-1].Post == s.Post && (s.Shape == "" || !sightings[i-1].IsPoint() || !liesOn(sightings[i-1].Place, s.Place)) {
 			continue
 		}
-		if class, counts := policy.Trust(s.Teller, s.Lineage, s.Bulletin); counts {
+		if class, counts := policy.Trust(s.Teller, s.Lineage, s.Bulletin); counts && !s.Aside {
 			bids = append(bids, bid{s, class, timeOf(policy, s)})
 		}
 	}

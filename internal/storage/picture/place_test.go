@@ -80,6 +80,7 @@ func TestAThingIsWhereItsBestReportSays(t *testing.T) {
 	listed, unlisted := record.Extra{Bulletin: "urn:bulletin:dot:1"}, record.Extra{Bulletin: "https://dot.example/1"}
 	policy := policyWith(t, "1", inStep(), verdict.Source{Network: thief.Network, Name: thief.Source})
 	following := told(withdrawn(said(officer, 2, 9, "")), record.Extra{Note: record.FollowingNote})
+	replaced := told(withdrawn(said(officer, 2, 61, "")), record.Extra{Note: record.ReplacedNote})
 	type all = []record.Record
 	for name, c := range map[string]struct {
 		records all
@@ -112,8 +113,8 @@ func TestAThingIsWhereItsBestReportSays(t *testing.T) {
 		"with a date too":        {all{dated(said(officer, 1, 60, here), 20), dated(withdrawn(report(officer, 2, 60, "")), 10)}, here},
 		"withdrawn by an age":    {all{said(officer, 1, 20, there), aged(withdrawn(report(officer, 2, 60, "")), 30)}, ""},
 		"by an age in doubt":     {all{said(officer, 1, 20, here), aged(withdrawn(report(officer, 2, 60, "")), 10)}, here},
-		"a dated place, taken":   {all{dated(said(officer, 1, 60, there), 1), withdrawn(report(rebooted, 1, 10, ""))}, ""},
-		"but not a lost date":    {all{dated(said(officer, 1, 20_000, here), 1), withdrawn(report(rebooted, 1, 10, ""))}, here},
+		"a dated place, taken":   {all{dated(said(officer, 1, 60, there), 1), replaced, withdrawn(report(rebooted, 1, 10, ""))}, ""},
+		"but not if told last":   {all{dated(said(officer, 1, 60, here), 1), withdrawn(report(rebooted, 1, 10, ""))}, here},
 		"a dated place, spared":  {all{dated(said(officer, 1, 60, here), 30), withdrawn(report(rebooted, 1, 10, ""))}, here},
 		"a dated place follows":  {all{dated(said(officer, 1, 60, there), 30), following}, ""},
 		"a bulletin withdrawn": {all{

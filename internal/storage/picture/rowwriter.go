@@ -102,8 +102,8 @@ func (w *rowWriter) place(key run.Key, sightings []summary.Sighting) {
 		if i > 0 {
 			t = record.Intern(t.Network, t.Source, record.JoinBoot(strconv.Itoa(i), t.WitnessName), t.Authority, t.Level)
 		}
-		all = append(all, run.Sighting{Post: run.Post{Attribute: s.Attribute, Teller: t, Lineage: s.Lineage}, Place: s.Place, At: s.At, Bulletin: s.Bulletin})
-		w.buf = fmt.Appendln(w.buf, t.Hash, s.Lineage, s.At, s.Place.Point, len(s.Attribute), len(s.Bulletin), s.Attribute, s.Bulletin, s.Place.Shape)
+		all = append(all, run.Sighting{Post: run.Post{Attribute: s.Attribute, Teller: t, Lineage: s.Lineage, Aside: s.Also}, Place: s.Place, At: s.At, Bulletin: s.Bulletin})
+		w.buf = fmt.Appendln(w.buf, t.Hash, s.Lineage, s.Also, s.At, s.Place.Point, len(s.Attribute), len(s.Bulletin), s.Attribute, s.Bulletin, s.Place.Shape)
 	}
 	w.Sightings(all)
 	w.End(key, xxh3.Hash(w.buf))

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"example.org/entente/internal/format/summary"
 	"example.org/entente/internal/model/geometry"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/verdict"
@@ -16,9 +17,6 @@ import (
 // mostAlsoAt bounds how many such places a thing is given.
 const mostAlsoAt = 8
 
-// lostDateMS is how long before its arrival a date must be, for its clock to be taken to have lost the date.
-const lostDateMS = 7 * 24 * 3_600_000
-
 // A timing gives a sighting its moment.
 type timing func(*verdict.Policy, *run.Sighting) moment
 
@@ -27,7 +25,7 @@ func timeAtHome(policy *verdict.Policy, s *run.Sighting) moment {
 	return moment{label: policy.Order.Skews().Unfold(s.Teller.Network, s.EraZero, s.At)}
 }
 
-func hasDate(s run.Sighting) bool { return s.Arrived != 0 }
+func hasDate(s run.Sighting) bool { return s.Arrived != 0 || s.Aside && s.Known() }
 
 // setBack returns the sightings, which it may have pruned, and the bids of such places with home-only ones and without.
 func setBack(policy *verdict.Policy, sightings []run.Sighting) (_ []run.Sighting, shown, shared []bid) {
@@ -39,22 +37,34 @@ func setBack(policy *verdict.Policy, sightings []run.Sighting) (_ []run.Sighting
 	return sightings, toldOutOfTurn(policy, sightings, timeOf), toldOutOfTurn(policy, open, timeOf)
 }
 
-// setBackAtHome is setBack for a summary.
-func setBackAtHome(policy *verdict.Policy, sightings []run.Sighting) ([]run.Sighting, []bid) {
+// setBackAtHome is setBack for a summary, which sends those places apart from the others.
+func setBackAtHome(policy *verdict.Policy, sightings []run.Sighting) (_ []run.Sighting, also []summary.Sighting) {
 	if !slices.ContainsFunc(sightings, hasDate) {
 		return sightings, nil
 	}
 	sightings = run.PruneSightings(sightings)
-	return sightings, toldOutOfTurn(policy, sightings, timeAtHome)
+	maybe := toldOutOfTurn(policy, sightings, timeAtHome)
+	for _, b := range maybe[:min(len(maybe), mostAlsoAt)] {
+		also = append(also, summary.Sighting{Attribute: b.Attribute, Teller: b.Teller, At: b.at.label, Place: b.Place, Also: true})
+	}
+	return sightings, also
 }
 
 // toldOutOfTurn takes pruned sightings. It returns bids for copies of such places, timed by their arrival, and the best first.
 func toldOutOfTurn(policy *verdict.Policy, sightings []run.Sighting, time timing) (found []bid) {
-	voices := map[voice][]bid{}
+	voices, replaced := map[voice][]bid{}, map[run.Post]uint64{} // the number below which a boot has been
 	for _, s := range sightings {
-		if class, counts := policy.Trust(s.Teller, s.Lineage, s.Bulletin); counts && s.Lineage == verdict.FirstHand && feedOf(&s) == "" {
-			b := bid{&s, class, time(policy, &s)}
+		class, counts := policy.Trust(s.Teller, s.Lineage, s.Bulletin)
+		if !counts || s.Lineage != verdict.FirstHand || feedOf(&s) != "" {
+			continue
+		}
+		switch b := (bid{&s, class, time(policy, &s)}); {
+		case !s.Aside:
 			voices[b.voice(policy)] = append(voices[b.voice(policy)], b)
+		case s.Known():
+			found = append(found, b)
+		default:
+			replaced[b.boot()] = max(replaced[b.boot()], s.Seq)
 		}
 	}
 	arrival := func(b bid) moment {
@@ -63,21 +73,22 @@ func toldOutOfTurn(policy *verdict.Policy, sightings []run.Sighting, time timing
 		return time(policy, &s)
 	}
 	for _, said := range voices {
-		last := slices.MaxFunc(said, func(a, b bid) int {
+		// A plain report ends when it was made, so a dated one from the same outbox seems to come after it, until the field agent says otherwise.
+		unreplaced := slices.DeleteFunc(slices.Clone(said), func(b bid) bool { return b.Arrived != 0 && b.Seq < replaced[b.boot()] })
+		if len(unreplaced) == 0 {
+			continue
+		}
+		last := slices.MaxFunc(unreplaced, func(a, b bid) int {
 			return cmp.Or(arrival(a).compare(arrival(b)), record.CompareTellers(a.Teller, b.Teller))
 		})
 		arrived := arrival(last)
-		for _, b := range said { // within a boot, numbers give the order of telling
+		for _, b := range unreplaced { // within a boot, numbers give the order of telling
 			if b.Teller == last.Teller && b.Seq > last.Seq {
 				last = b
 			}
 		}
 		datedLater := func(b bid) bool { return b.Sighting != last.Sighting && b.at.compare(last.at) >= 0 }
-		// A withdrawal with no date ends when it was made, and may have waited in the same outbox. The field agent's take dated places so.
-		takesIt := func(b bid) bool {
-			return !b.Known() && b.Teller != last.Teller && b.Arrived == 0 && datedLater(b) && last.Arrived-last.At < lostDateMS
-		}
-		if last.Arrived != 0 && last.Known() && slices.ContainsFunc(said, datedLater) && !slices.ContainsFunc(said, takesIt) {
+		if last.Arrived != 0 && last.Known() && slices.ContainsFunc(said, datedLater) {
 			found = append(found, bid{last.Sighting, last.class, arrived})
 		}
 	}
@@ -105,23 +116,4 @@ func alsoAt(maybe []bid, place geometry.Place, leader bid) (geometry.Place, int)
 	}
 	slices.SortFunc(places, run.ComparePlaces)
 	return geometry.Join(places...), class
-}
-
-// withAlsoAt returns an origin's bids, with one above its best that has all the places which that may have.
-func withAlsoAt(policy *verdict.Policy, maybe, bids []bid) []bid {
-	if len(maybe) == 0 {
-		return bids
-	}
-	place, leader := best(policy, slices.Clone(bids))
-	joined, class := alsoAt(maybe, place, leader)
-	if joined == place {
-		return bids
-	}
-	all := maybe[0]
-	if leader.Sighting != nil && leader.class == class {
-		all.at = leader.at
-	}
-	all.Sighting, all.at.label = new(*all.Sighting), all.at.label+1
-	all.Place, all.Seq = joined, 1<<64-1
-	return append(bids, all)
 }

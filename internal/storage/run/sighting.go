@@ -33,6 +33,9 @@ type Post struct {
 	Lineage   verdict.Lineage
 	HomeOnly  bool
 	Backdated bool // so its sightings go by their times, and not by their numbers
+	// Aside says that it takes no part in choosing the best place, and only tells where else the thing may be. One of nowhere says that
+	// its witness has spoken after its boot's lower numbers. Any other is from a summary, whose origin found that it may be its witness's newest.
+	Aside bool
 }
 
 // IsPoint reports whether the sighting is of one point.
@@ -69,15 +72,17 @@ func speaksOfPlace(r *record.Record) bool {
 	if record.IsDoubt(r.Confidence) {
 		return false
 	}
-	if r.Value.Kind == record.Withdrawn {
-		return r.Extra == nil || r.Extra.Note != record.ReplacedNote
-	}
-	return r.Extra != nil && r.Extra.Location != ""
+	return r.Value.Kind == record.Withdrawn || r.Extra != nil && r.Extra.Location != ""
+}
+
+// leavesPlace reports whether a record is a withdrawal that only says that another boot has replaced its own.
+func leavesPlace(r *record.Record) bool {
+	return r.Value.Kind == record.Withdrawn && r.Extra != nil && r.Extra.Note == record.ReplacedNote
 }
 
 // PlaceIn returns where a record puts its thing, and whether it has a say in that. A withdrawal puts it nowhere.
 func PlaceIn(r *record.Record) (place geometry.Place, speaks bool) {
-	if speaks = speaksOfPlace(r); speaks && r.Value.Kind != record.Withdrawn {
+	if speaks = speaksOfPlace(r) && !leavesPlace(r); speaks && r.Value.Kind != record.Withdrawn {
 		place = geometry.PlaceOf(r.Extra.Location)
 	}
 	return place, speaks
@@ -86,7 +91,7 @@ func PlaceIn(r *record.Record) (place geometry.Place, speaks bool) {
 // appendSighting takes a record that speaksOfPlace. A location that is nowhere says nothing.
 func (d *Reducer) appendSighting(all []Sighting, r *record.Record) []Sighting {
 	lineage, ref := verdict.LineageOf(r)
-	s := Sighting{Post: Post{r.Attribute, r.Teller, lineage, r.HomeOnly, record.IsBackdated(r.Confidence)}, Seq: r.Seq, At: seenAt(r), EraZero: LabelMS(record.Stamp{Era: r.Stamp.Era})}
+	s := Sighting{Post: Post{r.Attribute, r.Teller, lineage, r.HomeOnly, record.IsBackdated(r.Confidence), leavesPlace(r)}, Seq: r.Seq, At: seenAt(r), EraZero: LabelMS(record.Stamp{Era: r.Stamp.Era})}
 	if lineage == verdict.Bulletin {
 		s.Bulletin = ref
 	} else if s.Backdated && r.ObservedAt != record.NoReading {
@@ -99,7 +104,7 @@ func (d *Reducer) appendSighting(all []Sighting, r *record.Record) []Sighting {
 		if s.Place = d.place; !s.Known() {
 			return all
 		}
-	} else if lineage == verdict.FirstHand && r.Extra != nil && r.Extra.Note == record.FollowingNote {
+	} else if s.Aside || lineage == verdict.FirstHand && r.Extra != nil && r.Extra.Note == record.FollowingNote {
 		s.At = 0 // only its number says what it follows
 	}
 	return append(all, s)
@@ -151,10 +156,10 @@ func PruneSightings(all []Sighting) []Sighting {
 func (s *Sighting) turn() int64 { return s.At * int64(bit(s.Backdated, 1)) }
 
 // A post's marks are stored as one byte, with its lineage between these.
-const postHomeOnly, postBackdated = 1, 1 << 7
+const postHomeOnly, postAside, postBackdated = 1, 1 << 6, 1 << 7
 
 func (p *Post) marks() uint8 {
-	return uint8(p.Lineage)<<1 | bit(p.HomeOnly, postHomeOnly) | bit(p.Backdated, postBackdated)
+	return uint8(p.Lineage)<<1 | bit(p.HomeOnly, postHomeOnly) | bit(p.Aside, postAside) | bit(p.Backdated, postBackdated)
 }
 
 // Place writes a place, which may be nowhere.
@@ -202,7 +207,7 @@ func (w *Writer) Sightings(all []Sighting) {
 func (r *Reader) Sightings(all []Sighting) []Sighting {
 	for r.More() {
 		marks := r.Byte()
-		post := Post{r.Word(), r.Teller(), verdict.Lineage(marks &^ postBackdated >> 1), marks&postHomeOnly != 0, marks&postBackdated != 0}
+		post := Post{r.Word(), r.Teller(), verdict.Lineage(marks % postAside >> 1), marks&postHomeOnly != 0, marks&postBackdated != 0, marks&postAside != 0}
 		s := Sighting{Post: post, Seq: r.Number(), At: int64(r.Number()), EraZero: int64(r.Number())}
 		if s.Backdated {
 			s.Arrived = int64(r.Number())
