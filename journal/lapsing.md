@@ -27,7 +27,7 @@ Weeks replaced days, so that cold maps, which are void once more claims could la
 | --- | --- |
 | A name that is retold after a month looks new | A telling lapses only behind a later name of its series, and the latest lapsed name is kept. An old name then has no earliest, and one that nothing ends puts its series in doubt. Names in no series cannot be known again, so they never lapse. |
 | A revoked teller makes a hazard lapse | The marker stays in doubt until a bulletin that step 4.3 would accept has ended it. |
-| A source changes level, and its withdrawal lapses | A witness's newest withdrawal never lapses. Enrolment refuses a second level for a name, so this needs a loss or a race. A *report* at the new level still lapses, and its source's older one can then stand again. |
+| A source changes level, and its withdrawal lapses | A witness's newest withdrawal never lapses. Enrolment refuses a second level for a name, so this needs a loss or a race. A *report* at the new level [still lapses](#a-source-with-two-levels). |
 
 `TestNoFactIsLessCautiousForLapsingAndInNoQueue` tells facts over months, with restarts, labels up to 50 days wrong, revocations, treaties, withdrawals, rulings and retries. A third of its tellings are of old names.
 The first version failed 8 of 100,000 seeds. One was the test's fault, whose rulings named only what lapsing showed. The rest were old names told again, which reordered an issuer's last words in ways that no marker could follow.
@@ -39,6 +39,23 @@ So a group remembers 16, and one more marker stands for any other. They are the 
 
 Texts of over 256 bytes are not remembered at all. They were at first, and a linked id then stayed too heavy to join after short values had replaced its long ones.
 Linked ids also read an id's tellings, to tell whether to take them apart. That read lapsed ones while a store still had them, so replicas could differ. It now passes over them, and a told withdrawal keeps a marker.
+
+## A source with two levels
+
+A source says x at one level, and then y at another. Three sources of y's level follow it, and none of x's follows x. When y lapses, x stands again. This is `report-returns-after-a-change-of-level`, and it was not mended.
+
+A store that holds y and its followers, but not x, has the bytes of the commonest harmless story. That is no rare order: after a loss x is only at a partner, and each layer of a picture is pruned by itself.
+Once y is gone, x has the bytes of a report that nobody has answered, which must stand. So an exact remedy keeps y for every witness, or reads the logs again.
+
+| Option | Why not |
+| --- | --- |
+| Keep each witness's newest report | The reference workload has one boot a source, so that is about the row "before" below: 3.8 times the claims after a year, and still growing. |
+| Let no report replace one of another level | On paper. Nothing would flip, but from the first day a demoted crew could not take back its own "open". |
+| Queue x while a marker of another level is later | On paper. That is every inspection which months of public calls have followed. |
+| Sign a document for each such name, and have every network rebuild its picture to keep that name's reports | On paper. It is exact, so this is no true limit. But lapsing would read a policy, for a fault that needs a loss or a race. |
+
+What x can do is bounded. It is a true report of a trusted source, with the weight of its age, and y's marker still queues the fact while a y of that value could count. A closure that returns is queued.
+An all-clear that returns can end an older closure, but only one that it had answered when it was made. The property test now changes a source's level at any report in a third of its stories, where it did so only at withdrawals, and passed 50,000 seeds.
 
 ## Figures
 
