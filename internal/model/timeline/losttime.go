@@ -57,13 +57,22 @@ func (o *Order) LostTimes() (all []LostTime) {
 	return all
 }
 
-// LastLostTime returns a network's latest, and the milliseconds that it added. Both are zero if there is none.
+// LastLostTime returns a network's latest, and the milliseconds that were found lost then. Both are zero if there is none.
+// Several stores may tell of one gain within moments, each adding next to nothing, so the last minute's count together.
 func (o *Order) LastLostTime(network string) (last LostTime, ms int64) {
+	const minuteMS = 60_000
 	if o == nil || len(o.stalls[network]) == 0 {
 		return LostTime{}, 0
 	}
-	s := o.stalls[network][len(o.stalls[network])-1]
-	return s.LostTime, s.ms
+	stalls := o.stalls[network]
+	last = stalls[len(stalls)-1].LostTime
+	for _, s := range slices.Backward(stalls) {
+		if s.Era != last.Era || last.At-s.At > minuteMS {
+			break
+		}
+		ms += s.ms
+	}
+	return last, ms
 }
 
 // LostSince returns the most that a network's timeline may have lost since an era of it read ms.

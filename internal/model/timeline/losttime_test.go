@@ -93,3 +93,12 @@ func TestAnAgeReachesBackOverLostTimeOnlyAsFarAsTheEraRan(t *testing.T) {
 		t.Errorf("the stamp ends at %d, and the era read %d", latest, 10*hour)
 	}
 }
+
+func TestTwoStoresThatTellOfOneGainDoNotHideIt(t *testing.T) {
+	o := NewOrder(Evidence{LostTimes: []LostTime{
+		{Era: n1, At: hour, Since: 1, Total: hour}, {Era: n1, At: 5 * hour, Since: 1, Total: 3 * hour}, {Era: n1, At: 5*hour + 40, Since: 1, Total: 3*hour + 2},
+	}})
+	if last, ms := o.LastLostTime(n1.Network); last.Total != 3*hour+2 || ms != 2*hour+2 {
+		t.Errorf("got %+v and %d ms", last, ms)
+	}
+}

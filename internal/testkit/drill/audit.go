@@ -62,15 +62,16 @@ func (d *drill) audit(ctx context.Context, m *Merge, polls [][]fleet.Poll) error
 	findings, orders := make([]*check.Findings, len(d.lab.Order)), make([]fleet.Order, len(d.lab.Order))
 	earlier := make([][]string, len(d.lab.Order)) // what was wrong with the holdings in passes that were made again
 	if err := each(d.lab.Order, func(i int, _ string) (err error) {
-		// Two networks with no link may cross after the merge. The model and the answers must have had the same crossings.
+		// Networks may cross, or state lost time, after the merge. The model and the answers must have had the same order of eras.
 		const mostPasses = 3
 		for pass := 1; ; pass++ {
-			if findings[i], orders[i], err = d.examine(ctx, i, polls[i]); err != nil || d.Hubs == 0 || pass == mostPasses {
+			if findings[i], orders[i], err = d.examine(ctx, i, polls[i]); err != nil || pass == mostPasses {
 				return err
 			}
 			if changed, err := d.crossedSince(ctx, i, orders[i]); err != nil || !changed {
 				return err
 			}
+			d.say("checking %s again, since its order of eras has changed", d.lab.Order[i])
 			earlier[i] = append(earlier[i], check.Compare(d.told, findings[i].Held)...)
 		}
 	}); err != nil {

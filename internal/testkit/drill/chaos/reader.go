@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -121,20 +122,17 @@ func (r *Run) lastReads(ctx context.Context) (problems []string, err error) {
 			return nil, err
 		}
 		defer operator.Close()
-		queued, err := escalated(ctx, operator)
-		if err != nil {
-			return nil, err
-		}
+		var queue escalations
 		for i := range 2 * things {
 			read := check.Read{Network: n.Name, Store: n.Name, Key: factOf(i/2, i%2 == 0)}
 			if err := r.ask(ctx, operator, read, askHistory); err != nil {
 				return nil, err
 			}
-			if err := r.ask(ctx, operator, read, askFact); err != nil {
+			fact, err := r.askBeside(ctx, operator, read, &queue)
+			if err != nil {
 				return nil, err
 			}
-			fact := r.history.Reads[len(r.history.Reads)-1].Fact
-			if (fact.Status == "contested" || fact.Rank > 0) != queued[read.Key] && len(problems) < 5 {
+			if (fact.Status == "contested" || fact.Rank > 0) != queue.keys[read.Key] && len(problems) < 5 {
 				problems = append(problems, fmt.Sprintf("P6: %v is %q in %s, but the queue disagrees", read.Key, fact.Status, n.Name))
 			}
 		}
@@ -142,18 +140,49 @@ func (r *Run) lastReads(ctx context.Context) (problems []string, err error) {
 	return problems, nil
 }
 
-func escalated(ctx context.Context, c *client.Client) (map[answer.Key]bool, error) {
-	queued := map[answer.Key]bool{}
+// askBeside reads a fact, and the queue again if that was made under another policy version.
+// A network may still cross with another, or state lost time, when all else is quiet.
+func (r *Run) askBeside(ctx context.Context, c *client.Client, read check.Read, queue *escalations) (*answer.Fact, error) {
+	const mostTries = 5
+	for range mostTries {
+		if err := r.ask(ctx, c, read, askFact); err != nil {
+			return nil, err
+		}
+		fact := r.history.Reads[len(r.history.Reads)-1].Fact
+		// A fact of which nothing is known comes with no version.
+		if queue.policy != "" && cmp.Or(fact.PolicyVersion, queue.policy) == queue.policy {
+			return fact, nil
+		}
+		if err := queue.read(ctx, c); err != nil {
+			return nil, fmt.Errorf("read the contested queue: %w", err)
+		}
+	}
+	return nil, fmt.Errorf("the policy version of %s keeps changing, though all is quiet", read.Network)
+}
+
+// escalations are the facts in a network's queue under one policy version, which is "" if its pages had several.
+type escalations struct {
+	keys   map[answer.Key]bool
+	policy string
+}
+
+func (e *escalations) read(ctx context.Context, c *client.Client) error {
+	*e = escalations{keys: map[answer.Key]bool{}}
 	for cursor := ""; ; {
 		page, err := c.Contested(ctx, client.Limit(1000), client.Cursor(cursor))
 		if err != nil {
-			return nil, fmt.Errorf("read the contested queue: %w", err)
+			return err
+		}
+		if cursor == "" {
+			e.policy = page.PolicyVersion
+		} else if page.PolicyVersion != e.policy {
+			e.policy = ""
 		}
 		for _, fact := range page.Facts {
-			queued[fact.Key] = true
+			e.keys[fact.Key] = true
 		}
 		if cursor = page.Next; cursor == "" {
-			return queued, nil
+			return nil
 		}
 	}
 }
