@@ -68,6 +68,9 @@ func (c *statusCmd) Run(ctx context.Context) error {
 	t.Row("contested", status.Contested)
 	t.Row("holdings digest", status.HoldingsDigest)
 	t.Row("picture digest", status.PictureDigest)
+	if status.JointDigest != "" && status.JointDigest != status.PictureDigest {
+		t.Row("joint digest", status.JointDigest)
+	}
 	printFreshness(t, status.Freshness)
 	for _, network := range slices.Sorted(maps.Keys(links.Partners)) {
 		if p := links.Partners[network]; p.AsOf != nil {

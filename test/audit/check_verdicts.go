@@ -207,9 +207,8 @@ func (c *checker) checkAgreement() {
 		}
 		switch read.Kind {
 		case status:
-			// The counts are always those of the holdings. The picture is too, unless the status says that reports came meanwhile.
-			if compare(read, []any{"counts", a.Holdings, a.Policy}, a.Counts); !a.Settling {
-				compare(read, []any{a.Holdings, a.Policy}, a.Picture)
+			if compare(read, []any{a.Holdings, a.Policy}, []any{a.Counts, a.Picture}); a.Joint != "" {
+				compare(read, []any{"joint", a.Holdings, a.Policy}, a.Joint)
 			}
 			if read.Final {
 				compare(read, "at rest", state(read))

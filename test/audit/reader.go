@@ -154,7 +154,7 @@ func (r *run) finishClients(ctx context.Context, statuses []*Read) error {
 
 func state(status *Read) string {
 	a := status.Answer
-	return text([]any{a.Counts, a.Holdings, a.Picture, a.Policy})
+	return text([]any{a.Counts, a.Holdings, a.Picture, a.Joint, a.Policy})
 }
 
 // upToDate fails unless each import point of a status is later than the end of
@@ -191,6 +191,9 @@ func (r *run) agreement(ctx context.Context) ([]*Read, error) {
 			}
 			if err := r.upToDate(got); err != nil {
 				return nil, err
+			}
+			if got.Answer.Joint == "" {
+				return nil, fmt.Errorf("%v has no joint digest", got)
 			}
 			if all = append(all, got); state(got) != state(all[0]) {
 				return nil, fmt.Errorf("%v has %s, but %v has %s", got, state(got), all[0], state(all[0]))

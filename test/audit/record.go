@@ -154,7 +154,7 @@ type Answer struct {
 	Counts   map[string]int    `json:"observations,omitempty"`
 	Holdings string            `json:"holdings_digest,omitempty"`
 	Picture  string            `json:"picture_digest,omitempty"`
-	Settling bool              `json:"settling,omitempty"`
+	Joint    string            `json:"joint_digest,omitempty"`
 	Facts    []Fact            `json:"facts,omitempty"`
 	Next     string            `json:"next,omitempty"`
 	HomeOnly bool              `json:"home_only,omitempty"`

@@ -7,10 +7,10 @@ import "example.org/entente/internal/model/record"
 type Status struct {
 	Observations   map[string]int64 `json:"observations" doc:"Distinct observations, by origin network."`
 	HoldingsDigest string           `json:"holdings_digest" doc:"A digest of the stamped observations."`
-	PictureDigest  string           `json:"picture_digest" doc:"A digest of the verdicts and their inputs."`
+	PictureDigest  string           `json:"picture_digest" doc:"A digest of the verdicts and their inputs, which is the same for the same holdings and policy. It has linked ids by their reports, and twins as if each were alone."`
+	JointDigest    string           `json:"joint_digest,omitempty" doc:"A digest of every verdict as it is shown, with linked ids judged as one. It too is the same for the same holdings and policy. It is absent from a stale answer, and if reports arrived while linked ids or twins were being counted. Then facts and contested may be of a moment earlier."`
 	Facts          int64            `json:"facts"`
 	Contested      int64            `json:"contested" doc:"The facts in the queue, for any reason."`
-	Settling       bool             `json:"settling,omitempty" doc:"Reports arrived while linked ids or twins were being counted, so picture_digest, facts and contested may not be those of exactly holdings_digest."`
 	TwinsUnread    bool             `json:"twins_unread,omitempty" doc:"The answer is stale because the store is still reading names, so contested may lack facts that are queued only for a twin."`
 	Freshness
 }

@@ -27,6 +27,9 @@ type version struct {
 
 func (v version) hasGroups() bool { return v.Twins != 0 || v.Groups }
 
+// holdsTheSame leaves out what judging alone can change.
+func (v version) holdsTheSame(w version) bool { return v.Picture == w.Picture && v.Twins == w.Twins }
+
 // A cut is what a list has learnt of the whole network before it begins.
 type cut struct {
 	Versions  [record.Partitions]version
@@ -90,7 +93,7 @@ func (s *Service) MovedSince(ctx context.Context, before Prelude, stale bool) (b
 		return false, nil
 	}
 	now, _, err := s.versions(ctx, nil, stale)
-	return len(now) < record.Partitions || !maps.Equal(now, before.versions), err
+	return len(now) < record.Partitions || !maps.EqualFunc(now, before.versions, version.holdsTheSame), err
 }
 
 func (s *Service) versionsQuery() store.Query[byPartition[struct{}], byPartition[version]] {

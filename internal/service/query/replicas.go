@@ -43,7 +43,7 @@ var replicasQuery = inAnyOrder(newSurvey("replicas",
 			}
 			replicas = append(replicas, answer.Replica{
 				Partition: int(shard.Partition), Observations: counts, HoldingsDigest: holdings.String(),
-				PictureDigest: verdicts.Digest.String(), Facts: verdicts.Facts, Contested: verdicts.Contested,
+				PictureDigest: verdicts.Exact.String(), JointDigest: verdicts.Digest.String(), Facts: verdicts.Facts, Contested: verdicts.Contested,
 			})
 		}
 		return replicas, nil

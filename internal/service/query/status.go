@@ -37,23 +37,28 @@ func (r *Reader) Status(ctx context.Context, req StatusRequest) (answer.Status, 
 			t.Observations[m.Name] += 0 // listed even if nothing has come from it
 		}
 	}
-	return answer.Status{
-		Observations: t.Observations, HoldingsDigest: t.Holdings.String(), PictureDigest: t.Picture.Digest.String(),
-		Facts: t.Picture.Facts, Contested: t.Picture.Contested, Settling: moved, TwinsUnread: before.TwinsUnread, Freshness: fresh,
-	}, nil
+	status := answer.Status{
+		Observations: t.Observations, HoldingsDigest: t.Holdings.String(), PictureDigest: t.Exact.String(),
+		Facts: t.Picture.Facts, Contested: t.Picture.Contested, TwinsUnread: before.TwinsUnread, Freshness: fresh,
+	}
+	if !moved && !fresh.Stale {
+		status.JointDigest = t.Picture.Digest.String()
+	}
+	return status, nil
 }
 
 type tally struct {
 	Observations map[string]int64
 	Holdings     record.Sum
 	Picture      picture.Totals
+	Exact        record.Sum // see store.Verdicts
 }
 
 func (t *tally) add(u tally) {
 	for origin, n := range u.Observations {
 		t.Observations[origin] += n
 	}
-	t.Holdings, t.Picture = t.Holdings.Plus(u.Holdings), t.Picture.Plus(u.Picture)
+	t.Holdings, t.Picture, t.Exact = t.Holdings.Plus(u.Holdings), t.Picture.Plus(u.Picture), t.Exact.Plus(u.Exact)
 }
 
 // inAnyOrder has each call of a survey take the partitions in an order of its own. Calls that share
@@ -72,12 +77,11 @@ var statusQuery = inAnyOrder(newSurvey("status",
 	func(_ struct{}, shards iter.Seq[store.Shard]) (tally, error) {
 		sum := tally{Observations: map[string]int64{}}
 		for shard := range shards {
-			var t tally
-			var err error
-			if t.Observations, t.Holdings, t.Picture, err = shard.Totals(); err != nil {
+			counts, holdings, verdicts, err := shard.Totals()
+			if err != nil {
 				return sum, err
 			}
-			sum.add(t)
+			sum.add(tally{counts, holdings, verdicts.Totals, verdicts.Exact})
 		}
 		return sum, nil
 	},

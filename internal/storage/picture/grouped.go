@@ -26,6 +26,9 @@ type groupRollup struct {
 	Twinned int64 // how many had twins
 	Apart   int64 // how many have a host, and not its rows
 
+	Linked   bool     // the logs hold a statement on a link
+	Unlinked []string // in order, the grouped things that have been found with none; replaced, and never changed
+
 	Agendas [Cargoes]agenda // of the things that are their own hosts, and of the others
 }
 
@@ -112,7 +115,11 @@ func (h *refreshPass) passesOver(key run.Key) bool {
 	if h.Groups.Agendas[Claims].Unheard = h.Groups.Agendas[Claims].Unheard || f.spared; f.spared && record.IsLink(key.Attribute) {
 		f.spared, f.due = false, appendText(f.due, key.Thing)
 	}
-	return f.grouped || record.IsLink(key.Attribute)
+	if record.IsLink(key.Attribute) {
+		h.noteLink(key)
+		return true
+	}
+	return f.grouped
 }
 
 func (h *refreshPass) hasLinks(thing string) bool {

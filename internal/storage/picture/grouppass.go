@@ -166,6 +166,7 @@ func (g *groupPass) visit(w *thingWalk, forced bool) error {
 		g.wanted = g.wanted[:0]
 	}
 	m := new(g.own.takeClaims(w))
+	g.Groups.noteUnlinked(m)
 	host := hostOf(m)
 	if host != "" && g.Cargo == Claims {
 		g.leaveToHost(m.Thing, was, host)

@@ -40,6 +40,8 @@ type partition struct {
 	lull       atomic.Pointer[lull] // the last that the change feed found
 	wary       atomic.Bool          // a run was damaged, so new ones stay in memory until a checkpoint
 
+	unlinked atomic.Pointer[unlinkedDigests] // of the last Reckoning
+
 	// mu guards the rest. It is never held across a call to the disk, or while a fact is judged.
 	mu         sync.Mutex
 	layers     []*layer  // replaced, and never changed

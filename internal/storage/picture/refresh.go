@@ -34,6 +34,10 @@ type refreshPass struct {
 	lenders  *lenders // or nil
 	borrowed int64
 	was, now row
+
+	// These are only for a Reckoning.
+	unlinkedRows []run.Row
+	unlinked     unlinkedDigests
 }
 
 func (h *refreshPass) everything() bool {

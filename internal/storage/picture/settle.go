@@ -70,40 +70,21 @@ func (p *partition) advance(generation uint64, h *refreshPass) (*verdictSet, err
 // A Stillness calls look at a moment when the logs take nothing in. The slow part of look's work belongs in prepare.
 type Stillness func(prepare, look func()) error
 
-// Totals settles the partition, and returns the totals of the verdicts on exactly what the logs held
-// at the last look. That only takes a snapshot, so no write waits for a fact to be judged.
-func (p *Partition) Totals(still Stillness) (t Totals) {
-	e := p.edition()
-	p.note(p.attempt(func() error {
-		generation, err := p.catchUp()
-		if err != nil {
-			return err
-		}
-		d, err := p.advance(generation, &refreshPass{edition: e, still: still})
-		if err == nil && d.edition > e.number {
-			d, err = p.judge(generation, d, &refreshPass{edition: e, still: still})
-		}
-		if err == nil {
-			t, err = d.Totals, p.unlessGroupsLost(generation, d)
-			release(d.verdictRuns)
-		}
-		return err
-	}))
-	return t
-}
-
 // snapshot gives a refresh pass its claims.
 func (h *refreshPass) snapshot(generation uint64) (err error) {
 	p := h.partition
-	look := func() { h.claims, err = p.snapshotOf(generation, (*run.Run).Scan, h.chooseRecent) }
 	if h.still == nil {
-		look()
+		h.claims, err = p.snapshotOf(generation, (*run.Run).Scan, h.chooseRecent)
 		return err
+	}
+	choose := func() []run.Row {
+		h.unlinkedRows = h.chooseUnlinked()
+		return h.chooseRecent()
 	}
 	catchUp := func() { _, err = p.catchUp() }
 	failure := h.still(catchUp, func() {
 		if catchUp(); err == nil {
-			look()
+			h.claims, err = p.snapshotOf(generation, (*run.Run).Scan, choose)
 		}
 	})
 	if failure != nil && h.claims != nil {
@@ -159,7 +140,9 @@ func (p *partition) judge(generation uint64, from *verdictSet, h *refreshPass) (
 	err := h.snapshot(generation)
 	if err == nil {
 		defer h.claims.close()
-		err = h.hear()
+		if err = h.hear(); err == nil && h.still != nil {
+			err = h.judgeUnlinked(h.unlinkedRows)
+		}
 	}
 	p.picture.judged.Add(h.judged)
 	if err != nil {

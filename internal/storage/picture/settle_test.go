@@ -26,7 +26,7 @@ func TestTotalsAreOfTheMomentOfStillness(t *testing.T) {
 		for len(pieces) > 0 {
 			var counted []record.Record
 			p := r.read()
-			got := p.Totals(func(prepare, look func()) error {
+			got := p.Reckon(func(prepare, look func()) error {
 				prepare()
 				takeOne()
 				before := r.Work()
@@ -44,7 +44,7 @@ func TestTotalsAreOfTheMomentOfStillness(t *testing.T) {
 			})
 			must(t, p.Err())
 			filled(policy, counted...).Read(func(v View) {
-				if got != v.Totals() {
+				if got != (Reckoning{Totals: v.Totals(), Alone: v.Totals().Digest}) {
 					t.Fatalf("seed %d: the totals are %+v, and those of what was held are %+v", seed, got, v.Totals())
 				}
 			})

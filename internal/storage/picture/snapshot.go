@@ -49,12 +49,16 @@ func (p *partition) snapshotOf(generation uint64, cursor func(*run.Run) *run.Cur
 	s := &snapshot{layers: hold(p.allLayers()), overlays: p.overlays, recent: choose(), serial: p.serial, generation: generation, cold: p.cold, cursor: cursor}
 	hold(s.cold.runs)
 	p.mu.Unlock()
+	s.begin()
+	return s, nil
+}
+
+func (s *snapshot) begin() {
 	slices.SortFunc(s.recent, func(a, b run.Row) int { return a.Key.Compare(b.Key) })
 	for _, l := range s.layers {
-		s.cursors = append(s.cursors, cursor(l.Run))
+		s.cursors = append(s.cursors, s.cursor(l.Run))
 	}
 	s.following = s.cursors
-	return s, nil
 }
 
 func (s *snapshot) close() {

@@ -135,6 +135,8 @@ func (c *Cluster) Agreement(ctx context.Context, stores []Node) (*client.Status,
 			case s.PictureDigest != first.PictureDigest || s.Facts != first.Facts || s.Contested != first.Contested:
 				return fmt.Errorf("%s and %s hold the same under one policy, but their pictures differ: %s with %d facts and %d queued, against %s with %d and %d",
 					stores[i].Name, stores[0].Name, s.PictureDigest, s.Facts, s.Contested, first.PictureDigest, first.Facts, first.Contested)
+			case s.JointDigest != first.JointDigest || i > 0 && s.JointDigest == "":
+				return fmt.Errorf("%s and %s hold the same under one policy, but their joint digests are %q and %q", stores[i].Name, stores[0].Name, s.JointDigest, first.JointDigest)
 			}
 		}
 		return replicasAgree(stores, all)

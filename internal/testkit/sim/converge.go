@@ -96,7 +96,7 @@ func (w *world) agreed() error {
 }
 
 func showTheSame(a, b *client.Status) bool {
-	return a.HoldingsDigest == b.HoldingsDigest && a.PolicyVersion == b.PolicyVersion && a.PictureDigest == b.PictureDigest
+	return a.HoldingsDigest == b.HoldingsDigest && a.PolicyVersion == b.PolicyVersion && a.PictureDigest == b.PictureDigest && a.JointDigest == b.JointDigest
 }
 
 // imported says which store has yet to import everything itself. Its status does not

@@ -58,6 +58,7 @@ type review struct {
 	savedAt  map[string][]time.Duration // of each network's shareable writes, sorted
 	times    map[string][]*Read         // each network's readings of its timeline, in order
 	pictures map[[2]string]string
+	joints   map[[2]string]string
 	problems []string
 }
 
@@ -72,7 +73,7 @@ func (r *review) fail(promise string, read *Read, format string, args ...any) {
 func (h *History) Check() []string {
 	r := &review{
 		History: h, byThing: map[string][]*Write{}, byKey: map[reportKey]*Write{},
-		savedAt: map[string][]time.Duration{}, times: map[string][]*Read{}, pictures: map[[2]string]string{},
+		savedAt: map[string][]time.Duration{}, times: map[string][]*Read{}, pictures: map[[2]string]string{}, joints: map[[2]string]string{},
 	}
 	r.indexWrites()
 	sort.Slice(h.Reads, func(i, j int) bool { return h.Reads[i].Began < h.Reads[j].Began })
@@ -241,11 +242,16 @@ func (r *review) mayBeCold(w *Write, read *Read) bool {
 
 func (r *review) status(read *Read) {
 	s := read.Status
-	if key := [2]string{s.HoldingsDigest, s.PolicyVersion}; !s.OnSummary() && !s.Settling { // the holdings digest covers neither
+	if key := [2]string{s.HoldingsDigest, s.PolicyVersion}; !s.OnSummary() { // the holdings digest does not cover a summary
 		if other, ok := r.pictures[key]; ok && other != s.PictureDigest {
 			r.fail("P4", read, "showed picture %s for holdings %s, which under the same policy had given %s", s.PictureDigest, s.HoldingsDigest, other)
 		}
 		r.pictures[key] = s.PictureDigest
+		if other := r.joints[key]; other == "" {
+			r.joints[key] = s.JointDigest
+		} else if s.JointDigest != "" && other != s.JointDigest {
+			r.fail("P4", read, "showed the joint digest %s for holdings %s, which under the same policy had given %s", s.JointDigest, s.HoldingsDigest, other)
+		}
 	}
 	for origin, horizon := range r.horizons(read, s.Imports) {
 		saved, _ := slices.BinarySearch(r.savedAt[origin], horizon)

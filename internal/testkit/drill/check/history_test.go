@@ -33,8 +33,8 @@ func TestHistory(t *testing.T) {
 		}
 		return read
 	}
-	status := func(picture string) Read {
-		return Read{Span: at(1), Network: "norvale", Status: &answer.Status{HoldingsDigest: "h", PictureDigest: picture}}
+	status := func(picture, joint string) Read {
+		return Read{Span: at(1), Network: "norvale", Status: &answer.Status{HoldingsDigest: "h", PictureDigest: picture, JointDigest: joint}}
 	}
 	for name, c := range map[string]struct {
 		reads    []Read
@@ -55,7 +55,9 @@ func TestHistory(t *testing.T) {
 		"a false summary":           {reads: []Read{pictured(label(9), "open")}, want: "had not sent"},
 		"no import point":           {reads: []Read{fact("tessaly", "ormond", 50, nil)}, want: "no import point"},
 		"home-only report strays":   {reads: []Read{fact("tessaly", "norvale", 50, nil, input)}, homeOnly: true, want: "home-only"},
-		"two pictures of one state": {reads: []Read{status("a"), status("b")}, want: "P4"},
+		"two pictures of one state": {reads: []Read{status("a", ""), status("b", "")}, want: "P4"},
+		"two joint digests":         {reads: []Read{status("a", "j"), status("a", ""), status("a", "k")}, want: "P4"},
+		"one is left out":           {reads: []Read{status("a", ""), status("a", "j"), status("a", "")}},
 	} {
 		h := History{
 			Networks: []string{"norvale", "tessaly"}, Reads: c.reads,
