@@ -23,3 +23,20 @@ A serial is dated before it is saved, so 5 s are allowed for that. A save that t
 
 A token is 15 characters longer, and its first request at each store reads one replica. A store that cannot look serves a token of the present addresses as before, so no outage shuts out a crew: `TestACrewWhoseEnrolmentIsCutOffReportsWithoutDelay`.
 The simulation signed its clients' tokens with a store's key and enrolled nobody, which is now a forgery. It signs them with the root.
+
+## Three more that could be told apart
+
+[A refuter](true-limits.md#the-new-proofs) found them by reading. On the unfixed code, 12 of the 17 stories that now tell them failed.
+
+| Token | Now | Not chosen |
+| --- | --- | --- |
+| From under addresses that the network had left before the restored backup | A backup's label has its addressing, and the `restoration` repeats it. The present map must order the two, since a network that is rebuilt elsewhere begins its addressings again. | Reading the moves among the backup's documents, which would serve 0.4.0's backups too. It was built, and failed: a client sends an archive in parts, and the part that ends a restore has no documents. |
+| No serial, for a name that was first enrolled when it would have had one | The roster's records now have the boot `2`. The token needs an enrolment of boot `1`, and more of those than 0.4.0 gave serials for. | The enrolment's stamp, which the refuter proposed. Private records have none. |
+| A slow look | It has no deadline of its own. While most replicas answer pings, a store that is in doubt goes on to ask a majority, and an overload is a reason to retry. | |
+
+What stands:
+
+- With no backup, a token from under former addresses works if it is older than the loss. A move is signed before the nodes stop, by any time, so its date does not say when the network left them.
+- A backup of 0.4.0 has no addressing in its label, so only dates count. Its documents do show it, so this is no true limit. It ends with the first backup after the upgrade.
+- An enrolment that 0.4.0 made twice for one serial, or whose code was never redeemed, is taken for an earlier release's.
+- A store that has missed a move for a moment issues tokens under the old addresses. If a backup begins in that moment, and the serial is lost, that crew needs a new enrolment.

@@ -100,4 +100,4 @@ The mends left new proofs about clones, early repeats, written tries and tokens.
 | A token with no serial | The network enrolled that name and level under an earlier release. | It first enrolled them when every token had a serial, as the enrolment's stamp shows. This is the same issue. |
 | A token at a store with no majority | The replica that is left may never have had the serial, and P5 has the store take reports. | A majority is in reach, but the look takes over two seconds. To wait longer breaks no promise. This is the same issue. |
 
-A hand-over stands, as the operator's word.
+A hand-over stands, as the operator's word. What fell of the tokens has [since been mended](other-sites-tokens.md#three-more-that-could-be-told-apart).

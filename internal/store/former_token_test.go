@@ -1,18 +1,21 @@
 package store_test
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"math/rand/v2"
 	"net/http"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"example.org/entente/client"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/treaty"
+	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/platform/rpc"
 	"example.org/entente/internal/platform/trust"
 	"example.org/entente/internal/store"
@@ -76,6 +79,21 @@ func (n *network) withoutSerial(role, name string, grade int) string {
 	return token
 }
 
+// enrolAsBefore records an enrolment as releases up to 0.4.0 did, with a serial if one is given.
+func (n *network) enrolAsBefore(random *rand.Rand, role, name, serial string) {
+	entry := record.Record{
+		Thing: store.PrivatePrefix + "source/" + name, Attribute: "standing 1", Seq: 1 + random.Uint64N(1<<53),
+		Value:  record.TextValue(strings.Join([]string{role, name, "Roads", treaty.ExampleLevel(n.name, 2)}, "\n")),
+		Teller: record.Intern(n.name, "roster", "1", "", ""), ObservedAt: record.NoReading, HomeOnly: true,
+	}
+	entries := []record.Record{entry}
+	if serial != "" {
+		entry.Attribute, entry.Value, entry.Seq = "serial 1", record.TextValue(serial), 0
+		entries = append(entries, entry)
+	}
+	n.must(cmp.Or(n.stores[0].Store.Save(n.Context(), entries)...))
+}
+
 // anyToken enrols a name in the role that it begins with, directly or by a code.
 func (n *network) anyToken(random *rand.Rand, name string) string {
 	e := client.Enrolment{Name: name}
@@ -106,8 +124,15 @@ func tokensOfTwoSites(w *world, random *rand.Rand, part func(*network) (actual, 
 	var neverEnrolled []string
 	for i, role := range roles[1:] {
 		name := fmt.Sprint(role, "-veteran")
-		n.anyToken(random, name)
+		n.enrolAsBefore(random, role, name, "")
+		for _, since := range []string{name, role + "-recruit"} {
+			for i := 0; i < random.IntN(3) && role == trust.RoleRelay; i++ { // release 0.4.0 gave serials to those who read
+				n.enrolAsBefore(random, role, since, fmt.Sprintf("0 %d %016x", time.Now().Unix(), random.Uint64()))
+			}
+			n.anyToken(random, since)
+		}
 		honest[n.withoutSerial(role, name, 2)] = true
+		neverEnrolled = append(neverEnrolled, n.withoutSerial(role, role+"-recruit", 2))
 		neverEnrolled = append(neverEnrolled, n.withoutSerial(role, name, 3), n.withoutSerial(roles[1+(i+1)%3], name, 2), n.withoutSerial(role, role+"-unknown", 2))
 	}
 	n, other := part(n)
@@ -185,7 +210,7 @@ func TestAfterAMoveACrewReportsThoughItsEnrolmentIsOutOfReach(t *testing.T) {
 }
 
 // Two sites enrol in turns, among backups and losses. The network's own tokens always work. Another site's
-// work only if they were issued before a loss, and after the newest backup that was then restored.
+// work only if they were issued before a loss, after the newest backup that was then restored, and under addresses that it had not left.
 func TestALossExcusesOnlyTheTokensThatItMayHaveTaken(t *testing.T) {
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
@@ -220,7 +245,7 @@ func tokensAmongLosses(w *world, random *rand.Rand, moved bool) {
 	for range 2 {
 		enrol(false)
 		file := n.backup()
-		enrol(true)
+		enrol(!moved)
 		n.loseEveryDisk()
 		n.refusesAsLost("may have lost")
 		if random.IntN(2) == 0 {
@@ -264,5 +289,59 @@ func TestACrewWhoseEnrolmentIsCutOffReportsWithoutDelay(t *testing.T) {
 				}
 			}
 		}
+	})
+}
+
+// The look at the roster is slow, or its first calls fail, while a majority of the replicas is in reach.
+func TestACopysTokenGainsNothingFromASlowLook(t *testing.T) {
+	inWorld(t, func(w *world) {
+		n, random := w.found("norvale", 5), rand.New(rand.NewPCG(1, 7))
+		w.boot()
+		other := n.closedCopy()
+		for i := range 24 {
+			role, isOwn := []string{"crew-", "reader-"}[random.IntN(2)], i%3 == 0
+			at := other
+			if isOwn {
+				at = n
+			}
+			name := fmt.Sprint(role, i)
+			token := at.anyToken(random, name)
+			holders := n.state().Map(n.name).Partitions[record.PartitionOf(store.PrivatePrefix+"source/"+name)]
+			m := n.stores[slices.IndexFunc(n.stores, func(m *machine) bool { return !slices.Contains(holders, m.name) })]
+			delay, fails := time.Duration(random.IntN(5000))*time.Millisecond, int32(random.IntN(2)*random.IntN(20))
+			var calls atomic.Int32
+			m.gate.Store(new(func(r *http.Request) error {
+				if !strings.HasSuffix(r.URL.Path, "roster/look-up") {
+					return nil
+				} else if calls.Add(1) <= fails {
+					return rpc.ErrOverloaded
+				}
+				host.Sleep(r.Context(), delay)
+				return r.Context().Err()
+			}))
+			_, err := n.client(token, m).Time(w.Context())
+			if m.gate.Store(nil); isOwn && err != nil || !isOwn && !hasStatus(err, http.StatusUnauthorized) {
+				w.Errorf("with looks of %v, of which %d fail, the token of %s, which is the network's own: %t, gets %v", delay, fails, name, isOwn, err)
+			}
+			time.Sleep(5 * time.Second)
+		}
+	})
+}
+
+// A move after the backup leaves addresses under which the network may have issued a token that is now lost.
+func TestATokenFromBetweenABackupAndAMoveOutlivesALoss(t *testing.T) {
+	inWorld(t, func(w *world) {
+		n := w.found("norvale", 3)
+		w.boot()
+		file := n.backup()
+		token := n.enrol(n.source("crew"))
+		n.moveDisks(len(n.stores))
+		time.Sleep(30 * time.Second)
+		n.takeOver()
+		n.loseEveryDisk()
+		n.refusesAsLost("may have lost")
+		n.restore(file)
+		_, err := n.client(token, n.stores...).Time(w.Context())
+		w.must(err)
 	})
 }

@@ -32,3 +32,9 @@ func (s *Store) spreadNews() {
 	s.activity.news.Add(1)
 	s.replicas.Range(func(_, p any) bool { p.(*peer).poked.Raise(); return true })
 }
+
+// ReachesMajority reports whether most of a partition's replicas are answering this store.
+func (s *Store) ReachesMajority(p record.Partition) bool {
+	replicas := s.layout().Now.Replicas(p)
+	return 2*len(slices.DeleteFunc(slices.Clone(replicas), func(name string) bool { return s.peers.Get(name).Stalled() })) > len(replicas)
+}

@@ -6,7 +6,6 @@ import (
 
 	"example.org/entente/client"
 	"example.org/entente/internal/testkit/knownissue"
-	"example.org/entente/internal/testkit/memnet"
 )
 
 func TestARepeatCrossesBeforeItsHomeOnlyOriginalComes(t *testing.T) {
@@ -30,9 +29,7 @@ func TestATokenThatAnotherSiteIssuedSinceTheLastBackupOutlivesALoss(t *testing.T
 	inWorld(t, func(w *world) {
 		n := w.found("norvale", 3)
 		w.boot()
-		old, known := n.leaveSite()
-		n.reachOf(old, memnet.Reset)
-		defer old.comeBack(known)()
+		old := n.closedCopy()
 		time.Sleep(10 * time.Second)
 		file := n.backup()
 		time.Sleep(10 * time.Second)

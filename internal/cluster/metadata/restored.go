@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"example.org/entente/internal/model/placement"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/trust"
 )
@@ -15,6 +16,8 @@ type Restoration struct {
 	At    time.Time `json:"at"`    // the backup's, by the network's time
 	// Version is the cluster version at which the backup was made, or 0 if that was before there were any.
 	Version int `json:"version,omitempty"`
+	// Under is the Addressing at the time of the backup, or 0 if it does not say.
+	Under placement.Addressing `json:"under,omitempty,string"`
 }
 
 func (r *Restoration) check() error {

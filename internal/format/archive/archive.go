@@ -12,6 +12,7 @@ import (
 
 	"example.org/entente/internal/format/block"
 	"example.org/entente/internal/format/inventory"
+	"example.org/entente/internal/model/placement"
 	"example.org/entente/internal/platform/trust"
 )
 
@@ -48,6 +49,8 @@ type Label struct {
 	Losses string `cbor:",omitempty"`
 	// Version is the cluster version at which a backup was made.
 	Version int `cbor:",omitempty"`
+	// Under stands for the addresses that the nodes then had.
+	Under placement.Addressing `cbor:",omitempty"`
 	// Unconfirmed means that a backup may lack what only a store that was away holds.
 	Unconfirmed bool `cbor:",omitempty"`
 	// Salvaged means that it has what one stopped store held, and so no inventory.

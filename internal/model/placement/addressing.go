@@ -26,6 +26,11 @@ func (m *Map) Addressing() Addressing {
 // Knows reports whether the map's addresses reflect every move of an Addressing, as far as it can tell.
 func (m *Map) Knows(a Addressing) bool { return a == 0 || m.relocationsUpTo(a) > 0 }
 
+// Precedes reports whether the nodes had left one Addressing by the time of another, as far as the map can tell.
+func (m *Map) Precedes(a, b Addressing) bool {
+	return m.Knows(a) && m.relocationsUpTo(a) < m.relocationsUpTo(b)
+}
+
 // MovedSince reports whether a node may have had another address under an Addressing, or at any time after it.
 func (m *Map) MovedSince(a Addressing, node string) bool {
 	return slices.ContainsFunc(m.Relocations[m.relocationsUpTo(a):], func(r Relocation) bool { return slices.Contains(r.Nodes, node) })

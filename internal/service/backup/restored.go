@@ -14,7 +14,7 @@ func (u *unloader) endRestore(ctx context.Context, of inventory.Head) error {
 	if err := s.Store.EndRestore(ctx); err != nil || u.label.Unconfirmed {
 		return err
 	}
-	restored := metadata.Restoration{At: of.Era.Label(time.Duration(of.MS) * time.Millisecond), Version: u.label.Version}
+	restored := metadata.Restoration{At: of.Era.Label(time.Duration(of.MS) * time.Millisecond), Version: u.label.Version, Under: u.label.Under}
 	if note := metadata.NoteRestoration(s.Board.State(), s.Identity, restored, u.lostBefore); note != nil {
 		return s.Board.Publish(ctx, note...)
 	}

@@ -85,7 +85,7 @@ func (s *Service) writeArchive(ctx context.Context, w io.Writer, partner string,
 	if partner == "" {
 		signed := slices.DeleteFunc(slices.Clone(state.Held()), func(h metadata.Held) bool { return h.Anchor != state.Anchor() })
 		label.Extent, label.Revoked, label.Losses = archive.ExtentOf(own.Spans, len(signed)), state.RevocationsMade(), state.LossMark()
-		label.Version = state.ClusterVersion()
+		label.Version, label.Under = state.ClusterVersion(), state.LatestMap().Addressing()
 		label.Unconfirmed = slices.ContainsFunc(listings, func(l catalog.Listing) bool { return l.Unconfirmed })
 	}
 	out := &archiver{service: s, backup: partner == "", takes: func(h metadata.Held) bool { return h.Shared || partner == "" }}

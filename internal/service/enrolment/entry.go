@@ -23,6 +23,8 @@ type entry struct {
 	// Attempt tells one claim of a value from another. It is the record's Seq, and 0 in the first release.
 	Attempt   uint64
 	Withdrawn bool
+	// Early means that a release before 0.5.0 wrote it, which gave some tokens no serial.
+	Early bool
 }
 
 func (e entry) withdrawal() entry {
@@ -37,6 +39,7 @@ func entriesOf(history []record.Record) (entries []entry) {
 		if e.Attribute == withdrawnAttribute {
 			withdrawals[e] = true
 		} else {
+			e.Early = r.Teller.Boot == earlyBoot
 			entries = append(entries, e)
 		}
 	}

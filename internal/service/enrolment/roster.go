@@ -25,6 +25,8 @@ const (
 	sourcePrefix = store.PrivatePrefix + "source/"
 	// The attributes of private things carry the version of their values.
 	standingAttribute = "standing 1"
+	// The boot of the roster's own teller says which releases may have written a record.
+	earlyBoot, boot = "1", "2"
 )
 
 // ErrTaken means that a name or code already belongs to someone else.
@@ -41,7 +43,7 @@ type Roster struct {
 
 // New returns the roster of a store's network.
 func New(s *store.Store, network string) *Roster {
-	return &Roster{store: s, teller: record.Intern(network, "roster", "1", "", "")}
+	return &Roster{store: s, teller: record.Intern(network, "roster", boot, "", "")}
 }
 
 // Register adds the roster's queries to a store's home calls.

@@ -29,8 +29,7 @@ const (
 	serialFormat    = "%x %d %d " // the addressing, the Unix times by the store's clock and the network's, and then a digest of the request
 
 	// savedWithin is how long after its date a serial may have been saved, and so be missing from a backup.
-	savedWithin     = 5 * time.Second
-	replicaPatience = 2 * time.Second
+	savedWithin = 5 * time.Second
 )
 
 // ErrOtherSite is why Vouch refuses a token.
@@ -97,11 +96,29 @@ func (i issuance) isOlderThan(loss time.Time) bool {
 	return !i.wall.After(loss) || !i.dated.After(loss)
 }
 
-func (i issuance) isIn(backup *metadata.Restoration) bool {
+// isIn reports whether a backup would have the token's record, if the network had issued it.
+func (i issuance) isIn(backup *metadata.Restoration, m *placement.Map) bool {
 	if i.dated.IsZero() {
 		return backup.Version > 0 // by then every token had a serial
 	}
-	return i.dated.Add(savedWithin).Before(backup.At)
+	return i.dated.Add(savedWithin).Before(backup.At) || m.Precedes(i.under, backup.Under)
+}
+
+// isAmong reports whether some entries of its name record the token.
+// One with no serial needs an early enrolment, and more of those than release 0.4.0 gave serials for.
+func (i issuance) isAmong(entries []entry) bool {
+	matches := func(e entry) bool { return e.key == i.entry.key && e.Value == i.entry.Value }
+	if i.entry.Attribute == serialAttribute {
+		return slices.ContainsFunc(entries, matches)
+	}
+	early := slices.DeleteFunc(entries, func(e entry) bool { return !e.Early })
+	enrolments := 0
+	for _, e := range early {
+		if e.Attribute == standingAttribute {
+			enrolments++
+		}
+	}
+	return slices.ContainsFunc(early, matches) && enrolments > len(standing(early, serialAttribute))
 }
 
 // Vouch fails for a token that another site has issued. It asks the roster once for each token that is the network's own.
@@ -120,33 +137,35 @@ func (r *Roster) Vouch(ctx context.Context, c trust.Claims, token string, leased
 		return ErrOtherSite
 	}
 	p := record.PartitionOf(i.entry.Thing)
-	if metadata.MayHaveLost(state, p, i.isOlderThan, i.isIn) {
+	if metadata.MayHaveLost(state, p, i.isOlderThan, func(backup *metadata.Restoration) bool { return i.isIn(backup, state.LatestMap()) }) {
 		return nil
 	}
 	recorded := func(ctx context.Context, stale bool) (found bool, _ answer.Freshness, _ error) {
 		answers, fresh, err := lookUp.Ask(ctx, r.store, []record.Partition{p}, stale, names{p: {i.entry.Thing}})
-		if found = slices.ContainsFunc(slices.Concat(answers...), func(e entry) bool { return e.key == i.entry.key && e.Value == i.entry.Value }); found {
+		if found = i.isAmong(slices.Concat(answers...)); found {
 			r.vouched.add(token)
 		}
 		return found, fresh, err
 	}
 	// Any one replica can show that it was recorded, and only a majority that it was not.
-	soon, cancel := context.WithTimeout(ctx, replicaPatience)
-	defer cancel()
-	here := i.under == addressing(state)
-	switch found, fresh, err := recorded(soon, true); {
-	case found:
+	found, fresh, err := recorded(ctx, true)
+	if found {
 		return nil
-	case err != nil && (here || (toReport || !leased) && state.LatestMap().Knows(i.under)):
-		return nil // the network has had those addresses, and its own sources and readers keep their writes and stale reads
-	case fresh.Stale && here && toReport:
-		return nil // the replica that is left may never have had it
-	case !leased:
+	}
+	// With no replica, the network's own sources and readers keep their writes and stale reads. With one, that may never have had the serial.
+	here := i.under == addressing(state)
+	doubted := err != nil && (here || (toReport || !leased) && state.LatestMap().Knows(i.under)) || fresh.Stale && here && toReport
+	switch {
+	case doubted && !r.store.ReachesMajority(p):
+		return ctx.Err()
+	case !doubted && !leased:
 		return fmt.Errorf("%w: this store does not know the token, but has no majority", rpc.ErrUnavailable)
 	}
 	switch found, fresh, err := recorded(ctx, false); {
 	case found:
 		return nil
+	case err != nil && doubted && !errors.Is(err, rpc.ErrOverloaded):
+		return ctx.Err() // they are there, but make no majority
 	case err != nil:
 		return err
 	case fresh.Unconfirmed:
