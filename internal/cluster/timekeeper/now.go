@@ -40,15 +40,28 @@ type batch struct {
 	tended   <-chan struct{}
 	callers  int
 
-	expiry  *time.Timer // closes done, unless the round ends first
-	done    chan struct{}
-	reading timeline.Reading
-	ok      bool
+	expiry *time.Timer // closes done, unless the round ends first
+	done   chan struct{}
+	confirmation
 }
 
-func (b *batch) end(reading timeline.Reading, ok bool) {
+// A confirmation is the outcome of a round.
+type confirmation struct {
+	reading timeline.Reading
+	ok      bool
+	// unsettled says that the reading is true but wide, and that a narrower one may soon be had.
+	unsettled bool
+}
+
+// serves reports whether a caller should take the reading. On a slow network rounds are wide and narrow
+// by turns, so each caller counts its own wait for a narrow one.
+func (c confirmation) serves(called time.Time) bool {
+	return c.ok && (!c.unsettled || time.Since(called) >= settling)
+}
+
+func (b *batch) end(c confirmation) {
 	if b.expiry.Stop() {
-		b.reading, b.ok = reading, ok
+		b.confirmation = c
 		close(b.done)
 	}
 }
@@ -59,14 +72,14 @@ func (b *batch) end(reading timeline.Reading, ok bool) {
 // rpc.ErrUnavailable.
 func (k *Keeper) Now(ctx context.Context) (timeline.Reading, error) {
 	// The callers of one batch share a deadline, which costs less than one each.
-	b := k.joinBatch()
-	if await(ctx, 0, b.done, nil) && b.ok {
+	called, b := time.Now(), k.joinBatch()
+	if await(ctx, 0, b.done, nil) && b.serves(called) {
 		return b.reading, nil
 	}
 	ctx, cancel := context.WithDeadlineCause(ctx, b.deadline, errNoTime)
 	defer cancel()
 	for await(ctx, 50*time.Millisecond, b.tended, nil) {
-		if b = k.joinBatch(); await(ctx, 0, b.done, nil) && b.ok {
+		if b = k.joinBatch(); await(ctx, 0, b.done, nil) && b.serves(called) {
 			return b.reading, nil
 		}
 	}
@@ -139,11 +152,11 @@ type confirmer struct {
 // load is as much of crowd as the recent rounds call for, so that size alone delays no write.
 func (c *confirmer) load() time.Duration { return min(c.k.crowd(), 1+c.usual/(2*time.Millisecond)) }
 
-func (c *confirmer) confirm(ctx context.Context) (timeline.Reading, bool) {
+func (c *confirmer) confirm(ctx context.Context) confirmation {
 	k := c.k
 	e, ok := k.currentEra()
 	if !ok {
-		return timeline.Reading{}, false
+		return confirmation{}
 	}
 	defer func(start time.Time) { c.usual += (time.Since(start) - c.usual) / 8 }(time.Now())
 	r, enough := c.byWitnesses(ctx, e), stretch(tight*k.crowd())
@@ -160,15 +173,15 @@ func (c *confirmer) confirm(ctx context.Context) (timeline.Reading, bool) {
 	} else if c.vague.IsZero() {
 		c.vague = time.Now()
 	}
-	if !r.ok() || time.Since(c.vague) < settling {
-		return timeline.Reading{}, false
+	if !r.ok() {
+		return confirmation{}
 	}
 	reading := r.agreed().reading(e.ID)
 	k.mu.Lock()
 	k.width, k.unsaved = time.Duration(reading.Latest-reading.Earliest)*time.Millisecond, true
 	k.mu.Unlock()
 	k.wantSave.send()
-	return reading, true
+	return confirmation{reading, true, time.Since(c.vague) < settling}
 }
 
 // byWitnesses confirms with a few other stores, where the network is
