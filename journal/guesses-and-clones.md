@@ -38,6 +38,31 @@ What the folder has forgotten is covered by one number, below which everything i
 
 `TestNoCloneOfARunningMachineEndsTheOthersClosure` lets two such machines report and send at random. With `follows` left out, three of its twelve seeds lost a closure.
 
-**What remains.** A warning is saved unchecked if the look fails and the write does not. A replica that restarts between two looks forgets the first. Each needs a fault at the moment at which two clones meet on one fact, and the next report of the machine with the lower number parts them.
-Only the saved reports of related boots are looked at, so two that are on their way at the same moment from different boots are not seen either.
-A clone that reboots after the other's last report is [a true limit](true-limits.md#clones). The rest are [known issues](true-limits.md#the-new-proofs). To see the other reboots, a report also says how long its boot has run, in 1 to 4 bytes.
+## Reboots, and reports on their way
+
+A second model [showed](true-limits.md#the-new-proofs) that this left a clone that reboots, and three races. New stories failed on that code: 22 of 24 in `TestAClosureMeetsAReportThatIsStillOnItsWay`, 19 of 20 races between two boots, one of eight seeds with reboots, and all three of `TestACloneThatHasRebooted`.
+The last of those was a fourth hole: any refusal raised the one number below which everything is the folder's own. It is now kept by fact. Reports in doubt had boots that were related to none, and so were never checked.
+
+The reboots had one cause. To spare a restored disk, a report said how long its boot had run, and whatever was older was passed over.
+
+| Option | Why not, or why |
+| --- | --- |
+| Ask every partition whether the other boot has reported since | A scan, and still blind to an original that speaks only afterwards. |
+| A register of each device's boots | A private record for each batch. |
+| **Spare no report that meets, or is, a warning or restriction which its sender does not know of** | Chosen. The boot's age goes, and so does what had been called a true limit. A restored disk pays: it is taken for a clone, and its reopening is queued. |
+
+Numbers suffice across boots. A warning passes only if it follows every number of its device on the fact, so its own is above any that the other machine can say it follows.
+
+For the races, the first wish was to decide from the records alone.
+
+| Option | Why not, or why |
+| --- | --- |
+| Store `follows`, and let the rule prune only a report's ancestors | Ancestry must survive pruning in any order. If 8 follows 7 and 7 follows 3, then 3 cannot be told from a clone's 5 once 7 is gone. That takes a name for each branch, which is just what clones lack. Release 0.4.0 would also find each such report unreadable. |
+| Look again after the write, and have the store restate a closure that was ended | A second round for each batch, and the all-clear shows meanwhile. |
+| Have a restarted replica sit out the longest write | A write has no longest time: one disk may hold it for hours. |
+| Sync what a replica lets through | A sync in series for each batch of each agent. It would cover a loss of power, but not of a disk. |
+| **Append it to a file with no sync, and forget it only once it is seen saved** | Chosen. One `write` for each look. Nothing is forgotten by time, and nothing is looked up until a store remembers 16,384 streams. |
+
+A warning whose look fails is still saved, but first gets a private note, and its sender is told to ask again. If it then meets a clone's report, the note keeps it from being taken for a retry, and it is said again under a new witness. Until then the all-clear may show.
+
+**What remains** is `clones-that-report-at-once`: a replica forgets if it loses power or its disk, and a new replica never knew. The clones must meet on one fact, with one report still on its way across that fault.

@@ -74,7 +74,7 @@ A hand-over is the operator's word that the site's enrolments are the network's.
 
 ### Clones
 
-**Stands** (`rebooted-clone-shares-a-witness`). A clone with the same hardware ids that reboots after the other's closure has the files, the ids and the new boot of one device whose disk was restored.
+**Fell later** (`rebooted-clone-shares-a-witness`), since a restored disk can bear to be queued; see [guesses and clones](guesses-and-clones.md#reboots-and-reports-on-their-way). The proof was this. A clone with the same hardware ids that reboots after the other's closure has the files, the ids and the new boot of one device whose disk was restored.
 That witness's provably later report must end its own closure, by the rule's first promise.
 
 **Fell** (`running-clone-shares-a-witness`). Within one boot the numbers tell the two apart; see [guesses and clones](guesses-and-clones.md).

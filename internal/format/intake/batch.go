@@ -65,8 +65,7 @@ type Observation struct {
 	Bulletin   string          `json:"bulletin,omitzero" doc:"The outside message that this report retells."`
 	Repeats    *Reference      `json:"repeats,omitzero" doc:"The observation that this report retells."`
 	Ruling     *Ruling         `json:"ruling,omitzero" doc:"Makes this a ruling. Give the reason in note."`
-	Follows    *uint64         `json:"follows,omitzero" doc:"The highest seq that the sender has had saved on this fact under this witness, or 0. The report is not saved while its boot has a higher one there that the batch lacks: a clone of the sender made that."`
-	BootAge    *uint64         `json:"boot_age_seconds,omitzero" doc:"With follows, if the report is of the boot that is running: how long that has at least run. A report of a related boot is then a clone's if it was made meanwhile, whatever its number."`
+	Follows    *uint64         `json:"follows,omitzero" doc:"The highest seq that the sender has had saved on this fact under this witness, or 0. The report is not saved while its device has a higher one there that the batch lacks: a clone of the sender made that."`
 
 	share   bool          // its confidence came as a fraction of 1
 	cutNote bool          // its note was not UTF-8

@@ -40,7 +40,6 @@ const (
 	hasOriginalsWitness
 	hasUntil
 	hasFollows
-	hasBootAge
 	unknownFlag
 )
 
@@ -76,7 +75,7 @@ func (b *Batch) AppendCompact(dst []byte) []byte {
 			flag(o.Repeats != nil, hasRepeats) | flag(o.Ruling != nil, hasRuling) |
 			flag(o.Witness != "", hasWitness) | flag(o.Dated, isDated) | flag(o.Age != 0, hasAge) | flag(o.Shareable, isShareable) |
 			flag(o.Doubt, isDoubt) | flag(o.Repeats != nil && o.Repeats.Witness != "", hasOriginalsWitness) | flag(!o.Until.IsZero(), hasUntil) |
-			flag(o.Follows != nil, hasFollows) | flag(o.BootAge != nil, hasBootAge)
+			flag(o.Follows != nil, hasFollows)
 		dst = binary.AppendVarint(binary.AppendUvarint(dst, flags), int64(o.Seq-seq))
 		seq = o.Seq
 		dst = append(appendText(appendText(dst, o.Thing), o.Attribute), byte(o.Value.Kind))
@@ -123,9 +122,6 @@ func (o *Observation) appendRare(dst []byte, flags uint64) []byte {
 	}
 	if flags&hasFollows != 0 {
 		dst = binary.AppendUvarint(dst, o.Seq-*o.Follows)
-	}
-	if flags&hasBootAge != 0 {
-		dst = binary.AppendUvarint(dst, *o.BootAge)
 	}
 	return dst
 }
@@ -209,9 +205,6 @@ func (c *cursor) observation(o *Observation) {
 	}
 	if flags&hasFollows != 0 {
 		o.Follows = new(o.Seq - c.uvarint())
-	}
-	if flags&hasBootAge != 0 {
-		o.BootAge = new(c.uvarint())
 	}
 }
 

@@ -74,7 +74,7 @@ func ReadMessage(raw []byte) (o Observation, key string, err error) {
 	if err = m.read(bytes.TrimPrefix(raw, byteOrderMark), &m, &o); err == nil && m.Seq != nil {
 		err = bad("seq", "must be left out, because the device numbers its reports; use key to mark a report")
 	}
-	if err == nil && (m.Follows != nil || m.BootAge != nil) {
+	if err == nil && m.Follows != nil {
 		err = bad("follows", "must be left out, because the device numbers its reports")
 	}
 	return o, m.Key, cmp.Or(err, checkText("key", m.Key, MaxName), o.Check())

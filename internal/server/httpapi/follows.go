@@ -3,8 +3,6 @@ package httpapi
 import (
 	"context"
 
-	"example.org/entente/internal/format/intake"
-	"example.org/entente/internal/model/timeline"
 	"example.org/entente/internal/model/verdict"
 	"example.org/entente/internal/service/clones"
 	"example.org/entente/internal/service/ingest"
@@ -13,28 +11,18 @@ import (
 // A follower is a row that says which number it follows on its fact.
 type follower struct {
 	*ingest.Row
-	follows uint64
-	began   timeline.Instant
-}
-
-// followerOf allows for a steady clock that runs 2% fast.
-func followerOf(row *ingest.Row, o *intake.Observation, st *stamper) follower {
-	f := follower{Row: row, follows: *o.Follows}
-	if o.BootAge != nil {
-		f.began.EraKey = timeline.EraKey{Network: row.Teller.Network, Era: st.arrival.Era}
-		f.began.MS = st.arrival.Latest - 980*int64(min(*o.BootAge, longestLife))
-	}
-	return f
+	follows   uint64
+	unchecked error
 }
 
 // putOffClones leaves unsaved the reports that would end one which their sender does not know of.
-// A warning that cannot be checked is saved, since it ends no warning.
 func (d *draft) putOffClones(ctx context.Context) {
-	var rows []*ingest.Row
+	var checked []*follower
 	var reports []clones.Report
-	for _, f := range d.followers {
+	for i := range d.followers {
+		f := &d.followers[i]
 		if lineage, _ := verdict.LineageOf(&f.Record); f.Err == nil && lineage == verdict.FirstHand {
-			rows, reports = append(rows, f.Row), append(reports, clones.Report{Record: &f.Record, Follows: f.follows, Began: f.began})
+			checked, reports = append(checked, f), append(reports, clones.Report{Record: &f.Record, Follows: f.follows})
 		}
 	}
 	if reports == nil {
@@ -42,10 +30,22 @@ func (d *draft) putOffClones(ctx context.Context) {
 	}
 	d.clones.Check(ctx, reports)
 	for i, r := range reports {
-		if r.Refusal != "" {
-			rows[i].Err = rejection{why: r.Refusal, retry: true}
-		} else if r.Unchecked != nil && !d.Store.Policy().Rule(r.Thing, r.Attribute).Sense(r.Value).Warns() {
-			rows[i].Err = r.Unchecked
+		switch f := checked[i]; {
+		case r.Refusal != "":
+			f.Err = rejection{why: r.Refusal, retry: true}
+		case r.Urgent:
+			f.unchecked = r.Unchecked
+		default:
+			f.Err = r.Unchecked
+		}
+	}
+}
+
+// askAgain has the sender of a warning that was saved unchecked keep it, until a look has shown that no clone's report ends it.
+func (d *draft) askAgain() {
+	for _, f := range d.followers {
+		if f.Err == nil {
+			d.putOff(f.Row, f.unchecked)
 		}
 	}
 }

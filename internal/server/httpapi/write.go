@@ -126,6 +126,7 @@ func (s *Server) save(ctx context.Context, source trust.Claims, stamper *stamper
 		s.meters.stamped(first.Stamp)
 		s.ingest.Write(ctx, d.rows)
 	}
+	d.askAgain()
 	d.warnOfUnlisted(ctx)
 	return d.results()
 }

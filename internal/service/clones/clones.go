@@ -1,12 +1,12 @@
-// Package clones keeps two devices that share a boot from ending each other's reports.
+// Package clones keeps two machines that share a device's folder from ending each other's reports.
 //
-// The clone of a running machine has its original's boot and numbering, so the higher number would replace a report that
-// its sender never knew of. A report may therefore say which number it follows on its fact. If its boot has a higher one
-// there that the batch lacks, it is not saved, and its sender takes another name as a witness.
-// The boots of one device are related by their names, so one that has run beside the sender's own shows a clone too.
+// A clone has its original's name and numbering, so its report would replace one that it never knew of. A report may
+// therefore say which number it follows on its fact. If its device has a higher one there that the batch lacks, it is not
+// saved, and its sender takes another name as a witness. The boots of one device are related by their names. A restored disk
+// has forgotten reports too, so one of another boot is passed over, unless either is a warning or a restriction.
 //
-// Two such reports may be on their way at once. So the look goes to a majority of the fact's replicas, and each remembers
-// for a while what it has let through. Two majorities overlap, and the later look sees the earlier.
+// Two such reports may be on their way at once. So the look goes to a majority of the fact's replicas, and each writes down
+// what it has let through, until it has seen it saved. Two majorities overlap, and the later look sees the earlier.
 package clones
 
 import (
@@ -14,6 +14,7 @@ import (
 	"context"
 	"fmt"
 	"hash/fnv"
+	"iter"
 	"maps"
 	"net/http"
 	"slices"
@@ -23,7 +24,7 @@ import (
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/format/intake"
 	"example.org/entente/internal/model/record"
-	"example.org/entente/internal/model/timeline"
+	"example.org/entente/internal/model/treaty"
 	"example.org/entente/internal/model/verdict"
 	"example.org/entente/internal/store"
 )
@@ -32,10 +33,10 @@ import (
 type Report struct {
 	*record.Record
 	Follows uint64
-	Began   timeline.Instant // the latest that its boot can have begun, if that is still running
 
 	Refusal   string // for its sender, if it must not be saved
-	Unchecked error  // why no majority could look
+	Unchecked error  // why no majority could look; its sender must ask again
+	Urgent    bool   // it is to be saved all the same
 }
 
 // A Guard checks reports through one store.
@@ -45,7 +46,7 @@ type Guard struct {
 }
 
 // New returns a store's guard. Every store of the network must have had its own guard's Register called.
-func New(s *store.Store) *Guard { return &Guard{store: s} }
+func New(s *store.Store) *Guard { return &Guard{store: s, pending: pending{disk: s.Disk}} }
 
 // Register adds the guard's queries to a store's home calls.
 func (g *Guard) Register(home *http.ServeMux) {
@@ -53,10 +54,10 @@ func (g *Guard) Register(home *http.ServeMux) {
 	g.held().Register(g.store, home)
 }
 
-// A stream is one witness's reports on one fact, in one life of its device.
+// A stream is one witness's reports on one fact, in all the boots of its device.
 type stream struct {
-	Key                   answer.Key
-	Source, Life, Witness string
+	Key                     answer.Key
+	Source, Device, Witness string
 }
 
 // lifeOf leaves out what follows an @, by which a device keeps its dated reports apart.
@@ -66,8 +67,8 @@ func lifeOf(boot string) string {
 }
 
 // deviceOf leaves out what follows a full stop, by which the boots of one device differ.
-func deviceOf(life string) string {
-	device, _, _ := strings.Cut(life, ".")
+func deviceOf(boot string) string {
+	device, _, _ := strings.Cut(lifeOf(boot), ".")
 	return device
 }
 
@@ -75,14 +76,17 @@ func deviceOf(life string) string {
 type mark struct {
 	_           struct{} `cbor:",toarray"`
 	Seq, Digest uint64
+	Life        string
+	Cautions    bool // it is a warning or a restriction
 }
 
 func bySeq(a, b mark) int { return cmp.Compare(a.Seq, b.Seq) }
 
-func markOf(c *verdict.Claim) mark {
+func markOf(c *verdict.Claim, rule *treaty.Rule) mark {
 	digest := fnv.New64a()
 	fmt.Fprintf(digest, "%q %d %d %q %d %d", c.Teller.Boot, c.Reading, c.Value.Kind, c.Value.Text, c.Value.Mant, c.Value.Exp)
-	return mark{Seq: c.Seq, Digest: digest.Sum64()}
+	read := rule.Read(c.Value)
+	return mark{Seq: c.Seq, Digest: digest.Sum64(), Life: lifeOf(c.Teller.Boot), Cautions: read.Sense.Warns() || rule.Restricts(&read)}
 }
 
 // A run is the reports that a batch has of one stream.
@@ -91,14 +95,22 @@ type run struct {
 	Boot, Authority, Level string
 	Index                  int // among the batch's
 	Follows                uint64
-	Began                  timeline.Instant
 	Marks                  []mark // in order
+}
+
+// last returns the mark of the run's last report, which cautions if any does.
+func (r *run) last() mark {
+	m := r.Marks[len(r.Marks)-1]
+	m.Cautions = slices.ContainsFunc(r.Marks, func(m mark) bool { return m.Cautions })
+	return m
 }
 
 // refusal returns why the run cannot be saved beside a report of its stream, or "".
 func (r *run) refusal(other mark) string {
 	switch i, numbered := slices.BinarySearchFunc(r.Marks, other, bySeq); {
-	case other.Seq <= r.Follows || numbered && r.Marks[i] == other:
+	case other.Seq <= r.Follows || numbered && r.Marks[i].Digest == other.Digest:
+		return ""
+	case other.Life != lifeOf(r.Boot) && !other.Cautions && !r.last().Cautions:
 		return ""
 	case numbered:
 		return intake.Cloned
@@ -117,17 +129,18 @@ type findings map[record.Partition]map[int]string
 // Check looks at one source's first-hand reports.
 func (g *Guard) Check(ctx context.Context, reports []Report) {
 	asked, byStream, members := runs{}, map[stream]*run{}, [][]*Report{}
+	policy := g.store.Policy()
 	for i := range reports {
 		report := &reports[i]
 		t := report.Teller
-		of := stream{answer.Key{Thing: report.Thing, Attribute: report.Attribute}, t.Source, lifeOf(t.Boot), t.WitnessName}
+		of := stream{answer.Key{Thing: report.Thing, Attribute: report.Attribute}, t.Source, deviceOf(t.Boot), t.WitnessName}
 		r := byStream[of]
 		if r == nil {
-			r = &run{Stream: of, Boot: t.JoinedBoot, Authority: t.Authority, Level: t.Level, Index: len(members), Follows: report.Follows, Began: report.Began}
+			r = &run{Stream: of, Boot: t.JoinedBoot, Authority: t.Authority, Level: t.Level, Index: len(members), Follows: report.Follows}
 			p := record.PartitionOf(report.Thing)
 			byStream[of], asked[p], members = r, append(asked[p], r), append(members, nil)
 		}
-		r.Follows, r.Marks = min(r.Follows, report.Follows), append(r.Marks, markOf(new(verdict.ClaimOf(report.Record))))
+		r.Follows, r.Marks = min(r.Follows, report.Follows), append(r.Marks, markOf(new(verdict.ClaimOf(report.Record)), policy.Rule(report.Thing, report.Attribute)))
 		members[r.Index] = append(members[r.Index], report)
 	}
 	for _, r := range byStream {
@@ -155,50 +168,94 @@ func (g *Guard) Check(ctx context.Context, reports []Report) {
 		}
 	}
 	g.spareRetries(ctx, refused)
+	if err != nil {
+		g.passWarnings(ctx, reports, policy)
+	}
+}
+
+// passWarnings lets through the warnings that could not be checked. Each first gets a note, since a clone's report may end it.
+func (g *Guard) passWarnings(ctx context.Context, reports []Report, policy *verdict.Policy) {
+	var warnings []*Report
+	var notes []record.Record
+	for i := range reports {
+		if r := &reports[i]; r.Unchecked != nil && r.Refusal == "" && policy.Rule(r.Thing, r.Attribute).Sense(r.Value).Warns() {
+			warnings, notes = append(warnings, r), append(notes, noteOf(new(g.store.Board.State().SaltKey().Salted(*r.Record))))
+		}
+	}
+	errs := g.store.Save(ctx, notes)
+	for i, r := range warnings {
+		r.Urgent = errs == nil || errs[i] == nil
+	}
+}
+
+// noteOf returns the private record which says that a report was let through unchecked.
+func noteOf(r *record.Record) record.Record {
+	return record.Record{
+		Thing: store.Beside(r.Thing, fmt.Sprintf("%sunchecked/%s/", store.PrivatePrefix, r.ID())), Attribute: "passed", Value: record.TextValue("yes"),
+		Teller: r.Teller, ObservedAt: record.NoReading, HomeOnly: true,
+	}
 }
 
 func (g *Guard) look() store.Query[runs, findings] {
 	return store.Query[runs, findings]{Name: "clones/look", Run: func(_ context.Context, shards []store.Shard, asked runs) (findings, error) {
-		found := findings{}
+		found, policy := findings{}, g.store.Policy()
+		var passed []*run
+		refuse := func(r *run, why string) { found[record.PartitionOf(r.Stream.Key.Thing)][r.Index] = why }
 		for _, shard := range shards {
 			found[shard.Partition] = map[int]string{}
 			for _, r := range asked[shard.Partition] {
-				why := g.savedBeside(shard, r)
-				if why == "" {
-					why = g.pending.admit(r)
-				}
-				if why != "" {
-					found[shard.Partition][r.Index] = why
+				if why := g.savedBeside(shard, r, policy); why != "" {
+					refuse(r, why)
+				} else {
+					passed = append(passed, r)
 				}
 			}
 		}
-		return found, nil
+		return found, g.pending.admit(passed, refuse, g.isSaved)
 	}}
 }
 
-// savedBeside returns the refusal that a saved report gives a run, or "".
-func (g *Guard) savedBeside(shard store.Shard, r *run) string {
+// saved yields the reports of a run's stream that a shard holds, but for the superseded.
+func (g *Guard) saved(shard store.Shard, r *run) iter.Seq[*verdict.Claim] {
 	teller := record.Intern(g.store.Identity.Network, r.Stream.Source, r.Boot, r.Authority, r.Level)
-	for c := range shard.Picture.Witnessed(r.Stream.Key, teller) {
-		// A device ends a word of an earlier boot with such a withdrawal, under the very next number.
-		tidies := c.Value.Kind == record.Withdrawn && c.Reading == record.NoReading
-		life := lifeOf(c.Teller.Boot)
-		switch {
-		case c.Lineage != verdict.FirstHand || tidies || deviceOf(life) != deviceOf(r.Stream.Life):
-		case life != r.Stream.Life && !r.Began.IsZero(): // a restored disk has forgotten boots too, but they ended before it began
-			made := timeline.EraKey{Network: r.Began.Network, Era: c.Stamp.Era}
-			at, related := g.store.Keeper.Order().Floor(made, int64(c.Stamp.Earliest)*record.Tick.Milliseconds(), r.Began.EraKey)
-			if c.Stamp.Bounded() && related && at > r.Began.MS {
-				return intake.Cloned
+	return func(yield func(*verdict.Claim) bool) {
+		for c := range shard.Picture.Witnessed(r.Stream.Key, teller) {
+			// A device ends a word of an earlier boot with such a withdrawal, under the very next number.
+			tidies := c.Value.Kind == record.Withdrawn && c.Reading == record.NoReading
+			if c.Lineage == verdict.FirstHand && !tidies && deviceOf(c.Teller.Boot) == r.Stream.Device && !yield(c) {
+				return
 			}
-		case c.Seq > r.Follows && r.refusal(markOf(c)) != "":
-			return r.refusal(markOf(c))
 		}
 	}
-	return ""
+}
+
+// savedBeside returns the refusal that a saved report gives a run, or "".
+func (g *Guard) savedBeside(shard store.Shard, r *run, policy *verdict.Policy) (why string) {
+	for c := range g.saved(shard, r) {
+		if c.Seq > r.Follows && why == "" {
+			why = r.refusal(markOf(c, policy.Rule(r.Stream.Key.Thing, r.Stream.Key.Attribute)))
+		}
+	}
+	return why
+}
+
+// isSaved reports whether this store has no more need to remember a run: it holds its last report or a later one, or not its partition.
+func (g *Guard) isSaved(r *run) bool {
+	p := record.PartitionOf(r.Stream.Key.Thing)
+	shard, ready := store.HeldShard(g.store, p)
+	if !ready {
+		return !slices.Contains(g.store.Board.State().Map(g.store.Identity.Network).Replicas(p), g.store.Identity.Node)
+	}
+	for c := range g.saved(shard, r) {
+		if c.Seq >= r.last().Seq {
+			return true
+		}
+	}
+	return false
 }
 
 // spareRetries lets through the refused reports that are saved already. Under another witness's name they would count twice.
+// One that was saved unchecked may have been ended by the very report that refuses it, and must be said again.
 func (g *Guard) spareRetries(ctx context.Context, refused []*Report) {
 	byPartition := map[record.Partition][]*Report{}
 	for _, report := range refused {
@@ -226,7 +283,7 @@ func (g *Guard) spareRetries(ctx context.Context, refused []*Report) {
 	}
 }
 
-// held returns the ids of those of one partition's rows that are saved.
+// held returns the ids of those of one partition's rows that are saved, and were checked. They come in pairs, each as sent and as kept.
 func (g *Guard) held() store.Query[writes.Packed, []record.ID] {
 	return store.Query[writes.Packed, []record.ID]{Name: "clones/held", Run: func(_ context.Context, shards []store.Shard, packed writes.Packed) ([]record.ID, error) {
 		rows, err := packed.Unpack(g.store.Identity.Network)
@@ -238,6 +295,17 @@ func (g *Guard) held() store.Query[writes.Packed, []record.ID] {
 			records[i] = row.Record
 		}
 		stamps, err := shards[0].Stamps(records)
-		return slices.Collect(maps.Keys(stamps)), err
+		var ids []record.ID
+		for pair := range slices.Chunk(records, 2) {
+			for i := 0; i < len(pair) && err == nil; i++ {
+				if _, saved := stamps[pair[i].ID()]; saved {
+					var notes []record.Record
+					if notes, err = shards[0].History(noteOf(&pair[0]).Thing); len(notes) == 0 {
+						ids = append(ids, pair[i].ID())
+					}
+				}
+			}
+		}
+		return ids, err
 	}}
 }

@@ -2,32 +2,29 @@ package fieldagent
 
 import (
 	"regexp"
-	"strings"
-	"time"
 
 	"example.org/entente/client"
 	"example.org/entente/internal/format/intake"
 )
 
 // The clone of a running machine has the same boot, files and hardware, so only the network can tell that there are two.
-// Each report says which number it follows on its fact, and a store leaves it unsaved if its boot has made another since.
+// Each report says which number it follows on its fact, and a store leaves it unsaved if its device has made another since.
 
 // follows returns the highest number that this folder may have had saved on an entry's fact, or nil if the entry replaces nothing.
 func (t *txn) follows(e *client.Entry) *uint64 {
 	if !isWord(e) {
 		return nil
 	}
-	return new(max(t.Forgotten, through(t.wordsOn(factOf(&e.Observation)))))
+	return new(max(t.Forgotten, through(t.wordsOn(factOf(&e.Observation))), through(t.wordsOn(refusedOn(e)))))
 }
 
-// bootAge returns how long an entry's boot has at least run, or nil if it has ended.
-func (t *txn) bootAge(e *client.Entry) *uint64 {
-	if life, _, _ := strings.Cut(e.Boot, "@"); life != t.State.Boot || !isWord(e) {
-		return nil
-	} else if t.Began == nil { // an earlier release began it
-		return new(uint64(0))
+// refusedOn is the key, in wordsTable, of the highest number that a store has refused on a fact. It may remember having let it through.
+func refusedOn(e *client.Entry) []byte { return append(factOf(&e.Observation), 'r') }
+
+func (t *txn) noteRefused(e *client.Entry) {
+	if isWord(e) {
+		t.remember(wordsTable, refusedOn(e), t.marshal([]word{{Through: max(e.Seq, through(t.wordsOn(refusedOn(e))))}}))
 	}
-	return new(uint64(max(t.Clock.Uptime.Elapsed-*t.Began, 0) / time.Second))
 }
 
 func through(words []word) (seq uint64) {
@@ -74,7 +71,7 @@ func (t *txn) renameIfCloned(unsaved []settlement) {
 		}
 		if outer == t.Witness {
 			t.takeNewWitness()
-			t.notify("another machine reports with this folder's boot and numbers, or this one was put back as it ran, so it now reports as the witness %q; enrol each device under a name of its own", t.Witness)
+			t.notify("another machine reports with this folder's name and numbers, or this one was put back, so it now reports as the witness %q; enrol each device under a name of its own", t.Witness)
 		}
 		e.Witness = witnessName(t.Witness, inner)
 		t.put(outboxTable, number(s.place), encodeEntry(&e))

@@ -1,6 +1,7 @@
 package fieldagent
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -9,7 +10,7 @@ import (
 	"time"
 
 	"example.org/entente/client"
-	"example.org/entente/internal/testkit/knownissue"
+	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/testkit/lab/labtest"
 )
 
@@ -17,18 +18,20 @@ import (
 type twin struct {
 	*device
 	resume func()
+	life   string
 	last   map[string]string // by thing
 }
 
 func (w *twin) do(act func()) {
 	w.resume()
+	w.boot = cmp.Or(w.life, "first")
 	act()
-	w.resume = w.image()
+	w.resume, w.life = w.image(), w.boot
 }
 
 func TestNoCloneOfARunningMachineEndsTheOthersClosure(t *testing.T) {
 	l := labtest.Start(t, 3, 1, "norvale")
-	for seed := range uint64(12) {
+	for seed := range uint64(20) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		d := enrolDevice(t, l, fmt.Sprint("crew-", seed))
 		thing := func() string { return fmt.Sprint("bridge/", seed, "-", random.IntN(3)) }
@@ -47,10 +50,15 @@ func TestNoCloneOfARunningMachineEndsTheOthersClosure(t *testing.T) {
 				d.send()
 			}
 		}
-		twins := []*twin{{d, d.image(), map[string]string{}}, {d, d.image(), map[string]string{}}}
-		for range 10 {
+		twins := []*twin{{d, d.image(), "", map[string]string{}}, {d, d.image(), "", map[string]string{}}}
+		for step := range 10 {
 			w := twins[random.IntN(2)]
 			w.do(func() {
+				if seed >= 12 && random.IntN(3) == 0 { // what follows is provably later than all before it
+					d.boot = fmt.Sprint("boot ", step)
+					d.pass(l, time.Minute)
+					must(t, d.open().Refresh(t.Context()))
+				}
 				on, said := thing(), value()
 				say(on, said)
 				if w.last[on] = said; random.IntN(2) == 0 {
@@ -94,7 +102,7 @@ func TestNoCloneOfARunningMachineEndsTheOthersClosure(t *testing.T) {
 			both.Go(func() {
 				defer c.Close()
 				o := client.Observation{Seq: uint64(i + 1), Thing: fmt.Sprint("road/", n), Attribute: "status", Value: client.Text(value), Follows: new(uint64(0))}
-				receipt, err := c.Report(t.Context(), &client.Batch{Header: client.Header{Boot: "b"}, Observations: []client.Observation{o}})
+				receipt, err := c.Report(t.Context(), &client.Batch{Header: client.Header{Boot: fmt.Sprint("b.", i*(n%2))}, Observations: []client.Observation{o}})
 				saved[i] = err == nil && receipt.Results[0].Saved()
 			})
 		}
@@ -131,18 +139,27 @@ func TestACloneWhoseOriginalHasRebooted(t *testing.T) {
 	}
 }
 
-// The stores hold the same bytes as for one device whose disk was restored, which must be able to end its closure.
+// A restored disk sends the same bytes. It too ends no closure that it has forgotten.
 func TestACloneThatHasRebooted(t *testing.T) {
 	l := labtest.Start(t, 1, 1, "norvale")
-	d := enrolDevice(t, l, "crew")
-	restore := d.image()
-	d.say("bridge/1", "closed").send()
-	restore()
-	d.boot = "second"
-	d.pass(l, time.Minute)
-	must(t, d.open().Refresh(t.Context()))
-	d.say("bridge/1", "open").send()
-	fact, err := l.Operator("norvale").Fact(t.Context(), "bridge/1", "status")
-	must(t, err)
-	knownissue.Limit(t, "rebooted-clone-shares-a-witness", fact.Value.Text == "open", "the bridge is %s %s", fact.Status, fact.Value.Text)
+	for i, first := range []Message{{}, {Observation: client.Observation{Thing: "bridge/1", Attribute: "status", Value: client.Text("closed")}},
+		{Observation: client.Observation{Thing: "road/1", Attribute: "status", Value: client.Text("open"), Ruling: &client.Ruling{Weighed: []record.ID{{1}}}}},
+	} {
+		d, thing := enrolDevice(t, l, fmt.Sprint("crew-", i)), fmt.Sprint("bridge/", i)
+		restore := d.image()
+		d.say(thing, "closed").send()
+		restore()
+		d.boot = "second"
+		d.pass(l, time.Minute)
+		must(t, d.open().Refresh(t.Context()))
+		if first.Thing != "" { // it first agrees, or has a report on another fact refused
+			_, err := d.open().Accept(first)
+			must(t, err)
+			_ = d.open().Send(t.Context())
+		}
+		d.say(thing, "open").send()
+		if fact, err := l.Operator("norvale").Fact(t.Context(), thing, "status"); err != nil || fact.Value.Text != "closed" {
+			t.Errorf("%s is %s %s, %v", thing, fact.Status, fact.Value.Text, err)
+		}
+	}
 }

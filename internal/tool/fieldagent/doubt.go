@@ -4,9 +4,8 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
+	"strings"
 	"time"
-
-	"example.org/entente/client"
 )
 
 // Some messages may be news, or may be old ones that a broker, bridge or sensor sends again. The agent
@@ -16,10 +15,18 @@ import (
 // doubtSuffix ends the names of such boots.
 const doubtSuffix = "?"
 
+// datelessBoot returns the boot of the reports whose dates were lost, which is related to the present one.
+func (t *txn) datelessBoot() string {
+	if strings.Contains(t.State.Boot, ".") {
+		return t.State.Boot + doubtSuffix
+	}
+	return t.State.Boot + "." + doubtSuffix
+}
+
 // doubtBoot returns the boot for a topic's message that is in doubt. Those of different topics may share one, and so a batch.
 func (t *txn) doubtBoot(topic string) string {
 	if t.doubtful == nil || t.doubtful[topic] {
-		t.doubtful, t.aside = map[string]bool{}, client.NewBoot()+doubtSuffix
+		t.doubtful, t.aside = map[string]bool{}, bootAfter(t.State.Boot)+doubtSuffix
 	}
 	t.doubtful[topic] = true
 	return t.aside
@@ -77,7 +84,7 @@ func (l *listener) sendSuspects() {
 			t.fail(json.Unmarshal(text, &m.Observation))
 			suspects = append(suspects, m)
 		}
-		boot := client.NewBoot() + doubtSuffix
+		boot := bootAfter(t.State.Boot) + doubtSuffix
 		for _, m := range suspects {
 			if err := t.enter(m, timing{came: t.Clock.Uptime.Elapsed}, boot); err != nil {
 				t.refuse(Refusal{Reason: err.Error(), Topic: m.Witness, Report: string(t.marshal(m.Observation))})

@@ -32,7 +32,7 @@ func (t *txn) settleIn(o *outbox) {
 	// The clock may have stood still, so the token is older than it seems.
 	t.Origin, t.OldToken, t.DatesApart, t.changed = now, t.State.Token.Text, true, true
 	t.State.Steady, t.State.OneClock = true, true
-	t.beginBoot(t.State.Boot)
+	t.State.Boot = bootAfter(t.State.Boot)
 	if t.Session == "" {
 		t.Session = t.State.Boot
 	}
@@ -57,16 +57,16 @@ func (t *txn) becomeCopy() {
 	}
 }
 
-// beginBoot names one that is related to an earlier one, unless that is "". A store can then tell if two of them run at once.
-func (t *txn) beginBoot(earlier string) {
-	t.State.Boot, t.Began = client.NewBoot(), new(t.Clock.Uptime.Elapsed)
+// bootAfter names a boot that is related to an earlier one, unless that is "". A store can then tell that they are one device's.
+func bootAfter(earlier string) string {
 	if device, _, _ := strings.Cut(earlier, "."); device != "" {
-		t.State.Boot = device + "." + t.State.Boot[:8]
+		return device + "." + client.NewBoot()[:8]
 	}
+	return client.NewBoot()
 }
 
 func (t *txn) takeNewWitness() {
-	t.beginBoot("")
+	t.State.Boot = client.NewBoot()
 	t.Witness, t.Pool = "copy-"+strings.ToLower(t.State.Boot[:6]), word{}
 }
 

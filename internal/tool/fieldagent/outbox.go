@@ -43,8 +43,6 @@ type memory struct {
 	// Pool stands for the reports of a folder of format 1 that listened to a broker. If it is not Pooled, it is only a boot that may be theirs.
 	Pool word `json:"pool,omitzero"`
 
-	// Began is the uptime at which the present boot was named.
-	Began *time.Duration `json:"began,omitzero"`
 	// Forgotten is the highest number that may be saved on a fact whose words do not say so. It means nothing until Numbered.
 	Forgotten uint64 `json:"forgotten,omitzero"`
 	Numbered  bool   `json:"numbered,omitzero"`

@@ -72,7 +72,7 @@ func (q *queue) Page(after uint64, limit int) (p client.Stretch, err error) {
 			}
 			if place := binary.BigEndian.Uint64(key); !sent[place] {
 				e := t.entry(value)
-				e.Follows, e.BootAge = t.follows(&e), t.bootAge(&e)
+				e.Follows = t.follows(&e)
 				p.Entries, p.Places, size = append(p.Entries, e), append(p.Places, place), size+len(value)
 				q.page = append(q.page, settlement{place: place, sum: crc32.ChecksumIEEE(value)})
 			}
@@ -135,7 +135,8 @@ func (t *txn) settle(all []settlement) {
 		if t.Waiting--; s.result.Saved() {
 			t.stand(s.place, &e, &s.result)
 		} else {
-			refused[e.Seq], t.Forgotten = true, max(t.Forgotten, e.Seq) // a store may remember that it let it through
+			refused[e.Seq] = true
+			t.noteRefused(&e)
 			t.refuse(Refusal{Seq: e.Seq, Reason: s.result.Error, Report: string(t.marshal(e.Observation))})
 		}
 		for _, warning := range s.result.Warnings {

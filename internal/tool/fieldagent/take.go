@@ -178,7 +178,7 @@ func (l *listener) takeOne(t *txn, a arrival) error {
 			problems = errOvertaken // or each reconnection of a bridge would contest the fact
 		case m.dateLost && boot == "":
 			// Such reports are in order among themselves, but not with those that have dates.
-			problems = cmp.Or(problems, t.enter(m, timing{came: a.came}, t.State.Boot+doubtSuffix))
+			problems = cmp.Or(problems, t.enter(m, timing{came: a.came}, t.datelessBoot()))
 			if !l.toldOfDate {
 				l.toldOfDate = true
 				t.warn("a message on %.100q has no time that its mapping can read, so it was sent as of any age: %.200s", p.Topic, p.Payload)

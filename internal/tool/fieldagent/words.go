@@ -23,7 +23,7 @@ type word struct {
 	Place    uint64        `json:"place"` // that it had in the outbox
 	Boot     string        `json:"boot"`
 	Seq      uint64        `json:"seq"`               // the boot's highest
-	Through  uint64        `json:"through,omitzero"`  // in the last word: the highest of any boot that is not in doubt
+	Through  uint64        `json:"through,omitzero"`  // in the last word: the highest of any boot
 	Value    string        `json:"value,omitzero"`    // a digest; none if it is a withdrawal
 	Date     time.Time     `json:"date,omitzero"`     // if its producer gave one
 	Accuracy time.Duration `json:"accuracy,omitzero"` // the most that Date may be ahead
@@ -200,10 +200,7 @@ func (t *txn) stand(place uint64, e *client.Entry, r *client.Result) {
 	next.Clear, next.Limit = t.isClear(&e.Observation), t.isLimit(&e.Observation)
 	next.Unread = t.terms == nil
 	words := t.wordsOn(fact)
-	highest := through(words)
-	if !next.inDoubt() {
-		highest = max(highest, e.Seq)
-	}
+	highest := max(through(words), e.Seq)
 	for _, x := range words {
 		switch {
 		case x.Pooled || x.Place > next.Place:
