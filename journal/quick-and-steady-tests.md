@@ -93,3 +93,17 @@ The simulation's watchdog went by the wall clock. Under a load of 270 it ended a
 Two mutations had been missing from CI's list; a mutation now names its own scenario, and CI runs all.
 
 **Where the full run's time goes.** On a cold cache it took 1,005 s on 32 cores, which misses the aim of 15 minutes. The tests took 12,200 core-seconds: `store` 5,000, `fileimport` 1,900, `sim` 1,000 and `verdict` 700. The 100 seeds took 1,800 more. The tests begin only after 460 s, because they must not overlap the drills.
+
+## A second run that failed by chance
+
+The next CI run failed three other tests, on a commit that had passed an hour before. Each had a cause of its own, and one was in the product.
+
+**A store took 60.1 s to start.** Its files showed that it did nothing for a minute, ignored a `SIGTERM` at 59.7 s, and then started in the usual half second. My first guess was huge pages, since the kernel compacts memory to find them. But a minute is exactly how long the Go runtime's monitor thread sleeps while the world is being stopped.
+By `reentersyscall` in Go 1.26.8, a goroutine looks for a pending stop, and only then marks itself as in a system call. If a stop begins between the two, it waits for that goroutine, no signal is sent to it, and the monitor that would take its processor is asleep until the next timer. A lab's node started a blocking read of its standard input on the line before it set `GOMAXPROCS`, which stops the world, and it had no timer yet.
+A small program did not hang in 24,000 starts. With that gap in the runtime widened to 100 microseconds it hung in 4 of 1,200, and in none once the pipe went through the poller. So the cause is inferred, and the remedy is shown against it. A node in service reads no standard input.
+
+**"No majority confirms the time", in one run of three.** This was the product's, and came with [readings that cover all healthy clocks](covering-healthy-clocks.md). A store holds its callers back for a second while rounds are wide. On stores that were joined by 20 kB/s, rounds were wide and narrow by turns, every narrow one began that second anew, and a caller that missed the narrow ones was refused after two. I first blamed restarts, and then bulk calls that crowd the link; a log of each round showed that all had a majority. Each caller now counts its own second.
+
+**The fault drill failed in 2 runs of 32.** One run had facts that disagreed with the queue, and the other had inputs that the model lacked. In the first, lost time was stated while the check was reading, so the two sides of the comparison had different policy versions. The second fits a late crossing, which I could not confirm afterwards. The check already ran again when the order of eras had changed, but only among hubs. It now does so always, and the queue is compared with facts of its own policy version. What the failed CI run had met is unknown, since its log was cut; the test now prints its problems first.
+
+**Less contention.** Two hundred threads at nice 10 still take half of 32 cores from the tests that keep real deadlines, so the simulated ones now run at 19, which the watchdog can bear since it goes by processor time. A busy cluster takes about two cores, so there is a turn for every two. `SCHED_IDLE` was written and dropped, since under it a starved story could look stuck.
