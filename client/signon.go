@@ -45,3 +45,12 @@ func (c *Client) Audit(ctx context.Context, yield func(AuditEntry), options ...R
 	})
 	return err
 }
+
+// KeepClientSecret gives the stores the secret by which the provider knows the network, and returns its name for the signed table.
+func (c *Client) KeepClientSecret(ctx context.Context, secret string) (name string, _ error) {
+	kept, err := post[apitypes.SecretName](ctx, c, "/v1/sign-on/secret", apitypes.ClientSecret{Secret: secret})
+	if err != nil {
+		return "", err
+	}
+	return kept.Name, nil
+}

@@ -47,6 +47,17 @@ func (c *signOnSetCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if table.ClientSecret != "" {
+		if c.Offline {
+			return errors.New("client_secret: only the stores keep it, so they must be running; leave out --offline")
+		}
+		if err := c.read(ctx, func(s *admin.Session) (err error) {
+			table.SecretName, err = s.KeepClientSecret(ctx, table.ClientSecret)
+			return err
+		}); err != nil {
+			return err
+		}
+	}
 	return c.change(ctx, func(n *admin.Network) (string, error) {
 		for _, g := range table.Groups {
 			if err := checkGroup(n.State, g); err != nil {

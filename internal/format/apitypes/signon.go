@@ -27,6 +27,16 @@ type SignInEnd struct {
 	Use      string `json:"use,omitempty" enum:"read,report" doc:"Pass over the person's groups that may not do this."`
 }
 
+// A ClientSecret is the one by which the provider knows the network. No route gives it back.
+type ClientSecret struct {
+	Secret string `json:"secret" minLength:"1" maxLength:"1000"`
+}
+
+// A SecretName stands for a ClientSecret in the signed table.
+type SecretName struct {
+	Name string `json:"name"`
+}
+
 // An AuditEntry is one line of a store's audit log.
 type AuditEntry struct {
 	Time     time.Time         `json:"time" doc:"By the store's wall clock."`

@@ -18,7 +18,8 @@ import (
 type Table struct {
 	Issuer       string   `json:"issuer"`
 	ClientID     string   `json:"client_id"`
-	ClientSecret string   `json:"client_secret,omitempty"`
+	ClientSecret string   `json:"-"` // gateways hold documents too, so only the stores keep it, under SecretName
+	SecretName   string   `json:"client_secret_name,omitempty"`
 	CA           string   `json:"ca,omitempty"` // in PEM, if the system does not trust the provider's
 	Scopes       []string `json:"scopes"`
 	NameClaim    string   `json:"name_claim"`

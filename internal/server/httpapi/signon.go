@@ -30,6 +30,23 @@ func (s *Server) routeSignOn() {
 	route(s, "GET /v1/sign-on", Anyone.Reading(OwnView), "Say whether people can sign in through a provider", h.signOn)
 	route(s, "POST /v1/sign-on/start", Anyone.Reading(OwnView), "Get the address at which a person signs in", h.startSignIn)
 	route(s, "POST /v1/sign-on/finish", Anyone, "Trade the provider's code for a shift's token", h.finishSignIn)
+	route(s, "POST /v1/sign-on/secret", Operators, "Give the stores the client's secret, for a table to name", h.keepSecret)
+}
+
+func (s signOnRoutes) keepSecret(ctx context.Context, in *body[apitypes.ClientSecret]) (out apitypes.SecretName, err error) {
+	out.Name, err = s.roster.KeepSecret(ctx, in.Body.Secret)
+	return out, err
+}
+
+func (s signOnRoutes) secretOf(ctx context.Context, t *signon.Table) (string, error) {
+	if t.SecretName == "" {
+		return "", nil
+	}
+	secret, err := s.roster.Secret(ctx, t.SecretName)
+	if err == nil && secret == "" {
+		err = problem(http.StatusBadGateway, "the stores lack the client's secret, as after a restore; an operator must run 'entente sign-on set' again")
+	}
+	return secret, err
 }
 
 func (s signOnRoutes) signOn(context.Context, *struct{}) (out apitypes.SignOn, _ error) {
@@ -91,7 +108,11 @@ func (s signOnRoutes) finishSignIn(ctx context.Context, in *stranger[apitypes.Si
 	if err != nil {
 		return none, err
 	}
-	person, err := s.provider.Finish(ctx, t, in.Body.Redirect, in.Body.Code, in.Body.Verifier)
+	secret, err := s.secretOf(ctx, t)
+	if err != nil {
+		return none, err
+	}
+	person, err := s.provider.Finish(ctx, t, secret, in.Body.Redirect, in.Body.Code, in.Body.Verifier)
 	if err != nil {
 		return none, providersProblem(err)
 	}

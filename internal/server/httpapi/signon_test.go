@@ -44,6 +44,10 @@ func newLaxProvider(t *testing.T, l labtest.Lab) *laxProvider {
 			described.ServeHTTP(w, r)
 			return
 		}
+		if _, secret, _ := r.BasicAuth(); secret != url.QueryEscape("a secret of the client") {
+			http.Error(w, "", http.StatusUnauthorized)
+			return
+		}
 		w.Header().Set("Content-Type", "application/json")
 		fmt.Fprintf(w, `{"access_token":"a","id_token":%q}`, r.FormValue("code"))
 	}))
@@ -68,7 +72,13 @@ func (p *laxProvider) sign(more string) {
 	for _, document := range held {
 		must(p.t, n.Add(document))
 	}
-	must(p.t, p.Operator("norvale").Publish(p.t.Context(), metadata.NewSignOn(n.State, n.Root, table)))
+	table.SecretName, err = p.Operator("norvale").KeepClientSecret(p.t.Context(), table.ClientSecret)
+	must(p.t, err)
+	document := metadata.NewSignOn(n.State, n.Root, table)
+	if must(p.t, n.Add(document)); strings.Contains(fmt.Sprint(metadata.SignOn(n.State)), table.ClientSecret) {
+		p.t.Error("the secret is in a document, which every gateway is given")
+	}
+	must(p.t, p.Operator("norvale").Publish(p.t.Context(), document))
 }
 
 type claims = map[string]any

@@ -88,9 +88,9 @@ func (g guarded) RoundTrip(r *http.Request) (*http.Response, error) {
 	return answer, err
 }
 
-func (d *discovery) config(redirect string) *oauth2.Config {
+func (d *discovery) config(redirect, secret string) *oauth2.Config {
 	c := &oauth2.Config{
-		ClientID: d.table.ClientID, ClientSecret: d.table.ClientSecret, Endpoint: d.Endpoint(), RedirectURL: redirect,
+		ClientID: d.table.ClientID, ClientSecret: secret, Endpoint: d.Endpoint(), RedirectURL: redirect,
 		Scopes: append([]string{oidc.ScopeOpenID}, slices.DeleteFunc(slices.Clone(d.table.Scopes), func(s string) bool { return s == oidc.ScopeOpenID })...),
 	}
 	// Left to itself the library tries each way in turn, and a provider may take the second try for a replay.
@@ -115,7 +115,7 @@ func (c *Client) Begin(ctx context.Context, t *signon.Table, redirect string) (u
 		return "", "", "", err
 	}
 	state, verifier = rand.Text(), oauth2.GenerateVerifier()
-	return d.config(redirect).AuthCodeURL(state, oauth2.S256ChallengeOption(verifier), oidc.Nonce(nonceOf(verifier))), state, verifier, nil
+	return d.config(redirect, "").AuthCodeURL(state, oauth2.S256ChallengeOption(verifier), oidc.Nonce(nonceOf(verifier))), state, verifier, nil
 }
 
 // A Person is somebody for whom the provider has vouched.
@@ -127,13 +127,13 @@ type Person struct {
 }
 
 // Finish trades the code that a browser brought back for the provider's word.
-func (c *Client) Finish(ctx context.Context, t *signon.Table, redirect, code, verifier string) (none Person, _ error) {
+func (c *Client) Finish(ctx context.Context, t *signon.Table, secret, redirect, code, verifier string) (none Person, _ error) {
 	d, err := c.discover(ctx, t)
 	if err != nil {
 		return none, err
 	}
 	ctx = oidc.ClientContext(ctx, d.http)
-	token, err := d.config(redirect).Exchange(ctx, code, oauth2.VerifierOption(verifier))
+	token, err := d.config(redirect, secret).Exchange(ctx, code, oauth2.VerifierOption(verifier))
 	if said, is := errors.AsType[*oauth2.RetrieveError](err); is && said.ErrorCode != "" && said.Response.StatusCode < http.StatusInternalServerError {
 		return none, fmt.Errorf("%w: the provider says %.60q, %.200q", ErrRefused, said.ErrorCode, said.ErrorDescription)
 	} else if is {
