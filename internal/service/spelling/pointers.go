@@ -65,10 +65,21 @@ func (s *Speller) unpointed(ctx context.Context, odd []string) (lacking []string
 	return slices.Concat(replies...), true
 }
 
+// unpointedQuery reads only pointers. To have the picture take in the latest writes, for each new name, would cost more than saving them.
 func (s *Speller) unpointedQuery() store.Query[questions[string], found[string]] {
-	return indexQuery(s, "unpointed", func(_ store.Shard, x *index, odd []string) []string {
-		return slices.DeleteFunc(slices.Clone(odd), x.lists)
-	})
+	return store.Query[questions[string], found[string]]{
+		Name: "unpointed",
+		Run: func(ctx context.Context, shards []store.Shard, odd questions[string]) (lacking found[string], _ error) {
+			for _, shard := range shards {
+				x := &s.indexes[shard.Partition]
+				if err := x.advance(ctx, shard, false); err != nil {
+					return nil, err
+				}
+				lacking = append(lacking, slices.DeleteFunc(slices.Clone(odd[shard.Partition]), x.lists)...)
+			}
+			return lacking, nil
+		},
+	}
 }
 
 func (s *Speller) savePointers(ctx context.Context, odd []string) map[string]error {
