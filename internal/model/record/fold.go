@@ -59,7 +59,7 @@ func FoldKind(kind string) string { return typeset.Replace(Fold(kind)) }
 // the dashes and apostrophes that phones and word processors put in for plain ones, and the
 // zeros that a spreadsheet would take from an id that is a number.
 func FoldThing(name string) string {
-	if plain, capitals := scanASCII(name); !plain {
+	if plain, capitals := scanASCII(name); !plain && !isInert(name) {
 		if kind, id, has := strings.Cut(name, "/"); has {
 			name = FoldName(FoldKind(kind)) + "/" + foldID(id)
 		} else {
@@ -114,7 +114,7 @@ func dropUnseen(r rune) rune {
 // composed form, and has no spaces or format characters at its ends. Unlike Fold it
 // never joins two names that look different.
 func Tidy(s string) string {
-	if plain, _ := scanASCII(s); plain {
+	if plain, _ := scanASCII(s); plain || isInert(s) {
 		return s
 	}
 	return norm.NFC.String(strings.TrimFunc(s, func(r rune) bool { return unicode.IsSpace(r) || unicode.Is(unicode.Cf, r) }))
