@@ -8,7 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/rpc"
 	"example.org/entente/internal/platform/trust"
@@ -91,6 +90,4 @@ func (s *Store) LedShards() (shards []Shard) {
 }
 
 // PrivateRecords returns how many of the network's own records the partition holds.
-func (s Shard) PrivateRecords() int {
-	return s.ledger.View(s.Partition, func(log frontier.Log) bool { return log.Lane == frontier.Private }).Count()
-}
+func (s Shard) PrivateRecords() int { return s.ledger.PrivateRecords(s.Partition) }

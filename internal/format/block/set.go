@@ -20,6 +20,9 @@ type Set struct {
 // Sort returns the set of a span's records, given in the order of their positions.
 // It keeps the slice if that is in canonical order already.
 func Sort(span frontier.Span, records []record.Record) Set {
+	if n := len(records); n <= len(inOrder) && isSorted(records) {
+		return Set{Span: span, Records: records, Positions: inOrder[:n:n]}
+	}
 	s := Set{Span: span, Records: records, Positions: make([]uint32, len(records))}
 	for i := range s.Positions {
 		s.Positions[i] = uint32(i)
@@ -33,6 +36,18 @@ func Sort(span frontier.Span, records []record.Record) Set {
 		}
 	}
 	return s
+}
+
+// inOrder is the positions that all small sets share whose records came in canonical order.
+var inOrder = [...]uint32{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15}
+
+func isSorted(records []record.Record) bool {
+	for i := 1; i < len(records); i++ {
+		if record.Compare(&records[i-1], &records[i]) > 0 {
+			return false
+		}
+	}
+	return true
 }
 
 // Each yields the set's records, one thing at a time.

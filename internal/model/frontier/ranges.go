@@ -57,6 +57,15 @@ func (rs Ranges) Lacks(r Range) (out Ranges) {
 	return out
 }
 
+// Missing returns how many positions of r are not in the set.
+func (rs Ranges) Missing(r Range) int {
+	n := r.Len()
+	for i := len(rs) - 1; i >= 0 && rs[i].To > r.From; i-- {
+		n -= rs[i].Within(r).Len()
+	}
+	return n
+}
+
 // Spans returns the set as spans of a log.
 func (rs Ranges) Spans(log Log) []Span {
 	spans := make([]Span, len(rs))

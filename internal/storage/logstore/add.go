@@ -24,20 +24,11 @@ func (l *Ledger) Append(batches ...Batch) error {
 		return err
 	}
 	for _, b := range batches {
-		for set := range b.Sets {
-			turn := l.turn(set.Span.Log)
-			turn <- struct{}{}
-			l.addSet(set, len(b.Records) < largeBatch)
-			<-turn
-		}
+		l.addBatch(b)
 	}
 	l.changed.Raise()
 	return nil
 }
-
-// largeBatch is the size from which the picture is not offered a batch. Such batches come in a rush
-// of uploads, and it costs a third as much to pull many at once as to take each partition's few records.
-const largeBatch = 256
 
 // addSet adds what is lacking of a durable set to the tail. The caller has the turn.
 func (l *Ledger) addSet(set block.Set, offer bool) {

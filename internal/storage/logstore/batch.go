@@ -3,6 +3,7 @@ package logstore
 import (
 	"encoding/binary"
 	"errors"
+	"slices"
 
 	"example.org/entente/internal/format/block"
 	"example.org/entente/internal/format/column"
@@ -48,8 +49,10 @@ func ReadBatch(home string, b []byte) (Batch, error) {
 		rest = rest[size:]
 		return n
 	}
-	var spans []frontier.Span
-	for range next() {
+	const leastSpan = 4 // bytes
+	count := next()
+	spans := make([]frontier.Span, 0, min(count, uint64(len(rest)/leastSpan)))
+	for range count {
 		if len(rest) < 2 {
 			return Batch{}, errBadBatch
 		}
@@ -76,4 +79,40 @@ func (b Batch) Sets(yield func(block.Set) bool) {
 		}
 		rest = rest[n:]
 	}
+}
+
+// largeBatch is the size from which the picture is not offered a batch. Such batches come in a rush
+// of uploads, and it costs a third as much to pull many at once as to take each partition's few records.
+const largeBatch = 256
+
+// addBatch adds what is lacking of a durable batch to the tail. Its sets have only a few records each, so they share one allocation.
+func (l *Ledger) addBatch(b Batch) {
+	sets, offer := slices.AppendSeq(make([]block.Set, 0, len(b.Spans)), b.Sets), len(b.Records) < largeBatch
+	for i := range sets {
+		turn := l.turn(sets[i].Span.Log)
+		turn <- struct{}{}
+		if !l.addIfNew(&sets[i], offer) {
+			l.addSet(sets[i], offer)
+		}
+		<-turn
+	}
+}
+
+// addIfNew is addSet for a set of which nothing is held, and otherwise reports false.
+func (l *Ledger) addIfNew(set *block.Set, offer bool) bool {
+	part := &l.partitions[set.Span.Log.Partition]
+	part.mu.Lock()
+	defer part.mu.Unlock()
+	if n := part.peek(set.Span.Log).Held.Missing(set.Span.Range); n == 0 || n < set.Span.Len() {
+		return false
+	}
+	if offer { // the turn keeps it new meanwhile
+		part.mu.Unlock()
+		l.note(*set)
+		part.mu.Lock()
+	}
+	l.weighTail(+1, set)
+	log := part.hold(set.Span)
+	log.tail = append(log.tail, set)
+	return true
 }

@@ -83,6 +83,7 @@ type partition struct {
 	countTurn            chan struct{}
 
 	recollection atomic.Pointer[recollection]
+	private      atomic.Int64 // records held in that lane; it changes under mu
 
 	mu         sync.Mutex
 	logs       []*log // in the order of frontier.CompareLogs
@@ -178,6 +179,7 @@ func (l *Ledger) clear(p record.Partition) []*log {
 		l.weighTail(-1, log.tail...)
 	}
 	part.logs, part.frontier, part.reckonings = nil, frontier.Growing{}, map[string]*reckoning{}
+	part.private.Store(0)
 	part.shelved++
 	part.mu.Unlock()
 	l.edits.Add(1)

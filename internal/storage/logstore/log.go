@@ -71,11 +71,10 @@ func (p *partition) hold(s frontier.Span) *log {
 		p.logs = slices.Insert(p.logs, i, &log{Entry: frontier.Entry{Log: s.Log}})
 	}
 	l := p.logs[i]
-	if s.Log.Lane.Shared() {
-		r := p.reckoning(s.Log.Origin)
-		for _, lacking := range l.Held.Lacks(s.Range) {
-			r.held += lacking.Len()
-		}
+	if fresh := l.Held.Missing(s.Range); s.Log.Lane.Shared() {
+		p.reckoning(s.Log.Origin).held += fresh
+	} else if s.Log.Lane == frontier.Private {
+		p.private.Add(int64(fresh))
 	}
 	l.Entry = p.frontier.Add(frontier.Span{Log: l.Log, Range: s.Range})
 	return l

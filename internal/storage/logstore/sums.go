@@ -30,3 +30,6 @@ func (l *Ledger) Sums(p record.Partition, writer frontier.Life) (sums Sums) {
 	}
 	return sums
 }
+
+// PrivateRecords returns how many a partition holds in the private lane. It takes no lock, since nearly every report asks.
+func (l *Ledger) PrivateRecords(p record.Partition) int { return int(l.partitions[p].private.Load()) }
