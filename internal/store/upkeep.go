@@ -36,6 +36,7 @@ type upkeep struct {
 	counted, listed          time.Time
 	tidy                     int64 // the ledger's Edits when it last had nothing to join or collect
 	foundTidy                time.Time
+	lookTook                 time.Duration // in a rush
 	scrubber                 scrubber
 	links                    map[string]linkWatch // by partner
 }
@@ -140,8 +141,9 @@ func (u *upkeep) atEase(now time.Time) (worked bool, err error) {
 			return false, err
 		}
 	}
-	// A look goes through every block, so a store that is short of processor time waits after one that found nothing.
-	if edits := s.ledger.Edits(); edits != u.tidy && now.Sub(u.foundTidy) >= schedlag.Stretch(time.Second, 10*time.Second)-time.Second {
+	// A look goes through every block. After one that found nothing a store rests, and for longer if it is short of processor time.
+	if edits := s.ledger.Edits(); edits != u.tidy && now.Sub(u.foundTidy) >= min(50*u.lookTook, 5*time.Second)+schedlag.Stretch(time.Second, 10*time.Second)-time.Second {
+		began := time.Now()
 		if worked, err = u.join(thrift); worked || err != nil {
 			return worked, err
 		}
@@ -150,8 +152,8 @@ func (u *upkeep) atEase(now time.Time) (worked bool, err error) {
 		if done(); worked || err != nil {
 			return worked, err
 		}
-		if u.foundTidy = now; !rushed {
-			u.tidy = edits
+		if u.foundTidy, u.lookTook = now, time.Since(began); !rushed {
+			u.tidy, u.lookTook = edits, 0
 		}
 	}
 	return u.scrubber.step(s.ledger, now)
