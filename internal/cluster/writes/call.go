@@ -97,7 +97,7 @@ func (r *Router) serve(ctx context.Context, req writeRequest) (writeReply, error
 // writeTogether joins what other stores have sent, or each of their small calls would cost a sync and a call to every replica.
 func (r *Router) writeTogether(rows []*Row, brief bool) writeOutcome {
 	own := r.outbox(r.Peers.Get(r.Peers.Self), brief)
-	if own.pace().beat == 0 && len(rows) >= fullCall {
+	if own.pace().beat == 0 && len(rows) >= wholeCall {
 		return own.call(rows)
 	}
 	w := newPending(rows)

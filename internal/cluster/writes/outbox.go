@@ -20,6 +20,8 @@ const (
 	crowdSize   = 3         // writes under way at once
 	crowdLife   = 250 * time.Millisecond
 	fullCall    = 256 // records; a call this large gains little by waiting for more
+	// wholeCall is so many records that each of a writer's logs gets several. A replica pays about as much for each log as for three records.
+	wholeCall = 4096
 )
 
 var errPassedOver = fmt.Errorf("%w: the writer is far slower than the others", rpc.ErrUnavailable)
