@@ -65,6 +65,11 @@ func HeldShard(s *Store, p record.Partition) (Shard, bool) {
 	return s.shard(p), true
 }
 
+// HeldPrivately is HeldShard for a caller that wants only its PrivateRecords. It allocates nothing.
+func HeldPrivately(s *Store, p record.Partition) (records int, held bool) {
+	return s.ledger.PrivateRecords(p), s.standing.Ready(s.layout(), p)
+}
+
 // WholeImports returns import points that every partition has reached, which are null if it has not heard any. It makes no call.
 func WholeImports(s *Store) (_ map[string]Import, heard bool) { return s.survey.Imports() }
 

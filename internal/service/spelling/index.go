@@ -193,9 +193,8 @@ func (x *index) empty() bool {
 	return len(x.spellings)+len(x.attributes) == 0
 }
 
-// hasAllPointers reports whether the index has read all that a shard holds. It touches no disk.
-func (x *index) hasAllPointers(shard store.Shard) bool {
-	private := shard.PrivateRecords()
+// hasRead reports whether the index has read its partition's private records, of which there are so many.
+func (x *index) hasRead(private int) bool {
 	x.mu.RLock()
 	defer x.mu.RUnlock()
 	return x.updated && x.private == private

@@ -106,14 +106,19 @@ func (s *Speller) knowledgeOf(p record.Partition, now time.Time, mayRead bool) k
 	if until := s.plainUntil[p].Load(); until != nil && now.Before(*until) {
 		return allPlain
 	}
-	switch shard, held := store.HeldShard(s.store, p); {
-	case !held || !s.indexes[p].hasAllPointers(shard) && (!mayRead || !s.indexes[p].takePointers(shard)):
+	switch private, held := store.HeldPrivately(s.store, p); {
+	case !held || !s.indexes[p].hasRead(private) && (!mayRead || !s.takePointers(p)):
 		return unknown
 	case s.indexes[p].empty():
 		s.plainUntil[p].Store(new(now.Add(ownLasts)))
 		return allPlain
 	}
 	return indexed
+}
+
+func (s *Speller) takePointers(p record.Partition) bool {
+	shard, held := store.HeldShard(s.store, p)
+	return held && s.indexes[p].takePointers(shard)
 }
 
 // notePlain takes a replica's word on whether a partition has any odd name. It lasts longer
