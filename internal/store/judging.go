@@ -1,6 +1,9 @@
 package store
 
 import (
+	"context"
+	"time"
+
 	"example.org/entente/internal/cluster/judging"
 	"example.org/entente/internal/cluster/peers"
 	"example.org/entente/internal/federation/verify"
@@ -14,7 +17,7 @@ func newScheduler(s *Store) *judging.Scheduler {
 	return judging.New(judging.Config{
 		Picture: s.picture, Board: s.Board, Keeper: s.Keeper, Log: s.Log,
 		Merging: s.activity.merging, HoldMerge: s.activity.hold,
-		Arrived: func() int64 { return s.activity.appended.Load() + s.activity.imported.Load() },
+		Appended: s.activity.appended.Load, Imported: s.activity.imported.Load,
 		Holds:   func(p record.Partition) bool { return s.layout().Holds(s.name, p) },
 		Prepare: s.lookAt,
 		Lenders: func(p record.Partition) (lenders []*peers.Peer) {
@@ -35,6 +38,11 @@ func newScheduler(s *Store) *judging.Scheduler {
 		},
 		Tenders: s.packCores(),
 	})
+}
+
+// Rest is judging.Scheduler.Rest.
+func Rest(ctx context.Context, s *Store, wanted time.Duration) bool {
+	return s.judging.Rest(ctx, wanted)
 }
 
 func newComparer(s *Store) *judging.Comparer {

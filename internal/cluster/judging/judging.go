@@ -53,9 +53,10 @@ type Config struct {
 	Keeper  Keeper
 	Log     *slog.Logger
 
-	// Merging reports whether a backlog is coming in, and Arrived how many records have come in all.
+	// Merging reports whether a backlog is coming in.
 	Merging func() bool
-	Arrived func() int64
+	// Appended and Imported return how many records have come in all.
+	Appended, Imported func() int64
 	// HoldMerge has Merging stay true, if it is, until the release.
 	HoldMerge func() (release func())
 	// Holds reports whether the store is a replica of a partition.

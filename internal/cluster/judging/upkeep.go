@@ -16,14 +16,14 @@ import (
 // sweep takes in what single writes have changed. Under many writes a pass
 // reads every run, so this rests for far longer than it works.
 func (s *Scheduler) sweep(ctx context.Context) {
-	for rest := time.Second; host.Pause(ctx, rest, nil); {
+	for rest := time.Second; s.Rest(ctx, rest); {
 		start := time.Now()
 		for _, p := range record.AllPartitions() {
 			if ctx.Err() == nil && !s.Merging() && !s.defers(p) {
 				s.Picture.Partition(p).Settle()
 			}
 		}
-		rest = min(max(time.Second, 40*time.Since(start)), 2*time.Minute)
+		rest = max(time.Second, 40*time.Since(start))
 	}
 }
 
@@ -31,15 +31,17 @@ func (s *Scheduler) sweep(ctx context.Context) {
 // have paused, and otherwise once in a while.
 func (s *Scheduler) tend(ctx context.Context) {
 	const quiet, inAMerge, tidyEvery = 2 * time.Second, 20 * time.Second, 5 * time.Minute
-	var arrived int64
+	var arrived, appended int64 // the latter at the last tidying
 	lastArrival, tended, tidied, due := time.Now(), time.Now(), time.Now(), true
 	for rest := time.Duration(0); host.Pause(ctx, rest, nil); {
-		if n := s.Arrived(); n != arrived || s.Merging() {
+		if n := s.Appended() + s.Imported(); n != arrived || s.Merging() {
 			arrived, lastArrival, due = n, time.Now(), true
 		}
-		tidy := !s.Merging() && (due && time.Since(lastArrival) > quiet || time.Since(tidied) > tidyEvery)
+		since := time.Since(tidied)
+		overdue := since > floodRest || since > tidyEvery && !isFlood(s.Appended()-appended, since)
+		tidy := !s.Merging() && (due && time.Since(lastArrival) > quiet || overdue)
 		if rest = quiet / 4; tidy {
-			tidied, due = time.Now(), false
+			tidied, appended, due = time.Now(), s.Appended(), false
 		} else if !due {
 			rest = 2 * quiet
 		}

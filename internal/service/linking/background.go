@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"example.org/entente/internal/model/record"
-	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/store"
 )
 
@@ -19,13 +18,13 @@ func (s *Service) Run(ctx context.Context) {
 			<-t
 		}
 	}()
-	const leastRest, restAfterFailure, mostRest = 2 * time.Second, 15 * time.Second, 2 * time.Minute
-	for rest := leastRest; host.Sleep(ctx, rest); {
+	const leastRest, restAfterFailure = 2 * time.Second, 15 * time.Second
+	for rest := leastRest; store.Rest(ctx, s.store, rest); {
 		began := time.Now()
 		if err := s.judgeWhatIsDue(ctx); err != nil {
 			rest = restAfterFailure
 		} else {
-			rest = min(max(leastRest, 20*time.Since(began)), mostRest)
+			rest = max(leastRest, 20*time.Since(began))
 		}
 	}
 }
