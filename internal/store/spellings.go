@@ -7,6 +7,7 @@ import (
 
 	"example.org/entente/internal/cluster/quorum"
 	"example.org/entente/internal/cluster/writes"
+	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
 )
 
@@ -68,6 +69,11 @@ func HeldShard(s *Store, p record.Partition) (Shard, bool) {
 // HeldPrivately is HeldShard for a caller that wants only its PrivateRecords. It allocates nothing.
 func HeldPrivately(s *Store, p record.Partition) (records int, held bool) {
 	return s.ledger.PrivateRecords(p), s.standing.Ready(s.layout(), p)
+}
+
+// KnowsSaved reports whether a store knows that a majority has had all of some frontier of a partition. It makes no call.
+func KnowsSaved(s *Store, p record.Partition, f frontier.Frontier) bool {
+	return len(f.Minus(s.barrier.Saved(p))) == 0
 }
 
 // WholeImports returns import points that every partition has reached, which are null if it has not heard any. It makes no call.

@@ -86,7 +86,10 @@ func foldID(id string) string {
 var longDashes = strings.NewReplacer("\u2015", "-", "\u30fc", "-")
 
 // IsOdd reports whether the name of a thing differs from its folded form.
-func IsOdd(thing string) bool { return thing != FoldThing(thing) }
+func IsOdd(thing string) bool {
+	_, capitals := scanASCII(thing)
+	return capitals || thing != FoldThing(thing)
+}
 
 var typeset = strings.NewReplacer("\u2010", "-", "\u2012", "-", "\u2013", "-", "\u2014", "-", "\u2212", "-", "\u2018", "'", "\u2019", "'", "\u02bc", "'")
 

@@ -27,12 +27,14 @@ type index struct {
 	mu      sync.RWMutex
 	updated bool
 	private int // the private records that had been read then
+	// The names that lie in the table's text before saved have their pointers on a majority. Those before size have them within seen.
+	seen        frontier.Frontier
+	size, saved uint32
 	names
 }
 
 type names struct {
-	spellings  map[string][]string     // the odd ones, by folded name
-	listed     map[uint64]bool         // the hash of each of those
+	spellings  table
 	attributes map[answer.Key][]string // the odd ones, by thing and folded attribute
 	// twinned has each folded name with several spellings, and each thing with several of one attribute.
 	twinned  map[string]bool
@@ -41,7 +43,7 @@ type names struct {
 }
 
 func newNames() names {
-	return names{spellings: map[string][]string{}, listed: map[uint64]bool{}, attributes: map[answer.Key][]string{}, twinned: map[string]bool{}}
+	return names{spellings: newTable(), attributes: map[answer.Key][]string{}, twinned: map[string]bool{}}
 }
 
 var seed = maphash.MakeSeed()
@@ -92,13 +94,23 @@ func (x *index) advance(ctx context.Context, shard store.Shard, withKeys bool) e
 	if len(x.read.Minus(shard.Private())) > 0 { // the partition was dropped
 		x.reset()
 	}
-	withKeys = withKeys || !x.updated
 	var err error
+	var odd []string
 	x.read, err = shard.PrivateBeyond(x.read, pointerThings()[shard.Partition], func(run []record.Record) {
 		for i := 0; i < len(run) && run[i].Thing == pointerThings()[shard.Partition]; i++ {
-			x.addSpelling(shard, strings.Clone(run[i].Value.Text))
+			odd = append(odd, strings.Clone(run[i].Value.Text))
 		}
 	})
+	// To look up one name costs as much as to pass dozens. So after many pointers it reads all the keys again.
+	const many = 256
+	again := !x.updated || len(odd) >= many+x.spellings.len()/8
+	if withKeys = withKeys || again; again && odd != nil {
+		x.bookmark = picture.Bookmark{}
+		shard.Picture.Pull()
+	}
+	for _, name := range odd {
+		x.addSpelling(shard, name, !again)
+	}
 	for more := withKeys && err == nil; more; more = x.bookmark.Thing != "" && shard.Picture.Err() == nil {
 		var keys []answer.Key
 		keys, x.bookmark = shard.Picture.OddNames(x.bookmark, x.watch())
@@ -115,7 +127,7 @@ func (x *index) advance(ctx context.Context, shard store.Shard, withKeys bool) e
 	}
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	x.updated, x.private = true, private
+	x.updated, x.private, x.seen, x.size = true, private, x.read, uint32(len(x.spellings.text))
 	return nil
 }
 
@@ -123,30 +135,34 @@ func (x *index) reset() {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	x.read, x.bookmark, x.updated, x.names = nil, picture.Bookmark{}, false, newNames()
+	x.seen, x.size, x.saved = nil, 0, 0
 }
 
-// watch returns a test for the plain keys that would be twins of odd ones, or nil if none would.
+// watch returns a test for the keys that addKey needs, besides those with odd attributes, or nil if those are the odd things.
 // Like the two methods below, it is for update, which is the only writer and so reads with no lock.
 func (x *index) watch() func(answer.Key) bool {
-	if len(x.spellings)+len(x.attributes) == 0 {
+	if x.spellings.len()+len(x.attributes) == 0 {
 		return nil
 	}
-	return func(key answer.Key) bool { return x.spellings[key.Thing] != nil || x.attributes[key] != nil }
+	return func(key answer.Key) bool {
+		return x.spellings.of(key.Thing) != nil || x.attributes[key] != nil || !x.holdsOdd && record.IsOdd(key.Thing)
+	}
 }
 
-func (x *index) addSpelling(shard store.Shard, odd string) {
+// addSpelling leaves it to addKey to find the name's plain twin, unless it is to look that up.
+func (x *index) addSpelling(shard store.Shard, odd string, lookUp bool) {
 	folded := record.FoldThing(odd)
-	if x.listed[hash(odd)] || record.PartitionOf(folded) != shard.Partition { // an earlier release may have folded it otherwise
+	if _, listed := x.spellings.find(odd, folded); listed || record.PartitionOf(folded) != shard.Partition { // an earlier release may have folded it otherwise
 		return
 	}
-	twinned := x.spellings[folded] != nil || shard.Picture.Holds(answer.Key{Thing: folded})
+	twinned := x.twinned[folded] || x.spellings.of(folded) != nil || lookUp && shard.Picture.Holds(answer.Key{Thing: folded})
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	if twinned {
 		x.twin(folded)
 		x.digest += xxh3.HashString(odd)
 	}
-	x.listed[hash(odd)], x.spellings[folded] = true, append(x.spellings[folded], odd)
+	x.spellings.add(odd, folded)
 }
 
 func (n *names) twin(name string) {
@@ -154,7 +170,7 @@ func (n *names) twin(name string) {
 		return
 	}
 	n.twinned[name], n.digest = true, n.digest+xxh3.HashString(name)
-	for _, odd := range n.spellings[name] {
+	for _, odd := range n.spellings.of(name) {
 		n.digest += xxh3.HashString(odd)
 	}
 }
@@ -163,7 +179,7 @@ func (x *index) addKey(shard store.Shard, key answer.Key) {
 	plain := answer.Key{Thing: key.Thing, Attribute: record.FoldName(key.Attribute)}
 	others := x.attributes[plain]
 	fresh := !slices.Contains(others, key.Attribute)
-	twinned := x.spellings[key.Thing] != nil || fresh && (others != nil || key != plain && shard.Picture.Holds(plain))
+	twinned := x.spellings.of(key.Thing) != nil || fresh && (others != nil || key != plain && shard.Picture.Holds(plain))
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	if x.holdsOdd = x.holdsOdd || record.IsOdd(key.Thing); twinned {
@@ -178,19 +194,44 @@ func (x *index) addKey(shard store.Shard, key answer.Key) {
 func (x *index) odd(key answer.Key) (things, attributes []string) {
 	x.mu.RLock()
 	defer x.mu.RUnlock()
-	return x.spellings[key.Thing], x.attributes[key]
+	return x.spellings.of(key.Thing), x.attributes[key]
+}
+
+func (x *index) hasOddAttributes(key answer.Key) bool {
+	x.mu.RLock()
+	defer x.mu.RUnlock()
+	return x.attributes[key] != nil
+}
+
+// hasOnly reports whether an odd name is listed, and has no twin.
+func (x *index) hasOnly(odd, folded string) bool {
+	x.mu.RLock()
+	defer x.mu.RUnlock()
+	return x.spellings.hasOnly(odd, folded) && !x.twinned[folded]
 }
 
 func (x *index) lists(odd string) bool {
 	x.mu.RLock()
 	defer x.mu.RUnlock()
-	return x.listed[hash(odd)]
+	_, listed := x.spellings.find(odd, record.FoldThing(odd))
+	return listed
+}
+
+// listsSaved is lists for a pointer that is known to be on a majority.
+func (x *index) listsSaved(odd, folded string, isSaved func(frontier.Frontier) bool) bool {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	at, listed := x.spellings.find(odd, folded)
+	if listed && at >= x.saved && at < x.size && isSaved(x.seen) {
+		x.saved = x.size
+	}
+	return listed && at < x.saved
 }
 
 func (x *index) empty() bool {
 	x.mu.RLock()
 	defer x.mu.RUnlock()
-	return len(x.spellings)+len(x.attributes) == 0
+	return x.spellings.len()+len(x.attributes) == 0
 }
 
 // hasRead reports whether the index has read its partition's private records, of which there are so many.

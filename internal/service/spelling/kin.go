@@ -26,7 +26,7 @@ func (t Twins) Of(name string) (odd []string, twinned bool) {
 	if !t.twinned[name] {
 		return nil, false
 	}
-	return slices.Sorted(slices.Values(t.spellings[name])), true
+	return slices.Sorted(slices.Values(t.spellings.of(name))), true
 }
 
 // All returns each twinned name, with its odd spellings.
@@ -35,7 +35,7 @@ func (t Twins) All() map[string][]string {
 	defer t.mu.RUnlock()
 	all := make(map[string][]string, len(t.twinned))
 	for name := range t.twinned {
-		all[name] = t.spellings[name]
+		all[name] = t.spellings.of(name)
 	}
 	return all
 }

@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"example.org/entente/internal/format/answer"
+	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/store"
 )
@@ -36,7 +37,9 @@ func pointerTo(odd string, teller *record.Teller) record.Record {
 // Point implements store.Spellings.
 func (s *Speller) Point(ctx context.Context, odd []string) map[string]error {
 	mark := s.store.Board.State().LossMark()
-	odd = s.pointed.without(mark, odd)
+	if odd = s.pointed.without(mark, odd); odd == nil {
+		return nil
+	}
 	lacking, sure := s.unpointed(ctx, odd)
 	if !sure {
 		// A name that is held has its pointer, or will get it from the backfill. So only a new name needs two partitions.
@@ -54,7 +57,7 @@ func (s *Speller) Point(ctx context.Context, odd []string) map[string]error {
 
 // unpointed returns those of some odd names whose pointers may not be saved, and whether a majority has said so.
 func (s *Speller) unpointed(ctx context.Context, odd []string) (lacking []string, sure bool) {
-	if len(odd) == 0 {
+	if odd = slices.DeleteFunc(slices.Clone(odd), s.knowsPointed); len(odd) == 0 {
 		return nil, true
 	}
 	asked := sorted(odd, record.FoldThing)
@@ -63,6 +66,14 @@ func (s *Speller) unpointed(ctx context.Context, odd []string) (lacking []string
 		return odd, false
 	}
 	return slices.Concat(replies...), true
+}
+
+// knowsPointed reports whether this store holds an odd name's pointer, and knows that a majority does. It makes no call.
+func (s *Speller) knowsPointed(odd string) bool {
+	folded := record.FoldThing(odd)
+	p := record.PartitionOf(folded)
+	private, held := store.HeldPrivately(s.store, p)
+	return held && s.indexes[p].hasRead(private) && s.indexes[p].listsSaved(odd, folded, func(f frontier.Frontier) bool { return store.KnowsSaved(s.store, p, f) })
 }
 
 // unpointedQuery reads only pointers. To have the picture take in the latest writes, for each new name, would cost more than saving them.

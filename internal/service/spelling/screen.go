@@ -56,14 +56,21 @@ func (s *Screen) Doubtful(key answer.Key) bool {
 		return true
 	}
 	folded := record.FoldThing(key.Thing)
-	things, attributes, known := s.odd(key)
-	if !known || attributes != nil || folded == key.Thing {
-		return !known || attributes != nil || things != nil
+	x, known := s.indexOf(key.Thing)
+	switch {
+	case !known:
+		return true
+	case folded == key.Thing && x == nil:
+		return false
+	case folded == key.Thing:
+		things, attributes := x.odd(key)
+		return things != nil || attributes != nil
+	case x != nil && x.hasOddAttributes(key):
+		return true
 	}
 	// An odd name that is the only one of its kind stays as it is.
-	things, _, _ = s.odd(answer.Key{Thing: folded})
-	_, twinned := Twins{&s.speller.indexes[record.PartitionOf(folded)]}.Of(folded)
-	return len(things) != 1 || things[0] != key.Thing || key.Thing != record.Tidy(key.Thing) || twinned
+	x, _ = s.indexOf(folded)
+	return x == nil || !x.hasOnly(key.Thing, folded) || key.Thing != record.Tidy(key.Thing)
 }
 
 // isPlain reports whether a key's kind is spelt as the treaty has it, and its attribute is in its folded form.
@@ -82,9 +89,9 @@ func (s *Screen) isPlain(key answer.Key) bool {
 	return true
 }
 
-// odd is index.odd, if this store knows the answer.
-func (s *Screen) odd(key answer.Key) (things, attributes []string, known bool) {
-	p := record.PartitionOf(key.Thing)
+// indexOf returns that of a thing's partition, or nil if that has no odd name or this store does not know.
+func (s *Screen) indexOf(thing string) (x *index, known bool) {
+	p := record.PartitionOf(thing)
 	if s.parts[p] == unasked {
 		const many = 3
 		if s.parts[p] = s.speller.knowledgeOf(p, s.began, s.unknown < many); s.parts[p] == unknown {
@@ -95,9 +102,9 @@ func (s *Screen) odd(key answer.Key) (things, attributes []string, known bool) {
 		}
 	}
 	if s.parts[p] == indexed {
-		things, attributes = s.speller.indexes[p].odd(key)
+		x = &s.speller.indexes[p]
 	}
-	return things, attributes, s.parts[p] != unknown
+	return x, s.parts[p] != unknown
 }
 
 func (s *Speller) knowledgeOf(p record.Partition, now time.Time, mayRead bool) knowledge {

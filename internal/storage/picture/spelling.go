@@ -22,8 +22,8 @@ type Bookmark struct {
 // Life returns that of the bookmarks which this picture gives.
 func (p *Partition) Life() uint64 { return p.picture.life }
 
-// OddNames returns the keys that differ from their folded form, and any others that also
-// accepts, among those that came after a bookmark. Of a thing that is odd it may give only one.
+// OddNames returns the keys with odd attributes, and any others that also accepts, among those
+// that came after a bookmark. If also is nil, the others are one of each thing that is odd.
 // It reads a bounded stretch at a time, and does not wait for records that the partition has yet to pull,
 // unless it has been emptied since the bookmark, and so has lost what its caller had pulled.
 func (p *Partition) OddNames(from Bookmark, also func(answer.Key) bool) (keys []answer.Key, next Bookmark) {
@@ -64,20 +64,20 @@ func (p *Partition) OddNames(from Bookmark, also func(answer.Key) bool) (keys []
 		if from.Until == 0 {
 			next.Until = s.serial
 		}
-		last := ""
+		var last []byte
 		for key, ok := s.next(); ok && err == nil; key, ok = s.next() {
-			first, name := key.Thing != last, answer.Key{Thing: key.Thing, Attribute: key.Attribute}
+			first, name := key.Thing != string(last), answer.Key{Thing: key.Thing, Attribute: key.Attribute}
 			if first {
-				if last = strings.Clone(key.Thing); len(keys) >= stretch {
-					next.Thing = last
+				if last = append(last[:0], key.Thing...); len(keys) >= stretch {
+					next.Thing = string(last)
 					return s.cursors.Err()
 				}
 			}
 			if record.IsLink(key.Attribute) { // it spells another id, and has no twins
 				name.Attribute = ""
 			}
-			if first && record.IsOdd(last) || name.Attribute != record.FoldName(name.Attribute) || also != nil && also(name) {
-				keys = append(keys, answer.Key{Thing: last, Attribute: strings.Clone(name.Attribute)})
+			if also == nil && first && record.IsOdd(key.Thing) || name.Attribute != record.FoldName(name.Attribute) || also != nil && also(name) {
+				keys = append(keys, answer.Key{Thing: string(last), Attribute: strings.Clone(name.Attribute)})
 			}
 			s.pass(key)
 		}
