@@ -119,11 +119,14 @@ func (l *Live) Count(b *client.Batch, told check.Tally) {
 // Aftermath yields reports without end on a storm's things, the busy ones most,
 // as the storm left them. Each seed gives different ones.
 func Aftermath(w storm.Workload, seed int) iter.Seq[client.Observation] {
-	end := storm.Span * int64(1+w.MoreStorms)
+	own, end := w.Network, storm.Span*int64(1+w.MoreStorms)
 	w.Network, w.Observations, w.MoreStorms = 1000+seed, min(1<<40, math.MaxInt), 0
 	return func(yield func(client.Observation) bool) {
 		for o := range w.Each {
 			report, _ := Report(&w, o)
+			if w.Linked > 0 { // the network that draws them has no ids
+				report.Thing = w.IDIn(own, w.ThingName(o.Thing))
+			}
 			if !o.Numeric {
 				report.Value = client.Text(w.TrueStatus(o.Thing, end))
 			}
