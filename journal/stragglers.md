@@ -22,7 +22,8 @@ Times are from a machine with a load average of 150 to 260 on 32 cores, and are 
 | The store's own timers fire late | Not built. It is known before a merge, but misses a slow disk or path, and a crowded host shows it on every store. |
 | Its rate of importing, against its peers' | Not built. In a large merge they all wait for it, so their rates are equal. |
 | It keeps a put waiting | Alone, this names whichever replica is a little the slowest when all are busy. |
-| **That, and it is busy four times as long for each record as the median** | Kept. A distant replica has only the second sign, and is left alone. |
+| That, and it is busy four times as long for each record as the median | Kept at first. It [named sound replicas](#every-replica-was-a-straggler) on a busy machine. |
+| **Most of what it has in hand has taken it four times as long as the same blocks took the importer and another replica** | Kept. A distant replica is never a second late, and is left alone. |
 | **It fetches at under a quarter of the rate of a peer that has finished** | Kept. The first test slowed only a replica's path from its gateway, by mistake, and showed that the timing of puts misses that. |
 
 A straggler is treated much as a dead store for 30 s after the last sign. The next replica imports its partitions, and one that is slow in storing gets blocks only while it is idle, or a majority needs it. It repairs itself, which costs more than a put does.
@@ -30,6 +31,23 @@ A straggler is treated much as a dead store for 30 s after the last sign. The ne
 A store imports in a peer's place on its own finding. But it stops importing only when it has heard that a peer finds it slow, and it then tells all its peers. Two importers of a partition only waste bytes, while none would stop its import point.
 
 The other design was for an idle replica to take single spans from the end of a busy one's queue. It would also even out a busy partition among equal stores, which this does not. It needs a second watch of each partition and claims between stores, and was not built.
+
+## Every replica was a straggler
+
+In an untidy merge on four busy cores, half of the records crossed the link twice. A line of log for each change showed all six stores named within 17 s, each by its peers.
+A pass is 200,000 records, and counted only once it was stored. So whichever replica ended its first pass a moment sooner seemed hundreds of times as fast as the other.
+The named store gave up its imports with their blocks fetched but not stored, and another fetched them again. Those overlapped, so they were compared, counted twice and audited.
+
+Each put now has a time of its own, set by the first replica to store it. What is overdue must also outweigh what the replica has lately stored, since two sound replicas take their puts in different orders.
+
+    entente drill --scale 0.03125 --partitions 8 --workload field --linked 1 --dir D --again --link fibre --writes 50 --reads 10
+
+| One run each | Link bytes | Imported by |
+| --- | --- | --- |
+| By each replica's pace | 88 MB | 20.5 s |
+| By each put | 49 MB | 11.6 s |
+
+The tests had one slow replica among idle ones, and none had all of them busy. `TestOnlyAFarSlowerReplicaIsAStraggler` now has.
 
 ## Helping a slow link
 

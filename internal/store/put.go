@@ -52,18 +52,18 @@ func (s *Store) putOnce(c verify.Consignment, users *sync.WaitGroup, keep func()
 			users.Add(1)
 		}
 	}
+	timed := s.Puller.Stragglers.Begin(block.Count(c.Blocks), c.Took)
 	_, err := s.quorum(l, spans, keep, func(ctx context.Context, to *peer, share []int) (receipt, error) {
 		defer users.Done()
-		req, records := putRequest{Map: l.ID(), Pass: c.Reduction != nil, Unfinished: c.Unfinished}, 0
+		req := putRequest{Map: l.ID(), Pass: c.Reduction != nil, Unfinished: c.Unfinished}
 		for _, i := range share {
 			req.add(c.Blocks[i])
-			records += spans[i].Len()
 		}
 		defer req.join(seconding, to, c.Reduction)()
 		if s.canSpare(l, to.Name, spans) {
 			return receipt{}, peers.ErrNoMajority
 		}
-		done := s.Puller.Stragglers.Time(to.Name, records)
+		done := timed.Time(to.Name)
 		r, err := to.put(ctx, req)
 		done(err == nil)
 		return r, err

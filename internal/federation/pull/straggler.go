@@ -14,12 +14,12 @@ import (
 // One that is slow only in fetching loses only its imports. See journal/stragglers.md.
 
 const (
-	// A straggler takes stragglerFactor times the median's time for each record, and has kept some blocks for stragglerWait.
-	// The first alone is true of a distant replica, and the second of whichever is a little the slowest when all are busy.
+	// A put is overdue once it has taken stragglerWait, and stragglerFactor times as long as the same blocks took both its importer and another replica.
+	// The first alone is true of all when all are busy, and the second of a distant replica.
 	stragglerFactor, stragglerWait = 4, time.Second
 	// stragglerLasts is how long one stays so after the last sign.
 	stragglerLasts = 30 * time.Second
-	// paceMemory is the time over which a replica's pace is averaged.
+	// paceMemory is the time over which what a replica has stored is forgotten.
 	paceMemory = 4 * time.Second
 )
 
@@ -30,30 +30,51 @@ type Stragglers struct {
 	looked   time.Time
 }
 
-// A pace is how one replica gets on. Its sums fade, over paceMemory.
+// A Put is the giving of the same blocks to some replicas.
+type Put struct {
+	all     *Stragglers
+	records int
+	began   time.Time
+	own     time.Duration // what they took the importer
+	allowed time.Duration // zero until some replica has stored them
+}
+
+// A pace is how one replica gets on.
 type pace struct {
-	pending []*time.Time // when each put that is under way began, oldest first
+	pending []*Put
 	counted time.Time
-	seconds float64 // with any put under way
-	records float64 // that it has stored
+	stored  float64 // records, which fade over paceMemory
 	until   time.Time
 }
 
-func (p *pace) count() {
-	since := time.Since(p.counted).Seconds()
-	kept := math.Exp(-since / paceMemory.Seconds())
-	if p.counted, p.seconds, p.records = time.Now(), p.seconds*kept, p.records*kept; len(p.pending) > 0 {
-		p.seconds += (1 - kept) * paceMemory.Seconds()
-	}
+func (p *pace) fade() {
+	p.stored *= math.Exp(-time.Since(p.counted).Seconds() / paceMemory.Seconds())
+	p.counted = time.Now()
 }
 
-// cost returns the seconds that a record takes.
-func (p *pace) cost() float64 { return p.seconds / max(p.records, 1) }
+// isBehind reports whether more is overdue than it has lately stored, by a good part of all that it has in hand.
+// A sound replica may take its puts in another order than its peers, but then it has stored others.
+func (p *pace) isBehind() bool {
+	var all, overdue float64
+	for _, put := range p.pending {
+		if all += float64(put.records); put.allowed > 0 && time.Since(put.began) > put.allowed {
+			overdue += float64(put.records)
+		}
+	}
+	p.fade()
+	return overdue > p.stored+all/stragglerFactor
+}
 
 func (p *pace) straggles() bool { return time.Now().Before(p.until) }
 
-// Time notes that a replica is being given some records. Call done once it has answered.
-func (s *Stragglers) Time(replica string, records int) (done func(stored bool)) {
+// Begin starts a put of some records, which have taken the importer so long.
+func (s *Stragglers) Begin(records int, took time.Duration) *Put {
+	return &Put{all: s, records: records, began: time.Now(), own: took}
+}
+
+// Time notes that a replica is being given the blocks. Call done once it has answered.
+func (put *Put) Time(replica string) (done func(stored bool)) {
+	s := put.all
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.replicas == nil {
@@ -62,37 +83,29 @@ func (s *Stragglers) Time(replica string, records int) (done func(stored bool)) 
 	if s.replicas[replica] == nil {
 		s.replicas[replica] = new(pace)
 	}
-	p, began := s.replicas[replica], new(time.Now())
-	p.count()
-	p.pending = append(p.pending, began)
+	p := s.replicas[replica]
+	p.pending = append(p.pending, put)
 	return func(stored bool) {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		p.count()
-		if p.pending = slices.DeleteFunc(p.pending, func(other *time.Time) bool { return other == began }); stored {
-			p.records += float64(records)
+		if p.pending = slices.DeleteFunc(p.pending, func(other *Put) bool { return other == put }); !stored {
+			return
+		}
+		p.fade()
+		if p.stored += float64(put.records); put.allowed == 0 {
+			put.allowed = max(stragglerWait, stragglerFactor*max(put.own, time.Since(put.began)))
 		}
 	}
 }
 
-// look compares the replicas, a few times a second. The caller holds s.mu.
+// look finds the stragglers, a few times a second. The caller holds s.mu.
 func (s *Stragglers) look() {
 	if time.Since(s.looked) < stragglerWait/10 {
 		return
 	}
 	s.looked = time.Now()
-	var costs []float64
 	for _, p := range s.replicas {
-		if p.count(); p.records >= 1 {
-			costs = append(costs, p.cost())
-		}
-	}
-	if slices.Sort(costs); len(costs) == 0 {
-		return
-	}
-	usual := costs[(len(costs)-1)/2]
-	for _, p := range s.replicas {
-		if len(p.pending) > 0 && p.cost() > stragglerFactor*usual && (p.straggles() || time.Since(*p.pending[0]) > stragglerWait) {
+		if p.isBehind() {
 			p.until = time.Now().Add(stragglerLasts)
 		}
 	}
