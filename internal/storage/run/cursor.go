@@ -72,6 +72,7 @@ func (c *Cursor) Seek(key Key) bool {
 		if order := c.Key.Compare(key); order >= 0 {
 			return order == 0
 		}
+		c.skipTo(key.Thing)
 	}
 	return false
 }
