@@ -12,7 +12,6 @@ import (
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/service/spelling"
-	"example.org/entente/internal/storage/picture"
 	"example.org/entente/internal/store"
 )
 
@@ -105,6 +104,6 @@ func (s *Service) versionsQuery() store.Query[byPartition[struct{}], byPartition
 func (s *Service) versionOf(ctx context.Context, shard store.Shard) (now version, _ error) {
 	twins, err := s.speller.Twins(ctx, shard)
 	now = version{Picture: shard.Picture.Version(), Twins: twins.Digest(), Odd: twins.HoldsOddNames()}
-	shard.Picture.Read(func(v picture.View) { now.Groups = v.HasGroups() })
+	now.Groups = shard.Picture.MayHaveGroups()
 	return now, err
 }

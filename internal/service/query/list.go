@@ -231,9 +231,6 @@ func (ask listAsk) summary(row picture.Row) (s answer.Summary, kept bool) {
 
 // rows yields a shard's rows of the list, each with its rank if that orders the list.
 func (ask listAsk) rows(_ store.Shard, v picture.View) iter.Seq2[picture.Row, int] {
-	if ask.Counted {
-		ask.Filter.From = ask.After.Thing
-	}
 	rows := v.Facts(ask.Filter)
 	switch ask.Kind {
 	case listOfEscalated:
@@ -275,12 +272,20 @@ func labeller(v picture.View, wanted bool, f *picture.Filter) func(*answer.Summa
 
 var listQuery = newSurvey("list",
 	func(ask listAsk, shards iter.Seq[store.Shard]) (listPart, error) {
-		return ask.scan(shards, ask.rows), nil
+		return ask.scan(shards, listAsk.rows), nil
 	},
 	listAsk.join)
 
+// count returns how many rows a shard has of the list, if that is known without going through them.
+func (ask listAsk) count(v picture.View) (picture.Count, bool) {
+	if ask.Kind != listOfFacts {
+		return picture.Count{}, false
+	}
+	return v.Count(ask.Filter, ask.Once)
+}
+
 // scan picks a page from the rows of some shards, and counts them.
-func (ask listAsk) scan(shards iter.Seq[store.Shard], rows func(store.Shard, picture.View) iter.Seq2[picture.Row, int]) listPart {
+func (ask listAsk) scan(shards iter.Seq[store.Shard], rows func(listAsk, store.Shard, picture.View) iter.Seq2[picture.Row, int]) listPart {
 	page, total := ask.newPage(), int64(0)
 	for shard := range shards {
 		if ask.Kind == listOfEscalated {
@@ -288,14 +293,27 @@ func (ask listAsk) scan(shards iter.Seq[store.Shard], rows func(store.Shard, pic
 		}
 		shard.Picture.Read(func(v picture.View) {
 			label := labeller(v, ask.Names, &ask.Filter)
+			ask, counted := ask, ask.Counted
+			if n, known := ask.count(v); known {
+				if total, counted = total+n.Facts, true; n.Facts == 0 {
+					return
+				}
+				ask.Filter.From = max(ask.Filter.From, n.From)
+			}
+			if counted && ask.After != nil {
+				ask.Filter.From = max(ask.Filter.From, ask.After.Thing)
+			}
 			past := false // the page, for good: the rest are only counted
-			for row, rank := range rows(shard, v) {
-				if total++; past {
+			for row, rank := range rows(ask, shard, v) {
+				if !counted {
+					total++
+				}
+				if past {
 					continue
 				}
 				at := ask.Kind.position(rank, row.Key())
 				if bound := page.Bound(); bound != nil && at.compare(ask.positionOf(*bound)) > 0 {
-					if ask.Counted {
+					if counted {
 						break
 					}
 					past = ask.Kind != listOfEscalated

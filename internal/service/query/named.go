@@ -51,7 +51,7 @@ func (r *Reader) listGroups(ctx context.Context, ids []string, ask listAsk) (par
 		} else if fresh.Unconfirmed {
 			rows.Unconfirm()
 		}
-		if parts = append(parts, ask.scan(slices.Values([]store.Shard{{Picture: rows}}), ask.rows)); rows.Err() != nil {
+		if parts = append(parts, ask.scan(slices.Values([]store.Shard{{Picture: rows}}), listAsk.rows)); rows.Err() != nil {
 			return part, fresh, rows.Err()
 		}
 	}

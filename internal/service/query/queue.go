@@ -268,11 +268,11 @@ func (t *triage) mandateFor(terms *treaty.Treaty, kind string) mandate {
 	return m
 }
 
-func (t *triage) rows(shard store.Shard, v picture.View) iter.Seq2[picture.Row, int] {
+func (t *triage) rows(list listAsk, shard store.Shard, v picture.View) iter.Seq2[picture.Row, int] {
 	return func(yield func(picture.Row, int) bool) {
 		terms := shard.Picture.Policy().Treaty
 		m := t.mandateFor(terms, "")
-		for row, rank := range t.queueAsk.List.rows(shard, v) {
+		for row, rank := range list.rows(shard, v) {
 			c := t.causeOf(row)
 			if !c.wanted {
 				continue

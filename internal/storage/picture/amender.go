@@ -27,7 +27,10 @@ type amender struct {
 	wasAlone bool           // its old rows are those of a refresh pass
 	left     geometry.Place // by the thing, if it has moved
 	hasMoved bool
-	spelt    []byte
+	census   censusTaker
+	// Whether the thing's rows were secondary, and are to be.
+	wasSecondary, isSecondary bool
+	spelt                     []byte
 }
 
 // Amend gives some things, which are in order, the rows of their groups.
@@ -65,7 +68,6 @@ func (p *partition) amending(generation uint64, write func(*amender) error) (err
 	d := &verdictSet{slices.Clip(from.verdictRuns), from.edition, w.rollup}
 	if !w.Empty() {
 		d.Groups.Amended++
-		d.verdictRuns = append(d.verdictRuns, &verdictRun{p.spill(w.Finish(p.picture.dir)), d.extent()})
 	}
 	if !w.guestWriter.Empty() {
 		guests = append(slices.Clip(guests), p.spill(w.guestWriter.Finish(p.picture.dir)))
@@ -77,7 +79,10 @@ func (p *partition) amending(generation uint64, write func(*amender) error) (err
 		release(d.verdictRuns)
 		return err
 	}
-	if d, err = p.tidied(d, p.picture.SmallRun); err == nil {
+	if d, err = p.extended(d, w.Writer); err == nil {
+		d, err = p.tidied(d, p.picture.SmallRun)
+	}
+	if err == nil {
 		err = p.install(generation, d, &guests)
 	}
 	if release(guests); err == nil {
@@ -92,6 +97,7 @@ func (w *amender) memoOf(thing string) storedMemo { return storedMemoAt(w.memos.
 // amend takes the thing's old memo, and the part of its new one that no reader sees.
 func (w *amender) amend(a *Amendment, was storedMemo, kept ledger) {
 	w.thing, w.wasAlone = a.Thing, !was.judged
+	w.wasSecondary, w.isSecondary = was.isSecondary(), (&storedMemo{shown: asText(a.memo)}).isSecondary()
 	w.old.Seek(run.Key{Thing: a.Thing})
 	w.look()
 	w.amendPlace(&a.place)
@@ -177,6 +183,7 @@ func (w *amender) amendRow(given *amendedRow) {
 	if w.wasAlone {
 		w.Totals, w.Spanning = w.Totals.minus(was.totals()), w.Spanning-int64(was.marks&spansEras)/spansEras
 	}
+	w.census.move(&w.Census, key, classAt(old, w.wasSecondary), classOf(&r, w.isSecondary))
 	w.tell(was.told(), r.told())
 	if r.changed = was.changed; old == nil || was.told() != r.told() || w.hasMoved {
 		w.Changes++

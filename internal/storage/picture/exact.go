@@ -62,6 +62,21 @@ func (d *verdictSet) leftOver() (t Totals, _ error) {
 	return t, cmp.Or(memos.Err(), rows.Err())
 }
 
+// MayHaveGroups is View.HasGroups for all that the partition has taken in, but judges nothing.
+func (p *Partition) MayHaveGroups() bool {
+	p.open()
+	p.mu.Lock()
+	d, layers := p.verdictSet, hold(p.allLayers())
+	some := d.Groups.Some || d.Serial < p.serial &&
+		p.recentWhere((*run.Table).Rows, func(row *run.Row) bool { return row.Serial > d.Serial && record.IsLink(row.Key.Attribute) }) != nil
+	p.mu.Unlock()
+	defer release(layers)
+	return some || slices.ContainsFunc(layers, func(l *layer) bool {
+		linked, err := l.HasLinks()
+		return linked || err != nil // whoever judges them meets the failure
+	})
+}
+
 // noteLink takes in that the key in hand is a statement's. One that only a summary has may go again.
 func (h *refreshPass) noteLink(key run.Key) {
 	if s := h.claims; !h.Groups.Linked {

@@ -164,6 +164,9 @@ func look(p *Partition) sight {
 		for row := range v.Escalated(Filter{}) {
 			s.Escalated[row.Key()] = true
 		}
+		if err := checkShortcuts(v); err != nil && p.Err() == nil && v.reopened == 0 {
+			panic(err)
+		}
 	})
 	for key := range s.Stored {
 		s.Verdicts[key], _ = p.Fact(p.Policy(), key, allOf)

@@ -44,7 +44,8 @@ type savedLayer struct {
 }
 
 type savedVerdictRun struct {
-	Run run.Ref
+	Run   run.Ref
+	Queue *run.Ref `cbor:",omitempty"`
 	extent
 }
 
@@ -67,7 +68,10 @@ func (c checkpoint) release() {
 func (c checkpoint) runs() []*run.Run {
 	runs := slices.Concat(runsOf(c.layers), c.cold.runs, c.guests)
 	for i := 0; c.verdictSet != nil && i < len(c.verdictSet.verdictRuns); i++ {
-		runs = append(runs, c.verdictSet.verdictRuns[i].Run)
+		r := c.verdictSet.verdictRuns[i]
+		if runs = append(runs, r.Run); r.queue != nil {
+			runs = append(runs, r.queue)
+		}
 	}
 	return runs
 }
@@ -141,7 +145,11 @@ func (p *partition) write(m manifest, c checkpoint) error {
 		m.Layers = append(m.Layers, savedLayer{l.Ref(), l.contents})
 	}
 	for _, s := range c.verdictSet.verdictRuns {
-		m.Sheets = append(m.Sheets, savedVerdictRun{s.Ref(), s.extent})
+		saved := savedVerdictRun{Run: s.Ref(), extent: s.extent}
+		if s.queue != nil {
+			saved.Queue = new(s.queue.Ref())
+		}
+		m.Sheets = append(m.Sheets, saved)
 	}
 	b := wire.MustMarshal(m)
 	if err := run.WriteFile(disk, name+".new", binary.LittleEndian.AppendUint64(b, xxh3.Hash(b))); err != nil {
@@ -196,7 +204,11 @@ func (p *partition) open() {
 		c.layers = append(c.layers, &layer{p.picture.dir.Find(l.Run), l.contents})
 	}
 	for _, s := range m.Sheets {
-		c.verdictSet.verdictRuns = append(c.verdictSet.verdictRuns, &verdictRun{p.picture.dir.Find(s.Run), s.extent})
+		r := &verdictRun{Run: p.picture.dir.Find(s.Run), extent: s.extent}
+		if s.Queue != nil {
+			r.queue = p.picture.dir.Find(*s.Queue)
+		}
+		c.verdictSet.verdictRuns = append(c.verdictSet.verdictRuns, r)
 	}
 	for _, name := range names {
 		named := func(r *run.Run) bool { return r.Ref().Name == name }

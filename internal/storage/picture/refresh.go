@@ -24,6 +24,7 @@ type refreshPass struct {
 	workspace   *workspace
 	writer      *run.Writer
 	groups      groupFinder
+	census      censusTaker
 	rollup
 	rework int // the claims judged, of facts that had verdicts
 
@@ -206,6 +207,7 @@ func (h *refreshPass) hearFact(key run.Key, old *run.Cursor, label uint64) error
 		if h.now.follow(&h.was, old, h.Changes+1); moved && old != nil {
 			h.now.leave(h.left, h.Changes+1)
 		}
+		h.census.move(&h.Census, key, classAt(old, false), classOf(&h.now, false))
 		h.emit(key, label, &h.now, h.replace() || moved)
 	}
 	return nil

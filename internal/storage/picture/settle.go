@@ -153,9 +153,5 @@ func (p *partition) judge(generation uint64, from *verdictSet, h *refreshPass) (
 	h.Fingerprint, h.Serial = h.edition.fingerprint, h.claims.serial
 	h.Groups.Agendas[Claims].Due = h.Groups.Agendas[Claims].Due.with(h.groups.due)
 	h.Overlaid = slices.ContainsFunc(h.claims.overlays, func(o overlay) bool { return o.use != hasGone })
-	d := &verdictSet{slices.Clip(from.verdictRuns), h.edition.number, h.rollup}
-	if !h.writer.Empty() {
-		d.verdictRuns = append(d.verdictRuns, &verdictRun{p.spill(h.writer.Finish(p.picture.dir)), h.extent()})
-	}
-	return d, nil
+	return p.extended(&verdictSet{from.verdictRuns, h.edition.number, h.rollup}, h.writer)
 }

@@ -16,6 +16,7 @@ const verdictRunFormat = 9
 // A verdictRun is a run of verdicts and places. A row's label is that of the claims that it was judged on.
 type verdictRun struct {
 	*run.Run
+	queue *run.Run // its index, or nil if that is empty; see queue.go
 	extent
 }
 
@@ -38,9 +39,10 @@ type rollup struct {
 	Serial      uint64       // every claim up to this has been judged
 	Changes     uint64       // told to the change feed
 	Totals      Totals
-	News        uint64      // like Totals.Digest, but of all that this network's change feed tells
-	Spanning    int64       // the facts that lie in several eras
-	Overlaid    bool        // some may rest on a summary, which no checkpoint holds
+	News        uint64 // like Totals.Digest, but of all that this network's change feed tells
+	Spanning    int64  // the facts that lie in several eras
+	Overlaid    bool   // some may rest on a summary, which no checkpoint holds
+	Census      census
 	Groups      groupRollup `cbor:",omitzero"`
 }
 
@@ -224,33 +226,50 @@ func (c *choice) readFrom(in run.Reader) {
 	}
 }
 
-// joinVerdictRuns makes one verdict run of some that follow each other.
-func (p *partition) joinVerdictRuns(verdictRuns []*verdictRun) (*verdictRun, error) {
+// joinVerdictRuns makes one verdict run of some that follow each other, and some older ones.
+func (p *partition) joinVerdictRuns(older, verdictRuns []*verdictRun) (*verdictRun, error) {
 	w := writers.Take()
 	defer writers.GiveBack(w)
 	cursors := cursorsOf(verdictRuns)
 	cursors.Seek(run.Key{})
 	var r row
 	for c := range cursors.Each {
-		key := c.Key
-		switch {
-		case c.Size() == 0:
-		case key.Attribute == record.LinkPrefix:
-			copyMemo(w, c)
-		case key.Fact:
-			r.read(c)
-			r.write(w)
-		default:
-			new(choiceAt(c)).write(w)
-		}
-		w.End(key, c.Label)
+		copyEntry(w, c, &r)
 	}
-	joined, last := w.Finish(p.picture.dir), verdictRuns[len(verdictRuns)-1]
 	if err := cursors.Err(); err != nil {
-		joined.Release()
+		w.Close()
 		return nil, err
 	}
-	return &verdictRun{p.spill(joined), last.extent}, nil
+	return p.finishVerdictRun(w, older, verdictRuns[len(verdictRuns)-1].extent)
+}
+
+// copyEntry writes that of a verdict run, by way of a row.
+func copyEntry(w *run.Writer, c *run.Cursor, r *row) {
+	key := c.Key
+	switch {
+	case c.Size() == 0:
+	case key.Attribute == record.LinkPrefix:
+		copyMemo(w, c)
+	case key.Fact:
+		r.read(c)
+		r.write(w)
+	default:
+		new(choiceAt(c)).write(w)
+	}
+	w.End(key, c.Label)
+}
+
+// extended returns the verdict set with one more run, of all that a writer has, if that is anything. It takes over the hold on the verdict runs, even if it fails.
+func (p *partition) extended(d *verdictSet, w *run.Writer) (*verdictSet, error) {
+	if w.Empty() {
+		return d, nil
+	}
+	r, err := p.finishVerdictRun(w, d.verdictRuns, d.extent())
+	if err != nil {
+		release(d.verdictRuns)
+		return nil, err
+	}
+	return &verdictSet{append(slices.Clip(d.verdictRuns), r), d.edition, d.rollup}, nil
 }
 
 // joinFrom returns from where on the newest of some runs are of about one size, and together under some bytes.
@@ -274,7 +293,7 @@ func (p *partition) tidied(d *verdictSet, most int) (*verdictSet, error) {
 	if from >= len(d.verdictRuns)-1 {
 		return d, nil
 	}
-	joined, err := p.joinVerdictRuns(d.verdictRuns[from:])
+	joined, err := p.joinVerdictRuns(d.verdictRuns[:from], d.verdictRuns[from:])
 	if err != nil {
 		release(d.verdictRuns)
 		return nil, err

@@ -184,7 +184,12 @@ func (v View) rows(s *sieve, marks uint8) iter.Seq[*listed] {
 
 // scan goes on after the key of r, which it fills with each row in turn.
 func (v View) scan(s *sieve, marks uint8, r *listed, yield func(*listed) bool) error {
-	cursors, after := cursorsOf(v.verdictSet.verdictRuns), r.key
+	cursors, memos, after := cursorsOf(v.verdictSet.verdictRuns), run.Cursors{}, r.key
+	if marks == isEscalated && s.Text == "" { // a search needs each thing's name
+		if cursors = queueCursorsOf(v.verdictSet.verdictRuns); v.HasGroups() {
+			memos = queueCursorsOf(v.verdictSet.verdictRuns)
+		}
+	}
 	for _, c := range cursors {
 		c.LoadTellers()
 	}
@@ -216,6 +221,9 @@ func (v View) scan(s *sieve, marks uint8, r *listed, yield func(*listed) bool) e
 				sifted, passes = true, s.thing(thing, &r.place)
 			}
 			if passes { // a row with no inputs is left by a fact that only a summary had
+				if err := v.recallMemo(memos, thing); err != nil {
+					return err
+				}
 				r.key.Thing, r.key.Attribute, r.key.Fact = key.Thing, key.Attribute, true
 				if r.unread = r.readVerdict(c); (r.inputs > 0 || s.Gone) && !yield(r) {
 					return nil
