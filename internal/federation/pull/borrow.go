@@ -141,12 +141,12 @@ func (b *borrower) place(led []record.Partition, relayed []*relayedRequest, open
 	b.places.Store(places)
 }
 
-// peersOpening reports whether some chain lacks a tier, while first pieces are still coming. One that saves too little never comes.
-func (b *borrower) peersOpening() (lacking bool) {
-	tiers := 0
-	for _, tip := range b.puller.Summaries.Tips() {
-		if tip.Key.Origin == b.origin {
-			tiers, lacking = tiers+bits.OnesCount8(uint8(tip.Tiers)), lacking || tip.Tiers != summarysync.All
+// peersOpening reports whether some chain that a peer fetches lacks a tier, while first pieces are still coming. One that saves too little never comes.
+func (b *borrower) peersOpening(led []record.Partition) (lacking bool) {
+	tiers, own := 0, record.SetOf(led)
+	for _, p := range record.AllPartitions() {
+		if chain := b.puller.Summaries.Chain(summarysync.Key{Origin: b.origin, Partition: p}); chain != nil {
+			tiers, lacking = tiers+bits.OnesCount8(uint8(chain.Tiers)), lacking || !own[p] && chain.Tiers != summarysync.All
 		}
 	}
 	if tiers > b.tiers {
@@ -174,7 +174,7 @@ func (b *borrower) round() (got, failed bool) {
 	led := pl.led()
 	f := b.forecast(led)
 	if !f.Begun && !pl.Limits.Worth(f) {
-		b.place(led, nil, b.peersOpening())
+		b.place(led, nil, b.peersOpening(led))
 		return false, false
 	}
 	patch := time.Since(b.patched) >= pl.Limits.PatchEvery(b.patchBytes, max(f.Rate, b.rate))
@@ -188,7 +188,7 @@ func (b *borrower) round() (got, failed bool) {
 	for _, l := range relayed {
 		tiers = min(tiers, l.stage())
 	}
-	if b.place(led, relayed, b.peersOpening() || tiers != summarysync.All); len(relayed) == 0 {
+	if b.place(led, relayed, b.peersOpening(led) || tiers != summarysync.All); len(relayed) == 0 {
 		return false, false
 	}
 	start := time.Now()
@@ -228,7 +228,7 @@ func (b *borrower) forecast(led []record.Partition) (f summarysync.Forecast) {
 		}
 		f.Begun = f.Begun || pl.Summaries.Chain(summarysync.Key{Origin: b.origin, Partition: p}) != nil
 	}
-	b.content = f.Partitions == 0 && !f.Begun && len(led) > 0 && !b.peersOpening()
+	b.content = f.Partitions == 0 && !f.Begun && len(led) > 0 && !b.peersOpening(led)
 	b.backlog.Store(nil)
 	var held, weight int64
 	if f.Partitions > 0 {
@@ -255,6 +255,7 @@ func (b *borrower) forecast(led []record.Partition) (f summarysync.Forecast) {
 	}
 	f.Begun, f.Measured = f.Begun || b.relayLends(behind), time.Since(b.began)
 	f.Rate = float64(weight-b.before) / max(f.Measured.Seconds(), 1)
+	f.Swamped = pl.relaysCrowded()
 	b.weighBeside(&f)
 	return f
 }

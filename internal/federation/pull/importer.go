@@ -74,6 +74,7 @@ type importer struct {
 	relinked   time.Time // when one of those last got a link
 
 	overburdened atomic.Bool // the partner's own backlog will take long
+	crowding     crowding    // of the partner's stores
 
 	mu        sync.Mutex
 	shares    [record.Partitions]share

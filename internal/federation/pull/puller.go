@@ -105,6 +105,7 @@ type Puller struct {
 	relayings  sync.Map // each *relaying, by origin
 	expected   sync.Map // origin -> [2]int64; see Expect
 	needs      needs
+	crowding   crowding
 }
 
 // New returns a Puller that works until ctx ends.

@@ -131,6 +131,7 @@ func (se *session) fail(why error, shun bool) {
 
 func (se *session) watch(gateway string) error {
 	const farAway, chokedAfter, crampedFor = 450 * time.Millisecond, 4 * time.Second, 10 * time.Minute
+	const doubtFar = 30 * time.Second // a gateway times its round trips only once a backlog crosses
 	im, pl := se.importer, se.importer.puller
 	from, began := pl.Routes.Endpoint(gateway, im.partner, se.from), time.Now()
 	ctx, watchdog := host.NewWatchdog(se.ctx, 6*watch.Heartbeat<<min(se.slow, 2))
@@ -185,6 +186,12 @@ func (se *session) watch(gateway string) error {
 		} else if err := pl.Fetcher.CheckRelease(ctx, im.partner); err != nil {
 			return err
 		}
+		if far && time.Since(began) < doubtFar && pl.Routes.Near(ctx, gateway, im.partner, farAway) {
+			im.mu.Lock()
+			far, im.far = false, false
+			im.mu.Unlock()
+		}
+		im.crowding.note(d.Crowded)
 		if first && time.Since(began) > chokedAfter {
 			im.mu.Lock()
 			im.scheduler.Choked()

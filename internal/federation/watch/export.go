@@ -123,10 +123,11 @@ func (e *export) tellGovernance(out io.Writer) error {
 
 func (e *export) tellShortfall(out io.Writer) error {
 	unserved := e.asked(func(p record.Partition) bool { return !e.served[p] || e.unconfirmed[p] })
-	if slices.Equal(unserved, e.shortfall.Unserved) {
+	crowded := schedlag.Crowded()
+	if slices.Equal(unserved, e.shortfall.Unserved) && crowded == e.shortfall.Crowded {
 		return nil
 	}
-	e.shortfall = shortfall{unserved}
+	e.shortfall = shortfall{unserved, crowded}
 	return rpc.Send(out, e.shortfall)
 }
 

@@ -47,7 +47,11 @@ type Request struct {
 // A shortfall names the partitions of a watch that its store cannot serve now, because it
 // is copying or refilling them or does not hold them. It also names those that are unconfirmed,
 // which get offers but no point: another store may reach the replica that this one cannot. It stands until the next.
-type shortfall struct{ Unserved []record.Partition }
+type shortfall struct {
+	Unserved []record.Partition
+	// Crowded means that the store is short of processors, so its answers are slower than the link.
+	Crowded bool `cbor:",omitempty"`
+}
 
 // Attested returns what the answer to a watcher's request is bound to.
 func (req Request) Attested(watcher string) []byte {

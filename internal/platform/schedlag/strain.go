@@ -66,6 +66,7 @@ func Stretch(pause, longest time.Duration) time.Duration {
 // Watch measures until ctx ends.
 func Watch(ctx context.Context) {
 	defer late.Store(0)
+	defer crowds.Store(0)
 	watching.Add(1)
 	defer watching.Add(-1)
 	defer lastPulse.Store(nil)
@@ -77,6 +78,7 @@ func Watch(ctx context.Context) {
 			return
 		}
 		note(time.Since(start) - wait)
+		lookForCrowd()
 	}
 }
 
