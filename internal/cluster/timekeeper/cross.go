@@ -24,6 +24,8 @@ const (
 	// yield is how long the network with the greater name leaves the crossing at
 	// link-up to the other, so that there is usually only one.
 	yield = time.Second
+	// A store makes relayedAtOnce crossings through relays at a time, or more if they take over longestTurn.
+	relayedAtOnce, longestTurn = 3, 2 * time.Second
 )
 
 const crossCall rpc.Method[challenge, signedReading] = "time/cross"
@@ -99,7 +101,7 @@ func (k *Keeper) cross(ctx context.Context, partner string, turn int, exhibit []
 	if _, capped := order.Cap(e.Crossings[0].B); capped {
 		m.Exhibit = nil
 	}
-	if m.Exhibit == nil && !order.Wants(e.Crossings[0]) || state.KeysInDoubt(partner) {
+	if m.Exhibit == nil && !order.WantsAmong(e.Crossings[0], len(state.Others())) || state.KeysInDoubt(partner) {
 		return nil
 	}
 	return k.publishAbout(ctx, partner, false, statement{Format: format, Era: before.Era, Meeting: m})
@@ -151,7 +153,9 @@ func (k *Keeper) keepMeeting(ctx context.Context, partner string) {
 		if ways = k.waysTo(partner, nil); rank < 0 || !slices.Equal(ways, was) {
 			met, owed, failures = 0, time.Time{}, 0
 		}
-		if !slices.Contains(ways, partner) {
+		k.noteCrossed(partner, met != 0 && met == e.ID)
+		relayed := !slices.Contains(ways, partner)
+		if relayed {
 			delay += yield // a link of its own may be coming up, which gives a closer bound
 			// All the relayed checks together cost about what three would. A stamp that is ahead of its cone has one made at once.
 			period *= time.Duration(max(1, min(len(k.c.Board.State().Partners())/3, 10)))
@@ -166,17 +170,46 @@ func (k *Keeper) keepMeeting(ctx context.Context, partner string) {
 				delay += min(pollGap<<min(failures, 16), period)
 			}
 			if wait = delay - time.Since(owed); wait <= 0 {
-				if err := k.cross(ctx, partner, failures, nil); err != nil {
+				done := k.turnToCross(ctx, relayed)
+				err := k.cross(ctx, partner, failures, nil)
+				if done(); err != nil {
 					k.c.Log.Debug("cross", "partner", partner, "error", err)
 					owed, wait = time.Now(), pollGap
 					failures++
 				} else {
 					met, metAt, owed, failures = e.ID, k.c.Clock.Mono(), time.Time{}, 0
+					k.noteCrossed(partner, true)
 				}
 			}
 		}
 		if !await(ctx, wait, routes, tended) {
 			return
 		}
+	}
+}
+
+// turnToCross waits until few relayed crossings are under way. Each needs a connection at every hop, so all the spokes'
+// at once would cost a hub hundreds of handshakes. One that is slow to be answered gives up its turn, and goes on.
+func (k *Keeper) turnToCross(ctx context.Context, relayed bool) (done func()) {
+	if !relayed {
+		return func() {}
+	}
+	select {
+	case k.relayedTurns <- struct{}{}:
+	case <-ctx.Done():
+		return func() {}
+	}
+	giveUp := sync.OnceFunc(func() { <-k.relayedTurns })
+	slow := time.AfterFunc(longestTurn, giveUp)
+	return func() { slow.Stop(); giveUp() }
+}
+
+func (k *Keeper) noteCrossed(partner string, crossed bool) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if crossed {
+		k.crossed[partner] = true
+	} else {
+		delete(k.crossed, partner)
 	}
 }

@@ -17,7 +17,9 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"maps"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -86,11 +88,13 @@ type Keeper struct {
 	wall        wallWatch
 	onDisk      mark // the floor in the time file
 	shown       map[Backer]map[Moment]bool
+	crossed     map[string]bool // see Stats
 
 	wantNow, wantTend, wantSave nudge
 	hurrySave                   nudge       // ends the gap between two saves
 	tended                      host.Signal // after each good poll of the era
 	challenging                 chan struct{}
+	relayedTurns                chan struct{} // see turnToCross
 
 	evidence evidence
 	tokens   tokens
@@ -109,20 +113,22 @@ func (n nudge) send() {
 // New returns a Keeper that tells no time until it runs.
 func New(c Config) (*Keeper, error) {
 	k := &Keeper{
-		c:           c,
-		tracks:      map[record.Era]*track{},
-		rank:        -1,
-		gates:       map[string]chan struct{}{},
-		claims:      map[string]map[record.Era]int32{},
-		renewed:     map[string]quota.Renewal{},
-		renewedAt:   map[string]time.Duration{},
-		past:        past{lived: Lived{}},
-		shown:       map[Backer]map[Moment]bool{},
-		wantNow:     make(nudge, 1),
-		wantTend:    make(nudge, 1),
-		wantSave:    make(nudge, 1),
-		hurrySave:   make(nudge, 1),
-		challenging: make(chan struct{}, 1),
+		c:            c,
+		tracks:       map[record.Era]*track{},
+		rank:         -1,
+		gates:        map[string]chan struct{}{},
+		claims:       map[string]map[record.Era]int32{},
+		renewed:      map[string]quota.Renewal{},
+		renewedAt:    map[string]time.Duration{},
+		past:         past{lived: Lived{}},
+		shown:        map[Backer]map[Moment]bool{},
+		wantNow:      make(nudge, 1),
+		wantTend:     make(nudge, 1),
+		wantSave:     make(nudge, 1),
+		hurrySave:    make(nudge, 1),
+		challenging:  make(chan struct{}, 1),
+		relayedTurns: make(chan struct{}, relayedAtOnce),
+		crossed:      map[string]bool{},
 	}
 	if err := k.recall(); err != nil {
 		return nil, fmt.Errorf("read %s file: %w", FileName, err)
@@ -157,6 +163,8 @@ type Stats struct {
 	Members []string      `json:"members"`  // the stores whose clocks define the era
 	Width   time.Duration `json:"width_ns"` // of the last confirmed reading
 	Alarms  []string      `json:"alarms"`
+	// Crossed names the members whose clocks this store has compared with its own, in this era and since the links that lead to them came up.
+	Crossed []string `json:"crossed,omitempty"`
 }
 
 // alarmLife is how long a corrected clock stays among the alarms.
@@ -167,7 +175,7 @@ func (k *Keeper) Stats() Stats {
 	s := Stats{Alarms: k.Order().Alarms()}
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	s.Width = k.width
+	s.Width, s.Crossed = k.width, slices.Sorted(maps.Keys(k.crossed))
 	if k.current != nil {
 		s.Era, s.Members = k.current.era.ID, k.current.era.Members
 	}

@@ -11,10 +11,17 @@ import (
 // worth a new policy version.
 const Tightening = 30 * time.Second
 
+// TighteningEach is that for each other member of the treaty, where it comes to more. The pairs grow with the square
+// of the members, and so each member records no more crossings in all than it would with three others.
+const TighteningEach = Tightening / 3
+
 // Wants reports whether a crossing is worth recording. Between networks it is
 // at the first contact of its two eras, if it breaks the cone, or if it tightens
 // the cone by Tightening. At home it is if it relates what was not related.
-func (o *Order) Wants(c Crossing) bool {
+func (o *Order) Wants(c Crossing) bool { return o.WantsAmong(c, 1) }
+
+// WantsAmong is Wants for a network whose treaty has so many other members.
+func (o *Order) WantsAmong(c Crossing, others int) bool {
 	if o == nil {
 		return true
 	}
@@ -25,11 +32,12 @@ func (o *Order) Wants(c Crossing) bool {
 	if !slices.ContainsFunc(o.between[c.A.Network][c.B.Network], met) {
 		return true
 	}
+	tightening := max(Tightening, TighteningEach*time.Duration(others))
 	for _, c := range []Crossing{c, c.reversed()} {
 		r := o.cone(c.A, c.B)
 		// What counts is the effect: contrary evidence may keep the cone wide whatever is added.
 		with, _ := o.direct(c.A, c.B, c)
-		if r.cone(c.Sent) > c.Latest || with.cone(c.Back)-r.cone(c.Back) >= Tightening.Milliseconds() {
+		if r.cone(c.Sent) > c.Latest || with.cone(c.Back)-r.cone(c.Back) >= tightening.Milliseconds() {
 			return true
 		}
 	}

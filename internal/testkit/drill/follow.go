@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"example.org/entente/internal/cluster/timekeeper"
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/store"
@@ -16,6 +17,7 @@ import (
 // storeState is what a store says of itself.
 type storeState struct {
 	Store store.Stats
+	Time  timekeeper.Stats
 }
 
 // follow asks each store for its own figures, over and over, until done accepts them.

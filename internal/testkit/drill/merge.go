@@ -257,6 +257,9 @@ func (m *merge) await(ctx context.Context, things [wholeHistory][]string, pictur
 	slices.Sort(took)
 	m.MedianSeconds, m.ImportSeconds = took[(len(took)-1)/2], took[len(took)-1]
 	m.say("imported in %.2f s", m.ImportSeconds)
+	if err := m.awaitCrossings(ctx); err != nil {
+		return fmt.Errorf("wait for the crossings: %w", err)
+	}
 	if err := m.awaitStatus(ctx, wholeHistory); err != nil {
 		return err
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"sync"
 	"time"
 
 	"example.org/entente/internal/model/treaty"
@@ -99,6 +100,30 @@ func (m *merge) killHub(ctx context.Context) error {
 	}
 	m.takeOut(ctx, machine.Kill, hub, m.lab.Select(hub, "")...)
 	return ctx.Err()
+}
+
+// awaitCrossings returns once every two live networks behind hubs have compared their clocks since link-up, at either end. That can change verdicts.
+func (m *merge) awaitCrossings(ctx context.Context) error {
+	if m.Hubs == 0 {
+		return nil
+	}
+	var mu sync.Mutex
+	crossed := map[[2]string]bool{}
+	return each(m.lab.Select("", lab.Store), func(_ int, n lab.Node) error {
+		if m.doomed(n.Network) || m.isDown(n) {
+			return nil
+		}
+		return m.followOne(ctx, n, func(s *storeState) bool {
+			mu.Lock()
+			defer mu.Unlock()
+			for i := 0; s != nil && i < len(s.Time.Crossed); i++ {
+				crossed[[2]string{n.Network, s.Time.Crossed[i]}], crossed[[2]string{s.Time.Crossed[i], n.Network}] = true, true
+			}
+			return !slices.ContainsFunc(m.Networks, func(other string) bool {
+				return other != n.Network && !m.doomed(other) && !crossed[[2]string{n.Network, other}]
+			})
+		})
+	})
 }
 
 // A Return is one late network's merge, in seconds from when its own links came up.
