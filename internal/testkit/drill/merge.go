@@ -110,7 +110,7 @@ func (m *merge) run(ctx context.Context) (err error) {
 	if err := m.heal(ctx); err != nil {
 		return err
 	}
-	patient, giveUp := context.WithTimeout(ctx, time.Duration(3+m.Late)*promised)
+	patient, giveUp := context.WithTimeout(ctx, time.Duration(3+3*m.Late)*promised)
 	defer giveUp()
 	during, end := context.WithCancel(ctx)
 	var helpers sync.WaitGroup

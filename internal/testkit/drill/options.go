@@ -49,7 +49,7 @@ type Options struct {
 	KillZone    bool          `group:"During the merge:" xor:"store" help:"Kill one zone of the first network at the peak, for good. Needs --zones."`
 	KillHub     bool          `group:"During the merge:" xor:"store" help:"Kill every node of the first hub at the peak."`
 	Late        int           `group:"During the merge:" placeholder:"N" help:"The last N networks return one by one, after the others have merged. Needs --hubs."`
-	LateLink    string        `default:"satellite" enum:"open,fibre,storm,satellite,thin" group:"During the merge:" help:"The quality of their links."`
+	LateLink    string        `default:"satellite" enum:"open,fibre,storm,satellite,thin" group:"During the merge:" help:"The quality of the one link that each then has."`
 	DropEvery   time.Duration `group:"During the merge:" placeholder:"20s" help:"Break every link this often."`
 	DropFor     time.Duration `default:"100ms" group:"During the merge:" help:"How long each of those breaks lasts."`
 	PauseEvery  time.Duration `group:"During the merge:" placeholder:"10s" help:"Pause some node for a second, this often, during the storm too."`

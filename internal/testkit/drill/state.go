@@ -3,7 +3,6 @@ package drill
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -132,49 +131,78 @@ type Return struct {
 	// Has is until it had the urgent picture, the picture and the history of all who were linked before it. Gave is until the hubs had its own.
 	Has  [stages]float64 `json:"has_seconds"`
 	Gave [stages]float64 `json:"gave_seconds"`
+	// Bytes is what its link had brought it by the history, and WireSeconds the least that those take.
+	Bytes       int64   `json:"bytes"`
+	WireSeconds float64 `json:"wire_seconds"`
 }
 
 func (r Return) String() string {
-	return fmt.Sprintf("%s had the urgent picture in %.1f s, the picture in %.1f and the history in %.1f; the hubs had its own in %.1f, %.1f and %.1f",
-		r.Network, r.Has[urgentPicture], r.Has[wholePicture], r.Has[wholeHistory], r.Gave[urgentPicture], r.Gave[wholePicture], r.Gave[wholeHistory])
+	return fmt.Sprintf("%s had the urgent picture in %.1f s, the picture in %.1f and the history in %.1f (%s bytes, %.1f s on the wire); "+
+		"the hubs had its own in %.1f, %.1f and %.1f",
+		r.Network, r.Has[urgentPicture], r.Has[wholePicture], r.Has[wholeHistory], count(r.Bytes), r.WireSeconds, r.Gave[urgentPicture], r.Gave[wholePicture], r.Gave[wholeHistory])
 }
 
-// bringBack heals each late network's links in turn, once those before it have merged.
+// bringBack heals each late network's link in turn, once those before it have merged. Each has one, to each of the hubs in turn.
 func (m *merge) bringBack(ctx context.Context) error {
 	if m.Late == 0 {
 		return nil
 	}
 	linked := m.Networks[:len(m.Networks)-m.Late]
 	m.EarlySeconds = m.awaitHolding(ctx, m.linkUp, wholeHistory, linked, linked)
-	quality, _ := linksim.Named(m.LateLink) // kong has checked it
-	for _, network := range m.late() {
-		links := slices.DeleteFunc(m.linksUp(), func(link lab.Link) bool { return link.Networks[1] != network })
+	for i, network := range m.late() {
+		link := m.lab.Links[slices.IndexFunc(m.lab.Links, func(link lab.Link) bool { return link.Networks == [2]string{m.Networks[i%m.Hubs], network} })]
 		m.say("%s returns (%s)", network, m.LateLink)
-		r, own, since := Return{Network: network}, []string{network}, time.Now()
-		if err := errors.Join(m.lab.Wire(ctx, quality, links...), m.lab.OnLinks(ctx, machine.Task{Verb: machine.Heal}, links...)); err != nil {
+		r, err := m.timeReturn(ctx, link, linked)
+		if err != nil {
 			return err
 		}
-		_ = each(make([]struct{}, 2*stages), func(i int, _ struct{}) error { // none fails
-			if at := stage(i / 2); i%2 == 0 {
-				r.Has[at] = m.awaitHolding(ctx, since, at, own, linked)
-			} else {
-				r.Gave[at] = m.awaitHolding(ctx, since, at, m.Networks[:m.Hubs], own)
-			}
-			return nil
-		})
+		m.say("%v", r)
 		m.Returns, linked = append(m.Returns, r), m.Networks[:len(linked)+1]
 	}
 	return ctx.Err()
 }
 
-// slowest returns the longest that any network waited with its links up.
+// timeReturn heals the link from a hub to a late network, and waits until it and those that are linked have all of each other's.
+func (m *merge) timeReturn(ctx context.Context, link lab.Link, linked []string) (Return, error) {
+	quality, _ := linksim.Named(m.LateLink) // kong has checked it
+	r, own := Return{Network: link.Networks[1]}, link.Networks[1:]
+	if err := m.lab.Wire(ctx, quality, link); err != nil {
+		return r, err
+	}
+	since := time.Now()
+	if err := m.lab.OnLinks(ctx, machine.Task{Verb: machine.Heal}, link); err != nil {
+		return r, err
+	}
+	err := each(make([]struct{}, 2*stages), func(i int, _ struct{}) (err error) {
+		at := stage(i / 2)
+		if i%2 == 1 {
+			r.Gave[at] = m.awaitHolding(ctx, since, at, m.Networks[:m.Hubs], own)
+		} else if m.awaitHolding(ctx, since, at, own, linked); at == urgentPicture {
+			r.Has[at] = time.Since(since).Seconds() // a list would first settle every other verdict too
+		} else {
+			err = m.firstLists(ctx, m.lab.Select(r.Network, lab.Store))
+			r.Has[at] = time.Since(since).Seconds()
+		}
+		return err
+	})
+	meter, _, _ := m.lab.Measure(ctx) // a machine that is away is left out
+	if r.Bytes = meter.Links[link.Name].Bytes[0]; quality.BitsPerSecond > 0 {
+		r.WireSeconds = float64(r.Bytes) * 8 / float64(quality.BitsPerSecond)
+	}
+	return r, err
+}
+
+// slowest returns the longest that any network waited with its links up. A history that no link of its rate could
+// have carried in the promised time is left out, if it took at most a quarter longer than the wire. Its picture still counts.
 func (m *Merge) slowest() float64 {
 	if len(m.Returns) == 0 {
 		return m.Seconds
 	}
 	longest := m.EarlySeconds
 	for _, r := range m.Returns {
-		longest = max(longest, r.Has[wholeHistory], r.Gave[wholeHistory])
+		if longest = max(longest, r.Has[wholePicture], r.Gave[wholeHistory]); r.WireSeconds <= promised.Seconds() || r.Has[wholeHistory] > 1.25*r.WireSeconds {
+			longest = max(longest, r.Has[wholeHistory])
+		}
 	}
 	return longest
 }

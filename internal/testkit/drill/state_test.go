@@ -31,3 +31,14 @@ func TestNetworksMergeThroughHubs(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyAHistoryThatIsTooLongForItsWireMayOutlastThePromise(t *testing.T) {
+	for _, c := range []struct{ picture, history, wire, want float64 }{
+		{100, 1200, 1000, 100}, {700, 1200, 1000, 700}, {100, 1300, 1000, 1300}, {100, 700, 590, 700},
+	} {
+		m := Merge{Returns: []Return{{Has: [stages]float64{0, c.picture, c.history}, WireSeconds: c.wire}}}
+		if got := m.slowest(); got != c.want {
+			t.Errorf("%+v: got %v", c, got)
+		}
+	}
+}
