@@ -5,14 +5,17 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"example.org/entente/internal/cluster/metadata"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/timeline"
 	"example.org/entente/internal/model/treaty"
+	"example.org/entente/internal/model/verdict"
 	"example.org/entente/internal/platform/trust"
 	"example.org/entente/internal/tool/admin"
 )
@@ -187,7 +190,7 @@ func TestANewcomerIsPartialUntilItCatchesUpAndWhileItIsPaused(t *testing.T) {
 	want(false)
 }
 
-// Founders and newcomers act on what each has heard, and hear at random. Two newcomers may share a name.
+// Founders and newcomers act on what each has heard, and hear at random. Some decline a kind. Two newcomers may share a name.
 func TestAdmissionsInAnyOrderGiveOnePolicy(t *testing.T) {
 	t.Parallel()
 	seeds := *admissionSeeds
@@ -198,6 +201,7 @@ func TestAdmissionsInAnyOrderGiveOnePolicy(t *testing.T) {
 	for seed := range seeds {
 		random := rand.New(rand.NewPCG(seed, 9))
 		a, b, c := registrars()
+		check(admin.Agree(amended(a, "\nurgent = ", "\noptional = [\"meter\"]\nurgent = "), a, b, c))
 		founders, newcomers := []*admin.Network{a, b, c}, []*admin.Network{small("x"), small("y"), small("y"), small("z")}
 		certain, certainAt := small("w"), random.IntN(24)
 		all := slices.Concat(founders, newcomers, []*admin.Network{certain})
@@ -207,7 +211,12 @@ func TestAdmissionsInAnyOrderGiveOnePolicy(t *testing.T) {
 			}
 			founder, newcomer := founders[random.IntN(3)], newcomers[random.IntN(4)]
 			// Much of this is refused, and rightly.
-			switch random.IntN(8) {
+			switch random.IntN(9) {
+			case 8:
+				n := all[random.IntN(len(all))]
+				if doc, err := metadata.NewDecline(n.State, n.Root, "meter", random.IntN(3) > 0); err == nil {
+					_ = n.Add(doc)
+				}
 			case 0:
 				_ = all[random.IntN(len(all))].Adopt(all[random.IntN(len(all))].Public()...)
 			case 1:
@@ -237,6 +246,10 @@ func TestAdmissionsInAnyOrderGiveOnePolicy(t *testing.T) {
 				t.Fatalf("seed %d: %s has the partners %v, and a founder has %v", seed, n.Name(), n.State.Partners(), first.Partners())
 			} else if isMember && (n.State.PolicyVersion(nil) != first.PolicyVersion(nil) || !slices.Equal(classesOf(n.State, all), classesOf(first, all))) {
 				t.Fatalf("seed %d: %s has another policy", seed, n.Name())
+			} else if isMember && !reflect.DeepEqual(verdictsOf(n.State, all, seed), verdictsOf(first, all, seed)) {
+				t.Fatalf("seed %d: %s gives other verdicts", seed, n.Name())
+			} else if declined := first.Sharing().Declined(n.Name()); isMember && metadata.MarksOf(n.State).Of("meter/1").NotHeld != (len(declined) > 0) {
+				t.Fatalf("seed %d: a founder takes %s to have declined %v, and it does not", seed, n.Name(), declined)
 			} else if isMember && m.Admitted {
 				admitted++
 			}
@@ -245,6 +258,33 @@ func TestAdmissionsInAnyOrderGiveOnePolicy(t *testing.T) {
 	if admitted < int(seeds) {
 		t.Errorf("only %d were admitted", admitted)
 	}
+}
+
+// verdictsOf judges some facts on which every network may have reported, member or not.
+func verdictsOf(s *metadata.State, all []*admin.Network, seed uint64) (verdicts []verdict.Verdict) {
+	random, evidence := rand.New(rand.NewPCG(seed, 10)), timeline.Evidence{}
+	for _, a := range all {
+		for _, b := range all {
+			if a.Name() < b.Name() && random.IntN(8) > 0 {
+				evidence.Crossings = append(evidence.Crossings,
+					timeline.Crossing{A: timeline.EraKey{Network: a.Name(), Era: 1}, B: timeline.EraKey{Network: b.Name(), Era: 1}, Back: 100})
+			}
+		}
+	}
+	policy := s.Policy(timeline.NewOrder(evidence))
+	for i := range 12 {
+		claims := make([]verdict.Claim, 1+random.IntN(12))
+		for n := range claims {
+			at := random.Int32N(int32(12 * time.Hour / record.Tick))
+			claims[n] = verdict.Claim{
+				Teller: record.Intern(all[random.IntN(len(all))].Name(), fmt.Sprint("crew-", random.IntN(3)), "b", "roads", fmt.Sprint("tier-", 1+random.IntN(5))),
+				Seq:    uint64(n + 1), Value: record.TextValue([]string{"open", "open", "closed"}[random.IntN(3)]),
+				Stamp: record.Stamp{Era: 1, Earliest: at, Latest: at + 4}, Reading: record.NoReading,
+			}
+		}
+		verdicts = append(verdicts, new(verdict.Judge).Decide(policy, []string{"road/1", "meter/1"}[i%2], "status", claims, func(n int) record.ID { return record.ID{byte(n)} }))
+	}
+	return verdicts
 }
 
 func classesOf(s *metadata.State, all []*admin.Network) (classes []int8) {
