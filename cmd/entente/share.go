@@ -121,6 +121,8 @@ func describeEdit(state *metadata.State, before *sharing.Rules, kind string) str
 		case answer.ShareNeedsRule:
 			say("This waits for %s to restrict the kind too, since its rulings would give yours away. Until then it gets none, and marks them partial. Its operator runs:\n"+
 				"  entente share set FOLDER --kind %q --with %s", member, kind, home)
+		case answer.ShareDeclined:
+			say("%s may have them, but has declined the kind.", member)
 		case answer.ShareCatchingUp:
 			say("%s gets them, stored ones too. Its facts stay partial until it has caught up.", member)
 		}
@@ -147,6 +149,7 @@ func audienceOf(rule answer.ShareRule) string {
 // shareStandings says in words how a member stands to a rule.
 var shareStandings = map[string]string{
 	answer.ShareGets:       "gets them",
+	answer.ShareDeclined:   "has declined them",
 	answer.ShareCatchingUp: "gets them; partial until it has caught up",
 	answer.ShareNeedsRule:  "withheld until its own rule is as strict; partial",
 	answer.ShareExcluded:   "withheld; partial",
@@ -160,8 +163,11 @@ func (c *shareListCmd) Run(ctx context.Context) error {
 	return c.read(ctx, func(s *admin.Session) error {
 		home := []string{s.Name()}
 		all := answer.SharingOf(s.State.Sharing(), slices.Concat(home, s.State.Others()), slices.Concat(home, s.State.Partners()))
+		for _, member := range slices.Sorted(maps.Keys(all.Declined)) {
+			fmt.Printf("%s has declined: %s. It holds no other member's reports of that.\n", member, strings.Join(all.Declined[member], ", "))
+		}
 		if len(all.Rules) == 0 {
-			fmt.Println("No member has a sharing rule, so each gets every kind.")
+			fmt.Println("No member has a sharing rule, so each " + cmp.Or(marked(len(all.Declined) > 0, "may have"), "gets") + " every kind.")
 			return nil
 		}
 		t := terminal.NewTable(os.Stdout)

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"example.org/entente/client"
@@ -144,6 +145,9 @@ func printFreshness(t terminal.Table, f answer.Freshness) {
 		}
 		t.Row("LOSS", fmt.Sprintf("the network %s, so reports from before %s may be missing (%s)",
 			what, f.Loss.At.UTC().Format(timeLayout), cmp.Or(f.Loss.Ended, "neither restored nor accepted yet")))
+	}
+	if len(f.NotHeld) > 0 {
+		t.Row("NOT HELD", strings.Join(f.NotHeld, ", ")+": "+answer.NotHeldNote)
 	}
 	if f.Unconfirmed {
 		t.Row("UNCONFIRMED", answer.UnconfirmedNote+"; start or replace any store that is away")

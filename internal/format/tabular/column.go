@@ -199,6 +199,9 @@ func rowOf(f answer.Freshness, token string) row {
 	if f.Shareable { // whether or not there are any, which is itself a secret
 		omits = "any home-only reports: a fact that is missing may be a hazard"
 	}
+	if len(f.NotHeld) > 0 {
+		omits = strings.TrimSuffix("other members' reports of "+strings.Join(f.NotHeld, " and ")+", which this network has declined | "+omits, " | ")
+	}
 	known := ""
 	if f.Known != nil {
 		known = instant(&f.Known.At, "")

@@ -200,6 +200,9 @@ func (d Document) verdict(c *Case, v *answer.Verdict, policy string) {
 	if c.Unconfirmed {
 		circumstances["entente:unconfirmed"] = true
 	}
+	if len(c.NotHeld) > 0 {
+		circumstances["entente:not_held"] = c.NotHeld
+	}
 	if c.Loss != nil {
 		circumstances["entente:loss"] = typed(c.Loss.At.Format(time.RFC3339Nano), "xsd:dateTime")
 	}

@@ -137,12 +137,13 @@ func (s *Service) Label(fresh answer.Freshness, w When, c Charter, known *answer
 	return c.nameWithheld(s.label(fresh, w, known, labels...))
 }
 
-// nameWithheld adds to each import point the kinds that it then left out.
+// nameWithheld adds to each import point the kinds that it then left out, and names those that were then declined.
 func (c Charter) nameWithheld(fresh answer.Freshness) answer.Freshness {
 	for network, point := range fresh.Imports {
 		point.Partial = c.State.Sharing().PartialShown(network, c.State.Home())
 		fresh.Imports[network] = point
 	}
+	fresh.NotHeld = c.State.Sharing().Declined(c.State.Home())
 	return fresh
 }
 

@@ -109,6 +109,7 @@ func (r *Reader) Export(ctx context.Context, req ExportRequest, begin func(f ans
 func labelOfPage(began, read answer.Freshness) answer.Freshness {
 	label := began
 	label.PolicyVersion, label.Loss, label.Unconfirmed = read.PolicyVersion, read.Loss, began.Unconfirmed || read.Unconfirmed
+	label.NotHeld = slices.Compact(slices.Sorted(slices.Values(slices.Concat(began.NotHeld, read.NotHeld))))
 	label.Imports = make(map[string]answer.Import, len(read.Imports))
 	maps.Copy(label.Imports, read.Imports)
 	for network, first := range began.Imports {
