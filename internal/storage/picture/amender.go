@@ -18,9 +18,9 @@ type amender struct {
 	old, memos run.Cursors // of its runs
 	rollup
 
-	guests      []*run.Run
-	guestWriter *run.Writer // of the next of those
-	joinable    int         // the most bytes of them to join
+	guests       guestRuns
+	guestWriters [Cargoes]*run.Writer // of the next of those; see guestWriter
+	joinable     int                  // the most bytes of them to join
 
 	thing    string
 	before   *run.Cursor    // at that thing's next old entry, or nil
@@ -50,32 +50,25 @@ func (p *partition) amending(generation uint64, write func(*amender) error) (err
 	defer p.settling.take()()
 	defer func() { p.mend(generation, err) }()
 	p.mu.Lock()
-	from, guests := p.verdictSet, hold(p.guests)
+	from, guests := p.verdictSet, p.guests.hold()
 	hold(from.verdictRuns)
 	p.mu.Unlock()
-	w := amender{Writer: writers.Take(), guestWriter: writers.Take(), from: from, rollup: from.rollup, guests: guests}
+	w := amender{Writer: writers.Take(), from: from, rollup: from.rollup, guests: guests}
 	defer writers.GiveBack(w.Writer)
-	defer writers.GiveBack(w.guestWriter)
+	defer w.closeGuestWriters()
 	w.old, w.memos = cursorsOf(from.verdictRuns), from.memoCursors()
 	err = write(&w)
 	if err = cmp.Or(w.old.Err(), w.memos.Err(), err); err != nil {
 		w.Close()
-		w.guestWriter.Close()
 		release(from.verdictRuns)
-		release(guests)
+		guests.release()
 		return err
 	}
 	d := &verdictSet{slices.Clip(from.verdictRuns), from.edition, w.rollup}
 	if !w.Empty() {
 		d.Groups.Amended++
 	}
-	if !w.guestWriter.Empty() {
-		guests = append(slices.Clip(guests), p.spill(w.guestWriter.Finish(p.picture.dir)))
-	}
-	if len(guests) >= manyRuns {
-		w.joinable = max(w.joinable, p.picture.SmallRun)
-	}
-	if guests, err = p.joinedGuests(guests, w.joinable); err != nil {
+	if guests, err = p.withNewGuests(&w); err != nil {
 		release(d.verdictRuns)
 		return err
 	}
@@ -85,7 +78,7 @@ func (p *partition) amending(generation uint64, write func(*amender) error) (err
 	if err == nil {
 		err = p.install(generation, d, &guests)
 	}
-	if release(guests); err == nil {
+	if guests.release(); err == nil {
 		release(d.verdictRuns)
 	}
 	return err

@@ -45,9 +45,9 @@ type groupPass struct {
 	own       PackedBatch // of the thing in hand
 	judged    int64
 
-	wants           []want // that have changed
-	waiting, lodged []byte // lists of things
-	wanted, lodgers []byte // of the thing in hand
+	wants           [Cargoes][]want // that have changed
+	waiting, lodged []byte          // lists of things
+	wanted, lodgers []byte          // of the thing in hand
 }
 
 // JudgeGroups makes a pass under the policy of the read. The partition's guests must be up to date with that read.
@@ -83,12 +83,18 @@ func (g *groupPass) run(e *edition) error {
 	if err == nil && len(things) > 0 {
 		err = g.visitAll(things, forced)
 	}
-	guests := scans(g.guests.runs)
-	g.needs.Dropped = putWants(g.guestWriter, guests, g.wants)
+	for cargo, wants := range g.wants {
+		if guests := scans(g.guests.runs[cargo]); len(wants) > 0 {
+			if dropped := putWants(g.guestWriter(Cargo(cargo)), guests, wants); Cargo(cargo) == Claims {
+				g.needs.Dropped = dropped
+			}
+			err = cmp.Or(err, guests.Err())
+		}
+	}
 	agenda.Mixed = len(g.waiting) > 0 && !agenda.under(e.fingerprint)
 	agenda.Fingerprint, agenda.Waiting = e.fingerprint, idSet{}.with(g.waiting)
 	g.Groups.Agendas[HostRows].Due = g.Groups.Agendas[HostRows].Due.with(g.lodged)
-	return cmp.Or(err, guests.Err(), g.guests.err, g.evaluator.Err())
+	return cmp.Or(err, g.guests.err, g.evaluator.Err())
 }
 
 // takeAgenda returns the things to visit, and those of them that must be judged even if their claims are the same. Both are in order.
@@ -120,7 +126,7 @@ func (g *groupPass) takeAgenda(agenda *agenda, e *edition) (things, forced []str
 // reachedBy reports whether the partition, or any guest, may have a claim of a source or era that has shifted.
 func (p *partition) reachedBy(s *shift) (reached bool, err error) {
 	p.mu.Lock()
-	runs := hold(append(runsOf(p.allLayers()), p.guests...))
+	runs := hold(append(runsOf(p.allLayers()), p.guests[Claims]...))
 	recent := p.recentWhere((*run.Table).Rows, func(*run.Row) bool { return true })
 	p.mu.Unlock()
 	defer release(runs)
@@ -133,7 +139,7 @@ func (p *partition) reachedBy(s *shift) (reached bool, err error) {
 func (g *groupPass) visitAll(things, forced []string) error {
 	const bytesWorthASeek = 8 << 10
 	size := 0
-	for _, r := range g.guests.runs {
+	for _, r := range g.guests.runs[g.Cargo] {
 		size += r.Size()
 	}
 	if len(things)*bytesWorthASeek > size {
@@ -239,23 +245,29 @@ func (g *groupPass) finish(thing string, amendments []Amendment, was storedMemo,
 
 // lodge gives a thing its host's rows, or has it wait for those. It reports false if the host does not answer for it.
 func (g *groupPass) lodge(m *Packed, was storedMemo, host string) (done bool, _ error) {
-	rows := g.want(HostRows, host)
-	if rows == nil {
+	rows, now := g.want(HostRows, host), was
+	var a Amendment
+	switch {
+	case rows == nil:
 		g.wait(m.Thing, was)
 		return true, nil
-	}
-	kept, unreachable := ledger{hosted: true, lodges: true, basis: rows.Label, wants: asText(g.wanted)}, g.Unreachable != nil && g.Unreachable(host)
-	if was.ledger == kept && !unreachable {
+	case was.hasRowsOf(rows):
+	case rows.isSpent():
+		g.needs.Lacking[HostRows] = append(g.needs.Lacking[HostRows], host)
+		g.wait(m.Thing, was)
 		return true, nil
+	default:
+		if a, now.ledger, done = g.evaluator.lodge(m.Thing, rows, asText(g.wanted)); !done {
+			return false, nil
+		}
 	}
-	a, label, given := g.evaluator.lodge(m.Thing, rows)
-	if given && unreachable && label != m.Label {
+	if g.Unreachable != nil && g.Unreachable(host) && now.heard != m.Label {
 		return true, errHostUnreachable
-	} else if given {
-		g.changeWants(m.Thing, was.wants, kept.wants)
-		g.amend(&a, was, kept)
+	} else if done {
+		g.changeWants(m.Thing, was.wants, now.wants)
+		g.amend(&a, was, now.ledger)
 	}
-	return given, nil
+	return true, nil
 }
 
 // awaitsNamed has a new thing wait for the few ids that its statements name, before anything is decoded. It reports whether it must.
@@ -311,23 +323,29 @@ func (g *groupPass) wait(thing string, was storedMemo) {
 	if was.wants != "" {
 		have := wantsOf(asText(slices.Clone(g.wanted)))
 		for cargo, id := range was.wants.wants {
-			if have[id]&cargo.bit() == 0 {
+			if !have[wanted{cargo, id}] {
 				g.wanted = appendText(append(g.wanted, uint8(cargo)), id)
 			}
 		}
 	}
 	now := was
-	now.lodges, now.wants, g.waiting = false, asText(g.wanted), appendText(g.waiting, thing)
+	now.lodges, now.heard, now.wants, g.waiting = false, 0, asText(g.wanted), appendText(g.waiting, thing)
 	g.changeWants(thing, was.wants, now.wants)
 	g.amendMemo(thing, was, now)
 }
 
-func wantsOf(list packedText) map[string]uint64 {
-	cargoes := map[string]uint64{}
+// A wanted is one cargo of an id.
+type wanted struct {
+	cargo Cargo
+	id    string
+}
+
+func wantsOf(list packedText) map[wanted]bool {
+	all := map[wanted]bool{}
 	for cargo, id := range list.wants {
-		cargoes[id] |= cargo.bit()
+		all[wanted{cargo, id}] = true
 	}
-	return cargoes
+	return all
 }
 
 // changeWants notes how a thing's differ from before.
@@ -337,17 +355,19 @@ func (g *groupPass) changeWants(thing string, before, after packedText) {
 	}
 	if rest := after; before == "" {
 		if cargo, id := Cargo(rest.number()), rest.text(); rest == "" { // as for each id of a new pair
-			g.wants = append(g.wants, want{id: strings.Clone(id), thing: thing, cargoes: cargo.bit()})
+			g.wants[cargo] = append(g.wants[cargo], want{id: strings.Clone(id), thing: thing})
 			return
 		}
 	}
 	had, has := wantsOf(before), wantsOf(after)
-	for id := range had {
-		has[id] |= 0
+	for w := range had {
+		if !has[w] {
+			g.wants[w.cargo] = append(g.wants[w.cargo], want{strings.Clone(w.id), thing, true})
+		}
 	}
-	for id, cargoes := range has {
-		if cargoes != had[id] {
-			g.wants = append(g.wants, want{strings.Clone(id), thing, cargoes, had[id] &^ cargoes})
+	for w := range has {
+		if !had[w] {
+			g.wants[w.cargo] = append(g.wants[w.cargo], want{strings.Clone(w.id), thing, false})
 		}
 	}
 }

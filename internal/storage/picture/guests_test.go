@@ -380,7 +380,7 @@ func FuzzCopiesFromAnotherStore(f *testing.F) {
 			}
 			e := newGroupEvaluator(policy, nil, func(string) *Packed { return nil })
 			for i := range got.Copies {
-				e.lodge("bridge/2", &got.Copies[i])
+				e.lodge("bridge/2", &got.Copies[i], "")
 			}
 			e.close()
 			_, _ = wire.Marshal(&got)

@@ -3,6 +3,7 @@ package picture
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"github.com/zeebo/xxh3"
 
@@ -113,16 +114,50 @@ func (p *Partition) packRows(all *PackedBatch, things []string, room int) Labels
 	})
 }
 
-// lodge returns the Amendment that a host's rows give a thing, the label of the thing's claims that they rest on, and whether they give one.
-func (e *groupEvaluator) lodge(thing string, host *Packed) (a Amendment, label uint64, given bool) {
+// hasRowsOf reports whether a thing has taken those of a copy.
+func (l *ledger) hasRowsOf(host *Packed) bool {
+	return l.lodges && l.basis == host.Label && l.host() == host.Thing
+}
+
+// lodgeAtOnce gives some things the new rows of the hosts whose rows they have. It returns the needs that are left.
+func (w *amender) lodgeAtOnce(e *edition, needs []need) (left []need, _ error) {
+	if !w.Groups.Agendas[Claims].under(e.fingerprint) {
+		return needs, nil
+	}
+	evaluator, agenda := newGroupEvaluator(e.policy, nil, nil), &w.Groups.Agendas[HostRows]
+	defer evaluator.close()
+	slices.SortFunc(needs, func(a, b need) int { return strings.Compare(a.thing, b.thing) })
+	var was storedMemo
+	for i, n := range needs {
+		if i == 0 || n.thing != needs[i-1].thing {
+			was = w.memoOf(n.thing)
+		}
+		taken := was.hasRowsOf(n.Packed)
+		if evaluator.Reset(); !taken && was.lodges && was.host() == n.Thing {
+			a, kept, given := evaluator.lodge(n.thing, n.Packed, was.wants)
+			if taken = given; given {
+				w.amend(&a, was, kept)
+				agenda.Mixed = !agenda.under(e.fingerprint)
+			}
+		}
+		if n.isTaken = n.isTaken || taken; !taken {
+			left = append(left, n)
+		}
+	}
+	return left, evaluator.Err()
+}
+
+// lodge returns the Amendment that a host's rows give a thing that wants only those, the thing's ledger, and whether they give one.
+func (e *groupEvaluator) lodge(thing string, host *Packed, wants packedText) (a Amendment, kept ledger, given bool) {
 	parts := host.parts()
+	kept = ledger{hosted: true, lodges: true, basis: host.Label, wants: wants}
 	a.rows = e.rows.take(len(parts))
 	for i := range parts {
 		switch body := e.Body(&host.batch.clips, parts[i].Clip); parts[i].kind {
 		case ofMemo:
 			var l lodger
 			l, given = lodgerAmong(asText(body.Bytes()), thing)
-			a.Thing, a.totals, a.memo, label = thing, l.totals, append(e.memos.take(len(l.memo)), l.memo...), l.label
+			a.Thing, a.totals, a.memo, kept.heard = thing, l.totals, append(e.memos.take(len(l.memo)), l.memo...), l.label
 		case ofChoice:
 			a.place.readFrom(body)
 		case ofRow:
@@ -130,7 +165,7 @@ func (e *groupEvaluator) lodge(thing string, host *Packed) (a Amendment, label u
 			a.rows = append(a.rows, amendedRow{attribute: parts[i].attribute, outcome: e.row.outcome, authorities: e.names.clone(e.row.authorities)})
 		}
 	}
-	return a, label, given
+	return a, kept, given
 }
 
 // rowsLabel returns a hash of all that a host's lodgers take from it, or zero if it has none.

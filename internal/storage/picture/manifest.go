@@ -32,7 +32,7 @@ type manifest struct {
 	Sheets    []savedVerdictRun
 	Cold      []run.Ref
 	ColdScope coldScope
-	Guests    []run.Ref `cbor:",omitempty"`
+	Guests    [Cargoes][]run.Ref `cbor:",omitzero"`
 	rollup
 }
 
@@ -54,19 +54,19 @@ type checkpoint struct {
 	layers     []*layer
 	verdictSet *verdictSet
 	cold       coldIndex
-	guests     []*run.Run
+	guests     guestRuns
 }
 
 func (c checkpoint) release() {
 	release(c.cold.runs)
-	release(c.guests)
+	c.guests.release()
 	if release(c.layers); c.verdictSet != nil {
 		release(c.verdictSet.verdictRuns)
 	}
 }
 
 func (c checkpoint) runs() []*run.Run {
-	runs := slices.Concat(runsOf(c.layers), c.cold.runs, c.guests)
+	runs := slices.Concat(runsOf(c.layers), c.cold.runs, c.guests.all())
 	for i := 0; c.verdictSet != nil && i < len(c.verdictSet.verdictRuns); i++ {
 		r := c.verdictSet.verdictRuns[i]
 		if runs = append(runs, r.Run); r.queue != nil {
@@ -101,7 +101,7 @@ func (p *partition) checkpoint(always bool) error {
 	if p.unsaved = false; len(now.layers) == 0 {
 		now.verdictSet = nil
 	} else {
-		now.cold, now.guests = *p.cold, hold(p.guests)
+		now.cold, now.guests = *p.cold, p.guests.hold()
 		hold(now.cold.runs)
 		hold(now.layers)
 		hold(now.verdictSet.verdictRuns)
@@ -138,8 +138,10 @@ func (p *partition) write(m manifest, c checkpoint) error {
 	for _, r := range c.cold.runs {
 		m.Cold = append(m.Cold, r.Ref())
 	}
-	for _, r := range c.guests {
-		m.Guests = append(m.Guests, r.Ref())
+	for cargo, runs := range c.guests {
+		for _, r := range runs {
+			m.Guests[cargo] = append(m.Guests[cargo], r.Ref())
+		}
 	}
 	for _, l := range c.layers {
 		m.Layers = append(m.Layers, savedLayer{l.Ref(), l.contents})
@@ -173,7 +175,7 @@ func (p *partition) readManifest() (m manifest) {
 		m.Cold, m.ColdScope = nil, coldScope{}
 	}
 	if m.Overlaid || m.Formats != formats {
-		m.Sheets, m.Guests, m.rollup = nil, nil, rollup{Changes: m.Changes}
+		m.Sheets, m.Guests, m.rollup = nil, [Cargoes][]run.Ref{}, rollup{Changes: m.Changes}
 	}
 	return m
 }
@@ -197,8 +199,10 @@ func (p *partition) open() {
 	for _, ref := range m.Cold {
 		c.cold.runs = append(c.cold.runs, p.picture.dir.Find(ref))
 	}
-	for _, ref := range m.Guests {
-		c.guests = append(c.guests, p.picture.dir.Find(ref))
+	for cargo, refs := range m.Guests {
+		for _, ref := range refs {
+			c.guests[cargo] = append(c.guests[cargo], p.picture.dir.Find(ref))
+		}
 	}
 	for _, l := range m.Layers {
 		c.layers = append(c.layers, &layer{p.picture.dir.Find(l.Run), l.contents})
@@ -220,7 +224,7 @@ func (p *partition) open() {
 	defer p.mu.Unlock()
 	if p.saved = c; p.generation.Load() == generation {
 		hold(c.verdictSet.verdictRuns)
-		p.guests = hold(c.guests)
+		p.guests = c.guests.hold()
 		p.cold = &coldIndex{hold(c.cold.runs), c.cold.coldScope, p.cold.epoch}
 		p.layers, p.verdictSet, p.serial, p.seen = hold(c.layers), c.verdictSet, m.Serial, coverageOf(c.layers)
 	}

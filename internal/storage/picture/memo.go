@@ -90,6 +90,7 @@ type ledger struct {
 	twinned   bool       // some of its ids had twins
 	hosted    bool       // another id is the thing's host
 	lodges    bool       // and it has that one's rows
+	heard     uint64     // the label of its own claims that those rest on
 	wants     packedText // see groupPass.want
 	lodgers   packedText // see lodger
 	label     uint64     // see rowsLabel
@@ -99,6 +100,9 @@ type ledger struct {
 func (m *storedMemo) write(w *run.Writer, thing string, room []byte) []byte {
 	b := append(room[:0], mark(m.judged, 1)|mark(m.spansEras, 2)|mark(m.twinned, 4)|mark(m.hosted, 8)|mark(m.lodges, 16))
 	b = appendText(appendText(m.totals.appendTo(appendBits(b, m.basis)), string(m.shown)), string(m.wants))
+	if m.lodges {
+		b = appendBits(b, m.heard)
+	}
 	w.Byte(0) // in the place of a row's marks
 	w.Bytes(b)
 	w.Text(string(m.lodgers))
@@ -132,6 +136,7 @@ func storedMemoAt(c *run.Cursor) (m storedMemo) {
 	flags := t.number()
 	m.held, m.judged, m.spansEras, m.twinned, m.hosted, m.lodges = true, flags&1 != 0, flags&2 != 0, flags&4 != 0, flags&8 != 0, flags&16 != 0
 	m.basis, m.totals, m.shown, m.wants = t.bits(), t.totals(), packedText(t.text()), packedText(t.text())
+	m.heard = t.bits()
 	m.lodgers, m.label = asText(in.Bytes()), c.Label
 	return m
 }

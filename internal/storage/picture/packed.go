@@ -19,9 +19,6 @@ const (
 	Cargoes  = 2
 )
 
-// key returns that of an id's copy in a run of guests.
-func (c Cargo) key(id string) run.Key { return run.Key{Thing: id, Fact: c == HostRows} }
-
 // A PackedBatch is copies of some things, still as the runs spell them. Decoded they would take ten times the room.
 type PackedBatch struct {
 	Copies []Packed

@@ -52,8 +52,8 @@ type partition struct {
 	serial     uint64            // of the last layer or recent claim
 	verdictSet *verdictSet
 	cold       *coldIndex
-	guests     []*run.Run // replaced, and never changed; see guests.go
-	forgotten  uint64     // the serial of the last overlay to have gone and been taken away
+	guests     guestRuns
+	forgotten  uint64 // the serial of the last overlay to have gone and been taken away
 	// The records seen since the last settle, and the claims that it judged again.
 	unjudged, rework int
 	unsaved          bool // the layers, or a large verdict run, have changed since the last checkpoint
@@ -159,14 +159,14 @@ func (p *partition) reset(generation uint64) bool {
 	layers, verdictRuns, cold := slices.Concat(p.layers, layersOf(p.overlays)), p.verdictSet.verdictRuns, p.voidCold()
 	p.layers, p.recent, p.seen, p.caughtUp = nil, map[string]*table{}, coverage{}, nil
 	guests := p.guests
-	p.unsaved, p.overlays, p.guests = true, nil, nil
+	p.unsaved, p.overlays, p.guests = true, nil, guestRuns{}
 	p.remembers.Store(p.verdictSet.Changes + 1)
 	p.verdictSet = &verdictSet{rollup: rollup{Changes: p.verdictSet.Changes}} // so that no Mark is used twice
 	p.mu.Unlock()
 	release(layers)
 	release(verdictRuns)
 	release(cold)
-	release(guests)
+	guests.release()
 	return true
 }
 

@@ -106,7 +106,7 @@ func (p *partition) settled(generation uint64, e *edition) *verdictSet {
 
 // install makes a verdict set the partition's. The caller has the turn to settle, and keeps
 // its own hold on the verdict runs unless this fails. Any guests are swapped with the partition's.
-func (p *partition) install(generation uint64, d *verdictSet, guests *[]*run.Run) error {
+func (p *partition) install(generation uint64, d *verdictSet, guests *guestRuns) error {
 	p.mu.Lock()
 	if p.generation.Load() != generation {
 		p.mu.Unlock()
@@ -118,7 +118,7 @@ func (p *partition) install(generation uint64, d *verdictSet, guests *[]*run.Run
 	p.verdictSet = d
 	p.unsaved = p.unsaved || slices.ContainsFunc(d.verdictRuns, func(s *verdictRun) bool { return s.Saved() && !slices.Contains(old.verdictRuns, s) })
 	if guests != nil {
-		p.unsaved = p.unsaved || slices.ContainsFunc(*guests, func(r *run.Run) bool { return r.Saved() && !slices.Contains(p.guests, r) })
+		p.unsaved = p.unsaved || guests.savedBeyond(p.guests)
 		p.guests, *guests = *guests, p.guests
 	}
 	gone := p.takeGone(d)

@@ -74,7 +74,7 @@ func (p *Partition) Untended(tidy bool) bool {
 	if tidy {
 		return len(p.layers) > 0 || p.isWorthAFile() || p.unsaved
 	}
-	return p.unsaved || len(p.verdictSet.verdictRuns) >= manyRuns || len(p.guests) >= manyRuns
+	return p.unsaved || len(p.verdictSet.verdictRuns) >= manyRuns || p.guests.areMany()
 }
 
 // isWorthAFile also counts the logs, since a replay reads a block of each, however little is in it.
