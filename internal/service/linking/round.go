@@ -211,12 +211,26 @@ func lacks(needs *[record.Partitions]picture.Needs, cargo picture.Cargo) bool {
 }
 
 // lodge is the second step, for the partitions that are asked about. It calls whole, with both turns, unless it fails.
+// If some things have got other hosts it is taken twice, so that they no longer keep those hosts' claims when a merge comes.
 func (s *Service) lodge(ctx context.Context, r *round, whole func()) error {
+	again := false
+	err := s.lodgeOnce(ctx, r, func(newHosts bool) {
+		if again = newHosts; !again {
+			whole()
+		}
+	})
+	if err == nil && again {
+		err = s.lodgeOnce(ctx, r, func(bool) { whole() })
+	}
+	return err
+}
+
+func (s *Service) lodgeOnce(ctx context.Context, r *round, whole func(newHosts bool)) error {
 	_, err := s.rows.adopt(r)
 	if err == nil {
 		err = s.rows.follow(ctx, r, func(p record.Partition, seen uint64) bool { return seen != r.digest || store.IsNear(ctx, p) })
 	}
-	order := picture.Order{Cargo: picture.HostRows}
+	order, newHosts := picture.Order{Cargo: picture.HostRows}, false
 	if slices.ContainsFunc(record.AllPartitions(), r.passesOver) {
 		order.Unreachable = func(host string) bool { return r.passesOver(record.PartitionOf(host)) }
 	}
@@ -227,8 +241,9 @@ func (s *Service) lodge(ctx context.Context, r *round, whole func()) error {
 				return err
 			}
 			needs, err = s.pass(ctx, r, r.asked, order)
+			newHosts = newHosts || slices.ContainsFunc(needs[:], func(n picture.Needs) bool { return n.NewHosts })
 			if lacking = lacks(needs, picture.Claims) || lacks(needs, picture.HostRows); err == nil && !lacking {
-				whole()
+				whole(newHosts)
 			}
 			return err
 		})

@@ -27,8 +27,9 @@ type Order struct {
 
 // Needs are what a pass leaves its caller to do.
 type Needs struct {
-	Lacking [Cargoes][]string // ids to fetch before the next, perhaps more than once each
-	Dropped []string          // ids whose claims the partition no longer keeps
+	Lacking  [Cargoes][]string // ids to fetch before the next, perhaps more than once each
+	NewHosts bool              // some things have other hosts, whose rows a later pass may give them
+	Dropped  []string          // ids whose claims the partition no longer keeps
 }
 
 var errHostUnreachable = errors.New("a linked thing has changed, and the partition that judges it is out of reach")
@@ -47,6 +48,7 @@ type groupPass struct {
 
 	wants           [Cargoes][]want // that have changed
 	waiting, lodged []byte          // lists of things
+	unelected       []byte          // that lodge with a host which their hashes may not give
 	wanted, lodgers []byte          // of the thing in hand
 }
 
@@ -94,6 +96,7 @@ func (g *groupPass) run(e *edition) error {
 	agenda.Mixed = len(g.waiting) > 0 && !agenda.under(e.fingerprint)
 	agenda.Fingerprint, agenda.Waiting = e.fingerprint, idSet{}.with(g.waiting)
 	g.Groups.Agendas[HostRows].Due = g.Groups.Agendas[HostRows].Due.with(g.lodged)
+	g.Groups.Agendas[Claims].Due = g.Groups.Agendas[Claims].Due.with(g.unelected)
 	return cmp.Or(err, g.guests.err, g.evaluator.Err())
 }
 
@@ -173,7 +176,7 @@ func (g *groupPass) visit(w *thingWalk, forced bool) error {
 	}
 	m := new(g.own.takeClaims(w))
 	g.Groups.noteUnlinked(m)
-	host := hostOf(m)
+	host := g.hostFor(m, was)
 	if host != "" && g.Cargo == Claims {
 		g.leaveToHost(m.Thing, was, host)
 		return nil
@@ -191,6 +194,10 @@ func (g *groupPass) visit(w *thingWalk, forced bool) error {
 		return nil
 	}
 	amendments, spansEras := g.evaluator.judge(m)
+	var elected bool
+	if amendments != nil {
+		host, elected = g.follow(m, host)
+	}
 	for _, id := range g.evaluator.reach[1:] {
 		g.want(Claims, id)
 	}
@@ -198,13 +205,25 @@ func (g *groupPass) visit(w *thingWalk, forced bool) error {
 		g.wait(m.Thing, was)
 		return nil
 	}
-	kept := ledger{hosted: host != "", spansEras: spansEras, twinned: twinned, wants: asText(g.wanted), basis: basis}
+	kept := ledger{hosted: host != "", elected: elected, spansEras: spansEras, twinned: twinned, wants: asText(g.wanted), basis: basis}
 	if kept.wants != was.wants {
 		kept.basis, kept.twinned = g.basisOf(m, kept.wants)
 	}
 	g.judged += int64(len(amendments[0].rows))
 	g.finish(m.Thing, amendments, was, kept)
 	return nil
+}
+
+// follow has a thing whose group has just been judged look to the host that this gives, in the place of another.
+func (g *groupPass) follow(m *Packed, former string) (host string, elected bool) {
+	if host, elected = g.evaluator.elect(m, g.read.picture.Home); host == former {
+		return host, elected
+	}
+	if g.wanted = g.wanted[:0]; host != "" {
+		g.wanted, g.lodged = appendText(append(g.wanted, uint8(HostRows)), host), appendText(g.lodged, m.Thing)
+	}
+	g.needs.NewHosts = true
+	return host, elected
 }
 
 // leaveToHost has a thing wait for the second pass, unless it has that host's rows already.
@@ -234,7 +253,7 @@ func (g *groupPass) finish(thing string, amendments []Amendment, was storedMemo,
 		if a := &amendments[i]; a.Thing == thing {
 			own = a
 		} else if !kept.hosted && len(g.evaluator.reach) < 2*sameas.MaxIDs { // past that, what an id leads to depends on where one starts
-			g.lodgers = (&lodger{a.Thing, g.guests.find(Claims, a.Thing).Label, a.totals, asText(a.memo)}).appendTo(g.lodgers)
+			g.lodgers = (&lodger{a.Thing, g.guests.find(Claims, a.Thing).Label, kept.elected, a.totals, asText(a.memo)}).appendTo(g.lodgers)
 		}
 	}
 	kept.lodgers = asText(g.lodgers)
@@ -265,7 +284,9 @@ func (g *groupPass) lodge(m *Packed, was storedMemo, host string) (done bool, _ 
 		return true, errHostUnreachable
 	} else if done {
 		g.changeWants(m.Thing, was.wants, now.wants)
-		g.amend(&a, was, now.ledger)
+		if g.amend(&a, was, now.ledger); !now.elected && (was.elected || !was.judged) {
+			g.unelected = appendText(g.unelected, m.Thing)
+		}
 	}
 	return true, nil
 }

@@ -8,48 +8,26 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"example.org/entente/internal/model/record"
-	"example.org/entente/internal/model/sameas"
 	"example.org/entente/internal/storage/run"
 )
 
-// Ids that are judged as one have the same rows, so only one of them need judge. Each id looks to its host for its rows, and
-// judges for itself if those are not also its own. So no answer depends on the ids agreeing on a host.
-
-// hostOf returns the id with the least hash among a thing and those that its statements name, or "" if that is the thing.
-// The ids have one kind, so what follows that is hashed.
-func hostOf(m *Packed) string {
-	host, named, least := "", 0, xxh3.HashString(sameas.WithoutKind(m.Thing))
-	parts := m.parts()
-	for i := range parts {
-		if attribute := parts[i].attribute; record.IsLink(attribute) && (i == 0 || parts[i-1].attribute != attribute) {
-			if hash := xxh3.HashString(attribute[len(record.LinkPrefix):]); hash < least {
-				host, least = attribute, hash
-			}
-			named++
-		}
-	}
-	if host == "" || named >= sameas.MaxIDs {
-		return ""
-	}
-	return sameas.Other(m.Thing, host)
-}
-
 // A lodger is what a host's memo has for another id of its group, besides the host's own rows and place.
 type lodger struct {
-	id     string
-	label  uint64 // of its claims, as the host saw them
-	totals Totals
-	memo   packedText
+	id      string
+	label   uint64 // of its claims, as the host saw them
+	elected bool   // the host was
+	totals  Totals
+	memo    packedText
 }
 
 func (l *lodger) appendTo(b []byte) []byte {
-	return appendText(l.totals.appendTo(appendBits(appendText(b, l.id), l.label)), string(l.memo))
+	return appendText(l.totals.appendTo(append(appendBits(appendText(b, l.id), l.label), mark(l.elected, 1))), string(l.memo))
 }
 
 // lodgerAmong returns that of an id, and whether there is one.
 func lodgerAmong(lodgers packedText, id string) (lodger, bool) {
 	for lodgers != "" {
-		if l := (lodger{lodgers.text(), lodgers.bits(), lodgers.totals(), packedText(lodgers.text())}); l.id == id {
+		if l := (lodger{lodgers.text(), lodgers.bits(), lodgers.number() != 0, lodgers.totals(), packedText(lodgers.text())}); l.id == id {
 			return l, true
 		}
 	}
@@ -135,7 +113,7 @@ func (w *amender) lodgeAtOnce(e *edition, needs []need) (left []need, _ error) {
 		taken := was.hasRowsOf(n.Packed)
 		if evaluator.Reset(); !taken && was.lodges && was.host() == n.Thing {
 			a, kept, given := evaluator.lodge(n.thing, n.Packed, was.wants)
-			if taken = given; given {
+			if taken = given && kept.elected == was.elected; taken {
 				w.amend(&a, was, kept)
 				agenda.Mixed = !agenda.under(e.fingerprint)
 			}
@@ -157,7 +135,8 @@ func (e *groupEvaluator) lodge(thing string, host *Packed, wants packedText) (a 
 		case ofMemo:
 			var l lodger
 			l, given = lodgerAmong(asText(body.Bytes()), thing)
-			a.Thing, a.totals, a.memo, kept.heard = thing, l.totals, append(e.memos.take(len(l.memo)), l.memo...), l.label
+			a.Thing, a.totals, a.memo = thing, l.totals, append(e.memos.take(len(l.memo)), l.memo...)
+			kept.heard, kept.elected = l.label, l.elected
 		case ofChoice:
 			a.place.readFrom(body)
 		case ofRow:

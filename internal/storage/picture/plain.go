@@ -51,12 +51,11 @@ func (e *groupEvaluator) judgePlain(first *Packed) (_ []Amendment, spansEras boo
 
 // gatherPlain finds the ids that a member's statements name, and reports whether they are few, are all here and have no twins.
 func (e *groupEvaluator) gatherPlain(first *Packed) bool {
-	const most = 8
 	p := &e.plain
 	p.copies, p.ids, e.reach = append(p.copies[:0], first), p.ids[:0], append(e.reach[:0], first.Thing)
 	for other := range first.named {
 		m := e.guest(other)
-		if m == nil || len(p.copies) == most || other == first.Thing {
+		if m == nil || len(p.copies) == mostElectors || other == first.Thing {
 			return false
 		}
 		p.copies, e.reach = append(p.copies, m), append(e.reach, m.Thing)
