@@ -2,6 +2,7 @@ package linking
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"example.org/entente/internal/model/record"
@@ -41,12 +42,18 @@ func (s *Service) judgeWhatIsDue(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, 5*time.Minute)
 	defer cancel()
-	ctx, _, err := s.Grouped(ctx, nil, false)
+	ctx, _, err := s.Grouped(context.WithValue(ctx, leisureKey{}, true), nil, false)
 	if err == nil {
 		_, _, err = judgedQuery.Ask(ctx, s.store, held, false, struct{}{})
 	}
 	return err
 }
+
+// leisureKey marks the context of a list that nobody waits for.
+type leisureKey struct{}
+
+// errMerging ends such a list, whose verdicts a backlog is about to undo.
+var errMerging = errors.New("a merge has begun")
 
 var judgedQuery = store.Query[struct{}, struct{}]{
 	Name: "judged",

@@ -181,11 +181,13 @@ func (s *Service) judgeHosts(ctx context.Context, r *round) error {
 // pass makes one over some partitions' groups, and fetches the claims that they lack. Its caller has the turn for those.
 func (s *Service) pass(ctx context.Context, r *round, parts []record.Partition, order picture.Order) (*[record.Partitions]picture.Needs, error) {
 	needs := new([record.Partitions]picture.Needs)
-	order.Twins = s.twins.lookup()
+	order.Twins, order.AtLeisure = s.twins.lookup(), r.AtLeisure
 	err := inTeam(func(_ int, p record.Partition) (err error) {
 		h, order := &s.claims.homes[p], order
 		if _, due := slices.BinarySearch(parts, p); !due {
 			return nil
+		} else if r.AtLeisure && store.TakesBacklog(s.store) {
+			return errMerging
 		} else if order.Cargo == picture.Claims && !order.Again {
 			h.Settle()
 		}

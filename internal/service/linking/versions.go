@@ -34,6 +34,7 @@ type cut struct {
 	Versions  [record.Partitions]version
 	Began     answer.Freshness
 	ID        uint64
+	AtLeisure bool `cbor:",omitempty"` // no reader waits for it
 	HostsOnly bool `cbor:",omitempty"` // it comes from a store that wants the rows of hosts
 }
 
@@ -60,7 +61,7 @@ func (s *Service) Grouped(ctx context.Context, parts []record.Partition, stale b
 	if err != nil {
 		return ctx, before, err
 	}
-	c := cut{ID: rand.Uint64(), Began: answer.Freshness{Imports: before.Imports, Stale: stale}}
+	c := cut{ID: rand.Uint64(), AtLeisure: ctx.Value(leisureKey{}) != nil, Began: answer.Freshness{Imports: before.Imports, Stale: stale}}
 	for p, v := range versions {
 		c.Versions[p] = v
 	}

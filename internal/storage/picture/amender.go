@@ -14,8 +14,10 @@ import (
 // An amender writes a verdict run of the entries in which some Amendments differ from a verdict set.
 type amender struct {
 	*run.Writer
-	from       *verdictSet
-	old, memos run.Cursors // of its runs
+	from  *verdictSet
+	old   run.Cursors // of its runs
+	ahead run.Cursor  // of those, at a memo
+	memo  run.Copy
 	rollup
 
 	guests       guestRuns
@@ -56,9 +58,9 @@ func (p *partition) amending(generation uint64, write func(*amender) error) (err
 	w := amender{Writer: writers.Take(), from: from, rollup: from.rollup, guests: guests}
 	defer writers.GiveBack(w.Writer)
 	defer w.closeGuestWriters()
-	w.old, w.memos = cursorsOf(from.verdictRuns), from.memoCursors()
+	w.old = sweeps(from.verdictRuns)
 	err = write(&w)
-	if err = cmp.Or(w.old.Err(), w.memos.Err(), err); err != nil {
+	if err = cmp.Or(w.old.Close(), run.Cursors{&w.ahead}.Err(), err); err != nil {
 		w.Close()
 		release(from.verdictRuns)
 		guests.release()
@@ -84,8 +86,27 @@ func (p *partition) amending(generation uint64, write func(*amender) error) (err
 	return err
 }
 
-// memoOf returns that of a later thing than any before, or an empty one. It is valid until the next call.
-func (w *amender) memoOf(thing string) storedMemo { return storedMemoAt(w.memos.Find(memoKey(thing))) }
+// memoOf returns that of a later thing than any that has been amended, or an empty one. It is valid until the next call.
+func (w *amender) memoOf(thing string) storedMemo {
+	w.old.Seek(run.Key{Thing: thing})
+	for _, c := range slices.Backward(w.old) {
+		if !c.Valid || c.Key.Thing != thing {
+			continue
+		} else if w.ahead.Overtake(c); w.ahead.Seek(memoKey(thing)) {
+			return storedMemoIn(w.memo.Of(w.ahead.Body()), w.ahead.Label)
+		}
+	}
+	return storedMemo{}
+}
+
+// sweeps returns a cursor for each of some runs, which the caller closes.
+func sweeps[R interface{ Sweep() *run.Cursor }](runs []R) run.Cursors {
+	cursors := make(run.Cursors, len(runs))
+	for i, r := range runs {
+		cursors[i] = r.Sweep()
+	}
+	return cursors
+}
 
 // amend takes the thing's old memo, and the part of its new one that no reader sees.
 func (w *amender) amend(a *Amendment, was storedMemo, kept ledger) {
@@ -200,6 +221,7 @@ func (w *amender) amendMemo(thing string, was, now storedMemo) {
 		g.Things += xxh3.HashString(thing)
 	}
 	g.Some, g.Unjudged, g.Twinned = true, g.Unjudged+count(!now.judged, was.held && !was.judged), g.Twinned+count(now.twinned, was.twinned)
+	g.Misplaced += count(now.misplaced, was.misplaced)
 	g.Apart += count(now.hosted && !now.lodges, was.hosted && !was.lodges)
 	w.Totals, g.Totals, g.Basis = w.Totals.minus(was.totals).Plus(now.totals), g.Totals.minus(was.totals).Plus(now.totals), g.Basis+now.basis-was.basis
 	w.spelt = now.write(w.Writer, thing, w.spelt)

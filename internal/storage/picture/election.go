@@ -15,6 +15,7 @@ import (
 //
 // The best host is an id under which the home network does not report. Imports then land where they are judged, and the
 // home network's claims have moved before the merge. Only an id that has judged a group can tell which that is, so it elects one.
+// A change of host costs several judgements, so no reader waits for one.
 
 // mostElectors is how many ids a group may have and still elect its host.
 const mostElectors = 8
@@ -98,4 +99,19 @@ func (m *Packed) links() (named int) {
 		named += int(mark(record.IsLink(parts[i].attribute) && (i == 0 || parts[i-1].attribute != parts[i].attribute), 1))
 	}
 	return named
+}
+
+// follow has a thing whose group has just been judged look to the host that this gives, in the place of another. It begins the thing's ledger.
+func (g *groupPass) follow(m *Packed, former string) ledger {
+	host, elected := g.evaluator.elect(m, g.read.picture.Home)
+	if host == former {
+		return ledger{hosted: host != "", elected: elected}
+	} else if !g.AtLeisure {
+		return ledger{hosted: former != "", elected: true, misplaced: true}
+	}
+	if g.wanted = g.wanted[:0]; host != "" {
+		g.wanted, g.lodged = appendText(append(g.wanted, uint8(HostRows)), host), appendText(g.lodged, m.Thing)
+	}
+	g.needs.NewHosts = true
+	return ledger{hosted: host != "", elected: elected}
 }

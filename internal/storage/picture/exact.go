@@ -86,7 +86,7 @@ func (h *refreshPass) noteLink(key run.Key) {
 
 // noteUnlinked lists a grouped thing that has no statement of its own.
 func (g *groupRollup) noteUnlinked(m *Packed) {
-	for range m.named {
+	if m.links() > 0 {
 		return
 	}
 	if at, listed := slices.BinarySearch(g.Unlinked, m.Thing); !listed {

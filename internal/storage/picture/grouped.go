@@ -23,8 +23,9 @@ type groupRollup struct {
 	Totals Totals // their part of the rollup's
 	News   uint64 // likewise
 
-	Twinned int64 // how many had twins
-	Apart   int64 // how many have a host, and not its rows
+	Twinned   int64 // how many had twins
+	Misplaced int64 // how many are to have other hosts, when there is time
+	Apart     int64 // how many have a host, and not its rows
 
 	Linked   bool     // the logs hold a statement on a link
 	Unlinked []string // in order, the grouped things that have been found with none; replaced, and never changed
@@ -58,7 +59,7 @@ func (p *Partition) GroupsDue() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	g := &p.verdictSet.Groups
-	return g.Some && (len(g.Agendas[Claims].Due) > 0 || g.Agendas[Claims].Unheard || !g.followsBasis(p.edition().fingerprint))
+	return g.Some && (len(g.Agendas[Claims].Due) > 0 || g.Agendas[Claims].Unheard || g.Misplaced > 0 || !g.followsBasis(p.edition().fingerprint))
 }
 
 // HostsUnderOtherPolicy reports whether the partition's hosts were last judged under another policy than the read's.
@@ -79,15 +80,18 @@ func (p *Partition) Beside(n record.Partition) *Partition {
 func (v View) HasGroups() bool { return v.verdictSet.Groups.Some }
 
 // memoCursors returns one for each of the runs that may have memos.
-func (d *verdictSet) memoCursors() run.Cursors { return memoCursorsOf(d.verdictRuns, d.Groups.Some) }
+func (d *verdictSet) memoCursors() run.Cursors { return cursorsOf(d.withMemos(nil)) }
 
-func memoCursorsOf(verdictRuns []*verdictRun, some bool) (cursors run.Cursors) {
-	for i := 0; some && i < len(verdictRuns); i++ {
-		if has, err := verdictRuns[i].HasLinks(); has || err != nil { // the cursor meets the same failure
-			cursors = append(cursors, verdictRuns[i].Scan())
+// withMemos returns those of the runs that may have any, and that pass a test if there is one.
+func (d *verdictSet) withMemos(passes func(*verdictRun) bool) (some []*verdictRun) {
+	for i := 0; d.Groups.Some && i < len(d.verdictRuns); i++ {
+		if r := d.verdictRuns[i]; passes == nil || passes(r) {
+			if has, err := r.HasLinks(); has || err != nil { // its cursor meets the same failure
+				some = append(some, r)
+			}
 		}
 	}
-	return cursors
+	return some
 }
 
 // A groupFinder goes ahead of a refresh pass, and tells it which things are grouped.

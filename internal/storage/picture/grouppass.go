@@ -20,7 +20,9 @@ type Order struct {
 	Cargo Cargo
 	// Again takes only the things that lacked a guest, so that passes end though writes do not.
 	Again bool
-	Twins Twins
+	// AtLeisure lets things change their hosts, which has them judged several times over.
+	AtLeisure bool
+	Twins     Twins
 	// Unreachable, if it is set, reports whether an id's rows may be older than the claims here.
 	Unreachable func(host string) bool
 }
@@ -31,6 +33,9 @@ type Needs struct {
 	NewHosts bool              // some things have other hosts, whose rows a later pass may give them
 	Dropped  []string          // ids whose claims the partition no longer keeps
 }
+
+// moves reports whether the pass is to give some things other hosts.
+func (o *Order) moves(g *groupRollup) bool { return o.AtLeisure && !o.Again && g.Misplaced > 0 }
 
 var errHostUnreachable = errors.New("a linked thing has changed, and the partition that judges it is out of reach")
 
@@ -62,7 +67,7 @@ func (p *Partition) JudgeGroups(o Order) (Needs, error) {
 	switch agenda := &groups.Agendas[o.Cargo]; {
 	case p.Generation() != o.Generation:
 		return Needs{}, errReset
-	case len(agenda.Waiting) == 0 && agenda.under(e.fingerprint) && (o.Again || len(agenda.Due) == 0 && !agenda.Unheard && o.Unreachable == nil):
+	case len(agenda.Waiting) == 0 && agenda.under(e.fingerprint) && (o.Again || len(agenda.Due) == 0 && !agenda.Unheard && o.Unreachable == nil && !o.moves(&groups)):
 		return Needs{}, nil
 	}
 	pass := groupPass{Order: o, read: p}
@@ -86,11 +91,11 @@ func (g *groupPass) run(e *edition) error {
 		err = g.visitAll(things, forced)
 	}
 	for cargo, wants := range g.wants {
-		if guests := scans(g.guests.runs[cargo]); len(wants) > 0 {
+		if guests := sweeps(g.guests.runs[cargo]); len(wants) > 0 {
 			if dropped := putWants(g.guestWriter(Cargo(cargo)), guests, wants); Cargo(cargo) == Claims {
 				g.needs.Dropped = dropped
 			}
-			err = cmp.Or(err, guests.Err())
+			err = cmp.Or(err, guests.Close())
 		}
 	}
 	agenda.Mixed = len(g.waiting) > 0 && !agenda.under(e.fingerprint)
@@ -113,15 +118,15 @@ func (g *groupPass) takeAgenda(agenda *agenda, e *edition) (things, forced []str
 	if !g.Again {
 		due, agenda.Due, agenda.Unheard = slices.Concat(due, agenda.Due), nil, false
 	}
-	if s := &g.shift; (s.all || s.crossings || s.readsClaims()) && (g.Cargo == Claims || g.Groups.Apart > 0) || g.Unreachable != nil {
-		memos := g.from.memoCursors()
+	if s, moves := &g.shift, g.moves(&g.Groups); moves || (s.all || s.crossings || s.readsClaims()) && (g.Cargo == Claims || g.Groups.Apart > 0) || g.Unreachable != nil {
+		memos := sweeps(g.from.withMemos(nil))
 		due = due.with(appendMemoed(nil, memos, func(m *storedMemo) bool {
 			if m.lodges {
 				return g.Unreachable != nil && g.Unreachable(m.host())
 			}
-			return m.hosted == (g.Cargo == HostRows) && (s.all || s.readsClaims() || s.crossings && m.spansEras)
+			return m.hosted == (g.Cargo == HostRows) && (s.all || s.readsClaims() || s.crossings && m.spansEras || moves && m.misplaced)
 		}))
-		err = cmp.Or(err, memos.Err())
+		err = cmp.Or(err, memos.Close())
 	}
 	return due.sorted(), agenda.Waiting.sorted(), err
 }
@@ -187,16 +192,16 @@ func (g *groupPass) visit(w *thingWalk, forced bool) error {
 		}
 	}
 	basis, twinned := g.basisOf(m, was.wants)
-	if !forced && was.basis == basis && !was.lodges && was.hosted == (host != "") && was.wants.begins(g.wanted) && !g.isShifted(m, was) {
+	if forced = forced || was.misplaced && g.AtLeisure; !forced && was.basis == basis && !was.lodges && was.hosted == (host != "") && was.wants.begins(g.wanted) && !g.isShifted(m, was) {
 		return nil
 	}
 	if !was.judged && !forced && g.awaitsNamed(m, was) {
 		return nil
 	}
 	amendments, spansEras := g.evaluator.judge(m)
-	var elected bool
+	var kept ledger
 	if amendments != nil {
-		host, elected = g.follow(m, host)
+		kept = g.follow(m, host)
 	}
 	for _, id := range g.evaluator.reach[1:] {
 		g.want(Claims, id)
@@ -205,25 +210,13 @@ func (g *groupPass) visit(w *thingWalk, forced bool) error {
 		g.wait(m.Thing, was)
 		return nil
 	}
-	kept := ledger{hosted: host != "", elected: elected, spansEras: spansEras, twinned: twinned, wants: asText(g.wanted), basis: basis}
+	kept.spansEras, kept.twinned, kept.wants, kept.basis = spansEras, twinned, asText(g.wanted), basis
 	if kept.wants != was.wants {
 		kept.basis, kept.twinned = g.basisOf(m, kept.wants)
 	}
 	g.judged += int64(len(amendments[0].rows))
 	g.finish(m.Thing, amendments, was, kept)
 	return nil
-}
-
-// follow has a thing whose group has just been judged look to the host that this gives, in the place of another.
-func (g *groupPass) follow(m *Packed, former string) (host string, elected bool) {
-	if host, elected = g.evaluator.elect(m, g.read.picture.Home); host == former {
-		return host, elected
-	}
-	if g.wanted = g.wanted[:0]; host != "" {
-		g.wanted, g.lodged = appendText(append(g.wanted, uint8(HostRows)), host), appendText(g.lodged, m.Thing)
-	}
-	g.needs.NewHosts = true
-	return host, elected
 }
 
 // leaveToHost has a thing wait for the second pass, unless it has that host's rows already.

@@ -62,17 +62,17 @@ func (p *Partition) Guests(generation uint64, cargo Cargo, yield func(id string,
 	runs := hold(p.guests[cargo])
 	p.mu.Unlock()
 	defer release(runs)
-	guests := scans(runs)
+	guests := sweeps(runs)
 	guests.Seek(run.Key{})
 	for c := guests.Least(); c != nil; c = guests.After(c) {
 		if c.Size() > 0 {
 			yield(c.Key.Thing, c.Label)
 		}
 	}
-	if p.mend(generation, guests.Err()); p.Generation() != generation {
+	if p.mend(generation, guests.Close()); p.Generation() != generation {
 		return errReset
 	}
-	return guests.Err()
+	return guests.Close()
 }
 
 // Receive takes copies of a cargo in the place of those that a Generation has. The things that rest on
@@ -80,7 +80,7 @@ func (p *Partition) Guests(generation uint64, cargo Cargo, yield func(id string,
 func (p *Partition) Receive(generation uint64, cargo Cargo, copies []*Packed) (unwanted []string, _ error) {
 	slices.SortFunc(copies, comparePacked)
 	err := p.amending(generation, func(a *amender) (err error) {
-		guests := scans(a.guests[cargo])
+		guests := sweeps(a.guests[cargo])
 		arrivals, needs := make([]arrival, len(copies)), make([]need, 0, len(copies))
 		for i, m := range copies {
 			at, before := &arrivals[i], len(needs)
@@ -110,7 +110,7 @@ func (p *Partition) Receive(generation uint64, cargo Cargo, copies []*Packed) (u
 			arrivals[i].write(&w)
 		}
 		a.Groups.Agendas[cargo].Due = a.Groups.Agendas[cargo].Due.with(due)
-		return cmp.Or(guests.Err(), err, w.Err())
+		return cmp.Or(guests.Close(), err, w.Err())
 	})
 	return unwanted, err
 }
@@ -147,7 +147,7 @@ func (m *Packed) isSpent() bool { return m.Label != 0 && m.from == m.to }
 // afresh, so may any that had twins when its group was last judged.
 func (p *Partition) Retwin(generation uint64, ids []string, afresh bool) error {
 	return p.amending(generation, func(w *amender) error {
-		guests := scans(w.guests[Claims])
+		guests := sweeps(w.guests[Claims])
 		var due []byte
 		for _, id := range ids {
 			if record.PartitionOf(id) == p.number {
@@ -159,11 +159,12 @@ func (p *Partition) Retwin(generation uint64, ids []string, afresh bool) error {
 				}
 			})
 		}
+		memos := w.from.memoCursors()
 		if afresh && w.Groups.Twinned > 0 {
-			due = appendMemoed(due, w.memos, func(m *storedMemo) bool { return m.twinned })
+			due = appendMemoed(due, memos, func(m *storedMemo) bool { return m.twinned })
 		}
 		w.Groups.Agendas[Claims].Due = w.Groups.Agendas[Claims].Due.with(due)
-		return guests.Err()
+		return cmp.Or(guests.Close(), memos.Err())
 	})
 }
 
@@ -259,7 +260,7 @@ func (p *partition) joinedGuests(runs []*run.Run, most int) ([]*run.Run, error) 
 	if from >= len(runs)-1 {
 		return runs, nil
 	}
-	w, guests := repacker{Writer: writers.Take()}, scans(runs[from:])
+	w, guests := repacker{Writer: writers.Take()}, sweeps(runs[from:])
 	defer writers.GiveBack(w.Writer)
 	var one PackedBatch
 	guests.Seek(run.Key{})
@@ -272,7 +273,7 @@ func (p *partition) joinedGuests(runs []*run.Run, most int) ([]*run.Run, error) 
 		}
 	}
 	joined := w.Finish(p.picture.dir)
-	if err := cmp.Or(guests.Err(), w.Err()); err != nil {
+	if err := cmp.Or(guests.Close(), w.Err()); err != nil {
 		joined.Release()
 		release(runs)
 		return nil, err
@@ -307,7 +308,7 @@ const guestRoom = 16 << 20
 
 // loadAll reads every copy of a cargo at one go, as far as there is room. That is quicker than seeking more than a few.
 func (f *guestFinder) loadAll(cargo Cargo, expected int) {
-	guests := scans(f.runs[cargo])
+	guests := sweeps(f.runs[cargo])
 	f.found[cargo] = make(map[string]*Packed, expected)
 	guests.Seek(run.Key{})
 	c := guests.Least()
@@ -316,7 +317,7 @@ func (f *guestFinder) loadAll(cargo Cargo, expected int) {
 			f.found[cargo][c.Key.Thing] = f.keep(c)
 		}
 	}
-	f.whole[cargo], f.err = c == nil, cmp.Or(f.err, guests.Err())
+	f.whole[cargo], f.err = c == nil, cmp.Or(f.err, guests.Close())
 }
 
 func (f *guestFinder) keep(c *run.Cursor) *Packed {

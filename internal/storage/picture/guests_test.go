@@ -29,6 +29,8 @@ type lodging struct {
 	twins map[string][]string
 	sent  bool // copies go as they would between stores
 
+	atLeisure bool
+
 	marks  [Cargoes]map[record.Partition]Watermark
 	told   bool // of the twins, since the start
 	copied [Cargoes]int
@@ -139,7 +141,7 @@ func (l *lodging) judge() {
 		}
 		for _, n := range l.parts {
 			p := l.Partition(n)
-			for order := (Order{Generation: p.Generation(), Cargo: cargo, Twins: l.twinsOf}); ; order.Again = true {
+			for order := (Order{Generation: p.Generation(), Cargo: cargo, Twins: l.twinsOf, AtLeisure: l.atLeisure}); ; order.Again = true {
 				needs, err := p.JudgeGroups(order)
 				if must(l.t, err); len(needs.Lacking[Claims])+len(needs.Lacking[HostRows]) == 0 {
 					break
@@ -271,6 +273,7 @@ func TestGuestsShowWhatGroupsGatheredAfreshDo(t *testing.T) {
 			case 5:
 				continue
 			}
+			l.atLeisure = (seed+uint64(round))%3 > 0
 			l.judge()
 			l.check(fmt.Sprintf("seed %d, round %d", seed, round), ids)
 			for _, n := range l.parts {
@@ -285,6 +288,7 @@ func TestGuestsShowWhatGroupsGatheredAfreshDo(t *testing.T) {
 // linkedPairs returns a lodging in which so many pairs have been proposed, agreed, reported on and judged.
 func linkedPairs(t *testing.T, pairs int) *lodging {
 	l := newLodging(t, 1, policyWith(t, "1", inStep()))
+	l.atLeisure = true
 	for signer := range networks {
 		for n := range pairs {
 			ids := [2]string{fmt.Sprint("bridge/a", n), fmt.Sprint("bridge/b", n)}

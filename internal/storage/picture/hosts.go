@@ -54,14 +54,14 @@ func (p *Partition) readHosts(look func(d *verdictSet, generation uint64) error)
 func (p *Partition) hostLabels(after Watermark) (l Labels) {
 	l.Next = p.readHosts(func(d *verdictSet, generation uint64) error {
 		l.All = after.Life != p.picture.life || after.Generation != generation
-		memos := memoCursorsOf(slices.DeleteFunc(slices.Clone(d.verdictRuns), func(s *verdictRun) bool { return !l.All && s.Amended <= after.Count }), d.Groups.Some)
+		memos := sweeps(d.withMemos(func(s *verdictRun) bool { return l.All || s.Amended > after.Count }))
 		memos.Seek(run.Key{})
 		for c := memos.Least(); c != nil; c = memos.After(c) {
 			if c.Key.Attribute == record.LinkPrefix && (c.Label != 0 || !l.All) {
 				l.add(c.Key.Thing, c.Label)
 			}
 		}
-		return memos.Err()
+		return memos.Close()
 	}).Next
 	return l
 }
@@ -69,7 +69,7 @@ func (p *Partition) hostLabels(after Watermark) (l Labels) {
 // packRows is Pack for HostRows. A thing that has no lodgers has no parts.
 func (p *Partition) packRows(all *PackedBatch, things []string, room int) Labels {
 	return p.readHosts(func(d *verdictSet, _ uint64) error {
-		cursors := cursorsOf(d.verdictRuns)
+		cursors := sweeps(d.verdictRuns)
 		for i := 0; i < len(things) && (i == 0 || all.Size() < room); i++ {
 			m := all.begin(things[i])
 			eachEntryOf(cursors, m.Thing, func(c *run.Cursor) {
@@ -88,7 +88,7 @@ func (p *Partition) packRows(all *PackedBatch, things []string, room int) Labels
 			}
 			all.Copies = append(all.Copies, m)
 		}
-		return cursors.Err()
+		return cursors.Close()
 	})
 }
 

@@ -21,11 +21,14 @@ type Labels struct {
 	Version uint64 // as of that mark, if they are of claims
 }
 
+// Unread is given for the label of a thing that a backlog has changed. No thing has it. Few of those are anybody's guests, so it is not worth finding.
+const Unread = 2
+
 func (l *Labels) add(thing string, label uint64) {
 	l.Things = binary.LittleEndian.AppendUint64(appendText(l.Things, thing), label)
 }
 
-// Each yields each thing and its label, in order.
+// Each yields each thing and its label.
 func (l *Labels) Each(yield func(thing string, label uint64) bool) {
 	for t := asText(l.Things); t != "" && yield(t.text(), t.bits()); {
 		continue
@@ -86,7 +89,7 @@ func (p *Partition) Labels(cargo Cargo, after Watermark) (l Labels) {
 	p.note(p.attempt(func() (err error) {
 		var all bool
 		var s *snapshot
-		s, l, err = p.versioned((*run.Run).Scan, func() []run.Row {
+		s, l, err = p.versioned((*run.Run).Sweep, func() []run.Row {
 			all = !p.follows(after)
 			if all || slices.ContainsFunc(p.allLayers(), func(l *layer) bool { return l.Serial > after.Count }) {
 				return p.recentWhere((*run.Table).Rows, func(*run.Row) bool { return true })
@@ -101,16 +104,17 @@ func (p *Partition) Labels(cargo Cargo, after Watermark) (l Labels) {
 			return err
 		}
 		defer s.close()
+		defer s.cursors.Close()
 		l.All = all
-		return s.labels(&l, func(serial uint64) bool { return all || serial > after.Count })
+		return s.labels(&l, p.picture.Home, func(serial uint64) bool { return all || serial > after.Count })
 	}))
 	return l
 }
 
 // labels adds those of the things that have a claim with a new serial number.
-func (s *snapshot) labels(l *Labels, isNew func(serial uint64) bool) error {
+func (s *snapshot) labels(l *Labels, home string, isNew func(serial uint64) bool) error {
 	w := thingWalk{snapshot: s}
-	var things []string
+	var things, imported []string
 	if !slices.ContainsFunc(s.layers, func(l *layer) bool { return !isNew(l.Serial) }) {
 		if err := s.lead(run.Key{}, everyLayer); err != nil {
 			return err
@@ -128,17 +132,26 @@ func (s *snapshot) labels(l *Labels, isNew func(serial uint64) bool) error {
 	}
 	for _, layer := range s.layers {
 		if isNew(layer.Serial) {
-			c := layer.Scan()
+			c, named := layer.Sweep(), &imported
+			if layer.Origin == home {
+				named = &things
+			}
 			for c.Seek(run.Key{}); c.Valid; c.Next() {
-				if n := len(things); n == 0 || things[n-1] != c.Key.Thing {
-					things = append(things, c.Key.Thing)
+				if n := len(*named); n == 0 || (*named)[n-1] != c.Key.Thing {
+					*named = append(*named, c.Key.Thing)
 				}
 			}
-			if err := (run.Cursors{c}).Err(); err != nil {
+			if err := (run.Cursors{c}).Close(); err != nil {
 				return err
 			}
 		}
 	}
+	slices.Sort(imported)
+	imported = slices.Compact(imported)
+	for _, thing := range imported {
+		l.add(thing, Unread)
+	}
+	things = slices.DeleteFunc(things, func(thing string) bool { _, named := slices.BinarySearch(imported, thing); return named })
 	if slices.Sort(things); len(things) == 0 {
 		return nil
 	} else if err := s.lead(run.Key{Thing: things[0]}, everyLayer); err != nil {

@@ -118,6 +118,11 @@ func (m *Member) keep(key run.Key, claims []run.Claim) {
 // noteReporter takes some claims of one network. A repeat or a doubt changes no value, so it must suspend no link.
 func (m *Member) noteReporter(claims []run.Claim) {
 	m.noteLostReporters(claims)
+	m.noteOwnReporter(claims)
+}
+
+// noteOwnReporter is noteReporter for claims that stand in for no lost network's.
+func (m *Member) noteOwnReporter(claims []run.Claim) {
 	network := claims[0].Teller.Network
 	for i := 0; i < len(claims) && !slices.Contains(m.SharedReporters, network); i++ {
 		c := &claims[i]

@@ -89,6 +89,7 @@ type ledger struct {
 	spansEras bool       // a crossing may change it
 	twinned   bool       // some of its ids had twins
 	elected   bool       // its group has chosen its host, which if it is hosted is the first that it wants
+	misplaced bool       // it would now choose another
 	hosted    bool       // another id is the thing's host
 	lodges    bool       // and it has that one's rows
 	heard     uint64     // the label of its own claims that those rest on
@@ -99,7 +100,7 @@ type ledger struct {
 
 // write uses some room, and returns it.
 func (m *storedMemo) write(w *run.Writer, thing string, room []byte) []byte {
-	b := append(room[:0], mark(m.judged, 1)|mark(m.spansEras, 2)|mark(m.twinned, 4)|mark(m.hosted, 8)|mark(m.lodges, 16)|mark(m.elected, 32))
+	b := append(room[:0], mark(m.judged, 1)|mark(m.spansEras, 2)|mark(m.twinned, 4)|mark(m.hosted, 8)|mark(m.lodges, 16)|mark(m.elected, 32)|mark(m.misplaced, 64))
 	b = appendText(appendText(m.totals.appendTo(appendBits(b, m.basis)), string(m.shown)), string(m.wants))
 	if m.lodges {
 		b = appendBits(b, m.heard)
@@ -127,18 +128,21 @@ func copyMemo(w *run.Writer, c *run.Cursor) {
 }
 
 // storedMemoAt returns that at a cursor, which is valid until the cursor moves, or an empty one for nil.
-func storedMemoAt(c *run.Cursor) (m storedMemo) {
+func storedMemoAt(c *run.Cursor) storedMemo {
 	if c == nil {
-		return m
+		return storedMemo{}
 	}
-	in := c.Body()
+	return storedMemoIn(c.Body(), c.Label)
+}
+
+func storedMemoIn(in run.Reader, label uint64) (m storedMemo) {
 	in.Byte()
 	t := asText(in.Bytes())
 	flags := t.number()
 	m.held, m.judged, m.spansEras, m.twinned, m.hosted, m.lodges = true, flags&1 != 0, flags&2 != 0, flags&4 != 0, flags&8 != 0, flags&16 != 0
 	m.basis, m.totals, m.shown, m.wants = t.bits(), t.totals(), packedText(t.text()), packedText(t.text())
-	m.heard, m.elected = t.bits(), flags&32 != 0
-	m.lodgers, m.label = asText(in.Bytes()), c.Label
+	m.heard, m.elected, m.misplaced = t.bits(), flags&32 != 0, flags&64 != 0
+	m.lodgers, m.label = asText(in.Bytes()), label
 	return m
 }
 

@@ -33,8 +33,9 @@ func (p *Partition) SamePolicy(m Mark) bool { return m.Aged.Policy == digestOf(p
 func (p *Partition) Recall(keys []answer.Key) error {
 	return p.amending(p.Generation(), func(w *amender) error {
 		var r row
+		memos := w.from.memoCursors()
 		for _, key := range keys {
-			if c := unlessEmpty(w.old.Find(keyOf(key))); c != nil && !record.IsLink(key.Attribute) && w.memoOf(key.Thing).judged {
+			if c := unlessEmpty(w.old.Find(keyOf(key))); c != nil && !record.IsLink(key.Attribute) && storedMemoAt(memos.Find(memoKey(key.Thing))).judged {
 				if r.read(c); r.transition.count == 0 {
 					r.transition = recalled
 					r.write(w.Writer)
@@ -42,7 +43,7 @@ func (p *Partition) Recall(keys []answer.Key) error {
 				}
 			}
 		}
-		return nil
+		return memos.Err()
 	})
 }
 

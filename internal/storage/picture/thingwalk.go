@@ -37,7 +37,7 @@ func (p *Partition) eachThing(things []string, visit func(*thingWalk) (more bool
 // walkThings is eachThing, but ends at any failure.
 func (p *Partition) walkThings(things []string, visit func(*thingWalk) (more bool, _ error)) (err error) {
 	const few = 16
-	cursor, among := (*run.Run).Scan, (*run.Table).Rows
+	cursor, among := (*run.Run).Sweep, (*run.Table).Rows
 	if len(things) == 0 {
 		return nil
 	} else if len(things) < few {
@@ -61,6 +61,7 @@ func (p *Partition) walkThings(things []string, visit func(*thingWalk) (more boo
 		return err
 	}
 	defer w.close()
+	defer w.cursors.Close()
 	err = w.lead(run.Key{Thing: things[0]}, everyLayer)
 	for more := true; err == nil && more && len(things) > 0; things = things[1:] {
 		w.thing, w.place, w.unplaced = things[0], rankedChoice{}, nil

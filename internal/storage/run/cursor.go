@@ -28,7 +28,9 @@ type Cursor struct {
 	bufferAt        int    // its offset in the run
 	body, next, end int    // in the buffer: the entry's body, the next entry, and the end of the page
 	room            []byte // for reading into
-	streak          int    // pages that were read in turn
+	borrows         bool   // see Sweep
+	borrowed        *[mostAhead]byte
+	streak          int // pages that were read in turn
 
 	texts  arena
 	extras []Extra
@@ -108,7 +110,7 @@ const mostAhead = 16*pageSize + slack
 // readAhead gets a page into the buffer. The more that have been read in turn, the more it reads at once.
 func (c *Cursor) readAhead(page extent) (err error) {
 	if page.At+page.Size+slack > c.bufferAt+len(c.buffer) {
-		size := max(page.Size, min(c.streak*pageSize, mostAhead-slack, c.head.tellers.At-page.At))
+		size := max(page.Size, min(c.borrowRoom()*pageSize, mostAhead-slack, c.head.tellers.At-page.At))
 		c.bufferAt = page.At
 		if c.buffer, err = c.run.readAt(page.At, size+slack, &c.room); err != nil {
 			return err
