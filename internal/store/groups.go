@@ -19,7 +19,12 @@ type Groups interface {
 	// Hold has some shards' pictures hold rows that reflect a cut, which a reader passed to WithCut. If those rest on other
 	// partitions, it first calls open, and reads with the context that this gives.
 	Hold(ctx context.Context, shards []Shard, cut []byte, open func() (context.Context, error)) error
+	// Due reports whether the background has some of them to judge.
+	Due() bool
 }
+
+// Arrived returns how many records a store has taken in since it started.
+func Arrived(s *Store) int64 { return s.activity.appended.Load() + s.activity.imported.Load() }
 
 type cutKey struct{}
 

@@ -37,6 +37,7 @@ type Stats struct {
 	SummaryBytes      int64                    `json:"summary_bytes" doc:"Bytes of other networks' summaries that this store has fetched since it started."`
 	SummariesCompared int64                    `json:"summaries_compared" doc:"Partitions whose summary it has since compared with their records."`
 	Unpacked          int64                    `json:"unpacked" doc:"Records that packing has yet to deal with."`
+	GroupsDue         bool                     `json:"groups_due" doc:"Some linked ids or twins are yet to be judged in the background."`
 	PackCPU           time.Duration            `json:"pack_ns" doc:"Time spent packing, summed over workers, waits for the disk included."`
 	DiskBytes         int64                    `json:"disk_bytes"`
 	DiskFailing       bool                     `json:"disk_failing" doc:"The disk has hung, or has just refused a write."`
@@ -64,6 +65,7 @@ func (s *Store) Stats() Stats {
 		Imports: s.Freshness.Glance(held), PolicyVersion: s.Policy().Version, Alarms: s.Alarms.List(),
 	}
 	st.Backlog, st.UrgentBacklog = s.Puller.Backlogs()
+	st.GroupsDue = s.Groups != nil && s.Groups.Due()
 	st.PeersDown = s.Majorities.PeersDown(l)
 	return st
 }

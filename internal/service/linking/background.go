@@ -6,11 +6,12 @@ import (
 	"time"
 
 	"example.org/entente/internal/model/record"
+	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/store"
 )
 
 // Run judges this store's groups in the background until ctx ends, so that they are ready for a list, and for comparison with
-// another replica's. No answer depends on it. It rests for far longer than it works, and calls nobody unless something is due.
+// another replica's. No answer depends on it. While writes come it rests for far longer than it works. It calls nobody unless something is due.
 func (s *Service) Run(ctx context.Context) {
 	defer func() {
 		s.stop()
@@ -19,33 +20,61 @@ func (s *Service) Run(ctx context.Context) {
 			<-t
 		}
 	}()
-	const leastRest, restAfterFailure = 2 * time.Second, 15 * time.Second
-	for rest := leastRest; store.Rest(ctx, s.store, rest); {
+	for live := host.Sleep(ctx, leastRest); live; {
 		began := time.Now()
 		if err := s.judgeWhatIsDue(ctx); err != nil {
-			rest = restAfterFailure
+			live = host.Sleep(ctx, restAfterFailure)
 		} else {
-			rest = max(leastRest, 20*time.Since(began))
+			live = s.rest(ctx, max(leastRest, 20*time.Since(began)))
 		}
 	}
 }
 
+const leastRest, restAfterFailure = 2 * time.Second, 15 * time.Second
+
+// rest is store.Rest, but also ends when writes pause. It reports whether ctx is still live.
+func (s *Service) rest(ctx context.Context, wanted time.Duration) bool {
+	resting, wake := context.WithCancel(ctx)
+	defer wake()
+	if wanted > leastRest {
+		host.Go(func() {
+			defer wake()
+			for before := store.Arrived(s.store); host.Sleep(resting, leastRest) && store.Arrived(s.store) != before; {
+				before = store.Arrived(s.store)
+			}
+		})
+	}
+	store.Rest(resting, s.store, wanted)
+	return ctx.Err() == nil
+}
+
+// Due implements store.Groups.
+func (s *Service) Due() bool {
+	due := s.unfinished.Load()
+	for shard := range s.store.Held() {
+		due = due || shard.Picture.GroupsDue()
+	}
+	return due
+}
+
 // judgeWhatIsDue is a list of this store's partitions that reads nothing.
 func (s *Service) judgeWhatIsDue(ctx context.Context) error {
-	var held []record.Partition
-	due := false
-	for shard := range s.store.Held() {
-		held, due = append(held, shard.Partition), due || shard.Picture.GroupsDue()
-	}
-	if !due || store.TakesBacklog(s.store) {
+	if !s.Due() || store.TakesBacklog(s.store) {
 		return nil
 	}
+	var held []record.Partition
+	for shard := range s.store.Held() {
+		held = append(held, shard.Partition)
+	}
+	arrived := store.Arrived(s.store)
+	s.unfinished.Store(true)
 	ctx, cancel := context.WithTimeout(ctx, 5*time.Minute)
 	defer cancel()
 	ctx, _, err := s.Grouped(context.WithValue(ctx, leisureKey{}, true), nil, false)
 	if err == nil {
 		_, _, err = judgedQuery.Ask(ctx, s.store, held, false, struct{}{})
 	}
+	s.unfinished.Store(err != nil || store.Arrived(s.store) != arrived)
 	return err
 }
 

@@ -20,6 +20,7 @@ package linking
 import (
 	"context"
 	"net/http"
+	"sync/atomic"
 
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/service/spelling"
@@ -34,6 +35,8 @@ type Service struct {
 	life    context.Context // ends with Run
 	stop    context.CancelFunc
 	vetting vetting
+	// The last round in the background is going on, has failed or may have missed a write.
+	unfinished atomic.Bool
 
 	rows, claims courier // in the order in which their turns are taken
 	// The turn for claims also guards these.

@@ -54,12 +54,13 @@ func (g *groupRollup) followsBasis(f *fingerprint) bool {
 	return g.under(f) && len(g.Agendas[Claims].Waiting)+len(g.Agendas[HostRows].Waiting)+len(g.Agendas[HostRows].Due) == 0
 }
 
-// GroupsDue reports whether a refresh pass or a new policy has left some groups to be judged. It touches no disk.
+// GroupsDue reports whether new claims or a new policy may have left some groups to be judged. It touches no disk.
 func (p *Partition) GroupsDue() bool {
 	p.mu.Lock()
-	defer p.mu.Unlock()
-	g := &p.verdictSet.Groups
-	return g.Some && (len(g.Agendas[Claims].Due) > 0 || g.Agendas[Claims].Unheard || g.Misplaced > 0 || !g.followsBasis(p.edition().fingerprint))
+	g, unheard := &p.verdictSet.Groups, p.verdictSet.Serial < p.serial
+	p.mu.Unlock()
+	return g.Some && (unheard || len(g.Agendas[Claims].Due) > 0 || g.Agendas[Claims].Unheard || g.Misplaced > 0 ||
+		!g.followsBasis(p.edition().fingerprint) || p.backlog() > 0)
 }
 
 // HostsUnderOtherPolicy reports whether the partition's hosts were last judged under another policy than the read's.

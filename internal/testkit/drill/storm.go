@@ -203,7 +203,7 @@ func (d *drill) settle(ctx context.Context) error {
 	})
 }
 
-// awaitPacking stands in for the 36 hours in which stores would have packed at leisure. It returns when each had.
+// awaitPacking stands in for the 36 hours in which stores would have packed, and judged linked ids, at leisure. It returns when each had.
 func (d *drill) awaitPacking(ctx context.Context) (packed map[string]time.Time, _ error) {
 	start, stores := time.Now(), d.lab.Select("", lab.Store)
 	answered := make([]time.Time, len(stores))
@@ -224,7 +224,7 @@ func (d *drill) awaitPacking(ctx context.Context) (packed map[string]time.Time, 
 	return packed, nil
 }
 
-func isPacked(_ int, s *storeState) bool { return s.Store.Unpacked == 0 }
+func isPacked(_ int, s *storeState) bool { return s.Store.Unpacked == 0 && !s.Store.GroupsDue }
 
 // A memory is what a later drill needs, besides the nodes' snapshots, to merge again.
 type memory struct {
