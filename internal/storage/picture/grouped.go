@@ -81,18 +81,20 @@ func (p *Partition) Beside(n record.Partition) *Partition {
 func (v View) HasGroups() bool { return v.verdictSet.Groups.Some }
 
 // memoCursors returns one for each of the runs that may have memos.
-func (d *verdictSet) memoCursors() run.Cursors { return cursorsOf(d.withMemos(nil)) }
+func (d *verdictSet) memoCursors() run.Cursors { return memoCursorsOf(d.verdictRuns, d.Groups.Some) }
 
-// withMemos returns those of the runs that may have any, and that pass a test if there is one.
-func (d *verdictSet) withMemos(passes func(*verdictRun) bool) (some []*verdictRun) {
-	for i := 0; d.Groups.Some && i < len(d.verdictRuns); i++ {
-		if r := d.verdictRuns[i]; passes == nil || passes(r) {
-			if has, err := r.HasLinks(); has || err != nil { // its cursor meets the same failure
-				some = append(some, r)
-			}
+func memoCursorsOf(verdictRuns []*verdictRun, some bool) run.Cursors {
+	return cursorsOf(withMemos(verdictRuns, some))
+}
+
+// withMemos returns those of some runs that may have any, if their partition has some.
+func withMemos(verdictRuns []*verdictRun, some bool) (with []*verdictRun) {
+	for i := 0; some && i < len(verdictRuns); i++ {
+		if has, err := verdictRuns[i].HasLinks(); has || err != nil { // its cursor meets the same failure
+			with = append(with, verdictRuns[i])
 		}
 	}
-	return some
+	return with
 }
 
 // A groupFinder goes ahead of a refresh pass, and tells it which things are grouped.

@@ -119,7 +119,7 @@ func (g *groupPass) takeAgenda(agenda *agenda, e *edition) (things, forced []str
 		due, agenda.Due, agenda.Unheard = slices.Concat(due, agenda.Due), nil, false
 	}
 	if s, moves := &g.shift, g.moves(&g.Groups); moves || (s.all || s.crossings || s.readsClaims()) && (g.Cargo == Claims || g.Groups.Apart > 0) || g.Unreachable != nil {
-		memos := sweeps(g.from.withMemos(nil))
+		memos := sweeps(withMemos(g.from.verdictRuns, g.Groups.Some))
 		due = due.with(appendMemoed(nil, memos, func(m *storedMemo) bool {
 			if m.lodges {
 				return g.Unreachable != nil && g.Unreachable(m.host())

@@ -54,7 +54,7 @@ func (p *Partition) readHosts(look func(d *verdictSet, generation uint64) error)
 func (p *Partition) hostLabels(after Watermark) (l Labels) {
 	l.Next = p.readHosts(func(d *verdictSet, generation uint64) error {
 		l.All = after.Life != p.picture.life || after.Generation != generation
-		memos := sweeps(d.withMemos(func(s *verdictRun) bool { return l.All || s.Amended > after.Count }))
+		memos := sweeps(withMemos(slices.DeleteFunc(slices.Clone(d.verdictRuns), func(s *verdictRun) bool { return !l.All && s.Amended <= after.Count }), d.Groups.Some))
 		memos.Seek(run.Key{})
 		for c := memos.Least(); c != nil; c = memos.After(c) {
 			if c.Key.Attribute == record.LinkPrefix && (c.Label != 0 || !l.All) {
