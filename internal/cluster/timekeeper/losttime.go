@@ -11,7 +11,6 @@ import (
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/timeline"
 	"example.org/entente/internal/platform/alarm"
-	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/platform/uptime"
 )
 
@@ -88,27 +87,20 @@ func (k *Keeper) noteWall(t *track, stated int64) {
 	k.wall.add(wallSample{t.era.ID, t.anchor, counter, wall.UnixMilli()}, stated)
 }
 
-// watchWalls states each gain that most members' wall clocks share. It makes no call while this member's own has none.
+// watchWalls states each gain that most members' wall clocks share.
 func (k *Keeper) watchWalls(ctx context.Context) {
-	for await(ctx, 0, k.tended.Wait(), nil) {
-		e, _ := k.currentEra()
+	k.watchWallClocks(ctx, func(era) bool {
 		k.mu.Lock()
 		own := k.wall.Gain
 		k.mu.Unlock()
-		if !slices.Contains(e.Members, k.c.Identity.Node) || !k.isUnstated(own.Stated+own.Unstated) {
-			continue
-		}
+		return k.isUnstated(own.Stated + own.Unstated)
+	}, func(ctx context.Context, e era) (*statement, bool) {
 		found, measured := k.measureLostTime(ctx, e)
-		switch {
-		case !measured:
-		case !k.isUnstated(found.Total):
-			host.Sleep(ctx, slipRest)
-		default:
-			if err := k.publish(ctx, statement{Format: format, Era: e.ID, Lost: &found}); err != nil {
-				k.c.Log.Debug("record lost time", "error", err)
-			}
+		if !k.isUnstated(found.Total) {
+			return nil, measured
 		}
-	}
+		return &statement{Format: format, Era: e.ID, Lost: &found}, measured
+	})
 }
 
 func (k *Keeper) statedLostTime() int64 {

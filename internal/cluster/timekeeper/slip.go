@@ -22,25 +22,38 @@ const (
 	slipRest = 30 * time.Second
 )
 
-// watchLabels records the era's slip whenever it has changed. It makes no call while this member's own wall clock bears the last one out.
-func (k *Keeper) watchLabels(ctx context.Context) {
+// watchWallClocks publishes what most members' wall clocks show, whenever that is news. It makes no call
+// unless this member's own suggests some, and none for a while after the others have not borne that out.
+func (k *Keeper) watchWallClocks(ctx context.Context, suggests func(era) bool, measure func(context.Context, era) (news *statement, measured bool)) {
 	for await(ctx, 0, k.tended.Wait(), nil) {
 		e, _ := k.currentEra()
-		now, known := k.ExactEstimate()
-		if !known || now.Era != e.ID || !slices.Contains(e.Members, k.c.Identity.Node) || !k.slipDiffers(e, k.c.Clock.Wall().Sub(now.Label())) {
+		if !slices.Contains(e.Members, k.c.Identity.Node) || !suggests(e) {
 			continue
 		}
-		found, measured := k.measureSlip(ctx, e)
-		switch {
+		switch news, measured := measure(ctx, e); {
 		case !measured:
-		case !k.slipDiffers(e, time.Duration(found.MS)*time.Millisecond):
+		case news == nil:
 			host.Sleep(ctx, slipRest)
 		default:
-			if err := k.publish(ctx, statement{Format: format, Era: e.ID, Slip: &found}); err != nil {
-				k.c.Log.Debug("record slip", "error", err)
+			if err := k.publish(ctx, *news); err != nil {
+				k.c.Log.Debug("record what the wall clocks show", "error", err)
 			}
 		}
 	}
+}
+
+// watchLabels records the era's slip whenever it has changed.
+func (k *Keeper) watchLabels(ctx context.Context) {
+	k.watchWallClocks(ctx, func(e era) bool {
+		now, known := k.ExactEstimate()
+		return known && now.Era == e.ID && k.slipDiffers(e, k.c.Clock.Wall().Sub(now.Label()))
+	}, func(ctx context.Context, e era) (*statement, bool) {
+		found, measured := k.measureSlip(ctx, e)
+		if !k.slipDiffers(e, time.Duration(found.MS)*time.Millisecond) {
+			return nil, measured
+		}
+		return &statement{Format: format, Era: e.ID, Slip: &found}, measured
+	})
 }
 
 // noteStep follows each correction of this member's clock. The caller holds k.mu, as for gained.
