@@ -47,3 +47,36 @@ So this limit rests on P2 and P4 as they are written. A product whose receipts p
 The writer then returns. In a harmless twin, a second replica also took the try, its receipt was lost, and it was then put back to a snapshot of its running machine. That is one disk of three, so P1 holds: the try was saved before anything was secret, and P2 has it cross. Every store has the same bytes in both stories.
 
 The same goes for a writer that stops between its last look and its append. Whatever look is last, a store that stands still just after it wakes with the bytes of one that did not.
+
+## Withholding it at the link
+
+A second model took up the refuter's remedy, and looked for the least design that closes the leak. It built only the alarm below.
+
+| Option, all on paper | What stands in the way |
+| --- | --- |
+| Stop the record's log at its position | Every later report of that log waits, closures too, and so does the import point. Any source could then cut the network off with two reports. |
+| Restrict its kind, with no operator | The same for a whole kind, and only the root key signs a rule. |
+| Blank its leaf as its block leaves | A held range would no longer mean held records, and release 0.4.0 could not verify the block. |
+| Write each early repeat to a lane that never leaves, and copy it once a partner is in reach | It keeps its id, so the harmless story pays little. It does nothing for a try, and needs steps 4 and 5 below. |
+| Call its log mixed, and have the copier of [sharing rules](sharing-rules.md) pass over the record | The least. Offers, inventories, drives and seals already obey `Rules.Access`, so they need no holes. |
+
+The last needs these, and leaks or stalls without any one:
+
+1. A store's statement that some logs of a life are mixed. Sources can cause it, so it needs a budget, and each one has that backlog copied.
+2. A new life for the writer, or all that it writes afterwards must be copied too. A retry of the repeat must not put it in the new log.
+3. An importer that has no such statement, as release 0.4.0 has none, must give up the spans that it was offered. A relay must obey the statement, and the search for forks must not show the log.
+4. The picture must take the record for home-only. Its claim has the mark of its lane, so a later summary of that fact, a default export, evidence and a webhook would each still tell it. The original cannot stand as the reason, since it may be superseded, or in another partition.
+5. Both digests must leave it out, or two networks differ for ever. But nobody knows whether a partner took it just before the cut. One that has it must leave it out too, and so must be told which record that is. Its id has no salt, so it must be named in some other way.
+
+Steps 4 and 5 are the erasure of a saved record, which no part of the product can do yet.
+
+## Telling the operator
+
+Only the original's receipt warned, and a device or a crew gets that, and not the one person who can sign a rule. It also knew nothing of citations.
+Now a store saves a private note for each such warning, and for each shareable report that cites a name and needed a review. Every ten seconds, the first replica asks whether the originals of its open notes are home-only, and pages with the kind.
+So the order of the two writes does not matter, and a restart forgets nothing. A note is open until every partner's import point is an hour past it.
+
+Repeats get no note of their own. They are 2% of an untidy storm, and those whose originals are late would each cost a second write, and a look every ten seconds for the whole cut.
+So a repeat under another id raises no alarm. Nor does a try that comes back with its replica, since it has the bytes of a report that an officer has released.
+
+**Cost.** One more write for a batch with such a citation, and one call to each store every ten seconds while a note is open. A note that cannot be saved within a second is lost.

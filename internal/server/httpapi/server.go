@@ -148,6 +148,7 @@ func (s *Server) Run(ctx context.Context) {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	tasks.Go(func() { s.ingest.SendDebts(ctx) })
+	tasks.Go(func() { s.ingest.WatchExposures(ctx) })
 	tasks.Go(func() { s.roster.Run(ctx) })
 	tasks.Go(func() { s.speller.Run(ctx) })
 	tasks.Go(func() { s.disks.Run(ctx) })

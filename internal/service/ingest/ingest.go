@@ -12,7 +12,7 @@
 //     behind a read barrier, and looks in every partition for what they cite. Then save sends them to their writers again.
 //     Those take a last look, and refer back any that a home-only record has overtaken, such as its own retry.
 //  3. releaseWithdrawals looks again at kept withdrawals and warnings, and at the all-clears for which the writer's receipts did not suffice.
-//  4. findExposed tells the sender of a home-only report if it has crossed all the same.
+//  4. findExposed tells the sender of a home-only report if it has crossed all the same, and noteEarly sees that an operator hears of it.
 //
 // These hold whatever fails:
 //
@@ -81,6 +81,7 @@ func (s *Service) Write(ctx context.Context, batch []Row) {
 	s.holdOrphans(ctx, rows, orphans)
 	s.releaseWithdrawals(ctx, rows)
 	s.findExposed(ctx, rows)
+	s.noteEarly(ctx, rows)
 }
 
 func (s *Service) saltKey() record.SaltKey { return s.store.Board.State().SaltKey() }
