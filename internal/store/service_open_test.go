@@ -158,6 +158,8 @@ func TestLaterRestartsTakeNoMoreDiskThanEarlierOnes(t *testing.T) {
 		}
 		grows(1)
 		first, _, last := grows(4), grows(8), grows(4)
-		knownissue.Shows(w.T, "restarts-grow-the-disk", last > first*5/4, "four early restarts took %d bytes, and four later ones %d", first, last)
+		if w.Logf("four early restarts took %d bytes, and four later ones %d", first, last); last > first*5/4 {
+			w.Error("the later ones took over a quarter more")
+		}
 	})
 }

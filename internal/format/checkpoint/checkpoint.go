@@ -1,7 +1,7 @@
 // Package checkpoint is the format in which a network notes what one partition held, and when. It is pure.
 //
-// One store's checkpoints of a partition form a *chain*. The first names every range that is held, and
-// each of the others only what has come since the one before. internal/storage/logstore/FORMAT.md has the bytes.
+// One store's checkpoints of a partition form a *chain*. The first names every range that is held, but for those that it
+// inherits, and each of the others only what has come since the one before. internal/storage/logstore/FORMAT.md has the bytes.
 package checkpoint
 
 import (
@@ -142,7 +142,10 @@ func (c *Chain) Apply(b []byte) (added []frontier.Span, _ error) {
 		return nil, errors.Join(errStep, err)
 	}
 	if c.steps == 0 {
-		c.places, c.firstBytes = map[frontier.Log]int{}, len(b)
+		c.firstBytes += len(b)
+	}
+	if c.places == nil {
+		c.places = make(map[frontier.Log]int, len(s.Logs))
 	}
 	for _, log := range s.Logs {
 		c.places[log], c.logs, c.held = len(c.logs), append(c.logs, log), append(c.held, nil)
@@ -167,6 +170,18 @@ func (c *Chain) Apply(b []byte) (added []frontier.Span, _ error) {
 	}
 	c.last, c.steps, c.bytes = s, c.steps+1, c.bytes+len(b)
 	return added, nil
+}
+
+// From returns a chain that has had no steps, and inherits the ranges of some others' first steps. Each of those had inherited the ones before it.
+func From(firsts [][]byte) (*Chain, error) {
+	c := new(Chain)
+	for _, first := range firsts {
+		if _, err := c.Apply(first); err != nil {
+			return nil, err
+		}
+		c.timelines, c.reached, c.last, c.steps = nil, nil, step{}, 0
+	}
+	return c, nil
 }
 
 func hashOf(log frontier.Log, held frontier.Ranges) uint64 {

@@ -126,18 +126,23 @@ func (ask arrivalsAsk) appendNoted(entries []arrival.Entry, shard store.Shard) (
 	if err != nil {
 		return nil, err
 	}
-	steps := slices.Concat(chains...)
+	var steps []record.Record
+	states := map[string]*checkpoint.Chain{}
+	for _, c := range chains {
+		if states[c.steps[0].Thing], err = c.start(); err != nil {
+			return nil, err
+		}
+		steps = append(steps, c.steps...)
+	}
 	slices.SortStableFunc(steps, byTime)
 	var held, summarised frontier.Frontier
-	states := map[string]*checkpoint.Chain{}
 	for i := range steps {
 		r := &steps[i]
-		if states[r.Thing] == nil {
-			states[r.Thing] = new(checkpoint.Chain)
-		}
 		added, err := applyStep(states[r.Thing], r)
 		if err != nil {
 			return nil, err
+		} else if r.Seq == 0 {
+			added = states[r.Thing].Checkpoint().Held.Spans() // with those of its bases
 		}
 		records, summaries := frontier.Of(held.Lacks(added...)), frontier.Of(summarised.Lacks(states[r.Thing].Summarised()...))
 		held, summarised = held.Plus(added...), summarised.Plus(summaries.Spans()...)

@@ -220,10 +220,10 @@ func checkpointOf(shard store.Shard, digest uint32, made Time) (_ frontier.Front
 	// A store may name a checkpoint for a moment after the next chain has begun.
 	for _, ago := range []time.Duration{0, 4 * lookEvery} {
 		chains, _ := chainsAround(shard, Time{Era: made.Era, MS: made.MS - ago.Milliseconds()}) // with none, it is not found
-		for _, steps := range chains {
-			var c checkpoint.Chain
-			for i := 0; i < len(steps) && apply(&c, steps[i]) == nil; i++ {
-				if shortDigest(&c) == digest {
+		for _, chain := range chains {
+			c, err := chain.start()
+			for i := 0; err == nil && i < len(chain.steps) && apply(c, chain.steps[i]) == nil; i++ {
+				if shortDigest(c) == digest {
 					return c.Checkpoint().Held, true
 				}
 			}

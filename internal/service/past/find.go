@@ -2,7 +2,6 @@ package past
 
 import (
 	"cmp"
-	"fmt"
 	"math"
 	"slices"
 
@@ -17,7 +16,8 @@ var endOfTime = Time{Era: math.MaxUint64}
 // found is a partition's last checkpoint by some time. It is empty if there had been none.
 type found struct {
 	checkpoint.Checkpoint
-	at Time
+	at     Time
+	newest *chain // which has that checkpoint, or nil
 	// maybe are the records of later checkpoints that may have come before that time.
 	maybe           []frontier.Span
 	maybeSummarised []frontier.Span        // those of them for which a summary stood in
@@ -31,23 +31,34 @@ func find(shard store.Shard, t Time) (f found, _ error) {
 	if err != nil {
 		return f, err
 	}
-	var later []pending
-	for _, steps := range chains {
-		c, n := new(checkpoint.Chain), len(steps)
-		if i := slices.IndexFunc(steps, func(r record.Record) bool { return timeOf(&r).compare(t) > 0 }); i >= 0 {
-			n = i
+	taken := make([]int, len(chains)) // each one's steps by then
+	var last Time
+	for k, c := range chains {
+		if taken[k] = slices.IndexFunc(c.steps, func(r record.Record) bool { return timeOf(&r).compare(t) > 0 }); taken[k] < 0 {
+			taken[k] = len(c.steps)
 		}
-		if err := apply(c, steps[:n]...); err != nil {
+		if n := taken[k]; n > 0 && timeOf(&c.steps[n-1]).compare(last) > 0 {
+			last, f.newest = timeOf(&c.steps[n-1]), &chains[k]
+		}
+	}
+	var waiting []pending
+	for k, c := range chains {
+		n := taken[k]
+		if n == len(c.steps) && longAfter(last, timeOf(&c.steps[n-1])) {
+			continue // it had ended, and another had followed it
+		}
+		state, err := c.after(n)
+		if err != nil {
 			return f, err
 		}
 		if n > 0 {
-			f.consider(c.Checkpoint(), timeOf(&steps[n-1]))
+			f.consider(state.Checkpoint(), timeOf(&c.steps[n-1]))
 		}
-		if n < len(steps) {
-			later = append(later, pending{c, steps[n:]})
+		if n < len(c.steps) {
+			waiting = append(waiting, pending{state, c.steps[n:]})
 		}
 	}
-	err = f.doubt(later, t)
+	err = f.doubt(waiting, t)
 	return f, err
 }
 
@@ -114,54 +125,3 @@ func (f *found) consider(c checkpoint.Checkpoint, at Time) {
 
 // restsOn returns the records that the picture of a checkpoint reflects.
 func restsOn(c checkpoint.Checkpoint) frontier.Frontier { return c.Held.Plus(c.Summarised...) }
-
-func apply(c *checkpoint.Chain, steps ...record.Record) (err error) {
-	for i := 0; i < len(steps) && err == nil; i++ {
-		_, err = applyStep(c, &steps[i])
-	}
-	return err
-}
-
-func applyStep(c *checkpoint.Chain, step *record.Record) (added []frontier.Span, _ error) {
-	if step.Attribute != stepFormat || step.Seq != uint64(c.Len()) {
-		return nil, fmt.Errorf("checkpoint %d of a chain is missing, or is not in the format %q", c.Len(), stepFormat)
-	}
-	return c.Apply([]byte(step.Value.Text))
-}
-
-// chainsAround returns the steps of the last chain that each store had begun by a time, and of later ones up to the first that read its ranges after it.
-func chainsAround(shard store.Shard, t Time) ([][]record.Record, error) {
-	enough := false
-	return chainsOf(shard, func(begun Time) bool { return begun.compare(t) <= 0 }, func(begun Time) bool {
-		wanted := !enough
-		enough = enough || readAfter(begun, t)
-		return wanted
-	})
-}
-
-// chainsOf returns the steps of each store's last chain among those that were begun early, and of the others that are wanted. It asks in order of time.
-func chainsOf(shard store.Shard, early, wanted func(begun Time) bool) (chains [][]record.Record, _ error) {
-	index, err := shard.History(indexOf(shard.Partition))
-	if err != nil {
-		return nil, err
-	}
-	slices.SortFunc(index, byTime)
-	var things []string
-	ids := map[string]uint64{}
-	for i := range index {
-		if begun := timeOf(&index[i]); early(begun) {
-			ids[index[i].Teller.Source] = index[i].Seq
-		} else if wanted(begun) {
-			things = append(things, chainThing(shard.Partition, index[i].Seq))
-		}
-	}
-	for _, id := range ids {
-		things = append(things, chainThing(shard.Partition, id))
-	}
-	slices.Sort(things)
-	histories, err := shard.Histories(things)
-	for _, thing := range things {
-		chains = append(chains, histories[thing])
-	}
-	return chains, err
-}

@@ -16,7 +16,7 @@ var thingNames [record.Partitions]struct {
 
 // thingIn returns a private thing of a partition.
 func thingIn(p record.Partition, stem string) string {
-	const mostKept = 16
+	const mostKept = 32
 	kept := &thingNames[p]
 	kept.Lock()
 	defer kept.Unlock()

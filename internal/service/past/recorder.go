@@ -6,24 +6,14 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
-	"strconv"
 	"sync"
 
+	"example.org/entente/internal/base/wire"
 	"example.org/entente/internal/format/checkpoint"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/store"
 )
-
-// The attributes of records name their formats.
-const (
-	chainFormat = "chain 1"
-	stepFormat  = "checkpoint 1"
-)
-
-func indexOf(p record.Partition) string { return thingIn(p, "chains") }
-
-func chainThing(p record.Partition, id uint64) string { return thingIn(p, strconv.FormatUint(id, 16)) }
 
 // A recorder saves one store's checkpoints. Only Run uses it.
 type recorder struct {
@@ -42,6 +32,7 @@ type recording struct {
 
 	chain checkpoint.Chain
 	thing string // of the chain
+	stem  stem   // for its first chain
 }
 
 func alike(a, b *checkpoint.Checkpoint) bool {
@@ -99,6 +90,7 @@ type holding struct {
 	Baseline *checkpoint.Checkpoint
 	Resumed  Time
 	Since    *Time `cbor:",omitempty"` // see Service.recordedUntil
+	Stem     *stem `cbor:",omitempty"` // if it has been compared, and has a chain
 }
 
 // heldQuery compares the partitions that it is given with their last checkpoints.
@@ -121,6 +113,9 @@ func (s *Service) heldQuery() store.Query[[]record.Partition, map[record.Partiti
 					last, err := find(shard, endOfTime)
 					if h.Recorded = err == nil && alike(&last.Checkpoint, &h.Checkpoint); err == nil && !h.Recorded {
 						h.Baseline = s.opened.at(h.Resumed, shard.Partition, last)
+					}
+					if err == nil && last.newest != nil {
+						h.Stem = new(last.newest.stem())
 					}
 				}
 				all[shard.Partition] = h
@@ -157,6 +152,9 @@ func (r *recorder) record(ctx context.Context, parts []record.Partition) (at Tim
 			h := reply[p]
 			if h.Since != nil && h.Since.compare(r.partitions[p].since) > 0 {
 				r.partitions[p].since = *h.Since
+			}
+			if h.Stem != nil {
+				r.partitions[p].stem = *h.Stem
 			}
 			if h.Baseline != nil {
 				h.Baseline.Held, r.partitions[p].since = frontier.Of(h.Baseline.Held.Spans()), Time{}
@@ -208,8 +206,13 @@ func (r *recorder) extend(partition record.Partition, h holding, at Time) (recor
 	}
 	if p.chain.Len() == 0 || p.chain.Full() || len(last.Held.Minus(h.Held)) > 0 {
 		id := rand.Uint64() >> 1
-		p.chain, p.thing = checkpoint.Chain{}, chainThing(partition, id)
-		records = append(records, r.entry(indexOf(partition), chainFormat, id, nil, p.since, at))
+		format, begins := chainFormat, []byte(nil)
+		chain, branched := p.stem.branch(&h.Checkpoint)
+		if branched {
+			format, begins = branchFormat, wire.MustMarshal(p.stem.Descent)
+		}
+		p.chain, p.thing, p.stem = chain, chainThing(partition, id), stem{}
+		records = append(records, r.entry(indexOf(partition), format, id, begins, p.since, at))
 	}
 	p.at = at
 	r.lastDated.Store(new(later(at, *r.lastDated.Load())))
