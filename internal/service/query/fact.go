@@ -97,15 +97,16 @@ type factAsk struct {
 	Following int // if not zero, this many facts after Key, in place of Key itself
 	Inputs    picture.Span
 	Treaty    []byte
+	Live      *picture.Live `cbor:",omitempty"`
 	alone     bool
 	knownAt   time.Time
 }
 
 func (ask factAsk) wanted() picture.Wanted {
 	if ask.Following > 0 {
-		return picture.Wanted{}
+		return picture.Wanted{Live: ask.Live}
 	}
-	return picture.Wanted{Attribute: ask.Key.Attribute}
+	return picture.Wanted{Attribute: ask.Key.Attribute, Live: ask.Live}
 }
 
 // A thingRead is some verdicts on one thing.
@@ -138,6 +139,8 @@ func (read *thingRead) notFound(thing string, err error) error {
 func (r *Reader) readThing(ctx context.Context, stale bool, ask factAsk) (thingRead, error) {
 	if !ask.knownAt.IsZero() {
 		return r.readKnownAt(ctx, stale, ask)
+	} else if len(ask.Treaty) == 0 {
+		ask.Live = picture.LiveFor(ask.Inputs)
 	}
 	thing, p := ask.Key.Thing, record.PartitionOf(ask.Key.Thing)
 	// A new twin has no pointer until it has crossed, and may be bound for any partition.

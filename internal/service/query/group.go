@@ -29,7 +29,10 @@ func (r *Reader) judgeGroup(ctx context.Context, ask factAsk, own *picture.Membe
 	}
 	missed := r.Links.Gather(ctx, g, ask.Key.Thing)
 	group := g.Group(ask.Key.Thing, false)
-	read = ask.readFrom(group, g.Fresh)
+	if next, counts := group.Within(ask.Live, func() { read = ask.readFrom(group, g.Fresh) }); !counts {
+		ask.Live = next
+		return r.judgeGroup(ctx, ask, nil, stale, fresh)
+	}
 	if read.PolicyVersion = policy.Version; len(read.verdicts) == 0 && len(group.Linked()) > 1 {
 		return read, missed
 	}

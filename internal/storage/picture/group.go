@@ -36,6 +36,7 @@ type Group struct {
 	isAbroad bool
 	asAbroad *Group // see abroad
 	family   family
+	receded  bool // see Within
 }
 
 // poolingWorkspaces are kept apart from the others, since decoding a run into a workspace's claims does not clear their Under.
@@ -190,7 +191,9 @@ func (g *Group) Verdicts(attributes []string, inputs Span) (verdicts []answer.Ve
 	place, others := g.choice(g.joint), g.SameAs()
 	for _, attribute := range attributes {
 		if g.pool(b, g.joint, attribute) {
+			done := g.withSkipped(b)
 			v := agedAt(g.policy, timeline.Present{Now: g.all.now, Order: g.policy.Order}, b.explain(g.policy, inputs))
+			done()
 			v.Explain(summaryCaveats(v.FromSummary, g.hasOtherPolicy()))
 			v.Thing, v.SameAs = g.graph.IDs[g.place], others
 			g.explainLender(b, &v)

@@ -22,6 +22,8 @@ type remainder struct {
 	sought  tieSet    // the ties that have led to many claims
 	sieve   tieSieve  // of the maps, if many claims have none
 	stored  []coldMap // room for those of the index
+
+	sent []skippedUnder // if the fact is a group's
 }
 
 // A part is one layer's claims on the fact.
@@ -66,7 +68,7 @@ func (r *remainder) clear() {
 	}
 	r.mapped, r.sums, r.parts, r.seats, r.revived, r.wanted, r.sought = false, sums{}, r.parts[:0], r.seats[:0], r.revived[:0], r.wanted[:0], nil
 	r.cited.clear()
-	r.sieve = tieSieve{}
+	r.sieve, r.sent = tieSieve{}, nil
 }
 
 // mapOf returns the one of some maps that holds for a layer under an edition, or nil.
@@ -286,6 +288,7 @@ func (b *workspace) listSkippable(page *topn.Set[listing], f *finding) {
 		part  *part
 		group int
 	}
+	b.listSent(page, f)
 	page.Sorted()
 	beyond := func(x listing) bool { return page.Bound() != nil && page.Bound().compare(x) < 0 }
 	var candidates []candidate

@@ -26,6 +26,8 @@ type Member struct {
 	Abridged                     bool     // it is Heavy, and its Facts lack their long texts
 	OtherPolicy                  bool     `cbor:",omitempty"` // see Partition.NoteOtherPolicy
 
+	Skipped []Skipped `cbor:",omitempty"` // see Wanted.Live
+
 	// Members.Add derives the rest.
 	node          sameas.Node
 	oddAttributes map[string][]string // by folded form
@@ -38,6 +40,7 @@ type Wanted struct {
 	IfLinked  bool   // nothing at all, unless it has links
 	Attribute string // if given, only those that are spelt like this
 	Brief     bool   // a heavy member may be abridged, and with None no shape is needed
+	Live      *Live  `cbor:",omitempty"`
 }
 
 func (w Wanted) has(attribute string) bool {
@@ -58,12 +61,22 @@ func (p *Partition) Members(things []string, wanted Wanted, room int) (members [
 		members, room = append(members, m), room-m.Size()
 		return room > 0, nil
 	})
+	for i, m := range members {
+		if whole := wanted; m.Heavy() && wanted.Live != nil { // or its Load is only too high
+			whole.Live = nil
+			copy(members[i:], p.Members([]string{m.Thing}, whole, 1))
+		}
+	}
 	return members
 }
 
 func (m *Member) read(w *thingWalk, wanted Wanted, room *slab[run.Claim]) {
 	e := &w.workspace.entry
+	w.admits = wanted.Live != nil
 	for key := range w.facts {
+		if w.admits && !record.IsLink(key.Attribute) && m.readBusy(w, key, wanted) {
+			continue
+		}
 		if _, err := w.gather(e, key); err != nil {
 			return
 		}

@@ -14,6 +14,7 @@ type thingWalk struct {
 	read      *Partition
 	workspace *workspace
 	at        Labels // the snapshot's watermark and version
+	admits    bool   // a place may become busy
 
 	thing    string
 	place    rankedChoice // once its facts have been gone through
@@ -87,7 +88,7 @@ func (w *thingWalk) keys(yield func(run.Key) bool) {
 func (w *thingWalk) facts(yield func(run.Key) bool) {
 	for key := range w.keys {
 		if !key.Fact {
-			call := summons{key: key, policy: w.read.Policy()}
+			call := summons{key: key, policy: w.read.Policy(), admit: w.admits}
 			w.place, w.unplaced = w.read.busy(w.snapshot, call).choose(w.workspace, w.snapshot, call)
 		}
 		if w.unplaced != nil || key.Fact && !yield(key) {
@@ -96,4 +97,4 @@ func (w *thingWalk) facts(yield func(run.Key) bool) {
 	}
 }
 
-func (w *thingWalk) failure() error { return cmp.Or(w.unplaced, w.cursors.Err()) }
+func (w *thingWalk) failure() error { return cmp.Or(w.unplaced, w.err()) }

@@ -21,6 +21,7 @@ type partKey struct {
 const (
 	headPart = -1 - iota
 	tellersPart
+	notedParts // less the offset of an entry's body; see Noted
 )
 
 // partBytes is about what the cache itself takes for a part.
