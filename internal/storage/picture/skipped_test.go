@@ -99,7 +99,7 @@ func TestAReadOfBusyLinkedIDsCostsOnlyTheirLiveClaims(t *testing.T) {
 	const sources = 8000
 	p, page := linkedPicture(Limits{}, policyWith(t, "1", inStep())), Span{Limit: 10}
 	for i := range 2 * sources {
-		r := report(tellerOf(i%2, i%sources, i%5), uint64(i), int32(4*i), "open")
+		r := report(tellerOf(i%2, i%sources, i%5), uint64(i), int32(2*i), "open")
 		r.Thing = linkedBridges[i%2]
 		if p.Apply([]record.Record{r}); i >= sources && i%100 == 0 {
 			verdicts, members, rounds := readLinked(t, p, LiveFor(page), page, false)
