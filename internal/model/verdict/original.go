@@ -3,6 +3,7 @@ package verdict
 import (
 	"cmp"
 	"encoding/json"
+	"math/bits"
 	"slices"
 	"sort"
 	"strconv"
@@ -75,18 +76,21 @@ type search struct {
 	originals []original // of those
 	sought    []sought   // each of them once, in order
 	held      []holding
+	sieve     []uint64 // a bit for the key of each
 }
 
 // A sought original has what has been found of it.
 type sought struct {
 	*original
-	key uint64 // see keyOfBoot
+	key uint32 // see keyOfBoot
 	holding
 }
 
-func keyOfBoot(source, boot string) uint64 { return xxh3.HashString(source) + 3*xxh3.HashString(boot) }
+func keyOfBoot(source, boot string) uint32 {
+	return uint32(xxh3.HashString(source) + 3*xxh3.HashString(boot))
+}
 
-func (x *sought) compareWitness(key uint64, o *original) int {
+func (x *sought) compareWitness(key uint32, o *original) int {
 	if x.key != key {
 		return cmp.Compare(x.key, key)
 	} else if x.boot != o.boot {
@@ -95,7 +99,7 @@ func (x *sought) compareWitness(key uint64, o *original) int {
 	return strings.Compare(x.Witness, o.Witness)
 }
 
-func (x *sought) compare(key uint64, o *original) int {
+func (x *sought) compare(key uint32, o *original) int {
 	if c := x.compareWitness(key, o); c != 0 {
 		return c
 	}
@@ -103,7 +107,7 @@ func (x *sought) compare(key uint64, o *original) int {
 }
 
 // find returns the place that an original has among those sought, or would have.
-func (s *search) find(key uint64, o *original) (at int, found bool) {
+func (s *search) find(key uint32, o *original) (at int, found bool) {
 	return sort.Find(len(s.sought), func(k int) int { return -s.sought[k].compare(key, o) })
 }
 
@@ -169,16 +173,18 @@ func (j *Judge) account(i int32, held holding) {
 func (j *Judge) holds(originals []original) []holding {
 	s, null := &j.search, record.Value{Kind: record.Withdrawn}
 	s.sought, s.held = s.sought[:0], s.held[:0]
-	var keys uint64 // a bit for each
+	words := uint32(1) << bits.Len(uint(len(originals)/2))
+	s.sieve = append(s.sieve[:0], make([]uint64, words)...)
 	for k := range originals {
 		key := keyOfBoot(originals[k].Source, originals[k].Boot)
-		s.sought, keys = append(s.sought, sought{&originals[k], key, holding{value: null}}), keys|1<<(key%bootKeys)
+		s.sought = append(s.sought, sought{&originals[k], key, holding{value: null}})
+		s.sieve[key/64&(words-1)] |= 1 << (key % 64)
 	}
 	slices.SortFunc(s.sought, func(x, y sought) int { return x.compare(y.key, y.original) })
 	s.sought = slices.CompactFunc(s.sought, func(x, y sought) bool { return x.compare(y.key, y.original) == 0 })
-	for i := 0; i < len(j.claims) && keys != 0; i++ {
-		if c := &j.claims[i]; keys>>j.now.standings[i].bootKey()&1 != 0 && j.inputs[i].Role != RoleSuperseded && c.Marks == 0 && c.Lineage != Doubt {
-			j.noteHeld(int32(i), keyOfBoot(c.Teller.Source, c.Teller.Boot))
+	for i := 0; i < len(j.claims) && len(originals) > 0; i++ {
+		if c, key := &j.claims[i], j.now.standings[i].bootKey(); s.sieve[key/64&(words-1)]>>(key%64)&1 != 0 && j.inputs[i].Role != RoleSuperseded && c.Marks == 0 && c.Lineage != Doubt {
+			j.noteHeld(int32(i), key)
 		}
 	}
 	for k := len(s.sought) - 1; k > 0; k-- {
@@ -198,7 +204,7 @@ func (j *Judge) holds(originals []original) []holding {
 }
 
 // noteHeld enters a claim at the originals that have its name, and at the last of its witness that has a lower number.
-func (j *Judge) noteHeld(i int32, key uint64) {
+func (j *Judge) noteHeld(i int32, key uint32) {
 	s, c, name := &j.search, &j.claims[i], j.nameOf(i)
 	if c.Value.Kind == record.Withdrawn && c.Place() != s.place {
 		return

@@ -2,6 +2,7 @@ package verdict
 
 import (
 	"maps"
+	"slices"
 
 	"example.org/entente/internal/model/record"
 )
@@ -13,6 +14,9 @@ import (
 // those of an id under which one is a withdrawal, or under which a network has told a name with another value than
 // elsewhere. An echo still joins its original. A list goes by id once it has a withdrawal, or a network has told it under several.
 func (p *Policy) Pool(n int, claim func(i int) *Claim) {
+	if !maySplit(n, claim) {
+		return
+	}
 	const everyID = splitByID
 	type scope struct {
 		issuer string
@@ -72,6 +76,24 @@ func (p *Policy) Pool(n int, claim func(i int) *Claim) {
 			c.Under |= splitByID
 		}
 	}
+}
+
+// maySplit reports whether some telling is a withdrawal, or some network has tellings under several ids.
+func maySplit(n int, claim func(i int) *Claim) bool {
+	firsts := make([]*Claim, 0, 4) // of each network
+	for i := range n {
+		c := claim(i)
+		if c.Lineage != Bulletin && c.Lineage != Doubt || c.Ref == "" {
+			continue
+		}
+		at := slices.IndexFunc(firsts, func(first *Claim) bool { return first.Teller.Network == c.Teller.Network })
+		if c.Value.Kind == record.Withdrawn || at >= 0 && firsts[at].Under != c.Under {
+			return true
+		} else if at < 0 {
+			firsts = append(firsts, c)
+		}
+	}
+	return false
 }
 
 // fatesOfTellings returns nil if none can have lapsed. A store may have dropped one that has, so it must split nothing.

@@ -87,7 +87,7 @@ func (t *terms) weighsAs(u *terms) bool {
 }
 
 // A standing is what some terms make of a teller. It is zero only if not yet worked out.
-type standing uint32
+type standing uint64
 
 const (
 	isKnown standing = 1 << (24 + iota)
@@ -97,24 +97,20 @@ const (
 	isImporter // its boot names a feed
 	isLister   // and is one of listings
 
-	isBarred standing = 1 << 31 // in an evaluation, of one claim; see barred
-	anyClass standing = 0xff    // and the boot's key, which lies below the class
-
-	bootKeys = 1 << bootBits
-	bootBits = 3
-	_        = int8((treaty.MaxClasses - 1) << bootBits)
+	isBarred standing = 1 << 31             // in an evaluation, of one claim; see barred
+	anyClass standing = 0xffffffff_000000ff // and the boot's key
 )
 
-func (s standing) class() int8 { return int8(uint8(s)) >> bootBits }
+func (s standing) class() int8 { return int8(uint8(s)) }
 
-// bootKey returns a few bits of keyOfBoot. It spares a search for originals the names of most tellers, which are seldom in the cache.
-func (s standing) bootKey() uint { return uint(s % bootKeys) }
+// bootKey returns keyOfBoot. It spares a search for originals the names of most tellers, which are seldom in the cache.
+func (s standing) bootKey() uint32 { return uint32(s >> 32) }
 
 // member returns the teller's network's place among the policy's, from 1, or 0 for none.
 func (s standing) member() uint16 { return uint16(s >> 8) }
 
 // standings are those worked out so far, by the teller's Index.
-type standings []atomic.Uint32
+type standings []atomic.Uint64
 
 // keptStandings are good in one generation of tellers.
 type keptStandings struct {
@@ -163,12 +159,12 @@ func (t *terms) standing(teller *record.Teller) standing {
 	if !mapped {
 		class = NoClass
 	}
-	s := isKnown | standing(1+slices.Index(t.policy.networks, teller.Network))<<8 | standing(uint8(class)<<bootBits) | when(!mapped, isUnmapped) |
+	s := isKnown | standing(1+slices.Index(t.policy.networks, teller.Network))<<8 | standing(uint8(class)) | when(!mapped, isUnmapped) |
 		when(t.policy.revoked[Source{teller.Network, teller.Source}], isRevoked) |
 		when(slices.Contains(t.policy.Overdrawn, teller.Network), isOverdrawn)
 	_, lists, imports := record.FeedOf(teller)
-	s |= when(imports, isImporter) | when(lists, isLister) | standing(keyOfBoot(teller.Source, teller.Boot)%bootKeys)
-	table.standings[teller.Index].Store(uint32(s))
+	s |= when(imports, isImporter) | when(lists, isLister) | standing(keyOfBoot(teller.Source, teller.Boot))<<32
+	table.standings[teller.Index].Store(uint64(s))
 	return s
 }
 
