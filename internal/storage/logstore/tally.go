@@ -160,7 +160,12 @@ func (l *Ledger) Surplus(p record.Partition, origin string, spans []frontier.Spa
 	s := part.stock(origin)
 	s.starts = append(s.starts, s.reckoning.apart)
 	part.mu.Unlock()
+	within, err := l.countWithin(s, spans)
+	if err != nil {
+		return 0, err
+	}
 	s.parts, _, _ = divide(s.parts, spans)
+	s.starts = append(s.starts, within)
 	t, _, err := l.countParts(s, trustAny)
 	if err != nil {
 		return 0, err
@@ -171,8 +176,26 @@ func (l *Ledger) Surplus(p record.Partition, origin string, spans []frontier.Spa
 	return int64(frontier.Count(t.Spans)) - t.Count, nil
 }
 
+// countWithin returns a tally of all that one of a stock's has within some spans, by taking out the rest. It chooses the one
+// that spares the most reading, or returns an empty one. So a backlog is not read again for the few records before it.
+func (l *Ledger) countWithin(s stock, spans []frontier.Span) (Tally, error) {
+	var best Tally
+	var inside, outside []part
+	most := 0
+	for _, start := range s.starts {
+		covered, _, ok := divide(s.parts, start.Spans)
+		in, out, _ := divide(covered, spans)
+		if spared := frontier.Count(spansOf(in)) - frontier.Count(spansOf(out)); ok && spared > most {
+			best, inside, outside, most = start, in, out, spared
+		}
+	}
+	within := frontier.Union(spansOf(inside))
+	rest, _, err := l.countOn(Tally{}, inside, outside)
+	return Tally{Spans: within, Count: best.Count - rest.Count, Sum: best.Sum.Minus(rest.Sum), Adopted: best.Adopted}, err
+}
+
 // countParts starts from the largest tally that it can trust and use.
-func (l *Ledger) countParts(s stock, trust func(Tally) bool) (t Tally, counted []part, err error) {
+func (l *Ledger) countParts(s stock, trust func(Tally) bool) (t Tally, counted []part, _ error) {
 	all, starts := s.parts, s.starts
 	fresh := all
 	slices.SortStableFunc(starts, func(a, b Tally) int { return frontier.Count(b.Spans) - frontier.Count(a.Spans) })
@@ -182,6 +205,11 @@ func (l *Ledger) countParts(s stock, trust func(Tally) bool) (t Tally, counted [
 			break
 		}
 	}
+	return l.countOn(t, counted, fresh)
+}
+
+// countOn adds to a tally what some fresh parts have and the counted ones lack. It returns all the parts.
+func (l *Ledger) countOn(t Tally, counted, fresh []part) (Tally, []part, error) {
 	for len(fresh) > 0 {
 		// The imprints take memory, so a long history is counted in stages.
 		n := 0
