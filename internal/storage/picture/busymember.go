@@ -34,6 +34,8 @@ type Skipped struct {
 	// Those that would be listed first, in one entry, and the part that each plays.
 	First Entries
 	Parts []verdict.Input
+
+	busy *busy // or nil, if it has come from another store
 }
 
 // A claimsGist is what a member needs of a fact that is not wanted.
@@ -130,7 +132,7 @@ func (m *Member) readLive(w *thingWalk, key run.Key, live *Live) bool {
 		return false
 	}
 	if m.keep(key, slices.Clone(b.entry.Claims)); r.mapped {
-		s := Skipped{Attribute: key.Attribute, Network: network, Policy: policy.Version, Inputs: r.inputs, Echoes: r.echoes, Sum: r.sum, EchoSum: r.echoSum}
+		s := Skipped{Attribute: key.Attribute, Network: network, Policy: policy.Version, Inputs: r.inputs, Echoes: r.echoes, Sum: r.sum, EchoSum: r.echoSum, busy: plan.busy}
 		for i := range r.parts {
 			if cold := r.parts[i].cold; cold != nil {
 				s.Condition = append(s.Condition, cold.condition...)

@@ -1,6 +1,7 @@
 package picture
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -97,14 +98,20 @@ func (s *Skipped) appendTies(ties []verdict.Tie, claims []run.Claim) []verdict.T
 // withSkipped has the workspace, which has the group's claims on a fact, count those that were left out until it is done.
 func (g *Group) withSkipped(b *workspace) (done func()) {
 	r := &b.cold
+	var lender *busy // of the precedent
 	for place, m := range g.members {
 		if s := m.skippedOn(b.entry.Key.Attribute); s != nil {
 			r.mapped, r.sums = true, r.plus(sums{s.Inputs, s.Echoes, s.Sum, s.EchoSum})
 			r.parts, r.sent = append(r.parts, part{cold: &coldMap{condition: s.Condition}}), append(r.sent, skippedUnder{s, uint8(place)})
+			lender = cmp.Or(lender, s.busy)
 		}
 	}
-	b.receded = false
+	giveBack := func() {}
+	if b.receded = false; lender != nil {
+		giveBack = lender.lend(&b.judge)
+	}
 	return func() {
+		giveBack()
 		g.receded = g.receded || b.receded
 		r.clear()
 	}
