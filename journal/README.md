@@ -172,6 +172,7 @@ An entry is true of the day on which it was written, and uses that day's names. 
 - [Claims live in memory, in small flat arrays](claims-in-memory.md)
 - [Claims: flat arrays, not Pebble](claims-store.md)
 - [Cold claims stay in their layers](cold-claims.md)
+- [Reading a busy fact under linked ids](busy-linked-facts.md)
 - [Freeing the names of silent boots](freeing-names.md)
 - [A memory budget that holds](memory-budget.md)
 - [What a year of restarts costs](old-age.md)
