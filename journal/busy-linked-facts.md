@@ -31,7 +31,8 @@ To one id's maps, another id's claims are new claims that no map knows of. Those
 What the skippable claims need of the live ones is checked on the joint verdict. A group with a twin, a part, a former link, a summary or a home-only report is read whole, as before.
 A member also needs to know who has reported on its other facts, and whether they are heavy. That is found once for each large entry, and kept with the run's pages.
 
-`TestLinkedIDsAreJudgedAlikeWithoutTheirSkippableClaims` compares each answer with that of judging all, after each arrival. It passed on 1,000 seeds as first written.
+`TestLinkedIDsAreJudgedAlikeWithoutTheirSkippableClaims` compares each answer with that of judging all, after each arrival. It passed on 1,000 seeds as first written, and fails within 11 without the ties of repeats, the tellings or the joint check.
+It did not notice the loss of the two rules for one network, which matter only if a source gives one number two values under two ids. That has a test of its own.
 
 ## What it gains
 

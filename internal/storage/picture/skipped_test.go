@@ -50,7 +50,7 @@ func readLinked(tb testing.TB, p *Partition, live *Live, inputs Span, sent bool)
 func TestLinkedIDsAreJudgedAlikeWithoutTheirSkippableClaims(t *testing.T) {
 	t.Parallel()
 	all, seen := policies(t), map[string]int{}
-	for seed := range *busySeeds {
+	for seed := range *busySeeds >> mark(testing.Short(), 2) {
 		seed += *firstBusySeed
 		rng := rand.New(rand.NewPCG(seed, 3))
 		p := linkedPicture(Limits{BusyClaims: 1, RecentBytes: 1 << 10}, pick(rng, all...))
@@ -89,7 +89,7 @@ func TestLinkedIDsAreJudgedAlikeWithoutTheirSkippableClaims(t *testing.T) {
 		}
 	}
 	for _, sort := range []string{"skipped a repeat", "skipped under both ids", "skipped after asking for ties"} {
-		if seen[sort] == 0 {
+		if seen[sort] == 0 && !testing.Short() {
 			t.Errorf("no read %s", sort)
 		}
 	}
@@ -106,6 +106,31 @@ func TestAReadOfBusyLinkedIDsCostsOnlyTheirLiveClaims(t *testing.T) {
 			judged := len(members[0].Facts.on(bridge.Attribute)) + len(members[1].Facts.on(bridge.Attribute))
 			if i > sources && judged > sources/5 || rounds > 1 || verdicts[0].InputCount != sources {
 				t.Fatalf("%d claims were judged in %d rounds, for %d inputs", judged, rounds, verdicts[0].InputCount)
+			}
+		}
+	}
+}
+
+// The twin is live among the other network's reports, and skippable among its own's.
+func TestATwinUnderAnotherIDRevivesAnEcho(t *testing.T) {
+	for network := range networks {
+		original, echo := report(tellerOf(0, 1, 3), 1, 0, "restricted"), report(tellerOf(0, 2, 3), 1, 6000, "restricted")
+		echo.Extra = &record.Extra{Repeats: `{"network":"norvale","source":"source-1","boot":"b1","seq":1}`}
+		others := []record.Record{report(original.Teller, 1, 0, "closed")}
+		for i := range 8 {
+			others = append(others, report(tellerOf(network, 10+i, 3), 1, 5000, "open"))
+		}
+		p := linkedPicture(Limits{BusyClaims: 1}, policyWith(t, "1", inStep()))
+		p.Apply([]record.Record{original, echo, report(tellerOf(0, 3, 3), 1, 5000, "open")})
+		for _, r := range others {
+			r.Thing = linkedBridges[1]
+			p.Apply([]record.Record{r})
+		}
+		must(t, p.Tend(true))
+		want, _, _ := readLinked(t, p, nil, allOf, false)
+		for range 2 {
+			if got, _, _ := readLinked(t, p, LiveFor(allOf), allOf, false); !reflect.DeepEqual(got, want) {
+				t.Errorf("beside reports of %s:\ngot  %+v\nwant %+v", networks[network], got, want)
 			}
 		}
 	}
