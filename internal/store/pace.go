@@ -8,7 +8,11 @@ import (
 )
 
 // Followed says that somebody follows the queue or the change feed at this replica, which therefore keeps its judging prompt.
-func (s Shard) Followed() { s.pacer.Followed() }
+func (s Shard) Followed() {
+	if s.pacer != nil { // a shard of rows in memory has none
+		s.pacer.Followed()
+	}
+}
 
 func (s writing) Uploaded(records int) time.Duration { return s.judging.Pacer.Uploaded(records) }
 

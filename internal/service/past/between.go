@@ -47,8 +47,24 @@ func (s *Service) Between(ctx context.Context, from, to time.Time, network strin
 
 // undated returns those records of a When's Undated that may have come by then, about some things or for nil about all.
 func (s *Service) undated(shard store.Shard, w When, f found, things []string) ([]logstore.Excerpt, error) {
-	maybe := frontier.Of(f.maybe).Only(func(log frontier.Log) bool { return slices.Contains(w.Undated, log.Origin) })
+	maybe, err := undatedIn(shard, w, f)
+	if err != nil {
+		return nil, err
+	}
 	return s.unlessSavedAfter(shard, maybe, things, w.At)
+}
+
+// undatedIn returns the ranges that those lie in.
+func undatedIn(shard store.Shard, w When, f found) (frontier.Frontier, error) {
+	maybe := frontier.Of(f.maybe).Only(func(log frontier.Log) bool { return slices.Contains(w.Undated, log.Origin) })
+	switch {
+	case w.NotedBy == Time{} || len(maybe) == 0:
+		return maybe, nil
+	case f.at == w.At:
+		return nil, nil
+	}
+	noted, err := find(shard, w.NotedBy)
+	return frontier.Of(maybe.Minus(frontier.Of(maybe.Minus(noted.Held)))), err
 }
 
 // undatedThings returns, in order, the things of all of those.

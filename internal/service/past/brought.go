@@ -11,15 +11,16 @@ import (
 
 // recordsOf returns how many a merge had brought by a time of which every partition has a checkpoint, or for endOfTime so far.
 // To count only distinct observations, it must read them. Then notices count only if nothing else came, so that the merge is still listed.
-func (s *Service) recordsOf(ctx context.Context, m *Merge, at Time, distinct bool) (int64, error) {
-	counts, _, err := s.importedQuery().AskAt(ctx, s.store, s.FirstReplica, nil, false, importedAsk{Since{m.Network, m.Began}, at, distinct})
+// After those come, if they are asked for, the things of which something may have come by then.
+func (s *Service) recordsOf(ctx context.Context, m *Merge, at Time, distinct, undated bool) (int64, error) {
+	counts, _, err := s.importedQuery().AskAt(ctx, s.store, s.FirstReplica, nil, false, importedAsk{Since{m.Network, m.Began}, at, distinct, undated})
 	var all imported
 	for _, n := range counts {
-		if all.Records, all.Surplus = all.Records+n.Records, all.Surplus+n.Surplus; n.Unsaved {
+		if all.Records, all.Surplus, all.Undated = all.Records+n.Records, all.Surplus+n.Surplus, all.Undated+n.Undated; n.Unsaved {
 			err = errors.New("some checkpoints of the cut have yet to be saved")
 		}
 	}
-	return cmp.Or(all.Records-all.Surplus, all.Records), err
+	return cmp.Or(all.Records-all.Surplus, all.Records, all.Undated), err
 }
 
 // An importedAsk is about what came from a network between two times.
@@ -27,11 +28,13 @@ type importedAsk struct {
 	From     Since
 	Until    Time
 	Distinct bool
+	Undated  bool `cbor:",omitempty"`
 }
 
 type imported struct {
 	Records, Surplus int64
-	Unsaved          bool // some snapshot has yet to become a checkpoint, so the count may change
+	Undated          int64 `cbor:",omitempty"` // of those that may have come by then, and are in no checkpoint of that time
+	Unsaved          bool  // some snapshot has yet to become a checkpoint, so the count may change
 }
 
 // A count that runs out of time is not lost: the next goes on from the partitions that it has read.
@@ -46,6 +49,12 @@ func (s *Service) importedQuery() store.Query[importedAsk, imported] {
 			_, brought, err := without(shards[i], restsOn(end.Checkpoint), []Since{ask.From})
 			if err != nil {
 				return n, err
+			}
+			if ask.Undated && end.at != ask.Until && len(end.maybe) > 0 {
+				things, err := s.undatedThings(shards[i], When{At: ask.Until, Undated: []string{ask.From.Network}}, end)
+				if n.Undated += int64(len(things)); err != nil {
+					return n, err
+				}
 			}
 			records := int64(frontier.Count(brought.Spans()))
 			if ask.Until == endOfTime && store.ImportsOf(s.store, shards[i].Partition)[ask.From.Network].Summary {

@@ -38,6 +38,10 @@ func (s *Service) Comparison(ctx context.Context, id string, stale bool) (m Merg
 			return m, w, err
 		}
 		w.At, w.Policy, w.Unsure = m.Ended, c.Policy.Version, c.inexact
+		// One that ends where the next begins may have a partition with no checkpoint of that moment.
+		if slices.ContainsFunc(all, func(next Merge) bool { return next.Network == m.Network && next.Began == m.Ended }) {
+			w.Undated, w.NotedBy = []string{m.Network}, journal.savedAt(m)
+		}
 	}
 	w.Without, w.Cuts = runningWith(m, w.At, journal.beside(m))
 	return m, w, nil
@@ -135,7 +139,7 @@ func (s *Service) compare(ctx context.Context, shard store.Shard, w When) ([]Cha
 	if err != nil {
 		return nil, err
 	}
-	whole := When{At: w.At, Policy: w.Policy, Stale: w.Stale, Rough: w.Rough, Moment: w.Moment, Undated: w.Undated}
+	whole := When{At: w.At, Policy: w.Policy, Stale: w.Stale, Rough: w.Rough, Moment: w.Moment, Undated: w.Undated, NotedBy: w.NotedBy}
 	undated, err := s.undatedThings(shard, w, end)
 	if err != nil {
 		return nil, whyInexact(shard, nil, err)

@@ -72,6 +72,12 @@ type span struct {
 	Lasts        bool
 }
 
+// A lapse is a time in which a store saw that a partner lagged. Its end is zero while it lasts.
+type lapse struct {
+	began Time
+	ended clocks
+}
+
 // A lag is what one store knows of one partner. It is pure.
 type lag struct {
 	current span // the last
@@ -83,6 +89,8 @@ type lag struct {
 	down, late     Time   // at the last look that found it so
 	stood          watermark.Point
 	began          clocks // the last lag
+	// lapses are those that the journal may have yet to hear of.
+	lapses []lapse
 	// news has yet to be told to the journal's replicas.
 	news news
 }
@@ -92,6 +100,7 @@ func (l *lag) look(s sighting, dated Time) (snapshot bool) {
 	for _, t := range []*Time{&l.current.Since, &l.current.Until, &l.unmarked, &l.down, &l.late} {
 		*t = t.noLaterThan(s.at.Time)
 	}
+	l.lapses = slices.DeleteFunc(l.lapses, func(x lapse) bool { return x.ended.Era != 0 && s.at.own.Sub(x.ended.own) > stalledAfter })
 	was, point, down := l.last, pointOf(s.Import), cutOff(s.Import)
 	limit, dropped := dueAfter(s.Import)+lateAfter, down && !cutOff(was.Import)
 	unseen := s.at.since(was.at) > limit
@@ -113,7 +122,7 @@ func (l *lag) look(s sighting, dated Time) (snapshot bool) {
 		}
 		if l.current.Lasts {
 			from = later(from, l.current.Until)
-			l.current.Until, l.current.Lasts = from, false
+			l.current.Until, l.current.Lasts, l.lapses = from, false, append(l.lapses, lapse{began: from})
 		}
 		if l.unmarked == (Time{}) {
 			l.unmarked = from
@@ -122,6 +131,9 @@ func (l *lag) look(s sighting, dated Time) (snapshot bool) {
 		l.current.Until = later(l.current.Until, s.at.Time)
 	case caughtUp && !down && !s.Merging:
 		l.current = span{s.at.Time, s.at.Time, true}
+		if n := len(l.lapses); n > 0 {
+			l.lapses[n-1].ended = s.at
+		}
 	case settles && came && l.unmarked == l.current.Until && l.unmarked != (Time{}) && dated.compare(l.unmarked) >= 0 && !longAfter(dated, l.unmarked):
 		l.unmarked, l.current.Until, snapshot = dated, dated, true
 	default:
@@ -209,6 +221,17 @@ func (s *Service) unsettled() bool {
 	return false
 }
 
+// mayHaveLagged reports whether this store has lately seen a partner lag at some time, or has yet to look at that time.
+func (s *Service) mayHaveLagged(network string, at Time) bool {
+	now, all := s.clocks(), &s.lags
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	l := all.of[network]
+	return all.looked.missed(now) && at.compare(all.looked.Time) > 0 || l != nil && slices.ContainsFunc(l.lapses, func(x lapse) bool {
+		return x.began.compare(at) <= 0 && (x.ended.Era == 0 || !longAfter(at, x.ended.Time))
+	})
+}
+
 // followLags looks every second, and at once when a link comes or goes.
 func (s *Service) followLags(ctx context.Context) {
 	for changed := s.store.Routes.Changed(); host.Pause(ctx, s.lookAtLags(), changed); {
@@ -240,7 +263,7 @@ func (s *Service) lookAtLags() time.Duration {
 		l := s.lags.of[network]
 		if l == nil {
 			// A store that starts leaves a lag that it finds to those that saw it begin. One of a new partner begins at the last look.
-			l = &lag{last: sighting{at: now, held: seen.held}, moved: now, stirred: now, unmarked: s.lags.looked.Time}
+			l = &lag{last: sighting{at: now, held: seen.held}, moved: now, stirred: now, unmarked: s.lags.looked.Time, lapses: []lapse{{began: now.Time}}}
 			s.lags.of[network] = l
 		}
 		if snapshot = l.look(seen, source.Time) || snapshot; l.markDue(now) || l.news != (news{}) {

@@ -76,11 +76,18 @@ func (all stages) merges() []Merge {
 // beside returns the merges with which one is compared. Another partner's lag can reach the journal seconds after it began,
 // so once a merge has ended they are those that the journal had then, and its changes stay as they were first listed.
 func (all stages) beside(m Merge) []Merge {
-	if i := slices.IndexFunc(all, func(s stage) bool { return s.Merge == m }); i >= 0 && m.over() {
-		ended := all[i].saved
+	if ended := all.savedAt(m); ended != (Time{}) && m.over() {
 		all = slices.DeleteFunc(slices.Clone(all), func(s stage) bool { return s.Network != m.Network && s.saved.compare(ended) > 0 })
 	}
 	return all.merges()
+}
+
+// savedAt returns the date of a merge's first entry as it now stands, or zero.
+func (all stages) savedAt(m Merge) Time {
+	if i := slices.IndexFunc(all, func(s stage) bool { return s.Merge == m }); i >= 0 {
+		return all[i].saved
+	}
+	return Time{}
 }
 
 // lastEnd returns the date of the last entry that ends a merge, or zero.

@@ -70,13 +70,13 @@ func (s *Service) readingAt(ctx context.Context, t Time, stale bool) (last Readi
 const stalledAfter = time.Minute
 
 // flowingAt returns the When's Flowing. A point that was older than that would have begun a merge.
-// That takes a moment, in which the clocks may leap, so none is past those that were noted next.
+// That takes a moment, in which the clocks may leap. So the store also goes by what it has seen itself, and no point is past those that were noted next.
 func (s *Service) flowingAt(ctx context.Context, w When, next Points) (Points, error) {
 	merges, _, err := s.allMerges(ctx, w.Stale)
 	flowing, then := Points{}, s.Instant(w.At)
 	for network, noted := range w.Noted.Points {
 		ms, related := s.store.Keeper.Order().Floor(then.EraKey, then.MS-(stalledAfter+callTimeout).Milliseconds(), timeline.EraKey{Network: network, Era: noted.Era})
-		if related && ms > noted.MS && !slices.ContainsFunc(merges, func(m Merge) bool {
+		if related && ms > noted.MS && !s.mayHaveLagged(network, w.At) && !slices.ContainsFunc(merges, func(m Merge) bool {
 			return m.Network == network && m.Began.compare(w.At) <= 0 && (!m.over() || !longAfter(w.At, m.Ended))
 		}) {
 			point := watermark.Point{Era: noted.Era, MS: ms}

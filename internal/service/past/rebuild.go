@@ -31,7 +31,9 @@ type When struct {
 	Cuts []Since `cbor:",omitempty"`
 	// Undated are the origins of which the picture also has whatever may have come by then, and is in no checkpoint of that time.
 	Undated []string `cbor:",omitempty"`
-	Stale   bool     `cbor:",omitempty"` // the journal may be read without a majority
+	// NotedBy, unless it is zero, leaves out of those what no checkpoint had by that later time, and all of a partition that has one of At itself.
+	NotedBy Time `cbor:",omitzero"`
+	Stale   bool `cbor:",omitempty"` // the journal may be read without a majority
 	// Noted is the journal's last reading of all partitions by then.
 	Noted Reading
 	// Flowing are points that the journal's partition had reached by then, of the partners that were in no merge.

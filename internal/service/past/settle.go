@@ -192,6 +192,10 @@ func (k *keeper) settle(ctx context.Context, network string, a *account) error {
 				return err
 			}
 		case next != Time{}:
+			// What a partition with no snapshot held at the mark must be in some checkpoint before the end is saved.
+			if _, err := k.record(ctx, nil); err != nil {
+				return err
+			}
 			if err := k.endAt(ctx, a, next, k.following(a, next, &seen)); err != nil {
 				return err
 			}
@@ -233,7 +237,7 @@ func (k *keeper) link(ctx context.Context, a *account, seen *lag) error {
 		if !a.news.Came {
 			return nil
 		}
-		brought, err := k.recordsOf(ctx, &m, endOfTime, false)
+		brought, err := k.recordsOf(ctx, &m, endOfTime, false, false)
 		if a.news.Came = err != nil; brought == 0 || err != nil {
 			return err
 		}
@@ -279,7 +283,7 @@ func (k *keeper) stillCurrent(network string, current span, at Time) (still bool
 func (k *keeper) endAt(ctx context.Context, a *account, at Time, next ...Merge) (err error) {
 	m := a.open
 	m.Linked, m.Ended = slices.MinFunc([]Time{cmp.Or(m.Linked, at), at}, Time.compare), at
-	if m.Records, err = k.recordsOf(ctx, &m, at, true); err == nil && m.Records == 0 {
+	if m.Records, err = k.recordsOf(ctx, &m, at, true, len(next) > 0); err == nil && m.Records == 0 {
 		err = k.noteDocuments(ctx, &m)
 	}
 	if err != nil {
