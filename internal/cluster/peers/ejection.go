@@ -19,6 +19,9 @@ const (
 	lagMargin    = 50 * time.Millisecond
 	// lagLasts is longer than a hiccup. Each change of writer spreads a partition over more logs, which a merge pays for.
 	lagLasts = time.Second
+	// Among few stores, the next writer takes a large share, and must search its logs for the first copy of each retry. That makes
+	// it slow in turn. So a writer has to be slow for this much longer there. See journal/saving-the-real-storm.md.
+	amongFew = 3 * time.Second
 	// A store that is short of processor time seems well while it is spared. So one that is slow
 	// again within relapse of an ejection's end is passed over at once, and for four times as long.
 	relapse, longestEjection = 15 * time.Second, 80 * time.Second
@@ -94,17 +97,16 @@ func (t *Table) PassedOver() bool {
 
 // TimeWrite times one call to the writer, which need not end to count against it.
 func (p *Peer) TimeWrite() (done func(ok bool)) {
-	start, times := time.Now(), time.Duration(2)
+	start, times, lasts := time.Now(), time.Duration(2), p.speed.patience()
 	// Among few writers the median is a poor yardstick, and a change splits the logs of many partitions.
 	if len(p.table.Layout().Now.Stores) <= FewStores {
-		times = 5
+		times, lasts = 5, lasts+amongFew
 	}
 	slow := func(took time.Duration) bool {
 		usual, _ := p.table.compareWriters()
 		return usual > 0 && took > times*usual+lagMargin
 	}
 	usual, _ := p.table.compareWriters()
-	lasts := p.speed.patience()
 	late := time.AfterFunc(max(lasts, 2*lagMargin)+4*usual, func() {
 		if took := time.Since(start); slow(took) {
 			p.passOver(took)

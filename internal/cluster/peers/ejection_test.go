@@ -76,3 +76,36 @@ func TestOneOfManyStoresPassesOverFewWritersAndTheSlowestAmongThem(t *testing.T)
 		})
 	}
 }
+
+func TestOneOfFewWritersIsPassedOverForSlownessAndNotForAHiccup(t *testing.T) {
+	t.Parallel()
+	m := placement.Map{Stores: []placement.Node{{Name: "0"}, {Name: "1"}, {Name: "2"}}}
+	synctest.Test(t, func(t *testing.T) {
+		table := &Table{Config: Config{Layout: func() Layout { return Layout{Now: &m} }, Ejected: func(*Peer) {}}}
+		// writes has all three called for a time, and reports whether the first is then passed over.
+		writes := func(lasting, firstTakes time.Duration) bool {
+			var calls sync.WaitGroup
+			for i, each := range []time.Duration{firstTakes, 20 * time.Millisecond, 20 * time.Millisecond} {
+				calls.Go(func() {
+					for range lasting / each {
+						done := table.Get(fmt.Sprint(i)).TimeWrite()
+						time.Sleep(each)
+						done(true)
+					}
+				})
+			}
+			calls.Wait()
+			return table.Get("0").speed.lag() > 0
+		}
+		const quick, slow = 20 * time.Millisecond, 400 * time.Millisecond
+		if writes(time.Second, quick) || writes(2*time.Second, 2*time.Second) || writes(time.Second, quick) {
+			t.Error("one long call has it passed over")
+		}
+		if !writes(5*time.Second, slow) {
+			t.Error("it is kept though it stays slow")
+		}
+		if writes(6*time.Second, quick) || writes(slow, slow) {
+			t.Error("one slow call has it passed over again")
+		}
+	})
+}
