@@ -17,19 +17,21 @@ const (
 
 func isFlood(records int64, in time.Duration) bool { return float64(records) > floodRate*in.Seconds() }
 
-// Rest waits between two rounds of such work, for as long as is wanted if that is no more than usual or a flood lasts. It ends
-// when a flood does, since a list or a partner may then come for the work. It reports whether ctx is still live.
+// Rest waits between two rounds of such work, for as long as is wanted, up to the usual. But it sits out a flood, which would undo
+// the work. It ends when that does, since a list or a partner may then come. It reports whether ctx is still live.
 func (s *Scheduler) Rest(ctx context.Context, wanted time.Duration) bool {
-	const look, ebb = 5 * time.Second, 10 // a flood that has only slowed has not ended
-	for began, flooded := time.Now(), false; ; {
-		before, step := s.Appended(), min(min(wanted, floodRest)-time.Since(began), look)
-		if step <= 0 || !host.Sleep(ctx, step) {
-			return ctx.Err() == nil
+	const look, burst, ebb = 5 * time.Second, 100_000, 10 // a flood is more than a burst, and has not ended if it has only slowed
+	began, first, flooded := time.Now(), s.Appended(), false
+	for rest := min(wanted, usualRest); time.Since(began) < rest; {
+		before, step := s.Appended(), min(rest-time.Since(began), look)
+		if !host.Sleep(ctx, step) {
+			break
 		}
-		came := s.Appended() - before
-		flooded = flooded || isFlood(came, step)
-		if flooded && !isFlood(ebb*came, step) || !flooded && time.Since(began) >= usualRest {
-			return true
+		if now := s.Appended(); isFlood(now-before, step) && now-first >= burst {
+			rest, flooded = floodRest, true
+		} else if flooded && !isFlood(ebb*(now-before), step) {
+			break
 		}
 	}
+	return ctx.Err() == nil
 }

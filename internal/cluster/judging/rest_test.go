@@ -15,10 +15,10 @@ func TestBackgroundWorkRestsThroughAFloodAndNoLonger(t *testing.T) {
 	}{
 		"a short rest":             {wanted: 7 * time.Second, rests: 7 * time.Second},
 		"steady writes":            {wanted: time.Hour, afterwards: floodRate / 2, rests: usualRest},
-		"a flood":                  {wanted: 10 * time.Minute, rate: flood, lasts: ever, rests: 10 * time.Minute},
-		"a flood without end":      {wanted: time.Hour, rate: flood, lasts: ever, rests: floodRest},
+		"a burst":                  {wanted: 2 * time.Second, rate: flood, lasts: ever, rests: 2 * time.Second},
+		"a flood without end":      {wanted: 7 * time.Second, rate: flood, lasts: ever, rests: floodRest},
 		"a flood that ends":        {wanted: time.Hour, rate: flood, lasts: time.Minute, rests: time.Minute + 5*time.Second},
-		"a flood that only slows":  {wanted: 10 * time.Minute, rate: flood, lasts: time.Minute, afterwards: floodRate / 2, rests: 10 * time.Minute},
+		"a flood that only slows":  {wanted: 10 * time.Minute, rate: flood, lasts: time.Minute, afterwards: floodRate / 2, rests: floodRest},
 		"a flood that ends lately": {wanted: time.Hour, rate: flood, lasts: 9 * time.Minute, afterwards: 500, rests: 9*time.Minute + 5*time.Second},
 	} {
 		synctest.Test(t, func(t *testing.T) {

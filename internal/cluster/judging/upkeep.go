@@ -30,25 +30,26 @@ func (s *Scheduler) sweep(ctx context.Context) {
 // tend keeps the picture's runs few, and saves them. It tidies when writes
 // have paused, and otherwise once in a while.
 func (s *Scheduler) tend(ctx context.Context) {
-	const quiet, inAMerge, tidyEvery = 2 * time.Second, 20 * time.Second, 5 * time.Minute
-	var arrived, appended int64 // the latter at the last tidying
+	const quiet, inARush, tidyEvery = 2 * time.Second, 20 * time.Second, 5 * time.Minute
+	var arrived, whenTended, whenTidied int64 // the latter two of appended records
 	lastArrival, tended, tidied, due := time.Now(), time.Now(), time.Now(), true
 	for rest := time.Duration(0); host.Pause(ctx, rest, nil); {
 		if n := s.Appended() + s.Imported(); n != arrived || s.Merging() {
 			arrived, lastArrival, due = n, time.Now(), true
 		}
 		since := time.Since(tidied)
-		overdue := since > floodRest || since > tidyEvery && !isFlood(s.Appended()-appended, since)
+		overdue := since > floodRest || since > tidyEvery && !isFlood(s.Appended()-whenTidied, since)
 		tidy := !s.Merging() && (due && time.Since(lastArrival) > quiet || overdue)
 		if rest = quiet / 4; tidy {
-			tidied, appended, due = time.Now(), s.Appended(), false
+			tidied, whenTidied, due = time.Now(), s.Appended(), false
 		} else if !due {
 			rest = 2 * quiet
 		}
-		if s.Merging() && time.Since(tended) < inAMerge {
+		// A round costs much for each partition however little has come, and leaves small runs to be merged again and again.
+		if since = time.Since(tended); since < inARush && (s.Merging() || !tidy && isFlood(s.Appended()-whenTended, since)) {
 			continue
 		}
-		tended = time.Now()
+		tended, whenTended = time.Now(), s.Appended()
 		if tidy { // a status would wait for verdicts, and nobody waits for the rest
 			_ = s.eachUntended(ctx, tidy, func(part *picture.Partition) error { part.Settle(); return nil })
 		}
