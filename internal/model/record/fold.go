@@ -59,7 +59,11 @@ func FoldKind(kind string) string { return typeset.Replace(Fold(kind)) }
 // the dashes and apostrophes that phones and word processors put in for plain ones, and the
 // zeros that a spreadsheet would take from an id that is a number.
 func FoldThing(name string) string {
-	if plain, capitals := scanASCII(name); !plain && !isInert(name) {
+	plain, capitals := scanASCII(name)
+	if !plain {
+		plain, capitals = scanInert(name)
+	}
+	if !plain {
 		if kind, id, has := strings.Cut(name, "/"); has {
 			name = FoldName(FoldKind(kind)) + "/" + foldID(id)
 		} else {
@@ -87,8 +91,7 @@ var longDashes = strings.NewReplacer("\u2015", "-", "\u30fc", "-")
 
 // IsOdd reports whether the name of a thing differs from its folded form.
 func IsOdd(thing string) bool {
-	_, capitals := scanASCII(thing)
-	return capitals || thing != FoldThing(thing)
+	return strings.ContainsFunc(thing, isCapital) || thing != FoldThing(thing)
 }
 
 var typeset = strings.NewReplacer("\u2010", "-", "\u2012", "-", "\u2013", "-", "\u2014", "-", "\u2212", "-", "\u2018", "'", "\u2019", "'", "\u02bc", "'")
@@ -117,7 +120,9 @@ func dropUnseen(r rune) rune {
 // composed form, and has no spaces or format characters at its ends. Unlike Fold it
 // never joins two names that look different.
 func Tidy(s string) string {
-	if plain, _ := scanASCII(s); plain || isInert(s) {
+	if plain, _ := scanASCII(s); plain {
+		return s
+	} else if plain, _ = scanInert(s); plain {
 		return s
 	}
 	return norm.NFC.String(strings.TrimFunc(s, func(r rune) bool { return unicode.IsSpace(r) || unicode.Is(unicode.Cf, r) }))

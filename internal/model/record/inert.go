@@ -16,26 +16,34 @@ var inertness [1 << 16 / 16]atomic.Uint32
 
 const tested, inert = 1, 2
 
-// isInert reports whether a text has only inert characters, and so is its own folded form but for leading zeros.
-func isInert(s string) bool {
+// scanInert is scanASCII for a text of inert characters, beside which it allows only ASCII's capitals.
+func scanInert(s string) (plain, capitals bool) {
 	for _, r := range s {
-		if r > 0xffff {
-			return false
-		}
-		word, shift := &inertness[r/16], r%16*2
-		if word.Load()>>shift&tested == 0 {
-			word.Or(testInertness(r) << shift)
-		}
-		if word.Load()>>shift&inert == 0 {
-			return false
+		if isCapital(r) {
+			capitals = true
+		} else if !isInert(r) {
+			return false, false
 		}
 	}
-	return true
+	return true, capitals
+}
+
+func isCapital(r rune) bool { return 'A' <= r && r <= 'Z' }
+
+func isInert(r rune) bool {
+	if r > 0xffff {
+		return false
+	}
+	word, shift := &inertness[r/16], r%16*2
+	if word.Load()>>shift&tested == 0 {
+		word.Or(testInertness(r) << shift)
+	}
+	return word.Load()>>shift&inert != 0
 }
 
 func testInertness(r rune) uint32 {
 	s := string(r)
-	if r == utf8.RuneError || unicode.IsSpace(r) || !norm.NFKC.PropertiesString(s).BoundaryBefore() || foldID(s) != s {
+	if r == utf8.RuneError || unicode.IsSpace(r) || !norm.NFKC.PropertiesString(s).BoundaryBefore() || foldID(s) != s || unicode.ToLower(r) != r {
 		return tested
 	}
 	return tested | inert
