@@ -3,7 +3,6 @@ package run
 import (
 	"cmp"
 	"encoding/binary"
-	"sort"
 )
 
 // A Cursor moves forward through a run, which its user holds. It begins before the
@@ -67,8 +66,8 @@ func (c *Cursor) Seek(key Key) bool {
 	if c.err != nil {
 		return false
 	}
-	if later := c.head.pages[c.page+1:]; c.page < 0 || len(later) > 0 && later[0].first.Compare(key) <= 0 {
-		c.turnTo(c.page + max(1, sort.Search(len(later), func(i int) bool { return later[i].first.Compare(key) > 0 })))
+	if page := max(0, c.head.pages.after(c.page+1, key)-1); page != c.page {
+		c.turnTo(page)
 	}
 	for c.Next(); c.Valid; c.Next() {
 		if order := c.Key.Compare(key); order >= 0 {
@@ -83,10 +82,10 @@ func (c *Cursor) turnTo(page int) {
 	if c.streak++; page != c.page+1 {
 		c.streak = 0
 	}
-	if c.page, c.body, c.next, c.end = page, 0, 0, 0; page >= len(c.head.pages) {
+	if c.page, c.body, c.next, c.end = page, 0, 0, 0; page >= c.head.pages.len() {
 		return
 	}
-	at := c.head.pages[page].extent
+	at := c.head.pages.extent(page)
 	var err error
 	if c.keep && c.run.Saved() {
 		c.bufferAt = at.At
@@ -121,7 +120,7 @@ func (c *Cursor) readAhead(page extent) (err error) {
 
 // Next moves to the next entry. The cursor must have been placed by Seek.
 func (c *Cursor) Next() {
-	if c.Found = false; c.next >= c.end && c.page < len(c.head.pages) {
+	if c.Found = false; c.next >= c.end && c.page < c.head.pages.len() {
 		c.turnTo(c.page + 1)
 	}
 	if c.Valid = c.next < c.end && c.err == nil; !c.Valid {

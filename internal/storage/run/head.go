@@ -17,7 +17,7 @@ type head struct {
 	eras    []era
 	moulds  []mould
 	sources sieve // empty unless it is a run of claims
-	pages   []page
+	pages   pages
 }
 
 // The traits of a run.
@@ -33,11 +33,6 @@ type era struct {
 	ms   int64 // what a typical device clock read at its zero
 	tick int32 // a typical latest
 	set  bool
-}
-
-type page struct {
-	first Key
-	extent
 }
 
 func readTrailer(b []byte) (extent, error) {
@@ -73,13 +68,9 @@ func (r *Run) readHead() (*head, error) {
 		h.eras = readList(&in, func() era { return era{Era: record.Era(in.Bits()), ms: in.Signed(), tick: int32(in.Signed())} })
 		h.moulds = readList(&in, func() mould { return in.mould(h.eras) })
 		h.sources = readList(&in, in.Bits)
-		at := 0
-		h.pages = readList(&in, func() page {
-			p := page{Key{in.Text(), in.Word(), in.Byte() == 1}, in.extent(at)}
-			at += p.Size
-			return p
-		})
-		return h, r.head.Size + 16*len(h.words) + 24*len(h.eras) + 96*len(h.moulds) + 64*len(h.pages), in.cursor.err
+		tables := in.at
+		h.pages = readPages(&in)
+		return h, tables + 16*len(h.words) + 24*len(h.eras) + 96*len(h.moulds) + h.pages.size(), in.cursor.err
 	})
 }
 

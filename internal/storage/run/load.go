@@ -51,8 +51,9 @@ func (r *Run) Bulk(thing string) (bytes int, _ error) {
 	if err != nil {
 		return 0, err
 	}
-	for i := sort.Search(len(h.pages), func(i int) bool { return h.pages[i].first.Thing >= thing }); i < len(h.pages) && h.pages[i].first.Thing == thing; i++ {
-		bytes += h.pages[i].Size
+	x := &h.pages
+	for i := sort.Search(x.len(), func(i int) bool { return x.first(i).Thing >= thing }); i < x.len() && x.first(i).Thing == thing; i++ {
+		bytes += x.extent(i).Size
 	}
 	return bytes, nil
 }
