@@ -26,7 +26,7 @@ func handleInventories(calls *http.ServeMux, answer func(context.Context, catalo
 			for i, req := range reqs {
 				update, err := answer(ctx, req)
 				if err == nil && update != nil {
-					err = rpc.Send(to, []any{0, []any{[]any{i, update}}})
+					err = rpc.Send(to, []any{0, []any{[]any{i, update, nil}}})
 				}
 				if err != nil {
 					return err

@@ -317,8 +317,7 @@ func (c *Catalog) serve(ctx context.Context, req Request) (*inventory.Update, er
 		req.Path = append(req.Path, caller)
 	}
 	if v := c.Fresh(ctx, req.Subject, req.Path); c.isNews(v, req.Have, caller) {
-		update, _ := c.encodings.beyond(v, req.Summary)
-		return update, nil
+		return c.encodings.beyond(v, req.Summary), nil
 	}
 	return nil, nil
 }

@@ -100,11 +100,11 @@ func (c *Catalog) listen(ctx context.Context, relay string, f *follower, subject
 		var misfit error
 		news = time.Now()
 		for _, u := range p.Updates {
-			if u.Request < 0 || u.Request >= len(subjects) || u.Update == nil {
+			if u.Request < 0 || u.Request >= len(subjects) || u.Update == nil && u.Change == nil {
 				return fmt.Errorf("%s pushes an inventory that was not asked for", relay)
 			}
 			of, base := subjects[u.Request], bases[u.Request]
-			v, err := base.Apply(u.Update)
+			v, err := u.applyTo(base)
 			if err == nil {
 				bases[u.Request], err = v, c.takePushed(ctx, v, relay)
 			}

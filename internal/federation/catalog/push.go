@@ -27,11 +27,19 @@ type push struct {
 	Updates    []pushed
 }
 
-// A pushed update is for the inventory that the last one gave, or else for the Request's.
+// A pushed inventory is an Update for the Request's at first, and from then on a Change from the one before.
 type pushed struct {
 	_       struct{} `cbor:",toarray"`
 	Request int
 	Update  *inventory.Update
+	Change  *inventory.Change
+}
+
+func (p pushed) applyTo(base *inventory.Inventory) (*inventory.Inventory, error) {
+	if p.Change != nil {
+		return base.Changed(p.Change)
+	}
+	return base.Apply(p.Update)
 }
 
 // pollGap is how often another network is asked for one inventory.
@@ -43,6 +51,7 @@ func (c *Catalog) serveFollow(ctx context.Context, reqs []Request, w io.Writer) 
 	if len(reqs) > 2*len(c.Board.State().Others()) {
 		return fmt.Errorf("%w: more subjects than there are", rpc.ErrRefused)
 	}
+	given := make([]*inventory.Inventory, len(reqs))
 	for sent, signed := (time.Time{}), (time.Time{}); ; {
 		due := time.Since(signed) >= pollGap
 		if due {
@@ -67,8 +76,13 @@ func (c *Catalog) serveFollow(ctx context.Context, reqs []Request, w io.Writer) 
 			// The digest comes second, so that it covers the documents that came with those inventories.
 			p := push{Governance: c.Board.GovernanceFor(caller)}
 			for i, v := range news {
-				update, summary := c.encodings.beyond(v, reqs[i].Summary)
-				p.Updates, reqs[i].Have, reqs[i].Summary = append(p.Updates, pushed{Request: i, Update: update}), v.Head.Point(), summary
+				next := pushed{Request: i}
+				if given[i] == nil {
+					next.Update = c.encodings.beyond(v, reqs[i].Summary)
+				} else {
+					next.Change = c.encodings.since(v, given[i])
+				}
+				p.Updates, reqs[i].Have, given[i] = append(p.Updates, next), v.Head.Point(), v
 			}
 			if err := rpc.Send(w, p); err != nil {
 				return err
@@ -91,21 +105,36 @@ func (c *Catalog) isNews(v *inventory.Inventory, have watermark.Point, caller st
 	return caller == c.Identity.Network || !c.HoldsPoint(origin) && v.MayPass(c.Board.State().Sharing(), caller)
 }
 
-// encodings keep the last update of each subject, which every neighbour that is up to date asks for.
-type encodings struct{ last sync.Map } // inventory.Subject -> *encoding
+// encodings keep the last update and change of each subject, which every neighbour that is up to date asks for.
+type encodings struct{ updates, changes sync.Map } // by inventory.Subject
 
-type encoding struct {
+type encodedUpdate struct {
 	of     *inventory.Inventory
 	base   frontier.Summary
-	encode func() (*inventory.Update, frontier.Summary)
+	encode func() *inventory.Update
 }
 
-// beyond is v.Beyond, and v.Summary.
-func (e *encodings) beyond(v *inventory.Inventory, base frontier.Summary) (*inventory.Update, frontier.Summary) {
-	if last, ok := e.last.Load(v.Subject); ok && last.(*encoding).of == v && slices.Equal(last.(*encoding).base, base) {
-		return last.(*encoding).encode()
+type encodedChange struct {
+	of, base *inventory.Inventory
+	encode   func() *inventory.Change
+}
+
+// beyond is v.Beyond.
+func (e *encodings) beyond(v *inventory.Inventory, base frontier.Summary) *inventory.Update {
+	if last, ok := e.updates.Load(v.Subject); ok && last.(*encodedUpdate).of == v && slices.Equal(last.(*encodedUpdate).base, base) {
+		return last.(*encodedUpdate).encode()
 	}
-	encode := sync.OnceValues(func() (*inventory.Update, frontier.Summary) { return v.Beyond(base), v.Summary() })
-	e.last.Store(v.Subject, &encoding{v, base, encode})
+	encode := sync.OnceValue(func() *inventory.Update { return v.Beyond(base) })
+	e.updates.Store(v.Subject, &encodedUpdate{v, base, encode})
+	return encode()
+}
+
+// since is v.Since.
+func (e *encodings) since(v, base *inventory.Inventory) *inventory.Change {
+	if last, ok := e.changes.Load(v.Subject); ok && last.(*encodedChange).of == v && last.(*encodedChange).base == base {
+		return last.(*encodedChange).encode()
+	}
+	encode := sync.OnceValue(func() *inventory.Change { return v.Since(base) })
+	e.changes.Store(v.Subject, &encodedChange{v, base, encode})
 	return encode()
 }

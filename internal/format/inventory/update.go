@@ -42,17 +42,34 @@ var deflaters = sync.Pool{New: func() any {
 
 // Beyond returns the update for the holder of a Summary.
 func (v *Inventory) Beyond(theirs frontier.Summary) *Update {
-	u := &Update{Head: v.Head}
-	if spans := v.frontier().Beyond(theirs); len(spans) > 0 {
-		var packed bytes.Buffer
-		w := deflaters.Get().(*flate.Writer)
-		defer deflaters.Put(w)
-		w.Reset(&packed)
-		_, _ = w.Write(wire.MustMarshal(spans)) // a buffer cannot fail
-		_ = w.Close()
-		u.Spans = packed.Bytes()
+	return &Update{Head: v.Head, Spans: pack(v.frontier().Beyond(theirs))}
+}
+
+func pack(spans []frontier.Span) []byte {
+	if len(spans) == 0 {
+		return nil
 	}
-	return u
+	var packed bytes.Buffer
+	w := deflaters.Get().(*flate.Writer)
+	defer deflaters.Put(w)
+	w.Reset(&packed)
+	_, _ = w.Write(wire.MustMarshal(spans)) // a buffer cannot fail
+	_ = w.Close()
+	return packed.Bytes()
+}
+
+func (u *Update) unpack() (spans []frontier.Span, _ error) {
+	if len(u.Spans) == 0 {
+		return nil, nil
+	}
+	plain, err := io.ReadAll(io.LimitReader(flate.NewReader(bytes.NewReader(u.Spans)), maxPlain))
+	if err == nil {
+		err = wire.Unmarshal(plain, &spans)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read an inventory of at most %d MiB: %w", maxPlain>>20, err)
+	}
+	return spans, nil
 }
 
 // Apply returns the updated inventory, which is still to be verified. That fails
@@ -62,13 +79,9 @@ func (v *Inventory) Apply(u *Update) (*Inventory, error) {
 	if len(u.Spans) == 0 {
 		return next, nil
 	}
-	var spans []frontier.Span
-	plain, err := io.ReadAll(io.LimitReader(flate.NewReader(bytes.NewReader(u.Spans)), maxPlain))
-	if err == nil {
-		err = wire.Unmarshal(plain, &spans)
-	}
+	spans, err := u.unpack()
 	if err != nil {
-		return nil, fmt.Errorf("read an inventory of at most %d MiB: %w", maxPlain>>20, err)
+		return nil, err
 	}
 	changed := map[frontier.Life]bool{}
 	for _, s := range spans {
