@@ -143,6 +143,14 @@ func (t *Table) Near(ctx context.Context, gateway, partner string, bound time.Du
 	return err == nil && trip > 0 && trip < bound
 }
 
+// LightHeader tells home's own gateway that a fetch is so small that it need neither wait for others nor hold them back.
+const LightHeader = "Entente-Light"
+
+type lightKey struct{}
+
+// Lightly returns a context whose calls have LightHeader.
+func Lightly(ctx context.Context) context.Context { return context.WithValue(ctx, lightKey{}, true) }
+
 type through struct {
 	table   *Table
 	gateway string
@@ -157,6 +165,9 @@ func (th through) RoundTrip(r *http.Request) (*http.Response, error) {
 	}
 	r = r.Clone(r.Context())
 	r.URL.Host, r.Host = c.address, ""
+	if r.Context().Value(lightKey{}) != nil {
+		r.Header.Set(LightHeader, "1")
+	}
 	return RoundTripWithin(c.ctx, th.table.transport, r)
 }
 

@@ -63,6 +63,11 @@ func (x *Server) sendBlocks(ctx context.Context, req fetch.Request, w io.Writer,
 	}
 	out := fetch.NewWriter(w, x.Identity, req.Resume, recode)
 	for _, asked := range req.Spans {
+		if asked.Log.Origin != x.Identity.Network && allowed != nil {
+			out.Asked += x.Ledger.Weigh(asked)
+		}
+	}
+	for _, asked := range req.Spans {
 		for _, span := range x.Ledger.Split([]frontier.Span{asked}) {
 			if err := ctx.Err(); err != nil {
 				return err

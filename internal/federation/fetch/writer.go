@@ -29,11 +29,16 @@ const (
 	// sent, or bundleRecords. A link that drops then keeps a part of what it carried.
 	firstBundle   = 16 << 10
 	bundleRecords = 8192
+	// A fetch is sized by its link's rate. One of largeFetch bytes is no thin link's, so its relayed bundles are full from the first.
+	largeFetch = 128 << 10
 )
 
 // A Writer writes the answer to a fetch.
 type Writer struct {
 	*bufio.Writer
+	// Asked is about how many bytes of other networks' blocks the answer has.
+	Asked int64
+
 	home   string
 	key    block.Signer
 	resume map[uint64]int
@@ -64,7 +69,7 @@ func (w *Writer) Export(b block.Block) error {
 	for _, waiting := range w.small[origin] {
 		records, size = records+waiting.Span.Len(), size+len(waiting.Body)
 	}
-	if records < bundleRecords && size < firstBundle+w.sent {
+	if records < bundleRecords && (size < firstBundle+w.sent || origin != w.home && w.Asked >= largeFetch) {
 		return nil
 	}
 	return w.sendSmall(origin)

@@ -41,7 +41,9 @@ func (g *Gateway) callOut(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	l.partner.callsOut.Add(1)
-	defer l.urgency.admit(r.Context(), r.PathValue("method"))()
+	if r.Header.Get(route.LightHeader) == "" {
+		defer l.urgency.admit(r.Context(), r.PathValue("method"))()
+	}
 	turn, stop := l.suspense()
 	defer stop()
 	hop{

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"example.org/entente/internal/cluster/route"
 	"example.org/entente/internal/federation/fetch"
 	"example.org/entente/internal/federation/schedule"
 	"example.org/entente/internal/federation/verify"
@@ -102,6 +103,9 @@ func (im *importer) fly(ctx context.Context, f *schedule.Flight) {
 	call := fetch.Call
 	if f.Urgent() {
 		call = fetch.CallUrgent
+	}
+	if f.Light {
+		ctx = route.Lightly(ctx)
 	}
 	var storing sync.WaitGroup
 	var mu sync.Mutex

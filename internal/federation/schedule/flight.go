@@ -11,6 +11,8 @@ import (
 type Flight struct {
 	Job  Job
 	Link string
+	// Light means that it has only a few new reports that the partner relays. No backlog should wait for it.
+	Light bool
 
 	rank     rank
 	size     Size

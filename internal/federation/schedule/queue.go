@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"example.org/entente/internal/base/threshold"
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
 )
@@ -135,7 +136,7 @@ const claimPatience = time.Minute
 func (q *Queue) take(now time.Time, r rank, budget Size, claim Claim, reaches func(from string) bool) (j Job) {
 	const mostSpans = 512
 	l := &q.lines[r]
-	l.sort()
+	l.sort(q.origin)
 	var passed []Want
 	var size Size
 	seen := 0
@@ -171,7 +172,9 @@ func (q *Queue) take(now time.Time, r rank, budget Size, claim Claim, reaches fu
 // sort keeps each partition together, so that its facts are judged once. In a backlog
 // large partitions go first, so that the links finish together. In news small ones do.
 // Whatever has failed is tried again first, so that a lasting fault is soon told from a passing one.
-func (l *line) sort() {
+//
+// The small spans that a partner relays go before the rest, by origin, since only those of one origin can share a body and its names.
+func (l *line) sort(partner string) {
 	if l.sorted || len(l.wants) == 0 {
 		return
 	}
@@ -185,9 +188,22 @@ func (l *line) sort() {
 	}
 	slices.SortStableFunc(l.wants, func(x, y Want) int {
 		p, q := x.Span.Log.Partition, y.Span.Log.Partition
-		return cmp.Or(cmp.Compare(min(y.Refusals+y.Mishaps, 1), min(x.Refusals+x.Mishaps, 1)), cmp.Compare(sizes[p].Bytes, sizes[q].Bytes), cmp.Compare(p, q), cmp.Compare(x.Bytes, y.Bytes))
+		if failed := cmp.Compare(min(y.Refusals+y.Mishaps, 1), min(x.Refusals+x.Mishaps, 1)); failed != 0 {
+			return failed
+		} else if a, b := x.sharesBodyWith(partner), y.sharesBodyWith(partner); a != b {
+			return cmp.Compare(b, a)
+		}
+		return cmp.Or(cmp.Compare(sizes[p].Bytes, sizes[q].Bytes), cmp.Compare(p, q), cmp.Compare(x.Bytes, y.Bytes))
 	})
 	l.sorted = true
+}
+
+// sharesBodyWith returns the origin of a small span that a partner relays, and otherwise "".
+func (w *Want) sharesBodyWith(partner string) string {
+	if partner == "" || w.Span.Log.Origin == partner || w.Kind != Records || w.Span.Len() >= threshold.ManyRecords {
+		return ""
+	}
+	return w.Span.Log.Origin
 }
 
 // UsualBytes is what a span is taken to weigh when its holder has not said.

@@ -206,11 +206,31 @@ func (s *Scheduler) streams(most int) int {
 // and the urgent tier waits for none of the history that found the rate.
 func (s *Scheduler) room(fast []*link, streams int, r rank) bool {
 	flights := s.on(fast...)
+	// A relay's new reports never stop coming. A stream for each few would leave none for a backlog, so they have one of their own.
+	if s.isLight(r) {
+		ofRank := slices.DeleteFunc(slices.Clone(flights), func(f *Flight) bool { return f.rank != r })
+		if len(ofRank) == 0 || len(flights) >= streams && slices.ContainsFunc(ofRank, isLight) {
+			return len(ofRank) == 0
+		}
+	}
+	flights = slices.DeleteFunc(flights, isLight)
 	if r == urgentRows {
 		flights = slices.DeleteFunc(flights, func(f *Flight) bool { return f.rank >= deferredUrgent })
 	}
 	return len(s.lines[r].wants) > 0 && (len(flights) < streams || !slices.ContainsFunc(flights, func(f *Flight) bool { return f.rank <= r }))
 }
+
+// A light flight has at most so much. An offer's size is rounded up to 256 bytes.
+const lightRecords, lightBytes = 1024, 256 << 10
+
+// isLight reports whether all that waits in a rank is a few new reports that the partner relays.
+func (s *Scheduler) isLight(r rank) bool {
+	l := &s.lines[r]
+	return (r == urgentNews || r == otherNews) && !s.choked && l.bytes <= lightBytes && s.origin != "" &&
+		slices.ContainsFunc(l.wants, func(w Want) bool { return w.Span.Log.Origin != s.origin })
+}
+
+func isLight(f *Flight) bool { return f.Light }
 
 // byLoad puts the idlest links first, and of those the proven. While none is good, the others take turns.
 func (s *Scheduler) byLoad(links []*link) []*link {
@@ -249,6 +269,7 @@ func (s *Scheduler) launch(now time.Time, links []*link, r rank, limits Limits, 
 	if limits.awaitsTable(r) || limits.AwaitSummary && (r == patches || r > otherRows && r != otherBacklog) {
 		return nil
 	}
+	light := s.isLight(r)
 	for _, l := range links {
 		each := s.rate(l) / max(1, float64(limits.Streams)/float64(len(s.links)))
 		budget := Size{
@@ -271,6 +292,7 @@ func (s *Scheduler) launch(now time.Time, links []*link, r rank, limits Limits, 
 			for _, w := range j {
 				f.size.add(w, 1)
 			}
+			f.Light = light && f.size.Records <= lightRecords
 			s.flights, s.launched = append(s.flights, f), s.launched+1
 			return f
 		}

@@ -154,6 +154,8 @@ func (u *Bundle) Untie() ([]Block, error) {
 		for i, seal := range u.Seal.divide(sets) {
 			blocks[i].Seal = seal
 		}
+	} else {
+		shareChecks(blocks)
 	}
 	return blocks, nil
 }

@@ -51,6 +51,21 @@ func (j *Joint) verify(s *signature) error {
 	return err
 }
 
+// shareChecks has each signature checked once among some blocks that a relay has passed on.
+func shareChecks(blocks []Block) {
+	good := map[tlog.Hash]*atomic.Pointer[signature]{}
+	for _, b := range blocks {
+		if b.Seal == nil || b.Seal.Joint == nil {
+			continue
+		}
+		j := b.Seal.Joint
+		if good[j.Root] == nil {
+			good[j.Root] = new(atomic.Pointer[signature])
+		}
+		j.good = good[j.Root]
+	}
+}
+
 // text returns what is signed: the origin, the number of blocks and the root in base64, each on its own line.
 func (j *Joint) text(origin string) []byte {
 	return fmt.Appendf(nil, "%s\n%d\n%s\n", origin, j.Blocks, j.Root)
