@@ -101,6 +101,7 @@ func (b *borrower) stalled() bool {
 
 func (b *borrower) run() {
 	const lookEvery, afterFailure = 500 * time.Millisecond, 5 * time.Second
+	const whileCrowded = 4 * time.Second // with no summary under way, and none likely
 	for pl, wait := b.puller, lookEvery; host.Pause(pl.ctx, wait, nil); {
 		var got, failed bool
 		// The asks would tell the origin what has been said here.
@@ -118,6 +119,8 @@ func (b *borrower) run() {
 		} else if failed {
 			b.places.Store(nil)
 			wait = afterFailure
+		} else if b.places.Load() != nil && *b.places.Load() == (schedule.Places{}) && pl.relaysCrowded() > 0 {
+			wait = whileCrowded
 		}
 	}
 }
@@ -255,7 +258,7 @@ func (b *borrower) forecast(led []record.Partition) (f summarysync.Forecast) {
 	}
 	f.Begun, f.Measured = f.Begun || b.relayLends(behind), time.Since(b.began)
 	f.Rate = float64(weight-b.before) / max(f.Measured.Seconds(), 1)
-	f.Swamped = pl.relaysCrowded()
+	f.Crowded = pl.relaysCrowded()
 	b.weighBeside(&f)
 	return f
 }

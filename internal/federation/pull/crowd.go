@@ -1,7 +1,7 @@
 package pull
 
 import (
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"example.org/entente/internal/platform/schedlag"
@@ -10,35 +10,56 @@ import (
 // A store that serves or imports from many networks at once is slow for each, which looks like a slow link at both ends.
 // A summary or a table would only add to its work. See journal/thirty-networks.md.
 
-// A crowding is when some store last had more work at hand than its processors could do.
-type crowding struct{ at atomic.Pointer[time.Time] }
+// A crowding is the last spell in which some store had more work at hand than its processors could do.
+type crowding struct {
+	mu          sync.Mutex
+	began, last time.Time
+}
+
+// shows is how long a measured rate may show a spell that has ended.
+const shows = 10 * time.Second
 
 func (c *crowding) note(crowded bool) {
-	if crowded {
-		c.at.Store(new(time.Now()))
+	if !crowded {
+		return
 	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if time.Since(c.last) > shows {
+		c.began = time.Now()
+	}
+	c.last = time.Now()
 }
 
-// lately reports whether a measured rate may still show it.
-func (c *crowding) lately() bool {
-	const shows = 10 * time.Second
-	at := c.at.Load()
-	return at != nil && time.Since(*at) < shows
+// lasted returns how long ago the spell began, or 0 if it no longer shows.
+func (c *crowding) lasted() time.Duration {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if time.Since(c.last) > shows {
+		return 0
+	}
+	return time.Since(c.began) + 1
 }
 
-// crowded reports whether this store or the partner's has lately been crowded, among more than two networks.
-func (im *importer) crowded() bool {
+// crowded returns for how long this store or the partner's has been crowded. It is 0 between two networks,
+// and over a link as long as a satellite's, which is slow whatever the stores do. The caller holds im.mu.
+func (im *importer) crowded() time.Duration {
 	pl := im.puller
-	pl.crowding.note(schedlag.Crowded())
-	return len(pl.Board.State().Others()) > 1 && (pl.crowding.lately() || im.crowding.lately())
+	if pl.crowding.note(schedlag.Crowded()); im.far || len(pl.Board.State().Others()) < 2 {
+		return 0
+	}
+	return max(pl.crowding.lasted(), im.crowding.lasted())
 }
 
-// relaysCrowded reports whether that is so of any partner that has a link.
-func (pl *Puller) relaysCrowded() (crowded bool) {
+// relaysCrowded is the longest of that for any partner that has a link.
+func (pl *Puller) relaysCrowded() (longest time.Duration) {
 	pl.importers.Range(func(_, v any) bool {
-		im := v.(*importer)
-		crowded = len(pl.Routes.Gateways(im.partner)) > 0 && im.crowded()
-		return !crowded
+		if im := v.(*importer); len(pl.Routes.Gateways(im.partner)) > 0 {
+			im.mu.Lock()
+			defer im.mu.Unlock()
+			longest = max(longest, im.crowded())
+		}
+		return true
 	})
-	return crowded
+	return longest
 }

@@ -122,7 +122,7 @@ func (im *importer) gauge(f *summarysync.Forecast, now time.Time) {
 	f.Swamped = !roomy || schedlag.High()
 	f.Cores = im.puller.Cores
 	im.wire.Recall(f, links, now)
-	f.Swamped = f.Swamped || im.crowded()
+	f.Crowded = im.crowded()
 }
 
 // tell logs a summary's beginning, and the end of each tier.
@@ -137,7 +137,7 @@ func (im *importer) tell(awaited summarysync.Tiers, f summarysync.Forecast) {
 		im.took = time.Since(im.began)
 	}
 	im.puller.Log.Info("summary", "partner", im.partner, "tiers_to_come", bits.OnesCount8(uint8(awaited)), "after", time.Since(im.began).Round(time.Millisecond),
-		"partitions_without", im.declined, "history_bytes", f.Bytes, "bytes_a_second", int64(f.Rate), "far", im.far, "swamped", f.Swamped)
+		"partitions_without", im.declined, "history_bytes", f.Bytes, "bytes_a_second", int64(f.Rate), "far", im.far, "crowded_for", f.Crowded.Round(time.Second))
 }
 
 // awaitSummary reports whether history should wait, because this store or a peer is fetching first pieces. The

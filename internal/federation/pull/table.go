@@ -89,7 +89,7 @@ func (im *importer) waitsForWire() bool {
 	// Among many stores some always measure a low rate, and one small store would have to read its whole
 	// network's records for the table. So it takes links that have been found to need a summary.
 	const manyStores = 32
-	if len(im.puller.Peers.Layout().Now.Stores) >= manyStores && im.began.IsZero() || im.crowded() {
+	if len(im.puller.Peers.Layout().Now.Stores) >= manyStores && im.began.IsZero() || im.crowded() > 0 {
 		return false
 	}
 	half := im.puller.importRoom() / 2

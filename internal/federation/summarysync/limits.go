@@ -39,6 +39,8 @@ type Forecast struct {
 	Measured   time.Duration // for how long
 	// Swamped means that the store has lately been short of processors, so the rate may not be the links'.
 	Swamped bool
+	// Crowded is for how long a store at either end has had too much to do for many networks at once, or 0.
+	Crowded time.Duration
 	// Ample means that it is one of manyStores, and that its links have lately brought amplePace.
 	Ample bool
 	// FarLinks is the importer's share of its links, if a round trip takes as long as by satellite.
@@ -111,7 +113,7 @@ func (l Limits) Worth(f Forecast) bool {
 		// Measuring would take several long round trips.
 		f.Rate = f.FarLinks * dishRate
 		return f.wait() > longWait
-	case f.Swamped && f.FarLinks == 0:
+	case f.Swamped && f.FarLinks == 0, f.Crowded > 0 && (f.Crowded < 2*longWait || f.wait() < longestWait):
 		return false
 	case f.Measured >= settled:
 		return f.wait() > longWait
