@@ -1,61 +1,115 @@
 # Thirty networks on two hubs
 
-Sixteen members took seven times as long to merge as eight, and a star of 32 did not finish. The target is 30 networks with 3 million reports in 60 s on 32 cores, at 7 link bytes a delivery.
-**That has not been measured, and the bytes are not near it.** All figures here are from 11 cores of a machine whose load was between 100 and 700, so wall times mean little, and core-seconds grow with them.
+Sixteen members took seven times as long to merge as eight, and a star of 32 did not finish. The target is 30 networks with 3 million reports in 60 s on 32 cores, at 7 link bytes a delivery, and 1.5 times as long with a hub killed.
+**The time is met. The bytes are not, and this data cannot be packed so small.**
+
+    entente drill --networks 30 --hubs 2 --scale 0.025 --link fibre --memory 2GiB --step 12h --sample 50 --seed N [--kill-hub]
+
+| On 32 cores of an AMD EPYC, with every check passing | Merge, s | Link bytes a delivery | Stores' core-seconds |
+| --- | --- | --- | --- |
+| At first, on 11 crowded cores | Never finished | | |
+| With no summary for a crowded store; seeds 1 to 3 | 55.4; 52.6; 45.6 | 13.5; 13.5; 13.9 | 1,422; 1,336; 1,208 |
+
+The changes under [the bytes](#the-bytes) came after those runs, and a hub has not been killed among 30.
 
 ## The drill
 
 A number of networks share the storm of two, so `--scale` keeps its meaning for the total. At each side's usual rate, 30 networks would make 435 times the deliveries of two. So by default they make as many as two do.
 
-Its tenth run failed, with verdicts that differed from the model's. The product was right. Two networks with no link cross a second or two after their reports have, and the check had read the crossings just before.
-With hubs, it now checks a network up to three times if its order has changed meanwhile, and the holdings must be right each time. So the merge time does not include the last relayed crossings, though they can change verdicts.
+Its tenth run failed, with verdicts that differed from the model's. The product was right: two networks with no link cross a second or two after their reports have. The merge time now waits for every pair.
 
-## What the first profile showed
+## Where the time goes
 
-With 30 networks and 600,000 reports, the drill imported 4,633 of 17 million in 220 s. Each process had about a sixth of a core, so the hubs' gateways took their stores for dead. The shares are of seven counties' stores together, or of one hub's.
+There are 87 million deliveries. Four networks, with a core each, take 8.5 µs for one, which would make 23 s on 32 cores. That is the limit that I count with. Thirty took 14 to 16 µs in the first three runs that finished.
+
+| From link-up, in those runs | Seconds |
+| --- | --- |
+| Every store has the urgent records | 12 to 18 |
+| Half have imported everything | 37 to 48 |
+| The last has | 39 to 49 |
+| All have judged, and answered their first lists | 46 to 55 |
+
+There is no tail. Stores and gateways computed for 86 to 88% of the machine's time, and the drill's own clients ran beside them. The links needed under 2 s.
+
+| Share of a county's 34 core-seconds | | Of a hub's 120 | |
+| --- | --- | --- | --- |
+| Judging, in the background and for the first lists | 25% | Tying and deflating bundles for spokes | 44% |
+| Verifying and storing | 20% | Reading the blocks for them | 5% |
+| Counting what each partner's merge brought (`past`) | 11% | Watches | 5% |
+| Untying bundles | 8% | Its own import | 7% |
+| Deciding whether to ask for summaries | 8% | Collecting garbage | 7% |
+
+## What grew faster than the job
+
+My guesses were handshakes, seals and walks over the partitions. They were small. The cause was a loop: **a store that is short of processors looks like a slow link**, so its partners asked for summaries. Those cost the hub and every origin more than the records would have, and each spoke followed any hub that had taken one.
+
+| Eight networks, 800,000 reports, four cores; one run each | Merge | Stores' core-seconds | Link bytes a delivery | Fetched twice |
+| --- | --- | --- | --- | --- |
+| Before | 115 s | 336 | 22.1 | 10.9% |
+| With the three changes below | 32 s | 103 | 13.3 | 3.3% |
+
+- The guard that existed asked whether timers fired 30 ms late. With time slices of half a millisecond they do not, even when a store waits for a core 60% of the time. A store now also samples Go's run queue, and tells its watchers when that stays longer than its threads. No summary or table is begun on such a rate.
+  That holds only among three or more networks, and not on a satellite's link. After a minute it no longer holds for a backlog that would take five more.
+- A watch that was answered slowly was taken for a satellite's for good, since a gateway times its link only once a backlog crosses. The store now asks again for 30 s.
+- History was withheld for a minute "while peers fetch first pieces", in networks of one store, because some of the store's own pieces had been refused as too bulky. That was 50 of the 115 s.
+
+I considered having each answer say how long it took to make. That is exact, but changes the fetch's format, and cannot see the time for which the importer itself waits for a core.
+
+Earlier changes, each found in a profile of a run that did not finish, and not measured alone:
 
 | Cost | Share | Change |
 | --- | --- | --- |
 | Every document and reading verified again for each partner's merge | 16% at a county | A rebuilt state copies the entries that are held, and the sums of verified readings are kept |
-| The treaty parsed for each signer | 3% | The last text is kept |
 | Two loops for each relayed origin, over 256 partitions twice a second | 16% | They rest until an inventory comes |
-| The alarms of 435 pairs' crossings, at each status | 5% | Found once for each order |
-| An importer for each member that has never had a link | 3% | It waits for one |
+| The treaty parsed for each signer; the alarms of 435 pairs at each status; an importer for each member with no link | 11% | Each is kept, or waits |
 | Inventories asked for, and deflated for each spoke | 15% at a hub | Pushed, and encoded once |
-| TLS handshakes | 29% at a hub | A relayed crossing that has lost is no longer broken off, which closed a connection at each hop |
+| TLS handshakes | 29% at a hub | A relayed crossing that has lost is not broken off, and a store makes three at a time |
 
-A hub also opened all its watches afresh for each link that came back, and now waits until its links have settled for 2 s. A later profile showed 6% in finding the unlinked members for each member of each answer, which is now kept.
-I did not measure each change alone.
+An idle spoke among 24 takes 3.7% of a core and 6.2 kbit/s, against 3.3% and 6.0 among 4. Eight counties' backlogs on 1 Mbit/s give their picture in 52 s, where they took 120 s when each origin's backlog was weighed alone.
 
-| Measured | Before | After |
-| --- | --- | --- |
-| An idle spoke among 24, against one among 4 | Over twice as much | 3.7% of a core and 6.2 kbit/s, against 3.3% and 6.0 |
-| Eight counties' backlogs on 1 Mbit/s, until the picture | About 120 s, with no summary | 52 s |
-| Ten networks and 240,000 reports, the stores' core-seconds, in two pairs of runs | 149; 62 | 53; 68 |
-| The same, link bytes a delivery | 23; 16 | 16; 16 |
+## The bytes
 
-So the merge of ten shows no gain that the noise could not explain. The two builds also differ by other work of the same hour.
+Of 13.5 bytes a delivery, fetches were 12.6, inventories 0.5 and watches 0.2. I tied one hub's real blocks into bundles of several sizes, with their seals:
 
-At first only relays pushed, and an origin's neighbours still asked it. An idle link of the simulated diamond then took 11.4 kbit/s, against a limit of 10. The calls' bodies were a quarter of that. I take most of the rest for new connections, since the push holds one and each question needs another.
-An origin now pushes its own inventory too, and the diamond takes at most 7.9. A point crossed three relays in 11.8 s, where it had taken 5.8, in one run each. The table above is from before that change.
+| Origin's reports | As stored | 2,048 records | 8,192 | 32,768 | 131,072 | Bodies alone, at best |
+| --- | --- | --- | --- | --- | --- | --- |
+| 400,000 | 10.9 | 9.9 | 9.0 | 8.0 | 7.5 | 7.2 |
+| 153,000 | 13.4 | 11.0 | 9.4 | 8.2 | 8.0 | 7.6 |
+| 31,000 | 27.2 | 13.3 | 11.2 | 10.2 | 10.2 | 8.7 |
 
-## Summaries by the link's backlog
+So seals are the smaller part, and **no bundling reaches 7**. Each source makes only 375 reports here, against 15,000 in the full storm, so its name and clock are not paid off. Only recoding against a table of sources could, and a relay cannot recode.
+Bundling everything in 32,768s would give about 8.5 in all, for 2 µs a delivery at each end. At a hub that is 80 core-seconds, unless spokes' jobs are cut alike so that it can keep its bundles. I did not build that.
 
-My first version added up every relayed origin's backlog and rate. Among 16 networks on fibre, the spokes then asked for summaries because their hub was short of processors, and passing the pieces on took a fifth of that hub.
-A backlog now counts only as far as a relay has offered it, and the whole must look like a minute's wait for 4 s. A hub that is slow for want of processors can still look like a slow link.
+What I did is cheaper. A job went by partition, so it had a few hundred records of each origin, and only one origin's can share a body. Small relayed spans now go by origin. A pushed inventory has only the spans that changed.
 
-## What relayed crossings cost
+## A county's return
 
-Thirty networks have 435 pairs. After the first contact and the start of one merge, a hub held 594 statements of about 600 bytes, so some pairs record one from each end. Each is a new policy version at every member.
-If each pair records one every 21 hours, that is about 110 MB a year at every store, and 250 KB a year of the account that one end keeps for statements about the other. Among 30 that account has 578 KB, so it would be full in a little over two years, and imports would then wait. `budget_scale = 32` puts that off for decades. All this is reckoned from the size, and not run.
+With six networks as separate drill processes, a county that returned on `satellite` had 200,000 of 2.8 million reports after three minutes, on a link that needed 45 s for them all. Its summary had not finished either.
+A hub offers the new reports that it relays, and each offer was fetched at once, on a stream of its own, for a round trip. They outrank everything, so they held all six streams. The gateway also kept each other fetch waiting for 8 s, since an urgent one was always under way.
 
-The checks between records were every 30 s for each pair, in both directions, which I reckon at 9 kbit/s for a spoke among 30. Their period now grows with the members, up to 5 minutes. A broken clock behind a relay is found that much later, unless a stamp shows it first.
+A few relayed reports now have one stream for each lane, beside the six, and the gateway holds nothing for them. In the scheduler's test the backlog had 0.4 to 2.4 streams before, and has over 5. That county then had its urgent picture in 21 s, the picture in 76 s and the history in 126 s, with four cores for all six networks.
+Enclosing them in the watch would save the round trip, but a spoke would then get each from both hubs.
 
-## What is left
+## What crossings cost
 
-A second run of 30, with a twentieth of a core for each process, got no further than the first. Its profile says where to go on:
+Thirty networks have 435 pairs, and each recorded a crossing of about 600 bytes whenever it gained 30 s, which is every 21 hours. That was 110 MB a year at every store, and filled the account for such statements in two years, after which imports waited. A test of 120 days found two years among 31 members, and under one among 78.
 
-- Handshakes were still 35% of a hub. At link-up each spoke starts 28 crossings at once through each hub, and each call in flight needs a connection. A few at a time should do.
-- Listing each partner's merge took 18% of a county, before any of the backlog had come.
-- A county's partition is often one block of a few records, under a seal of its own that a relay cannot replace. That is my guess at the 16 bytes.
-- A hub still ties each bundle afresh for each spoke. Spokes' jobs are sized by their own rates, so a cache would need them cut alike.
+| Option | Outcome |
+| --- | --- |
+| Larger accounts | Every store still holds 110 MB more each year. |
+| Relate spokes through their hub's clock | A hub could then misorder others' reports. |
+| Rounds: each member signs one reading over everybody's nonces | One statement a member, at full precision. It is a new kind of evidence, which convictions, stolen keys, pauses and release 0.4.0 would all have to meet. Not built. |
+| **A step of 10 s for each other member** | An account lasts about 20 years among any number, and a store holds 0.4 MB a year for each member. |
+
+The price is precision. Among 30, two members' reports may be unordered when they are up to five minutes apart, where it was 30 s. That errs toward the queue. A cut of 36 hours also records nothing among 30, which spares 435 policy versions at link-up. If five minutes proves too coarse, build the rounds.
+
+## What only more machines can answer
+
+**Does a county of two cores and 2 GiB, returning on 5 Mbit/s to 29 members with 120 million reports, have its urgent list in 60 s, its picture in ten minutes, and the history in 1.25 times the wire's time?**
+One machine cannot say. Thirty copies of that history are 3.5 billion deliveries, and the county's time would be that of its share of the cores, as it was above. Three things decide it, and none shows at 3 million:
+
+- Summaries must be made by 29 origins and passed on by the hub, a call for each piece: 7,424 for each tier, where a county's share of a partition may be too small to be worth one.
+- Relayed history crosses as stored, and relayed new reports at about 150 bytes each.
+- The county holds 29 summaries and the names of 8,000 sources in 2 GiB, and judges 4 million facts twice on two cores.
+
+[The drill's page](../internal/testkit/drill/README.md#a-state-across-machines) has the layout.
