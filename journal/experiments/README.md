@@ -6,6 +6,7 @@ The folders all built and passed the linter at `df37a1cc`, so check that commit 
 
 | Patch | Applies to |
 | --- | --- |
+| `audit-lines-together.patch` | `566e4e53` |
 | `breathing.patch` | `0d6466e0` |
 | `claims-in-whole-bytes.patch` | `53753752` |
 | `eras-parted-by-gaps.patch` | `b8c3c24e` |

@@ -50,12 +50,13 @@ func appendInputs(b []byte, inputs []answer.Input) (_ []byte, err error) {
 		return append(b, "null"...), nil
 	}
 	b = append(b, '[')
+	var days calendar
 	for i := 0; i < len(inputs) && err == nil; i++ {
 		if i > 0 {
 			b = append(b, ',')
 		}
 		if in := &inputs[i]; isPlainReport(in) {
-			b, err = appendPlainReport(b, in)
+			b, err = appendPlainReport(b, in, &days)
 		} else {
 			b, err = fast.Append(b, in, fast.SortMapKeys)
 		}
@@ -68,13 +69,13 @@ func isPlainReport(in *answer.Input) bool {
 		in.Repeats == nil && in.Cites == nil && in.Ruling == nil && in.Flags == nil && !in.FromSummary
 }
 
-func appendPlainReport(b []byte, in *answer.Input) ([]byte, error) {
+func appendPlainReport(b []byte, in *answer.Input, days *calendar) ([]byte, error) {
 	text := func(name, s string) { b = fast.AppendEscape(append(b, name...), s, 0) }
 	label := func(name string, t *time.Time) {
 		if b = append(b, name...); t == nil {
 			b = append(b, "null"...)
 		} else {
-			b = append(t.AppendFormat(append(b, '"'), time.RFC3339Nano), '"')
+			b = append(days.appendTime(append(b, '"'), t), '"')
 		}
 	}
 	text(`{"thing":`, in.Thing)
@@ -111,4 +112,31 @@ func appendPlainReport(b []byte, in *answer.Input) ([]byte, error) {
 		b = append(b, '}')
 	}
 	return append(b, '}'), err
+}
+
+// A calendar remembers how the last day was spelt, since a fact's times are of few days.
+type calendar struct {
+	midnight int64 // in Unix seconds
+	date     []byte
+}
+
+// appendTime spells a time as time.RFC3339Nano does.
+func (c *calendar) appendTime(b []byte, t *time.Time) []byte {
+	const day = 24 * 60 * 60
+	seconds := t.Unix()
+	if t.Location() != time.UTC || seconds < 0 {
+		return t.AppendFormat(b, time.RFC3339Nano)
+	}
+	if midnight := seconds - seconds%day; c.date == nil || midnight != c.midnight {
+		c.midnight, c.date = midnight, t.AppendFormat(c.date[:0], "2006-01-02T")
+	}
+	s := int(seconds % day)
+	digit := func(n int) byte { return '0' + byte(n) }
+	b = append(append(b, c.date...), digit(s/36000), digit(s/3600%10), ':', digit(s/600%6), digit(s/60%10), ':', digit(s/10%6), digit(s%10))
+	if nanos := t.Nanosecond(); nanos > 0 {
+		for b = append(b, '.'); nanos > 0; nanos = nanos % 1e8 * 10 {
+			b = append(b, digit(nanos/1e8))
+		}
+	}
+	return append(b, 'Z')
 }

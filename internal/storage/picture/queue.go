@@ -70,14 +70,15 @@ func (x *indexer) index(scout *run.Cursor) error {
 			escalated = escalated || scout.Key.Fact && scout.Size() > 0 && has(scout, isEscalated)
 			scout.Overlook(isEscalated)
 		}
-		if escalated || x.wasQueued(thing) {
-			x.indexThing(thing, escalated)
+		if indexed := x.hasIndexed(thing); escalated || indexed {
+			x.indexThing(thing, !indexed)
 		}
 	}
 	return cmp.Or(run.Cursors{scout, x.rows}.Err(), x.queued.Err(), x.places.Err(), x.memos.Err())
 }
 
-func (x *indexer) wasQueued(thing string) bool {
+// hasIndexed reports whether an older index has a thing. If so, it and those after it have kept up with the thing's place and memo.
+func (x *indexer) hasIndexed(thing string) bool {
 	for _, c := range x.queued {
 		if c.Seek(run.Key{Thing: thing}); c.Valid && c.Key.Thing == thing {
 			return true
@@ -86,19 +87,19 @@ func (x *indexer) wasQueued(thing string) bool {
 	return false
 }
 
-// indexThing writes what the run says of a thing. If it has a fact that is escalated, the older runs give any place or memo that it lacks.
-func (x *indexer) indexThing(thing string, escalated bool) {
-	if escalated && x.places == nil {
+// indexThing writes what the run says of a thing. If that is new to the indexes, the older runs give any place or memo that it lacks.
+func (x *indexer) indexThing(thing string, isNew bool) {
+	if isNew && x.places == nil {
 		x.places, x.memos = cursorsOf(x.older), memoCursorsOf(x.older, true)
 	}
 	c, place, memo := x.rows, run.Key{Thing: thing}, memoKey(thing)
-	if !c.Seek(place) && escalated {
+	if !c.Seek(place) && isNew {
 		x.copy(x.places.Find(place))
 	}
 	for ; c.Valid && c.Key.Thing == thing && c.Key.Compare(memo) < 0; c.Next() {
 		x.take(c)
 	}
-	if !c.At(memo) && escalated {
+	if !c.At(memo) && isNew {
 		x.copy(x.memos.Find(memo))
 	}
 	for ; c.Valid && c.Key.Thing == thing; c.Next() {
