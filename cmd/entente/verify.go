@@ -12,12 +12,12 @@ import (
 )
 
 func init() {
-	register("verify", groupUse, "Check an evidence bundle, an archive or a store's directory, with no server.", &verifyCmd{})
+	register("verify", groupUse, "Check an evidence bundle, a record, an archive or a store's directory, with no server.", &verifyCmd{})
 }
 
 type verifyCmd struct {
-	Path   string   `arg:"" type:"path" help:"A file from 'entente evidence', 'backup' or 'carry export', or a stopped store's data directory."`
-	Root   []string `help:"A network's root key, as the treaty spells it. Give one for each network. A bundle does not verify without them." placeholder:"KEY"`
+	Path   string   `arg:"" type:"path" help:"A file from 'entente evidence', 'record', 'backup' or 'carry export', or a stopped store's data directory."`
+	Root   []string `help:"A network's root key, as the treaty spells it. Give one for each network. A bundle does not verify without them, nor a record without its network's." placeholder:"KEY"`
 	Inputs int      `help:"The most inputs to show for a fact." default:"20"`
 	keysFlag
 	JSON bool `help:"Print JSON, with every input and original." name:"json"`
@@ -47,6 +47,12 @@ func (c *verifyCmd) Run() error {
 	info, err := os.Stat(c.Path)
 	if err != nil {
 		return err
+	}
+	if isRecord(c.Path) {
+		if err := withRecord(c.Path, c.verifyRecord); err != nil {
+			return fmt.Errorf("verify %s: %w", c.Path, err)
+		}
+		return nil
 	}
 	if report, err := c.inspect(info); err != nil {
 		return fmt.Errorf("verify %s: %w", c.Path, err)

@@ -17,6 +17,7 @@ import (
 	"example.org/entente/client"
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/service/evidence"
+	"example.org/entente/internal/service/incident"
 	"example.org/entente/internal/service/query"
 	"example.org/entente/internal/testkit/lab"
 	"example.org/entente/internal/testkit/lab/labtest"
@@ -72,6 +73,7 @@ var ways = []way{
 	{"/v1/merges", "", labels},
 	{"/v1/history", "thing=THING&attribute=status", labels},
 	{"/v1/observations", "thing=THING", labels},
+	{"/v1/record", "from=2020-01-01T00:00:00Z&to=2100-01-01T00:00:00Z", labels},
 	{"/v1/arrivals", "from=2020-01-01T00:00:00Z", labels},
 	{"/v1/fact", "thing=bridge/unreported&attribute=status", labels},
 	{"/v1/thing", "thing=bridge/unreported", labels},
@@ -172,6 +174,13 @@ func (s site) read(w way, thing, more string) (r reply) {
 			r.add(o)
 			label = "" // a file is handed on without its headers
 		}
+	case w.route == "/v1/record" && r.status == http.StatusOK:
+		proven, err := incident.Open(strings.NewReader(r.text), int64(len(body)))
+		s.must(err)
+		body, err = json.Marshal(proven.Freshness)
+		s.must(err)
+		r.text = string(body)
+		r.addJSON(body)
 	case w.route == "/v1/evidence" && r.status == http.StatusOK:
 		proven, err := evidence.Verify(body)
 		s.must(err)

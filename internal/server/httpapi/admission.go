@@ -32,6 +32,7 @@ type pools struct {
 	scans    *admission.Pool  // by number: reads of many things
 	answers  answers
 	streams  *admission.Pool // by number
+	records  *admission.Pool // by number: those streams that write Parquet
 	codes    *admission.Pool // by number, and shared between addresses: one-time codes that are being tried
 }
 
@@ -49,6 +50,7 @@ func newPools(b *budget.Budget, share int) pools {
 		scans:    admission.New(max(4, min(cores/2, b.Scale(16)))),
 		answers:  answers{admission.New(b.Scale(128 << 20)), admission.New(b.Scale(384 << 20))},
 		streams:  admission.New(b.Scale(64)),
+		records:  admission.New(max(b.Scale(4), 1)),
 		codes:    admission.New(64),
 	}
 }

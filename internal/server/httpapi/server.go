@@ -118,6 +118,7 @@ func New(c Config) *Server {
 	s.routeTreaties()
 	s.routeArchives()
 	s.routeFiles()
+	routeRecord(s)
 	s.routeWebhooks()
 	s.routeHeldBack()
 	s.routeSame()
