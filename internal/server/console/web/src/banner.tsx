@@ -97,6 +97,7 @@ function PartnerState({ name, partner: p }: { name: string; partner: Partner }) 
   const stalled = doubtful ? "home" : p.stalled;
   const progress = stalled === "home" ? "Link up, but this network's stores cannot take reports in" : stalled === "backlog" ? "Link up, but the merge stands still"
     : !stalled && moving && p.backlog > 0 ? "Merging" : `Link up, waiting for ${name}`;
+  const since = isBehind(p, point) && " Anything since may be missing.";
   const state = p.relayed ? "Relayed by another member" : p.link === "down" ? "Link down" : p.link === "paused" ? "Link paused" : merging || behind ? progress : "Link up";
   return (
     <div class={`partner ${behind || doubtful ? "hatched" : ""}`} data-partner={name}>
@@ -105,10 +106,11 @@ function PartnerState({ name, partner: p }: { name: string; partner: Partner }) 
       <b role="status">{state}</b>
       {point.summary ? <Summarised point={point} /> : point.as_of ? (
         <span title={`Everything that ${name} saved before this time, on its own timeline, is here.`}>
-          Complete up to {moment(point.as_of)} {zone}{ago}.{isBehind(p, point) && " Anything since may be missing."}
+          Complete up to {moment(point.as_of)} {zone}{ago}.{!point.partial && since}
         </span>
       ) : <span>No complete import yet, so any of its reports may be missing.</span>}
-      {point.partial && <a href={href("treaty")} dir="auto">But not for {listed(point.partial.map(plain))}.</a>}
+      {point.partial && <a href={href("treaty")} dir="auto">{point.summary || point.as_of ? "But not for" : "An import will still lack"} {listed(point.partial.map(plain))}.</a>}
+      {point.partial && !point.summary && point.as_of && since && <span>{since}</span>}
       {merging && <TimeLeft name={name} partner={p} />}
       {p.stalls.map((stall) => <span key={stall} class="stall">{stall}</span>)}
       {merged && <Merged name={name} />}

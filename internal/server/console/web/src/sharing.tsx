@@ -5,11 +5,12 @@ import { isOfKind, own, partialIn } from "./meaning";
 import { useSituation } from "./situation";
 import type { Imports } from "./types";
 
-type Sharing = { rules: { network: string; kind: string; all?: boolean; members: Record<string, string> }[]; unaware?: string[]; stale?: never };
+type Sharing = { rules: { network: string; kind: string; all?: boolean; members: Record<string, string> }[]; unaware?: string[]; declined?: Record<string, string[]>; stale?: never };
 
 const standings: Record<string, string> = {
   gets: "Gets them",
   "catching-up": "Gets them, and is catching up",
+  declined: "Has declined them",
   "needs-rule": "Withheld until its own rule is as strict",
   excluded: "Withheld",
 };
@@ -37,6 +38,7 @@ export function PartialNote({ thing, imports }: { thing: string; imports?: Impor
 /** Who gets each kind that some member has restricted. */
 export function WhoGetsWhat({ members }: { members: string[] }) {
   const live = useLive<Sharing>("/v1/sharing", {}, 5000);
+  const declined = Object.entries(live.data?.declined ?? {});
   return (
     <section>
       <h2>Who gets what</h2>
@@ -57,7 +59,8 @@ export function WhoGetsWhat({ members }: { members: string[] }) {
         )}
         {live.data && (
           <p class="empty">
-            {live.data.rules.length ? "Every member gets all other kinds. Where a kind is withheld, its facts are partial, and never clear." : "Every member gets every kind."}
+            {live.data.rules.length ? "Every member may have all other kinds. Where a kind is withheld, its facts are partial, and never clear." : "Every member may have every kind."}
+            {declined.map(([name, kinds]) => ` ${name} has declined ${listed(kinds.map(plain))}.`)}
             {live.data.unaware && ` Not known to obey these rules: ${listed(live.data.unaware)}.`}
           </p>
         )}

@@ -47,7 +47,7 @@ export function Shell({ me, signOut }: { me: Member; signOut: () => void }) {
           ))}
         </nav>
         <Search route={route} />
-        <span class="me"><Name of={me.name} /> {me.name !== me.role && <span class="quiet">{me.level || me.role}</span>}</span>
+        <span class="me" title={me.name}><Name of={me.name} /> {me.name !== me.role && <span class="quiet">{me.level || me.role}</span>}</span>
         <button class="plain" onClick={toggleTheme} aria-label="Switch between light and dark" title="Light or dark">
           <svg class="icon" viewBox="0 0 16 16" aria-hidden="true"><circle cx="8" cy="8" r="6" /><path class="filled" d="M8 2a6 6 0 0 1 0 12z" /></svg>
         </button>

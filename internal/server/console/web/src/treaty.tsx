@@ -92,7 +92,7 @@ function Admissions({ all }: { all: Admission[] }) {
             {all.map((a) => (
               <tr key={a.network + a.root_key}>
                 <td>{a.network}</td>
-                <td><code title={a.root_key}>{a.root_key.slice(0, 12)}</code></td>
+                <td><code class="key">{a.root_key}</code></td>
                 <td>{a.status}{a.partial && `; all its facts are partial, since it is ${a.paused_by ? `paused by ${listed(a.paused_by)}` : "catching up"}`}</td>
                 <td>{listed(a.signed ?? [])}</td>
               </tr>
