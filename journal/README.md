@@ -250,6 +250,7 @@ An entry is true of the day on which it was written, and uses that day's names. 
 - [Alerts for people](alerts-for-people.md)
 - [Live feeds](live-feeds.md)
 - [New things, and web maps](new-things-and-web-maps.md)
+- [The record of an incident, and the client's secret](record-of-an-incident.md)
 - [Sign-on, expiry and the audit log](sign-on.md)
 
 ## Tests and audits

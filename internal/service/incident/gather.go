@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -28,14 +29,14 @@ type Gathering struct {
 	Progress func(parts int, reports int64)
 }
 
-// tries is how often a part is asked for.
+// tries is how often a part is asked for, while no other comes.
 const tries = 5
 
 // Write writes the record.
 func (g Gathering) Write(ctx context.Context, w io.Writer) error {
 	out := zip.NewWriter(w)
 	var mu sync.Mutex
-	var parts int
+	var parts atomic.Int64
 	var reports int64
 	add := func(part int, piece *zip.Reader) error {
 		mu.Lock()
@@ -52,8 +53,8 @@ func (g Gathering) Write(ctx context.Context, w io.Writer) error {
 		}
 		var sealed seal
 		_, err := r.read(sealName(part), &sealed)
-		parts, reports = parts+1, reports+sealed.Reports
-		g.Progress(parts, reports)
+		reports += sealed.Reports
+		g.Progress(int(parts.Add(1)), reports)
 		return err
 	}
 	next := make(chan int, Parts)
@@ -65,7 +66,7 @@ func (g Gathering) Write(ctx context.Context, w io.Writer) error {
 	for turn := range g.Workers {
 		workers.Go(func() (err error) {
 			for part := range next {
-				if turn, err = g.fetch(working, part, turn, add); err != nil {
+				if turn, err = g.fetch(working, part, turn, &parts, add); err != nil {
 					return err
 				}
 			}
@@ -74,14 +75,14 @@ func (g Gathering) Write(ctx context.Context, w io.Writer) error {
 	}
 	if err := workers.Wait(); err != nil {
 		return err
-	} else if _, err := g.fetch(ctx, CoverPart, 0, add); err != nil {
+	} else if _, err := g.fetch(ctx, CoverPart, 0, &parts, add); err != nil {
 		return err
 	}
 	return out.Close()
 }
 
 // fetch keeps a part on the disk until it is whole. It returns the turn that worked.
-func (g Gathering) fetch(ctx context.Context, part, turn int, add func(int, *zip.Reader) error) (int, error) {
+func (g Gathering) fetch(ctx context.Context, part, turn int, done *atomic.Int64, add func(int, *zip.Reader) error) (int, error) {
 	file, err := os.CreateTemp(g.Scratch, ".record-part-")
 	if err != nil {
 		return turn, err
@@ -89,7 +90,11 @@ func (g Gathering) fetch(ctx context.Context, part, turn int, add func(int, *zip
 	defer os.Remove(file.Name())
 	defer file.Close()
 	for try := 1; ; try, turn = try+1, turn+1 {
+		before := done.Load()
 		piece, err := g.try(ctx, file, part, turn)
+		if done.Load() > before { // the stores may only have been busy with other parts
+			try = 1
+		}
 		if err == nil {
 			return turn, add(part, piece)
 		} else if _, local := errors.AsType[*os.PathError](err); local || g.Final(err) {
