@@ -27,7 +27,9 @@ const (
 // stretch lengthens a wait while this store is busy, as the others then are too. To give
 // up on them would refuse writes, and a new era would have every fact judged again.
 func stretch(wait time.Duration) time.Duration {
-	if !schedlag.High() {
+	if schedlag.Swamped() {
+		return wait * min(max(schedlag.Late()/(10*time.Millisecond), 4), 8)
+	} else if !schedlag.High() {
 		return wait
 	}
 	return wait * min(schedlag.Late()/(10*time.Millisecond), 8)

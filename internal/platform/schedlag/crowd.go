@@ -25,6 +25,7 @@ func lookForCrowd() {
 	sample := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
 	metrics.Read(sample)
 	noteCrowd(sample[0].Value.Uint64() > uint64(runtime.GOMAXPROCS(0)))
+	noteQueue(sample[0].Value.Uint64() / uint64(runtime.GOMAXPROCS(0)))
 }
 
 func noteCrowd(crowded bool) {

@@ -67,6 +67,7 @@ func Stretch(pause, longest time.Duration) time.Duration {
 func Watch(ctx context.Context) {
 	defer late.Store(0)
 	defer crowds.Store(0)
+	defer swamps.Store(0)
 	watching.Add(1)
 	defer watching.Add(-1)
 	defer lastPulse.Store(nil)
