@@ -190,7 +190,7 @@ func (s *Scheduler) judge(ctx context.Context, p record.Partition) {
 	part := s.Picture.Partition(p)
 	defer s.coreIfBehind(p, part)()
 	if ctx.Err() == nil && part.Behind() {
-		part.Settle()
+		part.SettleAhead()
 	}
 	s.partitions[p].built.Store(true)
 }

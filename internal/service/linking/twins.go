@@ -24,13 +24,14 @@ type twinsOfPartition struct {
 	due    bool // they may be newer than any cut says; see vetting
 }
 
-// lookup is valid until the table changes.
+// lookup returns the twins as they are now.
 func (t *twinTable) lookup() picture.Twins {
 	if t.names == 0 {
 		return nil
 	}
+	parts := t.parts // whose maps are replaced, and never changed
 	return func(name string) ([]string, bool) {
-		odd, twinned := t.parts[record.PartitionOf(name)].Names[name]
+		odd, twinned := parts[record.PartitionOf(name)].Names[name]
 		return odd, twinned
 	}
 }
@@ -56,6 +57,7 @@ func (s *Service) followTwins(ctx context.Context, r *round) error {
 	if changed != nil {
 		s.followed = nil
 	}
+	r.held[r.asked[0]].KnowTwins(t.lookup())
 	news, all := s.concerned(changed, true), new([record.Partitions][]string)
 	if untold := record.PartitionsWhere(func(p record.Partition) bool { return r.held[p] != nil && !t.told[p] }); len(untold) > 0 {
 		for p := range t.parts {

@@ -11,6 +11,8 @@ import (
 type Offer struct {
 	Policy uint64   // see ofRows
 	Runs   [][]byte // the oldest first
+	Hosts  uint64   `cbor:",omitempty"` // the hash of the policy that all its hosts have been judged under
+	Whole  bool     `cbor:",omitempty"` // it has no older run
 }
 
 // ofRows returns a hash of all that a row depends on besides its claims. A row says whether the next rule would change it.
@@ -42,6 +44,9 @@ func (p *Partition) Offer(unjudged int) (o Offer, _ error) {
 		return o, nil
 	}
 	o.Policy = d.Fingerprint.ofRows()
+	if hosts := &d.Groups.Agendas[Claims]; hosts.Fingerprint != nil && !hosts.Mixed {
+		o.Hosts = hosts.Fingerprint.hash
+	}
 	room := min(8*unjudged+p.picture.SmallRun, p.picture.CacheBytes/8)
 	for _, r := range slices.Backward(d.verdictRuns) {
 		if room -= r.Size(); room < 0 {
@@ -53,10 +58,11 @@ func (p *Partition) Offer(unjudged int) (o Offer, _ error) {
 		}
 		o.Runs = slices.Insert(o.Runs, 0, b)
 	}
+	o.Whole = len(o.Runs) == len(d.verdictRuns)
 	return o, nil
 }
 
-// SettleBeside is Settle, but does not judge a fact for which two other replicas give the same row, on the claims
+// SettleBeside is SettleAhead, but does not judge a fact for which two other replicas give the same row, on the claims
 // that this one holds and under its policy. It returns how many it was spared.
 func (p *Partition) SettleBeside(a, b Offer) (borrowed int64) {
 	p.note(p.attempt(func() error {
@@ -66,22 +72,25 @@ func (p *Partition) SettleBeside(a, b Offer) (borrowed int64) {
 		}
 		from := new(lenders)
 		for i, o := range [...]Offer{a, b} {
-			from[i].policy = o.Policy
+			from[i].Offer = o
 			for _, bytes := range o.Runs {
 				r := p.picture.load(bytes)
 				if r == nil {
-					from[i].runs = nil // an older run may have a row that this one replaced
+					from[i].runs, from[i].loaded, from[i].Whole = nil, nil, false // an older run may have a row that this one replaced
 					continue
 				}
 				defer r.Release()
-				from[i].runs = append(from[i].runs, r.Scan())
+				from[i].runs, from[i].loaded = append(from[i].runs, r.Scan()), append(from[i].loaded, r)
 			}
 		}
 		h := &refreshPass{edition: p.edition(), lenders: from}
 		d, err := p.advance(generation, h)
 		if err == nil {
-			borrowed = h.borrowed
 			release(d.verdictRuns)
+			p.judgeAhead(from)
+			borrowed = h.borrowed + from[0].taken
+			_ = from[0].runs.Close()
+			_ = from[1].runs.Close()
 		}
 		return err
 	}))
@@ -89,8 +98,13 @@ func (p *Partition) SettleBeside(a, b Offer) (borrowed int64) {
 }
 
 // lenders are two offers, as a refresh pass goes through them.
-type lenders [2]struct {
-	policy uint64
+type lenders [2]lender
+
+type lender struct {
+	Offer
+	loaded []*run.Run
+	own    int   // of the cursors, which are of the borrower's runs
+	taken  int64 // rows of hosts
 	runs   run.Cursors
 	row    row
 }
@@ -103,7 +117,7 @@ func (h *refreshPass) borrow(key run.Key, label uint64) bool {
 	for i := range h.lenders {
 		l := &h.lenders[i]
 		c := unlessEmpty(l.runs.Find(key))
-		if l.policy != h.edition.fingerprint.ofRows() || c == nil || c.Label != label {
+		if l.Policy != h.edition.fingerprint.ofRows() || c == nil || c.Label != label {
 			return false
 		}
 		if l.row.read(c); l.runs.Err() != nil {

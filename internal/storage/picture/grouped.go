@@ -39,7 +39,7 @@ type agenda struct {
 	Due         idSet
 	Waiting     idSet // for guests
 	Mixed       bool  // those were last judged under another policy
-	Unheard     bool  // some lodger has changed since the last pass, and its host may not know
+	Unheard     int   // how many lodgers and statements have changed since the last round, unknown to those who have them as guests
 }
 
 // under reports whether the rows of each of the agenda's things are those of a policy.
@@ -59,7 +59,7 @@ func (p *Partition) GroupsDue() bool {
 	p.mu.Lock()
 	g, unheard := &p.verdictSet.Groups, p.verdictSet.Serial < p.serial
 	p.mu.Unlock()
-	return g.Some && (unheard || len(g.Agendas[Claims].Due) > 0 || g.Agendas[Claims].Unheard || g.Misplaced > 0 ||
+	return g.Some && (unheard || len(g.Agendas[Claims].Due) > 0 || g.Agendas[Claims].Unheard > 0 || g.Misplaced > 0 ||
 		!g.followsBasis(p.edition().fingerprint) || p.backlog() > 0)
 }
 
@@ -118,12 +118,14 @@ func (h *refreshPass) passesOver(key run.Key) bool {
 		if f.spared = storedMemoAt(memo).lodges; f.grouped && !f.spared { // a lodger's host hears of its reports, and only a statement can give it another
 			f.due = appendText(f.due, key.Thing)
 		}
+		h.Groups.Agendas[Claims].Unheard += int(mark(f.spared, 1))
 	}
-	if h.Groups.Agendas[Claims].Unheard = h.Groups.Agendas[Claims].Unheard || f.spared; f.spared && record.IsLink(key.Attribute) {
+	if f.spared && record.IsLink(key.Attribute) {
 		f.spared, f.due = false, appendText(f.due, key.Thing)
 	}
 	if record.IsLink(key.Attribute) {
 		h.noteLink(key)
+		h.Groups.Agendas[Claims].Unheard++
 		return true
 	}
 	return f.grouped

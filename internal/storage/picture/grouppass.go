@@ -50,6 +50,9 @@ type groupPass struct {
 	evaluator *groupEvaluator
 	own       PackedBatch // of the thing in hand
 	judged    int64
+	isAhead   bool         // of a round
+	lenders   *lenders     // or nil
+	rows      []amendedRow // room for theirs
 
 	wants           [Cargoes][]want // that have changed
 	waiting, lodged []byte          // lists of things
@@ -58,8 +61,10 @@ type groupPass struct {
 }
 
 // JudgeGroups makes a pass under the policy of the read. The partition's guests must be up to date with that read.
-func (p *Partition) JudgeGroups(o Order) (Needs, error) {
-	e := p.edition()
+func (p *Partition) JudgeGroups(o Order) (Needs, error) { return p.judgeGroups(&groupPass{Order: o}) }
+
+func (p *Partition) judgeGroups(pass *groupPass) (Needs, error) {
+	o, e := &pass.Order, p.edition()
 	p.open()
 	p.mu.Lock()
 	groups := p.verdictSet.Groups
@@ -67,12 +72,15 @@ func (p *Partition) JudgeGroups(o Order) (Needs, error) {
 	switch agenda := &groups.Agendas[o.Cargo]; {
 	case p.Generation() != o.Generation:
 		return Needs{}, errReset
-	case len(agenda.Waiting) == 0 && agenda.under(e.fingerprint) && (o.Again || len(agenda.Due) == 0 && !agenda.Unheard && o.Unreachable == nil && !o.moves(&groups)):
+	case len(agenda.Waiting) == 0 && agenda.under(e.fingerprint) && (o.Again || len(agenda.Due) == 0 && agenda.Unheard == 0 && o.Unreachable == nil && !o.moves(&groups)):
 		return Needs{}, nil
 	}
-	pass := groupPass{Order: o, read: p}
 	err := p.amending(o.Generation, func(w *amender) error {
-		pass.amender, pass.guests.runs = w, w.guests
+		if pass.read, pass.amender, pass.guests.runs = p, w, w.guests; pass.isAhead {
+			if err := pass.goAhead(e); err != nil {
+				return err
+			}
+		}
 		pass.evaluator = newGroupEvaluator(e.policy, o.Twins, func(id string) *Packed { return pass.guests.find(Claims, id) })
 		defer pass.evaluator.close()
 		return pass.run(e)
@@ -116,7 +124,9 @@ func (g *groupPass) takeAgenda(agenda *agenda, e *edition) (things, forced []str
 	}
 	due := agenda.Waiting
 	if !g.Again {
-		due, agenda.Due, agenda.Unheard = slices.Concat(due, agenda.Due), nil, false
+		if due, agenda.Due = slices.Concat(due, agenda.Due), nil; !g.isAhead {
+			agenda.Unheard = 0
+		}
 	}
 	if s, moves := &g.shift, g.moves(&g.Groups); moves || (s.all || s.crossings || s.readsClaims()) && (g.Cargo == Claims || g.Groups.Apart > 0) || g.Unreachable != nil {
 		memos := sweeps(withMemos(g.from.verdictRuns, g.Groups.Some))
@@ -195,7 +205,7 @@ func (g *groupPass) visit(w *thingWalk, forced bool) error {
 	if forced = forced || was.misplaced && g.AtLeisure; !forced && was.basis == basis && !was.lodges && was.hosted == (host != "") && was.wants.begins(g.wanted) && !g.isShifted(m, was) {
 		return nil
 	}
-	if !was.judged && !forced && g.awaitsNamed(m, was) {
+	if !was.judged && !forced && g.awaitsNamed(m, was) || host == "" && g.lenders != nil && g.borrow(m.Thing, was, basis) {
 		return nil
 	}
 	amendments, spansEras := g.evaluator.judge(m)

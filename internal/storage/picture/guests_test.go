@@ -273,6 +273,11 @@ func TestGuestsShowWhatGroupsGatheredAfreshDo(t *testing.T) {
 			case 5:
 				continue
 			}
+			for i := 0; (seed+uint64(round))%4 == 0 && i < len(l.parts); i++ {
+				p := l.Partition(l.parts[i])
+				p.Settle()
+				p.judgeAhead(nil)
+			}
 			l.atLeisure = (seed+uint64(round))%3 > 0
 			l.judge()
 			l.check(fmt.Sprintf("seed %d, round %d", seed, round), ids)

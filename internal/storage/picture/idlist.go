@@ -75,6 +75,16 @@ func (s idSet) with(list []byte) idSet {
 	return s
 }
 
+// count returns how many ids its lists have between them.
+func (s idSet) count() (n int) {
+	for _, list := range s {
+		for range asText(list).each {
+			n++
+		}
+	}
+	return n
+}
+
 // sorted returns the ids in order, and once each.
 func (s idSet) sorted() (ids []string) {
 	for _, list := range s {

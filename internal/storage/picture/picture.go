@@ -95,6 +95,7 @@ type Picture struct {
 	leftovers  leftovers
 	layouts    sync.Map // see Expect
 	judged     atomic.Int64
+	twins      atomic.Pointer[Twins] // see KnowTwins
 	crowd      crowd
 	coalescer  *coalescer
 	reading    *semaphore.Weighted // see RoomFor
