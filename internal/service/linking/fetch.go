@@ -34,7 +34,7 @@ func (c *courier) fetch(ctx context.Context, r *round) error {
 		return nil
 	})
 	for d, room := new(delivery), roomFor(r.memory); ; {
-		asked := c.nextAsk(ctx, d, room)
+		asked := c.nextAsk(ctx, r, d, room)
 		if len(asked) == 0 || d.bytes >= room {
 			if err := c.deliver(d); err != nil || len(asked) == 0 {
 				return err
@@ -70,7 +70,7 @@ func (s *source) fetchedAt(at picture.Watermark, version uint64) {
 }
 
 // nextAsk returns one round of calls. It takes whole sources where it can, since each call goes through most of a source's pages.
-func (c *courier) nextAsk(ctx context.Context, d *delivery, room int) byPartition[packAsk] {
+func (c *courier) nextAsk(ctx context.Context, r *round, d *delivery, room int) byPartition[packAsk] {
 	const usualBytes, farIDs = 512, roundIDs / 4
 	asked, near, far := byPartition[packAsk]{}, room/usualBytes, farIDs
 	for _, p := range record.AllPartitions() {
@@ -84,7 +84,7 @@ func (c *courier) nextAsk(ctx context.Context, d *delivery, room int) byPartitio
 		}
 	}
 	for p, ask := range asked {
-		if ask.Room = room / len(asked); !store.IsNear(ctx, p) {
+		if ask.Room, ask.near = room/len(asked), r.isNear(ctx, p); !store.IsNear(ctx, p) {
 			ask.Room = min(room, roundBytes) / len(asked)
 		}
 		asked[p] = ask
@@ -153,6 +153,7 @@ type packAsk struct {
 	IDs     []string
 	Room    int
 	Formats picture.Formats // the asker's
+	near    bool            // it has not left the asker's store, whose groups may read the partition
 }
 
 // A packReply is not store.Discreet. A guest is shown only by a list, which says for itself.
@@ -163,6 +164,9 @@ type packReply struct {
 
 var packQuery = eachPartition("guests", func(_ context.Context, shard store.Shard, ask packAsk) (reply packReply, _ error) {
 	reply.Batch, reply.At = shard.Picture.Pack(ask.Cargo, ask.IDs, ask.Room)
+	if ask.near && ask.Cargo == picture.Claims {
+		shard.Picture.Thin(reply.Batch)
+	}
 	reply.Batch.SendTo(ask.Formats)
 	return reply, nil
 })

@@ -50,6 +50,12 @@ func (r *round) passesOver(p record.Partition) bool {
 	return r.Began.Stale && r.Versions[p].Picture == 0
 }
 
+// isNear reports whether a partition has passed the read's barrier at this store, and is still held.
+func (r *round) isNear(ctx context.Context, p record.Partition) bool {
+	_, ready := store.HeldShard(r.store, p)
+	return ready && store.IsNear(ctx, p)
+}
+
 // versionOf returns that at which a reply shows its partition. Hosts' rows have none of their own.
 func (r *round) versionOf(cargo picture.Cargo, at *picture.Labels) uint64 {
 	if cargo == picture.Claims {
@@ -181,6 +187,7 @@ func (s *Service) judgeHosts(ctx context.Context, r *round) error {
 // pass makes one over some partitions' groups, and fetches the claims that they lack. Its caller has the turn for those.
 func (s *Service) pass(ctx context.Context, r *round, parts []record.Partition, order picture.Order) (*[record.Partitions]picture.Needs, error) {
 	needs := new([record.Partitions]picture.Needs)
+	order.Near = func(p record.Partition) bool { return r.isNear(ctx, p) }
 	order.Twins, order.AtLeisure = s.twins.lookup(), r.AtLeisure
 	err := inTeam(func(_ int, p record.Partition) (err error) {
 		h, order := &s.claims.homes[p], order

@@ -138,6 +138,9 @@ func (d *drafter) draft(g *Group, reach []string) []Amendment {
 func (g *Group) spansEras() bool {
 	var first *run.Claim
 	for m := range g.allKin {
+		if m.Skipped != nil {
+			return true // as far as is known
+		}
 		for _, e := range m.Facts {
 			first = cmp.Or(first, &e.Claims[0])
 			for i := range e.Claims {
@@ -189,6 +192,7 @@ func (d *drafter) addRow(a *Amendment, notes *memo, g, abroad *Group, attribute 
 		a.rows = append(a.rows, amendedRow{attribute: attribute, outcome: goneRow.outcome})
 		return
 	}
+	done := g.withSkipped(b)
 	f := b.weigh(g.policy)
 	heeded, doubt, doubted := g.heededRow(b, attribute, &f)
 	r, fact := amendedRow{attribute: attribute, outcome: heeded, authorities: d.names.clone(b.authorities.names)}, factMemo{Attribute: attribute}
@@ -196,6 +200,7 @@ func (d *drafter) addRow(a *Amendment, notes *memo, g, abroad *Group, attribute 
 		fact.Reason = doubt.Reason()
 	}
 	fact.Pending = b.pending(g.policy, &f)
+	done()
 	counted := outcome{hash: f.hash, marks: mark(r.rank > 0, countsAsQueued)}
 	if abroad != nil {
 		shared := abroad.sharedRow(b, attribute)

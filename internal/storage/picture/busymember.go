@@ -35,7 +35,9 @@ type Skipped struct {
 	First Entries
 	Parts []verdict.Input
 
-	busy *busy // or nil, if it has come from another store
+	// These are lacking if it has come from another store.
+	busy  *busy
+	cited []citation
 }
 
 // A claimsGist is what a member needs of a fact that is not wanted.
@@ -132,7 +134,7 @@ func (m *Member) readLive(w *thingWalk, key run.Key, live *Live) bool {
 		return false
 	}
 	if m.keep(key, slices.Clone(b.entry.Claims)); r.mapped {
-		s := Skipped{Attribute: key.Attribute, Network: network, Policy: policy.Version, Inputs: r.inputs, Echoes: r.echoes, Sum: r.sum, EchoSum: r.echoSum, busy: plan.busy}
+		s := Skipped{Attribute: key.Attribute, Network: network, Policy: policy.Version, Inputs: r.inputs, Echoes: r.echoes, Sum: r.sum, EchoSum: r.echoSum, busy: plan.busy, cited: slices.Clone(r.cited.all)}
 		for i := range r.parts {
 			if cold := r.parts[i].cold; cold != nil {
 				s.Condition = append(s.Condition, cold.condition...)

@@ -24,6 +24,12 @@ type groupEvaluator struct {
 	reach   []string // of the group in hand, as far as is known
 	row     row
 	plain   plainness
+
+	// These are for the ids that are read in place. It leaves out no claim unless it has limits.
+	inPlace   func(*Packed, *Live) (*Member, error)
+	limits    *Limits
+	firstLive Live
+	failure   error
 }
 
 func newGroupEvaluator(policy *verdict.Policy, twins Twins, guest func(id string) *Packed) *groupEvaluator {
@@ -37,18 +43,32 @@ func (e *groupEvaluator) close() { poolingWorkspaces.GiveBack(e.workspace) }
 
 // judge returns Group.Amendments for a member, or nil if it lacks some guest, and whether a crossing may change them.
 // They are valid until Reset. Nothing counts unless Err then returns nil.
-func (e *groupEvaluator) judge(first *Packed) (_ []Amendment, spansEras bool) {
-	if amendments, spansEras := e.judgePlain(first); amendments != nil {
-		return amendments, spansEras
+func (e *groupEvaluator) judge(first *Packed) (amendments []Amendment, spansEras bool) {
+	if e.limits == nil || !first.isBusy(e.limits) {
+		if amendments, spansEras = e.judgePlain(first); amendments != nil {
+			return amendments, spansEras
+		}
 	}
-	return e.judgeAny(first)
+	var live *Live
+	if e.limits != nil {
+		live = &e.firstLive
+	}
+	for counts := false; !counts; {
+		if !e.gatherAny(first, live) {
+			return nil, false
+		}
+		g := e.inHand.reset(e.group, first.Thing, false)
+		live, counts = g.Within(live, func() { amendments, spansEras = e.draft(g, e.reach), g.spansEras() })
+	}
+	return amendments, spansEras
 }
 
-func (e *groupEvaluator) judgeAny(first *Packed) (_ []Amendment, spansEras bool) {
+// gatherAny adds the members that one leads to, and reports whether it has them all.
+func (e *groupEvaluator) gatherAny(first *Packed, live *Live) bool {
 	clear(e.group.byID)
 	clear(e.group.odd)
 	e.claims, e.added = e.claims[:0], 0
-	e.add(first)
+	e.add(first, live)
 	for had := 0; had < len(e.group.byID); {
 		had, e.reach = len(e.group.byID), sameas.ReachIn(e.reach, first.Thing, true, e.group.Node)
 		lacking := false
@@ -56,17 +76,16 @@ func (e *groupEvaluator) judgeAny(first *Packed) (_ []Amendment, spansEras bool)
 			if e.group.Member(id) != nil {
 				continue
 			} else if packed := e.guest(id); packed != nil {
-				e.add(packed)
+				e.add(packed, live)
 			} else {
 				lacking = true
 			}
 		}
-		if lacking {
-			return nil, false
+		if lacking || e.failure != nil {
+			return false
 		}
 	}
-	g := e.inHand.reset(e.group, first.Thing, false)
-	return e.draft(g, e.reach), g.spansEras()
+	return true
 }
 
 // nextMember returns room for one of the group in hand.
@@ -77,7 +96,19 @@ func (e *groupEvaluator) nextMember() *Member {
 	return e.members[e.added-1]
 }
 
-func (e *groupEvaluator) add(packed *Packed) {
+func (e *groupEvaluator) add(packed *Packed, live *Live) {
+	if packed.isSpent() || e.added == 0 && live != nil && packed.isBusy(e.limits) {
+		m := e.nextMember()
+		m.reset(packed.Thing)
+		if read, err := e.inPlace(packed, live); err != nil {
+			e.failure = err
+		} else {
+			*m = *read
+		}
+		e.relate(m, nil)
+		e.group.addDerived(m)
+		return
+	}
 	if len(packed.parts()) > 4*sameas.MaxIDs && e.added > 0 {
 		e.group.addDerived(e.hub(packed))
 		return
@@ -91,7 +122,13 @@ func (e *groupEvaluator) add(packed *Packed) {
 func (e *groupEvaluator) derive(m *Member, packed *Packed, room []sameas.Statement) {
 	e.unpack(m, packed)
 	place, _ := choose(e.group.policy, e.sightings)
-	if m.situate(place); e.twins != nil {
+	m.situate(place)
+	e.relate(m, room)
+}
+
+// relate is derive for a member that has been read.
+func (e *groupEvaluator) relate(m *Member, room []sameas.Statement) {
+	if e.twins != nil {
 		m.Twins, _ = e.twins(m.Thing)
 	}
 	if e.group.derive(m, room); m.Twins == nil && m.node.Twins != nil && len(e.twins.ofFolded(m.Thing)) == 0 {

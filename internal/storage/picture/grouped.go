@@ -27,6 +27,8 @@ type groupRollup struct {
 	Misplaced int64 // how many are to have other hosts, when there is time
 	Apart     int64 // how many have a host, and not its rows
 
+	Thinned bool // some guest has been only a label; see inplace.go
+
 	Linked   bool     // the logs hold a statement on a link
 	Unlinked []string // in order, the grouped things that have been found with none; replaced, and never changed
 

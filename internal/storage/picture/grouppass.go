@@ -23,6 +23,8 @@ type Order struct {
 	// AtLeisure lets things change their hosts, which has them judged several times over.
 	AtLeisure bool
 	Twins     Twins
+	// Near, if it is set, reports whether another partition of the picture is as new as the read requires.
+	Near func(record.Partition) bool
 	// Unreachable, if it is set, reports whether an id's rows may be older than the claims here.
 	Unreachable func(host string) bool
 }
@@ -43,20 +45,21 @@ var errHostUnreachable = errors.New("a linked thing has changed, and the partiti
 type groupPass struct {
 	Order
 	*amender
-	needs     Needs
-	read      *Partition
-	shift     shift
-	guests    guestFinder
-	evaluator *groupEvaluator
-	own       PackedBatch // of the thing in hand
-	judged    int64
-	isAhead   bool         // of a round
-	lenders   *lenders     // or nil
-	rows      []amendedRow // room for theirs
+	needs      Needs
+	read       *Partition
+	shift      shift
+	guests     guestFinder
+	evaluator  *groupEvaluator
+	own        PackedBatch // of the thing in hand
+	judged     int64
+	wasInPlace bool         // some id of the group in hand has been read so
+	isAhead    bool         // of a round
+	lenders    *lenders     // or nil
+	rows       []amendedRow // room for theirs
 
 	wants           [Cargoes][]want // that have changed
 	waiting, lodged []byte          // lists of things
-	unelected       []byte          // that lodge with a host which their hashes may not give
+	again           []byte          // that the next round must visit
 	wanted, lodgers []byte          // of the thing in hand
 }
 
@@ -81,7 +84,8 @@ func (p *Partition) judgeGroups(pass *groupPass) (Needs, error) {
 				return err
 			}
 		}
-		pass.evaluator = newGroupEvaluator(e.policy, o.Twins, func(id string) *Packed { return pass.guests.find(Claims, id) })
+		pass.evaluator = newGroupEvaluator(e.policy, o.Twins, pass.claimsOf)
+		pass.evaluator.inPlace = pass.readInPlace
 		defer pass.evaluator.close()
 		return pass.run(e)
 	})
@@ -95,6 +99,9 @@ func (g *groupPass) run(e *edition) error {
 		return errGroupsLost
 	}
 	things, forced, err := g.takeAgenda(agenda, e)
+	if !g.isAhead && !g.shift.all { // or else each id would be judged alone first, for its maps
+		g.evaluator.limits = &g.read.picture.Limits
+	}
 	if err == nil && len(things) > 0 {
 		err = g.visitAll(things, forced)
 	}
@@ -109,7 +116,7 @@ func (g *groupPass) run(e *edition) error {
 	agenda.Mixed = len(g.waiting) > 0 && !agenda.under(e.fingerprint)
 	agenda.Fingerprint, agenda.Waiting = e.fingerprint, idSet{}.with(g.waiting)
 	g.Groups.Agendas[HostRows].Due = g.Groups.Agendas[HostRows].Due.with(g.lodged)
-	g.Groups.Agendas[Claims].Due = g.Groups.Agendas[Claims].Due.with(g.unelected)
+	g.Groups.Agendas[Claims].Due = g.Groups.Agendas[Claims].Due.with(g.again)
 	return cmp.Or(err, g.guests.err, g.evaluator.Err())
 }
 
@@ -118,7 +125,7 @@ func (g *groupPass) takeAgenda(agenda *agenda, e *edition) (things, forced []str
 	g.shift = shiftBetween(agenda.Fingerprint, e.fingerprint)
 	if g.shift.all = g.shift.all || g.shift.skews; !g.shift.all && g.shift.readsClaims() {
 		var reached bool
-		if reached, err = g.read.reachedBy(&g.shift); !reached {
+		if reached, err = g.read.reachedBy(&g.shift); !reached && !g.Groups.Thinned {
 			g.shift.sources, g.shift.eras = nil, nil
 		}
 	}
@@ -176,7 +183,7 @@ func (g *groupPass) visitAll(things, forced []string) error {
 			forced = forced[1:]
 		}
 		err := g.visit(w, isForced)
-		return true, cmp.Or(w.failure(), err)
+		return true, cmp.Or(w.failure(), err, g.evaluator.failure)
 	})
 }
 
@@ -208,6 +215,7 @@ func (g *groupPass) visit(w *thingWalk, forced bool) error {
 	if !was.judged && !forced && g.awaitsNamed(m, was) || host == "" && g.lenders != nil && g.borrow(m.Thing, was, basis) {
 		return nil
 	}
+	g.wasInPlace = false
 	amendments, spansEras := g.evaluator.judge(m)
 	var kept ledger
 	if amendments != nil {
@@ -221,7 +229,10 @@ func (g *groupPass) visit(w *thingWalk, forced bool) error {
 		return nil
 	}
 	kept.spansEras, kept.twinned, kept.wants, kept.basis = spansEras, twinned, asText(g.wanted), basis
-	if kept.wants != was.wants {
+	if g.wasInPlace { // which may be newer or older than its guest says
+		g.again = appendText(g.again, m.Thing)
+	}
+	if kept.wants != was.wants || g.wasInPlace {
 		kept.basis, kept.twinned = g.basisOf(m, kept.wants)
 	}
 	g.judged += int64(len(amendments[0].rows))
@@ -288,7 +299,7 @@ func (g *groupPass) lodge(m *Packed, was storedMemo, host string) (done bool, _ 
 	} else if done {
 		g.changeWants(m.Thing, was.wants, now.wants)
 		if g.amend(&a, was, now.ledger); !now.elected && (was.elected || !was.judged) {
-			g.unelected = appendText(g.unelected, m.Thing)
+			g.again = appendText(g.again, m.Thing) // since the hashes may give it another host
 		}
 	}
 	return true, nil
@@ -327,6 +338,9 @@ func comparePacked(a, b *Packed) int { return strings.Compare(a.Thing, b.Thing) 
 func (g *groupPass) want(cargo Cargo, id string) *Packed {
 	g.wanted = appendText(append(g.wanted, uint8(cargo)), id)
 	m := g.guests.find(cargo, id)
+	if cargo == Claims {
+		m = g.claimsOf(id)
+	}
 	if m == nil {
 		g.needs.Lacking[cargo] = append(g.needs.Lacking[cargo], id)
 	}
@@ -438,7 +452,7 @@ func (g *groupPass) isShifted(m *Packed, was storedMemo) bool {
 	for cargo, id := range was.wants.wants {
 		if cargo != Claims {
 			continue
-		} else if guest := g.guests.find(Claims, id); guest == nil || g.evaluator.touchedBy(&g.shift, guest) {
+		} else if guest := g.guests.find(Claims, id); guest == nil || guest.isSpent() || g.evaluator.touchedBy(&g.shift, guest) {
 			return true
 		}
 	}

@@ -84,7 +84,7 @@ func (p *Partition) Receive(generation uint64, cargo Cargo, copies []*Packed) (u
 		arrivals, needs := make([]arrival, len(copies)), make([]need, 0, len(copies))
 		for i, m := range copies {
 			at, before := &arrivals[i], len(needs)
-			at.Packed = m
+			at.Packed, a.Groups.Thinned = m, a.Groups.Thinned || cargo == Claims && m.isSpent()
 			eachEntryOf(guests, m.Thing, func(c *run.Cursor) {
 				if thing := wanterAt(c); thing != "" {
 					needs = append(needs, need{thing, at})

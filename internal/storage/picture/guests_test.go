@@ -29,7 +29,8 @@ type lodging struct {
 	twins map[string][]string
 	sent  bool // copies go as they would between stores
 
-	atLeisure bool
+	atLeisure  bool
+	busyClaims int
 
 	marks  [Cargoes]map[record.Partition]Watermark
 	told   bool // of the twins, since the start
@@ -38,12 +39,15 @@ type lodging struct {
 
 func newLodging(t *testing.T, seed uint64, policy *verdict.Policy) *lodging {
 	l := &lodging{t: t, disk: memdisk.New(seed, 0), logs: map[frontier.Log][]record.Record{}, twins: map[string][]string{}, sent: seed%3 == 0}
+	if seed%5 > 1 {
+		l.busyClaims = int(seed%5) - 1
+	}
 	l.start(policy)
 	return l
 }
 
 func (l *lodging) start(policy *verdict.Policy) {
-	l.Picture = Open(Config{Disk: l.disk.Mount(), Logs: l, Home: networks[0], Groups: true, Limits: Limits{RecentBytes: 2 << 10, SmallRun: 600}}, policy)
+	l.Picture = Open(Config{Disk: l.disk.Mount(), Logs: l, Home: networks[0], Groups: true, Limits: Limits{RecentBytes: 2 << 10, SmallRun: 600, BusyClaims: l.busyClaims}}, policy)
 	l.marks, l.told = [Cargoes]map[record.Partition]Watermark{{}, {}}, false
 }
 
@@ -85,13 +89,15 @@ func (l *lodging) use(id string) {
 
 func (l *lodging) twinsOf(name string) ([]string, bool) { return l.twins[name], l.twins[name] != nil }
 
+func (l *lodging) isNear(record.Partition) bool { return !l.sent }
+
 // fetch gives a partition the copies of some ids.
 func (l *lodging) fetch(cargo Cargo, to record.Partition, ids []string) {
 	var copies []*Packed
 	for _, id := range slices.Compact(slices.Sorted(slices.Values(ids))) {
 		from := l.Partition(record.PartitionOf(id))
 		if cargo == HostRows { // the partition may have no record
-			_, err := from.JudgeGroups(Order{Generation: from.Generation(), Again: true, Twins: l.twinsOf})
+			_, err := from.JudgeGroups(Order{Generation: from.Generation(), Again: true, Twins: l.twinsOf, Near: l.isNear})
 			must(l.t, err)
 		}
 		batch, _ := from.Pack(cargo, []string{id}, 1)
@@ -103,6 +109,9 @@ func (l *lodging) fetch(cargo Cargo, to record.Partition, ids []string) {
 			if must(l.t, wire.Unmarshal(spelt, batch)); !slices.Equal(wire.MustMarshal(&plainly), wire.MustMarshal(batch)) {
 				l.t.Fatalf("the copy of %q is another once it has been sent plainly", id)
 			}
+		}
+		if !l.sent && cargo == Claims {
+			from.Thin(batch)
 		}
 		copies, l.copied[cargo] = append(copies, &batch.Copies[0]), l.copied[cargo]+1
 	}
@@ -141,7 +150,7 @@ func (l *lodging) judge() {
 		}
 		for _, n := range l.parts {
 			p := l.Partition(n)
-			for order := (Order{Generation: p.Generation(), Cargo: cargo, Twins: l.twinsOf, AtLeisure: l.atLeisure}); ; order.Again = true {
+			for order := (Order{Generation: p.Generation(), Cargo: cargo, Twins: l.twinsOf, AtLeisure: l.atLeisure, Near: l.isNear}); ; order.Again = true {
 				needs, err := p.JudgeGroups(order)
 				if must(l.t, err); len(needs.Lacking[Claims])+len(needs.Lacking[HostRows]) == 0 {
 					break
@@ -194,7 +203,7 @@ func (l *lodging) check(when string, ids []string) {
 		must(l.t, err)
 		p := l.Partition(record.PartitionOf(id))
 		shown, right := reflectionOf(p, id), reflectionOf(afresh, id)
-		if len(members.Reach(id, true)) == 1 { // an id that is alone finds those from its claims
+		if len(members.Reach(id, true)) == 1 && members.Member(id).Links == nil { // an id that is alone finds those from its claims
 			right.Shared = nil
 		}
 		if must(l.t, p.Err()); !reflect.DeepEqual(shown, right) {
@@ -272,6 +281,8 @@ func TestGuestsShowWhatGroupsGatheredAfreshDo(t *testing.T) {
 				l.told = false
 			case 5:
 				continue
+			case 6:
+				l.sent = !l.sent
 			}
 			for i := 0; (seed+uint64(round))%4 == 0 && i < len(l.parts); i++ {
 				p := l.Partition(l.parts[i])

@@ -28,6 +28,8 @@ type Member struct {
 
 	Skipped []Skipped `cbor:",omitempty"` // see Wanted.Live
 
+	label uint64 // of all that it was read from
+
 	// Members.Add derives the rest.
 	node          sameas.Node
 	oddAttributes map[string][]string // by folded form
@@ -90,6 +92,7 @@ func (m *Member) read(w *thingWalk, wanted Wanted, room *slab[run.Claim]) {
 			m.add(key, room.clone(e.Claims), wanted)
 		}
 	}
+	m.label = w.sum
 	if m.situate(w.place); wanted.Brief {
 		if m.abridge(); wanted.None {
 			m.Place.Shape, m.SharedPlace.Shape = "", ""

@@ -194,7 +194,7 @@ func (all *Members) Group(id string, abroad bool) *Group { return new(Group).res
 
 // reset is Members.Group, in the room of a group that is no longer needed.
 func (g *Group) reset(all *Members, id string, abroad bool) *Group {
-	g.policy, g.isAbroad, g.asAbroad, g.family = all.policy, abroad, nil, family{}
+	g.policy, g.isAbroad, g.asAbroad, g.family, g.receded = all.policy, abroad, nil, family{}, false
 	if abroad {
 		g.policy = g.policy.Abroad()
 	}

@@ -80,7 +80,7 @@ func (e *groupEvaluator) gatherPlain(first *Packed) bool {
 	p.copies, p.ids, e.reach = append(p.copies[:0], first), p.ids[:0], append(e.reach[:0], first.Thing)
 	for other := range first.named {
 		m := e.guest(other)
-		if m == nil || len(p.copies) == mostElectors || other == first.Thing {
+		if m == nil || m.isSpent() || len(p.copies) == mostElectors || other == first.Thing {
 			return false
 		}
 		p.copies, e.reach = append(p.copies, m), append(e.reach, m.Thing)

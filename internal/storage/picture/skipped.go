@@ -12,7 +12,7 @@ import (
 	"example.org/entente/internal/storage/run"
 )
 
-// Within takes a group whose members were asked for with some Live, or with none. It calls read, which may use Verdicts and Heed,
+// Within takes a group whose members were asked for with some Live, or with none. It calls read, which may use Verdicts, Heed and draft,
 // and reports whether what that found counts. If not, the members are to be asked for again, with the Live that it returns.
 func (g *Group) Within(live *Live, read func()) (next *Live, counts bool) {
 	const mostRounds = 3
@@ -104,6 +104,9 @@ func (g *Group) withSkipped(b *workspace) (done func()) {
 			r.mapped, r.sums = true, r.plus(sums{s.Inputs, s.Echoes, s.Sum, s.EchoSum})
 			r.parts, r.sent = append(r.parts, part{cold: &coldMap{condition: s.Condition}}), append(r.sent, skippedUnder{s, uint8(place)})
 			lender = cmp.Or(lender, s.busy)
+			for _, c := range s.cited {
+				r.cited.add(c.teller, c.inputs)
+			}
 		}
 	}
 	giveBack := func() {}
