@@ -20,7 +20,12 @@ func (s *Service) Run(ctx context.Context) {
 			<-t
 		}
 	}()
+	policy := s.store.Policy()
 	for live := host.Sleep(ctx, leastRest); live; {
+		if now := s.store.Policy(); now != policy && s.Due() {
+			policy = now
+			host.Sleep(ctx, awaitBacklog)
+		}
 		began := time.Now()
 		if err := s.judgeWhatIsDue(ctx); err != nil {
 			live = host.Sleep(ctx, restAfterFailure)
@@ -31,6 +36,9 @@ func (s *Service) Run(ctx context.Context) {
 }
 
 const leastRest, restAfterFailure = 2 * time.Second, 15 * time.Second
+
+// awaitBacklog is how long a new policy is left for a merge to begin, as one does after a crossing.
+const awaitBacklog = 3 * time.Second
 
 // rest is store.Rest, but also ends when writes pause. It reports whether ctx is still live.
 func (s *Service) rest(ctx context.Context, wanted time.Duration) bool {
@@ -70,12 +78,21 @@ func (s *Service) judgeWhatIsDue(ctx context.Context) error {
 	s.unfinished.Store(true)
 	ctx, cancel := context.WithTimeout(ctx, 5*time.Minute)
 	defer cancel()
+	go s.endAtMerge(ctx, cancel)
 	ctx, _, err := s.Grouped(context.WithValue(ctx, leisureKey{}, true), nil, false)
 	if err == nil {
 		_, _, err = judgedQuery.Ask(ctx, s.store, held, false, struct{}{})
 	}
 	s.unfinished.Store(err != nil || store.Arrived(s.store) != arrived)
 	return err
+}
+
+// endAtMerge keeps a list that nobody waits for from being tried again and again in a merge.
+func (s *Service) endAtMerge(ctx context.Context, end func()) {
+	for host.Sleep(ctx, 100*time.Millisecond) && !store.TakesBacklog(s.store) {
+		continue
+	}
+	end()
 }
 
 // leisureKey marks the context of a list that nobody waits for.
