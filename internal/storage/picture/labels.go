@@ -104,7 +104,7 @@ func (p *Partition) Labels(cargo Cargo, after Watermark) (l Labels) {
 			return err
 		}
 		defer s.close()
-		defer s.cursors.Close()
+		defer s.closeCursors()
 		l.All = all
 		return s.labels(&l, p.picture.Home, func(serial uint64) bool { return all || serial > after.Count })
 	}))

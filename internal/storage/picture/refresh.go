@@ -96,7 +96,7 @@ func (h *refreshPass) hear() error {
 		h.claims.pass(key)
 		h.verdictRuns.PassFound()
 	}
-	return cmp.Or(h.claims.cursors.Err(), h.verdictRuns.Err(), h.claims.leading.Err(), h.groups.memos.Err(), h.groups.links.Err(), err)
+	return cmp.Or(h.claims.cursors.Err(), h.verdictRuns.Err(), h.claims.leading.Err(), h.groups.memos.Close(), h.groups.links.Err(), err)
 }
 
 // leads reports whether a layer's keys are to be visited. Even a new layer may hold claims that

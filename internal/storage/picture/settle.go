@@ -135,7 +135,7 @@ func (p *partition) judge(generation uint64, from *verdictSet, h *refreshPass) (
 	defer workspaces.GiveBack(h.workspace)
 	h.partition, h.from, h.rollup, h.shift = p, from, from.rollup, shiftOfRows(from.Fingerprint, h.edition.fingerprint)
 	h.shift.crossings = h.shift.crossings && from.Spanning > 0
-	h.verdictRuns, h.groups.memos = cursorsOf(from.verdictRuns), from.memoCursors()
+	h.verdictRuns, h.groups.memos = cursorsOf(from.verdictRuns), sweeps(withMemos(from.verdictRuns, from.Groups.Some))
 
 	err := h.snapshot(generation)
 	if err == nil {

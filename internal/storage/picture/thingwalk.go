@@ -62,7 +62,7 @@ func (p *Partition) walkThings(things []string, visit func(*thingWalk) (more boo
 		return err
 	}
 	defer w.close()
-	defer w.cursors.Close()
+	defer w.closeCursors()
 	err = w.lead(run.Key{Thing: things[0]}, everyLayer)
 	for more := true; err == nil && more && len(things) > 0; things = things[1:] {
 		w.thing, w.place, w.unplaced = things[0], rankedChoice{}, nil
@@ -70,6 +70,9 @@ func (p *Partition) walkThings(things []string, visit func(*thingWalk) (more boo
 	}
 	return err
 }
+
+// closeCursors is for a reader that has seen to their errors.
+func (s *snapshot) closeCursors() { _ = s.cursors.Close() }
 
 // keys yields that of the thing's place, and of each of its facts.
 func (w *thingWalk) keys(yield func(run.Key) bool) {
