@@ -27,11 +27,12 @@ func (s *Service) Run(ctx context.Context) {
 			host.Sleep(ctx, awaitBacklog)
 		}
 		began := time.Now()
-		if err := s.judgeWhatIsDue(ctx); err != nil {
-			live = host.Sleep(ctx, restAfterFailure)
-		} else {
-			live = s.rest(ctx, max(leastRest, 20*time.Since(began)))
+		err := s.judgeWhatIsDue(ctx)
+		worked := time.Since(began)
+		if err != nil {
+			host.Sleep(ctx, restAfterFailure-leastRest)
 		}
+		live = s.rest(ctx, worked)
 	}
 }
 
@@ -40,14 +41,15 @@ const leastRest, restAfterFailure = 2 * time.Second, 15 * time.Second
 // awaitBacklog is how long a new policy is left for a merge to begin, as one does after a crossing.
 const awaitBacklog = 3 * time.Second
 
-// rest is store.Rest, but also ends when writes pause. It reports whether ctx is still live.
-func (s *Service) rest(ctx context.Context, wanted time.Duration) bool {
+// rest follows some work. It is store.Rest, but also ends when writes pause. It reports whether ctx is still live.
+func (s *Service) rest(ctx context.Context, worked time.Duration) bool {
+	wanted, pause := max(leastRest, 20*worked), max(leastRest, worked/5)
 	resting, wake := context.WithCancel(ctx)
 	defer wake()
 	if wanted > leastRest {
 		host.Go(func() {
 			defer wake()
-			for before := store.Arrived(s.store); host.Sleep(resting, leastRest) && store.Arrived(s.store) != before; {
+			for before := store.Arrived(s.store); host.Sleep(resting, pause) && store.Arrived(s.store) != before; {
 				before = store.Arrived(s.store)
 			}
 		})

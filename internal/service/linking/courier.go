@@ -28,7 +28,7 @@ type home struct {
 
 // A source is a partition whose ids have been copied.
 type source struct {
-	watches map[uint64]watch              // by keyOf
+	watches watchTable
 	others  map[uint64][]record.Partition // the holders after the first, of those that have any
 	wanted  []string                      // ids whose copies are lacking or out of date
 
@@ -37,26 +37,18 @@ type source struct {
 	version uint64
 }
 
-// A watch is the label of an id's copies, and one partition that has one.
-type watch struct {
-	label  uint64
-	holder record.Partition
-}
-
-// unknownLabel is that of no copy, since a run keeps no label's last bit.
-const unknownLabel = 1
-
 var keySeed = maphash.MakeSeed()
 
-func keyOf(id string) uint64 { return maphash.String(keySeed, id) }
+// keyOf is never zero.
+func keyOf(id string) uint64 { return max(maphash.String(keySeed, id), 1) }
 
 // watch notes that a partition has a copy with some label.
 func (s *source) watch(key, label uint64, holder record.Partition) {
-	w, known := s.watches[key]
+	w, known := s.watches.get(key)
 	switch {
 	case !known:
-		if w = (watch{label, holder}); s.watches == nil {
-			s.watches, s.others = map[uint64]watch{}, map[uint64][]record.Partition{}
+		if w = (watch{label, holder}); s.others == nil {
+			s.others = map[uint64][]record.Partition{}
 		}
 	case w.holder != holder && !slices.Contains(s.others[key], holder):
 		s.others[key] = append(s.others[key], holder)
@@ -64,17 +56,18 @@ func (s *source) watch(key, label uint64, holder record.Partition) {
 	if w.label != label {
 		w.label = unknownLabel
 	}
-	s.watches[key] = w
+	s.watches.put(key, w)
 }
 
 // unwatch notes that it has none.
 func (s *source) unwatch(key uint64, holder record.Partition) {
-	w, known := s.watches[key]
+	w, known := s.watches.get(key)
 	others := slices.DeleteFunc(s.others[key], func(p record.Partition) bool { return p == holder })
 	if known && w.holder == holder && len(others) == 0 {
-		delete(s.watches, key)
+		s.watches.remove(key)
 	} else if known && w.holder == holder {
-		s.watches[key], others = watch{w.label, others[0]}, others[1:]
+		s.watches.put(key, watch{w.label, others[0]})
+		others = others[1:]
 	}
 	if delete(s.others, key); len(others) > 0 {
 		s.others[key] = others
@@ -82,7 +75,7 @@ func (s *source) unwatch(key uint64, holder record.Partition) {
 }
 
 func (s *source) eachHolder(key uint64, visit func(record.Partition)) {
-	if w, known := s.watches[key]; known {
+	if w, known := s.watches.get(key); known {
 		visit(w.holder)
 		for _, p := range s.others[key] {
 			visit(p)
@@ -92,7 +85,7 @@ func (s *source) eachHolder(key uint64, visit func(record.Partition)) {
 
 func (c *courier) watching() (ids int) {
 	for p := range c.sources {
-		ids += len(c.sources[p].watches)
+		ids += c.sources[p].watches.count
 	}
 	return ids
 }
@@ -158,7 +151,7 @@ func (c *courier) order(needs *[record.Partitions]picture.Needs) {
 		}
 		return nil
 	}, func(s *source, m mention) {
-		if len(s.watches) == 0 {
+		if s.watches.count == 0 {
 			s.mark = unwatched
 		}
 		s.watch(keyOf(m.id), m.label, m.holder)
@@ -181,7 +174,7 @@ func (c *courier) follow(ctx context.Context, r *round, isDue func(p record.Part
 	const wholeAtOnce = 32 // partitions that name all their ids, as those with no mark do
 	asked, whole := byPartition[labelsAsk]{}, 0
 	for _, p := range record.AllPartitions() {
-		if s := &c.sources[p]; len(s.watches) > 0 && s.mark != unwatched && !r.passesOver(p) && isDue(p, s.version) {
+		if s := &c.sources[p]; s.watches.count > 0 && s.mark != unwatched && !r.passesOver(p) && isDue(p, s.version) {
 			if asked[p] = (labelsAsk{c.cargo, s.mark}); s.mark.Life == 0 {
 				whole++
 			}
@@ -219,14 +212,14 @@ func (c *courier) followSome(ctx context.Context, r *round, asked byPartition[la
 func (c *courier) compare(p record.Partition, now *picture.Labels) error {
 	s, unnamed := &c.sources[p], 0
 	if now.All {
-		for _, w := range s.watches {
+		for _, w := range s.watches.all {
 			if w.label != 0 {
 				unnamed++
 			}
 		}
 	}
 	for id, label := range now.Each {
-		if w, watched := s.watches[keyOf(id)]; watched {
+		if w, watched := s.watches.get(keyOf(id)); watched {
 			if w.label != 0 {
 				unnamed--
 			}
@@ -243,7 +236,7 @@ func (c *courier) compare(p record.Partition, now *picture.Labels) error {
 	for id := range now.Each {
 		named[keyOf(id)] = true
 	}
-	for key, w := range s.watches {
+	for key, w := range s.watches.all {
 		if w.label != 0 && !named[key] {
 			s.eachHolder(key, func(holder record.Partition) { holders[holder] = true })
 		}
@@ -251,7 +244,7 @@ func (c *courier) compare(p record.Partition, now *picture.Labels) error {
 	for holder := range holders {
 		if h := &c.homes[holder]; h.Partition != nil {
 			if err := h.Guests(h.generation, c.cargo, func(id string, _ uint64) {
-				if key := keyOf(id); s.watches[key].label != 0 && !named[key] {
+				if w, _ := s.watches.get(keyOf(id)); w.label != 0 && !named[keyOf(id)] {
 					s.wanted = append(s.wanted, strings.Clone(id))
 				}
 			}); err != nil {

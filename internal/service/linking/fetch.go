@@ -101,9 +101,9 @@ func (c *courier) deliver(d *delivery) error {
 			for i := range batch.Copies {
 				m := &batch.Copies[i]
 				key := keyOf(m.Thing)
-				if w, watched := s.watches[key]; watched {
+				if w, watched := s.watches.get(key); watched {
 					s.eachHolder(key, func(holder record.Partition) { byHolder[worker][holder] = append(byHolder[worker][holder], m) })
-					s.watches[key] = watch{m.Label, w.holder}
+					s.watches.put(key, watch{m.Label, w.holder})
 				}
 			}
 		}

@@ -204,7 +204,9 @@ func (s *Service) pass(ctx context.Context, r *round, parts []record.Partition, 
 		return errors.Join(err, h.Err(), ctx.Err())
 	})
 	for p := range needs {
-		s.claims.forget(record.Partition(p), needs[p].Dropped)
+		if s.claims.forget(record.Partition(p), needs[p].Dropped[picture.Claims]); order.Cargo == picture.HostRows { // whose turn it has too
+			s.rows.forget(record.Partition(p), needs[p].Dropped[picture.HostRows])
+		}
 	}
 	if !lacks(needs, picture.Claims) {
 		return needs, err

@@ -33,7 +33,7 @@ type Order struct {
 type Needs struct {
 	Lacking  [Cargoes][]string // ids to fetch before the next, perhaps more than once each
 	NewHosts bool              // some things have other hosts, whose rows a later pass may give them
-	Dropped  []string          // ids whose claims the partition no longer keeps
+	Dropped  [Cargoes][]string // ids whose copies the partition no longer keeps
 }
 
 // moves reports whether the pass is to give some things other hosts.
@@ -89,7 +89,9 @@ func (p *Partition) judgeGroups(pass *groupPass) (Needs, error) {
 		defer pass.evaluator.close()
 		return pass.run(e)
 	})
-	p.picture.judged.Add(pass.judged)
+	if p.picture.judged.Add(pass.judged); err != nil {
+		pass.needs.Dropped = [Cargoes][]string{} // it has changed nothing
+	}
 	return pass.needs, err
 }
 
@@ -107,9 +109,7 @@ func (g *groupPass) run(e *edition) error {
 	}
 	for cargo, wants := range g.wants {
 		if guests := sweeps(g.guests.runs[cargo]); len(wants) > 0 {
-			if dropped := putWants(g.guestWriter(Cargo(cargo)), guests, wants); Cargo(cargo) == Claims {
-				g.needs.Dropped = dropped
-			}
+			g.needs.Dropped[cargo] = putWants(g.guestWriter(Cargo(cargo)), guests, wants)
 			err = cmp.Or(err, guests.Close())
 		}
 	}
