@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"example.org/entente/client"
-	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/testkit/lab/labtest"
 )
 
@@ -60,19 +59,7 @@ func TestEveryRouteSaysThatADeclinedKindIsNotHeld(t *testing.T) {
 	s.dispute("norvale")
 	s.Settle()
 	before := s.checkpointWhere("road/1", func(f *client.Fact) bool { return f.Clear })
-	cursor, followed := "", map[string]answer.Summary{}
-	follow := func(what string, done func() bool) {
-		t.Helper()
-		labtest.Await(t, what, func() bool {
-			changes, err := s.Operator("norvale").Changes(t.Context(), client.Cursor(cursor))
-			s.must(err)
-			for _, f := range changes.Facts {
-				followed[f.Thing] = f
-			}
-			cursor = changes.Cursor
-			return done()
-		})
-	}
+	followed, follow := s.follower()
 	follow("the all-clear", func() bool { return followed["road/1"].Clear })
 
 	s.share("decline", "norvale", "--kind road", "norvale declines the kind road")

@@ -23,6 +23,23 @@ func (s site) share(verb, network, flags string, says ...string) {
 	}
 }
 
+// follower returns what the change feed has given of each thing, and a way to follow it until that is as wanted.
+func (s site) follower() (map[string]answer.Summary, func(what string, done func() bool)) {
+	cursor, followed := "", map[string]answer.Summary{}
+	return followed, func(what string, done func() bool) {
+		s.t.Helper()
+		labtest.Await(s.t, what, func() bool {
+			changes, err := s.Operator("norvale").Changes(s.t.Context(), client.Cursor(cursor))
+			s.must(err)
+			for _, f := range changes.Facts {
+				followed[f.Thing] = f
+			}
+			cursor = changes.Cursor
+			return done()
+		})
+	}
+}
+
 func TestARuleFailsUntilEveryStoreHasConfirmedIt(t *testing.T) {
 	t.Parallel()
 	s := site{labtest.Start(t, 3, 1, "norvale", "tessaly"), t}
@@ -47,19 +64,7 @@ func TestEveryRouteMarksAKindThatIsWithheldAndGuardsOneThatIsEntrusted(t *testin
 	s.Reporter("norvale", "crew", "Roads").Say(placed("road/1", "open"), placed("bridge/1", "open"))
 	s.dispute("tessaly")
 	s.Settle()
-	cursor, followed := "", map[string]answer.Summary{}
-	follow := func(what string, done func() bool) {
-		t.Helper()
-		labtest.Await(t, what, func() bool {
-			changes, err := s.Operator("norvale").Changes(t.Context(), client.Cursor(cursor))
-			s.must(err)
-			for _, f := range changes.Facts {
-				followed[f.Thing] = f
-			}
-			cursor = changes.Cursor
-			return done()
-		})
-	}
+	followed, follow := s.follower()
 	follow("the all-clear", func() bool { return followed["road/1"].Clear })
 
 	s.share("set", "tessaly", "--kind road --with ostia", `no partner "ostia"`)
