@@ -174,6 +174,7 @@ An entry is true of the day on which it was written, and uses that day's names. 
 - [Cold claims stay in their layers](cold-claims.md)
 - [Reading a busy fact under linked ids](busy-linked-facts.md)
 - [Freeing the names of silent boots](freeing-names.md)
+- [More names than fit: a utility's meters](more-names-than-fit.md)
 - [A memory budget that holds](memory-budget.md)
 - [What a year of restarts costs](old-age.md)
 - [Claims packed in bits](packed-runs.md)

@@ -19,8 +19,8 @@ type governing struct {
 	usage       atomic.Pointer[map[string]logstore.Usage]
 	diskBytes   atomic.Int64
 	diskShort   atomic.Bool
-	neededNames atomic.Pointer[map[string]int64] // see NameBytes
-	filled      sync.Map                         // peer -> filledWord
+	neededNames atomic.Pointer[map[string]nameNeed] // see NameBytes
+	filled      sync.Map                            // peer -> filledWord
 
 	told sync.Map // partner -> a digest of the pauses that it has been sent
 }
@@ -29,7 +29,7 @@ type governing struct {
 func (s *Store) openGoverning() {
 	s.governing.meter = s.ledger.NewMeter()
 	s.governing.usage.Store(new(map[string]logstore.Usage))
-	s.governing.neededNames.Store(new(map[string]int64))
+	s.governing.neededNames.Store(new(map[string]nameNeed))
 	s.watchAccounts()
 	s.leaving.Watch(s.ctx)
 }

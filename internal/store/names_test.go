@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"slices"
 	"testing"
 	"time"
 
@@ -111,5 +112,32 @@ func TestAnAccountOfBootsIsRenewed(t *testing.T) {
 		time.Sleep(8 * time.Minute)
 		w.must(a.holds(counts{b.name: 5})())
 		w.await(5*time.Minute, a.holds(counts{b.name: 6}))
+	})
+}
+
+// Each partition has few of them, so nothing needs them all in memory.
+func TestWitnessesOfManyThingsMayOutnumberTheNamesThatFit(t *testing.T) {
+	withOwnNames(t, func(w *world) {
+		home, partner := w.withLittleForNames(1), w.withLittleForNames(1)
+		w.link(home, partner)
+		w.boot()
+		const meters, batch = 30_000, 1500 // their names come to three times a partner's share
+		headEnd, rows := home.sender(w, "head-end"), make([]client.Observation, batch)
+		for at := 0; at < 2*meters; at += batch {
+			for i := range rows {
+				meter := (at + i) % meters
+				rows[i] = client.Observation{Seq: uint64(at + i), Thing: fmt.Sprint("feeder/", meter%3000), Attribute: "supply", Value: client.Text("on"), Witness: fmt.Sprint("meter-", meter)}
+			}
+			results, err := headEnd("b", rows...)
+			w.must(err)
+			if i := slices.IndexFunc(results, func(r client.Result) bool { return !r.Saved() }); i >= 0 {
+				w.Fatalf("report %d gives %+v", at+i, results[i])
+			}
+			if time.Sleep(time.Second); at%(8*batch) == 0 {
+				record.Sweep()
+			}
+		}
+		w.await(time.Minute, partner.holds(counts{home.name: 2 * meters}))
+		w.await(time.Minute, onePicture(home, partner))
 	})
 }

@@ -37,9 +37,13 @@ func (s *Scheduler) tend(ctx context.Context) {
 		if n := s.Appended() + s.Imported(); n != arrived || s.Merging() {
 			arrived, lastArrival, due = n, time.Now(), true
 		}
+		pause := quiet
+		if record.PinnedBytes() > 0 { // to tidy is then to read every name again, and a sweep can look like a pause
+			pause = 5 * quiet
+		}
 		since := time.Since(tidied)
 		overdue := since > floodRest || since > tidyEvery && !isFlood(s.Appended()-whenTidied, since)
-		tidy := !s.Merging() && (due && time.Since(lastArrival) > quiet || overdue)
+		tidy := !s.Merging() && (due && time.Since(lastArrival) > pause || overdue)
 		if rest = quiet / 4; tidy {
 			tidied, whenTidied, due = time.Now(), s.Appended(), false
 		} else if !due {

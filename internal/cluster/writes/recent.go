@@ -28,7 +28,8 @@ type Recent struct {
 	origins     []origin
 	forgotten   [][record.Partitions]uint32 // for each origin, the end of the positions that it has forgotten
 	originIndex map[origin]uint32
-	highest     map[uint64]uint32 // by record.Teller.SessionKey
+	highest     map[uint64]uint32 // by record.Teller.SessionKey, for up to most sessions
+	crowded     []uint32          // for the rest, by a hash of that: one more than the highest of all that share it
 }
 
 // The chains of an entry.
@@ -210,7 +211,7 @@ func (r *Recent) Stamps(records []record.Record) (stamps map[record.ID]record.St
 				stamps = map[record.ID]record.Stamp{}
 			}
 			stamps[id] = r.copyOf(oldest).Stamp
-		} else if highest, has := r.highest[rec.Teller.SessionKey]; has && shorten(rec.Seq) <= highest {
+		} else if r.mayHaveForgotten(rec.Teller.SessionKey, shorten(rec.Seq)) {
 			unknown = append(unknown, *rec)
 		}
 	}
@@ -241,7 +242,28 @@ func (r *Recent) Raise(session uint64, seq uint32) {
 	r.raise(session, seq)
 }
 
-func (r *Recent) raise(session uint64, seq uint32) { r.highest[session] = max(r.highest[session], seq) }
+func (r *Recent) raise(session uint64, seq uint32) {
+	if highest, has := r.highest[session]; has || len(r.highest) < r.most {
+		r.highest[session] = max(highest, seq)
+		return
+	}
+	if r.crowded == nil {
+		r.crowded = make([]uint32, r.most*RecordBytes/8+1) // half the memory of the entries
+	}
+	shared := r.sharedBy(session)
+	*shared = max(*shared, shorten(uint64(seq)+1))
+}
+
+func (r *Recent) sharedBy(session uint64) *uint32 {
+	return &r.crowded[maphash.Comparable(nameSeed, session)%uint64(len(r.crowded))]
+}
+
+func (r *Recent) mayHaveForgotten(session uint64, seq uint32) bool {
+	if highest, has := r.highest[session]; has || r.crowded == nil {
+		return has && seq <= highest
+	}
+	return shorten(uint64(seq)+1) <= *r.sharedBy(session)
+}
 
 // Forgotten returns spans of a partition's home logs that cover all which it has forgotten of them.
 func (r *Recent) Forgotten(home string, p record.Partition) (spans []frontier.Span) {

@@ -19,7 +19,7 @@ type Amount struct {
 	// Statements is the bytes of this network's statements about it. Its limit is a
 	// share of the treaty's budget, and is not set by an operator.
 	Statements int64 `json:"-"`
-	// Names is the memory that its sources' names take, those of refused blocks too. Its limit follows the store's budget.
+	// Names is the memory that its sources' names need, those of refused blocks too. Its limit follows the store's budget.
 	Names int64 `json:"-"`
 }
 

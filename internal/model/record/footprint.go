@@ -1,8 +1,10 @@
 package record
 
+import "unsafe"
+
 // About what a teller takes besides its row, with its places in the tables; what the
 // first of a witness or source adds; and what the first of an authority does, besides its name.
-const tellerBytes, witnessBytes, authorityBytes = 240, 28, 100
+const tellerBytes, witnessBytes, authorityBytes = 250, 28, 100
 
 // charge counts a teller's memory, once it is among the firsts, and returns that. The caller holds the lock.
 func charge(t *Teller) int64 {
@@ -33,6 +35,13 @@ func Footprint(network, source string) int64 {
 	return 0
 }
 
+// BootedFootprint is a network's Footprint without the names that only its summaries give.
+func BootedFootprint(network string) int64 {
+	tellers.mu.Lock()
+	defer tellers.mu.Unlock()
+	return tellers.bytes[network] + tellers.networks[network].lasting
+}
+
 // FootprintOf returns what so many tellers would take that are like those which a network has had.
 func FootprintOf(network string, count int64) int64 {
 	tellers.mu.Lock()
@@ -45,13 +54,15 @@ func FootprintOf(network string, count int64) int64 {
 func InternIf(room func() bool, network, source, boot, authority, level string) *Teller {
 	var buf [128]byte
 	row := AppendTellerNames(buf[:0], source, boot, authority, level)
-	if t := Current().find(network, string(row)); t != nil {
+	text := unsafe.String(&row[0], len(row))
+	tag := tagOf(text)
+	if t := Current().find(tag, network, text); t != nil {
 		return t
 	}
 	tellers.mu.Lock()
-	t := known(network, string(row))
+	t := known(tag, network, text)
 	if tellers.mu.Unlock(); t != nil || !room() {
 		return t
 	}
-	return Intern(network, source, boot, authority, level)
+	return internRow(network, text)
 }

@@ -4,27 +4,45 @@ import (
 	"hash/maphash"
 	"runtime"
 	"sync/atomic"
+	"unsafe"
 )
 
 // A slab is tellers whose Index differs only in its low bits. They are freed together.
+//
+// A teller has ten pointers, and following them was most of each collection's work. So tellers and their names
+// lie in plain words, which the collector passes over, and the slab holds all that they point to: its
+// slabNames, the texts of its rows, and networks' names, which last for good. Any new pointer needs a holder too.
 type slab struct {
-	count   uint32
-	_       [16]byte // with the allocator's header, this keeps each teller within a cache line
-	tellers [slabTellers]Teller
+	theirs *slabNames
+	count  uint32
+	_      [12]byte // with the allocator's header, this keeps each teller within a cache line
+	words  [slabTellers * unsafe.Sizeof(Teller{}) / 8]uint64
+}
+
+type slabNames struct {
+	slab  *slab
+	texts []string
+	words [slabTellers * unsafe.Sizeof(names{}) / 8]uint64
 }
 
 const slabTellers = 64
 
+func (s *slab) tellers() *[slabTellers]Teller {
+	return (*[slabTellers]Teller)(unsafe.Pointer(&s.words))
+}
+
 func newSlab(number uint32) *slab {
-	s, theirs := new(slab), new([slabTellers]names)
-	for i := range s.tellers {
-		t := &s.tellers[i]
+	s := &slab{theirs: new(slabNames)}
+	s.theirs.slab = s
+	theirs := (*[slabTellers]names)(unsafe.Pointer(&s.theirs.words))
+	for i := range slabTellers {
+		t := &s.tellers()[i]
 		t.Index, t.names, theirs[i].teller = number*slabTellers+uint32(i), &theirs[i], t
 	}
 	return s
 }
 
-func (s *slab) number() uint32 { return s.tellers[0].Index / slabTellers }
+func (s *slab) number() uint32 { return s.tellers()[0].Index / slabTellers }
 
 // A Directory finds tellers by Index, with no lock.
 type Directory []atomic.Pointer[slab]
@@ -35,7 +53,7 @@ func InUse() Directory { return Current().directory() }
 // At returns the teller whose Index is i, or nil if it is not here.
 func (d Directory) At(i uint32) *Teller {
 	if s := d.slabOf(i); s != nil {
-		return &s.tellers[i%slabTellers]
+		return &s.tellers()[i%slabTellers]
 	}
 	return nil
 }
@@ -50,23 +68,41 @@ func (d Directory) slabOf(i uint32) *slab {
 // A tellerTable is an open-addressed hash table, at most half full, that is read
 // without a lock. A block can name 50,000 tellers, and a sync.Map takes several
 // times as many cache misses to find each.
-type tellerTable []atomic.Pointer[names]
+type tellerTable struct {
+	slots []atomic.Pointer[names]
+	tags  []atomic.Uint32 // 0 for an empty slot. They spare a new teller the cache misses of reading others' names.
+}
+
+func newTellerTable(size int) *tellerTable {
+	return &tellerTable{make([]atomic.Pointer[names], size), make([]atomic.Uint32, size)}
+}
 
 // tellerSeed keeps a partner from choosing names that collide in the table.
 var tellerSeed = maphash.MakeSeed()
 
-// find returns a teller's names, or nil and the slot where they belong.
-func (table tellerTable) find(network, row string) (*names, *atomic.Pointer[names]) {
-	for i := maphash.String(tellerSeed, row); ; i++ {
-		slot := table.slot(i)
-		if t := slot.Load(); t == nil || t.row == row && t.Network == network {
-			return t, slot
+// tagOf returns the hash of a row, which is never 0.
+func tagOf(row string) uint32 { return uint32(maphash.String(tellerSeed, row)) | 1<<31 }
+
+// find returns a teller's names, or nil.
+func (table *tellerTable) find(tag uint32, network, row string) *names {
+	for i, mask := tag, uint32(len(table.tags)-1); ; i++ {
+		t := table.slots[i&mask].Load()
+		if t == nil {
+			return nil
+		} else if table.tags[i&mask].Load() == tag && t.row == row && t.Network == network {
+			return t
 		}
 	}
 }
 
-func (table tellerTable) slot(hash uint64) *atomic.Pointer[names] {
-	return &table[hash&uint64(len(table)-1)]
+// put adds names that the table lacks.
+func (table *tellerTable) put(tag uint32, n *names) {
+	i, mask := tag, uint32(len(table.tags)-1)
+	for table.tags[i&mask].Load() != 0 {
+		i++
+	}
+	table.tags[i&mask].Store(tag)
+	table.slots[i&mask].Store(n)
 }
 
 // A Generation is the tellers that were asked for between one Sweep and the next. While anything
@@ -82,7 +118,7 @@ type Generation struct {
 
 func newGeneration(number uint32) *Generation {
 	g := &Generation{Number: number}
-	g.byHash.Store(new(make(tellerTable, 1024)))
+	g.byHash.Store(newTellerTable(1024))
 	g.slabs.Store(new(Directory))
 	return g
 }
@@ -92,8 +128,8 @@ func Current() *Generation { return tellers.current.Load() }
 
 func (g *Generation) directory() Directory { return *g.slabs.Load() }
 
-func (g *Generation) find(network, row string) *Teller {
-	if found, _ := g.byHash.Load().find(network, row); found != nil {
+func (g *Generation) find(tag uint32, network, row string) *Teller {
+	if found := g.byHash.Load().find(tag, network, row); found != nil {
 		return found.teller
 	}
 	return nil
@@ -145,26 +181,22 @@ func (g *Generation) adopt(s *slab) {
 	}
 	g.directory()[s.number()].Store(s)
 	for k := range s.count {
-		g.list(&s.tellers[k])
+		g.list(&s.tellers()[k])
 	}
 }
 
 // list lets a teller be found by its names. The caller holds the lock.
 func (g *Generation) list(t *Teller) {
-	table := *g.byHash.Load()
-	put := func(n *names) {
-		_, slot := table.find(n.Network, n.row)
-		slot.Store(n)
-	}
-	if g.count++; 2*g.count > len(table) {
+	table := g.byHash.Load()
+	if g.count++; 2*g.count > len(table.slots) {
 		old := table
-		table = make(tellerTable, 2*len(old))
-		for i := range old {
-			if n := old[i].Load(); n != nil {
-				put(n)
+		table = newTellerTable(2 * len(old.slots))
+		for i := range old.slots {
+			if tag := old.tags[i].Load(); tag != 0 {
+				table.put(tag, old.slots[i].Load())
 			}
 		}
-		g.byHash.Store(new(table))
+		g.byHash.Store(table)
 	}
-	put(t.names)
+	table.put(t.tag, t.names)
 }

@@ -26,20 +26,42 @@ func SweepAll(over int64) (swept bool) {
 	return swept
 }
 
-// SweepPast has Intern itself Sweep once all tellers take so many bytes, since a scan can make them faster than any timer would notice.
-func SweepPast(bytes int64) {
-	tellers.mu.Lock()
-	defer tellers.mu.Unlock()
-	tellers.ceiling = bytes
+// SweepPast has Intern itself Sweep once all tellers take so many bytes, since a scan can make them faster than any timer
+// would notice. If that frees too few, the next waits until they have grown by step. It does not wait for a sweep.
+func SweepPast(bytes, step int64) {
+	tellers.step.Store(step)
+	tellers.ceiling.Store(bytes)
 }
 
-// crowded reports whether that is due. The caller holds the lock.
+// Taken returns about how many bytes all tellers take. It does not wait for a sweep.
+func Taken() int64 { return tellers.taken.Load() }
+
+// Overflows counts the sweeps that SweepPast has caused.
+func Overflows() int64 { return tellers.overflows.Load() }
+
+// SetStreaming says whether more names are passing through than fit.
+func SetStreaming(is bool) { tellers.streaming.Store(is) }
+
+// PinnedBytes returns about how much memory a record keeps from being freed, besides its own. That is nothing unless names are streaming.
+func PinnedBytes() int64 {
+	const usualRow = 50
+	if !tellers.streaming.Load() {
+		return 0
+	}
+	return tellerBytes + witnessBytes + usualRow
+}
+
+// crowded reports whether a sweep is due. The caller holds the lock.
 func crowded() bool {
-	return tellers.ceiling > 0 && tellers.total > max(tellers.ceiling, tellers.survived+tellers.ceiling/8)
+	ceiling := tellers.ceiling.Load()
+	return ceiling > 0 && tellers.total > max(ceiling, tellers.survived+tellers.step.Load())
 }
 
 func sweep() {
-	defer func() { tellers.survived = tellers.total }()
+	defer func() {
+		tellers.survived = tellers.total
+		tellers.taken.Store(tellers.total)
+	}()
 	freelist.Shed() // scratch buffers point to whatever they last held
 	previous, silent := weaken()
 	runtime.GC()
@@ -65,7 +87,7 @@ func sweep() {
 // weaken lets go of the previous Generation. It returns that, and the slabs that only it had.
 func weaken() (previous weak.Pointer[Generation], silent []weak.Pointer[slab]) {
 	for i, slabs := 0, tellers.previous.directory(); i < len(slabs); i++ {
-		if s := slabs[i].Load(); s != nil && InUse().slabOf(s.tellers[0].Index) == nil {
+		if s := slabs[i].Load(); s != nil && InUse().slabOf(s.tellers()[0].Index) == nil {
 			silent = append(silent, weak.Make(s))
 		}
 	}
@@ -77,7 +99,7 @@ func weaken() (previous weak.Pointer[Generation], silent []weak.Pointer[slab]) {
 func recount(s *slab) {
 	tellers.slabNumbers.mark(s.number())
 	for k := range s.count {
-		t := &s.tellers[k]
+		t := &s.tellers()[k]
 		t.firsts()
 		tellers.sessionNumbers.mark(t.Session)
 		tellers.witnessNumbers.mark(t.SourceIndex)

@@ -40,8 +40,8 @@ func TestAGenerationKeepsItsIndexes(t *testing.T) {
 func TestAScanOfNamesStaysUnderTheCeiling(t *testing.T) {
 	const ceiling = 2 << 20
 	sweepTwice()
-	record.SweepPast(ceiling)
-	defer record.SweepPast(0)
+	record.SweepPast(ceiling, ceiling/8)
+	defer record.SweepPast(0, 0)
 	for i := range 50_000 {
 		teller := record.Intern("scanned", fmt.Sprint(i), "b", "test", "officer")
 		if held := record.Footprint("scanned", ""); held > ceiling*5/4 || max(teller.Index, teller.Session, teller.Witness) > 20_000 {

@@ -46,6 +46,7 @@ type names struct {
 	Size int
 	// SourceIndex is a number like a Teller's Witness, shared by tellers of one network and source.
 	SourceIndex uint32
+	tag         uint32 // see tagOf
 
 	Source, Boot, Authority, Level string
 	WitnessName                    string // empty when the source speaks for itself
@@ -81,7 +82,11 @@ type registry struct {
 	networks    map[string]origin
 	authorities map[string]uint32
 	census
-	ceiling, survived int64 // bytes: see SweepPast, and those that the last Sweep left
+	survived int64 // the bytes that the last Sweep left
+
+	// These are read with no lock; see sweep.go.
+	ceiling, step, taken, overflows atomic.Int64
+	streaming                       atomic.Bool
 }
 
 func newRegistry() *registry {
@@ -123,28 +128,36 @@ func Intern(network, source, boot, authority, level string) *Teller {
 
 // internRow takes a row that is known to hold exactly four texts, and keeps only a copy.
 func internRow(network, row string) *Teller {
-	if t := Current().find(network, row); t != nil {
+	tag := tagOf(row)
+	if t := Current().find(tag, network, row); t != nil {
 		return t
 	}
 	tellers.mu.Lock()
 	defer tellers.mu.Unlock()
+	return intern(tag, network, row)
+}
+
+// intern is internRow for a caller that holds the lock.
+func intern(tag uint32, network, row string) *Teller {
 	if crowded() {
+		tellers.overflows.Add(1)
 		sweep()
 	}
-	t := known(network, row)
+	t := known(tag, network, row)
 	if t == nil {
 		t = newTeller(network, row)
+		t.tag = tag
 		Current().list(t)
 	}
 	return t
 }
 
 // known returns a row's teller, or nil if it has none. The caller holds the lock.
-func known(network, row string) *Teller {
-	if t := tellers.previous.find(network, row); t != nil {
+func known(tag uint32, network, row string) *Teller {
+	if t := tellers.previous.find(tag, network, row); t != nil {
 		return use(t.Index)
 	}
-	return Current().find(network, row)
+	return Current().find(tag, network, row)
 }
 
 // newTeller makes the teller of a row that has none. The caller holds the lock.
@@ -172,6 +185,7 @@ func newTeller(network, row string) *Teller {
 	}
 	n.made, n.madeBytes = n.made+1, n.madeBytes+charge(t)
 	tellers.networks[n.name] = n
+	tellers.taken.Store(tellers.total)
 	return t
 }
 
@@ -202,18 +216,23 @@ func (t *Teller) number() {
 	}
 }
 
-// keepRow returns a copy of a row. The caller holds the lock.
+// keepRow returns a copy of a row, which the open slab holds. The caller holds the lock.
 func keepRow(row string) string {
 	const chunk = 4 << 10
-	rows := &tellers.rows
+	rows, texts := &tellers.rows, &tellers.open.theirs.texts
 	if len(row) > chunk/8 {
-		return strings.Clone(row)
+		*texts = append(*texts, strings.Clone(row))
+		return (*texts)[len(*texts)-1]
 	} else if rows.Cap()-rows.Len() < len(row) {
 		rows.Reset()
 		rows.Grow(chunk)
 	}
 	rows.WriteString(row)
-	return rows.String()[rows.Len()-len(row):]
+	all := rows.String()
+	if n := len(*texts); n == 0 || unsafe.StringData((*texts)[n-1]) != unsafe.StringData(all) {
+		*texts = append(*texts, all)
+	}
+	return all[len(all)-len(row):]
 }
 
 // nextTeller returns a teller that has only its Index. The caller holds the lock.
@@ -223,7 +242,7 @@ func nextTeller() *Teller {
 		Current().adopt(tellers.open)
 	}
 	tellers.open.count++
-	return &tellers.open.tellers[tellers.open.count-1]
+	return &tellers.open.tellers()[tellers.open.count-1]
 }
 
 // BootKeyBits is how many low bits of a SessionKey tell one source's sessions apart.

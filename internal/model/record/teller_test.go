@@ -45,3 +45,27 @@ func BenchmarkNewTeller(b *testing.B) {
 	b.ReportMetric((heap()-before)/float64(b.N), "B/teller")
 	b.ReportMetric(float64(Footprint(network, ""))/float64(b.N), "charged/teller")
 }
+
+// The collector does not look inside tellers, so this fails if their slabs leave anything unheld.
+func TestATellerKeepsItsNamesThroughSweeps(t *testing.T) {
+	random := rand.New(rand.NewPCG(3, 4))
+	kept := map[*Teller][4]string{}
+	for round := range 6 {
+		for i := range 3000 {
+			name := func() string { return fmt.Sprint(round, "-", i, strings.Repeat("x", random.IntN(1<<random.IntN(10)))) }
+			said := [4]string{fmt.Sprint("kept-", i%3), name(), name(), name()}
+			if teller := Intern(said[0], said[1], JoinBoot(said[2], said[3]), "grid", "sensor"); random.IntN(150) == 0 {
+				kept[teller] = said
+			}
+		}
+		Sweep()
+	}
+	for teller, said := range kept {
+		if got := [4]string{teller.Network, teller.Source, teller.Boot, teller.WitnessName}; got != said || teller.Level != "sensor" {
+			t.Fatalf("%q has become %q", said, got)
+		}
+		if Intern(said[0], said[1], JoinBoot(said[2], said[3]), "grid", "sensor") != teller {
+			t.Fatalf("%q has two tellers", said)
+		}
+	}
+}

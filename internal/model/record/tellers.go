@@ -2,7 +2,6 @@ package record
 
 import (
 	"encoding/binary"
-	"hash/maphash"
 	"slices"
 )
 
@@ -43,24 +42,35 @@ func ReadTellers(dst []*Teller, network string, names []byte) ([]*Teller, error)
 // times in a row. Taking each step for all of them lets the misses overlap.
 func appendInterned(dst []*Teller, network string, rows []string) []*Teller {
 	var guesses [64]*names
-	var hashes [len(guesses)]uint64
+	var tags [len(guesses)]uint32
 	for i, row := range rows {
-		hashes[i] = maphash.String(tellerSeed, row)
+		tags[i] = tagOf(row)
 	}
-	table := *Current().byHash.Load()
+	slots := Current().byHash.Load().slots
 	for i := range rows {
-		guesses[i] = table.slot(hashes[i]).Load()
+		guesses[i] = slots[tags[i]&uint32(len(slots)-1)].Load()
 	}
 	for i, row := range rows {
 		if t := guesses[i]; t != nil && t.row[len(t.row)-1] != row[len(row)-1] {
 			guesses[i] = nil
 		}
 	}
+	from, missing := len(dst), false
 	for i, row := range rows {
 		if t := guesses[i]; t != nil && t.row == row && t.Network == network {
 			dst = append(dst, t.teller)
 		} else {
-			dst = append(dst, internRow(network, row))
+			dst = append(dst, Current().find(tags[i], network, row))
+			missing = missing || dst[from+i] == nil
+		}
+	}
+	if missing {
+		tellers.mu.Lock()
+		defer tellers.mu.Unlock()
+		for i, row := range rows {
+			if dst[from+i] == nil {
+				dst[from+i] = intern(tags[i], network, row)
+			}
 		}
 	}
 	return dst

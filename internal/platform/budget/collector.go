@@ -25,12 +25,24 @@ func gcPercent(live int64) int {
 
 // Start paces the process's collector until ctx ends. GOGC and GOMEMLIMIT, where the operator has set them, stand.
 func (b *Budget) Start(ctx context.Context) {
-	record.SweepPast(b.share(sweepMark))
 	if b.pace(ctx); os.Getenv("GOGC") == "" {
 		go collectEarly(ctx)
 		go releaseWhenIdle(ctx, idleAfter)
 	}
 	go b.regain(ctx)
+	go watchNames(ctx)
+}
+
+// watchNames says that names are streaming, for a while after each time that they have overflowed.
+func watchNames(ctx context.Context) {
+	const lasts = 30 * time.Second
+	var last time.Time
+	for seen := int64(0); host.Sleep(ctx, time.Second); {
+		if now := record.Overflows(); now != seen {
+			seen, last = now, time.Now()
+		}
+		record.SetStreaming(time.Since(last) < lasts)
+	}
 }
 
 // regain looks for room while work is refused. A store then makes no garbage and no names, so nothing else would collect or sweep.
@@ -80,6 +92,8 @@ func (b *Budget) pace(ctx context.Context) {
 	live, stacks := int64(samples[0].Value.Uint64()), int64(samples[1].Value.Uint64())
 	b.used.Store(live + stacks)
 	b.reserved.changed.Raise()
+	// Names are a cache, and give way to all else before any work is refused.
+	record.SweepPast(max(min(b.share(sweepMark), b.share(scratchMark)-(live+stacks-record.Taken())), b.share(sweepMark)/4), b.share(sweepMark)/8)
 	if live+stacks > b.share(scratchMark) {
 		freelist.Shed()
 	}

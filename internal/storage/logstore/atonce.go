@@ -1,50 +1,77 @@
 package logstore
 
 import (
+	"cmp"
 	"slices"
 
 	"example.org/entente/internal/model/frontier"
 	"example.org/entente/internal/model/record"
 )
 
-// SessionsAtOnce returns, for each origin, how many sessions there are in the pieces of
-// its fullest partitions, taking one partition for each of the Workers. It reads every survey.
-func (l *Ledger) SessionsAtOnce() (map[string]int64, error) {
-	fullest := map[string][][]uint64{}
-	for p := range record.Partitions {
-		byOrigin, err := l.sessionsIn(record.Partition(p))
-		if err != nil {
-			return nil, err
-		}
-		for origin, keys := range byOrigin {
-			lists := append(fullest[origin], keys)
-			slices.SortFunc(lists, func(a, b []uint64) int { return len(b) - len(a) })
-			fullest[origin] = lists[:min(len(lists), max(l.Workers, 1))]
-		}
-	}
-	counts := map[string]int64{}
-	for origin, lists := range fullest {
-		var all []uint64
-		for _, keys := range lists {
-			all = withKeys(all, keys)
-		}
-		counts[origin] = int64(len(all))
-	}
-	return counts, nil
+// A Crowd counts one origin's sessions in each partition. It reads each piece's survey once, and is for one goroutine.
+type Crowd struct {
+	ledger     *Ledger
+	origin     string
+	partitions [record.Partitions]crowded
+	keys       []uint64
 }
 
-// sessionsIn returns the keys of each origin's sessions in a partition's pieces, in order.
-func (l *Ledger) sessionsIn(p record.Partition) (map[string][]uint64, error) {
-	defer l.readers.enter()()
-	pieces, _ := l.contents(p, func(frontier.Log) bool { return true })
-	byOrigin := map[string][]uint64{}
-	for _, piece := range pieces {
-		survey, err := l.surveyOf(piece)
-		if err != nil {
-			return nil, err
+type crowded struct {
+	sessions sketch
+	read     map[frontier.Span]bool // those of its pieces
+}
+
+// NewCrowd returns the Crowd of an origin.
+func (l *Ledger) NewCrowd(origin string) *Crowd { return &Crowd{ledger: l, origin: origin} }
+
+// crowdSketch counts a partition to within about a twentieth, in 4 KiB.
+const crowdSketch = 512
+
+// Count returns about how many sessions the origin has in its fullest partitions, taking one for each of the Workers, and in all.
+// Merging or judging a partition holds all its tellers in memory.
+func (c *Crowd) Count() (atOnce, all int64, _ error) {
+	var fullest []*sketch
+	for p := range c.partitions {
+		if err := c.look(record.Partition(p)); err != nil {
+			return 0, 0, err
 		}
-		origin := piece.span.Log.Origin
-		byOrigin[origin] = withKeys(byOrigin[origin], survey.appendKeys(nil))
+		fullest = append(fullest, &c.partitions[p].sessions)
 	}
-	return byOrigin, nil
+	slices.SortFunc(fullest, func(a, b *sketch) int { return cmp.Compare(b.count(), a.count()) })
+	union := sketch{size: crowdSketch}
+	for i, s := range fullest {
+		if union.join(s); i < max(c.ledger.Workers, 1) {
+			atOnce = union.count()
+		}
+	}
+	return atOnce, union.count(), nil
+}
+
+func (c *Crowd) look(p record.Partition) error {
+	defer c.ledger.readers.enter()()
+	was := &c.partitions[p]
+	pieces, tail := c.ledger.contents(p, func(log frontier.Log) bool { return log.Origin == c.origin })
+	if was.sessions.size = crowdSketch; len(pieces)+len(tail) == 0 { // as when it has been handed over
+		was.sessions.lowest = nil
+	}
+	read := make(map[frontier.Span]bool, len(pieces))
+	for _, piece := range pieces {
+		if read[piece.span] = true; was.read[piece.span] {
+			continue
+		}
+		survey, err := c.ledger.surveyOf(piece)
+		if err != nil {
+			return err
+		}
+		c.keys = survey.appendKeys(c.keys[:0])
+		was.sessions.add(c.keys)
+	}
+	was.read, c.keys = read, c.keys[:0]
+	for _, set := range tail {
+		for i := range set.Records {
+			c.keys = append(c.keys, set.Records[i].Teller.SessionKey)
+		}
+	}
+	was.sessions.add(c.keys)
+	return nil
 }

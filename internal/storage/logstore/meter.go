@@ -15,24 +15,25 @@ import (
 type Meter struct {
 	ledger *Ledger
 
-	mu         sync.Mutex
-	partitions [record.Partitions]measured
-	keys       []uint64            // of the survey in hand
-	sessions   map[string][]uint64 // by origin: the keys of those met in shared lanes, in order
-	since      time.Time           // when those of other networks were last forgotten
+	mu          sync.Mutex
+	partitions  [record.Partitions]measured
+	keys, spare []uint64           // of the survey in hand
+	sessions    map[string]*sketch // by origin: those met in shared lanes
+	sources     []uint64           // the keys of home's that were, in order
+	since       time.Time          // when those of other networks were last forgotten
 }
 
 // Usage is what one origin's shared logs take.
 type Usage struct {
 	Bytes    int64 // of their pieces
-	Sessions int64 // the boots of sources; of another network, those in the pieces that are new in this sessionsWindow
+	Sessions int64 // about how many boots its sources have; of another network, those in the pieces that are new in this sessionsWindow
 }
 
 // sessionsWindow is how long another network's boots count. It is about as long as a silent boot's name stays in a crowded memory.
 const sessionsWindow = 10 * time.Minute
 
 // NewMeter returns a Meter of the ledger.
-func (l *Ledger) NewMeter() *Meter { return &Meter{ledger: l, sessions: map[string][]uint64{}} }
+func (l *Ledger) NewMeter() *Meter { return &Meter{ledger: l, sessions: map[string]*sketch{}} }
 
 // Measure returns each origin's Usage now.
 func (m *Meter) Measure() map[string]Usage {
@@ -40,7 +41,7 @@ func (m *Meter) Measure() map[string]Usage {
 	defer m.mu.Unlock()
 	starting := m.since.IsZero()
 	if starting || time.Since(m.since) >= sessionsWindow {
-		m.since, m.sessions = time.Now(), map[string][]uint64{m.ledger.Home: m.sessions[m.ledger.Home]}
+		m.since, m.sessions = time.Now(), map[string]*sketch{m.ledger.Home: m.sessionsOf(m.ledger.Home)}
 	}
 	usage := map[string]Usage{}
 	for p := range m.partitions {
@@ -50,7 +51,7 @@ func (m *Meter) Measure() map[string]Usage {
 		}
 	}
 	for origin, u := range usage {
-		usage[origin] = Usage{u.Bytes, int64(len(m.sessions[origin]))}
+		usage[origin] = Usage{u.Bytes, m.sessionsOf(origin).count()}
 	}
 	return usage
 }
@@ -85,11 +86,30 @@ func (m *Meter) measure(p record.Partition, starting bool) {
 				continue
 			}
 			m.keys = survey.appendKeys(m.keys[:0])
-			m.sessions[origin] = withKeys(m.sessions[origin], m.keys)
+			m.note(origin, m.keys)
 		}
 		now.read = append(now.read, piece)
 	}
 	*was = now
+}
+
+func (m *Meter) sessionsOf(origin string) *sketch {
+	if m.sessions[origin] == nil {
+		m.sessions[origin] = &sketch{size: 4096}
+	}
+	return m.sessions[origin]
+}
+
+// note takes the keys of some sessions, in order, and overwrites them.
+func (m *Meter) note(origin string, keys []uint64) {
+	if origin == m.ledger.Home {
+		m.spare = m.spare[:0]
+		for _, key := range keys {
+			m.spare = append(m.spare, key>>record.BootKeyBits)
+		}
+		m.sources = withKeys(m.sources, m.spare)
+	}
+	m.sessionsOf(origin).add(keys)
 }
 
 func sharedLog(log frontier.Log) bool { return log.Lane.Shared() }
@@ -134,7 +154,7 @@ func (m *Meter) MeasureTails() {
 		keys = append(keys, session.key)
 	}
 	m.mu.Lock()
-	m.sessions[m.ledger.Home] = withKeys(m.sessions[m.ledger.Home], keys)
+	m.note(m.ledger.Home, keys)
 	m.mu.Unlock()
 	// Second, since a tail that is packed meanwhile becomes a piece.
 	m.Measure()
@@ -144,7 +164,6 @@ func (m *Meter) MeasureTails() {
 func (m *Meter) Shares(source string) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	keys, key := m.sessions[m.ledger.Home], record.SourceKey(source)
-	at, _ := slices.BinarySearch(keys, key)
-	return at < len(keys) && keys[at]>>record.BootKeyBits == key>>record.BootKeyBits
+	_, found := slices.BinarySearch(m.sources, record.SourceKey(source)>>record.BootKeyBits)
+	return found
 }

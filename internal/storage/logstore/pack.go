@@ -17,8 +17,11 @@ import (
 // Flush, Join, Collect, Checkpoint, Scrub and Mend are the ledger's upkeep. Joins may run
 // together; otherwise only one of them runs at a time.
 
-// Tail returns how much is held in memory for want of packing.
-func (l *Ledger) Tail() (records, bytes int64) { return l.tailRecords.Load(), l.tailBytes.Load() }
+// Tail returns how much is held in memory for want of packing, with any names that only those records keep there.
+func (l *Ledger) Tail() (records, bytes int64) {
+	records = l.tailRecords.Load()
+	return records, l.tailBytes.Load() + records*record.PinnedBytes()
+}
 
 // Flush packs every tail, and deletes the write-ahead files that held them.
 func (l *Ledger) Flush() error { return l.flush(l.sealed) }

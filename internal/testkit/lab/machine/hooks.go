@@ -1,6 +1,7 @@
 package machine
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -69,7 +70,7 @@ func Serve(ctx context.Context, dir Dir, which string, summaries summarysync.Lim
 	share := runtime.GOMAXPROCS(0)
 	runtime.GOMAXPROCS(max(share, min(runtime.NumCPU(), 9*share/4)))
 	var memory budget.Size
-	if text := os.Getenv(budget.Variable); text != "" {
+	if text := cmp.Or(os.Getenv(budget.Variable+"_"+network), os.Getenv(budget.Variable)); text != "" {
 		if err := memory.UnmarshalText([]byte(text)); err != nil {
 			return err
 		}
