@@ -73,6 +73,23 @@ The same facts showed hazards at every point. After 243 storms the queue had 26 
 **Cost.** A young picture has 4% to 16% more claims. Finding which superseded ones to keep took about 14% of building a run, by one profile on a busy machine, and takes 8% now that one look at the fact mostly tells.
  What still grows is bulletins named like `urn:bulletin:8127-41`, whose last number is no serial: they are 39% of the reference's claims after a year. So do rulings and withdrawals.
 
+### Against the aims
+
+`BenchmarkYear` is one partition's picture in memory, with no stores or link. A merge is the mean of the last nine. These are single runs on a busy machine, in processor time and bytes.
+
+| Reference; `field` | 20 storms | 61 | 243 | 243 against 61; the aim was 1.3 |
+| --- | --- | --- | --- | --- |
+| A merge's judging, ms | 8.8; 39 | 21; 181 | 52; 263 | 2.5; 1.4 |
+| A new treaty, ms | 15; 90 | 28; 207 | 59; 276 | 2.1; 1.3 |
+| Layers, kB | 302; 1,905 | 437; 2,983 | 754; 5,527 | 1.7; 1.9 |
+| Heap, kB | 1,692; 4,470 | 1,308; 6,687 | 2,309; 22,877 | 1.8; 3.4 |
+
+**Only a new treaty on `field` is about at its aim.** The 243rd storm's judging is 6 and 7 times the 20th's, where the aim was 2. Three things stand in the way.
+
+- Once claims lapse, a merge costs nearly as much as a new treaty, so the cold maps spare it little, though making them was 41% of the year on `field`. Why was not traced. They are void once more claims ripen, which is each week.
+- Finding fates was 27% of that year. `mayLapse` alone was 17%, nearly all in reading the boot's name for `import:`. A mark on the teller would save that.
+- Places, and the reference's bulletins, do not lapse. The layers grow faster than the claims on `field`, which has places.
+
 ## Left open
 
 - A row shows its markers of tellings only by their followers, since release 0.4.0 calls any new mark on a telling malformed. If the only follower is a retry that was stamped in the next week, the row carries that copy, and the fact can be queued needlessly until the records come. That was 2 of 40,000 seeds.

@@ -132,3 +132,36 @@ These are 120 days with `--again`, in turns, on four cores of a busy EPYC, with 
 | After | 2.32, 3.04, 3.82 | 7.6, 10.2, 12.5 | 24, 36, 54 | 0.86, 1.07, 0.63 | 820 to 909 |
 
 Each merge was quicker than the one before it, but the ranges overlap, and the profile explains only a small part of the difference. So most of it may be noise. 365 days were not run again, and **all four aims must be taken as still missed.**
+
+## Chains that begin from earlier ones
+
+A pack of the first days had 0.39 MB, and one of the ninetieth about 2. The rest was first steps, which named every log again.
+
+| Option | Result |
+| --- | --- |
+| Go on with the last life's chain | On paper. A step that was in flight at the crash may come back, beside another of its number. |
+| Say "all that ended lives hold", with a digest | On paper. After a cut, a partner's ended lives still grow, and the checkpoint could then not be read. |
+| Begin from the last chain | On paper. It is the least disk, but finding a checkpoint reads a block of every life. |
+| Begin from the last chain that names everything, and write such a one now and then | On paper. A restart then costs the square root of the lives. |
+| **Begin from earlier chains' first steps, as many as the digits of a count add up to** | Chosen, in base 8. A log is named at most once for each digit, and the first thousand chains have at most 21 bases. |
+
+A step's format did not change. The index names one base, and the rest are found through it, since a piece's rows of the index are remembered only up to 256 bytes.
+The bases come from the read that the first checkpoint of a life already made. If they hold anything that the partition no longer does, or one is missing, the chain names everything as before. So does one that follows a full chain.
+
+**Cost.** A block that every replica has lost can now take later lives' checkpoints with it, until a chain names everything again. Reads of those times are refused. To limit that, a chain that another had long followed is no longer read.
+
+These are single runs of the command at the top, on two cores of a machine with a load average of 80 to 150. Every check passed. Only the disk differs by more than the noise.
+
+| | Disk, MiB | Merge, core-seconds | Median read in it, ms | Restart, s | Memory, MiB |
+| --- | --- | --- | --- | --- | --- |
+| 90 days, before | 111 | 42 | 154 | 1.7 | 1,032 |
+| 90 days | 55 | 41 | 113 | 2.8 | 1,020 |
+| One day | 6 | 4.3 | 32 | 0.24 | 297 |
+
+The merges at 90 days had imported within 3 s, and took 25 s to settle, so most of their processor time is that of 25 s of traffic. The earlier rounds had four or five cores.
+
+**The aim of 30 MiB is missed, and so are the other four.** 365 days were not run. The disk now grows in a straight line: 40 MiB of packs, 5.4 of manifest and 5.8 of pictures. That is about 820 tiny blocks a day, each with its own header, seal and entries.
+No fold of the frontier would shrink those, since partners know each block by its own log and seal. A life would have to go on with its last one's logs, which is what keeps a restored disk from forking them.
+
+Ended lives were not folded. In a profile of the merge, walking frontiers and counting their stock were 8%, finding checkpoints 14%, and judging facts again for new crossings 21%. So a fold alone could not halve it, and 25 packages name a frontier.
+Half of finding checkpoints is the first read of the index after a start, which reads a block of each life. Reading it from the newest life back, and only as far as needed, is the cheapest next step.
