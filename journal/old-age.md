@@ -163,5 +163,5 @@ The merges at 90 days had imported within 3 s, and took 25 s to settle, so most 
 **The aim of 30 MiB is missed, and so are the other four.** 365 days were not run. The disk now grows in a straight line: 40 MiB of packs, 5.4 of manifest and 5.8 of pictures. That is about 820 tiny blocks a day, each with its own header, seal and entries.
 No fold of the frontier would shrink those, since partners know each block by its own log and seal. A life would have to go on with its last one's logs, which is what keeps a restored disk from forking them.
 
-Ended lives were not folded. In a profile of the merge, walking frontiers and counting their stock were 8%, finding checkpoints 14%, and judging facts again for new crossings 21%. So a fold alone could not halve it, and 25 packages name a frontier.
+Ended lives were not folded. In a profile of the merge, walking frontiers and counting their stock were 8%, finding checkpoints 14%, and judging 21%. So a fold alone could not halve it, and 25 packages name a frontier.
 Half of finding checkpoints is the first read of the index after a start, which reads a block of each life. Reading it from the newest life back, and only as far as needed, is the cheapest next step.
