@@ -26,7 +26,7 @@ Only what keeps a *number* with no pointer needed care:
 | A busy place, a fact's sessions, and a count in progress | They hold their tellers. |
 | A long history's table of copies, and an audit's digest | They hash names. Both were missed at first, since they kept only a hash of a number or of an address. A history then took a new boot's report for a copy. |
 
-A store sweeps every five minutes while names take an eighth of its heap. Past 45%, making a teller sweeps at once, since a new treaty reads every name in seconds.
+The accounts have [since changed](more-names-than-fit.md). A store sweeps every five minutes while names take an eighth of its heap. Past 45%, making a teller sweeps at once, since a new treaty reads every name in seconds.
 
 ## The bound against a partner
 
