@@ -45,6 +45,14 @@ type Findings struct {
 	Stamps   map[*writes.Row]record.Stamp
 }
 
+// Restamp notes that a row is to be saved under another stamp.
+func (f *Findings) Restamp(row *writes.Row, stamp record.Stamp) {
+	if f.Stamps == nil {
+		f.Stamps = map[*writes.Row]record.Stamp{}
+	}
+	f.Stamps[row] = stamp
+}
+
 // A Holding is one partition at its writer.
 type Holding struct {
 	Partition record.Partition
@@ -222,8 +230,8 @@ func (w *Writer) HoldsAllHomeOnly(ctx context.Context, parts []record.Partition)
 	return !slices.ContainsFunc(parts, func(p record.Partition) bool { return !c.hasHomeOnly[p] })
 }
 
-// look runs the Checker, which may have to read the disk. What it finds counts only if it returns nil.
-func (c *check) look(groups [][]*writes.Row, each func(context.Context, Holding, []*writes.Row)) error {
+// look runs the Checker, which may have to read the disk, perhaps on several groups at once. What it finds counts only if it returns nil.
+func (c *check) look(groups [][]*writes.Row, each func(_ context.Context, at Holding, group int)) error {
 	w := c.writer
 	if len(groups) == 0 {
 		return nil
@@ -234,13 +242,13 @@ func (c *check) look(groups [][]*writes.Row, each func(context.Context, Holding,
 		return cmp.Or(err, peers.NotReady(w.Peers.Self))
 	}
 	_, err := host.UnlessStuck(ctx.Err, func() (none struct{}, _ error) {
-		at := Holding{Policy: w.Replica.Policy(), Recent: w.recent, life: c.life, ledger: w.Ledger}
-		for i := 0; i < len(groups) && ctx.Err() == nil; i++ {
-			at.Partition = groups[i][0].Partition
-			at.Sums, at.Generation = *c.sums[at.Partition], xxh3.HashString(string(c.layout.ID()))+uint64(c.losses[at.Partition])
-			each(ctx, at, groups[i])
-		}
-		return none, ctx.Err()
+		policy, layout := w.Replica.Policy(), xxh3.HashString(string(c.layout.ID()))
+		err := spreadIfSlow(len(groups), func(i int) {
+			if p := groups[i][0].Partition; ctx.Err() == nil {
+				each(ctx, Holding{Partition: p, Policy: policy, Recent: w.recent, Sums: *c.sums[p], Generation: layout + uint64(c.losses[p]), life: c.life, ledger: w.Ledger}, i)
+			}
+		})
+		return none, cmp.Or(err, ctx.Err())
 	})
 	if w.Peers.Layout().ID() != c.layout.ID() || w.Replica.Losses() != c.losses {
 		return peers.NotReady(w.Peers.Self)
@@ -279,18 +287,22 @@ func (c *check) before(groups [][]*writes.Row) {
 		}
 		return behind
 	})
-	found := Findings{Stamps: map[*writes.Row]record.Stamp{}}
-	if c.look(groups, func(ctx context.Context, at Holding, rows []*writes.Row) { w.Checker.Before(ctx, at, rows, &found) }) != nil {
+	found := make([]Findings, len(groups))
+	if c.look(groups, func(ctx context.Context, at Holding, i int) { w.Checker.Before(ctx, at, groups[i], &found[i]) }) != nil {
 		for _, group := range groups {
 			writes.Refer(group, having(group, asks))
 		}
 		return
 	}
-	for row, stamp := range found.Stamps {
-		row.Stamp = stamp
+	var referred []*writes.Row
+	for _, some := range found {
+		for row, stamp := range some.Stamps {
+			row.Stamp = stamp
+		}
+		referred = append(referred, some.Referred...)
 	}
-	if found.Referred != nil {
-		writes.Refer(slices.Concat(groups...), found.Referred)
+	if referred != nil {
+		writes.Refer(slices.Concat(groups...), referred)
 	}
 }
 
@@ -300,7 +312,7 @@ func (c *check) after(appended []slot) {
 		return
 	}
 	c.compare()
-	var unsure, clean []*writes.Row
+	var unsure []*writes.Row
 	for _, at := range appended {
 		switch sums := c.sums[at.Partition]; {
 		case !at.Flags.Has(writes.CheckAgain) || !c.hasHomeOnly[at.Partition]:
@@ -310,10 +322,10 @@ func (c *check) after(appended []slot) {
 			unsure = append(unsure, at.Row)
 		}
 	}
-	if c.look(writes.ByPartition(unsure), func(ctx context.Context, at Holding, rows []*writes.Row) {
-		clean = append(clean, c.writer.Checker.After(ctx, at, rows)...)
-	}) == nil {
-		for _, row := range clean {
+	groups := writes.ByPartition(unsure)
+	clean := make([][]*writes.Row, len(groups))
+	if c.look(groups, func(ctx context.Context, at Holding, i int) { clean[i] = c.writer.Checker.After(ctx, at, groups[i]) }) == nil {
+		for _, row := range slices.Concat(clean...) {
 			row.Flags &^= writes.CheckAgain
 		}
 	}

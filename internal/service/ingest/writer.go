@@ -44,7 +44,7 @@ func (c checker) Before(ctx context.Context, at writer.Holding, rows []*writes.R
 		case err != nil, d != nil && !d.onlyRestamps(), homeonly.NeedsCheck(&row.Record) && c.store.Lost(at.Partition) != nil:
 			found.Referred = append(found.Referred, row)
 		case d != nil:
-			found.Stamps[row] = *d.Stamp
+			found.Restamp(row, *d.Stamp)
 		}
 	}
 }
