@@ -43,7 +43,7 @@ func newPools(b *budget.Budget, share int) pools {
 		writes:   admission.NewBrisk(128*cores, 2048, 200*time.Millisecond),
 		warnings: admission.NewBrisk(32*cores, 1024, 200*time.Millisecond),
 		calls:    admission.NewBrisk(16*cores, 2048, 50*time.Millisecond),
-		uploads:  newGate(b.Scale(maxWindow)),
+		uploads:  newGate(b.Scale(maxWindow)).forCores(cores),
 		readers:  make(chan struct{}, max(1, cores/2)),
 		bodies:   admission.New(max(b.Scale(256<<20), 2*intake.MaxBody)), // one source gets half
 		receipts: admission.New(b.Scale(256 << 20)),

@@ -25,6 +25,7 @@ const (
 type gate struct {
 	*admission.Pool
 	widest   int64
+	spare    int64        // added to minWindow, unless judging needs a rest
 	stretch  atomic.Int64 // of minWindow and slowSave
 	narrowed time.Time    // when the window last shrank; the pool guards it
 }
@@ -32,6 +33,12 @@ type gate struct {
 func newGate(widest int64) *gate {
 	g := &gate{Pool: admission.New(firstWindow), widest: widest}
 	g.fit(1)
+	return g
+}
+
+// forCores keeps a store with many cores from standing idle while a few large uploads wait for their writers.
+func (g *gate) forCores(cores int64) *gate {
+	g.spare = min(max(cores/2-1, 0)*minWindow, firstWindow-minWindow)
 	return g
 }
 
@@ -58,7 +65,11 @@ func (g *gate) enter(ctx context.Context, source string, bytes int64, needsRest 
 			switch slow := rest > 0 || time.Since(pass.Admitted) > slowSave*time.Duration(stretch)+time.Duration(bytes)*perByte; {
 			case slow && !pass.Admitted.Before(g.narrowed):
 				g.narrowed = time.Now()
-				return max(window*2/3, minWindow*min(stretch, mostStretch))
+				least := minWindow * min(stretch, mostStretch)
+				if rest == 0 {
+					least = max(least, min(minWindow+g.spare, window))
+				}
+				return max(window*2/3, least)
 			case !slow && crowded:
 				return min(window+bytes/4, g.widest)
 			default:
