@@ -70,6 +70,7 @@ An entry is true of the day on which it was written, and uses that day's names. 
 - [What a default read shows is saved](seen-is-saved.md)
 - [What still stops, doubles or opens](what-still-stops-or-doubles-a-report.md)
 - [Retries after a change of writer](retries-after-a-change-of-writer.md)
+- [Saving the real storm](saving-the-real-storm.md)
 - [Warnings first under overload](warnings-first.md)
 
 ## Replicas, losses and moves

@@ -1,9 +1,6 @@
 package store
 
 import (
-	"context"
-	"time"
-
 	"example.org/entente/internal/cluster/judging"
 	"example.org/entente/internal/cluster/peers"
 	"example.org/entente/internal/federation/verify"
@@ -40,10 +37,8 @@ func newScheduler(s *Store) *judging.Scheduler {
 	})
 }
 
-// Rest is judging.Scheduler.Rest.
-func Rest(ctx context.Context, s *Store, wanted time.Duration) bool {
-	return s.judging.Rest(ctx, wanted)
-}
+// Flooded is judging.Scheduler.Flooded.
+func Flooded(s *Store) bool { return s.judging.Flooded() }
 
 func newComparer(s *Store) *judging.Comparer {
 	return &judging.Comparer{

@@ -38,6 +38,7 @@ type Stats struct {
 	SummariesCompared int64                    `json:"summaries_compared" doc:"Partitions whose summary it has since compared with their records."`
 	Unpacked          int64                    `json:"unpacked" doc:"Records that packing has yet to deal with."`
 	GroupsDue         bool                     `json:"groups_due" doc:"Some linked ids or twins are yet to be judged in the background."`
+	TidyingDue        bool                     `json:"tidying_due" doc:"A flood of uploads has put off the tidying of the picture."`
 	PackCPU           time.Duration            `json:"pack_ns" doc:"Time spent packing, summed over workers, waits for the disk included."`
 	DiskBytes         int64                    `json:"disk_bytes"`
 	DiskFailing       bool                     `json:"disk_failing" doc:"The disk has hung, or has just refused a write."`
@@ -66,6 +67,7 @@ func (s *Store) Stats() Stats {
 	}
 	st.Backlog, st.UrgentBacklog = s.Puller.Backlogs()
 	st.GroupsDue = s.Groups != nil && s.Groups.Due()
+	st.TidyingDue = s.judging.TidyingDue()
 	st.PeersDown = s.Majorities.PeersDown(l)
 	return st
 }

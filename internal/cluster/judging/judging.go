@@ -79,6 +79,8 @@ type Scheduler struct {
 
 	partitions [record.Partitions]agenda
 	wake       host.Signal
+	flood      flood
+	putOff     atomic.Bool               // tidying has been, for a flood
 	lateAt     atomic.Pointer[time.Time] // when a lender last was
 	// Borrowed counts the verdicts that two other replicas have spared it.
 	Borrowed atomic.Int64

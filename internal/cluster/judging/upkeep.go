@@ -16,14 +16,14 @@ import (
 // sweep takes in what single writes have changed. Under many writes a pass
 // reads every run, so this rests for far longer than it works.
 func (s *Scheduler) sweep(ctx context.Context) {
-	for rest := time.Second; s.Rest(ctx, rest); {
+	for rest := time.Second; host.Pause(ctx, rest, nil); {
 		start := time.Now()
 		for _, p := range record.AllPartitions() {
-			if ctx.Err() == nil && !s.Merging() && !s.defers(p) {
+			if ctx.Err() == nil && !s.Merging() && !s.defers(p) && !s.Flooded() {
 				s.Picture.Partition(p).Settle()
 			}
 		}
-		rest = max(time.Second, 40*time.Since(start))
+		rest = min(max(time.Second, 40*time.Since(start)), LongestRest)
 	}
 }
 
@@ -31,7 +31,7 @@ func (s *Scheduler) sweep(ctx context.Context) {
 // have paused, and otherwise once in a while.
 func (s *Scheduler) tend(ctx context.Context) {
 	const quiet, inARush, tidyEvery = 2 * time.Second, 20 * time.Second, 5 * time.Minute
-	var arrived, whenTended, whenTidied int64 // the latter two of appended records
+	var arrived int64
 	lastArrival, tended, tidied, due := time.Now(), time.Now(), time.Now(), true
 	for rest := time.Duration(0); host.Pause(ctx, rest, nil); {
 		if n := s.Appended() + s.Imported(); n != arrived || s.Merging() {
@@ -41,30 +41,32 @@ func (s *Scheduler) tend(ctx context.Context) {
 		if record.PinnedBytes() > 0 { // to tidy is then to read every name again, and a sweep can look like a pause
 			pause = 5 * quiet
 		}
-		since := time.Since(tidied)
-		overdue := since > floodRest || since > tidyEvery && !isFlood(s.Appended()-whenTidied, since)
-		tidy := !s.Merging() && (due && time.Since(lastArrival) > pause || overdue)
+		rush := s.Flooded() || s.Merging()
+		tidy := !rush && (due && time.Since(lastArrival) > pause || time.Since(tidied) > tidyEvery)
 		if rest = quiet / 4; tidy {
-			tidied, whenTidied, due = time.Now(), s.Appended(), false
+			tidied, due = time.Now(), false
 		} else if !due {
 			rest = 2 * quiet
 		}
 		// A round costs much for each partition however little has come, and leaves small runs to be merged again and again.
-		if since = time.Since(tended); since < inARush && (s.Merging() || !tidy && isFlood(s.Appended()-whenTended, since)) {
+		if rush && time.Since(tended) < inARush {
 			continue
 		}
-		tended, whenTended = time.Now(), s.Appended()
+		tended = time.Now()
 		if tidy { // a status would wait for verdicts, and nobody waits for the rest
 			_ = s.eachUntended(ctx, tidy, func(part *picture.Partition) error { part.Settle(); return nil })
 		}
 		if err := s.eachUntended(ctx, tidy, func(part *picture.Partition) error {
-			if tidy && s.Merging() {
+			if tidy && (s.Merging() || s.Flooded()) {
 				return nil // it began after this round did, and will outdate whatever is saved now
 			}
 			return part.Tend(tidy)
 		}); err != nil {
 			s.Log.Warn("the picture is not saved, so a restart will be slow", "why", err)
 			rest = 5 * quiet
+		}
+		if tidy && !s.Merging() && !s.Flooded() {
+			s.putOff.Store(false)
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"example.org/entente/internal/cluster/judging"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/platform/host"
 	"example.org/entente/internal/store"
@@ -41,7 +42,7 @@ const leastRest, restAfterFailure = 2 * time.Second, 15 * time.Second
 // awaitBacklog is how long a new policy is left for a merge to begin, as one does after a crossing.
 const awaitBacklog = 3 * time.Second
 
-// rest follows some work. It is store.Rest, but also ends when writes pause. It reports whether ctx is still live.
+// rest follows some work. It ends early when writes pause. It reports whether ctx is still live.
 func (s *Service) rest(ctx context.Context, worked time.Duration) bool {
 	wanted, pause := max(leastRest, 20*worked), max(leastRest, worked/5)
 	resting, wake := context.WithCancel(ctx)
@@ -54,7 +55,7 @@ func (s *Service) rest(ctx context.Context, worked time.Duration) bool {
 			}
 		})
 	}
-	store.Rest(resting, s.store, wanted)
+	host.Sleep(resting, min(wanted, judging.LongestRest))
 	return ctx.Err() == nil
 }
 
@@ -69,7 +70,7 @@ func (s *Service) Due() bool {
 
 // judgeWhatIsDue is a list of this store's partitions that reads nothing.
 func (s *Service) judgeWhatIsDue(ctx context.Context) error {
-	if !s.Due() || store.TakesBacklog(s.store) {
+	if !s.Due() || store.TakesBacklog(s.store) || store.Flooded(s.store) {
 		return nil
 	}
 	var held []record.Partition

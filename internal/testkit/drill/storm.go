@@ -224,7 +224,9 @@ func (d *drill) awaitPacking(ctx context.Context) (packed map[string]time.Time, 
 	return packed, nil
 }
 
-func isPacked(_ int, s *storeState) bool { return s.Store.Unpacked == 0 && !s.Store.GroupsDue }
+func isPacked(_ int, s *storeState) bool {
+	return s.Store.Unpacked == 0 && !s.Store.GroupsDue && !s.Store.TidyingDue
+}
 
 // A memory is what a later drill needs, besides the nodes' snapshots, to merge again.
 type memory struct {
