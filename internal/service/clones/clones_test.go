@@ -62,7 +62,9 @@ func TestAClosureMeetsAReportThatIsStillOnItsWay(t *testing.T) {
 func TestAClosureThatWasSavedUncheckedIsNotTakenForARetry(t *testing.T) {
 	memcluster.Run(t, 3, func(c *memcluster.Cluster) {
 		front := c.Stores[0]
-		save := func(r clones.Report) { c.Check(errors.Join(front.Store.Save(c.Context(), []record.Record{*r.Record})...)) }
+		save := func(r clones.Report) {
+			c.Check(errors.Join(front.Store.Save(c.Context(), []record.Record{*r.Record})...))
+		}
 		for i, checked := range []bool{true, false} {
 			thing := fmt.Sprint("bridge/", i)
 			front.Refuse(func(_, method string) bool { return !checked && strings.HasSuffix(method, "clones/look") })

@@ -87,7 +87,7 @@ func (g Gathering) fetch(ctx context.Context, part, turn int, done *atomic.Int64
 	if err != nil {
 		return turn, err
 	}
-	defer os.Remove(file.Name())
+	defer func() { _ = os.Remove(file.Name()) }()
 	defer file.Close()
 	for try := 1; ; try, turn = try+1, turn+1 {
 		before := done.Load()

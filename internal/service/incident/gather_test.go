@@ -4,6 +4,7 @@ import (
 	"archive/zip"
 	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
 	"io"
 	"os"
@@ -53,4 +54,18 @@ func TestAGatheringOutlastsABusyStoreButNotADeadOne(t *testing.T) {
 			}
 		})
 	}
+}
+
+func FuzzOpen(f *testing.F) {
+	f.Add([]byte(`{"exporter":"norvale+aa5e5cda+AeYiurAgddwRMyqm60gKplhht78iNuoDnjipmrEt7pGJ","documents":["x"],"scope":{"from":"2027-01-01T00:00:00Z"}}`))
+	f.Fuzz(func(t *testing.T, cover []byte) {
+		var file bytes.Buffer
+		w := zip.NewWriter(&file)
+		_ = errors.Join(writeSigned(w, coverName, json.RawMessage(cover), nobody{}), w.Close()) // what is no JSON leaves it empty
+		for _, text := range [][]byte{cover, file.Bytes()} {
+			if _, err := Open(bytes.NewReader(text), int64(len(text))); err == nil {
+				t.Error("a record that nobody signed was opened")
+			}
+		}
+	})
 }

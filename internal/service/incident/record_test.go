@@ -124,7 +124,7 @@ func (s *storm) record(args ...string) (path, said string, rows []read) {
 	}
 	archive, err := zip.OpenReader(path)
 	must(s.t, err)
-	defer archive.Close()
+	defer func() { _ = archive.Close() }()
 	must(s.t, os.CopyFS(dir, archive))
 	out, err := labtest.Node(s.t, "duckdb.js", fmt.Sprintf(`select id, thing, attribute, value, network, note, number, hazard, surely_in_period as InPeriod,
 		surely_in_area as InArea, home_only as HomeOnly, epoch(earliest) as earliest, epoch(latest) as latest from '%s/reports/*.parquet'`, dir)).CombinedOutput()
@@ -228,7 +228,7 @@ func TestDuckDBReadsEachReportOfAPeriodAndAnAreaOnce(t *testing.T) {
 func filesOf(t *testing.T, path string) map[string][]byte {
 	archive, err := zip.OpenReader(path)
 	must(t, err)
-	defer archive.Close()
+	defer func() { _ = archive.Close() }()
 	files := map[string][]byte{}
 	for _, f := range archive.File {
 		files[f.Name], err = fs.ReadFile(archive, f.Name)

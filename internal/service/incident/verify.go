@@ -217,7 +217,7 @@ func (r *Record) checkPart(part int) error {
 		return err
 	}
 	reader, rows, seen := parquet.NewGenericReader[checked](file), make([]checked, batchRows), roll{scope: &r.Scope, part: part}
-	defer reader.Close()
+	defer func() { _ = reader.Close() }()
 	for n := 0; err == nil; {
 		n, err = reader.Read(rows)
 		for i := range n {
