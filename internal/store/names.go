@@ -44,7 +44,7 @@ func (all crowds) count(s *Store) (taken int64) {
 			continue // the ledger has reported the damage, and is being refilled
 		}
 		spare := (held - atOnce) * 5 / 4 // an estimate that falls short must refuse nobody
-		if network == s.home { // this store takes the names of other stores' partitions too
+		if network == s.home {           // this store takes the names of other stores' partitions too
 			parts := 0
 			for range s.Held() {
 				parts++
