@@ -23,3 +23,11 @@ A hub that declines a kind must still carry it, and nothing says which member is
 | Each neighbour says what it needs | Chosen. It needs a kind if all its own neighbours have declined it, or if an origin's inventories have listed such reports for 30 s and nobody has offered them. |
 
 The second clause is for a row, in which a member's other neighbour wants the kind but lies further from the origin. The questions cost a declining member one call to each neighbour every 15 s. I have not measured a decline at five million meters.
+
+## Stories
+
+On 2,000 seeds of admissions, amendments and declines, heard in any order, every member gave the same verdicts on the same reports. That test has no stores or links.
+In the simulation, 15 of the first 16 seeds of `TestANewcomerThatDeclinesAKindUnderFaults` pass. In seed 9 the hub declines a kind while a summary of it stands, and saves two doubts, which the check counts as reports that nobody made.
+Nothing is shown as clear wrongly, but the doubts cross to members that hold the real reports. They should stay at home.
+
+A test of every route found that an answer from the past named the kinds that are declined today, and that CSV and PROV files named none. Their facts were rightly marked partial.
