@@ -23,7 +23,8 @@ for ((n = 0; n < networks; n++)); do
 	else
 		at=$((6 + (n - 3) % (${#machines[@]} - 6))) setting="ENTENTE_MEMORY=2GiB GOMAXPROCS=2"
 	fi
-	places+=("$at" "$at" $((n == 2 ? 0 : 5)))
+	# A swarm takes a gigabyte or more of the full storm, so they are spread.
+	places+=("$at" "$at" $((n == 2 ? 0 : n < 2 || n % 3 == 0 ? 5 : 6 + n % (${#machines[@]} - 6))))
 	settings+=("$setting" "$setting" "")
 done
 # A hub's gateway needs a port for each network.
