@@ -9,7 +9,7 @@ import (
 // GiveWay lowers the priority of this process, and of those that it starts. It is for the TestMain of
 // a package whose tests fill every core and keep no real deadline, while other packages' tests do.
 func GiveWay() {
-	const nice = 19 // at 10, two hundred such threads still take half of a large machine
+	const nice = 19                                        // at 10, two hundred such threads still take half of a large machine
 	_ = syscall.Setpriority(syscall.PRIO_PROCESS, 0, nice) // fails only if it is lower already
 	// On Linux each thread has a priority of its own.
 	threads, _ := os.ReadDir("/proc/self/task")
