@@ -199,6 +199,7 @@ An entry is true of the day on which it was written, and uses that day's names. 
 
 - [Keeping single calls ahead of a merge](calls-ahead-of-bulk-work.md)
 - [What a call costs during a merge](cost-of-a-call.md)
+- [First lists, and reads in a merge](first-lists.md)
 - [What judging a claim costs](cost-of-judging.md)
 - [Letting the first replica judge first, and using idle cores](first-replica-first.md)
 - [Unpacking a block once](gists.md)
