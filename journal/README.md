@@ -165,6 +165,7 @@ An entry is true of the day on which it was written, and uses that day's names. 
 - [A road and its segments](roads-and-segments.md)
 - [Joint verdicts in the picture's digest](groups-in-the-digest.md)
 - [Guest layers](guest-layers.md)
+- [Hosts at the partner's id](hosts-at-the-partners-id.md)
 - [Testing and showing linked ids](testing-linked-ids.md)
 
 ## The picture and its memory
