@@ -19,6 +19,7 @@ An entry is true of the day on which it was written, and uses that day's names. 
 - [How the drill makes 36 hours pass, and what it checks](drill.md)
 - [Which limits are true](true-limits.md)
 - [Where the time goes](where-the-time-goes.md)
+- [The real storm, with a machine for each store](the-real-storm-on-many-machines.md)
 
 ## The verdict rule
 
@@ -275,6 +276,7 @@ An entry is true of the day on which it was written, and uses that day's names. 
 - [What the fixes after 0.4.0 cost the merge](cost-of-right-answers.md)
 - [Every read route and bulk command, timed](every-route-timed.md)
 - [The figures of release 0.1.0](figures-of-0.1.0.md)
+- [The figures of releases 0.3.0 and 0.4.0](figures-of-0.4.0.md)
 - [The figures of release 0.2.0, and of the builds that led to it](figures-of-0.2.0.md)
 - [The merge beside release 0.1.0, step by step](merge-beside-0.1.0.md)
 - [The full storm beside release 0.2.0](merge-beside-0.2.0.md)
