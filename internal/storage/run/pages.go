@@ -1,6 +1,9 @@
 package run
 
-import "sort"
+import (
+	"math"
+	"sort"
+)
 
 // pages are a run's index. A store has over a million, so they are small, and have no pointers for the collector to follow.
 type pages struct {
@@ -27,7 +30,7 @@ func readPages(in *Reader) pages {
 		p.name, names = uint32(len(names)), append(append(names, thing...), in.Word()...)
 		p.thing = 2*uint32(len(thing)) + uint32(bit(in.Byte() == 1, 1))
 		e := in.extent(at)
-		if p.sum, p.at, at = e.Sum, at, at+e.Size; len(names) >= 1<<31 {
+		if p.sum, p.at, at = e.Sum, at, at+e.Size; len(names) >= math.MaxInt32 {
 			in.fail()
 			return pages{all: all[n:]}
 		}
