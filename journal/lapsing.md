@@ -43,6 +43,7 @@ Linked ids also read an id's tellings, to tell whether to take them apart. That 
 ## A source with two levels
 
 A source says x at one level, and then y at another. Three sources of y's level follow it, and none of x's follows x. When y lapses, x stands again. This is `report-returns-after-a-change-of-level`, and it was not mended.
+It was first filed as merely cautious. A non-author then showed a false all-clear, which a test now confirms: if x is a senior's "open" and y takes it back, x returns and ends a third person's closure, in no queue. So it is a wrong answer, and still open.
 
 A store that holds y and its followers, but not x, has the bytes of the commonest harmless story. That is no rare order: after a loss x is only at a partner, and each layer of a picture is pruned by itself.
 Once y is gone, x has the bytes of a report that nobody has answered, which must stand. So an exact remedy keeps y for every witness, or reads the logs again.

@@ -86,7 +86,7 @@ func (s *longStory) tell() {
 		at := s.now - s.zeros[network]
 		r := record.Record{Thing: s.thing, Attribute: s.attribute, Seq: uint64(n), Value: s.value(), ObservedAt: record.NoReading, Confidence: pick[uint8](s.world, 0, 0, 0, 0, 0, 70, 30),
 			Stamp: record.Stamp{Era: s.eras[network], Earliest: at - pick[int32](s.world, 4, 4, 4, 4, 4, 4, 4, 3*ticksPerDay), Latest: at}}
-		if s.IntN(10) == 0 && (r.Value.Kind == record.Withdrawn || s.seed%3 == 0) { // its source was enrolled at two levels
+		if (r.Value.Kind == record.Withdrawn || s.seed%3 == 0) && s.IntN(10) == 0 { // its source was enrolled at two levels
 			grade = s.IntN(5)
 		}
 		r.Teller = record.Intern(network, fmt.Sprint("s", source), fmt.Sprint("b", source%2*int(s.now/ticksPerDay)), "test", treaty.ExampleLevel(network, grade))
@@ -215,7 +215,7 @@ func TestNoFactIsLessCautiousForLapsingAndInNoQueue(t *testing.T) {
 		// A witness's own later word may end a report that would otherwise stand again.
 		standing := slices.DeleteFunc(slices.Clone(s.records), func(x record.Record) bool {
 			return lineage(&x) == verdict.FirstHand && some(s.records, func(y *record.Record) bool {
-				return lineage(y) == verdict.FirstHand && y.Teller.Witness == x.Teller.Witness && s.under(y) == s.under(&x) && y.Stamp.Bounded() && y.Stamp.Era >= x.Stamp.Era &&
+				return lineage(y) == verdict.FirstHand && y.Teller.Witness == x.Teller.Witness && s.under(y) == s.under(&x) && y.Teller.Level == x.Teller.Level && y.Stamp.Bounded() && y.Stamp.Era >= x.Stamp.Era &&
 					y.Stamp.Era.LabelMS(y.Stamp.Earliest)-x.Stamp.Era.LabelMS(x.Stamp.Latest) > 28*24*3_600_000
 			})
 		})

@@ -71,7 +71,7 @@ func (d *drill) audit(ctx context.Context, m *Merge, polls [][]fleet.Poll) error
 			if changed, err := d.crossedSince(ctx, i, orders[i]); err != nil || !changed {
 				return err
 			}
-			d.say("checking %s again, since its order of eras has changed", d.lab.Order[i])
+			d.say("checking %s again, since its order of eras has changed; this sets aside %q", d.lab.Order[i], findings[i].Problems)
 			earlier[i] = append(earlier[i], check.Compare(d.told, findings[i].Held)...)
 		}
 	}); err != nil {

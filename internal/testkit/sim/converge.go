@@ -82,7 +82,7 @@ func (w *world) agreed() error {
 			if !maps.Equal(status.Observations, want) {
 				return fmt.Errorf("%s counts %v, and devices made %v", m.name, status.Observations, want)
 			}
-			if !showTheSame(status, first) {
+			if !showTheSame(status, first) || status.JointDigest == "" {
 				return fmt.Errorf("%s has %+v, and the first store %+v", m.name, *status, *first)
 			}
 			for origin := range want {

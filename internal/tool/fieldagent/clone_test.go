@@ -91,7 +91,7 @@ func TestNoCloneOfARunningMachineEndsTheOthersClosure(t *testing.T) {
 	// Two reports are on their way at once, through different stores.
 	token, err := l.Operator("norvale").Enrol(t.Context(), client.Enrolment{Name: "racer", Authority: "Roads", Level: "officer"})
 	must(t, err)
-	for n := range 40 {
+	for n := range 80 {
 		saved := make([]bool, 2)
 		var both sync.WaitGroup
 		for i, value := range []string{"closed", "open"} {
