@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"example.org/entente/client"
 	"example.org/entente/internal/format/answer"
 	"example.org/entente/internal/model/record"
 	"example.org/entente/internal/model/treaty"
@@ -41,12 +42,12 @@ func (h *history) ageless(what string, n *network, began time.Duration, v answer
 		}
 		made := h.w.now()
 		if r := h.byKey[key{in.Network, in.Source, in.Boot, in.Seq}]; r != nil && in.Earliest != nil {
-			made = r.made.to
+			made, mayBeDue = r.made.to, mayBeDue || h.mayHaveComeAgain(r)
 		} else if r != nil { // it counts from its arrival, less its wait
-			made, mayBeDue = min(made, r.saved)-r.wait, mayBeDue || dueByWait(r)
+			made, mayBeDue = min(made, r.saved)-r.wait, mayBeDue || dueByWait(r) || h.mayHaveComeAgain(r)
 		} else if in.Earliest == nil { // a summary gives no number
 			mayBeDue = mayBeDue || slices.ContainsFunc(h.reports, func(r *report) bool {
-				return r.network == in.Network && r.source == in.Source && r.Thing == v.Thing && r.Attribute == v.Attribute && dueByWait(r)
+				return r.network == in.Network && r.source == in.Source && r.Thing == v.Thing && r.Attribute == v.Attribute && (dueByWait(r) || h.mayHaveComeAgain(r))
 			})
 		}
 		supported, mayBeFresh = true, mayBeFresh || began < made+freshFor+ageSlack
@@ -102,8 +103,21 @@ func (h *history) longestWait(r *report) time.Duration {
 	return (h.w.now()-r.made.from+strayed)*21/20 + ageSlack // a clock may gain 2%, and a store allows as much again
 }
 
-// hasChangedEra reports whether a network has had several. The last may have begun since the last poll. The caller holds h.mu.
-func (h *history) hasChangedEra(n *network) bool {
+// mayHaveComeAgain reports whether a warning or a restriction was being sent as its network began an era, and so may have a copy in each.
+// By step 2 of the rule it has an unknown wait wherever nothing relates the two. The caller holds h.mu.
+func (h *history) mayHaveComeAgain(r *report) bool {
+	bySaving := r.erasBySaving
+	if r.saved == never {
+		bySaving = h.countEras(r.device.network)
+	}
+	return r.Attribute == "status" && r.Value != client.Text("open") && bySaving > r.erasByMaking
+}
+
+// hasChangedEra reports whether a network has had several. The caller holds h.mu.
+func (h *history) hasChangedEra(n *network) bool { return h.countEras(n) > 1 }
+
+// countEras returns how many a network has had. The last may have begun since the last poll. The caller holds h.mu.
+func (h *history) countEras(n *network) int {
 	eras := map[record.Era]bool{}
 	for era := range h.eras {
 		if era.Network == n.name {
@@ -117,5 +131,5 @@ func (h *history) hasChangedEra(n *network) bool {
 			}
 		}
 	}
-	return len(eras) > 1
+	return len(eras)
 }

@@ -35,6 +35,8 @@ type report struct {
 	wait             time.Duration // that its receipt gave it, as far as the story bears that out
 	device           *device
 	strayed          time.Duration // its device's clock, by when it was made
+
+	erasByMaking, erasBySaving int // how many its network had had
 }
 
 // A point is a time before which an answer claims to reflect an origin. With no era, any may have shown its label.
@@ -123,7 +125,7 @@ func (h *history) made(d *device, o client.Observation, began time.Duration) {
 	r := &report{
 		key: key{d.network.name, d.claims.Name, d.boot, o.Seq}, Observation: o,
 		authority: d.claims.Authority, level: d.claims.Level, made: span{began, h.w.now()}, saved: never,
-		device: d, strayed: d.clock.hasStrayed(),
+		device: d, strayed: d.clock.hasStrayed(), erasByMaking: h.countEras(d.network),
 	}
 	h.reports, h.byKey[r.key] = append(h.reports, r), r
 }
@@ -143,7 +145,7 @@ func (h *history) answered(k key, result client.Result) {
 	case !result.Saved():
 		h.breach("P5", "%v was refused for good: %s", k, result.Error)
 	case r.saved == never:
-		r.saved, r.id = h.w.now(), result.ID
+		r.saved, r.id, r.erasBySaving = h.w.now(), result.ID, h.countEras(r.device.network)
 		if wait := result.Stamp.Wait(); wait > 0 {
 			r.wait = min(wait, h.longestWait(r))
 		}
