@@ -16,7 +16,7 @@
 The host disturbed the first run. Three runs cannot rule out a cost of several percent, or say whether the later runs' slower calls are real.
 No fix was timed alone.
 
-**The full storm.** A model then timed `d0eb733d`, which has every change to the stores, in turn with `cfa23309`. [Performance](figures-of-0.4.0.md#this-release) has the figures, and every check passed.
+**The full storm.** A model then timed `d0eb733d`, which has every change to the stores, in turn with `cfa23309`. [Performance](figures-of-0.4.0.md#release-040) has the figures, and every check passed.
 In the two pairs that the host did not disturb, no cost shows in the merge's time or processor time. The 99th percentile of writes was 6 and 21 ms higher, which two runs cannot tell from noise. Saving ran once each, so its gain is not shown either.
 Of 500 sampled things, both builds queued 12.6% of status facts and 2.4% of numeric ones, settled 2.8% wrongly, and gave 0.20% false all-clears.
 
