@@ -113,3 +113,24 @@ One machine cannot say. Thirty copies of that history are 3.5 billion deliveries
 - The county holds 29 summaries and the names of 8,000 sources in 2 GiB, and judges 4 million facts twice on two cores.
 
 [The drill's page](../internal/testkit/drill/README.md#a-state-across-machines) has the layout.
+
+### The run did not reach the county's return
+
+This was `eb85d947`, on fourteen virtual machines laid out as that page says, with seed 52081. A first try ended when the machine with 29 swarms ran out of memory, so they are now spread.
+The storm of 120 million reports was saved in 342 s. The other 29 members then had to merge before the county could return, and I stopped the run 710 s after link-up, since they had not.
+
+| Seconds after link-up | Deliveries, of 3,480 million | Link bytes | Of those, summaries |
+| --- | --- | --- | --- |
+| 51 | 702 million | 8.7 GB | 0 |
+| 155 | 1,966 million | 19.0 GB | 0.7 GB |
+| 320 | 2,082 million | 22.2 GB | 2.8 GB |
+| 430 | 3,155 million | 32.3 GB | 3.2 GB |
+| 710 | 3,928 million | 38.8 GB | 3.4 GB |
+
+So the question is still open, and three things stand before it.
+
+- **Summaries began after a minute, and all but stopped the history for three more.** The first two billion deliveries took 155 s. The guard that keeps a crowded store from asking for summaries is bounded, and may have run out. The hubs' eight cores were 90% busy when I looked.
+- **Two counties on one machine never got out of that.** After ten minutes one had imported 38 million reports, none of its oldest import points had moved, and the other did not answer `/v1/node` within 15 s. A fifth of the latter's processor time went to sorting its whole queue again whenever a summary's places changed (`Scheduler.Place`), and a fifth to finding what its summaries want. It had 1,400 goroutines waiting to judge, and 440 for a core to import with. Both had two threads, and were at their budget of 2 GiB.
+- **Stores ran out of open files,** at a limit of 20,000: the utility's after three minutes, and a county's, which has few devices, after eight. I did not see what they held. In [the real storm](the-real-storm-on-many-machines.md) a store had 5,500 files of its picture open, since each run of each partition is one, and a store here has layers and summaries for 29 origins.
+
+More was delivered than was owed, so at least 13% crossed twice. No check ran.

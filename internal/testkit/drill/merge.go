@@ -33,7 +33,7 @@ func (d *drill) merges(ctx context.Context) error {
 		}
 		if len(d.Hosts) > 0 {
 			// A large check is long, and its machines may not last it.
-			d.report.printMerge(m.Merge, func(label, format string, args ...any) { d.say(label+": "+format, args...) })
+			d.report.printMerge(m.Merge, func(label, format string, args ...any) { d.say("%s: %s", label, fmt.Sprintf(format, args...)) })
 		}
 		if err := d.audit(ctx, m.Merge, m.polls); err != nil {
 			return err
