@@ -106,4 +106,6 @@ A small program did not hang in 24,000 starts. With that gap in the runtime wide
 
 **The fault drill failed in 2 runs of 32.** One run had facts that disagreed with the queue, and the other had inputs that the model lacked. In the first, lost time was stated while the check was reading, so the two sides of the comparison had different policy versions. The second fits a late crossing, which I could not confirm afterwards. The check already ran again when the order of eras had changed, but only among hubs. It now does so always, and the queue is compared with facts of its own policy version. What the failed CI run had met is unknown, since its log was cut; the test now prints its problems first.
 
+**A simulated seed failed once in three runs of a hundred.** A closure was overdue at once, with its due time at the zero of an era that had just begun. One report on that bridge had been sent for eight seconds, across the founding of that era, and the reader was in another network. By step 2 of the rule such a warning has an unknown wait until the two eras are related, which the check did not know. It now allows that for a warning or restriction that was being sent as an era began. The seed passed when run again, so the cause is inferred from its record, and no non-author has checked this change.
+
 **Less contention.** Two hundred threads at nice 10 still take half of 32 cores from the tests that keep real deadlines, so the simulated ones now run at 19, which the watchdog can bear since it goes by processor time. A busy cluster takes about two cores, so there is a turn for every two. `SCHED_IDLE` was written and dropped, since under it a starved story could look stuck.

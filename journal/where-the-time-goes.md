@@ -83,3 +83,27 @@ Under traffic each status or list makes another round, which copies and judges w
 At full size a store's indexes of pages come to about 150 MB, and its cache holds 96. No smaller drill shows what that costs.
 
 **Not done.** Borrowing has still not been timed alone. On `satellite`, a thirty-second of `field` took 60 core-seconds with one store a side: recoding, restoring and the table 19, the summary 11, judging 10 and the pass 3. None of that was changed.
+
+## The whole real storm
+
+On one machine of 32 cores, `2bd7c262` saved it in 917 s under `--memory 2GiB`, but had not packed and tidied it when the run's 20 minutes ended, so no merge was timed there.
+[With a machine for each store](the-real-storm-on-many-machines.md#the-second-run), it merged in 169 s under a tenth of the traffic, against the wire's 18.6 s. Under the full traffic it had not merged after ten minutes. That entry has the table by phase.
+
+## The tidy storm, after that work
+
+This is `db57e809`, on seed 77431, by the same commands as the first table. It did not run in turn with another build, and the host held back 5, 1 and 13 core-seconds of the three runs. Every check passed.
+
+| | Run 1 | Run 2 | Run 3 |
+| --- | --- | --- | --- |
+| **The merge** | **24.0 s** | **21.4 s** | **24.7 s** |
+| The limit: 850 MB at 300 Mbit/s each way | 11.4 s | 11.3 s | 11.4 s |
+| Import: half of the stores; the last | 20.3; 21.1 s | 19.0; 19.4 s | 21.1; 21.4 s |
+| Verdicts: half of the stores; the last | 23.0; 23.1 s | 20.8; 20.8 s | 23.5; 23.7 s |
+| Until then: computing; waiting for a core; waiting for others | 69; 27; 4% | 70; 26; 3% | 74; 26; 0% |
+| From the last verdicts until the stopwatch ends | 0.9 s | 0.6 s | 1.0 s |
+| The stores' core-seconds | 614 | 542 | 627 |
+| A write: median; 99% | 27; 94 ms | 25; 84 ms | 28; 116 ms |
+| A read: median; 99% | 13; 78 ms | 12; 65 ms | 14; 89 ms |
+
+**It is no faster.** The first lists fell from 3 s to under 1, and the import grew by as much. With no traffic and no limit on the link it takes 11.9 s and 297 core-seconds, where it took 14.0 s and 334. So what traffic adds has grown, from 230 core-seconds to 250 or more, and I have not found why.
+Saving took 153 s and packing 54 s more, for 4,300 core-seconds.
